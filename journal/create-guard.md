@@ -23,3 +23,21 @@ The simulator found the remaining order, for a create that the node repeats: the
 Now a transaction with counter *n* requires a stored value below *n* and stores *n*. etcd evaluates all conditions of nested transactions before any write, so the creates in one batch do not reject each other. Each transaction takes effect at most once and never after a later one, and the second round trip is gone. The price is one more put for each batch, and one transaction of creates in flight for each node: 62 creates a round trip, against an average need of one a second (computed).
 
 `TestDelayedCreateCannotRestoreDeletedRecord` holds back the first attempt, the second, or all attempts of a call, and replays them after the delete. Holding the second matters: when the first attempt wins, the hedge is the one still in flight.
+
+## The same delay before the node
+
+The guard covers a create that is delayed between node and etcd. One that waits in a frozen node's socket is new to etcd when it arrives. Meanwhile the gateway has tried another node, or a duplicate request has created the session, and the client has used and deleted it.
+
+We first treated the symptoms: a node refused creates older than 2 s, and deleted a session again when the gateway declined its reply. The independent check still found a deleted session that came back and stayed, because the client's next GET counted as a use and cancelled the cleanup. The simulator had missed this, since it did not regard the revival as an error. With the check "no create is written after its client's reply", 3 of 3,000 seeds failed.
+
+| Option | Verdict |
+|---|---|
+| The node asks the gateway again just before it writes | The freeze can fall after the answer. |
+| The gateway waits for the first node | A frozen node would hold the request past 3 s. |
+| The gateway writes the record itself | Sound, but adds a round trip to every create, and a second kind of proposer. |
+| A revoked key for each create | Grows for the gateway's lifetime. |
+| A numbered permit, checked against the gateway's guard counter | Chosen. It costs one comparison in the create's transaction, and a write only after a fault. |
+
+One counter serves all of a gateway's creates, so a revocation also rejects its earlier creates on healthy nodes, which are repeated. Revoking whenever a client disconnects would therefore let one client starve long prompts. The gateway revokes only when a node is suspected or frames are lost, and keeps track of the permits of closed calls until then. For the same reason, a create that is under way now waits for its own node's answer even when a duplicate has succeeded.
+
+The age limit is gone. The decline stays, but only to free a session whose client left before the reply.

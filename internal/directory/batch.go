@@ -28,8 +28,8 @@ func (c *Client) executeBatch(batch []*call) ([]wire.DirectoryResult, error) {
 	}
 
 	response, err := c.sendBatch(batch[0].Action, operations)
-	if err != nil {
-		return nil, err
+	if err != nil || batch[0].Action == wire.DirectoryRevoke {
+		return results, err
 	}
 
 	for index, pending := range batch {
@@ -68,7 +68,13 @@ func (c *Client) buildOperation(request *wire.DirectoryRequest) (operation *pb.R
 	case wire.DirectoryRead, wire.DirectoryReadStale:
 		return newGet(key, request.Action == wire.DirectoryReadStale), "", nil
 	case wire.DirectoryCreate:
-		return c.buildWrite(key, request.Next, c.clusterID.Load(), requireAbsent(key), c.guard.requireUnfenced(request.Registration))
+		conditions := []*pb.Compare{requireAbsent(key), c.guard.requireUnfenced(request.Registration)}
+		if request.Permit != (wire.Permit{}) {
+			conditions = append(conditions, requirePermit(request.Permit))
+		}
+		return c.buildWrite(key, request.Next, c.clusterID.Load(), conditions...)
+	case wire.DirectoryRevoke:
+		return revokePermit(request.Permit), "", nil
 	case wire.DirectorySwap:
 		// The new value inherits the cluster ID, so a swap that matches a record
 		// from a restored snapshot leaves it failed. The same holds for a Version

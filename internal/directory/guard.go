@@ -25,12 +25,23 @@ func encodeCounter(counter uint64) string { return fmt.Sprintf("%016x", counter)
 // requireUnfenced returns the condition of a create. It is false once
 // registration has ended, because the guard key is then absent.
 func (g *createGuard) requireUnfenced(registration wire.Registration) *pb.Compare {
-	return requireValue(formatGuardKey(registration), pb.Compare_LESS, encodeCounter(g.counter+1))
+	return requirePermit(wire.Permit{Registration: registration, Number: g.counter + 1})
+}
+
+// requirePermit returns the condition that permit is valid. A gateway's guard key
+// holds the highest number that it has revoked.
+func requirePermit(permit wire.Permit) *pb.Compare {
+	return requireValue(formatGuardKey(permit.Registration), pb.Compare_LESS, encodeCounter(permit.Number))
+}
+
+// revokePermit returns the operation that makes requirePermit false.
+func revokePermit(permit wire.Permit) *pb.RequestOp {
+	key := formatGuardKey(permit.Registration)
+	return newConditionalWrite(key, newPut(key, encodeCounter(permit.Number), int64(permit.Registration)), requirePermit(permit))
 }
 
 // advanceCounter returns the operation that ends a transaction of creates.
 func (g *createGuard) advanceCounter(registration wire.Registration) *pb.RequestOp {
-	key, condition := formatGuardKey(registration), g.requireUnfenced(registration)
 	g.counter++
-	return newConditionalWrite(key, newPut(key, encodeCounter(g.counter), int64(registration)), condition)
+	return revokePermit(wire.Permit{Registration: registration, Number: g.counter})
 }

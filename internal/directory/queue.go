@@ -15,7 +15,7 @@ const (
 	// maxBatchSize keeps a transaction within etcd's default --max-txn-ops of
 	// 128, which bounds the top-level operations plus those of any one nested
 	// transaction. A request adds at most two of the first (its own and a guard
-	// read), the guard counter one, and a nested transaction counts at most two.
+	// read), the guard counter one, and a nested transaction counts at most three.
 	// With wire.MaxKeySize, a batch is far below the default --max-request-bytes.
 	maxBatchSize = 62
 	// maxWorkerCount bounds the concurrent transactions of one queue.
@@ -144,7 +144,7 @@ func (c *Client) finishRetry(source *queue, original *call, result wire.Director
 	c.mutex.Lock()
 	for _, queued := range source.calls {
 		if queued.Key == original.Key && queued.Version == original.Version &&
-			queued.Registration == original.Registration && reflect.DeepEqual(queued.Next, original.Next) {
+			queued.Registration == original.Registration && queued.Permit == original.Permit && reflect.DeepEqual(queued.Next, original.Next) {
 			retry = queued
 		}
 	}
@@ -178,5 +178,5 @@ func (c *Client) takeBatch(source *queue) []*call {
 }
 
 func isWrite(action wire.DirectoryAction) bool {
-	return action == wire.DirectoryCreate || action == wire.DirectorySwap
+	return action != wire.DirectoryRead && action != wire.DirectoryReadStale
 }

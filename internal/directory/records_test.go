@@ -177,6 +177,37 @@ func TestDelayedCreateCannotRestoreDeletedRecord(t *testing.T) {
 	}
 }
 
+func TestCreateRequiresValidPermit(t *testing.T) {
+	t.Parallel()
+	endpoints := coordinatortest.Start(t)
+	node, issuer := openClient(t, endpoints...), openClient(t, endpoints...)
+	node.registerNode(1, "a")
+	issuer.registerNode(2, "b")
+	registration := wire.Registration(issuer.leaseID.Load())
+	isCreated := func(key string, number uint64) bool {
+		create := node.newCreate(key, newRecord(1, 1))
+		create.Permit = wire.Permit{Registration: registration, Number: number}
+		result := node.callOnce(create)[0]
+		assertNoError(t, result.Err)
+		return result.Record.Exists()
+	}
+	revokePermits := func(number uint64) {
+		request := wire.DirectoryRequest{Action: wire.DirectoryRevoke, Permit: wire.Permit{Registration: registration, Number: number}}
+		assertNoError(t, issuer.callOnce(request)[0].Err)
+	}
+
+	assertEqual(t, true, isCreated("t/first", 1))
+	revokePermits(16)
+	revokePermits(3) // a delayed revocation restores nothing
+	assertEqual(t, false, isCreated("t/second", 9))
+	assertEqual(t, false, isCreated("t/second", 16))
+	assertEqual(t, true, isCreated("t/second", 17))
+
+	assertNoError(t, issuer.revokeLease(t.Context(), int64(registration)))
+	assertEqual(t, false, isCreated("t/third", 18))
+	revokePermits(18)
+}
+
 func TestAmbiguousCreateIsFencedByUnregisteredCreate(t *testing.T) {
 	t.Parallel()
 	client := openClient(t, coordinatortest.Start(t)...)

@@ -139,7 +139,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	// The router must keep working while the HTTP server shuts down.
 	background, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
 	var group sync.WaitGroup
-	group.Go(func() { g.config.Directory.Register(background, g.config.Self, func(wire.Registration) {}) })
+	group.Go(func() { g.config.Directory.Register(background, g.config.Self, g.setRegistration) })
 	group.Go(func() { g.config.Directory.WatchMembers(background, g.setMembers) })
 	group.Go(func() { g.sweeper.run(background) })
 	if g.keys != nil {
@@ -195,7 +195,7 @@ func (g *Gateway) waitForStreams(ctx context.Context) {
 // IsReady reports whether the gateway can start sessions.
 func (g *Gateway) IsReady() bool {
 	stats := g.GetStats()
-	return !stats.Draining && stats.ReadyNodes > 0
+	return !stats.Draining && stats.IsRegistered && stats.ReadyNodes > 0
 }
 
 // GetStats returns the current Stats.
@@ -203,6 +203,10 @@ func (g *Gateway) GetStats() Stats {
 	stats := Stats{Streams: g.server.CountStreams(), Nodes: g.sweeper.countNodes(), Draining: g.service.IsDraining()}
 	g.driver.View(func() { stats.Stats = g.router.GetStats() })
 	return stats
+}
+
+func (g *Gateway) setRegistration(registration wire.Registration) {
+	g.driver.Update(func(wire.Instant) { g.router.SetRegistration(registration) })
 }
 
 func (g *Gateway) setMembers(members []*wire.Member) {

@@ -36,9 +36,10 @@ type Call struct {
 	// waitingSince is 0 while the call is attached to a node that answers.
 	waitingSince, retryAt wire.Instant
 
-	// placing reports that target was asked to create the session.
-	placing bool
-	tried   []wire.MemberID
+	// permit is set while target has been asked to create the session. The call
+	// waits until the directory has revoked withdrawnPermit.
+	permit, withdrawnPermit uint64
+	tried                   []wire.MemberID
 	// refusal is the last node's reason for refusing the create.
 	refusal string
 }
@@ -90,10 +91,7 @@ func (c *Call) sendFlow(action wire.FlowAction) {
 }
 
 func (r *Router) detachCall(call *Call) {
-	if call.placing {
-		call.target.State.placingCount--
-	}
-	call.target, call.attached, call.placing = nil, false, false
+	call.target, call.attached, call.permit = nil, false, 0
 	if call.waitingSince == 0 {
 		call.waitingSince = r.links.GetRunTime()
 	}
@@ -144,6 +142,7 @@ func (r *Router) dispatchCall(call *Call) {
 	r.detachCall(call)
 	rt, operation := call.route, call.request.Operation
 	switch {
+	case call.withdrawnPermit > r.permits.revoked:
 	// A delete succeeds when its session ends, so it must not start from a cached
 	// record, which may be that of an earlier session with the same key.
 	case rt.record.Exists() && (operation != wire.OperationDelete || call.checked):
@@ -165,6 +164,9 @@ func (r *Router) sendRequest(call *Call, target *node) {
 	call.target = target
 	call.request.CallID, call.request.UID, call.request.Epoch = call.id, call.route.record.UID, call.route.record.Epoch
 	request := call.request
+	if call.permit != 0 {
+		request.Permit = wire.Permit{Registration: r.permits.registration, Number: call.permit}
+	}
 	if call.accepted {
 		request.After = call.cursor
 	} else if call.isUnresolvedCancel() {
@@ -174,6 +176,7 @@ func (r *Router) sendRequest(call *Call, target *node) {
 }
 
 func (r *Router) handleReply(from *node, reply *wire.Reply) {
+	from.State.permits = slices.DeleteFunc(from.State.permits, func(number uint64) bool { return number == reply.PermitNumber })
 	call := r.calls[reply.CallID]
 	if call == nil || call.target != from {
 		if reply.Code == wire.CodeOK {
@@ -181,17 +184,23 @@ func (r *Router) handleReply(from *node, reply *wire.Reply) {
 		}
 		return
 	}
-	rt := call.route
+	if reply.PermitNumber != call.permit {
+		return // it answers an earlier request of the call
+	}
+	rt, isPlacement := call.route, call.permit != 0
+	call.permit = 0
 	switch {
 	case reply.Code == wire.CodeRetry:
+		// If the permit ended with the gateway's registration, a read fails too.
+		call.checked = call.checked && !isPlacement
 		r.scheduleRetry(call)
 		r.observeHint(rt, reply.Record, nil)
-	case reply.Code == wire.CodeNoCapacity && call.placing:
+	case reply.Code == wire.CodeNoCapacity && isPlacement:
 		call.refusal, call.tried = reply.Message, append(call.tried, from.ID)
 		r.dispatchCall(call)
 	case !reply.Record.Exists():
 		// A node refused to create the session.
-		if call.placing && reply.Code != wire.CodeOK {
+		if isPlacement && reply.Code != wire.CodeOK {
 			r.endCall(call, reply)
 		}
 	default:

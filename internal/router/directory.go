@@ -40,7 +40,10 @@ func (r *Router) callDirectory(rt *route, request wire.DirectoryRequest) {
 
 // HandleDirectoryResult completes a call of Environment.CallDirectory.
 func (r *Router) HandleDirectoryResult(now wire.Instant, result wire.DirectoryResult) {
-	r.setTime(now)
+	if r.setTime(now); result.ID == r.permits.requestID {
+		r.handleRevocation(result.Err)
+		return
+	}
 	request := r.directoryCalls[result.ID]
 	delete(r.directoryCalls, result.ID)
 	rt := request.route
@@ -115,7 +118,7 @@ func (r *Router) answerFromDirectory(rt *route, result *wire.DirectoryResult) {
 	for _, call := range rt.calls {
 		isDelete := call.request.Operation == wire.OperationDelete
 		switch {
-		case call.id > result.ID || call.placing:
+		case call.id > result.ID || call.permit != 0 || call.withdrawnPermit > r.permits.revoked:
 		case record.Exists() && isDelete:
 			call.checked = true
 			if !rt.directoryBusy {

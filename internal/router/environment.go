@@ -48,4 +48,5 @@ type Stats struct {
 	// reachable partner, of PreferredNodes in all.
 	ReadyNodes     int
 	PreferredNodes int
+	IsRegistered   bool
 }

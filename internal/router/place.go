@@ -16,10 +16,15 @@ const (
 
 // placeSession sends a create to a node that has not refused it yet.
 func (r *Router) placeSession(call *Call) {
+	if r.permits.registration == 0 {
+		call.checked = false // the next read refuses the call if the directory is unreachable
+		r.scheduleRetry(call)
+		return
+	}
 	if target := r.selectNode(call); target != nil {
+		call.permit = r.allocateID()
+		target.State.permits = append(target.State.permits, call.permit)
 		r.sendRequest(call, target)
-		call.placing = true
-		target.State.placingCount++
 		return
 	}
 	if len(r.nodes) > 0 && !slices.ContainsFunc(r.nodes, call.isServedBy) {
@@ -37,7 +42,7 @@ func (c *Call) canBePlacedOn(peer *node) bool {
 	return c.isServedBy(peer.Member) && !peer.IsSuspected() && !peer.Load.Has(wire.LoadDraining) && !slices.Contains(c.tried, peer.ID)
 }
 
-func getExpectedLoad(peer *node) int { return peer.Load.Generating + peer.State.placingCount }
+func getExpectedLoad(peer *node) int { return peer.Load.Generating + len(peer.State.permits) }
 
 // selectNode takes the less loaded of two random preferred nodes that report
 // free capacity. Without such a node it tries any, so that a busy gateway spills
@@ -48,7 +53,7 @@ func (r *Router) selectNode(call *Call) *node {
 	}
 	candidates := make([]*node, 0, 64)
 	for _, peer := range r.preferred {
-		if peer.Load.Has(wire.LoadReady) && peer.Load.FreeSlots > peer.State.placingCount && !peer.IsQuarantined() && call.canBePlacedOn(peer) {
+		if peer.Load.Has(wire.LoadReady) && peer.Load.FreeSlots > len(peer.State.permits) && !peer.IsQuarantined() && call.canBePlacedOn(peer) {
 			candidates = append(candidates, peer)
 		}
 	}

@@ -72,7 +72,7 @@ func (r *Router) observeHint(rt *route, record wire.Record, answered *Call) {
 func (r *Router) adoptRecord(rt *route, record wire.Record, answered *Call) {
 	rt.record, rt.absentReplicas = record, nil
 	for _, call := range rt.calls {
-		if call != answered {
+		if call != answered && call.permit == 0 {
 			r.dispatchCall(call)
 		}
 	}
@@ -89,7 +89,7 @@ func (r *Router) endSession(rt *route, cause wire.Code) {
 			r.endCall(call, &wire.Reply{Code: cause})
 		case call.request.Operation == wire.OperationDelete && call.checked && cause == wire.CodeSessionDeleted:
 			r.endCall(call, &wire.Reply{})
-		default:
+		case call.permit == 0:
 			r.detachCall(call)
 			call.checked = false
 		}
@@ -141,10 +141,6 @@ func (r *Router) tickCall(call *Call) bool {
 		r.endCall(call, &wire.Reply{Code: wire.CodeSessionUnavailable})
 		return false
 	case target == nil && runTime >= call.retryAt:
-		r.dispatchCall(call)
-	case call.placing && target.IsSuspected():
-		// The node may have created the session.
-		call.checked = false
 		r.dispatchCall(call)
 	}
 	if call.route == nil || call.request.Operation == wire.OperationCreate && !call.route.record.Exists() {

@@ -23,8 +23,8 @@ var (
 )
 
 type nodeState struct {
-	// placingCount is the number of unanswered creates sent to the node.
-	placingCount int
+	// permits holds the numbers of the unanswered creates sent to the node, in order.
+	permits []uint64
 }
 
 type node = link.Peer[nodeState]
@@ -39,7 +39,7 @@ type Router struct {
 
 	now    wire.Instant
 	ticks  link.Schedule
-	lastID uint64 // orders calls and directory requests
+	lastID uint64 // orders calls, permits and directory requests
 
 	nodes     []*wire.Member // the preferred ones first
 	preferred []*node
@@ -50,6 +50,7 @@ type Router struct {
 	cache             recordCache
 	directoryCalls    map[uint64]directoryCall
 	directoryFailedAt wire.Instant // run time
+	permits           permitState
 
 	entry wire.Entry
 	stats Stats
@@ -107,6 +108,7 @@ func (r *Router) HandleRefused(now wire.Instant, peer wire.MemberID) {
 func (r *Router) Flush(now wire.Instant) wire.Instant {
 	r.setTime(now)
 	if r.ticks.Advance(now, link.TickInterval) {
+		r.tickPermits()
 		for _, rt := range r.routeList {
 			if len(rt.calls) > 0 {
 				r.tickRoute(rt)
@@ -131,6 +133,7 @@ func (r *Router) GetStats() Stats {
 	stats := r.stats
 	stats.Calls, stats.Routes = len(r.calls), len(r.routes)
 	stats.Peers, stats.PreferredNodes = len(r.links.ListPeers()), len(r.preferred)
+	stats.IsRegistered = r.permits.registration != 0
 	for _, peer := range r.preferred {
 		if peer.IsReachable() && peer.Load.Has(wire.LoadReady) {
 			stats.ReadyNodes++
@@ -163,6 +166,7 @@ func (l *linkHandler) HandleMessage(from *node, message wire.Message) error {
 // when it learns of a loss.
 func (l *linkHandler) HandleLoss(peer *node) {
 	r := (*Router)(l)
+	r.withdrawPermits(peer)
 	for _, rt := range r.routeList {
 		for _, call := range rt.calls {
 			if call.target == peer {

@@ -58,8 +58,7 @@ func (h *Host) handleFlow(from *peer, flow *wire.Flow) {
 		target.paused, target.cursor = false, min(flow.After, target.replica.owner.savedEvents)
 		h.deliverEvents(target.replica)
 	}
-	// No client knows of such a session. Its create was delayed, and may have been
-	// repeated on another node and that session deleted since.
+	// No client knows of such a session, so none would delete it.
 	if r := h.findOwned(flow.UID, 1); r != nil && r.owner.servedOnlyCreation && r.change == nil {
 		h.endSession(r, wire.CodeSessionDeleted)
 	}

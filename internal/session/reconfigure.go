@@ -174,7 +174,7 @@ func (h *Host) advanceReconfiguration(r *replica) {
 			// A repetition only finds out what became of the first create. If it could
 			// write, it would revive a session that has been deleted since.
 			if request.Action = wire.DirectoryCreate; !change.swapSent {
-				request.Registration = change.registration
+				request.Registration, request.Permit = change.registration, change.calls[0].request.Permit
 			}
 		} else if change.isDeletion() {
 			request.Next = wire.Record{}
@@ -191,7 +191,8 @@ func (h *Host) handleReconfigurationResult(r *replica, result *wire.DirectoryRes
 	change := r.change
 	unavailable := wire.Reply{Code: wire.CodeDirectoryUnavailable, Record: r.record}
 	switch {
-	case result.Err == nil && change.isCreation() && result.Record.Exists():
+	case result.Err == nil && change.isCreation() && (result.Record.Exists() || !result.RegistrationEnded):
+		// The key is taken, or the gateway's permit is no longer valid.
 		h.abandonReconfiguration(r, wire.Reply{Code: wire.CodeRetry, Record: result.Record})
 	case result.Err == nil && change.isCreation():
 		h.abandonReconfiguration(r, unavailable)

@@ -95,7 +95,7 @@ func (h *Host) serveAsOwner(r *replica, c *call) {
 }
 
 func (h *Host) sendReply(c *call, reply wire.Reply) {
-	reply.CallID = c.request.CallID
+	reply.CallID, reply.PermitNumber = c.request.CallID, c.request.Permit.Number
 	h.links.GetPeer(c.gateway).Send(&reply)
 }
 

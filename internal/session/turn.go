@@ -19,9 +19,6 @@ const (
 	maxBlockEntrySize = 14
 	// reservationDuration is how long a buddy keeps capacity for an announced turn.
 	reservationDuration = time.Second
-	// maxCreateAge is the age at which a create may have been repeated on another
-	// node, and that session already be deleted.
-	maxCreateAge = 2 * time.Second
 )
 
 // turnAdmission is a turn that waits for its buddies' capacity.
@@ -98,10 +95,6 @@ func (h *Host) reportRefusal(c *call, resource Cause) string {
 // createSession starts the reconfiguration from no record to epoch 1 (rule 11).
 func (h *Host) createSession(c *call) {
 	request := c.request
-	if echo := h.links.GetPeer(c.gateway).GetEcho(); echo != 0 && h.now-echo > maxCreateAge {
-		h.sendRetry(c, nil)
-		return
-	}
 	if !slices.Contains(h.config.Engine.Models, request.Model) {
 		h.sendReply(c, wire.Reply{Code: wire.CodeModelNotFound, Message: fmt.Sprintf("no node serves model %q", request.Model)})
 		return

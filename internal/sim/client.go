@@ -22,6 +22,8 @@ type clientCall struct {
 	history    *history
 	cursor     uint64
 	frameEpoch uint64
+	// isDecided reports a reply that leaves no doubt about the request's effect.
+	isDecided bool
 	// progressAt is the time from which the client has been waiting.
 	progressAt                   time.Duration
 	isSlow, isRetrying, hasEnded bool
@@ -56,6 +58,7 @@ func (c *clientCall) HandleReply(reply *wire.Reply) {
 			c.index, c.request.Operation, c.request.After, c.before, reply)
 	}
 	c.recordProgress()
+	c.isDecided = reply.Code != wire.CodeSessionUnavailable && reply.Code != wire.CodeDirectoryUnavailable
 	switch reply.Code {
 	case wire.CodeOK:
 		c.hasEnded = !c.request.Operation.HasEvents()

@@ -24,6 +24,7 @@ type directory struct {
 	outdated map[string]wire.Record
 	// settledCreates holds the sessions for which a create has had a result.
 	settledCreates map[wire.UID]bool
+	revokedPermits map[wire.Registration]uint64
 
 	members          []*wire.Member
 	registrations    map[wire.Registration]bool
@@ -55,6 +56,7 @@ func newDirectory() directory {
 	return directory{
 		records: map[string]wire.Record{}, outdated: map[string]wire.Record{},
 		settledCreates: map[wire.UID]bool{}, registrations: map[wire.Registration]bool{},
+		revokedPermits: map[wire.Registration]uint64{},
 	}
 }
 
@@ -123,10 +125,14 @@ func formatVersion(record wire.Record) string {
 func (w *world) applyRequest(from *process, request *wire.DirectoryRequest) wire.DirectoryResult {
 	d := &w.directory
 	record, isRegistered := d.records[request.Key], d.registrations[request.Registration]
+	permit := request.Permit
+	isPermitted := d.registrations[permit.Registration] && permit.Number > d.revokedPermits[permit.Registration]
 	switch {
+	case request.Action == wire.DirectoryRevoke && isPermitted:
+		d.revokedPermits[permit.Registration] = permit.Number
 	case request.Action == wire.DirectoryReadStale:
 		record = drawElement(w, record, d.outdated[request.Key])
-	case request.Action == wire.DirectoryCreate && !record.Exists() && isRegistered && !d.settledCreates[request.Next.UID],
+	case request.Action == wire.DirectoryCreate && !record.Exists() && isRegistered && isPermitted && !d.settledCreates[request.Next.UID],
 		request.Action == wire.DirectorySwap && record.Exists() && request.Version == formatVersion(record):
 		w.writeTrace("directory %s = %+v by %s", request.Key, request.Next, from.member.Name)
 		w.observeWrite(from, request.Key, record, request.Next)
@@ -177,9 +183,7 @@ func (p *process) startLease() {
 	d.lastRegistration++
 	registration := d.lastRegistration
 	d.registrations[registration], p.lease.registration, p.lease.renewedAt = true, registration, w.now
-	if p.node != nil {
-		p.scheduleInput(w.drawDirectoryDelay(), localSource, func(wire.Instant) { p.node.host.SetRegistration(registration) })
-	}
+	p.scheduleInput(w.drawDirectoryDelay(), localSource, func(wire.Instant) { p.machine.SetRegistration(registration) })
 	others := slices.DeleteFunc(slices.Clone(d.members), func(member *wire.Member) bool { return member.Name == p.member.Name })
 	w.publishMembers(append(others, &p.member))
 }

@@ -172,7 +172,19 @@ func (w *world) observeWrite(from *process, key string, previous, next wire.Reco
 			w.failCheck("unsaved output", "%s records %+v without a Prepare", from.member.Name, next)
 		}
 		h.record, h.epochs[next.Epoch] = next, h.attempts[attemptID{next.Proposer, next.Attempt}]
-		w.checkSaved(h)
+		if w.checkSaved(h); next.Epoch == 1 {
+			w.checkCreation(h)
+		}
+	}
+}
+
+// checkCreation fails if a create takes effect after its client has learned the outcome.
+func (w *world) checkCreation(h *history) {
+	var entry wire.Entry
+	_, err := entry.Decode(h.epochs[1].entries[0])
+	requireNoError(err)
+	if call := w.findCall(entry.Turn.Metadata); call.isDecided {
+		w.failCheck("late create", "%s is created after the reply to client-%d", h.key, call.index)
 	}
 }
 

@@ -14,6 +14,7 @@ type StateMachine interface {
 	HandleRefused(now wire.Instant, peer wire.MemberID)
 	HandleDirectoryResult(now wire.Instant, result wire.DirectoryResult)
 	SetMembers(now wire.Instant, members []*wire.Member)
+	SetRegistration(registration wire.Registration)
 	Flush(now wire.Instant) wire.Instant
 }
 

@@ -117,10 +117,18 @@ func (w *world) startCallAt(g *gateway, request wire.Request) {
 
 // observeRequest learns the ID that the Router has given a call.
 func (w *world) observeRequest(from *gateway, request *wire.Request) {
-	digits, _, _ := bytes.Cut(request.Metadata, []byte{0})
-	if index, err := strconv.Atoi(string(digits)); err == nil {
-		from.calls[request.CallID] = w.workload.calls[index]
+	if call := w.findCall(request.Metadata); call != nil {
+		from.calls[request.CallID] = call
 	}
+}
+
+// findCall returns the call that metadata identifies, or nil.
+func (w *world) findCall(metadata []byte) *clientCall {
+	digits, _, _ := bytes.Cut(metadata, []byte{0})
+	if index, err := strconv.Atoi(string(digits)); err == nil {
+		return w.workload.calls[index]
+	}
+	return nil
 }
 
 func (w *world) hasRequested(key string, operation wire.Operation) bool {

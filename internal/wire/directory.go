@@ -14,6 +14,14 @@ type UID uint64
 // Once ended, it never becomes valid again. Zero means not registered.
 type Registration int64
 
+// Permit is a gateway's permission for one node to create one session. The
+// directory accepts it while Registration, the gateway's, is valid and Number is
+// not revoked. Numbers increase.
+type Permit struct {
+	Registration Registration `cbor:"1,keyasint,omitempty"`
+	Number       uint64       `cbor:"2,keyasint,omitempty"`
+}
+
 // MemberKind distinguishes nodes from gateways.
 type MemberKind string
 
@@ -78,13 +86,17 @@ const (
 	DirectoryRead DirectoryAction = iota
 	// DirectoryReadStale reads a possibly outdated record without a quorum.
 	DirectoryReadStale
-	// DirectoryCreate stores Next if Key is absent and Registration is valid.
+	// DirectoryCreate stores Next if Key is absent, and Registration and Permit
+	// (unless that is zero) are valid.
 	// If it returns without an error, no earlier create that timed out is applied
 	// after it. With Registration 0, that is its only effect.
 	DirectoryCreate
 	// DirectorySwap replaces the record with Next, or deletes it if Next does
 	// not exist, provided that the record still has Version.
 	DirectorySwap
+	// DirectoryRevoke invalidates Permit and its registration's earlier permits.
+	// It concerns no record.
+	DirectoryRevoke
 )
 
 // DirectoryRequest is one operation on one session's record.
@@ -98,6 +110,7 @@ type DirectoryRequest struct {
 	// Registration guards a create. A read that sets it also learns, atomically
 	// with the record, whether that registration has ended.
 	Registration Registration
+	Permit       Permit
 	// Urgent requests belong to paused streams and are sent ahead of others.
 	Urgent bool
 }

@@ -68,10 +68,11 @@ const (
 // Request is a client's operation, sent by a gateway to a node. Every request
 // is idempotent, so a gateway repeats it until it has a reply.
 type Request struct {
-	// CallID, UID and Epoch are set by the router.
+	// CallID, UID, Epoch and Permit are set by the router.
 	CallID uint64 `cbor:"1,keyasint,omitempty"`
 	UID    UID    `cbor:"2,keyasint,omitempty"`
 	Epoch  uint64 `cbor:"3,keyasint,omitempty"`
+	Permit Permit `cbor:"15,keyasint,omitzero"`
 
 	Operation Operation `cbor:"4,keyasint,omitempty"`
 	// Key names the session in the directory: tenant, "/", session ID.
@@ -112,6 +113,8 @@ type Reply struct {
 	// Status and Turn are set with CodeOK, except for a delete.
 	Status Status   `cbor:"5,keyasint,omitzero"`
 	Turn   TurnInfo `cbor:"6,keyasint,omitzero"`
+	// PermitNumber is that of the request's Permit, which the node will not use again.
+	PermitNumber uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Status is the state of a live session.

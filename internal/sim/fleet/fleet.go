@@ -56,6 +56,7 @@ func newFleet(o options) *fleet {
 		m := f.addMember(wire.Member{Kind: wire.KindGateway, Name: fmt.Sprint("gateway-", index)})
 		m.router = router.New(m.ID, 1, m)
 		m.machine = m.router
+		m.router.SetRegistration(1)
 	}
 	f.publishMembers()
 	f.runFor(500 * time.Millisecond)

@@ -68,6 +68,13 @@ var mutations = []mutation{
 	{"rule 15: no gateway sweeps", detector{"gateway", "TestLostSessions"}, []edit{
 		{"gateway/sweeper.go", "s.sweepRecords(ctx)", ""},
 	}},
+	{"rule 16: call continues before the revocation", simulator, []edit{
+		{"router/call.go", "case call.withdrawnPermit > r.permits.revoked:", ""},
+		{"router/permit.go", "p.withdrawn > p.revoked &&", "false &&"},
+	}},
+	{"rule 16: another call's record replaces an unanswered create", simulator, []edit{
+		{"router/route.go", "call != answered && call.permit == 0", "call != answered"},
+	}},
 	{"token precedes the acknowledgement", simulator, []edit{
 		{"session/replicate.go", "o.isUnsent, o.gatewaysChanged = false, false",
 			"o.savedEvents = r.log.getEventCount(); h.deliverEvents(r); o.isUnsent, o.gatewaysChanged = false, false"},
