@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"github.com/caldera-inference/tandem/internal/certs"
 	"github.com/caldera-inference/tandem/internal/cluster"
 )
 
@@ -24,6 +27,7 @@ type etcdCluster struct {
 	directory    string
 	ports        cluster.PortSet
 	endpoints    []string
+	tlsConfig    *tls.Config
 	coordinators []*coordinatorProcess
 	client       *clientv3.Client
 }
@@ -43,6 +47,15 @@ func (e *etcdCluster) start(ctx context.Context) error {
 	if e.directory, err = os.MkdirTemp("", "fleetbench"); err != nil {
 		return err
 	}
+	tlsDirectory := filepath.Join(e.directory, "tls")
+	if err := certs.Issue(tlsDirectory, nil); err != nil {
+		return err
+	}
+	identity, err := certs.LoadIdentity(tlsDirectory, slog.Default())
+	if err != nil {
+		return err
+	}
+	e.tlsConfig = identity.NewClientConfig()
 	var peers []string
 	for index := range coordinatorCount {
 		e.endpoints = append(e.endpoints, e.ports.ReserveAddress())
@@ -54,7 +67,7 @@ func (e *etcdCluster) start(ctx context.Context) error {
 	for index, peer := range peers {
 		name, peerAddress, _ := strings.Cut(peer, "=")
 		coordinator := &coordinatorProcess{logPath: filepath.Join(e.directory, name+".log"), command: []string{
-			executable, "coordinator", "--name", name, "--data-dir", filepath.Join(e.directory, name),
+			executable, "coordinator", "--name", name, "--data-dir", filepath.Join(e.directory, name), "--tls-dir", tlsDirectory,
 			"--listen", e.endpoints[index], "--peer-listen", peerAddress, "--initial-cluster", strings.Join(peers, ","),
 		}}
 		if err := coordinator.restart(); err != nil {
@@ -62,7 +75,7 @@ func (e *etcdCluster) start(ctx context.Context) error {
 		}
 		e.coordinators = append(e.coordinators, coordinator)
 	}
-	if e.client, err = clientv3.New(clientv3.Config{Endpoints: e.endpoints, Logger: zap.NewNop()}); err != nil {
+	if e.client, err = clientv3.New(clientv3.Config{Endpoints: e.endpoints, TLS: e.tlsConfig, Logger: zap.NewNop()}); err != nil {
 		return err
 	}
 	_, err = e.waitForLeader(ctx)

@@ -80,9 +80,9 @@ func (f *fleet) measurePhase(label string, phase func() error) error {
 	return nil
 }
 
-func (f *fleet) startMembers(endpoints []string, memberCount int) error {
+func (f *fleet) startMembers(config directory.Config, memberCount int) error {
 	for index := range memberCount {
-		client, err := directory.Open(directory.Config{Endpoints: endpoints})
+		client, err := directory.Open(config)
 		if err != nil {
 			return err
 		}

@@ -1,4 +1,4 @@
-// Command fleetbench drives three coordinator processes on loopback with the
+// Command fleetbench drives three coordinator processes on loopback, over TLS, with the
 // directory load of a whole fleet, and prints how long each part takes.
 //
 //	go run ./internal/directory/fleetbench
@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/cli"
+	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/wire"
 )
 
@@ -23,6 +24,8 @@ const (
 	sessionsPerNode = 300 // owned and backed
 	nodesPerRack    = 40
 	reportInterval  = 30 * time.Second
+	// soakFailoverInterval separates the failovers of the final phase.
+	soakFailoverInterval = 500 * time.Millisecond
 	// outageDuration is how long a lost leader stays down. It exceeds the TTL of
 	// a registration, so a member that fails to renew elsewhere is counted.
 	outageDuration = 6 * time.Second
@@ -31,6 +34,7 @@ const (
 type options struct {
 	memberCount, recordCount, startRate, scatterWidth, repeatCount int
 	soakDuration                                                   time.Duration
+	scansRecords                                                   bool
 }
 
 func main() {
@@ -44,9 +48,10 @@ func main() {
 	flag.IntVar(&o.memberCount, "members", 2000, "members that register and watch the membership")
 	flag.IntVar(&o.recordCount, "records", 1_000_000, "idle session records")
 	flag.IntVar(&o.startRate, "start-rate", 2000, "sessions that start, and end, each second")
-	flag.IntVar(&o.scatterWidth, "scatter-width", 32, "members that take over the sessions of one node")
+	flag.IntVar(&o.scatterWidth, "scatter-width", 96, "members that take over the sessions of one node")
 	flag.IntVar(&o.repeatCount, "repeats", 3, "repetitions of each failover burst")
 	flag.DurationVar(&o.soakDuration, "soak", 5*time.Minute, "duration of the final phase, which reports the database size")
+	flag.BoolVar(&o.scansRecords, "scan", true, "scan all records before the final phase")
 	flag.Parse()
 	if err := runBenchmark(o); err != nil {
 		fmt.Fprintln(os.Stderr, "Error:", err)
@@ -69,7 +74,7 @@ func runBenchmark(o options) error {
 	defer f.stop()
 
 	if err := f.measurePhase(fmt.Sprintf("%d members register and see each other", o.memberCount), func() error {
-		return f.startMembers(etcd.endpoints, o.memberCount)
+		return f.startMembers(directory.Config{Endpoints: etcd.endpoints, TLS: etcd.tlsConfig}, o.memberCount)
 	}); err != nil {
 		return err
 	}
@@ -83,8 +88,10 @@ func runBenchmark(o options) error {
 	if err := measureFailovers(ctx, o, f, &etcd); err != nil {
 		return err
 	}
-	if err := f.measurePhase("scan all records", func() error { return scanRecords(ctx, f) }); err != nil {
-		return err
+	if o.scansRecords {
+		if err := f.measurePhase("scan all records", func() error { return scanRecords(ctx, f) }); err != nil {
+			return err
+		}
 	}
 	for range o.soakDuration / reportInterval {
 		leader, err := etcd.waitForLeader(ctx)
@@ -92,7 +99,7 @@ func runBenchmark(o options) error {
 			return err
 		}
 		label := fmt.Sprintf("soak: file %d MB, in use %d MB", leader.status.DbSize/1e6, leader.status.DbSizeInUse/1e6)
-		if err := f.measurePhase(label, func() error { return sleepFor(ctx, reportInterval) }); err != nil {
+		if err := f.measurePhase(label, func() error { return repeatNodeFailovers(o, f) }); err != nil {
 			return err
 		}
 	}
@@ -130,6 +137,24 @@ func measureFailovers(ctx context.Context, o options, f *fleet, etcd *etcdCluste
 			}
 		}
 	}
+	return nil
+}
+
+// repeatNodeFailovers fails over one node after another for reportInterval, so
+// that some failovers coincide with each part of a compaction.
+func repeatNodeFailovers(o options, f *fleet) error {
+	var longest time.Duration
+	for end := time.Now().Add(reportInterval); time.Now().Before(end); {
+		start := time.Now()
+		if err := f.failOver(sessionsPerNode, min(o.scatterWidth, o.memberCount)); err != nil {
+			return err
+		}
+		longest = max(longest, time.Since(start))
+		if err := sleepFor(f.lifetime, soakFailoverInterval); err != nil {
+			return err
+		}
+	}
+	fmt.Printf("longest failover of a node: %d ms\n", longest.Milliseconds())
 	return nil
 }
 
