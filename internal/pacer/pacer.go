@@ -31,10 +31,15 @@ func (b *Bucket) SetRate(now time.Duration, rate float64) {
 	b.rate = rate
 }
 
+// GetOverdraft returns the bytes by which the bucket is overdrawn.
+func (b *Bucket) GetOverdraft(now time.Duration) float64 {
+	b.Charge(now, 0)
+	return max(-b.balance, 0)
+}
+
 // GetDelay returns the time until the bucket is no longer overdrawn.
 func (b *Bucket) GetDelay(now time.Duration) time.Duration {
-	b.Charge(now, 0)
-	return time.Duration(max(-b.balance, 0) / b.rate * float64(time.Second))
+	return time.Duration(b.GetOverdraft(now) / b.rate * float64(time.Second))
 }
 
 const (

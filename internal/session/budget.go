@@ -52,6 +52,8 @@ type budget struct {
 	streamCount int
 	// windowBlocks bounds the blocks that are requested and not yet received.
 	windowBlocks int
+	// A log needs a grant from offerSize bytes on, and is split at fragmentSize.
+	offerSize, fragmentSize int
 	// sentPhases and receivedPhases are counted anew at each tick.
 	sentPhases, receivedPhases phaseHistogram
 }
@@ -60,10 +62,9 @@ type budget struct {
 type meter struct {
 	pacer.Bucket
 	lastSecond pacer.Window
-	// expected lists the admitted logs that may not have been charged yet.
-	expected []expectedLog
-	// isLogWaiting suspends requested blocks, to make room for a log.
-	isLogWaiting bool
+	// generated estimates the part of lastSecond that is tokens and their blocks.
+	generated pacer.Window
+	logMeter
 }
 
 func (m *meter) chargeMessage(now wire.Instant, byteCount int) {
@@ -82,6 +83,7 @@ func newBudget(config *Config) budget {
 		sent: meter{Bucket: paced}, received: meter{Bucket: paced}, liveSent: live, liveReceived: live,
 		tokenBytes: info.BlockSize/info.TokensPerBlock + tokenOverhead, streamCount: math.MaxInt32,
 		windowBlocks: int(min(rate*windowShare, maxWindowBytes)) / max(info.BlockSize, 1024),
+		offerSize:    max(int(rate*offerShare), minOfferSize), fragmentSize: max(int(min(rate*fragmentShare, maxFragmentSize)), minOfferSize),
 	}
 }
 
@@ -110,14 +112,16 @@ func (h *Host) chargeReceived(byteCount int) {
 }
 
 func (h *Host) chargeStep(tokenCount int) {
-	if h.isSendingUnbounded() {
-		h.budget.liveSent.Charge(h.now, tokenCount*h.config.BuddyCount*h.budget.tokenBytes)
+	byteCount := tokenCount * h.config.BuddyCount * h.budget.tokenBytes
+	if h.budget.sent.generated.Add(h.now, byteCount); h.isSendingUnbounded() {
+		h.budget.liveSent.Charge(h.now, byteCount)
 	}
 }
 
 func (h *Host) chargeLiveBlock() {
-	if h.isReceivingUnbounded() {
-		h.budget.liveReceived.Charge(h.now, h.config.Engine.TokensPerBlock*h.budget.tokenBytes)
+	byteCount := h.config.Engine.TokensPerBlock * h.budget.tokenBytes
+	if h.budget.received.generated.Add(h.now, byteCount); h.isReceivingUnbounded() {
+		h.budget.liveReceived.Charge(h.now, byteCount)
 	}
 }
 

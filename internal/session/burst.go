@@ -41,7 +41,7 @@ func (h *Host) countPhase(r *replica) {
 // largest burst is still within the budget.
 func (h *Host) tickBudget() {
 	b, limit := &h.budget, h.config.GetLinkBudget()
-	setRates := func(paced, live *pacer.Bucket, phases *phaseHistogram, requestedBlocks int) {
+	setRates := func(paced *meter, live *pacer.Bucket, phases *phaseHistogram, streamCount, requestedBlocks int) {
 		streamShare := min(phases.countTurns()*h.config.TokenRate*float64(b.tokenBytes)/limit, admittedShare)
 		// Between two steps, at least half of the budget repays what a burst overdrew.
 		speedup, burstBytes := 1.0, 0.0
@@ -50,12 +50,13 @@ func (h *Host) tickBudget() {
 		} else if h.config.TokenRate == 0 {
 			streamShare, burstBytes = minUnpacedShare, limit*liveBurstShare
 		}
+		paced.claimedBytes = int(min(float64(streamCount*b.tokenBytes)*h.config.TokenRate, liveShare*limit) + burstBytes)
 		burstBytes += (phases.computeBurst(speedup) + float64(requestedBlocks)) * float64(h.config.Engine.BlockSize)
 		share := min(max(pacedShare+burstShare+windowShare-burstBytes/limit, streamShare+minPacedShare), pacedShare)
 		paced.SetRate(h.now, limit*share)
 		live.SetRate(h.now, limit*share*liveShare/pacedShare)
 		*phases = phaseHistogram{}
 	}
-	setRates(&b.sent.Bucket, &b.liveSent, &b.sentPhases, 1)
-	setRates(&b.received.Bucket, &b.liveReceived, &b.receivedPhases, max(b.windowBlocks, len(h.transfers.sources)))
+	setRates(&b.sent, &b.liveSent, &b.sentPhases, h.totals.owned.streams*h.config.BuddyCount, 1)
+	setRates(&b.received, &b.liveReceived, &b.receivedPhases, h.totals.backed.streams, max(b.windowBlocks, len(h.transfers.sources)))
 }

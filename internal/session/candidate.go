@@ -52,30 +52,28 @@ func (h *Host) handlePrepare(from *peer, prepare *wire.Prepare) error {
 		return fmt.Errorf("prepare of record %+v on %+v: %w", prepare.Next, prepare.Base, wire.ErrMalformed)
 	}
 	r := h.replicas[prepare.Next.UID]
-	if offset := int(prepare.Offset); offset > 0 {
-		if r == nil || r.following == nil || r.record.Epoch != prepare.Base.Epoch || len(r.log.data) < offset {
-			from.Send(&wire.PrepareReply{UID: prepare.Next.UID, Attempt: prepare.Next.Attempt})
-			return nil
-		}
-		prepare.Entries = append(r.log.data[:offset:offset], prepare.Entries...)
-	}
-	log := &sessionLog{model: prepare.Model, seed: prepare.Seed, checkpoint: wire.Checkpoint{Gateways: prepare.Checkpoint.Gateways}}
-	if _, err := log.extend(prepare.Entries, &prepare.Checkpoint, h.config.Engine.TokensPerBlock); err != nil {
-		return err
-	}
 	if r == nil {
 		r = h.addReplica(prepare.Key, prepare.Next.UID)
 	}
+	defer h.releaseIfEmpty(r)
 	// Base was the directory's record, so it resolves earlier proposals (rule 7).
 	h.observeRecord(r, prepare.Base)
-	accepted := r.record.Epoch == prepare.Base.Epoch
-	if accepted && prepare.Learner {
-		accepted = h.acceptLearner(r, prepare, log)
-	} else if accepted {
-		accepted = h.acceptProposal(r, prepare, log)
+	reply, offset := wire.PrepareReply{UID: r.uid, Attempt: prepare.Next.Attempt}, int(prepare.Offset)
+	if r.record.Epoch == prepare.Base.Epoch && (offset == 0 || r.log != nil && len(r.log.data) >= offset) {
+		if offset > 0 {
+			prepare.Entries = append(r.log.data[:offset:offset], prepare.Entries...)
+		}
+		log := &sessionLog{model: prepare.Model, seed: prepare.Seed, checkpoint: wire.Checkpoint{Gateways: prepare.Checkpoint.Gateways}}
+		if _, err := log.extend(prepare.Entries, &prepare.Checkpoint, h.config.Engine.TokensPerBlock); err != nil {
+			return err
+		}
+		if prepare.Learner {
+			reply.Accepted = h.acceptLearner(r, prepare, log)
+		} else {
+			reply.Accepted = h.acceptProposal(r, prepare, log)
+		}
 	}
-	from.Send(&wire.PrepareReply{UID: r.uid, Attempt: prepare.Next.Attempt, Accepted: accepted})
-	h.releaseIfEmpty(r)
+	from.Send(&reply)
 	return nil
 }
 

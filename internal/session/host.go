@@ -28,6 +28,9 @@ type peerState struct {
 	isUnderloaded bool
 	outbound      blockSender
 	inbound       blockReceiver
+	// fragmentedLog is being sent to the peer, and fragments are those from it.
+	fragmentedLog *outgoingLog
+	fragments     wire.Assembler
 	hasLostFrames bool
 }
 
@@ -145,6 +148,9 @@ func (h *Host) Flush(now wire.Instant) wire.Instant {
 	next := min(h.ticks.Next, h.scheduleEngine())
 	h.sendAppends()
 	next = min(next, h.sendLogs(), h.grantOffers(), h.sendRequestedBlocks(), h.requestBlocks())
+	if len(h.unsent) > 0 {
+		next = now // appends were held back behind a log that is sent now
+	}
 	h.links.Flush()
 	h.recordDelays()
 	return next
@@ -193,6 +199,8 @@ func (l *linkHandler) HandleMessage(from *peer, message wire.Message) error {
 		h.handleBlockRequest(from, message)
 	case *wire.CorruptBlock:
 		h.handleCorruptBlock(from, message)
+	case *wire.Fragment:
+		return h.handleFragment(from, message)
 	case *wire.Offer:
 		h.handleOffer(from, message)
 	case *wire.Grant:
@@ -228,6 +236,7 @@ func (l *linkHandler) HandleMessage(from *peer, message wire.Message) error {
 // HandleLoss leaves a node's losses to the next tick. If the repeated messages are
 // lost too, they would otherwise be sent again after every round trip.
 func (l *linkHandler) HandleLoss(p *peer) {
+	p.State.fragments = wire.Assembler{}
 	if p.State.hasLostFrames = true; p.Member.Kind != wire.KindNode {
 		(*Host)(l).repeatLostMessages(p)
 	}
@@ -235,7 +244,7 @@ func (l *linkHandler) HandleLoss(p *peer) {
 
 // repeatLostMessages repeats whatever may have been in the lost frames.
 func (h *Host) repeatLostMessages(p *peer) {
-	h.repeatOffers(p)
+	h.restartLogs(p)
 	p.State.hasLostFrames = false
 	for _, r := range h.replicaList {
 		if r.change != nil && slices.Contains(r.change.unprepared, p.ID) {

@@ -61,6 +61,11 @@ type follower struct {
 	sentLength, ackedLength int
 	// needsFullAppend makes the next Append self-contained.
 	needsFullAppend bool
+	// queuedAppend waits for the link budget. The last such Append was sent at the
+	// run time appendQueuedUntil.
+	queuedAppend      *outgoingLog
+	appendQueuedUntil wire.Instant
+	reservedAt        wire.Instant
 	// pushedBlocks is the index after the last block that was sent unrequested.
 	pushedBlocks int
 	pushedAt     wire.Instant
@@ -167,11 +172,13 @@ func (h *Host) resynchronizePeer(r *replica, p *peer) {
 	o := r.owner
 	if f := o.findFollower(p); f != nil {
 		p.Send(&wire.Notice{Record: r.record})
-		f.sentLength, f.needsFullAppend = f.ackedLength, true
+		if f.sentLength, f.needsFullAppend = f.ackedLength, true; f.queuedAppend != nil {
+			f.queuedAppend, f.appendQueuedUntil = nil, h.getRunTime()
+		}
 		h.markUnsent(r)
 	}
 	if o.admission != nil && slices.Contains(o.admission.unanswered, p.ID) {
-		h.queueReserve(r, p.ID)
+		p.Send(&o.admission.reserve)
 	}
 	if o.move != nil && o.move.target == p.ID && o.findFollower(p) == nil {
 		h.cancelMove(r)

@@ -41,13 +41,20 @@ func (h *Host) sendAppends() {
 		o.lastIndex++
 		o.unsaved = append(o.unsaved, sentAppend{o.lastIndex, len(r.log.data), r.log.getEventCount(), h.now, h.getRunTime()})
 		for _, f := range o.followers {
-			h.pushBlocks(r, f)
+			if f.queuedAppend != nil {
+				continue
+			}
 			h.appendMessage = wire.Append{
 				UID: r.uid, Epoch: r.record.Epoch, Index: o.lastIndex, Offset: f.sentLength, Entries: r.log.data[f.sentLength:],
 				RequiredBlocks: r.log.requiredBlocks, Rebuilding: r.isRebuilding(),
 				HasGateways: f.needsFullAppend || o.gatewaysChanged, Checkpoint: r.log.checkpoint,
 			}
-			f.peer.Send(&h.appendMessage)
+			if len(h.appendMessage.Entries) >= h.budget.offerSize {
+				h.queueAppend(r, f, h.appendMessage)
+			} else {
+				h.pushBlocks(r, f)
+				f.peer.Send(&h.appendMessage)
+			}
 			f.sentLength, f.needsFullAppend = len(r.log.data), false
 		}
 		o.isUnsent, o.gatewaysChanged = false, false
@@ -59,7 +66,7 @@ func (h *Host) sendAppends() {
 // pushBlocks sends a buddy the blocks that generated tokens have completed.
 // Followers request all other blocks themselves.
 func (h *Host) pushBlocks(r *replica, f *follower) {
-	if f.isLearner || f.ack.Epoch == 0 {
+	if f.isLearner || f.ack.Epoch == 0 || f.queuedAppend != nil {
 		return
 	}
 	for index := max(f.pushedBlocks, f.ack.Frontier); index < r.log.requiredBlocks && r.hasBlock(index); index++ {
@@ -133,10 +140,11 @@ func (h *Host) handleReject(from *peer, reject *wire.Reject) {
 	}
 }
 
-// getAckDelay returns the age of the oldest Append that a buddy has not acknowledged.
+// getAckDelay returns the age of the oldest Append that a buddy has not
+// acknowledged, without the wait for the link budget.
 func (h *Host) getAckDelay(o *ownership, f *follower) time.Duration {
-	if sent := o.findUnsaved(f.ack.Index + 1); sent != nil {
-		return h.getRunTime() - sent.runTime
+	if sent := o.findUnsaved(f.ack.Index + 1); sent != nil && f.queuedAppend == nil {
+		return h.getRunTime() - max(sent.runTime, f.appendQueuedUntil)
 	}
 	return 0
 }
@@ -146,6 +154,11 @@ func (h *Host) tickFollowers(r *replica) {
 	policy := h.getPolicy(r.isUrgent() || len(o.unsaved) > 0)
 	for _, f := range o.followers {
 		f.peer.Watch(policy)
+		// The buddy must keep the capacity for a turn whose input waits for the budget.
+		if f.queuedAppend != nil && r.log.isRunning() && h.getRunTime()-f.reservedAt >= reservationDuration/4 {
+			f.reservedAt = h.getRunTime()
+			f.peer.Send(&wire.Reserve{UID: r.uid, BlockCount: uint32(h.countBlocks(r.log.getFinalTokenCount()))})
+		}
 		if f.pushedBlocks > f.ack.Frontier && h.getRunTime()-f.pushedAt >= pushRetryInterval && !f.peer.State.outbound.isInTransit(f.peer) {
 			f.pushedBlocks = 0
 			h.pushBlocks(r, f)

@@ -164,7 +164,7 @@ func (h *Host) admitTurn(r *replica, c *call) {
 		return
 	}
 	for _, f := range r.listBuddies() {
-		h.queueReserve(r, f.peer.ID)
+		f.peer.Send(&admission.reserve)
 	}
 	r.requested = true
 }

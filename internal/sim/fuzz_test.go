@@ -141,7 +141,8 @@ func FuzzFrames(f *testing.F) {
 	f.Add(uint8(1), wire.EncodeMessage(nil, &wire.BlockRequest{Count: math.MaxInt32, Ticket: math.MaxUint64}))
 	f.Add(uint8(2), wire.EncodeMessage(nil, &wire.Request{Operation: wire.OperationCreate, Key: "a", Model: "fake", MaxTokens: 1}))
 	f.Add(uint8(3), wire.EncodeMessage(nil, &wire.Fence{Key: "a", Record: wire.Record{UID: 1, Epoch: 9}}))
-	f.Add(uint8(4), wire.EncodeMessage(nil, &wire.Offer{ID: 1, Size: math.MaxUint32, Urgent: true}))
+	f.Add(uint8(4), wire.EncodeMessage(nil, &wire.Offer{ID: 1, Size: math.MaxUint32, Urgency: wire.UrgencyPaused}))
+	f.Add(uint8(6), wire.EncodeMessage(nil, &wire.Fragment{IsLast: true, Data: wire.EncodeMessage(nil, &wire.Fragment{IsLast: true})}))
 	f.Add(uint8(5), wire.EncodeMessage(nil, &wire.Grant{}))
 	f.Fuzz(func(t *testing.T, seed uint8, data []byte) {
 		runTampered(t, uint64(seed), func(w *world, frame []byte) []byte {

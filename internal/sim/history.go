@@ -32,6 +32,8 @@ type replicatedLog struct {
 	// eventEnds[i] is the length of entries after the event with ID i.
 	eventEnds []int
 	data      []byte
+	// entryEnds[i] is the position in data after entries[i].
+	entryEnds []int
 	// appendEnds maps Append.Index, and confirmed a member, to a length of entries.
 	appendEnds map[uint64]int
 	confirmed  map[wire.MemberID]int
@@ -44,6 +46,7 @@ func (l *replicatedLog) extendLog(offset int, data []byte) {
 		requireNoError(err)
 		if entry.Kind != wire.EntryBlock {
 			l.entries = append(l.entries, data[:len(data)-len(rest)])
+			l.entryEnds = append(l.entryEnds, len(l.data)+len(data)-len(rest))
 		}
 		if entry.IsEvent() {
 			l.eventEnds = append(l.eventEnds, len(l.entries))
@@ -77,7 +80,17 @@ func (w *world) observeMessage(from, to *process, message wire.Message) {
 	case *wire.Append:
 		log := w.findLog(from, m.UID, m.Epoch)
 		log.extendLog(m.Offset, m.Entries)
-		log.appendEnds[m.Index], log.confirmed[from.member.ID] = len(log.entries), len(log.entries)
+		log.appendEnds[m.Index], _ = slices.BinarySearch(log.entryEnds, m.Offset+len(m.Entries)+1)
+		log.confirmed[from.member.ID] = len(log.entries)
+	case *wire.Fragment:
+		w.counts["fragments sent"]++
+		if from.fragments[to] == nil {
+			from.fragments[to] = &wire.Assembler{}
+		}
+		assembled, err := from.fragments[to].AddFragment(m)
+		if requireNoError(err); assembled != nil {
+			w.observeMessage(from, to, assembled)
+		}
 	case *wire.Ack:
 		log := w.findLog(from, m.UID, m.Epoch)
 		log.confirmed[from.member.ID] = max(log.confirmed[from.member.ID], log.appendEnds[m.Index])
@@ -110,6 +123,10 @@ func (w *world) observePrepare(prepare *wire.Prepare) {
 			released: newTranscript(prepare.Model, prepare.Seed),
 		}
 		w.histories[next.UID] = h
+	}
+	// A learner can get entries while the buddy's Append still waits for the budget.
+	if prepare.Learner {
+		h.epochs[prepare.Base.Epoch].extendLog(0, prepare.Entries)
 	}
 	if id := (attemptID{next.Proposer, next.Attempt}); h.attempts[id] == nil {
 		log := &replicatedLog{eventEnds: []int{0}}

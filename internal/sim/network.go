@@ -134,8 +134,8 @@ func (p *process) redial(c *connection) {
 func (p *process) SendFrame(id wire.MemberID, frame []byte) {
 	w := p.world
 	frame = bytes.Clone(frame)
-	// A relay forwards a gateway's frames at once, whatever their size, so the link
-	// budget does not bound large ones; see docs/capacity.md.
+	// A gateway's requests are not replication, also when a node relays them. Small
+	// ones are counted nevertheless.
 	exemptSize := 0
 	if w.isTampered() {
 		frame = w.network.alterFrame(frame)

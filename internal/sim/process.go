@@ -39,6 +39,8 @@ type process struct {
 	connections map[wire.MemberID]*connection
 	members     []*wire.Member
 	lease       lease
+	// fragments joins what the process has sent to each peer, for the checks.
+	fragments map[*process]*wire.Assembler
 }
 
 // input is a call into the state machine. Inputs from one source stay in order.
@@ -54,7 +56,7 @@ func (w *world) newProcess(member wire.Member) *process {
 	// The low digits make an ID unique and recognizable in a trace.
 	member.ID = wire.MemberID(w.drawInt(1, 9)*1000 + len(w.processes))
 	p := &process{
-		world: w, member: member, connections: map[wire.MemberID]*connection{},
+		world: w, member: member, connections: map[wire.MemberID]*connection{}, fragments: map[*process]*wire.Assembler{},
 		clockOffset: 1000*time.Hour + w.drawOffset(time.Hour), clockRate: 0.98 + 0.04*w.random.Float64(),
 	}
 	w.processes[member.ID] = p

@@ -39,9 +39,9 @@ type scenario struct {
 	config                             session.Config
 	// isConstrained reports that slots, memory or link are too small for the workload.
 	isConstrained bool
-	// maxPadding bounds the bytes added to each turn's metadata, which make logs
-	// large enough to need a wire.Offer.
-	maxPadding int
+	// minPadding and maxPadding bound the bytes added to each turn's metadata, which make logs
+	// large enough to need a wire.Offer or a wire.Fragment.
+	minPadding, maxPadding int
 	// networkDelay and directoryDelay are the least one-way delays.
 	networkDelay, directoryDelay time.Duration
 	prefillTokenDuration         time.Duration
@@ -91,9 +91,7 @@ func (w *world) generateScenario() scenario {
 		config.AbandonTimeout = w.drawDuration(200*time.Millisecond, 3*time.Second)
 		config.IdleTimeout = w.drawDuration(200*time.Millisecond, 3*time.Second)
 	}
-	// Not on the constrained link, where a stream takes 7% of the budget for each
-	// buddy: streams that start just after a large log can exceed it.
-	if config.LinkGbps == 0.3 && w.drawBool(0.4) {
+	if config.LinkGbps <= 0.3 && w.drawBool(0.4) {
 		s.maxPadding = int(config.GetLinkBudget() * drawElement(w, 0.005, 0.02, 0.1))
 	}
 	s.config = config

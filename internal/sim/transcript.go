@@ -86,7 +86,7 @@ func (t *transcript) hasTurn(request *wire.Request) bool {
 		(request.After > 0 || t.model == request.Model && t.seed == request.Seed)
 }
 
-var bytesField = regexp.MustCompile(`(Entries|State|Input|Frame):\[[0-9 ]*\]`)
+var bytesField = regexp.MustCompile(`(Entries|State|Input|Frame|Data|Metadata):\[[0-9 ]*\]`)
 
 // formatMessage describes message for a trace, with byte slices as their lengths.
 func formatMessage(message wire.Message) string {

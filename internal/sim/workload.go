@@ -92,7 +92,7 @@ func (w *world) startCall(request wire.Request) {
 // startCallAt sends request to g. Its Metadata identifies the call.
 func (w *world) startCallAt(g *gateway, request wire.Request) {
 	index := len(w.workload.calls)
-	request.Metadata = strconv.AppendInt(nil, int64(index), 10)
+	request.Metadata = append(strconv.AppendInt(nil, int64(index), 10), make([]byte, w.minPadding)...)
 	if w.maxPadding > 0 && request.MaxTokens > 0 {
 		request.Metadata = append(request.Metadata, make([]byte, w.drawInt(0, w.maxPadding))...)
 	}

@@ -31,17 +31,29 @@ type Prepare struct {
 	Entries    []byte     `cbor:"9,keyasint,omitempty"`
 	Checkpoint Checkpoint `cbor:"10,keyasint,omitzero"`
 	// Offset is the position of Entries in the log. The receiver has the bytes
-	// before it as the sender's follower in epoch Base, or else refuses.
+	// before it from its own log of epoch Base, or else refuses.
 	Offset uint32 `cbor:"11,keyasint,omitempty"`
 }
 
-// Offer asks a node for room in its link budget, before a large Prepare or a
-// turn with a large input.
+// Urgency orders the logs that wait for the link budget.
+type Urgency uint8
+
+// The urgencies: no client waits, a request waits, and a live session is stopped.
+const (
+	UrgencyBackground Urgency = iota
+	UrgencyRequest
+	UrgencyPaused
+)
+
+// Urgencies lists the urgencies from the highest to the lowest.
+var Urgencies = [...]Urgency{UrgencyPaused, UrgencyRequest, UrgencyBackground}
+
+// Offer asks a node for room in its link budget, before a large Prepare, Append
+// or Fragment. Size 0 ends the offer with ID, whether or not its bytes were sent.
 type Offer struct {
-	ID   uint64 `cbor:"1,keyasint,omitempty"`
-	Size uint32 `cbor:"2,keyasint,omitempty"`
-	// Urgent reports that a client is waiting.
-	Urgent bool `cbor:"3,keyasint,omitempty"`
+	ID      uint64  `cbor:"1,keyasint,omitempty"`
+	Size    uint32  `cbor:"2,keyasint,omitempty"`
+	Urgency Urgency `cbor:"3,keyasint,omitempty"`
 }
 
 // Grant answers the Offer with ID once there is room.

@@ -147,8 +147,8 @@ func (r *FrameReader) ReadHeader(frame []byte) (Header, error) {
 }
 
 // ReadMessage returns the frame's next message, or nil after the last. An
-// Append, Ack, Events, BlockRequest or Relay aliases the frame and is valid
-// until the next call; the caller may keep any other message.
+// Append, Ack, Events, BlockRequest, Fragment or Relay aliases the frame and is
+// valid until the next call; the caller may keep any other message.
 func (r *FrameReader) ReadMessage() (Message, error) {
 	d := &r.decoder
 	if len(d.data) == 0 {

@@ -9,6 +9,7 @@ const (
 	kindAck
 	kindEvents
 	kindBlockRequest
+	kindFragment
 	kindRelay
 	kindPrepare
 	kindPrepareReply
@@ -34,6 +35,7 @@ func (*Append) getKind() kind       { return kindAppend }
 func (*Ack) getKind() kind          { return kindAck }
 func (*Events) getKind() kind       { return kindEvents }
 func (*BlockRequest) getKind() kind { return kindBlockRequest }
+func (*Fragment) getKind() kind     { return kindFragment }
 func (*Relay) getKind() kind        { return kindRelay }
 func (*Prepare) getKind() kind      { return kindPrepare }
 func (*PrepareReply) getKind() kind { return kindPrepareReply }
@@ -65,6 +67,8 @@ func newMessage(messageKind kind) Message {
 		return new(Events)
 	case kindBlockRequest:
 		return new(BlockRequest)
+	case kindFragment:
+		return new(Fragment)
 	case kindRelay:
 		return new(Relay)
 	case kindPrepare:

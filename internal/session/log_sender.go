@@ -1,0 +1,228 @@
+package session
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/wire"
+)
+
+const (
+	// A stream resumes within maxPause, even if its log then exceeds the budget. The
+	// last resumeDuration of that are for the swap and the first token.
+	maxPause         = 3 * time.Second
+	resumeDuration   = 600 * time.Millisecond
+	logRetryInterval = 5 * time.Millisecond
+)
+
+// outgoingLog is a Prepare, or a large Append, that waits for the budget of both
+// nodes. Each fragment of it needs the receiver's Grant, unless all of it is small.
+type outgoingLog struct {
+	replica *replica
+	target  wire.MemberID
+	// Either prepare or message and follower are set. message is what is sent.
+	prepare  *wire.Prepare
+	follower *follower
+	message  wire.Message
+	// size estimates the message's encoding until encoded is set. sentSize is the
+	// part of that which has been sent.
+	size, sentSize int
+	encoded        []byte
+	// blockSequence is the header that target must confirm first, or 0.
+	blockSequence uint64
+
+	queuedAt wire.Instant
+	// offerID is that of the Offer for the next fragment, or 0. Once it is granted,
+	// the fragment may be sent until grantedUntil.
+	offerID      uint64
+	offerUrgency wire.Urgency
+	grantedUntil wire.Instant
+}
+
+// queuePrepare sends target the part of prepare's log that it is not known to have.
+func (h *Host) queuePrepare(r *replica, target wire.MemberID, prepare *wire.Prepare) {
+	if slices.ContainsFunc(h.outgoingLogs, func(other *outgoingLog) bool { return other.prepare == prepare && other.target == target }) {
+		return
+	}
+	p, message := h.links.GetPeer(target), *prepare
+	// A later round of attempts does not rely on that knowledge, which may be outdated.
+	if prepare.Offset == 0 && !prepare.Learner && r.change.retryAt == 0 {
+		heldLength := min(r.getHeldLength(p), len(prepare.Entries))
+		message.Offset, message.Entries = uint32(heldLength), prepare.Entries[heldLength:]
+	}
+	queued := &outgoingLog{
+		replica: r, target: target, prepare: prepare, message: &message,
+		size: len(message.Entries) + len(message.Checkpoint.State), queuedAt: h.now,
+	}
+	if r.change != nil && r.change.probesCandidates {
+		h.sendBlockHeader(p, wire.BlockHeader{}, 0)
+		queued.blockSequence = p.State.outbound.sequence
+	}
+	h.outgoingLogs = append(h.outgoingLogs, queued)
+}
+
+// getHeldLength returns a length of the log that p has as a buddy of this epoch.
+func (r *replica) getHeldLength(p *peer) int {
+	switch delivered := r.log.checkpoint.Delivered; {
+	case !r.record.HasMember(p.ID):
+	case r.owner != nil:
+		return r.owner.findFollower(p).ackedLength
+	case delivered > 0:
+		return int(r.log.eventOffsets[delivered-1])
+	}
+	return 0
+}
+
+// queueAppend holds back f's later appends until message has been sent.
+func (h *Host) queueAppend(r *replica, f *follower, message wire.Append) {
+	message.Checkpoint.State = bytes.Clone(message.Checkpoint.State)
+	f.queuedAppend = &outgoingLog{replica: r, target: f.peer.ID, follower: f, message: &message, size: len(message.Entries), queuedAt: h.now}
+	h.outgoingLogs = append(h.outgoingLogs, f.queuedAppend)
+}
+
+func (l *outgoingLog) isNeeded() bool {
+	r := l.replica
+	if l.prepare != nil {
+		return r.isAttemptCurrent(l.prepare.Next.Attempt)
+	}
+	return r.owner != nil && l.follower.queuedAppend == l && slices.Contains(r.owner.followers, l.follower)
+}
+
+func (l *outgoingLog) getUrgency() wire.Urgency {
+	r := l.replica
+	switch {
+	case !r.isUrgent() || l.prepare != nil && l.prepare.Learner || l.prepare == nil && l.follower.isLearner:
+		return wire.UrgencyBackground
+	case l.prepare != nil && l.prepare.Base.Exists() || r.log.isRunning() && r.log.getOutputCount() > 0:
+		return wire.UrgencyPaused
+	}
+	return wire.UrgencyRequest
+}
+
+// isOverdue reports whether a paused session's log must be sent now to keep the
+// pause below maxPause, and it is the budget that has held it back.
+func (l *outgoingLog) isOverdue(now wire.Instant) bool {
+	deadline := l.queuedAt + maxPause
+	if r := l.replica; r.change != nil && r.log.isRunning() {
+		deadline = cmp.Or(r.change.failedAt, r.change.sealedAt) + maxPause
+	}
+	return now >= max(deadline-resumeDuration, l.queuedAt+resumeDuration) && now < deadline
+}
+
+// sendLogs sends what has room, by urgency and then in order, and returns when to
+// continue.
+func (h *Host) sendLogs() wire.Instant {
+	h.budget.sent.startLogPass()
+	if len(h.outgoingLogs) == 0 {
+		return never
+	}
+	for _, urgency := range wire.Urgencies {
+		h.outgoingLogs = slices.DeleteFunc(h.outgoingLogs, func(queued *outgoingLog) bool {
+			if !queued.isNeeded() {
+				h.restartLog(queued)
+				return true
+			}
+			return queued.getUrgency() == urgency && h.advanceLog(queued, urgency)
+		})
+	}
+	return h.now + logRetryInterval
+}
+
+// advanceLog offers or sends queued's next fragment, and reports whether all of it
+// has been sent.
+func (h *Host) advanceLog(queued *outgoingLog, urgency wire.Urgency) bool {
+	target, b := h.links.GetPeer(queued.target), &h.budget
+	size, current := min(queued.size-queued.sentSize, b.fragmentSize), target.State.fragmentedLog
+	switch {
+	case target.BlockEcho < queued.blockSequence:
+		return false
+	case urgency == wire.UrgencyPaused && queued.isOverdue(h.now):
+		size = queued.size
+	case queued.size > b.fragmentSize && current != nil && current != queued && current.isNeeded() && current.getUrgency() >= urgency:
+		return false
+	case !h.hasRoomForLog(&b.sent, size, urgency):
+		if queued.grantedUntil != 0 {
+			h.withdrawOffer(queued)
+		}
+		return false
+	case queued.size >= b.offerSize && h.now >= queued.grantedUntil:
+		if queued.offerID == 0 || queued.grantedUntil != 0 || urgency > queued.offerUrgency {
+			h.withdrawOffer(queued)
+			queued.offerID, queued.offerUrgency = h.allocateID(), urgency
+			target.Send(&wire.Offer{ID: queued.offerID, Size: uint32(size), Urgency: urgency})
+		}
+		return false
+	}
+	chargedBefore := h.counters.BytesSent
+	isComplete := h.sendFragment(queued, target, size)
+	if h.counters.BytesSent-chargedBefore < uint64(size) {
+		b.sent.pendingBytes += size // until the links are flushed
+	}
+	h.withdrawOffer(queued)
+	if !isComplete {
+		return h.advanceLog(queued, urgency)
+	}
+	if f := queued.follower; f != nil {
+		f.queuedAppend, f.appendQueuedUntil, f.needsFullAppend = nil, h.getRunTime(), true
+		h.markUnsent(queued.replica)
+	}
+	return true
+}
+
+// sendFragment sends up to size bytes of queued, and reports whether they were the last.
+func (h *Host) sendFragment(queued *outgoingLog, target *peer, size int) bool {
+	if queued.sentSize == 0 && size == queued.size {
+		target.Send(queued.message)
+		return true
+	}
+	if current := target.State.fragmentedLog; current != queued {
+		if current != nil {
+			h.restartLog(current)
+		}
+		target.State.fragmentedLog, queued.encoded = queued, wire.EncodeMessage(nil, queued.message)
+		queued.size = len(queued.encoded)
+	}
+	end := min(queued.sentSize+size, queued.size)
+	target.Send(&wire.Fragment{Offset: queued.sentSize, IsLast: end == queued.size, Data: queued.encoded[queued.sentSize:end]})
+	if queued.sentSize = end; end == queued.size {
+		target.State.fragmentedLog = nil
+	}
+	return end == queued.size
+}
+
+// withdrawOffer frees the room that the receiver keeps for queued, if any.
+func (h *Host) withdrawOffer(queued *outgoingLog) {
+	if queued.offerID != 0 {
+		h.links.GetPeer(queued.target).Send(&wire.Offer{ID: queued.offerID})
+		queued.offerID, queued.grantedUntil = 0, 0
+	}
+}
+
+// restartLog makes the receiver forget queued's offer and fragments.
+func (h *Host) restartLog(queued *outgoingLog) {
+	if h.withdrawOffer(queued); queued.sentSize > 0 {
+		target := h.links.GetPeer(queued.target)
+		target.Send(&wire.Fragment{})
+		target.State.fragmentedLog, queued.sentSize, queued.encoded = nil, 0, nil
+	}
+}
+
+// handleGrant counts the grant's duration from a time before it was sent.
+func (h *Host) handleGrant(from *peer, grant *wire.Grant) {
+	for _, queued := range h.outgoingLogs {
+		if queued.target == from.ID && queued.offerID == grant.ID {
+			queued.grantedUntil = from.GetEcho() + h.getGrantDuration()
+		}
+	}
+}
+
+// restartLogs follows a loss of frames to or from target.
+func (h *Host) restartLogs(target *peer) {
+	for _, queued := range h.outgoingLogs {
+		if queued.target == target.ID {
+			h.restartLog(queued)
+		}
+	}
+}
