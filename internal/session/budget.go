@@ -25,6 +25,8 @@ const (
 	// liveShare and liveBurstShare bound generation where admission does not.
 	liveShare      = 0.8
 	liveBurstShare = 0.05
+	// limitShare is the traffic of one second at which new blocks wait too.
+	limitShare = 0.96
 )
 
 const (
@@ -40,8 +42,8 @@ const (
 	minPacingDelay = 2 * time.Millisecond
 )
 
-// budget accounts the traffic between nodes. Tokens and their blocks never wait
-// for it; they are charged, and the logs and older blocks take what is left.
+// budget accounts the traffic between nodes. Tokens and their blocks normally
+// do not wait for it; they are charged, and the logs and older blocks take what is left.
 type budget struct {
 	sent, received meter
 	// liveSent and liveReceived count only generated tokens and their blocks.
@@ -137,7 +139,21 @@ func (h *Host) isReceivingUnbounded() bool {
 
 func (h *Host) getStepDelay() time.Duration { return h.budget.liveSent.GetDelay(h.now) }
 
-func (h *Host) isCongested() bool { return h.budget.liveReceived.GetDelay(h.now) > 0 }
+func (h *Host) isCongested() bool {
+	return h.budget.liveReceived.GetDelay(h.now) > 0 || h.isAboveLimit(&h.budget.received, 0)
+}
+
+// hasRoomForNewBlock reports whether r may generate a block, in addition to
+// blockCount that are about to be sent. Admitted streams have the room unless far
+// more of them than usual complete a block at once.
+func (h *Host) hasRoomForNewBlock(r *replica, blockCount int) bool {
+	byteCount := (blockCount + len(r.record.Buddies)) * h.config.Engine.BlockSize
+	return !h.isAboveLimit(&h.budget.sent, byteCount) && r.findBuddyWith(wire.LoadCongested) == nil
+}
+
+func (h *Host) isAboveLimit(m *meter, extraBytes int) bool {
+	return float64(m.lastSecond.GetTotal(h.now)+extraBytes) > limitShare*h.config.GetLinkBudget()
+}
 
 // getPacingTime returns when traffic that waits for m should be tried again.
 func (h *Host) getPacingTime(m *meter) wire.Instant {

@@ -14,9 +14,8 @@ const (
 	maxPrefillTokens = 4096
 	// slowCallFactor extends Config.EngineTimeout for opens and prefills.
 	slowCallFactor = 4
-	// maxCongestionDelay bounds a stream's wait for a congested buddy, whose budget
-	// the other owners could otherwise take every time.
-	maxCongestionDelay = 500 * time.Millisecond
+	// maxBlockDelay bounds a token's wait for the budget of the block that it completes.
+	maxBlockDelay = 2 * time.Second
 	// never is later than every timer.
 	never wire.Instant = math.MaxInt64
 )
@@ -51,6 +50,10 @@ func (r *replica) needsEngine() bool {
 func (h *Host) scheduleGeneration(r *replica) {
 	s := &h.scheduler
 	r.owner.generation.steppedRound, s.needsScan = 0, true
+	// Unpaced turns that start together would complete all their blocks together.
+	if tokensPerBlock := h.config.Engine.TokensPerBlock; h.config.TokenRate == 0 {
+		r.owner.generation.extraSteps = h.random.IntN(tokensPerBlock - r.log.contextTokens%tokensPerBlock)
+	}
 	if r.needsEngine() && !slices.Contains(s.running, r) {
 		s.running = append(s.running, r)
 	}
@@ -74,6 +77,7 @@ func (h *Host) scheduleEngine() wire.Instant {
 	s.running = slices.DeleteFunc(s.running, func(r *replica) bool { return !r.needsEngine() })
 	canStep := len(s.batch) == 0
 	var prefill *replica
+	chargedCount, blockCount := 0, 0
 	for _, r := range s.running {
 		g := &r.owner.generation
 		switch {
@@ -83,18 +87,27 @@ func (h *Host) scheduleEngine() wire.Instant {
 			h.openSequence(r)
 		case r.isRebuilding() || r.log.checkpoint.Cursor < r.log.contextTokens:
 			prefill = h.selectPrefill(prefill, r)
-		case g.steppedRound >= s.round || !h.canGenerate(r):
+		case g.steppedRound >= s.round && g.extraSteps == 0 || !h.canGenerate(r):
 		case !canStep:
 			s.needsScan = true
+		case h.completesBlock(r) && h.now-g.steppedAt < maxBlockDelay && !h.hasRoomForNewBlock(r, blockCount):
 		case s.steppedCount < h.config.MaxStreams || h.totals.owned.streams <= h.config.MaxStreams:
 			g.steppedRound, g.steppedAt = s.round, h.now
-			s.steppedCount++
+			if g.extraSteps > 0 {
+				g.extraSteps--
+			} else {
+				s.steppedCount++
+				chargedCount++
+			}
+			if h.completesBlock(r) {
+				blockCount += len(r.record.Buddies)
+			}
 			h.beginEngineCall(g.sequence)
 			s.batch = append(s.batch, g.sequence)
 		}
 	}
 	if canStep && len(s.batch) > 0 {
-		h.chargeStep(len(s.batch))
+		h.chargeStep(chargedCount)
 		h.environment.Step(s.batch)
 	}
 	if prefill != nil && s.prefilling == nil {
@@ -128,14 +141,17 @@ func (h *Host) startRound() wire.Instant {
 	return next
 }
 
+func (h *Host) completesBlock(r *replica) bool {
+	return (r.log.contextTokens+1)%h.config.Engine.TokensPerBlock == 0
+}
+
 // canGenerate reports whether the buddies could acknowledge another token soon.
 // In particular, a turn's first token waits until they have the input's blocks.
 func (h *Host) canGenerate(r *replica) bool {
 	log := r.log
 	for _, f := range r.listBuddies() {
 		hasInput := log.requiredBlocks == len(log.checksums) || f.ack.Frontier >= len(log.checksums)
-		mustYield := f.peer.Load.Has(wire.LoadCongested) && h.now-r.owner.generation.steppedAt < maxCongestionDelay
-		if f.ack.Epoch == 0 || !hasInput || mustYield {
+		if f.ack.Epoch == 0 || !hasInput {
 			return false
 		}
 	}

@@ -30,6 +30,8 @@ type generation struct {
 	// steppedRound is the scheduler's round in which the last token was generated.
 	steppedRound uint64
 	steppedAt    wire.Instant
+	// extraSteps may be taken without waiting for a round.
+	extraSteps int
 }
 
 func (g *generation) isBusy() bool { return g.sequence != nil && g.sequence.busy }

@@ -54,7 +54,7 @@ const (
 	LoadDraining
 	// LoadLeaving asks them to do so log-first.
 	LoadLeaving
-	// LoadCongested asks owners to generate nothing that the node must receive.
+	// LoadCongested asks owners to delay the new blocks that the node must receive.
 	LoadCongested
 )
 

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/wire"
+)
+
+// newSlowLinkWorld returns a world without a workload in which no second may exceed
+// the link budget, which is 38 blocks, and no client may wait for 3 s.
+func newSlowLinkWorld(seed uint64, tokenRate float64) *world {
+	w := newWorld(seed, nil)
+	w.mode, w.isConstrained, w.maxPadding, w.workload.isStopped = modeSingle, false, 0, true
+	w.nodeCount, w.rackCount, w.networkDelay = 4, 4, time.Millisecond
+	c := &w.config
+	c.BuddyCount, c.Engine.ExactRebuild, c.HoldUntilCopied, c.ScatterWidth = 1, true, false, 3
+	c.LinkGbps, c.TokenRate, c.MaxStreams, c.MemoryBytes = 0.05, tokenRate, 192, maxMemoryBlocks*nominalBlockSize
+	c.AbandonTimeout, c.IdleTimeout = time.Minute, time.Hour
+	return w
+}
+
+func TestSimultaneousBlocksKeepBudget(t *testing.T) {
+	for seed := range uint64(5) {
+		w := newSlowLinkWorld(seed, 0)
+		result := w.execute(func() {
+			w.startCluster()
+			for index := range 200 {
+				w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.Model, MaxTokens: 40})
+			}
+			w.checkLiveness()
+		})
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
+
+func TestLargeLogsKeepBudget(t *testing.T) {
+	// Each log is larger than a second's budget, or all of them together are.
+	for _, logs := range []struct {
+		count int
+		share float64
+	}{{1, 1.3}, {8, 0.3}} {
+		for seed := range uint64(10) {
+			w := newSlowLinkWorld(seed, 10)
+			w.minPadding = int(logs.share * w.config.GetLinkBudget())
+			result := w.execute(func() {
+				w.startCluster()
+				for index := range logs.count {
+					w.startCallAt(w.gateways[0], wire.Request{
+						Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.RandomModel, MaxTokens: 250,
+					})
+					w.runFor(time.Second)
+				}
+				w.runFor(2 * time.Second)
+				owner := w.processes[w.directory.records["0"].Owner].node
+				w.faults.count++
+				owner.terminate(false)
+				owner.restartAfter(5 * time.Second)
+				w.runFor(6 * time.Second)
+				if w.directory.records["0"].Epoch < 2 {
+					w.failCheck("no recovery", "session 0 is still in its first epoch")
+				}
+				w.checkLiveness()
+			})
+			if result.Violation != nil {
+				t.Errorf("%+v, seed %d: %v", logs, seed, result.Violation)
+			}
+		}
+	}
+}
