@@ -24,6 +24,8 @@ const (
 	directoryBatchSize = 100
 	// outputTokens keeps every turn running to the end of the simulation.
 	outputTokens = 20_000
+	// replicaBytes and logBytesPerToken estimate the heap, including its garbage.
+	replicaBytes, logBytesPerToken = 16 << 10, 12
 )
 
 type directoryRequest struct {
@@ -37,6 +39,8 @@ type fleet struct {
 	random *rand.Rand
 	now    wire.Instant
 	step   int
+	// generatingSince is the time of the first tokens.
+	generatingSince wire.Instant
 	// members is indexed by ID-1, and includes dead incarnations.
 	members []*member
 
@@ -47,6 +51,7 @@ type fleet struct {
 
 // newFleet returns a fleet in which every session is running and fully protected.
 func newFleet(o options) *fleet {
+	reserveHugePages(o.nodeCount * o.streamsPerNode * (1 + o.config.BuddyCount) * (replicaBytes + o.contextTokens/o.tokenScale*logBytesPerToken))
 	f := &fleet{options: o, random: rand.New(rand.NewPCG(1, 1)), now: time.Hour, records: map[string]wire.Record{}, measurement: newMeasurement()}
 	for index := range o.nodeCount {
 		f.startNode(fmt.Sprint("node-", index), fmt.Sprint("rack-", index%o.rackCount))
@@ -76,6 +81,7 @@ func newFleet(o options) *fleet {
 	}
 	f.runFor(300*time.Millisecond + time.Duration(o.contextTokens/o.tokenScale)*20*time.Microsecond) // prefill
 	f.preloadBlocks()
+	f.generatingSince = f.now
 	f.runFor(time.Second)
 	return f
 }

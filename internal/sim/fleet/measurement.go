@@ -27,6 +27,11 @@ type measurement struct {
 	directoryRequestCount                         int
 	repairingCount, peakRepairing, peakGenerating int
 	peakBudgetShare                               float64
+	bounds                                        repairBounds
+	// overloadDuration is the time during which a node had more running turns than
+	// slots, and unreservedCount the latest number of nodes without a takeover reserve.
+	overloadDuration time.Duration
+	unreservedCount  int
 }
 
 func newMeasurement() *measurement {
@@ -49,8 +54,15 @@ func (f *fleet) collectStats() {
 		}
 	})
 	r := f.measurement
-	r.repairingCount = 0
-	for _, m := range f.listNodes() {
+	r.repairingCount, r.unreservedCount = 0, 0
+	nodes := f.listNodes()
+	if slices.ContainsFunc(nodes, func(m *member) bool { return m.stats.Generating > f.config.MaxStreams }) {
+		r.overloadDuration += pollInterval
+	}
+	for _, m := range nodes {
+		if m.stats.Headroom < 0 {
+			r.unreservedCount++
+		}
 		r.repairingCount += m.stats.Repairing
 		r.peakRepairing, r.peakGenerating = max(r.peakRepairing, r.repairingCount), max(r.peakGenerating, m.stats.Generating)
 	}
@@ -71,10 +83,10 @@ func (f *fleet) finishMeasurement() {
 }
 
 func (r *measurement) String() string {
-	return fmt.Sprintf("affected=%d failovers=%d lost=%d rebuilds=%d pause=%v recovery=%v peak_repairing=%d "+
-		"heirs=%d max_inherited=%d max_generating=%d peak_budget_share=%.2f directory_requests=%d",
-		len(r.failedAt), r.failoverCount, r.errorCount, r.rebuildCount, r.longestPause, r.duration, r.peakRepairing,
-		len(r.inherited), findMaximum(r.inherited), r.peakGenerating, r.peakBudgetShare, r.directoryRequestCount)
+	return fmt.Sprintf("affected=%d failovers=%d lost=%d rebuilds=%d pause=%v recovery=%v holder_bound=%v even_bound=%v max_copies=%d peak_repairing=%d "+
+		"heirs=%d max_inherited=%d max_generating=%d overloaded=%v without_reserve=%d peak_budget_share=%.2f directory_requests=%d",
+		len(r.failedAt), r.failoverCount, r.errorCount, r.rebuildCount, r.longestPause, r.duration, r.bounds.holder, r.bounds.even, r.bounds.mostCopies, r.peakRepairing,
+		len(r.inherited), findMaximum(r.inherited), r.peakGenerating, r.overloadDuration, r.unreservedCount, r.peakBudgetShare, r.directoryRequestCount)
 }
 
 func findMaximum[K comparable](counts map[K]int) int {

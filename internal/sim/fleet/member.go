@@ -40,10 +40,10 @@ type member struct {
 	// phases holds the next prompts' positions within a block.
 	phases []int
 
-	isDead, refusesConnections, isDraining bool
-	flushAt                                wire.Instant
-	completions                            []func(wire.Instant)
-	directoryRequests                      []directoryRequest
+	isDead, isReplaced, refusesConnections, isDraining bool
+	flushAt                                            wire.Instant
+	completions                                        []func(wire.Instant)
+	directoryRequests                                  []directoryRequest
 
 	// Steps alternate between the two inboxes and the two buffers of sent frames.
 	// mutex guards the next step's inbox and receivedBytes.

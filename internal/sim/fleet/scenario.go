@@ -14,7 +14,7 @@ const (
 	recoveryTimeout = 30 * time.Minute
 )
 
-// scenarios inject faults. Dead nodes stay dead in the scenarios that follow.
+// scenarios inject faults. Dead nodes stay dead until a return or a restart.
 var scenarios = map[string]func(*fleet){
 	"crash":  func(f *fleet) { f.killNodes(f.shuffleNodes()[:1], true) },
 	"cutoff": func(f *fleet) { f.killNodes(f.shuffleNodes()[:1], false) },
@@ -28,12 +28,17 @@ var scenarios = map[string]func(*fleet){
 			f.runFor(250 * time.Millisecond)
 		}
 	},
+	// The dead nodes start again, and have -restart-interval to take load.
+	"return": func(f *fleet) {
+		f.startDeadNodes()
+		f.observeFor(f.restartInterval)
+	},
 	"restart":      func(f *fleet) { f.restartNodes(f.shuffleNodes()[:1]) },
 	"restart-rack": func(f *fleet) { f.restartNodes(f.selectRack()) },
 	"restart-fleet": func(f *fleet) {
 		for index := range f.rackCount {
 			f.restartNodes(f.listRackNodes(fmt.Sprint("rack-", index)))
-			f.runFor(f.restartInterval)
+			f.observeFor(f.restartInterval)
 		}
 	},
 }
@@ -73,6 +78,7 @@ func (f *fleet) killNodes(nodes []*member, refusesConnections bool) {
 			f.measurement.failedAt[sessionEpoch{key, record.Epoch}] = f.now
 		}
 	}
+	f.measurement.bounds = f.computeRepairBounds()
 }
 
 // restartNodes drains nodes together, and starts them again when all have finished.
@@ -83,10 +89,22 @@ func (f *fleet) restartNodes(nodes []*member) {
 	}
 	f.waitUntil(func() bool { return !slices.ContainsFunc(nodes, func(m *member) bool { return !m.host.IsDrained() }) })
 	f.killNodes(nodes, true)
-	for _, m := range nodes {
-		f.startNode(m.Name, m.Rack)
+	f.startDeadNodes()
+}
+
+func (f *fleet) startDeadNodes() {
+	for _, m := range f.members {
+		if m.isDead && !m.isReplaced {
+			m.isReplaced, m.refusesConnections = true, true
+			f.startNode(m.Name, m.Rack)
+		}
 	}
 	f.publishMembers()
+}
+
+func (f *fleet) observeFor(duration time.Duration) {
+	end := f.now + duration
+	f.waitUntil(func() bool { return f.now >= end })
 }
 
 // waitUntil updates the nodes' statistics before each call of isDone.

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/wire"
+)
+
+// payloadShare is the part of a full Ethernet frame that is not a header.
+const payloadShare = 1448.0 / 1514
+
+// repairBounds are lower bounds of the time to full protection, for one buddy.
+// A session is indivisible, because only its surviving member has its blocks.
+type repairBounds struct {
+	// holder is the time that the busiest survivor needs to send its sessions.
+	holder time.Duration
+	// even is that time if the sessions were spread evenly over all survivors.
+	even       time.Duration
+	mostCopies int
+}
+
+// computeRepairBounds must be called before the sessions of the dead nodes fail over.
+func (f *fleet) computeRepairBounds() repairBounds {
+	copyCounts, streamCounts, totalCopies := map[wire.MemberID]int{}, map[wire.MemberID]int{}, 0
+	for _, record := range f.records {
+		members := record.ListMembers()
+		survivors := slices.DeleteFunc(slices.Clone(members), func(id wire.MemberID) bool { return f.getMember(id).isDead })
+		if len(survivors) == 0 {
+			continue
+		}
+		if streamCounts[survivors[0]]++; len(survivors) < len(members) {
+			copyCounts[survivors[0]]++
+			totalCopies++
+		}
+	}
+	tokenBytes := float64(f.config.Engine.BlockSize) / fake.TokensPerBlock
+	contextBytes := tokenBytes * (float64(f.contextTokens/f.tokenScale) + f.config.TokenRate*(f.now-f.generatingSince).Seconds())
+	computeDuration := func(copyCount, streamCount int) time.Duration {
+		rate := f.config.GetLinkBudget()*payloadShare - float64(streamCount*f.config.BuddyCount)*f.config.TokenRate*tokenBytes
+		return time.Duration(float64(copyCount) * contextBytes / rate * float64(time.Second)).Round(pollInterval)
+	}
+	survivorCount := len(f.listNodes())
+	bounds := repairBounds{
+		even:       computeDuration((totalCopies+survivorCount-1)/survivorCount, len(f.records)/survivorCount),
+		mostCopies: findMaximum(copyCounts),
+	}
+	for id := range copyCounts {
+		bounds.holder = max(bounds.holder, computeDuration(copyCounts[id], streamCounts[id]))
+	}
+	return bounds
+}
