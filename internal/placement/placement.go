@@ -33,8 +33,8 @@ type Neighborhood struct {
 	SurvivorShare float64
 }
 
-// SelectNeighborhood ranks the nodes compatible with self by rendezvous hashing,
-// so a change of one member changes at most one partner.
+// SelectNeighborhood ranks the nodes compatible with self by rendezvous hashing
+// within each rack, so a change of one member changes at most one partner.
 func SelectNeighborhood(self *wire.Member, members []*wire.Member, scatterWidth int) Neighborhood {
 	var otherRack, sameRack []*wire.Member
 	rackSizes := map[string]int{self.Rack: 1}
@@ -56,14 +56,27 @@ func SelectNeighborhood(self *wire.Member, members []*wire.Member, scatterWidth 
 		otherRack, sameRack, largestRackSize = sameRack, nil, 1
 	}
 	selfHash := xxh3.HashString(self.Name)
-	rank := func(otherHash uint64) uint64 { return rankPartner(selfHash, otherHash) }
-	otherRack = selectLowest(otherRack, scatterWidth+spareCount, rank)
+	rank := func(member *wire.Member) uint64 { return rankPartner(selfHash, xxh3.HashString(member.Name)) }
+	otherRack = interleaveRacks(sortByKey(otherRack, rank), rackSizes, selfHash)
+	otherRack = slices.Clone(otherRack[:min(scatterWidth+spareCount, len(otherRack))])
 	partnerCount := min(scatterWidth, len(otherRack))
 	return Neighborhood{
 		Partners:      otherRack[:partnerCount],
-		Spares:        slices.Concat(otherRack[partnerCount:], selectLowest(sameRack, spareCount, rank)),
+		Spares:        slices.Concat(otherRack[partnerCount:], sortByKey(sameRack, rank)[:min(spareCount, len(sameRack))]),
 		SurvivorShare: max(1-float64(largestRackSize)/float64(nodeCount), 0.5),
 	}
+}
+
+// interleaveRacks orders ranked so that every prefix has each rack's best nodes, in
+// proportion to the rack's size. What a node shares with a rack, it inherits and
+// repairs when that rack fails.
+func interleaveRacks(ranked []*wire.Member, rackSizes map[string]int, selfHash uint64) []*wire.Member {
+	rackCounts := map[string]int{}
+	return sortByKey(ranked, func(member *wire.Member) float64 {
+		offset := float64(xxh3.HashStringSeed(member.Rack, selfHash)) / (1 << 64)
+		rackCounts[member.Rack]++
+		return (float64(rackCounts[member.Rack]) - offset) / float64(rackSizes[member.Rack])
+	})
 }
 
 // rankPartner gives one direction of each pair a low rank and the other a high
@@ -77,22 +90,21 @@ func rankPartner(selfHash, otherHash uint64) uint64 {
 	return pairHash
 }
 
-// selectLowest returns the count members whose name hashes rank lowest, in order.
-func selectLowest(members []*wire.Member, count int, rank func(nameHash uint64) uint64) []*wire.Member {
-	type ranked struct {
-		rank   uint64
+// sortByKey sorts members in place and returns them. It calls getKey once for each, in order.
+func sortByKey[Key cmp.Ordered](members []*wire.Member, getKey func(*wire.Member) Key) []*wire.Member {
+	type keyed struct {
+		key    Key
 		member *wire.Member
 	}
-	ranking := make([]ranked, len(members))
+	sorted := make([]keyed, len(members))
 	for index, member := range members {
-		ranking[index] = ranked{rank(xxh3.HashString(member.Name)), member}
+		sorted[index] = keyed{getKey(member), member}
 	}
-	slices.SortFunc(ranking, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })
-	selected := make([]*wire.Member, min(count, len(members)))
-	for index := range selected {
-		selected[index] = ranking[index].member
+	slices.SortFunc(sorted, func(a, b keyed) int { return cmp.Compare(a.key, b.key) })
+	for index := range sorted {
+		members[index] = sorted[index].member
 	}
-	return selected
+	return members
 }
 
 // SelectPreferredNodes returns every node, starting with the preferredCount on
@@ -110,7 +122,7 @@ func SelectPreferredNodes(gateway wire.MemberID, members []*wire.Member) (nodes 
 			}
 		}
 	}
-	nodes = selectLowest(nodes, len(nodes), func(nameHash uint64) uint64 { return nameHash })
+	sortByKey(nodes, func(node *wire.Member) uint64 { return xxh3.HashString(node.Name) })
 	start := gatewayIndex * len(nodes) / gatewayCount
 	windowCount := max(gatewaysPerNode, (minPreferredCount*gatewayCount+len(nodes)-1)/max(len(nodes), 1))
 	end := (gatewayIndex + windowCount) * len(nodes) / gatewayCount

@@ -39,10 +39,31 @@ func TestPartnersAreBoundedAndOnOtherRacks(t *testing.T) {
 
 func TestLossOfOneNodeChangesOnePartner(t *testing.T) {
 	nodes := generateNodes(100, 10)
-	self, before := nodes[0], SelectNeighborhood(nodes[0], nodes, 16).Partners
-	nodes = slices.DeleteFunc(nodes, func(node *wire.Member) bool { return node == before[0] })
-	if after := SelectNeighborhood(self, nodes, 16).Partners; !slices.Equal(after[:15], before[1:]) {
-		t.Fatalf("partners changed from %v to %v", before, after)
+	before := SelectNeighborhood(nodes[0], nodes, 16).Partners
+	for index := 1; index < len(nodes); index++ {
+		after := SelectNeighborhood(nodes[0], slices.Delete(slices.Clone(nodes), index, index+1), 16).Partners
+		if added := slices.DeleteFunc(after, func(node *wire.Member) bool { return slices.Contains(before, node) }); len(added) > 1 {
+			t.Fatalf("the loss of %s added %d partners", nodes[index].Name, len(added))
+		}
+	}
+}
+
+func TestPartnersAreSpreadInProportionToRackSize(t *testing.T) {
+	nodes, choiceCount := generateNodes(401, 10), 0
+	nodes[400].Rack = "single"
+	for _, node := range nodes[:400] {
+		rackCounts := map[string]int{}
+		for _, partner := range SelectNeighborhood(node, nodes, 18).Partners {
+			rackCounts[partner.Rack]++
+		}
+		choiceCount += rackCounts["single"]
+		delete(rackCounts, "single")
+		if counts := slices.Collect(maps.Values(rackCounts)); len(counts) != 9 || slices.Max(counts) > 2 {
+			t.Fatalf("%s has partners on racks %v, expected at most 2 on each of 9", node.Name, rackCounts)
+		}
+	}
+	if choiceCount > 2*18 {
+		t.Fatalf("the only node of its rack is the partner of %d nodes, expected about 18", choiceCount)
 	}
 }
 

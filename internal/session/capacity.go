@@ -1,6 +1,7 @@
 package session
 
 import (
+	"maps"
 	"math"
 
 	"github.com/caldera-inference/tandem/internal/wire"
@@ -31,6 +32,13 @@ type failureDomain struct {
 	node wire.MemberID
 }
 
+// domainTotals sums the sessions that the node shares with one failureDomain.
+type domainTotals struct {
+	// After the domain's loss the node would generate backedStreams more turns, and
+	// have to send sharedBlocks to new buddies.
+	backedStreams, sharedBlocks int
+}
+
 // share is a number of blocks and of running turns.
 type share struct{ blocks, streams int }
 
@@ -44,10 +52,18 @@ type usage struct {
 	share
 	isRetained bool
 	isOwned    bool
-	// domain is the owner's, if that is another node.
-	domain failureDomain
-	// followers are the nodes that get an owned session's blocks.
-	followers [3]*peer
+	// peers are the followers of an owned session, or else its owner, and domains
+	// are theirs.
+	peers   [3]*peer
+	domains [3]*domainTotals
+}
+
+// getOwnerDomain returns nil unless another node is the owner.
+func (u *usage) getOwnerDomain() *domainTotals {
+	if u.isOwned {
+		return nil
+	}
+	return u.domains[0]
 }
 
 // totals sums the usage of all replicas.
@@ -56,9 +72,9 @@ type totals struct {
 	idleCount      int
 	retainedBlocks int
 	heldBlocks     int
-	// backedByDomain counts running turns, and inheritable is its maximum.
-	backedByDomain map[failureDomain]int
-	inheritable    int
+	domains        map[failureDomain]*domainTotals
+	// inheritable is the largest backedStreams.
+	inheritable int
 }
 
 // countBlocks returns the blocks to reserve for a context of tokenCount tokens.
@@ -75,11 +91,26 @@ func (h *Host) getFreeBlocks() int {
 	return h.getMemoryBlocks() - h.totals.owned.blocks - h.totals.backed.blocks
 }
 
-func (h *Host) getDomain(owner *wire.Member) failureDomain {
-	if owner.Rack == h.config.Self.Rack {
-		return failureDomain{node: owner.ID}
+func (h *Host) getDomain(p *peer) *domainTotals {
+	if p.State.domain == nil {
+		key := failureDomain{rack: p.Member.Rack}
+		if key.rack == h.config.Self.Rack {
+			key = failureDomain{node: p.ID}
+		}
+		if h.totals.domains[key] == nil {
+			h.totals.domains[key] = &domainTotals{}
+		}
+		p.State.domain = h.totals.domains[key]
 	}
-	return failureDomain{rack: owner.Rack}
+	return p.State.domain
+}
+
+// resetDomains forgets the unused domains, and which one each peer is in.
+func (h *Host) resetDomains() {
+	maps.DeleteFunc(h.totals.domains, func(_ failureDomain, domain *domainTotals) bool { return domain.sharedBlocks == 0 })
+	for _, p := range h.links.ListPeers() {
+		p.State.domain = nil
+	}
 }
 
 func (h *Host) computeUsage(r *replica) usage {
@@ -110,15 +141,19 @@ func (h *Host) computeUsage(r *replica) usage {
 	if r.owner != nil && r.owner.admission != nil {
 		raiseClaim(int(r.owner.admission.reserve.BlockCount), true)
 	}
+	setPeer := func(index int, id wire.MemberID) {
+		u.peers[index] = h.links.GetPeer(id)
+		u.domains[index] = h.getDomain(u.peers[index])
+	}
 	if u.isOwned = record.Owner == h.self || record.Owner == 0; !u.isOwned {
-		u.domain = h.getDomain(h.links.GetPeer(record.Owner).Member)
+		setPeer(0, record.Owner)
 		return u
 	}
 	for index, buddy := range record.Buddies {
-		u.followers[index] = h.links.GetPeer(buddy)
+		setPeer(index, buddy)
 	}
 	if r.owner != nil && r.owner.move != nil && !record.HasMember(r.owner.move.target) {
-		u.followers[len(record.Buddies)] = h.links.GetPeer(r.owner.move.target)
+		setPeer(len(record.Buddies), r.owner.move.target)
 	}
 	return u
 }
@@ -134,14 +169,16 @@ func (t *totals) add(u *usage, sign int) {
 		t.owned.add(u.share, sign)
 	default:
 		t.backed.add(u.share, sign)
-		if t.backedByDomain[u.domain] += sign * u.streams; t.backedByDomain[u.domain] == 0 {
-			delete(t.backedByDomain, u.domain)
-		}
+		u.domains[0].backedStreams += sign * u.streams
 	}
 	t.idleCount += sign * (1 - u.streams)
-	for _, p := range u.followers {
-		if p != nil {
-			p.State.shared.add(u.share, sign)
+	for index, p := range u.peers {
+		if p == nil {
+			break
+		}
+		p.State.sharedBlocks += sign * u.blocks
+		if u.domains[index].sharedBlocks += sign * u.blocks; u.isOwned {
+			p.State.followedStreams += sign * u.streams
 		}
 	}
 }
@@ -155,8 +192,8 @@ func (h *Host) updateUsage(r *replica) {
 	t.add(&r.usage, -1)
 	t.add(&updated, 1)
 	r.usage, t.inheritable = updated, 0
-	for _, count := range t.backedByDomain {
-		t.inheritable = max(t.inheritable, count)
+	for _, domain := range t.domains {
+		t.inheritable = max(t.inheritable, domain.backedStreams)
 	}
 }
 
@@ -189,16 +226,21 @@ func (h *Host) getLimits(priority wire.Priority) limits {
 	return l
 }
 
+// getStreamLimit returns the number of turns that the node can generate at the token rate.
+func (h *Host) getStreamLimit() int {
+	return min(h.config.MaxStreams, h.budget.streamCount/h.config.BuddyCount)
+}
+
 // claimCapacity updates r's usage and returns the resource, if any, that its
 // growth exhausts. The caller then reverts its change.
 func (h *Host) claimCapacity(r *replica, priority wire.Priority) Cause {
 	before, t := r.usage, &h.totals
 	h.updateUsage(r)
 	l := h.getLimits(priority)
-	addsStream := r.usage.streams > 0 && (before.streams == 0 || r.usage.domain != before.domain)
+	addsStream := r.usage.streams > 0 && (before.streams == 0 || r.usage.getOwnerDomain() != before.getOwnerDomain())
 	afterTakeover := t.owned.streams + t.inheritable
-	if !r.usage.isOwned {
-		afterTakeover = t.owned.streams + t.backedByDomain[r.usage.domain]
+	if domain := r.usage.getOwnerDomain(); domain != nil {
+		afterTakeover = t.owned.streams + domain.backedStreams
 	}
 	switch {
 	case priority == wire.PriorityNew && h.isDraining():
@@ -227,7 +269,14 @@ func (h *Host) getLoad(p *peer) wire.Load {
 	load := wire.Load{Generating: t.owned.streams, FreeBlocks: h.getFreeBlocks(), MissingBlocks: h.transfers.missingBlocks}
 	load.FreeSlots = min(l.slots, l.sentStreams) - t.owned.streams
 	if p.Member.Kind == wire.KindNode {
-		load.FreeSlots = min(load.FreeSlots-t.backedByDomain[h.getDomain(p.Member)], l.receivedStreams-t.backed.streams)
+		domain, spareSlots := h.getDomain(p), h.getStreamLimit()-t.owned.streams
+		load.FreeSlots = min(load.FreeSlots-domain.backedStreams, l.receivedStreams-t.backed.streams)
+		if load.SharedBlocks = domain.sharedBlocks; domain.backedStreams > spareSlots {
+			load.Flags |= wire.LoadOvercommitted
+		}
+		if t.inheritable >= spareSlots {
+			load.Flags |= wire.LoadFull
+		}
 	} else {
 		load.FreeSlots -= t.inheritable
 	}

@@ -28,15 +28,19 @@ const (
 // activity counts work in progress; each tick counts it anew.
 type activity struct {
 	backgroundChanges int
-	moves             int
+	// handovers counts the moves that give away a running turn.
+	moves, handovers int
+	// repairs counts the owned sessions without full protection, and unsentBlocks the
+	// older blocks that buddies and learners lack.
+	repairs, unsentBlocks int
 	// withdrawnCreations counts creations that the directory has left unresolved.
 	withdrawnCreations int
 	// suspicionChanged makes the next Flush look for failed members.
 	suspicionChanged bool
-	nextRebalanceAt  wire.Instant
+	plans            link.Schedule
 }
 
-func (a *activity) startTick() { a.backgroundChanges, a.moves, a.withdrawnCreations = 0, 0, 0 }
+func (a *activity) startTick() { *a = activity{suspicionChanged: a.suspicionChanged, plans: a.plans} }
 
 func (a *activity) admitBackgroundChange() bool {
 	a.backgroundChanges++

@@ -114,6 +114,8 @@ const (
 	CauseEngineStuck  Cause = "engine_stuck"
 	CauseDrain        Cause = "drain"
 	CauseRebalance    Cause = "rebalance"
+	CauseOverload     Cause = "overload" // the owner has more running turns than slots
+	CauseBacklog      Cause = "backlog"  // the new buddy has too many other copies to receive
 	CauseSameRack     Cause = "same_rack"
 	CauseAddBuddy     Cause = "add_buddy"
 	CauseCompleteCopy Cause = "complete_copy" // a node that has the blocks is available

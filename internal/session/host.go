@@ -23,8 +23,11 @@ import (
 type peerState struct {
 	// readers holds a gateway's readers by call ID.
 	readers map[uint64]*reader
-	// shared sums the owned sessions that a node follows.
-	shared        share
+	// followedStreams counts the owned running turns that a node follows, and
+	// sharedBlocks the blocks that either of the two nodes follows of the other.
+	followedStreams, sharedBlocks int
+	// domain caches Host.getDomain until the membership changes.
+	domain        *domainTotals
 	isUnderloaded bool
 	outbound      blockSender
 	inbound       blockReceiver
@@ -89,7 +92,7 @@ func NewHost(config Config, environment Environment) *Host {
 		random:         rand.New(rand.NewPCG(config.Seed, uint64(config.Self.ID))),
 		replicas:       map[wire.UID]*replica{},
 		directoryCalls: map[uint64]directoryCall{},
-		totals:         totals{backedByDomain: map[failureDomain]int{}},
+		totals:         totals{domains: map[failureDomain]*domainTotals{}},
 		budget:         newBudget(&config),
 	}
 	h.links = link.NewTable[peerState](h.self, (*meteredNetwork)(h), (*linkHandler)(h))

@@ -19,7 +19,8 @@ const (
 // move is a planned reconfiguration. It starts only once its target has every
 // block, so the session keeps full protection. If target is a buddy, it becomes
 // the owner and the owner a buddy. Otherwise target first copies the session as
-// a learner, and then replaces the buddy with ID replaced.
+// a learner, and then replaces the buddy with ID replaced. With CauseBacklog that
+// buddy lacks the older blocks too, so the move waits only for the log.
 type move struct {
 	cause            Cause
 	target, replaced wire.MemberID
@@ -38,15 +39,16 @@ type move struct {
 
 func (h *Host) startHandover(r *replica, cause Cause, target *follower) {
 	r.owner.move = &move{cause: cause, target: target.peer.ID}
-	h.activity.moves++
-	h.markUnsent(r) // its acknowledgement advances the move
+	h.countMove(r)
+	target.peer.Load.Generating += r.usage.streams // The target's next frame corrects this estimate.
+	h.markUnsent(r)                                // its acknowledgement advances the move
 }
 
 // startReplacement copies the session to target. replaced is 0 to add a buddy.
 func (h *Host) startReplacement(r *replica, cause Cause, priority wire.Priority, target, replaced wire.MemberID) {
 	m := &move{cause: cause, target: target, replaced: replaced, attempt: h.allocateID(), preparedLength: len(r.log.data)}
 	r.owner.move = m
-	h.activity.moves++
+	h.countMove(r)
 	prepare := r.newPrepare(wire.Record{UID: r.uid, Proposer: h.self, Attempt: m.attempt}, priority)
 	prepare.Learner = true
 	h.queuePrepare(r, target, prepare)
@@ -79,14 +81,39 @@ func (h *Host) cancelMove(r *replica) {
 	h.updateUsage(r)
 }
 
+func (h *Host) countMove(r *replica) {
+	a, m := &h.activity, r.owner.move
+	if a.moves++; m.attempt == 0 {
+		a.handovers += r.usage.streams
+	} else if m.cause == CauseBacklog {
+		return // it replaces a copy that is counted
+	} else if f := r.owner.findFollower(h.links.GetPeer(m.target)); f != nil && f.ack.Epoch > 0 {
+		a.unsentBlocks += f.ack.MissingBlocks
+	} else {
+		a.unsentBlocks += len(r.blocks)
+	}
+}
+
+// isMoveObsolete reports whether the repair that the move was to shorten has ended,
+// or is nearer to its end than the move's copy would be.
+func (h *Host) isMoveObsolete(r *replica) bool {
+	switch m := r.owner.move; {
+	case r.change != nil:
+	case m.cause == CauseCompleteCopy:
+		return !h.isRepairing(r)
+	case m.cause == CauseBacklog:
+		return r.findBuddy(func(f *follower) bool { return f.peer.ID == m.replaced && f.ack.MissingBlocks > len(r.blocks)/2 }) == nil
+	}
+	return false
+}
+
 func (h *Host) tickMove(r *replica) {
 	o, m := r.owner, r.owner.move
-	h.activity.moves++
+	h.countMove(r)
 	target := h.links.GetPeer(m.target)
 	target.Watch(h.getPolicy(true))
 	f := o.findFollower(target)
-	isObsolete := m.cause == CauseCompleteCopy && r.change == nil && !h.isRepairing(r)
-	if isObsolete || h.isUnusable(target) || target.Load.Has(wire.LoadDraining) || f != nil && f.rejected {
+	if h.isMoveObsolete(r) || h.isUnusable(target) || target.Load.Has(wire.LoadDraining) || f != nil && f.rejected {
 		h.cancelMove(r)
 		return
 	}
@@ -105,7 +132,8 @@ func (h *Host) tickMove(r *replica) {
 func (h *Host) advanceMove(r *replica) {
 	o, m := r.owner, r.owner.move
 	target := o.findFollower(h.links.GetPeer(m.target))
-	if r.change != nil || target == nil || !target.isComplete() || target.ack.Frontier+maxUnsavedAppends < len(r.log.checksums) {
+	if r.change != nil || target == nil || target.ack.Epoch == 0 || target.ack.Frontier+maxUnsavedAppends < len(r.log.checksums) ||
+		!target.isComplete() && (m.cause != CauseBacklog || h.isMoveObsolete(r)) {
 		return
 	}
 	if m.readySince == 0 {
@@ -146,7 +174,7 @@ func (h *Host) swapBuddy(r *replica, cause Cause, target, replaced wire.MemberID
 func (h *Host) swapOwner(r *replica, cause Cause, target wire.MemberID) {
 	buddies := append(removeMember(slices.Clone(r.record.Buddies), target), h.self)
 	priority := wire.PriorityRepair
-	if cause == CauseRebalance && h.totals.owned.streams <= h.config.MaxStreams {
+	if cause == CauseRebalance {
 		priority = wire.PriorityTurn
 	}
 	h.startReconfiguration(r, &reconfiguration{cause: cause, priority: priority}, target, buddies)

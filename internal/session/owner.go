@@ -156,6 +156,10 @@ func (h *Host) tickRepair(r *replica) {
 	o := r.owner
 	switch {
 	case h.isRepairing(r):
+		h.activity.repairs++
+		for _, f := range r.listBuddies() {
+			h.activity.unsentBlocks += f.ack.MissingBlocks
+		}
 		if o.repairingSince == 0 {
 			o.repairingSince = h.now
 		}

@@ -15,16 +15,20 @@ const minActiveWidth = 8
 // Penalties order the candidates for buddy. Each outweighs all smaller ones
 // together, and the candidate's load, which is below penaltyInactive.
 const (
-	penaltyInactive   = 8 << iota // beyond the active width
-	penaltyFull                   // reports no free slot
-	penaltySharedRack             // on the rack of another member
-	penaltyUnreliable             // recently suspected, not answering, or on a failed node's rack
-	penaltyOneRack                // would leave all members on one rack
+	penaltyInactive   = 16 << iota // beyond the active width
+	penaltyFull                    // reports no free slot
+	penaltySharedRack              // on the rack of another member
+	penaltyUnreliable              // recently suspected, not answering, or on a failed node's rack
+	penaltyOneRack                 // would leave all members on one rack
 )
 
 // forcedSlotCost replaces penaltyFull in a repair or drain, which would otherwise
 // send every copy to the one node that has just started.
 const forcedSlotCost = 0.15
+
+// excessShareCost applies to a partner that already follows its share of
+// Config.MaxStreams, so that an even spread over racks does not overload one pair.
+const excessShareCost = 0.1
 
 // neighborhood is the node's part of the membership.
 type neighborhood struct {
@@ -40,6 +44,7 @@ type neighborhood struct {
 func (h *Host) SetMembers(now wire.Instant, members []*wire.Member) {
 	h.setTime(now)
 	h.links.SetMembers(members)
+	h.resetDomains()
 	selected := placement.SelectNeighborhood(&h.config.Self, members, h.config.ScatterWidth)
 	n := &h.neighborhood
 	n.partners, n.spares, n.survivorShare = nil, selected.Spares, selected.SurvivorShare
@@ -77,16 +82,19 @@ type buddySearch struct {
 	failed *wire.Member
 	// maxPenalty is the smallest penalty that disqualifies a candidate.
 	maxPenalty float64
+	// isForced permits a candidate without a free slot, in a repair or drain.
+	isForced bool
+	// backlogLimit, unless 0, is the number of missing blocks that disqualifies a candidate.
+	backlogLimit int
 }
 
-// isForced reports whether an existing session must take any candidate.
-func (s *buddySearch) isForced(r *replica) bool {
-	return r.record.Exists() && s.maxPenalty > penaltyOneRack
-}
+// forcedSearch accepts any candidate that has the memory.
+var forcedSearch = buddySearch{maxPenalty: 2 * penaltyOneRack, isForced: true}
 
 // selectBuddies keeps the usable buddies of change.next and adds others.
 func (h *Host) selectBuddies(r *replica, change *reconfiguration) []wire.MemberID {
-	search := buddySearch{excluded: change.rejected, failed: change.failed, maxPenalty: 2 * penaltyOneRack}
+	search := forcedSearch
+	search.excluded, search.failed, search.isForced = change.rejected, change.failed, r.record.Exists()
 	search.kept = slices.DeleteFunc(slices.Clone(change.next.Buddies), func(id wire.MemberID) bool {
 		return slices.Contains(change.rejected, id) || h.isUnusable(h.links.GetPeer(id))
 	})
@@ -118,6 +126,7 @@ func (h *Host) selectBuddy(r *replica, search *buddySearch) *peer {
 		// A node that has just reported being full is not sent a log to refuse.
 		isFull := p.Load.FreeBlocks < r.usage.blocks || !r.record.Exists() && p.Load.FreeSlots <= 0
 		if slices.Contains(search.kept, p.ID) || slices.Contains(search.excluded, p.ID) ||
+			search.backlogLimit > 0 && p.Load.MissingBlocks >= search.backlogLimit ||
 			isFull && p.IsReachable() && p.GetSilence() < retryInterval && !r.record.HasMember(p.ID) {
 			return
 		}
@@ -142,18 +151,19 @@ func (h *Host) selectBuddy(r *replica, search *buddySearch) *peer {
 		// The candidate's next frame corrects these estimates. After a failure and in
 		// a drain, other nodes are making the same choice.
 		chooserCount := 1
-		if search.isForced(r) {
+		if search.isForced {
 			chooserCount = min(max(h.neighborhood.reachableCount/2, 1), minActiveWidth)
 		}
 		best.Load.FreeSlots -= r.usage.streams * chooserCount
 		best.Load.MissingBlocks += len(r.log.checksums) * chooserCount
+		best.Load.SharedBlocks += r.usage.blocks
 	}
 	return best
 }
 
 func (h *Host) getBuddyCost(r *replica, search *buddySearch, p *peer) float64 {
 	getFraction := func(part, whole int) float64 { return min(float64(part)/float64(cmp.Or(whole, 1)), 1) }
-	owned, shared := h.totals.owned, p.State.shared
+	owned := h.totals.owned
 	// Survivors choose at the same moment, so a common preference would make them
 	// all copy to the same node.
 	tieBreak, backlog := h.random.Float64(), p.Load.MissingBlocks
@@ -161,10 +171,19 @@ func (h *Host) getBuddyCost(r *replica, search *buddySearch, p *peer) float64 {
 		// A backlog is temporary, but an uneven spread lengthens every later repair.
 		tieBreak, backlog = 1-getFraction(p.Load.FreeBlocks, h.getMemoryBlocks()), min(backlog, r.usage.blocks/2)
 	}
-	cost := getFraction(shared.blocks, owned.blocks) + getFraction(shared.streams, owned.streams) +
-		2*getFraction(backlog, owned.blocks+backlog) + tieBreak/minActiveWidth/minActiveWidth
+	// A node's loss is repaired at the pace of the peer that shares the most with it,
+	// and a rack's at that of the node that shares the most with the rack.
+	rackBlocks, rackWeight := h.getDomain(p).sharedBlocks+p.Load.SharedBlocks, 3.0
+	if search.isForced {
+		rackWeight = 0.5 // The copies in progress matter more, and all would go to a new node.
+	}
+	cost := getFraction(p.State.sharedBlocks, owned.blocks) + getFraction(p.State.followedStreams, owned.streams) +
+		rackWeight*getFraction(rackBlocks, owned.blocks+rackBlocks) + 2*getFraction(backlog, h.totals.heldBlocks/2+backlog) + tieBreak/minActiveWidth/minActiveWidth
+	if p.State.followedStreams*min(h.getActiveWidth(), len(h.neighborhood.partners)) >= h.config.MaxStreams*h.config.BuddyCount {
+		cost += excessShareCost
+	}
 	lacksSlot := p.Load.FreeSlots < r.usage.streams
-	if p.Load.FreeBlocks < r.usage.blocks || lacksSlot && !search.isForced(r) {
+	if p.Load.FreeBlocks < r.usage.blocks || lacksSlot && !search.isForced {
 		cost += penaltyFull
 	} else if lacksSlot {
 		cost += forcedSlotCost

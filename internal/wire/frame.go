@@ -56,6 +56,11 @@ const (
 	LoadLeaving
 	// LoadCongested asks owners to delay the new blocks that the node must receive.
 	LoadCongested
+	// LoadFull means that another owned turn would take the node's takeover reserve.
+	LoadFull
+	// LoadOvercommitted means that the node lacks the slots to take over from the
+	// receiver's rack. It asks the receiver to choose other buddies.
+	LoadOvercommitted
 )
 
 // Load is a node's description of itself. It is a placement hint: the node
@@ -69,6 +74,9 @@ type Load struct {
 	FreeBlocks int
 	// MissingBlocks is the number of blocks that the node has yet to receive.
 	MissingBlocks int
+	// SharedBlocks is what the node would have to copy after the loss of the
+	// receiver's rack.
+	SharedBlocks int
 }
 
 // Has reports whether flag is set.
@@ -81,7 +89,7 @@ func (h *Header) Encode(buffer []byte) []byte {
 	}
 	buffer = appendBool(appendBool(buffer, h.Ping), h.HearsDirect)
 	buffer = append(binary.AppendUvarint(buffer, h.BlockEcho), byte(h.Load.Flags))
-	for _, count := range [...]int{h.Load.Generating, h.Load.FreeSlots, h.Load.FreeBlocks, h.Load.MissingBlocks} {
+	for _, count := range [...]int{h.Load.Generating, h.Load.FreeSlots, h.Load.FreeBlocks, h.Load.MissingBlocks, h.Load.SharedBlocks} {
 		buffer = appendInt(buffer, count)
 	}
 	return buffer
@@ -141,7 +149,7 @@ func (r *FrameReader) ReadHeader(frame []byte) (Header, error) {
 	sentAt := d.readInstant()
 	header := Header{
 		sentAt, sentAt - d.readInstant(), d.readInstant(), d.readInstant(), d.readBool(), d.readBool(), d.readUvarint(),
-		Load{LoadFlags(d.readByte()), d.readInt(), d.readInt(), d.readInt(), d.readInt()},
+		Load{LoadFlags(d.readByte()), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readInt()},
 	}
 	return header, d.getError()
 }

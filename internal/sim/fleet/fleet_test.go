@@ -6,16 +6,25 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/session"
 )
 
-func TestNoFailureCausesAnother(t *testing.T) {
-	o, err := parseOptions(flag.NewFlagSet("fleet", flag.ContinueOnError), strings.Fields("-nodes 16 -racks 8 -context 1000 -token-scale 4"))
+func parseArguments(t *testing.T, arguments string) options {
+	t.Helper()
+	o, err := parseOptions(flag.NewFlagSet("fleet", flag.ContinueOnError), strings.Fields(arguments))
 	if err != nil {
 		t.Fatal(err)
 	}
+	return o
+}
+
+func TestNoFailureCausesAnother(t *testing.T) {
+	o := parseArguments(t, "-nodes 16 -racks 8 -context 1000 -token-scale 4")
 	for _, name := range slices.Sorted(maps.Keys(scenarios)) {
-		// restart-fleet repeats restart-rack for minutes.
-		if name == "restart-fleet" || testing.Short() && name != "rack" {
+		// restart-fleet repeats restart-rack for minutes, and return needs a fault before it.
+		if name == "restart-fleet" || name == "return" || testing.Short() && name != "rack" {
 			continue
 		}
 		f := newFleet(o)
@@ -28,5 +37,52 @@ func TestNoFailureCausesAnother(t *testing.T) {
 			r.peakGenerating > o.config.MaxStreams || r.peakBudgetShare > 1 {
 			t.Errorf("%s: %v", name, r)
 		}
+	}
+}
+
+func skipInShortMode(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("simulates more than 10 s")
+	}
+}
+
+func TestReturningRackRestoresTakeoverReserve(t *testing.T) {
+	skipInShortMode(t)
+	f := newFleet(parseArguments(t, "-nodes 16 -racks 8 -context 700 -token-scale 4 -restart-interval 6s"))
+	if r := f.runScenario("rack"); r.unreservedCount == 0 {
+		t.Fatalf("14 nodes have a reserve for the streams of 16: %v", r)
+	}
+	if r := f.runScenario("return"); r.unreservedCount > 0 || r.peakRepairing > 0 || r.peakBudgetShare > 1 {
+		t.Fatalf("return: %v", r)
+	}
+	if r := f.runScenario("rack"); r.peakGenerating > f.config.MaxStreams {
+		t.Fatalf("second rack: %v", r)
+	}
+}
+
+func TestOverloadedHeirsHandOverAtOnce(t *testing.T) {
+	skipInShortMode(t)
+	// With two partners, an heir inherits more than its reserve while others have room.
+	f := newFleet(parseArguments(t, "-nodes 16 -racks 8 -streams 110 -context 700 -token-scale 4 -scatter-width 2"))
+	handoverCount := 0
+	for range 4 {
+		r := f.runScenario("crash")
+		if handoverCount += r.moveCounts[session.CauseOverload]; r.overloadDuration > 500*time.Millisecond || r.errorCount > 0 {
+			t.Fatalf("expected no lost session and at most 500ms of overload: %v", r)
+		}
+	}
+	if handoverCount == 0 {
+		t.Fatal("no heir was overloaded")
+	}
+}
+
+func TestRackRepairIsCloseToItsBound(t *testing.T) {
+	skipInShortMode(t)
+	// Each survivor sends about six sessions, as after the loss of one rack in a large fleet.
+	f := newFleet(parseArguments(t, "-nodes 40 -racks 10 -streams 28 -context 40000 -token-scale 8"))
+	r := f.runScenario("rack")
+	if r.duration > r.bounds.holder*5/4 || r.directoryRequestCount > 3*len(r.failedAt) || r.peakBudgetShare > 1 {
+		t.Fatalf("expected at most 1.25 times holder_bound and 3 directory requests for each session: %v", r)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/session"
 	"github.com/caldera-inference/tandem/internal/wire"
 )
 
@@ -21,8 +22,9 @@ type measurement struct {
 	startedAt wire.Instant
 	duration  time.Duration
 	// failedAt holds the epochs that lost a member.
-	failedAt  map[sessionEpoch]wire.Instant
-	inherited map[wire.MemberID]int
+	failedAt   map[sessionEpoch]wire.Instant
+	inherited  map[wire.MemberID]int
+	moveCounts map[session.Cause]int
 
 	directoryRequestCount                         int
 	repairingCount, peakRepairing, peakGenerating int
@@ -35,7 +37,7 @@ type measurement struct {
 }
 
 func newMeasurement() *measurement {
-	return &measurement{failedAt: map[sessionEpoch]wire.Instant{}, inherited: map[wire.MemberID]int{}}
+	return &measurement{failedAt: map[sessionEpoch]wire.Instant{}, inherited: map[wire.MemberID]int{}, moveCounts: map[session.Cause]int{}}
 }
 
 func (f *fleet) startMeasurement() *measurement {
@@ -77,6 +79,9 @@ func (f *fleet) finishMeasurement() {
 		r.failoverCount += m.failoverCount
 		r.rebuildCount += m.rebuildCount
 		r.errorCount += m.errorCount
+		for _, cause := range m.moveCauses {
+			r.moveCounts[cause]++
+		}
 		r.peakBytes, r.longestPause = max(r.peakBytes, m.peakBytes), max(r.longestPause, m.longestPause)
 	}
 	r.peakBudgetShare = float64(r.peakBytes) / f.config.GetLinkBudget()
@@ -84,13 +89,22 @@ func (f *fleet) finishMeasurement() {
 
 func (r *measurement) String() string {
 	return fmt.Sprintf("affected=%d failovers=%d lost=%d rebuilds=%d pause=%v recovery=%v holder_bound=%v even_bound=%v max_copies=%d peak_repairing=%d "+
-		"heirs=%d max_inherited=%d max_generating=%d overloaded=%v without_reserve=%d peak_budget_share=%.2f directory_requests=%d",
+		"heirs=%d max_inherited=%d max_generating=%d overloaded=%v without_reserve=%d peak_budget_share=%.2f directory_requests=%d moves=%v",
 		len(r.failedAt), r.failoverCount, r.errorCount, r.rebuildCount, r.longestPause, r.duration, r.bounds.holder, r.bounds.even, r.bounds.mostCopies, r.peakRepairing,
-		len(r.inherited), findMaximum(r.inherited), r.peakGenerating, r.overloadDuration, r.unreservedCount, r.peakBudgetShare, r.directoryRequestCount)
+		len(r.inherited), findMaximum(r.inherited), r.peakGenerating, r.overloadDuration, r.unreservedCount, r.peakBudgetShare, r.directoryRequestCount, r.moveCounts)
 }
 
 func findMaximum[K comparable](counts map[K]int) int {
 	return slices.Max(slices.AppendSeq([]int{0}, maps.Values(counts)))
+}
+
+// formatRange sorts values and formats their minimum, median and maximum.
+func formatRange(values []int) string {
+	if len(values) == 0 {
+		return "none"
+	}
+	slices.Sort(values)
+	return fmt.Sprintf("%d/%d/%d", values[0], values[len(values)/2], values[len(values)-1])
 }
 
 // measureSteadyState describes a second without faults, and the placement.
@@ -99,29 +113,40 @@ func (f *fleet) measureSteadyState() string {
 	f.runFor(time.Second)
 	f.collectStats()
 	nodes := f.listNodes()
-	formatRange := func(getValue func(*member) int) string {
+	formatNodes := func(getValue func(*member) int) string {
 		values := make([]int, len(nodes))
 		for index, m := range nodes {
 			values[index] = getValue(m)
 		}
-		slices.Sort(values)
-		return fmt.Sprintf("%d/%d/%d", values[0], values[len(values)/2], values[len(values)-1])
+		return formatRange(values)
 	}
 	eventCount := 0
 	for _, m := range f.members {
 		eventCount += m.eventCount
 	}
 	return fmt.Sprintf("steady (min/median/max of nodes): sessions=%d events=%d owned=%s backed=%s inheritable=%s peers=%s frames_per_second=%s\n%s",
-		len(f.records), eventCount, formatRange(func(m *member) int { return m.stats.Owned }), formatRange(func(m *member) int { return m.stats.Backed }),
-		formatRange(func(m *member) int { return m.stats.Inheritable }), formatRange(func(m *member) int { return m.stats.Peers }),
-		formatRange(func(m *member) int { return m.frameCount }), f.describeCopysets())
+		len(f.records), eventCount, formatNodes(func(m *member) int { return m.stats.Owned }), formatNodes(func(m *member) int { return m.stats.Backed }),
+		formatNodes(func(m *member) int { return m.stats.Inheritable }), formatNodes(func(m *member) int { return m.stats.Peers }),
+		formatNodes(func(m *member) int { return m.frameCount }), f.describeCopysets())
 }
 
 // describeCopysets computes the risk of simultaneous failures from the distinct
 // sets of nodes that hold all copies of some session.
 func (f *fleet) describeCopysets() string {
 	sessionCounts := map[string]int{}
+	rackCounts := map[string]map[wire.MemberID]int{}
 	for _, record := range f.records {
+		for _, failed := range record.ListMembers() {
+			rack := f.getMember(failed).Rack
+			if rackCounts[rack] == nil {
+				rackCounts[rack] = map[wire.MemberID]int{}
+			}
+			for _, survivor := range record.ListMembers() {
+				if survivor != failed {
+					rackCounts[rack][survivor]++
+				}
+			}
+		}
 		sessionCounts[fmt.Sprint(slices.Sorted(slices.Values(record.ListMembers())))]++
 	}
 	countSubsets := func(nodeCount int) float64 {
@@ -134,6 +159,11 @@ func (f *fleet) describeCopysets() string {
 	getPercent := func(failureCount int) float64 {
 		return 100 * (1 - math.Pow(1-float64(len(sessionCounts))/countSubsets(f.nodeCount), countSubsets(failureCount)))
 	}
-	return fmt.Sprintf("copysets=%d mean_sessions=%.1f max_sessions=%d chance_of_loss: 2_failures=%.2g%% 3_failures=%.2g%%",
-		len(sessionCounts), float64(len(f.records))/float64(len(sessionCounts)), findMaximum(sessionCounts), getPercent(2), getPercent(3))
+	// rackCopies holds, for each rack, the most sessions that one node shares with it.
+	var rackCopies []int
+	for _, counts := range rackCounts {
+		rackCopies = append(rackCopies, findMaximum(counts))
+	}
+	return fmt.Sprintf("copysets=%d mean_sessions=%.1f max_sessions=%d max_rack_sessions=%s chance_of_loss: 2_failures=%.2g%% 3_failures=%.2g%%",
+		len(sessionCounts), float64(len(f.records))/float64(len(sessionCounts)), findMaximum(sessionCounts), formatRange(rackCopies), getPercent(2), getPercent(3))
 }

@@ -27,6 +27,7 @@ type packet struct {
 type counters struct {
 	frameCount, eventCount, peakBytes, failoverCount, rebuildCount, errorCount int
 	longestPause                                                               time.Duration
+	moveCauses                                                                 []session.Cause
 }
 
 // member is the environment of a node or gateway, and the gateway's clients.
@@ -122,8 +123,12 @@ func (m *member) CallDirectory(request wire.DirectoryRequest) {
 }
 
 func (m *member) Report(event session.Event) {
-	if event.Kind == session.EventReconfigured && event.Peer != "" {
+	switch {
+	case event.Kind != session.EventReconfigured:
+	case event.Peer != "":
 		m.failoverCount++
+	default:
+		m.moveCauses = append(m.moveCauses, event.Cause)
 	}
 }
 

@@ -1,0 +1,112 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/wire"
+)
+
+// maxLeaveMargin is the part of a drain's timeout kept for log-first handovers.
+const maxLeaveMargin = 3 * time.Second
+
+// Drain starts to move every session to other nodes. Shortly before timeout,
+// the sessions that are not copied yet move log-first.
+func (h *Host) Drain(now wire.Instant, timeout time.Duration) {
+	h.setTime(now)
+	h.leaveAt = now + timeout - min(timeout/2, maxLeaveMargin)
+	for _, p := range h.links.ListPeers() {
+		p.ScheduleFrame()
+	}
+}
+
+// IsDrained reports whether the node can exit without affecting a session.
+func (h *Host) IsDrained() bool {
+	return h.leaveAt != 0 && !slices.ContainsFunc(h.replicaList, func(r *replica) bool { return !r.isRetained() })
+}
+
+func (h *Host) isDraining() bool { return h.leaveAt != 0 || h.scheduler.isStuck }
+
+func (h *Host) isLeaving() bool { return h.leaveAt != 0 && h.now >= h.leaveAt }
+
+// planDrainHandover gives the session to successor. If successor has no stream
+// slot left and another node has, that node replaces successor first: all streams
+// of an overcommitted node would skip steps.
+func (h *Host) planDrainHandover(r *replica, successor *follower) {
+	load := &successor.peer.Load
+	if r.usage.streams > 0 && load.Generating >= h.config.MaxStreams && load.FreeSlots <= 0 {
+		if target := h.selectReplacement(r, successor.peer.ID, buddySearch{maxPenalty: penaltyFull}); target != 0 {
+			h.startReplacement(r, CauseDrain, wire.PriorityRepair, target, successor.peer.ID)
+			return
+		}
+	}
+	h.startHandover(r, CauseDrain, successor)
+}
+
+// planUrgentMove starts a move that cannot wait for a copy, and reports whether
+// the session needs one.
+func (h *Host) planUrgentMove(r *replica) bool {
+	o := r.owner
+	if o.move == nil && h.getRunTime() < o.nextMoveAt {
+		return false
+	}
+	if o.generation.heldPrefix < r.log.requiredBlocks && h.planReturnToCompleteCopy(r) {
+		return true
+	}
+	leaving := r.findBuddyWith(wire.LoadLeaving)
+	if h.isLeaving() || h.scheduler.isStuck {
+		cause := CauseDrain
+		if h.scheduler.isStuck {
+			cause = CauseEngineStuck
+		}
+		for _, isSuccessor := range [...]func(*follower) bool{(*follower).canTakeOver, (*follower).isAvailable} {
+			if successor := r.findBuddy(isSuccessor); successor != nil {
+				h.swapOwner(r, cause, successor.peer.ID)
+				return true
+			}
+		}
+		leaving = r.findBuddyWith(wire.LoadDraining)
+	}
+	if leaving == nil {
+		return false
+	}
+	if target := h.selectReplacement(r, leaving.peer.ID, forcedSearch); target != 0 {
+		h.swapBuddy(r, CauseDrain, target, leaving.peer.ID)
+	}
+	return true
+}
+
+// planReturnToCompleteCopy gives a session whose owner lacks blocks to a node
+// that has them, and reports whether it started a reconfiguration.
+func (h *Host) planReturnToCompleteCopy(r *replica) bool {
+	o := r.owner
+	successor := r.findBuddy((*follower).canTakeOver)
+	switch {
+	case successor != nil:
+		h.swapOwner(r, CauseCompleteCopy, successor.peer.ID)
+	case h.hasFormerReturned(r):
+		// It becomes a buddy first, and the owner if it proves to be complete.
+		former := o.former
+		o.former = 0
+		h.swapBuddy(r, CauseCompleteCopy, former, r.record.Buddies[len(r.record.Buddies)-1])
+	case !h.config.Engine.ExactRebuild && o.repairingSince != 0 && h.now-o.repairingSince > protectionTimeout:
+		h.endSession(r, wire.CodeRestoreFailed)
+	}
+	return r.change != nil
+}
+
+// hasFormerReturned watches the node that the session lost, and reports whether
+// it answers again.
+func (h *Host) hasFormerReturned(r *replica) bool {
+	o := r.owner
+	if o.former == 0 {
+		return false
+	}
+	former := h.links.GetPeer(o.former)
+	if former.IsRefused() || r.record.HasMember(o.former) {
+		o.former = 0
+		return false
+	}
+	former.Watch(h.getPolicy(true))
+	return former.IsReachable() && !h.isUnusable(former) && !former.IsFlapping() && !former.Load.Has(wire.LoadDraining)
+}

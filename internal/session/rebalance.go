@@ -1,0 +1,186 @@
+package session
+
+import (
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/wire"
+)
+
+const (
+	// A partner is underloaded from when it runs less than underloadThreshold of the
+	// mean number of turns until it runs rebalanceThreshold.
+	underloadThreshold = 0.5
+	rebalanceThreshold = 0.8
+	// minRebalanceGap is the least by which a new owner runs fewer turns than the old.
+	minRebalanceGap = 4
+	// A copy that only improves placement starts while both of its nodes have less
+	// than maxOptionalBacklog of copying ahead of them.
+	maxOptionalBacklog = 250 * time.Millisecond
+	// A repair copy changes its receiver only if that has minRepairBacklog ahead of
+	// it, and lacks at least minMissingShare of the session.
+	minRepairBacklog = time.Second
+	minMissingShare  = 0.8
+)
+
+// countBudgetBlocks returns the number of blocks that the link budget carries in duration.
+func (h *Host) countBudgetBlocks(duration time.Duration) int {
+	return int(duration.Seconds() * h.config.GetLinkBudget() / float64(h.config.Engine.BlockSize))
+}
+
+func (h *Host) canReceiveSessions(p *peer) bool {
+	return p.IsReachable() && !p.Load.Has(wire.LoadDraining) && !p.IsQuarantined() && !h.isUnusable(p)
+}
+
+// canRebalance reports whether r is a fully protected session that is generating.
+func (h *Host) canRebalance(r *replica) bool {
+	return h.canMove(r) && r.log.isRunning() && r.log.getOutputCount() > 0 && !h.isRepairing(r)
+}
+
+// planHandover gives one session to the buddy with the fewest running turns among
+// those that accepts selects, and reports whether there was one.
+func (h *Host) planHandover(cause Cause, accepts func(*peer) bool) bool {
+	var selected *replica
+	var successor *follower
+	for _, r := range h.scheduler.running {
+		if !h.canRebalance(r) {
+			continue
+		}
+		for _, f := range r.listBuddies() {
+			if (successor == nil || f.peer.Load.Generating < successor.peer.Load.Generating) &&
+				f.isComplete() && h.canReceiveSessions(f.peer) && accepts(f.peer) {
+				selected, successor = r, f
+			}
+		}
+	}
+	if selected != nil {
+		h.startHandover(selected, cause, successor)
+	}
+	return selected != nil
+}
+
+// planOverloadHandovers gives the turns beyond the node's slots to buddies with free
+// ones, at once and regardless of their reserve: every stream here is slowed down.
+func (h *Host) planOverloadHandovers() {
+	limit := h.getStreamLimit()
+	hasFreeSlot := func(p *peer) bool { return p.Load.Generating < limit }
+	for h.totals.owned.streams-h.activity.handovers > limit && h.activity.handovers < maxMoves && h.planHandover(CauseOverload, hasFreeSlot) {
+	}
+}
+
+// partnerLoad is the mean load of a node's available partners.
+type partnerLoad struct{ streams, missingBlocks float64 }
+
+// surveyPartners returns the partners' mean load, and updates which are underloaded.
+func (h *Host) surveyPartners() (mean partnerLoad, hasUnderloaded bool) {
+	count := 0.0
+	for _, p := range h.neighborhood.partners {
+		if h.canReceiveSessions(p) {
+			mean.streams += float64(p.Load.Generating)
+			mean.missingBlocks += float64(p.Load.MissingBlocks)
+			count++
+		}
+	}
+	mean = partnerLoad{(mean.streams + float64(h.totals.owned.streams)) / (count + 1), mean.missingBlocks / max(count, 1)}
+	for _, p := range h.neighborhood.partners {
+		load := float64(p.Load.Generating)
+		p.State.isUnderloaded = load < underloadThreshold*mean.streams || p.State.isUnderloaded && load < rebalanceThreshold*mean.streams
+		hasUnderloaded = hasUnderloaded || p.State.isUnderloaded
+	}
+	return mean, hasUnderloaded
+}
+
+// planRebalance evens out a repair, restores the takeover reserve of the node and of
+// its buddies, and loads new nodes. A handover copies nothing, so it is preferred.
+// No move takes its target's reserve, so the moves end.
+func (h *Host) planRebalance() {
+	t, limit := &h.totals, h.getStreamLimit()
+	mean, hasUnderloaded := h.surveyPartners()
+	if h.activity.repairs > 0 {
+		h.planRepairRebalance(mean.missingBlocks)
+	}
+	own := t.owned.streams - h.activity.handovers
+	lacksReserve := own+t.inheritable > limit
+	shouldOwn := func(p *peer) bool {
+		// The node would inherit the session again from p's domain.
+		restoresReserve := lacksReserve && (own > limit || h.getDomain(p).backedStreams < t.inheritable)
+		takesShare := p.State.isUnderloaded && float64(own) >= mean.streams
+		return !p.Load.Has(wire.LoadFull) && own-p.Load.Generating >= minRebalanceGap && (restoresReserve || takesShare)
+	}
+	if (lacksReserve || hasUnderloaded) && h.planHandover(CauseRebalance, shouldOwn) {
+		shouldOwn = func(*peer) bool { return false }
+	}
+	if own > limit || h.activity.unsentBlocks <= h.countBudgetBlocks(maxOptionalBacklog) {
+		h.planRebalanceCopy(shouldOwn)
+	}
+}
+
+// planRebalanceCopy makes the partner with the most free slots a session's buddy:
+// in place of an overcommitted buddy, or else so that it can become the owner.
+func (h *Host) planRebalanceCopy(shouldOwn func(*peer) bool) {
+	hasOvercommitted := false
+	for _, p := range h.links.ListPeers() {
+		hasOvercommitted = hasOvercommitted || p.Load.Has(wire.LoadOvercommitted) && p.State.followedStreams > 0
+	}
+	var target *peer
+	targetCount, maxBacklog := 0, h.countBudgetBlocks(maxOptionalBacklog)
+	for _, p := range h.neighborhood.partners {
+		if p.Load.FreeSlots > 0 && p.Load.MissingBlocks <= maxBacklog && (hasOvercommitted || shouldOwn(p)) && h.canReceiveSessions(p) {
+			if targetCount++; target == nil || p.Load.FreeSlots > target.Load.FreeSlots {
+				target = p
+			}
+		}
+	}
+	if target == nil {
+		return
+	}
+	r, replaced := h.selectRebalanceCopy(target, shouldOwn(target))
+	// About as many owners see the same targets as the node has partners. Together
+	// they offer each target twice its budget, and its backlog stops the excess.
+	if r != nil && h.random.IntN(max(len(r.blocks)*h.neighborhood.reachableCount, 1)) <= 2*targetCount*h.countBudgetBlocks(planInterval) {
+		h.startReplacement(r, CauseRebalance, wire.PriorityTurn, target.ID, replaced)
+	}
+}
+
+// selectRebalanceCopy returns the smallest session with an overcommitted buddy, and
+// that buddy. If there is none and acceptsAny is set, it returns the smallest of all.
+func (h *Host) selectRebalanceCopy(target *peer, acceptsAny bool) (selected *replica, replaced wire.MemberID) {
+	for _, r := range h.scheduler.running {
+		if !h.canRebalance(r) || r.record.HasMember(target.ID) || r.usage.blocks > target.Load.FreeBlocks {
+			continue
+		}
+		isSmallest := selected == nil || len(r.blocks) < len(selected.blocks)
+		if f := r.findBuddyWith(wire.LoadOvercommitted); f != nil && (isSmallest || acceptsAny) {
+			selected, replaced, acceptsAny = r, f.peer.ID, false
+		} else if acceptsAny && isSmallest {
+			selected, replaced = r, r.record.Buddies[0]
+		}
+	}
+	return selected, replaced
+}
+
+// planRepairRebalance gives a session whose copy has barely begun another buddy, if
+// its buddy has more to receive than the partners' mean and than the node has to send.
+// Survivors choose their buddies at the same moment, so some are chosen many times.
+func (h *Host) planRepairRebalance(meanBacklog float64) {
+	for _, r := range h.replicaList {
+		if !h.canMove(r) || r.isRebuilding() {
+			continue
+		}
+		size := float64(len(r.blocks))
+		level := max(meanBacklog+size, float64(h.activity.unsentBlocks)+size/2, float64(h.countBudgetBlocks(minRepairBacklog)))
+		// All of that buddy's owners decide alike. Each session leaves with a probability
+		// that removes half of the excess in one planInterval.
+		backlogged := r.findBuddy(func(f *follower) bool {
+			backlog := float64(f.peer.Load.MissingBlocks)
+			return float64(f.ack.MissingBlocks) > minMissingShare*size && backlog > level && h.random.Float64()*backlog < (backlog-level+size/2)/2
+		})
+		if backlogged == nil {
+			continue
+		}
+		search := buddySearch{maxPenalty: penaltyFull, isForced: true, backlogLimit: int(meanBacklog) + 1}
+		if target := h.selectReplacement(r, backlogged.peer.ID, search); target != 0 {
+			h.startReplacement(r, CauseBacklog, wire.PriorityRepair, target, backlogged.peer.ID)
+		}
+		return
+	}
+}
