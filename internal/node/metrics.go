@@ -128,6 +128,7 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{counter, "tandem_node_blocks_reused_total", float64(stats.BlocksReused), "Blocks that a returning node did not have to receive."},
 		{counter, "tandem_node_blocks_corrupt_total", float64(stats.BlocksCorrupt), "Blocks that failed their checksum."},
 		{counter, "tandem_node_replication_sent_bytes_total", float64(stats.BytesSent), "Bytes of frames and blocks sent to other nodes."},
+		{counter, "tandem_node_forced_log_bytes_total", float64(stats.ForcedLogBytes), "Bytes of logs sent regardless of the link budget, to keep a pause below 3 s."},
 		{counter, "tandem_node_replication_received_bytes_total", float64(stats.BytesReceived), "Bytes of frames and blocks received from other nodes."},
 		{counter, "tandem_node_stale_rejected_total", float64(stats.StaleRejected), "Appends from fenced owners that were rejected."},
 		{gauge, "tandem_node_sessions_owned", float64(stats.Owned), "Sessions that the node owns."},

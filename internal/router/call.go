@@ -12,7 +12,11 @@ const (
 	// It exceeds the membership lease, so that the loss of all replicas is
 	// reported as such.
 	unavailableTimeout = 7500 * time.Millisecond
-	maxRetryDelay      = 200 * time.Millisecond
+	// A node that answers gets largeInputTimeout to save an input of largeInputSize
+	// bytes or more, which has to wait for the link budget.
+	largeInputSize    = 64 << 10
+	largeInputTimeout = time.Minute
+	maxRetryDelay     = 200 * time.Millisecond
 )
 
 // Call is one client request in progress.

@@ -136,8 +136,12 @@ func (r *Router) tickCall(call *Call) bool {
 	if call.waitingSince == 0 {
 		call.waitingSince = runTime
 	}
+	timeout := unavailableTimeout
+	if len(call.request.Input) >= largeInputSize && target != nil && !target.IsSuspected() {
+		timeout = largeInputTimeout
+	}
 	switch {
-	case runTime-call.waitingSince >= unavailableTimeout:
+	case runTime-call.waitingSince >= timeout:
 		r.endCall(call, &wire.Reply{Code: wire.CodeSessionUnavailable})
 		return false
 	case target == nil && runTime >= call.retryAt:

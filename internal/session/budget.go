@@ -81,8 +81,9 @@ func (m *meter) hasRoomForBlocks(now wire.Instant) bool {
 func newBudget(config *Config) budget {
 	rate, info := config.GetLinkBudget(), config.Engine
 	paced, live := pacer.NewBucket(rate*pacedShare, rate*burstShare), pacer.NewBucket(rate*liveShare, rate*liveBurstShare)
+	logs := logMeter{requests: pacer.NewBucket(rate*liveShare, rate*requestBurstShare)}
 	return budget{
-		sent: meter{Bucket: paced}, received: meter{Bucket: paced}, liveSent: live, liveReceived: live,
+		sent: meter{Bucket: paced, logMeter: logs}, received: meter{Bucket: paced, logMeter: logs}, liveSent: live, liveReceived: live,
 		tokenBytes: info.BlockSize/info.TokensPerBlock + tokenOverhead, streamCount: math.MaxInt32,
 		windowBlocks: int(min(rate*windowShare, maxWindowBytes)) / max(info.BlockSize, 1024),
 		offerSize:    max(int(rate*offerShare), minOfferSize), fragmentSize: max(int(min(rate*fragmentShare, maxFragmentSize)), minOfferSize),
@@ -151,8 +152,9 @@ func (h *Host) hasRoomForNewBlock(r *replica, blockCount int) bool {
 	return !h.isAboveLimit(&h.budget.sent, byteCount) && r.findBuddyWith(wire.LoadCongested) == nil
 }
 
+// isAboveLimit is false after a forced log, so that other streams do not pause too.
 func (h *Host) isAboveLimit(m *meter, extraBytes int) bool {
-	return float64(m.lastSecond.GetTotal(h.now)+extraBytes) > limitShare*h.config.GetLinkBudget()
+	return h.now >= m.forcedUntil && float64(m.lastSecond.GetTotal(h.now)+extraBytes) > limitShare*h.config.GetLinkBudget()
 }
 
 // getPacingTime returns when traffic that waits for m should be tried again.

@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/pacer"
 	"github.com/caldera-inference/tandem/internal/wire"
 )
 
@@ -13,9 +14,9 @@ const (
 	offerShare = 0.0005
 	// fragmentShare fits beside the most that generation uses.
 	fragmentShare = 0.04
-	// requestShare is how far a log may run ahead unless a stream is paused for it.
-	// Streams that start during the next second need the rest.
-	requestShare = 0.1
+	// requestBurstShare is how far the logs of new turns may run ahead. The streams
+	// that start during the next second need the rest.
+	requestBurstShare = 0.1
 	// fullShare is the most that a second holds after a log.
 	fullShare = pacedShare + burstShare + windowShare
 )
@@ -24,19 +25,23 @@ const (
 	minOfferSize = 512
 	// maxFragmentSize bounds the delay of the frames behind a fragment.
 	maxFragmentSize = 2 << 20
-	// maxLogInterval is how long the logs wait for a budget that generation fills.
-	maxLogInterval = 1100 * time.Millisecond
+	// windowPeriod is the time after which bytes have left meter.lastSecond.
+	windowPeriod = 1050 * time.Millisecond
 )
 
 // logMeter is the part of a meter that admits logs.
 type logMeter struct {
 	// pendingBytes counts the admitted logs that are not charged yet.
 	pendingBytes int
+	// requests paces the logs with wire.UrgencyRequest.
+	requests pacer.Bucket
 	// isLogWaiting suspends requested blocks and later logs, to make room.
 	isLogWaiting bool
-	// progressAt is the last time at which no log waited, or one was admitted.
+	// progressAt is the time since which logs have waited and none was admitted, or 0.
 	progressAt wire.Instant
-	// claimedBytes is what the running turns will use in the next second at most.
+	// forcedUntil is the time until which lastSecond may hold a forced log.
+	forcedUntil wire.Instant
+	// claimedBytes is what the running turns will use in a second.
 	claimedBytes int
 }
 
@@ -48,30 +53,53 @@ func (m *logMeter) startLogPass() {
 	m.pendingBytes, m.isLogWaiting = 0, false
 }
 
+// getPendingGrowth returns the bytes a second of the turns that are admitted but
+// paused, or not yet generating.
+func (m *meter) getPendingGrowth(now wire.Instant) int {
+	return max(m.claimedBytes-m.generated.GetTotal(now), 0)
+}
+
 // hasRoomForLog reports whether size bytes may pass m now.
 func (h *Host) hasRoomForLog(m *meter, size int, urgency wire.Urgency) bool {
 	limit := h.config.GetLinkBudget()
-	growth := max(m.claimedBytes-m.generated.GetTotal(h.now), 0)
-	fits := float64(m.lastSecond.GetTotal(h.now)+m.pendingBytes+size+growth) <= fullShare*limit
-	overdraft := float64(m.pendingBytes) + m.GetOverdraft(h.now)
+	room := int(fullShare*limit) - m.lastSecond.GetTotal(h.now) - m.pendingBytes
+	isSmall, fits := size < h.budget.offerSize, size <= room
 	switch {
-	case size < h.budget.offerSize && urgency > wire.UrgencyBackground:
+	case urgency == wire.UrgencyForced || size == 0:
+		return true
+	case isSmall && urgency != wire.UrgencyBackground:
 	case m.isLogWaiting:
 		return false
+	case urgency == wire.UrgencyPaused:
+		fits = size <= room-m.getPendingGrowth(h.now)
 	case urgency == wire.UrgencyRequest:
-		fits = fits && overdraft <= requestShare*limit
-	case urgency == wire.UrgencyBackground:
-		fits = fits && overdraft <= burstShare*limit
+		fits = fits && m.requests.GetDelay(h.now) == 0
+	default:
+		fits = fits && m.GetDelay(h.now) == 0 && float64(m.pendingBytes) <= burstShare*limit
 	}
 	if m.progressAt == 0 {
 		m.progressAt = h.now
 	}
-	if fits || size == 0 || overdraft == 0 && h.now-m.progressAt >= maxLogInterval {
-		if size >= h.budget.offerSize {
-			m.progressAt = h.now
-		}
-		return true
+	// Even if generation leaves no room, one fragment passes in each second.
+	hasRoom := fits || h.now-m.progressAt >= windowPeriod && h.now >= m.forcedUntil && m.GetDelay(h.now) == 0
+	m.isLogWaiting = m.isLogWaiting || !hasRoom
+	return hasRoom
+}
+
+// admitLog notes that size bytes are about to pass m.
+func (h *Host) admitLog(m *meter, size int, urgency wire.Urgency) {
+	m.pendingBytes, m.progressAt = m.pendingBytes+size, h.now
+	switch urgency {
+	case wire.UrgencyRequest:
+		m.requests.Charge(h.now, size)
+	case wire.UrgencyForced:
+		m.forcedUntil = h.now + windowPeriod
 	}
-	m.isLogWaiting = true
-	return false
+}
+
+// estimateLogCapacity returns the most that logs could send within duration. They
+// can use all of the room at once, and again after each windowPeriod.
+func (h *Host) estimateLogCapacity(duration time.Duration) int {
+	m := &h.budget.sent
+	return (int(fullShare*h.config.GetLinkBudget()) - m.claimedBytes) * (1 + int(duration/windowPeriod))
 }

@@ -26,7 +26,7 @@ func (h *Host) handleOffer(from *peer, offer *wire.Offer) {
 	case offer.Size == 0:
 		h.offers = slices.DeleteFunc(h.offers, func(other queuedOffer) bool { return other.source == from.ID && other.ID == offer.ID })
 	case len(h.offers) < maxQueuedOffers:
-		offer.Size, offer.Urgency = min(offer.Size, uint32(h.budget.fragmentSize)), min(offer.Urgency, wire.UrgencyPaused)
+		offer.Size, offer.Urgency = min(offer.Size, uint32(h.budget.fragmentSize)), min(offer.Urgency, wire.UrgencyForced)
 		h.offers = append(h.offers, queuedOffer{Offer: *offer, source: from.ID})
 	default:
 		from.Send(&wire.Grant{ID: offer.ID})
@@ -52,7 +52,7 @@ func (h *Host) grantOffers() wire.Instant {
 		for index := range h.offers {
 			if offer := &h.offers[index]; offer.grantedUntil == 0 && offer.Urgency == urgency && h.hasRoomForLog(m, int(offer.Size), urgency) {
 				offer.grantedUntil = h.now + h.getGrantDuration()
-				m.pendingBytes += int(offer.Size)
+				h.admitLog(m, int(offer.Size), urgency)
 				h.links.GetPeer(offer.source).Send(&wire.Grant{ID: offer.ID})
 			}
 		}

@@ -13,7 +13,7 @@ const (
 	// A stream resumes within maxPause, even if its log then exceeds the budget. The
 	// last resumeDuration of that are for the swap and the first token.
 	maxPause         = 3 * time.Second
-	resumeDuration   = 600 * time.Millisecond
+	resumeDuration   = 800 * time.Millisecond
 	logRetryInterval = 5 * time.Millisecond
 )
 
@@ -34,6 +34,7 @@ type outgoingLog struct {
 	blockSequence uint64
 
 	queuedAt wire.Instant
+	urgency  wire.Urgency
 	// offerID is that of the Offer for the next fragment, or 0. Once it is granted,
 	// the fragment may be sent until grantedUntil.
 	offerID      uint64
@@ -101,14 +102,40 @@ func (l *outgoingLog) getUrgency() wire.Urgency {
 	return wire.UrgencyRequest
 }
 
-// isOverdue reports whether a paused session's log must be sent now to keep the
-// pause below maxPause, and it is the budget that has held it back.
-func (l *outgoingLog) isOverdue(now wire.Instant) bool {
-	deadline := l.queuedAt + maxPause
+// getDeadline returns the time by which a paused session's log must be sent.
+func (l *outgoingLog) getDeadline() wire.Instant {
+	pausedAt := l.queuedAt
 	if r := l.replica; r.change != nil && r.log.isRunning() {
-		deadline = cmp.Or(r.change.failedAt, r.change.sealedAt) + maxPause
+		pausedAt = cmp.Or(r.change.failedAt, r.change.sealedAt)
 	}
-	return now >= max(deadline-resumeDuration, l.queuedAt+resumeDuration) && now < deadline
+	return pausedAt + maxPause - resumeDuration
+}
+
+// updateUrgencies also forces the logs of paused sessions: each one at its deadline,
+// and all of them at once if the budget cannot carry them in time. A pause that
+// other causes have made too long is no reason to exceed the budget.
+func (h *Host) updateUrgencies() {
+	pausedBytes, lastDeadline := 0, h.now
+	for _, queued := range h.outgoingLogs {
+		if queued.urgency == wire.UrgencyForced {
+			continue
+		}
+		queued.urgency = queued.getUrgency()
+		switch deadline := queued.getDeadline(); {
+		case queued.urgency != wire.UrgencyPaused || deadline < queued.queuedAt+resumeDuration:
+		case h.now >= deadline && h.now < deadline+resumeDuration:
+			queued.urgency = wire.UrgencyForced
+		case h.now < deadline:
+			pausedBytes, lastDeadline = pausedBytes+queued.size-queued.sentSize, max(lastDeadline, deadline)
+		}
+	}
+	if pausedBytes > 0 && pausedBytes > h.estimateLogCapacity(lastDeadline-h.now+windowPeriod/2) {
+		for _, queued := range h.outgoingLogs {
+			if queued.urgency == wire.UrgencyPaused {
+				queued.urgency = wire.UrgencyForced
+			}
+		}
+	}
 }
 
 // sendLogs sends what has room, by urgency and then in order, and returns when to
@@ -118,13 +145,17 @@ func (h *Host) sendLogs() wire.Instant {
 	if len(h.outgoingLogs) == 0 {
 		return never
 	}
+	h.outgoingLogs = slices.DeleteFunc(h.outgoingLogs, func(queued *outgoingLog) bool {
+		isNeeded := queued.isNeeded()
+		if !isNeeded {
+			h.restartLog(queued)
+		}
+		return !isNeeded
+	})
+	h.updateUrgencies()
 	for _, urgency := range wire.Urgencies {
 		h.outgoingLogs = slices.DeleteFunc(h.outgoingLogs, func(queued *outgoingLog) bool {
-			if !queued.isNeeded() {
-				h.restartLog(queued)
-				return true
-			}
-			return queued.getUrgency() == urgency && h.advanceLog(queued, urgency)
+			return queued.urgency == urgency && h.advanceLog(queued)
 		})
 	}
 	return h.now + logRetryInterval
@@ -132,15 +163,13 @@ func (h *Host) sendLogs() wire.Instant {
 
 // advanceLog offers or sends queued's next fragment, and reports whether all of it
 // has been sent.
-func (h *Host) advanceLog(queued *outgoingLog, urgency wire.Urgency) bool {
-	target, b := h.links.GetPeer(queued.target), &h.budget
+func (h *Host) advanceLog(queued *outgoingLog) bool {
+	target, b, urgency := h.links.GetPeer(queued.target), &h.budget, queued.urgency
 	size, current := min(queued.size-queued.sentSize, b.fragmentSize), target.State.fragmentedLog
 	switch {
 	case target.BlockEcho < queued.blockSequence:
 		return false
-	case urgency == wire.UrgencyPaused && queued.isOverdue(h.now):
-		size = queued.size
-	case queued.size > b.fragmentSize && current != nil && current != queued && current.isNeeded() && current.getUrgency() >= urgency:
+	case queued.size > b.fragmentSize && current != nil && current != queued && current.urgency >= min(urgency, wire.UrgencyPaused):
 		return false
 	case !h.hasRoomForLog(&b.sent, size, urgency):
 		if queued.grantedUntil != 0 {
@@ -157,12 +186,14 @@ func (h *Host) advanceLog(queued *outgoingLog, urgency wire.Urgency) bool {
 	}
 	chargedBefore := h.counters.BytesSent
 	isComplete := h.sendFragment(queued, target, size)
-	if h.counters.BytesSent-chargedBefore < uint64(size) {
-		b.sent.pendingBytes += size // until the links are flushed
+	if h.admitLog(&b.sent, size, urgency); h.counters.BytesSent-chargedBefore >= uint64(size) {
+		b.sent.pendingBytes -= size // its frame was large enough to be sent at once
 	}
-	h.withdrawOffer(queued)
+	if h.withdrawOffer(queued); urgency == wire.UrgencyForced {
+		h.counters.ForcedLogBytes += uint64(size)
+	}
 	if !isComplete {
-		return h.advanceLog(queued, urgency)
+		return h.advanceLog(queued)
 	}
 	if f := queued.follower; f != nil {
 		f.queuedAppend, f.appendQueuedUntil, f.needsFullAppend = nil, h.getRunTime(), true

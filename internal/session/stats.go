@@ -16,6 +16,8 @@ type Counters struct {
 	// BytesSent and BytesReceived count frames and blocks between nodes.
 	BytesSent     uint64
 	BytesReceived uint64
+	// ForcedLogBytes counts the logs that were sent regardless of the link budget.
+	ForcedLogBytes uint64
 	// StaleRejected counts appends from fenced owners.
 	StaleRejected   uint64
 	ProtectionDelay DelayHistogram `json:"-"`

@@ -22,6 +22,29 @@ func newSlowLinkWorld(seed uint64, tokenRate float64) *world {
 	return w
 }
 
+// TestLogBeyondBudget has a log that needs ten seconds of the budget. Its create
+// waits for that, and its failover does not.
+func TestLogBeyondBudget(t *testing.T) {
+	w := newSlowLinkWorld(0, 10)
+	w.mode, w.minPadding = modeMultiple, int(10*w.config.GetLinkBudget())
+	result := w.execute(func() {
+		w.startCluster()
+		w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 100, Input: make([]byte, 64<<10)})
+		call := w.workload.calls[0]
+		if w.runFor(16 * time.Second); call.history == nil {
+			w.failCheck("call hangs", "the create has no success reply")
+		}
+		w.isBudgetExempt = true
+		w.processes[w.directory.records["key"].Owner].terminate(false)
+		if w.runFor(time.Second); w.directory.records["key"].Epoch != 2 {
+			w.failCheck("long pause", "the record is %+v after 1 s", w.directory.records["key"])
+		}
+	})
+	if result.Violation != nil {
+		t.Error(result.Violation)
+	}
+}
+
 func TestSimultaneousBlocksKeepBudget(t *testing.T) {
 	for seed := range uint64(5) {
 		w := newSlowLinkWorld(seed, 0)

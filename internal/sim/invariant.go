@@ -83,7 +83,7 @@ func (l *trafficLog) addPacket(packet sentPacket) int {
 // checkLinkBudget counts a packet at the time at which it is sent. A clock jump
 // repays a node's overdraft, so it ends the check.
 func (w *world) checkLinkBudget(from, to *process, size int, isLost bool) {
-	if from.node == nil || to.node == nil || w.faults.clockJumps > 0 {
+	if from.node == nil || to.node == nil || w.faults.clockJumps > 0 || w.isBudgetExempt {
 		return
 	}
 	packet := sentPacket{w.now, size + PacketOverhead}

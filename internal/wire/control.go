@@ -38,15 +38,20 @@ type Prepare struct {
 // Urgency orders the logs that wait for the link budget.
 type Urgency uint8
 
-// The urgencies: no client waits, a request waits, and a live session is stopped.
+// The urgencies.
 const (
+	// UrgencyBackground: no client waits.
 	UrgencyBackground Urgency = iota
+	// UrgencyRequest: a create or a turn waits for its reply.
 	UrgencyRequest
+	// UrgencyPaused: the session is stopped while a client waits.
 	UrgencyPaused
+	// UrgencyForced: within the budget, that pause would be too long.
+	UrgencyForced
 )
 
 // Urgencies lists the urgencies from the highest to the lowest.
-var Urgencies = [...]Urgency{UrgencyPaused, UrgencyRequest, UrgencyBackground}
+var Urgencies = [...]Urgency{UrgencyForced, UrgencyPaused, UrgencyRequest, UrgencyBackground}
 
 // Offer asks a node for room in its link budget, before a large Prepare, Append
 // or Fragment. Size 0 ends the offer with ID, whether or not its bytes were sent.

@@ -1,0 +1,45 @@
+# Logs and the link budget
+
+## Problem
+
+Blocks were paced from the start, but a log was one message: it waited until the last second had room for all of it, or for 1 s at most. Four kinds of excess followed.
+
+| Found by | Excess | Cause |
+|---|---|---|
+| Simulator, 12 of 200,000 seeds | Up to 112% | A turn's input was resent after a loss without waiting. A log that had waited 1 s went while another was still in the window. |
+| Simulator, 0.05 Gbit/s | 102% | Streams started just after a large log had filled the second. |
+| Independent check, 1/64 scale | 209% | After a crash, every log that had waited 1 s went at once, 20 ms before the window would have had room again. |
+| Independent check, unpaced 1 MiB blocks | 105% | Not logs: streams that start together complete their blocks in the same step. With 200 streams on 4 nodes we measured 184%. |
+
+## Options for large logs
+
+| Option | Verdict |
+|---|---|
+| Send logs on the block connection | They would queue behind blocks, and a failover would depend on two connections. |
+| Separate chunk messages for a prepare and for a turn's input | Two mechanisms, each with its own offsets and cleanup. |
+| Fragments of the encoded message, one such message at a time for each peer | Chosen. The receiver has one buffer for each peer, and the handlers do not change. |
+
+A fragment is 4% of a second's budget and at most 2 MiB, so at 10 Gbit/s only contexts above about 200,000 tokens are split. A large `Append` takes the same path, also when it is resent, and the follower's later appends wait behind it. That wait does not count toward suspicion.
+
+A grant used to stay valid for ever, while the receiver kept the room for 50 ms. Now both count `--suspect-timeout`, and a sender that has no room returns the grant. A buddy that stays a buddy is sent only the part of the log that it may lack.
+
+## When 3 s and a tenth of the link conflict
+
+At 1/64 scale the budget is 1.95 MB/s, streams take more than half of it, and a rack's loss makes each survivor send about 4 MB of logs (computed). No schedule keeps both promises.
+
+| Option | Result |
+|---|---|
+| Wait until 2.4 s after the failure, then send | Measured on a loaded machine: gaps of 3.08 s, and still 230%. Worse in both respects. |
+| Refuse sessions whose logs could not move in time | Keeps both promises, but would about halve admission in scaled-down tests (computed), for a limit that the full-size fleet is 25 times below. Not built. |
+| Stop the other streams meanwhile | Breaks the promise that replication stalls no token. |
+| Keep the budget if the logs can pass in time, and otherwise send at once | Chosen. The forced logs still go fragment by fragment, so they queue at most 2 MiB behind one another on a connection. |
+
+## Mistakes
+
+- New turns first waited for the pacer's overdraft to fall below 10%. After forced logs that took 7 s, and creates timed out. They now have a bucket of their own.
+- A prepare with only the log's tail looped for ever when the session had been deleted meanwhile: every candidate refused it, and the proposer never read the record again. Only the first round of attempts now uses tails.
+- A log that needs more than 7.5 s of the budget could never be created, because the gateway gave up first. Large inputs now get a minute.
+
+## Blocks that complete together
+
+A token that completes a block now waits while the last second is 96% full on either node. Alone, that would stop the last of 50 such streams for 2.5 s (computed), so an unpaced turn also starts with a random number of extra steps. The busiest second fell from 184% to 67% of the budget, and throughput rose from 444 to 509 tokens a second (measured, one run each: `tandem bench --nodes 4 --streams 200 --token-rate 0 --block-size 1048576 --link-gbps 2 --prompt-tokens 1 --max-tokens 100 --stagger 0`). With `--token-rate 5 --streams 140` the busiest second was 100.3%, probably on a buddy, which can ask its owners to wait only after the blocks have arrived.
