@@ -15,6 +15,7 @@ import (
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/blockstore"
 	"github.com/caldera-inference/tandem/internal/session"
+	"github.com/caldera-inference/tandem/internal/wire"
 )
 
 // Executor calls one engine, whose blocks live in one store. Its methods may run
@@ -45,7 +46,8 @@ func getState(sequence *session.Sequence) *sequenceState { return sequence.Engin
 
 // Tokenize sets job.Tokens or job.Err.
 func (e *Executor) Tokenize(job *session.TokenizeJob) {
-	job.Tokens, job.Err = e.engine.Tokenize(job.Model, string(job.Text))
+	tokens, err := e.engine.Tokenize(job.Model, string(job.Text))
+	job.Tokens, job.Err = wire.EncodeTokens(tokens), err
 }
 
 // PrepareOpen takes a reference to each of restore.Blocks, without calling the

@@ -10,6 +10,7 @@ import (
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/blockstore"
 	"github.com/caldera-inference/tandem/internal/session"
+	"github.com/caldera-inference/tandem/internal/wire"
 )
 
 const testBlockSize = 64
@@ -37,7 +38,8 @@ func TestRestoredSequenceContinuesStream(t *testing.T) {
 	e := newExecutor(t, backend)
 	job := &session.TokenizeJob{Model: fake.Model, Text: []byte(strings.Repeat("four", 35))}
 	e.Tokenize(job)
-	original, restore := &session.Sequence{Input: job.Tokens}, session.Restore{Model: fake.Model, Seed: 5}
+	tokens := wire.DecodeTokens(nil, job.Tokens)
+	original, restore := &session.Sequence{Input: tokens}, session.Restore{Model: fake.Model, Seed: 5}
 	e.PrepareOpen(original, restore)(t.Context())
 	e.Prefill(t.Context(), original)
 	if original.Consumed != 35 || len(original.NewBlocks) != 2 {
@@ -45,7 +47,7 @@ func TestRestoredSequenceContinuesStream(t *testing.T) {
 	}
 	e.PrepareClose(original)()
 
-	restore.State, restore.TokenCount, restore.LoadTokens = original.State, 35, func() []uint32 { return job.Tokens }
+	restore.State, restore.TokenCount, restore.LoadTokens = original.State, 35, func() []uint32 { return tokens }
 	for _, block := range original.NewBlocks {
 		if block.Checksum != blockstore.ComputeChecksum(e.store.GetBytes(block.Handle)) {
 			t.Errorf("block %d has a wrong checksum", block.Handle)

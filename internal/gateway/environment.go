@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/tenant"
 	"github.com/caldera-inference/tandem/internal/wire"
 )
 
@@ -13,6 +15,10 @@ type environment struct {
 
 func (e environment) SendFrame(peer wire.MemberID, frame []byte) {
 	e.gateway.transport.SendFrame(peer, frame)
+}
+
+func (e environment) IsSending(peer wire.MemberID, period time.Duration) bool {
+	return e.gateway.transport.IsSending(peer, period)
 }
 
 func (e environment) Disconnect(peer wire.MemberID) { e.gateway.transport.Disconnect(peer) }
@@ -26,12 +32,15 @@ func (e environment) CallDirectory(request wire.DirectoryRequest) {
 func (e environment) ReportPause(key string, epoch uint64, pause time.Duration) {
 	e.gateway.pauses.Observe(pause.Seconds())
 	// Logging can block, and the router's lock is held.
-	go e.gateway.config.Logger.Info("stream resumed", "session", key, "epoch", epoch, "pause", pause)
+	go e.gateway.config.Logger.Info("stream resumed", tenant.DescribeKey(key), "epoch", epoch, "pause", pause)
 }
 
-func (e environment) HandleFrame(from wire.MemberID, frame []byte) {
+func (e environment) HandleFrames(from wire.MemberID, frames [][]byte) {
+	var err error
 	now := e.gateway.driver.Lock()
-	err := e.gateway.router.HandleFrame(now, from, frame)
+	for _, frame := range frames {
+		err = cmp.Or(e.gateway.router.HandleFrame(now, from, frame), err)
+	}
 	e.gateway.driver.Unlock()
 	if err != nil {
 		e.gateway.config.Logger.Warn("malformed frame", "peer", from, "error", err)

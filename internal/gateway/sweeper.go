@@ -123,7 +123,7 @@ func (s *sweeper) checkSession(ctx context.Context, key string) error {
 		return fmt.Errorf("session %s: %w", key, err)
 	case err.Code == wire.CodeSessionLost:
 		s.lostCount.Add(1)
-		s.logger.Warn("session lost with all its replicas", "session", key)
+		s.logger.Warn("session lost with all its replicas", tenant.DescribeKey(key))
 	}
 	return nil
 }

@@ -13,6 +13,10 @@ const (
 	directTimeout = 400 * time.Millisecond
 	// relayDuration is how long one call of RelayThrough lasts.
 	relayDuration = time.Second
+	// maxInputLag extends the timeout of a peer that is still sending. Its echo is
+	// late because one side has a backlog of input, which a failover would add to.
+	// See journal/false-suspicion.md.
+	maxInputLag = 400 * time.Millisecond
 	// A silence shorter than maxTimeoutFactor timeouts is a false suspicion.
 	// Each one after the first within backoffDuration adds one timeout.
 	maxTimeoutFactor = 4
@@ -49,7 +53,8 @@ type Peer[State any] struct {
 	// State belongs to the user of the Table.
 	State State
 
-	table  *Table[State]
+	table *Table[State]
+	// outbox is empty, or has room for a header and then the next frame's messages.
 	outbox []byte
 	queued bool
 
@@ -75,12 +80,19 @@ type Peer[State any] struct {
 
 // Send adds message to the next frame. It does not retain message.
 func (p *Peer[State]) Send(message wire.Message) {
-	p.outbox = wire.EncodeMessage(p.outbox, message)
+	p.outbox = wire.EncodeMessage(p.getOutbox(), message)
 	if len(p.outbox) >= frameSplitSize {
 		p.table.sendFrame(p)
 		return
 	}
 	p.ScheduleFrame()
+}
+
+func (p *Peer[State]) getOutbox() []byte {
+	if len(p.outbox) == 0 {
+		p.outbox = append(p.outbox, make([]byte, wire.MaxHeaderSize)...)
+	}
+	return p.outbox
 }
 
 // ScheduleFrame makes the next Table.Flush send a frame, even an empty one.
@@ -179,11 +191,13 @@ func (p *Peer[State]) checkProgress() {
 		p.lastPingAt, p.pingDue = runTime, true
 		p.ScheduleFrame()
 	}
-	// The second condition gives a peer time to answer after the policy became
-	// stricter.
 	backoffCount := max(p.falseSuspicionCount-1, min(p.table.falseSuspicionCount/sharedBackoffCount, maxTimeoutFactor))
 	timeout := p.policy.Timeout + min(p.policy.Timeout*time.Duration(backoffCount), maxBackoff)
-	if p.GetSilence() >= timeout && runTime-p.firstPingAt >= timeout*3/5 {
+	// The last condition gives a peer time to answer after the policy became stricter.
+	if p.IsSuspected() || p.GetSilence() < timeout || runTime-p.firstPingAt < timeout*3/5 {
+		return
+	}
+	if p.GetSilence() >= timeout+maxInputLag || !p.table.network.IsSending(p.ID, timeout) {
 		p.suspect()
 	}
 }

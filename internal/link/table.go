@@ -49,7 +49,7 @@ type Table[State any] struct {
 	falseSuspicionAt    wire.Instant
 
 	now, runTime        wire.Instant
-	frame               []byte
+	header              [wire.MaxHeaderSize]byte
 	reader, relayReader wire.FrameReader
 }
 
@@ -225,18 +225,16 @@ func (t *Table[State]) sendFrame(peer *Peer[State]) {
 		Ping: peer.pingDue, HearsDirect: peer.isRecent(peer.directAt),
 	}
 	header.Load, header.BlockEcho = t.handler.DescribeSelf(peer)
-	frame := append(header.Encode(t.frame), peer.outbox...)
+	// The header goes in front of the messages, which can be too large to copy.
+	encodedHeader, outbox := header.Encode(t.header[:0]), peer.getOutbox()
+	frame := outbox[wire.MaxHeaderSize-len(encodedHeader):]
+	copy(frame, encodedHeader)
 	peer.sentAt, peer.usedAt, peer.pingDue = header.SentAt, t.runTime, false
-	peer.outbox, t.frame = recycleBuffer(peer.outbox), recycleBuffer(frame)
+	if peer.outbox = outbox[:0]; cap(outbox) > frameSplitSize {
+		peer.outbox = nil
+	}
 	t.network.SendFrame(peer.ID, frame)
 	if t.runTime < peer.relayUntil && t.runTime >= peer.relay.relayUntil {
 		peer.relay.Send(&wire.Relay{Source: t.self, Destination: peer.ID, Frame: frame})
 	}
-}
-
-func recycleBuffer(buffer []byte) []byte {
-	if cap(buffer) > frameSplitSize {
-		return nil
-	}
-	return buffer[:0]
 }

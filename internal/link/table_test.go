@@ -23,6 +23,8 @@ type testMember struct {
 	epochs                    []uint64
 	lossCount, suspicionCount int
 	disconnected              []wire.MemberID
+	// receivesBytes is the result of IsSending.
+	receivesBytes bool
 }
 
 func (m *testMember) SendFrame(to wire.MemberID, frame []byte) {
@@ -34,6 +36,7 @@ func (m *testMember) HandleMessage(_ *Peer[struct{}], message wire.Message) erro
 	return nil
 }
 func (m *testMember) Disconnect(id wire.MemberID)                      { m.disconnected = append(m.disconnected, id) }
+func (m *testMember) IsSending(wire.MemberID, time.Duration) bool      { return m.receivesBytes }
 func (m *testMember) HandleLoss(*Peer[struct{}])                       { m.lossCount++ }
 func (m *testMember) HandleSuspicion(*Peer[struct{}])                  { m.suspicionCount++ }
 func (m *testMember) DescribeSelf(*Peer[struct{}]) (wire.Load, uint64) { return wire.Load{}, 0 }
@@ -123,6 +126,25 @@ func TestCutInEitherDirectionIsSuspected(t *testing.T) {
 		requireSuspicion(testPolicy.Timeout/2+TickInterval, true)
 		c.isCut = func(packet) bool { return false }
 		requireSuspicion(testPolicy.Timeout, false)
+	}
+}
+
+func TestSendingPeerIsSuspectedLater(t *testing.T) {
+	for name, test := range map[string]struct {
+		keepsSending bool
+		lag          time.Duration
+	}{"still sending": {true, maxInputLag}, "stops sending": {false, maxInputLag / 2}} {
+		c, watcher, watched, _ := newTestCluster(t)
+		watchPeer := func() { watcher.GetPeer(watched.self).Watch(testPolicy) }
+		c.runFor(time.Second, watchPeer)
+		c.isCut, watcher.receivesBytes = func(packet) bool { return true }, true
+		if c.runFor(testPolicy.Timeout+test.lag-testPolicy.PingInterval, watchPeer); watcher.suspicionCount != 0 {
+			t.Errorf("%s: suspected after a lag of less than %v", name, test.lag)
+		}
+		watcher.receivesBytes = test.keepsSending
+		if c.runFor(testPolicy.PingInterval, watchPeer); watcher.suspicionCount != 1 {
+			t.Errorf("%s: %d suspicions after a lag of %v, expected 1", name, watcher.suspicionCount, test.lag)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -9,13 +10,20 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/blockstore"
 	"github.com/caldera-inference/tandem/internal/executor"
+	"github.com/caldera-inference/tandem/internal/processors"
 	"github.com/caldera-inference/tandem/internal/session"
 	"github.com/caldera-inference/tandem/internal/transport"
 	"github.com/caldera-inference/tandem/internal/wire"
 )
 
-// engineStopTimeout is how long a stopping node waits for engine calls.
-const engineStopTimeout = time.Second
+const (
+	// engineStopTimeout is how long a stopping node waits for engine calls.
+	engineStopTimeout = time.Second
+	// Engine calls above these sizes can compute for a millisecond or more.
+	largePrefillTokens = 512
+	largeContextTokens = 64 << 10
+	largeTextBytes     = 64 << 10
+)
 
 // environment implements session.Environment and transport.Handler. The Host
 // calls it with the driver locked, so every engine call moves to another
@@ -53,6 +61,9 @@ func (e *environment) start(ctx context.Context) {
 	})
 	e.engineCalls.Go(func() {
 		serveRequests(ctx, e.prefills, func(sequence *session.Sequence) {
+			if len(sequence.Input) > largePrefillTokens {
+				processors.Reserve()
+			}
 			e.executor.Prefill(ctx, sequence)
 			e.completeCall(func(now wire.Instant) { e.node.host.HandlePrefilled(now, sequence) })
 		})
@@ -122,6 +133,9 @@ func (e *environment) completeCall(deliver func(now wire.Instant)) {
 
 func (e *environment) Tokenize(job *session.TokenizeJob) {
 	e.startCall(func() {
+		if len(job.Text) > largeTextBytes {
+			processors.Reserve()
+		}
 		e.executor.Tokenize(job)
 		e.completeCall(func(now wire.Instant) { e.node.host.HandleTokenized(now, job) })
 	})
@@ -130,6 +144,9 @@ func (e *environment) Tokenize(job *session.TokenizeJob) {
 func (e *environment) OpenSequence(sequence *session.Sequence, restore session.Restore) {
 	open := e.executor.PrepareOpen(sequence, restore)
 	e.startCall(func() {
+		if restore.TokenCount > largeContextTokens {
+			processors.Reserve()
+		}
 		open(e.ctx)
 		e.completeCall(func(now wire.Instant) { e.node.host.HandleOpened(now, sequence) })
 	})
@@ -159,10 +176,12 @@ func (e *environment) CallDirectory(request wire.DirectoryRequest) {
 	})
 }
 
-func (e *environment) HandleFrame(from wire.MemberID, frame []byte) {
+func (e *environment) HandleFrames(from wire.MemberID, frames [][]byte) {
 	var err error
 	e.node.driver.Update(func(now wire.Instant) {
-		err = e.node.host.HandleFrame(now, from, frame)
+		for _, frame := range frames {
+			err = cmp.Or(e.node.host.HandleFrame(now, from, frame), err)
+		}
 		e.node.driver.Yield() // The acknowledgements of a step then make one frame for a gateway.
 	})
 	if err != nil {

@@ -126,9 +126,7 @@ func (r *eventRecorder) writeLogs(ctx context.Context) {
 func (r *eventRecorder) logEvent(event RecentEvent) {
 	format := eventFormats[event.Kind]
 	record := slog.NewRecord(event.Time, format.level, format.message, 0)
-	tenantName, sessionID := tenant.SplitKey(event.Key)
-	addIfSet(&record, "session", sessionID)
-	addIfSet(&record, "tenant", tenantName)
+	record.AddAttrs(tenant.DescribeKey(event.Key))
 	addIfSet(&record, "epoch", event.Epoch)
 	addIfSet(&record, "cause", string(event.Cause))
 	addIfSet(&record, "peer", event.Peer)

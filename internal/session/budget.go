@@ -172,4 +172,8 @@ func (n *meteredNetwork) SendFrame(id wire.MemberID, frame []byte) {
 	n.environment.SendFrame(id, frame)
 }
 
+func (n *meteredNetwork) IsSending(id wire.MemberID, period time.Duration) bool {
+	return n.environment.IsSending(id, period)
+}
+
 func (n *meteredNetwork) Disconnect(id wire.MemberID) { n.environment.Disconnect(id) }

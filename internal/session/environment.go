@@ -45,7 +45,8 @@ type TokenizeJob struct {
 	Model string
 	Text  []byte
 
-	Tokens []uint32
+	// Tokens is the result of wire.EncodeTokens.
+	Tokens []byte
 	Err    error
 
 	call *call

@@ -60,7 +60,7 @@ func (h *Host) startTokenizing(c *call, model string) bool {
 // HandleTokenized completes a call of Environment.Tokenize.
 func (h *Host) HandleTokenized(now wire.Instant, job *TokenizeJob) {
 	h.setTime(now)
-	job.call.turn.Input, job.call.request.Input = wire.EncodeTokens(job.Tokens), nil
+	job.call.turn.Input, job.call.request.Input = job.Tokens, nil
 	job.call.tokenizeErr = job.Err
 	h.serveCall(job.call)
 }

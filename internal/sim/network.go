@@ -26,6 +26,8 @@ type connection struct {
 	// lastArrivals keeps each channel in order.
 	lastArrivals [channelCount]time.Duration
 	dialAt       time.Duration
+	// receivedAt is when the last packet from peer arrived.
+	receivedAt time.Duration
 }
 
 // networkFault disturbs the packets that it matches until its end.
@@ -106,7 +108,7 @@ func (p *process) sendPacket(id wire.MemberID, kind channel, size int, receive f
 	}
 	source, isCorrupt := uint64(p.member.ID)*uint64(channelCount)+uint64(kind), t.isCorrupt
 	deliver := func(now wire.Instant) {
-		c.peer.connectPeer(p.member.ID)
+		c.peer.connectPeer(p.member.ID).receivedAt = w.now
 		receive(now, c.peer, isCorrupt)
 	}
 	c.peer.scheduleInput(t.delay, source, deliver)
@@ -152,6 +154,13 @@ func (p *process) SendFrame(id wire.MemberID, frame []byte) {
 			w.failCheck("malformed frame", "%s to %s: %v", p.member.Name, peer.member.Name, err)
 		}
 	})
+}
+
+// IsSending implements link.Network. It ignores a cut of the outgoing direction,
+// as the transport must if a proxy makes that cut.
+func (p *process) IsSending(id wire.MemberID, period time.Duration) bool {
+	c := p.connections[id]
+	return c != nil && c.receivedAt > 0 && p.world.now-c.receivedAt < period
 }
 
 // Disconnect implements link.Network.

@@ -9,17 +9,28 @@ import (
 // SetRetransmissionTimeout makes the kernel break conn once sent bytes have been
 // unacknowledged for timeout. It does nothing unless conn is a TCP connection.
 func SetRetransmissionTimeout(conn net.Conn, timeout time.Duration) error {
-	return setOption(conn, func(descriptor int) error { return setRetransmissionOption(descriptor, timeout) })
+	return useDescriptor(conn, func(descriptor int) error { return setRetransmissionOption(descriptor, timeout) })
 }
 
 // GrowReceiveBuffer lets conn receive a burst of size bytes from its start. With the
 // initial buffer, such a burst loses packets and waits 40 ms or more for a timer.
 // It does nothing unless conn is a TCP connection.
 func GrowReceiveBuffer(conn net.Conn, size int) error {
-	return setOption(conn, func(descriptor int) error { return growReceiveBuffer(descriptor, size) })
+	return useDescriptor(conn, func(descriptor int) error { return growReceiveBuffer(descriptor, size) })
 }
 
-func setOption(conn net.Conn, set func(descriptor int) error) error {
+// IsReceiving reports whether the kernel has received data on conn within period,
+// and has not had to retransmit since the peer last acknowledged data. It is false
+// if the kernel does not say, or unless conn is a TCP connection.
+func IsReceiving(conn net.Conn, period time.Duration) (isReceiving bool) {
+	_ = useDescriptor(conn, func(descriptor int) error { // It fails only if conn is closed.
+		isReceiving = hasRecentData(descriptor, period)
+		return nil
+	})
+	return isReceiving
+}
+
+func useDescriptor(conn net.Conn, use func(descriptor int) error) error {
 	tcpConn, ok := conn.(*net.TCPConn)
 	if !ok {
 		return nil
@@ -28,7 +39,7 @@ func setOption(conn net.Conn, set func(descriptor int) error) error {
 	if err != nil {
 		return err
 	}
-	var optionErr error
-	err = raw.Control(func(descriptor uintptr) { optionErr = set(int(descriptor)) })
-	return errors.Join(err, optionErr)
+	var useErr error
+	err = raw.Control(func(descriptor uintptr) { useErr = use(int(descriptor)) })
+	return errors.Join(err, useErr)
 }

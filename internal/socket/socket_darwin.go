@@ -21,3 +21,6 @@ func setRetransmissionOption(descriptor int, timeout time.Duration) error {
 
 // growReceiveBuffer leaves the buffer to automatic tuning.
 func growReceiveBuffer(int, int) error { return nil }
+
+// hasRecentData is false, because the kernel does not report the time of a receipt.
+func hasRecentData(int, time.Duration) bool { return false }

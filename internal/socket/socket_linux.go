@@ -52,3 +52,10 @@ func growReceiveBuffer(descriptor, size int) error {
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1),
 	)
 }
+
+// hasRecentData requires a count of received bytes, because an emulated kernel
+// can leave the fields zero.
+func hasRecentData(descriptor int, period time.Duration) bool {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && info.Bytes_received > 0 && info.Retransmits == 0 && time.Duration(info.Last_data_recv)*time.Millisecond < period
+}

@@ -1,7 +1,10 @@
 // Package tenant maps API keys to tenants and enforces the tenants' quotas.
 package tenant
 
-import "strings"
+import (
+	"log/slog"
+	"strings"
+)
 
 // Tenant owns sessions. The zero Tenant, without a name or quotas, owns the
 // sessions of gateways that have no API keys.
@@ -43,6 +46,20 @@ func (t Tenant) HasQuota() bool { return t.Quota != Usage{} }
 // MakeKey returns the directory key of the tenant's session. Tenant names
 // contain no slash, so no two tenants share a key.
 func (t Tenant) MakeKey(sessionID string) string { return t.Name + "/" + sessionID }
+
+// DescribeKey returns the log fields of a session's key: session, and tenant if
+// it has one.
+func DescribeKey(key string) slog.Attr {
+	var fields []slog.Attr
+	tenantName, sessionID := SplitKey(key)
+	if sessionID != "" {
+		fields = append(fields, slog.String("session", sessionID))
+	}
+	if tenantName != "" {
+		fields = append(fields, slog.String("tenant", tenantName))
+	}
+	return slog.GroupAttrs("", fields...) // A group without a name is inlined.
+}
 
 // SplitKey is the inverse of Tenant.MakeKey.
 func SplitKey(key string) (tenantName, sessionID string) {

@@ -16,9 +16,11 @@ import (
 type echoHandler struct{ *Transport }
 
 func (h *echoHandler) HandleRefused(wire.MemberID) {}
-func (h *echoHandler) HandleFrame(from wire.MemberID, frame []byte) {
+func (h *echoHandler) HandleFrames(from wire.MemberID, frames [][]byte) {
 	if from == 1 {
-		h.SendFrame(from, frame)
+		for _, frame := range frames {
+			h.SendFrame(from, frame)
+		}
 	}
 }
 

@@ -35,7 +35,7 @@ func getBatchLimit(store *blockstore.Store) int {
 // readBlocks passes the records of stream to deliver, in one call those that
 // arrive back to back. It returns the error that ended the stream.
 func readBlocks(stream io.Reader, store *blockstore.Store, deliver func([]ReceivedBlock)) error {
-	reader := bufio.NewReaderSize(stream, readBufferSize)
+	reader := bufio.NewReaderSize(stream, blockReadBufferSize)
 	var batch []ReceivedBlock
 	for {
 		received, err := readBlock(reader, store)

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/caldera-inference/tandem/internal/wire"
@@ -19,7 +20,7 @@ func TestEveryCorruptBitIsDetected(t *testing.T) {
 		read   func(io.Reader) error
 	}{
 		"frame": {appendFrame(nil, []byte("content")), func(stream io.Reader) error {
-			return readFrames(stream, func([]byte) { t.Error("delivered a corrupt frame") })
+			return readFrames(stream, func([][]byte) { t.Error("delivered a corrupt frame") })
 		}},
 		"block header": {appendBlockPrefix(nil, &wire.BlockHeader{UID: 1}, recordHeaderOnly), func(stream io.Reader) error {
 			return readBlocks(stream, store, func([]ReceivedBlock) { t.Error("delivered a corrupt header") })
@@ -44,6 +45,30 @@ func TestAnnouncedFrameSizeAllocatesNothing(t *testing.T) {
 		if allocated := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, expected) || allocated > 1<<20 {
 			t.Errorf("size %d: error %v after allocating %d bytes, expected %v", size, err, allocated, expected)
 		}
+	}
+}
+
+func TestBacklogIsDeliveredInBatches(t *testing.T) {
+	const frameCount = 100
+	var stream []byte
+	var expected, actual [][]byte
+	for index := range frameCount {
+		size := 1000
+		if index == frameCount/2 {
+			size = 2 * frameReadBufferSize
+		}
+		expected = append(expected, bytes.Repeat([]byte{byte(index)}, size))
+		stream = appendFrame(stream, expected[index])
+	}
+	batchCount := 0
+	err := readFrames(bytes.NewReader(appendFramePrefix(stream, goodbyeSize, 0)), func(frames [][]byte) {
+		batchCount++
+		for _, frame := range frames {
+			actual = append(actual, bytes.Clone(frame))
+		}
+	})
+	if !errors.Is(err, errGoodbye) || !slices.EqualFunc(actual, expected, bytes.Equal) || batchCount > frameCount/10 {
+		t.Errorf("got %d frames in %d batches and error %v, expected the %d sent in at most %d", len(actual), batchCount, err, frameCount, frameCount/10)
 	}
 }
 
@@ -73,11 +98,15 @@ func TestFullQueueReleasesBlocks(t *testing.T) {
 }
 
 func FuzzReadFrames(f *testing.F) {
-	f.Add(appendFrame(appendFrame(nil, []byte("small")), make([]byte, readBufferSize+1)))
+	f.Add(appendFrame(appendFrame(nil, []byte("small")), make([]byte, frameReadBufferSize+1)))
 	f.Add(appendFramePrefix(nil, goodbyeSize, 0))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var encoded []byte
-		_ = readFrames(bytes.NewReader(data), func(frame []byte) { encoded = appendFrame(encoded, frame) })
+		_ = readFrames(bytes.NewReader(data), func(frames [][]byte) {
+			for _, frame := range frames {
+				encoded = appendFrame(encoded, frame)
+			}
+		})
 		if !bytes.HasPrefix(data, encoded) {
 			t.Errorf("delivered frames encode to %x, which is not a prefix of the input", encoded)
 		}

@@ -15,8 +15,10 @@ const (
 	simultaneousDialWindow = time.Second
 	// retireTimeout is how long a retired connection waits for the peer's goodbye.
 	retireTimeout = 2 * time.Second
-	// readBufferSize is the memory that a connection's reader holds permanently.
-	readBufferSize = 4 << 10
+	// The memory that a connection's reader holds permanently. That for frames
+	// holds several steps.
+	frameReadBufferSize = 32 << 10
+	blockReadBufferSize = 4 << 10
 )
 
 // errGoodbye ends the input of a connection that the peer retired.
@@ -92,7 +94,7 @@ func (t *Transport) registerConnection(p *peer, c *connection) {
 func (t *Transport) serveConnection(p *peer, c *connection) {
 	var err error
 	if c.kind == controlChannel {
-		err = readFrames(c.stream, func(frame []byte) { t.config.Handler.HandleFrame(p.id, frame) })
+		err = readFrames(c.stream, func(frames [][]byte) { t.config.Handler.HandleFrames(p.id, frames) })
 	} else {
 		err = readBlocks(c.stream, t.config.Store, func(blocks []ReceivedBlock) { t.config.HandleBlocks(p.id, blocks) })
 	}

@@ -55,10 +55,15 @@ func appendFrame(buffer, frame []byte) []byte {
 type frameWriter struct {
 	stream io.Writer // socket, or TLS over it
 	socket *socket.BufferedConn
+	mutex  sync.Mutex // keeps the writes of one record together
 }
 
 func (w *frameWriter) writeFrame(frame []byte) {
 	if w.socket.GetBufferedSize() >= maxQueuedFrameBytes {
+		return
+	}
+	if len(frame) > maxPooledBufferSize { // A second write costs less than a copy.
+		w.writeEncoded(appendFramePrefix(nil, uint32(len(frame)), crc32.Checksum(frame, castagnoli)), frame)
 		return
 	}
 	buffer := frameBuffers.Get().(*bytes.Buffer)
@@ -67,7 +72,13 @@ func (w *frameWriter) writeFrame(frame []byte) {
 	w.writeEncoded(appendFrame(buffer.AvailableBuffer(), frame))
 }
 
-func (w *frameWriter) writeEncoded(records []byte) { _, _ = w.stream.Write(records) }
+func (w *frameWriter) writeEncoded(parts ...[]byte) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, part := range parts {
+		_, _ = w.stream.Write(part)
+	}
+}
 
 func (w *frameWriter) finishOutput(sendGoodbye bool) {
 	if sendGoodbye {
@@ -77,48 +88,63 @@ func (w *frameWriter) finishOutput(sendGoodbye bool) {
 	}
 }
 
-// readFrames passes each frame of stream to deliver, and returns the error that
-// ended the stream.
-func readFrames(stream io.Reader, deliver func(frame []byte)) error {
-	reader := bufio.NewReaderSize(stream, readBufferSize)
+// readFrames passes the frames of stream to deliver, in one call those that one
+// read returned. It returns the error that ended the stream.
+func readFrames(stream io.Reader, deliver func(frames [][]byte)) error {
+	reader := bufio.NewReaderSize(stream, frameReadBufferSize)
+	var batch [][]byte
 	for {
-		if err := readFrame(reader, deliver); err != nil {
+		frame, buffer, err := readFrame(reader)
+		if err == nil {
+			batch = append(batch, frame)
+		}
+		// The next read from stream overwrites the batch.
+		if len(batch) > 0 && (err != nil || buffer != nil || !hasBufferedFrame(reader)) {
+			deliver(batch)
+			clear(batch)
+			batch = batch[:0]
+		}
+		if buffer != nil {
+			recycleFrameBuffer(buffer)
+		}
+		if err != nil {
 			return err
 		}
 	}
 }
 
-func readFrame(reader *bufio.Reader, deliver func(frame []byte)) error {
+func hasBufferedFrame(reader *bufio.Reader) bool {
+	buffered, _ := reader.Peek(reader.Buffered()) // It cannot fail.
+	return len(buffered) >= FrameOverhead && uint64(binary.LittleEndian.Uint32(buffered)) <= uint64(len(buffered)-FrameOverhead)
+}
+
+// readFrame returns the next frame. One that exceeds the reader's buffer is in
+// buffer, which the caller recycles.
+func readFrame(reader *bufio.Reader) (frame []byte, buffer *bytes.Buffer, err error) {
 	prefix, err := readBuffered(reader, FrameOverhead)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	size, checksum := binary.LittleEndian.Uint32(prefix), binary.LittleEndian.Uint32(prefix[8:])
-	var frame []byte
 	switch {
 	case size != ^binary.LittleEndian.Uint32(prefix[4:]):
-		return fmt.Errorf("frame size %d does not match its complement: %w", size, wire.ErrMalformed)
+		err = fmt.Errorf("frame size %d does not match its complement: %w", size, wire.ErrMalformed)
 	case size == goodbyeSize:
-		return errGoodbye
+		err = errGoodbye
 	case size > wire.MaxFrameSize:
-		return fmt.Errorf("frame size %d exceeds %d: %w", size, wire.MaxFrameSize, wire.ErrMalformed)
-	case size <= readBufferSize:
+		err = fmt.Errorf("frame size %d exceeds %d: %w", size, wire.MaxFrameSize, wire.ErrMalformed)
+	case size <= frameReadBufferSize:
 		frame, err = readBuffered(reader, int(size))
 	default:
 		// The buffer grows with the bytes received, not with the announced size.
-		buffer := frameBuffers.Get().(*bytes.Buffer)
-		defer recycleFrameBuffer(buffer)
+		buffer = frameBuffers.Get().(*bytes.Buffer)
 		_, err = io.CopyN(buffer, reader, int64(size))
 		frame = buffer.Bytes()
 	}
-	if err != nil {
-		return err
+	if err == nil && crc32.Checksum(frame, castagnoli) != checksum {
+		err = fmt.Errorf("frame of %d bytes has a wrong checksum: %w", size, wire.ErrMalformed)
 	}
-	if crc32.Checksum(frame, castagnoli) != checksum {
-		return fmt.Errorf("frame of %d bytes has a wrong checksum: %w", size, wire.ErrMalformed)
-	}
-	deliver(frame)
-	return nil
+	return frame, buffer, err
 }
 
 // readBuffered consumes size bytes without copying them. They are valid until

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/caldera-inference/tandem/internal/blockstore"
+	"github.com/caldera-inference/tandem/internal/socket"
 	"github.com/caldera-inference/tandem/internal/wire"
 )
 
@@ -27,8 +28,9 @@ const flushTimeout = 250 * time.Millisecond
 // Handler receives a Transport's input. Its methods run concurrently, on the
 // Transport's goroutines, and may call any Transport method except Close.
 type Handler interface {
-	// HandleFrame must not retain frame.
-	HandleFrame(from wire.MemberID, frame []byte)
+	// HandleFrames receives the frames that one read returned, so that a backlog
+	// costs one turn at the state machine's lock. It must not retain them.
+	HandleFrames(from wire.MemberID, frames [][]byte)
 	// HandleRefused reports that the peer's address refused a connection, or that
 	// another incarnation answered there.
 	HandleRefused(peer wire.MemberID)
@@ -175,6 +177,16 @@ func (t *Transport) FlushBlocks() {
 	}
 	clear(t.unflushed)
 	t.unflushed = t.unflushed[:0]
+}
+
+// IsSending implements link.Network.
+func (t *Transport) IsSending(id wire.MemberID, period time.Duration) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.peers[id]
+	return p != nil && slices.ContainsFunc(p.channels[:], func(c channel) bool {
+		return c.current != nil && socket.IsReceiving(c.current.tcp, period)
+	})
 }
 
 // Disconnect implements link.Network. The peer receives what was sent on an

@@ -38,8 +38,13 @@ type testMember struct {
 	logLines chan string
 }
 
-func (m *testMember) HandleFrame(_ wire.MemberID, frame []byte) { m.frames <- bytes.Clone(frame) }
-func (m *testMember) HandleRefused(peer wire.MemberID)          { m.refusals <- peer }
+func (m *testMember) HandleFrames(_ wire.MemberID, frames [][]byte) {
+	for _, frame := range frames {
+		m.frames <- bytes.Clone(frame)
+	}
+}
+
+func (m *testMember) HandleRefused(peer wire.MemberID) { m.refusals <- peer }
 func (m *testMember) Write(line []byte) (int, error) {
 	m.logLines <- string(line)
 	return len(line), nil
@@ -201,7 +206,7 @@ func TestBothSidesSendInOrderOnTwoConnections(t *testing.T) {
 		a, b := connectMembers(t, tlsConfig)
 		for sender, receiver := range map[*testMember]*testMember{a: b, b: a} {
 			var frames [][]byte
-			for index, size := range []int{0, 1, readBufferSize, readBufferSize + 1, 12 << 20, 100} {
+			for index, size := range []int{0, 1, frameReadBufferSize, frameReadBufferSize + 1, 12 << 20, 100} {
 				frames = append(frames, generateBytes(size))
 				sender.SendFrame(receiver.member.ID, frames[index])
 			}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -82,6 +83,9 @@ type Load struct {
 // Has reports whether flag is set.
 func (l *Load) Has(flag LoadFlags) bool { return l.Flags&flag != 0 }
 
+// MaxHeaderSize bounds the encoding of a Header.
+const MaxHeaderSize = 9*binary.MaxVarintLen64 + 3
+
 // Encode appends the header to buffer.
 func (h *Header) Encode(buffer []byte) []byte {
 	for _, instant := range [...]Instant{h.SentAt, h.SentAt - h.Previous, h.Echo, h.LossAt} {
@@ -129,11 +133,11 @@ func EncodeMessage(buffer []byte, message Message) []byte {
 	if packed, isPacked := message.(packedMessage); isPacked {
 		return packed.encode(buffer)
 	}
-	body, err := cbor.Marshal(message)
-	if err != nil {
+	encoded := bytes.NewBuffer(buffer)
+	if err := cbor.MarshalToBuffer(message, encoded); err != nil {
 		panic(fmt.Sprintf("encode %T: %v", message, err))
 	}
-	return append(buffer, body...)
+	return encoded.Bytes()
 }
 
 // FrameReader decodes frames. The zero value is ready for ReadHeader.

@@ -18,6 +18,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/admin"
 	"github.com/caldera-inference/tandem/internal/certs"
 	"github.com/caldera-inference/tandem/internal/cli/flags"
+	"github.com/caldera-inference/tandem/internal/processors"
 )
 
 // anyLoopbackPort lets several members run on one machine without any flags.
@@ -107,7 +108,7 @@ func (p *Process) Run(ctx context.Context, service Service) error {
 	if !p.hasFixedProcessors {
 		scaling, stopScaling := context.WithCancel(ctx)
 		defer stopScaling()
-		go scaleProcessors(scaling)
+		go processors.Scale(scaling)
 	}
 
 	results := make(chan error, 2)

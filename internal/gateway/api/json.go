@@ -34,7 +34,7 @@ func DecodeJSON(body []byte, target any, unknownFields UnknownFields) *Error {
 	if !bytes.HasPrefix(bytes.TrimLeft(body, jsonWhiteSpace), []byte("{")) {
 		return newBodyError("must be a JSON object")
 	}
-	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder := json.NewDecoder(chunkReader{bytes.NewReader(body)})
 	decoder.UseNumber()
 	if unknownFields == RejectUnknownFields {
 		decoder.DisallowUnknownFields()
@@ -46,6 +46,13 @@ func DecodeJSON(body []byte, target any, unknownFields UnknownFields) *Error {
 		return newBodyError("has data after the JSON object that ends at byte offset %d", offset)
 	}
 	return nil
+}
+
+// chunkReader reads at most maxReadSize bytes at a time.
+type chunkReader struct{ source io.Reader }
+
+func (r chunkReader) Read(buffer []byte) (int, error) {
+	return r.source.Read(buffer[:min(len(buffer), maxReadSize)])
 }
 
 func newBodyError(format string, arguments ...any) *Error {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/caldera-inference/tandem/internal/processors"
 	"github.com/caldera-inference/tandem/internal/tenant"
 	"github.com/caldera-inference/tandem/internal/wire"
 )
@@ -27,6 +28,10 @@ const (
 	// ones.
 	bodyBudget        = 256 << 20
 	unchargedBodySize = 16 << 10
+	// largeBodySize takes about half a millisecond to parse.
+	largeBodySize = 64 << 10
+	// maxReadSize bounds one copy of a body's bytes, which Go cannot preempt.
+	maxReadSize = 256 << 10
 )
 
 // Request is an authenticated HTTP request whose body has been read.
@@ -82,7 +87,8 @@ func (s *Service) WriteRefusal(writer http.ResponseWriter, request *http.Request
 func (s *Service) CountRefusal(request *http.Request, err *Error) {
 	if err != errDisconnected {
 		s.refusals.WithLabelValues(string(err.Code)).Inc()
-		s.config.Logger.Debug("request refused", "route", request.Pattern, "session", request.PathValue("id"), "code", err.Code)
+		owner, _ := s.authenticateRequest(request) // An unauthorized request has no tenant.
+		s.config.Logger.Debug("request refused", "route", request.Pattern, tenant.DescribeKey(owner.MakeKey(request.PathValue("id"))), "code", err.Code)
 	}
 }
 
@@ -99,7 +105,7 @@ func (s *Service) serveRequest(writer http.ResponseWriter, httpRequest *http.Req
 	if request.ContentLength != 0 {
 		request.body.reader = http.MaxBytesReader(writer, request.Body, MaxBodySize)
 		var err error
-		if request.Content, err = io.ReadAll(&request.body); err != nil {
+		if request.Content, err = io.ReadAll(chunkReader{&request.body}); err != nil {
 			return describeReadError(err)
 		}
 	}
@@ -144,6 +150,9 @@ type chargedReader struct {
 func (r *chargedReader) Read(buffer []byte) (int, error) {
 	count, err := r.reader.Read(buffer)
 	r.readBytes += int64(count)
+	if r.readBytes > largeBodySize {
+		processors.Reserve()
+	}
 	if charge := r.readBytes - unchargedBodySize - r.chargedBytes; charge > 0 {
 		if !r.budget.TryAcquire(charge) {
 			return 0, NewError(wire.CodeNoCapacity, "the gateway is receiving too many large request bodies")

@@ -24,7 +24,7 @@ func (m *member) Tokenize(job *session.TokenizeJob) {
 	if len(m.phases) == 0 {
 		m.phases = m.random.Perm(fake.TokensPerBlock)
 	}
-	job.Tokens, m.phases = make([]uint32, m.fleet.contextTokens/m.fleet.tokenScale+m.phases[0]), m.phases[1:]
+	job.Tokens, m.phases = make([]byte, (m.fleet.contextTokens/m.fleet.tokenScale+m.phases[0])*wire.TokenSize), m.phases[1:]
 	m.completeLater(func(now wire.Instant) { m.host.HandleTokenized(now, job) })
 }
 

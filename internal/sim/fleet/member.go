@@ -116,6 +116,9 @@ func (m *member) SendBlock(id wire.MemberID, header wire.BlockHeader, block bloc
 	m.sendPacket(id, packet{from: m.ID, header: &header, block: block}, size)
 }
 
+// IsSending is false, because a simulated member has no backlog of input.
+func (*member) IsSending(wire.MemberID, time.Duration) bool { return false }
+
 func (*member) Disconnect(wire.MemberID) {}
 
 func (m *member) CallDirectory(request wire.DirectoryRequest) {

@@ -1,9 +1,13 @@
-package daemon
+// Package processors makes GOMAXPROCS follow the process's load. While a processor
+// is idle, Go wakes a thread for every goroutine that becomes runnable, which costs
+// a lightly loaded node a third of its CPU. See journal/cpu-per-token.md.
+package processors
 
 import (
 	"context"
 	"runtime"
 	"runtime/metrics"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -22,11 +26,12 @@ const (
 	maxUtilization    = 0.7
 	targetUtilization = 0.6
 	growthFactor      = 3
+	// reservedCount covers a computation, the garbage collector and the token path.
+	// It may exceed the cores: the kernel preempts a large copy, which Go cannot.
+	reservedCount = 3
 )
 
-// processorScaler chooses GOMAXPROCS from the recent CPU use. While a processor is
-// idle, Go wakes a thread for every goroutine that becomes runnable, which costs
-// a lightly loaded node a third of its CPU. See journal/cpu-per-token.md.
+// processorScaler chooses GOMAXPROCS from the recent CPU use.
 type processorScaler struct {
 	count, limit int
 	// peakCores is the largest of the last sampleCount samples.
@@ -46,7 +51,7 @@ func (s *processorScaler) addSample(busyCores float64, hasBacklog bool) int {
 	s.sampleCount++
 	switch {
 	case busyCores > maxUtilization*float64(s.count), s.backlogCount >= backlogSampleCount:
-		s.count = min(s.count*growthFactor, s.limit)
+		s.count = max(min(s.count*growthFactor, s.limit), s.count)
 	case s.sampleCount == shrinkSampleCount:
 		s.count = min(int(s.peakCores/targetUtilization)+1, s.count)
 	default:
@@ -56,18 +61,53 @@ func (s *processorScaler) addSample(busyCores float64, hasBacklog bool) int {
 	return s.count
 }
 
-// scaleProcessors keeps GOMAXPROCS between 1 and its current value until ctx ends.
-func scaleProcessors(ctx context.Context) {
+// reserve returns the number to use for at least shrinkSampleCount samples.
+func (s *processorScaler) reserve() int {
+	if s.count <= reservedCount {
+		s.count, s.peakCores, s.sampleCount = reservedCount, 0, 0
+	}
+	return s.count
+}
+
+// active is the scaler of Scale, or nil. Its mutex also orders changes of GOMAXPROCS.
+var active struct {
+	sync.Mutex
+	scaler *processorScaler
+}
+
+// Scale adjusts GOMAXPROCS until ctx ends. The load raises it to at most its
+// current value. A process calls Scale once.
+func Scale(ctx context.Context) {
 	limit := runtime.GOMAXPROCS(0)
+	scaler := &processorScaler{count: min(growthFactor, limit), limit: limit}
+	setScaler := func(scaler *processorScaler) {
+		active.Lock()
+		defer active.Unlock()
+		active.scaler = scaler
+	}
+	setScaler(scaler)
 	defer runtime.GOMAXPROCS(limit)
-	scaler := processorScaler{count: min(growthFactor, limit), limit: limit}
+	defer setScaler(nil)
 	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	for limit > 1 && ctx.Err() == nil {
+	for ctx.Err() == nil {
 		start, startCPUTime := time.Now(), readCPUTime()
 		time.Sleep(cpuSampleInterval)
 		busyCores := float64(readCPUTime()-startCPUTime) / float64(time.Since(start))
 		metrics.Read(runnable)
+		active.Lock()
 		runtime.GOMAXPROCS(scaler.addSample(busyCores, runnable[0].Value.Uint64() > 0))
+		active.Unlock()
+	}
+}
+
+// Reserve adds processors before a computation of more than about a millisecond.
+// On a single processor, sockets are polled only every 10 to 20 ms during one, and
+// Scale would notice too late. Reserve does nothing unless Scale runs.
+func Reserve() {
+	active.Lock()
+	defer active.Unlock()
+	if active.scaler != nil {
+		runtime.GOMAXPROCS(active.scaler.reserve())
 	}
 }
 
