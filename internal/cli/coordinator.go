@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
+	"os"
+	"runtime"
+	"runtime/debug"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
@@ -32,6 +36,7 @@ with the same --name and an empty --data-dir while the others have a quorum.`,
     --initial-cluster a=10.0.0.1:2380,b=10.0.0.2:2380,c=10.0.0.3:2380`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			tuneCoordinatorRuntime(&options)
 			// etcd registers its metrics globally.
 			process, err := daemon.OpenProcess(&options, prometheus.DefaultGatherer)
 			if err != nil {
@@ -51,6 +56,19 @@ with the same --name and an empty --data-dir while the others have a quorum.`,
 	options.AddFlags(command.Flags())
 	command.AddCommand(newSnapshotCommand(), newRestoreCommand())
 	return command
+}
+
+// coordinatorGCPercent replaces the default GOGC of 100. Each collection visits
+// etcd's index of all keys and the goroutines of every member's connection.
+const coordinatorGCPercent = 400
+
+// tuneCoordinatorRuntime favors the latency of a failover burst over idle cost:
+// the burst ends before a GOMAXPROCS that follows the load has grown.
+func tuneCoordinatorRuntime(options *daemon.ProcessOptions) {
+	options.MaxProcs = cmp.Or(options.MaxProcs, uint16(runtime.GOMAXPROCS(0)))
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(coordinatorGCPercent)
+	}
 }
 
 func addCoordinatorFlags(set *pflag.FlagSet, config *coordinator.Config) {

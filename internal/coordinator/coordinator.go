@@ -15,9 +15,6 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/keepalive"
 
 	"github.com/caldera-inference/tandem/internal/certs"
 )
@@ -98,9 +95,7 @@ func (c *Coordinator) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 // of package embed would not reload the CA, would serve TLS through net/http,
 // and would delay shutdown for seconds while any watch is open.
 func (c *Coordinator) serveClients(ctx context.Context, etcd *embed.Etcd) error {
-	server := v3rpc.Server(etcd.Server, c.identity.NewServerConfig(), nil,
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}))
+	server := newClientServer(etcd.Server, c.identity)
 	defer server.Stop()
 	defer c.server.Store(nil)
 	serveErrors := make(chan error, 1)

@@ -16,6 +16,9 @@ import (
 	"github.com/caldera-inference/tandem/internal/address"
 )
 
+// windowSize is the HTTP/2 flow control window, in bytes.
+const windowSize = 1 << 20
+
 // endpoint is the connection to one etcd member. It uses the gRPC stubs rather
 // than clientv3.Client, whose own retries wait on a frozen member for seconds.
 type endpoint struct {
@@ -37,6 +40,8 @@ func openEndpoint(text string, tlsConfig *tls.Config) (*endpoint, error) {
 	connection, err := grpc.NewClient("passthrough:///"+hostPort,
 		grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithNoProxy(),
+		// A dynamic window costs a ping and its acknowledgement for each response.
+		grpc.WithStaticStreamWindowSize(windowSize), grpc.WithStaticConnWindowSize(windowSize),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
 		grpc.WithConnectParams(grpc.ConnectParams{
@@ -52,4 +57,13 @@ func openEndpoint(text string, tlsConfig *tls.Config) (*endpoint, error) {
 		LeaseClient: etcdserverpb.NewLeaseClient(connection),
 		WatchClient: etcdserverpb.NewWatchClient(connection),
 	}, nil
+}
+
+// connectEndpoints starts to connect to each endpoint that has no connection.
+// Otherwise every member would need a TLS handshake with the surviving etcd
+// members during the failover that follows the loss of one.
+func (c *Client) connectEndpoints() {
+	for _, target := range c.endpoints {
+		target.connection.Connect()
+	}
 }

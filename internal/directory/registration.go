@@ -82,6 +82,7 @@ func (r *registrar) maintainRegistration(ctx context.Context) error {
 	if time.Now().Before(r.nextNameCheck) {
 		return nil
 	}
+	r.client.connectEndpoints()
 	return r.reclaimName(ctx)
 }
 
