@@ -6,6 +6,10 @@
 #   fleet.sh gateways COUNT [tandem gateway flags]
 #   fleet.sh load COUNT [tandem bench flags]    one generator for each local gateway
 #   fleet.sh metrics                            prints the local members' metrics
+#   fleet.sh signal TIME SIGNAL MEMBERS         signals local members at a Unix time
+#
+# MEMBERS is a pattern such as node-0, 'node-*' or gateway-0, or "leader" for a
+# coordinator that is etcd's leader a second before TIME.
 #
 # FLEET_COORDINATORS  comma-separated hosts of the coordinators
 # FLEET_HOST          the name by which other hosts reach this one
@@ -40,7 +44,24 @@ start_member() {
 	fi
 }
 
+sleep_until() {
+	sleep "$(awk -v end="$1" -v now="$EPOCHREALTIME" 'BEGIN { printf "%.3f", (end > now ? end - now : 0) }')"
+}
+
 case ${1:-} in
+signal)
+	pattern=$4
+	if [[ $pattern == leader ]]; then
+		pattern=coordinator-0
+		sleep_until $(($2 - 1))
+		[[ $(curl -s http://127.0.0.1:2879/metrics) == *$'\netcd_server_is_leader 1'* ]] || exit 0
+	fi
+	# shellcheck disable=SC2086 # pattern is a glob
+	mapfile -t pids < <(cat "$directory/$host"-$pattern.pid)
+	sleep_until "$2"
+	kill -s "$3" "${pids[@]}"
+	echo "$EPOCHREALTIME $3 $host-$pattern"
+	;;
 coordinator)
 	start_member coordinator 0 2379 --peer-listen 0.0.0.0:2380 --peer-advertise "$host" --data-dir "$directory/etcd" \
 		--initial-cluster "$(sed -E 's/[^,]+/&-coordinator-0=&:2380/g' <<<"$FLEET_COORDINATORS")" "${@:2}"
