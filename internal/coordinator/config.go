@@ -142,7 +142,7 @@ func (c *Coordinator) formatURL(hostPort string) url.URL {
 
 func (c *Coordinator) getPeerURL() string { return c.peers[c.config.Name].String() }
 
-func (c *Coordinator) newEtcdConfig() *embed.Config {
+func (c *Coordinator) newEtcdConfig(ctx context.Context) *embed.Config {
 	config := embed.NewConfig()
 	config.Name, config.Dir = c.config.Name, c.config.DataDirectory
 	config.InitialCluster, config.InitialClusterToken = c.peers.String(), "tandem"
@@ -153,7 +153,7 @@ func (c *Coordinator) newEtcdConfig() *embed.Config {
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, compactionInterval.String()
 	config.CompactionSleepInterval = compactionStepDelay
 	config.QuotaBackendBytes = quotaBytes
-	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(c.newEtcdLogger())
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(c.newEtcdLogger(ctx))
 	if c.identity != nil {
 		config.PeerTLSInfo = transport.TLSInfo{
 			CertFile:         filepath.Join(c.config.TLSDirectory, certs.MemberFile),

@@ -33,6 +33,8 @@ type Coordinator struct {
 	startDrain context.CancelFunc
 	// server is set while the member accepts clients.
 	server atomic.Pointer[etcdserver.EtcdServer]
+	// compactionSlotStart is nil before the first compaction.
+	compactionSlotStart atomic.Pointer[time.Time]
 }
 
 // Run serves until Drain is called or ctx ends, and then returns nil. It accepts
@@ -44,6 +46,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	etcd, err := c.startEtcd(ctx)
 	if err == nil {
 		defer stopEtcd(etcd)
+		defer cancel() // etcd's stop waits for waitForCompactionSlot
 		err = c.serveClients(ctx, etcd)
 	}
 	if ctx.Err() != nil {
@@ -67,7 +70,7 @@ func stopEtcd(etcd *embed.Etcd) {
 }
 
 func (c *Coordinator) startEtcd(ctx context.Context) (*embed.Etcd, error) {
-	config := c.newEtcdConfig()
+	config := c.newEtcdConfig(ctx)
 	state, err := inspectData(c.config.DataDirectory)
 	switch {
 	case err != nil:
@@ -95,7 +98,7 @@ func (c *Coordinator) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 // of package embed would not reload the CA, would serve TLS through net/http,
 // and would delay shutdown for seconds while any watch is open.
 func (c *Coordinator) serveClients(ctx context.Context, etcd *embed.Etcd) error {
-	server := newClientServer(etcd.Server, c.identity)
+	server := c.newClientServer(etcd.Server)
 	defer server.Stop()
 	defer c.server.Store(nil)
 	serveErrors := make(chan error, 1)

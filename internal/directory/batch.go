@@ -27,7 +27,7 @@ func (c *Client) executeBatch(batch []*call) ([]wire.DirectoryResult, error) {
 		}
 	}
 
-	response, err := c.sendBatch(batch[0].Action, operations)
+	response, err := c.sendBatch(batch[0], operations)
 	if err != nil || batch[0].Action == wire.DirectoryRevoke {
 		return results, err
 	}
@@ -45,11 +45,11 @@ func (c *Client) executeBatch(batch []*call) ([]wire.DirectoryResult, error) {
 	return results, nil
 }
 
-func (c *Client) sendBatch(action wire.DirectoryAction, operations []*pb.RequestOp) (*pb.TxnResponse, error) {
-	if !isWrite(action) {
-		return sendHedged(c.lifetime, c, c.getHedgeDelay(), requestTimeout, newTransaction(operations...))
+func (c *Client) sendBatch(first *call, operations []*pb.RequestOp) (*pb.TxnResponse, error) {
+	if !isWrite(first.Action) {
+		return sendHedged(c.lifetime, c, c.getHedgeDelay(), first.getTimeout(), newTransaction(operations...))
 	}
-	if action == wire.DirectoryCreate {
+	if first.Action == wire.DirectoryCreate {
 		// Every earlier registration of this client has ended and needs no fence.
 		operations = append(operations, c.guard.advanceCounter(wire.Registration(c.leaseID.Load())))
 	}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/connectivity"
 
 	"github.com/caldera-inference/tandem/internal/coordinator"
 	"github.com/caldera-inference/tandem/internal/coordinator/coordinatortest"
@@ -143,4 +145,86 @@ func TestCloseFailsPendingAndLaterRequests(t *testing.T) {
 	if err := client.callOnce(wire.DirectoryRequest{Key: "t/s"})[0].Err; !errors.Is(err, errClosed) {
 		t.Errorf("error %v, expected %v", err, errClosed)
 	}
+}
+
+func TestClientsLeaveTheOneCompactingMember(t *testing.T) {
+	t.Parallel()
+	members := coordinatortest.NewCluster(t, 3)
+	members.Start()
+	endpoints := members.ListEndpoints()
+	client := openClient(t, endpoints...)
+	client.registerNode(1, "a")
+	first, second := client.endpoints[0], client.endpoints[1]
+	latest, err := second.Range(t.Context(), &pb.RangeRequest{Key: []byte(memberPrefix)})
+	assertNoError(t, err)
+
+	// A physical compaction returns when the member that serves it has finished.
+	finished := make(chan error, 1)
+	go func() {
+		_, err := second.Compact(t.Context(), &pb.CompactionRequest{Revision: latest.Header.Revision, Physical: true})
+		finished <- err
+	}()
+	start := time.Now()
+	waitUntil(t, "the client leaves the first member", func() bool { return client.preferred.Load() != first })
+	assertNoError(t, <-finished)
+	if elapsed := time.Since(start); elapsed < 15*time.Second {
+		t.Errorf("the second member finished after %v, expected it to wait for the first member's slot", elapsed)
+	}
+	client.preferred.Store(second)
+	waitUntil(t, "the client leaves the second member", func() bool { return client.preferred.Load() != second })
+	assertWithinFailoverLimit(t, members[2].Stop) // while it waits for its slot
+}
+
+func TestMemberConnectsToEveryEndpoint(t *testing.T) {
+	t.Parallel()
+	endpoints := coordinatortest.Start(t)
+	client := openClient(t, endpoints[0], startProxy(t, endpoints[0]).address)
+	client.registerNode(1, "a")
+	waitUntil(t, "the unused endpoint is connected", func() bool { return client.endpoints[1].connection.GetState() == connectivity.Ready })
+}
+
+func TestUrgentReadOutlastsTheRequestTimeout(t *testing.T) {
+	t.Parallel()
+	link := startProxy(t, coordinatortest.Start(t)[0])
+	client := openClient(t, link.address)
+	client.readRecord("t/s")
+	link.isFrozen.Store(true)
+	time.AfterFunc(requestTimeout*5/4, func() { link.isFrozen.Store(false) })
+	results := client.callOnce(wire.DirectoryRequest{Key: "t/s", Urgent: true}, wire.DirectoryRequest{Key: "t/s"})
+	assertNoError(t, results[0].Err)
+	if results[1].Err == nil {
+		t.Errorf("a read that is not urgent succeeded after more than %v", requestTimeout)
+	}
+}
+
+// etcd raises this alarm itself when its database exceeds the quota.
+func TestNoSpaceAlarmRefusesOnlyRequestsThatAddData(t *testing.T) {
+	t.Parallel()
+	client := openClient(t, coordinatortest.Start(t)...)
+	client.registerNode(1, "a")
+	registration := client.getRegistration()
+	kept, deleted := client.createRecord("t/kept", newRecord(1, 1)), client.createRecord("t/deleted", newRecord(2, 1))
+	setAlarm := func(action pb.AlarmRequest_AlarmAction) {
+		_, err := pb.NewMaintenanceClient(client.endpoints[0].connection).Alarm(t.Context(),
+			&pb.AlarmRequest{Action: action, MemberID: 1, Alarm: pb.AlarmType_NOSPACE})
+		assertNoError(t, err)
+	}
+
+	setAlarm(pb.AlarmRequest_ACTIVATE)
+	swap := wire.DirectoryRequest{Action: wire.DirectorySwap, Key: "t/kept", Version: kept.Version, Next: newRecord(1, 2)}
+	results := client.callOnce(swap, client.newCreate("t/new", newRecord(3, 1)))
+	_, grantErr := client.grantLease(t.Context(), registrationTTL)
+	for _, err := range []error{results[0].Err, results[1].Err, grantErr} {
+		if !errors.Is(err, rpctypes.ErrGRPCNoSpace) {
+			t.Errorf("error is %v, expected %v", err, rpctypes.ErrGRPCNoSpace)
+		}
+	}
+	assertEqual(t, wire.Record{}, client.swapRecord("t/deleted", deleted.Version, wire.Record{}).Record)
+	time.Sleep(registrationTTL + time.Second)
+	assertEqual(t, registration, client.getRegistration())
+	assertEqual(t, map[string]wire.Record{"t/kept": newRecord(1, 1)}, client.scanAllRecords())
+
+	setAlarm(pb.AlarmRequest_DEACTIVATE)
+	assertEqual(t, newRecord(1, 2), client.callUntilSuccess(swap)[0].Record)
+	assertEqual(t, newRecord(3, 1), client.createRecord("t/new", newRecord(3, 1)).Record)
 }

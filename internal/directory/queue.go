@@ -25,7 +25,7 @@ const (
 )
 
 var (
-	errTimeout = fmt.Errorf("etcd did not respond within %v", requestTimeout)
+	errTimeout = errors.New("etcd did not respond within the request timeout")
 	errClosed  = errors.New("the directory client is closed")
 )
 
@@ -35,6 +35,13 @@ type call struct {
 	done     func(wire.DirectoryResult)
 	timer    *time.Timer
 	finished atomic.Bool
+}
+
+func (c *call) getTimeout() time.Duration {
+	if c.Urgent {
+		return urgentTimeout
+	}
+	return requestTimeout
 }
 
 // deliverResult delivers result, or returns false if the call already has one.
@@ -63,9 +70,10 @@ type queue struct {
 }
 
 // Call starts request and returns at once. done runs exactly once, on another
-// goroutine, within about a second; it must not block or call Close. Concurrent
-// requests are not ordered. A write that repeats one that timed out may get the
-// result of that one. A create must use a Registration of this Client.
+// goroutine, within a second, or two for an urgent request; it must not block or
+// call Close. Concurrent requests are not ordered. A write that repeats one that
+// timed out may get the result of that one. A create must use a Registration of
+// this Client.
 func (c *Client) Call(request wire.DirectoryRequest, done func(wire.DirectoryResult)) {
 	pending := &call{DirectoryRequest: request, done: done}
 	if err := c.enqueueCall(pending); err != nil {
@@ -95,7 +103,7 @@ func (c *Client) enqueueCall(pending *call) error {
 		target = &queue{batchLimit: maxBatchSize}
 		c.queues[key] = target
 	}
-	pending.timer = time.AfterFunc(requestTimeout, func() { pending.deliverResult(wire.DirectoryResult{Err: errTimeout}) })
+	pending.timer = time.AfterFunc(pending.getTimeout(), func() { pending.deliverResult(wire.DirectoryResult{Err: errTimeout}) })
 	target.calls = append(target.calls, pending)
 	hasFullBatch := target.batchLimit == maxBatchSize && len(target.calls)%maxBatchSize == 0
 	if target.workerCount == 0 || (hasFullBatch && target.workerCount < workerLimit) {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -14,6 +16,10 @@ import (
 const (
 	// requestTimeout bounds a read, and the wait for the result of any Call.
 	requestTimeout = time.Second
+	// urgentTimeout replaces it for an urgent Call, which is repeated until it
+	// succeeds. It exceeds an election and a rack's burst, whose reads would
+	// otherwise be abandoned and sent again at the peak.
+	urgentTimeout = 2 * time.Second
 	// writeTimeout is longer, because etcd still applies a write that its client
 	// has abandoned. Waiting for it keeps an overloaded etcd from getting more.
 	writeTimeout = 5 * time.Second
@@ -102,7 +108,7 @@ func sendWrite[Response any](ctx context.Context, client *Client, send sendFunc[
 	results, permits := make(chan attemptResult[Response]), make(chan struct{}, 1)
 	permits <- struct{}{}
 	probe := time.AfterFunc(writeTimeout, func() {
-		for client.probeEndpoints(ctx, 0) != nil {
+		for client.probeEndpoints(ctx, hedgeDelay) != nil {
 			if !sleepFor(ctx, retryDelay) {
 				return
 			}
@@ -152,6 +158,16 @@ func (c *Client) getHedgeDelay() time.Duration {
 func (c *Client) probeEndpoints(ctx context.Context, delay time.Duration) error {
 	_, err := c.readRange(ctx, delay, &pb.RangeRequest{Key: []byte(memberPrefix)})
 	return err
+}
+
+// avoidEndpoint replaces target as the preferred endpoint, unless no other responds.
+func (c *Client) avoidEndpoint(ctx context.Context, target *endpoint) {
+	if count := len(c.endpoints); count > 1 {
+		other := c.endpoints[(slices.Index(c.endpoints, target)+1+rand.N(count-1))%count]
+		if c.preferred.CompareAndSwap(target, other) {
+			_ = c.probeEndpoints(ctx, hedgeDelay) // after an error, the next request hedges
+		}
+	}
 }
 
 // isRetryable reports whether another endpoint could succeed where err

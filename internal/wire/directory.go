@@ -77,6 +77,10 @@ func (r *Record) ListMembers() []MemberID {
 	return append([]MemberID{r.Owner}, r.Buddies...)
 }
 
+// CompactingHeader is the gRPC response header by which a coordinator asks its
+// clients to prefer another one.
+const CompactingHeader = "tandem-compacting"
+
 // DirectoryAction selects what a DirectoryRequest does.
 type DirectoryAction uint8
 
@@ -116,7 +120,7 @@ type DirectoryRequest struct {
 }
 
 // DirectoryResult answers a DirectoryRequest. Every request gets exactly one
-// result, within about a second.
+// result, within about a second, or two if it is Urgent.
 type DirectoryResult struct {
 	ID uint64
 	// Err reports that the outcome is unknown: a write may still be applied.
