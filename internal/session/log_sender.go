@@ -13,7 +13,7 @@ const (
 	// A stream resumes within maxPause, even if its log then exceeds the budget. The
 	// last resumeDuration of that are for the swap and the first token.
 	maxPause         = 3 * time.Second
-	resumeDuration   = 800 * time.Millisecond
+	resumeDuration   = 650 * time.Millisecond
 	logRetryInterval = 5 * time.Millisecond
 )
 
