@@ -19,8 +19,10 @@ const (
 	// shrinkSampleCount is the number of samples that a decrease is based on.
 	shrinkSampleCount = 25
 	// backlogSampleCount consecutive samples with runnable goroutines cause an increase
-	// too: on a contended machine, a saturated thread gets little CPU time.
+	// above backlogUtilization already: on a contended machine, a saturated thread gets
+	// part of a core. Below that, more threads would only lengthen the kernel's queues.
 	backlogSampleCount = 5
+	backlogUtilization = 0.45
 	// Above maxUtilization of its processors, a process gets growthFactor times as
 	// many. A decrease aims at targetUtilization in the busiest sample.
 	maxUtilization    = 0.7
@@ -44,7 +46,7 @@ type processorScaler struct {
 // addSample takes the mean number of busy cores since the previous sample, and
 // whether a goroutine waits for a processor. It returns the number to use.
 func (s *processorScaler) addSample(busyCores float64, hasBacklog bool) int {
-	if s.backlogCount++; !hasBacklog {
+	if s.backlogCount++; !hasBacklog || busyCores < backlogUtilization*float64(s.count) {
 		s.backlogCount = 0
 	}
 	s.peakCores = max(s.peakCores, busyCores)

@@ -37,12 +37,21 @@ func TestProcessorCountFollowsLoad(t *testing.T) {
 func TestOnlyPersistentBacklogAddsProcessors(t *testing.T) {
 	scaler := processorScaler{count: 1, limit: 8}
 	for index := range 2 * backlogSampleCount {
-		if actual := scaler.addSample(0.3, index%backlogSampleCount != 0); actual != 1 {
+		if actual := scaler.addSample(0.5, index%backlogSampleCount != 0); actual != 1 {
 			t.Fatalf("processor count after sample %d is %d, expected 1", index, actual)
 		}
 	}
-	if actual := scaler.addSample(0.3, true); actual != growthFactor {
+	if actual := scaler.addSample(0.5, true); actual != growthFactor {
 		t.Errorf("processor count is %d, expected %d", actual, growthFactor)
+	}
+}
+
+func TestStarvedProcessGetsNoProcessors(t *testing.T) {
+	scaler := processorScaler{count: 1, limit: 8}
+	for index := range 2 * backlogSampleCount {
+		if actual := scaler.addSample(0.3, true); actual != 1 {
+			t.Fatalf("processor count after sample %d is %d, expected 1", index, actual)
+		}
 	}
 }
 
