@@ -3,9 +3,6 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
-	"runtime"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
@@ -42,7 +39,9 @@ type fleet struct {
 	// generatingSince is the time of the first tokens.
 	generatingSince wire.Instant
 	// members is indexed by ID-1, and includes dead incarnations.
-	members []*member
+	members   []*member
+	endpoints []endpoint
+	shards    [shardCount]shard
 
 	records        map[string]wire.Record
 	directoryQueue []directoryRequest
@@ -88,8 +87,9 @@ func newFleet(o options) *fleet {
 
 func (f *fleet) addMember(description wire.Member) *member {
 	description.ID = wire.MemberID(len(f.members) + 1)
-	m := &member{Member: description, fleet: f, flushAt: f.now + time.Duration(f.random.IntN(25))*stepDuration}
-	f.members = append(f.members, m)
+	m := &member{Member: &description, fleet: f, shard: &f.shards[description.ID%shardCount], flushAt: f.now + time.Duration(f.random.IntN(25))*stepDuration}
+	f.members, m.shard.members = append(f.members, m), append(m.shard.members, m)
+	f.endpoints = append(f.endpoints, endpoint{isNode: m.Kind == wire.KindNode})
 	return m
 }
 
@@ -98,7 +98,7 @@ func (f *fleet) getMember(id wire.MemberID) *member { return f.members[id-1] }
 func (f *fleet) startNode(name, rack string) {
 	config := f.config
 	m := f.addMember(wire.Member{Kind: wire.KindNode, Name: name, Rack: rack, Models: config.Engine.Models})
-	config.Self = m.Member
+	config.Self = *m.Member
 	m.host, m.random = session.NewHost(config, m), rand.New(rand.NewPCG(1, uint64(m.ID)))
 	m.machine = m.host
 	m.host.SetRegistration(1)
@@ -126,30 +126,11 @@ func (f *fleet) preloadBlocks() {
 	f.now += time.Hour
 }
 
-// visitMembers calls visit for every live member, in parallel.
-func (f *fleet) visitMembers(visit func(*member)) {
-	const chunkSize = 4
-	var workers sync.WaitGroup
-	var end atomic.Int64
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for start := int(end.Add(chunkSize)) - chunkSize; start < len(f.members); start = int(end.Add(chunkSize)) - chunkSize {
-				for _, m := range f.members[start:min(start+chunkSize, len(f.members))] {
-					if !m.isDead {
-						visit(m)
-					}
-				}
-			}
-		})
-	}
-	workers.Wait()
-}
-
 func (f *fleet) publishMembers() {
 	var members []*wire.Member
 	for _, m := range f.members {
 		if !m.isDead {
-			members = append(members, &m.Member)
+			members = append(members, m.Member)
 		}
 	}
 	f.visitMembers(func(m *member) { m.machine.SetMembers(f.now, members) })
@@ -159,7 +140,7 @@ func (f *fleet) runFor(duration time.Duration) {
 	for range duration / stepDuration {
 		f.now += stepDuration
 		f.step++
-		f.visitMembers((*member).runStep)
+		f.visitShards(f.runShardStep)
 		if f.now%directoryInterval == 0 {
 			f.serveDirectory()
 		}

@@ -41,6 +41,7 @@ func parseOptions(flags *flag.FlagSet, arguments []string) (options, error) {
 	flags.IntVar(&o.config.ScatterWidth, "scatter-width", o.config.ScatterWidth, "as for tandem node")
 	flags.IntVar(&o.config.BuddyCount, "buddies", o.config.BuddyCount, "as for tandem node")
 	flags.Float64Var(&o.config.LinkGbps, "link-gbps", o.config.LinkGbps, "as for tandem node")
+	flags.Float64Var(&o.config.TokenRate, "token-rate", o.config.TokenRate, "as for tandem node, in real tokens")
 	flags.BoolVar(&o.config.HoldUntilCopied, "hold-until-copied", false, "as for tandem node")
 	if err := flags.Parse(arguments); err != nil {
 		return o, err

@@ -1,10 +1,7 @@
 package main
 
 import (
-	"cmp"
 	"math/rand/v2"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/blockstore"
@@ -17,10 +14,12 @@ import (
 
 // packet is a frame, or else a block with its header.
 type packet struct {
-	from   wire.MemberID
-	frame  []byte
-	header *wire.BlockHeader
-	block  blockstore.Handle
+	from, to wire.MemberID
+	frame    []byte
+	header   *wire.BlockHeader
+	block    blockstore.Handle
+	// size is the packet's part of the link budget, which is 0 to or from a gateway.
+	size int
 }
 
 // counters are a member's observations since the start of a measurement.
@@ -32,7 +31,9 @@ type counters struct {
 
 // member is the environment of a node or gateway, and the gateway's clients.
 type member struct {
-	wire.Member
+	// Member is read by all cores, so it shares no cache line with the other fields.
+	*wire.Member
+	shard   *shard
 	fleet   *fleet
 	machine sim.StateMachine
 	host    *session.Host
@@ -41,16 +42,12 @@ type member struct {
 	// phases holds the next prompts' positions within a block.
 	phases []int
 
-	isDead, isReplaced, refusesConnections, isDraining bool
-	flushAt                                            wire.Instant
-	completions                                        []func(wire.Instant)
-	directoryRequests                                  []directoryRequest
+	isDead, isReplaced, isDraining bool
+	flushAt                        wire.Instant
+	completions                    []func(wire.Instant)
+	directoryRequests              []directoryRequest
 
-	// Steps alternate between the two inboxes and the two buffers of sent frames.
-	// mutex guards the next step's inbox and receivedBytes.
-	mutex                    sync.Mutex
-	inboxes                  [2][]packet
-	buffers                  [2][]byte
+	inbox                    []packet
 	sentBytes, receivedBytes pacer.Window
 	counters
 	stats session.Stats
@@ -63,15 +60,14 @@ func (m *member) completeLater(complete func(wire.Instant)) {
 }
 
 func (m *member) runStep() {
-	now, parity := m.fleet.now, m.fleet.step%2
-	inbox, completions := m.inboxes[parity], m.completions
+	now, inbox, completions := m.fleet.now, m.inbox, m.completions
 	if len(inbox)+len(completions) == 0 && now < m.flushAt {
 		return
 	}
-	m.inboxes[parity], m.buffers[parity], m.completions = inbox[:0], m.buffers[parity][:0], nil
-	slices.SortStableFunc(inbox, func(a, b packet) int { return cmp.Compare(a.from, b.from) })
+	m.inbox, m.completions = inbox[:0], nil
+	receivedSize := 0
 	for _, p := range inbox {
-		if p.header != nil {
+		if receivedSize += p.size; p.header != nil {
 			m.host.HandleBlock(now, p.from, *p.header, blockstore.Block{Handle: p.block, Checksum: virtualBlock.Checksum})
 		} else if err := m.machine.HandleFrame(now, p.from, p.frame); err != nil {
 			panic(err)
@@ -81,31 +77,30 @@ func (m *member) runStep() {
 		complete(now)
 	}
 	m.flushAt = m.machine.Flush(now)
+	m.receivedBytes.Add(now, receivedSize)
+	m.peakBytes = max(m.peakBytes, m.sentBytes.GetTotal(now), m.receivedBytes.GetTotal(now))
 }
 
-func (m *member) sendPacket(id wire.MemberID, p packet, size int) {
-	f, to := m.fleet, m.fleet.getMember(id)
-	if to.isDead {
-		if to.refusesConnections {
-			m.completeLater(func(now wire.Instant) { m.machine.HandleRefused(now, id) })
-		}
+func (m *member) sendPacket(p packet) {
+	to := m.fleet.endpoints[p.to-1]
+	if to.refusesConnections {
+		id := p.to
+		m.completeLater(func(now wire.Instant) { m.machine.HandleRefused(now, id) })
 		return
 	}
-	to.mutex.Lock()
-	defer to.mutex.Unlock()
-	to.inboxes[(f.step+1)%2] = append(to.inboxes[(f.step+1)%2], p)
-	if m.host != nil && to.host != nil {
-		m.sentBytes.Add(f.now, size+sim.PacketOverhead)
-		to.receivedBytes.Add(f.now, size+sim.PacketOverhead)
-		m.peakBytes = max(m.peakBytes, m.sentBytes.GetTotal(f.now), to.receivedBytes.GetTotal(f.now))
+	if p.size += sim.PacketOverhead; m.host == nil || !to.isNode {
+		p.size = 0
 	}
+	m.sentBytes.Add(m.fleet.now, p.size)
+	outbox := &m.shard.outboxes[m.fleet.step%2][p.to%shardCount]
+	*outbox = append(*outbox, p)
 }
 
 func (m *member) SendFrame(id wire.MemberID, frame []byte) {
-	buffer := &m.buffers[m.fleet.step%2]
+	buffer := &m.shard.buffers[m.fleet.step%2]
 	*buffer = append(*buffer, frame...)
 	m.frameCount++
-	m.sendPacket(id, packet{from: m.ID, frame: (*buffer)[len(*buffer)-len(frame):]}, len(frame))
+	m.sendPacket(packet{from: m.ID, to: id, frame: (*buffer)[len(*buffer)-len(frame):], size: len(frame)})
 }
 
 func (m *member) SendBlock(id wire.MemberID, header wire.BlockHeader, block blockstore.Handle) {
@@ -113,7 +108,7 @@ func (m *member) SendBlock(id wire.MemberID, header wire.BlockHeader, block bloc
 	if block != 0 {
 		size += m.fleet.config.Engine.BlockSize
 	}
-	m.sendPacket(id, packet{from: m.ID, header: &header, block: block}, size)
+	m.sendPacket(packet{from: m.ID, to: id, header: &header, block: block, size: size})
 }
 
 // IsSending is false, because a simulated member has no backlog of input.

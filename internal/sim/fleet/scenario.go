@@ -66,7 +66,8 @@ func (f *fleet) listRackNodes(rack string) []*member {
 
 func (f *fleet) killNodes(nodes []*member, refusesConnections bool) {
 	for _, m := range nodes {
-		m.isDead, m.refusesConnections = true, refusesConnections
+		m.isDead, f.endpoints[m.ID-1].refusesConnections = true, refusesConnections
+		m.machine, m.host = nil, nil
 		if refusesConnections { // its peers see a reset and redial
 			f.visitMembers(func(peer *member) {
 				peer.completeLater(func(now time.Duration) { peer.machine.HandleRefused(now, m.ID) })
@@ -95,7 +96,7 @@ func (f *fleet) restartNodes(nodes []*member) {
 func (f *fleet) startDeadNodes() {
 	for _, m := range f.members {
 		if m.isDead && !m.isReplaced {
-			m.isReplaced, m.refusesConnections = true, true
+			m.isReplaced, f.endpoints[m.ID-1].refusesConnections = true, true
 			f.startNode(m.Name, m.Rack)
 		}
 	}
