@@ -39,7 +39,7 @@ func (f *fleet) computeRepairBounds() repairBounds {
 	contextBytes := tokenBytes * (float64(f.contextTokens/f.tokenScale) + f.config.TokenRate*(f.now-f.generatingSince).Seconds())
 	computeDuration := func(copyCount, streamCount int) time.Duration {
 		rate := f.config.GetLinkBudget()*payloadShare - float64(streamCount*f.config.BuddyCount)*f.config.TokenRate*tokenBytes
-		return time.Duration(float64(copyCount) * contextBytes / rate * float64(time.Second)).Round(pollInterval)
+		return time.Duration(float64(copyCount) * contextBytes / rate * float64(time.Second)).Round(10 * time.Millisecond)
 	}
 	survivorCount := len(f.listNodes())
 	bounds := repairBounds{

@@ -25,7 +25,7 @@ import (
 
 type options struct {
 	nodeCount, rackCount, streamsPerNode int
-	contextTokens, tokenScale            int
+	contextTokens, tokenScale, timeScale int
 	restartInterval                      time.Duration
 	config                               session.Config
 }
@@ -36,7 +36,8 @@ func parseOptions(flags *flag.FlagSet, arguments []string) (options, error) {
 	flags.IntVar(&o.rackCount, "racks", 50, "number of racks")
 	flags.IntVar(&o.streamsPerNode, "streams", 150, "running sessions for each node")
 	flags.IntVar(&o.contextTokens, "context", 100_000, "real tokens in each context")
-	flags.IntVar(&o.tokenScale, "token-scale", 16, "real tokens for each simulated token; the defaults need GOMEMLIMIT=54GiB")
+	flags.IntVar(&o.tokenScale, "token-scale", 16, "real tokens for each simulated token; the defaults need GOMEMLIMIT=46GiB")
+	flags.IntVar(&o.timeScale, "time-scale", 1, "factor by which the link and the streams outrun the protocol's timers; it shortens a run, and overstates delays in recovery")
 	flags.DurationVar(&o.restartInterval, "restart-interval", 30*time.Second, "time from one rack's start to the next one's drain, in restart-fleet")
 	flags.IntVar(&o.config.ScatterWidth, "scatter-width", o.config.ScatterWidth, "as for tandem node")
 	flags.IntVar(&o.config.BuddyCount, "buddies", o.config.BuddyCount, "as for tandem node")
@@ -46,8 +47,8 @@ func parseOptions(flags *flag.FlagSet, arguments []string) (options, error) {
 	if err := flags.Parse(arguments); err != nil {
 		return o, err
 	}
-	if min(o.nodeCount, o.rackCount, o.streamsPerNode, o.contextTokens, o.tokenScale) < 1 {
-		return o, errors.New("nodes, racks, streams, context and token-scale must be positive")
+	if min(o.nodeCount, o.rackCount, o.streamsPerNode, o.contextTokens, o.tokenScale, o.timeScale) < 1 {
+		return o, errors.New("nodes, racks, streams, context, token-scale and time-scale must be positive")
 	}
 	for _, name := range flags.Args() {
 		if scenarios[name] == nil {
@@ -57,7 +58,9 @@ func parseOptions(flags *flag.FlagSet, arguments []string) (options, error) {
 	o.config.Engine = engine.Info{
 		Models: []string{fake.Model}, BlockSize: fake.DefaultBlockSize * o.tokenScale, TokensPerBlock: fake.TokensPerBlock, ExactRebuild: true,
 	}
-	o.config.TokenRate /= float64(o.tokenScale)
+	o.config.TokenRate *= float64(o.timeScale) / float64(o.tokenScale)
+	o.config.LinkGbps *= float64(o.timeScale)
+	o.restartInterval /= time.Duration(o.timeScale)
 	o.config.MemoryBytes = int64(1+o.config.BuddyCount) * 128 << 30
 	return o, o.config.Validate()
 }

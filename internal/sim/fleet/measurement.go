@@ -73,6 +73,9 @@ func (f *fleet) collectStats() {
 func (f *fleet) finishMeasurement() {
 	r := f.measurement
 	r.duration = f.now - r.startedAt
+	for _, duration := range []*time.Duration{&r.duration, &r.overloadDuration, &r.bounds.holder, &r.bounds.even} {
+		*duration *= time.Duration(f.timeScale)
+	}
 	f.runFor(2 * directoryInterval) // the last results reach the gateways
 	for _, m := range f.members {
 		r.frameCount += m.frameCount
@@ -107,27 +110,33 @@ func formatRange(values []int) string {
 	return fmt.Sprintf("%d/%d/%d", values[0], values[len(values)/2], values[len(values)-1])
 }
 
+func (f *fleet) formatNodes(getValue func(*member) int) string {
+	var values []int
+	for _, m := range f.listNodes() {
+		values = append(values, getValue(m))
+	}
+	return formatRange(values)
+}
+
+// describeLoad formats the nodes' latest statistics.
+func (f *fleet) describeLoad() string {
+	return fmt.Sprintf("owned=%s backed=%s inheritable=%s headroom=%s peers=%s",
+		f.formatNodes(func(m *member) int { return m.stats.Owned }), f.formatNodes(func(m *member) int { return m.stats.Backed }),
+		f.formatNodes(func(m *member) int { return m.stats.Inheritable }), f.formatNodes(func(m *member) int { return m.stats.Headroom }),
+		f.formatNodes(func(m *member) int { return m.stats.Peers }))
+}
+
 // measureSteadyState describes a second without faults, and the placement.
 func (f *fleet) measureSteadyState() string {
 	f.startMeasurement()
 	f.runFor(time.Second)
 	f.collectStats()
-	nodes := f.listNodes()
-	formatNodes := func(getValue func(*member) int) string {
-		values := make([]int, len(nodes))
-		for index, m := range nodes {
-			values[index] = getValue(m)
-		}
-		return formatRange(values)
-	}
 	eventCount := 0
 	for _, m := range f.members {
 		eventCount += m.eventCount
 	}
-	return fmt.Sprintf("steady (min/median/max of nodes): sessions=%d events=%d owned=%s backed=%s inheritable=%s peers=%s frames_per_second=%s\n%s",
-		len(f.records), eventCount, formatNodes(func(m *member) int { return m.stats.Owned }), formatNodes(func(m *member) int { return m.stats.Backed }),
-		formatNodes(func(m *member) int { return m.stats.Inheritable }), formatNodes(func(m *member) int { return m.stats.Peers }),
-		formatNodes(func(m *member) int { return m.frameCount }), f.describeCopysets())
+	return fmt.Sprintf("steady (min/median/max of nodes): sessions=%d events=%d %s frames_per_second=%s\n%s",
+		len(f.records), eventCount, f.describeLoad(), f.formatNodes(func(m *member) int { return m.frameCount }), f.describeCopysets())
 }
 
 // describeCopysets computes the risk of simultaneous failures from the distinct

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"log"
 	"slices"
 	"time"
 )
@@ -25,7 +26,7 @@ var scenarios = map[string]func(*fleet){
 	"clustered": func(f *fleet) {
 		for _, m := range f.selectPercent() {
 			f.killNodes([]*member{m}, true)
-			f.runFor(250 * time.Millisecond)
+			f.runFor(250 * time.Millisecond / time.Duration(f.timeScale))
 		}
 	},
 	// The dead nodes start again, and have -restart-interval to take load.
@@ -39,6 +40,7 @@ var scenarios = map[string]func(*fleet){
 		for index := range f.rackCount {
 			f.restartNodes(f.listRackNodes(fmt.Sprint("rack-", index)))
 			f.observeFor(f.restartInterval)
+			log.Printf("rack-%d restarted after %v: %s", index, (f.now-f.measurement.startedAt)*time.Duration(f.timeScale), f.describeLoad())
 		}
 	},
 }
