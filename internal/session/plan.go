@@ -31,7 +31,7 @@ func (h *Host) planMoves() {
 	if h.isDraining() {
 		return
 	}
-	if h.planOverloadHandovers(); isDue && h.activity.moves < min(h.getMoveLimit(), maxOptionalMoves) {
+	if h.planOverloadHandovers(); isDue {
 		h.planRebalance()
 	}
 }

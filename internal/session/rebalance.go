@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/wire"
@@ -16,10 +17,10 @@ const (
 	// A copy that only improves placement starts while both of its nodes have less
 	// than maxOptionalBacklog of copying ahead of them.
 	maxOptionalBacklog = 250 * time.Millisecond
-	// A repair copy changes its receiver only if that has minRepairBacklog ahead of
+	// A copy changes its receiver only if that has minMovedBacklog ahead of
 	// it, and lacks at least minMissingShare of the session.
-	minRepairBacklog = time.Second
-	minMissingShare  = 0.8
+	minMovedBacklog = time.Second
+	minMissingShare = 0.8
 )
 
 // countBudgetBlocks returns the number of blocks that the link budget carries in duration.
@@ -89,14 +90,17 @@ func (h *Host) surveyPartners() (mean partnerLoad, hasUnderloaded bool) {
 	return mean, hasUnderloaded
 }
 
-// planRebalance evens out a repair, restores the takeover reserve of the node and of
+// planRebalance evens out a repair or drain, restores the takeover reserve of the node and of
 // its buddies, and loads new nodes. A handover copies nothing, so it is preferred.
 // No move takes its target's reserve, so the moves end.
 func (h *Host) planRebalance() {
 	t, limit := &h.totals, h.getStreamLimit()
 	mean, hasUnderloaded := h.surveyPartners()
-	if h.activity.repairs > 0 {
-		h.planRepairRebalance(mean.missingBlocks)
+	if h.activity.unsentBlocks > 0 {
+		h.planBacklogRebalance(mean.missingBlocks)
+	}
+	if h.activity.moves >= min(h.getMoveLimit(), maxOptionalMoves) {
+		return
 	}
 	own := t.owned.streams - h.activity.handovers
 	lacksReserve := own+t.inheritable > limit
@@ -158,28 +162,38 @@ func (h *Host) selectRebalanceCopy(target *peer, acceptsAny bool) (selected *rep
 	return selected, replaced
 }
 
-// planRepairRebalance gives a session whose copy has barely begun another buddy, if
-// its buddy has more to receive than the partners' mean and than the node has to send.
-// Survivors choose their buddies at the same moment, so some are chosen many times.
-func (h *Host) planRepairRebalance(meanBacklog float64) {
+// planBacklogRebalance gives a repair's or drain's copy that has barely begun another
+// receiver, if its own has more to receive than the partners' mean and than the node has
+// to send. Owners choose receivers at the same moment, so some are chosen many times.
+func (h *Host) planBacklogRebalance(meanBacklog float64) {
 	for _, r := range h.replicaList {
-		if !h.canMove(r) || r.isRebuilding() {
+		if r.owner == nil || r.change != nil || r.isRebuilding() {
 			continue
 		}
-		size := float64(len(r.blocks))
-		level := max(meanBacklog+size, float64(h.activity.unsentBlocks)+size/2, float64(h.countBudgetBlocks(minRepairBacklog)))
-		// All of that buddy's owners decide alike. Each session leaves with a probability
+		size, drain := float64(len(r.blocks)), r.owner.move
+		level := max(meanBacklog+size, float64(h.activity.unsentBlocks)+size/2, float64(h.countBudgetBlocks(minMovedBacklog)))
+		// All of the receiver's owners decide alike. Each session leaves with a probability
 		// that removes half of the excess in one planInterval.
-		backlogged := r.findBuddy(func(f *follower) bool {
+		index := slices.IndexFunc(r.owner.followers, func(f *follower) bool {
 			backlog := float64(f.peer.Load.MissingBlocks)
-			return float64(f.ack.MissingBlocks) > minMissingShare*size && backlog > level && h.random.Float64()*backlog < (backlog-level+size/2)/2
+			isMovable := h.canMove(r) && h.activity.moves < h.getMoveLimit() || f.isLearner && drain.cause == CauseDrain
+			return isMovable && float64(f.ack.MissingBlocks) > minMissingShare*size && backlog > level &&
+				h.random.Float64()*backlog < (backlog-level+size/2)/2
 		})
-		if backlogged == nil {
+		if index < 0 {
 			continue
 		}
-		search := buddySearch{maxPenalty: penaltyFull, isForced: true, backlogLimit: int(meanBacklog) + 1}
-		if target := h.selectReplacement(r, backlogged.peer.ID, search); target != 0 {
-			h.startReplacement(r, CauseBacklog, wire.PriorityRepair, target, backlogged.peer.ID)
+		cause, replaced := CauseBacklog, r.owner.followers[index].peer.ID
+		search := buddySearch{excluded: r.record.Buddies, maxPenalty: penaltyFull, isForced: true, backlogLimit: int(meanBacklog) + 1}
+		if drain != nil {
+			cause, replaced = CauseDrain, drain.replaced
+		}
+		search.kept = removeMember(slices.Clone(r.record.Buddies), replaced)
+		if target := h.selectBuddy(r, &search); target != nil {
+			if drain != nil {
+				h.cancelMove(r)
+			}
+			h.startReplacement(r, cause, wire.PriorityRepair, target.ID, replaced)
 		}
 		return
 	}
