@@ -86,3 +86,12 @@ func TestRackRepairIsCloseToItsBound(t *testing.T) {
 		t.Fatalf("expected at most 1.25 times holder_bound and 3 directory requests for each session: %v", r)
 	}
 }
+
+func TestDrainEvensOutItsReceivers(t *testing.T) {
+	skipInShortMode(t)
+	// The busiest owner copies 8 sessions, which takes 11 s.
+	f := newFleet(parseArguments(t, "-nodes 40 -racks 10 -streams 28 -context 40000 -token-scale 8"))
+	if r := f.runScenario("restart-rack"); r.duration > 15*time.Second || r.peakRepairing > 0 {
+		t.Fatalf("expected a drain of at most 15s with full protection: %v", r)
+	}
+}
