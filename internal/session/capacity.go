@@ -266,7 +266,7 @@ func (h *Host) claimCapacity(r *replica, priority wire.Priority) Cause {
 // getLoad describes the node to p.
 func (h *Host) getLoad(p *peer) wire.Load {
 	t, l := &h.totals, h.getLimits(wire.PriorityNew)
-	load := wire.Load{Generating: t.owned.streams, FreeBlocks: h.getFreeBlocks(), MissingBlocks: h.transfers.missingBlocks}
+	load := wire.Load{Generating: t.owned.streams, Backed: t.backed.streams, FreeBlocks: h.getFreeBlocks(), MissingBlocks: h.transfers.missingBlocks}
 	load.FreeSlots = min(l.slots, l.sentStreams) - t.owned.streams
 	if p.Member.Kind == wire.KindNode {
 		domain, spareSlots := h.getDomain(p), h.getStreamLimit()-t.owned.streams

@@ -26,10 +26,12 @@ type peerState struct {
 	// sharedBlocks the blocks that either of the two nodes follows of the other.
 	followedStreams, sharedBlocks int
 	// domain caches Host.getDomain until the membership changes.
-	domain        *domainTotals
-	isUnderloaded bool
-	outbound      blockSender
-	inbound       blockReceiver
+	domain *domainTotals
+	// From when a node is underloaded, it is given sessions to own and to back, each
+	// until it has its share.
+	isUnderloaded, isUnderbacked bool
+	outbound                     blockSender
+	inbound                      blockReceiver
 	// fragmentedLog is being sent to the peer, and fragments are those from it.
 	fragmentedLog *outgoingLog
 	fragments     wire.Assembler

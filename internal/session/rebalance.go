@@ -12,7 +12,7 @@ const (
 	// mean number of turns until it runs rebalanceThreshold.
 	underloadThreshold = 0.5
 	rebalanceThreshold = 0.8
-	// minRebalanceGap is the least by which a new owner runs fewer turns than the old.
+	// minRebalanceGap is the least by which a move's target has fewer turns than its source.
 	minRebalanceGap = 4
 	// A copy that only improves placement starts while both of its nodes have less
 	// than maxOptionalBacklog of copying ahead of them.
@@ -69,7 +69,7 @@ func (h *Host) planOverloadHandovers() {
 }
 
 // partnerLoad is the mean load of a node's available partners.
-type partnerLoad struct{ streams, missingBlocks float64 }
+type partnerLoad struct{ streams, backedStreams, missingBlocks float64 }
 
 // surveyPartners returns the partners' mean load, and updates which are underloaded.
 func (h *Host) surveyPartners() (mean partnerLoad, hasUnderloaded bool) {
@@ -77,14 +77,16 @@ func (h *Host) surveyPartners() (mean partnerLoad, hasUnderloaded bool) {
 	for _, p := range h.neighborhood.partners {
 		if h.canReceiveSessions(p) {
 			mean.streams += float64(p.Load.Generating)
+			mean.backedStreams += float64(p.Load.Backed)
 			mean.missingBlocks += float64(p.Load.MissingBlocks)
 			count++
 		}
 	}
-	mean = partnerLoad{(mean.streams + float64(h.totals.owned.streams)) / (count + 1), mean.missingBlocks / max(count, 1)}
+	mean = partnerLoad{(mean.streams + float64(h.totals.owned.streams)) / (count + 1), mean.backedStreams / max(count, 1), mean.missingBlocks / max(count, 1)}
 	for _, p := range h.neighborhood.partners {
 		load := float64(p.Load.Generating)
 		p.State.isUnderloaded = load < underloadThreshold*mean.streams || p.State.isUnderloaded && load < rebalanceThreshold*mean.streams
+		p.State.isUnderbacked = p.State.isUnderloaded || p.State.isUnderbacked && float64(p.Load.Backed) < rebalanceThreshold*mean.backedStreams
 		hasUnderloaded = hasUnderloaded || p.State.isUnderloaded
 	}
 	return mean, hasUnderloaded
@@ -119,7 +121,8 @@ func (h *Host) planRebalance() {
 }
 
 // planRebalanceCopy makes the partner with the most free slots a session's buddy:
-// in place of an overcommitted buddy, or else so that it can become the owner.
+// in place of an overcommitted buddy, so that it can become the owner, or to give a
+// new node its share.
 func (h *Host) planRebalanceCopy(shouldOwn func(*peer) bool) {
 	hasOvercommitted := false
 	for _, p := range h.links.ListPeers() {
@@ -128,7 +131,7 @@ func (h *Host) planRebalanceCopy(shouldOwn func(*peer) bool) {
 	var target *peer
 	targetCount, maxBacklog := 0, h.countBudgetBlocks(maxOptionalBacklog)
 	for _, p := range h.neighborhood.partners {
-		if p.Load.FreeSlots > 0 && p.Load.MissingBlocks <= maxBacklog && (hasOvercommitted || shouldOwn(p)) && h.canReceiveSessions(p) {
+		if p.Load.FreeSlots > 0 && p.Load.MissingBlocks <= maxBacklog && (hasOvercommitted || p.State.isUnderbacked || shouldOwn(p)) && h.canReceiveSessions(p) {
 			if targetCount++; target == nil || p.Load.FreeSlots > target.Load.FreeSlots {
 				target = p
 			}
@@ -145,18 +148,29 @@ func (h *Host) planRebalanceCopy(shouldOwn func(*peer) bool) {
 	}
 }
 
-// selectRebalanceCopy returns the smallest session with an overcommitted buddy, and
-// that buddy. If there is none and acceptsAny is set, it returns the smallest of all.
-func (h *Host) selectRebalanceCopy(target *peer, acceptsAny bool) (selected *replica, replaced wire.MemberID) {
+// selectRebalanceCopy returns the smallest session among those whose buddy most
+// needs to be replaced by target, and that buddy.
+func (h *Host) selectRebalanceCopy(target *peer, shouldOwn bool) (selected *replica, replaced wire.MemberID) {
+	rankBuddy := func(buddy *wire.Load) int {
+		switch {
+		case buddy.Has(wire.LoadOvercommitted):
+			return 3
+		case target.State.isUnderbacked && buddy.Backed-target.Load.Backed >= minRebalanceGap:
+			return 2
+		case shouldOwn:
+			return 1
+		}
+		return 0
+	}
+	bestRank := 1
 	for _, r := range h.scheduler.running {
 		if !h.canRebalance(r) || r.record.HasMember(target.ID) || r.usage.blocks > target.Load.FreeBlocks {
 			continue
 		}
-		isSmallest := selected == nil || len(r.blocks) < len(selected.blocks)
-		if f := r.findBuddyWith(wire.LoadOvercommitted); f != nil && (isSmallest || acceptsAny) {
-			selected, replaced, acceptsAny = r, f.peer.ID, false
-		} else if acceptsAny && isSmallest {
-			selected, replaced = r, r.record.Buddies[0]
+		for _, f := range r.listBuddies() {
+			if rank := rankBuddy(&f.peer.Load); rank > bestRank || rank == bestRank && (selected == nil || len(r.blocks) < len(selected.blocks)) {
+				selected, replaced, bestRank = r, f.peer.ID, rank
+			}
 		}
 	}
 	return selected, replaced

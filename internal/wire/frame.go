@@ -69,6 +69,8 @@ const (
 type Load struct {
 	Flags      LoadFlags
 	Generating int
+	// Backed is the number of running turns of which the node is a buddy.
+	Backed int
 	// FreeSlots is the number of further running turns that the node accepts: as
 	// owner if the frame goes to a gateway, as the receiver's buddy otherwise.
 	FreeSlots  int
@@ -93,7 +95,7 @@ func (h *Header) Encode(buffer []byte) []byte {
 	}
 	buffer = appendBool(appendBool(buffer, h.Ping), h.HearsDirect)
 	buffer = append(binary.AppendUvarint(buffer, h.BlockEcho), byte(h.Load.Flags))
-	for _, count := range [...]int{h.Load.Generating, h.Load.FreeSlots, h.Load.FreeBlocks, h.Load.MissingBlocks, h.Load.SharedBlocks} {
+	for _, count := range [...]int{h.Load.Generating, h.Load.Backed, h.Load.FreeSlots, h.Load.FreeBlocks, h.Load.MissingBlocks, h.Load.SharedBlocks} {
 		buffer = appendInt(buffer, count)
 	}
 	return buffer
@@ -153,7 +155,7 @@ func (r *FrameReader) ReadHeader(frame []byte) (Header, error) {
 	sentAt := d.readInstant()
 	header := Header{
 		sentAt, sentAt - d.readInstant(), d.readInstant(), d.readInstant(), d.readBool(), d.readBool(), d.readUvarint(),
-		Load{LoadFlags(d.readByte()), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readInt()},
+		Load{LoadFlags(d.readByte()), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readInt()},
 	}
 	return header, d.getError()
 }

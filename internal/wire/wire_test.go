@@ -14,7 +14,7 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 )
 
-var exampleHeader = Header{SentAt: 900, Previous: 800, Echo: 7, LossAt: 6, Ping: true, BlockEcho: 5, Load: Load{Flags: LoadReady, Generating: 1, FreeBlocks: 3, SharedBlocks: 2}}
+var exampleHeader = Header{SentAt: 900, Previous: 800, Echo: 7, LossAt: 6, Ping: true, BlockEcho: 5, Load: Load{Flags: LoadReady, Generating: 1, Backed: 4, FreeBlocks: 3, SharedBlocks: 2}}
 
 // generateMessages returns a message of every kind with random valid fields.
 func generateMessages(seed int64) []Message {

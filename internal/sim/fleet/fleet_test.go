@@ -56,6 +56,12 @@ func TestReturningRackRestoresTakeoverReserve(t *testing.T) {
 	if r := f.runScenario("return"); r.unreservedCount > 0 || r.peakRepairing > 0 || r.peakBudgetShare > 1 {
 		t.Fatalf("return: %v", r)
 	}
+	f.runScenario("return")
+	for _, m := range f.listNodes() {
+		if minimum := f.streamsPerNode * 2 / 3; m.stats.Owned < minimum || m.stats.Backed < minimum {
+			t.Fatalf("%s owns %d sessions and backs %d, expected at least %d", m.Name, m.stats.Owned, m.stats.Backed, minimum)
+		}
+	}
 	if r := f.runScenario("rack"); r.peakGenerating > f.config.MaxStreams {
 		t.Fatalf("second rack: %v", r)
 	}
