@@ -38,6 +38,7 @@ At 1/64 scale the budget is 1.95 MB/s, streams take more than half of it, and a 
 
 - New turns first waited for the pacer's overdraft to fall below 10%. After forced logs that took 7 s, and creates timed out. They now have a bucket of their own.
 - A prepare with only the log's tail looped for ever when the session had been deleted meanwhile: every candidate refused it, and the proposer never read the record again. Only the first round of attempts now uses tails.
+- On a path that lost frames, a forced log started again after each loss, with no budget to slow it (2 of 100,000 seeds). Such a path is no longer forced.
 - A log that needs more than 7.5 s of the budget could never be created, because the gateway gave up first. Large inputs now get a minute.
 
 ## Blocks that complete together

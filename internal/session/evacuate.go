@@ -20,9 +20,13 @@ func (h *Host) Drain(now wire.Instant, timeout time.Duration) {
 	}
 }
 
+// exitDelay lets a drained node's last notices arrive before its connections close.
+const exitDelay = 100 * time.Millisecond
+
 // IsDrained reports whether the node can exit without affecting a session.
 func (h *Host) IsDrained() bool {
-	return h.leaveAt != 0 && !slices.ContainsFunc(h.replicaList, func(r *replica) bool { return !r.isRetained() })
+	return h.leaveAt != 0 && h.getRunTime()-h.usedAt >= exitDelay &&
+		!slices.ContainsFunc(h.replicaList, func(r *replica) bool { return !r.isRetained() })
 }
 
 func (h *Host) isDraining() bool { return h.leaveAt != 0 || h.scheduler.isStuck }

@@ -36,6 +36,8 @@ type peerState struct {
 	fragmentedLog *outgoingLog
 	fragments     wire.Assembler
 	hasLostFrames bool
+	// lossyUntil is the time until which the path counts as losing frames.
+	lossyUntil wire.Instant
 }
 
 type peer = link.Peer[peerState]
@@ -57,6 +59,8 @@ type Host struct {
 	neighborhood neighborhood
 	// leaveAt is the time at which a drain stops copying; 0 if there is no drain.
 	leaveAt wire.Instant
+	// usedAt is the last run time at which a replica had a log.
+	usedAt wire.Instant
 
 	replicas map[wire.UID]*replica
 	// replicaList gives loops a deterministic order. It keeps removed replicas

@@ -117,12 +117,14 @@ func (l *outgoingLog) getDeadline() wire.Instant {
 func (h *Host) updateUrgencies() {
 	pausedBytes, lastDeadline := 0, h.now
 	for _, queued := range h.outgoingLogs {
-		if queued.urgency == wire.UrgencyForced {
+		// Forced repetitions on a path that loses frames would have no bound.
+		isLossy := h.now < h.links.GetPeer(queued.target).State.lossyUntil
+		if queued.urgency == wire.UrgencyForced && !isLossy {
 			continue
 		}
 		queued.urgency = queued.getUrgency()
 		switch deadline := queued.getDeadline(); {
-		case queued.urgency != wire.UrgencyPaused || deadline < queued.queuedAt+resumeDuration:
+		case isLossy || queued.urgency != wire.UrgencyPaused || deadline < queued.queuedAt+resumeDuration:
 		case h.now >= deadline && h.now < deadline+resumeDuration:
 			queued.urgency = wire.UrgencyForced
 		case h.now < deadline:
@@ -131,7 +133,7 @@ func (h *Host) updateUrgencies() {
 	}
 	if pausedBytes > 0 && pausedBytes > h.estimateLogCapacity(lastDeadline-h.now+windowPeriod/2) {
 		for _, queued := range h.outgoingLogs {
-			if queued.urgency == wire.UrgencyPaused {
+			if queued.urgency == wire.UrgencyPaused && h.now >= h.links.GetPeer(queued.target).State.lossyUntil {
 				queued.urgency = wire.UrgencyForced
 			}
 		}
@@ -251,6 +253,7 @@ func (h *Host) handleGrant(from *peer, grant *wire.Grant) {
 
 // restartLogs follows a loss of frames to or from target.
 func (h *Host) restartLogs(target *peer) {
+	target.State.lossyUntil = h.now + windowPeriod
 	for _, queued := range h.outgoingLogs {
 		if queued.target == target.ID {
 			h.restartLog(queued)

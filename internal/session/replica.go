@@ -89,7 +89,7 @@ func (h *Host) tickReplica(r *replica) {
 		}
 		return
 	}
-	r.usedAt = h.getRunTime()
+	r.usedAt, h.usedAt = h.getRunTime(), h.getRunTime()
 	if r.log != nil && r.log.isRunning() {
 		r.idleSince = h.now
 		h.countPhase(r)

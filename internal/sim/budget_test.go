@@ -34,7 +34,7 @@ func TestLogBeyondBudget(t *testing.T) {
 		if w.runFor(16 * time.Second); call.history == nil {
 			w.failCheck("call hangs", "the create has no success reply")
 		}
-		w.isBudgetExempt = true
+		w.faults.count++
 		w.processes[w.directory.records["key"].Owner].terminate(false)
 		if w.runFor(time.Second); w.directory.records["key"].Epoch != 2 {
 			w.failCheck("long pause", "the record is %+v after 1 s", w.directory.records["key"])

@@ -91,6 +91,8 @@ func (w *world) observeMessage(from, to *process, message wire.Message) {
 		if requireNoError(err); assembled != nil {
 			w.observeMessage(from, to, assembled)
 		}
+	case *wire.Offer:
+		w.observeOffer(m)
 	case *wire.Ack:
 		log := w.findLog(from, m.UID, m.Epoch)
 		log.confirmed[from.member.ID] = max(log.confirmed[from.member.ID], log.appendEnds[m.Index])

@@ -39,8 +39,6 @@ type scenario struct {
 	config                             session.Config
 	// isConstrained reports that slots, memory or link are too small for the workload.
 	isConstrained bool
-	// isBudgetExempt is set by a test whose logs cannot pass the link budget in time.
-	isBudgetExempt bool
 	// minPadding and maxPadding bound the bytes added to each turn's metadata, which make logs
 	// large enough to need a wire.Offer or a wire.Fragment.
 	minPadding, maxPadding int
