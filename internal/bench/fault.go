@@ -219,6 +219,7 @@ func (f *fault) waitUntilSettled(ctx context.Context, start time.Time, hasTakenE
 			protectedAt = now
 		}
 		failoverCount, wasRepairing = f.countFailovers(), isRepairing
+		f.result.RepairBound = max(f.result.RepairBound, report.ToMilliseconds(f.monitor.computeRepairBound()))
 		var window faultWindow
 		window, silence = f.recorder.inspectStreams()
 		if !hasTakenEffect() || silence > f.recorder.allowedGap+settleTime/2 {

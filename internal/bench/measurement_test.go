@@ -108,3 +108,16 @@ func FuzzParseTokenDataAgreesWithJSON(f *testing.F) {
 		}
 	})
 }
+
+func TestRepairBoundIsThatOfTheBusiestNode(t *testing.T) {
+	m := &monitor{}
+	for _, backlog := range []float64{410e6, 820e6} {
+		m.members = append(m.members, &member{role: report.RoleNode, latest: sample{values: map[string]float64{
+			metricLinkCapacity: 1.25e9, metricGenerating: 150, metricTokenRate: 40, metricBlockSize: 65536, metricRepairBacklog: backlog,
+		}}})
+	}
+	// 820 MB in 119.6 MB/s less 24.6 MB/s.
+	if bound := m.computeRepairBound().Round(10 * time.Millisecond); bound != 8630*time.Millisecond {
+		t.Fatalf("bound is %v, expected 8.63s", bound)
+	}
+}

@@ -10,8 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/bench/report"
 	"github.com/caldera-inference/tandem/internal/cluster"
+	"github.com/caldera-inference/tandem/internal/pacer"
 )
 
 const (
@@ -165,6 +167,19 @@ func (m *monitor) sumGauge(name string) (total float64) {
 		}
 	}
 	return total
+}
+
+// computeRepairBound returns the longest time that a node needs to send its repair
+// backlog in what packet headers and its streams' blocks leave of the budget.
+func (m *monitor) computeRepairBound() (bound time.Duration) {
+	for _, member := range m.listUp(report.RoleNode) {
+		values := member.latest.values
+		streamRate := values[metricGenerating] * values[metricTokenRate] * values[metricBlockSize] / fake.TokensPerBlock
+		if rate := values[metricLinkCapacity]/10*pacer.PayloadShare - streamRate; rate > 0 {
+			bound = max(bound, time.Duration(values[metricRepairBacklog]/rate*float64(time.Second)))
+		}
+	}
+	return bound
 }
 
 // listUp returns the members of role that answered the last scrape.

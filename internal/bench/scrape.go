@@ -23,6 +23,7 @@ const (
 	metricGatewayStreams  = "tandem_gateway_streams"
 	metricGenerating      = "tandem_node_sessions_generating"
 	metricRepairing       = "tandem_node_sessions_repairing"
+	metricRepairBacklog   = "tandem_node_repair_backlog_bytes"
 	metricSealed          = "tandem_node_sessions_sealed"
 	metricPeerFailovers   = "tandem_node_peer_failovers_total"
 	metricHeldBytes       = "tandem_node_held_bytes"

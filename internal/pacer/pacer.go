@@ -3,6 +3,9 @@ package pacer
 
 import "time"
 
+// PayloadShare is the part of a full Ethernet frame that is not a header.
+const PayloadShare = 1448.0 / 1514
+
 // Bucket is a token bucket that may be overdrawn: traffic that cannot wait is
 // charged regardless, and delays the traffic that can.
 type Bucket struct {

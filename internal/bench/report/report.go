@@ -71,6 +71,9 @@ type Fault struct {
 	FullRate Milliseconds `json:"full_rate_ms"`
 	// FullProtection is the time until no session was failing over or repairing.
 	FullProtection Milliseconds `json:"full_protection_ms"`
+	// RepairBound is the least time in which the link budget lets the node with the
+	// most to repair send it.
+	RepairBound Milliseconds `json:"repair_bound_ms"`
 	// Exit is the time that a drained node took to exit.
 	Exit             Milliseconds `json:"exit_ms,omitempty"`
 	Failovers        int64        `json:"failovers"`

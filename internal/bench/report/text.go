@@ -51,10 +51,10 @@ func (r *Report) writeFaults(table io.Writer) {
 	if len(r.Faults) == 0 {
 		return
 	}
-	fmt.Fprint(table, "\nFault\tpause\tfull rate\tfull protection\tstreams\tfailovers\tof healthy nodes\tgenerator stall\n")
+	fmt.Fprint(table, "\nFault\tpause\tfull rate\tfull protection\tstreams\tfailovers\tof healthy nodes\tgenerator stall\trepair bound\n")
 	for _, f := range r.Faults {
-		fmt.Fprintf(table, "%s %s\t%v\t%v\t%v\t%d\t%d\t%d\t%v", f.Kind, strings.Join(f.Victims, ","),
-			f.Pause, f.FullRate, f.FullProtection, f.VictimStreams, f.Failovers, f.HealthyFailovers, f.GeneratorStall)
+		fmt.Fprintf(table, "%s %s\t%v\t%v\t%v\t%d\t%d\t%d\t%v\t%v", f.Kind, strings.Join(f.Victims, ","),
+			f.Pause, f.FullRate, f.FullProtection, f.VictimStreams, f.Failovers, f.HealthyFailovers, f.GeneratorStall, f.RepairBound)
 		if f.Exit > 0 {
 			fmt.Fprintf(table, " (node exited after %v)", f.Exit)
 		}

@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/pacer"
 	"github.com/caldera-inference/tandem/internal/wire"
 )
-
-// payloadShare is the part of a full Ethernet frame that is not a header.
-const payloadShare = 1448.0 / 1514
 
 // repairBounds are lower bounds of the time to full protection, for one buddy.
 // A session is indivisible, because only its surviving member has its blocks.
@@ -38,7 +36,7 @@ func (f *fleet) computeRepairBounds() repairBounds {
 	tokenBytes := float64(f.config.Engine.BlockSize) / fake.TokensPerBlock
 	contextBytes := tokenBytes * (float64(f.contextTokens/f.tokenScale) + f.config.TokenRate*(f.now-f.generatingSince).Seconds())
 	computeDuration := func(copyCount, streamCount int) time.Duration {
-		rate := f.config.GetLinkBudget()*payloadShare - float64(streamCount*f.config.BuddyCount)*f.config.TokenRate*tokenBytes
+		rate := f.config.GetLinkBudget()*pacer.PayloadShare - float64(streamCount*f.config.BuddyCount)*f.config.TokenRate*tokenBytes
 		return time.Duration(float64(copyCount) * contextBytes / rate * float64(time.Second)).Round(10 * time.Millisecond)
 	}
 	survivorCount := len(f.listNodes())
