@@ -7,7 +7,11 @@ import (
 	"github.com/caldera-inference/tandem/internal/wire"
 )
 
-const maxQueuedOffers = 8192
+const (
+	maxQueuedOffers = 8192
+	// maxLateGrantCount bounds the doublings of a grant's duration.
+	maxLateGrantCount = 3
+)
 
 // queuedOffer waits for room in the budget, and then for its bytes.
 type queuedOffer struct {
@@ -18,8 +22,11 @@ type queuedOffer struct {
 }
 
 // getGrantDuration returns for how long a receiver keeps the room for a sender,
-// which may have died since its offer.
-func (h *Host) getGrantDuration() time.Duration { return h.config.SuspectTimeout }
+// which may have died since its offer. A grant is useless unless it outlasts a
+// round trip, so each late one doubles the duration.
+func (h *Host) getGrantDuration(lateGrantCount uint8) time.Duration {
+	return h.config.SuspectTimeout << min(lateGrantCount, maxLateGrantCount)
+}
 
 func (h *Host) handleOffer(from *peer, offer *wire.Offer) {
 	switch {
@@ -51,7 +58,7 @@ func (h *Host) grantOffers() wire.Instant {
 	for _, urgency := range wire.Urgencies {
 		for index := range h.offers {
 			if offer := &h.offers[index]; offer.grantedUntil == 0 && offer.Urgency == urgency && h.hasRoomForLog(m, int(offer.Size), urgency) {
-				offer.grantedUntil = h.now + h.getGrantDuration()
+				offer.grantedUntil = h.now + h.getGrantDuration(offer.LateGrantCount)
 				h.admitLog(m, int(offer.Size), urgency)
 				h.links.GetPeer(offer.source).Send(&wire.Grant{ID: offer.ID})
 			}

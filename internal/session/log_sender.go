@@ -40,6 +40,8 @@ type outgoingLog struct {
 	offerID      uint64
 	offerUrgency wire.Urgency
 	grantedUntil wire.Instant
+	// lateGrantCount is the number of grants that had expired when they arrived.
+	lateGrantCount uint8
 }
 
 // queuePrepare sends target the part of prepare's log that it is not known to have.
@@ -167,11 +169,11 @@ func (h *Host) sendLogs() wire.Instant {
 // has been sent.
 func (h *Host) advanceLog(queued *outgoingLog) bool {
 	target, b, urgency := h.links.GetPeer(queued.target), &h.budget, queued.urgency
-	size, current := min(queued.size-queued.sentSize, b.fragmentSize), target.State.fragmentedLog
+	size := min(queued.size-queued.sentSize, b.fragmentSize)
 	switch {
 	case target.BlockEcho < queued.blockSequence:
 		return false
-	case queued.size > b.fragmentSize && current != nil && current != queued && current.urgency >= min(urgency, wire.UrgencyPaused):
+	case queued.size > b.fragmentSize && !h.claimAssembler(queued, target):
 		return false
 	case !h.hasRoomForLog(&b.sent, size, urgency):
 		if queued.grantedUntil != 0 {
@@ -182,7 +184,7 @@ func (h *Host) advanceLog(queued *outgoingLog) bool {
 		if queued.offerID == 0 || queued.grantedUntil != 0 || urgency > queued.offerUrgency {
 			h.withdrawOffer(queued)
 			queued.offerID, queued.offerUrgency = h.allocateID(), urgency
-			target.Send(&wire.Offer{ID: queued.offerID, Size: uint32(size), Urgency: urgency})
+			target.Send(&wire.Offer{ID: queued.offerID, Size: uint32(size), Urgency: urgency, LateGrantCount: queued.lateGrantCount})
 		}
 		return false
 	}
@@ -204,17 +206,27 @@ func (h *Host) advanceLog(queued *outgoingLog) bool {
 	return true
 }
 
+// claimAssembler reports whether queued is the one log that target receives in
+// fragments. The others make no offer, because their grants would go unused.
+func (h *Host) claimAssembler(queued *outgoingLog, target *peer) bool {
+	if current := target.State.fragmentedLog; current != nil && current != queued {
+		if current.urgency >= min(queued.urgency, wire.UrgencyPaused) {
+			return false
+		}
+		h.restartLog(current)
+	}
+	target.State.fragmentedLog = queued
+	return true
+}
+
 // sendFragment sends up to size bytes of queued, and reports whether they were the last.
 func (h *Host) sendFragment(queued *outgoingLog, target *peer, size int) bool {
 	if queued.sentSize == 0 && size == queued.size {
 		target.Send(queued.message)
 		return true
 	}
-	if current := target.State.fragmentedLog; current != queued {
-		if current != nil {
-			h.restartLog(current)
-		}
-		target.State.fragmentedLog, queued.encoded = queued, wire.EncodeMessage(nil, queued.message)
+	if queued.sentSize == 0 {
+		queued.encoded = wire.EncodeMessage(nil, queued.message)
 		queued.size = len(queued.encoded)
 	}
 	end := min(queued.sentSize+size, queued.size)
@@ -235,10 +247,13 @@ func (h *Host) withdrawOffer(queued *outgoingLog) {
 
 // restartLog makes the receiver forget queued's offer and fragments.
 func (h *Host) restartLog(queued *outgoingLog) {
+	target := h.links.GetPeer(queued.target)
 	if h.withdrawOffer(queued); queued.sentSize > 0 {
-		target := h.links.GetPeer(queued.target)
 		target.Send(&wire.Fragment{})
-		target.State.fragmentedLog, queued.sentSize, queued.encoded = nil, 0, nil
+		queued.sentSize, queued.encoded = 0, nil
+	}
+	if target.State.fragmentedLog == queued {
+		target.State.fragmentedLog = nil
 	}
 }
 
@@ -246,7 +261,9 @@ func (h *Host) restartLog(queued *outgoingLog) {
 func (h *Host) handleGrant(from *peer, grant *wire.Grant) {
 	for _, queued := range h.outgoingLogs {
 		if queued.target == from.ID && queued.offerID == grant.ID {
-			queued.grantedUntil = from.GetEcho() + h.getGrantDuration()
+			if queued.grantedUntil = from.GetEcho() + h.getGrantDuration(queued.lateGrantCount); queued.grantedUntil <= h.now {
+				queued.lateGrantCount = min(queued.lateGrantCount+1, maxLateGrantCount)
+			}
 		}
 	}
 }

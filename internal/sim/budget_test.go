@@ -95,3 +95,54 @@ func TestLargeLogsKeepBudget(t *testing.T) {
 		}
 	}
 }
+
+// TestQueuedLogsUseBudget queues 20 fragmented logs in each direction between two
+// nodes. Grants for the logs that wait behind the first must not use up the budget.
+func TestQueuedLogsUseBudget(t *testing.T) {
+	const logCount, logShare = 40, 0.1
+	for seed := range uint64(5) {
+		w := newSlowLinkWorld(seed, 1)
+		w.mode, w.nodeCount, w.minPadding = modeMultiple, 2, int(logShare*w.config.GetLinkBudget())
+		result := w.execute(func() {
+			w.startCluster()
+			for index := range logCount {
+				w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.Model, MaxTokens: 1})
+			}
+			if w.runFor(4 * time.Second); len(w.directory.records) < logCount {
+				w.failCheck("call hangs", "%d of %d logs passed in twice the time that the budget needs", len(w.directory.records), logCount)
+			}
+		})
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
+
+// TestLogsPassSlowNetwork has a round trip that exceeds the suspect timeout. Echoes
+// still advance, so no node is suspected, and a failover must not wait for ever.
+func TestLogsPassSlowNetwork(t *testing.T) {
+	for seed := range uint64(5) {
+		w := newSlowLinkWorld(seed, 10)
+		w.mode, w.nodeCount, w.minPadding = modeMultiple, 3, int(0.01*w.config.GetLinkBudget())
+		result := w.execute(func() {
+			w.startCluster()
+			for index := range 18 {
+				w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.Model, MaxTokens: 250})
+			}
+			for w.runFor(time.Second); w.networkDelay < w.config.SuspectTimeout/2; w.networkDelay += 5 * time.Millisecond {
+				w.runFor(100 * time.Millisecond)
+			}
+			w.faults.count++
+			w.nodes[0].terminate(false)
+			w.runFor(maxPause)
+			for key, record := range w.directory.records {
+				if record.HasMember(w.nodes[0].member.ID) {
+					w.failCheck("long pause", "the record of %s is still %+v", key, record)
+				}
+			}
+		})
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}

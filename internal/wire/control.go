@@ -59,6 +59,8 @@ type Offer struct {
 	ID      uint64  `cbor:"1,keyasint,omitempty"`
 	Size    uint32  `cbor:"2,keyasint,omitempty"`
 	Urgency Urgency `cbor:"3,keyasint,omitempty"`
+	// LateGrantCount is the number of this log's grants that expired in transit.
+	LateGrantCount uint8 `cbor:"4,keyasint,omitempty"`
 }
 
 // Grant answers the Offer with ID once there is room.
