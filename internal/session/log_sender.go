@@ -211,6 +211,7 @@ func (h *Host) advanceLog(queued *outgoingLog) bool {
 func (h *Host) claimAssembler(queued *outgoingLog, target *peer) bool {
 	if current := target.State.fragmentedLog; current != nil && current != queued {
 		if current.urgency >= min(queued.urgency, wire.UrgencyPaused) {
+			current.urgency = max(current.urgency, queued.urgency) // a forced log has no time to wait
 			return false
 		}
 		h.restartLog(current)
