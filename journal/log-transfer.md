@@ -40,7 +40,12 @@ At 1/64 scale the budget is 1.95 MB/s, streams take more than half of it, and a 
 - A prepare with only the log's tail looped for ever when the session had been deleted meanwhile: every candidate refused it, and the proposer never read the record again. Only the first round of attempts now uses tails.
 - On a path that lost frames, a forced log started again after each loss, with no budget to slow it (2 of 100,000 seeds). Such a path is no longer forced.
 - A log that needs more than 7.5 s of the budget could never be created, because the gateway gave up first. Large inputs now get a minute.
+- Logs that waited behind a peer's fragmented log made offers too, and their unused grants emptied the receiver's bucket. Of 40 logs of 10% of the budget between two nodes, 22 had passed after 7.4 s (simulated). A log now claims the peer before its first offer, and all pass in 2.55 s.
+- With a round trip above `--suspect-timeout`, echoes still advance and nobody is suspected, but every grant arrived expired and a failover never ended. Each late grant now doubles the next one's duration, up to 8 times the timeout. Using a late grant anyway would have let a sender that was frozen exceed the receiver's budget.
+- A forced log waited for the peer's fragmented log, whose deadline could be later. That one is now forced too; restarting it would resend its bytes.
 
 ## Blocks that complete together
 
 A token that completes a block now waits while the last second is 96% full on either node. Alone, that would stop the last of 50 such streams for 2.5 s (computed), so an unpaced turn also starts with a random number of extra steps. The busiest second fell from 184% to 67% of the budget, and throughput rose from 444 to 509 tokens a second (measured, one run each: `tandem bench --nodes 4 --streams 200 --token-rate 0 --block-size 1048576 --link-gbps 2 --prompt-tokens 1 --max-tokens 100 --stagger 0`). With `--token-rate 5 --streams 140` the busiest second was 100.3%, probably on a buddy, which can ask its owners to wait only after the blocks have arrived.
+
+The wait had two gaps. A step was admitted before the previous step's blocks had been sent and charged, and a turn's first token counted as having waited long enough. Both exceeded the budget in `TestSimultaneousBlocksKeepBudget`. The buddy's side remains open: 200 unpaced turns on 4 nodes whose first tokens all complete a block exceed it in 5 of 5 seeds (simulated).

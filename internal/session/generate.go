@@ -35,6 +35,8 @@ type scheduler struct {
 	// steppedCount is the number of sessions stepped in this round.
 	steppedCount int
 	batch        []*Sequence // the Step in progress
+	// batchBlockCount is the number of blocks that batch adds to the traffic.
+	batchBlockCount int
 
 	opening      []*Sequence // the opens in progress
 	prefilling   *Sequence   // the Prefill in progress
@@ -70,14 +72,18 @@ func (h *Host) scheduleStep(r *replica) {
 func (h *Host) scheduleEngine() wire.Instant {
 	s := &h.scheduler
 	next := h.startRound()
+	// The blocks of a step that has just ended are not charged until they are sent.
+	canStep, unsentBlockCount := len(s.batch) == 0, s.batchBlockCount
+	if canStep {
+		s.batchBlockCount = 0
+	}
 	if !s.needsScan {
 		return next
 	}
 	s.needsScan = false
 	s.running = slices.DeleteFunc(s.running, func(r *replica) bool { return !r.needsEngine() })
-	canStep := len(s.batch) == 0
 	var prefill *replica
-	chargedCount, blockCount := 0, 0
+	chargedCount := 0
 	for _, r := range s.running {
 		g := &r.owner.generation
 		switch {
@@ -90,7 +96,7 @@ func (h *Host) scheduleEngine() wire.Instant {
 		case g.steppedRound >= s.round && g.extraSteps == 0 || !h.canGenerate(r):
 		case !canStep:
 			s.needsScan = true
-		case h.completesBlock(r) && h.now-g.steppedAt < maxBlockDelay && !h.hasRoomForNewBlock(r, blockCount):
+		case h.completesBlock(r) && h.now-g.steppedAt < maxBlockDelay && !h.hasRoomForNewBlock(r, unsentBlockCount+s.batchBlockCount):
 		case s.steppedCount < h.config.MaxStreams || h.totals.owned.streams <= h.config.MaxStreams:
 			g.steppedRound, g.steppedAt = s.round, h.now
 			if g.extraSteps > 0 {
@@ -100,7 +106,7 @@ func (h *Host) scheduleEngine() wire.Instant {
 				chargedCount++
 			}
 			if h.completesBlock(r) {
-				blockCount += len(r.record.Buddies)
+				s.batchBlockCount += len(r.record.Buddies)
 			}
 			h.beginEngineCall(g.sequence)
 			s.batch = append(s.batch, g.sequence)

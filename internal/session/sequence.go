@@ -29,7 +29,9 @@ type generation struct {
 	heldPrefix int
 	// steppedRound is the scheduler's round in which the last token was generated.
 	steppedRound uint64
-	steppedAt    wire.Instant
+	// steppedAt is the time of that step, or of the turn's start. It is 0 after a
+	// reconfiguration, so that a paused stream does not wait for the budget again.
+	steppedAt wire.Instant
 	// extraSteps may be taken without waiting for a round.
 	extraSteps int
 }
