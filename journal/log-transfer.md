@@ -48,4 +48,14 @@ At 1/64 scale the budget is 1.95 MB/s, streams take more than half of it, and a 
 
 A token that completes a block now waits while the last second is 96% full on either node. Alone, that would stop the last of 50 such streams for 2.5 s (computed), so an unpaced turn also starts with a random number of extra steps. The busiest second fell from 184% to 67% of the budget, and throughput rose from 444 to 509 tokens a second (measured, one run each: `tandem bench --nodes 4 --streams 200 --token-rate 0 --block-size 1048576 --link-gbps 2 --prompt-tokens 1 --max-tokens 100 --stagger 0`). With `--token-rate 5 --streams 140` the busiest second was 100.3%, probably on a buddy, which can ask its owners to wait only after the blocks have arrived.
 
-The wait had two gaps. A step was admitted before the previous step's blocks had been sent and charged, and a turn's first token counted as having waited long enough. Both exceeded the budget in `TestSimultaneousBlocksKeepBudget`. The buddy's side remains open: 200 unpaced turns on 4 nodes whose first tokens all complete a block exceed it in 5 of 5 seeds (simulated).
+The wait had three gaps. A step was admitted before the previous step's blocks had been sent and charged. A turn's first token counted as having waited long enough. And in the scan's fixed order the last streams waited for 2 s and then went together; the longest wait now goes first. The table counts the seeds with a second above the budget (simulated, 0.05 Gbit/s, unpaced, 16 KiB blocks).
+
+| Turns | Before | After |
+|---|---|---|
+| 50 on 2 nodes, 16 ms apart, logs of 1% of the budget | 4 of 20 | 0 of 20 |
+| 90 on 2 nodes, every first token completes a block | 6 of 40 with only the order unfixed | 0 of 40 |
+| The same with 100 | 20 of 20 | 4 of 40 |
+| 100 on 4 nodes, 8 ms apart, logs of 1% | 7 of 20 | 6 of 20, all on a buddy |
+| 200 on 4 nodes, every first token completes a block | 20 of 20 | 20 of 20, 19 of them first on a buddy |
+
+A buddy with several owners would have to grant room for live blocks in advance, which is not built.

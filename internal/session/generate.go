@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -83,7 +84,7 @@ func (h *Host) scheduleEngine() wire.Instant {
 	s.needsScan = false
 	s.running = slices.DeleteFunc(s.running, func(r *replica) bool { return !r.needsEngine() })
 	var prefill *replica
-	chargedCount := 0
+	chargedCount, isBlockDelayed := 0, false
 	for _, r := range s.running {
 		g := &r.owner.generation
 		switch {
@@ -97,6 +98,7 @@ func (h *Host) scheduleEngine() wire.Instant {
 		case !canStep:
 			s.needsScan = true
 		case h.completesBlock(r) && h.now-g.steppedAt < maxBlockDelay && !h.hasRoomForNewBlock(r, unsentBlockCount+s.batchBlockCount):
+			isBlockDelayed = true
 		case s.steppedCount < h.config.MaxStreams || h.totals.owned.streams <= h.config.MaxStreams:
 			g.steppedRound, g.steppedAt = s.round, h.now
 			if g.extraSteps > 0 {
@@ -111,6 +113,11 @@ func (h *Host) scheduleEngine() wire.Instant {
 			h.beginEngineCall(g.sequence)
 			s.batch = append(s.batch, g.sequence)
 		}
+	}
+	// The longest wait gets the next room. In a fixed order, the last sessions would
+	// reach maxBlockDelay together.
+	if isBlockDelayed {
+		slices.SortStableFunc(s.running, func(a, b *replica) int { return cmp.Compare(a.owner.generation.steppedAt, b.owner.generation.steppedAt) })
 	}
 	if canStep && len(s.batch) > 0 {
 		h.chargeStep(chargedCount)

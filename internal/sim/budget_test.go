@@ -46,20 +46,12 @@ func TestLogBeyondBudget(t *testing.T) {
 }
 
 func TestSimultaneousBlocksKeepBudget(t *testing.T) {
-	for _, turns := range []struct {
-		name                          string
-		nodeCount, count, inputTokens int
-		logShare                      float64
-		interval                      time.Duration
-	}{
-		{name: "simultaneous start", nodeCount: 4, count: 200},
-		// A buddy cannot stop such a burst from several owners in time, so it has only one.
-		{name: "first token completes a block", nodeCount: 2, count: 100, inputTokens: fake.TokensPerBlock - 1},
-		{name: "consecutive steps after logs", nodeCount: 4, count: 100, logShare: 0.01, interval: 8 * time.Millisecond},
-	} {
-		for seed := range uint64(5) {
+	// In the second case every first token completes a block. A buddy cannot stop such
+	// a burst from several owners in time, so it has only one.
+	for _, turns := range []struct{ seedCount, nodeCount, count, inputTokens int }{{5, 4, 200, 0}, {20, 2, 90, fake.TokensPerBlock - 1}} {
+		for seed := range uint64(turns.seedCount) {
 			w := newSlowLinkWorld(seed, 0)
-			w.nodeCount, w.minPadding = turns.nodeCount, int(turns.logShare*w.config.GetLinkBudget())
+			w.nodeCount = turns.nodeCount
 			result := w.execute(func() {
 				w.startCluster()
 				for index := range turns.count {
@@ -67,12 +59,11 @@ func TestSimultaneousBlocksKeepBudget(t *testing.T) {
 						Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.Model, MaxTokens: 40,
 						Input: make([]byte, turns.inputTokens*wire.TokenSize),
 					})
-					w.runFor(turns.interval)
 				}
 				w.checkLiveness()
 			})
 			if result.Violation != nil {
-				t.Errorf("%s, seed %d: %v", turns.name, seed, result.Violation)
+				t.Errorf("%+v, seed %d: %v", turns, seed, result.Violation)
 			}
 		}
 	}

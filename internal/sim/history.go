@@ -82,10 +82,6 @@ func (w *world) observeMessage(from, to *process, message wire.Message) {
 		log.extendLog(m.Offset, m.Entries)
 		log.appendEnds[m.Index], _ = slices.BinarySearch(log.entryEnds, m.Offset+len(m.Entries)+1)
 		log.confirmed[from.member.ID] = len(log.entries)
-	case *wire.Offer:
-		if m.Size > 0 {
-			w.counts["offers sent"]++
-		}
 	case *wire.Fragment:
 		if len(m.Data) > 0 {
 			w.counts["fragments sent"]++
