@@ -20,6 +20,12 @@ const (
 	maxBatchSize = 62
 	// maxWorkerCount bounds the concurrent transactions of one queue.
 	maxWorkerCount = 5
+	// urgentBatchDelay is how long the first worker of an urgent queue collects
+	// calls. Each further concurrent worker waits twice as long.
+	urgentBatchDelay = time.Millisecond
+	// urgentOverlap is how long after a batch another one may start beside it. Later
+	// calls wait in the queue, where finishRetry finds them if etcd is slow.
+	urgentOverlap = 50 * time.Millisecond
 	// congestionLatency is the latency above which batches of writes shrink.
 	congestionLatency = requestTimeout * 3 / 4
 )
@@ -65,6 +71,10 @@ type queueKey struct {
 type queue struct {
 	calls       []*call
 	workerCount int
+	// isCollecting reports that a worker waits for its urgentBatchDelay.
+	isCollecting bool
+	// latestBatchAt is when takeBatch last returned calls.
+	latestBatchAt time.Time
 	// batchLimit is below maxBatchSize while etcd is congested.
 	batchLimit int
 }
@@ -83,7 +93,8 @@ func (c *Client) Call(request wire.DirectoryRequest, done func(wire.DirectoryRes
 
 // enqueueCall starts a worker if the queue has none, or has another full batch.
 // So a single request is sent at once, and those that arrive meanwhile share
-// the next transaction.
+// the next transaction. Urgent calls come in bursts and must not wait for an
+// earlier transaction, so another worker collects them briefly.
 func (c *Client) enqueueCall(pending *call) error {
 	if len(pending.Key) > wire.MaxKeySize {
 		return fmt.Errorf("session key of %d bytes exceeds the limit of %d", len(pending.Key), wire.MaxKeySize)
@@ -106,11 +117,26 @@ func (c *Client) enqueueCall(pending *call) error {
 	pending.timer = time.AfterFunc(pending.getTimeout(), func() { pending.deliverResult(wire.DirectoryResult{Err: errTimeout}) })
 	target.calls = append(target.calls, pending)
 	hasFullBatch := target.batchLimit == maxBatchSize && len(target.calls)%maxBatchSize == 0
-	if target.workerCount == 0 || (hasFullBatch && target.workerCount < workerLimit) {
+	switch {
+	case target.workerCount == workerLimit:
+	case key.urgent && !target.isCollecting && (target.workerCount == 0 || time.Since(target.latestBatchAt) < urgentOverlap):
+		delay := urgentBatchDelay << target.workerCount
+		target.workerCount++
+		target.isCollecting = true
+		c.workers.Go(func() { c.drainQueueAfter(delay, target) })
+	case target.workerCount == 0 || hasFullBatch:
 		target.workerCount++
 		c.workers.Go(func() { c.drainQueue(target) })
 	}
 	return nil
+}
+
+func (c *Client) drainQueueAfter(delay time.Duration, source *queue) {
+	time.Sleep(delay)
+	c.mutex.Lock()
+	source.isCollecting = false
+	c.mutex.Unlock()
+	c.drainQueue(source)
 }
 
 func (c *Client) drainQueue(source *queue) {
@@ -181,6 +207,8 @@ func (c *Client) takeBatch(source *queue) []*call {
 	}
 	if len(batch) == 0 {
 		source.workerCount--
+	} else {
+		source.latestBatchAt = time.Now()
 	}
 	return batch
 }
