@@ -26,10 +26,6 @@ const (
 // send every copy to the one node that has just started.
 const forcedSlotCost = 0.15
 
-// excessShareCost applies to a partner that already follows its share of
-// Config.MaxStreams, so that an even spread over racks does not overload one pair.
-const excessShareCost = 0.1
-
 // neighborhood is the node's part of the membership.
 type neighborhood struct {
 	partners []*peer
@@ -173,12 +169,13 @@ func (h *Host) getBuddyCost(r *replica, search *buddySearch, p *peer) float64 {
 	}
 	// A node's loss is repaired at the pace of the peer that shares the most with it,
 	// and a rack's at that of the node that shares the most with the rack.
-	rackBlocks, rackWeight := h.getDomain(p).sharedBlocks+p.Load.SharedBlocks, 3.0
+	rackBlocks, rackWeight, excessShareCost := h.getDomain(p).sharedBlocks+p.Load.SharedBlocks, 3.0, 0.3
 	if search.isForced {
-		rackWeight = 0.5 // The copies in progress matter more, and all would go to a new node.
+		rackWeight, excessShareCost = 0.5, 0.1 // Otherwise all copies would go to a new node.
 	}
 	cost := getFraction(p.State.sharedBlocks, owned.blocks) + getFraction(p.State.followedStreams, owned.streams) +
 		rackWeight*getFraction(rackBlocks, owned.blocks+rackBlocks) + 2*getFraction(backlog, h.totals.heldBlocks/2+backlog) + tieBreak/minActiveWidth/minActiveWidth
+	// An even spread over racks must not give one partner more than its share of the slots.
 	if p.State.followedStreams*min(h.getActiveWidth(), len(h.neighborhood.partners)) >= h.config.MaxStreams*h.config.BuddyCount {
 		cost += excessShareCost
 	}

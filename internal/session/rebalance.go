@@ -64,7 +64,10 @@ func (h *Host) planHandover(cause Cause, accepts func(*peer) bool) bool {
 func (h *Host) planOverloadHandovers() {
 	limit := h.getStreamLimit()
 	hasFreeSlot := func(p *peer) bool { return p.Load.Generating < limit }
-	for h.totals.owned.streams-h.activity.handovers > limit && h.activity.handovers < maxMoves && h.planHandover(CauseOverload, hasFreeSlot) {
+	for h.activity.handovers < min(h.totals.owned.streams-limit, maxMoves) {
+		if !h.planHandover(CauseOverload, hasFreeSlot) {
+			return
+		}
 	}
 }
 
@@ -84,6 +87,9 @@ func (h *Host) surveyPartners() (mean partnerLoad, hasUnderloaded bool) {
 	}
 	mean = partnerLoad{(mean.streams + float64(h.totals.owned.streams)) / (count + 1), mean.backedStreams / max(count, 1), mean.missingBlocks / max(count, 1)}
 	for _, p := range h.neighborhood.partners {
+		if !p.IsReachable() {
+			continue // its load is unknown
+		}
 		load := float64(p.Load.Generating)
 		p.State.isUnderloaded = load < underloadThreshold*mean.streams || p.State.isUnderloaded && load < rebalanceThreshold*mean.streams
 		p.State.isUnderbacked = p.State.isUnderloaded || p.State.isUnderbacked && float64(p.Load.Backed) < rebalanceThreshold*mean.backedStreams
@@ -92,9 +98,9 @@ func (h *Host) surveyPartners() (mean partnerLoad, hasUnderloaded bool) {
 	return mean, hasUnderloaded
 }
 
-// planRebalance evens out a repair or drain, restores the takeover reserve of the node and of
-// its buddies, and loads new nodes. A handover copies nothing, so it is preferred.
-// No move takes its target's reserve, so the moves end.
+// planRebalance evens out a repair or drain, restores the takeover reserve of the
+// node and of its buddies, and loads new nodes. A handover copies nothing, so it is
+// preferred. No move takes its target's reserve, so the moves end.
 func (h *Host) planRebalance() {
 	t, limit := &h.totals, h.getStreamLimit()
 	mean, hasUnderloaded := h.surveyPartners()
