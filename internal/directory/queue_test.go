@@ -21,11 +21,11 @@ type delayedKV struct {
 	batchSizes []int
 }
 
-func (d *delayedKV) Txn(_ context.Context, request *pb.TxnRequest, _ ...grpc.CallOption) (*pb.TxnResponse, error) {
+func (d *delayedKV) Txn(ctx context.Context, request *pb.TxnRequest, _ ...grpc.CallOption) (*pb.TxnResponse, error) {
 	d.mutex.Lock()
 	d.batchSizes = append(d.batchSizes, len(request.Success))
 	d.mutex.Unlock()
-	time.Sleep(d.latency)
+	sleepFor(ctx, d.latency)
 	return &pb.TxnResponse{Responses: make([]*pb.ResponseOp, len(request.Success))}, nil
 }
 
