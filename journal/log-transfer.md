@@ -25,12 +25,13 @@ A grant used to stay valid for ever, while the receiver kept the room for 50 ms.
 
 ## When 3 s and a tenth of the link conflict
 
-At 1/64 scale the budget is 1.95 MB/s, streams take more than half of it, and a rack's loss makes each survivor send about 4 MB of logs (computed). No schedule keeps both promises.
+At 1/64 scale the budget is 1.95 MB/s, streams take more than half of it, and a rack's loss makes each survivor send about 4 MB of logs (computed). No schedule keeps both promises with our encoding. The independent check computed that this is partly our own doing: appends and acknowledgements take 110 bytes a token, 39% of that budget. With 8 bytes, a rack's loss would fit up to 8,600 output tokens a stream instead of 3,000.
 
 | Option | Result |
 |---|---|
 | Wait until 2.4 s after the failure, then send | Measured on a loaded machine: gaps of 3.08 s, and still 230%. Worse in both respects. |
 | Refuse sessions whose logs could not move in time | Keeps both promises, but would about halve admission in scaled-down tests (computed), for a limit that the full-size fleet is 25 times below. Not built. |
+| Copy each log to a third node beforehand, so that a failover sends only its tail | Keeps both promises for one fault. But it fixes the next buddy before the failure, and replacing the used copies would lengthen repair by 14 to 39% at this scale (computed). It would never be needed at full size. Not built. |
 | Stop the other streams meanwhile | Breaks the promise that replication stalls no token. |
 | Keep the budget if the logs can pass in time, and otherwise send at once | Chosen. The forced logs still go fragment by fragment, so they queue at most 2 MiB behind one another on a connection. |
 
@@ -39,6 +40,7 @@ At 1/64 scale the budget is 1.95 MB/s, streams take more than half of it, and a 
 - New turns first waited for the pacer's overdraft to fall below 10%. After forced logs that took 7 s, and creates timed out. They now have a bucket of their own.
 - A prepare with only the log's tail looped for ever when the session had been deleted meanwhile: every candidate refused it, and the proposer never read the record again. Only the first round of attempts now uses tails.
 - On a path that lost frames, a forced log started again after each loss, with no budget to slow it (2 of 100,000 seeds). Such a path is no longer forced.
+- A log whose pause was already over 3 s was not forced, since the promise was lost anyway. The independent check saw a stream wait 10 s for that. Its deadline now starts again.
 - A log that needs more than 7.5 s of the budget could never be created, because the gateway gave up first. Large inputs now get a minute.
 - Logs that waited behind a peer's fragmented log made offers too, and their unused grants emptied the receiver's bucket. Of 40 logs of 10% of the budget between two nodes, 22 had passed after 7.4 s (simulated). A log now claims the peer before its first offer, and all pass in 2.55 s.
 - With a round trip above `--suspect-timeout`, echoes still advance and nobody is suspected, but every grant arrived expired and a failover never ended. Each late grant now doubles the next one's duration, up to 8 times the timeout. Using a late grant anyway would have let a sender that was frozen exceed the receiver's budget.

@@ -104,38 +104,39 @@ func (l *outgoingLog) getUrgency() wire.Urgency {
 	return wire.UrgencyRequest
 }
 
-// getDeadline returns the time by which a paused session's log must be sent.
+// getDeadline returns the time by which a paused session's log must be sent. If
+// other causes have used up most of maxPause, it starts again with the log.
 func (l *outgoingLog) getDeadline() wire.Instant {
 	pausedAt := l.queuedAt
 	if r := l.replica; r.change != nil && r.log.isRunning() {
-		pausedAt = cmp.Or(r.change.failedAt, r.change.sealedAt)
+		if start := cmp.Or(r.change.failedAt, r.change.sealedAt); l.queuedAt-start < maxPause-2*resumeDuration {
+			pausedAt = start
+		}
 	}
 	return pausedAt + maxPause - resumeDuration
 }
 
 // updateUrgencies also forces the logs of paused sessions: each one at its deadline,
-// and all of them at once if the budget cannot carry them in time. A pause that
-// other causes have made too long is no reason to exceed the budget.
+// and all of them at once if the budget cannot carry them in time.
 func (h *Host) updateUrgencies() {
+	// Forced repetitions on a path that loses frames would have no bound.
+	isLossy := func(queued *outgoingLog) bool { return h.now < h.links.GetPeer(queued.target).State.lossyUntil }
 	pausedBytes, lastDeadline := 0, h.now
 	for _, queued := range h.outgoingLogs {
-		// Forced repetitions on a path that loses frames would have no bound.
-		isLossy := h.now < h.links.GetPeer(queued.target).State.lossyUntil
-		if queued.urgency == wire.UrgencyForced && !isLossy {
+		if queued.urgency == wire.UrgencyForced && !isLossy(queued) {
 			continue
 		}
-		queued.urgency = queued.getUrgency()
-		switch deadline := queued.getDeadline(); {
-		case isLossy || queued.urgency != wire.UrgencyPaused || deadline < queued.queuedAt+resumeDuration:
-		case h.now >= deadline && h.now < deadline+resumeDuration:
+		switch queued.urgency = queued.getUrgency(); {
+		case queued.urgency != wire.UrgencyPaused || isLossy(queued):
+		case h.now >= queued.getDeadline():
 			queued.urgency = wire.UrgencyForced
-		case h.now < deadline:
-			pausedBytes, lastDeadline = pausedBytes+queued.size-queued.sentSize, max(lastDeadline, deadline)
+		default:
+			pausedBytes, lastDeadline = pausedBytes+queued.size-queued.sentSize, max(lastDeadline, queued.getDeadline())
 		}
 	}
 	if pausedBytes > 0 && pausedBytes > h.estimateLogCapacity(lastDeadline-h.now+windowPeriod/2) {
 		for _, queued := range h.outgoingLogs {
-			if queued.urgency == wire.UrgencyPaused && h.now >= h.links.GetPeer(queued.target).State.lossyUntil {
+			if queued.urgency == wire.UrgencyPaused && !isLossy(queued) {
 				queued.urgency = wire.UrgencyForced
 			}
 		}

@@ -45,6 +45,31 @@ func TestLogBeyondBudget(t *testing.T) {
 	}
 }
 
+// TestLateLogIsForced delays the failover beyond 3 s, by a pause of all other nodes.
+func TestLateLogIsForced(t *testing.T) {
+	w := newSlowLinkWorld(0, 10)
+	w.mode, w.minPadding = modeMultiple, int(6*w.config.GetLinkBudget())
+	result := w.execute(func() {
+		w.startCluster()
+		w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 200, Input: make([]byte, 64<<10)})
+		w.runFor(10 * time.Second)
+		w.faults.count++
+		record := w.directory.records["key"]
+		for _, n := range w.nodes {
+			if !record.HasMember(n.member.ID) {
+				n.pauseFor(4 * time.Second)
+			}
+		}
+		w.processes[record.Owner].pauseFor(time.Minute)
+		if w.runFor(5 * time.Second); w.directory.records["key"].Epoch != 2 {
+			w.failCheck("long pause", "the record is %+v, 1 s after a candidate returned", w.directory.records["key"])
+		}
+	})
+	if result.Violation != nil {
+		t.Error(result.Violation)
+	}
+}
+
 func TestSimultaneousBlocksKeepBudget(t *testing.T) {
 	// In the second case every first token completes a block. A buddy cannot stop such
 	// a burst from several owners in time, so it has only one.
