@@ -9,7 +9,6 @@ import (
 
 	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/internal/cluster"
-	"github.com/caldera-inference/tandem/internal/wire"
 	"github.com/caldera-inference/tandem/test/harness"
 )
 
@@ -22,8 +21,8 @@ func TestEtcdMemberLoss(t *testing.T) {
 	runSuite(t, harness.Config{CoordinatorCount: 3}, func(suite *harness.Suite) {
 		for _, fault := range []nodeFault{kill, pause} {
 			suite.Run(fault.name+"_leader_with_owner", func(s *harness.Scenario) {
-				// Requests that need etcd are refused while an election outlasts the directory's timeout.
-				s.Limits.RefusalCodes = []wire.Code{wire.CodeDirectoryUnavailable}
+				// An election can outlast the timeout of a delete's directory request.
+				s.Limits.AllowElection = true
 				session, members := startStream(s, shortPrompt)
 				fault.inject(s, s.FindEtcdLeader())
 				fault.inject(s, members[0])

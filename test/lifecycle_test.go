@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/caldera-inference/tandem/client"
-	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/wire"
 	"github.com/caldera-inference/tandem/test/harness"
 	"github.com/caldera-inference/tandem/test/history"
@@ -87,7 +85,6 @@ var lifecycleStages = []struct {
 		c.runTurn(shortPrompt, 3, func(packet proxy.Packet) bool { return getBody[*wire.PrepareReply](packet) != nil })
 	}},
 	{"prefill", func(c *lifecycleCase) {
-		c.Limits.TimePerInputToken = time.Second / fake.DefaultPrefillRate
 		c.runTurn(2000, 3, func(packet proxy.Packet) bool { return packet.Block != nil && packet.Block.Header.Index >= 40 })
 	}},
 	{"first_token", func(c *lifecycleCase) { c.runTurn(shortPrompt, 4, matchAppend(wire.EntryToken)) }},
@@ -109,7 +106,6 @@ var lifecycleStages = []struct {
 		c.runNextTurn()
 	}},
 	{"delete", func(c *lifecycleCase) {
-		c.Limits.ErrorCodes = []wire.Code{wire.CodeSessionDeleted, wire.CodeNotFound}
 		wasRequested := false
 		waitUntilInjected := c.injectAt(func(packet proxy.Packet) bool {
 			request := getBody[*wire.Request](packet)
@@ -158,47 +154,6 @@ func TestNodeLoss(t *testing.T) {
 			})
 		})
 	}
-}
-
-// TestDelayedCreate delivers a create to a node after the gateway has placed the
-// session elsewhere and the client has deleted it. The session must stay deleted.
-// There is no other load, whose relayed frames could make the node discard the late one.
-func TestDelayedCreate(t *testing.T) {
-	runSuite(t, harness.Config{WorkerCount: -1}, func(suite *harness.Suite) {
-		for name, maxTokens := range map[string]int{"long_turn": harness.EndlessTurn, "short_turn": 1} {
-			suite.Run(name, func(s *harness.Scenario) {
-				session := deleteBeforeCreateArrives(s, maxTokens)
-				// A short turn ends before the node has the gateway's answer to its reply.
-				waitForReply := s.Intercept(func(packet proxy.Packet) bool {
-					if getBody[*wire.Reply](packet) == nil || !concernsSession(packet, session) {
-						return false
-					}
-					s.Cut(proxy.Path{From: packet.To})
-					return true
-				})
-				s.Heal()
-				waitForReply()
-				time.Sleep(200 * time.Millisecond)
-			})
-		}
-	})
-}
-
-// deleteBeforeCreateArrives leaves the first create of a deleted session in transit.
-func deleteBeforeCreateArrives(s *harness.Scenario, maxTokens int) *harness.Session {
-	session := s.NewSession(harness.Models[0])
-	s.Intercept(func(packet proxy.Packet) bool {
-		if getBody[*wire.Request](packet) == nil || !concernsSession(packet, session) {
-			return false
-		}
-		s.Cut(packet.Path)
-		return true
-	})
-	s.WaitForEvents(1, session.StartTurn(shortPrompt, maxTokens))
-	session.Turn.Disconnect()
-	session.Turn.WaitForOutcome()
-	s.Require(session.Delete())
-	return session
 }
 
 // TestFastRestart restarts a node under its name and address before its peers

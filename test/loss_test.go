@@ -2,6 +2,7 @@ package test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/internal/wire"
@@ -9,9 +10,10 @@ import (
 	"github.com/caldera-inference/tandem/test/history"
 )
 
-// allowSessionLoss permits codes, and lets requests wait until a loss is certain.
+// allowSessionLoss permits codes for the sessions that lose all members, and lets
+// their requests wait until the loss is certain.
 func allowSessionLoss(s *harness.Scenario, codes ...wire.Code) {
-	s.Limits.ErrorCodes = codes
+	s.Limits.ErrorCodes, s.Limits.OnlyIfAllMembersFail = codes, true
 	s.Limits.ExtraResponseTime = history.PromisedErrorDelay - history.PromisedPause
 }
 
@@ -54,7 +56,12 @@ func TestAllReplicasLost(t *testing.T) {
 				for _, member := range members {
 					fault.inject(s, member)
 				}
+				faultTime := time.Now()
 				session.Turn.ExpectOutcome(client.CodeSessionLost)
+				// The history bounds each connection's wait, but the client may have resumed.
+				if delay := time.Since(faultTime); delay > history.PromisedErrorDelay {
+					s.T.Errorf("session_lost arrived %v after the fault, limit %v", delay, history.PromisedErrorDelay)
+				}
 				// The replicas that return must not revive the session.
 				s.Recover()
 				expectFailed(s, session, client.CodeSessionLost)
@@ -68,7 +75,7 @@ func TestAllReplicasLost(t *testing.T) {
 func TestProtectionLost(t *testing.T) {
 	runSuites(t, harness.Config{WorkerCount: -1}, func(suite *harness.Suite) {
 		suite.Run("nodes_killed_in_turn", func(s *harness.Scenario) {
-			allowSessionLoss(s, wire.CodeProtectionLost)
+			s.Limits.ErrorCodes = []wire.Code{wire.CodeProtectionLost}
 			sessions, turns := s.StartStreams(8, shortPrompt, harness.EndlessTurn)
 			for index, node := range s.Nodes[1:] {
 				s.WaitForProgress(turns...)

@@ -101,7 +101,7 @@ func TestReconfiguration(t *testing.T) {
 func runReconfiguration(s *harness.Scenario, causeIndex, stepIndex, roleIndex int, fault nodeFault) {
 	// A session whose only living replica is paused or cut off waits for it.
 	const faultDuration = 700 * time.Millisecond
-	s.Limits.ExtraPause = history.PromisedPause
+	s.Limits.ExtraPause, s.Limits.OnlyIfAllMembersFail = history.PromisedPause, true
 	cause, outcome := reconfigurationCauses[causeIndex], "cancelled"
 	if cause.killsNode && fault.name == kill.name && s.Config.BuddyCount == 1 {
 		s.Limits.ErrorCodes = []wire.Code{wire.CodeSessionLost}

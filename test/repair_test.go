@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/engine/fake"
@@ -18,10 +17,7 @@ import (
 // longPrompt is a number of tokens whose blocks take about 1.5 s to copy on slowLink.
 const longPrompt = 6400
 
-var slowLink = harness.Config{
-	BlockSize: 4096, LinkGbps: 0.1, FaultyEngine: true,
-	Limits: history.Limits{ExtraResponseTime: 4 * time.Second, TimePerInputToken: 2 * time.Millisecond},
-}
+var slowLink = harness.Config{BlockSize: 4096, LinkGbps: 0.1, FaultyEngine: true, Limits: history.Limits{AllowPromptCopy: true}}
 
 const rebuiltBlocksMetric = "tandem_node_blocks_rebuilt_total"
 
@@ -52,7 +48,7 @@ func TestLossDuringRepair(t *testing.T) {
 				suite.Run(fmt.Sprintf("%s/%s", fault.name, role), func(s *harness.Scenario) {
 					needsRebuild := roleIndex == 0 && s.Config.BuddyCount == 1
 					if s.Config.BuddyCount == 1 {
-						s.Limits.ExtraPause = history.PromisedPause
+						s.Limits.ExtraPause, s.Limits.OnlyIfAllMembersFail = history.PromisedPause, true
 					}
 					session, pair, others := startRepair(s)
 					survivors := slices.Concat(others, pair[1-roleIndex:][:1])
@@ -60,10 +56,11 @@ func TestLossDuringRepair(t *testing.T) {
 					s.WaitForProgress(session.Turn)
 					fault.inject(s, pair[roleIndex])
 					s.WaitForProgress(session.Turn)
-					// The metric includes background sessions that lost both complete copies.
-					blockCount, wasRebuilt := s.SumMetric(rebuiltBlocksMetric, survivors...)-rebuiltBefore, s.WasRebuilt(session.ID)
-					if wasRebuilt != needsRebuild || needsRebuild && blockCount == 0 {
-						s.T.Errorf("wasRebuilt is %t and blockCount is %d, but needsRebuild is %t", wasRebuilt, blockCount, needsRebuild)
+					// The history check requires a cause for each rebuild of a background session.
+					blockCount, rebuilds := s.SumMetric(rebuiltBlocksMetric, survivors...)-rebuiltBefore, s.ListRebuilds()
+					wasRebuilt := slices.ContainsFunc(rebuilds, func(rebuild history.Rebuild) bool { return rebuild.SessionID == session.ID })
+					if wasRebuilt != needsRebuild || needsRebuild && blockCount == 0 || len(rebuilds) == 0 && blockCount > 0 {
+						s.T.Errorf("%d blocks were rebuilt in %+v, but needsRebuild is %t for %s", blockCount, rebuilds, needsRebuild, session.ID)
 					}
 				})
 			}
@@ -71,6 +68,7 @@ func TestLossDuringRepair(t *testing.T) {
 		if suite.GetBuddyCount() == 1 {
 			suite.Run("rebuild_mismatch", func(s *harness.Scenario) {
 				s.Limits.ExtraPause, s.Limits.ErrorCodes = history.PromisedPause, []wire.Code{wire.CodeRestoreFailed}
+				s.Limits.OnlyIfAllMembersFail = true
 				session, pair, _ := startRepair(s)
 				s.BreakEngine(pair[1], harness.InexactRebuilds)
 				s.WaitForProgress(session.Turn)
@@ -96,20 +94,42 @@ func TestReturningNode(t *testing.T) {
 }
 
 func runReturningNode(s *harness.Scenario, roleIndex int) {
-	session, members := startStream(s, longPrompt)
+	session, _ := startStream(s, longPrompt)
+	s.WaitForEvents(blockEventCount, session.Turn)
+	members, replacedEpoch := session.WaitForProtection(), session.GetStatus().Epoch
+	// The node has every block that precedes a delivered token.
+	heldBlockCount := uint32(longPrompt+session.Turn.GetLastEventID()-1) / fake.TokensPerBlock
 	node, pausedAt := members[roleIndex], s.Recorder.ReadClock()
 	s.Pause(node)
 	s.WaitForEvents(4, session.Turn)
+	owner := s.GetMember(session.GetStatus().Owner)
 	s.Heal()
-	if members = session.WaitForProtection(); !slices.Contains(members, node) && s.SumMetric("tandem_node_suspicions_total", members[0]) == 1 {
-		s.T.Errorf("%s did not become a member again after one suspicion", node.Name)
+	members = session.WaitForProtection()
+	suspicionCount := s.CountSuspicions(owner, node)
+	if slices.Index(members, node) == 1 {
+		// The node must be able to generate from the blocks that it kept.
+		s.WaitForRepair()
+		s.Kill(members[0])
+		s.WaitForEvents(blockEventCount, session.Turn)
 	}
 	s.InspectHistory = func(recorded *history.History) {
+		hasLeft, hasReturned := false, false
+		for _, record := range recorded.Records {
+			if record.SessionID == session.ID && record.Epoch > replacedEpoch {
+				isMember := slices.ContainsFunc(record.ListMembers(), func(id wire.MemberID) bool { return s.GetMemberByID(id) == node })
+				hasLeft, hasReturned = hasLeft || !isMember, hasReturned || hasLeft && isMember
+			}
+		}
 		for _, block := range recorded.Blocks {
-			if block.SessionID == session.ID && block.Time > pausedAt && s.GetMemberByID(block.To) == node && block.Header.Index < longPrompt/fake.TokensPerBlock {
+			if block.SessionID == session.ID && block.Time > pausedAt && s.GetMemberByID(block.To) == node && block.Header.Index < heldBlockCount {
 				s.T.Errorf("%s was sent block %d again", node.Name, block.Header.Index)
 				break
 			}
+		}
+		if !hasReturned && suspicionCount > 1 {
+			s.T.Skipf("%s suspected %s %d times, so it need not take it back", owner.Name, node.Name, suspicionCount)
+		} else if !hasReturned {
+			s.T.Errorf("%s did not become a member again after one suspicion", node.Name)
 		}
 	}
 }
@@ -150,7 +170,6 @@ func TestLinkBudget(t *testing.T) {
 	runSuite(t, slowLink, func(suite *harness.Suite) {
 		suite.Run("prompts_and_repair", func(s *harness.Scenario) {
 			s.Limits.LinkBudget = s.Config.GetLinkBudget() * 3 / 2
-			s.Limits.ExtraResponseTime = 15 * time.Second
 			sessions, turns := s.StartStreams(len(s.Nodes), longPrompt*3/2/s.Config.BuddyCount, harness.EndlessTurn)
 			s.WaitForProgress(turns...)
 			s.Kill(sessions[0].WaitForProtection()[0])

@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -48,6 +47,9 @@ type Config struct {
 	TLS              bool
 	// ShapeLinks limits each node's interface to LinkGbps. It needs Namespaces.
 	ShapeLinks bool
+	// AdjustableClocks permits Scenario.SetClockOffset. Its first use compiles the
+	// binary and all its dependencies again.
+	AdjustableClocks bool
 	// FaultyEngine runs command faultynode instead of "tandem node".
 	FaultyEngine                    bool
 	NodeArguments, GatewayArguments []string
@@ -70,21 +72,6 @@ func (c *Config) applyDefaults() {
 
 // GetLinkBudget returns a tenth of the link in bytes a second.
 func (c *Config) GetLinkBudget() int { return int(c.LinkGbps * 1e9 / 8 / 10) }
-
-// binaryDirectory is set by BuildBinaries.
-var binaryDirectory string
-
-// BuildBinaries compiles the members' programs into directory. Call it once,
-// before any scenario. With detectRaces, a data race ends its member.
-func BuildBinaries(directory string, detectRaces bool) error {
-	const module = "github.com/caldera-inference/tandem"
-	binaryDirectory = directory
-	build := exec.Command("go", "build", "-ldflags=-w", fmt.Sprint("-race=", detectRaces), "-o", directory, module+"/cmd/tandem", module+"/test/faultynode")
-	if output, err := build.CombinedOutput(); err != nil {
-		return fmt.Errorf("go build: %w\n%s", err, output)
-	}
-	return os.Setenv("GORACE", "halt_on_error=1")
-}
 
 // network connects the members of a cluster in one Topology.
 type network interface {
@@ -125,8 +112,14 @@ func startCluster(ctx context.Context, config Config, outputDirectory string) (_
 			c.stop()
 		}
 	}()
+	executable := filepath.Join(binaryDirectory, "tandem")
+	if config.AdjustableClocks {
+		if executable, err = buildAdjustableClockBinary(); err != nil {
+			return nil, err
+		}
+	}
 	c.Cluster, err = cluster.Start(ctx, cluster.Options{
-		Executable: filepath.Join(binaryDirectory, "tandem"), Directory: outputDirectory,
+		Executable: executable, Directory: outputDirectory,
 		NodeCount: config.NodeCount, RackCount: config.RackCount, GatewayCount: 2, CoordinatorCount: config.CoordinatorCount,
 		TLS: config.TLS, NodeMemoryBytes: config.MemoryBytes,
 		NodeArguments: append([]string{
@@ -136,6 +129,11 @@ func startCluster(ctx context.Context, config Config, outputDirectory string) (_
 		ConfigureMember: func(manifest *cluster.Manifest, member *cluster.Member) error {
 			if config.FaultyEngine && slices.Contains(manifest.Nodes, member) {
 				member.Command = slices.Replace(member.Command, 0, 2, filepath.Join(binaryDirectory, "faultynode"))
+			}
+			if config.AdjustableClocks {
+				if err := attachClockFile(outputDirectory, member); err != nil {
+					return err
+				}
 			}
 			return c.network.configureMember(manifest, member)
 		},

@@ -106,16 +106,31 @@ func (s *Scenario) ListFailovers() (failovers []history.Failover) {
 	return failovers
 }
 
-// WasRebuilt reports whether a node has logged a rebuild of the session.
-func (s *Scenario) WasRebuilt(sessionID string) bool {
+// ListRebuilds returns the rebuilds that the nodes have logged during the scenario.
+func (s *Scenario) ListRebuilds() (rebuilds []history.Rebuild) {
 	s.T.Helper()
-	return slices.ContainsFunc(s.listLogLines("session rebuilding"), func(line logLine) bool { return line.Session == sessionID })
+	for _, line := range s.listLogLines("session rebuilding") {
+		rebuilds = append(rebuilds, history.Rebuild{SessionID: line.Session, Node: line.Member, Epoch: line.Epoch})
+	}
+	return rebuilds
+}
+
+// CountSuspicions returns how often node has suspected peer during the scenario.
+func (s *Scenario) CountSuspicions(node, peer *cluster.Member) (count int) {
+	s.T.Helper()
+	for _, line := range s.listLogLines("peer suspected") {
+		if line.Member == node.Name && line.Peer == peer.Name {
+			count++
+		}
+	}
+	return count
 }
 
 type logLine struct {
 	Time                       time.Time
 	Msg, Member, Session, Peer string
 	Cause                      session.Cause
+	Epoch                      uint64
 }
 
 // listLogLines returns the nodes' lines with message from during the scenario.

@@ -95,6 +95,15 @@ func (s *Session) StartTurn(inputTokens, maxTokens int) *Reader {
 	return s.Turn
 }
 
+// StartCreate starts the first turn through gateway, and reads it in the background.
+// Calls with equal sizes send identical requests, and their turns may overlap.
+func (s *Session) StartCreate(gateway *cluster.Member, promptTokens, maxTokens int) *Reader {
+	duplicate := *s
+	duplicate.Client, duplicate.Turn = s.scenario.NewClient(waitTimeout, gateway), nil
+	s.Turn = duplicate.StartTurn(promptTokens, maxTokens)
+	return s.Turn
+}
+
 // StartReader reads the events that follow after from gateway, in the background.
 func (s *Session) StartReader(gateway *cluster.Member, after uint64) *Reader {
 	return s.startReader(after, func(ctx context.Context) (*client.Stream, error) {

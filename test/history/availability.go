@@ -17,16 +17,46 @@ func (c *checker) checkPauses() {
 		if exchange.Err != nil && !gatewayIsGone {
 			c.reportf(sessionID, "the connection to %s of the request at %v failed: %v", exchange.Gateway, exchange.SentAt, exchange.Err)
 		}
-		inputTime := time.Duration(len(exchange.Request.Prompt+exchange.Request.Input)/wire.TokenSize) * c.limits.TimePerInputToken
-		limit := PromisedPause + c.limits.ExtraPause + c.limits.ExtraResponseTime + inputTime
-		for _, event := range exchange.Events {
-			if event.Wait > limit && event.parseFields().kind != kindError {
-				c.reportf(sessionID, "event %d arrived at %v after a pause of %v, limit %v", event.parseFields().id, event.Time, event.Wait, limit)
+		limits := c.getLimits(sessionID)
+		limit := PromisedPause + limits.ExtraPause + limits.ExtraResponseTime
+		for index, event := range exchange.Events {
+			pause := event.Wait
+			if pause > limit && index == 0 && exchange.Operation == wire.OperationCreate && limits.AllowPromptCopy {
+				pause = c.measurePromptStall(exchange)
 			}
-			limit = PromisedPause + c.limits.ExtraPause
+			if pause > limit && event.parseFields().kind != kindError {
+				c.reportf(sessionID, "event %d arrived at %v after a pause of %v, limit %v", event.parseFields().id, event.Time, pause, limit)
+			}
+			limit = PromisedPause + limits.ExtraPause
 		}
 		if exchange.FinalWait > limit && exchange.Status < http.StatusBadRequest {
 			c.reportf(sessionID, "the request at %v ended with a wait of %v, limit %v", exchange.SentAt, exchange.FinalWait, limit)
+		}
+	}
+}
+
+// measurePromptStall returns the longest time in which create received neither
+// its status nor its first event, and no block of its prompt was copied.
+func (c *checker) measurePromptStall(create *Exchange) time.Duration {
+	stall, progressAt, end := create.RespondedAt-create.SentAt, create.RespondedAt, create.Events[0].Time
+	for _, block := range c.Blocks {
+		if block.SessionID == create.Request.SessionID && block.Time > progressAt && block.Time < end {
+			stall, progressAt = max(stall, block.Time-progressAt), block.Time
+		}
+	}
+	return max(stall, end-progressAt)
+}
+
+// checkRebuilds checks that blocks are recomputed only after the loss of every
+// complete copy.
+func (c *checker) checkRebuilds() {
+	for _, rebuild := range c.Rebuilds {
+		wasComplete := slices.ContainsFunc(c.Messages, func(message Message) bool {
+			ack, isAck := message.Body.(*wire.Ack)
+			return isAck && ack.MissingBlocks == 0 && ack.Epoch == rebuild.Epoch-1 && message.SessionID == rebuild.SessionID && c.getName(message.From) == rebuild.Node
+		})
+		if wasComplete || !c.allMembersFailed[rebuild.SessionID] {
+			c.reportf(rebuild.SessionID, "%s rebuilt blocks in epoch %d although a complete copy existed (its own: %t)", rebuild.Node, rebuild.Epoch, wasComplete)
 		}
 	}
 }
@@ -50,7 +80,7 @@ func (c *checker) checkExplicitErrors() {
 		if record.Failure == "" && (len(record.Buddies) == 0 || slices.Contains(record.Buddies, record.Owner)) {
 			c.reportf(record.SessionID, "epoch %d has no buddy apart from its owner", record.Epoch)
 		}
-		if record.Failure != "" && !slices.Contains(c.limits.ErrorCodes, record.Failure) {
+		if record.Failure != "" && !slices.Contains(c.getLimits(record.SessionID).ErrorCodes, record.Failure) {
 			c.reportf(record.SessionID, "the session failed with %s at %v", record.Failure, record.Time)
 		}
 		for _, member := range lastMembers[record.UID] {
@@ -64,10 +94,7 @@ func (c *checker) checkExplicitErrors() {
 
 func (c *checker) checkError(exchange *Exchange, outcome eventFields) {
 	sessionID, code := exchange.Request.SessionID, outcome.Error.Code
-	// A fault may cause the refusal of a new session, which loses nothing.
-	isRefusedCreate := exchange.Operation == wire.OperationCreate && exchange.Status == http.StatusServiceUnavailable
-	isPermittedRefusal := len(exchange.Events) == 0 && (isRefusedCreate || c.isRepeatedDelete(exchange) || slices.Contains(c.limits.RefusalCodes, code))
-	if code == "" || !isPermittedRefusal && !slices.Contains(c.limits.ErrorCodes, code) {
+	if !c.isPermittedError(exchange, code) {
 		c.reportf(sessionID, "the request at %v with status %d ended with the unexpected error %q", exchange.SentAt, exchange.Status, code)
 	}
 	retryableCodes := []wire.Code{wire.CodeSessionUnavailable, wire.CodeNoCapacity, wire.CodeDirectoryUnavailable, "gateway_draining"}
@@ -86,10 +113,20 @@ func (c *checker) checkError(exchange *Exchange, outcome eventFields) {
 	}
 }
 
-// isRepeatedDelete reports whether exchange is a delete that found no session
-// after an earlier delete, whose response may have been lost.
-func (c *checker) isRepeatedDelete(exchange *Exchange) bool {
-	return exchange.Operation == wire.OperationDelete && exchange.Status == http.StatusNotFound && slices.ContainsFunc(c.Exchanges, func(other *Exchange) bool {
-		return other.Operation == wire.OperationDelete && other.Request.SessionID == exchange.Request.SessionID && other.SentAt < exchange.SentAt
-	})
+// isPermittedError reports whether exchange may end with code.
+func (c *checker) isPermittedError(exchange *Exchange, code wire.Code) bool {
+	limits, isRefusal := c.getLimits(exchange.Request.SessionID), len(exchange.Events) == 0
+	switch {
+	case slices.Contains(limits.ErrorCodes, code), isRefusal && slices.Contains(limits.RefusalCodes, code):
+		return true
+	case code == wire.CodeSessionDeleted, isRefusal && code == wire.CodeNotFound:
+		return c.followsDeletion(exchange)
+	case exchange.Status != http.StatusServiceUnavailable:
+		return false
+	case exchange.Operation == wire.OperationDelete && code == wire.CodeDirectoryUnavailable && limits.AllowElection:
+		sinceFault := exchange.RespondedAt - c.Faults[0].Time
+		return sinceFault > 0 && sinceFault <= PromisedPause
+	}
+	// A fault may cause the refusal of a new session, which loses nothing.
+	return exchange.Operation == wire.OperationCreate && code != ""
 }

@@ -22,10 +22,17 @@ type Limits struct {
 	// ExtraResponseTime is added for the response to a request and for its first
 	// event, which may wait for etcd or behind the inputs of other sessions.
 	ExtraResponseTime time.Duration
-	// TimePerInputToken is added to that for each token of the request's input.
-	TimePerInputToken time.Duration
 	// ErrorCodes lists the refusals and error events that clients may receive.
 	ErrorCodes []wire.Code
+	// OnlyIfAllMembersFail restricts the three fields above to the sessions that
+	// have an epoch in which every member failed.
+	OnlyIfAllMembersFail bool
+	// AllowPromptCopy restarts the wait for a session's first event whenever a block
+	// of its prompt reaches a buddy.
+	AllowPromptCopy bool
+	// AllowElection permits directory_unavailable for a delete, within PromisedPause
+	// of the first fault.
+	AllowElection bool
 	// RefusalCodes lists further refusals, which must not end a stream that has begun.
 	RefusalCodes []wire.Code
 	// AllowAbandonment permits turns that are cancelled without a client's request.
@@ -55,8 +62,13 @@ func (v Violation) String() string {
 // checker holds the state of one call of Check.
 type checker struct {
 	*History
-	limits     Limits
-	records    map[epochKey]*Record
+	limits  Limits
+	records map[epochKey]*Record
+	// sessionExchanges holds the exchanges of each session ID.
+	sessionExchanges map[string][]*Exchange
+	// allMembersFailed holds the IDs of the sessions with such an epoch.
+	allMembersFailed map[string]bool
+
 	promise    int
 	violations []Violation
 }
@@ -68,24 +80,39 @@ type epochKey struct {
 
 // Check returns the violations of all promises.
 func (h *History) Check(limits Limits) []Violation {
-	c := &checker{History: h, limits: limits, records: map[epochKey]*Record{}}
+	c := &checker{History: h, limits: limits, records: map[epochKey]*Record{}, sessionExchanges: map[string][]*Exchange{}, allMembersFailed: map[string]bool{}}
+	for _, exchange := range h.Exchanges {
+		c.sessionExchanges[exchange.Request.SessionID] = append(c.sessionExchanges[exchange.Request.SessionID], exchange)
+	}
 	for index, record := range h.Records {
 		if record.Failure == "" {
 			c.records[epochKey{record.UID, record.Epoch}] = &h.Records[index]
+			c.allMembersFailed[record.SessionID] = c.allMembersFailed[record.SessionID] || h.haveAllMembersFailed(&record)
 		}
 	}
-	for index, checkPromise := range []func(){
-		c.checkSavedBeforeDelivery,
-		c.checkSingleStream,
-		c.checkPauses,
-		c.checkSingleOwner,
-		c.checkExplicitErrors,
-		c.checkReplicationLoad,
+	for index, checks := range [][]func(){
+		{c.checkSavedBeforeDelivery},
+		{c.checkSingleStream, c.checkCreations, c.checkRequestsAfterDeletion},
+		{c.checkPauses, c.checkRebuilds},
+		{c.checkSingleOwner},
+		{c.checkExplicitErrors},
+		{c.checkReplicationLoad},
 	} {
 		c.promise = index + 1
-		checkPromise()
+		for _, check := range checks {
+			check()
+		}
 	}
 	return c.violations
+}
+
+// getLimits returns the limits that apply to one session.
+func (c *checker) getLimits(sessionID string) Limits {
+	limits := c.limits
+	if limits.OnlyIfAllMembersFail && !c.allMembersFailed[sessionID] {
+		limits.ExtraPause, limits.ExtraResponseTime, limits.ErrorCodes = 0, 0, nil
+	}
+	return limits
 }
 
 func (c *checker) reportf(sessionID, format string, arguments ...any) {

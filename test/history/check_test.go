@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ const (
 // token completes a block, and the owner is killed after it.
 func buildHistory() *History {
 	request := Request{SessionID: sessionID, Model: fake.Model, Prompt: strings.Repeat("abcd", 15), MaxTokens: 3}
-	exchange := &Exchange{Gateway: "gateway", Operation: wire.OperationCreate, Request: request, Status: http.StatusOK, Complete: true}
+	exchange := &Exchange{Gateway: "gateway", Operation: wire.OperationCreate, Request: request, RespondedAt: time.Millisecond, Status: http.StatusOK, Complete: true}
 	h := &History{BlockSize: 64, Exchanges: []*Exchange{exchange}, Members: map[wire.MemberID]wire.Member{
 		gateway:     {Name: "gateway", Kind: wire.KindGateway},
 		firstOwner:  {Name: "first-owner", Kind: wire.KindNode},
@@ -98,11 +99,46 @@ func formatError(code wire.Code, retryable string) string {
 	return `{"error":{"code":"` + string(code) + `","retryable":` + retryable + `}}`
 }
 
-func buildRefusedDelete() *Exchange {
-	return &Exchange{Operation: wire.OperationDelete, SentAt: time.Second, Status: http.StatusNotFound, Remainder: []byte(formatError(wire.CodeNotFound, "false"))}
+// addExchange adds a request that is answered at once, a second after the previous one.
+func addExchange(h *History, operation wire.Operation, status int) *Exchange {
+	now := time.Duration(len(h.Exchanges)) * time.Second
+	exchange := &Exchange{Operation: operation, Request: h.Exchanges[0].Request, SentAt: now, RespondedAt: now + 2, Status: status}
+	switch status {
+	case http.StatusNotFound:
+		exchange.Remainder = []byte(formatError(wire.CodeNotFound, "false"))
+	case http.StatusServiceUnavailable:
+		exchange.Remainder, exchange.RetryAfter = []byte(formatError(wire.CodeDirectoryUnavailable, "true")), "1"
+	}
+	h.Exchanges = append(h.Exchanges, exchange)
+	return exchange
 }
 
-var testLimits = Limits{ErrorCodes: []wire.Code{wire.CodeSessionLost}, MaxEpoch: 2, LinkBudget: 1000}
+// addForwardedDelete adds a delete that reaches the owner.
+func addForwardedDelete(h *History, status int) {
+	sentAt := addExchange(h, wire.OperationDelete, status).SentAt
+	h.Messages = append(h.Messages, Message{Time: sentAt + 1, From: gateway, To: secondOwner, SessionID: sessionID, Body: &wire.Request{Operation: wire.OperationDelete}})
+}
+
+func addSecondCreation(h *History) {
+	record := h.Records[0]
+	record.UID, record.Time = uid+1, time.Minute
+	h.Records = append(h.Records, record)
+}
+
+// delayFirstEvent makes the first event take 5 s, with a block of the prompt at blockTime.
+func delayFirstEvent(h *History, blockTime time.Duration) {
+	h.Exchanges[0].Events[0].Time, h.Exchanges[0].Events[0].Wait = 5*time.Second, 5*time.Second
+	h.Blocks = append(h.Blocks, Block{Time: blockTime, SessionID: sessionID})
+}
+
+func failAllMembers(h *History) {
+	h.Faults = append(h.Faults, Fault{Kind: FaultPause, Member: "second-owner"})
+}
+
+var testLimits = Limits{
+	ExtraPause: time.Second, ErrorCodes: []wire.Code{wire.CodeSessionLost}, OnlyIfAllMembersFail: true,
+	AllowPromptCopy: true, AllowElection: true, MaxEpoch: 2, LinkBudget: 1000,
+}
 
 func TestValidHistories(t *testing.T) {
 	for name, change := range map[string]func(*History, *Exchange){
@@ -112,9 +148,24 @@ func TestValidHistories(t *testing.T) {
 			h.Faults = append(h.Faults, Fault{Kind: FaultKill, Member: "gateway"})
 		},
 		"repeated delete": func(h *History, _ *Exchange) {
-			h.Exchanges = append(h.Exchanges, &Exchange{Operation: wire.OperationDelete}, buildRefusedDelete())
+			addForwardedDelete(h, 0)
+			addExchange(h, wire.OperationDelete, http.StatusNotFound)
 		},
-		"explicit loss": func(_ *History, e *Exchange) {
+		"delete during an election": func(h *History, _ *Exchange) { addExchange(h, wire.OperationDelete, http.StatusServiceUnavailable) },
+		"create that is pending at the delete": func(h *History, _ *Exchange) {
+			addExchange(h, wire.OperationCreate, http.StatusOK).RespondedAt = time.Minute
+			addExchange(h, wire.OperationDelete, http.StatusNoContent)
+			addSecondCreation(h)
+			addExchange(h, wire.OperationStatus, http.StatusOK)
+		},
+		"slow copy of the prompt": func(h *History, _ *Exchange) { delayFirstEvent(h, 2500*time.Millisecond) },
+		"rebuild after the loss of all complete copies": func(h *History, e *Exchange) {
+			failAllMembers(h)
+			findBody[*wire.Ack](h, 0).MissingBlocks = 1
+			h.Rebuilds, e.Events[1].Wait = []Rebuild{{sessionID, "second-owner", 2}}, PromisedPause+1
+		},
+		"explicit loss": func(h *History, e *Exchange) {
+			failAllMembers(h)
 			e.Events[3] = Event{Wait: 9 * time.Second, Text: "event: error\ndata: " + formatError(wire.CodeSessionLost, "false")}
 		},
 	} {
@@ -167,7 +218,31 @@ func TestViolations(t *testing.T) {
 			e.Request.MaxTokens = 10
 			e.Events[3].Text = strings.Replace(e.Events[3].Text, "length", "cancelled", 1)
 		}},
+		{2, "late create", "no create was pending", func(h *History, _ *Exchange) {
+			addExchange(h, wire.OperationDelete, http.StatusNoContent)
+			addSecondCreation(h)
+		}},
+		{2, "late create of a call that succeeded during the delete", "no create was pending", func(h *History, e *Exchange) {
+			e.RespondedAt = addExchange(h, wire.OperationDelete, http.StatusNoContent).RespondedAt
+			h.Messages = append(h.Messages, Message{Time: e.RespondedAt + 1, UID: uid + 1, Body: &wire.Prepare{}})
+			addSecondCreation(h)
+		}},
+		{2, "create from an earlier history", "no create was pending", func(h *History, _ *Exchange) { h.Exchanges = nil }},
+		{2, "status of a deleted session", "the session was deleted", func(h *History, _ *Exchange) {
+			addExchange(h, wire.OperationDelete, http.StatusNoContent)
+			addExchange(h, wire.OperationStatus, http.StatusOK)
+		}},
 
+		{3, "stalled copy of the prompt", "after a pause of 4s", func(h *History, _ *Exchange) { delayFirstEvent(h, time.Second) }},
+		{3, "late status during the copy of the prompt", "after a pause of 4s", func(h *History, e *Exchange) {
+			delayFirstEvent(h, 2500*time.Millisecond)
+			e.RespondedAt = 4 * time.Second
+		}},
+		{3, "rebuild although a member is healthy", "its own: false", func(h *History, _ *Exchange) { h.Rebuilds = []Rebuild{{sessionID, "second-buddy", 2}} }},
+		{3, "rebuild by a complete buddy", "its own: true", func(h *History, _ *Exchange) {
+			failAllMembers(h)
+			h.Rebuilds = []Rebuild{{sessionID, "second-owner", 2}}
+		}},
 		{3, "long pause", "after a pause", func(_ *History, e *Exchange) { e.Events[1].Wait = PromisedPause + 1 }},
 		{3, "hang", "ended with a wait", func(_ *History, e *Exchange) { e.Events, e.Complete, e.FinalWait = e.Events[:1], false, time.Minute }},
 		{3, "broken connection", "failed", func(_ *History, e *Exchange) { e.Err = io.ErrUnexpectedEOF }},
@@ -191,7 +266,26 @@ func TestViolations(t *testing.T) {
 		{5, "error that the scenario excludes", "unexpected error", func(_ *History, e *Exchange) {
 			e.Events[3].Text = "event: error\ndata: " + formatError(wire.CodeSessionUnavailable, "true")
 		}},
-		{5, "session that vanished", "unexpected error", func(h *History, _ *Exchange) { h.Exchanges = append(h.Exchanges, buildRefusedDelete()) }},
+		{5, "session that vanished", "unexpected error", func(h *History, _ *Exchange) { addExchange(h, wire.OperationDelete, http.StatusNotFound) }},
+		{5, "session that vanished after a delete that reached no node", `unexpected error "not_found"`, func(h *History, _ *Exchange) {
+			addExchange(h, wire.OperationDelete, http.StatusServiceUnavailable)
+			addExchange(h, wire.OperationDelete, http.StatusNotFound)
+		}},
+		{5, "session that vanished after a refused connection", "unexpected error", func(h *History, _ *Exchange) {
+			h.Messages, addExchange(h, wire.OperationDelete, 0).Err = nil, syscall.ECONNREFUSED
+			addExchange(h, wire.OperationDelete, http.StatusNotFound)
+		}},
+		{5, "session_deleted before the delete", "unexpected error", func(h *History, e *Exchange) {
+			e.Events[3].Text = "event: error\ndata: " + formatError(wire.CodeSessionDeleted, "false")
+			addForwardedDelete(h, http.StatusNoContent)
+		}},
+		{5, "session_lost although a member is healthy", "unexpected error", func(_ *History, e *Exchange) {
+			e.Events[3].Text = "event: error\ndata: " + formatError(wire.CodeSessionLost, "false")
+		}},
+		{5, "turn refused during an election", "unexpected error", func(h *History, _ *Exchange) { addExchange(h, wire.OperationTurn, http.StatusServiceUnavailable) }},
+		{5, "delete refused after an election", "unexpected error", func(h *History, _ *Exchange) {
+			addExchange(h, wire.OperationDelete, http.StatusServiceUnavailable).RespondedAt = h.Faults[0].Time + PromisedPause + 1
+		}},
 		{5, "late error", "arrived after", func(_ *History, e *Exchange) {
 			e.Events[3] = Event{Wait: PromisedErrorDelay + 1, Text: "event: error\ndata: " + formatError(wire.CodeSessionLost, "false")}
 		}},

@@ -25,6 +25,7 @@ type History struct {
 	Records   []Record
 	Faults    []Fault
 	Failovers []Failover
+	Rebuilds  []Rebuild
 	// Members describes every incarnation that has registered.
 	Members map[wire.MemberID]wire.Member
 }
@@ -36,6 +37,8 @@ type Exchange struct {
 	Request   Request
 
 	SentAt time.Duration
+	// RespondedAt is when the status arrived, or the request failed.
+	RespondedAt time.Duration
 	// Status is 0 if there was no response.
 	Status     int
 	RetryAfter string
@@ -129,12 +132,31 @@ type Failover struct {
 	Cause      string
 }
 
+// Rebuild is a recomputation of blocks by Node, the owner of Epoch.
+type Rebuild struct {
+	SessionID string
+	Node      string
+	Epoch     uint64
+}
+
 // hasFault reports whether member had a fault of one of kinds, or of any kind
 // if none is given.
 func (h *History) hasFault(member string, kinds ...FaultKind) bool {
 	return slices.ContainsFunc(h.Faults, func(fault Fault) bool {
 		return fault.Member == member && (len(kinds) == 0 || slices.Contains(kinds, fault.Kind))
 	})
+}
+
+// haveAllMembersFailed reports whether each member of record had a fault, or was
+// replaced in a failover of that session.
+func (h *History) haveAllMembersFailed(record *Record) bool {
+	for _, member := range record.ListMembers() {
+		name := h.getName(member)
+		if !h.hasFault(name) && !slices.ContainsFunc(h.Failovers, func(f Failover) bool { return f.SessionID == record.SessionID && f.Peer == name }) {
+			return false
+		}
+	}
+	return true
 }
 
 func (h *History) getName(id wire.MemberID) string { return h.Members[id].Name }

@@ -35,7 +35,8 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	recorder.mutex.Unlock()
 
 	response, err := t.Base.RoundTrip(request)
-	exchange.FinalWait = recorder.ReadClock() - exchange.SentAt
+	exchange.RespondedAt = recorder.ReadClock()
+	exchange.FinalWait = exchange.RespondedAt - exchange.SentAt
 	if err != nil {
 		if request.Context().Err() == nil {
 			exchange.Err = err

@@ -34,7 +34,7 @@ func TestTransportRecordsExchange(t *testing.T) {
 		Gateway: "gateway", Operation: wire.OperationTurn, Request: Request{SessionID: "s", After: 7, Input: "text", MaxTokens: 3},
 		Status: http.StatusOK, Events: []Event{{Text: "id: 8\ndata: a"}, {Text: "id: 9\ndata: b"}}, Remainder: []byte("id: 1"), Complete: true,
 	}}
-	ignoreTimes := cmp.Options{cmpopts.IgnoreFields(Exchange{}, "SentAt", "FinalWait"), cmpopts.IgnoreFields(Event{}, "Time", "Wait")}
+	ignoreTimes := cmp.Options{cmpopts.IgnoreFields(Exchange{}, "SentAt", "RespondedAt", "FinalWait"), cmpopts.IgnoreFields(Event{}, "Time", "Wait")}
 	if difference := cmp.Diff(expected, recorder.TakeHistory().Exchanges, ignoreTimes); difference != "" {
 		t.Error(difference)
 	}
