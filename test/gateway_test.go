@@ -12,6 +12,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/cluster"
 	"github.com/caldera-inference/tandem/internal/wire"
 	"github.com/caldera-inference/tandem/test/harness"
+	"github.com/caldera-inference/tandem/test/proxy"
 )
 
 func getOtherGateway(s *harness.Scenario, session *harness.Session) *cluster.Member {
@@ -48,6 +49,28 @@ func TestGatewayLoss(t *testing.T) {
 			for _, after := range []uint64{session.Turn.GetLastEventID(), 0} {
 				session.StartReader(getOtherGateway(s, session), after).ExpectOutcome("length")
 			}
+		})
+
+		// The read's timeout expires during the pause, which must not cause a refusal.
+		suite.Run("paused_during_directory_read", func(s *harness.Scenario) {
+			session := s.NewSession(harness.Models[0])
+			session.StartTurn(shortPrompt, 2).ExpectOutcome("length")
+			waitUntilPaused := s.Intercept(func(packet proxy.Packet) bool {
+				if packet.Path != (proxy.Path{From: session.Gateway.Name, To: proxy.Etcd}) || !concernsSession(packet, session) {
+					return false
+				}
+				s.Pause(session.Gateway)
+				s.Cut(packet.Path)
+				return true
+			})
+			deletion := make(chan error, 1)
+			go func() { deletion <- session.Delete() }()
+			waitUntilPaused()
+			time.Sleep(1100 * time.Millisecond)
+			s.Resume(session.Gateway)
+			time.Sleep(50 * time.Millisecond)
+			s.Heal()
+			s.Require(<-deletion)
 		})
 
 		suite.Run("drain", func(s *harness.Scenario) {

@@ -14,6 +14,9 @@ const (
 	// membershipLag is how long the membership may lack a new node while the
 	// directory answers. Until then the gateway cannot even dial that node.
 	membershipLag = 3 * time.Second
+	// maxRequestStall is how long the process may be stalled during a directory
+	// request whose timeout still counts as a failure of the directory.
+	maxRequestStall = 500 * time.Millisecond
 )
 
 // directoryCall is a directory request in progress.
@@ -23,7 +26,12 @@ type directoryCall struct {
 	// knownUID is that of the route's record when the request was issued. The
 	// result says nothing about a session that the route learned of later.
 	knownUID wire.UID
+	// stallTime is the result of getStallTime when the request was issued.
+	stallTime time.Duration
 }
+
+// getStallTime returns a value that grows only while the process is stalled.
+func (r *Router) getStallTime() time.Duration { return r.now - r.links.GetRunTime() }
 
 func (r *Router) readRecord(rt *route, action wire.DirectoryAction) {
 	if !rt.directoryBusy {
@@ -34,7 +42,7 @@ func (r *Router) readRecord(rt *route, action wire.DirectoryAction) {
 func (r *Router) callDirectory(rt *route, request wire.DirectoryRequest) {
 	request.ID, request.Key = r.allocateID(), rt.key
 	rt.directoryBusy = true
-	r.directoryCalls[request.ID] = directoryCall{rt, request.Action, rt.record.UID}
+	r.directoryCalls[request.ID] = directoryCall{rt, request.Action, rt.record.UID, r.getStallTime()}
 	r.environment.CallDirectory(request)
 }
 
@@ -51,6 +59,8 @@ func (r *Router) HandleDirectoryResult(now wire.Instant, result wire.DirectoryRe
 		r.directoryFailedAt = r.links.GetRunTime()
 	}
 	switch {
+	case result.Err != nil && r.getStallTime()-request.stallTime > maxRequestStall:
+		// The next tick repeats the request.
 	case request.action == wire.DirectoryReadStale:
 		if result.Err == nil && !rt.record.Exists() && result.Record.Failure == "" {
 			r.observeHint(rt, result.Record, nil)
