@@ -1,5 +1,5 @@
 # Functions with which checks install their tools. Source it from the repository's root.
-PATH="$PWD/bin/nodejs/bin:$PATH:/usr/sbin"
+PATH="$PWD/bin/nodejs/bin:$PWD/bin/lint/bin:$PATH:/usr/sbin"
 
 # install_debian_package PROGRAM PACKAGE installs PACKAGE unless PROGRAM exists.
 install_debian_package() {
@@ -15,4 +15,18 @@ install_nodejs() {
 		micromamba create --quiet --yes --prefix "$PWD/bin/nodejs" --channel conda-forge nodejs=24
 		hash -r
 	fi
+}
+
+install_golangci_lint() {
+	local version=2.12.2
+	if [[ "$(golangci-lint version --short 2>/dev/null)" == "$version" ]]; then
+		return
+	fi
+	# Compiling the linter takes minutes on two cores.
+	if hash micromamba 2>/dev/null; then
+		micromamba create --quiet --yes --no-deps --prefix "$PWD/bin/lint" --channel conda-forge "golangci-lint=$version"
+	else
+		GOBIN="$PWD/bin/lint/bin" go install "github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v$version"
+	fi
+	hash -r
 }

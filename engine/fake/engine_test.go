@@ -139,6 +139,7 @@ func TestVerifierDetectsFaults(t *testing.T) {
 	const blockSize = 48
 	prompt := strings.Repeat("context ", 50)
 	for _, model := range []string{fake.Model, fake.RandomModel} {
+		//nolint:unparam // The map fixes the signature.
 		for name, injectFault := range map[string]func(*testSession, *fake.Verifier) error{
 			"lost block": func(s *testSession, _ *fake.Verifier) error { clear(s.blocks.data[2]); return nil },
 			"lost token": func(s *testSession, _ *fake.Verifier) error { s.generateToken(t); return nil },

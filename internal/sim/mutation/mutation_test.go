@@ -67,6 +67,7 @@ func writeOverlay(t *testing.T, edits []edit) string {
 
 var (
 	failureMessage = regexp.MustCompile(`--- FAIL: .*\n(?:.*\n)*?\s+\w+_test\.go:\d+: (.*)`)
+	failedSeed     = regexp.MustCompile(`^-trace-seed (\d+)`)
 	scenario       = regexp.MustCompile(` \(mode=[^)]*\)`)
 )
 
@@ -77,32 +78,31 @@ func TestMutantsAreDetected(t *testing.T) {
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			output, err := runDetector(t, m.detector, m.edits)
+			var arguments []string
+			if m.detector == simulator {
+				// The rarest mutant fails about one seed in 4,000. A run ends at its first failure.
+				arguments = []string{"-seeds", "30000"}
+			}
+			output, err := runDetector(t, m.detector, m.edits, arguments)
 			failure := failureMessage.FindSubmatch(output)
 			if err == nil || failure == nil {
 				t.Fatalf("%s did not detect the mutant:\n%s", m.detector.test, output)
 			}
 			t.Logf("%s: %.110s", m.detector.test, scenario.ReplaceAll(failure[1], nil))
-		})
-	}
-	// A detector that fails without a mutation would prove nothing.
-	isChecked := map[detector]bool{}
-	for _, m := range mutations {
-		if !isChecked[m.detector] {
-			isChecked[m.detector] = true
-			if output, err := runDetector(t, m.detector, nil); err != nil {
-				t.Errorf("%s fails without a mutation:\n%s", m.detector.test, output)
+
+			// A detector that fails without the mutation would prove nothing.
+			if seed := failedSeed.FindSubmatch(failure[1]); seed != nil {
+				arguments = []string{"-first-seed", string(seed[1]), "-seeds", "1"}
 			}
-		}
+			if output, err := runDetector(t, m.detector, nil, arguments); err != nil {
+				t.Errorf("%s fails without the mutation:\n%s", m.detector.test, output)
+			}
+		})
 	}
 }
 
-func runDetector(t *testing.T, d detector, edits []edit) ([]byte, error) {
+func runDetector(t *testing.T, d detector, edits []edit, testArguments []string) ([]byte, error) {
 	arguments := []string{"test", "-overlay", writeOverlay(t, edits), "-vet=off", "-failfast",
 		"-run", "^" + d.test + "$", filepath.Join(internalDirectory, d.directory)}
-	if d == simulator && len(edits) > 0 {
-		// The rarest mutant fails about one seed in 4,000. A run ends at its first failure.
-		arguments = append(arguments, "-seeds", "30000")
-	}
-	return exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
+	return exec.CommandContext(t.Context(), "go", append(arguments, testArguments...)...).CombinedOutput()
 }
