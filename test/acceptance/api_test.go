@@ -163,6 +163,49 @@ func TestConnectionTimeouts(t *testing.T) {
 	}
 }
 
+// TestIdleConnection measures in the background while the serial tests run.
+func TestIdleConnection(t *testing.T) {
+	if !*isLongRun {
+		t.Skip("needs -long")
+	}
+	c := startCluster(t, "--nodes 2")
+	connection, err := net.Dial("tcp", strings.TrimPrefix(c.Gateways[0].URL, "http://"))
+	requireNoError(t, err)
+	defer connection.Close()
+	start, lifetime := time.Now(), make(chan time.Duration, 1)
+	requireNoError(t, connection.SetDeadline(start.Add(130*time.Second)))
+	_, err = io.WriteString(connection, "GET /readyz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	requireNoError(t, err)
+	go func() {
+		_, _ = io.Copy(io.Discard, connection)
+		lifetime <- time.Since(start)
+	}()
+	t.Parallel()
+	expectEqual(t, "lifetime of an idle connection", (<-lifetime).Round(5*time.Second), 2*time.Minute)
+}
+
+// TestNextTurnPriority fills the stream slots with new sessions. An idle session's
+// next turn must still be admitted.
+func TestNextTurnPriority(t *testing.T) {
+	requireLongRun(t)
+	c := startCluster(t, "--nodes 3 --max-streams 64 --block-size 16")
+	idleTurns := c.startStreams(20, 1)
+	for admittedCount, refusalCount := 0, 0; refusalCount < 20; {
+		q := c.newSession().newTurn("", 4000).request
+		q.handleEvent = func(string) bool { return false }
+		if r := c.sendRequest(q); r.Status != 200 {
+			c.expectResponse(r, 503, "no_capacity")
+			refusalCount++
+		} else if admittedCount++; admittedCount > 3*64 {
+			t.Fatalf("%d sessions were admitted with --max-streams 64", admittedCount)
+		}
+	}
+	for _, u := range idleTurns {
+		u.expectOutcome("length")
+		c.expectResponse(c.sendRequest(u.session.newTurn("next", 1).request), 200, "")
+	}
+}
+
 // TestFailureDuringPrefill kills the owner after 6 s of an 11 s prefill.
 func TestFailureDuringPrefill(t *testing.T) {
 	requireLongRun(t)
@@ -217,4 +260,27 @@ func TestStalledReader(t *testing.T) {
 	c.sendRequest(q)
 	expectEqual(t, "outcome", u.outcome, "length")
 	c.checkRecord()
+}
+
+// TestWriteTimeout stops reading for more than 60 s after the buffers have filled.
+// The gateway must close the connection, and the client must be able to resume.
+func TestWriteTimeout(t *testing.T) {
+	requireLongRun(t)
+	c := startCluster(t, "--nodes 2 --token-rate 0 --block-size 16")
+	s := c.newSession()
+	u := s.newTurn("", 200000)
+	q := u.request
+	q.handleEvent = func(event string) bool {
+		if s.lastEventID.Load() == 1 {
+			waitUntil(t, 55*time.Second, "the turn ends without its reader", func() bool { return s.getStatus().State == "idle" })
+			time.Sleep(63 * time.Second)
+		}
+		return u.verifyEvent(event)
+	}
+	if r := c.sendRequest(q); r.TransportError == "" {
+		t.Fatalf("expected a closed connection: %s", encodeJSON(r.exchange))
+	}
+	u.request = s.buildRequest("GET", fmt.Sprint("/events?after=", s.lastEventID.Load()))
+	u.streamEvents()
+	u.expectOutcome("length")
 }

@@ -17,10 +17,10 @@ import (
 
 // member is an entry of cluster.json.
 type member struct {
-	Name, URL, Rack, Log string
-	AdminURL             string `json:"admin_url"`
-	PID                  int
-	Command              []string
+	Name, URL, Address, Rack, Log string
+	AdminURL                      string `json:"admin_url"`
+	PID                           int
+	Command                       []string
 }
 
 // cluster is a running `tandem cluster` and the record of its clients.
@@ -33,6 +33,10 @@ type cluster struct {
 	flags     []string
 	launcher  *exec.Cmd
 	client    *http.Client
+
+	logEstimates []logEstimate // One for each fault.
+	// hasQueuedInputs lets a body of 64 KiB or more wait a minute for its status.
+	hasQueuedInputs bool
 }
 
 // startCluster starts a cluster that ends with the test. A failed test keeps
@@ -114,7 +118,9 @@ func (c *cluster) restartMembers(members ...*member) {
 	c.waitForExit(2*time.Minute, members...)
 	for _, m := range members {
 		command := c.startProcess(m.Command, m.Log)
+		c.mutex.Lock()
 		m.PID = command.Process.Pid
+		c.mutex.Unlock()
 		go func() { _ = command.Wait() }()
 	}
 	for _, m := range members {
@@ -124,6 +130,13 @@ func (c *cluster) restartMembers(members ...*member) {
 		})
 		c.endOutage(m.Name)
 	}
+}
+
+// getPID is for goroutines that run concurrently with restartMembers.
+func (c *cluster) getPID(m *member) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return m.PID
 }
 
 // undoSignal resumes members after SIGSTOP, and otherwise restarts them.

@@ -1,12 +1,10 @@
 package acceptance
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -68,54 +66,25 @@ var (
 	})
 )
 
-// injectFaults applies one fault at a time, each at full protection. It returns
-// the number of failovers that replaced a node without a fault.
-func (c *cluster) injectFaults(faults []fault) (chainedFailoverCount float64) {
+func (c *cluster) waitForFullProtection() {
+	time.Sleep(time.Second)
+	c.waitForZeroMetrics(2*time.Minute, "sessions_repairing")
+	if c.getNumericFlag("--racks", 0) != 1 {
+		c.waitForZeroMetrics(2*time.Minute, "sessions_same_rack", "sessions_repairing")
+	}
+}
+
+// injectFaults applies one fault at a time, each at full protection.
+func (c *cluster) injectFaults(faults []fault) {
 	random := rand.New(rand.NewPCG(*randomSeed, 0))
 	for _, f := range faults {
-		time.Sleep(time.Second)
-		c.waitForZeroMetrics(2*time.Minute, "sessions_repairing")
-		if c.getNumericFlag("--racks", 0) != 1 {
-			c.waitForZeroMetrics(2*time.Minute, "sessions_same_rack", "sessions_repairing")
-		}
-		members, before := f.selectMembers(c, random), c.scrapeNodes()
+		c.waitForFullProtection()
+		members := f.selectMembers(c, random)
+		c.logEstimates = append(c.logEstimates, c.estimateLogs(members))
 		c.sendSignal(f.signal, members...)
 		time.Sleep(f.duration)
 		c.undoSignal(f.signal, members...)
 		time.Sleep(300 * time.Millisecond)
-		after := c.scrapeNodes()
-		for _, node := range c.Nodes {
-			label := fmt.Sprintf("peer=%q", node.Name)
-			if count := sumSeries(after, "peer_failovers_total", label) - sumSeries(before, "peer_failovers_total", label); count > 0 && !slices.Contains(members, node) {
-				c.t.Logf("%v failovers replaced healthy %s after signal %q to %s", count, node.Name, f.signal, members[0].Name)
-				chainedFailoverCount += count
-			}
-		}
-	}
-	return chainedFailoverCount
-}
-
-// monitorLinkBudget checks a node's replication counters over every sampled
-// interval of at most one second, until ctx ends.
-func (c *cluster) monitorLinkBudget(ctx context.Context, node *member) {
-	type sample struct {
-		start          time.Time
-		sent, received float64
-	}
-	budget := c.getNumericFlag("--link-gbps", 10) * 1e9 / 8 / 10
-	var window []sample
-	for ; ctx.Err() == nil; time.Sleep(120 * time.Millisecond) {
-		start := time.Now()
-		status, exposition := fetchURL(node.AdminURL + "/metrics")
-		if status != 200 {
-			continue
-		}
-		latest := sample{start, sumSeries(exposition, "replication_sent_bytes_total", ""), sumSeries(exposition, "replication_received_bytes_total", "")}
-		window = append(slices.DeleteFunc(window, func(s sample) bool { return time.Since(s.start) > time.Second }), latest)
-		if sent, received := latest.sent-window[0].sent, latest.received-window[0].received; max(sent, received) > budget {
-			c.t.Errorf("%s sent %.0f and received %.0f bytes in the second before %s, budget %.0f", node.Name, sent, received, start.Format(time.StampMilli), budget)
-			return
-		}
 	}
 }
 
@@ -124,19 +93,23 @@ type scenario struct {
 	clientCount int
 	workloads   []workload
 	faults      []fault
-	// isPeak requires that all clients are admitted and no failover is chained.
+	warmup      time.Duration // Load without faults.
+	// isPeak requires that all clients are admitted and no healthy node is replaced.
 	isPeak bool
+	// hasShortLogs requires that no fault moves logs above the documented size.
+	hasShortLogs    bool
+	hasQueuedInputs bool // See cluster.
 }
 
 func (s scenario) runScenario(t *testing.T) {
 	c := startCluster(t, strings.Replace(s.flags, "KEYS", writeKeyFile(t), 1))
-	ctx, cancel := context.WithCancel(t.Context())
-	var monitors sync.WaitGroup
-	defer monitors.Wait()
-	defer cancel()
-	for _, node := range c.Nodes {
-		monitors.Go(func() { c.monitorLinkBudget(ctx, node) })
-	}
+	c.hasQueuedInputs = s.hasQueuedInputs
+	stopMonitor := c.startMonitor()
+	defer func() {
+		samples := stopMonitor()
+		c.checkLinkBudget(samples, false)
+		c.checkFailovers(samples, s.isPeak)
+	}()
 	// Each workload checks that the last three occur only where it expects them.
 	allowedCodes := []string{"no_capacity", "quota_exceeded", "not_found", "conflict", "session_deleted"}
 	if len(c.Coordinators) > 1 {
@@ -152,10 +125,16 @@ func (s scenario) runScenario(t *testing.T) {
 		})
 		time.Sleep(15 * time.Second)
 	}
-	if count := c.injectFaults(s.faults); s.isPeak {
-		expectEqual(t, "count of failovers that replaced healthy nodes", count, 0)
-	}
+	time.Sleep(s.warmup)
+	c.injectFaults(s.faults)
 	stopLoad()
+	for _, estimate := range c.logEstimates {
+		if s.hasShortLogs && estimate.exceedsLimit() {
+			t.Errorf("expected logs below the documented size: %v", estimate)
+		} else if s.isPeak {
+			t.Log(estimate)
+		}
+	}
 	c.waitForEmptyNodes()
 }
 
@@ -171,34 +150,34 @@ func TestConfigurations(t *testing.T) {
 	const scaled = "--nodes 8 --racks 4 --block-size 4096 --link-gbps 0.625 --instant-prompts"
 	shortInputs := mixedWorkloads[:6]
 	for _, s := range []scenario{
-		{"one_buddy", large, 150, mixedWorkloads, allFaults, false},
-		{"two_buddies", large + " --buddies 2", 150, mixedWorkloads, allFaults, false},
-		{"tls_and_tenants", large + " --tls --api-keys KEYS", 100, mixedWorkloads, allFaults, false},
-		{"defaults", "", 60, mixedWorkloads, rackFaults, false},
-		{"three_nodes", "--nodes 3", 30, mixedWorkloads, rackFaults, false},
-		{"four_nodes_two_buddies", "--buddies 2", 30, mixedWorkloads, rackFaults, false},
-		{"one_rack", "--racks 1", 30, mixedWorkloads, nodeFaults, false},
-		{"two_racks", "--racks 2", 30, mixedWorkloads, rackFaults, false},
-		{"three_nodes_two_racks", "--nodes 3 --racks 2", 30, mixedWorkloads, nodeFaults, false},
-		{"unpaced", "--token-rate 0", 10, mixedWorkloads, nodeFaults, false},
-		{"unpaced_smallest_blocks", "--token-rate 0 --block-size 16", 10, mixedWorkloads, nodeFaults, false},
-		{"large_blocks", "--block-size 1048576", 18, shortInputs, nodeFaults, false},
-		{"small_memory", "--memory 64MiB", 18, shortInputs, nodeFaults, false},
-		{"few_streams", "--max-streams 4", 12, shortInputs[1:], nodeFaults, false},
-		{"slow_link", "--link-gbps 0.2", 18, shortInputs, nodeFaults, false},
-		{"slow_prefill", "--prefill-rate 300", 18, shortInputs, nodeFaults, false},
-		{"three_nodes_two_buddies", "--nodes 3 --buddies 2", 30, mixedWorkloads, nodeFaults, false},
-		{"two_racks_two_buddies", "--nodes 6 --racks 2 --buddies 2", 30, mixedWorkloads, rackFaults, false},
-		{"two_streams", "--max-streams 2", 5, shortInputs[1:], nodeFaults, false},
-		{"narrow_scatter", "--nodes 8 --racks 4 --scatter-width 1", 30, mixedWorkloads, rackFaults, false},
-		{"large_blocks_slow_link", "--block-size 1048576 --link-gbps 1", 6, shortInputs, nodeFaults, false},
-		{"smallest_blocks_slow_link", "--block-size 16 --link-gbps 0.02", 30, mixedWorkloads, nodeFaults, false},
-		{"prompts_saturate_link", "--block-size 4096 --link-gbps 0.1 --instant-prompts", 100, mixedWorkloads, nodeFaults, false},
-		{"agents", scaled, 800, []workload{runAgentSession}, nodeFaults[:3], false},
-		{"agents_two_buddies", scaled + " --buddies 2", 400, []workload{runAgentSession}, nodeFaults[:3], false},
-		{"drain_on_busy_link", "--link-gbps 0.6", 80, []workload{newEmptyPromptWorkload(10000)}, nodeFaults[2:3], true},
-		{"unpaced_large_blocks", "--token-rate 0 --block-size 1048576 --link-gbps 2", 200, []workload{newEmptyPromptWorkload(100)}, nodeFaults[:2], false},
-		{"hold_until_copied", "--hold-until-copied", 30, shortInputs, nodeFaults, false},
+		{name: "one_buddy", flags: large, clientCount: 150, workloads: mixedWorkloads, faults: allFaults},
+		{name: "two_buddies", flags: large + " --buddies 2", clientCount: 150, workloads: mixedWorkloads, faults: allFaults},
+		{name: "tls_and_tenants", flags: large + " --tls --api-keys KEYS", clientCount: 100, workloads: mixedWorkloads, faults: allFaults},
+		{name: "defaults", flags: "", clientCount: 60, workloads: mixedWorkloads, faults: rackFaults},
+		{name: "three_nodes", flags: "--nodes 3", clientCount: 30, workloads: mixedWorkloads, faults: rackFaults},
+		{name: "four_nodes_two_buddies", flags: "--buddies 2", clientCount: 30, workloads: mixedWorkloads, faults: rackFaults},
+		{name: "one_rack", flags: "--racks 1", clientCount: 30, workloads: mixedWorkloads, faults: nodeFaults},
+		{name: "two_racks", flags: "--racks 2", clientCount: 30, workloads: mixedWorkloads, faults: rackFaults},
+		{name: "three_nodes_two_racks", flags: "--nodes 3 --racks 2", clientCount: 30, workloads: mixedWorkloads, faults: nodeFaults},
+		{name: "unpaced", flags: "--token-rate 0", clientCount: 10, workloads: mixedWorkloads, faults: nodeFaults},
+		{name: "unpaced_smallest_blocks", flags: "--token-rate 0 --block-size 16", clientCount: 10, workloads: mixedWorkloads, faults: nodeFaults},
+		{name: "large_blocks", flags: "--block-size 1048576", clientCount: 18, workloads: shortInputs, faults: nodeFaults},
+		{name: "small_memory", flags: "--memory 64MiB", clientCount: 18, workloads: shortInputs, faults: nodeFaults},
+		{name: "few_streams", flags: "--max-streams 4", clientCount: 12, workloads: shortInputs[1:], faults: nodeFaults},
+		{name: "slow_link", flags: "--link-gbps 0.2", clientCount: 18, workloads: shortInputs, faults: nodeFaults},
+		{name: "slow_prefill", flags: "--prefill-rate 300", clientCount: 18, workloads: shortInputs, faults: nodeFaults},
+		{name: "three_nodes_two_buddies", flags: "--nodes 3 --buddies 2", clientCount: 30, workloads: mixedWorkloads, faults: nodeFaults},
+		{name: "two_racks_two_buddies", flags: "--nodes 6 --racks 2 --buddies 2", clientCount: 30, workloads: mixedWorkloads, faults: rackFaults},
+		{name: "two_streams", flags: "--max-streams 2", clientCount: 5, workloads: shortInputs[1:], faults: nodeFaults},
+		{name: "narrow_scatter", flags: "--nodes 8 --racks 4 --scatter-width 1", clientCount: 30, workloads: mixedWorkloads, faults: rackFaults},
+		{name: "large_blocks_slow_link", flags: "--block-size 1048576 --link-gbps 1", clientCount: 6, workloads: shortInputs, faults: nodeFaults},
+		{name: "smallest_blocks_slow_link", flags: "--block-size 16 --link-gbps 0.02", clientCount: 30, workloads: mixedWorkloads, faults: nodeFaults},
+		{name: "prompts_saturate_link", flags: "--block-size 4096 --link-gbps 0.1 --instant-prompts", clientCount: 100, workloads: mixedWorkloads, faults: nodeFaults},
+		{name: "agents", flags: scaled, clientCount: 800, workloads: []workload{runAgentSession}, faults: nodeFaults[:3]},
+		{name: "agents_two_buddies", flags: scaled + " --buddies 2", clientCount: 400, workloads: []workload{runAgentSession}, faults: nodeFaults[:3]},
+		{name: "drain_on_busy_link", flags: "--link-gbps 0.6", clientCount: 80, workloads: []workload{newEmptyPromptWorkload(10000)}, faults: nodeFaults[2:3], isPeak: true},
+		{name: "unpaced_large_blocks", flags: "--token-rate 0 --block-size 1048576 --link-gbps 2", clientCount: 200, workloads: []workload{newEmptyPromptWorkload(100)}, faults: nodeFaults[:2]},
+		{name: "hold_until_copied", flags: "--hold-until-copied", clientCount: 30, workloads: shortInputs, faults: nodeFaults},
 	} {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
@@ -207,14 +186,22 @@ func TestConfigurations(t *testing.T) {
 	}
 }
 
-// TestPeakLoad runs 150 streams on each of 16 nodes, alone on the machine, with
-// block size and link capacity divided by the same factor.
+// TestPeakLoad runs 150 streams on each of 16 nodes, alone on the machine.
 func TestPeakLoad(t *testing.T) {
 	if !*isLongRun {
 		t.Skip("needs -long")
 	}
-	for _, factor := range []int{16, 64} {
-		flags := fmt.Sprintf("--nodes 16 --racks 8 --gateways 2 --block-size %d --link-gbps %v", defaultBlockSize/factor, 10/float64(factor))
-		t.Run(fmt.Sprint("scaled_by_", factor), scenario{flags: flags, clientCount: 16 * 150, workloads: []workload{runPeakStream}, faults: rackFaults[:7], isPeak: true}.runScenario)
+	buildScaledFlags := func(factor int) string {
+		return fmt.Sprintf("--block-size %d --link-gbps %v", defaultBlockSize/factor, 10/float64(factor))
+	}
+	for _, s := range []scenario{
+		{name: "scaled_by_16", flags: buildScaledFlags(16), workloads: []workload{runPeakStream}, faults: rackFaults[:7]},
+		{name: "scaled_by_64", flags: buildScaledFlags(64), workloads: []workload{runPeakStream}, faults: rackFaults[:7]},
+		{name: "scaled_by_64_short_logs", flags: buildScaledFlags(64), workloads: []workload{runShortLogStream}, faults: slices.Concat(nodeFaults[:2], rackFaults[5:7]), hasShortLogs: true},
+		// Logs and link have their full size here; only the blocks are smaller.
+		{name: "long_contexts", flags: "--block-size 16 --instant-prompts", workloads: []workload{newLongContextWorkload(100000)}, faults: rackFaults[5:7], hasShortLogs: true, hasQueuedInputs: true},
+	} {
+		s.flags, s.clientCount, s.isPeak = "--nodes 16 --racks 8 --gateways 2 "+s.flags, 16*150, true
+		t.Run(s.name, s.runScenario)
 	}
 }

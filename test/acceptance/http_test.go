@@ -40,13 +40,13 @@ type apiError struct {
 
 // exchange is the recorded part of one request and its response.
 type exchange struct {
-	Gateway, Request                         string
-	Start, End                               time.Time
-	Status, EventCount, KeepAliveCount       int
-	HeaderDelay, FirstTokenDelay, LongestGap time.Duration
-	LongestGapEnd                            time.Time `json:",omitzero"`
-	Error                                    apiError  `json:",omitzero"`
-	TransportError                           string    `json:",omitzero"`
+	Gateway, Request                              string
+	Start, End                                    time.Time
+	BodyBytes, Status, EventCount, KeepAliveCount int
+	HeaderDelay, FirstTokenDelay, LongestGap      time.Duration
+	LongestGapEnd                                 time.Time `json:",omitzero"`
+	Error                                         apiError  `json:",omitzero"`
+	TransportError                                string    `json:",omitzero"`
 }
 
 type response struct {
@@ -79,7 +79,7 @@ func (c *cluster) sendRequest(q request) *response {
 	if q.gateway == nil {
 		q.gateway = c.Gateways[rand.IntN(len(c.Gateways))]
 	}
-	r := &response{exchange: exchange{Gateway: q.gateway.Name, Request: fmt.Sprintf("%s %s %.160s", q.method, q.path, q.body), Start: time.Now()}}
+	r := &response{exchange: exchange{Gateway: q.gateway.Name, Request: fmt.Sprintf("%s %s %.160s", q.method, q.path, q.body), BodyBytes: len(q.body), Start: time.Now()}}
 	if err := c.receiveResponse(q, r); err != nil {
 		r.TransportError = err.Error()
 	}
@@ -97,11 +97,16 @@ func (c *cluster) retryRequest(q request) *response {
 	}
 }
 
+func (c *cluster) isQueuedInput(bodyBytes int) bool { return c.hasQueuedInputs && bodyBytes >= 64<<10 }
+
 func (c *cluster) receiveResponse(q request, r *response) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	watchdog := time.AfterFunc(silenceTimeout, cancel)
 	defer watchdog.Stop()
+	if c.isQueuedInput(len(q.body)) {
+		watchdog.Reset(time.Minute + silenceTimeout)
+	}
 	httpRequest, err := http.NewRequestWithContext(ctx, q.method, q.gateway.URL+q.path, strings.NewReader(q.body))
 	if err != nil {
 		return err

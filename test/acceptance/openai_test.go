@@ -1,8 +1,12 @@
 package acceptance
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
+	"syscall"
+	"testing"
+	"time"
 )
 
 func renderUserMessage(text string) string {
@@ -68,4 +72,68 @@ func runResponseChain(w *worker) {
 		expectEqual(c.t, "replay equality of "+replay.Request, replay.body == strings.Join(events[after+1:], ""), true)
 	}
 	c.expectResponse(c.retryRequest(request{method: "DELETE", path: fmt.Sprint("/v1/responses/", responseID), apiKey: w.apiKey, gateway: c.Gateways[0]}), 200, "")
+}
+
+type storedResponse struct {
+	ID, Status string
+	Output     []struct{ Content []struct{ Text string } }
+}
+
+func (r storedResponse) getText() (text string) {
+	for _, item := range r.Output {
+		for _, part := range item.Content {
+			text += part.Text
+		}
+	}
+	return text
+}
+
+// TestOpenAIOptions covers stop, tools, background, store and disconnects.
+func TestOpenAIOptions(t *testing.T) {
+	requireLongRun(t)
+	c := startCluster(t, "--gateways 2")
+	buildRequest := func(options object) request {
+		options["model"], options["input"], options["max_output_tokens"] = "fake", "Hello", 120
+		return request{method: "POST", path: "/v1/responses", body: encodeJSON(options)}
+	}
+	getResponse := func(q request) storedResponse {
+		r := c.sendRequest(q)
+		c.expectResponse(r, 200, "")
+		return decodeJSON[storedResponse](c, r.body)
+	}
+	generateText := func(prefix string) string {
+		return newVerifier(0, defaultBlockSize).generateText(prefix+renderUserMessage("Hello"), 120)
+	}
+	text := generateText("")
+
+	stop := text[52:59] // Spans two tokens.
+	stopped := getResponse(buildRequest(object{"stop": []string{"absent", stop}, "store": false}))
+	expectEqual(t, "status after a stop string", stopped.Status, "completed")
+	expectEqual(t, "text before a stop string", stopped.getText(), text[:strings.Index(text, stop)])
+	c.waitForEmptyNodes()
+
+	const tools = `[{"type":"function","name":"f","description":"d","parameters":{"type":"object"},"strict":true}]`
+	expectEqual(t, "text with tools", getResponse(buildRequest(object{"tools": json.RawMessage(tools)})).getText(), generateText("\n<|tools|>\n"+tools))
+	expectEqual(t, "text with tool_choice none", getResponse(buildRequest(object{"tools": json.RawMessage(tools), "tool_choice": "none"})).getText(), text)
+
+	for isBackground, expectedStatus := range map[bool]string{true: "incomplete", false: "cancelled"} {
+		q, s := buildRequest(object{"stream": true, "background": isBackground}), c.newSession()
+		var responseID string
+		q.handleEvent = func(event string) bool {
+			_, data, _ := strings.Cut(event, "data: ")
+			responseID = decodeJSON[struct{ Response storedResponse }](c, data).Response.ID
+			return false
+		}
+		s.id = c.sendRequest(q).header.Get("Tandem-Session-Id")
+		c.waitForFullProtection()
+		owners := c.findNodes(s.getStatus().Owner)
+		c.sendSignal(syscall.SIGKILL, owners...)
+		c.restartMembers(owners...)
+		waitUntil(t, 10*time.Second, "the response ends", func() bool { return s.getStatus().State == "idle" })
+		stored := getResponse(request{method: "GET", path: "/v1/responses/" + responseID})
+		expectEqual(t, "status after a disconnect", stored.Status, expectedStatus)
+		if !strings.HasPrefix(text, stored.getText()) || isBackground && stored.getText() != text {
+			t.Errorf("text with background %v is %q, expected %q", isBackground, stored.getText(), text)
+		}
+	}
 }

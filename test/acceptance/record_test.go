@@ -43,6 +43,24 @@ func (r *record) endOutage(name string) {
 	}
 }
 
+func (r *record) hasOutageSince(start time.Time) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(r.outages, func(o *outage) bool { return o.End.IsZero() || o.End.After(start) })
+}
+
+// isFaulty reports whether a failover at instant may replace the member name:
+// during its outage, and until the next fault or for pauseLimit after it.
+func (r *record) isFaulty(name string, instant time.Time) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(r.outages, func(o *outage) bool {
+		isNextFault := func(next *outage) bool { return next.Start.After(o.End) && next.Start.Before(instant) }
+		return o.Member == name && o.Start.Before(instant) &&
+			(o.End.IsZero() || instant.Sub(o.End) < pauseLimit && !slices.ContainsFunc(r.outages, isNextFault))
+	})
+}
+
 func (r *record) saveRecord(path string) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -78,10 +96,14 @@ func (c *cluster) checkRecord(allowedCodes ...string) {
 		longestGap = max(longestGap, e.LongestGap)
 		longestHeaderDelay = max(longestHeaderDelay, e.HeaderDelay)
 		longestFirstTokenDelay = max(longestFirstTokenDelay, e.FirstTokenDelay)
+		statusLimit := pauseLimit
+		if c.isQueuedInput(e.BodyBytes) {
+			statusLimit = time.Minute
+		}
 		for violation, isPresent := range map[string]bool{
 			"broken connection":     e.TransportError != "",
 			"token gap above 3 s":   e.LongestGap > pauseLimit,
-			"status later than 3 s": e.HeaderDelay > pauseLimit,
+			"late status":           e.HeaderDelay > statusLimit,
 			"error " + e.Error.Code: e.Error.Code != "" && !slices.Contains(allowedCodes, e.Error.Code),
 		} {
 			if isPresent {

@@ -92,6 +92,11 @@ func runLongStream(w *worker) { w.streamUntilStopped(w.generateInput(500), 500+w
 
 func runPeakStream(w *worker) { w.streamUntilStopped(w.generateInput(2000), 10000) }
 
+// runShortLogStream ends at 3,000 tokens, the documented size at scale 64.
+func runShortLogStream(w *worker) {
+	w.streamUntilStopped(w.generateInput(2000), 1500+w.random.IntN(1500))
+}
+
 func runLongPrompt(w *worker) { w.streamUntilStopped(w.generateInput(10000), 200) }
 
 func newEmptyPromptWorkload(maxTokens int) workload {

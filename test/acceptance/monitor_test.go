@@ -1,0 +1,184 @@
+package acceptance
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+)
+
+const sampleInterval = 120 * time.Millisecond
+
+var (
+	peerFailoversPattern = regexp.MustCompile(`\ntandem_node_peer_failovers_total\{.*peer="([^"]+)".*\} (\S+)`)
+	processStartPattern  = regexp.MustCompile(`\nprocess_start_time_seconds (\S+)`)
+)
+
+// sample holds a node's counters at some time between start and end.
+type sample struct {
+	start, end             time.Time
+	incarnation            string // Counters restart at 0 when it changes.
+	sent, received, forced float64
+	failovers              map[string]float64 // By the name of the replaced node.
+}
+
+func parseSample(start, end time.Time, exposition string) sample {
+	s := sample{
+		start: start, end: end, incarnation: processStartPattern.FindString(exposition), failovers: map[string]float64{},
+		sent:     sumSeries(exposition, "replication_sent_bytes_total", ""),
+		received: sumSeries(exposition, "replication_received_bytes_total", ""),
+		forced:   sumSeries(exposition, "forced_log_bytes_total", ""),
+	}
+	for _, match := range peerFailoversPattern.FindAllStringSubmatch(exposition, -1) {
+		count, _ := strconv.ParseFloat(match[2], 64)
+		s.failovers[match[1]] += count
+	}
+	return s
+}
+
+// startMonitor samples every node until the returned function is called, which
+// returns the samples in the order of c.Nodes.
+func (c *cluster) startMonitor() (stopMonitor func() [][]sample) {
+	ctx, cancel := context.WithCancel(context.Background())
+	samples := make([][]sample, len(c.Nodes))
+	var group sync.WaitGroup
+	for index, node := range c.Nodes {
+		group.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(sampleInterval) {
+				start := time.Now()
+				if status, exposition := fetchURL(node.AdminURL + "/metrics"); status == 200 {
+					samples[index] = append(samples[index], parseSample(start, time.Now(), exposition))
+				}
+			}
+		})
+	}
+	return func() [][]sample { cancel(); group.Wait(); return samples }
+}
+
+// getPreviousSample returns the sample before index, with zero counters if it
+// is of another incarnation.
+func getPreviousSample(samples []sample, index int) sample {
+	if index == 0 {
+		return sample{start: samples[0].start}
+	}
+	if previous := samples[index-1]; previous.incarnation != samples[index].incarnation {
+		return sample{start: previous.start}
+	}
+	return samples[index-1]
+}
+
+// excess is an interval covered by overlapping seconds above the budget.
+// sent and received are the highest shares of the budget in any of them.
+type excess struct {
+	start, end     time.Time
+	sent, received float64
+}
+
+// findExcesses checks every sampled interval of at most one second. It also
+// returns the highest share of budget.
+func findExcesses(samples []sample, budget float64) (excesses []excess, highestShare float64) {
+	firstIndex := 0
+	for index, last := range samples {
+		for firstIndex < index && (last.end.Sub(samples[firstIndex].start) > time.Second || samples[firstIndex].incarnation != last.incarnation) {
+			firstIndex++
+		}
+		first := samples[firstIndex]
+		sent, received := (last.sent-first.sent)/budget, (last.received-first.received)/budget
+		highestShare = max(highestShare, sent, received)
+		if max(sent, received) <= 1 {
+			continue
+		}
+		if len(excesses) == 0 || excesses[len(excesses)-1].end.Before(first.start) {
+			excesses = append(excesses, excess{start: first.start})
+		}
+		e := &excesses[len(excesses)-1]
+		e.end, e.sent, e.received = last.end, max(e.sent, sent), max(e.received, received)
+	}
+	return excesses, highestShare
+}
+
+// sumForcedBytes returns the increase of forced_log_bytes_total on all nodes.
+func sumForcedBytes(nodeSamples [][]sample, start, end time.Time) (sum float64) {
+	for _, samples := range nodeSamples {
+		for index, s := range samples {
+			if previous := getPreviousSample(samples, index); s.end.After(start) && previous.start.Before(end) {
+				sum += s.forced - previous.forced
+			}
+		}
+	}
+	return sum
+}
+
+func (c *cluster) getLinkBudget() float64 { return c.getNumericFlag("--link-gbps", 10) * 1e9 / 8 / 10 }
+
+// checkLinkBudget reports every excess. With allowsForcedLogs it accepts one
+// that coincides with forced logs of more than the documented size.
+func (c *cluster) checkLinkBudget(nodeSamples [][]sample, allowsForcedLogs bool) {
+	var highestShare float64
+	for index, samples := range nodeSamples {
+		excesses, share := findExcesses(samples, c.getLinkBudget())
+		highestShare = max(highestShare, share)
+		for _, e := range excesses {
+			forcedBytes, estimate := sumForcedBytes(nodeSamples, e.start, e.end), c.findLogEstimate(e.start, e.end)
+			isDocumented := forcedBytes > 0 && estimate.exceedsLimit()
+			report := c.t.Errorf
+			if allowsForcedLogs && isDocumented {
+				report = c.t.Logf
+			}
+			report("budget excess (documented: %v): %s sent %.1f%% and received %.1f%% between %s and %s; %.0f bytes forced on all nodes; %v",
+				isDocumented, c.Nodes[index].Name, 100*e.sent, 100*e.received, e.start.Format(time.StampMilli), e.end.Format(time.StampMilli), forcedBytes, estimate)
+		}
+	}
+	c.t.Logf("link: highest share of the budget %.1f%%, %.0f bytes forced", 100*highestShare, sumForcedBytes(nodeSamples, time.Time{}, time.Now()))
+}
+
+// countHealthyFailovers counts the failovers of one node's samples whose
+// replaced peer had no fault, by peer and second.
+func (r *record) countHealthyFailovers(samples []sample) map[string]float64 {
+	counts := map[string]float64{}
+	for index, s := range samples {
+		previous := getPreviousSample(samples, index)
+		for peer, total := range s.failovers {
+			if count := total - previous.failovers[peer]; count > 0 && !r.isFaulty(peer, s.end) {
+				counts[fmt.Sprintf("%s at %s", peer, s.end.Format(time.TimeOnly))] += count
+			}
+		}
+	}
+	return counts
+}
+
+// checkFailovers reports failovers that replaced a healthy node. They are
+// errors only with isStrict, because parallel tests compete for CPU.
+func (c *cluster) checkFailovers(nodeSamples [][]sample, isStrict bool) {
+	report := c.t.Logf
+	if isStrict {
+		report = c.t.Errorf
+	}
+	for index, samples := range nodeSamples {
+		if counts := c.countHealthyFailovers(samples); len(counts) > 0 {
+			report("%s replaced healthy nodes: %v", c.Nodes[index].Name, counts)
+		}
+	}
+}
+
+func TestMonitorContinuesAfterExcessAndRestart(t *testing.T) {
+	origin := time.Now()
+	var samples []sample
+	for index, row := range [][3]int{ // Process start, sent bytes, failovers.
+		{1, 0, 0}, {1, 150, 26}, {1, 150, 26}, {1, 150, 26}, {1, 150, 26}, {1, 350, 26}, {2, 0, 3}, {2, 10, 3}, {2, 10, 3}, {2, 130, 3},
+	} {
+		sampleTime := origin.Add(time.Duration(index) * 400 * time.Millisecond)
+		samples = append(samples, parseSample(sampleTime, sampleTime, fmt.Sprintf("\nprocess_start_time_seconds %d\ntandem_node_replication_sent_bytes_total %d\n"+
+			"tandem_node_peer_failovers_total{cause=\"owner_silent\",peer=\"node-1\"} %d\n", row[0], row[1], row[2])))
+	}
+	excesses, highestShare := findExcesses(samples, 100)
+	expectEqual(t, "highest share", highestShare, 2)
+	expectEqual(t, "equality of the excesses", slices.EqualFunc(excesses, []float64{1.5, 2, 1.2}, func(e excess, share float64) bool { return e.sent == share }), true)
+
+	r := record{outages: []*outage{{Member: "node-1", Start: origin, End: origin.Add(time.Second)}, {Member: "node-2", Start: origin.Add(2 * time.Second)}}}
+	expectEqual(t, "failovers of healthy nodes", fmt.Sprint(r.countHealthyFailovers(samples)), "map[node-1 at "+samples[6].end.Format(time.TimeOnly)+":3]")
+}
