@@ -37,7 +37,7 @@ gateways. So each member samples its CPU time and sets `GOMAXPROCS` from it
 
 CPU time alone would be misleading on a contended machine, where a saturated thread gets half a
 core and looks half idle. So a persistent run queue adds processors too. That rule came from
-reasoning, not from a failure.
+reasoning, and had to be narrowed; see [false-suspicion.md](false-suspicion.md).
 
 | 480 new sessions a second, µs per token | Nodes | Gateway | Coordinator |
 |---|---|---|---|

@@ -37,4 +37,4 @@ The run was not repeated after the fixes: starting the machines and copying the 
 - 96 streams on 6 nodes, random faults: 74 minutes, 537 faults, 177,000 tokens a stream, no failure, longest gap 838 ms. It was to last 90 minutes and ended with the machine time.
 - A second run, sampled for 52 minutes: goroutines, descriptors, the gateway (32 MiB) and the coordinator (50 MiB) stayed flat. The nodes' heap grew by about 35 bytes for each token and copy. That is the log, which a resume from any offset needs, so memory beyond the blocks is *not* flat. It is 1% of 64 KiB blocks (computed).
 - A series with 100,000-token contexts lost 10 sessions at its 35th fault. We had given 8 nodes `--memory 8G` each on a 32 GiB machine, and the kernel killed one for lack of memory. Returning memory slowly makes such overcommitment fail sooner.
-- False failovers in 30 minutes of continuous kills on an 8-core machine: none at 71% CPU (278 kills), 33 sessions at 75% (375 kills) and 147 at 84% (290 kills). Each run had a different commit, and only the first predates the `GOMAXPROCS` that follows the load, so we cannot tell the load's effect from that change's.
+- False failovers in 30 minutes of continuous kills on an 8-core machine: none at 71% CPU (278 kills), 33 sessions at 75% (375 kills) and 147 at 84% (290 kills). Each run had a different commit, and only the first predates the `GOMAXPROCS` that follows the load, so we cannot tell the load's effect from that change's. [false-suspicion.md](false-suspicion.md) has the cause.
