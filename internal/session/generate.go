@@ -117,7 +117,9 @@ func (h *Host) scheduleEngine() wire.Instant {
 	// The longest wait gets the next room. In a fixed order, the last sessions would
 	// reach maxBlockDelay together.
 	if isBlockDelayed {
-		slices.SortStableFunc(s.running, func(a, b *replica) int { return cmp.Compare(a.owner.generation.steppedAt, b.owner.generation.steppedAt) })
+		slices.SortStableFunc(s.running, func(a, b *replica) int {
+			return cmp.Compare(a.owner.generation.steppedAt, b.owner.generation.steppedAt)
+		})
 	}
 	if canStep && len(s.batch) > 0 {
 		h.chargeStep(chargedCount)
