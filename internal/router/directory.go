@@ -68,8 +68,10 @@ func (r *Router) HandleDirectoryResult(now wire.Instant, result wire.DirectoryRe
 		r.refuseCalls(rt, result.ID, func(*Call) bool { return !rt.record.Exists() })
 	case result.Err != nil:
 		r.refuseCalls(rt, result.ID, func(call *Call) bool {
-			operation := call.request.Operation
-			return operation == wire.OperationCreate && !rt.record.Exists() || operation == wire.OperationDelete && !call.checked
+			// An owner without the session shows that the record is outdated.
+			operation, isOutdated := call.request.Operation, slices.Contains(rt.absentReplicas, rt.record.Owner)
+			return isOutdated && !call.accepted ||
+				operation == wire.OperationCreate && !rt.record.Exists() || operation == wire.OperationDelete && !call.checked
 		})
 		if len(rt.calls) > 0 && !rt.record.Exists() {
 			r.readRecord(rt, wire.DirectoryReadStale)
@@ -83,7 +85,7 @@ func (r *Router) HandleDirectoryResult(now wire.Instant, result wire.DirectoryRe
 // request with requestID and depend on it.
 func (r *Router) refuseCalls(rt *route, requestID uint64, dependsOnDirectory func(*Call) bool) {
 	for _, call := range rt.calls {
-		if call.id < requestID && call.target == nil && dependsOnDirectory(call) {
+		if call.id < requestID && (call.target == nil || slices.Contains(rt.absentReplicas, call.target.ID)) && dependsOnDirectory(call) {
 			r.endCall(call, &wire.Reply{Code: wire.CodeDirectoryUnavailable})
 		}
 	}

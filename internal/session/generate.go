@@ -166,7 +166,7 @@ func (h *Host) canGenerate(r *replica) bool {
 	log := r.log
 	for _, f := range r.listBuddies() {
 		hasInput := log.requiredBlocks == len(log.checksums) || f.ack.Frontier >= len(log.checksums)
-		if f.ack.Epoch == 0 || !hasInput {
+		if f.ack.Epoch == 0 || !hasInput || f.ack.Index < r.owner.generation.replacedIndex {
 			return false
 		}
 	}

@@ -27,6 +27,9 @@ type generation struct {
 	sequence *Sequence
 	// heldPrefix is the index of the first block that the owner lacks.
 	heldPrefix int
+	// replacedIndex is that of the last Append that replaces a block. A buddy's
+	// earlier acknowledgements count the old block.
+	replacedIndex uint64
 	// steppedRound is the scheduler's round in which the last token was generated.
 	steppedRound uint64
 	// steppedAt is the time of that step, or of the turn's start. It is 0 after a
@@ -168,7 +171,9 @@ func (h *Host) recordEngineResult(r *replica, sequence *Sequence, tokenCount int
 }
 
 func (h *Host) logBlock(r *replica, index int, block blockstore.Block) {
-	h.storeBlock(r, index, block)
+	if h.storeBlock(r, index, block); index < len(r.log.checksums) {
+		r.owner.generation.replacedIndex = r.owner.lastIndex + 1
+	}
 	r.log.appendEntry(&wire.Entry{Kind: wire.EntryBlock, BlockIndex: index, Checksum: block.Checksum})
 }
 

@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/wire"
+)
+
+// TestOutdatedRecordWithoutDirectory asks a gateway that is cut off from the
+// directory about a session that was deleted through another gateway.
+func TestOutdatedRecordWithoutDirectory(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newSlowLinkWorld(seed, 10)
+		result := w.execute(func() {
+			w.startCluster()
+			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 1})
+			w.runFor(2 * time.Second)
+			w.faults.count++
+			w.directory.faults = append(w.directory.faults, directoryFault{memberName: w.gateways[0].member.Name, end: w.now + time.Minute})
+			w.startCallAt(w.gateways[1], wire.Request{Operation: wire.OperationDelete, Key: "key"})
+			w.runFor(time.Second)
+			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationStatus, Key: "key"})
+			if w.runFor(maxPause); w.counts["reply "+string(wire.CodeDirectoryUnavailable)] == 0 {
+				w.failCheck("long pause", "the status request was not refused within %v", maxPause)
+			}
+		})
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
