@@ -26,7 +26,8 @@ type peerState struct {
 	// sharedBlocks the blocks that either of the two nodes follows of the other.
 	followedStreams, sharedBlocks int
 	// domain caches Host.getDomain until the membership changes.
-	domain *domainTotals
+	domain    *domainTotals
+	isPartner bool
 	// From when a node is underloaded, it is given sessions to own and to back, each
 	// until it has its share.
 	isUnderloaded, isUnderbacked bool

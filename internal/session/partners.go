@@ -43,9 +43,13 @@ func (h *Host) SetMembers(now wire.Instant, members []*wire.Member) {
 	h.resetDomains()
 	selected := placement.SelectNeighborhood(&h.config.Self, members, h.config.ScatterWidth)
 	n := &h.neighborhood
+	for _, p := range n.partners {
+		p.State.isPartner = false
+	}
 	n.partners, n.spares, n.survivorShare = nil, selected.Spares, selected.SurvivorShare
 	for _, member := range selected.Partners {
-		n.partners = append(n.partners, h.links.GetPeer(member.ID))
+		p := h.links.GetPeer(member.ID)
+		n.partners, p.State.isPartner = append(n.partners, p), true
 	}
 	h.setPartnerCount(len(n.partners))
 }
@@ -68,6 +72,12 @@ func (h *Host) tickNeighborhood() {
 func (h *Host) getActiveWidth() int {
 	ownedBytes := float64(h.totals.owned.blocks*h.config.BuddyCount) * float64(h.config.Engine.BlockSize)
 	return max(minActiveWidth, int(ownedBytes/h.config.GetLinkBudget()))
+}
+
+// hasFullShare reports whether p follows as many of the node's turns as an even
+// spread of all slots would give it.
+func (h *Host) hasFullShare(p *peer) bool {
+	return p.State.followedStreams*min(h.getActiveWidth(), len(h.neighborhood.partners)) >= h.config.MaxStreams*h.config.BuddyCount
 }
 
 // buddySearch describes the buddy that a session needs.
@@ -175,8 +185,8 @@ func (h *Host) getBuddyCost(r *replica, search *buddySearch, p *peer) float64 {
 	}
 	cost := getFraction(p.State.sharedBlocks, owned.blocks) + getFraction(p.State.followedStreams, owned.streams) +
 		rackWeight*getFraction(rackBlocks, owned.blocks+rackBlocks) + 2*getFraction(backlog, h.totals.heldBlocks/2+backlog) + tieBreak/minActiveWidth/minActiveWidth
-	// An even spread over racks must not give one partner more than its share of the slots.
-	if p.State.followedStreams*min(h.getActiveWidth(), len(h.neighborhood.partners)) >= h.config.MaxStreams*h.config.BuddyCount {
+	// An even spread over racks must not concentrate sessions on one pair.
+	if h.hasFullShare(p) {
 		cost += excessShareCost
 	}
 	lacksSlot := p.Load.FreeSlots < r.usage.streams

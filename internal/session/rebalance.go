@@ -12,6 +12,8 @@ const (
 	// mean number of turns until it runs rebalanceThreshold.
 	underloadThreshold = 0.5
 	rebalanceThreshold = 0.8
+	// minSourceShare of the mean stays on a node that gives turns to an underloaded one.
+	minSourceShare = 0.9
 	// minRebalanceGap is the least by which a move's target has fewer turns than its source.
 	minRebalanceGap = 4
 	// A copy that only improves placement starts while both of its nodes have less
@@ -115,21 +117,46 @@ func (h *Host) planRebalance() {
 	shouldOwn := func(p *peer) bool {
 		// The node would inherit the session again from p's domain.
 		restoresReserve := lacksReserve && (own > limit || h.getDomain(p).backedStreams < t.inheritable)
-		takesShare := p.State.isUnderloaded && float64(own) >= mean.streams
+		takesShare := p.State.isUnderloaded && float64(own) >= minSourceShare*mean.streams
 		return !p.Load.Has(wire.LoadFull) && own-p.Load.Generating >= minRebalanceGap && (restoresReserve || takesShare)
 	}
 	if (lacksReserve || hasUnderloaded) && h.planHandover(CauseRebalance, shouldOwn) {
 		shouldOwn = func(*peer) bool { return false }
 	}
-	if own > limit || h.activity.unsentBlocks <= h.countBudgetBlocks(maxOptionalBacklog) {
-		h.planRebalanceCopy(shouldOwn)
+	canCopy := func() bool { return h.activity.unsentBlocks <= h.countBudgetBlocks(maxOptionalBacklog) }
+	if own > limit || canCopy() {
+		h.planRebalanceCopy(shouldOwn, own > limit)
+	}
+	if canCopy() {
+		h.planReturnToPartner()
+	}
+}
+
+// planReturnToPartner replaces a buddy that is not a partner, as a former owner in a
+// large fleet is. That pair would otherwise share more and more sessions, all of
+// which one of the two has to send after the other's loss.
+func (h *Host) planReturnToPartner() {
+	if !slices.ContainsFunc(h.links.ListPeers(), func(p *peer) bool { return !p.State.isPartner && p.State.followedStreams > 0 }) {
+		return
+	}
+	for _, r := range h.scheduler.running {
+		if !h.canRebalance(r) {
+			continue
+		}
+		if f := r.findBuddy(func(f *follower) bool { return !f.peer.State.isPartner }); f != nil {
+			search := buddySearch{maxPenalty: penaltyFull, backlogLimit: h.countBudgetBlocks(maxOptionalBacklog) + 1}
+			if target := h.selectReplacement(r, f.peer.ID, search); target != 0 {
+				h.startReplacement(r, CauseRebalance, wire.PriorityTurn, target, f.peer.ID)
+			}
+			return
+		}
 	}
 }
 
 // planRebalanceCopy makes the partner with the most free slots a session's buddy:
 // in place of an overcommitted buddy, so that it can become the owner, or to give a
 // new node its share.
-func (h *Host) planRebalanceCopy(shouldOwn func(*peer) bool) {
+func (h *Host) planRebalanceCopy(shouldOwn func(*peer) bool, isOverloaded bool) {
 	hasOvercommitted := false
 	for _, p := range h.links.ListPeers() {
 		hasOvercommitted = hasOvercommitted || p.Load.Has(wire.LoadOvercommitted) && p.State.followedStreams > 0
@@ -137,7 +164,8 @@ func (h *Host) planRebalanceCopy(shouldOwn func(*peer) bool) {
 	var target *peer
 	targetCount, maxBacklog := 0, h.countBudgetBlocks(maxOptionalBacklog)
 	for _, p := range h.neighborhood.partners {
-		if p.Load.FreeSlots > 0 && p.Load.MissingBlocks <= maxBacklog && (hasOvercommitted || p.State.isUnderbacked || shouldOwn(p)) && h.canReceiveSessions(p) {
+		hasRoom := p.Load.FreeSlots > 0 && p.Load.MissingBlocks <= maxBacklog && (isOverloaded || !h.hasFullShare(p))
+		if hasRoom && (hasOvercommitted || p.State.isUnderbacked || shouldOwn(p)) && h.canReceiveSessions(p) {
 			if targetCount++; target == nil || p.Load.FreeSlots > target.Load.FreeSlots {
 				target = p
 			}

@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/placement"
 	"github.com/caldera-inference/tandem/internal/session"
+	"github.com/caldera-inference/tandem/internal/wire"
 )
 
 func parseArguments(t *testing.T, arguments string) options {
@@ -99,5 +101,27 @@ func TestDrainEvensOutItsReceivers(t *testing.T) {
 	f := newFleet(parseArguments(t, "-nodes 40 -racks 10 -streams 28 -context 40000 -token-scale 8"))
 	if r := f.runScenario("restart-rack"); r.duration > 15*time.Second || r.peakRepairing > 0 {
 		t.Fatalf("expected a drain of at most 15s with full protection: %v", r)
+	}
+}
+
+func TestRestartedNodeTakesItsShareFromFewPartners(t *testing.T) {
+	skipInShortMode(t)
+	// As in a large fleet, most of a node's partners do not have it as a partner.
+	f := newFleet(parseArguments(t, "-nodes 30 -racks 10 -scatter-width 8 -streams 100 -context 500 -token-rate 4 -token-scale 4 -restart-interval 10s"))
+	f.runScenario("restart")
+	f.runScenario("return")
+	restarted := f.members[len(f.members)-1]
+	if restarted.stats.Owned < f.streamsPerNode*2/3 {
+		t.Fatalf("the restarted node owns %d sessions, expected about 80", restarted.stats.Owned)
+	}
+	var members []*wire.Member
+	for _, m := range f.listNodes() {
+		members = append(members, m.Member)
+	}
+	partners := placement.SelectNeighborhood(restarted.Member, members, f.config.ScatterWidth).Partners
+	for key, record := range f.records {
+		if record.Owner == restarted.ID && !slices.Contains(partners, f.getMember(record.Buddies[0]).Member) {
+			t.Fatalf("the buddy of session %s is not a partner of its owner", key)
+		}
 	}
 }
