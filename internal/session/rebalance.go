@@ -9,11 +9,9 @@ import (
 
 const (
 	// A partner is underloaded from when it runs less than underloadThreshold of the
-	// mean number of turns until it runs rebalanceThreshold.
+	// mean number of turns until it runs rebalanceThreshold, which its sources keep.
 	underloadThreshold = 0.5
 	rebalanceThreshold = 0.8
-	// minSourceShare of the mean stays on a node that gives turns to an underloaded one.
-	minSourceShare = 0.9
 	// minRebalanceGap is the least by which a move's target has fewer turns than its source.
 	minRebalanceGap = 4
 	// A copy that only improves placement starts while both of its nodes have less
@@ -117,7 +115,7 @@ func (h *Host) planRebalance() {
 	shouldOwn := func(p *peer) bool {
 		// The node would inherit the session again from p's domain.
 		restoresReserve := lacksReserve && (own > limit || h.getDomain(p).backedStreams < t.inheritable)
-		takesShare := p.State.isUnderloaded && float64(own) >= minSourceShare*mean.streams
+		takesShare := p.State.isUnderloaded && float64(own) >= rebalanceThreshold*mean.streams
 		return !p.Load.Has(wire.LoadFull) && own-p.Load.Generating >= minRebalanceGap && (restoresReserve || takesShare)
 	}
 	if (lacksReserve || hasUnderloaded) && h.planHandover(CauseRebalance, shouldOwn) {

@@ -19,16 +19,19 @@ type repairBounds struct {
 	mostCopies int
 }
 
-// computeRepairBounds must be called before the sessions of the dead nodes fail over.
+// computeRepairBounds covers every session that has lost a member in the measurement.
 func (f *fleet) computeRepairBounds() repairBounds {
 	copyCounts, streamCounts, totalCopies := map[wire.MemberID]int{}, map[wire.MemberID]int{}, 0
-	for _, record := range f.records {
-		members := record.ListMembers()
-		survivors := slices.DeleteFunc(slices.Clone(members), func(id wire.MemberID) bool { return f.getMember(id).isDead })
+	affected := map[string]bool{}
+	for failed := range f.measurement.failedAt {
+		affected[failed.key] = true
+	}
+	for key, record := range f.records {
+		survivors := slices.DeleteFunc(record.ListMembers(), func(id wire.MemberID) bool { return f.getMember(id).isDead })
 		if len(survivors) == 0 {
 			continue
 		}
-		if streamCounts[survivors[0]]++; len(survivors) < len(members) {
+		if streamCounts[survivors[0]]++; affected[key] {
 			copyCounts[survivors[0]]++
 			totalCopies++
 		}

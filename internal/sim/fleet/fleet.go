@@ -15,10 +15,8 @@ const (
 	stepDuration    = time.Millisecond
 	nodesPerGateway = 20
 	creationTimeout = 5 * time.Second
-	// The directory answers a batch of up to directoryBatchSize requests every
-	// directoryInterval: 20,000 a second.
-	directoryInterval  = 5 * stepDuration
-	directoryBatchSize = 100
+	// The directory answers a batch of requests every directoryInterval.
+	directoryInterval = 5 * stepDuration
 	// outputTokens keeps every turn running to the end of the simulation.
 	outputTokens = 20_000
 	// replicaBytes and logBytesPerToken estimate the heap, including its garbage.
@@ -151,7 +149,7 @@ func (f *fleet) serveDirectory() {
 	for _, m := range f.members {
 		f.directoryQueue, m.directoryRequests = append(f.directoryQueue, m.directoryRequests...), nil
 	}
-	count := min(len(f.directoryQueue), directoryBatchSize)
+	count := min(len(f.directoryQueue), max(f.directoryRate/int(time.Second/directoryInterval), 1))
 	if f.measurement.startedAt == 0 {
 		count = len(f.directoryQueue) // the setup is not limited
 	}

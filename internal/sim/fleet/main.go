@@ -26,6 +26,7 @@ import (
 type options struct {
 	nodeCount, rackCount, streamsPerNode int
 	contextTokens, tokenScale, timeScale int
+	directoryRate                        int
 	restartInterval                      time.Duration
 	config                               session.Config
 }
@@ -38,7 +39,8 @@ func parseOptions(flags *flag.FlagSet, arguments []string) (options, error) {
 	flags.IntVar(&o.contextTokens, "context", 100_000, "real tokens in each context")
 	flags.IntVar(&o.tokenScale, "token-scale", 16, "real tokens for each simulated token; the defaults need GOMEMLIMIT=46GiB")
 	flags.IntVar(&o.timeScale, "time-scale", 1, "factor by which the link and the streams outrun the protocol's timers; it shortens a run, and overstates delays in recovery")
-	flags.DurationVar(&o.restartInterval, "restart-interval", 30*time.Second, "time from one rack's start to the next one's drain, in restart-fleet")
+	flags.IntVar(&o.directoryRate, "directory-rate", 20_000, "requests that the directory answers in a second")
+	flags.DurationVar(&o.restartInterval, "restart-interval", 30*time.Second, "time that started nodes have to take load, in return and restart-fleet")
 	flags.IntVar(&o.config.ScatterWidth, "scatter-width", o.config.ScatterWidth, "as for tandem node")
 	flags.IntVar(&o.config.BuddyCount, "buddies", o.config.BuddyCount, "as for tandem node")
 	flags.Float64Var(&o.config.LinkGbps, "link-gbps", o.config.LinkGbps, "as for tandem node")
