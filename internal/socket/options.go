@@ -13,7 +13,8 @@ func SetRetransmissionTimeout(conn net.Conn, timeout time.Duration) error {
 }
 
 // GrowReceiveBuffer lets conn receive a burst of size bytes from its start. With the
-// initial buffer, such a burst loses packets and waits 40 ms or more for a timer.
+// initial buffer, such a burst loses packets, or leaves a window that is smaller than
+// the sender's next segment, which then waits 200 ms or more for the probe timer.
 // It does nothing unless conn is a TCP connection.
 func GrowReceiveBuffer(conn net.Conn, size int) error {
 	return useDescriptor(conn, func(descriptor int) error { return growReceiveBuffer(descriptor, size) })

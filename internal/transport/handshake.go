@@ -23,8 +23,9 @@ const (
 	// its retransmission interval, so the connection would otherwise stay silent
 	// long after the partition has healed.
 	retransmissionTimeout = 2500 * time.Millisecond
-	// blockBurstSize exceeds the blocks that one step normally sends to one peer.
-	blockBurstSize = 3 << 20
+	// burstSize exceeds the blocks that one step, and the logs that one failover,
+	// normally sends to one peer.
+	burstSize = 3 << 20
 
 	// A hello starts with helloMagic, then the protocol version, the size of the
 	// body and its checksum, 4 bytes each. This prefix never changes.
@@ -106,10 +107,11 @@ func (t *Transport) establishConnection(conn net.Conn, dialed *wire.Member, kind
 	}
 	err := errors.Join(conn.SetDeadline(time.Now().Add(handshakeTimeout)), exchangeHellos(c))
 	if err == nil {
-		err = errors.Join(conn.SetDeadline(time.Time{}), socket.SetRetransmissionTimeout(conn, retransmissionTimeout))
-	}
-	if err == nil && c.kind == blockChannel {
-		err = socket.GrowReceiveBuffer(conn, blockBurstSize)
+		err = errors.Join(
+			conn.SetDeadline(time.Time{}),
+			socket.SetRetransmissionTimeout(conn, retransmissionTimeout),
+			socket.GrowReceiveBuffer(conn, burstSize),
+		)
 	}
 	if err != nil {
 		_ = conn.Close()
