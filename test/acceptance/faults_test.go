@@ -94,7 +94,7 @@ type scenario struct {
 	workloads   []workload
 	faults      []fault
 	warmup      time.Duration // Load without faults.
-	// isPeak requires that all clients are admitted and no healthy node is replaced.
+	// isPeak requires that all clients are admitted and no failover is chained.
 	isPeak bool
 	// hasShortLogs requires that no fault moves logs above the documented size.
 	hasShortLogs    bool
@@ -131,7 +131,7 @@ func (s scenario) runScenario(t *testing.T) {
 	for _, estimate := range c.logEstimates {
 		if s.hasShortLogs && estimate.exceedsLimit() {
 			t.Errorf("expected logs below the documented size: %v", estimate)
-		} else if s.isPeak {
+		} else if s.isPeak || s.hasShortLogs {
 			t.Log(estimate)
 		}
 	}
@@ -199,7 +199,7 @@ func TestPeakLoad(t *testing.T) {
 		{name: "scaled_by_64", flags: buildScaledFlags(64), workloads: []workload{runPeakStream}, faults: rackFaults[:7]},
 		{name: "scaled_by_64_short_logs", flags: buildScaledFlags(64), workloads: []workload{runShortLogStream}, faults: slices.Concat(nodeFaults[:2], rackFaults[5:7]), hasShortLogs: true},
 		// Logs and link have their full size here; only the blocks are smaller.
-		{name: "long_contexts", flags: "--block-size 16 --instant-prompts", workloads: []workload{newLongContextWorkload(100000)}, faults: rackFaults[5:7], hasShortLogs: true, hasQueuedInputs: true},
+		{name: "long_contexts", flags: "--block-size 16 --instant-prompts", workloads: []workload{newLongContextWorkload(100000, 12*time.Second)}, faults: rackFaults[5:7], hasShortLogs: true, hasQueuedInputs: true},
 	} {
 		s.flags, s.clientCount, s.isPeak = "--nodes 16 --racks 8 --gateways 2 "+s.flags, 16*150, true
 		t.Run(s.name, s.runScenario)

@@ -76,10 +76,14 @@ func (c *cluster) findLogEstimate(start, end time.Time) logEstimate {
 	return logEstimate{}
 }
 
-// newLongContextWorkload streams for up to 100 s after tokenCount prompt tokens.
-func newLongContextWorkload(tokenCount int) workload {
+// newLongContextWorkload sends a prompt of tokenCount tokens within rampDuration,
+// and streams for up to 100 s.
+func newLongContextWorkload(tokenCount int, rampDuration time.Duration) workload {
 	prompt := strings.Repeat("word", tokenCount)
-	return func(w *worker) { w.streamUntilStopped(prompt, 4000) }
+	return func(w *worker) {
+		w.sleepUpTo(rampDuration)
+		w.streamUntilStopped(prompt, 4000)
+	}
 }
 
 // newLargeInputWorkload sends three turns of half to all of tokenLimit tokens.
@@ -111,10 +115,12 @@ func TestLargeLogs(t *testing.T) {
 	requireLongRun(t)
 	const flags = "--nodes 6 --racks 3 --block-size 16 --instant-prompts --prefill-rate 1000000 --link-gbps "
 	for _, s := range []scenario{
-		{name: "long_contexts", flags: flags + "0.05", clientCount: 12, workloads: []workload{newLongContextWorkload(50000)}, warmup: 3 * time.Second, faults: rackFaults[:7], hasQueuedInputs: true},
-		{name: "long_contexts_two_buddies", flags: flags + "0.1 --buddies 2", clientCount: 12, workloads: []workload{newLongContextWorkload(50000)}, warmup: 3 * time.Second, faults: nodeFaults, hasQueuedInputs: true},
+		{name: "long_contexts", flags: flags + "0.05", clientCount: 12, workloads: []workload{newLongContextWorkload(50000, time.Millisecond)}, warmup: 3 * time.Second, faults: rackFaults[:7], hasQueuedInputs: true},
+		{name: "long_contexts_two_buddies", flags: flags + "0.1 --buddies 2", clientCount: 12, workloads: []workload{newLongContextWorkload(50000, time.Millisecond)}, warmup: 3 * time.Second, faults: nodeFaults, hasQueuedInputs: true},
 		{name: "large_inputs", flags: flags + "0.1", clientCount: 16, workloads: []workload{newLargeInputWorkload(80000), runLongStream, runShortTurns, runCancels}, faults: rackFaults[:7], hasQueuedInputs: true},
 		{name: "inputs_below_64_kib", flags: flags + "0.1", clientCount: 40, workloads: []workload{newLargeInputWorkload(15000), runLongStream}, faults: nodeFaults},
+		// The streams take over half of the budget, as in TestPeakLoad at scale 64.
+		{name: "busy_link", flags: "--nodes 8 --racks 4 --block-size 1024 --link-gbps 0.03", clientCount: 160, workloads: []workload{runShortLogStream}, warmup: 10 * time.Second, faults: slices.Concat(rackFaults[5:6], nodeFaults[:2]), hasShortLogs: true},
 		{name: "idle_sessions", flags: flags + "0.1", clientCount: 200, workloads: append(slices.Repeat([]workload{runMostlyIdleSession}, 9), runLongStream), warmup: 6 * time.Second, faults: nodeFaults[:3]},
 	} {
 		t.Run(s.name, func(t *testing.T) {

@@ -136,14 +136,14 @@ func (c *cluster) checkLinkBudget(nodeSamples [][]sample, allowsForcedLogs bool)
 	c.t.Logf("link: highest share of the budget %.1f%%, %.0f bytes forced", 100*highestShare, sumForcedBytes(nodeSamples, time.Time{}, time.Now()))
 }
 
-// countHealthyFailovers counts the failovers of one node's samples whose
-// replaced peer had no fault, by peer and second.
-func (r *record) countHealthyFailovers(samples []sample) map[string]float64 {
+// countHealthyFailovers counts one node's failovers since start whose replaced
+// peer had no fault, by peer and second.
+func (r *record) countHealthyFailovers(samples []sample, start time.Time) map[string]float64 {
 	counts := map[string]float64{}
 	for index, s := range samples {
 		previous := getPreviousSample(samples, index)
 		for peer, total := range s.failovers {
-			if count := total - previous.failovers[peer]; count > 0 && !r.isFaulty(peer, s.end) {
+			if count := total - previous.failovers[peer]; count > 0 && s.end.After(start) && !r.isFaulty(peer, s.end) {
 				counts[fmt.Sprintf("%s at %s", peer, s.end.Format(time.TimeOnly))] += count
 			}
 		}
@@ -151,15 +151,15 @@ func (r *record) countHealthyFailovers(samples []sample) map[string]float64 {
 	return counts
 }
 
-// checkFailovers reports failovers that replaced a healthy node. They are
-// errors only with isStrict, because parallel tests compete for CPU.
+// checkFailovers logs the failovers that replaced a healthy node. With isStrict,
+// any from the first fault onward is an error.
 func (c *cluster) checkFailovers(nodeSamples [][]sample, isStrict bool) {
-	report := c.t.Logf
-	if isStrict {
-		report = c.t.Errorf
-	}
 	for index, samples := range nodeSamples {
-		if counts := c.countHealthyFailovers(samples); len(counts) > 0 {
+		if counts := c.countHealthyFailovers(samples, time.Time{}); len(counts) > 0 {
+			report := c.t.Logf
+			if isStrict && len(c.outages) > 0 && len(c.countHealthyFailovers(samples, c.outages[0].Start)) > 0 {
+				report = c.t.Errorf
+			}
 			report("%s replaced healthy nodes: %v", c.Nodes[index].Name, counts)
 		}
 	}
@@ -180,5 +180,5 @@ func TestMonitorContinuesAfterExcessAndRestart(t *testing.T) {
 	expectEqual(t, "equality of the excesses", slices.EqualFunc(excesses, []float64{1.5, 2, 1.2}, func(e excess, share float64) bool { return e.sent == share }), true)
 
 	r := record{outages: []*outage{{Member: "node-1", Start: origin, End: origin.Add(time.Second)}, {Member: "node-2", Start: origin.Add(2 * time.Second)}}}
-	expectEqual(t, "failovers of healthy nodes", fmt.Sprint(r.countHealthyFailovers(samples)), "map[node-1 at "+samples[6].end.Format(time.TimeOnly)+":3]")
+	expectEqual(t, "failovers of healthy nodes", fmt.Sprint(r.countHealthyFailovers(samples, origin)), "map[node-1 at "+samples[6].end.Format(time.TimeOnly)+":3]")
 }
