@@ -125,3 +125,24 @@ func TestRestartedNodeTakesItsShareFromFewPartners(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainDoesNotWaitForOptionalCopies(t *testing.T) {
+	f := newFleet(parseArguments(t, "-nodes 4 -racks 4 -streams 12 -token-scale 64 -restart-interval 0s"))
+	f.runScenario("crash")
+	f.startDeadNodes()
+	returned := f.members[len(f.members)-1]
+	index := -1
+	for deadline := f.now + time.Minute; index < 0; {
+		if f.runFor(stepDuration); f.now > deadline {
+			t.Fatal("no copy to the returned node began")
+		}
+		// The inbox keeps the packets of the last step beyond its length.
+		index = slices.IndexFunc(returned.inbox[:cap(returned.inbox)], func(p packet) bool { return p.block != 0 })
+	}
+	// The copy to the returned node takes 4 s, and each handover a few milliseconds.
+	source := f.getMember(returned.inbox[:index+1][index].from)
+	source.host.Drain(f.now, recoveryTimeout)
+	if f.observeFor(time.Second); source.stats.Owned > 0 {
+		t.Fatalf("%s owns %d sessions 1s after the start of its drain", source.Name, source.stats.Owned)
+	}
+}

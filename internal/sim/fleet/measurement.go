@@ -156,7 +156,9 @@ func (f *fleet) describeCopysets() string {
 				}
 			}
 		}
-		sessionCounts[fmt.Sprint(slices.Sorted(slices.Values(record.ListMembers())))]++
+		if record.Failure == "" {
+			sessionCounts[fmt.Sprint(slices.Sorted(slices.Values(record.ListMembers())))]++
+		}
 	}
 	countSubsets := func(nodeCount int) float64 {
 		count := 1.0
