@@ -25,17 +25,10 @@ last second. One run of `tandem bench --nodes 9 --streams 1350 --max-tokens 800 
   round trip, so the backlogs of both sides add up to the 200 ms.
 - **Why a backlog grew:** a reader took the lock once for each frame, behind all other readers and
   engine results, and with one processor it also yielded after each frame. One node's goroutines
-  waited 4.1 s for mutexes in one trace. A connection that carries more frames than the others
-  falls behind alone, which fits violation B: one pair, both sides running, and no third node
-  involved. That violation itself was not reproduced.
+  waited 4.1 s for mutexes in one trace.
 - **More processors made it worse.** Every node had runnable goroutines, so it took all 6
   processors. One then ran for 121 ms while its threads waited 1,112 ms for a core. A change of
   `GOMAXPROCS` stopped the world for 41 ms, and a garbage collection for 76 ms.
-
-**Wrong guess: TCP.** A burst of logs on a connection that had carried only small frames was
-expected to meet a small receive window, or a low pacing rate of BBR. A throwaway program sent
-600 KB at once on 120 such loopback connections for each setting. The worst delay was 33 ms with
-the defaults, and 27 to 34 ms with Reno, a grown buffer or a 45 ms retransmission timeout.
 
 ## Changes
 
@@ -60,6 +53,32 @@ keeps it for a gateway that is saturated on half a core.
 
 Letting the lock's holder run the waiting inputs (flat combining) was considered and not built:
 it does not help while the kernel has descheduled the holder.
+
+## One silent pair
+
+**Wrong guess: violation B was such a backlog, and TCP was innocent.** A throwaway program that
+sent bursts of 600 KB on 120 loopback connections saw no delay above 34 ms, with BBR or Reno and
+with any buffer. Then the first long run after the changes above, at 86% CPU, showed violation B
+within 30 kills: just after a kill, two running nodes suspected each other after 625 and 610 ms and
+moved 25 sessions, and no third node suspected either. After another kill, prepares between one
+pair took 620 ms.
+
+The earlier runs' logs already had the cause, in lines that nobody had read: a control connection
+with 60 KB unsent, nothing in flight, and a peer's window of 15 to 57 KB, for 200 to 300 ms.
+
+- Linux scales the receive window by the ratio of payload to memory in recent segments. After
+  frames of about 650 bytes, an empty buffer of 128 KiB offered 52 to 59 KB.
+- A loopback segment has 64 KB. A failover's logs fill one, and the sender does not split it. The
+  receiver has nothing unread, so it sends no larger window.
+- Everything behind that segment waits for the probe timer, whose 200 ms do not follow the lowered
+  retransmission timeout. That fits the 218 ms of violation B; with one doubling it would be 600 ms.
+
+A second throwaway program with such frames reproduced a stall of 208 ms with an empty receive
+buffer, on 1 of 20 connections. Whether it happens depends on automatic tuning, so two more
+programs, and two runs of 90 s with the logging build, did not. Block connections have had a 3 MiB
+buffer since a similar stall ([cpu-per-token.md](cpu-per-token.md)); now control connections have it
+too, and their window after the same frames was 2.4 MB. With 1,500-byte packets, the window always
+holds a segment.
 
 ## Long prompts
 

@@ -2,8 +2,13 @@ package transport
 
 import (
 	"crypto/tls"
+	"maps"
+	"net"
+	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/caldera-inference/tandem/internal/wire"
 )
@@ -33,4 +38,30 @@ func TestUnreadBytesShowThatPeerIsSending(t *testing.T) {
 		sender.FlushBlocks()
 		waitUntil(t, "the block connection counts", isSending)
 	})
+}
+
+// After small segments, Linux offers less than half of the receive buffer as the
+// window. With the initial 128 KiB that is less than one loopback segment, and a
+// burst of logs then waits 200 ms for the sender's probe timer.
+func TestEveryConnectionHasLargeReceiveBuffer(t *testing.T) {
+	receiver := startMember(t, 1, nil)
+	sender := startMember(t, 2, nil, receiver.member)
+	sender.SendFrame(receiver.member.ID, []byte("frame"))
+	waitForConnections(t, int(channelCount), sender, receiver)
+	for _, member := range []*testMember{sender, receiver} {
+		member.mutex.Lock()
+		connections := slices.Collect(maps.Keys(member.connections))
+		member.mutex.Unlock()
+		for _, c := range connections {
+			raw, err := c.tcp.(*net.TCPConn).SyscallConn()
+			requireNoError(t, err)
+			var size int
+			requireNoError(t, raw.Control(func(descriptor uintptr) {
+				size, err = unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF)
+			}))
+			if err != nil || size < burstSize/2 {
+				t.Errorf("channel %d has a receive buffer of %d bytes and error %v, expected at least %d", c.kind, size, err, burstSize/2)
+			}
+		}
+	}
 }
