@@ -60,4 +60,4 @@ The wait had three gaps. A step was admitted before the previous step's blocks h
 | 100 on 4 nodes, 8 ms apart, logs of 1% | 7 of 20 | 6 of 20, all on a buddy |
 | 200 on 4 nodes, every first token completes a block | 20 of 20 | 20 of 20, 19 of them first on a buddy |
 
-A buddy with several owners would have to grant room for live blocks in advance, which is not built.
+A buddy with several owners would have to grant room for live blocks in advance, which is not built. The independent check still saw up to 109% with 1 MiB blocks. So each owner now also spaces a stream's tokens by its buddy's budget divided by the streams that the buddy backs, which needs no feedback. With 64 KiB blocks, `--link-gbps 2` and 200 unpaced streams, the longest gap fell from 772 to 184 ms and throughput rose from 16,800 to 17,900 tokens a second (measured, one run each, busy machine).

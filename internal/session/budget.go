@@ -38,6 +38,8 @@ const (
 	frameHeaderSize = 36
 	// maxWindowBytes bounds the requested blocks that can precede a live one.
 	maxWindowBytes = 4 << 20
+	// maxTokenInterval bounds how far a buddy's load slows a stream.
+	maxTokenInterval = time.Second
 	// minPacingDelay batches paced writes, which cost more when small.
 	minPacingDelay = 2 * time.Millisecond
 )
@@ -142,6 +144,19 @@ func (h *Host) getStepDelay() time.Duration { return h.budget.liveSent.GetDelay(
 
 func (h *Host) isCongested() bool {
 	return h.budget.liveReceived.GetDelay(h.now) > 0 || h.isAboveLimit(&h.budget.received, 0)
+}
+
+// getTokenInterval returns the time between r's tokens that keeps each buddy within
+// its budget if all owners do the same. It is 0 where admission ensures that.
+func (h *Host) getTokenInterval(r *replica) (interval time.Duration) {
+	b := &h.budget
+	for _, f := range r.listBuddies() {
+		if backed := f.peer.Load.Backed; h.config.TokenRate == 0 || backed > b.streamCount {
+			seconds := float64(backed) * float64(b.tokenBytes) / b.liveReceived.GetRate()
+			interval = max(interval, time.Duration(min(seconds, maxTokenInterval.Seconds())*float64(time.Second)))
+		}
+	}
+	return interval
 }
 
 // hasRoomForNewBlock reports whether r may generate a block, in addition to

@@ -51,6 +51,7 @@ func (h *Host) HandleDirectoryResult(now wire.Instant, result wire.DirectoryResu
 	if r.directoryCall == result.ID {
 		r.directoryCall, change = 0, r.change
 	}
+	previous := r.record
 	switch record := result.Record; {
 	case result.Err != nil:
 		r.needsRead = r.needsRead || request.neededRead
@@ -61,6 +62,10 @@ func (h *Host) HandleDirectoryResult(now wire.Instant, result wire.DirectoryResu
 		h.observeEnd(r, wire.CodeSessionLost)
 	case request.knownEpoch > 0 || result.RegistrationEnded && r.change == nil:
 		h.observeEnd(r, wire.CodeSessionDeleted)
+	}
+	// The proposer of the new record may be unable to reach the directory.
+	if change == nil && r.record.Epoch > previous.Epoch {
+		h.announceRecord(r, &previous)
 	}
 	if change != nil && r.change == change {
 		h.handleReconfigurationResult(r, &result)

@@ -94,7 +94,7 @@ func (h *Host) scheduleEngine() wire.Instant {
 			h.openSequence(r)
 		case r.isRebuilding() || r.log.checkpoint.Cursor < r.log.contextTokens:
 			prefill = h.selectPrefill(prefill, r)
-		case g.steppedRound >= s.round && g.extraSteps == 0 || !h.canGenerate(r):
+		case (g.steppedRound >= s.round || h.now < g.nextStepAt) && g.extraSteps == 0 || !h.canGenerate(r):
 		case !canStep:
 			s.needsScan = true
 		case h.completesBlock(r) && h.now-g.steppedAt < maxBlockDelay && !h.hasRoomForNewBlock(r, unsentBlockCount+s.batchBlockCount):
@@ -106,6 +106,8 @@ func (h *Host) scheduleEngine() wire.Instant {
 			} else {
 				s.steppedCount++
 				chargedCount++
+				// A stream may catch up on the time that it has waited for a tick.
+				g.nextStepAt = max(g.nextStepAt, h.now-link.TickInterval) + h.getTokenInterval(r)
 			}
 			if h.completesBlock(r) {
 				s.batchBlockCount += len(r.record.Buddies)

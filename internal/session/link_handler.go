@@ -37,6 +37,8 @@ func (l *linkHandler) HandleMessage(from *peer, message wire.Message) error {
 		h.handleQuery(from, message)
 	case *wire.Abort:
 		h.handleAbort(from, message)
+	case *wire.Delegation:
+		h.handleDelegation(from, message)
 	case *wire.Notice:
 		h.handleNotice(message)
 	case *wire.Reserve:

@@ -169,21 +169,27 @@ func (h *Host) advanceReconfiguration(r *replica) {
 	case change.version == "" && !change.isCreation():
 		h.readRecord(r)
 	case len(change.unprepared) == 0: // rule 3
-		request := wire.DirectoryRequest{Action: wire.DirectorySwap, Version: change.version, Next: change.next}
+		request := newSwap(change.version, change.next)
 		if change.isCreation() {
 			// A repetition only finds out what became of the first create. If it could
 			// write, it would revive a session that has been deleted since.
 			if request.Action = wire.DirectoryCreate; !change.swapSent {
 				request.Registration, request.Permit = change.registration, change.calls[0].request.Permit
 			}
-		} else if change.isDeletion() {
-			request.Next = wire.Record{}
 		}
 		if !change.swapSent {
 			change.swapSent, change.swapAt = true, h.now
 		}
 		h.callDirectory(r, request)
 	}
+}
+
+// newSwap returns the request that proposes next, which may be a deletion.
+func newSwap(version string, next wire.Record) wire.DirectoryRequest {
+	if next.Failure == wire.CodeSessionDeleted {
+		next = wire.Record{}
+	}
+	return wire.DirectoryRequest{Action: wire.DirectorySwap, Version: version, Next: next}
 }
 
 // handleReconfigurationResult takes a directory result that did not move the record.
@@ -207,6 +213,8 @@ func (h *Host) handleReconfigurationResult(r *replica, result *wire.DirectoryRes
 		change.retryAt = h.getRunTime() + retryInterval
 		if change.isCreation() {
 			h.answerCalls(change, unavailable)
+		} else if change.isPlanned() || change.isDeletion() {
+			h.delegateSwap(r)
 		}
 	}
 }

@@ -35,6 +35,8 @@ type generation struct {
 	// steppedAt is the time of that step, or of the turn's start. It is 0 after a
 	// reconfiguration, so that a paused stream does not wait for the budget again.
 	steppedAt wire.Instant
+	// nextStepAt is the earliest time of the next step; see getTokenInterval.
+	nextStepAt wire.Instant
 	// extraSteps may be taken without waiting for a round.
 	extraSteps int
 }

@@ -96,7 +96,11 @@ func (p *process) CallDirectory(request wire.DirectoryRequest) {
 	outage, isPartial := w.getOutage(p.member.Name)
 	if outage < directoryTimeout && (!isPartial || w.drawBool(0.5)) {
 		w.scheduleEvent(outage+w.drawDirectoryDelay(), func() {
-			sendResult(w.drawDirectoryDelay(), w.applyRequest(p, &request))
+			result, delay := w.applyRequest(p, &request), w.drawDirectoryDelay()
+			if outage, _ := w.getOutage(p.member.Name); outage >= directoryTimeout {
+				result, delay = wire.DirectoryResult{Err: fmt.Errorf("the response to request %d was lost", request.ID)}, directoryTimeout
+			}
+			sendResult(delay, result)
 			if request.Action == wire.DirectoryCreate {
 				w.directory.settledCreates[request.Next.UID] = true
 			}

@@ -91,6 +91,13 @@ type Notice struct {
 	Record Record `cbor:"1,keyasint,omitzero"`
 }
 
+// Delegation asks a peer to repeat a swap to which its sender got no answer, and
+// to send a Notice of the outcome.
+type Delegation struct {
+	Version string `cbor:"1,keyasint,omitempty"`
+	Next    Record `cbor:"2,keyasint,omitzero"`
+}
+
 // Reject answers an Append of an epoch that the sender does not follow.
 type Reject struct {
 	UID   UID    `cbor:"1,keyasint,omitempty"`

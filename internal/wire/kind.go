@@ -29,6 +29,7 @@ const (
 	kindAbsent
 	kindOffer
 	kindGrant
+	kindDelegation
 )
 
 func (*Append) getKind() kind       { return kindAppend }
@@ -54,6 +55,7 @@ func (*FenceAck) getKind() kind     { return kindFenceAck }
 func (*Locate) getKind() kind       { return kindLocate }
 func (*Absent) getKind() kind       { return kindAbsent }
 func (*Offer) getKind() kind        { return kindOffer }
+func (*Delegation) getKind() kind   { return kindDelegation }
 func (*Grant) getKind() kind        { return kindGrant }
 
 // newMessage returns an empty message, or nil for an unknown kind.
@@ -105,6 +107,8 @@ func newMessage(messageKind kind) Message {
 		return new(Absent)
 	case kindOffer:
 		return new(Offer)
+	case kindDelegation:
+		return new(Delegation)
 	case kindGrant:
 		return new(Grant)
 	}
