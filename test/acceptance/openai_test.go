@@ -109,7 +109,8 @@ func TestOpenAIOptions(t *testing.T) {
 	stop := text[52:59] // Spans two tokens.
 	stopped := getResponse(buildRequest(object{"stop": []string{"absent", stop}, "store": false}))
 	expectEqual(t, "status after a stop string", stopped.Status, "completed")
-	expectEqual(t, "text before a stop string", stopped.getText(), text[:strings.Index(text, stop)])
+	textBeforeStop, _, _ := strings.Cut(text, stop)
+	expectEqual(t, "text before a stop string", stopped.getText(), textBeforeStop)
 	c.waitForEmptyNodes()
 
 	const tools = `[{"type":"function","name":"f","description":"d","parameters":{"type":"object"},"strict":true}]`
