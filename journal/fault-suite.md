@@ -148,3 +148,47 @@ two tokens after a single fault. Several are less strict than they could be.
 ## A refusal during an election
 
 On 2 cores, `TestEtcdMemberLoss/pause_leader_with_owner` failed once: a delete got `directory_unavailable` after the directory's timeout of 1 s. A delete needs etcd, so that refusal is correct, and the two leader scenarios now permit it. Our first edit also permitted the code at the end of a started stream; an independent reading found that weaker than promise 3, so it applies only to refusals. It does not distinguish a delete from a new turn, which `TestEtcdQuorumLoss` asserts separately.
+
+## The loose expectations, replaced
+
+A reader who had written none of those changes replaced them. The suite passed unchanged
+under the new ones, and each new rule has a violating history in `history/check_test.go`.
+
+| Expectation | Now |
+|---|---|
+| First token on the slow link: 7 s plus 2 ms a token, and 15 s more in `TestLinkBudget` | The status within 3 s, and then never 3 s without a block of that prompt reaching a buddy. Later turns and the prefill scenario have the plain 3 s. |
+| 10 s when all replicas are cut off | Only for sessions with an epoch in which every member failed. So are the errors and longer pauses of `TestReconfiguration` and `TestLossDuringRepair`. `session_lost` must come within 10 s of the fault, across the client's retries. |
+| 404 after any earlier delete | Only after a 204, or after a delete without a definite answer that a proxy saw reach a node. The same rule replaced the delete scenario's blanket permission for `not_found` and `session_deleted`. |
+| Rebuilds of background sessions | Checked in every scenario: all members of an epoch had failed, and the node had not acknowledged a complete copy. In `TestRandomFaults` most nodes have had a fault, so mainly the second condition applies there. |
+| `TestReturningNode` | Only a second suspicion of that very node excuses it, and then the test reports a skip. It also covers an output block, and kills the owner so that the node generates from the blocks that it kept. |
+| Any refusal with `directory_unavailable` in the leader scenarios | Only of a delete, and within 3 s of the leader's fault. |
+
+`TestRandomFaults` and the disk scenarios can also hit etcd's leader and permit no such
+refusal. They have not failed that way, so they were left alone.
+
+### Late creates
+
+`TestDelayedCreate` delays a create at four points for 0.2 to 5 s, with one create or two
+identical ones, and polls the status after the delete. The checker reads etcd's watch, so it
+also sees a session that exists for a moment. With the permit's condition removed from the
+transaction, 6 of 12 scenarios failed; polling alone noticed 3. A create that is still
+unanswered when the delete is sent may create the session again: the two requests overlap, so
+that order is valid.
+
+### What had no test
+
+Clock jumps were only simulated. Time namespaces do not cover the wall clock and Go does not
+call libc, so `TestClockJumps` builds the binary with an overlay of package `time`. That
+compiles everything again, so it needs `-long`. With jumps of 48 and 96 hours on all members,
+the longest gap was 265 ms.
+
+Eight fuzz tests were missing: the client's responses, the Responses API's retrieve options and
+saved fields, the fake engine's state, size and endpoint flags, `--initial-cluster`, and the
+load generator's events and reports.
+
+### A frozen gateway blamed etcd
+
+`TestTwoReaders/one_gateway_paused` failed once on 2 cores: a delete got
+`directory_unavailable` from a healthy etcd. The gateway was frozen during its read, and the
+1 s timeout fired when it woke. The router now repeats a request during which it was stalled
+for more than 0.5 s. `TestGatewayLoss/paused_during_directory_read` fails without that.
