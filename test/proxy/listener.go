@@ -3,7 +3,12 @@ package proxy
 import (
 	"net"
 	"sync"
+	"time"
 )
+
+// etcdCloseDelay is how long after a member's last bytes etcd can learn that the
+// connection has ended. It then cancels the requests that it has not proposed yet.
+const etcdCloseDelay = 500 * time.Millisecond
 
 // Listener is the proxy of one target address. Its user calls Refuse when the
 // target's process ends, because members take a refusal as proof of a crash.
@@ -90,10 +95,15 @@ func (n *Network) copyRecords(path Path, destination net.Conn, readRecord func()
 func (n *Network) AddEtcdProxy(member, address, target string) *Listener {
 	copyBytes := func(path Path, source, destination net.Conn) {
 		buffer := make([]byte, 32<<10)
+		var forwardedAt time.Time
 		n.copyRecords(path, destination, func() ([]byte, error) {
 			size, err := source.Read(buffer)
+			if err != nil && path.To == Etcd {
+				time.Sleep(etcdCloseDelay - time.Since(forwardedAt))
+			}
 			n.interceptPacket(Packet{Path: path, Data: buffer[:size]})
 			n.waitUntilConnected(path)
+			forwardedAt = time.Now()
 			return buffer[:size], err
 		})
 	}
