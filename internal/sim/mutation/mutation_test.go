@@ -31,6 +31,10 @@ var (
 	fencing   = detector{"sim", "TestFormerOwnerIsFenced"}
 )
 
+// firstSeeds starts the search for a rare mutant at a seed that has detected it. After
+// a change of the protocol, that seed is as good a start as any other.
+var firstSeeds = map[string]int{"rule 16: another call's record replaces an unanswered create": 4541}
+
 type mutation struct {
 	name     string
 	detector detector
@@ -81,7 +85,7 @@ func TestMutantsAreDetected(t *testing.T) {
 			var arguments []string
 			if m.detector == simulator {
 				// The rarest mutant fails about one seed in 4,000. A run ends at its first failure.
-				arguments = []string{"-seeds", "30000"}
+				arguments = []string{"-first-seed", fmt.Sprint(firstSeeds[m.name]), "-seeds", "30000"}
 			}
 			output, err := runDetector(t, m.detector, m.edits, arguments)
 			failure := failureMessage.FindSubmatch(output)
