@@ -25,7 +25,9 @@ Paths are in `go.etcd.io/etcd/server/v3` 3.7.4.
 | A new token changes the cluster ID | `computeMemberID`, `genID` in `etcdserver/api/membership` | Holds. |
 | Peers serve `/members`; a lost log panics with `tocommit(` | `etcdhttp/peer.go`; `log.go` in raft 3.7.0 | Holds. Neither is a public API. |
 | A failed lease renewal reports an unusable etcd | `etcdserver/apply/capped.go`, `storage/quota.go` | Wrong under NOSPACE, which refuses only puts and lease grants. **Fixed**: members log `etcd refuses writes`; `TestExceededQuotaIsLoggedOnce`. |
-| A successful read means that a swap can commit | The same | Wrong under NOSPACE. **Open**: after a false suspicion or during a drain, a healthy pair sends its swap and stays sealed until the alarm is cleared. Safety is unaffected. Not reproduced. |
+| A successful read means that a swap can commit | The same | Wrong under NOSPACE. **Open**: after a false suspicion or during a drain, a healthy pair sends its swap and stays sealed until the alarm is cleared. Safety is unaffected. The directory's part is measured (next row); the sealed pair is inferred from rule 4. |
+| Under NOSPACE, a delete succeeds and a create fails | `costTxn`, `storage/quota.go` | Holds in 3.7.4, measured with the alarm raised by hand: `TestNoSpaceAlarmRefusesOnlyRequestsThatAddData`. Creates, swaps and lease grants are refused and not applied. Reads, deletes and renewals succeed, and writes resume once the alarm is cleared. |
+| etcd logs `compact tree index` before its index pass, on that goroutine and without a lock | `treeIndex.Compact`, `storage/mvcc/index.go` | Holds. It is no public API; `TestClientsLeaveTheOneCompactingMember` fails if it changes. |
 
 ### A run against a stock etcd (measured)
 
@@ -35,8 +37,8 @@ nodes, one gateway, eight streams of 160 tokens, and SIGKILL for one owner. In t
 with full protection. The longest gaps were 30 and 41 ms.
 
 Each run then filled etcd until NOSPACE. A running stream finished and a new turn was accepted.
-A delete got 503, and a create just after the alarm succeeded. The source of 3.7.4 implies the
-opposite for both; that of 3.4.16 was not read. That release also does not list
+A delete got 503, and a create just after the alarm succeeded. Release 3.7.4 does the
+opposite for both; the source of 3.4.16 was not read. That release also does not list
 `--compaction-sleep-interval`. No release between the two was run.
 
 ## Server-sent events

@@ -6,9 +6,9 @@ A failover is one read and one swap for up to 300 sessions, inside a pause of 10
 
 ## Decisions
 
-**One gRPC connection for each endpoint, without `clientv3.Client`.** Its balancer and retries are what had to be replaced. A client starts at a random endpoint, connects lazily and stays with whichever responds.
+**One gRPC connection for each endpoint, without `clientv3.Client`.** Its balancer and retries are what had to be replaced. A client starts at a random endpoint and stays with whichever responds. It first connected lazily, and now connects to all in advance; see [etcd-at-fleet-load.md](etcd-at-fleet-load.md).
 
-**Batches without a timer.** A single request is sent at once, and those that arrive meanwhile share the next transaction. Three facts from etcd's source (`v3rpc/key.go`, `txn/txn.go`) set the shape:
+**Batches without a timer.** A single request is sent at once, and those that arrive meanwhile share the next transaction. Urgent requests later got a short timer, as the same entry explains. Three facts from etcd's source (`v3rpc/key.go`, `txn/txn.go`) set the shape:
 
 - The limit of 128 operations applies to the top-level count plus that of any one nested transaction. With a guard read for each request in the worst case, that gives 62 requests.
 - A transaction that contains a nested one is never treated as read-only. So reads have their own queue and are flat lists of gets.
