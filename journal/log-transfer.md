@@ -61,3 +61,14 @@ The wait had three gaps. A step was admitted before the previous step's blocks h
 | 200 on 4 nodes, every first token completes a block | 20 of 20 | 20 of 20, 19 of them first on a buddy |
 
 A buddy with several owners would have to grant room for live blocks in advance, which is not built. The independent check still saw up to 109% with 1 MiB blocks. So each owner now also spaces a stream's tokens by its buddy's budget divided by the streams that the buddy backs, which needs no feedback. With 64 KiB blocks, `--link-gbps 2` and 200 unpaced streams, the longest gap fell from 772 to 184 ms and throughput rose from 16,800 to 17,900 tokens a second (measured, one run each, busy machine).
+
+That was not enough for 1 MiB blocks, where one block is 4% of a second's budget. The scenario `unpaced_large_blocks` of the acceptance suite, measured on a busy machine:
+
+| Version | Runs that passed | Busiest second | Longest gap |
+|---|---|---|---|
+| Tokens spaced; blocks wait for a congested buddy | 1 of 2 | 101% | 2.07 s |
+| A shorter wait for the buddy than for the node's own budget | 1 of 3 | 113% | 1.76 s |
+| Blocks spaced for each pair, at their mean interval; the congestion flag only for a full second | 2 of 4 | 101% | 3.58 s |
+| That spacing at the peak rate, room for one block from each owner, and 0.3 s at most after a reconfiguration | 6 of 6 | 92% | 2.16 s |
+
+The congestion flag had itself gathered the streams at their block boundaries and released them together. Spacing at the mean interval made a queue at full utilization.

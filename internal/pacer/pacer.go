@@ -34,9 +34,6 @@ func (b *Bucket) SetRate(now time.Duration, rate float64) {
 	b.rate = rate
 }
 
-// GetRate returns the bytes a second that the bucket gains.
-func (b *Bucket) GetRate() float64 { return b.rate }
-
 // GetOverdraft returns the bytes by which the bucket is overdrawn.
 func (b *Bucket) GetOverdraft(now time.Duration) float64 {
 	b.Charge(now, 0)

@@ -25,8 +25,6 @@ const (
 	// liveShare and liveBurstShare bound generation where admission does not.
 	liveShare      = 0.8
 	liveBurstShare = 0.05
-	// limitShare is the traffic of one second at which new blocks wait too.
-	limitShare = 0.96
 )
 
 const (
@@ -38,8 +36,6 @@ const (
 	frameHeaderSize = 36
 	// maxWindowBytes bounds the requested blocks that can precede a live one.
 	maxWindowBytes = 4 << 20
-	// maxTokenInterval bounds how far a buddy's load slows a stream.
-	maxTokenInterval = time.Second
 	// minPacingDelay batches paced writes, which cost more when small.
 	minPacingDelay = 2 * time.Millisecond
 )
@@ -48,8 +44,10 @@ const (
 // do not wait for it; they are charged, and the logs and older blocks take what is left.
 type budget struct {
 	sent, received meter
-	// liveSent and liveReceived count only generated tokens and their blocks.
-	liveSent, liveReceived pacer.Bucket
+	// liveSent counts only generated tokens and their blocks. Such traffic from others
+	// may take liveReceivedRate bytes a second, and peakReceivedRate to catch up.
+	liveSent                           pacer.Bucket
+	liveReceivedRate, peakReceivedRate float64
 	// tokenBytes is the traffic of one token to one buddy.
 	tokenBytes int
 	// streamCount is the number of streams that one direction carries.
@@ -85,7 +83,8 @@ func newBudget(config *Config) budget {
 	paced, live := pacer.NewBucket(rate*pacedShare, rate*burstShare), pacer.NewBucket(rate*liveShare, rate*liveBurstShare)
 	logs := logMeter{requests: pacer.NewBucket(rate*liveShare, rate*requestBurstShare)}
 	return budget{
-		sent: meter{Bucket: paced, logMeter: logs}, received: meter{Bucket: paced, logMeter: logs}, liveSent: live, liveReceived: live,
+		sent: meter{Bucket: paced, logMeter: logs}, received: meter{Bucket: paced, logMeter: logs}, liveSent: live,
+		liveReceivedRate: rate * liveShare, peakReceivedRate: rate * pacedShare,
 		tokenBytes: info.BlockSize/info.TokensPerBlock + tokenOverhead, streamCount: math.MaxInt32,
 		windowBlocks: int(min(rate*windowShare, maxWindowBytes)) / max(info.BlockSize, 1024),
 		offerSize:    max(int(rate*offerShare), minOfferSize), fragmentSize: max(int(min(rate*fragmentShare, maxFragmentSize)), minOfferSize),
@@ -114,62 +113,6 @@ func (h *Host) chargeSent(byteCount int) {
 func (h *Host) chargeReceived(byteCount int) {
 	h.counters.BytesReceived += uint64(byteCount)
 	h.budget.received.chargeMessage(h.now, byteCount)
-}
-
-func (h *Host) chargeStep(tokenCount int) {
-	byteCount := tokenCount * h.config.BuddyCount * h.budget.tokenBytes
-	if h.budget.sent.generated.Add(h.now, byteCount); h.isSendingUnbounded() {
-		h.budget.liveSent.Charge(h.now, byteCount)
-	}
-}
-
-func (h *Host) chargeLiveBlock() {
-	byteCount := h.config.Engine.TokensPerBlock * h.budget.tokenBytes
-	if h.budget.received.generated.Add(h.now, byteCount); h.isReceivingUnbounded() {
-		h.budget.liveReceived.Charge(h.now, byteCount)
-	}
-}
-
-// isSendingUnbounded reports whether generation could exceed the budget, because
-// it is unpaced or repeated failures have overcommitted the node.
-func (h *Host) isSendingUnbounded() bool {
-	return h.config.TokenRate == 0 || h.totals.owned.streams*h.config.BuddyCount > h.budget.streamCount
-}
-
-func (h *Host) isReceivingUnbounded() bool {
-	return h.config.TokenRate == 0 || h.totals.backed.streams > h.budget.streamCount
-}
-
-func (h *Host) getStepDelay() time.Duration { return h.budget.liveSent.GetDelay(h.now) }
-
-func (h *Host) isCongested() bool {
-	return h.budget.liveReceived.GetDelay(h.now) > 0 || h.isAboveLimit(&h.budget.received, 0)
-}
-
-// getTokenInterval returns the time between r's tokens that keeps each buddy within
-// its budget if all owners do the same. It is 0 where admission ensures that.
-func (h *Host) getTokenInterval(r *replica) (interval time.Duration) {
-	b := &h.budget
-	for _, f := range r.listBuddies() {
-		if backed := f.peer.Load.Backed; h.config.TokenRate == 0 || backed > b.streamCount {
-			seconds := float64(backed) * float64(b.tokenBytes) / b.liveReceived.GetRate()
-			interval = max(interval, time.Duration(min(seconds, maxTokenInterval.Seconds())*float64(time.Second)))
-		}
-	}
-	return interval
-}
-
-// hasRoomForNewBlock reports whether r may generate a block, in addition to
-// blockCount that are about to be sent. Admitted streams have the room unless far
-// more of them than usual complete a block at once.
-func (h *Host) hasRoomForNewBlock(r *replica, blockCount int) bool {
-	byteCount := (blockCount + len(r.record.Buddies)) * h.config.Engine.BlockSize
-	return !h.isAboveLimit(&h.budget.sent, byteCount) && r.findBuddyWith(wire.LoadCongested) == nil
-}
-
-// isAboveLimit is false after a forced log, so that other streams do not pause too.
-func (h *Host) isAboveLimit(m *meter, extraBytes int) bool {
-	return h.now >= m.forcedUntil && float64(m.lastSecond.GetTotal(h.now)+extraBytes) > limitShare*h.config.GetLinkBudget()
 }
 
 // getPacingTime returns when traffic that waits for m should be tried again.

@@ -1,7 +1,5 @@
 package session
 
-import "github.com/caldera-inference/tandem/internal/pacer"
-
 // phaseHistogram counts running turns by their position within a block. Turns
 // with equal positions complete their blocks in the same step, and those blocks
 // are sent at once however much paced traffic has preceded them.
@@ -41,7 +39,7 @@ func (h *Host) countPhase(r *replica) {
 // largest burst is still within the budget.
 func (h *Host) tickBudget() {
 	b, limit := &h.budget, h.config.GetLinkBudget()
-	setRates := func(paced *meter, live *pacer.Bucket, phases *phaseHistogram, streamCount, requestedBlocks int) {
+	setRates := func(paced *meter, phases *phaseHistogram, streamCount, requestedBlocks int) (liveRate float64) {
 		streamShare := min(phases.countTurns()*h.config.TokenRate*float64(b.tokenBytes)/limit, admittedShare)
 		// Between two steps, at least half of the budget repays what a burst overdrew.
 		speedup, burstBytes := 1.0, 0.0
@@ -54,9 +52,16 @@ func (h *Host) tickBudget() {
 		burstBytes += (phases.computeBurst(speedup) + float64(requestedBlocks)) * float64(h.config.Engine.BlockSize)
 		share := min(max(pacedShare+burstShare+windowShare-burstBytes/limit, streamShare+minPacedShare), pacedShare)
 		paced.SetRate(h.now, limit*share)
-		live.SetRate(h.now, limit*share*liveShare/pacedShare)
 		*phases = phaseHistogram{}
+		return limit * share * liveShare / pacedShare
 	}
-	setRates(&b.sent, &b.liveSent, &b.sentPhases, h.totals.owned.streams*h.config.BuddyCount, 1)
-	setRates(&b.received, &b.liveReceived, &b.receivedPhases, h.totals.backed.streams, max(b.windowBlocks, len(h.transfers.sources)))
+	b.liveSent.SetRate(h.now, setRates(&b.sent, &b.sentPhases, h.totals.owned.streams*h.config.BuddyCount, 1))
+	// Without a token rate, each owner can send a block at any time.
+	unpacedBlocks := max(b.windowBlocks, len(h.transfers.sources))
+	if h.config.TokenRate == 0 {
+		ownerCount := min(h.neighborhood.reachableCount, minActiveWidth)
+		unpacedBlocks = max(unpacedBlocks, ownerCount) + ownerCount
+	}
+	b.liveReceivedRate = setRates(&b.received, &b.receivedPhases, h.totals.backed.streams, unpacedBlocks)
+	b.peakReceivedRate = max(fullShare*limit-float64(unpacedBlocks*h.config.Engine.BlockSize), b.liveReceivedRate*pacedShare/liveShare)
 }

@@ -15,8 +15,6 @@ const (
 	maxPrefillTokens = 4096
 	// slowCallFactor extends Config.EngineTimeout for opens and prefills.
 	slowCallFactor = 4
-	// maxBlockDelay bounds a token's wait for the budget of the block that it completes.
-	maxBlockDelay = 2 * time.Second
 	// never is later than every timer.
 	never wire.Instant = math.MaxInt64
 )
@@ -97,7 +95,7 @@ func (h *Host) scheduleEngine() wire.Instant {
 		case (g.steppedRound >= s.round || h.now < g.nextStepAt) && g.extraSteps == 0 || !h.canGenerate(r):
 		case !canStep:
 			s.needsScan = true
-		case h.completesBlock(r) && h.now-g.steppedAt < maxBlockDelay && !h.hasRoomForNewBlock(r, unsentBlockCount+s.batchBlockCount):
+		case h.completesBlock(r) && !h.hasRoomForNewBlock(r, unsentBlockCount+s.batchBlockCount):
 			isBlockDelayed = true
 		case s.steppedCount < h.config.MaxStreams || h.totals.owned.streams <= h.config.MaxStreams:
 			g.steppedRound, g.steppedAt = s.round, h.now
@@ -106,8 +104,7 @@ func (h *Host) scheduleEngine() wire.Instant {
 			} else {
 				s.steppedCount++
 				chargedCount++
-				// A stream may catch up on the time that it has waited for a tick.
-				g.nextStepAt = max(g.nextStepAt, h.now-link.TickInterval) + h.getTokenInterval(r)
+				h.spaceStep(r)
 			}
 			if h.completesBlock(r) {
 				s.batchBlockCount += len(r.record.Buddies)
@@ -117,7 +114,7 @@ func (h *Host) scheduleEngine() wire.Instant {
 		}
 	}
 	// The longest wait gets the next room. In a fixed order, the last sessions would
-	// reach maxBlockDelay together.
+	// reach their limit together.
 	if isBlockDelayed {
 		slices.SortStableFunc(s.running, func(a, b *replica) int {
 			return cmp.Compare(a.owner.generation.steppedAt, b.owner.generation.steppedAt)

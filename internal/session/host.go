@@ -37,6 +37,8 @@ type peerState struct {
 	fragmentedLog *outgoingLog
 	fragments     wire.Assembler
 	hasLostFrames bool
+	// nextBlockAt is the earliest time at which a token may complete a block for the peer.
+	nextBlockAt wire.Instant
 	// lossyUntil is the time until which the path counts as losing frames.
 	lossyUntil wire.Instant
 }

@@ -93,7 +93,7 @@ func (r *replica) listBuddies() []*follower { return r.owner.followers[:len(r.re
 func (h *Host) becomeOwner(r *replica, preparedLength int) {
 	o := &ownership{
 		unfenced: slices.Clone(r.log.checkpoint.Gateways), fenceUntil: h.now + wire.FenceTimeout,
-		readerLeftAt: h.now, generation: generation{heldPrefix: r.findMissingBlock(0, len(r.log.checksums))},
+		readerLeftAt: h.now, generation: generation{heldPrefix: r.findMissingBlock(0, len(r.log.checksums)), steppedAt: h.now - maxBlockDelay + maxResumeDelay},
 	}
 	r.owner = o
 	for _, buddy := range r.record.Buddies {

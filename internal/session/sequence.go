@@ -32,10 +32,10 @@ type generation struct {
 	replacedIndex uint64
 	// steppedRound is the scheduler's round in which the last token was generated.
 	steppedRound uint64
-	// steppedAt is the time of that step, or of the turn's start. It is 0 after a
-	// reconfiguration, so that a paused stream does not wait for the budget again.
+	// steppedAt is the time of that step, or of the turn's start. A new epoch
+	// backdates it, because the stream has already paused.
 	steppedAt wire.Instant
-	// nextStepAt is the earliest time of the next step; see getTokenInterval.
+	// nextStepAt is the earliest time of the next step; see spaceStep.
 	nextStepAt wire.Instant
 	// extraSteps may be taken without waiting for a round.
 	extraSteps int
