@@ -75,21 +75,41 @@ func (h *Host) requestBlocks() wire.Instant {
 	// No more is outstanding than arrived during the last tick. A link or a CPU that
 	// is slower than the budget then queues blocks, and so frames, only that long.
 	totalWindow := min(max(h.transfers.lastReceivedCount, minWindowBytes/h.config.Engine.BlockSize), h.budget.windowBlocks)
-	window := uint64(max(totalWindow/len(sources), 1))
+	window := max(totalWindow/len(sources), 1)
+	outstandingCount := 0
 	for _, source := range sources {
-		receiver := &source.State.inbound
-		if receiver.issuedTicket-receiver.receivedTicket > window/2 {
+		outstandingCount += source.State.inbound.countOutstanding()
+	}
+	for offset := range sources {
+		index := (h.transfers.nextSource + offset) % len(sources)
+		source, receiver := sources[index], &sources[index].State.inbound
+		if receiver.countOutstanding() > window/2 {
 			continue
 		}
-		for receiver.issuedTicket-receiver.receivedTicket < window {
+		if !h.hasRoomForRequest(outstandingCount) {
+			h.transfers.nextSource = index
+			return h.now + minPacingDelay
+		}
+		outstandingCount -= receiver.countOutstanding()
+		for receiver.countOutstanding() < window {
 			r, isRepair := receiver.selectPull(source, h.now)
 			if r == nil {
 				break
 			}
-			h.requestBlockRange(r, isRepair, int(window-(receiver.issuedTicket-receiver.receivedTicket)))
+			h.requestBlockRange(r, isRepair, window-receiver.countOutstanding())
 		}
+		outstandingCount += receiver.countOutstanding()
 	}
 	return never
+}
+
+func (b *blockReceiver) countOutstanding() int { return int(b.issuedTicket - b.receivedTicket) }
+
+// hasRoomForRequest limits the blocks beyond the window, which has at least one for
+// each source. Many new sources could otherwise add theirs to a full second.
+func (h *Host) hasRoomForRequest(outstandingCount int) bool {
+	byteCount := h.budget.received.lastSecond.GetTotal(h.now) + (outstandingCount+1)*h.config.Engine.BlockSize
+	return outstandingCount <= h.budget.windowBlocks || float64(byteCount) <= (pacedShare+burstShare+windowShare)*h.config.GetLinkBudget()
 }
 
 // getPullRange returns the follower's cursor, moved to the next block to request,

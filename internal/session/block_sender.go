@@ -22,6 +22,8 @@ type transfers struct {
 	requesters []*peer
 	sendCount  int
 	sources    []*peer
+	// nextSource is the index of the source that is first to be asked.
+	nextSource int
 	// missingBlocks is what the followed sessions lacked at the last tick.
 	missingBlocks int
 	// Counts of the requested blocks that arrived in this tick and in the last.

@@ -146,3 +146,12 @@ func TestDrainDoesNotWaitForOptionalCopies(t *testing.T) {
 		t.Fatalf("%s owns %d sessions 1s after the start of its drain", source.Name, source.stats.Owned)
 	}
 }
+
+// Each restarted node is chosen by many owners at once while it is already receiving.
+func TestRollingRestartStaysWithinBudget(t *testing.T) {
+	skipInShortMode(t)
+	f := newFleet(parseArguments(t, "-nodes 48 -racks 8 -streams 100 -context 1500 -token-rate 2.5 -restart-interval 500ms"))
+	if r := f.runScenario("restart-fleet"); r.peakBudgetShare > 1 || r.peakRepairing+r.failoverCount+r.errorCount > 0 {
+		t.Fatalf("expected full protection within the budget: %v", r)
+	}
+}
