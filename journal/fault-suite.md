@@ -192,3 +192,33 @@ load generator's events and reports.
 `directory_unavailable` from a healthy etcd. The gateway was frozen during its read, and the
 1 s timeout fired when it woke. The router now repeats a request during which it was stalled
 for more than 0.5 s. `TestGatewayLoss/paused_during_directory_read` fails without that.
+
+### A swap that etcd never applied
+
+`TestReconfiguration/kill/swap/proposer` failed once on 2 cores with `session_lost`. Its trace
+has no record of the new epoch. The proxy had forwarded the swap and then at once the end of
+the dead proposer's connection, on which etcd cancels what it has not proposed yet (inferred).
+Both recorded members were dead, so the error was correct. The expectation is unchanged: the
+proxy now delays the end of a connection to etcd until 0.5 s after its last bytes.
+
+## CI on two cores
+
+Measured with `taskset` on two cores of the shared VM, from empty Go and linter caches, one run
+each. Before, `test` took 599 s and `race` 274 s, and the run was stopped there with six checks
+to go. The work is bound by CPU, and about 45% of it is compilation and static analysis.
+
+| Change | Effect |
+|---|---|
+| One set of build flags, no DWARF, no second vet, the Dockerfile's build without `-trimpath`, one version of `x/sys` | etcd and gRPC are compiled twice (once for the race detector) instead of five times (computed) |
+| OpenAI's SDK without optimization | `build`: 358 to 312 s of CPU |
+| A type check for macOS instead of a build | 129 to 8 s of CPU |
+| The linter from conda-forge, whose newest version is 2.12.2 | It is not compiled |
+| No simulator under the race detector; its state machines still run there in the node and gateway tests | 63 s of tests less |
+| A mutant's control run uses only the seed that failed, which the 3,000 seeds did not always include | One run of 3,000 seeds less, about 125 s of CPU |
+| The rarest mutant starts at a known seed | 4,541 seeds less |
+| Checks without real-time limits run under `SCHED_IDLE` beside the tests | The cores are 100% busy during the tests instead of 26 to 99% |
+
+All checks then passed in 954 s: build 184, test 372, dashboard 33, deploy 59, sdk 73, race 133,
+and 95 more for the background checks. Chromium and nginx were already installed. The goal of
+900 s from empty caches is missed. With the dependencies in the cache, most of `build` and of the
+race detector's 197 s of compilation fall away, which leaves under 800 s (computed).
