@@ -63,7 +63,7 @@ The default is now 96 ([scatter-width.md](scatter-width.md)). These runs are pac
 
 Three earlier runs took 247 to 260 s. The simulation had preloaded blocks before all prompts were prefilled, so almost half of the sessions still copied their input during the repair. Two guesses that blamed slow creation were wrong. The output now counts delivered events, which shows such stalls.
 
-**A rack's repair takes 3 times its bound** of 25 s (computed). It made 46,386 directory requests where the failovers need 2,400. The likely cause, not yet confirmed or fixed: every node is over the backlog limit, so `planRepairRebalance` keeps moving copies and discards their progress.
+**A rack's repair takes 3 times its bound** of 25 s (computed). It made 46,386 directory requests where the failovers need 2,400. Every node was over the backlog limit, so copies kept moving and lost their progress. [rebalancing.md](rebalancing.md) has the fix.
 
 ### Rolling restart
 
@@ -85,6 +85,52 @@ Drains may use the capacity reserved for failures. Without time to rebalance bet
 - **Logs of up to a tenth of a second's budget for each turn** now exercise `Offer` and `Grant`. Two excesses were fixed: a clock 2% fast let two logs share a second (110% of the budget), and a turn's copy to a learner was not counted (100.5%).
 - **Two excesses remain, and the seeds exclude them.** Frames relayed for a gateway are not paced (104%). On a link of 0.05 Gbit/s, 3 of 12,000 seeds reached up to 102%, probably because streams started just after a large log. Making logs leave room for bursts of blocks did not help.
 
+## The whole fleet at 10 Gbit/s
+
+These runs follow the changes in [rebalancing.md](rebalancing.md), which defines the bounds.
+
+    GOMEMLIMIT=28GiB go run ./internal/sim/fleet -token-scale 32 -time-scale 4 crash rack clustered    # 12 minutes on 4 cores
+
+`-time-scale 4` runs the link and the streams four times faster against the protocol's timers, and multiplies the result. Pauses are not multiplied, but they count fourfold in the time to full protection: 5 s too much for the rack.
+
+| 2,000 nodes, 300,000 sessions | Hit | Lost | Pause | Most inherited; most running | Full protection | Holder bound; even bound |
+|---|---|---|---|---|---|---|
+| Crash | 281 | 0 | 35 ms | 2; 156 | 11.6 s | 8.7 s; 4.3 s |
+| Rack of 40 | 12,015 | 0 | 1.65 s | 9; 161 | 60.8 s | 48.7 s; 30.6 s |
+| 20 crashes within 5 s | 6,217 | 0, with 27 rebuilds | 43 ms | 8; 165 | 59.4 s | 50.4 s; 18.0 s |
+| 20 nodes at the same instant (`simultaneous`) | 6,126 | 28 | 770 ms | 11; 167 | 86 s | 70.4 s; 18.5 s |
+| A rack is drained (`restart-rack`) | 0 | 0 | | 10; 172 | never lost; drained in 71 s | |
+
+The last two rows are from a run a few commits earlier, after the first three faults. No failure caused another, and no node exceeded 94% of its budget in four seconds. Without `-time-scale`, two crashes took 12.9 and 13.5 s. A crash's ratio of 1.33 to 1.55 includes the room left for coarse bursts. At least one pair of nodes shares 3 sessions; its loss would take about 17 s (computed).
+
+### Rolling restart without pauses
+
+All 50 racks at full size are more than an hour of simulated time, so contexts are 16 times smaller here, and the streams' share is taken off the link. Multiply times by 16.
+
+    go run ./internal/sim/fleet -nodes 200 -context 6400 -token-rate 2.5 -link-gbps 8 -token-scale 8 -restart-interval 500ms restart-fleet
+
+| | 200 nodes, all 50 racks | 2,000 nodes, stopped after 10 racks, a few commits earlier |
+|---|---|---|
+| Duration | 392 s | 66 s |
+| Most owned; most backed after a rack | 186; 283 | 185; 233 |
+| Least headroom after a rack | 0 | 0 |
+
+At 200 nodes no session failed over, was lost or left full protection, no node ran more than its 192 slots, and none exceeded 94% of its budget. The reserve holds, but the spread does not: at the end one pair shared 7 sessions, not 4, and the busiest survivor of the median rack 14, not 8. Repairs take that much longer until sessions end or move, and the busiest node needs about half as much memory again.
+
+### Making it faster
+
+A simulated second of 200 nodes cost 5.7 s of CPU, nearly all of it cache misses.
+
+| Change | Result |
+|---|---|
+| Huge pages for the heap | 4.5 s; setup 10 s instead of 25 s |
+| Search for moves only every 100 ms unless a drain or repair is running | From about 10% of the profile to 2%, also in real nodes' ticks |
+| Packets exchanged between shards without locks | Within the noise |
+| Several short loops over the replicas in the tick, so that misses overlap | 4.6 s to 4.5 s; not kept |
+| `-time-scale 4 -token-scale 32` | A quarter of the ticks; 27 GiB instead of 45 |
+
+The tick is still 45% of the time. Skipping steady replicas would need every change of state to wake them. A complete rolling restart of 2,000 nodes would take more than an hour on 8 cores. Contexts 64 times smaller did not help: copies then progress too far before they can be moved from a busy receiver.
+
 ## What breaks first at 10,000 nodes (computed)
 
 1. **The directory, at a rack's loss.** With racks of 40 it is already the bottleneck. With 50 racks of 200, 120,000 requests pause streams for 6 s. Sharing one read among a node's failovers would halve that; beyond it, the fleet needs cells.
@@ -95,4 +141,4 @@ A node's peers, frames and repair share do not depend on the size of the fleet.
 
 ## An attempt on the slow rack repair
 
-We limited `planRepairRebalance` to the first 3 s of a repair. A crash at 200 nodes then took 21.9 s to repair, and the rack runs with and without the limit had not finished after 100 s, when we stopped them. With no gain shown, the change was not kept.
+We first limited the moving of copies to the first 3 s of a repair. A crash at 200 nodes then took 21.9 s to repair, and the rack runs with and without the limit had not finished after 100 s, when we stopped them. With no gain shown, the change was not kept.

@@ -14,6 +14,8 @@ The Copysets paper (Cidon et al., USENIX ATC 2013; we read its abstract and intr
 | Pseudo-random offsets on a ring | Every join shifts all positions, and most partners change |
 | Rendezvous hashing | Chosen. One change alters one partner; the number of nodes that pick a given one varies by about 12% |
 
+The ranking is now applied within each rack; [rebalancing.md](rebalancing.md) says why.
+
 Each pair ranks high in one direction only, so in a large fleet a node's owners and buddies are disjoint, and twice as many survivors share its repair.
 
 We depart from the starting design in treating the width as an upper bound. A partner in use costs two frames a step, whatever it holds, so a node uses 8 until it owns more than 8 seconds' worth of budget.
