@@ -116,6 +116,13 @@ are encoded outside the lock. With `tandem bench --nodes 3 --streams 60 --block-
 --instant-prompts --flood 1 --flood-tokens 1000000`, the other streams' longest gap fell from 132
 and 87 ms to 71 and 77 ms, and p99 from 74 and 65 ms to 47 and 48 ms.
 
+## Thirty minutes of kills
+
+At 48ed6a1, `tandem bench --nodes 10 --streams 1400 --max-tokens 800 --memory 2100MiB --fault kill
+--fault-interval 0s --duration 30m` kept 6 cores 82% busy, and 2% more was stolen. In 303 kills no
+healthy node was failed over, and 98.6 million tokens were verified. At that load the pause was
+231 ms (median) and at most 410 ms. Once, one peer noticed a kill only by the timeout.
+
 ## What remains
 
 - A process that gets no CPU at all for `--suspect-timeout` cannot be told from a frozen one. The
