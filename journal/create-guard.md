@@ -41,3 +41,5 @@ We first treated the symptoms: a node refused creates older than 2 s, and delete
 One counter serves all of a gateway's creates, so a revocation also rejects its earlier creates on healthy nodes, which are repeated. Revoking whenever a client disconnects would therefore let one client starve long prompts. The gateway revokes only when a node is suspected or frames are lost, and keeps track of the permits of closed calls until then. For the same reason, a create that is under way now waits for its own node's answer even when a duplicate has succeeded.
 
 The age limit is gone. The decline stays, but only to free a session whose client left before the reply.
+
+The fault suite then caught the decline deleting a session whose call was still alive: the gateway had given up on a paused node, and declined its late reply while it was looking for that very session. It now declines only for a call that has ended.

@@ -183,8 +183,10 @@ func (r *Router) handleReply(from *node, reply *wire.Reply) {
 	from.State.permits = slices.DeleteFunc(from.State.permits, func(number uint64) bool { return number == reply.PermitNumber })
 	call := r.calls[reply.CallID]
 	if call == nil || call.target != from {
-		if reply.Code == wire.CodeOK {
+		if reply.Code == wire.CodeOK && call == nil {
 			from.Send(&wire.Flow{CallID: reply.CallID, Action: wire.FlowDecline, UID: reply.Record.UID})
+		} else if reply.Code == wire.CodeOK {
+			from.Send(&wire.Flow{CallID: reply.CallID, Action: wire.FlowClose}) // the call may yet use the session
 		}
 		return
 	}

@@ -134,7 +134,7 @@ const (
 	FlowPause FlowAction = iota
 	FlowResume
 	FlowClose
-	// FlowDecline closes a call whose successful reply no client has received.
+	// FlowDecline answers the successful reply to a call that has ended.
 	FlowDecline
 )
 
