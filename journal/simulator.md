@@ -20,8 +20,9 @@ What the checks excuse:
 - With too few slots, memory or link (a fifth of the seeds), the 3 s bound and full protection at the end.
 - After a directory restore, a pair serves its session until it has registered again.
 - Corruption in an owner's memory changes only the checksum. A real flip that the engine reads would give a wrong token, which no protocol prevents.
+- With padded logs and either several faults or a constrained node, the budget in the second after a forced log. Also with padded logs, the gateway frames that a node relays.
 
-Not modelled: bandwidth, logs above 64 KiB, HTTP, and the real transport and etcd client.
+Not modelled: bandwidth, HTTP, and the real transport and etcd client.
 
 ## Defects found
 
@@ -82,9 +83,18 @@ At first, 3,000 random seeds missed all four fencing defects. They need two read
 
 `FuzzMessages` alters fields of real messages in a running cluster and replays earlier ones to other members. `FuzzFrames` adds arbitrary bytes. About 13,000 and 8,000 runs found no panic or unbounded allocation, nor did 15 s on each decoder of `internal/wire`. Together with 2,000 seeds they covered 98.6% of the statements of `session`, `router` and `link`.
 
-## Open findings
+## Findings with large logs
 
 200,000 seeds at 45470ad, which added seeds with large logs, had 13 failures. None is a wrong or unsaved token.
 
-- **Link budget, 12 seeds, not fixed**, such as 38319, 38761 and 55784. The five that we replayed reached 101 to 112%. In 55784 a turn's large input is resent after each lost frame without waiting for the budget. In 38319 a log that has waited a second is sent although another one is still in the window.
+- **Link budget, 12 seeds**, fixed as described in [log-transfer.md](log-transfer.md), such as 38319, 38761 and 55784. The five that we replayed reached 101 to 112%. In 55784 a turn's large input is resent after each lost frame without waiting for the budget. In 38319 a log that has waited a second is sent although another one is still in the window.
 - **"call hangs", seed 124436, fixed.** Two blocks were damaged in the owner's memory. The buddy remembers one wrong checksum to recognize a repetition, and the two displaced each other. It now tracks only one block at a time.
+
+Seeds that ran while fragments and permits were added found four more:
+
+| Seed | Symptom and cause | Fix |
+|---|---|---|
+| 167, 2087, 2679 | A create was written after its client's reply. These needed a new check. | [Permits](create-guard.md) |
+| 130578, 141054 | A forced log was repeated without bound on a path that lost frames. | No forcing there |
+| 184262 | A drained node exited before its last notice had arrived, and a peer reported it as crashed. | It waits 100 ms. |
+| 335365 | With inexact rebuilds, an acknowledgement of replaced input blocks let a turn start, and the owner then pushed them all unpaced. | The first token waits for a later acknowledgement. |
