@@ -41,6 +41,7 @@ At 1/64 scale the budget is 1.95 MB/s, streams take more than half of it, and a 
 - A prepare with only the log's tail looped for ever when the session had been deleted meanwhile: every candidate refused it, and the proposer never read the record again. Only the first round of attempts now uses tails.
 - On a path that lost frames, a forced log started again after each loss, with no budget to slow it (2 of 100,000 seeds). Such a path is no longer forced.
 - A log whose pause was already over 3 s was not forced, since the promise was lost anyway. The independent check saw a stream wait 10 s for that. Its deadline now starts again.
+- A short create waited 3.16 s behind a rack's logs, first for their deadline and then for the second that they had overfilled. Short logs of new turns now have 1% of the budget to themselves.
 - A log that needs more than 7.5 s of the budget could never be created, because the gateway gave up first. Large inputs now get a minute.
 - Logs that waited behind a peer's fragmented log made offers too, and their unused grants emptied the receiver's bucket. Of 40 logs of 10% of the budget between two nodes, 22 had passed after 7.4 s (simulated). A log now claims the peer before its first offer, and all pass in 2.55 s.
 - With a round trip above `--suspect-timeout`, echoes still advance and nobody is suspected, but every grant arrived expired and a failover never ended. Each late grant now doubles the next one's duration, up to 8 times the timeout. Using a late grant anyway would have let a sender that was frozen exceed the receiver's budget.

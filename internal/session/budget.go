@@ -81,7 +81,10 @@ func (m *meter) hasRoomForBlocks(now wire.Instant) bool {
 func newBudget(config *Config) budget {
 	rate, info := config.GetLinkBudget(), config.Engine
 	paced, live := pacer.NewBucket(rate*pacedShare, rate*burstShare), pacer.NewBucket(rate*liveShare, rate*liveBurstShare)
-	logs := logMeter{requests: pacer.NewBucket(rate*liveShare, rate*requestBurstShare)}
+	logs := logMeter{
+		requests:      pacer.NewBucket(rate*liveShare, rate*requestBurstShare),
+		shortRequests: pacer.NewBucket(rate*shortRequestShare, 0),
+	}
 	return budget{
 		sent: meter{Bucket: paced, logMeter: logs}, received: meter{Bucket: paced, logMeter: logs}, liveSent: live,
 		liveReceivedRate: rate * liveShare, peakReceivedRate: rate * pacedShare,

@@ -17,6 +17,10 @@ const (
 	// requestBurstShare is how far the logs of new turns may run ahead. The streams
 	// that start during the next second need the rest.
 	requestBurstShare = 0.1
+	// Logs of new turns up to shortLogShare may take shortRequestShare however full the
+	// second is, so that they do not wait behind a failover's logs.
+	shortLogShare     = 0.005
+	shortRequestShare = 0.01
 	// fullShare is the most that a second holds after a log.
 	fullShare = pacedShare + burstShare + windowShare
 )
@@ -34,7 +38,7 @@ type logMeter struct {
 	// pendingBytes counts the admitted logs that are not charged yet.
 	pendingBytes int
 	// requests paces the logs with wire.UrgencyRequest.
-	requests pacer.Bucket
+	requests, shortRequests pacer.Bucket
 	// isLogWaiting suspends requested blocks and later logs, to make room.
 	isLogWaiting bool
 	// progressAt is the time since which logs have waited and none was admitted, or 0.
@@ -65,7 +69,7 @@ func (h *Host) hasRoomForLog(m *meter, size int, urgency wire.Urgency) bool {
 	room := int(fullShare*limit) - m.lastSecond.GetTotal(h.now) - m.pendingBytes
 	isSmall, fits := size < h.budget.offerSize, size <= room
 	switch {
-	case urgency == wire.UrgencyForced || size == 0:
+	case urgency == wire.UrgencyForced || size == 0 || h.isShortRequest(m, size, urgency):
 		return true
 	case isSmall && urgency != wire.UrgencyBackground:
 	case m.isLogWaiting:
@@ -86,9 +90,17 @@ func (h *Host) hasRoomForLog(m *meter, size int, urgency wire.Urgency) bool {
 	return hasRoom
 }
 
+func (h *Host) isShortRequest(m *meter, size int, urgency wire.Urgency) bool {
+	return urgency == wire.UrgencyRequest && float64(size) <= shortLogShare*h.config.GetLinkBudget() && m.shortRequests.GetDelay(h.now) == 0
+}
+
 // admitLog notes that size bytes are about to pass m.
 func (h *Host) admitLog(m *meter, size int, urgency wire.Urgency) {
-	m.pendingBytes, m.progressAt = m.pendingBytes+size, h.now
+	if m.pendingBytes += size; h.isShortRequest(m, size, urgency) {
+		m.shortRequests.Charge(h.now, size)
+		return
+	}
+	m.progressAt = h.now
 	switch urgency {
 	case wire.UrgencyRequest:
 		m.requests.Charge(h.now, size)

@@ -70,6 +70,31 @@ func TestLateLogIsForced(t *testing.T) {
 	}
 }
 
+// TestShortCreateDuringFailover starts sessions while a failover's log fills the
+// budget between the two remaining nodes.
+func TestShortCreateDuringFailover(t *testing.T) {
+	w := newSlowLinkWorld(0, 10)
+	w.nodeCount, w.rackCount, w.minPadding = 3, 3, int(2*w.config.GetLinkBudget())
+	result := w.execute(func() {
+		w.startCluster()
+		w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "long", Model: fake.Model, MaxTokens: 200})
+		w.runFor(5 * time.Second)
+		w.faults.count++
+		w.processes[w.directory.records["long"].Owner].terminate(false)
+		w.runFor(200 * time.Millisecond)
+		w.minPadding = 600
+		for index := range 6 {
+			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.Model, MaxTokens: 1})
+		}
+		if w.runFor(700 * time.Millisecond); len(w.directory.records) != 7 || w.directory.records["long"].Epoch != 1 {
+			w.failCheck("long pause", "expected six new sessions and an unfinished failover: %+v", w.directory.records)
+		}
+	})
+	if result.Violation != nil {
+		t.Error(result.Violation)
+	}
+}
+
 func TestSimultaneousBlocksKeepBudget(t *testing.T) {
 	// In the second case every first token completes a block. A buddy cannot stop such
 	// a burst from several owners in time, so it has only one.
