@@ -120,3 +120,96 @@ At scale 64, 850 requests were refused with `no_capacity` during and just after 
 ### Mistake of the check
 
 The test undercounts failovers that replace healthy nodes. It subtracts sums of counters over all nodes, and a restarted node's counters return to 0. For violation B it reported 3 where the logs show 29, because a killed node had counted 26 earlier. It can therefore miss such failovers after any restart. The logs of scale 64 show none; those of passing scenarios are not kept. The test is unchanged.
+
+## Third record
+
+Binary: commit 2934f2a; later commits are not covered. The suite ran once, to completion, in 726 s on 22 of the machine's 32 cores. The implementation was not read.
+
+```sh
+taskset -c 0-19,26,27 go test -C test/acceptance -count=1 -v -timeout 16m -parallel 12 -long
+```
+
+Figures are measured unless marked as computed. The machine was shared: its load average was about 26 during `PeakLoad` and up to 73 afterwards, and it used at most 22 GiB.
+
+**The run failed.** 32 of the 36 tests passed. Seven scenarios failed: five on the link budget, one of them also on a late status, one on a late status alone, and one on the test's drain timeout.
+
+No event had wrong bytes. In the records checked for timing, with 41.9 million events and 501,297 exchanges, no connection to a healthy gateway broke, and the longest token gap was 2.58 s.
+
+### Violations of the second record
+
+| Violation | State | Evidence |
+|---|---|---|
+| A. A deleted session came back | Fixed | None in 63,253 exchanges of `LateRequests`, which reproduces it on the old commit, nor anywhere else |
+| B. Failovers between healthy nodes | Not seen | None in the 43 scenarios that count them, with the corrected counter. The docs state that it can happen on a busy machine. |
+| C. Logs exceed the budget after a failure | **Not fixed; now documented** | Up to 780% at scale 64. At scale 16 the highest share was 86%, and with full-size logs on a 10 Gbit/s link 61%. |
+| D. 1 MiB blocks exceed the budget | **Not fixed; now documented** for `--token-rate 0` | One node of `unpaced_large_blocks` received 113%, about 2 s after another was frozen. No log was forced. No node sent more than the budget. |
+
+Every excess of C coincided with forced logs. The log sizes are the check's estimate for the busiest survivor. They are also given as a multiple of the amount that [capacity.md](../docs/capacity.md#logs) lets pass at once (computed).
+
+| Scenario | Fault | Logs | Most sent | Most received |
+|---|---|---|---|---|
+| `PeakLoad/scaled_by_64` | A node's crash | 1.17 MB, 2.7x | 118% | 155% |
+| | A rack's crash | 2.24 MB, 6x | 189% | 414% |
+| | A rack's freeze | 6.38 MB, 23x | 397% | 780% |
+| `PeakLoad/scaled_by_64_short_logs` | A rack's crash | 1.14 MB, 3.1x | 114% | 126% |
+| `LargeLogs/busy_link` | A node's freeze | 0.24 MB, 2.1x | 102% | Within the budget |
+| `LargeLogs/long_contexts` | Two faults | 1.56 and 1.86 MB, 3.1x and 3.7x | 160% and 310% | Up to 196% |
+| `LogAboveBudget` (accepted) | A node's crash or freeze | 4.0 MB, 7x | 610% | 608% |
+
+### New findings
+
+**E. A small create waited 3.16 s for its status.** Its body had 8 KB, and it was sent 0.2 s after a rack's freeze in `PeakLoad/scaled_by_64_short_logs`. It was one of 20,097 exchanges. guarantees.md allows more than 3 s only from 64 KiB, so this is **not stated as a limit**.
+
+Two failures break a limit of the check but no promise. Their tests are unchanged.
+
+- `LargestContext/scaled_by_64`: a body of 25 MB waited 3.23 s for its status. The docs allow a minute.
+- `Configurations/drain_on_busy_link`: the drain took 120.17 s against the test's 120 s. `--drain-timeout` is 5 minutes.
+
+Small runs on two cores, while the new tests were written, found the following on earlier commits. The full run showed none of them, but the first and third depend on timing, so that does not prove a fix.
+
+1. **A pause of 10 s after one freeze** (09d6c03, `LogAboveBudget/freeze`, three clusters on two cores). The survivor forced a 4 MB log, suspected its starved candidate, and then took 7.6 s more without forcing again. Without the starvation the gap was 0.32 s.
+2. On a gateway cut off from etcd, a GET of a session that had been deleted elsewhere waited up to 6.5 s (09d6c03, `Partitions/partial`). It was gone at 48ed6a1.
+3. A repeated create waited 5.4 s, until a node's cut from etcd ended (48ed6a1, `Partitions/partial`).
+4. With three clusters on two cores, `LargeLogs/idle_sessions` had statuses of up to 5.5 s and `directory_unavailable` before any fault. Alone on those cores it had neither.
+
+### Violation C: is the conflict unavoidable?
+
+The developers hold that the logs of `PeakLoad/scaled_by_64` are too large for any implementation to keep both the 3 s and the budget. **This check does not agree.** All figures in this section are computed.
+
+The budget *B* is 1,953,125 bytes a second. Prompts average 875 tokens, and a stream ends at 10,000. A rack's loss moves 600 logs over 14 survivors, which then run 171 streams each. A node's loss moves 300, with 161 streams each.
+
+| Encoding | Steady traffic | Left in 3 s | A rack's loss fits up to | A node's loss fits up to |
+|---|---|---|---|---|
+| As documented: 110 bytes a token beside its 64 of block; logs of 5 and 12 bytes for an input and an output token; 0.91 *B* | 1.19 MB/s | 1.75 MB | 3,000 output tokens | 7,300 |
+| 8 bytes of framing a token; logs of 4.5 and 9.5 bytes (token, text, checksum); 0.91 *B* | 0.56 MB/s | 3.66 MB | 8,600 | 18,000 |
+| The same without framing, and all of *B* | 0.50 MB/s | 4.35 MB | 10,300 | 21,000 |
+
+- Above some log size the two promises conflict in any encoding, unless admission refuses the session. `max_tokens` is known at admission, and promise 5 permits that refusal.
+- With even placement this scenario stays below that size, though only just at its last tokens. It fails early because 110 bytes a token take 39% of the budget. The second record's 209% followed one node's crash, which a lean encoding fits at any point of the scenario.
+- The run's last fault is the exception. Placement was uneven, and the busiest survivor's 6.38 MB would still be about 5 MB in the leanest encoding. The two earlier excesses would have fitted.
+- Sending logs regardless of the budget **is a departure from promise 6 as specified**, which has no exception. It is a documented one, and it gives precedence to the promise that clients see.
+
+So `scaled_by_64` keeps its strict budget check. Each excess is reported with the increase of `tandem_node_forced_log_bytes_total` and the check's own estimate of the logs, made from the nodes' session listings just before the fault. Only the new `LogAboveBudget` accepts an excess, and only if that counter rose in the same seconds and the estimate exceeds the documented size. Its one session has five seconds of budget in tokens alone.
+
+### Changes to the check
+
+- The monitor samples every node for the whole scenario and reports every excess. It counts failovers for each process, so a restart hides none, and at peak load it counts them from the first fault to the end instead of only during faults. It can still miss a process's last 120 ms.
+- No limit of an existing scenario was relaxed. New scenarios with bodies of 64 KiB or more allow those the documented minute for their status.
+
+| New test | Promise |
+|---|---|
+| `LateRequests` | No late create, turn, cancel or delete revives a session or affects the next one with its ID. Duplicates go to all gateways while nodes and racks freeze for 0.15 to 6 s. All three scenarios fail on 45470ad, the second record's commit. |
+| `LargeLogs`, `LogAboveBudget` | 3 and 6, with logs and inputs of about a second's budget or more, idle sessions and a busy link |
+| `PeakLoad/scaled_by_64_short_logs` | 3 and 6 at scale 64, with at most 3,000 output tokens a stream |
+| `PeakLoad/long_contexts` | 3 and 6 with 2,400 contexts of 100,000 tokens. Logs and link have their full size; blocks have 16 bytes. |
+| `Partitions` | 1 to 4 under complete, one-way and partial cuts among nodes, gateways and etcd. Proxies hold bytes back; no packet is dropped. |
+| `SnapshotRestore`, `EmptyCoordinatorDisks` | A restore ends old sessions explicitly; a coordinator with an empty disk replaces itself |
+| `NextTurnPriority`, `WriteTimeout`, `IdleConnection`, `HTTPSAndRenewal`, `Dashboard`, `Bench`, `OpenAIOptions` | The remaining items of the first record's list |
+
+Still not checked: bytes on a real interface, full-size blocks at peak load, `restore_failed`, non-loopback addresses, replacing the CA, the dashboard in a browser, and the deployment files.
+
+### Mistake of the check
+
+Its "documented size" is the formula that capacity.md had when the tests were written: three times 0.91 *B* less the streams' traffic. After `busy_link` exceeded the budget below that size, the page was changed to say that logs may be forced from one such amount, less frame headers. The check noticed that only after the run.
+
+So the output labels excesses as undocumented that the page at 2934f2a does cover, and `scaled_by_64_short_logs` and `busy_link` are no longer below the size that it states. No scenario at scale 64 stays below it throughout. The first fault of both `PeakLoad` scenarios at that scale did, and caused no excess. The workloads were not shrunk after they had failed.

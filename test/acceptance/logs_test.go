@@ -10,7 +10,8 @@ import (
 )
 
 // logEstimate is the size of the logs that one survivor must send for its paused
-// streams, and the size above which docs/capacity.md lets them exceed the budget.
+// streams. limitBytes, the "documented size", is three seconds of what the streams
+// leave of the budget. docs/capacity.md permits forced logs from a third of it.
 type logEstimate struct {
 	faultTime            time.Time
 	logBytes, limitBytes float64

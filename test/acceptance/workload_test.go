@@ -92,7 +92,7 @@ func runLongStream(w *worker) { w.streamUntilStopped(w.generateInput(500), 500+w
 
 func runPeakStream(w *worker) { w.streamUntilStopped(w.generateInput(2000), 10000) }
 
-// runShortLogStream ends at 3,000 tokens, the documented size at scale 64.
+// runShortLogStream ends after 1,500 to 3,000 tokens.
 func runShortLogStream(w *worker) {
 	w.streamUntilStopped(w.generateInput(2000), 1500+w.random.IntN(1500))
 }
