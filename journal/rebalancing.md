@@ -53,6 +53,10 @@ Measured with `tandem bench --nodes 16 --racks 8 --streams 480 --prompt-tokens 2
 
 We did not find why two of the crashes miss 1.25. With all processes on 4 busy cores the ratios were 1.20 and 1.29, and 1.33 and 1.40 at half of that block size.
 
+## A starved node looks underloaded
+
+A node that keeps pausing loses its sessions, and so looks like a new node. `TestFalseSuspicion/cpu_starvation` failed once because a rebalance gave it a session back 2 s after its second suspicion; together with an unrelated stall that made 8 epochs, where 7 are allowed. A node with repeated false suspicions now gets no optional move for 30 s.
+
 ## What remains
 
 - At 2,000 nodes the busiest survivor of a rack has 10 to 13 sessions, against 7 in an even spread. The number of nodes in one rack that choose a given node is still random. Matching nodes by their index in the rack would fix it, but one loss would then change all partners of half a rack.

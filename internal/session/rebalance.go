@@ -29,7 +29,7 @@ func (h *Host) countBudgetBlocks(duration time.Duration) int {
 }
 
 func (h *Host) canReceiveSessions(p *peer) bool {
-	return p.IsReachable() && !p.Load.Has(wire.LoadDraining) && !p.IsQuarantined() && !h.isUnusable(p)
+	return p.IsReachable() && !p.Load.Has(wire.LoadDraining) && !p.IsQuarantined() && !p.IsFlapping() && !h.isUnusable(p)
 }
 
 // canRebalance reports whether r is a fully protected session that is generating.
