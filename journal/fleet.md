@@ -32,6 +32,22 @@ At ccb965d: 400 machines with 5 nodes each, 94 gateway machines, 300,048 connect
 
 The run was not repeated after the fixes: starting the machines and copying the program took 10 minutes, and we then left them idle for 7 more, which used up the machine time.
 
+## 200 and 1,120 nodes on hosts with spare CPU
+
+At 3ee5a97, with 4 nodes on 4 cores and about 2,200 streams on a gateway's 8 cores. The machine time did not allow 2,000 nodes at that density. docs/performance.md has the table.
+
+A rehearsal on 32 nodes chose the layout. Width 8 kept a host 35% busy and width 28 48%, with the tunnel's one thread at 53%, so we used 16. It also showed that **scaling the link down penalizes logs**, which do not shrink with the blocks. At 1/32, with 5,000-token contexts, each survivor of a rack resumed about 30 sessions a second and the rest waited for the next second, up to 2.4 s. Our wrong guess was a read that hung until its 2 s timeout. The real runs were scaled by 16.
+
+200 nodes met every goal except two of three crashes (166 and 160 ms). At 1,120:
+
+1. **Hosts half idle still gave gaps above 100 ms.** The longest gap of a second without faults had a median of 127 ms over the fleet and 82 ms at one gateway, where the generator itself stalled for 20 ms. The hypervisor took up to 20% of a host's CPU time. A crash's median pause was 82 to 110 ms, but its longest one, 168 to 254 ms, cannot be separated from that noise.
+2. **35 sessions failed over from healthy nodes**, 11 of them during the ramp. Each time one host suspected one other, and a single host accounts for 17. In the one case that we examined, the suspected host had no stall. That points to the path between two hosts; we did not capture packets.
+3. **The killed rack took 1.61 s.** Its 12,007 swaps were sent between 0.4 and 0.7 s, so reads now end with the election, and took 0.55 s at the median.
+4. **The frozen rack took 3.12 s.** Swaps were sent by 0.9 s, but few completed between 0.8 and 1.4 s. 99% were done at 2.0 s, and 68 on seven nodes took until 2.5 to 3.0 s. The hypervisor took more than a core from one of the two remaining coordinators, and the other had restarted 27 s before.
+5. One gateway host could not connect to any coordinator for 76 s after the start, and then worked.
+
+To explain 4, 1,200 directory clients on 10 hosts repeated that burst 12 times against three coordinator hosts. It took 0.87 to 1.31 s. Our guess was the gateways, which reread the record of every paused stream four times a second, but adding those reads to every other burst changed nothing. With coordinators limited to 2 processors it took 1.25 to 3.00 s. In the two worst bursts the new leader stepped down after 0.6 s with "quorum is not active", and a second election followed. That fits the gap and the lost writes in 4, but etcd's log was off in that run, so it is **unconfirmed and not fixed**. The candidates are an election timeout of 400 to 500 ms, which lengthens every leader loss, and a limit on the requests that a coordinator handles at once.
+
 ## Long runs
 
 - 96 streams on 6 nodes, random faults: 74 minutes, 537 faults, 177,000 tokens a stream, no failure, longest gap 838 ms. It was to last 90 minutes and ended with the machine time.
