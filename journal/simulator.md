@@ -90,11 +90,12 @@ At first, 3,000 random seeds missed all four fencing defects. They need two read
 - **Link budget, 12 seeds**, fixed as described in [log-transfer.md](log-transfer.md), such as 38319, 38761 and 55784. The five that we replayed reached 101 to 112%. In 55784 a turn's large input is resent after each lost frame without waiting for the budget. In 38319 a log that has waited a second is sent although another one is still in the window.
 - **"call hangs", seed 124436, fixed.** Two blocks were damaged in the owner's memory. The buddy remembers one wrong checksum to recognize a repetition, and the two displaced each other. It now tracks only one block at a time.
 
-Seeds that ran while fragments and permits were added found four more:
+Seeds that ran while fragments and permits were added found five more:
 
 | Seed | Symptom and cause | Fix |
 |---|---|---|
 | 167, 2087, 2679 | A create was written after its client's reply. These needed a new check. | [Permits](create-guard.md) |
 | 130578, 141054 | A forced log was repeated without bound on a path that lost frames. | No forcing there |
 | 184262 | A drained node exited before its last notice had arrived, and a peer reported it as crashed. | It waits 100 ms. |
+| 809197 | Owner and buddy were cut off from each other. The one that lost the swap never read the record again, and sent its log to the only candidate over and over, which starved a turn's input for 3 s. It was the one failure in a million seeds at 02253a7. | A candidate that refuses an outdated prepare sends the record. |
 | 335365 | With inexact rebuilds, an acknowledgement of replaced input blocks let a turn start, and the owner then pushed them all unpaced. | The first token waits for a later acknowledgement. |

@@ -73,6 +73,10 @@ func (h *Host) handlePrepare(from *peer, prepare *wire.Prepare) error {
 			reply.Accepted = h.acceptProposal(r, prepare, log)
 		}
 	}
+	// A proposer that has lost the swap, and cannot hear the winner, would try forever.
+	if r.record.Epoch > prepare.Base.Epoch {
+		from.Send(&wire.Notice{Record: r.record})
+	}
 	from.Send(&reply)
 	return nil
 }

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -18,8 +19,13 @@ const (
 // link would not produce. Package sim tests everything else.
 type candidateFixture struct {
 	Environment
-	host   *Host
-	sentAt map[wire.MemberID]wire.Instant
+	host       *Host
+	sentAt     map[wire.MemberID]wire.Instant
+	lastFrames map[wire.MemberID][]byte
+}
+
+func (f *candidateFixture) SendFrame(peer wire.MemberID, frame []byte) {
+	f.lastFrames[peer] = bytes.Clone(frame)
 }
 
 type sentMessage struct {
@@ -30,7 +36,7 @@ type sentMessage struct {
 func newCandidateFixture() *candidateFixture {
 	config := NewDefaultConfig()
 	config.Self.ID, config.MemoryBytes, config.Engine = candidateID, 1<<20, engine.Info{BlockSize: 16, TokensPerBlock: 16, ExactRebuild: true}
-	f := &candidateFixture{sentAt: map[wire.MemberID]wire.Instant{}}
+	f := &candidateFixture{sentAt: map[wire.MemberID]wire.Instant{}, lastFrames: map[wire.MemberID][]byte{}}
 	f.host = NewHost(config, f)
 	return f
 }
@@ -78,5 +84,21 @@ func TestCandidateStartsFromRecordedAttempt(t *testing.T) {
 				t.Fatalf("candidate has %+v, expected epoch 2 with %d events", sessions, recorded.Attempt)
 			}
 		})
+	}
+}
+
+func TestCandidateTellsLosingProposerOfRecord(t *testing.T) {
+	base := wire.Record{UID: 1, Epoch: 1, Owner: ownerID, Buddies: []wire.MemberID{buddyID}}
+	f, recorded := newCandidateFixture(), newRecord(2, ownerID, 5)
+	for _, sent := range []sentMessage{
+		newPrepareMessage(base, recorded), {ownerID, &wire.Notice{Record: recorded}}, newPrepareMessage(base, newRecord(2, buddyID, 9)),
+	} {
+		if err := f.receiveMessage(sent); err != nil {
+			t.Fatal(err)
+		}
+	}
+	f.host.links.Flush()
+	if notice := wire.EncodeMessage(nil, &wire.Notice{Record: recorded}); !bytes.Contains(f.lastFrames[buddyID], notice) {
+		t.Fatalf("the frame %x to the losing proposer lacks the notice %x", f.lastFrames[buddyID], notice)
 	}
 }
