@@ -47,6 +47,25 @@ The medians differ by 4 ms. The `baseline` tag's median was 55 ms and the final 
 but with different workloads, so the cost is probably between 4 and 12 ms. The cause of the 196 ms
 was not found, and no other kill came near it.
 
+## After the changes to logs and buddy selection
+
+Three alternating runs of `--fault kill,pause,drain --faults 6`, with the other flags of the
+pause series. Cells are the median (worst) of six pauses, in ms, and of three runs for CPU.
+
+| Commit | Crash | Freeze | Drain | CPU per token, µs |
+|---|---|---|---|---|
+| 4ffc8b8 | 67 (240) | 268 (429) | 40 (48) | 29.8 (33.7) |
+| 9854cb3 | 57 (99) | 264 (271) | 41 (50) | 29.4 (35.3) |
+
+The host was contended in the last round, which has both worst crashes. The cause of the 429 ms
+was not looked for. At 2934f2a, all 12 faults of the storm were back at the token rate within
+0.3 s; before, four took 6 to 12 s.
+
+That comparison used the default link and missed a regression. With
+`--block-size 4096 --link-gbps 0.625 --fault kill,pause --faults 6`, crashes had taken 71 (100) ms
+and freezes 282 (294). At 2934f2a they took 54, 513 and 589 ms, and 560, 752 and 606 ms. The likely
+cause is that a failover's logs are now paced within the budget; it was not isolated.
+
 ## What remains
 
 - Three clusters at once, on 10 cores each, had crash pauses of 74 to 106 ms. The goal of 100 ms
