@@ -65,6 +65,12 @@ That comparison used the default link and missed a regression. With
 `--block-size 4096 --link-gbps 0.625 --fault kill,pause --faults 6`, crashes had taken 71 (100) ms
 and freezes 282 (294). At 2934f2a they took 54, 513 and 589 ms, and 560, 752 and 606 ms. The likely
 cause is that a failover's logs are now paced within the budget; it was not isolated.
+Three alternating runs with `--faults 3` confirm it, median (worst):
+
+| Commit | First crash, ms | Freeze, ms | Second crash, ms | Then below the token rate, s | Then full protection, s |
+|---|---|---|---|---|---|
+| 4ffc8b8 | 65 (76) | 314 (317) | 93 (100) | 10.1 (10.4) | 6.5 (6.6) |
+| ecc9266 | 54 (57) | 540 (582) | 482 (500) | 0.7 (0.8) | 3.3 (3.5) |
 
 ## What remains
 
