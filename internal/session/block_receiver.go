@@ -92,7 +92,7 @@ func (h *Host) requestBlocks() wire.Instant {
 		}
 		outstandingCount -= receiver.countOutstanding()
 		for receiver.countOutstanding() < window {
-			r, isRepair := receiver.selectPull(source, h.now)
+			r, isRepair := receiver.selectPull(source, h.now, h.budget.optional.GetDelay(h.now) == 0)
 			if r == nil {
 				break
 			}
@@ -127,10 +127,10 @@ func (r *replica) getPullRange(isRepair bool) (cursor *int, end int) {
 
 // selectPull alternates between repair and input. Repair takes running sessions
 // first; input takes turns between the oldest and the shortest.
-func (b *blockReceiver) selectPull(source *peer, now wire.Instant) (selected *replica, isRepair bool) {
+func (b *blockReceiver) selectPull(source *peer, now wire.Instant, allowsOptional bool) (selected *replica, isRepair bool) {
 	var input, repair *replica
 	for _, r := range b.pulling {
-		if !r.lacksBlocksFrom(source) || r.following.ownerRebuilding {
+		if !r.lacksBlocksFrom(source) || r.following.ownerRebuilding || r.following.isOptional() && !allowsOptional {
 			continue
 		}
 		if cursor, end := r.getPullRange(true); *cursor < end && now >= r.following.pull.repairAt &&
@@ -159,7 +159,9 @@ func (h *Host) requestBlockRange(r *replica, isRepair bool, limit int) {
 	if receiver.issuedTicket == receiver.receivedTicket {
 		receiver.heardAt, receiver.progressAt = h.getRunTime(), h.getRunTime()
 	}
-	receiver.requestCount++
+	if receiver.requestCount++; f.isOptional() {
+		h.budget.optional.Charge(h.now, request.Count*h.config.Engine.BlockSize)
+	}
 	receiver.issuedTicket += uint64(request.Count)
 	request.Ticket, f.pull.lastTicket = receiver.issuedTicket, receiver.issuedTicket
 	f.owner.Send(&request)

@@ -20,6 +20,9 @@ const (
 	minPacedShare = 0.1
 	// minUnpacedShare stands in for the streams' share if they have no token rate.
 	minUnpacedShare = 0.25
+	// optionalShare is the part of what the streams leave that optional copies take.
+	// The rest lets a failover's logs pass at once.
+	optionalShare = 0.5
 	// admittedShare bounds the steady traffic of the admitted streams.
 	admittedShare = 0.75
 	// liveShare and liveBurstShare bound generation where admission does not.
@@ -48,6 +51,8 @@ type budget struct {
 	// may take liveReceivedRate bytes a second, and peakReceivedRate to catch up.
 	liveSent                           pacer.Bucket
 	liveReceivedRate, peakReceivedRate float64
+	// optional paces the received copies that only improve placement.
+	optional pacer.Bucket
 	// tokenBytes is the traffic of one token to one buddy.
 	tokenBytes int
 	// streamCount is the number of streams that one direction carries.
@@ -86,7 +91,7 @@ func newBudget(config *Config) budget {
 		shortRequests: pacer.NewBucket(rate*shortRequestShare, 0),
 	}
 	return budget{
-		sent: meter{Bucket: paced, logMeter: logs}, received: meter{Bucket: paced, logMeter: logs}, liveSent: live,
+		sent: meter{Bucket: paced, logMeter: logs}, received: meter{Bucket: paced, logMeter: logs}, liveSent: live, optional: paced,
 		liveReceivedRate: rate * liveShare, peakReceivedRate: rate * pacedShare,
 		tokenBytes: info.BlockSize/info.TokensPerBlock + tokenOverhead, streamCount: math.MaxInt32,
 		windowBlocks: int(min(rate*windowShare, maxWindowBytes)) / max(info.BlockSize, 1024),

@@ -63,5 +63,6 @@ func (h *Host) tickBudget() {
 		unpacedBlocks = max(unpacedBlocks, ownerCount) + ownerCount
 	}
 	b.liveReceivedRate = setRates(&b.received, &b.receivedPhases, h.totals.backed.streams, unpacedBlocks)
+	b.optional.SetRate(h.now, optionalShare*max(pacedShare*limit-float64(b.received.claimedBytes), minPacedShare*limit))
 	b.peakReceivedRate = max(fullShare*limit-float64(unpacedBlocks*h.config.Engine.BlockSize), b.liveReceivedRate*pacedShare/liveShare)
 }

@@ -38,6 +38,11 @@ type following struct {
 	reservation reservation
 }
 
+// isOptional reports whether the node copies the session only to improve placement.
+func (f *following) isOptional() bool {
+	return f.learnerAttempt != 0 && f.learnerPriority != wire.PriorityRepair
+}
+
 // startFollowing makes the node a buddy, or a learner, of r.record's owner.
 func (h *Host) startFollowing(r *replica, learnerAttempt uint64) {
 	f := &following{
