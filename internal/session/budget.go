@@ -20,9 +20,9 @@ const (
 	minPacedShare = 0.1
 	// minUnpacedShare stands in for the streams' share if they have no token rate.
 	minUnpacedShare = 0.25
-	// optionalShare is the part of what the streams leave that optional copies take.
-	// The rest lets a failover's logs pass at once.
-	optionalShare = 0.5
+	// Optional copies leave room for a failover's logs, but get at least
+	// minOptionalShare of what the streams leave.
+	minOptionalShare = 0.5
 	// admittedShare bounds the steady traffic of the admitted streams.
 	admittedShare = 0.75
 	// liveShare and liveBurstShare bound generation where admission does not.
@@ -63,6 +63,8 @@ type budget struct {
 	offerSize, fragmentSize int
 	// sentPhases and receivedPhases are counted anew at each tick.
 	sentPhases, receivedPhases phaseHistogram
+	// runningLogBytes sums the logs of the runningCount turns that were counted.
+	runningLogBytes, runningCount int
 }
 
 // meter measures one direction.

@@ -28,6 +28,7 @@ func (p *phaseHistogram) computeBurst(speedup float64) float64 {
 func (h *Host) countPhase(r *replica) {
 	b := &h.budget
 	phase := r.log.contextTokens * len(b.sentPhases) / h.config.Engine.TokensPerBlock % len(b.sentPhases)
+	b.runningLogBytes, b.runningCount = b.runningLogBytes+len(r.log.data), b.runningCount+1
 	if r.owner != nil {
 		b.sentPhases[phase] += len(r.record.Buddies)
 	} else {
@@ -63,6 +64,6 @@ func (h *Host) tickBudget() {
 		unpacedBlocks = max(unpacedBlocks, ownerCount) + ownerCount
 	}
 	b.liveReceivedRate = setRates(&b.received, &b.receivedPhases, h.totals.backed.streams, unpacedBlocks)
-	b.optional.SetRate(h.now, optionalShare*max(pacedShare*limit-float64(b.received.claimedBytes), minPacedShare*limit))
+	h.setOptionalRate()
 	b.peakReceivedRate = max(fullShare*limit-float64(unpacedBlocks*h.config.Engine.BlockSize), b.liveReceivedRate*pacedShare/liveShare)
 }

@@ -115,3 +115,13 @@ func (h *Host) estimateLogCapacity(duration time.Duration) int {
 	m := &h.budget.sent
 	return (int(fullShare*h.config.GetLinkBudget()) - m.claimedBytes) * (1 + int(duration/windowPeriod))
 }
+
+// setOptionalRate keeps room in each second for as many logs as the node has slots.
+// A new node gets most of the optional copies, and most of the next failure's logs.
+func (h *Host) setOptionalRate() {
+	b, limit := &h.budget, h.config.GetLinkBudget()
+	spare := max(pacedShare*limit-float64(b.received.claimedBytes), minPacedShare*limit)
+	logBytes := float64(b.runningLogBytes) / float64(max(b.runningCount, 1)) * float64(h.config.MaxStreams)
+	b.optional.SetRate(h.now, max(spare-logBytes, minOptionalShare*spare))
+	b.runningLogBytes, b.runningCount = 0, 0
+}
