@@ -121,7 +121,11 @@ func (h *Host) estimateLogCapacity(duration time.Duration) int {
 func (h *Host) setOptionalRate() {
 	b, limit := &h.budget, h.config.GetLinkBudget()
 	spare := max(pacedShare*limit-float64(b.received.claimedBytes), minPacedShare*limit)
-	logBytes := float64(b.runningLogBytes) / float64(max(b.runningCount, 1)) * float64(h.config.MaxStreams)
-	b.optional.SetRate(h.now, max(spare-logBytes, minOptionalShare*spare))
+	slotBytes := b.runningLogBytes / max(b.runningCount, 1)
+	// A log that needs a grant also needs room for its stream.
+	if slotBytes >= b.offerSize/2 {
+		slotBytes += int(float64(b.tokenBytes) * h.config.TokenRate)
+	}
+	b.optional.SetRate(h.now, max(spare-float64(slotBytes)*float64(h.config.MaxStreams), minOptionalShare*spare))
 	b.runningLogBytes, b.runningCount = 0, 0
 }
