@@ -72,6 +72,17 @@ Three alternating runs with `--faults 3` confirm it, median (worst):
 | 4ffc8b8 | 65 (76) | 314 (317) | 93 (100) | 10.1 (10.4) | 6.5 (6.6) |
 | ecc9266 | 54 (57) | 540 (582) | 482 (500) | 0.7 (0.8) | 3.3 (3.5) |
 
+The cause was the new rebalancing. Its copies filled a restarted node's budget, and the next
+failure's logs, most of which go to that node, had to wait for room.
+
+| Optional copies may take | Freeze, ms | Second crash, ms | A returning rack gets its share in time (simulated) |
+|---|---|---|---|
+| All that the streams leave (three alternating runs) | 536 (583) | 471 (483) | Yes |
+| Half of it (the same series) | 261 (264) | 77 (78) | No |
+| All but room for one log for each slot (one run) | 537 | 398 | Yes |
+| All but room for one log and its stream for each slot (one run) | 258 | 81 | No |
+| The streams' room only once logs are large enough to need grants (one run; chosen) | 268 | 84 | Yes |
+
 ## What remains
 
 - Three clusters at once, on 10 cores each, had crash pauses of 74 to 106 ms. The goal of 100 ms

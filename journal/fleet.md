@@ -52,5 +52,7 @@ To explain 4, 1,200 directory clients on 10 hosts repeated that burst 12 times a
 
 - 96 streams on 6 nodes, random faults: 74 minutes, 537 faults, 177,000 tokens a stream, no failure, longest gap 838 ms. It was to last 90 minutes and ended with the machine time.
 - A second run, sampled for 52 minutes: goroutines, descriptors, the gateway (32 MiB) and the coordinator (50 MiB) stayed flat. The nodes' heap grew by about 35 bytes for each token and copy. That is the log, which a resume from any offset needs, so memory beyond the blocks is *not* flat. It is 1% of 64 KiB blocks (computed).
+- The first attempt at the whole 90 minutes, at 4ffc8b8, failed its 3 s limit with a pause of 6.45 s. We had confined it to 2 cores and then started the second attempt on them too; its five worst pauses all came after that. Every token verified.
+- The second attempt, at 48ed6a1 on 4 cores: 91 minutes, 634 faults, 216,388 tokens a stream on average, longest pause 1.03 s. Late in the run a crash paused streams for up to a second, probably because those few cores then had to move and index logs of 2.6 MB.
 - A series with 100,000-token contexts lost 10 sessions at its 35th fault. We had given 8 nodes `--memory 8G` each on a 32 GiB machine, and the kernel killed one for lack of memory. Returning memory slowly makes such overcommitment fail sooner.
 - False failovers in 30 minutes of continuous kills on an 8-core machine: none at 71% CPU (278 kills), 33 sessions at 75% (375 kills) and 147 at 84% (290 kills). Each run had a different commit, and only the first predates the `GOMAXPROCS` that follows the load, so we cannot tell the load's effect from that change's. [false-suspicion.md](false-suspicion.md) has the cause.

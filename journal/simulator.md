@@ -53,9 +53,11 @@ Eight other kinds of failure were mistakes of the checks, such as counting lost 
 
 Seeds 200,000 to 1,199,999 ran in 40 slices while the last fixes landed: 97 simulated days, 2.7 million faults, 2.9 million reconfigurations and 411 million delivered events. Eleven seeds failed, all before commit a5d852f; each cause is in the table or was a mistake of a check. The last 300,000 ran on that commit and passed. So this is a million seeds in all, not a million on one commit. The worst defect, the revived session, appeared once in the 180,000 seeds before them.
 
+A later million, seeds 0 to 999,999, ran on one commit, 30423f5, and passed: 98 simulated days, 2.7 million faults, 2.8 million reconfigurations and 408 million delivered events, in 10 minutes on 28 cores.
+
 ## Mutations
 
-`.ci/run mutation` compiles 27 defects in through `go test -overlay` and requires a failure for each (about a minute). The number is the seed that failed first.
+`.ci/run mutation` compiles 29 defects in through `go test -overlay` and requires a failure for each (about a minute). The number is the seed that failed first.
 
 | Rule | Defect | Detected as |
 |---|---|---|
