@@ -55,8 +55,10 @@ type Peer[State any] struct {
 
 	table *Table[State]
 	// outbox is empty, or has room for a header and then the next frame's messages.
-	outbox []byte
-	queued bool
+	outbox  []byte
+	queued  bool
+	encoder wire.DeltaEncoder
+	decoder wire.DeltaDecoder
 
 	// Frame sequence numbers; see wire.Header.
 	sentAt, receivedAt, echo, lossAt, handledLossAt wire.Instant
@@ -80,7 +82,7 @@ type Peer[State any] struct {
 
 // Send adds message to the next frame. It does not retain message.
 func (p *Peer[State]) Send(message wire.Message) {
-	p.outbox = wire.EncodeMessage(p.getOutbox(), message)
+	p.outbox = p.encoder.EncodeMessage(p.getOutbox(), message)
 	if len(p.outbox) >= frameSplitSize {
 		p.table.sendFrame(p)
 		return

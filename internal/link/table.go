@@ -20,6 +20,9 @@ const (
 	// frameSplitSize is the amount of messages that is sent without waiting for
 	// Flush, and the largest buffer that a Table keeps for reuse.
 	frameSplitSize = 64 << 10
+	// slotResetInterval is the period at which the slots of wire.DeltaEncoder are
+	// freed, including those of sessions that have ended or moved.
+	slotResetInterval = 5 * time.Second
 )
 
 // Handler receives a Table's results.
@@ -47,6 +50,7 @@ type Table[State any] struct {
 
 	falseSuspicionCount int
 	falseSuspicionAt    wire.Instant
+	slotResets          Schedule
 
 	now, runTime        wire.Instant
 	header              [wire.MaxHeaderSize]byte
@@ -120,7 +124,7 @@ func (t *Table[State]) HandleFrame(from wire.MemberID, frame []byte) error {
 }
 
 func (t *Table[State]) readFrame(reader *wire.FrameReader, peer, relay *Peer[State], frame []byte) error {
-	header, err := reader.ReadHeader(frame)
+	header, err := reader.ReadHeader(frame, &peer.decoder)
 	if err != nil {
 		return err
 	}
@@ -136,6 +140,16 @@ func (t *Table[State]) readFrame(reader *wire.FrameReader, peer, relay *Peer[Sta
 		return nil
 	}
 	t.applyHeader(peer, &header)
+	if err = t.readMessages(reader, peer, relay); err != nil {
+		// The rest of the frame is lost, and later deltas depend on it.
+		peer.lossAt = header.SentAt
+		peer.ScheduleFrame()
+		t.handler.HandleLoss(peer)
+	}
+	return err
+}
+
+func (t *Table[State]) readMessages(reader *wire.FrameReader, peer, relay *Peer[State]) error {
 	for {
 		message, err := reader.ReadMessage()
 		if message == nil || err != nil {
@@ -163,6 +177,9 @@ func (t *Table[State]) applyHeader(peer *Peer[State], header *wire.Header) {
 	if lostIncoming {
 		peer.lossAt = header.SentAt
 	}
+	if lostOutgoing {
+		peer.encoder.Reset()
+	}
 	if header.Ping || lostIncoming {
 		peer.ScheduleFrame()
 	}
@@ -189,7 +206,11 @@ func (t *Table[State]) Tick() {
 	if t.runTime-t.falseSuspicionAt > sharedBackoffDuration {
 		t.falseSuspicionCount = 0
 	}
+	freesSlots := t.slotResets.Advance(t.runTime, slotResetInterval)
 	for _, peer := range t.peers {
+		if freesSlots {
+			peer.encoder.Reset()
+		}
 		peer.policy, peer.nextPolicy = peer.nextPolicy, Policy{}
 		if peer.policy.Timeout == 0 {
 			peer.firstPingAt = 0

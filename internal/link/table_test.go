@@ -11,6 +11,9 @@ import (
 
 var testPolicy = Policy{PingInterval: 50 * time.Millisecond, Timeout: 200 * time.Millisecond}
 
+// rejectedIndex is the Ack.Index for which a testMember returns an error.
+const rejectedIndex = 99
+
 type packet struct {
 	from, to wire.MemberID
 	frame    []byte
@@ -20,7 +23,7 @@ type packet struct {
 type testMember struct {
 	*Table[struct{}]
 	cluster                   *testCluster
-	epochs                    []uint64
+	epochs, ackIndices        []uint64
 	lossCount, suspicionCount int
 	disconnected              []wire.MemberID
 	// receivesBytes is the result of IsSending.
@@ -32,7 +35,14 @@ func (m *testMember) SendFrame(to wire.MemberID, frame []byte) {
 }
 
 func (m *testMember) HandleMessage(_ *Peer[struct{}], message wire.Message) error {
-	m.epochs = append(m.epochs, message.(*wire.Reject).Epoch)
+	switch ack, isAck := message.(*wire.Ack); {
+	case !isAck:
+		m.epochs = append(m.epochs, message.(*wire.Reject).Epoch)
+	case ack.Index == rejectedIndex:
+		return wire.ErrMalformed
+	default:
+		m.ackIndices = append(m.ackIndices, ack.Index)
+	}
 	return nil
 }
 func (m *testMember) Disconnect(id wire.MemberID)                      { m.disconnected = append(m.disconnected, id) }
@@ -212,5 +222,47 @@ func TestOnlyShortSilencesExtendTimeout(t *testing.T) {
 		if peer.IsFlapping() != expected {
 			t.Errorf("IsFlapping is %t after two silences of %v", !expected, silence)
 		}
+	}
+}
+
+func TestDeltasResumeOnceLossIsReported(t *testing.T) {
+	for _, cause := range []string{"lost frame", "rejected message"} {
+		c, sender, receiver, _ := newTestCluster(t)
+		sendAcks := func(indices ...uint64) {
+			for _, index := range indices {
+				sender.GetPeer(receiver.self).Send(&wire.Ack{UID: 1, Index: index})
+			}
+			sender.Flush()
+		}
+		sendAcks(1, 2)
+		c.deliverPackets()
+		sendAcks(rejectedIndex, 3)
+		if cause == "rejected message" && receiver.HandleFrame(sender.self, c.packets[0].frame) == nil {
+			t.Fatal("HandleFrame did not return the handler's error")
+		}
+		c.packets = nil
+		sendAcks(4)
+		c.deliverPackets()
+		sendAcks(5, 6)
+		c.deliverPackets()
+		if !slices.Equal(receiver.ackIndices, []uint64{1, 2, 5, 6}) || sender.lossCount != 1 || receiver.lossCount != 1 {
+			t.Errorf("%s: received %v, with %d and %d reported losses", cause, receiver.ackIndices, sender.lossCount, receiver.lossCount)
+		}
+	}
+}
+
+func TestSlotsAreFreedPeriodically(t *testing.T) {
+	c, sender, receiver, _ := newTestCluster(t)
+	measureFrame := func() int {
+		sender.GetPeer(receiver.self).Send(&wire.Ack{UID: 1})
+		sender.Flush()
+		defer c.deliverPackets()
+		return len(c.packets[0].frame)
+	}
+	c.runFor(time.Second, func() { measureFrame() })
+	deltaSize := measureFrame()
+	c.runFor(slotResetInterval, func() {})
+	if size := measureFrame(); size < deltaSize+8 {
+		t.Fatalf("frame has %d bytes, expected the %d of a delta and a UID", size, deltaSize)
 	}
 }

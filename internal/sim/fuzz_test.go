@@ -39,14 +39,14 @@ func (uncheckedClient) HandleBacklog()                {}
 
 // runTampered runs a cluster with faults, in which alter replaces some frames and
 // some block headers get an extreme value.
-func runTampered(t *testing.T, seed uint64, alter func(w *world, frame []byte) []byte) {
+func runTampered(t *testing.T, seed uint64, alter func(w *world, frame []byte, deltas *wire.DeltaDecoder) []byte) {
 	w := newWorld(seed, nil)
 	w.mode = modeMultiple
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	result := w.execute(func() {
 		w.startCluster()
-		w.network.alterFrame = func(frame []byte) []byte { return alter(w, frame) }
+		w.network.alterFrame = func(frame []byte, deltas *wire.DeltaDecoder) []byte { return alter(w, frame, deltas) }
 		w.network.alterHeader = func(header *wire.BlockHeader) { w.alterSometimes(header, 0.02) }
 		for _, key := range []string{"a", "b", "c", "d"} {
 			client := uncheckedClient{w, key}
@@ -110,12 +110,12 @@ func FuzzMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		var reader wire.FrameReader
 		var earlier [][]byte
-		runTampered(t, seed, func(w *world, frame []byte) []byte {
-			header, err := reader.ReadHeader(frame)
+		runTampered(t, seed, func(w *world, frame []byte, deltas *wire.DeltaDecoder) []byte {
+			header, err := reader.ReadHeader(frame, new(wire.DeltaDecoder))
 			requireNoError(err)
 			w.alterSometimes(&header, 0.002)
 			altered := header.Encode(nil)
-			w.visitMessages(&reader, frame, func(message wire.Message) {
+			w.visitMessages(&reader, frame, deltas, func(message wire.Message) {
 				probability := 0.1
 				switch message.(type) {
 				case *wire.Append, *wire.Ack, *wire.Events:
@@ -144,8 +144,9 @@ func FuzzFrames(f *testing.F) {
 	f.Add(uint8(4), wire.EncodeMessage(nil, &wire.Offer{ID: 1, Size: math.MaxUint32, Urgency: wire.UrgencyPaused}))
 	f.Add(uint8(6), wire.EncodeMessage(nil, &wire.Fragment{IsLast: true, Data: wire.EncodeMessage(nil, &wire.Fragment{IsLast: true})}))
 	f.Add(uint8(5), wire.EncodeMessage(nil, &wire.Grant{}))
+	f.Add(uint8(7), []byte{0xa1, 0, 0xff, 0x7f, 0, 0, 0xe1, 0, 0xff, 0x7f}) // deltas of an Append and an Ack
 	f.Fuzz(func(t *testing.T, seed uint8, data []byte) {
-		runTampered(t, uint64(seed), func(w *world, frame []byte) []byte {
+		runTampered(t, uint64(seed), func(w *world, frame []byte, _ *wire.DeltaDecoder) []byte {
 			if w.drawBool(0.99) {
 				return frame
 			}

@@ -34,7 +34,7 @@ func (w *world) startGateway(index int) {
 // not receive, and passes frame to the Router.
 func (g *gateway) HandleFrame(now wire.Instant, from wire.MemberID, frame []byte) error {
 	if !g.world.isTampered() {
-		g.world.visitMessages(&g.reader, frame, g.noteEpoch)
+		g.world.visitMessages(&g.reader, frame, new(wire.DeltaDecoder), g.noteEpoch)
 	}
 	return g.Router.HandleFrame(now, from, frame)
 }
@@ -42,7 +42,7 @@ func (g *gateway) HandleFrame(now wire.Instant, from wire.MemberID, frame []byte
 func (g *gateway) noteEpoch(message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Relay:
-		g.world.visitMessages(new(wire.FrameReader), message.Frame, g.noteEpoch)
+		g.world.visitMessages(new(wire.FrameReader), message.Frame, new(wire.DeltaDecoder), g.noteEpoch)
 	case *wire.Events:
 		if call := g.calls[message.CallID]; call != nil {
 			call.frameEpoch = message.Epoch

@@ -47,7 +47,7 @@ type network struct {
 	// forcedUntil is the time until which a forced log may exceed the link budget.
 	forcedUntil time.Duration
 	// Fuzz tests set alterFrame and alterHeader.
-	alterFrame  func(frame []byte) []byte
+	alterFrame  func(frame []byte, deltas *wire.DeltaDecoder) []byte
 	alterHeader func(header *wire.BlockHeader)
 }
 
@@ -137,14 +137,16 @@ func (p *process) redial(c *connection) {
 // SendFrame implements link.Network.
 func (p *process) SendFrame(id wire.MemberID, frame []byte) {
 	w := p.world
-	frame = bytes.Clone(frame)
+	if frame = bytes.Clone(frame); p.sentDeltas[id] == nil {
+		p.sentDeltas[id] = new(wire.DeltaDecoder)
+	}
 	// A gateway's requests are not replication, also when a node relays them. Small
 	// ones are counted nevertheless.
 	exemptSize := 0
 	if w.isTampered() {
-		frame = w.network.alterFrame(frame)
+		frame = w.network.alterFrame(frame, p.sentDeltas[id])
 	} else {
-		w.visitMessages(&w.network.reader, frame, func(message wire.Message) {
+		w.visitMessages(&w.network.reader, frame, p.sentDeltas[id], func(message wire.Message) {
 			w.observeMessage(p, w.processes[id], message)
 			if relay, isRelay := message.(*wire.Relay); isRelay && w.maxPadding > 0 {
 				exemptSize += len(relay.Frame)
@@ -168,8 +170,8 @@ func (p *process) IsSending(id wire.MemberID, period time.Duration) bool {
 // Disconnect implements link.Network.
 func (p *process) Disconnect(id wire.MemberID) { delete(p.connections, id) }
 
-func (w *world) visitMessages(reader *wire.FrameReader, frame []byte, visit func(wire.Message)) {
-	_, err := reader.ReadHeader(frame)
+func (w *world) visitMessages(reader *wire.FrameReader, frame []byte, deltas *wire.DeltaDecoder, visit func(wire.Message)) {
+	_, err := reader.ReadHeader(frame, deltas)
 	for err == nil {
 		var message wire.Message
 		if message, err = reader.ReadMessage(); message == nil {

@@ -41,6 +41,8 @@ type process struct {
 	lease       lease
 	// fragments joins what the process has sent to each peer, for the checks.
 	fragments map[*process]*wire.Assembler
+	// sentDeltas decodes every frame that the process sends to each peer, lost or not.
+	sentDeltas map[wire.MemberID]*wire.DeltaDecoder
 }
 
 // input is a call into the state machine. Inputs from one source stay in order.
@@ -57,6 +59,7 @@ func (w *world) newProcess(member wire.Member) *process {
 	member.ID = wire.MemberID(w.drawInt(1, 9)*1000 + len(w.processes))
 	p := &process{
 		world: w, member: member, connections: map[wire.MemberID]*connection{}, fragments: map[*process]*wire.Assembler{},
+		sentDeltas:  map[wire.MemberID]*wire.DeltaDecoder{},
 		clockOffset: 1000*time.Hour + w.drawOffset(time.Hour), clockRate: 0.98 + 0.04*w.random.Float64(),
 	}
 	w.processes[member.ID] = p

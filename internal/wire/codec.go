@@ -57,9 +57,10 @@ func (d *decoder) readUvarint() uint64 {
 	return value
 }
 
-// readInt reads a count or an index. The bound keeps sums from overflowing.
-func (d *decoder) readInt() int {
-	value := d.readUvarint()
+func (d *decoder) readInt() int { return d.toInt(d.readUvarint()) }
+
+// toInt converts a count or an index. The bound keeps sums from overflowing.
+func (d *decoder) toInt(value uint64) int {
 	if value > math.MaxInt32 {
 		d.markMalformed()
 		return 0
@@ -110,11 +111,14 @@ func appendBytes[T []byte | string](buffer []byte, value T) []byte {
 	return append(appendInt(buffer, len(value)), value...)
 }
 
-func appendBool(buffer []byte, value bool) []byte {
-	if value {
-		return append(buffer, 1)
+func appendBool(buffer []byte, value bool) []byte { return append(buffer, getFlag(value, 1)) }
+
+// getFlag returns flag if isSet, or else 0.
+func getFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
 	}
-	return append(buffer, 0)
+	return 0
 }
 
 func appendUint64[T ~uint64](buffer []byte, value T) []byte {

@@ -37,7 +37,7 @@ func (a *Assembler) AddFragment(fragment *Fragment) (Message, error) {
 	}
 	reader := FrameReader{decoder: decoder{data: a.data}}
 	a.data = nil
-	message, err := reader.ReadMessage()
+	message, err := reader.readFullMessage(kind(reader.decoder.readByte()))
 	if err != nil {
 		return nil, err
 	}

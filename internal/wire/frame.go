@@ -85,20 +85,41 @@ type Load struct {
 // Has reports whether flag is set.
 func (l *Load) Has(flag LoadFlags) bool { return l.Flags&flag != 0 }
 
+// The flags in the first byte of an encoded Header. Without lossFlag, LossAt is 0.
+const (
+	pingFlag = 1 << iota
+	hearsDirectFlag
+	lossFlag
+)
+
 // MaxHeaderSize bounds the encoding of a Header.
 const MaxHeaderSize = 9*binary.MaxVarintLen64 + 3
 
 // Encode appends the header to buffer.
 func (h *Header) Encode(buffer []byte) []byte {
-	for _, instant := range [...]Instant{h.SentAt, h.SentAt - h.Previous, h.Echo, h.LossAt} {
+	buffer = append(buffer, getFlag(h.Ping, pingFlag)|getFlag(h.HearsDirect, hearsDirectFlag)|getFlag(h.LossAt != 0, lossFlag))
+	for _, instant := range [...]Instant{h.SentAt, h.SentAt - h.Previous, h.Echo} {
 		buffer = binary.AppendUvarint(buffer, uint64(instant))
 	}
-	buffer = appendBool(appendBool(buffer, h.Ping), h.HearsDirect)
+	if h.LossAt != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(h.LossAt))
+	}
 	buffer = append(binary.AppendUvarint(buffer, h.BlockEcho), byte(h.Load.Flags))
 	for _, count := range [...]int{h.Load.Generating, h.Load.Backed, h.Load.FreeSlots, h.Load.FreeBlocks, h.Load.MissingBlocks, h.Load.SharedBlocks} {
 		buffer = appendInt(buffer, count)
 	}
 	return buffer
+}
+
+func (d *decoder) readHeader() Header {
+	flags, sentAt := d.readByte(), d.readInstant()
+	h := Header{SentAt: sentAt, Previous: sentAt - d.readInstant(), Echo: d.readInstant(), Ping: flags&pingFlag != 0, HearsDirect: flags&hearsDirectFlag != 0}
+	if flags&lossFlag != 0 {
+		h.LossAt = d.readInstant()
+	}
+	h.BlockEcho = d.readUvarint()
+	h.Load = Load{LoadFlags(d.readByte()), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readInt()}
+	return h
 }
 
 func (d *decoder) readInstant() Instant { return Instant(d.readUvarint() & math.MaxInt64) }
@@ -129,7 +150,7 @@ var cborDecoder = func() cbor.DecMode {
 	return mode
 }()
 
-// EncodeMessage appends message to buffer.
+// EncodeMessage appends the full encoding of message to buffer.
 func EncodeMessage(buffer []byte, message Message) []byte {
 	buffer = append(buffer, byte(message.getKind()))
 	if packed, isPacked := message.(packedMessage); isPacked {
@@ -145,36 +166,69 @@ func EncodeMessage(buffer []byte, message Message) []byte {
 // FrameReader decodes frames. The zero value is ready for ReadHeader.
 type FrameReader struct {
 	decoder decoder
+	deltas  *DeltaDecoder
 	packed  [kindRelay + 1]packedMessage
 }
 
-// ReadHeader starts to decode frame.
-func (r *FrameReader) ReadHeader(frame []byte) (Header, error) {
-	r.decoder = decoder{data: frame}
-	d := &r.decoder
-	sentAt := d.readInstant()
-	header := Header{
-		sentAt, sentAt - d.readInstant(), d.readInstant(), d.readInstant(), d.readBool(), d.readBool(), d.readUvarint(),
-		Load{LoadFlags(d.readByte()), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readInt()},
+// ReadHeader starts to decode frame. deltas is the same for all frames from one
+// member to another, whatever their path.
+func (r *FrameReader) ReadHeader(frame []byte, deltas *DeltaDecoder) (Header, error) {
+	r.decoder, r.deltas = decoder{data: frame}, deltas
+	header := r.decoder.readHeader()
+	if r.decoder.failed || !deltas.startFrame(&header) {
+		r.deltas = new(DeltaDecoder) // a late frame must neither use nor change the slots
 	}
-	return header, d.getError()
+	return header, r.decoder.getError()
 }
 
-// ReadMessage returns the frame's next message, or nil after the last. An
-// Append, Ack, Events, BlockRequest, Fragment or Relay aliases the frame and is
-// valid until the next call; the caller may keep any other message.
+// ReadMessage returns the frame's next message, or nil after the last. It skips
+// the deltas that depend on a lost frame. An Append, Ack, Events, BlockRequest,
+// Fragment or Relay aliases the frame and is valid until the next call; the caller
+// may keep any other message.
 func (r *FrameReader) ReadMessage() (Message, error) {
 	d := &r.decoder
-	if len(d.data) == 0 {
-		return nil, nil
-	}
-	messageKind := kind(d.readByte())
-	if messageKind >= kindAppend && messageKind <= kindRelay {
-		if r.packed[messageKind] == nil {
-			r.packed[messageKind] = newMessage(messageKind).(packedMessage)
+	for len(d.data) > 0 {
+		switch tag := d.readByte(); {
+		case tag == bindingTag:
+			return r.readBinding()
+		case tag&deltaBit == 0:
+			return r.readFullMessage(kind(tag))
+		case tag&ackBit != 0:
+			if ack := r.getPackedMessage(kindAck).(*Ack); r.deltas.decodeAck(d, tag, ack) {
+				return ack, d.getError()
+			}
+		default:
+			if message := r.getPackedMessage(kindAppend).(*Append); r.deltas.decodeAppend(d, tag, message) {
+				return message, d.getError()
+			}
 		}
-		r.packed[messageKind].decode(d)
-		return r.packed[messageKind], d.getError()
+	}
+	r.deltas.isComplete = !d.failed
+	return nil, d.getError()
+}
+
+func (r *FrameReader) readBinding() (Message, error) {
+	index := r.decoder.readInt()
+	message, err := r.readFullMessage(kind(r.decoder.readByte()))
+	if err == nil && !r.deltas.bindSlot(index, message) {
+		return nil, fmt.Errorf("binding of slot %d to %T: %w", index, message, ErrMalformed)
+	}
+	return message, err
+}
+
+func (r *FrameReader) getPackedMessage(messageKind kind) packedMessage {
+	if r.packed[messageKind] == nil {
+		r.packed[messageKind] = newMessage(messageKind).(packedMessage)
+	}
+	return r.packed[messageKind]
+}
+
+func (r *FrameReader) readFullMessage(messageKind kind) (Message, error) {
+	d := &r.decoder
+	if messageKind >= kindAppend && messageKind <= kindRelay {
+		message := r.getPackedMessage(messageKind)
+		message.decode(d)
+		return message, d.getError()
 	}
 	message := newMessage(messageKind)
 	if message == nil {

@@ -50,7 +50,7 @@ func fillValue(value reflect.Value, random *rand.Rand) {
 
 func decodeMessage(frame []byte) (Header, Message, error) {
 	var reader FrameReader
-	header, err := reader.ReadHeader(frame)
+	header, err := reader.ReadHeader(frame, new(DeltaDecoder))
 	if err != nil {
 		return header, nil, err
 	}

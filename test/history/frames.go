@@ -19,18 +19,22 @@ type callTarget struct {
 // DecodeFrame returns the messages of frame with their sessions identified. They
 // alias frame. A relayed message is returned only on the last hop of its path.
 func (r *Recorder) DecodeFrame(from, to wire.MemberID, frame []byte) ([]Message, error) {
-	messages, err := appendMessages(nil, from, to, frame)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	messages, err := r.appendMessages(nil, from, to, frame)
 	for index := range messages {
 		r.identifySession(&messages[index])
 	}
 	return messages, err
 }
 
-func appendMessages(messages []Message, from, to wire.MemberID, frame []byte) ([]Message, error) {
+func (r *Recorder) appendMessages(messages []Message, from, to wire.MemberID, frame []byte) ([]Message, error) {
+	direction := [2]wire.MemberID{from, to}
+	if r.deltas[direction] == nil {
+		r.deltas[direction] = new(wire.DeltaDecoder)
+	}
 	var reader wire.FrameReader
-	_, err := reader.ReadHeader(frame)
+	_, err := reader.ReadHeader(frame, r.deltas[direction])
 	for err == nil {
 		var body wire.Message
 		if body, err = reader.ReadMessage(); body == nil || err != nil {
@@ -48,7 +52,7 @@ func appendMessages(messages []Message, from, to wire.MemberID, frame []byte) ([
 			body = new(*packed)
 		case *wire.Relay:
 			if packed.Destination == to {
-				messages, err = appendMessages(messages, packed.Source, to, packed.Frame)
+				messages, err = r.appendMessages(messages, packed.Source, to, packed.Frame)
 			}
 			continue
 		}

@@ -17,6 +17,8 @@ type Recorder struct {
 	history    History
 	sessionIDs map[wire.UID]string
 	calls      map[callKey]callTarget
+	// deltas is indexed by sender and receiver.
+	deltas map[[2]wire.MemberID]*wire.DeltaDecoder
 }
 
 // NewRecorder returns an empty Recorder for nodes that have blockSize.
@@ -26,6 +28,7 @@ func NewRecorder(blockSize int) *Recorder {
 		history:    History{BlockSize: blockSize, Members: map[wire.MemberID]wire.Member{}},
 		sessionIDs: map[wire.UID]string{},
 		calls:      map[callKey]callTarget{},
+		deltas:     map[[2]wire.MemberID]*wire.DeltaDecoder{},
 	}
 }
 

@@ -29,6 +29,7 @@ type detector struct{ directory, test string }
 var (
 	simulator = detector{"sim", "TestSeeds"}
 	fencing   = detector{"sim", "TestFormerOwnerIsFenced"}
+	deltas    = detector{"wire", "TestDeltaIsDecodedExactlyOrSkipped"}
 )
 
 // firstSeeds starts the search for a rare mutant at a seed that has detected it. After

@@ -41,6 +41,12 @@ var mutations = []mutation{
 	{"rule 10: sessions outlive a restore", simulator, []edit{
 		{"session/host.go", "h.registration = registration\n", "h.registration = registration; return\n"},
 	}},
+	{"rule 10: slots outlive a lost frame", deltas, []edit{
+		{"wire/delta.go", "header.Previous != s.startedAt || ", ""},
+	}},
+	{"rule 10: a slot outlives its epoch", deltas, []edit{
+		{"wire/delta.go", " && current.epoch == updated.epoch", ""},
+	}},
 	{"rule 11: absent record means deleted", simulator, []edit{
 		{"session/epoch.go", "result.RegistrationEnded &&", ""},
 	}},
