@@ -31,12 +31,13 @@ const (
 )
 
 const (
-	// tokenOverhead estimates the bytes of one token's Append and Ack.
-	tokenOverhead = 110
+	// tokenOverhead estimates the bytes of one token's Append and Ack, with an engine
+	// state of 64 bytes. See journal/framing.md for this and frameHeaderSize.
+	tokenOverhead = 82
 	// frameOverhead estimates the transport's and TCP/IP's bytes for one frame.
 	frameOverhead = 78
 	// frameHeaderSize estimates the encoding of a wire.Header.
-	frameHeaderSize = 36
+	frameHeaderSize = 40
 	// maxWindowBytes bounds the requested blocks that can precede a live one.
 	maxWindowBytes = 4 << 20
 	// minPacingDelay batches paced writes, which cost more when small.
@@ -87,6 +88,7 @@ func (m *meter) hasRoomForBlocks(now wire.Instant) bool {
 
 func newBudget(config *Config) budget {
 	rate, info := config.GetLinkBudget(), config.Engine
+	blockBytes := info.BlockSize + wire.BlockHeaderSize + frameOverhead
 	paced, live := pacer.NewBucket(rate*pacedShare, rate*burstShare), pacer.NewBucket(rate*liveShare, rate*liveBurstShare)
 	logs := logMeter{
 		requests:      pacer.NewBucket(rate*liveShare, rate*requestBurstShare),
@@ -95,7 +97,7 @@ func newBudget(config *Config) budget {
 	return budget{
 		sent: meter{Bucket: paced, logMeter: logs}, received: meter{Bucket: paced, logMeter: logs}, liveSent: live, optional: paced,
 		liveReceivedRate: rate * liveShare, peakReceivedRate: rate * pacedShare,
-		tokenBytes: info.BlockSize/info.TokensPerBlock + tokenOverhead, streamCount: math.MaxInt32,
+		tokenBytes: (blockBytes+info.TokensPerBlock-1)/info.TokensPerBlock + tokenOverhead, streamCount: math.MaxInt32,
 		windowBlocks: int(min(rate*windowShare, maxWindowBytes)) / max(info.BlockSize, 1024),
 		offerSize:    max(int(rate*offerShare), minOfferSize), fragmentSize: max(int(min(rate*fragmentShare, maxFragmentSize)), minOfferSize),
 	}
