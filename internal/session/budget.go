@@ -38,6 +38,8 @@ const (
 	frameOverhead = 78
 	// frameHeaderSize estimates the encoding of a wire.Header.
 	frameHeaderSize = 40
+	// partnerBytes is what each partner in use adds to a step: an Append frame and an Ack frame.
+	partnerBytes = 2 * (frameHeaderSize + frameOverhead)
 	// maxWindowBytes bounds the requested blocks that can precede a live one.
 	maxWindowBytes = 4 << 20
 	// minPacingDelay batches paced writes, which cost more when small.
@@ -62,6 +64,8 @@ type budget struct {
 	windowBlocks int
 	// A log needs a grant from offerSize bytes on, and is split at fragmentSize.
 	offerSize, fragmentSize int
+	// tailSize is the most of a log that needs no standby; see setTailSize.
+	tailSize int
 	// sentPhases and receivedPhases are counted anew at each tick.
 	sentPhases, receivedPhases phaseHistogram
 	// runningLogBytes sums the logs of the runningCount turns that were counted.
@@ -93,6 +97,7 @@ func newBudget(config *Config) budget {
 	logs := logMeter{
 		requests:      pacer.NewBucket(rate*liveShare, rate*requestBurstShare),
 		shortRequests: pacer.NewBucket(rate*shortRequestShare, 0),
+		standbys:      paced,
 	}
 	return budget{
 		sent: meter{Bucket: paced, logMeter: logs}, received: meter{Bucket: paced, logMeter: logs}, liveSent: live, optional: paced,
@@ -103,11 +108,9 @@ func newBudget(config *Config) budget {
 	}
 }
 
-// setPartnerCount computes how many streams the budget carries. Besides its
-// tokens, a step costs an Append frame and an Ack frame for each partner in use.
+// setPartnerCount computes how many streams the budget carries.
 func (h *Host) setPartnerCount(partnerCount int) {
 	if b := &h.budget; h.config.TokenRate > 0 {
-		const partnerBytes = 2 * (frameHeaderSize + frameOverhead)
 		stepBytes := int(h.config.GetLinkBudget() * admittedShare / h.config.TokenRate)
 		b.streamCount = min(max((stepBytes-partnerCount*partnerBytes)/b.tokenBytes, stepBytes/(b.tokenBytes+partnerBytes)), math.MaxInt32)
 	}

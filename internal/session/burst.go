@@ -28,7 +28,7 @@ func (p *phaseHistogram) computeBurst(speedup float64) float64 {
 func (h *Host) countPhase(r *replica) {
 	b := &h.budget
 	phase := r.log.contextTokens * len(b.sentPhases) / h.config.Engine.TokensPerBlock % len(b.sentPhases)
-	b.runningLogBytes, b.runningCount = b.runningLogBytes+len(r.log.data), b.runningCount+1
+	b.runningLogBytes, b.runningCount = b.runningLogBytes+min(len(r.log.data), b.tailSize), b.runningCount+1
 	if r.owner != nil {
 		b.sentPhases[phase] += len(r.record.Buddies)
 	} else {

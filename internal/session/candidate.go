@@ -58,10 +58,10 @@ func (h *Host) handlePrepare(from *peer, prepare *wire.Prepare) error {
 	defer h.releaseIfEmpty(r)
 	// Base was the directory's record, so it resolves earlier proposals (rule 7).
 	h.observeRecord(r, prepare.Base)
-	reply, offset := wire.PrepareReply{UID: r.uid, Attempt: prepare.Next.Attempt}, int(prepare.Offset)
-	if r.record.Epoch == prepare.Base.Epoch && (offset == 0 || r.log != nil && len(r.log.data) >= offset) {
-		if offset > 0 {
-			prepare.Entries = append(r.log.data[:offset:offset], prepare.Entries...)
+	reply := wire.PrepareReply{UID: r.uid, Attempt: prepare.Next.Attempt}
+	if prefix, hasPrefix := h.findLogPrefix(r, prepare); hasPrefix && r.record.Epoch == prepare.Base.Epoch {
+		if len(prefix) > 0 {
+			prepare.Entries = append(prefix, prepare.Entries...)
 		}
 		log := &sessionLog{model: prepare.Model, seed: prepare.Seed, checkpoint: wire.Checkpoint{Gateways: prepare.Checkpoint.Gateways}}
 		if _, err := log.extend(prepare.Entries, &prepare.Checkpoint, h.config.Engine.TokensPerBlock); err != nil {

@@ -100,7 +100,7 @@ func (h *Host) observeRecord(r *replica, record wire.Record) {
 	log, preparedLength := h.takePreparedLog(r, won)
 	h.leaveEpoch(r, won)
 	if log == nil {
-		r.log = nil
+		r.log, r.standbys = nil, nil
 	} else {
 		h.adoptLog(r, log)
 	}
@@ -154,6 +154,7 @@ func (h *Host) leaveEpoch(r *replica, won bool) {
 	if r.owner != nil {
 		h.dismissCalls(r, nil)
 		h.cancelMove(r)
+		h.releaseStandbys(r, func(*standby) bool { return true }) // the next owner renews them
 		if !won || r.record.Owner != h.self {
 			h.closeSequence(r)
 		}

@@ -169,7 +169,7 @@ func (h *Host) canGenerate(r *replica) bool {
 			return false
 		}
 	}
-	return len(r.owner.unsaved) < maxUnsavedAppends && h.isProtected(r)
+	return len(r.owner.unsaved) < maxUnsavedAppends && h.isProtected(r) && !h.awaitsStandby(r)
 }
 
 // selectPrefill returns the session to prefill first, of selected (which is the

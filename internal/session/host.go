@@ -39,8 +39,9 @@ type peerState struct {
 	hasLostFrames bool
 	// nextBlockAt is the earliest time at which a token may complete a block for the peer.
 	nextBlockAt wire.Instant
-	// lossyUntil is the time until which the path counts as losing frames.
-	lossyUntil wire.Instant
+	// standbyBlocks sums the owned sessions of which the peer is a standby.
+	standbyBlocks       int
+	refusesStandbyUntil wire.Instant // run time
 }
 
 type peer = link.Peer[peerState]
@@ -62,7 +63,7 @@ type Host struct {
 	neighborhood neighborhood
 	// leaveAt is the time at which a drain stops copying; 0 if there is no drain.
 	leaveAt wire.Instant
-	// usedAt is the last run time at which a replica had a log.
+	// usedAt is the last run time at which the node held a log.
 	usedAt wire.Instant
 
 	replicas map[wire.UID]*replica
@@ -77,6 +78,7 @@ type Host struct {
 	// outgoingLogs and offers wait for the link budget.
 	outgoingLogs []*outgoingLog
 	offers       []queuedOffer
+	standbyStore standbyStore
 
 	totals    totals
 	activity  activity
@@ -100,10 +102,12 @@ func NewHost(config Config, environment Environment) *Host {
 		random:         rand.New(rand.NewPCG(config.Seed, uint64(config.Self.ID))),
 		replicas:       map[wire.UID]*replica{},
 		directoryCalls: map[uint64]directoryCall{},
+		standbyStore:   standbyStore{logs: map[wire.UID]*standbyLog{}},
 		totals:         totals{domains: map[failureDomain]*domainTotals{}},
 		budget:         newBudget(&config),
 	}
 	h.links = link.NewTable[peerState](h.self, (*meteredNetwork)(h), (*linkHandler)(h))
+	h.setTailSize()
 	return h
 }
 
@@ -175,6 +179,7 @@ func (h *Host) tick() {
 		}
 	}
 	h.replicaList = slices.DeleteFunc(h.replicaList, func(r *replica) bool { return r.removed })
+	h.tickStandbyStore()
 	h.tickNeighborhood()
 	h.tickEngine()
 	h.tickBudget()

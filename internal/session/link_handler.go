@@ -29,6 +29,14 @@ func (l *linkHandler) HandleMessage(from *peer, message wire.Message) error {
 		h.handleOffer(from, message)
 	case *wire.Grant:
 		h.handleGrant(from, message)
+	case *wire.StandbyAppend:
+		h.handleStandbyAppend(from, message)
+	case *wire.StandbyAck:
+		h.handleStandbyAck(from, message)
+	case *wire.StandbyRelease:
+		h.handleStandbyRelease(message)
+	case *wire.StandbyList:
+		h.handleStandbyList(from, message)
 	case *wire.Prepare:
 		return h.handlePrepare(from, message)
 	case *wire.PrepareReply:

@@ -23,8 +23,9 @@ type sessionLog struct {
 	checksums     []uint64
 	turns         []turn
 	contextTokens int
-	// generatedEnd is the position in the context after the last generated token.
-	generatedEnd int
+	// generatedEnd is the position in the context after the last generated token, and
+	// generatedLength that token's position in data.
+	generatedEnd, generatedLength int
 	// requiredBlocks is the number of blocks up to the last generated token. The
 	// blocks after them hold input on which no output depends yet.
 	requiredBlocks int
@@ -188,7 +189,7 @@ func (l *sessionLog) indexEntry(entry *wire.Entry, offset int) error {
 	case wire.EntryToken:
 		// A block that the token completes precedes the token in the log.
 		l.contextTokens++
-		l.generatedEnd, l.requiredBlocks = l.contextTokens, len(l.checksums)
+		l.generatedEnd, l.generatedLength, l.requiredBlocks = l.contextTokens, offset, len(l.checksums)
 		if len(l.stop) > 0 {
 			l.textTail = append(slices.Delete(l.textTail, 0, max(len(l.textTail)-wire.MaxStopSize, 0)), entry.Text...)
 		}

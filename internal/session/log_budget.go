@@ -39,22 +39,23 @@ type logMeter struct {
 	pendingBytes int
 	// requests paces the logs with wire.UrgencyRequest.
 	requests, shortRequests pacer.Bucket
+	// standbys leaves half of what the streams leave to blocks, if hasWaitingBlocks.
+	standbys         pacer.Bucket
+	hasWaitingBlocks bool
 	// isLogWaiting suspends requested blocks and later logs, to make room.
 	isLogWaiting bool
 	// progressAt is the time since which logs have waited and none was admitted, or 0.
 	progressAt wire.Instant
-	// forcedUntil is the time until which lastSecond may hold a forced log.
-	forcedUntil wire.Instant
 	// claimedBytes is what the running turns will use in a second.
 	claimedBytes int
 }
 
 // startLogPass precedes each review of the waiting logs.
-func (m *logMeter) startLogPass() {
+func (m *logMeter) startLogPass(hasWaitingBlocks bool) {
 	if !m.isLogWaiting {
 		m.progressAt = 0
 	}
-	m.pendingBytes, m.isLogWaiting = 0, false
+	m.pendingBytes, m.isLogWaiting, m.hasWaitingBlocks = 0, false, hasWaitingBlocks
 }
 
 // getPendingGrowth returns the bytes a second of the turns that are admitted but
@@ -69,10 +70,10 @@ func (h *Host) hasRoomForLog(m *meter, size int, urgency wire.Urgency) bool {
 	room := int(fullShare*limit) - m.lastSecond.GetTotal(h.now) - m.pendingBytes
 	isSmall, fits := size < h.budget.offerSize, size <= room
 	switch {
-	case urgency == wire.UrgencyForced || size == 0 || h.isShortRequest(m, size, urgency):
+	case size == 0 || h.isShortRequest(m, size, urgency):
 		return true
-	case isSmall && urgency != wire.UrgencyBackground:
-	case m.isLogWaiting:
+	case isSmall && urgency > wire.UrgencyBackground:
+	case m.isLogWaiting || urgency == wire.UrgencyStandby && m.hasWaitingBlocks && m.standbys.GetDelay(h.now) > 0:
 		return false
 	case urgency == wire.UrgencyPaused:
 		fits = size <= room-m.getPendingGrowth(h.now)
@@ -85,7 +86,7 @@ func (h *Host) hasRoomForLog(m *meter, size int, urgency wire.Urgency) bool {
 		m.progressAt = h.now
 	}
 	// Even if generation leaves no room, one fragment passes in each second.
-	hasRoom := fits || h.now-m.progressAt >= windowPeriod && h.now >= m.forcedUntil && m.GetDelay(h.now) == 0
+	hasRoom := fits || h.now-m.progressAt >= windowPeriod && m.GetDelay(h.now) == 0
 	m.isLogWaiting = m.isLogWaiting || !hasRoom
 	return hasRoom
 }
@@ -101,26 +102,25 @@ func (h *Host) admitLog(m *meter, size int, urgency wire.Urgency) {
 		return
 	}
 	m.progressAt = h.now
-	switch urgency {
-	case wire.UrgencyRequest:
+	if urgency == wire.UrgencyRequest {
 		m.requests.Charge(h.now, size)
-	case wire.UrgencyForced:
-		m.forcedUntil = h.now + windowPeriod
+	} else if urgency == wire.UrgencyStandby && m.hasWaitingBlocks {
+		m.standbys.SetRate(h.now, h.getSpareRate(m)/2)
+		m.standbys.Charge(h.now, size)
 	}
 }
 
-// estimateLogCapacity returns the most that logs could send within duration. They
-// can use all of the room at once, and again after each windowPeriod.
-func (h *Host) estimateLogCapacity(duration time.Duration) int {
-	m := &h.budget.sent
-	return (int(fullShare*h.config.GetLinkBudget()) - m.claimedBytes) * (1 + int(duration/windowPeriod))
+// getSpareRate returns the bytes a second that the running turns leave of m.
+func (h *Host) getSpareRate(m *meter) float64 {
+	limit := h.config.GetLinkBudget()
+	return max(pacedShare*limit-float64(m.claimedBytes), minPacedShare*limit)
 }
 
 // setOptionalRate keeps room in each second for as many logs as the node has slots.
 // A new node gets most of the optional copies, and most of the next failure's logs.
 func (h *Host) setOptionalRate() {
-	b, limit := &h.budget, h.config.GetLinkBudget()
-	spare := max(pacedShare*limit-float64(b.received.claimedBytes), minPacedShare*limit)
+	b := &h.budget
+	spare := h.getSpareRate(&b.received)
 	slotBytes := b.runningLogBytes / max(b.runningCount, 1)
 	// A log that needs a grant also needs room for its stream.
 	if slotBytes >= b.offerSize/2 {

@@ -33,7 +33,7 @@ func (h *Host) handleOffer(from *peer, offer *wire.Offer) {
 	case offer.Size == 0:
 		h.offers = slices.DeleteFunc(h.offers, func(other queuedOffer) bool { return other.source == from.ID && other.ID == offer.ID })
 	case len(h.offers) < maxQueuedOffers:
-		offer.Size, offer.Urgency = min(offer.Size, uint32(h.budget.fragmentSize)), min(offer.Urgency, wire.UrgencyForced)
+		offer.Size, offer.Urgency = min(offer.Size, uint32(h.budget.fragmentSize)), min(offer.Urgency, wire.UrgencyPaused)
 		h.offers = append(h.offers, queuedOffer{Offer: *offer, source: from.ID})
 	default:
 		from.Send(&wire.Grant{ID: offer.ID})
@@ -44,7 +44,7 @@ func (h *Host) handleOffer(from *peer, offer *wire.Offer) {
 // order, and returns when to continue.
 func (h *Host) grantOffers() wire.Instant {
 	m := &h.budget.received
-	m.startLogPass()
+	m.startLogPass(len(h.transfers.sources) > 0)
 	if len(h.offers) == 0 {
 		return never
 	}

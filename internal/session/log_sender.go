@@ -2,29 +2,23 @@ package session
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/wire"
 )
 
-const (
-	// A stream resumes within maxPause, even if its log then exceeds the budget. The
-	// last resumeDuration of that are for the swap and the first token.
-	maxPause         = 3 * time.Second
-	resumeDuration   = 650 * time.Millisecond
-	logRetryInterval = 5 * time.Millisecond
-)
+const logRetryInterval = 5 * time.Millisecond
 
-// outgoingLog is a Prepare, or a large Append, that waits for the budget of both
-// nodes. Each fragment of it needs the receiver's Grant, unless all of it is small.
+// outgoingLog is a Prepare, a large Append or a StandbyAppend that waits for the budget
+// of both nodes. Each fragment of it needs the receiver's Grant, unless all of it is small.
 type outgoingLog struct {
 	replica *replica
 	target  wire.MemberID
-	// Either prepare or message and follower are set. message is what is sent.
+	// One of prepare, follower and standby is set. message is what is sent.
 	prepare  *wire.Prepare
 	follower *follower
+	standby  *standby
 	message  wire.Message
 	// size estimates the message's encoding until encoded is set. sentSize is the
 	// part of that which has been sent.
@@ -33,8 +27,7 @@ type outgoingLog struct {
 	// blockSequence is the header that target must confirm first, or 0.
 	blockSequence uint64
 
-	queuedAt wire.Instant
-	urgency  wire.Urgency
+	urgency wire.Urgency
 	// offerID is that of the Offer for the next fragment, or 0. Once it is granted,
 	// the fragment may be sent until grantedUntil.
 	offerID      uint64
@@ -57,7 +50,7 @@ func (h *Host) queuePrepare(r *replica, target wire.MemberID, prepare *wire.Prep
 	}
 	queued := &outgoingLog{
 		replica: r, target: target, prepare: prepare, message: &message,
-		size: len(message.Entries) + len(message.Checkpoint.State), queuedAt: h.now,
+		size: len(message.Entries) + len(message.Checkpoint.State),
 	}
 	if r.change != nil && r.change.probesCandidates {
 		h.sendBlockHeader(p, wire.BlockHeader{}, 0)
@@ -66,10 +59,11 @@ func (h *Host) queuePrepare(r *replica, target wire.MemberID, prepare *wire.Prep
 	h.outgoingLogs = append(h.outgoingLogs, queued)
 }
 
-// getHeldLength returns a length of the log that p has as a buddy of this epoch.
+// getHeldLength returns a length of the log that p has as a standby, or as a buddy of this epoch.
 func (r *replica) getHeldLength(p *peer) int {
 	switch delivered := r.log.checkpoint.Delivered; {
 	case !r.record.HasMember(p.ID):
+		return r.getStandbyLength(p.ID)
 	case r.owner != nil:
 		return r.owner.findFollower(p).ackedLength
 	case delivered > 0:
@@ -81,72 +75,40 @@ func (r *replica) getHeldLength(p *peer) int {
 // queueAppend holds back f's later appends until message has been sent.
 func (h *Host) queueAppend(r *replica, f *follower, message wire.Append) {
 	message.Checkpoint.State = bytes.Clone(message.Checkpoint.State)
-	f.queuedAppend = &outgoingLog{replica: r, target: f.peer.ID, follower: f, message: &message, size: len(message.Entries), queuedAt: h.now}
+	f.queuedAppend = &outgoingLog{replica: r, target: f.peer.ID, follower: f, message: &message, size: len(message.Entries)}
 	h.outgoingLogs = append(h.outgoingLogs, f.queuedAppend)
 }
 
 func (l *outgoingLog) isNeeded() bool {
 	r := l.replica
-	if l.prepare != nil {
+	switch {
+	case l.prepare != nil:
 		return r.isAttemptCurrent(l.prepare.Next.Attempt)
+	case l.standby != nil:
+		return l.standby.queuedAppend == l
 	}
 	return r.owner != nil && l.follower.queuedAppend == l && slices.Contains(r.owner.followers, l.follower)
 }
 
-func (l *outgoingLog) getUrgency() wire.Urgency {
+func (h *Host) getUrgency(l *outgoingLog) wire.Urgency {
 	r := l.replica
+	// A large input that no standby has yet must not delay the streams that were flowing.
+	hasLargeInput := min(l.size, len(r.log.data)-r.log.generatedLength) > 2*h.budget.tailSize
 	switch {
-	case !r.isUrgent() || l.prepare != nil && l.prepare.Learner || l.prepare == nil && l.follower.isLearner:
+	case l.standby != nil && !h.awaitsStandby(r):
+		return wire.UrgencyStandby
+	case !r.isUrgent() || l.prepare != nil && l.prepare.Learner || l.follower != nil && l.follower.isLearner:
 		return wire.UrgencyBackground
-	case l.prepare != nil && l.prepare.Base.Exists() || r.log.isRunning() && r.log.getOutputCount() > 0:
+	case l.prepare != nil && l.prepare.Base.Exists() && !hasLargeInput || r.log.isRunning() && r.log.getOutputCount() > 0:
 		return wire.UrgencyPaused
 	}
 	return wire.UrgencyRequest
 }
 
-// getDeadline returns the time by which a paused session's log must be sent. If
-// other causes have used up most of maxPause, it starts again with the log.
-func (l *outgoingLog) getDeadline() wire.Instant {
-	pausedAt := l.queuedAt
-	if r := l.replica; r.change != nil && r.log.isRunning() {
-		if start := cmp.Or(r.change.failedAt, r.change.sealedAt); l.queuedAt-start < maxPause-2*resumeDuration {
-			pausedAt = start
-		}
-	}
-	return pausedAt + maxPause - resumeDuration
-}
-
-// updateUrgencies also forces the logs of paused sessions: each one at its deadline,
-// and all of them at once if the budget cannot carry them in time.
-func (h *Host) updateUrgencies() {
-	// Forced repetitions on a path that loses frames would have no bound.
-	isLossy := func(queued *outgoingLog) bool { return h.now < h.links.GetPeer(queued.target).State.lossyUntil }
-	pausedBytes, lastDeadline := 0, h.now
-	for _, queued := range h.outgoingLogs {
-		if queued.urgency == wire.UrgencyForced && !isLossy(queued) {
-			continue
-		}
-		switch queued.urgency = queued.getUrgency(); {
-		case queued.urgency != wire.UrgencyPaused || isLossy(queued):
-		case h.now >= queued.getDeadline():
-			queued.urgency = wire.UrgencyForced
-		default:
-			pausedBytes, lastDeadline = pausedBytes+queued.size-queued.sentSize, max(lastDeadline, queued.getDeadline())
-		}
-	}
-	if pausedBytes > 0 && pausedBytes > h.estimateLogCapacity(lastDeadline-h.now+windowPeriod/2) {
-		for _, queued := range h.outgoingLogs {
-			if queued.urgency == wire.UrgencyPaused && !isLossy(queued) {
-				queued.urgency = wire.UrgencyForced
-			}
-		}
-	}
-}
-
 // sendLogs sends what has room, by urgency and then in order, and returns when to
 // continue.
 func (h *Host) sendLogs() wire.Instant {
-	h.budget.sent.startLogPass()
+	h.budget.sent.startLogPass(len(h.transfers.requesters) > 0)
 	if len(h.outgoingLogs) == 0 {
 		return never
 	}
@@ -157,7 +119,9 @@ func (h *Host) sendLogs() wire.Instant {
 		}
 		return !isNeeded
 	})
-	h.updateUrgencies()
+	for _, queued := range h.outgoingLogs {
+		queued.urgency = h.getUrgency(queued)
+	}
 	for _, urgency := range wire.Urgencies {
 		h.outgoingLogs = slices.DeleteFunc(h.outgoingLogs, func(queued *outgoingLog) bool {
 			return queued.urgency == urgency && h.advanceLog(queued)
@@ -194,15 +158,14 @@ func (h *Host) advanceLog(queued *outgoingLog) bool {
 	if h.admitLog(&b.sent, size, urgency); h.counters.BytesSent-chargedBefore >= uint64(size) {
 		b.sent.pendingBytes -= size // its frame was large enough to be sent at once
 	}
-	if h.withdrawOffer(queued); urgency == wire.UrgencyForced {
-		h.counters.ForcedLogBytes += uint64(size)
-	}
-	if !isComplete {
+	if h.withdrawOffer(queued); !isComplete {
 		return h.advanceLog(queued)
 	}
 	if f := queued.follower; f != nil {
 		f.queuedAppend, f.appendQueuedUntil, f.needsFullAppend = nil, h.getRunTime(), true
 		h.markUnsent(queued.replica)
+	} else if s := queued.standby; s != nil {
+		s.queuedAppend, s.sentLength = nil, s.sentLength+size
 	}
 	return true
 }
@@ -211,8 +174,7 @@ func (h *Host) advanceLog(queued *outgoingLog) bool {
 // fragments. The others make no offer, because their grants would go unused.
 func (h *Host) claimAssembler(queued *outgoingLog, target *peer) bool {
 	if current := target.State.fragmentedLog; current != nil && current != queued {
-		if current.urgency >= min(queued.urgency, wire.UrgencyPaused) {
-			current.urgency = max(current.urgency, queued.urgency) // a forced log has no time to wait
+		if current.urgency >= queued.urgency {
 			return false
 		}
 		h.restartLog(current)
@@ -272,7 +234,6 @@ func (h *Host) handleGrant(from *peer, grant *wire.Grant) {
 
 // restartLogs follows a loss of frames to or from target.
 func (h *Host) restartLogs(target *peer) {
-	target.State.lossyUntil = h.now + windowPeriod
 	for _, queued := range h.outgoingLogs {
 		if queued.target == target.ID {
 			h.restartLog(queued)

@@ -27,6 +27,8 @@ type move struct {
 	// attempt and preparedLength are those of the learner's Prepare.
 	attempt        uint64
 	preparedLength int
+	// standbyLength is ownership.standbyLength after target has replaced a buddy.
+	standbyLength int
 	// awaitsRead is set once target has the blocks, until the directory answers at
 	// the run time readySince. The session runs meanwhile, so a move does not pause
 	// it while the directory is unreachable.
@@ -101,7 +103,7 @@ func (h *Host) isMoveObsolete(r *replica) bool {
 	switch m := r.owner.move; {
 	case r.change != nil:
 	case m.cause == CauseCompleteCopy:
-		return !h.isRepairing(r)
+		return !h.lacksCompleteCopy(r)
 	case m.cause == CauseRebalance && m.attempt != 0:
 		draining := r.findBuddyWith(wire.LoadDraining)
 		return h.isDraining() || draining != nil && draining.peer.ID != m.replaced
@@ -138,6 +140,9 @@ func (h *Host) advanceMove(r *replica) {
 	target := o.findFollower(h.links.GetPeer(m.target))
 	if r.change != nil || target == nil || target.ack.Epoch == 0 || target.ack.Frontier+maxUnsavedAppends < len(r.log.checksums) ||
 		!target.isComplete() && (m.cause != CauseBacklog || h.isMoveObsolete(r)) {
+		return
+	}
+	if target.isLearner && r.log.generatedLength-m.standbyLength > h.budget.tailSize && !h.isRepairing(r) {
 		return
 	}
 	if m.readySince == 0 {

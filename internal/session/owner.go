@@ -13,6 +13,7 @@ const sealedReaderTimeout = time.Second
 
 // ownership is the state of a session's owner in one epoch.
 type ownership struct {
+	epoch uint64
 	// followers holds the buddies, then the learner of a planned move, if any.
 	followers []*follower
 	// lastIndex is that of the last Append, and unsaved lists the appends that
@@ -23,8 +24,10 @@ type ownership struct {
 	isUnsent        bool
 	gatewaysChanged bool
 
-	// savedEvents is the ID of the last event that every buddy has.
+	// savedEvents is the ID of the last event that every buddy has, and savedLength
+	// the length of the log.
 	savedEvents uint64
+	savedLength int
 	leaseUntil  wire.Instant
 	// unfenced lists the gateways that may still accept an earlier epoch's
 	// events, which they do until fenceUntil at the latest.
@@ -38,6 +41,10 @@ type ownership struct {
 	admission    *turnAdmission
 	// servedOnlyCreation reports that the session's create has been its only call.
 	servedOnlyCreation bool
+
+	// After any single failure, a node besides the survivor has standbyLength of the log.
+	standbys      []*standby
+	standbyLength int
 
 	generation generation
 	move       *move
@@ -92,6 +99,7 @@ func (r *replica) listBuddies() []*follower { return r.owner.followers[:len(r.re
 // the first preparedLength bytes of the log.
 func (h *Host) becomeOwner(r *replica, preparedLength int) {
 	o := &ownership{
+		epoch: r.record.Epoch, savedLength: preparedLength,
 		unfenced: slices.Clone(r.log.checkpoint.Gateways), fenceUntil: h.now + wire.FenceTimeout,
 		readerLeftAt: h.now, generation: generation{heldPrefix: r.findMissingBlock(0, len(r.log.checksums)), steppedAt: h.now - maxBlockDelay + maxResumeDelay},
 	}
@@ -102,6 +110,7 @@ func (h *Host) becomeOwner(r *replica, preparedLength int) {
 	for _, gateway := range o.unfenced {
 		h.sendFence(r, h.links.GetPeer(gateway))
 	}
+	h.adoptStandbys(r)
 	h.scheduleGeneration(r)
 }
 
@@ -112,8 +121,10 @@ func (h *Host) addFollower(r *replica, id wire.MemberID, preparedLength int) *fo
 	return f
 }
 
-// isRepairing reports whether an owned session is known to lack a complete buddy.
-func (h *Host) isRepairing(r *replica) bool {
+// isRepairing reports whether an owned session is known to lack full protection.
+func (h *Host) isRepairing(r *replica) bool { return h.lacksCompleteCopy(r) || h.lacksStandby(r) }
+
+func (h *Host) lacksCompleteCopy(r *replica) bool {
 	return len(r.record.Buddies) < h.config.BuddyCount || r.owner.generation.heldPrefix < r.log.requiredBlocks ||
 		slices.ContainsFunc(r.listBuddies(), func(f *follower) bool { return f.ack.MissingBlocks > 0 })
 }
@@ -126,6 +137,7 @@ func (h *Host) tickOwner(r *replica) {
 	o := r.owner
 	h.tickFollowers(r)
 	h.tickGateways(r)
+	h.tickStandbys(r)
 	h.tickRepair(r)
 	switch {
 	case r.change != nil:
@@ -175,11 +187,16 @@ func (h *Host) tickRepair(r *replica) {
 func (h *Host) resynchronizePeer(r *replica, p *peer) {
 	o := r.owner
 	if f := o.findFollower(p); f != nil {
-		p.Send(&wire.Notice{Record: r.record})
+		if p.Send(&wire.Notice{Record: r.record}); len(r.log.data) > h.budget.tailSize {
+			r.sendStandbyList(p)
+		}
 		if f.sentLength, f.needsFullAppend = f.ackedLength, true; f.queuedAppend != nil {
 			f.queuedAppend, f.appendQueuedUntil = nil, h.getRunTime()
 		}
 		h.markUnsent(r)
+	}
+	if s := o.findStandby(p.ID); s != nil {
+		s.renewAt = 0
 	}
 	if o.admission != nil && slices.Contains(o.admission.unanswered, p.ID) {
 		p.Send(&o.admission.reserve)

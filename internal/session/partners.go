@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/caldera-inference/tandem/internal/placement"
@@ -52,6 +53,7 @@ func (h *Host) SetMembers(now wire.Instant, members []*wire.Member) {
 		n.partners, p.State.isPartner = append(n.partners, p), true
 	}
 	h.setPartnerCount(len(n.partners))
+	h.setTailSize()
 }
 
 // tickNeighborhood keeps the partners connected, so that a failover finds their
@@ -90,6 +92,8 @@ type buddySearch struct {
 	maxPenalty float64
 	// isForced permits a candidate without a free slot, in a repair or drain.
 	isForced bool
+	// usesStandby prefers a standby to every other candidate.
+	usesStandby bool
 	// backlogLimit, unless 0, is the number of missing blocks that disqualifies a candidate.
 	backlogLimit int
 }
@@ -110,7 +114,12 @@ func (h *Host) selectBuddies(r *replica, change *reconfiguration) []wire.MemberI
 	}) {
 		search.maxPenalty = penaltyOneRack
 	}
-	for len(search.kept) < h.config.BuddyCount {
+	// With a large log, a remaining buddy is enough to resume. A planned move adds the second.
+	buddyCount := h.config.BuddyCount
+	if search.usesStandby = change.failed != nil && len(r.log.data) > h.budget.tailSize; search.usesStandby {
+		buddyCount = 1
+	}
+	for len(search.kept) < buddyCount {
 		candidate := h.selectBuddy(r, &search)
 		if candidate == nil {
 			break
@@ -120,24 +129,18 @@ func (h *Host) selectBuddies(r *replica, change *reconfiguration) []wire.MemberI
 	return search.kept
 }
 
-// selectBuddy returns the best candidate, or nil.
-func (h *Host) selectBuddy(r *replica, search *buddySearch) *peer {
+func (h *Host) isCandidate(p *peer) bool { return !h.isUnusable(p) && !p.Load.Has(wire.LoadDraining) }
+
+// findCheapestCandidate returns the partner or spare with the lowest cost below maxCost, or nil.
+func (h *Host) findCheapestCandidate(maxCost float64, getCost func(*peer) float64) *peer {
 	var best *peer
-	bestCost, activeCount := search.maxPenalty, h.getActiveWidth()
+	bestCost, activeCount := maxCost, h.getActiveWidth()
 	evaluateCandidate := func(p *peer) {
-		if h.isUnusable(p) || p.Load.Has(wire.LoadDraining) {
+		if !h.isCandidate(p) {
 			return
 		}
-		activeCount--
-		// A node that has just reported being full is not sent a log to refuse.
-		isFull := p.Load.FreeBlocks < r.usage.blocks || !r.record.Exists() && p.Load.FreeSlots <= 0
-		if slices.Contains(search.kept, p.ID) || slices.Contains(search.excluded, p.ID) ||
-			search.backlogLimit > 0 && p.Load.MissingBlocks >= search.backlogLimit ||
-			isFull && p.IsReachable() && p.GetSilence() < retryInterval && !r.record.HasMember(p.ID) {
-			return
-		}
-		cost := h.getBuddyCost(r, search, p)
-		if activeCount < 0 {
+		cost := getCost(p)
+		if activeCount--; activeCount < 0 {
 			cost += penaltyInactive
 		}
 		if cost < bestCost {
@@ -152,6 +155,31 @@ func (h *Host) selectBuddy(r *replica, search *buddySearch) *peer {
 		for _, member := range h.neighborhood.spares {
 			evaluateCandidate(h.links.GetPeer(member.ID))
 		}
+	}
+	return best
+}
+
+func (h *Host) acceptsBuddy(r *replica, search *buddySearch, p *peer) bool {
+	// A node that has just reported being full is not sent a log to refuse.
+	isFull := p.Load.FreeBlocks < r.usage.blocks || !r.record.Exists() && p.Load.FreeSlots <= 0
+	return !slices.Contains(search.kept, p.ID) && !slices.Contains(search.excluded, p.ID) &&
+		(search.backlogLimit == 0 || p.Load.MissingBlocks < search.backlogLimit) &&
+		(!isFull || !p.IsReachable() || p.GetSilence() >= retryInterval || r.record.HasMember(p.ID))
+}
+
+// selectBuddy returns the best candidate, or nil.
+func (h *Host) selectBuddy(r *replica, search *buddySearch) *peer {
+	var best *peer
+	if search.usesStandby {
+		best = h.selectStandbyAsBuddy(r, search)
+	}
+	if best == nil {
+		best = h.findCheapestCandidate(search.maxPenalty, func(p *peer) float64 {
+			if !h.acceptsBuddy(r, search, p) {
+				return math.Inf(1)
+			}
+			return h.getBuddyCost(r, search, p)
+		})
 	}
 	if best != nil {
 		// The candidate's next frame corrects these estimates. After a failure and in

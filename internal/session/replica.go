@@ -29,6 +29,8 @@ type replica struct {
 	change *reconfiguration
 	// proposals are the logs that other nodes have prepared here.
 	proposals []*proposal
+	// standbys are those that a member last knew of. They outlast an epoch.
+	standbys []wire.Standby
 
 	// directoryCall is the ID of the awaited directory request, or 0.
 	directoryCall uint64

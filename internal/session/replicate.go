@@ -124,7 +124,7 @@ func (h *Host) advanceSaved(r *replica) {
 	if saved := o.findUnsaved(savedIndex); saved != nil {
 		savedCount := int(savedIndex-o.unsaved[0].index) + 1
 		h.noteSaved(o.unsaved[:savedCount], o.savedEvents)
-		o.savedEvents, o.leaseUntil = saved.eventCount, saved.sentAt+wire.OwnerLease
+		o.savedEvents, o.savedLength, o.leaseUntil = saved.eventCount, saved.logLength, saved.sentAt+wire.OwnerLease
 		o.unsaved = slices.Delete(o.unsaved, 0, savedCount)
 		h.sendSavedReplies(r, savedIndex)
 	}

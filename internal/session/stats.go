@@ -16,8 +16,6 @@ type Counters struct {
 	// BytesSent and BytesReceived count frames and blocks between nodes.
 	BytesSent     uint64
 	BytesReceived uint64
-	// ForcedLogBytes counts the logs that were sent regardless of the link budget.
-	ForcedLogBytes uint64
 	// StaleRejected counts appends from fenced owners.
 	StaleRejected   uint64
 	ProtectionDelay DelayHistogram `json:"-"`
@@ -41,9 +39,11 @@ type Stats struct {
 	Headroom    int
 	// RepairBacklogBytes is what the buddies of owned sessions still lack.
 	RepairBacklogBytes int64
-	HeldBytes          int64
-	ReservedBytes      int64
-	Peers              int // members with which the node exchanges frames
+	// StandbyBytes is the size of the logs of which the node is a standby.
+	StandbyBytes  int64
+	HeldBytes     int64
+	ReservedBytes int64
+	Peers         int // members with which the node exchanges frames
 	// Partners counts the reachable nodes that can be chosen as buddies.
 	Partners    int
 	Draining    bool
@@ -73,7 +73,7 @@ func (h *Host) GetStats() Stats {
 		Counters: h.counters, Inheritable: t.inheritable, Headroom: h.config.MaxStreams - t.owned.streams - t.inheritable,
 		HeldBytes: int64(t.heldBlocks) * blockSize, ReservedBytes: int64(t.owned.blocks+t.backed.blocks) * blockSize,
 		Peers: len(h.links.ListPeers()), Partners: h.neighborhood.reachableCount,
-		Draining: h.leaveAt != 0, EngineStuck: h.scheduler.isStuck,
+		StandbyBytes: int64(h.standbyStore.byteCount), Draining: h.leaveAt != 0, EngineStuck: h.scheduler.isStuck,
 	}
 	countIf := func(count *int, condition bool) {
 		if condition {

@@ -45,9 +45,8 @@ func (h *Host) getStepDelay() time.Duration { return h.budget.liveSent.GetDelay(
 
 func (h *Host) isCongested() bool { return h.isAboveLimit(&h.budget.received, 0) }
 
-// isAboveLimit is false after a forced log, so that other streams do not pause too.
 func (h *Host) isAboveLimit(m *meter, extraBytes int) bool {
-	return h.now >= m.forcedUntil && float64(m.lastSecond.GetTotal(h.now)+extraBytes) > limitShare*h.config.GetLinkBudget()
+	return float64(m.lastSecond.GetTotal(h.now)+extraBytes) > limitShare*h.config.GetLinkBudget()
 }
 
 // spaceStep sets the earliest times of r's next token, and of the next block for

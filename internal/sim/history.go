@@ -95,8 +95,8 @@ func (w *world) observeMessage(from, to *process, message wire.Message) {
 		if requireNoError(err); assembled != nil {
 			w.observeMessage(from, to, assembled)
 		}
-	case *wire.Offer:
-		w.observeOffer(m)
+	case *wire.StandbyAppend:
+		w.checkStandbyAppend(from, m)
 	case *wire.Ack:
 		log := w.findLog(from, m.UID, m.Epoch)
 		log.confirmed[from.member.ID] = max(log.confirmed[from.member.ID], log.appendEnds[m.Index])
@@ -136,12 +136,25 @@ func (w *world) observePrepare(prepare *wire.Prepare) {
 	}
 	if id := (attemptID{next.Proposer, next.Attempt}); h.attempts[id] == nil {
 		log := &replicatedLog{eventEnds: []int{0}}
+		entries := prepare.Entries
 		if prepare.Offset > 0 {
-			log.extendLog(0, h.epochs[prepare.Base.Epoch].data[:prepare.Offset])
+			entries = slices.Concat(h.epochs[prepare.Base.Epoch].data[:prepare.Offset], entries)
 		}
-		log.extendLog(int(prepare.Offset), prepare.Entries)
+		log.extendLog(0, entries)
 		log.appendEnds, log.confirmed = map[uint64]int{0: len(log.entries)}, map[wire.MemberID]int{next.Proposer: len(log.entries)}
 		h.attempts[id] = log
+	}
+}
+
+// checkStandbyAppend fails unless all members of the epoch have confirmed its bytes.
+func (w *world) checkStandbyAppend(from *process, m *wire.StandbyAppend) {
+	w.counts["standby appends"]++
+	log, end := w.findLog(from, m.UID, m.Epoch), int(m.Offset)+len(m.Entries)
+	count, _ := slices.BinarySearch(log.entryEnds, end)
+	for id, confirmedCount := range log.confirmed {
+		if end > 0 && confirmedCount <= count && slices.Contains(log.members, id) || !bytes.Equal(log.data[m.Offset:end], m.Entries) {
+			w.failCheck("unsaved standby log", "%s sends bytes %d to %d of %s", from.member.Name, m.Offset, end, w.histories[m.UID].key)
+		}
 	}
 }
 

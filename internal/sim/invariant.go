@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/session"
-	"github.com/caldera-inference/tandem/internal/wire"
 )
 
 const (
@@ -81,19 +80,10 @@ func (l *trafficLog) addPacket(packet sentPacket) int {
 	return l.total
 }
 
-// observeOffer suspends checkLinkBudget for a forced log, but only in a run whose
-// padded logs, faults and limits can make that necessary.
-func (w *world) observeOffer(offer *wire.Offer) {
-	if offer.Urgency == wire.UrgencyForced && w.minPadding+w.maxPadding > 0 && w.canExceedPause() {
-		w.counts["forced fragments"]++
-		w.network.forcedUntil = w.now + time.Second + w.config.SuspectTimeout
-	}
-}
-
 // checkLinkBudget counts a packet at the time at which it is sent. A clock jump
 // repays a node's overdraft, so it ends the check.
 func (w *world) checkLinkBudget(from, to *process, size int, isLost bool) {
-	if from.node == nil || to.node == nil || w.faults.clockJumps > 0 || w.now < w.network.forcedUntil {
+	if from.node == nil || to.node == nil || w.faults.clockJumps > 0 {
 		return
 	}
 	packet := sentPacket{w.now, size + PacketOverhead}

@@ -44,8 +44,6 @@ type networkFault struct {
 type network struct {
 	faults []networkFault
 	reader wire.FrameReader
-	// forcedUntil is the time until which a forced log may exceed the link budget.
-	forcedUntil time.Duration
 	// Fuzz tests set alterFrame and alterHeader.
 	alterFrame  func(frame []byte, deltas *wire.DeltaDecoder) []byte
 	alterHeader func(header *wire.BlockHeader)

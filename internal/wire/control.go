@@ -31,7 +31,7 @@ type Prepare struct {
 	Entries    []byte     `cbor:"9,keyasint,omitempty"`
 	Checkpoint Checkpoint `cbor:"10,keyasint,omitzero"`
 	// Offset is the position of Entries in the log. The receiver has the bytes
-	// before it from its own log of epoch Base, or else refuses.
+	// before it from its own log of epoch Base or as a Standby, or else refuses.
 	Offset uint32 `cbor:"11,keyasint,omitempty"`
 }
 
@@ -40,21 +40,21 @@ type Urgency uint8
 
 // The urgencies.
 const (
+	// UrgencyStandby: no client waits, and the session has its buddies.
+	UrgencyStandby Urgency = iota
 	// UrgencyBackground: no client waits.
-	UrgencyBackground Urgency = iota
+	UrgencyBackground
 	// UrgencyRequest: a create or a turn waits for its reply.
 	UrgencyRequest
 	// UrgencyPaused: the session is stopped while a client waits.
 	UrgencyPaused
-	// UrgencyForced: within the budget, that pause would be too long.
-	UrgencyForced
 )
 
 // Urgencies lists the urgencies from the highest to the lowest.
-var Urgencies = [...]Urgency{UrgencyForced, UrgencyPaused, UrgencyRequest, UrgencyBackground}
+var Urgencies = [...]Urgency{UrgencyPaused, UrgencyRequest, UrgencyBackground, UrgencyStandby}
 
-// Offer asks a node for room in its link budget, before a large Prepare, Append
-// or Fragment. Size 0 ends the offer with ID, whether or not its bytes were sent.
+// Offer asks a node for room in its link budget, before a large Prepare, Append,
+// StandbyAppend or Fragment. Size 0 ends the offer with ID, whether or not its bytes were sent.
 type Offer struct {
 	ID      uint64  `cbor:"1,keyasint,omitempty"`
 	Size    uint32  `cbor:"2,keyasint,omitempty"`

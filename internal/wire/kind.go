@@ -30,33 +30,41 @@ const (
 	kindOffer
 	kindGrant
 	kindDelegation
+	kindStandbyList
+	kindStandbyAppend
+	kindStandbyAck
+	kindStandbyRelease
 )
 
-func (*Append) getKind() kind       { return kindAppend }
-func (*Ack) getKind() kind          { return kindAck }
-func (*Events) getKind() kind       { return kindEvents }
-func (*BlockRequest) getKind() kind { return kindBlockRequest }
-func (*Fragment) getKind() kind     { return kindFragment }
-func (*Relay) getKind() kind        { return kindRelay }
-func (*Prepare) getKind() kind      { return kindPrepare }
-func (*PrepareReply) getKind() kind { return kindPrepareReply }
-func (*Query) getKind() kind        { return kindQuery }
-func (*Abort) getKind() kind        { return kindAbort }
-func (*Notice) getKind() kind       { return kindNotice }
-func (*Reject) getKind() kind       { return kindReject }
-func (*Reserve) getKind() kind      { return kindReserve }
-func (*ReserveReply) getKind() kind { return kindReserveReply }
-func (*CorruptBlock) getKind() kind { return kindCorruptBlock }
-func (*Request) getKind() kind      { return kindRequest }
-func (*Reply) getKind() kind        { return kindReply }
-func (*Flow) getKind() kind         { return kindFlow }
-func (*Fence) getKind() kind        { return kindFence }
-func (*FenceAck) getKind() kind     { return kindFenceAck }
-func (*Locate) getKind() kind       { return kindLocate }
-func (*Absent) getKind() kind       { return kindAbsent }
-func (*Offer) getKind() kind        { return kindOffer }
-func (*Delegation) getKind() kind   { return kindDelegation }
-func (*Grant) getKind() kind        { return kindGrant }
+func (*Append) getKind() kind         { return kindAppend }
+func (*Ack) getKind() kind            { return kindAck }
+func (*Events) getKind() kind         { return kindEvents }
+func (*BlockRequest) getKind() kind   { return kindBlockRequest }
+func (*Fragment) getKind() kind       { return kindFragment }
+func (*Relay) getKind() kind          { return kindRelay }
+func (*Prepare) getKind() kind        { return kindPrepare }
+func (*PrepareReply) getKind() kind   { return kindPrepareReply }
+func (*Query) getKind() kind          { return kindQuery }
+func (*Abort) getKind() kind          { return kindAbort }
+func (*Notice) getKind() kind         { return kindNotice }
+func (*Reject) getKind() kind         { return kindReject }
+func (*Reserve) getKind() kind        { return kindReserve }
+func (*ReserveReply) getKind() kind   { return kindReserveReply }
+func (*CorruptBlock) getKind() kind   { return kindCorruptBlock }
+func (*Request) getKind() kind        { return kindRequest }
+func (*Reply) getKind() kind          { return kindReply }
+func (*Flow) getKind() kind           { return kindFlow }
+func (*Fence) getKind() kind          { return kindFence }
+func (*FenceAck) getKind() kind       { return kindFenceAck }
+func (*Locate) getKind() kind         { return kindLocate }
+func (*Absent) getKind() kind         { return kindAbsent }
+func (*Offer) getKind() kind          { return kindOffer }
+func (*Delegation) getKind() kind     { return kindDelegation }
+func (*Grant) getKind() kind          { return kindGrant }
+func (*StandbyList) getKind() kind    { return kindStandbyList }
+func (*StandbyAppend) getKind() kind  { return kindStandbyAppend }
+func (*StandbyAck) getKind() kind     { return kindStandbyAck }
+func (*StandbyRelease) getKind() kind { return kindStandbyRelease }
 
 // newMessage returns an empty message, or nil for an unknown kind.
 func newMessage(messageKind kind) Message {
@@ -111,6 +119,14 @@ func newMessage(messageKind kind) Message {
 		return new(Delegation)
 	case kindGrant:
 		return new(Grant)
+	case kindStandbyList:
+		return new(StandbyList)
+	case kindStandbyAppend:
+		return new(StandbyAppend)
+	case kindStandbyAck:
+		return new(StandbyAck)
+	case kindStandbyRelease:
+		return new(StandbyRelease)
 	}
 	return nil
 }

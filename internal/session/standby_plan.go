@@ -1,0 +1,166 @@
+package session
+
+import (
+	"math"
+	"slices"
+
+	"github.com/caldera-inference/tandem/internal/wire"
+)
+
+// minTailSize keeps a standby's messages small beside the bytes that they carry.
+const minTailSize = 4 << 10
+
+// setTailSize divides the room that the most streams leave in one second among the
+// most sessions that one failure can move. Their tails then pass within a second, and
+// twice as much, the most that counts as protected, within the pause of 3 s.
+func (h *Host) setTailSize() {
+	b, n, limit := &h.budget, &h.neighborhood, h.config.GetLinkBudget()
+	streamCount, buddyCount := float64(h.getStreamLimit()), float64(h.config.BuddyCount)
+	partnerCount := float64(max(len(n.partners), 1))
+	streamBytes := liveShare * limit
+	if h.config.TokenRate > 0 {
+		stepBytes := streamCount*buddyCount*float64(b.tokenBytes) + min(partnerCount, streamCount)*partnerBytes
+		streamBytes = min(stepBytes*h.config.TokenRate, streamBytes)
+	}
+	movedCount := max((1+buddyCount)*streamCount*max(1-n.survivorShare, 1/min(partnerCount, minActiveWidth)), 1)
+	b.tailSize = int(min(max((fullShare*limit-streamBytes)/movedCount, minTailSize), wire.MaxLogSize))
+}
+
+// planStandbys adds the standbys that the session needs, now and after its planned
+// move, and releases the others.
+func (h *Host) planStandbys(r *replica) {
+	o := r.owner
+	h.releaseStandbys(r, func(s *standby) bool {
+		s.isNeeded = false
+		return s.peer.IsSuspected() || s.peer.Load.Has(wire.LoadLeaving) || r.record.HasMember(s.peer.ID)
+	})
+	var buffer [4]*peer
+	members := append(buffer[:0], nil)
+	for _, f := range r.listBuddies() {
+		members = append(members, f.peer)
+	}
+	wasWaiting := h.awaitsStandby(r)
+	if o.standbyLength = h.coverMembers(r, members); wasWaiting {
+		h.scheduler.needsScan = true
+	}
+	if m := o.move; m != nil && m.attempt != 0 {
+		members = slices.DeleteFunc(members, func(p *peer) bool { return p != nil && p.ID == m.replaced })
+		m.standbyLength = h.coverMembers(r, append(members, h.links.GetPeer(m.target)))
+	}
+	h.releaseStandbys(r, func(s *standby) bool { return !s.isNeeded })
+	for _, s := range o.standbys {
+		s.peer.State.standbyBlocks += r.usage.blocks - s.blockCount
+		s.blockCount = r.usage.blocks
+	}
+	h.announceStandbys(r)
+}
+
+// coverMembers sees to it that a second node has the log after the loss of any one of
+// members, in which nil stands for this node. It returns the least that such a node
+// has now. A loss after which no node could become a buddy does not count.
+func (h *Host) coverMembers(r *replica, members []*peer) int {
+	coveredLength := math.MaxInt32
+	// A session that lacks its second buddy is being copied there instead.
+	if len(members) <= h.config.BuddyCount {
+		return coveredLength
+	}
+	getRack := func(p *peer) string {
+		if p == nil {
+			return h.config.Self.Rack
+		}
+		return p.Member.Rack
+	}
+	for _, lost := range members {
+		survivorCount := 0
+		for _, p := range members {
+			if getRack(p) != getRack(lost) {
+				survivorCount++
+			}
+		}
+		// Members that all share a rack survive only the loss of a node.
+		isOnOneRack := survivorCount == 0
+		if isOnOneRack {
+			survivorCount = len(members) - 1
+		}
+		if survivorCount > 1 {
+			continue
+		}
+		coveredLength = min(coveredLength, h.coverLoss(r, members, func(p *peer) bool {
+			return (isOnOneRack || p.Member.Rack != getRack(lost)) && !slices.Contains(members, p)
+		}))
+	}
+	return coveredLength
+}
+
+// coverLoss marks the standbys for one loss as needed, adding one if necessary, and
+// returns how much of the log they have. A draining standby stays until another is current.
+func (h *Host) coverLoss(r *replica, members []*peer, survives func(*peer) bool) int {
+	o := r.owner
+	var stable, draining *standby
+	for _, s := range o.standbys {
+		switch {
+		case !survives(s.peer):
+		case s.peer.Load.Has(wire.LoadDraining):
+			if draining == nil || s.ackedLength > draining.ackedLength {
+				draining = s
+			}
+		case stable == nil || !h.isCurrent(r, stable) && s.ackedLength > stable.ackedLength:
+			stable = s
+		}
+	}
+	if stable == nil {
+		candidate := h.selectStandby(r, members, survives)
+		if candidate == nil {
+			return math.MaxInt32
+		}
+		stable = &standby{peer: candidate}
+		o.standbys = append(o.standbys, stable)
+	}
+	if stable.isNeeded = true; draining == nil || h.isCurrent(r, stable) {
+		return stable.ackedLength
+	}
+	draining.isNeeded = true
+	return max(stable.ackedLength, draining.ackedLength)
+}
+
+func (h *Host) isCurrent(r *replica, s *standby) bool {
+	return r.owner.savedLength-s.ackedLength <= h.budget.tailSize
+}
+
+// selectStandby spreads the node's sessions evenly, because their standbys receive
+// them after its loss. It returns nil if no node qualifies.
+func (h *Host) selectStandby(r *replica, members []*peer, survives func(*peer) bool) *peer {
+	return h.findCheapestCandidate(forcedSearch.maxPenalty, func(p *peer) float64 {
+		if !survives(p) || h.getRunTime() < p.State.refusesStandbyUntil {
+			return math.Inf(1)
+		}
+		cost := (float64(p.State.standbyBlocks) + h.random.Float64()*float64(r.usage.blocks)/2) / float64(h.totals.owned.blocks+1)
+		if p.Load.FreeBlocks < r.usage.blocks {
+			cost += penaltyFull
+		}
+		if slices.ContainsFunc(members, func(member *peer) bool { return member != nil && member.Member.Rack == p.Member.Rack }) ||
+			p.Member.Rack == h.config.Self.Rack {
+			cost += penaltySharedRack
+		}
+		if !p.IsReachable() || p.IsQuarantined() {
+			cost += penaltyUnreliable
+		}
+		return cost
+	})
+}
+
+// selectStandbyAsBuddy returns the best of the standbys that have most of the log, or nil.
+func (h *Host) selectStandbyAsBuddy(r *replica, search *buddySearch) *peer {
+	var best *peer
+	bestCost := math.Inf(1)
+	for _, known := range r.standbys {
+		p := h.links.GetPeer(known.ID)
+		if 2*int(known.Length) < r.log.generatedLength-2*h.budget.tailSize || !h.isCandidate(p) || !h.acceptsBuddy(r, search, p) {
+			continue
+		}
+		if cost := h.getBuddyCost(r, search, p); cost < bestCost {
+			best, bestCost = p, cost
+		}
+	}
+	return best
+}
