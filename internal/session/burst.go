@@ -53,6 +53,7 @@ func (h *Host) tickBudget() {
 		burstBytes += (phases.computeBurst(speedup) + float64(requestedBlocks)) * float64(h.config.Engine.BlockSize)
 		share := min(max(pacedShare+burstShare+windowShare-burstBytes/limit, streamShare+minPacedShare), pacedShare)
 		paced.SetRate(h.now, limit*share)
+		paced.burstBytes = int(limit * (pacedShare - share))
 		*phases = phaseHistogram{}
 		return limit * share * liveShare / pacedShare
 	}

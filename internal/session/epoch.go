@@ -103,6 +103,7 @@ func (h *Host) observeRecord(r *replica, record wire.Record) {
 		r.log, r.standbys = nil, nil
 	} else {
 		h.adoptLog(r, log)
+		r.sharedLength = preparedLength
 	}
 	// A swap of the node may have started an epoch that record has already replaced.
 	if previous.change != nil && previous.change.swapSent || previous.owner != nil || log != nil && record.Owner == h.self {
@@ -197,7 +198,7 @@ func (h *Host) completeReconfiguration(r, previous *replica) {
 		event := r.newEvent(EventReconfigured, change.cause)
 		event.Duration, event.Prepare, event.Swap = h.now-change.sealedAt, change.swapAt-change.sealedAt, h.now-change.swapAt
 		if change.failed != nil && o != nil {
-			event.Peer, event.Duration = change.failed.Name, h.now-change.failedAt
+			event.Peer, event.Duration, o.recoveredTurnCount = change.failed.Name, h.now-change.failedAt, len(r.log.turns)
 			if o.former = change.failed.ID; r.log.isRunning() && r.log.getOutputCount() > 0 {
 				o.pausedAt = change.failedAt
 			}

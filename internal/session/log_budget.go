@@ -48,6 +48,8 @@ type logMeter struct {
 	progressAt wire.Instant
 	// claimedBytes is what the running turns will use in a second.
 	claimedBytes int
+	// burstBytes is the room that their bursts of blocks need beyond that.
+	burstBytes int
 }
 
 // startLogPass precedes each review of the waiting logs.
@@ -67,7 +69,7 @@ func (m *meter) getPendingGrowth(now wire.Instant) int {
 // hasRoomForLog reports whether size bytes may pass m now.
 func (h *Host) hasRoomForLog(m *meter, size int, urgency wire.Urgency) bool {
 	limit := h.config.GetLinkBudget()
-	room := int(fullShare*limit) - m.lastSecond.GetTotal(h.now) - m.pendingBytes
+	room := int(fullShare*limit) - m.burstBytes - m.lastSecond.GetTotal(h.now) - m.pendingBytes
 	isSmall, fits := size < h.budget.offerSize, size <= room
 	switch {
 	case size == 0 || h.isShortRequest(m, size, urgency):

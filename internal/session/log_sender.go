@@ -67,9 +67,9 @@ func (r *replica) getHeldLength(p *peer) int {
 	case r.owner != nil:
 		return r.owner.findFollower(p).ackedLength
 	case delivered > 0:
-		return int(r.log.eventOffsets[delivered-1])
+		return max(int(r.log.eventOffsets[delivered-1]), r.sharedLength)
 	}
-	return 0
+	return r.sharedLength
 }
 
 // queueAppend holds back f's later appends until message has been sent.

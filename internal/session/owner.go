@@ -45,6 +45,8 @@ type ownership struct {
 	// After any single failure, a node besides the survivor has standbyLength of the log.
 	standbys      []*standby
 	standbyLength int
+	// recoveredTurnCount is the number of turns at the failover that began the epoch, or 0.
+	recoveredTurnCount int
 
 	generation generation
 	move       *move

@@ -31,6 +31,8 @@ type replica struct {
 	proposals []*proposal
 	// standbys are those that a member last knew of. They outlast an epoch.
 	standbys []wire.Standby
+	// sharedLength is a length of the log that each member knows all others to have.
+	sharedLength int
 
 	// directoryCall is the ID of the awaited directory request, or 0.
 	directoryCall uint64

@@ -54,10 +54,11 @@ func (h *Host) lacksStandby(r *replica) bool {
 }
 
 // awaitsStandby reports whether a turn's first token waits for the copy of its input.
-// During repair it does not, because that copy follows the older part of the log.
+// It does not after a failure, when the session is repairing in any case.
 func (h *Host) awaitsStandby(r *replica) bool {
 	log := r.log
-	return len(log.data)-r.owner.standbyLength > h.budget.tailSize && log.isRunning() && log.getOutputCount() == 0 && !h.lacksStandby(r)
+	return len(log.data)-r.owner.standbyLength > h.budget.tailSize && log.isRunning() && log.getOutputCount() == 0 &&
+		len(log.turns) > r.owner.recoveredTurnCount && !h.lacksStandby(r)
 }
 
 // adoptStandbys continues with the standbys of the previous epoch.
@@ -147,10 +148,12 @@ func (h *Host) releaseStandbys(r *replica, isReleased func(*standby) bool) {
 // announceStandbys records any change of the standbys, and tells the buddies.
 func (h *Host) announceStandbys(r *replica) {
 	o := r.owner
-	if slices.EqualFunc(r.standbys, o.standbys, func(known wire.Standby, s *standby) bool { return known == s.describe() }) {
+	// Each of two buddies is the other's standby.
+	hasGrown := len(r.record.Buddies) > 1 && o.savedLength-r.sharedLength > h.budget.tailSize
+	if !hasGrown && slices.EqualFunc(r.standbys, o.standbys, func(known wire.Standby, s *standby) bool { return known == s.describe() }) {
 		return
 	}
-	r.standbys = r.standbys[:0]
+	r.standbys, r.sharedLength = r.standbys[:0], o.savedLength
 	for _, s := range o.standbys {
 		r.standbys = append(r.standbys, s.describe())
 	}
@@ -164,11 +167,12 @@ func (s *standby) describe() wire.Standby {
 }
 
 func (r *replica) sendStandbyList(buddy *peer) {
-	buddy.Send(&wire.StandbyList{UID: r.uid, Epoch: r.record.Epoch, Standbys: r.standbys})
+	buddy.Send(&wire.StandbyList{UID: r.uid, Epoch: r.record.Epoch, Standbys: r.standbys, SavedLength: uint32(r.sharedLength)})
 }
 
 func (h *Host) handleStandbyList(from *peer, list *wire.StandbyList) {
 	if r := h.replicas[list.UID]; r != nil && r.isBuddy() && r.following.owner == from && r.record.Epoch == list.Epoch {
+		r.sharedLength = min(int(list.SavedLength), len(r.log.data))
 		r.standbys = slices.DeleteFunc(list.Standbys, func(s wire.Standby) bool { return s.ID == 0 || r.record.HasMember(s.ID) })
 	}
 }

@@ -32,7 +32,7 @@ func (h *Host) planStandbys(r *replica) {
 	o := r.owner
 	h.releaseStandbys(r, func(s *standby) bool {
 		s.isNeeded = false
-		return s.peer.IsSuspected() || s.peer.Load.Has(wire.LoadLeaving) || r.record.HasMember(s.peer.ID)
+		return s.peer.IsSuspected() || s.peer.Load.Has(wire.LoadLeaving)
 	})
 	var buffer [4]*peer
 	members := append(buffer[:0], nil)
@@ -83,6 +83,7 @@ func (h *Host) coverMembers(r *replica, members []*peer) int {
 			survivorCount = len(members) - 1
 		}
 		if survivorCount > 1 {
+			coveredLength = min(coveredLength, r.sharedLength)
 			continue
 		}
 		coveredLength = min(coveredLength, h.coverLoss(r, members, func(p *peer) bool {

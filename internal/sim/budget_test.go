@@ -22,54 +22,6 @@ func newSlowLinkWorld(seed uint64, tokenRate float64) *world {
 	return w
 }
 
-// TestLogBeyondBudget has a log that needs ten seconds of the budget. Its create
-// waits for that, and its failover does not.
-func TestLogBeyondBudget(t *testing.T) {
-	w := newSlowLinkWorld(0, 10)
-	w.mode, w.minPadding = modeMultiple, int(10*w.config.GetLinkBudget())
-	result := w.execute(func() {
-		w.startCluster()
-		w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 100, Input: make([]byte, 64<<10)})
-		call := w.workload.calls[0]
-		if w.runFor(16 * time.Second); call.history == nil {
-			w.failCheck("call hangs", "the create has no success reply")
-		}
-		w.faults.count++
-		w.processes[w.directory.records["key"].Owner].terminate(false)
-		if w.runFor(time.Second); w.directory.records["key"].Epoch != 2 {
-			w.failCheck("long pause", "the record is %+v after 1 s", w.directory.records["key"])
-		}
-	})
-	if result.Violation != nil {
-		t.Error(result.Violation)
-	}
-}
-
-// TestLateLogIsForced delays the failover beyond 3 s, by a pause of all other nodes.
-func TestLateLogIsForced(t *testing.T) {
-	w := newSlowLinkWorld(0, 10)
-	w.mode, w.minPadding = modeMultiple, int(6*w.config.GetLinkBudget())
-	result := w.execute(func() {
-		w.startCluster()
-		w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 200, Input: make([]byte, 64<<10)})
-		w.runFor(10 * time.Second)
-		w.faults.count++
-		record := w.directory.records["key"]
-		for _, n := range w.nodes {
-			if !record.HasMember(n.member.ID) {
-				n.pauseFor(4 * time.Second)
-			}
-		}
-		w.processes[record.Owner].pauseFor(time.Minute)
-		if w.runFor(5 * time.Second); w.directory.records["key"].Epoch != 2 {
-			w.failCheck("long pause", "the record is %+v, 1 s after a candidate returned", w.directory.records["key"])
-		}
-	})
-	if result.Violation != nil {
-		t.Error(result.Violation)
-	}
-}
-
 // TestShortCreateDuringFailover starts sessions while a failover's log fills the
 // budget between the two remaining nodes.
 func TestShortCreateDuringFailover(t *testing.T) {
@@ -78,7 +30,7 @@ func TestShortCreateDuringFailover(t *testing.T) {
 	result := w.execute(func() {
 		w.startCluster()
 		w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "long", Model: fake.Model, MaxTokens: 200})
-		w.runFor(5 * time.Second)
+		w.runFor(2600 * time.Millisecond) // no standby has the log yet
 		w.faults.count++
 		w.processes[w.directory.records["long"].Owner].terminate(false)
 		w.runFor(200 * time.Millisecond)

@@ -37,6 +37,7 @@ type replicatedLog struct {
 	// appendEnds maps Append.Index, and confirmed a member, to a length of entries.
 	appendEnds map[uint64]int
 	confirmed  map[wire.MemberID]int
+	members    []wire.MemberID
 }
 
 func (l *replicatedLog) extendLog(offset int, data []byte) {
@@ -135,7 +136,7 @@ func (w *world) observePrepare(prepare *wire.Prepare) {
 		h.epochs[prepare.Base.Epoch].extendLog(0, prepare.Entries)
 	}
 	if id := (attemptID{next.Proposer, next.Attempt}); h.attempts[id] == nil {
-		log := &replicatedLog{eventEnds: []int{0}}
+		log := &replicatedLog{eventEnds: []int{0}, members: next.ListMembers()}
 		entries := prepare.Entries
 		if prepare.Offset > 0 {
 			entries = slices.Concat(h.epochs[prepare.Base.Epoch].data[:prepare.Offset], entries)
@@ -150,9 +151,9 @@ func (w *world) observePrepare(prepare *wire.Prepare) {
 func (w *world) checkStandbyAppend(from *process, m *wire.StandbyAppend) {
 	w.counts["standby appends"]++
 	log, end := w.findLog(from, m.UID, m.Epoch), int(m.Offset)+len(m.Entries)
-	count, _ := slices.BinarySearch(log.entryEnds, end)
-	for id, confirmedCount := range log.confirmed {
-		if end > 0 && confirmedCount <= count && slices.Contains(log.members, id) || !bytes.Equal(log.data[m.Offset:end], m.Entries) {
+	count, _ := slices.BinarySearch(log.entryEnds, end+1)
+	for _, id := range log.members {
+		if log.confirmed[id] < count || !bytes.Equal(log.data[m.Offset:end], m.Entries) {
 			w.failCheck("unsaved standby log", "%s sends bytes %d to %d of %s", from.member.Name, m.Offset, end, w.histories[m.UID].key)
 		}
 	}

@@ -12,6 +12,8 @@ type StandbyList struct {
 	UID      UID       `cbor:"1,keyasint,omitempty"`
 	Epoch    uint64    `cbor:"2,keyasint,omitempty"`
 	Standbys []Standby `cbor:"3,keyasint,omitempty"`
+	// SavedLength is a length of the log that every member has.
+	SavedLength uint32 `cbor:"4,keyasint,omitempty"`
 }
 
 // StandbyAppend extends a standby's copy of a log, and renews its lease. A standby

@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/wire"
+)
+
+// startLargeSessions starts sessions until count are streaming or one is refused.
+// Their inputs may wait for the budget, and their later tokens may not.
+func (w *world) startLargeSessions(count, maxTokens int) {
+	w.mode = modeMultiple
+	for index := range count {
+		w.startCallAt(w.gateways[0], wire.Request{
+			Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.RandomModel, MaxTokens: uint64(maxTokens),
+		})
+		call := w.workload.calls[len(w.workload.calls)-1]
+		for call.cursor == 0 && !call.hasEnded {
+			w.runFor(10 * time.Millisecond)
+		}
+	}
+	w.mode = modeSingle
+}
+
+func (w *world) waitForFullProtection() {
+	w.runFor(2 * time.Second)
+	for start := w.now; w.findUnprotectedSession() != nil; w.runFor(pollInterval) {
+		if w.now-start > 5*recoveryTimeout {
+			w.failCheck("no recovery", "%v", w.findUnprotectedSession())
+		}
+	}
+}
+
+// TestLargeLogsKeepPauseAndBudget has logs of which each takes longer than the longest
+// pause to send. Every fault follows the previous one's repair.
+func TestLargeLogsKeepPauseAndBudget(t *testing.T) {
+	for _, layout := range []struct{ nodeCount, rackCount, buddyCount int }{{3, 1, 1}, {4, 2, 1}, {4, 4, 1}, {6, 3, 1}, {4, 4, 2}, {6, 2, 2}} {
+		t.Run(fmt.Sprintf("%+v", layout), func(t *testing.T) {
+			t.Parallel()
+			w := newSlowLinkWorld(0, 5)
+			w.nodeCount, w.rackCount, w.config.BuddyCount = layout.nodeCount, layout.rackCount, layout.buddyCount
+			w.minPadding = int(3 * w.config.GetLinkBudget())
+			result := w.execute(func() {
+				w.startCluster()
+				w.startLargeSessions(3, 4000)
+				faults := []func(*fault){(*fault).crashNode, (*fault).pauseNode, (*fault).crashNode, (*fault).isolateNode}
+				if layout.rackCount > 1 {
+					faults = append(faults, (*fault).powerOffRack)
+				}
+				for index, inject := range faults {
+					record := w.directory.records["0"]
+					w.faults.count++
+					inject(&fault{world: w, target: w.processes[record.ListMembers()[index%2]].node, duration: 4 * time.Second})
+					w.runFor(4 * time.Second)
+					w.waitForFullProtection()
+				}
+				if slices.ContainsFunc(w.workload.calls, func(call *clientCall) bool { return call.hasEnded }) {
+					w.failCheck("call order", "a stream ended before the last fault")
+				}
+				w.checkRelease()
+			})
+			if result.Violation != nil {
+				t.Error(result.Violation)
+			}
+		})
+	}
+}
+
+func (w *world) checkRelease() {
+	for _, call := range w.listOpenCalls() {
+		w.startCall(wire.Request{Operation: wire.OperationCancel, Key: call.request.Key})
+	}
+	w.checkLiveness()
+}
+
+// TestDrainReplacesStandby drains every node in turn. No session may report repair, and
+// a crash just after each drain must find a standby.
+func TestDrainReplacesStandby(t *testing.T) {
+	w := newSlowLinkWorld(0, 5)
+	w.nodeCount, w.rackCount, w.minPadding = 5, 5, int(3*w.config.GetLinkBudget())
+	result := w.execute(func() {
+		w.startCluster()
+		w.startLargeSessions(2, 4000)
+		for index := range w.nodes {
+			drained := w.nodes[index]
+			w.mode = modePlanned
+			w.faults.count++
+			drained.startDrain(time.Minute, func() { drained.restartAfter(0) })
+			for !drained.isDead {
+				w.runFor(10 * time.Millisecond)
+			}
+			w.mode = modeSingle
+			(&fault{world: w, target: w.processes[w.directory.records["0"].Owner].node, duration: time.Second}).crashNode()
+			w.waitForFullProtection()
+		}
+		w.checkRelease()
+	})
+	if result.Violation != nil {
+		t.Error(result.Violation)
+	}
+}
+
+// TestRackLossOnFullLink admits as many streams as the budget carries, so a rack's loss
+// leaves the least room for their logs.
+func TestRackLossOnFullLink(t *testing.T) {
+	for seed := range 2 + getSeedCount()/1000 {
+		w := newSlowLinkWorld(seed, 20)
+		w.nodeCount, w.rackCount, w.config.ScatterWidth = 8, 4, 96
+		w.isConstrained, w.minPadding = true, int(0.1 * w.config.GetLinkBudget())
+		result := w.execute(func() {
+			w.startCluster()
+			w.startLargeSessions(140, 800)
+			w.waitForFullProtection()
+			if count := len(w.listOpenCalls()); count < 100 || count == 140 {
+				w.failCheck("call order", "%d streams run, expected at least 100 and a refusal", count)
+			}
+			w.isConstrained = false
+			w.faults.count++
+			(&fault{world: w, target: w.nodes[0], duration: time.Minute}).powerOffRack()
+			w.runFor(2 * maxPause)
+		})
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
