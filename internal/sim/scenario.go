@@ -91,7 +91,7 @@ func (w *world) generateScenario() scenario {
 		config.AbandonTimeout = w.drawDuration(200*time.Millisecond, 3*time.Second)
 		config.IdleTimeout = w.drawDuration(200*time.Millisecond, 3*time.Second)
 	}
-	if config.LinkGbps <= 0.3 && w.drawBool(0.4) {
+	if config.LinkGbps <= 0.3 && w.drawBool(0.6) {
 		s.maxPadding = int(config.GetLinkBudget() * drawElement(w, 0.005, 0.02, 0.1))
 	}
 	s.config = config

@@ -43,7 +43,7 @@ func TestLargeLogsKeepPauseAndBudget(t *testing.T) {
 			t.Parallel()
 			w := newSlowLinkWorld(0, 5)
 			w.nodeCount, w.rackCount, w.config.BuddyCount = layout.nodeCount, layout.rackCount, layout.buddyCount
-			w.minPadding = int(3 * w.config.GetLinkBudget())
+			w.minPadding = int(2.8 * w.config.GetLinkBudget())
 			result := w.execute(func() {
 				w.startCluster()
 				w.startLargeSessions(3, 4000)
