@@ -9,6 +9,12 @@ var mutations = []mutation{
 		{"session/replicate.go", "return // rule 2", ""},
 		{"session/deliver.go", "r.isSealed() || ", ""},
 	}},
+	{"standby receives unsaved entries", simulator, []edit{
+		{"session/standby.go", "savedLength := r.owner.savedLength", "savedLength := len(r.log.data)"},
+	}},
+	{"failover ignores the standby", detector{"sim", "TestLargeLogsKeepPauseAndBudget"}, []edit{
+		{"session/partners.go", "best = h.selectStandbyAsBuddy(r, search)", ""},
+	}},
 	{"rule 3: swap precedes the acknowledgement", simulator, []edit{
 		{"session/reconfigure.go", "case len(change.unprepared) == 0: // rule 3", "default:"},
 	}},
