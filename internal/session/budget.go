@@ -32,8 +32,9 @@ const (
 
 const (
 	// tokenOverhead estimates the bytes of one token's Append and Ack, with an engine
-	// state of 64 bytes. See journal/framing.md for this and frameHeaderSize.
-	tokenOverhead = 82
+	// state of 64 bytes, and of its copy to a standby. See journal/framing.md for this
+	// and frameHeaderSize.
+	tokenOverhead = 82 + 12
 	// frameOverhead estimates the transport's and TCP/IP's bytes for one frame.
 	frameOverhead = 78
 	// frameHeaderSize estimates the encoding of a wire.Header.
