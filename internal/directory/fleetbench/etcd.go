@@ -39,7 +39,7 @@ type coordinatorProcess struct {
 	status  *clientv3.StatusResponse // as of the latest waitForLeader
 }
 
-func (e *etcdCluster) start(ctx context.Context) error {
+func (e *etcdCluster) start(ctx context.Context, coordinatorFlags []string) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
@@ -70,6 +70,7 @@ func (e *etcdCluster) start(ctx context.Context) error {
 			executable, "coordinator", "--name", name, "--data-dir", filepath.Join(e.directory, name), "--tls-dir", tlsDirectory,
 			"--listen", e.endpoints[index], "--peer-listen", peerAddress, "--initial-cluster", strings.Join(peers, ","),
 		}}
+		coordinator.command = append(coordinator.command, coordinatorFlags...)
 		if err := coordinator.restart(); err != nil {
 			return err
 		}

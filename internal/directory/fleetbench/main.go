@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"strings"
 	"syscall"
 	"time"
 
@@ -35,6 +36,7 @@ type options struct {
 	memberCount, recordCount, startRate, scatterWidth, repeatCount int
 	soakDuration                                                   time.Duration
 	scansRecords                                                   bool
+	coordinatorFlags                                               string
 }
 
 func main() {
@@ -52,6 +54,7 @@ func main() {
 	flag.IntVar(&o.repeatCount, "repeats", 3, "repetitions of each failover burst")
 	flag.DurationVar(&o.soakDuration, "soak", 5*time.Minute, "duration of the final phase, which reports the database size")
 	flag.BoolVar(&o.scansRecords, "scan", true, "scan all records before the final phase")
+	flag.StringVar(&o.coordinatorFlags, "coordinator-flags", "", "further flags of each coordinator, such as '--max-procs 2'")
 	flag.Parse()
 	if err := runBenchmark(o); err != nil {
 		fmt.Fprintln(os.Stderr, "Error:", err)
@@ -67,7 +70,7 @@ func runBenchmark(o options) error {
 	defer stop()
 	var etcd etcdCluster
 	defer etcd.stop()
-	if err := etcd.start(ctx); err != nil {
+	if err := etcd.start(ctx, strings.Fields(o.coordinatorFlags)); err != nil {
 		return err
 	}
 	f := newFleet(ctx)
@@ -113,6 +116,7 @@ func measureFailovers(ctx context.Context, o options, f *fleet, etcd *etcdCluste
 		leaderSignal syscall.Signal // signal 0 has no effect
 	}{
 		{"node", 1, 0},
+		{"node, leader killed", 1, syscall.SIGKILL},
 		{"rack", nodesPerRack, 0},
 		{"rack, leader killed", nodesPerRack, syscall.SIGKILL},
 		{"rack, leader frozen", nodesPerRack, syscall.SIGSTOP},
