@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -110,5 +111,32 @@ func TestEtcdQuorumLoss(t *testing.T) {
 			s.Heal()
 			s.WaitForProgress(session.Turn)
 		})
+	})
+}
+
+func TestEtcdOverQuota(t *testing.T) {
+	// This many events take longer than a drain needs to propose its move.
+	const eventCount = 4 * blockEventCount
+	runSuite(t, harness.Config{}, func(suite *harness.Suite) {
+		for roleIndex, role := range roles {
+			suite.Run(role+"_suspected", func(s *harness.Scenario) {
+				session, members := startStream(s, shortPrompt)
+				defer s.RaiseNoSpaceAlarm()()
+				s.Pause(members[roleIndex])
+				time.Sleep(time.Second)
+				s.Resume(members[roleIndex])
+				s.WaitForEvents(eventCount, session.Turn)
+			})
+			suite.Run(role+"_drained", func(s *harness.Scenario) {
+				session, members := startStream(s, shortPrompt)
+				disarm := sync.OnceFunc(s.RaiseNoSpaceAlarm())
+				defer disarm()
+				s.Drain(members[roleIndex])
+				s.WaitForEvents(eventCount, session.Turn)
+				disarm()
+				expectCleanExit(s, members[roleIndex])
+				s.WaitForProgress(session.Turn)
+			})
+		}
 	})
 }

@@ -45,6 +45,22 @@ func (c *Client) executeBatch(batch []*call) ([]wire.DirectoryResult, error) {
 	return results, nil
 }
 
+// resolveRefusal reads the records of swaps that failed with refusal, an
+// errOnlyAttemptOverQuota. A swap whose record is unchanged is Refused.
+func (c *Client) resolveRefusal(swaps []*call, refusal error) ([]wire.DirectoryResult, error) {
+	reads := make([]*call, len(swaps))
+	for index, swap := range swaps {
+		reads[index] = &call{DirectoryRequest: wire.DirectoryRequest{Action: wire.DirectoryRead, Key: swap.Key, Urgent: swap.Urgent}}
+	}
+	results, err := c.executeBatch(reads)
+	for index := range results {
+		if err == nil && results[index].Version == swaps[index].Version {
+			results[index] = wire.DirectoryResult{Err: refusal, Refused: true}
+		}
+	}
+	return results, err
+}
+
 func (c *Client) sendBatch(first *call, operations []*pb.RequestOp) (*pb.TxnResponse, error) {
 	if !isWrite(first.Action) {
 		return sendHedged(c.lifetime, c, c.getHedgeDelay(), first.getTimeout(), newTransaction(operations...))

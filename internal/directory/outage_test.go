@@ -219,6 +219,7 @@ func TestNoSpaceAlarmRefusesOnlyRequestsThatAddData(t *testing.T) {
 			t.Errorf("error is %v, expected %v", err, rpctypes.ErrGRPCNoSpace)
 		}
 	}
+	assertEqual(t, []bool{true, false}, []bool{results[0].Refused, results[1].Refused})
 	assertEqual(t, wire.Record{}, client.swapRecord("t/deleted", deleted.Version, wire.Record{}).Record)
 	time.Sleep(registrationTTL + time.Second)
 	assertEqual(t, registration, client.getRegistration())

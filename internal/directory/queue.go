@@ -143,6 +143,9 @@ func (c *Client) drainQueue(source *queue) {
 	for batch := c.takeBatch(source); len(batch) > 0; batch = c.takeBatch(source) {
 		start := time.Now()
 		results, err := c.executeBatch(batch)
+		if batch[0].Action == wire.DirectorySwap && errors.Is(err, errOnlyAttemptOverQuota) {
+			results, err = c.resolveRefusal(batch, err)
+		}
 		if isWrite(batch[0].Action) && !batch[0].Urgent {
 			c.adjustBatchLimit(source, len(batch), time.Since(start))
 		}
@@ -150,7 +153,7 @@ func (c *Client) drainQueue(source *queue) {
 			pending.timer.Stop()
 			if err != nil {
 				pending.deliverResult(wire.DirectoryResult{Err: err})
-			} else if !pending.deliverResult(results[index]) && isWrite(pending.Action) {
+			} else if !pending.deliverResult(results[index]) && isWrite(pending.Action) && !results[index].Refused {
 				c.finishRetry(source, pending, results[index])
 			}
 		}

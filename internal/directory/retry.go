@@ -3,12 +3,14 @@ package directory
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -33,6 +35,10 @@ const (
 	// retryDelay separates repeated failures.
 	retryDelay = 50 * time.Millisecond
 )
+
+// errOnlyAttemptOverQuota marks a write that cannot be applied later. It may have been
+// applied already: etcd applies the write that exceeds its quota, and then fails it.
+var errOnlyAttemptOverQuota = errors.New("write exceeds the quota")
 
 // sendFunc makes one attempt of a request.
 type sendFunc[Response any] func(context.Context, *endpoint) (*Response, error)
@@ -133,6 +139,9 @@ func sendWrite[Response any](ctx context.Context, client *Client, send sendFunc[
 			if status.Code(result.err) == codes.ResourceExhausted {
 				// Reads and lease renewals still succeed, so nothing else reports this.
 				client.refusalLogLimiter.Do(func() { client.logger.Warn("etcd refuses writes", "error", result.err) })
+			}
+			if attemptCount == 1 && errors.Is(result.err, rpctypes.ErrGRPCNoSpace) {
+				return nil, fmt.Errorf("%w: %w", errOnlyAttemptOverQuota, result.err)
 			}
 			if err = result.err; err == nil || !isRetryable(err) {
 				return result.response, err

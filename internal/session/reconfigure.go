@@ -43,6 +43,8 @@ type reconfiguration struct {
 	// version is set once a read has shown that the directory answers.
 	version  string
 	swapSent bool
+	// swapRepeated reports that the latest swap request follows an unresolved one.
+	swapRepeated bool
 
 	startedAt, retryAt wire.Instant // run time
 	sealedAt, swapAt   wire.Instant
@@ -177,7 +179,7 @@ func (h *Host) advanceReconfiguration(r *replica) {
 				request.Registration, request.Permit = change.registration, change.calls[0].request.Permit
 			}
 		}
-		if !change.swapSent {
+		if change.swapRepeated = change.swapSent; !change.swapSent {
 			change.swapSent, change.swapAt = true, h.now
 		}
 		h.callDirectory(r, request)
@@ -196,6 +198,9 @@ func newSwap(version string, next wire.Record) wire.DirectoryRequest {
 func (h *Host) handleReconfigurationResult(r *replica, result *wire.DirectoryResult) {
 	change := r.change
 	unavailable := wire.Reply{Code: wire.CodeDirectoryUnavailable, Record: r.record}
+	if result.Refused && !change.swapRepeated { // rule 4
+		change.swapSent, change.version = false, ""
+	}
 	switch {
 	case result.Err == nil && change.isCreation() && (result.Record.Exists() || !result.RegistrationEnded):
 		// The key is taken, or the gateway's permit is no longer valid.

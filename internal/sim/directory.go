@@ -31,6 +31,8 @@ type directory struct {
 	lastRegistration wire.Registration
 	restoreCount     int
 	faults           []directoryFault
+	// isOverQuota refuses the swaps that store a record.
+	isOverQuota bool
 }
 
 // directoryFault makes requests time out until its end.
@@ -136,6 +138,9 @@ func (w *world) applyRequest(from *process, request *wire.DirectoryRequest) wire
 		d.revokedPermits[permit.Registration] = permit.Number
 	case request.Action == wire.DirectoryReadStale:
 		record = drawElement(w, record, d.outdated[request.Key])
+	case request.Action == wire.DirectorySwap && request.Next.Exists() && d.isOverQuota && request.Version == formatVersion(record):
+		w.counts["refused swaps"]++
+		return wire.DirectoryResult{Err: fmt.Errorf("request %d exceeds the quota", request.ID), Refused: true}
 	case request.Action == wire.DirectoryCreate && !record.Exists() && isRegistered && isPermitted && !d.settledCreates[request.Next.UID],
 		request.Action == wire.DirectorySwap && record.Exists() && request.Version == formatVersion(record):
 		w.writeTrace("directory %s = %+v by %s", request.Key, request.Next, from.member.Name)

@@ -37,9 +37,7 @@ func TestOutdatedRecordWithoutDirectory(t *testing.T) {
 func TestProposerLosesDirectory(t *testing.T) {
 	create := wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 100}
 	for name, startChange := range map[string]func(w *world, owner *node){
-		"handover": func(_ *world, owner *node) {
-			owner.scheduleInput(0, localSource, func(now wire.Instant) { owner.host.Drain(now, time.Minute) })
-		},
+		"handover": func(_ *world, owner *node) { owner.requestDrain() },
 		"deletion": func(w *world, _ *node) {
 			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationDelete, Key: "key"})
 		},

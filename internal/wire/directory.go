@@ -125,6 +125,9 @@ type DirectoryResult struct {
 	ID uint64
 	// Err reports that the outcome is unknown: a write may still be applied.
 	Err error
+	// Refused qualifies the Err of a swap: this request has not been applied and
+	// never will be. An earlier request for the same swap still may.
+	Refused bool
 	// Record is the record after the operation, whether or not it wrote.
 	Record Record
 	// Version is an opaque token that identifies Record in a later swap.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
@@ -81,6 +82,18 @@ func (w *directoryWatcher) listSessionIDs(ctx context.Context) (sessionIDs []str
 		sessionIDs = append(sessionIDs, path.Base(string(pair.Key)))
 	}
 	return sessionIDs, nil
+}
+
+// RaiseNoSpaceAlarm makes etcd behave as if it were over its quota, until the
+// returned function is called.
+func (s *Scenario) RaiseNoSpaceAlarm() (disarm func()) {
+	setAlarm := func(action pb.AlarmRequest_AlarmAction) {
+		_, err := pb.NewMaintenanceClient(s.directory.client.ActiveConnection()).Alarm(s.ctx,
+			&pb.AlarmRequest{Action: action, MemberID: 1, Alarm: pb.AlarmType_NOSPACE})
+		s.Require(err)
+	}
+	setAlarm(pb.AlarmRequest_ACTIVATE)
+	return func() { setAlarm(pb.AlarmRequest_DEACTIVATE) }
 }
 
 func (w *directoryWatcher) close() {

@@ -24,6 +24,9 @@ var mutations = []mutation{
 	{"rule 4: unseal after a timeout", simulator, []edit{
 		{"session/reconfigure.go", "case !change.swapSent && (change.isPlanned() || change.isDeletion()):", "case !change.isCreation():"},
 	}},
+	{"rule 4: unseal after a refused repetition", detector{"sim", "TestRefusedRepetitionStaysSealed"}, []edit{
+		{"session/reconfigure.go", "result.Refused && !change.swapRepeated", "result.Refused"},
+	}},
 	{"rule 5: timer discards a proposal", simulator, []edit{
 		{"session/candidate.go", "\t\t\t\th.readRecord(r)\n", "r.proposals = nil; h.updateUsage(r)\n"},
 	}},
