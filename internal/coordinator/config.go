@@ -153,6 +153,10 @@ func (c *Coordinator) newEtcdConfig(ctx context.Context) *embed.Config {
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, compactionInterval.String()
 	config.CompactionSleepInterval = compactionStepDelay
 	config.QuotaBackendBytes = quotaBytes
+	if !c.config.Logger.Enabled(ctx, slog.LevelDebug) {
+		// etcd formats each slow request even if the logger discards the message.
+		config.WarningUnaryRequestDuration = time.Hour
+	}
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(c.newEtcdLogger(ctx))
 	if c.identity != nil {
 		config.PeerTLSInfo = transport.TLSInfo{

@@ -2,11 +2,9 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
@@ -19,29 +17,19 @@ const (
 	windowSize = 1 << 20
 	// maxConcurrentRenewals bounds the lease renewals that a member handles at once.
 	// One that waits for a frozen leader or client counts for renewalPermitTimeout.
-	maxConcurrentRenewals = 32
+	maxConcurrentRenewals = 8
 	renewalPermitTimeout  = 500 * time.Millisecond
 )
 
 // newClientServer returns etcd's gRPC services, adapted to thousands of clients
 // that all need the directory just after an election. See journal/etcd-at-fleet-load.md.
 func (c *Coordinator) newClientServer(etcd *etcdserver.EtcdServer) *grpc.Server {
-	return v3rpc.Server(etcd, c.identity.NewServerConfig(), retryAfterLeaderChange,
+	return v3rpc.Server(etcd, c.identity.NewServerConfig(), newReadPacer(etcd.LinearizableReadNotify),
 		grpc.ChainStreamInterceptor(newRenewalLimiter(), c.announceCompaction),
 		// A dynamic window costs a ping and its acknowledgement for each request.
 		grpc.StaticStreamWindowSize(windowSize), grpc.StaticConnWindowSize(windowSize),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}))
-}
-
-// retryAfterLeaderChange repeats a read that waited for an election, which etcd
-// fails once the new leader is known. No write ends with that error.
-func retryAfterLeaderChange(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	response, err := handler(ctx, request)
-	if errors.Is(err, rpctypes.ErrGRPCLeaderChanged) {
-		return handler(ctx, request)
-	}
-	return response, err
 }
 
 // newRenewalLimiter applies maxConcurrentRenewals. A member needs an HTTP

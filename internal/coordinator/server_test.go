@@ -2,14 +2,12 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 )
 
@@ -45,14 +43,4 @@ func TestBlockedRenewalsAreLimitedUntilTheirPermitsExpire(t *testing.T) {
 		close(release)
 		assertStarted(5*maxConcurrentRenewals + 1)
 	})
-}
-
-func TestOnlyALeaderChangeRepeatsARequest(t *testing.T) {
-	for expectedCount, failure := range map[int]error{1: rpctypes.ErrGRPCTimeoutDueToLeaderFail, 2: rpctypes.ErrGRPCLeaderChanged} {
-		callCount := 0
-		_, err := retryAfterLeaderChange(t.Context(), nil, nil, func(context.Context, any) (any, error) { callCount++; return nil, failure })
-		if !errors.Is(err, failure) || callCount != expectedCount {
-			t.Errorf("error %v after %d calls, expected %v after %d", err, callCount, failure, expectedCount)
-		}
-	}
 }

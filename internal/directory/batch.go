@@ -63,7 +63,11 @@ func (c *Client) resolveRefusal(swaps []*call, refusal error) ([]wire.DirectoryR
 
 func (c *Client) sendBatch(first *call, operations []*pb.RequestOp) (*pb.TxnResponse, error) {
 	if !isWrite(first.Action) {
-		return sendHedged(c.lifetime, c, c.getHedgeDelay(), first.getTimeout(), newTransaction(operations...))
+		delay := c.getHedgeDelay()
+		if first.Urgent {
+			delay = hedgeDelay // a paused stream must leave a frozen endpoint even if etcd is slow
+		}
+		return sendHedged(c.lifetime, c, delay, first.getTimeout(), newTransaction(operations...))
 	}
 	if first.Action == wire.DirectoryCreate {
 		// Every earlier registration of this client has ended and needs no fence.

@@ -25,7 +25,7 @@ const (
 	urgentBatchDelay = time.Millisecond
 	// urgentOverlap is how long after a batch another one may start beside it. Later
 	// calls wait in the queue, where finishRetry finds them if etcd is slow.
-	urgentOverlap = 50 * time.Millisecond
+	urgentOverlap = urgentTimeout / 2
 	// congestionLatency is the latency above which batches of writes shrink.
 	congestionLatency = requestTimeout * 3 / 4
 )

@@ -28,8 +28,9 @@ const (
 	// hedgeDelay is how long the preferred endpoint may be silent before the
 	// others are tried.
 	hedgeDelay = 250 * time.Millisecond
-	// slowHedgeDelay replaces hedgeDelay for slowPeriod after an attempt has
-	// succeeded late, since hedging only adds load to an etcd that is slow.
+	// slowHedgeDelay replaces hedgeDelay for slowPeriod after a request has
+	// succeeded late, since hedging only adds load to an etcd that is slow. So the
+	// swaps that follow a read which waited for an election send no probes.
 	slowHedgeDelay = requestTimeout
 	slowPeriod     = 2 * time.Second
 	// retryDelay separates repeated failures.
@@ -72,7 +73,7 @@ func sendHedged[Response any](ctx context.Context, client *Client, delay, timeou
 			delay = retryDelay
 		}
 	}
-	first := client.preferred.Load()
+	first, start := client.preferred.Load(), time.Now()
 	go repeatAttempts(first)
 	hedge := time.AfterFunc(delay, func() {
 		for _, target := range client.endpoints {
@@ -89,6 +90,7 @@ func sendHedged[Response any](ctx context.Context, client *Client, delay, timeou
 		case result := <-results:
 			if lastErr = result.err; lastErr == nil {
 				client.preferred.CompareAndSwap(first, result.target)
+				client.observeSuccess(start, delay)
 			}
 			if lastErr == nil || !isRetryable(lastErr) {
 				return result.response, lastErr
@@ -131,8 +133,8 @@ func sendWrite[Response any](ctx context.Context, client *Client, send sendFunc[
 			probe.Reset(time.Duration(attemptCount) * client.getHedgeDelay())
 			go func() {
 				start := time.Now()
-				if runAttempt(ctx, client.preferred.Load(), send, results) == nil && time.Since(start) > hedgeDelay {
-					client.slowUntil.Store(new(time.Now().Add(slowPeriod)))
+				if runAttempt(ctx, client.preferred.Load(), send, results) == nil {
+					client.observeSuccess(start, hedgeDelay)
 				}
 			}()
 		case result := <-results:
@@ -152,6 +154,13 @@ func sendWrite[Response any](ctx context.Context, client *Client, send sendFunc[
 		case <-ctx.Done():
 			return nil, fmt.Errorf("etcd is unavailable: %w", cmp.Or(err, ctx.Err()))
 		}
+	}
+}
+
+// observeSuccess starts a slowPeriod if more than delay has passed since start.
+func (c *Client) observeSuccess(start time.Time, delay time.Duration) {
+	if time.Since(start) > delay {
+		c.slowUntil.Store(new(time.Now().Add(slowPeriod)))
 	}
 }
 
