@@ -59,6 +59,7 @@ func (h *Host) startFollowing(r *replica, learnerAttempt uint64) {
 }
 
 func (h *Host) handleAppend(from *peer, message *wire.Append) error {
+	from.State.expectedAppends.prefetchOnce()
 	r := h.replicas[message.UID]
 	if r == nil || r.following == nil || r.following.owner != from || message.Epoch != r.record.Epoch {
 		h.rejectAppend(from, r, message)
@@ -181,6 +182,7 @@ func (h *Host) sendAck(r *replica) {
 func (h *Host) tickFollowing(r *replica) {
 	f := r.following
 	f.owner.Watch(h.getPolicy(r.isUrgent()))
+	f.owner.State.expectedAppends.addIfRunning(r)
 	if f.reservation.blockCount > 0 && h.getRunTime() >= f.reservation.expiresAt {
 		f.reservation = reservation{}
 		h.updateUsage(r)

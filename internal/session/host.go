@@ -42,6 +42,8 @@ type peerState struct {
 	// standbyBlocks sums the owned sessions of which the peer is a standby.
 	standbyBlocks       int
 	refusesStandbyUntil wire.Instant // run time
+
+	expectedAppends, expectedAcks prefetchList
 }
 
 type peer = link.Peer[peerState]
@@ -173,9 +175,17 @@ func (h *Host) Flush(now wire.Instant) wire.Instant {
 
 func (h *Host) tick() {
 	h.activity.startTick()
-	for _, r := range h.replicaList {
-		if !r.removed {
-			h.tickReplica(r)
+	for _, p := range h.links.ListPeers() {
+		p.State.expectedAppends.reset()
+		p.State.expectedAcks.reset()
+	}
+	for batch := range slices.Chunk(h.replicaList, prefetchBatchSize) {
+		prefetchReplicas(batch)
+		prefetchOwners(batch)
+		for _, r := range batch {
+			if !r.removed {
+				h.tickReplica(r)
+			}
 		}
 	}
 	h.replicaList = slices.DeleteFunc(h.replicaList, func(r *replica) bool { return r.removed })

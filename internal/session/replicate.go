@@ -84,6 +84,7 @@ func (h *Host) findOwned(uid wire.UID, epoch uint64) *replica {
 }
 
 func (h *Host) handleAck(from *peer, ack *wire.Ack) {
+	from.State.expectedAcks.prefetchOnce()
 	r := h.findOwned(ack.UID, ack.Epoch)
 	if r == nil {
 		return
@@ -154,6 +155,7 @@ func (h *Host) tickFollowers(r *replica) {
 	policy := h.getPolicy(r.isUrgent() || len(o.unsaved) > 0)
 	for _, f := range o.followers {
 		f.peer.Watch(policy)
+		f.peer.State.expectedAcks.addIfRunning(r)
 		// The buddy must keep the capacity for a turn whose input waits for the budget.
 		if f.queuedAppend != nil && r.log.isRunning() && h.getRunTime()-f.reservedAt >= reservationDuration/4 {
 			f.reservedAt = h.getRunTime()

@@ -138,6 +138,9 @@ func (h *Host) HandlePrefilled(now wire.Instant, sequence *Sequence) {
 // HandleStepped completes a call of Environment.Step.
 func (h *Host) HandleStepped(now wire.Instant) {
 	h.setTime(now)
+	if 2*len(h.scheduler.batch) > len(h.scheduler.running) {
+		prefetchTokenPath(h.scheduler.running)
+	}
 	for _, sequence := range h.scheduler.batch {
 		if r := h.endEngineCall(sequence); r != nil {
 			h.recordToken(r, sequence)
