@@ -23,10 +23,6 @@ const lingerTimeout = 5 * time.Second
 // handshake is complete. All methods are safe for concurrent use.
 type BufferedConn struct {
 	net.Conn
-	raw syscall.RawConn // nil if Conn has no file descriptor
-	// writeCallback is writeDescriptor, bound once so that Write does not allocate.
-	writeCallback func(descriptor uintptr) bool
-	reader        descriptorReader
 
 	mutex        sync.Mutex
 	vectors      [][]byte // the argument of writeDescriptor
@@ -36,6 +32,11 @@ type BufferedConn struct {
 	onDrained    func()
 	closed       bool
 	err          error // the first write error
+
+	raw syscall.RawConn // nil if Conn has no file descriptor
+	// writeCallback is writeDescriptor, bound once so that Write does not allocate.
+	writeCallback func(descriptor uintptr) bool
+	reader        descriptorReader
 }
 
 // NewBufferedConn takes ownership of conn.
@@ -48,6 +49,11 @@ func NewBufferedConn(conn net.Conn) *BufferedConn {
 	}
 	return c
 }
+
+// Prefetch loads the constant fields on both sides of those that mutex guards, which
+// brings a write's state into the CPU's cache. The caller must use the result, or the
+// compiler removes the loads.
+func (c *BufferedConn) Prefetch() bool { return c.Conn != nil && c.raw != nil }
 
 // Write sends or buffers all of data, which it does not retain. It fails once
 // the connection is closed or an earlier write has failed.

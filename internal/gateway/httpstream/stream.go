@@ -48,6 +48,8 @@ type Stream struct {
 	silence atomic.Int64
 	// ended is closed in stateEnded.
 	ended chan struct{}
+	// startedConn is conn, for prefetchStreams, which takes no lock.
+	startedConn atomic.Pointer[hijackedConn]
 
 	mutex  sync.Mutex
 	state  streamState
@@ -104,6 +106,7 @@ func (s *Stream) Start(writer http.ResponseWriter, request *http.Request) {
 	pipelined, _ := buffers.Peek(buffers.Reader.Buffered()) // Buffered bytes cannot fail.
 	s.conn = adoptConnection(conn, pipelined)
 	s.conn.socket.streaming.Store(true)
+	s.startedConn.Store(s.conn)
 	s.state = stateOpen
 	s.chunked = request.ProtoAtLeast(1, 1)
 	s.reusable = s.chunked && !request.Close
