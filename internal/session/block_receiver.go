@@ -29,6 +29,10 @@ type blockReceiver struct {
 	// a block arrived or was asked about at progressAt.
 	heardAt, progressAt wire.Instant
 	requestCount        int
+	// The peer may push pushCount blocks until it has heard the frame that first
+	// reported congestion, at congestedSince.
+	pushCount      int
+	congestedSince wire.Instant
 }
 
 // pullState is one follower's position in its requests.
@@ -38,13 +42,19 @@ type pullState struct {
 	repairCursor, inputCursor int
 	lastTicket                uint64
 	repairAt                  wire.Instant
+	// offeredBlocks is the index after the last live block that the owner has offered.
+	offeredBlocks int
 	// corruptChecksum is that of the last block that failed its check.
 	corruptChecksum uint64
 }
 
 // countMissingInput returns an upper bound of a follower's absent blocks from
 // its own epoch.
-func (r *replica) countMissingInput() int { return max(len(r.log.checksums)-r.following.frontier, 0) }
+func (r *replica) countMissingInput() int { return max(r.countKnownBlocks()-r.following.frontier, 0) }
+
+func (r *replica) countKnownBlocks() int {
+	return max(len(r.log.checksums), r.following.pull.offeredBlocks)
+}
 
 func (r *replica) lacksBlocksFrom(p *peer) bool {
 	return r.following != nil && r.following.owner == p && r.following.missingBlocks+r.countMissingInput() > 0
@@ -65,6 +75,9 @@ func (h *Host) schedulePull(r *replica) {
 // requestBlocks keeps each source's share of the window full while the budget
 // allows, and returns when to continue.
 func (h *Host) requestBlocks() wire.Instant {
+	if !h.requestLiveBlocks() {
+		return h.now + minPacingDelay
+	}
 	sources := h.transfers.sources
 	if len(sources) == 0 {
 		return never
@@ -117,7 +130,7 @@ func (h *Host) hasRoomForRequest(outstandingCount int) bool {
 func (r *replica) getPullRange(isRepair bool) (cursor *int, end int) {
 	f := r.following
 	f.pull.inputCursor = max(f.pull.inputCursor, f.frontier)
-	cursor, end = &f.pull.inputCursor, len(r.log.checksums)
+	cursor, end = &f.pull.inputCursor, r.countKnownBlocks()
 	if isRepair {
 		cursor, end = &f.pull.repairCursor, f.baseBlocks
 	}
@@ -181,12 +194,12 @@ func (h *Host) HandleBlock(now wire.Instant, from wire.MemberID, header wire.Blo
 	if block.Handle == 0 {
 		return
 	}
-	if h.counters.BlocksReceived++; header.Ticket == 0 {
+	r, index := h.replicas[header.UID], int(header.Index)
+	if h.counters.BlocksReceived++; header.Ticket == 0 || r != nil && r.following != nil && index == r.following.pull.offeredBlocks-1 {
 		h.chargeLiveBlock()
 	} else {
 		h.transfers.receivedCount++
 	}
-	r, index := h.replicas[header.UID], int(header.Index)
 	if r == nil || r.following == nil || r.following.owner != source || r.hasBlock(index) || !h.verifyBlock(r, &header, block) {
 		h.environment.ReleaseBlock(block.Handle)
 		return

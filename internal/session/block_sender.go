@@ -22,6 +22,8 @@ type transfers struct {
 	requesters []*peer
 	sendCount  int
 	sources    []*peer
+	// offered lists the followed sessions with live blocks to request, oldest first.
+	offered []*replica
 	// nextSource is the index of the source that is first to be asked.
 	nextSource int
 	// missingBlocks is what the followed sessions lacked at the last tick.
@@ -90,17 +92,24 @@ func (h *Host) handleBlockRequest(from *peer, request *wire.BlockRequest) {
 }
 
 // sendRequestedBlocks serves requests within the budget and returns when to
-// continue. Input and repair alternate, so neither starves.
+// continue. Live blocks go first. Input and repair alternate, so neither starves.
 func (h *Host) sendRequestedBlocks() wire.Instant {
-	t := &h.transfers
-	for len(t.requesters) > 0 {
-		if !h.budget.sent.hasRoomForBlocks(h.now) {
-			return h.getPacingTime(&h.budget.sent)
+	t, m := &h.transfers, &h.budget.sent
+	for m.isBlockWaiting = false; len(t.requesters) > 0; {
+		index := slices.IndexFunc(t.requesters, h.waitsForLiveBlock)
+		switch {
+		case index >= 0:
+			if m.isBlockWaiting = !h.canSendLiveBlock(); m.isBlockWaiting {
+				return h.now + minPacingDelay
+			}
+		case !m.hasRoomForBlocks(h.now):
+			return h.getPacingTime(m)
+		default:
+			t.sendCount++
+			index = max(slices.IndexFunc(t.requesters, func(p *peer) bool {
+				return p.State.outbound.requests[0].Repair == (t.sendCount%2 == 0)
+			}), 0)
 		}
-		t.sendCount++
-		index := max(slices.IndexFunc(t.requesters, func(p *peer) bool {
-			return p.State.outbound.requests[0].Repair == (t.sendCount%2 == 0)
-		}), 0)
 		p := t.requesters[index]
 		t.requesters = slices.Delete(t.requesters, index, index+1)
 		if h.serveBlockRequest(p); len(p.State.outbound.requests) > 0 {
@@ -116,10 +125,13 @@ func (h *Host) serveBlockRequest(p *peer) {
 	request := &s.requests[0]
 	r := h.replicas[request.UID]
 	for range max(h.budget.windowBlocks/10, 1) {
-		if request.Count == 0 || r == nil || !r.hasBlock(request.First) || p.IsSuspected() {
+		if request.Count == 0 || r == nil || !r.hasBlock(request.First) || p.IsSuspected() || !h.isUpToDate(p) {
 			h.sendBlockHeader(p, wire.BlockHeader{Ticket: request.Ticket}, 0)
 			request.Count = 0
 		} else {
+			if f := h.findOfferTarget(p, request); f != nil && request.First >= f.pushedBlocks {
+				f.pushedBlocks, f.pushedAt, f.appendQueuedUntil = request.First+1, h.getRunTime(), h.getRunTime()
+			}
 			request.Count--
 			h.sendBlock(p, r, request.First, request.Ticket-uint64(request.Count))
 			request.First++

@@ -18,8 +18,6 @@ const (
 	windowShare = 0.02
 	// However large the bursts, paced traffic keeps minPacedShare beside the streams.
 	minPacedShare = 0.1
-	// minUnpacedShare stands in for the streams' share if they have no token rate.
-	minUnpacedShare = 0.25
 	// Optional copies leave room for a failover's logs, but get at least
 	// minOptionalShare of what the streams leave.
 	minOptionalShare = 0.5
@@ -52,9 +50,9 @@ const (
 type budget struct {
 	sent, received meter
 	// liveSent counts only generated tokens and their blocks. Such traffic from others
-	// may take liveReceivedRate bytes a second, and peakReceivedRate to catch up.
-	liveSent                           pacer.Bucket
-	liveReceivedRate, peakReceivedRate float64
+	// may take liveReceivedRate bytes a second.
+	liveSent         pacer.Bucket
+	liveReceivedRate float64
 	// optional paces the received copies that only improve placement.
 	optional pacer.Bucket
 	// tokenBytes is the traffic of one token to one buddy.
@@ -79,6 +77,10 @@ type meter struct {
 	lastSecond pacer.Window
 	// generated estimates the part of lastSecond that is tokens and their blocks.
 	generated pacer.Window
+	// isBlockWaiting reports that a live block has no room, which suspends other blocks.
+	isBlockWaiting bool
+	// largeBurstUntil is the time until which lastSecond may hold a large burst.
+	largeBurstUntil wire.Instant
 	logMeter
 }
 
@@ -102,8 +104,8 @@ func newBudget(config *Config) budget {
 	}
 	return budget{
 		sent: meter{Bucket: paced, logMeter: logs}, received: meter{Bucket: paced, logMeter: logs}, liveSent: live, optional: paced,
-		liveReceivedRate: rate * liveShare, peakReceivedRate: rate * pacedShare,
-		tokenBytes: (blockBytes+info.TokensPerBlock-1)/info.TokensPerBlock + tokenOverhead, streamCount: math.MaxInt32,
+		liveReceivedRate: rate * liveShare,
+		tokenBytes:       (blockBytes+info.TokensPerBlock-1)/info.TokensPerBlock + tokenOverhead, streamCount: math.MaxInt32,
 		windowBlocks: int(min(rate*windowShare, maxWindowBytes)) / max(info.BlockSize, 1024),
 		offerSize:    max(int(rate*offerShare), minOfferSize), fragmentSize: max(int(min(rate*fragmentShare, maxFragmentSize)), minOfferSize),
 	}
@@ -111,9 +113,11 @@ func newBudget(config *Config) budget {
 
 // setPartnerCount computes how many streams the budget carries.
 func (h *Host) setPartnerCount(partnerCount int) {
-	if b := &h.budget; h.config.TokenRate > 0 {
+	b := &h.budget
+	b.streamCount = int(min(h.config.GetLinkBudget()*maxBurstShare/float64(h.config.Engine.BlockSize), math.MaxInt32))
+	if h.config.TokenRate > 0 {
 		stepBytes := int(h.config.GetLinkBudget() * admittedShare / h.config.TokenRate)
-		b.streamCount = min(max((stepBytes-partnerCount*partnerBytes)/b.tokenBytes, stepBytes/(b.tokenBytes+partnerBytes)), math.MaxInt32)
+		b.streamCount = min(max((stepBytes-partnerCount*partnerBytes)/b.tokenBytes, stepBytes/(b.tokenBytes+partnerBytes)), b.streamCount)
 	}
 }
 

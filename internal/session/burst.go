@@ -1,5 +1,19 @@
 package session
 
+// smallBurstShare is the largest burst of live blocks for which paced traffic leaves
+// room in advance. The blocks of a larger one wait instead; see live_blocks.go.
+const smallBurstShare = 0.11
+
+// isBurstLarge reports whether one block from each of streamCount streams exceeds
+// smallBurstShare, or whether m's last second may still hold such a burst.
+func (h *Host) isBurstLarge(m *meter, streamCount int) bool {
+	return h.now < m.largeBurstUntil || h.exceedsSmallBurst(streamCount)
+}
+
+func (h *Host) exceedsSmallBurst(streamCount int) bool {
+	return float64(streamCount)*float64(h.config.Engine.BlockSize) > smallBurstShare*h.config.GetLinkBudget()
+}
+
 // phaseHistogram counts running turns by their position within a block. Turns
 // with equal positions complete their blocks in the same step, and those blocks
 // are sent at once however much paced traffic has preceded them.
@@ -47,10 +61,15 @@ func (h *Host) tickBudget() {
 		if streamShare > 0 {
 			speedup = max(0.5/streamShare, 1)
 		} else if h.config.TokenRate == 0 {
-			streamShare, burstBytes = minUnpacedShare, limit*liveBurstShare
+			burstBytes = limit * liveBurstShare
 		}
 		paced.claimedBytes = int(min(float64(streamCount*b.tokenBytes)*h.config.TokenRate, liveShare*limit) + burstBytes)
-		burstBytes += (phases.computeBurst(speedup) + float64(requestedBlocks)) * float64(h.config.Engine.BlockSize)
+		if h.exceedsSmallBurst(streamCount) {
+			paced.largeBurstUntil = h.now + windowPeriod
+			burstBytes = float64(h.config.Engine.BlockSize + h.getTokenReserve(streamCount))
+		} else {
+			burstBytes += (phases.computeBurst(speedup) + float64(requestedBlocks)) * float64(h.config.Engine.BlockSize)
+		}
 		share := min(max(pacedShare+burstShare+windowShare-burstBytes/limit, streamShare+minPacedShare), pacedShare)
 		paced.SetRate(h.now, limit*share)
 		paced.burstBytes = int(limit * (pacedShare - share))
@@ -58,13 +77,6 @@ func (h *Host) tickBudget() {
 		return limit * share * liveShare / pacedShare
 	}
 	b.liveSent.SetRate(h.now, setRates(&b.sent, &b.sentPhases, h.totals.owned.streams*h.config.BuddyCount, 1))
-	// Without a token rate, each owner can send a block at any time.
-	unpacedBlocks := max(b.windowBlocks, len(h.transfers.sources))
-	if h.config.TokenRate == 0 {
-		ownerCount := min(h.neighborhood.reachableCount, minActiveWidth)
-		unpacedBlocks = max(unpacedBlocks, ownerCount) + ownerCount
-	}
-	b.liveReceivedRate = setRates(&b.received, &b.receivedPhases, h.totals.backed.streams, unpacedBlocks)
+	b.liveReceivedRate = setRates(&b.received, &b.receivedPhases, h.totals.backed.streams, max(b.windowBlocks, len(h.transfers.sources)))
 	h.setOptionalRate()
-	b.peakReceivedRate = max(fullShare*limit-float64(unpacedBlocks*h.config.Engine.BlockSize), b.liveReceivedRate*pacedShare/liveShare)
 }

@@ -179,6 +179,8 @@ func (t *totals) add(u *usage, sign int) {
 		p.State.sharedBlocks += sign * u.blocks
 		if u.domains[index].sharedBlocks += sign * u.blocks; u.isOwned {
 			p.State.followedStreams += sign * u.streams
+		} else {
+			p.State.backedStreams += sign * u.streams
 		}
 	}
 }
@@ -289,7 +291,7 @@ func (h *Host) getLoad(p *peer) wire.Load {
 	if h.isLeaving() {
 		load.Flags |= wire.LoadLeaving
 	}
-	if h.isCongested() {
+	if h.updateCongestion(p) {
 		load.Flags |= wire.LoadCongested
 	}
 	return load

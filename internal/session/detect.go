@@ -95,7 +95,7 @@ func (h *Host) findFailedMember(r *replica) *peer {
 func (h *Host) getBlockWait(r *replica) time.Duration {
 	f := r.following
 	switch receiver := &f.owner.State.inbound; {
-	case len(f.pending) > 0 && f.frontier < f.pending[0].RequiredBlocks:
+	case len(f.pending) > 0 && f.frontier < f.pending[0].RequiredBlocks && f.frontier >= f.pull.offeredBlocks:
 		return h.getRunTime() - f.pendingSince
 	case r.lacksBlocksFrom(f.owner) && receiver.receivedTicket < receiver.issuedTicket:
 		return h.getRunTime() - receiver.heardAt

@@ -218,6 +218,6 @@ func (h *Host) completeCreation(r *replica, change *reconfiguration) {
 		h.serveCall(c)
 	}
 	if change.calls = nil; r.owner != nil {
-		r.owner.servedOnlyCreation, r.owner.generation.steppedAt = true, h.now
+		r.owner.servedOnlyCreation = true
 	}
 }

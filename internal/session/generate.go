@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -34,8 +33,6 @@ type scheduler struct {
 	// steppedCount is the number of sessions stepped in this round.
 	steppedCount int
 	batch        []*Sequence // the Step in progress
-	// batchBlockCount is the number of blocks that batch adds to the traffic.
-	batchBlockCount int
 
 	opening      []*Sequence // the opens in progress
 	prefilling   *Sequence   // the Prefill in progress
@@ -51,10 +48,6 @@ func (r *replica) needsEngine() bool {
 func (h *Host) scheduleGeneration(r *replica) {
 	s := &h.scheduler
 	r.owner.generation.steppedRound, s.needsScan = 0, true
-	// Unpaced turns that start together would complete all their blocks together.
-	if tokensPerBlock := h.config.Engine.TokensPerBlock; h.config.TokenRate == 0 {
-		r.owner.generation.extraSteps = h.random.IntN(tokensPerBlock - r.log.contextTokens%tokensPerBlock)
-	}
 	if r.needsEngine() && !slices.Contains(s.running, r) {
 		s.running = append(s.running, r)
 	}
@@ -71,18 +64,13 @@ func (h *Host) scheduleStep(r *replica) {
 func (h *Host) scheduleEngine() wire.Instant {
 	s := &h.scheduler
 	next := h.startRound()
-	// The blocks of a step that has just ended are not charged until they are sent.
-	canStep, unsentBlockCount := len(s.batch) == 0, s.batchBlockCount
-	if canStep {
-		s.batchBlockCount = 0
-	}
 	if !s.needsScan {
 		return next
 	}
 	s.needsScan = false
 	s.running = slices.DeleteFunc(s.running, func(r *replica) bool { return !r.needsEngine() })
 	var prefill *replica
-	chargedCount, isBlockDelayed := 0, false
+	canStep := len(s.batch) == 0
 	for _, r := range s.running {
 		g := &r.owner.generation
 		switch {
@@ -92,36 +80,19 @@ func (h *Host) scheduleEngine() wire.Instant {
 			h.openSequence(r)
 		case r.isRebuilding() || r.log.checkpoint.Cursor < r.log.contextTokens:
 			prefill = h.selectPrefill(prefill, r)
-		case (g.steppedRound >= s.round || h.now < g.nextStepAt) && g.extraSteps == 0 || !h.canGenerate(r):
+		case g.steppedRound >= s.round || h.getLastTick() < g.nextStepAt || !h.canGenerate(r):
 		case !canStep:
 			s.needsScan = true
-		case h.completesBlock(r) && !h.hasRoomForNewBlock(r, unsentBlockCount+s.batchBlockCount):
-			isBlockDelayed = true
 		case s.steppedCount < h.config.MaxStreams || h.totals.owned.streams <= h.config.MaxStreams:
-			g.steppedRound, g.steppedAt = s.round, h.now
-			if g.extraSteps > 0 {
-				g.extraSteps--
-			} else {
-				s.steppedCount++
-				chargedCount++
-				h.spaceStep(r)
-			}
-			if h.completesBlock(r) {
-				s.batchBlockCount += len(r.record.Buddies)
-			}
+			g.steppedRound = s.round
+			s.steppedCount++
+			h.spaceStep(r)
 			h.beginEngineCall(g.sequence)
 			s.batch = append(s.batch, g.sequence)
 		}
 	}
-	// The longest wait gets the next room. In a fixed order, the last sessions would
-	// reach their limit together.
-	if isBlockDelayed {
-		slices.SortStableFunc(s.running, func(a, b *replica) int {
-			return cmp.Compare(a.owner.generation.steppedAt, b.owner.generation.steppedAt)
-		})
-	}
 	if canStep && len(s.batch) > 0 {
-		h.chargeStep(chargedCount)
+		h.chargeStep(len(s.batch))
 		h.environment.Step(s.batch)
 	}
 	if prefill != nil && s.prefilling == nil {
@@ -155,17 +126,13 @@ func (h *Host) startRound() wire.Instant {
 	return next
 }
 
-func (h *Host) completesBlock(r *replica) bool {
-	return (r.log.contextTokens+1)%h.config.Engine.TokensPerBlock == 0
-}
-
 // canGenerate reports whether the buddies could acknowledge another token soon.
 // In particular, a turn's first token waits until they have the input's blocks.
 func (h *Host) canGenerate(r *replica) bool {
 	log := r.log
 	for _, f := range r.listBuddies() {
 		hasInput := log.requiredBlocks == len(log.checksums) || f.ack.Frontier >= len(log.checksums)
-		if f.ack.Epoch == 0 || !hasInput || f.ack.Index < r.owner.generation.replacedIndex {
+		if f.ack.Epoch == 0 || !hasInput || f.hasOpenOffer() || f.ack.Index < r.owner.generation.replacedIndex {
 			return false
 		}
 	}

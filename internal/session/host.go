@@ -25,6 +25,8 @@ type peerState struct {
 	// followedStreams counts the owned running turns that a node follows, and
 	// sharedBlocks the blocks that either of the two nodes follows of the other.
 	followedStreams, sharedBlocks int
+	// backedStreams counts the running turns that the node follows of the peer.
+	backedStreams int
 	// domain caches Host.getDomain until the membership changes.
 	domain    *domainTotals
 	isPartner bool
@@ -37,8 +39,6 @@ type peerState struct {
 	fragmentedLog *outgoingLog
 	fragments     wire.Assembler
 	hasLostFrames bool
-	// nextBlockAt is the earliest time at which a token may complete a block for the peer.
-	nextBlockAt wire.Instant
 	// standbyBlocks sums the owned sessions of which the peer is a standby.
 	standbyBlocks       int
 	refusesStandbyUntil wire.Instant // run time
@@ -60,6 +60,9 @@ type Host struct {
 	now    wire.Instant
 	ticks  link.Schedule
 	lastID uint64 // source of attempt, reservation and directory request IDs
+
+	// resumedAt is the end of the last time that the process did not run.
+	resumedAt wire.Instant
 
 	registration wire.Registration
 	neighborhood neighborhood
@@ -114,6 +117,9 @@ func NewHost(config Config, environment Environment) *Host {
 }
 
 func (h *Host) setTime(now wire.Instant) {
+	if now-h.now > h.config.SuspectTimeout*3/4 {
+		h.resumedAt = now
+	}
 	h.now = now
 	h.links.SetTime(now)
 }

@@ -21,6 +21,8 @@ func (l *linkHandler) HandleMessage(from *peer, message wire.Message) error {
 		h.handleReject(from, message)
 	case *wire.BlockRequest:
 		h.handleBlockRequest(from, message)
+	case *wire.BlockOffer:
+		h.handleBlockOffer(from, message)
 	case *wire.CorruptBlock:
 		h.handleCorruptBlock(from, message)
 	case *wire.Fragment:

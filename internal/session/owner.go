@@ -75,9 +75,10 @@ type follower struct {
 	queuedAppend      *outgoingLog
 	appendQueuedUntil wire.Instant
 	reservedAt        wire.Instant
-	// pushedBlocks is the index after the last block that was sent unrequested.
-	pushedBlocks int
-	pushedAt     wire.Instant
+	// pushedBlocks and offeredBlocks are the indices after the last live block that
+	// was sent, and after the last that was offered.
+	pushedBlocks, offeredBlocks int
+	pushedAt                    wire.Instant
 	// rejected reports that the node does not follow this epoch.
 	rejected bool
 }
@@ -103,7 +104,7 @@ func (h *Host) becomeOwner(r *replica, preparedLength int) {
 	o := &ownership{
 		epoch: r.record.Epoch, savedLength: preparedLength,
 		unfenced: slices.Clone(r.log.checkpoint.Gateways), fenceUntil: h.now + wire.FenceTimeout,
-		readerLeftAt: h.now, generation: generation{heldPrefix: r.findMissingBlock(0, len(r.log.checksums)), steppedAt: h.now - maxBlockDelay + maxResumeDelay},
+		readerLeftAt: h.now, generation: generation{heldPrefix: r.findMissingBlock(0, len(r.log.checksums))},
 	}
 	r.owner = o
 	for _, buddy := range r.record.Buddies {
@@ -194,6 +195,9 @@ func (h *Host) resynchronizePeer(r *replica, p *peer) {
 		}
 		if f.sentLength, f.needsFullAppend = f.ackedLength, true; f.queuedAppend != nil {
 			f.queuedAppend, f.appendQueuedUntil = nil, h.getRunTime()
+		}
+		if f.hasOpenOffer() {
+			h.offerBlocks(r, f)
 		}
 		h.markUnsent(r)
 	}

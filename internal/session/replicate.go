@@ -63,13 +63,17 @@ func (h *Host) sendAppends() {
 	h.unsent, h.appendMessage = h.unsent[:0], wire.Append{}
 }
 
-// pushBlocks sends a buddy the blocks that generated tokens have completed.
+// pushBlocks sends or offers a buddy the blocks that generated tokens have completed.
 // Followers request all other blocks themselves.
 func (h *Host) pushBlocks(r *replica, f *follower) {
 	if f.isLearner || f.ack.Epoch == 0 || f.queuedAppend != nil {
 		return
 	}
-	for index := max(f.pushedBlocks, f.ack.Frontier); index < r.log.requiredBlocks && r.hasBlock(index); index++ {
+	for index := max(f.pushedBlocks, f.offeredBlocks, f.ack.Frontier); index < r.log.requiredBlocks && r.hasBlock(index); index++ {
+		if f.hasOpenOffer() || !h.canPush(f.peer) {
+			h.offerBlocks(r, f)
+			return
+		}
 		h.sendBlock(f.peer, r, index, 0)
 		f.pushedBlocks, f.pushedAt = index+1, h.getRunTime()
 	}
@@ -144,7 +148,7 @@ func (h *Host) handleReject(from *peer, reject *wire.Reject) {
 // getAckDelay returns the age of the oldest Append that a buddy has not
 // acknowledged, without the wait for the link budget.
 func (h *Host) getAckDelay(o *ownership, f *follower) time.Duration {
-	if sent := o.findUnsaved(f.ack.Index + 1); sent != nil && f.queuedAppend == nil {
+	if sent := o.findUnsaved(f.ack.Index + 1); sent != nil && f.queuedAppend == nil && !f.hasOpenOffer() {
 		return h.getRunTime() - max(sent.runTime, f.appendQueuedUntil)
 	}
 	return 0
@@ -162,7 +166,7 @@ func (h *Host) tickFollowers(r *replica) {
 			f.peer.Send(&wire.Reserve{UID: r.uid, BlockCount: uint32(h.countBlocks(r.log.getFinalTokenCount()))})
 		}
 		if f.pushedBlocks > f.ack.Frontier && h.getRunTime()-f.pushedAt >= pushRetryInterval && !f.peer.State.outbound.isInTransit(f.peer) {
-			f.pushedBlocks = 0
+			f.pushedBlocks = min(f.pushedBlocks, f.offeredBlocks) // the buddy repeats its own requests
 			h.pushBlocks(r, f)
 		}
 	}

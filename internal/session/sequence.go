@@ -32,13 +32,8 @@ type generation struct {
 	replacedIndex uint64
 	// steppedRound is the scheduler's round in which the last token was generated.
 	steppedRound uint64
-	// steppedAt is the time of that step, or of the turn's start. A new epoch
-	// backdates it, because the stream has already paused.
-	steppedAt wire.Instant
 	// nextStepAt is the earliest time of the next step; see spaceStep.
 	nextStepAt wire.Instant
-	// extraSteps may be taken without waiting for a round.
-	extraSteps int
 }
 
 func (g *generation) isBusy() bool { return g.sequence != nil && g.sequence.busy }

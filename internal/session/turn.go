@@ -211,7 +211,7 @@ func (h *Host) handleReserveReply(from *peer, reply *wire.ReserveReply) {
 		h.sendRetry(admission.call, r)
 	} else {
 		r.log.appendEntry(&wire.Entry{Kind: wire.EntryTurn, Turn: admission.call.turn})
-		r.owner.readerLeftAt, r.owner.generation.steppedAt = h.now, h.now
+		r.owner.readerLeftAt = h.now
 		h.acceptWhenSaved(r, admission.call, r.log.getLastTurn())
 		h.scheduleGeneration(r)
 	}

@@ -1,33 +1,82 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/wire"
 )
 
+var burstSeedCount = flag.Uint64("burst-seeds", 3, "seeds for each case of TestSimultaneousBlocksKeepBudget")
+
+// burstCase is a number of turns that start together on a link of 38 blocks a second.
+type burstCase struct {
+	nodeCount, turnCount, inputTokens int
+	// minAdmitted is the least number of turns that must be admitted at once.
+	minAdmitted int
+	tokenRate   float64
+	fault       string
+}
+
 func TestSimultaneousBlocksKeepBudget(t *testing.T) {
-	// In the second case every first token completes a block. A buddy cannot stop such
-	// a burst from several owners in time, so it has only one.
-	for _, turns := range []struct{ seedCount, nodeCount, count, inputTokens int }{{5, 4, 200, 0}, {20, 2, 90, fake.TokensPerBlock - 1}} {
-		for seed := range uint64(turns.seedCount) {
-			w := newSlowLinkWorld(seed, 0)
-			w.nodeCount = turns.nodeCount
-			result := w.execute(func() {
-				w.startCluster()
-				for index := range turns.count {
-					w.startCallAt(w.gateways[0], wire.Request{
-						Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.Model, MaxTokens: 40,
-						Input: make([]byte, turns.inputTokens*wire.TokenSize),
-					})
+	// With lastToken input tokens, every first token completes a block.
+	const lastToken = fake.TokensPerBlock - 1
+	for _, c := range []burstCase{
+		{nodeCount: 4, turnCount: 200, minAdmitted: 150},
+		{nodeCount: 2, turnCount: 100, inputTokens: lastToken, minAdmitted: 40},
+		{nodeCount: 4, turnCount: 200, inputTokens: lastToken, minAdmitted: 150},
+		{nodeCount: 4, turnCount: 60, inputTokens: lastToken, minAdmitted: 60},
+	} {
+		for _, c.tokenRate = range []float64{0, 2, 5, 17} {
+			for _, c.fault = range []string{"none", "crash", "freeze"} {
+				if c.nodeCount == 2 && c.fault != "none" {
+					continue // the survivor would have no buddy
 				}
-				w.checkLiveness()
-			})
-			if result.Violation != nil {
-				t.Errorf("%+v, seed %d: %v", turns, seed, result.Violation)
+				t.Run(fmt.Sprintf("%d_nodes_%d_turns_input_%d_rate_%v_%s", c.nodeCount, c.turnCount, c.inputTokens, c.tokenRate, c.fault), c.runSeeds)
 			}
 		}
 	}
+}
+
+func (c burstCase) runSeeds(t *testing.T) {
+	t.Parallel()
+	var longestPause time.Duration
+	for seed := range *burstSeedCount {
+		w := newSlowLinkWorld(seed, c.tokenRate)
+		w.nodeCount, w.allowsRefusals = c.nodeCount, true
+		if result := w.execute(func() { c.runTurns(w) }); result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+		longestPause = max(longestPause, w.longestPause)
+	}
+	t.Logf("longest pause %v", longestPause)
+}
+
+func (c burstCase) runTurns(w *world) {
+	w.startCluster()
+	for index := range c.turnCount {
+		w.startCallAt(w.gateways[0], wire.Request{
+			Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.Model, MaxTokens: 40,
+			Input: make([]byte, c.inputTokens*wire.TokenSize),
+		})
+	}
+	// From 5 tokens a second on, the streams' mean traffic can be the tighter limit.
+	if w.runFor(500 * time.Millisecond); c.tokenRate < 5 && len(w.directory.records) < c.minAdmitted {
+		w.failCheck("refused turns", "%d turns were admitted, expected at least %d", len(w.directory.records), c.minAdmitted)
+	}
+	if w.runFor(w.drawOffset(4 * time.Second)); c.fault != "none" {
+		w.faults.count++
+	}
+	switch n := drawElement(w, w.nodes...); c.fault {
+	case "crash":
+		n.terminate(false)
+		n.restartAfter(time.Second)
+	case "freeze":
+		n.pauseFor(w.drawDuration(200*time.Millisecond, 4*time.Second))
+	}
+	w.runFor(5 * time.Second)
+	w.checkLiveness()
 }

@@ -92,7 +92,7 @@ func (c *clientCall) isReplyValid(reply *wire.Reply) bool {
 	case wire.CodeConflict:
 		return reply.Record.UID != c.before.uid || request.After >= c.before.lastEventID || !w.histories[c.before.uid].released.hasTurn(request)
 	case wire.CodeNoCapacity:
-		return w.isConstrained || w.faults.count > 0
+		return w.isConstrained || w.allowsRefusals || w.faults.count > 0
 	case wire.CodeDirectoryUnavailable:
 		return w.faults.count > 0
 	case wire.CodeSessionUnavailable:

@@ -39,7 +39,8 @@ func (c *clientCall) checkPause() {
 	case w.mode == modePlanned && c.cursor > c.request.After:
 		limit = maxPause / 4
 	}
-	if pause := w.now - c.progressAt; pause > limit {
+	pause := w.now - c.progressAt
+	if w.longestPause = max(w.longestPause, pause); pause > limit {
 		w.failCheck("long pause", "client-%d has waited %v after event %d of %s", c.index, pause, c.cursor, c.request.Key)
 	}
 }

@@ -39,6 +39,8 @@ type scenario struct {
 	config                             session.Config
 	// isConstrained reports that slots, memory or link are too small for the workload.
 	isConstrained bool
+	// allowsRefusals accepts no_capacity, and keeps the limit on pauses.
+	allowsRefusals bool
 	// minPadding and maxPadding bound the bytes added to each turn's metadata, which make logs
 	// large enough to need a wire.Offer or a wire.Fragment.
 	minPadding, maxPadding int

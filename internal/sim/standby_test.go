@@ -110,7 +110,7 @@ func TestRackLossOnFullLink(t *testing.T) {
 	for seed := range 2 + getSeedCount()/1000 {
 		w := newSlowLinkWorld(seed, 20)
 		w.nodeCount, w.rackCount, w.config.ScatterWidth = 8, 4, 96
-		w.isConstrained, w.minPadding = true, int(0.1 * w.config.GetLinkBudget())
+		w.isConstrained, w.minPadding = true, int(0.1*w.config.GetLinkBudget())
 		result := w.execute(func() {
 			w.startCluster()
 			w.startLargeSessions(140, 800)

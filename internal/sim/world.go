@@ -48,6 +48,8 @@ type world struct {
 	now        time.Duration
 	queue      eventQueue
 	eventCount int
+	// longestPause is the longest wait of a client that checkPause has seen.
+	longestPause time.Duration
 
 	nodes     []*node // the latest incarnation of each name
 	gateways  []*gateway

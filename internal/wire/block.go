@@ -16,7 +16,7 @@ type BlockHeader struct {
 	// in Header.BlockEcho, which shows that the block connection works.
 	Sequence uint64
 	// Ticket is the block's position in the receiver's BlockRequest messages, or
-	// 0 for a block that a generated token completed.
+	// 0 for a block that was not requested.
 	Ticket uint64
 	Index  uint32
 }

@@ -119,6 +119,14 @@ type ReserveReply struct {
 	Accepted bool   `cbor:"3,keyasint,omitempty"`
 }
 
+// BlockOffer tells a buddy to request the blocks that generated tokens have
+// completed, up to a total of BlockCount, because the owner does not push them.
+type BlockOffer struct {
+	UID        UID    `cbor:"1,keyasint,omitempty"`
+	Epoch      uint64 `cbor:"2,keyasint,omitempty"`
+	BlockCount uint32 `cbor:"3,keyasint,omitempty"`
+}
+
 // CorruptBlock tells an owner that a block arrived twice with the same wrong
 // content, so the owner's own copy is damaged.
 type CorruptBlock struct {

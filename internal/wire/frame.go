@@ -55,7 +55,7 @@ const (
 	LoadDraining
 	// LoadLeaving asks them to do so log-first.
 	LoadLeaving
-	// LoadCongested asks owners to delay the new blocks that the node must receive.
+	// LoadCongested asks owners to send a BlockOffer instead of each new block.
 	LoadCongested
 	// LoadFull means that another owned turn would take the node's takeover reserve.
 	LoadFull

@@ -34,6 +34,7 @@ const (
 	kindStandbyAppend
 	kindStandbyAck
 	kindStandbyRelease
+	kindBlockOffer
 )
 
 func (*Append) getKind() kind         { return kindAppend }
@@ -65,6 +66,7 @@ func (*StandbyList) getKind() kind    { return kindStandbyList }
 func (*StandbyAppend) getKind() kind  { return kindStandbyAppend }
 func (*StandbyAck) getKind() kind     { return kindStandbyAck }
 func (*StandbyRelease) getKind() kind { return kindStandbyRelease }
+func (*BlockOffer) getKind() kind     { return kindBlockOffer }
 
 // newMessage returns an empty message, or nil for an unknown kind.
 func newMessage(messageKind kind) Message {
@@ -97,6 +99,8 @@ func newMessage(messageKind kind) Message {
 		return new(Reserve)
 	case kindReserveReply:
 		return new(ReserveReply)
+	case kindBlockOffer:
+		return new(BlockOffer)
 	case kindCorruptBlock:
 		return new(CorruptBlock)
 	case kindRequest:
