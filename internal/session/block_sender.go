@@ -22,7 +22,7 @@ type transfers struct {
 	requesters []*peer
 	sendCount  int
 	sources    []*peer
-	// offered lists the followed sessions with live blocks to request, oldest first.
+	// offered lists the followed sessions that lack an offered block, in order of service.
 	offered []*replica
 	// nextSource is the index of the source that is first to be asked.
 	nextSource int

@@ -34,6 +34,8 @@ type following struct {
 	baseBlocks, missingBlocks, frontier int
 	pull                                pullState
 	ownerRebuilding                     bool
+	// baseTokens is the length of the context at the start of the epoch.
+	baseTokens int
 
 	reservation reservation
 }
@@ -46,7 +48,7 @@ func (f *following) isOptional() bool {
 // startFollowing makes the node a buddy, or a learner, of r.record's owner.
 func (h *Host) startFollowing(r *replica, learnerAttempt uint64) {
 	f := &following{
-		owner: h.links.GetPeer(r.record.Owner), learnerAttempt: learnerAttempt,
+		owner: h.links.GetPeer(r.record.Owner), learnerAttempt: learnerAttempt, baseTokens: r.log.contextTokens,
 		receivedLength: len(r.log.data), baseBlocks: r.log.requiredBlocks, checkAt: h.getRunTime() + maxProposalCheckInterval,
 	}
 	r.following, f.pull.repairAt = f, h.now+repairDelay

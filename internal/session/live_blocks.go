@@ -94,9 +94,14 @@ func (h *Host) handleBlockOffer(from *peer, offer *wire.BlockOffer) {
 	}
 	pull := &r.following.pull
 	pull.offeredBlocks = max(pull.offeredBlocks, min(int(offer.BlockCount), len(r.log.checksums)+maxUnsavedAppends))
-	if t := &h.transfers; !slices.Contains(t.offered, r) {
-		t.offered = append(t.offered, r)
+	// A stream that has yet to resume may have waited for this block before.
+	t := &h.transfers
+	t.offered = slices.DeleteFunc(t.offered, func(other *replica) bool { return other == r })
+	index := len(t.offered)
+	if r.record.Epoch > 1 && r.log.contextTokens == r.following.baseTokens {
+		index = 0
 	}
+	t.offered = slices.Insert(t.offered, index, r)
 	h.schedulePull(r)
 }
 
@@ -104,10 +109,13 @@ func (h *Host) handleBlockOffer(from *peer, offer *wire.BlockOffer) {
 // of them had room.
 func (h *Host) requestLiveBlocks() bool {
 	t, m := &h.transfers, &h.budget.received
-	for m.isBlockWaiting = false; len(t.offered) > 0; {
-		r := t.offered[0]
-		if !r.hasUnrequestedOffer() {
-			t.offered = slices.Delete(t.offered, 0, 1)
+	t.offered = slices.DeleteFunc(t.offered, func(r *replica) bool {
+		return r.following == nil || r.following.frontier >= r.following.pull.offeredBlocks
+	})
+	m.isBlockWaiting = false
+	for _, r := range t.offered {
+		f := r.following
+		if cursor, _ := r.getPullRange(false); *cursor >= f.pull.offeredBlocks || f.ownerRebuilding || f.owner.IsSuspected() {
 			continue
 		}
 		blockCount := 1
@@ -120,14 +128,6 @@ func (h *Host) requestLiveBlocks() bool {
 		h.requestBlockRange(r, false, 1)
 	}
 	return true
-}
-
-func (r *replica) hasUnrequestedOffer() bool {
-	if r.following == nil || r.following.ownerRebuilding || r.following.owner.IsSuspected() {
-		return false
-	}
-	cursor, _ := r.getPullRange(false)
-	return *cursor < r.following.pull.offeredBlocks
 }
 
 // findOfferTarget returns p's follower if request is for a block offered to it.
