@@ -100,7 +100,9 @@ func (h *Host) observeRecord(r *replica, record wire.Record) {
 	log, preparedLength := h.takePreparedLog(r, won)
 	h.leaveEpoch(r, won)
 	if log == nil {
-		r.log, r.standbys = nil, nil
+		if r.log, r.standbys = nil, nil; previous.isMember() && record.Failure == "" {
+			h.retainLog(&previous)
+		}
 	} else {
 		h.adoptLog(r, log)
 		r.sharedLength = preparedLength
@@ -114,6 +116,7 @@ func (h *Host) observeRecord(r *replica, record wire.Record) {
 		h.removeReplica(r)
 	case log != nil && record.Owner == h.self:
 		h.becomeOwner(r, preparedLength)
+		h.adoptStandbys(r, &previous)
 	case log != nil:
 		h.startFollowing(r, 0)
 	}

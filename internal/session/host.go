@@ -39,8 +39,8 @@ type peerState struct {
 	fragmentedLog *outgoingLog
 	fragments     wire.Assembler
 	hasLostFrames bool
-	// standbyBlocks sums the owned sessions of which the peer is a standby.
-	standbyBlocks       int
+	// standbyWeight sums the owned sessions of which the peer is a standby, in blocks.
+	standbyWeight       int
 	refusesStandbyUntil wire.Instant // run time
 
 	expectedAppends, expectedAcks prefetchList

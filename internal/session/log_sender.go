@@ -44,7 +44,7 @@ func (h *Host) queuePrepare(r *replica, target wire.MemberID, prepare *wire.Prep
 	}
 	p, message := h.links.GetPeer(target), *prepare
 	// A later round of attempts does not rely on that knowledge, which may be outdated.
-	if prepare.Offset == 0 && !prepare.Learner && r.change.retryAt == 0 {
+	if prepare.Offset == 0 && (prepare.Learner || r.change.retryAt == 0) {
 		heldLength := min(r.getHeldLength(p), len(prepare.Entries))
 		message.Offset, message.Entries = uint32(heldLength), prepare.Entries[heldLength:]
 	}
@@ -61,15 +61,13 @@ func (h *Host) queuePrepare(r *replica, target wire.MemberID, prepare *wire.Prep
 
 // getHeldLength returns a length of the log that p has as a standby, or as a buddy of this epoch.
 func (r *replica) getHeldLength(p *peer) int {
-	switch delivered := r.log.checkpoint.Delivered; {
+	switch {
 	case !r.record.HasMember(p.ID):
 		return r.getStandbyLength(p.ID)
 	case r.owner != nil:
 		return r.owner.findFollower(p).ackedLength
-	case delivered > 0:
-		return max(int(r.log.eventOffsets[delivered-1]), r.sharedLength)
 	}
-	return r.sharedLength
+	return r.getSavedLength()
 }
 
 // queueAppend holds back f's later appends until message has been sent.

@@ -113,7 +113,6 @@ func (h *Host) becomeOwner(r *replica, preparedLength int) {
 	for _, gateway := range o.unfenced {
 		h.sendFence(r, h.links.GetPeer(gateway))
 	}
-	h.adoptStandbys(r)
 	h.scheduleGeneration(r)
 }
 
@@ -174,6 +173,9 @@ func (h *Host) tickRepair(r *replica) {
 		h.activity.repairs++
 		for _, f := range r.listBuddies() {
 			h.activity.unsentBlocks += f.ack.MissingBlocks
+		}
+		if h.lacksStandby(r) {
+			h.activity.unsentBlocks += (o.savedLength - o.standbyLength) / h.config.Engine.BlockSize
 		}
 		if o.repairingSince == 0 {
 			o.repairingSince = h.now

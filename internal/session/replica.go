@@ -70,6 +70,17 @@ func (r *replica) isBuddy() bool { return r.following != nil && r.following.lear
 
 func (r *replica) isMember() bool { return r.owner != nil || r.isBuddy() }
 
+// getSavedLength returns a length of a member's log that is known to be saved.
+func (r *replica) getSavedLength() int {
+	if r.owner != nil {
+		return r.owner.savedLength
+	}
+	if delivered := r.log.checkpoint.Delivered; delivered > 0 {
+		return max(int(r.log.eventOffsets[delivered-1]), r.sharedLength)
+	}
+	return r.sharedLength
+}
+
 // isSealed reports whether the node has stopped acknowledging and releasing in
 // the current epoch (rules 1 and 2). A deletion prepares no log, so the session
 // continues until the directory is known to answer.

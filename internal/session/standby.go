@@ -15,8 +15,6 @@ const (
 	standbyRenewalInterval = standbyLease / 3
 	// standbyRefusalDuration is how long a node that refused a log is offered none.
 	standbyRefusalDuration = 5 * time.Second
-	// maxStandbyAppends bounds those that wait for the budget while no client does.
-	maxStandbyAppends = 8
 )
 
 // standby is an owner's view of a node that holds a prefix of the log.
@@ -25,8 +23,8 @@ type standby struct {
 	sentLength, ackedLength int
 	queuedAppend            *outgoingLog
 	renewAt                 wire.Instant // run time
-	// blockCount is the session's part of peerState.standbyBlocks.
-	blockCount int
+	// weight is the session's part of peerState.standbyWeight.
+	weight int
 	// isNeeded is set anew by each planStandbys.
 	isNeeded bool
 }
@@ -61,8 +59,15 @@ func (h *Host) awaitsStandby(r *replica) bool {
 		len(log.turns) > r.owner.recoveredTurnCount && !h.lacksStandby(r)
 }
 
-// adoptStandbys continues with the standbys of the previous epoch.
-func (h *Host) adoptStandbys(r *replica) {
+// adoptStandbys continues with the standbys of the previous epoch, and with its
+// members that have left the record and so retain the log.
+func (h *Host) adoptStandbys(r, previous *replica) {
+	for _, id := range previous.record.ListMembers() {
+		if !r.record.HasMember(id) && previous.sharedLength > h.budget.tailSize {
+			r.standbys = slices.DeleteFunc(r.standbys, func(known wire.Standby) bool { return known.ID == id })
+			r.standbys = append(r.standbys, wire.Standby{ID: id, Length: uint32(previous.sharedLength)})
+		}
+	}
 	for _, known := range r.standbys {
 		length := min(r.getStandbyLength(known.ID), r.owner.savedLength)
 		r.owner.standbys = append(r.owner.standbys, &standby{peer: h.links.GetPeer(known.ID), sentLength: length, ackedLength: length})
@@ -91,8 +96,10 @@ func (h *Host) tickStandbys(r *replica) {
 // extendStandby queues the next part of the saved log, if s lacks more than a tail.
 func (h *Host) extendStandby(r *replica, s *standby) {
 	savedLength := r.owner.savedLength
-	if s.queuedAppend != nil || savedLength-s.sentLength <= h.budget.tailSize ||
-		!h.awaitsStandby(r) && h.countStandbyAppends() >= maxStandbyAppends {
+	// One at a time to each peer keeps the queue short, unless a client waits.
+	isForPeer := func(queued *outgoingLog) bool { return queued.standby != nil && queued.target == s.peer.ID }
+	if s.queuedAppend != nil || savedLength-s.sentLength <= h.budget.tailSize || s.peer.IsSuspected() ||
+		!h.awaitsStandby(r) && slices.ContainsFunc(h.outgoingLogs, isForPeer) {
 		return
 	}
 	entries := r.log.data[s.sentLength:min(savedLength, s.sentLength+h.budget.fragmentSize)]
@@ -101,15 +108,6 @@ func (h *Host) extendStandby(r *replica, s *standby) {
 		message: &wire.StandbyAppend{UID: r.uid, Epoch: r.record.Epoch, Offset: uint32(s.sentLength), Entries: entries},
 	}
 	h.outgoingLogs = append(h.outgoingLogs, s.queuedAppend)
-}
-
-func (h *Host) countStandbyAppends() (count int) {
-	for _, queued := range h.outgoingLogs {
-		if queued.standby != nil {
-			count++
-		}
-	}
-	return count
 }
 
 func (h *Host) handleStandbyAck(from *peer, ack *wire.StandbyAck) {
@@ -139,7 +137,7 @@ func (h *Host) releaseStandbys(r *replica, isReleased func(*standby) bool) {
 		if !isReleased(s) {
 			return false
 		}
-		s.peer.State.standbyBlocks, s.queuedAppend = s.peer.State.standbyBlocks-s.blockCount, nil
+		s.peer.State.standbyWeight, s.queuedAppend = s.peer.State.standbyWeight-s.weight, nil
 		s.peer.Send(&wire.StandbyRelease{UID: r.uid, Epoch: o.epoch})
 		return true
 	})

@@ -7,8 +7,13 @@ import (
 	"github.com/caldera-inference/tandem/internal/wire"
 )
 
-// minTailSize keeps a standby's messages small beside the bytes that they carry.
-const minTailSize = 4 << 10
+const (
+	// minTailSize keeps a standby's messages small beside the bytes that they carry.
+	minTailSize = 4 << 10
+	// backlogWeight multiplies a session's weight until its standby is current. A new
+	// node would otherwise be sent all of the logs after a failure.
+	backlogWeight = 10
+)
 
 // setTailSize divides the room that the most streams leave in one second among the
 // most sessions that one failure can move. Their tails then pass within a second, and
@@ -32,7 +37,7 @@ func (h *Host) planStandbys(r *replica) {
 	o := r.owner
 	h.releaseStandbys(r, func(s *standby) bool {
 		s.isNeeded = false
-		return s.peer.IsSuspected() || s.peer.Load.Has(wire.LoadLeaving)
+		return s.peer.IsRefused() || s.peer.Load.Has(wire.LoadLeaving) || s.peer.IsSuspected() && s.peer.GetSuspicionAge() > retentionDuration
 	})
 	var buffer [4]*peer
 	members := append(buffer[:0], nil)
@@ -47,10 +52,14 @@ func (h *Host) planStandbys(r *replica) {
 		members = slices.DeleteFunc(members, func(p *peer) bool { return p != nil && p.ID == m.replaced })
 		m.standbyLength = h.coverMembers(r, append(members, h.links.GetPeer(m.target)))
 	}
-	h.releaseStandbys(r, func(s *standby) bool { return !s.isNeeded })
+	// A suspected standby does not count, but it may return before another has the log.
+	h.releaseStandbys(r, func(s *standby) bool { return !s.isNeeded && (!s.peer.IsSuspected() || s.ackedLength <= o.standbyLength) })
 	for _, s := range o.standbys {
-		s.peer.State.standbyBlocks += r.usage.blocks - s.blockCount
-		s.blockCount = r.usage.blocks
+		weight := r.usage.blocks
+		if !h.isCurrent(r, s) {
+			weight *= backlogWeight
+		}
+		s.peer.State.standbyWeight, s.weight = s.peer.State.standbyWeight+weight-s.weight, weight
 	}
 	h.announceStandbys(r)
 }
@@ -100,7 +109,7 @@ func (h *Host) coverLoss(r *replica, members []*peer, survives func(*peer) bool)
 	var stable, draining *standby
 	for _, s := range o.standbys {
 		switch {
-		case !survives(s.peer):
+		case !survives(s.peer) || s.peer.IsSuspected():
 		case s.peer.Load.Has(wire.LoadDraining):
 			if draining == nil || s.ackedLength > draining.ackedLength {
 				draining = s
@@ -135,7 +144,7 @@ func (h *Host) selectStandby(r *replica, members []*peer, survives func(*peer) b
 		if !survives(p) || h.getRunTime() < p.State.refusesStandbyUntil {
 			return math.Inf(1)
 		}
-		cost := (float64(p.State.standbyBlocks) + h.random.Float64()*float64(r.usage.blocks)/2) / float64(h.totals.owned.blocks+1)
+		cost := (float64(p.State.standbyWeight) + h.random.Float64()*float64(r.usage.blocks)/2) / float64(backlogWeight*h.totals.owned.blocks+1)
 		if p.Load.FreeBlocks < r.usage.blocks {
 			cost += penaltyFull
 		}

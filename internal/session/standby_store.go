@@ -32,6 +32,14 @@ type standbyLog struct {
 	isReleased bool
 }
 
+// getLog adds an empty, released log if there is none.
+func (s *standbyStore) getLog(uid wire.UID) *standbyLog {
+	if s.logs[uid] == nil {
+		s.logs[uid], s.byteCount = &standbyLog{isReleased: true}, s.byteCount+standbyLogOverhead
+	}
+	return s.logs[uid]
+}
+
 func (h *Host) handleStandbyAppend(from *peer, message *wire.StandbyAppend) {
 	store := &h.standbyStore
 	stored, ack := store.logs[message.UID], wire.StandbyAck{UID: message.UID, Epoch: message.Epoch}
@@ -43,10 +51,8 @@ func (h *Host) handleStandbyAppend(from *peer, message *wire.StandbyAppend) {
 		ack.Refused = true
 		from.Send(&ack)
 		return
-	case stored == nil:
-		stored = &standbyLog{}
-		store.logs[message.UID], store.byteCount = stored, store.byteCount+standbyLogOverhead
 	}
+	stored = store.getLog(message.UID)
 	stored.epoch, stored.expiresAt, stored.isReleased = message.Epoch, h.getRunTime()+standbyLease, false
 	overlap := len(stored.data) - int(message.Offset)
 	if ack.HasGap = overlap < 0; !ack.HasGap && overlap < len(message.Entries) {
@@ -60,6 +66,20 @@ func (h *Host) handleStandbyAppend(from *peer, message *wire.StandbyAppend) {
 func (h *Host) handleStandbyRelease(release *wire.StandbyRelease) {
 	if stored := h.standbyStore.logs[release.UID]; stored != nil && stored.epoch <= release.Epoch {
 		stored.expiresAt, stored.isReleased = h.getRunTime()+releasedLease, true
+	}
+}
+
+// retainLog keeps the saved part of a large log as long as its blocks, after the node
+// has lost its role. The next owner then needs no other standby.
+func (h *Host) retainLog(previous *replica) {
+	length := previous.getSavedLength()
+	if length <= h.budget.tailSize {
+		return
+	}
+	if stored := h.standbyStore.getLog(previous.uid); len(stored.data) < length {
+		h.standbyStore.byteCount += length - len(stored.data)
+		stored.data = previous.log.data[:length:length]
+		stored.expiresAt = max(stored.expiresAt, h.getRunTime()+retentionDuration)
 	}
 }
 

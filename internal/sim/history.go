@@ -133,7 +133,7 @@ func (w *world) observePrepare(prepare *wire.Prepare) {
 	}
 	// A learner can get entries while the buddy's Append still waits for the budget.
 	if prepare.Learner {
-		h.epochs[prepare.Base.Epoch].extendLog(0, prepare.Entries)
+		h.epochs[prepare.Base.Epoch].extendLog(int(prepare.Offset), prepare.Entries)
 	}
 	if id := (attemptID{next.Proposer, next.Attempt}); h.attempts[id] == nil {
 		log := &replicatedLog{eventEnds: []int{0}, members: next.ListMembers()}
