@@ -52,8 +52,7 @@ func (h *Host) planStandbys(r *replica) {
 		members = slices.DeleteFunc(members, func(p *peer) bool { return p != nil && p.ID == m.replaced })
 		m.standbyLength = h.coverMembers(r, append(members, h.links.GetPeer(m.target)))
 	}
-	// A suspected standby does not count, but it may return before another has the log.
-	h.releaseStandbys(r, func(s *standby) bool { return !s.isNeeded && (!s.peer.IsSuspected() || s.ackedLength <= o.standbyLength) })
+	h.releaseStandbys(r, func(s *standby) bool { return !s.isNeeded })
 	for _, s := range o.standbys {
 		weight := r.usage.blocks
 		if !h.isCurrent(r, s) {
@@ -103,34 +102,40 @@ func (h *Host) coverMembers(r *replica, members []*peer) int {
 }
 
 // coverLoss marks the standbys for one loss as needed, adding one if necessary, and
-// returns how much of the log they have. A draining standby stays until another is current.
+// returns how much of the log they have.
 func (h *Host) coverLoss(r *replica, members []*peer, survives func(*peer) bool) int {
 	o := r.owner
-	var stable, draining *standby
+	var best *standby
+	for _, s := range o.standbys {
+		if survives(s.peer) && !s.peer.IsSuspected() && !s.peer.Load.Has(wire.LoadDraining) &&
+			(best == nil || !h.isCurrent(r, best) && s.ackedLength > best.ackedLength) {
+			best = s
+		}
+	}
+	if best == nil {
+		if candidate := h.selectStandby(r, members, survives); candidate != nil {
+			best = &standby{peer: candidate}
+			o.standbys = append(o.standbys, best)
+		}
+	}
+	length := math.MaxInt32
+	if best != nil {
+		if best.isNeeded, length = true, best.ackedLength; h.isCurrent(r, best) {
+			return length
+		}
+	}
+	// Until best is current, a draining standby counts. A suspected one stays too: it
+	// may return, or this node may be the one that is cut off.
 	for _, s := range o.standbys {
 		switch {
-		case !survives(s.peer) || s.peer.IsSuspected():
-		case s.peer.Load.Has(wire.LoadDraining):
-			if draining == nil || s.ackedLength > draining.ackedLength {
-				draining = s
-			}
-		case stable == nil || !h.isCurrent(r, stable) && s.ackedLength > stable.ackedLength:
-			stable = s
+		case !survives(s.peer):
+		case s.peer.IsSuspected():
+			s.isNeeded = true
+		case s.ackedLength > length:
+			s.isNeeded, length = true, s.ackedLength
 		}
 	}
-	if stable == nil {
-		candidate := h.selectStandby(r, members, survives)
-		if candidate == nil {
-			return math.MaxInt32
-		}
-		stable = &standby{peer: candidate}
-		o.standbys = append(o.standbys, stable)
-	}
-	if stable.isNeeded = true; draining == nil || h.isCurrent(r, stable) {
-		return stable.ackedLength
-	}
-	draining.isNeeded = true
-	return max(stable.ackedLength, draining.ackedLength)
+	return length
 }
 
 func (h *Host) isCurrent(r *replica, s *standby) bool {
