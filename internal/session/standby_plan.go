@@ -169,11 +169,15 @@ func (h *Host) selectStandbyAsBuddy(r *replica, search *buddySearch) *peer {
 	var best *peer
 	bestCost := math.Inf(1)
 	for _, known := range r.standbys {
-		p := h.links.GetPeer(known.ID)
-		if 2*int(known.Length) < r.log.generatedLength-2*h.budget.tailSize || !h.isCandidate(p) || !h.acceptsBuddy(r, search, p) {
+		p, excess := h.links.GetPeer(known.ID), r.log.generatedLength-int(known.Length)-2*h.budget.tailSize
+		if excess > int(known.Length) || !h.isCandidate(p) || !h.acceptsBuddy(r, search, p) {
 			continue
 		}
-		if cost := h.getBuddyCost(r, search, p); cost < bestCost {
+		cost := h.getBuddyCost(r, search, p)
+		if excess > 0 {
+			cost += forcedSearch.maxPenalty
+		}
+		if cost < bestCost {
 			best, bestCost = p, cost
 		}
 	}
