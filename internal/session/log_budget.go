@@ -44,8 +44,10 @@ type logMeter struct {
 	hasWaitingBlocks bool
 	// isLogWaiting suspends requested blocks and later logs, to make room.
 	isLogWaiting bool
-	// progressAt is the time since which logs have waited and none was admitted, or 0.
-	progressAt wire.Instant
+	// progressAt is the time since which logs have waited and only progressBytes, less
+	// than half a fragment, were admitted. It is 0 while none waits.
+	progressAt    wire.Instant
+	progressBytes int
 	// claimedBytes is what the running turns will use in a second.
 	claimedBytes int
 	// burstBytes is the room that their bursts of blocks need beyond that.
@@ -55,7 +57,7 @@ type logMeter struct {
 // startLogPass precedes each review of the waiting logs.
 func (m *logMeter) startLogPass(hasWaitingBlocks bool) {
 	if !m.isLogWaiting {
-		m.progressAt = 0
+		m.progressAt, m.progressBytes = 0, 0
 	}
 	m.pendingBytes, m.isLogWaiting, m.hasWaitingBlocks = 0, false, hasWaitingBlocks
 }
@@ -103,7 +105,9 @@ func (h *Host) admitLog(m *meter, size int, urgency wire.Urgency) {
 		m.shortRequests.Charge(h.now, size)
 		return
 	}
-	m.progressAt = h.now
+	if m.progressBytes += size; 2*m.progressBytes >= h.budget.fragmentSize {
+		m.progressAt, m.progressBytes = h.now, 0
+	}
 	if urgency == wire.UrgencyRequest {
 		m.requests.Charge(h.now, size)
 	} else if urgency == wire.UrgencyStandby && m.hasWaitingBlocks {

@@ -9,7 +9,10 @@ import (
 
 const (
 	// minTailSize keeps a standby's messages small beside the bytes that they carry.
-	minTailSize = 4 << 10
+	minTailSize = 2 << 10
+	// A failure can come while a restarted rack is still empty. The other nodes then run
+	// more streams than they admit, and move more sessions than the mean.
+	streamMargin, sessionMargin = 1.15, 1.5
 	// backlogWeight multiplies a session's weight until its standby is current. A new
 	// node would otherwise be sent all of the logs after a failure.
 	backlogWeight = 10
@@ -22,12 +25,12 @@ func (h *Host) setTailSize() {
 	b, n, limit := &h.budget, &h.neighborhood, h.config.GetLinkBudget()
 	streamCount, buddyCount := float64(h.getStreamLimit()), float64(h.config.BuddyCount)
 	partnerCount := float64(max(len(n.partners), 1))
-	streamBytes := liveShare * limit
+	streamBytes := (liveShare + liveBurstShare) * limit
 	if h.config.TokenRate > 0 {
 		stepBytes := streamCount*buddyCount*float64(b.tokenBytes) + min(partnerCount, streamCount)*partnerBytes
-		streamBytes = min(stepBytes*h.config.TokenRate, streamBytes)
+		streamBytes = min(streamMargin*stepBytes*h.config.TokenRate, streamBytes)
 	}
-	movedCount := max((1+buddyCount)*streamCount*max(1-n.survivorShare, 1/min(partnerCount, minActiveWidth)), 1)
+	movedCount := max(sessionMargin*(1+buddyCount)*streamCount*max(1-n.survivorShare, 1/min(partnerCount, minActiveWidth)), 1)
 	b.tailSize = int(min(max((fullShare*limit-streamBytes)/movedCount, minTailSize), wire.MaxLogSize))
 }
 
