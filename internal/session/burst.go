@@ -66,7 +66,7 @@ func (h *Host) tickBudget() {
 		paced.claimedBytes = int(min(float64(streamCount*b.tokenBytes)*h.config.TokenRate, liveShare*limit) + burstBytes)
 		if h.exceedsSmallBurst(streamCount) {
 			paced.largeBurstUntil = h.now + windowPeriod
-			burstBytes = float64(h.config.Engine.BlockSize + h.getTokenReserve(streamCount))
+			burstBytes = limit*windowShare + float64(h.config.Engine.BlockSize+h.getTokenReserve(streamCount))
 		} else {
 			burstBytes += (phases.computeBurst(speedup) + float64(requestedBlocks)) * float64(h.config.Engine.BlockSize)
 		}

@@ -10,6 +10,9 @@ import (
 // maxLeaveMargin is the part of a drain's timeout kept for log-first handovers.
 const maxLeaveMargin = 3 * time.Second
 
+// reliefShare is the part of the link's streams from which planDrainRelief acts.
+const reliefShare = 2.0 / 3
+
 // Drain starts to move every session to other nodes. Shortly before timeout,
 // the sessions that are not copied yet move log-first.
 func (h *Host) Drain(now wire.Instant, timeout time.Duration) {
@@ -45,6 +48,19 @@ func (h *Host) planDrainHandover(r *replica, successor *follower) {
 		}
 	}
 	h.startHandover(r, CauseDrain, successor)
+}
+
+// planDrainRelief gives a turn to a buddy that runs fewer, if the node's streams leave
+// little of the budget for replacing a draining node. The sessions that wait for their
+// copies keep growing, so the drain's duration rises exponentially with that load.
+func (h *Host) planDrainRelief() {
+	streamCount := h.totals.owned.streams - h.activity.handovers
+	hasBacklog := func(p *peer) bool {
+		return p.Load.Has(wire.LoadDraining) && p.State.followedStreams > 1 && p.State.sharedBlocks > h.countBudgetBlocks(minMovedBacklog)
+	}
+	if float64(streamCount*h.config.BuddyCount) > reliefShare*float64(h.budget.streamCount) && slices.ContainsFunc(h.links.ListPeers(), hasBacklog) {
+		h.planHandover(CauseDrain, func(p *peer) bool { return p.Load.Generating+1 < streamCount })
+	}
 }
 
 // planUrgentMove starts a move that cannot wait for a copy, and reports whether

@@ -10,8 +10,10 @@ import (
 // both nodes have room, and otherwise sends a wire.BlockOffer. The buddy then
 // requests it ahead of all other blocks, and the token waits for that.
 const (
-	// limitShare is the traffic of one second at which live blocks wait too.
-	limitShare = 0.96
+	// limitShare is the traffic of one second at which live blocks wait too. Large
+	// bursts reach their limit regularly, so it leaves room for all packet headers.
+	limitShare      = 0.96
+	largeLimitShare = 0.93
 	// maxBurstShare bounds one block from each admitted stream, and so a token's wait.
 	maxBurstShare = 1.5
 )
@@ -19,11 +21,11 @@ const (
 // hasRoomForLiveBlocks reports whether blockCount more blocks may pass m now. If
 // blocks are large, it leaves room for the tokens that may follow them.
 func (h *Host) hasRoomForLiveBlocks(m *meter, streamCount, blockCount int) bool {
-	byteCount := blockCount * h.config.Engine.BlockSize
+	byteCount, share := blockCount*h.config.Engine.BlockSize, limitShare
 	if h.isBurstLarge(m, streamCount) {
-		byteCount += m.pendingBytes + h.getTokenReserve(streamCount)
+		byteCount, share = byteCount+m.pendingBytes+h.getTokenReserve(streamCount), largeLimitShare
 	}
-	return float64(m.lastSecond.GetTotal(h.now)+byteCount) <= limitShare*h.config.GetLinkBudget()
+	return float64(m.lastSecond.GetTotal(h.now)+byteCount) <= share*h.config.GetLinkBudget()
 }
 
 // getTokenReserve returns the bytes of the tokens that can follow a second's blocks.

@@ -32,6 +32,7 @@ func (h *Host) planMoves() {
 		return
 	}
 	if h.planOverloadHandovers(); isDue {
+		h.planDrainRelief()
 		h.planRebalance()
 	}
 }

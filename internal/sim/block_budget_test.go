@@ -10,7 +10,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/wire"
 )
 
-var burstSeedCount = flag.Uint64("burst-seeds", 3, "seeds for each case of TestSimultaneousBlocksKeepBudget")
+var burstSeedCount = flag.Uint64("burst-seeds", 3, "seeds for each case of TestSimultaneousBlocksKeepBudget; TestOfferedBlocksSurviveFaults runs 20 times as many")
 
 // burstCase is a number of turns that start together on a link of 38 blocks a second.
 type burstCase struct {
@@ -79,4 +79,20 @@ func (c burstCase) runTurns(w *world) {
 	}
 	w.runFor(5 * time.Second)
 	w.checkLiveness()
+}
+
+// TestOfferedBlocksSurviveFaults runs the faults of TestSeeds on a link that makes
+// owners offer most of their live blocks.
+func TestOfferedBlocksSurviveFaults(t *testing.T) {
+	for seed := range 20 * *burstSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(seed, nil)
+			w.keyCount, w.isConstrained, w.maxPadding = 10*w.nodeCount, true, 0
+			w.config.LinkGbps, w.config.TokenRate = 0.05, drawElement(w, 0.0, 10)
+			if result := w.execute(w.runScenario); result.Violation != nil {
+				t.Errorf("%s: %v", result.Scenario, result.Violation)
+			}
+		})
+	}
 }

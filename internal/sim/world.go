@@ -65,14 +65,16 @@ type world struct {
 // fault and client operation.
 func Run(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
-	return w.execute(func() {
-		w.startCluster()
-		w.startWorkload()
-		w.scheduleFaults()
-		w.runFor(w.activeDuration)
-		w.stopFaults()
-		w.checkLiveness()
-	})
+	return w.execute(w.runScenario)
+}
+
+func (w *world) runScenario() {
+	w.startCluster()
+	w.startWorkload()
+	w.scheduleFaults()
+	w.runFor(w.activeDuration)
+	w.stopFaults()
+	w.checkLiveness()
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {

@@ -155,3 +155,12 @@ func TestRollingRestartStaysWithinBudget(t *testing.T) {
 		t.Fatalf("expected full protection within the budget: %v", r)
 	}
 }
+
+func TestDrainOnBusyLink(t *testing.T) {
+	skipInShortMode(t)
+	// Each survivor's streams take 60% of its budget. With even loads the drain needs 36 s.
+	f := newFleet(parseArguments(t, "-nodes 4 -racks 4 -streams 20 -context 700 -token-scale 1 -link-gbps 0.6"))
+	if r := f.runScenario("restart"); r.duration > 45*time.Second || r.peakRepairing > 0 || r.peakBudgetShare > 1 {
+		t.Fatalf("expected a drain of at most 45s with full protection, within the budget: %v", r)
+	}
+}
