@@ -13,6 +13,9 @@ const (
 	repairDelay = 75 * time.Millisecond
 	// minWindowBytes is too little to delay frames, on any link.
 	minWindowBytes = 512 << 10
+	// minWindowBlocks hides the round trip of a request on a slow link, whose
+	// budget.windowBlocks would have each source stop after every block.
+	minWindowBlocks = 8
 )
 
 // blockReceiver is the receiving half of the block connection from one peer.
@@ -87,7 +90,7 @@ func (h *Host) requestBlocks() wire.Instant {
 	}
 	// No more is outstanding than arrived during the last tick. A link or a CPU that
 	// is slower than the budget then queues blocks, and so frames, only that long.
-	totalWindow := min(max(h.transfers.lastReceivedCount, minWindowBytes/h.config.Engine.BlockSize), h.budget.windowBlocks)
+	totalWindow := min(max(h.transfers.lastReceivedCount, minWindowBytes/h.config.Engine.BlockSize), max(h.budget.windowBlocks, minWindowBlocks))
 	window := max(totalWindow/len(sources), 1)
 	outstandingCount := 0
 	for _, source := range sources {
@@ -99,17 +102,19 @@ func (h *Host) requestBlocks() wire.Instant {
 		if receiver.countOutstanding() > window/2 {
 			continue
 		}
-		if !h.hasRoomForRequest(outstandingCount) {
+		room := h.countRequestRoom(outstandingCount)
+		if room <= 0 {
 			h.transfers.nextSource = index
 			return h.now + minPacingDelay
 		}
+		limit := min(window, receiver.countOutstanding()+room)
 		outstandingCount -= receiver.countOutstanding()
-		for receiver.countOutstanding() < window {
+		for receiver.countOutstanding() < limit {
 			r, isRepair := receiver.selectPull(source, h.now, h.budget.optional.GetDelay(h.now) == 0)
 			if r == nil {
 				break
 			}
-			h.requestBlockRange(r, isRepair, window-receiver.countOutstanding())
+			h.requestBlockRange(r, isRepair, limit-receiver.countOutstanding())
 		}
 		outstandingCount += receiver.countOutstanding()
 	}
@@ -118,11 +123,12 @@ func (h *Host) requestBlocks() wire.Instant {
 
 func (b *blockReceiver) countOutstanding() int { return int(b.issuedTicket - b.receivedTicket) }
 
-// hasRoomForRequest limits the blocks beyond the window, which has at least one for
-// each source. Many new sources could otherwise add theirs to a full second.
-func (h *Host) hasRoomForRequest(outstandingCount int) bool {
-	byteCount := h.budget.received.lastSecond.GetTotal(h.now) + (outstandingCount+1)*h.config.Engine.BlockSize
-	return outstandingCount <= h.budget.windowBlocks || float64(byteCount) <= (pacedShare+burstShare+windowShare)*h.config.GetLinkBudget()
+// countRequestRoom returns how many more blocks may be requested. Those beyond
+// budget.windowBlocks must fit into the last second, or many new sources could add
+// theirs to a full one.
+func (h *Host) countRequestRoom(outstandingCount int) int {
+	byteCount := int(fullShare*h.config.GetLinkBudget()) - h.budget.received.lastSecond.GetTotal(h.now)
+	return max(byteCount/h.config.Engine.BlockSize, h.budget.windowBlocks+1) - outstandingCount
 }
 
 // getPullRange returns the follower's cursor, moved to the next block to request,
