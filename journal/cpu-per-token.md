@@ -91,6 +91,40 @@ the receive window on block connections. The receive buffer starts at 128 KiB, w
 These four ran at the same time on 8 cores each. `SO_RCVBUF` is capped by `net.core.rmem_max`
 and ends automatic tuning, so the buffer is grown by raising `SO_RCVLOWAT` and lowering it again.
 
+## Cache misses
+
+The state machine's samples were on the first load of each object: replica, log, turn, follower,
+reader and so on. A step moves about 2 MB of blocks through the cache, so all of them are cold, and
+each load waits for the one before. Go has no prefetch instruction. But a short loop that only
+reads those objects for a batch of sessions lets the CPU overlap the misses of different sessions
+(`session/prefetch.go`). The protocol's code and data layout stay as they were.
+
+A frame does not list its sessions in advance. So each tick notes the running sessions of every
+peer, and the peer's next `Append` or `Ack` prefetches them.
+
+These gains are below the noise of the total, so they were measured with `perf record -g`, as the
+time in the functions concerned, including their callees and the prefetching. The load was
+`tandem bench --nodes 4 --streams 520 --start-rate 1500 --warmup 1s --duration 6s` on 4 cores of a
+busy machine, where a miss probably costs more than on an idle one. The variants ran alternately.
+
+| Prefetch before | Time in | Without, µs per token | With | Decision |
+|---|---|---|---|---|
+| A tick | `tick` | 1.33, 1.40, 1.51 | 0.81, 0.77, 0.91 | Kept |
+| A peer's appends | `handleAppend` | 2.18, 2.07, 2.47 | 1.09, 1.04, 1.16 | Kept |
+| Recording a step | `HandleStepped`, `sendAppends` | 1.45, 1.47, 1.32 | 0.96, 0.92, 1.04 | Kept |
+| A peer's acks | `handleAck` | 1.59, 1.67, 2.00 | 0.76, 0.71, 0.79 | Kept |
+| All four, as committed, in a later series | All of these, and the scheduler | 7.5, 7.3, 7.4 | 4.8, 5.3, 4.1 | |
+| A writer's 16 streams | The gateway's writers, without the system call | 3.04, 3.03, 3.07 | 2.36, 2.26, 2.16 | Kept |
+| Appends and acks: the entries of the replica map too | `handleAppend`, `handleAck` | 1.93, 1.88, 2.03 | 1.89, 1.53, 1.85 | Within the noise |
+| A node's events: their calls and routes | The router's frames and ticks | 1.96, 2.09, 1.95 | 1.90, 1.81, 1.83 | Too little for its 25 lines |
+
+**Wrong guess:** acks arrive within a millisecond of the step, so its prefetch was expected to
+cover them. It changed nothing there.
+
+Writing to a client's descriptor directly would skip three cold objects of Go's `net` package,
+0.6 µs in the profile. It was not tried: those objects keep a closed and reused descriptor from
+receiving another client's tokens.
+
 ## What remains
 
 A token costs 29.5 µs; docs/performance.md has the breakdown. Half of Valkey's cost would be

@@ -44,7 +44,7 @@ func prefetchTokenPath(replicas []*replica) {
 // prefetchReplicas loads the replicas, their logs and their state as followers.
 //
 //go:noinline
-func prefetchReplicas(replicas []*replica) (sum int) {
+func prefetchReplicas(replicas []*replica) (sum int) { //nolint:unparam // sum keeps the loads
 	for _, r := range replicas {
 		sum += int(r.uid) + len(r.proposals) + int(r.usedAt)
 		if l := r.log; l != nil && len(l.turns) > 0 {
@@ -72,7 +72,7 @@ func prefetchLogTails(replicas []*replica) (sum int) {
 // prefetchOwners loads what the owner of a session reads for each token.
 //
 //go:noinline
-func prefetchOwners(replicas []*replica) (sum int) {
+func prefetchOwners(replicas []*replica) (sum int) { //nolint:unparam // sum keeps the loads
 	for _, r := range replicas {
 		o := r.owner
 		if o == nil {
