@@ -125,18 +125,28 @@ Writing to a client's descriptor directly would skip three cold objects of Go's 
 0.6 µs in the profile. It was not tried: those objects keep a closed and reused descriptor from
 receiving another client's tokens.
 
+The total was measured on a 32-core virtual machine that ran nothing else, in six alternating runs of
+`tandem bench --nodes 8 --streams 1200 --start-rate 1500 --warmup 2s --duration 8s`. The second
+commit also has the [shorter framing](framing.md) and unrelated changes.
+
+| Commit | µs per token | Median | Nodes | Gateway |
+|---|---|---|---|---|
+| `fa9e1ac` | 30.4, 39.7, 36.6, 30.8, 32.4, 33.1 | 32.8 | 19.2 | 13.0 |
+| `88b585f` | 30.2, 29.1, 32.3, 30.3, 33.1, 31.3 | 30.8 | 17.7 | 12.6 |
+
+The profiles had suggested 3.5 µs. The medians differ by 2.0, and the fastest runs by 1.3, both
+within the first commit's range. So this series does not establish a gain. Protection delay and
+the longest gap did not change.
+
 ## What remains
 
-A token costs 29.5 µs; docs/performance.md has the breakdown. Half of Valkey's cost would be
+A token costs about 30 µs; docs/performance.md has the breakdown. Half of Valkey's cost would be
 20.3 µs, which is less than token replay needs (21.7) while it copies nothing.
 
-- The state machine takes 5 µs. Its samples are spread over short functions that first touch a
-  session, which suggests cache misses. The next step would be to keep the fields of the token
-  path in one array.
+- About 40% of the state machine's remaining time is the prefetching itself. The next step would be to
+  keep the fields of the token path in one array.
 - Frames and wake-ups take 5 µs, against a roofline that assumes one buddy for the whole node.
 - Creating and deleting a session costs 8 ms, as much as 270 tokens. Its profile is flat.
-- An append is still about 110 bytes, 64 of them the engine's state. That is 2.7% of a token's
-  share of a 64 KiB block, and was left alone.
 - With HTTPS a stream takes 23 KiB of gateway memory, and 41 KiB after a prompt of 10,000 tokens.
   The failed HTTPS run of [client-writes.md](client-writes.md) did not recur in one run on the
   idle machine.
