@@ -31,9 +31,9 @@ At 1/64 scale the budget is 1.95 MB/s, streams take more than half of it, and a 
 |---|---|
 | Wait until 2.4 s after the failure, then send | Measured on a loaded machine: gaps of 3.08 s, and still 230%. Worse in both respects. |
 | Refuse sessions whose logs could not move in time | Keeps both promises, but would about halve admission in scaled-down tests (computed), for a limit that the full-size fleet is 25 times below. Not built. |
-| Copy each log to a third node beforehand, so that a failover sends only its tail | Keeps both promises for one fault. But it fixes the next buddy before the failure, and replacing the used copies would lengthen repair by 14 to 39% at this scale (computed). It would never be needed at full size. Not built. |
+| Copy each log to a third node beforehand, so that a failover sends only its tail | Keeps both promises for one fault. But it fixes the next buddy before the failure, and replacing the used copies would lengthen repair by 14 to 39% at this scale (computed). We first rejected it, and built it later; see [standby.md](standby.md). |
 | Stop the other streams meanwhile | Breaks the promise that replication stalls no token. |
-| Keep the budget if the logs can pass in time, and otherwise send at once | Chosen. The forced logs still go fragment by fragment, so they queue at most 2 MiB behind one another on a connection. |
+| Keep the budget if the logs can pass in time, and otherwise send at once | Chosen at first, and in the code until "Copy large logs to a standby". It broke promise 6, by up to 780%. The mistakes below that mention forced logs belong to it. |
 
 ## Mistakes
 
@@ -49,7 +49,7 @@ At 1/64 scale the budget is 1.95 MB/s, streams take more than half of it, and a 
 
 ## Checks that changed or were repeated
 
-- The simulator's budget check now skips the second after a forced log, in runs with padded logs and either several faults or a constrained node. Seed 162314 had failed on such a log. That accepts the exception above; it does not fix it.
+- The simulator's budget check skipped the second after a forced log, in runs with padded logs and either several faults or a constrained node. Seed 162314 had failed on such a log. That accepted the exception above, and was undone with it.
 - The acceptance suite gives a large input on a slow link a minute for its status, not 3 s, as the gateway now does.
 - The test for first tokens that complete a block has 90 turns on 2 nodes, because the larger workloads in [block-budget.md](block-budget.md) still failed. They were not repeated after the spacing of blocks.
 - `TestInterfaceBudget` failed on its token gaps (23 to 65 ms added) on 8 cores of a fully busy machine, with the budget kept. It passed when repeated once, unchanged, on 26 otherwise unused cores.

@@ -93,8 +93,8 @@ func (h *Host) getUrgency(l *outgoingLog) wire.Urgency {
 	// A large input that no standby has yet must not delay the streams that were flowing.
 	hasLargeInput := min(l.size, len(r.log.data)-r.log.generatedLength) > 2*h.budget.tailSize
 	switch {
-	case l.standby != nil && !h.awaitsStandby(r):
-		return wire.UrgencyStandby
+	case l.standby != nil:
+		return h.getStandbyUrgency(r, l.standby)
 	case !r.isUrgent() || l.prepare != nil && l.prepare.Learner || l.follower != nil && l.follower.isLearner:
 		return wire.UrgencyBackground
 	case l.prepare != nil && l.prepare.Base.Exists() && !hasLargeInput || r.log.isRunning() && r.log.getOutputCount() > 0:

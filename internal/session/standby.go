@@ -10,7 +10,7 @@ import (
 // A stream resumes once its new buddy has the log. The owner copies a log that is too
 // large to pass the budget in time to a standby beforehand, so that a failover sends
 // only its tail. This file keeps those copies current; standby_plan.go selects the
-// nodes, and standby_store.go is their side. See journal/log-transfer.md.
+// nodes, and standby_store.go is their side. See journal/standby.md.
 const (
 	standbyRenewalInterval = standbyLease / 3
 	// standbyRefusalDuration is how long a node that refused a log is offered none.
@@ -93,18 +93,29 @@ func (h *Host) tickStandbys(r *replica) {
 	}
 }
 
+// getStandbyUrgency puts new input and tokens ahead of repair and planned moves, which
+// would otherwise cost sessions their protection.
+func (h *Host) getStandbyUrgency(r *replica, s *standby) wire.Urgency {
+	if h.awaitsStandby(r) || r.owner.savedLength-s.sentLength <= 3*h.budget.tailSize {
+		return wire.UrgencyRequest
+	}
+	return wire.UrgencyStandby
+}
+
 // extendStandby queues the next part of the saved log, if s lacks more than a tail.
 func (h *Host) extendStandby(r *replica, s *standby) {
 	savedLength := r.owner.savedLength
-	// One at a time to each peer keeps the queue short, unless a client waits.
-	isForPeer := func(queued *outgoingLog) bool { return queued.standby != nil && queued.target == s.peer.ID }
+	// One older part at a time to each peer keeps the queue short.
+	isForPeer := func(queued *outgoingLog) bool {
+		return queued.standby != nil && queued.urgency == wire.UrgencyStandby && queued.target == s.peer.ID
+	}
 	if s.queuedAppend != nil || savedLength-s.sentLength <= h.budget.tailSize || s.peer.IsSuspected() ||
-		!h.awaitsStandby(r) && slices.ContainsFunc(h.outgoingLogs, isForPeer) {
+		h.getStandbyUrgency(r, s) == wire.UrgencyStandby && slices.ContainsFunc(h.outgoingLogs, isForPeer) {
 		return
 	}
 	entries := r.log.data[s.sentLength:min(savedLength, s.sentLength+h.budget.fragmentSize)]
 	s.queuedAppend = &outgoingLog{
-		replica: r, target: s.peer.ID, standby: s, size: len(entries),
+		replica: r, target: s.peer.ID, standby: s, size: len(entries), urgency: h.getStandbyUrgency(r, s),
 		message: &wire.StandbyAppend{UID: r.uid, Epoch: r.record.Epoch, Offset: uint32(s.sentLength), Entries: entries},
 	}
 	h.outgoingLogs = append(h.outgoingLogs, s.queuedAppend)

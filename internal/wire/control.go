@@ -40,11 +40,11 @@ type Urgency uint8
 
 // The urgencies.
 const (
-	// UrgencyStandby: no client waits, and the session has its buddies.
+	// UrgencyStandby: older parts of a log, for a new Standby.
 	UrgencyStandby Urgency = iota
 	// UrgencyBackground: no client waits.
 	UrgencyBackground
-	// UrgencyRequest: a create or a turn waits for its reply.
+	// UrgencyRequest: a create or a turn waits, or a Standby lacks the newest part.
 	UrgencyRequest
 	// UrgencyPaused: the session is stopped while a client waits.
 	UrgencyPaused
