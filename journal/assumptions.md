@@ -25,7 +25,7 @@ Paths are in `go.etcd.io/etcd/server/v3` 3.7.4.
 | A new token changes the cluster ID | `computeMemberID`, `genID` in `etcdserver/api/membership` | Holds. |
 | Peers serve `/members`; a lost log panics with `tocommit(` | `etcdhttp/peer.go`; `log.go` in raft 3.7.0 | Holds. Neither is a public API. |
 | A failed lease renewal reports an unusable etcd | `etcdserver/apply/capped.go`, `storage/quota.go` | Wrong under NOSPACE, which refuses only puts and lease grants. **Fixed**: members log `etcd refuses writes`; `TestExceededQuotaIsLoggedOnce`. |
-| A successful read means that a swap can commit | The same | Wrong under NOSPACE. **Open**: after a false suspicion or during a drain, a healthy pair sends its swap and stays sealed until the alarm is cleared. Safety is unaffected. The directory's part is measured (next row); the sealed pair is inferred from rule 4. |
+| A successful read means that a swap can commit | The same | Wrong under NOSPACE. After a false suspicion or during a drain, a healthy pair sent its swap and stayed sealed until the alarm was cleared. **Fixed**: see [etcd-quota.md](etcd-quota.md). |
 | Under NOSPACE, a delete succeeds and a create fails | `costTxn`, `storage/quota.go` | Holds in 3.7.4, measured with the alarm raised by hand: `TestNoSpaceAlarmRefusesOnlyRequestsThatAddData`. Creates, swaps and lease grants are refused and not applied. Reads, deletes and renewals succeed, and writes resume once the alarm is cleared. |
 | etcd logs `compact tree index` before its index pass, on that goroutine and without a lock | `treeIndex.Compact`, `storage/mvcc/index.go` | Holds. It is no public API; `TestClientsLeaveTheOneCompactingMember` fails if it changes. |
 

@@ -58,7 +58,7 @@ The first seven changes were not timed one by one. On 8 busy cores with 1,000 cl
 
 What failed: the first renewal limit exempted the leader and woke all waiting renewals at a leader change. The handshakes stayed. As we read `LeaseRenew`, a new leader forwards renewals to itself until it has applied its first entry. We had also suspected the membership watches of listing again, but counted at most one list in a burst.
 
-With all 2,000 clients and three coordinators on 8 cores, the version before these changes did not finish registering in two minutes: the loop of item 2 above. We did not repeat that run. [fleet.md](fleet.md) has the bursts on separate machines, where one missed by far.
+With all 2,000 clients and three coordinators on 8 cores, the version before these changes did not finish registering in two minutes: the loop of item 2 above. We did not repeat that run. [fleet.md](fleet.md) has the bursts on separate machines, where one missed by far, and [etcd-burst.md](etcd-burst.md) the changes that followed.
 
 ## The index pass
 

@@ -46,7 +46,7 @@ A rehearsal on 32 nodes chose the layout. Width 8 kept a host 35% busy and width
 4. **The frozen rack took 3.12 s.** Swaps were sent by 0.9 s, but few completed between 0.8 and 1.4 s. 99% were done at 2.0 s, and 68 on seven nodes took until 2.5 to 3.0 s. The hypervisor took more than a core from one of the two remaining coordinators, and the other had restarted 27 s before.
 5. One gateway host could not connect to any coordinator for 76 s after the start, and then worked.
 
-To explain 4, 1,200 directory clients on 10 hosts repeated that burst 12 times against three coordinator hosts. It took 0.87 to 1.31 s. Our guess was the gateways, which reread the record of every paused stream four times a second, but adding those reads to every other burst changed nothing. With coordinators limited to 2 processors it took 1.25 to 3.00 s. In the two worst bursts the new leader stepped down after 0.6 s with "quorum is not active", and a second election followed. That fits the gap and the lost writes in 4, but etcd's log was off in that run, so it is **unconfirmed and not fixed**. The candidates are an election timeout of 400 to 500 ms, which lengthens every leader loss, and a limit on the requests that a coordinator handles at once.
+To explain 4, 1,200 directory clients on 10 hosts repeated that burst 12 times against three coordinator hosts. It took 0.87 to 1.31 s. Our guess was the gateways, which reread the record of every paused stream four times a second, but adding those reads to every other burst changed nothing. With coordinators limited to 2 processors it took 1.25 to 3.00 s. In the two worst bursts the new leader stepped down after 0.6 s with "quorum is not active", and a second election followed. That fits the gap and the lost writes in 4, but etcd's log was off in that run, so it is **unconfirmed**. [etcd-burst.md](etcd-burst.md) reproduces the step-down on one machine and removes its causes; the fleet run was not repeated.
 
 ## Long runs
 
