@@ -20,7 +20,7 @@ Forced logs are gone. A second failure before the standby is replaced now waits 
 
 ## The tail size
 
-It is static, from the flags and the number of racks. A size that follows the load would need fewer standbys on an idle cluster, but a burst of arrivals would then turn healthy sessions to `repairing`.
+It is static, from the flags and the number of racks. A size that follows the load would need fewer standbys on an idle cluster, but a burst of arrivals would then turn healthy sessions to `repairing`. Whether a late standby counts as `repairing` does depend on the load: a node with a few logs of 5 KB reported it for some milliseconds after each planned restart of a three-node cluster, although they would all have passed at once.
 
 ## Results
 

@@ -63,8 +63,9 @@ type budget struct {
 	windowBlocks int
 	// A log needs a grant from offerSize bytes on, and is split at fragmentSize.
 	offerSize, fragmentSize int
-	// tailSize is the most of a log that needs no standby; see setTailSize.
-	tailSize int
+	// tailSize is the most of a log that needs no standby; see setTailSize. All logs
+	// together may exceed twice that by maxExposedBytes.
+	tailSize, maxExposedBytes int
 	// sentPhases and receivedPhases are counted anew at each tick.
 	sentPhases, receivedPhases phaseHistogram
 	// runningLogBytes sums the logs of the runningCount turns that were counted.

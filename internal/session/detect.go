@@ -33,6 +33,8 @@ type activity struct {
 	// repairs counts the owned sessions without full protection, and unsentBlocks the
 	// older blocks that buddies and learners lack.
 	repairs, unsentBlocks int
+	// exposedBytes sums countExposedBytes, and lastExposedBytes is the last tick's sum.
+	exposedBytes, lastExposedBytes int
 	// withdrawnCreations counts creations that the directory has left unresolved.
 	withdrawnCreations int
 	// suspicionChanged makes the next Flush look for failed members.
@@ -40,7 +42,9 @@ type activity struct {
 	plans            link.Schedule
 }
 
-func (a *activity) startTick() { *a = activity{suspicionChanged: a.suspicionChanged, plans: a.plans} }
+func (a *activity) startTick() {
+	*a = activity{suspicionChanged: a.suspicionChanged, plans: a.plans, lastExposedBytes: a.exposedBytes}
+}
 
 func (a *activity) admitBackgroundChange() bool {
 	a.backgroundChanges++

@@ -167,16 +167,15 @@ func (h *Host) getIdleTimeout(r *replica) time.Duration {
 }
 
 func (h *Host) tickRepair(r *replica) {
-	o := r.owner
+	o, exposedBytes := r.owner, h.countExposedBytes(r)
+	h.activity.exposedBytes += exposedBytes
 	switch {
 	case h.isRepairing(r):
 		h.activity.repairs++
 		for _, f := range r.listBuddies() {
 			h.activity.unsentBlocks += f.ack.MissingBlocks
 		}
-		if h.lacksStandby(r) {
-			h.activity.unsentBlocks += (o.savedLength - o.standbyLength) / h.config.Engine.BlockSize
-		}
+		h.activity.unsentBlocks += exposedBytes / h.config.Engine.BlockSize
 		if o.repairingSince == 0 {
 			o.repairingSince = h.now
 		}

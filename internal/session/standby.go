@@ -45,10 +45,16 @@ func (r *replica) getStandbyLength(id wire.MemberID) int {
 	return 0
 }
 
-// lacksStandby reports whether a failover could wait too long for the budget. As
+// countExposedBytes returns what a failover would send beyond the largest tail. As
 // with blocks, input on which no token depends yet does not count.
+func (h *Host) countExposedBytes(r *replica) int {
+	return max(r.log.generatedLength-r.owner.standbyLength-2*h.budget.tailSize, 0)
+}
+
+// lacksStandby reports whether r's failover could wait too long for the budget.
 func (h *Host) lacksStandby(r *replica) bool {
-	return r.log.generatedLength-r.owner.standbyLength > 2*h.budget.tailSize
+	exposedBytes := h.countExposedBytes(r)
+	return exposedBytes > 0 && max(exposedBytes, h.activity.lastExposedBytes) > h.budget.maxExposedBytes
 }
 
 // awaitsStandby reports whether a turn's first token waits for the copy of its input.
@@ -56,7 +62,7 @@ func (h *Host) lacksStandby(r *replica) bool {
 func (h *Host) awaitsStandby(r *replica) bool {
 	log := r.log
 	return len(log.data)-r.owner.standbyLength > h.budget.tailSize && log.isRunning() && log.getOutputCount() == 0 &&
-		len(log.turns) > r.owner.recoveredTurnCount && !h.lacksStandby(r)
+		len(log.turns) > r.owner.recoveredTurnCount && h.countExposedBytes(r) == 0
 }
 
 // adoptStandbys continues with the standbys of the previous epoch, and with its

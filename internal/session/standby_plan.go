@@ -31,7 +31,8 @@ func (h *Host) setTailSize() {
 		streamBytes = min(streamMargin*stepBytes*h.config.TokenRate, streamBytes)
 	}
 	movedCount := max(sessionMargin*(1+buddyCount)*streamCount*max(1-n.survivorShare, 1/min(partnerCount, minActiveWidth)), 1)
-	b.tailSize = int(min(max((fullShare*limit-streamBytes)/movedCount, minTailSize), wire.MaxLogSize))
+	room := fullShare*limit - streamBytes
+	b.tailSize, b.maxExposedBytes = int(min(max(room/movedCount, minTailSize), wire.MaxLogSize)), int(room/2)
 }
 
 // planStandbys adds the standbys that the session needs, now and after its planned

@@ -68,7 +68,7 @@ func (w *world) canLoseStandby() bool {
 	if w.rackCount > 1 {
 		lostCount = (w.nodeCount + w.rackCount - 1) / w.rackCount
 	}
-	return (w.maxPadding > 0 || w.config.TokenRate == 0) && w.nodeCount-lostCount <= 2
+	return w.maxPadding > 0 && w.nodeCount-lostCount <= 2
 }
 
 type sentPacket struct {
