@@ -146,7 +146,7 @@ func (r *Router) dispatchCall(call *Call) {
 	r.detachCall(call)
 	rt, operation := call.route, call.request.Operation
 	switch {
-	case call.withdrawnPermit > r.permits.revoked:
+	case r.awaitsRevocation(call):
 	// A delete succeeds when its session ends, so it must not start from a cached
 	// record, which may be that of an earlier session with the same key.
 	case rt.record.Exists() && (operation != wire.OperationDelete || call.checked):

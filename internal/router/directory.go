@@ -130,7 +130,7 @@ func (r *Router) answerFromDirectory(rt *route, result *wire.DirectoryResult) {
 	for _, call := range rt.calls {
 		isDelete := call.request.Operation == wire.OperationDelete
 		switch {
-		case call.id > result.ID || call.permit != 0 || call.withdrawnPermit > r.permits.revoked:
+		case call.id > result.ID || call.permit != 0 || r.awaitsRevocation(call):
 		case record.Exists() && isDelete:
 			call.checked = true
 			if !rt.directoryBusy {

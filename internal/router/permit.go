@@ -64,6 +64,8 @@ func (r *Router) handleRevocation(err error) {
 		return
 	}
 	for _, rt := range r.routeList {
-		r.refuseCalls(rt, p.revoking, func(call *Call) bool { return call.withdrawnPermit > p.revoked })
+		r.refuseCalls(rt, p.revoking, r.awaitsRevocation)
 	}
 }
+
+func (r *Router) awaitsRevocation(call *Call) bool { return call.withdrawnPermit > r.permits.revoked }

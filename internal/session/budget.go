@@ -116,7 +116,9 @@ func newBudget(config *Config) budget {
 func (h *Host) setPartnerCount(partnerCount int) {
 	b := &h.budget
 	b.streamCount = int(min(h.config.GetLinkBudget()*maxBurstShare/float64(h.config.Engine.BlockSize), math.MaxInt32))
-	if h.config.TokenRate > 0 {
+	if float64(h.config.Engine.BlockSize) > maxBlockShare*h.config.GetLinkBudget() {
+		b.streamCount = 0
+	} else if h.config.TokenRate > 0 {
 		stepBytes := int(h.config.GetLinkBudget() * admittedShare / h.config.TokenRate)
 		b.streamCount = min(max((stepBytes-partnerCount*partnerBytes)/b.tokenBytes, stepBytes/(b.tokenBytes+partnerBytes)), b.streamCount)
 	}

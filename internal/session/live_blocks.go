@@ -16,6 +16,8 @@ const (
 	largeLimitShare = 0.93
 	// maxBurstShare bounds one block from each admitted stream, and so a token's wait.
 	maxBurstShare = 1.5
+	// A block is sent whole, so no stream is admitted if one exceeds maxBlockShare.
+	maxBlockShare = 1.0 / 3
 )
 
 // hasRoomForLiveBlocks reports whether blockCount more blocks may pass m now. If

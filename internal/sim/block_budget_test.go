@@ -81,6 +81,22 @@ func (c burstCase) runTurns(w *world) {
 	w.checkLiveness()
 }
 
+// TestBlockNearBudget expects a stream to finish or be refused, never to wait for ever.
+func TestBlockNearBudget(t *testing.T) {
+	for blockShare, isAdmitted := range map[float64]bool{0.33: true, 0.5: false, 1.2: false} {
+		w := newSlowLinkWorld(0, 2)
+		w.config.LinkGbps, w.allowsRefusals = w.config.LinkGbps*nominalBlockSize/blockShare/w.config.GetLinkBudget(), true
+		result := w.execute(func() {
+			w.startCluster()
+			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 40})
+			w.runFor(25 * time.Second)
+		})
+		if call := w.workload.calls[0]; result.Violation != nil || !call.hasEnded || (call.cursor > 40) != isAdmitted {
+			t.Errorf("block of %v of the budget: the stream is at event %d, violation %v", blockShare, call.cursor, result.Violation)
+		}
+	}
+}
+
 // TestOfferedBlocksSurviveFaults runs the faults of TestSeeds on a link that makes
 // owners offer most of their live blocks.
 func TestOfferedBlocksSurviveFaults(t *testing.T) {

@@ -84,7 +84,7 @@ var mutations = []mutation{
 		{"gateway/sweeper.go", "s.sweepRecords(ctx)", ""},
 	}},
 	{"rule 16: call continues before the revocation", simulator, []edit{
-		{"router/call.go", "case call.withdrawnPermit > r.permits.revoked:", ""},
+		{"router/call.go", "case r.awaitsRevocation(call):", ""},
 		{"router/permit.go", "p.withdrawn > p.revoked &&", "false &&"},
 	}},
 	{"rule 16: another call's record replaces an unanswered create", simulator, []edit{
