@@ -26,3 +26,76 @@ That was not enough for 1 MiB blocks, where one block is 4% of a second's budget
 | That spacing at the peak rate, room for one block from each owner, and 0.3 s at most after a reconfiguration | 6 of 6 | 92% | 2.16 s |
 
 The congestion flag had itself gathered the streams at their block boundaries and released them together. Spacing at the mean interval made a queue at full utilization.
+
+## The excess after a freeze
+
+The independent check still saw a node receive 113%, 1.6 to 2.6 s after another was frozen. We ran `unpaced_large_blocks` 18 times with a log of every received block, three or four clusters at a time on two cores. No run exceeded the budget, so the cause is inferred from the peaks (measured).
+
+- The guess that a woken node counts its backlog was wrong. The freeze lasts 3.5 s, so the node was still frozen, and after waking it received at most 42%.
+- The busiest second after the freeze was on a survivor in all 18 runs, at up to 93%, mostly 1.5 to 3.2 s after the freeze.
+- In 13 runs, owners sent up to 10 blocks during the freeze without room for them: 0.3 s after the takeover, or 2 s after a stream's last token. Those were the two time limits on a token's wait. Five such blocks within one step are 21% of the budget.
+
+The limits could not simply go. A survivor backed 67 streams on a link of 24 blocks a second, so one block from each takes over 3 s.
+
+## Offers
+
+| Option | Verdict |
+|---|---|
+| Divide a buddy's budget among its owners by their streams, without messages | Shares move between owners within a second, and repair still has to guess what they will use. Not built. |
+| A buddy grants credits before the token is generated | Exact, but credits need expiry, return and recovery after a loss. One idle credit for each of 96 partners is more than a budget of large blocks. Not built. |
+| The owner offers a block that has no room, and the buddy requests it | Chosen. Requests already have tickets, retries and pacing on both nodes. |
+| Offer every block | One more round trip for every 16th token, also at the defaults. Not built. |
+
+An owner still pushes while its buddy has room for one block from *every* stream that it backs, because a stream can push only one before an `Ack` brings the congestion flag. Where that burst is at most 11% of the budget, as at the defaults, it fits on top of paced traffic and nothing changes. Admission bounds the burst to 1.5 budgets, which bounds the wait.
+
+That replaced the three time limits, the spacing of blocks for each pair, the peak rate, the random extra steps, the sorting of waiting streams, the count of unsent blocks, and the room for one block from each owner.
+
+The price is admission. `unpaced_large_blocks` now runs about 105 of its 200 clients at a time (computed) and refuses the others; the link is full either way. A bound of 1.25 budgets would have refused the fleet simulator's default load, whose blocks are 16 times larger.
+
+`TestSimultaneousBlocksKeepBudget` has 40 cases: 60 to 200 turns on 2 or 4 nodes, token rates 0, 2, 5 and 17, and no fault, a crash or a freeze (simulated).
+
+| Version | Runs that failed | Longest pause |
+|---|---|---|
+| Before | 156 of 400: 153 over a buddy's budget, 3 with a pause above 3 s | Above 3 s |
+| Offers; a stream generates up to 16 tokens while its block waits | 1 of 120, a pause | 3.03 s |
+| A stream waits with its block | 5 of 600: 3 at 101%, 2 pauses | 3.03 s |
+| Spaced tokens go at ticks, and so share frames | 7 of 1,200, at 100.2% | 2.52 s |
+| The limit for small bursts falls from 21% to 11%, and a large burst counts for another second | 0 of 1,200, but 2 pauses in 480 further runs with faults | 3.04 s |
+| An offer keeps its position until its block arrives; a resuming stream goes first; limit 93% | 0 of 1,600 | 2.67 s |
+
+Mistakes:
+
+- A stream that ran ahead reached its next block as soon as the last had passed, so all streams were always in the queue, and every gap was a whole cycle.
+- When streams ended, the rest counted as a small burst and pushed into a second that the large one had filled.
+- An offer left the queue while its owner was suspected. After a short freeze it waited as an input block, behind all live ones.
+- The limit of 96% was meant for rare bursts. Large bursts beside a repair reach it all the time, and packet headers add up to 6.9%.
+
+A woken owner neither pushes nor serves requests until the peer has echoed a frame from after the stall, because that peer has stopped keeping room for it.
+
+## A drain on a busy link
+
+`drain_on_busy_link` drains one of 4 nodes with 80 streams on 7.5 MB/s, and took 120.17 s. Each stream takes *g* = 2.24% of the budget, and its session grows at that rate while it waits for its copy. An owner with a spare share *s* copies a session of age *t* in *t g* / (*s* − *g*), so *n* copies end at age *t* (*s* / (*s* − *g*))^*n*. The drain starts at *t* = 17.5 s (computed):
+
+| Owner | *s* | *n* | Drain |
+|---|---|---|---|
+| Even loads of 26.7 streams, the whole budget | 40% | 13.3 | 20 s |
+| Even loads, paced at 88% | 28% | 13.3 | 36 s |
+| 30 streams, paced at 78%, as measured in a slow run | 10% | 13.3 | Over 5 minutes |
+
+The duration is exponential in the load, so three small losses were enough:
+
+1. Paced traffic left 10% of the budget free for bursts, because one block is 0.9% of it. Offers need no such room.
+2. Handovers left the owners with 24, 26 and 30 streams. An owner now hands turns to buddies that run fewer.
+3. A window of 2% of the budget was one block for each source, so a copy stopped for a round trip after every block. Up to 8 blocks are now requested if the last second has room for them.
+
+| Version | Simulated, 4 nodes; 8 nodes with 25 streams | Measured, four clusters on two cores, two runs |
+|---|---|---|
+| Before | 59.6 s; 74.6 s | |
+| 1 | 49.5 s; 42.2 s | 103 s, over 120 s |
+| 1 and 2 | 39.0 s; 34.3 s | 71 s, 99 s |
+| The same with the limit of 93% | 41.0 s; 31.0 s | 67 s, 74 s |
+| 1, 2 and 3 | | 37 s, 64 s |
+
+The simulated figures are from `go run ./internal/sim/fleet -nodes 4 -racks 4 -streams 20 -context 700 -token-scale 1 -link-gbps 0.6 restart`. The measured ones have a resolution of 3 s.
+
+The draining node has every block and sends nothing. Learners that requested their blocks from it would add a fourth sender without streams. That is not built: it needs a second source for each copy, and it matters only in a small cluster with a nearly full link.

@@ -51,5 +51,5 @@ At 1/64 scale the budget is 1.95 MB/s, streams take more than half of it, and a 
 
 - The simulator's budget check skipped the second after a forced log, in runs with padded logs and either several faults or a constrained node. Seed 162314 had failed on such a log. That accepted the exception above, and was undone with it.
 - The acceptance suite gives a large input on a slow link a minute for its status, not 3 s, as the gateway now does.
-- The test for first tokens that complete a block has 90 turns on 2 nodes, because the larger workloads in [block-budget.md](block-budget.md) still failed. They were not repeated after the spacing of blocks.
+- The test for first tokens that complete a block has 90 turns on 2 nodes, because the larger workloads in [block-budget.md](block-budget.md) still failed. That page records how they were made to pass.
 - `TestInterfaceBudget` failed on its token gaps (23 to 65 ms added) on 8 cores of a fully busy machine, with the budget kept. It passed when repeated once, unchanged, on 26 otherwise unused cores.

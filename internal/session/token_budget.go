@@ -1,6 +1,7 @@
 package session
 
 import (
+	"math"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/link"
@@ -41,9 +42,15 @@ func (h *Host) getLastTick() wire.Instant { return h.ticks.Next - link.TickInter
 func (h *Host) spaceStep(r *replica) {
 	b, g := &h.budget, &r.owner.generation
 	start := max(g.nextStepAt, h.getLastTick()-link.TickInterval)
+	// Turns that start together would complete all their blocks together. A random
+	// factor for the first block spreads them over the time of one block.
+	byteCount := float64(b.tokenBytes)
+	if r.log.getOutputCount() < h.config.Engine.TokensPerBlock {
+		byteCount *= 0.5 + float64(r.uid)/math.MaxUint64
+	}
 	for _, f := range r.listBuddies() {
 		if backedCount := max(f.peer.Load.Backed, f.peer.State.followedStreams); h.isUnbounded(backedCount) {
-			seconds := min(float64(backedCount)*float64(b.tokenBytes)/b.liveReceivedRate, maxTokenInterval.Seconds())
+			seconds := min(float64(backedCount)*byteCount/b.liveReceivedRate, maxTokenInterval.Seconds())
 			g.nextStepAt = max(g.nextStepAt, start+time.Duration(seconds*float64(time.Second)))
 		}
 	}
