@@ -48,7 +48,7 @@ The limits could not simply go. A survivor backed 67 streams on a link of 24 blo
 
 An owner still pushes while its buddy has room for one block from *every* stream that it backs, because a stream can push only one before an `Ack` brings the congestion flag. Where that burst is at most 11% of the budget, as at the defaults, it fits on top of paced traffic and nothing changes. Admission bounds the burst to 1.5 budgets, which bounds the wait.
 
-That replaced the three time limits, the spacing of blocks for each pair, the peak rate, the random extra steps, the sorting of waiting streams, the count of unsent blocks, and the room for one block from each owner.
+That replaced the three time limits, the spacing of blocks for each pair, the peak rate, the sorting of waiting streams, the count of unsent blocks, and the room for one block from each owner.
 
 The price is admission. `unpaced_large_blocks` now runs about 105 of its 200 clients at a time (computed) and refuses the others; the link is full either way. A bound of 1.25 budgets would have refused the fleet simulator's default load, whose blocks are 16 times larger.
 
@@ -70,7 +70,19 @@ Mistakes:
 - An offer left the queue while its owner was suspected. After a short freeze it waited as an input block, behind all live ones.
 - The limit of 96% was meant for rare bursts. Large bursts beside a repair reach it all the time, and packet headers add up to 6.9%.
 
-A woken owner neither pushes nor serves requests until the peer has echoed a frame from after the stall, because that peer has stopped keeping room for it.
+A woken owner neither pushes nor serves requests until the peer has echoed a frame from after the stall, because that peer has stopped keeping room for it. The same holds after a suspicion: in 1 of 2,000 seeds of `TestOfferedBlocksSurviveFaults`, requests that a partition had delayed were served into a full second (102%). Counting from the start of the suspicion did not fix that, because the cut was one-way at first.
+
+`unpaced_large_blocks` (measured):
+
+| Version | Three clusters on five cores, 3 runs: longest gap | Three to five clusters on two cores: gaps above 3 s |
+|---|---|---|
+| Before | 2.01 to 3.96 s | 0 of 18 runs |
+| Offers | 0.98 to 1.06 s | 2 of 16 |
+| Offers, and a random factor in the spacing of a turn's first block | 0.68 to 1.00 s | 1 of 15 |
+
+The busiest second with offers was 92.6%. The three long gaps (3.16 to 3.23 s) were in runs where engine steps starved for over 500 ms and healthy nodes were replaced. The refused clients' retries and steps with many blocks may add to that starvation; we did not separate the two. Removing the random extra steps without a substitute had been a mistake.
+
+At the default proportions nothing changed (measured on 32 quiet cores, 3 alternating runs, with other changes between the two commits): `tandem bench --nodes 8 --streams 1200 --block-size 4096 --link-gbps 0.625 --fault kill,pause --faults 3` paused 55 to 103 ms for a crash before and 52 to 100 ms after, and 262 to 263 against 253 to 269 ms for a freeze.
 
 ## A drain on a busy link
 
@@ -96,6 +108,6 @@ The duration is exponential in the load, so three small losses were enough:
 | The same with the limit of 93% | 41.0 s; 31.0 s | 67 s, 74 s |
 | 1, 2 and 3 | | 37 s, 64 s |
 
-The simulated figures are from `go run ./internal/sim/fleet -nodes 4 -racks 4 -streams 20 -context 700 -token-scale 1 -link-gbps 0.6 restart`. The measured ones have a resolution of 3 s.
+The simulated figures are from `go run ./internal/sim/fleet -nodes 4 -racks 4 -streams 20 -context 700 -token-scale 1 -link-gbps 0.6 restart`. The measured ones have a resolution of 3 s. With one core for each cluster, the drain took 87 s and twice over 120 s before, and 39, 42 and 42 s after.
 
 The draining node has every block and sends nothing. Learners that requested their blocks from it would add a fourth sender without streams. That is not built: it needs a second source for each copy, and it matters only in a small cluster with a nearly full link.

@@ -88,6 +88,9 @@ func (h *Host) handleBlockRequest(from *peer, request *wire.BlockRequest) {
 	} else if len(s.requests) >= maxQueuedRequests || s.requests[len(s.requests)-1].Ticket == request.Ticket {
 		return
 	}
+	if !h.isUpToDate(from) {
+		request.Count = 0 // it repeats the request if it still has room
+	}
 	s.requests = append(s.requests, *request)
 }
 
@@ -145,6 +148,9 @@ func (h *Host) serveBlockRequest(p *peer) {
 
 func (h *Host) tickBlockSender(p *peer) {
 	s, runTime := &p.State.outbound, h.getRunTime()
+	if p.IsSuspected() {
+		p.State.suspectedAt = h.now
+	}
 	if s.echo != p.BlockEcho || p.IsSuspected() {
 		s.echo, s.progressAt = p.BlockEcho, runTime
 	}

@@ -27,6 +27,8 @@ type peerState struct {
 	followedStreams, sharedBlocks int
 	// backedStreams counts the running turns that the node follows of the peer.
 	backedStreams int
+	// suspectedAt is the time of the last tick at which the peer was suspected.
+	suspectedAt wire.Instant
 	// domain caches Host.getDomain until the membership changes.
 	domain    *domainTotals
 	isPartner bool

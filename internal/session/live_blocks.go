@@ -49,9 +49,10 @@ func (h *Host) canPush(p *peer) bool {
 	return !p.Load.Has(wire.LoadCongested) && h.isUpToDate(p) && !h.budget.sent.isBlockWaiting && h.canSendLiveBlock()
 }
 
-// isUpToDate reports whether p sent its latest frame after the node's last stall.
-// Before that, p may have replaced the node and stopped keeping room for its blocks.
-func (h *Host) isUpToDate(p *peer) bool { return p.GetEcho() >= h.resumedAt }
+// isUpToDate reports whether p sent its latest frame after the node's last stall, and
+// after it was last suspected. Before that, p may have stopped keeping room for the
+// node's blocks.
+func (h *Host) isUpToDate(p *peer) bool { return p.GetEcho() >= max(h.resumedAt, p.State.suspectedAt) }
 
 // updateCongestion reports whether p must stop pushing blocks. A stream can push
 // only one block before an Ack tells it so, so there must be room for one from each.
