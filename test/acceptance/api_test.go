@@ -224,6 +224,8 @@ func TestFailureDuringPrefill(t *testing.T) {
 	c.checkRecord()
 }
 
+// TestLargestContext fills a context with one prompt. Its status needs the log on
+// the buddy, which takes 3.05 s of the slowest link's budget.
 func TestLargestContext(t *testing.T) {
 	requireLongRun(t)
 	for name, flags := range map[string]string{
@@ -232,6 +234,10 @@ func TestLargestContext(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, "--instant-prompts "+flags)
+			transferSeconds := logBytesPerInputToken * 1048576 / (0.88 * c.getLinkBudget())
+			c.largeInputTimeout = max(pauseLimit, time.Duration(1.5*transferSeconds*float64(time.Second)))
+			stopMonitor := c.startMonitor()
+			defer func() { c.checkLinkBudget(stopMonitor()) }()
 			defer c.checkRecord("context_too_large")
 			s := c.newSession()
 			u := s.startTurn(strings.Repeat("\x01", 4*(1048576-400)), 400)

@@ -34,9 +34,8 @@ type cluster struct {
 	launcher  *exec.Cmd
 	client    *http.Client
 
-	logEstimates []logEstimate // One for each fault.
-	// hasQueuedInputs lets a body of 64 KiB or more wait a minute for its status.
-	hasQueuedInputs bool
+	// largeInputTimeout is the longest wait for the status of a body of 64 KiB or more.
+	largeInputTimeout time.Duration
 }
 
 // startCluster starts a cluster that ends with the test. A failed test keeps
@@ -45,7 +44,7 @@ func startCluster(t *testing.T, flags string) *cluster {
 	t.Helper()
 	directory, err := os.MkdirTemp("", "tandem-acceptance-")
 	requireNoError(t, err)
-	c := &cluster{t: t, directory: directory, flags: strings.Fields(flags)}
+	c := &cluster{t: t, directory: directory, flags: strings.Fields(flags), largeInputTimeout: pauseLimit}
 	// Without connection reuse, a transport error concerns only its own request.
 	c.client = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	c.launcher = c.startProcess(slices.Concat([]string{*binaryPath, "cluster", "--dir", directory, "--port", "0"}, c.flags), filepath.Join(directory, "launcher.log"))
@@ -115,7 +114,11 @@ func (c *cluster) waitForExit(timeout time.Duration, members ...*member) {
 // restartMembers waits for the members to exit and runs their commands again.
 func (c *cluster) restartMembers(members ...*member) {
 	c.t.Helper()
+	start := time.Now()
 	c.waitForExit(2*time.Minute, members...)
+	if duration := time.Since(start); duration > 10*time.Second {
+		c.t.Logf("%s exited after %v", members[0].Name, duration.Round(time.Second))
+	}
 	for _, m := range members {
 		command := c.startProcess(m.Command, m.Log)
 		c.mutex.Lock()
@@ -204,5 +207,5 @@ func (c *cluster) waitForZeroMetrics(timeout time.Duration, names ...string) {
 
 func (c *cluster) waitForEmptyNodes() {
 	c.t.Helper()
-	c.waitForZeroMetrics(40*time.Second, "sessions_owned", "sessions_backed", "held_bytes", "reserved_bytes")
+	c.waitForZeroMetrics(40*time.Second, "sessions_owned", "sessions_backed", "held_bytes", "reserved_bytes", "standby_log_bytes")
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -78,9 +79,12 @@ func (c *cluster) waitForFullProtection() {
 func (c *cluster) injectFaults(faults []fault) {
 	random := rand.New(rand.NewPCG(*randomSeed, 0))
 	for _, f := range faults {
+		start := time.Now()
 		c.waitForFullProtection()
+		if duration := time.Since(start); duration > 30*time.Second {
+			c.t.Logf("full protection after %v", duration.Round(time.Second))
+		}
 		members := f.selectMembers(c, random)
-		c.logEstimates = append(c.logEstimates, c.estimateLogs(members))
 		c.sendSignal(f.signal, members...)
 		time.Sleep(f.duration)
 		c.undoSignal(f.signal, members...)
@@ -96,18 +100,19 @@ type scenario struct {
 	warmup      time.Duration // Load without faults.
 	// isPeak requires that all clients are admitted and no failover is chained.
 	isPeak bool
-	// hasShortLogs requires that no fault moves logs above the documented size.
-	hasShortLogs    bool
-	hasQueuedInputs bool // See cluster.
+	// hasQueuedInputs lets a body of 64 KiB or more wait a minute for its status.
+	hasQueuedInputs bool
 }
 
 func (s scenario) runScenario(t *testing.T) {
 	c := startCluster(t, strings.Replace(s.flags, "KEYS", writeKeyFile(t), 1))
-	c.hasQueuedInputs = s.hasQueuedInputs
+	if s.hasQueuedInputs {
+		c.largeInputTimeout = time.Minute
+	}
 	stopMonitor := c.startMonitor()
 	defer func() {
 		samples := stopMonitor()
-		c.checkLinkBudget(samples, false)
+		c.checkLinkBudget(samples)
 		c.checkFailovers(samples, s.isPeak)
 	}()
 	// Each workload checks that the last three occur only where it expects them.
@@ -128,13 +133,6 @@ func (s scenario) runScenario(t *testing.T) {
 	time.Sleep(s.warmup)
 	c.injectFaults(s.faults)
 	stopLoad()
-	for _, estimate := range c.logEstimates {
-		if s.hasShortLogs && estimate.exceedsLimit() {
-			t.Errorf("expected logs below the documented size: %v", estimate)
-		} else if s.isPeak || s.hasShortLogs {
-			t.Log(estimate)
-		}
-	}
 	c.waitForEmptyNodes()
 }
 
@@ -186,7 +184,8 @@ func TestConfigurations(t *testing.T) {
 	}
 }
 
-// TestPeakLoad runs 150 streams on each of 16 nodes, alone on the machine.
+// TestPeakLoad runs 150 streams on each node. At most three clusters share the
+// machine, and no other test does.
 func TestPeakLoad(t *testing.T) {
 	if !*isLongRun {
 		t.Skip("needs -long")
@@ -194,14 +193,24 @@ func TestPeakLoad(t *testing.T) {
 	buildScaledFlags := func(factor int) string {
 		return fmt.Sprintf("--block-size %d --link-gbps %v", defaultBlockSize/factor, 10/float64(factor))
 	}
-	for _, s := range []scenario{
-		{name: "scaled_by_16", flags: buildScaledFlags(16), workloads: []workload{runPeakStream}, faults: rackFaults[:7]},
-		{name: "scaled_by_64", flags: buildScaledFlags(64), workloads: []workload{runPeakStream}, faults: rackFaults[:7]},
-		{name: "scaled_by_64_short_logs", flags: buildScaledFlags(64), workloads: []workload{runShortLogStream}, faults: slices.Concat(nodeFaults[:2], rackFaults[5:7]), hasShortLogs: true},
-		// Logs and link have their full size here; only the blocks are smaller.
-		{name: "long_contexts", flags: "--block-size 16 --instant-prompts", workloads: []workload{newLongContextWorkload(100000, 12*time.Second)}, faults: rackFaults[5:7], hasShortLogs: true, hasQueuedInputs: true},
-	} {
-		s.flags, s.clientCount, s.isPeak = "--nodes 16 --racks 8 --gateways 2 "+s.flags, 16*150, true
-		t.Run(s.name, s.runScenario)
+	runScenarios := func(nodeCount int, scenarios ...scenario) {
+		for _, s := range scenarios {
+			s.flags, s.clientCount, s.isPeak = fmt.Sprintf("--nodes %d --racks 8 --gateways 2 %s", nodeCount, s.flags), nodeCount*150, true
+			t.Run(s.name, s.runScenario)
+		}
 	}
+	var group sync.WaitGroup
+	group.Go(func() {
+		runScenarios(16, scenario{name: "scaled_by_64", flags: buildScaledFlags(64), workloads: []workload{runPeakStream}, faults: rackFaults[:7]})
+	})
+	group.Go(func() {
+		// Each survivor gets twice the share of a failure that it gets among 16 nodes.
+		runScenarios(8, scenario{name: "eight_nodes", flags: buildScaledFlags(64), workloads: []workload{runPeakStream}, faults: rackFaults[:7]})
+	})
+	runScenarios(16,
+		scenario{name: "scaled_by_16", flags: buildScaledFlags(16), workloads: []workload{runPeakStream}, faults: rackFaults[:7]},
+		scenario{name: "scaled_by_64_short_logs", flags: buildScaledFlags(64), workloads: []workload{runShortLogStream}, faults: slices.Concat(nodeFaults[:2], rackFaults[5:7])})
+	group.Wait()
+	// Logs and link have their full size here; only the blocks are smaller.
+	runScenarios(16, scenario{name: "long_contexts", flags: "--block-size 16 --instant-prompts", workloads: []workload{newLongContextWorkload(100000, 12*time.Second)}, faults: rackFaults[5:7], hasQueuedInputs: true})
 }

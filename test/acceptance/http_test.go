@@ -97,16 +97,18 @@ func (c *cluster) retryRequest(q request) *response {
 	}
 }
 
-func (c *cluster) isQueuedInput(bodyBytes int) bool { return c.hasQueuedInputs && bodyBytes >= 64<<10 }
+func (c *cluster) getStatusTimeout(bodyBytes int) time.Duration {
+	if bodyBytes >= 64<<10 {
+		return c.largeInputTimeout
+	}
+	return pauseLimit
+}
 
 func (c *cluster) receiveResponse(q request, r *response) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	watchdog := time.AfterFunc(silenceTimeout, cancel)
+	watchdog := time.AfterFunc(silenceTimeout+c.getStatusTimeout(len(q.body))-pauseLimit, cancel)
 	defer watchdog.Stop()
-	if c.isQueuedInput(len(q.body)) {
-		watchdog.Reset(time.Minute + silenceTimeout)
-	}
 	httpRequest, err := http.NewRequestWithContext(ctx, q.method, q.gateway.URL+q.path, strings.NewReader(q.body))
 	if err != nil {
 		return err

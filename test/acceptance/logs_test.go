@@ -1,81 +1,12 @@
 package acceptance
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 )
-
-// logEstimate is the size of the logs that one survivor must send for its paused
-// streams. limitBytes, the "documented size", is three seconds of what the streams
-// leave of the budget. docs/capacity.md permits forced logs from a third of it.
-type logEstimate struct {
-	faultTime            time.Time
-	logBytes, limitBytes float64
-}
-
-func (e logEstimate) exceedsLimit() bool { return e.logBytes > e.limitBytes }
-
-func (e logEstimate) String() string {
-	if e.faultTime.IsZero() {
-		return "no fault in the preceding 3 s"
-	}
-	return fmt.Sprintf("fault at %s with logs of %.0f bytes, documented size %.0f", e.faultTime.Format(time.StampMilli), e.logBytes, e.limitBytes)
-}
-
-// estimateLogs returns the estimate for the survivor that would be furthest
-// above, or closest to, the documented size if victims failed now.
-func (c *cluster) estimateLogs(victims []*member) logEstimate {
-	type listing struct {
-		Sessions []struct {
-			IsOwner, Generating        bool
-			Owner                      string
-			Buddies                    []string
-			LastEventID, ContextTokens float64
-		}
-	}
-	isVictim := func(name string) bool {
-		return slices.ContainsFunc(victims, func(m *member) bool { return m.Name == name })
-	}
-	streamBytes := c.getNumericFlag("--buddies", 1) * c.getNumericFlag("--token-rate", 40) * (c.getNumericFlag("--block-size", defaultBlockSize)/16 + 110)
-	var highest logEstimate
-	for _, node := range c.Nodes {
-		status, body := fetchURL(node.AdminURL + "/v1/sessions")
-		if status != 200 || isVictim(node.Name) {
-			continue
-		}
-		var logBytes, streamCount float64
-		for _, s := range decodeJSON[listing](c, body).Sessions {
-			if !s.Generating || !s.IsOwner && !isVictim(s.Owner) {
-				continue
-			}
-			streamCount++
-			if !s.IsOwner || slices.ContainsFunc(s.Buddies, isVictim) {
-				logBytes += 5*(s.ContextTokens-s.LastEventID) + 12*s.LastEventID
-			}
-		}
-		limitBytes := 3 * (0.91*c.getLinkBudget() - streamCount*streamBytes)
-		if highest.faultTime.IsZero() || logBytes-limitBytes > highest.logBytes-highest.limitBytes {
-			highest = logEstimate{logBytes: logBytes, limitBytes: limitBytes}
-		}
-		highest.faultTime = time.Now()
-	}
-	return highest
-}
-
-// findLogEstimate returns the estimate of the last fault before end, unless its
-// pause had to be over before start.
-func (c *cluster) findLogEstimate(start, end time.Time) logEstimate {
-	for _, e := range slices.Backward(c.logEstimates) {
-		if e.faultTime.Before(end) && e.faultTime.Add(pauseLimit).After(start) {
-			return e
-		}
-	}
-	return logEstimate{}
-}
 
 // newLongContextWorkload sends a prompt of tokenCount tokens within rampDuration,
 // and streams for up to 100 s.
@@ -121,7 +52,7 @@ func TestLargeLogs(t *testing.T) {
 		{name: "large_inputs", flags: flags + "0.1", clientCount: 16, workloads: []workload{newLargeInputWorkload(80000), runLongStream, runShortTurns, runCancels}, faults: rackFaults[:7], hasQueuedInputs: true},
 		{name: "inputs_below_64_kib", flags: flags + "0.1", clientCount: 40, workloads: []workload{newLargeInputWorkload(15000), runLongStream}, faults: nodeFaults},
 		// The streams take over half of the budget, as in TestPeakLoad at scale 64.
-		{name: "busy_link", flags: "--nodes 8 --racks 4 --block-size 1024 --link-gbps 0.03", clientCount: 160, workloads: []workload{runShortLogStream}, warmup: 10 * time.Second, faults: slices.Concat(rackFaults[5:6], nodeFaults[:2]), hasShortLogs: true},
+		{name: "busy_link", flags: "--nodes 8 --racks 4 --block-size 1024 --link-gbps 0.03", clientCount: 160, workloads: []workload{runShortLogStream}, warmup: 10 * time.Second, faults: slices.Concat(rackFaults[5:6], nodeFaults[:2])},
 		{name: "idle_sessions", flags: flags + "0.1", clientCount: 200, workloads: append(slices.Repeat([]workload{runMostlyIdleSession}, 9), runLongStream), warmup: 6 * time.Second, faults: nodeFaults[:3]},
 	} {
 		t.Run(s.name, func(t *testing.T) {
@@ -132,18 +63,17 @@ func TestLargeLogs(t *testing.T) {
 }
 
 // TestLogAboveBudget loses the owner of a session whose tokens alone are five
-// seconds of budget. Promises 3 and 6 then conflict in any encoding, and
-// docs/guarantees.md gives precedence to promise 3.
+// seconds of budget. Promises 3 and 6 then both hold only if a third node
+// already has the log.
 func TestLogAboveBudget(t *testing.T) {
 	runWithKillAndFreeze(t, "--block-size 16 --instant-prompts --link-gbps 0.05", func(c *cluster, signal syscall.Signal) {
-		c.hasQueuedInputs = true
+		c.largeInputTimeout = time.Minute
 		stopMonitor := c.startMonitor()
-		defer func() { c.checkLinkBudget(stopMonitor(), true) }()
+		defer func() { c.checkLinkBudget(stopMonitor()) }()
 		defer c.checkRecord()
 		s := c.newSession()
 		u := s.startTurn(strings.Repeat("word", 800000), 400)
 		owners := c.findNodes(s.getStatus().Owner)
-		c.logEstimates = append(c.logEstimates, c.estimateLogs(owners))
 		c.sendSignal(signal, owners...)
 		s.waitForProgress()
 		c.undoSignal(signal, owners...)

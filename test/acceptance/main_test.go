@@ -11,12 +11,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 )
 
 var (
-	isLongRun  = flag.Bool("long", false, "run every scenario; needs about 16 idle cores and 30 GiB")
+	isLongRun  = flag.Bool("long", false, "run every scenario; needs about 30 idle cores and 40 GiB")
 	binaryPath = flag.String("binary", "", "absolute path of the tandem binary (default: build it)")
 	randomSeed = flag.Uint64("seed", 1, "seed of the workloads and of the choice of faulty members")
 )
@@ -24,6 +25,8 @@ var (
 const (
 	pauseLimit   = 3 * time.Second
 	pollInterval = 20 * time.Millisecond
+
+	logBytesPerInputToken = 5 // From docs/capacity.md.
 )
 
 func TestMain(m *testing.M) {
@@ -48,6 +51,18 @@ func requireLongRun(t *testing.T) {
 		t.Skip("needs -long")
 	}
 	t.Parallel()
+}
+
+// runConcurrently runs all subtests at once in one slot of -parallel. It is for
+// tests that mostly wait for a slow link.
+func runConcurrently(t *testing.T, subtests map[string]func(*testing.T)) {
+	requireLongRun(t)
+	var group sync.WaitGroup
+	for name, subtest := range subtests {
+		group.Go(func() { t.Run(name, subtest) })
+		time.Sleep(300 * time.Millisecond)
+	}
+	group.Wait()
 }
 
 func requireNoError(t *testing.T, err error) {

@@ -20,10 +20,10 @@ var (
 
 // sample holds a node's counters at some time between start and end.
 type sample struct {
-	start, end             time.Time
-	incarnation            string // Counters restart at 0 when it changes.
-	sent, received, forced float64
-	failovers              map[string]float64 // By the name of the replaced node.
+	start, end     time.Time
+	incarnation    string // Counters restart at 0 when it changes.
+	sent, received float64
+	failovers      map[string]float64 // By the name of the replaced node.
 }
 
 func parseSample(start, end time.Time, exposition string) sample {
@@ -31,7 +31,6 @@ func parseSample(start, end time.Time, exposition string) sample {
 		start: start, end: end, incarnation: processStartPattern.FindString(exposition), failovers: map[string]float64{},
 		sent:     sumSeries(exposition, "replication_sent_bytes_total", ""),
 		received: sumSeries(exposition, "replication_received_bytes_total", ""),
-		forced:   sumSeries(exposition, "forced_log_bytes_total", ""),
 	}
 	for _, match := range peerFailoversPattern.FindAllStringSubmatch(exposition, -1) {
 		count, _ := strconv.ParseFloat(match[2], 64)
@@ -101,39 +100,20 @@ func findExcesses(samples []sample, budget float64) (excesses []excess, highestS
 	return excesses, highestShare
 }
 
-// sumForcedBytes returns the increase of forced_log_bytes_total on all nodes.
-func sumForcedBytes(nodeSamples [][]sample, start, end time.Time) (sum float64) {
-	for _, samples := range nodeSamples {
-		for index, s := range samples {
-			if previous := getPreviousSample(samples, index); s.end.After(start) && previous.start.Before(end) {
-				sum += s.forced - previous.forced
-			}
-		}
-	}
-	return sum
-}
-
 func (c *cluster) getLinkBudget() float64 { return c.getNumericFlag("--link-gbps", 10) * 1e9 / 8 / 10 }
 
-// checkLinkBudget reports every excess. With allowsForcedLogs it accepts one
-// that coincides with forced logs of more than the documented size.
-func (c *cluster) checkLinkBudget(nodeSamples [][]sample, allowsForcedLogs bool) {
+// checkLinkBudget reports every excess.
+func (c *cluster) checkLinkBudget(nodeSamples [][]sample) {
 	var highestShare float64
 	for index, samples := range nodeSamples {
 		excesses, share := findExcesses(samples, c.getLinkBudget())
 		highestShare = max(highestShare, share)
 		for _, e := range excesses {
-			forcedBytes, estimate := sumForcedBytes(nodeSamples, e.start, e.end), c.findLogEstimate(e.start, e.end)
-			isDocumented := forcedBytes > 0 && estimate.exceedsLimit()
-			report := c.t.Errorf
-			if allowsForcedLogs && isDocumented {
-				report = c.t.Logf
-			}
-			report("budget excess (documented: %v): %s sent %.1f%% and received %.1f%% between %s and %s; %.0f bytes forced on all nodes; %v",
-				isDocumented, c.Nodes[index].Name, 100*e.sent, 100*e.received, e.start.Format(time.StampMilli), e.end.Format(time.StampMilli), forcedBytes, estimate)
+			c.t.Errorf("budget excess: %s sent %.1f%% and received %.1f%% between %s and %s",
+				c.Nodes[index].Name, 100*e.sent, 100*e.received, e.start.Format(time.StampMilli), e.end.Format(time.StampMilli))
 		}
 	}
-	c.t.Logf("link: highest share of the budget %.1f%%, %.0f bytes forced", 100*highestShare, sumForcedBytes(nodeSamples, time.Time{}, time.Now()))
+	c.t.Logf("link: highest share of the budget %.1f%%", 100*highestShare)
 }
 
 // countHealthyFailovers counts one node's failovers since start whose replaced

@@ -96,14 +96,10 @@ func (c *cluster) checkRecord(allowedCodes ...string) {
 		longestGap = max(longestGap, e.LongestGap)
 		longestHeaderDelay = max(longestHeaderDelay, e.HeaderDelay)
 		longestFirstTokenDelay = max(longestFirstTokenDelay, e.FirstTokenDelay)
-		statusLimit := pauseLimit
-		if c.isQueuedInput(e.BodyBytes) {
-			statusLimit = time.Minute
-		}
 		for violation, isPresent := range map[string]bool{
 			"broken connection":     e.TransportError != "",
 			"token gap above 3 s":   e.LongestGap > pauseLimit,
-			"late status":           e.HeaderDelay > statusLimit,
+			"late status":           e.HeaderDelay > c.getStatusTimeout(e.BodyBytes),
 			"error " + e.Error.Code: e.Error.Code != "" && !slices.Contains(allowedCodes, e.Error.Code),
 		} {
 			if isPresent {
