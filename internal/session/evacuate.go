@@ -90,10 +90,28 @@ func (h *Host) planUrgentMove(r *replica) bool {
 	if leaving == nil {
 		return false
 	}
-	if target := h.selectReplacement(r, leaving.peer.ID, forcedSearch); target != 0 {
+	h.replaceLeavingBuddy(r, leaving)
+	return true
+}
+
+// replaceLeavingBuddy pauses the stream until the next buddies have the log. Like a
+// failover, it therefore continues with a node that has a large log already: the
+// learner, the other buddy or a standby.
+func (h *Host) replaceLeavingBuddy(r *replica, leaving *follower) {
+	o, search := r.owner, forcedSearch
+	hasLearner := len(o.followers) > len(r.record.Buddies)
+	if search.usesStandby = len(r.log.data) > h.budget.tailSize && !hasLearner; search.usesStandby {
+		if o.move != nil && o.move.attempt != 0 {
+			h.cancelMove(r) // its target has yet to receive the log
+		}
+		if other := r.findBuddy((*follower).isAvailable); other != nil {
+			h.startReconfiguration(r, &reconfiguration{cause: CauseDrain, priority: wire.PriorityRepair}, h.self, []wire.MemberID{other.peer.ID})
+			return
+		}
+	}
+	if target := h.selectReplacement(r, leaving.peer.ID, search); target != 0 {
 		h.swapBuddy(r, CauseDrain, target, leaving.peer.ID)
 	}
-	return true
 }
 
 // planReturnToCompleteCopy gives a session whose owner lacks blocks to a node

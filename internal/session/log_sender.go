@@ -59,9 +59,12 @@ func (h *Host) queuePrepare(r *replica, target wire.MemberID, prepare *wire.Prep
 	h.outgoingLogs = append(h.outgoingLogs, queued)
 }
 
-// getHeldLength returns a length of the log that p has as a standby, or as a buddy of this epoch.
+// getHeldLength returns a length of the log that p has as a standby, or as a follower of this epoch.
 func (r *replica) getHeldLength(p *peer) int {
 	switch {
+	case r.change != nil && r.change.isPlanned() && !r.record.HasMember(p.ID) && r.owner.findFollower(p) != nil:
+		// Only saved bytes, because a former learner may take them from its standby's copy.
+		return max(min(r.owner.findFollower(p).ackedLength, r.owner.savedLength), r.getStandbyLength(p.ID))
 	case !r.record.HasMember(p.ID):
 		return r.getStandbyLength(p.ID)
 	case r.owner != nil:

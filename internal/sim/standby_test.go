@@ -104,6 +104,38 @@ func TestDrainReplacesStandby(t *testing.T) {
 	}
 }
 
+// TestDrainTimeoutKeepsPause has drains that time out before the learner has the log,
+// and before it has the blocks.
+func TestDrainTimeoutKeepsPause(t *testing.T) {
+	for _, buddyCount := range []int{1, 2} {
+		for timeout := time.Second; timeout < 15*time.Second; timeout += 2 * time.Second {
+			for memberIndex := range 2 {
+				t.Run(fmt.Sprintf("%d_buddies_timeout_%v_member_%d", buddyCount, timeout, memberIndex), func(t *testing.T) {
+					t.Parallel()
+					w := newSlowLinkWorld(0, 5)
+					w.nodeCount, w.rackCount, w.config.BuddyCount = 5, 5, buddyCount
+					w.minPadding = int(2.8 * w.config.GetLinkBudget())
+					result := w.execute(func() {
+						w.startCluster()
+						w.startLargeSessions(3, 4000)
+						w.runFor(30 * time.Second) // adds blocks
+						w.waitForFullProtection()
+						record := w.directory.records["0"]
+						w.faults.count++
+						(&fault{world: w, target: w.processes[record.ListMembers()[memberIndex]].node, duration: timeout}).drainNode()
+						w.runFor(timeout + maxPause)
+						w.waitForFullProtection()
+						w.checkRelease()
+					})
+					if result.Violation != nil {
+						t.Error(result.Violation)
+					}
+				})
+			}
+		}
+	}
+}
+
 // TestRackLossOnFullLink admits as many streams as the budget carries, so a rack's loss
 // leaves the least room for their logs.
 func TestRackLossOnFullLink(t *testing.T) {
