@@ -249,6 +249,7 @@ func (h *Host) verifyBlock(r *replica, header *wire.BlockHeader, block blockstor
 func (h *Host) tickBlockReceiver(source *peer) {
 	receiver, t := &source.State.inbound, &h.transfers
 	if len(receiver.pulling) == 0 {
+		h.expireRequests(source)
 		return
 	}
 	receiver.pulling = slices.DeleteFunc(receiver.pulling, func(r *replica) bool { return !r.lacksBlocksFrom(source) })
@@ -265,5 +266,18 @@ func (h *Host) tickBlockReceiver(source *peer) {
 	if receiver.receivedTicket < receiver.issuedTicket && h.getRunTime()-receiver.progressAt >= blockProbeInterval {
 		receiver.progressAt = h.getRunTime()
 		source.Send(&wire.BlockRequest{Ticket: receiver.issuedTicket})
+	}
+}
+
+// expireRequests forgets the lost requests for blocks that no session lacks any more,
+// which would keep their room from other peers' live blocks. A source that has a
+// request sends a header every blockProbeInterval.
+func (h *Host) expireRequests(source *peer) {
+	switch receiver := &source.State.inbound; {
+	case receiver.countOutstanding() == 0:
+	case source.IsSuspected():
+		receiver.heardAt = h.getRunTime() // it may still serve them when it returns
+	case h.getRunTime()-receiver.heardAt >= progressFactor*blockProbeInterval:
+		receiver.receivedTicket = receiver.issuedTicket
 	}
 }

@@ -20,6 +20,7 @@ const (
 type candidateFixture struct {
 	Environment
 	host       *Host
+	now        wire.Instant
 	sentAt     map[wire.MemberID]wire.Instant
 	lastFrames map[wire.MemberID][]byte
 }
@@ -36,15 +37,15 @@ type sentMessage struct {
 func newCandidateFixture() *candidateFixture {
 	config := NewDefaultConfig()
 	config.Self.ID, config.MemoryBytes, config.Engine = candidateID, 1<<20, engine.Info{BlockSize: 16, TokensPerBlock: 16, ExactRebuild: true}
-	f := &candidateFixture{sentAt: map[wire.MemberID]wire.Instant{}, lastFrames: map[wire.MemberID][]byte{}}
+	f := &candidateFixture{now: time.Hour, sentAt: map[wire.MemberID]wire.Instant{}, lastFrames: map[wire.MemberID][]byte{}}
 	f.host = NewHost(config, f)
 	return f
 }
 
 func (f *candidateFixture) receiveMessage(sent sentMessage) error {
-	header := wire.Header{Previous: f.sentAt[sent.from], SentAt: f.sentAt[sent.from] + 1}
+	header := wire.Header{Previous: f.sentAt[sent.from], SentAt: f.sentAt[sent.from] + 1, Echo: f.now}
 	f.sentAt[sent.from] = header.SentAt
-	return f.host.HandleFrame(time.Hour, sent.from, wire.EncodeMessage(header.Encode(nil), sent.message))
+	return f.host.HandleFrame(f.now, sent.from, wire.EncodeMessage(header.Encode(nil), sent.message))
 }
 
 func newRecord(epoch uint64, proposer wire.MemberID, attempt uint64) wire.Record {
