@@ -28,6 +28,10 @@ Paths are in `go.etcd.io/etcd/server/v3` 3.7.4.
 | A successful read means that a swap can commit | The same | Wrong under NOSPACE. After a false suspicion or during a drain, a healthy pair sent its swap and stayed sealed until the alarm was cleared. **Fixed**: see [etcd-quota.md](etcd-quota.md). |
 | Under NOSPACE, a delete succeeds and a create fails | `costTxn`, `storage/quota.go` | Holds in 3.7.4, measured with the alarm raised by hand: `TestNoSpaceAlarmRefusesOnlyRequestsThatAddData`. Creates, swaps and lease grants are refused and not applied. Reads, deletes and renewals succeed, and writes resume once the alarm is cleared. |
 | etcd logs `compact tree index` before its index pass, on that goroutine and without a lock | `treeIndex.Compact`, `storage/mvcc/index.go` | Holds. It is no public API; `TestClientsLeaveTheOneCompactingMember` fails if it changes. |
+| A read index followed by a serializable read equals a linearizable read | `Range` and `Txn`, `etcdserver/v3_server.go` | Holds: those are etcd's own two steps. |
+| The read pacer may pass on every transaction for which it lists no range | `IsTxnReadonly`, `IsTxnSerializable` | Holds. A nested transaction goes through raft even if it only reads. One without operations is serializable in etcd itself, compares included; the directory client puts no compare at the top level. |
+| Setting `Serializable` does not let a learner or an unauthorized client read | `Server` in `v3rpc/grpc.go`; `doSerialize` | Holds: the learner check runs before the pacer, on the unchanged request, and permissions are checked after the read index on both paths. |
+| After NOSPACE for a swap's only attempt, a read decides its outcome | `v3rpc/quota.go`, `apply/quota.go`, `apply/capped.go`; the apply loop in `etcdserver/server.go` | Holds: the error comes either without a proposal or after the entry has passed the applier. |
 
 ### A run against a stock etcd (measured)
 

@@ -36,3 +36,29 @@ The flags and defaults in commands.md matched `--help`, and every test that the 
 | test/acceptance has its own verifier, and builds the binary as test/sdk does | It is independent on purpose |
 | `Host` and `Router` each have `setTime` and `allocateID` | Two statements each; a shared type would be longer |
 | The mutants match source text, and only `.ci/run mutation` notices when one no longer applies | All still applied after the renames |
+
+## Second review: standbys, offered blocks, delta framing, prefetching
+
+| Finding | Change |
+|---|---|
+| **Bug.** A drain that timed out replaced the leaving buddy with a node that was sent the whole log, even its own learner, while the stream was sealed. A fully protected stream paused for more than 3 s, where a crash would not have (simulated). | It continues with the learner, the other buddy or a standby. `TestDrainTimeoutKeepsPause` fails in 11 of 28 cases without the fix, and in 2 without the learner's part. |
+| **Bug.** Lost block requests stayed outstanding once their session had left the node. Offered blocks count them, so enough of them stopped the streams of every other owner, and no timeout runs during an offer. | They expire after 300 ms without a header; `TestLostRequestsFreeLiveBlockRoom` |
+| architecture.md used *tail* without defining it. Both paths can still be followed from it. | Defined |
+| The condition for a large log stood in four files | `hasLargeLog` |
+
+Suspicions that were not confirmed:
+
+- **Other single faults with large logs.** Ten kinds of fault, of six durations, hit the owner or a buddy in four layouts: 480 simulated runs without a violation after the fixes.
+- **Quadratic CPU.** Five nodes with 1,500 idle sessions each, all with standbys, and one crash (simulated, one profile): `tickStandbys` took 16% of the run and `sendLogs` 7%. `extendStandby` scans the queued logs, but only for sessions that lack more than three tails. The linear cost is larger: every tick plans every large log's standbys again.
+- **A forked log from a standby** (by reading). Every length that reaches a standby or `retainLog` is saved, and a member's offset never reads the standby's copy.
+- **A delta applied to the wrong session** (by reading). After a gap no slot is bound, and a binding also sets the next index on both sides.
+- The five pairs of similar lines that the changes added are imports, constants and a type switch.
+
+Left as it is:
+
+| Item | Reason |
+|---|---|
+| After a search without any candidate or a failed directory request, `queuePrepare` sends whole logs, also to a standby that never refused a tail | We found no single fault that leads there. Remembering which nodes refused would be exact. |
+| `blockReceiver.pushCount` is updated only by a frame to that peer, so a former owner that is no partner keeps its room until the next frame, or until it is forgotten after 10 s | Found by reading; at most one block for each of its streams |
+| A reply carries the turn's metadata, up to 1 MiB, and a relay of it is not paced. One simulated run exceeded the budget with it. | The simulator's check exempts relayed gateway traffic in runs with `maxPadding`, as in the 480 above. The budget is exceeded all the same. |
+| `standby_plan.go` also computes the tail size and selects a standby as buddy | Both follow from where standbys are placed |

@@ -99,7 +99,7 @@ func (h *Host) handleBlockRequest(from *peer, request *wire.BlockRequest) {
 func (h *Host) sendRequestedBlocks() wire.Instant {
 	t, m := &h.transfers, &h.budget.sent
 	for m.isBlockWaiting = false; len(t.requesters) > 0; {
-		index := slices.IndexFunc(t.requesters, h.waitsForLiveBlock)
+		index := slices.IndexFunc(t.requesters, h.awaitsLiveBlock)
 		switch {
 		case index >= 0:
 			if m.isBlockWaiting = !h.canSendLiveBlock(); m.isBlockWaiting {

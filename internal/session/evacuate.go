@@ -100,7 +100,7 @@ func (h *Host) planUrgentMove(r *replica) bool {
 func (h *Host) replaceLeavingBuddy(r *replica, leaving *follower) {
 	o, search := r.owner, forcedSearch
 	hasLearner := len(o.followers) > len(r.record.Buddies)
-	if search.usesStandby = len(r.log.data) > h.budget.tailSize && !hasLearner; search.usesStandby {
+	if search.usesStandby = h.hasLargeLog(r) && !hasLearner; search.usesStandby {
 		if o.move != nil && o.move.attempt != 0 {
 			h.cancelMove(r) // its target has yet to receive the log
 		}

@@ -5,7 +5,8 @@
 //
 // A token passes through generate.go (engine), replicate.go (owner), follow.go
 // (buddy), replicate.go again and deliver.go. A failover passes through
-// detect.go, reconfigure.go (proposer), candidate.go and epoch.go.
+// detect.go, reconfigure.go (proposer), candidate.go and epoch.go. Two side
+// paths keep both within the link budget: live_blocks.go and standby.go.
 //
 // "Rule N" in a comment refers to the list in docs/architecture.md.
 package session

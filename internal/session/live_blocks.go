@@ -145,8 +145,8 @@ func (h *Host) findOfferTarget(p *peer, request *wire.BlockRequest) *follower {
 	return nil
 }
 
-// waitsForLiveBlock reports whether one of p's requests is for an offered block.
-func (h *Host) waitsForLiveBlock(p *peer) bool {
+// awaitsLiveBlock reports whether one of p's requests is for an offered block.
+func (h *Host) awaitsLiveBlock(p *peer) bool {
 	return slices.ContainsFunc(p.State.outbound.requests, func(request wire.BlockRequest) bool {
 		return h.findOfferTarget(p, &request) != nil
 	})

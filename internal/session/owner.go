@@ -191,7 +191,7 @@ func (h *Host) tickRepair(r *replica) {
 func (h *Host) resynchronizePeer(r *replica, p *peer) {
 	o := r.owner
 	if f := o.findFollower(p); f != nil {
-		if p.Send(&wire.Notice{Record: r.record}); len(r.log.data) > h.budget.tailSize {
+		if p.Send(&wire.Notice{Record: r.record}); h.hasLargeLog(r) {
 			r.sendStandbyList(p)
 		}
 		if f.sentLength, f.needsFullAppend = f.ackedLength, true; f.queuedAppend != nil {

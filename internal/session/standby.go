@@ -45,6 +45,9 @@ func (r *replica) getStandbyLength(id wire.MemberID) int {
 	return 0
 }
 
+// hasLargeLog reports whether r's log is too large to be sent whole during a pause.
+func (h *Host) hasLargeLog(r *replica) bool { return len(r.log.data) > h.budget.tailSize }
+
 // countExposedBytes returns what a failover would send beyond the largest tail. As
 // with blocks, input on which no token depends yet does not count.
 func (h *Host) countExposedBytes(r *replica) int {
@@ -84,7 +87,7 @@ func (h *Host) adoptStandbys(r, previous *replica) {
 
 func (h *Host) tickStandbys(r *replica) {
 	o := r.owner
-	if len(o.standbys) == 0 && len(r.log.data) <= h.budget.tailSize {
+	if len(o.standbys) == 0 && !h.hasLargeLog(r) {
 		return
 	}
 	h.planStandbys(r)

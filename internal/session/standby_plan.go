@@ -67,7 +67,7 @@ func (h *Host) planStandbys(r *replica) {
 	h.announceStandbys(r)
 }
 
-// coverMembers sees to it that a second node has the log after the loss of any one of
+// coverMembers ensures that a second node has the log after the loss of any one of
 // members, in which nil stands for this node. It returns the least that such a node
 // has now. A loss after which no node could become a buddy does not count.
 func (h *Host) coverMembers(r *replica, members []*peer) int {
