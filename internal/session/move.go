@@ -97,13 +97,15 @@ func (h *Host) countMove(r *replica) {
 }
 
 // isMoveObsolete reports whether the repair that the move was to shorten has ended,
-// or is nearer to its end than the move's copy would be, or whether an optional copy
-// keeps a drain waiting.
+// or would end sooner without the move's copy, or whether an optional copy keeps a
+// drain waiting.
 func (h *Host) isMoveObsolete(r *replica) bool {
 	switch m := r.owner.move; {
 	case r.change != nil:
 	case m.cause == CauseCompleteCopy:
 		return !h.lacksCompleteCopy(r)
+	case m.cause == CauseAddBuddy:
+		return m.target != r.owner.former && h.hasFormerReturned(r)
 	case m.cause == CauseRebalance && m.attempt != 0:
 		draining := r.findBuddyWith(wire.LoadDraining)
 		return h.isDraining() || draining != nil && draining.peer.ID != m.replaced

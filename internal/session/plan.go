@@ -92,6 +92,13 @@ func (h *Host) planReplacement(r *replica, cause Cause, replaced wire.MemberID) 
 	}
 }
 
+// takeFormerBack makes the node that the session lost, which has most of its blocks, a buddy again.
+func (h *Host) takeFormerBack(r *replica, replaced wire.MemberID) {
+	former := r.owner.former
+	r.owner.former = 0
+	h.startReplacement(r, CauseCompleteCopy, wire.PriorityRepair, former, replaced)
+}
+
 // planMove starts the most important move that the session needs, if any. A
 // draining owner first becomes a buddy, and the new owner then replaces it. So
 // all successors copy in parallel, and each to one of its own partners.
@@ -99,18 +106,20 @@ func (h *Host) planMove(r *replica) {
 	o := r.owner
 	successor, draining := r.findBuddy((*follower).canTakeOver), r.findBuddyWith(wire.LoadDraining)
 	incomplete := r.findBuddy(func(f *follower) bool { return f.ack.MissingBlocks > 0 })
+	lacksBuddy := len(r.record.Buddies) < h.config.BuddyCount
 	switch {
 	case h.isDraining() && successor != nil:
 		h.planDrainHandover(r, successor)
 	case r.isRebuilding():
 	case draining != nil:
 		h.planReplacement(r, CauseDrain, draining.peer.ID)
+	case lacksBuddy && h.hasFormerReturned(r):
+		h.takeFormerBack(r, 0)
 	case incomplete != nil:
-		if former := o.former; h.hasFormerReturned(r) {
-			o.former = 0
-			h.startReplacement(r, CauseCompleteCopy, wire.PriorityRepair, former, incomplete.peer.ID)
+		if h.hasFormerReturned(r) {
+			h.takeFormerBack(r, incomplete.peer.ID)
 		}
-	case len(r.record.Buddies) < h.config.BuddyCount:
+	case lacksBuddy:
 		h.planReplacement(r, CauseAddBuddy, 0)
 	case h.activity.moves >= maxOptionalMoves:
 	case h.isOnOneRack(r):
