@@ -71,7 +71,8 @@ func (r *Router) HandleDirectoryResult(now wire.Instant, result wire.DirectoryRe
 			// An owner without the session shows that the record is outdated.
 			operation, isOutdated := call.request.Operation, slices.Contains(rt.absentReplicas, rt.record.Owner)
 			return isOutdated && !call.accepted ||
-				operation == wire.OperationCreate && !rt.record.Exists() || operation == wire.OperationDelete && !call.checked
+				operation == wire.OperationCreate && !rt.record.Exists() ||
+				operation == wire.OperationDelete && !call.checked && r.links.GetRunTime()-call.waitingSince > wire.MaxElectionDuration
 		})
 		if len(rt.calls) > 0 && !rt.record.Exists() {
 			r.readRecord(rt, wire.DirectoryReadStale)

@@ -210,6 +210,8 @@ func (h *Host) handleReconfigurationResult(r *replica, result *wire.DirectoryRes
 	case result.Err == nil:
 		change.version = result.Version
 		h.advanceReconfiguration(r)
+	case !change.swapSent && !result.Refused && change.isDeletion() && h.getRunTime()-change.startedAt <= wire.MaxElectionDuration:
+		change.retryAt = h.getRunTime() + retryInterval
 	case !change.swapSent && (change.isPlanned() || change.isDeletion()):
 		h.abandonReconfiguration(r, unavailable)
 	default:

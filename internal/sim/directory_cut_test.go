@@ -32,6 +32,29 @@ func TestOutdatedRecordWithoutDirectory(t *testing.T) {
 	}
 }
 
+// TestDeleteOutlastsElection cuts off the gateway or the owner from the directory for
+// longer than one request's timeout.
+func TestDeleteOutlastsElection(t *testing.T) {
+	for _, cutsOwner := range []bool{false, true} {
+		w := newSlowLinkWorld(0, 10)
+		result := w.execute(func() {
+			w.startCluster()
+			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 1})
+			w.runFor(time.Second)
+			cut := w.gateways[0].process
+			if cutsOwner {
+				cut = w.processes[w.directory.records["key"].Owner]
+			}
+			w.directory.faults = append(w.directory.faults, directoryFault{memberName: cut.member.Name, end: w.now + 1300*time.Millisecond})
+			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationDelete, Key: "key"})
+			w.runFor(maxPause)
+		})
+		if result.Violation != nil || len(w.listOpenCalls()) > 0 || w.counts["reply "+string(wire.CodeOK)] != 2 {
+			t.Errorf("cutsOwner %t: expected two successful replies: %v, %v", cutsOwner, result.Violation, w.counts)
+		}
+	}
+}
+
 // TestProposerLosesDirectory cuts a node off from the directory at each moment of
 // its own reconfiguration. No client may wait for 3 s.
 func TestProposerLosesDirectory(t *testing.T) {

@@ -1,6 +1,13 @@
 package wire
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
+
+// MaxElectionDuration is how long the directory may be without a leader after one
+// split vote. A delete is repeated for that long before it is refused.
+const MaxElectionDuration = 1400 * time.Millisecond
 
 // MemberID identifies one incarnation of a node or gateway. It is random, never
 // zero, and new at every process start.
