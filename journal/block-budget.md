@@ -111,3 +111,11 @@ The duration is exponential in the load, so three small losses were enough:
 The simulated figures are from `go run ./internal/sim/fleet -nodes 4 -racks 4 -streams 20 -context 700 -token-scale 1 -link-gbps 0.6 restart`. The measured ones have a resolution of 3 s. With one core for each cluster, the drain took 87 s and twice over 120 s before, and 39, 42 and 42 s after.
 
 The draining node has every block and sends nothing. Learners that requested their blocks from it would add a fourth sender without streams. That is not built: it needs a second source for each copy, and it matters only in a small cluster with a nearly full link.
+
+## A priority inversion
+
+The independent check saw a planned move stall healthy streams for 10.7 s, and failovers take 3.7 s on one node. We first suspected missing standbys. A print of the meter showed instead that the node's last second stayed at 96% for 15 s. Requests are served in order, so the repair requests ahead of a live block's went at its priority. That kept the second full, so every live block was offered, and the state sustained itself. Logs need the second below 91%, and none passed, not even the 64 bytes of a handover.
+
+Such requests are now refused unless they have room themselves, and the receiver repeats them. A prepare without entries no longer waits at all. `TestOfferedBlocksLeaveRoomForLogs` failed for 4 of 10 seeds before; with two nodes it never did, because a single receiver limits itself.
+
+A block above a third of a second's budget now admits no stream. The check had found that one above 96% waited for ever.

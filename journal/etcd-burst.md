@@ -68,3 +68,7 @@ On an idle 32-core machine with 2,000 clients and no limit on the coordinators (
 | Rack, s | 0.62 (0.75) | 0.60 (0.67) |
 | Rack, leader killed, s | 1.34 (1.65) | 1.11 (1.26) |
 | Rack, leader frozen, s | 1.04 (1.11) | 0.98 (1.21) |
+
+## Deletes during an election
+
+One of 12,994 requests in a run of 200 random faults, on a busy machine, was a delete that got `directory_unavailable` 1.2 s after a coordinator froze. A split vote would explain it; etcd's log was off. Gateways and owners now repeat a delete's read for 1.4 s before they refuse.

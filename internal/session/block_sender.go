@@ -105,6 +105,12 @@ func (h *Host) sendRequestedBlocks() wire.Instant {
 			if m.isBlockWaiting = !h.canSendLiveBlock(); m.isBlockWaiting {
 				return h.now + minPacingDelay
 			}
+			// Requests are answered in order. Those before the live block are refused if they
+			// have no room themselves, or they would take its priority over logs.
+			p := t.requesters[index]
+			if first := &p.State.outbound.requests[0]; h.findOfferTarget(p, first) == nil && !m.hasRoomForBlocks(h.now) {
+				first.Count = 0
+			}
 		case !m.hasRoomForBlocks(h.now):
 			return h.getPacingTime(m)
 		default:

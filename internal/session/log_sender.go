@@ -48,9 +48,10 @@ func (h *Host) queuePrepare(r *replica, target wire.MemberID, prepare *wire.Prep
 		heldLength := min(r.getHeldLength(p), len(prepare.Entries))
 		message.Offset, message.Entries = uint32(heldLength), prepare.Entries[heldLength:]
 	}
-	queued := &outgoingLog{
-		replica: r, target: target, prepare: prepare, message: &message,
-		size: len(message.Entries) + len(message.Checkpoint.State),
+	queued := &outgoingLog{replica: r, target: target, prepare: prepare, message: &message}
+	// Without entries it is no larger than a token's Append, and waits no more than that.
+	if len(message.Entries) > 0 {
+		queued.size = len(message.Entries) + len(message.Checkpoint.State)
 	}
 	if r.change != nil && r.change.probesCandidates {
 		h.sendBlockHeader(p, wire.BlockHeader{}, 0)

@@ -81,6 +81,38 @@ func (c burstCase) runTurns(w *world) {
 	w.checkLiveness()
 }
 
+// TestOfferedBlocksLeaveRoomForLogs starts sessions while owners offer their live blocks
+// and send much input. The input must not pass at the live blocks' priority.
+func TestOfferedBlocksLeaveRoomForLogs(t *testing.T) {
+	for seed := range *burstSeedCount {
+		w := newSlowLinkWorld(seed, 10)
+		w.mode, w.nodeCount, w.config.LinkGbps = modeMultiple, 4, 0.1
+		result := w.execute(func() {
+			w.startCluster()
+			startSessions := func(count, inputTokens int) {
+				for range count {
+					w.startCallAt(w.gateways[0], wire.Request{
+						Operation: wire.OperationCreate, Key: fmt.Sprint(len(w.workload.calls)), Model: fake.Model, MaxTokens: 120,
+						Input: make([]byte, inputTokens*wire.TokenSize),
+					})
+					w.runFor(8 * time.Millisecond)
+				}
+			}
+			startSessions(200, 0)
+			startSessions(6, 2500)
+			w.runFor(time.Second)
+			w.minPadding = int(0.05 * w.config.GetLinkBudget())
+			startSessions(8, 0)
+			if w.runFor(time.Second); len(w.directory.records) < len(w.workload.calls) {
+				w.failCheck("call hangs", "%d of %d sessions exist", len(w.directory.records), len(w.workload.calls))
+			}
+		})
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
+
 // TestBlockNearBudget expects a stream to finish or be refused, never to wait for ever.
 func TestBlockNearBudget(t *testing.T) {
 	for blockShare, isAdmitted := range map[float64]bool{0.33: true, 0.5: false, 1.2: false} {
