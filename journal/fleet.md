@@ -34,11 +34,11 @@ The run was not repeated after the fixes: starting the machines and copying the 
 
 ## 200 and 1,120 nodes on hosts with spare CPU
 
-At 3ee5a97, with 4 nodes on 4 cores and about 2,200 streams on a gateway's 8 cores. The machine time did not allow 2,000 nodes at that density. docs/performance.md has the table.
+At 3ee5a97, with 4 nodes on 4 cores and about 2,200 streams on a gateway's 8 cores. The machine time did not allow 2,000 nodes at that density. docs/performance.md has the figures for 1,120.
 
 A rehearsal on 32 nodes chose the layout. Width 8 kept a host 35% busy and width 28 48%, with the tunnel's one thread at 53%, so we used 16. It also showed that **scaling the link down penalizes logs**, which do not shrink with the blocks. At 1/32, with 5,000-token contexts, each survivor of a rack resumed about 30 sessions a second and the rest waited for the next second, up to 2.4 s. Our wrong guess was a read that hung until its 2 s timeout. The real runs were scaled by 16.
 
-200 nodes met every goal except two of three crashes (166 and 160 ms). At 1,120:
+200 nodes, with 30,004 streams, met every goal except two of three crashes (127, 166 and 160 ms). Cutoffs took 353 and 373 ms, and a rack of 8 with etcd's leader 1.06 s when killed and 0.66 s when frozen. A node used 0.167 cores, 35 peers and 80 open files. At 1,120:
 
 1. **Hosts half idle still gave gaps above 100 ms.** The longest gap of a second without faults had a median of 127 ms over the fleet and 82 ms at one gateway, where the generator itself stalled for 20 ms. The hypervisor took up to 20% of a host's CPU time. A crash's median pause was 82 to 110 ms, but its longest one, 168 to 254 ms, cannot be separated from that noise.
 2. **35 sessions failed over from healthy nodes**, 11 of them during the ramp. Each time one host suspected one other, and a single host accounts for 17. In the one case that we examined, the suspected host had no stall. That points to the path between two hosts; we did not capture packets.
@@ -46,7 +46,36 @@ A rehearsal on 32 nodes chose the layout. Width 8 kept a host 35% busy and width
 4. **The frozen rack took 3.12 s.** Swaps were sent by 0.9 s, but few completed between 0.8 and 1.4 s. 99% were done at 2.0 s, and 68 on seven nodes took until 2.5 to 3.0 s. The hypervisor took more than a core from one of the two remaining coordinators, and the other had restarted 27 s before.
 5. One gateway host could not connect to any coordinator for 76 s after the start, and then worked.
 
-To explain 4, 1,200 directory clients on 10 hosts repeated that burst 12 times against three coordinator hosts. It took 0.87 to 1.31 s. Our guess was the gateways, which reread the record of every paused stream four times a second, but adding those reads to every other burst changed nothing. With coordinators limited to 2 processors it took 1.25 to 3.00 s. In the two worst bursts the new leader stepped down after 0.6 s with "quorum is not active", and a second election followed. That fits the gap and the lost writes in 4, but etcd's log was off in that run, so it is **unconfirmed**. [etcd-burst.md](etcd-burst.md) reproduces the step-down on one machine and removes its causes; the fleet run was not repeated.
+To explain 4, 1,200 directory clients on 10 hosts repeated that burst 12 times against three coordinator hosts. It took 0.87 to 1.31 s. Our guess was the gateways, which reread the record of every paused stream four times a second, but adding those reads to every other burst changed nothing. With coordinators limited to 2 processors it took 1.25 to 3.00 s. In the two worst bursts the new leader stepped down after 0.6 s with "quorum is not active", and a second election followed. That fits the gap and the lost writes in 4, but etcd's log was off in that run, so it is **unconfirmed**. [etcd-burst.md](etcd-burst.md) reproduces the step-down on one machine and removes its causes. The next section repeats the burst on separate machines.
+
+## 400 nodes with standbys
+
+At ba73f9b, to check the fixes for etcd's burst: the layout of the 1,120 nodes with 10 racks of 40 and 60,004 streams, so that a rack again moves about 12,000 sessions. Coordinators ran with `--log-level debug`. 763 million tokens verified, with no refusal, rebuild or lost session. No node sent more than 89% of its budget in any 2 s. The hosts were noisier than before: the hypervisor took up to 53% of one's CPU time.
+
+Each rack fault hit another rack and etcd's leader, with all three coordinators up and no session repairing. Times are in seconds.
+
+| | Frozen | Frozen | Killed |
+|---|---|---|---|
+| Mean output tokens (computed) | 2,900 | 5,700 | 9,200 |
+| Sessions failed over | 11,998 | 12,721 | 13,397 |
+| Elections; new leader after | 1; 0.42 | 1; 0.36 | 1; 0.42 |
+| `swap`, median (worst) | 0.25 (0.42) | 0.18 (1.09) | 0.14 (0.38) |
+| `prepare`, median (worst) | 0.42 (0.74) | 0.32 (1.81) | 0.37 (2.48) |
+| Failovers done, 99% | 1.07 | 1.32 | 1.62 |
+| Longest pause at a client | 1.57 | 2.41 | 2.93 |
+| Pauses above 1.5 s at gateways | 11 | 118 | 385 |
+| Suspicions of healthy nodes within 1.5 s | 2 | 1,043 | 1,791 |
+| A node's peers before and after, median | 35, 47 | 58, 81 | 80, 106 |
+| Full protection | 14 | 26 | 55 |
+
+1. **etcd no longer sets the pause.** No leader stepped down, and the median swap fell from 0.55 s. In the first fault the slowest failovers were on the host that had lost half its CPU time.
+2. **The tail is now the log, and grows with it.** Of the preparations above 1 s, 122 of 122 and 658 of 721 followed the loss of an *owner*. A standby is the owner's partner, so the successor dials it only at the failure, and each survivor gained about 25 peers at once. The suspicions came 0.2 s later, and only 12 led to a failover. 214 of the 217 nodes with a slow preparation had one. We infer that the handshakes outlasted the suspect timeout, and that the whole log, 70 to 110 KB, then went to another node within the budget. No log line names the candidate, so this is **unconfirmed**. Clusters in which all nodes are partners cannot show it.
+3. **A resumed leader revoked every lease.** Within 2.6 s of the end of the first freeze, which lasted 18 s, all 400 nodes and 28 gateways lost their registration and registered again. Presumably the old leader expired the leases before it had applied the new leader's snapshot. 91 sessions failed over from one healthy node, and the longest gap was 908 ms. After the second freeze only the frozen rack's leases ended.
+4. **35 swaps took about 1.1 s while the second leader was frozen**, up to 12 s after the fault, presumably because they tried its endpoint first. Some were planned moves, which held healthy streams for up to 1.33 s.
+5. **382 sessions failed over from healthy nodes**, 237 of them from three hosts. Two of those lost the most CPU time to the hypervisor, and the third had the 91 of item 3.
+6. A crash and a cutoff before the rack faults took 187 and 440 ms, as the longest gap in the next 2 s. After them, during rebalancing, they took 929 and 516 ms. The run ended before the last repair did.
+
+A rehearsal at 36585a4, on 18 nodes in 9 racks with 2,700 streams, had no false failover. With the leader, a frozen rack took 0.65 s and a killed one 1.29 s; a crash took 457 ms at about 8,800 tokens.
 
 ## Long runs
 
