@@ -67,9 +67,17 @@ var (
 	})
 )
 
+// waitForFullProtection fails the test if repair takes over 2 minutes, but waits
+// longer so that the remaining faults are still checked.
 func (c *cluster) waitForFullProtection() {
 	time.Sleep(time.Second)
-	c.waitForZeroMetrics(2*time.Minute, "sessions_repairing")
+	start := time.Now()
+	c.waitForZeroMetrics(4*time.Minute, "sessions_repairing")
+	if duration := time.Since(start); duration > 2*time.Minute {
+		c.t.Errorf("full protection after %v, expected at most 2m0s", duration.Round(time.Second))
+	} else if duration > 30*time.Second {
+		c.t.Logf("full protection after %v", duration.Round(time.Second))
+	}
 	if c.getNumericFlag("--racks", 0) != 1 {
 		c.waitForZeroMetrics(2*time.Minute, "sessions_same_rack", "sessions_repairing")
 	}
@@ -79,11 +87,7 @@ func (c *cluster) waitForFullProtection() {
 func (c *cluster) injectFaults(faults []fault) {
 	random := rand.New(rand.NewPCG(*randomSeed, 0))
 	for _, f := range faults {
-		start := time.Now()
 		c.waitForFullProtection()
-		if duration := time.Since(start); duration > 30*time.Second {
-			c.t.Logf("full protection after %v", duration.Round(time.Second))
-		}
 		members := f.selectMembers(c, random)
 		c.sendSignal(f.signal, members...)
 		time.Sleep(f.duration)

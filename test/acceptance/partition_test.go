@@ -21,6 +21,9 @@ type partition func(sender, receiver *member) bool
 type network struct {
 	cluster   *cluster
 	partition atomic.Pointer[partition]
+	// unidentifiedCount counts the connections whose dialer is not known yet. Any
+	// partition would hold their bytes back, even between healthy members.
+	unidentifiedCount atomic.Int64
 }
 
 // findDialer returns the member whose process has the other end of connection.
@@ -52,7 +55,9 @@ func (n *network) forwardConnection(inbound net.Conn, listener *member) {
 	defer outbound.Close()
 	var dialer *member
 	isIdentified := make(chan struct{})
+	n.unidentifiedCount.Add(1)
 	go func() {
+		defer n.unidentifiedCount.Add(-1)
 		defer close(isIdentified)
 		// The kernel's table can omit a row while other sockets change.
 		for attempt := 0; attempt < 5 && dialer == nil; attempt++ {
@@ -160,6 +165,7 @@ func TestPartitions(t *testing.T) {
 			defer stopLoad()
 			for index, p := range buildPartitions(c) {
 				c.waitForFullProtection()
+				waitUntil(t, time.Minute, "all dialers are identified", func() bool { return n.unidentifiedCount.Load() == 0 })
 				outageName := fmt.Sprint("partition-", index)
 				c.beginOutage(outageName, "")
 				n.partition.Store(&p)
