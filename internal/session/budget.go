@@ -91,7 +91,7 @@ func (m *meter) chargeMessage(now wire.Instant, byteCount int) {
 }
 
 func (m *meter) hasRoomForBlocks(now wire.Instant) bool {
-	return !m.isLogWaiting && m.GetDelay(now) == 0
+	return !m.isLogWaiting && now >= m.reservedUntil && m.GetDelay(now) == 0
 }
 
 func newBudget(config *Config) budget {

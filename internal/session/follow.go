@@ -184,6 +184,7 @@ func (h *Host) sendAck(r *replica) {
 func (h *Host) tickFollowing(r *replica) {
 	f := r.following
 	f.owner.Watch(h.getPolicy(r.isUrgent()))
+	h.watchStandbys(r)
 	f.owner.State.expectedAppends.addIfRunning(r)
 	if f.reservation.blockCount > 0 && h.getRunTime() >= f.reservation.expiresAt {
 		f.reservation = reservation{}

@@ -29,6 +29,9 @@ const (
 	minOfferSize = 512
 	// maxFragmentSize bounds the delay of the frames behind a fragment.
 	maxFragmentSize = 2 << 20
+	// reserveDuration keeps a node's room for a paused stream's log while the other node
+	// makes room. Otherwise each fills its room again just as the other has some.
+	reserveDuration = 50 * time.Millisecond
 	// windowPeriod is the time after which bytes have left meter.lastSecond.
 	windowPeriod = 1050 * time.Millisecond
 )
@@ -44,6 +47,8 @@ type logMeter struct {
 	hasWaitingBlocks bool
 	// isLogWaiting suspends requested blocks and later logs, to make room.
 	isLogWaiting bool
+	// reservedUntil suspends requested blocks and all logs but those of paused streams.
+	reservedUntil wire.Instant
 	// progressAt is the time since which logs have waited and only progressBytes, less
 	// than half a fragment, were admitted. It is 0 while none waits.
 	progressAt    wire.Instant
@@ -73,6 +78,9 @@ func (h *Host) hasRoomForLog(m *meter, size int, urgency wire.Urgency) bool {
 	limit := h.config.GetLinkBudget()
 	room := int(fullShare*limit) - m.burstBytes - m.lastSecond.GetTotal(h.now) - m.pendingBytes
 	isSmall, fits := size < h.budget.offerSize, size <= room
+	if urgency == wire.UrgencyPaused && size > 0 && (!isSmall || !fits) {
+		m.reservedUntil = h.now + reserveDuration
+	}
 	switch {
 	case size == 0 || h.isShortRequest(m, size, urgency):
 		return true
@@ -81,6 +89,8 @@ func (h *Host) hasRoomForLog(m *meter, size int, urgency wire.Urgency) bool {
 		return false
 	case urgency == wire.UrgencyPaused:
 		fits = size <= room-m.getPendingGrowth(h.now)
+	case h.now < m.reservedUntil:
+		return false
 	case urgency == wire.UrgencyRequest:
 		fits = fits && m.requests.GetDelay(h.now) == 0
 	default:

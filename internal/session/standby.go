@@ -194,3 +194,14 @@ func (h *Host) handleStandbyList(from *peer, list *wire.StandbyList) {
 		r.standbys = slices.DeleteFunc(list.Standbys, func(s wire.Standby) bool { return s.ID == 0 || r.record.HasMember(s.ID) })
 	}
 }
+
+// watchStandbys keeps the buddy of a running turn connected to the standbys, which need
+// not be its partners. After a rack's loss, a handshake can outlast the suspect timeout.
+func (h *Host) watchStandbys(r *replica) {
+	if len(r.standbys) == 0 || !r.log.isRunning() {
+		return
+	}
+	for _, known := range r.standbys {
+		h.links.GetPeer(known.ID).Watch(h.getPolicy(false))
+	}
+}

@@ -160,3 +160,60 @@ func TestRackLossOnFullLink(t *testing.T) {
 		}
 	}
 }
+
+// TestTailsPassBusyLinks loses a node while input fills every link in both directions.
+// Sender and receiver must make room for a tail at the same time.
+func TestTailsPassBusyLinks(t *testing.T) {
+	for seed := range uint64(3) {
+		w := newSlowLinkWorld(seed, 20)
+		w.nodeCount, w.rackCount, w.config.ScatterWidth, w.config.LinkGbps = 6, 6, 96, 0.1
+		w.allowsRefusals, w.minPadding = true, 1800
+		result := w.execute(func() {
+			w.startCluster()
+			w.startLargeSessions(170, 400)
+			streams := w.listOpenCalls()
+			w.mode = modeMultiple // the inputs take long
+			for index := range 24 {
+				w.startCallAt(w.gateways[0], wire.Request{
+					Operation: wire.OperationCreate, Key: fmt.Sprint("input-", index), Model: fake.Model, MaxTokens: 1, Input: make([]byte, 800*wire.TokenSize),
+				})
+			}
+			w.runFor(1500 * time.Millisecond)
+			w.faults.count++
+			w.nodes[0].terminate(false)
+			var longestPause time.Duration
+			for range 80 {
+				w.runFor(50 * time.Millisecond)
+				for _, call := range streams {
+					longestPause = max(longestPause, w.now-call.progressAt)
+				}
+			}
+			if longestPause > 1100*time.Millisecond {
+				w.failCheck("long pause", "a stream waited %v, but all tails fit into one second's room", longestPause)
+			}
+		})
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
+
+// TestBuddyConnectsToStandby has so few partners that a buddy rarely shares its owner's.
+func TestBuddyConnectsToStandby(t *testing.T) {
+	for seed := range uint64(5) {
+		w := newSlowLinkWorld(seed, 5)
+		w.nodeCount, w.rackCount, w.config.ScatterWidth, w.minPadding = 12, 12, 2, int(w.config.GetLinkBudget())
+		result := w.execute(func() {
+			w.startCluster()
+			w.startLargeSessions(1, 400)
+			w.runFor(time.Second)
+			standby := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.host.GetStats().StandbyBytes > 0 })]
+			if buddy := w.processes[w.directory.records["0"].Buddies[0]]; buddy.connections[standby.member.ID] == nil {
+				w.failCheck("no recovery", "%s has no connection to %s", buddy.member.Name, standby.member.Name)
+			}
+		})
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
