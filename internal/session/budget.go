@@ -66,6 +66,8 @@ type budget struct {
 	// tailSize is the most of a log that needs no standby; see setTailSize. All logs
 	// together may exceed twice that by maxExposedBytes.
 	tailSize, maxExposedBytes int
+	// wholeLogs counts what admitWholeLog has admitted.
+	wholeLogs pacer.Window
 	// sentPhases and receivedPhases are counted anew at each tick.
 	sentPhases, receivedPhases phaseHistogram
 	// runningLogBytes sums the logs of the runningCount turns that were counted.

@@ -116,7 +116,7 @@ func (h *Host) selectBuddies(r *replica, change *reconfiguration) []wire.MemberI
 	}
 	// With a large log, a remaining buddy is enough to resume. A planned move adds the second.
 	buddyCount := h.config.BuddyCount
-	if search.usesStandby = change.failed != nil && h.hasLargeLog(r); search.usesStandby {
+	if search.usesStandby = change.failed != nil && h.hasLargeLog(r) && !h.admitWholeLog(r); search.usesStandby {
 		buddyCount = 1
 	}
 	for len(search.kept) < buddyCount {

@@ -168,6 +168,18 @@ func (h *Host) selectStandby(r *replica, members []*peer, survives func(*peer) b
 	})
 }
 
+// admitWholeLog reports whether a failover may send r's whole log, which lets it select
+// the buddy that repairs soonest, such as a restarted node. All survivors may select
+// the same one, so each uses only a small part of the room.
+func (h *Host) admitWholeLog(r *replica) bool {
+	b := &h.budget
+	isAdmitted := b.wholeLogs.GetTotal(h.now)+len(r.log.data) <= b.maxExposedBytes/8
+	if isAdmitted {
+		b.wholeLogs.Add(h.now, len(r.log.data))
+	}
+	return isAdmitted
+}
+
 // selectStandbyAsBuddy returns the best of the standbys that have most of the log, or nil.
 func (h *Host) selectStandbyAsBuddy(r *replica, search *buddySearch) *peer {
 	var best *peer

@@ -217,3 +217,23 @@ func TestBuddyConnectsToStandby(t *testing.T) {
 		}
 	}
 }
+
+// TestFewLogsGoToRestartedNode has standbys, but a link on which whole logs pass at once.
+func TestFewLogsGoToRestartedNode(t *testing.T) {
+	w := newSlowLinkWorld(0, 5)
+	w.config.LinkGbps, w.minPadding = 10, 600_000
+	result := w.execute(func() {
+		w.startCluster()
+		w.startLargeSessions(6, 400)
+		w.faults.count++
+		(&fault{world: w, target: w.nodes[0], duration: time.Second}).crashNode()
+		w.waitForFullProtection()
+		w.nodes[1].terminate(false)
+		if w.runFor(200 * time.Millisecond); w.nodes[0].host.GetStats().Backed == 0 {
+			w.failCheck("no recovery", "no failover selected the restarted node: %+v", w.directory.records)
+		}
+	})
+	if result.Violation != nil {
+		t.Error(result.Violation)
+	}
+}
