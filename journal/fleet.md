@@ -77,6 +77,35 @@ Each rack fault hit another rack and etcd's leader, with all three coordinators 
 
 A rehearsal at 36585a4, on 18 nodes in 9 racks with 2,700 streams, had no false failover. With the leader, a frozen rack took 0.65 s and a killed one 1.29 s; a crash took 457 ms at about 8,800 tokens.
 
+## 200 nodes with early connections to standbys
+
+At 92a4c49, to check the fix for item 2 above: 10 racks of 20 and 30,002 streams on 50 node hosts and 14 gateway hosts, so that each survivor moves as many sessions as with 400 nodes. 414 million tokens verified, with no refusal, rebuild or lost session. No node sent more than 87% of its budget in any 2 s.
+
+**This is an easier case**, and the machine time allowed no run of ba73f9b at this size. etcd gets half the swaps, more of the standbys are partners anyway, and the hosts were quieter at the start: the longest gap of a second without faults had a median of 89 ms, against 179. The first rack fault of the 400 nodes was left out; the other two had the same schedule, each with etcd's leader and no session repairing. Times are in seconds, with the figure for 400 nodes in brackets.
+
+| | Frozen | Killed |
+|---|---|---|
+| Mean output tokens (computed) | 5,700 | 9,200 |
+| Sessions failed over | 6,010 [12,721] | 6,457 [13,397] |
+| Elections; new leader after | 1; 0.42 | 1; 0.32 |
+| `swap`, median | 0.05 [0.18] | 0.14 [0.14] |
+| `swap`, worst | 1.06 [1.09] | 0.38 [0.38] |
+| `prepare`, median | 0.29 [0.32] | 0.25 [0.37] |
+| `prepare`, worst | 0.67 [1.81] | 1.08 [2.48] |
+| Preparations above 1 s | 0 [122] | 4 [721] |
+| Longest pause at a client | 2.05 [2.41] | 1.42 [2.93] |
+| Pauses above 1.5 s at gateways | 34 [118] | 0 [385] |
+| Suspicions of healthy nodes within 1.5 s | 23 [1,043] | 60 [1,791] |
+| A node's peers before and after, median | 127, 146 [58, 81] | 140, 157 [80, 106] |
+| Full protection | 21 [26] | 45 [55] |
+
+1. **The log's tail is mostly gone.** Suspicions of healthy nodes fell about 23 and 15 times for each survivor, which supports the inferred cause. The worst preparation still grew with the context, and the nodes with the slowest ones had again suspected a healthy node. Two points do not show where that leads for longer contexts.
+2. **The fix costs connections, without any fault.** In the 50 s after the logs got standbys, at about 3,500 tokens, a node's peers rose from 35 to 127 of the 199 other nodes, and its open files from 80 to 263. The run ended with 145 peers, and 185 at most. A node's cores rose from 0.155 to 0.170, which includes the standbys' own traffic. A buddy connects to the standby of each running session, so the bound is the partners plus twice the streams, about 335 here (computed), whatever the scatter width. We did not measure it above 200 nodes. Standbys that are partners of both members would avoid it; we have not tried that.
+3. **Swaps of about 1.05 s now set the frozen rack's pause.** All 34 pauses above 1.5 s had one, on two nodes, and the longest pause without one was 1.20 s. So had 21 planned moves, until 3.3 s after the fault. All were sent after the election. The time matches `slowHedgeDelay`: for 2 s after a late answer, a write waits 1 s instead of 250 ms before the client tries another endpoint. Both freezes with such swaps, here and with 400 nodes, overlapped another coordinator's compaction, and the one freeze that did not had none. A client that leaves a compacting coordinator prefers a random other one before it has probed it (`avoidEndpoint`), which may be the frozen one. No log line names the endpoint, so this is **unconfirmed**.
+4. **The resumed leader revoked leases again**, 5 to 7 s after a freeze of 26 s: those of 165 healthy nodes and all 14 gateways. No session failed over, and the longest gap was 835 ms.
+5. 67 sessions failed over from healthy nodes, 41 of them just after the killed rack.
+6. A crash and a cutoff before the rack faults took 142 and 405 ms. After them, during rebalancing and at 11,700 and 12,900 tokens, they took 376 and 484 ms, and full protection 17 and 16 s. Six sessions were repairing before that crash. None of the four was followed by a suspicion of a healthy node within 1.5 s.
+
 ## Long runs
 
 - 96 streams on 6 nodes, random faults: 74 minutes, 537 faults, 177,000 tokens a stream, no failure, longest gap 838 ms. It was to last 90 minutes and ended with the machine time.

@@ -42,7 +42,7 @@ It is static, from the flags and the number of racks. A size that follows the lo
 - **An owner that was cut off released its standbys**, because it suspected them, and told the buddy so over the direction that worked. A suspected standby now stays on the list until another has the log.
 - **With two buddies, a successor sent the other buddy the whole input again.** It knew only the delivered offset. The owner now announces the saved length.
 - **Sender and receiver never had room at the same time.** While one made room for a tail, the other filled its own with repair blocks, and then they changed places. Single nodes needed 3 to 5 s for 90 KB of tails. Each now suspends its other traffic while such a log is pending, and for 50 ms after. With input on all links, the longest pause of three seeds fell from 1.55 to 0.76 s (simulated).
-- **The buddy dialed the standby only at the failure.** On 16 nodes all are partners, so we did not see it. With 400 nodes a rack's loss opened about 4,000 TLS connections at once, healthy standbys were suspected, and whole logs went elsewhere: pauses of 2.4 and 2.9 s ([fleet.md](fleet.md)). The buddy of a running turn now stays connected. That fix has not been measured on separate machines.
+- **The buddy dialed the standby only at the failure.** On 16 nodes all are partners, so we did not see it. With 400 nodes a rack's loss opened about 4,000 TLS connections at once, healthy standbys were suspected, and whole logs went elsewhere: pauses of 2.4 and 2.9 s ([fleet.md](fleet.md)). The buddy of a running turn now stays connected. With 200 nodes, an easier case, the slowest preparation then took 0.67 and 1.08 s instead of 1.81 and 2.48 s, and the pauses 2.05 and 1.42 s. The price is connections: without a fault, a node's peers rose from 35 to 127 of 199 once the logs had standbys.
 - **A standby is a worse buddy than a free choice.** With twelve contexts of 100,000 tokens on four nodes, failovers never selected the restarted node, one node came to hold all twelve, and its repair took 43 s instead of 19. A survivor now chooses freely until it has sent a sixteenth of a second's room in whole logs.
 - A move's search picked the replaced buddy as the next standby, and another rule released it as a member, at every acknowledgement. One seed of the simulator never ended.
 - Logs filled the second to 91% without the room that blocks leave for bursts of live blocks (102%, simulated).
