@@ -213,3 +213,72 @@ Still not checked: bytes on a real interface, full-size blocks at peak load, `re
 Its "documented size" is the formula that capacity.md had when the tests were written: three times 0.91 *B* less the streams' traffic. After `busy_link` exceeded the budget below that size, the page was changed to say that logs may be forced from one such amount, less frame headers. The check noticed that only after the run.
 
 So the output labels excesses as undocumented that the page at 2934f2a does cover, and `scaled_by_64_short_logs` and `busy_link` are no longer below the size that it states. No scenario at scale 64 stays below it throughout. The first fault of both `PeakLoad` scenarios at that scale did, and caused no excess. The workloads were not shrunk after they had failed.
+
+## Fourth record
+
+Binary: commit 92a4c49; later commits are not covered. The suite ran once, to completion, in 644 s on all 32 cores. The implementation was not read. Figures are measured unless marked as computed.
+
+```sh
+go test -C test/acceptance -count=1 -v -timeout 20m -parallel 12 -long
+```
+
+**The run passed, and found no violation.** All 40 tests passed, and no scenario accepts an excess of the budget any more.
+
+| | |
+|---|---|
+| Records checked for timing | 47.8 million events and 596,497 exchanges on 108 clusters |
+| Wrong bytes, broken connections to healthy gateways, failovers between healthy nodes | None |
+| Longest token gap | 1.55 s, at 2 tokens a second; 1.12 s at peak load; 0.96 s in `scaled_by_64` |
+| Highest share of the budget, on 80 clusters | 92.5%; 83.3% in `scaled_by_64`, which had 780% |
+| Longest repair and drain | 87 s and 72 s, both in `PeakLoad/eight_nodes` |
+
+Violations C and D and finding E of the earlier records did not occur.
+
+`eight_nodes` had failed in all three of its runs on earlier commits, so it ran three more times on 92a4c49, with `-run TestPeakLoad/eight_nodes -seed N` on six cores each. No promise was violated in their 39 million events, but **one run failed on the check's own limit** of 120 s for full protection. The scenario has no margin there and can fail again.
+
+| Seed | Longest gap | Share of the budget | Longest repair |
+|---|---|---|---|
+| 1 | 0.91 s | 85.1% | **122 s** |
+| 2 | 1.27 s | 85.8% | 120 s, just within the limit |
+| 3 | 1.48 s | 85.0% | 110 s |
+
+### Findings before that run
+
+These come from single scenarios on six cores of a busy machine.
+
+| Commit | Finding | State |
+|---|---|---|
+| 42bb4f1 | **A session hung without a fault** if one block took 93% or more of a second's budget; 70% worked. It delivered 15 tokens, and then even its status and cancel were `session_unavailable`. | Fixed: admission refuses blocks above a third of the budget |
+| 42bb4f1, 36585a4, 7bd1656 | **Gaps above 3 s after one node's crash or freeze** in `eight_nodes`: 30, 31 and 4 streams, at most 3.73, 3.70 and 3.15 s. Each time one survivor waited in `prepare`, while the cluster was rebalancing and reported full protection. | Not seen in four runs after 78529c7 and 77fb1b1 together |
+| 36585a4 | **A planned move stalled two healthy streams for 10.7 s**, during the repair of other sessions. Both ended with `session_unavailable`. | Not seen in five runs since 78529c7 |
+| 42bb4f1 | 24 simultaneous creates of 50 KB waited up to 5.6 s for their status on a saturated link. The docs allowed that only from 64 KiB. | Documented. That test's setup now sends smaller batches. |
+| 42bb4f1 | At 2 tokens a second, 19 streams were admitted where the formula in capacity.md gave about 84. | The further limit is documented |
+| 42bb4f1 | The docs still said that live blocks may exceed the budget, and that a full etcd quota pauses healthy pairs. | Corrected |
+
+### Limits of the check
+
+All bounds are computed.
+
+- **`LargestContext/scaled_by_64` was wrong.** It applied the 3 s to the status of a create before any fault, which no promise does. The log has 5.24 MB, or 3.05 s at 0.88 *B*; even its bare tokens take 2.15 s of the whole budget. The limit is now 1.5 times that transfer and at least 3 s: 4.6 s there, where the docs allow a minute, and unchanged on the two faster links. The test now checks the budget too.
+- **`drain_on_busy_link` was right, and is unchanged.** Its 40 copies start at 2.9 MB, grow by 164 KB/s each, and share the 6.4 MB/s that the streams leave on three nodes. That takes about 30 s, a quarter of the limit. The product was slow; it now took 39 to 51 s.
+- **The 120 s for full protection stays.** At scale 64 the worst case is 38 MB for each survivor through 0.58 MB/s, or 66 s with even placement. A scenario now continues with its remaining faults after it has failed on that limit.
+
+### Changes to the check
+
+| New test | Promise |
+|---|---|
+| `Standbys` | 3 and 6 with a log of 4 s of budget: one to six racks, one or two buddies, the loss or drain of the standby, and a crash right after a drain. Each fault follows the session's first report of full protection. |
+| `StandbyLifecycle` | A turn 50 ms after a fault, among 1 to 2,400 idle sessions; logs that grow by turns; a crash after a rolling restart; a delete while the standby is frozen, and reuse of the ID |
+| `SimultaneousBlocks` | 3, 5 and 6 at 2 to 16 tokens a second with large blocks, on a cluster filled until it refuses |
+| `EtcdQuota` | Under etcd's `NOSPACE` alarm, healthy pairs continue through freezes and a drain, and a failover follows within 3 s of its end |
+| `PeakLoad/eight_nodes` | `scaled_by_64` on half the nodes |
+
+Every check for empty nodes now includes `standby_log_bytes`. To keep the suite under 13 minutes, up to three clusters of `PeakLoad` run at once; the load average reached 40 during them and 63 afterwards.
+
+Still not checked: bytes on a real interface (the budget is read from the nodes' own counters), full-size blocks at peak load, more than 16 nodes, a database that really fills its quota (the test sets the alarm), a standby without memory for the blocks, partitions with large logs, `restore_failed`, non-loopback addresses, replacing the CA, the dashboard in a browser, and the deployment files.
+
+### Mistakes of the check
+
+- The proxies of `Partitions` held back every connection whose dialer they had not identified yet. On a busy machine that once cut all members off for 4 s. A partition now starts only when all dialers are known.
+- `drain_on_busy_link` once replaced healthy nodes while five clusters shared six cores. With two clusters on them, and in the full run, it did not.
+- The first version of `Standbys` rejected the 404 that its own cleanup provokes.
