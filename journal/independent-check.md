@@ -259,7 +259,7 @@ These come from single scenarios on six cores of a busy machine.
 
 All bounds are computed.
 
-- **`LargestContext/scaled_by_64` was wrong.** It applied the 3 s to the status of a create before any fault, which no promise does. The log has 5.24 MB, or 3.05 s at 0.88 *B*; even its bare tokens take 2.15 s of the whole budget. The limit is now 1.5 times that transfer and at least 3 s: 4.6 s there, where the docs allow a minute, and unchanged on the two faster links. The test now checks the budget too.
+- **`LargestContext/scaled_by_64` was wrong.** It applied the 3 s to the status of a create before any fault, which no promise does. At the documented 5 bytes a token the log has 5.24 MB, or about 3.05 s at 0.88 *B*; even its bare tokens take 2.15 s of the whole budget. The status was measured at 2.97 to 3.33 s. The limit is now 1.5 times that transfer and at least 3 s: 4.6 s there, where the docs allow a minute, and unchanged on the two faster links. The test now checks the budget too.
 - **`drain_on_busy_link` was right, and is unchanged.** Its 40 copies start at 2.9 MB, grow by 164 KB/s each, and share the 6.4 MB/s that the streams leave on three nodes. That takes about 30 s, a quarter of the limit. The product was slow; it now took 39 to 51 s.
 - **The 120 s for full protection stays.** At scale 64 the worst case is 38 MB for each survivor through 0.58 MB/s, or 66 s with even placement. A scenario now continues with its remaining faults after it has failed on that limit.
 
