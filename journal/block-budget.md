@@ -119,3 +119,7 @@ The independent check saw a planned move stall healthy streams for 10.7 s, and f
 Such requests are now refused unless they have room themselves, and the receiver repeats them. A prepare without entries no longer waits at all. `TestOfferedBlocksLeaveRoomForLogs` failed for 4 of 10 seeds before; with two nodes it never did, because a single receiver limits itself.
 
 A block above a third of a second's budget now admits no stream. The check had found that one above 96% waited for ever.
+
+## Outstanding requests
+
+Six of about 200,000 seeds exceeded a receiver's budget by up to 2%, all with blocks of 2.6% of it. Eight requested blocks were then a fifth of a second's budget. Logs were admitted into the same room, and a partition held back the blocks of a source that was no longer counted. Counting them for logs fixed three seeds, and limiting the window to 70 ms of the budget the rest.

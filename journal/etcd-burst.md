@@ -72,3 +72,7 @@ On an idle 32-core machine with 2,000 clients and no limit on the coordinators (
 ## Deletes during an election
 
 One of 12,994 requests in a run of 200 random faults, on a busy machine, was a delete that got `directory_unavailable` 1.2 s after a coordinator froze. A split vote would explain it; etcd's log was off. Gateways and owners now repeat a delete's read for 1.4 s before they refuse.
+
+## Leaving a compacting coordinator
+
+On separate machines, every pause above 1.5 s after a frozen rack had a swap of 1.05 s, and both such freezes overlapped another coordinator's compaction ([fleet.md](fleet.md)). A client that left the compacting one preferred a random other endpoint first and probed it afterwards, so a write in between could go to the frozen one. It now probes first. That this was the cause is inferred from the code and the timing; the fix has only a unit test.

@@ -175,6 +175,22 @@ func TestClientsLeaveTheOneCompactingMember(t *testing.T) {
 	assertWithinFailoverLimit(t, members[2].Stop) // while it waits for its slot
 }
 
+func TestClientNeverMovesToFrozenEndpoint(t *testing.T) {
+	t.Parallel()
+	endpoints := coordinatortest.Start(t)
+	link := startProxy(t, endpoints[0])
+	client := openClient(t, endpoints[0], link.address)
+	first := client.endpoints[0]
+	client.preferred.Store(first)
+	link.isFrozen.Store(true)
+	go client.avoidEndpoint(t.Context(), first)
+	for start := time.Now(); time.Since(start) < 2*hedgeDelay; time.Sleep(time.Millisecond) {
+		if client.preferred.Load() != first {
+			t.Fatalf("the client prefers the frozen endpoint after %v", time.Since(start))
+		}
+	}
+}
+
 func TestMemberConnectsToEveryEndpoint(t *testing.T) {
 	t.Parallel()
 	endpoints := coordinatortest.Start(t)

@@ -178,12 +178,16 @@ func (c *Client) probeEndpoints(ctx context.Context, delay time.Duration) error 
 	return err
 }
 
-// avoidEndpoint replaces target as the preferred endpoint, unless no other responds.
+// avoidEndpoint replaces target as the preferred endpoint by a random other one, but
+// only once that has answered: it may be frozen.
 func (c *Client) avoidEndpoint(ctx context.Context, target *endpoint) {
 	if count := len(c.endpoints); count > 1 {
 		other := c.endpoints[(slices.Index(c.endpoints, target)+1+rand.N(count-1))%count]
-		if c.preferred.CompareAndSwap(target, other) {
-			_ = c.probeEndpoints(ctx, hedgeDelay) // after an error, the next request hedges
+		ctx, cancel := context.WithTimeout(ctx, hedgeDelay)
+		defer cancel()
+		// After an error, the next renewal tries again.
+		if _, err := other.Range(ctx, &pb.RangeRequest{Key: []byte(memberPrefix)}); err == nil {
+			c.preferred.CompareAndSwap(target, other)
 		}
 	}
 }

@@ -15,7 +15,10 @@ const (
 	minWindowBytes = 512 << 10
 	// minWindowBlocks hides the round trip of a request on a slow link, whose
 	// budget.windowBlocks would have each source stop after every block.
-	minWindowBlocks = 8
+	// They take at most maxWindowDuration of the budget, because a partition can hold
+	// them back until the second is full again.
+	minWindowBlocks   = 8
+	maxWindowDuration = 70 * time.Millisecond
 )
 
 // blockReceiver is the receiving half of the block connection from one peer.
@@ -90,12 +93,10 @@ func (h *Host) requestBlocks() wire.Instant {
 	}
 	// No more is outstanding than arrived during the last tick. A link or a CPU that
 	// is slower than the budget then queues blocks, and so frames, only that long.
-	totalWindow := min(max(h.transfers.lastReceivedCount, minWindowBytes/h.config.Engine.BlockSize), max(h.budget.windowBlocks, minWindowBlocks))
+	maxWindow := max(h.budget.windowBlocks, min(minWindowBlocks, h.countBudgetBlocks(maxWindowDuration)))
+	totalWindow := min(max(h.transfers.lastReceivedCount, minWindowBytes/h.config.Engine.BlockSize), maxWindow)
 	window := max(totalWindow/len(sources), 1)
-	outstandingCount := 0
-	for _, source := range sources {
-		outstandingCount += source.State.inbound.countOutstanding()
-	}
+	outstandingCount := h.countOutstandingBlocks()
 	for offset := range sources {
 		index := (h.transfers.nextSource + offset) % len(sources)
 		source, receiver := sources[index], &sources[index].State.inbound
@@ -123,11 +124,18 @@ func (h *Host) requestBlocks() wire.Instant {
 
 func (b *blockReceiver) countOutstanding() int { return int(b.issuedTicket - b.receivedTicket) }
 
+func (h *Host) countOutstandingBlocks() (count int) {
+	for _, source := range h.transfers.sources {
+		count += source.State.inbound.countOutstanding()
+	}
+	return count
+}
+
 // countRequestRoom returns how many more blocks may be requested. Those beyond
 // budget.windowBlocks must fit into the last second, or many new sources could add
 // theirs to a full one.
 func (h *Host) countRequestRoom(outstandingCount int) int {
-	byteCount := int(fullShare*h.config.GetLinkBudget()) - h.budget.received.lastSecond.GetTotal(h.now)
+	byteCount := h.getRoom(&h.budget.received)
 	return max(byteCount/h.config.Engine.BlockSize, h.budget.windowBlocks+1) - outstandingCount
 }
 

@@ -101,12 +101,12 @@ func (h *Host) repeatLostMessages(p *peer) {
 	}
 }
 
-// HandleSuspicion does not report the exit of a draining node that shares no
-// session with this one.
+// HandleSuspicion does not report the exit of a node that shares no session with this
+// one, if it was draining or had ended before the first contact.
 func (l *linkHandler) HandleSuspicion(p *peer) {
 	l.activity.suspicionChanged = true
 	isShared := func(r *replica) bool { return r.isMember() && r.record.HasMember(p.ID) }
-	if p.Load.Has(wire.LoadDraining) && !slices.ContainsFunc(l.replicaList, isShared) {
+	if (p.Load.Has(wire.LoadDraining) || p.IsRefused() && p.GetEcho() == 0) && !slices.ContainsFunc(l.replicaList, isShared) {
 		return
 	}
 	l.environment.Report(Event{Kind: EventSuspected, Peer: p.Member.Name, Duration: p.GetSilence()})

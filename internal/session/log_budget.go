@@ -40,6 +40,8 @@ const (
 type logMeter struct {
 	// pendingBytes counts the admitted logs that are not charged yet.
 	pendingBytes int
+	// requestedBytes counts the outstanding blocks beyond budget.windowBlocks.
+	requestedBytes int
 	// requests paces the logs with wire.UrgencyRequest.
 	requests, shortRequests pacer.Bucket
 	// standbys leaves half of what the streams leave to blocks, if hasWaitingBlocks.
@@ -73,10 +75,15 @@ func (m *meter) getPendingGrowth(now wire.Instant) int {
 	return max(m.claimedBytes-m.generated.GetTotal(now), 0)
 }
 
+// getRoom returns the bytes that logs and requested blocks may add to m's last second.
+func (h *Host) getRoom(m *meter) int {
+	return int(fullShare*h.config.GetLinkBudget()) - m.burstBytes - m.lastSecond.GetTotal(h.now) - m.pendingBytes
+}
+
 // hasRoomForLog reports whether size bytes may pass m now.
 func (h *Host) hasRoomForLog(m *meter, size int, urgency wire.Urgency) bool {
 	limit := h.config.GetLinkBudget()
-	room := int(fullShare*limit) - m.burstBytes - m.lastSecond.GetTotal(h.now) - m.pendingBytes
+	room := h.getRoom(m) - m.requestedBytes
 	isSmall, fits := size < h.budget.offerSize, size <= room
 	if urgency == wire.UrgencyPaused && size > 0 && (!isSmall || !fits) {
 		m.reservedUntil = h.now + reserveDuration

@@ -48,6 +48,7 @@ func (h *Host) grantOffers() wire.Instant {
 	if len(h.offers) == 0 {
 		return never
 	}
+	m.requestedBytes = max(h.countOutstandingBlocks()-h.budget.windowBlocks, 0) * h.config.Engine.BlockSize
 	h.offers = slices.DeleteFunc(h.offers, func(offer queuedOffer) bool {
 		isGranted := h.now < offer.grantedUntil
 		if isGranted {
