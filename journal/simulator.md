@@ -101,3 +101,7 @@ Seeds that ran while fragments and permits were added found five more:
 | 184262 | A drained node exited before its last notice had arrived, and a peer reported it as crashed. | It waits 100 ms. |
 | 809197 | Owner and buddy were cut off from each other. The one that lost the swap never read the record again, and sent its log to the only candidate over and over, which starved a turn's input for 3 s. It was the one failure in a million seeds at 02253a7. | A candidate that refuses an outdated prepare sends the record. |
 | 335365 | With inexact rebuilds, an acknowledgement of replaced input blocks let a turn start, and the owner then pushed them all unpaced. | The first token waits for a later acknowledgement. |
+
+## An idle timeout before the last event was saved
+
+After the change to standbys, one seed in a million (569572) deleted a session whose last turn had ended only on its owner: the buddy was slow for longer than that run's idle timeout of 1.5 s. A session now expires only once all of its log is saved.

@@ -151,7 +151,7 @@ func (h *Host) tickOwner(r *replica) {
 		if needsReader && len(o.readers) == 0 && h.now-o.readerLeftAt >= h.config.AbandonTimeout && !o.hasPendingReader() {
 			h.finishTurn(r, wire.FinishCancelled)
 		}
-	case h.now-r.idleSince >= h.getIdleTimeout(r) && len(o.readers) == 0 && o.admission == nil && h.activity.admitBackgroundChange():
+	case h.now-r.idleSince >= h.getIdleTimeout(r) && len(o.readers)+len(o.unsaved) == 0 && o.admission == nil && h.activity.admitBackgroundChange():
 		h.endSession(r, wire.CodeSessionDeleted)
 	}
 	if o.move != nil {
