@@ -104,4 +104,4 @@ Seeds that ran while fragments and permits were added found five more:
 
 ## An idle timeout before the last event was saved
 
-After the change to standbys, one seed in a million (569572) deleted a session whose last turn had ended only on its owner: the buddy was slow for longer than that run's idle timeout of 1.5 s. A session now expires only once all of its log is saved.
+After the change to standbys, one seed in a million (569572) deleted a session whose last turn had ended only on its owner: the buddy was slow for longer than that run's idle timeout of 1.5 s. A session now expires only once all of its log is saved. Seeds 0 to 999,999 then passed on 5a3a4d6, with no exemption from the budget for logs.
