@@ -138,6 +138,9 @@ The profiles had suggested 3.5 µs. The medians differ by 2.0, and the fastest r
 within the first commit's range. So this series does not establish a gain. Protection delay and
 the longest gap did not change.
 
+A later series of three alternating runs gave 26.9, 30.6 and 28.0 µs at `b32a706`, and 25.6, 26.7 and
+28.0 at `92a4c49`, also within the noise. Valkey with huge pages cost 39.3, 47.1 and 39.9 µs in it.
+
 ## What remains
 
 A token costs about 30 µs; docs/performance.md has the breakdown. Half of Valkey's cost would be
