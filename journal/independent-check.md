@@ -216,7 +216,7 @@ So the output labels excesses as undocumented that the page at 2934f2a does cove
 
 ## Fourth record
 
-Binary: commit 92a4c49; later commits are not covered. The suite ran once, to completion, in 644 s on all 32 cores. The implementation was not read. Figures are measured unless marked as computed.
+Binary: commit 92a4c49, and 5a3a4d6 in the [repeat](#repeat-after-the-last-fixes). The suite ran once, to completion, in 644 s on all 32 cores. The implementation was not read. Figures are measured unless marked as computed.
 
 ```sh
 go test -C test/acceptance -count=1 -v -timeout 20m -parallel 12 -long
@@ -241,6 +241,12 @@ Violations C and D and finding E of the earlier records did not occur.
 | 1 | 0.91 s | 85.1% | **122 s** |
 | 2 | 1.27 s | 85.8% | 120 s, just within the limit |
 | 3 | 1.48 s | 85.0% | 110 s |
+
+### Repeat after the last fixes
+
+Three fixes followed, so the unchanged suite ran once more, on commit 5a3a4d6, with `-timeout 16m`. Later commits are not covered. **All 40 tests passed in 643 s, and the run found no violation** in 47.9 million events and 630,221 exchanges on 108 clusters. No healthy node was replaced. The highest share of the budget was 92.5%; the longest repair and drain took 75 s and 67 s, both in `PeakLoad/eight_nodes`.
+
+The longest gap was 1.08 s at peak load, and **2.58 s** in `SimultaneousBlocks/largest_block` (1 MiB blocks, 2 tokens a second, one crash). That is within the 3 s and the documented 2.7 s, but the scenario had 1.54 s on 92a4c49. It admitted 12 sessions this time and 10 then, and an earlier run with 12 had 2.01 s, so these runs do not show whether the fixes contributed.
 
 ### Findings before that run
 
