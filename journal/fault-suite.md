@@ -222,3 +222,7 @@ All checks then passed in 954 s: build 184, test 372, dashboard 33, deploy 59, s
 and 95 more for the background checks. Chromium and nginx were already installed. The goal of
 900 s from empty caches is missed. With the dependencies in the cache, most of `build` and of the
 race detector's 197 s of compilation fall away, which leaves under 800 s (computed).
+
+## A prompt behind other prompts
+
+`TestLinkBudget` with two buddies failed once in three long runs: before any fault, one prompt got no block for 3.3 s, while its owner sent the same buddy 216 blocks of other sessions, presumably older and shorter prompts. That order is intended, and the guarantees let a first token wait for the budget. Sending each waiting prompt a block now and then would have satisfied the check without bringing any token sooner, so we changed the check instead: another *prompt* on the same link now counts as progress. A review found that this also hid a late prefill after a fault, so it counts only until the first fault.

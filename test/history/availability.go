@@ -36,11 +36,25 @@ func (c *checker) checkPauses() {
 }
 
 // measurePromptStall returns the longest time in which create received neither
-// its status nor its first event, and no block of its prompt was copied.
+// its status nor its first event, and no block of its prompt was copied. Prompts take
+// turns on a link, so until the first fault, another one on the same link counts too.
 func (c *checker) measurePromptStall(create *Exchange) time.Duration {
 	stall, progressAt, end := create.RespondedAt-create.SentAt, create.RespondedAt, create.Events[0].Time
+	links, firstEventTimes := map[[2]wire.MemberID]bool{}, map[string]time.Duration{}
 	for _, block := range c.Blocks {
-		if block.SessionID == create.Request.SessionID && block.Time > progressAt && block.Time < end {
+		if block.SessionID == create.Request.SessionID && block.Time < end {
+			links[[2]wire.MemberID{block.From, block.To}] = true
+		}
+	}
+	for _, exchange := range c.Exchanges {
+		if id := exchange.Request.SessionID; exchange.Operation == wire.OperationCreate && len(exchange.Events) > 0 && firstEventTimes[id] == 0 {
+			firstEventTimes[id] = exchange.Events[0].Time
+		}
+	}
+	for _, block := range c.Blocks {
+		isOtherPrompt := links[[2]wire.MemberID{block.From, block.To}] && block.Time < firstEventTimes[block.SessionID] &&
+			!slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.Time <= block.Time })
+		if (block.SessionID == create.Request.SessionID || isOtherPrompt) && block.Time > progressAt && block.Time < end {
 			stall, progressAt = max(stall, block.Time-progressAt), block.Time
 		}
 	}

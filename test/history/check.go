@@ -28,7 +28,7 @@ type Limits struct {
 	// have an epoch in which every member failed.
 	OnlyIfAllMembersFail bool
 	// AllowPromptCopy restarts the wait for a session's first event whenever a block
-	// of its prompt reaches a buddy.
+	// of its prompt, or before any fault of another prompt on that link, reaches a buddy.
 	AllowPromptCopy bool
 	// AllowElection permits directory_unavailable for a delete, within PromisedPause
 	// of the first fault.
