@@ -58,3 +58,4 @@ It is static, from the flags and the number of racks. A size that follows the lo
 - The simulator's budget check has no exemption any more, and more of its runs have padded logs. It also checks that a standby gets only saved bytes.
 - Its check that drains never lead to repair now permits a missing *standby*, in clusters where a drain leaves no node that could be one. The restarted node then becomes one, and until it has the log a failure really would pause longer.
 - Two tests of forced logs are replaced by `TestLargeLogsKeepPauseAndBudget`, which checks both promises. `TestShortCreateDuringFailover` crashes the owner earlier, before a standby has the log, or there would be no long failover to wait behind.
+- `TestInterfaceBudget` on a shaped link failed once on the final code: the budget held (9.86% of the link), but repair added 24 ms to the p99.9 gap, against 15. A build may have run on the machine at the time. In two further runs, alternating with the code from before standbys, repair added -3.0 and 2.2 ms, against 0.5 and 1.1. The test is unchanged.
