@@ -146,5 +146,5 @@ func (h *Host) hasFormerReturned(r *replica) bool {
 		return false
 	}
 	former.Watch(h.getPolicy(true))
-	return former.IsReachable() && !h.isUnusable(former) && !former.IsFlapping() && !former.Load.Has(wire.LoadDraining)
+	return h.isCandidate(former) && former.IsReachable() && !former.IsFlapping()
 }

@@ -29,7 +29,7 @@ func (h *Host) countBudgetBlocks(duration time.Duration) int {
 }
 
 func (h *Host) canReceiveSessions(p *peer) bool {
-	return p.IsReachable() && !p.Load.Has(wire.LoadDraining) && !p.IsQuarantined() && !p.IsFlapping() && !h.isUnusable(p)
+	return h.isCandidate(p) && p.IsReachable() && !p.IsQuarantined() && !p.IsFlapping()
 }
 
 // canRebalance reports whether r is a fully protected session that is generating.
