@@ -44,6 +44,8 @@ It is static, from the flags and the number of racks. A size that follows the lo
 - **Sender and receiver never had room at the same time.** While one made room for a tail, the other filled its own with repair blocks, and then they changed places. Single nodes needed 3 to 5 s for 90 KB of tails. Each now suspends its other traffic while such a log is pending, and for 50 ms after. With input on all links, the longest pause of three seeds fell from 1.55 to 0.76 s (simulated).
 - **The buddy dialed the standby only at the failure.** On 16 nodes all are partners, so we did not see it. With 400 nodes a rack's loss opened about 4,000 TLS connections at once, healthy standbys were suspected, and whole logs went elsewhere: pauses of 2.4 and 2.9 s ([fleet.md](fleet.md)). The buddy of a running turn now stays connected. With 200 nodes, an easier case, the slowest preparation then took 0.67 and 1.08 s instead of 1.81 and 2.48 s, and the pauses 2.05 and 1.42 s. The price is connections: without a fault, a node's peers rose from 35 to 127 of 199 once the logs had standbys.
 - **A standby is a worse buddy than a free choice.** With twelve contexts of 100,000 tokens on four nodes, failovers never selected the restarted node, one node came to hold all twelve, and its repair took 43 s instead of 19. A survivor now chooses freely until it has sent a sixteenth of a second's room in whole logs.
+- **With two buddies, a paused node was not taken back.** The failover had left one buddy, and the move that adds the second had already picked another node. The long fault suite found it; that move now gives way to a node that returns.
+- We tried to tune at this scale in the fleet simulator. Its ramp starts all sessions at once, so creates timed out and the results meant nothing; we used real processes instead.
 - A move's search picked the replaced buddy as the next standby, and another rule released it as a member, at every acknowledgement. One seed of the simulator never ended.
 - Logs filled the second to 91% without the room that blocks leave for bursts of live blocks (102%, simulated).
 
@@ -57,5 +59,5 @@ It is static, from the flags and the number of racks. A size that follows the lo
 
 - The simulator's budget check has no exemption any more, and more of its runs have padded logs. It also checks that a standby gets only saved bytes.
 - Its check that drains never lead to repair now permits a missing *standby*, in clusters where a drain leaves no node that could be one. The restarted node then becomes one, and until it has the log a failure really would pause longer.
-- Two tests of forced logs are replaced by `TestLargeLogsKeepPauseAndBudget`, which checks both promises. `TestShortCreateDuringFailover` crashes the owner earlier, before a standby has the log, or there would be no long failover to wait behind.
+- Two tests of forced logs are replaced by `TestLargeLogsKeepPauseAndBudget`, which checks both promises. `TestShortCreateDuringFailover` crashes the owner earlier, before a standby has the log, or there would be no long failover to wait behind. The new test's logs take 2.8 s of the budget, not the 3 s that we first wrote: with two buddies the create then exceeded its 7.5 s. Without a standby they would still pause a stream for 3.2 s (computed), and a mutant shows that.
 - `TestInterfaceBudget` on a shaped link failed once on the final code: the budget held (9.86% of the link), but repair added 24 ms to the p99.9 gap, against 15. A build may have run on the machine at the time. In two further runs, alternating with the code from before standbys, repair added -3.0 and 2.2 ms, against 0.5 and 1.1. The test is unchanged.
