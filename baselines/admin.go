@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"github.com/caldera-inference/tandem/internal/admin"
+	"github.com/caldera-inference/tandem/internal/operations/admin"
 )
 
 // startAdminServer serves readiness, the resource use of process pid, and gauges,

@@ -17,9 +17,9 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
-	"github.com/caldera-inference/tandem/internal/admin"
-	"github.com/caldera-inference/tandem/internal/cli/flags"
-	"github.com/caldera-inference/tandem/internal/cluster"
+	"github.com/caldera-inference/tandem/internal/operations/admin"
+	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
 )
 
 const (

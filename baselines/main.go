@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/caldera-inference/tandem/engine/fake"
-	"github.com/caldera-inference/tandem/internal/cli/flags"
+	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
 )
 
 // settings holds the flags of the launcher and its members.

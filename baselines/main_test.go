@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
-	"github.com/caldera-inference/tandem/internal/bench"
-	"github.com/caldera-inference/tandem/internal/bench/report"
-	"github.com/caldera-inference/tandem/internal/cluster"
+	"github.com/caldera-inference/tandem/internal/operations/bench"
+	"github.com/caldera-inference/tandem/internal/operations/bench/report"
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
 )
 
 // TestMain lets the test binary stand in for the command when it is started as a member.

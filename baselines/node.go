@@ -12,7 +12,7 @@ import (
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/fake"
-	"github.com/caldera-inference/tandem/internal/blockstore"
+	"github.com/caldera-inference/tandem/internal/node/blockstore"
 )
 
 // node generates tokens. Any error, such as exhausted memory, ends its process.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/caldera-inference/tandem/engine"
-	"github.com/caldera-inference/tandem/internal/blockstore"
+	"github.com/caldera-inference/tandem/internal/node/blockstore"
 )
 
 // sequence is a session's context on one node. It belongs to the steps while it is

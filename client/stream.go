@@ -13,7 +13,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/caldera-inference/tandem/internal/sse"
+	"github.com/caldera-inference/tandem/internal/gateway/sse"
 )
 
 // Stream delivers the events of one turn, across as many connections as it

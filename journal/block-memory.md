@@ -10,7 +10,7 @@ closes its sockets, so the page size decides how soon a buddy learns of a crash.
 
 ## Design
 
-`internal/blockstore` maps the whole capacity once, with `MADV_HUGEPAGE`. Reference counts
+`internal/node/blockstore` maps the whole capacity once, with `MADV_HUGEPAGE`. Reference counts
 and a bitmap are in a second mapping, so they too are resident only where used. A process
 with an empty store of 400 GiB had 4 MiB resident (measured).
 

@@ -10,11 +10,11 @@ healed partition is usable.
 ## Who writes
 
 The state machine has no goroutine of its own. The goroutine that read a frame calls it under
-a mutex (`internal/driver`), and the resulting frames are written on that goroutine with one
-non-blocking system call (`internal/socket`). Blocks are too large to write under the mutex.
+a mutex (`internal/member/driver`), and the resulting frames are written on that goroutine with one
+non-blocking system call (`internal/member/socket`). Blocks are too large to write under the mutex.
 They go to a writer goroutine that exists only while its queue is not empty.
 
-`go test -run '^$' -bench Step -benchtime 100x -cpu 4 ./internal/transport` sends each of 16
+`go test -run '^$' -bench Step -benchtime 100x -cpu 4 ./internal/member/transport` sends each of 16
 peers a 300 B frame, which is echoed, and some blocks, and then sleeps 5 ms. The figures are
 measured CPU µs for one peer and step, both ends together: median (worst) of five alternating
 runs. Each row changes one thing. The 32-core VM had a load average near 40 from other work,

@@ -33,7 +33,7 @@ The largest gain is `GOMAXPROCS=1`. With an idle processor, Go wakes a thread fo
 goroutine that becomes runnable, and that thread usually finds nothing to do. But one processor
 is wrong for a node that prefills, repairs at 100 Gbit/s or runs a heavier engine, and for most
 gateways. So each member samples its CPU time and sets `GOMAXPROCS` from it
-(`internal/processors`). That cost 16.6, 17.6 and 16.4 µs, about the same as a fixed 1.
+(`internal/member/processors`). That cost 16.6, 17.6 and 16.4 µs, about the same as a fixed 1.
 
 CPU time alone would be misleading on a contended machine, where a saturated thread gets half a
 core and looks half idle. So a persistent run queue adds processors too. That rule came from

@@ -13,7 +13,7 @@ the protocol and a way to hit exact moments, with no hook in the binary.
 
 Hooks behind a build tag would test another binary than the one that ships, and packet
 captures need root; neither was built. Instead each member advertises the address of a proxy
-in the test process. The proxy decodes frames with `internal/wire` and records them before it
+in the test process. The proxy decodes frames with `internal/protocol/wire` and records them before it
 forwards them, and clients record events after they read them. One clock therefore orders
 causes before effects. A trigger runs while its message is in the proxy, so "kill the
 proposer once its swap is on the way" is exact.

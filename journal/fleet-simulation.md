@@ -1,8 +1,8 @@
 # Simulating the fleet
 
-Does a failure among 2,000 nodes and 300,000 long sessions stay local, and is it repaired in 15 s? `internal/sim/fleet` runs the production state machines of every node and gateway. All figures are simulated, one run each, unless marked as computed. Those before "At scatter width 96" date from a width of 64, and from replication paced at 91% of its budget.
+Does a failure among 2,000 nodes and 300,000 long sessions stay local, and is it repaired in 15 s? `internal/testtools/sim/fleet` runs the production state machines of every node and gateway. All figures are simulated, one run each, unless marked as computed. Those before "At scatter width 96" date from a width of 64, and from replication paced at 91% of its budget.
 
-    GOMEMLIMIT=54GiB go run ./internal/sim/fleet crash    # 3 minutes on 10 cores
+    GOMEMLIMIT=54GiB go run ./internal/testtools/sim/fleet crash    # 3 minutes on 10 cores
 
 ## What was scaled
 
@@ -89,7 +89,7 @@ Drains may use the capacity reserved for failures. Without time to rebalance bet
 
 These runs follow the changes in [rebalancing.md](rebalancing.md), which defines the bounds.
 
-    GOMEMLIMIT=28GiB go run ./internal/sim/fleet -token-scale 32 -time-scale 4 crash rack clustered    # 12 minutes on 4 cores
+    GOMEMLIMIT=28GiB go run ./internal/testtools/sim/fleet -token-scale 32 -time-scale 4 crash rack clustered    # 12 minutes on 4 cores
 
 `-time-scale 4` runs the link and the streams four times faster against the protocol's timers, and multiplies the result. Pauses are not multiplied, but they count fourfold in the time to full protection: 5 s too much for the rack.
 
@@ -107,7 +107,7 @@ The last two rows are from a run a few commits earlier, after the first three fa
 
 All 50 racks at full size are more than an hour of simulated time, so contexts are 16 times smaller here, and the streams' share is taken off the link. Multiply times by 16.
 
-    go run ./internal/sim/fleet -nodes 200 -context 6400 -token-rate 2.5 -link-gbps 8 -token-scale 8 -restart-interval 500ms restart-fleet
+    go run ./internal/testtools/sim/fleet -nodes 200 -context 6400 -token-rate 2.5 -link-gbps 8 -token-scale 8 -restart-interval 500ms restart-fleet
 
 | | 200 nodes, all 50 racks | 2,000 nodes, stopped after 10 racks, a few commits earlier |
 |---|---|---|

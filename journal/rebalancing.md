@@ -6,7 +6,7 @@ After repeated rack faults, streams were back at 40 tokens a second only after 6
 
 ## Slow streams
 
-    go run ./internal/sim/fleet -nodes 16 -racks 8 -context 700 -token-scale 1 -restart-interval 2s rack return rack return rack return rack
+    go run ./internal/testtools/sim/fleet -nodes 16 -racks 8 -context 700 -token-scale 1 -restart-interval 2s rack return rack return rack return rack
 
 The simulation confirmed the guess. Three seconds after a rack's return, its nodes owned as few as 10 sessions and 12 others had no reserve. The next fault left heirs with 195 to 212 turns on 192 slots. A node gave away one session every 200 ms, and only to a partner that was receiving nothing, which during a repair is none.
 

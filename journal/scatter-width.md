@@ -2,7 +2,7 @@
 
 Among how many partners should a node spread its buddies? The criteria are pause, then repair time, then cost. All figures are from the [fleet simulation](fleet-simulation.md), one run each, unless marked as computed.
 
-    go run ./internal/sim/fleet -nodes 200 -racks 20 -context 14000 -scatter-width 96 crash
+    go run ./internal/testtools/sim/fleet -nodes 200 -racks 20 -context 14000 -scatter-width 96 crash
 
 150 streams a node are offered, at 10 Gbit/s. Contexts have 14,000 tokens, so full-size repairs take up to 7 times as long. The last two rows are computed from the simulated placement. Width 96 ran with replication paced at 88% of its budget, the others at 91%.
 

@@ -1,10 +1,10 @@
 # The deterministic simulator
 
-The protocol core was written in one piece and had never run. Faults on real processes take seconds each and cannot be repeated exactly, so `internal/sim` runs the production `session.Host` and `router.Router` against a simulated clock, network and directory. All figures here are simulated, except run times.
+The protocol core was written in one piece and had never run. Faults on real processes take seconds each and cannot be repeated exactly, so `internal/testtools/sim` runs the production `session.Host` and `router.Router` against a simulated clock, network and directory. All figures here are simulated, except run times.
 
-    go test ./internal/sim                                   # 3,000 seeds, 29 s on 2 cores
-    go test ./internal/sim -run TestSeeds -v -timeout 0 -first-seed 0 -seeds 1000000
-    go test ./internal/sim -run TestSeeds -v -trace-seed 42  # every message of one run
+    go test ./internal/testtools/sim                                   # 3,000 seeds, 29 s on 2 cores
+    go test ./internal/testtools/sim -run TestSeeds -v -timeout 0 -first-seed 0 -seeds 1000000
+    go test ./internal/testtools/sim -run TestSeeds -v -trace-seed 42  # every message of one run
 
 ## Design
 
@@ -83,7 +83,7 @@ At first, 3,000 random seeds missed all four fencing defects. They need two read
 
 ## Fuzzing
 
-`FuzzMessages` alters fields of real messages in a running cluster and replays earlier ones to other members. `FuzzFrames` adds arbitrary bytes. About 13,000 and 8,000 runs found no panic or unbounded allocation, nor did 15 s on each decoder of `internal/wire`. Together with 2,000 seeds they covered 98.6% of the statements of `session`, `router` and `link`.
+`FuzzMessages` alters fields of real messages in a running cluster and replays earlier ones to other members. `FuzzFrames` adds arbitrary bytes. About 13,000 and 8,000 runs found no panic or unbounded allocation, nor did 15 s on each decoder of `internal/protocol/wire`. Together with 2,000 seeds they covered 98.6% of the statements of `session`, `router` and `link`.
 
 ## Findings with large logs
 

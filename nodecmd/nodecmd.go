@@ -18,7 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/caldera-inference/tandem/engine"
-	"github.com/caldera-inference/tandem/internal/cli/flags"
+	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
 )
 
 // New returns a command with the flags, environment variables, admin endpoints

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/caldera-inference/tandem/internal/cli/daemon"
-	"github.com/caldera-inference/tandem/internal/cli/flags"
-	"github.com/caldera-inference/tandem/internal/session"
+	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/operations/cli/daemon"
+	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
 )
 
 const defaultDrainTimeout = 5 * time.Minute

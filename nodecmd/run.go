@@ -7,11 +7,11 @@ import (
 	"github.com/docker/go-units"
 
 	"github.com/caldera-inference/tandem/engine"
-	"github.com/caldera-inference/tandem/internal/cli/daemon"
 	"github.com/caldera-inference/tandem/internal/node"
-	"github.com/caldera-inference/tandem/internal/overview"
-	"github.com/caldera-inference/tandem/internal/session"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/operations/cli/daemon"
+	"github.com/caldera-inference/tandem/internal/operations/overview"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 func runNode(ctx context.Context, options *options, modelEngine engine.Engine) error {

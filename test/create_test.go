@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/cluster"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/test/harness"
 	"github.com/caldera-inference/tandem/test/proxy"
 )

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
-	"github.com/caldera-inference/tandem/internal/cluster"
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/test/harness"
 )
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/client"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/test/harness"
 	"github.com/caldera-inference/tandem/test/history"
 )

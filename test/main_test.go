@@ -10,8 +10,8 @@ import (
 	"runtime"
 	"testing"
 
-	_ "github.com/caldera-inference/tandem/internal/cli" // A change of the binary's code invalidates cached results.
-	"github.com/caldera-inference/tandem/internal/cluster"
+	_ "github.com/caldera-inference/tandem/internal/operations/cli" // A change of the binary's code invalidates cached results.
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/test/harness"
 )
 

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/client"
-	"github.com/caldera-inference/tandem/internal/cluster"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/test/harness"
 	"github.com/caldera-inference/tandem/test/history"
 	"github.com/caldera-inference/tandem/test/proxy"

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/test/harness"
 	"github.com/caldera-inference/tandem/test/history"
 	"github.com/caldera-inference/tandem/test/proxy"

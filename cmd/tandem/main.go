@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/caldera-inference/tandem/internal/cli"
+	"github.com/caldera-inference/tandem/internal/operations/cli"
 )
 
 func main() {

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
-	"github.com/caldera-inference/tandem/internal/address"
+	"github.com/caldera-inference/tandem/internal/member/address"
 )
 
 // windowSize is the HTTP/2 flow control window, in bytes.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 func readGoldenFile(t testing.TB, name string) string {

@@ -5,7 +5,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // createGuard keeps a delayed or repeated create from restoring a deleted record.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // ListMembers returns the registered members, ordered by kind and name.

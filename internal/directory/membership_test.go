@@ -9,8 +9,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/caldera-inference/tandem/internal/coordinator/coordinatortest"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 func TestWatchSharesUnchangedMembers(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/connectivity"
 
-	"github.com/caldera-inference/tandem/internal/coordinator"
-	"github.com/caldera-inference/tandem/internal/coordinator/coordinatortest"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/directory/coordinator"
+	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 const failoverLimit = 3 * time.Second

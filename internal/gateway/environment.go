@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/tenant"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // environment implements router.Environment and transport.Handler.

@@ -8,7 +8,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/openai"
 	"github.com/caldera-inference/tandem/internal/gateway/sessionapi"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 const fallbackPattern = "/"

@@ -8,12 +8,12 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/caldera-inference/tandem/internal/blockstore"
-	"github.com/caldera-inference/tandem/internal/executor"
-	"github.com/caldera-inference/tandem/internal/processors"
-	"github.com/caldera-inference/tandem/internal/session"
-	"github.com/caldera-inference/tandem/internal/transport"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/member/processors"
+	"github.com/caldera-inference/tandem/internal/member/transport"
+	"github.com/caldera-inference/tandem/internal/node/blockstore"
+	"github.com/caldera-inference/tandem/internal/node/executor"
+	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 const (

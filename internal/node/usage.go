@@ -6,9 +6,9 @@ import (
 	"maps"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/session"
-	"github.com/caldera-inference/tandem/internal/tenant"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/cluster"
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
 )
 
 // Linux has one wall clock for all processes, and Go reads it without libc. So a

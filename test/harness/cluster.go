@@ -14,8 +14,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/caldera-inference/tandem/internal/certs"
-	"github.com/caldera-inference/tandem/internal/cluster"
+	"github.com/caldera-inference/tandem/internal/member/certs"
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/test/history"
 	"github.com/caldera-inference/tandem/test/proxy"
 )

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/caldera-inference/tandem/internal/cluster"
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/test/proxy"
 )
 

@@ -13,8 +13,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/cluster"
-	"github.com/caldera-inference/tandem/internal/session"
+	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/test/history"
 )
 

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/cluster"
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/test/history"
 )
 

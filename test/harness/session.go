@@ -12,7 +12,7 @@ import (
 
 	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/engine/fake"
-	"github.com/caldera-inference/tandem/internal/cluster"
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
 )
 
 // Models lists the models of the fake engine.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // checkPauses checks promise 3: a connection breaks only with its gateway, and no

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // TestPromptStall has a create whose first event takes 5 s, and one block of another

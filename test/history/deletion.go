@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // followsDeletion reports whether another request may have deleted the session

@@ -3,7 +3,7 @@ package history
 import (
 	"path"
 
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 type callKey struct {

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // History is everything observed during one scenario. Messages and Blocks are

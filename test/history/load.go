@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // transfer is a number of bytes observed at one time.

@@ -1,6 +1,6 @@
 package history
 
-import "github.com/caldera-inference/tandem/internal/wire"
+import "github.com/caldera-inference/tandem/internal/protocol/wire"
 
 type memberKey struct {
 	uid    wire.UID

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // Recorder accumulates the History of one cluster. It is safe for concurrent use.

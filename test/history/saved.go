@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // content identifies an event: a token, or doneContent.

@@ -6,7 +6,7 @@ import (
 	"net/http"
 
 	"github.com/caldera-inference/tandem/engine/fake"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // sessionView merges what all clients of one session sent and received.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // FormatTrace returns the faults and everything about one session, one line for

@@ -13,8 +13,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"github.com/caldera-inference/tandem/internal/certs"
-	"github.com/caldera-inference/tandem/internal/cluster"
+	"github.com/caldera-inference/tandem/internal/member/certs"
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
 )
 
 const (

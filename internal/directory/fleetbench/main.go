@@ -16,9 +16,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/cli"
 	"github.com/caldera-inference/tandem/internal/directory"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/operations/cli"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
-	"github.com/caldera-inference/tandem/internal/router"
-	"github.com/caldera-inference/tandem/internal/tenant"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/gateway/router"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // errDisconnected ends a call whose context has ended.

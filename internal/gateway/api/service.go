@@ -21,9 +21,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
-	"github.com/caldera-inference/tandem/internal/router"
-	"github.com/caldera-inference/tandem/internal/tenant"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/gateway/router"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // SessionIDHeader is the response header that names the session of a call.

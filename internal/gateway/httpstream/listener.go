@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/socket"
+	"github.com/caldera-inference/tandem/internal/member/socket"
 )
 
 // sendBufferSize bounds the kernel memory that a slow client can occupy.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // parseChatRequest returns the options and the input of a chat completion.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // A chunk with a choice is chunkPrefix, choicePrefix, a delta and a suffix.

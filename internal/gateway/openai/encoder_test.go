@@ -9,7 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 func newToken(text string) *wire.Entry { return &wire.Entry{Kind: wire.EntryToken, Text: []byte(text)} }

@@ -5,7 +5,7 @@ import (
 	"net/http"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // errCancelled ends a chat completion that was cancelled through the session API.

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 func FuzzParseRetrieveOptions(f *testing.F) {

@@ -11,7 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
-	"github.com/caldera-inference/tandem/internal/tenant"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
 )
 
 // parseChatFields parses a valid request in which fields are added or replaced.

@@ -5,7 +5,7 @@ import (
 	"strconv"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // fromFirstEvent is the startingAfter that omits no event.

@@ -6,8 +6,8 @@ import (
 	"strconv"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
-	"github.com/caldera-inference/tandem/internal/tenant"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // storedResponse is the state of a response, without its output.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // stopFilter removes the first stop string of a turn and the text after it. The

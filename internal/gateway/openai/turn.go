@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
-	"github.com/caldera-inference/tandem/internal/tenant"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // paddingInterval is the silence after which a request that is not streamed gets

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 func writeAfterDelay(writer http.ResponseWriter, delay time.Duration, err *api.Error) *api.Error {

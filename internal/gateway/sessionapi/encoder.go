@@ -4,7 +4,7 @@ import (
 	"strconv"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // encoder is the api.Encoder of the session API. Its output depends only on the

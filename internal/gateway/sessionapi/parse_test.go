@@ -12,8 +12,8 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
-	"github.com/caldera-inference/tandem/internal/tenant"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 func newRequest(query, body string) *api.Request {

@@ -2,7 +2,7 @@ package sessionapi
 
 import (
 	"github.com/caldera-inference/tandem/internal/gateway/api"
-	"github.com/caldera-inference/tandem/internal/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // status is the JSON representation of a session.

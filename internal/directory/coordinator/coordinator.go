@@ -1,0 +1,126 @@
+// Package coordinator runs one member of an embedded etcd cluster.
+//
+// Raft assumes that a member never loses what it has acknowledged. So a member
+// whose data directory is empty or outdated does not start under its previous
+// member ID: it joins as a new member once the others have a quorum.
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"github.com/caldera-inference/tandem/internal/member/certs"
+)
+
+// transferTimeout bounds the transfer of leadership at a stop, which cannot
+// succeed without a quorum.
+const transferTimeout = 2 * electionTimeoutMs * time.Millisecond
+
+// Coordinator is one etcd member. Its methods are safe for concurrent use.
+type Coordinator struct {
+	config   Config
+	identity *certs.Identity // nil without TLS
+	peers    types.URLsMap   // by name, including this member
+
+	draining   context.Context
+	startDrain context.CancelFunc
+	// server is set while the member accepts clients.
+	server atomic.Pointer[etcdserver.EtcdServer]
+	// compactionSlotStart is nil before the first compaction.
+	compactionSlotStart atomic.Pointer[time.Time]
+}
+
+// Run serves until Drain is called or ctx ends, and then returns nil. It accepts
+// client connections only once the member has caught up with a quorum.
+func (c *Coordinator) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.draining, cancel)()
+	etcd, err := c.startEtcd(ctx)
+	if err == nil {
+		defer stopEtcd(etcd)
+		defer cancel() // etcd's stop waits for waitForCompactionSlot
+		err = c.serveClients(ctx, etcd)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// Drain makes Run transfer the leadership, if this member has it, and return.
+func (c *Coordinator) Drain() { c.startDrain() }
+
+// IsReady reports whether the member accepts clients and knows a leader.
+func (c *Coordinator) IsReady() bool {
+	server := c.server.Load()
+	return server != nil && server.Lead() != 0
+}
+
+func stopEtcd(etcd *embed.Etcd) {
+	defer time.AfterFunc(transferTimeout, etcd.Server.HardStop).Stop()
+	etcd.Close()
+}
+
+func (c *Coordinator) startEtcd(ctx context.Context) (*embed.Etcd, error) {
+	config := c.newEtcdConfig(ctx)
+	state, err := inspectData(c.config.DataDirectory)
+	switch {
+	case err != nil:
+		return nil, err
+	case state == dataOutdated && len(c.peers) == 1:
+		return nil, fmt.Errorf("--data-dir %s is a copy and may be outdated: use 'tandem coordinator restore' or an empty directory; "+
+			"if it is the latest data, delete %s", c.config.DataDirectory, getOriginPath(c.config.DataDirectory))
+	case state != dataCurrent && len(c.peers) > 1:
+		if err := c.prepareJoin(ctx, state, config); err != nil {
+			return nil, err
+		}
+	}
+	etcd, err := embed.StartEtcd(config)
+	if err != nil {
+		return nil, fmt.Errorf("start etcd: %w", err)
+	}
+	if err := recordOrigin(c.config.DataDirectory); err != nil {
+		stopEtcd(etcd)
+		return nil, err
+	}
+	return etcd, nil
+}
+
+// serveClients runs etcd's gRPC services on a listener of its own. The listener
+// of package embed would not reload the CA, would serve TLS through net/http,
+// and would delay shutdown for seconds while any watch is open.
+func (c *Coordinator) serveClients(ctx context.Context, etcd *embed.Etcd) error {
+	server := c.newClientServer(etcd.Server)
+	defer server.Stop()
+	defer c.server.Store(nil)
+	serveErrors := make(chan error, 1)
+	for ready := etcd.Server.ReadyNotify(); ; ready = nil {
+		select {
+		case <-ready:
+			listener, err := net.Listen("tcp", c.config.Listen)
+			if err != nil {
+				return fmt.Errorf("--listen: %w", err)
+			}
+			c.config.Logger.Info("coordinator is ready", "listen", c.config.Listen,
+				"member_id", etcd.Server.MemberID().String(), "cluster_id", etcd.Server.Cluster().ID().String())
+			c.server.Store(etcd.Server)
+			go func() { serveErrors <- server.Serve(listener) }()
+		case <-ctx.Done():
+			return nil
+		case err := <-serveErrors:
+			return err
+		case err := <-etcd.Err():
+			return fmt.Errorf("etcd failed: %w", err)
+		case <-etcd.Server.StopNotify():
+			return fmt.Errorf("etcd stopped; if this member was removed from the cluster, delete %s to join again", c.config.DataDirectory)
+		}
+	}
+}

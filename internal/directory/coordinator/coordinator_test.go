@@ -1,0 +1,242 @@
+package coordinator_test
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/caldera-inference/tandem/internal/directory/coordinator"
+	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
+	"github.com/caldera-inference/tandem/internal/member/certs"
+)
+
+// observationTime is long enough for several elections.
+const observationTime = 1500 * time.Millisecond
+
+func assertNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func assertErrorContains(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error %v, expected one that contains %q", err, expected)
+	}
+}
+
+func loadIdentity(t *testing.T, member *coordinatortest.Member) *certs.Identity {
+	identity, err := certs.LoadIdentity(member.Config.TLSDirectory, slog.Default())
+	assertNoError(t, err)
+	return identity
+}
+
+// applyOperation retries operation on member, since an election can drop it.
+func applyOperation(t *testing.T, member *coordinatortest.Member, operation clientv3.Op) (response clientv3.OpResponse) {
+	t.Helper()
+	client, err := clientv3.New(clientv3.Config{
+		Endpoints: []string{member.Config.Listen}, TLS: loadIdentity(t, member).NewClientConfig(), Logger: zap.NewNop(),
+	})
+	assertNoError(t, err)
+	defer client.Close()
+	for range 20 {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		response, err = client.Do(ctx, operation)
+		if cancel(); err == nil {
+			break
+		}
+	}
+	assertNoError(t, err)
+	return response
+}
+
+func putValue(t *testing.T, member *coordinatortest.Member, value string) {
+	t.Helper()
+	applyOperation(t, member, clientv3.OpPut("key", value))
+}
+
+func assertValue(t *testing.T, member *coordinatortest.Member, expected string) (memberID, clusterID uint64) {
+	t.Helper()
+	response := applyOperation(t, member, clientv3.OpGet("key")).Get()
+	if len(response.Kvs) != 1 || string(response.Kvs[0].Value) != expected {
+		t.Fatalf("%s returned %v, expected the value %q", member.Config.Name, response.Kvs, expected)
+	}
+	return response.Header.MemberId, response.Header.ClusterId
+}
+
+func copyData(t *testing.T, member *coordinatortest.Member, destination string) {
+	t.Helper()
+	assertNoError(t, os.CopyFS(destination, os.DirFS(member.Config.DataDirectory)))
+}
+
+// The latest value is committed on two members. One of them loses it while the
+// other is down, so a vote for the third member would erase it.
+func TestMemberWithLostDataDoesNotVote(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []string{"empty", "outdated"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			replacementDirectory := t.TempDir()
+			members := coordinatortest.NewCluster(t, 3)
+			members.Start()
+			complete, lagging, damaged := members[0], members[1], members[2]
+			putValue(t, complete, "earlier")
+			previousID, _ := assertValue(t, damaged, "earlier")
+			if disk == "outdated" {
+				copyData(t, damaged, replacementDirectory)
+			}
+			lagging.Stop()
+			putValue(t, complete, "latest")
+			complete.Stop()
+			damaged.Stop()
+
+			damaged.Config.DataDirectory = replacementDirectory
+			damaged.Start()
+			time.Sleep(observationTime / 5) // no peer responds at first
+			lagging.Start()
+			time.Sleep(observationTime)
+			if damaged.IsReady() || lagging.IsReady() {
+				t.Fatal("two members without the latest value formed a quorum")
+			}
+
+			complete.Start()
+			damaged.WaitUntilReady()
+			complete.Stop()
+			if memberID, _ := assertValue(t, damaged, "latest"); memberID == previousID {
+				t.Fatalf("the member kept its ID %x", memberID)
+			}
+		})
+	}
+}
+
+func TestReplaceMemberAtNewAddressWithTLS(t *testing.T) {
+	t.Parallel()
+	tlsDirectory := t.TempDir()
+	assertNoError(t, certs.Issue(tlsDirectory, nil))
+	members := coordinatortest.NewCluster(t, 3)
+	for _, member := range members {
+		member.Config.TLSDirectory = tlsDirectory
+	}
+	members.Start()
+	putValue(t, members[0], "value")
+
+	replacement := coordinatortest.NewCluster(t, 1)[0] // has the name of members[0]
+	replacement.Config.TLSDirectory = tlsDirectory
+	replacement.Config.InitialCluster = append(replacement.Config.InitialCluster, members[0].Config.InitialCluster[1:]...)
+	replacement.Start()
+	time.Sleep(observationTime)
+	assertValue(t, members[0], "value")
+
+	members[0].Stop()
+	replacement.WaitUntilReady()
+	members[1].Stop()
+	assertValue(t, replacement, "value")
+}
+
+func TestTLSRequiresMemberCertificateAndReloads(t *testing.T) {
+	t.Parallel()
+	tlsDirectory := t.TempDir()
+	assertNoError(t, certs.Issue(tlsDirectory, nil))
+	members := coordinatortest.NewCluster(t, 1)
+	member := members[0]
+	member.Config.TLSDirectory = tlsDirectory
+	members.Start()
+	putValue(t, member, "value")
+
+	anonymous := loadIdentity(t, member).NewClientConfig()
+	anonymous.GetClientCertificate, anonymous.NextProtos = nil, []string{"h2"}
+	connection, err := tls.Dial("tcp", member.Config.Listen, anonymous)
+	assertNoError(t, err)
+	defer connection.Close()
+	if _, err := connection.Read(make([]byte, 1)); err == nil {
+		t.Error("a client without a certificate was served")
+	}
+
+	assertNoError(t, os.RemoveAll(tlsDirectory))
+	assertNoError(t, certs.Issue(tlsDirectory, nil))
+	assertValue(t, member, "value")
+}
+
+func TestOnlyMemberRefusesCopiedData(t *testing.T) {
+	t.Parallel()
+	copyDirectory := t.TempDir()
+	members := coordinatortest.NewCluster(t, 1)
+	member := members[0]
+	members.Start()
+	putValue(t, member, "value")
+	member.Stop()
+	copyData(t, member, copyDirectory)
+	member.Config.DataDirectory = copyDirectory
+
+	copied, err := coordinator.New(member.Config)
+	assertNoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	assertErrorContains(t, copied.Run(ctx), "may be outdated")
+
+	assertNoError(t, os.Remove(filepath.Join(copyDirectory, "origin")))
+	members.Start()
+	assertValue(t, member, "value")
+}
+
+func TestRestoreCreatesNewCluster(t *testing.T) {
+	t.Parallel()
+	members := coordinatortest.NewCluster(t, 3)
+	members.Start()
+	putValue(t, members[0], "saved")
+	_, previousID := assertValue(t, members[0], "saved")
+	path, invalidPath := filepath.Join(t.TempDir(), "snapshot"), filepath.Join(t.TempDir(), "invalid")
+	assertNoError(t, coordinator.SaveSnapshot(t.Context(), members.ListEndpoints(), nil, path))
+	assertNoError(t, os.WriteFile(invalidPath, []byte(strings.Repeat("not a snapshot", 100)), 0o600))
+	putValue(t, members[0], "later")
+
+	for _, member := range members {
+		member.Stop()
+		assertErrorContains(t, coordinator.RestoreSnapshot(member.Config, path), "is not empty")
+		assertNoError(t, os.RemoveAll(member.Config.DataDirectory))
+		assertErrorContains(t, coordinator.RestoreSnapshot(member.Config, invalidPath), invalidPath)
+		assertNoError(t, coordinator.RestoreSnapshot(member.Config, path))
+	}
+	members.Start()
+	if _, clusterID := assertValue(t, members[1], "saved"); clusterID == previousID {
+		t.Fatalf("the restored cluster kept its ID %x", clusterID)
+	}
+}
+
+func TestInvalidConfig(t *testing.T) {
+	t.Parallel()
+	tlsDirectory := t.TempDir()
+	assertNoError(t, certs.Issue(tlsDirectory, nil))
+	for expected, modify := range map[string]func(*coordinator.Config){
+		"--data-dir is required":               func(c *coordinator.Config) { c.DataDirectory = "" },
+		`--name "a,b"`:                         func(c *coordinator.Config) { c.Name = "a,b" },
+		"HOST:PORT":                            func(c *coordinator.Config) { c.Listen = "localhost" },
+		"fixed port":                           func(c *coordinator.Config) { c.Listen = "localhost:0" },
+		"--listen 0.0.0.0:1 is not a loopback": func(c *coordinator.Config) { c.Listen = "0.0.0.0:1" },
+		"--peer-listen :2 is not a loopback":   func(c *coordinator.Config) { c.PeerListen = ":2" },
+		"b.example:2380 is not a loopback":     func(c *coordinator.Config) { c.InitialCluster = []string{"b=b.example"} },
+		"set --peer-advertise":                 func(c *coordinator.Config) { c.PeerListen, c.TLSDirectory = ":2", tlsDirectory },
+		"unique name":                          func(c *coordinator.Config) { c.InitialCluster = []string{"a=127.0.0.1:2", "a=127.0.0.1:3"} },
+		"must contain a=127.0.0.1:2":           func(c *coordinator.Config) { c.InitialCluster = []string{"b=127.0.0.1:2"} },
+	} {
+		config := coordinator.Config{
+			Name: "a", DataDirectory: "data", Listen: "127.0.0.1:1", PeerListen: "127.0.0.1:2",
+			InitialCluster: []string{" a = HTTP://127.0.0.1:2/", ""},
+		}
+		_, err := coordinator.New(config)
+		assertNoError(t, err)
+		modify(&config)
+		_, err = coordinator.New(config)
+		assertErrorContains(t, err, expected)
+	}
+}

@@ -1,0 +1,94 @@
+package driver
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+func TestFlushFollowsInputsAndDeadlines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var flushTimes []int64
+		interval := 25 * time.Millisecond
+		d := New(func(now wire.Instant) wire.Instant {
+			flushTimes = append(flushTimes, (now - startInstant).Milliseconds())
+			return now + interval
+		})
+		time.Sleep(100 * time.Millisecond)
+		d.Update(func(wire.Instant) {})
+		time.Sleep(30 * time.Millisecond)
+		d.View(func() {})
+		d.Update(func(wire.Instant) { interval = 4 * time.Millisecond })
+		time.Sleep(10 * time.Millisecond)
+		d.Close()
+		d.Update(func(wire.Instant) {})
+		time.Sleep(time.Second)
+		if expected := []int64{100, 125, 130, 134, 138}; !slices.Equal(flushTimes, expected) {
+			t.Errorf("flushed at %v ms, expected %v", flushTimes, expected)
+		}
+	})
+}
+
+func TestWaitingInputPostponesFlushUpToLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		flushCount := 0
+		d := New(func(now wire.Instant) wire.Instant { flushCount++; return now + time.Hour })
+		defer d.Close()
+		d.waiterCount.Add(1)
+		for expected := range 2 {
+			if d.Update(func(wire.Instant) {}); flushCount != expected {
+				t.Errorf("flush count is %d, expected %d", flushCount, expected)
+			}
+			time.Sleep(maxFlushDelay)
+		}
+	})
+}
+
+func TestConcurrentInputsAreOrderedAndFlushed(t *testing.T) {
+	const goroutineCount, inputsPerGoroutine = 8, 500
+	var inputCount, flushedCount int
+	var lastTime wire.Instant
+	d := New(func(now wire.Instant) wire.Instant { flushedCount, lastTime = inputCount, now; return now + time.Hour })
+	defer d.Close()
+	var goroutines sync.WaitGroup
+	for range goroutineCount {
+		goroutines.Go(func() {
+			for range inputsPerGoroutine {
+				d.Update(func(now wire.Instant) {
+					if now < lastTime {
+						t.Errorf("time %v follows %v", now, lastTime)
+					}
+					inputCount, lastTime = inputCount+1, now
+					runtime.Gosched()
+				})
+				d.View(func() {})
+			}
+		})
+	}
+	goroutines.Wait()
+	if flushedCount != goroutineCount*inputsPerGoroutine {
+		t.Errorf("flushed %d inputs, expected %d", flushedCount, goroutineCount*inputsPerGoroutine)
+	}
+}
+
+func TestRunnableInputsShareFlush(t *testing.T) {
+	const inputCount = 16
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		var appliedCount, flushedCount, flushCount int
+		d := New(func(now wire.Instant) wire.Instant { flushedCount = appliedCount; flushCount++; return now + time.Hour })
+		defer d.Close()
+		for range inputCount {
+			go d.Update(func(wire.Instant) { appliedCount++; d.Yield() })
+		}
+		synctest.Wait()
+		if flushedCount != inputCount || flushCount > inputCount/4 {
+			t.Errorf("flushed %d inputs in %d flushes, expected %d in at most %d", flushedCount, flushCount, inputCount, inputCount/4)
+		}
+	})
+}

@@ -1,0 +1,130 @@
+// Package placement derives each member's bounded set of peers from the
+// membership, without coordination.
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// spareCount is the number of nodes beyond the partners, on other racks and
+	// on the same rack each, that a node uses when no partner has room.
+	spareCount = 8
+	// Each node is preferred by gatewaysPerNode gateways, and each gateway
+	// prefers at least minPreferredCount nodes.
+	gatewaysPerNode   = 3
+	minPreferredCount = 16
+)
+
+// Neighborhood lists the nodes that one node may choose as buddies.
+type Neighborhood struct {
+	// Partners are the regular choices, in order of preference. They are on
+	// other racks unless the cluster has only one.
+	Partners []*wire.Member
+	// Spares are further choices, some on the node's own rack.
+	Spares []*wire.Member
+	// SurvivorShare is the fraction of the compatible nodes that remains after
+	// the loss of the largest rack, or of one node if there is only one rack.
+	SurvivorShare float64
+}
+
+// SelectNeighborhood ranks the nodes compatible with self by rendezvous hashing
+// within each rack, so a change of one member changes at most one partner.
+func SelectNeighborhood(self *wire.Member, members []*wire.Member, scatterWidth int) Neighborhood {
+	var otherRack, sameRack []*wire.Member
+	rackSizes := map[string]int{self.Rack: 1}
+	largestRackSize := 1
+	for _, member := range members {
+		if member.Kind != wire.KindNode || member.Name == self.Name || member.Fingerprint != self.Fingerprint {
+			continue
+		}
+		rackSizes[member.Rack]++
+		largestRackSize = max(largestRackSize, rackSizes[member.Rack])
+		if member.Rack == self.Rack {
+			sameRack = append(sameRack, member)
+		} else {
+			otherRack = append(otherRack, member)
+		}
+	}
+	nodeCount := len(otherRack) + len(sameRack) + 1
+	if len(otherRack) == 0 {
+		otherRack, sameRack, largestRackSize = sameRack, nil, 1
+	}
+	selfHash := xxh3.HashString(self.Name)
+	rank := func(member *wire.Member) uint64 { return rankPartner(selfHash, xxh3.HashString(member.Name)) }
+	otherRack = interleaveRacks(sortByKey(otherRack, rank), rackSizes, selfHash)
+	otherRack = slices.Clone(otherRack[:min(scatterWidth+spareCount, len(otherRack))])
+	partnerCount := min(scatterWidth, len(otherRack))
+	return Neighborhood{
+		Partners:      otherRack[:partnerCount],
+		Spares:        slices.Concat(otherRack[partnerCount:], sortByKey(sameRack, rank)[:min(spareCount, len(sameRack))]),
+		SurvivorShare: max(1-float64(largestRackSize)/float64(nodeCount), 0.5),
+	}
+}
+
+// interleaveRacks orders ranked so that every prefix has each rack's best nodes, in
+// proportion to the rack's size. What a node shares with a rack, it inherits and
+// repairs when that rack fails.
+func interleaveRacks(ranked []*wire.Member, rackSizes map[string]int, selfHash uint64) []*wire.Member {
+	rackCounts := map[string]int{}
+	return sortByKey(ranked, func(member *wire.Member) float64 {
+		offset := float64(xxh3.HashStringSeed(member.Rack, selfHash)) / (1 << 64)
+		rackCounts[member.Rack]++
+		return (float64(rackCounts[member.Rack]) - offset) / float64(rackSizes[member.Rack])
+	})
+}
+
+// rankPartner gives one direction of each pair a low rank and the other a high
+// one. In a large fleet a node's partners are therefore distinct from the nodes
+// that have it as a partner, and twice as many survivors repair its loss.
+func rankPartner(selfHash, otherHash uint64) uint64 {
+	pairHash := xxh3.HashSeed(nil, selfHash+otherHash)
+	if selfHash < otherHash {
+		return ^pairHash
+	}
+	return pairHash
+}
+
+// sortByKey sorts members in place and returns them. It calls getKey once for each, in order.
+func sortByKey[Key cmp.Ordered](members []*wire.Member, getKey func(*wire.Member) Key) []*wire.Member {
+	type keyed struct {
+		key    Key
+		member *wire.Member
+	}
+	sorted := make([]keyed, len(members))
+	for index, member := range members {
+		sorted[index] = keyed{getKey(member), member}
+	}
+	slices.SortFunc(sorted, func(a, b keyed) int { return cmp.Compare(a.key, b.key) })
+	for index := range sorted {
+		members[index] = sorted[index].member
+	}
+	return members
+}
+
+// SelectPreferredNodes returns every node, starting with the preferredCount on
+// which the gateway places new sessions. The gateways take evenly spaced windows
+// of one ring, so all nodes are covered equally.
+func SelectPreferredNodes(gateway wire.MemberID, members []*wire.Member) (nodes []*wire.Member, preferredCount int) {
+	gatewayIndex, gatewayCount := 0, 1
+	for _, member := range members {
+		if member.Kind == wire.KindNode {
+			nodes = append(nodes, member)
+		} else if member.ID != gateway {
+			gatewayCount++
+			if member.ID < gateway {
+				gatewayIndex++
+			}
+		}
+	}
+	sortByKey(nodes, func(node *wire.Member) uint64 { return xxh3.HashString(node.Name) })
+	start := gatewayIndex * len(nodes) / gatewayCount
+	windowCount := max(gatewaysPerNode, (minPreferredCount*gatewayCount+len(nodes)-1)/max(len(nodes), 1))
+	end := (gatewayIndex + windowCount) * len(nodes) / gatewayCount
+	return slices.Concat(nodes[start:], nodes[:start]), min(end-start, len(nodes))
+}

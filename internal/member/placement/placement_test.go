@@ -1,0 +1,95 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+func generateNodes(nodeCount, rackCount int) []*wire.Member {
+	nodes := make([]*wire.Member, nodeCount)
+	for index := range nodes {
+		nodes[index] = &wire.Member{ID: wire.MemberID(index + 1), Kind: wire.KindNode, Name: fmt.Sprint("node-", index), Rack: fmt.Sprint(index % rackCount)}
+	}
+	return nodes
+}
+
+func TestPartnersAreBoundedAndOnOtherRacks(t *testing.T) {
+	const scatterWidth = 64
+	nodes, choiceCounts := generateNodes(500, 25), map[wire.MemberID]int{}
+	for _, node := range nodes {
+		neighborhood := SelectNeighborhood(node, nodes, scatterWidth)
+		if len(neighborhood.Partners) != scatterWidth || neighborhood.SurvivorShare != 0.96 {
+			t.Fatalf("%s has %d partners and survivor share %v", node.Name, len(neighborhood.Partners), neighborhood.SurvivorShare)
+		}
+		for _, partner := range neighborhood.Partners {
+			if choiceCounts[partner.ID]++; partner.Rack == node.Rack {
+				t.Fatalf("%s has partner %s on its own rack", node.Name, partner.Name)
+			}
+		}
+	}
+	counts := slices.Sorted(maps.Values(choiceCounts))
+	if len(counts) != len(nodes) || counts[0] < scatterWidth/2 || counts[len(counts)-1] > scatterWidth*3/2 {
+		t.Fatalf("%d nodes are chosen %d to %d times", len(counts), counts[0], counts[len(counts)-1])
+	}
+}
+
+func TestLossOfOneNodeChangesOnePartner(t *testing.T) {
+	nodes := generateNodes(100, 10)
+	before := SelectNeighborhood(nodes[0], nodes, 16).Partners
+	for index := 1; index < len(nodes); index++ {
+		after := SelectNeighborhood(nodes[0], slices.Delete(slices.Clone(nodes), index, index+1), 16).Partners
+		if added := slices.DeleteFunc(after, func(node *wire.Member) bool { return slices.Contains(before, node) }); len(added) > 1 {
+			t.Fatalf("the loss of %s added %d partners", nodes[index].Name, len(added))
+		}
+	}
+}
+
+func TestPartnersAreSpreadInProportionToRackSize(t *testing.T) {
+	nodes, choiceCount := generateNodes(401, 10), 0
+	nodes[400].Rack = "single"
+	for _, node := range nodes[:400] {
+		rackCounts := map[string]int{}
+		for _, partner := range SelectNeighborhood(node, nodes, 18).Partners {
+			rackCounts[partner.Rack]++
+		}
+		choiceCount += rackCounts["single"]
+		delete(rackCounts, "single")
+		if counts := slices.Collect(maps.Values(rackCounts)); len(counts) != 9 || slices.Max(counts) > 2 {
+			t.Fatalf("%s has partners on racks %v, expected at most 2 on each of 9", node.Name, rackCounts)
+		}
+	}
+	if choiceCount > 2*18 {
+		t.Fatalf("the only node of its rack is the partner of %d nodes, expected about 18", choiceCount)
+	}
+}
+
+func TestSingleRackPairsCompatibleNodes(t *testing.T) {
+	nodes := generateNodes(4, 1)
+	nodes[1].Fingerprint, nodes[2].Kind = "other", wire.KindGateway
+	if neighborhood := SelectNeighborhood(nodes[0], nodes, 16); !slices.Equal(neighborhood.Partners, nodes[3:]) || len(neighborhood.Spares) > 0 {
+		t.Fatalf("neighborhood is %+v, expected only %s", neighborhood, nodes[3].Name)
+	}
+}
+
+func TestGatewaysCoverNodesEqually(t *testing.T) {
+	for _, size := range []struct{ nodeCount, gatewayCount int }{{0, 2}, {3, 1}, {3, 7}, {40, 6}, {2000, 100}, {1999, 37}} {
+		members := generateNodes(size.nodeCount+size.gatewayCount, 5)
+		for _, gateway := range members[size.nodeCount:] {
+			gateway.Kind = wire.KindGateway
+		}
+		coverage := map[wire.MemberID]int{}
+		for _, gateway := range members[size.nodeCount:] {
+			nodes, preferredCount := SelectPreferredNodes(gateway.ID, members)
+			for _, node := range nodes[:preferredCount] {
+				coverage[node.ID]++
+			}
+		}
+		if counts := slices.Compact(slices.Sorted(maps.Values(coverage))); len(coverage) != size.nodeCount || len(counts) > 1 {
+			t.Errorf("%+v: %d nodes are preferred by %v gateways", size, len(coverage), counts)
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package transport
+
+import (
+	"crypto/tls"
+	"maps"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+func TestUnreadBytesShowThatPeerIsSending(t *testing.T) {
+	const period = 200 * time.Millisecond
+	runWithAndWithoutTLS(t, func(t *testing.T, tlsConfig *tls.Config) {
+		receiver := startMember(t, 1, tlsConfig)
+		sender := startMember(t, 2, tlsConfig, receiver.member)
+		isSending := func() bool { return receiver.IsSending(sender.member.ID, period) }
+		if isSending() {
+			t.Fatal("IsSending is true without a connection")
+		}
+		// The last frame blocks the receiver's Handler, and so its reader.
+		frameCount := cap(receiver.frames) + 1
+		for range frameCount {
+			sender.SendFrame(receiver.member.ID, []byte("frame"))
+		}
+		defer func() { receiveValue(t, receiver.frames); receiveValue(t, receiver.frames) }()
+		waitUntil(t, "the reader is blocked", func() bool { return len(receiver.frames) == cap(receiver.frames) })
+		waitUntil(t, "a silent peer is not sending", func() bool { return !isSending() })
+		sender.SendFrame(receiver.member.ID, []byte("unread"))
+		waitUntil(t, "the unread frame counts", isSending)
+
+		waitUntil(t, "the peer is silent again", func() bool { return !isSending() })
+		sender.SendBlock(receiver.member.ID, wire.BlockHeader{}, 0)
+		sender.FlushBlocks()
+		waitUntil(t, "the block connection counts", isSending)
+	})
+}
+
+// After small segments, Linux offers less than half of the receive buffer as the
+// window. With the initial 128 KiB that is less than one loopback segment, and a
+// burst of logs then waits 200 ms for the sender's probe timer.
+func TestEveryConnectionHasLargeReceiveBuffer(t *testing.T) {
+	receiver := startMember(t, 1, nil)
+	sender := startMember(t, 2, nil, receiver.member)
+	sender.SendFrame(receiver.member.ID, []byte("frame"))
+	waitForConnections(t, int(channelCount), sender, receiver)
+	for _, member := range []*testMember{sender, receiver} {
+		member.mutex.Lock()
+		connections := slices.Collect(maps.Keys(member.connections))
+		member.mutex.Unlock()
+		for _, c := range connections {
+			raw, err := c.tcp.(*net.TCPConn).SyscallConn()
+			requireNoError(t, err)
+			var size int
+			requireNoError(t, raw.Control(func(descriptor uintptr) {
+				size, err = unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF)
+			}))
+			if err != nil || size < burstSize/2 {
+				t.Errorf("channel %d has a receive buffer of %d bytes and error %v, expected at least %d", c.kind, size, err, burstSize/2)
+			}
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package bench_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/caldera-inference/tandem/internal/operations/bench/report"
+	"github.com/caldera-inference/tandem/internal/operations/cli"
+)
+
+// TestMain lets the test binary stand in for tandem when it is started as a member.
+func TestMain(m *testing.M) {
+	if len(os.Args) == 1 || strings.HasPrefix(os.Args[1], "-") {
+		m.Run()
+	} else if cli.NewCommand().Execute() != nil {
+		os.Exit(1)
+	}
+}
+
+func executeBench(t *testing.T, arguments ...string) (stdout []byte, err error) {
+	var output bytes.Buffer
+	command := cli.NewCommand()
+	command.SetArgs(append([]string{"bench"}, arguments...))
+	command.SetOut(&output)
+	command.SetErr(t.Output())
+	err = command.ExecuteContext(t.Context())
+	return output.Bytes(), err
+}
+
+func runBench(t *testing.T, flags string, paths ...string) *report.Report {
+	t.Helper()
+	output, err := executeBench(t, append(strings.Fields(flags), paths...)...)
+	result, parseError := report.Parse(output)
+	if parseError != nil {
+		t.Fatal(err, parseError)
+	}
+	if err != nil {
+		t.Fatal(err, result.FailureSamples)
+	}
+	return result
+}
+
+const smallCluster = "--json --nodes 3 --memory 256MiB --block-size 1024 --streams 9 --warmup 0s "
+
+func TestFaultsAreMeasuredAndReportsMerge(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "report.json")
+	result := runBench(t, smallCluster+"--fault kill,pause --faults 2 --fault-interval 0s --max-pause 3s --idle-sessions 3 --replay 1 --output", path)
+	if len(result.Faults) != 2 || len(result.Replays) != 1 || result.Summary.WireOverBlockBytes < 1 {
+		t.Fatalf("faults %+v, replays %+v, summary %+v", result.Faults, result.Replays, result.Summary)
+	}
+	for _, fault := range result.Faults {
+		if fault.VictimStreams < 3 || fault.Failovers < int64(fault.VictimStreams) || fault.FullProtection <= 0 {
+			t.Errorf("fault %+v did not move the streams of the busiest node", fault)
+		}
+	}
+	if pause := result.Faults[1].Pause; pause < 100 {
+		t.Errorf("the pause of a stopped node is %v, which is too short for its detection", pause)
+	}
+	if merged := runBench(t, "merge --json", path, path); merged.TokenCount != 2*result.TokenCount {
+		t.Errorf("two merged reports of %d tokens have %d", result.TokenCount, merged.TokenCount)
+	}
+}
+
+func TestOpenAIStreamsVerify(t *testing.T) {
+	t.Parallel()
+	for _, api := range []string{"--api chat", "--api responses --turns 3"} {
+		result := runBench(t, smallCluster+"--token-rate 100 --max-tokens 10 --duration 2s "+api)
+		if result.TurnCount <= 9 {
+			t.Errorf("%s: no turn was completed", api)
+		}
+	}
+}
+
+func TestInvalidFlagsAreNamed(t *testing.T) {
+	for flags, expected := range map[string]string{
+		"--streams 0":                    "streams 0 must be",
+		"--fault Kill,reboot":            `fault "reboot" must be one of`,
+		"--api chat --model fake-random": "cannot verify the model fake-random",
+		"--dir absent":                   "no local cluster is running",
+		"--dir absent --nodes 3":         "--nodes configures a new cluster",
+		"--gateways localhost:1":         "must have the form http://",
+		"--until 1000":                   "must be in the future",
+		"--plot absent/gaps.svg":         "cannot write absent/gaps.svg",
+		"merge cluster_test.go":          "is not a report",
+	} {
+		if _, err := executeBench(t, strings.Fields(flags)...); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: error is %v, expected %q", flags, err, expected)
+		}
+	}
+}

@@ -1,0 +1,287 @@
+// Package bench generates load on a cluster, verifies every token, injects faults
+// and measures pauses and cost.
+//
+// Each session has a worker goroutine, which prepares and sends its requests and
+// sleeps while a polling loop reads and verifies the stream. The goroutine that
+// calls Run controls the phases, scrapes metrics and injects the faults.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/caldera-inference/tandem/client"
+	"github.com/caldera-inference/tandem/internal/operations/bench/poller"
+	"github.com/caldera-inference/tandem/internal/operations/bench/report"
+)
+
+const (
+	// streamsPerLoop keeps a polling loop mostly idle at 40 tokens a second.
+	streamsPerLoop = 400
+	// ballastPerStream is what a verifier allocates in about 3 s.
+	ballastPerStream     = 64 << 10
+	minBallast           = 32 << 20
+	maxBallast           = 1 << 30
+	maxConcurrentDeletes = 64
+	// interruptGrace is the time left to delete sessions after an interrupt.
+	interruptGrace   = 2 * time.Second
+	progressInterval = time.Second
+)
+
+// run holds what the workers of one Run call share.
+type run struct {
+	config   *Config
+	protocol protocol
+	gateways []*gateway
+	poller   *poller.Poller
+	recorder *recorder
+	// abort ends the run early.
+	abort context.CancelCauseFunc
+	// cleanupContext ends interruptGrace after the run's context.
+	cleanupContext context.Context
+
+	startLimiter *rate.Limiter
+	// setupSlots leaves a processor free for each polling loop.
+	setupSlots  chan struct{}
+	deleteSlots chan struct{}
+	// startedCount is the number of workers that have finished the ramp.
+	startedCount atomic.Int64
+	lastRefusal  atomic.Pointer[client.Error]
+
+	// The remaining fields belong to the goroutine that calls Run.
+	workers      sync.WaitGroup
+	workerCount  int
+	monitor      *monitor
+	phase        string
+	startedAt    time.Time
+	lastProgress time.Time
+}
+
+// Run executes the load that config describes. An error means that no load was
+// sent; later problems, and the end of ctx, are failures in the report.
+func Run(ctx context.Context, config Config) (*report.Report, error) {
+	if err := config.resolveTarget(); err != nil {
+		return nil, err
+	}
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: config.GatewayTLS, MaxIdleConnsPerHost: maxConcurrentDeletes}}
+	defer httpClient.CloseIdleConnections()
+	gateways, err := connectGateways(ctx, &config, httpClient)
+	if err != nil {
+		return nil, err
+	}
+	monitor, err := startMonitor(ctx, &config)
+	if err != nil {
+		return nil, err
+	}
+	defer monitor.httpClient.CloseIdleConnections()
+
+	processorCount := runtime.GOMAXPROCS(0)
+	loopCount := min(1+config.StreamCount/streamsPerLoop, max(processorCount-1, 1))
+	r := &run{
+		config:       &config,
+		protocol:     protocols[config.API],
+		gateways:     gateways,
+		recorder:     newRecorder(config.TokenRate),
+		startLimiter: rate.NewLimiter(rate.Limit(config.StartRate), 1),
+		setupSlots:   make(chan struct{}, max((processorCount-loopCount)/2, 1)),
+		deleteSlots:  make(chan struct{}, maxConcurrentDeletes),
+		monitor:      monitor,
+		startedAt:    time.Now(),
+	}
+	if r.poller, err = poller.New(loopCount, r.recorder.recordPoll); err != nil {
+		return nil, err
+	}
+	// Every garbage collection scans each worker's stack. An untouched allocation makes
+	// collections rare; unlike a larger GOGC, its cost does not grow with the contexts.
+	defer runtime.KeepAlive(make([]byte, min(max(config.StreamCount*ballastPerStream, minBallast), maxBallast)))
+	r.executeRun(ctx)
+	r.poller.Close()
+	return r.finishReport(), nil
+}
+
+// resolveTarget validates c and fills in the URLs of a local cluster.
+func (c *Config) resolveTarget() error {
+	if err := c.Validate(); err != nil {
+		return err
+	}
+	if len(c.APIKeys) == 0 {
+		c.APIKeys = []string{""}
+	}
+	if c.Cluster == nil {
+		if len(c.FaultKinds) > 0 || len(c.GatewayURLs) == 0 {
+			return errors.New("without a local cluster, --gateways is required and --fault is not available")
+		}
+		return nil
+	}
+	c.GatewayURLs, c.AdminURLs = nil, nil
+	for _, member := range c.Cluster.Gateways {
+		c.GatewayURLs = append(c.GatewayURLs, member.URL)
+	}
+	return nil
+}
+
+// executeRun returns once all workers have deleted their sessions.
+func (r *run) executeRun(ctx context.Context) {
+	ctx, r.abort = context.WithCancelCause(ctx)
+	defer r.abort(nil)
+	var endCleanup context.CancelFunc
+	r.cleanupContext, endCleanup = context.WithCancel(context.WithoutCancel(ctx))
+	defer endCleanup()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(interruptGrace, endCleanup) })()
+
+	load, endLoad := context.WithCancel(ctx)
+	err := r.runPhases(ctx, load)
+	endLoad()
+	r.workers.Wait()
+	if err == nil {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		r.recorder.recordFailure(failureIncompleteRun, err)
+	}
+}
+
+func (r *run) runPhases(ctx, load context.Context) error {
+	startWorkers := func(count int, work func(w *worker, ctx, load context.Context)) {
+		for index := range count {
+			w := &worker{run: r, index: index, random: rand.New(rand.NewPCG(r.config.Seed, uint64(r.workerCount)))}
+			w.markStarted = sync.OnceFunc(func() { r.startedCount.Add(1) })
+			r.workerCount++
+			r.workers.Go(func() { work(w, ctx, load) })
+		}
+	}
+	r.phase = "ramp"
+	startWorkers(r.config.IdleCount, (*worker).runIdle)
+	if err := r.waitForRamp(ctx); err != nil {
+		return err
+	}
+	startWorkers(r.config.StreamCount, (*worker).runStreams)
+	if err := r.waitForRamp(ctx); err != nil {
+		return err
+	}
+
+	r.phase = "warm-up"
+	start := r.config.StartAt
+	if start.IsZero() {
+		start = time.Now().Add(r.config.Warmup)
+	} else if delay := time.Since(start); delay > 0 {
+		fmt.Fprintf(r.config.Progress, "the ramp ended %v after start-at\n", delay.Round(time.Millisecond))
+	}
+	if err := r.waitForTime(ctx, start); err != nil {
+		return err
+	}
+	startWorkers(r.config.FloodCount, (*worker).runFlood)
+	return r.runMeasurement(ctx)
+}
+
+// waitForRamp waits until every worker has received a token.
+func (r *run) waitForRamp(ctx context.Context) error {
+	for {
+		count := r.startedCount.Load()
+		if count == int64(r.workerCount) {
+			return nil
+		}
+		err := r.waitUntil(ctx, progressInterval/4, func() bool { return r.startedCount.Load() > count })
+		if refusal := r.lastRefusal.Load(); err != nil && refusal != nil {
+			err = fmt.Errorf("%w; the last refusal was %w (--allow-refusals measures an overloaded cluster)", err, refusal)
+		}
+		if err != nil {
+			return fmt.Errorf("%d of %d sessions started: %w", count, r.workerCount, err)
+		}
+	}
+}
+
+func (r *run) runMeasurement(ctx context.Context) error {
+	r.phase = "measuring"
+	r.monitor.scrapeMembers(ctx, r.monitor.members)
+	r.monitor.resetTotals()
+	r.recorder.beginMeasurement()
+	cpuAtStart := getCPUTime()
+	defer func() {
+		r.monitor.scrapeMembers(r.cleanupContext, r.monitor.members)
+		r.recorder.endMeasurement()
+		r.recorder.updateReport(func(result *report.Report, _ *report.Second) {
+			result.GeneratorCPUSeconds = (getCPUTime() - cpuAtStart).Seconds()
+			r.monitor.copyTotals(result)
+		})
+	}()
+	end := r.config.Until
+	if end.IsZero() {
+		end = time.Now().Add(r.config.Duration)
+	}
+	if len(r.config.FaultKinds) > 0 {
+		return r.injectFaults(ctx, end)
+	}
+	return r.waitForTime(ctx, end)
+}
+
+func (r *run) finishReport() *report.Report {
+	result := r.recorder.report
+	result.Workload, result.GeneratorCount = r.config.describeWorkload(), 1
+	if result.Failures[string(failureWrongOutput)] > 0 && len(r.monitor.members) == 0 {
+		fmt.Fprintf(r.config.Progress, "Tokens were verified with --block-size %d, which must equal that of the nodes.\n", r.config.BlockSize)
+	}
+	result.Summarize()
+	if pause := result.Summary.LongestPause; r.config.MaxPause > 0 && pause > report.ToMilliseconds(r.config.MaxPause) {
+		r.recorder.recordFailure(failureLongPause, fmt.Errorf("a pause of %v exceeds max-pause %v", pause, r.config.MaxPause))
+		result.Summarize()
+	}
+	return result
+}
+
+// waitForTime observes the cluster until deadline.
+func (r *run) waitForTime(ctx context.Context, deadline time.Time) error {
+	for sleep(ctx, min(time.Until(deadline), progressInterval)) && time.Now().Before(deadline) {
+		r.observeCluster(ctx)
+	}
+	return context.Cause(ctx)
+}
+
+// waitUntil observes the cluster every interval until isDone, for at most
+// Config.WaitTimeout. It lengthens the interval for a large cluster.
+func (r *run) waitUntil(ctx context.Context, interval time.Duration, isDone func() bool) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, r.config.WaitTimeout, fmt.Errorf("wait-timeout %v expired", r.config.WaitTimeout))
+	defer cancel()
+	for sleep(ctx, max(interval, time.Duration(len(r.monitor.members))*minScrapeSpacing)) {
+		if r.observeCluster(ctx); isDone() {
+			return nil
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// observeCluster scrapes the members and prints the progress if it is due.
+func (r *run) observeCluster(ctx context.Context) {
+	r.monitor.scrapeMembers(ctx, r.monitor.listDue())
+	repairingCount := int(r.monitor.sumGauge(metricRepairing))
+	r.recorder.recordGauges(repairingCount, int64(r.monitor.sumGauge(metricResidentBytes)-r.monitor.sumGauge(metricHeldBytes)))
+	if time.Since(r.lastProgress) < progressInterval {
+		return
+	}
+	r.lastProgress = time.Now()
+	description := r.recorder.describeProgress()
+	if repairingCount > 0 {
+		description += fmt.Sprintf(", %d repairing", repairingCount)
+	}
+	r.printProgress(r.phase, description)
+}
+
+func (r *run) printProgress(label, description string) {
+	fmt.Fprintf(r.config.Progress, "%5.0f s  %s: %s\n", time.Since(r.startedAt).Seconds(), label, description)
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

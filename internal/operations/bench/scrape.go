@@ -1,0 +1,112 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"github.com/caldera-inference/tandem/internal/operations/bench/report"
+)
+
+// The metrics that the report is computed from.
+const (
+	metricStartTime       = "process_start_time_seconds"
+	metricCPUSeconds      = "process_cpu_seconds_total"
+	metricResidentBytes   = "process_resident_memory_bytes"
+	metricOpenFiles       = "process_open_fds"
+	metricGatewayStreams  = "tandem_gateway_streams"
+	metricGenerating      = "tandem_node_sessions_generating"
+	metricRepairing       = "tandem_node_sessions_repairing"
+	metricRepairBacklog   = "tandem_node_repair_backlog_bytes"
+	metricSealed          = "tandem_node_sessions_sealed"
+	metricPeerFailovers   = "tandem_node_peer_failovers_total"
+	metricHeldBytes       = "tandem_node_held_bytes"
+	metricSentBytes       = "tandem_node_replication_sent_bytes_total"
+	metricReceivedBytes   = "tandem_node_replication_received_bytes_total"
+	metricSentBlocks      = "tandem_node_blocks_sent_total"
+	metricRebuiltBlocks   = "tandem_node_blocks_rebuilt_total"
+	metricBlockSize       = "tandem_node_block_size_bytes"
+	metricTokenRate       = "tandem_node_token_rate"
+	metricProtectionDelay = "tandem_node_protection_delay_seconds"
+	metricLinkCapacity    = "tandem_node_link_capacity_bytes_per_second"
+)
+
+const (
+	scrapeTimeout  = 2 * time.Second
+	maxMetricsSize = 16 << 20
+)
+
+// sample is one scrape of a member.
+type sample struct {
+	// time is the middle of the request, which took latency.
+	time    time.Time
+	latency time.Duration
+	// values holds each counter and gauge, summed over its labels.
+	values          map[string]float64
+	failoversByPeer map[string]int64
+	protectionDelay report.Buckets
+}
+
+func fetchSample(ctx context.Context, httpClient *http.Client, adminURL string) (sample, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(adminURL, "/")+"/metrics", nil)
+	if err != nil {
+		return sample{}, err
+	}
+	start := time.Now()
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return sample{}, err
+	}
+	defer response.Body.Close()
+	latency := time.Since(start)
+	if response.StatusCode != http.StatusOK {
+		return sample{}, fmt.Errorf("GET %s: %s", request.URL, response.Status)
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(http.MaxBytesReader(nil, response.Body, maxMetricsSize))
+	if err != nil {
+		return sample{}, fmt.Errorf("GET %s: %w", request.URL, err)
+	}
+	s := sample{time: start.Add(latency / 2), latency: latency, values: map[string]float64{}, failoversByPeer: map[string]int64{}}
+	for name, family := range families {
+		for _, metric := range family.GetMetric() {
+			s.values[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+		}
+	}
+	for _, metric := range families[metricPeerFailovers].GetMetric() {
+		for _, label := range metric.GetLabel() {
+			if label.GetName() == "peer" {
+				s.failoversByPeer[label.GetValue()] += int64(metric.GetCounter().GetValue())
+			}
+		}
+	}
+	s.protectionDelay = report.Buckets{}
+	for _, metric := range families[metricProtectionDelay].GetMetric() {
+		for _, bucket := range metric.GetHistogram().GetBucket() {
+			bound := min(math.Round(bucket.GetUpperBound()*1e6), report.Unbounded)
+			s.protectionDelay[int64(bound)] = int64(bucket.GetCumulativeCount())
+		}
+	}
+	return s, nil
+}
+
+func (s *sample) detectRole() string {
+	if _, isNode := s.values[metricBlockSize]; isNode {
+		return report.RoleNode
+	}
+	if _, isGateway := s.values[metricGatewayStreams]; isGateway {
+		return report.RoleGateway
+	}
+	return report.RoleCoordinator
+}
+
+// countStreams returns the streams that a node generates or a gateway serves.
+func (s *sample) countStreams() float64 {
+	return s.values[metricGenerating] + s.values[metricGatewayStreams]
+}

@@ -1,0 +1,164 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/caldera-inference/tandem/internal/member/certs"
+	"github.com/caldera-inference/tandem/internal/operations/bench"
+	"github.com/caldera-inference/tandem/internal/operations/bench/report"
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
+)
+
+func newBenchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Generate load, verify every token, and measure pauses and cost",
+		Long: `Generate load on a cluster that runs the fake engine, verify every token, and
+measure pauses and cost.
+
+The target is the gateways given by URL, the running local cluster in --dir, or else
+a temporary cluster started with the flags of "tandem cluster". The exit code is 1
+after a wrong byte, a lost session or a broken connection.`,
+		Example: `  tandem bench
+  tandem bench --nodes 8 --streams 1200 --fault kill,pause --faults 40 --plot gaps.svg
+  tandem bench --dir .tandem --workload agent --duration 5m
+  tandem bench --gateways https://gateway.example:8080 --api-key KEY --ca ca.pem --json`,
+		Args: cobra.NoArgs,
+	}
+	set := command.Flags()
+	set.SortFlags = false
+	config, output, target := addLoadFlags(set), addReportFlags(set), addBenchTargetFlags(set)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := completeLoadConfig(config, set); err != nil {
+			return err
+		}
+		if err := output.checkPaths(); err != nil {
+			return err
+		}
+		config.Progress = command.ErrOrStderr()
+		ctx, stop := notifyOnTermination(command.Context())
+		defer stop()
+		result, err := target.runLoad(ctx, *config)
+		if err != nil {
+			return err
+		}
+		return output.writeReport(result, command.OutOrStdout())
+	}
+	command.AddCommand(newBenchMergeCommand())
+	return command
+}
+
+// benchTarget holds the flags that select or start the cluster under load.
+type benchTarget struct {
+	directory    string
+	gateways     countOrURLs
+	adminURLs    []string
+	apiKeys      []string
+	caPath       string
+	tlsDirectory string
+	clusterFlags *pflag.FlagSet
+	cluster      *clusterSettings
+}
+
+func addBenchTargetFlags(set *pflag.FlagSet) *benchTarget {
+	t := &benchTarget{clusterFlags: pflag.NewFlagSet("cluster", pflag.ContinueOnError)}
+	set.StringVar(&t.directory, "dir", "", "`directory` of a running local cluster")
+	set.StringSliceVar(&t.adminURLs, "admin-urls", nil, "admin `URLs` of the members whose metrics are reported, with gateways given by URL")
+	set.StringSliceVar(&t.apiKeys, "api-key", nil, "API `keys` to send, one for each tenant")
+	set.StringVar(&t.caPath, "ca", "", "PEM `file` with the certificate authority of HTTPS gateways")
+	set.StringVar(&t.tlsDirectory, "tls-dir", "", "certificate `directory` of the cluster, for HTTPS admin URLs")
+	t.clusterFlags.SortFlags = false
+	t.cluster = addClusterFlags(t.clusterFlags)
+	gateways := t.clusterFlags.Lookup("gateways")
+	t.gateways.Value, gateways.Value = gateways.Value, &t.gateways
+	gateways.Usage = "`URLs` of a running cluster's gateways, or the number of gateways to start"
+	set.AddFlagSet(t.clusterFlags)
+	return t
+}
+
+func (t *benchTarget) runLoad(ctx context.Context, config bench.Config) (*report.Report, error) {
+	if err := t.validate(); err != nil {
+		return nil, err
+	}
+	config.GatewayURLs, config.AdminURLs, config.APIKeys = t.gateways.urls, trimValues(t.adminURLs), trimValues(t.apiKeys)
+	identity, err := certs.LoadIdentity(t.tlsDirectory, slog.Default())
+	if err != nil {
+		return nil, err
+	}
+	config.AdminTLS = identity.NewClientConfig()
+	if t.caPath != "" {
+		if config.GatewayTLS, err = loadAuthority(t.caPath); err != nil {
+			return nil, err
+		}
+	}
+	if t.directory != "" {
+		if config.Cluster, err = cluster.Load(t.directory); err != nil {
+			return nil, err
+		}
+	} else if len(config.GatewayURLs) == 0 {
+		return t.runOnNewCluster(ctx, config)
+	}
+	return bench.Run(ctx, config)
+}
+
+// validate rejects flags that would silently have no effect.
+func (t *benchTarget) validate() error {
+	hasURLs := len(t.gateways.urls) > 0
+	var problems []error
+	if len(t.adminURLs) > 0 && !hasURLs {
+		problems = append(problems, errors.New("--admin-urls requires --gateways with URLs"))
+	}
+	t.clusterFlags.VisitAll(func(flag *pflag.Flag) {
+		isUsed := flag.Name == "max-context-tokens" ||
+			t.directory == "" && (!hasURLs || slices.Contains([]string{"gateways", "block-size", "token-rate"}, flag.Name))
+		if flag.Changed && !isUsed {
+			problems = append(problems, fmt.Errorf("--%s configures a new cluster, but the target is a running one", flag.Name))
+		}
+	})
+	return errors.Join(problems...)
+}
+
+func (t *benchTarget) runOnNewCluster(ctx context.Context, config bench.Config) (result *report.Report, err error) {
+	options, err := t.cluster.buildOptions()
+	if err != nil {
+		return nil, err
+	}
+	if options.Directory, err = os.MkdirTemp("", "tandem-bench-"); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if result != nil && !result.Summary.Passed && ctx.Err() == nil {
+			fmt.Fprintln(config.Progress, "The members' logs are in", options.Directory)
+		} else {
+			os.RemoveAll(options.Directory)
+		}
+	}()
+	if config.Cluster, err = cluster.Start(ctx, options); err != nil {
+		return nil, err
+	}
+	defer config.Cluster.Stop()
+	fmt.Fprintln(config.Progress, "Started a cluster in", options.Directory)
+	return bench.Run(ctx, config)
+}
+
+func loadAuthority(path string) (*tls.Config, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("%s contains no PEM certificate", path)
+	}
+	return &tls.Config{RootCAs: authorities}, nil
+}

@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/caldera-inference/tandem/internal/directory/coordinator"
+	"github.com/caldera-inference/tandem/internal/member/certs"
+	"github.com/caldera-inference/tandem/internal/operations/cli/daemon"
+	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
+)
+
+func newCoordinatorCommand() *cobra.Command {
+	var options daemon.ProcessOptions
+	var config coordinator.Config
+	command := &cobra.Command{
+		Use:   "coordinator",
+		Short: "Run one member of the directory, an embedded etcd",
+		Long: `Run one member of the directory, an embedded etcd. Use three, on different racks,
+or one for development.
+
+A new cluster starts once all its members run. To replace a member, start one
+with the same --name and an empty --data-dir while the others have a quorum.`,
+		Example: `  tandem coordinator --data-dir data
+
+  tandem coordinator --name a --data-dir /var/lib/tandem --tls-dir /etc/tandem/tls \
+    --listen 10.0.0.1:2379 --peer-listen 10.0.0.1:2380 \
+    --initial-cluster a=10.0.0.1:2380,b=10.0.0.2:2380,c=10.0.0.3:2380`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			tuneCoordinatorRuntime(&options)
+			// etcd registers its metrics globally.
+			process, err := daemon.OpenProcess(&options, prometheus.DefaultGatherer)
+			if err != nil {
+				return err
+			}
+			defer process.Close()
+			config.TLSDirectory, config.Logger = options.TLSDirectory, process.Logger.With("member", config.Name)
+			service, err := coordinator.New(config)
+			if err != nil {
+				return err
+			}
+			config.Logger.Info("starting", "kind", "coordinator", "admin_address", process.Admin.Addr().String())
+			return process.Run(command.Context(), service)
+		},
+	}
+	addCoordinatorFlags(command.Flags(), &config)
+	options.AddFlags(command.Flags())
+	command.AddCommand(newSnapshotCommand(), newRestoreCommand())
+	return command
+}
+
+// coordinatorGCPercent replaces the default GOGC of 100. Each collection visits
+// etcd's index of all keys and the goroutines of every member's connection.
+const coordinatorGCPercent = 400
+
+// tuneCoordinatorRuntime favors the latency of a failover burst over idle cost:
+// the burst ends before a GOMAXPROCS that follows the load has grown.
+func tuneCoordinatorRuntime(options *daemon.ProcessOptions) {
+	options.MaxProcs = cmp.Or(options.MaxProcs, uint16(runtime.GOMAXPROCS(0)))
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(coordinatorGCPercent)
+	}
+}
+
+func addCoordinatorFlags(set *pflag.FlagSet, config *coordinator.Config) {
+	set.SortFlags = false
+	set.StringVar(&config.Name, "name", "coordinator", "this member's name in --initial-cluster")
+	set.StringVar(&config.DataDirectory, "data-dir", "", "`directory` for etcd's data (required)")
+	set.StringVar(&config.Listen, "listen", "127.0.0.1:2379", "`address` for nodes and gateways")
+	set.StringVar(&config.Advertise, "advertise", "", "`address` or host that others dial for --listen (default: the same)")
+	set.StringVar(&config.PeerListen, "peer-listen", "127.0.0.1:"+coordinator.DefaultPeerPort, "`address` for the other coordinators")
+	set.StringVar(&config.PeerAdvertise, "peer-advertise", "", "`address` or host that others dial for --peer-listen (default: the same)")
+	set.StringSliceVar(&config.InitialCluster, "initial-cluster", nil, "`NAME=PEER_ADDRESS,...` of all coordinators (default: only this one)")
+}
+
+func newSnapshotCommand() *cobra.Command {
+	var endpoints flags.Endpoints
+	var tlsDirectory string
+	command := &cobra.Command{
+		Use:   "snapshot FILE",
+		Short: "Save the running directory to a file",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			identity, err := certs.LoadIdentity(tlsDirectory, slog.Default())
+			if err != nil {
+				return err
+			}
+			if err := coordinator.SaveSnapshot(command.Context(), endpoints, identity, arguments[0]); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Saved %s.\n", arguments[0])
+			return nil
+		},
+	}
+	flags.AddEndpoints(command.Flags(), &endpoints)
+	flags.AddTLSDirectory(command.Flags(), &tlsDirectory)
+	return command
+}
+
+func newRestoreCommand() *cobra.Command {
+	var options daemon.ProcessOptions
+	var config coordinator.Config
+	command := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Create a coordinator's data directory from a snapshot",
+		Long: `Create a coordinator's data directory from a snapshot.
+
+Stop all coordinators and empty their data directories. Run this command for each,
+with the same FILE and that coordinator's usual flags, then start them again.
+Every session from before the restore ends with an error.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			config.TLSDirectory = options.TLSDirectory
+			if err := coordinator.RestoreSnapshot(config, arguments[0]); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Restored %s to %s.\n", arguments[0], config.DataDirectory)
+			return nil
+		},
+	}
+	addCoordinatorFlags(command.Flags(), &config)
+	options.AddFlags(command.Flags())
+	return command
+}

@@ -1,0 +1,158 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net"
+	"regexp"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/spf13/pflag"
+
+	"github.com/caldera-inference/tandem/internal/directory"
+	"github.com/caldera-inference/tandem/internal/member/address"
+	"github.com/caldera-inference/tandem/internal/member/certs"
+	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/operations/admin"
+	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const maxLabelSize = 253
+
+var labelPattern = regexp.MustCompile(`^[^\pC\pZ]+$`)
+
+// MemberOptions holds the flags of every node and gateway.
+type MemberOptions struct {
+	ProcessOptions
+	Name         string
+	Listen       string
+	Advertise    string
+	Endpoints    flags.Endpoints
+	IdleTimeout  time.Duration
+	DrainTimeout time.Duration
+}
+
+// AddFlags binds o to set. The current DrainTimeout becomes that flag's default.
+func (o *MemberOptions) AddFlags(set *pflag.FlagSet) {
+	set.StringVar(&o.Name, "name", "", "unique name; replaces an earlier member of that name (default: the advertised address)")
+	set.StringVar(&o.Listen, "listen", anyLoopbackPort, "`address` for connections from other members")
+	set.StringVar(&o.Advertise, "advertise", "", "`address` or host that other members dial (default: the listen address)")
+	o.Endpoints = flags.Endpoints{"127.0.0.1:2379"}
+	flags.AddEndpoints(set, &o.Endpoints)
+	o.ProcessOptions.AddFlags(set)
+	set.DurationVar(&o.IdleTimeout, "idle-timeout", session.NewDefaultConfig().IdleTimeout, "time for which an idle or failed session is kept")
+	set.DurationVar(&o.DrainTimeout, "drain-timeout", o.DrainTimeout, "longest time between the start of a drain and the exit")
+}
+
+// Member holds the resources of every node and gateway.
+type Member struct {
+	*Process
+	Registry *prometheus.Registry
+	Self     wire.Member
+	// Listener accepts plain TCP connections from other members.
+	Listener  net.Listener
+	Directory *directory.Client
+}
+
+// OpenMember binds the listeners and opens the directory, which need not be up.
+// The caller must call Close.
+func OpenMember(kind wire.MemberKind, options *MemberOptions) (*Member, error) {
+	if options.IdleTimeout <= 0 {
+		return nil, fmt.Errorf("idle-timeout %v must be positive", options.IdleTimeout)
+	}
+	if options.DrainTimeout <= 0 {
+		return nil, fmt.Errorf("drain-timeout %v must be positive", options.DrainTimeout)
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	process, err := OpenProcess(&options.ProcessOptions, registry)
+	if err != nil {
+		return nil, err
+	}
+	m := &Member{Process: process, Registry: registry, Self: wire.Member{ID: wire.MemberID(1 + rand.Uint64N(math.MaxUint64)), Kind: kind}}
+	if err := m.open(options); err != nil {
+		m.Close()
+		return nil, err
+	}
+	return m, nil
+}
+
+func (m *Member) open(options *MemberOptions) error {
+	listenAddress, err := m.ParseAddress("listen", options.Listen)
+	if err != nil {
+		return err
+	}
+	if m.Listener, err = address.Listen(listenAddress); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	advertised := cmp.Or(options.Advertise, address.GetHost(listenAddress), "0.0.0.0")
+	if m.Self.Address, err = address.Normalize(advertised, fmt.Sprint(m.Listener.Addr().(*net.TCPAddr).Port)); err != nil {
+		return fmt.Errorf("--advertise: %w", err)
+	}
+	if address.IsUnspecified(m.Self.Address) {
+		return fmt.Errorf("other members cannot dial %s; set --advertise to this machine's address", m.Self.Address)
+	}
+	if err := flags.CheckEncryption("advertise", m.Self.Address, m.Identity); err != nil {
+		return err
+	}
+	m.Self.AdminURL = m.Admin.FormatURL(address.GetHost(m.Self.Address))
+	m.Self.Name = cmp.Or(options.Name, m.Self.Address)
+	if err := CheckLabel("name", m.Self.Name); err != nil {
+		return err
+	}
+	m.Logger = m.Logger.With("member", m.Self.Name)
+	if address.IsLoopback(m.Self.Address) && !address.IsLoopback(options.Endpoints[0]) && m.Identity != nil {
+		m.Logger.Warn("etcd is remote, but members on other machines cannot dial this member; set --listen", "address", m.Self.Address)
+	}
+	m.Directory, err = OpenDirectory(m.Identity, directory.Config{Endpoints: options.Endpoints, FailedRecordTTL: options.IdleTimeout, Logger: m.Logger})
+	return err
+}
+
+// OpenDirectory opens the directory with the TLS settings of identity. If identity
+// is nil, it accepts only endpoints on loopback.
+func OpenDirectory(identity *certs.Identity, config directory.Config) (*directory.Client, error) {
+	for _, endpoint := range config.Endpoints {
+		if err := flags.CheckEncryption("etcd-endpoints", endpoint, identity); err != nil {
+			return nil, err
+		}
+	}
+	config.TLS = identity.NewClientConfig()
+	return directory.Open(config)
+}
+
+// CheckLabel returns an error that names flagName unless value can be the name of
+// a member or rack.
+func CheckLabel(flagName, value string) error {
+	if len(value) > maxLabelSize || !labelPattern.MatchString(value) {
+		return fmt.Errorf("%s %q must have 1 to %d bytes, without spaces or control characters", flagName, value, maxLabelSize)
+	}
+	return nil
+}
+
+// Run is like Process.Run, and also serves POST /v1/drain, whose progress comes
+// from describeRemaining.
+func (m *Member) Run(ctx context.Context, service Service, describeRemaining func() string) error {
+	drainHandler := admin.NewDrainHandler(m.Self.ID, service.Drain, describeRemaining)
+	m.Admin.Handle("POST /v1/drain", drainHandler)
+	m.Logger.Info("starting", "kind", m.Self.Kind, "address", m.Self.Address, "admin_url", m.Self.AdminURL)
+	err := m.Process.Run(ctx, service)
+	drainHandler.Finish(err)
+	return err
+}
+
+// Close releases all resources.
+func (m *Member) Close() {
+	if m.Listener != nil {
+		m.Listener.Close()
+	}
+	if m.Directory != nil {
+		m.Directory.Close()
+	}
+	m.Process.Close()
+}

@@ -1,0 +1,82 @@
+package flags
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/caldera-inference/tandem/internal/member/address"
+	"github.com/caldera-inference/tandem/internal/member/certs"
+)
+
+const defaultEtcdPort = "2379"
+
+// Endpoints is a flag value: a list of etcd addresses, each as host:port.
+type Endpoints []string
+
+// AddEndpoints adds --etcd-endpoints, whose default is the current value of endpoints.
+func AddEndpoints(set *pflag.FlagSet, endpoints *Endpoints) {
+	set.Var(endpoints, "etcd-endpoints", "comma-separated client addresses of the coordinators, or of an existing etcd")
+}
+
+// Set implements pflag.Value. It replaces the list.
+func (e *Endpoints) Set(text string) error {
+	endpoints := strings.Fields(strings.ReplaceAll(text, ",", " "))
+	if len(endpoints) == 0 {
+		return errors.New("expected at least one HOST:PORT")
+	}
+	for index, endpoint := range endpoints {
+		var err error
+		if endpoints[index], err = address.Normalize(endpoint, defaultEtcdPort); err != nil {
+			return err
+		}
+	}
+	*e = endpoints
+	return nil
+}
+
+func (e *Endpoints) String() string { return strings.Join(*e, ",") }
+
+// Type implements pflag.Value.
+func (*Endpoints) Type() string { return "addresses" }
+
+// AddTLSDirectory adds --tls-dir.
+func AddTLSDirectory(set *pflag.FlagSet, directory *string) {
+	set.StringVar(directory, "tls-dir", "", "`directory` from 'tandem certs'; enables mutual TLS, which any address but loopback requires")
+}
+
+// CheckEncryption returns an error that names flagName if hostPort is not on
+// loopback and identity is nil.
+func CheckEncryption(flagName, hostPort string, identity *certs.Identity) error {
+	if identity == nil && !address.IsLoopback(hostPort) {
+		return fmt.Errorf("--%s %s is not a loopback address, so --tls-dir is required; 'tandem certs' creates the certificates", flagName, hostPort)
+	}
+	return nil
+}
+
+// AddLogLevel adds --log-level.
+func AddLogLevel(set *pflag.FlagSet, level *slog.Level) {
+	set.TextVar(level, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+}
+
+// Path is a flag value: a file's path, made absolute so that it stays valid in the
+// command of a local cluster's member.
+type Path string
+
+// Set implements pflag.Value. An empty text clears the path.
+func (p *Path) Set(text string) (err error) {
+	if text != "" {
+		text, err = filepath.Abs(text)
+	}
+	*p = Path(text)
+	return err
+}
+
+func (p *Path) String() string { return string(*p) }
+
+// Type implements pflag.Value.
+func (*Path) Type() string { return "file" }

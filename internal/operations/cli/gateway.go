@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"github.com/caldera-inference/tandem/internal/gateway"
+	"github.com/caldera-inference/tandem/internal/member/address"
+	"github.com/caldera-inference/tandem/internal/member/certs"
+	"github.com/caldera-inference/tandem/internal/operations/admin"
+	"github.com/caldera-inference/tandem/internal/operations/cli/daemon"
+	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
+	"github.com/caldera-inference/tandem/internal/operations/dashboard"
+	"github.com/caldera-inference/tandem/internal/operations/overview"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+type gatewayOptions struct {
+	daemon.MemberOptions
+	httpListen       string
+	apiKeys          flags.Path
+	httpsCertificate flags.Path
+	httpsKey         flags.Path
+}
+
+func newGatewayCommand() *cobra.Command {
+	var options gatewayOptions
+	options.DrainTimeout = gateway.DefaultDrainTimeout
+	command := &cobra.Command{
+		Use:   "gateway",
+		Short: "Run a gateway, which serves the HTTP API",
+		Long: `Run a gateway, which serves the session API and the OpenAI-compatible API.
+
+SIGTERM drains it: it fails readiness, lets its streams finish, and after
+--drain-timeout tells the remaining clients to resume on another gateway.`,
+		Example: `  tandem gateway
+
+  tandem gateway --listen 10.0.0.8:7000 --tls-dir tls --etcd-endpoints 10.0.0.1,10.0.1.1,10.0.2.1 \
+    --http-listen :8443 --api-keys keys.txt --https-cert tls/https.pem --https-key tls/https-key.pem`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runGateway(command.Context(), &options) },
+	}
+	set := command.Flags()
+	set.SortFlags = false
+	set.StringVar(&options.httpListen, "http-listen", "127.0.0.1:8080", "`address` for clients")
+	set.Var(&options.apiKeys, "api-keys", "file with a KEY TENANT pair on each line; required unless clients connect on loopback")
+	set.Var(&options.httpsCertificate, "https-cert", "PEM certificate chain; with --https-key, clients are served over HTTPS")
+	set.Var(&options.httpsKey, "https-key", "PEM private key of --https-cert")
+	options.AddFlags(set)
+	return command
+}
+
+func runGateway(ctx context.Context, options *gatewayOptions) error {
+	httpListener, err := listenForClients(options)
+	if err != nil {
+		return err
+	}
+	defer httpListener.Close()
+	member, err := daemon.OpenMember(wire.KindGateway, &options.MemberOptions)
+	if err != nil {
+		return err
+	}
+	defer member.Close()
+
+	config := gateway.Config{
+		Self:         member.Self,
+		Directory:    member.Directory,
+		Listener:     member.Listener,
+		ServerTLS:    member.Identity.NewServerConfig(),
+		ClientTLS:    member.Identity.NewClientConfig(),
+		HTTPListener: httpListener,
+		APIKeysPath:  string(options.apiKeys),
+		DrainTimeout: options.DrainTimeout,
+		Logger:       member.Logger,
+		Registerer:   member.Registry,
+	}
+	if options.httpsKey != "" {
+		if config.HTTPS, err = certs.LoadHTTPSConfig(string(options.httpsCertificate), string(options.httpsKey), member.Logger); err != nil {
+			return err
+		}
+	} else if !address.IsLoopback(httpListener.Addr().String()) {
+		member.Logger.Warn("API keys and prompts arrive unencrypted; set --https-cert unless a proxy terminates TLS")
+	}
+	service, err := gateway.New(config)
+	if err != nil {
+		return err
+	}
+	member.Admin.HandleJSON("GET /v1/gateway", func() any {
+		return map[string]any{"member": member.Self, "stats": service.GetStats()}
+	})
+	member.Admin.HandleJSON("GET "+overview.ReportPath, func() any {
+		stats := service.GetStats()
+		return overview.Report{ID: member.Self.ID, State: overview.GetState(service.IsReady(), stats.Draining), Load: overview.Load{Streams: stats.Streams}}
+	})
+	dashboard.Mount(member.Admin, member.Directory, admin.NewClient(member.Identity).WithKeepAlive())
+	member.Logger.Info("listening for clients", "address", httpListener.Addr().String(), "https", config.HTTPS != nil)
+	return member.Run(ctx, service, func() string { return fmt.Sprintf("%d open streams", service.GetStats().Streams) })
+}
+
+func listenForClients(options *gatewayOptions) (net.Listener, error) {
+	hostPort, err := address.Normalize(options.httpListen, "")
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("--http-listen: %w", err)
+	case options.apiKeys == "" && !address.IsLoopback(hostPort):
+		return nil, fmt.Errorf("--http-listen %s is not a loopback address, so --api-keys is required", hostPort)
+	case (options.httpsCertificate == "") != (options.httpsKey == ""):
+		return nil, errors.New("--https-cert and --https-key must be set together")
+	}
+	listener, err := address.Listen(hostPort)
+	if err != nil {
+		return nil, fmt.Errorf("--http-listen: %w", err)
+	}
+	return listener, nil
+}

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	"github.com/docker/go-units"
+
+	"github.com/caldera-inference/tandem/internal/operations/overview"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const maxPrintedEventCount = 10
+
+// printStatus prints a result of collectStatus as tables.
+func printStatus(output io.Writer, status any) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	switch status := status.(type) {
+	case *overview.Snapshot:
+		printClusterStatus(table, status)
+		printEventsAndWarnings(table, status.Events, status.Warnings)
+	case *overview.MemberDetail:
+		printMemberStatus(table, &status.Member)
+		printEventsAndWarnings(table, status.Events, status.Warnings)
+	case *overview.Session:
+		printSessionStatus(table, status)
+	}
+	return table.Flush()
+}
+
+func printClusterStatus(table io.Writer, snapshot *overview.Snapshot) {
+	fmt.Fprintln(table, "NODE\tRACK\tSTATE\tSTREAMS\tHEADROOM\tOWNED\tBACKED\tREPAIRING\tMEMORY")
+	for _, node := range snapshot.Nodes {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", node.Name, cmp.Or(node.Rack, "-"), node.State, formatLoadCells(node.Load))
+	}
+	fmt.Fprintf(table, "total\t\t\t%s\n", formatLoadCells(&snapshot.Total))
+
+	fmt.Fprintln(table, "\nGATEWAY\tSTATE\tSTREAMS\tDASHBOARD")
+	for _, gateway := range snapshot.Gateways {
+		streams := "-"
+		if gateway.Load != nil {
+			streams = fmt.Sprint(gateway.Load.Streams)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", gateway.Name, gateway.State, streams, gateway.AdminURL)
+	}
+}
+
+func formatLoadCells(load *overview.Load) string {
+	if load == nil {
+		return "-\t-\t-\t-\t-\t-"
+	}
+	return fmt.Sprintf("%d/%d\t%d\t%d\t%d\t%d\t%s", load.Streams, load.MaxStreams, load.Headroom, load.Owned, load.Backed, load.Repairing, formatMemoryUse(load))
+}
+
+func formatMemoryUse(load *overview.Load) string {
+	return units.BytesSize(float64(load.HeldBytes)) + "/" + units.BytesSize(float64(load.MemoryBytes))
+}
+
+func printMemberStatus(table io.Writer, member *overview.Member) {
+	printField(table, "Name", member.Name)
+	printField(table, "Kind", member.Kind)
+	printField(table, "State", member.State)
+	printField(table, "Error", member.Error)
+	printField(table, "Rack", member.Rack)
+	printField(table, "Address", member.Address)
+	printField(table, "Admin URL", member.AdminURL)
+	printField(table, "Fingerprint", member.Fingerprint)
+	load := member.Load
+	if load == nil {
+		return
+	}
+	printField(table, "Streams", load.Streams)
+	if member.Kind == wire.KindNode {
+		printField(table, "Max streams", load.MaxStreams)
+		printField(table, "Headroom", load.Headroom)
+		printField(table, "Owned sessions", load.Owned)
+		printField(table, "Backed sessions", load.Backed)
+		printField(table, "Repairing", load.Repairing)
+		printField(table, "Repair backlog", units.BytesSize(float64(load.RepairBacklogBytes)))
+		printField(table, "Same rack", load.SameRack)
+		printField(table, "Memory", formatMemoryUse(load))
+	}
+}
+
+func printSessionStatus(table io.Writer, session *overview.Session) {
+	printField(table, "Session", session.ID)
+	printField(table, "Tenant", session.Tenant)
+	printField(table, "State", session.State)
+	printField(table, "Failure", session.Failure)
+	printField(table, "Epoch", session.Epoch)
+	if session.Protection != "" {
+		printField(table, "Protection", session.Protection)
+		printField(table, "Same rack", session.SameRack)
+	}
+	if len(session.Replicas) > 0 {
+		fmt.Fprintln(table, "\nROLE\tNODE\tRACK\tLAST EVENT\tCONTEXT TOKENS")
+	}
+	for _, replica := range session.Replicas {
+		cells := fmt.Sprintf("%d\t%d", replica.LastEventID, replica.ContextTokens)
+		if replica.Error != "" {
+			cells = "-\t- (" + replica.Error + ")"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", replica.Role, cmp.Or(replica.Node, "-"), cmp.Or(replica.Rack, "-"), cells)
+	}
+}
+
+// printField prints nothing if value is an empty string.
+func printField(table io.Writer, label string, value any) {
+	if text := fmt.Sprint(value); text != "" {
+		fmt.Fprintf(table, "%s:\t%s\n", label, text)
+	}
+}
+
+func printEventsAndWarnings(table io.Writer, events []overview.Event, warnings []string) {
+	if len(events) > 0 {
+		fmt.Fprintln(table, "\nTIME\tEVENT\tCAUSE\tREPLACED\tSESSIONS\tLONGEST")
+	}
+	for _, event := range events[:min(len(events), maxPrintedEventCount)] {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%v\n", event.Time.Local().Format(time.TimeOnly), event.Kind, cmp.Or(event.Cause, "-"),
+			cmp.Or(event.Peer, "-"), event.SessionCount, time.Duration(event.MaxSeconds*float64(time.Second)).Round(time.Millisecond))
+	}
+	if len(warnings) > 0 {
+		fmt.Fprintln(table)
+	}
+	for _, warning := range warnings {
+		fmt.Fprintln(table, "Warning:", warning)
+	}
+}

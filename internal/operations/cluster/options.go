@@ -1,0 +1,212 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/caldera-inference/tandem/internal/member/certs"
+	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
+)
+
+// Limits of one local cluster, which keep its ports within the reserved range.
+const (
+	maxNodeCount        = 4000
+	maxGatewayCount     = 500
+	maxCoordinatorCount = 9
+)
+
+// Options describes a cluster to start.
+type Options struct {
+	// Executable is the absolute path of the tandem binary; the default is the
+	// running program.
+	Executable string
+	// Directory receives the manifest, logs, certificates and etcd data.
+	Directory string
+	NodeCount int
+	// RackCount defaults to NodeCount. Node i is in rack i mod RackCount.
+	RackCount int
+	// GatewayCount and CoordinatorCount default to 1.
+	GatewayCount     int
+	CoordinatorCount int
+	// Port is the HTTP port of the first gateway; the others follow it. 0 picks
+	// free ports.
+	Port int
+	// TLS enables mutual TLS between members.
+	TLS bool
+	// BuddyCount is each node's --buddies; the default is 1.
+	BuddyCount int
+	// NodeMemoryBytes is each node's --memory. The default divides the default of
+	// a single node by NodeCount.
+	NodeMemoryBytes int64
+	// NodeArguments and GatewayArguments are appended to the members' commands.
+	NodeArguments    []string
+	GatewayArguments []string
+	// ConfigureMember, if set, may change member.Command, for example to route its
+	// traffic through a proxy. It is called for each member once the manifest
+	// holds all addresses, before any process starts.
+	ConfigureMember func(manifest *Manifest, member *Member) error
+	// OnExit, if set, is called when a member exits before Stop, on its own goroutine.
+	OnExit func(member *Member, state *os.ProcessState)
+}
+
+func (o *Options) applyDefaults() (err error) {
+	o.RackCount = cmp.Or(o.RackCount, o.NodeCount)
+	o.BuddyCount = cmp.Or(o.BuddyCount, 1)
+	o.GatewayCount = cmp.Or(o.GatewayCount, 1)
+	o.CoordinatorCount = cmp.Or(o.CoordinatorCount, 1)
+	if err := o.validate(); err != nil {
+		return err
+	}
+	if o.NodeMemoryBytes == 0 {
+		total, err := flags.GetDefaultMemory()
+		if err != nil {
+			return err
+		}
+		o.NodeMemoryBytes = int64(total) / int64(o.NodeCount)
+	}
+	if o.Executable == "" {
+		if o.Executable, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	o.Directory, err = filepath.Abs(o.Directory)
+	return err
+}
+
+func (o *Options) validate() error {
+	if o.Directory == "" {
+		return errors.New("dir must not be empty")
+	}
+	return cmp.Or(
+		checkRange("nodes", o.NodeCount, 1, maxNodeCount),
+		checkRange("racks", o.RackCount, 1, maxNodeCount),
+		checkRange("gateways", o.GatewayCount, 1, maxGatewayCount),
+		checkRange("coordinators", o.CoordinatorCount, 1, maxCoordinatorCount),
+		checkRange("port", o.Port, 0, math.MaxUint16-o.GatewayCount+1),
+	)
+}
+
+func checkRange(name string, value, minimum, maximum int) error {
+	if value < minimum || value > maximum {
+		return fmt.Errorf("%s %d must be from %d to %d", name, value, minimum, maximum)
+	}
+	return nil
+}
+
+// planMembers fills c.Manifest with the addresses and commands of all members.
+func (c *Cluster) planMembers() error {
+	if c.options.TLS {
+		c.TLSDirectory = filepath.Join(c.Directory, "tls")
+		if err := certs.Issue(c.TLSDirectory, nil); err != nil {
+			return err
+		}
+	}
+	// Gateways come first, so that no random port equals one of their fixed ports.
+	if err := c.planGateways(); err != nil {
+		return err
+	}
+	if err := c.planCoordinators(); err != nil {
+		return err
+	}
+	c.planNodes()
+	if err := c.ports.Err(); err != nil {
+		return err
+	}
+	for _, member := range slices.Concat(c.Gateways, c.Nodes) {
+		member.SetFlag("etcd-endpoints", strings.Join(c.EtcdEndpoints, ","))
+	}
+	if c.options.ConfigureMember != nil {
+		for _, member := range c.ListMembers() {
+			if err := c.options.ConfigureMember(&c.Manifest, member); err != nil {
+				return fmt.Errorf("configure %s: %w", member.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) planGateways() error {
+	scheme := "http://"
+	if slices.ContainsFunc(c.options.GatewayArguments, func(argument string) bool { return strings.HasPrefix(argument, "--https-cert") }) {
+		scheme = "https://"
+	}
+	addresses := make([]string, c.options.GatewayCount)
+	for index := range addresses {
+		if c.options.Port == 0 {
+			addresses[index] = c.ports.ReserveAddress()
+			continue
+		}
+		addresses[index] = formatAddress(c.options.Port + index)
+		if err := c.ports.lockAddress(addresses[index]); err != nil {
+			return fmt.Errorf("port %d is not available (--port 0 picks a free one): %w", c.options.Port+index, errors.Unwrap(err))
+		}
+	}
+	for index, address := range addresses {
+		member := c.newMember("gateway", index)
+		member.URL = scheme + address
+		member.SetFlag("http-listen", address)
+		member.Command = append(member.Command, c.options.GatewayArguments...)
+		c.Gateways = append(c.Gateways, member)
+	}
+	return nil
+}
+
+func (c *Cluster) planCoordinators() error {
+	var peers []string
+	for index := range c.options.CoordinatorCount {
+		member := c.newMember("coordinator", index)
+		member.PeerAddress = c.ports.ReserveAddress()
+		member.SetFlag("peer-listen", member.PeerAddress)
+		// An earlier cluster's data names only dead members and their old ports.
+		dataDirectory := filepath.Join(c.Directory, member.Name+".etcd")
+		if err := os.RemoveAll(dataDirectory); err != nil {
+			return err
+		}
+		member.SetFlag("data-dir", dataDirectory)
+		peers = append(peers, member.Name+"="+member.PeerAddress)
+		c.EtcdEndpoints = append(c.EtcdEndpoints, member.Address)
+		c.Coordinators = append(c.Coordinators, member)
+	}
+	for _, member := range c.Coordinators {
+		member.SetFlag("initial-cluster", strings.Join(peers, ","))
+	}
+	return nil
+}
+
+func (c *Cluster) planNodes() {
+	for index := range c.options.NodeCount {
+		member := c.newMember("node", index)
+		member.Rack = fmt.Sprintf("rack-%d", index%c.options.RackCount)
+		member.SetFlag("rack", member.Rack)
+		member.SetFlag("buddies", fmt.Sprint(c.options.BuddyCount))
+		member.SetFlag("memory", fmt.Sprint(c.options.NodeMemoryBytes))
+		member.Command = append(member.Command, c.options.NodeArguments...)
+		c.Nodes = append(c.Nodes, member)
+	}
+}
+
+func (c *Cluster) newMember(subcommand string, index int) *Member {
+	name := fmt.Sprintf("%s-%d", subcommand, index)
+	adminAddress := c.ports.ReserveAddress()
+	member := &Member{
+		Name:     name,
+		AdminURL: "http://" + adminAddress,
+		Address:  c.ports.ReserveAddress(),
+		LogPath:  filepath.Join(c.Directory, name+".log"),
+		Command:  []string{c.options.Executable, subcommand},
+	}
+	member.SetFlag("name", name)
+	member.SetFlag("listen", member.Address)
+	member.SetFlag("admin-listen", adminAddress)
+	member.SetFlag(flags.LauncherLock, c.lock.Path())
+	if c.TLSDirectory != "" {
+		member.SetFlag("tls-dir", c.TLSDirectory)
+	}
+	return member
+}

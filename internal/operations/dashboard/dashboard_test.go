@@ -1,0 +1,133 @@
+package dashboard
+
+import (
+	"compress/gzip"
+	"errors"
+	"flag"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/operations/overview"
+	"github.com/caldera-inference/tandem/internal/operations/overview/overviewtest"
+)
+
+var usesBrowser = flag.Bool("browser", false, "run browser.test.js, which needs what .ci/checks/dashboard installs")
+
+func newHandler(cluster *overviewtest.Cluster) http.Handler {
+	mux := http.NewServeMux()
+	Mount(mux, cluster, cluster)
+	return mux
+}
+
+func getOverview(handler http.Handler, header http.Header) *httptest.ResponseRecorder {
+	recorder, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/v1/overview", nil)
+	request.Header = header
+	handler.ServeHTTP(recorder, request)
+	return recorder
+}
+
+func TestCollectsOnlyOnDemandAndOnceForAllViewers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := overviewtest.NewCluster(2000, 50)
+		handler := newHandler(cluster)
+		for index, step := range []struct {
+			delay                           time.Duration
+			viewerCount, expectedQueryCount int
+		}{{time.Hour, 0, 0}, {0, 20, 2000}, {4 * time.Second, 20, 2000}, {time.Second, 20, 4000}, {time.Hour, 0, 4000}} {
+			time.Sleep(step.delay)
+			var group sync.WaitGroup
+			for range step.viewerCount {
+				group.Go(func() { getOverview(handler, nil) })
+			}
+			group.Wait()
+			if cluster.QueryCount != step.expectedQueryCount {
+				t.Fatalf("%d queries after step %d, expected %d", cluster.QueryCount, index, step.expectedQueryCount)
+			}
+		}
+	})
+}
+
+func TestCompressionAndRevalidation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := newHandler(overviewtest.NewCluster(3, 3))
+		plain := getOverview(handler, nil)
+		reader, err := gzip.NewReader(getOverview(handler, http.Header{"Accept-Encoding": {"gzip, br"}}).Body)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if body, err := io.ReadAll(reader); err != nil || string(body) != plain.Body.String() {
+			t.Errorf("decompressed body is %s with error %v, expected %s", body, err, plain.Body)
+		}
+		for _, expected := range []int{http.StatusNotModified, http.StatusOK} {
+			if actual := getOverview(handler, http.Header{"If-None-Match": plain.Header().Values("ETag")}).Code; actual != expected {
+				t.Errorf("status is %d, expected %d", actual, expected)
+			}
+			time.Sleep(minCacheTime)
+		}
+	})
+}
+
+func TestReportsUnavailableDirectory(t *testing.T) {
+	response := getOverview(newHandler(&overviewtest.Cluster{DirectoryError: errors.New("no quorum")}), nil)
+	if response.Code != http.StatusServiceUnavailable || !strings.Contains(response.Body.String(), "no quorum") {
+		t.Errorf("response is %d %q, expected 503 with the cause", response.Code, response.Body)
+	}
+}
+
+// newFaultyFleet returns 2,000 nodes in 50 racks, shortly after the loss of rack-17.
+func newFaultyFleet() *overviewtest.Cluster {
+	cluster, now := overviewtest.NewCluster(2000, 50), time.Now().Truncate(time.Second)
+	const markup = `<img/src=x>"&amp;`
+	cluster.Members[17].Name, cluster.Members[17].Fingerprint = markup, markup
+	for index := range cluster.Members {
+		report := cluster.GetReport(index)
+		report.Events = []overview.Event{
+			{Time: now.Add(-9 * time.Second), Kind: overview.EventFailover, Cause: "owner_silent", Peer: cluster.Members[index/50*50+17].Name, SessionCount: 3, MaxSeconds: 0.24},
+			{Time: now.Add(-9 * time.Second), Kind: overview.EventPause, SessionCount: 6, MaxSeconds: 0.31},
+			{Time: now.Add(-time.Duration(index%40*7) * time.Second), Kind: overview.EventMove, Cause: "drain", SessionCount: 3, MaxSeconds: 0.01},
+			{Time: now.Add(-time.Duration(index%40*7) * time.Second), Kind: overview.EventPause, SessionCount: 3, MaxSeconds: 0.03 + float64(index%5)/200},
+		}
+		switch {
+		case index%50 == 17:
+			cluster.SilenceMember(index)
+		case index%400 == 33:
+			report.State = overview.StateDraining
+		case index%23 == 0:
+			report.Load.Repairing, report.Load.RepairBacklogBytes = 6, 2<<30
+		}
+	}
+	return cluster
+}
+
+func TestInBrowser(t *testing.T) {
+	if !*usesBrowser {
+		t.Skip("requires -browser")
+	}
+	server := httptest.NewServer(newHandler(newFaultyFleet()))
+	defer server.Close()
+	command := exec.CommandContext(t.Context(), "node", "--test", "browser.test.js")
+	command.Env, command.Stdout, command.Stderr = append(os.Environ(), "FLEET_URL="+server.URL), t.Output(), t.Output()
+	if err := command.Run(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// BenchmarkSnapshot excludes the network, but includes the members' JSON encoding.
+func BenchmarkSnapshot(b *testing.B) {
+	cluster := overviewtest.NewCluster(2000, 50)
+	cache := snapshotCache{collector: overview.NewCollector(cluster, cluster, concurrency)}
+	for b.Loop() {
+		cache.latest = encodedSnapshot{}
+		cache.getSnapshot(b.Context())
+	}
+	b.ReportMetric(float64(len(cache.latest.plain)), "plain-bytes")
+	b.ReportMetric(float64(len(cache.latest.compressed)), "compressed-bytes")
+}

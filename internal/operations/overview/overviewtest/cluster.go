@@ -1,0 +1,90 @@
+// Package overviewtest provides a synthetic cluster for tests.
+package overviewtest
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/caldera-inference/tandem/internal/operations/overview"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Cluster implements overview.Directory and overview.AdminClient without a network.
+// Its fields may be changed only between collections.
+type Cluster struct {
+	Members        []*wire.Member
+	Records        map[string]wire.Record
+	DirectoryError error
+	// Responses is indexed by URL. A query of any other URL is never answered.
+	Responses map[string]any
+	// QueryCount counts all queries, and MaxPendingCount the most unanswered at once.
+	QueryCount, MaxPendingCount int
+
+	mutex        sync.Mutex
+	pendingCount int
+}
+
+// NewCluster returns a cluster of healthy nodes, which are assigned to racks round-robin.
+func NewCluster(nodeCount, rackCount int) *Cluster {
+	c := &Cluster{Responses: map[string]any{}}
+	for index := range nodeCount {
+		name, streams := fmt.Sprint("node-", index), 100+index*37%61
+		member := &wire.Member{
+			ID: wire.MemberID(index + 1), Kind: wire.KindNode, Name: name, Rack: fmt.Sprint("rack-", index%rackCount),
+			AdminURL: "http://" + name + ".invalid", Fingerprint: "model-1",
+		}
+		c.Members = append(c.Members, member)
+		c.Responses[member.AdminURL+overview.ReportPath] = &overview.Report{ID: member.ID, State: overview.StateReady, Load: overview.Load{
+			Streams: streams, MaxStreams: 192, Headroom: 184 - streams, Owned: streams, Backed: streams,
+			HeldBytes: int64(streams) * 820e6, MemoryBytes: 256 << 30,
+		}}
+	}
+	return c
+}
+
+// GetReport returns the modifiable report of Members[index].
+func (c *Cluster) GetReport(index int) *overview.Report {
+	return c.Responses[c.Members[index].AdminURL+overview.ReportPath].(*overview.Report)
+}
+
+// SilenceMember makes Members[index] stop answering.
+func (c *Cluster) SilenceMember(index int) {
+	delete(c.Responses, c.Members[index].AdminURL+overview.ReportPath)
+}
+
+// ListMembers implements overview.Directory.
+func (c *Cluster) ListMembers(context.Context) ([]*wire.Member, error) {
+	return slices.Clone(c.Members), c.DirectoryError
+}
+
+// Call implements overview.Directory for reads.
+func (c *Cluster) Call(request wire.DirectoryRequest, done func(wire.DirectoryResult)) {
+	done(wire.DirectoryResult{Record: c.Records[request.Key], Err: c.DirectoryError})
+}
+
+// GetJSON implements overview.AdminClient.
+func (c *Cluster) GetJSON(ctx context.Context, url string, target any) error {
+	c.addCounts(1, 1)
+	defer c.addCounts(0, -1)
+	response, exists := c.Responses[url]
+	if !exists {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	encoded, err := json.Marshal(response)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(encoded, target)
+}
+
+func (c *Cluster) addCounts(queryCount, pendingCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.QueryCount += queryCount
+	c.pendingCount += pendingCount
+	c.MaxPendingCount = max(c.MaxPendingCount, c.pendingCount)
+}

@@ -1,0 +1,261 @@
+// Package link keeps a member's state for each peer: it batches messages into
+// frames, delivers them in order or reports a loss, detects failures and relays
+// around a cut path. It performs no I/O and reads no clock.
+package link
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// TickInterval is the period at which a Table's user calls Tick.
+	TickInterval = 25 * time.Millisecond
+	// unusedTimeout is the time after which a peer that is neither watched nor
+	// exchanging frames is forgotten.
+	unusedTimeout = 10 * time.Second
+	// frameSplitSize is the amount of messages that is sent without waiting for
+	// Flush, and the largest buffer that a Table keeps for reuse.
+	frameSplitSize = 64 << 10
+	// slotResetInterval is the period at which the slots of wire.DeltaEncoder are
+	// freed, including those of sessions that have ended or moved.
+	slotResetInterval = 5 * time.Second
+)
+
+// Handler receives a Table's results.
+type Handler[State any] interface {
+	// HandleMessage delivers a message; see wire.FrameReader for its lifetime.
+	HandleMessage(peer *Peer[State], message wire.Message) error
+	// HandleLoss reports that frames to or from peer were lost.
+	HandleLoss(peer *Peer[State])
+	// HandleSuspicion reports that peer has become suspected.
+	HandleSuspicion(peer *Peer[State])
+	// DescribeSelf returns the load and block echo for a frame to peer.
+	DescribeSelf(peer *Peer[State]) (load wire.Load, blockEcho uint64)
+}
+
+// Table holds the peers of one member. It is not safe for concurrent use.
+type Table[State any] struct {
+	self    wire.MemberID
+	network Network
+	handler Handler[State]
+
+	members []*wire.Member
+	byID    map[wire.MemberID]*Peer[State]
+	peers   []*Peer[State]
+	queue   []*Peer[State]
+
+	falseSuspicionCount int
+	falseSuspicionAt    wire.Instant
+	slotResets          Schedule
+
+	now, runTime        wire.Instant
+	header              [wire.MaxHeaderSize]byte
+	reader, relayReader wire.FrameReader
+}
+
+// NewTable returns an empty table for the member self.
+func NewTable[State any](self wire.MemberID, network Network, handler Handler[State]) *Table[State] {
+	return &Table[State]{self: self, network: network, handler: handler, byID: map[wire.MemberID]*Peer[State]{}, runTime: 1}
+}
+
+// SetTime records the clock reading for the calls that follow.
+func (t *Table[State]) SetTime(now wire.Instant) {
+	if now > t.now {
+		t.runTime += min(now-t.now, 2*TickInterval)
+		t.now = now
+	}
+}
+
+// GetRunTime returns a clock that stops while this member is itself stalled.
+// Timeouts use it, so that a member that was paused or starved of CPU reads its
+// sockets before it suspects anyone. Leases must not use it.
+func (t *Table[State]) GetRunTime() wire.Instant { return t.runTime }
+
+// SetMembers replaces the membership.
+func (t *Table[State]) SetMembers(members []*wire.Member) {
+	t.members = members
+	for _, peer := range t.peers {
+		peer.Registered = false
+	}
+	for _, member := range members {
+		if peer := t.byID[member.ID]; peer != nil {
+			peer.Member, peer.Registered = member, true
+		}
+	}
+}
+
+// GetPeer returns the peer with id, adding it if necessary. The pointer stays
+// valid for as long as the peer is watched before every Tick.
+func (t *Table[State]) GetPeer(id wire.MemberID) *Peer[State] {
+	if peer := t.byID[id]; peer != nil {
+		peer.usedAt = t.runTime
+		return peer
+	}
+	peer := &Peer[State]{ID: id, Member: &wire.Member{ID: id}, table: t, progressAt: t.runTime, usedAt: t.runTime}
+	if index := slices.IndexFunc(t.members, func(member *wire.Member) bool { return member.ID == id }); index >= 0 {
+		peer.Member, peer.Registered = t.members[index], true
+	}
+	t.byID[id] = peer
+	t.peers = append(t.peers, peer)
+	return peer
+}
+
+// ListPeers returns the peers in use. The caller must not modify the slice.
+func (t *Table[State]) ListPeers() []*Peer[State] { return t.peers }
+
+// HandleRefused suspects the peer with id at once, unless a relay reaches it.
+func (t *Table[State]) HandleRefused(id wire.MemberID) {
+	if peer := t.byID[id]; peer != nil && !peer.isRecent(peer.relayedAt) {
+		peer.refused = true
+		peer.suspect()
+	}
+}
+
+// HandleFrame passes the messages of frame to the handler.
+func (t *Table[State]) HandleFrame(from wire.MemberID, frame []byte) error {
+	if err := t.readFrame(&t.reader, t.GetPeer(from), nil, frame); err != nil {
+		return fmt.Errorf("frame of %d bytes from member %x: %w", len(frame), from, err)
+	}
+	return nil
+}
+
+func (t *Table[State]) readFrame(reader *wire.FrameReader, peer, relay *Peer[State], frame []byte) error {
+	header, err := reader.ReadHeader(frame, &peer.decoder)
+	if err != nil {
+		return err
+	}
+	if relay == nil {
+		peer.directAt = t.runTime
+	} else {
+		peer.relayedAt = t.runTime
+		if !header.HearsDirect || !peer.isRecent(peer.directAt) {
+			peer.RelayThrough(relay)
+		}
+	}
+	if header.SentAt <= peer.receivedAt || peer.ID == t.self {
+		return nil
+	}
+	t.applyHeader(peer, &header)
+	if err = t.readMessages(reader, peer, relay); err != nil {
+		// The rest of the frame is lost, and later deltas depend on it.
+		peer.lossAt = header.SentAt
+		peer.ScheduleFrame()
+		t.handler.HandleLoss(peer)
+	}
+	return err
+}
+
+func (t *Table[State]) readMessages(reader *wire.FrameReader, peer, relay *Peer[State]) error {
+	for {
+		message, err := reader.ReadMessage()
+		if message == nil || err != nil {
+			return err
+		}
+		if relayed, isRelay := message.(*wire.Relay); !isRelay {
+			err = t.handler.HandleMessage(peer, message)
+		} else if relay == nil {
+			err = t.handleRelay(peer, relayed)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (t *Table[State]) applyHeader(peer *Peer[State], header *wire.Header) {
+	lostIncoming, lostOutgoing := header.Previous != peer.receivedAt, header.LossAt > peer.handledLossAt
+	peer.receivedAt, peer.handledLossAt = header.SentAt, max(peer.handledLossAt, header.LossAt)
+	peer.Load, peer.BlockEcho, peer.hearsDirect = header.Load, header.BlockEcho, header.HearsDirect
+	if header.Echo > peer.echo {
+		peer.echo = header.Echo
+		peer.recordProgress()
+	}
+	if lostIncoming {
+		peer.lossAt = header.SentAt
+	}
+	if lostOutgoing {
+		peer.encoder.Reset()
+	}
+	if header.Ping || lostIncoming {
+		peer.ScheduleFrame()
+	}
+	if lostIncoming || lostOutgoing {
+		t.handler.HandleLoss(peer)
+	}
+}
+
+func (t *Table[State]) handleRelay(from *Peer[State], message *wire.Relay) error {
+	if message.Destination == t.self {
+		return t.readFrame(&t.relayReader, t.GetPeer(message.Source), from, message.Frame)
+	}
+	// Forwarding along a relayed path could send the frame back to its source,
+	// which would wrap it again, without end.
+	if destination := t.GetPeer(message.Destination); message.Source == from.ID && t.runTime >= destination.relayUntil {
+		destination.Send(message)
+	}
+	return nil
+}
+
+// Tick pings and suspects the peers that were watched since the last Tick, and
+// forgets unused ones.
+func (t *Table[State]) Tick() {
+	if t.runTime-t.falseSuspicionAt > sharedBackoffDuration {
+		t.falseSuspicionCount = 0
+	}
+	freesSlots := t.slotResets.Advance(t.runTime, slotResetInterval)
+	for _, peer := range t.peers {
+		if freesSlots {
+			peer.encoder.Reset()
+		}
+		peer.policy, peer.nextPolicy = peer.nextPolicy, Policy{}
+		if peer.policy.Timeout == 0 {
+			peer.firstPingAt = 0
+			continue
+		}
+		peer.usedAt = t.runTime
+		peer.checkProgress()
+	}
+	t.peers = slices.DeleteFunc(t.peers, func(peer *Peer[State]) bool {
+		if t.runTime-peer.usedAt < unusedTimeout {
+			return false
+		}
+		delete(t.byID, peer.ID)
+		t.network.Disconnect(peer.ID)
+		return true
+	})
+}
+
+// Flush sends one frame to each peer that has messages waiting.
+func (t *Table[State]) Flush() {
+	// Relaying a frame can extend the queue.
+	for index := 0; index < len(t.queue); index++ {
+		peer := t.queue[index]
+		peer.queued = false
+		t.sendFrame(peer)
+	}
+	t.queue = t.queue[:0]
+}
+
+func (t *Table[State]) sendFrame(peer *Peer[State]) {
+	header := wire.Header{
+		SentAt: max(t.now, peer.sentAt+1), Previous: peer.sentAt, Echo: peer.receivedAt, LossAt: peer.lossAt,
+		Ping: peer.pingDue, HearsDirect: peer.isRecent(peer.directAt),
+	}
+	header.Load, header.BlockEcho = t.handler.DescribeSelf(peer)
+	// The header goes in front of the messages, which can be too large to copy.
+	encodedHeader, outbox := header.Encode(t.header[:0]), peer.getOutbox()
+	frame := outbox[wire.MaxHeaderSize-len(encodedHeader):]
+	copy(frame, encodedHeader)
+	peer.sentAt, peer.usedAt, peer.pingDue = header.SentAt, t.runTime, false
+	if peer.outbox = outbox[:0]; cap(outbox) > frameSplitSize {
+		peer.outbox = nil
+	}
+	t.network.SendFrame(peer.ID, frame)
+	if t.runTime < peer.relayUntil && t.runTime >= peer.relay.relayUntil {
+		peer.relay.Send(&wire.Relay{Source: t.self, Destination: peer.ID, Frame: frame})
+	}
+}

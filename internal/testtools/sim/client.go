@@ -1,0 +1,235 @@
+package sim
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/gateway/router"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// clientCall is one request of a client. It implements router.Handler, and
+// checks what it receives against the session's history.
+type clientCall struct {
+	world      *world
+	index      int
+	gateway    *gateway
+	request    wire.Request
+	routerCall *router.Call
+	before     snapshot
+
+	// history is set by a success reply.
+	history    *history
+	cursor     uint64
+	frameEpoch uint64
+	// isDecided reports a reply that leaves no doubt about the request's effect.
+	isDecided bool
+	// progressAt is the time from which the client has been waiting.
+	progressAt                   time.Duration
+	isSlow, isRetrying, hasEnded bool
+}
+
+// snapshot is the released state of a key when a call starts. The call's reply
+// must not describe an older state.
+type snapshot struct {
+	uid         wire.UID
+	lastEventID uint64
+	entryCount  int
+}
+
+func (w *world) takeSnapshot(key string) snapshot {
+	uid := w.directory.records[key].UID
+	if h := w.histories[uid]; h != nil {
+		return snapshot{uid, h.released.getLastEventID(), len(h.released.entries)}
+	}
+	return snapshot{}
+}
+
+// HandleReply implements router.Handler.
+func (c *clientCall) HandleReply(reply *wire.Reply) {
+	w := c.world
+	w.writeTrace("client-%d gets %+v", c.index, reply)
+	w.counts["reply "+string(reply.Code)]++
+	if c.hasEnded || c.history != nil {
+		w.failCheck("call order", "client-%d gets a second reply", c.index)
+	}
+	if !c.isReplyValid(reply) {
+		w.failCheck("wrong reply "+string(reply.Code), "client-%d, operation %d after %d, state at start %+v: %+v",
+			c.index, c.request.Operation, c.request.After, c.before, reply)
+	}
+	c.recordProgress()
+	c.isDecided = reply.Code != wire.CodeSessionUnavailable && reply.Code != wire.CodeDirectoryUnavailable
+	switch reply.Code {
+	case wire.CodeOK:
+		c.hasEnded = !c.request.Operation.HasEvents()
+	case wire.CodeSessionUnavailable, wire.CodeDirectoryUnavailable, wire.CodeNoCapacity:
+		c.hasEnded = true
+		w.scheduleRequest(w.drawDuration(10*time.Millisecond, time.Second), c.request)
+	default:
+		c.hasEnded = true
+	}
+}
+
+func (c *clientCall) isReplyValid(reply *wire.Reply) bool {
+	w, request := c.world, &c.request
+	// Without a restore, a record that is still there has existed throughout the call.
+	hasPersisted := c.before.uid != 0 && w.directory.records[request.Key].UID == c.before.uid && w.directory.restoreCount == 0
+	if reply.Record.Exists() && hasPersisted && reply.Record.UID != c.before.uid {
+		return false
+	}
+	switch reply.Code {
+	case wire.CodeOK:
+		if request.Operation == wire.OperationDelete {
+			return !hasPersisted
+		}
+		return c.isSuccessValid(reply)
+	case wire.CodeNotFound:
+		return !hasPersisted
+	case wire.CodeInvalidRequest:
+		return reply.Record.UID != c.before.uid || request.After > c.before.lastEventID
+	case wire.CodeNoEvents:
+		return c.releaseState(reply, request.After, false)
+	case wire.CodeConflict:
+		return reply.Record.UID != c.before.uid || request.After >= c.before.lastEventID || !w.histories[c.before.uid].released.hasTurn(request)
+	case wire.CodeNoCapacity:
+		return w.isConstrained || w.allowsRefusals || w.faults.count > 0
+	case wire.CodeDirectoryUnavailable:
+		return w.faults.count > 0
+	case wire.CodeSessionUnavailable:
+		return w.canExceedPause()
+	}
+	return reply.Code == reply.Record.Failure && !w.isLive(reply.Record.UID)
+}
+
+func (w *world) isLive(uid wire.UID) bool {
+	record := w.directory.records[w.histories[uid].key]
+	return record.UID == uid && record.Failure == ""
+}
+
+// releaseState notes the state that reply reveals, and reports whether it is
+// part of the log and at least as new as the state at the call's start.
+func (c *clientCall) releaseState(reply *wire.Reply, lastEventID uint64, isGenerating bool) bool {
+	w, uid := c.world, reply.Record.UID
+	log := w.findLog(c.gateway.process, uid, reply.Record.Epoch)
+	if lastEventID >= uint64(len(log.eventEnds)) {
+		return false
+	}
+	count := log.eventEnds[lastEventID]
+	isBetweenTurns := count == 0 || wire.EntryKind(log.entries[count-1][0]) == wire.EntryDone
+	if isGenerating && isBetweenTurns {
+		count++
+	}
+	if count > len(log.entries) || !isGenerating && !isBetweenTurns {
+		return false
+	}
+	w.releaseEntries(w.histories[uid], log, count)
+	return uid != c.before.uid || count >= c.before.entryCount
+}
+
+func (c *clientCall) isSuccessValid(reply *wire.Reply) bool {
+	if !c.releaseState(reply, reply.Status.LastEventID, reply.Status.Generating) {
+		return false
+	}
+	c.history = c.world.histories[reply.Record.UID]
+	switch c.request.Operation {
+	case wire.OperationCreate, wire.OperationTurn:
+		return c.history.released.hasTurn(&c.request)
+	case wire.OperationCancel:
+		return reply.Turn.DoneID != 0
+	}
+	return true
+}
+
+// HandleEvent implements router.Handler.
+func (c *clientCall) HandleEvent(id uint64, entry *wire.Entry) {
+	w, h := c.world, c.history
+	if c.hasEnded || h == nil || id != c.cursor+1 {
+		w.failCheck("call order", "client-%d gets event %d after event %d", c.index, id, c.cursor)
+	}
+	// Exclusion in time rests on leases, which a clock jump cuts short.
+	if c.frameEpoch < h.deliveredEpoch && w.faults.clockJumps == 0 || c.frameEpoch < c.gateway.fencedEpochs[h.record.UID] {
+		w.failCheck("fenced output", "client-%d gets event %d of %s from the earlier epoch %d", c.index, id, h.key, c.frameEpoch)
+	}
+	log := w.findLog(c.gateway.process, h.record.UID, c.frameEpoch)
+	if id >= uint64(len(log.eventEnds)) {
+		w.failCheck("unsaved output", "event %d of %s was in no Append", id, h.key)
+	}
+	w.releaseEntries(h, log, log.eventEnds[id])
+	if !bytes.Equal(entry.Encode(nil), h.released.events[id-1]) {
+		w.failCheck("diverged stream", "client-%d gets another event %d of %s: %+v", c.index, id, h.key, entry)
+	}
+	w.counts["events delivered"]++
+	c.recordProgress()
+	c.cursor, h.deliveredEpoch = id, max(h.deliveredEpoch, c.frameEpoch)
+	if entry.Kind == wire.EntryDone {
+		c.finishTurn(entry.Done.Reason)
+	} else if c.isSlow && w.drawBool(0.1) {
+		c.gateway.scheduleInput(0, localSource, func(now wire.Instant) { c.gateway.Pause(now, c.routerCall) })
+		c.HandleBacklog()
+	}
+}
+
+func (c *clientCall) finishTurn(reason wire.FinishReason) {
+	w, key := c.world, c.request.Key
+	if reason == wire.FinishCancelled && !w.hasRequested(key, wire.OperationCancel) && w.now+w.faults.clockJumps < w.config.AbandonTimeout {
+		w.failCheck("unjustified cancellation", "client-%d, event %d of %s", c.index, c.cursor, key)
+	}
+	if c.hasEnded = true; c.cursor == c.history.released.getLastEventID() && w.drawBool(0.9) {
+		w.scheduleRequest(w.drawDuration(time.Millisecond, 2*time.Second), w.generateTurn(wire.OperationTurn, key, c.cursor))
+	}
+}
+
+// HandleBacklog implements router.Handler.
+func (c *clientCall) HandleBacklog() {
+	delay := c.world.drawDuration(time.Millisecond, 500*time.Millisecond)
+	c.progressAt = max(c.progressAt, c.world.now+delay)
+	c.gateway.scheduleInput(delay, localSource, func(now wire.Instant) { c.gateway.Resume(now, c.routerCall) })
+}
+
+// HandleError implements router.Handler.
+func (c *clientCall) HandleError(code wire.Code, message string) {
+	w := c.world
+	w.writeTrace("client-%d gets error %s", c.index, code)
+	w.counts["stream error "+string(code)]++
+	switch {
+	case c.hasEnded || c.history == nil:
+		w.failCheck("call order", "client-%d gets error %s outside its stream", c.index, code)
+	case code == wire.CodeSessionUnavailable && w.canExceedPause():
+		c.retryCall()
+	case w.isLive(c.history.record.UID):
+		w.failCheck("wrong error "+string(code), "client-%d: %s", c.index, message)
+	default:
+		c.hasEnded = true
+	}
+}
+
+func (c *clientCall) recordProgress() {
+	c.checkPause()
+	c.progressAt = max(c.progressAt, c.world.now)
+}
+
+// retryCall continues the call on a random gateway, as package client does.
+func (c *clientCall) retryCall() {
+	if c.isRetrying {
+		return
+	}
+	c.isRetrying = true
+	request := c.request
+	if c.history != nil {
+		request = wire.Request{Operation: wire.OperationRead, Key: request.Key, After: c.cursor}
+	}
+	c.world.scheduleEvent(c.world.drawDuration(time.Millisecond, 300*time.Millisecond), func() {
+		c.hasEnded = true
+		c.world.startCall(request)
+	})
+}
+
+// disconnectClient closes the call. Most clients then resume.
+func (c *clientCall) disconnectClient(now wire.Instant) {
+	c.world.writeTrace("client-%d disconnects", c.index)
+	if c.gateway.Close(now, c.routerCall); !c.hasEnded && (c.isRetrying || c.world.drawBool(0.7)) {
+		c.retryCall()
+	} else {
+		c.hasEnded = true
+	}
+}

@@ -1,0 +1,222 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// These match package directory.
+const (
+	directoryTimeout = time.Second
+	leaseDuration    = 5 * time.Second
+	renewalInterval  = 500 * time.Millisecond
+)
+
+// directory models etcd behind the semantics of wire.DirectoryRequest.
+type directory struct {
+	records map[string]wire.Record
+	// outdated holds the previous record of each key, for stale reads and restores.
+	outdated map[string]wire.Record
+	// settledCreates holds the sessions for which a create has had a result.
+	settledCreates map[wire.UID]bool
+	revokedPermits map[wire.Registration]uint64
+
+	members          []*wire.Member
+	registrations    map[wire.Registration]bool
+	lastRegistration wire.Registration
+	restoreCount     int
+	faults           []directoryFault
+	// isOverQuota refuses the swaps that store a record.
+	isOverQuota bool
+}
+
+// directoryFault makes requests time out until its end.
+type directoryFault struct {
+	// memberName is the affected member, or empty for all.
+	memberName string
+	end        time.Duration
+	// isPartial affects only half of the requests, and no lease.
+	isPartial bool
+}
+
+// lease is the directory's state of one process.
+type lease struct {
+	registration wire.Registration
+	renewedAt    time.Duration
+	// wasUnlisted reports that the membership has lacked the process while it ran.
+	wasUnlisted bool
+	// membersAt keeps the process's views of the membership in order.
+	membersAt time.Duration
+}
+
+func newDirectory() directory {
+	return directory{
+		records: map[string]wire.Record{}, outdated: map[string]wire.Record{},
+		settledCreates: map[wire.UID]bool{}, registrations: map[wire.Registration]bool{},
+		revokedPermits: map[wire.Registration]uint64{},
+	}
+}
+
+// getOutage returns for how long the member cannot reach the directory, and
+// whether its requests are unreliable.
+func (w *world) getOutage(memberName string) (remaining time.Duration, isPartial bool) {
+	for _, fault := range w.directory.faults {
+		switch {
+		case w.now >= fault.end || fault.memberName != "" && fault.memberName != memberName:
+		case fault.isPartial:
+			isPartial = true
+		default:
+			remaining = max(remaining, fault.end-w.now)
+		}
+	}
+	return remaining, isPartial
+}
+
+func (w *world) drawDirectoryDelay() time.Duration {
+	return w.directoryDelay + w.drawOffset(2*w.directoryDelay)
+}
+
+// CallDirectory implements session.Environment and router.Environment.
+func (p *process) CallDirectory(request wire.DirectoryRequest) {
+	w := p.world
+	w.writeTrace("%s>directory %+v", p.member.Name, request)
+	sendResult := func(delay time.Duration, result wire.DirectoryResult) {
+		result.ID = request.ID
+		p.scheduleInput(delay, localSource, func(now wire.Instant) {
+			w.writeTrace("directory>%s %+v", p.member.Name, result)
+			p.machine.HandleDirectoryResult(now, result)
+		})
+	}
+	if request.Action >= wire.DirectoryCreate {
+		w.fireTriggers(triggerSwapSent, p, p)
+	}
+	outage, isPartial := w.getOutage(p.member.Name)
+	if outage < directoryTimeout && (!isPartial || w.drawBool(0.5)) {
+		w.scheduleEvent(outage+w.drawDirectoryDelay(), func() {
+			result, delay := w.applyRequest(p, &request), w.drawDirectoryDelay()
+			if outage, _ := w.getOutage(p.member.Name); outage >= directoryTimeout {
+				result, delay = wire.DirectoryResult{Err: fmt.Errorf("the response to request %d was lost", request.ID)}, directoryTimeout
+			}
+			sendResult(delay, result)
+			if request.Action == wire.DirectoryCreate {
+				w.directory.settledCreates[request.Next.UID] = true
+			}
+		})
+		return
+	}
+	sendResult(w.drawDuration(directoryTimeout/10, directoryTimeout), wire.DirectoryResult{Err: fmt.Errorf("request %d timed out", request.ID)})
+	if restoreCount := w.directory.restoreCount; w.drawBool(0.7) {
+		delay := outage + w.drawDuration(10*time.Millisecond, 4*time.Second)
+		w.extendFaults(delay)
+		w.scheduleEvent(delay, func() {
+			if w.directory.restoreCount == restoreCount {
+				w.applyRequest(p, &request)
+			}
+		})
+	}
+}
+
+func formatVersion(record wire.Record) string {
+	if !record.Exists() {
+		return ""
+	}
+	return fmt.Sprint(record.UID, "/", record.Epoch)
+}
+
+func (w *world) applyRequest(from *process, request *wire.DirectoryRequest) wire.DirectoryResult {
+	d := &w.directory
+	record, isRegistered := d.records[request.Key], d.registrations[request.Registration]
+	permit := request.Permit
+	isPermitted := d.registrations[permit.Registration] && permit.Number > d.revokedPermits[permit.Registration]
+	switch {
+	case request.Action == wire.DirectoryRevoke && isPermitted:
+		d.revokedPermits[permit.Registration] = permit.Number
+	case request.Action == wire.DirectoryReadStale:
+		record = drawElement(w, record, d.outdated[request.Key])
+	case request.Action == wire.DirectorySwap && request.Next.Exists() && d.isOverQuota && request.Version == formatVersion(record):
+		w.counts["refused swaps"]++
+		return wire.DirectoryResult{Err: fmt.Errorf("request %d exceeds the quota", request.ID), Refused: true}
+	case request.Action == wire.DirectoryCreate && !record.Exists() && isRegistered && isPermitted && !d.settledCreates[request.Next.UID],
+		request.Action == wire.DirectorySwap && record.Exists() && request.Version == formatVersion(record):
+		w.writeTrace("directory %s = %+v by %s", request.Key, request.Next, from.member.Name)
+		w.observeWrite(from, request.Key, record, request.Next)
+		d.outdated[request.Key], d.records[request.Key], record = record, request.Next, request.Next
+		w.fireTriggers(triggerSwapApplied, from, from)
+	}
+	return wire.DirectoryResult{Record: record, Version: formatVersion(record), RegistrationEnded: request.Registration != 0 && !isRegistered}
+}
+
+// restoreDirectory replaces etcd by a backup. Its records read as failed, and
+// its leases are gone.
+func (w *world) restoreDirectory() {
+	d := &w.directory
+	d.restoreCount++
+	for _, key := range slices.Sorted(maps.Keys(d.records)) {
+		if d.records[key] = drawElement(w, d.records[key], d.outdated[key], wire.Record{}); d.records[key].UID != 0 {
+			d.records[key] = wire.Record{UID: d.records[key].UID, Epoch: math.MaxInt64, Failure: wire.CodeSessionLost}
+		}
+	}
+	clear(d.outdated)
+	for _, id := range slices.Sorted(maps.Keys(w.processes)) {
+		w.processes[id].endLease()
+	}
+}
+
+// maintainLease renews, expires or replaces the process's registration.
+func (p *process) maintainLease() {
+	w, d := p.world, &p.world.directory
+	isValid := d.registrations[p.lease.registration]
+	outage, _ := w.getOutage(p.member.Name)
+	quorumOutage, _ := w.getOutage("")
+	switch isConnected := p.isRunning() && outage == 0; {
+	case isValid && (isConnected || quorumOutage > 0):
+		p.lease.renewedAt = w.now
+	case isValid && w.now-p.lease.renewedAt < leaseDuration:
+	case isConnected:
+		p.startLease()
+	default:
+		if p.endLease(); p.isDead {
+			return
+		}
+	}
+	w.scheduleEvent(renewalInterval, p.maintainLease)
+}
+
+func (p *process) startLease() {
+	w, d := p.world, &p.world.directory
+	d.lastRegistration++
+	registration := d.lastRegistration
+	d.registrations[registration], p.lease.registration, p.lease.renewedAt = true, registration, w.now
+	p.scheduleInput(w.drawDirectoryDelay(), localSource, func(wire.Instant) { p.machine.SetRegistration(registration) })
+	others := slices.DeleteFunc(slices.Clone(d.members), func(member *wire.Member) bool { return member.Name == p.member.Name })
+	w.publishMembers(append(others, &p.member))
+}
+
+func (p *process) endLease() {
+	d := &p.world.directory
+	if p.lease.wasUnlisted = true; d.registrations[p.lease.registration] {
+		p.world.writeTrace("lease of %s (%d) ended", p.member.Name, p.member.ID)
+		delete(d.registrations, p.lease.registration)
+		p.world.publishMembers(slices.DeleteFunc(slices.Clone(d.members), func(member *wire.Member) bool { return member == &p.member }))
+	}
+}
+
+func (w *world) publishMembers(members []*wire.Member) {
+	w.directory.members = members
+	for _, p := range w.listProcesses() {
+		delay, isPartial := w.getOutage(p.member.Name)
+		if isPartial {
+			delay += w.drawOffset(directoryTimeout)
+		}
+		p.lease.membersAt = max(p.lease.membersAt, w.now+delay+w.drawDirectoryDelay())
+		p.scheduleInput(p.lease.membersAt-w.now, localSource, func(now wire.Instant) {
+			p.members = members
+			p.machine.SetMembers(now, members)
+		})
+	}
+}

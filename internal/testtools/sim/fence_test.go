@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// TestFormerOwnerIsFenced builds what random faults rarely do: a former owner
+// whose events reach one gateway late, while its successor serves another.
+func TestFormerOwnerIsFenced(t *testing.T) {
+	for seed := range uint64(100) {
+		w := newWorld(seed, nil)
+		w.mode, w.config.TokenRate, w.config.AbandonTimeout, w.workload.isStopped = modeMultiple, 40, time.Minute, true
+		w.config.MemoryBytes = maxMemoryBlocks * nominalBlockSize
+		result := w.execute(func() {
+			w.startCluster()
+			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.RandomModel, MaxTokens: 200})
+			w.runFor(500 * time.Millisecond)
+			w.startCallAt(w.gateways[1], wire.Request{Operation: wire.OperationRead, Key: "key"})
+			w.runFor(500 * time.Millisecond)
+
+			g, call, owner := w.gateways[0], w.workload.calls[0], w.processes[w.directory.records["key"].Owner]
+			f := &fault{world: w, duration: w.drawDuration(400*time.Millisecond, 3*time.Second)}
+			if seed%2 == 0 {
+				// The events are sent in time, and wait in the network.
+				f.addNetworkFault(networkFault{isStalled: true, matches: func(from, to *wire.Member, _ channel) bool {
+					return from == &owner.member && to == &g.member
+				}})
+			} else {
+				// The events wait at the owner for a slow client.
+				g.scheduleInput(0, localSource, func(now wire.Instant) { g.Pause(now, call.routerCall) })
+				g.scheduleInput(f.duration, localSource, func(now wire.Instant) { g.Resume(now, call.routerCall) })
+			}
+			w.runFor(50 * time.Millisecond)
+			owner.pauseFor(f.duration)
+
+			f.duration += time.Second
+			f.addDirectoryFault(g.member.Name, false)
+			f.addNetworkFault(networkFault{loss: 1, matches: func(from, to *wire.Member, _ channel) bool {
+				return from == &g.member && to != &owner.member || seed%3 > 0 && to == &g.member && from != &owner.member
+			}})
+			w.runFor(f.duration)
+			w.checkLiveness()
+		})
+		if result.Violation != nil {
+			t.Fatalf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}

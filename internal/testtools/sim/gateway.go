@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/gateway/router"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// gateway implements router.Environment.
+type gateway struct {
+	*process
+	*router.Router
+	index int
+	// calls maps the call IDs seen in the gateway's requests to their clients.
+	calls map[uint64]*clientCall
+	// fencedEpochs holds the highest epoch that the gateway has acknowledged.
+	fencedEpochs map[wire.UID]uint64
+	reader       wire.FrameReader
+}
+
+func (w *world) startGateway(index int) {
+	if previous := w.gateways[index]; previous != nil {
+		previous.isPoweredOff = false
+	}
+	g := &gateway{index: index, calls: map[uint64]*clientCall{}, fencedEpochs: map[wire.UID]uint64{}}
+	g.process = w.newProcess(wire.Member{Kind: wire.KindGateway, Name: fmt.Sprint("gateway-", index)})
+	g.Router = router.New(g.member.ID, w.random.Uint64(), g)
+	g.machine, w.gateways[index] = g, g
+}
+
+// HandleFrame notes the epoch of the events in frame, which router.Handler does
+// not receive, and passes frame to the Router.
+func (g *gateway) HandleFrame(now wire.Instant, from wire.MemberID, frame []byte) error {
+	if !g.world.isTampered() {
+		g.world.visitMessages(&g.reader, frame, new(wire.DeltaDecoder), g.noteEpoch)
+	}
+	return g.Router.HandleFrame(now, from, frame)
+}
+
+func (g *gateway) noteEpoch(message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Relay:
+		g.world.visitMessages(new(wire.FrameReader), message.Frame, new(wire.DeltaDecoder), g.noteEpoch)
+	case *wire.Events:
+		if call := g.calls[message.CallID]; call != nil {
+			call.frameEpoch = message.Epoch
+		}
+	}
+}
+
+// ReportPause implements router.Environment.
+func (g *gateway) ReportPause(key string, epoch uint64, pause time.Duration) {
+	g.world.writeTrace("%s reports a pause of %v before epoch %d of %s", g.member.Name, pause, epoch, key)
+}
+
+// crashGateway ends the gateway, whose clients resume elsewhere, and restarts it.
+func (g *gateway) crashGateway(isPoweredOff bool, downtime time.Duration) {
+	if g.isDead {
+		return
+	}
+	w := g.world
+	g.terminate(isPoweredOff)
+	for _, call := range w.listOpenCalls() {
+		if call.gateway == g {
+			call.retryCall()
+		}
+	}
+	w.scheduleEvent(downtime, func() { w.startGateway(g.index) })
+}

@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/node/session"
+)
+
+const (
+	// maxPause is the promised bound on a client's wait under a single fault.
+	maxPause      = 3 * time.Second
+	checkInterval = 50 * time.Millisecond
+	// PacketOverhead is the transport's and TCP/IP's bytes for one frame or block.
+	PacketOverhead = 64
+)
+
+// checkPeriodically runs the checks that need a node's statistics.
+func (w *world) checkPeriodically() {
+	for _, n := range w.nodes {
+		if !n.isDead {
+			n.checkTotals(n.host.GetStats())
+		}
+	}
+	for _, call := range w.workload.calls {
+		if !call.hasEnded && !call.isRetrying {
+			call.checkPause()
+		}
+	}
+	w.scheduleEvent(checkInterval, w.checkPeriodically)
+}
+
+func (c *clientCall) checkPause() {
+	w := c.world
+	limit := maxPause
+	switch {
+	// With a small link or memory, a turn also waits for its own input blocks.
+	case w.mode == modeMultiple || w.isConstrained:
+		return
+	case w.mode == modePlanned && c.cursor > c.request.After:
+		limit = maxPause / 4
+	}
+	pause := w.now - c.progressAt
+	if w.longestPause = max(w.longestPause, pause); pause > limit {
+		w.failCheck("long pause", "client-%d has waited %v after event %d of %s", c.index, pause, c.cursor, c.request.Key)
+	}
+}
+
+// checkTotals compares a Host's accounting with the references that it holds and
+// with its sessions.
+func (n *node) checkTotals(stats session.Stats) {
+	w := n.world
+	switch {
+	case stats.HeldBytes != int64(len(n.heldBlocks))*nominalBlockSize:
+		w.failCheck("block reference", "%s has %d references: %+v", n.member.Name, len(n.heldBlocks), stats)
+	case stats.ReservedBytes > w.config.MemoryBytes || stats.HeldBytes > w.config.MemoryBytes:
+		w.failCheck("memory limit", "%s: %+v", n.member.Name, stats)
+	case stats.Repairing > 0 && w.mode == modePlanned && !w.isConstrained && (stats.RepairBacklogBytes > 0 || !w.canLoseStandby()):
+		w.failCheck("planned move repairs", "%s: %+v", n.member.Name, n.host.ListSessions())
+	case stats.Headroom < 0 && w.faults.count == 0:
+		w.failCheck("takeover headroom", "%s: %+v", n.member.Name, stats)
+	}
+}
+
+// canLoseStandby reports whether one drain can leave a large log no node to use as
+// its standby. The session then reports repair while the restarted node receives it.
+func (w *world) canLoseStandby() bool {
+	lostCount := 1
+	if w.rackCount > 1 {
+		lostCount = (w.nodeCount + w.rackCount - 1) / w.rackCount
+	}
+	return w.maxPadding > 0 && w.nodeCount-lostCount <= 2
+}
+
+type sentPacket struct {
+	time time.Duration
+	size int
+}
+
+// trafficLog holds the packets of the last second.
+type trafficLog struct {
+	packets []sentPacket
+	total   int
+}
+
+// addPacket returns the bytes of the second that ends with packet.
+func (l *trafficLog) addPacket(packet sentPacket) int {
+	l.packets, l.total = append(l.packets, packet), l.total+packet.size
+	for l.packets[0].time < packet.time-time.Second {
+		l.packets, l.total = l.packets[1:], l.total-l.packets[0].size
+	}
+	return l.total
+}
+
+// checkLinkBudget counts a packet at the time at which it is sent. A clock jump
+// repays a node's overdraft, so it ends the check.
+func (w *world) checkLinkBudget(from, to *process, size int, isLost bool) {
+	if from.node == nil || to.node == nil || w.faults.clockJumps > 0 {
+		return
+	}
+	packet := sentPacket{w.now, size + PacketOverhead}
+	sent, received := from.node.sentBytes.addPacket(packet), 0
+	if !isLost {
+		received = to.node.receivedBytes.addPacket(packet)
+	}
+	if budget := int(w.config.GetLinkBudget()); max(sent, received) > budget {
+		w.failCheck("link budget", "in one second %s sent %d bytes and %s was sent %d, over %d", from.member.Name, sent, to.member.Name, received, budget)
+	}
+}

@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	recoveryTimeout = 40 * time.Second
+	pollInterval    = 250 * time.Millisecond
+)
+
+// checkLiveness follows the last fault. Every call must end, every session regain
+// full protection, and deletion free everything.
+func (w *world) checkLiveness() {
+	w.waitUntil("call hangs", w.findOpenCall)
+	w.waitUntil("no recovery", w.findUnprotectedSession)
+	w.waitUntil("deletion hangs", w.deleteSessions)
+	w.waitUntil("leak", w.findLeak)
+}
+
+// waitUntil runs until findProblem returns nil, or fails check after recoveryTimeout.
+func (w *world) waitUntil(check string, findProblem func() error) {
+	w.writeTrace("start of check %q", check)
+	deadline := w.now + recoveryTimeout
+	for err := findProblem(); err != nil; err = findProblem() {
+		if w.now >= deadline {
+			w.failCheck(check, "%v", err)
+		}
+		w.runFor(pollInterval)
+	}
+}
+
+func (w *world) findOpenCall() error {
+	if calls := w.listOpenCalls(); len(calls) > 0 {
+		return fmt.Errorf("client-%d is at event %d of %s", calls[0].index, calls[0].cursor, calls[0].request.Key)
+	}
+	return nil
+}
+
+func (w *world) findUnprotectedSession() error {
+	for _, n := range w.nodes {
+		if n.isDead || n.isDraining {
+			return fmt.Errorf("%s has not restarted", n.member.Name)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(w.directory.records)) {
+		record := w.directory.records[key]
+		isListed := func(member *wire.Member) bool { return record.HasMember(member.ID) }
+		if record.Owner != 0 && !slices.ContainsFunc(w.directory.members, isListed) && w.findOpenCall() == nil {
+			w.startCall(wire.Request{Operation: wire.OperationStatus, Key: key}) // as the gateway's sweeper does
+		}
+		for _, id := range record.ListMembers() {
+			n := w.processes[id].node
+			summaries := n.host.ListSessions()
+			if n.isDead || !slices.ContainsFunc(summaries, func(summary session.Summary) bool {
+				return summary.Key == key && summary.Epoch == record.Epoch &&
+					(w.isConstrained || !summary.Repairing && (!summary.SameRack || w.rackCount == 1))
+			}) {
+				return fmt.Errorf("%s is %+v, and %s (dead: %t) has %+v", key, record, n.member.Name, n.isDead, summaries)
+			}
+		}
+	}
+	return nil
+}
+
+// deleteSessions starts a delete for each record, and returns nil once none is left.
+func (w *world) deleteSessions() error {
+	if err := w.findOpenCall(); err != nil {
+		return err
+	}
+	for _, key := range slices.Sorted(maps.Keys(w.directory.records)) {
+		if w.directory.records[key].UID != 0 {
+			w.startCall(wire.Request{Operation: wire.OperationDelete, Key: key})
+		}
+	}
+	return w.findOpenCall()
+}
+
+func (w *world) findLeak() error {
+	// A create whose client has gone may complete late.
+	if err := w.deleteSessions(); err != nil {
+		return err
+	}
+	for _, n := range w.nodes {
+		stats := n.host.GetStats()
+		expected := session.Stats{Counters: stats.Counters, Headroom: w.config.MaxStreams, Peers: stats.Peers, Partners: stats.Partners}
+		if stats != expected || n.store.CountReferenced() > 0 || len(n.sequences) > 0 {
+			return fmt.Errorf("%s has %d blocks, %d sequences and %+v", n.member.Name, n.store.CountReferenced(), len(n.sequences), stats)
+		}
+	}
+	for _, g := range w.gateways {
+		if stats := g.GetStats(); stats.Calls+stats.Routes > 0 || stats.ReadyNodes != len(w.nodes) {
+			return fmt.Errorf("%s has %+v", g.member.Name, stats)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// redialInterval is the transport's least time between two dials of one peer.
+const redialInterval = 50 * time.Millisecond
+
+// channel is one of the two connections between two members.
+type channel int
+
+const (
+	controlChannel channel = iota
+	blockChannel
+	channelCount
+)
+
+// connection is the sending side of the connections to one peer.
+type connection struct {
+	peer *process
+	// lastArrivals keeps each channel in order.
+	lastArrivals [channelCount]time.Duration
+	dialAt       time.Duration
+	// receivedAt is when the last packet from peer arrived.
+	receivedAt time.Duration
+}
+
+// networkFault disturbs the packets that it matches until its end.
+type networkFault struct {
+	matches func(from, to *wire.Member, kind channel) bool
+	end     time.Duration
+	// isStalled delays packets until after end, as TCP retransmission does.
+	isStalled bool
+	maxDelay  time.Duration
+	// The remaining fields are probabilities for each packet.
+	loss, duplication, reordering, corruption float64
+}
+
+type network struct {
+	faults []networkFault
+	reader wire.FrameReader
+	// Fuzz tests set alterFrame and alterHeader.
+	alterFrame  func(frame []byte, deltas *wire.DeltaDecoder) []byte
+	alterHeader func(header *wire.BlockHeader)
+}
+
+// isTampered reports whether members receive what no member has sent. They must
+// then keep their local invariants, but cannot keep the promises.
+func (w *world) isTampered() bool { return w.network.alterFrame != nil }
+
+// transmission is the outcome of sending one packet.
+type transmission struct {
+	delay                                        time.Duration
+	isLost, isDuplicated, isReordered, isCorrupt bool
+}
+
+func (w *world) drawTransmission(from, to *process, kind channel) transmission {
+	t := transmission{delay: w.networkDelay + w.drawOffset(w.networkDelay)}
+	for index := range w.network.faults {
+		fault := &w.network.faults[index]
+		if w.now >= fault.end || !fault.matches(&from.member, &to.member, kind) {
+			continue
+		}
+		if t.delay += w.drawOffset(fault.maxDelay + 1); fault.isStalled {
+			t.delay = max(t.delay, fault.end-w.now+w.drawOffset(200*time.Millisecond))
+		}
+		t.isLost = t.isLost || w.drawBool(fault.loss)
+		t.isDuplicated = t.isDuplicated || w.drawBool(fault.duplication)
+		t.isReordered = t.isReordered || w.drawBool(fault.reordering)
+		t.isCorrupt = t.isCorrupt || w.drawBool(fault.corruption)
+	}
+	return t
+}
+
+// connectPeer returns the connection to a peer, which it adds if necessary.
+func (p *process) connectPeer(id wire.MemberID) *connection {
+	if p.connections[id] == nil {
+		p.connections[id] = &connection{peer: p.world.processes[id]}
+	}
+	return p.connections[id]
+}
+
+// sendPacket calls receive as an input of the peer with id, unless the packet is lost.
+func (p *process) sendPacket(id wire.MemberID, kind channel, size int, receive func(now wire.Instant, peer *process, isCorrupt bool)) {
+	if p.connections[id] == nil && !slices.ContainsFunc(p.members, func(member *wire.Member) bool { return member.ID == id }) {
+		return // the address is unknown
+	}
+	w, c := p.world, p.connectPeer(id)
+	if c.peer.isDead {
+		if kind == controlChannel {
+			p.redial(c)
+		}
+		return
+	}
+	t := w.drawTransmission(p, c.peer, kind)
+	if w.checkLinkBudget(p, c.peer, size, t.isLost); t.isLost {
+		w.writeTrace("%s>%s packet lost on channel %d", p.member.Name, c.peer.member.Name, kind)
+		return
+	}
+	if !t.isReordered {
+		t.delay = max(t.delay, c.lastArrivals[kind]-w.now)
+		c.lastArrivals[kind] = w.now + t.delay
+	}
+	source, isCorrupt := uint64(p.member.ID)*uint64(channelCount)+uint64(kind), t.isCorrupt
+	deliver := func(now wire.Instant) {
+		c.peer.connectPeer(p.member.ID).receivedAt = w.now
+		receive(now, c.peer, isCorrupt)
+	}
+	c.peer.scheduleInput(t.delay, source, deliver)
+	if t.isDuplicated {
+		c.peer.scheduleInput(t.delay+w.drawDuration(time.Microsecond, time.Second), source, deliver)
+	}
+}
+
+// redial reports a refusal by a dead peer, if its machine is reachable.
+func (p *process) redial(c *connection) {
+	w := p.world
+	if c.dialAt > w.now || c.peer.isPoweredOff {
+		return
+	}
+	c.dialAt = max(w.now, c.dialAt+redialInterval)
+	request, response := w.drawTransmission(p, c.peer, controlChannel), w.drawTransmission(c.peer, p, controlChannel)
+	if !request.isLost && !response.isLost {
+		p.scheduleInput(c.dialAt-w.now+max(request.delay, response.delay), localSource, func(now wire.Instant) {
+			p.machine.HandleRefused(now, c.peer.member.ID)
+		})
+	}
+}
+
+// SendFrame implements link.Network.
+func (p *process) SendFrame(id wire.MemberID, frame []byte) {
+	w := p.world
+	if frame = bytes.Clone(frame); p.sentDeltas[id] == nil {
+		p.sentDeltas[id] = new(wire.DeltaDecoder)
+	}
+	// A gateway's requests are not replication, also when a node relays them. Small
+	// ones are counted nevertheless.
+	exemptSize := 0
+	if w.isTampered() {
+		frame = w.network.alterFrame(frame, p.sentDeltas[id])
+	} else {
+		w.visitMessages(&w.network.reader, frame, p.sentDeltas[id], func(message wire.Message) {
+			w.observeMessage(p, w.processes[id], message)
+			if relay, isRelay := message.(*wire.Relay); isRelay && w.maxPadding > 0 {
+				exemptSize += len(relay.Frame)
+			}
+		})
+	}
+	p.sendPacket(id, controlChannel, len(frame)-exemptSize, func(now wire.Instant, peer *process, _ bool) {
+		if err := peer.machine.HandleFrame(now, p.member.ID, frame); err != nil {
+			w.failCheck("malformed frame", "%s to %s: %v", p.member.Name, peer.member.Name, err)
+		}
+	})
+}
+
+// IsSending implements link.Network. It ignores a cut of the outgoing direction,
+// as the transport must if a proxy makes that cut.
+func (p *process) IsSending(id wire.MemberID, period time.Duration) bool {
+	c := p.connections[id]
+	return c != nil && c.receivedAt > 0 && p.world.now-c.receivedAt < period
+}
+
+// Disconnect implements link.Network.
+func (p *process) Disconnect(id wire.MemberID) { delete(p.connections, id) }
+
+func (w *world) visitMessages(reader *wire.FrameReader, frame []byte, deltas *wire.DeltaDecoder, visit func(wire.Message)) {
+	_, err := reader.ReadHeader(frame, deltas)
+	for err == nil {
+		var message wire.Message
+		if message, err = reader.ReadMessage(); message == nil {
+			break
+		}
+		visit(message)
+	}
+	if err != nil {
+		w.failCheck("malformed frame", "%v", err)
+	}
+}

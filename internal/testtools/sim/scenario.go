@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/node/session"
+)
+
+const (
+	// Nodes account nominalBlockSize bytes for a block, against memory and link,
+	// while the engine computes only storedBlockSize.
+	nominalBlockSize = 16 << 10
+	storedBlockSize  = 16
+	maxMemoryBlocks  = 2048
+	// startupDuration is the time from the start of a cluster to its workload.
+	startupDuration = 300 * time.Millisecond
+)
+
+// faultMode selects the faults of a run, and with them the promises that apply.
+type faultMode string
+
+const (
+	// modePlanned has only drains, which no session may notice.
+	modePlanned faultMode = "planned"
+	// modeSingle has one fault, which no session may lose or pause for long.
+	modeSingle faultMode = "single"
+	// modeMultiple has overlapping faults. Safety and eventual recovery must hold.
+	modeMultiple faultMode = "multiple"
+)
+
+// scenario is the configuration of one run.
+type scenario struct {
+	mode                               faultMode
+	nodeCount, rackCount, gatewayCount int
+	keyCount                           int
+	config                             session.Config
+	// isConstrained reports that slots, memory or link are too small for the workload.
+	isConstrained bool
+	// allowsRefusals accepts no_capacity, and keeps the limit on pauses.
+	allowsRefusals bool
+	// minPadding and maxPadding bound the bytes added to each turn's metadata, which make logs
+	// large enough to need a wire.Offer or a wire.Fragment.
+	minPadding, maxPadding int
+	// networkDelay and directoryDelay are the least one-way delays.
+	networkDelay, directoryDelay time.Duration
+	prefillTokenDuration         time.Duration
+	// activeDuration is the period in which requests and faults start.
+	activeDuration time.Duration
+}
+
+func (w *world) generateScenario() scenario {
+	config := session.NewDefaultConfig()
+	config.Engine = engine.Info{
+		Models: []string{fake.Model, fake.RandomModel}, BlockSize: nominalBlockSize, TokensPerBlock: fake.TokensPerBlock,
+	}
+	config.BuddyCount = drawElement(w, 1, 1, 2)
+	config.Engine.ExactRebuild = config.BuddyCount == 1 || w.drawBool(0.7)
+	config.HoldUntilCopied = w.drawBool(0.1)
+	config.TokenRate = drawElement(w, 40.0, 40, 40, 40, 10, 0)
+	config.ScatterWidth = drawElement(w, config.ScatterWidth, config.ScatterWidth, config.BuddyCount+1)
+	config.MemoryBytes = maxMemoryBlocks * nominalBlockSize
+	config.LinkGbps = drawElement(w, 0.3, 1, 10)
+	s := scenario{
+		mode:      drawElement(w, modePlanned, modeSingle, modeSingle, modeSingle, modeMultiple, modeMultiple, modeMultiple, modeMultiple),
+		nodeCount: config.BuddyCount + w.drawInt(2, 4), gatewayCount: w.drawInt(2, 3), keyCount: w.drawInt(1, 5),
+		isConstrained:  w.drawBool(0.2),
+		networkDelay:   w.drawDuration(50*time.Microsecond, 5*time.Millisecond),
+		directoryDelay: w.drawDuration(200*time.Microsecond, 20*time.Millisecond),
+		activeDuration: w.drawDuration(time.Second, 5*time.Second),
+	}
+	s.rackCount = drawElement(w, 1, 2, 3, s.nodeCount, s.nodeCount)
+	if s.prefillTokenDuration = time.Second / fake.DefaultPrefillRate; s.mode == modeMultiple && w.drawBool(0.2) {
+		s.prefillTokenDuration *= 20 // further faults then interrupt rebuilds
+	}
+	if config.LinkGbps == 10 && config.TokenRate == 10 && w.drawBool(0.3) {
+		s.keyCount = 8 * s.nodeCount // enough load for a restarted node to be given some
+	}
+	if s.isConstrained {
+		s.keyCount = w.drawInt(4, 12)
+		switch w.drawInt(0, 2) {
+		case 0:
+			config.MaxStreams = w.drawInt(1, 4)
+		case 1:
+			config.MemoryBytes = int64(w.drawInt(20, 120)) * nominalBlockSize
+		default:
+			config.LinkGbps = 0.05
+		}
+	}
+	if w.drawBool(0.15) {
+		config.AbandonTimeout = w.drawDuration(200*time.Millisecond, 3*time.Second)
+		config.IdleTimeout = w.drawDuration(200*time.Millisecond, 3*time.Second)
+	}
+	if config.LinkGbps <= 0.3 && w.drawBool(0.6) {
+		s.maxPadding = int(config.GetLinkBudget() * drawElement(w, 0.005, 0.02, 0.1))
+	}
+	s.config = config
+	return s
+}
+
+func (s *scenario) describeScenario() string {
+	c := &s.config
+	return fmt.Sprintf("mode=%s nodes=%d racks=%d keys=%d buddies=%d exact=%t hold=%t rate=%v scatter=%d slots=%d blocks=%d gbps=%v idle=%v padding=%d",
+		s.mode, s.nodeCount, s.rackCount, s.keyCount, c.BuddyCount, c.Engine.ExactRebuild, c.HoldUntilCopied, c.TokenRate,
+		c.ScatterWidth, c.MaxStreams, c.MemoryBytes/nominalBlockSize, c.LinkGbps, c.IdleTimeout.Round(time.Millisecond), s.maxPadding)
+}
+
+func (w *world) startCluster() {
+	w.nodes, w.gateways = make([]*node, w.nodeCount), make([]*gateway, w.gatewayCount)
+	for index := range w.nodes {
+		w.startNode(index)
+	}
+	for index := range w.gateways {
+		w.startGateway(index)
+	}
+	w.runFor(startupDuration)
+	w.checkPeriodically()
+}
+
+// canExceedPause reports whether a session may find no buddy for a long time.
+func (w *world) canExceedPause() bool {
+	return w.faults.count > 0 && (w.mode == modeMultiple || w.isConstrained)
+}

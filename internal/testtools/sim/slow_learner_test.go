@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// TestSlowLearnerDoesNotStopStream drains a buddy while blocks reach every other
+// node so late that a learner always lacks the newest.
+func TestSlowLearnerDoesNotStopStream(t *testing.T) {
+	const maxGap = 300 * time.Millisecond
+	for seed := range uint64(30) {
+		w := newWorld(seed, nil)
+		w.mode, w.config.TokenRate, w.config.AbandonTimeout, w.workload.isStopped = modeMultiple, 40, time.Minute, true
+		w.config.MemoryBytes, w.config.SuspectTimeout = maxMemoryBlocks*nominalBlockSize, time.Second
+		result := w.execute(func() {
+			w.startCluster()
+			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.RandomModel, MaxTokens: 300})
+			w.runFor(time.Second)
+			record := w.directory.records["key"]
+			f := &fault{world: w, duration: 5 * time.Second}
+			f.addNetworkFault(networkFault{maxDelay: 1500 * time.Millisecond, matches: func(_, to *wire.Member, kind channel) bool {
+				return kind == blockChannel && !record.HasMember(to.ID)
+			}})
+			for _, n := range w.nodes {
+				if n.member.ID == record.Buddies[0] {
+					n.scheduleInput(0, localSource, func(now wire.Instant) { n.host.Drain(now, time.Minute) })
+				}
+			}
+			// The simulated client pauses at random, so count at the nodes.
+			countTokens := func() (count uint64) {
+				for _, n := range w.nodes {
+					count += n.host.GetStats().TokensGenerated
+				}
+				return count
+			}
+			for range f.duration / maxGap {
+				tokenCount := countTokens()
+				// Once the slow node is the buddy, tokens have to wait for it.
+				if w.runFor(maxGap); countTokens() == tokenCount && w.directory.records["key"].Epoch == record.Epoch {
+					w.failCheck("pause", "no token for %v during a drain", maxGap)
+				}
+			}
+		})
+		if result.Violation != nil {
+			t.Fatalf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}

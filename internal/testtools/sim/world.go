@@ -1,0 +1,186 @@
+// Package sim is the deterministic simulator. It runs the production state
+// machines of nodes and gateways against a simulated clock, network and
+// directory, injects faults, and checks Tandem's promises after every event.
+//
+// The checks see only what crosses a state machine's public interface: frames,
+// directory requests, engine calls and statistics. A seed determines the
+// configuration, the workload, the faults and every delay.
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Violation is a failed check.
+type Violation struct {
+	// Check names the check. It is the same for every seed.
+	Check  string
+	Time   time.Duration
+	Detail string
+}
+
+func (v *Violation) Error() string { return fmt.Sprintf("%s at %v: %s", v.Check, v.Time, v.Detail) }
+
+// Result describes one run.
+type Result struct {
+	// Violation is the first failed check, which ended the run, or nil.
+	Violation *Violation
+	Scenario  string
+	// Counts holds the number of faults, replies and node events by kind.
+	Counts map[string]int
+}
+
+// world is the state of one run.
+type world struct {
+	scenario
+	random *rand.Rand
+	trace  io.Writer
+	counts map[string]int
+
+	now        time.Duration
+	queue      eventQueue
+	eventCount int
+	// longestPause is the longest wait of a client that checkPause has seen.
+	longestPause time.Duration
+
+	nodes     []*node // the latest incarnation of each name
+	gateways  []*gateway
+	processes map[wire.MemberID]*process
+	network   network
+	directory directory
+	faults    faultState
+	workload  workload
+	histories map[wire.UID]*history
+}
+
+// Run simulates seed. If trace is not nil, it receives a line for every message,
+// fault and client operation.
+func Run(seed uint64, trace io.Writer) Result {
+	w := newWorld(seed, trace)
+	return w.execute(w.runScenario)
+}
+
+func (w *world) runScenario() {
+	w.startCluster()
+	w.startWorkload()
+	w.scheduleFaults()
+	w.runFor(w.activeDuration)
+	w.stopFaults()
+	w.checkLiveness()
+}
+
+func newWorld(seed uint64, trace io.Writer) *world {
+	w := &world{
+		random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{},
+		processes: map[wire.MemberID]*process{}, histories: map[wire.UID]*history{}, directory: newDirectory(),
+	}
+	w.scenario = w.generateScenario()
+	return w
+}
+
+// execute runs script until it returns or a check fails.
+func (w *world) execute(script func()) (result Result) {
+	defer func() {
+		switch value := recover().(type) {
+		case nil:
+		case *Violation:
+			result.Violation = value
+		default:
+			result.Violation = &Violation{"panic", w.now, fmt.Sprintf("%v\n%s", value, debug.Stack())}
+		}
+		for _, p := range w.processes {
+			if p.node != nil {
+				p.node.recycleStore()
+			}
+		}
+		w.counts["simulator events"], w.counts["simulated seconds"] = w.eventCount, int(w.now.Round(time.Second).Seconds())
+		result.Scenario, result.Counts = w.describeScenario(), w.counts
+	}()
+	script()
+	return result
+}
+
+func requireNoError(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// failCheck ends the run with a Violation.
+func (w *world) failCheck(check, format string, arguments ...any) {
+	if !w.isTampered() || check == "engine call" || check == "block reference" || check == "livelock" {
+		panic(&Violation{check, w.now, fmt.Sprintf(format, arguments...)})
+	}
+}
+
+func (w *world) writeTrace(format string, arguments ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%9.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+type event struct {
+	time     time.Duration
+	sequence int
+	action   func()
+}
+
+// eventQueue implements heap.Interface. Simultaneous events keep their order.
+type eventQueue []*event
+
+func (q eventQueue) Len() int      { return len(q) }
+func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q eventQueue) Less(i, j int) bool {
+	return q[i].time < q[j].time || q[i].time == q[j].time && q[i].sequence < q[j].sequence
+}
+func (q *eventQueue) Push(value any) { *q = append(*q, value.(*event)) }
+func (q *eventQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+func (w *world) scheduleEvent(delay time.Duration, action func()) {
+	w.eventCount++
+	heap.Push(&w.queue, &event{w.now + delay, w.eventCount, action})
+}
+
+// maxEventCount is about ten times what the busiest correct run needs.
+const maxEventCount = 2_000_000
+
+func (w *world) runFor(duration time.Duration) {
+	end := w.now + duration
+	for len(w.queue) > 0 && w.queue[0].time <= end {
+		next := heap.Pop(&w.queue).(*event)
+		w.now = next.time
+		if next.action(); w.eventCount > maxEventCount {
+			w.failCheck("livelock", "more than %d events", maxEventCount)
+		}
+	}
+	w.now = end
+}
+
+func (w *world) drawBool(probability float64) bool { return w.random.Float64() < probability }
+
+// drawInt returns a uniform value from low to high inclusive.
+func (w *world) drawInt(low, high int) int { return low + w.random.IntN(high-low+1) }
+
+// drawDuration returns a log-uniform value, so every order of magnitude is tested.
+func (w *world) drawDuration(low, high time.Duration) time.Duration {
+	return time.Duration(float64(low) * math.Exp(w.random.Float64()*math.Log(float64(high)/float64(low))))
+}
+
+// drawOffset returns a uniform value below limit.
+func (w *world) drawOffset(limit time.Duration) time.Duration {
+	return time.Duration(w.random.Int64N(int64(limit)))
+}
+
+func drawElement[T any](w *world, elements ...T) T { return elements[w.random.IntN(len(elements))] }
