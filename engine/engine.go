@@ -1,105 +1,202 @@
 // Package engine declares the interface between a Tandem node and a model
 // server.
 //
-// Tandem treats blocks and sequence state as opaque bytes. It copies both to a
-// buddy, and after a failure passes them to Engine.Open there.
+// An engine schedules its own work. The node sends it commands, and it emits
+// events. Blocks and sequence state are opaque to the node, which copies both to
+// other nodes and, after a failure, passes them to a CommandStart there.
 package engine
 
-import "context"
+import (
+	"context"
+	"errors"
+	"time"
+)
 
-// MaxStateSize is the largest sequence state, in bytes, that a node replicates.
-const MaxStateSize = 1 << 16
+// Limits on the output of an engine, in bytes.
+const (
+	// MaxStateSize is the largest Info.StateSize.
+	MaxStateSize = 1 << 12
+	// MaxTextSize limits the text and the deltas of one token together.
+	MaxTextSize = 1 << 16
+)
 
-// MaxTextSize is the largest text, in bytes, of one token.
-const MaxTextSize = 1 << 12
+// ErrInvalidInput marks an error of Render that the client's request caused. The
+// client receives the error's text with status 400.
+var ErrInvalidInput = errors.New("invalid input")
 
-// Info describes an engine. It is constant for the life of the process.
+// Info describes an engine. It is constant for the life of the node.
 type Info struct {
 	// Models lists the model names that sessions may request.
 	Models []string
-	// Fingerprint identifies the weights and the block layout. Only nodes with
-	// equal fingerprints and block sizes replicate to each other.
+	// EndlessModels lists the test models among Models, which never end a turn.
+	// Their default seed is 0, and their default token limit is 1,024.
+	EndlessModels []string
+	// Fingerprint identifies everything that determines blocks and tokens. Only
+	// nodes with equal fingerprints exchange blocks.
 	Fingerprint string
 	// BlockSize is the number of bytes in a block.
 	BlockSize int
-	// TokensPerBlock is the number of context tokens in a block. A sequence of
-	// n tokens has exactly n/TokensPerBlock blocks, rounded down.
+	// TokensPerBlock is the number of context tokens in a block. A block depends
+	// only on the tokens up to its end, so sessions with a common prefix share it.
 	TokensPerBlock int
-	// ExactRebuild reports whether prefilling known tokens reproduces their
-	// blocks bit for bit. Without it, sessions need two buddies.
-	ExactRebuild bool
+	// StateSize is the largest Event.State. It is replicated with every token.
+	StateSize int
+	// IsExact reports whether blocks and tokens are independent of batching and of
+	// restores, bit for bit. Any other engine continues from exactly the delivered
+	// tokens, but not necessarily as an uninterrupted run would.
+	IsExact bool
+	// MaxSequences and MaxContextTokens are the number of sequences that can be
+	// open at once, and the length of each. Zero means no limit.
+	MaxSequences, MaxContextTokens int
+	// ProgressTimeout is the longest time without an event while the engine has
+	// work. Zero selects the node's --engine-timeout.
+	ProgressTimeout time.Duration
 }
 
-// Engine generates tokens for many sequences.
-//
-// A node runs at most one Step and one Sequence.Prefill at a time, concurrently
-// with each other and with any number of Tokenize and Open calls. It never uses
-// one Sequence in two calls at once.
+// Engine generates tokens for many sequences. It is safe for concurrent use.
 type Engine interface {
 	// Info describes the engine.
 	Info() Info
-	// Tokenize converts a prompt or a turn's input to tokens.
-	Tokenize(model, text string) ([]uint32, error)
-	// Open starts a sequence, or restores one. An error ends the session with
-	// the code restore_failed.
-	Open(ctx context.Context, snapshot Snapshot) (Sequence, error)
-	// Step generates one token for each sequence, appends it to that sequence's
-	// context and stores it in outputs at the same index.
-	Step(ctx context.Context, sequences []Sequence, outputs []Output)
+	// Render converts input to tokens, and checks its parameters.
+	Render(ctx context.Context, input Input) ([]uint32, error)
+	// Run executes commands until ctx ends or the engine fails. Its first event is
+	// EventReady, and it ignores the commands sent before that. When it returns, all
+	// sequences are closed and their Blocks are no longer used. After a failure the
+	// node hands its sessions over and calls Run again.
+	//
+	// emit may be called from several goroutines, as long as the events of each
+	// sequence stay in order. It may call Send, and does not retain its argument.
+	Run(ctx context.Context, emit func(events []Event)) error
+	// Send queues commands in order. It does not block or retain the slice.
+	Send(commands []Command)
 }
 
-// Snapshot is everything that an engine needs to continue a sequence.
-type Snapshot struct {
+// SequenceID names a sequence. It is never reused.
+type SequenceID uint64
+
+// CommandKind is the type of a Command.
+type CommandKind uint8
+
+// The command kinds. An engine ignores CommandAllow and CommandClose for a
+// sequence that it has closed.
+const (
+	// CommandStart opens a sequence: for a new turn, after a failover, or to
+	// recompute blocks.
+	CommandStart CommandKind = iota + 1
+	// CommandAllow raises a sequence's limit. It provides pacing and backpressure.
+	CommandAllow
+	// CommandClose asks for the sequence's EventClosed.
+	CommandClose
+)
+
+// Command is an instruction for one sequence.
+type Command struct {
+	Kind CommandKind
+	ID   SequenceID
+	// Limit is the length of the context up to which the engine may generate. It is
+	// set with CommandStart and CommandAllow. Prefill does not wait for it.
+	Limit int
+	// Sequence is set with CommandStart. The engine may retain but not modify it.
+	Sequence *Sequence
+}
+
+// Sequence is everything that an engine needs to start or continue a turn.
+type Sequence struct {
 	Model string
 	Seed  uint64
-	// Tokens is the context that the engine has already consumed. It is empty
-	// for a new sequence.
-	Tokens []uint32
-	// Blocks holds the blocks of Tokens and receives the sequence's new blocks.
-	// It is valid until Sequence.Close.
-	Blocks Blocks
-	// State is the result of Sequence.AppendState after the last of Tokens. It
-	// is empty for a new sequence, and for a sequence that only recomputes
-	// blocks: then Tokens ends at a block boundary and Step is never called.
+	// Parameters is the JSON encoding of the turn's Parameters, or empty.
+	Parameters []byte
+	// Tokens is the whole context. Tokens[OutputStart:] were generated in this turn,
+	// and the engine replays them into its sampler, grammar and parser.
+	Tokens      []uint32
+	OutputStart int
+	// State is the Event.State of the last generated token, or empty if there is
+	// none. At the start of a turn it is that of an earlier turn, whose context may
+	// have been different.
 	State []byte
-	// Rebuild marks a sequence that recomputes blocks lost in a failure, as
-	// opposed to the blocks of a prompt.
-	Rebuild bool
+	// Blocks holds at most len(Tokens)/TokensPerBlock leading blocks. The engine
+	// computes and appends all later ones.
+	Blocks Blocks
+	// IsRebuild reports that blocks of generated tokens were lost.
+	IsRebuild bool
 }
 
-// Blocks is the block memory of one sequence. The node owns the memory.
+// Blocks is the block memory of one sequence. The node owns it, and it is valid
+// until the sequence's EventClosed. Append must not run concurrently with another
+// method or with the emission of one of the sequence's events.
 type Blocks interface {
 	// Len returns the number of blocks.
 	Len() int
 	// At returns the block at index. The engine must not modify it.
 	At(index int) []byte
-	// Append adds a block with undefined content. The engine must fill all of
-	// it before the current Step or Prefill call returns.
+	// Append adds a block with undefined content. The engine must fill all of it
+	// before the sequence's next event, which publishes it.
 	Append() ([]byte, error)
 }
 
-// Sequence is one session's context inside an engine.
-type Sequence interface {
-	// Prefill appends a prefix of tokens to the context and returns its length,
-	// which is at least 1. It should return within about 20 ms, because the node
-	// shares prefill among sessions between calls.
-	Prefill(ctx context.Context, tokens []uint32) (int, error)
-	// AppendState appends to buffer what Open needs besides tokens and blocks,
-	// such as sampler state. It is replicated with every token, so it should be
-	// small; the limit is MaxStateSize.
-	AppendState(buffer []byte) []byte
-	// Close releases the sequence.
-	Close()
+// EventKind is the type of an Event.
+type EventKind uint8
+
+// The event kinds.
+const (
+	// EventReady reports that the engine accepts commands. It has no ID.
+	EventReady EventKind = iota + 1
+	// EventProgress reports work on a sequence that gave no token, such as a part
+	// of its prefill or the export of a block.
+	EventProgress
+	// EventToken reports a generated token.
+	EventToken
+	// EventClosed is the last event of a sequence.
+	EventClosed
+)
+
+// Finish is the way in which a model ended its turn.
+type Finish uint8
+
+// The values of Finish. After any but FinishNone, a sequence generates no more.
+const (
+	FinishNone Finish = iota
+	FinishStop
+	FinishToolCalls
+)
+
+// Event is a result for one sequence.
+type Event struct {
+	Kind EventKind
+	ID   SequenceID
+
+	// Token and the fields up to State are set with EventToken.
+	Token uint32
+	// Text is the token's part of the answer: valid UTF-8, possibly empty.
+	Text []byte
+	// Deltas is the token's other output. Reasoning precedes Text, and tool calls
+	// follow it.
+	Deltas []Delta
+	Finish Finish
+	// State is what a restore needs besides tokens and blocks, if anything.
+	State []byte
+
+	// Err is set with an EventClosed that no CommandClose asked for. The session
+	// then continues on another node, and ends if it keeps failing.
+	Err error
 }
 
-// Output is the result of one step of one sequence.
-type Output struct {
-	Token uint32
-	// Text is the token's text: valid UTF-8, possibly empty, at most MaxTextSize
-	// bytes. Step receives it with length 0 and should append to it.
+// DeltaKind is the type of a Delta.
+type DeltaKind uint8
+
+// The delta kinds.
+const (
+	// DeltaReasoning continues the model's reasoning.
+	DeltaReasoning DeltaKind = iota + 1
+	// DeltaToolName starts a tool call, with the whole name of its function.
+	DeltaToolName
+	// DeltaToolArguments continues the JSON arguments of the latest tool call.
+	DeltaToolArguments
+)
+
+// Delta is output that is not part of the answer's text.
+type Delta struct {
+	Kind DeltaKind
+	// Text is valid UTF-8.
 	Text []byte
-	// Finished reports that the model ended its turn with this token.
-	Finished bool
-	// Err ends the session with the code restore_failed.
-	Err error
 }

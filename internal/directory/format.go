@@ -59,6 +59,8 @@ type memberFields struct {
 	AdminURL      string          `json:"admin_url,omitempty"`
 	Fingerprint   string          `json:"fingerprint,omitempty"`
 	Models        []string        `json:"models,omitempty"`
+	EndlessModels []string        `json:"endless_models,omitempty"`
+	IsExact       bool            `json:"exact,omitempty"`
 	BytesPerToken int             `json:"bytes_per_token,omitempty"`
 }
 

@@ -2,36 +2,39 @@ package wire
 
 import "encoding/binary"
 
-// BlockHeaderSize is the encoded size of a BlockHeader.
-const BlockHeaderSize = 44
+// BlockKey identifies a block's content. It is a truncated SHA-256 chain over the
+// tenant, the model, the engine's fingerprint and all tokens up to the block's end.
+type BlockKey [16]byte
 
-// BlockHeader precedes a block on a block connection. A header may also travel
-// without a block, to advance Sequence and Ticket.
+// BlockHeaderSize is the encoded size of a BlockHeader.
+const BlockHeaderSize = 45
+
+// BlockHeader precedes a block on a block connection. A header without a block
+// ends the answer to a Fetch that gets no more.
 type BlockHeader struct {
-	UID   UID
-	Epoch uint64
-	// Checksum is the block's checksum in the sender's log.
+	UID UID
+	Key BlockKey
+	// Checksum was computed when the engine produced the block.
 	Checksum uint64
-	// Sequence increases with every header sent to one peer. The peer echoes it
-	// in Header.BlockEcho, which shows that the block connection works.
-	Sequence uint64
-	// Ticket is the block's position in the receiver's BlockRequest messages, or
-	// 0 for a block that was not requested.
+	// Ticket is that of the Fetch, whose answer ends with IsLast.
 	Ticket uint64
 	Index  uint32
+	IsLast bool
 }
 
 // Encode appends BlockHeaderSize bytes to buffer.
 func (h *BlockHeader) Encode(buffer []byte) []byte {
-	for _, field := range [...]uint64{uint64(h.UID), h.Epoch, h.Checksum, h.Sequence, h.Ticket} {
+	for _, field := range [...]uint64{uint64(h.UID), h.Checksum, h.Ticket} {
 		buffer = appendUint64(buffer, field)
 	}
-	return binary.LittleEndian.AppendUint32(buffer, h.Index)
+	buffer = binary.LittleEndian.AppendUint32(buffer, h.Index)
+	return append(appendBool(buffer, h.IsLast), h.Key[:]...)
 }
 
 // Decode reads the header from the start of data.
 func (h *BlockHeader) Decode(data []byte) error {
 	d := decoder{data: data}
-	*h = BlockHeader{UID(d.readUint64()), d.readUint64(), d.readUint64(), d.readUint64(), d.readUint64(), d.readUint32()}
+	*h = BlockHeader{UID: UID(d.readUint64()), Checksum: d.readUint64(), Ticket: d.readUint64(), Index: d.readUint32(), IsLast: d.readBool()}
+	copy(h.Key[:], d.readFixed(len(h.Key)))
 	return d.getError()
 }

@@ -2,32 +2,37 @@
 // entries and directory records, with their encodings.
 //
 // Messages on the token and block path have a hand-written encoding that
-// allocates nothing. All others are CBOR maps with integer keys, so a field can
-// be added without a new protocol version.
+// allocates nothing. All others are CBOR maps with integer keys. Every message and
+// log entry starts with its kind and its size, so a member skips the kinds and the
+// trailing fields that it does not know.
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
-	"time"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
 )
 
-// ProtocolVersion is compared when two members connect.
-const ProtocolVersion = 1
+// The range of protocol versions that this release speaks. Two members can connect
+// if their ranges overlap.
+const (
+	MinProtocolVersion = 2
+	MaxProtocolVersion = 2
+)
 
 // MaxLogSize is the largest session log in bytes.
 const MaxLogSize = 60 << 20
 
-// MaxFrameSize is the largest frame in bytes. It holds a whole log.
+// MaxFrameSize is the largest frame in bytes. It holds the largest Request.
 const MaxFrameSize = 64 << 20
 
 // ErrMalformed reports bytes that are not a valid encoding.
 var ErrMalformed = errors.New("malformed encoding")
-
-// Instant is a reading of a member's monotonic clock: the time since an
-// arbitrary origin in the past. It is positive.
-type Instant = time.Duration
 
 // decoder reads fields from data. After the first failure every read returns
 // zero, so a caller checks once at the end.
@@ -123,4 +128,52 @@ func getFlag(isSet bool, flag byte) byte {
 
 func appendUint64[T ~uint64](buffer []byte, value T) []byte {
 	return binary.LittleEndian.AppendUint64(buffer, uint64(value))
+}
+
+// beginElement appends the tag of a message or an entry, and one byte for its size.
+// It returns the position of the body, which endElement needs.
+func beginElement(buffer []byte, tag byte) (extended []byte, bodyStart int) {
+	return append(buffer, tag, 0), len(buffer) + 2
+}
+
+// endElement stores the size of the body that starts at bodyStart.
+func endElement(buffer []byte, bodyStart int) []byte {
+	size := len(buffer) - bodyStart
+	if size < 0x80 {
+		buffer[bodyStart-1] = byte(size)
+		return buffer
+	}
+	var encoded [binary.MaxVarintLen64]byte
+	return slices.Replace(buffer, bodyStart-1, bodyStart, appendInt(encoded[:0], size)...)
+}
+
+// maxListLength bounds every list in a message.
+const maxListLength = 4096
+
+var cborDecoder = newCBORDecoder(maxListLength)
+
+func newCBORDecoder(maxArrayElements int) cbor.DecMode {
+	mode, err := cbor.DecOptions{MaxNestedLevels: 8, MaxArrayElements: maxArrayElements, MaxMapPairs: 64, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+	if err != nil {
+		panic(err)
+	}
+	return mode
+}
+
+func appendCBOR(buffer []byte, value any) []byte {
+	encoded := bytes.NewBuffer(buffer)
+	if err := cbor.MarshalToBuffer(value, encoded); err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return encoded.Bytes()
+}
+
+// readCBOR decodes one CBOR value into target.
+func (d *decoder) readCBOR(target any) {
+	rest, err := cborDecoder.UnmarshalFirst(d.data, target)
+	if err != nil {
+		d.markMalformed()
+		return
+	}
+	d.data = rest
 }

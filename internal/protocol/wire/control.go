@@ -1,71 +1,63 @@
 package wire
 
-// Priority selects the capacity that a node may use for a replica.
-type Priority uint8
+// AdmissionPriority selects the capacity that a node may use for a replica.
+type AdmissionPriority uint8
 
-// The priorities.
+// The admission priorities.
 const (
-	// PriorityNew leaves room for takeovers, repair and idle sessions' turns.
-	PriorityNew Priority = iota
-	// PriorityTurn leaves room for takeovers and repair.
-	PriorityTurn
-	// PriorityRepair is limited only by memory.
-	PriorityRepair
+	// AdmissionNew leaves capacity for takeovers, repair and idle sessions' turns.
+	AdmissionNew AdmissionPriority = iota
+	// AdmissionTurn leaves capacity for takeovers and repair.
+	AdmissionTurn
+	// AdmissionRepair is limited only by memory.
+	AdmissionRepair
 )
 
-// Prepare gives a member of a proposed epoch the log that it starts from.
+// Role is a node's part in one epoch of a session.
+type Role uint8
+
+// The roles. Standby, learner and buddy are followers: they differ only in their
+// priority, and in whether commits wait for them.
+const (
+	RoleNone Role = iota
+	// RoleStandby gets the committed log in batches, and blocks from spare capacity.
+	RoleStandby
+	// RoleLearner gets every Append, and is about to become a buddy.
+	RoleLearner
+	// RoleBuddy acknowledges every token before a client receives it.
+	RoleBuddy
+	// RoleOwner generates the tokens.
+	RoleOwner
+)
+
+// Follow is an owner's assignment of a role in the epoch of Record. RoleNone
+// dismisses a follower.
+type Follow struct {
+	Key      string            `cbor:"1,keyasint,omitempty"`
+	Record   Record            `cbor:"2,keyasint,omitzero"`
+	Role     Role              `cbor:"3,keyasint,omitempty"`
+	Priority AdmissionPriority `cbor:"4,keyasint,omitempty"`
+	// Standby is the session's standby, which a buddy needs for a failover.
+	Standby MemberID `cbor:"5,keyasint,omitempty"`
+}
+
+// Prepare asks a member of a proposed epoch to hold the log that it starts from.
 type Prepare struct {
 	Key string `cbor:"1,keyasint,omitempty"`
 	// Base is the record that Next would replace; it is absent for a creation.
 	Base Record `cbor:"2,keyasint,omitzero"`
 	Next Record `cbor:"3,keyasint,omitzero"`
 	// Registration is the one that guards the proposer's creation.
-	Registration Registration `cbor:"4,keyasint,omitempty"`
-	Priority     Priority     `cbor:"5,keyasint,omitempty"`
-	// Learner asks the receiver to follow epoch Base and copy its blocks without
-	// being a member. Only UID, Proposer and Attempt of Next are set.
-	Learner bool `cbor:"6,keyasint,omitempty"`
-
-	Model      string     `cbor:"7,keyasint,omitempty"`
-	Seed       uint64     `cbor:"8,keyasint,omitempty"`
-	Entries    []byte     `cbor:"9,keyasint,omitempty"`
-	Checkpoint Checkpoint `cbor:"10,keyasint,omitzero"`
-	// Offset is the position of Entries in the log. The receiver has the bytes
-	// before it from its own log of epoch Base or as a Standby, or else refuses.
-	Offset uint32 `cbor:"11,keyasint,omitempty"`
-}
-
-// Urgency orders the logs that wait for the link budget.
-type Urgency uint8
-
-// The urgencies.
-const (
-	// UrgencyStandby: older parts of a log, for a new Standby.
-	UrgencyStandby Urgency = iota
-	// UrgencyBackground: no client waits.
-	UrgencyBackground
-	// UrgencyRequest: a create or a turn waits, or a Standby lacks the newest part.
-	UrgencyRequest
-	// UrgencyPaused: the session is stopped while a client waits.
-	UrgencyPaused
-)
-
-// Urgencies lists the urgencies from the highest to the lowest.
-var Urgencies = [...]Urgency{UrgencyPaused, UrgencyRequest, UrgencyBackground, UrgencyStandby}
-
-// Offer asks a node for room in its link budget, before a large Prepare, Append,
-// StandbyAppend or Fragment. Size 0 ends the offer with ID, whether or not its bytes were sent.
-type Offer struct {
-	ID      uint64  `cbor:"1,keyasint,omitempty"`
-	Size    uint32  `cbor:"2,keyasint,omitempty"`
-	Urgency Urgency `cbor:"3,keyasint,omitempty"`
-	// LateGrantCount is the number of this log's grants that expired in transit.
-	LateGrantCount uint8 `cbor:"4,keyasint,omitempty"`
-}
-
-// Grant answers the Offer with ID once there is room.
-type Grant struct {
-	ID uint64 `cbor:"1,keyasint,omitempty"`
+	Registration Registration      `cbor:"4,keyasint,omitempty"`
+	Priority     AdmissionPriority `cbor:"5,keyasint,omitempty"`
+	// IsJoint marks a planned move. The receiver already follows Base, and commits
+	// wait for it, so the next epoch starts from whatever it has by then.
+	IsJoint bool `cbor:"6,keyasint,omitempty"`
+	// Otherwise the next epoch starts from Checkpoint in the log of Base. Entries are
+	// the last bytes before it, and the receiver fetches any others that it lacks.
+	Checkpoint       Checkpoint       `cbor:"7,keyasint,omitzero"`
+	Entries          []byte           `cbor:"8,keyasint,omitempty"`
+	TransferPriority TransferPriority `cbor:"9,keyasint,omitempty"`
 }
 
 // PrepareReply answers the Prepare of one attempt.
@@ -91,14 +83,29 @@ type Notice struct {
 	Record Record `cbor:"1,keyasint,omitzero"`
 }
 
-// Delegation asks a peer to repeat a swap to which its sender got no answer, and
-// to send a Notice of the outcome.
-type Delegation struct {
-	Version string `cbor:"1,keyasint,omitempty"`
-	Next    Record `cbor:"2,keyasint,omitzero"`
+// DirectoryForward asks a peer to read or swap a record, for a node that cannot
+// reach the directory. Its fields are those of DirectoryRequest.
+type DirectoryForward struct {
+	ID           uint64          `cbor:"1,keyasint,omitempty"`
+	Action       DirectoryAction `cbor:"2,keyasint,omitempty"`
+	Key          string          `cbor:"3,keyasint,omitempty"`
+	Version      string          `cbor:"4,keyasint,omitempty"`
+	Next         Record          `cbor:"5,keyasint,omitzero"`
+	Registration Registration    `cbor:"6,keyasint,omitempty"`
+	Urgent       bool            `cbor:"7,keyasint,omitempty"`
 }
 
-// Reject answers an Append of an epoch that the sender does not follow.
+// DirectoryAnswer carries the DirectoryResult of a DirectoryForward.
+type DirectoryAnswer struct {
+	ID                uint64 `cbor:"1,keyasint,omitempty"`
+	Error             string `cbor:"2,keyasint,omitempty"`
+	Refused           bool   `cbor:"3,keyasint,omitempty"`
+	Record            Record `cbor:"4,keyasint,omitzero"`
+	Version           string `cbor:"5,keyasint,omitempty"`
+	RegistrationEnded bool   `cbor:"6,keyasint,omitempty"`
+}
+
+// Reject answers a Follow or an Append of an epoch that the sender does not follow.
 type Reject struct {
 	UID   UID    `cbor:"1,keyasint,omitempty"`
 	Epoch uint64 `cbor:"2,keyasint,omitempty"`
@@ -108,8 +115,8 @@ type Reject struct {
 type Reserve struct {
 	UID UID    `cbor:"1,keyasint,omitempty"`
 	ID  uint64 `cbor:"2,keyasint,omitempty"`
-	// BlockCount is the session's size at the end of the turn.
-	BlockCount uint32 `cbor:"3,keyasint,omitempty"`
+	// GrowthBytes is the memory that the turn needs beyond the session's present size.
+	GrowthBytes int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // ReserveReply answers the Reserve with ID.
@@ -117,14 +124,6 @@ type ReserveReply struct {
 	UID      UID    `cbor:"1,keyasint,omitempty"`
 	ID       uint64 `cbor:"2,keyasint,omitempty"`
 	Accepted bool   `cbor:"3,keyasint,omitempty"`
-}
-
-// BlockOffer tells a buddy to request the blocks that generated tokens have
-// completed, up to a total of BlockCount, because the owner does not push them.
-type BlockOffer struct {
-	UID        UID    `cbor:"1,keyasint,omitempty"`
-	Epoch      uint64 `cbor:"2,keyasint,omitempty"`
-	BlockCount uint32 `cbor:"3,keyasint,omitempty"`
 }
 
 // CorruptBlock tells an owner that a block arrived twice with the same wrong

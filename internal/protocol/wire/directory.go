@@ -50,6 +50,9 @@ type Member struct {
 	// only if theirs are equal.
 	Fingerprint string
 	Models      []string
+	// EndlessModels and IsExact are those of the node's engine.Info.
+	EndlessModels []string
+	IsExact       bool
 	// BytesPerToken is the block memory that one context token takes, rounded up.
 	BytesPerToken int
 }

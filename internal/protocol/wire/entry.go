@@ -1,16 +1,27 @@
 package wire
 
-import "encoding/binary"
+import (
+	"encoding/binary"
 
-// EntryKind is the type of a log entry.
+	"github.com/caldera-inference/tandem/engine"
+)
+
+// EntryKind is the type of a log entry. A reader skips the kinds that it does not know.
 type EntryKind uint8
 
 // The entry kinds. EntryToken and EntryDone are events: each has an event ID.
 const (
 	EntryTurn EntryKind = iota + 1
-	EntryBlock
 	EntryToken
 	EntryDone
+	// EntryChecksums records the checksums of the next blocks of the context.
+	EntryChecksums
+	// EntryCached records how many of the turn's input tokens needed no prefill.
+	EntryCached
+	// EntryFault records that an engine failed while it ran the turn.
+	EntryFault
+	// EntryErase records that a turn was deleted.
+	EntryErase
 )
 
 // FinishReason is the cause of a turn's end.
@@ -21,11 +32,12 @@ const (
 	FinishLength FinishReason = iota
 	FinishCancelled
 	FinishStop
+	FinishToolCalls
 )
 
 // String returns the value of finish_reason in the session API.
 func (r FinishReason) String() string {
-	return [...]string{"length", "cancelled", "stop"}[r]
+	return [...]string{"length", "cancelled", "stop", "tool_calls"}[r]
 }
 
 // Entry is one element of a session's log. Its byte slices alias the decoded
@@ -33,40 +45,65 @@ func (r FinishReason) String() string {
 type Entry struct {
 	Kind EntryKind
 
-	Token uint32 // EntryToken
-	Text  []byte // EntryToken
+	// Token, Text and Deltas belong to EntryToken; see engine.Event.
+	Token  uint32
+	Text   []byte
+	Deltas []engine.Delta
 
-	BlockIndex int    // EntryBlock
-	Checksum   uint64 // EntryBlock
-
-	Done Done // EntryDone
-	Turn Turn // EntryTurn
+	Checksums    []byte // EntryChecksums, ChecksumSize bytes each
+	CachedTokens int    // EntryCached
+	TurnIndex    int    // EntryErase
+	Done         Done   // EntryDone
+	Turn         *Turn  // EntryTurn
 }
 
 // Done is the last event of a turn.
 type Done struct {
-	Reason        FinishReason
-	InputTokens   int
-	OutputTokens  int
-	ContextTokens int
+	Reason FinishReason
+	// InputTokens is the length of the request's input, of which CachedTokens were
+	// not prefilled.
+	InputTokens, CachedTokens int
+	OutputTokens              int
+	ContextTokens             int
+	// State is the engine's state, if the turn has a Source; see Request.State.
+	State []byte
 }
 
-// Turn is the request that starts a turn.
+// Turn is the request that starts a turn. See Request for most of its fields.
 type Turn struct {
 	// Digest identifies the request, to tell a repetition from a conflict.
-	Digest    uint64
-	MaxTokens int
-	Lifetime  Lifetime
-	Stop      []string
-	Metadata  []byte
-	// Input holds the input tokens, TokenSize bytes each.
-	Input []byte
+	Digest    uint64   `cbor:"1,keyasint,omitempty"`
+	Model     string   `cbor:"2,keyasint,omitempty"`
+	Seed      uint64   `cbor:"3,keyasint,omitempty"`
+	MaxTokens int      `cbor:"4,keyasint,omitempty"`
+	Lifetime  Lifetime `cbor:"5,keyasint,omitempty"`
+	Stop      []string `cbor:"6,keyasint,omitempty"`
+	Metadata  []byte   `cbor:"7,keyasint,omitempty"`
+	Trace     Trace    `cbor:"8,keyasint,omitzero"`
+	// InputTokens is the length of the request's input, which ends the context.
+	InputTokens int `cbor:"9,keyasint,omitempty"`
+
+	// Context derives the turn's context from the previous one. Its Keep counts
+	// tokens, and its Suffix holds TokenSize bytes for each.
+	Context Patch `cbor:"-"`
+	// Parameters and Source derive those fields from the previous turn's.
+	Parameters Patch `cbor:"-"`
+	Source     Patch `cbor:"-"`
 }
 
-// TokenSize is the encoded size of a token.
-const TokenSize = 4
+// Patch describes a value as the first Keep elements of another, then Suffix.
+type Patch struct {
+	Keep   int
+	Suffix []byte
+}
 
-// EncodeTokens returns the encoding of tokens for Turn.Input.
+// The encoded sizes of a token and of a block's checksum.
+const (
+	TokenSize    = 4
+	ChecksumSize = 8
+)
+
+// EncodeTokens returns the encoding of tokens for Turn.Context.
 func EncodeTokens(tokens []uint32) []byte {
 	buffer := make([]byte, 0, len(tokens)*TokenSize)
 	for _, token := range tokens {
@@ -84,61 +121,80 @@ func DecodeTokens(tokens []uint32, input []byte) []uint32 {
 }
 
 // IsEvent reports whether clients see the entry.
-func (e *Entry) IsEvent() bool { return e.Kind >= EntryToken }
+func (e *Entry) IsEvent() bool { return e.Kind == EntryToken || e.Kind == EntryDone }
 
 // Encode appends the entry to buffer.
 func (e *Entry) Encode(buffer []byte) []byte {
-	buffer = append(buffer, byte(e.Kind))
+	buffer, bodyStart := beginElement(buffer, byte(e.Kind))
 	switch e.Kind {
 	case EntryToken:
 		buffer = appendBytes(binary.LittleEndian.AppendUint32(buffer, e.Token), e.Text)
-	case EntryBlock:
-		buffer = appendUint64(appendInt(buffer, e.BlockIndex), e.Checksum)
-	case EntryDone:
-		buffer = append(buffer, byte(e.Done.Reason))
-		buffer = appendInt(buffer, e.Done.InputTokens)
-		buffer = appendInt(buffer, e.Done.OutputTokens)
-		buffer = appendInt(buffer, e.Done.ContextTokens)
-	case EntryTurn:
-		buffer = appendUint64(buffer, e.Turn.Digest)
-		buffer = append(appendInt(buffer, e.Turn.MaxTokens), byte(e.Turn.Lifetime))
-		buffer = appendInt(buffer, len(e.Turn.Stop))
-		for _, stop := range e.Turn.Stop {
-			buffer = appendBytes(buffer, stop)
+		for _, delta := range e.Deltas {
+			buffer = appendBytes(append(buffer, byte(delta.Kind)), delta.Text)
 		}
-		buffer = appendBytes(appendBytes(buffer, e.Turn.Metadata), e.Turn.Input)
+	case EntryChecksums:
+		buffer = appendBytes(buffer, e.Checksums)
+	case EntryCached:
+		buffer = appendInt(buffer, e.CachedTokens)
+	case EntryErase:
+		buffer = appendInt(buffer, e.TurnIndex)
+	case EntryDone:
+		done := &e.Done
+		for _, count := range [...]int{int(done.Reason), done.InputTokens, done.CachedTokens, done.OutputTokens, done.ContextTokens} {
+			buffer = appendInt(buffer, count)
+		}
+		buffer = appendBytes(buffer, done.State)
+	case EntryTurn:
+		buffer = append(buffer, appendCBOR(nil, e.Turn)...)
+		for _, patch := range [...]Patch{e.Turn.Context, e.Turn.Parameters, e.Turn.Source} {
+			buffer = appendBytes(appendInt(buffer, patch.Keep), patch.Suffix)
+		}
 	}
-	return buffer
+	return endElement(buffer, bodyStart)
 }
 
-// Decode reads the first entry of data into e and returns the remainder.
-func (e *Entry) Decode(data []byte) ([]byte, error) {
+// HasWholeEntry reports whether data starts with an entry that is not cut off.
+func HasWholeEntry(data []byte) bool {
 	d := decoder{data: data}
-	switch e.Kind = EntryKind(d.readByte()); e.Kind {
+	d.readByte()
+	d.readBytes()
+	return !d.failed
+}
+
+// Decode reads the first entry of data into e and returns the remainder. It reuses
+// the memory of e.Deltas.
+func (e *Entry) Decode(data []byte) ([]byte, error) {
+	outer := decoder{data: data}
+	e.Kind = EntryKind(outer.readByte())
+	d := decoder{data: outer.readBytes()}
+	if outer.failed {
+		return nil, ErrMalformed
+	}
+	switch e.Kind {
 	case EntryToken:
-		e.Token, e.Text = d.readUint32(), d.readBytes()
-	case EntryBlock:
-		e.BlockIndex, e.Checksum = d.readInt(), d.readUint64()
+		e.Token = d.readUint32()
+		e.Text = d.readBytes()
+		e.Deltas = e.Deltas[:0]
+		for len(d.data) > 0 {
+			e.Deltas = append(e.Deltas, engine.Delta{Kind: engine.DeltaKind(d.readByte()), Text: d.readBytes()})
+		}
+	case EntryChecksums:
+		e.Checksums = d.readBytes()
+	case EntryCached:
+		e.CachedTokens = d.readInt()
+	case EntryErase:
+		e.TurnIndex = d.readInt()
 	case EntryDone:
-		e.Done = Done{FinishReason(d.readByte()), d.readInt(), d.readInt(), d.readInt()}
-		if e.Done.Reason > FinishStop {
-			d.markMalformed()
+		e.Done = Done{FinishReason(d.readByte()), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readBytes()}
+		if e.Done.Reason > FinishToolCalls {
+			e.Done.Reason = FinishStop // a reason of a later protocol version
 		}
 	case EntryTurn:
-		e.Turn = Turn{Digest: d.readUint64(), MaxTokens: d.readInt(), Lifetime: Lifetime(d.readByte())}
-		stopCount := d.readInt()
-		if stopCount > MaxStopCount {
-			return nil, ErrMalformed
+		e.Turn = new(Turn)
+		d.readCBOR(e.Turn)
+		for _, patch := range [...]*Patch{&e.Turn.Context, &e.Turn.Parameters, &e.Turn.Source} {
+			*patch = Patch{d.readInt(), d.readBytes()}
 		}
-		for range stopCount {
-			e.Turn.Stop = append(e.Turn.Stop, string(d.readBytes()))
-		}
-		e.Turn.Metadata, e.Turn.Input = d.readBytes(), d.readBytes()
-		if len(e.Turn.Input)%TokenSize != 0 {
-			d.markMalformed()
-		}
-	default:
-		d.markMalformed()
 	}
-	return d.data, d.getError()
+	return outer.data, d.getError()
 }

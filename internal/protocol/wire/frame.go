@@ -1,13 +1,12 @@
 package wire
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 )
 
 // The leases that exclude a former owner in time. Safety of the bytes does not
@@ -28,40 +27,42 @@ const (
 type Header struct {
 	// SentAt is the sender's clock. It increases with every frame to one peer,
 	// so it is also the sequence number.
-	SentAt Instant
+	SentAt clock.Monotonic
 	// Previous is SentAt of the preceding frame, which reveals a lost frame.
-	Previous Instant
+	Previous clock.Monotonic
 	// Echo is SentAt of the latest frame received from the peer.
-	Echo Instant
+	Echo clock.Monotonic
 	// LossAt is SentAt of the latest frame from the peer that followed a loss.
-	LossAt Instant
+	LossAt clock.Monotonic
 	// Ping asks for a frame in return.
 	Ping bool
-	// HearsDirect reports that the peer's frames arrive without a relay.
-	HearsDirect bool
-	// BlockEcho is the highest BlockHeader.Sequence received from the peer.
-	BlockEcho uint64
-	Load      Load
+	// HasDirectPath reports that the peer's frames arrive without a relay.
+	HasDirectPath bool
+	Load          Load
 }
 
 // LoadFlags are the boolean parts of a Load.
-type LoadFlags uint8
+type LoadFlags uint16
 
 // The load flags.
 const (
-	// LoadReady means that the node is registered and reaches enough partners.
+	// LoadReady means that the node can create sessions.
 	LoadReady LoadFlags = 1 << iota
-	// LoadDraining asks owners to copy their sessions away from the node.
+	// LoadDraining asks owners to move their sessions away from the node, which is
+	// shutting down or unhealthy.
 	LoadDraining
-	// LoadLeaving asks them to do so log-first.
+	// LoadLeaving asks them to do so without waiting for blocks.
 	LoadLeaving
-	// LoadCongested asks owners to send a BlockOffer instead of each new block.
+	// LoadCongested asks owners to stop generating, because the node has received
+	// more than its link budget.
 	LoadCongested
 	// LoadFull means that another owned turn would take the node's takeover reserve.
 	LoadFull
 	// LoadOvercommitted means that the node lacks the slots to take over from the
 	// receiver's rack. It asks the receiver to choose other buddies.
 	LoadOvercommitted
+	// LoadBlocksStalled means that the receiver's blocks do not reach the node.
+	LoadBlocksStalled
 )
 
 // Load is a node's description of itself. It is a placement hint: the node
@@ -85,158 +86,99 @@ type Load struct {
 // Has reports whether flag is set.
 func (l *Load) Has(flag LoadFlags) bool { return l.Flags&flag != 0 }
 
-// The flags in the first byte of an encoded Header. Without lossFlag, LossAt is 0.
+// The flags of an encoded Header.
 const (
 	pingFlag = 1 << iota
-	hearsDirectFlag
-	lossFlag
+	directPathFlag
 )
 
 // MaxHeaderSize bounds the encoding of a Header.
-const MaxHeaderSize = 9*binary.MaxVarintLen64 + 3
+const MaxHeaderSize = 2 + 4*binary.MaxVarintLen64 + 7*binary.MaxVarintLen32
 
 // Encode appends the header to buffer.
 func (h *Header) Encode(buffer []byte) []byte {
-	buffer = append(buffer, getFlag(h.Ping, pingFlag)|getFlag(h.HearsDirect, hearsDirectFlag)|getFlag(h.LossAt != 0, lossFlag))
-	for _, instant := range [...]Instant{h.SentAt, h.SentAt - h.Previous, h.Echo} {
+	buffer, bodyStart := beginElement(buffer, getFlag(h.Ping, pingFlag)|getFlag(h.HasDirectPath, directPathFlag))
+	for _, instant := range [...]clock.Monotonic{h.SentAt, h.SentAt - h.Previous, h.Echo, h.LossAt} {
 		buffer = binary.AppendUvarint(buffer, uint64(instant))
 	}
-	if h.LossAt != 0 {
-		buffer = binary.AppendUvarint(buffer, uint64(h.LossAt))
-	}
-	buffer = append(binary.AppendUvarint(buffer, h.BlockEcho), byte(h.Load.Flags))
-	for _, count := range [...]int{h.Load.Generating, h.Load.Backed, h.Load.FreeSlots, h.Load.FreeBlocks, h.Load.MissingBlocks, h.Load.SharedBlocks} {
+	load := &h.Load
+	for _, count := range [...]int{int(load.Flags), load.Generating, load.Backed, load.FreeSlots, load.FreeBlocks, load.MissingBlocks, load.SharedBlocks} {
 		buffer = appendInt(buffer, count)
 	}
-	return buffer
+	return endElement(buffer, bodyStart)
 }
 
-func (d *decoder) readHeader() Header {
-	flags, sentAt := d.readByte(), d.readInstant()
-	h := Header{SentAt: sentAt, Previous: sentAt - d.readInstant(), Echo: d.readInstant(), Ping: flags&pingFlag != 0, HearsDirect: flags&hearsDirectFlag != 0}
-	if flags&lossFlag != 0 {
-		h.LossAt = d.readInstant()
-	}
-	h.BlockEcho = d.readUvarint()
-	h.Load = Load{LoadFlags(d.readByte()), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readInt()}
-	return h
+func (h *Header) decode(flags byte, d *decoder) {
+	h.Ping = flags&pingFlag != 0
+	h.HasDirectPath = flags&directPathFlag != 0
+	h.SentAt = d.readInstant()
+	h.Previous = h.SentAt - d.readInstant()
+	h.Echo = d.readInstant()
+	h.LossAt = d.readInstant()
+	h.Load = Load{LoadFlags(d.readInt()), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readInt()}
 }
 
-func (d *decoder) readInstant() Instant { return Instant(d.readUvarint() & math.MaxInt64) }
-
-// Message is a pointer to one of this package's message types.
-type Message interface{ getKind() kind }
-
-// packedMessage is a Message with a hand-written encoding.
-type packedMessage interface {
-	Message
-	encode(buffer []byte) []byte
-	decode(d *decoder)
+func (d *decoder) readInstant() clock.Monotonic {
+	return clock.Monotonic(d.readUvarint() & math.MaxInt64)
 }
 
-// maxListLength bounds every list in a message.
-const maxListLength = 4096
-
-var cborDecoder = func() cbor.DecMode {
-	mode, err := cbor.DecOptions{
-		MaxNestedLevels:  8,
-		MaxArrayElements: maxListLength,
-		MaxMapPairs:      64,
-		UTF8:             cbor.UTF8DecodeInvalid,
-	}.DecMode()
-	if err != nil {
-		panic(err)
-	}
-	return mode
-}()
-
-// EncodeMessage appends the full encoding of message to buffer.
+// EncodeMessage appends the encoding of message to buffer.
 func EncodeMessage(buffer []byte, message Message) []byte {
-	buffer = append(buffer, byte(message.getKind()))
+	buffer, bodyStart := beginElement(buffer, byte(message.getKind()))
 	if packed, isPacked := message.(packedMessage); isPacked {
-		return packed.encode(buffer)
+		buffer = packed.encode(buffer)
+	} else {
+		buffer = appendCBOR(buffer, message)
 	}
-	encoded := bytes.NewBuffer(buffer)
-	if err := cbor.MarshalToBuffer(message, encoded); err != nil {
-		panic(fmt.Sprintf("encode %T: %v", message, err))
-	}
-	return encoded.Bytes()
+	return endElement(buffer, bodyStart)
 }
 
 // FrameReader decodes frames. The zero value is ready for ReadHeader.
 type FrameReader struct {
-	decoder decoder
-	deltas  *DeltaDecoder
-	packed  [kindRelay + 1]packedMessage
+	frame, body decoder
+	// packed holds one reusable message of each packed kind.
+	packed [len(messageTypes)]packedMessage
 }
 
-// ReadHeader starts to decode frame. deltas is the same for all frames from one
-// member to another, whatever their path.
-func (r *FrameReader) ReadHeader(frame []byte, deltas *DeltaDecoder) (Header, error) {
-	r.decoder, r.deltas = decoder{data: frame}, deltas
-	header := r.decoder.readHeader()
-	if r.decoder.failed || !deltas.startFrame(&header) {
-		r.deltas = new(DeltaDecoder) // a late frame must neither use nor change the slots
-	}
-	return header, r.decoder.getError()
+// ReadHeader starts to decode frame.
+func (r *FrameReader) ReadHeader(frame []byte) (Header, error) {
+	r.frame = decoder{data: frame}
+	var header Header
+	header.decode(r.readElement(), &r.body)
+	return header, r.body.getError()
+}
+
+// readElement points r.body at the frame's next element and returns its tag.
+func (r *FrameReader) readElement() byte {
+	tag := r.frame.readByte()
+	r.body.data = r.frame.readBytes()
+	r.body.failed = r.frame.failed
+	return tag
 }
 
 // ReadMessage returns the frame's next message, or nil after the last. It skips
-// the deltas that depend on a lost frame. An Append, Ack, Events, BlockRequest,
-// Fragment or Relay aliases the frame and is valid until the next call; the caller
-// may keep any other message.
+// unknown kinds. A message of packed.go aliases the frame and is valid until the
+// next call; the caller may keep any other message.
 func (r *FrameReader) ReadMessage() (Message, error) {
-	d := &r.decoder
-	for len(d.data) > 0 {
-		switch tag := d.readByte(); {
-		case tag == bindingTag:
-			return r.readBinding()
-		case tag&deltaBit == 0:
-			return r.readFullMessage(kind(tag))
-		case tag&ackBit != 0:
-			if ack := r.getPackedMessage(kindAck).(*Ack); r.deltas.decodeAck(d, tag, ack) {
-				return ack, d.getError()
-			}
-		default:
-			if message := r.getPackedMessage(kindAppend).(*Append); r.deltas.decodeAppend(d, tag, message) {
-				return message, d.getError()
-			}
+	for len(r.frame.data) > 0 {
+		messageKind := kind(r.readElement())
+		if int(messageKind) >= len(messageTypes) {
+			continue
 		}
+		var message Message = r.packed[messageKind]
+		if message == nil {
+			message = newMessage(messageKind)
+		}
+		if packed, isPacked := message.(packedMessage); isPacked {
+			r.packed[messageKind] = packed
+			packed.decode(&r.body)
+		} else {
+			r.body.readCBOR(message)
+		}
+		if r.body.failed {
+			return nil, fmt.Errorf("%T: %w", message, ErrMalformed)
+		}
+		return message, nil
 	}
-	r.deltas.isComplete = !d.failed
-	return nil, d.getError()
-}
-
-func (r *FrameReader) readBinding() (Message, error) {
-	index := r.decoder.readInt()
-	message, err := r.readFullMessage(kind(r.decoder.readByte()))
-	if err == nil && !r.deltas.bindSlot(index, message) {
-		return nil, fmt.Errorf("binding of slot %d to %T: %w", index, message, ErrMalformed)
-	}
-	return message, err
-}
-
-func (r *FrameReader) getPackedMessage(messageKind kind) packedMessage {
-	if r.packed[messageKind] == nil {
-		r.packed[messageKind] = newMessage(messageKind).(packedMessage)
-	}
-	return r.packed[messageKind]
-}
-
-func (r *FrameReader) readFullMessage(messageKind kind) (Message, error) {
-	d := &r.decoder
-	if messageKind >= kindAppend && messageKind <= kindRelay {
-		message := r.getPackedMessage(messageKind)
-		message.decode(d)
-		return message, d.getError()
-	}
-	message := newMessage(messageKind)
-	if message == nil {
-		return nil, fmt.Errorf("message kind %d: %w", messageKind, ErrMalformed)
-	}
-	var err error
-	if d.data, err = cborDecoder.UnmarshalFirst(d.data, message); err != nil {
-		return nil, fmt.Errorf("%T: %w: %w", message, ErrMalformed, err)
-	}
-	return message, nil
+	return nil, r.frame.getError()
 }

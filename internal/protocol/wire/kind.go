@@ -1,136 +1,55 @@
 package wire
 
-// kind is the first byte of an encoded message.
+import "reflect"
+
+// Message is a pointer to one of this package's message types.
+type Message interface{ getKind() kind }
+
+// packedMessage is a Message with a hand-written encoding.
+type packedMessage interface {
+	Message
+	encode(buffer []byte) []byte
+	decode(d *decoder)
+}
+
+// kind is the first byte of an encoded message, and an index of messageTypes. A
+// new message takes the next number.
 type kind uint8
 
-// The kinds up to kindRelay are packed messages.
-const (
-	kindAppend kind = iota + 1
-	kindAck
-	kindEvents
-	kindBlockRequest
-	kindFragment
-	kindRelay
-	kindPrepare
-	kindPrepareReply
-	kindQuery
-	kindAbort
-	kindNotice
-	kindReject
-	kindReserve
-	kindReserveReply
-	kindCorruptBlock
-	kindRequest
-	kindReply
-	kindFlow
-	kindFence
-	kindFenceAck
-	kindLocate
-	kindAbsent
-	kindOffer
-	kindGrant
-	kindDelegation
-	kindStandbyList
-	kindStandbyAppend
-	kindStandbyAck
-	kindStandbyRelease
-	kindBlockOffer
-)
+func (*Append) getKind() kind           { return 0 }
+func (*Ack) getKind() kind              { return 1 }
+func (*Events) getKind() kind           { return 2 }
+func (*Fetch) getKind() kind            { return 3 }
+func (*Chunk) getKind() kind            { return 4 }
+func (*Relay) getKind() kind            { return 5 }
+func (*Follow) getKind() kind           { return 6 }
+func (*Reject) getKind() kind           { return 7 }
+func (*Prepare) getKind() kind          { return 8 }
+func (*PrepareReply) getKind() kind     { return 9 }
+func (*Query) getKind() kind            { return 10 }
+func (*Abort) getKind() kind            { return 11 }
+func (*Notice) getKind() kind           { return 12 }
+func (*DirectoryForward) getKind() kind { return 13 }
+func (*DirectoryAnswer) getKind() kind  { return 14 }
+func (*Reserve) getKind() kind          { return 15 }
+func (*ReserveReply) getKind() kind     { return 16 }
+func (*CorruptBlock) getKind() kind     { return 17 }
+func (*Request) getKind() kind          { return 18 }
+func (*Reply) getKind() kind            { return 19 }
+func (*Flow) getKind() kind             { return 20 }
+func (*Fence) getKind() kind            { return 21 }
+func (*FenceAck) getKind() kind         { return 22 }
+func (*Locate) getKind() kind           { return 23 }
+func (*Absent) getKind() kind           { return 24 }
 
-func (*Append) getKind() kind         { return kindAppend }
-func (*Ack) getKind() kind            { return kindAck }
-func (*Events) getKind() kind         { return kindEvents }
-func (*BlockRequest) getKind() kind   { return kindBlockRequest }
-func (*Fragment) getKind() kind       { return kindFragment }
-func (*Relay) getKind() kind          { return kindRelay }
-func (*Prepare) getKind() kind        { return kindPrepare }
-func (*PrepareReply) getKind() kind   { return kindPrepareReply }
-func (*Query) getKind() kind          { return kindQuery }
-func (*Abort) getKind() kind          { return kindAbort }
-func (*Notice) getKind() kind         { return kindNotice }
-func (*Reject) getKind() kind         { return kindReject }
-func (*Reserve) getKind() kind        { return kindReserve }
-func (*ReserveReply) getKind() kind   { return kindReserveReply }
-func (*CorruptBlock) getKind() kind   { return kindCorruptBlock }
-func (*Request) getKind() kind        { return kindRequest }
-func (*Reply) getKind() kind          { return kindReply }
-func (*Flow) getKind() kind           { return kindFlow }
-func (*Fence) getKind() kind          { return kindFence }
-func (*FenceAck) getKind() kind       { return kindFenceAck }
-func (*Locate) getKind() kind         { return kindLocate }
-func (*Absent) getKind() kind         { return kindAbsent }
-func (*Offer) getKind() kind          { return kindOffer }
-func (*Delegation) getKind() kind     { return kindDelegation }
-func (*Grant) getKind() kind          { return kindGrant }
-func (*StandbyList) getKind() kind    { return kindStandbyList }
-func (*StandbyAppend) getKind() kind  { return kindStandbyAppend }
-func (*StandbyAck) getKind() kind     { return kindStandbyAck }
-func (*StandbyRelease) getKind() kind { return kindStandbyRelease }
-func (*BlockOffer) getKind() kind     { return kindBlockOffer }
+var messageTypes = [...]Message{
+	new(Append), new(Ack), new(Events), new(Fetch), new(Chunk), new(Relay),
+	new(Follow), new(Reject),
+	new(Prepare), new(PrepareReply), new(Query), new(Abort), new(Notice), new(DirectoryForward), new(DirectoryAnswer),
+	new(Reserve), new(ReserveReply), new(CorruptBlock),
+	new(Request), new(Reply), new(Flow), new(Fence), new(FenceAck), new(Locate), new(Absent),
+}
 
-// newMessage returns an empty message, or nil for an unknown kind.
 func newMessage(messageKind kind) Message {
-	switch messageKind {
-	case kindAppend:
-		return new(Append)
-	case kindAck:
-		return new(Ack)
-	case kindEvents:
-		return new(Events)
-	case kindBlockRequest:
-		return new(BlockRequest)
-	case kindFragment:
-		return new(Fragment)
-	case kindRelay:
-		return new(Relay)
-	case kindPrepare:
-		return new(Prepare)
-	case kindPrepareReply:
-		return new(PrepareReply)
-	case kindQuery:
-		return new(Query)
-	case kindAbort:
-		return new(Abort)
-	case kindNotice:
-		return new(Notice)
-	case kindReject:
-		return new(Reject)
-	case kindReserve:
-		return new(Reserve)
-	case kindReserveReply:
-		return new(ReserveReply)
-	case kindBlockOffer:
-		return new(BlockOffer)
-	case kindCorruptBlock:
-		return new(CorruptBlock)
-	case kindRequest:
-		return new(Request)
-	case kindReply:
-		return new(Reply)
-	case kindFlow:
-		return new(Flow)
-	case kindFence:
-		return new(Fence)
-	case kindFenceAck:
-		return new(FenceAck)
-	case kindLocate:
-		return new(Locate)
-	case kindAbsent:
-		return new(Absent)
-	case kindOffer:
-		return new(Offer)
-	case kindDelegation:
-		return new(Delegation)
-	case kindGrant:
-		return new(Grant)
-	case kindStandbyList:
-		return new(StandbyList)
-	case kindStandbyAppend:
-		return new(StandbyAppend)
-	case kindStandbyAck:
-		return new(StandbyAck)
-	case kindStandbyRelease:
-		return new(StandbyRelease)
-	}
-	return nil
+	return reflect.New(reflect.TypeOf(messageTypes[messageKind]).Elem()).Interface().(Message)
 }

@@ -2,62 +2,67 @@ package wire
 
 import "encoding/binary"
 
-// Checkpoint is the part of a session's log that is overwritten, not appended.
+// Checkpoint is a length of a session's log, with the state that is overwritten
+// instead of appended. A session can continue from any checkpoint.
 type Checkpoint struct {
-	// Cursor is the number of context tokens that the engine has consumed.
-	Cursor int `cbor:"1,keyasint,omitempty"`
-	// State is the engine's state at Cursor.
+	// Length is a position in the log between two entries, in bytes.
+	Length int `cbor:"1,keyasint,omitempty"`
+	// State is the engine's state after the last token before Length.
 	State []byte `cbor:"2,keyasint,omitempty"`
-	// Delivered is the highest event ID sent to a gateway.
-	Delivered uint64 `cbor:"3,keyasint,omitempty"`
 	// Gateways lists the attached gateways, which a new owner must fence.
-	Gateways []MemberID `cbor:"4,keyasint,omitempty"`
+	Gateways []MemberID `cbor:"3,keyasint,omitempty"`
 }
 
-// Append extends a follower's log.
+// CopyFrom overwrites c with source, reusing the memory of c.
+func (c *Checkpoint) CopyFrom(source *Checkpoint) {
+	c.Length = source.Length
+	c.State = append(c.State[:0], source.State...)
+	c.Gateways = append(c.Gateways[:0], source.Gateways...)
+}
+
+// Append tells a follower how far the log extends.
 type Append struct {
 	UID   UID
 	Epoch uint64
-	// Index counts the appends of the epoch from 1.
-	Index uint64
-	// Offset is the position of Entries in the log, in bytes.
-	Offset  int
+	// Index counts the appends of the epoch from 1. It is 0 in a batch for a standby,
+	// whose Checkpoint has only a Length.
+	Index      uint64
+	Checkpoint Checkpoint
+	// Entries are the last bytes before Checkpoint.Length. The follower fetches any
+	// earlier bytes that it lacks.
 	Entries []byte
-	// RequiredBlocks is the number of blocks up to the log's last generated
-	// token. A buddy applies the append once it has those made in this epoch.
-	RequiredBlocks int
-	// Rebuilding reports that the owner lacks blocks, so none can be requested.
-	Rebuilding bool
-	// HasGateways reports whether Checkpoint.Gateways is set. Without it, the
-	// list is that of the append with the preceding Index.
-	HasGateways bool
-	Checkpoint  Checkpoint
+	// CommittedLength is a length of the log that every later epoch keeps.
+	CommittedLength int
+	// HeldBlocks is the number of leading blocks that the owner can send.
+	HeldBlocks int
 }
 
 func (m *Append) encode(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(appendUint64(buffer, m.UID), m.Epoch)
-	buffer = appendInt(binary.AppendUvarint(buffer, m.Index), m.Offset)
-	buffer = appendInt(appendBytes(buffer, m.Entries), m.RequiredBlocks)
-	buffer = appendBytes(appendInt(buffer, m.Checkpoint.Cursor), m.Checkpoint.State)
-	buffer = binary.AppendUvarint(buffer, m.Checkpoint.Delivered)
-	buffer = appendBool(appendBool(buffer, m.Rebuilding), m.HasGateways)
-	if m.HasGateways {
-		buffer = appendInt(buffer, len(m.Checkpoint.Gateways))
-		for _, gateway := range m.Checkpoint.Gateways {
-			buffer = appendUint64(buffer, gateway)
-		}
+	buffer = appendUint64(buffer, m.UID)
+	buffer = binary.AppendUvarint(buffer, m.Epoch)
+	buffer = binary.AppendUvarint(buffer, m.Index)
+	buffer = appendInt(buffer, m.Checkpoint.Length)
+	buffer = appendInt(buffer, m.Checkpoint.Length-m.CommittedLength)
+	buffer = appendInt(buffer, m.HeldBlocks)
+	buffer = appendBytes(buffer, m.Entries)
+	buffer = appendBytes(buffer, m.Checkpoint.State)
+	buffer = appendInt(buffer, len(m.Checkpoint.Gateways))
+	for _, gateway := range m.Checkpoint.Gateways {
+		buffer = appendUint64(buffer, gateway)
 	}
 	return buffer
 }
 
 func (m *Append) decode(d *decoder) {
-	m.UID, m.Epoch, m.Index, m.Offset = UID(d.readUint64()), d.readUvarint(), d.readUvarint(), d.readInt()
-	m.Entries, m.RequiredBlocks = d.readBytes(), d.readInt()
-	m.Checkpoint = Checkpoint{Cursor: d.readInt(), State: d.readBytes(), Delivered: d.readUvarint()}
-	m.Rebuilding, m.HasGateways = d.readBool(), d.readBool()
-	if !m.HasGateways {
-		return
-	}
+	m.UID = UID(d.readUint64())
+	m.Epoch = d.readUvarint()
+	m.Index = d.readUvarint()
+	m.Checkpoint.Length = d.readInt()
+	m.CommittedLength = max(m.Checkpoint.Length-d.readInt(), 0)
+	m.HeldBlocks = d.readInt()
+	m.Entries = d.readBytes()
+	m.Checkpoint.State = d.readBytes()
+	m.Checkpoint.Gateways = m.Checkpoint.Gateways[:0]
 	gatewayCount := d.readInt()
 	if gatewayCount > maxListLength {
 		d.markMalformed()
@@ -72,24 +77,38 @@ func (m *Append) decode(d *decoder) {
 type Ack struct {
 	UID   UID
 	Epoch uint64
-	// Index is that of the last applied Append.
+	// Index is that of the last Append whose checkpoint the follower has reached.
 	Index uint64
-	// MissingBlocks counts the absent blocks from before the epoch.
-	MissingBlocks int
-	// Frontier is the index of the first absent block after those.
+	// Length is the size of the follower's log, to which Blocks refers.
+	Length int
+	Blocks BlockProgress
+}
+
+// BlockProgress describes the blocks of a follower.
+type BlockProgress struct {
+	// Missing counts the absent blocks that repair copies. No token waits for them.
+	Missing int
+	// Frontier is the index of the first absent block besides those.
 	Frontier int
+	// IsEvicted reports that the follower has no memory for its absent blocks.
+	IsEvicted bool
 }
 
 func (m *Ack) encode(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(binary.AppendUvarint(appendUint64(buffer, m.UID), m.Epoch), m.Index)
-	return appendInt(appendInt(buffer, m.MissingBlocks), m.Frontier)
+	buffer = appendUint64(buffer, m.UID)
+	buffer = binary.AppendUvarint(buffer, m.Epoch)
+	buffer = binary.AppendUvarint(buffer, m.Index)
+	for _, count := range [...]int{m.Length, m.Blocks.Missing, m.Blocks.Frontier} {
+		buffer = appendInt(buffer, count)
+	}
+	return appendBool(buffer, m.Blocks.IsEvicted)
 }
 
 func (m *Ack) decode(d *decoder) {
-	*m = Ack{UID(d.readUint64()), d.readUvarint(), d.readUvarint(), d.readInt(), d.readInt()}
+	*m = Ack{UID(d.readUint64()), d.readUvarint(), d.readUvarint(), d.readInt(), BlockProgress{d.readInt(), d.readInt(), d.readBool()}}
 }
 
-// Events carries saved log entries to a gateway.
+// Events carries committed log entries to a gateway.
 type Events struct {
 	CallID uint64
 	Epoch  uint64
@@ -110,25 +129,79 @@ func (m *Events) decode(d *decoder) {
 	*m = Events{d.readUvarint(), d.readUvarint(), d.readUvarint(), d.readBool(), d.readBytes()}
 }
 
-// BlockRequest asks for Count blocks from index First. A node serves the
-// requests of one peer in order.
-type BlockRequest struct {
+// TransferPriority orders the transfers that wait for the link budget.
+type TransferPriority uint8
+
+// The transfer priorities, from the highest to the lowest.
+const (
+	// TransferTail is a log for which a paused stream waits.
+	TransferTail TransferPriority = iota
+	// TransferLive is a block of newly generated tokens, for a buddy.
+	TransferLive
+	// TransferLog is any other log of a running turn.
+	TransferLog
+	// TransferInput is a block of a turn's input, for a buddy.
+	TransferInput
+	// TransferRepair is an older block for a buddy, or an idle session's log.
+	TransferRepair
+	// TransferStandby is a block for which nothing waits.
+	TransferStandby
+	// TransferPriorityCount is the number of transfer priorities.
+	TransferPriorityCount
+)
+
+// Object selects the part of a session that a Fetch asks for.
+type Object uint8
+
+// The objects.
+const (
+	ObjectLog Object = iota
+	ObjectBlocks
+)
+
+// Fetch asks for Count bytes of a log, or Count blocks, from position First. Its
+// answer is one Chunk, or block headers of which the last has IsLast. The answer
+// may hold less, or nothing.
+type Fetch struct {
 	UID          UID
+	Epoch        uint64
+	Ticket       uint64
+	Object       Object
+	Priority     TransferPriority
 	First, Count int
-	// Ticket is the BlockHeader.Ticket of the last block. A header with it is
-	// sent even if the blocks are unavailable or Count is 0.
+}
+
+func (m *Fetch) encode(buffer []byte) []byte {
+	buffer = appendUint64(buffer, m.UID)
+	buffer = binary.AppendUvarint(buffer, m.Epoch)
+	buffer = binary.AppendUvarint(buffer, m.Ticket)
+	buffer = append(buffer, byte(m.Object), byte(m.Priority))
+	return appendInt(appendInt(buffer, m.First), m.Count)
+}
+
+func (m *Fetch) decode(d *decoder) {
+	*m = Fetch{UID(d.readUint64()), d.readUvarint(), d.readUvarint(), Object(d.readByte()), TransferPriority(d.readByte()), d.readInt(), d.readInt()}
+	m.Priority = min(m.Priority, TransferStandby)
+}
+
+// Chunk answers the Fetch with Ticket. Data starts at Offset in the log of Epoch.
+type Chunk struct {
+	UID    UID
+	Epoch  uint64
 	Ticket uint64
-	// Repair distinguishes older blocks from those of a turn's input.
-	Repair bool
+	Offset int
+	Data   []byte
 }
 
-func (m *BlockRequest) encode(buffer []byte) []byte {
-	buffer = appendInt(appendInt(appendUint64(buffer, m.UID), m.First), m.Count)
-	return appendBool(binary.AppendUvarint(buffer, m.Ticket), m.Repair)
+func (m *Chunk) encode(buffer []byte) []byte {
+	buffer = appendUint64(buffer, m.UID)
+	buffer = binary.AppendUvarint(buffer, m.Epoch)
+	buffer = binary.AppendUvarint(buffer, m.Ticket)
+	return appendBytes(appendInt(buffer, m.Offset), m.Data)
 }
 
-func (m *BlockRequest) decode(d *decoder) {
-	*m = BlockRequest{UID(d.readUint64()), d.readInt(), d.readInt(), d.readUvarint(), d.readBool()}
+func (m *Chunk) decode(d *decoder) {
+	*m = Chunk{UID(d.readUint64()), d.readUvarint(), d.readUvarint(), d.readInt(), d.readBytes()}
 }
 
 // Relay carries a frame through a third member.

@@ -28,14 +28,27 @@ const CodeRetry Code = "retry"
 // Operation selects what a Request does.
 type Operation uint8
 
-// The operations. The first three stream events after their reply.
+// The operations. The first four stream events after their reply.
 const (
+	// OperationCreate starts the first turn of a session. With KeyIsNew and Nonce,
+	// the router may instead continue a session of the same tenant, which Reply.Key
+	// and Reply.Turn then name.
 	OperationCreate Operation = iota + 1
+	// OperationTurn appends Input to the context and starts the turn after After.
 	OperationTurn
+	// OperationContinue starts a turn whose Input is a whole context. It conflicts
+	// unless the session is idle and Input extends the input of its last turn.
+	OperationContinue
 	OperationRead
 	OperationStatus
 	OperationCancel
+	// OperationErase cancels and deletes the turn that follows event After. That turn
+	// is CodeNotFound afterwards, and so is a session whose turns are all erased.
+	OperationErase
 	OperationDelete
+	// OperationCount returns the length of Input in Status.ContextTokens. Its Key
+	// must be new, and it creates no session.
+	OperationCount
 )
 
 // HasEvents reports whether a successful reply is followed by events.
@@ -50,19 +63,20 @@ const (
 	LifetimeDefault Lifetime = iota
 	// LifetimeBackground runs the turn to its end.
 	LifetimeBackground
-	// LifetimeEphemeral is LifetimeDefault for a session that its gateway deletes
-	// after the turn. If the gateway fails to, the idle session is kept no longer
-	// than the abandon timeout.
+	// LifetimeEphemeral is LifetimeDefault for a turn that its gateway erases when the
+	// request ends. The session then remains only as a cache of its context.
 	LifetimeEphemeral
 )
 
 // Limits on the fields of a Request.
 const (
-	MaxKeySize      = 512
-	MaxInputSize    = 16 << 20
-	MaxMetadataSize = 1 << 20
-	MaxStopCount    = 16
-	MaxStopSize     = 1024
+	MaxKeySize        = 512
+	MaxInputSize      = 16 << 20
+	MaxMetadataSize   = 64 << 10
+	MaxSourceSize     = 32 << 20
+	MaxParametersSize = 4 << 20
+	MaxStopCount      = 16
+	MaxStopSize       = 1024
 )
 
 // Request is a client's operation, sent by a gateway to a node. Every request
@@ -83,15 +97,28 @@ type Request struct {
 	After    uint64 `cbor:"6,keyasint,omitempty"`
 	HasAfter bool   `cbor:"7,keyasint,omitempty"`
 
-	// Model and Seed apply to a create.
-	Model string `cbor:"8,keyasint,omitempty"`
-	Seed  uint64 `cbor:"9,keyasint,omitempty"`
+	// Model, Seed and State apply unless the operation is OperationTurn, which inherits
+	// them. Without HasSeed the node selects the seed. State is the Done.State of an
+	// earlier turn, from which the engine's sampler continues.
+	Model   string `cbor:"8,keyasint,omitempty"`
+	Seed    uint64 `cbor:"9,keyasint,omitempty"`
+	HasSeed bool   `cbor:"16,keyasint,omitempty"`
+	State   []byte `cbor:"17,keyasint,omitempty"`
+	// Nonce is a random number that distinguishes the request from an equal one.
+	Nonce uint64 `cbor:"18,keyasint,omitempty"`
+	// Related is a session that shares a prefix with a create, or 0.
+	Related UID `cbor:"19,keyasint,omitempty"`
 	// KeyIsNew marks a create whose session ID the gateway generated, which
 	// saves the directory read that looks for an existing session.
 	KeyIsNew bool `cbor:"-"`
 
-	// Input, MaxTokens, Stop and Metadata apply to a create or a turn.
-	Input     []byte `cbor:"10,keyasint,omitempty"`
+	// The remaining fields apply to the operations that start a turn. Input is text, or
+	// with IsConversation the result of AppendMessages.
+	Input          []byte `cbor:"10,keyasint,omitempty"`
+	IsConversation bool   `cbor:"20,keyasint,omitempty"`
+	// Parameters is the JSON encoding of engine.Parameters, or empty.
+	Parameters []byte `cbor:"21,keyasint,omitempty"`
+	// MaxTokens of 0 generates until the model ends its turn or the context is full.
 	MaxTokens uint64 `cbor:"11,keyasint,omitempty"`
 	// Stop ends the turn, with FinishStop, at the token that completes one of
 	// these strings in the turn's text. That token is delivered whole.
@@ -101,16 +128,30 @@ type Request struct {
 	Metadata []byte `cbor:"13,keyasint,omitempty"`
 	// Lifetime is saved with the turn, and is ignored in that comparison too.
 	Lifetime Lifetime `cbor:"14,keyasint,omitempty"`
+	// Source is like Metadata, but the log stores only what follows its common prefix
+	// with the previous turn's. A status or read returns it if NeedsSource is set.
+	Source      []byte `cbor:"22,keyasint,omitempty"`
+	NeedsSource bool   `cbor:"23,keyasint,omitempty"`
+	// Trace is saved with the turn.
+	Trace Trace `cbor:"24,keyasint,omitzero"`
 }
 
-// Reply answers a Request. It describes saved state only.
+// Trace identifies the HTTP request that started a turn.
+type Trace struct {
+	RequestID string `cbor:"1,keyasint,omitempty"`
+	// Parent is a W3C traceparent value, or empty.
+	Parent string `cbor:"2,keyasint,omitempty"`
+}
+
+// Reply answers a Request. It describes committed state only.
 type Reply struct {
 	CallID  uint64 `cbor:"1,keyasint,omitempty"`
 	Code    Code   `cbor:"2,keyasint,omitempty"`
 	Message string `cbor:"3,keyasint,omitempty"`
 	// Record is the newest record that the sender knows, if any.
 	Record Record `cbor:"4,keyasint,omitzero"`
-	// Status and Turn are set with CodeOK, except for a delete.
+	// Key, Status and Turn are set with CodeOK, except for a delete.
+	Key    string   `cbor:"8,keyasint,omitempty"`
 	Status Status   `cbor:"5,keyasint,omitzero"`
 	Turn   TurnInfo `cbor:"6,keyasint,omitzero"`
 	// PermitNumber is that of the request's Permit, which the node will not use again.
@@ -127,6 +168,10 @@ type Status struct {
 	SameRack      bool     `cbor:"6,keyasint,omitempty"`
 	LastEventID   uint64   `cbor:"7,keyasint,omitempty"`
 	ContextTokens uint64   `cbor:"8,keyasint,omitempty"`
+	// Standby is empty until a standby has the log.
+	Standby string `cbor:"9,keyasint,omitempty"`
+	// CompleteCopies counts the nodes that could continue without a rebuild.
+	CompleteCopies int `cbor:"10,keyasint,omitempty"`
 }
 
 // TurnInfo describes the turn that a request refers to.
@@ -136,4 +181,9 @@ type TurnInfo struct {
 	// DoneID is the ID of the turn's done event, or 0 while the turn runs.
 	DoneID   uint64 `cbor:"2,keyasint,omitempty"`
 	Metadata []byte `cbor:"3,keyasint,omitempty"`
+	Source   []byte `cbor:"4,keyasint,omitempty"`
+	Seed     uint64 `cbor:"5,keyasint,omitempty"`
+	// InputTokens is the turn's Done.InputTokens.
+	InputTokens int   `cbor:"6,keyasint,omitempty"`
+	Trace       Trace `cbor:"7,keyasint,omitzero"`
 }

@@ -1,0 +1,109 @@
+package engine
+
+import (
+	"encoding/json"
+	"fmt"
+)
+
+// Input is the argument of Engine.Render.
+type Input struct {
+	Model      string
+	Parameters Parameters
+	// Messages is a whole conversation. The engine renders it, with Parameters.Tools,
+	// in the model's chat template, up to the start of the assistant's answer.
+	Messages []Message
+	// Text is used if there are no Messages. It is tokenized without a template.
+	Text string
+	// IsContinuation reports that Text is appended to a context that is not empty.
+	IsContinuation bool
+}
+
+// Role is the author of a Message.
+type Role string
+
+// The roles.
+const (
+	RoleSystem    Role = "system"
+	RoleDeveloper Role = "developer"
+	RoleUser      Role = "user"
+	RoleAssistant Role = "assistant"
+	RoleTool      Role = "tool"
+)
+
+// Message is one element of a conversation. No text in it may become a control token.
+type Message struct {
+	Role      Role       `json:"role" cbor:"1,keyasint"`
+	Name      string     `json:"name,omitempty" cbor:"2,keyasint,omitempty"`
+	Text      string     `json:"text,omitempty" cbor:"3,keyasint,omitempty"`
+	Reasoning string     `json:"reasoning,omitempty" cbor:"4,keyasint,omitempty"`
+	ToolCalls []ToolCall `json:"tool_calls,omitempty" cbor:"5,keyasint,omitempty"`
+	// ToolCallID names the call that a message of RoleTool answers.
+	ToolCallID string `json:"tool_call_id,omitempty" cbor:"6,keyasint,omitempty"`
+	// Tokens, if set, are the tokens as which the same model generated this assistant
+	// message. An engine may use them in place of the other fields, which keeps the
+	// message's blocks valid. They come from a session's log, never from a client.
+	Tokens []uint32 `json:"tokens,omitempty" cbor:"7,keyasint,omitempty"`
+}
+
+// ToolCall is a call of a Tool in an assistant's Message.
+type ToolCall struct {
+	ID        string `json:"id" cbor:"1,keyasint"`
+	Name      string `json:"name" cbor:"2,keyasint"`
+	Arguments string `json:"arguments" cbor:"3,keyasint"`
+}
+
+// Tool is a function that the model may call.
+type Tool struct {
+	Name        string `json:"name"`
+	Description string `json:"description,omitempty"`
+	// Parameters is the JSON schema of the function's arguments.
+	Parameters json.RawMessage `json:"parameters,omitempty"`
+	Strict     bool            `json:"strict,omitempty"`
+}
+
+// ToolChoice states whether the model calls a tool.
+type ToolChoice string
+
+// The tool choices.
+const (
+	ToolChoiceAuto     ToolChoice = ""
+	ToolChoiceNone     ToolChoice = "none"
+	ToolChoiceRequired ToolChoice = "required"
+)
+
+// Parameters control the generation of one turn. They are saved in the session's
+// log, which stores only what follows the common prefix with the previous turn's
+// encoding. The large fields therefore come first.
+type Parameters struct {
+	Tools []Tool `json:"tools,omitempty"`
+	// Schema, if set, is a JSON schema that the answer's text must satisfy.
+	Schema     json.RawMessage `json:"schema,omitempty"`
+	ToolChoice ToolChoice      `json:"tool_choice,omitempty"`
+	// AllowedTools, unless empty, names the only Tools that may be called.
+	AllowedTools []string `json:"allowed_tools,omitempty"`
+	// SingleToolCall permits at most one tool call in the turn.
+	SingleToolCall bool `json:"single_tool_call,omitempty"`
+	// Reasoning is the requested effort, such as "low", or empty for the default.
+	Reasoning string `json:"reasoning,omitempty"`
+
+	// Temperature, TopP and RepetitionPenalty are 1 if nil.
+	Temperature       *float64 `json:"temperature,omitempty"`
+	TopP              *float64 `json:"top_p,omitempty"`
+	RepetitionPenalty *float64 `json:"repetition_penalty,omitempty"`
+	TopK              int      `json:"top_k,omitempty"`
+	MinP              float64  `json:"min_p,omitempty"`
+	FrequencyPenalty  float64  `json:"frequency_penalty,omitempty"`
+	PresencePenalty   float64  `json:"presence_penalty,omitempty"`
+}
+
+// DecodeParameters decodes Sequence.Parameters.
+func DecodeParameters(encoded []byte) (Parameters, error) {
+	var parameters Parameters
+	if len(encoded) == 0 {
+		return parameters, nil
+	}
+	if err := json.Unmarshal(encoded, &parameters); err != nil {
+		return Parameters{}, fmt.Errorf("%w: decode parameters: %w", ErrInvalidInput, err)
+	}
+	return parameters, nil
+}
