@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -25,7 +26,7 @@ func (e environment) Disconnect(peer wire.MemberID) { e.gateway.transport.Discon
 
 func (e environment) CallDirectory(request wire.DirectoryRequest) {
 	e.gateway.config.Directory.Call(request, func(result wire.DirectoryResult) {
-		e.gateway.driver.Update(func(now wire.Instant) { e.gateway.router.HandleDirectoryResult(now, result) })
+		e.gateway.driver.Update(func(now clock.Monotonic) { e.gateway.router.HandleDirectoryResult(now, result) })
 	})
 }
 
@@ -48,5 +49,5 @@ func (e environment) HandleFrames(from wire.MemberID, frames [][]byte) {
 }
 
 func (e environment) HandleRefused(peer wire.MemberID) {
-	e.gateway.driver.Update(func(now wire.Instant) { e.gateway.router.HandleRefused(now, peer) })
+	e.gateway.driver.Update(func(now clock.Monotonic) { e.gateway.router.HandleRefused(now, peer) })
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/member/driver"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/member/transport"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -103,7 +104,7 @@ func New(config Config) (*Gateway, error) {
 		Listener: config.HTTPListener, TLS: config.HTTPS, RequestTimeout: api.RequestTimeout, Logger: config.Logger,
 	})
 	g.router = router.New(config.Self.ID, rand.Uint64(), environment{g})
-	g.driver = driver.New(func(now wire.Instant) wire.Instant {
+	g.driver = driver.New(func(now clock.Monotonic) clock.Monotonic {
 		defer g.server.Flush()
 		return g.router.Flush(now)
 	})
@@ -114,7 +115,7 @@ func New(config Config) (*Gateway, error) {
 	g.sweeper = newSweeper(config.Self.ID, config.Directory, g.service, config.Logger)
 	g.registerMetrics()
 	// The lock keeps an early frame from reaching the router before g.transport is set.
-	g.driver.Update(func(wire.Instant) {
+	g.driver.Update(func(clock.Monotonic) {
 		g.transport = transport.New(transport.Config{
 			Self: config.Self, Listener: config.Listener, ServerTLS: config.ServerTLS, ClientTLS: config.ClientTLS,
 			Handler: environment{g}, Logger: config.Logger,
@@ -206,13 +207,13 @@ func (g *Gateway) GetStats() Stats {
 }
 
 func (g *Gateway) setRegistration(registration wire.Registration) {
-	g.driver.Update(func(wire.Instant) { g.router.SetRegistration(registration) })
+	g.driver.Update(func(clock.Monotonic) { g.router.SetRegistration(registration) })
 }
 
 func (g *Gateway) setMembers(members []*wire.Member) {
 	g.transport.SetMembers(members)
 	g.service.SetMembers(members)
 	g.ledger.SetMemberCount(len(members))
-	g.driver.Update(func(now wire.Instant) { g.router.SetMembers(now, members) })
+	g.driver.Update(func(now clock.Monotonic) { g.router.SetMembers(now, members) })
 	g.sweeper.setMembers(members)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
 	"github.com/caldera-inference/tandem/internal/gateway/router"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -50,7 +51,7 @@ func (s *Service) newCall(operation wire.Request) *Call {
 
 // start passes operation to the router and waits for the reply.
 func (c *Call) start(ctx context.Context, operation wire.Request) (*wire.Reply, *Error) {
-	c.service.config.RunLocked(func(now wire.Instant) {
+	c.service.config.RunLocked(func(now clock.Monotonic) {
 		if c.service.aborted && c.hasEvents {
 			c.abort()
 			return
@@ -72,7 +73,7 @@ func (c *Call) start(ctx context.Context, operation wire.Request) (*wire.Reply, 
 
 // Close stops the delivery of events. The turn itself continues.
 func (c *Call) Close() {
-	c.service.config.RunLocked(func(now wire.Instant) {
+	c.service.config.RunLocked(func(now clock.Monotonic) {
 		if _, active := c.service.calls[c]; active {
 			c.service.config.Router.Close(now, c.routerCall)
 			c.unregister()

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -84,7 +85,7 @@ func (c *Call) takeBatch() {
 	}
 	c.mutex.Unlock()
 	if resume {
-		c.service.config.RunLocked(func(now wire.Instant) { c.service.config.Router.Resume(now, c.routerCall) })
+		c.service.config.RunLocked(func(now clock.Monotonic) { c.service.config.Router.Resume(now, c.routerCall) })
 	}
 }
 
@@ -162,7 +163,7 @@ func (s *streamSource) AppendOutput(buffer []byte) (output []byte, finished bool
 
 func (s *streamSource) HandleBlocked() {
 	call := s.call
-	call.service.config.RunLocked(func(now wire.Instant) { call.service.config.Router.Pause(now, call.routerCall) })
+	call.service.config.RunLocked(func(now clock.Monotonic) { call.service.config.Router.Pause(now, call.routerCall) })
 	call.mutex.Lock()
 	defer call.mutex.Unlock()
 	call.paused = true

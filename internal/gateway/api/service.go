@@ -23,6 +23,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
 	"github.com/caldera-inference/tandem/internal/gateway/router"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -31,10 +32,10 @@ const SessionIDHeader = "Tandem-Session-Id"
 
 // Router is the part of router.Router that serves calls.
 type Router interface {
-	Start(now wire.Instant, request wire.Request, handler router.Handler) *router.Call
-	Pause(now wire.Instant, call *router.Call)
-	Resume(now wire.Instant, call *router.Call)
-	Close(now wire.Instant, call *router.Call)
+	Start(now clock.Monotonic, request wire.Request, handler router.Handler) *router.Call
+	Pause(now clock.Monotonic, call *router.Call)
+	Resume(now clock.Monotonic, call *router.Call)
+	Close(now clock.Monotonic, call *router.Call)
 }
 
 // Config holds a Service's dependencies.
@@ -42,7 +43,7 @@ type Config struct {
 	Router Router
 	// RunLocked runs action with exclusive access to Router, and afterwards calls
 	// Streams.Flush.
-	RunLocked func(action func(now wire.Instant))
+	RunLocked func(action func(now clock.Monotonic))
 	Streams   *httpstream.Server
 	// Keys is nil on a gateway without API keys.
 	Keys       *tenant.KeyFile
@@ -153,7 +154,7 @@ func (s *Service) IsDraining() bool { return s.draining.Load() }
 // AbortOpenCalls ends all current and later calls of Open with gateway_draining.
 // Service.Call keeps working, so that handlers can still free their sessions.
 func (s *Service) AbortOpenCalls() {
-	s.config.RunLocked(func(now wire.Instant) {
+	s.config.RunLocked(func(now clock.Monotonic) {
 		s.aborted = true
 		for call := range s.calls {
 			if call.hasEvents {
@@ -166,7 +167,7 @@ func (s *Service) AbortOpenCalls() {
 
 // HasOpenCalls reports whether any call is still waiting for events.
 func (s *Service) HasOpenCalls() (found bool) {
-	s.config.RunLocked(func(wire.Instant) {
+	s.config.RunLocked(func(clock.Monotonic) {
 		for call := range s.calls {
 			found = found || call.hasEvents
 		}

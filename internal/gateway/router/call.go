@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -32,13 +33,13 @@ type Call struct {
 	// cursor is the ID of the last delivered event.
 	cursor      uint64
 	eventEpoch  uint64
-	deliveredAt wire.Instant
+	deliveredAt clock.Monotonic
 
 	request wire.Request
 	// checked reports that a directory read issued after the start has answered.
 	checked bool
 	// waitingSince is 0 while the call is attached to a node that answers.
-	waitingSince, retryAt wire.Instant
+	waitingSince, retryAt clock.Running
 
 	// permit is set while target has been asked to create the session. The call
 	// waits until the directory has revoked withdrawnPermit.
@@ -49,7 +50,7 @@ type Call struct {
 }
 
 // Start begins a call. It retains request's slices until handler has a reply.
-func (r *Router) Start(now wire.Instant, request wire.Request, handler Handler) *Call {
+func (r *Router) Start(now clock.Monotonic, request wire.Request, handler Handler) *Call {
 	r.setTime(now)
 	call := &Call{
 		id: r.allocateID(), handler: handler, route: r.getRoute(request.Key),
@@ -62,7 +63,7 @@ func (r *Router) Start(now wire.Instant, request wire.Request, handler Handler) 
 }
 
 // Pause stops the delivery of events until Resume.
-func (r *Router) Pause(now wire.Instant, call *Call) {
+func (r *Router) Pause(now clock.Monotonic, call *Call) {
 	r.setTime(now)
 	if !call.paused {
 		call.paused = true
@@ -71,7 +72,7 @@ func (r *Router) Pause(now wire.Instant, call *Call) {
 }
 
 // Resume continues after the last delivered event.
-func (r *Router) Resume(now wire.Instant, call *Call) {
+func (r *Router) Resume(now clock.Monotonic, call *Call) {
 	r.setTime(now)
 	if call.paused {
 		call.paused, call.deliveredAt = false, now
@@ -80,7 +81,7 @@ func (r *Router) Resume(now wire.Instant, call *Call) {
 }
 
 // Close ends call without a further use of its handler.
-func (r *Router) Close(now wire.Instant, call *Call) {
+func (r *Router) Close(now clock.Monotonic, call *Call) {
 	r.setTime(now)
 	if call.route != nil {
 		call.sendFlow(wire.FlowClose)
@@ -138,7 +139,7 @@ var messages = map[wire.Code]string{
 func (r *Router) scheduleRetry(call *Call) {
 	r.detachCall(call)
 	runTime := r.links.GetRunTime()
-	call.retryAt = runTime + min((runTime-call.waitingSince)/2, maxRetryDelay)
+	call.retryAt = runTime.Add(min(runTime.Sub(call.waitingSince)/2, maxRetryDelay))
 }
 
 // dispatchCall sends the request to the session's owner, or finds one first.
@@ -266,7 +267,7 @@ func (r *Router) handleEvents(from *node, events *wire.Events) error {
 	case !call.attached || call.paused || call.target != from ||
 		events.Epoch != call.route.record.Epoch || events.FirstID > call.cursor+1:
 		return nil
-	case r.now-from.GetEcho() > wire.GatewayLease:
+	case r.now.Sub(from.GetEcho()) > wire.GatewayLease:
 		// The frame may be old enough for a successor to have stopped waiting for
 		// this gateway. The sender repeats the events only if it is still the owner.
 		call.sendFlow(wire.FlowResume)
@@ -299,7 +300,7 @@ func (r *Router) handleEvents(from *node, events *wire.Events) error {
 
 func (r *Router) deliverEvent(call *Call, epoch uint64, entry *wire.Entry) {
 	if call.eventEpoch != epoch && call.eventEpoch != 0 {
-		r.environment.ReportPause(call.route.key, epoch, r.now-call.deliveredAt)
+		r.environment.ReportPause(call.route.key, epoch, r.now.Sub(call.deliveredAt))
 	}
 	call.cursor++
 	call.eventEpoch, call.deliveredAt = epoch, r.now

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -31,7 +32,9 @@ type directoryCall struct {
 }
 
 // getStallTime returns a value that grows only while the process is stalled.
-func (r *Router) getStallTime() time.Duration { return r.now - r.links.GetRunTime() }
+func (r *Router) getStallTime() time.Duration {
+	return time.Duration(r.now) - time.Duration(r.links.GetRunTime())
+}
 
 func (r *Router) readRecord(rt *route, action wire.DirectoryAction) {
 	if !rt.directoryBusy {
@@ -47,7 +50,7 @@ func (r *Router) callDirectory(rt *route, request wire.DirectoryRequest) {
 }
 
 // HandleDirectoryResult completes a call of Environment.CallDirectory.
-func (r *Router) HandleDirectoryResult(now wire.Instant, result wire.DirectoryResult) {
+func (r *Router) HandleDirectoryResult(now clock.Monotonic, result wire.DirectoryResult) {
 	if r.setTime(now); result.ID == r.permits.requestID {
 		r.handleRevocation(result.Err)
 		return
@@ -72,7 +75,7 @@ func (r *Router) HandleDirectoryResult(now wire.Instant, result wire.DirectoryRe
 			operation, isOutdated := call.request.Operation, slices.Contains(rt.absentReplicas, rt.record.Owner)
 			return isOutdated && !call.accepted ||
 				operation == wire.OperationCreate && !rt.record.Exists() ||
-				operation == wire.OperationDelete && !call.checked && r.links.GetRunTime()-call.waitingSince > wire.MaxElectionDuration
+				operation == wire.OperationDelete && !call.checked && r.links.GetRunTime().Sub(call.waitingSince) > wire.MaxElectionDuration
 		})
 		if len(rt.calls) > 0 && !rt.record.Exists() {
 			r.readRecord(rt, wire.DirectoryReadStale)
@@ -166,7 +169,7 @@ func (r *Router) isEveryReplicaGone(rt *route) bool {
 		peer := r.links.GetPeer(id)
 		isGone := !peer.Registered && peer.IsSuspected() && peer.GetSuspicionAge() >= goneDelay
 		if neverListed := peer.Member.Name == ""; neverListed {
-			isGone = isGone && min(peer.GetSuspicionAge(), r.links.GetRunTime()-r.directoryFailedAt) >= membershipLag
+			isGone = isGone && min(peer.GetSuspicionAge(), r.links.GetRunTime().Sub(r.directoryFailedAt)) >= membershipLag
 		}
 		if !isGone && !slices.Contains(rt.absentReplicas, id) {
 			return false

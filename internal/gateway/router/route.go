@@ -3,6 +3,7 @@ package router
 import (
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -20,7 +21,7 @@ type route struct {
 	calls  []*Call
 
 	directoryBusy bool
-	lookupAt      wire.Instant
+	lookupAt      clock.Running
 	// absentReplicas lists the members of record that hold nothing of the session.
 	absentReplicas []wire.MemberID
 }
@@ -110,7 +111,7 @@ func (r *Router) tickRoute(rt *route) {
 		needsLookup = r.tickCall(call) || needsLookup
 	}
 	if runTime := r.links.GetRunTime(); needsLookup && runTime >= rt.lookupAt {
-		rt.lookupAt = runTime + lookupInterval
+		rt.lookupAt = runTime.Add(lookupInterval)
 		r.locateSession(rt)
 	}
 	if needsLookup {
@@ -141,7 +142,7 @@ func (r *Router) tickCall(call *Call) bool {
 		timeout = largeInputTimeout
 	}
 	switch {
-	case runTime-call.waitingSince >= timeout:
+	case runTime.Sub(call.waitingSince) >= timeout:
 		r.endCall(call, &wire.Reply{Code: wire.CodeSessionUnavailable})
 		return false
 	case target == nil && runTime >= call.retryAt:
@@ -152,7 +153,7 @@ func (r *Router) tickCall(call *Call) bool {
 	}
 	// No Fence comes for a call that is not attached yet.
 	ownerIsGone := !call.accepted && target != nil && (target.IsSuspected() || !target.Registered)
-	return ownerIsGone || runTime-call.waitingSince >= lookupInterval
+	return ownerIsGone || runTime.Sub(call.waitingSince) >= lookupInterval
 }
 
 func (r *Router) selectRelay(rt *route, owner *node) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/member/placement"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -37,7 +38,7 @@ type Router struct {
 	links       *link.Table[nodeState]
 	random      *rand.Rand
 
-	now    wire.Instant
+	now    clock.Monotonic
 	ticks  link.Schedule
 	lastID uint64 // orders calls, permits and directory requests
 
@@ -49,7 +50,7 @@ type Router struct {
 	routeList         []*route
 	cache             recordCache
 	directoryCalls    map[uint64]directoryCall
-	directoryFailedAt wire.Instant // run time
+	directoryFailedAt clock.Running
 	permits           permitState
 
 	entry wire.Entry
@@ -70,7 +71,7 @@ func New(self wire.MemberID, seed uint64, environment Environment) *Router {
 	return r
 }
 
-func (r *Router) setTime(now wire.Instant) {
+func (r *Router) setTime(now clock.Monotonic) {
 	r.now = now
 	r.links.SetTime(now)
 }
@@ -81,7 +82,7 @@ func (r *Router) allocateID() uint64 {
 }
 
 // SetMembers replaces the membership. It retains members.
-func (r *Router) SetMembers(now wire.Instant, members []*wire.Member) {
+func (r *Router) SetMembers(now clock.Monotonic, members []*wire.Member) {
 	r.setTime(now)
 	r.links.SetMembers(members)
 	nodes, preferredCount := placement.SelectPreferredNodes(r.self, members)
@@ -92,20 +93,20 @@ func (r *Router) SetMembers(now wire.Instant, members []*wire.Member) {
 }
 
 // HandleFrame processes a frame from a node. An error means that it was malformed.
-func (r *Router) HandleFrame(now wire.Instant, from wire.MemberID, frame []byte) error {
+func (r *Router) HandleFrame(now clock.Monotonic, from wire.MemberID, frame []byte) error {
 	r.setTime(now)
 	return r.links.HandleFrame(from, frame)
 }
 
 // HandleRefused reports that peer's address refused a connection, or that
 // another incarnation answered there.
-func (r *Router) HandleRefused(now wire.Instant, peer wire.MemberID) {
+func (r *Router) HandleRefused(now clock.Monotonic, peer wire.MemberID) {
 	r.setTime(now)
 	r.links.HandleRefused(peer)
 }
 
 // Flush runs timers and sends frames. It returns the time of the next timer.
-func (r *Router) Flush(now wire.Instant) wire.Instant {
+func (r *Router) Flush(now clock.Monotonic) clock.Monotonic {
 	r.setTime(now)
 	if r.ticks.Advance(now, link.TickInterval) {
 		r.tickPermits()
@@ -178,4 +179,4 @@ func (l *linkHandler) HandleLoss(peer *node) {
 
 func (l *linkHandler) HandleSuspicion(*node) { l.ticks.Next = l.now }
 
-func (*linkHandler) DescribeSelf(*node) (wire.Load, uint64) { return wire.Load{}, 0 }
+func (*linkHandler) DescribeSelf(*node) wire.Load { return wire.Load{} }

@@ -6,13 +6,12 @@
 package driver
 
 import (
-	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 )
 
 const (
@@ -23,15 +22,14 @@ const (
 	slowYieldDuration  = 2 * time.Millisecond
 	yieldBackoffFactor = 20
 	// startInstant is the clock's first reading. It is large, so that a zero
-	// Instant in the state machine is older than any timeout.
-	startInstant = 365 * 24 * time.Hour
-	noDeadline   = wire.Instant(math.MaxInt64)
+	// reading in the state machine is older than any timeout.
+	startInstant = clock.Monotonic(365 * 24 * time.Hour)
 )
 
 // Driver serializes the calls into one state machine, supplies their time, and
 // flushes the state machine after each batch of inputs and at its deadlines.
 type Driver struct {
-	flush     func(now wire.Instant) (next wire.Instant)
+	flush     func(now clock.Monotonic) (next clock.Monotonic)
 	startTime time.Time
 	timer     *time.Timer
 	done      chan struct{}
@@ -40,22 +38,22 @@ type Driver struct {
 	waiterCount atomic.Int32
 
 	mutex      sync.Mutex
-	batchStart wire.Instant // time of the oldest unflushed input, or 0
-	deadline   wire.Instant // expiry of timer
-	nextYield  wire.Instant // end of the backoff of Yield
+	batchStart clock.Monotonic // time of the oldest unflushed input, or 0
+	deadline   clock.Monotonic // expiry of timer
+	nextYield  clock.Monotonic // end of the backoff of Yield
 	closed     bool
 }
 
 // New returns a Driver for the state machine whose Flush method is flush. The
 // first flush follows the first input, so the state machine's environment may
 // be completed until then.
-func New(flush func(now wire.Instant) (next wire.Instant)) *Driver {
+func New(flush func(now clock.Monotonic) (next clock.Monotonic)) *Driver {
 	d := &Driver{
 		flush:     flush,
 		startTime: time.Now(),
-		timer:     time.NewTimer(noDeadline),
+		timer:     time.NewTimer(clock.Never),
 		done:      make(chan struct{}),
-		deadline:  noDeadline,
+		deadline:  clock.Never,
 	}
 	go d.runTimer()
 	return d
@@ -63,7 +61,7 @@ func New(flush func(now wire.Instant) (next wire.Instant)) *Driver {
 
 // Lock grants exclusive access to the state machine and returns the current
 // time, which never decreases. It is not reentrant.
-func (d *Driver) Lock() wire.Instant {
+func (d *Driver) Lock() clock.Monotonic {
 	d.waiterCount.Add(1)
 	d.mutex.Lock()
 	d.waiterCount.Add(-1)
@@ -79,14 +77,14 @@ func (d *Driver) Lock() wire.Instant {
 func (d *Driver) Unlock() {
 	defer d.mutex.Unlock()
 	now := d.readClock()
-	if d.closed || d.waiterCount.Load() > 0 && now-d.batchStart < maxFlushDelay {
+	if d.closed || d.waiterCount.Load() > 0 && now.Sub(d.batchStart) < maxFlushDelay {
 		return
 	}
 	d.batchStart = 0
 	// A later deadline leaves the timer alone: an early flush is harmless.
 	if next := d.flush(now); next < d.deadline {
 		d.deadline = next
-		d.timer.Reset(next - d.readClock())
+		d.timer.Reset(next.Sub(d.readClock()))
 	}
 }
 
@@ -103,13 +101,13 @@ func (d *Driver) Yield() {
 	runtime.Gosched()
 	d.mutex.Lock()
 	d.waiterCount.Add(-1)
-	if end := d.readClock(); end-start > slowYieldDuration {
-		d.nextYield = end + yieldBackoffFactor*(end-start)
+	if end := d.readClock(); end.Sub(start) > slowYieldDuration {
+		d.nextYield = end.Add(yieldBackoffFactor * end.Sub(start))
 	}
 }
 
 // Update calls input between Lock and Unlock.
-func (d *Driver) Update(input func(now wire.Instant)) {
+func (d *Driver) Update(input func(now clock.Monotonic)) {
 	now := d.Lock()
 	defer d.Unlock()
 	input(now)
@@ -133,7 +131,7 @@ func (d *Driver) Close() {
 	}
 }
 
-func (d *Driver) readClock() wire.Instant { return startInstant + time.Since(d.startTime) }
+func (d *Driver) readClock() clock.Monotonic { return startInstant.Add(time.Since(d.startTime)) }
 
 func (d *Driver) runTimer() {
 	for {
@@ -141,7 +139,7 @@ func (d *Driver) runTimer() {
 		case <-d.done:
 			return
 		case <-d.timer.C:
-			d.Update(func(wire.Instant) { d.deadline = noDeadline })
+			d.Update(func(clock.Monotonic) { d.deadline = clock.Never })
 		}
 	}
 }

@@ -8,25 +8,25 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 )
 
 func TestFlushFollowsInputsAndDeadlines(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var flushTimes []int64
 		interval := 25 * time.Millisecond
-		d := New(func(now wire.Instant) wire.Instant {
-			flushTimes = append(flushTimes, (now - startInstant).Milliseconds())
-			return now + interval
+		d := New(func(now clock.Monotonic) clock.Monotonic {
+			flushTimes = append(flushTimes, now.Sub(startInstant).Milliseconds())
+			return now.Add(interval)
 		})
 		time.Sleep(100 * time.Millisecond)
-		d.Update(func(wire.Instant) {})
+		d.Update(func(clock.Monotonic) {})
 		time.Sleep(30 * time.Millisecond)
 		d.View(func() {})
-		d.Update(func(wire.Instant) { interval = 4 * time.Millisecond })
+		d.Update(func(clock.Monotonic) { interval = 4 * time.Millisecond })
 		time.Sleep(10 * time.Millisecond)
 		d.Close()
-		d.Update(func(wire.Instant) {})
+		d.Update(func(clock.Monotonic) {})
 		time.Sleep(time.Second)
 		if expected := []int64{100, 125, 130, 134, 138}; !slices.Equal(flushTimes, expected) {
 			t.Errorf("flushed at %v ms, expected %v", flushTimes, expected)
@@ -37,11 +37,11 @@ func TestFlushFollowsInputsAndDeadlines(t *testing.T) {
 func TestWaitingInputPostponesFlushUpToLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		flushCount := 0
-		d := New(func(now wire.Instant) wire.Instant { flushCount++; return now + time.Hour })
+		d := New(func(now clock.Monotonic) clock.Monotonic { flushCount++; return now.Add(time.Hour) })
 		defer d.Close()
 		d.waiterCount.Add(1)
 		for expected := range 2 {
-			if d.Update(func(wire.Instant) {}); flushCount != expected {
+			if d.Update(func(clock.Monotonic) {}); flushCount != expected {
 				t.Errorf("flush count is %d, expected %d", flushCount, expected)
 			}
 			time.Sleep(maxFlushDelay)
@@ -52,14 +52,17 @@ func TestWaitingInputPostponesFlushUpToLimit(t *testing.T) {
 func TestConcurrentInputsAreOrderedAndFlushed(t *testing.T) {
 	const goroutineCount, inputsPerGoroutine = 8, 500
 	var inputCount, flushedCount int
-	var lastTime wire.Instant
-	d := New(func(now wire.Instant) wire.Instant { flushedCount, lastTime = inputCount, now; return now + time.Hour })
+	var lastTime clock.Monotonic
+	d := New(func(now clock.Monotonic) clock.Monotonic {
+		flushedCount, lastTime = inputCount, now
+		return now.Add(time.Hour)
+	})
 	defer d.Close()
 	var goroutines sync.WaitGroup
 	for range goroutineCount {
 		goroutines.Go(func() {
 			for range inputsPerGoroutine {
-				d.Update(func(now wire.Instant) {
+				d.Update(func(now clock.Monotonic) {
 					if now < lastTime {
 						t.Errorf("time %v follows %v", now, lastTime)
 					}
@@ -81,10 +84,14 @@ func TestRunnableInputsShareFlush(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		var appliedCount, flushedCount, flushCount int
-		d := New(func(now wire.Instant) wire.Instant { flushedCount = appliedCount; flushCount++; return now + time.Hour })
+		d := New(func(now clock.Monotonic) clock.Monotonic {
+			flushedCount = appliedCount
+			flushCount++
+			return now.Add(time.Hour)
+		})
 		defer d.Close()
 		for range inputCount {
-			go d.Update(func(wire.Instant) { appliedCount++; d.Yield() })
+			go d.Update(func(clock.Monotonic) { appliedCount++; d.Yield() })
 		}
 		synctest.Wait()
 		if flushedCount != inputCount || flushCount > inputCount/4 {

@@ -86,10 +86,9 @@ func (w *blockWriter) enqueueBlocks(blocks ...outgoingBlock) {
 func (w *blockWriter) flushQueue() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	isRequested := func(block outgoingBlock) bool { return block.header.Ticket != 0 }
 	switch {
 	case w.running || len(w.queue) == 0:
-	case len(w.queue)*w.store.GetBlockSize() > maxDirectBytes || slices.ContainsFunc(w.queue, isRequested) || w.socket.GetBufferedSize() > 0:
+	case len(w.queue)*w.store.GetBlockSize() > maxDirectBytes || w.socket.GetBufferedSize() > 0:
 		w.startGoroutine()
 	default:
 		for batch := range slices.Chunk(w.queue, getBatchLimit(w.store)) {

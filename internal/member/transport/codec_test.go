@@ -73,7 +73,7 @@ func TestBacklogIsDeliveredInBatches(t *testing.T) {
 }
 
 func encodeBlock(sequence uint64) []byte {
-	return append(appendBlockPrefix(nil, &wire.BlockHeader{Sequence: sequence}, recordBlock), "sixteen bytes..."...)
+	return append(appendBlockPrefix(nil, &wire.BlockHeader{Ticket: sequence}, recordBlock), "sixteen bytes..."...)
 }
 
 func TestFullStoreDeliversHeadersOnly(t *testing.T) {
@@ -81,7 +81,7 @@ func TestFullStoreDeliversHeadersOnly(t *testing.T) {
 	var received []ReceivedBlock
 	stream := bytes.NewReader(bytes.Join([][]byte{encodeBlock(0), encodeBlock(1), encodeBlock(2)}, nil))
 	err := readBlocks(stream, store, func(blocks []ReceivedBlock) { received = append(received, blocks...) })
-	if !errors.Is(err, io.EOF) || len(received) != 3 || received[2] != (ReceivedBlock{Header: wire.BlockHeader{Sequence: 2}}) {
+	if !errors.Is(err, io.EOF) || len(received) != 3 || received[2] != (ReceivedBlock{Header: wire.BlockHeader{Ticket: 2}}) {
 		t.Fatalf("received %+v and error %v, expected one block and two headers", received, err)
 	}
 	store.Release(received[0].Block.Handle)

@@ -52,7 +52,7 @@ func writeHello(writer io.Writer, message hello) error {
 		return err
 	}
 	encoded := []byte(helloMagic)
-	for _, field := range [...]uint32{wire.ProtocolVersion, uint32(len(body)), crc32.Checksum(body, castagnoli)} {
+	for _, field := range [...]uint32{wire.MaxProtocolVersion, uint32(len(body)), crc32.Checksum(body, castagnoli)} {
 		encoded = binary.LittleEndian.AppendUint32(encoded, field)
 	}
 	_, err = writer.Write(append(encoded, body...))
@@ -69,8 +69,8 @@ func readHello(reader io.Reader) (hello, error) {
 	switch {
 	case string(prefix[:len(helloMagic)]) != helloMagic:
 		return hello{}, errors.New("peer is not a Tandem member, or only one side uses TLS")
-	case version != wire.ProtocolVersion:
-		return hello{}, fmt.Errorf("peer has protocol version %d, this member has %d", version, wire.ProtocolVersion)
+	case version < wire.MinProtocolVersion:
+		return hello{}, fmt.Errorf("peer has protocol version %d, this member needs at least %d", version, wire.MinProtocolVersion)
 	case size > maxHelloSize:
 		return hello{}, fmt.Errorf("hello of %d bytes exceeds %d: %w", size, maxHelloSize, wire.ErrMalformed)
 	}

@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -47,42 +48,38 @@ type Peer[State any] struct {
 	Member *wire.Member
 	// Registered reports whether the membership lists the peer now.
 	Registered bool
-	// Load and BlockEcho are those of the peer's latest frame.
-	Load      wire.Load
-	BlockEcho uint64
+	// Load is that of the peer's latest frame.
+	Load wire.Load
 	// State belongs to the user of the Table.
 	State State
 
 	table *Table[State]
 	// outbox is empty, or has room for a header and then the next frame's messages.
-	outbox  []byte
-	queued  bool
-	encoder wire.DeltaEncoder
-	decoder wire.DeltaDecoder
+	outbox []byte
+	queued bool
 
 	// Frame sequence numbers; see wire.Header.
-	sentAt, receivedAt, echo, lossAt, handledLossAt wire.Instant
+	sentAt, receivedAt, echo, lossAt, handledLossAt clock.Monotonic
 
-	// The remaining instants are readings of Table.GetRunTime.
 	policy, nextPolicy       Policy
-	progressAt, usedAt       wire.Instant
-	firstPingAt, lastPingAt  wire.Instant
+	progressAt, usedAt       clock.Running
+	firstPingAt, lastPingAt  clock.Running
 	pingDue                  bool
-	suspectedAt, recoveredAt wire.Instant
+	suspectedAt, recoveredAt clock.Running
 	refused                  bool
 	falseSuspicionCount      int
 	// expiredTimeout is policy.Timeout as of suspectedAt. A failover relaxes policy.
 	expiredTimeout time.Duration
 
 	relay               *Peer[State]
-	relayUntil          wire.Instant
-	directAt, relayedAt wire.Instant
-	hearsDirect         bool
+	relayUntil          clock.Running
+	directAt, relayedAt clock.Running
+	hasDirectPath       bool
 }
 
 // Send adds message to the next frame. It does not retain message.
 func (p *Peer[State]) Send(message wire.Message) {
-	p.outbox = p.encoder.EncodeMessage(p.getOutbox(), message)
+	p.outbox = wire.EncodeMessage(p.getOutbox(), message)
 	if len(p.outbox) >= frameSplitSize {
 		p.table.sendFrame(p)
 		return
@@ -125,26 +122,30 @@ func (p *Peer[State]) IsReachable() bool { return p.echo != 0 && !p.IsSuspected(
 // new work while there is an alternative.
 func (p *Peer[State]) IsQuarantined() bool {
 	return p.recoveredAt != 0 &&
-		p.table.runTime-p.recoveredAt < quarantineDuration*time.Duration(1+2*p.falseSuspicionCount)
+		p.table.runTime.Sub(p.recoveredAt) < quarantineDuration*time.Duration(1+2*p.falseSuspicionCount)
 }
 
 // IsFlapping reports whether the peer has had more than one recent false suspicion.
 func (p *Peer[State]) IsFlapping() bool { return p.falseSuspicionCount > 1 }
 
+// IsSlow reports whether the path to the peer is slow or lossy, so that the peer
+// should get no new work while there is an alternative.
+func (p *Peer[State]) IsSlow() bool { return false }
+
 // GetSilence returns the time since the peer's last progress.
-func (p *Peer[State]) GetSilence() time.Duration { return p.table.runTime - p.progressAt }
+func (p *Peer[State]) GetSilence() time.Duration { return p.table.runTime.Sub(p.progressAt) }
 
 // GetSuspicionAge returns for how long a suspected peer has been suspected.
-func (p *Peer[State]) GetSuspicionAge() time.Duration { return p.table.runTime - p.suspectedAt }
+func (p *Peer[State]) GetSuspicionAge() time.Duration { return p.table.runTime.Sub(p.suspectedAt) }
 
 // GetEcho returns the local time at which the latest frame that the peer has
 // echoed was sent, or 0. The peer sent its latest frame after that time.
-func (p *Peer[State]) GetEcho() wire.Instant { return p.echo }
+func (p *Peer[State]) GetEcho() clock.Monotonic { return p.echo }
 
 // NeedsRelay reports whether a direction of the direct path appears to be cut.
 func (p *Peer[State]) NeedsRelay() bool {
 	if p.isRecent(p.relayedAt) {
-		return !p.hearsDirect || !p.isRecent(p.directAt)
+		return !p.hasDirectPath || !p.isRecent(p.directAt)
 	}
 	return p.IsSuspected()
 }
@@ -152,11 +153,11 @@ func (p *Peer[State]) NeedsRelay() bool {
 // RelayThrough sends a copy of every frame through relay for relayDuration. The
 // peer answers along both paths too.
 func (p *Peer[State]) RelayThrough(relay *Peer[State]) {
-	p.relay, p.relayUntil = relay, p.table.runTime+relayDuration
+	p.relay, p.relayUntil = relay, p.table.runTime.Add(relayDuration)
 }
 
-func (p *Peer[State]) isRecent(instant wire.Instant) bool {
-	return instant != 0 && p.table.runTime-instant < directTimeout
+func (p *Peer[State]) isRecent(instant clock.Running) bool {
+	return instant != 0 && p.table.runTime.Sub(instant) < directTimeout
 }
 
 func (p *Peer[State]) recordProgress() {
@@ -180,13 +181,13 @@ func (p *Peer[State]) suspect() {
 // checkProgress pings or suspects a watched peer.
 func (p *Peer[State]) checkProgress() {
 	runTime := p.table.runTime
-	if runTime-p.recoveredAt > backoffDuration {
+	if runTime.Sub(p.recoveredAt) > backoffDuration {
 		p.falseSuspicionCount = 0
 	}
 	if p.GetSilence() < p.policy.PingInterval && p.echo != 0 && !p.refused {
 		return
 	}
-	if p.firstPingAt == 0 || runTime-p.lastPingAt >= min(p.policy.PingInterval, maxPingInterval) {
+	if p.firstPingAt == 0 || runTime.Sub(p.lastPingAt) >= min(p.policy.PingInterval, maxPingInterval) {
 		if p.firstPingAt == 0 {
 			p.firstPingAt = runTime
 		}
@@ -196,7 +197,7 @@ func (p *Peer[State]) checkProgress() {
 	backoffCount := max(p.falseSuspicionCount-1, min(p.table.falseSuspicionCount/sharedBackoffCount, maxTimeoutFactor))
 	timeout := p.policy.Timeout + min(p.policy.Timeout*time.Duration(backoffCount), maxBackoff)
 	// The last condition gives a peer time to answer after the policy became stricter.
-	if p.IsSuspected() || p.GetSilence() < timeout || runTime-p.firstPingAt < timeout*3/5 {
+	if p.IsSuspected() || p.GetSilence() < timeout || runTime.Sub(p.firstPingAt) < timeout*3/5 {
 		return
 	}
 	if p.GetSilence() >= timeout+maxInputLag || !p.table.network.IsSending(p.ID, timeout) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -20,9 +21,6 @@ const (
 	// frameSplitSize is the amount of messages that is sent without waiting for
 	// Flush, and the largest buffer that a Table keeps for reuse.
 	frameSplitSize = 64 << 10
-	// slotResetInterval is the period at which the slots of wire.DeltaEncoder are
-	// freed, including those of sessions that have ended or moved.
-	slotResetInterval = 5 * time.Second
 )
 
 // Handler receives a Table's results.
@@ -33,8 +31,8 @@ type Handler[State any] interface {
 	HandleLoss(peer *Peer[State])
 	// HandleSuspicion reports that peer has become suspected.
 	HandleSuspicion(peer *Peer[State])
-	// DescribeSelf returns the load and block echo for a frame to peer.
-	DescribeSelf(peer *Peer[State]) (load wire.Load, blockEcho uint64)
+	// DescribeSelf returns the load for a frame to peer.
+	DescribeSelf(peer *Peer[State]) wire.Load
 }
 
 // Table holds the peers of one member. It is not safe for concurrent use.
@@ -49,10 +47,10 @@ type Table[State any] struct {
 	queue   []*Peer[State]
 
 	falseSuspicionCount int
-	falseSuspicionAt    wire.Instant
-	slotResets          Schedule
+	falseSuspicionAt    clock.Running
 
-	now, runTime        wire.Instant
+	now                 clock.Monotonic
+	runTime             clock.Running
 	header              [wire.MaxHeaderSize]byte
 	reader, relayReader wire.FrameReader
 }
@@ -63,9 +61,9 @@ func NewTable[State any](self wire.MemberID, network Network, handler Handler[St
 }
 
 // SetTime records the clock reading for the calls that follow.
-func (t *Table[State]) SetTime(now wire.Instant) {
+func (t *Table[State]) SetTime(now clock.Monotonic) {
 	if now > t.now {
-		t.runTime += min(now-t.now, 2*TickInterval)
+		t.runTime = t.runTime.Add(min(now.Sub(t.now), 2*TickInterval))
 		t.now = now
 	}
 }
@@ -73,7 +71,7 @@ func (t *Table[State]) SetTime(now wire.Instant) {
 // GetRunTime returns a clock that stops while this member is itself stalled.
 // Timeouts use it, so that a member that was paused or starved of CPU reads its
 // sockets before it suspects anyone. Leases must not use it.
-func (t *Table[State]) GetRunTime() wire.Instant { return t.runTime }
+func (t *Table[State]) GetRunTime() clock.Running { return t.runTime }
 
 // SetMembers replaces the membership.
 func (t *Table[State]) SetMembers(members []*wire.Member) {
@@ -107,6 +105,9 @@ func (t *Table[State]) GetPeer(id wire.MemberID) *Peer[State] {
 // ListPeers returns the peers in use. The caller must not modify the slice.
 func (t *Table[State]) ListPeers() []*Peer[State] { return t.peers }
 
+// IsDegraded reports whether this member is slow or lossy towards many peers.
+func (t *Table[State]) IsDegraded() bool { return false }
+
 // HandleRefused suspects the peer with id at once, unless a relay reaches it.
 func (t *Table[State]) HandleRefused(id wire.MemberID) {
 	if peer := t.byID[id]; peer != nil && !peer.isRecent(peer.relayedAt) {
@@ -124,7 +125,7 @@ func (t *Table[State]) HandleFrame(from wire.MemberID, frame []byte) error {
 }
 
 func (t *Table[State]) readFrame(reader *wire.FrameReader, peer, relay *Peer[State], frame []byte) error {
-	header, err := reader.ReadHeader(frame, &peer.decoder)
+	header, err := reader.ReadHeader(frame)
 	if err != nil {
 		return err
 	}
@@ -132,7 +133,7 @@ func (t *Table[State]) readFrame(reader *wire.FrameReader, peer, relay *Peer[Sta
 		peer.directAt = t.runTime
 	} else {
 		peer.relayedAt = t.runTime
-		if !header.HearsDirect || !peer.isRecent(peer.directAt) {
+		if !header.HasDirectPath || !peer.isRecent(peer.directAt) {
 			peer.RelayThrough(relay)
 		}
 	}
@@ -141,7 +142,7 @@ func (t *Table[State]) readFrame(reader *wire.FrameReader, peer, relay *Peer[Sta
 	}
 	t.applyHeader(peer, &header)
 	if err = t.readMessages(reader, peer, relay); err != nil {
-		// The rest of the frame is lost, and later deltas depend on it.
+		// The rest of the frame is lost.
 		peer.lossAt = header.SentAt
 		peer.ScheduleFrame()
 		t.handler.HandleLoss(peer)
@@ -169,16 +170,13 @@ func (t *Table[State]) readMessages(reader *wire.FrameReader, peer, relay *Peer[
 func (t *Table[State]) applyHeader(peer *Peer[State], header *wire.Header) {
 	lostIncoming, lostOutgoing := header.Previous != peer.receivedAt, header.LossAt > peer.handledLossAt
 	peer.receivedAt, peer.handledLossAt = header.SentAt, max(peer.handledLossAt, header.LossAt)
-	peer.Load, peer.BlockEcho, peer.hearsDirect = header.Load, header.BlockEcho, header.HearsDirect
+	peer.Load, peer.hasDirectPath = header.Load, header.HasDirectPath
 	if header.Echo > peer.echo {
 		peer.echo = header.Echo
 		peer.recordProgress()
 	}
 	if lostIncoming {
 		peer.lossAt = header.SentAt
-	}
-	if lostOutgoing {
-		peer.encoder.Reset()
 	}
 	if header.Ping || lostIncoming {
 		peer.ScheduleFrame()
@@ -203,14 +201,10 @@ func (t *Table[State]) handleRelay(from *Peer[State], message *wire.Relay) error
 // Tick pings and suspects the peers that were watched since the last Tick, and
 // forgets unused ones.
 func (t *Table[State]) Tick() {
-	if t.runTime-t.falseSuspicionAt > sharedBackoffDuration {
+	if t.runTime.Sub(t.falseSuspicionAt) > sharedBackoffDuration {
 		t.falseSuspicionCount = 0
 	}
-	freesSlots := t.slotResets.Advance(t.runTime, slotResetInterval)
 	for _, peer := range t.peers {
-		if freesSlots {
-			peer.encoder.Reset()
-		}
 		peer.policy, peer.nextPolicy = peer.nextPolicy, Policy{}
 		if peer.policy.Timeout == 0 {
 			peer.firstPingAt = 0
@@ -220,7 +214,7 @@ func (t *Table[State]) Tick() {
 		peer.checkProgress()
 	}
 	t.peers = slices.DeleteFunc(t.peers, func(peer *Peer[State]) bool {
-		if t.runTime-peer.usedAt < unusedTimeout {
+		if t.runTime.Sub(peer.usedAt) < unusedTimeout {
 			return false
 		}
 		delete(t.byID, peer.ID)
@@ -243,9 +237,9 @@ func (t *Table[State]) Flush() {
 func (t *Table[State]) sendFrame(peer *Peer[State]) {
 	header := wire.Header{
 		SentAt: max(t.now, peer.sentAt+1), Previous: peer.sentAt, Echo: peer.receivedAt, LossAt: peer.lossAt,
-		Ping: peer.pingDue, HearsDirect: peer.isRecent(peer.directAt),
+		Ping: peer.pingDue, HasDirectPath: peer.isRecent(peer.directAt),
 	}
-	header.Load, header.BlockEcho = t.handler.DescribeSelf(peer)
+	header.Load = t.handler.DescribeSelf(peer)
 	// The header goes in front of the messages, which can be too large to copy.
 	encodedHeader, outbox := header.Encode(t.header[:0]), peer.getOutbox()
 	frame := outbox[wire.MaxHeaderSize-len(encodedHeader):]

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -45,11 +46,11 @@ func (m *testMember) HandleMessage(_ *Peer[struct{}], message wire.Message) erro
 	}
 	return nil
 }
-func (m *testMember) Disconnect(id wire.MemberID)                      { m.disconnected = append(m.disconnected, id) }
-func (m *testMember) IsSending(wire.MemberID, time.Duration) bool      { return m.receivesBytes }
-func (m *testMember) HandleLoss(*Peer[struct{}])                       { m.lossCount++ }
-func (m *testMember) HandleSuspicion(*Peer[struct{}])                  { m.suspicionCount++ }
-func (m *testMember) DescribeSelf(*Peer[struct{}]) (wire.Load, uint64) { return wire.Load{}, 0 }
+func (m *testMember) Disconnect(id wire.MemberID)                 { m.disconnected = append(m.disconnected, id) }
+func (m *testMember) IsSending(wire.MemberID, time.Duration) bool { return m.receivesBytes }
+func (m *testMember) HandleLoss(*Peer[struct{}])                  { m.lossCount++ }
+func (m *testMember) HandleSuspicion(*Peer[struct{}])             { m.suspicionCount++ }
+func (m *testMember) DescribeSelf(*Peer[struct{}]) wire.Load      { return wire.Load{} }
 
 func (m *testMember) sendEpochs(to *testMember, epochs ...uint64) {
 	for _, epoch := range epochs {
@@ -60,14 +61,14 @@ func (m *testMember) sendEpochs(to *testMember, epochs ...uint64) {
 
 type testCluster struct {
 	t       *testing.T
-	now     wire.Instant
+	now     clock.Monotonic
 	members []*testMember
 	packets []packet
 	isCut   func(packet) bool
 }
 
 func newTestCluster(t *testing.T) (c *testCluster, first, second, third *testMember) {
-	c = &testCluster{t: t, now: time.Hour, isCut: func(packet) bool { return false }}
+	c = &testCluster{t: t, now: clock.Monotonic(time.Hour), isCut: func(packet) bool { return false }}
 	for id := range wire.MemberID(3) {
 		member := &testMember{cluster: c}
 		member.Table = NewTable[struct{}](id+1, member, member)
@@ -93,7 +94,7 @@ func (c *testCluster) deliverPackets() {
 // runFor calls beforeTick and ticks every member until duration has passed.
 func (c *testCluster) runFor(duration time.Duration, beforeTick func()) {
 	for range duration / TickInterval {
-		c.now += TickInterval
+		c.now = c.now.Add(TickInterval)
 		beforeTick()
 		for _, member := range c.members {
 			member.SetTime(c.now)
@@ -162,7 +163,7 @@ func TestOwnPauseCausesNoSuspicion(t *testing.T) {
 	c, watcher, watched, _ := newTestCluster(t)
 	watchPeer := func() { watcher.GetPeer(watched.self).Watch(testPolicy) }
 	c.runFor(time.Second, watchPeer)
-	c.now += time.Minute
+	c.now = c.now.Add(time.Minute)
 	if c.runFor(time.Second, watchPeer); watcher.suspicionCount != 0 {
 		t.Fatalf("%d suspicions after a pause", watcher.suspicionCount)
 	}
@@ -225,7 +226,7 @@ func TestOnlyShortSilencesExtendTimeout(t *testing.T) {
 	}
 }
 
-func TestDeltasResumeOnceLossIsReported(t *testing.T) {
+func TestLossIsReportedToBothSides(t *testing.T) {
 	for _, cause := range []string{"lost frame", "rejected message"} {
 		c, sender, receiver, _ := newTestCluster(t)
 		sendAcks := func(indices ...uint64) {
@@ -245,24 +246,8 @@ func TestDeltasResumeOnceLossIsReported(t *testing.T) {
 		c.deliverPackets()
 		sendAcks(5, 6)
 		c.deliverPackets()
-		if !slices.Equal(receiver.ackIndices, []uint64{1, 2, 5, 6}) || sender.lossCount != 1 || receiver.lossCount != 1 {
+		if !slices.Equal(receiver.ackIndices, []uint64{1, 2, 4, 5, 6}) || sender.lossCount != 1 || receiver.lossCount != 1 {
 			t.Errorf("%s: received %v, with %d and %d reported losses", cause, receiver.ackIndices, sender.lossCount, receiver.lossCount)
 		}
-	}
-}
-
-func TestSlotsAreFreedPeriodically(t *testing.T) {
-	c, sender, receiver, _ := newTestCluster(t)
-	measureFrame := func() int {
-		sender.GetPeer(receiver.self).Send(&wire.Ack{UID: 1})
-		sender.Flush()
-		defer c.deliverPackets()
-		return len(c.packets[0].frame)
-	}
-	c.runFor(time.Second, func() { measureFrame() })
-	deltaSize := measureFrame()
-	c.runFor(slotResetInterval, func() {})
-	if size := measureFrame(); size < deltaSize+8 {
-		t.Fatalf("frame has %d bytes, expected the %d of a delta and a UID", size, deltaSize)
 	}
 }
