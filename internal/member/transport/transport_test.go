@@ -160,7 +160,7 @@ func (m *testMember) sendNewBlock(t *testing.T, to wire.MemberID, sequence uint6
 	requireNoError(t, err)
 	data := m.store.GetBytes(handle)
 	copy(data, generateBytes(testBlockSize))
-	m.SendBlock(to, wire.BlockHeader{Sequence: sequence, Checksum: blockstore.ComputeChecksum(data)}, handle)
+	m.SendBlock(to, wire.BlockHeader{Ticket: sequence, Checksum: blockstore.ComputeChecksum(data)}, handle)
 	m.FlushBlocks()
 	m.store.Release(handle)
 }
@@ -170,7 +170,7 @@ func (m *testMember) expectBlock(t *testing.T, sequence uint64) {
 	received := receiveValue(t, m.blocks)
 	checksum := blockstore.ComputeChecksum(m.store.GetBytes(received.Block.Handle))
 	m.store.Release(received.Block.Handle)
-	if received.Header.Sequence != sequence || received.Header.Checksum != checksum || received.Block.Checksum != checksum {
+	if received.Header.Ticket != sequence || received.Header.Checksum != checksum || received.Block.Checksum != checksum {
 		t.Fatalf("received %+v with content checksum %d, expected sequence %d", received, checksum, sequence)
 	}
 }
@@ -390,9 +390,9 @@ func TestMismatchIsLoggedWithCause(t *testing.T) {
 	exchangeBytes(t, m, request)
 	m.expectLogLine(t, "fingerprint")
 
-	binary.LittleEndian.PutUint32(request[len(helloMagic):], 99)
+	binary.LittleEndian.PutUint32(request[len(helloMagic):], 1)
 	exchangeBytes(t, m, request)
-	m.expectLogLine(t, "protocol version 99")
+	m.expectLogLine(t, "protocol version 1")
 
 	startMember(t, 2, newTLSConfig(), m.member).SendFrame(1, nil)
 	m.expectLogLine(t, "only one side uses TLS")
