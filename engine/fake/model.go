@@ -5,6 +5,10 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/caldera-inference/tandem/engine"
 )
 
 // The model names.
@@ -15,6 +19,15 @@ const (
 	// depend on all earlier tokens, so a client can detect a forked stream.
 	RandomModel = "fake-random"
 )
+
+var models = []string{Model, RandomModel}
+
+func checkModel(model string) error {
+	if !slices.Contains(models, model) {
+		return fmt.Errorf("%w: model %q is not one of %q", engine.ErrInvalidInput, model, models)
+	}
+	return nil
+}
 
 // TokensPerBlock is the number of context tokens in a block.
 const TokensPerBlock = 16
@@ -44,11 +57,13 @@ func (m *modelState) setSeed(seed uint64) {
 // appendToken reports whether token completed a block, whose key is then m.key.
 func (m *modelState) appendToken(token uint32) bool {
 	binary.LittleEndian.PutUint32(m.tail[m.tailSize:], token)
-	if m.tailSize += tokenSize; m.tailSize < len(m.tail) {
+	m.tailSize += tokenSize
+	if m.tailSize < len(m.tail) {
 		return false
 	}
 	input := make([]byte, 0, len(m.key)+len(m.tail))
-	m.key, m.tailSize = sha256.Sum256(append(append(input, m.key[:]...), m.tail[:]...)), 0
+	m.key = sha256.Sum256(append(append(input, m.key[:]...), m.tail[:]...))
+	m.tailSize = 0
 	return true
 }
 
@@ -85,16 +100,6 @@ func fillBlock(block []byte, key digest) {
 		keystream.XORKeyStream(block, zeros[:size])
 		block = block[size:]
 	}
-}
-
-func tokenizeText(text string) []uint32 {
-	tokens := make([]uint32, (len(text)+tokenSize-1)/tokenSize)
-	for index := range tokens {
-		var padded [tokenSize]byte
-		copy(padded[:], text[index*tokenSize:])
-		tokens[index] = binary.LittleEndian.Uint32(padded[:])
-	}
-	return tokens
 }
 
 // specialTexts are difficult for JSON and server-sent event encoders.

@@ -1,73 +1,175 @@
 package fake
 
 import (
-	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
-	"time"
+	"math/rand/v2"
 
 	"github.com/caldera-inference/tandem/engine"
 )
 
-// Limits that keep the computation of one Prefill call to a few milliseconds.
-const (
-	maxPrefillBytes  = 4 << 20
-	maxPrefillBlocks = 2048
-)
+// stateSize is the size of an Event.State: the key at the checkpoint, then the sampler.
+const stateSize = 2 * sha256.Size
 
-// sequence implements engine.Sequence.
-type sequence struct {
-	engine   *Engine
-	blocks   engine.Blocks
-	state    modelState
-	isRandom bool
-	isPaced  bool
+// checkpointInterval is the number of blocks between two checkpoints. The state has
+// the key of the last checkpoint but one, so a restore that lacks a few recent blocks
+// does not hash the whole context.
+const checkpointInterval = 32
+
+// getCheckpoint returns the number of blocks up to the checkpoint in a state.
+func getCheckpoint(blockCount int) int {
+	return max(blockCount/checkpointInterval-1, 0) * checkpointInterval
 }
 
-func (s *sequence) Prefill(ctx context.Context, tokens []uint32) (int, error) {
-	blockLimit := min(max(maxPrefillBytes/s.engine.config.BlockSize, 1), maxPrefillBlocks)
-	count := min(len(tokens), blockLimit*TokensPerBlock)
-	if !s.isPaced {
-		return count, s.appendTokens(tokens[:count]...)
+// Sequence computes the blocks and tokens of one engine.Sequence. It uses no
+// goroutine or clock, and is not safe for concurrent use.
+type Sequence struct {
+	blockSize  int
+	random     func() uint32 // nil unless the model is RandomModel
+	blocks     engine.Blocks
+	blockCount int
+	isFinished bool
+
+	// The context is hashedCount tokens that are in state, followed by unhashed.
+	state       modelState
+	hashedCount int
+	unhashed    []uint32
+	// checkpointKeys are the keys at the last two checkpoints, the older one first.
+	checkpointKeys [2]digest
+}
+
+// OpenSequence checks sequence and returns its Sequence, which retains its tokens and
+// blocks. It ignores the pacing in config.
+func OpenSequence(config Config, sequence *engine.Sequence) (*Sequence, error) {
+	if err := checkSequence(sequence); err != nil {
+		return nil, err
 	}
-	start := time.Now()
-	count = s.engine.pacer.limitChunk(count)
-	if err := s.appendTokens(tokens[:count]...); err != nil {
-		return 0, err
+	s := &Sequence{blockSize: config.BlockSize, blocks: sequence.Blocks, blockCount: sequence.Blocks.Len(), unhashed: sequence.Tokens}
+	s.restoreState(sequence)
+	if sequence.Model == RandomModel {
+		s.random = config.Random
+		if s.random == nil {
+			s.random = rand.Uint32
+		}
 	}
-	return count, s.engine.pacer.waitForChunk(ctx, start, count)
+	return s, nil
 }
 
-func (s *sequence) AppendState(buffer []byte) []byte {
-	return append(append(buffer, s.state.key[:]...), s.state.sampler[:]...)
+func checkSequence(sequence *engine.Sequence) error {
+	tokenCount := len(sequence.Tokens)
+	if blockCount := sequence.Blocks.Len(); blockCount > tokenCount/TokensPerBlock {
+		return fmt.Errorf("sequence of %d tokens has %d blocks, expected at most %d", tokenCount, blockCount, tokenCount/TokensPerBlock)
+	}
+	if sequence.OutputStart < 0 || sequence.OutputStart > tokenCount {
+		return fmt.Errorf("sequence of %d tokens has OutputStart %d", tokenCount, sequence.OutputStart)
+	}
+	if size := len(sequence.State); size != 0 && size != stateSize {
+		return fmt.Errorf("sequence state has %d bytes, expected %d", size, stateSize)
+	}
+	return checkModel(sequence.Model)
 }
 
-// Close has nothing to release: the node owns the blocks.
-func (s *sequence) Close() {}
+func (s *Sequence) restoreState(sequence *engine.Sequence) {
+	if len(sequence.State) == 0 {
+		s.state.setSeed(sequence.Seed)
+		return
+	}
+	s.state.sampler = digest(sequence.State[sha256.Size:])
+	// At the start of a turn, the key may belong to another context.
+	checkpoint := getCheckpoint(len(sequence.Tokens) / TokensPerBlock)
+	if sequence.OutputStart < len(sequence.Tokens) && checkpoint <= s.blockCount {
+		s.state.key = digest(sequence.State)
+		s.checkpointKeys = [2]digest{s.state.key, s.state.key}
+		s.hashedCount = checkpoint * TokensPerBlock
+		s.unhashed = s.unhashed[s.hashedCount:]
+	}
+}
 
-func (s *sequence) appendTokens(tokens ...uint32) error {
-	for _, token := range tokens {
-		if !s.state.appendToken(token) {
-			continue
+// GetLength returns the number of tokens in the context, pending ones included.
+func (s *Sequence) GetLength() int { return s.hashedCount + len(s.unhashed) }
+
+// CountPendingTokens returns the number of tokens whose blocks Prefill has yet to
+// compute. It is a multiple of TokensPerBlock.
+func (s *Sequence) CountPendingTokens() int {
+	return (s.GetLength()/TokensPerBlock - s.blockCount) * TokensPerBlock
+}
+
+// isRestored reports whether the next token's cost is independent of the context.
+func (s *Sequence) isRestored() bool {
+	return s.CountPendingTokens() == 0 && len(s.unhashed) <= 2*checkpointInterval*TokensPerBlock
+}
+
+// Prefill computes and appends up to maxBlocks of the pending blocks.
+func (s *Sequence) Prefill(maxBlocks int) error {
+	blockLimit := s.blockCount + min(maxBlocks, s.CountPendingTokens()/TokensPerBlock)
+	for len(s.unhashed) > 0 && (s.hashedCount+1)/TokensPerBlock <= blockLimit {
+		token := s.unhashed[0]
+		s.unhashed = s.unhashed[1:]
+		if err := s.appendToken(token); err != nil {
+			return err
 		}
-		block, err := s.blocks.Append()
-		if err != nil {
-			return fmt.Errorf("append block %d: %w", s.blocks.Len(), err)
-		}
-		fillBlock(block, s.state.key)
+	}
+	if len(s.unhashed) == 0 {
+		s.unhashed = nil // Releases the context's memory.
 	}
 	return nil
 }
 
-func (s *sequence) generateToken() (uint32, error) {
+// GenerateToken generates one token and overwrites event with it. It keeps event.ID,
+// and reuses the memory of the event's slices. No tokens may be pending.
+func (s *Sequence) GenerateToken(event *engine.Event) error {
+	if s.isFinished {
+		return errors.New("generate a token: the turn has finished")
+	}
+	if pendingCount := s.CountPendingTokens(); pendingCount > 0 {
+		return fmt.Errorf("generate a token: %d tokens are not prefilled", pendingCount)
+	}
+	if err := s.Prefill(0); err != nil {
+		return err
+	}
+	*event = engine.Event{Kind: engine.EventToken, ID: event.ID, Text: event.Text[:0], Deltas: event.Deltas[:0], State: event.State[:0]}
+	event.Token = s.sampleToken()
+	event.Text = AppendText(event.Text, event.Token)
+	if err := s.appendToken(event.Token); err != nil {
+		return err
+	}
+	event.State = append(append(event.State, s.checkpointKeys[0][:]...), s.state.sampler[:]...)
+	return nil
+}
+
+func (s *Sequence) sampleToken() uint32 {
 	var selectedProbe, lastProbe []byte
-	if blockCount := s.blocks.Len(); blockCount > 0 {
-		blockIndex, offset := s.state.locateProbes(blockCount, s.engine.config.BlockSize)
+	if s.blockCount > 0 {
+		blockIndex, offset := s.state.locateProbes(s.blockCount, s.blockSize)
 		selectedProbe = s.blocks.At(blockIndex)[offset : offset+probeSize]
-		lastProbe = s.blocks.At(blockCount - 1)[offset : offset+probeSize]
+		lastProbe = s.blocks.At(s.blockCount - 1)[offset : offset+probeSize]
 	}
 	token := s.state.sampleToken(selectedProbe, lastProbe)
-	if s.isRandom {
-		token = token&^randomMask | s.engine.config.Random()&randomMask
+	if s.random != nil {
+		token = token&^randomMask | s.random()&randomMask
 	}
-	return token, s.appendTokens(token)
+	return token
+}
+
+// appendToken hashes token. If that completes a block which is missing, it computes it.
+func (s *Sequence) appendToken(token uint32) error {
+	s.hashedCount++
+	if !s.state.appendToken(token) {
+		return nil
+	}
+	completeCount := s.hashedCount / TokensPerBlock
+	if completeCount%checkpointInterval == 0 {
+		s.checkpointKeys = [2]digest{s.checkpointKeys[1], s.state.key}
+	}
+	if completeCount <= s.blockCount {
+		return nil
+	}
+	block, err := s.blocks.Append()
+	if err != nil {
+		return fmt.Errorf("append block %d: %w", s.blockCount, err)
+	}
+	fillBlock(block, s.state.key)
+	s.blockCount++
+	return nil
 }

@@ -51,11 +51,16 @@ func (v *Verifier) Clone() *Verifier {
 // AppendInput appends a prompt or a turn's input and returns its token count.
 // One input may be split over several calls at multiples of 4 bytes.
 func (v *Verifier) AppendInput(text string) int {
-	tokens := tokenizeText(text)
+	tokens := tokenizeText([]byte(text))
+	v.AppendTokens(tokens)
+	return len(tokens)
+}
+
+// AppendTokens appends input that RenderInput has tokenized.
+func (v *Verifier) AppendTokens(tokens []uint32) {
 	for _, token := range tokens {
 		v.appendToken(token)
 	}
-	return len(tokens)
 }
 
 // CountTokens returns the length of the context.

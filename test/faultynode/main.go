@@ -2,13 +2,18 @@
 // for the fault suite.
 //
 // SIGUSR1 makes every step block, SIGUSR2 makes steps slow, SIGWINCH makes rebuilt
-// blocks differ from the originals, and SIGCONT ends the fault.
+// blocks differ from the originals, SIGALRM makes every sequence fail with an error,
+// and SIGCONT ends the fault. A context that contains poisonText always fails.
 package main
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
+	"errors"
 	"os"
 	"os/signal"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -18,43 +23,78 @@ import (
 	"github.com/caldera-inference/tandem/nodecmd"
 )
 
-// slowStepDuration exceeds the default --suspect-timeout but not --engine-timeout.
-const slowStepDuration = 250 * time.Millisecond
+const (
+	// slowStepDuration exceeds the default --suspect-timeout but not --engine-timeout.
+	slowStepDuration = 250 * time.Millisecond
+	poisonText       = "POISON-PROMPT"
+)
+
+var errInjected = errors.New("injected engine failure")
 
 type faultyEngine struct {
 	engine.Engine
 	lastSignal atomic.Value
+	// failedIDs holds the sequences whose EventClosed gets errInjected.
+	failedIDs sync.Map
 }
 
-func (e *faultyEngine) Step(ctx context.Context, sequences []engine.Sequence, outputs []engine.Output) {
-	for e.lastSignal.Load() == syscall.SIGUSR1 {
-		time.Sleep(10 * time.Millisecond)
-	}
-	if e.lastSignal.Load() == syscall.SIGUSR2 {
-		time.Sleep(slowStepDuration)
-	}
-	e.Engine.Step(ctx, sequences, outputs)
+func (e *faultyEngine) Run(ctx context.Context, emit func([]engine.Event)) error {
+	return e.Engine.Run(ctx, func(events []engine.Event) {
+		for e.lastSignal.Load() == syscall.SIGUSR1 && ctx.Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if e.lastSignal.Load() == syscall.SIGUSR2 && events[0].Kind == engine.EventToken {
+			time.Sleep(slowStepDuration)
+		}
+		for index, event := range events {
+			if event.Kind != engine.EventClosed {
+				continue
+			}
+			_, hasFailed := e.failedIDs.LoadAndDelete(event.ID)
+			if hasFailed {
+				events[index].Err = errInjected
+			}
+		}
+		emit(events)
+	})
 }
 
-func (e *faultyEngine) Open(ctx context.Context, snapshot engine.Snapshot) (engine.Sequence, error) {
-	sequence, err := e.Engine.Open(ctx, snapshot)
-	if err == nil && snapshot.Rebuild && e.lastSignal.Load() == syscall.SIGWINCH {
-		sequence = inexactSequence{sequence}
+func (e *faultyEngine) Send(commands []engine.Command) {
+	var forwarded []engine.Command
+	for _, command := range commands {
+		forwarded = append(forwarded, e.injectFault(command)...)
 	}
-	return sequence, err
+	e.Engine.Send(forwarded)
 }
 
-// inexactSequence computes the blocks of other tokens than it is given.
-type inexactSequence struct{ engine.Sequence }
+// injectFault returns the commands that replace command.
+func (e *faultyEngine) injectFault(command engine.Command) []engine.Command {
+	isStart := command.Kind == engine.CommandStart
+	isFailing := e.lastSignal.Load() == syscall.SIGALRM && command.Kind != engine.CommandClose
+	if isFailing || isStart && containsPoison(command.Sequence.Tokens) {
+		e.failedIDs.Store(command.ID, true)
+		return []engine.Command{command, {Kind: engine.CommandClose, ID: command.ID}}
+	}
+	if isStart && command.Sequence.IsRebuild && e.lastSignal.Load() == syscall.SIGWINCH {
+		inexact := *command.Sequence
+		inexact.Tokens = make([]uint32, len(inexact.Tokens))
+		command.Sequence = &inexact
+	}
+	return []engine.Command{command}
+}
 
-func (s inexactSequence) Prefill(ctx context.Context, tokens []uint32) (int, error) {
-	return s.Sequence.Prefill(ctx, make([]uint32, len(tokens)))
+func containsPoison(tokens []uint32) bool {
+	text, err := binary.Append(nil, binary.LittleEndian, tokens)
+	return err == nil && bytes.Contains(text, []byte(poisonText))
 }
 
 func main() {
 	var faulty faultyEngine
 	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGWINCH, syscall.SIGCONT)
+	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGWINCH, syscall.SIGALRM, syscall.SIGCONT)
 	go func() {
 		for received := range signals {
 			faulty.lastSignal.Store(received)

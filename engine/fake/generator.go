@@ -1,0 +1,141 @@
+package fake
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/engine/queue"
+)
+
+// task is an open sequence. The prefiller owns sequence and err while isPrefilling
+// is set. The generator owns them otherwise, and the last three fields always.
+type task struct {
+	id        engine.SequenceID
+	isRebuild bool
+	isClosing atomic.Bool
+
+	sequence *Sequence
+	err      error
+
+	limit        int
+	isPrefilling bool
+	isScheduled  bool
+}
+
+func (t *task) canGenerate() bool {
+	return t.err == nil && !t.sequence.isFinished && t.sequence.GetLength() < t.limit
+}
+
+// generator executes commands and generates tokens. It visits only the sequences
+// that a command or the prefiller has named.
+type generator struct {
+	config    Config
+	prefiller *prefiller
+	emit      func([]engine.Event)
+	tasks     map[engine.SequenceID]*task
+	scheduled []*task
+	// events is the batch. Its elements keep their buffers from one batch to the next.
+	events []engine.Event
+}
+
+func newGenerator(config Config, prefill *prefiller, emit func([]engine.Event)) *generator {
+	return &generator{config: config, prefiller: prefill, emit: emit, tasks: map[engine.SequenceID]*task{}}
+}
+
+func (g *generator) run(ctx context.Context, commandQueue *queue.Queue[engine.Command]) {
+	var commands []engine.Command
+	var prefilled []*task
+	for ctx.Err() == nil {
+		if len(g.scheduled) == 0 {
+			select {
+			case <-ctx.Done():
+				return
+			case <-commandQueue.Ready():
+			case <-g.prefiller.results.Ready():
+			}
+		}
+		commands = commandQueue.PopAll(commands)
+		for _, command := range commands {
+			g.executeCommand(command)
+		}
+		prefilled = g.prefiller.results.PopAll(prefilled)
+		for _, t := range prefilled {
+			t.isPrefilling = false
+			g.scheduleTask(t)
+		}
+		g.generateBatch()
+	}
+}
+
+func (g *generator) executeCommand(command engine.Command) {
+	if command.Kind == engine.CommandStart {
+		g.startTask(command.ID, command.Sequence)
+	}
+	t := g.tasks[command.ID]
+	if t == nil {
+		return
+	}
+	t.limit = max(t.limit, command.Limit)
+	if command.Kind == engine.CommandClose {
+		t.isClosing.Store(true)
+		if t.isPrefilling {
+			g.prefiller.requests.Push() // Wakes the prefiller, which returns the task.
+		}
+	}
+	g.scheduleTask(t)
+}
+
+func (g *generator) startTask(id engine.SequenceID, sequence *engine.Sequence) {
+	t := &task{id: id, isRebuild: sequence.IsRebuild}
+	g.tasks[id] = t
+	t.sequence, t.err = OpenSequence(g.config, sequence)
+	if t.err == nil && !t.sequence.isRestored() {
+		t.isPrefilling = true
+		g.prefiller.requests.Push(t)
+	}
+}
+
+func (g *generator) scheduleTask(t *task) {
+	if !t.isScheduled && !t.isPrefilling {
+		t.isScheduled = true
+		g.scheduled = append(g.scheduled, t)
+	}
+}
+
+func (g *generator) generateBatch() {
+	g.events = g.events[:0]
+	for _, t := range g.scheduled {
+		if t.isClosing.Load() || t.err != nil {
+			g.events = append(g.events, engine.Event{Kind: engine.EventClosed, ID: t.id, Err: t.err})
+			delete(g.tasks, t.id)
+			t.isScheduled = false
+			continue
+		}
+		g.generateTokens(t)
+		t.isScheduled = t.err != nil || t.canGenerate()
+	}
+	g.scheduled = slices.DeleteFunc(g.scheduled, func(t *task) bool { return !t.isScheduled })
+	if len(g.events) > 0 {
+		g.emit(g.events)
+	}
+}
+
+// generateTokens adds up to a block's tokens to the batch. Only the first of them
+// may complete a block, so that no event publishes a block before its last token.
+func (g *generator) generateTokens(t *task) {
+	for t.canGenerate() {
+		events := slices.Grow(g.events, 1)[:len(g.events)+1]
+		event := &events[len(g.events)]
+		event.ID = t.id
+		t.err = t.sequence.GenerateToken(event)
+		if t.err != nil {
+			return
+		}
+		g.events = events
+		if (t.sequence.GetLength()+1)%TokensPerBlock == 0 {
+			return
+		}
+	}
+}

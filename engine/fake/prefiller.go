@@ -1,0 +1,122 @@
+package fake
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/engine/queue"
+)
+
+const (
+	// chunkDuration is the paced duration of one chunk of prefill.
+	chunkDuration = 5 * time.Millisecond
+	// maxPacerLag is the largest delay that later chunks compensate for.
+	maxPacerLag = 50 * time.Millisecond
+	// maxChunkBytes and maxChunkBlocks keep a chunk's computation near a millisecond.
+	maxChunkBytes  = 4 << 20
+	maxChunkBlocks = 1024
+)
+
+// prefiller computes the blocks of known tokens, in chunks. Paced rebuilds and
+// paced prompts alternate, and within each class the shortest remainder goes first.
+type prefiller struct {
+	config Config
+	emit   func([]engine.Event)
+	// Each task of requests goes to results once it is complete, failed or closing.
+	requests, results *queue.Queue[*task]
+	tasks             []*task
+
+	// chunk is the paced chunk that is being waited for, or the zero value.
+	chunk pacedChunk
+}
+
+// pacedChunk is prefill that is computed at the end of its share of the rate.
+type pacedChunk struct {
+	task       *task
+	blockCount int
+	end        time.Time
+}
+
+func newPrefiller(config Config, emit func([]engine.Event)) *prefiller {
+	return &prefiller{config: config, emit: emit, requests: queue.New[*task](), results: queue.New[*task]()}
+}
+
+func (p *prefiller) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		p.tasks = append(p.tasks, p.requests.PopAll(nil)...)
+		if p.chunk.task == nil {
+			p.scheduleChunk(time.Now())
+		} else if time.Until(p.chunk.end) <= 0 {
+			p.computeChunk(p.chunk.task, p.chunk.blockCount)
+			// Late timers do not lower the rate, and idle time gives no credit.
+			p.scheduleChunk(time.Now().Add(-min(time.Since(p.chunk.end), maxPacerLag)))
+		}
+		if unpaced := p.findShortestTask(func(t *task) bool { return !p.isPaced(t) }); unpaced != nil {
+			p.computeChunk(unpaced, min(max(maxChunkBytes/p.config.BlockSize, 1), maxChunkBlocks))
+			continue
+		}
+		var chunkEnd <-chan time.Time
+		if p.chunk.task != nil {
+			chunkEnd = time.After(time.Until(p.chunk.end))
+		}
+		select {
+		case <-ctx.Done():
+		case <-chunkEnd:
+		case <-p.requests.Ready():
+		}
+	}
+}
+
+func countRemainingBlocks(t *task) int {
+	if t.isClosing.Load() || t.err != nil {
+		return 0
+	}
+	return t.sequence.CountPendingTokens() / TokensPerBlock
+}
+
+func (p *prefiller) isPaced(t *task) bool {
+	return p.config.PrefillRate > 0 && (t.isRebuild || !p.config.InstantPrompts) && countRemainingBlocks(t) > 0
+}
+
+// findShortestTask returns the oldest of the shortest tasks that match, or nil.
+func (p *prefiller) findShortestTask(matches func(*task) bool) (shortest *task) {
+	for _, t := range p.tasks {
+		if matches(t) && (shortest == nil || countRemainingBlocks(t) < countRemainingBlocks(shortest)) {
+			shortest = t
+		}
+	}
+	return shortest
+}
+
+func (p *prefiller) scheduleChunk(start time.Time) {
+	wasRebuild := p.chunk.task != nil && p.chunk.task.isRebuild
+	next := p.findShortestTask(func(t *task) bool { return p.isPaced(t) && t.isRebuild != wasRebuild })
+	if next == nil {
+		next = p.findShortestTask(p.isPaced)
+	}
+	if next == nil {
+		p.chunk = pacedChunk{}
+		return
+	}
+	blockRate := p.config.PrefillRate / TokensPerBlock
+	blockCount := int(min(float64(countRemainingBlocks(next)), max(blockRate*chunkDuration.Seconds(), 1), maxChunkBlocks))
+	duration := time.Duration(float64(blockCount) / blockRate * float64(time.Second))
+	p.chunk = pacedChunk{task: next, blockCount: blockCount, end: start.Add(duration)}
+}
+
+func (p *prefiller) computeChunk(t *task, blockCount int) {
+	index := slices.Index(p.tasks, t)
+	if index < 0 {
+		return // The task was closed during its paced chunk.
+	}
+	if !t.isClosing.Load() {
+		t.err = t.sequence.Prefill(blockCount)
+		p.emit([]engine.Event{{Kind: engine.EventProgress, ID: t.id}})
+	}
+	if countRemainingBlocks(t) == 0 {
+		p.tasks = slices.Delete(p.tasks, index, index+1)
+		p.results.Push(t)
+	}
+}

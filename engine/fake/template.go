@@ -1,0 +1,155 @@
+package fake
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"sync"
+
+	"github.com/caldera-inference/tandem/engine"
+)
+
+// The segment names besides the roles of messages.
+const (
+	segmentName       = "name" // the author of the next segment
+	segmentTools      = "tools"
+	segmentToolCall   = "tool_call"
+	segmentToolResult = "tool_result"
+)
+
+// prompt is the text of a conversation. Each segment is "\n<|NAME|>\nTEXT".
+//
+// "<|" in a text becomes "<||". No name starts with "|", so text cannot contain a marker.
+type prompt struct{ text []byte }
+
+var promptPool = sync.Pool{New: func() any { return new(prompt) }}
+
+// RenderInput is Engine.Render, which depends on no setting.
+func RenderInput(input engine.Input) ([]uint32, error) {
+	if err := checkModel(input.Model); err != nil {
+		return nil, err
+	}
+	if len(input.Messages) == 0 {
+		return tokenizeText([]byte(input.Text)), nil
+	}
+	p := promptPool.Get().(*prompt)
+	defer promptPool.Put(p)
+	p.text = p.text[:0]
+	if len(input.Parameters.Tools) > 0 && input.Parameters.ToolChoice != engine.ToolChoiceNone {
+		if err := p.appendTools(input.Parameters.Tools); err != nil {
+			return nil, err
+		}
+	}
+	for _, message := range input.Messages {
+		p.appendMessage(message)
+	}
+	p.appendMarker(string(engine.RoleAssistant))
+	return tokenizeText(p.text), nil
+}
+
+// appendTools normalizes each schema: keys are sorted, and numbers keep their text.
+func (p *prompt) appendTools(tools []engine.Tool) error {
+	type definition struct {
+		Type        string         `json:"type"`
+		Name        string         `json:"name"`
+		Description string         `json:"description,omitempty"`
+		Parameters  map[string]any `json:"parameters"`
+		Strict      bool           `json:"strict"`
+	}
+	definitions := make([]definition, len(tools))
+	for index, tool := range tools {
+		definitions[index] = definition{Type: "function", Name: tool.Name, Description: tool.Description, Strict: tool.Strict}
+		if len(tool.Parameters) == 0 {
+			continue
+		}
+		decoder := json.NewDecoder(bytes.NewReader(tool.Parameters))
+		decoder.UseNumber()
+		if err := decoder.Decode(&definitions[index].Parameters); err != nil {
+			return fmt.Errorf("%w: the parameters of tool %q must be a JSON object: %w", engine.ErrInvalidInput, tool.Name, err)
+		}
+	}
+	p.appendJSONSegment(segmentTools, definitions)
+	return nil
+}
+
+func (p *prompt) appendMessage(message engine.Message) {
+	if message.Role == engine.RoleTool {
+		p.appendJSONSegment(segmentToolResult, struct {
+			ID     string `json:"id"`
+			Output string `json:"output"`
+		}{message.ToolCallID, message.Text})
+		return
+	}
+	if message.Name != "" {
+		p.appendSegment(segmentName, message.Name)
+	}
+	if message.Role == engine.RoleAssistant && len(message.Tokens) > 0 {
+		p.appendGeneratedTokens(message.Tokens)
+		return
+	}
+	if message.Role != engine.RoleAssistant || message.Text != "" {
+		p.appendSegment(string(message.Role), message.Text)
+	}
+	for _, call := range message.ToolCalls {
+		p.appendJSONSegment(segmentToolCall, struct {
+			Arguments string `json:"arguments"`
+			ID        string `json:"id"`
+			Name      string `json:"name"`
+		}{call.Arguments, call.ID, call.Name})
+	}
+}
+
+// appendGeneratedTokens reproduces the context of the turn that generated tokens.
+func (p *prompt) appendGeneratedTokens(tokens []uint32) {
+	p.appendMarker(string(engine.RoleAssistant))
+	for len(p.text)%tokenSize != 0 {
+		p.text = append(p.text, 0)
+	}
+	for _, token := range tokens {
+		p.text = binary.LittleEndian.AppendUint32(p.text, token)
+	}
+}
+
+func (p *prompt) appendMarker(name string) {
+	p.text = append(append(append(p.text, "\n<|"...), name...), "|>\n"...)
+}
+
+func (p *prompt) appendSegment(name, text string) {
+	p.appendMarker(name)
+	p.text = append(p.text, text...)
+	p.escapeText(len(p.text) - len(text))
+}
+
+func (p *prompt) appendJSONSegment(name string, content any) {
+	p.appendMarker(name)
+	start := len(p.text)
+	output := bytes.NewBuffer(p.text)
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(content) // Strings and decoded JSON cannot fail.
+	p.text = bytes.TrimSuffix(output.Bytes(), []byte("\n"))
+	p.escapeText(start)
+}
+
+// escapeText escapes the text from offset start on.
+func (p *prompt) escapeText(start int) {
+	if text := p.text[start:]; bytes.Contains(text, []byte("<|")) {
+		p.text = append(p.text[:start], bytes.ReplaceAll(text, []byte("<|"), []byte("<||"))...)
+	}
+}
+
+// tokenizeText makes one token of every 4 bytes, and pads the last with zeros.
+func tokenizeText(text []byte) []uint32 {
+	tokens := make([]uint32, 0, (len(text)+tokenSize-1)/tokenSize)
+	for ; len(text) >= tokenSize; text = text[tokenSize:] {
+		tokens = append(tokens, binary.LittleEndian.Uint32(text))
+	}
+	if len(text) > 0 {
+		var padded [tokenSize]byte
+		copy(padded[:], text)
+		tokens = append(tokens, binary.LittleEndian.Uint32(padded[:]))
+	}
+	return tokens
+}
