@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/caldera-inference/tandem/internal/gateway/anthropic"
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/openai"
 	"github.com/caldera-inference/tandem/internal/gateway/sessionapi"
@@ -18,6 +19,7 @@ func (g *Gateway) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	sessionapi.Register(mux, g.service)
 	openai.Register(mux, g.service)
+	anthropic.Register(mux, g.service)
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	mux.HandleFunc("GET /readyz", g.serveReadiness)
 	mux.HandleFunc(fallbackPattern, func(writer http.ResponseWriter, request *http.Request) {

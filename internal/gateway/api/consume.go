@@ -117,7 +117,7 @@ func (c *Call) Collect(ctx context.Context, visit func(id uint64, entry *wire.En
 // return without using writer. onEnd may be nil. It is called once, on a
 // goroutine on which it may block, and the gateway's shutdown waits for it.
 func (c *Call) Stream(writer http.ResponseWriter, request *Request, encoder Encoder, onEnd func(Outcome)) {
-	_, sessionID := tenant.SplitKey(c.key)
+	_, sessionID := tenant.SplitKey(c.Reply.Key)
 	writer.Header().Set(SessionIDHeader, sessionID)
 	stream := c.service.config.Streams.NewStream(&streamSource{call: c, encoder: encoder, onEnd: onEnd})
 	c.mutex.Lock()

@@ -58,6 +58,7 @@ type Service struct {
 	bodyBytes *semaphore.Weighted
 	// bytesPerToken maps each served model to the block memory of one token.
 	bytesPerToken atomic.Pointer[map[string]int64]
+	models        atomic.Pointer[map[string]Model]
 	// readerCounts maps a tenant's name to its number of open calls, an *atomic.Int64.
 	readerCounts sync.Map
 	draining     atomic.Bool
@@ -102,6 +103,7 @@ func (s *Service) SetMembers(members []*wire.Member) {
 		}
 	}
 	s.bytesPerToken.Store(&bytesPerToken)
+	s.models.Store(collectModels(members))
 }
 
 // ListModels returns the sorted names of the models that some node serves.

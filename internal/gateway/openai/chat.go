@@ -5,95 +5,162 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/gateway/completion"
+	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// parseChatRequest returns the options and the input of a chat completion.
-func parseChatRequest(content []byte) (turnOptions, []byte, *api.Error) {
-	body, err := decodeBody(content)
-	if err != nil {
-		return turnOptions{}, nil, err
+// completionRequest is a request for a chat completion or a text completion.
+type completionRequest struct {
+	input        wire.Request
+	options      *completion.Options
+	includeUsage bool
+}
+
+func readCompletionOptions(body *jsonbody.Object) completionRequest {
+	body.GetField("model").Require()
+	return completionRequest{
+		options:      readOptions(body, "max_completion_tokens", "max_tokens"),
+		includeUsage: body.GetField("stream_options").GetObject().GetField("include_usage").GetBool(),
 	}
-	body.getField("model").requireValue()
-	options := takeTurnOptions(body, "max_completion_tokens", "max_tokens")
-	current := newPreamble(parseTools(body.takeField("tools")), options.toolChoice, "")
-	var input conversation
-	messages := body.takeField("messages").requireValue()
-	for message := range messages.listElements("an array") {
-		input.addChatMessage(message)
+}
+
+func parseChatRequest(content []byte) (completionRequest, *api.Error) {
+	body := jsonbody.Parse(content)
+	request := readCompletionOptions(body)
+	request.options.ReadTools(body.GetField("tools"))
+	request.options.ReadToolChoice(body)
+	request.options.ReadFormat(body.GetField("response_format"))
+	readReasoning(body, request.options)
+
+	var items []completion.Item
+	messages := body.GetField("messages").Require()
+	for message := range messages.ListElements("an array") {
+		items = appendChatMessage(items, message.GetObject())
 	}
-	if len(input.segments) == 0 {
-		messages.recordRefusal("must have at least one message")
+	if len(items) == 0 {
+		messages.RecordRefusal("must have at least one message")
 	}
-	refuseRemainingOptions(body)
-	return options, input.renderInput(emptyPreamble, current), body.getError()
+	request.options.CheckUnreadOptions(body)
+	request.input = completion.NewConversationInput(items)
+	return request, body.GetError()
 }
 
 func (h handlers) createChatCompletion(writer http.ResponseWriter, request *api.Request) *api.Error {
-	options, input, err := parseChatRequest(request.Content)
+	parsed, err := parseChatRequest(request.Content)
 	if err != nil {
 		return err
 	}
-	turn := newFirstTurnID(request.Tenant)
-	options.lifetime = wire.LifetimeEphemeral
-	call, err := h.startTurn(writer, request, turn, options, input, nil)
-	if err != nil {
-		return err
-	}
-	identity := chatIdentity{ID: "chatcmpl-" + turn.sessionID, Created: time.Now().Unix(), Model: options.model}
-	if options.stream {
-		call.Stream(writer, request, newChatEncoder(identity, options), func(api.Outcome) { h.endTurn(turn, wire.OperationDelete) })
-		return nil
-	}
-	defer h.endTurn(turn, wire.OperationDelete)
-	return writeWhenReady(writer, func() (any, *api.Error) {
-		output, err := collectOutput(request.Context(), call, options.stop)
-		if err == nil && output.done.Reason == wire.FinishCancelled {
-			err = errCancelled
-		}
-		return newChatCompletion(identity, output), err
-	})
+	return completion.ServeEphemeralTurn(h.service, writer, request, parsed.input, parsed.options, chatFormat{parsed.includeUsage})
 }
 
-// chatIdentity holds the fields that a completion and all of its chunks share.
-type chatIdentity struct {
+// chatFormat is the completion.Format of chat completions.
+type chatFormat struct {
+	includeUsage bool
+}
+
+func (chatFormat) AppendErrorBody(err *api.Error, buffer []byte) []byte {
+	return appendErrorBody(err, buffer)
+}
+
+func (f chatFormat) NewEncoder(turn *completion.Turn, options *completion.Options) api.Encoder {
+	identity := newIdentity("chatcmpl", "chat.completion.chunk", turn, options)
+	return &chatEncoder{chunkEncoder: newChunkEncoder(identity, options.Stop, f.includeUsage), callIDs: turn.CallIDs}
+}
+
+func (chatFormat) NewResult(turn *completion.Turn, options *completion.Options, output completion.Output) any {
+	message := chatMessage{
+		Role:      "assistant",
+		Content:   new(output.JoinText(completion.KindText)),
+		Reasoning: output.JoinText(completion.KindReasoning),
+	}
+	for index, part := range output.Parts {
+		if part.Kind == completion.KindToolCall {
+			message.ToolCalls = append(message.ToolCalls, chatToolCall{
+				ID: turn.CallIDs.FormatID(callPrefix, index), Type: "function",
+				Function: chatFunction{Name: part.Name, Arguments: string(part.Text)},
+			})
+		}
+	}
+	if message.ToolCalls != nil {
+		message.Content = jsonbody.MakeNullable(*message.Content)
+	}
+	return completionResult{
+		identity: newIdentity("chatcmpl", "chat.completion", turn, options),
+		Choices:  []choice{{Message: &message, FinishReason: output.Reason.String()}},
+		Usage:    newCompletionUsage(output.Summary),
+	}
+}
+
+// identity holds the fields that a completion and all of its chunks share.
+type identity struct {
 	ID      string `json:"id"`
 	Object  string `json:"object"`
 	Created int64  `json:"created"`
 	Model   string `json:"model"`
 }
 
-type chatCompletion struct {
-	chatIdentity
-	Choices []chatChoice `json:"choices"`
-	Usage   chatUsage    `json:"usage"`
+func newIdentity(prefix, object string, turn *completion.Turn, options *completion.Options) identity {
+	return identity{ID: prefix + "-" + turn.ID.String(), Object: object, Created: time.Now().Unix(), Model: options.Model}
 }
 
-type chatChoice struct {
-	Index        int         `json:"index"`
-	Message      chatMessage `json:"message"`
-	Logprobs     *struct{}   `json:"logprobs"`
-	FinishReason string      `json:"finish_reason"`
+type completionResult struct {
+	identity
+	Choices []choice        `json:"choices"`
+	Usage   completionUsage `json:"usage"`
+}
+
+// choice has a Message in a chat completion, and Text in a text completion.
+type choice struct {
+	Index        int          `json:"index"`
+	Message      *chatMessage `json:"message,omitempty"`
+	Text         *string      `json:"text,omitempty"`
+	Logprobs     *struct{}    `json:"logprobs"`
+	FinishReason string       `json:"finish_reason"`
 }
 
 type chatMessage struct {
-	Role    string  `json:"role"`
-	Content string  `json:"content"`
-	Refusal *string `json:"refusal"`
+	Role      string         `json:"role"`
+	Content   *string        `json:"content"`
+	Refusal   *string        `json:"refusal"`
+	Reasoning string         `json:"reasoning_content,omitempty"`
+	ToolCalls []chatToolCall `json:"tool_calls,omitempty"`
 }
 
-type chatUsage struct {
-	PromptTokens     int `json:"prompt_tokens"`
-	CompletionTokens int `json:"completion_tokens"`
-	TotalTokens      int `json:"total_tokens"`
+type chatToolCall struct {
+	ID       string       `json:"id"`
+	Type     string       `json:"type"`
+	Function chatFunction `json:"function"`
 }
 
-func newChatUsage(done wire.Done) chatUsage {
-	return chatUsage{done.InputTokens, done.OutputTokens, done.ContextTokens}
+type chatFunction struct {
+	Name      string `json:"name"`
+	Arguments string `json:"arguments"`
 }
 
-func newChatCompletion(identity chatIdentity, output turnOutput) chatCompletion {
-	identity.Object = "chat.completion"
-	choice := chatChoice{Message: chatMessage{Role: "assistant", Content: string(output.text)}, FinishReason: output.done.Reason.String()}
-	return chatCompletion{identity, []chatChoice{choice}, newChatUsage(output.done)}
+type completionUsage struct {
+	PromptTokens     int           `json:"prompt_tokens"`
+	CompletionTokens int           `json:"completion_tokens"`
+	TotalTokens      int           `json:"total_tokens"`
+	InputDetails     inputDetails  `json:"prompt_tokens_details"`
+	OutputDetails    outputDetails `json:"completion_tokens_details"`
+}
+
+type inputDetails struct {
+	CachedTokens     int `json:"cached_tokens"`
+	CacheWriteTokens int `json:"cache_write_tokens"`
+}
+
+type outputDetails struct {
+	ReasoningTokens int `json:"reasoning_tokens"`
+}
+
+func newCompletionUsage(summary completion.Summary) completionUsage {
+	return completionUsage{
+		PromptTokens:     summary.InputTokens,
+		CompletionTokens: summary.OutputTokens,
+		TotalTokens:      summary.InputTokens + summary.OutputTokens,
+		InputDetails:     inputDetails{CachedTokens: summary.CachedTokens, CacheWriteTokens: summary.InputTokens - summary.CachedTokens},
+		OutputDetails:    outputDetails{ReasoningTokens: summary.ReasoningTokens},
+	}
 }

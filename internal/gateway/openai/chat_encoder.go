@@ -2,54 +2,101 @@ package openai
 
 import (
 	"fmt"
+	"strconv"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/gateway/completion"
+	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// A chunk with a choice is chunkPrefix, choicePrefix, a delta and a suffix.
+// A chunk with a choice is chunkPrefix, choicePrefix, the content and a suffix.
 const (
-	choicePrefix     = `"choices":[{"index":0,"delta":`
+	choicePrefix     = `"choices":[{"index":0,`
 	unfinishedSuffix = `,"finish_reason":null}]}` + "\n\n"
 )
 
-// chatEncoder is the api.Encoder of a streamed chat completion.
-type chatEncoder struct {
+// chunkEncoder is the part that the encoders of chat and text completions share.
+type chunkEncoder struct {
 	// chunkPrefix is the start of each chunk, through the comma after its identity.
 	chunkPrefix  string
-	filter       stopFilter
+	splitter     completion.Splitter
 	includeUsage bool
 }
 
-func newChatEncoder(identity chatIdentity, options turnOptions) *chatEncoder {
-	identity.Object = "chat.completion.chunk"
-	prefix := appendJSON([]byte("data: "), identity)
+func newChunkEncoder(identity identity, stop []string, includeUsage bool) chunkEncoder {
+	prefix := jsonbody.Append([]byte("data: "), identity)
 	prefix[len(prefix)-1] = ','
-	return &chatEncoder{string(prefix), newStopFilter(options.stop), options.includeUsage}
+	return chunkEncoder{chunkPrefix: string(prefix), splitter: completion.NewSplitter(stop), includeUsage: includeUsage}
 }
 
-func (e *chatEncoder) AppendBegin(buffer []byte) []byte {
-	return append(append(buffer, e.chunkPrefix...), choicePrefix+`{"role":"assistant","content":""}`+unfinishedSuffix...)
+// appendChoice appends the start of a chunk, through content.
+func (e *chunkEncoder) appendChoice(buffer []byte, content string) []byte {
+	return append(append(append(buffer, e.chunkPrefix...), choicePrefix...), content...)
 }
 
-func (e *chatEncoder) AppendEvent(buffer []byte, _ uint64, entry *wire.Entry) []byte {
-	if text := e.filter.releaseText(entry); len(text) > 0 {
-		buffer = append(append(buffer, e.chunkPrefix...), choicePrefix+`{"content":`...)
-		buffer = append(api.AppendJSONString(buffer, text), "}"+unfinishedSuffix...)
+// appendEnd appends the chunks of the done event. emptyContent is the content of a
+// choice that has none.
+func (e *chunkEncoder) appendEnd(buffer []byte, emptyContent string) []byte {
+	if e.splitter.Reason == wire.FinishCancelled {
+		return e.AppendError(buffer, completion.ErrCancelled)
 	}
-	if entry.Kind != wire.EntryDone {
-		return buffer
-	}
-	if entry.Done.Reason == wire.FinishCancelled {
-		return e.AppendError(buffer, errCancelled)
-	}
-	buffer = fmt.Appendf(buffer, `%s%s{},"finish_reason":"%s"}]}`+"\n\n", e.chunkPrefix, choicePrefix, entry.Done.Reason)
+	buffer = fmt.Appendf(e.appendChoice(buffer, emptyContent), `,"finish_reason":"%s"}]}`+"\n\n", e.splitter.Reason)
 	if e.includeUsage {
-		buffer = fmt.Appendf(buffer, `%s"choices":[],"usage":%s}`+"\n\n", e.chunkPrefix, appendJSON(nil, newChatUsage(entry.Done)))
+		buffer = append(append(buffer, e.chunkPrefix...), `"choices":[],"usage":`...)
+		buffer = append(jsonbody.Append(buffer, newCompletionUsage(e.splitter.Summary)), "}\n\n"...)
 	}
 	return append(buffer, "data: [DONE]\n\n"...)
 }
 
-func (e *chatEncoder) AppendError(buffer []byte, err *api.Error) []byte {
-	return appendErrorEvent(buffer, err, 0)
+// AppendError appends an event without a name, because old SDKs skip named events.
+func (*chunkEncoder) AppendError(buffer []byte, err *api.Error) []byte {
+	return append(appendErrorBody(err, append(buffer, "data: "...)), "\n\n"...)
+}
+
+// chatEncoder is the api.Encoder of a streamed chat completion.
+type chatEncoder struct {
+	chunkEncoder
+	callIDs   completion.CallIDs
+	callCount int64
+}
+
+func (e *chatEncoder) AppendBegin(buffer []byte) []byte {
+	return e.appendChoice(buffer, `"delta":{"role":"assistant","content":""}`+unfinishedSuffix)
+}
+
+func (e *chatEncoder) AppendKeepAlive(buffer []byte) []byte {
+	return e.appendChoice(buffer, `"delta":{}`+unfinishedSuffix)
+}
+
+func (e *chatEncoder) AppendEvent(buffer []byte, _ uint64, entry *wire.Entry) []byte {
+	for _, fragment := range e.splitter.SplitEvent(entry) {
+		switch fragment.Kind {
+		case completion.KindReasoning:
+			buffer = api.AppendJSONString(e.appendChoice(buffer, `"delta":{"reasoning_content":`), fragment.Text)
+		case completion.KindToolCall:
+			buffer = e.appendToolCall(e.appendChoice(buffer, `"delta":{"tool_calls":`), fragment)
+		default:
+			buffer = api.AppendJSONString(e.appendChoice(buffer, `"delta":{"content":`), fragment.Text)
+		}
+		buffer = append(buffer, "}"+unfinishedSuffix...)
+	}
+	if entry.Kind == wire.EntryDone {
+		return e.appendEnd(buffer, `"delta":{}`)
+	}
+	return buffer
+}
+
+func (e *chatEncoder) appendToolCall(buffer []byte, fragment completion.Fragment) []byte {
+	if fragment.StartsPart {
+		e.callCount++
+	}
+	buffer = strconv.AppendInt(append(buffer, `[{"index":`...), e.callCount-1, 10)
+	if fragment.StartsPart {
+		buffer = fmt.Appendf(buffer, `,"id":"%s","type":"function","function":{"name":`, e.callIDs.FormatID(callPrefix, fragment.PartIndex))
+		buffer = append(api.AppendJSONString(buffer, fragment.Name), ',')
+	} else {
+		buffer = append(buffer, `,"function":{`...)
+	}
+	return append(api.AppendJSONString(append(buffer, `"arguments":`...), fragment.Text), "}}]"...)
 }

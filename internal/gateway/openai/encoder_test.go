@@ -6,16 +6,29 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"unicode/utf8"
 
+	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/gateway/completion"
+	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 func newToken(text string) *wire.Entry { return &wire.Entry{Kind: wire.EntryToken, Text: []byte(text)} }
 
 func newDone(reason wire.FinishReason) *wire.Entry {
-	return &wire.Entry{Kind: wire.EntryDone, Done: wire.Done{Reason: reason, InputTokens: 2, OutputTokens: 3, ContextTokens: 5}}
+	return &wire.Entry{Kind: wire.EntryDone, Done: wire.Done{Reason: reason, InputTokens: 2, CachedTokens: 2, OutputTokens: 3, ContextTokens: 5}}
+}
+
+func newChatEncoder(stop ...string) *chatEncoder {
+	return &chatEncoder{chunkEncoder: newChunkEncoder(identity{ID: "c", Object: "chat.completion.chunk", Created: 7, Model: "m"}, stop, true)}
+}
+
+func newSaved(stop ...string) *savedResponse {
+	return &savedResponse{
+		turn:     completion.TurnID{SessionID: strings.Repeat("A", 26)},
+		metadata: responseMetadata{Options: smallOptions{Store: true, Stop: stop}},
+	}
 }
 
 func encodeTurn(encoder api.Encoder, reason wire.FinishReason, texts ...string) string {
@@ -26,48 +39,11 @@ func encodeTurn(encoder api.Encoder, reason wire.FinishReason, texts ...string) 
 	return string(encoder.AppendEvent(buffer, 0, newDone(reason)))
 }
 
-// FuzzStopFilter compares the filter with a search of the whole text. "|"
-// separates the tokens and the stop strings.
-func FuzzStopFilter(f *testing.F) {
-	f.Add("a|a|a|b|c", "aab")
-	f.Add("x|ab|cd", "bc|abcd")
-	f.Add("x|ab|c|d", "bc|abcd")
-	f.Add(" 漢|字||E|N", "字x|END")
-	f.Fuzz(func(t *testing.T, tokens, stopList string) {
-		stop := strings.FieldsFunc(stopList, func(character rune) bool { return character == '|' })
-		filter := newStopFilter(stop)
-		var expected, actual string
-		for token := range strings.SplitSeq(tokens, "|") {
-			expected, actual = expected+token, actual+string(filter.releaseText(newToken(token)))
-			if utf8.ValidString(tokens) && utf8.ValidString(stopList) && !utf8.ValidString(actual) {
-				t.Fatalf("released text %q ends inside a character", actual)
-			}
-			end := len(expected)
-			for _, text := range stop {
-				if index := strings.Index(expected, text); index >= 0 {
-					end = min(end, index)
-				}
-			}
-			if end < len(expected) {
-				expected = expected[:end]
-				break
-			}
-			withheld := expected[len(actual):]
-			if withheld != "" && !slices.ContainsFunc(stop, func(text string) bool { return strings.HasPrefix(text, withheld) }) {
-				t.Fatalf("withheld text %q begins no stop string", withheld)
-			}
-		}
-		if actual += string(filter.releaseText(newDone(wire.FinishStop))); actual != expected {
-			t.Fatalf("text is %q, expected %q", actual, expected)
-		}
-	})
-}
-
 // TestRequiredResponseFields expects the fields that the official Go SDK's
 // responses.Response declares as required.
 func TestRequiredResponseFields(t *testing.T) {
 	var fields map[string]any
-	if err := json.Unmarshal(appendJSON(nil, newRunningResponse(turnID{}, &savedFields{})), &fields); err != nil {
+	if err := json.Unmarshal(jsonbody.Append(nil, newSaved().formatRunning()), &fields); err != nil {
 		t.Fatal(err)
 	}
 	for _, name := range []string{
@@ -81,7 +57,7 @@ func TestRequiredResponseFields(t *testing.T) {
 }
 
 func TestChatChunks(t *testing.T) {
-	encoder := newChatEncoder(chatIdentity{ID: "c", Created: 7, Model: "m"}, turnOptions{stop: []string{"END"}, includeUsage: true})
+	encoder := newChatEncoder("END")
 	expected := strings.ReplaceAll(`data: {@,"choices":[{"index":0,"delta":{"role":"assistant","content":""},"finish_reason":null}]}
 
 data: {@,"choices":[{"index":0,"delta":{"content":"\n\ndata: [DONE]\n\n"},"finish_reason":null}]}
@@ -90,7 +66,7 @@ data: {@,"choices":[{"index":0,"delta":{"content":"EN"},"finish_reason":null}]}
 
 data: {@,"choices":[{"index":0,"delta":{},"finish_reason":"length"}]}
 
-data: {@,"choices":[],"usage":{"prompt_tokens":2,"completion_tokens":3,"total_tokens":5}}
+data: {@,"choices":[],"usage":{"prompt_tokens":2,"completion_tokens":3,"total_tokens":5,"prompt_tokens_details":{"cached_tokens":2,"cache_write_tokens":0},"completion_tokens_details":{"reasoning_tokens":0}}}
 
 data: [DONE]
 
@@ -102,7 +78,7 @@ data: [DONE]
 
 func TestResponseReplayIsASuffix(t *testing.T) {
 	encodeAfter := func(startingAfter int) string {
-		encoder := newResponseEncoder(turnID{sessionID: "A"}, &savedFields{Stop: []string{"END"}}, int64(startingAfter))
+		encoder := newResponseEncoder(newSaved("END"), 2, int64(startingAfter))
 		return encodeTurn(encoder, wire.FinishStop, "\"a\n\n", "", "E", "N", "x E", "ND more")
 	}
 	events := strings.SplitAfter(encodeAfter(fromFirstEvent), "\n\n")
@@ -130,9 +106,9 @@ func TestResponseReplayIsASuffix(t *testing.T) {
 	}
 }
 
-func TestErrorEventTakesNoSequenceNumber(t *testing.T) {
-	for startingAfter, expected := range map[int64]int{fromFirstEvent: 3, 50: 50} {
-		encoder := newResponseEncoder(turnID{}, &savedFields{}, startingAfter)
+func TestResumableErrorTakesNoSequenceNumber(t *testing.T) {
+	for startingAfter, expected := range map[int64]int{fromFirstEvent: 1, 50: 50} {
+		encoder := newResponseEncoder(newSaved(), 2, startingAfter)
 		encoder.AppendBegin(nil)
 		event := string(encoder.AppendError(nil, api.NewError(api.CodeGatewayDraining, "")))
 		if !strings.Contains(event, fmt.Sprintf(`"sequence_number":%d,`, expected)) {
@@ -141,14 +117,90 @@ func TestErrorEventTakesNoSequenceNumber(t *testing.T) {
 	}
 }
 
+func TestChatErrorIsAPlainDataLine(t *testing.T) {
+	actual := string(newChatEncoder().AppendError(nil, api.NewError(wire.CodeSessionLost, "gone")))
+	const expected = `data: {"error":{"message":"gone","type":"server_error","param":null,"code":"session_lost"}}` + "\n\n"
+	if actual != expected {
+		t.Errorf("event is %q, expected %q", actual, expected)
+	}
+}
+
+func TestFailedResponseHasCauseAndUsage(t *testing.T) {
+	encoder := newResponseEncoder(newSaved(), 2, fromFirstEvent)
+	encoder.AppendEvent(encoder.AppendBegin(nil), 1, newToken("a"))
+	errorEvent, failedEvent, _ := strings.Cut(string(encoder.AppendError(nil, api.NewError(wire.CodeSessionLost, ""))), "\n\n")
+	if !strings.HasPrefix(errorEvent, "event: error\n") || !strings.Contains(errorEvent, `"sequence_number":5,`) {
+		t.Errorf("first event is %q, expected an error with sequence number 5", errorEvent)
+	}
+	for _, expected := range []string{
+		"event: response.failed\n", `"sequence_number":6,`, `"status":"failed"`, `"code":"session_lost"`,
+		`"incomplete_details":null`, `"text":"a"`, `"input_tokens":2,"output_tokens":1,`,
+	} {
+		if !strings.Contains(failedEvent, expected) {
+			t.Errorf("last event %q lacks %q", failedEvent, expected)
+		}
+	}
+}
+
+func TestItemsStreamOneAfterAnother(t *testing.T) {
+	const callEvents = "output_item.added function_call_arguments.delta function_call_arguments.done output_item.done "
+	for hasSummary, reasoningEvents := range map[bool]string{
+		false: "content_part.added reasoning_text.delta reasoning_text.done content_part.done",
+		true:  "reasoning_summary_part.added reasoning_summary_text.delta reasoning_summary_text.done reasoning_summary_part.done",
+	} {
+		saved := newSaved()
+		saved.metadata.HasSummary = hasSummary
+		saved.metadata.Namespaces = []string{"maps"}
+		encoder := newResponseEncoder(saved, 2, fromFirstEvent)
+		stream := encoder.AppendEvent(nil, 1, &wire.Entry{Kind: wire.EntryToken, Deltas: []engine.Delta{
+			{Kind: engine.DeltaReasoning, Text: []byte("Hm")},
+			{Kind: engine.DeltaToolName, Text: []byte("l\"s\n")}, {Kind: engine.DeltaToolArguments, Text: []byte("{}")},
+			{Kind: engine.DeltaToolName, Text: []byte("maps.depth")}, {Kind: engine.DeltaToolArguments, Text: []byte("{}")},
+		}})
+		stream = encoder.AppendEvent(stream, 2, newDone(wire.FinishToolCalls))
+		var types, doneItems []string
+		for event := range strings.SplitSeq(strings.TrimSpace(string(stream)), "\n\n") {
+			var fields struct {
+				Type string
+				Item json.RawMessage
+			}
+			_, data, _ := strings.Cut(event, "\ndata: ")
+			if err := json.Unmarshal([]byte(data), &fields); err != nil {
+				t.Fatalf("event %q: %v", event, err)
+			}
+			types = append(types, strings.TrimPrefix(fields.Type, "response."))
+			if fields.Type == "response.output_item.done" {
+				doneItems = append(doneItems, string(fields.Item))
+			}
+		}
+		expected := "output_item.added " + reasoningEvents + " output_item.done " + callEvents + callEvents + "completed"
+		if actual := strings.Join(types, " "); actual != expected {
+			t.Fatalf("events are %q, expected %q", actual, expected)
+		}
+		if !strings.Contains(string(stream), `"output":[`+strings.Join(doneItems, ",")+"]") || !strings.Contains(doneItems[2], `"namespace":"maps","name":"depth"`) {
+			t.Errorf("the final output differs from the items, or lacks the namespace: %s", stream)
+		}
+	}
+}
+
+func TestKeepAliveIsAWholeEvent(t *testing.T) {
+	for name, encoder := range newEncoders() {
+		event := string(encoder.(interface{ AppendKeepAlive([]byte) []byte }).AppendKeepAlive(nil))
+		_, data, _ := strings.Cut(event, "data: ")
+		if event[0] == ':' || !strings.HasSuffix(event, "\n\n") || !json.Valid([]byte(data)) {
+			t.Errorf("%s: keep-alive is %q", name, event)
+		}
+	}
+}
+
 func newEncoders() map[string]api.Encoder {
-	stop, turn := []string{"\nObservation:", "</answer>", " mikx", "END"}, turnID{sessionID: strings.Repeat("A", 26)}
-	identity := chatIdentity{ID: "chatcmpl-" + turn.sessionID, Model: "fake"}
+	stop := []string{"\nObservation:", "</answer>", " mikx", "END"}
 	return map[string]api.Encoder{
-		"chat":               newChatEncoder(identity, turnOptions{}),
-		"chat with stop":     newChatEncoder(identity, turnOptions{stop: stop}),
-		"response":           newResponseEncoder(turn, &savedFields{}, fromFirstEvent),
-		"response with stop": newResponseEncoder(turn, &savedFields{Stop: stop}, fromFirstEvent),
+		"text":               &textEncoder{newChatEncoder().chunkEncoder},
+		"chat":               newChatEncoder(),
+		"chat with stop":     newChatEncoder(stop...),
+		"response":           newResponseEncoder(newSaved(), 2, fromFirstEvent),
+		"response with stop": newResponseEncoder(newSaved(stop...), 2, fromFirstEvent),
 	}
 }
 

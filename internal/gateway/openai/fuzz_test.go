@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/gateway/completion"
+	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -21,17 +23,22 @@ func FuzzParseRetrieveOptions(f *testing.F) {
 	})
 }
 
-func FuzzDecodeSavedFields(f *testing.F) {
-	f.Add([]byte(`{"instructions":"i","tools":[{"type":"function"}],"tool_choice":"auto","stop":[""]}`))
-	f.Add([]byte("null"))
-	f.Fuzz(func(t *testing.T, metadata []byte) {
-		saved, err := decodeSavedFields(turnID{}, &wire.Reply{Turn: wire.TurnInfo{Metadata: metadata}})
+func FuzzDecodeReply(f *testing.F) {
+	f.Add([]byte(`{"options":{"tool_choice":"auto","stop":[""]},"namespaces":[""]}`),
+		encodeSource(largeOptions{Instructions: new("i")}, []completion.Item{{Kind: completion.KindToolCall}, {Kind: 9}}))
+	f.Add([]byte("null"), []byte{0xff})
+	f.Fuzz(func(t *testing.T, metadata, source []byte) {
+		query := responseQuery{pattern: responseIDPattern, id: "resp_A_0"}
+		stored, err := query.decodeReply(&wire.Reply{Turn: wire.TurnInfo{Metadata: metadata, Source: source}})
 		if err != nil {
 			return
 		}
-		saved.getPreamble() // It must not panic.
-		if encoded := appendJSON(nil, saved); !json.Valid(encoded) {
-			t.Fatalf("the fields are encoded as %q", encoded)
+		values := []any{stored.metadata}
+		for _, item := range stored.items {
+			values = append(values, stored.formatItem(item, statusCompleted))
+		}
+		if encoded := jsonbody.Append(nil, values); !json.Valid(encoded) {
+			t.Fatalf("the response is encoded as %q", encoded)
 		}
 	})
 }

@@ -1,20 +1,21 @@
 // Package openai implements the OpenAI-compatible endpoints on top of sessions.
 //
-// A chat completion is a session of one turn, deleted when its request ends. A
-// response is one turn, and previous_response_id starts the session's next turn.
-// The gateway keeps no state: a response's ID names its turn, its options are
-// saved in the turn's metadata, and its events are a function of those and of the
-// turn's tokens.
+// Each completion or response is one turn whose input is the whole conversation. The
+// gateway keeps no state: a response's ID names its turn, its options and input items
+// are saved with that turn, and its events are a function of those and of the turn's
+// tokens.
 package openai
 
 import (
-	"fmt"
 	"net/http"
-	"slices"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
-	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/gateway/completion"
+	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 )
+
+// callPrefix starts the ID of a tool call.
+const callPrefix = "call"
 
 type handlers struct {
 	service *api.Service
@@ -24,41 +25,48 @@ type handlers struct {
 func Register(mux *http.ServeMux, service *api.Service) {
 	h := handlers{service}
 	for pattern, handle := range map[string]api.HandlerFunc{
-		"POST /v1/chat/completions":      h.createChatCompletion,
-		"POST /v1/responses":             h.createResponse,
-		"GET /v1/responses/{id}":         h.getResponse,
-		"POST /v1/responses/{id}/cancel": h.cancelResponse,
-		"DELETE /v1/responses/{id}":      h.deleteResponse,
-		"GET /v1/models":                 h.listModels,
-		"GET /v1/models/{model...}":      h.getModel,
+		"POST /v1/chat/completions":          h.createChatCompletion,
+		"POST /v1/completions":               h.createTextCompletion,
+		"POST /v1/responses":                 h.createResponse,
+		"POST /v1/responses/input_tokens":    h.countInputTokens,
+		"GET /v1/responses/{id}":             h.getResponse,
+		"GET /v1/responses/{id}/input_items": h.listInputItems,
+		"POST /v1/responses/{id}/cancel":     h.cancelResponse,
+		"DELETE /v1/responses/{id}":          h.deleteResponse,
+		"GET /v1/models":                     h.listModels,
+		"GET /v1/models/{model...}":          h.getModel,
 	} {
-		mux.Handle(pattern, service.NewHandler(translateErrors(handle), appendErrorBody))
+		mux.Handle(pattern, service.NewHandler(completion.TranslateErrors(handle), appendErrorBody))
 	}
 }
 
-type model struct {
-	ID      string `json:"id"`
-	Object  string `json:"object"`
-	Created int64  `json:"created"`
-	OwnedBy string `json:"owned_by"`
+// readOptions reads the options that all endpoints share. The token limit is the
+// lowest among limitNames.
+func readOptions(body *jsonbody.Object, limitNames ...string) *completion.Options {
+	options := &completion.Options{IsStreamed: body.GetField("stream").GetBool()}
+	options.ReadModel(body)
+	options.ReadTokenLimit(body, limitNames...)
+	options.ReadStop(body.GetField("stop"))
+	options.ReadSampling(body)
+	body.GetField("stream_options").GetObject() // Any object is accepted.
+
+	cacheOptions := body.GetField("prompt_cache_options").GetObject()
+	cacheOptions.GetField("mode") // Every prefix is cached, with or without breakpoints.
+	options.CheckUnreadOptions(cacheOptions)
+	return options
 }
 
-func newModel(name string) model { return model{ID: name, Object: "model", OwnedBy: "tandem"} }
-
-func (h handlers) listModels(writer http.ResponseWriter, _ *api.Request) *api.Error {
-	models := []model{}
-	for _, name := range h.service.ListModels() {
-		models = append(models, newModel(name))
+// readReasoning reads the reasoning options, and reports whether they request a summary.
+func readReasoning(body *jsonbody.Object, options *completion.Options) (hasSummary bool) {
+	reasoning := body.GetField("reasoning").GetObject()
+	options.ReadEffort(body.GetField("reasoning_effort"))
+	options.ReadEffort(reasoning.GetField("effort"))
+	options.IgnoreField(reasoning.GetField("context"))
+	options.IgnoreField(reasoning.GetField("mode"))
+	for _, name := range []string{"summary", "generate_summary"} {
+		summary := reasoning.GetField(name).GetString()
+		hasSummary = hasSummary || summary != "" && summary != "none"
 	}
-	api.WriteJSON(writer, map[string]any{"object": "list", "data": models})
-	return nil
-}
-
-func (h handlers) getModel(writer http.ResponseWriter, request *api.Request) *api.Error {
-	name := request.PathValue("model")
-	if !slices.Contains(h.service.ListModels(), name) {
-		return api.NewError(wire.CodeModelNotFound, fmt.Sprintf("no node serves model %.128q", name))
-	}
-	api.WriteJSON(writer, newModel(name))
-	return nil
+	options.CheckUnreadOptions(reasoning)
+	return hasSummary
 }

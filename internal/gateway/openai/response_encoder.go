@@ -5,74 +5,192 @@ import (
 	"strconv"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/gateway/completion"
+	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // fromFirstEvent is the startingAfter that omits no event.
 const fromFirstEvent = -1
 
+// itemEvents names the events that stream one kind of output item.
+type itemEvents struct {
+	delta, done string
+	// doneKey is the JSON key of the whole text in the done event.
+	doneKey string
+	// partFields identifies the item's only part, and textFields follows it in the
+	// delta and done events.
+	partFields, textFields string
+	// partEvent is the prefix of the part's events, or empty if the item has no part.
+	partEvent, partType string
+}
+
+var (
+	messageEvents = itemEvents{
+		delta: "response.output_text.delta", done: "response.output_text.done", doneKey: `"text":`,
+		partFields: `"content_index":0,`, textFields: `"logprobs":[],`, partEvent: "response.content_part", partType: "output_text",
+	}
+	reasoningEvents = itemEvents{
+		delta: "response.reasoning_text.delta", done: "response.reasoning_text.done", doneKey: `"text":`,
+		partFields: `"content_index":0,`, partEvent: "response.content_part", partType: "reasoning_text",
+	}
+	summaryEvents = itemEvents{
+		delta: "response.reasoning_summary_text.delta", done: "response.reasoning_summary_text.done", doneKey: `"text":`,
+		partFields: `"summary_index":0,`, partEvent: "response.reasoning_summary_part", partType: "summary_text",
+	}
+	callEvents = itemEvents{
+		delta: "response.function_call_arguments.delta", done: "response.function_call_arguments.done", doneKey: `"arguments":`,
+	}
+)
+
 // responseEncoder is the api.Encoder of a streamed response. It must receive the
 // turn from its first token even if the client resumes later: sequence numbers
 // depend on all earlier text, and the last events repeat it.
 type responseEncoder struct {
-	turn   turnID
-	saved  *savedFields
-	filter stopFilter
-	// partFields holds the JSON fields that identify the only content part.
-	partFields string
-	// text is the output so far.
-	text []byte
+	saved    *savedResponse
+	splitter completion.Splitter
+	// parts is the output so far. events and itemFields, which identifies an item and
+	// its part, belong to the last of them.
+	parts      []completion.Part
+	events     *itemEvents
+	itemFields string
+	// inputTokens and outputTokens are the usage so far, which a failure reports.
+	inputTokens, outputTokens int
 	// sequenceNumber is that of the latest event. Events up to startingAfter are
 	// counted but not sent.
 	sequenceNumber, startingAfter int64
 }
 
-func newResponseEncoder(turn turnID, saved *savedFields, startingAfter int64) *responseEncoder {
+func newResponseEncoder(saved *savedResponse, inputTokens int, startingAfter int64) *responseEncoder {
 	return &responseEncoder{
-		turn: turn, saved: saved, filter: newStopFilter(saved.Stop),
-		partFields:     fmt.Sprintf(`"item_id":"%s","output_index":0,"content_index":0,`, turn.formatID(messagePrefix)),
+		saved: saved, splitter: completion.NewSplitter(saved.metadata.Options.Stop), inputTokens: inputTokens,
 		sequenceNumber: fromFirstEvent, startingAfter: startingAfter,
 	}
 }
 
 func (e *responseEncoder) AppendBegin(buffer []byte) []byte {
-	running := newRunningResponse(e.turn, e.saved)
-	buffer = e.appendValueEvent(buffer, "response.created", `"response":`, running)
-	buffer = e.appendValueEvent(buffer, "response.in_progress", `"response":`, running)
-	buffer = e.appendValueEvent(buffer, "response.output_item.added", `"output_index":0,"item":`, newOutputMessage(e.turn))
-	return e.appendValueEvent(buffer, "response.content_part.added", e.partFields+`"part":`, newOutputText(nil))
-}
-
-func (e *responseEncoder) AppendEvent(buffer []byte, _ uint64, entry *wire.Entry) []byte {
-	if text := e.filter.releaseText(entry); len(text) > 0 {
-		e.text = append(e.text, text...)
+	running := jsonbody.Append(nil, e.saved.formatRunning())
+	for _, eventType := range []string{"response.created", "response.in_progress"} {
 		if e.countEvent() {
-			buffer = append(append(e.appendEventHead(buffer, "response.output_text.delta"), e.partFields...), `"logprobs":[],"delta":`...)
-			buffer = append(api.AppendJSONString(buffer, text), "}\n\n"...)
+			buffer = append(e.appendEventHead(buffer, eventType), `"response":`...)
+			buffer = append(append(buffer, running...), "}\n\n"...)
 		}
-	}
-	if entry.Kind == wire.EntryDone {
-		return e.appendEnd(buffer, entry.Done)
 	}
 	return buffer
 }
 
-func (e *responseEncoder) appendEnd(buffer []byte, done wire.Done) []byte {
-	finished := newFinishedResponse(e.turn, e.saved, turnOutput{e.text, done})
-	message := finished.Output[0]
-	buffer = e.appendValueEvent(buffer, "response.output_text.done", e.partFields+`"logprobs":[],"text":`, message.Content[0].Text)
-	buffer = e.appendValueEvent(buffer, "response.content_part.done", e.partFields+`"part":`, message.Content[0])
-	buffer = e.appendValueEvent(buffer, "response.output_item.done", `"output_index":0,"item":`, message)
-	if finished.Status == statusCompleted {
-		return e.appendValueEvent(buffer, "response.completed", `"response":`, finished)
+func (e *responseEncoder) AppendEvent(buffer []byte, _ uint64, entry *wire.Entry) []byte {
+	for _, fragment := range e.splitter.SplitEvent(entry) {
+		buffer = e.appendFragment(buffer, fragment)
 	}
-	return e.appendValueEvent(buffer, "response.incomplete", `"response":`, finished)
+	if entry.Kind == wire.EntryToken {
+		e.outputTokens++
+		return buffer
+	}
+	if len(e.parts) == 0 {
+		buffer = e.appendFragment(buffer, completion.Fragment{Kind: completion.KindText, StartsPart: true})
+	}
+	finished := e.saved.formatFinished(completion.Output{Summary: e.splitter.Summary, Parts: e.parts})
+	if finished.Status == statusCompleted {
+		return e.appendValueEvent(e.appendItemEnd(buffer, statusCompleted), "response.completed", `"response":`, finished)
+	}
+	return e.appendValueEvent(e.appendItemEnd(buffer, statusIncomplete), "response.incomplete", `"response":`, finished)
 }
 
-// AppendError repeats the client's last sequence number. The error is not part of
-// a replay, so resuming after a number of its own would skip an event.
+func (e *responseEncoder) appendFragment(buffer []byte, fragment completion.Fragment) []byte {
+	if fragment.StartsPart && len(e.parts) > 0 {
+		buffer = e.appendItemEnd(buffer, statusCompleted)
+	}
+	e.parts = completion.AppendFragment(e.parts, fragment)
+	if fragment.StartsPart {
+		buffer = e.appendItemStart(buffer)
+	}
+	if len(fragment.Text) == 0 || !e.countEvent() {
+		return buffer
+	}
+	buffer = append(e.appendEventHead(buffer, e.events.delta), e.itemFields...)
+	buffer = append(append(buffer, e.events.textFields...), `"delta":`...)
+	return append(api.AppendJSONString(buffer, fragment.Text), "}\n\n"...)
+}
+
+// appendItemStart appends the events that add the last of e.parts, without its text.
+func (e *responseEncoder) appendItemStart(buffer []byte) []byte {
+	index := len(e.parts) - 1
+	item := e.saved.newOutputItem(index, e.parts[index])
+	item.Texts = nil
+	switch {
+	case item.Kind == completion.KindText:
+		e.events = &messageEvents
+	case item.Kind == completion.KindToolCall:
+		e.events = &callEvents
+	case e.saved.metadata.HasSummary:
+		e.events = &summaryEvents
+	default:
+		e.events = &reasoningEvents
+	}
+	e.itemFields = fmt.Sprintf(`"item_id":"%s","output_index":%d,%s`, item.ID, index, e.events.partFields)
+	buffer = e.appendValueEvent(buffer, "response.output_item.added", formatItemKey(index), e.saved.formatItem(item, statusInProgress))
+	if e.events.partEvent != "" {
+		buffer = e.appendValueEvent(buffer, e.events.partEvent+".added", e.itemFields+`"part":`, newContentPart(e.events.partType, ""))
+	}
+	return buffer
+}
+
+// appendItemEnd appends the events that end the last of e.parts with status.
+func (e *responseEncoder) appendItemEnd(buffer []byte, status string) []byte {
+	index := len(e.parts) - 1
+	item := e.saved.newOutputItem(index, e.parts[index])
+	formatted := e.saved.formatItem(item, status)
+	fields := e.itemFields + e.events.textFields
+	if item.Kind == completion.KindToolCall {
+		fields += fmt.Sprintf(`"name":%s,`, jsonbody.Append(nil, formatted.Name))
+	}
+	buffer = e.appendValueEvent(buffer, e.events.done, fields+e.events.doneKey, item.Texts[0])
+	if e.events.partEvent != "" {
+		buffer = e.appendValueEvent(buffer, e.events.partEvent+".done", e.itemFields+`"part":`, newContentPart(e.events.partType, item.Texts[0]))
+	}
+	return e.appendValueEvent(buffer, "response.output_item.done", formatItemKey(index), formatted)
+}
+
+func formatItemKey(index int) string { return fmt.Sprintf(`"output_index":%d,"item":`, index) }
+
+// AppendKeepAlive repeats the last sequence number, because no replay has this event.
+func (e *responseEncoder) AppendKeepAlive(buffer []byte) []byte {
+	const format = "event: keepalive\ndata: " + `{"type":"keepalive","sequence_number":%d}` + "\n\n"
+	return fmt.Appendf(buffer, format, max(e.sequenceNumber, e.startingAfter))
+}
+
+// AppendError appends an error event, on which the SDKs raise, and then
+// response.failed, which Codex reads. If the client can resume instead, the error
+// event repeats the last sequence number: resuming after a number of its own would
+// skip an event.
 func (e *responseEncoder) AppendError(buffer []byte, err *api.Error) []byte {
-	return appendErrorEvent(buffer, err, max(e.sequenceNumber, e.startingAfter))
+	e.sequenceNumber = max(e.sequenceNumber, e.startingAfter)
+	if err.Retryable && e.saved.metadata.Options.Store {
+		return appendErrorEvent(buffer, err, e.sequenceNumber)
+	}
+	e.sequenceNumber++
+	buffer = appendErrorEvent(buffer, err, e.sequenceNumber)
+
+	output := completion.Output{Summary: e.splitter.Summary, Parts: e.parts}
+	output.Done = wire.Done{Reason: wire.FinishCancelled, InputTokens: e.inputTokens, OutputTokens: e.outputTokens}
+	failed := e.saved.formatFinished(output)
+	failed.Status = statusFailed
+	failed.Error = new(newErrorObject(err))
+	failed.IncompleteDetails = nil
+	return e.appendValueEvent(buffer, "response.failed", `"response":`, failed)
+}
+
+// appendErrorEvent appends err twice: the Vercel AI SDK requires the flat fields, and
+// the official Go SDK detects only the nested object.
+func appendErrorEvent(buffer []byte, err *api.Error, sequenceNumber int64) []byte {
+	event := struct {
+		errorObject
+		SequenceNumber int64       `json:"sequence_number"`
+		Error          errorObject `json:"error"`
+	}{newErrorObject(err), sequenceNumber, newErrorObject(err)}
+	event.Type = "error"
+	return append(jsonbody.Append(append(buffer, "event: error\ndata: "...), event), "\n\n"...)
 }
 
 // countEvent numbers the next event and reports whether the client receives it.
@@ -93,5 +211,5 @@ func (e *responseEncoder) appendValueEvent(buffer []byte, eventType, fields stri
 	if !e.countEvent() {
 		return buffer
 	}
-	return append(appendJSON(append(e.appendEventHead(buffer, eventType), fields...), content), "}\n\n"...)
+	return append(jsonbody.Append(append(e.appendEventHead(buffer, eventType), fields...), content), "}\n\n"...)
 }

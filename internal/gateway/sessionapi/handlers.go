@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/gateway/completion"
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -29,18 +30,46 @@ func Register(mux *http.ServeMux, service *api.Service) {
 }
 
 func (h handlers) createSession(writer http.ResponseWriter, request *api.Request) *api.Error {
-	operation, err := parseCreate(request)
+	operation, options, err := parseCreate(request)
 	if err != nil {
 		return err
 	}
-	return h.streamOperation(writer, request, operation)
+	if err := h.applyModel(options, options.Model); err != nil {
+		return err
+	}
+	return h.streamTurn(writer, request, operation, options)
 }
 
 func (h handlers) startTurn(writer http.ResponseWriter, request *api.Request) *api.Error {
-	operation, err := parseTurn(request)
+	operation, options, err := parseTurn(request)
 	if err != nil {
 		return err
 	}
+	if options.DependsOnModel() {
+		reply, err := h.service.Call(request.Context(), request.Tenant, wire.Request{Operation: wire.OperationStatus, Key: operation.Key})
+		if err != nil {
+			return err
+		}
+		if err := h.applyModel(options, reply.Status.Model); err != nil {
+			return err
+		}
+	}
+	return h.streamTurn(writer, request, operation, options)
+}
+
+func (h handlers) applyModel(options *completion.Options, name string) *api.Error {
+	model := h.service.GetModel(name)
+	if model.IsEndless && options.MaxTokens == 0 {
+		return api.NewFieldError("max_tokens", "is required and must be positive, because model %q never ends a turn", name)
+	}
+	return options.ApplyModel(model)
+}
+
+func (h handlers) streamTurn(writer http.ResponseWriter, request *api.Request, operation wire.Request, options *completion.Options) *api.Error {
+	if err := options.FillOperation(&operation); err != nil {
+		return err
+	}
+	options.ReportIgnored(writer.Header())
 	return h.streamOperation(writer, request, operation)
 }
 

@@ -7,13 +7,12 @@ import (
 	"strconv"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/gateway/completion"
+	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-const (
-	maxSessionIDSize = 128
-	maxModelSize     = 256
-)
+const maxSessionIDSize = 128
 
 var sessionIDPattern = regexp.MustCompile(`^[A-Za-z0-9_-]+$`)
 
@@ -25,66 +24,63 @@ func newOperation(kind wire.Operation, request *api.Request, sessionID string) (
 	return wire.Request{Operation: kind, Key: request.Tenant.MakeKey(sessionID)}, nil
 }
 
-func parseCreate(request *api.Request) (wire.Request, *api.Error) {
-	var body struct {
-		ID        *string `json:"id"`
-		Model     string  `json:"model"`
-		Prompt    *string `json:"prompt"`
-		MaxTokens *int64  `json:"max_tokens"`
-		Seed      uint64  `json:"seed"`
+// parseCreate returns an operation that still lacks the options.
+func parseCreate(request *api.Request) (wire.Request, *completion.Options, *api.Error) {
+	body := jsonbody.Parse(request.Content)
+	options := new(completion.Options)
+	options.ReadModel(body)
+	if options.Model == "" {
+		body.GetField("model").RecordRefusal("is required")
 	}
-	if err := api.DecodeJSON(request.Content, &body, api.RejectUnknownFields); err != nil {
-		return wire.Request{}, err
+	options.Seed = body.GetField("seed").GetUint()
+	idField := body.GetField("id")
+	sessionID := idField.GetString()
+	if idField.IsNull() {
+		sessionID = rand.Text()
 	}
-	if body.Model == "" {
-		return wire.Request{}, api.NewFieldError("model", "is required")
+	input := readTurnFields(body, "prompt", options)
+	if body.GetError() != nil {
+		return wire.Request{}, nil, body.GetError()
 	}
-	if len(body.Model) > maxModelSize {
-		return wire.Request{}, api.NewFieldError("model", "must be at most %d bytes, got %d", maxModelSize, len(body.Model))
-	}
-	generatesID := body.ID == nil
-	if generatesID {
-		body.ID = new(rand.Text())
-	}
-	operation, err := newOperation(wire.OperationCreate, request, *body.ID)
-	if err != nil {
-		return operation, err
-	}
-	operation.KeyIsNew, operation.Model, operation.Seed = generatesID, body.Model, body.Seed
-	return addTurnFields(operation, "prompt", body.Prompt, body.MaxTokens)
+	operation, err := newOperation(wire.OperationCreate, request, sessionID)
+	operation.KeyIsNew = idField.IsNull()
+	operation.Input = input
+	return operation, options, err
 }
 
-func parseTurn(request *api.Request) (wire.Request, *api.Error) {
+// parseTurn returns an operation that still lacks the options.
+func parseTurn(request *api.Request) (wire.Request, *completion.Options, *api.Error) {
 	operation, err := newOperation(wire.OperationTurn, request, request.PathValue("id"))
 	if err != nil {
-		return operation, err
+		return operation, nil, err
 	}
-	var body struct {
-		After     *uint64 `json:"after"`
-		Input     *string `json:"input"`
-		MaxTokens *int64  `json:"max_tokens"`
+	body := jsonbody.Parse(request.Content)
+	after := body.GetField("after")
+	if after.IsNull() {
+		after.RecordRefusal("is required: it is the ID of the previous done event")
 	}
-	if err := api.DecodeJSON(request.Content, &body, api.RejectUnknownFields); err != nil {
-		return operation, err
-	}
-	if body.After == nil {
-		return operation, api.NewFieldError("after", "is required: it is the ID of the previous done event")
-	}
-	operation.After, operation.HasAfter = *body.After, true
-	return addTurnFields(operation, "input", body.Input, body.MaxTokens)
+	operation.After, operation.HasAfter = after.GetUint(), true
+	options := new(completion.Options)
+	operation.Input = readTurnFields(body, "input", options)
+	return operation, options, body.GetError()
 }
 
-func addTurnFields(operation wire.Request, inputField string, input *string, maxTokens *int64) (wire.Request, *api.Error) {
-	switch {
-	case input == nil:
-		return operation, api.NewFieldError(inputField, "is required")
-	case maxTokens == nil:
-		return operation, api.NewFieldError("max_tokens", "is required")
-	case *maxTokens <= 0:
-		return operation, api.NewFieldError("max_tokens", "must be positive, got %d", *maxTokens)
+// readTurnFields reads the rest of body into options, and returns the field inputName.
+func readTurnFields(body *jsonbody.Object, inputName string, options *completion.Options) []byte {
+	input := body.GetField(inputName).Require().GetString()
+	options.ReadTokenLimit(body, "max_tokens")
+	options.ReadStop(body.GetField("stop"))
+	options.ReadSampling(body)
+	options.ReadTools(body.GetField("tools"))
+	options.ReadToolChoice(body)
+	options.ReadFormat(body.GetField("response_format"))
+	options.ReadEffort(body.GetField("reasoning_effort"))
+	stream := body.GetField("stream")
+	if !stream.GetBoolOrTrue() {
+		stream.RecordRefusal("supports only true: the session API always streams")
 	}
-	operation.Input, operation.MaxTokens = []byte(*input), uint64(*maxTokens)
-	return operation, nil
+	options.CheckUnreadOptions(body)
+	return []byte(input)
 }
 
 // parseCursorOperation parses a read or a cancel. A read takes its event ID from

@@ -1,4 +1,4 @@
-package openai
+package completion
 
 import (
 	"encoding/json"
@@ -14,7 +14,7 @@ import (
 )
 
 func writeAfterDelay(writer http.ResponseWriter, delay time.Duration, err *api.Error) *api.Error {
-	return writeWhenReady(writer, func() (any, *api.Error) {
+	return WriteWhenReady(writer, (*api.Error).AppendJSON, func() (any, *api.Error) {
 		time.Sleep(delay)
 		return "result", err
 	})

@@ -1,0 +1,45 @@
+package anthropic
+
+import (
+	"cmp"
+	"net/http"
+
+	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+var errorTypes = map[int]string{
+	http.StatusBadRequest:            "invalid_request_error",
+	http.StatusUnauthorized:          "authentication_error",
+	http.StatusForbidden:             "permission_error",
+	http.StatusNotFound:              "not_found_error",
+	http.StatusRequestTimeout:        "timeout_error",
+	http.StatusRequestEntityTooLarge: "request_too_large",
+	http.StatusUnsupportedMediaType:  "invalid_request_error",
+	http.StatusTooManyRequests:       "rate_limit_error",
+	http.StatusServiceUnavailable:    "overloaded_error",
+}
+
+type errorBody struct {
+	Type  string      `json:"type"`
+	Error errorObject `json:"error"`
+}
+
+// errorObject adds the Code and Param of Tandem's other APIs to Anthropic's fields.
+type errorObject struct {
+	Type    string    `json:"type"`
+	Message string    `json:"message"`
+	Code    wire.Code `json:"code"`
+	Param   string    `json:"param,omitempty"`
+}
+
+// appendErrorBody is the api.ErrorFormat of the Messages API.
+func appendErrorBody(err *api.Error, buffer []byte) []byte {
+	object := errorObject{Type: cmp.Or(errorTypes[err.Status], "api_error"), Message: err.Message, Code: err.Code, Param: err.Param}
+	if err.Code == wire.CodeContextTooLarge {
+		// Agents compact their history when they find this phrase.
+		object.Message = "prompt is too long: " + err.Message
+	}
+	return jsonbody.Append(buffer, errorBody{Type: "error", Error: object})
+}

@@ -1,0 +1,33 @@
+package api
+
+import (
+	"slices"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Model describes a model that some node serves; see engine.Info.
+type Model struct {
+	Name      string
+	IsEndless bool
+	// IsExact reports that every node that serves the model has an exact engine.
+	IsExact bool
+}
+
+func collectModels(members []*wire.Member) *map[string]Model {
+	models := map[string]Model{}
+	for _, member := range members {
+		for _, name := range member.Models {
+			previous, isKnown := models[name]
+			models[name] = Model{
+				Name:      name,
+				IsEndless: slices.Contains(member.EndlessModels, name),
+				IsExact:   member.IsExact && (previous.IsExact || !isKnown),
+			}
+		}
+	}
+	return &models
+}
+
+// GetModel returns the zero Model if no node serves name.
+func (s *Service) GetModel(name string) Model { return (*s.models.Load())[name] }

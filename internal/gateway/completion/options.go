@@ -1,0 +1,230 @@
+// Package completion holds what the gateway's APIs share above the call layer: the
+// options of a turn, conversations, and the division of a turn's output into
+// reasoning, text and tool calls.
+package completion
+
+import (
+	"cmp"
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// EndlessMaxTokens is the default token limit of a model that never ends its turn.
+	EndlessMaxTokens = 1024
+	// IgnoredOptionsHeader lists the paths of the fields that were accepted but not applied.
+	IgnoredOptionsHeader = "Tandem-Ignored-Options"
+
+	maxIgnoredCount = 16
+	maxModelSize    = 256
+)
+
+// Options holds the settings of one turn.
+type Options struct {
+	Model   string
+	Seed    uint64
+	HasSeed bool
+	// MaxTokens is 0 if the request has no token limit.
+	MaxTokens  uint64
+	Stop       []string
+	Parameters engine.Parameters
+	// Namespaces lists the namespaces of the tools; see QualifyToolName.
+	Namespaces []string
+	IsStreamed bool
+
+	// toolNames is the set of the names in Parameters.Tools.
+	toolNames map[string]bool
+	// ignoredPaths holds the values of IgnoredOptionsHeader.
+	ignoredPaths []string
+	// samplingPaths names the sampling options that differ from their default.
+	samplingPaths []string
+	// structuredPath names an option that demands a tool call or JSON, and
+	// endlessPath one that forbids the model to end its turn.
+	structuredPath, endlessPath string
+}
+
+// ReadModel reads the fields model and seed. A negative seed, which OpenAI's API
+// permits, becomes its two's complement.
+func (o *Options) ReadModel(body *jsonbody.Object) {
+	model := body.GetField("model")
+	o.Model = model.GetString()
+	if len(o.Model) > maxModelSize {
+		model.RecordRefusal("must be at most %d bytes, got %d", maxModelSize, len(o.Model))
+	}
+	seed := body.GetField("seed")
+	o.HasSeed = !seed.IsNull()
+	if seed.IsNegative() {
+		o.Seed = uint64(seed.GetInt())
+	} else {
+		o.Seed = seed.GetUint()
+	}
+}
+
+// ReadTokenLimit sets MaxTokens to the lowest value among the fields called names.
+// The value -1 means no limit, as in llama.cpp's server.
+func (o *Options) ReadTokenLimit(body *jsonbody.Object, names ...string) {
+	for _, name := range names {
+		field := body.GetField(name)
+		limit := field.GetInt()
+		if limit > 0 {
+			o.MaxTokens = min(uint64(limit), cmp.Or(o.MaxTokens, uint64(limit)))
+		} else if limit != -1 && !field.IsNull() {
+			field.RecordRefusal("must be positive, got %d", limit)
+		}
+	}
+}
+
+// ReadStop reads one stop string or an array. It omits empty strings, which forms
+// send for "none".
+func (o *Options) ReadStop(field jsonbody.Value) {
+	elements := field.ListElements("a string or an array of strings")
+	if field.IsString() {
+		elements = slices.Values([]jsonbody.Value{field})
+	}
+	for element := range elements {
+		text := element.GetString()
+		if text != "" {
+			o.Stop = append(o.Stop, text)
+		}
+		if len(o.Stop) > wire.MaxStopCount || len(text) > wire.MaxStopSize {
+			field.RecordRefusal("must have at most %d strings of at most %d bytes", wire.MaxStopCount, wire.MaxStopSize)
+		}
+	}
+}
+
+// ReadSampling reads the sampling options, whose names all APIs share.
+func (o *Options) ReadSampling(body *jsonbody.Object) {
+	readOffset := func(name string, minimum, maximum float64) float64 {
+		number := body.GetField(name).GetNumber(minimum, maximum)
+		if number != 0 {
+			o.samplingPaths = append(o.samplingPaths, name)
+		}
+		return number
+	}
+	readFactor := func(name string, minimum, maximum float64) *float64 {
+		field := body.GetField(name)
+		number := field.GetNumber(minimum, maximum)
+		if field.IsNull() || number == 1 {
+			return nil
+		}
+		o.samplingPaths = append(o.samplingPaths, name)
+		return &number
+	}
+	parameters := &o.Parameters
+	parameters.Temperature = readFactor("temperature", 0, 2)
+	parameters.TopP = readFactor("top_p", 0, 1)
+	parameters.RepetitionPenalty = cmp.Or(readFactor("repetition_penalty", 0.01, 10), readFactor("repeat_penalty", 0.01, 10))
+	parameters.MinP = readOffset("min_p", 0, 1)
+	parameters.FrequencyPenalty = readOffset("frequency_penalty", -2, 2)
+	parameters.PresencePenalty = readOffset("presence_penalty", -2, 2)
+
+	topKField := body.GetField("top_k")
+	topK := topKField.GetInt()
+	if topK < -1 {
+		topKField.RecordRefusal("must be positive, or 0 or -1 for no limit, got %d", topK)
+	} else if topK > 0 {
+		parameters.TopK = int(min(topK, 1<<30))
+		o.samplingPaths = append(o.samplingPaths, "top_k")
+	}
+	if body.GetField("ignore_eos").GetBool() {
+		o.endlessPath = "ignore_eos"
+	}
+}
+
+// ReadEffort reads a reasoning effort.
+func (o *Options) ReadEffort(field jsonbody.Value) {
+	efforts := []string{"none", "minimal", "low", "medium", "high", "xhigh", "max"}
+	effort := strings.ToLower(field.GetString())
+	if effort != "" && !slices.Contains(efforts, effort) {
+		field.RecordRefusal("must be one of %s, got %s", strings.Join(efforts, ", "), field)
+	}
+	o.Parameters.Reasoning = cmp.Or(effort, o.Parameters.Reasoning)
+}
+
+// ReadFormat reads an output format in the notation of any of the APIs.
+func (o *Options) ReadFormat(field jsonbody.Value) {
+	if field.IsEmpty() {
+		return
+	}
+	format := field.GetObject()
+	formatType := format.GetField("type").Require()
+	switch formatType.GetString() {
+	case "text":
+		return
+	case "json_object":
+		o.Parameters.Schema = format.GetField("schema").GetObjectJSON()
+		if o.Parameters.Schema == nil {
+			o.Parameters.Schema = []byte(`{"type":"object"}`)
+		}
+	case "json_schema":
+		o.Parameters.Schema = GetNested(format, "json_schema").GetField("schema").Require().GetObjectJSON()
+	default:
+		formatType.RecordRefusal("must be text, json_object or json_schema, got %s", formatType)
+	}
+	o.structuredPath = field.GetPath()
+}
+
+// GetNested returns the object in the field called name, or object itself if it
+// lacks that field. Chat completions nest what the other APIs do not.
+func GetNested(object *jsonbody.Object, name string) *jsonbody.Object {
+	nested := object.GetField(name)
+	if nested.IsNull() {
+		return object
+	}
+	return nested.GetObject()
+}
+
+// IgnoreField reports field in IgnoredOptionsHeader, unless it is empty. The names
+// in its path must be constants, not the client's text.
+func (o *Options) IgnoreField(field jsonbody.Value) {
+	if !field.IsEmpty() && len(o.ignoredPaths) < maxIgnoredCount {
+		o.ignoredPaths = append(o.ignoredPaths, field.GetPath())
+	}
+}
+
+// DependsOnModel reports whether ApplyModel could change the turn or refuse it.
+func (o *Options) DependsOnModel() bool {
+	return o.MaxTokens == 0 || o.structuredPath != "" || o.endlessPath != ""
+}
+
+// ApplyModel sets the defaults of model, and refuses the options that it cannot honour.
+func (o *Options) ApplyModel(model api.Model) *api.Error {
+	if !model.IsEndless {
+		if o.endlessPath != "" && model.Name != "" {
+			return api.NewFieldError(o.endlessPath, "is not supported by model %q, which ends its turns itself", model.Name)
+		}
+		return nil
+	}
+	if o.structuredPath != "" {
+		return api.NewFieldError(o.structuredPath, "is not supported by the test model %q, which generates only plain text; use fake-agent", model.Name)
+	}
+	o.MaxTokens = cmp.Or(o.MaxTokens, EndlessMaxTokens)
+	o.ignoredPaths = append(o.ignoredPaths, o.samplingPaths...)
+	return nil
+}
+
+// ReportIgnored sets IgnoredOptionsHeader.
+func (o *Options) ReportIgnored(header http.Header) {
+	if len(o.ignoredPaths) > 0 {
+		header.Set(IgnoredOptionsHeader, strings.Join(o.ignoredPaths, ", "))
+	}
+}
+
+// FillOperation copies the options to an operation that starts a turn.
+func (o *Options) FillOperation(operation *wire.Request) *api.Error {
+	operation.Model = o.Model
+	operation.Seed, operation.HasSeed = o.Seed, o.HasSeed
+	operation.MaxTokens = o.MaxTokens
+	operation.Stop = o.Stop
+	if !reflect.ValueOf(o.Parameters).IsZero() {
+		operation.Parameters = jsonbody.Append(nil, &o.Parameters)
+	}
+	return checkSize("the tools and the output format", operation.Parameters, wire.MaxParametersSize)
+}

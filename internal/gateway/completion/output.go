@@ -1,0 +1,62 @@
+package completion
+
+import (
+	"context"
+
+	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Part is a run of reasoning, a run of text, or one tool call.
+type Part struct {
+	Kind Kind
+	// Name is the function of a tool call, and Text its arguments.
+	Name string
+	Text []byte
+}
+
+// AppendFragment adds fragment to the last of parts, or to a new one.
+func AppendFragment(parts []Part, fragment Fragment) []Part {
+	if fragment.StartsPart {
+		parts = append(parts, Part{Kind: fragment.Kind, Name: string(fragment.Name)})
+	}
+	last := &parts[len(parts)-1]
+	last.Text = append(last.Text, fragment.Text...)
+	return parts
+}
+
+// Output is the result of a finished turn.
+type Output struct {
+	Summary
+	Parts  []Part
+	Tokens []uint32
+}
+
+// CollectOutput consumes call, which must deliver a turn from its first event.
+func CollectOutput(ctx context.Context, call *api.Call, stop []string) (Output, *api.Error) {
+	var output Output
+	splitter := NewSplitter(stop)
+	err := call.Collect(ctx, func(_ uint64, entry *wire.Entry) {
+		for _, fragment := range splitter.SplitEvent(entry) {
+			output.Parts = AppendFragment(output.Parts, fragment)
+		}
+		if entry.Kind == wire.EntryToken {
+			output.Tokens = append(output.Tokens, entry.Token)
+			return
+		}
+		output.Summary = splitter.Summary
+		output.State = append([]byte(nil), entry.Done.State...)
+	})
+	return output, err
+}
+
+// JoinText returns the concatenation of the parts of kind.
+func (o *Output) JoinText(kind Kind) string {
+	var text []byte
+	for _, part := range o.Parts {
+		if part.Kind == kind {
+			text = append(text, part.Text...)
+		}
+	}
+	return string(text)
+}

@@ -1,0 +1,58 @@
+package completion
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
+)
+
+// paddingInterval is the silence after which a request that is not streamed gets
+// its status line or another space. It is below the 60 s of nginx and the 300 s of
+// Node's fetch, and long enough for most failures to get an error status.
+const paddingInterval = 20 * time.Second
+
+// WriteWhenReady sends the result of produce as JSON, or returns its error.
+//
+// If produce is slow, the status 200 and leading spaces keep proxies and clients
+// from timing out. A later error has no status to use, and SDKs return any valid
+// JSON as a result. It is therefore sent without its last brace, in a body that is
+// not terminated.
+func WriteWhenReady(writer http.ResponseWriter, errorFormat api.ErrorFormat, produce func() (any, *api.Error)) *api.Error {
+	var result any
+	produced := make(chan *api.Error)
+	go func() {
+		var err *api.Error
+		result, err = produce()
+		produced <- err
+	}()
+	header := writer.Header()
+	header.Set("Content-Type", "application/json")
+	for isPadded := false; ; isPadded = true {
+		select {
+		case <-time.After(paddingInterval):
+			header.Set("X-Accel-Buffering", "no")
+			writeAndFlush(writer, []byte(" "))
+		case err := <-produced:
+			if err == nil {
+				body := append(jsonbody.Append(nil, result), '\n')
+				// With the length, the client does not wait for the handler's cleanup.
+				header.Set("Content-Length", strconv.Itoa(len(body)))
+				writeAndFlush(writer, body)
+			} else if isPadded {
+				body := errorFormat(err, nil)
+				writeAndFlush(writer, body[:len(body)-1])
+				panic(http.ErrAbortHandler)
+			}
+			return err
+		}
+	}
+}
+
+// writeAndFlush ignores errors: a disconnect also ends the request's context.
+func writeAndFlush(writer http.ResponseWriter, data []byte) {
+	_, _ = writer.Write(data)
+	_ = http.NewResponseController(writer).Flush()
+}

@@ -1,0 +1,86 @@
+package completion
+
+import (
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Fragment is the share of one event in one Part.
+type Fragment struct {
+	Kind      Kind
+	PartIndex int
+	// StartsPart reports that the previous part, if any, is complete.
+	StartsPart bool
+	// Name is set, instead of Text, on the fragment that starts a tool call.
+	Name, Text []byte
+}
+
+// Summary is what is known about a turn's output besides its content.
+type Summary struct {
+	// Done is set by the turn's last event.
+	wire.Done
+	ReasoningTokens int
+	// StopString is the stop string that ended the turn, if any.
+	StopString string
+}
+
+// Splitter divides a turn's events into parts, and removes its stop string. The
+// result depends only on the events, so it is the same in every replay.
+type Splitter struct {
+	Summary
+	filter    stopFilter
+	lastKind  Kind
+	partCount int
+	fragments []Fragment
+}
+
+// NewSplitter returns the Splitter of a turn with the stop strings stop.
+func NewSplitter(stop []string) Splitter { return Splitter{filter: newStopFilter(stop)} }
+
+// SplitEvent returns the fragments of the next event, which are valid until the next
+// call and while entry is.
+func (s *Splitter) SplitEvent(entry *wire.Entry) []Fragment {
+	s.fragments = s.fragments[:0]
+	if entry.Kind == wire.EntryDone {
+		s.addText(KindText, s.filter.releaseRemainder())
+		s.Done = entry.Done
+		s.StopString = string(s.filter.match)
+		return s.fragments
+	}
+	hasReasoning := false
+	for _, delta := range entry.Deltas {
+		if delta.Kind == engine.DeltaReasoning {
+			hasReasoning = true
+			s.addText(KindReasoning, delta.Text)
+		}
+	}
+	if hasReasoning {
+		s.ReasoningTokens++
+	}
+	s.addText(KindText, s.filter.releaseText(entry.Text))
+	for _, delta := range entry.Deltas {
+		if delta.Kind == engine.DeltaToolName {
+			s.addText(KindText, s.filter.releaseRemainder())
+			s.addFragment(Fragment{Kind: KindToolCall, StartsPart: true, Name: delta.Text})
+		}
+		if delta.Kind == engine.DeltaToolArguments {
+			s.addText(KindToolCall, delta.Text)
+		}
+	}
+	return s.fragments
+}
+
+func (s *Splitter) addText(kind Kind, text []byte) {
+	if len(text) > 0 {
+		s.addFragment(Fragment{Kind: kind, StartsPart: kind != s.lastKind, Text: text})
+	}
+}
+
+func (s *Splitter) addFragment(fragment Fragment) {
+	if fragment.StartsPart {
+		s.partCount++
+	}
+	fragment.PartIndex = s.partCount - 1
+	s.lastKind = fragment.Kind
+	s.fragments = append(s.fragments, fragment)
+}

@@ -1,0 +1,109 @@
+package completion
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// TurnID names one turn of a tenant's session.
+type TurnID struct {
+	Owner     tenant.Tenant
+	SessionID string
+	// After is the ID of the event before the turn's first.
+	After uint64
+}
+
+// String returns SESSION_AFTER, which follows a prefix in the IDs that clients see.
+func (t TurnID) String() string { return fmt.Sprintf("%s_%d", t.SessionID, t.After) }
+
+// NewOperation returns an operation on the turn.
+func (t TurnID) NewOperation(kind wire.Operation) wire.Request {
+	return wire.Request{Operation: kind, Key: t.Owner.MakeKey(t.SessionID), After: t.After, HasAfter: true}
+}
+
+// EndTurn cancels or erases turn after its client has left. If that fails, the owner
+// does the same after its abandon timeout.
+func EndTurn(service *api.Service, turn TurnID, kind wire.Operation) {
+	_, _ = service.Call(context.Background(), turn.Owner, turn.NewOperation(kind))
+}
+
+// Turn is a turn whose events are being read.
+type Turn struct {
+	ID      TurnID
+	Call    *api.Call
+	CallIDs CallIDs
+}
+
+// CallIDs derives the IDs of a turn's tool calls. They enter the next turn's prompt,
+// so they depend on the input and the seed, but not on the session: a whole tool
+// loop with a fixed seed is then reproducible.
+type CallIDs struct {
+	InputHash, Seed uint64
+}
+
+// HashInput returns the CallIDs.InputHash of operation.
+func HashInput(operation *wire.Request) uint64 {
+	return xxh3.HashSeed(operation.Input, xxh3.Hash(operation.Parameters))
+}
+
+// FormatID returns the ID of the tool call that is the part at partIndex.
+func (c CallIDs) FormatID(prefix string, partIndex int) string {
+	key := binary.LittleEndian.AppendUint64(nil, c.InputHash)
+	hash := xxh3.Hash128Seed(binary.AppendUvarint(key, uint64(partIndex)), c.Seed).Bytes()
+	return fmt.Sprintf("%s_%x", prefix, hash[:12])
+}
+
+// StartTurn starts a new turn, given an operation with its input and options. The
+// router selects the session, which may be one that already holds a prefix of the input.
+func StartTurn(service *api.Service, header http.Header, request *api.Request, operation wire.Request) (*Turn, *api.Error) {
+	if err := checkSize("the metadata and options", operation.Metadata, wire.MaxMetadataSize); err != nil {
+		return nil, err
+	}
+	if err := checkSize("the input, instructions and tools", operation.Source, wire.MaxSourceSize); err != nil {
+		return nil, err
+	}
+	operation.Operation = wire.OperationCreate
+	operation.Key, operation.KeyIsNew = request.Tenant.MakeKey(cryptorand.Text()), true
+	operation.Nonce = rand.Uint64() | 1
+	// A disconnect must not end this wait: only an accepted turn can be cancelled.
+	call, err := service.Open(context.WithoutCancel(request.Context()), request.Tenant, operation)
+	if err != nil {
+		return nil, err
+	}
+	request.ReleaseContent()
+	_, sessionID := tenant.SplitKey(call.Reply.Key)
+	header.Set(api.SessionIDHeader, sessionID)
+	return &Turn{
+		ID:      TurnID{Owner: request.Tenant, SessionID: sessionID, After: call.Reply.Turn.After},
+		Call:    call,
+		CallIDs: CallIDs{InputHash: HashInput(&operation), Seed: call.Reply.Turn.Seed},
+	}, nil
+}
+
+// CountTokens returns the length of the input of operation.
+func CountTokens(service *api.Service, request *api.Request, operation wire.Request) (uint64, *api.Error) {
+	if err := checkSize("the messages", operation.Input, wire.MaxInputSize); err != nil {
+		return 0, err
+	}
+	operation.Operation = wire.OperationCount
+	operation.Key, operation.KeyIsNew = request.Tenant.MakeKey(cryptorand.Text()), true
+	reply, err := service.Call(request.Context(), request.Tenant, operation)
+	return reply.Status.ContextTokens, err
+}
+
+func checkSize(description string, content []byte, maxSize int) *api.Error {
+	if len(content) <= maxSize {
+		return nil
+	}
+	return api.NewError(api.CodeRequestTooLarge, fmt.Sprintf("%s take %d bytes, and exceed the limit of %d bytes", description, len(content), maxSize))
+}

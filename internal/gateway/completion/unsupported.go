@@ -1,0 +1,77 @@
+package completion
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
+)
+
+// labelOptions cannot change the output, so any value is accepted. They identify a
+// request, or tune the caching, scheduling or statistics of another server.
+var labelOptions = []string{
+	"anthropic_beta", "anthropic_version", "background_options", "betas", "cache_control", "cache_prompt",
+	"client_metadata", "comparison_response_id", "id_slot", "include_obfuscation", "keep_alive", "max_tool_calls",
+	"metadata", "prediction", "priority", "prompt_cache_key", "request_id", "safety_identifier", "service_tier",
+	"session_id", "speed", "stream_options", "tags", "timings_per_token", "usage", "user", "user_id",
+}
+
+// hintOptions promise no particular output. They are accepted and reported as ignored.
+var hintOptions = []string{"access_programs", "context_management", "store", "truncation", "verbosity"}
+
+// neutralOptions holds, for each option that is not implemented, the JSON values that
+// request nothing. An option that is not listed requests nothing if it is empty.
+var neutralOptions = map[string][]string{
+	"add_generation_prompt":         {`true`},
+	"best_of":                       {`1`},
+	"do_sample":                     {`true`},
+	"dry_multiplier":                {`0`},
+	"dynatemp_range":                {`0`},
+	"function_call":                 {`"none"`, `"auto"`},
+	"include_reasoning":             {`true`},
+	"length_penalty":                {`1`},
+	"logit_bias":                    {`{}`, `[]`},
+	"logprobs":                      {`false`},
+	"min_tokens":                    {`0`},
+	"mirostat":                      {`0`},
+	"modalities":                    {`["text"]`, `[]`},
+	"n":                             {`1`},
+	"n_predict":                     {`-1`},
+	"n_probs":                       {`0`},
+	"no_repeat_ngram_size":          {`0`},
+	"prompt_cache_retention":        {`"in_memory"`, `"in-memory"`},
+	"separate_reasoning":            {`true`},
+	"skip_special_tokens":           {`true`},
+	"spaces_between_special_tokens": {`true`},
+	"tfs_z":                         {`1`},
+	"top_a":                         {`0`},
+	"top_logprobs":                  {`0`},
+	"truncation":                    {`"disabled"`},
+	"ttl":                           {`"30m"`},
+	"typical_p":                     {`1`},
+	"verbosity":                     {`"medium"`},
+	"web_search_options":            {`null`},
+	"xtc_probability":               {`0`},
+}
+
+// CheckUnreadOptions refuses the first unread field of object that would change the
+// output. The caller has read the fields that it implements.
+func (o *Options) CheckUnreadOptions(object *jsonbody.Object) {
+	for name, field := range object.ListUnreadFields() {
+		neutralValues := neutralOptions[name]
+		if field.IsNull() || slices.Contains(labelOptions, name) || slices.ContainsFunc(neutralValues, field.Equals) {
+			continue
+		}
+		switch {
+		case slices.Contains(hintOptions, name):
+			o.IgnoreField(field)
+		case neutralValues != nil:
+			field.RecordRefusal("supports only %s, got %s", strings.Join(neutralValues, " or "), field)
+		case name != strings.ToLower(name):
+			// Even false may request something, as in parallelToolCalls.
+			field.RecordRefusal("is an unknown field: names are in lower case, with underscores")
+		case !field.IsEmpty():
+			field.RecordRefusal("is an unknown field or an unsupported option")
+		}
+	}
+}

@@ -1,0 +1,213 @@
+package jsonbody
+
+import (
+	"encoding/json"
+	"fmt"
+	"iter"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/caldera-inference/tandem/internal/gateway/api"
+)
+
+// maxExactFloat is the magnitude up to which a float64 holds every integer.
+const maxExactFloat = 1 << 53
+
+// Value is a part of a request body. Its accessors return the zero value for null
+// and for an absent field, and record a refusal for any other unexpected type. Their
+// strings and bytes do not refer to the body's memory.
+type Value struct {
+	body *body
+	raw  jsontext.Value
+	// parent is nil for the whole body. index applies if it is an array, and name otherwise.
+	parent *Value
+	name   string
+	index  int
+}
+
+// GetPath returns the position of the value, such as "messages[2].content".
+func (v Value) GetPath() string {
+	switch {
+	case v.parent == nil || v.parent.parent == nil:
+		return v.name
+	case v.parent.IsArray():
+		return v.parent.GetPath() + "[" + strconv.Itoa(v.index) + "]"
+	default:
+		return v.parent.GetPath() + "." + v.name
+	}
+}
+
+// GetError returns the first refusal recorded for any value of the body.
+func (v Value) GetError() *api.Error { return v.body.firstError }
+
+// RecordRefusal records an error whose message starts with the value's path.
+func (v Value) RecordRefusal(format string, arguments ...any) {
+	if v.GetError() == nil {
+		v.body.recordError(api.NewFieldError(fmt.Sprintf("%.128s", v.GetPath()), format, arguments...))
+	}
+}
+
+// IsNull reports whether the value is null or absent.
+func (v Value) IsNull() bool { return v.raw == nil || v.raw.Kind() == 'n' }
+
+// IsString reports whether the value is a string.
+func (v Value) IsString() bool { return v.raw.Kind() == '"' }
+
+// IsArray reports whether the value is an array.
+func (v Value) IsArray() bool { return v.raw.Kind() == '[' }
+
+// IsObject reports whether the value is an object.
+func (v Value) IsObject() bool { return v.raw.Kind() == '{' }
+
+// IsEmpty reports whether the value is absent, null, false, "", [] or {}.
+func (v Value) IsEmpty() bool {
+	if v.IsArray() || v.IsObject() {
+		return v.raw[1:len(v.raw)-1].Kind() == 0
+	}
+	return v.IsNull() || v.raw.Kind() == 'f' || string(v.raw) == `""`
+}
+
+// Equals reports whether the value is the compact JSON text expected. Numbers are
+// compared by value.
+func (v Value) Equals(expected string) bool {
+	expectedNumber, err := strconv.ParseFloat(expected, 64)
+	if err != nil {
+		return string(v.GetJSON()) == expected
+	}
+	number, err := strconv.ParseFloat(string(v.raw), 64)
+	return err == nil && number == expectedNumber
+}
+
+// String returns the start of the value's JSON text, for error messages.
+func (v Value) String() string { return fmt.Sprintf("%.64s", []byte(v.raw)) }
+
+// Require refuses a value that is null or absent, and returns v.
+func (v Value) Require() Value {
+	if v.IsNull() {
+		v.RecordRefusal("is required")
+	}
+	return v
+}
+
+// checkKind reports whether the value has kind, and refuses any other except null.
+func (v Value) checkKind(kind jsontext.Kind, expectedType string) bool {
+	if v.raw.Kind() != kind && !v.IsNull() {
+		v.RecordRefusal("must be %s, got %s", expectedType, v)
+	}
+	return v.raw.Kind() == kind
+}
+
+// GetString returns a string.
+func (v Value) GetString() string {
+	if !v.checkKind('"', "a string") {
+		return ""
+	}
+	return unquoteString(v.raw)
+}
+
+func unquoteString(raw jsontext.Value) string {
+	// The only possible error is an unpaired surrogate, which has been replaced.
+	text, _ := jsontext.AppendUnquote(make([]byte, 0, 64), raw)
+	return string(text)
+}
+
+// GetBool returns a boolean.
+func (v Value) GetBool() bool { return v.raw.Kind() != 'f' && v.checkKind('t', "true or false") }
+
+// GetBoolOrTrue returns a boolean whose default is true.
+func (v Value) GetBoolOrTrue() bool { return v.IsNull() || v.GetBool() }
+
+// GetNumber returns a number from minimum to maximum.
+func (v Value) GetNumber(minimum, maximum float64) float64 {
+	if !v.checkKind('0', "a number") {
+		return 0
+	}
+	number, err := strconv.ParseFloat(string(v.raw), 64)
+	if err != nil || number < minimum || number > maximum {
+		v.RecordRefusal("must be from %v to %v, got %s", minimum, maximum, v)
+		return 0
+	}
+	return number
+}
+
+// GetInt returns a signed integer, which may be written like 4.0 or 1e3.
+func (v Value) GetInt() int64 {
+	integer, err := strconv.ParseInt(v.getDigits(), 10, 64)
+	if err != nil {
+		v.RecordRefusal("must be a 64-bit integer, got %s", v)
+	}
+	return integer
+}
+
+// GetUint is GetInt for an unsigned integer.
+func (v Value) GetUint() uint64 {
+	integer, err := strconv.ParseUint(v.getDigits(), 10, 64)
+	if err != nil {
+		v.RecordRefusal("must be an integer from 0 to 2^64-1, got %s", v)
+	}
+	return integer
+}
+
+// IsNegative reports whether the value is a number with a minus sign.
+func (v Value) IsNegative() bool { return len(v.raw) > 0 && v.raw[0] == '-' }
+
+// getDigits returns a whole number in decimal digits, and any other value's JSON text.
+func (v Value) getDigits() string {
+	if v.IsNull() {
+		return "0"
+	}
+	text := string(v.raw)
+	whole, fraction, hasFraction := strings.Cut(text, ".")
+	if hasFraction && strings.Trim(fraction, "0") == "" {
+		return whole
+	}
+	number, err := strconv.ParseFloat(text, 64)
+	if err == nil && math.Abs(number) < maxExactFloat {
+		return strconv.FormatFloat(number, 'f', -1, 64)
+	}
+	return text
+}
+
+// GetJSON returns the value's JSON text without white space, in the client's order of keys.
+func (v Value) GetJSON() json.RawMessage {
+	if v.IsNull() {
+		return nil
+	}
+	compact := v.raw.Clone()
+	_ = compact.Compact(syntaxOptions...) // Parse has validated the text.
+	return json.RawMessage(compact)
+}
+
+// GetObjectJSON is GetJSON for a value that must be an object.
+func (v Value) GetObjectJSON() json.RawMessage {
+	if !v.checkKind('{', "an object") {
+		return nil
+	}
+	return v.GetJSON()
+}
+
+// GetObject returns an object. Each call splits the value again.
+func (v Value) GetObject() *Object { return newObject(v, v.listChildren('{', "an object")) }
+
+// ListElements iterates over an array until a refusal is recorded. expectedType
+// describes the valid types in the refusal of another one.
+func (v Value) ListElements(expectedType string) iter.Seq[Value] {
+	return func(yield func(Value) bool) {
+		for index, raw := range v.listChildren('[', expectedType) {
+			if v.GetError() != nil || !yield(Value{body: v.body, raw: raw, parent: &v, index: index}) {
+				return
+			}
+		}
+	}
+}
+
+func (v Value) listChildren(kind jsontext.Kind, expectedType string) []jsontext.Value {
+	if !v.checkKind(kind, expectedType) {
+		return nil
+	}
+	children, _ := v.body.splitContainer(v.raw) // It records its only possible error.
+	return children
+}

@@ -1,0 +1,69 @@
+package openai
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// model has the fields of both OpenAI's and Anthropic's API, which share the path.
+type model struct {
+	ID      string `json:"id"`
+	Object  string `json:"object"`
+	Created int64  `json:"created"`
+	OwnedBy string `json:"owned_by"`
+
+	Type        string `json:"type"`
+	DisplayName string `json:"display_name"`
+	CreatedAt   string `json:"created_at"`
+
+	IsExact bool `json:"exact"`
+}
+
+func (h handlers) newModel(name string) model {
+	return model{
+		ID: name, Object: "model", OwnedBy: "tandem",
+		Type: "model", DisplayName: name, CreatedAt: "1970-01-01T00:00:00Z",
+		IsExact: h.service.GetModel(name).IsExact,
+	}
+}
+
+// page is one page of a list.
+type page struct {
+	Object  string  `json:"object"`
+	Data    []any   `json:"data"`
+	FirstID *string `json:"first_id"`
+	LastID  *string `json:"last_id"`
+	HasMore bool    `json:"has_more"`
+}
+
+func newPage() *page { return &page{Object: "list", Data: []any{}} }
+
+func (p *page) addElement(id string, element any) {
+	if p.FirstID == nil {
+		p.FirstID = &id
+	}
+	p.LastID = &id
+	p.Data = append(p.Data, element)
+}
+
+func (h handlers) listModels(writer http.ResponseWriter, _ *api.Request) *api.Error {
+	models := newPage()
+	for _, name := range h.service.ListModels() {
+		models.addElement(name, h.newModel(name))
+	}
+	api.WriteJSON(writer, models)
+	return nil
+}
+
+func (h handlers) getModel(writer http.ResponseWriter, request *api.Request) *api.Error {
+	name := request.PathValue("model")
+	if !slices.Contains(h.service.ListModels(), name) {
+		return api.NewError(wire.CodeModelNotFound, fmt.Sprintf("no node serves model %.128q", name))
+	}
+	api.WriteJSON(writer, h.newModel(name))
+	return nil
+}

@@ -1,0 +1,98 @@
+package openai
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/gateway/completion"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// maxReferencedResponses limits the reads of other turns that one request causes.
+const maxReferencedResponses = 1024
+
+// prependHistory puts the input and the output of the previous response before the
+// items of r.
+func (h handlers) prependHistory(ctx context.Context, owner tenant.Tenant, r *responseRequest) *api.Error {
+	id := *r.saved.metadata.Options.PreviousResponseID
+	previous, output, err := h.readFinishedResponse(ctx, responseQuery{owner: owner, pattern: responseIDPattern, id: id, needsSource: true})
+	if err != nil && err.Status == http.StatusNotFound {
+		// Agents send the whole history again when they get this code.
+		return &api.Error{
+			Code: "previous_response_not_found", Status: http.StatusBadRequest, Param: previousIDField,
+			Message: fmt.Sprintf("Previous response with id '%.160s' not found. %s", id, notFoundCause),
+		}
+	}
+	if err != nil {
+		return attributeError(err, previousIDField)
+	}
+	outputItems := previous.listOutputItems(output.Parts)
+	outputItems[0].Tokens = output.Tokens
+	for index := 1; index < len(outputItems); index++ {
+		outputItems[index].IsContinuation = true
+	}
+	r.items = slices.Concat(previous.items, outputItems, r.items)
+
+	previousModel := previous.metadata.Options.Model
+	r.options.Model = cmp.Or(r.options.Model, previousModel)
+	if r.options.Model != previousModel {
+		for index := range r.items {
+			r.items[index].Tokens = nil
+		}
+	} else if !r.options.HasSeed || r.options.Seed == previous.callIDs.Seed {
+		r.options.Seed, r.options.HasSeed = previous.callIDs.Seed, true
+		r.state = output.State
+	}
+	return nil
+}
+
+// resolveReferences replaces each placeholder among the items of r.
+func (h handlers) resolveReferences(ctx context.Context, owner tenant.Tenant, r *responseRequest) *api.Error {
+	itemsByID := map[string]completion.Item{}
+	responseCount, readSize, insertedSize := 0, 0, 0
+	for _, reference := range r.references {
+		if _, isRead := itemsByID[reference.id]; !isRead {
+			responseCount++
+			if responseCount > maxReferencedResponses {
+				return api.NewFieldError("input", "must refer to the items of at most %d responses", maxReferencedResponses)
+			}
+			stored, output, err := h.readFinishedResponse(ctx, responseQuery{owner: owner, pattern: itemIDPattern, id: reference.id})
+			if err != nil {
+				return attributeError(err, reference.path)
+			}
+			for _, item := range stored.listOutputItems(output.Parts) {
+				itemsByID[item.ID] = item
+				readSize += len(item.Texts[0])
+			}
+		}
+		item, exists := itemsByID[reference.id]
+		if !exists {
+			return attributeError(newNotFoundError(reference.id), reference.path)
+		}
+		insertedSize += len(item.Texts[0])
+		if max(readSize, insertedSize) > wire.MaxInputSize {
+			return api.NewError(wire.CodeContextTooLarge, fmt.Sprintf("the referenced items exceed the maximum context length of %d bytes", wire.MaxInputSize))
+		}
+		r.items[reference.itemIndex] = item
+	}
+	return nil
+}
+
+// readFinishedResponse returns a response and its output, and refuses one that still runs.
+func (h handlers) readFinishedResponse(ctx context.Context, query responseQuery) (*storedResponse, completion.Output, *api.Error) {
+	stored, call, err := h.openResponse(ctx, query)
+	if err != nil {
+		return nil, completion.Output{}, err
+	}
+	if call.Reply.Turn.DoneID == 0 {
+		call.Close()
+		return nil, completion.Output{}, api.NewError(wire.CodeInvalidRequest, "the response is still in progress; wait for its end or cancel it")
+	}
+	output, err := completion.CollectOutput(ctx, call, stored.metadata.Options.Stop)
+	return stored, output, err
+}

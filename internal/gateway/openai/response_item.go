@@ -1,0 +1,114 @@
+package openai
+
+import (
+	"strings"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/gateway/completion"
+)
+
+// responseItem is the JSON representation of an input or output item.
+type responseItem struct {
+	ID     string `json:"id"`
+	Type   string `json:"type"`
+	Status string `json:"status"`
+
+	Role    engine.Role   `json:"role,omitempty"`
+	Summary []contentPart `json:"summary,omitzero"`
+	Content []contentPart `json:"content,omitzero"`
+
+	CallID    string  `json:"call_id,omitempty"`
+	Namespace string  `json:"namespace,omitempty"`
+	Name      string  `json:"name,omitempty"`
+	Arguments *string `json:"arguments,omitempty"`
+	Output    *string `json:"output,omitempty"`
+}
+
+type contentPart struct {
+	Type        string     `json:"type"`
+	Text        string     `json:"text"`
+	Annotations []struct{} `json:"annotations,omitzero"`
+	Logprobs    []struct{} `json:"logprobs,omitzero"`
+}
+
+func newContentPart(partType, text string) contentPart {
+	part := contentPart{Type: partType, Text: text}
+	if partType == "output_text" {
+		part.Annotations, part.Logprobs = []struct{}{}, []struct{}{}
+	}
+	return part
+}
+
+func newContentParts(partType string, texts []string) []contentPart {
+	parts := make([]contentPart, len(texts))
+	for index, text := range texts {
+		parts[index] = newContentPart(partType, text)
+	}
+	return parts
+}
+
+// formatItem returns the representation of item in the response.
+func (r *savedResponse) formatItem(item completion.Item, status string) responseItem {
+	result := responseItem{ID: item.ID, Status: status, CallID: item.CallID}
+	switch item.Kind {
+	case completion.KindText:
+		result.Type = "message"
+		result.Role = item.Role
+		partType := "input_text"
+		if item.Role == engine.RoleAssistant {
+			partType = "output_text"
+		}
+		result.Content = newContentParts(partType, item.Texts)
+	case completion.KindReasoning:
+		result.Type = "reasoning"
+		if r.metadata.HasSummary {
+			result.Summary = newContentParts("summary_text", item.Texts)
+		} else {
+			result.Summary = []contentPart{}
+			result.Content = newContentParts("reasoning_text", item.Texts)
+		}
+	case completion.KindToolCall:
+		result.Type = "function_call"
+		result.Namespace, result.Name = splitToolName(r.metadata.Namespaces, item.Name)
+		result.Arguments = new(strings.Join(item.Texts, ""))
+	case completion.KindToolResult:
+		result.Type = "function_call_output"
+		result.Output = new(strings.Join(item.Texts, ""))
+	}
+	return result
+}
+
+// splitToolName is the inverse of completion.QualifyToolName.
+func splitToolName(namespaces []string, qualifiedName string) (namespace, name string) {
+	for _, namespace := range namespaces {
+		name, isMember := strings.CutPrefix(qualifiedName, completion.QualifyToolName(namespace, ""))
+		if isMember {
+			return namespace, name
+		}
+	}
+	return "", qualifiedName
+}
+
+// newOutputItem returns the part at index of the response's output as an item.
+func (r *savedResponse) newOutputItem(index int, part completion.Part) completion.Item {
+	item := completion.Item{Kind: part.Kind, ID: formatOutputID(r.turn, part.Kind, index), Name: part.Name, Texts: []string{string(part.Text)}}
+	if part.Kind == completion.KindText {
+		item.Role = engine.RoleAssistant
+	}
+	if part.Kind == completion.KindToolCall {
+		item.CallID = r.callIDs.FormatID(callPrefix, index)
+	}
+	return item
+}
+
+// listOutputItems returns the items of a finished response, which has at least one.
+func (r *savedResponse) listOutputItems(parts []completion.Part) []completion.Item {
+	if len(parts) == 0 {
+		parts = []completion.Part{{Kind: completion.KindText}}
+	}
+	items := make([]completion.Item, len(parts))
+	for index, part := range parts {
+		items[index] = r.newOutputItem(index, part)
+	}
+	return items
+}

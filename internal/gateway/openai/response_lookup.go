@@ -1,0 +1,96 @@
+package openai
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"regexp"
+
+	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/gateway/completion"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// responseQuery names a stored response by its own ID or by that of an output item.
+type responseQuery struct {
+	owner   tenant.Tenant
+	pattern *regexp.Regexp
+	id      string
+	// needsSource requests the input items and the large options.
+	needsSource bool
+}
+
+// newPathQuery names the response in the path of request.
+func newPathQuery(request *api.Request, needsSource bool) responseQuery {
+	return responseQuery{owner: request.Tenant, pattern: responseIDPattern, id: request.PathValue("id"), needsSource: needsSource}
+}
+
+// storedResponse is the result of a responseQuery.
+type storedResponse struct {
+	*savedResponse
+	items []completion.Item
+}
+
+func (q responseQuery) newOperation(kind wire.Operation) (wire.Request, *api.Error) {
+	turn, err := parseID(q.owner, q.pattern, q.id)
+	operation := turn.NewOperation(kind)
+	operation.NeedsSource = q.needsSource
+	return operation, err
+}
+
+// translateError turns the refusals of a turn that does not exist into not_found.
+func (q responseQuery) translateError(err *api.Error) *api.Error {
+	if err.Status == http.StatusNotFound || err.Code == wire.CodeNoEvents || err.Code == wire.CodeInvalidRequest {
+		return newNotFoundError(q.id)
+	}
+	return err
+}
+
+// decodeReply returns the response that reply describes. An event inside a turn, a
+// turn of the session API, and a turn that is not stored are no responses.
+func (q responseQuery) decodeReply(reply *wire.Reply) (*storedResponse, *api.Error) {
+	turn, _ := parseID(q.owner, q.pattern, q.id) // newOperation has checked the ID.
+	saved := &savedResponse{turn: turn}
+	if reply.Turn.After != turn.After || json.Unmarshal(reply.Turn.Metadata, &saved.metadata) != nil {
+		return nil, newNotFoundError(q.id)
+	}
+	large, items, err := decodeSource(reply.Turn.Source)
+	if err != nil {
+		return nil, &api.Error{Code: "server_error", Message: "decode the response's input: " + err.Error(), Status: http.StatusInternalServerError}
+	}
+	saved.large = large
+	saved.callIDs = completion.CallIDs{InputHash: saved.metadata.InputHash, Seed: reply.Turn.Seed}
+	return &storedResponse{savedResponse: saved, items: items}, nil
+}
+
+// findResponse returns a response without reading its events.
+func (h handlers) findResponse(ctx context.Context, query responseQuery) (*storedResponse, *api.Error) {
+	operation, err := query.newOperation(wire.OperationStatus)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := h.service.Call(ctx, query.owner, operation)
+	if err != nil {
+		return nil, query.translateError(err)
+	}
+	return query.decodeReply(reply)
+}
+
+// openResponse returns a response and a call that delivers its events from the first.
+func (h handlers) openResponse(ctx context.Context, query responseQuery) (*storedResponse, *api.Call, *api.Error) {
+	operation, err := query.newOperation(wire.OperationRead)
+	if err != nil {
+		return nil, nil, err
+	}
+	call, err := h.service.Open(ctx, query.owner, operation)
+	if err != nil {
+		return nil, nil, query.translateError(err)
+	}
+	stored, err := query.decodeReply(call.Reply)
+	if err != nil {
+		call.Close()
+		return nil, nil, err
+	}
+	return stored, call, nil
+}

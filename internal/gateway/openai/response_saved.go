@@ -1,0 +1,95 @@
+package openai
+
+import (
+	"bytes"
+	"encoding/json"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/caldera-inference/tandem/internal/gateway/completion"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// savedResponse holds everything about a response that never changes, apart from its
+// input items.
+type savedResponse struct {
+	turn     completion.TurnID
+	callIDs  completion.CallIDs
+	metadata responseMetadata
+	large    largeOptions
+}
+
+// responseMetadata is the content of the turn's Metadata, in JSON.
+type responseMetadata struct {
+	Options smallOptions `json:"options"`
+	// InputHash is that of completion.CallIDs.
+	InputHash  uint64   `json:"input_hash"`
+	Namespaces []string `json:"namespaces,omitempty"`
+	// HasSummary reports that the reasoning is presented as its own summary.
+	HasSummary bool `json:"has_summary,omitempty"`
+}
+
+// smallOptions and largeOptions hold the options that a response repeats.
+type smallOptions struct {
+	CreatedAt          int64             `json:"created_at"`
+	Model              string            `json:"model"`
+	Background         bool              `json:"background"`
+	Store              bool              `json:"store"`
+	MaxOutputTokens    *uint64           `json:"max_output_tokens"`
+	Metadata           map[string]string `json:"metadata"`
+	ParallelToolCalls  bool              `json:"parallel_tool_calls"`
+	PreviousResponseID *string           `json:"previous_response_id"`
+	ToolChoice         json.RawMessage   `json:"tool_choice"`
+	Reasoning          json.RawMessage   `json:"reasoning,omitempty"`
+	Temperature        *float64          `json:"temperature"`
+	TopP               *float64          `json:"top_p"`
+	Stop               []string          `json:"stop,omitempty"`
+}
+
+type largeOptions struct {
+	Instructions *string         `json:"instructions" cbor:"1,keyasint,omitempty"`
+	Tools        json.RawMessage `json:"tools" cbor:"2,keyasint,omitempty"`
+	Text         json.RawMessage `json:"text" cbor:"3,keyasint,omitempty"`
+}
+
+// sourceRecord is one element of the turn's Source, which is a sequence of CBOR maps.
+type sourceRecord struct {
+	largeOptions
+	Item *completion.Item `cbor:"4,keyasint,omitempty"`
+}
+
+var sourceDecoder, _ = cbor.DecOptions{MaxArrayElements: wire.MaxSourceSize}.DecMode() // The options are valid.
+
+// encodeSource returns a turn's Source. The log stores only what follows its common
+// prefix with the previous turn's, so the options that are not part of the prompt
+// come last.
+func encodeSource(options largeOptions, items []completion.Item) []byte {
+	buffer := bytes.NewBuffer(make([]byte, 0, len(options.Tools)+completion.EstimateSize(items)))
+	appendRecord := func(record sourceRecord) {
+		_ = cbor.MarshalToBuffer(&record, buffer) // A sourceRecord cannot fail.
+	}
+	appendRecord(sourceRecord{largeOptions: largeOptions{Tools: options.Tools}})
+	appendRecord(sourceRecord{largeOptions: largeOptions{Instructions: options.Instructions}})
+	for index := range items {
+		appendRecord(sourceRecord{Item: &items[index]})
+	}
+	appendRecord(sourceRecord{largeOptions: largeOptions{Text: options.Text}})
+	return buffer.Bytes()
+}
+
+// decodeSource is the inverse of encodeSource.
+func decodeSource(source []byte) (options largeOptions, items []completion.Item, err error) {
+	// The decoder keeps the fields that a record lacks, so record collects the options.
+	var record sourceRecord
+	for len(source) > 0 {
+		record.Item = nil
+		source, err = sourceDecoder.UnmarshalFirst(source, &record)
+		if err != nil {
+			return largeOptions{}, nil, err
+		}
+		if record.Item != nil {
+			items = append(items, *record.Item)
+		}
+	}
+	return record.largeOptions, items, nil
+}
