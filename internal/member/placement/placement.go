@@ -12,30 +12,31 @@ import (
 )
 
 const (
-	// spareCount is the number of nodes beyond the partners, on other racks and
-	// on the same rack each, that a node uses when no partner has room.
-	spareCount = 8
+	// fallbackCount is the number of nodes beyond the partners, on other racks and
+	// on the same rack each, that a node uses when no partner has capacity.
+	fallbackCount = 8
 	// Each node is preferred by gatewaysPerNode gateways, and each gateway
 	// prefers at least minPreferredCount nodes.
 	gatewaysPerNode   = 3
 	minPreferredCount = 16
 )
 
-// Neighborhood lists the nodes that one node may choose as buddies.
-type Neighborhood struct {
+// PeerSet lists the nodes that one node may choose as followers.
+type PeerSet struct {
 	// Partners are the regular choices, in order of preference. They are on
 	// other racks unless the cluster has only one.
 	Partners []*wire.Member
-	// Spares are further choices, some on the node's own rack.
-	Spares []*wire.Member
+	// Fallbacks are further choices, some on the node's own rack.
+	Fallbacks []*wire.Member
 	// SurvivorShare is the fraction of the compatible nodes that remains after
 	// the loss of the largest rack, or of one node if there is only one rack.
 	SurvivorShare float64
 }
 
-// SelectNeighborhood ranks the nodes compatible with self by rendezvous hashing
-// within each rack, so a change of one member changes at most one partner.
-func SelectNeighborhood(self *wire.Member, members []*wire.Member, scatterWidth int) Neighborhood {
+// SelectPeerSet ranks the nodes compatible with self by their distance on a hash ring,
+// so a change of one member changes at most one partner. Partners of partners are near
+// on the ring too, which bounds the peers of a buddy that must reach a standby.
+func SelectPeerSet(self *wire.Member, members []*wire.Member, scatterWidth int) PeerSet {
 	var otherRack, sameRack []*wire.Member
 	rackSizes := map[string]int{self.Rack: 1}
 	largestRackSize := 1
@@ -56,13 +57,16 @@ func SelectNeighborhood(self *wire.Member, members []*wire.Member, scatterWidth 
 		otherRack, sameRack, largestRackSize = sameRack, nil, 1
 	}
 	selfHash := xxh3.HashString(self.Name)
-	rank := func(member *wire.Member) uint64 { return rankPartner(selfHash, xxh3.HashString(member.Name)) }
-	otherRack = interleaveRacks(sortByKey(otherRack, rank), rackSizes, selfHash)
-	otherRack = slices.Clone(otherRack[:min(scatterWidth+spareCount, len(otherRack))])
+	getDistance := func(member *wire.Member) uint64 {
+		difference := xxh3.HashString(member.Name) - selfHash
+		return min(difference, -difference)
+	}
+	sortByKey(otherRack, getDistance)
+	sortByKey(sameRack, getDistance)
 	partnerCount := min(scatterWidth, len(otherRack))
-	return Neighborhood{
-		Partners:      otherRack[:partnerCount],
-		Spares:        slices.Concat(otherRack[partnerCount:], sortByKey(sameRack, rank)[:min(spareCount, len(sameRack))]),
+	return PeerSet{
+		Partners:      interleaveRacks(slices.Clone(otherRack[:partnerCount]), rackSizes),
+		Fallbacks:     slices.Concat(otherRack[partnerCount:min(partnerCount+fallbackCount, len(otherRack))], sameRack[:min(fallbackCount, len(sameRack))]),
 		SurvivorShare: max(1-float64(largestRackSize)/float64(nodeCount), 0.5),
 	}
 }
@@ -70,24 +74,12 @@ func SelectNeighborhood(self *wire.Member, members []*wire.Member, scatterWidth 
 // interleaveRacks orders ranked so that every prefix has each rack's best nodes, in
 // proportion to the rack's size. What a node shares with a rack, it inherits and
 // repairs when that rack fails.
-func interleaveRacks(ranked []*wire.Member, rackSizes map[string]int, selfHash uint64) []*wire.Member {
+func interleaveRacks(ranked []*wire.Member, rackSizes map[string]int) []*wire.Member {
 	rackCounts := map[string]int{}
 	return sortByKey(ranked, func(member *wire.Member) float64 {
-		offset := float64(xxh3.HashStringSeed(member.Rack, selfHash)) / (1 << 64)
 		rackCounts[member.Rack]++
-		return (float64(rackCounts[member.Rack]) - offset) / float64(rackSizes[member.Rack])
+		return float64(rackCounts[member.Rack]-1) / float64(rackSizes[member.Rack])
 	})
-}
-
-// rankPartner gives one direction of each pair a low rank and the other a high
-// one. In a large fleet a node's partners are therefore distinct from the nodes
-// that have it as a partner, and twice as many survivors repair its loss.
-func rankPartner(selfHash, otherHash uint64) uint64 {
-	pairHash := xxh3.HashSeed(nil, selfHash+otherHash)
-	if selfHash < otherHash {
-		return ^pairHash
-	}
-	return pairHash
 }
 
 // sortByKey sorts members in place and returns them. It calls getKey once for each, in order.
@@ -100,7 +92,7 @@ func sortByKey[Key cmp.Ordered](members []*wire.Member, getKey func(*wire.Member
 	for index, member := range members {
 		sorted[index] = keyed{getKey(member), member}
 	}
-	slices.SortFunc(sorted, func(a, b keyed) int { return cmp.Compare(a.key, b.key) })
+	slices.SortStableFunc(sorted, func(a, b keyed) int { return cmp.Compare(a.key, b.key) })
 	for index := range sorted {
 		members[index] = sorted[index].member
 	}

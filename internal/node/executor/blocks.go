@@ -6,6 +6,8 @@ import "github.com/caldera-inference/tandem/internal/node/blockstore"
 type blockList struct {
 	store   *blockstore.Store
 	handles []blockstore.Handle
+	// publishedCount is the number of leading blocks that the node knows.
+	publishedCount int
 }
 
 func (b *blockList) Len() int { return len(b.handles) }
@@ -19,4 +21,20 @@ func (b *blockList) Append() ([]byte, error) {
 	}
 	b.handles = append(b.handles, handle)
 	return b.store.GetBytes(handle), nil
+}
+
+// publishBlocks returns the blocks appended since the last call, each with a new reference.
+func (b *blockList) publishBlocks() (blocks []blockstore.Block) {
+	for _, handle := range b.handles[b.publishedCount:] {
+		b.store.Retain(handle)
+		blocks = append(blocks, blockstore.Block{Handle: handle, Checksum: blockstore.ComputeChecksum(b.store.GetBytes(handle))})
+	}
+	b.publishedCount = len(b.handles)
+	return blocks
+}
+
+func (b *blockList) releaseBlocks() {
+	for _, handle := range b.handles {
+		b.store.Release(handle)
+	}
 }

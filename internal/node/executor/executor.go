@@ -1,146 +1,122 @@
-// Package executor performs the engine calls that a session.Host requests.
+// Package executor connects a node's generation commands to an engine and to the block
+// store. It uses no goroutine or clock, so the node runtime and the deterministic
+// simulator share it.
 //
-// Every call is synchronous and uses no goroutine or clock, so the node runtime
-// and the deterministic simulator share this code. It also holds an engine to
-// the contract of package engine: a violation fails one sequence and never
-// reaches a session's log.
+// It also holds an engine to the contract of package engine: a violation fails one
+// sequence and never reaches a session's log.
 package executor
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/generation"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// Executor calls one engine, whose blocks live in one store. Its methods may run
-// concurrently as far as engine.Engine allows. They report errors in
-// session.Sequence.Output.Err; a failed call yields no new blocks.
+// Executor holds the block references of the open sequences. It is safe for concurrent use.
 type Executor struct {
-	engine         engine.Engine
-	store          *blockstore.Store
-	tokensPerBlock int
-	// The arguments of engine.Step, which are reused.
-	stepSequences []engine.Sequence
-	stepOutputs   []engine.Output
+	store     *blockstore.Store
+	stateSize int
+
+	mutex     sync.RWMutex
+	sequences map[engine.SequenceID]*blockList
 }
 
-// New returns an Executor. The block size of store must be that of backend.
-func New(backend engine.Engine, store *blockstore.Store) *Executor {
-	return &Executor{engine: backend, store: store, tokensPerBlock: backend.Info().TokensPerBlock}
+// New returns an Executor for an engine with info, whose block size must be that of store.
+func New(info engine.Info, store *blockstore.Store) *Executor {
+	return &Executor{store: store, stateSize: info.StateSize, sequences: map[engine.SequenceID]*blockList{}}
 }
 
-// sequenceState is the value of session.Sequence.Engine.
-type sequenceState struct {
-	sequence   engine.Sequence // nil until opened
-	blocks     blockList
-	tokenCount int
-}
-
-func getState(sequence *session.Sequence) *sequenceState { return sequence.Engine.(*sequenceState) }
-
-// Tokenize sets job.Tokens or job.Err.
-func (e *Executor) Tokenize(job *session.TokenizeJob) {
-	tokens, err := e.engine.Tokenize(job.Model, string(job.Text))
-	job.Tokens, job.Err = wire.EncodeTokens(tokens), err
-}
-
-// PrepareOpen takes a reference to each of restore.Blocks, without calling the
-// engine. It returns the function that opens the sequence.
-func (e *Executor) PrepareOpen(sequence *session.Sequence, restore session.Restore) func(context.Context) {
-	for _, handle := range restore.Blocks {
-		e.store.Retain(handle)
-	}
-	state := &sequenceState{blocks: blockList{store: e.store, handles: restore.Blocks}, tokenCount: restore.TokenCount}
-	sequence.Engine = state
-	return func(ctx context.Context) {
-		snapshot := engine.Snapshot{Model: restore.Model, Seed: restore.Seed, Blocks: &state.blocks, State: restore.State, Rebuild: restore.Rebuild}
-		if restore.TokenCount > 0 {
-			snapshot.Tokens = restore.LoadTokens()
-		}
-		opened, err := e.engine.Open(ctx, snapshot)
-		if sequence.Output.Err = err; err == nil {
-			state.sequence = opened
-		}
-	}
-}
-
-// Prefill consumes a prefix of sequence.Input.
-func (e *Executor) Prefill(ctx context.Context, sequence *session.Sequence) {
-	consumed, err := getState(sequence).sequence.Prefill(ctx, sequence.Input)
-	if err == nil && (consumed < 1 || consumed > len(sequence.Input)) {
-		err = fmt.Errorf("engine prefilled %d tokens, expected 1 to %d", consumed, len(sequence.Input))
-	}
-	if err == nil {
-		err = e.collectResults(sequence, consumed)
-	}
+// RenderRequest converts the input of request to the tokens of model.
+func RenderRequest(ctx context.Context, renderer engine.Engine, model string, request *wire.Request) ([]uint32, error) {
+	parameters, err := engine.DecodeParameters(request.Parameters)
 	if err != nil {
-		consumed = 0
+		return nil, err
 	}
-	sequence.Consumed, sequence.Output.Err = consumed, err
+	input := engine.Input{Model: model, Parameters: parameters, IsContinuation: request.Operation == wire.OperationTurn}
+	if !request.IsConversation {
+		input.Text = string(request.Input)
+		return renderer.Render(ctx, input)
+	}
+	input.Messages, err = wire.DecodeMessages(request.Input)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", engine.ErrInvalidInput, err)
+	}
+	return renderer.Render(ctx, input)
 }
 
-// Step generates one token for each sequence of batch.
-func (e *Executor) Step(ctx context.Context, batch []*session.Sequence) {
-	sequences, outputs := e.stepSequences[:0], e.stepOutputs[:0]
-	for _, sequence := range batch {
-		sequences = append(sequences, getState(sequence).sequence)
-		outputs = append(outputs, engine.Output{Text: sequence.Output.Text[:0]})
-	}
-	e.engine.Step(ctx, sequences, outputs)
-	for index, sequence := range batch {
-		output := outputs[index]
-		switch {
-		case output.Err != nil:
-		case len(output.Text) > engine.MaxTextSize:
-			output.Err = fmt.Errorf("engine's token text of %d bytes exceeds %d", len(output.Text), engine.MaxTextSize)
-		case !utf8.Valid(output.Text):
-			output.Err = errors.New("engine's token text is not valid UTF-8")
-		default:
-			output.Err = e.collectResults(sequence, 1)
+// AppendCommands appends commands to buffer, ready for engine.Engine.Send. It takes a
+// reference to each block of a new sequence.
+func (e *Executor) AppendCommands(buffer []engine.Command, commands []generation.Command) []engine.Command {
+	for _, command := range commands {
+		if command.Kind == engine.CommandStart {
+			for _, handle := range command.Blocks {
+				e.store.Retain(handle)
+			}
+			blocks := &blockList{store: e.store, handles: command.Blocks, publishedCount: len(command.Blocks)}
+			command.Sequence.Blocks = blocks
+			e.mutex.Lock()
+			e.sequences[command.ID] = blocks
+			e.mutex.Unlock()
 		}
-		sequence.Output = output
+		buffer = append(buffer, command.Command)
 	}
-	clear(sequences)
-	e.stepSequences, e.stepOutputs = sequences, outputs
+	return buffer
 }
 
-// collectResults sets State and NewBlocks after the engine has appended
-// tokenCount tokens to sequence.
-func (e *Executor) collectResults(sequence *session.Sequence, tokenCount int) error {
-	state := getState(sequence)
-	firstNewIndex := state.tokenCount / e.tokensPerBlock
-	state.tokenCount += tokenCount
-	if expected := state.tokenCount / e.tokensPerBlock; state.blocks.Len() != expected {
-		return fmt.Errorf("engine has %d blocks for %d tokens, expected %d", state.blocks.Len(), state.tokenCount, expected)
+// AppendOutputs appends events to buffer, with the blocks that they publish.
+func (e *Executor) AppendOutputs(buffer []generation.Output, events []engine.Event) []generation.Output {
+	for _, event := range events {
+		output := generation.Output{Event: event}
+		if event.Kind == engine.EventToken {
+			output.Err = e.validateToken(&event)
+		}
+		e.mutex.RLock()
+		blocks := e.sequences[event.ID]
+		e.mutex.RUnlock()
+		if blocks != nil && output.Err == nil {
+			output.Blocks = blocks.publishBlocks()
+		}
+		if blocks != nil && event.Kind == engine.EventClosed {
+			e.mutex.Lock()
+			delete(e.sequences, event.ID)
+			e.mutex.Unlock()
+			blocks.releaseBlocks()
+		}
+		buffer = append(buffer, output)
 	}
-	if sequence.State = state.sequence.AppendState(sequence.State[:0]); len(sequence.State) > engine.MaxStateSize {
-		return fmt.Errorf("engine's state of %d bytes exceeds %d", len(sequence.State), engine.MaxStateSize)
+	return buffer
+}
+
+func (e *Executor) validateToken(event *engine.Event) error {
+	textSize, isValid := len(event.Text), utf8.Valid(event.Text)
+	for _, delta := range event.Deltas {
+		textSize += 1 + len(delta.Text)
+		isValid = isValid && utf8.Valid(delta.Text)
 	}
-	for _, handle := range state.blocks.handles[firstNewIndex:] {
-		e.store.Retain(handle)
-		checksum := blockstore.ComputeChecksum(e.store.GetBytes(handle))
-		sequence.NewBlocks = append(sequence.NewBlocks, blockstore.Block{Handle: handle, Checksum: checksum})
+	switch {
+	case textSize > engine.MaxTextSize:
+		return fmt.Errorf("engine's token text of %d bytes exceeds %d", textSize, engine.MaxTextSize)
+	case !isValid:
+		return errors.New("engine's token text is not valid UTF-8")
+	case len(event.State) > e.stateSize:
+		return fmt.Errorf("engine's state of %d bytes exceeds its declared StateSize of %d", len(event.State), e.stateSize)
 	}
 	return nil
 }
 
-// PrepareClose detaches the engine's state from sequence, without calling the
-// engine. It returns the function that closes it and releases its blocks.
-func (e *Executor) PrepareClose(sequence *session.Sequence) func() {
-	state := getState(sequence)
-	sequence.Engine = nil
-	return func() {
-		if state.sequence != nil {
-			state.sequence.Close()
-		}
-		for _, handle := range state.blocks.handles {
-			e.store.Release(handle)
-		}
+// ReleaseSequences frees the blocks of all sequences, after engine.Engine.Run has returned.
+func (e *Executor) ReleaseSequences() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, blocks := range e.sequences {
+		blocks.releaseBlocks()
 	}
+	clear(e.sequences)
 }

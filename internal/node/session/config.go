@@ -19,10 +19,10 @@ type Config struct {
 	// MaxStreams is the number of sessions that the node generates at once,
 	// including those that it would inherit from the loss of a node or rack.
 	MaxStreams int
-	// MemoryBytes is the block memory for owned and buddy copies.
+	// MemoryBytes is the memory for blocks and logs.
 	MemoryBytes int64
-	// LinkGbps is the link capacity, of which replication uses at most a tenth.
-	LinkGbps float64
+	// LinkGbps is the link capacity, of which replication uses at most LinkShare.
+	LinkGbps, LinkShare float64
 	// TokenRate is the number of tokens a second for each stream; 0 is unpaced.
 	TokenRate float64
 	// BuddyCount is the number of buddies of each session, 1 or 2.
@@ -38,17 +38,23 @@ type Config struct {
 	// be needed to continue after it. See journal/protection.md.
 	HoldUntilCopied bool
 
-	// SuspectTimeout is the silence after which a peer is replaced. The pause
-	// after a silent cutoff is this plus about 40 ms.
+	// LogOnlyStandbys keeps blocks off the node's standby copies, which halves replication
+	// traffic. It is off by default because a failure then leaves one complete copy until
+	// repair ends, so a second failure costs a rebuild. Turn it on if the link or the CPU
+	// matters more than that. See journal/standby.md.
+	LogOnlyStandbys bool
+
+	// SuspectTimeout is the silence after which a peer is replaced.
 	SuspectTimeout time.Duration
-	// EngineTimeout is the duration of one step after which the engine counts as
-	// stuck and its sessions are handed over. Other engine calls get four times
-	// as long.
+	// EngineTimeout is the time without progress after which the engine counts as stuck
+	// and its sessions are handed over, unless the engine declares its own.
 	EngineTimeout time.Duration
 	// AbandonTimeout cancels a turn that has had no reader for this long.
 	AbandonTimeout time.Duration
 	// IdleTimeout deletes a session that has run no turn for this long.
 	IdleTimeout time.Duration
+	// CacheTimeout replaces a longer IdleTimeout for a session that only caches a context.
+	CacheTimeout time.Duration
 }
 
 // NewDefaultConfig returns the defaults. The caller sets Self, Engine, Seed and
@@ -57,6 +63,7 @@ func NewDefaultConfig() Config {
 	return Config{
 		MaxStreams:       192,
 		LinkGbps:         10,
+		LinkShare:        0.1,
 		TokenRate:        40,
 		BuddyCount:       1,
 		ScatterWidth:     96,
@@ -65,6 +72,7 @@ func NewDefaultConfig() Config {
 		EngineTimeout:    500 * time.Millisecond,
 		AbandonTimeout:   time.Minute,
 		IdleTimeout:      time.Hour,
+		CacheTimeout:     10 * time.Minute,
 	}
 }
 
@@ -84,7 +92,10 @@ func (c *Config) Validate() error {
 	require(c.LinkGbps > 0 && c.LinkGbps <= 1e6, "link-gbps %v must be above 0 and at most 1000000", c.LinkGbps)
 	require(c.TokenRate == 0 || c.TokenRate >= 0.001 && c.TokenRate <= 1e6, "token-rate %v must be 0 or from 0.001 to 1000000", c.TokenRate)
 	require(c.BuddyCount == 1 || c.BuddyCount == 2, "buddies %d must be 1 or 2", c.BuddyCount)
-	require(c.Engine.ExactRebuild || c.BuddyCount == 2, "buddies %d must be 2, because the engine cannot rebuild blocks exactly", c.BuddyCount)
+	require(c.LinkShare > 0 && c.LinkShare <= 1, "link-share %v must be above 0 and at most 1", c.LinkShare)
+	require(len(c.Engine.Models) > 0, "the engine must have a model")
+	require(c.Engine.StateSize <= engine.MaxStateSize, "engine state size %d must be at most %d", c.Engine.StateSize, engine.MaxStateSize)
+	require(c.CacheTimeout >= 0, "cache-timeout %v must not be negative", c.CacheTimeout)
 	require(c.ScatterWidth >= c.BuddyCount, "scatter-width %d must be at least buddies %d", c.ScatterWidth, c.BuddyCount)
 	require(c.MaxContextTokens > 0 && c.MaxContextTokens <= maxContextTokens, "max-context-tokens %d must be from 1 to %d", c.MaxContextTokens, maxContextTokens)
 	require(c.SuspectTimeout >= 100*time.Millisecond && c.SuspectTimeout <= 2*time.Second, "suspect-timeout %v must be from 100ms to 2s", c.SuspectTimeout)
@@ -96,4 +107,4 @@ func (c *Config) Validate() error {
 
 // GetLinkBudget returns the replication budget of each direction in bytes a
 // second.
-func (c *Config) GetLinkBudget() float64 { return c.LinkGbps * 1e9 / 8 / 10 }
+func (c *Config) GetLinkBudget() float64 { return c.LinkGbps * 1e9 / 8 * c.LinkShare }

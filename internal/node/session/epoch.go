@@ -1,226 +1,215 @@
 package session
 
 import (
+	"math"
 	"slices"
 
+	"github.com/caldera-inference/tandem/internal/protocol/arbiter"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// directoryCall is a directory request in progress.
-type directoryCall struct {
-	replica *replica
-	// knownEpoch is the replica's epoch when the request was issued. The record
-	// was absent or older only before that.
-	knownEpoch uint64
-	// neededRead restores replica.needsRead if the request fails.
-	neededRead bool
+// requestRead makes the next review read the record.
+func (s *session) requestRead() {
+	s.needsRead = true
+	s.node.sessions.queueReview(s)
 }
 
-// readRecord reads r's record, unless a request is in progress.
-func (h *Host) readRecord(r *replica) {
-	if r.directoryCall != 0 || r.change != nil && r.change.isCreation() {
-		return
+// reviewDirectory issues the directory request that is due, if any, and returns when to look again.
+func (s *session) reviewDirectory() clock.Monotonic {
+	n := s.node
+	if s.proposer != nil {
+		s.proposer.review()
+		return s.getRetryTime()
 	}
-	request := wire.DirectoryRequest{Action: wire.DirectoryRead}
-	if !r.record.Exists() && len(r.proposals) > 0 {
-		request.Registration = r.proposals[0].registration
+	registration := n.arbiter.GetRegistration()
+	if !s.isDependent() {
+		s.needsRead = false
+		s.verifiedIn = registration
 	}
-	h.callDirectory(r, request)
-}
-
-func (h *Host) callDirectory(r *replica, request wire.DirectoryRequest) {
-	request.ID, request.Key = h.allocateID(), r.key
-	request.Urgent = r.change != nil && r.change.cause != "" && r.isUrgent()
-	r.directoryCall = request.ID
-	h.directoryCalls[request.ID] = directoryCall{r, r.record.Epoch, r.needsRead}
-	r.needsRead = false
-	h.environment.CallDirectory(request)
-}
-
-// HandleDirectoryResult completes a call of Environment.CallDirectory.
-func (h *Host) HandleDirectoryResult(now wire.Instant, result wire.DirectoryResult) {
-	h.setTime(now)
-	request := h.directoryCalls[result.ID]
-	delete(h.directoryCalls, result.ID)
-	r := request.replica
-	if r.removed {
-		return
+	isUnverified := registration != 0 && s.verifiedIn != registration // rule 10
+	if !s.needsRead && !isUnverified {
+		return clock.Never
 	}
-	// Only the latest request belongs to the current reconfiguration.
-	var change *reconfiguration
-	if r.directoryCall == result.ID {
-		r.directoryCall, change = 0, r.change
-	}
-	previous := r.record
-	switch record := result.Record; {
-	case result.Err != nil:
-		r.needsRead = r.needsRead || request.neededRead
-	case record.UID == r.uid && record.Epoch >= request.knownEpoch: // rule 10
-		h.observeRecord(r, record)
-	case record.UID == r.uid:
-		// The directory was restored from a backup. Continuing could roll back.
-		h.observeEnd(r, wire.CodeSessionLost)
-	case request.knownEpoch > 0 || result.RegistrationEnded && r.change == nil:
-		h.observeEnd(r, wire.CodeSessionDeleted)
-	}
-	// The proposer of the new record may be unable to reach the directory.
-	if change == nil && r.record.Epoch > previous.Epoch {
-		h.announceRecord(r, &previous)
-	}
-	if change != nil && r.change == change {
-		h.handleReconfigurationResult(r, &result)
-	} else if r.change == nil && r.owner != nil {
-		h.handleMoveRead(r, result.Err)
-	}
-}
-
-func (h *Host) observeEnd(r *replica, code wire.Code) {
-	record := wire.Record{UID: r.uid, Epoch: r.record.Epoch + 1, Failure: code}
-	if r.change != nil && r.change.next.Failure == code {
-		record = r.change.next
-	}
-	h.observeRecord(r, record)
-}
-
-func (h *Host) handleNotice(notice *wire.Notice) {
-	if r := h.replicas[notice.Record.UID]; r != nil {
-		h.observeRecord(r, notice.Record)
-	}
-}
-
-// observeRecord is the only transition between epochs. record must have been
-// the directory's record of r at some time.
-func (h *Host) observeRecord(r *replica, record wire.Record) {
-	if record.Epoch <= r.record.Epoch || !isValidRecord(&record) {
-		return
-	}
-	previous := *r
-	r.record = record
-	won := r.change != nil && record.Proposer == h.self && record.Attempt == r.change.next.Attempt
-	log, preparedLength := h.takePreparedLog(r, won)
-	h.leaveEpoch(r, won)
-	if log == nil {
-		if r.log, r.standbys = nil, nil; previous.isMember() && record.Failure == "" {
-			h.retainLog(&previous)
+	if s.directoryCall == 0 && (s.isUrgent() || n.admitsBackgroundChange()) {
+		request := wire.DirectoryRequest{Action: wire.DirectoryRead}
+		if !s.record.Exists() {
+			request.Registration = s.proposals[0].Registration
 		}
-	} else {
-		h.adoptLog(r, log)
-		r.sharedLength = preparedLength
+		s.needsRead = false
+		s.callDirectory(request)
+	}
+	return s.getRetryTime()
+}
+
+func (s *session) callDirectory(request wire.DirectoryRequest) {
+	n := s.node
+	var relay wire.MemberID
+	if !n.arbiter.IsConnected(n.now.Running) {
+		relay = n.peers.selectDirectoryRelay(n.random.IntN(math.MaxInt32))
+	}
+	request.Key = s.key
+	s.directoryCall = n.arbiter.StartCall(n.now.Running, request, arbiter.Call{UID: s.uid, KnownEpoch: s.record.Epoch}, relay)
+}
+
+// completeDirectoryCall passes result to the session that asked for it.
+func completeDirectoryCall(n *node, result *wire.DirectoryResult) {
+	call, exists := n.arbiter.TakeCall(result.ID)
+	s := n.sessions.byUID[call.UID]
+	if !exists || s == nil {
+		return
+	}
+	// Only the latest request belongs to the current proposer.
+	var requester *proposer
+	if s.directoryCall == result.ID {
+		s.directoryCall = 0
+		requester = s.proposer
+	}
+	if result.Err != nil && requester == nil {
+		s.needsRead = true
+		n.sessions.scheduleReview(s, true, s.getRetryTime())
+		return
+	}
+	n.sessions.queueReview(s)
+	if previous := s.record; result.Err == nil {
+		s.applyDirectoryRecord(result, &call)
+		// The proposer of the new record may be unable to reach the directory.
+		if requester == nil && s.record.Epoch > previous.Epoch {
+			s.announceRecord(previous.ListMembers())
+		}
+	}
+	if requester != nil && s.proposer == requester {
+		requester.handleResult(result)
+	}
+}
+
+// applyDirectoryRecord interprets a result. The record was absent or older than
+// call.KnownEpoch only before the call started.
+func (s *session) applyDirectoryRecord(result *wire.DirectoryResult, call *arbiter.Call) {
+	record := result.Record
+	s.verifiedIn = call.Registration
+	switch {
+	case record.UID == s.uid && record.Epoch >= call.KnownEpoch: // rule 10
+		s.observeRecord(record)
+	case record.UID == s.uid:
+		// The directory was restored from a backup. Continuing could roll back.
+		s.observeEnd(wire.CodeSessionLost)
+	case call.KnownEpoch > 0 || (result.RegistrationEnded && s.proposer == nil): // rule 11
+		s.observeEnd(wire.CodeSessionDeleted)
+	}
+}
+
+func (s *session) observeEnd(code wire.Code) {
+	record := wire.Record{UID: s.uid, Epoch: s.record.Epoch + 1, Failure: code}
+	if s.proposer != nil && s.proposer.GetNext().Failure == code {
+		record = *s.proposer.GetNext()
+	}
+	s.observeRecord(record)
+}
+
+// observeRecord is the only transition between epochs. record must have been the
+// directory's record of the session at some time.
+func (s *session) observeRecord(record wire.Record) {
+	if record.Epoch <= s.record.Epoch || !record.IsValid() {
+		return
+	}
+	n := s.node
+	previous, formerOwner, formerProposer := s.record, s.owner, s.proposer
+	hasWon := formerProposer != nil && record.Proposer == n.self && formerProposer.IsCurrentAttempt(record.Attempt)
+	winner := s.proposals.ResolveRecord(&record)
+	start := s.findStartCheckpoint(&record, hasWon, winner)
+
+	s.record = record
+	notified := previous.ListMembers()
+	if formerProposer != nil && !hasWon {
+		formerProposer.ReleaseCandidates()
+	}
+	if formerOwner != nil {
+		notified = append(notified, formerOwner.stop(hasWon && record.Owner == n.self)...)
 	}
 	// A swap of the node may have started an epoch that record has already replaced.
-	if previous.change != nil && previous.change.swapSent || previous.owner != nil || log != nil && record.Owner == h.self {
-		h.announceRecord(r, &previous.record)
+	if formerOwner != nil || formerProposer != nil || record.Owner == n.self {
+		s.announceRecord(append(notified, s.standby))
 	}
+	s.startEpoch(start, formerOwner)
+	if hasWon {
+		formerProposer.complete()
+	} else if winner != nil && s.owner != nil {
+		event := s.newEvent(EventReconfigured, Cause(winner.Cause))
+		event.Peer = n.peers.getName(previous.Owner)
+		n.environment.Report(event)
+	}
+	if formerProposer != nil {
+		formerProposer.answerCalls(wire.Reply{Code: wire.CodeRetry, Record: record})
+	}
+	if record.Failure != "" {
+		s.remove()
+	}
+}
+
+// findStartCheckpoint returns the checkpoint from which the node starts the epoch of
+// record, or nil if it is not a member. That checkpoint covers every committed entry.
+func (s *session) findStartCheckpoint(record *wire.Record, hasWon bool, winner *reconfig.Proposal) *wire.Checkpoint {
+	var start wire.Checkpoint
 	switch {
-	case record.Failure != "":
-		h.removeReplica(r)
-	case log != nil && record.Owner == h.self:
-		h.becomeOwner(r, preparedLength)
-		h.adoptStandbys(r, &previous)
-	case log != nil:
-		h.startFollowing(r, 0)
-	}
-	h.updateUsage(r)
-	if won {
-		h.completeReconfiguration(r, &previous)
-	}
-	if previous.change != nil {
-		h.answerCalls(previous.change, wire.Reply{Code: wire.CodeRetry, Record: record})
-	}
-}
-
-// takePreparedLog returns the log from which the node starts r.record's epoch,
-// if it is a member, and the length that the other members have. It discards
-// the proposals that the record resolves.
-func (h *Host) takePreparedLog(r *replica, won bool) (log *sessionLog, preparedLength int) {
-	record := &r.record
-	if won && r.change.prepare != nil {
-		log, preparedLength = r.log, int(r.change.prepare.Offset)+len(r.change.prepare.Entries)
-	}
-	r.proposals = slices.DeleteFunc(r.proposals, func(p *proposal) bool {
-		if p.next.Epoch == record.Epoch && p.next.Proposer == record.Proposer && p.next.Attempt == record.Attempt {
-			log, preparedLength = p.log, len(p.log.data)
-		}
-		return p.next.Epoch <= record.Epoch
-	})
-	if !record.HasMember(h.self) {
-		return nil, 0
-	}
-	return log, preparedLength
-}
-
-// leaveEpoch ends the node's role and reconfiguration after r.record has moved.
-// An owner that remains the owner keeps its sequence.
-func (h *Host) leaveEpoch(r *replica, won bool) {
-	if r.change != nil && !won {
-		h.abortAttempt(r)
-	}
-	if r.owner != nil {
-		h.dismissCalls(r, nil)
-		h.cancelMove(r)
-		h.releaseStandbys(r, func(*standby) bool { return true }) // the next owner renews them
-		if !won || r.record.Owner != h.self {
-			h.closeSequence(r)
-		}
-	}
-	r.owner, r.following, r.change, r.requested = nil, nil, nil, false
-}
-
-// adoptLog replaces r's log and keeps the blocks that match it.
-func (h *Host) adoptLog(r *replica, log *sessionLog) {
-	r.log = log
-	h.truncateBlocks(r, len(log.checksums))
-	h.dropMismatchedBlocks(r, 0)
-}
-
-// announceRecord tells the members of both epochs.
-func (h *Host) announceRecord(r *replica, previous *wire.Record) {
-	members := removeMember(slices.Concat(r.record.ListMembers(), previous.ListMembers()), h.self)
-	slices.Sort(members)
-	for _, member := range slices.Compact(members) {
-		h.links.GetPeer(member).Send(&wire.Notice{Record: r.record})
-	}
-}
-
-// completeReconfiguration follows the node's own successful swap. previous is
-// the replica before it.
-func (h *Host) completeReconfiguration(r, previous *replica) {
-	change, o := previous.change, r.owner
-	if o != nil && previous.owner != nil {
-		o.generation.sequence = previous.owner.generation.sequence
-		o.repairingSince, o.former = previous.owner.repairingSince, previous.owner.former
-	}
-	switch {
-	case change.isDeletion():
-		h.reportEvent(EventDeleted, "", r)
-	case r.record.Failure != "":
-		h.reportEvent(EventFailed, Cause(r.record.Failure), r)
-	case change.isCreation():
-		h.completeCreation(r, change)
+	case !record.HasMember(s.node.self):
+		return nil
+	case hasWon && s.owner != nil && record.Owner == s.node.self:
+		start = s.owner.getCheckpoint()
+	case hasWon && s.owner != nil:
+		start = s.owner.leader.GetCommitted().Checkpoint // rule 19
+	case hasWon:
+		start = s.proposer.GetCheckpoint()
+		s.committedLength = start.Length
+	case winner != nil && winner.IsJoint && s.follower != nil:
+		applied, _ := s.follower.GetApplied()
+		start = *applied
+	case winner != nil && !winner.IsJoint:
+		start = winner.Checkpoint
+		s.committedLength = start.Length
 	default:
-		event := r.newEvent(EventReconfigured, change.cause)
-		event.Duration, event.Prepare, event.Swap = h.now-change.sealedAt, change.swapAt-change.sealedAt, h.now-change.swapAt
-		if change.failed != nil && o != nil {
-			event.Peer, event.Duration, o.recoveredTurnCount = change.failed.Name, h.now-change.failedAt, len(r.log.turns)
-			if o.former = change.failed.ID; r.log.isRunning() && r.log.getOutputCount() > 0 {
-				o.pausedAt = change.failedAt
-			}
-		}
-		h.environment.Report(event)
+		return nil
 	}
+	return &start
 }
 
-func (h *Host) completeCreation(r *replica, change *reconfiguration) {
-	if len(change.calls) == 0 && r.owner != nil {
-		h.endSession(r, wire.CodeSessionDeleted) // its caller was refused
+// startEpoch takes the node's role in s.record.
+func (s *session) startEpoch(start *wire.Checkpoint, formerOwner *owner) {
+	hadRole := s.role != wire.RoleNone
+	s.role = wire.RoleNone
+	s.owner = nil
+	s.follower = nil
+	s.proposer = nil
+	s.isRequested = false
+	if start == nil {
+		s.log.Truncate(s.committedLength) // rule 20
+	} else {
+		s.log.Truncate(start.Length)
+	}
+	s.committedLength = min(s.committedLength, s.log.GetReceivedLength())
+	if start == nil || s.log.GetLength() != start.Length || s.log.CountTurns() == 0 {
+		if hadRole {
+			s.usedAt = s.node.now.Monotonic
+		}
+		s.blocks.followLog()
 		return
 	}
-	h.reportEvent(EventCreated, "", r)
-	for _, c := range change.calls {
-		c.request.UID = r.uid
-		h.serveCall(c)
+	s.node.sessions.byKey[s.key] = s
+	if s.record.Owner == s.node.self {
+		startOwner(s, start, formerOwner)
+	} else {
+		startFollower(s, wire.RoleBuddy, *start)
 	}
-	if change.calls = nil; r.owner != nil {
-		r.owner.servedOnlyCreation = true
+}
+
+// announceRecord sends s.record to its members and to others.
+func (s *session) announceRecord(others []wire.MemberID) {
+	ids := append(s.record.ListMembers(), others...)
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if id != 0 && id != s.node.self {
+			s.node.peers.Send(id, &wire.Notice{Record: s.record})
+		}
 	}
 }

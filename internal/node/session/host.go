@@ -1,219 +1,179 @@
-// Package session is a node's protocol state machine. It replicates session
-// logs and blocks, releases saved events to gateways, and moves sessions to a
-// new epoch after a failure or by plan. It performs no I/O, starts no goroutine
-// and reads no clock, so the same code runs in a node and in the simulator.
+// Package session is a node's state machine. It connects the protocol packages (replica,
+// reconfig, arbiter, delivery, transfer) with the node's policy (admission, planner,
+// generation, blockindex). It performs no I/O, starts no goroutine and reads no clock, so
+// the same code runs in a node and in the simulator.
 //
-// A token passes through generate.go (engine), replicate.go (owner), follow.go
-// (buddy), replicate.go again and deliver.go. A failover passes through
-// detect.go, reconfigure.go (proposer), candidate.go and epoch.go. Two side
-// paths keep both within the link budget: live_blocks.go and standby.go.
+// Inputs only record facts and queue the session that they concern. Flush then reviews
+// each queued session: session.review derives from its state what to do next, what it
+// claims of the node and when to look again. A token takes a shorter path, through
+// runner.go, owner.go, follower.go and owner.go again.
 //
 // "Rule N" in a comment refers to the list in docs/architecture.md.
 package session
 
 import (
-	"math/rand/v2"
-	"slices"
+	"time"
 
+	"github.com/caldera-inference/tandem/internal/member/placement"
+	"github.com/caldera-inference/tandem/internal/node/blockstore"
+	"github.com/caldera-inference/tandem/internal/node/generation"
+	"github.com/caldera-inference/tandem/internal/node/planner"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// peerState is what a Host keeps for another node or a gateway.
-type peerState struct {
-	// readers holds a gateway's readers by call ID.
-	readers map[uint64]*reader
-	// followedStreams counts the owned running turns that a node follows, and
-	// sharedBlocks the blocks that either of the two nodes follows of the other.
-	followedStreams, sharedBlocks int
-	// backedStreams counts the running turns that the node follows of the peer.
-	backedStreams int
-	// suspectedAt is the time of the last tick at which the peer was suspected.
-	suspectedAt wire.Instant
-	// domain caches Host.getDomain until the membership changes.
-	domain    *domainTotals
-	isPartner bool
-	// From when a node is underloaded, it is given sessions to own and to back, each
-	// until it has its share.
-	isUnderloaded, isUnderbacked bool
-	outbound                     blockSender
-	inbound                      blockReceiver
-	// fragmentedLog is being sent to the peer, and fragments are those from it.
-	fragmentedLog *outgoingLog
-	fragments     wire.Assembler
-	hasLostFrames bool
-	// standbyWeight sums the owned sessions of which the peer is a standby, in blocks.
-	standbyWeight       int
-	refusesStandbyUntil wire.Instant // run time
-
-	expectedAppends, expectedAcks prefetchList
-}
-
-type peer = link.Peer[peerState]
-
-// Host runs all replicas of one node. It is not safe for concurrent use. Call
-// Flush after each batch of other calls, and again by the time that it returns.
+// Host runs all sessions of one node. It is not safe for concurrent use. Call Flush after
+// each batch of other calls, and again by the time that it returns.
 type Host struct {
-	config      Config
-	self        wire.MemberID
-	environment Environment
-	links       *link.Table[peerState]
-	random      *rand.Rand
-
-	now    wire.Instant
-	ticks  link.Schedule
-	lastID uint64 // source of attempt, reservation and directory request IDs
-
-	// resumedAt is the end of the last time that the process did not run.
-	resumedAt wire.Instant
-
-	registration wire.Registration
-	neighborhood neighborhood
-	// leaveAt is the time at which a drain stops copying; 0 if there is no drain.
-	leaveAt wire.Instant
-	// usedAt is the last run time at which the node held a log.
-	usedAt wire.Instant
-
-	replicas map[wire.UID]*replica
-	// replicaList gives loops a deterministic order. It keeps removed replicas
-	// until the next tick.
-	replicaList    []*replica
-	directoryCalls map[uint64]directoryCall
-	// unsent lists the replicas whose log has changed since their last Append.
-	unsent []*replica
-	// newlySaved lists the events that the next flush releases.
-	newlySaved []savedBatch
-	// outgoingLogs and offers wait for the link budget.
-	outgoingLogs []*outgoingLog
-	offers       []queuedOffer
-	standbyStore standbyStore
-
-	totals    totals
-	activity  activity
-	scheduler scheduler
-	budget    budget
-	transfers transfers
-	counters  Counters
-
-	// Scratch messages keep the token path free of allocations.
-	appendMessage wire.Append
-	ackMessage    wire.Ack
-	eventsMessage wire.Events
+	node              *node
+	ticks, rebalances link.Schedule
 }
 
-// NewHost returns a Host without replicas. config must be valid.
+// NewHost returns a Host without sessions. config must be valid.
 func NewHost(config Config, environment Environment) *Host {
-	h := &Host{
-		config:         config,
-		self:           config.Self.ID,
-		environment:    environment,
-		random:         rand.New(rand.NewPCG(config.Seed, uint64(config.Self.ID))),
-		replicas:       map[wire.UID]*replica{},
-		directoryCalls: map[uint64]directoryCall{},
-		standbyStore:   standbyStore{logs: map[wire.UID]*standbyLog{}},
-		totals:         totals{domains: map[failureDomain]*domainTotals{}},
-		budget:         newBudget(&config),
-	}
-	h.links = link.NewTable[peerState](h.self, (*meteredNetwork)(h), (*linkHandler)(h))
-	h.setTailSize()
-	return h
+	handler := &dispatcher{}
+	handler.node = newNode(config, environment, handler)
+	return &Host{node: handler.node}
 }
 
-func (h *Host) setTime(now wire.Instant) {
-	if now-h.now > h.config.SuspectTimeout*3/4 {
-		h.resumedAt = now
-	}
-	h.now = now
-	h.links.SetTime(now)
+// SetMembers replaces the membership. It retains members.
+func (h *Host) SetMembers(now clock.Monotonic, members []*wire.Member) {
+	n := h.node
+	n.setTime(now)
+	n.peers.SetMembers(members)
+	selected := placement.SelectPeerSet(&n.config.Self, members, n.config.ScatterWidth)
+	n.peers.setPartners(selected.Partners)
+	n.planner.SetPeers(selected)
+	n.ledger.SetCapacity(n.computeCapacity(selected))
 }
 
-// getRunTime returns the clock for timeouts; see link.Table.GetRunTime.
-func (h *Host) getRunTime() wire.Instant { return h.links.GetRunTime() }
-
-func (h *Host) allocateID() uint64 {
-	h.lastID++
-	return h.lastID
-}
-
-// SetRegistration records the node's current registration, or 0. A new one may
-// follow a restore of the directory, which ends every session (rule 10).
-func (h *Host) SetRegistration(registration wire.Registration) {
-	h.registration = registration
-	for _, r := range h.replicaList {
-		r.needsRead = true
+// SetRegistration records the node's registration and each renewal of it, or with 0 its end.
+// After a new one, every session reads its record again (rules 10 and 17).
+func (h *Host) SetRegistration(now clock.Monotonic, registration wire.Registration, validUntil clock.Monotonic) {
+	n := h.node
+	n.setTime(now)
+	if registration != n.arbiter.GetRegistration() {
+		n.sessions.requestSweep(n.now.Running)
 	}
+	n.arbiter.SetRegistration(n.now.Running, registration, validUntil)
 }
 
 // HandleFrame processes a frame from a peer. An error means that it was malformed.
-func (h *Host) HandleFrame(now wire.Instant, from wire.MemberID, frame []byte) error {
-	h.setTime(now)
-	if h.isNode(from) {
-		h.chargeReceived(len(frame))
+func (h *Host) HandleFrame(now clock.Monotonic, from wire.MemberID, frame []byte) error {
+	n := h.node
+	n.setTime(now)
+	if n.peers.isNode(from) {
+		n.chargeReceived(len(frame))
 	}
-	return h.links.HandleFrame(from, frame)
+	return n.peers.HandleFrame(from, frame)
 }
 
-// HandleRefused reports that id's address refused a connection, or that another
-// incarnation answered there.
-func (h *Host) HandleRefused(now wire.Instant, id wire.MemberID) {
-	h.setTime(now)
-	h.links.HandleRefused(id)
+// HandleRefused reports that the process of id has ended.
+func (h *Host) HandleRefused(now clock.Monotonic, id wire.MemberID) {
+	h.node.setTime(now)
+	h.node.peers.HandleRefused(id)
 }
 
-// Flush runs timers, starts engine work and sends frames and blocks. It returns
+// HandleBlock takes over the reference to a block from a peer. block.Checksum is computed
+// from the received bytes; a zero handle means that only a header came.
+func (h *Host) HandleBlock(now clock.Monotonic, from wire.MemberID, header wire.BlockHeader, block blockstore.Block) {
+	h.node.setTime(now)
+	receiveBlock(h.node, from, &header, block)
+}
+
+// HandleDirectoryResult completes a call of Environment.CallDirectory.
+func (h *Host) HandleDirectoryResult(now clock.Monotonic, result wire.DirectoryResult) {
+	n := h.node
+	n.setTime(now)
+	if n.arbiter.HandleResult(n.now.Running, &result) {
+		completeDirectoryCall(n, &result)
+	}
+}
+
+// HandleRendered completes a call of Environment.Render.
+func (h *Host) HandleRendered(now clock.Monotonic, job *RenderJob) {
+	h.node.setTime(now)
+	job.call.rendered = job
+	job.call.serve()
+}
+
+// HandleOutputs takes the engine's events, and the references to their blocks.
+func (h *Host) HandleOutputs(now clock.Monotonic, outputs []generation.Output) {
+	n := h.node
+	n.setTime(now)
+	for index := range outputs {
+		output := &outputs[index]
+		sequence, err := n.scheduler.HandleOutput(n.now.Running, output)
+		if r := findRunner(n, sequence); r != nil {
+			r.handleOutput(output, err)
+		} else {
+			releaseBlocks(n, output.Blocks)
+		}
+	}
+}
+
+// HandleEngineFailure reports that the engine has stopped and lost all sequences.
+func (h *Host) HandleEngineFailure(now clock.Monotonic, err error) {
+	h.node.setTime(now)
+	h.failSequences(h.node.scheduler.HandleFailure(err))
+	h.node.health.update()
+}
+
+func (h *Host) failSequences(sequences []*generation.Sequence) {
+	for _, sequence := range sequences {
+		if r := findRunner(h.node, sequence); r != nil {
+			r.recordFault()
+		}
+	}
+}
+
+// Flush runs timers and reviews, and sends frames, blocks and engine commands. It returns
 // the time of the next timer.
-func (h *Host) Flush(now wire.Instant) wire.Instant {
-	h.setTime(now)
-	isTick := h.ticks.Advance(now, link.TickInterval)
-	if isTick {
-		h.tick()
+func (h *Host) Flush(now clock.Monotonic) clock.Monotonic {
+	n := h.node
+	n.setTime(now)
+	if h.ticks.Advance(now, link.TickInterval) {
+		h.runTick()
 	}
-	if isTick || h.activity.suspicionChanged {
-		h.detectFailures()
+	if n.peers.takeChanges() {
+		n.sessions.requestSweep(n.now.Running)
 	}
-	next := min(h.ticks.Next, h.scheduleEngine())
-	h.sendAppends()
-	next = min(next, h.sendLogs(), h.grantOffers(), h.sendRequestedBlocks(), h.requestBlocks())
-	if len(h.unsent) > 0 {
-		next = now // appends were held back behind a log that is sent now
+	next := min(h.ticks.Next, n.sessions.runReviews(n.now, n.admitsBackgroundChange))
+	n.evictor.enforceLimit()
+	n.sessions.flushOwners()
+	next = min(next, n.scheduler.TakeCommands(now, n.environment.SendCommands), runTransfers(n))
+	n.peers.Flush()
+	if n.sessions.hasQueued() {
+		return now
 	}
-	h.links.Flush()
-	h.recordDelays()
 	return next
 }
 
-func (h *Host) tick() {
-	h.activity.startTick()
-	for _, p := range h.links.ListPeers() {
-		p.State.expectedAppends.reset()
-		p.State.expectedAcks.reset()
+func (h *Host) runTick() {
+	n := h.node
+	h.failSequences(n.scheduler.CheckHealth(n.now.Running))
+	for _, result := range n.arbiter.ExpireForwards(n.now.Running) {
+		completeDirectoryCall(n, &result)
 	}
-	for batch := range slices.Chunk(h.replicaList, prefetchBatchSize) {
-		prefetchReplicas(batch)
-		prefetchOwners(batch)
-		for _, r := range batch {
-			if !r.removed {
-				h.tickReplica(r)
-			}
-		}
+	n.fetcher.ExpireRequests(n.now.Running)
+	n.peers.watchPeers()
+	n.health.update()
+	n.evictor.expireCaches()
+	if h.rebalances.Advance(n.now.Monotonic, planner.RebalanceInterval) && n.health.evacuation == "" {
+		startRebalanceMoves(n)
 	}
-	h.replicaList = slices.DeleteFunc(h.replicaList, func(r *replica) bool { return r.removed })
-	h.tickStandbyStore()
-	h.tickNeighborhood()
-	h.tickEngine()
-	h.tickBudget()
-	h.planMoves()
-	h.transfers.startTick()
-	for _, p := range h.links.ListPeers() {
-		if p.State.hasLostFrames {
-			h.repeatLostMessages(p)
-		}
-		h.tickBlockSender(p)
-		h.tickBlockReceiver(p)
-	}
-	h.links.Tick()
 }
 
-func (h *Host) reportEvent(kind EventKind, cause Cause, r *replica) {
-	h.environment.Report(r.newEvent(kind, cause))
+// Drain starts to move every session to other nodes. Shortly before timeout, the sessions
+// that are not copied yet move with only their logs.
+func (h *Host) Drain(now clock.Monotonic, timeout time.Duration) {
+	h.node.setTime(now)
+	h.node.health.startDrain(timeout)
+}
+
+// GetDrainStatus reports whether the node can exit without affecting a session, and how
+// many sessions had to move without waiting for their blocks.
+func (h *Host) GetDrainStatus() (isDrained bool, forcedCount int) {
+	return h.node.health.isDrained(), h.node.health.forcedCount
 }

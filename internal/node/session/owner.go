@@ -1,218 +1,322 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/delivery"
+	"github.com/caldera-inference/tandem/internal/protocol/replica"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// sealedReaderTimeout is how long a sealed owner keeps its readers. After that
-// their gateways look for another owner, and eventually tell the clients.
-const sealedReaderTimeout = time.Second
+// ackTimeoutFactor extends Config.SuspectTimeout for a follower that answers pings but not
+// appends. It allows one TCP retransmission timeout.
+const ackTimeoutFactor = 3
 
-// ownership is the state of a session's owner in one epoch.
-type ownership struct {
-	epoch uint64
-	// followers holds the buddies, then the learner of a planned move, if any.
-	followers []*follower
-	// lastIndex is that of the last Append, and unsaved lists the appends that
-	// some buddy has not acknowledged.
-	lastIndex uint64
-	unsaved   []sentAppend
-	// isUnsent reports that the replica is in Host.unsent.
-	isUnsent        bool
-	gatewaysChanged bool
+// blockedReaderTimeout is how long an owner that cannot continue keeps its readers. After
+// that their gateways look for another owner, and eventually tell the clients.
+const blockedReaderTimeout = time.Second
 
-	// savedEvents is the ID of the last event that every buddy has, and savedLength
-	// the length of the log.
-	savedEvents uint64
-	savedLength int
-	leaseUntil  wire.Instant
-	// unfenced lists the gateways that may still accept an earlier epoch's
-	// events, which they do until fenceUntil at the latest.
-	unfenced   []wire.MemberID
-	fenceUntil wire.Instant
+// owner is the role of a session's owner in one epoch.
+type owner struct {
+	session *session
+	leader  replica.Leader
+	outlet  delivery.Outlet
+	runner  runner
+	mover   mover
+	// admission is the turn that waits for the buddies' capacity, if any.
+	admission *turnAdmission
 
-	readers []*reader
-	// readerLeftAt is the time at which a reader last left, or the epoch began.
-	readerLeftAt wire.Instant
-	replies      []pendingReply
-	admission    *turnAdmission
-	// servedOnlyCreation reports that the session's create has been its only call.
-	servedOnlyCreation bool
-
-	// After any single failure, a node besides the survivor has standbyLength of the log.
-	standbys      []*standby
-	standbyLength int
-	// recoveredTurnCount is the number of turns at the failover that began the epoch, or 0.
-	recoveredTurnCount int
-
-	generation generation
-	move       *move
-	nextMoveAt wire.Instant
-	// fullMember is the member that last lacked the capacity for a turn.
-	fullMember wire.MemberID
-	// former is a node that lost its role to suspicion and may have the blocks.
-	former wire.MemberID
-
+	// needsAppend reports that the next flush sends an Append, and isUnflushed that the
+	// owner is queued for one.
+	needsAppend, isUnflushed bool
+	// announcedBlocks is the HeldBlocks of the last Append.
+	announcedBlocks int
+	// hasServedOnlyCreation reports that the session's create has been its only call.
+	hasServedOnlyCreation bool
+	// reportedTurns is the number of turns that need no EventTurnFinished any more.
+	reportedTurns int
 	// pausedAt and repairingSince time EventResumed and EventRepaired.
-	pausedAt, repairingSince wire.Instant
+	pausedAt, repairingSince clock.Monotonic
+	// blockedSince is the time since which the session has been sealed or without an engine, or 0.
+	blockedSince clock.Running
 }
 
-// follower is an owner's view of a buddy or learner.
-type follower struct {
-	peer      *peer
-	isLearner bool
-	// ack is the latest; its Epoch is 0 until the first.
-	ack wire.Ack
-	// sentLength and ackedLength are positions in the log.
-	sentLength, ackedLength int
-	// needsFullAppend makes the next Append self-contained.
-	needsFullAppend bool
-	// queuedAppend waits for the link budget. The last such Append was sent at the
-	// run time appendQueuedUntil.
-	queuedAppend      *outgoingLog
-	appendQueuedUntil wire.Instant
-	reservedAt        wire.Instant
-	// pushedBlocks and offeredBlocks are the indices after the last live block that
-	// was sent, and after the last that was offered.
-	pushedBlocks, offeredBlocks int
-	pushedAt                    wire.Instant
-	// rejected reports that the node does not follow this epoch.
-	rejected bool
+// startOwner begins the epoch of s.record at start. former is the node's role in the
+// previous epoch, if it was the owner.
+func startOwner(s *session, start *wire.Checkpoint, former *owner) {
+	n := s.node
+	o := &owner{
+		session: s,
+		leader:  replica.NewLeader(replica.LeaderConfig{Record: s.record, Log: &s.log, Sender: n.peers, CommittedLength: s.committedLength, MaxPushSize: n.budget.PushBytes}),
+		outlet:  delivery.NewOutlet(n.now.Monotonic, s.key, s.record, &s.log, start.Gateways, n.peers),
+		runner:  runner{session: s, state: slices.Clone(start.State)},
+		mover:   mover{session: s, holders: []wire.MemberID{s.standby}},
+		// The last turn may have ended in an Append that its owner never saw committed.
+		reportedTurns: s.log.CountTurns() - 1,
+	}
+	if former != nil {
+		o.runner = former.runner
+		o.repairingSince = former.repairingSince
+		o.reportedTurns = former.reportedTurns
+		o.mover.former = former.mover.former
+		o.mover.holders = append(o.mover.holders, former.mover.move.Replaced)
+	} else if !s.log.IsRunning() && len(start.Gateways) == 0 && n.now.Monotonic.Sub(s.usedAt) > retentionDuration {
+		o.reportedTurns++
+	}
+	s.role = wire.RoleOwner
+	s.owner = o
+	s.standby = 0
+	s.blocks.followLog()
+	o.mover.needsFollows = true
+	o.requestAppend()
 }
 
-// isComplete reports whether the follower is known to have every block from
-// before the epoch.
-func (f *follower) isComplete() bool { return f.ack.Epoch > 0 && f.ack.MissingBlocks == 0 }
+// stop ends the role after the record has moved, and returns the followers.
+func (o *owner) stop(staysOwner bool) (followers []wire.MemberID) {
+	o.redirectCalls()
+	if !staysOwner {
+		o.runner.closeSequence()
+	}
+	for _, progress := range o.leader.ListFollowers() {
+		followers = append(followers, progress.ID)
+	}
+	return followers
+}
 
-func (o *ownership) findFollower(p *peer) *follower {
-	for _, f := range o.followers {
-		if f.peer == p {
-			return f
+// noteFailover follows the start of an epoch that has replaced failed, last heard at failedAt.
+func (o *owner) noteFailover(failed wire.MemberID, failedAt clock.Monotonic) {
+	log := &o.session.log
+	o.mover.former = failed
+	o.repairingSince = cmp.Or(o.repairingSince, o.session.node.now.Monotonic)
+	if log.IsRunning() && log.CountOutputTokens() > 0 {
+		o.pausedAt = failedAt
+	}
+}
+
+func (o *owner) hasCalls() bool { return o.outlet.HasCalls() || o.admission != nil }
+
+func (o *owner) redirectCalls() {
+	s := o.session
+	o.outlet.RedirectCalls(s.node.now.Monotonic, s.record)
+	if o.admission != nil {
+		o.admission.call.sendRetry(s)
+		o.admission = nil
+	}
+}
+
+// getCheckpoint returns the end of the log. It aliases the owner's state.
+func (o *owner) getCheckpoint() wire.Checkpoint {
+	return wire.Checkpoint{Length: o.session.log.GetLength(), State: o.runner.state, Gateways: o.outlet.ListAttached()}
+}
+
+func (o *owner) appendEntry(entry *wire.Entry) {
+	o.session.log.AppendEntry(entry)
+	o.requestAppend()
+}
+
+// requestAppend makes the next Host.Flush send an Append, even one without entries.
+func (o *owner) requestAppend() {
+	o.needsAppend = true
+	o.requestFlush()
+}
+
+func (o *owner) requestFlush() {
+	if !o.isUnflushed {
+		o.isUnflushed = true
+		sessions := &o.session.node.sessions
+		sessions.unflushed = append(sessions.unflushed, o)
+	}
+}
+
+func (o *owner) handleAck(from wire.MemberID, ack *wire.Ack) {
+	s, n := o.session, o.session.node
+	o.leader.HandleAck(n.now.Running, o.leader.FindFollower(from), ack, &n.scratch.append)
+	o.advanceCommit()
+	o.requestFlush()
+	if !s.isSteady {
+		n.sessions.queueReview(s)
+	}
+}
+
+// advanceCommit releases the replies that every voter has acknowledged.
+func (o *owner) advanceCommit() {
+	s, n := o.session, o.session.node
+	committed := o.leader.GetCommitted()
+	for eventCount := committed.EventCount; o.leader.AdvanceCommit(); eventCount = committed.EventCount {
+		if committed.Index > 1 {
+			n.counters.ProtectionDelay.addEvents(n.now.Monotonic.Sub(committed.SentAt), committed.EventCount-eventCount)
 		}
 	}
-	return nil
-}
-
-func (r *replica) listBuddies() []*follower { return r.owner.followers[:len(r.record.Buddies)] }
-
-// becomeOwner starts the epoch of r.record. Every buddy has been prepared with
-// the first preparedLength bytes of the log.
-func (h *Host) becomeOwner(r *replica, preparedLength int) {
-	o := &ownership{
-		epoch: r.record.Epoch, savedLength: preparedLength,
-		unfenced: slices.Clone(r.log.checkpoint.Gateways), fenceUntil: h.now + wire.FenceTimeout,
-		readerLeftAt: h.now, generation: generation{heldPrefix: r.findMissingBlock(0, len(r.log.checksums))},
-	}
-	r.owner = o
-	for _, buddy := range r.record.Buddies {
-		h.addFollower(r, buddy, preparedLength)
-	}
-	for _, gateway := range o.unfenced {
-		h.sendFence(r, h.links.GetPeer(gateway))
-	}
-	h.scheduleGeneration(r)
-}
-
-func (h *Host) addFollower(r *replica, id wire.MemberID, preparedLength int) *follower {
-	f := &follower{peer: h.links.GetPeer(id), sentLength: preparedLength, ackedLength: preparedLength, needsFullAppend: true}
-	r.owner.followers = append(r.owner.followers, f)
-	h.markUnsent(r)
-	return f
-}
-
-// isRepairing reports whether an owned session is known to lack full protection.
-func (h *Host) isRepairing(r *replica) bool { return h.lacksCompleteCopy(r) || h.lacksStandby(r) }
-
-func (h *Host) lacksCompleteCopy(r *replica) bool {
-	return len(r.record.Buddies) < h.config.BuddyCount || r.owner.generation.heldPrefix < r.log.requiredBlocks ||
-		slices.ContainsFunc(r.listBuddies(), func(f *follower) bool { return f.ack.MissingBlocks > 0 })
-}
-
-func (h *Host) isOnOneRack(r *replica) bool {
-	return !slices.ContainsFunc(r.listBuddies(), func(f *follower) bool { return f.peer.Member.Rack != h.config.Self.Rack })
-}
-
-func (h *Host) tickOwner(r *replica) {
-	o := r.owner
-	h.tickFollowers(r)
-	h.tickGateways(r)
-	h.tickStandbys(r)
-	h.tickRepair(r)
-	switch {
-	case r.change != nil:
-		if r.isSealed() && h.getRunTime()-r.change.startedAt >= sealedReaderTimeout {
-			h.dismissCalls(r, nil)
+	s.committedLength = committed.Checkpoint.Length
+	for ; o.reportedTurns < s.log.CountTurns(); o.reportedTurns++ {
+		turn := s.log.GetTurn(o.reportedTurns)
+		if turn.DoneID == 0 || turn.DoneID > committed.EventCount {
+			break
 		}
-	case r.log.isRunning():
-		needsReader := r.log.getLastTurn().lifetime != wire.LifetimeBackground
-		if needsReader && len(o.readers) == 0 && h.now-o.readerLeftAt >= h.config.AbandonTimeout && !o.hasPendingReader() {
-			h.finishTurn(r, wire.FinishCancelled)
-		}
-	case h.now-r.idleSince >= h.getIdleTimeout(r) && len(o.readers)+len(o.unsaved) == 0 && o.admission == nil && h.activity.admitBackgroundChange():
-		h.endSession(r, wire.CodeSessionDeleted)
+		s.reportTurn(EventTurnFinished, turn, 0)
 	}
-	if o.move != nil {
-		h.tickMove(r)
+	o.outlet.ReleaseReplies(committed.Index, o.completeReply)
+}
+
+// completeReply adds to reply what is known only at its release.
+func (o *owner) completeReply(reply *wire.Reply) {
+	s, n := o.session, o.session.node
+	s.isRequested = false
+	reply.IsUnverified = !n.arbiter.IsRegisteredAs(n.now.Monotonic, s.verifiedIn) // rule 17
+	if reply.Code != wire.CodeOK {
+		return
+	}
+	status := &reply.Status
+	status.Owner = n.config.Self.Name
+	status.Buddies = n.peers.listNames(s.record.Buddies)
+	status.Standby = n.peers.getName(s.standby)
+	status.Repairing = o.isRepairing()
+	status.SameRack = o.isOnOneRack()
+	status.CompleteCopies = o.countCompleteCopies()
+}
+
+// flush is the end of the token path: it releases events, sends the Append and grants tokens.
+func (o *owner) flush() {
+	s, n := o.session, o.session.node
+	if s.isSealed() { // rule 2
+		o.isUnflushed = false
+		return
+	}
+	committedEvents := o.leader.GetCommitted().EventCount
+	if o.outlet.HasUnsentEvents(committedEvents) && o.mayRelease() {
+		if o.leader.HasLease(n.now.Monotonic) {
+			o.releaseEvents(committedEvents)
+		} else if !o.leader.HasUncommitted() {
+			o.needsAppend = true // its commit renews the lease
+		}
+	}
+	if o.needsAppend {
+		checkpoint := o.getCheckpoint()
+		o.announcedBlocks = s.blocks.countHeld()
+		o.leader.SendAppend(n.now, &checkpoint, o.announcedBlocks, &n.scratch.append)
+	}
+	o.runner.grantTokens()
+	o.needsAppend = false
+	o.isUnflushed = false
+}
+
+func (o *owner) releaseEvents(committedEvents uint64) {
+	s, n := o.session, o.session.node
+	o.outlet.ReleaseEvents(n.now.Monotonic, committedEvents, &n.scratch.events)
+	if o.pausedAt != 0 {
+		s.reportTurn(EventResumed, s.log.GetLastTurn(), n.now.Monotonic.Sub(o.pausedAt))
+		o.pausedAt = 0
 	}
 }
 
-func (h *Host) getIdleTimeout(r *replica) time.Duration {
-	if r.log.getLastTurn().lifetime == wire.LifetimeEphemeral {
-		return min(h.config.IdleTimeout, h.config.AbandonTimeout)
-	}
-	return h.config.IdleTimeout
+// isSteady reports whether an Ack needs no review while a turn runs.
+func (o *owner) isSteady() bool {
+	return o.runner.isOpen() && !o.mover.isMoving() && o.leader.GetCommitted().Checkpoint.Length >= o.session.log.GetLastTurn().End &&
+		o.leader.GetCommitted().Index > 0
 }
 
-func (h *Host) tickRepair(r *replica) {
-	o, exposedBytes := r.owner, h.countExposedBytes(r)
-	h.activity.exposedBytes += exposedBytes
-	switch {
-	case h.isRepairing(r):
-		h.activity.repairs++
-		for _, f := range r.listBuddies() {
-			h.activity.unsentBlocks += f.ack.MissingBlocks
+// review returns when to look again.
+func (o *owner) review() clock.Monotonic {
+	s := o.session
+	o.advanceCommit()
+	o.reviewGateways()
+	o.reviewRepair()
+	next := min(o.reviewLifetime(), o.runner.review(), o.mover.review())
+	if o.announcedBlocks != s.blocks.countHeld() {
+		o.needsAppend = true
+	}
+	o.requestFlush()
+	if o.outlet.IsFencing() || o.blockedSince != 0 {
+		next = min(next, s.getRetryTime())
+	}
+	if o.needsAppend || o.leader.HasUncommitted() || o.hasCalls() || len(o.outlet.ListAttached()) > 0 || s.isRequested {
+		next = min(next, getNextMultiple(s.node.now.Monotonic, batchInterval))
+	}
+	return next
+}
+
+func (o *owner) reviewGateways() {
+	s, n := o.session, o.session.node
+	for _, id := range o.outlet.ListAttached() {
+		gateway := n.peers.GetPeer(id)
+		if gateway.IsSuspected() {
+			o.outlet.RedirectReaders(n.now.Monotonic, id)
 		}
-		h.activity.unsentBlocks += exposedBytes / h.config.Engine.BlockSize
-		if o.repairingSince == 0 {
-			o.repairingSince = h.now
+		if gateway.IsRefused() {
+			o.outlet.MarkFenced(id)
 		}
-	case o.repairingSince != 0 && o.leaseUntil != 0:
-		event := r.newEvent(EventRepaired, "")
-		event.Duration = h.now - o.repairingSince
-		h.environment.Report(event)
-		o.repairingSince, o.former = 0, 0
+	}
+	if !s.isSealed() && o.outlet.ExpireGateways(n.now.Monotonic) {
+		o.needsAppend = true
+	}
+	if !s.isSealed() && (!s.log.IsRunning() || n.scheduler.IsHealthy()) {
+		o.blockedSince = 0
+		s.isRequested = s.isRequested && o.findFailedBuddy() != nil
+		return
+	}
+	o.blockedSince = cmp.Or(o.blockedSince, n.now.Running)
+	if o.isBlocked() {
+		o.redirectCalls()
 	}
 }
 
-// resynchronizePeer repeats an owner's messages to p after a loss of frames.
-func (h *Host) resynchronizePeer(r *replica, p *peer) {
-	o := r.owner
-	if f := o.findFollower(p); f != nil {
-		if p.Send(&wire.Notice{Record: r.record}); h.hasLargeLog(r) {
-			r.sendStandbyList(p)
+// isBlocked reports whether the owner has been unable to continue for blockedReaderTimeout.
+func (o *owner) isBlocked() bool {
+	return o.blockedSince != 0 && o.session.node.now.Running.Sub(o.blockedSince) >= blockedReaderTimeout
+}
+
+// reviewLifetime cancels an abandoned turn or deletes an expired session, and returns when to look again.
+func (o *owner) reviewLifetime() clock.Monotonic {
+	s, n := o.session, o.session.node
+	if s.log.IsRunning() {
+		isAbandoned := n.now.Monotonic.Add(-n.config.AbandonTimeout) >= o.outlet.GetUnreadSince()
+		if isAbandoned && s.log.GetLastTurn().Lifetime != wire.LifetimeBackground && !s.isSealed() {
+			o.runner.finishTurn(wire.FinishCancelled)
 		}
-		if f.sentLength, f.needsFullAppend = f.ackedLength, true; f.queuedAppend != nil {
-			f.queuedAppend, f.appendQueuedUntil = nil, h.getRunTime()
+		return clock.Never
+	}
+	if expiresAt := s.usedAt.Add(o.getIdleTimeout()); n.now.Monotonic < expiresAt {
+		return expiresAt
+	}
+	if s.proposer == nil && !o.hasCalls() && !o.needsAppend && !o.leader.HasUncommitted() && n.admitsBackgroundChange() {
+		proposeEnd(s, wire.CodeSessionDeleted)
+	}
+	return s.getRetryTime()
+}
+
+func (o *owner) getIdleTimeout() time.Duration {
+	log, config := &o.session.log, &o.session.node.config
+	if log.HasStoredTurn() {
+		return config.IdleTimeout
+	}
+	var timeout time.Duration
+	if log.HasVisibleTurn() {
+		timeout = config.AbandonTimeout // its gateway has not erased it yet
+	}
+	if log.GetLastTurn().Lifetime == wire.LifetimeEphemeral && len(log.GetChecksums()) > 0 {
+		timeout = max(timeout, config.CacheTimeout)
+	}
+	return min(timeout, config.IdleTimeout)
+}
+
+func (o *owner) repeatMessages(peer wire.MemberID) {
+	s := o.session
+	o.outlet.RepeatFence(peer)
+	progress := o.leader.FindFollower(peer)
+	if progress == nil {
+		return
+	}
+	if s.isUrgent() || o.mover.isMoving() || !o.leader.IsCurrent(progress) {
+		o.mover.sendFollow(progress)
+		o.requestAppend()
+		if progress.Role == wire.RoleStandby {
+			o.leader.SendBatch(s.node.now.Running, progress, s.blocks.countHeld(), &s.node.scratch.append)
 		}
-		if f.hasOpenOffer() {
-			h.offerBlocks(r, f)
-		}
-		h.markUnsent(r)
 	}
-	if s := o.findStandby(p.ID); s != nil {
-		s.renewAt = 0
+	if o.admission != nil {
+		o.admission.repeatReserve(peer)
 	}
-	if o.admission != nil && slices.Contains(o.admission.unanswered, p.ID) {
-		p.Send(&o.admission.reserve)
-	}
-	if o.move != nil && o.move.target == p.ID && o.findFollower(p) == nil {
-		h.cancelMove(r)
-	}
-	if slices.Contains(o.unfenced, p.ID) {
-		h.sendFence(r, p)
-	}
-	h.dismissCalls(r, p)
 }

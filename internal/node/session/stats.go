@@ -1,6 +1,11 @@
 package session
 
-import "github.com/caldera-inference/tandem/internal/protocol/wire"
+import (
+	"maps"
+
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
 
 // Counters are totals since a Host started.
 type Counters struct {
@@ -10,7 +15,7 @@ type Counters struct {
 	BlocksRebuilt  uint64
 	BlocksSent     uint64
 	BlocksReceived uint64
-	// BlocksReused counts blocks that a returning node did not have to receive.
+	// BlocksReused counts the blocks that turns found on the node, and so did not prefill.
 	BlocksReused  uint64
 	BlocksCorrupt uint64
 	// BytesSent and BytesReceived count frames and blocks between nodes.
@@ -24,111 +29,114 @@ type Counters struct {
 // Stats is a summary of a Host's state.
 type Stats struct {
 	Counters
-	Owned      int // sessions that the node owns
+	Owned      int // sessions that the node owns, without Cached
+	Cached     int // owned sessions that remain only as a cache of their context
 	Generating int // owned sessions with a running turn
 	Backed     int // sessions of which the node is a buddy
-	// Transient counts other replicas: proposals, copies in progress and blocks
-	// kept after the node lost its role.
+	Standing   int // sessions of which the node is the standby
+	// Transient counts other replicas: proposals, copies in progress and those kept after
+	// the node lost its role.
 	Transient int
-	Repairing int // owned sessions without full protection
-	SameRack  int // owned sessions with no buddy on another rack
-	Sealed    int // sessions in reconfiguration
-	// Inheritable is the largest number of running turns that the loss of one
-	// node or rack would add, and Headroom is MaxStreams less that and Generating.
+	// Repairing counts the sessions without full protection that the node owns, or is about
+	// to take over.
+	Repairing         int
+	StandbyIncomplete int // owned sessions whose standby lacks a part of the log or the blocks
+	SameRack          int // owned sessions with no buddy on another rack
+	Sealed            int // sessions that a reconfiguration has stopped
+	// Inheritable is the largest number of running turns that the loss of one node or rack
+	// would add, and Headroom the number of new streams that leave slots for those.
 	Inheritable int
 	Headroom    int
 	// RepairBacklogBytes is what the buddies of owned sessions still lack.
 	RepairBacklogBytes int64
-	// StandbyBytes is the size of the logs of which the node is a standby.
-	StandbyBytes  int64
-	HeldBytes     int64
+	// HeldBytes is the size of the stored blocks, and LogBytes that of the logs.
+	HeldBytes, LogBytes int64
+	// ReservedBytes is the memory that cannot be evicted or is promised to running turns.
 	ReservedBytes int64
 	Peers         int // members with which the node exchanges frames
 	// Partners counts the reachable nodes that can be chosen as buddies.
-	Partners    int
-	Draining    bool
+	Partners int
+	// IsReady reports that the node is registered, reaches a partner and takes new sessions.
+	IsReady  bool
+	Draining bool
+	// EngineStuck reports that the engine is stuck or has failed.
 	EngineStuck bool
 }
 
 // Summary describes one session of which a node is owner or buddy.
 type Summary struct {
-	Key           string
-	IsOwner       bool
-	Epoch         uint64
-	Owner         string
-	Buddies       []string
-	Generating    bool
-	Repairing     bool
-	SameRack      bool
-	LastEventID   uint64
-	ContextTokens int
-	// ReservedBytes is the block memory of one copy at the end of its last turn.
+	Key        string
+	IsOwner    bool
+	Epoch      uint64
+	Owner      string
+	Buddies    []string
+	Standby    string
+	Generating bool
+	Repairing  bool
+	// IsCache reports that the session remains only as a cache of its context.
+	IsCache bool
+	// SameRack and CompleteCopies are set by the owner.
+	SameRack       bool
+	CompleteCopies int
+	LastEventID    uint64
+	ContextTokens  int
+	// ReservedBytes is the memory of one copy: blocks, log and a running turn's next tokens.
 	ReservedBytes int64
 }
 
-// GetStats returns a summary of the Host's state.
+// GetStats returns a summary of the Host's state. Its cost does not depend on the number of sessions.
 func (h *Host) GetStats() Stats {
-	t, blockSize := &h.totals, int64(h.config.Engine.BlockSize)
-	stats := Stats{
-		Counters: h.counters, Inheritable: t.inheritable, Headroom: h.config.MaxStreams - t.owned.streams - t.inheritable,
-		HeldBytes: int64(t.heldBlocks) * blockSize, ReservedBytes: int64(t.owned.blocks+t.backed.blocks) * blockSize,
-		Peers: len(h.links.ListPeers()), Partners: h.neighborhood.reachableCount,
-		StandbyBytes: int64(h.standbyStore.byteCount), Draining: h.leaveAt != 0, EngineStuck: h.scheduler.isStuck,
+	n, c := h.node, &h.node.census
+	return Stats{
+		Counters: n.counters,
+		Owned:    c.owned, Cached: c.cached, Generating: c.generating, Backed: c.backed, Standing: c.standing, Transient: c.transient,
+		Repairing: c.repairing + n.peers.countExposedSessions(), StandbyIncomplete: c.standbyIncomplete, SameRack: c.sameRack, Sealed: c.sealed,
+		Inheritable: n.ledger.CountInheritable(), Headroom: n.ledger.CountFreeSlots(wire.AdmissionTurn),
+		RepairBacklogBytes: n.getBlockBytes(c.unrepairedBlocks), HeldBytes: n.getBlockBytes(n.blocks.GetTotals().Held),
+		LogBytes: n.ledger.GetLogBytes(), ReservedBytes: n.ledger.GetReservedBytes(),
+		Peers: len(n.peers.ListPeers()), Partners: n.peers.reachablePartnerCount,
+		IsReady:  n.arbiter.GetRegistration() != 0 && n.peers.reachablePartnerCount > 0 && n.scheduler.IsHealthy() && n.health.evacuation == "",
+		Draining: n.health.leaveAt != 0, EngineStuck: n.scheduler.GetFailure() != nil,
 	}
-	countIf := func(count *int, condition bool) {
-		if condition {
-			*count++
-		}
+}
+
+// GetTenantUsage returns the usage of each named tenant among the owned sessions.
+func (h *Host) GetTenantUsage() map[string]tenant.Usage { return maps.Clone(h.node.census.tenants) }
+
+// GetSession describes the session with key, if the node is its owner or buddy.
+func (h *Host) GetSession(key string) (Summary, bool) {
+	if s := h.node.sessions.byKey[key]; s != nil && s.isMember() {
+		return s.summarize(), true
 	}
-	for _, r := range h.replicaList {
-		countIf(&stats.Backed, r.isBuddy())
-		countIf(&stats.Transient, !r.isMember() && !r.removed)
-		countIf(&stats.Sealed, r.isMember() && r.isSealed())
-		if r.owner == nil {
-			continue
-		}
-		stats.Owned++
-		countIf(&stats.Generating, r.log.isRunning())
-		countIf(&stats.Repairing, h.isRepairing(r))
-		countIf(&stats.SameRack, h.isOnOneRack(r))
-		for _, f := range r.listBuddies() {
-			stats.RepairBacklogBytes += int64(f.ack.MissingBlocks) * blockSize
-		}
-	}
-	return stats
+	return Summary{}, false
 }
 
 // ListSessions describes the sessions of which the node is owner or buddy.
 func (h *Host) ListSessions() []Summary {
 	var summaries []Summary
-	for _, r := range h.replicaList {
-		if !r.isMember() {
-			continue
+	for _, s := range h.node.sessions.all {
+		if s.isMember() {
+			summaries = append(summaries, s.summarize())
 		}
-		names := h.listNames(r.record.ListMembers())
-		summary := Summary{
-			Key: r.key, IsOwner: r.owner != nil, Epoch: r.record.Epoch, Owner: names[0], Buddies: names[1:],
-			Generating: r.log.isRunning(), LastEventID: r.log.getEventCount(), ContextTokens: r.log.contextTokens,
-			ReservedBytes: int64(r.usage.blocks) * int64(h.config.Engine.BlockSize),
-		}
-		if r.owner != nil {
-			summary.Repairing, summary.SameRack = h.isRepairing(r), h.isOnOneRack(r)
-		} else {
-			summary.Repairing = r.following.missingBlocks > 0
-		}
-		summaries = append(summaries, summary)
 	}
 	return summaries
 }
 
-func (h *Host) listNames(members []wire.MemberID) []string {
-	names := make([]string, len(members))
-	for index, id := range members {
-		if id == h.self {
-			names[index] = h.config.Self.Name
-		} else {
-			names[index] = h.links.GetPeer(id).Member.Name
-		}
+func (s *session) summarize() Summary {
+	peers := s.node.peers
+	summary := Summary{
+		Key: s.key, IsOwner: s.owner != nil, Epoch: s.record.Epoch,
+		Owner: peers.getName(s.record.Owner), Buddies: peers.listNames(s.record.Buddies), Standby: peers.getName(s.standby),
+		Generating: s.log.IsRunning(), IsCache: !s.log.HasVisibleTurn(),
+		LastEventID: s.log.CountEvents(), ContextTokens: len(s.log.GetTokens()), ReservedBytes: s.getCopyBytes(),
 	}
-	return names
+	if s.owner == nil {
+		progress := s.follower.getBlockProgress()
+		summary.Repairing = progress.Missing > 0 && s.log.IsRunning()
+		return summary
+	}
+	summary.Repairing = s.owner.isRepairing()
+	summary.SameRack = s.owner.isOnOneRack()
+	summary.CompleteCopies = s.owner.countCompleteCopies()
+	return summary
 }

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -9,225 +11,227 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/node/admission"
+	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 const (
-	// logSizeLimit leaves room in a log for one more token and a done event.
-	logSizeLimit = wire.MaxLogSize - 2*engine.MaxTextSize
-	// maxBlockEntrySize is the largest encoding of a wire.EntryBlock.
-	maxBlockEntrySize = 14
+	// logSizeLimit leaves space in a log for one more token and a done event.
+	logSizeLimit = wire.MaxLogSize - 1<<20
 	// reservationDuration is how long a buddy keeps capacity for an announced turn.
 	reservationDuration = time.Second
+	// maxLogTransfer bounds the time for which a log may occupy the link budget. A link that
+	// is too small for a session's log refuses the session.
+	maxLogTransfer = 10 * time.Second
+	// templateSlack is the end of a turn's input that its continuation may render differently,
+	// such as the marker that opens the assistant's answer.
+	templateSlack = 16
 )
 
-// turnAdmission is a turn that waits for its buddies' capacity.
-type turnAdmission struct {
-	call       *call
-	reserve    wire.Reserve
-	unanswered []wire.MemberID
-}
-
-// reservation is a buddy's capacity for a turn that is not in its log yet.
-type reservation struct {
-	blockCount int
-	expiresAt  wire.Instant
-}
-
-// newTurn returns the turn that request asks for, without its input.
-func newTurn(request *wire.Request) wire.Turn {
-	parameters := fmt.Appendf(nil, "%d %q", request.MaxTokens, request.Stop)
-	if request.Operation == wire.OperationCreate {
-		parameters = fmt.Appendf(parameters, " %q %d", request.Model, request.Seed)
+// computeDigest covers the fields in which a repeated request must equal the original.
+func computeDigest(request *wire.Request) uint64 {
+	fields := fmt.Appendf(nil, "%d %q %d %d", request.MaxTokens, request.Stop, request.Nonce, xxh3.Hash(request.Parameters))
+	if request.Operation != wire.OperationTurn {
+		fields = fmt.Appendf(fields, " %q %d", request.Model, request.Seed)
 	}
-	return wire.Turn{
-		Digest:    xxh3.HashSeed(request.Input, xxh3.Hash(parameters)),
-		MaxTokens: int(min(request.MaxTokens, math.MaxInt32)), Stop: request.Stop, Metadata: request.Metadata, Lifetime: request.Lifetime,
+	return xxh3.HashSeed(request.Input, xxh3.Hash(fields))
+}
+
+// startRendering reports whether the call has to wait for its tokens.
+func (c *call) startRendering(model string) bool {
+	if c.rendered == nil {
+		c.node.environment.Render(&RenderJob{Model: model, Request: c.request, call: c})
 	}
+	return c.rendered == nil
 }
 
-func (c *call) getInputCount() int { return len(c.turn.Input) / wire.TokenSize }
-
-// startTokenizing reports whether c has to wait for its tokens.
-func (h *Host) startTokenizing(c *call, model string) bool {
-	if c.turn.Input != nil {
-		return false
+// checkRendering returns the refusal for a failed rendering, or the zero value.
+func (c *call) checkRendering() wire.Reply {
+	err := c.rendered.Err
+	if errors.Is(err, engine.ErrInvalidInput) {
+		return wire.Reply{Code: wire.CodeInvalidRequest, Message: err.Error()}
 	}
-	h.environment.Tokenize(&TokenizeJob{Model: model, Text: c.request.Input, call: c})
-	return true
+	if err != nil {
+		c.node.scheduler.RequestProbe()
+		c.node.environment.Report(Event{Kind: EventEngineFailed, Cause: Cause(err.Error()), Key: c.request.Key})
+		return c.newRefusal(resourceEngine)
+	}
+	return wire.Reply{}
 }
 
-// HandleTokenized completes a call of Environment.Tokenize.
-func (h *Host) HandleTokenized(now wire.Instant, job *TokenizeJob) {
-	h.setTime(now)
-	job.call.turn.Input, job.call.request.Input = job.Tokens, nil
-	job.call.tokenizeErr = job.Err
-	h.serveCall(job.call)
-}
-
-// validateTurn checks c against the limits for a turn that is appended to log.
-func (h *Host) validateTurn(log *sessionLog, c *call) (wire.Code, string) {
-	contextTokens, limit := log.contextTokens+c.getInputCount(), h.config.MaxContextTokens
-	newBlockCount := contextTokens/h.config.Engine.TokensPerBlock - len(log.checksums)
-	logSize := len(log.data) + len(c.turn.Input) + len(c.turn.Metadata) + newBlockCount*maxBlockEntrySize + wire.MaxStopCount*wire.MaxStopSize
+// buildTurn returns the entry that appends the call's turn to log, or else a refusal.
+func (c *call) buildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
+	n, request, input := c.node, c.request, c.rendered.Tokens
 	isInvalidStop := func(stop string) bool { return stop == "" || len(stop) > wire.MaxStopSize }
-	switch {
-	case c.tokenizeErr != nil:
-		return wire.CodeInvalidRequest, fmt.Sprintf("tokenize input: %v", c.tokenizeErr)
-	case c.turn.MaxTokens < 1:
-		return wire.CodeInvalidRequest, "max_tokens must be at least 1"
-	case len(c.turn.Stop) > wire.MaxStopCount || slices.ContainsFunc(c.turn.Stop, isInvalidStop):
-		return wire.CodeInvalidRequest, fmt.Sprintf("stop must have at most %d strings of 1 to %d bytes", wire.MaxStopCount, wire.MaxStopSize)
-	case contextTokens+c.turn.MaxTokens > limit:
-		return wire.CodeContextTooLarge, fmt.Sprintf("a context of %d tokens and max_tokens %d exceed the limit of %d tokens", contextTokens, c.request.MaxTokens, limit)
-	case logSize > logSizeLimit:
-		return wire.CodeContextTooLarge, fmt.Sprintf("a session log of %d bytes exceeds the limit of %d bytes", logSize, logSizeLimit)
+	if len(request.Stop) > wire.MaxStopCount || slices.ContainsFunc(request.Stop, isInvalidStop) {
+		return nil, wire.Reply{Code: wire.CodeInvalidRequest, Message: fmt.Sprintf("stop must have at most %d strings of 1 to %d bytes", wire.MaxStopCount, wire.MaxStopSize)}
 	}
-	return wire.CodeOK, ""
-}
-
-// reportRefusal counts a refusal for lack of resource and returns its message.
-func (h *Host) reportRefusal(c *call, resource Cause) string {
-	h.environment.Report(Event{Kind: EventRefused, Cause: resource, Key: c.request.Key})
-	return fmt.Sprintf("no capacity to protect a turn of %d input tokens and max_tokens %d (exhausted: %s)", c.getInputCount(), c.turn.MaxTokens, resource)
-}
-
-// createSession starts the reconfiguration from no record to epoch 1 (rule 11).
-func (h *Host) createSession(c *call) {
-	request := c.request
-	if !slices.Contains(h.config.Engine.Models, request.Model) {
-		h.sendReply(c, wire.Reply{Code: wire.CodeModelNotFound, Message: fmt.Sprintf("no node serves model %q", request.Model)})
-		return
+	if len(request.State) > n.config.Engine.StateSize {
+		request.State = nil // it is that of another engine
 	}
-	if h.registration == 0 || h.activity.withdrawnCreations > 0 {
-		h.sendReply(c, wire.Reply{Code: wire.CodeDirectoryUnavailable})
-		return
+	turn := &wire.Turn{
+		Digest: c.digest, Model: request.Model, Seed: request.Seed, Lifetime: request.Lifetime,
+		Stop: request.Stop, Metadata: request.Metadata, Trace: request.Trace, InputTokens: len(input),
 	}
-	if h.startTokenizing(c, request.Model) {
-		return
-	}
-	log := &sessionLog{model: request.Model, seed: request.Seed}
-	if code, message := h.validateTurn(log, c); code != wire.CodeOK {
-		h.sendReply(c, wire.Reply{Code: code, Message: message})
-		return
-	}
-	log.appendEntry(&wire.Entry{Kind: wire.EntryTurn, Turn: c.turn})
-	r := h.addReplica(request.Key, wire.UID(h.random.Uint64()|1))
-	r.log = log
-	r.change = &reconfiguration{priority: wire.PriorityNew, calls: []*call{c}, registration: h.registration}
-	if shortage := h.claimCapacity(r, wire.PriorityNew); shortage != "" {
-		h.refuseCreation(r, shortage)
-		return
-	}
-	h.startReconfiguration(r, r.change, h.self, nil)
-}
-
-func (h *Host) refuseCreation(r *replica, resource Cause) {
-	h.abandonReconfiguration(r, wire.Reply{Code: wire.CodeNoCapacity, Message: h.reportRefusal(r.change.calls[0], resource)})
-}
-
-// serveTurn replays the turn that c asks for, or starts it.
-func (h *Host) serveTurn(r *replica, c *call) {
-	o, log, after := r.owner, r.log, c.request.After
-	existing := log.findTurn(after)
-	switch {
-	case existing.after == after && existing.digest == c.turn.Digest:
-		h.acceptWhenSaved(r, c, existing)
-	case c.request.Operation == wire.OperationCreate:
-		h.refuseWhenSaved(r, c, wire.CodeConflict, "a session with this id was created by a different request")
-	case existing.after == after:
-		h.refuseWhenSaved(r, c, wire.CodeConflict, fmt.Sprintf("a different turn already follows event %d", after))
-	case log.isRunning():
-		h.refuseWhenSaved(r, c, wire.CodeConflict, fmt.Sprintf("the turn after event %d is still running", log.getLastTurn().after))
-	case after != log.getEventCount():
-		h.refuseWhenSaved(r, c, wire.CodeConflict, fmt.Sprintf("after is %d, but the last done event has ID %d", after, log.getEventCount()))
-	case o.admission != nil:
-		h.sendRetry(c, r)
-	case !h.startTokenizing(c, log.model):
-		h.admitTurn(r, c)
-	}
-}
-
-func (h *Host) admitTurn(r *replica, c *call) {
-	if code, message := h.validateTurn(r.log, c); code != wire.CodeOK {
-		h.refuseWhenSaved(r, c, code, message)
-		return
-	}
-	blockCount := h.countBlocks(r.log.contextTokens + c.getInputCount() + c.turn.MaxTokens)
-	admission := &turnAdmission{
-		call: c, reserve: wire.Reserve{UID: r.uid, ID: h.allocateID(), BlockCount: uint32(blockCount)},
-		unanswered: slices.Clone(r.record.Buddies),
-	}
-	r.owner.admission = admission
-	if shortage := h.claimCapacity(r, wire.PriorityTurn); shortage != "" {
-		h.refuseTurn(r, h.self, shortage)
-		return
-	}
-	for _, f := range r.listBuddies() {
-		f.peer.Send(&admission.reserve)
-	}
-	r.requested = true
-}
-
-func (h *Host) refuseTurn(r *replica, fullMember wire.MemberID, resource Cause) {
-	c := r.owner.admission.call
-	r.owner.admission, r.owner.fullMember = nil, fullMember
-	h.updateUsage(r)
-	h.refuseWhenSaved(r, c, wire.CodeNoCapacity, h.reportRefusal(c, resource))
-}
-
-func (h *Host) handleReserve(from *peer, reserve *wire.Reserve) {
-	r := h.replicas[reserve.UID]
-	// A node that is not this owner's buddy will reject the turn's Append, which
-	// tells the owner more than a refusal.
-	accepted := true
-	if r != nil && r.isBuddy() && r.following.owner == from {
-		r.following.reservation = reservation{int(reserve.BlockCount), h.getRunTime() + reservationDuration}
-		if accepted = h.claimCapacity(r, wire.PriorityTurn) == ""; !accepted {
-			r.following.reservation = reservation{}
-			h.updateUsage(r)
-		}
-	} else if r != nil && (len(r.proposals) > 0 || r.change != nil) {
-		return // the owner's Notice was lost, and it repeats both
-	}
-	from.Send(&wire.ReserveReply{UID: reserve.UID, ID: reserve.ID, Accepted: accepted})
-}
-
-func (h *Host) handleReserveReply(from *peer, reply *wire.ReserveReply) {
-	r := h.replicas[reply.UID]
-	if r == nil || r.owner == nil || r.owner.admission == nil || r.owner.admission.reserve.ID != reply.ID {
-		return
-	}
-	admission := r.owner.admission
-	if !reply.Accepted {
-		h.refuseTurn(r, from.ID, shortageBuddy)
-		return
-	}
-	if admission.unanswered = removeMember(admission.unanswered, from.ID); len(admission.unanswered) > 0 {
-		return
-	}
-	r.owner.admission = nil
-	if r.isSealed() {
-		h.sendRetry(admission.call, r)
+	if request.Operation == wire.OperationTurn {
+		turn.Model = log.GetModel()
+		turn.Seed = log.ReadRequest(log.GetLastTurn()).Seed
+		turn.Context.Keep = len(log.GetTokens())
 	} else {
-		r.log.appendEntry(&wire.Entry{Kind: wire.EntryTurn, Turn: admission.call.turn})
-		r.owner.readerLeftAt = h.now
-		h.acceptWhenSaved(r, admission.call, r.log.getLastTurn())
-		h.scheduleGeneration(r)
+		turn.Context.Keep = sessionlog.CountCommonPrefix(input, log.GetTokens())
+		input = input[turn.Context.Keep:]
+		if !request.HasSeed && !slices.Contains(n.config.Engine.EndlessModels, turn.Model) {
+			turn.Seed = n.random.Uint64()
+		}
 	}
-	h.updateUsage(r)
+	log.SetPatches(turn, request.Parameters, request.Source)
+	if refusal := c.limitTurn(log, turn, len(input)); refusal.Code != wire.CodeOK {
+		return nil, refusal
+	}
+	turn.Context.Suffix = wire.EncodeTokens(input)
+	return turn, wire.Reply{}
 }
 
-func (h *Host) finishTurn(r *replica, reason wire.FinishReason) {
-	log := r.log
-	log.appendEntry(&wire.Entry{Kind: wire.EntryDone, Done: wire.Done{
-		Reason: reason, InputTokens: log.getLastTurn().inputTokens, OutputTokens: log.getOutputCount(), ContextTokens: log.contextTokens,
-	}})
-	// The result of a call in progress can no longer be appended to the log.
-	if r.owner.generation.isBusy() {
-		h.closeSequence(r)
+// limitTurn sets turn.MaxTokens, or returns a refusal if the turn could never fit. A model
+// that ends its turns gets a context no longer than fits into the node's memory alone.
+func (c *call) limitTurn(log *sessionlog.Log, turn *wire.Turn, newTokenCount int) wire.Reply {
+	n, info := c.node, &c.node.config.Engine
+	contextTokens, limit := turn.Context.Keep+newTokenCount, n.config.MaxContextTokens
+	turn.MaxTokens = cmp.Or(int(min(c.request.MaxTokens, math.MaxInt32)), max(limit-contextTokens, 1))
+	if contextTokens+turn.MaxTokens > limit {
+		message := fmt.Sprintf("this model's maximum context length is %d tokens, but the request has %d input tokens and max_tokens %d", limit, contextTokens, turn.MaxTokens)
+		return wire.Reply{Code: wire.CodeContextTooLarge, Message: message}
 	}
-	r.idleSince = h.now
-	h.markUnsent(r)
-	h.updateUsage(r)
+	logSize := log.GetLength() + getEntrySize(turn) + newTokenCount*wire.TokenSize + n.countBlocks(contextTokens)*wire.ChecksumSize
+	if logSize > logSizeLimit {
+		return wire.Reply{Code: wire.CodeContextTooLarge, Message: fmt.Sprintf("a session log of %d bytes exceeds the limit of %d bytes", logSize, logSizeLimit)}
+	}
+	if float64(logSize) > n.budget.Rate*maxLogTransfer.Seconds() {
+		return c.newRefusal(admission.ResourceLink)
+	}
+	tokenBytes := float64(info.BlockSize)/float64(info.TokensPerBlock) + logBytesPerToken
+	fittingCount := int(float64(n.ledger.GetMemoryLimit())/tokenBytes) - contextTokens
+	if fittingCount < 1 || (fittingCount < turn.MaxTokens && slices.Contains(info.EndlessModels, turn.Model)) {
+		return c.newRefusal(admission.ResourceMemory)
+	}
+	turn.MaxTokens = min(turn.MaxTokens, fittingCount)
+	return wire.Reply{}
+}
+
+func getEntrySize(turn *wire.Turn) int {
+	return len(turn.Context.Suffix) + len(turn.Parameters.Suffix) + len(turn.Source.Suffix) + len(turn.Metadata)
+}
+
+// serveWithoutSession counts tokens or creates a session.
+func (c *call) serveWithoutSession() {
+	n, request := c.node, c.request
+	switch {
+	case !slices.Contains(n.config.Engine.Models, request.Model):
+		c.sendReply(wire.Reply{Code: wire.CodeModelNotFound, Message: fmt.Sprintf("no node serves model %q", request.Model)})
+		return
+	case request.Operation == wire.OperationCreate && !n.arbiter.IsConnected(n.now.Running):
+		c.sendReply(wire.Reply{Code: wire.CodeDirectoryUnavailable})
+		return
+	case !n.scheduler.IsHealthy():
+		c.sendReply(c.newRefusal(resourceEngine))
+		return
+	case n.health.evacuation != "":
+		c.sendReply(c.newRefusal(resourceDraining))
+		return
+	case c.startRendering(request.Model):
+		return
+	}
+	if refusal := c.checkRendering(); refusal.Code != wire.CodeOK {
+		c.sendReply(refusal)
+	} else if request.Operation == wire.OperationCount {
+		c.sendReply(wire.Reply{Status: wire.Status{Model: request.Model, ContextTokens: uint64(len(c.rendered.Tokens))}})
+	} else {
+		c.createSession()
+	}
+}
+
+func (c *call) createSession() {
+	n := c.node
+	s := addSession(n, c.request.Key, wire.UID(n.random.Uint64()|1))
+	turn, refusal := c.buildTurn(&s.log)
+	if turn == nil {
+		c.sendReply(refusal)
+		return
+	}
+	s.log.AppendEntry(&wire.Entry{Kind: wire.EntryTurn, Turn: turn})
+	// The followers of a related session have the blocks that the two share.
+	var holders []wire.MemberID
+	if related := n.sessions.byUID[c.request.Related]; related != nil {
+		holders = wire.RemoveMember(append(related.record.ListMembers(), related.standby), n.self)
+	}
+	proposeCreation(s, c, holders)
+}
+
+// serveTurn replays the turn that the call asks for, or starts it.
+func (c *call) serveTurn(s *session) {
+	log, request := &s.log, c.request
+	existing := log.FindTurn(request.After)
+	if request.Operation == wire.OperationContinue {
+		existing = log.FindTurnByDigest(c.digest)
+	} else if existing.After != request.After {
+		existing = nil
+	}
+	switch {
+	case existing != nil && existing.Digest == c.digest:
+		c.acceptWhenCommitted(s, existing)
+	case request.Operation == wire.OperationCreate:
+		c.refuseWhenCommitted(s, wire.CodeConflict, "a session with this id was created by a different request")
+	case request.Operation == wire.OperationTurn && !log.HasVisibleTurn():
+		c.refuseWhenCommitted(s, wire.CodeNotFound, "")
+	case existing != nil:
+		c.refuseWhenCommitted(s, wire.CodeConflict, fmt.Sprintf("a different turn already follows event %d", request.After))
+	case log.IsRunning():
+		c.refuseWhenCommitted(s, wire.CodeConflict, fmt.Sprintf("the turn after event %d is still running", log.GetLastTurn().After))
+	case request.Operation == wire.OperationTurn && request.After != log.CountEvents():
+		c.refuseWhenCommitted(s, wire.CodeConflict, fmt.Sprintf("after is %d, but the last done event has ID %d", request.After, log.CountEvents()))
+	case s.owner.admission != nil || !c.node.scheduler.IsHealthy():
+		s.isRequested = true
+		c.sendRetry(s)
+	case !c.startRendering(log.GetModel()):
+		c.admitTurn(s)
+	}
+}
+
+// extendsLastInput reports whether the call's context continues the conversation of log.
+func (c *call) extendsLastInput(log *sessionlog.Log) bool {
+	tokens := c.rendered.Tokens
+	lastInput := log.GetTokens()[:min(log.GetLastTurn().OutputStart, len(log.GetTokens()))]
+	return c.request.Model == log.GetModel() && len(tokens) > len(lastInput) &&
+		sessionlog.CountCommonPrefix(tokens, lastInput)+templateSlack >= len(lastInput)
+}
+
+func (c *call) admitTurn(s *session) {
+	n := c.node
+	if refusal := c.checkRendering(); refusal.Code != wire.CodeOK {
+		c.replyWhenCommitted(s, refusal, 0)
+		return
+	}
+	if c.request.Operation == wire.OperationContinue && (c.request.Key != s.key || !c.extendsLastInput(&s.log)) {
+		c.refuseWhenCommitted(s, wire.CodeConflict, "the input does not extend that of the session's last turn")
+		return
+	}
+	turn, refusal := c.buildTurn(&s.log)
+	if turn == nil {
+		c.replyWhenCommitted(s, refusal, 0)
+		return
+	}
+	inputBytes := n.getBlockBytes(n.countBlocks(len(turn.Context.Suffix)/wire.TokenSize)) + int64(getEntrySize(turn)+len(turn.Context.Suffix))
+	a := &turnAdmission{
+		session: s, call: c, turn: turn, unanswered: s.record.Buddies,
+		reserve: wire.Reserve{UID: s.uid, ID: n.allocateID(), GrowthBytes: inputBytes + n.getGrowthBytes(turn.MaxTokens)},
+	}
+	s.owner.admission = a
+	if shortage := s.accounts.claimCapacity(s, wire.AdmissionTurn); shortage != "" {
+		a.refuseTurn(n.self, shortage)
+		return
+	}
+	for _, buddy := range a.unanswered {
+		n.peers.Send(buddy, &a.reserve)
+	}
 }

@@ -30,8 +30,7 @@ const (
 	RoleOwner
 )
 
-// Follow is an owner's assignment of a role in the epoch of Record. RoleNone
-// dismisses a follower.
+// Follow is an owner's assignment of a role in the epoch of Record.
 type Follow struct {
 	Key      string            `cbor:"1,keyasint,omitempty"`
 	Record   Record            `cbor:"2,keyasint,omitzero"`
@@ -39,6 +38,8 @@ type Follow struct {
 	Priority AdmissionPriority `cbor:"4,keyasint,omitempty"`
 	// Standby is the session's standby, which a buddy needs for a failover.
 	Standby MemberID `cbor:"5,keyasint,omitempty"`
+	// IsUrgent reports that a turn is running, which a new follower cannot know yet.
+	IsUrgent bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Prepare asks a member of a proposed epoch to hold the log that it starts from.
@@ -58,6 +59,8 @@ type Prepare struct {
 	Checkpoint       Checkpoint       `cbor:"7,keyasint,omitzero"`
 	Entries          []byte           `cbor:"8,keyasint,omitempty"`
 	TransferPriority TransferPriority `cbor:"9,keyasint,omitempty"`
+	// Cause labels a handover in the next owner's logs and metrics.
+	Cause string `cbor:"10,keyasint,omitempty"`
 }
 
 // PrepareReply answers the Prepare of one attempt.
@@ -105,7 +108,8 @@ type DirectoryAnswer struct {
 	RegistrationEnded bool   `cbor:"6,keyasint,omitempty"`
 }
 
-// Reject answers a Follow or an Append of an epoch that the sender does not follow.
+// Reject ends the relation of owner and follower in Epoch. From a follower it answers
+// a Follow or an Append; from an owner it dismisses the follower.
 type Reject struct {
 	UID   UID    `cbor:"1,keyasint,omitempty"`
 	Epoch uint64 `cbor:"2,keyasint,omitempty"`
@@ -151,8 +155,7 @@ type Flow struct {
 	Action FlowAction `cbor:"2,keyasint,omitempty"`
 	// After is the event ID after which a FlowResume continues.
 	After uint64 `cbor:"3,keyasint,omitempty"`
-	// UID is the session of a FlowDecline, whose call may have ended on the node.
-	UID UID `cbor:"4,keyasint,omitempty"`
+	UID   UID    `cbor:"4,keyasint,omitempty"`
 }
 
 // Fence tells a gateway of a record. From its FenceAck on, the gateway accepts

@@ -87,6 +87,25 @@ func (r *Record) ListMembers() []MemberID {
 	return append([]MemberID{r.Owner}, r.Buddies...)
 }
 
+// IsValid reports whether r is a failed record without members, or has an owner and
+// one or two buddies, all distinct.
+func (r *Record) IsValid() bool {
+	if r.Failure != "" {
+		return r.Owner == 0 && len(r.Buddies) == 0
+	}
+	members := r.ListMembers()
+	if len(members) < 2 || len(members) > 3 || slices.Contains(members, 0) {
+		return false
+	}
+	slices.Sort(members)
+	return len(slices.Compact(members)) == 1+len(r.Buddies)
+}
+
+// RemoveMember returns a copy of members without id.
+func RemoveMember(members []MemberID, id MemberID) []MemberID {
+	return slices.DeleteFunc(slices.Clone(members), func(member MemberID) bool { return member == id })
+}
+
 // CompactingHeader is the gRPC response header by which a coordinator asks its
 // clients to prefer another one.
 const CompactingHeader = "tandem-compacting"

@@ -5,6 +5,12 @@ import "reflect"
 // Message is a pointer to one of this package's message types.
 type Message interface{ getKind() kind }
 
+// Sender takes the messages that a protocol package produces. Send does not block,
+// call back or retain message.
+type Sender interface {
+	Send(to MemberID, message Message)
+}
+
 // packedMessage is a Message with a hand-written encoding.
 type packedMessage interface {
 	Message

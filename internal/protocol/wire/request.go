@@ -156,6 +156,9 @@ type Reply struct {
 	Turn   TurnInfo `cbor:"6,keyasint,omitzero"`
 	// PermitNumber is that of the request's Permit, which the node will not use again.
 	PermitNumber uint64 `cbor:"7,keyasint,omitempty"`
+	// IsUnverified reports that the node's registration may have lapsed since it last
+	// read Record, so a gateway may have declared the session lost (rule 17).
+	IsUnverified bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Status is the state of a live session.
@@ -168,7 +171,7 @@ type Status struct {
 	SameRack      bool     `cbor:"6,keyasint,omitempty"`
 	LastEventID   uint64   `cbor:"7,keyasint,omitempty"`
 	ContextTokens uint64   `cbor:"8,keyasint,omitempty"`
-	// Standby is empty until a standby has the log.
+	// Standby is empty while the session has none.
 	Standby string `cbor:"9,keyasint,omitempty"`
 	// CompleteCopies counts the nodes that could continue without a rebuild.
 	CompleteCopies int `cbor:"10,keyasint,omitempty"`

@@ -1,0 +1,143 @@
+// Package admission accounts for what a node's sessions have reserved, and decides
+// whether one more fits: stream slots, memory and link rate, each with enough left to
+// take over from and repair the loss of any one rack.
+package admission
+
+import "github.com/caldera-inference/tandem/internal/protocol/wire"
+
+// Domain is a set of nodes that can fail together while this node survives: another
+// rack, or a single node of its own rack.
+type Domain struct {
+	Rack string
+	Node wire.MemberID
+}
+
+// Peer is another node that has a copy of a session.
+type Peer struct {
+	ID     wire.MemberID
+	Domain Domain
+}
+
+// Usage is one session's claim on the node.
+type Usage struct {
+	// LogBytes is the session's memory besides its blocks, and GrowthBytes the memory
+	// that is reserved for its next tokens.
+	LogBytes, GrowthBytes int64
+	// Role is wire.RoleOwner or wire.RoleBuddy if the node has or is about to have that
+	// role. With any other, the remaining fields are zero.
+	Role wire.Role
+	// Streams is 1 during a turn, and Blocks the size of the context, at least 1.
+	Streams, Blocks int
+	// Peers are the buddies and the learner of an owner, or the owner of a buddy.
+	Peers [3]Peer
+	// Standby is that of an owner.
+	Standby wire.MemberID
+}
+
+// Share sums sessions.
+type Share struct{ Streams, Blocks int }
+
+func (s *Share) add(usage *Usage, sign int) {
+	s.Streams += sign * usage.Streams
+	s.Blocks += sign * usage.Blocks
+}
+
+// Totals sums the sessions that the node has with one peer, with one Domain, or in all.
+type Totals struct {
+	Owned, Backed Share
+	// Standing are the owned sessions of which the peer is the standby.
+	Standing Share
+}
+
+// CountSharedBlocks returns what the node would have to copy after the loss of the peer or Domain.
+func (t Totals) CountSharedBlocks() int { return t.Owned.Blocks + t.Backed.Blocks }
+
+func (t *Totals) add(usage *Usage, sign int) {
+	if usage.Role == wire.RoleOwner {
+		t.Owned.add(usage, sign)
+	} else {
+		t.Backed.add(usage, sign)
+	}
+}
+
+// Ledger sums the Usage of all sessions. It is not safe for concurrent use.
+type Ledger struct {
+	capacity Capacity
+
+	totals                Totals
+	logBytes, growthBytes int64
+	idleCount             int
+	peers                 map[wire.MemberID]Totals
+	domains               map[Domain]Totals
+	// inheritable is the most running turns that the node backs of one Domain.
+	inheritable int
+}
+
+// NewLedger returns a Ledger without sessions.
+func NewLedger(capacity Capacity) *Ledger {
+	return &Ledger{capacity: capacity, peers: map[wire.MemberID]Totals{}, domains: map[Domain]Totals{}}
+}
+
+// UpdateUsage replaces a session's *current, which starts as the zero value, with next.
+func (l *Ledger) UpdateUsage(current, next *Usage) {
+	if *current == *next {
+		return
+	}
+	l.addUsage(next, 1)
+	l.addUsage(current, -1)
+	if current.Streams != next.Streams || current.Role != next.Role || current.Peers[0] != next.Peers[0] {
+		l.inheritable = 0
+		for _, totals := range l.domains {
+			l.inheritable = max(l.inheritable, totals.Backed.Streams)
+		}
+	}
+	*current = *next
+}
+
+func (l *Ledger) addUsage(usage *Usage, sign int) {
+	l.logBytes += int64(sign) * usage.LogBytes
+	l.growthBytes += int64(sign) * usage.GrowthBytes
+	if usage.Blocks == 0 {
+		return
+	}
+	l.totals.add(usage, sign)
+	l.idleCount += sign * (1 - usage.Streams)
+	add := func(totals Totals) Totals {
+		totals.add(usage, sign)
+		return totals
+	}
+	for _, peer := range usage.Peers {
+		if peer.ID != 0 {
+			storeTotals(l.peers, peer.ID, add(l.peers[peer.ID]))
+			storeTotals(l.domains, peer.Domain, add(l.domains[peer.Domain]))
+		}
+	}
+	if usage.Standby != 0 {
+		totals := l.peers[usage.Standby]
+		totals.Standing.add(usage, sign)
+		storeTotals(l.peers, usage.Standby, totals)
+	}
+}
+
+func storeTotals[Key comparable](totalsByKey map[Key]Totals, key Key, totals Totals) {
+	if totals == (Totals{}) {
+		delete(totalsByKey, key)
+	} else {
+		totalsByKey[key] = totals
+	}
+}
+
+// GetTotals sums all sessions.
+func (l *Ledger) GetTotals() Totals { return l.totals }
+
+// GetPeerTotals sums the sessions that the node has with the peer id.
+func (l *Ledger) GetPeerTotals(id wire.MemberID) Totals { return l.peers[id] }
+
+// GetDomainTotals sums the sessions that the node has with the nodes of domain.
+func (l *Ledger) GetDomainTotals(domain Domain) Totals { return l.domains[domain] }
+
+// CountInheritable returns the most running turns that the loss of one Domain would add.
+func (l *Ledger) CountInheritable() int { return l.inheritable }
+
+// GetLogBytes sums Usage.LogBytes.
+func (l *Ledger) GetLogBytes() int64 { return l.logBytes }

@@ -1,0 +1,148 @@
+package admission
+
+import (
+	"math"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Resource names what a refused request has exhausted.
+type Resource string
+
+// The resources.
+const (
+	ResourceSlots  Resource = "slots"
+	ResourceMemory Resource = "memory"
+	ResourceLink   Resource = "link"
+)
+
+const (
+	// turnReserveShare is the part of each resource that new sessions leave to the
+	// next turns of idle ones.
+	turnReserveShare = 1.0 / 32
+	// repairMemoryShare is the part of the survivors' memory that repair can fill,
+	// given that sessions are not divisible.
+	repairMemoryShare = 0.95
+)
+
+// Capacity is what a node has.
+type Capacity struct {
+	Slots       int
+	MemoryBytes int64
+	BlockSize   int
+	BuddyCount  int
+	// LinkStreams is the number of streams that one direction of the link budget carries.
+	LinkStreams int
+	// SurvivorShare is the fraction of the nodes that remains after the largest single failure.
+	SurvivorShare float64
+	// CountPinnedBlocks returns the number of distinct blocks of the running turns. All
+	// other blocks can be evicted, and so never cause a refusal.
+	CountPinnedBlocks func() int
+}
+
+// SetCapacity follows a change of the membership.
+func (l *Ledger) SetCapacity(capacity Capacity) { l.capacity = capacity }
+
+// limits are the totals that a node may reach at one priority.
+type limits struct {
+	// slots and sentStreams bound the owned and inheritable running turns, and
+	// receivedStreams the backed ones.
+	slots, sentStreams, receivedStreams int
+	memoryBytes                         int64
+}
+
+func (l *Ledger) getLimits(priority wire.AdmissionPriority) limits {
+	c := &l.capacity
+	if priority == wire.AdmissionRepair {
+		return limits{math.MaxInt32, math.MaxInt32, math.MaxInt32, c.MemoryBytes}
+	}
+	result := limits{
+		slots:           c.Slots,
+		sentStreams:     c.LinkStreams / c.BuddyCount,
+		receivedStreams: int(math.Ceil(float64(c.LinkStreams) * c.SurvivorShare)),
+		memoryBytes:     int64(float64(c.MemoryBytes) * c.SurvivorShare * repairMemoryShare),
+	}
+	if priority == wire.AdmissionNew && l.idleCount > 0 {
+		for _, limit := range [...]*int{&result.slots, &result.sentStreams, &result.receivedStreams} {
+			*limit -= min(int(math.Ceil(float64(*limit-1)*turnReserveShare)), l.idleCount)
+		}
+		result.memoryBytes -= int64(float64(result.memoryBytes) * turnReserveShare)
+	}
+	return result
+}
+
+// GetStreamLimit returns the number of turns that the node can generate at the token rate.
+func (l *Ledger) GetStreamLimit() int {
+	return min(l.capacity.Slots, l.capacity.LinkStreams/l.capacity.BuddyCount)
+}
+
+// GetMemoryLimit returns the most memory that admitted turns may reserve.
+func (l *Ledger) GetMemoryLimit() int64 { return l.getLimits(wire.AdmissionTurn).memoryBytes }
+
+// GetReservedBytes returns the memory that cannot be evicted or is promised to running turns.
+func (l *Ledger) GetReservedBytes() int64 {
+	return int64(l.capacity.CountPinnedBlocks())*int64(l.capacity.BlockSize) + l.logBytes + l.growthBytes
+}
+
+// CountFreeSlots returns the number of further turns that the node would accept as owner
+// at priority. It is negative if the node lacks its takeover reserve.
+func (l *Ledger) CountFreeSlots(priority wire.AdmissionPriority) int {
+	limit := l.getLimits(priority)
+	return min(limit.slots, limit.sentStreams) - l.totals.Owned.Streams - l.inheritable
+}
+
+// Claim is a change of one session that the Ledger already includes.
+type Claim struct {
+	Priority      wire.AdmissionPriority
+	Before, After Usage
+	// ReservedBefore is the result of GetReservedBytes before the change.
+	ReservedBefore int64
+}
+
+// FindShortage returns the resource that claim exhausts, or "". The caller then reverts it.
+func (l *Ledger) FindShortage(claim *Claim) Resource {
+	limit, before, after := l.getLimits(claim.Priority), &claim.Before, &claim.After
+	isBacked := after.Role == wire.RoleBuddy
+	hasMoved := after.Role != before.Role || (isBacked && after.Peers[0].Domain != before.Peers[0].Domain)
+	if after.Streams > 0 && (before.Streams == 0 || hasMoved) {
+		inherited := l.inheritable
+		if isBacked {
+			inherited = l.domains[after.Peers[0].Domain].Backed.Streams
+		}
+		afterTakeover := l.totals.Owned.Streams + inherited
+		if afterTakeover > limit.slots {
+			return ResourceSlots
+		}
+		if afterTakeover > limit.sentStreams || (isBacked && l.totals.Backed.Streams > limit.receivedStreams) {
+			return ResourceLink
+		}
+	}
+	if l.GetReservedBytes() > max(claim.ReservedBefore, limit.memoryBytes) {
+		return ResourceMemory
+	}
+	return ""
+}
+
+// DescribeLoad returns the capacity fields of the node's wire.Load, for a node in domain
+// or, with the zero Domain, for a gateway.
+func (l *Ledger) DescribeLoad(domain Domain) wire.Load {
+	load := wire.Load{
+		Generating: l.totals.Owned.Streams, Backed: l.totals.Backed.Streams,
+		FreeBlocks: int((l.capacity.MemoryBytes - l.GetReservedBytes()) / int64(l.capacity.BlockSize)),
+	}
+	if domain == (Domain{}) {
+		load.FreeSlots = l.CountFreeSlots(wire.AdmissionNew)
+		return load
+	}
+	limit, shared := l.getLimits(wire.AdmissionNew), l.domains[domain]
+	load.FreeSlots = min(min(limit.slots, limit.sentStreams)-load.Generating-shared.Backed.Streams, limit.receivedStreams-load.Backed)
+	load.SharedBlocks = shared.CountSharedBlocks()
+	unusedSlots := l.GetStreamLimit() - load.Generating
+	if shared.Backed.Streams > unusedSlots {
+		load.Flags |= wire.LoadOvercommitted
+	}
+	if l.inheritable >= unusedSlots {
+		load.Flags |= wire.LoadFull
+	}
+	return load
+}

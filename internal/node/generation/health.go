@@ -1,0 +1,100 @@
+package generation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+)
+
+// probeInterval separates a failed probe from the next.
+const probeInterval = 500 * time.Millisecond
+
+// health tells a failing engine from an input that fails on every engine. After any
+// failure the Scheduler runs a probe: a sequence of one block that generates one token.
+type health struct {
+	// isRunning is set from engine.EventReady until the engine's failure.
+	isRunning bool
+	// err is the engine's last failure, until a probe has passed.
+	err        error
+	needsProbe bool
+	probe      *Sequence
+	probeAt    clock.Running
+	// progressAt is the last time at which the engine emitted an event or had no work.
+	progressAt clock.Running
+}
+
+// IsHealthy reports whether the engine can take sessions.
+func (s *Scheduler) IsHealthy() bool { return s.health.isRunning && s.health.err == nil }
+
+// GetFailure returns the reason for which the engine is not healthy. It is nil before the
+// engine is first ready.
+func (s *Scheduler) GetFailure() error { return s.health.err }
+
+// RequestProbe follows a failure of the engine that concerns no sequence.
+func (s *Scheduler) RequestProbe() { s.health.needsProbe = true }
+
+// HandleFailure follows the return of engine.Engine.Run. It returns the sequences that
+// sessions have lost.
+func (s *Scheduler) HandleFailure(err error) []*Sequence {
+	lost := s.failEngine(err)
+	clear(s.byID)
+	s.open = nil
+	s.commands = nil
+	s.health.isRunning = false
+	s.health.probe = nil
+	return lost
+}
+
+func (s *Scheduler) failEngine(err error) (lost []*Sequence) {
+	s.health.err = err
+	s.health.needsProbe = true
+	for _, sequence := range s.open {
+		if !sequence.isClosed && sequence.UID != 0 {
+			s.CloseSequence(sequence)
+			lost = append(lost, sequence)
+		}
+	}
+	return lost
+}
+
+// CheckHealth starts a probe if one is due. If the engine is stuck, it closes and returns
+// the sessions' sequences.
+func (s *Scheduler) CheckHealth(now clock.Running) []*Sequence {
+	h := &s.health
+	if !slices.ContainsFunc(s.open, s.hasWork) {
+		h.progressAt = now
+	}
+	if h.isRunning && h.needsProbe && h.probe == nil && now >= h.probeAt && s.hasFreeSequence() {
+		tokens := make([]uint32, s.config.Engine.TokensPerBlock+1)
+		h.probe = s.StartSequence(0, &engine.Sequence{Model: s.config.Engine.Models[0], Tokens: tokens, OutputStart: len(tokens)}, nil)
+		s.SetCeiling(h.probe, len(tokens)+1)
+	}
+	if timeout := s.config.Engine.ProgressTimeout; now.Sub(h.progressAt) > timeout {
+		h.progressAt = now
+		return s.failEngine(fmt.Errorf("the engine made no progress for %v", timeout))
+	}
+	return nil
+}
+
+func (s *Scheduler) hasWork(sequence *Sequence) bool {
+	isPrefilling := sequence.BlockCount < (sequence.startLength-1)/s.config.Engine.TokensPerBlock
+	return isPrefilling || sequence.isClosed || sequence.limit > sequence.length
+}
+
+func (s *Scheduler) handleProbeOutput(now clock.Running, output *Output, err error) {
+	h := &s.health
+	if err != nil {
+		h.err = err
+		h.probeAt = now.Add(probeInterval)
+	} else if output.Kind == engine.EventToken && !h.probe.isClosed {
+		h.err = nil
+		h.needsProbe = false
+		s.CloseSequence(h.probe)
+	}
+	if output.Kind == engine.EventClosed {
+		h.probe = nil
+	}
+}

@@ -1,0 +1,217 @@
+// Package generation is a node's side of the engine interface. It tracks the open
+// sequences, grants them tokens at the token rate, and judges the engine's health. It
+// knows sessions only by their UIDs.
+package generation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/node/blockstore"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/link"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Command is an engine.Command whose Sequence still lacks its Blocks.
+type Command struct {
+	engine.Command
+	// Blocks are the leading blocks of a new sequence.
+	Blocks []blockstore.Handle
+}
+
+// Output is an engine.Event with the blocks that it published. The receiver takes over
+// one reference to each.
+type Output struct {
+	engine.Event
+	Blocks []blockstore.Block
+}
+
+// Sequence is one session's use of the engine.
+type Sequence struct {
+	// UID is 0 for a health probe.
+	UID wire.UID
+	// BlockCount is the number of blocks that the sequence has.
+	BlockCount int
+	// IsSuspect marks a sequence that may have broken other engines, until its first progress.
+	IsSuspect bool
+
+	id engine.SequenceID
+	// The context has length tokens, of which startLength were given. The engine may extend
+	// it to limit, which follows the lesser of paceLimit and ceiling.
+	startLength, length       int
+	limit, paceLimit, ceiling int
+	isClosed                  bool
+}
+
+// IsClosed reports whether the sequence's further tokens are discarded.
+func (s *Sequence) IsClosed() bool { return s.isClosed }
+
+// GetStartLength returns the number of tokens with which the sequence started.
+func (s *Sequence) GetStartLength() int { return s.startLength }
+
+// Config holds a Scheduler's settings.
+type Config struct {
+	Engine engine.Info
+	// TokenRate is the number of tokens a second for each sequence; 0 is unpaced.
+	TokenRate float64
+	// MaxStreams sequences get a token in each interval. Further ones take turns with them.
+	MaxStreams int
+}
+
+// Scheduler is not safe for concurrent use.
+type Scheduler struct {
+	config   Config
+	lastID   engine.SequenceID
+	byID     map[engine.SequenceID]*Sequence
+	open     []*Sequence // until their engine.EventClosed
+	commands []Command
+
+	rounds link.Schedule
+	// nextIndex is the element of open that the next round serves first.
+	nextIndex int
+	health    health
+}
+
+// NewScheduler returns a Scheduler whose engine is not ready yet.
+func NewScheduler(config Config) *Scheduler {
+	return &Scheduler{config: config, byID: map[engine.SequenceID]*Sequence{}}
+}
+
+// ListSequences returns the sequences that the engine has not yet closed.
+func (s *Scheduler) ListSequences() []*Sequence { return s.open }
+
+// CanStart reports whether StartSequence may be called. Suspects start one at a time, so
+// that a failure of the engine identifies the one that causes it.
+func (s *Scheduler) CanStart(isSuspect bool) bool {
+	if isSuspect && slices.ContainsFunc(s.open, func(other *Sequence) bool { return other.IsSuspect }) {
+		return false
+	}
+	return s.IsHealthy() && s.hasFreeSequence()
+}
+
+func (s *Scheduler) hasFreeSequence() bool {
+	return s.config.Engine.MaxSequences == 0 || len(s.open) < s.config.Engine.MaxSequences
+}
+
+// StartSequence opens a sequence, which generates nothing before SetCeiling. Its first token
+// does not wait for the next round.
+func (s *Scheduler) StartSequence(uid wire.UID, start *engine.Sequence, blocks []blockstore.Handle) *Sequence {
+	s.lastID++
+	length := len(start.Tokens)
+	sequence := &Sequence{UID: uid, BlockCount: len(blocks), id: s.lastID, startLength: length, length: length, limit: length, paceLimit: length + 1}
+	s.byID[sequence.id] = sequence
+	s.open = append(s.open, sequence)
+	s.commands = append(s.commands, Command{engine.Command{Kind: engine.CommandStart, ID: sequence.id, Limit: length, Sequence: start}, blocks})
+	return sequence
+}
+
+// SetCeiling sets the length of the context beyond which sequence must wait.
+func (s *Scheduler) SetCeiling(sequence *Sequence, ceiling int) {
+	sequence.ceiling = ceiling
+	s.raiseLimit(sequence)
+}
+
+func (s *Scheduler) raiseLimit(sequence *Sequence) {
+	limit := sequence.ceiling
+	if s.config.TokenRate > 0 {
+		limit = min(limit, sequence.paceLimit)
+	}
+	if limit > sequence.limit && !sequence.isClosed {
+		sequence.limit = limit
+		s.commands = append(s.commands, Command{Command: engine.Command{Kind: engine.CommandAllow, ID: sequence.id, Limit: limit}})
+	}
+}
+
+// CloseSequence discards the further tokens of sequence. Its last blocks may still arrive.
+func (s *Scheduler) CloseSequence(sequence *Sequence) {
+	if !sequence.isClosed {
+		sequence.isClosed = true
+		s.commands = append(s.commands, Command{Command: engine.Command{Kind: engine.CommandClose, ID: sequence.id}})
+	}
+}
+
+var errUnexpectedClose = errors.New("the engine closed a sequence without an error")
+
+// HandleOutput returns the session's sequence to which output belongs, or nil. An error
+// means that this sequence has failed.
+func (s *Scheduler) HandleOutput(now clock.Running, output *Output) (*Sequence, error) {
+	s.health.progressAt = now
+	if output.Kind == engine.EventReady {
+		s.health.isRunning = true
+		return nil, nil
+	}
+	sequence := s.byID[output.ID]
+	if sequence == nil {
+		return nil, nil
+	}
+	wasClosed := sequence.isClosed
+	err := s.applyOutput(sequence, output)
+	if wasClosed {
+		err = nil
+	}
+	if err != nil {
+		s.CloseSequence(sequence)
+		s.health.needsProbe = true
+	}
+	if sequence.UID == 0 {
+		s.handleProbeOutput(now, output, err)
+		return nil, nil
+	}
+	return sequence, err
+}
+
+func (s *Scheduler) applyOutput(sequence *Sequence, output *Output) error {
+	sequence.BlockCount += len(output.Blocks)
+	if output.Kind == engine.EventClosed {
+		sequence.isClosed = true
+		delete(s.byID, sequence.id)
+		s.open = slices.DeleteFunc(s.open, func(other *Sequence) bool { return other == sequence })
+		if output.Err == nil {
+			return errUnexpectedClose
+		}
+	}
+	if output.Kind == engine.EventToken {
+		sequence.length++
+		sequence.IsSuspect = false
+		if sequence.length > sequence.limit {
+			return fmt.Errorf("the engine generated token %d beyond the limit of %d", sequence.length, sequence.limit)
+		}
+	}
+	return output.Err
+}
+
+// TakeCommands passes the queued commands, if any, to send, which must not retain them. It
+// returns the time of the next round.
+func (s *Scheduler) TakeCommands(now clock.Monotonic, send func([]Command)) clock.Monotonic {
+	next := clock.Monotonic(clock.Never)
+	if s.config.TokenRate > 0 && len(s.open) > 0 {
+		if s.rounds.Advance(now, time.Duration(float64(time.Second)/s.config.TokenRate)) {
+			s.startRound()
+		}
+		next = s.rounds.Next
+	}
+	if len(s.commands) > 0 {
+		send(s.commands)
+		clear(s.commands)
+		s.commands = s.commands[:0]
+	}
+	return next
+}
+
+// startRound grants one token to each sequence. One that is generating may be a second
+// token ahead, so that a step which outlasts the interval does not wait for the next round.
+func (s *Scheduler) startRound() {
+	for range min(len(s.open), s.config.MaxStreams) {
+		s.nextIndex %= len(s.open)
+		sequence := s.open[s.nextIndex]
+		s.nextIndex++
+		if sequence.length > sequence.startLength {
+			sequence.paceLimit = min(sequence.limit+1, sequence.length+2)
+			s.raiseLimit(sequence)
+		}
+	}
+}

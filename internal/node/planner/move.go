@@ -1,0 +1,165 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Reason labels a Move in logs and metrics.
+type Reason string
+
+// The reasons.
+const (
+	ReasonDrain        Reason = "drain"
+	ReasonEngine       Reason = "engine_stuck" // the engine is stuck or has failed
+	ReasonUnhealthy    Reason = "unhealthy"    // a member's network is slow, lossy or cut off from the directory
+	ReasonRebalance    Reason = "rebalance"
+	ReasonOverload     Reason = "overload" // the owner has more running turns than slots
+	ReasonSameRack     Reason = "same_rack"
+	ReasonAddBuddy     Reason = "add_buddy"
+	ReasonCompleteCopy Reason = "complete_copy" // a node that has the blocks is available
+)
+
+// Move is a change of a session's healthy members. The zero value is no move.
+type Move struct {
+	UID    wire.UID
+	Reason Reason
+	// With IsHandover, the buddy Target and the owner exchange their roles. Otherwise
+	// Target becomes a buddy, in place of Replaced unless that is 0.
+	Target, Replaced wire.MemberID
+	IsHandover       bool
+	// IsForced reports that the move waits only until Target has the log.
+	IsForced bool
+	Priority wire.AdmissionPriority
+}
+
+// Copy is the planner's view of a session's follower.
+type Copy struct {
+	ID wire.MemberID
+	// IsComplete reports that it could continue without a rebuild, and IsRepairing that it
+	// is known to be far from that.
+	IsComplete, IsRepairing bool
+}
+
+// Session is the planner's view of an owned session.
+type Session struct {
+	UID             wire.UID
+	Blocks, Streams int
+	Buddies         []Copy
+	Standby         Copy
+	// IsRebuilding reports that a running turn waits for blocks that the owner lacks.
+	IsRebuilding bool
+	// FullMember is the member that has just refused a turn for lack of capacity, or 0.
+	FullMember wire.MemberID
+	// Evacuation, if set, is the reason for which the session must leave its owner. With
+	// IsUrgent it cannot wait for blocks.
+	Evacuation Reason
+	IsUrgent   bool
+}
+
+func (s *Session) findBuddy(matches func(Copy) bool) wire.MemberID {
+	if index := slices.IndexFunc(s.Buddies, matches); index >= 0 {
+		return s.Buddies[index].ID
+	}
+	return 0
+}
+
+// PlanMove returns the most important move that session needs. isNeeded is also true if
+// no node is available for it.
+//
+// An owner that leaves first becomes a buddy, and its successor then replaces it by the
+// standby. With a complete standby, neither step copies a block.
+func (p *Planner) PlanMove(session *Session) (move Move, isNeeded bool) {
+	if move = p.planHandover(session); move.Target != 0 {
+		return move, true
+	}
+	move = p.findNeededReplacement(session)
+	if move.Reason == "" {
+		return move, session.Evacuation != ""
+	}
+	if move.Target == 0 {
+		move.Target = p.selectReplacement(session, move)
+	}
+	return move, true
+}
+
+func (p *Planner) planHandover(session *Session) Move {
+	move := Move{UID: session.UID, IsHandover: true, Priority: wire.AdmissionRepair}
+	switch {
+	case session.Evacuation != "":
+		move.Reason = session.Evacuation
+	case session.IsRebuilding:
+		move.Reason = ReasonCompleteCopy
+	case session.FullMember == p.config.Self.ID:
+		move.Reason = ReasonRebalance
+		move.Priority = wire.AdmissionTurn
+	default:
+		return Move{}
+	}
+	isUsable := func(buddy Copy) bool {
+		load := p.config.DescribeNode(buddy.ID).Load
+		return !load.Has(wire.LoadDraining) && (move.Priority == wire.AdmissionRepair || !load.Has(wire.LoadFull))
+	}
+	move.IsForced = session.IsUrgent
+	move.Target = session.findBuddy(func(buddy Copy) bool { return buddy.IsComplete && isUsable(buddy) })
+	if move.Target == 0 && session.IsUrgent {
+		move.Target = session.findBuddy(isUsable)
+	}
+	return move
+}
+
+// findNeededReplacement returns a move of a buddy, which may still lack its target.
+func (p *Planner) findNeededReplacement(session *Session) Move {
+	move := Move{UID: session.UID, Priority: wire.AdmissionRepair}
+	isOnOneRack := true
+	for _, buddy := range session.Buddies {
+		node := p.config.DescribeNode(buddy.ID)
+		isOnOneRack = isOnOneRack && node.Rack == p.config.Self.Rack
+		if !node.IsUsable {
+			move.Reason = ReasonUnhealthy
+			if node.Load.Has(wire.LoadDraining) {
+				move.Reason = ReasonDrain
+			}
+			move.Replaced = buddy.ID
+			move.IsForced = node.Load.Has(wire.LoadLeaving)
+			return move
+		}
+	}
+	repairing := session.findBuddy(func(buddy Copy) bool { return buddy.IsRepairing })
+	switch {
+	case len(session.Buddies) < p.config.BuddyCount:
+		move.Reason = ReasonAddBuddy
+	case repairing != 0 && session.Standby.IsComplete && (session.IsRebuilding || p.config.DescribeNode(session.Standby.ID).Rack != p.config.Self.Rack):
+		move.Reason = ReasonCompleteCopy
+		move.Replaced = repairing
+		move.Target = session.Standby.ID
+	case isOnOneRack && repairing == 0 && len(p.peers.Partners) > 0 && p.peers.Partners[0].Rack != p.config.Self.Rack:
+		move.Reason = ReasonSameRack
+		move.Replaced = session.Buddies[0].ID
+		move.Priority = wire.AdmissionTurn
+	case session.findBuddy(func(buddy Copy) bool { return buddy.ID == session.FullMember }) != 0:
+		move.Reason = ReasonRebalance
+		move.Replaced = session.FullMember
+		move.Priority = wire.AdmissionTurn
+	}
+	return move
+}
+
+// selectReplacement returns the target of move, or 0. Only a repair accepts an unreliable
+// node, or one on the owner's rack.
+func (p *Planner) selectReplacement(session *Session, move Move) wire.MemberID {
+	search := Search{
+		Blocks: session.Blocks, Streams: session.Streams, Priority: move.Priority,
+		Excluded: []wire.MemberID{move.Replaced}, Holders: []wire.MemberID{session.Standby.ID},
+	}
+	for _, buddy := range session.Buddies {
+		if buddy.ID != move.Replaced {
+			search.Buddies = append(search.Buddies, buddy.ID)
+		}
+	}
+	if move.Priority == wire.AdmissionRepair {
+		return p.selectBuddyBelow(penaltyLimit, &search)
+	}
+	return p.selectBuddyBelow(penaltyUnreliable, &search)
+}

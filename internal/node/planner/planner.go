@@ -1,0 +1,62 @@
+// Package planner holds a node's placement policy: which node becomes a session's buddy
+// or standby, and which sessions move. It decides from views and changes no session, so
+// no mistake here can lose a token.
+package planner
+
+import (
+	"math/rand/v2"
+
+	"github.com/caldera-inference/tandem/internal/member/placement"
+	"github.com/caldera-inference/tandem/internal/node/admission"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Node is the planner's view of another node.
+type Node struct {
+	admission.Peer
+	Rack string
+	// Load is the node's latest. The planner adds its own choices, until the next frame
+	// replaces it.
+	Load *wire.Load
+	// IsUsable reports that the node is neither suspected nor draining, and gets blocks.
+	IsUsable bool
+	// IsReliable reports that it answers, and has lately been neither suspected nor slow.
+	IsReliable bool
+	// IsLoadCurrent reports that Load has only just arrived.
+	IsLoadCurrent bool
+	// HasEnded reports that the node's process appears to have ended.
+	HasEnded bool
+}
+
+// Config holds a Planner's settings.
+type Config struct {
+	Self       wire.Member
+	BuddyCount int
+	// BudgetBlocks is the number of blocks that the link budget carries in a second.
+	BudgetBlocks float64
+	MemoryBlocks int
+	Ledger       *admission.Ledger
+	Random       *rand.Rand
+	DescribeNode func(wire.MemberID) Node
+}
+
+// Planner is not safe for concurrent use.
+type Planner struct {
+	config Config
+	peers  placement.PeerSet
+	// balances holds the hysteresis of PlanRebalance for each partner.
+	balances map[wire.MemberID]balance
+}
+
+// New returns a Planner that knows no other node.
+func New(config Config) *Planner { return &Planner{config: config} }
+
+// SetPeers replaces the nodes among which the Planner selects.
+func (p *Planner) SetPeers(peers placement.PeerSet) {
+	balances := map[wire.MemberID]balance{}
+	for _, partner := range peers.Partners {
+		balances[partner.ID] = p.balances[partner.ID]
+	}
+	p.peers = peers
+	p.balances = balances
+}

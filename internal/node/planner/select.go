@@ -1,0 +1,216 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// minActiveWidth is the number of partners that a node uses even for the smallest
+// sessions. It bounds what one successor inherits.
+const minActiveWidth = 8
+
+// Penalties order the candidates. Each outweighs all smaller ones together, and the cost
+// of a candidate's load, which is below penaltyInactive.
+const (
+	penaltyInactive   = 16 << iota // beyond the active width
+	penaltyFull                    // reports no capacity for the session
+	penaltySharedRack              // on the rack of another copy
+	penaltyEmpty                   // has nothing of the session yet
+	penaltyUnreliable              // not Node.IsReliable, or on a failed node's rack
+	penaltyOneRack                 // would leave all members on one rack
+	penaltyLimit
+)
+
+// Weights of the parts of a candidate's load, each of which is from 0 to 1. See
+// journal/placement.md.
+const (
+	// A rack's loss is repaired at the pace of the node that shares the most with it. In a
+	// repair, rackWeight would send every copy to the one node that has just started.
+	rackWeight, repairRackWeight = 3, 0.5
+	backlogWeight                = 2
+	// excessWeight keeps an even spread over racks from concentrating sessions on one pair.
+	excessWeight = 0.3
+	// slotWeight replaces penaltyFull in a repair, where a candidate needs only memory.
+	slotWeight     = 0.15
+	tieBreakWeight = 1.0 / (minActiveWidth * minActiveWidth)
+)
+
+// Search describes the follower that a session needs.
+type Search struct {
+	// Blocks and Streams are those of the session's admission.Usage.
+	Blocks, Streams int
+	// Priority is that with which the candidate will admit the session.
+	Priority wire.AdmissionPriority
+	// Buddies are the session's other buddies. They and Excluded are not candidates.
+	Buddies, Excluded []wire.MemberID
+	// Holders have much of the session already, such as its standby. The first is preferred.
+	Holders []wire.MemberID
+	// FailedRack is the rack of a member that has failed, which may have failed with it.
+	FailedRack string
+}
+
+// SelectBuddy returns the best candidate for buddy, or 0. Only a repair accepts one on the
+// node's own rack while another rack exists.
+func (p *Planner) SelectBuddy(search *Search) wire.MemberID {
+	isOnOtherRack := func(member *wire.Member) bool {
+		return member.Rack != p.config.Self.Rack && !p.config.DescribeNode(member.ID).HasEnded
+	}
+	if search.Priority != wire.AdmissionRepair && slices.ContainsFunc(p.peers.Partners, isOnOtherRack) {
+		return p.selectBuddyBelow(penaltyOneRack, search)
+	}
+	return p.selectBuddyBelow(penaltyLimit, search)
+}
+
+func (p *Planner) selectBuddyBelow(maxCost float64, search *Search) wire.MemberID {
+	best := p.findCheapestNode(maxCost, search, p.computeBuddyCost)
+	if best.ID != 0 {
+		best.Load.FreeSlots -= search.Streams
+		best.Load.SharedBlocks += search.Blocks
+	}
+	return best.ID
+}
+
+// SelectStandby returns the best candidate for standby, or 0.
+func (p *Planner) SelectStandby(search *Search) wire.MemberID {
+	return p.findCheapestNode(penaltyLimit, search, p.computeStandbyCost).ID
+}
+
+func (p *Planner) findCheapestNode(maxCost float64, search *Search, computeCost func(*Search, Node) float64) Node {
+	var best Node
+	bestCost := maxCost
+	evaluateNode := func(id wire.MemberID, penalty float64) (isUsable bool) {
+		node := p.config.DescribeNode(id)
+		if !node.IsUsable || slices.Contains(search.Buddies, id) || slices.Contains(search.Excluded, id) {
+			return node.IsUsable
+		}
+		if !node.IsReliable || (search.FailedRack != "" && node.Rack == search.FailedRack) {
+			penalty += penaltyUnreliable
+		}
+		if cost := penalty + computeCost(search, node); cost < bestCost {
+			best = node
+			bestCost = cost
+		}
+		return true
+	}
+	for index, id := range search.Holders {
+		if id != 0 && id != p.config.Self.ID {
+			evaluateNode(id, float64(min(index, 1))*penaltyInactive)
+		}
+	}
+	if best.ID != 0 && bestCost < penaltyEmpty {
+		return best
+	}
+	activeCount := p.getActiveWidth()
+	for _, member := range p.peers.Partners {
+		if activeCount <= 0 && bestCost < penaltyEmpty+penaltyInactive {
+			break
+		}
+		penalty := float64(penaltyEmpty)
+		if activeCount <= 0 {
+			penalty += penaltyInactive
+		}
+		if evaluateNode(member.ID, penalty) {
+			activeCount--
+		}
+	}
+	if bestCost >= penaltyUnreliable {
+		for _, member := range p.peers.Fallbacks {
+			evaluateNode(member.ID, penaltyEmpty+penaltyInactive)
+		}
+	}
+	if best.ID != 0 {
+		best.Load.MissingBlocks += search.Blocks
+	}
+	return best
+}
+
+// getActiveWidth returns how many partners the node spreads its sessions over. Every
+// partner in use costs two frames a step, so the width grows only as needed to keep each
+// partner's share to one second of copying.
+func (p *Planner) getActiveWidth() int {
+	ownedBlocks := p.config.Ledger.GetTotals().Owned.Blocks * p.config.BuddyCount
+	return max(minActiveWidth, int(float64(ownedBlocks)/p.config.BudgetBlocks))
+}
+
+// hasFullShare reports whether id backs as many of the node's turns as an even spread of
+// all slots would give it.
+func (p *Planner) hasFullShare(id wire.MemberID) bool {
+	ledger, width := p.config.Ledger, min(p.getActiveWidth(), len(p.peers.Partners))
+	return ledger.GetPeerTotals(id).Owned.Streams*width >= ledger.GetStreamLimit()*p.config.BuddyCount
+}
+
+func computeFraction(part, whole int) float64 {
+	return min(float64(max(part, 0))/float64(max(whole, 1)), 1)
+}
+
+// countCopiesOnRack counts the session's members on rack, including the node itself.
+func (p *Planner) countCopiesOnRack(search *Search, rack string) (count int) {
+	if rack == p.config.Self.Rack {
+		count++
+	}
+	for _, id := range search.Buddies {
+		if p.config.DescribeNode(id).Rack == rack {
+			count++
+		}
+	}
+	return count
+}
+
+func (p *Planner) computeBuddyCost(search *Search, node Node) float64 {
+	ledger, load := p.config.Ledger, node.Load
+	isRepair := search.Priority == wire.AdmissionRepair
+	lacksSlot := load.FreeSlots < search.Streams
+	if lacksSlot && !isRepair && node.IsLoadCurrent {
+		return math.Inf(1)
+	}
+	owned, shared := ledger.GetTotals().Owned, ledger.GetPeerTotals(node.ID)
+	rackBlocks := ledger.GetDomainTotals(node.Domain).CountSharedBlocks() + load.SharedBlocks
+	rackFraction := computeFraction(rackBlocks, owned.Blocks+rackBlocks)
+	cost := computeFraction(shared.CountSharedBlocks(), owned.Blocks) + computeFraction(shared.Owned.Streams, owned.Streams)
+	if isRepair {
+		// Survivors choose at the same moment, so a common preference would make them all
+		// copy to the same node.
+		cost += repairRackWeight*rackFraction + p.computeBacklogCost(node) + tieBreakWeight*p.config.Random.Float64()
+	} else {
+		cost += rackWeight*rackFraction + tieBreakWeight*(1-computeFraction(load.FreeBlocks, p.config.MemoryBlocks))
+	}
+	if p.hasFullShare(node.ID) {
+		cost += excessWeight
+	}
+	if load.FreeBlocks < search.Blocks || (lacksSlot && !isRepair) {
+		cost += penaltyFull
+	} else if lacksSlot {
+		cost += slotWeight
+	}
+	if count := p.countCopiesOnRack(search, node.Rack); count > len(search.Buddies) {
+		cost += penaltyOneRack
+	} else if count > 0 {
+		cost += penaltySharedRack
+	}
+	return cost
+}
+
+func (p *Planner) computeBacklogCost(node Node) float64 {
+	backlog := node.Load.MissingBlocks
+	return backlogWeight * computeFraction(backlog, p.config.Ledger.GetTotals().CountSharedBlocks()+backlog)
+}
+
+// computeStandbyCost spreads the node's sessions evenly, because their standbys become
+// buddies after its loss.
+func (p *Planner) computeStandbyCost(search *Search, node Node) float64 {
+	ledger := p.config.Ledger
+	owned, standing := ledger.GetTotals().Owned, ledger.GetPeerTotals(node.ID).Standing
+	cost := computeFraction(standing.Blocks, owned.Blocks) + computeFraction(standing.Streams, owned.Streams)
+	// The random part spans two sessions. Without it, the standby would follow from the
+	// buddy, and one node would inherit all sessions of each pair.
+	cost += 4 * p.config.Random.Float64() * computeFraction(search.Blocks, owned.Blocks)
+	if node.Load.FreeBlocks < search.Blocks {
+		cost += penaltyFull
+	}
+	if p.countCopiesOnRack(search, node.Rack) > 0 {
+		cost += penaltySharedRack
+	}
+	return cost
+}

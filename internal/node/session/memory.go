@@ -1,0 +1,187 @@
+package session
+
+import (
+	"cmp"
+	"container/list"
+
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/node/blockindex"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// maxLagTokens bounds the end of the context whose blocks a buddy may lack. A successor
+	// recomputes it, and generation waits at this bound.
+	maxLagTokens = 256
+	// Logs cannot be evicted. Once they take maxLogShare of the memory that admission may use,
+	// the sessions that only cache a context are deleted, oldest first.
+	maxLogShare = 0.25
+)
+
+// blockSet is the blocks that the node keeps of one session.
+type blockSet struct {
+	blockindex.List
+	session *session
+	// isEvicted reports that the list ends before the context does, for lack of memory.
+	isEvicted bool
+	// isSuspended reports that a running turn has given up its memory until others end.
+	isSuspended bool
+}
+
+func (b *blockSet) countHeld() int { return b.session.node.blocks.CountHeld(&b.List) }
+
+// needsRebuild reports whether more than the permitted lag is absent of the blocks on which
+// output depends.
+func (b *blockSet) needsRebuild() bool {
+	s := b.session
+	return b.countHeld()+s.node.countBlocks(maxLagTokens) < s.log.CountSettledBlocks()
+}
+
+// isNeeded reports whether a running or announced turn depends on the node's blocks, which
+// are then never evicted.
+func (b *blockSet) isNeeded() bool {
+	s := b.session
+	return s.hasTurn() && !b.isSuspended && s.findClaimingRecord() != nil
+}
+
+// followLog adjusts the list to the context. Blocks that no turn needs are listed only as far
+// as they fit without an eviction.
+func (b *blockSet) followLog() {
+	s, n := b.session, b.session.node
+	n.blocks.TruncateList(&b.List, n.countBlocks(s.log.TakeUnchangedTokens())) // rule 21
+	tokens, listedCount := s.log.GetTokens(), b.Len()
+	if listedCount == n.countBlocks(len(tokens)) {
+		b.isEvicted = false
+		return
+	}
+	isNeeded := b.isNeeded()
+	isLogOnly := s.role == wire.RoleNone || (s.role == wire.RoleStandby && n.config.LogOnlyStandbys)
+	if !isNeeded && (b.isEvicted || isLogOnly) {
+		b.isEvicted = true
+		return
+	}
+	var root wire.BlockKey
+	if listedCount == 0 {
+		tenantName, _ := tenant.SplitKey(s.key)
+		root = blockindex.ComputeRootKey(tenantName, s.log.GetModel(), n.config.Self.Fingerprint)
+	}
+	n.blocks.ExtendList(&b.List, root, tokens)
+	b.isEvicted = !isNeeded && n.evictor.getFreeBytes() < 0
+	if b.isEvicted {
+		n.blocks.TruncateList(&b.List, max(listedCount, b.countHeld()))
+	}
+}
+
+// review gives a running turn its memory back once that is available.
+func (b *blockSet) review() {
+	s, n := b.session, b.session.node
+	missingBytes := n.getBlockBytes(n.countBlocks(len(s.log.GetTokens())) - b.Len())
+	if b.isSuspended {
+		fullBytes := n.getBlockBytes(b.Len()) + missingBytes + n.getGrowthBytes(s.log.CountRemainingTokens())
+		b.isSuspended = s.log.IsRunning() && n.ledger.GetReservedBytes()+fullBytes > n.config.MemoryBytes
+	} else if b.isEvicted && s.log.IsRunning() && missingBytes < n.evictor.getFreeBytes() {
+		b.isEvicted = false
+	}
+	b.followLog()
+}
+
+// lruList orders sessions by the time at which they were added.
+type lruList struct{ list.List }
+
+// lruEntry is a session's position in at most one lruList.
+type lruEntry struct {
+	list    *lruList
+	element *list.Element
+}
+
+// moveTo puts s into target, or with nil into no list.
+func (e *lruEntry) moveTo(s *session, target *lruList) {
+	if e.list == target {
+		return
+	}
+	if e.list != nil {
+		e.list.Remove(e.element)
+	}
+	*e = lruEntry{list: target}
+	if target != nil {
+		e.element = target.PushBack(s)
+	}
+}
+
+// evictor keeps blocks and logs within Config.MemoryBytes.
+type evictor struct {
+	node *node
+	// spare lists the sessions with blocks of which the node is no member, idle those without
+	// a turn, and caches the owned ones that only cache a context.
+	spare, idle, caches lruList
+}
+
+// getFreeBytes counts each listed block as used, so that the blocks in transit have their memory.
+func (e *evictor) getFreeBytes() int64 {
+	n := e.node
+	return n.config.MemoryBytes - n.getBlockBytes(n.blocks.GetTotals().Listed) - n.ledger.GetLogBytes()
+}
+
+// selectList returns the list from which the blocks of s may be evicted, or nil.
+func (e *evictor) selectList(s *session) *lruList {
+	switch {
+	case s.blocks.Len() == 0 || s.blocks.isNeeded():
+		return nil
+	case s.role < wire.RoleLearner:
+		return &e.spare
+	}
+	return &e.idle
+}
+
+// enforceLimit evicts blocks from the ends of the least recently used lists.
+func (e *evictor) enforceLimit() {
+	n := e.node
+	for e.getFreeBytes() < 0 {
+		oldest := cmp.Or(e.spare.Front(), e.idle.Front())
+		if oldest == nil {
+			if !e.suspendTurn() {
+				return
+			}
+			continue
+		}
+		s := oldest.Value.(*session)
+		excessCount := int(-e.getFreeBytes()/n.getBlockBytes(1)) + 1
+		n.blocks.TruncateList(&s.blocks.List, max(s.blocks.Len()-excessCount, 0))
+		s.blocks.isEvicted = true
+		s.accounts.eviction.moveTo(s, e.selectList(s))
+		n.sessions.queueReview(s)
+	}
+}
+
+// suspendTurn makes a running turn's blocks evictable, and reports whether there was one.
+// Turns reserve memory only for their next tokens, so together they can outgrow the node.
+// All nodes select by UID, which lets the turn with the lowest always continue.
+func (e *evictor) suspendTurn() bool {
+	var selected *session
+	for _, s := range e.node.sessions.active {
+		if s.log.IsRunning() && s.blocks.isNeeded() && (selected == nil || s.uid > selected.uid) {
+			selected = s
+		}
+	}
+	if selected == nil {
+		return false
+	}
+	selected.blocks.isSuspended = true
+	selected.accounts.update(selected)
+	e.node.sessions.queueReview(selected)
+	return true
+}
+
+// expireCaches runs at each tick.
+func (e *evictor) expireCaches() {
+	n := e.node
+	excessBytes := n.ledger.GetLogBytes() - int64(maxLogShare*float64(n.ledger.GetMemoryLimit()))
+	element := e.caches.Front()
+	for count := 0; count < maxSliceReviews && excessBytes > 0 && element != nil; count++ {
+		s := element.Value.(*session)
+		s.usedAt = min(s.usedAt, n.now.Monotonic.Add(-n.config.CacheTimeout))
+		n.sessions.queueReview(s)
+		excessBytes -= s.accounts.usage.LogBytes
+		element = element.Next()
+	}
+}

@@ -1,0 +1,227 @@
+// Package delivery releases a session's committed output to gateways: events to
+// readers, and replies to requests. It also fences the gateways of earlier epochs.
+package delivery
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// maxEventsSize bounds the entries of one Events message, and so a gateway's buffer
+// for a client that reads a backlog.
+const maxEventsSize = 4 << 10
+
+// Call identifies a gateway's request.
+type Call struct {
+	Gateway wire.MemberID
+	ID      uint64
+}
+
+// reader is a call that receives events.
+type reader struct {
+	Call
+	// cursor is the ID of the last event sent.
+	cursor   uint64
+	isPaused bool
+}
+
+// Reply is an answer that waits for a commit.
+type Reply struct {
+	Gateway wire.MemberID
+	Message wire.Reply
+	// StartsReader makes the call receive the events that follow After.
+	StartsReader bool
+	After        uint64
+	// Index is that of an Append which is sent after the reply was made. Its commit also
+	// proves that the node was still the owner then (rule 14).
+	Index uint64
+}
+
+// Outlet is the output of one session's owner in one epoch.
+type Outlet struct {
+	key    string
+	record wire.Record
+	log    *sessionlog.Log
+	sender wire.Sender
+
+	readers []reader
+	replies []Reply
+	// attached lists the gateways that may accept events of this or an earlier epoch.
+	attached []wire.MemberID
+	// unfenced lists those that may accept an earlier epoch's, until fenceUntil at the latest.
+	unfenced   []wire.MemberID
+	fenceUntil clock.Monotonic
+	// usedAt is the time at which a reader last left, or the epoch began.
+	usedAt clock.Monotonic
+}
+
+// NewOutlet fences the gateways that the previous epoch had attached.
+func NewOutlet(now clock.Monotonic, key string, record wire.Record, log *sessionlog.Log, gateways []wire.MemberID, sender wire.Sender) Outlet {
+	o := Outlet{
+		key: key, record: record, log: log, sender: sender, usedAt: now,
+		attached: slices.Clone(gateways), unfenced: slices.Clone(gateways), fenceUntil: now.Add(wire.FenceTimeout),
+	}
+	for _, gateway := range gateways {
+		o.RepeatFence(gateway)
+	}
+	return o
+}
+
+// ListAttached returns the gateways that the next checkpoint must name.
+func (o *Outlet) ListAttached() []wire.MemberID { return o.attached }
+
+// HasCalls reports whether a reader or a reply is waiting.
+func (o *Outlet) HasCalls() bool { return len(o.readers)+len(o.replies) > 0 }
+
+// GetUnreadSince returns the time since which the session has had no reader, or clock.Never.
+func (o *Outlet) GetUnreadSince() clock.Monotonic {
+	if len(o.readers) > 0 || slices.ContainsFunc(o.replies, func(reply Reply) bool { return reply.StartsReader }) {
+		return clock.Never
+	}
+	return o.usedAt
+}
+
+// QueueReply keeps reply until ReleaseReplies reaches its index.
+func (o *Outlet) QueueReply(reply Reply) {
+	reply.Message.Record = o.record
+	o.replies = append(o.replies, reply)
+	if reply.StartsReader && !slices.Contains(o.attached, reply.Gateway) {
+		o.attached = append(o.attached, reply.Gateway)
+	}
+}
+
+// ReleaseReplies sends the replies up to committedIndex, after passing each to complete.
+func (o *Outlet) ReleaseReplies(committedIndex uint64, complete func(*wire.Reply)) {
+	for len(o.replies) > 0 && o.replies[0].Index <= committedIndex { // rule 14
+		reply := &o.replies[0]
+		o.replies = o.replies[1:]
+		complete(&reply.Message)
+		o.sender.Send(reply.Gateway, &reply.Message)
+		if reply.StartsReader {
+			call := Call{reply.Gateway, reply.Message.CallID}
+			o.readers = slices.DeleteFunc(o.readers, func(other reader) bool { return other.Call == call })
+			o.readers = append(o.readers, reader{Call: call, cursor: reply.After})
+		}
+	}
+	if len(o.replies) == 0 {
+		o.replies = nil
+	}
+}
+
+// HasUnsentEvents reports whether ReleaseEvents would send anything.
+func (o *Outlet) HasUnsentEvents(committedEvents uint64) bool {
+	if len(o.unfenced) > 0 {
+		return false
+	}
+	return slices.ContainsFunc(o.readers, func(r reader) bool { return !r.isPaused && r.cursor < committedEvents })
+}
+
+// ReleaseEvents sends the readers the events up to committedEvents. HasUnsentEvents must
+// be true, and the owner must have its lease. scratch is overwritten.
+func (o *Outlet) ReleaseEvents(now clock.Monotonic, committedEvents uint64, scratch *wire.Events) {
+	if committedEvents > o.log.CountEvents() {
+		panic(fmt.Sprintf("committedEvents %d exceeds the log's %d events", committedEvents, o.log.CountEvents()))
+	}
+	for index := len(o.readers) - 1; index >= 0; index-- {
+		r := &o.readers[index]
+		if r.isPaused || r.cursor >= committedEvents {
+			continue
+		}
+		doneID, lastID := o.log.FindTurn(r.cursor).DoneID, committedEvents
+		if doneID != 0 {
+			lastID = min(lastID, doneID)
+		}
+		entries, endID := o.log.ReadEvents(r.cursor, lastID, maxEventsSize)
+		*scratch = wire.Events{CallID: r.ID, Epoch: o.record.Epoch, FirstID: r.cursor + 1, Backlog: endID < lastID, Entries: entries}
+		o.sender.Send(r.Gateway, scratch)
+		scratch.Entries = nil
+		r.cursor = endID
+		r.isPaused = endID < lastID
+		if endID == doneID {
+			o.removeReader(now, index)
+		}
+	}
+}
+
+func (o *Outlet) removeReader(now clock.Monotonic, index int) {
+	o.readers = slices.Delete(o.readers, index, index+1)
+	o.usedAt = now
+}
+
+// HandleFlow applies flow and reports whether its call is a reader.
+func (o *Outlet) HandleFlow(now clock.Monotonic, from wire.MemberID, flow *wire.Flow) bool {
+	index := slices.IndexFunc(o.readers, func(r reader) bool { return r.Call == Call{from, flow.CallID} })
+	if index < 0 {
+		return false
+	}
+	r := &o.readers[index]
+	switch flow.Action {
+	case wire.FlowPause:
+		r.isPaused = true
+	case wire.FlowResume:
+		r.isPaused = false
+		r.cursor = min(flow.After, o.log.CountEvents())
+	default:
+		o.removeReader(now, index)
+	}
+	return true
+}
+
+// RepeatFence sends the Fence to gateway, unless it is fenced.
+func (o *Outlet) RepeatFence(gateway wire.MemberID) {
+	if slices.Contains(o.unfenced, gateway) {
+		o.sender.Send(gateway, &wire.Fence{Key: o.key, Record: o.record})
+	}
+}
+
+// MarkFenced notes that gateway has acknowledged the epoch, or has ended.
+func (o *Outlet) MarkFenced(gateway wire.MemberID) {
+	o.unfenced = slices.DeleteFunc(o.unfenced, func(id wire.MemberID) bool { return id == gateway })
+}
+
+// IsFencing reports whether a gateway may still accept an earlier epoch's events.
+func (o *Outlet) IsFencing() bool { return len(o.unfenced) > 0 }
+
+// ExpireGateways ends the wait for fences once the leases have run out, and detaches the
+// gateways that can have no event in transit. It reports whether it detached any.
+func (o *Outlet) ExpireGateways(now clock.Monotonic) bool {
+	if now >= o.fenceUntil {
+		o.unfenced = nil
+	}
+	if o.IsFencing() || len(o.replies) > 0 || now.Sub(o.usedAt) <= wire.FenceTimeout {
+		return false
+	}
+	count := len(o.attached)
+	o.attached = slices.DeleteFunc(o.attached, func(id wire.MemberID) bool {
+		return !slices.ContainsFunc(o.readers, func(r reader) bool { return r.Gateway == id })
+	})
+	return len(o.attached) < count
+}
+
+// RedirectReaders asks gateway to repeat the calls that receive events.
+func (o *Outlet) RedirectReaders(now clock.Monotonic, gateway wire.MemberID) {
+	for index, r := range slices.Backward(o.readers) {
+		if r.Gateway == gateway {
+			o.sender.Send(gateway, &wire.Reply{CallID: r.ID, Code: wire.CodeRetry, Record: o.record})
+			o.removeReader(now, index)
+		}
+	}
+}
+
+// RedirectCalls asks every gateway to repeat its calls at the owner in record.
+func (o *Outlet) RedirectCalls(now clock.Monotonic, record wire.Record) {
+	for _, r := range o.readers {
+		o.sender.Send(r.Gateway, &wire.Reply{CallID: r.ID, Code: wire.CodeRetry, Record: record})
+		o.usedAt = now
+	}
+	for _, reply := range o.replies {
+		o.sender.Send(reply.Gateway, &wire.Reply{CallID: reply.Message.CallID, PermitNumber: reply.Message.PermitNumber, Code: wire.CodeRetry, Record: record})
+		o.usedAt = now
+	}
+	o.readers = nil
+	o.replies = nil
+}

@@ -1,0 +1,259 @@
+// Package replica replicates one session's log within one epoch. A Leader runs on the
+// owner and decides what is committed; a Follower runs on each buddy, learner and standby.
+//
+// The owner only appends, so every follower's log is a prefix of the owner's. Small
+// additions are pushed in an Append. A follower fetches everything else itself, which
+// covers large inputs, a new follower's whole log and lost frames alike.
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Progress is a Leader's view of one follower.
+type Progress struct {
+	ID   wire.MemberID
+	Role wire.Role
+	// Ack is the latest; its Epoch is 0 until the first.
+	Ack wire.Ack
+	// IsVoter reports that commits wait for the follower.
+	IsVoter bool
+	// HasRejected reports that the node does not follow this epoch.
+	HasRejected bool
+
+	// sentLength and sentBlocks are those of the last Append, if hasSent.
+	sentLength, sentBlocks int
+	hasSent                bool
+	// unansweredSince is the time of the first Append after the latest Ack, or 0.
+	unansweredSince clock.Running
+}
+
+// GetAckDelay returns for how long an Append has had no answer.
+func (p *Progress) GetAckDelay(now clock.Running) time.Duration {
+	if p.unansweredSince == 0 {
+		return 0
+	}
+	return now.Sub(p.unansweredSince)
+}
+
+// Position is the state of the log at one Append.
+type Position struct {
+	Index      uint64
+	EventCount uint64
+	Checkpoint wire.Checkpoint
+	SentAt     clock.Monotonic
+	heldBlocks int
+}
+
+// LeaderConfig holds the settings of a Leader.
+type LeaderConfig struct {
+	Record wire.Record
+	Log    *sessionlog.Log
+	Sender wire.Sender
+	// CommittedLength is a length of Log that earlier epochs have committed.
+	CommittedLength int
+	// MaxPushSize is the most that an Append carries.
+	MaxPushSize int
+}
+
+// Leader is the owner's side of replication.
+type Leader struct {
+	config    LeaderConfig
+	followers []*Progress
+	lastIndex uint64
+	// uncommitted lists the appends after committed. Its spare capacity holds buffers for reuse.
+	uncommitted []Position
+	committed   Position
+	isSealed    bool
+
+	// jointIndex is that of the first Append of a planned move, or 0. successor is the
+	// next owner, if the move is a handover.
+	jointIndex uint64
+	successor  *Progress
+}
+
+// NewLeader returns a Leader whose followers are the record's buddies.
+func NewLeader(config LeaderConfig) Leader {
+	l := Leader{config: config}
+	l.committed.Checkpoint.Length = config.CommittedLength
+	for _, id := range config.Record.Buddies {
+		l.SetRole(id, wire.RoleBuddy)
+	}
+	return l
+}
+
+// ListFollowers returns the buddies, in the record's order, and then the others.
+func (l *Leader) ListFollowers() []*Progress { return l.followers }
+
+// ListBuddies returns the followers that the record names.
+func (l *Leader) ListBuddies() []*Progress { return l.followers[:len(l.config.Record.Buddies)] }
+
+// FindFollower returns the follower with id, or nil.
+func (l *Leader) FindFollower(id wire.MemberID) *Progress {
+	for _, follower := range l.followers {
+		if follower.ID == id {
+			return follower
+		}
+	}
+	return nil
+}
+
+// SetRole adds a follower, changes its role, or with wire.RoleNone dismisses it.
+func (l *Leader) SetRole(id wire.MemberID, role wire.Role) {
+	follower := l.FindFollower(id)
+	if follower == nil {
+		follower = &Progress{ID: id, sentLength: l.committed.Checkpoint.Length}
+		l.followers = append(l.followers, follower)
+	}
+	if follower.IsVoter {
+		panic(fmt.Sprintf("voter %x changes from role %d to role %d", id, follower.Role, role))
+	}
+	follower.Role = role
+	follower.IsVoter = role == wire.RoleBuddy
+	if role == wire.RoleNone {
+		l.config.Sender.Send(id, &wire.Reject{UID: l.config.Record.UID, Epoch: l.config.Record.Epoch})
+		l.followers = slices.DeleteFunc(slices.Clone(l.followers), func(other *Progress) bool { return other == follower })
+	}
+}
+
+// GetCommitted returns the latest position that every voter has acknowledged.
+func (l *Leader) GetCommitted() *Position { return &l.committed }
+
+// GetNextIndex returns the index that the next Append will have.
+func (l *Leader) GetNextIndex() uint64 { return l.lastIndex + 1 }
+
+// HasUncommitted reports whether an Append waits for a voter.
+func (l *Leader) HasUncommitted() bool { return len(l.uncommitted) > 0 }
+
+// HasLease reports whether no successor can be delivering events at now.
+func (l *Leader) HasLease(now clock.Monotonic) bool {
+	return l.committed.Index > 0 && now.Sub(l.committed.SentAt) < wire.OwnerLease
+}
+
+// IsCurrent reports whether follower has acknowledged all that it was sent.
+func (l *Leader) IsCurrent(follower *Progress) bool {
+	hasLog := follower.Ack.Epoch != 0 && follower.Ack.Length >= follower.sentLength && follower.unansweredSince == 0
+	return hasLog && (follower.Role == wire.RoleStandby || follower.Ack.Index == l.lastIndex)
+}
+
+// SetSealed stops or resumes commits (rule 2).
+func (l *Leader) SetSealed(isSealed bool) { l.isSealed = isSealed }
+
+// SendAppend sends the log up to checkpoint, its end, to the buddies and learners.
+// scratch is overwritten.
+func (l *Leader) SendAppend(now clock.Time, checkpoint *wire.Checkpoint, heldBlocks int, scratch *wire.Append) {
+	l.lastIndex++
+	l.uncommitted = slices.Grow(l.uncommitted, 1)[:len(l.uncommitted)+1]
+	position := &l.uncommitted[len(l.uncommitted)-1]
+	position.Index = l.lastIndex
+	position.EventCount = l.config.Log.CountEvents()
+	position.Checkpoint.CopyFrom(checkpoint)
+	position.SentAt = now.Monotonic
+	position.heldBlocks = heldBlocks
+	for _, follower := range l.followers {
+		waitsForSuccessor := l.successor != nil && follower != l.successor // rule 19
+		if follower.Role != wire.RoleStandby && !waitsForSuccessor {
+			l.sendPosition(now.Running, follower, position, scratch)
+		}
+	}
+}
+
+// IsBatchDue reports whether SendBatch would tell a standby anything new.
+func (l *Leader) IsBatchDue(standby *Progress, heldBlocks int) bool {
+	return !standby.hasSent || standby.sentLength < l.committed.Checkpoint.Length || standby.sentBlocks != heldBlocks
+}
+
+// SendBatch sends the committed log to a standby. scratch is overwritten.
+func (l *Leader) SendBatch(now clock.Running, standby *Progress, heldBlocks int, scratch *wire.Append) {
+	batch := Position{Checkpoint: wire.Checkpoint{Length: l.committed.Checkpoint.Length}, heldBlocks: heldBlocks}
+	l.sendPosition(now, standby, &batch, scratch)
+}
+
+func (l *Leader) sendPosition(now clock.Running, follower *Progress, position *Position, message *wire.Append) {
+	length := position.Checkpoint.Length
+	*message = wire.Append{
+		UID: l.config.Record.UID, Epoch: l.config.Record.Epoch, Index: position.Index, Checkpoint: position.Checkpoint,
+		CommittedLength: l.committed.Checkpoint.Length, HeldBlocks: position.heldBlocks,
+	}
+	if length-follower.sentLength <= l.config.MaxPushSize {
+		message.Entries = l.config.Log.ReadRange(follower.sentLength, length)
+	}
+	l.config.Sender.Send(follower.ID, message)
+	*message = wire.Append{}
+	follower.sentLength = length
+	follower.sentBlocks = position.heldBlocks
+	follower.hasSent = true
+	if follower.unansweredSince == 0 {
+		follower.unansweredSince = now
+	}
+}
+
+// HandleAck records an acknowledgement of follower. AdvanceCommit must follow. scratch
+// is overwritten.
+func (l *Leader) HandleAck(now clock.Running, follower *Progress, ack *wire.Ack, scratch *wire.Append) {
+	if ack.Index > l.lastIndex {
+		return
+	}
+	isNew := ack.Index > follower.Ack.Index
+	follower.Ack = *ack
+	follower.unansweredSince = 0
+	if follower != l.successor || !isNew || ack.Index < l.jointIndex {
+		return
+	}
+	for _, other := range l.ListBuddies() {
+		if other != follower && ack.Index > l.committed.Index {
+			l.sendPosition(now, other, &l.uncommitted[ack.Index-l.committed.Index-1], scratch)
+		}
+	}
+}
+
+// AdvanceCommit commits the next Append if every voter has acknowledged it, and reports
+// whether it did.
+func (l *Leader) AdvanceCommit() bool {
+	if l.isSealed {
+		return false // rule 2
+	}
+	for _, follower := range l.followers {
+		if follower.IsVoter && follower.Ack.Index <= l.committed.Index {
+			return false
+		}
+	}
+	previous := l.committed
+	l.committed = l.uncommitted[0]
+	last := copy(l.uncommitted, l.uncommitted[1:])
+	l.uncommitted[last] = previous
+	l.uncommitted = l.uncommitted[:last]
+	if l.committed.Index != previous.Index+1 || l.committed.Checkpoint.Length < previous.Checkpoint.Length {
+		panic(fmt.Sprintf("commit moves from %+v to %+v", previous, l.committed))
+	}
+	return true
+}
+
+// BeginJoint makes commits also wait for the members of next, which must be followers
+// (rule 18). If next has another owner, the other buddies get each Append only once that
+// successor has it, so that their logs stay prefixes of its own (rule 19).
+func (l *Leader) BeginJoint(next *wire.Record) {
+	l.jointIndex = l.GetNextIndex()
+	l.successor = l.FindFollower(next.Owner)
+	for _, follower := range l.followers {
+		follower.IsVoter = follower.IsVoter || next.HasMember(follower.ID) // rule 18
+	}
+}
+
+// IsJointCommitted reports whether the members of both epochs have all that is committed.
+func (l *Leader) IsJointCommitted() bool { return l.committed.Index >= l.jointIndex }
+
+// EndJoint reverts BeginJoint. No swap of the move may be unresolved.
+func (l *Leader) EndJoint() {
+	l.jointIndex = 0
+	l.successor = nil
+	for _, follower := range l.followers {
+		follower.IsVoter = follower.Role == wire.RoleBuddy
+	}
+}

@@ -1,0 +1,266 @@
+// Package sessionlog holds the irreplaceable part of a session: a sequence of encoded
+// wire.Entry values, and the indexes that are derived from it.
+package sessionlog
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Log is one node's copy of a session's log. The zero value is empty.
+type Log struct {
+	// data[:length] holds whole entries. The rest is the start of one that is in transit.
+	data   []byte
+	length int
+
+	// eventOffsets[i] is the position in data of the event with ID i+1.
+	eventOffsets []uint32
+	turns        []Turn
+	// tokens is the context of the last turn. No element is ever overwritten, so an
+	// engine may read a prefix concurrently.
+	tokens []uint32
+	// unchangedTokens is the least length of tokens since TakeUnchangedTokens.
+	unchangedTokens int
+	// checksums are those of the leading blocks of tokens.
+	checksums      []uint64
+	tokensPerBlock int
+
+	model string
+	stop  []string // of the last turn
+	// visibleCount counts the turns that are not erased, and storedCount those among
+	// them that are not ephemeral.
+	visibleCount, storedCount int
+	// faultCount consecutive fault entries end at faultEnd.
+	faultCount, faultEnd int
+}
+
+// Turn is the index of one turn.
+type Turn struct {
+	Index         int
+	After, DoneID uint64 // see wire.TurnInfo
+	Digest        uint64
+	Lifetime      wire.Lifetime
+	MaxTokens     int
+	InputTokens   int
+	// OutputStart is the length of the context before the turn's first token.
+	OutputStart int
+	// CachedTokens is valid once HasStarted is set.
+	CachedTokens int
+	HasStarted   bool
+	IsErased     bool
+	HasSource bool
+	// The turn's entry is at [offset, End) in the log.
+	offset, End int
+	// settledTokens is the result of Log.countSettledTokens before the first token.
+	settledTokens int
+}
+
+// New returns an empty log for an engine with tokensPerBlock.
+func New(tokensPerBlock int) Log { return Log{tokensPerBlock: tokensPerBlock} }
+
+// AppendEntry adds an entry that this node has made.
+func (l *Log) AppendEntry(entry *wire.Entry) {
+	if l.length != len(l.data) {
+		panic(fmt.Sprintf("append to a log of %d bytes whose last whole entry ends at %d", len(l.data), l.length))
+	}
+	l.data = entry.Encode(l.data)
+	if err := l.indexEntry(entry, len(l.data)); err != nil {
+		panic(err)
+	}
+}
+
+// WriteAt adds the bytes of data that follow the log's end, if data starts at offset.
+// It ignores data after a gap. After an error, the log ends before the invalid entry.
+func (l *Log) WriteAt(offset int, data []byte) error {
+	overlap := len(l.data) - offset
+	if offset < 0 || overlap < 0 || overlap >= len(data) {
+		return nil
+	}
+	if offset+len(data) > wire.MaxLogSize {
+		return fmt.Errorf("log of %d bytes exceeds %d: %w", offset+len(data), wire.MaxLogSize, wire.ErrMalformed)
+	}
+	l.data = append(l.data, data[overlap:]...)
+	return l.indexNewEntries()
+}
+
+func (l *Log) indexNewEntries() error {
+	var entry wire.Entry
+	for wire.HasWholeEntry(l.data[l.length:]) {
+		rest, err := entry.Decode(l.data[l.length:])
+		if err == nil {
+			err = l.indexEntry(&entry, len(l.data)-len(rest))
+		}
+		if err != nil {
+			l.data = l.data[:l.length]
+			return err
+		}
+	}
+	return nil
+}
+
+// isValidNext reports whether entry may follow the log's last entry.
+func (l *Log) isValidNext(entry *wire.Entry) bool {
+	switch entry.Kind {
+	case wire.EntryTurn:
+		return !l.IsRunning() && entry.Turn.Context.Keep <= len(l.tokens) && entry.Turn.MaxTokens > 0 && entry.Turn.MaxTokens <= wire.MaxLogSize
+	case wire.EntryToken:
+		return l.IsRunning() && l.CountOutputTokens() < l.GetLastTurn().MaxTokens
+	case wire.EntryDone, wire.EntryCached, wire.EntryFault:
+		return l.IsRunning()
+	case wire.EntryChecksums:
+		return len(l.checksums)+len(entry.Checksums)/wire.ChecksumSize <= len(l.tokens)/l.tokensPerBlock
+	case wire.EntryErase:
+		return entry.TurnIndex < len(l.turns) && l.turns[entry.TurnIndex].DoneID != 0 && !l.turns[entry.TurnIndex].IsErased
+	}
+	return true
+}
+
+// indexEntry updates the derived fields for the entry at [l.length, end).
+func (l *Log) indexEntry(entry *wire.Entry, end int) error {
+	if !l.isValidNext(entry) {
+		return fmt.Errorf("entry of kind %d is out of order at log offset %d: %w", entry.Kind, l.length, wire.ErrMalformed)
+	}
+	if entry.IsEvent() {
+		l.eventOffsets = append(l.eventOffsets, uint32(l.length))
+	}
+	switch entry.Kind {
+	case wire.EntryTurn:
+		l.indexTurn(entry.Turn, end)
+	case wire.EntryToken:
+		l.tokens = append(l.tokens, entry.Token)
+	case wire.EntryDone:
+		l.GetLastTurn().DoneID = l.CountEvents()
+	case wire.EntryChecksums:
+		for rest := entry.Checksums; len(rest) >= wire.ChecksumSize; rest = rest[wire.ChecksumSize:] {
+			l.checksums = append(l.checksums, binary.LittleEndian.Uint64(rest))
+		}
+	case wire.EntryCached:
+		l.GetLastTurn().CachedTokens = entry.CachedTokens
+		l.GetLastTurn().HasStarted = true
+	case wire.EntryFault:
+		l.faultCount = l.CountFaults() + 1
+		l.faultEnd = end
+	case wire.EntryErase:
+		l.indexErasure(&l.turns[entry.TurnIndex])
+	}
+	l.length = end
+	return nil
+}
+
+func (l *Log) indexTurn(request *wire.Turn, end int) {
+	settledTokens := min(l.countSettledTokens(), request.Context.Keep)
+	l.truncateContext(request.Context.Keep)
+	inputCount := len(request.Context.Suffix) / wire.TokenSize
+	l.tokens = wire.DecodeTokens(slices.Grow(l.tokens, inputCount), request.Context.Suffix)
+	l.turns = append(l.turns, Turn{
+		Index: len(l.turns), After: l.CountEvents(), Digest: request.Digest, Lifetime: request.Lifetime,
+		MaxTokens: request.MaxTokens, InputTokens: request.InputTokens, OutputStart: len(l.tokens),
+		HasSource: request.Source.Keep+len(request.Source.Suffix) > 0,
+		offset: l.length, End: end, settledTokens: settledTokens,
+	})
+	l.model = request.Model
+	l.stop = request.Stop
+	l.visibleCount++
+	if request.Lifetime != wire.LifetimeEphemeral {
+		l.storedCount++
+	}
+}
+
+// indexErasure also shortens the context by what only deleted stored turns use. The
+// context of an ephemeral turn stays, as a cache.
+func (l *Log) indexErasure(erased *Turn) {
+	erased.IsErased = true
+	l.visibleCount--
+	if erased.Lifetime == wire.LifetimeEphemeral {
+		return
+	}
+	l.storedCount--
+	for index := len(l.turns) - 1; index >= 0; index-- {
+		turn := &l.turns[index]
+		if !turn.IsErased || turn.Lifetime == wire.LifetimeEphemeral {
+			return
+		}
+		l.truncateContext(l.ReadRequest(turn).Context.Keep)
+	}
+}
+
+func (l *Log) truncateContext(tokenCount int) {
+	if tokenCount < len(l.tokens) {
+		l.tokens = slices.Clip(l.tokens[:tokenCount])
+		l.unchangedTokens = min(l.unchangedTokens, tokenCount)
+		l.checksums = l.checksums[:min(len(l.checksums), tokenCount/l.tokensPerBlock)]
+	}
+}
+
+// Truncate removes every entry that ends after length. Its cost is that of the removed
+// entries if they are only tokens, and that of the whole log otherwise.
+func (l *Log) Truncate(length int) {
+	if length >= l.length {
+		l.data = l.data[:min(length, len(l.data))]
+		return
+	}
+	if l.removeTokensFrom(length) {
+		return
+	}
+	unchanged := l.tokens[:l.unchangedTokens]
+	*l = Log{data: l.data[:length], tokensPerBlock: l.tokensPerBlock}
+	if err := l.indexNewEntries(); err != nil {
+		panic(fmt.Sprintf("prefix of %d bytes of a valid log: %v", length, err))
+	}
+	l.data = l.data[:l.length]
+	l.unchangedTokens = CountCommonPrefix(unchanged, l.tokens)
+}
+
+// TakeUnchangedTokens returns how many tokens of the context are the same as at the last call.
+func (l *Log) TakeUnchangedTokens() int {
+	count := l.unchangedTokens
+	l.unchangedTokens = len(l.tokens)
+	return count
+}
+
+// removeTokensFrom truncates the log if only tokens and checksums of the running turn
+// follow length, and reports whether it did.
+func (l *Log) removeTokensFrom(length int) bool {
+	if !l.IsRunning() || length < l.GetLastTurn().End {
+		return false
+	}
+	eventCount, _ := slices.BinarySearch(l.eventOffsets, uint32(length))
+	offset := l.GetLastTurn().End
+	if eventCount > 0 {
+		offset = max(offset, int(l.eventOffsets[eventCount-1]))
+	}
+	var entry wire.Entry
+	for offset < length {
+		offset = l.decodeEntry(&entry, offset)
+	}
+	if offset != length {
+		return false
+	}
+	checksumCount := len(l.checksums)
+	for offset < l.length {
+		offset = l.decodeEntry(&entry, offset)
+		if entry.Kind == wire.EntryChecksums {
+			checksumCount -= len(entry.Checksums) / wire.ChecksumSize
+		} else if entry.Kind != wire.EntryToken {
+			return false
+		}
+	}
+	l.checksums = l.checksums[:checksumCount]
+	l.truncateContext(len(l.tokens) - (len(l.eventOffsets) - eventCount))
+	l.eventOffsets = l.eventOffsets[:eventCount]
+	l.data = l.data[:length]
+	l.length = length
+	return true
+}
+
+// decodeEntry decodes the indexed entry at offset, and returns its end.
+func (l *Log) decodeEntry(entry *wire.Entry, offset int) int {
+	rest, err := entry.Decode(l.data[offset:])
+	if err != nil {
+		panic(fmt.Sprintf("indexed entry at log offset %d: %v", offset, err))
+	}
+	return len(l.data) - len(rest)
+}

@@ -1,0 +1,209 @@
+package transfer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// requestTimeout allows queueTimeout, a TCP retransmission and a round trip.
+	requestTimeout = 600 * time.Millisecond
+	// stallDuration is how long a source counts as stalled after its last timeout.
+	stallDuration = 3 * time.Second
+	// laneRequests full requests to one source hide the round trip between them.
+	laneRequests = 3
+)
+
+// Demand states that a session lacks data of one priority that Source has.
+type Demand struct {
+	UID      wire.UID
+	Source   wire.MemberID
+	Priority wire.TransferPriority
+}
+
+// lane holds the demands of one priority on one source.
+type lane struct {
+	source           wire.MemberID
+	queue            []wire.UID
+	outstandingBytes int
+}
+
+// pendingRequest is a request whose answer has not ended.
+type pendingRequest struct {
+	Demand
+	lane             *lane
+	ticket           uint64
+	object           wire.Object
+	outstandingBytes int
+	hasData          bool
+	sentAt           clock.Running
+}
+
+// blockConnection is what the Fetcher knows of the blocks from one source.
+type blockConnection struct{ heardAt, timedOutAt clock.Running }
+
+// RequestFunc sends a Fetch with ticket for at most maxBytes of what demand lacks. It
+// returns the object and the size of the answer, which is 0 if nothing is left to request.
+type RequestFunc func(demand Demand, ticket uint64, maxBytes int) (wire.Object, int)
+
+// Fetcher paces the node's requests. It reserves budget for each answer beforehand, so
+// the answers of many sources cannot exceed it together.
+type Fetcher struct {
+	bucket
+	lanes  [wire.TransferPriorityCount][]*lane
+	queued map[Demand]struct{}
+
+	lastTicket       uint64
+	pending          []pendingRequest // ordered by ticket
+	outstandingBytes int
+	connections      map[wire.MemberID]blockConnection
+}
+
+// NewFetcher returns a Fetcher whose bucket is full.
+func NewFetcher(budget Budget) *Fetcher {
+	return &Fetcher{bucket: bucket{budget: budget}, queued: map[Demand]struct{}{}, connections: map[wire.MemberID]blockConnection{}}
+}
+
+// AddDemand queues demand, unless it is queued. It stays until nothing is left to request,
+// or a request fails; the caller then adds it again when it wants to retry.
+func (f *Fetcher) AddDemand(demand Demand) {
+	if _, isQueued := f.queued[demand]; isQueued {
+		return
+	}
+	f.queued[demand] = struct{}{}
+	lanes := &f.lanes[demand.Priority]
+	index := slices.IndexFunc(*lanes, func(l *lane) bool { return l.source == demand.Source })
+	if index < 0 {
+		index = len(*lanes)
+		*lanes = append(*lanes, &lane{source: demand.Source})
+	}
+	(*lanes)[index].queue = append((*lanes)[index].queue, demand.UID)
+}
+
+// SendRequests calls request for the demands that fit into the budget, by priority and
+// then taking turns between sources. It returns when to continue.
+func (f *Fetcher) SendRequests(now clock.Time, request RequestFunc) clock.Monotonic {
+	if len(f.queued) == 0 {
+		return clock.Never
+	}
+	balance := f.getBalance(now.Monotonic)
+	isReady := func(l *lane) bool {
+		return len(l.queue) > 0 && l.outstandingBytes <= (laneRequests-1)*f.budget.RequestBytes
+	}
+	for priority := range wire.TransferPriorityCount {
+		lanes := f.lanes[priority]
+		for index := slices.IndexFunc(lanes, isReady); index >= 0; index = slices.IndexFunc(lanes, isReady) {
+			missingBytes := float64(f.outstandingBytes+f.budget.RequestBytes) + f.budget.floors[priority] - balance
+			if missingBytes > 0 {
+				return f.getRefillTime(now.Monotonic, missingBytes)
+			}
+			selected := lanes[index]
+			lanes = append(slices.Delete(lanes, index, index+1), selected)
+			f.serveLane(now.Running, selected, priority, request)
+		}
+	}
+	return clock.Never
+}
+
+// serveLane makes one request for the lane's first demand. Inputs take turns, so that a
+// short one never waits behind a long one. Copies finish one after another.
+func (f *Fetcher) serveLane(now clock.Running, l *lane, priority wire.TransferPriority, request RequestFunc) {
+	demand := Demand{l.queue[0], l.source, priority}
+	if _, isQueued := f.queued[demand]; !isQueued {
+		l.queue = l.queue[1:]
+		return
+	}
+	object, size := request(demand, f.lastTicket+1, f.budget.RequestBytes)
+	if size == 0 {
+		l.queue = l.queue[1:]
+		delete(f.queued, demand)
+		return
+	}
+	f.lastTicket++
+	f.pending = append(f.pending, pendingRequest{Demand: demand, lane: l, ticket: f.lastTicket, object: object, outstandingBytes: size, sentAt: now})
+	l.outstandingBytes += size
+	f.outstandingBytes += size
+	if priority == wire.TransferLog || priority == wire.TransferInput {
+		l.queue = append(l.queue[1:], demand.UID)
+	}
+}
+
+func (f *Fetcher) findRequest(ticket uint64) (index int, exists bool) {
+	return slices.BinarySearchFunc(f.pending, ticket, func(p pendingRequest, ticket uint64) int { return int(int64(p.ticket - ticket)) })
+}
+
+// IsPending reports whether the answer to ticket is still expected.
+func (f *Fetcher) IsPending(ticket uint64) bool {
+	_, exists := f.findRequest(ticket)
+	return exists
+}
+
+// HandleAnswer notes the arrival of byteCount bytes of the answer to ticket.
+func (f *Fetcher) HandleAnswer(now clock.Running, from wire.MemberID, object wire.Object, ticket uint64, byteCount int, isLast bool) {
+	if object == wire.ObjectBlocks {
+		f.connections[from] = blockConnection{heardAt: now}
+	}
+	index, exists := f.findRequest(ticket)
+	if !exists || f.pending[index].Source != from {
+		return
+	}
+	request := &f.pending[index]
+	request.hasData = request.hasData || byteCount > 0
+	f.releaseBytes(request, min(byteCount, request.outstandingBytes))
+	if isLast {
+		f.endRequest(request)
+		f.pending = slices.Delete(f.pending, index, index+1)
+	}
+}
+
+func (f *Fetcher) releaseBytes(request *pendingRequest, byteCount int) {
+	request.outstandingBytes -= byteCount
+	request.lane.outstandingBytes -= byteCount
+	f.outstandingBytes -= byteCount
+}
+
+func (f *Fetcher) endRequest(request *pendingRequest) {
+	f.releaseBytes(request, request.outstandingBytes)
+	if !request.hasData {
+		delete(f.queued, request.Demand)
+	}
+}
+
+// CancelSource forgets the requests to a source that is suspected, or whose frames were lost.
+func (f *Fetcher) CancelSource(source wire.MemberID, objects ...wire.Object) {
+	f.pending = slices.DeleteFunc(f.pending, func(request pendingRequest) bool {
+		isCancelled := request.Source == source && slices.Contains(objects, request.object)
+		if isCancelled {
+			f.endRequest(&request)
+		}
+		return isCancelled
+	})
+}
+
+// ExpireRequests ends the requests that have timed out, and forgets unused sources.
+func (f *Fetcher) ExpireRequests(now clock.Running) {
+	for len(f.pending) > 0 && now.Sub(f.pending[0].sentAt) >= requestTimeout {
+		request := &f.pending[0]
+		f.pending = f.pending[1:]
+		f.endRequest(request)
+		if request.object == wire.ObjectBlocks && f.connections[request.Source].heardAt <= request.sentAt.Add(queueTimeout) {
+			f.connections[request.Source] = blockConnection{timedOutAt: now}
+		}
+	}
+	for source, connection := range f.connections {
+		if now.Sub(max(connection.heardAt, connection.timedOutAt)) >= stallDuration {
+			delete(f.connections, source)
+		}
+	}
+	for priority := range f.lanes {
+		f.lanes[priority] = slices.DeleteFunc(f.lanes[priority], func(l *lane) bool {
+			return l.outstandingBytes == 0 && (len(l.queue) == 0 || len(f.queued) == 0)
+		})
+	}
+}
+
+// IsStalled reports whether the block connection from source appears to be dead.
+func (f *Fetcher) IsStalled(source wire.MemberID) bool { return f.connections[source].timedOutAt != 0 }
