@@ -78,7 +78,7 @@ func (c *testClient) getRegistration() wire.Registration {
 func (c *testClient) registerNode(id wire.MemberID, name string) (deregister func()) {
 	c.t.Helper()
 	deregister = runInBackground(c.t, func(ctx context.Context) {
-		c.Register(ctx, wire.Member{ID: id, Kind: wire.KindNode, Name: name}, func(r wire.Registration) { c.registration.Store(int64(r)) })
+		c.Register(ctx, wire.Member{ID: id, Kind: wire.KindNode, Name: name}, func(r wire.Registration, _ time.Time) { c.registration.Store(int64(r)) })
 	})
 	c.waitForNewRegistration(0)
 	return deregister

@@ -23,9 +23,10 @@ const (
 type registrar struct {
 	client     *Client
 	key, value string
-	onChange   func(wire.Registration)
+	onRenewal  func(wire.Registration, time.Time)
 
-	leaseID       int64 // 0 without a lease
+	leaseID       int64     // 0 without a lease
+	validUntil    time.Time // etcd does not expire the lease earlier
 	clusterID     uint64
 	isRegistered  bool
 	wasRegistered bool
@@ -33,14 +34,16 @@ type registrar struct {
 }
 
 // Register keeps member registered until ctx ends, then deregisters it. It
-// calls onChange, on the calling goroutine, with each new Registration and with
-// zero when that has ended. An unreachable etcd is not reported as an end.
+// calls onRenewal, on the calling goroutine, with each new Registration, again
+// after each renewal, and with two zero values when it has ended. validUntil is
+// the send time of the grant or renewal plus the TTL, so the registration cannot
+// expire earlier. An unreachable etcd is not reported: validUntil passes.
 // A Client registers one member at a time.
 //
 // The first registration replaces any member of the same kind and name. Later
 // ones do not, so a paused process cannot displace its successor.
-func (c *Client) Register(ctx context.Context, member wire.Member, onChange func(wire.Registration)) {
-	r := &registrar{client: c, key: formatMemberKey(&member), value: encodeMember(&member), onChange: onChange}
+func (c *Client) Register(ctx context.Context, member wire.Member, onRenewal func(registration wire.Registration, validUntil time.Time)) {
+	r := &registrar{client: c, key: formatMemberKey(&member), value: encodeMember(&member), onRenewal: onRenewal}
 	var previousErr error
 	for delay := time.Duration(0); sleepFor(ctx, delay); {
 		err := r.maintainRegistration(ctx)
@@ -67,6 +70,7 @@ func (c *Client) Register(ctx context.Context, member wire.Member, onChange func
 // maintainRegistration renews the registration, or replaces one that has ended.
 func (r *registrar) maintainRegistration(ctx context.Context) error {
 	if r.leaseID != 0 {
+		sendTime := time.Now()
 		clusterID, err := r.client.renewLease(ctx, r.leaseID)
 		if isLeaseNotFound(err) || (err == nil && clusterID != r.clusterID) {
 			r.client.logger.Warn("registration ended by lease expiry or an etcd restore", "key", r.key)
@@ -75,10 +79,12 @@ func (r *registrar) maintainRegistration(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		r.validUntil = sendTime.Add(registrationTTL)
 	}
 	if !r.isRegistered {
 		return r.startRegistration(ctx)
 	}
+	r.onRenewal(wire.Registration(r.leaseID), r.validUntil)
 	if time.Now().Before(r.nextNameCheck) {
 		return nil
 	}
@@ -88,6 +94,7 @@ func (r *registrar) maintainRegistration(ctx context.Context) error {
 
 func (r *registrar) startRegistration(ctx context.Context) error {
 	if r.leaseID == 0 {
+		r.validUntil = time.Now().Add(registrationTTL)
 		lease, err := r.client.grantLease(ctx, registrationTTL)
 		if err != nil {
 			return err
@@ -110,7 +117,7 @@ func (r *registrar) startRegistration(ctx context.Context) error {
 	r.nextNameCheck = time.Now().Add(nameCheckInterval)
 	r.client.leaseID.Store(r.leaseID)
 	r.client.clusterID.Store(r.clusterID)
-	r.onChange(wire.Registration(r.leaseID))
+	r.onRenewal(wire.Registration(r.leaseID), r.validUntil)
 	return nil
 }
 
@@ -121,7 +128,7 @@ func (r *registrar) endRegistration(ctx context.Context) error {
 		return err
 	}
 	if r.isRegistered {
-		r.onChange(0)
+		r.onRenewal(0, time.Time{})
 	}
 	r.leaseID, r.isRegistered = 0, false
 	return nil

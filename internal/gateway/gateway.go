@@ -205,7 +205,7 @@ func (g *Gateway) GetStats() Stats {
 	return stats
 }
 
-func (g *Gateway) setRegistration(registration wire.Registration) {
+func (g *Gateway) setRegistration(registration wire.Registration, _ time.Time) {
 	g.driver.Update(func(wire.Instant) { g.router.SetRegistration(registration) })
 }
 

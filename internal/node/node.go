@@ -141,10 +141,12 @@ func (n *Node) Run(ctx context.Context) error {
 	return err
 }
 
-func (n *Node) setRegistration(registration wire.Registration) {
+func (n *Node) setRegistration(registration wire.Registration, _ time.Time) {
 	n.driver.Update(func(wire.Instant) {
-		n.registration = registration
-		n.host.SetRegistration(registration)
+		if registration != n.registration {
+			n.registration = registration
+			n.host.SetRegistration(registration)
+		}
 	})
 }
 

@@ -94,7 +94,7 @@ func (f *fleet) startMembers(config directory.Config, memberCount int) error {
 			Address: host + ":7000", AdminURL: "https://" + host + ":7001", Fingerprint: "fake/65536", Models: []string{"fake", "fake-random"},
 		}
 		f.workers.Go(func() {
-			client.Register(f.lifetime, self, func(registration wire.Registration) {
+			client.Register(f.lifetime, self, func(registration wire.Registration, _ time.Time) {
 				if m.registration.Store(int64(registration)); registration == 0 {
 					f.expiryCount.Add(1)
 				}
