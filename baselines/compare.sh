@@ -43,7 +43,7 @@ run_system() {
 	kill "$launcher_pid"
 	wait "$launcher_pid"
 	launcher_pid=
-	grep -E '^(Longest pause|CPU per token|Streams per core|PASS|FAIL|Error)|(median|worst) of' "$directory/report.txt"
+	grep -E '^(Longest pause|CPU per token|Streams per core|PASS|FAIL|Error|ms, median|[a-z-]+ x[0-9])' "$directory/report.txt"
 }
 
 status=0

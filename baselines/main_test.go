@@ -12,6 +12,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/operations/bench"
 	"github.com/caldera-inference/tandem/internal/operations/bench/report"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
+	"github.com/caldera-inference/tandem/internal/operations/workload"
 )
 
 // TestMain lets the test binary stand in for the command when it is started as a member.
@@ -49,8 +50,9 @@ func measureKill(t *testing.T, usesValkey bool, prefillRate float64) report.Faul
 	}()
 
 	result, err := bench.Run(ctx, bench.Config{
-		Cluster: local, API: bench.APISession, Workload: bench.WorkloadSteady, Models: []string{fake.RandomModel},
-		BlockSize: 1024, MaxContextTokens: 1 << 20, StreamCount: 2, IdleCount: 2, PromptTokens: 2000, MaxTokens: 5000, TurnCount: 1, FloodTokens: 1,
+		Workload: workload.Spec{Name: workload.Steady, PromptTokens: 2000, MaxTokens: 5000, TurnCount: 1, MaxContextTokens: 1 << 20, TenantCount: 1},
+		Cluster:  local, APIs: []string{bench.APISession}, Models: []string{fake.RandomModel},
+		BlockSize: 1024, StreamCount: 2, IdleCount: 2, IdleTokens: 2000, FloodTokens: 1,
 		StartRate: 100, Duration: time.Second, WaitTimeout: 30 * time.Second, FaultKinds: []string{"kill"}, FaultCount: 1, Progress: t.Output(),
 	})
 	if err != nil {

@@ -5,10 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/caldera-inference/tandem/internal/operations/bench/report"
 	"github.com/caldera-inference/tandem/internal/operations/cli"
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
 )
 
 // TestMain lets the test binary stand in for tandem when it is started as a member.
@@ -49,12 +51,15 @@ func TestFaultsAreMeasuredAndReportsMerge(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "report.json")
 	result := runBench(t, smallCluster+"--fault kill,pause --faults 2 --fault-interval 0s --max-pause 3s --idle-sessions 3 --replay 1 --output", path)
-	if len(result.Faults) != 2 || len(result.Replays) != 1 || result.Summary.WireOverBlockBytes < 1 {
+	if len(result.Faults) != 2 || len(result.Replays) != 1 || result.ContinuedIdleCount != 3 || result.Summary.WireOverBlockBytes < 1 {
 		t.Fatalf("faults %+v, replays %+v, summary %+v", result.Faults, result.Replays, result.Summary)
 	}
 	for _, fault := range result.Faults {
 		if fault.VictimStreams < 3 || fault.Failovers < int64(fault.VictimStreams) || fault.FullProtection <= 0 {
 			t.Errorf("fault %+v did not move the streams of the busiest node", fault)
+		}
+		if fault.BaselineGap <= 0 || fault.PeakBudgetShare <= 0 {
+			t.Errorf("fault %+v lacks a baseline gap or a budget share", fault)
 		}
 	}
 	if pause := result.Faults[1].Pause; pause < 100 {
@@ -75,11 +80,49 @@ func TestOpenAIStreamsVerify(t *testing.T) {
 	}
 }
 
+func TestAgentsThatResendTheirHistoryVerify(t *testing.T) {
+	t.Parallel()
+	result := runBench(t, smallCluster+"--workload agent --api chat,responses-history,responses-stored --gateways 2 --branch-share 0.4 "+
+		"--system-tokens 300 --prompt-tokens 50 --input-tokens 30 --max-tokens 5 --time-scale 0.01 --token-rate 100 --duration 3s")
+	if result.TurnFirstToken.ComputePercentiles().Count == 0 || result.BranchFirstToken.ComputePercentiles().Count == 0 {
+		t.Errorf("%d turns lack a continuation or a branch", result.MeasuredTurnCount)
+	}
+	if turns := result.Summary.Turns; turns.PrefillOverMinimum < 0.8 || turns.ReplicatedBytes == 0 {
+		t.Errorf("turns cost %+v, which is less than their minimum", turns)
+	}
+}
+
+func TestRunningClusterWithDeadMembers(t *testing.T) {
+	t.Parallel()
+	local, err := cluster.Start(t.Context(), cluster.Options{
+		Directory: t.TempDir(), NodeCount: 4, GatewayCount: 2, NodeMemoryBytes: 256 << 20, NodeArguments: []string{"--block-size=1024"},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer local.Stop()
+	for _, member := range []*cluster.Member{local.Nodes[0], local.Gateways[0]} {
+		if err := local.SignalGroup(member, syscall.SIGKILL); err != nil {
+			t.Fatal(err)
+		}
+		if err := local.WaitForExit(t.Context(), member); err != nil {
+			t.Fatal(err)
+		}
+	}
+	result := runBench(t, "--json --streams 4 --warmup 0s --duration 1s --dir", local.Directory)
+	if len(result.Members) != 5 || result.TokenCount == 0 {
+		t.Errorf("the report has %d members and %d tokens, expected the 5 that run", len(result.Members), result.TokenCount)
+	}
+}
+
 func TestInvalidFlagsAreNamed(t *testing.T) {
 	for flags, expected := range map[string]string{
 		"--streams 0":                    "streams 0 must be",
 		"--fault Kill,reboot":            `fault "reboot" must be one of`,
 		"--api chat --model fake-random": "cannot verify the model fake-random",
+		"--workload sparse":              `workload "sparse" must be one of`,
+		"--branch-share 0.1":             "api session cannot branch",
+		"--binary absent/tandem":         "--binary",
 		"--dir absent":                   "no local cluster is running",
 		"--dir absent --nodes 3":         "--nodes configures a new cluster",
 		"--gateways localhost:1":         "must have the form http://",

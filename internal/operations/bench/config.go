@@ -5,26 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
-)
-
-// Values of Config.Workload.
-const (
-	// WorkloadSteady gives every session the configured lengths.
-	WorkloadSteady = "steady"
-	// WorkloadAgent uses them as the medians of heavy-tailed distributions.
-	WorkloadAgent = "agent"
+	"github.com/caldera-inference/tandem/internal/operations/workload"
 )
 
 // Limits that keep one generator's memory bounded.
 const (
 	maxSessionCount = 2_000_000
+	maxTenantCount  = 10_000
 	maxTokenCount   = 4 << 20
 )
 
@@ -39,27 +32,28 @@ type Config struct {
 	GatewayTLS *tls.Config
 	AdminTLS   *tls.Config
 	// BlockSize and TokenRate apply only if no node's metrics state them.
-	BlockSize        int
-	TokenRate        float64
-	MaxContextTokens int
+	BlockSize int
+	TokenRate float64
+	// PrefillRate is the nodes' rate for inputs in tokens a second, or 0 if it has no limit.
+	PrefillRate float64
 
-	API          string
-	Workload     string
-	Models       []string
-	StreamCount  int
-	PromptTokens int
-	MaxTokens    int
-	TurnCount    int
-	InputTokens  int
-	ThinkTime    time.Duration
-	Stagger      float64
-	Skew         float64
-	Seed         uint64
-	IdleCount    int
-	FloodCount   int
-	FloodTokens  int
-	ReplayCount  int
+	Workload workload.Spec
+	// APIs are assigned to the streams in turn.
+	APIs        []string
+	Models      []string
+	StreamCount int
+	// StreamsPerNode, if positive, replaces StreamCount on a local cluster.
+	StreamsPerNode int
+	Stagger        float64
+	Seed           uint64
+	IdleCount      int
+	IdleTokens     int
+	FloodCount     int
+	FloodTokens    int
+	ReplayCount    int
 
+	// PollInterval is the pause between two reads of the sockets; see poller.New.
+	PollInterval   time.Duration
 	StartRate      float64
 	Warmup         time.Duration
 	Duration       time.Duration
@@ -70,6 +64,12 @@ type Config struct {
 	FaultKinds    []string
 	FaultCount    int
 	FaultInterval time.Duration
+	// FaultDelay is the time between the two crashes of one fault.
+	FaultDelay time.Duration
+	// AfterRejoin restarts a node FaultInterval before each fault.
+	AfterRejoin bool
+	// WaitForStandbys makes a recovery include the standbys' blocks.
+	WaitForStandbys bool
 
 	AllowResume   bool
 	AllowRefusals bool
@@ -96,48 +96,67 @@ func (c *Config) Validate() error {
 			require(slices.Contains(choices, value), "%s %q must be one of %s", name, value, strings.Join(choices, ", "))
 		}
 	}
-	requireChoice("api", slices.Sorted(maps.Keys(protocols)), c.API)
-	requireChoice("workload", []string{WorkloadSteady, WorkloadAgent}, c.Workload)
+	w := &c.Workload
+	requireChoice("api", ListAPIs(), c.APIs...)
+	requireChoice("workload", workload.ListNames(), w.Name)
 	requireChoice("model", []string{fake.Model, fake.RandomModel}, c.Models...)
 	requireChoice("fault", ListFaultKinds(), c.FaultKinds...)
 	requireRange("streams", c.StreamCount, 1, maxSessionCount)
 	requireRange("idle-sessions", c.IdleCount, 0, maxSessionCount)
 	requireRange("flood", c.FloodCount, 0, maxSessionCount)
 	requireRange("replay", c.ReplayCount, 0, max(c.StreamCount, 0))
-	requireRange("prompt-tokens", c.PromptTokens, 1, maxTokenCount)
+	requireRange("prompt-tokens", w.PromptTokens, 1, maxTokenCount)
 	requireRange("flood-tokens", c.FloodTokens, 1, maxTokenCount)
-	requireRange("input-tokens", c.InputTokens, 0, maxTokenCount)
-	requireRange("max-tokens", c.MaxTokens, 1, maxTokenCount)
-	requireRange("turns", c.TurnCount, 1, maxTokenCount)
-	requireRange("max-context-tokens", c.MaxContextTokens, 4, maxTokenCount)
+	requireRange("input-tokens", w.InputTokens, 0, maxTokenCount)
+	requireRange("max-tokens", w.MaxTokens, 1, maxTokenCount)
+	requireRange("turns", w.TurnCount, 1, maxTokenCount)
+	requireRange("max-context-tokens", w.MaxContextTokens, 4, maxTokenCount)
+	requireRange("idle-tokens", c.IdleTokens, 1, maxTokenCount)
+	requireRange("system-tokens", w.SystemTokens, 0, w.MaxContextTokens/2)
+	requireRange("tenants", w.TenantCount, 1, maxTenantCount)
+	require(w.BranchShare >= 0 && w.BranchShare <= 1, "branch-share %v must be from 0 to 1", w.BranchShare)
+	require(w.TimeScale >= 0, "time-scale %v must not be negative", w.TimeScale)
+	require(len(c.APIs) > 0, "api must not be empty")
 	require(len(c.Models) > 0, "model must not be empty")
 	require(c.BlockSize > 0 && c.BlockSize%16 == 0, "block-size %d must be a positive multiple of 16", c.BlockSize)
 	require(c.StartRate > 0, "start-rate %v must be positive", c.StartRate)
 	require(c.Stagger >= 0 && c.Stagger <= 1, "stagger %v must be from 0 to 1", c.Stagger)
-	require(c.Skew >= 0, "skew %v must not be negative", c.Skew)
+	require(w.Skew >= 0, "skew %v must not be negative", w.Skew)
 	require(c.Duration > 0, "duration %v must be positive", c.Duration)
 	require(c.WaitTimeout > 0, "wait-timeout %v must be positive", c.WaitTimeout)
-	require(min(c.ThinkTime, c.Warmup, c.FaultInterval, c.MaxPause) >= 0, "think-time, warmup, fault-interval and max-pause must not be negative")
+	require(min(w.ThinkTime, c.Warmup, c.FaultInterval, c.FaultDelay, c.MaxPause) >= 0, "think-time, warmup, fault-interval, fault-delay and max-pause must not be negative")
 	require(c.Until.IsZero() || c.Until.After(c.StartAt) && time.Until(c.Until) > 0, "until %s must be in the future and after start-at", c.Until.Format(time.RFC3339))
 	require(c.FaultCount >= 0, "faults %d must not be negative", c.FaultCount)
 	require(c.FaultCount <= 0 || len(c.FaultKinds) > 0, "faults %d requires --fault", c.FaultCount)
-	require(c.API != APIChat || c.TurnCount == 1 && c.Workload == WorkloadSteady, "api %s has no turns, so it requires --workload %s and --turns 1", APIChat, WorkloadSteady)
-	if c.API != APISession {
-		require(!slices.Contains(c.Models, fake.RandomModel), "api %s carries no token IDs, so it cannot verify the model %s", c.API, fake.RandomModel)
+	require(w.BranchShare == 0 || !slices.Contains(c.APIs, APISession), "api %s cannot branch, so it requires --branch-share 0", APISession)
+	if !c.usesOnlySessionAPI() {
+		require(!slices.Contains(c.Models, fake.RandomModel), "api %s carries no token IDs, so it cannot verify the model %s", strings.Join(c.APIs, ","), fake.RandomModel)
 		require(!c.AllowResume && c.ReplayCount == 0 && !slices.Contains(c.FaultKinds, faultGatewayKill),
 			"allow-resume, replay and the fault %s require --api %s", faultGatewayKill, APISession)
 	}
 	return errors.Join(problems...)
 }
 
+func (c *Config) usesOnlySessionAPI() bool { return slices.Equal(c.APIs, []string{APISession}) }
+
 func (c *Config) describeWorkload() string {
+	w := &c.Workload
 	description := fmt.Sprintf("--workload %s --api %s --model %s --streams %d --prompt-tokens %d --max-tokens %d --turns %d",
-		c.Workload, c.API, strings.Join(c.Models, ","), c.StreamCount, c.PromptTokens, c.MaxTokens, c.TurnCount)
+		w.Name, strings.Join(c.APIs, ","), strings.Join(c.Models, ","), c.StreamCount, w.PromptTokens, w.MaxTokens, w.TurnCount)
+	if w.TurnCount > 1 {
+		description += fmt.Sprintf(" --input-tokens %d --think-time %v --time-scale %g --branch-share %g", w.InputTokens, w.ThinkTime, w.TimeScale, w.BranchShare)
+	}
+	if w.SystemTokens > 0 {
+		description += fmt.Sprintf(" --system-tokens %d --tenants %d --skew %g", w.SystemTokens, w.TenantCount, w.Skew)
+	}
+	if c.AfterRejoin {
+		description += " --after-rejoin"
+	}
 	if c.IdleCount > 0 {
 		description += fmt.Sprintf(" --idle-sessions %d", c.IdleCount)
 	}
 	if c.FloodCount > 0 {
 		description += fmt.Sprintf(" --flood %d --flood-tokens %d", c.FloodCount, c.FloodTokens)
 	}
-	return description + fmt.Sprintf(" --seed %d", c.Seed)
+	return description + fmt.Sprintf(" --block-size %d --seed %d", c.BlockSize, c.Seed)
 }

@@ -17,6 +17,7 @@ func FuzzCheckEvent(f *testing.F) {
 	f.Fuzz(func(t *testing.T, name string, data []byte) {
 		for api, protocol := range protocols {
 			current := &turn{session: &session{verifier: fake.NewVerifier(fake.Model, 0, 16)}, maxTokens: 100}
+			current.history.exchanges = []*exchange{{}}
 			err := protocol.checkEvent(current, sse.Event{ID: []byte("1"), Name: []byte(name), Data: data})
 			if errors.Is(err, errTurnDone) {
 				t.Fatalf("the %s API ended a turn of %d tokens at its first event", api, current.maxTokens)

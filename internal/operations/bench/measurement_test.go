@@ -9,7 +9,9 @@ import (
 	"unicode/utf8"
 
 	"github.com/caldera-inference/tandem/client"
+	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/operations/bench/report"
+	"github.com/caldera-inference/tandem/internal/operations/workload"
 )
 
 func TestFaultWindowFindsReturnToFullRate(t *testing.T) {
@@ -26,8 +28,8 @@ func TestFaultWindowFindsReturnToFullRate(t *testing.T) {
 		"unrelated delay":      {slices.Concat(repeatGap(1, 200), repeatGap(80, 25), repeatGap(1, 90), repeatGap(20, 25)), 200, 200},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, start := newRecorder(40), time.Now()
-			timing := &turnTiming{firstToken: new(report.Histogram)}
+			r, start := newRecorder(40, 0), time.Now()
+			timing := new(turnTiming)
 			r.beginMeasurement()
 			r.recordTokens(timing, 1, start)
 			r.beginFaultWindow(start)
@@ -60,39 +62,31 @@ func TestMonitorAccumulatesAcrossRestart(t *testing.T) {
 	}
 }
 
-func TestAgentWorkloadIsHeavyTailedWithinTheContextLimit(t *testing.T) {
-	config := Config{Workload: WorkloadAgent, PromptTokens: 110_000, MaxTokens: 200, TurnCount: 24, MaxContextTokens: 1 << 20}
-	random := rand.New(rand.NewPCG(1, 2))
-	var prompts []int
-	for range 2000 {
-		contextTokens := 0
-		for index, plan := range config.planSession(random) {
-			contextTokens += plan.inputTokens + plan.maxTokens
-			if index == 0 {
-				prompts = append(prompts, plan.inputTokens)
-			} else if plan.maxTokens < 1 || plan.inputTokens < 3*plan.maxTokens || plan.inputTokens > 6*plan.maxTokens {
-				t.Fatalf("turn %+v does not have 3 to 6 input tokens for each output token", plan)
+func TestNewTokensExcludeWhatWasSentBefore(t *testing.T) {
+	turns := []workload.Turn{
+		{Kind: workload.First, Input: workload.Text{Seed: 1, TokenCount: 1000}},
+		{Kind: workload.Continuation, HistoryLength: 1, Input: workload.Text{Seed: 2, TokenCount: 2000}},
+		{Kind: workload.Continuation, HistoryLength: 2, Input: workload.Text{Seed: 3, TokenCount: 3000}},
+		{Kind: workload.Regeneration, HistoryLength: 2, Input: workload.Text{Seed: 3, TokenCount: 3000}},
+		{Kind: workload.Branch, HistoryLength: 1, Input: workload.Text{Seed: 4, TokenCount: 4000}},
+	}
+	const systemTokens, outputTokens, maxMarkerTokens = 10_000, 100, 12
+	for api, expected := range map[string][]int{
+		APIChat:      {systemTokens + 1000, outputTokens + 2000, outputTokens + 3000, 0, 4000},
+		APIResponses: {systemTokens + 1000, 2000, 3000, 0, 4000},
+	} {
+		config := &Config{Models: []string{fake.Model}, BlockSize: 16}
+		w := &worker{run: &run{config: config, setupSlots: make(chan struct{}, 1)}, random: rand.New(rand.NewPCG(1, 2))}
+		for sessionIndex := range 2 {
+			s := w.newSession(&workload.Spec{SystemTokens: systemTokens}, api)
+			for index, plan := range turns {
+				actual := s.prepareTurn(plan).timing.newTokens
+				if actual < expected[index]-1 || actual > expected[index]+maxMarkerTokens {
+					t.Errorf("%s: turn %d of session %d has %d new tokens, expected %d", api, index, sessionIndex, actual, expected[index])
+				}
+				s.history.getLatest().output = []byte(workload.Text{TokenCount: outputTokens}.Generate())
 			}
-		}
-		if contextTokens > config.MaxContextTokens {
-			t.Fatalf("a session has %d tokens", contextTokens)
-		}
-	}
-	slices.Sort(prompts)
-	if median, p99 := prompts[1000], prompts[1980]; median < 100_000 || median > 120_000 || p99 < 400_000 {
-		t.Errorf("prompts have the median %d and the 99th percentile %d", median, p99)
-	}
-}
-
-func TestZipfWeights(t *testing.T) {
-	var counts [3]int
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 11_000 {
-		counts[drawZipfIndex(random, len(counts), 1)]++
-	}
-	for index, expected := range []int{6000, 3000, 2000} {
-		if counts[index] < expected-200 || counts[index] > expected+200 {
-			t.Errorf("index %d was drawn %d times, expected about %d", index, counts[index], expected)
+			expected[0] -= systemTokens
 		}
 	}
 }

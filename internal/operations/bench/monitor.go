@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -39,6 +40,37 @@ type monitor struct {
 	protectionDelay  report.Buckets
 	// victims holds the names of the members that the current fault has hit.
 	victims map[string]bool
+
+	// lastFailoverAt is the latest scrape that showed a new failover.
+	lastFailoverAt     time.Time
+	repairing          backlog
+	incompleteStandbys backlog
+	// hasStandbys is set if the nodes report their standbys' state.
+	hasStandbys bool
+	peaks       peaks
+}
+
+// backlog follows a gauge of sessions that wait for a copy.
+type backlog struct {
+	count int
+	// clearedAt is the latest scrape at which count returned to 0.
+	clearedAt time.Time
+}
+
+// updateCount reports whether the backlog has just been cleared.
+func (b *backlog) updateCount(count float64, now time.Time) (isCleared bool) {
+	isCleared = b.count > 0 && count == 0
+	if isCleared {
+		b.clearedAt = now
+	}
+	b.count = int(count)
+	return isCleared
+}
+
+// peaks holds the largest values since the latest fault.
+type peaks struct {
+	linkShare   float64
+	repairBound time.Duration
 }
 
 // member is one monitored process.
@@ -55,8 +87,8 @@ type member struct {
 	totals      report.Member
 }
 
-// startMonitor scrapes every member once, and copies the nodes' block size and token
-// rate to config.
+// startMonitor scrapes every member once. It leaves out the members of a local cluster
+// that do not answer.
 func startMonitor(ctx context.Context, config *Config) (*monitor, error) {
 	m := &monitor{
 		httpClient:      &http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{TLSClientConfig: config.AdminTLS, DisableCompression: true}},
@@ -73,17 +105,53 @@ func startMonitor(ctx context.Context, config *Config) (*monitor, error) {
 		m.members = append(m.members, &member{Member: &cluster.Member{Name: url, AdminURL: url}})
 	}
 	m.scrapeMembers(ctx, m.members)
+	var running []*member
 	for _, member := range m.members {
-		if member.err != nil {
+		if member.err != nil && config.Cluster == nil {
 			return nil, fmt.Errorf("read the metrics of %s: %w", member.Name, member.err)
+		}
+		if member.err != nil {
+			fmt.Fprintf(config.Progress, "%s does not answer and is left out: %v\n", member.Name, member.err)
+			continue
 		}
 		member.role = member.latest.detectRole()
 		member.totals.IdleResidentBytes = member.latest.values[metricResidentBytes]
-		if member.role == report.RoleNode {
-			config.BlockSize, config.TokenRate = int(member.latest.values[metricBlockSize]), member.latest.values[metricTokenRate]
-		}
+		_, hasStandbys := member.latest.values[metricIncompleteStandbys]
+		m.hasStandbys = m.hasStandbys || hasStandbys
+		running = append(running, member)
 	}
-	return m, config.Validate()
+	m.members = running
+	return m, nil
+}
+
+// limitInterval lengthens a scrape interval for a large cluster.
+func (m *monitor) limitInterval(interval time.Duration) time.Duration {
+	return max(interval, time.Duration(len(m.members))*minScrapeSpacing)
+}
+
+// selectMember returns the running member of role with the highest score, and among
+// equals the one with the most streams.
+func (m *monitor) selectMember(role string, getScore func(*member) float64) (*member, error) {
+	candidates := m.listUp(role)
+	if len(candidates) == 0 {
+		return nil, fmt.Errorf("no %s is running", role)
+	}
+	return slices.MaxFunc(candidates, func(a, b *member) int {
+		return cmp.Or(cmp.Compare(getScore(a), getScore(b)), cmp.Compare(a.countStreams(), b.countStreams()))
+	}), nil
+}
+
+// measureIdleCores measures each member's CPU use over duration, with no scrape in between.
+func (m *monitor) measureIdleCores(ctx context.Context, duration time.Duration) {
+	m.scrapeMembers(ctx, m.members)
+	m.resetTotals()
+	if len(m.members) == 0 || !sleep(ctx, duration) {
+		return
+	}
+	m.scrapeMembers(ctx, m.members)
+	for _, member := range m.members {
+		member.totals.IdleCores = member.totals.CPUSeconds / duration.Seconds()
+	}
 }
 
 // listDue returns the members whose latest sample is older than their scrape interval.
@@ -93,7 +161,8 @@ func (m *monitor) listDue() []*member {
 	})
 }
 
-func (m *monitor) scrapeMembers(ctx context.Context, members []*member) {
+// scrapeMembers returns what the scrape contributes to the timeline.
+func (m *monitor) scrapeMembers(ctx context.Context, members []*member) (observed report.Second) {
 	samples := make([]sample, len(members))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentScrapes)
@@ -108,16 +177,44 @@ func (m *monitor) scrapeMembers(ctx context.Context, members []*member) {
 	_ = group.Wait() // Each member holds its own error.
 	for index, member := range members {
 		if member.isUp() {
-			m.addSample(member, samples[index])
+			observed.Merge(m.addSample(member, samples[index]))
 		} else if !m.victims[member.Name] && ctx.Err() == nil {
 			member.totals.FailedScrapes++
 		}
 	}
+	m.updateRecovery(&observed, time.Now())
+	return observed
+}
+
+// updateRecovery adds the cluster's gauges to observed, and follows them over time.
+func (m *monitor) updateRecovery(observed *report.Second, now time.Time) {
+	if len(observed.Failovers) > 0 {
+		m.lastFailoverAt = now
+	}
+	isRepaired := m.repairing.updateCount(m.sumGauge(metricRepairing), now)
+	if isRepaired || len(observed.Failovers) > 0 {
+		observed.RepairedAt = now.UnixMilli()
+	}
+	areStandbysCompleted := m.incompleteStandbys.updateCount(m.sumGauge(metricIncompleteStandbys), now)
+	if areStandbysCompleted {
+		observed.StandbysCompletedAt = now.UnixMilli()
+	}
+	observed.RepairingCount = m.repairing.count
+	observed.IncompleteStandbyCount = m.incompleteStandbys.count
+	observed.OverheadBytes = int64(m.sumGauge(metricResidentBytes) - m.sumGauge(metricHeldBytes))
+	m.peaks.linkShare = max(m.peaks.linkShare, observed.PeakLinkShare)
+	m.peaks.repairBound = max(m.peaks.repairBound, m.computeRepairBound())
 }
 
 func (m *member) isUp() bool { return !m.isStopped && m.err == nil }
 
-func (m *monitor) addSample(member *member, current sample) {
+// countStreams returns the streams that a node generates or a gateway serves.
+func (m *member) countStreams() float64 {
+	return m.latest.values[metricGenerating] + m.latest.values[metricGatewayStreams]
+}
+
+func (m *monitor) addSample(member *member, current sample) report.Second {
+	observed := report.Second{Failovers: map[string]int64{}}
 	previous := member.latest
 	// The start time of a running process moves by a second when the clock is adjusted.
 	if hasRestarted := math.Abs(current.values[metricStartTime]-previous.values[metricStartTime]) > 1.5; hasRestarted {
@@ -129,23 +226,33 @@ func (m *monitor) addSample(member *member, current sample) {
 	member.totals.SentBytes += getIncrease(metricSentBytes)
 	member.totals.SentBlockBytes += getIncrease(metricSentBlocks) * current.values[metricBlockSize]
 	member.totals.RebuiltBlocks += getIncrease(metricRebuiltBlocks)
+	member.totals.GeneratedTokens += getIncrease(metricGeneratedTokens)
+	member.totals.PrefilledTokens += getIncrease(metricPrefilledTokens)
+	member.totals.SentBlockTokens += getIncrease(metricSentBlocks) * fake.TokensPerBlock
+	if previous.values != nil { // The revision survives a restart.
+		member.totals.EtcdWrites += getIncrease(metricEtcdRevision)
+	}
 	for bound, count := range current.protectionDelay {
 		m.protectionDelay[bound] += count - previous.protectionDelay[bound]
 	}
 	for peer, count := range current.failoversByPeer {
 		if increase := count - previous.failoversByPeer[peer]; increase > 0 {
 			m.failoversByPeer[peer] += increase
+			observed.Failovers[peer] = increase
 			if !m.victims[peer] {
 				m.healthyFailovers += increase
 			}
 		}
 	}
 	if current.values[metricLinkCapacity] > 0 && current.latency <= maxLinkSampleLatency {
-		member.updateLinkShare(current)
+		observed.PeakLinkShare = member.updateLinkShare(current)
+		member.totals.PeakLinkShare = max(member.totals.PeakLinkShare, observed.PeakLinkShare)
 	}
+	return observed
 }
 
-func (m *member) updateLinkShare(current sample) {
+// updateLinkShare returns the busier direction's share of the link over linkWindow.
+func (m *member) updateLinkShare(current sample) (share float64) {
 	m.linkSamples = append(m.linkSamples, current)
 	for len(m.linkSamples) > 1 && current.time.Sub(m.linkSamples[1].time) >= linkWindow {
 		m.linkSamples = m.linkSamples[1:]
@@ -153,10 +260,10 @@ func (m *member) updateLinkShare(current sample) {
 	oldest := m.linkSamples[0]
 	if period := current.time.Sub(oldest.time); period >= linkWindow {
 		for _, name := range []string{metricSentBytes, metricReceivedBytes} {
-			share := (current.values[name] - oldest.values[name]) / period.Seconds() / current.values[metricLinkCapacity]
-			m.totals.PeakLinkShare = max(m.totals.PeakLinkShare, share)
+			share = max(share, (current.values[name]-oldest.values[name])/period.Seconds()/current.values[metricLinkCapacity])
 		}
 	}
+	return math.Round(share*1e5) / 1e5
 }
 
 // sumGauge adds up a gauge over the members that answered the last scrape.
@@ -198,7 +305,7 @@ func (m *monitor) resetTotals() {
 	clear(m.protectionDelay)
 	m.healthyFailovers = 0
 	for _, member := range m.members {
-		member.totals = report.Member{IdleResidentBytes: member.totals.IdleResidentBytes}
+		member.totals = report.Member{IdleResidentBytes: member.totals.IdleResidentBytes, IdleCores: member.totals.IdleCores}
 		member.linkSamples = member.linkSamples[max(len(member.linkSamples)-1, 0):]
 	}
 }
@@ -211,7 +318,8 @@ func (m *monitor) copyTotals(result *report.Report) {
 		totals.Name, totals.Role = member.Name, member.role
 		if values := member.latest.values; member.isUp() {
 			totals.ResidentBytes, totals.HeldBlockBytes = values[metricResidentBytes], values[metricHeldBytes]
-			totals.OpenFiles, totals.Streams = values[metricOpenFiles], member.latest.countStreams()
+			totals.OpenFiles, totals.Streams = values[metricOpenFiles], member.countStreams()
+			totals.Peers = values[metricPeers]
 		}
 		result.Members = append(result.Members, totals)
 	}

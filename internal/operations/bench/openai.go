@@ -7,17 +7,13 @@ import (
 	"strconv"
 
 	"github.com/caldera-inference/tandem/engine/fake"
-	"github.com/caldera-inference/tandem/internal/gateway/openai/prompt"
 	"github.com/caldera-inference/tandem/internal/gateway/sse"
+	"github.com/caldera-inference/tandem/internal/operations/workload"
 )
 
 // textProtocol is what the OpenAI-compatible APIs share. They carry one delta for each
 // token with text, and no token IDs, so the verifier predicts the tokens.
 type textProtocol struct{}
-
-func (textProtocol) renderInput(input string) string {
-	return string(prompt.Render([]prompt.Segment{{Role: prompt.RoleUser, Text: input}}))
-}
 
 // checkDelta verifies the JSON string at the start of data.
 func (textProtocol) checkDelta(t *turn, data []byte) error {
@@ -28,6 +24,8 @@ func (textProtocol) checkDelta(t *turn, data []byte) error {
 	if len(text) == 0 {
 		return nil
 	}
+	latest := t.history.getLatest()
+	latest.output = append(latest.output, text...)
 	return t.checkToken(skipEmptyTokens(t), text)
 }
 
@@ -44,38 +42,72 @@ func skipEmptyTokens(t *turn) uint32 {
 
 type chatProtocol struct{ textProtocol }
 
-func (chatProtocol) buildRequest(t *turn, input string) (string, any) {
-	return "/v1/chat/completions", map[string]any{
-		"model": t.model, "seed": t.seed, "stream": true, "max_completion_tokens": t.maxTokens,
-		"messages": []map[string]string{{"role": "user", "content": input}},
-	}
+func (chatProtocol) buildRequest(s *session, plan workload.Turn) turnRequest {
+	s.history.beginTurn(s.plan.System, plan)
+	s.resetVerifier()
+	messages := s.history.listMessages()
+	request := turnRequest{path: "/v1/chat/completions", body: map[string]any{
+		"model": s.model, "seed": s.plan.Seed, "stream": true, "max_completion_tokens": plan.MaxTokens, "messages": messages,
+	}}
+	request.input, request.repeatedBytes = s.history.renderInput(messages)
+	return request
 }
 
 func (p chatProtocol) checkEvent(t *turn, event sse.Event) error {
 	if _, content, hasContent := bytes.Cut(event.Data, []byte(`"content":`)); hasContent {
 		return p.checkDelta(t, content)
 	}
+	if bytes.Contains(event.Data, []byte(`"delta":{},"finish_reason":null`)) {
+		return nil // A keep-alive.
+	}
+	if t.hasFinishReason && string(event.Data) == "[DONE]" {
+		skipEmptyTokens(t)
+		return t.checkEnd()
+	}
 	if !bytes.Contains(event.Data, []byte(`"finish_reason":"length"`)) {
 		return fmt.Errorf("chunk %.200q has neither content nor the finish_reason length", event.Data)
 	}
-	t.exists = false // The gateway deletes the session of a finished completion.
-	skipEmptyTokens(t)
-	return t.checkEnd()
+	t.hasFinishReason = true
+	return nil
 }
 
-type responsesProtocol struct{ textProtocol }
+type responsesProtocol struct {
+	textProtocol
+	resendsHistory bool
+	isStored       bool
+}
 
-func (responsesProtocol) buildRequest(t *turn, input string) (string, any) {
-	body := map[string]any{"model": t.model, "seed": t.seed, "stream": true, "max_output_tokens": t.maxTokens, "input": input}
-	if t.responseID != "" {
-		body["previous_response_id"] = t.responseID
+func (p responsesProtocol) buildRequest(s *session, plan workload.Turn) turnRequest {
+	s.history.beginTurn(s.plan.System, plan)
+	s.resetVerifier()
+	body := map[string]any{"model": s.model, "seed": s.plan.Seed, "stream": true, "max_output_tokens": plan.MaxTokens, "store": p.isStored}
+	messages := s.history.getLatest().messages
+	if p.resendsHistory {
+		messages = s.history.listMessages()
+	} else {
+		if plan.HistoryLength > 0 {
+			previous := s.history.exchanges[plan.HistoryLength-1]
+			body["previous_response_id"] = previous.responseID
+			s.verifier = previous.verifier.Clone()
+		}
+		s.history.getLatest().verifier = s.verifier
 	}
-	return "/v1/responses", body
+	body["input"] = messages
+	request := turnRequest{path: "/v1/responses", body: body, isStored: p.isStored}
+	request.input, request.repeatedBytes = s.history.renderInput(messages)
+	if !p.resendsHistory && plan.Kind != workload.Regeneration {
+		request.repeatedBytes = 0 // The previous input was at another position.
+	}
+	return request
 }
 
 func (p responsesProtocol) checkEvent(t *turn, event sse.Event) error {
 	expected := append(strconv.AppendInt(append(make([]byte, 0, 48), `"sequence_number":`...), t.sequenceNumber, 10), ',')
-	if !bytes.Contains(event.Data, expected) {
+	isInSequence := bytes.Contains(event.Data, expected)
+	if !isInSequence && string(event.Name) == "response.in_progress" {
+		return nil // A keep-alive repeats the last sequence_number.
+	}
+	if !isInSequence {
 		return fmt.Errorf("event %.200q lacks the sequence_number %d", event.Data, t.sequenceNumber)
 	}
 	t.sequenceNumber++
@@ -93,7 +125,7 @@ func (p responsesProtocol) checkEvent(t *turn, event sse.Event) error {
 		if json.Unmarshal(event.Data, &last) != nil || last.Response.Status != "incomplete" {
 			return fmt.Errorf("the response ended with the status %q, expected incomplete", last.Response.Status)
 		}
-		t.responseID = last.Response.ID
+		t.history.getLatest().responseID = last.Response.ID
 		skipEmptyTokens(t)
 		return t.checkEnd()
 	}

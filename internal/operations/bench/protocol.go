@@ -5,17 +5,26 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 
 	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/internal/gateway/sse"
+	"github.com/caldera-inference/tandem/internal/operations/workload"
 )
 
-// Values of Config.API.
+// Values of Config.APIs.
 const (
-	APISession   = "session"
-	APIChat      = "chat"
+	APISession = "session"
+	// APIChat resends the whole history in each turn.
+	APIChat = "chat"
+	// APIResponses continues with previous_response_id.
 	APIResponses = "responses"
+	// APIResponsesHistory resends the whole history with "store": false.
+	APIResponsesHistory = "responses-history"
+	// APIResponsesStored resends it with "store": true.
+	APIResponsesStored = "responses-stored"
 )
 
 // errTurnDone is the result of a turn's last event.
@@ -23,26 +32,47 @@ var errTurnDone = errors.New("turn is done")
 
 // protocol adapts turns to one HTTP API.
 type protocol interface {
-	// renderInput returns what the engine receives for a turn's input.
-	renderInput(input string) string
-	// buildRequest returns the path and the JSON body of the POST that starts t.
-	buildRequest(t *turn, input string) (path string, body any)
+	// buildRequest returns the POST that starts plan. It leaves s.verifier at the
+	// context to which the request's input is appended.
+	buildRequest(s *session, plan workload.Turn) turnRequest
 	// checkEvent verifies an event other than an error, and advances t.
 	checkEvent(t *turn, event sse.Event) error
 }
 
-var protocols = map[string]protocol{APISession: sessionProtocol{}, APIChat: chatProtocol{}, APIResponses: responsesProtocol{}}
+type turnRequest struct {
+	path string
+	body any // encoded as JSON
+	// input is what the engine receives. Its first repeatedBytes were sent before.
+	input         string
+	repeatedBytes int
+	// isStored is set if the session outlives the request.
+	isStored bool
+}
+
+var protocols = map[string]protocol{
+	APISession:          sessionProtocol{},
+	APIChat:             chatProtocol{},
+	APIResponses:        responsesProtocol{isStored: true},
+	APIResponsesHistory: responsesProtocol{resendsHistory: true},
+	APIResponsesStored:  responsesProtocol{resendsHistory: true, isStored: true},
+}
+
+// ListAPIs returns the values of Config.APIs.
+func ListAPIs() []string { return slices.Sorted(maps.Keys(protocols)) }
 
 // sessionProtocol is the session API.
 type sessionProtocol struct{}
 
-func (sessionProtocol) renderInput(input string) string { return input }
-
-func (sessionProtocol) buildRequest(t *turn, input string) (string, any) {
-	if !t.exists {
-		return "/v1/sessions", client.CreateRequest{ID: t.id, Model: t.model, Prompt: input, MaxTokens: t.maxTokens, Seed: t.seed}
+func (sessionProtocol) buildRequest(s *session, plan workload.Turn) turnRequest {
+	request := turnRequest{path: "/v1/sessions", input: plan.Input.Generate(), isStored: true}
+	if plan.Kind == workload.First {
+		request.input = s.plan.System.Generate() + request.input
+		request.body = client.CreateRequest{ID: s.id, Model: s.model, Prompt: request.input, MaxTokens: plan.MaxTokens, Seed: s.plan.Seed}
+	} else {
+		request.path += "/" + s.id + "/turns"
+		request.body = client.TurnRequest{After: s.lastEventID, Input: request.input, MaxTokens: plan.MaxTokens}
 	}
-	return "/v1/sessions/" + t.id + "/turns", client.TurnRequest{After: t.lastEventID, Input: input, MaxTokens: t.maxTokens}
+	return request
 }
 
 func (sessionProtocol) checkEvent(t *turn, event sse.Event) error {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/operations/bench/report"
+	"github.com/caldera-inference/tandem/internal/operations/workload"
 )
 
 // failureKind classifies the errors that fail a run.
@@ -33,6 +34,8 @@ const (
 type recorder struct {
 	// allowedGap is the longest mean gap of a stream at the full token rate.
 	allowedGap time.Duration
+	// prefillRate is that of Config.
+	prefillRate float64
 
 	mutex       sync.Mutex
 	report      *report.Report
@@ -42,16 +45,18 @@ type recorder struct {
 	window  faultWindow
 	// unmeasured replaces a timeline entry outside the measurement.
 	unmeasured report.Second
-	// Each second starts with the latest gauges, because it may have no scrape.
-	repairingCount int
-	overheadBytes  int64
+	// lastScrape provides the gauges of a second that has no scrape.
+	lastScrape report.Second
 }
 
 // turnTiming is a recorder's state for one turn.
 type turnTiming struct {
-	sentAt time.Time
-	// firstToken receives the time from sentAt to the first token.
-	firstToken  *report.Histogram
+	kind    workload.TurnKind
+	isFlood bool
+	// newTokens is the part of contextTokens that no earlier request contained.
+	newTokens, contextTokens int
+
+	sentAt      time.Time
 	lastTokenAt time.Time
 	// lag is how far the stream has fallen behind a token every allowedGap.
 	lag time.Duration
@@ -69,8 +74,8 @@ type faultWindow struct {
 	lastLagAt time.Time
 }
 
-func newRecorder(tokenRate float64) *recorder {
-	r := &recorder{allowedGap: 25 * time.Millisecond, report: report.New(), flowing: map[*turnTiming]struct{}{}}
+func newRecorder(tokenRate, prefillRate float64) *recorder {
+	r := &recorder{allowedGap: 25 * time.Millisecond, prefillRate: prefillRate, report: report.New(), flowing: map[*turnTiming]struct{}{}}
 	if tokenRate > 0 {
 		r.allowedGap = time.Duration(rateTolerance / tokenRate * float64(time.Second))
 	}
@@ -92,7 +97,8 @@ func (r *recorder) findSecond(now time.Time) *report.Second {
 	timeline := &r.report.Timeline
 	if len(*timeline) == 0 || (*timeline)[len(*timeline)-1].UnixTime < now.Unix() {
 		*timeline = append(*timeline, report.Second{
-			UnixTime: now.Unix(), StreamCount: len(r.flowing), RepairingCount: r.repairingCount, OverheadBytes: r.overheadBytes,
+			UnixTime: now.Unix(), StreamCount: len(r.flowing), OverheadBytes: r.lastScrape.OverheadBytes,
+			RepairingCount: r.lastScrape.RepairingCount, IncompleteStandbyCount: r.lastScrape.IncompleteStandbyCount,
 		})
 	}
 	return &(*timeline)[len(*timeline)-1]
@@ -130,7 +136,7 @@ func (r *recorder) recordTokens(timing *turnTiming, tokenCount int, now time.Tim
 	second.TokenCount += int64(tokenCount)
 	r.report.TokenCount += int64(tokenCount)
 	if previous.IsZero() {
-		timing.firstToken.Record(now.Sub(timing.sentAt))
+		r.recordFirstToken(timing, now.Sub(timing.sentAt))
 		return
 	}
 	gap := now.Sub(previous)
@@ -139,6 +145,30 @@ func (r *recorder) recordTokens(timing *turnTiming, tokenCount int, now time.Tim
 	second.LongestGap = max(second.LongestGap, report.ToMilliseconds(gap))
 	timing.lag = max(timing.lag+gap-time.Duration(tokenCount)*r.allowedGap, 0)
 	r.updateFaultWindow(timing, gap)
+}
+
+// recordFirstToken requires r.mutex.
+func (r *recorder) recordFirstToken(timing *turnTiming, latency time.Duration) {
+	result := r.report
+	result.MeasuredTurnCount++
+	result.NewInputTokens += int64(timing.newTokens)
+	result.ContextTokens += int64(timing.contextTokens)
+	var prefillTime time.Duration
+	if r.prefillRate > 0 {
+		prefillTime = time.Duration(float64(timing.newTokens) / r.prefillRate * float64(time.Second))
+	}
+	switch {
+	case timing.isFlood:
+		result.FloodFirstToken.Record(latency)
+	case timing.kind == workload.First:
+		result.FirstToken.Record(latency)
+	case timing.kind == workload.Continuation:
+		result.TurnFirstToken.Record(latency)
+		result.TurnBeyondPrefill.Record(latency - prefillTime)
+	default:
+		result.BranchFirstToken.Record(latency)
+		result.BranchBeyondPrefill.Record(latency - prefillTime)
+	}
 }
 
 // updateFaultWindow requires r.mutex.
@@ -179,10 +209,15 @@ func (r *recorder) recordPoll(now time.Time, interval time.Duration) {
 	}
 }
 
-func (r *recorder) recordGauges(repairingCount int, overheadBytes int64) {
+// recordScrape keeps the peaks of a second's gauges.
+func (r *recorder) recordScrape(observed report.Second) {
 	r.updateReport(func(_ *report.Report, second *report.Second) {
-		r.repairingCount, r.overheadBytes = repairingCount, overheadBytes
-		second.RepairingCount, second.OverheadBytes = max(second.RepairingCount, repairingCount), overheadBytes
+		r.lastScrape = observed
+		earlier := *second
+		second.Merge(observed)
+		second.RepairingCount = max(earlier.RepairingCount, observed.RepairingCount)
+		second.IncompleteStandbyCount = max(earlier.IncompleteStandbyCount, observed.IncompleteStandbyCount)
+		second.OverheadBytes = observed.OverheadBytes
 	})
 }
 

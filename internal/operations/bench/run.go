@@ -36,12 +36,13 @@ const (
 	// interruptGrace is the time left to delete sessions after an interrupt.
 	interruptGrace   = 2 * time.Second
 	progressInterval = time.Second
+	// maxIdleMeasurement resolves 0.001 cores in the kernel's CPU times.
+	maxIdleMeasurement = 10 * time.Second
 )
 
 // run holds what the workers of one Run call share.
 type run struct {
 	config   *Config
-	protocol protocol
 	gateways []*gateway
 	poller   *poller.Poller
 	recorder *recorder
@@ -54,9 +55,11 @@ type run struct {
 	// setupSlots leaves a processor free for each polling loop.
 	setupSlots  chan struct{}
 	deleteSlots chan struct{}
-	// startedCount is the number of workers that have finished the ramp.
+	// startedCount is the number of sessions that have finished the ramp.
 	startedCount atomic.Int64
 	lastRefusal  atomic.Pointer[client.Error]
+	// sentSystemPrompts is a set of workload.Text.
+	sentSystemPrompts sync.Map
 
 	// The remaining fields belong to the goroutine that calls Run.
 	workers      sync.WaitGroup
@@ -70,7 +73,15 @@ type run struct {
 // Run executes the load that config describes. An error means that no load was
 // sent; later problems, and the end of ctx, are failures in the report.
 func Run(ctx context.Context, config Config) (*report.Report, error) {
-	if err := config.resolveTarget(); err != nil {
+	if config.Cluster == nil && (len(config.FaultKinds) > 0 || len(config.GatewayURLs) == 0) {
+		return nil, errors.New("without a local cluster, --gateways is required and --fault is not available")
+	}
+	monitor, err := startMonitor(ctx, &config)
+	if err != nil {
+		return nil, err
+	}
+	defer monitor.httpClient.CloseIdleConnections()
+	if err := config.adaptToMembers(monitor); err != nil {
 		return nil, err
 	}
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: config.GatewayTLS, MaxIdleConnsPerHost: maxConcurrentDeletes}}
@@ -79,26 +90,21 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	monitor, err := startMonitor(ctx, &config)
-	if err != nil {
-		return nil, err
-	}
-	defer monitor.httpClient.CloseIdleConnections()
 
 	processorCount := runtime.GOMAXPROCS(0)
 	loopCount := min(1+config.StreamCount/streamsPerLoop, max(processorCount-1, 1))
 	r := &run{
 		config:       &config,
-		protocol:     protocols[config.API],
 		gateways:     gateways,
-		recorder:     newRecorder(config.TokenRate),
+		recorder:     newRecorder(config.TokenRate, config.PrefillRate),
 		startLimiter: rate.NewLimiter(rate.Limit(config.StartRate), 1),
 		setupSlots:   make(chan struct{}, max((processorCount-loopCount)/2, 1)),
 		deleteSlots:  make(chan struct{}, maxConcurrentDeletes),
 		monitor:      monitor,
 		startedAt:    time.Now(),
 	}
-	if r.poller, err = poller.New(loopCount, r.recorder.recordPoll); err != nil {
+	r.poller, err = poller.New(loopCount, config.PollInterval, r.recorder.recordPoll)
+	if err != nil {
 		return nil, err
 	}
 	// Every garbage collection scans each worker's stack. An untouched allocation makes
@@ -109,25 +115,30 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	return r.finishReport(), nil
 }
 
-// resolveTarget validates c and fills in the URLs of a local cluster.
-func (c *Config) resolveTarget() error {
-	if err := c.Validate(); err != nil {
-		return err
+// adaptToMembers completes c from the members that are running, and validates it.
+func (c *Config) adaptToMembers(monitor *monitor) error {
+	nodes := monitor.listUp(report.RoleNode)
+	if len(nodes) > 0 {
+		c.BlockSize = int(nodes[0].latest.values[metricBlockSize])
+		c.TokenRate = nodes[0].latest.values[metricTokenRate]
 	}
 	if len(c.APIKeys) == 0 {
 		c.APIKeys = []string{""}
 	}
 	if c.Cluster == nil {
-		if len(c.FaultKinds) > 0 || len(c.GatewayURLs) == 0 {
-			return errors.New("without a local cluster, --gateways is required and --fault is not available")
-		}
-		return nil
+		return c.Validate()
 	}
-	c.GatewayURLs, c.AdminURLs = nil, nil
-	for _, member := range c.Cluster.Gateways {
-		c.GatewayURLs = append(c.GatewayURLs, member.URL)
+	c.GatewayURLs = nil
+	for _, gateway := range monitor.listUp(report.RoleGateway) {
+		c.GatewayURLs = append(c.GatewayURLs, gateway.URL)
 	}
-	return nil
+	if len(c.GatewayURLs) == 0 || len(nodes) == 0 {
+		return fmt.Errorf("the cluster has %d running gateways and %d running nodes", len(c.GatewayURLs), len(nodes))
+	}
+	if c.StreamsPerNode > 0 {
+		c.StreamCount = c.StreamsPerNode * len(nodes)
+	}
+	return c.Validate()
 }
 
 // executeRun returns once all workers have deleted their sessions.
@@ -155,20 +166,28 @@ func (r *run) runPhases(ctx, load context.Context) error {
 	startWorkers := func(count int, work func(w *worker, ctx, load context.Context)) {
 		for index := range count {
 			w := &worker{run: r, index: index, random: rand.New(rand.NewPCG(r.config.Seed, uint64(r.workerCount)))}
-			w.markStarted = sync.OnceFunc(func() { r.startedCount.Add(1) })
+			w.beginRampSession()
 			r.workerCount++
 			r.workers.Go(func() { work(w, ctx, load) })
 		}
 	}
+	if r.config.IdleCount > 0 {
+		r.phase = "idle sessions"
+		startWorkers(idleWorkerCount, (*worker).runIdle)
+		if err := r.measureIdleSessions(ctx); err != nil {
+			return err
+		}
+	}
+
 	r.phase = "ramp"
-	startWorkers(r.config.IdleCount, (*worker).runIdle)
-	if err := r.waitForRamp(ctx); err != nil {
-		return err
-	}
+	rampStart := time.Now()
 	startWorkers(r.config.StreamCount, (*worker).runStreams)
-	if err := r.waitForRamp(ctx); err != nil {
+	if err := r.waitForRamp(ctx, r.config.IdleCount+r.config.StreamCount); err != nil {
 		return err
 	}
+	r.recorder.updateReport(func(result *report.Report, _ *report.Second) {
+		result.Ramp = report.ToMilliseconds(time.Since(rampStart))
+	})
 
 	r.phase = "warm-up"
 	start := r.config.StartAt
@@ -177,18 +196,33 @@ func (r *run) runPhases(ctx, load context.Context) error {
 	} else if delay := time.Since(start); delay > 0 {
 		fmt.Fprintf(r.config.Progress, "the ramp ended %v after start-at\n", delay.Round(time.Millisecond))
 	}
-	if err := r.waitForTime(ctx, start); err != nil {
+	if err := r.waitForTime(ctx, start, progressInterval); err != nil {
 		return err
 	}
 	startWorkers(r.config.FloodCount, (*worker).runFlood)
-	return r.runMeasurement(ctx)
+	return r.runMeasurement(ctx, progressInterval)
 }
 
-// waitForRamp waits until every worker has received a token.
-func (r *run) waitForRamp(ctx context.Context) error {
+// measureIdleSessions waits for the idle sessions, and measures the members' CPU use
+// before any stream starts.
+func (r *run) measureIdleSessions(ctx context.Context) error {
+	if err := r.waitForRamp(ctx, r.config.IdleCount); err != nil {
+		return err
+	}
+	r.recorder.updateReport(func(result *report.Report, _ *report.Second) {
+		result.IdleCount = int64(r.config.IdleCount)
+		result.IdleRamp = report.ToMilliseconds(time.Since(r.startedAt))
+	})
+	sleep(ctx, r.config.Warmup)
+	r.monitor.measureIdleCores(ctx, min(r.config.Duration, maxIdleMeasurement))
+	return context.Cause(ctx)
+}
+
+// waitForRamp waits until sessionCount sessions have received a token.
+func (r *run) waitForRamp(ctx context.Context, sessionCount int) error {
 	for {
 		count := r.startedCount.Load()
-		if count == int64(r.workerCount) {
+		if count == int64(sessionCount) {
 			return nil
 		}
 		err := r.waitUntil(ctx, progressInterval/4, func() bool { return r.startedCount.Load() > count })
@@ -196,12 +230,12 @@ func (r *run) waitForRamp(ctx context.Context) error {
 			err = fmt.Errorf("%w; the last refusal was %w (--allow-refusals measures an overloaded cluster)", err, refusal)
 		}
 		if err != nil {
-			return fmt.Errorf("%d of %d sessions started: %w", count, r.workerCount, err)
+			return fmt.Errorf("%d of %d sessions started: %w", count, sessionCount, err)
 		}
 	}
 }
 
-func (r *run) runMeasurement(ctx context.Context) error {
+func (r *run) runMeasurement(ctx context.Context, scrapeInterval time.Duration) error {
 	r.phase = "measuring"
 	r.monitor.scrapeMembers(ctx, r.monitor.members)
 	r.monitor.resetTotals()
@@ -222,7 +256,7 @@ func (r *run) runMeasurement(ctx context.Context) error {
 	if len(r.config.FaultKinds) > 0 {
 		return r.injectFaults(ctx, end)
 	}
-	return r.waitForTime(ctx, end)
+	return r.waitForTime(ctx, end, scrapeInterval)
 }
 
 func (r *run) finishReport() *report.Report {
@@ -239,21 +273,22 @@ func (r *run) finishReport() *report.Report {
 	return result
 }
 
-// waitForTime observes the cluster until deadline.
-func (r *run) waitForTime(ctx context.Context, deadline time.Time) error {
-	for sleep(ctx, min(time.Until(deadline), progressInterval)) && time.Now().Before(deadline) {
+// waitForTime observes the cluster every interval until deadline.
+func (r *run) waitForTime(ctx context.Context, deadline time.Time, interval time.Duration) error {
+	for sleep(ctx, min(time.Until(deadline), r.monitor.limitInterval(interval))) && time.Now().Before(deadline) {
 		r.observeCluster(ctx)
 	}
 	return context.Cause(ctx)
 }
 
 // waitUntil observes the cluster every interval until isDone, for at most
-// Config.WaitTimeout. It lengthens the interval for a large cluster.
+// Config.WaitTimeout.
 func (r *run) waitUntil(ctx context.Context, interval time.Duration, isDone func() bool) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, r.config.WaitTimeout, fmt.Errorf("wait-timeout %v expired", r.config.WaitTimeout))
 	defer cancel()
-	for sleep(ctx, max(interval, time.Duration(len(r.monitor.members))*minScrapeSpacing)) {
-		if r.observeCluster(ctx); isDone() {
+	for sleep(ctx, r.monitor.limitInterval(interval)) {
+		r.observeCluster(ctx)
+		if isDone() {
 			return nil
 		}
 	}
@@ -262,16 +297,17 @@ func (r *run) waitUntil(ctx context.Context, interval time.Duration, isDone func
 
 // observeCluster scrapes the members and prints the progress if it is due.
 func (r *run) observeCluster(ctx context.Context) {
-	r.monitor.scrapeMembers(ctx, r.monitor.listDue())
-	repairingCount := int(r.monitor.sumGauge(metricRepairing))
-	r.recorder.recordGauges(repairingCount, int64(r.monitor.sumGauge(metricResidentBytes)-r.monitor.sumGauge(metricHeldBytes)))
+	r.recorder.recordScrape(r.monitor.scrapeMembers(ctx, r.monitor.listDue()))
 	if time.Since(r.lastProgress) < progressInterval {
 		return
 	}
 	r.lastProgress = time.Now()
 	description := r.recorder.describeProgress()
-	if repairingCount > 0 {
-		description += fmt.Sprintf(", %d repairing", repairingCount)
+	if count := r.monitor.repairing.count; count > 0 {
+		description += fmt.Sprintf(", %d repairing", count)
+	}
+	if count := r.monitor.incompleteStandbys.count; count > 0 {
+		description += fmt.Sprintf(", %d incomplete standbys", count)
 	}
 	r.printProgress(r.phase, description)
 }

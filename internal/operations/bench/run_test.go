@@ -18,6 +18,7 @@ import (
 	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/operations/bench/report"
+	"github.com/caldera-inference/tandem/internal/operations/workload"
 )
 
 const testBlockSize = 256
@@ -105,9 +106,9 @@ func formatError(code string, retryable bool) string {
 
 func newTestConfig() Config {
 	return Config{
-		API: APISession, Workload: WorkloadSteady, Models: []string{fake.Model, fake.RandomModel},
-		BlockSize: testBlockSize, MaxContextTokens: 1 << 20,
-		StreamCount: 3, PromptTokens: 100, MaxTokens: 8, TurnCount: 2, FloodTokens: 1000,
+		Workload: workload.Spec{Name: workload.Steady, PromptTokens: 100, MaxTokens: 8, TurnCount: 2, MaxContextTokens: 1 << 20, TenantCount: 1},
+		APIs:     []string{APISession}, Models: []string{fake.Model, fake.RandomModel},
+		BlockSize: testBlockSize, StreamCount: 3, FloodTokens: 1000, IdleTokens: 100,
 		StartRate: 1000, Duration: 500 * time.Millisecond, WaitTimeout: 10 * time.Second, Progress: io.Discard,
 	}
 }
@@ -134,7 +135,7 @@ func runOnMock(t *testing.T, gateway *mockGateway, config Config, expected ...fa
 
 func TestCorrectStreamsPass(t *testing.T) {
 	config := newTestConfig()
-	config.Workload, config.TurnCount, config.IdleCount, config.FloodCount, config.Duration = WorkloadAgent, 10, 2, 1, time.Second
+	config.Workload.IsHeavyTailed, config.Workload.TurnCount, config.IdleCount, config.FloodCount, config.Duration = true, 10, 2, 1, time.Second
 	result := runOnMock(t, new(mockGateway), config)
 	for name, histogram := range map[string]*report.Histogram{"gap": &result.Gap, "later turn": &result.TurnFirstToken, "flood": &result.FloodFirstToken} {
 		if histogram.ComputePercentiles().Count == 0 {
@@ -168,7 +169,7 @@ func TestEveryDefectFailsTheRun(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			config := newTestConfig()
-			config.MaxTokens, config.Duration = test.maxTokens, time.Second
+			config.Workload.MaxTokens, config.Duration = test.maxTokens, time.Second
 			runOnMock(t, &mockGateway{rewriteEvent: test.rewrite}, config, test.expected)
 		})
 	}
@@ -176,7 +177,7 @@ func TestEveryDefectFailsTheRun(t *testing.T) {
 
 func TestResumptionIsCountedAndReplayIsVerified(t *testing.T) {
 	config := newTestConfig()
-	config.AllowResume, config.MaxTokens, config.ReplayCount = true, 5000, 1
+	config.AllowResume, config.Workload.MaxTokens, config.ReplayCount = true, 5000, 1
 	result := runOnMock(t, &mockGateway{rewriteEvent: func(string) string { panic(http.ErrAbortHandler) }}, config)
 	if result.Resumptions != int64(config.StreamCount) || len(result.Replays) != 1 || result.Replays[0].TokenCount <= 5 {
 		t.Errorf("%d resumptions and the replays %v", result.Resumptions, result.Replays)
@@ -191,7 +192,7 @@ func TestStreamThatNeverResumesIsAPause(t *testing.T) {
 
 func TestLostIdleSessionIsDetected(t *testing.T) {
 	config := newTestConfig()
-	config.TurnCount, config.IdleCount = 1, 1
+	config.Workload.TurnCount, config.IdleCount = 1, 1
 	runOnMock(t, &mockGateway{interceptRequest: func(writer http.ResponseWriter, request *http.Request) bool {
 		isTurn := strings.HasSuffix(request.URL.Path, "/turns")
 		if isTurn {

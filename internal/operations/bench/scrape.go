@@ -16,25 +16,30 @@ import (
 
 // The metrics that the report is computed from.
 const (
-	metricStartTime       = "process_start_time_seconds"
-	metricCPUSeconds      = "process_cpu_seconds_total"
-	metricResidentBytes   = "process_resident_memory_bytes"
-	metricOpenFiles       = "process_open_fds"
-	metricGatewayStreams  = "tandem_gateway_streams"
-	metricGenerating      = "tandem_node_sessions_generating"
-	metricRepairing       = "tandem_node_sessions_repairing"
-	metricRepairBacklog   = "tandem_node_repair_backlog_bytes"
-	metricSealed          = "tandem_node_sessions_sealed"
-	metricPeerFailovers   = "tandem_node_peer_failovers_total"
-	metricHeldBytes       = "tandem_node_held_bytes"
-	metricSentBytes       = "tandem_node_replication_sent_bytes_total"
-	metricReceivedBytes   = "tandem_node_replication_received_bytes_total"
-	metricSentBlocks      = "tandem_node_blocks_sent_total"
-	metricRebuiltBlocks   = "tandem_node_blocks_rebuilt_total"
-	metricBlockSize       = "tandem_node_block_size_bytes"
-	metricTokenRate       = "tandem_node_token_rate"
-	metricProtectionDelay = "tandem_node_protection_delay_seconds"
-	metricLinkCapacity    = "tandem_node_link_capacity_bytes_per_second"
+	metricStartTime          = "process_start_time_seconds"
+	metricCPUSeconds         = "process_cpu_seconds_total"
+	metricResidentBytes      = "process_resident_memory_bytes"
+	metricOpenFiles          = "process_open_fds"
+	metricGatewayStreams     = "tandem_gateway_streams"
+	metricGenerating         = "tandem_node_sessions_generating"
+	metricRepairing          = "tandem_node_sessions_repairing"
+	metricIncompleteStandbys = "tandem_node_sessions_standby_incomplete"
+	metricGeneratedTokens    = "tandem_node_tokens_generated_total"
+	metricPrefilledTokens    = "tandem_node_tokens_prefilled_total"
+	metricPeers              = "tandem_node_peers"
+	metricEtcdRevision       = "etcd_debugging_mvcc_current_revision"
+	metricRepairBacklog      = "tandem_node_repair_backlog_bytes"
+	metricSealed             = "tandem_node_sessions_sealed"
+	metricPeerFailovers      = "tandem_node_peer_failovers_total"
+	metricHeldBytes          = "tandem_node_held_bytes"
+	metricSentBytes          = "tandem_node_replication_sent_bytes_total"
+	metricReceivedBytes      = "tandem_node_replication_received_bytes_total"
+	metricSentBlocks         = "tandem_node_blocks_sent_total"
+	metricRebuiltBlocks      = "tandem_node_blocks_rebuilt_total"
+	metricBlockSize          = "tandem_node_block_size_bytes"
+	metricTokenRate          = "tandem_node_token_rate"
+	metricProtectionDelay    = "tandem_node_protection_delay_seconds"
+	metricLinkCapacity       = "tandem_node_link_capacity_bytes_per_second"
 )
 
 const (
@@ -104,9 +109,4 @@ func (s *sample) detectRole() string {
 		return report.RoleGateway
 	}
 	return report.RoleCoordinator
-}
-
-// countStreams returns the streams that a node generates or a gateway serves.
-func (s *sample) countStreams() float64 {
-	return s.values[metricGenerating] + s.values[metricGatewayStreams]
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -39,11 +40,14 @@ type turn struct {
 	stopAfter int
 	// sequenceNumber is that of the next event of the Responses API.
 	sequenceNumber int64
+	// hasFinishReason is set by the last chunk of a chat completion.
+	hasFinishReason bool
 
 	// path and body are the POST that starts the turn. body is nil once a gateway
 	// has accepted it.
-	path string
-	body []byte
+	path     string
+	body     []byte
+	isStored bool
 }
 
 // streamEvents reads the turn to its end, across refusals and broken connections, and
@@ -108,7 +112,7 @@ func (t *turn) recordResumption(gateway *gateway, cause error) {
 func (t *turn) attemptRequest(ctx context.Context, gateway *gateway) error {
 	method, path := http.MethodPost, t.path
 	if t.body == nil {
-		if t.config.API != APISession {
+		if t.api != APISession {
 			return fmt.Errorf("%w: a foreground request ends with its connection", client.ErrSessionFailed)
 		}
 		method, path = http.MethodGet, fmt.Sprintf("/v1/sessions/%s/events?after=%d", t.id, t.lastEventID)
@@ -119,7 +123,7 @@ func (t *turn) attemptRequest(ctx context.Context, gateway *gateway) error {
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	if apiKey := t.config.APIKeys[t.tenantIndex]; apiKey != "" {
+	if apiKey := t.config.APIKeys[t.getKeyIndex()]; apiKey != "" {
 		request.Header.Set("Authorization", "Bearer "+apiKey)
 	}
 	response, err := poller.Send(request, t.config.GatewayTLS)
@@ -137,7 +141,12 @@ func (t *turn) attemptRequest(ctx context.Context, gateway *gateway) error {
 				result.SessionCount++
 			}
 		})
-		t.body, t.exists, t.id = nil, true, response.Header.Get("Tandem-Session-Id")
+		t.body = nil
+		t.exists = true
+		t.id = response.Header.Get("Tandem-Session-Id")
+		if t.isStored && !slices.Contains(t.storedIDs, t.id) {
+			t.storedIDs = append(t.storedIDs, t.id)
+		}
 	}
 	return t.poller.ReadEvents(ctx, response, t.handleEvent)
 }
@@ -185,7 +194,7 @@ func (t *turn) handleEvent(event sse.Event, now time.Time) error {
 		return &body.Error
 	}
 	tokensBefore := t.tokenCount
-	err := t.protocol.checkEvent(t, event)
+	err := protocols[t.api].checkEvent(t, event)
 	if err != nil && !errors.Is(err, errTurnDone) {
 		return fmt.Errorf("%w after %d tokens of the turn: %w", errWrongOutput, tokensBefore, err)
 	}

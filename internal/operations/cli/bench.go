@@ -2,12 +2,15 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -30,7 +33,8 @@ The target is the gateways given by URL, the running local cluster in --dir, or 
 a temporary cluster started with the flags of "tandem cluster". The exit code is 1
 after a wrong byte, a lost session or a broken connection.`,
 		Example: `  tandem bench
-  tandem bench --nodes 8 --streams 1200 --fault kill,pause --faults 40 --plot gaps.svg
+  tandem bench --workload dense --fault kill,pause --faults 40 --plot gaps.svg
+  tandem bench --workload dense --fault kill --faults 20 --binary ./older-tandem
   tandem bench --dir .tandem --workload agent --duration 5m
   tandem bench --gateways https://gateway.example:8080 --api-key KEY --ca ca.pem --json`,
 		Args: cobra.NoArgs,
@@ -39,7 +43,10 @@ after a wrong byte, a lost session or a broken connection.`,
 	set.SortFlags = false
 	config, output, target := addLoadFlags(set), addReportFlags(set), addBenchTargetFlags(set)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := completeLoadConfig(config, set); err != nil {
+		if err := target.validate(); err != nil {
+			return err
+		}
+		if err := completeLoadConfig(config, set, target); err != nil {
 			return err
 		}
 		if err := output.checkPaths(); err != nil {
@@ -54,13 +61,14 @@ after a wrong byte, a lost session or a broken connection.`,
 		}
 		return output.writeReport(result, command.OutOrStdout())
 	}
-	command.AddCommand(newBenchMergeCommand())
+	command.AddCommand(newBenchMergeCommand(), newBenchWatchCommand())
 	return command
 }
 
 // benchTarget holds the flags that select or start the cluster under load.
 type benchTarget struct {
 	directory    string
+	binaryPath   string
 	gateways     countOrURLs
 	adminURLs    []string
 	apiKeys      []string
@@ -78,6 +86,7 @@ func addBenchTargetFlags(set *pflag.FlagSet) *benchTarget {
 	set.StringVar(&t.caPath, "ca", "", "PEM `file` with the certificate authority of HTTPS gateways")
 	set.StringVar(&t.tlsDirectory, "tls-dir", "", "certificate `directory` of the cluster, for HTTPS admin URLs")
 	t.clusterFlags.SortFlags = false
+	t.clusterFlags.StringVar(&t.binaryPath, "binary", "", "tandem `executable` of the members, to compare versions under one generator (default: this one)")
 	t.cluster = addClusterFlags(t.clusterFlags)
 	gateways := t.clusterFlags.Lookup("gateways")
 	t.gateways.Value, gateways.Value = gateways.Value, &t.gateways
@@ -87,9 +96,6 @@ func addBenchTargetFlags(set *pflag.FlagSet) *benchTarget {
 }
 
 func (t *benchTarget) runLoad(ctx context.Context, config bench.Config) (*report.Report, error) {
-	if err := t.validate(); err != nil {
-		return nil, err
-	}
 	config.GatewayURLs, config.AdminURLs, config.APIKeys = t.gateways.urls, trimValues(t.adminURLs), trimValues(t.apiKeys)
 	identity, err := certs.LoadIdentity(t.tlsDirectory, slog.Default())
 	if err != nil {
@@ -119,7 +125,7 @@ func (t *benchTarget) validate() error {
 		problems = append(problems, errors.New("--admin-urls requires --gateways with URLs"))
 	}
 	t.clusterFlags.VisitAll(func(flag *pflag.Flag) {
-		isUsed := flag.Name == "max-context-tokens" ||
+		isUsed := slices.Contains([]string{"max-context-tokens", "prefill-rate", "instant-prompts"}, flag.Name) ||
 			t.directory == "" && (!hasURLs || slices.Contains([]string{"gateways", "block-size", "token-rate"}, flag.Name))
 		if flag.Changed && !isUsed {
 			problems = append(problems, fmt.Errorf("--%s configures a new cluster, but the target is a running one", flag.Name))
@@ -133,6 +139,12 @@ func (t *benchTarget) runOnNewCluster(ctx context.Context, config bench.Config) 
 	if err != nil {
 		return nil, err
 	}
+	if t.binaryPath != "" {
+		options.Executable, err = findExecutable(t.binaryPath)
+		if err != nil {
+			return nil, fmt.Errorf("--binary: %w", err)
+		}
+	}
 	if options.Directory, err = os.MkdirTemp("", "tandem-bench-"); err != nil {
 		return nil, err
 	}
@@ -143,12 +155,38 @@ func (t *benchTarget) runOnNewCluster(ctx context.Context, config bench.Config) 
 			os.RemoveAll(options.Directory)
 		}
 	}()
+	if config.Workload.TenantCount > 1 && !t.clusterFlags.Changed("api-keys") {
+		path := filepath.Join(options.Directory, "api-keys.txt")
+		config.APIKeys, err = writeTenantKeys(path, config.Workload.TenantCount)
+		if err != nil {
+			return nil, err
+		}
+		options.GatewayArguments = append(options.GatewayArguments, "--api-keys="+path)
+	}
 	if config.Cluster, err = cluster.Start(ctx, options); err != nil {
 		return nil, err
 	}
 	defer config.Cluster.Stop()
 	fmt.Fprintln(config.Progress, "Started a cluster in", options.Directory)
 	return bench.Run(ctx, config)
+}
+
+func findExecutable(name string) (string, error) {
+	path, err := exec.LookPath(name)
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(path)
+}
+
+// writeTenantKeys creates a key file with a random key for each tenant.
+func writeTenantKeys(path string, tenantCount int) (keys []string, err error) {
+	var content []byte
+	for index := range tenantCount {
+		keys = append(keys, rand.Text()+rand.Text())
+		content = fmt.Appendf(content, "%s tenant-%d\n", keys[index], index)
+	}
+	return keys, os.WriteFile(path, content, 0o600)
 }
 
 func loadAuthority(path string) (*tls.Config, error) {

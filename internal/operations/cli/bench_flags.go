@@ -2,7 +2,9 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -12,26 +14,21 @@ import (
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/operations/bench"
 	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
+	"github.com/caldera-inference/tandem/internal/operations/workload"
 )
 
-// agentDefaults replace the defaults of unset flags under --workload agent.
-var agentDefaults = map[string]string{"prompt-tokens": "4096", "max-tokens": "200", "turns": "24", "think-time": "1s"}
-
 func addLoadFlags(set *pflag.FlagSet) *bench.Config {
-	c := new(bench.Config)
-	set.StringVar(&c.Workload, "workload", bench.WorkloadSteady, "steady (fixed lengths) or agent (lengths are the medians of heavy-tailed distributions)")
-	set.StringVar(&c.API, "api", bench.APISession, "session, chat or responses")
+	steady, _ := workload.FindPreset(workload.Steady)
+	c := &bench.Config{Workload: steady.Spec}
+	set.StringVar(&c.Workload.Name, "workload", workload.Steady, "one of "+strings.Join(workload.ListNames(), ", ")+"; it changes the defaults of other flags")
+	set.StringSliceVar(&c.APIs, "api", []string{bench.APISession}, "`APIs` over which the streams are divided: "+strings.Join(bench.ListAPIs(), ", "))
 	set.StringSliceVar(&c.Models, "model", []string{fake.Model, fake.RandomModel}, "models from which each session draws; only fake with the other APIs")
 	set.IntVar(&c.StreamCount, "streams", 64, "concurrent sessions")
-	set.IntVar(&c.PromptTokens, "prompt-tokens", 128, "tokens in a session's prompt")
-	set.IntVar(&c.MaxTokens, "max-tokens", 2400, "output tokens of a turn")
-	set.IntVar(&c.TurnCount, "turns", 1, "turns of a session")
-	set.IntVar(&c.InputTokens, "input-tokens", 0, "input tokens of a later turn (default: 3 to 6 for each output token)")
-	set.DurationVar(&c.ThinkTime, "think-time", 0, "idle time between turns")
+	addSpecFlags(set, &c.Workload)
 	set.Float64Var(&c.Stagger, "stagger", 0.5, "largest `fraction` by which the turns of the ramp are shortened, so that they do not end together")
-	set.Float64Var(&c.Skew, "skew", 0, "Zipf exponent of the load over gateways and API keys; 0 is even")
 	set.Uint64Var(&c.Seed, "seed", 0, "seed of the prompts, lengths and random faults (default: random)")
 	set.IntVar(&c.IdleCount, "idle-sessions", 0, "extra sessions that stay idle, and are verified at the end")
+	set.IntVar(&c.IdleTokens, "idle-tokens", 32, "tokens in an idle session's prompt; steady: --prompt-tokens")
 	set.IntVar(&c.FloodCount, "flood", 0, "concurrent long prompts beside the load")
 	set.IntVar(&c.FloodTokens, "flood-tokens", 100_000, "tokens in each prompt of --flood")
 	set.IntVar(&c.ReplayCount, "replay", 0, "streams to read again from their start at the end")
@@ -44,39 +41,83 @@ func addLoadFlags(set *pflag.FlagSet) *bench.Config {
 	set.StringSliceVar(&c.FaultKinds, "fault", nil, "`kinds` of fault to inject in turn: "+strings.Join(bench.ListFaultKinds(), ", "))
 	set.IntVar(&c.FaultCount, "faults", 0, "number of faults, which replaces --duration (default: as many as fit)")
 	set.DurationVar(&c.FaultInterval, "fault-interval", time.Second, "time at full protection before each fault")
+	set.DurationVar(&c.FaultDelay, "fault-delay", 2*time.Second, "time between the two crashes of successor-kill and double-kill")
+	set.BoolVar(&c.AfterRejoin, "after-rejoin", false, "restart a node, empty, one --fault-interval before each fault")
+	set.BoolVar(&c.WaitForStandbys, "wait-for-standbys", true, "wait for complete standbys before and after each fault; turn it off if memory or link cannot hold them")
+	set.DurationVar(&c.PollInterval, "poll-interval", 0, "pause between two reads of the streams, which saves CPU and adds latency (default: read at once)")
 	set.BoolVar(&c.AllowResume, "allow-resume", false, "pass even if streams have to resume on a new connection")
 	set.BoolVar(&c.AllowRefusals, "allow-refusals", false, "start measuring while sessions are still being refused, to test overload")
 	set.DurationVar(&c.MaxPause, "max-pause", 0, "fail after a longer gap between two tokens (default: no limit)")
-	for name, value := range agentDefaults {
-		set.Lookup(name).Usage += "; agent: " + value
-	}
 	return c
 }
 
+// addSpecFlags adds a flag for each setting of w, with its value as the default.
+func addSpecFlags(set *pflag.FlagSet, w *workload.Spec) {
+	set.IntVar(&w.PromptTokens, "prompt-tokens", w.PromptTokens, "tokens in a session's own prompt")
+	set.IntVar(&w.SystemTokens, "system-tokens", w.SystemTokens, "tokens in the system prompt that a tenant's sessions share")
+	set.IntVar(&w.MaxTokens, "max-tokens", w.MaxTokens, "output tokens of a turn")
+	set.IntVar(&w.TurnCount, "turns", w.TurnCount, "turns of a session")
+	set.IntVar(&w.InputTokens, "input-tokens", w.InputTokens, "input tokens of a later turn (default: 3 to 6 for each output token)")
+	set.DurationVar(&w.ThinkTime, "think-time", w.ThinkTime, "idle time between turns")
+	set.Float64Var(&w.TimeScale, "time-scale", w.TimeScale, "`factor` by which think times are multiplied")
+	set.Float64Var(&w.BranchShare, "branch-share", w.BranchShare, "`fraction` of later turns that are branches or regenerations")
+	set.IntVar(&w.TenantCount, "tenants", w.TenantCount, "number of tenants; with --api-key, one for each key")
+	set.Float64Var(&w.Skew, "skew", w.Skew, "Zipf exponent of the load over gateways and tenants; 0 is even")
+}
+
 // completeLoadConfig applies the defaults that depend on other flags, and validates c.
-func completeLoadConfig(c *bench.Config, set *pflag.FlagSet) error {
-	c.Workload, c.API = strings.ToLower(c.Workload), strings.ToLower(c.API)
-	for _, names := range [][]string{c.Models, c.FaultKinds} {
+func completeLoadConfig(c *bench.Config, set *pflag.FlagSet, target *benchTarget) error {
+	c.Workload.Name = strings.ToLower(c.Workload.Name)
+	for _, names := range [][]string{c.APIs, c.Models, c.FaultKinds} {
 		for index, name := range trimValues(names) {
 			names[index] = strings.ToLower(name)
 		}
 	}
-	for name, value := range agentDefaults {
-		if c.Workload == bench.WorkloadAgent && !set.Changed(name) {
-			_ = set.Set(name, value) // The defaults are valid.
+	applyPreset(c, set, target)
+	c.BlockSize = int(*set.Lookup("block-size").Value.(*flags.Size))
+	var rateError, contextError, prefillError error
+	c.TokenRate, rateError = set.GetFloat64("token-rate")
+	c.Workload.MaxContextTokens, contextError = set.GetInt("max-context-tokens")
+	hasInstantPrompts, instantError := set.GetBool("instant-prompts")
+	if !hasInstantPrompts {
+		c.PrefillRate, prefillError = set.GetFloat64("prefill-rate")
+	}
+	return errors.Join(rateError, contextError, instantError, prefillError, c.Validate())
+}
+
+// applyPreset sets the flags that the user has not set. The first default of a flag wins.
+func applyPreset(c *bench.Config, set *pflag.FlagSet, target *benchTarget) {
+	preset, found := workload.FindPreset(c.Workload.Name)
+	if !found {
+		return // Config.Validate names the choices.
+	}
+	setDefault := func(applies bool, name string, value any) {
+		if applies && !set.Changed(name) {
+			_ = set.Set(name, fmt.Sprint(value)) // The defaults are valid.
 		}
 	}
-	if c.API != bench.APISession && !set.Changed("model") {
-		c.Models = []string{fake.Model}
+	c.Workload.IsHeavyTailed = preset.IsHeavyTailed
+	if !set.Changed("streams") {
+		c.StreamsPerNode = preset.StreamsPerNode
 	}
-	if !set.Changed("seed") {
-		c.Seed = uint64(rand.Uint32())
-	}
-	var rateError, contextError error
-	c.BlockSize = int(*set.Lookup("block-size").Value.(*flags.Size))
-	c.TokenRate, rateError = set.GetFloat64("token-rate")
-	c.MaxContextTokens, contextError = set.GetInt("max-context-tokens")
-	return errors.Join(rateError, contextError, c.Validate())
+	setDefault(true, "seed", rand.Uint32())
+	setDefault(preset.Name == workload.Steady, "idle-tokens", c.Workload.PromptTokens)
+	setDefault(preset.Name == workload.Agent, "api", bench.APIChat+","+bench.APIResponsesHistory)
+	// Some agent's input is always on its way to a standby.
+	setDefault(preset.Name == workload.Agent, "wait-for-standbys", false)
+	setDefault(!slices.Equal(c.APIs, []string{bench.APISession}), "model", fake.Model)
+	setDefault(slices.Contains(c.APIs, bench.APISession), "branch-share", 0)
+	setDefault(len(target.apiKeys) > 0, "tenants", len(target.apiKeys))
+	setDefault(preset.StartRate > 0, "start-rate", preset.StartRate)
+	// Copying a node's 20 GB takes three minutes at the default link budget.
+	setDefault(preset.Name == workload.Large, "wait-timeout", 10*time.Minute)
+	setDefault(preset.NodeCount > 0, "nodes", preset.NodeCount)
+	setDefault(preset.RackCount > 0, "racks", preset.RackCount)
+	setDefault(preset.BlockSize > 0, "block-size", preset.BlockSize)
+	setDefault(preset.HasInstantPrompts, "instant-prompts", true)
+	defaults := pflag.NewFlagSet("preset", pflag.ContinueOnError)
+	addSpecFlags(defaults, &preset.Spec)
+	defaults.VisitAll(func(flag *pflag.Flag) { setDefault(true, flag.Name, flag.DefValue) })
 }
 
 func newTimeParser(target *time.Time) func(string) error {

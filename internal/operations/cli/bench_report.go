@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -17,10 +18,12 @@ import (
 func newBenchMergeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "merge REPORT.json...",
-		Short: "Combine the JSON reports of generators that ran at the same time",
+		Short: "Combine the JSON reports of generators and watchers that ran at the same time",
 		Args:  cobra.MinimumNArgs(1),
 	}
 	output := addReportFlags(command.Flags())
+	faultsPath := command.Flags().String("fault-log", "", "`file` with a line UNIX_TIME KIND MEMBER... for each fault that you injected")
+	window := command.Flags().Duration("fault-window", 10*time.Second, "time after each fault that is compared with as much time before it")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		merged := report.New()
 		for _, path := range paths {
@@ -34,10 +37,30 @@ func newBenchMergeCommand() *cobra.Command {
 			}
 			merged.Merge(part)
 		}
+		if *faultsPath != "" {
+			if err := addLoggedFaults(merged, *faultsPath, *window); err != nil {
+				return fmt.Errorf("fault-log %s: %w", *faultsPath, err)
+			}
+		}
 		merged.Summarize()
 		return output.writeReport(merged, command.OutOrStdout())
 	}
 	return command
+}
+
+func addLoggedFaults(merged *report.Report, path string, window time.Duration) error {
+	if window < time.Second {
+		return fmt.Errorf("fault-window %v must be at least 1s", window)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	faults, err := report.ParseFaults(string(content))
+	if err != nil {
+		return err
+	}
+	return merged.AddExternalFaults(faults, window)
 }
 
 // reportOutput holds the flags that select a report's formats.

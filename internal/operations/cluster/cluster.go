@@ -129,7 +129,7 @@ func Load(directory string) (*Cluster, error) {
 		return nil, fmt.Errorf("parse %s: %w", c.getManifestPath(), err)
 	}
 	for _, member := range c.ListMembers() {
-		if member == nil || member.PID <= 0 || len(member.Command) == 0 {
+		if member == nil || member.PID <= 1 || len(member.Command) == 0 {
 			return nil, fmt.Errorf("%s has a member without a pid or a command", c.getManifestPath())
 		}
 	}

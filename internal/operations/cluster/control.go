@@ -66,6 +66,17 @@ func (c *Cluster) Signal(member *Member, signal syscall.Signal) (err error) {
 	return nil
 }
 
+// SignalGroup sends signal to member's whole process group. It fails unless member
+// leads that group, which could otherwise hold unrelated processes.
+func (c *Cluster) SignalGroup(member *Member, signal syscall.Signal) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := syscall.Kill(-member.PID, signal); err != nil {
+		return fmt.Errorf("send signal %d to the process group led by %s (pid %d): %w", signal, member.Name, member.PID, err)
+	}
+	return nil
+}
+
 // IsRunning reports whether member's process exists, even if it is paused.
 func (c *Cluster) IsRunning(member *Member) bool { return c.Signal(member, 0) == nil }
 

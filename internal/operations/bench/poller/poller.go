@@ -1,8 +1,7 @@
 // Package poller reads thousands of event streams with a few goroutines.
 //
-// Each loop collects its readable sockets once a millisecond and never blocks on
-// them. So an event costs one read system call and no wake-up, in this process or
-// in the sender, and its timestamp is late by at most the time between two polls.
+// Each loop waits until any of its sockets is readable and then reads all that are.
+// So an event costs one read system call and wakes no goroutine of its own.
 package poller
 
 import (
@@ -18,7 +17,8 @@ import (
 )
 
 const (
-	pollInterval = time.Millisecond
+	// maxWait makes an idle loop report to onPoll, so that stalls are measured.
+	maxWait = time.Millisecond
 	// batchSize is the largest number of sockets that one poll returns.
 	batchSize      = 1024
 	readBufferSize = 64 << 10
@@ -45,8 +45,9 @@ type loop struct {
 }
 
 // New starts loopCount loops. Each reports the time between two of its polls to
-// onPoll, which bounds the error of its timestamps.
-func New(loopCount int, onPoll func(now time.Time, interval time.Duration)) (*Poller, error) {
+// onPoll, which bounds the error of its timestamps. A positive pause between polls
+// saves wake-ups, also in the sender, and delays events by as much.
+func New(loopCount int, pause time.Duration, onPoll func(now time.Time, interval time.Duration)) (*Poller, error) {
 	p := new(Poller)
 	for range loopCount {
 		queue, err := newReadyQueue()
@@ -60,8 +61,9 @@ func New(loopCount int, onPoll func(now time.Time, interval time.Duration)) (*Po
 			defer queue.close()
 			buffer := make([]byte, readBufferSize)
 			for previous := time.Now(); !p.isClosed.Load(); {
-				if hasMore := l.pollSockets(buffer); !hasMore {
-					time.Sleep(pollInterval)
+				hasMore := l.pollSockets(buffer)
+				if !hasMore {
+					time.Sleep(pause)
 				}
 				now := time.Now()
 				onPoll(now, now.Sub(previous))
@@ -129,11 +131,14 @@ func (l *loop) remove(response *Response) {
 
 // pollSockets reads each ready socket once and reports whether data may be left over.
 func (l *loop) pollSockets(buffer []byte) (hasMore bool) {
+	readyCount := l.queue.collectEvents()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	readyCount := l.queue.collectEvents()
 	for index := range readyCount {
 		response := l.responses[l.queue.getDescriptor(index)]
+		if response == nil {
+			continue // The stream was removed after the wait.
+		}
 		response.socket.isReadable = true
 		if err := response.readAvailable(buffer); !errors.Is(err, errWouldBlock) {
 			l.remove(response)

@@ -24,9 +24,9 @@ func (q *readyQueue) changeFilter(socket int, flags uint16) error {
 	return err
 }
 
-// collectEvents returns the number of readable sockets, without waiting.
+// collectEvents returns the number of readable sockets, after at most maxWait.
 func (q *readyQueue) collectEvents() int {
-	count, _ := unix.Kevent(q.descriptor, nil, q.events[:], &unix.Timespec{}) // After EINTR, the next poll finds them.
+	count, _ := unix.Kevent(q.descriptor, nil, q.events[:], &unix.Timespec{Nsec: maxWait.Nanoseconds()}) // After EINTR, the next poll finds them.
 	return max(count, 0)
 }
 

@@ -21,9 +21,9 @@ func (q *readyQueue) remove(socket int) {
 	_ = unix.EpollCtl(q.descriptor, unix.EPOLL_CTL_DEL, socket, nil) // Fails only for an unregistered socket.
 }
 
-// collectEvents returns the number of readable sockets, without waiting.
+// collectEvents returns the number of readable sockets, after at most maxWait.
 func (q *readyQueue) collectEvents() int {
-	count, _ := unix.EpollWait(q.descriptor, q.events[:], 0) // After EINTR, the next poll finds them.
+	count, _ := unix.EpollWait(q.descriptor, q.events[:], int(maxWait.Milliseconds())) // After EINTR, the next poll finds them.
 	return max(count, 0)
 }
 

@@ -26,7 +26,7 @@ func FuzzParse(f *testing.F) {
 		merged := New()
 		merged.Merge(parsed)
 		merged.Summarize()
-		if err := merged.WriteText(io.Discard); err != nil || merged.GeneratorCount <= 0 {
+		if err := merged.WriteText(io.Discard); err != nil || max(merged.GeneratorCount, merged.WatcherCount) <= 0 {
 			t.Fatalf("the report has %d generators, and writing it returned %v", merged.GeneratorCount, err)
 		}
 	})

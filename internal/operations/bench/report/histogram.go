@@ -22,6 +22,11 @@ func ToMilliseconds(duration time.Duration) Milliseconds {
 	return Milliseconds(duration.Microseconds()) / 1000
 }
 
+// ToDuration reverses ToMilliseconds.
+func (m Milliseconds) ToDuration() time.Duration {
+	return time.Duration(float64(m) * float64(time.Millisecond))
+}
+
 func (m Milliseconds) String() string { return fmt.Sprintf("%.1f ms", float64(m)) }
 
 // Histogram counts durations to three significant digits, in constant memory. The

@@ -8,13 +8,15 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 )
 
 // MaxFailureSamples limits Report.FailureSamples.
 const MaxFailureSamples = 10
+
+// BudgetShare is the fraction of a link that replication may use.
+const BudgetShare = 0.1
 
 // Report is the result of one run, or of several merged.
 type Report struct {
@@ -23,6 +25,7 @@ type Report struct {
 	// These fields cover the whole run, including the ramp and the cleanup.
 	Workload       string           `json:"workload"`
 	GeneratorCount int              `json:"generators"`
+	WatcherCount   int              `json:"watchers,omitempty"`
 	VerifiedTokens int64            `json:"verified_tokens"`
 	SessionCount   int64            `json:"sessions"`
 	TurnCount      int64            `json:"turns"`
@@ -32,6 +35,11 @@ type Report struct {
 	Failures       map[string]int64 `json:"failures"` // by kind
 	FailureSamples []string         `json:"failure_samples,omitempty"`
 	Replays        []Replay         `json:"replays,omitempty"`
+	// Ramp is the time until every stream had a token, and IdleRamp every idle session.
+	Ramp               Milliseconds `json:"ramp_ms"`
+	IdleRamp           Milliseconds `json:"idle_ramp_ms,omitempty"`
+	IdleCount          int64        `json:"idle_sessions,omitempty"`
+	ContinuedIdleCount int64        `json:"continued_idle_sessions,omitempty"`
 
 	// The remaining fields cover the measurement, from Start to End.
 	Start          time.Time `json:"start"`
@@ -41,6 +49,16 @@ type Report struct {
 	Gap            Histogram `json:"gap"`
 	FirstToken     Histogram `json:"first_token"`
 	TurnFirstToken Histogram `json:"turn_first_token"`
+	// BranchFirstToken holds the first tokens of branches and regenerations.
+	BranchFirstToken Histogram `json:"branch_first_token"`
+	// These two subtract the time that the prefill of the turn's new tokens takes.
+	TurnBeyondPrefill   Histogram `json:"turn_beyond_prefill"`
+	BranchBeyondPrefill Histogram `json:"branch_beyond_prefill"`
+	// MeasuredTurnCount counts first tokens. ContextTokens adds up the contexts of those
+	// turns, and NewInputTokens the parts that no earlier request contained.
+	MeasuredTurnCount int64 `json:"measured_turns"`
+	ContextTokens     int64 `json:"context_tokens"`
+	NewInputTokens    int64 `json:"new_input_tokens"`
 	// FloodFirstToken holds the first tokens of the long prompts of a flood.
 	FloodFirstToken Histogram `json:"flood_first_token"`
 	// PollInterval is the time between two reads of the generator's sockets. A gap
@@ -56,29 +74,6 @@ type Report struct {
 	Faults           []Fault  `json:"faults,omitempty"`
 	Members          []Member `json:"members,omitempty"`
 	Timeline         []Second `json:"timeline"`
-}
-
-// Fault is the effect of one injected fault. Durations count from Time.
-type Fault struct {
-	Kind    string    `json:"kind"`
-	Victims []string  `json:"victims"`
-	Time    time.Time `json:"time"`
-	// VictimStreams is the number of streams that the victims generated or served.
-	VictimStreams int `json:"victim_streams"`
-	// Pause is the longest gap between two tokens of any stream.
-	Pause Milliseconds `json:"pause_ms"`
-	// FullRate is the time until no stream lagged behind the token rate any more.
-	FullRate Milliseconds `json:"full_rate_ms"`
-	// FullProtection is the time until no session was failing over or repairing.
-	FullProtection Milliseconds `json:"full_protection_ms"`
-	// RepairBound is the least time in which the link budget lets the node with the
-	// most to repair send it.
-	RepairBound Milliseconds `json:"repair_bound_ms"`
-	// Exit is the time that a drained node took to exit.
-	Exit             Milliseconds `json:"exit_ms,omitempty"`
-	Failovers        int64        `json:"failovers"`
-	HealthyFailovers int64        `json:"healthy_failovers"`
-	GeneratorStall   Milliseconds `json:"generator_stall_ms"`
 }
 
 // Replay is one read of a stream from its start.
@@ -108,27 +103,19 @@ type Member struct {
 	SentBytes         float64 `json:"sent_bytes,omitempty"`
 	SentBlockBytes    float64 `json:"sent_block_bytes,omitempty"`
 	RebuiltBlocks     float64 `json:"rebuilt_blocks,omitempty"`
+	SentBlockTokens   float64 `json:"sent_block_tokens,omitempty"`
+	GeneratedTokens   float64 `json:"generated_tokens,omitempty"`
+	PrefilledTokens   float64 `json:"prefilled_tokens,omitempty"`
+	Peers             float64 `json:"peers,omitempty"`
+	// EtcdWrites is the growth of a coordinator's revision.
+	EtcdWrites float64 `json:"etcd_writes,omitempty"`
+	// IdleCores is the CPU use with the idle sessions and no stream.
+	IdleCores float64 `json:"idle_cores,omitempty"`
 	// PeakLinkShare is replication's largest fraction of the link, in either
 	// direction, over about one second.
 	PeakLinkShare float64 `json:"peak_link_share,omitempty"`
 	// FailedScrapes does not count scrapes during a fault injected into the member.
 	FailedScrapes int `json:"failed_scrapes,omitempty"`
-}
-
-// Second is one wall-clock second. A gap belongs to the second in which it ended.
-type Second struct {
-	UnixTime       int64        `json:"unix_time"`
-	TokenCount     int64        `json:"tokens"`
-	StreamCount    int          `json:"streams"`
-	LongestGap     Milliseconds `json:"longest_gap_ms"`
-	GeneratorStall Milliseconds `json:"generator_stall_ms"`
-	Errors         int64        `json:"errors"`
-	Resumptions    int64        `json:"resumptions,omitempty"`
-	Refusals       int64        `json:"refusals,omitempty"`
-	// RepairingCount is the largest number of sessions without full protection.
-	RepairingCount int `json:"repairing,omitempty"`
-	// OverheadBytes is the members' resident memory less the blocks that they hold.
-	OverheadBytes int64 `json:"overhead_bytes,omitempty"`
 }
 
 // New returns an empty report.
@@ -142,7 +129,7 @@ func Parse(content []byte) (*Report, error) {
 	if err := json.Unmarshal(content, r); err != nil {
 		return nil, err
 	}
-	if r.GeneratorCount <= 0 {
+	if r.GeneratorCount <= 0 && r.WatcherCount <= 0 {
 		return nil, errors.New(`the field "generators" is missing`)
 	}
 	return r, nil
@@ -159,6 +146,14 @@ func (r *Report) Merge(other *Report) {
 	}
 	r.Workload = cmp.Or(r.Workload, other.Workload)
 	r.GeneratorCount += other.GeneratorCount
+	r.WatcherCount += other.WatcherCount
+	r.IdleCount += other.IdleCount
+	r.ContinuedIdleCount += other.ContinuedIdleCount
+	r.MeasuredTurnCount += other.MeasuredTurnCount
+	r.ContextTokens += other.ContextTokens
+	r.NewInputTokens += other.NewInputTokens
+	r.Ramp = max(r.Ramp, other.Ramp)
+	r.IdleRamp = max(r.IdleRamp, other.IdleRamp)
 	r.VerifiedTokens += other.VerifiedTokens
 	r.SessionCount += other.SessionCount
 	r.TurnCount += other.TurnCount
@@ -193,6 +188,9 @@ func (r *Report) listHistograms() []labeledHistogram {
 		{"Token gap", &r.Gap},
 		{"First token, new session", &r.FirstToken},
 		{"First token, later turn", &r.TurnFirstToken},
+		{"  beyond its prefill", &r.TurnBeyondPrefill},
+		{"First token, branch", &r.BranchFirstToken},
+		{"  beyond its prefill", &r.BranchBeyondPrefill},
 		{"First token, flood", &r.FloodFirstToken},
 		{"Refusal", &r.RefusalLatency},
 		{"Generator's poll interval", &r.PollInterval},
@@ -203,22 +201,4 @@ func addCounts[Key comparable](totals, counts map[Key]int64) {
 	for key, count := range counts {
 		totals[key] += count
 	}
-}
-
-func mergeSeconds(seconds []Second) []Second {
-	totals := map[int64]Second{}
-	for _, second := range seconds {
-		total := totals[second.UnixTime]
-		second.TokenCount += total.TokenCount
-		second.StreamCount += total.StreamCount
-		second.LongestGap = max(second.LongestGap, total.LongestGap)
-		second.GeneratorStall = max(second.GeneratorStall, total.GeneratorStall)
-		second.Errors += total.Errors
-		second.Resumptions += total.Resumptions
-		second.Refusals += total.Refusals
-		second.RepairingCount += total.RepairingCount
-		second.OverheadBytes += total.OverheadBytes
-		totals[second.UnixTime] = second
-	}
-	return slices.SortedFunc(maps.Values(totals), func(a, b Second) int { return cmp.Compare(a.UnixTime, b.UnixTime) })
 }

@@ -42,7 +42,8 @@ func TestMergeOfEncodedReports(t *testing.T) {
 
 	expected := Summary{
 		Seconds: 10, MeanStreams: 200, TokensPerSecond: 8000, LongestPause: 300,
-		Faults:      map[string]FaultSummary{"kill": {Count: 2, Pause: Spread{Median: 190, Worst: 300}}},
+		Faults:      map[string]FaultSummary{"kill": {Count: 2, Pause: Spread{Median: 190, Worst: 300}, AddedPause: Spread{Median: 190, Worst: 300}}},
+		Nodes:       NodeSummary{Cores: MeanAndMax{0.025, 0.025}, HeldBlockBytes: MeanAndMax{100, 100}},
 		CPUPerToken: 25, CPUPerTokenByRole: map[string]float64{RoleNode: 6.25, RoleGateway: 18.75}, StreamsPerCore: 1000,
 		PeakLinkShare: 0.3, WireOverBlockBytes: 1.03, ResidentOverBlockBytes: 1.1, GatewayBytesPerStream: 16,
 	}
@@ -58,7 +59,7 @@ func TestMergeOfEncodedReports(t *testing.T) {
 	}
 
 	var text strings.Builder
-	if err := merged.WriteText(&text); err != nil || !strings.Contains(text.String(), "FAIL (lost_session 1)") || !strings.Contains(text.String(), "190.0 ms") {
+	if err := merged.WriteText(&text); err != nil || !strings.Contains(text.String(), "FAIL (lost_session 1)") || !strings.Contains(text.String(), "190/300") {
 		t.Errorf("error %v, text:\n%s", err, text.String())
 	}
 	var plot struct {
@@ -66,6 +67,39 @@ func TestMergeOfEncodedReports(t *testing.T) {
 	}
 	if err := xml.Unmarshal(merged.RenderPlot(), &plot); err != nil || len(plot.Titles) != 2 {
 		t.Errorf("the plot has the fault markers %q and the error %v", plot.Titles, err)
+	}
+}
+
+func TestExternalFaultsAreMeasuredOnTheTimeline(t *testing.T) {
+	r := New()
+	r.Start, r.End = time.Unix(100, 0), time.Unix(130, 0)
+	for second := range int64(30) {
+		r.Timeline = append(r.Timeline, Second{UnixTime: 100 + second, LongestGap: 30})
+	}
+	r.Timeline[2].LongestGap = 900 // before the baseline
+	r.Timeline[7].LongestGap = 40
+	r.Timeline[10].Merge(Second{LongestGap: 140, HostStall: Stall{"host", 7}, PeakLinkShare: 0.05, Failovers: map[string]int64{"a": 5, "b": 6, "c": 1}})
+	for index := 10; index <= 17; index++ {
+		r.Timeline[index].RepairingCount = 11
+	}
+	r.Timeline[17].RepairedAt = 117_750
+	r.Timeline[25].RepairedAt = 125_000 // after the recovery
+	faults, err := ParseFaults("110.5 kill b\r\n\n110.25 kill a\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := r.AddExternalFaults(faults, time.Minute); err == nil {
+		t.Error("a window beyond the timeline was accepted")
+	}
+	if err := r.AddExternalFaults(faults, 5*time.Second); err != nil {
+		t.Fatal(err)
+	}
+	expected := []Fault{{
+		Kind: "kill", Victims: []string{"a", "b"}, Time: time.UnixMilli(110_250), Window: 5000, Pause: 140, BaselineGap: 40,
+		FullProtection: 7500, PeakBudgetShare: 0.5, Failovers: 12, HealthyFailovers: 1, HostStall: Stall{"host", 7},
+	}}
+	if difference := cmp.Diff(expected, r.Faults); difference != "" {
+		t.Error(difference)
 	}
 }
 

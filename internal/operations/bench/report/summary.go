@@ -26,6 +26,37 @@ type Summary struct {
 	GatewayBytesPerStream float64 `json:"gateway_bytes_per_stream"`
 	RebuiltBlocks         float64 `json:"rebuilt_blocks"`
 	FailedScrapes         int     `json:"failed_scrapes"`
+
+	GeneratorStall Milliseconds `json:"generator_stall_ms"`
+	HostStall      Stall        `json:"host_stall,omitzero"`
+	Turns          TurnSummary  `json:"turns"`
+	Nodes          NodeSummary  `json:"nodes"`
+}
+
+// TurnSummary holds the mean cost of a turn.
+type TurnSummary struct {
+	ContextTokens   float64 `json:"context_tokens"`
+	ReplicatedBytes float64 `json:"replicated_bytes"`
+	EtcdWrites      float64 `json:"etcd_writes"`
+	// PrefillOverMinimum divides the prefilled tokens by the new input tokens.
+	PrefillOverMinimum float64 `json:"prefill_over_minimum"`
+	// SentOverNewBlocks is ideally the number of followers that receive blocks.
+	SentOverNewBlocks float64 `json:"sent_over_new_blocks"`
+}
+
+// NodeSummary compares the nodes.
+type NodeSummary struct {
+	Cores           MeanAndMax `json:"cores"`
+	IdleCores       MeanAndMax `json:"idle_cores"`
+	GeneratedTokens MeanAndMax `json:"generated_tokens"`
+	HeldBlockBytes  MeanAndMax `json:"held_block_bytes"`
+	Peers           MeanAndMax `json:"peers"`
+}
+
+// MeanAndMax summarizes one figure over the nodes.
+type MeanAndMax struct {
+	Mean float64 `json:"mean"`
+	Max  float64 `json:"max"`
 }
 
 // FaultSummary summarizes repeated faults.
@@ -34,6 +65,16 @@ type FaultSummary struct {
 	Pause          Spread `json:"pause"`
 	FullRate       Spread `json:"full_rate"`
 	FullProtection Spread `json:"full_protection"`
+	BaselineGap    Spread `json:"baseline_gap"`
+	// AddedPause is each fault's pause less its own baseline gap.
+	AddedPause Spread `json:"added_pause"`
+	// CompleteStandbys is nil unless every fault has that time.
+	CompleteStandbys *Spread `json:"complete_standbys,omitempty"`
+	Exit             Spread  `json:"exit,omitzero"`
+	HealthyFailovers int64   `json:"healthy_failovers"`
+	PeakBudgetShare  float64 `json:"peak_budget_share"`
+	// Stall is the longest of the generators' and the watched hosts'.
+	Stall Milliseconds `json:"stall_ms"`
 }
 
 // Spread is the median and the maximum of several durations.
@@ -51,11 +92,15 @@ func (r *Report) Summarize() {
 		MeanStreams:          computeRatio(r.StreamSeconds, seconds),
 		TokensPerSecond:      computeRatio(float64(r.TokenCount), seconds),
 		Faults:               summarizeFaults(r.Faults),
+		Turns:                r.summarizeTurns(),
+		Nodes:                r.summarizeNodes(),
 		CPUPerTokenByRole:    map[string]float64{},
 		GeneratorCPUPerToken: computeRatio(r.GeneratorCPUSeconds, millionTokens),
 	}
 	for _, second := range r.Timeline {
 		s.LongestPause = max(s.LongestPause, second.LongestGap)
+		s.GeneratorStall = max(s.GeneratorStall, second.GeneratorStall)
+		s.HostStall = s.HostStall.SelectLonger(second.HostStall)
 	}
 	var cpuSeconds, sentBytes, sentBlockBytes, nodeBytes, heldBlockBytes, gatewayBytes, gatewayStreams float64
 	for _, member := range r.Members {
@@ -83,6 +128,42 @@ func (r *Report) Summarize() {
 	r.Summary = s
 }
 
+func (r *Report) summarizeTurns() TurnSummary {
+	var sentBytes, sentBlockTokens, prefilledTokens, etcdWrites float64
+	for _, member := range r.Members {
+		sentBytes += member.SentBytes
+		sentBlockTokens += member.SentBlockTokens
+		prefilledTokens += member.PrefilledTokens
+		etcdWrites = max(etcdWrites, member.EtcdWrites) // Every coordinator applies every write.
+	}
+	turnCount := float64(r.MeasuredTurnCount)
+	return TurnSummary{
+		ContextTokens:      computeRatio(float64(r.ContextTokens), turnCount),
+		ReplicatedBytes:    computeRatio(sentBytes, turnCount),
+		EtcdWrites:         computeRatio(etcdWrites, turnCount),
+		PrefillOverMinimum: computeRatio(prefilledTokens, float64(r.NewInputTokens)),
+		SentOverNewBlocks:  computeRatio(sentBlockTokens, float64(r.NewInputTokens+r.TokenCount)),
+	}
+}
+
+func (r *Report) summarizeNodes() NodeSummary {
+	nodes := slices.DeleteFunc(slices.Clone(r.Members), func(member Member) bool { return member.Role != RoleNode })
+	summarizeValue := func(getValue func(Member) float64) (result MeanAndMax) {
+		for _, node := range nodes {
+			result.Mean += getValue(node) / float64(len(nodes))
+			result.Max = max(result.Max, getValue(node))
+		}
+		return result
+	}
+	return NodeSummary{
+		Cores:           summarizeValue(func(node Member) float64 { return computeRatio(node.CPUSeconds, r.End.Sub(r.Start).Seconds()) }),
+		IdleCores:       summarizeValue(func(node Member) float64 { return node.IdleCores }),
+		GeneratedTokens: summarizeValue(func(node Member) float64 { return node.GeneratedTokens }),
+		HeldBlockBytes:  summarizeValue(func(node Member) float64 { return node.HeldBlockBytes }),
+		Peers:           summarizeValue(func(node Member) float64 { return node.Peers }),
+	}
+}
+
 func summarizeFaults(faults []Fault) map[string]FaultSummary {
 	faultsByKind := map[string][]Fault{}
 	for _, fault := range faults {
@@ -90,14 +171,30 @@ func summarizeFaults(faults []Fault) map[string]FaultSummary {
 	}
 	summaries := map[string]FaultSummary{}
 	for kind, faults := range faultsByKind {
-		summaries[kind] = FaultSummary{
-			Count:          len(faults),
-			Pause:          computeSpread(faults, func(fault Fault) Milliseconds { return fault.Pause }),
-			FullRate:       computeSpread(faults, func(fault Fault) Milliseconds { return fault.FullRate }),
-			FullProtection: computeSpread(faults, func(fault Fault) Milliseconds { return fault.FullProtection }),
-		}
+		summaries[kind] = summarizeFaultKind(faults)
 	}
 	return summaries
+}
+
+func summarizeFaultKind(faults []Fault) FaultSummary {
+	summary := FaultSummary{
+		Count:          len(faults),
+		AddedPause:     computeSpread(faults, func(fault Fault) Milliseconds { return fault.Pause - fault.BaselineGap }),
+		Pause:          computeSpread(faults, func(fault Fault) Milliseconds { return fault.Pause }),
+		BaselineGap:    computeSpread(faults, func(fault Fault) Milliseconds { return fault.BaselineGap }),
+		FullRate:       computeSpread(faults, func(fault Fault) Milliseconds { return fault.FullRate }),
+		FullProtection: computeSpread(faults, func(fault Fault) Milliseconds { return fault.FullProtection }),
+		Exit:           computeSpread(faults, func(fault Fault) Milliseconds { return fault.Exit }),
+	}
+	if !slices.ContainsFunc(faults, func(fault Fault) bool { return fault.CompleteStandbys == nil }) {
+		summary.CompleteStandbys = new(computeSpread(faults, func(fault Fault) Milliseconds { return *fault.CompleteStandbys }))
+	}
+	for _, fault := range faults {
+		summary.HealthyFailovers += fault.HealthyFailovers
+		summary.PeakBudgetShare = max(summary.PeakBudgetShare, fault.PeakBudgetShare)
+		summary.Stall = max(summary.Stall, fault.GeneratorStall, fault.HostStall.Duration)
+	}
+	return summary
 }
 
 func computeSpread(faults []Fault, getValue func(Fault) Milliseconds) Spread {

@@ -9,7 +9,7 @@ import (
 	"text/tabwriter"
 )
 
-// WriteText writes a summarized report as tables.
+// WriteText writes a summarized report as tables, and ends with its main figures.
 func (r *Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 3, ' ', 0)
 	s := &r.Summary
@@ -17,6 +17,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	if r.GeneratorCount > 1 {
 		fmt.Fprintf(table, "Generators\t%d\n", r.GeneratorCount)
 	}
+	fmt.Fprintf(table, "Ramp\t%.2f s until every stream had a token\n", r.Ramp/1000)
 	fmt.Fprintf(table, "Measured\t%.1f s, %.0f streams on average, %.0f tokens/s\n", s.Seconds, s.MeanStreams, s.TokensPerSecond)
 	fmt.Fprintf(table, "Longest pause\t%v\n", s.LongestPause)
 	fmt.Fprintf(table, "Resumptions\t%d\n", r.Resumptions)
@@ -35,37 +36,88 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	r.writeCost(table)
 	fmt.Fprintf(table, "Generator's CPU per token\t%.1f µs\n", s.GeneratorCPUPerToken)
-
-	result := "PASS"
-	if !s.Passed {
-		result = "FAIL (" + formatValues(r.Failures, "%d") + ")"
-	}
-	fmt.Fprintf(table, "\n%s: verified %d tokens in %d turns of %d sessions\n", result, r.VerifiedTokens, r.TurnCount, r.SessionCount)
 	for _, sample := range r.FailureSamples {
-		fmt.Fprintf(table, "  %s\n", sample)
+		fmt.Fprintf(table, "Failure\t%s\n", sample)
 	}
-	return table.Flush()
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	return r.writeSummary(output)
 }
 
 func (r *Report) writeFaults(table io.Writer) {
 	if len(r.Faults) == 0 {
 		return
 	}
-	fmt.Fprint(table, "\nFault\tpause\tfull rate\tfull protection\tstreams\tfailovers\tof healthy nodes\tgenerator stall\trepair bound\n")
+	fmt.Fprint(table, "\nFault, ms\tpause\tbaseline\tadded\tfull rate\tcopies\trepair bound\tstandbys\texit\tstreams\tfailovers\tfalse\tbudget\tstall\tbaseline stall\n")
 	for _, f := range r.Faults {
-		fmt.Fprintf(table, "%s %s\t%v\t%v\t%v\t%d\t%d\t%d\t%v\t%v", f.Kind, strings.Join(f.Victims, ","),
-			f.Pause, f.FullRate, f.FullProtection, f.VictimStreams, f.Failovers, f.HealthyFailovers, f.GeneratorStall, f.RepairBound)
-		if f.Exit > 0 {
-			fmt.Fprintf(table, " (node exited after %v)", f.Exit)
+		victims := strings.Join(f.Victims, ",")
+		if len(f.Victims) > 2 {
+			victims = fmt.Sprintf("of %d members", len(f.Victims))
+		}
+		standbys := "-"
+		if f.CompleteStandbys != nil {
+			standbys = fmt.Sprintf("%.0f", *f.CompleteStandbys)
+		}
+		stall := fmt.Sprintf("%.1f", f.GeneratorStall)
+		if f.HostStall.Duration > f.GeneratorStall {
+			stall = fmt.Sprintf("%.1f (%s)", f.HostStall.Duration, f.HostStall.Host)
+		}
+		fmt.Fprintf(table, "%s %s\t%.1f\t%.1f\t%+.1f\t%.0f\t%.0f\t%.0f\t%s\t%.0f\t%d\t%d\t%d\t%.0f%%\t%s\t%.1f\n",
+			f.Kind, victims, f.Pause, f.BaselineGap, f.Pause-f.BaselineGap, f.FullRate, f.FullProtection, f.RepairBound, standbys, f.Exit,
+			f.VictimStreams, f.Failovers, f.HealthyFailovers, 100*f.PeakBudgetShare, stall, f.BaselineStall)
+	}
+}
+
+// writeSummary writes under 1,500 characters, so that the end of a log holds the result.
+func (r *Report) writeSummary(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 1, ' ', 0)
+	s := &r.Summary
+	fmt.Fprintf(table, "\nSummary: %.0f streams, longest pause %v, generator's stall %v", s.MeanStreams, s.LongestPause, s.GeneratorStall)
+	if s.HostStall.Duration > 0 {
+		fmt.Fprintf(table, ", host's %v (%s)", s.HostStall.Duration, s.HostStall.Host)
+	}
+	fmt.Fprintf(table, ", %d refusals\n", r.RefusalLatency.ComputePercentiles().Count)
+	if len(s.Faults) > 0 {
+		fmt.Fprint(table, "ms, median/worst\tpause\tbaseline\tadded\tcopies\tstandbys\texit\tfalse\tbudget\tstall\n")
+	}
+	for _, kind := range slices.Sorted(maps.Keys(s.Faults)) {
+		f := s.Faults[kind]
+		fmt.Fprintf(table, "%s x%d\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%.0f%%\t%.0f\n", kind, f.Count,
+			formatSpread(&f.Pause), formatSpread(&f.BaselineGap), formatSpread(&f.AddedPause), formatSpread(&f.FullProtection),
+			formatSpread(f.CompleteStandbys), formatSpread(&f.Exit), f.HealthyFailovers, 100*f.PeakBudgetShare, f.Stall)
+	}
+	if first, beyond := r.TurnFirstToken.ComputePercentiles(), r.TurnBeyondPrefill.ComputePercentiles(); first.Count > 0 {
+		fmt.Fprintf(table, "Later turn's first token, p50/p99: %.1f/%.1f ms, beyond prefill %.1f/%.1f ms\n", first.P50, first.P99, beyond.P50, beyond.P99)
+	}
+	if turns := s.Turns; turns.ReplicatedBytes > 0 {
+		fmt.Fprintf(table, "Mean of %d turns: context %.0f, prefill %.3f x minimum, %.2f MB replicated (%.2f x new blocks), %.2f etcd writes\n",
+			r.MeasuredTurnCount, turns.ContextTokens, turns.PrefillOverMinimum, turns.ReplicatedBytes/1e6, turns.SentOverNewBlocks, turns.EtcdWrites)
+	}
+	if nodes := s.Nodes; nodes.Cores.Max > 0 {
+		fmt.Fprintf(table, "Mean node: %.2f cores, %.2f GB of blocks, %.0f peers; highest load %.2f x mean\n",
+			nodes.Cores.Mean, nodes.HeldBlockBytes.Mean/1e9, nodes.Peers.Mean, computeRatio(nodes.GeneratedTokens.Max, nodes.GeneratedTokens.Mean))
+	}
+	if r.IdleCount > 0 {
+		fmt.Fprintf(table, "Idle sessions: %d created in %.1f s, %d continued", r.IdleCount, r.IdleRamp/1000, r.ContinuedIdleCount)
+		if len(r.Members) > 0 {
+			fmt.Fprintf(table, "; %.3f cores a node, at most %.3f", s.Nodes.IdleCores.Mean, s.Nodes.IdleCores.Max)
 		}
 		fmt.Fprintln(table)
 	}
-	for _, kind := range slices.Sorted(maps.Keys(r.Summary.Faults)) {
-		if s := r.Summary.Faults[kind]; s.Count > 1 {
-			fmt.Fprintf(table, "%s, median of %d\t%v\t%v\t%v\n", kind, s.Count, s.Pause.Median, s.FullRate.Median, s.FullProtection.Median)
-			fmt.Fprintf(table, "%s, worst of %d\t%v\t%v\t%v\n", kind, s.Count, s.Pause.Worst, s.FullRate.Worst, s.FullProtection.Worst)
-		}
+	result := "PASS"
+	if !s.Passed {
+		result = "FAIL (" + formatValues(r.Failures, "%d") + ")"
 	}
+	fmt.Fprintf(table, "%s: verified %d tokens in %d turns of %d sessions\n", result, r.VerifiedTokens, r.TurnCount, r.SessionCount)
+	return table.Flush()
+}
+
+func formatSpread(spread *Spread) string {
+	if spread == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%.0f/%.0f", spread.Median, spread.Worst)
 }
 
 func (r *Report) writeCost(table io.Writer) {
