@@ -41,6 +41,7 @@ type Config struct {
 // Client is a connection to the directory. It is safe for concurrent use.
 type Client struct {
 	logger    *slog.Logger
+	tlsConfig *tls.Config
 	endpoints []*endpoint
 	// preferred is the endpoint that gets each first attempt.
 	preferred atomic.Pointer[endpoint]
@@ -70,6 +71,7 @@ func Open(config Config) (*Client, error) {
 	}
 	client := &Client{
 		logger:            cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		tlsConfig:         config.TLS,
 		failureLease:      sharedLease{ttl: cmp.Or(config.FailedRecordTTL, defaultFailedRecordTTL)},
 		queues:            make(map[queueKey]*queue),
 		refusalLogLimiter: rate.Sometimes{Interval: refusalLogInterval},

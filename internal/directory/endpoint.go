@@ -22,6 +22,7 @@ const windowSize = 1 << 20
 // endpoint is the connection to one etcd member. It uses the gRPC stubs rather
 // than clientv3.Client, whose own retries wait on a frozen member for seconds.
 type endpoint struct {
+	address    string
 	connection *grpc.ClientConn
 	etcdserverpb.KVClient
 	etcdserverpb.LeaseClient
@@ -52,6 +53,7 @@ func openEndpoint(text string, tlsConfig *tls.Config) (*endpoint, error) {
 		return nil, fmt.Errorf("etcd endpoint %s: %w", hostPort, err)
 	}
 	return &endpoint{
+		address:     hostPort,
 		connection:  connection,
 		KVClient:    etcdserverpb.NewKVClient(connection),
 		LeaseClient: etcdserverpb.NewLeaseClient(connection),

@@ -23,6 +23,7 @@ const (
 type registrar struct {
 	client     *Client
 	key, value string
+	entry      RosterEntry
 	onRenewal  func(wire.Registration, time.Time)
 
 	leaseID       int64     // 0 without a lease
@@ -43,7 +44,7 @@ type registrar struct {
 // The first registration replaces any member of the same kind and name. Later
 // ones do not, so a paused process cannot displace its successor.
 func (c *Client) Register(ctx context.Context, member wire.Member, onRenewal func(registration wire.Registration, validUntil time.Time)) {
-	r := &registrar{client: c, key: formatMemberKey(&member), value: encodeMember(&member), onRenewal: onRenewal}
+	r := &registrar{client: c, key: formatMemberKey(&member), value: encodeMember(&member), entry: newRosterEntry(&member), onRenewal: onRenewal}
 	var previousErr error
 	for delay := time.Duration(0); sleepFor(ctx, delay); {
 		err := r.maintainRegistration(ctx)
@@ -110,8 +111,12 @@ func (r *registrar) startRegistration(ctx context.Context) error {
 	if err := r.client.commitOperations(ctx,
 		newConditionalWrite(r.key, newPut(r.key, r.value, r.leaseID), memberCondition),
 		newConditionalWrite(guardKey, newPut(guardKey, encodeCounter(0), r.leaseID), requireAbsent(guardKey)),
+		newRosterWrite(r.entry, memberCondition),
 	); err != nil {
 		return err
+	}
+	if !r.wasRegistered {
+		go r.client.replaceDeadMember(ctx, r.entry)
 	}
 	r.isRegistered, r.wasRegistered = true, true
 	r.nextNameCheck = time.Now().Add(nameCheckInterval)
@@ -145,7 +150,8 @@ func (r *registrar) reclaimName(ctx context.Context) error {
 	switch getValue(response.Responses[0]) {
 	case r.value:
 	case "":
-		err = r.client.commitOperations(ctx, newConditionalWrite(r.key, newPut(r.key, r.value, r.leaseID), requireAbsent(r.key)))
+		err = r.client.commitOperations(ctx, newConditionalWrite(r.key, newPut(r.key, r.value, r.leaseID), requireAbsent(r.key)),
+			newRosterWrite(r.entry, requireAbsent(r.key)))
 	default:
 		r.client.logger.Warn("another process is registered under this member's name", "key", r.key)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -25,12 +26,16 @@ func (e environment) Disconnect(peer wire.MemberID) { e.gateway.transport.Discon
 
 func (e environment) CallDirectory(request wire.DirectoryRequest) {
 	e.gateway.config.Directory.Call(request, func(result wire.DirectoryResult) {
-		e.gateway.driver.Update(func(now wire.Instant) { e.gateway.router.HandleDirectoryResult(now, result) })
+		e.gateway.driver.Update(func(now wire.Instant) {
+			e.gateway.recordLoss(&request, &result)
+			e.gateway.router.HandleDirectoryResult(now, result)
+		})
 	})
 }
 
 func (e environment) ReportPause(key string, epoch uint64, pause time.Duration) {
 	e.gateway.pauses.Observe(pause.Seconds())
+	e.gateway.history.Record(history.Event{Kind: history.Pause, Seconds: pause.Seconds(), Key: key, Epoch: epoch})
 	// Logging can block, and the router's lock is held.
 	go e.gateway.config.Logger.Info("stream resumed", tenant.DescribeKey(key), "epoch", epoch, "pause", pause)
 }

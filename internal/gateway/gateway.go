@@ -23,6 +23,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
 	"github.com/caldera-inference/tandem/internal/gateway/router"
 	"github.com/caldera-inference/tandem/internal/member/driver"
+	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/member/transport"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -82,6 +83,8 @@ type Gateway struct {
 	ledger    *tenant.Ledger
 	sweeper   *sweeper
 	pauses    prometheus.Histogram
+	history   history.Recorder
+	losses    lossTracker // guarded by driver
 
 	drainOnce    sync.Once
 	drainStarted chan struct{}
@@ -108,7 +111,7 @@ func New(config Config) (*Gateway, error) {
 		return g.router.Flush(now)
 	})
 	g.service = api.NewService(api.Config{
-		Router: g.router, RunLocked: g.driver.Update, Streams: g.server,
+		Router: g.router, RunLocked: g.driver.Update, Streams: g.server, OnRefusal: g.recordRefusal,
 		Keys: keys, Ledger: g.ledger, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	g.sweeper = newSweeper(config.Self.ID, config.Directory, g.service, config.Logger)

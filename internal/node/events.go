@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/node/session"
 )
@@ -52,6 +53,7 @@ var eventFormats = map[session.EventKind]struct {
 type eventRecorder struct {
 	logger         *slog.Logger
 	metrics        *eventMetrics
+	history        history.Recorder
 	logQueue       chan RecentEvent
 	refusalLimiter *rate.Limiter
 	// Whether any reported session had a tenant name, and whether any had none.
@@ -75,6 +77,7 @@ func newEventRecorder(logger *slog.Logger, registerer prometheus.Registerer) *ev
 func (r *eventRecorder) recordEvent(event session.Event) {
 	r.metrics.observeEvent(&event)
 	timed, format := RecentEvent{event, time.Now()}, eventFormats[event.Kind]
+	r.recordHistory(timed)
 	if format.isListed {
 		r.appendRecent(timed)
 	}

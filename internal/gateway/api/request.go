@@ -87,6 +87,9 @@ func (s *Service) WriteRefusal(writer http.ResponseWriter, request *http.Request
 func (s *Service) CountRefusal(request *http.Request, err *Error) {
 	if err != errDisconnected {
 		s.refusals.WithLabelValues(string(err.Code)).Inc()
+		if s.config.OnRefusal != nil {
+			s.config.OnRefusal(err)
+		}
 		owner, _ := s.authenticateRequest(request) // An unauthorized request has no tenant.
 		s.config.Logger.Debug("request refused", "route", request.Pattern, tenant.DescribeKey(owner.MakeKey(request.PathValue("id"))), "code", err.Code)
 	}

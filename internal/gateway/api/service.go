@@ -44,6 +44,8 @@ type Config struct {
 	// Streams.Flush.
 	RunLocked func(action func(now wire.Instant))
 	Streams   *httpstream.Server
+	// OnRefusal, if not nil, is called for each refused request.
+	OnRefusal func(*Error)
 	// Keys is nil on a gateway without API keys.
 	Keys       *tenant.KeyFile
 	Ledger     *tenant.Ledger

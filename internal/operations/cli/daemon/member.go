@@ -142,8 +142,17 @@ func (m *Member) Run(ctx context.Context, service Service, describeRemaining fun
 	m.Admin.Handle("POST /v1/drain", drainHandler)
 	m.Logger.Info("starting", "kind", m.Self.Kind, "address", m.Self.Address, "admin_url", m.Self.AdminURL)
 	err := m.Process.Run(ctx, service)
+	if err == nil {
+		m.markDrained(ctx)
+	}
 	drainHandler.Finish(err)
 	return err
+}
+
+func (m *Member) markDrained(ctx context.Context) {
+	if err := m.Directory.MarkDrained(ctx, &m.Self); err != nil {
+		m.Logger.Warn("cannot record the completed drain; tandem status will list this member as gone", "error", err)
+	}
 }
 
 // Close releases all resources.

@@ -1,0 +1,30 @@
+package node
+
+import (
+	"github.com/caldera-inference/tandem/internal/member/history"
+	"github.com/caldera-inference/tandem/internal/node/session"
+)
+
+var historyKinds = map[session.EventKind]history.Kind{
+	session.EventReconfigured: history.Move,
+	session.EventRebuilding:   history.Rebuild,
+	session.EventRepaired:     history.Repair,
+	session.EventFailed:       history.Failure,
+	session.EventRefused:      history.Shortage,
+}
+
+// GetHistory returns the node's events for operators.
+func (n *Node) GetHistory() *history.Recorder { return &n.events.history }
+
+func (r *eventRecorder) recordHistory(event RecentEvent) {
+	kind, isRecorded := historyKinds[event.Kind]
+	if !isRecorded {
+		return
+	}
+	if event.IsFailover() {
+		kind = history.Failover
+	}
+	r.history.Record(history.Event{
+		Kind: kind, Cause: string(event.Cause), Peer: event.Peer, Seconds: event.Duration.Seconds(), Key: event.Key, Epoch: event.Epoch,
+	})
+}
