@@ -21,7 +21,7 @@ spec:
     metadata:
       labels: {app: tandem-gateway}
     spec:
-      terminationGracePeriodSeconds: 50 # Must exceed preStop plus --drain-timeout.
+      terminationGracePeriodSeconds: 7230 # Must exceed preStop plus --drain-timeout (2h).
       topologySpreadConstraints:
         - topologyKey: tandem/rack
           maxSkew: 1
@@ -39,7 +39,6 @@ spec:
             - --api-keys=/etc/tandem/gateway/keys.txt
             - --https-cert=/etc/tandem/gateway/https.pem
             - --https-key=/etc/tandem/gateway/https-key.pem
-            - --drain-timeout=30s
           lifecycle:
             # A draining gateway refuses new streams, so it leaves the Service first.
             preStop: {sleep: {seconds: 5}}

@@ -14,7 +14,8 @@ finish_test() {
 trap finish_test EXIT
 ip link set lo up
 
-readonly api_key=deploy-test-key tls_directory=$work_directory/etc/tls
+api_key=$(tandem keygen)
+readonly api_key tls_directory=$work_directory/etc/tls
 tandem certs --dir "$tls_directory" --hosts api.example.com >/dev/null
 echo "$api_key acme" >"$work_directory/etc/keys.txt"
 

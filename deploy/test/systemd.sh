@@ -6,12 +6,12 @@ source deploy/test/common.sh
 mount --bind bin /usr/local/bin
 problems=$(systemd-analyze verify deploy/systemd/*.service 2>&1) && [[ -z "$problems" ]] || { echo "$problems" >&2 && exit 1; }
 
-# start_unit KIND HOST_NAME HOST_IP
+# start_unit KIND HOST_NAME HOST_IP [SETTING]
 start_unit() {
 	set -a
 	source <(relocate_paths "$2" <deploy/systemd/tandem.env)
 	HOST_NAME=$2 HOST_IP=$3 TANDEM_RACK=rack-$2
-	eval "exec $(sed -n 's/^ExecStart=//p' "deploy/systemd/tandem-$1.service" | relocate_paths "$2")"
+	eval "exec $(sed -n "s/^${4:-ExecStart}=//p" "deploy/systemd/tandem-$1.service" | relocate_paths "$2")"
 }
 
 for host in a=10.0.0.1 b=10.0.1.1 c=10.0.2.1; do
@@ -32,4 +32,6 @@ are_all_members_scraped() {
 	[[ "$(promtool query instant http://127.0.0.1:9090 'sum(up)')" == *'=> 9 @'* ]]
 }
 wait_until are_all_members_scraped
+(start_unit gateway a 10.0.0.1 ExecReload) &>"$work_directory/gateway-successor.log"
+wait_until grep -q 'a successor has taken over' "$work_directory/gateway-a.log"
 check_stream 10.0.0.1:8443 10.0.0.1

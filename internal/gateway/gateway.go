@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,13 +30,8 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-const (
-	// DefaultDrainTimeout is the default of Config.DrainTimeout.
-	DefaultDrainTimeout = 30 * time.Second
-	// shutdownTimeout is the time that clients get to take their last event.
-	shutdownTimeout   = 2 * time.Second
-	drainPollInterval = 20 * time.Millisecond
-)
+// shutdownTimeout is the time that clients get to take their last event.
+const shutdownTimeout = 2 * time.Second
 
 // Config holds a Gateway's settings.
 type Config struct {
@@ -55,6 +51,9 @@ type Config struct {
 	// APIKeysPath names the API key file. It may be empty only if HTTPListener is
 	// on a loopback address.
 	APIKeysPath string
+	// AllowedOrigins lists the web pages that may use the gateway, besides those from
+	// loopback. In each, * matches any text.
+	AllowedOrigins []string
 
 	// DrainTimeout is how long streams may continue after Drain.
 	DrainTimeout time.Duration
@@ -80,6 +79,7 @@ type Gateway struct {
 	server    *httpstream.Server
 	service   *api.Service
 	keys      *tenant.KeyFile // nil without API keys
+	origins   originPolicy
 	ledger    *tenant.Ledger
 	sweeper   *sweeper
 	pauses    prometheus.Histogram
@@ -88,6 +88,10 @@ type Gateway struct {
 
 	drainOnce    sync.Once
 	drainStarted chan struct{}
+	// busyCount counts the running handlers, and a recent handover. A drain waits for both.
+	busyCount atomic.Int64
+	// renamed receives the argument of HandOver.
+	renamed chan wire.Member
 }
 
 // New returns a Gateway. If it succeeds, the caller must call Run, which closes
@@ -102,6 +106,11 @@ func New(config Config) (*Gateway, error) {
 	}
 	config.Self.Kind = wire.KindGateway
 	g := &Gateway{config: config, keys: keys, ledger: tenant.NewLedger(), drainStarted: make(chan struct{})}
+	g.renamed = make(chan wire.Member, 1)
+	g.origins, err = newOriginPolicy(config.AllowedOrigins, keys != nil)
+	if err != nil {
+		return nil, err
+	}
 	g.server = httpstream.NewServer(httpstream.Config{
 		Listener: config.HTTPListener, TLS: config.HTTPS, RequestTimeout: api.RequestTimeout, Logger: config.Logger,
 	})
@@ -142,7 +151,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	// The router must keep working while the HTTP server shuts down.
 	background, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
 	var group sync.WaitGroup
-	group.Go(func() { g.config.Directory.Register(background, g.config.Self, g.setRegistration) })
+	group.Go(func() { g.maintainRegistration(background) })
 	group.Go(func() { g.config.Directory.WatchMembers(background, g.setMembers) })
 	group.Go(func() { g.sweeper.run(background) })
 	if g.keys != nil {
@@ -162,10 +171,10 @@ func (g *Gateway) Run(ctx context.Context) error {
 	select {
 	case <-serving.Done():
 	case <-g.drainStarted:
-		g.waitForStreams(serving)
+		g.waitForRequests(serving)
 	}
 
-	g.service.Drain()
+	g.service.RefuseStreamsAfter(0)
 	g.service.AbortOpenCalls()
 	shutdown, cancelShutdown := context.WithTimeout(background, shutdownTimeout)
 	defer cancelShutdown()
@@ -177,24 +186,6 @@ func (g *Gateway) Run(ctx context.Context) error {
 	return serveError
 }
 
-// Drain fails readiness and refuses new streams. Run returns when the running
-// streams have finished, or at Config.DrainTimeout. Drain does not block.
-func (g *Gateway) Drain() {
-	g.drainOnce.Do(func() {
-		g.service.Drain()
-		g.config.Logger.Info("draining", "streams", g.server.CountStreams(), "timeout", g.config.DrainTimeout)
-		close(g.drainStarted)
-	})
-}
-
-func (g *Gateway) waitForStreams(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, g.config.DrainTimeout)
-	defer cancel()
-	for ctx.Err() == nil && (g.server.CountStreams() > 0 || g.service.HasOpenCalls()) {
-		time.Sleep(drainPollInterval)
-	}
-}
-
 // IsReady reports whether the gateway can start sessions.
 func (g *Gateway) IsReady() bool {
 	stats := g.GetStats()
@@ -203,7 +194,7 @@ func (g *Gateway) IsReady() bool {
 
 // GetStats returns the current Stats.
 func (g *Gateway) GetStats() Stats {
-	stats := Stats{Streams: g.server.CountStreams(), Nodes: g.sweeper.countNodes(), Draining: g.service.IsDraining()}
+	stats := Stats{Streams: g.server.CountStreams(), Nodes: g.sweeper.countNodes(), Draining: g.IsDraining()}
 	g.driver.View(func() { stats.Stats = g.router.GetStats() })
 	return stats
 }

@@ -1,44 +1,81 @@
 package gateway
 
 import (
+	"cmp"
+	"fmt"
 	"net"
 	"net/http"
 	"net/url"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 )
 
-// restrictOrigins keeps remote web pages from using a gateway without API keys
-// through their visitor's browser, and grants CORS to pages from loopback.
+// originSyntax matches an element of Config.AllowedOrigins.
+var originSyntax = regexp.MustCompile(`^(\*|null|[a-z][a-z0-9+.-]*://[^/?#@\s]*)/?$`)
+
+// originPolicy decides which web pages may use the gateway through a browser.
+type originPolicy struct {
+	patterns []*regexp.Regexp
+	// hasKeys reports that requests need an API key, which a foreign page lacks.
+	hasKeys bool
+}
+
+func newOriginPolicy(allowedOrigins []string, hasKeys bool) (originPolicy, error) {
+	policy := originPolicy{hasKeys: hasKeys}
+	for _, allowed := range allowedOrigins {
+		match := originSyntax.FindStringSubmatch(strings.ToLower(allowed))
+		if match == nil {
+			return policy, fmt.Errorf("allow-origins %q must be * or SCHEME://HOST[:PORT] without a path, such as https://app.example.com", allowed)
+		}
+		// Browsers omit the default port.
+		scheme, _, _ := strings.Cut(match[1], ":")
+		origin := strings.TrimSuffix(match[1], map[string]string{"http": ":80", "https": ":443"}[scheme])
+		policy.patterns = append(policy.patterns, regexp.MustCompile("(?i)^"+strings.ReplaceAll(regexp.QuoteMeta(origin), `\*`, ".*")+"$"))
+	}
+	return policy, nil
+}
+
+// checkOrigin sets the CORS headers of the response to an admitted page. Without API
+// keys it refuses all other pages, which could otherwise use the gateway through their
+// visitor's browser.
 //
 // Only browsers send Origin, and they send it with every request that changes
 // state. The Host header is not checked, because a proxy may set it to any name.
 // After DNS rebinding, Origin still names the remote site. Sec-Fetch-Site admits
 // a page that shares an HTTPS proxy with the gateway: browsers do not send that
 // header to a rebound name, which cannot have a valid certificate.
-func (g *Gateway) restrictOrigins(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		origin := request.Header.Get("Origin")
-		if origin == "" || request.Header.Get("Sec-Fetch-Site") == "same-origin" {
-			next.ServeHTTP(writer, request)
-			return
+func (p originPolicy) checkOrigin(header http.Header, request *http.Request) *api.Error {
+	origin := request.Header.Get("Origin")
+	if origin == "" || request.Header.Get("Sec-Fetch-Site") == "same-origin" {
+		return nil
+	}
+	header.Set("Vary", "Origin")
+	if !p.isAdmitted(origin) {
+		if p.hasKeys && !isPreflight(request) {
+			return nil
 		}
-		if !isLoopbackOrigin(origin) {
-			g.service.WriteRefusal(writer, request, api.NewError(api.CodeForbiddenOrigin, ""), (*api.Error).AppendJSON)
-			return
-		}
-		header := writer.Header()
-		header.Set("Access-Control-Allow-Origin", origin)
-		header.Set("Access-Control-Expose-Headers", "*")
-		if request.Method != http.MethodOptions {
-			next.ServeHTTP(writer, request)
-			return
-		}
+		return api.NewError(api.CodeForbiddenOrigin, fmt.Sprintf("the gateway's --allow-origins does not admit the origin %.200q", origin))
+	}
+	header.Set("Access-Control-Allow-Origin", origin)
+	header.Set("Access-Control-Expose-Headers", "*")
+	if isPreflight(request) {
 		header.Set("Access-Control-Allow-Methods", "GET, POST, DELETE")
-		header.Set("Access-Control-Allow-Headers", "*, Authorization")
-		writer.WriteHeader(http.StatusNoContent)
-	})
+		header.Set("Access-Control-Allow-Headers", cmp.Or(request.Header.Get("Access-Control-Request-Headers"), "*, Authorization"))
+		header.Set("Access-Control-Allow-Private-Network", "true")
+		header.Set("Access-Control-Max-Age", "600")
+	}
+	return nil
+}
+
+func (p originPolicy) isAdmitted(origin string) bool {
+	return isLoopbackOrigin(origin) || slices.ContainsFunc(p.patterns, func(pattern *regexp.Regexp) bool { return pattern.MatchString(origin) })
+}
+
+func isPreflight(request *http.Request) bool {
+	return request.Method == http.MethodOptions && request.Header.Get("Origin") != ""
 }
 
 func isLoopbackOrigin(origin string) bool {

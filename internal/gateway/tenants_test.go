@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -14,25 +13,19 @@ import (
 
 func TestTenants(t *testing.T) {
 	t.Parallel()
-	keysPath := filepath.Join(t.TempDir(), "keys")
-	writeKeys := func(content string) {
-		if err := os.WriteFile(keysPath, []byte(content), 0o600); err != nil {
-			t.Error(err)
-		}
-	}
-	writeKeys("key-a a\nkey-b b\nkey-c c streams=2\nkey-d d context-bytes=1K\nkey-e e streams=1\n")
+	keysPath := gatewaytest.WriteKeyFile(t, "a", "b", "c streams=2", "d context-bytes=1K", "e streams=1")
 	cluster := gatewaytest.StartCluster(t, 3, 200)
 	useKeys := func(config *gateway.Config) { config.APIKeysPath = keysPath }
 	first, second := cluster.StartGateway(useKeys), cluster.StartGateway(useKeys)
-	newTenantClient := func(t *testing.T, member *gatewaytest.Gateway, key string) testClient {
-		return newClient(t, member).withHeader("Authorization", "bearer "+key)
+	newTenantClient := func(t *testing.T, member *gatewaytest.Gateway, tenantName string) testClient {
+		return newClient(t, member).withHeader("Authorization", "bearer "+gatewaytest.GetAPIKey(tenantName))
 	}
 
 	t.Run("isolation", func(t *testing.T) {
 		newClient(t, first).sendRequest("GET /readyz", "").expectStatus(200)
 		newClient(t, first).createSession("shared", 1).expectRefusal(401, "unauthorized")
-		newTenantClient(t, first, "key-x").createSession("shared", 1).expectRefusal(401, "unauthorized")
-		owner, other := newTenantClient(t, first, "key-a"), newTenantClient(t, first, "key-b")
+		newTenantClient(t, first, "x").createSession("shared", 1).expectRefusal(401, "unauthorized")
+		owner, other := newTenantClient(t, first, "a"), newTenantClient(t, first, "b")
 		owner.createSession("shared", 1).expectStatus(200).readBody()
 		expectNoSession(other, "shared")
 		other.createSession("shared", 2).expectEvents(joinEvents(predictEvents(t, testPrompt, 2)))
@@ -40,7 +33,7 @@ func TestTenants(t *testing.T) {
 	})
 
 	t.Run("streams quota", func(t *testing.T) {
-		client := newTenantClient(t, first, "key-c")
+		client := newTenantClient(t, first, "c")
 		client.createSession("long", 100_000).expectStatus(200)
 		for index := range 20 {
 			client.createSession(fmt.Sprint("short", index), 5).expectStatus(200).readBody()
@@ -59,7 +52,7 @@ func TestTenants(t *testing.T) {
 	})
 
 	t.Run("context quota", func(t *testing.T) {
-		client := newTenantClient(t, first, "key-d")
+		client := newTenantClient(t, first, "d")
 		client.createSession("small", 14).expectStatus(200).readBody()
 		client.createSession("large", 1007).expectRefusal(429, "quota_exceeded")
 		client.createSession("large", 1006).expectStatus(200)
@@ -71,7 +64,7 @@ func TestTenants(t *testing.T) {
 	})
 
 	t.Run("quota spans gateways", func(t *testing.T) {
-		local, remote := newTenantClient(t, first, "key-e"), newTenantClient(t, second, "key-e")
+		local, remote := newTenantClient(t, first, "e"), newTenantClient(t, second, "e")
 		hasStatus := func(client testClient, status int) func() bool {
 			// A turn of a missing session passes the quota check, but starts nothing.
 			return func() bool {
@@ -89,12 +82,14 @@ func TestTenants(t *testing.T) {
 	})
 
 	t.Run("reload", func(t *testing.T) {
-		writeKeys("key-new a\n")
-		client := newTenantClient(t, first, "key-new")
+		if err := os.WriteFile(keysPath, []byte(gatewaytest.GetAPIKey("new")+" a\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		client := newTenantClient(t, first, "new")
 		gatewaytest.WaitUntil(t, "the new key is valid", func() bool {
 			return strings.Contains(client.sendRequest("GET /v1/sessions/shared", "").readBody(), `"idle"`)
 		})
-		newTenantClient(t, first, "key-a").sendRequest("GET /v1/sessions/shared", "").expectRefusal(401, "unauthorized")
+		newTenantClient(t, first, "a").sendRequest("GET /v1/sessions/shared", "").expectRefusal(401, "unauthorized")
 	})
 }
 

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
 	"github.com/caldera-inference/tandem/internal/gateway/router"
@@ -25,10 +24,11 @@ type Call struct {
 	service   *Service
 	key       string
 	hasEvents bool
-	// readerCount is set if the tenant has quotas, and admission if the call was
-	// also charged for a turn.
-	admission   *tenant.Admission
-	readerCount *atomic.Int64
+	// share is set if the call counts as a reader, and admission if it was also charged
+	// for a turn.
+	share     *share
+	hasQuota  bool
+	admission *tenant.Admission
 	// routerCall is guarded by Config.RunLocked.
 	routerCall *router.Call
 	// changed signals the reply and, while stream is nil, changes of queue.
@@ -42,6 +42,8 @@ type Call struct {
 
 	// batch holds the events that the consumer has taken from queue.
 	batch eventBatch
+	// fetched, if not nil, is closed when the consumer takes the next events.
+	fetched chan struct{}
 }
 
 func (s *Service) newCall(operation wire.Request) *Call {
@@ -124,7 +126,7 @@ func (h *callHandler) HandleReply(reply *wire.Reply) {
 
 func (h *callHandler) HandleEvent(id uint64, entry *wire.Entry) {
 	if entry.Kind == wire.EntryDone {
-		if h.readerCount != nil {
+		if h.hasQuota {
 			h.service.config.Ledger.FinishTurn(h.key, id-uint64(entry.Done.OutputTokens)-1, id)
 		}
 		(*Call)(h).unregister()
@@ -141,7 +143,7 @@ func (h *callHandler) HandleEvent(id uint64, entry *wire.Entry) {
 func (h *callHandler) HandleError(code wire.Code, message string) {
 	err := NewError(code, message)
 	h.service.streamErrors.WithLabelValues(string(code)).Inc()
-	if h.readerCount != nil && !err.Retryable {
+	if h.hasQuota && !err.Retryable {
 		h.service.config.Ledger.RemoveSession(h.key, 0)
 	}
 	(*Call)(h).unregister()

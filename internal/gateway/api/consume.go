@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -14,6 +15,9 @@ const (
 	maxWriteSize = 32 << 10
 	// maxRetainedQueueSize is the largest event buffer that a call reuses.
 	maxRetainedQueueSize = 512
+	// backlogFetchTimeout frees the backlog window of a call that has no further event
+	// yet, or whose node does not answer.
+	backlogFetchTimeout = 20 * time.Millisecond
 )
 
 // Encoder formats the events of one call as server-sent events. Its methods are
@@ -29,6 +33,17 @@ type Encoder interface {
 	// AppendError appends the error that ends the stream.
 	AppendError(buffer []byte, err *Error) []byte
 }
+
+// KeepAliveEncoder is an Encoder whose format has an event without effect. Such an
+// event suits every reader. A comment does not: with an empty line after it some SDKs
+// fail, and without one, readers that skip comment blocks lose the next event.
+type KeepAliveEncoder interface {
+	// AppendKeepAlive appends one whole event.
+	AppendKeepAlive(buffer []byte) []byte
+}
+
+// keepAliveComment serves the other Encoders.
+const keepAliveComment = ": keep-alive\n"
 
 // Outcome is the way in which a stream ended.
 type Outcome int
@@ -83,8 +98,24 @@ func (c *Call) takeBatch() {
 		c.paused = false
 	}
 	c.mutex.Unlock()
+	if c.fetched != nil && len(c.batch.entries) > 0 {
+		close(c.fetched)
+		c.fetched = nil
+	}
 	if resume {
-		c.service.config.RunLocked(func(now wire.Instant) { c.service.config.Router.Resume(now, c.routerCall) })
+		c.fetched = make(chan struct{})
+		go c.fetchBacklog(c.fetched)
+	}
+}
+
+// fetchBacklog resumes the call within its tenant's backlog window.
+func (c *Call) fetchBacklog(fetched <-chan struct{}) {
+	c.share.backlogWindow <- struct{}{}
+	defer func() { <-c.share.backlogWindow }()
+	c.service.config.RunLocked(func(now wire.Instant) { c.service.config.Router.Resume(now, c.routerCall) })
+	select {
+	case <-fetched:
+	case <-time.After(backlogFetchTimeout):
 	}
 }
 
@@ -158,6 +189,13 @@ func (s *streamSource) AppendOutput(buffer []byte) (output []byte, finished bool
 	}
 	s.call.stream.Notify()
 	return buffer, false
+}
+
+func (s *streamSource) AppendKeepAlive(buffer []byte) []byte {
+	if encoder, hasEvent := s.encoder.(KeepAliveEncoder); hasEvent {
+		return encoder.AppendKeepAlive(buffer)
+	}
+	return append(buffer, keepAliveComment...)
 }
 
 func (s *streamSource) HandleBlocked() {

@@ -10,13 +10,14 @@ import (
 
 // Codes that originate in the gateway. The others are declared in package wire.
 const (
-	CodeUnauthorized     wire.Code = "unauthorized"
-	CodeForbiddenOrigin  wire.Code = "forbidden_origin"
-	CodeMethodNotAllowed wire.Code = "method_not_allowed"
-	CodeRequestTimeout   wire.Code = "request_timeout"
-	CodeRequestTooLarge  wire.Code = "request_too_large"
-	CodeQuotaExceeded    wire.Code = "quota_exceeded"
-	CodeGatewayDraining  wire.Code = "gateway_draining"
+	CodeUnauthorized        wire.Code = "unauthorized"
+	CodeForbiddenOrigin     wire.Code = "forbidden_origin"
+	CodeMethodNotAllowed    wire.Code = "method_not_allowed"
+	CodeRequestTimeout      wire.Code = "request_timeout"
+	CodeRequestTooLarge     wire.Code = "request_too_large"
+	CodeUnsupportedEncoding wire.Code = "unsupported_encoding"
+	CodeQuotaExceeded       wire.Code = "quota_exceeded"
+	CodeGatewayDraining     wire.Code = "gateway_draining"
 )
 
 // codeProperties holds each code's HTTP status and default message.
@@ -28,7 +29,7 @@ var codeProperties = map[wire.Code]struct {
 	wire.CodeInvalidRequest:       {http.StatusBadRequest, "the request is not valid"},
 	wire.CodeModelNotFound:        {http.StatusBadRequest, "no node serves the model"},
 	CodeUnauthorized:              {http.StatusUnauthorized, "the API key is not valid"},
-	CodeForbiddenOrigin:           {http.StatusForbidden, "a gateway without API keys serves only web pages from loopback or from its own origin"},
+	CodeForbiddenOrigin:           {http.StatusForbidden, "the gateway does not admit the web page's origin"},
 	wire.CodeNotFound:             {http.StatusNotFound, "the session does not exist"},
 	wire.CodeSessionDeleted:       {http.StatusNotFound, "the session was deleted"},
 	CodeMethodNotAllowed:          {http.StatusMethodNotAllowed, "the path does not support this method; see the Allow header"},
@@ -39,6 +40,7 @@ var codeProperties = map[wire.Code]struct {
 	wire.CodeRestoreFailed:        {http.StatusGone, "the engine could not restore the session"},
 	CodeRequestTooLarge:           {http.StatusRequestEntityTooLarge, fmt.Sprintf("the request body exceeds the limit of %d bytes", MaxBodySize)},
 	wire.CodeContextTooLarge:      {http.StatusRequestEntityTooLarge, "the input and max_tokens exceed the context limit"},
+	CodeUnsupportedEncoding:       {http.StatusUnsupportedMediaType, "the Content-Encoding is not supported"},
 	CodeQuotaExceeded:             {http.StatusTooManyRequests, "the tenant has reached a limit"},
 	wire.CodeNoCapacity:           {http.StatusServiceUnavailable, "the cluster has no capacity for the request"},
 	wire.CodeDirectoryUnavailable: {http.StatusServiceUnavailable, "the session directory is unavailable"},

@@ -40,7 +40,7 @@ func DecodeJSON(body []byte, target any, unknownFields UnknownFields) *Error {
 		decoder.DisallowUnknownFields()
 	}
 	if err := decoder.Decode(target); err != nil {
-		return describeJSONError(err)
+		return describeJSONError(body, err)
 	}
 	if offset := decoder.InputOffset(); len(bytes.TrimLeft(body[offset:], jsonWhiteSpace)) > 0 {
 		return newBodyError("has data after the JSON object that ends at byte offset %d", offset)
@@ -69,17 +69,28 @@ func findInvalidUTF8(data []byte) (offset int) {
 	}
 }
 
-func describeJSONError(err error) *Error {
+func describeJSONError(body []byte, err error) *Error {
 	if typeError, matches := errors.AsType[*json.UnmarshalTypeError](err); matches {
 		return NewFieldError(typeError.Field, "must be %s, got %.64s", describeType(typeError.Type), typeError.Value)
 	}
 	if syntaxError, matches := errors.AsType[*json.SyntaxError](err); matches {
-		return newBodyError("is not valid JSON at byte offset %d: %v", syntaxError.Offset-1, syntaxError)
+		return describeSyntaxError(body, syntaxError)
 	}
 	if errors.Is(err, io.ErrUnexpectedEOF) {
 		return newBodyError("ends inside the JSON object")
 	}
 	return newBodyError("is not valid: %.128s", strings.TrimPrefix(err.Error(), "json: "))
+}
+
+// describeSyntaxError names the whole character, of which encoding/json quotes only
+// the first byte.
+func describeSyntaxError(body []byte, err *json.SyntaxError) *Error {
+	offset := max(err.Offset-1, 0)
+	message := err.Error()
+	if character, size := utf8.DecodeRune(body[offset:]); size > 1 {
+		message = strings.Replace(message, fmt.Sprintf("%q", rune(body[offset])), fmt.Sprintf("'%c' (%[1]U)", character), 1)
+	}
+	return newBodyError("is not valid JSON at byte offset %d: %s", offset, message)
 }
 
 func describeType(valueType reflect.Type) string {

@@ -2,9 +2,7 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/member/tenant"
@@ -16,11 +14,7 @@ const (
 	maxContextTokens = wire.MaxInputSize / wire.TokenSize
 	// inputBytesPerToken estimates an input's token count, because only nodes
 	// have a tokenizer. Their usage reports correct any difference.
-	inputBytesPerToken = 4
-	// A tenant with a streams quota may have readersPerStream readers on one
-	// gateway for each of those streams, and at least minReaderLimit.
-	readersPerStream     = 4
-	minReaderLimit       = 64
+	inputBytesPerToken   = 4
 	detachedPollInterval = 500 * time.Millisecond
 )
 
@@ -39,10 +33,16 @@ func (s *Service) getBytesPerToken(model string) int64 {
 	return rate
 }
 
-// admitOperation applies owner's quotas to a create, turn or read.
+// admitOperation applies owner's share and quotas to a create, turn or read.
 func (c *Call) admitOperation(ctx context.Context, owner tenant.Tenant, operation wire.Request) *Error {
-	if err := c.admitReader(owner); err != nil || operation.Operation == wire.OperationRead {
+	share := c.service.shares.getShare(owner.Name)
+	if err := share.addReader(owner, c.key); err != nil {
 		return err
+	}
+	c.share = share
+	c.hasQuota = owner.HasQuota()
+	if !c.hasQuota || operation.Operation == wire.OperationRead {
+		return nil
 	}
 	admission, err := c.service.config.Ledger.AdmitTurn(owner, tenant.Turn{
 		Key:           operation.Key,
@@ -69,23 +69,13 @@ func (s *Service) hasTurn(ctx context.Context, operation wire.Request) bool {
 	return err == nil && operation.After <= reply.Turn.After
 }
 
-func (c *Call) admitReader(owner tenant.Tenant) *Error {
-	stored, _ := c.service.readerCounts.LoadOrStore(owner.Name, new(atomic.Int64))
-	c.readerCount = stored.(*atomic.Int64)
-	limit := max(owner.Quota.Streams*readersPerStream, minReaderLimit)
-	if c.readerCount.Add(1) > limit && owner.Quota.Streams > 0 {
-		return NewError(CodeQuotaExceeded, fmt.Sprintf("tenant %s has reached its limit of %d readers on this gateway", owner.Name, limit))
-	}
-	return nil
-}
-
 // releaseQuota reverts admitOperation, except for the charge of a running turn.
 func (c *Call) releaseQuota() {
 	if c.admission != nil {
 		c.admission.Release()
 	}
-	if c.readerCount != nil {
-		c.readerCount.Add(-1)
+	if c.share != nil {
+		c.share.removeReader(c.key)
 	}
 }
 

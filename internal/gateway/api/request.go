@@ -1,54 +1,65 @@
 package api
 
 import (
-	"errors"
-	"io"
+	"context"
 	"net/http"
-	"os"
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/caldera-inference/tandem/internal/member/processors"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
-	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// Limits on requests.
-const (
-	// MaxBodySize fits 4 MiB of text in which every byte is escaped as \u00XX.
-	MaxBodySize = 25 << 20
-	// RequestTimeout limits the arrival of a whole request.
-	RequestTimeout = time.Minute
+// RequestTimeout limits the arrival of a whole request.
+const RequestTimeout = time.Minute
 
-	// bodyBudget limits the bodies of all requests in progress. A body is charged
-	// as it arrives, so announcing a large one reserves nothing, and its first
-	// unchargedBodySize bytes are exempt, so large requests cannot block small
-	// ones.
-	bodyBudget        = 256 << 20
-	unchargedBodySize = 16 << 10
-	// largeBodySize takes about half a millisecond to parse.
-	largeBodySize = 64 << 10
-	// maxReadSize bounds one copy of a body's bytes, which Go cannot preempt.
-	maxReadSize = 256 << 10
-)
-
-// Request is an authenticated HTTP request whose body has been read.
+// Request is an authenticated HTTP request whose body has been read. Its handler
+// must derive the contexts for Service.Open and Service.Call from its Context.
 type Request struct {
 	*http.Request
 	Tenant tenant.Tenant
-	// Content is the body. It must not be retained after the handler returns.
+	// ID is the response's RequestIDHeader.
+	ID string
+	// Content is the decompressed body, within MaxNestingDepth and MaxValueCount. It
+	// must not be retained after the handler returns.
 	Content []byte
 
-	body chargedReader
+	charge bodyCharge
+	slot   processorSlot
+}
+
+// requestKey is the context key of a *Request.
+type requestKey struct{}
+
+// getRequest returns the Request from which ctx is derived, or an empty one.
+func getRequest(ctx context.Context) *Request {
+	if request, found := ctx.Value(requestKey{}).(*Request); found {
+		return request
+	}
+	return &Request{}
 }
 
 // ReleaseContent drops Content and frees its share of the gateway's memory for
 // bodies. A handler that runs for long should call it once Service.Open returns.
 func (r *Request) ReleaseContent() {
-	r.body.budget.Release(r.body.chargedBytes)
-	r.Content, r.body.chargedBytes = nil, 0
+	r.Content = nil
+	r.charge.release()
+}
+
+// decodeContent decompresses Content and applies the limits on its structure.
+func (r *Request) decodeContent() *Error {
+	if len(r.Content) == 0 {
+		return nil
+	}
+	content, err := decompressBody(r.Content, strings.Join(r.Header.Values("Content-Encoding"), ", "), &r.charge)
+	if err != nil {
+		return err
+	}
+	r.Content = content
+	valueCount, err := countValues(content)
+	if err != nil {
+		return err
+	}
+	return r.charge.addBytes(valueCount * decodedValueSize)
 }
 
 // HandlerFunc serves a request. It either writes a response or returns an Error.
@@ -58,7 +69,9 @@ type HandlerFunc func(writer http.ResponseWriter, request *Request) *Error
 type ErrorFormat func(err *Error, buffer []byte) []byte
 
 // NewHandler returns a handler that authenticates a request, reads its body,
-// calls handle, and sends any refusal in errorFormat.
+// calls handle, and sends any refusal in errorFormat. handle occupies one of its
+// tenant's CPU slots until it calls Service.Open or writes, so it must not wait for
+// anything else before, except Service.Call.
 func (s *Service) NewHandler(handle HandlerFunc, errorFormat ErrorFormat) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if err := s.serveRequest(writer, request, handle); err != nil {
@@ -77,6 +90,9 @@ func (s *Service) WriteRefusal(writer http.ResponseWriter, request *http.Request
 	}
 	if err.Status == http.StatusUnauthorized {
 		header.Set("WWW-Authenticate", "Bearer")
+	}
+	if err.Status == http.StatusUnsupportedMediaType {
+		header.Set("Accept-Encoding", supportedEncodings)
 	}
 	writer.WriteHeader(err.Status)
 	_, _ = writer.Write(append(errorFormat(err, nil), '\n')) // Fails only if the client has disconnected.
@@ -100,67 +116,56 @@ func (s *Service) serveRequest(writer http.ResponseWriter, httpRequest *http.Req
 	if refusal != nil {
 		return refusal
 	}
-	request := &Request{Request: httpRequest, Tenant: owner, body: chargedReader{budget: s.bodyBytes}}
+	share := s.shares.getShare(owner.Name)
+	if !share.connections.tryAcquire(1) {
+		writer.Header().Set("Connection", "close")
+		return newConnectionLimitError()
+	}
+	defer share.connections.release(1)
+	request := &Request{
+		Tenant: owner, ID: writer.Header().Get(RequestIDHeader),
+		charge: bodyCharge{account: &share.bodyMemory}, slot: processorSlot{share: share},
+	}
+	request.Request = httpRequest.WithContext(context.WithValue(httpRequest.Context(), requestKey{}, request))
 	defer request.ReleaseContent()
 	if request.ContentLength > MaxBodySize {
 		return NewError(CodeRequestTooLarge, "")
 	}
-	if request.ContentLength != 0 {
-		request.body.reader = http.MaxBytesReader(writer, request.Body, MaxBodySize)
-		var err error
-		if request.Content, err = io.ReadAll(chunkReader{&request.body}); err != nil {
-			return describeReadError(err)
-		}
+	request.Content, refusal = request.charge.readAll(request.Body, "could not be read")
+	if refusal != nil {
+		writer.Header().Set("Connection", "close") // net/http would otherwise wait for the rest.
+		return refusal
 	}
-	return handle(writer, request)
+	if !request.slot.acquire(request.Context()) {
+		return errDisconnected
+	}
+	defer request.slot.release()
+	if refusal := request.decodeContent(); refusal != nil {
+		return refusal
+	}
+	return handle(yieldingWriter{writer, &request.slot}, request)
 }
 
+// authenticateRequest accepts a valid key in either header, because Anthropic's SDKs
+// send both if both of their environment variables are set.
 func (s *Service) authenticateRequest(request *http.Request) (tenant.Tenant, *Error) {
 	if s.config.Keys == nil {
 		return tenant.Tenant{}, nil
 	}
-	scheme, apiKey, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return tenant.Tenant{}, NewError(CodeUnauthorized, "the request needs the header Authorization: Bearer API_KEY")
+	var apiKeys []string
+	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		apiKeys = append(apiKeys, strings.TrimSpace(token))
 	}
-	owner, found := s.config.Keys.FindTenant(strings.TrimSpace(apiKey))
-	if !found {
-		return tenant.Tenant{}, NewError(CodeUnauthorized, "")
+	if apiKey := request.Header.Get("X-Api-Key"); apiKey != "" {
+		apiKeys = append(apiKeys, apiKey)
 	}
-	return owner, nil
-}
-
-func describeReadError(err error) *Error {
-	if refusal, matches := errors.AsType[*Error](err); matches {
-		return refusal
+	if len(apiKeys) == 0 {
+		return tenant.Tenant{}, NewError(CodeUnauthorized, "the request needs the header Authorization: Bearer API_KEY, or X-Api-Key: API_KEY")
 	}
-	if _, matches := errors.AsType[*http.MaxBytesError](err); matches {
-		return NewError(CodeRequestTooLarge, "")
-	}
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return NewError(CodeRequestTimeout, "")
-	}
-	return newBodyError("could not be read: %v", err)
-}
-
-// chargedReader charges the bytes of one body to the Service's bodyBudget.
-type chargedReader struct {
-	budget                  *semaphore.Weighted
-	reader                  io.Reader
-	readBytes, chargedBytes int64
-}
-
-func (r *chargedReader) Read(buffer []byte) (int, error) {
-	count, err := r.reader.Read(buffer)
-	r.readBytes += int64(count)
-	if r.readBytes > largeBodySize {
-		processors.Reserve()
-	}
-	if charge := r.readBytes - unchargedBodySize - r.chargedBytes; charge > 0 {
-		if !r.budget.TryAcquire(charge) {
-			return 0, NewError(wire.CodeNoCapacity, "the gateway is receiving too many large request bodies")
+	for _, apiKey := range apiKeys {
+		if owner, found := s.config.Keys.FindTenant(apiKey); found {
+			return owner, nil
 		}
-		r.chargedBytes += charge
 	}
-	return count, err
+	return tenant.Tenant{}, NewError(CodeUnauthorized, "")
 }

@@ -13,12 +13,11 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
 	"github.com/caldera-inference/tandem/internal/gateway/router"
@@ -55,13 +54,12 @@ type Config struct {
 
 // Service performs the requests of HTTP handlers. It is safe for concurrent use.
 type Service struct {
-	config    Config
-	bodyBytes *semaphore.Weighted
+	config Config
+	shares *shareTable
 	// bytesPerToken maps each served model to the block memory of one token.
 	bytesPerToken atomic.Pointer[map[string]int64]
-	// readerCounts maps a tenant's name to its number of open calls, an *atomic.Int64.
-	readerCounts sync.Map
-	draining     atomic.Bool
+	// refusalTime, if not nil, is when Open starts to refuse.
+	refusalTime atomic.Pointer[time.Time]
 
 	refusals, streamErrors *prometheus.CounterVec
 
@@ -75,9 +73,9 @@ type Service struct {
 func NewService(config Config) *Service {
 	factory := promauto.With(config.Registerer)
 	service := &Service{
-		config:    config,
-		bodyBytes: semaphore.NewWeighted(bodyBudget),
-		calls:     map[*Call]struct{}{},
+		config: config,
+		shares: newShareTable(),
+		calls:  map[*Call]struct{}{},
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "tandem_gateway_refusals_total", Help: "Requests refused before any event, by error code.",
 		}, []string{"code"}),
@@ -112,6 +110,9 @@ func (s *Service) ListModels() []string { return slices.Sorted(maps.Keys(*s.byte
 // operation.Key must come from owner.MakeKey. The reply is never nil; with an
 // Error, its Record tells whether the session has failed.
 func (s *Service) Call(ctx context.Context, owner tenant.Tenant, operation wire.Request) (*wire.Reply, *Error) {
+	if slot := &getRequest(ctx).slot; slot.release() {
+		defer slot.acquire(context.WithoutCancel(ctx))
+	}
 	if owner.HasQuota() && operation.Operation != wire.OperationStatus {
 		return s.callAndRefund(ctx, operation)
 	}
@@ -126,7 +127,8 @@ func (s *Service) callRouter(ctx context.Context, operation wire.Request) (*wire
 // owner's quotas, and waits for the reply. operation.Key must come from
 // owner.MakeKey. ctx limits only this wait.
 func (s *Service) Open(ctx context.Context, owner tenant.Tenant, operation wire.Request) (*Call, *Error) {
-	if s.draining.Load() {
+	getRequest(ctx).slot.release()
+	if refusalTime := s.refusalTime.Load(); refusalTime != nil && !time.Now().Before(*refusalTime) {
 		return nil, NewError(CodeGatewayDraining, "")
 	}
 	if len(operation.Input) > wire.MaxInputSize || operation.MaxTokens > maxContextTokens {
@@ -134,11 +136,9 @@ func (s *Service) Open(ctx context.Context, owner tenant.Tenant, operation wire.
 			"an input of %d bytes and max_tokens %d exceed the context limit", len(operation.Input), operation.MaxTokens))
 	}
 	call := s.newCall(operation)
-	if owner.HasQuota() {
-		if err := call.admitOperation(ctx, owner, operation); err != nil {
-			call.releaseQuota()
-			return nil, err
-		}
+	if err := call.admitOperation(ctx, owner, operation); err != nil {
+		call.releaseQuota()
+		return nil, err
 	}
 	if _, err := call.start(ctx, operation); err != nil {
 		return nil, err
@@ -146,11 +146,11 @@ func (s *Service) Open(ctx context.Context, owner tenant.Tenant, operation wire.
 	return call, nil
 }
 
-// Drain makes Open refuse every later operation with gateway_draining.
-func (s *Service) Drain() { s.draining.Store(true) }
-
-// IsDraining reports whether Drain has been called.
-func (s *Service) IsDraining() bool { return s.draining.Load() }
+// RefuseStreamsAfter makes Open refuse with gateway_draining once delay has passed.
+// It replaces the effect of an earlier call.
+func (s *Service) RefuseStreamsAfter(delay time.Duration) {
+	s.refusalTime.Store(new(time.Now().Add(delay)))
+}
 
 // AbortOpenCalls ends all current and later calls of Open with gateway_draining.
 // Service.Call keeps working, so that handlers can still free their sessions.
@@ -164,14 +164,4 @@ func (s *Service) AbortOpenCalls() {
 			}
 		}
 	})
-}
-
-// HasOpenCalls reports whether any call is still waiting for events.
-func (s *Service) HasOpenCalls() (found bool) {
-	s.config.RunLocked(func(wire.Instant) {
-		for call := range s.calls {
-			found = found || call.hasEvents
-		}
-	})
-	return found
 }

@@ -29,7 +29,7 @@ const (
 	idleTimeout = 2 * time.Minute
 	// stallTimeout drops a client that has not made room for one write.
 	stallTimeout = time.Minute
-	// keepAliveInterval is the silence after which a stream sends a comment.
+	// keepAliveInterval is the silence after which a stream sends a keep-alive.
 	keepAliveInterval = 5 * time.Second
 	// tickInterval is the resolution of stallTimeout and keepAliveInterval.
 	tickInterval = 250 * time.Millisecond

@@ -10,18 +10,15 @@ import (
 	"time"
 )
 
-const (
-	// keepAliveComment is not followed by an empty line, which some clients would
-	// dispatch as an event without data.
-	keepAliveComment = ": keep-alive\n"
-	lastChunk        = "0\r\n\r\n"
-)
+const lastChunk = "0\r\n\r\n"
 
 // Source produces the body of a Stream. Its methods are called one at a time.
 type Source interface {
 	// AppendOutput appends whole events, if it has any, and reports whether the
 	// body ends with them. It must not block or retain buffer.
 	AppendOutput(buffer []byte) (output []byte, finished bool)
+	// AppendKeepAlive appends what the stream sends after keepAliveInterval of silence.
+	AppendKeepAlive(buffer []byte) []byte
 	// HandleBlocked reports that the client has not taken all of the output.
 	// AppendOutput is not called until it has, and is called then.
 	HandleBlocked()
@@ -157,7 +154,7 @@ func (s *Stream) writeOutput(buffer []byte) []byte {
 func (s *Stream) appendOutput(buffer []byte) []byte {
 	buffer, finished := s.source.AppendOutput(buffer)
 	if len(buffer) == 0 && time.Duration(s.silence.Load()) > keepAliveInterval {
-		buffer = append(buffer, keepAliveComment...)
+		buffer = s.source.AppendKeepAlive(buffer)
 	}
 	if s.chunked && len(buffer) > 0 {
 		sizeLine := append(strconv.AppendInt(make([]byte, 0, 18), int64(len(buffer)), 16), "\r\n"...)

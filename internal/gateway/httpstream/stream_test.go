@@ -56,6 +56,10 @@ func (s *testSource) AppendOutput(buffer []byte) ([]byte, bool) {
 	return buffer, s.finished
 }
 
+func (s *testSource) AppendKeepAlive(buffer []byte) []byte {
+	return append(buffer, ": keep-alive\n"...)
+}
+
 func (s *testSource) HandleBlocked() { s.blockedCount.Add(1) }
 func (s *testSource) HandleEnd()     { close(s.ended) }
 

@@ -25,7 +25,7 @@ func formatReference(messageID string) string {
 func TestEndpoints(t *testing.T) {
 	t.Parallel()
 	keysPath := filepath.Join(t.TempDir(), "keys")
-	if err := os.WriteFile(keysPath, []byte("key-a a\nkey-b b\n"), 0o600); err != nil {
+	if err := os.WriteFile(keysPath, []byte("key-a-7f3a9c1e5b82d4 a\nkey-b-7f3a9c1e5b82d4 b\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	cluster := gatewaytest.StartCluster(t, 3, 500)
@@ -44,7 +44,9 @@ func TestEndpoints(t *testing.T) {
 		"unstored response": checkUnstoredResponse,
 		"unknown response":  checkUnknownResponse,
 	} {
-		t.Run(name, func(t *testing.T) { check(t, testClient{t, first.URL, "key-a"}, testClient{t, second.URL, "key-a"}) })
+		t.Run(name, func(t *testing.T) {
+			check(t, testClient{t, first.URL, "key-a-7f3a9c1e5b82d4"}, testClient{t, second.URL, "key-a-7f3a9c1e5b82d4"})
+		})
 	}
 }
 
@@ -182,7 +184,7 @@ func checkUnknownResponse(t *testing.T, client, peer testClient) {
 	for _, suffix := range []string{"5", "21", "23", "999", "x"} {
 		expectNoResponse(peer, strings.TrimSuffix(id, "0")+suffix)
 	}
-	expectNoResponse(testClient{t, client.url, "key-b"}, id)
+	expectNoResponse(testClient{t, client.url, "key-b-7f3a9c1e5b82d4"}, id)
 	peer.waitForStatus(id, "incomplete")
 }
 

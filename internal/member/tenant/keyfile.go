@@ -38,7 +38,7 @@ func LoadKeyFile(path string, logger *slog.Logger) (*KeyFile, error) {
 		return nil, err
 	}
 	if len(keys.tenants) == 0 {
-		return nil, fmt.Errorf("API key file %s has no keys: add a line of the form KEY TENANT", path)
+		return nil, fmt.Errorf("API key file %s has no keys: add the line that 'tandem keygen TENANT' prints", path)
 	}
 	file.keys.Store(keys)
 	return file, nil

@@ -23,6 +23,8 @@ const (
 var (
 	keyPattern  = regexp.MustCompile(`^[!#-&(-~]+$`)
 	namePattern = regexp.MustCompile(`^[A-Za-z0-9._@-]+$`)
+	// wordsPattern matches a name such as acme-research-eu-west-1.
+	wordsPattern = regexp.MustCompile(`^[A-Z]?[a-z]+([._@-]([A-Z]?[a-z]+|[0-9]{1,4}))+$`)
 )
 
 type digest = [sha256.Size]byte
@@ -31,6 +33,9 @@ type digest = [sha256.Size]byte
 // duration of a lookup reveals nothing about a key.
 type Keys struct {
 	tenants map[digest]*Tenant
+	// isUnchecked marks the keys that the file gave as digests. FindTenant is the first
+	// to see them, and refuses the guessable ones.
+	isUnchecked map[digest]bool
 }
 
 // ParseKeys reads lines of the form
@@ -43,7 +48,7 @@ func ParseKeys(content []byte) (*Keys, error) {
 	if !utf8.Valid(content) {
 		return nil, errors.New("the file is not encoded as UTF-8")
 	}
-	keys := &Keys{tenants: map[digest]*Tenant{}}
+	keys := &Keys{tenants: map[digest]*Tenant{}, isUnchecked: map[digest]bool{}}
 	tenantsByName := map[string]*Tenant{}
 	text := strings.NewReplacer("\ufeff", "", "\r\n", "\n", "\r", "\n").Replace(string(content))
 	for index, line := range strings.Split(text, "\n") {
@@ -56,8 +61,9 @@ func ParseKeys(content []byte) (*Keys, error) {
 
 // FindTenant returns the tenant that apiKey belongs to.
 func (k *Keys) FindTenant(apiKey string) (Tenant, bool) {
-	tenant, found := k.tenants[sha256.Sum256([]byte(apiKey))]
-	if !found {
+	keyDigest := sha256.Sum256([]byte(apiKey))
+	tenant, found := k.tenants[keyDigest]
+	if !found || k.isUnchecked[keyDigest] && isGuessable(apiKey) {
 		return Tenant{}, false
 	}
 	return *tenant, true
@@ -75,7 +81,7 @@ func (k *Keys) parseLine(line string, tenantsByName map[string]*Tenant) error {
 		return nil
 	}
 	if len(fields) == 1 {
-		return errors.New("expected a key and a tenant name, separated by white space")
+		return errors.New("expected a key and a tenant name, separated by white space; a comment starts with #")
 	}
 	keyDigest, err := parseKey(fields[0])
 	if err != nil {
@@ -85,6 +91,15 @@ func (k *Keys) parseLine(line string, tenantsByName map[string]*Tenant) error {
 	if len(name) > maxNameSize || !namePattern.MatchString(name) {
 		return fmt.Errorf("the tenant name (field 2) must be 1 to %d of the characters A-Z a-z 0-9 . _ @ -", maxNameSize)
 	}
+	isDigest := strings.HasPrefix(strings.ToLower(fields[0]), digestPrefix)
+	if !isDigest && isGuessable(fields[0]) {
+		return fmt.Errorf("the key (field 1) could be guessed: a line is KEY TENANT, a key has at least %d random characters "+
+			"('tandem keygen' prints one), and a comment starts with #", minKeySize)
+	}
+	if wordsPattern.MatchString(fields[0]) && !wordsPattern.MatchString(name) && !isGuessable(name) {
+		return errors.New("field 1 looks like a tenant name and field 2 like a key, but the order is KEY TENANT")
+	}
+	k.isUnchecked[keyDigest] = isDigest
 	if earlier := k.tenants[keyDigest]; earlier != nil && earlier.Name != name {
 		return errors.New("an earlier line gives the same key to another tenant")
 	}
@@ -111,7 +126,7 @@ func parseKey(field string) (digest, error) {
 	// Quotes and trailing separators are habits from other formats, which would
 	// silently become part of the key.
 	if !keyPattern.MatchString(field) || strings.ContainsAny(field[len(field)-1:], ",;:") {
-		return digest{}, errors.New("the key (field 1) must be printable ASCII, without quotes or a trailing comma, semicolon or colon")
+		return digest{}, errors.New("the key (field 1) must be printable ASCII, without quotes or a trailing comma, semicolon or colon; a line is KEY TENANT")
 	}
 	return sha256.Sum256([]byte(field)), nil
 }

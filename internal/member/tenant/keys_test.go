@@ -14,21 +14,21 @@ import (
 func TestParseKeysAcceptsCommonForms(t *testing.T) {
 	expected := Tenant{Name: "acme", Quota: Usage{Streams: 3, ContextBytes: 4 << 30}}
 	for name, content := range map[string]string{
-		"plain":           "sk-secret acme streams=3 context-bytes=4GiB\n",
-		"windows":         "\ufeff# keys\r\n\r\nsk-secret acme streams=3 context-bytes=4G\r\n",
-		"tabs and case":   "\tsk-secret\tacme  Context_Bytes=4gb STREAMS=3 # production",
-		"digest":          fmt.Sprintf("SHA256:%X acme streams=3 context-bytes=4294967296", sha256.Sum256([]byte("sk-secret"))),
-		"quota elsewhere": "sk-secret acme streams=3\nsk-other acme streams=3 context-bytes=4096M\n",
+		"plain":           "sk-secret-7f3a9c1e5b82d4 acme streams=3 context-bytes=4GiB\n",
+		"windows":         "\ufeff# keys\r\n\r\nsk-secret-7f3a9c1e5b82d4 acme streams=3 context-bytes=4G\r\n",
+		"tabs and case":   "\tsk-secret-7f3a9c1e5b82d4\tacme  Context_Bytes=4gb STREAMS=3 # production",
+		"digest":          fmt.Sprintf("SHA256:%X acme streams=3 context-bytes=4294967296", sha256.Sum256([]byte("sk-secret-7f3a9c1e5b82d4"))),
+		"quota elsewhere": "sk-secret-7f3a9c1e5b82d4 acme streams=3\nsk-other-7f3a9c1e5b82d4 acme streams=3 context-bytes=4096M\n",
 	} {
 		t.Run(name, func(t *testing.T) {
 			keys, err := ParseKeys([]byte(content))
 			if err != nil {
 				t.Fatal(err)
 			}
-			if actual, _ := keys.FindTenant("sk-secret"); actual != expected {
+			if actual, _ := keys.FindTenant("sk-secret-7f3a9c1e5b82d4"); actual != expected {
 				t.Errorf("tenant is %+v, expected %+v", actual, expected)
 			}
-			for _, invalidKey := range []string{"", "acme", "SK-SECRET", strings.Fields(content)[0] + "x"} {
+			for _, invalidKey := range []string{"", "acme", "SK-SECRET-7F3A9C1E5B82D4", strings.Fields(content)[0] + "x"} {
 				if _, found := keys.FindTenant(invalidKey); found {
 					t.Errorf("key %q was accepted", invalidKey)
 				}
@@ -39,22 +39,22 @@ func TestParseKeysAcceptsCommonForms(t *testing.T) {
 
 func TestParseKeysNamesLineButNotKey(t *testing.T) {
 	for line, expected := range map[string]string{
-		"secret":                              "a key and a tenant name",
-		"secret,acme":                         "a key and a tenant name",
-		"secret, acme":                        "field 1",
-		`"secret" acme`:                       "field 1",
-		"acme secret/1":                       "field 2",
-		"secret streams=3":                    "field 2",
-		"sha256:secret acme":                  "64 hexadecimal digits",
-		"key acme secret":                     "field 3",
-		"secret acme streams=0":               "positive integer",
-		"secret acme streams=secret":          "positive integer",
-		"secret acme context-bytes=4 GiB":     "field 4",
-		"secret acme context-bytes=9999999PB": "positive size",
-		"secret first streams=2":              "earlier value 1",
-		"first-secret acme":                   "another tenant",
+		"secret-7f3a9c1e5b82d4":                                    "a key and a tenant name",
+		"secret-7f3a9c1e5b82d4,acme":                               "a key and a tenant name",
+		"secret-7f3a9c1e5b82d4, acme":                              "field 1",
+		`"secret-7f3a9c1e5b82d4" acme`:                             "field 1",
+		"acme secret-7f3a9c1e5b82d4/1":                             "field 2",
+		"secret-7f3a9c1e5b82d4 streams=3":                          "field 2",
+		"sha256:secret-7f3a9c1e5b82d4 acme":                        "64 hexadecimal digits",
+		"key-7f3a9c1e5b82d4 acme secret-7f3a9c1e5b82d4":            "field 3",
+		"secret-7f3a9c1e5b82d4 acme streams=0":                     "positive integer",
+		"secret-7f3a9c1e5b82d4 acme streams=secret-7f3a9c1e5b82d4": "positive integer",
+		"secret-7f3a9c1e5b82d4 acme context-bytes=4 GiB":           "field 4",
+		"secret-7f3a9c1e5b82d4 acme context-bytes=9999999PB":       "positive size",
+		"secret-7f3a9c1e5b82d4 first streams=2":                    "earlier value 1",
+		"first-secret-7f3a9c1e5b82d4 acme":                         "another tenant",
 	} {
-		_, err := ParseKeys([]byte("first-secret first streams=1\r\n" + line))
+		_, err := ParseKeys([]byte("first-secret-7f3a9c1e5b82d4 first streams=1\r\n" + line))
 		message := fmt.Sprint(err)
 		if !strings.HasPrefix(message, "line 2: ") || !strings.Contains(message, expected) || strings.Contains(message, "secret") {
 			t.Errorf("line %q: error is %q, expected line 2 and %q", line, message, expected)
@@ -63,7 +63,7 @@ func TestParseKeysNamesLineButNotKey(t *testing.T) {
 }
 
 func FuzzParseKeys(f *testing.F) {
-	f.Add([]byte("key acme streams=3 context-bytes=1.5G # comment\r\nsha256:00 b"))
+	f.Add([]byte("key-7f3a9c1e5b82d4 acme streams=3 context-bytes=1.5G # comment\r\nsha256:00 b"))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		keys, err := ParseKeys(content)
 		if err != nil {
@@ -91,7 +91,7 @@ func TestKeyFileReload(t *testing.T) {
 	if _, err := LoadKeyFile(path, logger); err == nil {
 		t.Fatal("a file without keys was accepted at startup")
 	}
-	writeFile("old-secret acme\n")
+	writeFile("old-secret-7f3a9c1e5b82d4 acme\n")
 	file, err := LoadKeyFile(path, logger)
 	if err != nil {
 		t.Fatal(err)
@@ -101,16 +101,16 @@ func TestKeyFileReload(t *testing.T) {
 		pollCount     int
 		validKey      string
 	}{
-		{"being overwritten", "", 1, "old-secret"},
-		{"malformed", "\nnew-secret\n", 5, "old-secret"},
-		{"rotated", "new-secret acme\n", 2, "new-secret"},
+		{"being overwritten", "", 1, "old-secret-7f3a9c1e5b82d4"},
+		{"malformed", "\nnew-secret-7f3a9c1e5b82d4\n", 5, "old-secret-7f3a9c1e5b82d4"},
+		{"rotated", "new-secret-7f3a9c1e5b82d4 acme\n", 2, "new-secret-7f3a9c1e5b82d4"},
 		{"last key revoked", "", 2, ""},
 	} {
 		writeFile(step.content)
 		for range step.pollCount {
 			file.pollFile()
 		}
-		for _, key := range []string{"old-secret", "new-secret"} {
+		for _, key := range []string{"old-secret-7f3a9c1e5b82d4", "new-secret-7f3a9c1e5b82d4"} {
 			if _, found := file.FindTenant(key); found != (key == step.validKey) {
 				t.Errorf("%s: validity of %s is %t", step.name, key, found)
 			}

@@ -37,6 +37,8 @@ const (
 type Config struct {
 	// Address is the host:port to listen on.
 	Address string
+	// OpenListener, if not nil, replaces address.Listen.
+	OpenListener func(hostPort string) (net.Listener, error)
 	// Identity is required unless Address is on loopback.
 	Identity *certs.Identity
 	Gatherer prometheus.Gatherer
@@ -53,7 +55,10 @@ type Server struct {
 
 // Listen binds config.Address. Connections wait until Serve is called.
 func Listen(config Config) (*Server, error) {
-	listener, err := address.Listen(config.Address)
+	if config.OpenListener == nil {
+		config.OpenListener = address.Listen
+	}
+	listener, err := config.OpenListener(config.Address)
 	if err != nil {
 		return nil, err
 	}

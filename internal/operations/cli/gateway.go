@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/caldera-inference/tandem/internal/gateway"
+	"github.com/caldera-inference/tandem/internal/gateway/handover"
 	"github.com/caldera-inference/tandem/internal/member/address"
 	"github.com/caldera-inference/tandem/internal/member/certs"
 	"github.com/caldera-inference/tandem/internal/operations/admin"
@@ -23,6 +25,7 @@ type gatewayOptions struct {
 	daemon.MemberOptions
 	httpListen       string
 	apiKeys          flags.Path
+	allowedOrigins   flags.List
 	httpsCertificate flags.Path
 	httpsKey         flags.Path
 }
@@ -36,7 +39,10 @@ func newGatewayCommand() *cobra.Command {
 		Long: `Run a gateway, which serves the session API and the OpenAI-compatible API.
 
 SIGTERM drains it: it fails readiness, lets its streams finish, and after
---drain-timeout tells the remaining clients to resume on another gateway.`,
+--drain-timeout tells the remaining clients to resume on another gateway.
+
+To restart it, run the same command again. A gateway with the same --name and
+--http-listen takes over the ports, and the previous one finishes its streams.`,
 		Example: `  tandem gateway
 
   tandem gateway --listen 10.0.0.8:7000 --tls-dir tls --etcd-endpoints 10.0.0.1,10.0.1.1,10.0.2.1 \
@@ -50,14 +56,24 @@ SIGTERM drains it: it fails readiness, lets its streams finish, and after
 	set.Var(&options.apiKeys, "api-keys", "file with a KEY TENANT pair on each line; required unless clients connect on loopback")
 	set.Var(&options.httpsCertificate, "https-cert", "PEM certificate chain; with --https-key, clients are served over HTTPS")
 	set.Var(&options.httpsKey, "https-key", "PEM private key of --https-cert")
+	set.Var(&options.allowedOrigins, "allow-origins", "comma-separated `origins` of web pages that may call the API, such as https://*.example.com")
 	options.AddFlags(set)
 	return command
 }
 
 func runGateway(ctx context.Context, options *gatewayOptions) error {
-	httpListener, err := listenForClients(options)
+	httpAddress, err := parseClientAddress(options)
 	if err != nil {
 		return err
+	}
+	listeners, err := handover.OpenSet(httpAddress, handover.Identity{Name: options.Name, EtcdEndpoints: options.Endpoints})
+	if err != nil {
+		return fmt.Errorf("--http-listen: %w", err)
+	}
+	options.OpenListener = listeners.Listen
+	httpListener, err := listeners.Listen(httpAddress)
+	if err != nil {
+		return fmt.Errorf("--http-listen: %w", err)
 	}
 	defer httpListener.Close()
 	member, err := daemon.OpenMember(wire.KindGateway, &options.MemberOptions)
@@ -67,16 +83,17 @@ func runGateway(ctx context.Context, options *gatewayOptions) error {
 	defer member.Close()
 
 	config := gateway.Config{
-		Self:         member.Self,
-		Directory:    member.Directory,
-		Listener:     member.Listener,
-		ServerTLS:    member.Identity.NewServerConfig(),
-		ClientTLS:    member.Identity.NewClientConfig(),
-		HTTPListener: httpListener,
-		APIKeysPath:  string(options.apiKeys),
-		DrainTimeout: options.DrainTimeout,
-		Logger:       member.Logger,
-		Registerer:   member.Registry,
+		Self:           member.Self,
+		Directory:      member.Directory,
+		Listener:       member.Listener,
+		ServerTLS:      member.Identity.NewServerConfig(),
+		ClientTLS:      member.Identity.NewClientConfig(),
+		HTTPListener:   httpListener,
+		APIKeysPath:    string(options.apiKeys),
+		AllowedOrigins: options.allowedOrigins,
+		DrainTimeout:   options.DrainTimeout,
+		Logger:         member.Logger,
+		Registerer:     member.Registry,
 	}
 	if options.httpsKey != "" {
 		if config.HTTPS, err = certs.LoadHTTPSConfig(string(options.httpsCertificate), string(options.httpsKey), member.Logger); err != nil {
@@ -98,22 +115,38 @@ func runGateway(ctx context.Context, options *gatewayOptions) error {
 	})
 	dashboard.Mount(member.Admin, member.Directory, admin.NewClient(member.Identity).WithKeepAlive())
 	member.Logger.Info("listening for clients", "address", httpListener.Addr().String(), "https", config.HTTPS != nil)
+	go waitForSuccessor(ctx, listeners, member, service)
 	return member.Run(ctx, service, func() string { return fmt.Sprintf("%d open streams", service.GetStats().Streams) })
 }
 
-func listenForClients(options *gatewayOptions) (net.Listener, error) {
+// waitForSuccessor drains service, under another name and on the ports to which its
+// listeners have moved, once a successor has taken over.
+func waitForSuccessor(ctx context.Context, listeners *handover.Set, member *daemon.Member, service *gateway.Gateway) {
+	isReplaced, err := listeners.Run(ctx, service, member.Logger)
+	if err != nil {
+		member.Logger.Error("the handover of the listeners to a successor is not working", "error", err)
+	}
+	if !isReplaced {
+		return
+	}
+	self := member.Self
+	host := address.GetHost(self.Address)
+	self.Name = fmt.Sprintf("%s-draining-%d", self.Name, os.Getpid())
+	self.Address = net.JoinHostPort(host, fmt.Sprint(member.Listener.Addr().(*net.TCPAddr).Port))
+	self.AdminURL = member.Admin.FormatURL(host)
+	member.Logger.Info("a successor has taken over", "new_name", self.Name, "address", self.Address, "admin_url", self.AdminURL)
+	service.HandOver(self)
+}
+
+func parseClientAddress(options *gatewayOptions) (string, error) {
 	hostPort, err := address.Normalize(options.httpListen, "")
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("--http-listen: %w", err)
+		return "", fmt.Errorf("--http-listen: %w", err)
 	case options.apiKeys == "" && !address.IsLoopback(hostPort):
-		return nil, fmt.Errorf("--http-listen %s is not a loopback address, so --api-keys is required", hostPort)
+		return "", fmt.Errorf("--http-listen %s is not a loopback address, so --api-keys is required", hostPort)
 	case (options.httpsCertificate == "") != (options.httpsKey == ""):
-		return nil, errors.New("--https-cert and --https-key must be set together")
+		return "", errors.New("--https-cert and --https-key must be set together")
 	}
-	listener, err := address.Listen(hostPort)
-	if err != nil {
-		return nil, fmt.Errorf("--http-listen: %w", err)
-	}
-	return listener, nil
+	return hostPort, nil
 }

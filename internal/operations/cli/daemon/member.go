@@ -88,7 +88,7 @@ func (m *Member) open(options *MemberOptions) error {
 	if err != nil {
 		return err
 	}
-	if m.Listener, err = address.Listen(listenAddress); err != nil {
+	if m.Listener, err = options.OpenListener(listenAddress); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	advertised := cmp.Or(options.Advertise, address.GetHost(listenAddress), "0.0.0.0")

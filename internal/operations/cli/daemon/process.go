@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"os/signal"
 	"runtime"
@@ -30,10 +31,13 @@ type ProcessOptions struct {
 	TLSDirectory string
 	LogLevel     slog.Level
 	MaxProcs     uint16
+	// OpenListener binds the process's addresses. AddFlags sets its default.
+	OpenListener func(hostPort string) (net.Listener, error)
 }
 
 // AddFlags binds o to set.
 func (o *ProcessOptions) AddFlags(set *pflag.FlagSet) {
+	o.OpenListener = address.Listen
 	set.StringVar(&o.AdminListen, "admin-listen", anyLoopbackPort, "`address` for health checks, metrics and operator endpoints")
 	flags.AddTLSDirectory(set, &o.TLSDirectory)
 	flags.AddLogLevel(set, &o.LogLevel)
@@ -63,7 +67,7 @@ func OpenProcess(options *ProcessOptions, gatherer prometheus.Gatherer) (_ *Proc
 	if err != nil {
 		return nil, err
 	}
-	p.Admin, err = admin.Listen(admin.Config{Address: adminAddress, Identity: p.Identity, Gatherer: gatherer, Logger: p.Logger})
+	p.Admin, err = admin.Listen(admin.Config{Address: adminAddress, OpenListener: options.OpenListener, Identity: p.Identity, Gatherer: gatherer, Logger: p.Logger})
 	if err != nil {
 		return nil, fmt.Errorf("--admin-listen: %w", err)
 	}

@@ -1,0 +1,169 @@
+package api
+
+import (
+	"bytes"
+	"compress/gzip"
+	"compress/zlib"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/andybalholm/brotli"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/caldera-inference/tandem/internal/member/processors"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Limits on request bodies.
+const (
+	// MaxBodySize fits 4 MiB of text in which every byte is escaped as \u00XX. It
+	// applies before and after decompression.
+	MaxBodySize = 25 << 20
+	// MaxNestingDepth and MaxValueCount bound the stack and the heap of any JSON decoder.
+	MaxNestingDepth = 128
+	MaxValueCount   = 1 << 18
+
+	// decodedValueSize is the memory that a body is charged for each JSON value.
+	decodedValueSize = 64
+	// unchargedBodySize is exempt from the charge, so that a tenant's large requests
+	// cannot block its small ones.
+	unchargedBodySize = 16 << 10
+	// largeBodySize takes about half a millisecond to parse.
+	largeBodySize = 64 << 10
+	// maxReadSize bounds one copy of a body's bytes, which Go cannot preempt.
+	maxReadSize = 256 << 10
+	// maxZstdWindowSize is the limit of RFC 9659.
+	maxZstdWindowSize = 8 << 20
+
+	supportedEncodings = "gzip, deflate, br, zstd"
+)
+
+// bodyCharge is the memory that one request holds in its tenant's account. A body is
+// charged as it arrives, so announcing a large one reserves nothing.
+type bodyCharge struct {
+	account                 *poolAccount
+	usedBytes, chargedBytes int64
+}
+
+func (c *bodyCharge) addBytes(size int) *Error {
+	c.usedBytes += int64(size)
+	if c.usedBytes > largeBodySize {
+		processors.Reserve()
+	}
+	amount := c.usedBytes - unchargedBodySize - c.chargedBytes
+	if amount <= 0 {
+		return nil
+	}
+	if !c.account.tryAcquire(amount) {
+		return NewError(wire.CodeNoCapacity, "the tenant's requests in progress have used its share of the gateway's memory for request bodies")
+	}
+	c.chargedBytes += amount
+	return nil
+}
+
+func (c *bodyCharge) release() {
+	c.account.release(c.chargedBytes)
+	*c = bodyCharge{account: c.account}
+}
+
+// readAll reads and charges at most MaxBodySize bytes. failure completes the message
+// "the request body" for an error of source.
+func (c *bodyCharge) readAll(source io.Reader, failure string) ([]byte, *Error) {
+	content, err := io.ReadAll(chunkReader{chargedReader{c, io.LimitReader(source, MaxBodySize+1)}})
+	if refusal, isRefusal := errors.AsType[*Error](err); isRefusal {
+		return nil, refusal
+	}
+	switch {
+	case len(content) > MaxBodySize:
+		return nil, NewError(CodeRequestTooLarge, "")
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return nil, NewError(CodeRequestTimeout, "")
+	case err != nil:
+		return nil, newBodyError("%s: %v", failure, err)
+	}
+	return content, nil
+}
+
+type chargedReader struct {
+	charge *bodyCharge
+	source io.Reader
+}
+
+func (r chargedReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	if refusal := r.charge.addBytes(count); refusal != nil {
+		return 0, refusal
+	}
+	return count, err
+}
+
+// decompressBody reverses the Content-Encoding encoding.
+func decompressBody(content []byte, encoding string, charge *bodyCharge) ([]byte, *Error) {
+	var (
+		source = bytes.NewReader(content)
+		reader io.ReadCloser
+		err    error
+	)
+	switch strings.ToLower(encoding) {
+	case "", "identity", "utf-8": // Some clients mistake the header for the character set.
+		return content, nil
+	case "gzip", "x-gzip":
+		reader, err = gzip.NewReader(source)
+	case "deflate":
+		reader, err = zlib.NewReader(source)
+	case "br":
+		reader = io.NopCloser(brotli.NewReader(source))
+	case "zstd":
+		reader, err = newZstdReader(source)
+	default:
+		return nil, NewError(CodeUnsupportedEncoding, fmt.Sprintf("Content-Encoding must be one of %s, got %.64q", supportedEncodings, encoding))
+	}
+	failure := "does not match its Content-Encoding " + encoding
+	if err != nil {
+		return nil, newBodyError("%s: %v", failure, err)
+	}
+	defer reader.Close()
+	return charge.readAll(reader, failure)
+}
+
+func newZstdReader(source io.Reader) (io.ReadCloser, error) {
+	decoder, err := zstd.NewReader(source, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowSize))
+	if err != nil {
+		return nil, err
+	}
+	return decoder.IOReadCloser(), nil
+}
+
+// countValues returns an upper bound on the elements and fields in the JSON text
+// content, or an error if it exceeds a limit. It allocates nothing, and leaves syntax
+// errors to the decoder.
+func countValues(content []byte) (int, *Error) {
+	valueCount, depth := 0, 0
+	for index := 0; index < len(content); index++ {
+		switch content[index] {
+		case '"':
+			for index++; index < len(content) && content[index] != '"'; index++ {
+				if content[index] == '\\' {
+					index++
+				}
+			}
+		case '[', '{':
+			valueCount++
+			depth++
+		case ']', '}':
+			depth--
+		case ',':
+			valueCount++
+		}
+		if depth > MaxNestingDepth {
+			return 0, newBodyError("is nested more than %d levels deep at byte offset %d", MaxNestingDepth, index)
+		}
+		if valueCount > MaxValueCount {
+			return 0, NewError(CodeRequestTooLarge, fmt.Sprintf("the request body has more than %d JSON values", MaxValueCount))
+		}
+	}
+	return valueCount, nil
+}

@@ -1,0 +1,161 @@
+package api
+
+import (
+	"fmt"
+	"math"
+	"runtime"
+	"sync"
+	"syscall"
+
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// The resources of one gateway that its tenants share, with or without quotas.
+// journal/tenant-isolation.md has the measurements.
+const (
+	// bodyMemorySize limits the bodies of all requests in progress.
+	bodyMemorySize = 512 << 20
+	// One tenant alone can have half of the body memory and 7/8 of the connections.
+	bodyMemoryRatio = 1
+	connectionRatio = 7
+	// maxTenantProcessors limits a tenant's CPU slots, which are otherwise a quarter of
+	// the cores. All tenants together have twice as many.
+	maxTenantProcessors = 4
+	// backlogWindowSize is the number of batches of past events that a tenant's
+	// streams may be fetching at once. Live tokens queue behind no more than these.
+	backlogWindowSize = 16
+
+	// The readers of a session beyond readersPerStream count against
+	// maxSurplusReaders. A tenant with a streams quota may also have only
+	// readersPerStream readers for each of those streams, and at least minReaderLimit.
+	readersPerStream  = 4
+	maxSurplusReaders = 1000
+	minReaderLimit    = 64
+)
+
+// sharedPool divides a resource by the dynamic threshold of Choudhury and Hahne: a
+// tenant may hold at most ratio times what remains free. So no tenant can exhaust
+// the pool, and a tenant that holds little is refused last.
+type sharedPool struct {
+	ratio int64
+
+	mutex sync.Mutex
+	free  int64
+}
+
+// poolAccount is one tenant's part of a sharedPool, whose mutex guards it.
+type poolAccount struct {
+	pool *sharedPool
+	held int64
+}
+
+func (a *poolAccount) tryAcquire(amount int64) bool {
+	a.pool.mutex.Lock()
+	defer a.pool.mutex.Unlock()
+	if a.held+amount > a.pool.ratio*(a.pool.free-amount) {
+		return false
+	}
+	a.held += amount
+	a.pool.free -= amount
+	return true
+}
+
+func (a *poolAccount) release(amount int64) {
+	a.pool.mutex.Lock()
+	defer a.pool.mutex.Unlock()
+	a.held -= amount
+	a.pool.free += amount
+}
+
+// shareTable holds the share of each tenant. It is safe for concurrent use.
+type shareTable struct {
+	bodyMemory, connections sharedPool
+	processorSlots          chan struct{}
+
+	mutex  sync.Mutex
+	shares map[string]*share
+}
+
+// share is one tenant's access to the gateway's resources. Its channels are
+// first-in, first-out semaphores.
+type share struct {
+	bodyMemory, connections poolAccount
+	// A request takes one of tenantSlots and then one of gatewaySlots, so the
+	// gateway's queue alternates between tenants.
+	tenantSlots, gatewaySlots chan struct{}
+	backlogWindow             chan struct{}
+
+	mutex sync.Mutex
+	// sessionReaders is indexed by session key.
+	sessionReaders            map[string]int
+	readerCount, surplusCount int64
+}
+
+func newShareTable() *shareTable {
+	var descriptors syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) // It fails only for invalid arguments.
+	return &shareTable{
+		bodyMemory:     sharedPool{ratio: bodyMemoryRatio, free: bodyMemorySize},
+		connections:    sharedPool{ratio: connectionRatio, free: int64(min(descriptors.Cur, math.MaxInt32))},
+		processorSlots: make(chan struct{}, 2*min(max(runtime.GOMAXPROCS(0)/4, 1), maxTenantProcessors)),
+		shares:         map[string]*share{},
+	}
+}
+
+func (t *shareTable) getShare(tenantName string) *share {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.shares[tenantName] == nil {
+		t.shares[tenantName] = &share{
+			bodyMemory:     poolAccount{pool: &t.bodyMemory},
+			connections:    poolAccount{pool: &t.connections},
+			tenantSlots:    make(chan struct{}, cap(t.processorSlots)/2),
+			gatewaySlots:   t.processorSlots,
+			backlogWindow:  make(chan struct{}, backlogWindowSize),
+			sessionReaders: map[string]int{},
+		}
+	}
+	return t.shares[tenantName]
+}
+
+// addReader admits one more reader of the session key, and its connection.
+func (s *share) addReader(owner tenant.Tenant, key string) *Error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	limit := max(owner.Quota.Streams*readersPerStream, minReaderLimit)
+	if owner.Quota.Streams > 0 && s.readerCount >= limit {
+		return NewError(CodeQuotaExceeded, fmt.Sprintf("tenant %s has reached its limit of %d readers on this gateway", owner.Name, limit))
+	}
+	isSurplus := s.sessionReaders[key] >= readersPerStream
+	if isSurplus && s.surplusCount >= maxSurplusReaders {
+		return NewError(CodeQuotaExceeded, fmt.Sprintf(
+			"the tenant has reached its limit on this gateway of %d readers for each session and %d more in all", readersPerStream, maxSurplusReaders))
+	}
+	if !s.connections.tryAcquire(1) {
+		return newConnectionLimitError()
+	}
+	if isSurplus {
+		s.surplusCount++
+	}
+	s.readerCount++
+	s.sessionReaders[key]++
+	return nil
+}
+
+func (s *share) removeReader(key string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.connections.release(1)
+	s.readerCount--
+	s.sessionReaders[key]--
+	if s.sessionReaders[key] >= readersPerStream {
+		s.surplusCount--
+	} else if s.sessionReaders[key] == 0 {
+		delete(s.sessionReaders, key)
+	}
+}
+
+func newConnectionLimitError() *Error {
+	return NewError(wire.CodeNoCapacity, "the tenant's open requests have used its share of the gateway's file descriptors")
+}

@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// DefaultDrainTimeout is the default of Config.DrainTimeout. It covers a stream of
+	// 90 minutes that starts at the end of handoverAdmissionPeriod.
+	DefaultDrainTimeout = 2 * time.Hour
+	// handoverAdmissionPeriod is how long after a handover each remaining connection
+	// may start one more stream. It exceeds the idle timeout of connections.
+	handoverAdmissionPeriod = 5 * time.Minute
+	// handoverExitDelay lets busy connections end with a response that announces it.
+	handoverExitDelay = time.Second
+	drainPollInterval = 100 * time.Millisecond
+)
+
+// Drain fails readiness and refuses new streams. Run returns when the running
+// requests have finished, or at Config.DrainTimeout. Drain does not block.
+func (g *Gateway) Drain() {
+	g.drainOnce.Do(func() {
+		g.service.RefuseStreamsAfter(0)
+		g.startDrain()
+	})
+}
+
+// HandOver drains a gateway whose successor accepts all new connections. It still
+// serves the next request on each open connection. It remains a member as self,
+// because the successor has its name and addresses. HandOver must be called once at most.
+func (g *Gateway) HandOver(self wire.Member) {
+	g.busyCount.Add(1)
+	time.AfterFunc(handoverExitDelay, func() { g.busyCount.Add(-1) })
+	g.drainOnce.Do(g.startDrain)
+	g.service.RefuseStreamsAfter(handoverAdmissionPeriod)
+	g.renamed <- self
+}
+
+// IsDraining reports whether Drain or HandOver has been called.
+func (g *Gateway) IsDraining() bool {
+	select {
+	case <-g.drainStarted:
+		return true
+	default:
+		return false
+	}
+}
+
+func (g *Gateway) startDrain() {
+	close(g.drainStarted)
+	g.config.Logger.Info("draining", "streams", g.server.CountStreams(), "timeout", g.config.DrainTimeout)
+}
+
+func (g *Gateway) waitForRequests(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, g.config.DrainTimeout)
+	defer cancel()
+	// A handler creates its stream before it returns, so this order misses neither.
+	for g.busyCount.Load() > 0 || g.server.CountStreams() > 0 {
+		if ctx.Err() != nil {
+			g.config.Logger.Warn("the drain ends open streams with gateway_draining", "streams", g.server.CountStreams())
+			return
+		}
+		time.Sleep(drainPollInterval)
+	}
+}
+
+// maintainRegistration keeps the gateway in the membership until ctx ends.
+func (g *Gateway) maintainRegistration(ctx context.Context) {
+	original, endOriginal := context.WithCancel(ctx)
+	defer endOriginal()
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		g.config.Directory.Register(original, g.config.Self, g.setRegistration)
+	}()
+	select {
+	case <-ended:
+	case self := <-g.renamed:
+		endOriginal()
+		<-ended
+		g.config.Directory.Register(ctx, self, g.setRegistration)
+	}
+}
