@@ -23,9 +23,11 @@ const (
 type registrar struct {
 	client     *Client
 	key, value string
-	onChange   func(wire.Registration)
+	entry      RosterEntry
+	onRenewal  func(wire.Registration, time.Time)
 
-	leaseID       int64 // 0 without a lease
+	leaseID       int64     // 0 without a lease
+	validUntil    time.Time // etcd does not expire the lease earlier
 	clusterID     uint64
 	isRegistered  bool
 	wasRegistered bool
@@ -33,14 +35,16 @@ type registrar struct {
 }
 
 // Register keeps member registered until ctx ends, then deregisters it. It
-// calls onChange, on the calling goroutine, with each new Registration and with
-// zero when that has ended. An unreachable etcd is not reported as an end.
+// calls onRenewal, on the calling goroutine, with each new Registration, again
+// after each renewal, and with two zero values when it has ended. validUntil is
+// the send time of the grant or renewal plus the TTL, so the registration cannot
+// expire earlier. An unreachable etcd is not reported: validUntil passes.
 // A Client registers one member at a time.
 //
 // The first registration replaces any member of the same kind and name. Later
 // ones do not, so a paused process cannot displace its successor.
-func (c *Client) Register(ctx context.Context, member wire.Member, onChange func(wire.Registration)) {
-	r := &registrar{client: c, key: formatMemberKey(&member), value: encodeMember(&member), onChange: onChange}
+func (c *Client) Register(ctx context.Context, member wire.Member, onRenewal func(registration wire.Registration, validUntil time.Time)) {
+	r := &registrar{client: c, key: formatMemberKey(&member), value: encodeMember(&member), entry: newRosterEntry(&member), onRenewal: onRenewal}
 	var previousErr error
 	for delay := time.Duration(0); sleepFor(ctx, delay); {
 		err := r.maintainRegistration(ctx)
@@ -67,6 +71,7 @@ func (c *Client) Register(ctx context.Context, member wire.Member, onChange func
 // maintainRegistration renews the registration, or replaces one that has ended.
 func (r *registrar) maintainRegistration(ctx context.Context) error {
 	if r.leaseID != 0 {
+		sendTime := time.Now()
 		clusterID, err := r.client.renewLease(ctx, r.leaseID)
 		if isLeaseNotFound(err) || (err == nil && clusterID != r.clusterID) {
 			r.client.logger.Warn("registration ended by lease expiry or an etcd restore", "key", r.key)
@@ -75,10 +80,12 @@ func (r *registrar) maintainRegistration(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		r.validUntil = sendTime.Add(registrationTTL)
 	}
 	if !r.isRegistered {
 		return r.startRegistration(ctx)
 	}
+	r.onRenewal(wire.Registration(r.leaseID), r.validUntil)
 	if time.Now().Before(r.nextNameCheck) {
 		return nil
 	}
@@ -88,6 +95,7 @@ func (r *registrar) maintainRegistration(ctx context.Context) error {
 
 func (r *registrar) startRegistration(ctx context.Context) error {
 	if r.leaseID == 0 {
+		r.validUntil = time.Now().Add(registrationTTL)
 		lease, err := r.client.grantLease(ctx, registrationTTL)
 		if err != nil {
 			return err
@@ -103,14 +111,18 @@ func (r *registrar) startRegistration(ctx context.Context) error {
 	if err := r.client.commitOperations(ctx,
 		newConditionalWrite(r.key, newPut(r.key, r.value, r.leaseID), memberCondition),
 		newConditionalWrite(guardKey, newPut(guardKey, encodeCounter(0), r.leaseID), requireAbsent(guardKey)),
+		newRosterWrite(r.entry, memberCondition),
 	); err != nil {
 		return err
+	}
+	if !r.wasRegistered {
+		go r.client.replaceDeadMember(ctx, r.entry)
 	}
 	r.isRegistered, r.wasRegistered = true, true
 	r.nextNameCheck = time.Now().Add(nameCheckInterval)
 	r.client.leaseID.Store(r.leaseID)
 	r.client.clusterID.Store(r.clusterID)
-	r.onChange(wire.Registration(r.leaseID))
+	r.onRenewal(wire.Registration(r.leaseID), r.validUntil)
 	return nil
 }
 
@@ -121,7 +133,7 @@ func (r *registrar) endRegistration(ctx context.Context) error {
 		return err
 	}
 	if r.isRegistered {
-		r.onChange(0)
+		r.onRenewal(0, time.Time{})
 	}
 	r.leaseID, r.isRegistered = 0, false
 	return nil
@@ -138,7 +150,8 @@ func (r *registrar) reclaimName(ctx context.Context) error {
 	switch getValue(response.Responses[0]) {
 	case r.value:
 	case "":
-		err = r.client.commitOperations(ctx, newConditionalWrite(r.key, newPut(r.key, r.value, r.leaseID), requireAbsent(r.key)))
+		err = r.client.commitOperations(ctx, newConditionalWrite(r.key, newPut(r.key, r.value, r.leaseID), requireAbsent(r.key)),
+			newRosterWrite(r.entry, requireAbsent(r.key)))
 	default:
 		r.client.logger.Warn("another process is registered under this member's name", "key", r.key)
 	}
