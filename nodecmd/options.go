@@ -30,15 +30,18 @@ func (o *options) addFlags(set *pflag.FlagSet) {
 	config := &o.session
 	set.StringVar(&o.rack, "rack", "", "failure domain; a session's buddy is on another rack (default: the host name)")
 	set.IntVar(&config.MaxStreams, "max-streams", config.MaxStreams, "sessions that a node can generate at once, takeover reserve included")
-	set.Var(&o.memory, "memory", "block memory for owned and buddy copies, such as 4GiB (default: 3/4 of the cgroup's or machine's)")
-	set.Float64Var(&config.LinkGbps, "link-gbps", config.LinkGbps, "link capacity in Gbit/s, of which replication uses a tenth")
+	set.Var(&o.memory, "memory", "memory for blocks and logs, such as 4GiB (default: 3/4 of the cgroup's or machine's)")
+	set.Float64Var(&config.LinkGbps, "link-gbps", config.LinkGbps, "link capacity in Gbit/s")
+	set.Float64Var(&config.LinkShare, "link-share", config.LinkShare, "part of the link that replication may use, in each direction")
 	set.Float64Var(&config.TokenRate, "token-rate", config.TokenRate, "tokens a second for each stream; 0 is unpaced")
 	set.IntVar(&config.BuddyCount, "buddies", config.BuddyCount, "buddies for each session, 1 or 2")
 	set.IntVar(&config.ScatterWidth, "scatter-width", config.ScatterWidth, "largest number of nodes among which one node spreads its buddies")
 	set.IntVar(&config.MaxContextTokens, "max-context-tokens", config.MaxContextTokens, "largest context of a session, input and output together")
 	set.BoolVar(&config.HoldUntilCopied, "hold-until-copied", config.HoldUntilCopied, "after a failure, pause until the new buddy has every block")
+	set.BoolVar(&config.LogOnlyStandbys, "log-only-standbys", config.LogOnlyStandbys, "keep no blocks as a standby, which halves replication but makes a second failure cost a rebuild")
 	set.DurationVar(&config.SuspectTimeout, "suspect-timeout", config.SuspectTimeout, "silence after which a peer is replaced")
-	set.DurationVar(&config.EngineTimeout, "engine-timeout", config.EngineTimeout, "duration of one step after which the engine counts as stuck")
+	set.DurationVar(&config.EngineTimeout, "engine-timeout", config.EngineTimeout, "time without progress after which the engine counts as stuck, unless it declares its own")
+	set.DurationVar(&config.CacheTimeout, "cache-timeout", config.CacheTimeout, "time for which the context of a request that is not stored stays cached")
 	set.DurationVar(&config.AbandonTimeout, "abandon-timeout", config.AbandonTimeout, "time without a reader after which a turn is cancelled")
 }
 

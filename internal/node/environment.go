@@ -3,73 +3,67 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/member/processors"
 	"github.com/caldera-inference/tandem/internal/member/transport"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
 	"github.com/caldera-inference/tandem/internal/node/executor"
+	"github.com/caldera-inference/tandem/internal/node/generation"
 	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 const (
-	// engineStopTimeout is how long a stopping node waits for engine calls.
+	// engineStopTimeout is how long a stopping node waits for the engine.
 	engineStopTimeout = time.Second
-	// Engine calls above these sizes can compute for a millisecond or more.
+	// engineRestartDelay separates a failure of the engine from its next start.
+	engineRestartDelay = 200 * time.Millisecond
+	// renderTimeout ends a call of engine.Engine.Render, which then counts as the engine's failure.
+	renderTimeout = 30 * time.Second
+	// Engine work above these sizes can compute for a millisecond or more.
 	largePrefillTokens = 512
-	largeContextTokens = 64 << 10
-	largeTextBytes     = 64 << 10
+	largeInputBytes    = 512 << 10
 )
 
-// environment implements session.Environment and transport.Handler. The Host
-// calls it with the driver locked, so every engine call moves to another
-// goroutine: a stuck engine must not stop the Host from handing sessions over.
+var errEngineStopped = errors.New("the engine stopped")
+
+// environment implements session.Environment and transport.Handler. The Host calls it
+// with the driver locked, so no method waits for the engine: a stuck engine must not stop
+// the Host from handing sessions over.
 type environment struct {
 	*transport.Transport
 	node         *Node
 	executor     *executor.Executor
 	ctx          context.Context // of engine calls
 	engineCalls  sync.WaitGroup
-	steps        chan []*session.Sequence
-	prefills     chan *session.Sequence
+	commands     []engine.Command // reused by SendCommands
+	outputs      sync.Pool        // of *[]generation.Output
 	malformedLog rate.Sometimes
 }
 
 func newEnvironment(n *Node) *environment {
 	return &environment{
 		node:         n,
-		executor:     executor.New(n.config.Engine, n.store),
-		steps:        make(chan []*session.Sequence, 1),
-		prefills:     make(chan *session.Sequence, 1),
+		executor:     executor.New(n.config.Session.Engine, n.store),
+		outputs:      sync.Pool{New: func() any { return new([]generation.Output) }},
 		malformedLog: rate.Sometimes{Interval: 5 * time.Second},
 	}
 }
 
-// start begins accepting connections and running engine calls until ctx ends.
+// start begins accepting connections and running the engine until ctx ends.
 func (e *environment) start(ctx context.Context) {
 	config := &e.node.config
 	e.ctx = ctx
-	e.engineCalls.Go(func() {
-		serveRequests(ctx, e.steps, func(batch []*session.Sequence) {
-			e.executor.Step(ctx, batch)
-			e.completeCall(e.node.host.HandleStepped)
-		})
-	})
-	e.engineCalls.Go(func() {
-		serveRequests(ctx, e.prefills, func(sequence *session.Sequence) {
-			if len(sequence.Input) > largePrefillTokens {
-				processors.Reserve()
-			}
-			e.executor.Prefill(ctx, sequence)
-			e.completeCall(func(now wire.Instant) { e.node.host.HandlePrefilled(now, sequence) })
-		})
-	})
+	defer e.engineCalls.Go(e.runEngine)
 	// The lock delays the first frame until e.Transport is set.
-	e.node.driver.Update(func(wire.Instant) {
+	e.node.driver.Update(func(clock.Monotonic) {
 		e.Transport = transport.New(transport.Config{
 			Self:         config.Session.Self,
 			Listener:     config.Listener,
@@ -87,7 +81,7 @@ func (e *environment) start(ctx context.Context) {
 // calls have returned.
 func (e *environment) stop() bool {
 	e.Close()
-	e.node.driver.View(func() {}) // Later calls of startCall see that e.ctx has ended.
+	e.node.driver.View(func() {}) // Later calls of Render see that e.ctx has ended.
 	idle := make(chan struct{})
 	go func() {
 		e.engineCalls.Wait()
@@ -101,64 +95,69 @@ func (e *environment) stop() bool {
 	}
 }
 
-func (e *environment) flushHost(now wire.Instant) (next wire.Instant) {
+func (e *environment) flushHost(now clock.Monotonic) (next clock.Monotonic) {
 	defer e.FlushBlocks()
 	return e.node.host.Flush(now)
 }
 
-func serveRequests[T any](ctx context.Context, requests <-chan T, serve func(T)) {
+// updateHost passes a result to the Host, unless the node is stopping: a cancellation error
+// would count against a session that its buddy can save, and the store may be unmapped.
+func (e *environment) updateHost(deliver func(now clock.Monotonic)) {
+	e.node.driver.Update(func(now clock.Monotonic) {
+		if e.ctx.Err() == nil {
+			deliver(now)
+		}
+	})
+}
+
+func (e *environment) runEngine() {
 	for {
-		select {
-		case <-ctx.Done():
+		err := cmp.Or(e.node.config.Engine.Run(e.ctx, e.handleEvents), errEngineStopped)
+		e.updateHost(func(now clock.Monotonic) {
+			e.executor.ReleaseSequences()
+			e.node.host.HandleEngineFailure(now, err)
+		})
+		if !waitForInterval(e.ctx, engineRestartDelay) {
 			return
-		case request := <-requests:
-			serve(request)
 		}
 	}
 }
 
-func (e *environment) startCall(call func()) {
-	if e.ctx.Err() == nil {
-		e.engineCalls.Go(call)
-	}
+func (e *environment) handleEvents(events []engine.Event) {
+	outputs := e.outputs.Get().(*[]generation.Output)
+	*outputs = e.executor.AppendOutputs((*outputs)[:0], events)
+	e.updateHost(func(now clock.Monotonic) { e.node.host.HandleOutputs(now, *outputs) })
+	clear(*outputs)
+	e.outputs.Put(outputs)
 }
 
-// completeCall delivers the result of an engine call, unless the node is
-// stopping: a cancellation error would fail a session that its buddy can save.
-func (e *environment) completeCall(deliver func(now wire.Instant)) {
-	if e.ctx.Err() == nil {
-		e.node.driver.Update(deliver)
+func (e *environment) SendCommands(commands []generation.Command) {
+	for index := range commands {
+		command := &commands[index]
+		heldTokens := len(command.Blocks) * e.node.config.Session.Engine.TokensPerBlock
+		if command.Kind == engine.CommandStart && len(command.Sequence.Tokens)-heldTokens > largePrefillTokens {
+			go processors.Reserve()
+		}
 	}
+	e.commands = e.executor.AppendCommands(e.commands[:0], commands)
+	e.node.config.Engine.Send(e.commands)
+	clear(e.commands)
 }
 
-func (e *environment) Tokenize(job *session.TokenizeJob) {
-	e.startCall(func() {
-		if len(job.Text) > largeTextBytes {
+func (e *environment) Render(job *session.RenderJob) {
+	if e.ctx.Err() != nil {
+		return
+	}
+	e.engineCalls.Go(func() {
+		if len(job.Request.Input) > largeInputBytes {
 			processors.Reserve()
 		}
-		e.executor.Tokenize(job)
-		e.completeCall(func(now wire.Instant) { e.node.host.HandleTokenized(now, job) })
+		ctx, cancel := context.WithTimeout(e.ctx, renderTimeout)
+		defer cancel()
+		job.Tokens, job.Err = executor.RenderRequest(ctx, e.node.config.Engine, job.Model, job.Request)
+		e.updateHost(func(now clock.Monotonic) { e.node.host.HandleRendered(now, job) })
 	})
 }
-
-func (e *environment) OpenSequence(sequence *session.Sequence, restore session.Restore) {
-	open := e.executor.PrepareOpen(sequence, restore)
-	e.startCall(func() {
-		if restore.TokenCount > largeContextTokens {
-			processors.Reserve()
-		}
-		open(e.ctx)
-		e.completeCall(func(now wire.Instant) { e.node.host.HandleOpened(now, sequence) })
-	})
-}
-
-func (e *environment) CloseSequence(sequence *session.Sequence) {
-	e.startCall(e.executor.PrepareClose(sequence))
-}
-
-func (e *environment) Prefill(sequence *session.Sequence) { e.prefills <- sequence }
-
-func (e *environment) Step(batch []*session.Sequence) { e.steps <- batch }
 
 func (e *environment) ReleaseBlock(block blockstore.Handle) { e.node.store.Release(block) }
 
@@ -168,17 +167,13 @@ func (e *environment) CallDirectory(request wire.DirectoryRequest) {
 	e.node.config.Directory.Call(request, func(result wire.DirectoryResult) {
 		// The directory's callback must not block. Results of one transaction also
 		// wait for the driver together this way, and share a flush.
-		go e.node.driver.Update(func(now wire.Instant) {
-			if e.ctx.Err() == nil { // Otherwise the store may be unmapped.
-				e.node.host.HandleDirectoryResult(now, result)
-			}
-		})
+		go e.updateHost(func(now clock.Monotonic) { e.node.host.HandleDirectoryResult(now, result) })
 	})
 }
 
 func (e *environment) HandleFrames(from wire.MemberID, frames [][]byte) {
 	var err error
-	e.node.driver.Update(func(now wire.Instant) {
+	e.node.driver.Update(func(now clock.Monotonic) {
 		for _, frame := range frames {
 			err = cmp.Or(e.node.host.HandleFrame(now, from, frame), err)
 		}
@@ -190,11 +185,11 @@ func (e *environment) HandleFrames(from wire.MemberID, frames [][]byte) {
 }
 
 func (e *environment) HandleRefused(peer wire.MemberID) {
-	e.node.driver.Update(func(now wire.Instant) { e.node.host.HandleRefused(now, peer) })
+	e.node.driver.Update(func(now clock.Monotonic) { e.node.host.HandleRefused(now, peer) })
 }
 
 func (e *environment) handleBlocks(from wire.MemberID, blocks []transport.ReceivedBlock) {
-	e.node.driver.Update(func(now wire.Instant) {
+	e.node.driver.Update(func(now clock.Monotonic) {
 		for _, received := range blocks {
 			e.node.host.HandleBlock(now, from, received.Header, received.Block)
 		}

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,6 +39,10 @@ var eventFormats = map[session.EventKind]struct {
 }{
 	session.EventCreated:      {slog.LevelDebug, "session created", false},
 	session.EventDeleted:      {slog.LevelDebug, "session deleted", false},
+	session.EventPrefilled:    {slog.LevelDebug, "turn prefilled", false},
+	session.EventTurnFinished: {slog.LevelDebug, "turn finished", false},
+	session.EventEngineFailed: {slog.LevelError, "engine failed", true},
+	session.EventEvacuating:   {slog.LevelWarn, "handing all sessions over", true},
 	session.EventRefused:      {slog.LevelWarn, "request refused", false},
 	session.EventReconfigured: {slog.LevelInfo, "session reconfigured", true},
 	session.EventResumed:      {slog.LevelInfo, "session resumed", true},
@@ -56,8 +59,6 @@ type eventRecorder struct {
 	history        history.Recorder
 	logQueue       chan RecentEvent
 	refusalLimiter *rate.Limiter
-	// Whether any reported session had a tenant name, and whether any had none.
-	sawTenant, sawAnonymous atomic.Bool
 
 	mutex       sync.Mutex
 	recent      []RecentEvent // a ring, once it has recentEventCount elements
@@ -81,13 +82,6 @@ func (r *eventRecorder) recordEvent(event session.Event) {
 	if format.isListed {
 		r.appendRecent(timed)
 	}
-	if event.Key != "" {
-		if tenantName, _ := tenant.SplitKey(event.Key); tenantName == "" {
-			r.sawAnonymous.Store(true)
-		} else {
-			r.sawTenant.Store(true)
-		}
-	}
 	if !r.logger.Enabled(context.Background(), format.level) || event.Kind == session.EventRefused && !r.refusalLimiter.Allow() {
 		return
 	}
@@ -97,9 +91,6 @@ func (r *eventRecorder) recordEvent(event session.Event) {
 		r.metrics.droppedLogLines.Inc()
 	}
 }
-
-// isAnonymousOnly reports whether the cluster appears to run without API keys.
-func (r *eventRecorder) isAnonymousOnly() bool { return r.sawAnonymous.Load() && !r.sawTenant.Load() }
 
 func (r *eventRecorder) appendRecent(event RecentEvent) {
 	r.mutex.Lock()
@@ -120,7 +111,13 @@ func (r *eventRecorder) listRecent() []RecentEvent {
 
 // writeLogs logs the queued events until ctx has ended and none is left.
 func (r *eventRecorder) writeLogs(ctx context.Context) {
-	serveRequests(ctx, r.logQueue, r.logEvent)
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case event := <-r.logQueue:
+			r.logEvent(event)
+		}
+	}
 	for len(r.logQueue) > 0 {
 		r.logEvent(<-r.logQueue)
 	}

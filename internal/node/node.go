@@ -21,6 +21,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/member/driver"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
 	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -107,6 +108,8 @@ func completeSessionConfig(config *session.Config, info engine.Info) {
 	self := &config.Self
 	self.ID, self.Kind = wire.MemberID(rand.Uint64N(math.MaxUint64)+1), wire.KindNode
 	self.Fingerprint = fmt.Sprintf("%s/%d/%d", info.Fingerprint, info.TokensPerBlock, info.BlockSize)
+	self.EndlessModels = info.EndlessModels
+	self.IsExact = info.IsExact
 	self.Models, self.BytesPerToken = info.Models, (info.BlockSize-1)/max(info.TokensPerBlock, 1)+1
 }
 
@@ -141,18 +144,16 @@ func (n *Node) Run(ctx context.Context) error {
 	return err
 }
 
-func (n *Node) setRegistration(registration wire.Registration, _ time.Time) {
-	n.driver.Update(func(wire.Instant) {
-		if registration != n.registration {
-			n.registration = registration
-			n.host.SetRegistration(registration)
-		}
+func (n *Node) setRegistration(registration wire.Registration, validUntil time.Time) {
+	n.driver.Update(func(now clock.Monotonic) {
+		n.registration = registration
+		n.host.SetRegistration(now, registration, now.Add(max(time.Until(validUntil), 0)))
 	})
 }
 
 func (n *Node) setMembers(members []*wire.Member) {
 	n.environment.SetMembers(members)
-	n.driver.Update(func(now wire.Instant) {
+	n.driver.Update(func(now clock.Monotonic) {
 		n.memberCount = len(members)
 		n.host.SetMembers(now, members)
 	})
@@ -183,20 +184,19 @@ func waitForInterval(ctx context.Context, interval time.Duration) bool {
 // GetConfig returns the Host's settings, as New completed them.
 func (n *Node) GetConfig() session.Config { return n.config.Session }
 
-// IsReady reports whether the node can take a new session: it is registered,
-// reaches a partner and is not draining.
-func (n *Node) IsReady() (ready bool) {
-	n.driver.View(func() {
-		stats := n.host.GetStats()
-		ready = n.registration != 0 && stats.Partners > 0 && !stats.Draining
-	})
-	return ready
-}
+// IsReady reports whether the node can take a new session.
+func (n *Node) IsReady() bool { return n.GetStats().IsReady }
 
 // GetStats returns a summary of the node's state.
 func (n *Node) GetStats() (stats session.Stats) {
 	n.driver.View(func() { stats = n.host.GetStats() })
 	return stats
+}
+
+// GetSession describes the session with key, if the node is its owner or buddy.
+func (n *Node) GetSession(key string) (summary session.Summary, exists bool) {
+	n.driver.View(func() { summary, exists = n.host.GetSession(key) })
+	return summary, exists
 }
 
 // ListSessions describes the sessions of which the node is owner or buddy.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/member/tenant"
-	"github.com/caldera-inference/tandem/internal/node/session"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -27,16 +26,17 @@ func (n *Node) publishUsage(ctx context.Context) {
 		repeatUntil  time.Time
 	)
 	for interval := tenant.GetReportInterval(0); waitForInterval(ctx, interval); {
+		var usage map[string]tenant.Usage
 		n.driver.View(func() {
+			usage = n.host.GetTenantUsage()
 			interval = tenant.GetReportInterval(n.memberCount)
 			if n.registration != registration {
 				registration, published = n.registration, nil // Usage ends with its registration.
 			}
 		})
-		if registration == 0 || n.events.isAnonymousOnly() {
+		if registration == 0 {
 			continue
 		}
-		usage := sumUsage(n.ListSessions())
 		if maps.Equal(usage, published) && time.Now().After(repeatUntil) {
 			continue
 		}
@@ -54,22 +54,4 @@ func (n *Node) writeUsage(ctx context.Context, registration wire.Registration, u
 	ctx, cancel := context.WithTimeout(ctx, usageTimeout)
 	defer cancel()
 	return n.config.Directory.PublishUsage(ctx, n.config.Session.Self.ID, registration, encoded)
-}
-
-// sumUsage returns the usage of each named tenant among the owned sessions.
-func sumUsage(sessions []session.Summary) map[string]tenant.Usage {
-	usages := map[string]tenant.Usage{}
-	for _, summary := range sessions {
-		name, _ := tenant.SplitKey(summary.Key)
-		if name == "" || !summary.IsOwner {
-			continue
-		}
-		usage := usages[name]
-		usage.ContextBytes += summary.ReservedBytes
-		if summary.Generating {
-			usage.Streams++
-		}
-		usages[name] = usage
-	}
-	return usages
 }

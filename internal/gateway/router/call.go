@@ -38,6 +38,9 @@ type Call struct {
 	request wire.Request
 	// checked reports that a directory read issued after the start has answered.
 	checked bool
+	// isVerifying reports that the call waits for such a read because of an unverified
+	// reply, and isUnverifiable that the read has failed (rule 17).
+	isVerifying, isUnverifiable bool
 	// waitingSince is 0 while the call is attached to a node that answers.
 	waitingSince, retryAt clock.Running
 
@@ -45,8 +48,8 @@ type Call struct {
 	// waits until the directory has revoked withdrawnPermit.
 	permit, withdrawnPermit uint64
 	tried                   []wire.MemberID
-	// refusal is the last node's reason for refusing the create.
-	refusal string
+	// refusal is the last node's answer to the create.
+	refusal *wire.Reply
 }
 
 // Start begins a call. It retains request's slices until handler has a reply.
@@ -54,7 +57,7 @@ func (r *Router) Start(now clock.Monotonic, request wire.Request, handler Handle
 	r.setTime(now)
 	call := &Call{
 		id: r.allocateID(), handler: handler, route: r.getRoute(request.Key),
-		request: request, checked: request.KeyIsNew, waitingSince: r.links.GetRunTime(),
+		request: request, checked: request.KeyIsNew || request.Operation == wire.OperationCount, waitingSince: r.links.GetRunTime(),
 	}
 	r.calls[call.id] = call
 	call.route.calls = append(call.route.calls, call)
@@ -91,7 +94,7 @@ func (r *Router) Close(now clock.Monotonic, call *Call) {
 
 func (c *Call) sendFlow(action wire.FlowAction) {
 	if c.attached {
-		c.target.Send(&wire.Flow{CallID: c.id, Action: action, After: c.cursor})
+		c.target.Send(&wire.Flow{CallID: c.id, Action: action, After: c.cursor, UID: c.route.record.UID})
 	}
 }
 
@@ -150,13 +153,18 @@ func (r *Router) dispatchCall(call *Call) {
 	case r.awaitsRevocation(call):
 	// A delete succeeds when its session ends, so it must not start from a cached
 	// record, which may be that of an earlier session with the same key.
-	case rt.record.Exists() && (operation != wire.OperationDelete || call.checked):
+	case rt.record.Exists() && (call.checked || (operation != wire.OperationDelete && !call.isVerifying)):
 		r.sendRequest(call, r.links.GetPeer(rt.record.Owner))
-	case operation == wire.OperationCreate && call.checked:
+	case call.needsPlacement() && call.checked:
 		r.placeSession(call)
 	default:
 		r.readRecord(rt, wire.DirectoryRead)
 	}
+}
+
+// needsPlacement reports whether the call goes to any node while its key has no session.
+func (c *Call) needsPlacement() bool {
+	return c.request.Operation == wire.OperationCreate || c.request.Operation == wire.OperationCount
 }
 
 // isUnresolvedCancel reports whether the call must first learn which turn runs.
@@ -187,7 +195,7 @@ func (r *Router) handleReply(from *node, reply *wire.Reply) {
 		if reply.Code == wire.CodeOK && call == nil {
 			from.Send(&wire.Flow{CallID: reply.CallID, Action: wire.FlowDecline, UID: reply.Record.UID})
 		} else if reply.Code == wire.CodeOK {
-			from.Send(&wire.Flow{CallID: reply.CallID, Action: wire.FlowClose}) // the call may yet use the session
+			from.Send(&wire.Flow{CallID: reply.CallID, Action: wire.FlowClose, UID: reply.Record.UID}) // the call may yet use the session
 		}
 		return
 	}
@@ -203,11 +211,15 @@ func (r *Router) handleReply(from *node, reply *wire.Reply) {
 		r.scheduleRetry(call)
 		r.observeHint(rt, reply.Record, nil)
 	case reply.Code == wire.CodeNoCapacity && isPlacement:
-		call.refusal, call.tried = reply.Message, append(call.tried, from.ID)
+		call.refusal, call.tried = reply, append(call.tried, from.ID)
 		r.dispatchCall(call)
+	case reply.Code == wire.CodeDirectoryUnavailable && isPlacement:
+		// Another node may reach the directory, but this one's create may still be applied.
+		call.refusal, call.tried = reply, append(call.tried, from.ID)
+		r.withdrawPermit(call, reply.PermitNumber)
 	case !reply.Record.Exists():
-		// A node refused to create the session.
-		if isPlacement && reply.Code != wire.CodeOK {
+		// A node has counted the tokens, or refused to create the session.
+		if isPlacement && (reply.Code != wire.CodeOK || call.request.Operation == wire.OperationCount) {
 			r.endCall(call, reply)
 		}
 	default:
@@ -225,6 +237,12 @@ func (r *Router) handleReply(from *node, reply *wire.Reply) {
 
 // acceptReply handles the current owner's answer.
 func (r *Router) acceptReply(call *Call, reply *wire.Reply) {
+	if reply.IsUnverified && !call.accepted && !call.checked && !call.isUnverifiable { // rule 17
+		call.target.Send(&wire.Flow{CallID: call.id, Action: wire.FlowClose, UID: reply.Record.UID})
+		call.isVerifying = true
+		r.dispatchCall(call)
+		return
+	}
 	if reply.Code == wire.CodeOK && call.request.Operation == wire.OperationCancel && reply.Turn.DoneID == 0 {
 		// This answers the status request that was sent instead of the cancel.
 		if call.isUnresolvedCancel() {
@@ -236,6 +254,8 @@ func (r *Router) acceptReply(call *Call, reply *wire.Reply) {
 	if reply.Code != wire.CodeOK || !call.request.Operation.HasEvents() {
 		if !call.accepted {
 			r.endCall(call, reply)
+		} else if reply.Code == wire.CodeNotFound {
+			r.endCall(call, &wire.Reply{Code: wire.CodeSessionDeleted}) // its turn was erased
 		}
 		return
 	}

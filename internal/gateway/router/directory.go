@@ -74,9 +74,14 @@ func (r *Router) HandleDirectoryResult(now clock.Monotonic, result wire.Director
 			// An owner without the session shows that the record is outdated.
 			operation, isOutdated := call.request.Operation, slices.Contains(rt.absentReplicas, rt.record.Owner)
 			return isOutdated && !call.accepted ||
-				operation == wire.OperationCreate && !rt.record.Exists() ||
+				call.needsPlacement() && !rt.record.Exists() ||
 				operation == wire.OperationDelete && !call.checked && r.links.GetRunTime().Sub(call.waitingSince) > wire.MaxElectionDuration
 		})
+		for _, call := range rt.calls {
+			if call.isVerifying && call.id < result.ID {
+				call.isVerifying, call.isUnverifiable = false, true
+			}
+		}
 		if len(rt.calls) > 0 && !rt.record.Exists() {
 			r.readRecord(rt, wire.DirectoryReadStale)
 		}
@@ -142,7 +147,7 @@ func (r *Router) answerFromDirectory(rt *route, result *wire.DirectoryResult) {
 			}
 		case record.Exists():
 			r.endCall(call, &wire.Reply{Code: record.Failure, Record: record})
-		case call.request.Operation == wire.OperationCreate:
+		case call.needsPlacement():
 			call.checked = true
 		case isDelete && call.checked:
 			r.endCall(call, &wire.Reply{})

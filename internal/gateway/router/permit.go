@@ -33,11 +33,18 @@ func (r *Router) withdrawPermits(target *node) {
 	for _, rt := range r.routeList {
 		for _, call := range rt.calls {
 			if call.target == target && call.permit != 0 {
-				call.withdrawnPermit, call.checked = call.permit, false
-				r.detachCall(call)
+				r.withdrawPermit(call, call.permit)
 			}
 		}
 	}
+}
+
+// withdrawPermit makes call wait until the directory has revoked the permit with number.
+func (r *Router) withdrawPermit(call *Call, number uint64) {
+	r.permits.withdrawn = max(r.permits.withdrawn, number)
+	call.withdrawnPermit = number
+	call.checked = false
+	r.detachCall(call)
 }
 
 // tickPermits also covers the permits of calls that have ended.

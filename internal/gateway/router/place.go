@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -10,8 +11,8 @@ import (
 const (
 	// maxPlacementAttempts bounds the round trips before a refusal.
 	maxPlacementAttempts = 8
-	// maxBlindAttempts is the bound while no node reports free capacity.
-	maxBlindAttempts = 3
+	// maxFallbackAttempts is the bound while no node reports free capacity.
+	maxFallbackAttempts = 3
 )
 
 // placeSession sends a create to a node that has not refused it yet.
@@ -31,7 +32,7 @@ func (r *Router) placeSession(call *Call) {
 		r.endCall(call, &wire.Reply{Code: wire.CodeModelNotFound, Message: fmt.Sprintf("no node serves model %q", call.request.Model)})
 		return
 	}
-	r.endCall(call, &wire.Reply{Code: wire.CodeNoCapacity, Message: call.refusal})
+	r.endCall(call, cmp.Or(call.refusal, &wire.Reply{Code: wire.CodeNoCapacity}))
 }
 
 func (c *Call) isServedBy(member *wire.Member) bool {
@@ -68,7 +69,7 @@ func (r *Router) selectNode(call *Call) *node {
 		}
 		return first
 	}
-	if len(call.tried) >= maxBlindAttempts {
+	if len(call.tried) >= maxFallbackAttempts {
 		return nil
 	}
 	start := r.random.IntN(len(r.nodes))

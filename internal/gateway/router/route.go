@@ -148,7 +148,7 @@ func (r *Router) tickCall(call *Call) bool {
 	case target == nil && runTime >= call.retryAt:
 		r.dispatchCall(call)
 	}
-	if call.route == nil || call.request.Operation == wire.OperationCreate && !call.route.record.Exists() {
+	if call.route == nil || call.needsPlacement() && !call.route.record.Exists() {
 		return false
 	}
 	// No Fence comes for a call that is not attached yet.

@@ -19,8 +19,8 @@ var (
 	// activePolicy applies to nodes that serve a call. Its pings also renew
 	// wire.GatewayLease.
 	activePolicy = link.Policy{PingInterval: 150 * time.Millisecond, Timeout: 400 * time.Millisecond}
-	// standbyPolicy keeps the preferred nodes connected and their load known.
-	standbyPolicy = link.Policy{PingInterval: 500 * time.Millisecond, Timeout: 1500 * time.Millisecond}
+	// idlePolicy keeps the preferred nodes connected and their load known.
+	idlePolicy = link.Policy{PingInterval: 500 * time.Millisecond, Timeout: 1500 * time.Millisecond}
 )
 
 type nodeState struct {
@@ -118,7 +118,7 @@ func (r *Router) Flush(now clock.Monotonic) clock.Monotonic {
 		r.routeList = slices.DeleteFunc(r.routeList, r.removeUnusedRoute)
 		for _, peer := range r.preferred {
 			if peer.Load.Has(wire.LoadReady) {
-				peer.Watch(standbyPolicy)
+				peer.Watch(idlePolicy)
 			} else {
 				peer.Watch(activePolicy)
 			}

@@ -51,7 +51,8 @@ const (
 type Event struct {
 	Kind EventKind
 	// Cause is one of the constants for EventReconfigured and EventEvacuating, the error
-	// code for EventFailed, the exhausted resource for EventRefused, and the engine's
+	// code for EventFailed and for an EventTurnFinished that the end of its session caused,
+	// the exhausted resource for EventRefused, and the engine's
 	// error for EventEngineFailed.
 	Cause Cause
 	Key   string

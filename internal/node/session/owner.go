@@ -77,6 +77,9 @@ func startOwner(s *session, start *wire.Checkpoint, former *owner) {
 // stop ends the role after the record has moved, and returns the followers.
 func (o *owner) stop(staysOwner bool) (followers []wire.MemberID) {
 	o.redirectCalls()
+	if failure := o.session.record.Failure; failure != "" && o.reportedTurns < o.session.log.CountTurns() {
+		o.reportUnfinishedTurn(failure)
+	}
 	if !staysOwner {
 		o.runner.closeSequence()
 	}
@@ -84,6 +87,19 @@ func (o *owner) stop(staysOwner bool) (followers []wire.MemberID) {
 		followers = append(followers, progress.ID)
 	}
 	return followers
+}
+
+// reportUnfinishedTurn reports the committed part of the turn during which the session has ended.
+func (o *owner) reportUnfinishedTurn(failure wire.Code) {
+	s := o.session
+	turn := s.log.GetTurn(o.reportedTurns)
+	outputCount := int(max(s.log.CountEventsBefore(s.committedLength), turn.After) - turn.After)
+	event := s.newTurnEvent(EventTurnFinished, turn)
+	if turn.DoneID == 0 || turn.DoneID > turn.After+uint64(outputCount) {
+		event.Cause = Cause(failure)
+		event.Turn.Done = wire.Done{InputTokens: turn.InputTokens, CachedTokens: turn.CachedTokens, OutputTokens: outputCount, ContextTokens: turn.OutputStart + outputCount}
+	}
+	s.node.environment.Report(event)
 }
 
 // noteFailover follows the start of an epoch that has replaced failed, last heard at failedAt.

@@ -31,6 +31,7 @@ type session struct {
 	log    sessionlog.Log
 	// committedLength is a length of the log that every later epoch keeps.
 	committedLength int
+	logRequest logRequest
 	blocks          blockSet
 
 	// owner is set with wire.RoleOwner, and follower with any other role but wire.RoleNone.
@@ -103,10 +104,15 @@ func (s *session) reportEvent(kind EventKind, cause Cause) {
 	s.node.environment.Report(s.newEvent(kind, cause))
 }
 
-func (s *session) reportTurn(kind EventKind, turn *sessionlog.Turn, duration time.Duration) {
+func (s *session) newTurnEvent(kind EventKind, turn *sessionlog.Turn) Event {
 	event := s.newEvent(kind, "")
-	event.Duration = duration
 	event.Turn = &TurnReport{UID: s.uid, After: turn.After, Model: s.log.GetModel(), Trace: s.log.ReadRequest(turn).Trace, Done: s.log.ReadDone(turn)}
+	return event
+}
+
+func (s *session) reportTurn(kind EventKind, turn *sessionlog.Turn, duration time.Duration) {
+	event := s.newTurnEvent(kind, turn)
+	event.Duration = duration
 	s.node.environment.Report(event)
 }
 

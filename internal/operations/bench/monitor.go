@@ -14,7 +14,6 @@ import (
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/operations/bench/report"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
-	"github.com/caldera-inference/tandem/internal/protocol/pacer"
 )
 
 const (
@@ -282,7 +281,7 @@ func (m *monitor) computeRepairBound() (bound time.Duration) {
 	for _, member := range m.listUp(report.RoleNode) {
 		values := member.latest.values
 		streamRate := values[metricGenerating] * values[metricTokenRate] * values[metricBlockSize] / fake.TokensPerBlock
-		if rate := values[metricLinkCapacity]/10*pacer.PayloadShare - streamRate; rate > 0 {
+		if rate := values[metricLinkCapacity]/10*transfer.EthernetPayloadShare - streamRate; rate > 0 {
 			bound = max(bound, time.Duration(values[metricRepairBacklog]/rate*float64(time.Second)))
 		}
 	}

@@ -227,7 +227,7 @@ func (l *Log) removeTokensFrom(length int) bool {
 	if !l.IsRunning() || length < l.GetLastTurn().End {
 		return false
 	}
-	eventCount, _ := slices.BinarySearch(l.eventOffsets, uint32(length))
+	eventCount := int(l.CountEventsBefore(length))
 	offset := l.GetLastTurn().End
 	if eventCount > 0 {
 		offset = max(offset, int(l.eventOffsets[eventCount-1]))

@@ -38,6 +38,12 @@ func (l *Log) GetChecksums() []uint64 { return l.checksums }
 // CountEvents returns the ID of the last event.
 func (l *Log) CountEvents() uint64 { return uint64(len(l.eventOffsets)) }
 
+// CountEventsBefore returns the number of events that start before length.
+func (l *Log) CountEventsBefore(length int) uint64 {
+	count, _ := slices.BinarySearch(l.eventOffsets, uint32(length))
+	return uint64(count)
+}
+
 // CountTurns returns the number of turns, including erased ones.
 func (l *Log) CountTurns() int { return len(l.turns) }
 

@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// EthernetPayloadShare is the part of a full Ethernet frame that is not a header.
+	EthernetPayloadShare = 1448.0 / 1514
 	// payloadShare of the budget is a bucket's rate and capacity together, and so the most
 	// that it admits in any second. The rest covers the headers of 1,500-byte packets
 	// (4.6%) and TCP's acknowledgements of the opposite direction (up to 2.3%).
