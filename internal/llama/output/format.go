@@ -1,0 +1,135 @@
+// Package output defines what a model may write in a turn, and splits what it
+// writes into text, reasoning and tool calls.
+package output
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/llama/grammar"
+	"github.com/caldera-inference/tandem/internal/llama/schema"
+	"github.com/caldera-inference/tandem/internal/llama/vocabulary"
+)
+
+const maxToolNameSize = 1024
+
+// Reasoning states whether a turn starts with reasoning.
+type Reasoning uint8
+
+// The values of Reasoning.
+const (
+	ReasoningAbsent Reasoning = iota
+	// ReasoningOptional lets the model start with vocabulary.ReasoningStart.
+	ReasoningOptional
+	// ReasoningStarted means that the prompt ends with vocabulary.ReasoningStart.
+	ReasoningStarted
+)
+
+// Format describes the output of one turn.
+type Format struct {
+	Parameters engine.Parameters
+	Reasoning  Reasoning
+}
+
+func (f Format) allowsCalls() bool {
+	return len(f.Parameters.Tools) > 0 && f.Parameters.ToolChoice != engine.ToolChoiceNone
+}
+
+// Constraint tracks the output of a turn against its Format.
+type Constraint struct {
+	rules *grammar.Grammar
+	// rest matches the remainder of the turn.
+	rest grammar.Expression
+}
+
+// NewConstraint compiles the schemas of format.
+func NewConstraint(format Format) (*Constraint, error) {
+	rules := grammar.New()
+	answer, err := compileAnswer(rules, format)
+	if err != nil {
+		return nil, err
+	}
+	reasoning := rules.TextUntil(vocabulary.ReasoningEnd, rules.Sequence(rules.Repeat(rules.Literal("\n"), 0, 2), answer), false)
+	starts := map[Reasoning]grammar.Expression{
+		ReasoningAbsent:   answer,
+		ReasoningOptional: rules.Choice(answer, rules.Sequence(rules.Literal(vocabulary.ReasoningStart), reasoning)),
+		ReasoningStarted:  reasoning,
+	}
+	return &Constraint{rules: rules, rest: starts[format.Reasoning]}, nil
+}
+
+// AllowsText reports whether the output may continue with text.
+func (c *Constraint) AllowsText(text string) bool {
+	return c.rules.Consume(c.rest, text) != grammar.Nothing
+}
+
+// AllowsEnd reports whether the output is complete.
+func (c *Constraint) AllowsEnd() bool {
+	return c.rules.MatchesEmpty(c.rest)
+}
+
+// AddText appends text to the output.
+func (c *Constraint) AddText(text string) {
+	c.rest = c.rules.Consume(c.rest, text)
+}
+
+func compileAnswer(rules *grammar.Grammar, format Format) (grammar.Expression, error) {
+	afterCallStart, err := compileCalls(rules, format)
+	if err != nil {
+		return grammar.Nothing, err
+	}
+	calls := rules.Sequence(rules.Literal(vocabulary.CallStart), afterCallStart)
+	switch {
+	case format.Parameters.ToolChoice == engine.ToolChoiceRequired:
+		if calls == grammar.Nothing {
+			return grammar.Nothing, errors.New("tool_choice requires a tool call, but no tool may be called")
+		}
+		return calls, nil
+	case len(format.Parameters.Schema) > 0:
+		document, err := schema.Compile(rules, format.Parameters.Schema, schema.Options{IsStrict: true})
+		if err != nil {
+			return grammar.Nothing, fmt.Errorf("response schema: %w", err)
+		}
+		return rules.Choice(document, calls), nil
+	case format.allowsCalls():
+		return rules.TextUntil(vocabulary.CallStart, afterCallStart, true), nil
+	default:
+		return rules.Repeat(rules.ByteRange(0, 0xff), 0, grammar.Unbounded), nil
+	}
+}
+
+// compileCalls matches the tool calls of a turn, without the first vocabulary.CallStart.
+func compileCalls(rules *grammar.Grammar, format Format) (grammar.Expression, error) {
+	if !format.allowsCalls() {
+		return grammar.Nothing, nil
+	}
+	allowedNames := format.Parameters.AllowedTools
+	var options []grammar.Expression
+	for _, tool := range format.Parameters.Tools {
+		if len(allowedNames) > 0 && !slices.Contains(allowedNames, tool.Name) {
+			continue
+		}
+		if strings.ContainsAny(tool.Name, `"\`) || len(tool.Name) > maxToolNameSize {
+			return grammar.Nothing, fmt.Errorf("the tool name %.80q has a quote, a backslash or more than %d bytes", tool.Name, maxToolNameSize)
+		}
+		if len(tool.Parameters) == 0 {
+			tool.Parameters = json.RawMessage(`{"properties":{}}`)
+		}
+		arguments, err := schema.Compile(rules, tool.Parameters, schema.Options{IsStrict: tool.Strict, RequiresObject: true})
+		if err != nil {
+			return grammar.Nothing, fmt.Errorf("parameters of the tool %q: %w", tool.Name, err)
+		}
+		options = append(options, rules.Sequence(rules.Literal(tool.Name+vocabulary.BeforeArguments), arguments))
+	}
+	call := rules.Sequence(rules.Literal(vocabulary.BeforeName), rules.Choice(options...), rules.Literal(vocabulary.AfterArguments+vocabulary.CallEnd))
+	if format.Parameters.SingleToolCall {
+		return call, nil
+	}
+	nextCall := rules.Sequence(rules.Literal("\n"+vocabulary.CallStart), call)
+	// Without the optional line break, writing one would force another call.
+	return rules.Sequence(call, rules.Repeat(nextCall, 0, grammar.Unbounded), rules.Optional(rules.Literal("\n"))), nil
+}

@@ -1,0 +1,137 @@
+package prompt
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/ardanlabs/jinja"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/llama/orderedjson"
+)
+
+// template executes Jinja source with the variables that transformers provides.
+type template struct {
+	compiled  *jinja.Template
+	tokenizer *tokenizer
+}
+
+// message is an engine.Message whose Text is already escaped, so it can hold markup.
+type message engine.Message
+
+func (t template) renderMessages(messages []message, parameters engine.Parameters) (rendered string, err error) {
+	// A model's template, run on a client's input, must not end the process.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%v", cause)
+		}
+	}()
+	var messageValues []jinja.Value
+	for _, message := range messages {
+		messageValues = append(messageValues, t.convertMessage(message))
+	}
+	tokens := t.tokenizer.vocabulary
+	variables := map[string]jinja.Value{
+		"messages":              jinja.NewList(messageValues),
+		"tools":                 jinja.None(),
+		"add_generation_prompt": jinja.NewBool(true),
+		"bos_token":             jinja.NewString(tokens.GetText(tokens.BeginID)),
+		"eos_token":             jinja.NewString(tokens.GetText(tokens.EndID)),
+	}
+	if len(parameters.Tools) > 0 {
+		variables["tools"] = t.convertTools(parameters.Tools)
+	}
+	if parameters.Reasoning != "" {
+		variables["enable_thinking"] = jinja.NewBool(parameters.Reasoning != "none")
+		variables["reasoning_effort"] = t.convertValue(parameters.Reasoning)
+	}
+	return t.compiled.RenderValues(variables)
+}
+
+// rendersText reports whether the output for messages and parameters has all of expected.
+func (t template) rendersText(messages []message, parameters engine.Parameters, expected ...string) bool {
+	rendered, err := t.renderMessages(messages, parameters)
+	for _, text := range expected {
+		if !strings.Contains(unescaper.Replace(rendered), text) {
+			return false
+		}
+	}
+	return err == nil
+}
+
+func (t template) convertMessage(source message) jinja.Value {
+	var fields orderedjson.Object
+	for _, field := range [][2]string{
+		{"role", string(source.Role)}, {"name", source.Name}, {"reasoning_content", source.Reasoning}, {"tool_call_id", source.ToolCallID},
+	} {
+		if field[1] != "" {
+			fields.Set(field[0], field[1])
+		}
+	}
+	var calls []any
+	for _, call := range source.ToolCalls {
+		arguments, err := orderedjson.Decode([]byte(call.Arguments))
+		if err != nil {
+			// max_tokens can cut a call short.
+			arguments = call.Arguments
+		}
+		var function orderedjson.Object
+		function.Set("name", call.Name)
+		function.Set("arguments", arguments)
+		wrapped := wrapFunction(function)
+		wrapped.Set("id", call.ID)
+		calls = append(calls, wrapped)
+	}
+	if len(calls) > 0 {
+		fields.Set("tool_calls", calls)
+	}
+	result := t.convertValue(fields)
+	result.AsDict().Set("content", jinja.NewString(source.Text))
+	return result
+}
+
+func (t template) convertTools(tools []engine.Tool) jinja.Value {
+	var values []any
+	for _, tool := range tools {
+		// A tool may have no parameters.
+		parameters, err := orderedjson.Decode(tool.Parameters)
+		if err != nil {
+			parameters = orderedjson.Object{}
+		}
+		var function orderedjson.Object
+		function.Set("name", tool.Name)
+		function.Set("description", tool.Description)
+		function.Set("parameters", parameters)
+		values = append(values, wrapFunction(function))
+	}
+	return t.convertValue(values)
+}
+
+func wrapFunction(function orderedjson.Object) orderedjson.Object {
+	var result orderedjson.Object
+	result.Set("type", "function")
+	result.Set("function", function)
+	return result
+}
+
+// convertValue converts a result of orderedjson.Decode, and escapes all its strings.
+func (t template) convertValue(value any) jinja.Value {
+	switch value := value.(type) {
+	case string:
+		return jinja.NewString(t.tokenizer.escapeText(value))
+	case []any:
+		items := make([]jinja.Value, len(value))
+		for index, item := range value {
+			items[index] = t.convertValue(item)
+		}
+		return jinja.NewList(items)
+	case orderedjson.Object:
+		result := jinja.NewDict()
+		for _, key := range value.Keys {
+			result.AsDict().Set(t.tokenizer.escapeText(key), t.convertValue(value.Values[key]))
+		}
+		return result
+	default:
+		return jinja.FromGoValue(value)
+	}
+}

@@ -1,0 +1,159 @@
+package prompt
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/caldera-inference/tandem/internal/llama/vocabulary"
+)
+
+// Two noncharacters escape a client's text while it passes through the template.
+const (
+	// separator follows each character that could start a special token.
+	separator = "\ufdd0"
+	// escapePrefix introduces the client's own uses of these two.
+	escapePrefix = "\ufdd1"
+)
+
+// maxRunSize limits a run of one class of characters in a call of Tokenize. Some of
+// llama.cpp's pre-tokenizers use std::regex, which recurses for every character.
+const maxRunSize = 2048
+
+var unescaper = strings.NewReplacer(separator, "", escapePrefix+"0", separator, escapePrefix+"1", escapePrefix)
+
+// tokenizer lets only a template's own text become special tokens: control tokens,
+// and added tokens that look like tags, such as <tool_response>.
+type tokenizer struct {
+	vocabulary *vocabulary.Vocabulary
+	// specialTokens is indexed by the first byte. The longest token comes first.
+	specialTokens [256][]uint32
+	escaper       *strings.Replacer
+	maxTokenSize  int
+}
+
+// segment is a special token and the unescaped text up to the next one.
+type segment struct {
+	// token is -1 in the first segment.
+	token int
+	text  string
+	// generated, if set, are tokens that follow text.
+	generated []uint32
+}
+
+func newTokenizer(tokens *vocabulary.Vocabulary) *tokenizer {
+	t := &tokenizer{vocabulary: tokens}
+	replacements := []string{separator, escapePrefix + "0", escapePrefix, escapePrefix + "1"}
+	for id, token := range tokens.Tokens {
+		t.maxTokenSize = max(t.maxTokenSize, len(token.Text))
+		first, size := utf8.DecodeRuneInString(token.Text)
+		isSpecial := token.IsControl || token.IsAdded && (first == '<' || first == '[')
+		if !isSpecial || size == len(token.Text) {
+			continue
+		}
+		t.specialTokens[token.Text[0]] = append(t.specialTokens[token.Text[0]], uint32(id))
+		if !slices.Contains(replacements, string(first)) {
+			replacements = append(replacements, string(first), string(first)+separator)
+		}
+	}
+	for _, ids := range t.specialTokens {
+		slices.SortStableFunc(ids, func(a, b uint32) int { return cmp.Compare(len(tokens.Tokens[b].Text), len(tokens.Tokens[a].Text)) })
+	}
+	t.escaper = strings.NewReplacer(replacements...)
+	return t
+}
+
+// escapeText returns a form of text in which no special token starts, whatever follows.
+func (t *tokenizer) escapeText(text string) string {
+	return t.escaper.Replace(strings.ToValidUTF8(text, string(utf8.RuneError)))
+}
+
+// matchSpecialToken returns the special token that text starts with, or -1.
+func (t *tokenizer) matchSpecialToken(text string) int {
+	for _, id := range t.specialTokens[text[0]] {
+		if strings.HasPrefix(text, t.vocabulary.Tokens[id].Text) {
+			return int(id)
+		}
+	}
+	return -1
+}
+
+// splitSegments splits a template's output at its special tokens.
+func (t *tokenizer) splitSegments(rendered string) []segment {
+	segments := []segment{{token: -1}}
+	for index := 0; index < len(rendered); {
+		id := t.matchSpecialToken(rendered[index:])
+		if id < 0 {
+			index++
+			continue
+		}
+		token := t.vocabulary.Tokens[id]
+		text := rendered[:index]
+		rendered = rendered[index+len(token.Text):]
+		index = 0
+		if token.StripsLeft {
+			text = strings.TrimRightFunc(text, unicode.IsSpace)
+		}
+		if token.StripsRight {
+			rendered = strings.TrimLeftFunc(rendered, unicode.IsSpace)
+		}
+		segments[len(segments)-1].text = unescaper.Replace(text)
+		segments = append(segments, segment{token: id})
+	}
+	segments[len(segments)-1].text = unescaper.Replace(rendered)
+	return segments
+}
+
+func (t *tokenizer) getMinTokenCount(segments []segment) int {
+	count := len(segments) - 1
+	for _, segment := range segments {
+		count += len(segment.text)/t.maxTokenSize + len(segment.generated)
+	}
+	return count
+}
+
+func (t *tokenizer) tokenizeSegments(segments []segment) []uint32 {
+	var tokens []uint32
+	for _, segment := range segments {
+		if segment.token >= 0 {
+			tokens = append(tokens, uint32(segment.token))
+		}
+		tokens = t.appendText(tokens, segment.text)
+		tokens = append(tokens, segment.generated...)
+	}
+	return tokens
+}
+
+// appendText appends the tokens of text, of which none is special.
+func (t *tokenizer) appendText(tokens []uint32, text string) []uint32 {
+	text = strings.ToValidUTF8(text, string(utf8.RuneError))
+	for text != "" {
+		size := t.getChunkSize(text)
+		tokens = append(tokens, t.vocabulary.Tokenize(text[:size])...)
+		text = text[size:]
+	}
+	return tokens
+}
+
+// getChunkSize returns how much of text to pass to Tokenize. A chunk ends inside an
+// added special token, which Tokenize would match, and after maxRunSize.
+func (t *tokenizer) getChunkSize(text string) int {
+	var runStart int
+	var runClass [3]bool
+	for index, character := range text {
+		if id := t.matchSpecialToken(text[index:]); id >= 0 && t.vocabulary.Tokens[id].IsAdded {
+			return index + utf8.RuneLen(character)
+		}
+		class := [3]bool{unicode.IsLetter(character), unicode.IsNumber(character), unicode.IsSpace(character)}
+		if class != runClass {
+			runStart = index
+			runClass = class
+		}
+		if index-runStart >= maxRunSize {
+			return index
+		}
+	}
+	return len(text)
+}

@@ -1,0 +1,163 @@
+package llama
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/llama/llamacpp"
+	"github.com/caldera-inference/tandem/internal/llama/turn"
+)
+
+// scheduler batches the open sequences into steps. One goroutine uses it.
+type scheduler struct {
+	context          *llamacpp.Context
+	turns            *turn.Factory
+	planner          *planner
+	maxContextTokens int
+	// slots is nil where a slot is free.
+	slots  []*sequence
+	emit   func(events []engine.Event)
+	events []engine.Event
+}
+
+func newScheduler(info engine.Info, context *llamacpp.Context, turns *turn.Factory, planner *planner, emit func([]engine.Event)) *scheduler {
+	return &scheduler{
+		context:          context,
+		turns:            turns,
+		planner:          planner,
+		maxContextTokens: info.MaxContextTokens,
+		slots:            make([]*sequence, info.MaxSequences),
+		emit:             emit,
+	}
+}
+
+func (s *scheduler) applyCommands(commands []engine.Command) {
+	for _, command := range commands {
+		slot := slices.IndexFunc(s.slots, func(open *sequence) bool { return open != nil && open.id == command.ID })
+		switch {
+		case command.Kind == engine.CommandStart:
+			if err := s.openSequence(command); err != nil {
+				s.events = append(s.events, engine.Event{Kind: engine.EventClosed, ID: command.ID, Err: err})
+			}
+		case command.Kind == engine.CommandAllow && slot >= 0:
+			s.slots[slot].limit = max(s.slots[slot].limit, command.Limit)
+			s.releaseToken(s.slots[slot])
+		case command.Kind == engine.CommandClose && slot >= 0:
+			s.closeSequence(s.slots[slot], nil)
+		}
+	}
+	s.flushEvents()
+}
+
+func (s *scheduler) openSequence(command engine.Command) error {
+	request := command.Sequence
+	if len(request.Tokens) == 0 || len(request.Tokens) > s.maxContextTokens {
+		return fmt.Errorf("the context has %d tokens, but must have 1 to %d", len(request.Tokens), s.maxContextTokens)
+	}
+	// The lowest free slot keeps the used ones consecutive, which Decode batches best.
+	slot := slices.Index(s.slots, nil)
+	if slot < 0 {
+		return fmt.Errorf("all %d slots are in use", len(s.slots))
+	}
+	parameters, err := engine.DecodeParameters(request.Parameters)
+	if err != nil {
+		return err
+	}
+	newTurn, err := s.turns.NewTurn(parameters, request.Seed, request.Tokens[:request.OutputStart], request.Tokens[request.OutputStart:])
+	if err != nil {
+		return err
+	}
+	opened := &sequence{
+		id:        command.ID,
+		slot:      slot,
+		turn:      newTurn,
+		blocks:    request.Blocks,
+		tokens:    slices.Clone(request.Tokens),
+		limit:     command.Limit,
+		isResumed: request.OutputStart < len(request.Tokens),
+	}
+	if err := opened.importBlocks(s.context.Cache); err != nil {
+		return err
+	}
+	s.slots[slot] = opened
+	return nil
+}
+
+func (s *scheduler) closeSequence(open *sequence, cause error) {
+	s.context.Cache.ClearSlot(open.slot)
+	s.slots[open.slot] = nil
+	s.events = append(s.events, engine.Event{Kind: engine.EventClosed, ID: open.id, Err: cause})
+}
+
+// clearSlots empties the KV cache for the next scheduler.
+func (s *scheduler) clearSlots() {
+	for slot := range s.slots {
+		s.context.Cache.ClearSlot(slot)
+	}
+}
+
+// runStep computes one batch, if any sequence has tokens to compute.
+func (s *scheduler) runStep() (hadWork bool, err error) {
+	chunks := s.planner.planStep(s.slots)
+	if len(chunks) == 0 {
+		return false, nil
+	}
+	start := time.Now()
+	logits, err := s.context.Decode(chunks)
+	if err != nil {
+		return true, err
+	}
+	s.planner.recordStep(chunks, time.Since(start))
+
+	drawErrors := make([]error, len(chunks))
+	var draws sync.WaitGroup
+	for index, chunk := range chunks {
+		open := s.slots[chunk.Slot]
+		open.computedCount += len(chunk.Tokens)
+		if chunk.NeedsLogits {
+			draws.Go(func() { open.nextToken, drawErrors[index] = open.turn.DrawToken(logits[index]) })
+		}
+	}
+	draws.Wait()
+
+	for index, chunk := range chunks {
+		open := s.slots[chunk.Slot]
+		if err := errors.Join(drawErrors[index], open.exportBlocks(s.context.Cache)); err != nil {
+			s.closeSequence(open, err)
+			continue
+		}
+		hasEvent := s.releaseToken(open)
+		if !hasEvent {
+			s.events = append(s.events, engine.Event{Kind: engine.EventProgress, ID: open.id})
+		}
+	}
+	s.flushEvents()
+	return true, nil
+}
+
+// releaseToken appends the sequence's next token, if it has one and its limit allows.
+func (s *scheduler) releaseToken(open *sequence) (hasEvent bool) {
+	if open.nextToken == nil || len(open.tokens) >= open.limit {
+		return false
+	}
+	if len(open.tokens) == s.maxContextTokens {
+		s.closeSequence(open, fmt.Errorf("the limit %d exceeds a slot's %d tokens", open.limit, s.maxContextTokens))
+		return true
+	}
+	open.nextToken.ID = open.id
+	open.tokens = append(open.tokens, open.nextToken.Token)
+	s.events = append(s.events, *open.nextToken)
+	open.nextToken = nil
+	return true
+}
+
+func (s *scheduler) flushEvents() {
+	if len(s.events) > 0 {
+		s.emit(s.events)
+		s.events = s.events[:0]
+	}
+}

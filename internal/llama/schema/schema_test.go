@@ -1,0 +1,158 @@
+package schema
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/santhosh-tekuri/jsonschema/v6"
+
+	"github.com/caldera-inference/tandem/internal/llama/grammar"
+)
+
+// examples maps schemas to documents that their grammars must have.
+var examples = map[string][]string{
+	`{}`:                {`[1.5e-3, {"a": null}]`, `"é\n\"🙂"`},
+	`{"type":"object"}`: {`{}`, "{\n  \"a\": [true]\n}"},
+	`{"type":"integer","minimum":-17,"maximum":1203}`:                             {"-17", "0", "99", "1203"},
+	`{"type":"integer","minimum":100,"maximum":100}`:                              {"100"},
+	`{"type":"integer","multipleOf":1.5,"exclusiveMaximum":0}`:                    {"-3", "-300"},
+	`{"type":"number","exclusiveMinimum":0,"exclusiveMaximum":1}`:                 {"0.001", "0.999"},
+	`{"type":"number","minimum":-2.5,"maximum":1e300,"multipleOf":0.25}`:          {"-2.5", "1234.75", "3"},
+	`{"type":["string","null"],"minLength":2,"maxLength":3}`:                      {"null", `"漢字"`, `"a\tb"`},
+	`{"type":"string","pattern":"^[A-Z]{2}-\\d+(\\.[^a-z])?$"}`:                   {`"AB-12"`, `"AB-1.\""`},
+	`{"type":"string","pattern":"^#[a-f]+$","minLength":3,"maxLength":5}`:         {`"#ab"`, `"#abcd"`},
+	`{"type":"string","pattern":"@"}`:                                             {`"a@b"`},
+	`{"type":"string","format":"date-time"}`:                                      {`"2024-02-29T12:00:00Z"`},
+	`{"type":"string","format":"email"}`:                                          {`"a.b@example.org"`},
+	`{"type":"string","format":"uri"}`:                                            {`"https://example.org/a?b=1"`},
+	`{"type":"string","format":"duration"}`:                                       {`"PT1H30M"`},
+	`{"type":"string","format":"ipv4"}`:                                           {`"192.0.2.255"`},
+	`{"type":"string","enum":["<a>",1,null]}`:                                     {`"<a>"`},
+	`{"enum":[1.5,2,{"a":[]}]}`:                                                   {"1.5", "2", `{"a":[]}`},
+	`{"items":{"type":"boolean"},"minItems":2,"maxItems":3}`:                      {"[true, false]", "[true,true,true]"},
+	`{"type":"array","maxItems":0}`:                                               {"[]"},
+	`{"prefixItems":[{"const":1},{"type":"null"}],"items":false,"minItems":1}`:    {"[1]", "[1,null]"},
+	`{"additionalProperties":{"type":"integer"},"propertyNames":{"maxLength":1}}`: {`{"a":1,"b":2}`},
+	`{"properties":{"z":{"type":"null"},"b":{"const":1},"c":false,"d":{"const":2}},"required":["b","e"]}`: {
+		`{"b":1,"e":0}`, `{"z":null,"b":1,"d":2,"e":""}`},
+	`{"properties":{"next":{"anyOf":[{"$ref":"#","description":"x"},{"type":"null"}]}},"required":["next"]}`: {`{"next":{"next":null}}`},
+	`{"$defs":{"a/b":{"properties":{"a":{"type":"number"}},"required":["a"]},"c":{"properties":{"a":{"type":"integer"}}}},` +
+		`"allOf":[{"$ref":"#/$defs/a~1b"},{"$ref":"#/$defs/c"},{"required":["b"]}]}`: {`{"a":1,"b":2}`},
+	`{"properties":{"a":{"const":1},"b":{"const":2}},"anyOf":[{"required":["a"]},{"required":["b"]}]}`: {`{"a":1}`, `{"b":2}`},
+}
+
+// generateDocument follows random allowed bytes, and prefers those that close a value.
+func generateDocument(t *testing.T, rules *grammar.Grammar, rest grammar.Expression, random *rand.Rand) string {
+	document := ""
+	for {
+		var allowed []string
+		for value := range 256 {
+			text := string([]byte{byte(value)})
+			if rules.Consume(rest, text) == grammar.Nothing {
+				continue
+			}
+			allowed = append(allowed, text)
+			if strings.ContainsAny(text, `"]}`) && random.IntN(4) == 0 {
+				allowed = []string{text}
+				break
+			}
+		}
+		if rules.MatchesEmpty(rest) && (len(allowed) == 0 || random.IntN(4) == 0) {
+			return document
+		}
+		if len(allowed) == 0 {
+			t.Fatalf("nothing may follow the incomplete %q", document)
+		}
+		text := allowed[random.IntN(len(allowed))]
+		document += text
+		rest = rules.Consume(rest, text)
+	}
+}
+
+func decodeDocument(t *testing.T, text string) any {
+	value, err := jsonschema.UnmarshalJSON(strings.NewReader(text))
+	if err != nil {
+		t.Fatalf("decode %q: %v", text, err)
+	}
+	return value
+}
+
+func TestGrammarAgreesWithValidator(t *testing.T) {
+	for source, documents := range examples {
+		rules := grammar.New()
+		root, err := Compile(rules, []byte(source), Options{IsStrict: true})
+		if err != nil {
+			t.Fatalf("%s: %v", source, err)
+		}
+		for _, document := range documents {
+			if !rules.MatchesEmpty(rules.Consume(root, document)) {
+				t.Errorf("the grammar of %s lacks %s", source, document)
+			}
+		}
+		compiler := jsonschema.NewCompiler()
+		compiler.AssertFormat()
+		if err := compiler.AddResource("schema", decodeDocument(t, source)); err != nil {
+			t.Fatal(err)
+		}
+		validator := compiler.MustCompile("schema")
+		random := rand.New(rand.NewPCG(1, 1))
+		for range 60 {
+			document := generateDocument(t, rules, root, random)
+			if err := validator.Validate(decodeDocument(t, document)); err != nil {
+				t.Fatalf("the grammar of %s has %s: %v", source, document, err)
+			}
+		}
+	}
+}
+
+func TestUnenforceableKeywordIsAnErrorOnlyIfStrict(t *testing.T) {
+	for source, expected := range map[string]string{
+		`{"type":"array","uniqueItems":true}`:    "uniqueItems",
+		`{"type":"string","pattern":"^(?!a).$"}`: "pattern",
+		`{"$ref":"#/missing"}`:                   "#/missing",
+		`{"type":"float"}`:                       "float",
+	} {
+		_, err := Compile(grammar.New(), []byte(source), Options{IsStrict: true})
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: error %v does not name %s", source, err, expected)
+		}
+		if _, err := Compile(grammar.New(), []byte(source), Options{}); err != nil {
+			t.Errorf("%s without IsStrict: %v", source, err)
+		}
+	}
+}
+
+func TestInvalidSchemaIsRefused(t *testing.T) {
+	exponential := `"40":{}`
+	for level := range 40 {
+		exponential += fmt.Sprintf(`,"%d":{"anyOf":[{"$ref":"#/$defs/%[2]d","minItems":1},{"$ref":"#/$defs/%[2]d","minItems":1}]}`, level, level+1)
+	}
+	for source, expected := range map[string]string{
+		`{"type":"integer","minimum":0.2,"maximum":0.8}`: "no value",
+		`{"properties":[]}`:            "wrong type",
+		`{"items":3}`:                  "not a schema",
+		`{"$ref":"#"}`:                 "no value",
+		`{"$ref":"#","type":"object"}`: "too large",
+		`{"$ref":"#/$defs/0","$defs":{` + exponential + `}}`: "too large",
+	} {
+		_, err := Compile(grammar.New(), []byte(source), Options{IsStrict: true})
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%.60s: error is %v, expected %q", source, err, expected)
+		}
+	}
+}
+
+func FuzzCompile(f *testing.F) {
+	for source, documents := range examples {
+		f.Add(source, documents[0])
+	}
+	f.Fuzz(func(t *testing.T, source, document string) {
+		rules := grammar.New()
+		root, err := Compile(rules, []byte(source), Options{})
+		if err == nil && rules.MatchesEmpty(rules.Consume(root, document)) {
+			decodeDocument(t, document)
+		}
+	})
+}

@@ -1,0 +1,187 @@
+package schema
+
+import (
+	"fmt"
+	"regexp"
+	regexpsyntax "regexp/syntax"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/caldera-inference/tandem/internal/llama/grammar"
+)
+
+const (
+	maxPatternSize = 4096
+
+	datePattern = `[12]\d{3}-((0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31)|` +
+		`([12]\d(0[48]|[2468][048]|[13579][26])|2000)-02-29`
+	timePattern  = `([01]\d|2[0-3]):[0-5]\d:[0-5]\d(\.\d{1,6})?(Z|[+-]([01]\d|2[0-3]):[0-5]\d)`
+	hostPattern  = `([a-z0-9]([a-z0-9-]{0,38}[a-z0-9])?\.){1,4}[a-z]{2,12}`
+	octetPattern = `(25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)`
+)
+
+var formatPatterns = map[string]string{
+	"date":      datePattern,
+	"time":      timePattern,
+	"date-time": "(" + datePattern + ")T" + timePattern,
+	"duration":  `P(\d{1,4}[YMWD]|(\d{1,4}D)?T(\d{1,4}H(\d{1,2}M)?|\d{1,4}M(\d{1,2}S)?|\d{1,6}S))`,
+	"hostname":  hostPattern,
+	"email":     `[\w+-]{1,20}(\.[\w+-]{1,20}){0,2}@` + hostPattern,
+	"uri":       `[a-z]{2,12}://` + hostPattern + `(:\d{1,4})?(/[\w./?&=+~-]*)?`,
+	"ipv4":      octetPattern + `(\.` + octetPattern + `){3}`,
+	"ipv6":      `[0-9a-f]{1,4}(:[0-9a-f]{1,4}){7}`,
+	"uuid":      `[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}`,
+}
+
+// unicodeEscape is ECMAScript's spelling of RE2's \x{1234}.
+var unicodeEscape = regexp.MustCompile(`\\u([0-9a-fA-F]{4})`)
+
+type pattern = regexpsyntax.Regexp
+
+func (c *compiler) compileString(schema object) expression {
+	minLength := c.getCount(schema, "minLength", 0)
+	maxLength := c.getCount(schema, "maxLength", grammar.Unbounded)
+	if source := getKeyword[string](c, schema, "pattern"); source != "" {
+		parsed, err := parsePattern(source, minLength, maxLength)
+		if err == nil {
+			return c.quoted(c.compilePattern(parsed))
+		}
+		c.reportUnenforceable(fmt.Sprintf("the pattern %.80q: %v", source, err))
+	}
+	// A format is an annotation, so it yields to the lengths.
+	if source, isKnown := formatPatterns[getKeyword[string](c, schema, "format")]; isKnown {
+		parsed, err := parsePattern("^(?:"+source+")$", minLength, maxLength)
+		if err == nil {
+			return c.quoted(c.compilePattern(parsed))
+		}
+	}
+	return c.quoted(c.Repeat(c.character, minLength, maxLength))
+}
+
+// parsePattern returns a pattern for whole strings that contain a match of source
+// and have a permitted length.
+func parsePattern(source string, minLength, maxLength int) (*pattern, error) {
+	if len(source) > maxPatternSize {
+		return nil, fmt.Errorf("it exceeds %d bytes", maxPatternSize)
+	}
+	parsed, err := regexpsyntax.Parse(unicodeEscape.ReplaceAllString(source, `\x{$1}`), regexpsyntax.Perl)
+	if err != nil {
+		return nil, err
+	}
+	if containsOperator(parsed, regexpsyntax.OpWordBoundary) || containsOperator(parsed, regexpsyntax.OpNoWordBoundary) {
+		return nil, fmt.Errorf(`it has \b or \B`)
+	}
+	whole := parsed
+	if parsed.Op != regexpsyntax.OpConcat {
+		whole = &pattern{Op: regexpsyntax.OpConcat, Sub: []*pattern{parsed}}
+	}
+	if !limitLength(whole, minLength, maxLength) {
+		return nil, fmt.Errorf("it must itself keep the length within minLength %d and maxLength %d", minLength, maxLength)
+	}
+	anyText := &pattern{Op: regexpsyntax.OpStar, Sub: []*pattern{{Op: regexpsyntax.OpAnyChar}}}
+	if maxLength == grammar.Unbounded && !containsOperator(whole, regexpsyntax.OpBeginText) {
+		whole.Sub = slices.Insert(whole.Sub, 0, anyText)
+	}
+	if maxLength == grammar.Unbounded && !containsOperator(whole, regexpsyntax.OpEndText) {
+		whole.Sub = append(whole.Sub, anyText)
+	}
+	return whole, nil
+}
+
+func containsOperator(parsed *pattern, operator regexpsyntax.Op) bool {
+	return parsed.Op == operator || slices.ContainsFunc(parsed.Sub, func(part *pattern) bool { return containsOperator(part, operator) })
+}
+
+// limitLength narrows one repeated character of the concatenation whole, if it has
+// to, and reports whether all matches then have a permitted length.
+func limitLength(whole *pattern, minLength, maxLength int) bool {
+	shortest, longest := measureLength(whole)
+	if minLength <= shortest && longest <= maxLength {
+		return true
+	}
+	for index, part := range whole.Sub {
+		minCount, maxCount := getRepeatCounts(part)
+		if minCount == maxCount {
+			continue
+		}
+		itemShortest, itemLongest := measureLength(part.Sub[0])
+		restShortest, restLongest := measureLength(&pattern{Op: regexpsyntax.OpConcat, Sub: slices.Delete(slices.Clone(whole.Sub), index, index+1)})
+		minCount = max(minCount, minLength-restShortest)
+		maxCount = min(maxCount, grammar.SubtractCount(maxLength, restLongest))
+		if itemShortest == 1 && itemLongest == 1 && minCount <= maxCount {
+			whole.Sub[index] = &pattern{Op: regexpsyntax.OpRepeat, Sub: part.Sub, Min: minCount, Max: maxCount}
+			return true
+		}
+	}
+	return false
+}
+
+// getRepeatCounts returns how often the operands of parsed occur.
+func getRepeatCounts(parsed *pattern) (minCount, maxCount int) {
+	switch parsed.Op {
+	case regexpsyntax.OpStar:
+		return 0, grammar.Unbounded
+	case regexpsyntax.OpPlus:
+		return 1, grammar.Unbounded
+	case regexpsyntax.OpQuest:
+		return 0, 1
+	case regexpsyntax.OpRepeat:
+		if parsed.Max < 0 {
+			return parsed.Min, grammar.Unbounded
+		}
+		return parsed.Min, parsed.Max
+	default:
+		return 1, 1
+	}
+}
+
+// measureLength returns the number of characters in the shortest and the longest match.
+func measureLength(parsed *pattern) (shortest, longest int) {
+	switch parsed.Op {
+	case regexpsyntax.OpLiteral:
+		return len(parsed.Rune), len(parsed.Rune)
+	case regexpsyntax.OpCharClass, regexpsyntax.OpAnyChar, regexpsyntax.OpAnyCharNotNL:
+		return 1, 1
+	}
+	for index, part := range parsed.Sub {
+		partShortest, partLongest := measureLength(part)
+		if parsed.Op == regexpsyntax.OpAlternate && index > 0 {
+			shortest = min(shortest, partShortest)
+			longest = max(longest, partLongest)
+		} else {
+			shortest += partShortest
+			longest += partLongest
+		}
+	}
+	minCount, maxCount := getRepeatCounts(parsed)
+	return shortest * minCount, min(longest*maxCount, grammar.Unbounded)
+}
+
+func (s *syntax) compilePattern(parsed *pattern) expression {
+	var parts []expression
+	for _, part := range parsed.Sub {
+		parts = append(parts, s.compilePattern(part))
+	}
+	switch parsed.Op {
+	case regexpsyntax.OpLiteral:
+		for _, value := range parsed.Rune {
+			parts = append(parts, s.characterRange(value, value))
+		}
+		return s.Sequence(parts...)
+	case regexpsyntax.OpCharClass:
+		for bounds := range slices.Chunk(parsed.Rune, 2) {
+			parts = append(parts, s.characterRange(bounds[0], bounds[1]))
+		}
+		return s.Choice(parts...)
+	case regexpsyntax.OpAnyChar:
+		return s.character
+	case regexpsyntax.OpAnyCharNotNL:
+		return s.characterRange(' ', utf8.MaxRune)
+	case regexpsyntax.OpAlternate, regexpsyntax.OpNoMatch:
+		return s.Choice(parts...)
+	default:
+		// Concatenations, groups, repetitions, and anchors, which have no parts.
+		minCount, maxCount := getRepeatCounts(parsed)
+		return s.Repeat(s.Sequence(parts...), minCount, maxCount)
+	}
+}

@@ -1,0 +1,133 @@
+// Package turn converts a model's logits to token events: it joins the sampler, the
+// constraint and the parser of one turn.
+package turn
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/llama/output"
+	"github.com/caldera-inference/tandem/internal/llama/sampling"
+	"github.com/caldera-inference/tandem/internal/llama/vocabulary"
+)
+
+var tags = []string{vocabulary.ReasoningStart, vocabulary.ReasoningEnd, vocabulary.CallStart, vocabulary.CallEnd}
+
+// Factory makes the turns of one model. It is safe for concurrent use.
+type Factory struct {
+	vocabulary *vocabulary.Vocabulary
+	// visibleTexts holds what each token adds to the output.
+	visibleTexts []string
+	hasReasoning bool
+}
+
+// NewFactory returns the factory for a model with tokens and the chat template source.
+func NewFactory(tokens *vocabulary.Vocabulary, source string) *Factory {
+	texts := make([]string, len(tokens.Tokens))
+	for id, token := range tokens.Tokens {
+		if !token.IsEnd && (!token.IsControl || slices.Contains(tags, token.Text)) {
+			texts[id] = token.Text
+		}
+	}
+	return &Factory{vocabulary: tokens, visibleTexts: texts, hasReasoning: strings.Contains(source, vocabulary.ReasoningEnd)}
+}
+
+// Turn generates the tokens that follow one prompt.
+type Turn struct {
+	factory    *Factory
+	sampler    *sampling.Sampler
+	constraint *output.Constraint
+	parser     *output.Parser
+	// position is the length of the context.
+	position   int
+	isFinished bool
+}
+
+// NewTurn returns the turn after prompt, in the state that it had when it had drawn generated.
+func (f *Factory) NewTurn(parameters engine.Parameters, seed uint64, prompt, generated []uint32) (*Turn, error) {
+	if !f.vocabulary.ContainsAll(prompt) || !f.vocabulary.ContainsAll(generated) {
+		return nil, fmt.Errorf("the context has a token beyond this model's vocabulary of %d", len(f.visibleTexts))
+	}
+	sampler, err := sampling.New(parameters, seed, prompt)
+	if err != nil {
+		return nil, err
+	}
+	format := output.Format{Parameters: parameters, Reasoning: f.getReasoning(prompt)}
+	constraint, err := output.NewConstraint(format)
+	if err != nil {
+		return nil, err
+	}
+	turn := &Turn{factory: f, sampler: sampler, constraint: constraint, parser: output.NewParser(format), position: len(prompt)}
+	for _, token := range generated {
+		turn.addToken(token)
+	}
+	return turn, nil
+}
+
+// getReasoning reads from the end of prompt whether the template has started or skipped the reasoning.
+func (f *Factory) getReasoning(prompt []uint32) output.Reasoning {
+	const maxSuffixTokens = 16
+	suffix := strings.TrimSpace(f.vocabulary.Decode(prompt[max(len(prompt)-maxSuffixTokens, 0):]))
+	switch {
+	case !f.hasReasoning || strings.HasSuffix(suffix, vocabulary.ReasoningEnd):
+		return output.ReasoningAbsent
+	case strings.HasSuffix(suffix, vocabulary.ReasoningStart):
+		return output.ReasoningStarted
+	default:
+		return output.ReasoningOptional
+	}
+}
+
+// IsFinished reports whether the model has ended the turn.
+func (t *Turn) IsFinished() bool {
+	return t.isFinished
+}
+
+// DrawToken returns the next EventToken, without its ID. It overwrites logits.
+func (t *Turn) DrawToken(logits []float32) (*engine.Event, error) {
+	t.sampler.ApplyPenalties(logits)
+	token, isFound := t.sampler.DrawToken(logits, t.position, 0)
+	if !isFound {
+		return nil, errors.New("the model's logits are not finite")
+	}
+	// Checking one token is usually enough, and far cheaper than checking all.
+	if t.allowsToken(token) {
+		return t.addToken(token), nil
+	}
+	for candidate := range uint32(len(logits)) {
+		if !t.allowsToken(candidate) {
+			logits[candidate] = float32(math.Inf(-1))
+		}
+	}
+	token, isFound = t.sampler.DrawToken(logits, t.position, 1)
+	if !isFound {
+		return nil, errors.New("no token of the model's vocabulary continues the JSON schema")
+	}
+	return t.addToken(token), nil
+}
+
+func (t *Turn) allowsToken(token uint32) bool {
+	if t.factory.vocabulary.Tokens[token].IsEnd {
+		return t.constraint.AllowsEnd()
+	}
+	text := t.factory.visibleTexts[token]
+	return text != "" && t.constraint.AllowsText(text)
+}
+
+func (t *Turn) addToken(token uint32) *engine.Event {
+	event := &engine.Event{Kind: engine.EventToken, Token: token}
+	text := t.factory.visibleTexts[token]
+	t.position++
+	t.sampler.AddOutput(token)
+	t.constraint.AddText(text)
+	t.parser.ParseText(text, event)
+	if t.factory.vocabulary.Tokens[token].IsEnd {
+		t.isFinished = true
+		t.parser.EndTurn(event)
+	}
+	return event
+}
