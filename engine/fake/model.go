@@ -18,9 +18,12 @@ const (
 	// RandomModel draws the high 16 bits of each token at random. The low 16 bits
 	// depend on all earlier tokens, so a client can detect a forked stream.
 	RandomModel = "fake-random"
+	// AgentModel has the tokens of Model, but ends its turns, calls tools, reasons and
+	// follows JSON schemas.
+	AgentModel = "fake-agent"
 )
 
-var models = []string{Model, RandomModel}
+var models = []string{Model, RandomModel, AgentModel}
 
 func checkModel(model string) error {
 	if !slices.Contains(models, model) {

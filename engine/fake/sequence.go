@@ -37,6 +37,11 @@ type Sequence struct {
 	unhashed    []uint32
 	// checkpointKeys are the keys at the last two checkpoints, the older one first.
 	checkpointKeys [2]digest
+
+	// unplanned is the turn of AgentModel until the end of its prefill. From then on,
+	// plan is its remaining output.
+	unplanned *engine.Sequence
+	plan      []plannedToken
 }
 
 // OpenSequence checks sequence and returns its Sequence, which retains its tokens and
@@ -52,6 +57,9 @@ func OpenSequence(config Config, sequence *engine.Sequence) (*Sequence, error) {
 		if s.random == nil {
 			s.random = rand.Uint32
 		}
+	}
+	if sequence.Model == AgentModel {
+		s.unplanned = sequence
 	}
 	return s, nil
 }
@@ -97,7 +105,7 @@ func (s *Sequence) CountPendingTokens() int {
 
 // isRestored reports whether the next token's cost is independent of the context.
 func (s *Sequence) isRestored() bool {
-	return s.CountPendingTokens() == 0 && len(s.unhashed) <= 2*checkpointInterval*TokensPerBlock
+	return s.unplanned == nil && s.CountPendingTokens() == 0 && len(s.unhashed) <= 2*checkpointInterval*TokensPerBlock
 }
 
 // Prefill computes and appends up to maxBlocks of the pending blocks.
@@ -110,9 +118,35 @@ func (s *Sequence) Prefill(maxBlocks int) error {
 			return err
 		}
 	}
-	if len(s.unhashed) == 0 {
-		s.unhashed = nil // Releases the context's memory.
+	if len(s.unhashed) > 0 {
+		return nil
 	}
+	s.unhashed = nil // Releases the context's memory.
+	if s.unplanned != nil {
+		return s.planOutput()
+	}
+	return nil
+}
+
+func (s *Sequence) planOutput() error {
+	parameters, err := engine.DecodeParameters(s.unplanned.Parameters)
+	if err != nil {
+		return err
+	}
+	options, err := newAgentOptions(parameters)
+	if err != nil {
+		return err
+	}
+	output := s.unplanned.Tokens[s.unplanned.OutputStart:]
+	preview := *s
+	firstToken := preview.sampleToken()
+	if len(output) > 0 {
+		firstToken = output[0]
+	}
+	plan := planTurn(options, s.unplanned.Tokens[:s.unplanned.OutputStart], firstToken)
+	s.plan = plan[min(len(output), len(plan)):]
+	s.isFinished = len(s.plan) == 0
+	s.unplanned = nil
 	return nil
 }
 
@@ -130,7 +164,13 @@ func (s *Sequence) GenerateToken(event *engine.Event) error {
 	}
 	*event = engine.Event{Kind: engine.EventToken, ID: event.ID, Text: event.Text[:0], Deltas: event.Deltas[:0], State: event.State[:0]}
 	event.Token = s.sampleToken()
-	event.Text = AppendText(event.Text, event.Token)
+	if len(s.plan) > 0 {
+		s.plan[0].describeToken(event)
+		s.plan = s.plan[1:]
+		s.isFinished = len(s.plan) == 0
+	} else {
+		event.Text = AppendText(event.Text, event.Token)
+	}
 	if err := s.appendToken(event.Token); err != nil {
 		return err
 	}

@@ -10,6 +10,9 @@ import (
 	"github.com/caldera-inference/tandem/engine"
 )
 
+// markerStart and markerEnd enclose the name of a segment.
+const markerStart, markerEnd = "\n<|", "|>\n"
+
 // The segment names besides the roles of messages.
 const (
 	segmentName       = "name" // the author of the next segment
@@ -28,6 +31,9 @@ var promptPool = sync.Pool{New: func() any { return new(prompt) }}
 // RenderInput is Engine.Render, which depends on no setting.
 func RenderInput(input engine.Input) ([]uint32, error) {
 	if err := checkModel(input.Model); err != nil {
+		return nil, err
+	}
+	if err := checkParameters(input.Model, input.Parameters); err != nil {
 		return nil, err
 	}
 	if len(input.Messages) == 0 {
@@ -112,7 +118,7 @@ func (p *prompt) appendGeneratedTokens(tokens []uint32) {
 }
 
 func (p *prompt) appendMarker(name string) {
-	p.text = append(append(append(p.text, "\n<|"...), name...), "|>\n"...)
+	p.text = append(append(append(p.text, markerStart...), name...), markerEnd...)
 }
 
 func (p *prompt) appendSegment(name, text string) {

@@ -16,6 +16,7 @@ type Verifier struct {
 	state       modelState
 	blockSize   int
 	ignoredBits uint32
+	ignoresText bool
 	// The block keys are sharedKeys, which is immutable, followed by keys.
 	sharedKeys []digest
 	keys       []digest
@@ -26,7 +27,7 @@ type Verifier struct {
 // NewVerifier returns the Verifier of an empty session. blockSize is the
 // engine's.
 func NewVerifier(model string, seed uint64, blockSize int) *Verifier {
-	v := &Verifier{blockSize: blockSize}
+	v := &Verifier{blockSize: blockSize, ignoresText: model == AgentModel}
 	if model == RandomModel {
 		v.ignoredBits = randomMask
 	}
@@ -77,14 +78,14 @@ func (v *Verifier) PredictToken() uint32 {
 }
 
 // CheckToken appends the next generated token, and returns an error unless the
-// model can produce that token and text here.
+// model can produce that token and text here. For the text of AgentModel, use PredictAnswer.
 func (v *Verifier) CheckToken(token uint32, text string) error {
 	index, expected := v.CountTokens(), v.sampleToken()
 	v.appendToken(token)
 	if (token^expected)&^v.ignoredBits != 0 {
 		return fmt.Errorf("token at context index %d is %#08x, expected %#08x under mask %#08x", index, token, expected, ^v.ignoredBits)
 	}
-	if expectedText := AppendText(make([]byte, 0, 32), token); text != string(expectedText) {
+	if expectedText := AppendText(make([]byte, 0, 32), token); !v.ignoresText && text != string(expectedText) {
 		return fmt.Errorf("text of token %d at context index %d is %q, expected %q", token, index, text, string(expectedText))
 	}
 	return nil
