@@ -9,6 +9,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 )
 
@@ -51,6 +52,20 @@ type Info struct {
 	// ProgressTimeout is the longest time without an event while the engine has
 	// work. Zero selects the node's --engine-timeout.
 	ProgressTimeout time.Duration
+}
+
+// Validate returns an error that names the first invalid field.
+func (i Info) Validate() error {
+	switch {
+	case len(i.Models) == 0 || i.Fingerprint == "":
+		return fmt.Errorf("the engine's Models %q and Fingerprint %q must not be empty", i.Models, i.Fingerprint)
+	case i.BlockSize <= 0 || i.TokensPerBlock <= 0:
+		return fmt.Errorf("the engine's BlockSize %d and TokensPerBlock %d must be positive", i.BlockSize, i.TokensPerBlock)
+	case i.StateSize < 0 || i.StateSize > MaxStateSize:
+		return fmt.Errorf("the engine's StateSize %d must be from 0 to %d", i.StateSize, MaxStateSize)
+	default:
+		return nil
+	}
 }
 
 // Engine generates tokens for many sequences. It is safe for concurrent use.
@@ -127,7 +142,8 @@ type Sequence struct {
 type Blocks interface {
 	// Len returns the number of blocks.
 	Len() int
-	// At returns the block at index. The engine must not modify it.
+	// At returns the block at index, which is valid until the next call. The engine
+	// must not modify it. In an engine process, ascending indexes are the fastest.
 	At(index int) []byte
 	// Append adds a block with undefined content. The engine must fill all of it
 	// before the sequence's next event, which publishes it.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/engine/enginetest"
 	"github.com/caldera-inference/tandem/engine/fake"
 )
 
@@ -141,4 +142,14 @@ func BenchmarkStepOf150Sequences(b *testing.B) {
 			commands[index] = engine.Command{Kind: engine.CommandAllow, ID: command.ID, Limit: command.Limit + 1}
 		}
 	}
+}
+
+func TestConformance(t *testing.T) {
+	enginetest.Run(t, func(t *testing.T) engine.Engine {
+		instance, err := fake.New(fake.Config{BlockSize: 20000})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return instance
+	}, fake.RandomModel)
 }

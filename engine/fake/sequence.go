@@ -182,7 +182,8 @@ func (s *Sequence) sampleToken() uint32 {
 	var selectedProbe, lastProbe []byte
 	if s.blockCount > 0 {
 		blockIndex, offset := s.state.locateProbes(s.blockCount, s.blockSize)
-		selectedProbe = s.blocks.At(blockIndex)[offset : offset+probeSize]
+		probeCopy := [probeSize]byte(s.blocks.At(blockIndex)[offset:])
+		selectedProbe = probeCopy[:]
 		lastProbe = s.blocks.At(s.blockCount - 1)[offset : offset+probeSize]
 	}
 	token := s.state.sampleToken(selectedProbe, lastProbe)

@@ -1,0 +1,172 @@
+package remote
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/caldera-inference/tandem/engine"
+)
+
+const (
+	heartbeatInterval = 25 * time.Millisecond
+	// heartbeatTimeout is the part of a stream's pause that a frozen engine process adds.
+	// A false alarm costs a reload of the model, so it exceeds a node's suspect timeout.
+	heartbeatTimeout = 400 * time.Millisecond
+)
+
+// server is the engine's side of the protocol.
+type server struct {
+	engine     engine.Engine
+	connection *connection
+	importer   *importer
+	exporter   *exporter
+	// sequences maps the ID of each open sequence to its *stagedBlocks.
+	sequences sync.Map
+}
+
+// Serve runs instance for the node that has started this process. It calls instance.Run
+// once, and returns after that call. It returns nil if the node is gone.
+//
+// Serve keeps no copy of a sequence's blocks. Blocks.At fetches them from the node, and
+// reads ahead while one sequence's indexes ascend.
+func Serve(ctx context.Context, instance engine.Engine) error {
+	if _, err := unix.Getsockname(socketDescriptor); err != nil {
+		return errors.New(`this program is an engine process: "tandem node" starts it, with --model or --engine-command`)
+	}
+	c, err := newConnection(os.NewFile(socketDescriptor, "engine socket"))
+	if err != nil {
+		return err
+	}
+	defer c.socket.Close()
+	stagingFile := os.NewFile(stagingDescriptor, "staging memory")
+	defer stagingFile.Close()
+	staging, err := mapStaging(stagingFile)
+	if err != nil {
+		return err
+	}
+	defer unmapStaging(staging)
+
+	blockSize := instance.Info().BlockSize
+	if maxSize := len(staging) / 2 / windowCount; blockSize <= 0 || blockSize > maxSize {
+		return fmt.Errorf("the engine's BlockSize %d must be from 1 to %d; lower its TokensPerBlock", blockSize, maxSize)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	s := &server{
+		engine:     instance,
+		connection: c,
+		importer:   newImporter(c, staging[:len(staging)/2], blockSize, ctx.Done()),
+		exporter:   newExporter(c, staging, len(staging)/2, blockSize, ctx.Done()),
+	}
+	ready := make(chan struct{})
+	group.Go(func() error { return s.runEngine(ctx, ready) })
+	group.Go(func() error { return s.sendHeartbeats(ctx, ready) })
+	group.Go(func() error { return s.receiveMessages(ctx, group) })
+	group.Go(func() error { return c.runWriter(ctx) })
+	if err := group.Wait(); !isDisconnect(err) {
+		return err
+	}
+	return nil
+}
+
+func (s *server) runEngine(ctx context.Context, ready chan<- struct{}) error {
+	var emitMutex sync.Mutex
+	err := s.engine.Run(ctx, func(events []engine.Event) {
+		emitMutex.Lock()
+		defer emitMutex.Unlock()
+		// After the end of ctx, Blocks.At may have returned undefined content.
+		if ctx.Err() != nil {
+			return
+		}
+		for _, event := range events {
+			if event.Kind == engine.EventReady {
+				close(ready)
+			} else {
+				s.addEvent(event)
+			}
+		}
+		s.exporter.flushBatch()
+	})
+	return fmt.Errorf("the engine has stopped: %v", err) //nolint:errorlint // An engine's io.EOF is not a disconnect.
+}
+
+func (s *server) addEvent(event engine.Event) {
+	if blocks, isOpen := s.sequences.Load(event.ID); isOpen {
+		blocks.(*stagedBlocks).publishBlocks()
+	}
+	if event.Kind == engine.EventClosed {
+		s.sequences.Delete(event.ID)
+	}
+	s.exporter.addMessage(encodeEvent(event))
+}
+
+func (s *server) sendHeartbeats(ctx context.Context, ready <-chan struct{}) error {
+	var ticks <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ready:
+			s.connection.sendMessages(&message{
+				Type: typeHello, Version: protocolVersion, HeartbeatTimeoutMS: heartbeatTimeout.Milliseconds(), Info: encodeInfo(s.engine.Info()),
+			})
+			ready = nil
+			ticks = time.Tick(heartbeatInterval)
+		case <-ticks:
+			s.connection.sendMessages(&message{Type: typeHeartbeat})
+		}
+	}
+}
+
+// receiveMessages never waits for the engine, which may be waiting for a reply.
+func (s *server) receiveMessages(ctx context.Context, group *errgroup.Group) error {
+	var commands []engine.Command
+	for {
+		m, err := s.connection.receiveMessage()
+		if err != nil {
+			return err
+		}
+		id := engine.SequenceID(m.ID)
+		switch m.Type {
+		case typeStart:
+			blocks := &stagedBlocks{id: m.ID, importer: s.importer, exporter: s.exporter, publishedCount: m.BlockCount}
+			s.sequences.Store(id, blocks)
+			commands = append(commands, engine.Command{Kind: engine.CommandStart, ID: id, Limit: m.Limit, Sequence: decodeSequence(m, blocks)})
+		case typeAllow:
+			commands = append(commands, engine.Command{Kind: engine.CommandAllow, ID: id, Limit: m.Limit})
+		case typeClose:
+			commands = append(commands, engine.Command{Kind: engine.CommandClose, ID: id})
+		case typeReadDone:
+			s.importer.completeRead()
+		case typeWriteDone:
+			s.exporter.releaseSlots(m.BlockCount)
+		case typeRender:
+			group.Go(func() error { return s.renderInput(ctx, m) })
+		}
+		if len(commands) > 0 && !s.connection.hasBufferedInput() {
+			s.engine.Send(commands)
+			clear(commands)
+			commands = commands[:0]
+		}
+	}
+}
+
+func (s *server) renderInput(ctx context.Context, request *message) error {
+	input := engine.Input{Model: request.Model, Text: request.Text, IsContinuation: request.IsContinuation}
+	err := errors.Join(json.Unmarshal(request.Parameters, &input.Parameters), json.Unmarshal(request.Messages, &input.Messages))
+	if err != nil {
+		return fmt.Errorf("decode a render message: %w", err)
+	}
+	tokens, err := s.engine.Render(ctx, input)
+	reply := &message{Type: typeRendered, ID: request.ID, Tokens: encodeTokens(tokens)}
+	reply.setError(err)
+	s.connection.sendMessages(reply)
+	return nil
+}

@@ -1,0 +1,38 @@
+package remote
+
+// stagedBlocks implements engine.Blocks in an engine process. It holds only the block
+// that At last returned and those that no event has published yet.
+type stagedBlocks struct {
+	id             uint64
+	importer       *importer
+	exporter       *exporter
+	publishedCount int
+	unpublished    []*[]byte
+	lastBlock      []byte
+}
+
+func (b *stagedBlocks) Len() int { return b.publishedCount + len(b.unpublished) }
+
+func (b *stagedBlocks) At(index int) []byte {
+	if index >= b.publishedCount {
+		return *b.unpublished[index-b.publishedCount]
+	}
+	b.lastBlock = b.importer.appendBlock(b.lastBlock[:0], b.id, index, b.publishedCount)
+	return b.lastBlock
+}
+
+// Append does not return staging memory, because an engine may append any number of
+// blocks before it fills them.
+func (b *stagedBlocks) Append() ([]byte, error) {
+	block := b.exporter.allocateBlock()
+	b.unpublished = append(b.unpublished, block)
+	return *block, nil
+}
+
+func (b *stagedBlocks) publishBlocks() {
+	for _, block := range b.unpublished {
+		b.exporter.addBlock(b.id, block)
+	}
+	b.publishedCount += len(b.unpublished)
+	b.unpublished = nil
+}
