@@ -35,7 +35,7 @@ spec:
             - --name=$(POD_NAME)
             - --listen=$(POD_IP):7000
             - --admin-listen=$(POD_IP):7001
-            - --http-listen=$(POD_IP):8443
+            - --http-listen=:8443 # kubectl port-forward connects on the pod's loopback.
             - --api-keys=/etc/tandem/gateway/keys.txt
             - --https-cert=/etc/tandem/gateway/https.pem
             - --https-key=/etc/tandem/gateway/https-key.pem

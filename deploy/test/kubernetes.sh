@@ -48,6 +48,8 @@ start_pod() {
 		{"metadata.name": .metadata.name, "status.podIP": $ip, "metadata.labels[\u0027tandem/rack\u0027]": .metadata.labels["tandem/rack"]} as $fields
 		| .spec.containers[0] | (.env | map({(.name): $fields[.valueFrom.fieldRef.fieldPath]}) | add) as $variables
 		| .args[] | gsub("\\$\\((?<name>\\w+)\\)"; $variables[.name])' | relocate_paths "$1")
+	# The pods share one network namespace here, so a gateway cannot listen on all interfaces.
+	arguments=("${arguments[@]/#--http-listen=:/--http-listen=$2:}")
 	exec env "${variables[@]}" tandem "${arguments[@]}"
 }
 

@@ -3,10 +3,12 @@ package httpstream
 import (
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/member/socket"
@@ -39,12 +41,15 @@ func newListener(inner net.Listener, tlsConfig *tls.Config) *listener {
 }
 
 // acceptConnections passes errors on too: net/http backs off after a temporary
-// one, and closes the listener after any other.
-func (l *listener) acceptConnections() {
+// one, and closes the listener after any other. It calls freeDescriptors when the
+// process has none left.
+func (l *listener) acceptConnections(freeDescriptors func()) {
 	for {
 		conn, err := l.Listener.Accept()
 		if err == nil {
 			conn = l.wrapConnection(conn)
+		} else if errors.Is(err, syscall.EMFILE) {
+			freeDescriptors()
 		}
 		if !l.deliverResult(acceptResult{conn, err}) {
 			return

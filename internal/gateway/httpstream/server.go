@@ -80,7 +80,7 @@ func NewServer(config Config) *Server {
 func (s *Server) Serve(handler http.Handler) error {
 	s.httpServer.Handler = handler
 	var group sync.WaitGroup
-	group.Go(s.listener.acceptConnections)
+	group.Go(func() { s.listener.acceptConnections(s.closeIdleConnections) })
 	group.Go(s.countSilence)
 	for range runtime.NumCPU() {
 		group.Go(s.writers.runWriter)
@@ -115,6 +115,19 @@ func (s *Server) Shutdown(ctx context.Context) {
 		stream.abort()
 	}
 	s.writers.stop()
+}
+
+// closeIdleConnections closes the connections that wait for their next request. They
+// belong to no tenant, so no tenant's limit covers them.
+func (s *Server) closeIdleConnections() {
+	s.httpServer.SetKeepAlivesEnabled(false) // This closes those of net/http.
+	s.httpServer.SetKeepAlivesEnabled(true)
+	s.mutex.Lock()
+	streams := slices.Collect(maps.Keys(s.streams))
+	s.mutex.Unlock()
+	for _, stream := range streams {
+		stream.closeIfIdle()
+	}
 }
 
 // addStream registers stream, and reports false after Shutdown.

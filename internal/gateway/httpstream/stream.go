@@ -214,6 +214,15 @@ func (s *Stream) abort() {
 	s.abortLocked()
 }
 
+// closeIfIdle closes a connection that is kept only for another request.
+func (s *Stream) closeIfIdle() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.state == stateEnded && s.reusable {
+		s.abortLocked()
+	}
+}
+
 func (s *Stream) abortLocked() {
 	s.reusable = false
 	s.conn.socket.buffered.Abort()

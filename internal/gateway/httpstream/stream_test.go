@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -312,4 +314,51 @@ func TestIdleTimeoutAppliesAfterStream(t *testing.T) {
 		client.expectBody("event")
 		_, _ = io.Copy(io.Discard, client)
 	})
+}
+
+// exhaustedListener reports the lack of descriptors once after isExhausted is set.
+type exhaustedListener struct {
+	net.Listener
+	isExhausted atomic.Bool
+}
+
+func (l *exhaustedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err == nil && l.isExhausted.Swap(false) {
+		conn.Close()
+		return nil, &net.OpError{Op: "accept", Err: syscall.EMFILE}
+	}
+	return conn, err
+}
+
+func TestIdleConnectionsYieldTheirDescriptors(t *testing.T) {
+	listener := &exhaustedListener{Listener: listenOnLoopback(t)}
+	sources := startServer(t, listener, nil)
+	sendRequest := func(request string) *testClient {
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = conn.SetDeadline(time.Now().Add(20 * time.Second))
+		client := newClient(t, conn)
+		client.sendText(request)
+		return client
+	}
+	afterResponse := sendRequest("GET /plain HTTP/1.1\r\nHost: test\r\n\r\n")
+	afterResponse.expectBody("/plain")
+	afterStream := sendRequest(streamRequest)
+	(<-sources).sendText("finished", true)
+	afterStream.expectBody("finished")
+	streaming := sendRequest(streamRequest)
+	running := <-sources
+
+	listener.isExhausted.Store(true)
+	sendRequest("")
+	for _, idle := range []*testClient{afterResponse, afterStream} {
+		if _, err := idle.reader.ReadByte(); !errors.Is(err, io.EOF) {
+			t.Errorf("a read from an idle connection returned %v, expected EOF", err)
+		}
+	}
+	running.sendText("running", true)
+	streaming.expectBody("running")
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/member/address"
 	"github.com/caldera-inference/tandem/internal/member/certs"
+	"github.com/caldera-inference/tandem/internal/member/tracing"
 	"github.com/caldera-inference/tandem/internal/node/session"
 	"github.com/caldera-inference/tandem/internal/operations/admin"
 	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
@@ -58,6 +59,8 @@ type Member struct {
 	// Listener accepts plain TCP connections from other members.
 	Listener  net.Listener
 	Directory *directory.Client
+
+	stopTracing func()
 }
 
 // OpenMember binds the listeners and opens the directory, which need not be up.
@@ -109,6 +112,10 @@ func (m *Member) open(options *MemberOptions) error {
 	m.Logger = m.Logger.With("member", m.Self.Name)
 	if address.IsLoopback(m.Self.Address) && !address.IsLoopback(options.Endpoints[0]) && m.Identity != nil {
 		m.Logger.Warn("etcd is remote, but members on other machines cannot dial this member; set --listen", "address", m.Self.Address)
+	}
+	m.stopTracing, err = tracing.StartExporter(fmt.Sprint("tandem-", m.Self.Kind), m.Self.Name, m.Logger)
+	if err != nil {
+		return err
 	}
 	m.Directory, err = OpenDirectory(m.Identity, directory.Config{Endpoints: options.Endpoints, FailedRecordTTL: options.IdleTimeout, Logger: m.Logger})
 	return err
@@ -162,6 +169,9 @@ func (m *Member) Close() {
 	}
 	if m.Directory != nil {
 		m.Directory.Close()
+	}
+	if m.stopTracing != nil {
+		m.stopTracing()
 	}
 	m.Process.Close()
 }

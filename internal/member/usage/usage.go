@@ -1,0 +1,132 @@
+// Package usage writes the usage records of turns, from which an operator bills.
+//
+// A record is a log line, but neither the log level nor a slow or failing log drops
+// it. journal/usage-records.md explains which member writes it.
+package usage
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	retryInterval = 100 * time.Millisecond
+	// flushTimeout keeps a log that accepts nothing from preventing the member's exit.
+	flushTimeout = 10 * time.Second
+)
+
+// Record is the usage of one turn.
+type Record struct {
+	// UID and After identify the turn.
+	UID   wire.UID
+	After uint64
+	// Key is the session's directory key.
+	Key       string
+	Model     string
+	RequestID string
+	// Outcome is the finish reason, or the error code that ended the session.
+	Outcome                                 string
+	InputTokens, CachedTokens, OutputTokens int
+}
+
+// Recorder logs and counts records. It is safe for concurrent use.
+type Recorder struct {
+	handler       slog.Handler
+	turns, tokens *prometheus.CounterVec
+	backlog       prometheus.Gauge
+
+	mutex sync.Mutex
+	queue []slog.Record
+	// written is nil unless writeQueue runs, which closes it when queue is empty.
+	written chan struct{}
+}
+
+// NewRecorder returns a Recorder that writes to logger. registerer may be nil.
+func NewRecorder(logger *slog.Logger, registerer prometheus.Registerer) *Recorder {
+	factory := promauto.With(registerer)
+	return &Recorder{
+		handler: logger.Handler(),
+		turns: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "tandem_usage_turns_total", Help: "Usage records of this member.",
+		}, []string{"tenant", "model", "outcome"}),
+		tokens: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "tandem_usage_tokens_total", Help: "Tokens in this member's usage records: input, cached (a part of input) and output.",
+		}, []string{"tenant", "model", "type"}),
+		backlog: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "tandem_usage_unwritten_records", Help: "Usage records that wait in memory for the log.",
+		}),
+	}
+}
+
+// AddRecord queues record. It does not block.
+func (r *Recorder) AddRecord(record Record) {
+	tenantName, sessionID := tenant.SplitKey(record.Key)
+	r.turns.WithLabelValues(tenantName, record.Model, record.Outcome).Inc()
+	r.tokens.WithLabelValues(tenantName, record.Model, "input").Add(float64(record.InputTokens))
+	r.tokens.WithLabelValues(tenantName, record.Model, "cached").Add(float64(record.CachedTokens))
+	r.tokens.WithLabelValues(tenantName, record.Model, "output").Add(float64(record.OutputTokens))
+	r.backlog.Inc()
+
+	line := slog.NewRecord(time.Now(), slog.LevelInfo, "usage", 0)
+	line.Add(
+		"id", fmt.Sprintf("%016x-%d", uint64(record.UID), record.After),
+		"tenant", tenantName, "session", sessionID, "request_id", record.RequestID,
+		"model", record.Model, "outcome", record.Outcome,
+		"input_tokens", record.InputTokens, "cached_tokens", record.CachedTokens, "output_tokens", record.OutputTokens,
+	)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.queue = append(r.queue, line)
+	if r.written == nil {
+		r.written = make(chan struct{})
+		go r.writeQueue()
+	}
+}
+
+// Flush waits until the queued records are written, for at most flushTimeout.
+func (r *Recorder) Flush() error {
+	r.mutex.Lock()
+	written := r.written
+	r.mutex.Unlock()
+	if written == nil {
+		return nil
+	}
+	select {
+	case <-written:
+		return nil
+	case <-time.After(flushTimeout):
+		return fmt.Errorf("the log has not accepted all usage records within %v", flushTimeout)
+	}
+}
+
+func (r *Recorder) writeQueue() {
+	for lines := r.takeQueue(); len(lines) > 0; lines = r.takeQueue() {
+		for _, line := range lines {
+			for r.handler.Handle(context.Background(), line) != nil {
+				time.Sleep(retryInterval)
+			}
+			r.backlog.Dec()
+		}
+	}
+}
+
+func (r *Recorder) takeQueue() []slog.Record {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	lines := r.queue
+	r.queue = nil
+	if len(lines) == 0 {
+		close(r.written)
+		r.written = nil
+	}
+	return lines
+}
