@@ -52,7 +52,7 @@ func runNode(ctx context.Context, options *options, modelEngine engine.Engine) e
 	member.Admin.HandleJSON("GET /v1/sessions", func() any {
 		return map[string]any{"sessions": append([]session.Summary{}, service.ListSessions()...)}
 	})
-	member.Admin.HandleJSON("GET "+overview.ReportPath, func() any { return overview.NewNodeReport(service) })
+	overview.MountNode(member.Admin, service)
 	return member.Run(ctx, service, func() string {
 		stats := service.GetStats()
 		return fmt.Sprintf("owner of %d sessions, buddy of %d, %s of blocks", stats.Owned, stats.Backed, units.BytesSize(float64(stats.HeldBytes)))

@@ -109,7 +109,7 @@ func runGateway(ctx context.Context, options *gatewayOptions) error {
 	member.Admin.HandleJSON("GET /v1/gateway", func() any {
 		return map[string]any{"member": member.Self, "stats": service.GetStats()}
 	})
-	member.Admin.HandleJSON("GET "+overview.ReportPath, func() any {
+	overview.MountMember(member.Admin, service.GetHistory(), func() overview.Report {
 		stats := service.GetStats()
 		return overview.Report{ID: member.Self.ID, State: overview.GetState(service.IsReady(), stats.Draining), Load: overview.Load{Streams: stats.Streams}}
 	})

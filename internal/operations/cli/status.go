@@ -35,6 +35,9 @@ func newStatusCommand() *cobra.Command {
 		Long: `Show the cluster, a node or gateway, or a session. A single argument is tried as
 a member's name and then as a session ID.
 
+ID may also be that of a response, message or completion, such as resp_SESSION_N or
+chatcmpl-SESSION. The output says when and why the session paused.
+
 A member that does not respond within a second is shown as unreachable. The exit
 code is 1 only if etcd is unavailable or the name or ID does not exist.`,
 		Example: `  tandem status
@@ -98,7 +101,17 @@ func runStatus(ctx context.Context, options *statusOptions, arguments []string, 
 	} else if err != nil {
 		return err
 	}
-	if !options.printsJSON {
+	if err := writeStatus(output, status, options.printsJSON); err != nil {
+		return err
+	}
+	if snapshot, isCluster := status.(*overview.Snapshot); isCluster && !snapshot.HasQuorum {
+		return overview.ErrNoQuorum
+	}
+	return nil
+}
+
+func writeStatus(output io.Writer, status any, printsJSON bool) error {
+	if !printsJSON {
 		return printStatus(output, status)
 	}
 	encoder := json.NewEncoder(output)
@@ -109,7 +122,7 @@ func runStatus(ctx context.Context, options *statusOptions, arguments []string, 
 func collectStatus(ctx context.Context, collector *overview.Collector, query statusQuery, tenantName string) (any, error) {
 	switch {
 	case query == statusQuery{}:
-		return collector.CollectCluster(ctx)
+		return collector.CollectCluster(ctx), nil
 	case query.memberName == "":
 		return collector.CollectSession(ctx, tenantName, query.sessionID)
 	}

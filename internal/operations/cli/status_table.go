@@ -4,16 +4,21 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/docker/go-units"
 
+	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/operations/overview"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-const maxPrintedEventCount = 10
+const (
+	maxPrintedEventCount = 10
+	eventTimeLayout      = "2006-01-02 15:04:05.000 MST"
+)
 
 // printStatus prints a result of collectStatus as tables.
 func printStatus(output io.Writer, status any) error {
@@ -21,10 +26,11 @@ func printStatus(output io.Writer, status any) error {
 	switch status := status.(type) {
 	case *overview.Snapshot:
 		printClusterStatus(table, status)
-		printEventsAndWarnings(table, status.Events, status.Warnings)
+		printEventsAndWarnings(table, status.Digest, status.Warnings)
+		fmt.Fprintln(table, "\nHealth:", status.Health)
 	case *overview.MemberDetail:
 		printMemberStatus(table, &status.Member)
-		printEventsAndWarnings(table, status.Events, status.Warnings)
+		printEventsAndWarnings(table, overview.DigestEvents(status.Events), status.Warnings)
 	case *overview.Session:
 		printSessionStatus(table, status)
 	}
@@ -45,6 +51,11 @@ func printClusterStatus(table io.Writer, snapshot *overview.Snapshot) {
 			streams = fmt.Sprint(gateway.Load.Streams)
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", gateway.Name, gateway.State, streams, gateway.AdminURL)
+	}
+
+	fmt.Fprintln(table, "\nCOORDINATOR\tSTATE\tADDRESS")
+	for _, coordinator := range snapshot.Coordinators {
+		fmt.Fprintf(table, "%s\t%s\t%s\n", coordinator.Name, coordinator.State, strings.TrimSpace(coordinator.Address+"  "+coordinator.Error))
 	}
 }
 
@@ -82,6 +93,8 @@ func printMemberStatus(table io.Writer, member *overview.Member) {
 		printField(table, "Repair backlog", units.BytesSize(float64(load.RepairBacklogBytes)))
 		printField(table, "Same rack", load.SameRack)
 		printField(table, "Memory", formatMemoryUse(load))
+		printField(table, "Reserved memory", units.BytesSize(float64(load.ReservedBytes)))
+		printField(table, "Exhausted", strings.Join(member.Exhausted, ", "))
 	}
 }
 
@@ -90,7 +103,9 @@ func printSessionStatus(table io.Writer, session *overview.Session) {
 	printField(table, "Tenant", session.Tenant)
 	printField(table, "State", session.State)
 	printField(table, "Failure", session.Failure)
-	printField(table, "Epoch", session.Epoch)
+	if session.Epoch > 0 {
+		printField(table, "Epoch", session.Epoch)
+	}
 	if session.Protection != "" {
 		printField(table, "Protection", session.Protection)
 		printField(table, "Same rack", session.SameRack)
@@ -105,6 +120,26 @@ func printSessionStatus(table io.Writer, session *overview.Session) {
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", replica.Role, cmp.Or(replica.Node, "-"), cmp.Or(replica.Rack, "-"), cells)
 	}
+	printSessionEvents(table, session.Events)
+}
+
+func printSessionEvents(table io.Writer, events []history.Event) {
+	if len(events) == 0 {
+		fmt.Fprintln(table, "\nNo pause or failover is recorded.")
+		return
+	}
+	fmt.Fprintln(table, "\nENDED\tEVENT\tCAUSE\tREPLACED\tDURATION")
+	for _, event := range events {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", event.Time.Local().Format(eventTimeLayout), event.Kind, cmp.Or(event.Cause, "-"),
+			cmp.Or(event.Peer, "-"), formatEventDuration(event.Seconds))
+	}
+}
+
+func formatEventDuration(seconds float64) string {
+	if seconds == 0 {
+		return "-"
+	}
+	return time.Duration(seconds * float64(time.Second)).Round(time.Millisecond).String()
 }
 
 // printField prints nothing if value is an empty string.
@@ -114,13 +149,13 @@ func printField(table io.Writer, label string, value any) {
 	}
 }
 
-func printEventsAndWarnings(table io.Writer, events []overview.Event, warnings []string) {
+func printEventsAndWarnings(table io.Writer, events []history.Summary, warnings []string) {
 	if len(events) > 0 {
-		fmt.Fprintln(table, "\nTIME\tEVENT\tCAUSE\tREPLACED\tSESSIONS\tLONGEST")
+		fmt.Fprintln(table, "\nLATEST\tEVENT\tCAUSE\tREPLACED\tCOUNT\tLONGEST")
 	}
 	for _, event := range events[:min(len(events), maxPrintedEventCount)] {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%v\n", event.Time.Local().Format(time.TimeOnly), event.Kind, cmp.Or(event.Cause, "-"),
-			cmp.Or(event.Peer, "-"), event.SessionCount, time.Duration(event.MaxSeconds*float64(time.Second)).Round(time.Millisecond))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%v\n", event.Time.Local().Format(eventTimeLayout), event.Kind, cmp.Or(event.Cause, "-"),
+			cmp.Or(event.Peer, "-"), event.Count, formatEventDuration(event.MaxSeconds))
 	}
 	if len(warnings) > 0 {
 		fmt.Fprintln(table)

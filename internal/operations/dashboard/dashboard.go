@@ -4,28 +4,16 @@
 package dashboard
 
 import (
-	"bytes"
 	"cmp"
-	"compress/gzip"
-	"context"
 	"embed"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"net/http"
-	"strings"
-	"sync"
-	"time"
 
 	"github.com/caldera-inference/tandem/internal/operations/overview"
 )
 
 const (
-	// A snapshot is reused for minCacheTime, or cacheTimePerMember for each member
-	// if that is longer, which limits the average to 400 queries a second.
-	minCacheTime       = 900 * time.Millisecond
-	cacheTimePerMember = 2500 * time.Microsecond
 	// concurrency is low because a gateway delivers tokens meanwhile.
 	concurrency = 32
 
@@ -44,7 +32,9 @@ type Mux interface {
 func Mount(mux Mux, directory overview.Directory, client overview.AdminClient) {
 	mux.Handle("GET /{$}", http.HandlerFunc(serveAsset))
 	mux.Handle("GET /static/{name}", http.HandlerFunc(serveAsset))
-	mux.Handle("GET /v1/overview", &snapshotCache{collector: overview.NewCollector(directory, client, concurrency)})
+	collector := overview.NewCollector(directory, client, concurrency)
+	mux.Handle("GET /v1/overview", &snapshotCache{collector: collector})
+	mux.Handle("GET /v1/overview/session", newSessionHandler(collector))
 }
 
 func serveAsset(writer http.ResponseWriter, request *http.Request) {
@@ -52,58 +42,17 @@ func serveAsset(writer http.ResponseWriter, request *http.Request) {
 	http.ServeFileFS(writer, request, assets, "static/"+cmp.Or(request.PathValue("name"), "index.html"))
 }
 
-// encodedSnapshot is an immutable result of one collection.
-type encodedSnapshot struct {
-	plain, compressed []byte
-	err               error
-	expiresAt         time.Time
-}
-
-type snapshotCache struct {
-	mutex     sync.Mutex // held during a collection, so concurrent requests share it
-	collector *overview.Collector
-	latest    encodedSnapshot
-}
-
-func (c *snapshotCache) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	// One viewer's disconnect must not cancel the collection that others wait for.
-	snapshot := c.getSnapshot(context.WithoutCancel(request.Context()))
-	if snapshot.err != nil {
-		http.Error(writer, snapshot.err.Error(), http.StatusServiceUnavailable)
-		return
+func newSessionHandler(collector *overview.Collector) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		session, err := collector.CollectSession(request.Context(), request.FormValue("tenant"), request.FormValue("id"))
+		switch {
+		case errors.Is(err, overview.ErrNotFound):
+			http.Error(writer, err.Error(), http.StatusNotFound)
+		case err != nil:
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		default:
+			writer.Header().Set("Content-Type", "application/json")
+			_ = json.NewEncoder(writer).Encode(session) // Fails only if the viewer has gone.
+		}
 	}
-	writer.Header().Set("Content-Type", "application/json")
-	writer.Header().Set("Cache-Control", "no-cache")
-	writer.Header().Set("Vary", "Accept-Encoding")
-	writer.Header().Set("ETag", fmt.Sprintf(`W/"%d"`, snapshot.expiresAt.UnixNano()))
-	body := snapshot.plain
-	if strings.Contains(request.Header.Get("Accept-Encoding"), "gzip") {
-		writer.Header().Set("Content-Encoding", "gzip")
-		body = snapshot.compressed
-	}
-	http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(body))
-}
-
-func (c *snapshotCache) getSnapshot(ctx context.Context) encodedSnapshot {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if time.Now().Before(c.latest.expiresAt) {
-		return c.latest
-	}
-	cacheTime := minCacheTime
-	if snapshot, err := c.collector.CollectCluster(ctx); err != nil {
-		c.latest = encodedSnapshot{err: err}
-	} else {
-		c.latest = encodeSnapshot(snapshot)
-		cacheTime = max(cacheTime, time.Duration(len(snapshot.Nodes)+len(snapshot.Gateways))*cacheTimePerMember)
-	}
-	c.latest.expiresAt = time.Now().Add(cacheTime)
-	return c.latest
-}
-
-func encodeSnapshot(snapshot *overview.Snapshot) encodedSnapshot {
-	var plain, compressed bytes.Buffer
-	compressor := gzip.NewWriter(&compressed)
-	err := errors.Join(json.NewEncoder(io.MultiWriter(&plain, compressor)).Encode(snapshot), compressor.Close())
-	return encodedSnapshot{plain: plain.Bytes(), compressed: compressed.Bytes(), err: err}
 }

@@ -15,11 +15,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/operations/overview"
 	"github.com/caldera-inference/tandem/internal/operations/overview/overviewtest"
 )
 
-var usesBrowser = flag.Bool("browser", false, "run browser.test.js, which needs what .ci/checks/dashboard installs")
+var usesBrowser = flag.Bool("browser", false, "run the tests in browser/, which need what .ci/checks/dashboard installs")
 
 func newHandler(cluster *overviewtest.Cluster) http.Handler {
 	mux := http.NewServeMux()
@@ -76,10 +77,26 @@ func TestCompressionAndRevalidation(t *testing.T) {
 }
 
 func TestReportsUnavailableDirectory(t *testing.T) {
-	response := getOverview(newHandler(&overviewtest.Cluster{DirectoryError: errors.New("no quorum")}), nil)
-	if response.Code != http.StatusServiceUnavailable || !strings.Contains(response.Body.String(), "no quorum") {
-		t.Errorf("response is %d %q, expected 503 with the cause", response.Code, response.Body)
+	response := getOverview(newHandler(&overviewtest.Cluster{DirectoryError: errors.New("rpc error")}), nil)
+	if !strings.Contains(response.Body.String(), `"health":"critical"`) || !strings.Contains(response.Body.String(), "no quorum") {
+		t.Errorf("response is %d %q, expected a critical verdict with the cause", response.Code, response.Body)
 	}
+}
+
+func TestSlowCollectionDoesNotDelayResponses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := overviewtest.NewCluster(3, 3)
+		cluster.SilenceMember(0)
+		handler := newHandler(cluster)
+		for _, expected := range []int{http.StatusAccepted, http.StatusOK} {
+			startTime := time.Now()
+			actual := getOverview(handler, nil).Code
+			if actual != expected || time.Since(startTime) > maxResponseDelay {
+				t.Errorf("status is %d after %v, expected %d", actual, time.Since(startTime), expected)
+			}
+			time.Sleep(time.Second)
+		}
+	})
 }
 
 // newFaultyFleet returns 2,000 nodes in 50 racks, shortly after the loss of rack-17.
@@ -89,11 +106,11 @@ func newFaultyFleet() *overviewtest.Cluster {
 	cluster.Members[17].Name, cluster.Members[17].Fingerprint = markup, markup
 	for index := range cluster.Members {
 		report := cluster.GetReport(index)
-		report.Events = []overview.Event{
-			{Time: now.Add(-9 * time.Second), Kind: overview.EventFailover, Cause: "owner_silent", Peer: cluster.Members[index/50*50+17].Name, SessionCount: 3, MaxSeconds: 0.24},
-			{Time: now.Add(-9 * time.Second), Kind: overview.EventPause, SessionCount: 6, MaxSeconds: 0.31},
-			{Time: now.Add(-time.Duration(index%40*7) * time.Second), Kind: overview.EventMove, Cause: "drain", SessionCount: 3, MaxSeconds: 0.01},
-			{Time: now.Add(-time.Duration(index%40*7) * time.Second), Kind: overview.EventPause, SessionCount: 3, MaxSeconds: 0.03 + float64(index%5)/200},
+		report.Events = []history.Summary{
+			{Time: now.Add(-9 * time.Second), Kind: history.Failover, Cause: "owner_silent", Peer: cluster.Members[index/50*50+17].Name, Count: 3, MaxSeconds: 0.24},
+			{Time: now.Add(-9 * time.Second), Kind: history.Pause, Count: 6, MaxSeconds: 0.31},
+			{Time: now.Add(-time.Duration(index%40*7) * time.Second), Kind: history.Move, Cause: "drain", Count: 3, MaxSeconds: 0.01},
+			{Time: now.Add(-time.Duration(index%40*7) * time.Second), Kind: history.Pause, Count: 3, MaxSeconds: 0.03 + float64(index%5)/200},
 		}
 		switch {
 		case index%50 == 17:
@@ -104,6 +121,7 @@ func newFaultyFleet() *overviewtest.Cluster {
 			report.Load.Repairing, report.Load.RepairBacklogBytes = 6, 2<<30
 		}
 	}
+	cluster.AddGateway()
 	return cluster
 }
 
@@ -113,7 +131,7 @@ func TestInBrowser(t *testing.T) {
 	}
 	server := httptest.NewServer(newHandler(newFaultyFleet()))
 	defer server.Close()
-	command := exec.CommandContext(t.Context(), "node", "--test", "browser.test.js")
+	command := exec.CommandContext(t.Context(), "node", "--test", "--test-concurrency=1", "browser/fleet.test.js", "browser/cluster.test.js")
 	command.Env, command.Stdout, command.Stderr = append(os.Environ(), "FLEET_URL="+server.URL), t.Output(), t.Output()
 	if err := command.Run(); err != nil {
 		t.Fatal(err)

@@ -4,24 +4,33 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/caldera-inference/tandem/internal/directory"
+	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-const (
-	// memberTimeout is the silence after which a member counts as unreachable.
-	memberTimeout    = time.Second
-	directoryTimeout = 3 * time.Second
+// memberTimeout is the silence after which a member counts as unreachable.
+const memberTimeout = time.Second
+
+var (
+	// ErrNotFound reports that the requested member or session does not exist.
+	ErrNotFound = errors.New("not found")
+	// ErrNoQuorum reports that etcd does not serve linearizable reads.
+	ErrNoQuorum = errors.New("etcd is unavailable: a majority of the coordinators is down or unreachable")
 )
 
 // Directory is the part of directory.Client that a Collector uses.
 type Directory interface {
-	ListMembers(ctx context.Context) ([]*wire.Member, error)
+	CheckQuorum(ctx context.Context) error
+	ProbeCoordinators(ctx context.Context) []directory.CoordinatorStatus
+	ReadRoster(ctx context.Context) (directory.Roster, error)
 	Call(request wire.DirectoryRequest, done func(wire.DirectoryResult))
 }
 
@@ -30,111 +39,118 @@ type AdminClient interface {
 	GetJSON(ctx context.Context, url string, target any) error
 }
 
-// Collector queries a cluster. Between calls it does no work, but remembers the
-// members that it has seen. It is not safe for concurrent use.
+// Collector queries a cluster. While any coordinator answers, a result does not depend
+// on earlier calls, so all Collectors agree. It is safe for concurrent use.
 type Collector struct {
-	directory    Directory
-	client       AdminClient
-	concurrency  int
-	members      []*wire.Member // the last result of ListMembers
-	observations map[wire.MemberID]*observation
+	directory   Directory
+	client      AdminClient
+	concurrency int
+	lastRoster  atomic.Pointer[directory.Roster]
 }
 
-// observation is what is known about one incarnation of a member.
-type observation struct {
-	member   *wire.Member
-	listedAt time.Time
-	report   Report // the last one received, whose events outlive the member
-	err      error  // of the last query
+// NewCollector returns a Collector whose calls query at most concurrency members at once.
+func NewCollector(source Directory, client AdminClient, concurrency int) *Collector {
+	c := &Collector{directory: source, client: client, concurrency: concurrency}
+	c.lastRoster.Store(&directory.Roster{})
+	return c
 }
 
-// NewCollector returns a Collector that queries at most concurrency members at once.
-func NewCollector(directory Directory, client AdminClient, concurrency int) *Collector {
-	return &Collector{directory: directory, client: client, concurrency: concurrency, observations: map[wire.MemberID]*observation{}}
+// readRoster returns the best known roster, which is usable even with an error.
+func (c *Collector) readRoster(ctx context.Context) (*directory.Roster, error) {
+	quorumError := c.directory.CheckQuorum(ctx)
+	roster, err := c.directory.ReadRoster(ctx)
+	if err == nil {
+		c.lastRoster.Store(&roster)
+	}
+	if quorumError != nil || err != nil {
+		return c.lastRoster.Load(), ErrNoQuorum
+	}
+	return &roster, nil
 }
 
-// CollectCluster queries every member. If the directory is unavailable it uses the
-// previous membership and adds a warning, or fails if there is none.
-func (c *Collector) CollectCluster(ctx context.Context) (*Snapshot, error) {
-	directoryError := c.refreshMembers(ctx)
-	if directoryError != nil && len(c.members) == 0 {
-		return nil, directoryError
-	}
-	now := time.Now()
-	var group errgroup.Group
-	group.SetLimit(c.concurrency)
-	for _, member := range c.members {
-		observed := c.observations[member.ID]
-		if observed == nil {
-			observed = &observation{member: member}
-			c.observations[member.ID] = observed
-		}
-		observed.listedAt = now
-		group.Go(func() error {
-			c.queryReport(ctx, observed)
-			return ctx.Err()
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	maps.DeleteFunc(c.observations, func(_ wire.MemberID, observed *observation) bool {
-		return now.Sub(observed.listedAt) > HistoryWindow
+// CollectCluster queries every member. All failures are part of the result.
+func (c *Collector) CollectCluster(ctx context.Context) *Snapshot {
+	var coordinators []directory.CoordinatorStatus
+	var probe sync.WaitGroup
+	probe.Go(func() { coordinators = c.directory.ProbeCoordinators(ctx) })
+	roster, err := c.readRoster(ctx)
+	members := make([]Member, len(roster.Members))
+	events := make([][]history.Summary, len(roster.Members))
+	c.visitMembers(roster.Members, func(index int, member *wire.Member) {
+		members[index], events[index] = c.queryReport(ctx, member)
 	})
-	snapshot := c.buildSnapshot()
-	if directoryError != nil {
-		snapshot.Warnings = slices.Insert(snapshot.Warnings, 0, "the membership may be outdated: "+directoryError.Error())
+	for _, entry := range roster.Departed {
+		members = append(members, describeDeparted(entry))
 	}
-	return snapshot, nil
+	probe.Wait()
+	for _, status := range coordinators {
+		members = append(members, describeCoordinator(status))
+	}
+	return newSnapshot(members, slices.Concat(events...), err == nil)
 }
-
-// ErrNotFound reports that the requested member or session does not exist.
-var ErrNotFound = errors.New("not found")
 
 // MemberDetail is a member with the events that it reported, newest first.
 type MemberDetail struct {
 	Member
-	Events   []Event  `json:"events"`
-	Warnings []string `json:"warnings"`
+	Events   []history.Summary `json:"events"`
+	Warnings []string          `json:"warnings"`
 }
 
 // CollectMember queries the node with the given name, or else the gateway.
 func (c *Collector) CollectMember(ctx context.Context, name string) (*MemberDetail, error) {
-	if err := c.refreshMembers(ctx); err != nil {
+	roster, err := c.readRoster(ctx)
+	if err != nil {
 		return nil, err
 	}
-	for _, member := range slices.Backward(c.members) { // Nodes are listed last.
-		if member.Name == name {
-			observed := &observation{member: member}
-			c.queryReport(ctx, observed)
-			return &MemberDetail{observed.describeMember(), append([]Event{}, observed.report.Events...), listFingerprintWarnings(c.members)}, nil
+	var members []Member
+	for _, member := range roster.Members {
+		members = append(members, describeRegistered(member))
+	}
+	warnings := listFingerprintWarnings(members)
+	for _, registered := range slices.Backward(roster.Members) { // Nodes are listed last.
+		if registered.Name == name {
+			member, events := c.queryReport(ctx, registered)
+			return &MemberDetail{member, history.MergeSummaries(events, history.Resolution), warnings}, nil
+		}
+	}
+	for _, entry := range slices.Backward(roster.Departed) {
+		if entry.Name == name {
+			return &MemberDetail{describeDeparted(entry), []history.Summary{}, warnings}, nil
 		}
 	}
 	return nil, fmt.Errorf("node or gateway %q: %w", name, ErrNotFound)
 }
 
-func (c *Collector) refreshMembers(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
-	defer cancel()
-	members, err := c.directory.ListMembers(ctx)
-	if err != nil {
-		return fmt.Errorf("list the members in etcd: %w", err)
+// visitMembers calls visit concurrently for all members and waits for the calls.
+func (c *Collector) visitMembers(members []*wire.Member, visit func(index int, member *wire.Member)) {
+	var group errgroup.Group
+	group.SetLimit(c.concurrency)
+	for index, member := range members {
+		group.Go(func() error {
+			visit(index, member)
+			return nil
+		})
 	}
-	c.members = members
-	return nil
+	_ = group.Wait() // No call fails.
 }
 
-func (c *Collector) queryReport(ctx context.Context, observed *observation) {
+func (c *Collector) queryReport(ctx context.Context, registered *wire.Member) (Member, []history.Summary) {
+	member := describeRegistered(registered)
 	var report Report
-	if observed.err = c.queryMember(ctx, observed.member, ReportPath, &report); observed.err != nil {
-		return
-	}
-	if report.ID != observed.member.ID {
+	err := c.queryMember(ctx, registered, ReportPath, &report)
+	if err == nil && report.ID != registered.ID {
 		// The member was restarted, or its address is loopback on another machine.
-		observed.err = fmt.Errorf("another process listens on %s", observed.member.AdminURL)
-		return
+		err = fmt.Errorf("another process listens on %s", registered.AdminURL)
 	}
-	observed.report = report
+	if err != nil {
+		member.State = StateUnreachable
+		member.Error = err.Error()
+		return member, nil
+	}
+	member.State = report.State
+	member.Load = &report.Load
+	member.Exhausted = sumEvents(report.Events, history.Shortage, currentWindow).causes
+	return member, report.Events
 }
 
 func (c *Collector) queryMember(ctx context.Context, member *wire.Member, path string, target any) error {

@@ -3,12 +3,22 @@
 package overview
 
 import (
+	"encoding/json"
+	"net/http"
+
+	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/node"
+	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/operations/admin"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// ReportPath is the admin endpoint at which a node or gateway serves its Report.
-const ReportPath = "/v1/status"
+// The admin endpoints that a Collector queries.
+const (
+	ReportPath  = "/v1/status"         // a member's Report
+	EventsPath  = "/v1/status/events"  // a member's events of the session ?key=
+	ReplicaPath = "/v1/status/replica" // a node's session.Summary of the session ?key=, or null
+)
 
 // State is the condition of a member.
 type State string
@@ -20,7 +30,8 @@ const (
 	StateDraining    State = "draining"
 	StateEngineStuck State = "engine_stuck"
 	StateUnreachable State = "unreachable" // registered, but its admin endpoint fails
-	StateGone        State = "gone"        // left the directory within HistoryWindow
+	StateGone        State = "gone"        // left the directory without completing a drain
+	StateDrained     State = "drained"
 )
 
 // GetState returns the state of a running member.
@@ -38,53 +49,88 @@ func GetState(isReady, isDraining bool) State {
 // Report is a member's description of itself. Its size does not depend on the
 // number of sessions.
 type Report struct {
-	ID     wire.MemberID `json:"id,string"`
-	State  State         `json:"state"`
-	Load   Load          `json:"load"`
-	Events []Event       `json:"events,omitempty"`
+	ID     wire.MemberID     `json:"id,string"`
+	State  State             `json:"state"`
+	Load   Load              `json:"load"`
+	Events []history.Summary `json:"events,omitempty"`
 }
 
-// Load is the work of one node, or the sum over several. A gateway sets only Streams.
+// Load is the work of one node, or the total of several. A gateway sets only Streams.
 type Load struct {
 	// Streams counts running turns on a node and open event streams on a gateway.
 	Streams    int `json:"streams"`
 	MaxStreams int `json:"max_streams"`
-	// Headroom counts stream slots that are neither used nor reserved for a takeover.
-	Headroom           int   `json:"headroom"`
+	// Headroom is the number of new streams that would be admitted if memory suffices.
+	// A total is less than the sum of its nodes; see estimateHeadroom.
+	Headroom int `json:"headroom"`
+	// BuddyCount is the node's number of buddies for each session. A total has none.
+	BuddyCount         int   `json:"buddies,omitempty"`
 	Owned              int   `json:"owned"`
 	Backed             int   `json:"backed"`
 	Repairing          int   `json:"repairing"`
 	SameRack           int   `json:"same_rack"`
 	RepairBacklogBytes int64 `json:"repair_backlog_bytes"`
 	HeldBytes          int64 `json:"held_bytes"`
+	ReservedBytes      int64 `json:"reserved_bytes"`
 	MemoryBytes        int64 `json:"memory_bytes"`
 }
 
 func (l *Load) addLoad(other *Load) {
 	l.Streams += other.Streams
 	l.MaxStreams += other.MaxStreams
-	l.Headroom += other.Headroom
 	l.Owned += other.Owned
 	l.Backed += other.Backed
 	l.Repairing += other.Repairing
 	l.SameRack += other.SameRack
 	l.RepairBacklogBytes += other.RepairBacklogBytes
 	l.HeldBytes += other.HeldBytes
+	l.ReservedBytes += other.ReservedBytes
 	l.MemoryBytes += other.MemoryBytes
 }
 
-// NewNodeReport returns the current report of service.
-func NewNodeReport(service *node.Node) Report {
+// MountMember serves the result of getReport and the events of recorder.
+func MountMember(server *admin.Server, recorder *history.Recorder, getReport func() Report) {
+	server.HandleJSON("GET "+ReportPath, func() any {
+		report := getReport()
+		report.Events = recorder.ListSummaries()
+		return report
+	})
+	handleSessionQuery(server, EventsPath, func(key string) any { return recorder.ListEvents(key) })
+}
+
+// MountNode serves all that a Collector queries of a node.
+func MountNode(server *admin.Server, service *node.Node) {
+	MountMember(server, service.GetHistory(), func() Report { return newNodeReport(service) })
+	handleSessionQuery(server, ReplicaPath, func(key string) any { return findReplica(service, key) })
+}
+
+func handleSessionQuery(server *admin.Server, path string, getValue func(key string) any) {
+	server.Handle("GET "+path, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(writer).Encode(getValue(request.FormValue("key"))) // Fails only if the caller has gone.
+	}))
+}
+
+func findReplica(service *node.Node, key string) *session.Summary {
+	for _, summary := range service.ListSessions() {
+		if summary.Key == key {
+			return &summary
+		}
+	}
+	return nil
+}
+
+func newNodeReport(service *node.Node) Report {
 	config, stats := service.GetConfig(), service.GetStats()
 	report := Report{
 		ID:    config.Self.ID,
 		State: GetState(service.IsReady(), stats.Draining),
 		Load: Load{
-			Streams: stats.Generating, MaxStreams: config.MaxStreams, Headroom: stats.Headroom,
+			Streams: stats.Generating, MaxStreams: config.MaxStreams, Headroom: stats.Headroom, BuddyCount: config.BuddyCount,
 			Owned: stats.Owned, Backed: stats.Backed, Repairing: stats.Repairing, SameRack: stats.SameRack,
-			RepairBacklogBytes: stats.RepairBacklogBytes, HeldBytes: stats.HeldBytes, MemoryBytes: config.MemoryBytes,
+			RepairBacklogBytes: stats.RepairBacklogBytes,
+			HeldBytes:          stats.HeldBytes, ReservedBytes: stats.ReservedBytes, MemoryBytes: config.MemoryBytes,
 		},
-		Events: summarizeEvents(service.ListRecentEvents()),
 	}
 	if stats.EngineStuck {
 		report.State = StateEngineStuck

@@ -3,19 +3,30 @@ package overview
 import (
 	"context"
 	"fmt"
+	"net/url"
+	"regexp"
 	"slices"
+	"strings"
 	"sync"
+	"unicode"
 
+	"github.com/caldera-inference/tandem/internal/directory"
+	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/node/session"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// Session is a session's directory record and the state of each recorded replica.
+// objectIDPattern matches the IDs of the model APIs, which contain a session ID.
+var objectIDPattern = regexp.MustCompile(`^(?:resp|msg|chatcmpl|cmpl|fc|rs|call|toolu)[_-](.+?)(?:_\d+)*$`)
+
+// Session is a session's directory record, the state of each recorded replica, and
+// its history.
 type Session struct {
 	ID     string `json:"id"`
 	Tenant string `json:"tenant,omitempty"`
-	// State is "generating", "idle", "failed", or "unknown" without a reply from the owner.
+	// State is "generating", "idle", "failed", "unknown" without a reply from the
+	// owner, or "ended" if only its events are left.
 	State   string    `json:"state"`
 	Failure wire.Code `json:"failure,omitempty"`
 	Epoch   uint64    `json:"epoch"`
@@ -24,6 +35,8 @@ type Session struct {
 	SameRack   bool   `json:"same_rack"`
 	// Replicas starts with the owner.
 	Replicas []Replica `json:"replicas"`
+	// Events is ordered oldest first. It lacks those of members that did not respond.
+	Events []history.Event `json:"events"`
 }
 
 // Replica is one node's copy of a session.
@@ -37,29 +50,60 @@ type Replica struct {
 	ContextTokens int    `json:"context_tokens"`
 }
 
-// CollectSession queries a session's record and replicas. tenantName is empty in a
-// cluster without API keys.
-func (c *Collector) CollectSession(ctx context.Context, tenantName, sessionID string) (*Session, error) {
-	key := tenant.Tenant{Name: tenantName}.MakeKey(sessionID)
-	results := make(chan wire.DirectoryResult, 1)
-	c.directory.Call(wire.DirectoryRequest{Action: wire.DirectoryRead, Key: key}, func(result wire.DirectoryResult) { results <- result })
-	result := <-results
-	if result.Err != nil {
-		return nil, fmt.Errorf("read session %q in etcd: %w", sessionID, result.Err)
+// listSessionIDs returns the sessions that quotedID may name. The literal reading is
+// first, because a client may choose a session ID such as msg_1.
+func listSessionIDs(quotedID string) []string {
+	id := strings.TrimFunc(quotedID, func(character rune) bool {
+		return character != '_' && character != '-' && !unicode.In(character, unicode.Letter, unicode.Digit)
+	})
+	if match := objectIDPattern.FindStringSubmatch(id); match != nil {
+		return []string{id, match[1]}
 	}
-	record := result.Record
-	if !record.Exists() {
-		return nil, fmt.Errorf("session %q: %w", sessionID, ErrNotFound)
-	}
-	if err := c.refreshMembers(ctx); err != nil {
-		return nil, err
-	}
+	return []string{id}
+}
 
-	memberIDs := record.ListMembers()
-	status := &Session{ID: sessionID, Tenant: tenantName, State: "unknown", Epoch: record.Epoch, Replicas: make([]Replica, len(memberIDs))}
-	if record.Failure != wire.CodeOK {
-		status.State, status.Failure = "failed", record.Failure
+// CollectSession queries a session's record, its replicas, and every member for its
+// events. quotedID is a session ID or the ID of a response, message or completion.
+// tenantName is empty in a cluster without API keys.
+func (c *Collector) CollectSession(ctx context.Context, tenantName, quotedID string) (*Session, error) {
+	// Without a quorum, which is when streams stay paused, outdated records have to do.
+	roster, quorumError := c.readRoster(ctx)
+	action := wire.DirectoryRead
+	if quorumError != nil {
+		action = wire.DirectoryReadStale
 	}
+	tenantName = strings.TrimSpace(tenantName)
+	for _, id := range listSessionIDs(quotedID) {
+		key := tenant.Tenant{Name: tenantName}.MakeKey(id)
+		results := make(chan wire.DirectoryResult, 1)
+		c.directory.Call(wire.DirectoryRequest{Action: action, Key: key}, func(result wire.DirectoryResult) { results <- result })
+		result := <-results
+		if result.Err != nil {
+			return nil, ErrNoQuorum
+		}
+		status := &Session{ID: id, Tenant: tenantName, State: "ended", Replicas: []Replica{}, Events: c.collectSessionEvents(ctx, roster.Members, key)}
+		if result.Record.Exists() {
+			c.collectReplicas(ctx, roster, key, &result.Record, status)
+		}
+		if result.Record.Exists() || len(status.Events) > 0 {
+			return status, nil
+		}
+	}
+	if quorumError != nil {
+		return nil, quorumError
+	}
+	return nil, fmt.Errorf("session %.200q: %w; it belongs to another tenant, never existed, or has ended without a recorded pause", quotedID, ErrNotFound)
+}
+
+func (c *Collector) collectReplicas(ctx context.Context, roster *directory.Roster, key string, record *wire.Record, status *Session) {
+	status.State = "unknown"
+	if record.Failure != wire.CodeOK {
+		status.State = "failed"
+	}
+	status.Failure = record.Failure
+	status.Epoch = record.Epoch
+	memberIDs := record.ListMembers()
+	status.Replicas = make([]Replica, len(memberIDs))
 	var group sync.WaitGroup
 	for index, id := range memberIDs {
 		group.Go(func() {
@@ -68,7 +112,8 @@ func (c *Collector) CollectSession(ctx context.Context, tenantName, sessionID st
 			if id == record.Owner {
 				replica.Role = "owner"
 			}
-			if summary, err := c.queryReplica(ctx, id, key, replica); err != nil {
+			summary, err := c.queryReplica(ctx, roster, id, key, replica)
+			if err != nil {
 				replica.Error = err.Error()
 			} else if id == record.Owner && summary.IsOwner {
 				status.applyOwnerSummary(summary)
@@ -76,36 +121,40 @@ func (c *Collector) CollectSession(ctx context.Context, tenantName, sessionID st
 		})
 	}
 	group.Wait()
-	return status, nil
 }
 
 // queryReplica fills replica with what it learns about the copy on node id.
-func (c *Collector) queryReplica(ctx context.Context, id wire.MemberID, key string, replica *Replica) (*session.Summary, error) {
-	index := slices.IndexFunc(c.members, func(member *wire.Member) bool { return member.ID == id })
+func (c *Collector) queryReplica(ctx context.Context, roster *directory.Roster, id wire.MemberID, key string, replica *Replica) (*session.Summary, error) {
+	for _, entry := range roster.Departed {
+		if entry.ID == id {
+			replica.Node, replica.Rack = entry.Name, entry.Rack
+		}
+	}
+	index := slices.IndexFunc(roster.Members, func(member *wire.Member) bool { return member.ID == id })
 	if index < 0 {
 		return nil, fmt.Errorf("member %d is no longer registered", id)
 	}
-	member := c.members[index]
+	member := roster.Members[index]
 	replica.Node, replica.Rack = member.Name, member.Rack
-	var listing struct{ Sessions []session.Summary }
-	if err := c.queryMember(ctx, member, "/v1/sessions", &listing); err != nil {
+	var summary *session.Summary
+	if err := c.queryMember(ctx, member, ReplicaPath+"?key="+url.QueryEscape(key), &summary); err != nil {
 		return nil, fmt.Errorf("unreachable: %w", err)
 	}
-	for _, summary := range listing.Sessions {
-		if summary.Key == key {
-			replica.LastEventID, replica.ContextTokens = summary.LastEventID, summary.ContextTokens
-			return &summary, nil
-		}
+	if summary == nil {
+		return nil, fmt.Errorf("%s has no replica of the session", member.Name)
 	}
-	return nil, fmt.Errorf("%s has no replica of the session", member.Name)
+	replica.LastEventID, replica.ContextTokens = summary.LastEventID, summary.ContextTokens
+	return summary, nil
 }
 
 func (s *Session) applyOwnerSummary(summary *session.Summary) {
-	s.State, s.Protection, s.SameRack = "idle", "full", summary.SameRack
+	s.State = "idle"
 	if summary.Generating {
 		s.State = "generating"
 	}
+	s.Protection = "full"
 	if summary.Repairing {
 		s.Protection = "repairing"
 	}
+	s.SameRack = summary.SameRack
 }

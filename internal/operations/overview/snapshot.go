@@ -2,33 +2,40 @@ package overview
 
 import (
 	"cmp"
-	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"google.golang.org/grpc/status"
+
+	"github.com/caldera-inference/tandem/internal/directory"
+	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// maxWarningNameCount limits the members that one warning names.
-const maxWarningNameCount = 5
+const kindCoordinator wire.MemberKind = "coordinator"
 
 // Snapshot is the state of a cluster.
 type Snapshot struct {
 	Time time.Time `json:"time"`
-	// Total is the sum over the nodes that responded.
-	Total    Load     `json:"total"`
-	Warnings []string `json:"warnings"`
-	// Nodes and Gateways are ordered by rack and name. Names are unique in each.
-	Nodes    []Member `json:"nodes"`
-	Gateways []Member `json:"gateways"`
-	// Events is ordered newest first.
-	Events []Event `json:"events"`
+	Verdict
+	HasQuorum bool `json:"has_quorum"`
+	// Total covers the nodes that responded.
+	Total Load `json:"total"`
+	// Each list of members is ordered by rack and name.
+	Nodes        []Member `json:"nodes"`
+	Gateways     []Member `json:"gateways"`
+	Coordinators []Member `json:"coordinators"`
+	// DownRacks names the racks that have a dead node and none that responds.
+	DownRacks []string `json:"down_racks"`
+	// Events is ordered newest first, and Digest is the result of DigestEvents. Both
+	// are limited in length, while EventTotals counts all of history.Window.
+	Events      []history.Summary           `json:"events"`
+	Digest      []history.Summary           `json:"digest"`
+	EventTotals map[history.Kind]EventTotal `json:"event_totals"`
 }
 
-// Member is the state of a node or gateway. A node that is known only from the
-// failovers that it caused has just a name, a kind and a state.
+// Member is the state of a node, gateway or coordinator.
 type Member struct {
 	Name        string          `json:"name"`
 	Kind        wire.MemberKind `json:"kind"`
@@ -37,130 +44,81 @@ type Member struct {
 	Address     string          `json:"address,omitempty"`
 	AdminURL    string          `json:"admin_url,omitempty"`
 	Fingerprint string          `json:"fingerprint,omitempty"`
-	// Error explains StateUnreachable.
+	// Error explains StateUnreachable, and a coordinator's StateNotReady.
 	Error string `json:"error,omitempty"`
-	// Load is nil if the member is unreachable or gone.
+	// Exhausted names the resources for which the node has refused a request within currentWindow.
+	Exhausted []string `json:"exhausted,omitempty"`
+	// Load is nil unless the member is a node or gateway that responded.
 	Load *Load `json:"load,omitempty"`
 }
 
-func (o *observation) describeMember() Member {
-	member := Member{
-		Name: o.member.Name, Kind: o.member.Kind, Rack: o.member.Rack,
-		Address: o.member.Address, AdminURL: o.member.AdminURL, Fingerprint: o.member.Fingerprint,
-	}
-	if o.err != nil {
-		member.State, member.Error = StateUnreachable, o.err.Error()
-	} else {
-		member.State, member.Load = o.report.State, new(o.report.Load)
+func describeRegistered(member *wire.Member) Member {
+	return Member{Name: member.Name, Kind: member.Kind, Rack: member.Rack, Address: member.Address, AdminURL: member.AdminURL, Fingerprint: member.Fingerprint}
+}
+
+func describeDeparted(entry directory.RosterEntry) Member {
+	member := Member{Name: entry.Name, Kind: entry.Kind, Rack: entry.Rack, State: StateGone}
+	if entry.IsDrained {
+		member.State = StateDrained
 	}
 	return member
 }
 
-func (c *Collector) buildSnapshot() *Snapshot {
-	var events []Event
-	for _, observed := range c.observations {
-		events = append(events, observed.report.Events...)
+func describeCoordinator(probe directory.CoordinatorStatus) Member {
+	member := Member{Name: probe.Name, Kind: kindCoordinator, Address: probe.Address, State: StateReady}
+	if probe.Err != nil {
+		member.State = StateUnreachable
+		member.Error = status.Convert(probe.Err).Message()
+	} else if len(probe.Alarms) > 0 {
+		member.State = StateNotReady
+		member.Error = strings.Join(probe.Alarms, "; ")
 	}
+	return member
+}
+
+func newSnapshot(members []Member, events []history.Summary, hasQuorum bool) *Snapshot {
+	slices.SortFunc(members, func(a, b Member) int { return cmp.Or(compareNames(a.Rack, b.Rack), compareNames(a.Name, b.Name)) })
+	nodes := selectKind(members, wire.KindNode)
+	events = history.MergeSummaries(events, history.Resolution)
 	snapshot := &Snapshot{
-		Time: time.Now(), Warnings: listFingerprintWarnings(c.members),
-		Nodes: []Member{}, Gateways: []Member{}, Events: mergeEvents(events, maxSnapshotEventCount),
+		Time: time.Now(), HasQuorum: hasQuorum, Total: Load{Headroom: estimateHeadroom(nodes)},
+		Nodes: nodes, Gateways: selectKind(members, wire.KindGateway), Coordinators: selectKind(members, kindCoordinator),
+		DownRacks: listDownRacks(nodes),
+		Events:    limitEvents(events), Digest: DigestEvents(events), EventTotals: map[history.Kind]EventTotal{},
 	}
-	members := c.listMembers(snapshot.Events)
-	snapshot.Warnings = append(snapshot.Warnings, listMemberWarnings(members)...)
-	for _, member := range members {
-		if member.Kind == wire.KindGateway {
-			snapshot.Gateways = append(snapshot.Gateways, member)
-			continue
-		}
-		snapshot.Nodes = append(snapshot.Nodes, member)
-		if member.Load != nil {
-			snapshot.Total.addLoad(member.Load)
+	for _, node := range nodes {
+		if node.Load != nil {
+			snapshot.Total.addLoad(node.Load)
 		}
 	}
+	for _, kind := range kindsBySeverity {
+		snapshot.EventTotals[kind] = sumEvents(events, kind, history.Window)
+	}
+	snapshot.Verdict = assessCluster(snapshot)
 	return snapshot
 }
 
-// listMembers returns one member for each kind and name: the registered one, else
-// the last one seen, else one that events name.
-func (c *Collector) listMembers(events []Event) []Member {
-	byName := map[string]Member{}
-	addIfAbsent := func(member Member) {
-		if key := string(member.Kind) + "/" + member.Name; byName[key].Name == "" {
-			byName[key] = member
+func selectKind(members []Member, kind wire.MemberKind) []Member {
+	return slices.DeleteFunc(append([]Member{}, members...), func(member Member) bool { return member.Kind != kind })
+}
+
+// listDownRacks requires nodes to be ordered by rack.
+func listDownRacks(nodes []Member) []string {
+	isUp := map[string]bool{}
+	for _, node := range nodes {
+		isUp[node.Rack] = isUp[node.Rack] || node.Load != nil
+	}
+	racks := []string{}
+	for _, node := range nodes {
+		if !isUp[node.Rack] && node.State != StateDrained {
+			racks = append(racks, node.Rack)
 		}
 	}
-	for _, member := range c.members {
-		addIfAbsent(c.observations[member.ID].describeMember())
-	}
-	for _, observed := range slices.SortedFunc(maps.Values(c.observations), func(a, b *observation) int { return b.listedAt.Compare(a.listedAt) }) {
-		member := observed.describeMember()
-		member.State, member.Error, member.Load = StateGone, "", nil
-		addIfAbsent(member)
-	}
-	for _, event := range events {
-		if event.Peer != "" {
-			addIfAbsent(Member{Name: event.Peer, Kind: wire.KindNode, State: StateGone})
-		}
-	}
-	return slices.SortedFunc(maps.Values(byName), func(a, b Member) int {
-		return cmp.Or(compareNames(a.Rack, b.Rack), compareNames(a.Name, b.Name))
-	})
+	return slices.Compact(racks)
 }
 
 // compareNames orders a numeric suffix by its value: node-2 precedes node-10.
 func compareNames(a, b string) int {
 	const digits = "0123456789"
 	return cmp.Or(cmp.Compare(strings.TrimRight(a, digits), strings.TrimRight(b, digits)), cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
-}
-
-func listMemberWarnings(members []Member) (warnings []string) {
-	for _, rule := range []struct {
-		description string
-		isAffected  func(Member) bool
-	}{
-		{"unreachable", func(m Member) bool { return m.State == StateUnreachable }},
-		{"engine stuck", func(m Member) bool { return m.State == StateEngineStuck }},
-		{"too few stream slots for a takeover", func(m Member) bool { return m.Load != nil && m.Load.Headroom < 0 }},
-		{"sessions without a buddy on another rack", func(m Member) bool { return m.Load != nil && m.Load.SameRack > 0 }},
-	} {
-		var names []string
-		for _, member := range members {
-			if rule.isAffected(member) {
-				names = append(names, member.Name)
-			}
-		}
-		if len(names) > 0 {
-			warnings = append(warnings, rule.description+": "+formatNames(names))
-		}
-	}
-	return warnings
-}
-
-// listFingerprintWarnings returns a warning for each engine fingerprint other than
-// the most common one.
-func listFingerprintWarnings(members []*wire.Member) []string {
-	names := map[string][]string{}
-	for _, member := range members {
-		if member.Kind == wire.KindNode {
-			names[member.Fingerprint] = append(names[member.Fingerprint], member.Name)
-		}
-	}
-	fingerprints := slices.SortedFunc(maps.Keys(names), func(a, b string) int {
-		return cmp.Or(cmp.Compare(len(names[b]), len(names[a])), cmp.Compare(a, b))
-	})
-	warnings := []string{}
-	for index, fingerprint := range fingerprints {
-		if index > 0 {
-			warnings = append(warnings, fmt.Sprintf("engine fingerprint %q differs from the most common one, %q, so these nodes pair only with each other: %s",
-				fingerprint, fingerprints[0], formatNames(names[fingerprint])))
-		}
-	}
-	return warnings
-}
-
-func formatNames(names []string) string {
-	if omittedCount := len(names) - maxWarningNameCount; omittedCount > 0 {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxWarningNameCount], ", "), omittedCount)
-	}
-	return strings.Join(names, ", ")
 }

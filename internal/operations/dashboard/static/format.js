@@ -1,5 +1,7 @@
 export const formatCount = new Intl.NumberFormat("en").format;
-export const formatTime = new Intl.DateTimeFormat("en", { timeStyle: "medium", hourCycle: "h23" }).format;
+// The long style includes the time zone.
+export const formatTime = new Intl.DateTimeFormat("en", { timeStyle: "long", hourCycle: "h23" }).format;
+export const formatDateTime = new Intl.DateTimeFormat("en", { dateStyle: "medium", timeStyle: "long", hourCycle: "h23" }).format;
 
 /**
  * @param {number} count
@@ -32,4 +34,9 @@ export function formatPercent(part, whole) {
 /** @param {string} identifier such as owner_crashed */
 export function formatIdentifier(identifier) {
   return identifier.replaceAll("_", " ");
+}
+
+/** @param {ClusterEvent | SessionEvent} event */
+export function formatCause({ peer, cause }) {
+  return [peer, formatIdentifier(cause ?? "")].filter(Boolean).join(": ");
 }

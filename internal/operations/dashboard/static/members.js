@@ -1,5 +1,5 @@
-// Racks, nodes, gateways and the details of the selected member.
-import { createElement, getElement } from "./dom.js";
+// Racks, nodes, gateways, coordinators and the details of the selected member.
+import { createElement, createFields, getElement, updateChildren } from "./dom.js";
 import { formatBytes, formatIdentifier, formatPercent, formatQuantity } from "./format.js";
 
 // With more matching nodes than this, each is a small cell instead of a card.
@@ -15,14 +15,16 @@ function getKey(member) {
  * @param {Member} member
  * @returns {[string, string]}
  */
-function getCondition({ kind, state, load }) {
-  if (!load || state === "engine_stuck") return ["down", formatIdentifier(state)];
-  if (state === "draining") return ["draining", "draining"];
-  if (load.repairing > 0) return ["repairing", `${load.repairing} repairing`];
+function getCondition({ kind, state, load, exhausted }) {
+  if (state === "draining" || state === "drained") return ["draining", state];
   if (state === "not_ready") return ["degraded", "not ready"];
+  if (state !== "ready") return ["down", formatIdentifier(state)];
+  if (!load || kind !== "node") return ["healthy", "ready"];
+  if (load.repairing > 0) return ["repairing", `${load.repairing} repairing`];
+  if (exhausted) return ["degraded", `refusing: ${exhausted.join(", ")}`];
   if (load.same_rack > 0) return ["degraded", `${load.same_rack} on one rack`];
-  if (load.headroom < 0) return ["degraded", "no headroom"];
-  return ["healthy", kind === "node" ? "protected" : "ready"];
+  if (load.headroom <= 0) return ["degraded", "no headroom"];
+  return ["healthy", "protected"];
 }
 
 /**
@@ -40,11 +42,13 @@ function createCardContent({ name, kind, load }, label) {
 /**
  * @param {Member} member
  * @param {boolean} isDense
+ * @param {string} selectedKey
  */
-function createMember(member, isDense) {
+function createMember(member, isDense, selectedKey) {
   const [className, label] = getCondition(member);
   const button = isDense ? createElement("button", `cell ${className}`) : createElement("button", `card ${className}`, ...createCardContent(member, label));
   button.id = getKey(member);
+  button.ariaPressed = String(button.id === selectedKey);
   button.title = `${member.name}: ${label}`;
   if (member.load) {
     const { streams, max_streams, headroom } = member.load;
@@ -56,31 +60,38 @@ function createMember(member, isDense) {
 
 /**
  * @param {string} name
- * @param {Member[]} nodes
- * @param {boolean} isDense
+ * @param {Member[]} nodes all of the rack, regardless of the filter
+ * @param {boolean} isDown
  */
-function createRack(name, nodes, isDense) {
+function createRackHeading(name, nodes, isDown) {
   const streamCount = nodes.reduce((sum, node) => sum + (node.load?.streams ?? 0), 0);
   const slotCount = nodes.reduce((sum, node) => sum + (node.load?.max_streams ?? 0), 0);
-  const load = slotCount > 0 ? createElement("small", "", formatPercent(streamCount, slotCount)) : createElement("small", "state down", "down");
-  const heading = createElement("h3", "row", createElement("span", "", name), load);
+  const load = slotCount > 0 ? formatPercent(streamCount, slotCount) : "drained";
+  const heading = createElement("h3", "row", createElement("span", "", name), isDown ? createElement("small", "state down", "down") : createElement("small", "", load));
   heading.title = `${name}: ${streamCount} of ${slotCount} stream slots in use`;
-  return createElement("section", "rack", heading, createElement("div", "members", ...nodes.map((node) => createMember(node, isDense))));
+  return heading;
 }
 
 /**
  * @param {Snapshot} snapshot
  * @param {string} filter
+ * @param {string} selectedKey
  */
-export function renderMembers(snapshot, filter) {
+export function renderMembers(snapshot, filter, selectedKey) {
   const query = filter.trim().toLowerCase();
-  const nodes = snapshot.nodes.filter((node) => [node.name, node.rack, node.state, ...getCondition(node)].join(" ").toLowerCase().includes(query));
-  const racks = Map.groupBy(nodes, (node) => node.rack ?? "unknown rack");
-  const focusedId = document.activeElement?.id ?? "";
-  const isDense = getElement("racks").classList.toggle("dense", nodes.length > maxCardCount);
-  getElement("racks").replaceChildren(...Array.from(racks, ([name, members]) => createRack(name, members, isDense)));
-  getElement("gateways").replaceChildren(...snapshot.gateways.map((gateway) => createMember(gateway, false)));
-  document.getElementById(focusedId)?.focus({ preventScroll: true });
+  const matches = snapshot.nodes.filter((node) => [node.name, node.rack, node.state, ...getCondition(node)].join(" ").toLowerCase().includes(query));
+  const isDense = getElement("racks").classList.toggle("dense", matches.length > maxCardCount);
+  /** @param {Member} node */
+  const getRack = (node) => node.rack ?? "";
+  const racks = Map.groupBy(snapshot.nodes, getRack);
+  const sections = Array.from(Map.groupBy(matches, getRack), ([name, nodes]) => {
+    const heading = createRackHeading(name, racks.get(name) ?? [], snapshot.down_racks.includes(name));
+    const members = createElement("div", "members", ...nodes.map((node) => createMember(node, isDense, selectedKey)));
+    return Object.assign(createElement("section", "rack", heading, members), { id: `rack/${name}` });
+  });
+  updateChildren(getElement("racks"), sections);
+  updateChildren(getElement("gateways"), snapshot.gateways.map((gateway) => createMember(gateway, false, selectedKey)));
+  updateChildren(getElement("coordinators"), snapshot.coordinators.map((coordinator) => createMember(coordinator, false, selectedKey)));
 }
 
 /**
@@ -88,13 +99,14 @@ export function renderMembers(snapshot, filter) {
  * @param {string} selectedKey the element ID of the selected member, or ""
  */
 export function renderDetail(snapshot, selectedKey) {
-  const member = [...snapshot.nodes, ...snapshot.gateways].find((candidate) => getKey(candidate) === selectedKey);
+  const member = [...snapshot.nodes, ...snapshot.gateways, ...snapshot.coordinators].find((candidate) => getKey(candidate) === selectedKey);
   getElement("detail").hidden = !member;
   if (!member) return;
   const { load } = member;
   const fields = {
     State: formatIdentifier(member.state),
     Error: member.error,
+    "To remove": member.state === "gone" ? `tandem forget ${member.name}` : undefined,
     Rack: member.rack,
     Streams: load?.streams,
     ...(load && member.kind === "node" && {
@@ -102,16 +114,12 @@ export function renderDetail(snapshot, selectedKey) {
       Sessions: `owner of ${load.owned}, buddy of ${load.backed}`,
       Repairing: `${load.repairing}, ${formatBytes(load.repair_backlog_bytes)} to copy`,
       "On one rack": load.same_rack,
-      Memory: `${formatBytes(load.held_bytes)} of ${formatBytes(load.memory_bytes)}`,
+      Memory: `${formatBytes(load.held_bytes)} of ${formatBytes(load.memory_bytes)}, ${formatBytes(load.reserved_bytes)} reserved`,
     }),
     Address: member.address,
     "Admin URL": member.admin_url,
     Fingerprint: member.fingerprint,
   };
-  getElement("detail-name").textContent = member.name;
-  getElement("detail-fields").replaceChildren(
-    ...Object.entries(fields)
-      .filter(([, value]) => value !== undefined)
-      .flatMap(([label, value]) => [createElement("dt", "", label), createElement("dd", "", String(value))]),
-  );
+  updateChildren(getElement("detail-name"), [new Text(member.name)]);
+  updateChildren(getElement("detail-fields"), createFields(fields));
 }

@@ -1,12 +1,12 @@
 // The chart and the table of recent events.
-import { createElement, createShape, getElement } from "./dom.js";
-import { formatCount, formatDuration, formatIdentifier, formatTime } from "./format.js";
+import { createElement, createShape, getElement, updateChildren } from "./dom.js";
+import { formatCause, formatCount, formatDuration, formatTime } from "./format.js";
 
-const maxRowCount = 100;
 const minuteMilliseconds = 60_000;
 // Coordinates in pixels. Pauses are plotted above one row for each other kind.
-const plot = { left: 56, right: 28, top: 8, bottom: 108, axis: 176 };
-const rowPositions = { failover: 122, move: 122, repair: 138, failure: 154 };
+const plot = { left: 56, right: 8, top: 8, bottom: 108, axis: 176 };
+const minWidthOfThreeTicks = 450;
+const rowPositions = { failover: 122, move: 122, repair: 138, rebuild: 138, failure: 154, refusal: 154 };
 
 /**
  * Maps 10 ms to 10 s onto the plot's height logarithmically, and clamps the rest.
@@ -17,11 +17,6 @@ function getY(seconds) {
   return plot.bottom - fraction * (plot.bottom - plot.top);
 }
 
-/** @param {ClusterEvent} event */
-function formatCause({ peer, cause }) {
-  return [peer, formatIdentifier(cause ?? "")].filter(Boolean).join(": ");
-}
-
 /**
  * @param {ClusterEvent} event
  * @param {(time: number) => number} getX
@@ -29,7 +24,7 @@ function formatCause({ peer, cause }) {
 function createMarker(event, getX) {
   const time = Date.parse(event.time);
   const x = getX(time);
-  const description = `${formatTime(time)} ${event.kind} ${formatCause(event)}\n${event.session_count} sessions, longest ${formatDuration(event.max_seconds)}`;
+  const description = `${formatTime(time)} ${event.kind} ${formatCause(event)}\ncount ${event.session_count}, longest ${formatDuration(event.max_seconds)}`;
   const marker = createShape("g", { class: event.kind }, createShape("title", {}, description));
   if (event.kind === "pause") {
     const y = getY(event.max_seconds);
@@ -55,25 +50,30 @@ export function renderTimeline({ time, events }) {
     createShape("line", { class: className, x1: plot.left, x2: right, y1: y, y2: y }),
     createShape("text", { x: plot.left - 8, y: y + 4, "text-anchor": "end" }, label),
   ];
-  chart.replaceChildren(
+  /** @type {(tickTime: number, anchor: string) => SVGElement} */
+  const createTick = (tickTime, anchor) => createShape("text", { x: getX(tickTime), y: plot.axis, "text-anchor": anchor }, formatTime(tickTime));
+  updateChildren(chart, [
     ...[0.025, 0.1, 0.5].flatMap((seconds) => createGridLine(formatDuration(seconds), getY(seconds))),
     ...createGridLine("3 s limit", getY(3), "down"),
     ...createGridLine("moved", rowPositions.move),
     ...createGridLine("repaired", rowPositions.repair),
     ...createGridLine("failed", rowPositions.failure),
-    ...[0, 1, 2, 3].map((index) => endTime - (span * index) / 3).map((tick) => createShape("text", { x: getX(tick), y: plot.axis, "text-anchor": "middle" }, formatTime(tick))),
+    createTick(endTime - span, "start"),
+    ...(right > minWidthOfThreeTicks ? [createTick(endTime - span / 2, "middle")] : []),
+    createTick(endTime, "end"),
     ...events.map((event) => createMarker(event, getX)),
-  );
+  ]);
 }
 
-/** @param {ClusterEvent[]} events */
-export function renderEvents(events) {
-  const rows = events.slice(0, maxRowCount).map((event) => {
-    const cells = [formatTime(Date.parse(event.time)), event.kind, formatCause(event), formatCount(event.session_count), formatDuration(event.max_seconds)];
+/** @param {ClusterEvent[]} digest */
+export function renderEvents(digest) {
+  const rows = digest.map((event) => {
+    const duration = event.max_seconds > 0 ? formatDuration(event.max_seconds) : "–";
+    const cells = [formatTime(Date.parse(event.time)), event.kind, formatCause(event), formatCount(event.session_count), duration];
     const row = createElement("tr", event.kind, ...cells.map((text) => createElement("td", "", text)));
-    row.title = formatCause(event);
+    row.id = ["event", event.kind, event.cause, event.peer].join("/");
     return row;
   });
   if (rows.length === 0) rows.push(createElement("tr", "", Object.assign(createElement("td", "", "No events in the last 10 minutes"), { colSpan: 5 })));
-  getElement("events").replaceChildren(...rows);
+  updateChildren(getElement("events"), rows);
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/operations/overview"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -16,6 +17,8 @@ import (
 // Its fields may be changed only between collections.
 type Cluster struct {
 	Members        []*wire.Member
+	Departed       []directory.RosterEntry
+	Coordinators   []directory.CoordinatorStatus
 	Records        map[string]wire.Record
 	DirectoryError error
 	// Responses is indexed by URL. A query of any other URL is never answered.
@@ -45,6 +48,13 @@ func NewCluster(nodeCount, rackCount int) *Cluster {
 	return c
 }
 
+// AddGateway appends a ready gateway to Members.
+func (c *Cluster) AddGateway() {
+	member := &wire.Member{ID: wire.MemberID(len(c.Members) + 1), Kind: wire.KindGateway, Name: "gateway-0", AdminURL: "http://gateway-0.invalid"}
+	c.Members = append(c.Members, member)
+	c.Responses[member.AdminURL+overview.ReportPath] = &overview.Report{ID: member.ID, State: overview.StateReady}
+}
+
 // GetReport returns the modifiable report of Members[index].
 func (c *Cluster) GetReport(index int) *overview.Report {
 	return c.Responses[c.Members[index].AdminURL+overview.ReportPath].(*overview.Report)
@@ -55,9 +65,17 @@ func (c *Cluster) SilenceMember(index int) {
 	delete(c.Responses, c.Members[index].AdminURL+overview.ReportPath)
 }
 
-// ListMembers implements overview.Directory.
-func (c *Cluster) ListMembers(context.Context) ([]*wire.Member, error) {
-	return slices.Clone(c.Members), c.DirectoryError
+// CheckQuorum implements overview.Directory.
+func (c *Cluster) CheckQuorum(context.Context) error { return c.DirectoryError }
+
+// ProbeCoordinators implements overview.Directory.
+func (c *Cluster) ProbeCoordinators(context.Context) []directory.CoordinatorStatus {
+	return c.Coordinators
+}
+
+// ReadRoster implements overview.Directory.
+func (c *Cluster) ReadRoster(context.Context) (directory.Roster, error) {
+	return directory.Roster{Members: slices.Clone(c.Members), Departed: c.Departed}, c.DirectoryError
 }
 
 // Call implements overview.Directory for reads.

@@ -1,0 +1,47 @@
+// Tests on 2,000 synthetic nodes, which TestInBrowser serves at FLEET_URL.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { openPage, saveScreenshot } from "./page.js";
+
+const fleetUrl = String(process.env.FLEET_URL);
+
+test("shows 2,000 nodes on one screen and keeps names as text", async (t) => {
+  const { page, problems } = await openPage(t, fleetUrl);
+  await saveScreenshot(page, "fleet");
+  assert.equal(await page.locator(".rack").count(), 50);
+  assert.equal(await page.locator(".cell").count(), 2000);
+  assert.equal(await page.locator(".cell.down").count(), 40);
+  const { y, height } = await page.locator("#racks").evaluate((racks) => racks.getBoundingClientRect());
+  assert.ok(y + height <= 1000, `the racks end at ${y + height} px`);
+  const renderMilliseconds = await page.evaluate(() => Array.from({ length: 5 }, () => {
+    const startTime = performance.now();
+    window.dispatchEvent(new Event("resize"));
+    document.body.getBoundingClientRect();
+    return Math.round(performance.now() - startTime);
+  }));
+  t.diagnostic(`render and layout: ${renderMilliseconds.join(", ")} ms`);
+
+  const markup = '<img/src=x>"&amp;';
+  await page.getByRole("searchbox").fill(" Unreachable");
+  assert.equal(await page.locator("#racks .card").count(), 40);
+  await page.locator(".card", { hasText: markup }).click();
+  for (const id of ["detail-name", "detail-fields", "warnings", "events", "timeline"]) {
+    assert.ok((await page.locator(`#${id}`).textContent())?.includes(markup), id);
+  }
+  assert.equal(await page.locator("main img, aside img").count(), 0);
+  await page.keyboard.press("Escape");
+  assert.ok(await page.locator("#detail").isHidden());
+  assert.deepEqual(problems, []);
+});
+
+test("sends no request while the page is hidden", async (t) => {
+  const { page } = await openPage(t, fleetUrl);
+  const requestCount = await page.evaluate(async () => {
+    let count = 0;
+    Object.defineProperty(document, "hidden", { value: true });
+    Object.assign(window, { fetch: () => count++ });
+    await new Promise((resolve) => setTimeout(resolve, 2500));
+    return count;
+  });
+  assert.equal(requestCount, 0);
+});
