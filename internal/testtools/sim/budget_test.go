@@ -16,7 +16,7 @@ func newSlowLinkWorld(seed uint64, tokenRate float64) *world {
 	w.mode, w.isConstrained, w.maxPadding, w.workload.isStopped = modeSingle, false, 0, true
 	w.nodeCount, w.rackCount, w.networkDelay = 4, 4, time.Millisecond
 	c := &w.config
-	c.BuddyCount, c.Engine.ExactRebuild, c.HoldUntilCopied, c.ScatterWidth = 1, true, false, 3
+	c.BuddyCount, c.Engine.IsExact, c.HoldUntilCopied, c.ScatterWidth = 1, true, false, 3
 	c.LinkGbps, c.TokenRate, c.MaxStreams, c.MemoryBytes = 0.05, tokenRate, 192, maxMemoryBlocks*nominalBlockSize
 	c.AbandonTimeout, c.IdleTimeout = time.Minute, time.Hour
 	return w

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway/router"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -152,7 +153,7 @@ func (c *clientCall) HandleEvent(id uint64, entry *wire.Entry) {
 	}
 	log := w.findLog(c.gateway.process, h.record.UID, c.frameEpoch)
 	if id >= uint64(len(log.eventEnds)) {
-		w.failCheck("unsaved output", "event %d of %s was in no Append", id, h.key)
+		w.failCheck("uncommitted output", "event %d of %s was in no Append", id, h.key)
 	}
 	w.releaseEntries(h, log, log.eventEnds[id])
 	if !bytes.Equal(entry.Encode(nil), h.released.events[id-1]) {
@@ -164,7 +165,7 @@ func (c *clientCall) HandleEvent(id uint64, entry *wire.Entry) {
 	if entry.Kind == wire.EntryDone {
 		c.finishTurn(entry.Done.Reason)
 	} else if c.isSlow && w.drawBool(0.1) {
-		c.gateway.scheduleInput(0, localSource, func(now wire.Instant) { c.gateway.Pause(now, c.routerCall) })
+		c.gateway.scheduleInput(0, localSource, func(now clock.Monotonic) { c.gateway.Pause(now, c.routerCall) })
 		c.HandleBacklog()
 	}
 }
@@ -183,7 +184,7 @@ func (c *clientCall) finishTurn(reason wire.FinishReason) {
 func (c *clientCall) HandleBacklog() {
 	delay := c.world.drawDuration(time.Millisecond, 500*time.Millisecond)
 	c.progressAt = max(c.progressAt, c.world.now+delay)
-	c.gateway.scheduleInput(delay, localSource, func(now wire.Instant) { c.gateway.Resume(now, c.routerCall) })
+	c.gateway.scheduleInput(delay, localSource, func(now clock.Monotonic) { c.gateway.Resume(now, c.routerCall) })
 }
 
 // HandleError implements router.Handler.
@@ -225,7 +226,7 @@ func (c *clientCall) retryCall() {
 }
 
 // disconnectClient closes the call. Most clients then resume.
-func (c *clientCall) disconnectClient(now wire.Instant) {
+func (c *clientCall) disconnectClient(now clock.Monotonic) {
 	c.world.writeTrace("client-%d disconnects", c.index)
 	if c.gateway.Close(now, c.routerCall); !c.hasEnded && (c.isRetrying || c.world.drawBool(0.7)) {
 		c.retryCall()

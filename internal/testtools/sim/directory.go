@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -87,7 +88,7 @@ func (p *process) CallDirectory(request wire.DirectoryRequest) {
 	w.writeTrace("%s>directory %+v", p.member.Name, request)
 	sendResult := func(delay time.Duration, result wire.DirectoryResult) {
 		result.ID = request.ID
-		p.scheduleInput(delay, localSource, func(now wire.Instant) {
+		p.scheduleInput(delay, localSource, func(now clock.Monotonic) {
 			w.writeTrace("directory>%s %+v", p.member.Name, result)
 			p.machine.HandleDirectoryResult(now, result)
 		})
@@ -176,6 +177,9 @@ func (p *process) maintainLease() {
 	switch isConnected := p.isRunning() && outage == 0; {
 	case isValid && (isConnected || quorumOutage > 0):
 		p.lease.renewedAt = w.now
+		if isConnected {
+			p.reportRegistration()
+		}
 	case isValid && w.now-p.lease.renewedAt < leaseDuration:
 	case isConnected:
 		p.startLease()
@@ -192,9 +196,21 @@ func (p *process) startLease() {
 	d.lastRegistration++
 	registration := d.lastRegistration
 	d.registrations[registration], p.lease.registration, p.lease.renewedAt = true, registration, w.now
-	p.scheduleInput(w.drawDirectoryDelay(), localSource, func(wire.Instant) { p.machine.SetRegistration(registration) })
+	p.reportRegistration()
 	others := slices.DeleteFunc(slices.Clone(d.members), func(member *wire.Member) bool { return member.Name == p.member.Name })
 	w.publishMembers(append(others, &p.member))
+}
+
+// reportRegistration tells the process of a grant or renewal. The margin allows for its clock's rate.
+func (p *process) reportRegistration() {
+	registration, validUntil := p.lease.registration, p.readClock().Add(leaseDuration*95/100)
+	p.scheduleInput(p.world.drawDirectoryDelay(), localSource, func(now clock.Monotonic) {
+		if p.node != nil {
+			p.node.host.SetRegistration(now, registration, validUntil)
+		} else {
+			p.machine.(*gateway).SetRegistration(registration)
+		}
+	})
 }
 
 func (p *process) endLease() {
@@ -214,7 +230,7 @@ func (w *world) publishMembers(members []*wire.Member) {
 			delay += w.drawOffset(directoryTimeout)
 		}
 		p.lease.membersAt = max(p.lease.membersAt, w.now+delay+w.drawDirectoryDelay())
-		p.scheduleInput(p.lease.membersAt-w.now, localSource, func(now wire.Instant) {
+		p.scheduleInput(p.lease.membersAt-w.now, localSource, func(now clock.Monotonic) {
 			p.members = members
 			p.machine.SetMembers(now, members)
 		})

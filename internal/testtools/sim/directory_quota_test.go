@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -26,7 +27,7 @@ func runOverQuota(seed uint64, script func(w *world, owner, buddy *node)) *Viola
 }
 
 func (n *node) requestDrain() {
-	n.scheduleInput(0, localSource, func(now wire.Instant) { n.host.Drain(now, time.Minute) })
+	n.scheduleInput(0, localSource, func(now clock.Monotonic) { n.host.Drain(now, time.Minute) })
 }
 
 // TestRefusedSwapUnseals relies on the check that no client waits for 3 s.

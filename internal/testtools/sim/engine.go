@@ -3,125 +3,193 @@ package sim
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/node/executor"
+	"github.com/caldera-inference/tandem/internal/node/generation"
 	"github.com/caldera-inference/tandem/internal/node/session"
-	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+)
+
+// maxRenderDuration and maxStepDuration bound the time of one call.
+const (
+	maxRenderDuration = 2 * time.Millisecond
+	maxStepDuration   = 9 * time.Millisecond
 )
 
 var errInjected = errors.New("injected engine error")
 
-type sequencePhase int
+// simulatedSequence is a sequence that a simulatedEngine has not closed.
+type simulatedSequence struct {
+	*fake.Sequence
+	id        engine.SequenceID
+	limit     int
+	isClosing bool
+}
 
-const (
-	phaseClosed sequencePhase = iota
-	phaseIdle
-	phaseBusy
-)
+// simulatedEngine schedules the fake engine's sequences on the simulated clock.
+type simulatedEngine struct {
+	node                                *node
+	config                              fake.Config
+	renderer                            *fake.Engine
+	executor                            *executor.Executor
+	sequences                           []*simulatedSequence
+	isRunning, isStepping, isPrefilling bool
 
-// engineState runs a node's engine calls and holds the Host to their rules.
-type engineState struct {
-	executor                 *executor.Executor
-	sequences                map[*session.Sequence]sequencePhase
-	isStepping, isPrefilling bool
-	stuckUntil               time.Duration
-	failsNextCall            bool
+	// Until stuckUntil the engine emits nothing, and until failingUntil it fails every sequence.
+	stuckUntil, failingUntil time.Duration
 	// isInexact makes the engine's blocks differ from those of any other call.
 	isInexact bool
 }
 
-func (n *node) changePhase(sequence *session.Sequence, expected, next sequencePhase) {
-	if actual := n.sequences[sequence]; actual != expected {
-		n.world.failCheck("engine call", "%s uses a sequence in phase %d, expected %d", n.member.Name, actual, expected)
-	}
-	if n.sequences[sequence] = next; next == phaseClosed {
-		delete(n.sequences, sequence)
-	}
-}
-
-func (n *node) beginExclusiveCall(inProgress *bool, batch ...*session.Sequence) {
-	if *inProgress {
-		n.world.failCheck("engine call", "%s starts a second concurrent Step or Prefill", n.member.Name)
-	}
-	*inProgress = true
-	for _, sequence := range batch {
-		n.changePhase(sequence, phaseIdle, phaseBusy)
-	}
-}
-
-// completeCall passes the results in batch to the Host after duration.
-func (n *node) completeCall(duration time.Duration, batch []*session.Sequence, deliver func(now wire.Instant)) {
+func startEngine(n *node) *simulatedEngine {
 	w := n.world
-	n.scheduleInput(max(duration, n.stuckUntil-w.now), localSource, func(now wire.Instant) {
-		for _, sequence := range batch {
-			n.changePhase(sequence, phaseBusy, phaseIdle)
-			for index := range sequence.NewBlocks {
-				block := &sequence.NewBlocks[index]
-				if n.isInexact {
-					block.Checksum = w.random.Uint64()
-				}
-				n.trackBlock(*block)
-			}
-			if err := sequence.Output.Err; err != nil {
-				w.failCheck("engine error", "%s: %v", n.member.Name, err)
-			}
-			if n.failsNextCall {
-				sequence.Output.Err, n.failsNextCall = errInjected, false
-			}
-		}
-		deliver(now)
+	e := &simulatedEngine{
+		node: n, config: fake.Config{BlockSize: storedBlockSize, Random: w.random.Uint32},
+		executor: executor.New(w.config.Engine, n.store), isInexact: !w.config.Engine.IsExact,
+	}
+	var err error
+	e.renderer, err = fake.New(e.config)
+	requireNoError(err)
+	e.becomeReady(0)
+	return e
+}
+
+func (e *simulatedEngine) becomeReady(delay time.Duration) {
+	e.node.scheduleInput(delay, localSource, func(now clock.Monotonic) {
+		e.isRunning = true
+		e.emitEvents(now, []engine.Event{{Kind: engine.EventReady}})
 	})
 }
 
-// Tokenize implements session.Environment.
-func (n *node) Tokenize(job *session.TokenizeJob) {
-	n.executor.Tokenize(job)
-	n.scheduleInput(n.world.drawOffset(2*time.Millisecond), localSource, func(now wire.Instant) { n.host.HandleTokenized(now, job) })
+// crashEngine loses all sequences, and restarts the engine after downtime.
+func (e *simulatedEngine) crashEngine(downtime time.Duration) {
+	e.node.scheduleInput(0, localSource, func(now clock.Monotonic) {
+		if !e.isRunning {
+			return
+		}
+		e.isRunning = false
+		e.sequences = nil
+		e.executor.ReleaseSequences()
+		e.node.host.HandleEngineFailure(now, errInjected)
+		e.becomeReady(downtime)
+	})
 }
 
-// OpenSequence implements session.Environment.
-func (n *node) OpenSequence(sequence *session.Sequence, restore session.Restore) {
-	w := n.world
-	if restore.Rebuild {
-		w.counts["rebuilds"]++
-		if !w.config.Engine.ExactRebuild || w.mode != modeMultiple {
-			w.failCheck("unnecessary rebuild", "%s rebuilds from token %d", n.member.Name, restore.TokenCount)
+// Render implements session.Environment.
+func (n *node) Render(job *session.RenderJob) {
+	job.Tokens, job.Err = executor.RenderRequest(context.Background(), n.engine.renderer, job.Model, job.Request)
+	n.scheduleInput(n.world.drawOffset(maxRenderDuration), localSource, func(now clock.Monotonic) { n.host.HandleRendered(now, job) })
+}
+
+// SendCommands implements session.Environment.
+func (n *node) SendCommands(commands []generation.Command) {
+	w, e := n.world, n.engine
+	if !e.isRunning {
+		w.failCheck("engine call", "%s sends commands to an engine that is not ready", n.member.Name)
+	}
+	for _, command := range commands {
+		for _, handle := range command.Blocks {
+			n.requireHeldBlock(handle)
 		}
 	}
-	for _, handle := range restore.Blocks {
-		n.requireHeldBlock(handle)
+	for _, command := range e.executor.AppendCommands(nil, commands) {
+		e.applyCommand(&command)
 	}
-	n.changePhase(sequence, phaseClosed, phaseBusy)
-	n.executor.PrepareOpen(sequence, restore)(context.Background())
-	n.completeCall(w.drawOffset(3*time.Millisecond), []*session.Sequence{sequence}, func(now wire.Instant) { n.host.HandleOpened(now, sequence) })
+	if limit := w.config.Engine.MaxSequences; limit > 0 && len(e.sequences) > limit {
+		w.failCheck("engine call", "%s has %d open sequences, over %d", n.member.Name, len(e.sequences), limit)
+	}
+	e.scheduleWork()
 }
 
-// Prefill implements session.Environment.
-func (n *node) Prefill(sequence *session.Sequence) {
-	n.beginExclusiveCall(&n.isPrefilling, sequence)
-	input := sequence.Input
-	sequence.Input = input[:min(len(input), n.world.drawInt(1, 200))]
-	n.executor.Prefill(context.Background(), sequence)
-	sequence.Input = input
-	n.completeCall(time.Duration(sequence.Consumed)*n.world.prefillTokenDuration, []*session.Sequence{sequence}, func(now wire.Instant) {
-		n.isPrefilling = false
-		n.host.HandlePrefilled(now, sequence)
+func (e *simulatedEngine) applyCommand(command *engine.Command) {
+	if command.Kind == engine.CommandStart {
+		opened, err := fake.OpenSequence(e.config, command.Sequence)
+		if err != nil {
+			e.node.world.failCheck("engine error", "%s: %v", e.node.member.Name, err)
+		}
+		e.sequences = append(e.sequences, &simulatedSequence{opened, command.ID, command.Limit, err != nil})
+	}
+	for _, sequence := range e.sequences {
+		if sequence.id == command.ID {
+			sequence.limit = max(sequence.limit, command.Limit)
+			sequence.isClosing = sequence.isClosing || command.Kind == engine.CommandClose
+		}
+	}
+}
+
+func (s *simulatedSequence) needsPrefill() bool { return !s.isClosing && s.CountPendingTokens() > 0 }
+
+func (s *simulatedSequence) needsStep() bool {
+	return s.isClosing || (s.CountPendingTokens() == 0 && s.GetLength() < s.limit)
+}
+
+func (e *simulatedEngine) scheduleWork() {
+	w := e.node.world
+	if !e.isStepping && slices.ContainsFunc(e.sequences, (*simulatedSequence).needsStep) {
+		e.runAfter(&e.isStepping, w.drawDuration(time.Millisecond, maxStepDuration), e.runStep)
+	}
+	if !e.isPrefilling && slices.ContainsFunc(e.sequences, (*simulatedSequence).needsPrefill) {
+		waiting := slices.DeleteFunc(slices.Clone(e.sequences), func(s *simulatedSequence) bool { return !s.needsPrefill() })
+		sequence := drawElement(w, waiting...)
+		blockCount := min(w.drawInt(1, 12), sequence.CountPendingTokens()/fake.TokensPerBlock)
+		e.runAfter(&e.isPrefilling, time.Duration(blockCount*fake.TokensPerBlock)*w.prefillTokenDuration, func() []engine.Event {
+			if !slices.Contains(e.sequences, sequence) {
+				return nil
+			}
+			if err := sequence.Prefill(blockCount); err != nil {
+				w.failCheck("engine error", "%s: %v", e.node.member.Name, err)
+				sequence.isClosing = true
+			}
+			return []engine.Event{{Kind: engine.EventProgress, ID: sequence.id}}
+		})
+	}
+}
+
+// runAfter emits the events of work after duration, or once the engine is no longer stuck.
+func (e *simulatedEngine) runAfter(isBusy *bool, duration time.Duration, work func() []engine.Event) {
+	w := e.node.world
+	*isBusy = true
+	e.node.scheduleInput(max(duration, e.stuckUntil-w.now), localSource, func(now clock.Monotonic) {
+		*isBusy = false
+		e.emitEvents(now, work())
+		e.scheduleWork()
 	})
 }
 
-// Step implements session.Environment.
-func (n *node) Step(batch []*session.Sequence) {
-	n.beginExclusiveCall(&n.isStepping, batch...)
-	n.executor.Step(context.Background(), batch)
-	n.completeCall(time.Millisecond+n.world.drawOffset(8*time.Millisecond), batch, func(now wire.Instant) {
-		n.isStepping = false
-		n.host.HandleStepped(now)
+func (e *simulatedEngine) runStep() (events []engine.Event) {
+	w := e.node.world
+	e.sequences = slices.DeleteFunc(e.sequences, func(sequence *simulatedSequence) bool {
+		if !sequence.needsStep() {
+			return false
+		}
+		event := engine.Event{Kind: engine.EventClosed, ID: sequence.id}
+		if w.now < e.failingUntil {
+			event.Err = errInjected
+		} else if !sequence.isClosing {
+			if err := sequence.GenerateToken(&event); err != nil {
+				w.failCheck("engine error", "%s: %v", e.node.member.Name, err)
+				event = engine.Event{Kind: engine.EventClosed, ID: sequence.id, Err: err}
+			}
+		}
+		events = append(events, event)
+		return event.Kind == engine.EventClosed
 	})
+	return events
 }
 
-// CloseSequence implements session.Environment.
-func (n *node) CloseSequence(sequence *session.Sequence) {
-	n.changePhase(sequence, phaseIdle, phaseClosed)
-	n.executor.PrepareClose(sequence)()
+func (e *simulatedEngine) emitEvents(now clock.Monotonic, events []engine.Event) {
+	outputs := e.executor.AppendOutputs(nil, events)
+	for _, output := range outputs {
+		for index := range output.Blocks {
+			if e.isInexact {
+				output.Blocks[index].Checksum = e.node.world.random.Uint64()
+			}
+			e.node.trackBlock(output.Blocks[index])
+		}
+	}
+	e.node.host.HandleOutputs(now, outputs)
 }

@@ -24,6 +24,8 @@ var faultKinds = []faultKind{
 	{name: "pause", inject: (*fault).pauseNode, isTolerated: true},
 	{name: "CPU starvation", inject: (*fault).starveNode, isTolerated: true},
 	{name: "stuck engine", inject: (*fault).blockEngine, isTolerated: true},
+	{name: "engine errors", inject: (*fault).failEngine, isTolerated: true},
+	{name: "engine crash", inject: (*fault).crashEngine, isTolerated: true},
 	{name: "clock jump", inject: (*fault).advanceClock, isTolerated: true},
 	{name: "gateway crash", inject: (*fault).crashGateway, isTolerated: true},
 	{name: "cutoff", inject: (*fault).isolateNode, isTolerated: true, isExternal: true},
@@ -32,7 +34,7 @@ var faultKinds = []faultKind{
 	{name: "dead block connection", inject: (*fault).cutBlockChannel, isTolerated: true, isExternal: true},
 	{name: "corruption in transit", inject: (*fault).corruptTransfers, isTolerated: true, isExternal: true},
 	{name: "corruption in memory", inject: (*fault).corruptMemory},
-	{name: "engine error", inject: (*fault).failEngine},
+	{name: "wrong blocks", inject: (*fault).falsifyBlocks},
 	{name: "short drain", inject: (*fault).drainNode},
 	{name: "rack loss", inject: (*fault).powerOffRack},
 	{name: "gateway pause", inject: (*fault).pauseGateway},
@@ -84,10 +86,29 @@ func (f *fault) starveNode() {
 	}
 }
 
-func (f *fault) blockEngine() { f.target.stuckUntil = f.now + f.duration }
+func (f *fault) countEngineFault() {
+	f.faults.engineFaultCount++
+	f.faults.canFailRestore = f.faults.canFailRestore || f.faults.engineFaultCount > 2
+}
+
+func (f *fault) blockEngine() {
+	f.countEngineFault()
+	f.target.engine.stuckUntil = f.now + f.duration
+}
 
 func (f *fault) failEngine() {
-	*drawElement(f.world, &f.target.failsNextCall, &f.target.isInexact), f.faults.hasFailedEngine = true, true
+	f.countEngineFault()
+	f.target.engine.failingUntil = f.now + f.duration
+}
+
+func (f *fault) crashEngine() {
+	f.countEngineFault()
+	f.target.engine.crashEngine(f.duration)
+}
+
+func (f *fault) falsifyBlocks() {
+	f.target.engine.isInexact = true
+	f.faults.canFailRestore = true
 }
 
 func (f *fault) advanceClock() {

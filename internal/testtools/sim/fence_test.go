@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -31,8 +32,8 @@ func TestFormerOwnerIsFenced(t *testing.T) {
 				}})
 			} else {
 				// The events wait at the owner for a slow client.
-				g.scheduleInput(0, localSource, func(now wire.Instant) { g.Pause(now, call.routerCall) })
-				g.scheduleInput(f.duration, localSource, func(now wire.Instant) { g.Resume(now, call.routerCall) })
+				g.scheduleInput(0, localSource, func(now clock.Monotonic) { g.Pause(now, call.routerCall) })
+				g.scheduleInput(f.duration, localSource, func(now clock.Monotonic) { g.Resume(now, call.routerCall) })
 			}
 			w.runFor(50 * time.Millisecond)
 			owner.pauseFor(f.duration)

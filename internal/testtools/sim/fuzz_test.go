@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -24,8 +25,8 @@ type uncheckedClient struct {
 func (c uncheckedClient) sendRequest(operation wire.Operation, after uint64) {
 	w := c.world
 	g, request := drawElement(w, w.gateways...), w.generateTurn(operation, c.key, after)
-	request.Metadata = make([]byte, min(w.maxPadding, 8<<10)) // enough for an Offer
-	g.scheduleInput(w.drawOffset(200*time.Millisecond), localSource, func(now wire.Instant) { g.Start(now, request, c) })
+	request.Metadata = make([]byte, min(w.maxPadding, 8<<10)) // enough for a Fetch
+	g.scheduleInput(w.drawOffset(200*time.Millisecond), localSource, func(now clock.Monotonic) { g.Start(now, request, c) })
 }
 
 func (c uncheckedClient) HandleEvent(id uint64, entry *wire.Entry) {
@@ -39,14 +40,14 @@ func (uncheckedClient) HandleBacklog()                {}
 
 // runTampered runs a cluster with faults, in which alter replaces some frames and
 // some block headers get an extreme value.
-func runTampered(t *testing.T, seed uint64, alter func(w *world, frame []byte, deltas *wire.DeltaDecoder) []byte) {
+func runTampered(t *testing.T, seed uint64, alter func(w *world, frame []byte) []byte) {
 	w := newWorld(seed, nil)
 	w.mode = modeMultiple
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	result := w.execute(func() {
 		w.startCluster()
-		w.network.alterFrame = func(frame []byte, deltas *wire.DeltaDecoder) []byte { return alter(w, frame, deltas) }
+		w.network.alterFrame = func(frame []byte) []byte { return alter(w, frame) }
 		w.network.alterHeader = func(header *wire.BlockHeader) { w.alterSometimes(header, 0.02) }
 		for _, key := range []string{"a", "b", "c", "d"} {
 			client := uncheckedClient{w, key}
@@ -110,12 +111,12 @@ func FuzzMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		var reader wire.FrameReader
 		var earlier [][]byte
-		runTampered(t, seed, func(w *world, frame []byte, deltas *wire.DeltaDecoder) []byte {
-			header, err := reader.ReadHeader(frame, new(wire.DeltaDecoder))
+		runTampered(t, seed, func(w *world, frame []byte) []byte {
+			header, err := reader.ReadHeader(frame)
 			requireNoError(err)
 			w.alterSometimes(&header, 0.002)
 			altered := header.Encode(nil)
-			w.visitMessages(&reader, frame, deltas, func(message wire.Message) {
+			w.visitMessages(&reader, frame, func(message wire.Message) {
 				probability := 0.1
 				switch message.(type) {
 				case *wire.Append, *wire.Ack, *wire.Events:
@@ -138,15 +139,14 @@ func FuzzMessages(f *testing.F) {
 // a valid frame and in place of one.
 func FuzzFrames(f *testing.F) {
 	f.Add(uint8(0), []byte{0xff})
-	f.Add(uint8(1), wire.EncodeMessage(nil, &wire.BlockRequest{Count: math.MaxInt32, Ticket: math.MaxUint64}))
+	f.Add(uint8(1), wire.EncodeMessage(nil, &wire.Fetch{Count: math.MaxInt32, Ticket: math.MaxUint64}))
 	f.Add(uint8(2), wire.EncodeMessage(nil, &wire.Request{Operation: wire.OperationCreate, Key: "a", Model: "fake", MaxTokens: 1}))
 	f.Add(uint8(3), wire.EncodeMessage(nil, &wire.Fence{Key: "a", Record: wire.Record{UID: 1, Epoch: 9}}))
-	f.Add(uint8(4), wire.EncodeMessage(nil, &wire.Offer{ID: 1, Size: math.MaxUint32, Urgency: wire.UrgencyPaused}))
-	f.Add(uint8(6), wire.EncodeMessage(nil, &wire.Fragment{IsLast: true, Data: wire.EncodeMessage(nil, &wire.Fragment{IsLast: true})}))
-	f.Add(uint8(5), wire.EncodeMessage(nil, &wire.Grant{}))
-	f.Add(uint8(7), []byte{0xa1, 0, 0xff, 0x7f, 0, 0, 0xe1, 0, 0xff, 0x7f}) // deltas of an Append and an Ack
+	f.Add(uint8(4), wire.EncodeMessage(nil, &wire.Chunk{UID: 1, Offset: math.MaxInt32, Data: []byte{1}}))
+	f.Add(uint8(5), wire.EncodeMessage(nil, &wire.DirectoryAnswer{ID: 1}))
+	f.Add(uint8(6), []byte{0xf0, 2, 0xff, 0xff}) // a message of a later protocol version
 	f.Fuzz(func(t *testing.T, seed uint8, data []byte) {
-		runTampered(t, uint64(seed), func(w *world, frame []byte, _ *wire.DeltaDecoder) []byte {
+		runTampered(t, uint64(seed), func(w *world, frame []byte) []byte {
 			if w.drawBool(0.99) {
 				return frame
 			}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway/router"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -32,9 +33,9 @@ func (w *world) startGateway(index int) {
 
 // HandleFrame notes the epoch of the events in frame, which router.Handler does
 // not receive, and passes frame to the Router.
-func (g *gateway) HandleFrame(now wire.Instant, from wire.MemberID, frame []byte) error {
+func (g *gateway) HandleFrame(now clock.Monotonic, from wire.MemberID, frame []byte) error {
 	if !g.world.isTampered() {
-		g.world.visitMessages(&g.reader, frame, new(wire.DeltaDecoder), g.noteEpoch)
+		g.world.visitMessages(&g.reader, frame, g.noteEpoch)
 	}
 	return g.Router.HandleFrame(now, from, frame)
 }
@@ -42,7 +43,7 @@ func (g *gateway) HandleFrame(now wire.Instant, from wire.MemberID, frame []byte
 func (g *gateway) noteEpoch(message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Relay:
-		g.world.visitMessages(new(wire.FrameReader), message.Frame, new(wire.DeltaDecoder), g.noteEpoch)
+		g.world.visitMessages(new(wire.FrameReader), message.Frame, g.noteEpoch)
 	case *wire.Events:
 		if call := g.calls[message.CallID]; call != nil {
 			call.frameEpoch = message.Epoch

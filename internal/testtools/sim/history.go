@@ -12,10 +12,13 @@ type history struct {
 	key string
 	// record is the last live record.
 	record   wire.Record
-	attempts map[attemptID]*replicatedLog
-	epochs   map[uint64]*replicatedLog
-	// released is the longest log on which an event or a success reply depended.
-	released transcript
+	attempts map[attemptID]*attempt
+	// epochs holds the log of each recorded epoch, and under 0 that of the creation.
+	epochs map[uint64]*replicatedLog
+	// released is the longest log on which an event or a success reply depended, and
+	// releasedData its bytes.
+	released     transcript
+	releasedData []byte
 	// deliveredEpoch is the highest epoch of an event that reached a client.
 	deliveredEpoch uint64
 }
@@ -25,35 +28,104 @@ type attemptID struct {
 	attempt  uint64
 }
 
-// replicatedLog is the log of one attempt, and of the epoch that it starts.
-type replicatedLog struct {
-	// entries holds the encoded turns and events, without the block entries.
-	entries [][]byte
-	// eventEnds[i] is the length of entries after the event with ID i.
-	eventEnds []int
-	data      []byte
-	// entryEnds[i] is the position in data after entries[i].
-	entryEnds []int
-	// appendEnds maps Append.Index, and confirmed a member, to a length of entries.
-	appendEnds map[uint64]int
-	confirmed  map[wire.MemberID]int
-	members    []wire.MemberID
+// attempt is a Prepare, and the nodes that have accepted it.
+type attempt struct {
+	length     int
+	isJoint    bool
+	acceptedBy []wire.MemberID
 }
 
-func (l *replicatedLog) extendLog(offset int, data []byte) {
+// replicatedLog is the log of one epoch, as far as messages have carried it.
+type replicatedLog struct {
+	record  wire.Record
+	attempt *attempt
+	// previous is the log of the epoch before. data starts with a part of it once isStarted is set.
+	previous  *replicatedLog
+	isStarted bool
+
+	data []byte
+	// entries holds the encoded turns and events in data[:parsedLength].
+	entries      [][]byte
+	parsedLength int
+	// entryEnds[i] is the position in data after entries[i].
+	entryEnds []int
+	// eventEnds[i] is the length of entries after the event with ID i.
+	eventEnds []int
+	// appendLengths maps Append.Index, and acknowledged a node, to a length of the log.
+	appendLengths map[uint64]int
+	acknowledged  map[wire.MemberID]int
+}
+
+func newReplicatedLog(record wire.Record, started *attempt, previous *replicatedLog) *replicatedLog {
+	return &replicatedLog{
+		record: record, attempt: started, previous: previous, isStarted: previous == nil,
+		eventEnds: []int{0}, appendLengths: map[uint64]int{}, acknowledged: map[wire.MemberID]int{},
+	}
+}
+
+// getConfirmedLength returns how much of the log the node with id has declared to keep. In
+// a joint change, that includes what it acknowledges in the previous epoch.
+func (l *replicatedLog) getConfirmedLength(id wire.MemberID) int {
+	switch {
+	case !l.record.HasMember(id):
+		return l.acknowledged[id]
+	case !slices.Contains(l.attempt.acceptedBy, id):
+		return -1
+	case l.attempt.isJoint:
+		return max(l.acknowledged[id], min(l.previous.getConfirmedLength(id), l.previous.getConfirmedLength(l.record.Owner)))
+	}
+	return max(l.acknowledged[id], l.attempt.length)
+}
+
+// getData returns the bytes of the log, or those with which it would start now.
+func (l *replicatedLog) getData() []byte {
+	if l.isStarted {
+		return l.data
+	}
+	data, length := l.previous.getData(), l.attempt.length
+	if l.attempt.isJoint {
+		length = l.previous.getConfirmedLength(l.record.Owner)
+	}
+	return data[:max(min(length, len(data)), 0)]
+}
+
+// writeAt adds data at offset, and reports whether it agrees with the known bytes.
+func (l *replicatedLog) writeAt(offset int, data []byte) bool {
+	if !l.isStarted {
+		l.data = slices.Clone(l.getData())
+		l.isStarted = true
+	}
+	if offset <= len(l.data) {
+		overlap := min(len(l.data)-offset, len(data))
+		if !bytes.Equal(l.data[offset:offset+overlap], data[:overlap]) {
+			return false
+		}
+		l.data = append(l.data, data[overlap:]...)
+	}
 	var entry wire.Entry
-	for data = data[min(len(l.data)-offset, len(data)):]; len(data) > 0; {
-		rest, err := entry.Decode(data)
+	for wire.HasWholeEntry(l.data[l.parsedLength:]) {
+		rest, err := entry.Decode(l.data[l.parsedLength:])
 		requireNoError(err)
-		if entry.Kind != wire.EntryBlock {
-			l.entries = append(l.entries, data[:len(data)-len(rest)])
-			l.entryEnds = append(l.entryEnds, len(l.data)+len(data)-len(rest))
+		end := len(l.data) - len(rest)
+		if entry.IsEvent() || entry.Kind == wire.EntryTurn {
+			l.entries = append(l.entries, l.data[l.parsedLength:end])
+			l.entryEnds = append(l.entryEnds, end)
 		}
 		if entry.IsEvent() {
 			l.eventEnds = append(l.eventEnds, len(l.entries))
 		}
-		l.data, data = append(l.data, data[:len(data)-len(rest)]...), rest
+		l.parsedLength = end
 	}
+	return true
+}
+
+// observeLogBytes fails unless all copies of an epoch's log are prefixes of one another.
+func (w *world) observeLogBytes(from *process, uid wire.UID, epoch uint64, offset int, data []byte) *replicatedLog {
+	log := w.findLog(from, uid, epoch)
+	if !log.writeAt(offset, data) {
+		w.failCheck("diverged log", "%s sends other bytes from offset %d of epoch %d of %s", from.member.Name, offset, epoch, w.histories[uid].key)
+	}
+	return log
 }
 
 // findLog returns the log of an epoch that the directory has recorded.
@@ -71,38 +143,27 @@ func (w *world) observeMessage(from, to *process, message wire.Message) {
 	}
 	switch m := message.(type) {
 	case *wire.Prepare:
-		w.observePrepare(m)
+		w.observePrepare(from, m)
 		w.fireTriggers(triggerPrepare, from, to)
 	case *wire.PrepareReply:
-		if log := w.histories[m.UID].attempts[attemptID{to.member.ID, m.Attempt}]; m.Accepted {
-			log.confirmed[from.member.ID] = max(log.confirmed[from.member.ID], log.appendEnds[0])
+		if prepared := w.histories[m.UID].attempts[attemptID{to.member.ID, m.Attempt}]; m.Accepted {
+			prepared.acceptedBy = append(prepared.acceptedBy, from.member.ID)
 		}
 		w.fireTriggers(triggerPrepareReply, from, to)
 	case *wire.Append:
-		log := w.findLog(from, m.UID, m.Epoch)
-		log.extendLog(m.Offset, m.Entries)
-		log.appendEnds[m.Index], _ = slices.BinarySearch(log.entryEnds, m.Offset+len(m.Entries)+1)
-		log.confirmed[from.member.ID] = len(log.entries)
-	case *wire.Fragment:
+		w.observeAppend(from, m)
+	case *wire.Chunk:
 		if len(m.Data) > 0 {
-			w.counts["fragments sent"]++
-		} else {
-			w.counts["fragmented logs discarded"]++
+			w.counts["chunks sent"]++
+			w.observeLogBytes(from, m.UID, m.Epoch, m.Offset, m.Data)
 		}
-		if from.fragments[to] == nil {
-			from.fragments[to] = &wire.Assembler{}
-		}
-		assembled, err := from.fragments[to].AddFragment(m)
-		if requireNoError(err); assembled != nil {
-			w.observeMessage(from, to, assembled)
-		}
-	case *wire.StandbyAppend:
-		w.checkStandbyAppend(from, m)
 	case *wire.Ack:
 		log := w.findLog(from, m.UID, m.Epoch)
-		log.confirmed[from.member.ID] = max(log.confirmed[from.member.ID], log.appendEnds[m.Index])
+		log.acknowledged[from.member.ID] = max(log.acknowledged[from.member.ID], min(log.appendLengths[m.Index], m.Length))
 	case *wire.Reject:
-		w.checkDenial(from, m.UID, m.Epoch)
+		if h := w.histories[m.UID]; h != nil && h.record.Owner == to.member.ID {
+			w.checkDenial(from, m.UID, m.Epoch)
+		}
 	case *wire.Absent:
 		w.checkDenial(from, m.UID, m.Epoch)
 	case *wire.Request:
@@ -121,40 +182,37 @@ func (w *world) observeMessage(from, to *process, message wire.Message) {
 	}
 }
 
-func (w *world) observePrepare(prepare *wire.Prepare) {
+func (w *world) observePrepare(from *process, prepare *wire.Prepare) {
 	next := &prepare.Next
 	h := w.histories[next.UID]
 	if h == nil {
 		h = &history{
-			key: prepare.Key, attempts: map[attemptID]*replicatedLog{}, epochs: map[uint64]*replicatedLog{},
-			released: newTranscript(prepare.Model, prepare.Seed),
+			key: prepare.Key, attempts: map[attemptID]*attempt{}, released: newTranscript(),
+			epochs: map[uint64]*replicatedLog{0: newReplicatedLog(wire.Record{}, nil, nil)},
 		}
 		w.histories[next.UID] = h
 	}
-	// A learner can get entries while the buddy's Append still waits for the budget.
-	if prepare.Learner {
-		h.epochs[prepare.Base.Epoch].extendLog(int(prepare.Offset), prepare.Entries)
-	}
+	w.observeLogBytes(from, next.UID, prepare.Base.Epoch, prepare.Checkpoint.Length-len(prepare.Entries), prepare.Entries)
 	if id := (attemptID{next.Proposer, next.Attempt}); h.attempts[id] == nil {
-		log := &replicatedLog{eventEnds: []int{0}, members: next.ListMembers()}
-		entries := prepare.Entries
-		if prepare.Offset > 0 {
-			entries = slices.Concat(h.epochs[prepare.Base.Epoch].data[:prepare.Offset], entries)
-		}
-		log.extendLog(0, entries)
-		log.appendEnds, log.confirmed = map[uint64]int{0: len(log.entries)}, map[wire.MemberID]int{next.Proposer: len(log.entries)}
-		h.attempts[id] = log
+		h.attempts[id] = &attempt{prepare.Checkpoint.Length, prepare.IsJoint, []wire.MemberID{next.Proposer}}
 	}
 }
 
-// checkStandbyAppend fails unless all members of the epoch have confirmed its bytes.
-func (w *world) checkStandbyAppend(from *process, m *wire.StandbyAppend) {
-	w.counts["standby appends"]++
-	log, end := w.findLog(from, m.UID, m.Epoch), int(m.Offset)+len(m.Entries)
-	count, _ := slices.BinarySearch(log.entryEnds, end+1)
-	for _, id := range log.members {
-		if log.confirmed[id] < count || !bytes.Equal(log.data[m.Offset:end], m.Entries) {
-			w.failCheck("unsaved standby log", "%s sends bytes %d to %d of %s", from.member.Name, m.Offset, end, w.histories[m.UID].key)
+// observeAppend fails unless all members have what m declares as committed, and a standby gets no more.
+func (w *world) observeAppend(from *process, m *wire.Append) {
+	length := m.Checkpoint.Length
+	log := w.observeLogBytes(from, m.UID, m.Epoch, length-len(m.Entries), m.Entries)
+	committedLength := m.CommittedLength
+	if m.Index == 0 {
+		w.counts["standby batches"]++
+		committedLength = length
+	} else {
+		log.appendLengths[m.Index] = length
+		log.acknowledged[from.member.ID] = max(log.acknowledged[from.member.ID], length)
+	}
+	for _, id := range log.record.ListMembers() {
+		if log.getConfirmedLength(id) < committedLength {
+			w.failCheck("uncommitted log", "%s declares %d bytes of %s as committed", from.member.Name, committedLength, w.histories[m.UID].key)
 		}
 	}
 }
@@ -178,17 +236,19 @@ func (w *world) releaseEntries(h *history, log *replicatedLog, count int) {
 			w.failCheck("wrong stream", "%s: %v", h.key, err)
 		}
 	}
-	w.checkSaved(h)
+	if count > 0 && log.entryEnds[count-1] > len(h.releasedData) {
+		h.releasedData = log.data[:log.entryEnds[count-1]]
+	}
+	w.checkCommitted(h)
 }
 
-// checkSaved fails unless every recorded member has confirmed all that is released.
-func (w *world) checkSaved(h *history) {
-	log, released := h.epochs[h.record.Epoch], h.released.entries
+// checkCommitted fails unless every recorded member has confirmed all that is released.
+func (w *world) checkCommitted(h *history) {
+	log := h.epochs[h.record.Epoch]
 	for _, id := range h.record.ListMembers() {
-		count, isPrepared := log.confirmed[id]
-		if !isPrepared || count < len(released) || !slices.EqualFunc(log.entries[:len(released)], released, bytes.Equal) {
-			w.failCheck("unsaved output", "%s has confirmed %d entries of %s in epoch %d, which lack some of the %d released",
-				w.processes[id].member.Name, count, h.key, h.record.Epoch, len(released))
+		if length := log.getConfirmedLength(id); length < len(h.releasedData) || !bytes.HasPrefix(log.getData(), h.releasedData) {
+			w.failCheck("uncommitted output", "%s has confirmed %d bytes of %s in epoch %d, which lack some of the %d released",
+				w.processes[id].member.Name, length, h.key, h.record.Epoch, len(h.releasedData))
 		}
 	}
 }
@@ -206,10 +266,12 @@ func (w *world) observeWrite(from *process, key string, previous, next wire.Reco
 	default:
 		h := w.histories[next.UID]
 		if h == nil || h.attempts[attemptID{next.Proposer, next.Attempt}] == nil {
-			w.failCheck("unsaved output", "%s records %+v without a Prepare", from.member.Name, next)
+			w.failCheck("uncommitted output", "%s records %+v without a Prepare", from.member.Name, next)
 		}
-		h.record, h.epochs[next.Epoch] = next, h.attempts[attemptID{next.Proposer, next.Attempt}]
-		if w.checkSaved(h); next.Epoch == 1 {
+		h.record = next
+		h.epochs[next.Epoch] = newReplicatedLog(next, h.attempts[attemptID{next.Proposer, next.Attempt}], h.epochs[previous.Epoch])
+		w.checkCommitted(h)
+		if next.Epoch == 1 {
 			w.checkCreation(h)
 		}
 	}
@@ -218,7 +280,7 @@ func (w *world) observeWrite(from *process, key string, previous, next wire.Reco
 // checkCreation fails if a create takes effect after its client has learned the outcome.
 func (w *world) checkCreation(h *history) {
 	var entry wire.Entry
-	_, err := entry.Decode(h.epochs[1].entries[0])
+	_, err := entry.Decode(h.epochs[0].entries[0])
 	requireNoError(err)
 	if call := w.findCall(entry.Turn.Metadata); call.isDecided {
 		w.failCheck("late create", "%s is created after the reply to client-%d", h.key, call.index)
@@ -231,7 +293,7 @@ func (w *world) checkDeletion(key string, record wire.Record) {
 	if len(h.released.entries) == 0 || w.hasRequested(key, wire.OperationDelete) {
 		return
 	}
-	entries := h.epochs[h.record.Epoch].entries
+	entries := w.observeLogBytes(nil, record.UID, h.record.Epoch, 0, nil).entries
 	if isIdle := wire.EntryKind(entries[len(entries)-1][0]) == wire.EntryDone; !isIdle || w.now+w.faults.clockJumps < w.config.IdleTimeout {
 		w.failCheck("unjustified deletion", "%s: %+v", key, record)
 	}
@@ -251,7 +313,7 @@ func (w *world) checkFailure(from *process, record wire.Record, code wire.Code) 
 	case wire.CodeProtectionLost:
 		isJustified = !hasSurvivor && w.canExceedPause()
 	case wire.CodeRestoreFailed:
-		isJustified = w.faults.hasFailedEngine || !w.config.Engine.ExactRebuild && w.mode == modeMultiple
+		isJustified = w.faults.canFailRestore
 	}
 	if !isJustified {
 		w.failCheck("unjustified "+string(code), "%s fails %+v", from.member.Name, record)

@@ -52,23 +52,13 @@ func (n *node) checkTotals(stats session.Stats) {
 	switch {
 	case stats.HeldBytes != int64(len(n.heldBlocks))*nominalBlockSize:
 		w.failCheck("block reference", "%s has %d references: %+v", n.member.Name, len(n.heldBlocks), stats)
-	case stats.ReservedBytes > w.config.MemoryBytes || stats.HeldBytes > w.config.MemoryBytes:
+	case stats.HeldBytes+stats.LogBytes > w.config.MemoryBytes && n.flushAt > w.now+time.Millisecond:
 		w.failCheck("memory limit", "%s: %+v", n.member.Name, stats)
-	case stats.Repairing > 0 && w.mode == modePlanned && !w.isConstrained && (stats.RepairBacklogBytes > 0 || !w.canLoseStandby()):
+	case stats.Repairing > 0 && w.mode == modePlanned && !w.isConstrained:
 		w.failCheck("planned move repairs", "%s: %+v", n.member.Name, n.host.ListSessions())
 	case stats.Headroom < 0 && w.faults.count == 0:
 		w.failCheck("takeover headroom", "%s: %+v", n.member.Name, stats)
 	}
-}
-
-// canLoseStandby reports whether one drain can leave a large log no node to use as
-// its standby. The session then reports repair while the restarted node receives it.
-func (w *world) canLoseStandby() bool {
-	lostCount := 1
-	if w.rackCount > 1 {
-		lostCount = (w.nodeCount + w.rackCount - 1) / w.rackCount
-	}
-	return w.maxPadding > 0 && w.nodeCount-lostCount <= 2
 }
 
 type sentPacket struct {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -45,7 +46,7 @@ type network struct {
 	faults []networkFault
 	reader wire.FrameReader
 	// Fuzz tests set alterFrame and alterHeader.
-	alterFrame  func(frame []byte, deltas *wire.DeltaDecoder) []byte
+	alterFrame  func(frame []byte) []byte
 	alterHeader func(header *wire.BlockHeader)
 }
 
@@ -86,7 +87,7 @@ func (p *process) connectPeer(id wire.MemberID) *connection {
 }
 
 // sendPacket calls receive as an input of the peer with id, unless the packet is lost.
-func (p *process) sendPacket(id wire.MemberID, kind channel, size int, receive func(now wire.Instant, peer *process, isCorrupt bool)) {
+func (p *process) sendPacket(id wire.MemberID, kind channel, size int, receive func(now clock.Monotonic, peer *process, isCorrupt bool)) {
 	if p.connections[id] == nil && !slices.ContainsFunc(p.members, func(member *wire.Member) bool { return member.ID == id }) {
 		return // the address is unknown
 	}
@@ -107,7 +108,7 @@ func (p *process) sendPacket(id wire.MemberID, kind channel, size int, receive f
 		c.lastArrivals[kind] = w.now + t.delay
 	}
 	source, isCorrupt := uint64(p.member.ID)*uint64(channelCount)+uint64(kind), t.isCorrupt
-	deliver := func(now wire.Instant) {
+	deliver := func(now clock.Monotonic) {
 		c.peer.connectPeer(p.member.ID).receivedAt = w.now
 		receive(now, c.peer, isCorrupt)
 	}
@@ -126,7 +127,7 @@ func (p *process) redial(c *connection) {
 	c.dialAt = max(w.now, c.dialAt+redialInterval)
 	request, response := w.drawTransmission(p, c.peer, controlChannel), w.drawTransmission(c.peer, p, controlChannel)
 	if !request.isLost && !response.isLost {
-		p.scheduleInput(c.dialAt-w.now+max(request.delay, response.delay), localSource, func(now wire.Instant) {
+		p.scheduleInput(c.dialAt-w.now+max(request.delay, response.delay), localSource, func(now clock.Monotonic) {
 			p.machine.HandleRefused(now, c.peer.member.ID)
 		})
 	}
@@ -135,23 +136,13 @@ func (p *process) redial(c *connection) {
 // SendFrame implements link.Network.
 func (p *process) SendFrame(id wire.MemberID, frame []byte) {
 	w := p.world
-	if frame = bytes.Clone(frame); p.sentDeltas[id] == nil {
-		p.sentDeltas[id] = new(wire.DeltaDecoder)
-	}
-	// A gateway's requests are not replication, also when a node relays them. Small
-	// ones are counted nevertheless.
-	exemptSize := 0
+	frame = bytes.Clone(frame)
 	if w.isTampered() {
-		frame = w.network.alterFrame(frame, p.sentDeltas[id])
+		frame = w.network.alterFrame(frame)
 	} else {
-		w.visitMessages(&w.network.reader, frame, p.sentDeltas[id], func(message wire.Message) {
-			w.observeMessage(p, w.processes[id], message)
-			if relay, isRelay := message.(*wire.Relay); isRelay && w.maxPadding > 0 {
-				exemptSize += len(relay.Frame)
-			}
-		})
+		w.visitMessages(&w.network.reader, frame, func(message wire.Message) { w.observeMessage(p, w.processes[id], message) })
 	}
-	p.sendPacket(id, controlChannel, len(frame)-exemptSize, func(now wire.Instant, peer *process, _ bool) {
+	p.sendPacket(id, controlChannel, len(frame), func(now clock.Monotonic, peer *process, _ bool) {
 		if err := peer.machine.HandleFrame(now, p.member.ID, frame); err != nil {
 			w.failCheck("malformed frame", "%s to %s: %v", p.member.Name, peer.member.Name, err)
 		}
@@ -168,8 +159,8 @@ func (p *process) IsSending(id wire.MemberID, period time.Duration) bool {
 // Disconnect implements link.Network.
 func (p *process) Disconnect(id wire.MemberID) { delete(p.connections, id) }
 
-func (w *world) visitMessages(reader *wire.FrameReader, frame []byte, deltas *wire.DeltaDecoder, visit func(wire.Message)) {
-	_, err := reader.ReadHeader(frame, deltas)
+func (w *world) visitMessages(reader *wire.FrameReader, frame []byte, visit func(wire.Message)) {
+	_, err := reader.ReadHeader(frame)
 	for err == nil {
 		var message wire.Message
 		if message, err = reader.ReadMessage(); message == nil {

@@ -5,10 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
-	"github.com/caldera-inference/tandem/internal/node/executor"
 	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -28,9 +27,7 @@ func takeStore() *blockstore.Store {
 }
 
 func (n *node) recycleStore() {
-	for sequence := range n.sequences {
-		n.executor.PrepareClose(sequence)()
-	}
+	n.engine.executor.ReleaseSequences()
 	for handle := range n.heldBlocks {
 		n.store.Release(handle)
 	}
@@ -48,10 +45,10 @@ func (n *node) recycleStore() {
 // node implements session.Environment.
 type node struct {
 	*process
-	engineState
-	index int
-	host  *session.Host
-	store *blockstore.Store
+	engine *simulatedEngine
+	index  int
+	host   *session.Host
+	store  *blockstore.Store
 	// checksums holds what a receiver computes for each stored block. Changing one
 	// models corruption that the engine's probes happen to miss.
 	checksums map[blockstore.Handle]uint64
@@ -74,14 +71,10 @@ func (w *world) startNode(index int) {
 	config.Self, config.Seed = p.member, w.random.Uint64()
 	requireNoError(config.Validate())
 	store := takeStore()
-	backend, err := fake.New(fake.Config{BlockSize: storedBlockSize, Random: w.random.Uint32})
-	requireNoError(err)
 	n := &node{
 		process: p, index: index, store: store, checksums: map[blockstore.Handle]uint64{}, heldBlocks: map[blockstore.Handle]int{},
-		engineState: engineState{
-			isInexact: !config.Engine.ExactRebuild, executor: executor.New(backend, store), sequences: map[*session.Sequence]sequencePhase{},
-		},
 	}
+	n.engine = startEngine(n)
 	n.host = session.NewHost(config, n)
 	p.machine, p.node, w.nodes[index] = n.host, n, n
 }
@@ -102,14 +95,16 @@ func (n *node) startDrain(timeout time.Duration, onExit func()) {
 	}
 	w, deadline := n.world, n.world.now+timeout+3*time.Second
 	n.isDraining = true
-	n.scheduleInput(0, localSource, func(now wire.Instant) { n.host.Drain(now, timeout) })
+	n.scheduleInput(0, localSource, func(now clock.Monotonic) { n.host.Drain(now, timeout) })
 	var pollDrain func()
 	pollDrain = func() {
-		switch isDrained := n.isRunning() && n.host.IsDrained(); {
+		isDrained, forcedCount := n.host.GetDrainStatus()
+		isDrained = isDrained && n.isRunning()
+		switch {
 		case !isDrained && !n.isDead && w.now < deadline:
 			w.scheduleEvent(20*time.Millisecond, pollDrain)
 			return
-		case !isDrained && w.mode == modePlanned && !w.isConstrained:
+		case (!isDrained || forcedCount > 0) && w.mode == modePlanned && !w.isConstrained:
 			w.failCheck("drain timeout", "%s: %+v", n.member.Name, n.host.GetStats())
 		}
 		n.terminate(false)
@@ -135,7 +130,7 @@ func (n *node) SendBlock(id wire.MemberID, header wire.BlockHeader, handle block
 	} else {
 		w.fireTriggers(triggerBlock, n.process, w.processes[id])
 	}
-	n.sendPacket(id, blockChannel, size, func(now wire.Instant, peer *process, isCorrupt bool) {
+	n.sendPacket(id, blockChannel, size, func(now clock.Monotonic, peer *process, isCorrupt bool) {
 		if peer.node == nil {
 			return // a gateway accepts no block connection
 		}
@@ -185,6 +180,9 @@ func (n *node) Report(event session.Event) {
 	w := n.world
 	w.writeTrace("%s reports %+v", n.member.Name, event)
 	w.counts[fmt.Sprint("event ", event.Kind, " ", event.Cause)]++
+	if event.Kind == session.EventRebuilding && w.mode != modeMultiple && w.config.MemoryBytes == maxMemoryBlocks*nominalBlockSize {
+		w.failCheck("unnecessary rebuild", "%s reports %+v", n.member.Name, event)
+	}
 	if event.Kind == session.EventSuspected && w.mode == modePlanned && !w.isConstrained {
 		w.failCheck("suspicion without a fault", "%s reports %+v", n.member.Name, event)
 	}

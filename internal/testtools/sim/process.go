@@ -5,17 +5,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // StateMachine is what session.Host and router.Router have in common.
 type StateMachine interface {
-	HandleFrame(now wire.Instant, from wire.MemberID, frame []byte) error
-	HandleRefused(now wire.Instant, peer wire.MemberID)
-	HandleDirectoryResult(now wire.Instant, result wire.DirectoryResult)
-	SetMembers(now wire.Instant, members []*wire.Member)
-	SetRegistration(registration wire.Registration)
-	Flush(now wire.Instant) wire.Instant
+	HandleFrame(now clock.Monotonic, from wire.MemberID, frame []byte) error
+	HandleRefused(now clock.Monotonic, peer wire.MemberID)
+	HandleDirectoryResult(now clock.Monotonic, result wire.DirectoryResult)
+	SetMembers(now clock.Monotonic, members []*wire.Member)
+	Flush(now clock.Monotonic) clock.Monotonic
 }
 
 // process is one incarnation of a node or gateway.
@@ -39,16 +39,12 @@ type process struct {
 	connections map[wire.MemberID]*connection
 	members     []*wire.Member
 	lease       lease
-	// fragments joins what the process has sent to each peer, for the checks.
-	fragments map[*process]*wire.Assembler
-	// sentDeltas decodes every frame that the process sends to each peer, lost or not.
-	sentDeltas map[wire.MemberID]*wire.DeltaDecoder
 }
 
 // input is a call into the state machine. Inputs from one source stay in order.
 type input struct {
 	source uint64
-	apply  func(now wire.Instant)
+	apply  func(now clock.Monotonic)
 }
 
 // localSource is the source of inputs that do not come from a peer.
@@ -58,8 +54,7 @@ func (w *world) newProcess(member wire.Member) *process {
 	// The low digits make an ID unique and recognizable in a trace.
 	member.ID = wire.MemberID(w.drawInt(1, 9)*1000 + len(w.processes))
 	p := &process{
-		world: w, member: member, connections: map[wire.MemberID]*connection{}, fragments: map[*process]*wire.Assembler{},
-		sentDeltas:  map[wire.MemberID]*wire.DeltaDecoder{},
+		world: w, member: member, connections: map[wire.MemberID]*connection{},
 		clockOffset: 1000*time.Hour + w.drawOffset(time.Hour), clockRate: 0.98 + 0.04*w.random.Float64(),
 	}
 	w.processes[member.ID] = p
@@ -68,14 +63,14 @@ func (w *world) newProcess(member wire.Member) *process {
 	return p
 }
 
-func (p *process) readClock() wire.Instant {
-	return p.clockOffset + time.Duration(float64(p.world.now)*p.clockRate)
+func (p *process) readClock() clock.Monotonic {
+	return clock.Monotonic(p.clockOffset + time.Duration(float64(p.world.now)*p.clockRate))
 }
 
 func (p *process) isRunning() bool { return !p.isDead && p.pausedUntil == 0 }
 
 // scheduleInput calls apply after delay, or once the process runs again.
-func (p *process) scheduleInput(delay time.Duration, source uint64, apply func(now wire.Instant)) {
+func (p *process) scheduleInput(delay time.Duration, source uint64, apply func(now clock.Monotonic)) {
 	p.world.scheduleEvent(delay, func() { p.applyInput(input{source, apply}) })
 }
 

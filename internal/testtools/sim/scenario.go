@@ -55,9 +55,10 @@ func (w *world) generateScenario() scenario {
 	config := session.NewDefaultConfig()
 	config.Engine = engine.Info{
 		Models: []string{fake.Model, fake.RandomModel}, BlockSize: nominalBlockSize, TokensPerBlock: fake.TokensPerBlock,
+		EndlessModels: []string{fake.Model, fake.RandomModel}, StateSize: 64,
 	}
 	config.BuddyCount = drawElement(w, 1, 1, 2)
-	config.Engine.ExactRebuild = config.BuddyCount == 1 || w.drawBool(0.7)
+	config.Engine.IsExact = w.drawBool(0.8)
 	config.HoldUntilCopied = w.drawBool(0.1)
 	config.TokenRate = drawElement(w, 40.0, 40, 40, 40, 10, 0)
 	config.ScatterWidth = drawElement(w, config.ScatterWidth, config.ScatterWidth, config.BuddyCount+1)
@@ -82,7 +83,7 @@ func (w *world) generateScenario() scenario {
 		s.keyCount = w.drawInt(4, 12)
 		switch w.drawInt(0, 2) {
 		case 0:
-			config.MaxStreams = w.drawInt(1, 4)
+			*drawElement(w, &config.MaxStreams, &config.Engine.MaxSequences) = w.drawInt(1, 4)
 		case 1:
 			config.MemoryBytes = int64(w.drawInt(20, 120)) * nominalBlockSize
 		default:
@@ -103,7 +104,7 @@ func (w *world) generateScenario() scenario {
 func (s *scenario) describeScenario() string {
 	c := &s.config
 	return fmt.Sprintf("mode=%s nodes=%d racks=%d keys=%d buddies=%d exact=%t hold=%t rate=%v scatter=%d slots=%d blocks=%d gbps=%v idle=%v padding=%d",
-		s.mode, s.nodeCount, s.rackCount, s.keyCount, c.BuddyCount, c.Engine.ExactRebuild, c.HoldUntilCopied, c.TokenRate,
+		s.mode, s.nodeCount, s.rackCount, s.keyCount, c.BuddyCount, c.Engine.IsExact, c.HoldUntilCopied, c.TokenRate,
 		c.ScatterWidth, c.MaxStreams, c.MemoryBytes/nominalBlockSize, c.LinkGbps, c.IdleTimeout.Round(time.Millisecond), s.maxPadding)
 }
 

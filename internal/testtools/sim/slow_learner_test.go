@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -27,7 +28,7 @@ func TestSlowLearnerDoesNotStopStream(t *testing.T) {
 			}})
 			for _, n := range w.nodes {
 				if n.member.ID == record.Buddies[0] {
-					n.scheduleInput(0, localSource, func(now wire.Instant) { n.host.Drain(now, time.Minute) })
+					n.scheduleInput(0, localSource, func(now clock.Monotonic) { n.host.Drain(now, time.Minute) })
 				}
 			}
 			// The simulated client pauses at random, so count at the nodes.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -20,7 +21,7 @@ type transcript struct {
 	// events[i] is the encoded event with ID i+1.
 	events [][]byte
 	// turns is indexed by the ID of the event before the turn.
-	turns map[uint64]wire.Turn
+	turns map[uint64]*wire.Turn
 
 	// running is the turn without a done event, if any, and text its output.
 	running     *wire.Turn
@@ -28,9 +29,7 @@ type transcript struct {
 	outputCount int
 }
 
-func newTranscript(model string, seed uint64) transcript {
-	return transcript{model: model, seed: seed, verifier: fake.NewVerifier(model, seed, storedBlockSize), turns: map[uint64]wire.Turn{}}
-}
+func newTranscript() transcript { return transcript{turns: map[uint64]*wire.Turn{}} }
 
 func (t *transcript) getLastEventID() uint64 { return uint64(len(t.events)) }
 
@@ -58,8 +57,12 @@ func (t *transcript) appendEntry(encoded []byte) error {
 	}
 	switch entry.Kind {
 	case wire.EntryTurn:
-		t.turns[t.getLastEventID()], t.running, t.text, t.outputCount = entry.Turn, &entry.Turn, "", 0
-		t.verifier.AppendInput(string(entry.Turn.Input))
+		if t.verifier == nil {
+			t.model, t.seed = entry.Turn.Model, entry.Turn.Seed
+			t.verifier = fake.NewVerifier(t.model, t.seed, storedBlockSize)
+		}
+		t.turns[t.getLastEventID()], t.running, t.text, t.outputCount = entry.Turn, entry.Turn, "", 0
+		t.verifier.AppendInput(string(entry.Turn.Context.Suffix))
 	case wire.EntryToken:
 		if reason := t.getFinishReason(); reason != wire.FinishCancelled {
 			return fmt.Errorf("event %d is a token, expected finish reason %v", len(t.events), reason)
@@ -68,10 +71,10 @@ func (t *transcript) appendEntry(encoded []byte) error {
 		return t.verifier.CheckToken(entry.Token, string(entry.Text))
 	default:
 		expected := wire.Done{
-			Reason: t.getFinishReason(), InputTokens: len(t.running.Input) / wire.TokenSize,
+			Reason: t.getFinishReason(), InputTokens: len(t.running.Context.Suffix) / wire.TokenSize, CachedTokens: entry.Done.CachedTokens, State: entry.Done.State,
 			OutputTokens: t.outputCount, ContextTokens: t.verifier.CountTokens(),
 		}
-		if t.running = nil; entry.Done != expected {
+		if t.running = nil; !reflect.DeepEqual(entry.Done, expected) {
 			return fmt.Errorf("event %d is %+v, expected %+v", len(t.events), entry.Done, expected)
 		}
 	}
@@ -81,7 +84,7 @@ func (t *transcript) appendEntry(encoded []byte) error {
 // hasTurn reports whether request, a create or a turn, is part of the transcript.
 func (t *transcript) hasTurn(request *wire.Request) bool {
 	turn, exists := t.turns[request.After]
-	return exists && string(turn.Input) == string(request.Input) && uint64(turn.MaxTokens) == request.MaxTokens &&
+	return exists && string(turn.Context.Suffix) == string(request.Input) && uint64(turn.MaxTokens) == request.MaxTokens &&
 		slices.Equal(turn.Stop, request.Stop) &&
 		(request.After > 0 || t.model == request.Model && t.seed == request.Seed)
 }

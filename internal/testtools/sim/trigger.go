@@ -29,8 +29,11 @@ type faultState struct {
 	// end is the time at which the last fault has ended.
 	end time.Duration
 	// clockJumps is the sum of all members' clock jumps.
-	clockJumps      time.Duration
-	hasFailedEngine bool
+	clockJumps time.Duration
+	// canFailRestore reports that an engine computes wrong blocks, or that engineFaultCount
+	// suffices to make a healthy input look as if it broke every engine.
+	canFailRestore   bool
+	engineFaultCount int
 }
 
 func (w *world) scheduleFaults() {

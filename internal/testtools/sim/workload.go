@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -48,6 +49,9 @@ func (w *world) generateTurn(operation wire.Operation, key string, after uint64)
 		request.Input[index] = byte(w.drawInt('a', 'z'))
 	}
 	if operation == wire.OperationCreate {
+		if w.drawBool(0.4) { // such prompts share their first blocks
+			copy(request.Input, bytes.Repeat([]byte("shared prefix "), w.drawInt(0, len(request.Input)/10)))
+		}
 		request.Model, request.Seed = drawElement(w, fake.Model, fake.RandomModel, fake.RandomModel), w.random.Uint64N(1000)
 	}
 	if w.drawBool(0.2) {
@@ -109,7 +113,7 @@ func (w *world) startCallAt(g *gateway, request wire.Request) {
 		call.retryCall()
 		return
 	}
-	call.gateway.scheduleInput(0, localSource, func(now wire.Instant) { call.routerCall = call.gateway.Start(now, request, call) })
+	call.gateway.scheduleInput(0, localSource, func(now clock.Monotonic) { call.routerCall = call.gateway.Start(now, request, call) })
 	if !w.workload.isStopped && w.drawBool(0.1) {
 		call.gateway.scheduleInput(w.drawDuration(100*time.Microsecond, 2*time.Second), localSource, call.disconnectClient)
 	}
