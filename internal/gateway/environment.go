@@ -6,6 +6,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/detector"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -20,6 +21,10 @@ func (e environment) SendFrame(peer wire.MemberID, frame []byte) {
 
 func (e environment) IsSending(peer wire.MemberID, period time.Duration) bool {
 	return e.gateway.transport.IsSending(peer, period)
+}
+
+func (e environment) SamplePath(peer wire.MemberID) detector.PathSample {
+	return e.gateway.transport.SamplePath(peer)
 }
 
 func (e environment) Disconnect(peer wire.MemberID) { e.gateway.transport.Disconnect(peer) }

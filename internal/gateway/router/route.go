@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
@@ -12,6 +13,9 @@ import (
 // owner's Fence usually arrives first, which spares the directory a read for
 // every stream.
 const lookupInterval = 250 * time.Millisecond
+
+// maxRelayCandidates bounds the connections that the search for a relay opens.
+const maxRelayCandidates = 64
 
 // route is the Router's knowledge of one session that has calls.
 type route struct {
@@ -126,8 +130,8 @@ func (r *Router) tickCall(call *Call) bool {
 	runTime, target := r.links.GetRunTime(), call.target
 	if target != nil {
 		target.Watch(activePolicy)
-		if target.NeedsRelay() {
-			r.selectRelay(call.route, target)
+		if target.IsSuspected() {
+			target.FindRelay(func() []wire.MemberID { return r.listRelayCandidates(call.route) })
 		}
 		if call.attached && !target.IsSuspected() {
 			call.waitingSince = 0
@@ -156,21 +160,13 @@ func (r *Router) tickCall(call *Call) bool {
 	return ownerIsGone || runTime.Sub(call.waitingSince) >= lookupInterval
 }
 
-func (r *Router) selectRelay(rt *route, owner *node) {
-	for _, id := range rt.record.Buddies {
-		buddy := r.links.GetPeer(id)
-		buddy.Watch(activePolicy)
-		if !buddy.NeedsRelay() {
-			owner.RelayThrough(buddy)
-			return
-		}
+// listRelayCandidates returns the session's buddies and the first of r.nodes.
+func (r *Router) listRelayCandidates(rt *route) []wire.MemberID {
+	candidates := slices.Clone(rt.record.Buddies)
+	for _, member := range r.nodes[:min(len(r.nodes), maxRelayCandidates)] {
+		candidates = append(candidates, member.ID)
 	}
-	// The owner may be unable to reach some of the nodes too, so vary the choice.
-	if len(r.preferred) > 0 && rt.record.Exists() {
-		if peer := r.preferred[r.random.IntN(len(r.preferred))]; !peer.NeedsRelay() {
-			owner.RelayThrough(peer)
-		}
-	}
+	return candidates
 }
 
 // locateSession asks the directory and the buddies for a newer record. Without

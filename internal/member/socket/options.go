@@ -44,3 +44,22 @@ func useDescriptor(conn net.Conn, use func(descriptor int) error) error {
 	err = raw.Control(func(descriptor uintptr) { useErr = use(int(descriptor)) })
 	return errors.Join(err, useErr)
 }
+
+// SendStats holds the kernel's counters for the output of a connection.
+type SendStats struct {
+	// SentPackets, LostPackets and AckedBytes are totals.
+	SentPackets, LostPackets uint32
+	AckedBytes               uint64
+	// UnsentBytes wait in the kernel for the congestion or receive window.
+	UnsentBytes int
+}
+
+// GetSendStats returns zeros if the kernel does not say, or unless conn is an open
+// TCP connection.
+func GetSendStats(conn net.Conn) (stats SendStats) {
+	_ = useDescriptor(conn, func(descriptor int) error { // It fails only if conn is closed.
+		stats = readSendStats(descriptor)
+		return nil
+	})
+	return stats
+}

@@ -59,3 +59,17 @@ func hasRecentData(descriptor int, period time.Duration) bool {
 	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	return err == nil && info.Bytes_received > 0 && info.Retransmits == 0 && time.Duration(info.Last_data_recv)*time.Millisecond < period
 }
+
+// readSendStats does not count a retransmission that the peer received twice as a loss.
+func readSendStats(descriptor int) SendStats {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return SendStats{}
+	}
+	return SendStats{
+		SentPackets: info.Data_segs_out,
+		LostPackets: info.Total_retrans - info.Dsack_dups,
+		AckedBytes:  info.Bytes_acked,
+		UnsentBytes: int(info.Notsent_bytes),
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/member/socket"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -36,6 +37,8 @@ type connection struct {
 	blocks      *blockWriter // on a block connection
 	// closeTimer is set once the output has ended. Transport.mutex guards it.
 	closeTimer *time.Timer
+	// sampledStats is the reading of the last SamplePath. Transport.mutex guards it.
+	sampledStats socket.SendStats
 }
 
 // retire closes a connection on purpose. Each side sends a goodbye record and
@@ -105,6 +108,7 @@ func (t *Transport) serveConnection(p *peer, c *connection) {
 	if channel := &p.channels[c.kind]; channel.current == c {
 		channel.current = nil
 		if !isRetired {
+			channel.isBroken = true
 			t.startDial(p, c.kind)
 		}
 		t.removeIfUnused(p)

@@ -14,6 +14,9 @@ const (
 	// dialTimeout is the kernel's first SYN retransmission timeout. A new attempt
 	// then avoids its exponential backoff.
 	dialTimeout = time.Second
+	// firstRedialTimeout applies after a connection broke, and doubles up to dialTimeout.
+	// The kernel drops a SYN that arrives just while it closes the listener.
+	firstRedialTimeout = 5 * time.Millisecond
 	// redialInterval is the least time between the starts of two dials.
 	redialInterval = 50 * time.Millisecond
 	// rejectedRedialInterval follows a handshake that failed for a lasting cause,
@@ -60,10 +63,14 @@ func (t *Transport) runDial(p *peer, kind channelKind, delay time.Duration) {
 	}
 	t.resolveMember(p)
 	member := p.member
+	timeout := dialTimeout
+	if channel.isBroken && kind == controlChannel {
+		timeout = firstRedialTimeout
+	}
 	channel.nextDial = time.Now().Add(redialInterval)
 	t.mutex.Unlock()
 
-	c, err := t.dialMember(member, kind)
+	c, err := t.dialMember(member, kind, timeout)
 
 	t.mutex.Lock()
 	if err == nil {
@@ -91,17 +98,17 @@ func (t *Transport) finishDial(p *peer, kind channelKind) {
 	channel := &p.channels[kind]
 	releaseBlocks(t.config.Store, channel.pendingBlocks...)
 	channel.dialing, channel.pendingFrames, channel.pendingBlocks = false, nil, nil
+	channel.isBroken = false
 	t.removeIfUnused(p)
 }
 
-func (t *Transport) dialMember(member *wire.Member, kind channelKind) (c *connection, err error) {
+func (t *Transport) dialMember(member *wire.Member, kind channelKind, timeout time.Duration) (c *connection, err error) {
 	if member == nil {
 		return nil, errUnknownAddress
 	}
-	dialer := net.Dialer{Timeout: dialTimeout}
 	for range maxResetAttempts {
 		var conn net.Conn
-		if conn, err = dialer.DialContext(t.ctx, "tcp", member.Address); err == nil {
+		if conn, err = t.connectTCP(member.Address, timeout); err == nil {
 			c, err = t.establishConnection(conn, member, kind)
 		}
 		if !isReset(err) {
@@ -109,6 +116,23 @@ func (t *Transport) dialMember(member *wire.Member, kind channelKind) (c *connec
 		}
 	}
 	return c, err
+}
+
+// connectTCP doubles timeout after each attempt that exceeds it, up to dialTimeout.
+func (t *Transport) connectTCP(address string, timeout time.Duration) (net.Conn, error) {
+	for {
+		dialer := net.Dialer{Timeout: timeout}
+		conn, err := dialer.DialContext(t.ctx, "tcp", address)
+		timeout *= 2
+		if !isTimeout(err) || timeout > dialTimeout {
+			return conn, err
+		}
+	}
+}
+
+func isTimeout(err error) bool {
+	netErr, ok := errors.AsType[net.Error](err)
+	return ok && netErr.Timeout()
 }
 
 // isReset reports whether err means that the peer closed the connection.
@@ -119,9 +143,7 @@ func isReset(err error) bool {
 
 // isRejection reports whether one side of a handshake did not accept the other.
 func isRejection(err error) bool {
-	netErr, ok := errors.AsType[net.Error](err)
-	isTimeout := ok && netErr.Timeout()
-	return errors.Is(err, errHandshake) && !isReset(err) && !isTimeout
+	return errors.Is(err, errHandshake) && !isReset(err) && !isTimeout(err)
 }
 
 func (t *Transport) acceptConnections() {

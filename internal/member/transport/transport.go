@@ -100,6 +100,8 @@ type channel struct {
 	current  *connection
 	dialing  bool
 	nextDial time.Time
+	// isBroken is set from the break of a connection until the end of the next dial.
+	isBroken bool
 	// pendingFrames (encoded) and pendingBlocks wait for the dial in progress.
 	pendingFrames []byte
 	pendingBlocks []outgoingBlock

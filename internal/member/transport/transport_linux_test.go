@@ -65,3 +65,47 @@ func TestEveryConnectionHasLargeReceiveBuffer(t *testing.T) {
 		}
 	}
 }
+
+// A full accept queue drops a SYN silently, like a listener that is being closed.
+func TestRefusalFollowsDroppedSYN(t *testing.T) {
+	listener, dying := listenAsMember(t, 2)
+	dying.Kind = wire.KindGateway
+	survivor := startMember(t, 1, nil, dying)
+	survivor.SendFrame(dying.ID, nil)
+	conn, err := listener.Accept()
+	requireNoError(t, err)
+	requireNoError(t, writeHello(conn, hello{From: *dying}))
+	waitUntil(t, "the handshake is complete", func() bool { return survivor.countConnections() == 1 })
+
+	raw, err := listener.(*net.TCPListener).SyscallConn()
+	requireNoError(t, err)
+	requireNoError(t, raw.Control(func(descriptor uintptr) { requireNoError(t, unix.Listen(int(descriptor), 0)) }))
+	queued, err := net.Dial("tcp", dying.Address)
+	requireNoError(t, err)
+	defer queued.Close()
+	requireNoError(t, conn.Close())
+	time.Sleep(2 * redialInterval)
+	requireNoError(t, listener.Close())
+	if peer := receiveValue(t, survivor.refusals); peer != dying.ID {
+		t.Errorf("peer %d was refused, expected %d", peer, dying.ID)
+	}
+}
+
+func TestSampleShowsLastingBacklog(t *testing.T) {
+	sender, receiver := connectMembers(t, nil)
+	if sample := sender.SamplePath(2); sample.SentPackets == 0 || sample.QueueDelay != 0 {
+		t.Fatalf("sample of an idle path is %+v", sample)
+	}
+	for range cap(receiver.frames) {
+		receiver.frames <- nil
+	}
+	const frameCount = 50 // more than the kernel's buffers hold
+	for range frameCount {
+		sender.SendFrame(2, make([]byte, 1<<20))
+	}
+	waitUntil(t, "a sample has a queue delay", func() bool { return sender.SamplePath(2).QueueDelay > time.Second })
+	for range frameCount {
+		receiveValue(t, receiver.frames)
+	}
+	waitUntil(t, "the queue delay has ended", func() bool { return sender.SamplePath(2).QueueDelay == 0 })
+}

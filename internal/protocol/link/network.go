@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/protocol/detector"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -15,6 +16,8 @@ type Network interface {
 	// IsSending reports whether bytes from peer have reached this machine within
 	// period, read or not, on a connection that works in both directions.
 	IsSending(peer wire.MemberID, period time.Duration) bool
+	// SamplePath describes the connections to peer since the previous call.
+	SamplePath(peer wire.MemberID) detector.PathSample
 	// Disconnect closes the connections to a peer that is no longer in use.
 	Disconnect(peer wire.MemberID)
 }

@@ -1,6 +1,6 @@
 // Package link keeps a member's state for each peer: it batches messages into
-// frames, delivers them in order or reports a loss, detects failures and relays
-// around a cut path. It performs no I/O and reads no clock.
+// frames, delivers them in order or reports a loss, relays around a cut path and
+// carries the messages of package detector. It performs no I/O and reads no clock.
 package link
 
 import (
@@ -9,12 +9,13 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/detector"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 const (
 	// TickInterval is the period at which a Table's user calls Tick.
-	TickInterval = 25 * time.Millisecond
+	TickInterval = detector.TickInterval
 	// unusedTimeout is the time after which a peer that is neither watched nor
 	// exchanging frames is forgotten.
 	unusedTimeout = 10 * time.Second
@@ -46,32 +47,27 @@ type Table[State any] struct {
 	peers   []*Peer[State]
 	queue   []*Peer[State]
 
-	falseSuspicionCount int
-	falseSuspicionAt    clock.Running
+	detector    detector.Detector
+	health      detector.Health
+	assessments Schedule
+	isDegraded  bool
 
-	now                 clock.Monotonic
-	runTime             clock.Running
 	header              [wire.MaxHeaderSize]byte
 	reader, relayReader wire.FrameReader
 }
 
 // NewTable returns an empty table for the member self.
 func NewTable[State any](self wire.MemberID, network Network, handler Handler[State]) *Table[State] {
-	return &Table[State]{self: self, network: network, handler: handler, byID: map[wire.MemberID]*Peer[State]{}, runTime: 1}
+	return &Table[State]{self: self, network: network, handler: handler, byID: map[wire.MemberID]*Peer[State]{}}
 }
 
 // SetTime records the clock reading for the calls that follow.
-func (t *Table[State]) SetTime(now clock.Monotonic) {
-	if now > t.now {
-		t.runTime = t.runTime.Add(min(now.Sub(t.now), 2*TickInterval))
-		t.now = now
-	}
-}
+func (t *Table[State]) SetTime(now clock.Monotonic) { t.detector.SetTime(now) }
 
 // GetRunTime returns a clock that stops while this member is itself stalled.
 // Timeouts use it, so that a member that was paused or starved of CPU reads its
 // sockets before it suspects anyone. Leases must not use it.
-func (t *Table[State]) GetRunTime() clock.Running { return t.runTime }
+func (t *Table[State]) GetRunTime() clock.Running { return t.detector.GetTime().Running }
 
 // SetMembers replaces the membership.
 func (t *Table[State]) SetMembers(members []*wire.Member) {
@@ -90,10 +86,11 @@ func (t *Table[State]) SetMembers(members []*wire.Member) {
 // valid for as long as the peer is watched before every Tick.
 func (t *Table[State]) GetPeer(id wire.MemberID) *Peer[State] {
 	if peer := t.byID[id]; peer != nil {
-		peer.usedAt = t.runTime
+		peer.usedAt = t.GetRunTime()
 		return peer
 	}
-	peer := &Peer[State]{ID: id, Member: &wire.Member{ID: id}, table: t, progressAt: t.runTime, usedAt: t.runTime}
+	peer := &Peer[State]{ID: id, Member: &wire.Member{ID: id}, table: t, usedAt: t.GetRunTime()}
+	peer.Peer = t.detector.NewPeer(func(period time.Duration) bool { return t.network.IsSending(id, period) })
 	if index := slices.IndexFunc(t.members, func(member *wire.Member) bool { return member.ID == id }); index >= 0 {
 		peer.Member, peer.Registered = t.members[index], true
 	}
@@ -105,14 +102,15 @@ func (t *Table[State]) GetPeer(id wire.MemberID) *Peer[State] {
 // ListPeers returns the peers in use. The caller must not modify the slice.
 func (t *Table[State]) ListPeers() []*Peer[State] { return t.peers }
 
-// IsDegraded reports whether this member is slow or lossy towards many peers.
-func (t *Table[State]) IsDegraded() bool { return false }
-
 // HandleRefused suspects the peer with id at once, unless a relay reaches it.
 func (t *Table[State]) HandleRefused(id wire.MemberID) {
-	if peer := t.byID[id]; peer != nil && !peer.isRecent(peer.relayedAt) {
-		peer.refused = true
-		peer.suspect()
+	peer := t.byID[id]
+	if peer == nil || peer.isRecent(peer.relay.relayedAt) {
+		return
+	}
+	isNew := peer.RecordRefusal()
+	if isNew {
+		t.handler.HandleSuspicion(peer)
 	}
 }
 
@@ -129,14 +127,7 @@ func (t *Table[State]) readFrame(reader *wire.FrameReader, peer, relay *Peer[Sta
 	if err != nil {
 		return err
 	}
-	if relay == nil {
-		peer.directAt = t.runTime
-	} else {
-		peer.relayedAt = t.runTime
-		if !header.HasDirectPath || !peer.isRecent(peer.directAt) {
-			peer.RelayThrough(relay)
-		}
-	}
+	peer.recordArrival(&header, relay)
 	if header.SentAt <= peer.receivedAt || peer.ID == t.self {
 		return nil
 	}
@@ -156,10 +147,19 @@ func (t *Table[State]) readMessages(reader *wire.FrameReader, peer, relay *Peer[
 		if message == nil || err != nil {
 			return err
 		}
-		if relayed, isRelay := message.(*wire.Relay); !isRelay {
+		switch message := message.(type) {
+		case *wire.Relay:
+			if relay == nil {
+				err = t.handleRelay(peer, message)
+			}
+		case *wire.Probe:
+			t.handleProbe(peer, message)
+		case *wire.ProbeReply:
+			t.handleProbeReply(peer, message)
+		case *wire.PathReport:
+			peer.path.RecordReport(*message)
+		default:
 			err = t.handler.HandleMessage(peer, message)
-		} else if relay == nil {
-			err = t.handleRelay(peer, relayed)
 		}
 		if err != nil {
 			return err
@@ -170,10 +170,11 @@ func (t *Table[State]) readMessages(reader *wire.FrameReader, peer, relay *Peer[
 func (t *Table[State]) applyHeader(peer *Peer[State], header *wire.Header) {
 	lostIncoming, lostOutgoing := header.Previous != peer.receivedAt, header.LossAt > peer.handledLossAt
 	peer.receivedAt, peer.handledLossAt = header.SentAt, max(peer.handledLossAt, header.LossAt)
-	peer.Load, peer.hasDirectPath = header.Load, header.HasDirectPath
+	peer.Load = header.Load
 	if header.Echo > peer.echo {
 		peer.echo = header.Echo
-		peer.recordProgress()
+		roundTrip := peer.RecordProgress()
+		peer.path.RecordRoundTrip(roundTrip)
 	}
 	if lostIncoming {
 		peer.lossAt = header.SentAt
@@ -186,35 +187,17 @@ func (t *Table[State]) applyHeader(peer *Peer[State], header *wire.Header) {
 	}
 }
 
-func (t *Table[State]) handleRelay(from *Peer[State], message *wire.Relay) error {
-	if message.Destination == t.self {
-		return t.readFrame(&t.relayReader, t.GetPeer(message.Source), from, message.Frame)
-	}
-	// Forwarding along a relayed path could send the frame back to its source,
-	// which would wrap it again, without end.
-	if destination := t.GetPeer(message.Destination); message.Source == from.ID && t.runTime >= destination.relayUntil {
-		destination.Send(message)
-	}
-	return nil
-}
-
 // Tick pings and suspects the peers that were watched since the last Tick, and
 // forgets unused ones.
 func (t *Table[State]) Tick() {
-	if t.runTime.Sub(t.falseSuspicionAt) > sharedBackoffDuration {
-		t.falseSuspicionCount = 0
-	}
 	for _, peer := range t.peers {
-		peer.policy, peer.nextPolicy = peer.nextPolicy, Policy{}
-		if peer.policy.Timeout == 0 {
-			peer.firstPingAt = 0
-			continue
-		}
-		peer.usedAt = t.runTime
-		peer.checkProgress()
+		peer.applyPolicy()
+	}
+	if t.assessments.Advance(t.detector.GetTime().Monotonic, detector.SampleInterval) {
+		t.assessPaths()
 	}
 	t.peers = slices.DeleteFunc(t.peers, func(peer *Peer[State]) bool {
-		if t.runTime.Sub(peer.usedAt) < unusedTimeout {
+		if t.GetRunTime().Sub(peer.usedAt) < unusedTimeout {
 			return false
 		}
 		delete(t.byID, peer.ID)
@@ -236,20 +219,21 @@ func (t *Table[State]) Flush() {
 
 func (t *Table[State]) sendFrame(peer *Peer[State]) {
 	header := wire.Header{
-		SentAt: max(t.now, peer.sentAt+1), Previous: peer.sentAt, Echo: peer.receivedAt, LossAt: peer.lossAt,
-		Ping: peer.pingDue, HasDirectPath: peer.isRecent(peer.directAt),
+		SentAt: max(t.detector.GetTime().Monotonic, peer.sentAt+1), Previous: peer.sentAt, Echo: peer.receivedAt, LossAt: peer.lossAt,
+		Ping: peer.pingDue, HasDirectPath: peer.isRecent(peer.relay.directAt),
 	}
 	header.Load = t.handler.DescribeSelf(peer)
 	// The header goes in front of the messages, which can be too large to copy.
 	encodedHeader, outbox := header.Encode(t.header[:0]), peer.getOutbox()
 	frame := outbox[wire.MaxHeaderSize-len(encodedHeader):]
 	copy(frame, encodedHeader)
-	peer.sentAt, peer.usedAt, peer.pingDue = header.SentAt, t.runTime, false
-	if peer.outbox = outbox[:0]; cap(outbox) > frameSplitSize {
+	peer.sentAt = header.SentAt
+	peer.usedAt = t.GetRunTime()
+	peer.pingDue = false
+	peer.outbox = outbox[:0]
+	if cap(outbox) > frameSplitSize {
 		peer.outbox = nil
 	}
 	t.network.SendFrame(peer.ID, frame)
-	if t.runTime < peer.relayUntil && t.runTime >= peer.relay.relayUntil {
-		peer.relay.Send(&wire.Relay{Source: t.self, Destination: peer.ID, Frame: frame})
-	}
+	peer.relayFrame(frame)
 }

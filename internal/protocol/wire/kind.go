@@ -41,6 +41,9 @@ func (*Fence) getKind() kind            { return 21 }
 func (*FenceAck) getKind() kind         { return 22 }
 func (*Locate) getKind() kind           { return 23 }
 func (*Absent) getKind() kind           { return 24 }
+func (*Probe) getKind() kind            { return 25 }
+func (*ProbeReply) getKind() kind       { return 26 }
+func (*PathReport) getKind() kind       { return 27 }
 
 var messageTypes = [...]Message{
 	new(Append), new(Ack), new(Events), new(Fetch), new(Chunk), new(Relay),
@@ -48,6 +51,7 @@ var messageTypes = [...]Message{
 	new(Prepare), new(PrepareReply), new(Query), new(Abort), new(Notice), new(DirectoryForward), new(DirectoryAnswer),
 	new(Reserve), new(ReserveReply), new(CorruptBlock),
 	new(Request), new(Reply), new(Flow), new(Fence), new(FenceAck), new(Locate), new(Absent),
+	new(Probe), new(ProbeReply), new(PathReport),
 }
 
 func newMessage(messageKind kind) Message {

@@ -1,0 +1,75 @@
+// Package detector decides which peers have failed, which paths are slow, and whether
+// this member is the cause. It performs no I/O and reads no clock: package link feeds
+// it and sends its pings. See journal/second-observer.md.
+package detector
+
+import (
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+)
+
+const (
+	// TickInterval is the period of Peer.Tick.
+	TickInterval = 25 * time.Millisecond
+	// maxClockStep is the most that the running clock advances at once.
+	maxClockStep = 2 * TickInterval
+	// historyDuration is how long a delay or a false suspicion affects all peers.
+	historyDuration = 10 * time.Second
+	// maxJitter separates the delays of a busy machine from those of a fault.
+	maxJitter = 200 * time.Millisecond
+)
+
+// Detector holds what one member has observed across all its peers. The zero value
+// is ready for SetTime.
+type Detector struct {
+	now clock.Time
+
+	falseSuspicionCount int
+	falseSuspicionAt    clock.Running
+	// maxDelay is the delay that dominates getJitter, and maxDelayAt its time.
+	maxDelay   time.Duration
+	maxDelayAt clock.Running
+}
+
+// SetTime records the clock reading for the calls that follow.
+func (d *Detector) SetTime(now clock.Monotonic) {
+	elapsed := now.Sub(d.now.Monotonic)
+	if elapsed <= 0 {
+		return
+	}
+	d.now = clock.Time{Monotonic: now, Running: d.now.Running.Add(min(elapsed, maxClockStep))}
+	if elapsed > maxClockStep {
+		d.recordDelay(elapsed - TickInterval)
+	}
+}
+
+// GetTime returns the clocks as of the last SetTime.
+func (d *Detector) GetTime() clock.Time { return d.now }
+
+func (d *Detector) getAge(instant clock.Running) time.Duration { return d.now.Running.Sub(instant) }
+
+// recordDelay notes a ping's round trip or a stall of this member.
+func (d *Detector) recordDelay(delay time.Duration) {
+	if delay < maxJitter && delay > d.getJitter() {
+		d.maxDelay = delay
+		d.maxDelayAt = d.now.Running
+	}
+}
+
+// getJitter returns the longest recent delay, which decays over historyDuration.
+func (d *Detector) getJitter() time.Duration {
+	return d.maxDelay * max(historyDuration-d.getAge(d.maxDelayAt), 0) / historyDuration
+}
+
+func (d *Detector) recordFalseSuspicion() {
+	d.falseSuspicionCount = d.countFalseSuspicions() + 1
+	d.falseSuspicionAt = d.now.Running
+}
+
+func (d *Detector) countFalseSuspicions() int {
+	if d.getAge(d.falseSuspicionAt) > historyDuration {
+		return 0
+	}
+	return d.falseSuspicionCount
+}

@@ -1,0 +1,70 @@
+package detector
+
+import "time"
+
+// A single observer waits for Policy.Timeout, because one lost packet can stall a TCP
+// connection for 200 ms. A second observer has another connection. If it gets no answer
+// either, the peer itself is silent, and a shorter timeout suffices.
+
+const (
+	// jitterFactor times the recent jitter must pass without an answer, so that a busy
+	// machine's stalls cause no failover.
+	jitterFactor = 2
+	// probeExpiry is the gap between probes after which an observer starts anew.
+	probeExpiry = 3 * TickInterval
+)
+
+func (p *Policy) getConfirmedTimeout() time.Duration { return p.Timeout * 3 / 5 }
+
+// getObserverTimeout returns for how long the second observer must get no answer.
+func (p *Policy) getObserverTimeout() time.Duration { return p.Timeout / 5 }
+
+// isConfirmableIn reports whether a second observer's confirmation would suffice
+// after a further silence of delay.
+func (p *Peer) isConfirmableIn(delay time.Duration) bool {
+	d := p.detector
+	if !p.IsReachable() || p.firstPingAt == 0 || p.policy.PingInterval > 2*TickInterval {
+		return false
+	}
+	if p.falseSuspicionCount > 0 || d.countFalseSuspicions() > 0 {
+		return false
+	}
+	silence := min(p.GetSilence(), d.getAge(p.policyAt))
+	return silence+delay >= p.policy.getConfirmedTimeout() && d.getAge(p.firstPingAt)+delay >= jitterFactor*d.getJitter()
+}
+
+// needsProbe starts the second observer just in time, and only once a ping has been
+// unanswered for a tick.
+func (p *Peer) needsProbe() bool {
+	leadTime := (p.policy.getObserverTimeout() + TickInterval).Truncate(TickInterval)
+	return p.isConfirmableIn(leadTime) && p.detector.getAge(p.firstPingAt) > 0
+}
+
+// RecordProbe notes that another member asks about the peer. It returns for how long the
+// pings for such requests have been unanswered, and whether to send one now.
+func (p *Peer) RecordProbe() (unanswered time.Duration, needsPing bool) {
+	now := p.detector.now.Running
+	if p.firstProbeAt == 0 || now.Sub(p.lastProbeAt) > probeExpiry {
+		p.firstProbeAt = now
+		needsPing = true
+	}
+	p.lastProbeAt = now
+	if needsPing || now.Sub(p.lastPingAt) >= TickInterval {
+		p.lastPingAt = now
+		needsPing = true
+	}
+	unanswered = now.Sub(p.firstProbeAt)
+	if unanswered > 0 && p.isSending(unanswered) {
+		return 0, needsPing
+	}
+	return unanswered, needsPing
+}
+
+// RecordObservation takes a second observer's result of RecordProbe for the current
+// silence, and reports whether the peer has become suspected.
+func (p *Peer) RecordObservation(unanswered time.Duration) bool {
+	if unanswered < p.policy.getObserverTimeout() || !p.isConfirmableIn(0) || p.isSending(p.detector.getAge(p.firstPingAt)) {
+		return false
+	}
+	return p.startSuspicion()
+}

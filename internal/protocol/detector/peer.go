@@ -1,0 +1,175 @@
+package detector
+
+import (
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+)
+
+const (
+	// maxPingInterval spaces the pings to a peer that does not answer.
+	maxPingInterval = 200 * time.Millisecond
+	// maxInputLag extends the timeout of a peer that is still sending. Its echo is
+	// late because one side has a backlog of input, which a failover would add to.
+	// See journal/false-suspicion.md.
+	maxInputLag = 400 * time.Millisecond
+	// A silence shorter than maxTimeoutFactor timeouts is a false suspicion.
+	// Each one after the first within backoffDuration adds one timeout.
+	maxTimeoutFactor = 4
+	backoffDuration  = 30 * time.Second
+	maxBackoff       = 800 * time.Millisecond
+	// False suspicions of many peers point at this member or its network. Every
+	// sharedBackoffCount add one timeout for all peers.
+	sharedBackoffCount = 3
+	// quarantineDuration is how long a peer is avoided after a suspicion.
+	quarantineDuration = time.Second
+)
+
+// Policy states how closely a peer is watched. The zero value means not at all.
+type Policy struct {
+	// PingInterval is the time without progress after which a ping is sent.
+	PingInterval time.Duration
+	// Timeout is the time without progress after which the peer is suspected. A second
+	// observer can shorten it if PingInterval is at most two ticks.
+	Timeout time.Duration
+}
+
+// Actions are the results of Peer.Tick.
+type Actions struct {
+	// Ping asks for a ping to the peer, and Probe for a wire.Probe to a second observer.
+	Ping, Probe bool
+	// Suspect reports that the peer has become suspected.
+	Suspect bool
+}
+
+// Peer decides whether one member has failed. Progress means that the member has
+// echoed a newer frame, which proves both directions.
+type Peer struct {
+	detector  *Detector
+	isSending func(period time.Duration) bool
+
+	policy Policy
+	// policyAt is when policy last changed.
+	policyAt    clock.Running
+	hasAnswered bool
+	progressAt  clock.Running
+	// firstPingAt is 0 unless a ping is unanswered.
+	firstPingAt, lastPingAt clock.Running
+
+	suspectedAt, recoveredAt clock.Running
+	isRefused                bool
+	falseSuspicionCount      int
+	// expiredTimeout is policy.Timeout as of suspectedAt. A failover relaxes policy.
+	expiredTimeout time.Duration
+
+	// firstProbeAt is 0 unless a ping on behalf of another member is unanswered.
+	firstProbeAt, lastProbeAt clock.Running
+}
+
+// NewPeer returns the state of a new peer. isSending reports whether its bytes have
+// reached this machine within period, read or not.
+func (d *Detector) NewPeer(isSending func(period time.Duration) bool) Peer {
+	return Peer{detector: d, isSending: isSending, progressAt: d.now.Running}
+}
+
+// IsSuspected reports whether the peer has timed out or refuses connections.
+func (p *Peer) IsSuspected() bool { return p.suspectedAt != 0 }
+
+// IsRefused reports whether the peer's process appears to have ended.
+func (p *Peer) IsRefused() bool { return p.isRefused }
+
+// IsReachable reports whether the peer has answered and is not suspected.
+func (p *Peer) IsReachable() bool { return p.hasAnswered && !p.IsSuspected() }
+
+// IsQuarantined reports whether the peer was suspected too recently to be given
+// new work while there is an alternative.
+func (p *Peer) IsQuarantined() bool {
+	return p.recoveredAt != 0 && p.detector.getAge(p.recoveredAt) < quarantineDuration*time.Duration(1+2*p.falseSuspicionCount)
+}
+
+// IsFlapping reports whether the peer has had more than one recent false suspicion.
+func (p *Peer) IsFlapping() bool { return p.falseSuspicionCount > 1 }
+
+// GetSilence returns the time since the peer's last progress.
+func (p *Peer) GetSilence() time.Duration { return p.detector.getAge(p.progressAt) }
+
+// GetSuspicionAge returns for how long a suspected peer has been suspected.
+func (p *Peer) GetSuspicionAge() time.Duration { return p.detector.getAge(p.suspectedAt) }
+
+// RecordProgress ends any suspicion. It returns for how long a ping was unanswered, or
+// 0 if there was none or the connection had yet to be established.
+func (p *Peer) RecordProgress() (roundTrip time.Duration) {
+	now := p.detector.now.Running
+	if p.firstPingAt != 0 && p.hasAnswered {
+		roundTrip = now.Sub(p.firstPingAt)
+		p.detector.recordDelay(roundTrip)
+	}
+	if p.IsSuspected() {
+		if p.GetSilence() < maxTimeoutFactor*p.expiredTimeout {
+			p.falseSuspicionCount = min(p.falseSuspicionCount+1, maxTimeoutFactor)
+			p.detector.recordFalseSuspicion()
+		}
+		p.recoveredAt = now
+		p.suspectedAt = 0
+		p.isRefused = false
+	}
+	p.hasAnswered = true
+	p.progressAt = now
+	p.firstPingAt, p.firstProbeAt = 0, 0
+	return roundTrip
+}
+
+// RecordRefusal suspects the peer at once, and reports whether that is new.
+func (p *Peer) RecordRefusal() bool {
+	p.isRefused = true
+	return p.startSuspicion()
+}
+
+func (p *Peer) startSuspicion() (isNew bool) {
+	if p.IsSuspected() {
+		return false
+	}
+	p.suspectedAt = p.detector.now.Running
+	p.expiredTimeout = p.policy.Timeout
+	return true
+}
+
+// Tick applies policy until the next call.
+func (p *Peer) Tick(policy Policy) Actions {
+	now := p.detector.now.Running
+	if policy != p.policy {
+		p.policy = policy
+		p.policyAt = now
+	}
+	if now.Sub(p.recoveredAt) > backoffDuration {
+		p.falseSuspicionCount = 0
+	}
+	var actions Actions
+	if policy.Timeout == 0 || p.GetSilence() < policy.PingInterval && p.IsReachable() {
+		p.firstPingAt = 0
+		return actions
+	}
+	actions.Ping = p.firstPingAt == 0 || now.Sub(p.lastPingAt) >= min(policy.PingInterval, maxPingInterval)
+	if actions.Ping {
+		p.lastPingAt = now
+	}
+	if p.firstPingAt == 0 {
+		p.firstPingAt = now
+	}
+	if !p.IsSuspected() && p.hasTimedOut() {
+		actions.Suspect = p.startSuspicion()
+	}
+	actions.Probe = p.needsProbe()
+	return actions
+}
+
+// hasTimedOut reports whether this member's own observations justify a suspicion.
+func (p *Peer) hasTimedOut() bool {
+	backoffCount := max(p.falseSuspicionCount-1, min(p.detector.countFalseSuspicions()/sharedBackoffCount, maxTimeoutFactor))
+	timeout := p.policy.Timeout + min(p.policy.Timeout*time.Duration(backoffCount), maxBackoff)
+	// The second condition gives a peer time to answer after the policy became stricter.
+	if p.GetSilence() < timeout || p.detector.getAge(p.firstPingAt) < timeout*3/5 {
+		return false
+	}
+	return p.GetSilence() >= timeout+maxInputLag || !p.isSending(timeout)
+}

@@ -1,0 +1,71 @@
+package link
+
+import (
+	"github.com/caldera-inference/tandem/internal/protocol/detector"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// At most one node in degradedRatio is degraded, and only while minHealthyNodes others
+	// remain to hold a session.
+	degradedRatio   = 4
+	minHealthyNodes = 2
+	// lossPingInterval is the time without progress after which a lossy path gets a ping.
+	lossPingInterval = TickInterval * 3 / 2
+)
+
+// IsSlow reports whether the peer or the path to it is slow or lossy, so that the peer
+// should get no new work while there is an alternative. All peers can be slow at once.
+func (p *Peer[State]) IsSlow() bool { return p.table.health.IsPeerSlow(&p.path) }
+
+// IsDegraded reports whether this member is slow or lossy towards many peers, and enough
+// healthy nodes remain to take its work.
+func (t *Table[State]) IsDegraded() bool { return t.isDegraded }
+
+// needsLossMeasurement is false for a peer that is not watched, which pings would keep in use.
+func (p *Peer[State]) needsLossMeasurement() bool {
+	return p.nextPolicy.Timeout != 0 && p.path.NeedsTraffic() && p.IsReachable() && p.GetSilence() >= lossPingInterval
+}
+
+// assessPaths samples every path and exchanges the results with the peers.
+func (t *Table[State]) assessPaths() {
+	paths := make([]*detector.Path, 0, len(t.peers))
+	for _, peer := range t.peers {
+		peer.path.RecordSample(t.network.SamplePath(peer.ID))
+		if peer.isAlive() {
+			paths = append(paths, &peer.path)
+		}
+	}
+	t.health.Assess(t.GetRunTime(), paths)
+	for _, peer := range t.peers {
+		if report := t.health.BuildReport(&peer.path); report != nil && peer.isAlive() {
+			peer.Send(report)
+		}
+	}
+	t.isDegraded = t.health.IsAtFault() && t.canShedWork()
+}
+
+// isAlive tolerates the short suspicions that a slow path causes.
+func (p *Peer[State]) isAlive() bool {
+	return p.echo != 0 && !p.IsRefused() && p.GetSilence() < 4*detector.SampleInterval
+}
+
+// canShedWork ranks the nodes that are at fault by their IDs, so that they agree on
+// which of them go on serving.
+func (t *Table[State]) canShedWork() bool {
+	nodeCount := 1
+	var healthyCount, rank int
+	for _, peer := range t.peers {
+		if peer.Member.Kind != wire.KindNode || !peer.isAlive() {
+			continue
+		}
+		nodeCount++
+		if peer.path.IsPeerAtFault() && peer.ID < t.self {
+			rank++
+		}
+		if !peer.path.IsPeerAtFault() && !peer.Load.Has(wire.LoadDraining) {
+			healthyCount++
+		}
+	}
+	return healthyCount >= minHealthyNodes && rank*degradedRatio < nodeCount
+}

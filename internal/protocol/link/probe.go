@@ -1,0 +1,62 @@
+package link
+
+import "github.com/caldera-inference/tandem/internal/protocol/wire"
+
+// newProbe names the current silence by the last echo, which any progress changes.
+func (p *Peer[State]) newProbe() *wire.Probe {
+	return &wire.Probe{Target: p.ID, Round: int64(p.echo)}
+}
+
+// askObserver asks one other node whether the peer is silent towards it too.
+func (p *Peer[State]) askObserver() {
+	if p.observer == nil {
+		p.observer = p.selectObserver()
+	}
+	if p.observer != nil {
+		p.observer.Send(p.newProbe())
+	}
+}
+
+// selectObserver returns the node that has answered last, which is the least likely to
+// have failed together with the peer, or nil. It prefers those outside the peer's rack.
+func (p *Peer[State]) selectObserver() (best *Peer[State]) {
+	sharesRack := func(other *Peer[State]) bool { return other.Member.Rack == p.Member.Rack }
+	for _, other := range p.table.peers {
+		if other == p || other.Member.Kind != wire.KindNode || !other.IsReachable() {
+			continue
+		}
+		if best == nil || sharesRack(best) && !sharesRack(other) ||
+			sharesRack(best) == sharesRack(other) && other.GetSilence() < best.GetSilence() {
+			best = other
+		}
+	}
+	return best
+}
+
+func (t *Table[State]) handleProbe(from *Peer[State], probe *wire.Probe) {
+	if probe.Target == t.self {
+		return
+	}
+	target := t.GetPeer(probe.Target)
+	if !target.Registered && target.echo == 0 {
+		return // Without the target's address, its silence would prove nothing.
+	}
+	unanswered, needsPing := target.RecordProbe()
+	if needsPing {
+		target.schedulePing()
+	}
+	from.Send(&wire.ProbeReply{Probe: *probe, IsReachable: target.canBeRelayedTo(), Unanswered: unanswered})
+}
+
+func (t *Table[State]) handleProbeReply(from *Peer[State], reply *wire.ProbeReply) {
+	target := t.byID[reply.Target]
+	if target == nil || reply.Probe != *target.newProbe() {
+		return
+	}
+	if reply.IsReachable {
+		target.offerRelay(from)
+	}
+	if from == target.observer && target.RecordObservation(reply.Unanswered) {
+		t.handler.HandleSuspicion(target)
+	}
+}

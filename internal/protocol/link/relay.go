@@ -1,0 +1,106 @@
+package link
+
+import (
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// pathTimeout is the age at which a frame no longer shows that its path works.
+	pathTimeout = 400 * time.Millisecond
+	// relayDuration is how long a relay is used after the last sign that it is needed.
+	relayDuration = time.Second
+	// relaySearchInterval spaces the probes of FindRelay. A candidate pings the peer
+	// at one probe, and reports the answer at the next.
+	relaySearchInterval = 100 * time.Millisecond
+)
+
+// relayState tracks the direct and the relayed path to one peer.
+type relayState[State any] struct {
+	// peer gets a copy of every frame before the time until.
+	peer  *Peer[State]
+	until clock.Running
+	// directAt and relayedAt are when a frame last arrived on each path.
+	directAt, relayedAt clock.Running
+	// searchAt is when FindRelay last sent probes. The first offer ends isSearching.
+	searchAt    clock.Running
+	isSearching bool
+}
+
+// FindRelay looks for a node that exchanges frames with both this member and the peer,
+// and then sends a copy of every frame through it. The peer answers along both paths for
+// as long as a direction of the direct one is cut. Call it before every Tick while the
+// peer is suspected.
+func (p *Peer[State]) FindRelay(listCandidates func() []wire.MemberID) {
+	now := p.table.GetRunTime()
+	// After a crash the peer is suspected at once, and replaced before pathTimeout.
+	if p.GetSilence() < pathTimeout || now.Sub(p.relay.searchAt) < relaySearchInterval {
+		return
+	}
+	p.relay.searchAt = now
+	p.relay.isSearching = true
+	for _, id := range listCandidates() {
+		if id != p.ID {
+			p.table.GetPeer(id).Send(p.newProbe())
+		}
+	}
+}
+
+// offerRelay notes that candidate reaches the peer.
+func (p *Peer[State]) offerRelay(candidate *Peer[State]) {
+	if p.relay.isSearching && !candidate.isRelayed() {
+		p.relay.isSearching = false
+		p.useRelay(candidate)
+		p.schedulePing()
+	}
+}
+
+func (p *Peer[State]) useRelay(relay *Peer[State]) {
+	p.relay.peer = relay
+	p.relay.until = p.table.GetRunTime().Add(relayDuration)
+}
+
+func (p *Peer[State]) isRelayed() bool { return p.table.GetRunTime() < p.relay.until }
+
+// canBeRelayedTo reports whether frames that this member forwards would reach the peer.
+func (p *Peer[State]) canBeRelayedTo() bool {
+	return p.IsReachable() && !p.isRelayed() && p.GetSilence() < 2*relaySearchInterval
+}
+
+func (p *Peer[State]) isRecent(instant clock.Running) bool {
+	return instant != 0 && p.table.GetRunTime().Sub(instant) < pathTimeout
+}
+
+// recordArrival notes the path of a frame. relay is nil for the direct one.
+func (p *Peer[State]) recordArrival(header *wire.Header, relay *Peer[State]) {
+	if relay == nil {
+		p.relay.directAt = p.table.GetRunTime()
+		return
+	}
+	p.relay.relayedAt = p.table.GetRunTime()
+	if !header.HasDirectPath || !p.isRecent(p.relay.directAt) {
+		p.useRelay(relay)
+	}
+}
+
+// relayFrame sends a copy of frame through the peer's relay, if it has one.
+func (p *Peer[State]) relayFrame(frame []byte) {
+	if p.isRelayed() && !p.relay.peer.isRelayed() {
+		p.relay.peer.Send(&wire.Relay{Source: p.table.self, Destination: p.ID, Frame: frame})
+	}
+}
+
+func (t *Table[State]) handleRelay(from *Peer[State], message *wire.Relay) error {
+	if message.Destination == t.self {
+		return t.readFrame(&t.relayReader, t.GetPeer(message.Source), from, message.Frame)
+	}
+	// Forwarding along a relayed path could send the frame back to its source,
+	// which would wrap it again, without end.
+	destination := t.GetPeer(message.Destination)
+	if message.Source == from.ID && !destination.isRelayed() {
+		destination.Send(message)
+	}
+	return nil
+}
