@@ -10,6 +10,7 @@ import (
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/llama/llamacpp"
 	"github.com/caldera-inference/tandem/internal/llama/llamatest"
+	"github.com/caldera-inference/tandem/internal/llama/tuning"
 )
 
 // referenceCase is an element of what tools/llama/write_reference.py prints.
@@ -29,7 +30,7 @@ func getLogProbability(logits []float32, token uint32) float64 {
 
 // The reference has 32-bit weights and cache, so the limits allow for quantization.
 func TestTrainedModelAgreesWithTransformers(t *testing.T) {
-	subject := openEngine(t, llamatest.TrainedModel, Config{SlotCount: 2, ContextTokens: 1024})
+	subject := openEngine(t, llamatest.GetModelPath(t, llamatest.TrainedModel), tuning.Options{SlotCount: 2, ContextTokens: 1024})
 	encoded, err := os.ReadFile("testdata/smollm2.json")
 	if err != nil {
 		t.Fatal(err)

@@ -14,10 +14,10 @@ import (
 
 // scheduler batches the open sequences into steps. One goroutine uses it.
 type scheduler struct {
-	context          *llamacpp.Context
-	turns            *turn.Factory
-	planner          *planner
-	maxContextTokens int
+	context *llamacpp.Context
+	turns   *turn.Factory
+	planner *planner
+	info    engine.Info
 	// slots is nil where a slot is free.
 	slots  []*sequence
 	emit   func(events []engine.Event)
@@ -26,12 +26,12 @@ type scheduler struct {
 
 func newScheduler(info engine.Info, context *llamacpp.Context, turns *turn.Factory, planner *planner, emit func([]engine.Event)) *scheduler {
 	return &scheduler{
-		context:          context,
-		turns:            turns,
-		planner:          planner,
-		maxContextTokens: info.MaxContextTokens,
-		slots:            make([]*sequence, info.MaxSequences),
-		emit:             emit,
+		context: context,
+		turns:   turns,
+		planner: planner,
+		info:    info,
+		slots:   make([]*sequence, info.MaxSequences),
+		emit:    emit,
 	}
 }
 
@@ -55,8 +55,11 @@ func (s *scheduler) applyCommands(commands []engine.Command) {
 
 func (s *scheduler) openSequence(command engine.Command) error {
 	request := command.Sequence
-	if len(request.Tokens) == 0 || len(request.Tokens) > s.maxContextTokens {
-		return fmt.Errorf("the context has %d tokens, but must have 1 to %d", len(request.Tokens), s.maxContextTokens)
+	if request.Model != s.info.Models[0] {
+		return fmt.Errorf("the model is %q, but this engine serves %q", request.Model, s.info.Models[0])
+	}
+	if len(request.Tokens) == 0 || len(request.Tokens) > s.info.MaxContextTokens {
+		return fmt.Errorf("the context has %d tokens, but must have 1 to %d", len(request.Tokens), s.info.MaxContextTokens)
 	}
 	// The lowest free slot keeps the used ones consecutive, which Decode batches best.
 	slot := slices.Index(s.slots, nil)
@@ -144,8 +147,8 @@ func (s *scheduler) releaseToken(open *sequence) (hasEvent bool) {
 	if open.nextToken == nil || len(open.tokens) >= open.limit {
 		return false
 	}
-	if len(open.tokens) == s.maxContextTokens {
-		s.closeSequence(open, fmt.Errorf("the limit %d exceeds a slot's %d tokens", open.limit, s.maxContextTokens))
+	if len(open.tokens) == s.info.MaxContextTokens {
+		s.closeSequence(open, fmt.Errorf("the limit %d exceeds a slot's %d tokens", open.limit, s.info.MaxContextTokens))
 		return true
 	}
 	open.nextToken.ID = open.id

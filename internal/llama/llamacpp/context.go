@@ -5,12 +5,9 @@ import (
 	"unsafe"
 )
 
-const (
-	// MaxBatchTokens is the largest number of tokens in a call of Decode.
-	MaxBatchTokens = 512
-	// MaxSlots is llama.cpp's limit on ContextOptions.SlotCount.
-	MaxSlots = 256
-)
+// MaxBatchTokens is the largest number of tokens in a call of Decode. It exceeds the
+// largest number of slots.
+const MaxBatchTokens = 512
 
 // ContextOptions size a Context.
 type ContextOptions struct {
@@ -108,6 +105,9 @@ func (c *Context) Decode(chunks []Chunk) ([][]float32, error) {
 		return nil, fmt.Errorf("llama_decode of %d tokens returned %d: %s", c.batch.TokenCount, status, c.model.library.takeErrorLog())
 	}
 	c.api.Synchronize(c.handle)
+	if err := c.model.file.checkUnmodified(); err != nil {
+		return nil, err
+	}
 	logits := make([][]float32, len(chunks))
 	rowCount := 0
 	for index, chunk := range chunks {

@@ -22,6 +22,7 @@ type Model struct {
 	library *Library
 	api     *functions
 	handle  uintptr
+	file    modelFile
 }
 
 // Shape holds the dimensions of a model.
@@ -33,13 +34,18 @@ type Shape struct {
 
 // LoadModel maps the GGUF file at path, for computation on the CPU.
 func (l *Library) LoadModel(path string) (*Model, error) {
+	file, err := openModelFile(path)
+	if err != nil {
+		return nil, err
+	}
 	parameters := l.api.GetModelDefaults()
 	parameters.Devices = &noDevices
 	parameters.GPULayerCount = 0
 	// Repacked weights have different kernels for one token and for several.
 	parameters.Repack = !l.isExact
-	model := &Model{library: l, api: &l.api, handle: l.api.LoadModel(path, parameters)}
+	model := &Model{library: l, api: &l.api, file: file, handle: l.api.LoadModel(path, parameters)}
 	if model.handle == 0 {
+		model.Close()
 		return nil, fmt.Errorf("llama.cpp b%s cannot load %s (%s); use a complete GGUF file of a model such as Llama 3, Qwen3 or SmolLM2",
 			SupportedBuild, path, l.takeErrorLog())
 	}
@@ -54,6 +60,7 @@ func (l *Library) LoadModel(path string) (*Model, error) {
 // Close frees the model. Its contexts must be closed first.
 func (m *Model) Close() {
 	m.api.FreeModel(m.handle)
+	m.file.Close()
 }
 
 func (m *Model) checkSupport(path string) error {

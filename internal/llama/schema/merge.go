@@ -38,6 +38,9 @@ func (c *compiler) mergeSchemas(first object, other any) object {
 		return first
 	}
 	second := c.getConstraints(other)
+	if first.Has("items") && second.Has("prefixItems") || first.Has("prefixItems") && second.Has("items") {
+		c.reportUnenforceable(`"items" and "prefixItems" of two schemas at once`)
+	}
 	result := first.CopyWithout()
 	for _, keyword := range second.Keys {
 		value := second.Values[keyword]

@@ -23,6 +23,7 @@ var examples = map[string][]string{
 	`{"type":["string","null"],"minLength":2,"maxLength":3}`:                      {"null", `"漢字"`, `"a\tb"`},
 	`{"type":"string","pattern":"^[A-Z]{2}-\\d+(\\.[^a-z])?$"}`:                   {`"AB-12"`, `"AB-1.\""`},
 	`{"type":"string","pattern":"^#[a-f]+$","minLength":3,"maxLength":5}`:         {`"#ab"`, `"#abcd"`},
+	`{"type":"string","pattern":"^sk_","minLength":5,"maxLength":6}`:              {`"sk_ab"`},
 	`{"type":"string","pattern":"@"}`:                                             {`"a@b"`},
 	`{"type":"string","format":"date-time"}`:                                      {`"2024-02-29T12:00:00Z"`},
 	`{"type":"string","format":"email"}`:                                          {`"a.b@example.org"`},
@@ -109,10 +110,11 @@ func TestGrammarAgreesWithValidator(t *testing.T) {
 
 func TestUnenforceableKeywordIsAnErrorOnlyIfStrict(t *testing.T) {
 	for source, expected := range map[string]string{
-		`{"type":"array","uniqueItems":true}`:    "uniqueItems",
-		`{"type":"string","pattern":"^(?!a).$"}`: "pattern",
-		`{"$ref":"#/missing"}`:                   "#/missing",
-		`{"type":"float"}`:                       "float",
+		`{"type":"array","uniqueItems":true}`:            "uniqueItems",
+		`{"type":"string","pattern":"^(?!a).$"}`:         "pattern",
+		`{"prefixItems":[{}],"allOf":[{"items":false}]}`: "prefixItems",
+		`{"$ref":"#/missing"}`:                           "#/missing",
+		`{"type":"float"}`:                               "float",
 	} {
 		_, err := Compile(grammar.New(), []byte(source), Options{IsStrict: true})
 		if err == nil || !strings.Contains(err.Error(), expected) {

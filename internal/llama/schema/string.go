@@ -71,21 +71,28 @@ func parsePattern(source string, minLength, maxLength int) (*pattern, error) {
 	if containsOperator(parsed, regexpsyntax.OpWordBoundary) || containsOperator(parsed, regexpsyntax.OpNoWordBoundary) {
 		return nil, fmt.Errorf(`it has \b or \B`)
 	}
-	whole := parsed
-	if parsed.Op != regexpsyntax.OpConcat {
-		whole = &pattern{Op: regexpsyntax.OpConcat, Sub: []*pattern{parsed}}
+	parts := []*pattern{parsed}
+	if parsed.Op == regexpsyntax.OpConcat {
+		parts = parsed.Sub
 	}
-	if !limitLength(whole, minLength, maxLength) {
-		return nil, fmt.Errorf("it must itself keep the length within minLength %d and maxLength %d", minLength, maxLength)
+	// Text may surround a match that has no anchors, as far as the lengths can be kept.
+	before := getPadding(parsed, regexpsyntax.OpBeginText)
+	after := getPadding(parsed, regexpsyntax.OpEndText)
+	for _, candidate := range [][]*pattern{slices.Concat(before, parts, after), slices.Concat(parts, after), parts} {
+		whole := &pattern{Op: regexpsyntax.OpConcat, Sub: candidate}
+		isLimited := limitLength(whole, minLength, maxLength)
+		if isLimited {
+			return whole, nil
+		}
 	}
-	anyText := &pattern{Op: regexpsyntax.OpStar, Sub: []*pattern{{Op: regexpsyntax.OpAnyChar}}}
-	if maxLength == grammar.Unbounded && !containsOperator(whole, regexpsyntax.OpBeginText) {
-		whole.Sub = slices.Insert(whole.Sub, 0, anyText)
+	return nil, fmt.Errorf("it must itself keep the length within minLength %d and maxLength %d", minLength, maxLength)
+}
+
+func getPadding(parsed *pattern, anchor regexpsyntax.Op) []*pattern {
+	if containsOperator(parsed, anchor) {
+		return nil
 	}
-	if maxLength == grammar.Unbounded && !containsOperator(whole, regexpsyntax.OpEndText) {
-		whole.Sub = append(whole.Sub, anyText)
-	}
-	return whole, nil
+	return []*pattern{{Op: regexpsyntax.OpStar, Sub: []*pattern{{Op: regexpsyntax.OpAnyChar}}}}
 }
 
 func containsOperator(parsed *pattern, operator regexpsyntax.Op) bool {

@@ -9,7 +9,7 @@ import (
 // Limits that keep a model from filling its answer with white space or digits.
 const (
 	maxIndentation    = 20
-	maxIntegerDigits  = 18
+	maxIntegerDigits  = 20
 	maxFractionDigits = 15
 )
 
