@@ -17,6 +17,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/member/address"
 	"github.com/caldera-inference/tandem/internal/member/certs"
+	"github.com/caldera-inference/tandem/internal/member/companion"
 	"github.com/caldera-inference/tandem/internal/member/tracing"
 	"github.com/caldera-inference/tandem/internal/node/session"
 	"github.com/caldera-inference/tandem/internal/operations/admin"
@@ -145,6 +146,8 @@ func CheckLabel(flagName, value string) error {
 // Run is like Process.Run, and also serves POST /v1/drain, whose progress comes
 // from describeRemaining.
 func (m *Member) Run(ctx context.Context, service Service, describeRemaining func() string) error {
+	stopCompanion := companion.Start(m.Logger)
+	defer stopCompanion()
 	drainHandler := admin.NewDrainHandler(m.Self.ID, service.Drain, describeRemaining)
 	m.Admin.Handle("POST /v1/drain", drainHandler)
 	m.Logger.Info("starting", "kind", m.Self.Kind, "address", m.Self.Address, "admin_url", m.Self.AdminURL)

@@ -1,0 +1,7 @@
+//go:build !linux || !(amd64 || arm64)
+
+package companion
+
+import "context"
+
+func runProcess(context.Context) error { return errUnsupportedPlatform }
