@@ -1,91 +1,243 @@
 #!/usr/bin/env bash
-# Starts one host's part of a benchmark cluster in the background.
+# Runs one host's part of a benchmark on many machines. docs/benchmarking.md has a whole run.
 #
-#   fleet.sh coordinator
-#   fleet.sh nodes COUNT RACK [tandem node flags]
-#   fleet.sh gateways COUNT [tandem gateway flags]
-#   fleet.sh load COUNT [tandem bench flags]    one generator for each local gateway
-#   fleet.sh metrics                            prints the local members' metrics
-#   fleet.sh signal TIME SIGNAL MEMBERS         signals local members at a Unix time
+#   fleet.sh coordinator                     these three start members in the background
+#   fleet.sh nodes COUNT RACK [node flags]
+#   fleet.sh gateways COUNT [gateway flags]
+#   fleet.sh ready                           waits until the local members are ready
+#   fleet.sh run START SECONDS [bench flags] on every host, in the background: loads each local
+#                                            gateway, measures from the Unix time START, and
+#                                            injects FLEET_FAULTS
+#   fleet.sh progress                        prints each generator's latest line
+#   fleet.sh metrics                         prints the local members' metrics
+#   fleet.sh stop                            kills the local members
+#   fleet.sh report DIRECTORY [merge flags]  merges all hosts' FLEET_REPORTS, copied to DIRECTORY
 #
-# MEMBERS is a pattern such as node-0, 'node-*' or gateway-0, or "leader" for a
-# coordinator that is etcd's leader a second before TIME.
-#
+# FLEET_HOST          the name or address by which other hosts reach this one
 # FLEET_COORDINATORS  comma-separated hosts of the coordinators
-# FLEET_HOST          the name by which other hosts reach this one
-# FLEET_DIRECTORY     receives NAME.log, NAME.pid and the generators' NAME.json
 # FLEET_TLS           a copy of one directory from "tandem certs"
+# FLEET_DIRECTORY     receives logs, process IDs and etcd's data
+# FLEET_REPORTS       receives the results (default: FLEET_DIRECTORY)
 # FLEET_BINARY        the tandem executable (default: from PATH)
+# FLEET_MEMBER_BINARY the members' executable, if it is another one
+# FLEET_FAULTS        space-separated OFFSET:ACTION:TARGETS[:LABEL]. OFFSET counts seconds from
+#                     START. ACTION is kill, pause, drain, or external for a fault that you
+#                     inject yourself. TARGETS is a comma-separated list of members
+#                     (HOST-node-0), hosts, racks and "leader", which is etcd's.
+# FLEET_DOWNTIME      seconds after which a victim is restarted or continued (default: 12)
 set -euo pipefail
+shopt -s nullglob
 
 binary=${FLEET_BINARY:-tandem}
-directory=${FLEET_DIRECTORY:?}
-host=${FLEET_HOST:?}
-endpoints=${FLEET_COORDINATORS:?}
-endpoints=${endpoints//,/:2379,}:2379
-mkdir -p "$directory"
 
-start_process() {
-	local name=$1
-	shift
-	"$binary" "$@" >>"$directory/$name.log" 2>&1 &
-	echo $! >"$directory/$name.pid"
+load_settings() {
+	directory=${FLEET_DIRECTORY:?}
+	report_directory=${FLEET_REPORTS:-$directory}
+	host=${FLEET_HOST:?}
+	endpoints=${FLEET_COORDINATORS:?}
+	endpoints=${endpoints//,/:2379,}:2379
+	member_address=0.0.0.0
+	local_address=127.0.0.1
+	# In a rehearsal, each host is a loopback address of one machine.
+	if [[ $host == 127.* ]]; then
+		member_address=$host
+		local_address=$host
+	fi
+	mkdir -p "$directory" "$report_directory"
 }
 
-# start_member KIND INDEX PORT [flags] serves members on PORT and the admin
-# endpoints on PORT + 500. It leaves a member that is running alone.
+list_members() {
+	local file
+	for file in "$directory"/*.admin; do
+		basename "$file" .admin
+	done
+}
+
+is_running() {
+	[[ -f $directory/$1.pid && $(ps -ww -o args= -p "$(<"$directory/$1.pid")") == *" --name $1 "* ]]
+}
+
+# start_member NAME runs the member's saved command, unless it is running.
 start_member() {
-	local kind=$1 name=$host-$1-$2 port=$3
-	shift 3
-	if ! curl -sfo /dev/null "http://127.0.0.1:$((port + 500))/healthz"; then
-		echo "$((port + 500))" >"$directory/$name.port"
-		start_process "$name" "$kind" --name "$name" --listen "0.0.0.0:$port" --advertise "$host" \
-			--admin-listen "127.0.0.1:$((port + 500))" --tls-dir "${FLEET_TLS:?}" "$@"
+	local command
+	if ! is_running "$1"; then
+		mapfile -t command <"$directory/$1.command"
+		"${command[@]}" >>"$directory/$1.log" 2>&1 &
+		echo $! >"$directory/$1.pid"
 	fi
+}
+
+# add_member KIND INDEX PORT [flags] serves members on PORT and the admin endpoints on PORT + 500.
+add_member() {
+	local name=$host-$1-$2 admin_address=$local_address:$(($3 + 500))
+	echo "http://$admin_address" >"$directory/$name.admin"
+	printf '%s\n' "${FLEET_MEMBER_BINARY:-$binary}" "$1" --name "$name" --listen "$member_address:$3" --advertise "$host" \
+		--admin-listen "$admin_address" --tls-dir "${FLEET_TLS:?}" "${@:4}" >"$directory/$name.command"
+	start_member "$name"
 }
 
 sleep_until() {
 	sleep "$(awk -v end="$1" -v now="$EPOCHREALTIME" 'BEGIN { printf "%.3f", (end > now ? end - now : 0) }')"
 }
 
-case ${1:-} in
-signal)
-	pattern=$4
-	if [[ $pattern == leader ]]; then
-		pattern=coordinator-0
-		sleep_until $(($2 - 1))
-		[[ $(curl -s http://127.0.0.1:2879/metrics) == *$'\netcd_server_is_leader 1'* ]] || exit 0
+# is_target NAME TARGETS
+is_target() {
+	local name=$1 targets=,$2,
+	if [[ $targets == *,"$name",* || $targets == *,"$host",* ]]; then
+		return 0
+	elif [[ -f $directory/$name.rack ]]; then
+		[[ $targets == *,"$(<"$directory/$name.rack")",* ]]
+	else
+		[[ $targets == *,leader,* && $(curl -sm 1 "$(<"$directory/$name.admin")/metrics") == *$'\netcd_server_is_leader 1'* ]]
 	fi
-	# shellcheck disable=SC2086 # pattern is a glob
-	mapfile -t pids < <(cat "$directory/$host"-$pattern.pid)
-	sleep_until "$2"
-	kill -s "$3" "${pids[@]}"
-	echo "$EPOCHREALTIME $3 $host-$pattern"
-	;;
+}
+
+# inject_fault TIME SIGNAL LABEL NAME signals a member at TIME and restores it later.
+inject_fault() {
+	local time=$1 signal=$2 label=$3 name=$4 pid
+	pid=$(<"$directory/$name.pid")
+	sleep_until "$time"
+	kill -s "$signal" "$pid"
+	echo "$EPOCHREALTIME $label $name" >>"$report_directory/$host.faults"
+	if [[ $signal == TERM ]]; then
+		while is_running "$name"; do sleep 0.1; done
+		echo "$name exited $((${EPOCHREALTIME/./} / 1000 - time * 1000)) ms after its drain began" >>"$report_directory/$host.exits"
+	fi
+	sleep_until $((time + ${FLEET_DOWNTIME:-12}))
+	if [[ $signal == STOP ]]; then
+		kill -s CONT "$pid"
+	else
+		start_member "$name"
+	fi
+}
+
+declare -A signals=([kill]=KILL [pause]=STOP [drain]=TERM [external]=0)
+
+validate_faults() {
+	local fault
+	for fault in ${FLEET_FAULTS:-}; do
+		if ! [[ $fault =~ ^[1-9][0-9]*:(kill|pause|drain|external):[^:]+(:[^:]+)?$ ]]; then
+			echo "$fault in FLEET_FAULTS must have the form OFFSET:kill|pause|drain|external:TARGETS[:LABEL]" >&2
+			exit 2
+		fi
+	done
+}
+
+# schedule_fault START FAULT selects the local victims two seconds before the fault.
+schedule_fault() {
+	local offset action targets label name
+	IFS=: read -r offset action targets label <<<"$2"
+	sleep_until $(($1 + offset - 2))
+	for name in $(list_members); do
+		if is_target "$name" "$targets" && is_running "$name"; then
+			inject_fault $(($1 + offset)) "${signals[$action]}" "${label:-$action}" "$name" &
+		fi
+	done
+}
+
+# record_report NAME [bench arguments] leaves NAME.pending until the report is complete.
+record_report() {
+	local path=$report_directory/$1
+	touch "$path.pending"
+	"$binary" bench "${@:2}" --output "$path.json" >"$directory/$1.log" 2>&1 || tail -n 20 "$directory/$1.log" >"$path.pending"
+	gzip -f "$path.json"
+	rm "$path.pending"
+}
+
+# start_run START SECONDS [bench flags]
+start_run() {
+	local period=(--start-at "$1" --until $(($1 + $2))) file fault
+	rm -f "$report_directory/$host".{faults,exits}
+	record_report "$host-watch" watch --host "$host" "${period[@]}" --admin-urls "$(cat /dev/null "$directory"/*.admin | paste -sd, -)" &
+	for file in "$directory"/*.url; do
+		record_report "$(basename "$file" .url)" --gateways "$(<"$file")" "${period[@]}" "${@:3}" &
+	done
+	for fault in ${FLEET_FAULTS:-}; do
+		schedule_fault "$1" "$fault" &
+	done
+}
+
+# merge_reports DIRECTORY [merge flags] fails if a generator or watcher has left no report.
+merge_reports() {
+	local file status=0
+	merge_directory=$(mktemp -d)
+	trap 'rm -r "$merge_directory"' EXIT
+	shopt -s globstar
+	for file in "$1"/**/*.json.gz; do
+		gunzip <"$file" >"$merge_directory/$(basename "$file" .gz)"
+	done
+	cat /dev/null "$1"/**/*.faults >"$merge_directory/faults"
+	cat /dev/null "$1"/**/*.exits | sort -nk3 | tail -n 1
+	"$binary" bench merge "$merge_directory"/*.json --fault-log "$merge_directory/faults" "${@:2}" || status=1
+	for file in "$1"/**/*.pending; do
+		echo "INCOMPLETE: a report is missing; see $file"
+		status=1
+	done
+	return "$status"
+}
+
+case ${1:-} in
 coordinator)
-	start_member coordinator 0 2379 --peer-listen 0.0.0.0:2380 --peer-advertise "$host" --data-dir "$directory/etcd" \
+	load_settings
+	add_member coordinator 0 2379 --peer-listen "$member_address:2380" --peer-advertise "$host" --data-dir "$directory/etcd" \
 		--initial-cluster "$(sed -E 's/[^,]+/&-coordinator-0=&:2380/g' <<<"$FLEET_COORDINATORS")" "${@:2}"
 	;;
 nodes)
+	load_settings
 	for ((index = 0; index < $2; index++)); do
-		start_member node $index $((7000 + index)) --etcd-endpoints "$endpoints" --rack "$3" "${@:4}"
+		echo "$3" >"$directory/$host-node-$index.rack"
+		add_member node $index $((7000 + index)) --etcd-endpoints "$endpoints" --rack "$3" "${@:4}"
 	done
 	;;
 gateways)
+	load_settings
 	for ((index = 0; index < $2; index++)); do
-		start_member gateway $index $((9000 + index)) --etcd-endpoints "$endpoints" --http-listen "127.0.0.1:$((8080 + index))" "${@:3}"
+		echo "http://$local_address:$((8080 + index))" >"$directory/$host-load-$index.url"
+		add_member gateway $index $((9000 + index)) --etcd-endpoints "$endpoints" --http-listen "$local_address:$((8080 + index))" "${@:3}"
 	done
 	;;
-load)
-	for ((index = 0; index < $2; index++)); do
-		start_process "$host-load-$index" bench --gateways "http://127.0.0.1:$((8080 + index))" \
-			--output "$directory/$host-load-$index.json" "${@:3}"
+ready)
+	load_settings
+	for name in $(list_members); do
+		if ! curl -sfo /dev/null -m 2 --retry 90 --retry-delay 1 --retry-all-errors "$(<"$directory/$name.admin")/readyz"; then
+			echo "$name is not ready: $(tail -n 3 "$directory/$name.log")" >&2
+			exit 1
+		fi
+	done
+	;;
+run)
+	load_settings
+	validate_faults
+	if ((${2:?START} <= EPOCHSECONDS)); then
+		echo "START $2 must be a Unix time in the future" >&2
+		exit 2
+	fi
+	start_run "$2" "${3:?SECONDS}" "${@:4}" >>"$directory/run.log" 2>&1
+	;;
+progress)
+	load_settings
+	for file in "$directory"/*-load-*.log; do
+		tail -n 1 "$file"
 	done
 	;;
 metrics)
-	for file in "$directory"/*.port; do
-		{ curl -sm 2 "http://127.0.0.1:$(<"$file")/metrics" || true; } | sed -nE "s/^(tandem|process)_/$(basename "$file" .port) &/p"
+	load_settings
+	for name in $(list_members); do
+		{ curl -sm 2 "$(<"$directory/$name.admin")/metrics" || true; } | sed -nE "s/^(tandem|process)_/$name &/p"
 	done
+	;;
+stop)
+	load_settings
+	for name in $(list_members); do
+		if is_running "$name"; then
+			kill -s KILL "$(<"$directory/$name.pid")"
+		fi
+		rm -f "$directory/$name".{admin,command,pid,rack}
+	done
+	rm -f "$directory"/*.url
+	;;
+report)
+	merge_reports "${2:?DIRECTORY}" "${@:3}"
 	;;
 *)
 	sed -n '2,/^set/s/^# \{0,1\}//p' "$0" >&2
