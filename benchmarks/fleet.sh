@@ -146,9 +146,14 @@ record_report() {
 
 # start_run START SECONDS [bench flags]
 start_run() {
-	local period=(--start-at "$1" --until $(($1 + $2))) file fault
+	local period=(--start-at "$1" --until $(($1 + $2))) admin_flags=() name file fault
 	rm -f "$report_directory/$host".{faults,exits}
-	record_report "$host-watch" watch --host "$host" "${period[@]}" --admin-urls "$(cat /dev/null "$directory"/*.admin | paste -sd, -)" &
+	for name in $(list_members); do
+		if is_running "$name"; then
+			admin_flags+=(--admin-urls "$(<"$directory/$name.admin")")
+		fi
+	done
+	record_report "$host-watch" watch --host "$host" "${period[@]}" "${admin_flags[@]}" &
 	for file in "$directory"/*.url; do
 		record_report "$(basename "$file" .url)" --gateways "$(<"$file")" "${period[@]}" "${@:3}" &
 	done
@@ -164,8 +169,9 @@ merge_reports() {
 	trap 'rm -r "$merge_directory"' EXIT
 	shopt -s globstar
 	for file in "$1"/**/*.json.gz; do
-		gunzip <"$file" >"$merge_directory/$(basename "$file" .gz)"
+		cp "$file" "$merge_directory"
 	done
+	gunzip -r "$merge_directory"
 	cat /dev/null "$1"/**/*.faults >"$merge_directory/faults"
 	cat /dev/null "$1"/**/*.exits | sort -nk3 | tail -n 1
 	"$binary" bench merge "$merge_directory"/*.json --fault-log "$merge_directory/faults" "${@:2}" || status=1

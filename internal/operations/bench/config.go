@@ -52,8 +52,6 @@ type Config struct {
 	FloodTokens    int
 	ReplayCount    int
 
-	// PollInterval is the pause between two reads of the sockets; see poller.New.
-	PollInterval   time.Duration
 	StartRate      float64
 	Warmup         time.Duration
 	Duration       time.Duration

@@ -103,7 +103,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 		monitor:      monitor,
 		startedAt:    time.Now(),
 	}
-	r.poller, err = poller.New(loopCount, config.PollInterval, r.recorder.recordPoll)
+	r.poller, err = poller.New(loopCount, r.recorder.recordPoll)
 	if err != nil {
 		return nil, err
 	}

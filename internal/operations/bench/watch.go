@@ -21,7 +21,7 @@ func Watch(ctx context.Context, config Config, host string) (*report.Report, err
 	defer monitor.httpClient.CloseIdleConnections()
 	r := &run{config: &config, recorder: newRecorder(0, 0), monitor: monitor, cleanupContext: context.WithoutCancel(ctx), startedAt: time.Now()}
 	// A loop without sockets is late only if its host is.
-	timer, err := poller.New(1, 0, func(_ time.Time, interval time.Duration) {
+	timer, err := poller.New(1, func(_ time.Time, interval time.Duration) {
 		r.recorder.updateReport(func(_ *report.Report, second *report.Second) {
 			second.HostStall = second.HostStall.SelectLonger(report.Stall{Host: host, Duration: report.ToMilliseconds(interval)})
 		})

@@ -45,9 +45,8 @@ type loop struct {
 }
 
 // New starts loopCount loops. Each reports the time between two of its polls to
-// onPoll, which bounds the error of its timestamps. A positive pause between polls
-// saves wake-ups, also in the sender, and delays events by as much.
-func New(loopCount int, pause time.Duration, onPoll func(now time.Time, interval time.Duration)) (*Poller, error) {
+// onPoll, which bounds the error of its timestamps.
+func New(loopCount int, onPoll func(now time.Time, interval time.Duration)) (*Poller, error) {
 	p := new(Poller)
 	for range loopCount {
 		queue, err := newReadyQueue()
@@ -61,10 +60,7 @@ func New(loopCount int, pause time.Duration, onPoll func(now time.Time, interval
 			defer queue.close()
 			buffer := make([]byte, readBufferSize)
 			for previous := time.Now(); !p.isClosed.Load(); {
-				hasMore := l.pollSockets(buffer)
-				if !hasMore {
-					time.Sleep(pause)
-				}
+				l.pollSockets(buffer)
 				now := time.Now()
 				onPoll(now, now.Sub(previous))
 				previous = now
@@ -129,8 +125,8 @@ func (l *loop) remove(response *Response) {
 	}
 }
 
-// pollSockets reads each ready socket once and reports whether data may be left over.
-func (l *loop) pollSockets(buffer []byte) (hasMore bool) {
+// pollSockets waits for readable sockets and reads each once.
+func (l *loop) pollSockets(buffer []byte) {
 	readyCount := l.queue.collectEvents()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -143,9 +139,6 @@ func (l *loop) pollSockets(buffer []byte) (hasMore bool) {
 		if err := response.readAvailable(buffer); !errors.Is(err, errWouldBlock) {
 			l.remove(response)
 			response.result <- err
-			continue
 		}
-		hasMore = hasMore || response.socket.hasMore
 	}
-	return hasMore || readyCount == batchSize
 }

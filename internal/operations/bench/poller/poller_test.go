@@ -29,7 +29,7 @@ func readServerEvents(ctx context.Context, p *Poller, server *httptest.Server, h
 }
 
 func startPoller(t *testing.T) *Poller {
-	p, err := New(2, 0, func(time.Time, time.Duration) {})
+	p, err := New(2, func(time.Time, time.Duration) {})
 	if err != nil {
 		t.Fatal(err)
 	}

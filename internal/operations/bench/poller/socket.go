@@ -19,8 +19,6 @@ type socket struct {
 	// isReadable permits one read system call, which saves the second call that
 	// would only find the socket empty.
 	isReadable bool
-	// hasMore reports that the last read filled its buffer.
-	hasMore bool
 }
 
 // detach takes the socket out of the Go runtime's poller, which would otherwise
@@ -49,7 +47,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		return 0, errWouldBlock
 	}
 	size, err := unix.Read(s.descriptor, buffer)
-	s.isReadable, s.hasMore = false, size == len(buffer)
+	s.isReadable = false
 	if size == 0 {
 		return 0, io.EOF
 	}
