@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/procfs"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
@@ -120,4 +121,34 @@ func (c *coordinatorProcess) restart() error {
 		c.process = process
 	}
 	return err
+}
+
+// compactHistory returns when one coordinator has finished the compaction.
+func (e *etcdCluster) compactHistory(ctx context.Context, revision int64) error {
+	_, err := e.client.Compact(ctx, revision, clientv3.WithCompactPhysical())
+	return err
+}
+
+// cpuTimes are in seconds. All members run in this process.
+type cpuTimes struct{ coordinators, members float64 }
+
+func (e *etcdCluster) readCPUTimes() (times cpuTimes, err error) {
+	for _, coordinator := range e.coordinators {
+		seconds, err := readCPUTime(coordinator.process.GetPID())
+		if err != nil {
+			return times, err
+		}
+		times.coordinators += seconds
+	}
+	times.members, err = readCPUTime(os.Getpid())
+	return times, err
+}
+
+func readCPUTime(pid int) (seconds float64, err error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, err
+	}
+	status, err := process.Stat()
+	return status.CPUTime(), err
 }

@@ -148,24 +148,6 @@ func (f *fleet) startAndEndSessions(startRate int) {
 	}
 }
 
-// failOver reads and swaps sessionCount records at once, from clientCount members.
-func (f *fleet) failOver(sessionCount, clientCount int) error {
-	memberIndexes, firstIndex := rand.Perm(len(f.members)), rand.N(f.recordCount-sessionCount+1)
-	var group errgroup.Group
-	for offset := range sessionCount {
-		group.Go(func() error {
-			m, key := f.members[memberIndexes[offset*clientCount/sessionCount]], formatKey(firstIndex+offset)
-			current, err := f.callUntilSuccess(m, wire.DirectoryRequest{Action: wire.DirectoryRead, Key: key, Urgent: true})
-			if err != nil || !current.Record.Exists() {
-				return cmp.Or(err, fmt.Errorf("record %s is absent", key))
-			}
-			next := newRecord(current.Record.UID, current.Record.Epoch+1)
-			return f.swapRecord(m, wire.DirectoryRequest{Key: key, Version: current.Version, Next: next, Urgent: true})
-		})
-	}
-	return group.Wait()
-}
-
 func (f *fleet) createSession(m *member, key string) (version string, err error) {
 	request := wire.DirectoryRequest{Action: wire.DirectoryCreate, Key: key, Next: newRecord(wire.UID(rand.Uint64()), 1)}
 	for {
