@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/caldera-inference/tandem/internal/directory/priority"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -73,7 +74,11 @@ func (c *Client) sendBatch(first *call, operations []*pb.RequestOp) (*pb.TxnResp
 		// Every earlier registration of this client has ended and needs no fence.
 		operations = append(operations, c.guard.advanceCounter(wire.Registration(c.leaseID.Load())))
 	}
-	response, err := sendWrite(c.lifetime, c, newTransaction(operations...))
+	ctx := c.lifetime
+	if !first.Urgent {
+		ctx = priority.WithLow(ctx)
+	}
+	response, err := sendWrite(ctx, c, newTransaction(operations...))
 	if isLeaseNotFound(err) {
 		c.failureLease.invalidate()
 	}

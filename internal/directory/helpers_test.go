@@ -177,6 +177,8 @@ func (c *testClient) swapRecord(key, version string, next wire.Record) wire.Dire
 type proxy struct {
 	address  string
 	isFrozen atomic.Bool
+	// An increase of generation freezes the open connections until the test ends.
+	generation atomic.Int64
 }
 
 func startProxy(t *testing.T, target string) *proxy {
@@ -184,7 +186,6 @@ func startProxy(t *testing.T, target string) *proxy {
 	assertNoError(t, err)
 	p := &proxy{address: listener.Addr().String()}
 	t.Cleanup(func() { listener.Close() })
-	context.AfterFunc(t.Context(), func() { p.isFrozen.Store(false) })
 	go func() {
 		for {
 			client, err := listener.Accept()
@@ -196,18 +197,19 @@ func startProxy(t *testing.T, target string) *proxy {
 				client.Close()
 				continue
 			}
-			go p.forwardBytes(client, server)
-			go p.forwardBytes(server, client)
+			go p.forwardBytes(t.Context(), client, server)
+			go p.forwardBytes(t.Context(), server, client)
 		}
 	}()
 	return p
 }
 
-func (p *proxy) forwardBytes(destination io.WriteCloser, source io.Reader) {
+func (p *proxy) forwardBytes(ctx context.Context, destination io.WriteCloser, source io.Reader) {
 	defer destination.Close()
+	generation := p.generation.Load()
 	for buffer := make([]byte, 32<<10); ; {
 		byteCount, readErr := source.Read(buffer)
-		for p.isFrozen.Load() {
+		for (p.isFrozen.Load() || p.generation.Load() != generation) && ctx.Err() == nil {
 			time.Sleep(5 * time.Millisecond)
 		}
 		if _, err := destination.Write(buffer[:byteCount]); err != nil || readErr != nil {

@@ -11,8 +11,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // grantLease lets etcd choose the lease ID, so a duplicate attempt yields an
@@ -26,7 +24,6 @@ func (c *Client) grantLease(ctx context.Context, ttl time.Duration) (*pb.LeaseGr
 
 // renewLease returns the ID of the cluster that renewed the lease.
 func (c *Client) renewLease(ctx context.Context, leaseID int64) (clusterID uint64, err error) {
-	var compacting atomic.Pointer[endpoint]
 	response, err := sendHedged(ctx, c, renewalHedgeDelay, renewalTimeout, func(ctx context.Context, target *endpoint) (*pb.LeaseKeepAliveResponse, error) {
 		stream, err := target.LeaseKeepAlive(ctx)
 		if err != nil {
@@ -38,14 +35,8 @@ func (c *Client) renewLease(ctx context.Context, leaseID int64) (clusterID uint6
 		if err := stream.CloseSend(); err != nil {
 			return nil, err
 		}
-		if header, _ := stream.Header(); len(header.Get(wire.CompactingHeader)) > 0 { // Recv returns any error
-			compacting.Store(target)
-		}
 		return stream.Recv()
 	})
-	if target := compacting.Load(); target != nil {
-		c.avoidEndpoint(ctx, target)
-	}
 	if err == nil && response.TTL <= 0 {
 		err = rpctypes.ErrGRPCLeaseNotFound
 	}

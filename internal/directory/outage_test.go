@@ -147,50 +147,6 @@ func TestCloseFailsPendingAndLaterRequests(t *testing.T) {
 	}
 }
 
-func TestClientsLeaveTheOneCompactingMember(t *testing.T) {
-	t.Parallel()
-	members := coordinatortest.NewCluster(t, 3)
-	members.Start()
-	endpoints := members.ListEndpoints()
-	client := openClient(t, endpoints...)
-	client.registerNode(1, "a")
-	first, second := client.endpoints[0], client.endpoints[1]
-	latest, err := second.Range(t.Context(), &pb.RangeRequest{Key: []byte(memberPrefix)})
-	assertNoError(t, err)
-
-	// A physical compaction returns when the member that serves it has finished.
-	finished := make(chan error, 1)
-	go func() {
-		_, err := second.Compact(t.Context(), &pb.CompactionRequest{Revision: latest.Header.Revision, Physical: true})
-		finished <- err
-	}()
-	start := time.Now()
-	waitUntil(t, "the client leaves the first member", func() bool { return client.preferred.Load() != first })
-	assertNoError(t, <-finished)
-	if elapsed := time.Since(start); elapsed < 15*time.Second {
-		t.Errorf("the second member finished after %v, expected it to wait for the first member's slot", elapsed)
-	}
-	client.preferred.Store(second)
-	waitUntil(t, "the client leaves the second member", func() bool { return client.preferred.Load() != second })
-	assertWithinFailoverLimit(t, members[2].Stop) // while it waits for its slot
-}
-
-func TestClientNeverMovesToFrozenEndpoint(t *testing.T) {
-	t.Parallel()
-	endpoints := coordinatortest.Start(t)
-	link := startProxy(t, endpoints[0])
-	client := openClient(t, endpoints[0], link.address)
-	first := client.endpoints[0]
-	client.preferred.Store(first)
-	link.isFrozen.Store(true)
-	go client.avoidEndpoint(t.Context(), first)
-	for start := time.Now(); time.Since(start) < 2*hedgeDelay; time.Sleep(time.Millisecond) {
-		if client.preferred.Load() != first {
-			t.Fatalf("the client prefers the frozen endpoint after %v", time.Since(start))
-		}
-	}
-}
-
 func TestMemberConnectsToEveryEndpoint(t *testing.T) {
 	t.Parallel()
 	endpoints := coordinatortest.Start(t)
@@ -244,4 +200,37 @@ func TestNoSpaceAlarmRefusesOnlyRequestsThatAddData(t *testing.T) {
 	setAlarm(pb.AlarmRequest_DEACTIVATE)
 	assertEqual(t, newRecord(1, 2), client.callUntilSuccess(swap)[0].Record)
 	assertEqual(t, newRecord(3, 1), client.createRecord("t/new", newRecord(3, 1)).Record)
+}
+
+// After a long partition, TCP retransmits so rarely that only new connections work.
+func TestCoordinatorsReplaceSilentPeerConnections(t *testing.T) {
+	t.Parallel()
+	members := coordinatortest.NewCluster(t, 3)
+	var links []*proxy
+	for index, member := range members {
+		links = append(links, startProxy(t, member.Config.PeerListen))
+		member.Config.PeerAdvertise = links[index].address
+		member.Config.InitialCluster[index] = member.Config.Name + "=" + links[index].address
+	}
+	members.Start()
+	client := openClient(t, members.ListEndpoints()...)
+	client.registerNode(1, "a")
+	created := client.createRecord("t/s", newRecord(1, 1))
+	for _, link := range links {
+		link.generation.Add(1)
+	}
+	assertEqual(t, newRecord(1, 2), client.swapRecord("t/s", created.Version, newRecord(1, 2)).Record)
+}
+
+// A member cannot install a snapshot from the leader while its compaction is pending.
+func TestNoCoordinatorDelaysItsCompaction(t *testing.T) {
+	t.Parallel()
+	members := coordinatortest.NewCluster(t, 3)
+	members.Start()
+	client := openClient(t, members[2].Config.Listen)
+	client.registerNode(1, "a")
+	assertWithinFailoverLimit(t, func() {
+		_, err := client.endpoints[0].Compact(t.Context(), &pb.CompactionRequest{Revision: 2, Physical: true})
+		assertNoError(t, err)
+	})
 }

@@ -18,11 +18,9 @@ const (
 	// read), the guard counter one, and a nested transaction counts at most three.
 	// With wire.MaxKeySize, a batch is far below the default --max-request-bytes.
 	maxBatchSize = 62
-	// maxWorkerCount bounds the concurrent transactions of one queue.
-	maxWorkerCount = 5
-	// urgentBatchDelay is how long the first worker of an urgent queue collects
-	// calls. Each further concurrent worker waits twice as long.
-	urgentBatchDelay = time.Millisecond
+	// maxUrgentWorkerCount bounds the concurrent transactions of an urgent queue.
+	// Every other queue has one at a time.
+	maxUrgentWorkerCount = 5
 	// urgentOverlap is how long after a batch another one may start beside it. Later
 	// calls wait in the queue, where finishRetry finds them if etcd is slow.
 	urgentOverlap = urgentTimeout / 2
@@ -71,8 +69,6 @@ type queueKey struct {
 type queue struct {
 	calls       []*call
 	workerCount int
-	// isCollecting reports that a worker waits for its urgentBatchDelay.
-	isCollecting bool
 	// latestBatchAt is when takeBatch last returned calls.
 	latestBatchAt time.Time
 	// batchLimit is below maxBatchSize while etcd is congested.
@@ -91,17 +87,16 @@ func (c *Client) Call(request wire.DirectoryRequest, done func(wire.DirectoryRes
 	}
 }
 
-// enqueueCall starts a worker if the queue has none, or has another full batch.
-// So a single request is sent at once, and those that arrive meanwhile share
-// the next transaction. Urgent calls come in bursts and must not wait for an
-// earlier transaction, so another worker collects them briefly.
+// enqueueCall starts a worker if the queue has none. So a single request is sent at
+// once, and those that arrive meanwhile share the next transaction. Urgent calls must
+// not wait for an earlier transaction, so they get another worker.
 func (c *Client) enqueueCall(pending *call) error {
 	if len(pending.Key) > wire.MaxKeySize {
 		return fmt.Errorf("session key of %d bytes exceeds the limit of %d", len(pending.Key), wire.MaxKeySize)
 	}
-	key, workerLimit := queueKey{pending.Action, pending.Urgent}, maxWorkerCount
+	key := queueKey{pending.Action, pending.Urgent}
 	if pending.Action == wire.DirectoryCreate {
-		key.urgent, workerLimit = false, 1 // see createGuard
+		key.urgent = false // see createGuard
 	}
 
 	c.mutex.Lock()
@@ -116,27 +111,13 @@ func (c *Client) enqueueCall(pending *call) error {
 	}
 	pending.timer = time.AfterFunc(pending.getTimeout(), func() { pending.deliverResult(wire.DirectoryResult{Err: errTimeout}) })
 	target.calls = append(target.calls, pending)
-	hasFullBatch := target.batchLimit == maxBatchSize && len(target.calls)%maxBatchSize == 0
-	switch {
-	case target.workerCount == workerLimit:
-	case key.urgent && !target.isCollecting && (target.workerCount == 0 || time.Since(target.latestBatchAt) < urgentOverlap):
-		delay := urgentBatchDelay << target.workerCount
-		target.workerCount++
-		target.isCollecting = true
-		c.workers.Go(func() { c.drainQueueAfter(delay, target) })
-	case target.workerCount == 0 || hasFullBatch:
+	mayOverlap := key.urgent && target.workerCount < maxUrgentWorkerCount && time.Since(target.latestBatchAt) < urgentOverlap
+	startsBatch := len(target.calls)%maxBatchSize == 1
+	if target.workerCount == 0 || mayOverlap && startsBatch {
 		target.workerCount++
 		c.workers.Go(func() { c.drainQueue(target) })
 	}
 	return nil
-}
-
-func (c *Client) drainQueueAfter(delay time.Duration, source *queue) {
-	time.Sleep(delay)
-	c.mutex.Lock()
-	source.isCollecting = false
-	c.mutex.Unlock()
-	c.drainQueue(source)
 }
 
 func (c *Client) drainQueue(source *queue) {

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,7 +11,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
+	"github.com/caldera-inference/tandem/internal/directory/priority"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -55,11 +58,11 @@ func TestUrgentReadLeavesAFrozenEndpointWhileEtcdIsSlow(t *testing.T) {
 		start := time.Now()
 		client.slowUntil.Store(new(start.Add(slowPeriod)))
 		assertNoError(t, client.callOnce(wire.DirectoryRequest{Key: "t/s", Urgent: true})[0].Err)
-		assertEqual(t, urgentBatchDelay+hedgeDelay, time.Since(start))
+		assertEqual(t, hedgeDelay, time.Since(start))
 	})
 }
 
-func TestUrgentCallsAreCollectedAndOverlapOnlyRecentBatches(t *testing.T) {
+func TestUrgentCallsAreSentAtOnceAndOverlapOnlyRecentBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, etcd := openClient(t, "127.0.0.1:0"), &delayedKV{latency: urgentOverlap * 7 / 4}
 		client.endpoints[0].KVClient = etcd
@@ -75,9 +78,37 @@ func TestUrgentCallsAreCollectedAndOverlapOnlyRecentBatches(t *testing.T) {
 			defer etcd.mutex.Unlock()
 			assertEqual(t, expected, etcd.batchSizes)
 		}
-		callAndAssertBatches(3, urgentBatchDelay, 3)
-		callAndAssertBatches(2, urgentOverlap*5/4, 3, 2)
-		callAndAssertBatches(4, urgentOverlap/4, 3, 2)
-		callAndAssertBatches(0, etcd.latency, 3, 2, 4)
+		callAndAssertBatches(1, 0, 1)
+		callAndAssertBatches(2, urgentOverlap*5/4, 1, 1, 1)
+		callAndAssertBatches(4, urgentOverlap/4, 1, 1, 1)
+		callAndAssertBatches(0, etcd.latency, 1, 1, 1, 4)
+	})
+}
+
+// priorityKV reports whether each transaction has low priority.
+type priorityKV struct {
+	delayedKV
+	isLow chan bool
+}
+
+func (p *priorityKV) Txn(ctx context.Context, request *pb.TxnRequest, _ ...grpc.CallOption) (*pb.TxnResponse, error) {
+	headers, _ := metadata.FromOutgoingContext(ctx)
+	p.isLow <- priority.IsLow(metadata.NewIncomingContext(ctx, headers))
+	return p.delayedKV.Txn(ctx, request)
+}
+
+func TestIdleSwapsUseOneLowPriorityTransactionAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const swapCount = 1024
+		client := openClient(t, "127.0.0.1:0")
+		etcd := &priorityKV{delayedKV: delayedKV{latency: time.Millisecond}, isLow: make(chan bool, swapCount)}
+		client.endpoints[0].KVClient = etcd
+		for index := range swapCount {
+			request := wire.DirectoryRequest{Action: wire.DirectorySwap, Key: fmt.Sprint(index), Urgent: index == swapCount-1}
+			client.Call(request, func(wire.DirectoryResult) {})
+			synctest.Wait()
+		}
+		assertEqual(t, 2, len(etcd.isLow))
+		assertEqual(t, []bool{true, false}, []bool{<-etcd.isLow, <-etcd.isLow})
 	})
 }

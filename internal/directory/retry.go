@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -176,20 +174,6 @@ func (c *Client) getHedgeDelay() time.Duration {
 func (c *Client) probeEndpoints(ctx context.Context, delay time.Duration) error {
 	_, err := c.readRange(ctx, delay, &pb.RangeRequest{Key: []byte(memberPrefix)})
 	return err
-}
-
-// avoidEndpoint replaces target as the preferred endpoint by a random other one, but
-// only once that has answered: it may be frozen.
-func (c *Client) avoidEndpoint(ctx context.Context, target *endpoint) {
-	if count := len(c.endpoints); count > 1 {
-		other := c.endpoints[(slices.Index(c.endpoints, target)+1+rand.N(count-1))%count]
-		ctx, cancel := context.WithTimeout(ctx, hedgeDelay)
-		defer cancel()
-		// After an error, the next renewal tries again.
-		if _, err := other.Range(ctx, &pb.RangeRequest{Key: []byte(memberPrefix)}); err == nil {
-			c.preferred.CompareAndSwap(target, other)
-		}
-	}
 }
 
 // isRetryable reports whether another endpoint could succeed where err

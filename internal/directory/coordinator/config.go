@@ -157,7 +157,7 @@ func (c *Coordinator) newEtcdConfig(ctx context.Context) *embed.Config {
 		// etcd formats each slow request even if the logger discards the message.
 		config.WarningUnaryRequestDuration = time.Hour
 	}
-	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(c.newEtcdLogger(ctx))
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(c.newEtcdLogger())
 	if c.identity != nil {
 		config.PeerTLSInfo = transport.TLSInfo{
 			CertFile:         filepath.Join(c.config.TLSDirectory, certs.MemberFile),

@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,8 +34,6 @@ type Coordinator struct {
 	startDrain context.CancelFunc
 	// server is set while the member accepts clients.
 	server atomic.Pointer[etcdserver.EtcdServer]
-	// compactionSlotStart is nil before the first compaction.
-	compactionSlotStart atomic.Pointer[time.Time]
 }
 
 // Run serves until Drain is called or ctx ends, and then returns nil. It accepts
@@ -46,7 +45,6 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	etcd, err := c.startEtcd(ctx)
 	if err == nil {
 		defer stopEtcd(etcd)
-		defer cancel() // etcd's stop waits for waitForCompactionSlot
 		err = c.serveClients(ctx, etcd)
 	}
 	if ctx.Err() != nil {
@@ -98,7 +96,15 @@ func (c *Coordinator) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 // of package embed would not reload the CA, would serve TLS through net/http,
 // and would delay shutdown for seconds while any watch is open.
 func (c *Coordinator) serveClients(ctx context.Context, etcd *embed.Etcd) error {
-	server := c.newClientServer(etcd.Server)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	writes := newWriteScheduler()
+	tasks.Go(func() { writes.runRounds(ctx) })
+	tasks.Go(func() { leaseReaper{etcd.Server, c.config.Logger}.expireLeases(ctx) })
+
+	server := c.newClientServer(etcd.Server, writes)
 	defer server.Stop()
 	defer c.server.Store(nil)
 	serveErrors := make(chan error, 1)

@@ -27,10 +27,8 @@ var routineErrors = []string{
 //
 // It also detects a disk that was rolled back below the file system, which the
 // origin file cannot. Raft then ends the process, and the next start rejoins.
-func (c *Coordinator) newEtcdLogger(ctx context.Context) *zap.Logger {
-	core := zapcore.NewTee(
-		zapcore.NewSamplerWithOptions(slogCore{c.config.Logger}, time.Second, 1, 0),
-		indexPassCore{zapcore.NewNopCore(), func() { c.waitForCompactionSlot(ctx) }})
+func (c *Coordinator) newEtcdLogger() *zap.Logger {
+	core := zapcore.NewSamplerWithOptions(slogCore{c.config.Logger}, time.Second, 1, 0)
 	return zap.New(core, zap.Hooks(func(entry zapcore.Entry) error {
 		if entry.Level != zapcore.PanicLevel || !strings.HasPrefix(entry.Message, logLossMessage) {
 			return nil

@@ -71,7 +71,7 @@ func RestoreSnapshot(config Config, path string) error {
 	if _, err := io.Copy(hash, file); err != nil {
 		return err
 	}
-	if err := snapshot.NewV3(c.newEtcdLogger(context.Background())).Restore(snapshot.RestoreConfig{
+	if err := snapshot.NewV3(c.newEtcdLogger()).Restore(snapshot.RestoreConfig{
 		SnapshotPath:        path,
 		Name:                c.config.Name,
 		OutputDataDir:       c.config.DataDirectory,

@@ -84,10 +84,6 @@ func (r *Record) ListMembers() []MemberID {
 	return append([]MemberID{r.Owner}, r.Buddies...)
 }
 
-// CompactingHeader is the gRPC response header by which a coordinator asks its
-// clients to prefer another one.
-const CompactingHeader = "tandem-compacting"
-
 // DirectoryAction selects what a DirectoryRequest does.
 type DirectoryAction uint8
 
