@@ -103,11 +103,18 @@ type Service interface {
 }
 
 // Run runs service and the admin server. The first SIGINT or SIGTERM drains the
-// service; the second exits the process at once.
+// service; the second exits the process at once. SIGHUP only drains, because a closed
+// terminal can send it twice.
 func (p *Process) Run(ctx context.Context, service Service) error {
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
 	defer signal.Stop(signals)
+	hangups := make(chan os.Signal, 1)
+	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
+		signal.Notify(hangups, syscall.SIGHUP)
+	}
+	// The same signal may end the reader of the log, as in "tandem node 2>&1 | tee".
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 
 	if !p.hasFixedProcessors {
 		scaling, stopScaling := context.WithCancel(ctx)
@@ -118,15 +125,19 @@ func (p *Process) Run(ctx context.Context, service Service) error {
 	results := make(chan error, 2)
 	go func() { results <- p.Admin.Serve(service.IsReady) }()
 	go func() { results <- service.Run(ctx) }()
-	for signalled := false; ; signalled = true {
+	for signalled := false; ; {
 		select {
 		case err := <-results:
 			return err
+		case <-hangups:
+			p.Logger.Info("draining on SIGHUP")
+			go service.Drain()
 		case received := <-signals:
 			if signalled {
 				p.Logger.Warn("exiting on a second signal before the drain has finished", "signal", received.String())
 				os.Exit(1) //nolint:gocritic // Cleanup could block behind a stuck service.
 			}
+			signalled = true
 			p.Logger.Info("draining on a signal; a second one exits at once", "signal", received.String())
 			go service.Drain()
 		}
