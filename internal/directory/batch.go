@@ -33,8 +33,10 @@ func (c *Client) executeBatch(batch []*call) ([]wire.DirectoryResult, error) {
 		return results, err
 	}
 
+	resetAge := c.resets.observeCluster(response.Header.GetClusterId())
 	for index, pending := range batch {
 		result := &results[index]
+		result.ResetAge = resetAge
 		if !response.Responses[index].GetResponseTxn().GetSucceeded() {
 			result.Version = getValue(response.Responses[index])
 		}

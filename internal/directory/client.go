@@ -50,6 +50,7 @@ type Client struct {
 	// leaseID and clusterID, etcd's, are those of the latest registration.
 	leaseID      atomic.Int64
 	clusterID    atomic.Uint64
+	resets       resetDetector
 	failureLease sharedLease
 	guard        createGuard
 	// refusalLogLimiter limits the warnings about refused writes.

@@ -14,6 +14,7 @@ const (
 	memberPrefix = "/tandem/members/"
 	guardPrefix  = "/tandem/guards/"
 	usagePrefix  = "/tandem/usage/"
+	unusedKey    = "/tandem/unused"
 
 	// bucketCount divides the records into key ranges. For each page of a scan,
 	// etcd counts all the remaining keys of the range while it blocks writes.

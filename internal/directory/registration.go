@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -34,6 +36,10 @@ type registrar struct {
 	nextNameCheck time.Time
 }
 
+func newRegistrar(client *Client, member *wire.Member, onRenewal func(wire.Registration, time.Time)) *registrar {
+	return &registrar{client: client, key: formatMemberKey(member), value: encodeMember(member), entry: newRosterEntry(member), onRenewal: onRenewal}
+}
+
 // Register keeps member registered until ctx ends, then deregisters it. It
 // calls onRenewal, on the calling goroutine, with each new Registration, again
 // after each renewal, and with two zero values when it has ended. validUntil is
@@ -44,7 +50,7 @@ type registrar struct {
 // The first registration replaces any member of the same kind and name. Later
 // ones do not, so a paused process cannot displace its successor.
 func (c *Client) Register(ctx context.Context, member wire.Member, onRenewal func(registration wire.Registration, validUntil time.Time)) {
-	r := &registrar{client: c, key: formatMemberKey(&member), value: encodeMember(&member), entry: newRosterEntry(&member), onRenewal: onRenewal}
+	r := newRegistrar(c, &member, onRenewal)
 	var previousErr error
 	for delay := time.Duration(0); sleepFor(ctx, delay); {
 		err := r.maintainRegistration(ctx)
@@ -71,16 +77,14 @@ func (c *Client) Register(ctx context.Context, member wire.Member, onRenewal fun
 // maintainRegistration renews the registration, or replaces one that has ended.
 func (r *registrar) maintainRegistration(ctx context.Context) error {
 	if r.leaseID != 0 {
-		sendTime := time.Now()
-		clusterID, err := r.client.renewLease(ctx, r.leaseID)
-		if isLeaseNotFound(err) || (err == nil && clusterID != r.clusterID) {
+		err := r.renewRegistration(ctx)
+		if isLeaseNotFound(err) {
 			r.client.logger.Warn("registration ended by lease expiry or an etcd restore", "key", r.key)
 			err = r.endRegistration(ctx)
 		}
 		if err != nil {
 			return err
 		}
-		r.validUntil = sendTime.Add(registrationTTL)
 	}
 	if !r.isRegistered {
 		return r.startRegistration(ctx)
@@ -93,6 +97,36 @@ func (r *registrar) maintainRegistration(ctx context.Context) error {
 	return r.reclaimName(ctx)
 }
 
+// renewRegistration advances validUntil, or returns an error for isLeaseNotFound if
+// the registration has ended.
+func (r *registrar) renewRegistration(ctx context.Context) error {
+	sendTime := time.Now()
+	clusterID, err := r.client.renewLease(ctx, r.leaseID)
+	switch {
+	case err != nil:
+		return err
+	case clusterID != r.clusterID:
+		return rpctypes.ErrGRPCLeaseNotFound
+	case r.isRegistered && time.Now().After(r.validUntil):
+		if err := r.confirmRegistration(ctx); err != nil {
+			return err
+		}
+	}
+	r.validUntil = sendTime.Add(registrationTTL)
+	return nil
+}
+
+// confirmRegistration follows a late renewal, which a coordinator accepts even if it has
+// proposed to revoke the lease. The delete orders the read after that proposal.
+func (r *registrar) confirmRegistration(ctx context.Context) error {
+	readGuard := newGet(formatGuardKey(wire.Registration(r.leaseID)), false)
+	response, err := sendWrite(ctx, r.client, newTransaction(readGuard, newDelete(unusedKey)))
+	if err == nil && getValue(response.Responses[0]) == "" {
+		return rpctypes.ErrGRPCLeaseNotFound
+	}
+	return err
+}
+
 func (r *registrar) startRegistration(ctx context.Context) error {
 	if r.leaseID == 0 {
 		r.validUntil = time.Now().Add(registrationTTL)
@@ -101,6 +135,7 @@ func (r *registrar) startRegistration(ctx context.Context) error {
 			return err
 		}
 		r.leaseID, r.clusterID = lease.ID, lease.Header.GetClusterId()
+		r.client.resets.observeCluster(r.clusterID)
 	}
 	// The conditions make a duplicate of this transaction a no-op.
 	guardKey := formatGuardKey(wire.Registration(r.leaseID))

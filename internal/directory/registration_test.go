@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -34,4 +37,34 @@ func TestRegistrationOutlastsReportedValidity(t *testing.T) {
 	observer.waitForMembers(1)
 	deregister()
 	assertEqual(t, time.Time{}, *validUntil.Load())
+}
+
+// acceptingLease renews every lease, as a coordinator does while a revocation is in flight.
+type acceptingLease struct {
+	pb.LeaseClient
+	pb.Lease_LeaseKeepAliveClient
+	clusterID uint64
+}
+
+func (a acceptingLease) LeaseKeepAlive(context.Context, ...grpc.CallOption) (pb.Lease_LeaseKeepAliveClient, error) {
+	return a, nil
+}
+func (acceptingLease) Send(*pb.LeaseKeepAliveRequest) error { return nil }
+func (acceptingLease) CloseSend() error                     { return nil }
+func (a acceptingLease) Recv() (*pb.LeaseKeepAliveResponse, error) {
+	return &pb.LeaseKeepAliveResponse{TTL: 1, Header: &pb.ResponseHeader{ClusterId: a.clusterID}}, nil
+}
+
+func TestLateRenewalCountsOnlyIfTheLeaseSurvives(t *testing.T) {
+	t.Parallel()
+	client := openClient(t, coordinatortest.Start(t)...)
+	r := newRegistrar(client.Client, &wire.Member{ID: 1, Kind: wire.KindNode, Name: "a"}, func(wire.Registration, time.Time) {})
+	assertNoError(t, r.startRegistration(t.Context()))
+	client.endpoints[0].LeaseClient = acceptingLease{LeaseClient: client.endpoints[0].LeaseClient, clusterID: r.clusterID}
+	r.validUntil = time.Now()
+	assertNoError(t, r.renewRegistration(t.Context()))
+
+	r.validUntil = time.Now()
+	assertNoError(t, client.revokeLease(t.Context(), r.leaseID))
+	assertEqual(t, true, isLeaseNotFound(r.renewRegistration(t.Context())))
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,7 +15,9 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.uber.org/zap"
 
 	"github.com/caldera-inference/tandem/internal/member/address"
 	"github.com/caldera-inference/tandem/internal/member/certs"
@@ -145,7 +148,7 @@ func (c *Coordinator) getPeerURL() string { return c.peers[c.config.Name].String
 func (c *Coordinator) newEtcdConfig(ctx context.Context) *embed.Config {
 	config := embed.NewConfig()
 	config.Name, config.Dir = c.config.Name, c.config.DataDirectory
-	config.InitialCluster, config.InitialClusterToken = c.peers.String(), "tandem"
+	config.InitialCluster, config.InitialClusterToken = c.peers.String(), rand.Text()
 	config.ListenPeerUrls, config.AdvertisePeerUrls = []url.URL{c.formatURL(c.config.PeerListen)}, c.peers[c.config.Name]
 	// serveClients listens for clients.
 	config.ListenClientUrls, config.AdvertiseClientUrls = nil, []url.URL{c.formatURL(c.config.Advertise)}
@@ -171,4 +174,9 @@ func (c *Coordinator) newEtcdConfig(ctx context.Context) *embed.Config {
 		}
 	}
 	return config
+}
+
+// newClientConfig configures an etcd client. identity may be nil.
+func newClientConfig(identity *certs.Identity, endpoints ...string) clientv3.Config {
+	return clientv3.Config{Endpoints: endpoints, TLS: identity.NewClientConfig(), Logger: zap.NewNop()}
 }

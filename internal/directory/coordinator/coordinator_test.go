@@ -3,13 +3,19 @@ package coordinator_test
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
@@ -41,14 +47,21 @@ func loadIdentity(t *testing.T, member *coordinatortest.Member) *certs.Identity 
 	return identity
 }
 
-// applyOperation retries operation on member, since an election can drop it.
-func applyOperation(t *testing.T, member *coordinatortest.Member, operation clientv3.Op) (response clientv3.OpResponse) {
+func openClient(t *testing.T, member *coordinatortest.Member) *clientv3.Client {
 	t.Helper()
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints: []string{member.Config.Listen}, TLS: loadIdentity(t, member).NewClientConfig(), Logger: zap.NewNop(),
 	})
 	assertNoError(t, err)
-	defer client.Close()
+	t.Cleanup(func() { client.Close() })
+	return client
+}
+
+// applyOperation retries operation on member, since an election can drop it.
+func applyOperation(t *testing.T, member *coordinatortest.Member, operation clientv3.Op) (response clientv3.OpResponse) {
+	t.Helper()
+	client := openClient(t, member)
+	var err error
 	for range 20 {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		response, err = client.Do(ctx, operation)
@@ -211,6 +224,84 @@ func TestRestoreCreatesNewCluster(t *testing.T) {
 	if _, clusterID := assertValue(t, members[1], "saved"); clusterID == previousID {
 		t.Fatalf("the restored cluster kept its ID %x", clusterID)
 	}
+}
+
+func TestRestoreByRootKeepsTheDirectoryOwner(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can create files for another user")
+	}
+	const serviceUserID = 65532
+	path := filepath.Join(t.TempDir(), "snapshot")
+	assertNoError(t, coordinator.SaveSnapshot(t.Context(), coordinatortest.Start(t), nil, path))
+	for _, subdirectory := range []string{"", "data"} {
+		config := coordinatortest.NewCluster(t, 1)[0].Config
+		assertNoError(t, os.Chown(config.DataDirectory, serviceUserID, serviceUserID))
+		config.DataDirectory = filepath.Join(config.DataDirectory, subdirectory)
+		assertNoError(t, coordinator.RestoreSnapshot(config, path))
+		assertNoError(t, filepath.Walk(config.DataDirectory, func(path string, info os.FileInfo, err error) error {
+			if err == nil && info.Sys().(*syscall.Stat_t).Uid != serviceUserID {
+				t.Errorf("%s does not belong to user %d", path, serviceUserID)
+			}
+			return err
+		}))
+	}
+}
+
+func TestDefragmentShrinksEveryMemberAndClearsTheAlarm(t *testing.T) {
+	t.Parallel()
+	const valueSize = 1 << 20
+	tlsDirectory := t.TempDir()
+	assertNoError(t, certs.Issue(tlsDirectory, nil))
+	members := coordinatortest.NewCluster(t, 3)
+	for _, member := range members {
+		member.Config.TLSDirectory = tlsDirectory
+	}
+	members.Start()
+	putValue(t, members[0], strings.Repeat("x", valueSize))
+	putValue(t, members[0], "kept")
+	_, err := pb.NewMaintenanceClient(openClient(t, members[0]).ActiveConnection()).Alarm(t.Context(),
+		&pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_NOSPACE})
+	assertNoError(t, err)
+
+	shrunkCount := 0
+	defragmentCluster := func() error {
+		return coordinator.DefragmentCluster(t.Context(), members.ListEndpoints()[:1], loadIdentity(t, members[0]), func(_ string, sizeBytes int64) {
+			if sizeBytes < valueSize {
+				shrunkCount++
+			}
+		})
+	}
+	assertNoError(t, defragmentCluster())
+	if shrunkCount != len(members) {
+		t.Errorf("%d of %d databases are below %d bytes", shrunkCount, len(members), valueSize)
+	}
+	assertValue(t, members[1], "kept")
+	putValue(t, members[1], "accepted")
+
+	members[2].Stop()
+	assertErrorContains(t, defragmentCluster(), "coordinator-2 does not respond")
+}
+
+// The first member starts with the token of the last, which restarts before the second starts.
+func TestBootstrapSurvivesRestartOfTheLastMember(t *testing.T) {
+	t.Parallel()
+	members := coordinatortest.NewCluster(t, 3)
+	listener, err := net.Listen("tcp", members[1].Config.PeerListen)
+	assertNoError(t, err)
+	waitingMember := &httptest.Server{Listener: listener, Config: &http.Server{
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "[]") }),
+	}}
+	waitingMember.Start()
+	members[2].Start()
+	members[0].Start()
+	time.Sleep(observationTime)
+	members[2].Stop()
+	waitingMember.Close()
+
+	members[1:].Start()
+	putValue(t, members[0], "value")
+	assertValue(t, members[2], "value")
 }
 
 func TestInvalidConfig(t *testing.T) {

@@ -17,7 +17,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.uber.org/zap"
 	"golang.org/x/time/rate"
 )
 
@@ -35,18 +34,23 @@ const (
 // adjusts config for that. It bootstraps a cluster only after every other
 // member has confirmed that it knows no earlier run of this one.
 func (c *Coordinator) prepareJoin(ctx context.Context, state dataState, config *embed.Config) error {
+	ownToken, err := loadOrCreateToken(c.config.DataDirectory)
+	if err != nil {
+		return fmt.Errorf("--data-dir: %w", err)
+	}
 	// Members that wait for each other must be able to confirm.
 	listener, err := net.Listen("tcp", c.config.PeerListen)
 	if err != nil {
 		return fmt.Errorf("--peer-listen: %w", err)
 	}
 	defer listener.Close()
-	defer c.serveEmptyMemberList(listener).Close()
+	defer c.serveEmptyMemberList(listener, ownToken).Close()
 
 	start, logLimiter := time.Now(), rate.Sometimes{Interval: joinLogInterval}
 	for {
-		known, err := c.probePeers(ctx)
-		if state == dataOutdated || !c.isFirstStart(known) {
+		known, token, err := c.probePeers(ctx, ownToken)
+		config.InitialClusterToken = token
+		if state == dataOutdated || !c.isFirstStart(known) || err == nil && !c.matchesToken(known, token) {
 			err = c.replaceSelf(ctx, known, config)
 		}
 		if err == nil {
@@ -86,9 +90,12 @@ func (c *Coordinator) isSelf(name string, peerURLs []string) bool {
 	return name == c.config.Name || slices.Contains(peerURLs, c.getPeerURL())
 }
 
-func (c *Coordinator) serveEmptyMemberList(listener net.Listener) *http.Server {
+func (c *Coordinator) serveEmptyMemberList(listener net.Listener, token string) *http.Server {
 	mux := http.NewServeMux()
-	mux.HandleFunc(membersPath, func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "[]") })
+	mux.HandleFunc(membersPath, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set(tokenHeader, token)
+		_, _ = io.WriteString(writer, "[]")
+	})
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: probeTimeout, ErrorLog: slog.NewLogLogger(c.config.Logger.Handler(), slog.LevelDebug)}
 	if c.identity != nil {
 		listener = tls.NewListener(listener, c.identity.NewServerConfig())
@@ -97,14 +104,15 @@ func (c *Coordinator) serveEmptyMemberList(listener net.Listener) *http.Server {
 	return server
 }
 
-// probePeers concatenates the member lists of the peers that respond. The error
-// names those that a bootstrap has to wait for.
-func (c *Coordinator) probePeers(ctx context.Context) ([]membership.Member, error) {
-	var known []membership.Member
+// probePeers concatenates the member lists of the peers that respond, and returns the
+// token for a bootstrap. The error names the peers that a bootstrap has to wait for.
+func (c *Coordinator) probePeers(ctx context.Context, ownToken string) (known []membership.Member, token string, err error) {
+	tokens := map[string]string{c.config.Name: ownToken}
 	var failures []error
 	for name, urls := range c.peers {
 		if name != c.config.Name {
-			members, err := c.fetchMemberList(ctx, urls.String())
+			members, peerToken, err := c.fetchMemberList(ctx, urls.String())
+			tokens[name] = peerToken
 			if err == nil && len(members) == 0 && name < c.config.Name {
 				// Two etcd members that bootstrap at once block each other for a second.
 				err = fmt.Errorf("%s has not started yet", name)
@@ -112,13 +120,13 @@ func (c *Coordinator) probePeers(ctx context.Context) ([]membership.Member, erro
 			known, failures = append(known, members...), append(failures, err)
 		}
 	}
-	return known, errors.Join(failures...)
+	return known, tokens[c.getTokenSource()], errors.Join(failures...)
 }
 
-func (c *Coordinator) fetchMemberList(ctx context.Context, peerURL string) ([]membership.Member, error) {
+func (c *Coordinator) fetchMemberList(ctx context.Context, peerURL string) (members []membership.Member, token string, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, peerURL+membersPath, nil)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	client := http.Client{
 		Timeout:   probeTimeout,
@@ -126,14 +134,13 @@ func (c *Coordinator) fetchMemberList(ctx context.Context, peerURL string) ([]me
 	}
 	response, err := client.Do(request)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	defer response.Body.Close()
-	var members []membership.Member
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxMemberListSize)).Decode(&members); err != nil {
-		return nil, fmt.Errorf("%s is not the peer address of a coordinator: %w", peerURL, err)
+		return nil, "", fmt.Errorf("%s is not the peer address of a coordinator: %w", peerURL, err)
 	}
-	return members, nil
+	return members, response.Header.Get(tokenHeader), nil
 }
 
 // replaceSelf removes this member's previous ID from the cluster, adds a new
@@ -149,7 +156,7 @@ func (c *Coordinator) replaceSelf(ctx context.Context, known []membership.Member
 		return fmt.Errorf("no other coordinator is running; if this copy is the member's latest data, delete %s and restart",
 			getOriginPath(c.config.DataDirectory))
 	}
-	client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: c.identity.NewClientConfig(), Logger: zap.NewNop()})
+	client, err := clientv3.New(newClientConfig(c.identity, endpoints...))
 	if err != nil {
 		return err
 	}
@@ -166,7 +173,7 @@ func (c *Coordinator) replaceSelf(ctx context.Context, known []membership.Member
 			continue
 		}
 		for _, peerURL := range previous.PeerURLs {
-			if members, _ := c.fetchMemberList(ctx, peerURL); len(members) > 0 {
+			if members, _, _ := c.fetchMemberList(ctx, peerURL); len(members) > 0 {
 				return fmt.Errorf("a coordinator named %q is still running at %s", c.config.Name, peerURL)
 			}
 		}
@@ -196,7 +203,7 @@ func (c *Coordinator) replaceSelf(ctx context.Context, known []membership.Member
 func (c *Coordinator) waitForPeersToList(ctx context.Context, memberID types.ID) error {
 	for _, urls := range c.peers {
 		for {
-			members, _ := c.fetchMemberList(ctx, urls.String()) // empty once ctx has ended
+			members, _, _ := c.fetchMemberList(ctx, urls.String()) // empty once ctx has ended
 			if len(members) == 0 || slices.ContainsFunc(members, func(other membership.Member) bool { return other.ID == memberID }) {
 				break
 			}

@@ -10,7 +10,6 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/etcdutl/v3/snapshot"
-	"go.uber.org/zap"
 
 	"github.com/caldera-inference/tandem/internal/member/certs"
 	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
@@ -24,7 +23,7 @@ func SaveSnapshot(ctx context.Context, endpoints []string, identity *certs.Ident
 		if err := flags.CheckEncryption("etcd-endpoints", endpoint, identity); err != nil {
 			return err
 		}
-		err := downloadSnapshot(ctx, clientv3.Config{Endpoints: []string{endpoint}, TLS: identity.NewClientConfig(), Logger: zap.NewNop()}, path)
+		err := downloadSnapshot(ctx, newClientConfig(identity, endpoint), path)
 		if err == nil {
 			return nil
 		}
@@ -49,7 +48,7 @@ func downloadSnapshot(ctx context.Context, config clientv3.Config, path string) 
 }
 
 // RestoreSnapshot creates config.DataDirectory, which must be empty or absent,
-// from the snapshot at path.
+// from the snapshot at path. If root calls it, the files get that directory's owner.
 //
 // The new cluster's ID derives from the snapshot's hash. So members that restore
 // the same file agree on it, and it differs from the cluster ID in every record
@@ -61,6 +60,10 @@ func RestoreSnapshot(config Config, path string) error {
 	}
 	if entries, _ := os.ReadDir(c.config.DataDirectory); len(entries) > 0 {
 		return fmt.Errorf("--data-dir %s is not empty", c.config.DataDirectory)
+	}
+	owner, err := findOwner(c.config.DataDirectory)
+	if err != nil {
+		return err
 	}
 	file, err := os.Open(path)
 	if err != nil {
@@ -81,5 +84,5 @@ func RestoreSnapshot(config Config, path string) error {
 	}); err != nil {
 		return errors.Join(fmt.Errorf("restore %s, which must be a complete file from 'tandem coordinator snapshot': %w", path, err), deleteData(c.config.DataDirectory))
 	}
-	return nil
+	return transferOwnership(c.config.DataDirectory, owner)
 }

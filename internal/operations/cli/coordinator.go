@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"github.com/docker/go-units"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -54,7 +55,7 @@ with the same --name and an empty --data-dir while the others have a quorum.`,
 	}
 	addCoordinatorFlags(command.Flags(), &config)
 	options.AddFlags(command.Flags())
-	command.AddCommand(newSnapshotCommand(), newRestoreCommand())
+	command.AddCommand(newSnapshotCommand(), newRestoreCommand(), newDefragmentCommand())
 	return command
 }
 
@@ -129,5 +130,30 @@ Every session from before the restore ends with an error.`,
 	}
 	addCoordinatorFlags(command.Flags(), &config)
 	options.AddFlags(command.Flags())
+	return command
+}
+
+func newDefragmentCommand() *cobra.Command {
+	var endpoints flags.Endpoints
+	var tlsDirectory string
+	command := &cobra.Command{
+		Use:   "defragment",
+		Short: "Shrink the running directory and clear its NOSPACE alarm",
+		Long: `Shrink the running directory and clear its NOSPACE alarm.
+
+All coordinators must run. One at a time stops answering while its database is rewritten.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			identity, err := certs.LoadIdentity(tlsDirectory, slog.Default())
+			if err != nil {
+				return err
+			}
+			return coordinator.DefragmentCluster(command.Context(), endpoints, identity, func(name string, sizeBytes int64) {
+				fmt.Fprintf(command.OutOrStdout(), "Defragmented %s to %s.\n", name, units.BytesSize(float64(sizeBytes)))
+			})
+		},
+	}
+	flags.AddEndpoints(command.Flags(), &endpoints)
+	flags.AddTLSDirectory(command.Flags(), &tlsDirectory)
 	return command
 }

@@ -137,4 +137,16 @@ type DirectoryResult struct {
 	Version string
 	// RegistrationEnded reports that the request's Registration is not valid.
 	RegistrationEnded bool
+	// ResetAge is the time since this member last found that the directory was
+	// restored or had lost all its data, or zero if it never did.
+	ResetAge time.Duration
+}
+
+// GetAbsenceCause returns the final error of a session whose record is gone, and which
+// this member has known for sessionAge.
+func (r *DirectoryResult) GetAbsenceCause(sessionAge time.Duration) Code {
+	if r.ResetAge > 0 && r.ResetAge < sessionAge {
+		return CodeSessionLost
+	}
+	return CodeSessionDeleted
 }
