@@ -17,14 +17,15 @@ function describeEvent(event) {
 }
 
 /** @param {Session} session */
-function createSessionFields(session) {
-  return createFields({
+function createSessionView(session) {
+  const fields = createFields({
     Session: session.id,
     State: `${formatIdentifier(session.failure ?? session.state)}, as of ${formatTime(Date.now())}`,
     Protection: session.protection,
-    Replicas: session.replicas.map(describeReplica).join("\n") || undefined,
-    History: session.events.map(describeEvent).join("\n") || "No pause or failover is recorded.",
   });
+  const history = session.events.length > 0 ? session.events.map(describeEvent) : ["No pause or failover is recorded."];
+  const items = [...session.replicas.map(describeReplica), ...history].map((text) => createElement("li", "", text));
+  return [createElement("dl", "fields", ...fields), createElement("ul", "", ...items)];
 }
 
 /** @param {HTMLFormElement} form */
@@ -38,7 +39,7 @@ export async function lookUpSession(form) {
   try {
     const response = await fetch(`v1/overview/session?${query}`, { signal });
     if (!response.ok) throw new Error(await response.text());
-    result.replaceChildren(createElement("dl", "fields", ...createSessionFields(await response.json())));
+    result.replaceChildren(...createSessionView(await response.json()));
   } catch (error) {
     if (!signal.aborted) result.replaceChildren(createElement("p", "state down", error instanceof Error ? error.message : String(error)));
   }

@@ -45,7 +45,7 @@ export function renderSummary(snapshot) {
   updateChildren(getElement("summary"), [
     createFigure("Ready nodes", formatCount(readyCount), `of ${formatCount(nodes.length)} in ${formatQuantity(rackCount, "rack")}`),
     createFigure("Streams", formatCount(total.streams), lacksMemory ? "limited by memory" : `headroom ${formatCount(total.headroom)}`),
-    createFigure("Sessions", formatCount(total.owned), `reserve ${formatPercent(total.reserved_bytes, total.memory_bytes)} of ${formatBytes(total.memory_bytes)}`),
+    createFigure("Sessions", formatCount(total.owned), `${formatPercent(total.reserved_bytes, total.memory_bytes)} of ${formatBytes(total.memory_bytes)} reserved`),
     createProtectionFigure(snapshot),
     createFigure("Refused requests", formatCount(refusal.count), "in 10 minutes", refusal.count > 0 ? "down" : ""),
     createFigure("Longest pause", pause.count > 0 ? formatDuration(pause.max_seconds) : "–", `${formatQuantity(failover.count, "failover")} in 10 minutes`, pause.max_seconds > 3 ? "down" : ""),
