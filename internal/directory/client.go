@@ -53,6 +53,8 @@ type Client struct {
 	resets       resetDetector
 	failureLease sharedLease
 	guard        createGuard
+	// lastMemberID is that of the latest Register call.
+	lastMemberID atomic.Uint64
 	// refusalLogLimiter limits the warnings about refused writes.
 	refusalLogLimiter rate.Sometimes
 

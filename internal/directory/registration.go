@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -25,8 +26,9 @@ const (
 type registrar struct {
 	client     *Client
 	key, value string
-	entry      RosterEntry
-	onRenewal  func(wire.Registration, time.Time)
+	// entry is nil under the second name of a process, which it takes only to drain.
+	entry     *RosterEntry
+	onRenewal func(wire.Registration, time.Time)
 
 	leaseID       int64     // 0 without a lease
 	validUntil    time.Time // etcd does not expire the lease earlier
@@ -37,7 +39,7 @@ type registrar struct {
 }
 
 func newRegistrar(client *Client, member *wire.Member, onRenewal func(wire.Registration, time.Time)) *registrar {
-	return &registrar{client: client, key: formatMemberKey(member), value: encodeMember(member), entry: newRosterEntry(member), onRenewal: onRenewal}
+	return &registrar{client: client, key: formatMemberKey(member), value: encodeMember(member), entry: new(newRosterEntry(member)), onRenewal: onRenewal}
 }
 
 // Register keeps member registered until ctx ends, then deregisters it. It
@@ -51,6 +53,10 @@ func newRegistrar(client *Client, member *wire.Member, onRenewal func(wire.Regis
 // ones do not, so a paused process cannot displace its successor.
 func (c *Client) Register(ctx context.Context, member wire.Member, onRenewal func(registration wire.Registration, validUntil time.Time)) {
 	r := newRegistrar(c, &member, onRenewal)
+	previousID := c.lastMemberID.Swap(uint64(member.ID))
+	if previousID == uint64(member.ID) {
+		r.entry = nil
+	}
 	var previousErr error
 	for delay := time.Duration(0); sleepFor(ctx, delay); {
 		err := r.maintainRegistration(ctx)
@@ -143,15 +149,12 @@ func (r *registrar) startRegistration(ctx context.Context) error {
 	if r.wasRegistered {
 		memberCondition = requireAbsent(r.key)
 	}
-	if err := r.client.commitOperations(ctx,
-		newConditionalWrite(r.key, newPut(r.key, r.value, r.leaseID), memberCondition),
-		newConditionalWrite(guardKey, newPut(guardKey, encodeCounter(0), r.leaseID), requireAbsent(guardKey)),
-		newRosterWrite(r.entry, memberCondition),
-	); err != nil {
+	guardWrite := newConditionalWrite(guardKey, newPut(guardKey, encodeCounter(0), r.leaseID), requireAbsent(guardKey))
+	if err := r.client.commitOperations(ctx, append(r.listMemberWrites(memberCondition), guardWrite)...); err != nil {
 		return err
 	}
-	if !r.wasRegistered {
-		go r.client.replaceDeadMember(ctx, r.entry)
+	if !r.wasRegistered && r.entry != nil {
+		go r.client.replaceDeadMember(ctx, *r.entry)
 	}
 	r.isRegistered, r.wasRegistered = true, true
 	r.nextNameCheck = time.Now().Add(nameCheckInterval)
@@ -159,6 +162,15 @@ func (r *registrar) startRegistration(ctx context.Context) error {
 	r.client.clusterID.Store(r.clusterID)
 	r.onRenewal(wire.Registration(r.leaseID), r.validUntil)
 	return nil
+}
+
+// listMemberWrites returns the writes that list the member if condition holds.
+func (r *registrar) listMemberWrites(condition *pb.Compare) []*pb.RequestOp {
+	writes := []*pb.RequestOp{newConditionalWrite(r.key, newPut(r.key, r.value, r.leaseID), condition)}
+	if r.entry != nil {
+		writes = append(writes, newRosterWrite(*r.entry, condition))
+	}
+	return writes
 }
 
 // endRegistration revokes the lease even if etcd reported it as expired: a new
@@ -185,8 +197,7 @@ func (r *registrar) reclaimName(ctx context.Context) error {
 	switch getValue(response.Responses[0]) {
 	case r.value:
 	case "":
-		err = r.client.commitOperations(ctx, newConditionalWrite(r.key, newPut(r.key, r.value, r.leaseID), requireAbsent(r.key)),
-			newRosterWrite(r.entry, requireAbsent(r.key)))
+		err = r.client.commitOperations(ctx, r.listMemberWrites(requireAbsent(r.key))...)
 	default:
 		r.client.logger.Warn("another process is registered under this member's name", "key", r.key)
 	}

@@ -58,3 +58,11 @@ func TestProbeFindsCoordinatorsBeyondTheEndpoints(t *testing.T) {
 	assertEqual(t, false, client.CheckQuorum(t.Context()) == nil)
 	assertEqual(t, 1, len(client.requireRoster().Members))
 }
+
+func TestSecondNameOfAProcessIsNotExpectedToRun(t *testing.T) {
+	t.Parallel()
+	client := openClient(t, coordinatortest.Start(t)...)
+	client.registerNode(1, "first")()
+	client.registerNode(1, "first-draining")()
+	assertEqual(t, []RosterEntry{{ID: 1, Kind: "node", Name: "first"}}, client.requireRoster().Departed)
+}

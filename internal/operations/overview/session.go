@@ -18,7 +18,7 @@ import (
 )
 
 // objectIDPattern matches the IDs of the model APIs, which contain a session ID.
-var objectIDPattern = regexp.MustCompile(`^(?:resp|msg|chatcmpl|cmpl|fc|rs|call|toolu)[_-](.+?)(?:_\d+)*$`)
+var objectIDPattern = regexp.MustCompile(`^(?:resp|msg|chatcmpl|cmpl|fc|rs)[_-](.+?)(?:_\d+)*$`)
 
 // Session is a session's directory record, the state of each recorded replica, and
 // its history.
