@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/caldera-inference/tandem/internal/directory/priority"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -32,8 +33,10 @@ func (c *Client) executeBatch(batch []*call) ([]wire.DirectoryResult, error) {
 		return results, err
 	}
 
+	resetAge := c.resets.observeCluster(response.Header.GetClusterId())
 	for index, pending := range batch {
 		result := &results[index]
+		result.ResetAge = resetAge
 		if !response.Responses[index].GetResponseTxn().GetSucceeded() {
 			result.Version = getValue(response.Responses[index])
 		}
@@ -73,7 +76,11 @@ func (c *Client) sendBatch(first *call, operations []*pb.RequestOp) (*pb.TxnResp
 		// Every earlier registration of this client has ended and needs no fence.
 		operations = append(operations, c.guard.advanceCounter(wire.Registration(c.leaseID.Load())))
 	}
-	response, err := sendWrite(c.lifetime, c, newTransaction(operations...))
+	ctx := c.lifetime
+	if !first.Urgent {
+		ctx = priority.WithLow(ctx)
+	}
+	response, err := sendWrite(ctx, c, newTransaction(operations...))
 	if isLeaseNotFound(err) {
 		c.failureLease.invalidate()
 	}

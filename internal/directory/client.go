@@ -50,8 +50,11 @@ type Client struct {
 	// leaseID and clusterID, etcd's, are those of the latest registration.
 	leaseID      atomic.Int64
 	clusterID    atomic.Uint64
+	resets       resetDetector
 	failureLease sharedLease
 	guard        createGuard
+	// lastMemberID is that of the latest Register call.
+	lastMemberID atomic.Uint64
 	// refusalLogLimiter limits the warnings about refused writes.
 	refusalLogLimiter rate.Sometimes
 

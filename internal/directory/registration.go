@@ -5,6 +5,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -23,8 +26,9 @@ const (
 type registrar struct {
 	client     *Client
 	key, value string
-	entry      RosterEntry
-	onRenewal  func(wire.Registration, time.Time)
+	// entry is nil under the second name of a process, which it takes only to drain.
+	entry     *RosterEntry
+	onRenewal func(wire.Registration, time.Time)
 
 	leaseID       int64     // 0 without a lease
 	validUntil    time.Time // etcd does not expire the lease earlier
@@ -32,6 +36,10 @@ type registrar struct {
 	isRegistered  bool
 	wasRegistered bool
 	nextNameCheck time.Time
+}
+
+func newRegistrar(client *Client, member *wire.Member, onRenewal func(wire.Registration, time.Time)) *registrar {
+	return &registrar{client: client, key: formatMemberKey(member), value: encodeMember(member), entry: new(newRosterEntry(member)), onRenewal: onRenewal}
 }
 
 // Register keeps member registered until ctx ends, then deregisters it. It
@@ -44,7 +52,11 @@ type registrar struct {
 // The first registration replaces any member of the same kind and name. Later
 // ones do not, so a paused process cannot displace its successor.
 func (c *Client) Register(ctx context.Context, member wire.Member, onRenewal func(registration wire.Registration, validUntil time.Time)) {
-	r := &registrar{client: c, key: formatMemberKey(&member), value: encodeMember(&member), entry: newRosterEntry(&member), onRenewal: onRenewal}
+	r := newRegistrar(c, &member, onRenewal)
+	previousID := c.lastMemberID.Swap(uint64(member.ID))
+	if previousID == uint64(member.ID) {
+		r.entry = nil
+	}
 	var previousErr error
 	for delay := time.Duration(0); sleepFor(ctx, delay); {
 		err := r.maintainRegistration(ctx)
@@ -71,16 +83,14 @@ func (c *Client) Register(ctx context.Context, member wire.Member, onRenewal fun
 // maintainRegistration renews the registration, or replaces one that has ended.
 func (r *registrar) maintainRegistration(ctx context.Context) error {
 	if r.leaseID != 0 {
-		sendTime := time.Now()
-		clusterID, err := r.client.renewLease(ctx, r.leaseID)
-		if isLeaseNotFound(err) || (err == nil && clusterID != r.clusterID) {
+		err := r.renewRegistration(ctx)
+		if isLeaseNotFound(err) {
 			r.client.logger.Warn("registration ended by lease expiry or an etcd restore", "key", r.key)
 			err = r.endRegistration(ctx)
 		}
 		if err != nil {
 			return err
 		}
-		r.validUntil = sendTime.Add(registrationTTL)
 	}
 	if !r.isRegistered {
 		return r.startRegistration(ctx)
@@ -93,6 +103,36 @@ func (r *registrar) maintainRegistration(ctx context.Context) error {
 	return r.reclaimName(ctx)
 }
 
+// renewRegistration advances validUntil, or returns an error for isLeaseNotFound if
+// the registration has ended.
+func (r *registrar) renewRegistration(ctx context.Context) error {
+	sendTime := time.Now()
+	clusterID, err := r.client.renewLease(ctx, r.leaseID)
+	switch {
+	case err != nil:
+		return err
+	case clusterID != r.clusterID:
+		return rpctypes.ErrGRPCLeaseNotFound
+	case r.isRegistered && time.Now().After(r.validUntil):
+		if err := r.confirmRegistration(ctx); err != nil {
+			return err
+		}
+	}
+	r.validUntil = sendTime.Add(registrationTTL)
+	return nil
+}
+
+// confirmRegistration follows a late renewal, which a coordinator accepts even if it has
+// proposed to revoke the lease. The delete orders the read after that proposal.
+func (r *registrar) confirmRegistration(ctx context.Context) error {
+	readGuard := newGet(formatGuardKey(wire.Registration(r.leaseID)), false)
+	response, err := sendWrite(ctx, r.client, newTransaction(readGuard, newDelete(unusedKey)))
+	if err == nil && getValue(response.Responses[0]) == "" {
+		return rpctypes.ErrGRPCLeaseNotFound
+	}
+	return err
+}
+
 func (r *registrar) startRegistration(ctx context.Context) error {
 	if r.leaseID == 0 {
 		r.validUntil = time.Now().Add(registrationTTL)
@@ -101,6 +141,7 @@ func (r *registrar) startRegistration(ctx context.Context) error {
 			return err
 		}
 		r.leaseID, r.clusterID = lease.ID, lease.Header.GetClusterId()
+		r.client.resets.observeCluster(r.clusterID)
 	}
 	// The conditions make a duplicate of this transaction a no-op.
 	guardKey := formatGuardKey(wire.Registration(r.leaseID))
@@ -108,15 +149,12 @@ func (r *registrar) startRegistration(ctx context.Context) error {
 	if r.wasRegistered {
 		memberCondition = requireAbsent(r.key)
 	}
-	if err := r.client.commitOperations(ctx,
-		newConditionalWrite(r.key, newPut(r.key, r.value, r.leaseID), memberCondition),
-		newConditionalWrite(guardKey, newPut(guardKey, encodeCounter(0), r.leaseID), requireAbsent(guardKey)),
-		newRosterWrite(r.entry, memberCondition),
-	); err != nil {
+	guardWrite := newConditionalWrite(guardKey, newPut(guardKey, encodeCounter(0), r.leaseID), requireAbsent(guardKey))
+	if err := r.client.commitOperations(ctx, append(r.listMemberWrites(memberCondition), guardWrite)...); err != nil {
 		return err
 	}
-	if !r.wasRegistered {
-		go r.client.replaceDeadMember(ctx, r.entry)
+	if !r.wasRegistered && r.entry != nil {
+		go r.client.replaceDeadMember(ctx, *r.entry)
 	}
 	r.isRegistered, r.wasRegistered = true, true
 	r.nextNameCheck = time.Now().Add(nameCheckInterval)
@@ -124,6 +162,15 @@ func (r *registrar) startRegistration(ctx context.Context) error {
 	r.client.clusterID.Store(r.clusterID)
 	r.onRenewal(wire.Registration(r.leaseID), r.validUntil)
 	return nil
+}
+
+// listMemberWrites returns the writes that list the member if condition holds.
+func (r *registrar) listMemberWrites(condition *pb.Compare) []*pb.RequestOp {
+	writes := []*pb.RequestOp{newConditionalWrite(r.key, newPut(r.key, r.value, r.leaseID), condition)}
+	if r.entry != nil {
+		writes = append(writes, newRosterWrite(*r.entry, condition))
+	}
+	return writes
 }
 
 // endRegistration revokes the lease even if etcd reported it as expired: a new
@@ -150,8 +197,7 @@ func (r *registrar) reclaimName(ctx context.Context) error {
 	switch getValue(response.Responses[0]) {
 	case r.value:
 	case "":
-		err = r.client.commitOperations(ctx, newConditionalWrite(r.key, newPut(r.key, r.value, r.leaseID), requireAbsent(r.key)),
-			newRosterWrite(r.entry, requireAbsent(r.key)))
+		err = r.client.commitOperations(ctx, r.listMemberWrites(requireAbsent(r.key))...)
 	default:
 		r.client.logger.Warn("another process is registered under this member's name", "key", r.key)
 	}

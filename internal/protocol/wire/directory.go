@@ -106,10 +106,6 @@ func RemoveMember(members []MemberID, id MemberID) []MemberID {
 	return slices.DeleteFunc(slices.Clone(members), func(member MemberID) bool { return member == id })
 }
 
-// CompactingHeader is the gRPC response header by which a coordinator asks its
-// clients to prefer another one.
-const CompactingHeader = "tandem-compacting"
-
 // DirectoryAction selects what a DirectoryRequest does.
 type DirectoryAction uint8
 
@@ -163,4 +159,16 @@ type DirectoryResult struct {
 	Version string
 	// RegistrationEnded reports that the request's Registration is not valid.
 	RegistrationEnded bool
+	// ResetAge is the time since this member last found that the directory was
+	// restored or had lost all its data, or zero if it never did.
+	ResetAge time.Duration
+}
+
+// GetAbsenceCause returns the final error of a session whose record is gone, and which
+// this member has known for sessionAge.
+func (r *DirectoryResult) GetAbsenceCause(sessionAge time.Duration) Code {
+	if r.ResetAge > 0 && r.ResetAge < sessionAge {
+		return CodeSessionLost
+	}
+	return CodeSessionDeleted
 }

@@ -72,7 +72,7 @@ func (l *replicatedLog) getConfirmedLength(id wire.MemberID) int {
 	case !slices.Contains(l.attempt.acceptedBy, id):
 		return -1
 	case l.attempt.isJoint:
-		return max(l.acknowledged[id], min(l.previous.getConfirmedLength(id), l.previous.getConfirmedLength(l.record.Owner)))
+		return max(l.acknowledged[id], min(l.previous.acknowledged[id], l.previous.acknowledged[l.record.Owner]))
 	}
 	return max(l.acknowledged[id], l.attempt.length)
 }
@@ -84,7 +84,7 @@ func (l *replicatedLog) getData() []byte {
 	}
 	data, length := l.previous.getData(), l.attempt.length
 	if l.attempt.isJoint {
-		length = l.previous.getConfirmedLength(l.record.Owner)
+		length = l.previous.acknowledged[l.record.Owner]
 	}
 	return data[:max(min(length, len(data)), 0)]
 }

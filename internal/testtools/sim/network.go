@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/detector"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -155,6 +156,9 @@ func (p *process) IsSending(id wire.MemberID, period time.Duration) bool {
 	c := p.connections[id]
 	return c != nil && c.receivedAt > 0 && p.world.now-c.receivedAt < period
 }
+
+// SamplePath implements link.Network. The simulated network has no TCP statistics.
+func (*process) SamplePath(wire.MemberID) detector.PathSample { return detector.PathSample{} }
 
 // Disconnect implements link.Network.
 func (p *process) Disconnect(id wire.MemberID) { delete(p.connections, id) }
