@@ -26,11 +26,6 @@ type RecentEvent struct {
 	Time time.Time
 }
 
-// IsFailover reports whether the event is a reconfiguration after a fault.
-func (e RecentEvent) IsFailover() bool {
-	return e.Kind == session.EventReconfigured && isFailover[e.Cause]
-}
-
 // eventFormats says how each kind of event is published.
 var eventFormats = map[session.EventKind]struct {
 	level    slog.Level

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/node/planner"
@@ -67,6 +68,11 @@ type Event struct {
 	Prepare, Swap time.Duration
 	// Turn describes the turn of an EventPrefilled, EventResumed or EventTurnFinished.
 	Turn *TurnReport `json:"-"`
+}
+
+// IsFailover reports whether the event is a reconfiguration that replaced a failed member.
+func (e Event) IsFailover() bool {
+	return e.Kind == EventReconfigured && slices.Contains([]Cause{CauseOwnerCrashed, CauseOwnerSilent, CauseBuddyCrashed, CauseBuddySilent}, e.Cause)
 }
 
 // TurnReport describes one turn. EventTurnFinished is reported when the turn's done event

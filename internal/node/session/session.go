@@ -122,7 +122,7 @@ func (s *session) review() {
 	for _, id := range s.accounts.listLossyPeers(n.peers) {
 		s.repeatMessages(id)
 	}
-	if s.log.IsRunning() {
+	if s.log.IsRunning() && s.role != wire.RoleNone {
 		s.usedAt = n.now.Monotonic
 	}
 	s.blocks.review()

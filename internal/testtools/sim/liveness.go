@@ -89,7 +89,8 @@ func (w *world) findLeak() error {
 	}
 	for _, n := range w.nodes {
 		stats := n.host.GetStats()
-		expected := session.Stats{Counters: stats.Counters, Headroom: stats.Headroom, IsReady: true, Peers: stats.Peers, Partners: stats.Partners}
+		stats.Counters = session.Counters{}
+		expected := session.Stats{Headroom: stats.Headroom, IsReady: true, Peers: stats.Peers, Partners: stats.Partners}
 		if stats != expected || n.store.CountReferenced() > 0 || len(n.engine.sequences) > 0 {
 			return fmt.Errorf("%s has %d blocks, %d sequences and %+v", n.member.Name, n.store.CountReferenced(), len(n.engine.sequences), stats)
 		}

@@ -186,7 +186,7 @@ func (n *node) Report(event session.Event) {
 	if event.Kind == session.EventSuspected && w.mode == modePlanned && !w.isConstrained {
 		w.failCheck("suspicion without a fault", "%s reports %+v", n.member.Name, event)
 	}
-	if event.Kind == session.EventReconfigured && event.Peer != "" && w.mode == modePlanned && !w.isConstrained {
+	if event.IsFailover() && w.mode == modePlanned && !w.isConstrained {
 		w.failCheck("failover without a fault", "%s reports %+v", n.member.Name, event)
 	}
 }

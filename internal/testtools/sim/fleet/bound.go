@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
-	"github.com/caldera-inference/tandem/internal/protocol/pacer"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 

@@ -7,7 +7,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/router"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
 	"github.com/caldera-inference/tandem/internal/node/session"
-	"github.com/caldera-inference/tandem/internal/protocol/pacer"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/sim"
 )
