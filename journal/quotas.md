@@ -47,3 +47,23 @@ The lower bound is weak while a gateway finishes many turns, so a tenant with sh
 gateways can approach its quota on each. That errs toward admitting. The errors toward refusing are
 temporary: a crashed node's report counts until its lease ends, and reports do not change while etcd
 is down.
+
+## Once requests could continue a session
+
+The gateway used to compute a turn's cost from the size of its input. That broke in four ways when
+conversations began to continue in one session:
+
+- A request resends 100,000 tokens and adds 500. Charged in full, a conversation at 60% of the quota could
+  never take its second turn. The gateway learns only from the reply whether the request continued anything.
+- Logs hold tools and metadata, which are in no block.
+- A finished chat stays as a cache that its tenant can neither see nor delete.
+- Without `max_tokens`, a turn could generate a million tokens, or 4 GiB.
+
+A status call before each admission would only tell the size of a candidate session. Instead, the gateway
+sends what remains of the quota with the request. The node, which has the tokens and the log, refuses or
+states the exact cost in its reply. The gateway's estimate now lasts only until that reply, to keep
+concurrent requests from spending the same remainder. It counts the whole input, so near the limit a
+request can be refused during another's admission although both would fit.
+
+A turn counts 1,024 tokens ahead. The price is that the quota is no longer a hard bound on memory. Ending
+a turn at the quota would keep that bound, but would make an answer depend on the tenant's other requests.

@@ -9,6 +9,7 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -155,10 +156,11 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group.Go(func() { g.maintainRegistration(background) })
 	group.Go(func() { g.config.Directory.WatchMembers(background, g.setMembers) })
 	group.Go(func() { g.sweeper.run(background) })
+	var usageError error
+	group.Go(func() { usageError = g.service.FollowTurns(background) })
 	if g.keys != nil {
 		group.Go(func() { g.keys.Watch(background) })
 		group.Go(func() { g.watchUsage(background) })
-		group.Go(func() { g.service.PollDetachedTurns(background) })
 	}
 
 	serving, stopServing := context.WithCancel(ctx)
@@ -184,7 +186,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group.Wait()
 	g.transport.Close()
 	g.driver.Close()
-	return serveError
+	return errors.Join(serveError, usageError)
 }
 
 // IsReady reports whether the gateway can start sessions.

@@ -13,7 +13,7 @@ import (
 
 func TestTenants(t *testing.T) {
 	t.Parallel()
-	keysPath := gatewaytest.WriteKeyFile(t, "a", "b", "c streams=2", "d context-bytes=1K", "e streams=1")
+	keysPath := gatewaytest.WriteKeyFile(t, "a", "b", "c streams=2", "e streams=1")
 	cluster := gatewaytest.StartCluster(t, 3, 200)
 	useKeys := func(config *gateway.Config) { config.APIKeysPath = keysPath }
 	first, second := cluster.StartGateway(useKeys), cluster.StartGateway(useKeys)
@@ -49,18 +49,6 @@ func TestTenants(t *testing.T) {
 			client.sendRequest("GET /v1/sessions/long/events", "").readEvent()
 		}
 		client.sendRequest("GET /v1/sessions/long/events", "").expectErrorEvent("quota_exceeded", true)
-	})
-
-	t.Run("context quota", func(t *testing.T) {
-		client := newTenantClient(t, first, "d")
-		client.createSession("small", 14).expectStatus(200).readBody()
-		client.createSession("large", 1007).expectRefusal(429, "quota_exceeded")
-		client.createSession("large", 1006).expectStatus(200)
-		client.startTurn("small", 15, 1).expectRefusal(429, "quota_exceeded")
-		client.sendRequest("DELETE /v1/sessions/small", "").expectStatus(204)
-		client.createSession("next", 14).expectStatus(200).readBody()
-		client.sendRequest("DELETE /v1/sessions/large", "").expectStatus(204)
-		client.startTurn("next", 15, 1006).expectStatus(200)
 	})
 
 	t.Run("quota spans gateways", func(t *testing.T) {

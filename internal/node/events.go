@@ -12,6 +12,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/member/usage"
 	"github.com/caldera-inference/tandem/internal/node/session"
 )
 
@@ -51,6 +52,7 @@ var eventFormats = map[session.EventKind]struct {
 type eventRecorder struct {
 	logger         *slog.Logger
 	metrics        *eventMetrics
+	usage          *usage.Recorder
 	history        history.Recorder
 	logQueue       chan RecentEvent
 	refusalLimiter *rate.Limiter
@@ -64,6 +66,7 @@ func newEventRecorder(logger *slog.Logger, registerer prometheus.Registerer) *ev
 	return &eventRecorder{
 		logger:         logger,
 		metrics:        newEventMetrics(registerer),
+		usage:          usage.NewRecorder(logger, registerer),
 		logQueue:       make(chan RecentEvent, logQueueLength),
 		refusalLimiter: rate.NewLimiter(1, 5),
 	}
@@ -74,6 +77,7 @@ func (r *eventRecorder) recordEvent(event session.Event) {
 	r.metrics.observeEvent(&event)
 	timed, format := RecentEvent{event, time.Now()}, eventFormats[event.Kind]
 	r.recordHistory(timed)
+	recordTurnEvent(r.usage, timed)
 	if format.isListed {
 		r.appendRecent(timed)
 	}

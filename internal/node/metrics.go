@@ -42,6 +42,10 @@ func newEventMetrics(registerer prometheus.Registerer) *eventMetrics {
 	newCounters := func(name, help string, labels ...string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
 	}
+	// statsCollector collects these through collectPeers.
+	newPeerCounters := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return prometheus.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
+	}
 	newHistograms := func(name, help string, buckets []float64, labels ...string) *prometheus.HistogramVec {
 		return factory.NewHistogramVec(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets}, labels)
 	}
@@ -50,11 +54,11 @@ func newEventMetrics(registerer prometheus.Registerer) *eventMetrics {
 		deleted:         newCounters("tandem_node_sessions_deleted_total", "Sessions that this node deleted.").With(nil),
 		droppedLogLines: newCounters("tandem_node_log_lines_dropped_total", "Events not logged because the log was too slow.").With(nil),
 		failovers:       newCounters("tandem_node_failovers_total", "Reconfigurations that this node completed after a fault.", "cause"),
-		peerFailovers:   newCounters("tandem_node_peer_failovers_total", "Failovers by the name of the replaced node.", "cause", "peer"),
+		peerFailovers:   newPeerCounters("tandem_node_peer_failovers_total", "Failovers by the name of the replaced node.", "cause", "peer"),
 		moves:           newCounters("tandem_node_moves_total", "Planned reconfigurations that this node completed.", "cause"),
 		failures:        newCounters("tandem_node_sessions_failed_total", "Sessions that this node ended with a final error.", "code"),
 		refusals:        newCounters("tandem_node_refusals_total", "Requests refused, by exhausted resource.", "resource"),
-		suspicions:      newCounters("tandem_node_suspicions_total", "Times that this node suspected a peer.", "peer"),
+		suspicions:      newPeerCounters("tandem_node_suspicions_total", "Times that this node suspected a peer.", "peer"),
 		reconfigurations: newHistograms("tandem_node_reconfiguration_seconds",
 			"Duration of reconfigurations: in total, including detection, and of the prepare and swap phases.", pauseBuckets, "phase"),
 		pauses:  newHistograms("tandem_node_pause_seconds", "Time from a failed peer's last frame to the running turn's next token.", pauseBuckets).With(nil),
@@ -68,6 +72,21 @@ func newEventMetrics(registerer prometheus.Registerer) *eventMetrics {
 		m.failures.WithLabelValues(string(code))
 	}
 	return m
+}
+
+// collectPeers sends the series by peer, with zeros for the peers in names. The failure of a
+// peer is a single burst, which increase() would otherwise miss entirely.
+func (m *eventMetrics) collectPeers(metrics chan<- prometheus.Metric, names []string) {
+	for _, name := range names {
+		m.suspicions.WithLabelValues(name)
+		for cause, isFault := range isFailover {
+			if isFault {
+				m.peerFailovers.WithLabelValues(string(cause), name)
+			}
+		}
+	}
+	m.suspicions.Collect(metrics)
+	m.peerFailovers.Collect(metrics)
 }
 
 func (m *eventMetrics) getReconfigurationCounter(cause session.Cause) prometheus.Counter {
@@ -163,6 +182,9 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metric.name, metric.help, nil, nil), metric.valueType, metric.value)
 	}
 	metrics <- newDelayMetric(&stats.ProtectionDelay)
+	var peerNames []string
+	c.node.driver.View(func() { peerNames = c.node.host.ListPeerNames() })
+	c.node.events.metrics.collectPeers(metrics, peerNames)
 }
 
 func newDelayMetric(histogram *session.DelayHistogram) prometheus.Metric {

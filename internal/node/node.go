@@ -6,6 +6,7 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -141,7 +142,7 @@ func (n *Node) Run(ctx context.Context) error {
 	if err == nil && isEngineIdle { // A stuck engine call may still use its blocks.
 		err = n.store.Close()
 	}
-	return err
+	return errors.Join(err, n.events.usage.Flush())
 }
 
 func (n *Node) setRegistration(registration wire.Registration, validUntil time.Time) {

@@ -22,16 +22,20 @@ type Call struct {
 	// Reply is the node's answer to the operation. It must not be modified.
 	Reply *wire.Reply
 
-	service   *Service
-	key       string
-	hasEvents bool
+	service *Service
+	// requestedKey differs from Reply.Key if a create has continued another session.
+	requestedKey string
+	hasEvents    bool
 	// share is set if the call counts as a reader, and admission if it was also charged
 	// for a turn.
 	share     *share
 	hasQuota  bool
 	admission *tenant.Admission
-	// routerCall is guarded by Config.RunLocked.
-	routerCall *router.Call
+	// Config.RunLocked guards the next four fields. turn is nil unless the turn runs.
+	routerCall  *router.Call
+	turn        *observedTurn
+	lastTokenID uint64
+	meter       tokenMeter
 	// changed signals the reply and, while stream is nil, changes of queue.
 	changed chan struct{}
 
@@ -48,7 +52,7 @@ type Call struct {
 }
 
 func (s *Service) newCall(operation wire.Request) *Call {
-	return &Call{service: s, key: operation.Key, hasEvents: operation.Operation.HasEvents(), changed: make(chan struct{}, 1)}
+	return &Call{service: s, requestedKey: operation.Key, hasEvents: operation.Operation.HasEvents(), changed: make(chan struct{}, 1)}
 }
 
 // start passes operation to the router and waits for the reply.
@@ -96,6 +100,30 @@ func (c *Call) abort() {
 func (c *Call) unregister() {
 	delete(c.service.calls, c)
 	c.releaseQuota()
+	if c.turn != nil {
+		c.service.detached.addTurn(c.takeTurn())
+	}
+}
+
+// observeReply starts the accounting of a call whose events follow.
+func (c *Call) observeReply() {
+	c.meter.selectSeries(c.service.tokens, c.Reply)
+	if c.Reply.Turn.DoneID != 0 {
+		return
+	}
+	c.turn = newObservedTurn(c.Reply, c.hasQuota)
+	c.lastTokenID = c.Reply.Turn.After
+	if c.admission != nil {
+		c.admission.Accept(c.Reply)
+	}
+}
+
+// takeTurn returns the running turn with its output so far, and forgets it.
+func (c *Call) takeTurn() *observedTurn {
+	turn := c.turn
+	turn.observeToken(c.lastTokenID)
+	c.turn = nil
+	return turn
 }
 
 // notifyConsumer reports a change of queue. c.mutex must be held.
@@ -118,19 +146,22 @@ func (h *callHandler) HandleReply(reply *wire.Reply) {
 	h.Reply = reply
 	if reply.Code != wire.CodeOK || !h.hasEvents {
 		(*Call)(h).unregister()
-	} else if h.admission != nil && reply.Turn.DoneID == 0 {
-		outputTokens := reply.Status.LastEventID - reply.Turn.After
-		h.admission.Accept(int64(reply.Status.ContextTokens - outputTokens))
+	} else {
+		(*Call)(h).observeReply()
 	}
 	h.changed <- struct{}{}
 }
 
 func (h *callHandler) HandleEvent(id uint64, entry *wire.Entry) {
 	if entry.Kind == wire.EntryDone {
-		if h.hasQuota {
-			h.service.config.Ledger.FinishTurn(h.key, id-uint64(entry.Done.OutputTokens)-1, id)
+		if h.turn != nil {
+			h.service.finishTurn(h.turn, id)
+			h.turn = nil
 		}
 		(*Call)(h).unregister()
+	} else {
+		h.lastTokenID = id
+		h.meter.countToken()
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -144,8 +175,8 @@ func (h *callHandler) HandleEvent(id uint64, entry *wire.Entry) {
 func (h *callHandler) HandleError(code wire.Code, message string) {
 	err := NewError(code, message)
 	h.service.streamErrors.WithLabelValues(string(code)).Inc()
-	if h.hasQuota && !err.Retryable {
-		h.service.config.Ledger.RemoveSession(h.key, 0)
+	if h.turn != nil && !err.Retryable {
+		h.service.failTurn((*Call)(h).takeTurn(), err)
 	}
 	(*Call)(h).unregister()
 	h.mutex.Lock()

@@ -75,7 +75,7 @@ func (c *Call) readEvent(entry *wire.Entry) (uint64, *Error) {
 	batch := &c.batch
 	if batch.offset == len(batch.entries) {
 		if batch.err != nil {
-			c.service.config.Logger.Info("stream ended with an error", tenant.DescribeKey(c.key), "code", batch.err.Code)
+			c.service.config.Logger.Info("stream ended with an error", tenant.DescribeKey(c.Reply.Key), "code", batch.err.Code)
 		}
 		return 0, batch.err
 	}
@@ -210,7 +210,7 @@ func (s *streamSource) HandleBlocked() {
 func (s *streamSource) HandleEnd() {
 	if s.outcome == OutcomeDisconnected {
 		s.call.Close()
-		s.call.service.config.Logger.Debug("client disconnected or stalled", tenant.DescribeKey(s.call.key))
+		s.call.service.config.Logger.Debug("client disconnected or stalled", tenant.DescribeKey(s.call.Reply.Key))
 	}
 	if s.onEnd != nil {
 		s.onEnd(s.outcome)

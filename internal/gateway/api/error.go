@@ -16,7 +16,7 @@ const (
 	CodeRequestTimeout      wire.Code = "request_timeout"
 	CodeRequestTooLarge     wire.Code = "request_too_large"
 	CodeUnsupportedEncoding wire.Code = "unsupported_encoding"
-	CodeQuotaExceeded       wire.Code = "quota_exceeded"
+	CodeQuotaExceeded                 = wire.CodeQuotaExceeded
 	CodeGatewayDraining     wire.Code = "gateway_draining"
 )
 

@@ -4,6 +4,12 @@ import (
 	"crypto/rand"
 	"net/http"
 	"regexp"
+
+	"go.opentelemetry.io/otel/attribute"
+	"go.opentelemetry.io/otel/codes"
+
+	"github.com/caldera-inference/tandem/internal/member/tracing"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // RequestIDHeader is the header that identifies a request and its response.
@@ -22,4 +28,20 @@ func SetRequestID(response http.Header, request *http.Request) {
 	}
 	response.Set(RequestIDHeader, id)
 	response.Set("Request-Id", id) // Anthropic's SDKs read this name.
+}
+
+// startAdmission starts the span that lasts from the arrival of r until a node has saved
+// operation, and makes it the parent of the nodes' spans. The caller must call end with
+// the result.
+func (r *Request) startAdmission(operation *wire.Request) (end func(*Call, *Error)) {
+	ctx, span := tracing.StartSpan(tracing.ParseParent(r.traceParent), "admission", operation.Key, r.arrivalTime, attribute.String("tandem.request_id", r.ID))
+	operation.Trace = wire.Trace{RequestID: r.ID, Parent: tracing.FormatParent(ctx)}
+	return func(call *Call, err *Error) {
+		if err != nil {
+			span.SetStatus(codes.Error, string(err.Code)) // The message may quote the request.
+		} else {
+			span.SetAttributes(append(tracing.DescribeKey(call.Reply.Key), attribute.String("gen_ai.request.model", call.Reply.Status.Model))...)
+		}
+		span.End()
+	}
 }

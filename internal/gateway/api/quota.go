@@ -2,8 +2,6 @@ package api
 
 import (
 	"context"
-	"sync"
-	"time"
 
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -12,31 +10,31 @@ import (
 const (
 	// maxContextTokens is the largest context limit that a node can have.
 	maxContextTokens = wire.MaxInputSize / wire.TokenSize
-	// inputBytesPerToken estimates an input's token count, because only nodes
-	// have a tokenizer. Their usage reports correct any difference.
-	inputBytesPerToken   = 4
-	detachedPollInterval = 500 * time.Millisecond
+
+	// Only nodes have a tokenizer, so a turn is charged an estimate until its reply.
+	inputBytesPerToken = 4
+	logBytesPerToken   = 24
+	turnOverheadBytes  = 2048
 )
 
-// getBytesPerToken returns the block memory of one token of model. A turn names
-// no model, and is charged at the lowest rate.
-func (s *Service) getBytesPerToken(model string) int64 {
-	rates := *s.bytesPerToken.Load()
-	rate := rates[model]
-	if model == "" {
-		for _, other := range rates {
-			if rate == 0 || other < rate {
-				rate = other
-			}
+// estimateContextBytes returns what operation adds if it continues no session.
+func (s *Service) estimateContextBytes(operation *wire.Request) int64 {
+	var blockBytes int64
+	for model, bytesPerToken := range *s.bytesPerToken.Load() {
+		if operation.Model == model || operation.Model == "" {
+			blockBytes = max(blockBytes, bytesPerToken)
 		}
 	}
-	return rate
+	inputSize := len(operation.Input) + len(operation.Parameters)
+	tokenCount := int64(inputSize/inputBytesPerToken) + int64(min(operation.MaxTokens, wire.ChargeHorizon))
+	return tokenCount*(blockBytes+logBytesPerToken) + int64(inputSize+len(operation.Source)+len(operation.Metadata)) + turnOverheadBytes
 }
 
-// admitOperation applies owner's share and quotas to a create, turn or read.
-func (c *Call) admitOperation(ctx context.Context, owner tenant.Tenant, operation wire.Request) *Error {
+// admitOperation applies owner's share and quotas to an operation with events. It sets
+// operation.QuotaBytes, because only the node knows what the turn adds to its session.
+func (c *Call) admitOperation(ctx context.Context, owner tenant.Tenant, operation *wire.Request) *Error {
 	share := c.service.shares.getShare(owner.Name)
-	if err := share.addReader(owner, c.key); err != nil {
+	if err := share.addReader(owner, c.requestedKey); err != nil {
 		return err
 	}
 	c.share = share
@@ -44,24 +42,21 @@ func (c *Call) admitOperation(ctx context.Context, owner tenant.Tenant, operatio
 	if !c.hasQuota || operation.Operation == wire.OperationRead {
 		return nil
 	}
-	admission, err := c.service.config.Ledger.AdmitTurn(owner, tenant.Turn{
-		Key:           operation.Key,
-		After:         operation.After,
-		InputTokens:   int64(len(operation.Input)+inputBytesPerToken-1) / inputBytesPerToken,
-		MaxTokens:     int64(operation.MaxTokens),
-		BytesPerToken: c.service.getBytesPerToken(operation.Model),
-	})
-	if err != nil && !c.service.hasTurn(ctx, operation) {
+	turn := tenant.Turn{Key: operation.Key, After: operation.After, EstimatedBytes: c.service.estimateContextBytes(operation)}
+	admission, err := c.service.config.Ledger.AdmitTurn(owner, turn)
+	if err == nil {
+		c.admission = admission
+		operation.QuotaBytes = admission.GetAllowance()
+	} else if !c.service.hasTurn(ctx, operation) {
 		return NewError(CodeQuotaExceeded, err.Error())
 	}
-	c.admission = admission
 	return nil
 }
 
 // hasTurn reports whether the turn that operation would start exists already.
 // The operation is then a replay or a conflict, and needs no quota: a client at
 // its limit must be able to repeat a request on another gateway.
-func (s *Service) hasTurn(ctx context.Context, operation wire.Request) bool {
+func (s *Service) hasTurn(ctx context.Context, operation *wire.Request) bool {
 	if operation.KeyIsNew {
 		return false
 	}
@@ -75,54 +70,37 @@ func (c *Call) releaseQuota() {
 		c.admission.Release()
 	}
 	if c.share != nil {
-		c.share.removeReader(c.key)
+		c.share.removeReader(c.requestedKey)
 	}
 }
 
-// PollDetachedTurns frees the quota of turns that end after their client has
-// left, until ctx ends. A reader would keep them from being abandoned.
-func (s *Service) PollDetachedTurns(ctx context.Context) {
-	for ctx.Err() == nil {
-		round, cancel := context.WithTimeout(ctx, detachedPollInterval)
-		var polls sync.WaitGroup
-		for _, turn := range s.config.Ledger.ListDetachedTurns() {
-			polls.Go(func() { s.pollTurn(round, turn) })
-		}
-		<-round.Done()
-		cancel()
-		polls.Wait()
-	}
-}
-
-func (s *Service) pollTurn(ctx context.Context, turn tenant.Turn) {
-	reply, err := s.callRouter(ctx, wire.Request{Operation: wire.OperationStatus, Key: turn.Key, After: turn.After, HasAfter: true})
-	if reply.Turn.DoneID != 0 || err != nil && !err.Retryable {
-		s.config.Ledger.FinishTurn(turn.Key, turn.After, max(reply.Turn.DoneID, turn.After+1))
-	}
-}
-
-// callAndRefund performs a cancel or a delete, and returns what that frees to
-// the tenant's quotas.
-func (s *Service) callAndRefund(ctx context.Context, operation wire.Request) (*wire.Reply, *Error) {
-	if operation.Operation == wire.OperationCancel {
-		reply, err := s.callRouter(ctx, operation)
-		if err == nil && reply.Turn.DoneID != 0 {
-			s.config.Ledger.FinishTurn(operation.Key, reply.Turn.After, reply.Turn.DoneID)
-		}
-		return reply, err
-	}
-	var unchargedBytes int64
-	if !s.config.Ledger.IsCharged(operation.Key) {
-		// The reply to a delete does not state the session's size.
-		before, err := s.callRouter(ctx, wire.Request{Operation: wire.OperationStatus, Key: operation.Key})
-		if err != nil && err.Retryable {
-			return before, err
-		}
-		unchargedBytes = int64(before.Status.ContextTokens) * s.getBytesPerToken(before.Status.Model)
-	}
+// endTurnAndRefund performs a cancel or an erase, and returns what that frees to the
+// tenant's quotas.
+func (s *Service) endTurnAndRefund(ctx context.Context, operation wire.Request) (*wire.Reply, *Error) {
 	reply, err := s.callRouter(ctx, operation)
-	if err == nil {
-		s.config.Ledger.RemoveSession(operation.Key, unchargedBytes)
+	if err == nil && reply.Turn.DoneID != 0 {
+		s.config.Ledger.FinishTurn(operation.Key, reply.Turn.After, reply.Turn.DoneID-1)
+		s.config.Ledger.RefundBytes(operation.Key, -reply.Charge.AddedBytes)
 	}
 	return reply, err
+}
+
+// deleteAndRefund is like endTurnAndRefund for a delete, whose reply has no Charge.
+func (s *Service) deleteAndRefund(ctx context.Context, operation wire.Request) (*wire.Reply, *Error) {
+	before, err := s.callRouter(ctx, wire.Request{Operation: wire.OperationStatus, Key: operation.Key})
+	if err != nil && err.Retryable {
+		return before, err
+	}
+	// The running turn's stream may free a charged session before the delete's reply does.
+	isCharged := s.config.Ledger.IsCharged(operation.Key, before.Turn.After)
+	reply, err := s.callRouter(ctx, operation)
+	if err != nil {
+		return reply, err
+	}
+	if isCharged {
+		s.config.Ledger.RemoveSession(operation.Key, before.Turn.After, before.Status.LastEventID)
+	} else {
+		s.config.Ledger.RefundBytes(operation.Key, before.Charge.SessionBytes)
+	}
+	return reply, nil
 }

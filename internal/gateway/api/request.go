@@ -23,8 +23,11 @@ type Request struct {
 	// must not be retained after the handler returns.
 	Content []byte
 
-	charge bodyCharge
-	slot   processorSlot
+	traceParent string
+	// arrivalTime is when the body was complete.
+	arrivalTime time.Time
+	charge      bodyCharge
+	slot        processorSlot
 }
 
 // requestKey is the context key of a *Request.
@@ -123,7 +126,7 @@ func (s *Service) serveRequest(writer http.ResponseWriter, httpRequest *http.Req
 	}
 	defer share.connections.release(1)
 	request := &Request{
-		Tenant: owner, ID: writer.Header().Get(RequestIDHeader),
+		Tenant: owner, ID: writer.Header().Get(RequestIDHeader), traceParent: httpRequest.Header.Get("Traceparent"),
 		charge: bodyCharge{account: &share.bodyMemory}, slot: processorSlot{share: share},
 	}
 	request.Request = httpRequest.WithContext(context.WithValue(httpRequest.Context(), requestKey{}, request))
@@ -136,6 +139,7 @@ func (s *Service) serveRequest(writer http.ResponseWriter, httpRequest *http.Req
 		writer.Header().Set("Connection", "close") // net/http would otherwise wait for the rest.
 		return refusal
 	}
+	request.arrivalTime = time.Now()
 	if !request.slot.acquire(request.Context()) {
 		return errDisconnected
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
 	"github.com/caldera-inference/tandem/internal/gateway/router"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/member/usage"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -64,6 +65,9 @@ type Service struct {
 	refusalTime atomic.Pointer[time.Time]
 
 	refusals, streamErrors *prometheus.CounterVec
+	tokens                 tokenMetrics
+	usage                  *usage.Recorder
+	detached               turnQueue
 
 	// calls holds the calls that the router has not ended. It and aborted are
 	// guarded by RunLocked.
@@ -77,6 +81,8 @@ func NewService(config Config) *Service {
 	service := &Service{
 		config: config,
 		shares: newShareTable(),
+		tokens: newTokenMetrics(factory),
+		usage:  usage.NewRecorder(config.Logger, config.Registerer),
 		calls:  map[*Call]struct{}{},
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "tandem_gateway_refusals_total", Help: "Requests refused before any event, by error code.",
@@ -109,15 +115,20 @@ func (s *Service) SetMembers(members []*wire.Member) {
 // ListModels returns the sorted names of the models that some node serves.
 func (s *Service) ListModels() []string { return slices.Sorted(maps.Keys(*s.bytesPerToken.Load())) }
 
-// Call performs a status, cancel or delete operation on a session of owner.
+// Call performs an operation without events on a session of owner.
 // operation.Key must come from owner.MakeKey. The reply is never nil; with an
 // Error, its Record tells whether the session has failed.
 func (s *Service) Call(ctx context.Context, owner tenant.Tenant, operation wire.Request) (*wire.Reply, *Error) {
 	if slot := &getRequest(ctx).slot; slot.release() {
 		defer slot.acquire(context.WithoutCancel(ctx))
 	}
-	if owner.HasQuota() && operation.Operation != wire.OperationStatus {
-		return s.callAndRefund(ctx, operation)
+	if owner.HasQuota() {
+		switch operation.Operation {
+		case wire.OperationCancel, wire.OperationErase:
+			return s.endTurnAndRefund(ctx, operation)
+		case wire.OperationDelete:
+			return s.deleteAndRefund(ctx, operation)
+		}
 	}
 	return s.callRouter(ctx, operation)
 }
@@ -130,7 +141,18 @@ func (s *Service) callRouter(ctx context.Context, operation wire.Request) (*wire
 // owner's quotas, and waits for the reply. operation.Key must come from
 // owner.MakeKey. ctx limits only this wait.
 func (s *Service) Open(ctx context.Context, owner tenant.Tenant, operation wire.Request) (*Call, *Error) {
-	getRequest(ctx).slot.release()
+	request := getRequest(ctx)
+	request.slot.release()
+	if operation.Operation == wire.OperationRead {
+		return s.openCall(ctx, owner, operation, tokenMeter{})
+	}
+	endAdmission := request.startAdmission(&operation)
+	call, err := s.openCall(ctx, owner, operation, tokenMeter{arrivalTime: request.arrivalTime})
+	endAdmission(call, err)
+	return call, err
+}
+
+func (s *Service) openCall(ctx context.Context, owner tenant.Tenant, operation wire.Request, meter tokenMeter) (*Call, *Error) {
 	if refusalTime := s.refusalTime.Load(); refusalTime != nil && !time.Now().Before(*refusalTime) {
 		return nil, NewError(CodeGatewayDraining, "")
 	}
@@ -139,7 +161,8 @@ func (s *Service) Open(ctx context.Context, owner tenant.Tenant, operation wire.
 			"an input of %d bytes and max_tokens %d exceed the context limit", len(operation.Input), operation.MaxTokens))
 	}
 	call := s.newCall(operation)
-	if err := call.admitOperation(ctx, owner, operation); err != nil {
+	call.meter = meter
+	if err := call.admitOperation(ctx, owner, &operation); err != nil {
 		call.releaseQuota()
 		return nil, err
 	}

@@ -1,6 +1,10 @@
 package tenant
 
-import "time"
+import (
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
 
 // account estimates one tenant's cluster-wide usage.
 //
@@ -40,8 +44,11 @@ type change struct {
 type charge struct {
 	Turn
 	accepted bool
-	// contextTokens is the argument of Admission.Accept.
-	contextTokens int64
+	// allowance is the result of Admission.GetAllowance.
+	allowance int64
+	// session is the session's charge when the turn was accepted, at event lastEventID.
+	session     wire.Charge
+	lastEventID uint64
 	// holderCount counts the unreleased Admissions.
 	holderCount int
 }
@@ -50,10 +57,14 @@ func newAccount() *account {
 	return &account{charges: map[string][]*charge{}, lastIncreases: map[string]*change{}}
 }
 
-func (c *charge) isAccepted() bool { return c.accepted }
-
+// getCost returns what the turn holds until a node has accepted it.
 func (c *charge) getCost() Usage {
-	return Usage{Streams: 1, ContextBytes: (c.InputTokens + c.MaxTokens) * c.BytesPerToken}
+	return Usage{Streams: 1, ContextBytes: min(c.EstimatedBytes, c.allowance)}
+}
+
+// matchAccepted returns a predicate for the accepted turn that follows event after.
+func matchAccepted(after uint64) func(*charge) bool {
+	return func(c *charge) bool { return c.accepted && c.After == after }
 }
 
 func (a *account) recordIncrease(key string, amount Usage) {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // reportTransitTime bounds the way of a report from a node to a gateway.
@@ -29,8 +31,8 @@ type Ledger struct {
 type Turn struct {
 	Key   string
 	After uint64
-	// The turn is charged for InputTokens and MaxTokens at BytesPerToken.
-	InputTokens, MaxTokens, BytesPerToken int64
+	// EstimatedBytes is the context bytes that the turn holds until a node has accepted it.
+	EstimatedBytes int64
 }
 
 // Admission is one request's hold on the charge for a turn.
@@ -77,32 +79,41 @@ func (l *Ledger) AdmitTurn(tenant Tenant, turn Turn) (*Admission, error) {
 			return &Admission{l, account, existing}, nil
 		}
 	}
-	added := &charge{Turn: turn, holderCount: 1}
-	used, cost, quota := account.estimate.add(account.pending), added.getCost(), tenant.Quota
+	used, quota := account.estimate.add(account.pending), tenant.Quota
 	if quota.Streams > 0 && used.Streams >= quota.Streams {
 		return nil, fmt.Errorf("tenant %s has %d running turns, and its streams limit is %d",
 			tenant.Name, used.Streams, quota.Streams)
 	}
-	if quota.ContextBytes > 0 && used.ContextBytes+cost.ContextBytes > quota.ContextBytes {
-		return nil, fmt.Errorf("the input and max_tokens need %d context bytes, and tenant %s uses %d of its context-bytes limit of %d",
-			cost.ContextBytes, tenant.Name, used.ContextBytes, quota.ContextBytes)
+	if quota.ContextBytes > 0 && used.ContextBytes >= quota.ContextBytes {
+		return nil, fmt.Errorf("tenant %s uses %d context bytes, and its context-bytes limit is %d",
+			tenant.Name, used.ContextBytes, quota.ContextBytes)
 	}
-	account.pending = account.pending.add(cost)
+	added := &charge{Turn: turn, holderCount: 1, allowance: max(quota.ContextBytes-used.ContextBytes, 0)}
+	account.pending = account.pending.add(added.getCost())
 	account.charges[turn.Key] = append(account.charges[turn.Key], added)
 	return &Admission{l, account, added}, nil
 }
 
-// Accept records that a node runs the turn. contextTokens is the length of the
-// session's context with the turn's input but without its output.
-func (a *Admission) Accept(contextTokens int64) {
+// GetAllowance returns the context bytes that the turn may add, or 0 for no limit.
+func (a *Admission) GetAllowance() int64 { return a.charge.allowance }
+
+// Accept records that a node runs the turn, in the session and at the cost that reply
+// states.
+func (a *Admission) Accept(reply *wire.Reply) {
 	a.ledger.mutex.Lock()
 	defer a.ledger.mutex.Unlock()
-	if !a.charge.accepted {
-		a.charge.accepted, a.charge.contextTokens = true, contextTokens
-		a.account.pending = a.account.pending.subtract(a.charge.getCost())
-		a.account.acceptedCount++
-		a.account.recordIncrease(a.charge.Key, a.charge.getCost())
+	charged := a.charge
+	if charged.accepted {
+		return
 	}
+	a.account.removeCharges(charged.Key, func(other *charge) bool { return other == charged })
+	charged.accepted = true
+	charged.Key, charged.After = reply.Key, reply.Turn.After
+	charged.session = reply.Charge
+	charged.lastEventID = reply.Status.LastEventID
+	a.account.charges[charged.Key] = append(a.account.charges[charged.Key], charged)
+	a.account.acceptedCount++
+	a.account.recordIncrease(charged.Key, Usage{Streams: 1, ContextBytes: max(reply.Charge.AddedBytes, 0)})
 }
 
 // Release ends the hold, and must be called once. An accepted turn stays
@@ -116,54 +127,41 @@ func (a *Admission) Release() {
 	}
 }
 
-// FinishTurn frees the stream of the turn that ended with event doneID, and the
-// tokens that it did not generate. It ignores a turn that is not charged.
-func (l *Ledger) FinishTurn(key string, after, doneID uint64) {
+// FinishTurn frees the stream of a turn whose last token is event lastTokenID, and the
+// context bytes that it needed only while it ran. It ignores a turn that is not charged.
+func (l *Ledger) FinishTurn(key string, after, lastTokenID uint64) {
+	l.endTurn(key, after, lastTokenID, false)
+}
+
+// RemoveSession is like FinishTurn for a turn whose session was deleted or has failed.
+func (l *Ledger) RemoveSession(key string, after, lastTokenID uint64) {
+	l.endTurn(key, after, lastTokenID, true)
+}
+
+func (l *Ledger) endTurn(key string, after, lastTokenID uint64, endsSession bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	account := l.reconcileAccount(key)
-	for _, charged := range account.removeCharges(key, func(charged *charge) bool { return charged.accepted && charged.After == after }) {
-		unusedTokens := max(charged.MaxTokens-int64(doneID-after-1), 0)
-		account.recordDecrease(key, Usage{Streams: 1, ContextBytes: unusedTokens * charged.BytesPerToken})
+	for _, charged := range account.removeCharges(key, matchAccepted(after)) {
+		session := charged.session
+		session.IsStored = session.IsStored && !endsSession
+		tokenCount := max(lastTokenID, charged.lastEventID) - charged.lastEventID
+		account.recordDecrease(key, Usage{Streams: 1, ContextBytes: session.ComputeRefund(int64(tokenCount))})
 	}
 }
 
-// IsCharged reports whether the session has a charged turn that a node runs.
-func (l *Ledger) IsCharged(key string) bool {
+// RefundBytes frees contextBytes of the session key that belong to no running turn.
+func (l *Ledger) RefundBytes(key string, contextBytes int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return slices.ContainsFunc(l.reconcileAccount(key).charges[key], (*charge).isAccepted)
+	l.reconcileAccount(key).recordDecrease(key, Usage{ContextBytes: max(contextBytes, 0)})
 }
 
-// RemoveSession frees a deleted or failed session. If the session is charged,
-// the Ledger knows its size, and only the first call frees it. Otherwise the
-// caller may pass the size as unchargedBytes.
-func (l *Ledger) RemoveSession(key string, unchargedBytes int64) {
+// IsCharged reports whether a node has accepted the turn and its end is not known.
+func (l *Ledger) IsCharged(key string, after uint64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	account := l.reconcileAccount(key)
-	freed := Usage{ContextBytes: unchargedBytes}
-	for _, charged := range account.removeCharges(key, (*charge).isAccepted) {
-		freed = Usage{Streams: freed.Streams + 1, ContextBytes: (charged.contextTokens + charged.MaxTokens) * charged.BytesPerToken}
-	}
-	account.recordDecrease(key, freed)
-}
-
-// ListDetachedTurns returns the charged turns that have no Admission. No request
-// will see them end, so the owner of the Ledger must poll them.
-func (l *Ledger) ListDetachedTurns() (turns []Turn) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, account := range l.accounts {
-		for _, charges := range account.charges {
-			for _, charged := range charges {
-				if charged.holderCount == 0 {
-					turns = append(turns, charged.Turn)
-				}
-			}
-		}
-	}
-	return turns
+	return slices.ContainsFunc(l.reconcileAccount(key).charges[key], matchAccepted(after))
 }
 
 func (l *Ledger) getAccount(name string) *account {

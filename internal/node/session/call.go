@@ -25,6 +25,8 @@ type call struct {
 	// digest identifies a request that starts a turn, and rendered is the result for its input.
 	digest   uint64
 	rendered *RenderJob
+	// addedBytes is the call's change to its session's wire.Charge.
+	addedBytes int64
 }
 
 func newCall(n *node, gateway wire.MemberID, request *wire.Request) *call {
@@ -87,7 +89,7 @@ func (c *call) serveExistingTurn(s *session, turn *sessionlog.Turn) {
 			s.owner.runner.finishTurn(wire.FinishCancelled)
 		}
 		if operation == wire.OperationErase && !turn.IsErased {
-			s.owner.appendEntry(&wire.Entry{Kind: wire.EntryErase, TurnIndex: turn.Index})
+			c.changeLog(s, func() { s.owner.appendEntry(&wire.Entry{Kind: wire.EntryErase, TurnIndex: turn.Index}) })
 			s.blocks.followLog()
 		}
 		c.acceptWhenCommitted(s, turn)
@@ -100,6 +102,13 @@ func (c *call) serveExistingTurn(s *session, turn *sessionlog.Turn) {
 	default:
 		c.refuseWhenCommitted(s, wire.CodeInvalidRequest, fmt.Sprintf("operation %d is unknown", operation))
 	}
+}
+
+// changeLog runs change, and records its effect on the charge of s.
+func (c *call) changeLog(s *session, change func()) {
+	before := computeCharge(&c.node.config, &s.log)
+	change()
+	c.addedBytes = computeCharge(&c.node.config, &s.log).SessionBytes - before.SessionBytes
 }
 
 func (c *call) serveDelete(s *session) {
@@ -161,6 +170,8 @@ func (c *call) acceptWhenCommitted(s *session, turn *sessionlog.Turn) {
 		Status: wire.Status{Model: log.GetModel(), Generating: log.IsRunning(), LastEventID: log.CountEvents(), ContextTokens: uint64(len(log.GetTokens()))},
 		Turn:   wire.TurnInfo{After: turn.After, DoneID: turn.DoneID, Metadata: saved.Metadata, Seed: saved.Seed, InputTokens: turn.InputTokens, Trace: saved.Trace},
 	}
+	reply.Charge = computeCharge(&c.node.config, log)
+	reply.Charge.AddedBytes = c.addedBytes
 	if c.request.NeedsSource && !turn.IsErased {
 		reply.Turn.Source = log.ReadSource(turn)
 	}

@@ -103,7 +103,7 @@ func (s *session) computeCounts() (counts sessionCounts, usage tenant.Usage) {
 		counts.unrepairedBlocks += counts.repairing * buddy.Ack.Blocks.Missing
 	}
 	if counts.owned > 0 {
-		usage = tenant.Usage{Streams: int64(counts.generating), ContextBytes: s.getCopyBytes()}
+		usage = tenant.Usage{Streams: int64(counts.generating), ContextBytes: computeCharge(&s.node.config, &s.log).SessionBytes}
 	}
 	return counts, usage
 }

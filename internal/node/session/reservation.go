@@ -52,7 +52,7 @@ func (a *turnAdmission) handleReply(from wire.MemberID, reply *wire.ReserveReply
 	if a.call.request.Operation == wire.OperationTurn {
 		state = s.owner.runner.state
 	}
-	s.owner.runner.startTurn(a.turn, state)
+	a.call.changeLog(s, func() { s.owner.runner.startTurn(a.turn, state) })
 	a.call.acceptWhenCommitted(s, s.log.GetLastTurn())
 }
 

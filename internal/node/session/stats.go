@@ -100,6 +100,16 @@ func (h *Host) GetStats() Stats {
 	}
 }
 
+// ListPeerNames returns the names of the nodes with which the node exchanges frames.
+func (h *Host) ListPeerNames() (names []string) {
+	for _, p := range h.node.peers.ListPeers() {
+		if p.Member.Kind == wire.KindNode {
+			names = append(names, p.Member.Name)
+		}
+	}
+	return names
+}
+
 // GetTenantUsage returns the usage of each named tenant among the owned sessions.
 func (h *Host) GetTenantUsage() map[string]tenant.Usage { return maps.Clone(h.node.census.tenants) }
 

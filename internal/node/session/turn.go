@@ -90,6 +90,9 @@ func (c *call) buildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 		return nil, refusal
 	}
 	turn.Context.Suffix = wire.EncodeTokens(input)
+	if refusal := checkQuota(&n.config, request, log, turn); refusal.Code != wire.CodeOK {
+		return nil, refusal
+	}
 	return turn, wire.Reply{}
 }
 
@@ -159,7 +162,7 @@ func (c *call) createSession() {
 		c.sendReply(refusal)
 		return
 	}
-	s.log.AppendEntry(&wire.Entry{Kind: wire.EntryTurn, Turn: turn})
+	c.changeLog(s, func() { s.log.AppendEntry(&wire.Entry{Kind: wire.EntryTurn, Turn: turn}) })
 	// The followers of a related session have the blocks that the two share.
 	var holders []wire.MemberID
 	if related := n.sessions.byUID[c.request.Related]; related != nil {

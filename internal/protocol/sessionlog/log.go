@@ -33,6 +33,7 @@ type Log struct {
 	// visibleCount counts the turns that are not erased, and storedCount those among
 	// them that are not ephemeral.
 	visibleCount, storedCount int
+	requestsSize              int
 	// faultCount consecutive fault entries end at faultEnd.
 	faultCount, faultEnd int
 }
@@ -51,7 +52,7 @@ type Turn struct {
 	CachedTokens int
 	HasStarted   bool
 	IsErased     bool
-	HasSource bool
+	HasSource    bool
 	// The turn's entry is at [offset, End) in the log.
 	offset, End int
 	// settledTokens is the result of Log.countSettledTokens before the first token.
@@ -159,10 +160,11 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 		Index: len(l.turns), After: l.CountEvents(), Digest: request.Digest, Lifetime: request.Lifetime,
 		MaxTokens: request.MaxTokens, InputTokens: request.InputTokens, OutputStart: len(l.tokens),
 		HasSource: request.Source.Keep+len(request.Source.Suffix) > 0,
-		offset: l.length, End: end, settledTokens: settledTokens,
+		offset:    l.length, End: end, settledTokens: settledTokens,
 	})
 	l.model = request.Model
 	l.stop = request.Stop
+	l.requestsSize += end - l.length
 	l.visibleCount++
 	if request.Lifetime != wire.LifetimeEphemeral {
 		l.storedCount++

@@ -50,6 +50,9 @@ func (l *Log) CountTurns() int { return len(l.turns) }
 // HasVisibleTurn reports whether some turn is not erased.
 func (l *Log) HasVisibleTurn() bool { return l.visibleCount > 0 }
 
+// GetRequestsSize returns the total size of the entries that start turns.
+func (l *Log) GetRequestsSize() int { return l.requestsSize }
+
 // HasStoredTurn reports whether some turn is neither erased nor ephemeral.
 func (l *Log) HasStoredTurn() bool { return l.storedCount > 0 }
 

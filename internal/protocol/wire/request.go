@@ -13,6 +13,7 @@ const (
 	CodeNotFound             Code = "not_found"
 	CodeConflict             Code = "conflict"
 	CodeContextTooLarge      Code = "context_too_large"
+	CodeQuotaExceeded        Code = "quota_exceeded"
 	CodeNoCapacity           Code = "no_capacity"
 	CodeDirectoryUnavailable Code = "directory_unavailable"
 	CodeSessionUnavailable   Code = "session_unavailable"
@@ -132,6 +133,8 @@ type Request struct {
 	// with the previous turn's. A status or read returns it if NeedsSource is set.
 	Source      []byte `cbor:"22,keyasint,omitempty"`
 	NeedsSource bool   `cbor:"23,keyasint,omitempty"`
+	// QuotaBytes, unless it is 0, limits the Charge.AddedBytes of the turn.
+	QuotaBytes int64 `cbor:"30,keyasint,omitempty"`
 	// Trace is saved with the turn.
 	Trace Trace `cbor:"24,keyasint,omitzero"`
 }
@@ -150,10 +153,11 @@ type Reply struct {
 	Message string `cbor:"3,keyasint,omitempty"`
 	// Record is the newest record that the sender knows, if any.
 	Record Record `cbor:"4,keyasint,omitzero"`
-	// Key, Status and Turn are set with CodeOK, except for a delete.
+	// Key, Status, Turn and Charge are set with CodeOK, except for a delete.
 	Key    string   `cbor:"8,keyasint,omitempty"`
 	Status Status   `cbor:"5,keyasint,omitzero"`
 	Turn   TurnInfo `cbor:"6,keyasint,omitzero"`
+	Charge Charge   `cbor:"15,keyasint,omitzero"`
 	// PermitNumber is that of the request's Permit, which the node will not use again.
 	PermitNumber uint64 `cbor:"7,keyasint,omitempty"`
 	// IsUnverified reports that the node's registration may have lapsed since it last

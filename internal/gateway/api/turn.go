@@ -1,0 +1,128 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/member/usage"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	detachedPollInterval = 500 * time.Millisecond
+	// pollSpacing spreads the polls, which share the router with the tokens.
+	pollSpacing = 100 * time.Microsecond
+)
+
+// observedTurn is a turn that was running when a call of this gateway reached it. The
+// gateway follows it to its end, to free its quota and because no node can write the
+// usage record of a lost session.
+type observedTurn struct {
+	// record has the output so far, and no outcome.
+	record   usage.Record
+	hasQuota bool
+}
+
+func newObservedTurn(reply *wire.Reply, hasQuota bool) *observedTurn {
+	turn := &observedTurn{hasQuota: hasQuota, record: usage.Record{
+		UID: reply.Record.UID, After: reply.Turn.After, Key: reply.Key, Model: reply.Status.Model,
+		RequestID: reply.Turn.Trace.RequestID, InputTokens: reply.Turn.InputTokens,
+	}}
+	turn.observeToken(reply.Status.LastEventID)
+	return turn
+}
+
+func (t *observedTurn) observeToken(eventID uint64) {
+	t.record.OutputTokens = max(t.record.OutputTokens, int(eventID-t.record.After))
+}
+
+// finishTurn handles the done event doneID of turn.
+func (s *Service) finishTurn(turn *observedTurn, doneID uint64) {
+	if turn.hasQuota {
+		s.config.Ledger.FinishTurn(turn.record.Key, turn.record.After, doneID-1)
+	}
+}
+
+// failTurn handles the end of the session during turn.
+func (s *Service) failTurn(turn *observedTurn, err *Error) {
+	record := turn.record
+	if turn.hasQuota {
+		s.config.Ledger.RemoveSession(record.Key, record.After, record.After+uint64(record.OutputTokens))
+	}
+	// Only an owner can delete a session, and it then writes the record.
+	if err.Status == http.StatusGone {
+		record.Outcome = string(err.Code)
+		s.usage.AddRecord(record)
+	}
+}
+
+// turnQueue holds the running turns whose calls have ended, each one once.
+type turnQueue struct {
+	mutex sync.Mutex
+	turns map[turnID]*observedTurn
+}
+
+type turnID struct {
+	uid   wire.UID
+	after uint64
+}
+
+func (q *turnQueue) addTurn(turn *observedTurn) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.turns == nil {
+		q.turns = map[turnID]*observedTurn{}
+	}
+	id := turnID{turn.record.UID, turn.record.After}
+	if queued := q.turns[id]; queued == nil || queued.record.OutputTokens < turn.record.OutputTokens {
+		q.turns[id] = turn
+	}
+}
+
+func (q *turnQueue) takeTurns() map[turnID]*observedTurn {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	turns := q.turns
+	q.turns = nil
+	return turns
+}
+
+// FollowTurns polls the turns that continue after their client has left, until ctx
+// ends. A reader would keep them from being abandoned. It then waits for the log to
+// take all usage records.
+func (s *Service) FollowTurns(ctx context.Context) error {
+	var polls sync.WaitGroup
+	ticker := time.NewTicker(detachedPollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			polls.Wait()
+			return s.usage.Flush()
+		case <-ticker.C:
+			for _, turn := range s.detached.takeTurns() {
+				polls.Go(func() { s.pollTurn(ctx, turn) })
+				time.Sleep(pollSpacing)
+			}
+		}
+	}
+}
+
+func (s *Service) pollTurn(ctx context.Context, turn *observedTurn) {
+	reply, err := s.callRouter(ctx, wire.Request{Operation: wire.OperationStatus, Key: turn.record.Key, After: turn.record.After, HasAfter: true})
+	switch {
+	case err != nil && err.Retryable:
+		s.detached.addTurn(turn)
+	case reply.Record.Exists() && reply.Record.UID != turn.record.UID:
+		s.failTurn(turn, NewError(wire.CodeSessionDeleted, ""))
+	case err != nil:
+		s.failTurn(turn, err)
+	case reply.Turn.DoneID != 0:
+		s.finishTurn(turn, reply.Turn.DoneID)
+	default:
+		turn.observeToken(reply.Status.LastEventID)
+		s.detached.addTurn(turn)
+	}
+}

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"cmp"
+
+	"go.opentelemetry.io/otel/attribute"
+
+	"github.com/caldera-inference/tandem/internal/member/tracing"
+	"github.com/caldera-inference/tandem/internal/member/usage"
+	"github.com/caldera-inference/tandem/internal/node/session"
+)
+
+// spanNames holds the events that end a span of their turn's trace.
+var spanNames = map[session.EventKind]string{session.EventPrefilled: "prefill", session.EventResumed: "failover"}
+
+// recordTurnEvent writes the usage record or the span of an event, if it has one. It does
+// not block.
+func recordTurnEvent(records *usage.Recorder, event RecentEvent) {
+	turn := event.Turn
+	if event.Kind == session.EventTurnFinished {
+		records.AddRecord(usage.Record{
+			UID: turn.UID, After: turn.After, Key: event.Key, Model: turn.Model, RequestID: turn.Trace.RequestID,
+			Outcome:     cmp.Or(string(event.Cause), turn.Done.Reason.String()),
+			InputTokens: turn.Done.InputTokens, CachedTokens: turn.Done.CachedTokens, OutputTokens: turn.Done.OutputTokens,
+		})
+	}
+	if name := spanNames[event.Kind]; name != "" {
+		_, span := tracing.StartSpan(tracing.ParseParent(turn.Trace.Parent), name, event.Key, event.Time.Add(-event.Duration),
+			attribute.String("tandem.request_id", turn.Trace.RequestID), attribute.Int64("tandem.epoch", int64(event.Epoch)))
+		span.End()
+	}
+}
