@@ -60,23 +60,26 @@ func (s *Scheduler) failEngine(err error) (lost []*Sequence) {
 	return lost
 }
 
-// CheckHealth starts a probe if one is due. If the engine is stuck, it closes and returns
-// the sessions' sequences.
+// CheckHealth closes and returns the sessions' sequences if the engine is stuck.
 func (s *Scheduler) CheckHealth(now clock.Running) []*Sequence {
 	h := &s.health
 	if !slices.ContainsFunc(s.open, s.hasWork) {
 		h.progressAt = now
-	}
-	if h.isRunning && h.needsProbe && h.probe == nil && now >= h.probeAt && s.hasFreeSequence() {
-		tokens := make([]uint32, s.config.Engine.TokensPerBlock+1)
-		h.probe = s.StartSequence(0, &engine.Sequence{Model: s.config.Engine.Models[0], Tokens: tokens, OutputStart: len(tokens)}, nil)
-		s.SetCeiling(h.probe, len(tokens)+1)
 	}
 	if timeout := s.config.Engine.ProgressTimeout; now.Sub(h.progressAt) > timeout {
 		h.progressAt = now
 		return s.failEngine(fmt.Errorf("the engine made no progress for %v", timeout))
 	}
 	return nil
+}
+
+func (s *Scheduler) startDueProbe(now clock.Running) {
+	h := &s.health
+	if h.isRunning && h.needsProbe && h.probe == nil && now >= h.probeAt && s.hasFreeSequence() {
+		tokens := make([]uint32, s.config.Engine.TokensPerBlock+1)
+		h.probe = s.StartSequence(0, &engine.Sequence{Model: s.config.Engine.Models[0], Tokens: tokens, OutputStart: len(tokens)}, nil)
+		s.SetCeiling(h.probe, len(tokens)+1)
+	}
 }
 
 func (s *Scheduler) hasWork(sequence *Sequence) bool {

@@ -90,7 +90,7 @@ func (s *Scheduler) CanStart(isSuspect bool) bool {
 	if isSuspect && slices.ContainsFunc(s.open, func(other *Sequence) bool { return other.IsSuspect }) {
 		return false
 	}
-	return s.IsHealthy() && s.hasFreeSequence()
+	return s.IsHealthy() && !s.health.needsProbe && s.hasFreeSequence()
 }
 
 func (s *Scheduler) hasFreeSequence() bool {
@@ -186,10 +186,11 @@ func (s *Scheduler) applyOutput(sequence *Sequence, output *Output) error {
 
 // TakeCommands passes the queued commands, if any, to send, which must not retain them. It
 // returns the time of the next round.
-func (s *Scheduler) TakeCommands(now clock.Monotonic, send func([]Command)) clock.Monotonic {
+func (s *Scheduler) TakeCommands(now clock.Time, send func([]Command)) clock.Monotonic {
+	s.startDueProbe(now.Running)
 	next := clock.Monotonic(clock.Never)
 	if s.config.TokenRate > 0 && len(s.open) > 0 {
-		if s.rounds.Advance(now, time.Duration(float64(time.Second)/s.config.TokenRate)) {
+		if s.rounds.Advance(now.Monotonic, time.Duration(float64(time.Second)/s.config.TokenRate)) {
 			s.startRound()
 		}
 		next = s.rounds.Next

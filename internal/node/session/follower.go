@@ -28,6 +28,8 @@ type follower struct {
 	priority wire.AdmissionPriority
 	// isUrgent reports that a turn was running when the owner assigned the role.
 	isUrgent bool
+	// isDismissed ends the role once the node has no proposal that builds on it.
+	isDismissed bool
 	// ownerBlocks is the number of leading blocks that the owner can send.
 	ownerBlocks int
 	// Tokens do not wait for the first baseBlocks, which repair copies. That number was
@@ -52,6 +54,7 @@ func startFollower(s *session, role wire.Role, start wire.Checkpoint) {
 func (f *follower) setRole(role wire.Role, priority wire.AdmissionPriority) {
 	f.session.role = role
 	f.priority = priority
+	f.isDismissed = false
 	f.session.blocks.isEvicted = false
 	f.session.blocks.followLog()
 	f.resetBase()
@@ -86,7 +89,7 @@ func (s *session) acceptRole(follow *wire.Follow) bool {
 		s.standby = follow.Standby
 		return s.role == follow.Role
 	}
-	if s.role == follow.Role {
+	if s.role == follow.Role && !s.follower.isDismissed {
 		return true
 	}
 	if s.follower == nil {
@@ -176,7 +179,9 @@ func (f *follower) review() clock.Monotonic {
 	owner := n.peers.GetPeer(s.record.Owner)
 	f.followLog()
 	if !s.isDependent() && !f.canStay(owner) {
-		owner.Send(&wire.Reject{UID: s.uid, Epoch: s.record.Epoch})
+		if !f.isDismissed {
+			owner.Send(&wire.Reject{UID: s.uid, Epoch: s.record.Epoch})
+		}
 		f.stop()
 		return clock.Never
 	}
@@ -206,7 +211,7 @@ func (f *follower) review() clock.Monotonic {
 // canStay reports whether a standby or learner still has an owner and the capacity. Neither
 // was asked before the log grew.
 func (f *follower) canStay(owner *peer) bool {
-	if owner.IsSuspected() && owner.GetSuspicionAge() >= orphanTimeout {
+	if f.isDismissed || (owner.IsSuspected() && owner.GetSuspicionAge() >= orphanTimeout) {
 		return false
 	}
 	return f.session.accounts.claimCapacity(f.session, f.priority) == ""

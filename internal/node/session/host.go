@@ -142,7 +142,7 @@ func (h *Host) Flush(now clock.Monotonic) clock.Monotonic {
 	next := min(h.ticks.Next, n.sessions.runReviews(n.now, n.admitsBackgroundChange))
 	n.evictor.enforceLimit()
 	n.sessions.flushOwners()
-	next = min(next, n.scheduler.TakeCommands(now, n.environment.SendCommands), runTransfers(n))
+	next = min(next, n.scheduler.TakeCommands(n.now, n.environment.SendCommands), runTransfers(n))
 	n.peers.Flush()
 	if n.sessions.hasQueued() {
 		return now

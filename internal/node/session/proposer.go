@@ -276,6 +276,7 @@ func (p *proposer) abandon(reply wire.Reply) {
 	} else if s.follower != nil {
 		s.follower.sendAck()
 	}
+	s.accounts.update(s)
 }
 
 // complete follows the node's own successful swap, once the new epoch has started.

@@ -198,10 +198,10 @@ func (s *session) handleReject(from wire.MemberID) {
 		if progress := s.owner.leader.FindFollower(from); progress != nil {
 			progress.HasRejected = true
 		}
-	case s.follower != nil && from == s.record.Owner && s.isDependent():
+	case s.role == wire.RoleBuddy && from == s.record.Owner:
 		s.needsRead = true
 	case s.follower != nil && from == s.record.Owner:
-		s.follower.stop()
+		s.follower.isDismissed = true
 	}
 }
 

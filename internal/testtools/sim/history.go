@@ -262,7 +262,7 @@ func (w *world) observeWrite(from *process, key string, previous, next wire.Reco
 	case next.Epoch != previous.Epoch+1 || previous.Exists() && (next.UID != previous.UID || previous.Failure != ""):
 		w.failCheck("record order", "%s replaces %+v with %+v", from.member.Name, previous, next)
 	case next.Failure != "":
-		w.checkFailure(from, previous, next.Failure)
+		w.checkFailure(w.processes[next.Proposer], previous, next.Failure)
 	default:
 		h := w.histories[next.UID]
 		if h == nil || h.attempts[attemptID{next.Proposer, next.Attempt}] == nil {

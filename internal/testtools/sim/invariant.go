@@ -49,6 +49,7 @@ func (c *clientCall) checkPause() {
 // with its sessions.
 func (n *node) checkTotals(stats session.Stats) {
 	w := n.world
+	stats.Counters = session.Counters{} // they would only lengthen the messages
 	switch {
 	case stats.HeldBytes != int64(len(n.heldBlocks))*nominalBlockSize:
 		w.failCheck("block reference", "%s has %d references: %+v", n.member.Name, len(n.heldBlocks), stats)
