@@ -180,3 +180,5 @@ func (l *linkHandler) HandleLoss(peer *node) {
 func (l *linkHandler) HandleSuspicion(*node) { l.ticks.Next = l.now }
 
 func (*linkHandler) DescribeSelf(*node) wire.Load { return wire.Load{} }
+
+func (*linkHandler) AdmitsRelay(*node, int) bool { return true }

@@ -117,12 +117,24 @@ func (s *session) findClaimingRecord() *wire.Record {
 	return nil
 }
 
+// getAnnouncedLength returns the length that the log will have once the node has fetched it.
+func (s *session) getAnnouncedLength() int {
+	length := s.log.GetReceivedLength()
+	for _, proposal := range s.proposals {
+		length = max(length, proposal.Checkpoint.Length)
+	}
+	if s.follower != nil {
+		length = max(length, s.follower.GetOwnerLength())
+	}
+	return length
+}
+
 func (s *session) computeUsage() (usage admission.Usage) {
 	n := s.node
 	if s.isRemoved {
 		return usage
 	}
-	usage.LogBytes = sessionOverhead + s.log.GetMemorySize()
+	usage.LogBytes = sessionOverhead + s.log.GetMemorySize() + int64(s.getAnnouncedLength()-s.log.GetReceivedLength())
 	record := s.findClaimingRecord()
 	if record == nil {
 		return usage

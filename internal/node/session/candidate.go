@@ -30,7 +30,9 @@ func handlePrepare(n *node, from wire.MemberID, prepare *wire.Prepare) error {
 		n.peers.Send(from, &wire.Notice{Record: s.record})
 	}
 	addsWork := !s.isMember() || prepare.Next.Owner == n.self
-	if isOutdated || (addsWork && n.health.evacuation != "") || (prepare.IsJoint && s.follower == nil) {
+	missingBytes := int64(prepare.Checkpoint.Length - s.getAnnouncedLength())
+	lacksMemory := missingBytes > 0 && n.ledger.GetReservedBytes()+missingBytes > n.config.MemoryBytes && !s.isMember()
+	if isOutdated || lacksMemory || (addsWork && n.health.evacuation != "") || (prepare.IsJoint && s.follower == nil) {
 		n.peers.Send(from, &wire.PrepareReply{UID: s.uid, Attempt: prepare.Next.Attempt})
 		return nil
 	}
@@ -41,6 +43,7 @@ func handlePrepare(n *node, from wire.MemberID, prepare *wire.Prepare) error {
 	}
 	prepare.TransferPriority = min(prepare.TransferPriority, wire.TransferRepair)
 	s.proposals.AddPrepare(n.now.Running, prepare, n.peers)
+	s.accounts.update(s)
 	return nil
 }
 

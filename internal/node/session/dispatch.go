@@ -132,6 +132,7 @@ func (d *dispatcher) HandleLoss(p *peer) {
 // draining or had ended before the first contact.
 func (d *dispatcher) HandleSuspicion(p *peer) {
 	n := d.node
+	p.State.status.isSuspected = false // the peer may have answered since the last tick
 	n.peers.publishChanges(p)
 	n.fetcher.CancelSource(p.ID, wire.ObjectLog, wire.ObjectBlocks)
 	isExpected := p.Load.Has(wire.LoadDraining) || (p.IsRefused() && p.GetEcho() == 0)
@@ -156,4 +157,13 @@ func (d *dispatcher) DescribeSelf(p *peer) wire.Load {
 		load.Flags |= wire.LoadBlocksStalled
 	}
 	return load
+}
+
+// AdmitsRelay keeps large relayed requests within the link budget of both nodes.
+func (d *dispatcher) AdmitsRelay(p *peer, size int) bool {
+	n := d.node
+	if p.Member.Kind != wire.KindNode || size <= n.budget.PushBytes {
+		return true
+	}
+	return !p.Load.Has(wire.LoadCongested) && n.server.AdmitsFrame(n.now.Monotonic, size)
 }

@@ -117,7 +117,7 @@ func (s *session) observeRecord(record wire.Record) {
 	n := s.node
 	previous, formerOwner, formerProposer := s.record, s.owner, s.proposer
 	hasWon := formerProposer != nil && record.Proposer == n.self && formerProposer.IsCurrentAttempt(record.Attempt)
-	winner := s.proposals.ResolveRecord(&record)
+	winner := s.proposals.ResolveRecord(&record, n.peers)
 	start := s.findStartCheckpoint(&record, hasWon, winner)
 
 	s.record = record

@@ -288,7 +288,10 @@ func (m *mover) isTargetReady(target *replica.Progress) bool {
 	s, n := m.session, m.session.node
 	isForced := m.move.IsForced || n.health.isLeaving || (m.move.Replaced != 0 && n.peers.GetPeer(m.move.Replaced).Load.Has(wire.LoadLeaving))
 	// Only a learner acknowledges an index, so a standby has then learned of its new role.
-	return target.Ack.Index > 0 && !m.needsFollows && s.owner.hasLog(target) && (isForced || s.owner.hasAllAvailable(target))
+	knowsRole := target.Ack.Index > 0 && !m.needsFollows
+	// The target must have admitted the last turn. Once it is a voter, it is asked about the next.
+	knowsTurn := s.owner.admission == nil && target.Ack.Length >= s.log.GetLastTurn().End
+	return knowsRole && knowsTurn && s.owner.hasLog(target) && (isForced || s.owner.hasAllAvailable(target))
 }
 
 // cancelMove ends the move in progress, if any, and postpones the next. Its swap must not be unresolved.

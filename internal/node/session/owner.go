@@ -117,8 +117,12 @@ func (o *owner) hasCalls() bool { return o.outlet.HasCalls() || o.admission != n
 func (o *owner) redirectCalls() {
 	s := o.session
 	o.outlet.RedirectCalls(s.node.now.Monotonic, s.record)
+	o.redirectAdmission()
+}
+
+func (o *owner) redirectAdmission() {
 	if o.admission != nil {
-		o.admission.call.sendRetry(s)
+		o.admission.call.sendRetry(o.session)
 		o.admission = nil
 	}
 }

@@ -272,6 +272,7 @@ func (p *proposer) abandon(reply wire.Reply) {
 	if s.owner != nil {
 		s.owner.leader.EndJoint()
 		s.owner.mover.cancelMove()
+		s.owner.redirectAdmission() // it may wait for a node that is no voter any more
 		s.owner.requestAppend()
 	} else if s.follower != nil {
 		s.follower.sendAck()

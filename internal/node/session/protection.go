@@ -40,7 +40,11 @@ func (o *owner) isComplete(progress *replica.Progress) bool {
 // because it or the owner has evicted them. The next turn recomputes them.
 func (o *owner) lacksOnlyEvicted(progress *replica.Progress) bool {
 	s := o.session
-	return !s.log.IsRunning() && o.hasLog(progress) && (progress.Ack.Blocks.IsEvicted || s.blocks.countHeld() < s.log.CountSettledBlocks())
+	if s.log.IsRunning() || !o.hasLog(progress) {
+		return false
+	}
+	ownerMissing := s.log.CountSettledBlocks() - s.blocks.countHeld()
+	return progress.Ack.Blocks.IsEvicted || (s.blocks.needsRebuild() && progress.Ack.Blocks.Missing <= ownerMissing)
 }
 
 // hasAllAvailable reports whether no copy to a follower is in progress.

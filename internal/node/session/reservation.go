@@ -62,7 +62,7 @@ func answerReserve(n *node, from wire.MemberID, reserve *wire.Reserve) {
 	// A node that is not this owner's buddy will reject the turn's Append, which tells the
 	// owner more than a refusal.
 	isAccepted := true
-	if s != nil && s.role == wire.RoleBuddy && s.record.Owner == from {
+	if s != nil && s.follower != nil && s.record.Owner == from {
 		s.follower.reservedBytes = min(max(reserve.GrowthBytes, 0), n.config.MemoryBytes)
 		s.follower.reservedUntil = n.now.Running.Add(reservationDuration)
 		isAccepted = s.accounts.claimCapacity(s, wire.AdmissionTurn) == ""

@@ -171,7 +171,7 @@ func (s *session) getRetryTime() clock.Monotonic {
 // must react to.
 func (s *session) isOutdated() bool {
 	n := s.node
-	if s.owner != nil && (n.health.evacuation != "" || s.owner.mover.isWaitingForNode()) {
+	if s.owner != nil && (n.health.evacuation != "" || s.owner.mover.isWaitingForNode() || s.accounts.counts.sameRack > 0) {
 		return true
 	}
 	return s.verifiedIn != n.arbiter.GetRegistration() || s.accounts.hasChangedPeer(n.peers)

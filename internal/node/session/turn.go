@@ -226,7 +226,7 @@ func (c *call) admitTurn(s *session) {
 	}
 	inputBytes := n.getBlockBytes(n.countBlocks(len(turn.Context.Suffix)/wire.TokenSize)) + int64(getEntrySize(turn)+len(turn.Context.Suffix))
 	a := &turnAdmission{
-		session: s, call: c, turn: turn, unanswered: s.record.Buddies,
+		session: s, call: c, turn: turn,
 		reserve: wire.Reserve{UID: s.uid, ID: n.allocateID(), GrowthBytes: inputBytes + n.getGrowthBytes(turn.MaxTokens)},
 	}
 	s.owner.admission = a
@@ -234,7 +234,10 @@ func (c *call) admitTurn(s *session) {
 		a.refuseTurn(n.self, shortage)
 		return
 	}
-	for _, buddy := range a.unanswered {
-		n.peers.Send(buddy, &a.reserve)
+	for _, progress := range s.owner.leader.ListFollowers() {
+		if progress.IsVoter {
+			a.unanswered = append(a.unanswered, progress.ID)
+			n.peers.Send(progress.ID, &a.reserve)
+		}
 	}
 }

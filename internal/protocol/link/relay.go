@@ -87,7 +87,7 @@ func (p *Peer[State]) recordArrival(header *wire.Header, relay *Peer[State]) {
 
 // relayFrame sends a copy of frame through the peer's relay, if it has one.
 func (p *Peer[State]) relayFrame(frame []byte) {
-	if p.isRelayed() && !p.relay.peer.isRelayed() {
+	if p.isRelayed() && !p.relay.peer.isRelayed() && p.table.handler.AdmitsRelay(p.relay.peer, len(frame)) {
 		p.relay.peer.Send(&wire.Relay{Source: p.table.self, Destination: p.ID, Frame: frame})
 	}
 }
@@ -99,7 +99,7 @@ func (t *Table[State]) handleRelay(from *Peer[State], message *wire.Relay) error
 	// Forwarding along a relayed path could send the frame back to its source,
 	// which would wrap it again, without end.
 	destination := t.GetPeer(message.Destination)
-	if message.Source == from.ID && !destination.isRelayed() {
+	if message.Source == from.ID && !destination.isRelayed() && t.handler.AdmitsRelay(destination, len(message.Frame)) {
 		destination.Send(message)
 	}
 	return nil

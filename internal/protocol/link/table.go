@@ -34,6 +34,9 @@ type Handler[State any] interface {
 	HandleSuspicion(peer *Peer[State])
 	// DescribeSelf returns the load for a frame to peer.
 	DescribeSelf(peer *Peer[State]) wire.Load
+	// AdmitsRelay reports whether a relayed frame of size bytes may be sent to peer now. If
+	// not, it is dropped, and its source repeats it like any lost frame.
+	AdmitsRelay(peer *Peer[State], size int) bool
 }
 
 // Table holds the peers of one member. It is not safe for concurrent use.

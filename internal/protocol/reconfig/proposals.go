@@ -81,13 +81,15 @@ func (p *Proposals) RemoveAttempt(proposer wire.MemberID, attempt uint64) {
 
 // ResolveRecord discards the proposals that record decides, and returns the accepted one
 // that it names, or nil.
-func (p *Proposals) ResolveRecord(record *wire.Record) (winner *Proposal) {
+func (p *Proposals) ResolveRecord(record *wire.Record, sender wire.Sender) (winner *Proposal) {
 	var remaining Proposals
 	for _, proposal := range *p {
 		next := &proposal.Next
 		if next.Epoch > record.Epoch {
 			remaining = append(remaining, proposal)
-		} else if next.Epoch == record.Epoch && next.Proposer == record.Proposer && next.Attempt == record.Attempt && proposal.IsAccepted {
+		} else if !proposal.IsAccepted {
+			sender.Send(next.Proposer, &wire.PrepareReply{UID: next.UID, Attempt: next.Attempt})
+		} else if next.Epoch == record.Epoch && next.Proposer == record.Proposer && next.Attempt == record.Attempt {
 			winner = proposal
 		}
 	}

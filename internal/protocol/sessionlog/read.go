@@ -15,9 +15,10 @@ func (l *Log) GetLength() int { return l.length }
 // GetReceivedLength is like GetLength, but includes the start of an entry in transit.
 func (l *Log) GetReceivedLength() int { return len(l.data) }
 
-// GetMemorySize returns the bytes that the log and its indexes occupy.
+// GetMemorySize returns the bytes that the log and its indexes occupy, without the
+// spare capacity of their slices.
 func (l *Log) GetMemorySize() int64 {
-	return int64(cap(l.data) + 4*cap(l.eventOffsets) + 4*cap(l.tokens) + 8*cap(l.checksums) + int(unsafe.Sizeof(Turn{}))*cap(l.turns))
+	return int64(len(l.data) + 4*len(l.eventOffsets) + 4*len(l.tokens) + 8*len(l.checksums) + int(unsafe.Sizeof(Turn{}))*len(l.turns))
 }
 
 // ReadRange returns the bytes of [from, to) that the log has. They are valid until it changes.

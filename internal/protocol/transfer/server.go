@@ -70,3 +70,9 @@ func (s *Server) ServeRequests(now clock.Monotonic, answer func(*Request)) clock
 	}
 	return next
 }
+
+// AdmitsFrame reports whether a large frame that nobody has requested fits into the budget.
+// It needs no more than the balance that the lowest priority leaves.
+func (s *Server) AdmitsFrame(now clock.Monotonic, size int) bool {
+	return s.getBalance(now) >= min(float64(size), s.budget.floors[wire.TransferStandby])
+}
