@@ -89,6 +89,7 @@ func printMemberStatus(table io.Writer, member *overview.Member) {
 		printField(table, "Headroom", load.Headroom)
 		printField(table, "Owned sessions", load.Owned)
 		printField(table, "Backed sessions", load.Backed)
+		printField(table, "Standby sessions", load.Standing)
 		printField(table, "Repairing", load.Repairing)
 		printField(table, "Repair backlog", units.BytesSize(float64(load.RepairBacklogBytes)))
 		printField(table, "Same rack", load.SameRack)
@@ -109,6 +110,8 @@ func printSessionStatus(table io.Writer, session *overview.Session) {
 	if session.Protection != "" {
 		printField(table, "Protection", session.Protection)
 		printField(table, "Same rack", session.SameRack)
+		printField(table, "Complete copies", session.CompleteCopies)
+		printField(table, "Standby", session.Standby)
 	}
 	if len(session.Replicas) > 0 {
 		fmt.Fprintln(table, "\nROLE\tNODE\tRACK\tLAST EVENT\tCONTEXT TOKENS")

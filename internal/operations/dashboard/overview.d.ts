@@ -33,6 +33,7 @@ interface Load {
   headroom: number;
   owned: number;
   backed: number;
+  standing: number;
   repairing: number;
   same_rack: number;
   repair_backlog_bytes: number;
@@ -57,6 +58,8 @@ interface Session {
   state: string;
   failure?: string;
   protection?: string;
+  standby?: string;
+  complete_copies: number;
   replicas: Replica[];
   events: SessionEvent[];
 }

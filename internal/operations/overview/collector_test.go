@@ -161,14 +161,14 @@ func TestCollectSession(t *testing.T) {
 		}
 		for _, summary := range []session.Summary{
 			{Key: "other/live", IsOwner: true},
-			{Key: "acme/live", IsOwner: true, Generating: true, Repairing: true, LastEventID: 5, ContextTokens: 8},
+			{Key: "acme/live", IsOwner: true, Generating: true, Repairing: true, Standby: "node-5", CompleteCopies: 1, LastEventID: 5, ContextTokens: 8},
 			{Key: "acme/silent", LastEventID: 1, ContextTokens: 2},
 		} {
 			cluster.Responses["http://node-0.invalid"+overview.ReplicaPath+"?key="+url.QueryEscape(summary.Key)] = summary
 		}
 		const timeoutError = "unreachable: no response from http://node-1.invalid within 1s"
 		for _, expected := range []*overview.Session{
-			{ID: "live", Tenant: "acme", State: "generating", Epoch: 2, Protection: "repairing", Replicas: []overview.Replica{
+			{ID: "live", Tenant: "acme", State: "generating", Epoch: 2, Protection: "repairing", Standby: "node-5", CompleteCopies: 1, Replicas: []overview.Replica{
 				{Role: "owner", Node: "node-0", Rack: "rack-0", LastEventID: 5, ContextTokens: 8},
 				{Role: "buddy", Node: "node-1", Rack: "rack-1", Error: timeoutError},
 				{Role: "buddy", Error: "member 9 is no longer registered"},

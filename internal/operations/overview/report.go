@@ -67,6 +67,7 @@ type Load struct {
 	BuddyCount         int   `json:"buddies,omitempty"`
 	Owned              int   `json:"owned"`
 	Backed             int   `json:"backed"`
+	Standing           int   `json:"standing"`
 	Repairing          int   `json:"repairing"`
 	SameRack           int   `json:"same_rack"`
 	RepairBacklogBytes int64 `json:"repair_backlog_bytes"`
@@ -80,6 +81,7 @@ func (l *Load) addLoad(other *Load) {
 	l.MaxStreams += other.MaxStreams
 	l.Owned += other.Owned
 	l.Backed += other.Backed
+	l.Standing += other.Standing
 	l.Repairing += other.Repairing
 	l.SameRack += other.SameRack
 	l.RepairBacklogBytes += other.RepairBacklogBytes
@@ -112,12 +114,11 @@ func handleSessionQuery(server *admin.Server, path string, getValue func(key str
 }
 
 func findReplica(service *node.Node, key string) *session.Summary {
-	for _, summary := range service.ListSessions() {
-		if summary.Key == key {
-			return &summary
-		}
+	summary, exists := service.GetSession(key)
+	if !exists {
+		return nil
 	}
-	return nil
+	return &summary
 }
 
 func newNodeReport(service *node.Node) Report {
@@ -127,7 +128,7 @@ func newNodeReport(service *node.Node) Report {
 		State: GetState(service.IsReady(), stats.Draining),
 		Load: Load{
 			Streams: stats.Generating, MaxStreams: config.MaxStreams, Headroom: stats.Headroom, BuddyCount: config.BuddyCount,
-			Owned: stats.Owned, Backed: stats.Backed, Repairing: stats.Repairing, SameRack: stats.SameRack,
+			Owned: stats.Owned, Backed: stats.Backed, Standing: stats.Standing, Repairing: stats.Repairing, SameRack: stats.SameRack,
 			RepairBacklogBytes: stats.RepairBacklogBytes,
 			HeldBytes:          stats.HeldBytes, ReservedBytes: stats.ReservedBytes, MemoryBytes: config.MemoryBytes,
 		},

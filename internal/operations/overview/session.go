@@ -26,13 +26,15 @@ type Session struct {
 	ID     string `json:"id"`
 	Tenant string `json:"tenant,omitempty"`
 	// State is "generating", "idle", "failed", "unknown" without a reply from the
-	// owner, or "ended" if only its events are left.
+	// owner, or "ended" if only its events or its cached context are left.
 	State   string    `json:"state"`
 	Failure wire.Code `json:"failure,omitempty"`
 	Epoch   uint64    `json:"epoch"`
-	// Protection is "full" or "repairing". It and SameRack come from the owner.
-	Protection string `json:"protection,omitempty"`
-	SameRack   bool   `json:"same_rack"`
+	// Protection is "full" or "repairing". It and the next three fields come from the owner.
+	Protection     string `json:"protection,omitempty"`
+	SameRack       bool   `json:"same_rack"`
+	Standby        string `json:"standby,omitempty"`
+	CompleteCopies int    `json:"complete_copies"`
 	// Replicas starts with the owner.
 	Replicas []Replica `json:"replicas"`
 	// Events is ordered oldest first. It lacks those of members that did not respond.
@@ -151,10 +153,14 @@ func (s *Session) applyOwnerSummary(summary *session.Summary) {
 	s.State = "idle"
 	if summary.Generating {
 		s.State = "generating"
+	} else if summary.IsCache {
+		s.State = "ended"
 	}
 	s.Protection = "full"
 	if summary.Repairing {
 		s.Protection = "repairing"
 	}
 	s.SameRack = summary.SameRack
+	s.Standby = summary.Standby
+	s.CompleteCopies = summary.CompleteCopies
 }

@@ -119,6 +119,14 @@ test("distinguishes a drain, a dead node and a dead rack", async (t) => {
   await waitForText(page, "#health", "Healthy");
 });
 
+test("names a drain as the cause after the drained node has left", async (t) => {
+  const cluster = await startCluster(t);
+  await cluster.createSession("moved");
+  const { owner } = await cluster.getSession("moved");
+  cluster.runTandem("drain", owner);
+  assert.match(cluster.runTandem("status", "moved"), new RegExp(`move +drain +${owner}`));
+});
+
 test("shows a dead coordinator, and a lost quorum even on a late page", async (t) => {
   const cluster = await startCluster(t, "--coordinators=3", "--gateways=2", "--tls");
   const { page } = await openPage(t, cluster.dashboardUrls[0]);

@@ -111,7 +111,7 @@ export function renderDetail(snapshot, selectedKey) {
     Streams: load?.streams,
     ...(load && member.kind === "node" && {
       Headroom: `${load.headroom} of ${load.max_streams} slots`,
-      Sessions: `owner of ${load.owned}, buddy of ${load.backed}`,
+      Sessions: `owner of ${load.owned}, buddy of ${load.backed}, standby of ${load.standing}`,
       Repairing: `${load.repairing}, ${formatBytes(load.repair_backlog_bytes)} to copy`,
       "On one rack": load.same_rack,
       Memory: `${formatBytes(load.held_bytes)} of ${formatBytes(load.memory_bytes)}, ${formatBytes(load.reserved_bytes)} reserved`,

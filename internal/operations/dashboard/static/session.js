@@ -22,6 +22,8 @@ function createSessionView(session) {
     Session: session.id,
     State: `${formatIdentifier(session.failure ?? session.state)}, as of ${formatTime(Date.now())}`,
     Protection: session.protection,
+    "Complete copies": session.protection && session.complete_copies,
+    Standby: session.standby,
   });
   const history = session.events.length > 0 ? session.events.map(describeEvent) : ["No pause or failover is recorded."];
   const items = [...session.replicas.map(describeReplica), ...history].map((text) => createElement("li", "", text));
