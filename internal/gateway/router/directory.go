@@ -103,7 +103,7 @@ func (r *Router) refuseCalls(rt *route, requestID uint64, dependsOnDirectory fun
 func (r *Router) applyDirectoryRecord(rt *route, result *wire.DirectoryResult) {
 	record := result.Record
 	if rt.record.Exists() && record.UID != rt.record.UID {
-		r.endSession(rt, wire.CodeSessionDeleted)
+		r.endSession(rt, result.GetAbsenceCause(r.now.Sub(rt.adoptedAt)))
 	} else if rt.record.Exists() && record.Failure != "" {
 		r.endSession(rt, record.Failure)
 	}

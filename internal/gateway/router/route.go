@@ -22,7 +22,9 @@ type route struct {
 	key string
 	// record is absent or live, never failed.
 	record wire.Record
-	calls  []*Call
+	// adoptedAt is when the route learned of the session of record.
+	adoptedAt clock.Monotonic
+	calls     []*Call
 
 	directoryBusy bool
 	lookupAt      clock.Running
@@ -33,7 +35,7 @@ type route struct {
 func (r *Router) getRoute(key string) *route {
 	rt := r.routes[key]
 	if rt == nil {
-		rt = &route{key: key, record: r.cache.takeRecord(key)}
+		rt = &route{key: key, record: r.cache.takeRecord(key), adoptedAt: r.now}
 		r.routes[key] = rt
 		r.routeList = append(r.routeList, rt)
 	}
@@ -75,6 +77,9 @@ func (r *Router) observeHint(rt *route, record wire.Record, answered *Call) {
 
 // adoptRecord moves the route to a later epoch and repeats its requests there.
 func (r *Router) adoptRecord(rt *route, record wire.Record, answered *Call) {
+	if record.UID != rt.record.UID {
+		rt.adoptedAt = r.now
+	}
 	rt.record, rt.absentReplicas = record, nil
 	for _, call := range rt.calls {
 		if call != answered && call.permit == 0 {

@@ -96,7 +96,7 @@ func (s *session) applyDirectoryRecord(result *wire.DirectoryResult, call *arbit
 		// The directory was restored from a backup. Continuing could roll back.
 		s.observeEnd(wire.CodeSessionLost)
 	case call.KnownEpoch > 0 || (result.RegistrationEnded && s.proposer == nil): // rule 11
-		s.observeEnd(wire.CodeSessionDeleted)
+		s.observeEnd(result.GetAbsenceCause(s.node.now.Monotonic.Sub(s.addedAt)))
 	}
 }
 

@@ -31,7 +31,7 @@ type session struct {
 	log    sessionlog.Log
 	// committedLength is a length of the log that every later epoch keeps.
 	committedLength int
-	logRequest logRequest
+	logRequest      logRequest
 	blocks          blockSet
 
 	// owner is set with wire.RoleOwner, and follower with any other role but wire.RoleNone.
@@ -52,6 +52,7 @@ type session struct {
 	verifiedIn wire.Registration
 	// isRequested marks an idle session for which a client is waiting.
 	isRequested bool
+	addedAt     clock.Monotonic
 	// usedAt is the last time at which a turn was running, or the node lost its role.
 	usedAt clock.Monotonic
 	// isSteady reports that an Append or an Ack needs no review.
@@ -65,7 +66,7 @@ type session struct {
 func addSession(n *node, key string, uid wire.UID) *session {
 	s := &session{
 		node: n, key: key, uid: uid, log: sessionlog.New(n.config.Engine.TokensPerBlock),
-		verifiedIn: n.arbiter.GetRegistration(), usedAt: n.now.Monotonic,
+		verifiedIn: n.arbiter.GetRegistration(), addedAt: n.now.Monotonic, usedAt: n.now.Monotonic,
 	}
 	s.blocks.session = s
 	n.sessions.addSession(s)
