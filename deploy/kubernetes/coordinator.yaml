@@ -20,6 +20,8 @@ spec:
   replicas: 3
   # A new cluster starts only when all its members run.
   podManagementPolicy: Parallel
+  # A restarted pod has a new address, and cluster DNS may serve the old one for 30 s.
+  minReadySeconds: 60
   selector:
     matchLabels: {app: tandem-coordinator}
   template:

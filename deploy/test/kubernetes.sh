@@ -65,6 +65,7 @@ kubectl apply --validate=strict -k deploy/kubernetes
 [[ "$(kubectl apply -k deploy/kubernetes -l tandem/rack=rack-a -o name)" == statefulset.apps/node-rack-a ]]
 wait_until check_objects pods 'map(select(.spec.nodeName)) | length == 12'
 wait_until check_objects poddisruptionbudgets 'map(.status.expectedPods) == [3, 3, 6]'
+check_objects statefulsets 'any(.metadata.name == "coordinator" and .spec.minReadySeconds > 30)'
 check_objects pods 'all(.spec.containers[0].image == "tandem:dev")'
 check_objects pods 'map(select(.metadata.labels.app == "tandem-coordinator") | .spec.nodeName[:1]) | sort == ["a", "b", "c"]'
 check_objects pods 'map(select(.metadata.labels.app == "tandem-node")) | all(.metadata.labels["tandem/rack"] == "rack-" + .spec.nodeName[:1])'
