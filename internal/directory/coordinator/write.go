@@ -15,7 +15,8 @@ const (
 	// A round takes no further transaction once it has roundOperationCount operations,
 	// which etcd applies in 1 to 2 ms.
 	roundOperationCount = 64
-	// roundPause follows a round of several transactions, so that the next is larger.
+	// roundPause follows a round that had several transactions and room for more, so
+	// that the next is larger.
 	roundPause = 3 * time.Millisecond
 	// roundTimeout ends a round whose writes were forwarded to a lost leader.
 	roundTimeout = electionTimeoutMs * time.Millisecond
@@ -59,9 +60,9 @@ func (s *writeScheduler) runRounds(ctx context.Context) {
 	for {
 		select {
 		case first := <-s.waiting:
-			round := s.collectRound(first)
+			round, isFull := s.collectRound(first)
 			runRound(round)
-			if len(round) > 1 {
+			if len(round) > 1 && !isFull {
 				time.Sleep(roundPause)
 			}
 		case <-ctx.Done():
@@ -70,18 +71,18 @@ func (s *writeScheduler) runRounds(ctx context.Context) {
 	}
 }
 
-func (s *writeScheduler) collectRound(first *scheduledWrite) []*scheduledWrite {
-	round := []*scheduledWrite{first}
+func (s *writeScheduler) collectRound(first *scheduledWrite) (round []*scheduledWrite, isFull bool) {
+	round = []*scheduledWrite{first}
 	for operationCount := first.operationCount; operationCount < roundOperationCount; {
 		select {
 		case write := <-s.waiting:
 			round = append(round, write)
 			operationCount += write.operationCount
 		default:
-			return round
+			return round, false
 		}
 	}
-	return round
+	return round, true
 }
 
 func runRound(round []*scheduledWrite) {

@@ -52,7 +52,7 @@ func TestOnlyLowPriorityWritesWaitForTheirRound(t *testing.T) {
 		assertStartedAfter(0, 11)
 		release <- struct{}{} // to the first write
 		assertStartedAfter(0, 13)
-		assertStartedAfter(roundTimeout+roundPause, 15)
+		assertStartedAfter(roundTimeout, 15)
 		close(release)
 		assertStartedAfter(time.Second, 16)
 	})
