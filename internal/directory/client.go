@@ -55,7 +55,9 @@ type Client struct {
 	guard        createGuard
 	// lastMemberID is that of the latest Register call.
 	lastMemberID atomic.Uint64
-	// refusalLogLimiter limits the warnings about refused writes.
+	// isJoining is set from the call of Register until its first registration.
+	isJoining atomic.Bool
+	// refusalLogLimiter limits the messages about refused writes and joins.
 	refusalLogLimiter rate.Sometimes
 
 	// lifetime ends at Close.

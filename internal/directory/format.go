@@ -63,6 +63,8 @@ type memberFields struct {
 	EndlessModels []string        `json:"endless_models,omitempty"`
 	IsExact       bool            `json:"exact,omitempty"`
 	BytesPerToken int             `json:"bytes_per_token,omitempty"`
+	MinProtocol   uint16          `json:"min_protocol"`
+	MaxProtocol   uint16          `json:"max_protocol"`
 }
 
 func formatRecordKey(sessionKey string) string {
@@ -127,7 +129,7 @@ func encodeMember(member *wire.Member) string {
 }
 
 func decodeMember(value []byte) (*wire.Member, error) {
-	var stored storedMember
+	stored := storedMember{memberFields: memberFields{MinProtocol: 1, MaxProtocol: 1}} // protocol 1 stores no range
 	if err := decodeJSON(value, &stored, &stored.Format); err != nil {
 		return nil, fmt.Errorf("decode member: %w", err)
 	}

@@ -33,6 +33,7 @@ func TestMemberFormat(t *testing.T) {
 	expected := &wire.Member{
 		ID: 11, Kind: wire.KindNode, Name: "node-3", Rack: "rack-1", Address: "10.0.0.3:7000",
 		AdminURL: "https://10.0.0.3:7001", Fingerprint: "fake/65536", Models: []string{"fake", "fake-random"},
+		MinProtocol: 2, MaxProtocol: 3,
 	}
 	assertEqual(t, readGoldenFile(t, "member.json"), encodeMember(expected))
 	actual, err := decodeMember([]byte(readGoldenFile(t, "member.json")))

@@ -11,7 +11,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// ListMembers returns the registered members, ordered by kind and name.
+// ListMembers returns the registered members, also incompatible ones, ordered by kind and name.
 func (c *Client) ListMembers(ctx context.Context) ([]*wire.Member, error) {
 	members := newMirror(c, memberPrefix, decodeMember)
 	if err := members.loadValues(ctx); err != nil {
@@ -20,13 +20,13 @@ func (c *Client) ListMembers(ctx context.Context) ([]*wire.Member, error) {
 	return sortMembers(members.values), nil
 }
 
-// WatchMembers calls onChange with the whole membership, ordered by kind and
+// WatchMembers calls onChange with all compatible members, ordered by kind and
 // name, once it is known and after changes, until ctx ends. Calls are at most
 // about a millisecond for each member, or half a second, behind. onChange may
 // retain the slice but must not modify the members. It runs on the calling
 // goroutine, and not at all while etcd is unreachable.
 func (c *Client) WatchMembers(ctx context.Context, onChange func([]*wire.Member)) {
-	runMirror(ctx, newMirror(c, memberPrefix, decodeMember), sortMembers, onChange)
+	runMirror(ctx, newMirror(c, memberPrefix, decodeCompatibleMember), sortMembers, onChange)
 }
 
 func sortMembers(members map[string]*wire.Member) []*wire.Member {

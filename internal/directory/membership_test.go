@@ -89,7 +89,7 @@ func TestWatchLosesNoChangeInBurst(t *testing.T) {
 	client.waitForMembers()
 	var expected []wire.MemberID
 	for id := wire.MemberID(1); id <= 5*maxMessageBurst; id++ {
-		member := &wire.Member{ID: id, Kind: wire.KindNode, Name: fmt.Sprintf("%03d", id)}
+		member := &wire.Member{ID: id, Kind: wire.KindNode, Name: fmt.Sprintf("%03d", id), MaxProtocol: wire.MaxProtocolVersion}
 		assertNoError(t, client.commitOperations(t.Context(), newPut(formatMemberKey(member), encodeMember(member), 0)))
 		expected = append(expected, id)
 	}

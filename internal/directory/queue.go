@@ -29,8 +29,9 @@ const (
 )
 
 var (
-	errTimeout = errors.New("etcd did not respond within the request timeout")
-	errClosed  = errors.New("the directory client is closed")
+	errTimeout   = errors.New("etcd did not respond within the request timeout")
+	errNotJoined = errors.New("the member has not joined the cluster")
+	errClosed    = errors.New("the directory client is closed")
 )
 
 // call is a request that waits for its result.
@@ -93,6 +94,10 @@ func (c *Client) Call(request wire.DirectoryRequest, done func(wire.DirectoryRes
 func (c *Client) enqueueCall(pending *call) error {
 	if len(pending.Key) > wire.MaxKeySize {
 		return fmt.Errorf("session key of %d bytes exceeds the limit of %d", len(pending.Key), wire.MaxKeySize)
+	}
+	if pending.Action == wire.DirectorySwap && c.isJoining.Load() {
+		// A refused gateway sees no node, and would fail every session as lost.
+		return errNotJoined
 	}
 	key := queueKey{pending.Action, pending.Urgent}
 	if pending.Action == wire.DirectoryCreate {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -128,7 +129,8 @@ type interceptedKV struct {
 }
 
 func (i interceptedKV) Txn(ctx context.Context, request *pb.TxnRequest, _ ...grpc.CallOption) (*pb.TxnResponse, error) {
-	if isCreate := len(request.Success[0].GetRequestTxn().GetCompare()) == 2; isCreate {
+	conditions := request.Success[0].GetRequestTxn().GetCompare()
+	if isCreate := len(conditions) == 2 && strings.HasPrefix(string(conditions[0].Key), recordPrefix); isCreate {
 		if err := i.intercept(ctx, request); err != nil {
 			return nil, err
 		}

@@ -1,7 +1,9 @@
 package directory
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -25,6 +27,7 @@ const (
 // registrar holds the state of one Register call.
 type registrar struct {
 	client     *Client
+	member     *wire.Member
 	key, value string
 	// entry is nil under the second name of a process, which it takes only to drain.
 	entry     *RosterEntry
@@ -39,7 +42,7 @@ type registrar struct {
 }
 
 func newRegistrar(client *Client, member *wire.Member, onRenewal func(wire.Registration, time.Time)) *registrar {
-	return &registrar{client: client, key: formatMemberKey(member), value: encodeMember(member), entry: new(newRosterEntry(member)), onRenewal: onRenewal}
+	return &registrar{client: client, member: member, key: formatMemberKey(member), value: encodeMember(member), entry: new(newRosterEntry(member)), onRenewal: onRenewal}
 }
 
 // Register keeps member registered until ctx ends, then deregisters it. It
@@ -50,17 +53,26 @@ func newRegistrar(client *Client, member *wire.Member, onRenewal func(wire.Regis
 // A Client registers one member at a time.
 //
 // The first registration replaces any member of the same kind and name. Later
-// ones do not, so a paused process cannot displace its successor.
+// ones do not, so a paused process cannot displace its successor. The first also waits
+// until no incompatible member is registered. A zero protocol range means this release's.
 func (c *Client) Register(ctx context.Context, member wire.Member, onRenewal func(registration wire.Registration, validUntil time.Time)) {
+	member.MinProtocol = cmp.Or(member.MinProtocol, wire.MinProtocolVersion)
+	member.MaxProtocol = cmp.Or(member.MaxProtocol, wire.MaxProtocolVersion)
 	r := newRegistrar(c, &member, onRenewal)
 	previousID := c.lastMemberID.Swap(uint64(member.ID))
 	if previousID == uint64(member.ID) {
 		r.entry = nil
 	}
+	c.isJoining.Store(true)
 	var previousErr error
 	for delay := time.Duration(0); sleepFor(ctx, delay); {
 		err := r.maintainRegistration(ctx)
 		switch {
+		case errors.Is(err, errIncompatible):
+			c.refusalLogLimiter.Do(func() {
+				c.logger.Error("refusing to join the cluster until its incompatible members have stopped", "error", err)
+			})
+			err = nil
 		case err != nil && previousErr == nil && ctx.Err() == nil:
 			c.logger.Warn("directory is unavailable", "error", err)
 		case err == nil && previousErr != nil:
@@ -150,7 +162,7 @@ func (r *registrar) startRegistration(ctx context.Context) error {
 		memberCondition = requireAbsent(r.key)
 	}
 	guardWrite := newConditionalWrite(guardKey, newPut(guardKey, encodeCounter(0), r.leaseID), requireAbsent(guardKey))
-	if err := r.client.commitOperations(ctx, append(r.listMemberWrites(memberCondition), guardWrite)...); err != nil {
+	if err := r.commitRegistration(ctx, append(r.listMemberWrites(memberCondition), guardWrite)); err != nil {
 		return err
 	}
 	if !r.wasRegistered && r.entry != nil {
@@ -158,10 +170,21 @@ func (r *registrar) startRegistration(ctx context.Context) error {
 	}
 	r.isRegistered, r.wasRegistered = true, true
 	r.nextNameCheck = time.Now().Add(nameCheckInterval)
+	r.client.isJoining.Store(false)
 	r.client.leaseID.Store(r.leaseID)
 	r.client.clusterID.Store(r.clusterID)
 	r.onRenewal(wire.Registration(r.leaseID), r.validUntil)
 	return nil
+}
+
+// commitRegistration checks the protocol only at the first registration. Otherwise one
+// incompatible member could lock out a cluster whose registrations have all expired.
+func (r *registrar) commitRegistration(ctx context.Context, writes []*pb.RequestOp) error {
+	writes = append(writes, listProtocolWrites(r.member, r.leaseID)...)
+	if r.wasRegistered {
+		return r.client.commitOperations(ctx, writes...)
+	}
+	return r.client.joinCluster(ctx, r.member, writes)
 }
 
 // listMemberWrites returns the writes that list the member if condition holds.

@@ -35,6 +35,8 @@ type RosterEntry struct {
 type Roster struct {
 	Members  []*wire.Member
 	Departed []RosterEntry
+	// Incompatible holds the registered members that this release ignores.
+	Incompatible []*wire.Member
 }
 
 func newRosterEntry(member *wire.Member) RosterEntry {
@@ -67,7 +69,15 @@ func (c *Client) ReadRoster(ctx context.Context) (Roster, error) {
 			members[string(pair.Key)] = member
 		}
 	}
-	return Roster{Members: sortMembers(members), Departed: departed}, nil
+	roster := Roster{Departed: departed}
+	for _, member := range sortMembers(members) {
+		if member.IsCompatible() {
+			roster.Members = append(roster.Members, member)
+		} else {
+			roster.Incompatible = append(roster.Incompatible, member)
+		}
+	}
+	return roster, nil
 }
 
 // readRoster omits the values of registered if keysOnly is set.

@@ -384,6 +384,15 @@ func TestAbandonedDialDoesNotReplaceConnection(t *testing.T) {
 	}
 }
 
+// Each side checks only its own lowest version against the peer's highest.
+func TestHelloOfALaterReleaseIsAccepted(t *testing.T) {
+	encoded := encodeHello(t, hello{From: wire.Member{ID: 2}, To: 1})
+	binary.LittleEndian.PutUint32(encoded[len(helloMagic):], wire.MaxProtocolVersion+1)
+	if _, err := readHello(bytes.NewReader(encoded)); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestMismatchIsLoggedWithCause(t *testing.T) {
 	m := startMember(t, 1, nil)
 	request := encodeHello(t, hello{From: wire.Member{ID: 2, Kind: wire.KindNode, Fingerprint: "other"}, To: 1, Kind: blockChannel})

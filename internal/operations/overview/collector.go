@@ -86,7 +86,7 @@ func (c *Collector) CollectCluster(ctx context.Context) *Snapshot {
 	for _, status := range coordinators {
 		members = append(members, describeCoordinator(status))
 	}
-	return newSnapshot(members, slices.Concat(events...), err == nil)
+	return newSnapshot(members, roster.Incompatible, slices.Concat(events...), err == nil)
 }
 
 // MemberDetail is a member with the events that it reported, newest first.

@@ -28,6 +28,8 @@ type Snapshot struct {
 	Coordinators []Member `json:"coordinators"`
 	// DownRacks names the racks that have a dead node and none that responds.
 	DownRacks []string `json:"down_racks"`
+	// Incompatible names the registered members without a common protocol version.
+	Incompatible []string `json:"incompatible,omitempty"`
 	// Events is ordered newest first, and Digest is the result of DigestEvents. Both
 	// are limited in length, while EventTotals counts all of history.Window.
 	Events      []history.Summary           `json:"events"`
@@ -76,7 +78,7 @@ func describeCoordinator(probe directory.CoordinatorStatus) Member {
 	return member
 }
 
-func newSnapshot(members []Member, events []history.Summary, hasQuorum bool) *Snapshot {
+func newSnapshot(members []Member, incompatible []*wire.Member, events []history.Summary, hasQuorum bool) *Snapshot {
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Or(compareNames(a.Rack, b.Rack), compareNames(a.Name, b.Name)) })
 	nodes := selectKind(members, wire.KindNode)
 	events = history.MergeSummaries(events, history.Resolution)
@@ -93,6 +95,9 @@ func newSnapshot(members []Member, events []history.Summary, hasQuorum bool) *Sn
 	}
 	for _, kind := range kindsBySeverity {
 		snapshot.EventTotals[kind] = sumEvents(events, kind, history.Window)
+	}
+	for _, member := range incompatible {
+		snapshot.Incompatible = append(snapshot.Incompatible, member.Name)
 	}
 	snapshot.Verdict = assessCluster(snapshot)
 	return snapshot

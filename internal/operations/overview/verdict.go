@@ -72,6 +72,9 @@ func listDegradedWarnings(snapshot *Snapshot) (warnings []string) {
 	if len(snapshot.DownRacks) > 0 {
 		warnings = append(warnings, "racks down: "+formatNames(snapshot.DownRacks))
 	}
+	if len(snapshot.Incompatible) > 0 {
+		warnings = append(warnings, "ignored for an incompatible protocol version: "+formatNames(snapshot.Incompatible))
+	}
 	if snapshot.Total.Repairing > 0 {
 		warnings = append(warnings, fmt.Sprintf("sessions without full protection: %d", snapshot.Total.Repairing))
 	}

@@ -55,6 +55,13 @@ type Member struct {
 	IsExact       bool
 	// BytesPerToken is the block memory that one context token takes, rounded up.
 	BytesPerToken int
+	// MinProtocol and MaxProtocol bound the protocol versions that the member speaks.
+	MinProtocol, MaxProtocol uint16
+}
+
+// IsCompatible reports whether m shares a protocol version with this release.
+func (m *Member) IsCompatible() bool {
+	return m.MinProtocol <= MaxProtocolVersion && m.MaxProtocol >= MinProtocolVersion
 }
 
 // Record is the directory's entry for one session. Buddies is never modified
