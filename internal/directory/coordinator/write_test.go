@@ -21,10 +21,10 @@ func TestOnlyLowPriorityWritesWaitForTheirRound(t *testing.T) {
 		lowPriority := metadata.NewIncomingContext(t.Context(), headers)
 		release := make(chan struct{})
 		var startedCount atomic.Int64
-		handleWrite := func(context.Context, any) (any, error) {
+		handleWrite := func(ctx context.Context, _ any) (any, error) {
 			startedCount.Add(1)
 			<-release
-			return &pb.TxnResponse{}, nil
+			return &pb.TxnResponse{}, ctx.Err()
 		}
 		startWrites := func(ctx context.Context, count int) {
 			halfRound := &pb.TxnRequest{Success: make([]*pb.RequestOp, roundOperationCount/2)}
