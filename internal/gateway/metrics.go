@@ -31,6 +31,12 @@ func (g *Gateway) registerMetrics() {
 	addCounter("events_total", "Token and done events delivered.", func(stats Stats) uint64 { return stats.EventsDelivered })
 	addCounter("stale_rejected_total", "Event messages rejected because their sender was fenced.",
 		func(stats Stats) uint64 { return stats.StaleRejected })
+	addCounter("prefix_continued_total", "Requests that ran as the next turn of the session that held their history.",
+		func(stats Stats) uint64 { return stats.TurnsContinued })
+	addCounter("prefix_shared_total", "New sessions that started from the prefix of another.", func(stats Stats) uint64 { return stats.CreatesRelated })
+	addCounter("prefix_missed_total", "New sessions for which no usable prefix was found.", func(stats Stats) uint64 { return stats.CreatesUnrelated })
+	addCounter("prefix_lookup_timeouts_total", "Prefix lookups that an index node did not answer in time.",
+		func(stats Stats) uint64 { return stats.LookupTimeouts })
 	addCounter("swept_sessions_lost_total", "Sessions that a sweep found to have lost all replicas before any client did.",
 		func(Stats) uint64 { return g.sweeper.lostCount.Load() })
 	g.pauses = factory.NewHistogram(prometheus.HistogramOpts{

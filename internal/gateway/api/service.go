@@ -24,6 +24,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/member/usage"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -142,6 +143,9 @@ func (s *Service) callRouter(ctx context.Context, operation wire.Request) (*wire
 // owner.MakeKey. ctx limits only this wait.
 func (s *Service) Open(ctx context.Context, owner tenant.Tenant, operation wire.Request) (*Call, *Error) {
 	request := getRequest(ctx)
+	if operation.Operation == wire.OperationCreate {
+		operation.Signature = prefix.ComputeSignature(&operation)
+	}
 	request.slot.release()
 	if operation.Operation == wire.OperationRead {
 		return s.openCall(ctx, owner, operation, tokenMeter{})

@@ -39,6 +39,7 @@ func (r *responseRequest) newOperation() (wire.Request, *api.Error) {
 	}
 	operation := completion.NewConversationInput(items)
 	operation.State = r.state
+	operation.PreviousKey = r.previousKey
 	err := r.options.FillOperation(&operation)
 	return operation, err
 }

@@ -37,6 +37,7 @@ func (h handlers) prependHistory(ctx context.Context, owner tenant.Tenant, r *re
 		outputItems[index].IsContinuation = true
 	}
 	r.items = slices.Concat(previous.items, outputItems, r.items)
+	r.previousKey = owner.MakeKey(previous.turn.SessionID)
 
 	previousModel := previous.metadata.Options.Model
 	r.options.Model = cmp.Or(r.options.Model, previousModel)

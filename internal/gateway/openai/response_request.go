@@ -22,6 +22,8 @@ type responseRequest struct {
 	references []itemReference
 	// state is the engine's state after the previous response.
 	state []byte
+	// previousKey is the key of the previous response's session.
+	previousKey string
 }
 
 // itemReference is a placeholder among the items, for an output item of a stored response.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -50,19 +51,28 @@ type Call struct {
 	tried                   []wire.MemberID
 	// refusal is the last node's answer to the create.
 	refusal *wire.Reply
+
+	lookup       lookup
+	continuation continuation
 }
 
 // Start begins a call. It retains request's slices until handler has a reply.
 func (r *Router) Start(now clock.Monotonic, request wire.Request, handler Handler) *Call {
 	r.setTime(now)
-	call := &Call{
-		id: r.allocateID(), handler: handler, route: r.getRoute(request.Key),
-		request: request, checked: request.KeyIsNew || request.Operation == wire.OperationCount, waitingSince: r.links.GetRunTime(),
-	}
-	r.calls[call.id] = call
-	call.route.calls = append(call.route.calls, call)
+	call := &Call{handler: handler, request: request, lookup: lookup{Search: prefix.NewSearch(request.Key, request.Signature)}}
+	r.addCall(call)
+	r.askIndexNodes(call)
 	r.dispatchCall(call)
 	return call
+}
+
+func (r *Router) addCall(call *Call) {
+	call.id = r.allocateID()
+	call.route = r.getRoute(call.request.Key)
+	call.checked = call.request.KeyIsNew || call.request.Operation == wire.OperationCount
+	call.waitingSince = r.links.GetRunTime()
+	r.calls[call.id] = call
+	call.route.calls = append(call.route.calls, call)
 }
 
 // Pause stops the delivery of events until Resume.
@@ -110,6 +120,7 @@ func (r *Router) detachCall(call *Call) {
 func (r *Router) removeCall(call *Call) {
 	r.detachCall(call)
 	delete(r.calls, call.id)
+	delete(r.lookups, call.lookup.id)
 	index := slices.Index(call.route.calls, call)
 	call.route.calls = slices.Concat(call.route.calls[:index], call.route.calls[index+1:])
 	call.route = nil
@@ -117,6 +128,10 @@ func (r *Router) removeCall(call *Call) {
 
 // endCall ends call with an outcome that the Router determined itself.
 func (r *Router) endCall(call *Call, reply *wire.Reply) {
+	if call.request.Operation == wire.OperationContinue && call.continuation.createKey != "" {
+		r.abandonContinuation(call, reply.Code)
+		return
+	}
 	r.Close(r.now, call)
 	if reply.Message == "" {
 		reply.Message = messages[reply.Code]
@@ -148,9 +163,14 @@ func (r *Router) scheduleRetry(call *Call) {
 // dispatchCall sends the request to the session's owner, or finds one first.
 func (r *Router) dispatchCall(call *Call) {
 	r.detachCall(call)
+	if r.awaitsRevocation(call) || call.lookup.isWaiting() {
+		return
+	}
 	rt, operation := call.route, call.request.Operation
+	candidate, canContinue := call.selectContinuedSession()
 	switch {
-	case r.awaitsRevocation(call):
+	case canContinue && operation == wire.OperationCreate:
+		r.startContinuation(call, candidate)
 	// A delete succeeds when its session ends, so it must not start from a cached
 	// record, which may be that of an earlier session with the same key.
 	case rt.record.Exists() && (call.checked || (operation != wire.OperationDelete && !call.isVerifying)):
@@ -179,6 +199,9 @@ func (r *Router) sendRequest(call *Call, target *node) {
 	request := call.request
 	if call.permit != 0 {
 		request.Permit = wire.Permit{Registration: r.permits.registration, Number: call.permit}
+	}
+	if !r.speaksPrefixVersion || !target.Member.Speaks(wire.PrefixVersion) {
+		request.Signature = wire.Signature{}
 	}
 	if call.accepted {
 		request.After = call.cursor
@@ -269,9 +292,12 @@ func (r *Router) acceptReply(call *Call, reply *wire.Reply) {
 		return
 	}
 	call.accepted = true
-	if call.request.Operation != wire.OperationCreate {
+	call.cursor = reply.Turn.After
+	if call.request.Operation == wire.OperationRead {
 		call.cursor = call.request.After
 	}
+	r.publishHint(&call.request, reply)
+	r.countAcceptedTurn(&call.request)
 	call.request = wire.Request{Operation: wire.OperationRead, Key: call.request.Key}
 	call.handler.HandleReply(reply)
 }

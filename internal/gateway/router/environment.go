@@ -41,9 +41,14 @@ type Stats struct {
 	EventsDelivered uint64
 	// StaleRejected counts event messages from fenced owners.
 	StaleRejected uint64
-	Calls         int
-	Routes        int
-	Peers         int
+	// An accepted create counts as one of the next three: it continued a session, started
+	// beside one that shares a prefix, or neither.
+	TurnsContinued, CreatesRelated, CreatesUnrelated uint64
+	// LookupTimeouts counts the lookups that an index node did not answer in time.
+	LookupTimeouts uint64
+	Calls          int
+	Routes         int
+	Peers          int
 	// ReadyNodes counts the preferred nodes that are reachable and have a
 	// reachable partner, of PreferredNodes in all.
 	ReadyNodes     int

@@ -22,7 +22,12 @@ func (r *Router) placeSession(call *Call) {
 		r.scheduleRetry(call)
 		return
 	}
-	if target := r.selectNode(call); target != nil {
+	target, related := r.selectHolder(call)
+	call.request.Related = related
+	if target == nil {
+		target = r.selectNode(call)
+	}
+	if target != nil {
 		call.permit = r.allocateID()
 		target.State.permits = append(target.State.permits, call.permit)
 		r.sendRequest(call, target)
@@ -43,6 +48,10 @@ func (c *Call) canBePlacedOn(peer *node) bool {
 	return c.isServedBy(peer.Member) && !peer.IsSuspected() && !peer.Load.Has(wire.LoadDraining) && !slices.Contains(c.tried, peer.ID)
 }
 
+func hasFreeCapacity(peer *node) bool {
+	return peer.Load.Has(wire.LoadReady) && peer.Load.FreeSlots > len(peer.State.permits) && !peer.IsQuarantined()
+}
+
 func getExpectedLoad(peer *node) int { return peer.Load.Generating + len(peer.State.permits) }
 
 // selectNode takes the less loaded of two random preferred nodes that report
@@ -54,7 +63,7 @@ func (r *Router) selectNode(call *Call) *node {
 	}
 	candidates := make([]*node, 0, 64)
 	for _, peer := range r.preferred {
-		if peer.Load.Has(wire.LoadReady) && peer.Load.FreeSlots > len(peer.State.permits) && !peer.IsQuarantined() && call.canBePlacedOn(peer) {
+		if hasFreeCapacity(peer) && call.canBePlacedOn(peer) {
 			candidates = append(candidates, peer)
 		}
 	}

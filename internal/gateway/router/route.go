@@ -149,6 +149,8 @@ func (r *Router) tickCall(call *Call) bool {
 	timeout := unavailableTimeout
 	if len(call.request.Input) >= largeInputSize && target != nil && !target.IsSuspected() {
 		timeout = largeInputTimeout
+	} else if call.request.Operation == wire.OperationContinue && (target == nil || !target.IsReachable()) {
+		timeout = continuationTimeout
 	}
 	switch {
 	case runTime.Sub(call.waitingSince) >= timeout:

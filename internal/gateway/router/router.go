@@ -12,6 +12,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/member/placement"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
+	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -53,6 +54,12 @@ type Router struct {
 	directoryFailedAt clock.Running
 	permits           permitState
 
+	// ring is empty unless the gateway speaks wire.PrefixVersion.
+	ring                prefix.Ring
+	speaksPrefixVersion bool
+	// lookups holds the calls that wait for index nodes, by wire.Lookup.ID.
+	lookups map[uint64]*Call
+
 	entry wire.Entry
 	stats Stats
 }
@@ -64,6 +71,7 @@ func New(self wire.MemberID, seed uint64, environment Environment) *Router {
 		environment:    environment,
 		random:         rand.New(rand.NewPCG(seed, uint64(self))),
 		calls:          map[uint64]*Call{},
+		lookups:        map[uint64]*Call{},
 		routes:         map[string]*route{},
 		directoryCalls: map[uint64]directoryCall{},
 	}
@@ -85,6 +93,7 @@ func (r *Router) allocateID() uint64 {
 func (r *Router) SetMembers(now clock.Monotonic, members []*wire.Member) {
 	r.setTime(now)
 	r.links.SetMembers(members)
+	r.updateRing(members)
 	nodes, preferredCount := placement.SelectPreferredNodes(r.self, members)
 	r.nodes, r.preferred = nodes, nil
 	for _, member := range nodes[:preferredCount] {
@@ -155,6 +164,8 @@ func (l *linkHandler) HandleMessage(from *node, message wire.Message) error {
 		r.handleReply(from, message)
 	case *wire.Fence:
 		r.handleFence(from, message)
+	case *wire.LookupReply:
+		r.handleLookupReply(from, message)
 	case *wire.Absent:
 		r.handleAbsent(from, message)
 	default:

@@ -39,6 +39,10 @@ func (d *dispatcher) HandleMessage(from *peer, message wire.Message) error {
 		newCall(n, from.ID, m).serve()
 	case *wire.Flow:
 		handleFlow(n, from.ID, m)
+	case *wire.Hint:
+		return n.hintIndex.ApplyHint(m)
+	case *wire.Lookup:
+		from.Send(&wire.LookupReply{ID: m.ID, Matches: n.hintIndex.FindMatches(m)})
 	case *wire.Locate:
 		answerLocate(n, from.ID, m)
 	default:

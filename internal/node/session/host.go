@@ -45,6 +45,7 @@ func (h *Host) SetMembers(now clock.Monotonic, members []*wire.Member) {
 	selected := placement.SelectPeerSet(&n.config.Self, members, n.config.ScatterWidth)
 	n.peers.setPartners(selected.Partners)
 	n.planner.SetPeers(selected)
+	n.hints.setMembers(members)
 	n.ledger.SetCapacity(n.computeCapacity(selected))
 }
 
@@ -160,6 +161,7 @@ func (h *Host) runTick() {
 	n.peers.watchPeers()
 	n.health.update()
 	n.evictor.expireCaches()
+	n.hints.publishHints()
 	if h.rebalances.Advance(n.now.Monotonic, planner.RebalanceInterval) && n.health.evacuation == "" {
 		startRebalanceMoves(n)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/arbiter"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
+	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/transfer"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -52,6 +53,8 @@ type node struct {
 	server    *transfer.Server
 	health    health
 	census    census
+	hintIndex *prefix.Index
+	hints     hintPublisher
 	counters  Counters
 	// corruptChecksums are those of the last blocks that arrived damaged.
 	corruptChecksums []uint64
@@ -89,6 +92,8 @@ func newNode(config Config, environment Environment, handler link.Handler[peerSt
 	})
 	n.evictor.node = n
 	n.health.node = n
+	n.hints.node = n
+	n.hintIndex = prefix.NewIndex()
 	return n
 }
 

@@ -70,6 +70,7 @@ func startOwner(s *session, start *wire.Checkpoint, former *owner) {
 	s.owner = o
 	s.standby = 0
 	s.blocks.followLog()
+	n.hints.queueSession(s)
 	o.mover.needsFollows = true
 	o.requestAppend()
 }
@@ -79,6 +80,9 @@ func (o *owner) stop(staysOwner bool) (followers []wire.MemberID) {
 	o.redirectCalls()
 	if failure := o.session.record.Failure; failure != "" && o.reportedTurns < o.session.log.CountTurns() {
 		o.reportUnfinishedTurn(failure)
+	}
+	if o.session.record.Failure != "" {
+		o.session.node.hints.withdrawHint(o.session)
 	}
 	if !staysOwner {
 		o.runner.closeSequence()

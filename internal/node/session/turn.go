@@ -72,7 +72,7 @@ func (c *call) buildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 	}
 	turn := &wire.Turn{
 		Digest: c.digest, Model: request.Model, Seed: request.Seed, Lifetime: request.Lifetime,
-		Stop: request.Stop, Metadata: request.Metadata, Trace: request.Trace, InputTokens: len(input),
+		Stop: request.Stop, Metadata: request.Metadata, Trace: request.Trace, InputTokens: len(input), Signature: request.Signature,
 	}
 	if request.Operation == wire.OperationTurn {
 		turn.Model = log.GetModel()
@@ -205,8 +205,12 @@ func (c *call) serveTurn(s *session) {
 func (c *call) extendsLastInput(log *sessionlog.Log) bool {
 	tokens := c.rendered.Tokens
 	lastInput := log.GetTokens()[:min(log.GetLastTurn().OutputStart, len(log.GetTokens()))]
+	slack := 1 // the last token of a text can merge with what follows
+	if c.request.IsConversation {
+		slack = templateSlack
+	}
 	return c.request.Model == log.GetModel() && len(tokens) > len(lastInput) &&
-		sessionlog.CountCommonPrefix(tokens, lastInput)+templateSlack >= len(lastInput)
+		sessionlog.CountCommonPrefix(tokens, lastInput)+slack >= len(lastInput)
 }
 
 func (c *call) admitTurn(s *session) {

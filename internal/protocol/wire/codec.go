@@ -22,7 +22,7 @@ import (
 // if their ranges overlap.
 const (
 	MinProtocolVersion = 2
-	MaxProtocolVersion = 2
+	MaxProtocolVersion = 3
 )
 
 // MaxLogSize is the largest session log in bytes.

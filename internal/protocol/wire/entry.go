@@ -81,7 +81,8 @@ type Turn struct {
 	Metadata  []byte   `cbor:"7,keyasint,omitempty"`
 	Trace     Trace    `cbor:"8,keyasint,omitzero"`
 	// InputTokens is the length of the request's input, which ends the context.
-	InputTokens int `cbor:"9,keyasint,omitempty"`
+	InputTokens int       `cbor:"9,keyasint,omitempty"`
+	Signature   Signature `cbor:"10,keyasint,omitzero"`
 
 	// Context derives the turn's context from the previous one. Its Keep counts
 	// tokens, and its Suffix holds TokenSize bytes for each.

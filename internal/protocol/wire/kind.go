@@ -50,6 +50,9 @@ func (*Absent) getKind() kind           { return 24 }
 func (*Probe) getKind() kind            { return 25 }
 func (*ProbeReply) getKind() kind       { return 26 }
 func (*PathReport) getKind() kind       { return 27 }
+func (*Hint) getKind() kind             { return 28 }
+func (*Lookup) getKind() kind           { return 29 }
+func (*LookupReply) getKind() kind      { return 30 }
 
 var messageTypes = [...]Message{
 	new(Append), new(Ack), new(Events), new(Fetch), new(Chunk), new(Relay),
@@ -58,6 +61,7 @@ var messageTypes = [...]Message{
 	new(Reserve), new(ReserveReply), new(CorruptBlock),
 	new(Request), new(Reply), new(Flow), new(Fence), new(FenceAck), new(Locate), new(Absent),
 	new(Probe), new(ProbeReply), new(PathReport),
+	new(Hint), new(Lookup), new(LookupReply),
 }
 
 func newMessage(messageKind kind) Message {

@@ -112,6 +112,11 @@ type Request struct {
 	// KeyIsNew marks a create whose session ID the gateway generated, which
 	// saves the directory read that looks for an existing session.
 	KeyIsNew bool `cbor:"-"`
+	// Signature, if set, lets the router find the sessions that hold a prefix of Input. It
+	// is saved with the turn.
+	Signature Signature `cbor:"25,keyasint,omitzero"`
+	// PreviousKey names the session that a create should continue, if the client has named one.
+	PreviousKey string `cbor:"-"`
 
 	// The remaining fields apply to the operations that start a turn. Input is text, or
 	// with IsConversation the result of AppendMessages.

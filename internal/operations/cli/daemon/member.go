@@ -32,12 +32,13 @@ var labelPattern = regexp.MustCompile(`^[^\pC\pZ]+$`)
 // MemberOptions holds the flags of every node and gateway.
 type MemberOptions struct {
 	ProcessOptions
-	Name         string
-	Listen       string
-	Advertise    string
-	Endpoints    flags.Endpoints
-	IdleTimeout  time.Duration
-	DrainTimeout time.Duration
+	Name               string
+	Listen             string
+	Advertise          string
+	Endpoints          flags.Endpoints
+	IdleTimeout        time.Duration
+	DrainTimeout       time.Duration
+	MaxProtocolVersion uint16
 }
 
 // AddFlags binds o to set. The current DrainTimeout becomes that flag's default.
@@ -50,6 +51,7 @@ func (o *MemberOptions) AddFlags(set *pflag.FlagSet) {
 	o.ProcessOptions.AddFlags(set)
 	set.DurationVar(&o.IdleTimeout, "idle-timeout", session.NewDefaultConfig().IdleTimeout, "time for which an idle or failed session is kept")
 	set.DurationVar(&o.DrainTimeout, "drain-timeout", o.DrainTimeout, "longest time between the start of a drain and the exit")
+	set.Uint16Var(&o.MaxProtocolVersion, "max-protocol-version", wire.MaxProtocolVersion, "highest `version` of the member protocol to use; 2 turns prefix lookups off")
 }
 
 // Member holds the resources of every node and gateway.
@@ -73,6 +75,9 @@ func OpenMember(kind wire.MemberKind, options *MemberOptions) (*Member, error) {
 	if options.DrainTimeout <= 0 {
 		return nil, fmt.Errorf("drain-timeout %v must be positive", options.DrainTimeout)
 	}
+	if version := options.MaxProtocolVersion; version < wire.MinProtocolVersion || version > wire.MaxProtocolVersion {
+		return nil, fmt.Errorf("max-protocol-version %d must be from %d to %d", version, wire.MinProtocolVersion, wire.MaxProtocolVersion)
+	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	process, err := OpenProcess(&options.ProcessOptions, registry)
@@ -80,6 +85,7 @@ func OpenMember(kind wire.MemberKind, options *MemberOptions) (*Member, error) {
 		return nil, err
 	}
 	m := &Member{Process: process, Registry: registry, Self: wire.Member{ID: wire.MemberID(1 + rand.Uint64N(math.MaxUint64)), Kind: kind}}
+	m.Self.MaxProtocol = options.MaxProtocolVersion
 	if err := m.open(options); err != nil {
 		m.Close()
 		return nil, err

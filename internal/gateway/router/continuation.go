@@ -1,0 +1,68 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/prefix"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// continuationTimeout is how long a create waits for a session without a working owner.
+	// It outlasts a failover, which is cheaper than a prefill of the whole context.
+	continuationTimeout = 1500 * time.Millisecond
+	// maxContinuationAttempts bounds the sessions that one create tries to continue.
+	maxContinuationAttempts = 2
+)
+
+// continuation is a create's attempt to run as the next turn of an existing session.
+type continuation struct {
+	// createKey is the key that the create uses if no attempt succeeds.
+	createKey    string
+	attemptCount int
+}
+
+// selectContinuedSession returns the next session that the call should try to continue. A
+// session with a shorter common prefix than another is not worth continuing.
+func (c *Call) selectContinuedSession() (candidate prefix.Candidate, exists bool) {
+	candidates, attemptCount := c.lookup.Candidates, c.continuation.attemptCount
+	if key := c.request.PreviousKey; key != "" {
+		if index := slices.IndexFunc(candidates, func(other prefix.Candidate) bool { return other.Key == key }); index >= 0 {
+			return candidates[index], attemptCount == 0
+		}
+		return prefix.Candidate{Key: key}, attemptCount == 0
+	}
+	if attemptCount >= min(len(candidates), maxContinuationAttempts) {
+		return prefix.Candidate{}, false
+	}
+	candidate = candidates[attemptCount]
+	return candidate, candidate.IsExtended && candidate.SharedBytes == candidates[0].SharedBytes
+}
+
+// startContinuation turns a create into wire.OperationContinue.
+func (r *Router) startContinuation(call *Call, candidate prefix.Candidate) {
+	call.continuation.attemptCount++
+	call.continuation.createKey = call.request.Key
+	r.observeHint(r.getRoute(candidate.Key), candidate.Record, nil)
+	r.restartCall(call, wire.OperationContinue, candidate.Key)
+}
+
+// abandonContinuation follows any outcome but success, which a new session need not share.
+func (r *Router) abandonContinuation(call *Call, cause wire.Code) {
+	if cause == wire.CodeSessionUnavailable {
+		call.continuation.attemptCount = maxContinuationAttempts
+	}
+	r.restartCall(call, wire.OperationCreate, call.continuation.createKey)
+}
+
+// restartCall gives call a new ID, so that no late answer to its former request reaches it.
+func (r *Router) restartCall(call *Call, operation wire.Operation, key string) {
+	r.removeCall(call)
+	call.request.Operation = operation
+	call.request.Key = key
+	call.request.KeyIsNew = operation == wire.OperationCreate
+	*call = Call{handler: call.handler, paused: call.paused, request: call.request, lookup: call.lookup, continuation: call.continuation}
+	r.addCall(call)
+	r.dispatchCall(call)
+}

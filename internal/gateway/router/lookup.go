@@ -1,0 +1,116 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/link"
+	"github.com/caldera-inference/tandem/internal/protocol/prefix"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// A lookup waits firstAnswerTimeout for one of an anchor's index nodes, and then
+	// secondAnswerTimeout for the other, which matters if the first has just started.
+	firstAnswerTimeout  = 250 * time.Millisecond
+	secondAnswerTimeout = link.TickInterval
+)
+
+// lookup is a create's search for the sessions that hold a prefix of its input.
+type lookup struct {
+	prefix.Search
+	// unanswered lists the index nodes for which the call waits, until deadline.
+	unanswered []*node
+	deadline   clock.Running
+	// id is that of the latest wire.Lookup.
+	id uint64
+}
+
+func (l *lookup) isWaiting() bool { return len(l.unanswered) > 0 }
+
+func (r *Router) updateRing(members []*wire.Member) {
+	if index := slices.IndexFunc(members, func(member *wire.Member) bool { return member.ID == r.self }); index >= 0 {
+		r.speaksPrefixVersion = members[index].Speaks(wire.PrefixVersion)
+	}
+	if r.speaksPrefixVersion {
+		r.ring = prefix.NewRing(members)
+	}
+}
+
+// askIndexNodes ends the current round of the call's lookup, and starts the next, if any.
+func (r *Router) askIndexNodes(call *Call) {
+	l := &call.lookup
+	delete(r.lookups, l.id)
+	l.unanswered = nil
+	for anchor := l.TakeAnchor(); anchor != 0; anchor = l.TakeAnchor() {
+		l.id = r.allocateID()
+		l.deadline = r.links.GetRunTime().Add(firstAnswerTimeout)
+		for _, id := range r.ring.ListIndexNodes(anchor) {
+			peer := r.links.GetPeer(id)
+			peer.Send(l.NewLookup(l.id)) // the answer of a suspected node ends the suspicion
+			if !peer.IsSuspected() {
+				l.unanswered = append(l.unanswered, peer)
+			}
+		}
+		if l.isWaiting() {
+			r.lookups[l.id] = call
+			return
+		}
+	}
+}
+
+func (r *Router) handleLookupReply(from *node, reply *wire.LookupReply) {
+	call := r.lookups[reply.ID]
+	if call == nil {
+		return
+	}
+	l := &call.lookup
+	l.AddMatches(reply.Matches)
+	l.unanswered = slices.DeleteFunc(l.unanswered, func(peer *node) bool { return peer == from })
+	l.deadline = min(l.deadline, r.links.GetRunTime().Add(secondAnswerTimeout))
+	if !l.isWaiting() || l.HasContinuation() {
+		r.askIndexNodes(call)
+		r.dispatchCall(call)
+	}
+}
+
+// tickLookup gives up on the index nodes that have failed or are late.
+func (r *Router) tickLookup(call *Call) {
+	l := &call.lookup
+	if !l.isWaiting() {
+		return
+	}
+	l.unanswered = slices.DeleteFunc(l.unanswered, (*node).IsSuspected)
+	if !l.isWaiting() || r.links.GetRunTime() >= l.deadline {
+		r.stats.LookupTimeouts++
+		r.askIndexNodes(call)
+	}
+	for _, peer := range l.unanswered {
+		peer.Watch(activePolicy)
+	}
+}
+
+// publishHint tells the index nodes of a turn that reply has accepted. The lookup has just
+// used the same connections. Those of the root need only one turn of a conversation.
+func (r *Router) publishHint(request *wire.Request, reply *wire.Reply) {
+	signature := request.Signature
+	anchors := []uint64{signature.ConversationAnchor}
+	if request.Operation == wire.OperationCreate || signature.ConversationAnchor == 0 {
+		anchors = append(anchors, signature.RootAnchor)
+	}
+	for _, id := range r.ring.ListIndexNodes(anchors...) {
+		r.links.GetPeer(id).Send(&wire.Hint{Key: request.Key, Record: reply.Record, After: reply.Turn.After, Signature: signature})
+	}
+}
+
+func (r *Router) countAcceptedTurn(request *wire.Request) {
+	switch {
+	case request.Operation == wire.OperationContinue:
+		r.stats.TurnsContinued++
+	case request.Operation == wire.OperationCreate && request.Related != 0:
+		r.stats.CreatesRelated++
+	case request.Operation == wire.OperationCreate:
+		r.stats.CreatesUnrelated++
+	}
+}
