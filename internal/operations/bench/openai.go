@@ -104,7 +104,7 @@ func (p responsesProtocol) buildRequest(s *session, plan workload.Turn) turnRequ
 func (p responsesProtocol) checkEvent(t *turn, event sse.Event) error {
 	expected := append(strconv.AppendInt(append(make([]byte, 0, 48), `"sequence_number":`...), t.sequenceNumber, 10), ',')
 	isInSequence := bytes.Contains(event.Data, expected)
-	if !isInSequence && string(event.Name) == "response.in_progress" {
+	if string(event.Name) == "keepalive" {
 		return nil // A keep-alive repeats the last sequence_number.
 	}
 	if !isInSequence {
