@@ -56,7 +56,7 @@ func TestContextQuota(t *testing.T) {
 		}
 		var ids []string
 		fields := fmt.Sprintf(`"input":%q`, text)
-		for range 1 {
+		for range 10 {
 			var response struct{ ID string }
 			if err := json.Unmarshal([]byte(createResponse(fields).expectStatus(200).readBody()), &response); err != nil {
 				t.Fatal(err)
