@@ -74,7 +74,7 @@ func TestValkeyRestoresWithoutPrefill(t *testing.T) {
 	if _, err := exec.LookPath("valkey-server"); err != nil {
 		t.Skip(err)
 	}
-	if fault := measureKill(t, true, 100); fault.Pause > 10_000 {
-		t.Errorf("the pause is %v; a prefill would take 20 s", fault.Pause)
+	if fault := measureKill(t, true, 100); fault.Pause > 3000 {
+		t.Errorf("the pause is %v, limit 3000 ms; a prefill would take 20 s", fault.Pause)
 	}
 }

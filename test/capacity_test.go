@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/client"
+	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/test/harness"
 )
 
@@ -54,7 +55,7 @@ func TestOverload(t *testing.T) {
 	for name, config := range map[string]harness.Config{
 		"slots":  {NodeArguments: []string{"--max-streams=5"}},
 		"memory": {MemoryBytes: 256 << 10},
-		"link":   {BlockSize: 16 << 10, LinkGbps: 0.016},
+		"link":   {BlockSize: fake.DefaultBlockSize, LinkGbps: 0.064},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config.NodeCount, config.RackCount, config.WorkerCount = 6, 3, -1

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"testing"
 	"time"
 
@@ -84,12 +83,7 @@ func TestGatewayLoss(t *testing.T) {
 			s.WaitForEvents(1, longReader, shortSession.StartTurn(shortPrompt, 20))
 
 			s.Drain(gateway)
-			s.WaitUntil(func(context.Context) error {
-				if status, _ := s.FetchAdminPath(gateway, "/readyz"); status != http.StatusServiceUnavailable {
-					return fmt.Errorf("/readyz of the draining %s has status %d", gateway.Name, status)
-				}
-				return nil
-			})
+			s.WaitUntilUnready(gateway)
 			shortSession.Turn.ExpectOutcome("length")
 			shortSession.Client = resumingClient
 			longReader.ExpectOutcome(client.CodeGatewayDraining)

@@ -30,7 +30,7 @@ func (c *lifecycleCase) injectAt(isTrigger func(proxy.Packet) bool) (waitUntilIn
 		if !concernsSession(packet, c.session) {
 			return false
 		}
-		if prepare := getBody[*wire.Prepare](packet); prepare != nil && !prepare.Learner {
+		if prepare := getBody[*wire.Prepare](packet); prepare != nil {
 			members = prepare.Next.ListMembers()
 		}
 		if members == nil || !isTrigger(packet) {

@@ -54,8 +54,7 @@ func selectByMode[T any](short, long T) T {
 	return short
 }
 
-// runSuites calls addScenarios for a cluster with one buddy and one with two. They
-// share the machine with other clusters, so a healthy node may be suspected.
+// runSuites calls addScenarios for a cluster with one buddy and one with two.
 func runSuites(t *testing.T, config harness.Config, addScenarios func(*harness.Suite)) {
 	runForBuddyCounts(t, []int{1, 2}, config, addScenarios)
 }
@@ -67,7 +66,6 @@ func runSuite(t *testing.T, config harness.Config, addScenarios func(*harness.Su
 
 func runForBuddyCounts(t *testing.T, buddyCounts []int, config harness.Config, addScenarios func(*harness.Suite)) {
 	t.Parallel()
-	config.Limits.AllowFalseSuspicion = true
 	for _, buddyCount := range buddyCounts {
 		t.Run(fmt.Sprint("buddies=", buddyCount), func(t *testing.T) {
 			t.Parallel()

@@ -91,6 +91,7 @@ var idleTolerances = map[string]float64{
 	"go_memstats_heap_alloc_bytes":   2 << 20,
 	"tandem_node_sessions_transient": 0,
 	"tandem_node_reserved_bytes":     0,
+	"tandem_node_log_bytes":          0,
 	"tandem_node_allocated_bytes":    0,
 	"tandem_gateway_streams":         0,
 }

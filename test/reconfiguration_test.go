@@ -57,7 +57,7 @@ var reconfigurationCauses = []struct {
 func interceptStep(s *harness.Scenario, session *harness.Session, stepIndex int, inject func(proposer, candidate *cluster.Member)) (waitUntilInjected func()) {
 	nextSteps := map[*wire.Record]int{}
 	return s.Intercept(func(packet proxy.Packet) bool {
-		if prepare := getBody[*wire.Prepare](packet); prepare != nil && !prepare.Learner && concernsSession(packet, session) {
+		if prepare := getBody[*wire.Prepare](packet); prepare != nil && concernsSession(packet, session) {
 			nextSteps[&prepare.Next] = 0
 		}
 		for next, index := range nextSteps {

@@ -1,9 +1,12 @@
 package test
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/engine/fake"
@@ -14,17 +17,38 @@ import (
 	"github.com/caldera-inference/tandem/test/proxy"
 )
 
-// longPrompt is a number of tokens whose blocks take about 1.5 s to copy on slowLink.
-const longPrompt = 6400
+// The blocks of longPrompt take about 1.5 s to copy with blockDelay.
+const (
+	longPrompt = 6400
+	blockDelay = 3 * time.Millisecond
+)
 
-var slowLink = harness.Config{BlockSize: 4096, LinkGbps: 0.1, FaultyEngine: true, Limits: history.Limits{AllowPromptCopy: true}}
+// newFullSizeConfig returns a Config with the default block size and link.
+func newFullSizeConfig(nodeArguments ...string) harness.Config {
+	return harness.Config{BlockSize: fake.DefaultBlockSize, MemoryBytes: 2 << 30, NodeArguments: nodeArguments}
+}
+
+// newRepairConfig returns a Config in which a new buddy needs a copy of all blocks.
+func newRepairConfig(nodeArguments ...string) harness.Config {
+	config := newFullSizeConfig(append(nodeArguments, "--log-only-standbys")...)
+	config.FaultyEngine = true
+	return config
+}
+
+// startLongStream is like startStream, for a session whose further copies take long.
+func startLongStream(s *harness.Scenario) (*harness.Session, []*cluster.Member) {
+	s.T.Helper()
+	session, members := startStream(s, longPrompt)
+	s.DelayBlocks(blockDelay)
+	return session, members
+}
 
 const rebuiltBlocksMetric = "tandem_node_blocks_rebuilt_total"
 
 // startRepair kills a buddy of a long session. It returns the owner and the new
 // buddy once the first block is on its way, and the other living nodes.
 func startRepair(s *harness.Scenario) (session *harness.Session, pair, others []*cluster.Member) {
-	session, members := startStream(s, longPrompt)
+	session, members := startLongStream(s)
 	waitForBlock := s.Intercept(func(packet proxy.Packet) bool {
 		if packet.Block != nil && concernsSession(packet, session) && !slices.Contains(members, s.GetMember(packet.To)) {
 			pair = []*cluster.Member{s.GetMember(packet.From), s.GetMember(packet.To)}
@@ -39,7 +63,7 @@ func startRepair(s *harness.Scenario) (session *harness.Session, pair, others []
 // TestLossDuringRepair loses a second node while a new buddy still lacks blocks.
 // Only the loss of the last complete copy may cause a rebuild.
 func TestLossDuringRepair(t *testing.T) {
-	runSuites(t, slowLink, func(suite *harness.Suite) {
+	runSuites(t, newRepairConfig(), func(suite *harness.Suite) {
 		for faultIndex, fault := range nodeFaults {
 			for roleIndex, role := range roles {
 				if !*longMode && (faultIndex+roleIndex+suite.GetBuddyCount())%2 == 0 {
@@ -65,17 +89,32 @@ func TestLossDuringRepair(t *testing.T) {
 				})
 			}
 		}
-		if suite.GetBuddyCount() == 1 {
-			suite.Run("rebuild_mismatch", func(s *harness.Scenario) {
-				s.Limits.ExtraPause, s.Limits.ErrorCodes = history.PromisedPause, []wire.Code{wire.CodeRestoreFailed}
-				s.Limits.OnlyIfAllMembersFail = true
-				session, pair, _ := startRepair(s)
-				s.BreakEngine(pair[1], harness.InexactRebuilds)
-				s.WaitForProgress(session.Turn)
-				s.Kill(pair[0])
-				session.Turn.ExpectOutcome(client.CodeRestoreFailed)
-			})
-		}
+	})
+}
+
+// TestInexactRebuild lets engines recompute other blocks than the log's checksums describe.
+func TestInexactRebuild(t *testing.T) {
+	config := newRepairConfig()
+	config.Limits = history.Limits{ExtraPause: history.PromisedPause, OnlyIfAllMembersFail: true}
+	runForBuddyCounts(t, []int{1}, config, func(suite *harness.Suite) {
+		suite.Run("on_one_node", func(s *harness.Scenario) {
+			session, pair, _ := startRepair(s)
+			s.BreakEngine(pair[1], harness.InexactRebuilds)
+			s.WaitForProgress(session.Turn)
+			s.Kill(pair[0])
+			s.WaitForLog(pair[1], "recomputed block")
+			s.WaitForEvents(blockEventCount, session.Turn)
+		})
+		suite.Run("on_every_node", func(s *harness.Scenario) {
+			s.Limits.ErrorCodes = []wire.Code{wire.CodeRestoreFailed}
+			session, pair, others := startRepair(s)
+			for _, node := range append(others, pair[1]) {
+				s.BreakEngine(node, harness.InexactRebuilds)
+			}
+			s.WaitForProgress(session.Turn)
+			s.Kill(pair[0])
+			session.Turn.ExpectOutcome(client.CodeRestoreFailed)
+		})
 	})
 }
 
@@ -86,7 +125,7 @@ func TestReturningNode(t *testing.T) {
 	// A node that was suspected twice is not taken back, so each case has a new cluster.
 	for roleIndex, role := range roles {
 		t.Run(role, func(t *testing.T) {
-			runSuite(t, slowLink, func(suite *harness.Suite) {
+			runSuite(t, newRepairConfig(), func(suite *harness.Suite) {
 				suite.Run("paused", func(s *harness.Scenario) { runReturningNode(s, roleIndex) })
 			})
 		})
@@ -94,11 +133,10 @@ func TestReturningNode(t *testing.T) {
 }
 
 func runReturningNode(s *harness.Scenario, roleIndex int) {
-	session, _ := startStream(s, longPrompt)
+	session, _ := startLongStream(s)
 	s.WaitForEvents(blockEventCount, session.Turn)
 	members, replacedEpoch := session.WaitForProtection(), session.GetStatus().Epoch
-	// The node has every block that precedes a delivered token.
-	heldBlockCount := uint32(longPrompt+session.Turn.GetLastEventID()-1) / fake.TokensPerBlock
+	heldBlockCount := uint32(longPrompt+session.Turn.GetLastEventID()-history.MaxLagTokens) / fake.TokensPerBlock
 	node, pausedAt := members[roleIndex], s.Recorder.ReadClock()
 	s.Pause(node)
 	s.WaitForEvents(4, session.Turn)
@@ -142,8 +180,15 @@ func TestCorruptedBlock(t *testing.T) {
 				const metric = "tandem_node_blocks_corrupt_total"
 				countBefore := s.SumMetric(metric, s.Nodes...)
 				session := s.NewSession(fake.RandomModel)
+				var buddy wire.MemberID
 				waitForCorruption := s.Intercept(func(packet proxy.Packet) bool {
-					if packet.Block == nil || !concernsSession(packet, session) || packet.Block.Header.Index != blockIndex {
+					if !concernsSession(packet, session) {
+						return false
+					}
+					if prepare := getBody[*wire.Prepare](packet); prepare != nil {
+						buddy = prepare.Next.Buddies[0]
+					}
+					if packet.Block == nil || packet.Block.To != buddy || packet.Block.Header.Index != blockIndex {
 						return false
 					}
 					for offset := range packet.Data {
@@ -153,9 +198,12 @@ func TestCorruptedBlock(t *testing.T) {
 				})
 				s.WaitForEvents(fake.TokensPerBlock, session.StartTurn(shortPrompt, harness.EndlessTurn))
 				waitForCorruption()
-				if count := s.SumMetric(metric, s.Nodes...) - countBefore; count != 1 {
-					s.T.Errorf("%s rose by %d, expected 1", metric, count)
-				}
+				s.WaitUntil(func(context.Context) error {
+					if count := s.SumMetric(metric, s.Nodes...) - countBefore; count != 1 {
+						return fmt.Errorf("%s rose by %d, expected 1", metric, count)
+					}
+					return nil
+				})
 				s.Kill(session.WaitForProtection()[0])
 				s.WaitForEvents(fake.TokensPerBlock, session.Turn)
 			})
@@ -163,17 +211,20 @@ func TestCorruptedBlock(t *testing.T) {
 	})
 }
 
-// TestLinkBudget saturates the budget with prompts and then with repair. A proxy
-// that is short of CPU forwards in bursts, so the limit here is half again the
-// budget; TestInterfaceBudget checks the exact one.
+// TestLinkBudget saturates the budget, which every history is checked against, with a
+// prompt and then with the copies that follow a crash. Each copy has 1.3 s of budget.
 func TestLinkBudget(t *testing.T) {
-	runSuite(t, slowLink, func(suite *harness.Suite) {
-		suite.Run("prompts_and_repair", func(s *harness.Scenario) {
-			s.Limits.LinkBudget = s.Config.GetLinkBudget() * 3 / 2
-			sessions, turns := s.StartStreams(len(s.Nodes), longPrompt*3/2/s.Config.BuddyCount, harness.EndlessTurn)
-			s.WaitForProgress(turns...)
-			s.Kill(sessions[0].WaitForProtection()[0])
-			s.WaitForProgress(turns...)
+	runSuite(t, newFullSizeConfig("--instant-prompts"), func(suite *harness.Suite) {
+		suite.Run("prompt_and_repair", func(s *harness.Scenario) {
+			s.Limits.AllowPromptCopy = true
+			session, members := startStream(s, 40000)
+			s.Kill(members[0])
+			s.WaitForProgress(session.Turn)
+			session.WaitForThreeCopies()
+			s.InspectHistory = func(recorded *history.History) {
+				peak := slices.Max(slices.Collect(maps.Values(recorded.FindPeakTraffic())))
+				s.T.Logf("the busiest second had %.1f%% of the budget", 100*float64(peak)/float64(recorded.LinkBudget))
+			}
 		})
 	})
 }

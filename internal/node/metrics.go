@@ -129,6 +129,9 @@ type statsCollector struct{ node *Node }
 
 func (c statsCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	prometheus.DescribeByCollect(c, descriptions)
+	// These have no series until the node has a peer.
+	c.node.events.metrics.suspicions.Describe(descriptions)
+	c.node.events.metrics.peerFailovers.Describe(descriptions)
 }
 
 func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -33,17 +34,20 @@ const (
 
 var discardLogger = slog.New(slog.DiscardHandler)
 
-// stallingEngine blocks in Step while isStalled is set.
+// stallingEngine emits no event once isStalled is set.
 type stallingEngine struct {
 	engine.Engine
 	isStalled atomic.Bool
 }
 
-func (e *stallingEngine) Step(ctx context.Context, sequences []engine.Sequence, outputs []engine.Output) {
-	if e.isStalled.Load() {
-		<-ctx.Done()
-	}
-	e.Engine.Step(ctx, sequences, outputs)
+func (e *stallingEngine) Run(ctx context.Context, emit func([]engine.Event)) error {
+	return e.Engine.Run(ctx, func(events []engine.Event) {
+		if e.isStalled.Load() {
+			<-ctx.Done()
+			return
+		}
+		emit(events)
+	})
 }
 
 type testNode struct {
@@ -123,15 +127,23 @@ func startGateway(t *testing.T, directoryClient *directory.Client) *client.Clien
 	return sessionClient
 }
 
-func waitForUsage(t *testing.T, directoryClient *directory.Client, id wire.MemberID, expected string) {
+// waitForIdleUsage returns the context bytes that node id publishes for a tenant without streams.
+func waitForIdleUsage(t *testing.T, directoryClient *directory.Client, id wire.MemberID) int64 {
 	t.Helper()
-	var isPublished atomic.Bool
+	var published atomic.Int64
 	var watcher sync.WaitGroup
 	t.Cleanup(watcher.Wait)
 	watcher.Go(func() {
-		directoryClient.WatchUsage(t.Context(), func(usage map[wire.MemberID][]byte) { isPublished.Store(string(usage[id]) == expected) })
+		directoryClient.WatchUsage(t.Context(), func(usage map[wire.MemberID][]byte) {
+			var contextBytes int64
+			_, err := fmt.Sscanf(string(usage[id]), `{"acme":{"streams":0,"context_bytes":%d}}`, &contextBytes)
+			if err == nil {
+				published.Store(contextBytes)
+			}
+		})
 	})
-	waitUntil(t, "the usage is "+expected, isPublished.Load)
+	waitUntil(t, "the usage is published", func() bool { return published.Load() > 0 })
+	return published.Load()
 }
 
 func TestStreamSurvivesLossOfOwner(t *testing.T) {
@@ -174,7 +186,12 @@ func TestStreamSurvivesLossOfOwner(t *testing.T) {
 			}
 
 			successor := getOwner()
-			waitForUsage(t, directoryClient, successor.GetConfig().Self.ID, `{"acme":{"streams":0,"context_bytes":102400}}`)
+			// Each of 1,600 tokens counts 24 bytes of log, and the session 1,536. The rest of the
+			// request's entry has random fields of variable size.
+			minBytes := int64(1600*(testBlockSize/fake.TokensPerBlock+24) + 1536 + len(request.Prompt))
+			if contextBytes := waitForIdleUsage(t, directoryClient, successor.GetConfig().Self.ID); contextBytes < minBytes || contextBytes > minBytes+128 {
+				t.Errorf("context_bytes is %d, expected from %d to %d", contextBytes, minBytes, minBytes+128)
+			}
 			if stats := successor.GetStats(); stats.TokensGenerated == 0 || stats.BlocksRebuilt != 0 {
 				t.Errorf("successor generated %d tokens and rebuilt %d blocks", stats.TokensGenerated, stats.BlocksRebuilt)
 			}

@@ -101,7 +101,7 @@ type testCluster struct {
 // startCluster writes the members' logs and data to outputDirectory.
 func startCluster(ctx context.Context, config Config, outputDirectory string) (_ *testCluster, err error) {
 	config.applyDefaults()
-	c := &testCluster{Config: config, Recorder: history.NewRecorder(config.BlockSize)}
+	c := &testCluster{Config: config, Recorder: history.NewRecorder(config.BlockSize, config.GetLinkBudget())}
 	if config.Topology == Namespaces {
 		c.network = &namespaceNetwork{config: config}
 	} else {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -22,6 +23,7 @@ type EngineFault syscall.Signal
 const (
 	StuckSteps      = EngineFault(syscall.SIGUSR1)
 	SlowSteps       = EngineFault(syscall.SIGUSR2)
+	FailingSteps    = EngineFault(syscall.SIGALRM)
 	InexactRebuilds = EngineFault(syscall.SIGWINCH)
 )
 
@@ -76,6 +78,14 @@ func (s *Scenario) Cut(paths ...proxy.Path) {
 		}
 	}
 	s.network.Cut(paths...)
+}
+
+// DelayBlocks makes each block take delay until the end of the scenario, so that a copy
+// lasts as long as that of a larger context. It needs the topology Proxied.
+func (s *Scenario) DelayBlocks(delay time.Duration) {
+	proxies := s.network.(*loopbackNetwork)
+	proxies.SetBlockDelay(delay)
+	s.T.Cleanup(func() { proxies.SetBlockDelay(0) })
 }
 
 // Heal ends all partitions, pauses and engine faults.

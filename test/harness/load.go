@@ -164,4 +164,5 @@ func (s *Scenario) EndSessions() {
 	})
 	s.WaitForZero("tandem_node_sessions_owned", s.Nodes...)
 	s.WaitForZero("tandem_node_sessions_backed", s.Nodes...)
+	s.WaitForZero("tandem_node_sessions_standing", s.Nodes...)
 }

@@ -126,6 +126,29 @@ func (s *Scenario) CountSuspicions(node, peer *cluster.Member) (count int) {
 	return count
 }
 
+// WaitForLog waits until the log of member contains text.
+func (s *Scenario) WaitForLog(member *cluster.Member, text string) {
+	s.T.Helper()
+	s.WaitUntil(func(context.Context) error {
+		content, err := os.ReadFile(member.LogPath)
+		if err == nil && !bytes.Contains(content, []byte(text)) {
+			err = fmt.Errorf("the log of %s lacks %q", member.Name, text)
+		}
+		return err
+	})
+}
+
+// WaitUntilUnready waits until member fails its readiness check.
+func (s *Scenario) WaitUntilUnready(member *cluster.Member) {
+	s.T.Helper()
+	s.WaitUntil(func(context.Context) error {
+		if status, _ := s.FetchAdminPath(member, "/readyz"); status != http.StatusServiceUnavailable {
+			return fmt.Errorf("/readyz of %s has status %d, expected 503", member.Name, status)
+		}
+		return nil
+	})
+}
+
 type logLine struct {
 	Time                       time.Time
 	Msg, Member, Session, Peer string

@@ -159,6 +159,19 @@ func (s *Session) WaitForProtection() (members []*cluster.Member) {
 	return members
 }
 
+// WaitForThreeCopies returns the owner, the buddies and the standby, if any, once all have
+// the session's blocks.
+func (s *Session) WaitForThreeCopies() (holders []*cluster.Member) {
+	s.scenario.T.Helper()
+	status := s.WaitForStatus(func(status client.Status) bool {
+		return s.scenario.isProtected(status) && status.CompleteCopies == 3 && (status.Standby != "" || len(status.Buddies) == 2)
+	})
+	for _, name := range slices.Concat([]string{status.Owner}, status.Buddies, []string{status.Standby})[:3] {
+		holders = append(holders, s.scenario.GetMember(name))
+	}
+	return holders
+}
+
 func (s *Scenario) isProtected(status client.Status) bool {
 	return status.Protection == client.ProtectionFull && len(status.Buddies) == s.Config.BuddyCount
 }

@@ -36,38 +36,34 @@ func (c *checker) checkPauses() {
 }
 
 // measurePromptStall returns the longest time in which create received neither
-// its status nor its first event, and no block of its prompt was copied. Prompts take
-// turns on a link, so until the first fault, another one on the same link counts too.
+// its status nor its first event, and no block of its prompt reached a buddy.
 func (c *checker) measurePromptStall(create *Exchange) time.Duration {
 	stall, progressAt, end := create.RespondedAt-create.SentAt, create.RespondedAt, create.Events[0].Time
-	links, firstEventTimes := map[[2]wire.MemberID]bool{}, map[string]time.Duration{}
-	for _, block := range c.Blocks {
-		if block.SessionID == create.Request.SessionID && block.Time < end {
-			links[[2]wire.MemberID{block.From, block.To}] = true
-		}
-	}
-	for _, exchange := range c.Exchanges {
-		if id := exchange.Request.SessionID; exchange.Operation == wire.OperationCreate && len(exchange.Events) > 0 && firstEventTimes[id] == 0 {
-			firstEventTimes[id] = exchange.Events[0].Time
+	var buddies []wire.MemberID
+	for _, record := range c.Records {
+		if record.SessionID == create.Request.SessionID {
+			buddies = append(buddies, record.Buddies...)
 		}
 	}
 	for _, block := range c.Blocks {
-		isOtherPrompt := links[[2]wire.MemberID{block.From, block.To}] && block.Time < firstEventTimes[block.SessionID] &&
-			!slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.Time <= block.Time })
-		if (block.SessionID == create.Request.SessionID || isOtherPrompt) && block.Time > progressAt && block.Time < end {
-			stall, progressAt = max(stall, block.Time-progressAt), block.Time
+		if block.SessionID == create.Request.SessionID && slices.Contains(buddies, block.To) && block.Time > progressAt && block.Time < end {
+			stall = max(stall, block.Time-progressAt)
+			progressAt = block.Time
 		}
 	}
 	return max(stall, end-progressAt)
 }
 
 // checkRebuilds checks that blocks are recomputed only after the loss of every
-// complete copy.
+// complete copy, or an eviction.
 func (c *checker) checkRebuilds() {
+	if c.limits.AllowEviction {
+		return
+	}
 	for _, rebuild := range c.Rebuilds {
 		wasComplete := slices.ContainsFunc(c.Messages, func(message Message) bool {
 			ack, isAck := message.Body.(*wire.Ack)
-			return isAck && ack.MissingBlocks == 0 && ack.Epoch == rebuild.Epoch-1 && message.SessionID == rebuild.SessionID && c.getName(message.From) == rebuild.Node
+			return isAck && ack.Blocks.Missing == 0 && ack.Epoch == rebuild.Epoch-1 && message.SessionID == rebuild.SessionID && c.getName(message.From) == rebuild.Node
 		})
 		if wasComplete || !c.allMembersFailed[rebuild.SessionID] {
 			c.reportf(rebuild.SessionID, "%s rebuilt blocks in epoch %d although a complete copy existed (its own: %t)", rebuild.Node, rebuild.Epoch, wasComplete)

@@ -28,7 +28,7 @@ type Limits struct {
 	// have an epoch in which every member failed.
 	OnlyIfAllMembersFail bool
 	// AllowPromptCopy restarts the wait for a session's first event whenever a block
-	// of its prompt, or before any fault of another prompt on that link, reaches a buddy.
+	// of its own prompt reaches a buddy.
 	AllowPromptCopy bool
 	// AllowElection permits directory_unavailable for a delete, within PromisedPause
 	// of the first fault.
@@ -37,14 +37,10 @@ type Limits struct {
 	RefusalCodes []wire.Code
 	// AllowAbandonment permits turns that are cancelled without a client's request.
 	AllowAbandonment bool
+	// AllowEviction permits rebuilds without a loss, for contexts that exceed the memory.
+	AllowEviction bool
 	// MaxEpoch, if positive, bounds the reconfigurations of each session.
 	MaxEpoch uint64
-	// AllowFalseSuspicion permits failovers between nodes that had no fault. They
-	// are correct on a machine that starves those nodes of CPU.
-	AllowFalseSuspicion bool
-	// LinkBudget, if positive, is the number of bytes that a node may send to other
-	// nodes, and receive from them, in any second.
-	LinkBudget int
 }
 
 // Violation is a breach of one promise.

@@ -21,11 +21,11 @@ const (
 )
 
 // buildHistory returns a valid history of one turn of three tokens. The first
-// token completes a block, and the owner is killed after it.
+// token needs the first block on the buddy, and the owner is killed after it.
 func buildHistory() *History {
-	request := Request{SessionID: sessionID, Model: fake.Model, Prompt: strings.Repeat("abcd", 15), MaxTokens: 3}
+	request := Request{SessionID: sessionID, Model: fake.Model, Prompt: strings.Repeat("abcd", MaxLagTokens), MaxTokens: 3}
 	exchange := &Exchange{Gateway: "gateway", Operation: wire.OperationCreate, Request: request, RespondedAt: time.Millisecond, Status: http.StatusOK, Complete: true}
-	h := &History{BlockSize: 64, Exchanges: []*Exchange{exchange}, Members: map[wire.MemberID]wire.Member{
+	h := &History{BlockSize: 64, LinkBudget: 1000, Exchanges: []*Exchange{exchange}, Members: map[wire.MemberID]wire.Member{
 		gateway:     {Name: "gateway", Kind: wire.KindGateway},
 		firstOwner:  {Name: "first-owner", Kind: wire.KindNode},
 		secondOwner: {Name: "second-owner", Kind: wire.KindNode},
@@ -33,48 +33,49 @@ func buildHistory() *History {
 	}}
 	var now time.Duration
 	var record wire.Record
-	var log []byte
+	log := (&wire.Entry{Kind: wire.EntryTurn, Turn: &wire.Turn{Context: wire.Patch{Suffix: []byte(request.Prompt)}}}).Encode(nil)
+	log = (&wire.Entry{Kind: wire.EntryChecksums, Checksums: make([]byte, MaxLagTokens/fake.TokensPerBlock*wire.ChecksumSize)}).Encode(log)
 	addMessage := func(from, to wire.MemberID, body wire.Message) {
 		now += time.Millisecond
-		h.Messages = append(h.Messages, Message{Time: now, From: from, To: to, SessionID: sessionID, UID: uid, Body: body, Size: 10})
+		h.Messages = append(h.Messages, Message{Time: now, From: from, To: to, SessionID: sessionID, UID: uid, Body: body})
+		h.Frames = append(h.Frames, Frame{Time: now, From: from, To: to, SenderTime: now + time.Hour, Size: 10})
 	}
 	startEpoch := func(owner, buddy wire.MemberID) {
+		base := record
 		record = wire.Record{UID: uid, Epoch: record.Epoch + 1, Owner: owner, Buddies: []wire.MemberID{buddy}, Proposer: owner, Attempt: 1}
-		addMessage(owner, buddy, &wire.Prepare{Next: record, Entries: log})
+		addMessage(owner, buddy, &wire.Prepare{Base: base, Next: record, Checkpoint: wire.Checkpoint{Length: len(log)}, Entries: log})
 		addMessage(buddy, owner, &wire.PrepareReply{UID: uid, Attempt: 1, Accepted: true})
 		h.Records = append(h.Records, Record{now, sessionID, record})
 		addMessage(gateway, owner, &wire.FenceAck{UID: uid, Epoch: record.Epoch})
 	}
-	addEvent := func(text string, entries ...wire.Entry) {
+	addEvent := func(text string, entry wire.Entry) {
 		id, offset := uint64(len(exchange.Events)+1), len(log)
-		for _, entry := range entries {
-			log = entry.Encode(log)
-		}
-		addMessage(record.Owner, record.Buddies[0], &wire.Append{UID: uid, Epoch: record.Epoch, Index: id, Offset: offset, Entries: log[offset:], RequiredBlocks: 1})
+		log = entry.Encode(log)
+		addMessage(record.Owner, record.Buddies[0], &wire.Append{UID: uid, Epoch: record.Epoch, Index: id, Checkpoint: wire.Checkpoint{Length: len(log)}, Entries: log[offset:]})
 		addMessage(record.Buddies[0], record.Owner, &wire.Ack{UID: uid, Epoch: record.Epoch, Index: id})
 		addMessage(record.Owner, gateway, &wire.Events{Epoch: record.Epoch, FirstID: id, Entries: log[offset:]})
 		exchange.Events = append(exchange.Events, Event{now, 25 * time.Millisecond, text})
 	}
 	verifier := fake.NewVerifier(request.Model, request.Seed, h.BlockSize)
 	verifier.AppendInput(request.Prompt)
-	addToken := func(id uint64, blocks ...wire.Entry) {
+	addToken := func(id uint64) {
 		token := verifier.PredictToken()
 		text := string(fake.AppendText(nil, token))
 		if err := verifier.CheckToken(token, text); err != nil {
 			panic(err)
 		}
-		addEvent(formatToken(id, token, text), append(blocks, wire.Entry{Kind: wire.EntryToken, Token: token})...)
+		addEvent(formatToken(id, token, text), wire.Entry{Kind: wire.EntryToken, Token: token})
 	}
 
 	startEpoch(firstOwner, secondOwner)
 	h.Blocks = []Block{{Time: now, From: firstOwner, To: secondOwner, Header: wire.BlockHeader{UID: uid}, Size: 64}}
-	addToken(1, wire.Entry{Kind: wire.EntryBlock})
+	addToken(1)
 	h.Faults = []Fault{{now, FaultKill, "first-owner"}}
 	h.Failovers = []Failover{{sessionID, "second-owner", "first-owner", "owner_crashed"}}
 	startEpoch(secondOwner, secondBuddy)
 	addToken(2)
 	addToken(3)
-	addEvent(formatDone(4, wire.Done{InputTokens: 15, OutputTokens: 3, ContextTokens: 18}), wire.Entry{Kind: wire.EntryDone})
+	addEvent(formatDone(4, wire.Done{InputTokens: MaxLagTokens, OutputTokens: 3, ContextTokens: MaxLagTokens + 3}), wire.Entry{Kind: wire.EntryDone})
 	return h
 }
 
@@ -126,9 +127,23 @@ func addSecondCreation(h *History) {
 }
 
 // delayFirstEvent makes the first event take 5 s, with a block of the prompt at blockTime.
-func delayFirstEvent(h *History, blockTime time.Duration) {
+func delayFirstEvent(h *History, blockTime time.Duration) *Block {
 	h.Exchanges[0].Events[0].Time, h.Exchanges[0].Events[0].Wait = 5*time.Second, 5*time.Second
-	h.Blocks = append(h.Blocks, Block{Time: blockTime, SessionID: sessionID})
+	h.Blocks = append(h.Blocks, Block{Time: blockTime, To: secondOwner, SessionID: sessionID})
+	return &h.Blocks[len(h.Blocks)-1]
+}
+
+// makeFailoverJoint turns the start of epoch 2 into a planned move.
+func makeFailoverJoint(h *History) {
+	prepare := findBody[*wire.Prepare](h, 1)
+	prepare.IsJoint = true
+}
+
+// shareFirstBlock delivers the first block for another session, which has prompt.
+func shareFirstBlock(h *History, prompt string) {
+	log := (&wire.Entry{Kind: wire.EntryTurn, Turn: &wire.Turn{Context: wire.Patch{Suffix: []byte(prompt)}}}).Encode(nil)
+	h.Messages = slices.Insert(h.Messages, 0, Message{From: firstOwner, To: secondOwner, UID: uid + 1, Body: &wire.Chunk{Data: log}})
+	h.Blocks[0].Header.UID = uid + 1
 }
 
 func failAllMembers(h *History) {
@@ -137,7 +152,7 @@ func failAllMembers(h *History) {
 
 var testLimits = Limits{
 	ExtraPause: time.Second, ErrorCodes: []wire.Code{wire.CodeSessionLost}, OnlyIfAllMembersFail: true,
-	AllowPromptCopy: true, AllowElection: true, MaxEpoch: 2, LinkBudget: 1000,
+	AllowPromptCopy: true, AllowElection: true, MaxEpoch: 2,
 }
 
 func TestValidHistories(t *testing.T) {
@@ -161,8 +176,22 @@ func TestValidHistories(t *testing.T) {
 		"slow copy of the prompt": func(h *History, _ *Exchange) { delayFirstEvent(h, 2500*time.Millisecond) },
 		"rebuild after the loss of all complete copies": func(h *History, e *Exchange) {
 			failAllMembers(h)
-			findBody[*wire.Ack](h, 0).MissingBlocks = 1
+			findBody[*wire.Ack](h, 0).Blocks.Missing = 1
 			h.Rebuilds, e.Events[1].Wait = []Rebuild{{sessionID, "second-owner", 2}}, PromisedPause+1
+		},
+		"block of a shared prefix": func(h *History, _ *Exchange) { shareFirstBlock(h, strings.Repeat("abcd", 16)+"efgh") },
+		"joint move": func(h *History, _ *Exchange) {
+			makeFailoverJoint(h)
+			whole := *findBody[*wire.Append](h, 0)
+			whole.Entries = findBody[*wire.Prepare](h, 1).Entries
+			h.Messages = slices.Insert(h.Messages, 0,
+				Message{From: firstOwner, To: secondBuddy, UID: uid, Body: &whole},
+				Message{From: secondBuddy, To: firstOwner, UID: uid, Body: findBody[*wire.Ack](h, 0)})
+		},
+		"frames that a partition has delayed": func(h *History, _ *Exchange) {
+			for _, sentAt := range []time.Duration{2 * time.Second, 4 * time.Second} {
+				h.Frames = append(h.Frames, Frame{5 * time.Second, firstOwner, secondOwner, sentAt + time.Hour, h.LinkBudget})
+			}
 		},
 		"explicit loss": func(h *History, e *Exchange) {
 			failAllMembers(h)
@@ -200,9 +229,17 @@ func TestViolations(t *testing.T) {
 		{1, "released token differs from the saved one", "had not acknowledged", func(h *History, _ *Exchange) {
 			findBody[*wire.Append](h, 1).Entries = (&wire.Entry{Kind: wire.EntryToken, Token: 7}).Encode(nil)
 		}},
-		{1, "acknowledgement before the block", "without block 0", func(h *History, _ *Exchange) { h.Blocks[0].Time = time.Second }},
-		{1, "acknowledgement of a corrupted block", "without block 0", func(h *History, _ *Exchange) { h.Blocks[0].Corrupted = true }},
-		{1, "epoch without a released token", "epoch 2 starts with 0", func(h *History, _ *Exchange) { findBody[*wire.Prepare](h, 1).Entries = nil }},
+		{1, "acknowledgement of a log that did not arrive", "but had received", func(h *History, _ *Exchange) { findBody[*wire.Append](h, 3).Entries = nil }},
+		{1, "epoch that replaces a released token", "differs from the released", func(h *History, _ *Exchange) {
+			prepare := findBody[*wire.Prepare](h, 1)
+			prepare.Entries = slices.Clone(prepare.Entries)
+			prepare.Entries[len(prepare.Entries)-2]++
+		}},
+		{1, "joint move without the new buddy's acknowledgement", "epoch 2 starts with 0", func(h *History, _ *Exchange) { makeFailoverJoint(h) }},
+		{1, "block of another prefix", "without block 0", func(h *History, _ *Exchange) { shareFirstBlock(h, strings.Repeat("abcd", 15)+"efgh") }},
+		{1, "release before the block", "without block 0", func(h *History, _ *Exchange) { h.Blocks[0].Time = time.Second }},
+		{1, "release after a corrupted block", "without block 0", func(h *History, _ *Exchange) { h.Blocks[0].Corrupted = true }},
+		{1, "epoch without a released token", "epoch 2 starts with 0", func(h *History, _ *Exchange) { findBody[*wire.Prepare](h, 1).Checkpoint.Length = 0 }},
 		{1, "delivery before the release", "from any node", func(_ *History, e *Exchange) { e.Events[1].Time-- }},
 
 		{2, "gap", "received event 3, expected 2", func(_ *History, e *Exchange) { e.Events = slices.Delete(e.Events, 1, 2) }},
@@ -234,6 +271,8 @@ func TestViolations(t *testing.T) {
 		}},
 
 		{3, "stalled copy of the prompt", "after a pause of 4s", func(h *History, _ *Exchange) { delayFirstEvent(h, time.Second) }},
+		{3, "copy of another prompt", "after a pause of 4.999s", func(h *History, _ *Exchange) { delayFirstEvent(h, 2500*time.Millisecond).SessionID = "other" }},
+		{3, "copy of the prompt to a standby", "after a pause of 4.999s", func(h *History, _ *Exchange) { delayFirstEvent(h, 2500*time.Millisecond).To = firstOwner }},
 		{3, "late status during the copy of the prompt", "after a pause of 4s", func(h *History, e *Exchange) {
 			delayFirstEvent(h, 2500*time.Millisecond)
 			e.RespondedAt = 4 * time.Second
@@ -296,7 +335,7 @@ func TestViolations(t *testing.T) {
 			e.Status, e.Events, e.Remainder = http.StatusServiceUnavailable, nil, []byte(formatError(wire.CodeNoCapacity, "true"))
 		}},
 
-		{6, "link budget exceeded", "second-owner received", func(h *History, _ *Exchange) { h.Blocks[0].Size = testLimits.LinkBudget }},
+		{6, "link budget exceeded", "second-owner received", func(h *History, _ *Exchange) { h.Blocks[0].Size = h.LinkBudget }},
 		{6, "chain of failovers", "neither had a fault", func(h *History, _ *Exchange) { h.Failovers[0].Peer = "second-buddy" }},
 		{6, "flapping", "reached epoch 3", func(h *History, _ *Exchange) {
 			h.Records = append(h.Records, h.Records[1])
@@ -317,7 +356,8 @@ func TestViolations(t *testing.T) {
 }
 
 func TestPeakSecondSlides(t *testing.T) {
-	transfers := []transfer{{1400 * time.Millisecond, 4}, {0, 1}, {600 * time.Millisecond, 2}, {1600 * time.Millisecond, 1}}
+	const ms = time.Millisecond
+	transfers := []transfer{{1400 * ms, 1400 * ms, 4}, {0, 0, 1}, {600 * ms, 700 * ms, 2}, {1600 * ms, 1600 * ms, 1}, {300 * ms, 1000 * ms, 1}}
 	if peak := findPeakSecond(transfers); peak != 6 {
 		t.Errorf("peak %d, expected 6", peak)
 	}

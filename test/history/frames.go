@@ -2,6 +2,7 @@ package history
 
 import (
 	"path"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -16,25 +17,21 @@ type callTarget struct {
 	uid       wire.UID
 }
 
-// DecodeFrame returns the messages of frame with their sessions identified. They
-// alias frame. A relayed message is returned only on the last hop of its path.
-func (r *Recorder) DecodeFrame(from, to wire.MemberID, frame []byte) ([]Message, error) {
+// DecodeFrame returns the messages of data with their sessions identified. They
+// alias data. A relayed message is returned only on the last hop of its path.
+func (r *Recorder) DecodeFrame(from, to wire.MemberID, data []byte) (Frame, []Message, error) {
+	header, messages, err := appendMessages(nil, from, to, data)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	messages, err := r.appendMessages(nil, from, to, frame)
 	for index := range messages {
 		r.identifySession(&messages[index])
 	}
-	return messages, err
+	return Frame{From: from, To: to, SenderTime: time.Duration(header.SentAt), Size: len(data)}, messages, err
 }
 
-func (r *Recorder) appendMessages(messages []Message, from, to wire.MemberID, frame []byte) ([]Message, error) {
-	direction := [2]wire.MemberID{from, to}
-	if r.deltas[direction] == nil {
-		r.deltas[direction] = new(wire.DeltaDecoder)
-	}
+func appendMessages(messages []Message, from, to wire.MemberID, frame []byte) (wire.Header, []Message, error) {
 	var reader wire.FrameReader
-	_, err := reader.ReadHeader(frame, r.deltas[direction])
+	header, err := reader.ReadHeader(frame)
 	for err == nil {
 		var body wire.Message
 		if body, err = reader.ReadMessage(); body == nil || err != nil {
@@ -48,17 +45,19 @@ func (r *Recorder) appendMessages(messages []Message, from, to wire.MemberID, fr
 			body = new(*packed)
 		case *wire.Events:
 			body = new(*packed)
-		case *wire.BlockRequest:
+		case *wire.Fetch:
+			body = new(*packed)
+		case *wire.Chunk:
 			body = new(*packed)
 		case *wire.Relay:
 			if packed.Destination == to {
-				messages, err = r.appendMessages(messages, packed.Source, to, packed.Frame)
+				_, messages, err = appendMessages(messages, packed.Source, to, packed.Frame)
 			}
 			continue
 		}
 		messages = append(messages, Message{From: from, To: to, Body: body})
 	}
-	return messages, err
+	return header, messages, err
 }
 
 // identifySession sets message.SessionID and message.UID.
@@ -98,7 +97,15 @@ func getUID(body wire.Message) wire.UID {
 		return body.UID
 	case *wire.Reject:
 		return body.UID
-	case *wire.BlockRequest:
+	case *wire.Fetch:
+		return body.UID
+	case *wire.Chunk:
+		return body.UID
+	case *wire.Follow:
+		return body.Record.UID
+	case *wire.Reserve:
+		return body.UID
+	case *wire.ReserveReply:
 		return body.UID
 	case *wire.PrepareReply:
 		return body.UID

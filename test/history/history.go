@@ -13,13 +13,17 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// History is everything observed during one scenario. Messages and Blocks are
+// History is everything observed during one scenario. Frames, Messages and Blocks are
 // ordered by time, and are empty if the cluster has no proxies.
 type History struct {
 	// BlockSize is the fake engine's, on which its tokens depend.
 	BlockSize int
+	// LinkBudget is the number of bytes that a node may send to other nodes, and receive
+	// from them, in any second.
+	LinkBudget int
 
 	Exchanges []*Exchange
+	Frames    []Frame
 	Messages  []Message
 	Blocks    []Block
 	Records   []Record
@@ -74,6 +78,15 @@ type Event struct {
 	Text string
 }
 
+// Frame is a frame that a proxy forwarded. Each hop of a relayed frame is one.
+type Frame struct {
+	Time     time.Duration
+	From, To wire.MemberID
+	// SenderTime is the reading of the sender's monotonic clock in the frame's header.
+	SenderTime time.Duration
+	Size       int
+}
+
 // Message is a protocol message that a proxy forwarded. For a relayed message,
 // From and To are the ends of the path.
 type Message struct {
@@ -83,8 +96,6 @@ type Message struct {
 	SessionID string
 	UID       wire.UID
 	Body      wire.Message
-	// Size is the size of the frame in its first message, and 0 in the others.
-	Size int
 }
 
 // Block is a block that a proxy forwarded.

@@ -18,7 +18,7 @@ func TestTransportRecordsExchange(t *testing.T) {
 	const body = "id: 8\ndata: a\n\n: keep-alive\nid: 9\ndata: b\n\nid: 1"
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, body) }))
 	defer server.Close()
-	recorder := NewRecorder(16)
+	recorder := NewRecorder(16, 1000)
 	client := http.Client{Transport: &Transport{recorder, server.Client().Transport, map[string]string{server.URL: "gateway"}}}
 
 	response, err := client.Post(server.URL+"/v1/sessions/s/turns", "application/json", strings.NewReader(`{"after":7,"input":"text","max_tokens":3}`))

@@ -17,18 +17,15 @@ type Recorder struct {
 	history    History
 	sessionIDs map[wire.UID]string
 	calls      map[callKey]callTarget
-	// deltas is indexed by sender and receiver.
-	deltas map[[2]wire.MemberID]*wire.DeltaDecoder
 }
 
-// NewRecorder returns an empty Recorder for nodes that have blockSize.
-func NewRecorder(blockSize int) *Recorder {
+// NewRecorder returns an empty Recorder for nodes that have blockSize and linkBudget.
+func NewRecorder(blockSize, linkBudget int) *Recorder {
 	return &Recorder{
 		origin:     time.Now(),
-		history:    History{BlockSize: blockSize, Members: map[wire.MemberID]wire.Member{}},
+		history:    History{BlockSize: blockSize, LinkBudget: linkBudget, Members: map[wire.MemberID]wire.Member{}},
 		sessionIDs: map[wire.UID]string{},
 		calls:      map[callKey]callTarget{},
-		deltas:     map[[2]wire.MemberID]*wire.DeltaDecoder{},
 	}
 }
 
@@ -44,7 +41,7 @@ func (r *Recorder) TakeHistory() *History {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	taken := r.history
-	r.history = History{BlockSize: taken.BlockSize, Members: maps.Clone(taken.Members)}
+	r.history = History{BlockSize: taken.BlockSize, LinkBudget: taken.LinkBudget, Members: maps.Clone(taken.Members)}
 	return &taken
 }
 
@@ -76,13 +73,14 @@ func (r *Recorder) AddFault(kind FaultKind, member string) {
 	r.history.Faults = append(r.history.Faults, Fault{r.ReadClock(), kind, member})
 }
 
-// AddMessages records a result of DecodeFrame that is about to be forwarded.
-func (r *Recorder) AddMessages(messages []Message) {
+// AddFrame records a result of DecodeFrame that is about to be forwarded.
+func (r *Recorder) AddFrame(frame Frame, messages []Message) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now := r.ReadClock()
+	frame.Time = r.ReadClock()
+	r.history.Frames = append(r.history.Frames, frame)
 	for _, message := range messages {
-		message.Time = now
+		message.Time = frame.Time
 		r.history.Messages = append(r.history.Messages, message)
 	}
 }

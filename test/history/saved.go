@@ -7,179 +7,118 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// content identifies an event: a token, or doneContent.
-type content int64
-
-const doneContent content = -1
-
-func getContent(entry *wire.Entry) content {
-	if entry.Kind == wire.EntryDone {
-		return doneContent
-	}
-	return content(entry.Token)
-}
-
-// listContents returns the events among the encoded entries.
-func listContents(entries []byte) (contents []content) {
-	for _, entry := range DecodeEntries(entries) {
-		if entry.IsEvent() {
-			contents = append(contents, getContent(&entry))
-		}
-	}
-	return contents
-}
-
-// buddyLog is what one recorded buddy was sent in one epoch.
-type buddyLog struct {
-	data   []byte // in bytes
-	events []content
-	// checkedBlocks counts the blocks that precede the epoch or have been compared
-	// with the forwarded blocks.
-	blockCount, checkedBlocks int
-	preparedEvents            int
-	appends                   map[uint64]appendEnd
-	acknowledgedEvents        int
-}
-
-// appendEnd is what the acknowledgement of one append covers.
-type appendEnd struct{ eventCount, requiredBlocks int }
-
-// extend applies entries that start at offset, unless they follow a gap.
-func (l *buddyLog) extend(offset int, entries []byte) {
-	if offset > len(l.data) || offset+len(entries) <= len(l.data) {
-		return
-	}
-	for _, entry := range DecodeEntries(entries[len(l.data)-offset:]) {
-		if entry.IsEvent() {
-			l.events = append(l.events, getContent(&entry))
-		} else if entry.Kind == wire.EntryBlock {
-			l.blockCount++
-		}
-	}
-	l.data = append(l.data, entries[len(l.data)-offset:]...)
-}
-
-type buddyKey struct {
+// followerKey names a node that an owner sends appends to in one epoch.
+type followerKey struct {
 	epochKey
-	buddy wire.MemberID
+	follower wire.MemberID
 }
 
-type attemptKey struct {
-	uid      wire.UID
-	proposer wire.MemberID
-	attempt  uint64
+// followerState is what one follower was sent, and has acknowledged, in one epoch.
+type followerState struct {
+	// appendLengths maps the index of each append to the length of the log.
+	appendLengths      map[uint64]int
+	acknowledgedLength int
+	// hasReportedAbsence is set once the follower has said that it lacks older blocks.
+	hasReportedAbsence bool
+	// checkedBlocks counts the blocks that checkBlockLag need not look at again.
+	checkedBlocks int
 }
 
-type blockKey struct {
-	uid    wire.UID
-	holder wire.MemberID
-	index  int
-}
-
-// logReplay reconstructs the buddies' logs from the messages.
+// logReplay reconstructs the nodes' logs from the messages.
 type logReplay struct {
 	*checker
-	attempts   map[attemptKey]*Record
-	logs       map[buddyKey]*buddyLog
+	logs       map[memberKey]*replicaLog
+	followers  map[followerKey]*followerState
 	blockTimes map[blockKey]time.Duration
-	// releasedCounts is the highest event ID that each epoch sent to a gateway.
-	releasedCounts map[epochKey]int
+	// prepares holds the Prepare that started each epoch, and startLengths the length of
+	// the log at its first append.
+	prepares     map[epochKey]*wire.Prepare
+	startLengths map[epochKey]int
+	// released holds the events that any epoch sent to a gateway, and releasedLengths the
+	// end in the log of the last one that each epoch sent.
+	released        map[wire.UID][]content
+	releasedLengths map[epochKey]int
 }
 
 // checkSavedBeforeDelivery checks promise 1: an event leaves its owner only after
 // every recorded buddy has acknowledged it, and every later epoch starts with it.
 func (c *checker) checkSavedBeforeDelivery() {
-	r := logReplay{c, map[attemptKey]*Record{}, map[buddyKey]*buddyLog{}, map[blockKey]time.Duration{}, map[epochKey]int{}}
-	for _, record := range c.records {
-		r.attempts[attemptKey{record.UID, record.Proposer, record.Attempt}] = record
-	}
-	for _, block := range slices.Backward(c.Blocks) {
-		if !block.Corrupted {
-			r.blockTimes[blockKey{block.Header.UID, block.To, int(block.Header.Index)}] = block.Time
-		}
+	r := logReplay{
+		checker: c, logs: map[memberKey]*replicaLog{}, followers: map[followerKey]*followerState{}, blockTimes: c.indexBlockTimes(),
+		prepares: map[epochKey]*wire.Prepare{}, startLengths: map[epochKey]int{},
+		released: map[wire.UID][]content{}, releasedLengths: map[epochKey]int{},
 	}
 	for index := range c.Messages {
 		r.applyMessage(&c.Messages[index])
 	}
-	for key, log := range r.logs {
-		for epoch := range key.epoch {
-			if count := r.releasedCounts[epochKey{key.uid, epoch}]; count > log.preparedEvents {
-				c.reportf(c.records[key.epochKey].SessionID, "epoch %d released %d events, but epoch %d starts with %d", epoch, count, key.epoch, log.preparedEvents)
-			}
-		}
+	for key, prepare := range r.prepares {
+		r.checkEpochStart(key, prepare)
 	}
 	c.checkEventSources("any node", func(*Message) bool { return true })
+}
+
+func (r *logReplay) getLog(uid wire.UID, node wire.MemberID) *replicaLog {
+	key := memberKey{uid, node}
+	if r.logs[key] == nil {
+		r.logs[key] = new(replicaLog)
+	}
+	return r.logs[key]
+}
+
+func (r *logReplay) getFollower(epoch epochKey, node wire.MemberID) *followerState {
+	key := followerKey{epoch, node}
+	if r.followers[key] == nil {
+		r.followers[key] = &followerState{appendLengths: map[uint64]int{}}
+	}
+	return r.followers[key]
+}
+
+// copyBytes notes that both ends of message have data at offset in the log of epoch.
+func (r *logReplay) copyBytes(message *Message, epoch uint64, offset int, data []byte) {
+	r.getLog(message.UID, message.From).writeAt(epoch, offset, data)
+	r.getLog(message.UID, message.To).writeAt(epoch, offset, data)
 }
 
 func (r *logReplay) applyMessage(message *Message) {
 	switch body := message.Body.(type) {
 	case *wire.Prepare:
-		if record := r.attempts[attemptKey{message.UID, message.From, body.Next.Attempt}]; record != nil && !body.Learner {
-			r.applyPrepare(record, body)
+		r.copyBytes(message, body.Base.Epoch, body.Checkpoint.Length-len(body.Entries), body.Entries)
+		key := epochKey{message.UID, body.Next.Epoch}
+		if record := r.records[key]; record != nil && record.Proposer == message.From && record.Attempt == body.Next.Attempt {
+			r.prepares[key] = body
 		}
-	case *wire.PrepareReply:
-		if record := r.attempts[attemptKey{body.UID, message.To, body.Attempt}]; record != nil && body.Accepted {
-			if log := r.logs[buddyKey{epochKey{body.UID, record.Epoch}, message.From}]; log != nil {
-				log.acknowledgedEvents = max(log.acknowledgedEvents, log.preparedEvents)
-			}
-		}
+	case *wire.Chunk:
+		r.copyBytes(message, body.Epoch, body.Offset, body.Data)
 	case *wire.Append:
-		if log := r.logs[buddyKey{epochKey{body.UID, body.Epoch}, message.To}]; log != nil {
-			log.extend(body.Offset, body.Entries)
-			log.appends[body.Index] = appendEnd{len(log.events), body.RequiredBlocks}
-		}
+		r.applyAppend(message, body)
 	case *wire.Ack:
-		if log := r.logs[buddyKey{epochKey{body.UID, body.Epoch}, message.From}]; log != nil {
-			log.acknowledgedEvents = max(log.acknowledgedEvents, log.appends[body.Index].eventCount)
-			r.checkAcknowledgedBlocks(message, body, log)
-		}
+		r.applyAck(message, body)
 	case *wire.Events:
 		r.checkRelease(message, body)
 	}
 }
 
-func (r *logReplay) applyPrepare(record *Record, prepare *wire.Prepare) {
-	for _, buddy := range record.Buddies {
-		key := buddyKey{epochKey{record.UID, record.Epoch}, buddy}
-		if r.logs[key] != nil {
-			continue
-		}
-		log := &buddyLog{appends: map[uint64]appendEnd{}}
-		for _, previous := range prepare.Base.Buddies {
-			if base := r.logs[buddyKey{epochKey{record.UID, prepare.Base.Epoch}, previous}]; base != nil {
-				log.extend(0, base.data[:min(int(prepare.Offset), len(base.data))])
-			}
-		}
-		log.extend(int(prepare.Offset), prepare.Entries)
-		log.preparedEvents, log.checkedBlocks = len(log.events), log.blockCount
-		if buddy == record.Proposer {
-			log.acknowledgedEvents = log.preparedEvents
-		}
-		r.logs[key] = log
+func (r *logReplay) applyAppend(message *Message, body *wire.Append) {
+	key, length := epochKey{body.UID, body.Epoch}, body.Checkpoint.Length
+	r.copyBytes(message, body.Epoch, length-len(body.Entries), body.Entries)
+	if body.Index == 0 {
+		return // a batch for a standby
+	}
+	r.getFollower(key, message.To).appendLengths[body.Index] = length
+	if r.startLengths[key] == 0 {
+		r.startLengths[key] = length
 	}
 }
 
-// checkAcknowledgedBlocks checks that the buddy had received the blocks that the
-// epoch made before the acknowledged tokens.
-func (r *logReplay) checkAcknowledgedBlocks(message *Message, ack *wire.Ack, log *buddyLog) {
-	for ; log.checkedBlocks < log.appends[ack.Index].requiredBlocks; log.checkedBlocks++ {
-		forwardedAt, wasForwarded := r.blockTimes[blockKey{ack.UID, message.From, log.checkedBlocks}]
-		if (!wasForwarded || forwardedAt > message.Time) && !r.wasOwner(message.From, ack.UID, ack.Epoch) {
-			r.reportf(message.SessionID, "%s acknowledged append %d of epoch %d at %v without block %d",
-				r.getName(message.From), ack.Index, ack.Epoch, message.Time, log.checkedBlocks)
-		}
+func (r *logReplay) applyAck(message *Message, ack *wire.Ack) {
+	key := epochKey{ack.UID, ack.Epoch}
+	follower := r.getFollower(key, message.From)
+	follower.hasReportedAbsence = follower.hasReportedAbsence || ack.Blocks.Missing > 0 || ack.Blocks.IsEvicted
+	length, heldLength := follower.appendLengths[ack.Index], len(r.getLog(ack.UID, message.From).data)
+	if length > heldLength && r.records[key] != nil {
+		r.reportf(message.SessionID, "%s acknowledged %d bytes of epoch %d at %v, but had received %d", r.getName(message.From), length, ack.Epoch, message.Time, heldLength)
 	}
-}
-
-// wasOwner reports whether member owned an epoch before epoch, in which it may
-// have computed blocks that no proxy saw.
-func (r *logReplay) wasOwner(member wire.MemberID, uid wire.UID, epoch uint64) bool {
-	for earlier := range epoch {
-		if record := r.records[epochKey{uid, earlier}]; record != nil && record.Owner == member {
-			return true
-		}
-	}
-	return false
+	follower.acknowledgedLength = max(follower.acknowledgedLength, length)
 }
 
 func (r *logReplay) checkRelease(message *Message, events *wire.Events) {
@@ -189,11 +128,52 @@ func (r *logReplay) checkRelease(message *Message, events *wire.Events) {
 	}
 	first := int(events.FirstID) - 1
 	end := first + len(contents)
-	r.releasedCounts[key] = max(r.releasedCounts[key], end)
+	hasContent := func(event loggedEvent, expected content) bool { return event.content == expected }
 	for _, buddy := range r.records[key].Buddies {
-		if log := r.logs[buddyKey{key, buddy}]; log == nil || log.acknowledgedEvents < end || !slices.Equal(log.events[first:end], contents) {
+		log := r.getLog(key.uid, buddy)
+		isAcknowledged := end <= len(log.events) && log.events[end-1].end <= r.getFollower(key, buddy).acknowledgedLength
+		if !isAcknowledged || !slices.EqualFunc(log.events[first:end], contents, hasContent) {
 			r.reportf(message.SessionID, "%s released events %d to %d of epoch %d at %v, which %s had not acknowledged",
 				r.getName(message.From), events.FirstID, end, events.Epoch, message.Time, r.getName(buddy))
+			continue
+		}
+		r.releasedLengths[key] = max(r.releasedLengths[key], log.events[end-1].end)
+		r.checkEarlierEvents(message, buddy, end)
+		for _, event := range log.events[first:end] {
+			r.checkBlockLag(message, followerKey{key, buddy}, event)
+		}
+	}
+}
+
+// checkEarlierEvents checks the first eventCount events of buddy against all earlier releases.
+func (r *logReplay) checkEarlierEvents(release *Message, buddy wire.MemberID, eventCount int) {
+	log := r.getLog(release.UID, buddy)
+	for ; log.verifiedEvents < eventCount; log.verifiedEvents++ {
+		index, released := log.verifiedEvents, r.released[release.UID]
+		if index == len(released) {
+			r.released[release.UID] = append(released, log.events[index].content)
+		} else if released[index] != log.events[index].content {
+			r.reportf(release.SessionID, "at %v, event %d on %s differs from the released one", release.Time, index+1, r.getName(buddy))
+		}
+	}
+}
+
+// checkEpochStart checks that the epoch which prepare started has all that earlier epochs
+// released. A joint one starts from what its members acknowledged in the previous epoch.
+func (r *logReplay) checkEpochStart(key epochKey, prepare *wire.Prepare) {
+	lengths := []int{prepare.Checkpoint.Length}
+	if prepare.IsJoint {
+		lengths = nil
+		for _, member := range wire.RemoveMember(prepare.Next.ListMembers(), prepare.Base.Owner) {
+			lengths = append(lengths, r.getFollower(epochKey{key.uid, key.epoch - 1}, member).acknowledgedLength)
+		}
+	}
+	if length, hasAppend := r.startLengths[key]; hasAppend {
+		lengths = append(lengths, length)
+	}
+	for epoch := range key.epoch {
+		if released := r.releasedLengths[epochKey{key.uid, epoch}]; released > slices.Min(lengths) {
+			r.reportf(r.records[key].SessionID, "epoch %d released %d bytes of the log, but epoch %d starts with %d", epoch, released, key.epoch, slices.Min(lengths))
 		}
 	}
 }

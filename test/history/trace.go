@@ -37,7 +37,7 @@ func (h *History) FormatTrace(sessionID string, origin time.Time) string {
 			addLine(sessionID, message.Time, "%d > %d %T %s", message.From, message.To, message.Body, formatBody(message.Body))
 		}
 	}
-	operationNames := [...]string{"", "create", "turn", "read", "status", "cancel", "delete"}
+	operationNames := [...]string{"", "create", "turn", "continue", "read", "status", "cancel", "erase", "delete"}
 	for _, exchange := range h.Exchanges {
 		addLine(exchange.Request.SessionID, exchange.SentAt, "client > %s %s after %d: status %d, final wait %v, error %v, body %q", exchange.Gateway,
 			operationNames[exchange.Operation], exchange.Request.After, exchange.Status, exchange.FinalWait, exchange.Err, exchange.Remainder)
@@ -62,10 +62,11 @@ func (h *History) FormatTrace(sessionID string, origin time.Time) string {
 func formatBody(body wire.Message) string {
 	switch body := body.(type) {
 	case *wire.Prepare:
-		return fmt.Sprintf("%+v, learner %t, %d events", body.Next, body.Learner, len(listContents(body.Entries)))
+		return fmt.Sprintf("%+v, joint %t, cause %q, %d bytes up to %d", body.Next, body.IsJoint, body.Cause, len(body.Entries), body.Checkpoint.Length)
 	case *wire.Append:
-		return fmt.Sprintf("epoch %d, index %d, offset %d, %d events, %d required blocks",
-			body.Epoch, body.Index, body.Offset, len(listContents(body.Entries)), body.RequiredBlocks)
+		return fmt.Sprintf("epoch %d, index %d, %d bytes up to %d, %d blocks", body.Epoch, body.Index, len(body.Entries), body.Checkpoint.Length, body.HeldBlocks)
+	case *wire.Chunk:
+		return fmt.Sprintf("epoch %d, ticket %d, %d bytes from %d", body.Epoch, body.Ticket, len(body.Data), body.Offset)
 	case *wire.Events:
 		return fmt.Sprintf("epoch %d, %d events from %d", body.Epoch, len(listContents(body.Entries)), body.FirstID)
 	case *wire.Request:

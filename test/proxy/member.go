@@ -8,6 +8,7 @@ import (
 	"math"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -100,23 +101,25 @@ func (d *direction) readFrame() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var messages []history.Message
-	if size := binary.LittleEndian.Uint32(record); size != goodbyeSize {
-		if record, err = d.readMore(record, int(size)); err != nil {
-			return nil, err
-		}
-		if messages, err = d.network.recorder.DecodeFrame(d.from, d.to, record[transport.FrameOverhead:]); err != nil {
-			d.network.setError(fmt.Errorf("frame from %s to %s: %w", d.path.From, d.path.To, err))
-		}
+	size := binary.LittleEndian.Uint32(record)
+	if size == goodbyeSize {
+		d.network.waitUntilConnected(d.path)
+		return record, nil
 	}
-	if len(messages) > 0 {
-		messages[0].Size = len(record)
+	record, err = d.readMore(record, int(size))
+	if err != nil {
+		return nil, err
 	}
+	frame, messages, err := d.network.recorder.DecodeFrame(d.from, d.to, record[transport.FrameOverhead:])
+	if err != nil {
+		d.network.setError(fmt.Errorf("frame from %s to %s: %w", d.path.From, d.path.To, err))
+	}
+	frame.Size += transport.FrameOverhead
 	for index := range messages {
 		d.network.interceptPacket(Packet{Path: d.path, Message: &messages[index]})
 	}
 	d.network.waitUntilConnected(d.path)
-	d.network.recorder.AddMessages(messages)
+	d.network.recorder.AddFrame(frame, messages)
 	return record, nil
 }
 
@@ -135,6 +138,7 @@ func (d *direction) readBlock() ([]byte, error) {
 	}
 	block.SessionID = d.network.recorder.GetSessionID(block.Header.UID)
 	d.network.interceptPacket(Packet{Path: d.path, Block: &block, Data: content})
+	time.Sleep(time.Duration(d.network.blockDelay.Load()))
 	block.Corrupted = blockstore.ComputeChecksum(content) != block.Header.Checksum
 	d.network.waitUntilConnected(d.path)
 	d.network.recorder.AddBlock(block)

@@ -9,6 +9,8 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/caldera-inference/tandem/test/history"
 )
@@ -50,8 +52,9 @@ type Interceptor func(Packet) bool
 
 // Network is the set of one cluster's proxies. It is safe for concurrent use.
 type Network struct {
-	recorder  *history.Recorder
-	blockSize int
+	recorder   *history.Recorder
+	blockSize  int
+	blockDelay atomic.Int64
 
 	mutex       sync.Mutex
 	healed      sync.Cond
@@ -78,6 +81,9 @@ func (n *Network) Cut(paths ...Path) {
 	defer n.mutex.Unlock()
 	n.cutPaths = append(n.cutPaths, paths...)
 }
+
+// SetBlockDelay makes each block occupy its connection for delay.
+func (n *Network) SetBlockDelay(delay time.Duration) { n.blockDelay.Store(int64(delay)) }
 
 // Heal resumes all paths.
 func (n *Network) Heal() {
