@@ -31,7 +31,7 @@ func (h *History) indexBlockTimes() map[blockKey]time.Duration {
 // those of earlier turns by repair.
 func (r *logReplay) checkBlockLag(release *Message, buddy followerKey, event loggedEvent) {
 	follower, log, startLength := r.followers[buddy], r.getLog(buddy.uid, buddy.follower), r.startLengths[buddy.epochKey]
-	if event.content == doneContent || event.end <= startLength {
+	if event.content == doneContent {
 		return
 	}
 	if buddy.epoch > 1 {
