@@ -143,6 +143,9 @@ func (f *follower) resetBase() {
 func (f *follower) getBlockProgress() wire.BlockProgress {
 	s := f.session
 	base := min(f.baseBlocks, s.log.CountSettledBlocks())
+	if f.ownerBlocks+s.node.countBlocks(maxLagTokens) >= base {
+		base = min(base, f.ownerBlocks) // an idle successor does not recompute its own lag
+	}
 	return wire.BlockProgress{
 		Missing:   max(base-s.blocks.countHeld(), 0),
 		Frontier:  s.node.blocks.FindFrontier(&s.blocks.List, base),
