@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -25,6 +26,10 @@ type entry struct {
 	handle blockstore.Handle
 	// referenceCount counts the lists that contain the entry, and pinCount the pinned ones.
 	referenceCount, pinCount int32
+	// next is the ID of one entry that follows this one in some list, or 0. branchCount
+	// others are in Index.branches.
+	next        uint32
+	branchCount int32
 }
 
 // List is the leading blocks of one session's context. The zero value is empty.
@@ -59,8 +64,12 @@ type Index struct {
 
 	pages   []*[pageSize]entry
 	freeIDs []uint32
-	idByKey map[wire.BlockKey]uint32
-	totals  Totals
+	// branches finds the entries that no entry.next names. Lists form a tree with few
+	// branches, so nearly every block is found without the cache miss of a map.
+	branches map[wire.BlockKey]uint32
+	// root precedes the first entry of every list.
+	root   entry
+	totals Totals
 	// dropCount counts the calls of DropBlock, each of which invalidates all cursors.
 	dropCount int
 	hashInput []byte
@@ -68,7 +77,7 @@ type Index struct {
 
 // New returns an empty Index, which calls release for each block that it no longer holds.
 func New(tokensPerBlock int, release func(blockstore.Handle)) *Index {
-	return &Index{tokensPerBlock: tokensPerBlock, release: release, idByKey: map[wire.BlockKey]uint32{}}
+	return &Index{tokensPerBlock: tokensPerBlock, release: release, branches: map[wire.BlockKey]uint32{}}
 }
 
 // ComputeRootKey returns the start of a key chain. Blocks with different roots are never shared.
@@ -89,6 +98,7 @@ func (x *Index) ExtendList(list *List, root wire.BlockKey, tokens []uint32) {
 	if len(list.ids) > 0 {
 		key = x.GetKey(list, len(list.ids)-1)
 	}
+	list.ids = slices.Grow(list.ids, max(len(tokens)/x.tokensPerBlock-len(list.ids), 0))
 	for start := len(list.ids) * x.tokensPerBlock; start+x.tokensPerBlock <= len(tokens); start += x.tokensPerBlock {
 		x.hashInput = append(x.hashInput[:0], key[:]...)
 		for _, token := range tokens[start : start+x.tokensPerBlock] {
@@ -96,7 +106,7 @@ func (x *Index) ExtendList(list *List, root wire.BlockKey, tokens []uint32) {
 		}
 		digest := sha256.Sum256(x.hashInput)
 		key = wire.BlockKey(digest[:])
-		id := x.addReference(key)
+		id := x.addReference(x.getParent(list, len(list.ids)), key)
 		list.ids = append(list.ids, id)
 		if list.isPinned {
 			x.addPin(x.getEntry(id), 1)
@@ -104,23 +114,61 @@ func (x *Index) ExtendList(list *List, root wire.BlockKey, tokens []uint32) {
 	}
 }
 
-func (x *Index) addReference(key wire.BlockKey) uint32 {
-	id, exists := x.idByKey[key]
-	if !exists {
-		if len(x.freeIDs) == 0 {
-			x.pages = append(x.pages, new([pageSize]entry))
-			for offset := range pageSize {
-				x.freeIDs = append(x.freeIDs, uint32(len(x.pages)*pageSize-1-offset))
-			}
-		}
-		id = x.freeIDs[len(x.freeIDs)-1]
-		x.freeIDs = x.freeIDs[:len(x.freeIDs)-1]
-		*x.getEntry(id) = entry{key: key}
-		x.idByKey[key] = id
-		x.totals.Listed++
+// getParent returns the entry before the one at index.
+func (x *Index) getParent(list *List, index int) *entry {
+	if index == 0 {
+		return &x.root
+	}
+	return x.getEntry(list.ids[index-1])
+}
+
+func (x *Index) addReference(parent *entry, key wire.BlockKey) uint32 {
+	var id uint32
+	if parent.next != 0 && x.getEntry(parent.next).key == key {
+		id = parent.next
+	} else if parent.branchCount > 0 {
+		id = x.branches[key]
+	}
+	if id == 0 {
+		id = x.addEntry(parent, key)
 	}
 	x.getEntry(id).referenceCount++
 	return id
+}
+
+func (x *Index) addEntry(parent *entry, key wire.BlockKey) uint32 {
+	var id uint32
+	if last := len(x.freeIDs) - 1; last >= 0 {
+		id = x.freeIDs[last]
+		x.freeIDs = x.freeIDs[:last]
+	} else {
+		id = uint32(x.totals.Listed + 1)
+	}
+	if int(id/pageSize) == len(x.pages) {
+		x.pages = append(x.pages, new([pageSize]entry))
+	}
+	*x.getEntry(id) = entry{key: key}
+	x.totals.Listed++
+	if parent.next == 0 {
+		parent.next = id
+	} else {
+		parent.branchCount++
+		x.branches[key] = id
+	}
+	return id
+}
+
+func (x *Index) removeEntry(parent *entry, id uint32) {
+	e := x.getEntry(id)
+	x.releaseBlock(e)
+	x.freeIDs = append(x.freeIDs, id)
+	x.totals.Listed--
+	if parent.next == id {
+		parent.next = 0
+	} else {
+		parent.branchCount--
+		delete(x.branches, e.key)
+	}
 }
 
 func (x *Index) addPin(e *entry, change int32) {
@@ -145,10 +193,7 @@ func (x *Index) TruncateList(list *List, count int) {
 		}
 		e.referenceCount--
 		if e.referenceCount == 0 {
-			x.releaseBlock(e)
-			delete(x.idByKey, e.key)
-			x.freeIDs = append(x.freeIDs, list.ids[index])
-			x.totals.Listed--
+			x.removeEntry(x.getParent(list, index), list.ids[index])
 		}
 	}
 	list.ids = list.ids[:count]

@@ -91,9 +91,9 @@ func (m *testMember) HandleMessage(peer *testPeer, message wire.Message) error {
 	return nil
 }
 
-func (m *testMember) Disconnect(peer wire.MemberID)    { m.writeLog("disconnects from %d", peer) }
-func (m *testMember) HandleLoss(peer *testPeer)        { m.writeLog("reports a loss with %d", peer.ID) }
-func (m *testMember) HandleSuspicion(peer *testPeer)   { m.writeLog("suspects %d", peer.ID) }
+func (m *testMember) Disconnect(peer wire.MemberID)   { m.writeLog("disconnects from %d", peer) }
+func (m *testMember) HandleLoss(peer *testPeer)       { m.writeLog("reports a loss with %d", peer.ID) }
+func (m *testMember) HandleSuspicion(peer *testPeer)  { m.writeLog("suspects %d", peer.ID) }
 func (m *testMember) AdmitsRelay(*testPeer, int) bool { return true }
 
 func (m *testMember) DescribeSelf(*testPeer) wire.Load { return wire.Load{} }

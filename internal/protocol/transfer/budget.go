@@ -25,8 +25,10 @@ const (
 	quantumShare = 0.01
 	// MessageOverhead estimates the transport's and TCP/IP's bytes for one frame or block.
 	MessageOverhead = 78
-	// maxRequestSize bounds the delay of the frames and blocks behind one answer.
-	maxRequestSize = 512 << 10
+	// maxRequestSize and maxRequestBlocks bound the time for which one answer occupies a
+	// connection and a processor.
+	maxRequestSize   = 512 << 10
+	maxRequestBlocks = 128
 	// minPacingDelay batches paced writes, which cost more when small.
 	minPacingDelay = 2 * time.Millisecond
 )
@@ -52,7 +54,7 @@ type Budget struct {
 func NewBudget(limit float64, blockSize int) Budget {
 	quantum := limit * quantumShare
 	b := Budget{BlockBytes: blockSize + wire.BlockHeaderSize + MessageOverhead}
-	b.RequestBytes = max(int(min(quantum/2, maxRequestSize)), b.BlockBytes)
+	b.RequestBytes = max(min(int(quantum/2), maxRequestSize, maxRequestBlocks*b.BlockBytes), b.BlockBytes)
 	b.PushBytes = max(int(min(quantum, maxRequestSize)/64), 512)
 	step := max(quantum, float64(b.BlockBytes))
 	b.floors = [...]float64{
