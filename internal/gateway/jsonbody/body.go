@@ -8,7 +8,6 @@ package jsonbody
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -16,18 +15,13 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 )
 
-// MaxValueCount limits the elements and fields of the arrays and objects that are
-// read from one body, because each takes more memory than its text.
-const MaxValueCount = 1 << 18
-
 // syntaxOptions select the syntax of encoding/json: the last of equal names wins,
 // and an unpaired surrogate escape becomes U+FFFD.
 var syntaxOptions = []jsontext.Options{jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)}
 
 // body is the state that all values of one request share.
 type body struct {
-	decoder    jsontext.Decoder
-	valueCount int
+	scratch    []byte
 	firstError *api.Error
 }
 
@@ -35,47 +29,57 @@ type body struct {
 // JSON object in UTF-8, the object is empty and GetError returns the cause.
 func Parse(content []byte) *Object {
 	root := Value{body: new(body), raw: bytes.Trim(bytes.TrimPrefix(content, []byte("\ufeff")), " \t\r\n")}
-	if root.IsObject() && utf8.Valid(content) {
-		children, isValid := root.body.splitContainer(root.raw)
-		if isValid {
-			return newObject(root, children)
-		}
-	}
-	if root.GetError() == nil {
+	if !root.IsObject() || !utf8.Valid(content) || !root.raw.IsValid(syntaxOptions...) {
+		root.raw = nil
 		root.body.firstError = api.DecodeJSON(content, &struct{}{}, api.IgnoreUnknownFields)
 	}
-	return newObject(root, nil)
+	return root.GetObject()
 }
 
 // splitContainer returns the elements of an array, or the alternating names and
-// values of an object.
-func (b *body) splitContainer(raw jsontext.Value) (children []jsontext.Value, isValid bool) {
-	b.decoder.Reset(bytes.NewBuffer(raw), syntaxOptions...)
-	_, _ = b.decoder.ReadToken() // The caller has checked the opening delimiter.
-	for b.decoder.PeekKind() != ']' && b.decoder.PeekKind() != '}' {
-		child, err := b.decoder.ReadValue()
-		if err != nil {
-			return nil, false
+// values of an object. Parse has validated raw. A jsontext.Decoder would do that again
+// at each level of nesting, which adds half to the time for a long history.
+func splitContainer(raw jsontext.Value) (children []jsontext.Value) {
+	depth, start := 0, 1
+	for index := start; index < len(raw); index++ {
+		isSeparator := false
+		switch raw[index] {
+		case '"':
+			index = findClosingQuote(raw, index)
+		case '{', '[':
+			depth++
+		case '}', ']':
+			depth--
+			isSeparator = depth < 0
+		case ',', ':':
+			isSeparator = depth == 0
 		}
-		// The decoder's result is valid only until its next call.
-		end := int(b.decoder.InputOffset())
-		children = append(children, raw[end-len(child):end])
-		if raw.Kind() == '[' || len(children)%2 == 0 {
-			b.valueCount++
-		}
-		if b.valueCount > MaxValueCount {
-			b.recordError(api.NewError(api.CodeRequestTooLarge, fmt.Sprintf("the request body has more than %d JSON values", MaxValueCount)))
-			return nil, false
+		if isSeparator {
+			children = append(children, bytes.TrimSpace(raw[start:index]))
+			start = index + 1
 		}
 	}
-	_, err := b.decoder.ReadToken()
-	return children, err == nil && int(b.decoder.InputOffset()) == len(raw)
+	return children
 }
 
-func (b *body) recordError(err *api.Error) {
-	if b.firstError == nil {
-		b.firstError = err
+// findClosingQuote returns the end of the string whose opening quote is at index.
+func findClosingQuote(raw []byte, index int) int {
+	for {
+		index += 1 + bytes.IndexByte(raw[index+1:], '"')
+		backslashCount := 0
+		for raw[index-1-backslashCount] == '\\' {
+			backslashCount++
+		}
+		if backslashCount%2 == 0 {
+			return index
+		}
 	}
+}
+
+func (b *body) unquoteString(raw jsontext.Value) string {
+	// The only possible error is an unpaired surrogate, which has been replaced.
+	b.scratch, _ = jsontext.AppendUnquote(b.scratch[:0], raw)
+	return string(b.scratch)
 }
 
 // Append appends content to buffer as one line of JSON, without HTML escapes.

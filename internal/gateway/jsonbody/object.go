@@ -21,7 +21,7 @@ type field struct {
 func newObject(value Value, children []jsontext.Value) *Object {
 	object := &Object{Value: value, fields: make([]field, len(children)/2)}
 	for index := range object.fields {
-		object.fields[index] = field{name: unquoteString(children[2*index]), raw: children[2*index+1]}
+		object.fields[index] = field{name: value.body.unquoteString(children[2*index]), raw: children[2*index+1]}
 	}
 	return object
 }

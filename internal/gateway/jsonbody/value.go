@@ -46,7 +46,7 @@ func (v Value) GetError() *api.Error { return v.body.firstError }
 // RecordRefusal records an error whose message starts with the value's path.
 func (v Value) RecordRefusal(format string, arguments ...any) {
 	if v.GetError() == nil {
-		v.body.recordError(api.NewFieldError(fmt.Sprintf("%.128s", v.GetPath()), format, arguments...))
+		v.body.firstError = api.NewFieldError(fmt.Sprintf("%.128s", v.GetPath()), format, arguments...)
 	}
 }
 
@@ -105,13 +105,7 @@ func (v Value) GetString() string {
 	if !v.checkKind('"', "a string") {
 		return ""
 	}
-	return unquoteString(v.raw)
-}
-
-func unquoteString(raw jsontext.Value) string {
-	// The only possible error is an unpaired surrogate, which has been replaced.
-	text, _ := jsontext.AppendUnquote(make([]byte, 0, 64), raw)
-	return string(text)
+	return v.body.unquoteString(v.raw)
 }
 
 // GetBool returns a boolean.
@@ -205,9 +199,8 @@ func (v Value) ListElements(expectedType string) iter.Seq[Value] {
 }
 
 func (v Value) listChildren(kind jsontext.Kind, expectedType string) []jsontext.Value {
-	if !v.checkKind(kind, expectedType) {
+	if !v.checkKind(kind, expectedType) || v.IsEmpty() {
 		return nil
 	}
-	children, _ := v.body.splitContainer(v.raw) // It records its only possible error.
-	return children
+	return splitContainer(v.raw)
 }
