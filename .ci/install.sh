@@ -11,7 +11,7 @@ install_debian_package() {
 
 # The tests need a newer Node.js than Debian's.
 install_nodejs() {
-	if ! node -e 'process.exit(parseInt(process.versions.node) >= 22 ? 0 : 1)'; then
+	if ! node -e 'process.exit(parseInt(process.versions.node) >= 24 ? 0 : 1)'; then
 		micromamba create --quiet --yes --prefix "$PWD/bin/nodejs" --channel conda-forge nodejs=24
 		hash -r
 	fi

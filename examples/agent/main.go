@@ -7,6 +7,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -26,24 +27,37 @@ import (
 // maxResumeCount limits the reconnections of one response.
 const maxResumeCount = 5
 
-var countWordsTool = responses.ToolParamOfFunction("count_words", map[string]any{"type": "object"}, false)
+var countWordsTool = responses.ToolParamOfFunction("count_words", map[string]any{
+	"type":       "object",
+	"properties": map[string]any{"text": map[string]string{"type": "string"}},
+	"required":   []string{"text"},
+}, false)
 
 func main() {
 	baseURL := flag.String("base-url", "http://127.0.0.1:8080/v1", "the gateway's URL, followed by /v1")
-	model := flag.String("model", "fake", "the model")
-	stepCount := flag.Int("steps", 3, "the number of responses")
-	maxTokens := flag.Int64("max-tokens", 200, "the token limit of each response")
+	model := flag.String("model", "fake-agent", "the model")
+	seed := flag.Uint64("seed", 1, "the sampling seed")
+	maxTokens := flag.Int64("max-tokens", 1000, "the token limit of each response")
+	maxSteps := flag.Int("steps", 10, "the largest number of responses")
 	flag.Parse()
 	log.SetFlags(0)
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	// The SDK reads the API key, if the gateway needs one, from OPENAI_API_KEY.
 	a := agent{client: openai.NewClient(option.WithBaseURL(*baseURL))}
-	err := a.runSteps(ctx, *model, *stepCount, *maxTokens)
+	request := responses.ResponseNewParams{
+		Model:           *model,
+		Instructions:    openai.String("Use count_words to count words."),
+		Tools:           []responses.ToolUnionParam{countWordsTool},
+		Input:           responses.ResponseNewParamsInputUnion{OfString: openai.String("How many words has this question?")},
+		MaxOutputTokens: openai.Int(*maxTokens),
+		Background:      openai.Bool(true), // A broken connection does not cancel the response.
+	}
+	request.SetExtraFields(map[string]any{"seed": *seed})
+	err := a.runToolLoop(ctx, request, *maxSteps)
 	stop()
-	if a.response.ID != "" {
-		// Deleting the latest response frees the whole conversation.
-		err = errors.Join(err, a.client.Responses.Delete(context.Background(), a.response.ID))
+	for _, id := range a.responseIDs {
+		err = errors.Join(err, a.client.Responses.Delete(context.Background(), id))
 	}
 	if err != nil {
 		log.Fatal(err)
@@ -51,22 +65,16 @@ func main() {
 }
 
 type agent struct {
-	client openai.Client
+	client      openai.Client
+	responseIDs []string
 	// response is the latest response, and sequenceNumber that of its last event.
 	response       responses.Response
 	sequenceNumber int64
 }
 
-func (a *agent) runSteps(ctx context.Context, model string, stepCount int, maxTokens int64) error {
-	request := responses.ResponseNewParams{
-		Model:           model,
-		Instructions:    openai.String("Write a report, and check its length with count_words."),
-		Tools:           []responses.ToolUnionParam{countWordsTool},
-		Input:           responses.ResponseNewParamsInputUnion{OfString: openai.String("Describe the cluster.")},
-		MaxOutputTokens: openai.Int(maxTokens),
-		Background:      openai.Bool(true), // A broken connection does not cancel the response.
-	}
-	for stepIndex := range stepCount {
+// runToolLoop answers the model's tool calls until a response has none.
+func (a *agent) runToolLoop(ctx context.Context, request responses.ResponseNewParams, maxSteps int) error {
+	for range maxSteps {
 		if err := a.streamResponse(ctx, request); err != nil {
 			return err
 		}
@@ -74,19 +82,33 @@ func (a *agent) runSteps(ctx context.Context, model string, stepCount int, maxTo
 		usage := a.response.Usage
 		log.Printf("%d input tokens, of which %d cached", usage.InputTokens, usage.InputTokensDetails.CachedTokens)
 
-		// An agent for a real model would parse the tool call from the text.
-		callID := fmt.Sprint("call_", stepIndex)
-		result := responses.ResponseInputItemParamOfFunctionCallOutput(strconv.Itoa(len(strings.Fields(a.response.OutputText()))))
-		result.OfFunctionCallOutput.CallID = openai.String(callID)
+		var results responses.ResponseInputParam
+		for _, item := range a.response.Output {
+			if item.Type == "function_call" {
+				result := responses.ResponseInputItemParamOfFunctionCallOutput(countWords(item.AsFunctionCall().Arguments))
+				result.OfFunctionCallOutput.CallID = openai.String(item.CallID)
+				results = append(results, result)
+			}
+		}
+		if len(results) == 0 {
+			break
+		}
 		request.PreviousResponseID = openai.String(a.response.ID)
-		request.Input = responses.ResponseNewParamsInputUnion{OfInputItemList: responses.ResponseInputParam{
-			responses.ResponseInputItemParamOfFunctionCall("{}", callID, countWordsTool.OfFunction.Name), result,
-		}}
+		request.Input = responses.ResponseNewParamsInputUnion{OfInputItemList: results}
 	}
 	return nil
 }
 
-// streamResponse prints the text of one response exactly once.
+// countWords runs the tool, and returns its result or its error for the model.
+func countWords(arguments string) string {
+	var query struct{ Text string }
+	if err := json.Unmarshal([]byte(arguments), &query); err != nil {
+		return err.Error()
+	}
+	return strconv.Itoa(len(strings.Fields(query.Text)))
+}
+
+// streamResponse prints the text and the arguments of one response exactly once.
 func (a *agent) streamResponse(ctx context.Context, request responses.ResponseNewParams) error {
 	err := a.printEvents(a.client.Responses.NewStreaming(ctx, request))
 	for resumeCount := 0; a.isInProgress() && ctx.Err() == nil && resumeCount < maxResumeCount; resumeCount++ {
@@ -108,7 +130,7 @@ func (a *agent) printEvents(stream *ssestream.Stream[responses.ResponseStreamEve
 		case "response.created":
 			a.response = event.Response
 			log.Print(a.response.ID)
-		case "response.output_text.delta":
+		case "response.output_text.delta", "response.function_call_arguments.delta":
 			fmt.Print(event.Delta)
 		case "response.completed", "response.incomplete":
 			a.response = event.Response

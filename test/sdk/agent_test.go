@@ -11,8 +11,7 @@ import (
 // runAgent returns the text that examples/agent prints. It calls onResponse when a
 // response starts.
 func runAgent(t *testing.T, cluster *testCluster, onResponse func(stepIndex int, responseID string)) string {
-	command := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "agent"),
-		"-base-url", cluster.Gateways[0].URL+"/v1", "-steps=2", "-max-tokens=80")
+	command := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "agent"), "-base-url", cluster.Gateways[0].URL+"/v1")
 	var text strings.Builder
 	command.Stdout = &text
 	messages, err := command.StderrPipe()
@@ -33,7 +32,7 @@ func runAgent(t *testing.T, cluster *testCluster, onResponse func(stepIndex int,
 
 func TestAgentSurvivesNodeAndGatewayKills(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t)
+	cluster := startCluster(t, slowTokenRate)
 	expected := runAgent(t, cluster, func(int, string) {})
 	actual := runAgent(t, cluster, func(stepIndex int, responseID string) {
 		if stepIndex == 0 {

@@ -35,26 +35,46 @@ func newVerifier(seed uint64) *fake.Verifier {
 	return fake.NewVerifier(fake.Model, seed, gatewaytest.BlockSize)
 }
 
-// result holds the fields of a response, a chat completion, an event or a refusal.
+// result holds the fields of a response, an item, a completion, an event or a refusal.
 type result struct {
-	ID, Status, Delta string
-	Error             struct{ Code, Param string }
-	Response          *result
-	Data              []result
-	Output            []struct {
-		ID      string
-		Content []struct{ Text string }
-	}
-	Choices []struct {
-		Message, Delta struct{ Content string }
+	ID, Type, Status, Delta, Arguments string
+	CallID                             string `json:"call_id"`
+	SequenceNumber                     int    `json:"sequence_number"`
+	InputTokens                        int    `json:"input_tokens"`
+	HasMore                            bool   `json:"has_more"`
+	Metadata                           map[string]string
+	Error                              struct{ Code, Param, Message string }
+	Response                           *result
+	Data, Output                       []result
+	Content                            []struct{ Text string }
+	Choices                            []struct {
+		Message, Delta chatMessage
+		Text           string
 		FinishReason   string `json:"finish_reason"`
 	}
 	Usage struct {
-		TotalTokens int `json:"total_tokens"`
-		Details     struct {
-			CachedTokens int `json:"cached_tokens"`
-		} `json:"input_tokens_details"`
+		InputTokens   int          `json:"input_tokens"`
+		OutputTokens  int          `json:"output_tokens"`
+		TotalTokens   int          `json:"total_tokens"`
+		Details       inputDetails `json:"input_tokens_details"`
+		PromptDetails inputDetails `json:"prompt_tokens_details"`
 	}
+}
+
+type inputDetails struct {
+	CachedTokens int `json:"cached_tokens"`
+}
+
+type chatMessage struct {
+	Content   string
+	Reasoning string     `json:"reasoning_content"`
+	ToolCalls []toolCall `json:"tool_calls"`
+}
+
+type toolCall struct {
+	Index    int
+	ID       string
+	Function struct{ Name, Arguments string }
 }
 
 func (r result) getText() string {
@@ -62,7 +82,7 @@ func (r result) getText() string {
 	case len(r.Output) > 0:
 		return r.Output[0].Content[0].Text
 	case len(r.Choices) > 0:
-		return r.Choices[0].Message.Content + r.Choices[0].Delta.Content
+		return r.Choices[0].Message.Content + r.Choices[0].Delta.Content + r.Choices[0].Text
 	}
 	return r.Delta
 }
@@ -117,7 +137,7 @@ func (c testClient) waitForStatus(responseID, expected string) (response result)
 func (c testClient) waitForDeletion(reply *testReply) {
 	c.t.Helper()
 	gatewaytest.WaitUntil(c.t, "the session is deleted", func() bool {
-		return strings.Contains(c.sendRequest("GET "+reply.getSessionPath(), "").readBody(), "the session does not exist")
+		return strings.Contains(c.sendRequest("GET "+reply.getSessionPath(), "").readBody(), `"code":"not_found"`)
 	})
 }
 

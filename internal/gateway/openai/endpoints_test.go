@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 )
@@ -51,7 +52,7 @@ func TestEndpoints(t *testing.T) {
 }
 
 func checkModels(t *testing.T, client, _ testClient) {
-	expectEqual(t, "second model", client.sendRequest("GET /v1/models", "").readResult(200).Data[1].ID, "fake-random")
+	expectEqual(t, "second model", client.sendRequest("GET /v1/models", "").readResult(200).Data[1].ID, "fake-agent")
 	expectEqual(t, "model", client.sendRequest("GET /v1/models/fake", "").readResult(200).ID, "fake")
 	client.sendRequest("GET /v1/models/vendor/other", "").expectRefusal(404, "model")
 	client.createChat(`"model":"other"`).expectRefusal(404, "model")
@@ -94,20 +95,32 @@ func checkConversation(t *testing.T, client, peer testClient) {
 	verifier := newVerifier(3)
 	first := client.createResponse(instructions + `"seed":3`).readResult(200)
 	expectEqual(t, "first text", first.getText(), predictText(t, verifier, "\n<|system|>\nBe brief."+userInput, 20))
-	client.createResponse(`"seed":4,`+formatPrevious(first.ID)).expectRefusal(400, "seed")
-	client.createResponse(`"model":"fake-random",`+formatPrevious(first.ID)).expectRefusal(400, "model")
 
+	expected := predictText(t, verifier, userInput, 20)
 	second := peer.createResponse(instructions + formatPrevious(first.ID)).readResult(200)
-	expectEqual(t, "second text", second.getText(), predictText(t, verifier, userInput, 20))
-	expectEqual(t, "cached_tokens", second.Usage.Details.CachedTokens, first.Usage.TotalTokens)
-	expectEqual(t, "repeated request", client.createResponse(instructions+formatPrevious(first.ID)).readBody(),
-		peer.sendRequest("GET /v1/responses/"+second.ID, "").readBody())
+	expectEqual(t, "second text", second.getText(), expected)
+	expectEqual(t, "cached blocks", second.Usage.Details.CachedTokens/fake.TokensPerBlock, first.Usage.TotalTokens/fake.TokensPerBlock)
 	expectEqual(t, "retrieved text", peer.waitForStatus(first.ID, "incomplete").getText(), first.getText())
-	client.createResponse(`"input":"a branch",`+formatPrevious(first.ID)).expectRefusal(400, "previous_response_id")
 
-	client.sendRequest("DELETE /v1/responses/"+first.ID, "").expectRefusal(400, "response_id")
+	repeated := client.createResponse(instructions + `"metadata":{"attempt":"2"},` + formatPrevious(first.ID)).readResult(200)
+	expectEqual(t, "the repetition has the same ID", repeated.ID == second.ID, false)
+	expectEqual(t, "repeated text", repeated.getText(), expected)
+	expectEqual(t, "its metadata", peer.waitForStatus(repeated.ID, "incomplete").Metadata["attempt"], "2")
+	expectEqual(t, "the original's metadata", peer.waitForStatus(second.ID, "incomplete").Metadata["attempt"], "")
+	for _, change := range []string{`"seed":4,`, `"model":"fake-random",`, `"input":"a branch","store":false,`} {
+		branch := client.createResponse(instructions + change + formatPrevious(first.ID)).readResult(200)
+		expectEqual(t, "the text is unchanged with "+change, branch.getText() == expected, false)
+	}
+
+	third := client.createResponse(instructions + formatPrevious(second.ID)).readResult(200)
+	expectEqual(t, "third text", third.getText(), predictText(t, verifier, userInput, 20))
 	client.sendRequest("DELETE /v1/responses/"+second.ID, "").readResult(200)
 	expectNoResponse(peer, second.ID)
+	for _, other := range []result{first, repeated, third} {
+		expectEqual(t, "text after another's deletion", peer.waitForStatus(other.ID, "incomplete").getText(), other.getText())
+	}
+	fourth := peer.createResponse(instructions + formatPrevious(third.ID)).readResult(200)
+	expectEqual(t, "fourth text", fourth.getText(), predictText(t, verifier, userInput, 20))
 }
 
 func checkItemReference(t *testing.T, client, peer testClient) {
@@ -126,18 +139,22 @@ func checkBackground(t *testing.T, client, peer testClient) {
 	route := "GET /v1/responses/" + reply.readEvent().Response.ID
 	reply.Body.Close()
 	replay := peer.sendRequest(route+"?stream=true", "")
-	text, _ := replay.readStream()
+	text, last := replay.readStream()
 	expectEqual(t, "replayed text", text, expected)
 	events := replay.readBody()
 	expectEqual(t, "query form", reply.received+"\n"+peer.sendRequest(route+"?stream=true&starting_after=0", "").readBody(), events)
 	expectEqual(t, "body form", reply.received+"\n"+peer.sendRequest(route+"?starting_after=0", `{"stream":true}`).readBody(), events)
 	peer.sendRequest(route+"?stream=true&starting_after=x", "").expectRefusal(400, "starting_after")
+	route += "?stream=true&starting_after="
+	expectEqual(t, "replay after the last event", peer.sendRequest(fmt.Sprint(route, last.SequenceNumber), "").readBody(), "")
+	peer.sendRequest(fmt.Sprint(route, last.SequenceNumber+1), "").expectRefusal(400, "starting_after")
 }
 
 func checkCancel(t *testing.T, client, peer testClient) {
 	reply := client.createResponse(`"background":true,"stream":true,"max_output_tokens":100000`)
 	id := reply.readEvent().Response.ID
 	peer.createResponse(formatPrevious(id)).expectRefusal(400, "previous_response_id")
+	peer.sendRequest("GET /v1/responses/"+id+"?stream=true&starting_after=99999", "").expectRefusal(400, "starting_after")
 	cancelled := peer.sendRequest("POST /v1/responses/"+id+"/cancel", "").readResult(200)
 	text, last := reply.readStream()
 	expectEqual(t, "status", cancelled.Status, "cancelled")
@@ -167,7 +184,9 @@ func checkDisconnect(t *testing.T, client, peer testClient) {
 	})
 	disconnect()
 	peer.waitForStatus(secondID, "cancelled")
-	client.createResponse(fields).expectRefusal(400, "previous_response_id")
+	retry := client.createResponse(fields + `,"stream":true`)
+	defer retry.Body.Close()
+	peer.waitForStatus(retry.readEvent().Response.ID, "in_progress")
 }
 
 func checkUnstoredResponse(_ *testing.T, client, peer testClient) {
@@ -190,10 +209,10 @@ func checkUnknownResponse(t *testing.T, client, peer testClient) {
 
 func expectNoResponse(client testClient, id string) {
 	client.t.Helper()
-	for _, route := range []string{"GET %s", "GET %s?stream=true", "POST %s/cancel", "DELETE %s"} {
+	for _, route := range []string{"GET %s", "GET %s?stream=true", "GET %s/input_items", "POST %s/cancel", "DELETE %s"} {
 		client.sendRequest(fmt.Sprintf(route, "/v1/responses/"+id), "").expectRefusal(404, "")
 	}
-	client.createResponse(formatPrevious(id)).expectRefusal(404, "previous_response_id")
+	expectEqual(client.t, "code", client.createResponse(formatPrevious(id)).readResult(400).Error.Code, "previous_response_not_found")
 	client.createResponse(formatReference(strings.Replace(id, "resp", "msg", 1))).expectRefusal(404, "input[0].id")
 }
 

@@ -2,7 +2,16 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 import { chromium } from "playwright-core";
-import { Cluster } from "./cluster.js";
+import { Cluster } from "./cluster.ts";
+
+declare global {
+  interface Window {
+    createSession(id: string): Promise<Response>;
+    events: string[];
+    openCount: number;
+    source: EventSource;
+  }
+}
 
 const tokenCount = 240;
 
@@ -15,7 +24,7 @@ test("EventSource receives each event once through node and gateway kills", asyn
 
   await page.evaluate(async (max_tokens) => {
     window.createSession = (id) => fetch("/v1/sessions", { method: "POST", body: JSON.stringify({ id, model: "fake", prompt: "Hi", max_tokens }) });
-    await (await window.createSession("faulty")).body.cancel();
+    await (await window.createSession("faulty")).body!.cancel();
     Object.assign(window, { events: [], openCount: 0, source: new EventSource("/v1/sessions/faulty/events?after=0") });
     window.source.onopen = () => window.openCount++;
     for (const type of ["token", "done"]) {

@@ -2,14 +2,14 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { createOpenAI } from "@ai-sdk/openai";
 import { ChatOpenAI } from "@langchain/openai";
-import { generateText, jsonSchema, tool } from "ai";
+import { generateText, jsonSchema, type ModelMessage, tool } from "ai";
 import OpenAI from "openai";
-import { checkAllClients, createSettings } from "./clients.js";
-import { Cluster, waitUntil } from "./cluster.js";
+import { checkAllClients, createSettings, getDelta } from "./clients.ts";
+import { Cluster, waitUntil } from "./cluster.ts";
 
 const model = "fake";
-const question = { role: "user", content: "Hi" };
-const parameters = { type: "object", properties: { path: { type: "string" } } };
+const question = { role: "user", content: "Hi" } as const;
+const parameters = { type: "object", properties: { path: { type: "string" } } } as const;
 
 test("features", async (t) => {
   const { gateway } = await Cluster.start(t, "--token-rate=500");
@@ -17,42 +17,44 @@ test("features", async (t) => {
   const openai = new OpenAI(settings);
 
   await t.test("openai lists models", async () => {
-    assert.deepEqual(await Array.fromAsync(openai.models.list(), ({ id }) => id), ["fake", "fake-random"]);
+    assert.deepEqual(await Array.fromAsync(openai.models.list(), ({ id }) => id), ["fake", "fake-agent", "fake-random"]);
   });
 
   await t.test("openai's chat helper honours stop", async () => {
     const request = { model, messages: [question], max_completion_tokens: 20, seed: 5, temperature: 0.7 };
     const { content } = await openai.chat.completions.stream(request).finalMessage();
+    assert.ok(content);
     const { choices: [choice] } = await openai.chat.completions.stream({ ...request, stop: content.slice(32, 44) }).finalChatCompletion();
     assert.deepEqual([choice.message.content, choice.finish_reason], [content.slice(0, 32), "stop"]);
     const next = await openai.chat.completions.create({ ...request, messages: [question, choice.message, question] });
-    assert.equal(next.usage.completion_tokens, 20);
+    assert.equal(next.usage?.completion_tokens, 20);
   });
 
   await t.test("openai resumes a background response in both forms", async () => {
-    let id, text = "";
+    let id = "", text = "";
     for await (const event of openai.responses.stream({ model, input: "Hi", max_output_tokens: 200, background: true })) {
-      id ??= event.response.id;
-      text += event.delta ?? "";
+      if (event.type === "response.created") id = event.response.id;
+      text += getDelta(event);
       if (event.sequence_number === 9) break;
     }
     const helper = openai.responses.stream({ response_id: id, starting_after: 9 });
-    const readText = async (stream) => text + (await Array.fromAsync(stream, (event) => event.delta ?? "")).join("");
+    const readText = async (stream: AsyncIterable<OpenAI.Responses.ResponseStreamEvent>) => text + (await Array.fromAsync(stream, getDelta)).join("");
     const texts = [
       await readText(helper),
       await readText(await openai.responses.retrieve(id, { stream: true, starting_after: 9 })),
       (await helper.finalResponse()).output_text,
     ];
     const response = await openai.responses.retrieve(id);
-    assert.equal(response.usage.output_tokens, 200);
+    assert.equal(response.usage?.output_tokens, 200);
     assert.deepEqual(texts, Array(3).fill(response.output_text));
     await openai.responses.delete(id);
     await assert.rejects(openai.responses.retrieve(id), OpenAI.NotFoundError);
   });
 
   await t.test("leaving a foreground stream cancels it", async () => {
-    let id;
+    let id = "";
     for await (const event of await openai.responses.create({ model, input: "Hi", max_output_tokens: 100_000, stream: true })) {
+      assert.equal(event.type, "response.created");
       id = event.response.id;
       break;
     }
@@ -65,16 +67,16 @@ test("features", async (t) => {
     const first = await generateText({ ...request, model: provider(model), messages: [question] });
     assert.equal(first.finishReason, "length");
     const call = { toolCallId: "1", toolName: "ls" };
-    request.messages = [
+    const messages: ModelMessage[] = [
       question,
       ...first.response.messages,
       { role: "assistant", content: [{ type: "tool-call", ...call, input: { path: "/" } }] },
       { role: "tool", content: [{ type: "tool-result", ...call, output: { type: "text", value: "etc" } }] },
     ];
-    const byReference = await generateText({ ...request, model: provider(model), include: { requestBody: true } });
+    const byReference = await generateText({ ...request, messages, model: provider(model), include: { requestBody: true } });
     assert.match(JSON.stringify(byReference.request.body), /item_reference/);
-    const byValue = await generateText({ ...request, model: provider(model), providerOptions: { openai: { store: false } } });
-    const byChat = await generateText({ ...request, model: provider.chat(model) });
+    const byValue = await generateText({ ...request, messages, model: provider(model), providerOptions: { openai: { store: false } } });
+    const byChat = await generateText({ ...request, messages, model: provider.chat(model) });
     assert.deepEqual([byValue.text, byChat.text], [byReference.text, byReference.text]);
   });
 
@@ -84,10 +86,11 @@ test("features", async (t) => {
         .bindTools([{ type: "function", function: { name: "ls", parameters } }]);
       return chat.invoke([question, await chat.invoke([question]), question]);
     }));
-    assert.equal(byChat.usage_metadata.output_tokens, 20);
+    assert.equal(byChat.usage_metadata?.output_tokens, 20);
     assert.equal(byResponses.text, byChat.text);
   });
 
-  await t.test("every client reports a refusal's message", () =>
-    checkAllClients(gateway.url, (client) => assert.rejects(client.generateText(2_000_000), /max_tokens 2000000/)));
+  await t.test("every client reports a refusal's message", async () => {
+    await checkAllClients(gateway.url, (client) => assert.rejects(client.generateText(2_000_000), /max_tokens 2000000/));
+  });
 });

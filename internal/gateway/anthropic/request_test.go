@@ -1,0 +1,86 @@
+package anthropic
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/gateway/completion"
+)
+
+// parseFields parses a valid request in which fields are added or replaced.
+func parseFields(fields string) (*messageRequest, *api.Error) {
+	return parseRequest(fmt.Appendf(nil, `{"model":"m","max_tokens":4.0,"messages":[{"role":"user","content":"Hi"}],%s}`, fields))
+}
+
+const conversation = `"system":[{"type":"text","text":"Be brief.","cache_control":{"type":"ephemeral"}}],"metadata":{"user_id":"u"},
+	"tools":[{"name":"ls","input_schema":{"type":"object"}},{"type":"web_search_20250305","name":"web_search"}],
+	"tool_choice":{"type":"tool","name":"ls","disable_parallel_tool_use":true},
+	"thinking":{"type":"adaptive"},"output_config":{"effort":"high","format":{"type":"json_schema","schema":{"type":"string"}}},
+	"messages":[{"role":"user","content":[{"type":"document","title":"T","source":{"type":"text","data":"a"}},{"type":"text","text":"b"}]},
+	{"role":"assistant","content":[{"type":"redacted_thinking","data":"x"},{"type":"thinking","thinking":"Hm.","signature":"s"},
+		{"type":"server_tool_use","id":"2"},{"type":"web_search_tool_result","tool_use_id":"2"},
+		{"type":"text","text":"Wait.","citations":null},{"type":"tool_use","id":"1","name":"ls","input":{"b": 1,"a":2}}]},
+	{"role":"user","content":[{"type":"tool_result","tool_use_id":"1","is_error":true,"content":[{"type":"text","text":"no"}]},{"type":"text","text":"Go on."}]}]`
+
+func TestConversation(t *testing.T) {
+	request, err := parseFields(conversation)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectedMessages := []engine.Message{
+		{Role: engine.RoleSystem, Text: "Be brief."},
+		{Role: engine.RoleUser, Text: "T\na\nb"},
+		{Role: engine.RoleAssistant, Reasoning: "Hm.", Text: "Wait.", ToolCalls: []engine.ToolCall{{ID: "1", Name: "ls", Arguments: `{"b":1,"a":2}`}}},
+		{Role: engine.RoleTool, ToolCallID: "1", Text: "Error: no"},
+		{Role: engine.RoleUser, Text: "Go on."},
+	}
+	if difference := cmp.Diff(expectedMessages, completion.BuildMessages(request.items)); difference != "" {
+		t.Error(difference)
+	}
+	expectedParameters := engine.Parameters{
+		Tools: []engine.Tool{{Name: "ls", Parameters: []byte(`{"type":"object"}`)}}, Schema: []byte(`{"type":"string"}`),
+		ToolChoice: engine.ToolChoiceRequired, AllowedTools: []string{"ls"}, SingleToolCall: true, Reasoning: "high",
+	}
+	if difference := cmp.Diff(expectedParameters, request.options.Parameters); difference != "" {
+		t.Error(difference)
+	}
+}
+
+func TestRefusalsNameTheField(t *testing.T) {
+	for _, test := range []struct{ fields, param string }{
+		{`"model":null`, "model"},
+		{`"system":"s","messages":[]`, "messages"},
+		{`"stop":["a"]`, "stop"},
+		{`"thinking":{"type":"deep"}`, "thinking.type"},
+		{`"tool_choice":{"type":"any"}`, "tool_choice"},
+		{`"tools":[{"type":"function","function":{"name":"ls"}}]`, "tools[0].type"},
+		{`"tools":[{"name":"ls","parameters":{"type":"object"}}]`, "tools[0].parameters"},
+		{`"messages":[{"role":"tool","content":"a"}]`, "messages[0].role"},
+		{`"messages":[{"role":"user","Content":"a"}]`, "messages[0].Content"},
+		{`"messages":[{"role":"assistant","content":"a","tool_calls":[{}]}]`, "messages[0].tool_calls"},
+		{`"messages":[{"role":"user","content":[{"type":"image"}]}]`, "messages[0].content[0].type"},
+		{`"messages":[{"role":"user","content":[{"type":"document","source":{"type":"base64"}}]}]`, "messages[0].content[0].source.type"},
+		{`"messages":[{"role":"user","content":[{"type":"tool_result","tool_use_id":"1","output":"a"}]}]`, "messages[0].content[0].output"},
+	} {
+		_, err := parseFields(test.fields)
+		if err == nil || !strings.HasPrefix(err.Message, test.param+" ") {
+			t.Errorf("%s: error is %v, expected a refusal of %s", test.fields, err, test.param)
+		}
+	}
+}
+
+func FuzzParseRequest(f *testing.F) {
+	f.Add(conversation)
+	f.Fuzz(func(t *testing.T, fields string) {
+		_, err := parseFields(fields)
+		if err != nil && (err.Retryable || len(err.Message) > 2048 || !json.Valid(appendErrorBody(err, nil))) {
+			t.Fatalf("error is %#v, expected a short and final one", err)
+		}
+	})
+}

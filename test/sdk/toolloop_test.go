@@ -1,0 +1,116 @@
+package sdk
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/openai/openai-go/v3"
+	"github.com/openai/openai-go/v3/option"
+)
+
+var pythonPath = flag.String("python", "", "a Python with python/requirements.txt; enables the tests that also need Node.js and javascript/node_modules")
+
+// slowTokenRate makes the arguments of a tool call take at least 0.4 s, so that a
+// kill at their start precedes their end.
+const slowTokenRate = "--token-rate=20"
+
+// runChatToolLoop returns the JSON of a whole conversation with a fixed seed.
+func runChatToolLoop(t *testing.T, cluster *testCluster, url string) string {
+	request := openai.ChatCompletionNewParams{
+		Model:    "fake-agent",
+		Seed:     openai.Int(1),
+		Messages: []openai.ChatCompletionMessageParamUnion{openai.UserMessage("How deep is the Nile?")},
+		Tools: []openai.ChatCompletionToolUnionParam{openai.ChatCompletionFunctionTool(openai.FunctionDefinitionParam{
+			Name:       "get_depth",
+			Parameters: map[string]any{"type": "object", "properties": json.RawMessage(`{"river":{"type":"string"}}`), "required": []string{"river"}},
+		})},
+	}
+	for _, expectedReason := range []string{"tool_calls", "stop"} {
+		var result openai.ChatCompletionAccumulator
+		stream := cluster.client.Chat.Completions.NewStreaming(t.Context(), request, option.WithBaseURL(url+"/v1"))
+		_, err := readEvents(stream, func(_ int, chunk openai.ChatCompletionChunk) {
+			expectEqual(t, "AddChunk", result.AddChunk(chunk), true)
+		})
+		checkError(t, err)
+		expectEqual(t, "finish_reason", result.Choices[0].FinishReason, expectedReason)
+		request.Messages = append(request.Messages, result.Choices[0].Message.ToParam())
+		for _, call := range result.Choices[0].Message.ToolCalls {
+			var arguments struct{ River string }
+			checkError(t, json.Unmarshal([]byte(call.Function.Arguments), &arguments))
+			request.Messages = append(request.Messages, openai.ToolMessage(arguments.River+" is 8 m deep.", call.ID))
+		}
+	}
+	conversation, err := json.Marshal(request.Messages)
+	checkError(t, err)
+	return string(conversation)
+}
+
+func TestChatToolLoopSurvivesKill(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, slowTokenRate)
+	proxy := startKillingProxy(cluster)
+	actual := runChatToolLoop(t, cluster, proxy.URL)
+	proxy.checkToolLoop(t)
+	expectEqual(t, "conversation", actual, runChatToolLoop(t, cluster, cluster.Gateways[0].URL))
+}
+
+// runClient runs a program that must finish one tool loop through proxy, and print its answer.
+func runClient(t *testing.T, proxy *killingProxy, arguments ...string) {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
+	command.Stderr = t.Output()
+	command.Env = []string{
+		"PATH=" + os.Getenv("PATH"), "HOME=" + t.TempDir(),
+		"OPENAI_BASE_URL=" + proxy.URL + "/v1", "OPENAI_API_KEY=unused", "OPENAI_AGENTS_DISABLE_TRACING=1",
+		"ANTHROPIC_BASE_URL=" + proxy.URL, "ANTHROPIC_API_KEY=unused", "LANGSMITH_TRACING=false",
+		"HTTP_PROXY=" + proxy.URL, "HTTPS_PROXY=" + proxy.URL, "NO_PROXY=127.0.0.1", "NODE_USE_ENV_PROXY=1",
+	}
+	answer, err := command.Output()
+	checkError(t, err)
+	expectEqual(t, "the answer is empty", strings.TrimSpace(string(answer)) == "", false)
+	proxy.checkToolLoop(t)
+}
+
+func startClientTest(t *testing.T) *killingProxy {
+	if *pythonPath == "" {
+		t.Skip("needs -python; see .ci/checks/agents")
+	}
+	t.Parallel()
+	return startKillingProxy(startCluster(t, "--nodes=3", slowTokenRate))
+}
+
+func TestFrameworksSurviveKill(t *testing.T) {
+	t.Parallel()
+	for _, language := range []struct{ interpreter, script, clients string }{
+		{*pythonPath, "python/tool_loop.py", "openai-chat openai-responses agents langchain anthropic"},
+		{"node", "javascript/tool-loop.ts", "openai-chat openai-responses agents vercel-chat vercel-responses langchain anthropic"},
+	} {
+		for client := range strings.FieldsSeq(language.clients) {
+			t.Run(language.script+"/"+client, func(t *testing.T) {
+				runClient(t, startClientTest(t), language.interpreter, language.script, client)
+			})
+		}
+	}
+}
+
+func TestCodexSurvivesKill(t *testing.T) {
+	proxy := startClientTest(t)
+	arguments := []string{"javascript/node_modules/.bin/codex", "exec", "--skip-git-repo-check", "--sandbox=read-only", "--cd", t.TempDir()}
+	for _, setting := range []string{
+		`model="fake-agent"`, `model_provider="tandem"`, fmt.Sprintf(`model_providers.tandem={name="Tandem", base_url="%s/v1"}`, proxy.URL),
+		// These would contact OpenAI's servers.
+		"analytics.enabled=false", "feedback.enabled=false", "check_for_update_on_startup=false",
+		"features.apps=false", "features.plugins=false", "features.statsig_gates=false", "features.daemon_auto_start=false",
+	} {
+		arguments = append(arguments, "--config", setting)
+	}
+	runClient(t, proxy, append(arguments, "List the files.")...)
+}
