@@ -60,9 +60,9 @@ func planTurn(options agentOptions, promptTokens []uint32, firstToken uint32) []
 	switch callCount := countToolCalls(options, findLastSegment(promptTokens)); {
 	case callCount > 0:
 		finish = engine.FinishToolCalls
-		firstIndex := random.IntN(len(options.tools))
+		// Agents list their plainest tool first. A later one may start work that never ends.
 		for index := range callCount {
-			tool := options.tools[(firstIndex+index)%len(options.tools)]
+			tool := options.tools[index%len(options.tools)]
 			plan = append(plan, plannedToken{kind: engine.DeltaToolName, text: tool.name})
 			plan = append(plan, planJSON(engine.DeltaToolArguments, tool.schema.GenerateText(random.Uint64()))...)
 		}
