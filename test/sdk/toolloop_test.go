@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -62,13 +63,13 @@ func TestChatToolLoopSurvivesKill(t *testing.T) {
 }
 
 // runClient runs a program that must finish one tool loop through proxy, and print its answer.
-func runClient(t *testing.T, proxy *killingProxy, arguments ...string) {
+func runClient(t *testing.T, proxy *killingProxy, homeDirectory string, arguments ...string) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Stderr = t.Output()
 	command.Env = []string{
-		"PATH=" + os.Getenv("PATH"), "HOME=" + t.TempDir(),
+		"PATH=" + os.Getenv("PATH"), "HOME=" + homeDirectory,
 		"OPENAI_BASE_URL=" + proxy.URL + "/v1", "OPENAI_API_KEY=unused", "OPENAI_AGENTS_DISABLE_TRACING=1",
 		"ANTHROPIC_BASE_URL=" + proxy.URL, "ANTHROPIC_API_KEY=unused", "LANGSMITH_TRACING=false",
 		"HTTP_PROXY=" + proxy.URL, "HTTPS_PROXY=" + proxy.URL, "NO_PROXY=127.0.0.1", "NODE_USE_ENV_PROXY=1",
@@ -95,22 +96,29 @@ func TestFrameworksSurviveKill(t *testing.T) {
 	} {
 		for client := range strings.FieldsSeq(language.clients) {
 			t.Run(language.script+"/"+client, func(t *testing.T) {
-				runClient(t, startClientTest(t), language.interpreter, language.script, client)
+				runClient(t, startClientTest(t), t.TempDir(), language.interpreter, language.script, client)
 			})
 		}
 	}
 }
 
+// codexConfig takes the base URL. Its other settings stop requests to OpenAI's servers.
+const codexConfig = `
+model = "fake-agent"
+model_provider = "tandem"
+model_providers.tandem = { name = "Tandem", base_url = "%s/v1" }
+
+analytics.enabled = false
+feedback.enabled = false
+check_for_update_on_startup = false
+features = { apps = false, plugins = false, statsig_gates = false, daemon_auto_start = false }
+`
+
 func TestCodexSurvivesKill(t *testing.T) {
 	proxy := startClientTest(t)
-	arguments := []string{"javascript/node_modules/.bin/codex", "exec", "--skip-git-repo-check", "--sandbox=read-only", "--cd", t.TempDir()}
-	for _, setting := range []string{
-		`model="fake-agent"`, `model_provider="tandem"`, fmt.Sprintf(`model_providers.tandem={name="Tandem", base_url="%s/v1"}`, proxy.URL),
-		// These would contact OpenAI's servers.
-		"analytics.enabled=false", "feedback.enabled=false", "check_for_update_on_startup=false",
-		"features.apps=false", "features.plugins=false", "features.statsig_gates=false", "features.daemon_auto_start=false",
-	} {
-		arguments = append(arguments, "--config", setting)
-	}
-	runClient(t, proxy, append(arguments, "List the files.")...)
+	homeDirectory := t.TempDir()
+	checkError(t, os.Mkdir(filepath.Join(homeDirectory, ".codex"), 0o700))
+	checkError(t, os.WriteFile(filepath.Join(homeDirectory, ".codex/config.toml"), fmt.Appendf(nil, codexConfig, proxy.URL), 0o600))
+	runClient(t, proxy, homeDirectory,
+		"javascript/node_modules/.bin/codex", "exec", "--skip-git-repo-check", "--sandbox=read-only", "--cd", t.TempDir(), "List the files.")
 }
