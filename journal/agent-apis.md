@@ -77,3 +77,11 @@ nobody reads. With slices, 50,000 nested objects in an ignored field cause fewer
 - Items start with their first token, because their kind is not known earlier.
 - Refusing a cursor past the last event needs the count of events, which depends on the text. A resume
   therefore reads the turn twice.
+
+## What the real clients found
+
+- Anthropic's tool runners now ask the server to hold a thread by default, which the general rule refused.
+  `thread: create` is accepted and ignored, and `continue` gets `thread_not_found`, upon which the SDKs
+  resend the history. That costs one refused request for each of the first turns, and no state.
+- Codex offers tools that spawn agents and set goals. `fake-agent` chose a tool at random; it now calls
+  the first.

@@ -89,15 +89,16 @@ func TestResponsesSurviveKills(t *testing.T) {
 	expected, err = service.New(t.Context(), request)
 	checkError(t, err)
 	request.PreviousResponseID = openai.String(first.ID)
-	var second *responses.Response
-	result := make(chan error, 1)
-	go func() {
-		second, err = service.New(t.Context(), request)
-		result <- err
-	}()
-	waitUntil(t, "the second turn runs", func() bool { return cluster.getStatus(getSessionID(first.ID)).State == "generating" })
-	cluster.killOwner(getSessionID(first.ID))
-	checkError(t, <-result)
+	var second responses.Response
+	_, err = readEvents(service.NewStreaming(t.Context(), request), func(index int, event responses.ResponseStreamEventUnion) {
+		if event.Response.ID != "" {
+			second = event.Response
+		}
+		if index == killIndex {
+			cluster.killOwner(getSessionID(second.ID))
+		}
+	})
+	checkError(t, err)
 	expectEqual(t, "second text", second.OutputText(), expected.OutputText())
 	checkError(t, service.Delete(t.Context(), second.ID))
 }

@@ -53,9 +53,6 @@ func (p *killingProxy) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		t.Errorf("%s %s: status is %d", request.Method, request.URL, response.StatusCode)
-	}
 	maps.Copy(writer.Header(), response.Header)
 	writer.WriteHeader(response.StatusCode)
 	for reader := bufio.NewReader(response.Body); err == nil; {
@@ -79,7 +76,8 @@ func (p *killingProxy) forwardRequest(request *http.Request) (*http.Response, er
 		return nil, err
 	}
 	forwarded.Header = request.Header
-	if len(body) > 0 {
+	// Anthropic's tool runners try to continue a thread before they resend the history.
+	if len(body) > 0 && !bytes.Contains(body, []byte(`"previous_message_id"`)) {
 		p.mutex.Lock()
 		p.bodies = append(p.bodies, string(body))
 		p.mutex.Unlock()

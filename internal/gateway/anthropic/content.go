@@ -16,7 +16,7 @@ var messageRoles = []engine.Role{engine.RoleUser, engine.RoleAssistant, engine.R
 
 // skippedBlocks hold encrypted state or the steps of a hosted tool, and so does each
 // type that ends with "_tool_result".
-var skippedBlocks = []string{"container_upload", "mcp_tool_use", "redacted_thinking", "server_tool_use"}
+var skippedBlocks = []string{"container_upload", "fallback", "mcp_tool_listing", "mcp_tool_use", "redacted_thinking", "server_tool_use"}
 
 // readMessage adds the items of an element of messages.
 func (r *messageRequest) readMessage(message *jsonbody.Object) {

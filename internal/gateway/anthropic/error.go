@@ -9,6 +9,13 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
+// errThreadNotFound refuses a request with only the new messages of a conversation. The
+// SDKs' tool runners send one by default, and answer this code with the whole history.
+var errThreadNotFound = &api.Error{
+	Code: "thread_not_found", Status: http.StatusNotFound, Param: "thread",
+	Message: "thread cannot be continued, because threads are not stored; send all messages",
+}
+
 var errorTypes = map[int]string{
 	http.StatusBadRequest:            "invalid_request_error",
 	http.StatusUnauthorized:          "authentication_error",
@@ -28,10 +35,11 @@ type errorBody struct {
 
 // errorObject adds the Code and Param of Tandem's other APIs to Anthropic's fields.
 type errorObject struct {
-	Type    string    `json:"type"`
-	Message string    `json:"message"`
-	Code    wire.Code `json:"code"`
-	Param   string    `json:"param,omitempty"`
+	Type    string               `json:"type"`
+	Message string               `json:"message"`
+	Code    wire.Code            `json:"code"`
+	Param   string               `json:"param,omitempty"`
+	Details map[string]wire.Code `json:"details,omitempty"`
 }
 
 // appendErrorBody is the api.ErrorFormat of the Messages API.
@@ -40,6 +48,9 @@ func appendErrorBody(err *api.Error, buffer []byte) []byte {
 	if err.Code == wire.CodeContextTooLarge {
 		// Agents compact their history when they find this phrase.
 		object.Message = "prompt is too long: " + err.Message
+	}
+	if err == errThreadNotFound {
+		object.Details = map[string]wire.Code{"error_code": err.Code}
 	}
 	return jsonbody.Append(buffer, errorBody{Type: "error", Error: object})
 }

@@ -7,6 +7,11 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 )
 
+// ignoredOptions offer hosted tools, or select services that do not change the output.
+var ignoredOptions = []string{
+	"billing_policy", "diagnostics", "fallbacks", "inference_geo", "mcp_servers", "resumption", "server_timeout_minutes", "thread",
+}
+
 // messageRequest is a request to create a message or to count its input.
 type messageRequest struct {
 	options *completion.Options
@@ -18,6 +23,10 @@ type messageRequest struct {
 
 func parseRequest(content []byte) (*messageRequest, *api.Error) {
 	body := jsonbody.Parse(content)
+	thread := body.GetField("thread")
+	if thread.GetObject().GetField("type").GetString() == "continue" {
+		return nil, errThreadNotFound
+	}
 	body.GetField("model").Require()
 	options := &completion.Options{IsStreamed: body.GetField("stream").GetBool()}
 	options.ReadModel(body)
@@ -25,7 +34,9 @@ func parseRequest(content []byte) (*messageRequest, *api.Error) {
 	options.ReadStop(body.GetField("stop_sequences"))
 	options.ReadSampling(body)
 	options.ReadFormat(body.GetField("output_format"))
-	options.IgnoreField(body.GetField("mcp_servers"))
+	for _, name := range ignoredOptions {
+		options.IgnoreField(body.GetField(name))
+	}
 	readTools(body.GetField("tools"), options)
 	readToolChoice(body.GetField("tool_choice"), options)
 
@@ -37,6 +48,7 @@ func parseRequest(content []byte) (*messageRequest, *api.Error) {
 	} else {
 		options.IgnoreField(outputConfig.GetField("effort"))
 	}
+	options.IgnoreField(outputConfig.GetField("task_budget"))
 	options.CheckUnreadOptions(outputConfig)
 
 	system := body.GetField("system")
@@ -109,8 +121,9 @@ func readThinking(field jsonbody.Value, options *completion.Options) bool {
 		thinkingType.RecordRefusal("must be enabled, adaptive or disabled, got %s", thinkingType)
 	}
 	options.Parameters.Reasoning = "medium"
-	options.IgnoreField(thinking.GetField("budget_tokens"))
-	options.IgnoreField(thinking.GetField("display"))
+	for _, name := range []string{"block_binding", "budget_tokens", "display"} {
+		options.IgnoreField(thinking.GetField(name))
+	}
 	options.CheckUnreadOptions(thinking)
 	return true
 }

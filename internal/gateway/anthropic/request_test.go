@@ -56,6 +56,7 @@ func TestRefusalsNameTheField(t *testing.T) {
 	for _, test := range []struct{ fields, param string }{
 		{`"model":null`, "model"},
 		{`"system":"s","messages":[]`, "messages"},
+		{`"thread":{"type":"continue","previous_message_id":"1"}`, "thread"},
 		{`"stop":["a"]`, "stop"},
 		{`"thinking":{"type":"deep"}`, "thinking.type"},
 		{`"tool_choice":{"type":"any"}`, "tool_choice"},

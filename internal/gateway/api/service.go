@@ -162,7 +162,8 @@ func (s *Service) openCall(ctx context.Context, owner tenant.Tenant, operation w
 	}
 	if len(operation.Input) > wire.MaxInputSize || operation.MaxTokens > maxContextTokens {
 		return nil, NewError(wire.CodeContextTooLarge, fmt.Sprintf(
-			"an input of %d bytes and max_tokens %d exceed the context limit", len(operation.Input), operation.MaxTokens))
+			"the maximum context length is %d tokens or less, but the request has %d bytes of input and max_tokens %d",
+			maxContextTokens, len(operation.Input), operation.MaxTokens))
 	}
 	call := s.newCall(operation)
 	call.meter = meter

@@ -100,7 +100,7 @@ func checkResponseToolLoop(t *testing.T, client testClient) {
 		answerCall(fmt.Sprintf(`{"type":"function_call","call_id":%q,"name":"depth","arguments":%q}`, call.CallID, call.Arguments)))
 }
 
-func listTypes(items []result) string {
+func listTypes(items []item) string {
 	var types []string
 	for _, item := range items {
 		types = append(types, item.Type)

@@ -35,19 +35,17 @@ func newVerifier(seed uint64) *fake.Verifier {
 	return fake.NewVerifier(fake.Model, seed, gatewaytest.BlockSize)
 }
 
-// result holds the fields of a response, an item, a completion, an event or a refusal.
+// result holds the fields of a response, a completion, an event or a refusal.
 type result struct {
-	ID, Type, Status, Delta, Arguments string
-	CallID                             string `json:"call_id"`
-	SequenceNumber                     int    `json:"sequence_number"`
-	InputTokens                        int    `json:"input_tokens"`
-	HasMore                            bool   `json:"has_more"`
-	Metadata                           map[string]string
-	Error                              struct{ Code, Param, Message string }
-	Response                           *result
-	Data, Output                       []result
-	Content                            []struct{ Text string }
-	Choices                            []struct {
+	ID, Type, Status, Delta string
+	SequenceNumber          int  `json:"sequence_number"`
+	InputTokens             int  `json:"input_tokens"`
+	HasMore                 bool `json:"has_more"`
+	Metadata                map[string]string
+	Error                   struct{ Code, Param, Message string }
+	Response                *result
+	Data, Output            []item
+	Choices                 []struct {
 		Message, Delta chatMessage
 		Text           string
 		FinishReason   string `json:"finish_reason"`
@@ -59,6 +57,12 @@ type result struct {
 		Details       inputDetails `json:"input_tokens_details"`
 		PromptDetails inputDetails `json:"prompt_tokens_details"`
 	}
+}
+
+type item struct {
+	ID, Type, Arguments string
+	CallID              string `json:"call_id"`
+	Content             []struct{ Text string }
 }
 
 type inputDetails struct {

@@ -13,6 +13,8 @@ import (
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 func formatPrevious(responseID string) string {
@@ -171,22 +173,35 @@ func checkDisconnect(t *testing.T, client, peer testClient) {
 	id := reply.readEvent().Response.ID
 	reply.Body.Close()
 	peer.waitForStatus(id, "cancelled")
+}
 
-	// The client of a request that is not streamed leaves once its turn has started.
-	first := client.createResponse(`"stream":false`).readResult(200)
-	fields, secondID := `"max_output_tokens":100000,`+formatPrevious(first.ID), strings.TrimSuffix(first.ID, "0")+"21"
+// An SDK's timeout closes the connection of a request that is not streamed, and the SDK
+// then sends that request again.
+func TestRetryAfterTimeoutIsANewResponse(t *testing.T) {
+	t.Parallel()
+	cluster := gatewaytest.StartCluster(t, 3, 100)
+	client := testClient{t: t, url: cluster.StartGateway(nil).URL}
+	fields := `"max_output_tokens":200,` + formatPrevious(client.createResponse(`"stream":false`).readResult(200).ID)
 	ctx, disconnect := context.WithCancel(t.Context())
 	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, client.url+"/v1/responses", strings.NewReader(formatResponseBody(fields)))
-	request.Header.Set("Authorization", "Bearer "+client.apiKey)
 	go func() { _, _ = http.DefaultClient.Do(request) }()
+
+	// The response follows event 21 of the first one's session, or starts another session.
+	var runningID string
 	gatewaytest.WaitUntil(t, "the turn has started", func() bool {
-		return strings.Contains(peer.sendRequest("GET /v1/responses/"+secondID, "").readBody(), "in_progress")
+		err := cluster.Directory.ScanRecords(t.Context(), func(key string, _ wire.Record) {
+			_, sessionID := tenant.SplitKey(key)
+			for _, id := range []string{"resp_" + sessionID + "_0", "resp_" + sessionID + "_21"} {
+				if strings.Contains(client.sendRequest("GET /v1/responses/"+id, "").readBody(), "in_progress") {
+					runningID = id
+				}
+			}
+		})
+		return err == nil && runningID != ""
 	})
 	disconnect()
-	peer.waitForStatus(secondID, "cancelled")
-	retry := client.createResponse(fields + `,"stream":true`)
-	defer retry.Body.Close()
-	peer.waitForStatus(retry.readEvent().Response.ID, "in_progress")
+	client.waitForStatus(runningID, "cancelled")
+	expectEqual(t, "output_tokens of the retry", client.createResponse(fields).readResult(200).Usage.OutputTokens, 200)
 }
 
 func checkUnstoredResponse(_ *testing.T, client, peer testClient) {

@@ -89,8 +89,7 @@ func (c *call) serveExistingTurn(s *session, turn *sessionlog.Turn) {
 			s.owner.runner.finishTurn(wire.FinishCancelled)
 		}
 		if operation == wire.OperationErase && !turn.IsErased {
-			c.changeLog(s, func() { s.owner.appendEntry(&wire.Entry{Kind: wire.EntryErase, TurnIndex: turn.Index}) })
-			s.blocks.followLog()
+			c.changeLog(s, func() { s.owner.eraseTurn(turn.Index) })
 		}
 		c.acceptWhenCommitted(s, turn)
 	case turn.IsErased || operation == wire.OperationErase:

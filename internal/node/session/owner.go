@@ -141,6 +141,11 @@ func (o *owner) appendEntry(entry *wire.Entry) {
 	o.requestAppend()
 }
 
+func (o *owner) eraseTurn(turnIndex int) {
+	o.appendEntry(&wire.Entry{Kind: wire.EntryErase, TurnIndex: turnIndex})
+	o.session.blocks.followLog()
+}
+
 // requestAppend makes the next Host.Flush send an Append, even one without entries.
 func (o *owner) requestAppend() {
 	o.needsAppend = true
@@ -301,6 +306,13 @@ func (o *owner) reviewLifetime() clock.Monotonic {
 			o.runner.finishTurn(wire.FinishCancelled)
 		}
 		return clock.Never
+	}
+	if turn := s.log.GetLastTurn(); turn.Lifetime == wire.LifetimeEphemeral && !turn.IsErased && !s.isSealed() {
+		erasesAt := s.usedAt.Add(min(n.config.AbandonTimeout, n.config.IdleTimeout))
+		if n.now.Monotonic < erasesAt {
+			return erasesAt
+		}
+		o.eraseTurn(turn.Index) // Its gateway has failed to.
 	}
 	if expiresAt := s.usedAt.Add(o.getIdleTimeout()); n.now.Monotonic < expiresAt {
 		return expiresAt
