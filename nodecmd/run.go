@@ -9,6 +9,7 @@ import (
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/node"
 	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/operations/admin"
 	"github.com/caldera-inference/tandem/internal/operations/cli/daemon"
 	"github.com/caldera-inference/tandem/internal/operations/overview"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -46,6 +47,7 @@ func runNode(ctx context.Context, options *options, modelEngine engine.Engine) e
 	}
 	member.Self = service.GetConfig().Self
 
+	member.Admin.HandleJSON("GET "+admin.EnginePath, func() any { return describeEngine(modelEngine) })
 	member.Admin.HandleJSON("GET /v1/node", func() any {
 		return map[string]any{"member": member.Self, "config": service.GetConfig(), "stats": service.GetStats(), "events": service.ListRecentEvents()}
 	})

@@ -61,6 +61,10 @@ func runCluster(ctx context.Context, options cluster.Options, requiresKey bool, 
 	}
 	defer local.Stop()
 
+	status, err := cluster.FetchEngineStatus(ctx, local.Nodes[0])
+	if err != nil {
+		status.Models = []string{"MODEL"} // The node may already have been killed.
+	}
 	gateway := local.Gateways[0]
 	keyOption := ""
 	if requiresKey {
@@ -73,9 +77,9 @@ func runCluster(ctx context.Context, options cluster.Options, requiresKey bool, 
   Members    %s
 
   curl -N %[1]s/v1/sessions%[4]s -H 'Content-Type: application/json' \
-    -d '{"model": "fake", "prompt": "Hello", "max_tokens": 200}'
+    -d '{"model": %[5]q, "prompt": "Hello", "max_tokens": 200}'
 
-`, gateway.URL, gateway.AdminURL, filepath.Join(local.Directory, cluster.ManifestFile), keyOption)
+`, gateway.URL, gateway.AdminURL, filepath.Join(local.Directory, cluster.ManifestFile), keyOption, status.Models[0])
 	<-ctx.Done()
 	return nil
 }
@@ -96,7 +100,7 @@ func notifyOnTermination(parent context.Context) (context.Context, context.Cance
 }
 
 func newDemoCommand() *cobra.Command {
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Kill a node mid-stream and show that the stream survives",
 		Long: `Start a temporary cluster, stream a response, kill the generating node, and
@@ -106,7 +110,9 @@ two are identical.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx, stop := notifyOnTermination(command.Context())
 			defer stop()
-			return demo.Run(ctx, command.OutOrStdout())
+			return demo.Run(ctx, command.OutOrStdout(), formatLlamaArguments(command.Flags()))
 		},
 	}
+	addLlamaFlags(command.Flags())
+	return command
 }

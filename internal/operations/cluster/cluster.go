@@ -94,6 +94,7 @@ func (c *Cluster) startMembers(ctx context.Context) error {
 	if err := c.startTier(ctx, c.Gateways, c.checkPlacement); err != nil {
 		return err
 	}
+	c.startEngineWatchers()
 	return c.writeManifest()
 }
 

@@ -23,12 +23,15 @@ type Manifest struct {
 	TLSDirectory  string    `json:"tls_dir,omitempty"`
 }
 
-// Member describes one process. Only PID changes after the cluster has started.
+// Member describes one process. Only its process IDs change after the cluster has started.
 type Member struct {
 	Name string `json:"name"`
 	// PID is written by Cluster.Restart, so it must not be read during that call.
 	PID  int    `json:"pid"`
 	Rack string `json:"rack,omitempty"`
+	// EnginePID is a node's latest engine process. A started Cluster updates it at any
+	// time, so the users of that Cluster call FetchEngineStatus instead.
+	EnginePID int `json:"engine_pid,omitempty"`
 	// URL is a gateway's base URL for clients.
 	URL      string `json:"url,omitempty"`
 	AdminURL string `json:"admin_url,omitempty"`

@@ -28,8 +28,12 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, members ...*Member) error 
 }
 
 func (c *Cluster) waitUntil(ctx context.Context, members []*Member, check checkFunc) error {
+	timeout := readyTimeout
+	if c.options.hasEngineProcesses() {
+		timeout = modelLoadTimeout
+	}
 	waitForMember := func(member *Member) error {
-		ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		for {
 			problem := check(ctx, member)

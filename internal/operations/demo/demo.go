@@ -32,7 +32,8 @@ var request = client.CreateRequest{
 // Run starts a cluster, whose members run this program, in a temporary
 // directory, kills the owner of a stream and describes the outcome on output. It
 // returns nil only if the response is byte-identical to an uninterrupted one.
-func Run(ctx context.Context, output io.Writer) error {
+// nodeArguments are passed to each node.
+func Run(ctx context.Context, output io.Writer, nodeArguments []string) error {
 	ctx, cancel := context.WithTimeout(ctx, runTimeout)
 	defer cancel()
 	directory, err := os.MkdirTemp("", "tandem-demo-")
@@ -42,7 +43,7 @@ func Run(ctx context.Context, output io.Writer) error {
 	defer os.RemoveAll(directory)
 
 	fmt.Fprintf(output, "Starting %d nodes, a gateway and a coordinator, each its own process.\n", nodeCount)
-	local, err := cluster.Start(ctx, cluster.Options{Directory: directory, NodeCount: nodeCount})
+	local, err := cluster.Start(ctx, cluster.Options{Directory: directory, NodeCount: nodeCount, NodeArguments: nodeArguments})
 	if err != nil {
 		return err
 	}

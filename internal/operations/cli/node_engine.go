@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/engine/remote"
+	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
+)
+
+// llamaProgram is the engine process of --model. It receives that flag and every flag
+// that starts with llamaFlagPrefix.
+const llamaProgram, llamaFlagPrefix = "tandem-llama", "llama-"
+
+// engineSettings holds the flags that choose a node's engine.
+type engineSettings struct {
+	set       *pflag.FlagSet
+	command   string
+	fake      fake.Config
+	blockSize flags.Size
+}
+
+func addEngineFlags(set *pflag.FlagSet) *engineSettings {
+	s := &engineSettings{set: set, blockSize: fake.DefaultBlockSize}
+	addLlamaFlags(set)
+	set.StringVar(&s.command, "engine-command", "", "shell `command` that starts an engine process, in place of the fake engine")
+	set.Var(&s.blockSize, "block-size", "bytes in a block of the fake engine; a multiple of 16")
+	set.Float64Var(&s.fake.PrefillRate, "prefill-rate", fake.DefaultPrefillRate, "known tokens a second that a node's fake engine turns into blocks")
+	set.BoolVar(&s.fake.InstantPrompts, "instant-prompts", false, "exempt prompts and turn inputs, but not rebuilds, from --prefill-rate")
+	return s
+}
+
+func addLlamaFlags(set *pflag.FlagSet) {
+	set.Var(new(flags.Path), "model", "GGUF model to serve with "+llamaProgram+", in place of the fake engine")
+	set.Var(new(flags.Path), "llama-library", "`directory` of llama.cpp's shared libraries")
+}
+
+// formatLlamaArguments returns the flags of addLlamaFlags that are set.
+func formatLlamaArguments(set *pflag.FlagSet) (arguments []string) {
+	set.Visit(func(flag *pflag.Flag) {
+		if flag.Name == "model" || strings.HasPrefix(flag.Name, llamaFlagPrefix) {
+			arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String())
+		}
+	})
+	return arguments
+}
+
+func (s *engineSettings) startEngine(ctx context.Context) (engine.Engine, error) {
+	hasModel := s.set.Lookup("model").Value.String() != ""
+	switch {
+	case hasModel && s.command != "":
+		return nil, errors.New("--model and --engine-command each choose the engine; pass only one")
+	case hasModel:
+		return startLlama(ctx, formatLlamaArguments(s.set))
+	case s.command != "":
+		// exec makes the engine the node's own child, and env permits NAME=VALUE prefixes.
+		return remote.Start(ctx, remote.Config{Command: []string{"/bin/sh", "-c", "exec env " + s.command}})
+	default:
+		s.fake.BlockSize = int(s.blockSize)
+		return fake.New(s.fake)
+	}
+}
+
+func startLlama(ctx context.Context, arguments []string) (engine.Engine, error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	program, err := exec.LookPath(filepath.Join(filepath.Dir(executable), llamaProgram))
+	if err != nil {
+		program, err = exec.LookPath(llamaProgram)
+	}
+	if err != nil {
+		return nil, fmt.Errorf(`--model needs the program %s in %s or on PATH; "go build ./cmd/%[1]s" builds it`, llamaProgram, filepath.Dir(executable))
+	}
+	return remote.Start(ctx, remote.Config{
+		Command: append([]string{program}, arguments...),
+		// Huge pages shorten both a restore and the exit of a crashed process.
+		DefaultEnvironment: []string{"GLIBC_TUNABLES=glibc.malloc.hugetlb=1"},
+	})
+}
