@@ -16,7 +16,7 @@ import (
 )
 
 func TestConformance(t *testing.T) {
-	enginetest.Run(t, func(*testing.T) engine.Engine { return toyEngine{modelName: "toy"} })
+	enginetest.Run(t, func(*testing.T) engine.Engine { return newToyEngine("toy") })
 }
 
 func TestStreamSurvivesKill(t *testing.T) {

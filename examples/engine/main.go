@@ -12,7 +12,7 @@ import (
 func main() {
 	var modelName string
 	command := nodecmd.New(func(context.Context) (engine.Engine, error) {
-		return toyEngine{modelName: modelName}, nil
+		return newToyEngine(modelName), nil
 	})
 	command.Flags().StringVar(&modelName, "model-name", "toy", "model name that clients request")
 	if command.Execute() != nil {

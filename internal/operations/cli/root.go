@@ -28,6 +28,7 @@ TANDEM_MAX_STREAMS. A flag on the command line takes precedence.`,
 	root.AddCommand(
 		newBenchCommand(),
 		newCertsCommand(),
+		newCheckEngineCommand(),
 		newClusterCommand(),
 		newCoordinatorCommand(),
 		newDemoCommand(),
