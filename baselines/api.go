@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 
+	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/fake"
 )
 
@@ -31,15 +32,11 @@ type turnRequest struct {
 // runGateway serves the part of the session API that a benchmark needs: create, turn
 // and delete. All other requests get 404.
 func runGateway(s *settings) error {
-	tokenizer, err := fake.New(fake.Config{BlockSize: fake.DefaultBlockSize})
-	if err != nil {
-		return err
-	}
 	listener, err := net.Listen("tcp", s.listen)
 	if err != nil {
 		return err
 	}
-	g := &gateway{tokenizer: tokenizer, sessions: map[uint64]*session{}}
+	g := &gateway{sessions: map[uint64]*session{}}
 	for _, address := range s.nodeAddresses {
 		go g.maintainLink(address)
 	}
@@ -90,7 +87,7 @@ func (g *gateway) serveTurn(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (g *gateway) startTurn(turn *turnRequest) (<-chan []byte, error) {
-	input, err := g.tokenizer.Tokenize(cmp.Or(turn.Model, fake.Model), turn.Prompt+turn.Input)
+	input, err := fake.RenderInput(engine.Input{Model: cmp.Or(turn.Model, fake.Model), Text: turn.Prompt + turn.Input})
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/client"
-	"github.com/caldera-inference/tandem/engine"
 )
 
 const (
@@ -26,7 +25,6 @@ const (
 
 // gateway holds the tokens of its sessions, which are lost with it.
 type gateway struct {
-	tokenizer   engine.Engine
 	streamCount atomic.Int64
 
 	mutex    sync.Mutex // guards the following, and all their fields

@@ -17,7 +17,7 @@ import (
 
 // node generates tokens. Any error, such as exhausted memory, ends its process.
 type node struct {
-	engine engine.Engine
+	engine fake.Config
 	memory *blockstore.Store
 	valkey *valkeyStore // nil under token replay
 	jobs   chan job
@@ -37,9 +37,9 @@ func runNode(ctx context.Context, s *settings) (err error) {
 	if s.tokenRate < 1 || s.tokenRate > 1000 {
 		return fmt.Errorf("token-rate %v must be from 1 to 1000", s.tokenRate)
 	}
-	n := &node{jobs: make(chan job)}
 	s.engine.BlockSize = int(s.blockSize)
-	if n.engine, err = fake.New(s.engine); err != nil {
+	n := &node{engine: s.engine, jobs: make(chan job)}
+	if err := s.engine.Validate(); err != nil {
 		return err
 	}
 	if n.memory, err = blockstore.New(s.engine.BlockSize, int64(s.memory)); err != nil {
@@ -115,16 +115,12 @@ func (n *node) runJobs(ctx context.Context) (err error) {
 }
 
 func (n *node) startTurn(ctx context.Context, s *sequence, turn *job) error {
-	for input := turn.Input; len(input) > 0; {
-		count, err := s.Prefill(ctx, input)
-		// The first step saves the remainder, so a short input costs no round trip.
-		if err == nil && n.valkey != nil && s.blocks.Len()-s.savedBlockCount >= blockBatchSize {
-			err = n.valkey.saveTokens(ctx, []*sequence{s}, nil)
-		}
-		if err != nil {
+	if len(turn.Input) > 0 {
+		s.context.Tokens = append(s.context.Tokens, turn.Input...)
+		s.context.OutputStart = len(s.context.Tokens)
+		if err := n.prefillSequence(ctx, s, !n.engine.InstantPrompts); err != nil {
 			return err
 		}
-		input = input[count:]
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -137,7 +133,6 @@ func (n *node) deleteSequence(ctx context.Context, s *sequence) error {
 	n.mutex.Lock()
 	n.generating = slices.DeleteFunc(n.generating, func(other *sequence) bool { return other == s })
 	n.mutex.Unlock()
-	s.Close()
 	s.blocks.release()
 	if n.valkey == nil {
 		return nil
@@ -160,18 +155,17 @@ func (n *node) step(ctx context.Context) error {
 	if count == 0 {
 		return nil
 	}
-	batch, outputs, tokens := make([]engine.Sequence, count), make([]engine.Output, count), make([]token, count)
-	for index, s := range n.generating {
-		batch[index] = s.Sequence
-	}
-	n.engine.Step(ctx, batch, outputs)
+	tokens := make([]token, count)
 	messages := map[*gob.Encoder][]*token{}
 	for index, s := range n.generating {
-		if err := outputs[index].Err; err != nil {
+		var event engine.Event
+		if err := s.generator.GenerateToken(&event); err != nil {
 			return err
 		}
 		s.remainingTokens--
-		tokens[index] = token{SequenceID: s.id, Value: outputs[index].Token, Text: outputs[index].Text, State: s.AppendState(nil)}
+		s.context.Tokens = append(s.context.Tokens, event.Token)
+		s.context.State = event.State
+		tokens[index] = token{SequenceID: s.id, Value: event.Token, Text: event.Text, State: event.State}
 		messages[s.gateway] = append(messages[s.gateway], &tokens[index])
 	}
 	if n.valkey != nil {

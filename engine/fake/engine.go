@@ -37,6 +37,17 @@ type Config struct {
 	Random func() uint32
 }
 
+// Validate returns an error that names the invalid setting.
+func (c Config) Validate() error {
+	if c.BlockSize <= 0 || c.BlockSize%probeSize != 0 {
+		return fmt.Errorf("block-size %d must be a positive multiple of %d", c.BlockSize, probeSize)
+	}
+	if valid := c.PrefillRate == 0 || c.PrefillRate >= 1; !valid {
+		return fmt.Errorf("prefill-rate %v must be 0 or at least 1", c.PrefillRate)
+	}
+	return nil
+}
+
 // Engine implements engine.Engine. It generates a token as soon as it is allowed.
 type Engine struct {
 	config   Config
@@ -45,11 +56,8 @@ type Engine struct {
 
 // New returns an Engine, or an error that names the invalid setting.
 func New(config Config) (*Engine, error) {
-	if config.BlockSize <= 0 || config.BlockSize%probeSize != 0 {
-		return nil, fmt.Errorf("block-size %d must be a positive multiple of %d", config.BlockSize, probeSize)
-	}
-	if valid := config.PrefillRate == 0 || config.PrefillRate >= 1; !valid {
-		return nil, fmt.Errorf("prefill-rate %v must be 0 or at least 1", config.PrefillRate)
+	if err := config.Validate(); err != nil {
+		return nil, err
 	}
 	return &Engine{config: config, commands: queue.New[engine.Command]()}, nil
 }
