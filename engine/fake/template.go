@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"sync"
 
 	"github.com/caldera-inference/tandem/engine"
@@ -75,16 +76,17 @@ func (p *prompt) appendTools(tools []engine.Tool) error {
 			return fmt.Errorf("%w: the parameters of tool %q must be a JSON object: %w", engine.ErrInvalidInput, tool.Name, err)
 		}
 	}
-	p.appendJSONSegment(segmentTools, definitions)
-	return nil
+	var text strings.Builder
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	err := encoder.Encode(definitions)
+	p.appendSegment(segmentTools, strings.TrimSuffix(text.String(), "\n"))
+	return err
 }
 
 func (p *prompt) appendMessage(message engine.Message) {
 	if message.Role == engine.RoleTool {
-		p.appendJSONSegment(segmentToolResult, struct {
-			ID     string `json:"id"`
-			Output string `json:"output"`
-		}{message.ToolCallID, message.Text})
+		p.appendObjectSegment(segmentToolResult, field{"id", message.ToolCallID}, field{"output", message.Text})
 		return
 	}
 	if message.Name != "" {
@@ -98,11 +100,7 @@ func (p *prompt) appendMessage(message engine.Message) {
 		p.appendSegment(string(message.Role), message.Text)
 	}
 	for _, call := range message.ToolCalls {
-		p.appendJSONSegment(segmentToolCall, struct {
-			Arguments string `json:"arguments"`
-			ID        string `json:"id"`
-			Name      string `json:"name"`
-		}{call.Arguments, call.ID, call.Name})
+		p.appendObjectSegment(segmentToolCall, field{"arguments", call.Arguments}, field{"id", call.ID}, field{"name", call.Name})
 	}
 }
 
@@ -127,14 +125,17 @@ func (p *prompt) appendSegment(name, text string) {
 	p.escapeText(len(p.text) - len(text))
 }
 
-func (p *prompt) appendJSONSegment(name string, content any) {
+type field struct{ name, value string }
+
+func (p *prompt) appendObjectSegment(name string, fields ...field) {
 	p.appendMarker(name)
 	start := len(p.text)
-	output := bytes.NewBuffer(p.text)
-	encoder := json.NewEncoder(output)
-	encoder.SetEscapeHTML(false)
-	_ = encoder.Encode(content) // Strings and decoded JSON cannot fail.
-	p.text = bytes.TrimSuffix(output.Bytes(), []byte("\n"))
+	p.text = append(p.text, '{')
+	for _, f := range fields {
+		p.text = append(appendJSONString(p.text, f.name), ':')
+		p.text = append(appendJSONString(p.text, f.value), ',')
+	}
+	p.text[len(p.text)-1] = '}'
 	p.escapeText(start)
 }
 
