@@ -117,6 +117,7 @@ func New(config Config) (*Gateway, error) {
 		Listener: config.HTTPListener, TLS: config.HTTPS, RequestTimeout: api.RequestTimeout, Logger: config.Logger,
 	})
 	g.router = router.New(config.Self.ID, rand.Uint64(), environment{g})
+	g.router.LimitProtocol(&config.Self)
 	g.driver = driver.New(func(now clock.Monotonic) clock.Monotonic {
 		defer g.server.Flush()
 		return g.router.Flush(now)

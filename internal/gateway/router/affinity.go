@@ -1,31 +1,60 @@
 package router
 
-import "github.com/caldera-inference/tandem/internal/protocol/wire"
-
-const (
-	// A node that holds a prefix gets the new session while its load is at most affinityLoadFactor
-	// times the mean, plus one running turn for each affinityBytesPerTurn of that prefix.
-	affinityLoadFactor   = 1.05
-	affinityBytesPerTurn = 32 << 10
+import (
+	"github.com/caldera-inference/tandem/internal/protocol/prefix"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// selectHolder returns the best member of a session that shares a prefix with the call's
-// input, and that session. It returns nil if they are all too busy.
-func (r *Router) selectHolder(call *Call) (holder *node, related wire.UID) {
-	if len(call.lookup.Candidates) == 0 || len(call.tried) >= maxFallbackAttempts-1 {
-		return nil, 0
+// A node that holds a prefix gets the new session while its load is below a factor times the
+// mean, plus one running turn for each affinityBytesPerTurn of that prefix. A branch has a
+// higher factor, because it usually takes the place of its parent. See journal/prefix-lookup.md.
+const (
+	sharedLoadFactor, branchLoadFactor = 1.0, 1.25
+	affinityBytesPerTurn               = 32 << 10
+	// maxHolderAttempts leaves one of maxFallbackAttempts to another node.
+	maxHolderAttempts = maxFallbackAttempts - 1
+)
+
+// selectOwner returns the node for a create, or nil, and tells it where the prefix is.
+func (r *Router) selectOwner(call *Call) *node {
+	request, candidates := &call.request, call.lookup.Candidates
+	if len(candidates) == 0 {
+		return r.selectNode(call)
 	}
-	leastCost := affinityLoadFactor * r.computeMeanLoad()
+	target, related := r.selectHolder(call)
+	if target == nil {
+		target = r.selectNode(call)
+	}
+	request.Related = related.Record.UID
+	request.Donor = wire.Record{}
+	if target != nil && (!related.Record.HasMember(target.ID) || related.SharedBytes < candidates[0].SharedBytes) {
+		request.Donor = candidates[0].Record
+	}
+	return target
+}
+
+// selectHolder returns the best member of the call's candidates, and its session. If all are
+// too busy, it returns nil and the first candidate.
+func (r *Router) selectHolder(call *Call) (holder *node, related prefix.Candidate) {
+	related = call.lookup.Candidates[0]
+	if len(call.tried) >= maxHolderAttempts {
+		return nil, related
+	}
+	meanLoad, largestMargin := r.computeMeanLoad(), 0.0
 	for _, candidate := range call.lookup.Candidates {
+		factor := sharedLoadFactor
+		if candidate.IsParent {
+			factor = branchLoadFactor
+		}
+		loadLimit := factor*meanLoad + float64(candidate.SharedBytes)/affinityBytesPerTurn
 		for _, id := range candidate.Record.ListMembers() {
 			peer := r.links.GetPeer(id)
 			// The load of a node that the gateway does not use yet is unknown, and counts as 0.
-			isAvailable := peer.Registered && call.canBePlacedOn(peer) && (hasFreeCapacity(peer) || !peer.IsReachable())
-			cost := float64(getExpectedLoad(peer)) - float64(candidate.SharedBytes)/affinityBytesPerTurn
-			if isAvailable && cost < leastCost {
+			isAvailable := peer.Registered && call.canBePlacedOn(peer) && !peer.IsSlow() && (hasFreeCapacity(peer) || !peer.IsReachable())
+			if margin := loadLimit - float64(getExpectedLoad(peer)); isAvailable && margin > largestMargin {
 				holder = peer
-				related = candidate.Record.UID
-				leastCost = cost
+				related = candidate
+				largestMargin = margin
 			}
 		}
 	}

@@ -202,6 +202,7 @@ func (r *Router) sendRequest(call *Call, target *node) {
 	}
 	if !r.speaksPrefixVersion || !target.Member.Speaks(wire.PrefixVersion) {
 		request.Signature = wire.Signature{}
+		request.Donor = wire.Record{}
 	}
 	if call.accepted {
 		request.After = call.cursor

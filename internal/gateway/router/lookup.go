@@ -29,10 +29,12 @@ type lookup struct {
 
 func (l *lookup) isWaiting() bool { return len(l.unanswered) > 0 }
 
+// LimitProtocol restricts the Router to the versions of self. Call it before SetMembers.
+func (r *Router) LimitProtocol(self *wire.Member) {
+	r.speaksPrefixVersion = self.Speaks(wire.PrefixVersion)
+}
+
 func (r *Router) updateRing(members []*wire.Member) {
-	if index := slices.IndexFunc(members, func(member *wire.Member) bool { return member.ID == r.self }); index >= 0 {
-		r.speaksPrefixVersion = members[index].Speaks(wire.PrefixVersion)
-	}
 	if r.speaksPrefixVersion {
 		r.ring = prefix.NewRing(members)
 	}

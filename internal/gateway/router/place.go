@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -22,14 +23,11 @@ func (r *Router) placeSession(call *Call) {
 		r.scheduleRetry(call)
 		return
 	}
-	target, related := r.selectHolder(call)
-	call.request.Related = related
-	if target == nil {
-		target = r.selectNode(call)
-	}
+	target := r.selectOwner(call)
 	if target != nil {
 		call.permit = r.allocateID()
 		target.State.permits = append(target.State.permits, call.permit)
+		target.State.createTimes = append(listUnseenCreates(target), r.now)
 		r.sendRequest(call, target)
 		return
 	}
@@ -52,7 +50,13 @@ func hasFreeCapacity(peer *node) bool {
 	return peer.Load.Has(wire.LoadReady) && peer.Load.FreeSlots > len(peer.State.permits) && !peer.IsQuarantined()
 }
 
-func getExpectedLoad(peer *node) int { return peer.Load.Generating + len(peer.State.permits) }
+// listUnseenCreates returns the times of the creates that peer.Load does not include yet.
+func listUnseenCreates(peer *node) []clock.Monotonic {
+	seenCount, _ := slices.BinarySearch(peer.State.createTimes, peer.GetEcho()+1)
+	return peer.State.createTimes[seenCount:]
+}
+
+func getExpectedLoad(peer *node) int { return peer.Load.Generating + len(listUnseenCreates(peer)) }
 
 // selectNode takes the less loaded of two random preferred nodes that report
 // free capacity. Without such a node it tries any, so that a busy gateway spills
@@ -66,6 +70,9 @@ func (r *Router) selectNode(call *Call) *node {
 		if hasFreeCapacity(peer) && call.canBePlacedOn(peer) {
 			candidates = append(candidates, peer)
 		}
+	}
+	if slices.ContainsFunc(candidates, func(peer *node) bool { return !peer.IsSlow() }) {
+		candidates = slices.DeleteFunc(candidates, (*node).IsSlow)
 	}
 	if len(candidates) > 0 {
 		first, second := candidates[r.random.IntN(len(candidates))], candidates[r.random.IntN(len(candidates))]

@@ -27,6 +27,8 @@ var (
 type nodeState struct {
 	// permits holds the numbers of the unanswered creates sent to the node, in order.
 	permits []uint64
+	// createTimes holds the times at which the latest creates were sent, in order.
+	createTimes []clock.Monotonic
 }
 
 type node = link.Peer[nodeState]
@@ -75,6 +77,7 @@ func New(self wire.MemberID, seed uint64, environment Environment) *Router {
 		routes:         map[string]*route{},
 		directoryCalls: map[uint64]directoryCall{},
 	}
+	r.speaksPrefixVersion = true
 	r.links = link.NewTable[nodeState](self, environment, (*linkHandler)(r))
 	return r
 }

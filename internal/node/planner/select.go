@@ -141,6 +141,13 @@ func (p *Planner) hasFullShare(id wire.MemberID) bool {
 	return ledger.GetPeerTotals(id).Owned.Streams*width >= ledger.GetStreamLimit()*p.config.BuddyCount
 }
 
+// AcceptsAffinity reports whether id backs so few of the node's turns that it may be preferred
+// for the blocks that it has: less than half of what hasFullShare allows.
+func (p *Planner) AcceptsAffinity(id wire.MemberID) bool {
+	ledger, width := p.config.Ledger, min(p.getActiveWidth(), len(p.peers.Partners))
+	return 2*ledger.GetPeerTotals(id).Owned.Streams*width < ledger.GetStreamLimit()*p.config.BuddyCount
+}
+
 func computeFraction(part, whole int) float64 {
 	return min(float64(max(part, 0))/float64(max(whole, 1)), 1)
 }

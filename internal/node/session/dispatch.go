@@ -152,6 +152,9 @@ func (d *dispatcher) DescribeSelf(p *peer) wire.Load {
 		domain = n.peers.getDomain(p)
 	}
 	load := n.ledger.DescribeLoad(domain)
+	if p.Member.Kind == wire.KindGateway {
+		load.Generating += n.renderingCount
+	}
 	load.Flags |= n.health.flags
 	load.MissingBlocks = n.census.missingBlocks
 	if n.fetcher.IsCongested(n.now.Monotonic) {

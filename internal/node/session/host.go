@@ -95,6 +95,7 @@ func (h *Host) HandleDirectoryResult(now clock.Monotonic, result wire.DirectoryR
 // HandleRendered completes a call of Environment.Render.
 func (h *Host) HandleRendered(now clock.Monotonic, job *RenderJob) {
 	h.node.setTime(now)
+	h.node.renderingCount--
 	job.call.rendered = job
 	job.call.serve()
 }

@@ -56,6 +56,10 @@ type node struct {
 	hintIndex *prefix.Index
 	hints     hintPublisher
 	counters  Counters
+	// recipients are the sessions with a donation in progress.
+	recipients []*session
+	// renderingCount is the number of calls that wait for their tokens.
+	renderingCount int
 	// corruptChecksums are those of the last blocks that arrived damaged.
 	corruptChecksums []uint64
 

@@ -33,6 +33,7 @@ type session struct {
 	committedLength int
 	logRequest      logRequest
 	blocks          blockSet
+	donation        donation
 
 	// owner is set with wire.RoleOwner, and follower with any other role but wire.RoleNone.
 	role     wire.Role
@@ -77,6 +78,7 @@ func addSession(n *node, key string, uid wire.UID) *session {
 func (s *session) remove() {
 	s.isRemoved = true
 	s.proposals = nil
+	s.donation.stop(s)
 	s.node.blocks.TruncateList(&s.blocks.List, 0)
 	s.accounts.update(s)
 	s.node.sessions.removeSession(s)
@@ -127,6 +129,7 @@ func (s *session) review() {
 		s.usedAt = n.now.Monotonic
 	}
 	s.blocks.review()
+	s.donation.review(s)
 	next := s.reviewProposals()
 	switch {
 	case s.owner != nil:

@@ -28,6 +28,10 @@ func (s *session) visitMissingRanges(visit func(missingRange) bool) {
 			return
 		}
 	}
+	if donor := &s.donation.donor; donor.Exists() {
+		visit(missingRange{donor.Owner, wire.ObjectBlocks, wire.TransferInput, s.blocks.countHeld(), s.blocks.Len()})
+		return
+	}
 	f := s.follower
 	if f == nil {
 		return
@@ -110,6 +114,7 @@ func sendFetch(n *node, demand transfer.Demand, ticket uint64, maxBytes int) (_ 
 		}
 		*fetch = wire.Fetch{UID: s.uid, Epoch: s.record.Epoch, Ticket: ticket, Object: missing.object, Priority: missing.priority}
 		if missing.object == wire.ObjectBlocks {
+			s.donation.redirectFetch(fetch)
 			fetch.First, fetch.Count = n.blocks.ClaimRange(&s.blocks.List, missing.from, missing.to, maxBytes/n.budget.BlockBytes, ticket, n.fetcher.IsPending)
 			byteCount = fetch.Count * n.budget.BlockBytes
 		} else {
@@ -224,7 +229,12 @@ func receiveBlock(n *node, from wire.MemberID, header *wire.BlockHeader, block b
 	s, index := n.sessions.byUID[header.UID], int(header.Index)
 	if block.Checksum != header.Checksum {
 		reportCorruption(n, from, header, block.Checksum)
-		s = nil
+		n.environment.ReleaseBlock(block.Handle)
+		return
+	}
+	isDonated := storeDonatedBlock(n, header, block)
+	if isDonated {
+		return
 	}
 	if s == nil || index >= s.blocks.Len() || n.blocks.GetKey(&s.blocks.List, index) != header.Key { // rule 21
 		n.environment.ReleaseBlock(block.Handle)

@@ -41,6 +41,7 @@ func computeDigest(request *wire.Request) uint64 {
 // startRendering reports whether the call has to wait for its tokens.
 func (c *call) startRendering(model string) bool {
 	if c.rendered == nil {
+		c.node.renderingCount++
 		c.node.environment.Render(&RenderJob{Model: model, Request: c.request, call: c})
 	}
 	return c.rendered == nil
@@ -163,12 +164,8 @@ func (c *call) createSession() {
 		return
 	}
 	c.changeLog(s, func() { s.log.AppendEntry(&wire.Entry{Kind: wire.EntryTurn, Turn: turn}) })
-	// The followers of a related session have the blocks that the two share.
-	var holders []wire.MemberID
-	if related := n.sessions.byUID[c.request.Related]; related != nil {
-		holders = wire.RemoveMember(append(related.record.ListMembers(), related.standby), n.self)
-	}
-	proposeCreation(s, c, holders)
+	proposeCreation(s, c, listRelatedHolders(s, n.sessions.byUID[c.request.Related]))
+	s.donation.start(s, c.request.Donor)
 }
 
 // serveTurn replays the turn that the call asks for, or starts it.

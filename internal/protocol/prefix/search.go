@@ -15,6 +15,8 @@ type Candidate struct {
 	SharedBytes int
 	// IsExtended reports that the input appears to be the session's next turn.
 	IsExtended bool
+	// IsParent reports that the input has an answer from the session's conversation.
+	IsParent bool
 }
 
 // Search collects the answers of index nodes for one input. It asks first about the input's
@@ -28,10 +30,14 @@ type Search struct {
 	anchors   []uint64
 }
 
+func hasHistory(signature *wire.Signature) bool {
+	return signature.ConversationAnchor != 0 && signature.FirstTurnLength < signature.Length
+}
+
 // NewSearch returns a Search for the create with key and signature.
 func NewSearch(key string, signature wire.Signature) Search {
 	search := Search{tenant: GetTenant(key), signature: signature}
-	if signature.ConversationAnchor != 0 && signature.FirstTurnLength < signature.Length {
+	if hasHistory(&signature) {
 		search.anchors = append(search.anchors, signature.ConversationAnchor)
 	}
 	if signature.RootAnchor != 0 {
@@ -66,6 +72,7 @@ func (s *Search) AddMatches(matches []wire.Match) {
 			continue
 		}
 		candidate := Candidate{Key: match.Key, Record: match.Record, SharedBytes: s.signature.Offsets[match.HashIndex], IsExtended: s.extendsMatch(&match)}
+		candidate.IsParent = hasHistory(&s.signature) && candidate.SharedBytes >= s.signature.FirstTurnLength
 		index := slices.IndexFunc(s.Candidates, func(other Candidate) bool { return other.Record.UID == match.Record.UID })
 		if index < 0 {
 			s.Candidates = append(s.Candidates, candidate)

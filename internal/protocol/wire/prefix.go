@@ -2,8 +2,8 @@ package wire
 
 import "cmp"
 
-// PrefixVersion is the protocol version that added this file's types. A member sends them
-// only if both it and the receiver speak that version.
+// PrefixVersion is the protocol version that added this file's types and Request.Donor. A member
+// sends them only if both it and the receiver speak that version.
 const PrefixVersion = 3
 
 // Speaks reports whether m may be sent the messages of version. A MaxProtocol of 0 stands
