@@ -30,14 +30,14 @@ func (p *Peer) isConfirmableIn(delay time.Duration) bool {
 		return false
 	}
 	silence := min(p.GetSilence(), d.getAge(p.policyAt))
-	return silence+delay >= p.policy.getConfirmedTimeout() && d.getAge(p.firstPingAt)+delay >= jitterFactor*d.getJitter()
+	return silence+delay >= p.policy.getConfirmedTimeout() && p.GetPingAge()+delay >= jitterFactor*d.getJitter()
 }
 
 // needsProbe starts the second observer just in time, and only once a ping has been
 // unanswered for a tick.
 func (p *Peer) needsProbe() bool {
 	leadTime := (p.policy.getObserverTimeout() + TickInterval).Truncate(TickInterval)
-	return p.isConfirmableIn(leadTime) && p.detector.getAge(p.firstPingAt) > 0
+	return p.isConfirmableIn(leadTime) && p.GetPingAge() > 0
 }
 
 // RecordProbe notes that another member asks about the peer. It returns for how long the
@@ -63,7 +63,7 @@ func (p *Peer) RecordProbe() (unanswered time.Duration, needsPing bool) {
 // RecordObservation takes a second observer's result of RecordProbe for the current
 // silence, and reports whether the peer has become suspected.
 func (p *Peer) RecordObservation(unanswered time.Duration) bool {
-	if unanswered < p.policy.getObserverTimeout() || !p.isConfirmableIn(0) || p.isSending(p.detector.getAge(p.firstPingAt)) {
+	if unanswered < p.policy.getObserverTimeout() || !p.isConfirmableIn(0) || p.isSending(p.GetPingAge()) {
 		return false
 	}
 	return p.startSuspicion()

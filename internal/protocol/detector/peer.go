@@ -93,6 +93,14 @@ func (p *Peer) IsFlapping() bool { return p.falseSuspicionCount > 1 }
 // GetSilence returns the time since the peer's last progress.
 func (p *Peer) GetSilence() time.Duration { return p.detector.getAge(p.progressAt) }
 
+// GetPingAge returns for how long the pings of Tick have been unanswered.
+func (p *Peer) GetPingAge() time.Duration {
+	if p.firstPingAt == 0 {
+		return 0
+	}
+	return p.detector.getAge(p.firstPingAt)
+}
+
 // GetSuspicionAge returns for how long a suspected peer has been suspected.
 func (p *Peer) GetSuspicionAge() time.Duration { return p.detector.getAge(p.suspectedAt) }
 
@@ -100,8 +108,8 @@ func (p *Peer) GetSuspicionAge() time.Duration { return p.detector.getAge(p.susp
 // 0 if there was none or the connection had yet to be established.
 func (p *Peer) RecordProgress() (roundTrip time.Duration) {
 	now := p.detector.now.Running
-	if p.firstPingAt != 0 && p.hasAnswered {
-		roundTrip = now.Sub(p.firstPingAt)
+	if p.hasAnswered {
+		roundTrip = p.GetPingAge()
 		p.detector.recordDelay(roundTrip)
 	}
 	if p.IsSuspected() {
@@ -168,7 +176,7 @@ func (p *Peer) hasTimedOut() bool {
 	backoffCount := max(p.falseSuspicionCount-1, min(p.detector.countFalseSuspicions()/sharedBackoffCount, maxTimeoutFactor))
 	timeout := p.policy.Timeout + min(p.policy.Timeout*time.Duration(backoffCount), maxBackoff)
 	// The second condition gives a peer time to answer after the policy became stricter.
-	if p.GetSilence() < timeout || p.detector.getAge(p.firstPingAt) < timeout*3/5 {
+	if p.GetSilence() < timeout || p.GetPingAge() < timeout*3/5 {
 		return false
 	}
 	return p.GetSilence() >= timeout+maxInputLag || !p.isSending(timeout)
