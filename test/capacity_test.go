@@ -13,11 +13,10 @@ import (
 // those that were admitted, and requires the code no_capacity of the others.
 func startAdmittedStreams(s *harness.Scenario, count, promptTokens, maxTokens int) (admitted []*harness.Session) {
 	s.T.Helper()
-	sessions := make([]*harness.Session, count)
-	for index := range sessions {
-		sessions[index] = s.NewSession(harness.Models[index%len(harness.Models)])
-		sessions[index].Client = s.NewClient(harness.NoRetry, sessions[index].Gateway)
-		sessions[index].StartTurn(promptTokens, maxTokens)
+	sessions := s.NewSessions(count)
+	for _, session := range sessions {
+		session.DisableRetries()
+		session.StartTurn(promptTokens, maxTokens)
 	}
 	s.WaitForEvents(1, listTurns(sessions)...)
 	for _, session := range sessions {

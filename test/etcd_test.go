@@ -11,6 +11,7 @@ import (
 	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/test/harness"
+	"github.com/caldera-inference/tandem/test/proxy"
 )
 
 func listFollowers(s *harness.Scenario) []*cluster.Member {
@@ -85,7 +86,7 @@ func TestEtcdQuorumLoss(t *testing.T) {
 				outageEnd := time.Now().Add(selectByMode(6*time.Second, time.Minute))
 
 				refusedSession := s.NewSession(harness.Models[0])
-				refusedSession.Client = s.NewClient(harness.NoRetry, refusedSession.Gateway)
+				refusedSession.DisableRetries()
 				refusedSession.StartTurn(shortPrompt, 2).ExpectOutcome(client.CodeDirectoryUnavailable)
 				refusedSession.Forget()
 
@@ -138,5 +139,59 @@ func TestEtcdOverQuota(t *testing.T) {
 				s.WaitForProgress(session.Turn)
 			})
 		}
+	})
+}
+
+// TestQuorumLossDuringMove stops etcd at each step of a drain's first move, for longer than
+// a stream may pause. No reply that is in transit arrives either.
+func TestQuorumLossDuringMove(t *testing.T) {
+	t.Parallel()
+	for roleIndex, role := range roles {
+		t.Run(role, func(t *testing.T) {
+			runSuite(t, harness.Config{CoordinatorCount: 3}, func(suite *harness.Suite) {
+				for _, stepIndex := range selectByMode([]int{swapStepIndex, swapStepIndex + 1}, []int{0, 1, swapStepIndex, swapStepIndex + 1}) {
+					suite.Run(reconfigurationSteps[stepIndex].name, func(s *harness.Scenario) {
+						allowDirectoryOutage(s)
+						session, members := startStream(s, shortPrompt)
+						waitUntilInjected := interceptStep(s, session, stepIndex, func(_, _ *cluster.Member) {
+							s.Pause(s.Coordinators[0])
+							s.Pause(s.Coordinators[1])
+							s.Cut(proxy.Path{From: proxy.Etcd})
+						})
+						s.Drain(members[roleIndex])
+						waitUntilInjected()
+						s.WaitForEvents(selectByMode(leaseEventCount/2, leaseEventCount), session.Turn)
+						s.Heal()
+						expectCleanExit(s, members[roleIndex])
+						s.WaitForProgress(session.Turn)
+					})
+				}
+			})
+		})
+	}
+}
+
+// TestNodeWithoutEtcd cuts one node off from etcd while clients that never retry create sessions.
+func TestNodeWithoutEtcd(t *testing.T) {
+	runSuite(t, harness.Config{WorkerCount: -1}, func(suite *harness.Suite) {
+		suite.Run("creates_and_handover", func(s *harness.Scenario) {
+			sessions, turns := s.StartStreams(8, shortPrompt, harness.EndlessTurn)
+			s.RunTurns(s.NewSessions(8), 8, shortPrompt, 2)
+			s.WaitForProgress(turns...)
+			node := sessions[0].WaitForProtection()[0]
+			s.Cut(listPaths(node.Name, proxy.Etcd)...)
+			// The creates outlast the node's registration.
+			newSessions := s.NewSessions(140)
+			for _, session := range newSessions {
+				session.DisableRetries()
+				session.StartTurn(shortPrompt, 2)
+				time.Sleep(50 * time.Millisecond)
+			}
+			for _, session := range newSessions {
+				session.Turn.ExpectOutcome("length")
+			}
+			expectEvacuated(s, node)
+			s.WaitForProgress(turns...)
+		})
 	})
 }

@@ -10,14 +10,18 @@ import (
 	"github.com/caldera-inference/tandem/test/harness"
 )
 
-// The tests in this file run alone, so they permit no false suspicion.
-
 func TestPeakLoad(t *testing.T) {
 	runBusiestNodeLoss(t, 8*150, 64, 1200)
 }
 
 func TestLongContexts(t *testing.T) {
 	runBusiestNodeLoss(t, 24, 100000, harness.EndlessTurn)
+}
+
+func findBusiestNode(s *harness.Scenario) *cluster.Member {
+	return slices.MaxFunc(s.Nodes, func(a, b *cluster.Member) int {
+		return s.SumMetric("tandem_node_sessions_generating", a) - s.SumMetric("tandem_node_sessions_generating", b)
+	})
 }
 
 // runBusiestNodeLoss loses the busiest of 8 nodes that have the default sizes.
@@ -34,9 +38,7 @@ func runBusiestNodeLoss(t *testing.T, streamCount, promptTokens, maxTokens int) 
 			s.Limits.ExtraResponseTime = time.Minute // for the copy of the prompts
 			sessions, turns := s.StartStreams(streamCount, promptTokens, maxTokens)
 			s.WaitForEvents(80, turns...)
-			node := slices.MaxFunc(s.Nodes, func(a, b *cluster.Member) int {
-				return s.SumMetric("tandem_node_sessions_generating", a) - s.SumMetric("tandem_node_sessions_generating", b)
-			})
+			node := findBusiestNode(s)
 			s.T.Logf("%s owns %d sessions and backs %d", node.Name, s.SumMetric("tandem_node_sessions_owned", node), s.SumMetric("tandem_node_sessions_backed", node))
 
 			fault.inject(s, node)

@@ -39,7 +39,7 @@ func TestGatewayLoss(t *testing.T) {
 		suite.Run("resume_after_turn", func(s *harness.Scenario) {
 			session := s.NewSession(harness.Models[0])
 			resumingClient := session.Client
-			session.Client = s.NewClient(harness.NoRetry, session.Gateway)
+			session.DisableRetries()
 			s.WaitForEvents(1, session.StartTurn(shortPrompt, 40))
 			s.Kill(session.Gateway)
 			session.Turn.WaitForOutcome()

@@ -1,6 +1,9 @@
 package test
 
 import (
+	"errors"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -94,4 +97,75 @@ func TestProtectionLost(t *testing.T) {
 			}
 		})
 	})
+}
+
+// TestEndedSessionsStayEnded cuts off both members of idle sessions. One gateway reports them
+// lost and deletes some. The other, which had served them, is asked once the members are back.
+func TestEndedSessionsStayEnded(t *testing.T) {
+	runForBuddyCounts(t, []int{1}, harness.Config{WorkerCount: -1}, func(suite *harness.Suite) {
+		suite.Run("both_members_cut_off", func(s *harness.Scenario) {
+			allowSessionLoss(s, wire.CodeSessionLost, wire.CodeSessionUnavailable)
+			sessions := s.NewSessions(96)
+			s.RunTurns(sessions, 16, shortPrompt, 2)
+			members := sessions[0].WaitForProtection()
+			sessions = slices.DeleteFunc(sessions, func(session *harness.Session) bool {
+				pair := session.WaitForProtection()
+				return !slices.Contains(members, pair[0]) || !slices.Contains(members, pair[1])
+			})
+			if len(sessions) < 2 {
+				s.T.Fatalf("%d sessions are on %s and %s, expected at least 2", len(sessions), members[0].Name, members[1].Name)
+			}
+			s.CutOff(members[0])
+			s.CutOff(members[1])
+			healAt := time.Now().Add(7 * time.Second)
+			for index, session := range sessions {
+				other := *session
+				other.Client = s.NewClient(history.PromisedErrorDelay, getOtherGateway(s, session))
+				other.StartTurn(shortPrompt, 2).ExpectOutcome(client.CodeSessionLost)
+				if index%2 == 1 {
+					s.Require(other.Delete())
+					session.Forget()
+				}
+			}
+			time.Sleep(time.Until(healAt))
+			s.Heal()
+			expectEnded(s, sessions)
+			s.Recover()
+			expectEnded(s, sessions)
+		})
+	})
+}
+
+// expectEnded requires that the sessions are alternately lost and deleted. The first request
+// of each finds the gateway's cached record, so the order of the operations varies.
+func expectEnded(s *harness.Scenario, sessions []*harness.Session) {
+	const doneID = 3
+	var requests sync.WaitGroup
+	for index, session := range sessions {
+		requests.Go(func() {
+			ctx, expected := s.T.Context(), []string{client.CodeSessionLost, string(wire.CodeNotFound)}[index%2]
+			for step := range 3 {
+				var stream *client.Stream
+				var err error
+				switch (index + step) % 3 {
+				case 0:
+					stream, err = session.OpenTurn(ctx, doneID, shortPrompt, 2)
+				case 1:
+					stream, err = session.Client.ReadEvents(ctx, session.ID, 0)
+				default:
+					_, _ = session.Client.GetStatus(ctx, session.ID) // The history check reads the response.
+					continue
+				}
+				if err == nil {
+					for _, eventErr := range stream.Events() {
+						err = eventErr
+					}
+				}
+				if failure, isFailure := errors.AsType[*client.Error](err); !isFailure || failure.Code != expected {
+					s.T.Errorf("a request for %s had the error %v, expected %s", session.ID, err, expected)
+				}
+			}
+		})
+	}
+	requests.Wait()
 }

@@ -92,6 +92,31 @@ func TestLossDuringRepair(t *testing.T) {
 	})
 }
 
+// TestSuccessorLoss loses the owner and then its successor, sooner than a copy could end.
+func TestSuccessorLoss(t *testing.T) {
+	config := newFullSizeConfig()
+	config.WorkerCount = -1
+	runForBuddyCounts(t, []int{1}, config, func(suite *harness.Suite) {
+		for _, fault := range nodeFaults {
+			suite.Run(fault.name, func(s *harness.Scenario) {
+				session, _ := startStream(s, longPrompt)
+				holders := session.WaitForThreeCopies()
+				s.DelayBlocks(blockDelay)
+				fault.inject(s, holders[0])
+				s.WaitForProgress(session.Turn)
+				if status := session.GetStatus(); status.CompleteCopies < 2 || status.Protection != client.ProtectionFull {
+					s.T.Errorf("status %+v after the failover, expected two complete copies", status)
+				}
+				fault.inject(s, holders[1])
+				s.WaitForEvents(blockEventCount, session.Turn)
+				if count := s.SumMetric(rebuiltBlocksMetric, s.ListOtherNodes(holders[:2]...)...); count > 0 {
+					s.T.Errorf("%d blocks were recomputed, expected none", count)
+				}
+			})
+		}
+	})
+}
+
 // TestInexactRebuild lets engines recompute other blocks than the log's checksums describe.
 func TestInexactRebuild(t *testing.T) {
 	config := newRepairConfig()

@@ -53,6 +53,8 @@ type Config struct {
 	// FaultyEngine runs command faultynode instead of "tandem node".
 	FaultyEngine                    bool
 	NodeArguments, GatewayArguments []string
+	// ReuseConnections lets clients send more requests than the machine has ports.
+	ReuseConnections bool
 	// WorkerCount is the number of clients that load the cluster during every
 	// scenario (8). A negative value means none.
 	WorkerCount int
@@ -150,7 +152,7 @@ func startCluster(ctx context.Context, config Config, outputDirectory string) (_
 	for _, gateway := range c.Gateways {
 		gatewayNames[gateway.URL] = gateway.Name
 	}
-	base := &http.Transport{DialContext: c.network.dialGateway, DisableKeepAlives: true}
+	base := &http.Transport{DialContext: c.network.dialGateway, DisableKeepAlives: !config.ReuseConnections, MaxIdleConnsPerHost: 1024}
 	c.httpClient = &http.Client{Transport: &history.Transport{Recorder: c.Recorder, Base: base, GatewayNames: gatewayNames}}
 	identity, err := certs.LoadIdentity(c.TLSDirectory, slog.Default())
 	if err != nil {

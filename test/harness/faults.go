@@ -50,6 +50,12 @@ func (s *Scenario) BreakEngine(node *cluster.Member, fault EngineFault) {
 	s.injectSignal(history.FaultEngine, node, syscall.Signal(fault), s.signalled)
 }
 
+// Poison makes the next input of session fail on every engine of Config.FaultyEngine.
+func (s *Scenario) Poison(session *Session) {
+	session.Prefix = "POISON-PROMPT"
+	s.Recorder.AddFault(history.FaultPoison, session.ID)
+}
+
 func (s *Scenario) injectSignal(kind history.FaultKind, member *cluster.Member, signal syscall.Signal, affected map[*cluster.Member]bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

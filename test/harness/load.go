@@ -112,13 +112,34 @@ func (s *Scenario) WaitForProgress(readers ...*Reader) {
 	s.WaitForEvents(progressEventCount, append(all, readers...)...)
 }
 
-// StartStreams starts the first turn of count sessions, alternating the models.
-func (s *Scenario) StartStreams(count, promptTokens, maxTokens int) (sessions []*Session, turns []*Reader) {
+// NewSessions returns count sessions that alternate the models.
+func (s *Scenario) NewSessions(count int) (sessions []*Session) {
 	for index := range count {
-		session := s.NewSession(Models[index%len(Models)])
-		sessions, turns = append(sessions, session), append(turns, session.StartTurn(promptTokens, maxTokens))
+		sessions = append(sessions, s.NewSession(Models[index%len(Models)]))
+	}
+	return sessions
+}
+
+// StartStreams starts the first turn of count new sessions.
+func (s *Scenario) StartStreams(count, promptTokens, maxTokens int) (sessions []*Session, turns []*Reader) {
+	sessions = s.NewSessions(count)
+	for _, session := range sessions {
+		turns = append(turns, session.StartTurn(promptTokens, maxTokens))
 	}
 	return sessions, turns
+}
+
+// RunTurns runs one turn of each of sessions to its end, concurrency at a time.
+func (s *Scenario) RunTurns(sessions []*Session, concurrency, inputTokens, maxTokens int) {
+	s.T.Helper()
+	group, ctx := errgroup.WithContext(s.ctx)
+	group.SetLimit(concurrency)
+	for _, session := range sessions {
+		if ctx.Err() == nil {
+			group.Go(func() error { return session.RunTurn(inputTokens, maxTokens) })
+		}
+	}
+	s.Require(group.Wait())
 }
 
 // EndSessions stops the workers, requires every session that has not failed to

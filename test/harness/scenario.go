@@ -66,9 +66,13 @@ func (s *Scenario) Require(err error) {
 // WaitUntil polls check until it returns nil.
 func (s *Scenario) WaitUntil(check func(context.Context) error) {
 	s.T.Helper()
-	ctx, cancel := context.WithTimeout(s.T.Context(), waitTimeout+s.Limits.ExtraPause+s.Limits.ExtraResponseTime)
+	ctx, cancel := context.WithTimeout(s.T.Context(), s.getWaitTimeout())
 	defer cancel()
 	s.Require(pollUntil(ctx, check))
+}
+
+func (s *Scenario) getWaitTimeout() time.Duration {
+	return waitTimeout + s.Limits.ExtraPause + s.Limits.ExtraResponseTime
 }
 
 // pollUntil returns nil once check does, or check's last error that ctx did not cause.

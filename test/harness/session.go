@@ -28,6 +28,9 @@ type Session struct {
 	// Client prefers Gateway, and retries and resumes on the other one.
 	Client  *client.Client
 	Gateway *cluster.Member
+	// Prefix precedes the input of each turn that starts while it is set, and Options applies to them.
+	Prefix  string
+	Options client.Options
 	// Turn is the latest result of StartTurn.
 	Turn *Reader
 
@@ -75,11 +78,11 @@ func (s *Scenario) listSessions() []*Session {
 
 // OpenTurn requests the turn that follows the event after, which is 0 for the first.
 func (s *Session) OpenTurn(ctx context.Context, after uint64, inputTokens, maxTokens int) (*client.Stream, error) {
-	input := strings.Repeat(fmt.Sprintf("%04d", (s.seed+after)%10000), inputTokens)
+	input := s.Prefix + strings.Repeat(fmt.Sprintf("%04d", (s.seed+after)%10000), inputTokens)
 	if after == 0 {
-		return s.Client.CreateSession(ctx, client.CreateRequest{ID: s.ID, Model: s.Model, Seed: s.seed, Prompt: input, MaxTokens: maxTokens})
+		return s.Client.CreateSession(ctx, client.CreateRequest{ID: s.ID, Model: s.Model, Seed: s.seed, Prompt: input, MaxTokens: maxTokens, Options: s.Options})
 	}
-	return s.Client.StartTurn(ctx, s.ID, client.TurnRequest{After: after, Input: input, MaxTokens: maxTokens})
+	return s.Client.StartTurn(ctx, s.ID, client.TurnRequest{After: after, Input: input, MaxTokens: maxTokens, Options: s.Options})
 }
 
 // StartTurn starts the next turn and reads it in the background. The previous
@@ -94,6 +97,20 @@ func (s *Session) StartTurn(inputTokens, maxTokens int) *Reader {
 	})
 	return s.Turn
 }
+
+// RunTurn is like StartTurn, but waits for the done event. Any goroutine may call it.
+func (s *Session) RunTurn(inputTokens, maxTokens int) error {
+	s.StartTurn(inputTokens, maxTokens)
+	defer time.AfterFunc(s.scenario.getWaitTimeout(), s.Turn.Disconnect).Stop()
+	<-s.Turn.ended
+	if s.Turn.err != nil {
+		return fmt.Errorf("%s: %w", s.ID, s.Turn.err)
+	}
+	return nil
+}
+
+// DisableRetries makes the session's requests report every error.
+func (s *Session) DisableRetries() { s.Client = s.scenario.NewClient(NoRetry, s.Gateway) }
 
 // StartCreate starts the first turn through gateway, and reads it in the background.
 // Calls with equal sizes send identical requests, and their turns may overlap.
@@ -181,7 +198,8 @@ type Reader struct {
 	// Disconnect closes the connection without cancelling the turn.
 	Disconnect context.CancelFunc
 
-	session    *Session
+	Session *Session
+
 	after      uint64
 	eventCount atomic.Uint64
 	ended      chan struct{}
@@ -192,7 +210,7 @@ type Reader struct {
 
 func (s *Session) startReader(after uint64, openStream func(context.Context) (*client.Stream, error)) *Reader {
 	ctx, cancel := context.WithCancel(s.scenario.ctx)
-	r := &Reader{Disconnect: cancel, session: s, after: after, ended: make(chan struct{})}
+	r := &Reader{Disconnect: cancel, Session: s, after: after, ended: make(chan struct{})}
 	s.scenario.clients.Go(func() {
 		defer close(r.ended)
 		defer cancel()
@@ -233,7 +251,7 @@ func (s *Scenario) WaitForEvents(count uint64, readers ...*Reader) {
 	s.WaitUntil(func(context.Context) error {
 		for index, reader := range readers {
 			if id := reader.GetLastEventID(); id < expectedIDs[index] && !reader.HasEnded() {
-				return fmt.Errorf("%s has no event after %d", reader.session.ID, id)
+				return fmt.Errorf("%s has no event after %d", reader.Session.ID, id)
 			}
 		}
 		return nil
@@ -243,10 +261,10 @@ func (s *Scenario) WaitForEvents(count uint64, readers ...*Reader) {
 // WaitForOutcome returns the finish reason or error code with which the stream
 // ends, or the text of any other error.
 func (r *Reader) WaitForOutcome() string {
-	r.session.scenario.T.Helper()
+	r.Session.scenario.T.Helper()
 	for !r.HasEnded() {
 		// Only an unpaced stream has this many events within the timeout.
-		r.session.scenario.WaitForEvents(EndlessTurn/2, r)
+		r.Session.scenario.WaitForEvents(EndlessTurn/2, r)
 	}
 	if failure, isFailure := errors.AsType[*client.Error](r.err); isFailure {
 		return failure.Code
@@ -258,8 +276,8 @@ func (r *Reader) WaitForOutcome() string {
 
 // ExpectOutcome ends the test unless WaitForOutcome returns one of expected.
 func (r *Reader) ExpectOutcome(expected ...string) {
-	r.session.scenario.T.Helper()
+	r.Session.scenario.T.Helper()
 	if outcome := r.WaitForOutcome(); !slices.Contains(expected, outcome) {
-		r.session.scenario.T.Fatalf("%s ended with %q after event %d, expected %q", r.session.ID, outcome, r.GetLastEventID(), expected)
+		r.Session.scenario.T.Fatalf("%s ended with %q after event %d, expected %q", r.Session.ID, outcome, r.GetLastEventID(), expected)
 	}
 }

@@ -80,10 +80,14 @@ func (h *History) Check(limits Limits) []Violation {
 	for _, exchange := range h.Exchanges {
 		c.sessionExchanges[exchange.Request.SessionID] = append(c.sessionExchanges[exchange.Request.SessionID], exchange)
 	}
+	replacedNames := map[string][]string{}
+	for _, failover := range h.Failovers {
+		replacedNames[failover.SessionID] = append(replacedNames[failover.SessionID], failover.Peer)
+	}
 	for index, record := range h.Records {
 		if record.Failure == "" {
 			c.records[epochKey{record.UID, record.Epoch}] = &h.Records[index]
-			c.allMembersFailed[record.SessionID] = c.allMembersFailed[record.SessionID] || h.haveAllMembersFailed(&record)
+			c.allMembersFailed[record.SessionID] = c.allMembersFailed[record.SessionID] || h.haveAllMembersFailed(&record, replacedNames[record.SessionID])
 		}
 	}
 	for index, checks := range [][]func(){
@@ -91,7 +95,7 @@ func (h *History) Check(limits Limits) []Violation {
 		{c.checkSingleStream, c.checkCreations, c.checkRequestsAfterDeletion},
 		{c.checkPauses, c.checkRebuilds},
 		{c.checkSingleOwner},
-		{c.checkExplicitErrors},
+		{c.checkExplicitErrors, c.checkRequestsAfterFailure},
 		{c.checkReplicationLoad},
 	} {
 		c.promise = index + 1

@@ -325,6 +325,14 @@ func TestViolations(t *testing.T) {
 		{5, "delete refused after an election", "unexpected error", func(h *History, _ *Exchange) {
 			addExchange(h, wire.OperationDelete, http.StatusServiceUnavailable).RespondedAt = h.Faults[0].Time + PromisedPause + 1
 		}},
+		{5, "status of a lost session", "had failed", func(h *History, e *Exchange) {
+			e.Events[3].Text = "event: error\ndata: " + formatError(wire.CodeSessionLost, "false")
+			addExchange(h, wire.OperationStatus, http.StatusOK).Remainder = []byte(`{"state":"idle"}`)
+		}},
+		{5, "events of a lost session", "had failed", func(h *History, e *Exchange) {
+			e.Events[3].Text = "event: error\ndata: " + formatError(wire.CodeSessionLost, "false")
+			addExchange(h, wire.OperationRead, http.StatusOK).Events = e.Events[:1]
+		}},
 		{5, "late error", "arrived after", func(_ *History, e *Exchange) {
 			e.Events[3] = Event{Wait: PromisedErrorDelay + 1, Text: "event: error\ndata: " + formatError(wire.CodeSessionLost, "false")}
 		}},

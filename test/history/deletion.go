@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
 	"slices"
@@ -13,10 +14,7 @@ import (
 // followsDeletion reports whether another request may have deleted the session
 // before exchange ended.
 func (c *checker) followsDeletion(exchange *Exchange) bool {
-	end := exchange.RespondedAt
-	if count := len(exchange.Events); count > 0 {
-		end = exchange.Events[count-1].Time
-	}
+	end := exchange.getEndTime()
 	return slices.ContainsFunc(c.sessionExchanges[exchange.Request.SessionID], func(other *Exchange) bool {
 		return other != exchange && other.Operation == wire.OperationDelete && other.SentAt < end && c.mayHaveDeleted(other, end)
 	})
@@ -84,6 +82,26 @@ func (c *checker) checkRequestsAfterDeletion() {
 			isUndecided := exchange.Status == 0 || len(exchange.Events) <= 1 && exchange.parseOutcome().Error.Retryable
 			if exchange.SentAt > deletedAt && exchange.Status != http.StatusNotFound && !isUndecided {
 				c.reportf(sessionID, "the request at %v has status %d, although the session was deleted at %v", exchange.SentAt, exchange.Status, deletedAt)
+			}
+		}
+	}
+}
+
+// checkRequestsAfterFailure checks that no request is served once a client has been told
+// that the session has failed.
+func (c *checker) checkRequestsAfterFailure() {
+	finalCodes := []wire.Code{wire.CodeSessionLost, wire.CodeProtectionLost, wire.CodeRestoreFailed}
+	for sessionID, exchanges := range c.sessionExchanges {
+		index := slices.IndexFunc(exchanges, func(e *Exchange) bool { return slices.Contains(finalCodes, e.parseOutcome().Error.Code) })
+		if index < 0 {
+			continue
+		}
+		failedAt := exchanges[index].getEndTime()
+		for _, exchange := range exchanges[index+1:] {
+			hasEvent := len(exchange.Events) > 0 && exchange.Events[0].parseFields().kind != kindError
+			isLive := exchange.Operation == wire.OperationStatus && exchange.Status == http.StatusOK && !bytes.Contains(exchange.Remainder, []byte(`"failed"`))
+			if exchange.SentAt > failedAt && (hasEvent || isLive) {
+				c.reportf(sessionID, "the request at %v was served, although the session had failed at %v", exchange.SentAt, failedAt)
 			}
 		}
 	}

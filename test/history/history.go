@@ -127,6 +127,8 @@ const (
 	FaultPartition FaultKind = "partition"
 	FaultEngine    FaultKind = "engine"
 	FaultDrain     FaultKind = "drain"
+	// FaultPoison has the ID of a session as its Member.
+	FaultPoison FaultKind = "poison"
 )
 
 // Fault is a fault that the scenario injected into the named member.
@@ -158,13 +160,13 @@ func (h *History) hasFault(member string, kinds ...FaultKind) bool {
 	})
 }
 
-// haveAllMembersFailed reports whether each member of record had a fault, or was
-// replaced in a failover of that session.
-func (h *History) haveAllMembersFailed(record *Record) bool {
+// haveAllMembersFailed reports whether each member of record had a fault, or is among
+// those that failovers of the session have replaced.
+func (h *History) haveAllMembersFailed(record *Record, replacedNames []string) bool {
 	for _, member := range record.ListMembers() {
 		name := h.getName(member)
-		if !h.hasFault(name) && !slices.ContainsFunc(h.Failovers, func(f Failover) bool { return f.SessionID == record.SessionID && f.Peer == name }) {
-			return false
+		if !h.hasFault(name) && !slices.Contains(replacedNames, name) {
+			return h.hasFault(record.SessionID, FaultPoison)
 		}
 	}
 	return true

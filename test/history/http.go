@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -148,4 +149,12 @@ func (e *Exchange) parseOutcome() eventFields {
 		return eventFields{}
 	}
 	return e.Events[len(e.Events)-1].parseFields()
+}
+
+// getEndTime returns the time of the last event, or else that of the response.
+func (e *Exchange) getEndTime() time.Duration {
+	if len(e.Events) == 0 {
+		return e.RespondedAt
+	}
+	return e.Events[len(e.Events)-1].Time
 }

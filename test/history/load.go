@@ -23,7 +23,7 @@ func (h *History) ListGaps(start, end time.Duration) (gaps []time.Duration) {
 // and no failover causes another.
 func (c *checker) checkReplicationLoad() {
 	for _, failover := range c.Failovers {
-		if !c.hasFault(failover.Node) && !c.hasFault(failover.Peer) {
+		if !c.hasFault(failover.Node) && !c.hasFault(failover.Peer) && !c.hasFault(failover.SessionID, FaultPoison) {
 			c.reportf(failover.SessionID, "%s replaced %s (%s), although neither had a fault", failover.Node, failover.Peer, failover.Cause)
 		}
 	}
