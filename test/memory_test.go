@@ -135,7 +135,7 @@ func TestLogMemory(t *testing.T) {
 	})
 }
 
-// TestTurnsOutgrowMemory runs turns that are three times as long as their reservations. Some
+// TestTurnsOutgrowMemory runs turns that are over three times as long as their reservations. Some
 // must wait until others end, and then recompute their blocks.
 func TestTurnsOutgrowMemory(t *testing.T) {
 	config := harness.Config{
@@ -146,10 +146,8 @@ func TestTurnsOutgrowMemory(t *testing.T) {
 	runForBuddyCounts(t, []int{1}, config, func(suite *harness.Suite) {
 		suite.Run("all_finish", func(s *harness.Scenario) {
 			expectRebuild(s, func() {
-				var sessions []*harness.Session
-				for range 6 {
-					sessions = append(sessions, startAdmittedStreams(s, 1, shortPrompt, 3*8192)...)
-				}
+				// Some node has three of any four sessions, and 14 MiB for each.
+				sessions := startAdmittedStreams(s, 8, shortPrompt, 28000)
 				for _, session := range sessions {
 					session.Turn.ExpectOutcome("length")
 					expectMemoryWithinLimit(s)

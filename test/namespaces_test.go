@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/test/harness"
 	"github.com/caldera-inference/tandem/test/history"
 )
@@ -32,16 +33,17 @@ func TestPacketDrops(t *testing.T) {
 	}
 }
 
-// TestInterfaceBudget measures all bytes on each node's interface, with the headers
-// of 1,500-byte packets and TLS, and compares token gaps with those under steady
-// load. Block size and link are an eighth of the defaults.
+// TestInterfaceBudget measures all bytes on each node's interface, with the headers of
+// 1,500-byte packets and TLS, at the default block size and link. With -long, each node has
+// 150 streams, and their gaps are compared with those under steady load.
 func TestInterfaceBudget(t *testing.T) {
 	requireNamespaces(t)
-	for _, shapeLinks := range []bool{false, true} {
+	for _, shapeLinks := range selectByMode([]bool{false}, []bool{false, true}) {
 		t.Run(fmt.Sprint("shaped=", shapeLinks), func(t *testing.T) {
 			harness.NewSuite(t, harness.Config{
-				Topology: harness.Namespaces, ShapeLinks: shapeLinks, NodeCount: 8, RackCount: 4, BlockSize: 8 << 10, LinkGbps: 1.25,
-				MemoryBytes: 4 << 30, WorkerCount: -1, NodeArguments: []string{"--instant-prompts", "--max-streams=256"},
+				Topology: harness.Namespaces, ShapeLinks: shapeLinks, NodeCount: selectByMode(4, 8), RackCount: 4, BlockSize: fake.DefaultBlockSize,
+				// Memory is reserved for more tokens than the streams reach.
+				MemoryBytes: 32 << 30, WorkerCount: -1, NodeArguments: []string{"--instant-prompts", "--max-streams=256"},
 			}).Run("load_prompts_repair", runBudgetPhases)
 		})
 	}
@@ -51,21 +53,21 @@ func runBudgetPhases(s *harness.Scenario) {
 	const maxGapIncrease = 15 * time.Millisecond
 	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // Collecting the history would delay the clients.
 	s.Limits.ExtraResponseTime = time.Minute
-	sessions, turns := s.StartStreams(150*len(s.Nodes), shortPrompt, harness.EndlessTurn)
+	sessions, turns := s.StartStreams(selectByMode(8, 150)*len(s.Nodes), shortPrompt, harness.EndlessTurn)
 	s.WaitForEvents(40, turns...)
 	phases := []struct {
 		name string
 		run  func()
 	}{
-		{"steady load", func() { time.Sleep(8 * time.Second) }},
+		{"steady load", func() { time.Sleep(selectByMode(2*time.Second, 8*time.Second)) }},
 		{"long prompts", func() {
-			longSessions, longTurns := s.StartStreams(2*len(s.Nodes), 50000, 2)
+			longSessions, longTurns := s.StartStreams(selectByMode(3, 2*len(s.Nodes)), 50000, 2)
 			s.WaitForProgress(longTurns...)
 			sessions = append(sessions, longSessions...)
 		}},
 		{"repair after a rack loss", func() {
 			for _, session := range sessions {
-				session.WaitForProtection()
+				session.WaitForThreeCopies()
 			}
 		}},
 	}
@@ -95,7 +97,7 @@ func runBudgetPhases(s *harness.Scenario) {
 			gaps := recorded.ListGaps(interval[0], interval[1])
 			percentiles = append(percentiles, gaps[len(gaps)*999/1000])
 			s.T.Logf("%s: %v, token gap p99 %v and p99.9 %v", phases[index].name, (interval[1] - interval[0]).Round(time.Millisecond), gaps[len(gaps)*99/100], percentiles[index])
-			if percentiles[index] > percentiles[0]+maxGapIncrease {
+			if *longMode && percentiles[index] > percentiles[0]+maxGapIncrease {
 				s.T.Errorf("%s: the p99.9 token gap exceeds that under steady load by more than %v", phases[index].name, maxGapIncrease)
 			}
 		}

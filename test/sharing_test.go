@@ -21,6 +21,9 @@ func startSharingStreams(s *harness.Scenario, maxTokens int) (sessions []*harnes
 		session.StartTurn(shortPrompt, maxTokens)
 	}
 	s.WaitForEvents(1, listTurns(sessions)...)
+	for _, session := range sessions {
+		session.Prefix = ""
+	}
 	return sessions
 }
 
@@ -29,6 +32,7 @@ func startSharingStreams(s *harness.Scenario, maxTokens int) (sessions []*harnes
 func TestSharedPrefix(t *testing.T) {
 	config := harness.Config{BlockSize: 4096, MemoryBytes: 6 << 20, WorkerCount: -1, NodeArguments: []string{"--prefill-rate=50000"}}
 	runSuites(t, config, func(suite *harness.Suite) {
+		suite.Run("stored_once", runSharedStorage)
 		faults := []nodeFault{kill, cutoff, pause, drain}
 		for _, fault := range selectByMode(faults[2*suite.GetBuddyCount()-2:][:2], faults) {
 			suite.Run("deletion/"+fault.name, func(s *harness.Scenario) { runSharerDeletion(s, fault) })
@@ -37,14 +41,21 @@ func TestSharedPrefix(t *testing.T) {
 	})
 }
 
-func runSharerDeletion(s *harness.Scenario, fault nodeFault) {
-	s.WaitForZero(heldBytesMetric, s.Nodes...)
-	sessions := startSharingStreams(s, 1000)
+func runSharedStorage(s *harness.Scenario) {
+	for _, session := range startSharingStreams(s, 2) {
+		session.WaitForThreeCopies()
+	}
 	for _, node := range s.Nodes {
-		if blockCount := s.SumMetric(heldBytesMetric, node) / s.Config.BlockSize; blockCount >= 2*prefixTokens/fake.TokensPerBlock {
+		if blockCount := s.SumMetric(heldBytesMetric, node) / s.Config.BlockSize; blockCount > prefixTokens/fake.TokensPerBlock*5/4 {
 			s.T.Errorf("%s holds %d blocks, expected one copy of the prefix", node.Name, blockCount)
 		}
 	}
+	s.EndSessions()
+	s.WaitForZero(heldBytesMetric, s.Nodes...)
+}
+
+func runSharerDeletion(s *harness.Scenario, fault nodeFault) {
+	sessions := startSharingStreams(s, 1000)
 	// The first session has probably computed the prefix.
 	s.Require(sessions[0].Delete())
 	sessions[0].Turn.ExpectOutcome(client.CodeSessionDeleted)
@@ -55,9 +66,6 @@ func runSharerDeletion(s *harness.Scenario, fault nodeFault) {
 	s.WaitForRepair()
 	s.Kill(sessions[1].WaitForProtection()[0])
 	s.WaitForEvents(blockEventCount, listTurns(sessions)...)
-	s.Recover()
-	s.EndSessions()
-	s.WaitForZero(heldBytesMetric, s.Nodes...)
 }
 
 func runSharerEviction(s *harness.Scenario, fault nodeFault) {
