@@ -10,7 +10,7 @@ import (
 // higher factor, because it usually takes the place of its parent. See journal/prefix-lookup.md.
 const (
 	sharedLoadFactor, branchLoadFactor = 1.0, 1.25
-	affinityBytesPerTurn               = 32 << 10
+	affinityBytesPerTurn               = 64 << 10
 	// maxHolderAttempts leaves one of maxFallbackAttempts to another node.
 	maxHolderAttempts = maxFallbackAttempts - 1
 )

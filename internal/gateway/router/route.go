@@ -132,6 +132,7 @@ func (r *Router) tickRoute(rt *route) {
 
 // tickCall runs the call's timers and reports whether its owner is in doubt.
 func (r *Router) tickCall(call *Call) bool {
+	r.tickLookup(call)
 	runTime, target := r.links.GetRunTime(), call.target
 	if target != nil {
 		target.Watch(activePolicy)

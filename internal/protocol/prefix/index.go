@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxIndexHashes bounds an Index to about 64 MB, or 14,000 contexts of 100,000 tokens.
+	// maxIndexHashes bounds an Index to about 100 MB, or 14,000 contexts of 100,000 tokens.
 	maxIndexHashes = 1 << 20
 	// hintOverhead is the memory of a hint besides its hashes, in hashes.
 	hintOverhead = 8

@@ -1,0 +1,123 @@
+package router
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/detector"
+	"github.com/caldera-inference/tandem/internal/protocol/link"
+	"github.com/caldera-inference/tandem/internal/protocol/prefix"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// lookupFixture is a Router with one create and two nodes, which answer only when told to.
+type lookupFixture struct {
+	// The embedded interfaces are nil, so a directory call or a reply to the client panics.
+	Environment
+	Handler
+	t        *testing.T
+	router   *Router
+	now      clock.Monotonic
+	lookups  []*wire.Lookup
+	requests []*wire.Request
+	headers  map[wire.MemberID]wire.Header
+}
+
+func startLookup(t *testing.T, gatewayVersion, nodeVersion uint16) *lookupFixture {
+	f := &lookupFixture{t: t, now: clock.Monotonic(time.Second), headers: map[wire.MemberID]wire.Header{}}
+	f.router = New(100, 1, f)
+	f.router.LimitProtocol(&wire.Member{MaxProtocol: gatewayVersion})
+	f.router.SetRegistration(1)
+	var members []*wire.Member
+	for id := wire.MemberID(1); id <= 2; id++ {
+		members = append(members, &wire.Member{ID: id, Kind: wire.KindNode, Name: fmt.Sprint(id), Models: []string{"model"}, MaxProtocol: nodeVersion})
+	}
+	f.router.SetMembers(f.now, members)
+	request := wire.Request{
+		Operation: wire.OperationCreate, Key: "a/new", KeyIsNew: true, Nonce: 1, Model: "model", QuotaBytes: 7, Input: bytes.Repeat([]byte("text"), 1000),
+	}
+	request.Signature = prefix.ComputeSignature(&request)
+	f.router.Start(f.now, request, f)
+	f.router.Flush(f.now)
+	return f
+}
+
+func (f *lookupFixture) SendFrame(_ wire.MemberID, frame []byte) {
+	var reader wire.FrameReader
+	if _, err := reader.ReadHeader(frame); err != nil {
+		f.t.Fatal(err)
+	}
+	for message, _ := reader.ReadMessage(); message != nil; message, _ = reader.ReadMessage() {
+		switch message := message.(type) {
+		case *wire.Lookup:
+			f.lookups = append(f.lookups, message)
+		case *wire.Request:
+			f.requests = append(f.requests, message)
+		}
+	}
+}
+
+func (*lookupFixture) IsSending(wire.MemberID, time.Duration) bool { return false }
+
+func (*lookupFixture) SamplePath(wire.MemberID) detector.PathSample { return detector.PathSample{} }
+
+func (f *lookupFixture) deliverMessage(from wire.MemberID, message wire.Message) {
+	f.now++
+	header := wire.Header{SentAt: f.now, Previous: f.headers[from].SentAt}
+	f.headers[from] = header
+	if err := f.router.HandleFrame(f.now, from, wire.EncodeMessage(header.Encode(nil), message)); err != nil {
+		f.t.Fatal(err)
+	}
+	f.router.Flush(f.now)
+}
+
+// takeRequest requires a request with operation and key within timeout.
+func (f *lookupFixture) takeRequest(operation wire.Operation, key string, timeout time.Duration) *wire.Request {
+	f.t.Helper()
+	for deadline := f.now.Add(timeout); len(f.requests) == 0 && f.now < deadline; f.router.Flush(f.now) {
+		f.now = f.now.Add(time.Millisecond)
+	}
+	if len(f.requests) == 0 {
+		f.t.Fatalf("no request was sent within %v", timeout)
+	}
+	request := f.requests[0]
+	f.requests = slices.Delete(f.requests, 0, 1)
+	if request.Operation != operation || request.Key != key || request.QuotaBytes != 7 {
+		f.t.Fatalf("request has operation %d, key %q and QuotaBytes %d, expected %d, %q and 7", request.Operation, request.Key, request.QuotaBytes, operation, key)
+	}
+	return request
+}
+
+func TestSilentIndexNodesOnlyDelayACreate(t *testing.T) {
+	startLookup(t, 3, 3).takeRequest(wire.OperationCreate, "a/new", firstAnswerTimeout+link.TickInterval)
+
+	f := startLookup(t, 3, 3)
+	f.deliverMessage(1, &wire.LookupReply{ID: f.lookups[0].ID})
+	f.takeRequest(wire.OperationCreate, "a/new", secondAnswerTimeout+link.TickInterval)
+}
+
+func TestRefusedContinuationBecomesARelatedCreate(t *testing.T) {
+	record := wire.Record{UID: 9, Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2}}
+	for _, code := range []wire.Code{wire.CodeConflict, wire.CodeNoCapacity, wire.CodeContextTooLarge} {
+		f := startLookup(t, 3, 3)
+		f.deliverMessage(1, &wire.LookupReply{ID: f.lookups[0].ID}) // a node that has just started
+		f.deliverMessage(2, &wire.LookupReply{ID: f.lookups[0].ID, Matches: []wire.Match{{Key: "a/old", Record: record, Length: 300, IsContinuable: true}}})
+		attempt := f.takeRequest(wire.OperationContinue, "a/old", 0)
+		f.deliverMessage(1, &wire.Reply{CallID: attempt.CallID, Code: code, Record: record})
+		if create := f.takeRequest(wire.OperationCreate, "a/new", 0); create.Related != record.UID || create.UID != 0 {
+			t.Errorf("after %s, the create has Related %d and UID %d, expected %d and 0", code, create.Related, create.UID, record.UID)
+		}
+	}
+}
+
+func TestEarlierVersionOnEitherSideSendsNothingNew(t *testing.T) {
+	for _, f := range []*lookupFixture{startLookup(t, 2, 3), startLookup(t, 3, 2)} {
+		if create := f.takeRequest(wire.OperationCreate, "a/new", 0); len(f.lookups) > 0 || !create.Signature.IsZero() {
+			t.Errorf("the router sent %d lookups and the signature %+v", len(f.lookups), create.Signature)
+		}
+	}
+}
