@@ -56,6 +56,10 @@ func startCluster(t *testing.T, tenants ...string) *testCluster {
 	if len(tenants) > 0 {
 		options.GatewayArguments = []string{"--api-keys=" + gatewaytest.WriteKeyFile(t, tenants...)}
 	}
+	return startClusterWith(t, options)
+}
+
+func startClusterWith(t *testing.T, options cluster.Options) *testCluster {
 	started, err := cluster.Start(t.Context(), options)
 	c := &testCluster{Cluster: started, t: t}
 	c.checkError(err)

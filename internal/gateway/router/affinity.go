@@ -6,11 +6,12 @@ import (
 )
 
 // A node that holds a prefix gets the new session while its load is below a factor times the
-// mean, plus one running turn for each affinityBytesPerTurn of that prefix. A branch has a
-// higher factor, because it usually takes the place of its parent. See journal/prefix-lookup.md.
+// mean, plus the square of the prefix's size in affinityUnitBytes: 1.5 running turns for 20,000
+// tokens, and 37 for 100,000, whose copy takes seconds. A branch has a higher factor, because it
+// usually takes the place of its parent. See journal/prefix-lookup.md.
 const (
 	sharedLoadFactor, branchLoadFactor = 1.0, 1.25
-	affinityBytesPerTurn               = 64 << 10
+	affinityUnitBytes                  = 64 << 10
 	// maxHolderAttempts leaves one of maxFallbackAttempts to another node.
 	maxHolderAttempts = maxFallbackAttempts - 1
 )
@@ -46,7 +47,8 @@ func (r *Router) selectHolder(call *Call) (holder *node, related prefix.Candidat
 		if candidate.IsParent {
 			factor = branchLoadFactor
 		}
-		loadLimit := factor*meanLoad + float64(candidate.SharedBytes)/affinityBytesPerTurn
+		size := float64(candidate.SharedBytes) / affinityUnitBytes
+		loadLimit := factor*meanLoad + size*size
 		for _, id := range candidate.Record.ListMembers() {
 			peer := r.links.GetPeer(id)
 			// The load of a node that the gateway does not use yet is unknown, and counts as 0.

@@ -1,0 +1,45 @@
+package caching_test
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/caldera-inference/tandem/client"
+	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
+)
+
+// Each turn ends with 21 MB on its owner and its buddy, so together they need 252 MB of 192 MiB.
+func TestTurnsThatOutgrowTheMemoryAllFinish(t *testing.T) {
+	const turnCount, tokenCount, largeBlockSize = 6, 40_000, 8192
+	c := startClusterWith(t, cluster.Options{
+		Directory: t.TempDir(), NodeCount: 3, NodeMemoryBytes: 64 << 20, NodeArguments: []string{"--block-size=8192", "--token-rate=0"},
+	})
+	sessions, err := client.New(client.Config{Gateways: []string{c.Gateways[0].URL}})
+	c.checkError(err)
+	var group sync.WaitGroup
+	defer group.Wait()
+	for index := range turnCount {
+		prompt, verifier := generateText(index, 100), fake.NewVerifier(fake.RandomModel, 0, largeBlockSize)
+		verifier.AppendInput(prompt)
+		stream, err := sessions.CreateSession(t.Context(), client.CreateRequest{Model: fake.RandomModel, Prompt: prompt, MaxTokens: tokenCount})
+		c.checkError(err)
+		group.Go(func() {
+			for event, err := range stream.Events() {
+				if err == nil && event.Done == nil {
+					err = verifier.CheckToken(event.Token, event.Text)
+				}
+				if err != nil {
+					t.Errorf("turn %d: %v", index, err)
+					return
+				}
+			}
+			if stream.LastEventID() != tokenCount+1 {
+				t.Errorf("turn %d ended with event %d, expected %d", index, stream.LastEventID(), tokenCount+1)
+			}
+		})
+	}
+	if runningCount := c.sumNodeMetric("sessions_generating"); runningCount != turnCount {
+		t.Errorf("%v turns run together, expected %d", runningCount, turnCount)
+	}
+}
