@@ -62,6 +62,8 @@ With all 2,000 clients and three coordinators on 8 cores, the version before the
 
 ## The index pass
 
+Replaced by [etcd-priorities.md](etcd-priorities.md).
+
 A compaction starts with a pass over etcd's in-memory index (`treeIndex.Compact`), which takes the index lock for each key and takes it again at once. Each applied write needs that lock several times. The pass lasted 4 to 6 s on the busy machine, and a node's failover then took 3.5 to 4 s. The later steps, which the batch limit and the sleep interval pace and which compute the hash, were not the cause.
 
 | Option | Verdict |

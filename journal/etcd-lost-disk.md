@@ -21,3 +21,17 @@ An empty member bootstraps only after all others have responded and none knows a
 - Three members that bootstrap together block on each other's listeners: 1.1 to 2.2 s in five runs in one process. Starting in the order of their names, three processes took 0.35 s in one run (measured).
 
 With an almost empty database, a killed member was ready again after 0.17 s with its own disk, 0.24 s with a copy and 0.94 s with an empty one (measured, one run each).
+
+## All disks lost
+
+A cluster that started again from empty disks had the same etcd cluster ID, because its bootstrap token was a constant. Members found their records absent and ended the streams as `session_deleted`.
+
+| Option | Verdict |
+|---|---|
+| Notice that the revision went back | The new cluster can overtake it. |
+| A key with a random identity | One more read in every transaction, and watches do not see it. |
+| **A random bootstrap token** | Chosen. Every response already carries the cluster ID. |
+
+All members need the same token. They start in the order of their names, so the last one still answers when each of the others starts, and they take its token. It keeps that on disk until it starts itself.
+
+The client reports how long ago it saw the ID change. An absent record of a session that is older than that means `session_lost`. Restoring one snapshot twice still yields the same ID twice, because the restores cannot talk to each other.
