@@ -153,3 +153,20 @@ func TestConformance(t *testing.T) {
 		return instance
 	}, fake.RandomModel)
 }
+
+func TestSlowPrefillReportsProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		received := make(chan engine.EventKind)
+		instance := startEngine(t, fake.Config{BlockSize: 16, PrefillRate: 1}, func(events []engine.Event) { received <- events[0].Kind })
+		start := time.Now()
+		instance.Send([]engine.Command{makeStartCommand(1, 20, 0)})
+		for previous := start; <-received != engine.EventToken; previous = time.Now() {
+			if gap := time.Since(previous); gap > 100*time.Millisecond {
+				t.Errorf("the engine emitted no event for %v", gap)
+			}
+		}
+		if elapsed := time.Since(start); elapsed != 16*time.Second {
+			t.Errorf("one block took %v, expected 16s", elapsed)
+		}
+	})
+}

@@ -12,6 +12,8 @@ import (
 const (
 	// chunkDuration is the paced duration of one chunk of prefill.
 	chunkDuration = 5 * time.Millisecond
+	// progressInterval keeps a node from taking a low rate for a stuck engine.
+	progressInterval = 50 * time.Millisecond
 	// maxPacerLag is the largest delay that later chunks compensate for.
 	maxPacerLag = 50 * time.Millisecond
 	// maxChunkBytes and maxChunkBlocks keep a chunk's computation near a millisecond.
@@ -57,14 +59,23 @@ func (p *prefiller) run(ctx context.Context) {
 			p.computeChunk(unpaced, min(max(maxChunkBytes/p.config.BlockSize, 1), maxChunkBlocks))
 			continue
 		}
-		var chunkEnd <-chan time.Time
-		if p.chunk.task != nil {
-			chunkEnd = time.After(time.Until(p.chunk.end))
-		}
-		select {
-		case <-ctx.Done():
-		case <-chunkEnd:
-		case <-p.requests.Ready():
+		p.waitForWork(ctx)
+	}
+}
+
+func (p *prefiller) waitForWork(ctx context.Context) {
+	var timeout <-chan time.Time
+	if p.chunk.task != nil {
+		timeout = time.After(min(time.Until(p.chunk.end), progressInterval))
+	}
+	select {
+	case <-ctx.Done():
+		return
+	case <-p.requests.Ready():
+		return
+	case <-timeout:
+		if len(p.tasks) > 0 && time.Until(p.chunk.end) > 0 {
+			p.emit([]engine.Event{{Kind: engine.EventProgress, ID: p.tasks[0].id}})
 		}
 	}
 }
