@@ -41,6 +41,10 @@ A plain read deadline would kill a healthy engine whenever the *node* was paused
 node therefore needs five consecutive expired deadlines of a fifth each. The engine declares the timeout, because
 a Python thread waits for the interpreter lock: 400 ms in Go, and 1 s in the example. Neither was tuned.
 
+With the fake engine as a process and one short stream on three nodes, the longest gap was 26 ms after a SIGKILL of
+the engine and 406 to 408 ms after a SIGSTOP, in three runs of
+`go test ./internal/operations/cli -run EngineProcess -v`. The token interval is 25 ms.
+
 ## The conformance test
 
 The previous test used 49 tokens of context, below every threshold at which llama.cpp changes kernels (batches

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +19,12 @@ const commandTimeout = time.Minute
 
 // TestMain makes the test binary act as tandem when it is given a subcommand.
 func TestMain(m *testing.M) {
+	if os.Getenv(engineVariable) != "" {
+		if err := serveFakeEngine(); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	if len(os.Args) < 2 || strings.HasPrefix(os.Args[1], "-") {
 		m.Run()
 	} else if NewCommand().Execute() != nil {
