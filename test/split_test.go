@@ -3,7 +3,9 @@ package test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/test/harness"
@@ -45,4 +47,29 @@ func drawSplit(s *harness.Scenario, random *rand.Rand) (paths []proxy.Path) {
 		}
 	}
 	return paths
+}
+
+// TestConsecutiveEtcdCuts cuts etcd's leader from one follower and then from the other.
+// Its writer to the first must not stay blocked on the connection from before the cut.
+func TestConsecutiveEtcdCuts(t *testing.T) {
+	requireNamespaces(t)
+	config := harness.Config{Topology: harness.Namespaces, CoordinatorCount: 3, WorkerCount: -1}
+	harness.NewSuite(t, config).Run("crash", func(s *harness.Scenario) {
+		allowDirectoryOutage(s)
+		session, _ := startStream(s, shortPrompt)
+		leader := s.FindEtcdLeader()
+		followers := slices.DeleteFunc(slices.Clone(s.Coordinators), func(member *cluster.Member) bool { return member == leader })
+		s.Cut(listPaths(leader.Name, followers[0].Name)...)
+		// This create is retransmitted after 13 s, and next after 26 s.
+		startStream(s, shortPrompt)
+		time.Sleep(14 * time.Second)
+		// These fill the send buffer.
+		_, turns := s.StartStreams(400, shortPrompt, 1)
+		s.WaitForProgress(turns...)
+		s.Heal()
+		time.Sleep(1500 * time.Millisecond)
+		s.Cut(listPaths(leader.Name, followers[1].Name)...)
+		s.Kill(session.WaitForProtection()[0])
+		s.WaitForProgress(session.Turn)
+	})
 }

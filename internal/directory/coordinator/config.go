@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.uber.org/zap"
 
 	"github.com/caldera-inference/tandem/internal/member/address"
@@ -39,6 +40,13 @@ const (
 	compactionStepDelay = 50 * time.Millisecond
 	quotaBytes          = 8 << 30
 )
+
+// peerWriteTimeout replaces the 5 s of etcd's --raft-write-timeout. After a partition, a
+// leader whose send buffer is full ignores the follower's new connection for twice that
+// time. See journal/relays.md.
+const peerWriteTimeout = 500 * time.Millisecond
+
+func init() { rafthttp.ConnWriteTimeout = peerWriteTimeout }
 
 // Config configures one coordinator. Addresses have the form host:port.
 type Config struct {
