@@ -49,6 +49,9 @@ type Search struct {
 	Holders []wire.MemberID
 	// FailedRack is the rack of a member that has failed, which may have failed with it.
 	FailedRack string
+	// IsCopyCostly reports that a stream would stay paused during the copy of a long log. A
+	// reliable holder is then selected on any rack, and a planned move corrects the racks.
+	IsCopyCostly bool
 }
 
 // SelectBuddy returns the best candidate for buddy, or 0. Only a repair accepts one on the
@@ -99,7 +102,7 @@ func (p *Planner) findCheapestNode(maxCost float64, search *Search, computeCost 
 			evaluateNode(id, float64(min(index, 1))*penaltyInactive)
 		}
 	}
-	if best.ID != 0 && bestCost < penaltyEmpty {
+	if best.ID != 0 && (bestCost < penaltyEmpty || (search.IsCopyCostly && best.IsReliable)) {
 		return best
 	}
 	activeCount := p.getActiveWidth()

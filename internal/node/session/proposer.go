@@ -93,6 +93,7 @@ func proposeFailover(s *session, failed *peer) {
 	p.search.Excluded = []wire.MemberID{failed.ID}
 	p.search.Holders = []wire.MemberID{s.standby}
 	p.search.FailedRack = failed.Member.Rack
+	p.search.IsCopyCostly = s.isUrgent() && prepare.Checkpoint.Length > n.budget.PushBytes
 }
 
 func getFailoverCause(role wire.Role, hasCrashed bool) Cause {

@@ -45,6 +45,12 @@ func (s *session) visitMissingRanges(visit func(missingRange) bool) {
 	}
 	newPriority, basePriority := s.getBlockPriorities()
 	frontier := f.getBlockProgress().Frontier
+	// Streams that are about to stop at the lag bound go before those that only catch up.
+	urgentEnd := end - s.node.countBlocks(maxLagTokens*3/4)
+	isUrgent := newPriority == wire.TransferLive && frontier < urgentEnd
+	if isUrgent && !visit(missingRange{s.record.Owner, wire.ObjectBlocks, wire.TransferTail, frontier, urgentEnd}) {
+		return
+	}
 	if frontier < end && !visit(missingRange{s.record.Owner, wire.ObjectBlocks, newPriority, frontier, end}) {
 		return
 	}
@@ -73,7 +79,7 @@ func (s *session) getBlockPriorities() (newPriority, basePriority wire.TransferP
 		return wire.TransferLive, wire.TransferRepair
 	case s.isDependent() && s.log.IsRunning():
 		return wire.TransferInput, wire.TransferRepair
-	case s.role != wire.RoleStandby && s.follower.priority == wire.AdmissionRepair:
+	case s.role != wire.RoleStandby && s.follower.priority != wire.AdmissionNew:
 		return wire.TransferRepair, wire.TransferRepair
 	}
 	return wire.TransferStandby, wire.TransferStandby
