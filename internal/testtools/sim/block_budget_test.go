@@ -10,7 +10,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-var burstSeedCount = flag.Uint64("burst-seeds", 3, "seeds for each case of TestSimultaneousBlocksKeepBudget; TestOfferedBlocksSurviveFaults runs 20 times as many")
+var burstSeedCount = flag.Uint64("burst-seeds", 3, "seeds for each case of TestSimultaneousBlocksKeepBudget; TestFullLinkSurvivesFaults runs 20 times as many")
 
 // burstCase is a number of turns that start together on a link of 38 blocks a second.
 type burstCase struct {
@@ -81,9 +81,8 @@ func (c burstCase) runTurns(w *world) {
 	w.checkLiveness()
 }
 
-// TestOfferedBlocksLeaveRoomForLogs starts sessions while owners offer their live blocks
-// and send much input. The input must not pass at the live blocks' priority.
-func TestOfferedBlocksLeaveRoomForLogs(t *testing.T) {
+// TestInputDoesNotStarveLogs starts sessions while live blocks and input fill the link.
+func TestInputDoesNotStarveLogs(t *testing.T) {
 	for seed := range *burstSeedCount {
 		w := newSlowLinkWorld(seed, 10)
 		w.mode, w.nodeCount, w.config.LinkGbps = modeMultiple, 4, 0.1
@@ -115,7 +114,7 @@ func TestOfferedBlocksLeaveRoomForLogs(t *testing.T) {
 
 // TestBlockNearBudget expects a stream to finish or be refused, never to wait for ever.
 func TestBlockNearBudget(t *testing.T) {
-	for blockShare, isAdmitted := range map[float64]bool{0.33: true, 0.5: false, 1.2: false} {
+	for blockShare, isAdmitted := range map[float64]bool{0.2: true, 0.33: false, 0.5: false, 1.2: false} {
 		w := newSlowLinkWorld(0, 2)
 		w.config.LinkGbps, w.allowsRefusals = w.config.LinkGbps*nominalBlockSize/blockShare/w.config.GetLinkBudget(), true
 		result := w.execute(func() {
@@ -129,9 +128,8 @@ func TestBlockNearBudget(t *testing.T) {
 	}
 }
 
-// TestOfferedBlocksSurviveFaults runs the faults of TestSeeds on a link that makes
-// owners offer most of their live blocks.
-func TestOfferedBlocksSurviveFaults(t *testing.T) {
+// TestFullLinkSurvivesFaults runs the faults of TestSeeds on a link that live blocks fill.
+func TestFullLinkSurvivesFaults(t *testing.T) {
 	for seed := range 20 * *burstSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

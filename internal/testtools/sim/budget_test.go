@@ -17,7 +17,7 @@ func newSlowLinkWorld(seed uint64, tokenRate float64) *world {
 	w.nodeCount, w.rackCount, w.networkDelay = 4, 4, time.Millisecond
 	c := &w.config
 	c.BuddyCount, c.Engine.IsExact, c.HoldUntilCopied, c.ScatterWidth = 1, true, false, 3
-	c.LinkGbps, c.TokenRate, c.MaxStreams, c.MemoryBytes = 0.05, tokenRate, 192, maxMemoryBlocks*nominalBlockSize
+	c.LinkGbps, c.TokenRate, c.MaxStreams, c.MemoryBytes = 0.05, tokenRate, 192, storeBlocks/2*nominalBlockSize
 	c.AbandonTimeout, c.IdleTimeout = time.Minute, time.Hour
 	return w
 }
@@ -34,7 +34,7 @@ func TestShortCreateDuringFailover(t *testing.T) {
 		w.faults.count++
 		w.processes[w.directory.records["long"].Owner].terminate(false)
 		w.runFor(200 * time.Millisecond)
-		w.minPadding = 600
+		w.minPadding = 200 // as 40 KB are at 10 Gbit/s
 		for index := range 6 {
 			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.Model, MaxTokens: 1})
 		}

@@ -8,11 +8,13 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// TestUnsavedTurnDoesNotExpire cancels a turn while the buddy is paused for longer than
-// the idle timeout. The session is idle only on its owner.
-func TestUnsavedTurnDoesNotExpire(t *testing.T) {
+// TestUncommittedTurnDoesNotExpire cancels a turn while the buddy is paused for longer than
+// the idle timeout. The session is idle only on its owner, and checkDeletion fails if it
+// expires before its last event is committed.
+func TestUncommittedTurnDoesNotExpire(t *testing.T) {
 	w := newSlowLinkWorld(0, 10)
 	w.config.IdleTimeout = 50 * time.Millisecond
+	w.config.SuspectTimeout = time.Second
 	result := w.execute(func() {
 		w.startCluster()
 		w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 100})
@@ -20,8 +22,9 @@ func TestUnsavedTurnDoesNotExpire(t *testing.T) {
 		w.runFor(510 * time.Millisecond)
 		w.processes[w.directory.records["key"].Buddies[0]].pauseFor(150 * time.Millisecond)
 		w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCancel, Key: "key", HasAfter: true})
-		if w.runFor(140 * time.Millisecond); w.directory.records["key"].UID == 0 {
-			w.failCheck("unjustified deletion", "the session expired before its last event was saved")
+		w.runFor(time.Second)
+		if w.directory.records["key"].UID != 0 {
+			w.failCheck("leak", "the session has not expired")
 		}
 	})
 	if result.Violation != nil {

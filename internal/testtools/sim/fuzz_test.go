@@ -53,7 +53,7 @@ func runTampered(t *testing.T, seed uint64, alter func(w *world, frame []byte) [
 			client := uncheckedClient{w, key}
 			client.sendRequest(wire.OperationCreate, 0)
 			for range 4 {
-				w.scheduleEvent(w.drawOffset(w.activeDuration), func() { client.sendRequest(wire.Operation(w.drawInt(1, 6)), 0) })
+				w.scheduleEvent(w.drawOffset(w.activeDuration), func() { client.sendRequest(wire.Operation(w.drawInt(1, int(wire.OperationCount))), 0) })
 			}
 		}
 		w.scheduleFaults()
@@ -92,7 +92,7 @@ func (w *world) alterValue(value reflect.Value) {
 		value.SetUint(drawNumber(value.Uint()))
 	case value.CanInt():
 		value.SetInt(int64(drawNumber(uint64(value.Int()))))
-	case value.Len() > 0 && w.drawBool(0.6):
+	case value.Kind() == reflect.Array || (value.Len() > 0 && w.drawBool(0.6)):
 		w.alterValue(value.Index(drawElement(w, w.random.IntN(value.Len()), w.random.IntN(min(value.Len(), 16)))))
 	default:
 		length := w.drawInt(0, value.Len()+3)

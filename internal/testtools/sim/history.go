@@ -139,7 +139,7 @@ func (w *world) findLog(from *process, uid wire.UID, epoch uint64) *replicatedLo
 // observeMessage checks a message when it is sent, whether or not it arrives.
 func (w *world) observeMessage(from, to *process, message wire.Message) {
 	if w.trace != nil {
-		w.writeTrace("%s>%s %s", from.member.Name, to.member.Name, formatMessage(message))
+		w.writeTrace("%s>%s %v", from.member.Name, to.member.Name, message)
 	}
 	switch m := message.(type) {
 	case *wire.Prepare:
@@ -293,8 +293,11 @@ func (w *world) checkDeletion(key string, record wire.Record) {
 	if len(h.released.entries) == 0 || w.hasRequested(key, wire.OperationDelete) {
 		return
 	}
-	entries := w.observeLogBytes(nil, record.UID, h.record.Epoch, 0, nil).entries
-	if isIdle := wire.EntryKind(entries[len(entries)-1][0]) == wire.EntryDone; !isIdle || w.now+w.faults.clockJumps < w.config.IdleTimeout {
+	log := w.observeLogBytes(nil, record.UID, h.record.Epoch, 0, nil)
+	last := len(log.entries) - 1
+	lacksLastEntry := func(id wire.MemberID) bool { return log.getConfirmedLength(id) < log.entryEnds[last] }
+	isIdle := wire.EntryKind(log.entries[last][0]) == wire.EntryDone && !slices.ContainsFunc(h.record.ListMembers(), lacksLastEntry)
+	if !isIdle || w.now+w.faults.clockJumps < w.config.IdleTimeout {
 		w.failCheck("unjustified deletion", "%s: %+v", key, record)
 	}
 }

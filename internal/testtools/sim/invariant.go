@@ -10,8 +10,8 @@ const (
 	// maxPause is the promised bound on a client's wait under a single fault.
 	maxPause      = 3 * time.Second
 	checkInterval = 50 * time.Millisecond
-	// PacketOverhead is the transport's and TCP/IP's bytes for one frame or block.
-	PacketOverhead = 64
+	// packetOverhead is the transport's and TCP/IP's bytes for one frame or block.
+	packetOverhead = 64
 )
 
 // checkPeriodically runs the checks that need a node's statistics.
@@ -88,7 +88,7 @@ func (w *world) checkLinkBudget(from, to *process, size int, isLost bool) {
 	if from.node == nil || to.node == nil || w.faults.clockJumps > 0 {
 		return
 	}
-	packet := sentPacket{w.now, size + PacketOverhead}
+	packet := sentPacket{w.now, size + packetOverhead}
 	sent, received := from.node.sentBytes.addPacket(packet), 0
 	if !isLost {
 		received = to.node.receivedBytes.addPacket(packet)

@@ -57,12 +57,10 @@ func (w *world) findUnprotectedSession() error {
 		}
 		for _, id := range record.ListMembers() {
 			n := w.processes[id].node
-			summaries := n.host.ListSessions()
-			if n.isDead || !slices.ContainsFunc(summaries, func(summary session.Summary) bool {
-				return summary.Key == key && summary.Epoch == record.Epoch &&
-					(w.isConstrained || !summary.Repairing && (!summary.SameRack || w.rackCount == 1))
-			}) {
-				return fmt.Errorf("%s is %+v, and %s (dead: %t) has %+v", key, record, n.member.Name, n.isDead, summaries)
+			summary, _ := n.host.GetSession(key)
+			isProtected := !summary.Repairing && (!summary.SameRack || w.rackCount == 1)
+			if n.isDead || summary.Epoch != record.Epoch || (!isProtected && !w.isConstrained) {
+				return fmt.Errorf("%s is %+v, and %s (dead: %t) has %+v", key, record, n.member.Name, n.isDead, summary)
 			}
 		}
 	}

@@ -20,7 +20,7 @@ func takeStore() *blockstore.Store {
 	case store := <-emptyStores:
 		return store
 	default:
-		store, err := blockstore.New(storedBlockSize, 2*maxMemoryBlocks*storedBlockSize)
+		store, err := blockstore.New(storedBlockSize, storeBlocks*storedBlockSize)
 		requireNoError(err)
 		return store
 	}
@@ -180,7 +180,7 @@ func (n *node) Report(event session.Event) {
 	w := n.world
 	w.writeTrace("%s reports %+v", n.member.Name, event)
 	w.counts[fmt.Sprint("event ", event.Kind, " ", event.Cause)]++
-	if event.Kind == session.EventRebuilding && w.mode != modeMultiple && w.config.MemoryBytes == maxMemoryBlocks*nominalBlockSize {
+	if event.Kind == session.EventRebuilding && w.mode != modeMultiple && w.config.MemoryBytes >= maxMemoryBlocks*nominalBlockSize {
 		w.failCheck("unnecessary rebuild", "%s reports %+v", n.member.Name, event)
 	}
 	if event.Kind == session.EventSuspected && w.mode == modePlanned && !w.isConstrained {

@@ -9,8 +9,8 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// StateMachine is what session.Host and router.Router have in common.
-type StateMachine interface {
+// stateMachine is what session.Host and router.Router have in common.
+type stateMachine interface {
 	HandleFrame(now clock.Monotonic, from wire.MemberID, frame []byte) error
 	HandleRefused(now clock.Monotonic, peer wire.MemberID)
 	HandleDirectoryResult(now clock.Monotonic, result wire.DirectoryResult)
@@ -22,7 +22,7 @@ type StateMachine interface {
 type process struct {
 	world   *world
 	member  wire.Member
-	machine StateMachine
+	machine stateMachine
 	node    *node // nil for a gateway
 
 	clockOffset time.Duration

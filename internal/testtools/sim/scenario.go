@@ -15,6 +15,8 @@ const (
 	nominalBlockSize = 16 << 10
 	storedBlockSize  = 16
 	maxMemoryBlocks  = 2048
+	// storeBlocks is the capacity of a block store, of which only the used part takes memory.
+	storeBlocks = 1 << 17
 	// startupDuration is the time from the start of a cluster to its workload.
 	startupDuration = 300 * time.Millisecond
 )

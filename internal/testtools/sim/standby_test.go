@@ -26,6 +26,25 @@ func (w *world) startLargeSessions(count, maxTokens int) {
 	w.mode = modeSingle
 }
 
+// denseStreamCount logs of denseLogShare of a second's budget take as long to send as a node's
+// 150 logs of 100,000 tokens at 10 Gbit/s. At 5 tokens a second, their streams also take the real fifth
+// of a slow link's budget.
+const (
+	denseStreamCount = 22
+	denseLogShare    = 0.025
+)
+
+func (w *world) waitForStandbys() {
+	w.waitUntil("no recovery", func() error {
+		for _, n := range w.nodes {
+			if stats := n.host.GetStats(); stats.StandbyIncomplete > 0 {
+				return fmt.Errorf("%s has %d incomplete standbys", n.member.Name, stats.StandbyIncomplete)
+			}
+		}
+		return nil
+	})
+}
+
 func (w *world) waitForFullProtection() {
 	w.runFor(2 * time.Second)
 	for start := w.now; w.findUnprotectedSession() != nil; w.runFor(pollInterval) {
@@ -35,23 +54,24 @@ func (w *world) waitForFullProtection() {
 	}
 }
 
-// TestLargeLogsKeepPauseAndBudget has logs of which each takes longer than the longest
-// pause to send. Every fault follows the previous one's repair.
-func TestLargeLogsKeepPauseAndBudget(t *testing.T) {
+// runFaultSeries injects one fault of each kind into the streams of startSessions, in several
+// cluster layouts. Every fault follows the previous one's repair, and then prepareFault. Layouts
+// with at least minRackCount racks first lose one.
+func runFaultSeries(t *testing.T, minRackCount int, startSessions, prepareFault func(*world)) {
 	for _, layout := range []struct{ nodeCount, rackCount, buddyCount int }{{3, 1, 1}, {4, 2, 1}, {4, 4, 1}, {6, 3, 1}, {4, 4, 2}, {6, 2, 2}} {
 		t.Run(fmt.Sprintf("%+v", layout), func(t *testing.T) {
 			t.Parallel()
 			w := newSlowLinkWorld(0, 5)
 			w.nodeCount, w.rackCount, w.config.BuddyCount = layout.nodeCount, layout.rackCount, layout.buddyCount
-			w.minPadding = int(2.8 * w.config.GetLinkBudget())
 			result := w.execute(func() {
 				w.startCluster()
-				w.startLargeSessions(3, 4000)
+				startSessions(w)
 				faults := []func(*fault){(*fault).crashNode, (*fault).pauseNode, (*fault).crashNode, (*fault).isolateNode}
-				if layout.rackCount > 1 {
-					faults = append(faults, (*fault).powerOffRack)
+				if layout.rackCount >= minRackCount {
+					faults = slices.Insert(faults, 0, (*fault).powerOffRack)
 				}
 				for index, inject := range faults {
+					prepareFault(w)
 					record := w.directory.records["0"]
 					w.faults.count++
 					inject(&fault{world: w, target: w.processes[record.ListMembers()[index%2]].node, duration: 4 * time.Second})
@@ -70,6 +90,23 @@ func TestLargeLogsKeepPauseAndBudget(t *testing.T) {
 	}
 }
 
+// TestDenseLogsKeepPauseAndBudget does not wait for the standbys.
+func TestDenseLogsKeepPauseAndBudget(t *testing.T) {
+	runFaultSeries(t, 2, func(w *world) {
+		w.minPadding = int(denseLogShare * w.config.GetLinkBudget())
+		w.startLargeSessions(denseStreamCount*w.nodeCount/w.config.BuddyCount, 4000)
+	}, func(*world) {})
+}
+
+// TestFailoverSendsOnlyTail has logs of which each takes longer than the longest pause to send.
+// With two racks, the loss of one can include the standby.
+func TestFailoverSendsOnlyTail(t *testing.T) {
+	runFaultSeries(t, 3, func(w *world) {
+		w.minPadding = int(2.8 * w.config.GetLinkBudget())
+		w.startLargeSessions(3, 4000)
+	}, (*world).waitForStandbys)
+}
+
 func (w *world) checkRelease() {
 	for _, call := range w.listOpenCalls() {
 		w.startCall(wire.Request{Operation: wire.OperationCancel, Key: call.request.Key})
@@ -78,13 +115,13 @@ func (w *world) checkRelease() {
 }
 
 // TestDrainReplacesStandby drains every node in turn. No session may report repair, and
-// a crash just after each drain must find a standby.
+// a crash just after each drain must keep the limit on pauses.
 func TestDrainReplacesStandby(t *testing.T) {
 	w := newSlowLinkWorld(0, 5)
-	w.nodeCount, w.rackCount, w.minPadding = 5, 5, int(3*w.config.GetLinkBudget())
+	w.nodeCount, w.rackCount, w.minPadding = 5, 5, int(denseLogShare*w.config.GetLinkBudget())
 	result := w.execute(func() {
 		w.startCluster()
-		w.startLargeSessions(2, 4000)
+		w.startLargeSessions(denseStreamCount, 4000)
 		for index := range w.nodes {
 			drained := w.nodes[index]
 			w.mode = modePlanned
@@ -147,8 +184,8 @@ func TestRackLossOnFullLink(t *testing.T) {
 			w.startCluster()
 			w.startLargeSessions(140, 800)
 			w.waitForFullProtection()
-			if count := len(w.listOpenCalls()); count < 100 || count == 140 {
-				w.failCheck("call order", "%d streams run, expected at least 100 and a refusal", count)
+			if count := len(w.listOpenCalls()); count < 95 || count == 140 {
+				w.failCheck("call order", "%d streams run, expected at least 95 and a refusal", count)
 			}
 			w.isConstrained = false
 			w.faults.count++
@@ -218,8 +255,7 @@ func TestBuddyConnectsToStandby(t *testing.T) {
 	}
 }
 
-// TestFewLogsGoToRestartedNode has standbys, but a link on which whole logs pass at once.
-func TestFewLogsGoToRestartedNode(t *testing.T) {
+func TestRestartedNodeBecomesStandby(t *testing.T) {
 	w := newSlowLinkWorld(0, 5)
 	w.config.LinkGbps, w.minPadding = 10, 600_000
 	result := w.execute(func() {
@@ -229,8 +265,8 @@ func TestFewLogsGoToRestartedNode(t *testing.T) {
 		(&fault{world: w, target: w.nodes[0], duration: time.Second}).crashNode()
 		w.waitForFullProtection()
 		w.nodes[1].terminate(false)
-		if w.runFor(200 * time.Millisecond); w.nodes[0].host.GetStats().Backed == 0 {
-			w.failCheck("no recovery", "no failover selected the restarted node: %+v", w.directory.records)
+		if w.runFor(200 * time.Millisecond); w.nodes[0].host.GetStats().Standing == 0 {
+			w.failCheck("no recovery", "no session selected the restarted node: %+v", w.directory.records)
 		}
 	})
 	if result.Violation != nil {

@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"reflect"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -87,14 +86,4 @@ func (t *transcript) hasTurn(request *wire.Request) bool {
 	return exists && string(turn.Context.Suffix) == string(request.Input) && uint64(turn.MaxTokens) == request.MaxTokens &&
 		slices.Equal(turn.Stop, request.Stop) &&
 		(request.After > 0 || t.model == request.Model && t.seed == request.Seed)
-}
-
-var bytesField = regexp.MustCompile(`(Entries|State|Input|Frame|Data|Metadata):\[[0-9 ]*\]`)
-
-// formatMessage describes message for a trace, with byte slices as their lengths.
-func formatMessage(message wire.Message) string {
-	return bytesField.ReplaceAllStringFunc(fmt.Sprintf("%T %+v", message, message), func(field string) string {
-		name, values, _ := strings.Cut(field, ":")
-		return fmt.Sprintf("%s:%dB", name, len(strings.Fields(strings.Trim(values, "[]"))))
-	})
 }

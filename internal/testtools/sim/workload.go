@@ -107,7 +107,7 @@ func (w *world) startCallAt(g *gateway, request wire.Request) {
 	}
 	w.workload.calls = append(w.workload.calls, call)
 	if w.trace != nil {
-		w.writeTrace("client-%d>%s %s", index, call.gateway.member.Name, formatMessage(&request))
+		w.writeTrace("client-%d>%s %v", index, call.gateway.member.Name, request)
 	}
 	if call.gateway.isDead {
 		call.retryCall()

@@ -121,12 +121,6 @@ func (w *world) failCheck(check, format string, arguments ...any) {
 	}
 }
 
-func (w *world) writeTrace(format string, arguments ...any) {
-	if w.trace != nil {
-		fmt.Fprintf(w.trace, "%9.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, arguments...))
-	}
-}
-
 type event struct {
 	time     time.Duration
 	sequence int
