@@ -85,3 +85,24 @@ nobody reads. With slices, 50,000 nested objects in an ignored field cause fewer
   resend the history. That costs one refused request for each of the first turns, and no state.
 - Codex offers tools that spawn agents and set goals. `fake-agent` chose a tool at random; it now calls
   the first.
+
+## Whole requests
+
+Each request adds about 200 tokens to a history and generates one, on three local nodes with 256-byte
+blocks and `--instant-prompts`, so that prefill is nearly free. These are the medians of 15 turns (5 at the
+largest size) in milliseconds, from one run at a load average of 48 on 32 cores.
+
+| History, in tokens | 500 to 3,500 | 100,000 | 1,000,000 |
+|---|---|---|---|
+| Chat, first version | 4.6 | 48 | 433 |
+| Chat | 2.7 | 16 | 119 |
+| Messages | 3.2 | 17 | 130 |
+| Responses, resent with `store: false` | 2.6 | 14 | 116 |
+| Responses, resent and stored | 3.6 | 19 | 150 |
+| `previous_response_id`, first version | 2.0 | 2.3 | 2.1 |
+| `previous_response_id` | 3.4 | **13** | **122** |
+
+The last row is the price of one path: a chained turn was constant, and is now linear in the history. Of
+107 ms in a profile at the largest size, the API's handler took 16, the router's copy of the request 17,
+the node's frame handling 13, the template 10 and the fake engine's hash chain 20. Sending only the suffix
+to a node that has the prefix would remove much of that.

@@ -226,5 +226,5 @@ func (o *Options) FillOperation(operation *wire.Request) *api.Error {
 	if !reflect.ValueOf(o.Parameters).IsZero() {
 		operation.Parameters = jsonbody.Append(nil, &o.Parameters)
 	}
-	return checkSize("the tools and the output format", operation.Parameters, wire.MaxParametersSize)
+	return CheckSize("the tools and the output format", len(operation.Parameters), wire.MaxParametersSize)
 }

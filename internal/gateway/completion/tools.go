@@ -5,6 +5,9 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 )
 
+// maxNamespaceSize limits a name that is copied into the name of each of its tools.
+const maxNamespaceSize = 128
+
 // QualifyToolName returns the name by which a model calls a function of namespace,
 // which may be empty.
 func QualifyToolName(namespace, name string) string {
@@ -23,7 +26,11 @@ func (o *Options) ReadTools(field jsonbody.Value) {
 			o.readTool("", tool)
 			continue
 		}
-		namespace := tool.GetField("name").Require().GetString()
+		nameField := tool.GetField("name").Require()
+		namespace := nameField.GetString()
+		if namespace == "" || len(namespace) > maxNamespaceSize {
+			nameField.RecordRefusal("must have 1 to %d bytes, got %d", maxNamespaceSize, len(namespace))
+		}
 		o.Namespaces = append(o.Namespaces, namespace)
 		for member := range tool.GetField("tools").ListElements("an array") {
 			o.readTool(namespace, member.GetObject())

@@ -66,10 +66,10 @@ func (c CallIDs) FormatID(prefix string, partIndex int) string {
 // StartTurn starts a new turn, given an operation with its input and options. The
 // router selects the session, which may be one that already holds a prefix of the input.
 func StartTurn(service *api.Service, header http.Header, request *api.Request, operation wire.Request) (*Turn, *api.Error) {
-	if err := checkSize("the metadata and options", operation.Metadata, wire.MaxMetadataSize); err != nil {
+	if err := CheckSize("the metadata and options", len(operation.Metadata), wire.MaxMetadataSize); err != nil {
 		return nil, err
 	}
-	if err := checkSize("the input, instructions and tools", operation.Source, wire.MaxSourceSize); err != nil {
+	if err := CheckSize("the input, instructions and tools", len(operation.Source), wire.MaxSourceSize); err != nil {
 		return nil, err
 	}
 	operation.Operation = wire.OperationCreate
@@ -92,7 +92,7 @@ func StartTurn(service *api.Service, header http.Header, request *api.Request, o
 
 // CountTokens returns the length of the input of operation.
 func CountTokens(service *api.Service, request *api.Request, operation wire.Request) (uint64, *api.Error) {
-	if err := checkSize("the messages", operation.Input, wire.MaxInputSize); err != nil {
+	if err := CheckSize("the messages", len(operation.Input), wire.MaxInputSize); err != nil {
 		return 0, err
 	}
 	operation.Operation = wire.OperationCount
@@ -101,9 +101,10 @@ func CountTokens(service *api.Service, request *api.Request, operation wire.Requ
 	return reply.Status.ContextTokens, err
 }
 
-func checkSize(description string, content []byte, maxSize int) *api.Error {
-	if len(content) <= maxSize {
+// CheckSize refuses the parts of a request that description names, if size exceeds maxSize.
+func CheckSize(description string, size, maxSize int) *api.Error {
+	if size <= maxSize {
 		return nil
 	}
-	return api.NewError(api.CodeRequestTooLarge, fmt.Sprintf("%s take %d bytes, and exceed the limit of %d bytes", description, len(content), maxSize))
+	return api.NewError(api.CodeRequestTooLarge, fmt.Sprintf("%s take %d bytes, and exceed the limit of %d bytes", description, size, maxSize))
 }

@@ -168,7 +168,7 @@ func checkCancel(t *testing.T, client, peer testClient) {
 	peer.waitForStatus(next.ID, "incomplete")
 }
 
-func checkDisconnect(t *testing.T, client, peer testClient) {
+func checkDisconnect(_ *testing.T, client, peer testClient) {
 	reply := client.createResponse(`"stream":true,"max_output_tokens":100000`)
 	id := reply.readEvent().Response.ID
 	reply.Body.Close()

@@ -268,6 +268,16 @@ func TestHistoryIsNeverDroppedSilently(t *testing.T) {
 	expectRefusal(t, parseResponseFields, `"input":[{"id":"1","content":"a"}]`, "input[0].content")
 }
 
+func TestRepeatedFieldsHaveLimits(t *testing.T) {
+	text := strings.Repeat("a", maxLargeOptionsSize)
+	expectRefusal(t, parseChatFields, `"tools":[{"type":"namespace","name":"`+text[:129]+`"}]`, "tools[0].name")
+	for _, fields := range []string{`"instructions":"` + text + `"`, `"tools":[{"type":"mcp","server_label":"` + text + `"}]`} {
+		if _, err := parseResponseFields(fields); err == nil || err.Code != api.CodeRequestTooLarge {
+			t.Errorf("%.40s: error is %v, expected request_too_large", fields, err)
+		}
+	}
+}
+
 func TestSourceGrowsAtItsEnd(t *testing.T) {
 	request, err := parseResponseRequest(formatResponseRequest(responseConversation))
 	if err != nil {

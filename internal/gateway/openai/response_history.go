@@ -68,14 +68,14 @@ func (h handlers) resolveReferences(ctx context.Context, owner tenant.Tenant, r 
 			}
 			for _, item := range stored.listOutputItems(output.Parts) {
 				itemsByID[item.ID] = item
-				readSize += len(item.Texts[0])
+				readSize += len(item.Name) + len(item.Texts[0])
 			}
 		}
 		item, exists := itemsByID[reference.id]
 		if !exists {
 			return attributeError(newNotFoundError(reference.id), reference.path)
 		}
-		insertedSize += len(item.Texts[0])
+		insertedSize += len(item.Name) + len(item.Texts[0])
 		if max(readSize, insertedSize) > wire.MaxInputSize {
 			return api.NewError(wire.CodeContextTooLarge, fmt.Sprintf("the referenced items exceed the maximum context length of %d bytes", wire.MaxInputSize))
 		}

@@ -61,7 +61,7 @@ func parseResponseRequest(content []byte) (*responseRequest, *api.Error) {
 	}
 	r.saved = readSavedOptions(body, r.options)
 	r.options.CheckUnreadOptions(body)
-	return r, body.GetError()
+	return r, cmp.Or(body.GetError(), r.saved.large.checkSize())
 }
 
 func readSavedOptions(body *jsonbody.Object, options *completion.Options) *savedResponse {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -50,6 +51,17 @@ type largeOptions struct {
 	Instructions *string         `json:"instructions" cbor:"1,keyasint,omitempty"`
 	Tools        json.RawMessage `json:"tools" cbor:"2,keyasint,omitempty"`
 	Text         json.RawMessage `json:"text" cbor:"3,keyasint,omitempty"`
+}
+
+// maxLargeOptionsSize limits what a stream retains, and sends in three of its events.
+const maxLargeOptionsSize = 4 << 20
+
+func (o *largeOptions) checkSize() *api.Error {
+	size := len(o.Tools) + len(o.Text)
+	if o.Instructions != nil {
+		size += len(*o.Instructions)
+	}
+	return completion.CheckSize("instructions, tools and text", size, maxLargeOptionsSize)
 }
 
 // sourceRecord is one element of the turn's Source, which is a sequence of CBOR maps.
