@@ -2,6 +2,7 @@ package caching_test
 
 import (
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/caldera-inference/tandem/client"
@@ -41,5 +42,25 @@ func TestTurnsThatOutgrowTheMemoryAllFinish(t *testing.T) {
 	}
 	if runningCount := c.sumNodeMetric("sessions_generating"); runningCount != turnCount {
 		t.Errorf("%v turns run together, expected %d", runningCount, turnCount)
+	}
+}
+
+// Finished conversations fill the memory several times, as they do in any long-running cluster.
+func TestLatestContextsSurviveRestartsWithFullMemory(t *testing.T) {
+	const finishedCount, activeCount = 40, 4
+	c := startClusterWith(t, cluster.Options{
+		Directory: t.TempDir(), NodeCount: 4, NodeMemoryBytes: 16 << 20, NodeArguments: []string{"--block-size=8192", "--token-rate=0", "--prefill-rate=200000"},
+	})
+	var conversations []*conversation
+	for index := range finishedCount + activeCount {
+		conversations = append(conversations, &conversation{send: sendChat})
+		c.addTurn(conversations[index], generateText(index, 3000))
+	}
+	for _, node := range c.Nodes {
+		c.stopMembers(syscall.SIGTERM, node)
+		c.restartMembers(node)
+	}
+	for _, v := range conversations[finishedCount:] {
+		c.continueConversation(v, "after a rolling restart")
 	}
 }

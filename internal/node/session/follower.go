@@ -75,6 +75,7 @@ func handleFollow(n *node, from wire.MemberID, follow *wire.Follow) error {
 		return fmt.Errorf("role %d in record %+v: %w", follow.Role, record, wire.ErrMalformed)
 	}
 	s := ensureSession(n, follow.Key, record.UID)
+	s.recency.applyFollow(n.now.Monotonic, follow)
 	s.observeRecord(*record)
 	if s.record.Epoch > record.Epoch {
 		n.peers.Send(from, &wire.Notice{Record: s.record})

@@ -2,7 +2,6 @@ package session
 
 import (
 	"cmp"
-	"container/list"
 
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/node/blockindex"
@@ -44,7 +43,7 @@ func (b *blockSet) isNeeded() bool {
 	return s.hasTurn() && !b.isSuspended && s.findClaimingRecord() != nil
 }
 
-// followLog adjusts the list to the context. Blocks that no turn needs are listed only as far
+// followLog adjusts the list to the context. The blocks of a standby are listed only as far
 // as they fit without an eviction.
 func (b *blockSet) followLog() {
 	s, n := b.session, b.session.node
@@ -66,7 +65,7 @@ func (b *blockSet) followLog() {
 		root = blockindex.ComputeRootKey(tenantName, s.log.GetModel(), n.config.Self.Fingerprint)
 	}
 	n.blocks.ExtendList(&b.List, root, tokens)
-	b.isEvicted = !isNeeded && n.evictor.getFreeBytes() < 0
+	b.isEvicted = !isNeeded && s.role < wire.RoleLearner && n.evictor.getFreeBytes() < 0
 	if b.isEvicted {
 		n.blocks.TruncateList(&b.List, max(listedCount, b.countHeld()))
 	}
@@ -83,29 +82,6 @@ func (b *blockSet) review() {
 		b.isEvicted = false
 	}
 	b.followLog()
-}
-
-// lruList orders sessions by the time at which they were added.
-type lruList struct{ list.List }
-
-// lruEntry is a session's position in at most one lruList.
-type lruEntry struct {
-	list    *lruList
-	element *list.Element
-}
-
-// moveTo puts s into target, or with nil into no list.
-func (e *lruEntry) moveTo(s *session, target *lruList) {
-	if e.list == target {
-		return
-	}
-	if e.list != nil {
-		e.list.Remove(e.element)
-	}
-	*e = lruEntry{list: target}
-	if target != nil {
-		e.element = target.PushBack(s)
-	}
 }
 
 // evictor keeps blocks and logs within Config.MemoryBytes.
@@ -137,14 +113,13 @@ func (e *evictor) selectList(s *session) *lruList {
 func (e *evictor) enforceLimit() {
 	n := e.node
 	for e.getFreeBytes() < 0 {
-		oldest := cmp.Or(e.spare.Front(), e.idle.Front())
-		if oldest == nil {
+		s := cmp.Or(e.spare.getOldest(), e.idle.getOldest())
+		if s == nil {
 			if !e.suspendTurn() {
 				return
 			}
 			continue
 		}
-		s := oldest.Value.(*session)
 		excessCount := int(-e.getFreeBytes()/n.getBlockBytes(1)) + 1
 		n.blocks.TruncateList(&s.blocks.List, max(s.blocks.Len()-excessCount, 0))
 		s.blocks.isEvicted = true
@@ -176,12 +151,16 @@ func (e *evictor) suspendTurn() bool {
 func (e *evictor) expireCaches() {
 	n := e.node
 	excessBytes := n.ledger.GetLogBytes() - int64(maxLogShare*float64(n.ledger.GetMemoryLimit()))
-	element := e.caches.Front()
-	for count := 0; count < maxSliceReviews && excessBytes > 0 && element != nil; count++ {
-		s := element.Value.(*session)
+	if excessBytes <= 0 {
+		return
+	}
+	expiredCount := 0
+	e.caches.entries.Ascend(func(entry lruEntry) bool {
+		s := entry.session
 		s.usedAt = min(s.usedAt, n.now.Monotonic.Add(-n.config.CacheTimeout))
 		n.sessions.queueReview(s)
 		excessBytes -= s.accounts.usage.LogBytes
-		element = element.Next()
-	}
+		expiredCount++
+		return expiredCount < maxSliceReviews && excessBytes > 0
+	})
 }

@@ -96,6 +96,8 @@ func (m *mover) review() clock.Monotonic {
 func (m *mover) sendFollow(progress *replica.Progress) {
 	s := m.session
 	follow := wire.Follow{Key: s.key, Record: s.record, Role: progress.Role, Priority: wire.AdmissionRepair, Standby: s.standby, IsUrgent: s.log.IsRunning()}
+	follow.LogLength = s.recency.logLength
+	follow.LogAge = s.node.now.Monotonic.Sub(s.recency.changedAt)
 	if progress.Role == wire.RoleLearner {
 		follow.Priority = m.move.Priority
 	}

@@ -55,7 +55,8 @@ type session struct {
 	isRequested bool
 	addedAt     clock.Monotonic
 	// usedAt is the last time at which a turn was running, or the node lost its role.
-	usedAt clock.Monotonic
+	usedAt  clock.Monotonic
+	recency recency
 	// isSteady reports that an Append or an Ack needs no review.
 	isSteady  bool
 	isRemoved bool
@@ -128,6 +129,7 @@ func (s *session) review() {
 	if s.log.IsRunning() && s.role != wire.RoleNone {
 		s.usedAt = n.now.Monotonic
 	}
+	s.recency.followLog(s)
 	s.blocks.review()
 	s.donation.review(s)
 	next := s.reviewProposals()

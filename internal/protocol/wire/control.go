@@ -1,5 +1,7 @@
 package wire
 
+import "time"
+
 // AdmissionPriority selects the capacity that a node may use for a replica.
 type AdmissionPriority uint8
 
@@ -40,6 +42,9 @@ type Follow struct {
 	Standby MemberID `cbor:"5,keyasint,omitempty"`
 	// IsUrgent reports that a turn is running, which a new follower cannot know yet.
 	IsUrgent bool `cbor:"6,keyasint,omitempty"`
+	// The log has had LogLength for LogAge, which orders the sessions for eviction.
+	LogLength int           `cbor:"10,keyasint,omitempty"`
+	LogAge    time.Duration `cbor:"11,keyasint,omitempty"`
 }
 
 // Prepare asks a member of a proposed epoch to hold the log that it starts from.
