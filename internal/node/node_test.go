@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
@@ -24,6 +25,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -188,7 +190,11 @@ func TestStreamSurvivesLossOfOwner(t *testing.T) {
 			successor := getOwner()
 			// Each of 1,600 tokens counts 24 bytes of log, and the session 1,536. The rest of the
 			// request's entry has random fields of variable size.
-			minBytes := int64(1600*(testBlockSize/fake.TokensPerBlock+24) + 1536 + len(request.Prompt))
+			signature, err := cbor.Marshal(prefix.ComputeSignature(&wire.Request{Input: []byte(request.Prompt)}))
+			if err != nil {
+				t.Fatal(err)
+			}
+			minBytes := int64(1600*(testBlockSize/fake.TokensPerBlock+24) + 1536 + len(request.Prompt) + len(signature))
 			if contextBytes := waitForIdleUsage(t, directoryClient, successor.GetConfig().Self.ID); contextBytes < minBytes || contextBytes > minBytes+128 {
 				t.Errorf("context_bytes is %d, expected from %d to %d", contextBytes, minBytes, minBytes+128)
 			}
