@@ -18,6 +18,9 @@ const (
 	maxMoveRetryDelay = time.Minute
 	// maxLearners limits the copies for planned moves, so that some finish early instead of all late.
 	maxLearners = 256
+	// maxHandovers limits the running turns that a working node hands over at once. Each pauses
+	// for as long as its successor is busy with the others.
+	maxHandovers = 8
 )
 
 // mover keeps an owned session's followers as the planner wants them: it selects and feeds
@@ -117,6 +120,9 @@ func (m *mover) reviewStandby() clock.Monotonic {
 		if m.getLearner() == standby.ID {
 			m.cancelMove()
 		}
+		if !standby.HasRejected && m.returned == 0 {
+			m.postponeStandby()
+		}
 		m.setRole(standby.ID, wire.RoleNone)
 		s.standby = 0
 	}
@@ -131,6 +137,10 @@ func (m *mover) reviewStandby() clock.Monotonic {
 	}
 	return m.standbyRetry.getRetryTime(n, false)
 }
+
+// postponeStandby follows the loss of a node. Copies for new standbys would compete with
+// the failovers of the other sessions.
+func (m *mover) postponeStandby() { m.standbyRetry.recordFailure(m.session.node) }
 
 func (m *mover) shouldKeepStandby(standby *replica.Progress) bool {
 	s, n := m.session, m.session.node
@@ -259,6 +269,8 @@ func (m *mover) planMove() clock.Monotonic {
 	case move.Target == 0:
 		m.moveRetry.recordFailure(n)
 		return m.moveRetry.getRetryTime(n, isUrgent)
+	case move.IsHandover && s.log.IsRunning() && !view.IsUrgent && n.census.handovers >= maxHandovers:
+		return s.getRetryTime()
 	case move.IsHandover || move.IsForced || move.Target == s.standby || n.census.copies < maxLearners:
 		m.startMove(move)
 	}

@@ -66,6 +66,9 @@ func startOwner(s *session, start *wire.Checkpoint, former *owner) {
 	} else if !s.log.IsRunning() && len(start.Gateways) == 0 && n.now.Monotonic.Sub(s.usedAt) > retentionDuration {
 		o.reportedTurns++
 	}
+	if s.record.HasMember(s.standby) {
+		o.mover.postponeStandby()
+	}
 	s.role = wire.RoleOwner
 	s.owner = o
 	s.standby = 0

@@ -120,7 +120,7 @@ func (r *runner) startSequence() {
 	r.failedAt = 0
 	r.sequence = n.scheduler.StartSequence(s.uid, &engine.Sequence{
 		Model: s.log.GetModel(), Seed: s.log.ReadRequest(turn).Seed, Parameters: s.log.ReadParameters(turn),
-		Tokens: s.log.GetTokens(), OutputStart: turn.OutputStart, State: slices.Clone(r.state),
+		Tokens: s.log.ShareTokens(), OutputStart: turn.OutputStart, State: slices.Clone(r.state),
 		IsRebuild: heldCount < s.log.CountSettledBlocks(),
 	}, handles)
 }

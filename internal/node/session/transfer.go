@@ -212,6 +212,7 @@ func receiveChunk(n *node, from wire.MemberID, chunk *wire.Chunk) error {
 		return nil
 	}
 	n.sessions.queueReview(s)
+	s.log.Reserve(min(s.getAnnouncedLength(), wire.MaxLogSize))
 	err := s.log.WriteAt(chunk.Offset, chunk.Data)
 	if f := s.follower; f != nil {
 		f.followLog()

@@ -10,6 +10,10 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
+// A slice that grows by n elements at once gets n/spareDivisor more, so that the next tokens
+// do not copy it again.
+const spareDivisor = 16
+
 // Log is one node's copy of a session's log. The zero value is empty.
 type Log struct {
 	// data[:length] holds whole entries. The rest is the start of one that is in transit.
@@ -19,9 +23,10 @@ type Log struct {
 	// eventOffsets[i] is the position in data of the event with ID i+1.
 	eventOffsets []uint32
 	turns        []Turn
-	// tokens is the context of the last turn. No element is ever overwritten, so an
-	// engine may read a prefix concurrently.
-	tokens []uint32
+	// tokens is the context of the last turn. The first sharedTokens elements of its array
+	// are never overwritten, because an engine may be reading them.
+	tokens       []uint32
+	sharedTokens int
 	// unchangedTokens is the least length of tokens since TakeUnchangedTokens.
 	unchangedTokens int
 	// checksums are those of the leading blocks of tokens.
@@ -70,6 +75,13 @@ func (l *Log) AppendEntry(entry *wire.Entry) {
 	l.data = entry.Encode(l.data)
 	if err := l.indexEntry(entry, len(l.data)); err != nil {
 		panic(err)
+	}
+}
+
+// Reserve allocates the memory for a log of length bytes, which is about to arrive in parts.
+func (l *Log) Reserve(length int) {
+	if length > cap(l.data) {
+		l.data = slices.Grow(l.data, length+length/spareDivisor-len(l.data))
 	}
 }
 
@@ -155,7 +167,7 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 	settledTokens := min(l.countSettledTokens(), request.Context.Keep)
 	l.truncateContext(request.Context.Keep)
 	inputCount := len(request.Context.Suffix) / wire.TokenSize
-	l.tokens = wire.DecodeTokens(slices.Grow(l.tokens, inputCount), request.Context.Suffix)
+	l.tokens = wire.DecodeTokens(slices.Grow(l.tokens, inputCount+inputCount/spareDivisor), request.Context.Suffix)
 	l.turns = append(l.turns, Turn{
 		Index: len(l.turns), After: l.CountEvents(), Digest: request.Digest, Lifetime: request.Lifetime,
 		MaxTokens: request.MaxTokens, InputTokens: request.InputTokens, OutputStart: len(l.tokens),
@@ -190,11 +202,16 @@ func (l *Log) indexErasure(erased *Turn) {
 }
 
 func (l *Log) truncateContext(tokenCount int) {
-	if tokenCount < len(l.tokens) {
-		l.tokens = slices.Clip(l.tokens[:tokenCount])
-		l.unchangedTokens = min(l.unchangedTokens, tokenCount)
-		l.checksums = l.checksums[:min(len(l.checksums), tokenCount/l.tokensPerBlock)]
+	if tokenCount >= len(l.tokens) {
+		return
 	}
+	l.tokens = l.tokens[:tokenCount]
+	if tokenCount < l.sharedTokens {
+		l.tokens = slices.Clone(l.tokens)
+		l.sharedTokens = 0
+	}
+	l.unchangedTokens = min(l.unchangedTokens, tokenCount)
+	l.checksums = l.checksums[:min(len(l.checksums), tokenCount/l.tokensPerBlock)]
 }
 
 // Truncate removes every entry that ends after length. Its cost is that of the removed

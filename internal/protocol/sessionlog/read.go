@@ -30,8 +30,14 @@ func (l *Log) ReadRange(from, to int) []byte {
 // GetModel returns the model of the last turn.
 func (l *Log) GetModel() string { return l.model }
 
-// GetTokens returns the context. It stays valid when the log changes.
-func (l *Log) GetTokens() []uint32 { return slices.Clip(l.tokens) }
+// GetTokens returns the context, which is valid until the log changes.
+func (l *Log) GetTokens() []uint32 { return l.tokens }
+
+// ShareTokens returns the context, which stays valid when the log changes.
+func (l *Log) ShareTokens() []uint32 {
+	l.sharedTokens = len(l.tokens)
+	return slices.Clip(l.tokens)
+}
 
 // GetChecksums returns the checksums of the leading blocks, which an engine has computed.
 func (l *Log) GetChecksums() []uint64 { return l.checksums }
