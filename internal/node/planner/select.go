@@ -30,6 +30,8 @@ const (
 	// repair, rackWeight would send every copy to the one node that has just started.
 	rackWeight, repairRackWeight = 3, 0.5
 	backlogWeight                = 2
+	// standbyBacklogFactor spreads the copies after a node's loss over many links.
+	standbyBacklogFactor = 4
 	// excessWeight keeps an even spread over racks from concentrating sessions on one pair.
 	excessWeight = 0.3
 	// slotWeight replaces penaltyFull in a repair, where a candidate needs only memory.
@@ -216,6 +218,7 @@ func (p *Planner) computeStandbyCost(search *Search, node Node) float64 {
 	// The random part spans two sessions. Without it, the standby would follow from the
 	// buddy, and one node would inherit all sessions of each pair.
 	cost += 4 * p.config.Random.Float64() * computeFraction(search.Blocks, owned.Blocks)
+	cost += standbyBacklogFactor * p.computeBacklogCost(node)
 	if node.Load.FreeBlocks < search.Blocks {
 		cost += penaltyFull
 	}

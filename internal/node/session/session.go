@@ -141,7 +141,8 @@ func (s *session) review() {
 	}
 	next = min(next, s.reviewMembers(), s.reviewDirectory())
 	if s.role == wire.RoleNone && !s.isDependent() {
-		expiresAt := s.usedAt.Add(retentionDuration)
+		// A node loses all its roles at once, and freeing them at once would stall it.
+		expiresAt := s.usedAt.Add(retentionDuration - time.Duration(uint64(s.uid)%uint64(retentionDuration/2)))
 		if !s.record.Exists() || s.log.GetLength() == 0 || n.now.Monotonic >= expiresAt {
 			s.remove()
 			return

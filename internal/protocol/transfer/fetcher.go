@@ -14,7 +14,11 @@ const (
 	// stallDuration is how long a source counts as stalled after its last timeout.
 	stallDuration = 3 * time.Second
 	// laneRequests full requests to one source hide the round trip between them.
-	laneRequests = 3
+	laneRequests = 2
+	// copyRequests is the same for all sources together, at each priority for which no token
+	// waits. Where the network or a processor is slower than the budget, more would only
+	// queue in front of the streams' frames.
+	copyRequests = 4
 )
 
 // Demand states that a session lacks data of one priority that Source has.
@@ -59,6 +63,7 @@ type Fetcher struct {
 	lastTicket       uint64
 	pending          []pendingRequest // ordered by ticket
 	outstandingBytes int
+	priorityBytes    [wire.TransferPriorityCount]int // the parts of outstandingBytes
 	connections      map[wire.MemberID]blockConnection
 }
 
@@ -96,6 +101,9 @@ func (f *Fetcher) SendRequests(now clock.Time, request RequestFunc) clock.Monoto
 	for priority := range wire.TransferPriorityCount {
 		lanes := f.lanes[priority]
 		for index := slices.IndexFunc(lanes, isReady); index >= 0; index = slices.IndexFunc(lanes, isReady) {
+			if priority >= wire.TransferRepair && f.priorityBytes[priority] > (copyRequests-1)*f.budget.RequestBytes {
+				break
+			}
 			missingBytes := float64(f.outstandingBytes+f.budget.RequestBytes) + f.budget.floors[priority] - balance
 			if missingBytes > 0 {
 				return f.getRefillTime(now.Monotonic, missingBytes)
@@ -126,6 +134,7 @@ func (f *Fetcher) serveLane(now clock.Running, l *lane, priority wire.TransferPr
 	f.pending = append(f.pending, pendingRequest{Demand: demand, lane: l, ticket: f.lastTicket, object: object, outstandingBytes: size, sentAt: now})
 	l.outstandingBytes += size
 	f.outstandingBytes += size
+	f.priorityBytes[priority] += size
 	if priority == wire.TransferLog || priority == wire.TransferInput {
 		l.queue = append(l.queue[1:], demand.UID)
 	}
@@ -163,6 +172,7 @@ func (f *Fetcher) releaseBytes(request *pendingRequest, byteCount int) {
 	request.outstandingBytes -= byteCount
 	request.lane.outstandingBytes -= byteCount
 	f.outstandingBytes -= byteCount
+	f.priorityBytes[request.Priority] -= byteCount
 }
 
 func (f *Fetcher) endRequest(request *pendingRequest) {
