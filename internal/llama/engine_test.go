@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -27,9 +28,9 @@ func openEngine(t testing.TB, modelPath string, options tuning.Options) *Engine 
 }
 
 // quantizeModel returns the path of the random model with weights of typeName.
-func quantizeModel(t *testing.T, typeName string) string {
+func quantizeModel(t *testing.T, typeName string, options ...string) string {
 	path := filepath.Join(t.TempDir(), typeName+".gguf")
-	arguments := []string{"--allow-requantize", llamatest.GetModelPath(t, llamatest.RandomModel), path, typeName, "1"}
+	arguments := slices.Concat(options, []string{"--allow-requantize", llamatest.GetModelPath(t, llamatest.RandomModel), path, typeName, "1"})
 	if output, err := exec.Command(llamatest.GetInstalledPath(t, "bin/llama-quantize"), arguments...).CombinedOutput(); err != nil {
 		t.Fatalf("llama-quantize: %v\n%s", err, output)
 	}
@@ -66,6 +67,7 @@ func TestUnsupportedSetupGetsAdvice(t *testing.T) {
 	}
 	for expected, config := range map[string]Config{
 		"F16 weights.*llama-quantize":          {ModelPath: quantizeModel(t, "F16"), LibraryDirectory: library},
+		"unsupported model.*such as Llama":     {ModelPath: quantizeModel(t, "Q8_0", "--override-kv", "llama.attention.causal=bool:false"), LibraryDirectory: library},
 		"invalid magic.*complete GGUF file":    {ModelPath: "engine_test.go", LibraryDirectory: library},
 		"missing.gguf: no such file":           {ModelPath: "missing.gguf", LibraryDirectory: library},
 		"does not exist.*llama.cpp=9222":       {ModelPath: model, LibraryDirectory: t.TempDir()},

@@ -39,16 +39,6 @@ func (o *Options) AddFlags(set *pflag.FlagSet) {
 	set.BoolVar(&o.IsInexact, "llama-inexact", false, "use llama.cpp's default kernels: prefill is faster, but equal requests can get different text")
 }
 
-// FormatArguments returns the flags that reproduce the options.
-func (o Options) FormatArguments() []string {
-	return []string{
-		fmt.Sprint("--llama-slots=", o.SlotCount),
-		fmt.Sprint("--llama-context=", o.ContextTokens),
-		fmt.Sprint("--llama-threads=", o.ThreadCount),
-		fmt.Sprint("--llama-inexact=", o.IsInexact),
-	}
-}
-
 // Validate returns an error that names the first flag that is out of range.
 func (o Options) Validate() error {
 	for _, limit := range []struct {

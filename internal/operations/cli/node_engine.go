@@ -14,6 +14,7 @@ import (
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/engine/remote"
+	"github.com/caldera-inference/tandem/internal/llama/tuning"
 	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
 )
 
@@ -41,7 +42,8 @@ func addEngineFlags(set *pflag.FlagSet) *engineSettings {
 
 func addLlamaFlags(set *pflag.FlagSet) {
 	set.Var(new(flags.Path), "model", "GGUF model to serve with "+llamaProgram+", in place of the fake engine")
-	set.Var(new(flags.Path), "llama-library", "`directory` of llama.cpp's shared libraries")
+	set.Var(new(flags.Path), "llama-library", "`directory` of llama.cpp's shared libraries (default: llama/lib beside "+llamaProgram+", or those of the llama-server on PATH)")
+	new(tuning.Options).AddFlags(set)
 }
 
 // formatLlamaArguments returns the flags of addLlamaFlags that are set.

@@ -18,9 +18,13 @@ const (
 )
 
 func (o *Options) hasEngineProcesses() bool {
+	return o.hasNodeFlag("--model") || o.hasNodeFlag("--engine-command")
+}
+
+func (o *Options) hasNodeFlag(flag string) bool {
 	return slices.ContainsFunc(o.NodeArguments, func(argument string) bool {
 		name, _, _ := strings.Cut(argument, "=")
-		return name == "--model" || name == "--engine-command"
+		return name == flag
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/caldera-inference/tandem/internal/llama/tuning"
 	"github.com/caldera-inference/tandem/internal/member/certs"
 	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
 )
@@ -186,6 +187,9 @@ func (c *Cluster) planNodes() {
 		member.SetFlag("rack", member.Rack)
 		member.SetFlag("buddies", fmt.Sprint(c.options.BuddyCount))
 		member.SetFlag("memory", fmt.Sprint(c.options.NodeMemoryBytes))
+		if c.options.hasNodeFlag("--model") && !c.options.hasNodeFlag("--llama-threads") {
+			member.SetFlag("llama-threads", fmt.Sprint(tuning.GetDefaultThreadCount(c.options.NodeCount)))
+		}
 		member.Command = append(member.Command, c.options.NodeArguments...)
 		c.Nodes = append(c.Nodes, member)
 	}

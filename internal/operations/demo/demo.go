@@ -3,9 +3,11 @@ package demo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -19,23 +21,16 @@ const (
 	tokenCount = 160
 	// killEventID is the event after which the owner is killed.
 	killEventID = 60
-	runTimeout  = 2 * time.Minute
+	maxSeed     = 5
 )
 
-var request = client.CreateRequest{
-	Model:     "fake",
-	Prompt:    strings.Repeat("An agent's long context, which takes time to compute again. ", 256),
-	MaxTokens: tokenCount,
-	Seed:      1,
-}
+var errEarlyEnd = fmt.Errorf("the model ended its answer within %d tokens, before the kill", killEventID)
 
 // Run starts a cluster, whose members run this program, in a temporary
 // directory, kills the owner of a stream and describes the outcome on output. It
 // returns nil only if the response is byte-identical to an uninterrupted one.
 // nodeArguments are passed to each node.
 func Run(ctx context.Context, output io.Writer, nodeArguments []string) error {
-	ctx, cancel := context.WithTimeout(ctx, runTimeout)
-	defer cancel()
 	directory, err := os.MkdirTemp("", "tandem-demo-")
 	if err != nil {
 		return err
@@ -49,13 +44,23 @@ func Run(ctx context.Context, output io.Writer, nodeArguments []string) error {
 	}
 	defer local.Stop()
 
-	actual, err := streamThroughKill(ctx, local, output)
+	status, err := cluster.FetchEngineStatus(ctx, local.Nodes[0])
+	if err != nil {
+		return err
+	}
+	request := newRequest(status.Models)
+	actual, err := streamThroughKill(ctx, local, request, output)
+	for errors.Is(err, errEarlyEnd) && request.Seed < maxSeed {
+		fmt.Fprintf(output, "\n\nTrying another seed: %v.\n", err)
+		request.Seed++
+		actual, err = streamThroughKill(ctx, local, request, output)
+	}
 	if err != nil {
 		fmt.Fprintln(output)
 		return fmt.Errorf("run with the kill: %w", err)
 	}
 	fmt.Fprintln(output, "\nRepeating the request in a new session, without a failure.")
-	expected, err := streamUninterrupted(ctx, local)
+	expected, err := streamUninterrupted(ctx, local, request)
 	if err != nil {
 		return fmt.Errorf("uninterrupted run: %w", err)
 	}
@@ -63,7 +68,7 @@ func Run(ctx context.Context, output io.Writer, nodeArguments []string) error {
 }
 
 // streamThroughKill returns the response body of a stream whose owner it kills.
-func streamThroughKill(ctx context.Context, local *cluster.Cluster, output io.Writer) ([]byte, error) {
+func streamThroughKill(ctx context.Context, local *cluster.Cluster, request client.CreateRequest, output io.Writer) ([]byte, error) {
 	api, recorder, err := newRecordingClient(local.Gateways[0].URL)
 	if err != nil {
 		return nil, err
@@ -79,25 +84,27 @@ func streamThroughKill(ctx context.Context, local *cluster.Cluster, output io.Wr
 	}
 	fmt.Fprintf(output, "Streaming %d tokens of the model %q from %s.\n\n", tokenCount, request.Model, describeMembers(before))
 
-	text := textWriter{output: output}
-	var pause time.Duration
-	var lastEventTime time.Time
+	text := textWriter{output: output, escapesLineBreaks: request.Model == "fake"}
+	// gaps[i] precedes the event with ID i+1.
+	var gaps []time.Duration
+	lastEventTime := time.Now()
 	for event, err := range stream.Events() {
 		if err != nil {
 			return nil, err
 		}
-		if event.ID > killEventID {
-			pause = max(pause, time.Since(lastEventTime))
-		}
+		gaps = append(gaps, time.Since(lastEventTime))
 		lastEventTime = time.Now()
 		text.writeToken(event.Text)
-		if event.ID == killEventID {
+		if event.ID == killEventID && event.Done == nil {
 			if before, err = killOwner(ctx, local, api, stream.SessionID(), &text); err != nil {
 				return nil, err
 			}
 		}
 	}
 
+	if len(gaps) <= killEventID {
+		return nil, errEarlyEnd
+	}
 	after, err := api.GetStatus(ctx, stream.SessionID())
 	if err != nil {
 		return nil, err
@@ -106,7 +113,9 @@ func streamThroughKill(ctx context.Context, local *cluster.Cluster, output io.Wr
 		return nil, fmt.Errorf("the killed %s is still the owner", before.Owner)
 	}
 	fmt.Fprintf(output, "\n\nThe stream continued on the same connection from %s.\n", describeMembers(after))
-	fmt.Fprintf(output, "Pause: %d ms (the longest gap between two tokens; normally 25 ms).\n", pause.Milliseconds())
+	pause := slices.Max(gaps[killEventID:])
+	medianGap := slices.Sorted(slices.Values(gaps))[len(gaps)/2].Round(time.Millisecond)
+	fmt.Fprintf(output, "Pause: %d ms (the longest gap between two tokens; normally %d ms).\n", pause.Milliseconds(), medianGap.Milliseconds())
 	return recorder.body.Bytes(), nil
 }
 
@@ -124,7 +133,7 @@ func killOwner(ctx context.Context, local *cluster.Cluster, api *client.Client, 
 	return status, local.Signal(owner, syscall.SIGKILL)
 }
 
-func streamUninterrupted(ctx context.Context, local *cluster.Cluster) ([]byte, error) {
+func streamUninterrupted(ctx context.Context, local *cluster.Cluster, request client.CreateRequest) ([]byte, error) {
 	api, recorder, err := newRecordingClient(local.Gateways[0].URL)
 	if err != nil {
 		return nil, err
