@@ -33,7 +33,9 @@ type Info struct {
 	// Their default seed is 0, and their default token limit is 1,024.
 	EndlessModels []string
 	// Fingerprint identifies everything that determines blocks and tokens. Only
-	// nodes with equal fingerprints exchange blocks.
+	// nodes with equal fingerprints exchange blocks. If it has a colon, the part before
+	// that identifies the vocabulary and the format of State. Between turns, a session
+	// can move to an engine with the same such part, Models and TokensPerBlock.
 	Fingerprint string
 	// BlockSize is the number of bytes in a block.
 	BlockSize int

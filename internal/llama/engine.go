@@ -65,7 +65,7 @@ func Open(config Config) (*Engine, error) {
 	return &Engine{
 		info: engine.Info{
 			Models:           []string{strings.TrimSuffix(filepath.Base(config.ModelPath), filepath.Ext(config.ModelPath))},
-			Fingerprint:      fingerprint,
+			Fingerprint:      hashVocabulary(tokens) + ":" + fingerprint,
 			BlockSize:        modelContext.Cache.GetBlockSize(),
 			TokensPerBlock:   1,
 			IsExact:          !config.IsInexact,

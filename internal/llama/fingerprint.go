@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"github.com/caldera-inference/tandem/internal/llama/llamacpp"
+	"github.com/caldera-inference/tandem/internal/llama/vocabulary"
 )
 
 // outputVersion must be raised by any change to this package or those below it that
@@ -31,7 +32,16 @@ func computeFingerprint(library *llamacpp.Library, config Config) (string, error
 			return "", err
 		}
 	}
-	return fmt.Sprintf("llama-%x", hash.Sum128().Bytes()), nil
+	return fmt.Sprintf("%016x", hash.Sum64()), nil
+}
+
+// hashVocabulary returns the part of engine.Info.Fingerprint before the colon.
+func hashVocabulary(tokens *vocabulary.Vocabulary) string {
+	hash := xxh3.New()
+	for _, token := range tokens.Tokens {
+		fmt.Fprintln(hash, len(token.Text), token.Text)
+	}
+	return fmt.Sprintf("llama-%016x", hash.Sum64())
 }
 
 func copyFile(destination io.Writer, path string) error {

@@ -27,6 +27,7 @@ var isFailover = map[session.Cause]bool{
 	session.CauseSameRack:     false,
 	session.CauseAddBuddy:     false,
 	session.CauseCompleteCopy: false,
+	session.CauseEngineChange: false,
 }
 
 // eventMetrics holds the metrics that are derived from session.Event.

@@ -108,7 +108,7 @@ func completeSessionConfig(config *session.Config, info engine.Info) {
 	config.MemoryBytes = min(config.MemoryBytes, maxHostBlockCount*int64(info.BlockSize))
 	self := &config.Self
 	self.ID, self.Kind = wire.MemberID(rand.Uint64N(math.MaxUint64)+1), wire.KindNode
-	self.Fingerprint = fmt.Sprintf("%s/%d/%d", info.Fingerprint, info.TokensPerBlock, info.BlockSize)
+	self.Fingerprint = wire.FormatFingerprint(info)
 	self.EndlessModels = info.EndlessModels
 	self.IsExact = info.IsExact
 	self.Models, self.BytesPerToken = info.Models, (info.BlockSize-1)/max(info.TokensPerBlock, 1)+1

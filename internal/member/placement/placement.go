@@ -28,6 +28,8 @@ type PeerSet struct {
 	Partners []*wire.Member
 	// Fallbacks are further choices, some on the node's own rack.
 	Fallbacks []*wire.Member
+	// OtherEngines have another fingerprint, but can take over idle sessions.
+	OtherEngines []*wire.Member
 	// SurvivorShare is the fraction of the compatible nodes that remains after
 	// the loss of the largest rack, or of one node if there is only one rack.
 	SurvivorShare float64
@@ -37,11 +39,17 @@ type PeerSet struct {
 // so a change of one member changes at most one partner. Partners of partners are near
 // on the ring too, which bounds the peers of a buddy that must reach a standby.
 func SelectPeerSet(self *wire.Member, members []*wire.Member, scatterWidth int) PeerSet {
-	var otherRack, sameRack []*wire.Member
+	var otherRack, sameRack, otherEngines []*wire.Member
 	rackSizes := map[string]int{self.Rack: 1}
 	largestRackSize := 1
 	for _, member := range members {
-		if member.Kind != wire.KindNode || member.Name == self.Name || member.Fingerprint != self.Fingerprint {
+		if member.Kind != wire.KindNode || member.Name == self.Name {
+			continue
+		}
+		if member.Fingerprint != self.Fingerprint {
+			if self.CanShareLogs(member) {
+				otherEngines = append(otherEngines, member)
+			}
 			continue
 		}
 		rackSizes[member.Rack]++
@@ -67,6 +75,7 @@ func SelectPeerSet(self *wire.Member, members []*wire.Member, scatterWidth int) 
 	return PeerSet{
 		Partners:      interleaveRacks(slices.Clone(otherRack[:partnerCount]), rackSizes),
 		Fallbacks:     slices.Concat(otherRack[partnerCount:min(partnerCount+fallbackCount, len(otherRack))], sameRack[:min(fallbackCount, len(sameRack))]),
+		OtherEngines:  sortByKey(otherEngines, getDistance)[:min(fallbackCount, len(otherEngines))],
 		SurvivorShare: max(1-float64(largestRackSize)/float64(nodeCount), 0.5),
 	}
 }

@@ -19,6 +19,7 @@ const (
 	ReasonSameRack     Reason = "same_rack"
 	ReasonAddBuddy     Reason = "add_buddy"
 	ReasonCompleteCopy Reason = "complete_copy" // a node that has the blocks is available
+	ReasonEngineChange Reason = "engine_change" // the members have different fingerprints
 )
 
 // Move is a change of a session's healthy members. The zero value is no move.
@@ -50,7 +51,8 @@ type Session struct {
 	Standby         Copy
 	// IsRebuilding reports that a running turn waits for blocks that the owner lacks.
 	IsRebuilding bool
-	// FullMember is the member that has just refused a turn for lack of capacity, or 0.
+	// FullMember is the member that has just refused a turn for lack of capacity or of the
+	// owner's engine, or 0.
 	FullMember wire.MemberID
 	// Evacuation, if set, is the reason for which the session must leave its owner. With
 	// IsUrgent it cannot wait for blocks.
@@ -80,6 +82,10 @@ func (p *Planner) PlanMove(session *Session) (move Move, isNeeded bool) {
 	}
 	if move.Target == 0 {
 		move.Target = p.selectReplacement(session, move)
+	}
+	if move.Reason == ReasonEngineChange && move.Target == 0 && session.FullMember != 0 && len(p.peers.OtherEngines) > p.config.BuddyCount {
+		// A turn is waiting, and only the buddy's engine has enough nodes to protect it.
+		return Move{UID: session.UID, Reason: move.Reason, Target: move.Replaced, IsHandover: true, Priority: move.Priority}, true
 	}
 	return move, true
 }
@@ -127,7 +133,11 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 		}
 	}
 	repairing := session.findBuddy(func(buddy Copy) bool { return buddy.IsRepairing })
+	otherEngine := session.findBuddy(func(buddy Copy) bool { return p.config.DescribeNode(buddy.ID).HasOtherEngine })
 	switch {
+	case otherEngine != 0:
+		move.Reason = ReasonEngineChange
+		move.Replaced = otherEngine
 	case len(session.Buddies) < p.config.BuddyCount:
 		move.Reason = ReasonAddBuddy
 	case repairing != 0 && session.Standby.IsComplete && (session.IsRebuilding || p.config.DescribeNode(session.Standby.ID).Rack != p.config.Self.Rack):
@@ -152,6 +162,7 @@ func (p *Planner) selectReplacement(session *Session, move Move) wire.MemberID {
 	search := Search{
 		Blocks: session.Blocks, Streams: session.Streams, Priority: move.Priority,
 		Excluded: []wire.MemberID{move.Replaced}, Holders: []wire.MemberID{session.Standby.ID},
+		AllowsOtherEngine: session.Streams == 0 && move.Reason == ReasonDrain,
 	}
 	for _, buddy := range session.Buddies {
 		if buddy.ID != move.Replaced {

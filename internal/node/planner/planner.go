@@ -26,6 +26,8 @@ type Node struct {
 	IsLoadCurrent bool
 	// HasEnded reports that the node's process appears to have ended.
 	HasEnded bool
+	// HasOtherEngine reports that its fingerprint differs, so it can follow only idle sessions.
+	HasOtherEngine bool
 }
 
 // Config holds a Planner's settings.
@@ -50,6 +52,11 @@ type Planner struct {
 
 // New returns a Planner that knows no other node.
 func New(config Config) *Planner { return &Planner{config: config} }
+
+// HasOnlyOtherEngines reports whether the node is the first or the last with its engine during a rollout.
+func (p *Planner) HasOnlyOtherEngines() bool {
+	return len(p.peers.Partners) == 0 && len(p.peers.OtherEngines) > 0
+}
 
 // SetPeers replaces the nodes among which the Planner selects.
 func (p *Planner) SetPeers(peers placement.PeerSet) {

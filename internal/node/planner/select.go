@@ -14,12 +14,13 @@ const minActiveWidth = 8
 // Penalties order the candidates. Each outweighs all smaller ones together, and the cost
 // of a candidate's load, which is below penaltyInactive.
 const (
-	penaltyInactive   = 16 << iota // beyond the active width
-	penaltyFull                    // reports no capacity for the session
-	penaltySharedRack              // on the rack of another copy
-	penaltyEmpty                   // has nothing of the session yet
-	penaltyUnreliable              // not Node.IsReliable, or on a failed node's rack
-	penaltyOneRack                 // would leave all members on one rack
+	penaltyInactive    = 16 << iota // beyond the active width
+	penaltyFull                     // reports no capacity for the session
+	penaltySharedRack               // on the rack of another copy
+	penaltyEmpty                    // has nothing of the session yet
+	penaltyUnreliable               // not Node.IsReliable, or on a failed node's rack
+	penaltyOneRack                  // would leave all members on one rack
+	penaltyOtherEngine              // the next turn would have to prefill the whole context
 	penaltyLimit
 )
 
@@ -54,6 +55,8 @@ type Search struct {
 	// IsCopyCostly reports that a stream would stay paused during the copy of a long log. A
 	// reliable holder is then selected on any rack, and a planned move corrects the racks.
 	IsCopyCostly bool
+	// AllowsOtherEngine is set if an idle session must replace a member.
+	AllowsOtherEngine bool
 }
 
 // SelectBuddy returns the best candidate for buddy, or 0. Only a repair accepts one on the
@@ -90,6 +93,12 @@ func (p *Planner) findCheapestNode(maxCost float64, search *Search, computeCost 
 		if !node.IsUsable || slices.Contains(search.Buddies, id) || slices.Contains(search.Excluded, id) {
 			return node.IsUsable
 		}
+		if node.HasOtherEngine {
+			if !search.AllowsOtherEngine {
+				return false
+			}
+			penalty += penaltyOtherEngine
+		}
 		if !node.IsReliable || (search.FailedRack != "" && node.Rack == search.FailedRack) {
 			penalty += penaltyUnreliable
 		}
@@ -121,7 +130,7 @@ func (p *Planner) findCheapestNode(maxCost float64, search *Search, computeCost 
 		}
 	}
 	if bestCost >= penaltyUnreliable {
-		for _, member := range p.peers.Fallbacks {
+		for _, member := range slices.Concat(p.peers.Fallbacks, p.peers.OtherEngines) {
 			evaluateNode(member.ID, penaltyEmpty+penaltyInactive)
 		}
 	}

@@ -46,6 +46,7 @@ const (
 	CauseSameRack     = Cause(planner.ReasonSameRack)
 	CauseAddBuddy     = Cause(planner.ReasonAddBuddy)
 	CauseCompleteCopy = Cause(planner.ReasonCompleteCopy)
+	CauseEngineChange = Cause(planner.ReasonEngineChange)
 )
 
 // Event is a notable change. It never contains a session's text.

@@ -48,6 +48,11 @@ func (b *blockSet) isNeeded() bool {
 func (b *blockSet) followLog() {
 	s, n := b.session, b.session.node
 	n.blocks.TruncateList(&b.List, n.countBlocks(s.log.TakeUnchangedTokens())) // rule 21
+	if s.log.HasOtherFingerprint(n.fingerprint) {
+		n.blocks.TruncateList(&b.List, 0)
+		b.isEvicted = true
+		return
+	}
 	tokens, listedCount := s.log.GetTokens(), b.Len()
 	if listedCount == n.countBlocks(len(tokens)) {
 		b.isEvicted = false

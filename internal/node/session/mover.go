@@ -34,7 +34,7 @@ type mover struct {
 	former wire.MemberID
 	// returned is such a node, once it is to replace the standby.
 	returned wire.MemberID
-	// fullMember has just refused a turn for lack of capacity.
+	// fullMember has just refused a turn for lack of capacity or of the owner's engine.
 	fullMember wire.MemberID
 	// refusers have refused to be the standby.
 	refusers []wire.MemberID
@@ -277,6 +277,13 @@ func (m *mover) planMove() clock.Monotonic {
 	return s.getRetryTime()
 }
 
+// requestEngineChange follows a turn that cannot start because voter has another engine.
+func (m *mover) requestEngineChange(voter wire.MemberID) {
+	m.fullMember = voter
+	m.moveRetry = backoff{}
+	m.session.node.sessions.queueReview(m.session)
+}
+
 func (m *mover) startMove(move planner.Move) {
 	m.move = move
 	if !move.IsHandover {
@@ -292,6 +299,9 @@ func (m *mover) isMoveObsolete() bool {
 		return id != m.move.Replaced && n.peers.GetPeer(id).Load.Has(wire.LoadDraining)
 	}
 	if isDraining(m.move.Target) || (!m.move.IsHandover && !n.peers.describeNode(m.move.Target).IsUsable) {
+		return true
+	}
+	if s.hasTurn() && n.peers.hasOtherEngine(m.move.Target) {
 		return true
 	}
 	isOptional := m.move.Priority != wire.AdmissionRepair || m.move.Reason == planner.ReasonAddBuddy

@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/caldera-inference/tandem/internal/member/placement"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/node/admission"
@@ -33,6 +35,9 @@ const (
 
 // node holds the modules that a Host's sessions share. Each owns its state.
 type node struct {
+	// fingerprint is the wire.Turn.Fingerprint of the turns that the node can run.
+	fingerprint uint64
+
 	config      Config
 	self        wire.MemberID
 	environment Environment
@@ -79,7 +84,7 @@ func newNode(config Config, environment Environment, handler link.Handler[peerSt
 	config.MaxContextTokens = min(config.MaxContextTokens, cmp.Or(info.MaxContextTokens, math.MaxInt))
 	budget := transfer.NewBudget(config.GetLinkBudget(), info.BlockSize)
 	n := &node{
-		config: config, self: config.Self.ID, environment: environment,
+		config: config, self: config.Self.ID, environment: environment, fingerprint: xxh3.HashString(config.Self.Fingerprint),
 		random:    rand.New(rand.NewPCG(config.Seed, uint64(config.Self.ID))),
 		sessions:  table{byUID: map[wire.UID]*session{}, byKey: map[string]*session{}},
 		scheduler: generation.NewScheduler(generation.Config{Engine: *info, TokenRate: config.TokenRate, MaxStreams: config.MaxStreams}),

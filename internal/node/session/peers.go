@@ -79,6 +79,11 @@ func (t *peerTable) isNode(id wire.MemberID) bool {
 
 func (t *peerTable) isSuspected(id wire.MemberID) bool { return t.GetPeer(id).IsSuspected() }
 
+func (t *peerTable) hasOtherEngine(id wire.MemberID) bool {
+	member, self := t.GetPeer(id).Member, &t.config.Self
+	return member.Fingerprint != self.Fingerprint && self.CanShareLogs(member)
+}
+
 func (t *peerTable) getName(id wire.MemberID) string {
 	switch id {
 	case 0:
@@ -119,7 +124,7 @@ func (t *peerTable) describeNode(id wire.MemberID) planner.Node {
 	status := t.getStatus(p)
 	return planner.Node{
 		Peer: admission.Peer{ID: id, Domain: t.getDomain(p)}, Rack: p.Member.Rack, Load: &p.Load,
-		IsUsable: status.isUsable, IsReliable: status.isReliable, HasEnded: p.IsRefused(),
+		IsUsable: status.isUsable, IsReliable: status.isReliable, HasEnded: p.IsRefused(), HasOtherEngine: t.hasOtherEngine(id),
 		IsLoadCurrent: p.IsReachable() && p.GetSilence() < reconfig.RetryInterval,
 	}
 }

@@ -94,6 +94,7 @@ func proposeFailover(s *session, failed *peer) {
 	p.search.Holders = []wire.MemberID{s.standby}
 	p.search.FailedRack = failed.Member.Rack
 	p.search.IsCopyCostly = s.isUrgent() && prepare.Checkpoint.Length > n.budget.PushBytes
+	p.search.AllowsOtherEngine = !s.log.IsRunning() && prepare.Checkpoint.Length == s.log.GetLength()
 }
 
 func getFailoverCause(role wire.Role, hasCrashed bool) Cause {

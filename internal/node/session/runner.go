@@ -67,7 +67,7 @@ func (r *runner) review() clock.Monotonic {
 		return clock.Never
 	}
 	faultCount := s.log.CountFaults()
-	if faultCount > suspectFaultCount {
+	if faultCount > suspectFaultCount || s.log.HasOtherFingerprint(n.fingerprint) {
 		if s.proposer == nil {
 			proposeEnd(s, wire.CodeRestoreFailed)
 		}
@@ -268,5 +268,6 @@ func (r *runner) finishTurn(reason wire.FinishReason) {
 	r.closeSequence()
 	r.failedAt = 0
 	s.usedAt = s.node.now.Monotonic
+	s.owner.mover.moveRetry = backoff{} // an idle session has more possible targets
 	s.node.sessions.queueReview(s)
 }

@@ -57,6 +57,7 @@ type Stats struct {
 	// Partners counts the reachable nodes that can be chosen as buddies.
 	Partners int
 	// IsReady reports that the node is registered, reaches a partner and takes new sessions.
+	// The first node of a rollout needs no partner, or the second would never be started.
 	IsReady  bool
 	Draining bool
 	// EngineStuck reports that the engine is stuck or has failed.
@@ -95,7 +96,7 @@ func (h *Host) GetStats() Stats {
 		RepairBacklogBytes: n.getBlockBytes(c.unrepairedBlocks), HeldBytes: n.getBlockBytes(n.blocks.GetTotals().Held),
 		LogBytes: n.ledger.GetLogBytes(), ReservedBytes: n.ledger.GetReservedBytes(),
 		Peers: len(n.peers.ListPeers()), Partners: n.peers.reachablePartnerCount,
-		IsReady:  n.arbiter.GetRegistration() != 0 && n.peers.reachablePartnerCount > 0 && n.scheduler.IsHealthy() && n.health.evacuation == "",
+		IsReady:  n.arbiter.GetRegistration() != 0 && (n.peers.reachablePartnerCount > 0 || n.planner.HasOnlyOtherEngines()) && n.scheduler.IsHealthy() && n.health.evacuation == "",
 		Draining: n.health.leaveAt != 0, EngineStuck: n.scheduler.GetFailure() != nil,
 	}
 }

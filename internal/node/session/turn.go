@@ -74,6 +74,7 @@ func (c *call) buildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 	turn := &wire.Turn{
 		Digest: c.digest, Model: request.Model, Seed: request.Seed, Lifetime: request.Lifetime,
 		Stop: request.Stop, Metadata: request.Metadata, Trace: request.Trace, InputTokens: len(input), Signature: request.Signature,
+		Fingerprint: n.fingerprint,
 	}
 	if request.Operation == wire.OperationTurn {
 		turn.Model = log.GetModel()
@@ -219,6 +220,13 @@ func (c *call) admitTurn(s *session) {
 	if c.request.Operation == wire.OperationContinue && (c.request.Key != s.key || !c.extendsLastInput(&s.log)) {
 		c.refuseWhenCommitted(s, wire.CodeConflict, "the input does not extend that of the session's last turn")
 		return
+	}
+	for _, progress := range s.owner.leader.ListFollowers() {
+		if progress.IsVoter && n.peers.hasOtherEngine(progress.ID) {
+			s.owner.mover.requestEngineChange(progress.ID)
+			c.sendRetry(s)
+			return
+		}
 	}
 	turn, refusal := c.buildTurn(&s.log)
 	if turn == nil {

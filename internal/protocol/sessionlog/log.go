@@ -48,6 +48,7 @@ type Turn struct {
 	Index         int
 	After, DoneID uint64 // see wire.TurnInfo
 	Digest        uint64
+	Fingerprint   uint64
 	Lifetime      wire.Lifetime
 	MaxTokens     int
 	InputTokens   int
@@ -166,10 +167,13 @@ func (l *Log) indexEntry(entry *wire.Entry, end int) error {
 func (l *Log) indexTurn(request *wire.Turn, end int) {
 	settledTokens := min(l.countSettledTokens(), request.Context.Keep)
 	l.truncateContext(request.Context.Keep)
+	if l.HasOtherFingerprint(request.Fingerprint) {
+		l.checksums = nil
+	}
 	inputCount := len(request.Context.Suffix) / wire.TokenSize
 	l.tokens = wire.DecodeTokens(slices.Grow(l.tokens, inputCount+inputCount/spareDivisor), request.Context.Suffix)
 	l.turns = append(l.turns, Turn{
-		Index: len(l.turns), After: l.CountEvents(), Digest: request.Digest, Lifetime: request.Lifetime,
+		Index: len(l.turns), After: l.CountEvents(), Digest: request.Digest, Fingerprint: request.Fingerprint, Lifetime: request.Lifetime,
 		MaxTokens: request.MaxTokens, InputTokens: request.InputTokens, OutputStart: len(l.tokens),
 		HasSource: request.Source.Keep+len(request.Source.Suffix) > 0,
 		offset:    l.length, End: end, settledTokens: settledTokens,
@@ -181,6 +185,11 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 	if request.Lifetime != wire.LifetimeEphemeral {
 		l.storedCount++
 	}
+}
+
+// HasOtherFingerprint reports whether the last turn's wire.Turn.Fingerprint differs from fingerprint.
+func (l *Log) HasOtherFingerprint(fingerprint uint64) bool {
+	return len(l.turns) > 0 && l.GetLastTurn().Fingerprint != fingerprint
 }
 
 // indexErasure also shortens the context by what only deleted stored turns use. The

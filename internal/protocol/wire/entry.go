@@ -83,6 +83,9 @@ type Turn struct {
 	// InputTokens is the length of the request's input, which ends the context.
 	InputTokens int       `cbor:"9,keyasint,omitempty"`
 	Signature   Signature `cbor:"10,keyasint,omitzero"`
+	// Fingerprint is a hash of the Member.Fingerprint of the nodes that may run the turn. A change
+	// invalidates all earlier checksums.
+	Fingerprint uint64 `cbor:"11,keyasint,omitempty"`
 
 	// Context derives the turn's context from the previous one. Its Keep counts
 	// tokens, and its Suffix holds TokenSize bytes for each.

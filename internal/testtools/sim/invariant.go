@@ -55,7 +55,7 @@ func (n *node) checkTotals(stats session.Stats) {
 		w.failCheck("block reference", "%s has %d references: %+v", n.member.Name, len(n.heldBlocks), stats)
 	case stats.HeldBytes+stats.LogBytes > w.config.MemoryBytes && n.flushAt > w.now+time.Millisecond:
 		w.failCheck("memory limit", "%s: %+v", n.member.Name, stats)
-	case stats.Repairing > 0 && w.mode == modePlanned && !w.isConstrained:
+	case stats.Repairing > 0 && w.mode == modePlanned && !w.isConstrained && !w.changesEngines:
 		w.failCheck("planned move repairs", "%s: %+v", n.member.Name, n.host.ListSessions())
 	case stats.Headroom < 0 && w.faults.count == 0:
 		w.failCheck("takeover headroom", "%s: %+v", n.member.Name, stats)

@@ -67,6 +67,7 @@ func (w *world) startNode(index int) {
 	config := w.config
 	p := w.newProcess(wire.Member{
 		Kind: wire.KindNode, Name: fmt.Sprint("node-", index), Rack: fmt.Sprint("rack-", index%w.rackCount), Models: config.Engine.Models,
+		Fingerprint: wire.FormatFingerprint(config.Engine),
 	})
 	config.Self, config.Seed = p.member, w.random.Uint64()
 	requireNoError(config.Validate())

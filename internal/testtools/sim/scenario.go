@@ -43,6 +43,8 @@ type scenario struct {
 	isConstrained bool
 	// allowsRefusals accepts no_capacity, and keeps the limit on pauses.
 	allowsRefusals bool
+	// changesEngines accepts repairs after planned moves, which cannot copy blocks to another engine.
+	changesEngines bool
 	// minPadding and maxPadding bound the bytes added to each turn's metadata, which make logs
 	// large enough to need a wire.Offer or a wire.Fragment.
 	minPadding, maxPadding int
