@@ -2,10 +2,12 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway/router"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -18,6 +20,8 @@ type clientCall struct {
 	request    wire.Request
 	routerCall *router.Call
 	before     snapshot
+	// conversation, if any, waits for the call's turn.
+	conversation *conversation
 
 	// history is set by a success reply.
 	history    *history
@@ -33,15 +37,15 @@ type clientCall struct {
 // snapshot is the released state of a key when a call starts. The call's reply
 // must not describe an older state.
 type snapshot struct {
-	uid         wire.UID
-	lastEventID uint64
-	entryCount  int
+	uid                wire.UID
+	lastEventID        uint64
+	entryCount, length int
 }
 
 func (w *world) takeSnapshot(key string) snapshot {
 	uid := w.directory.records[key].UID
 	if h := w.histories[uid]; h != nil {
-		return snapshot{uid, h.released.getLastEventID(), len(h.released.entries)}
+		return snapshot{uid, h.released.getLastEventID(), len(h.released.entries), len(h.releasedData)}
 	}
 	return snapshot{}
 }
@@ -65,7 +69,11 @@ func (c *clientCall) HandleReply(reply *wire.Reply) {
 		c.hasEnded = !c.request.Operation.HasEvents()
 	case wire.CodeSessionUnavailable, wire.CodeDirectoryUnavailable, wire.CodeNoCapacity:
 		c.hasEnded = true
-		w.scheduleRequest(w.drawDuration(10*time.Millisecond, time.Second), c.request)
+		if delay := w.drawDuration(10*time.Millisecond, time.Second); c.conversation != nil {
+			w.scheduleEvent(delay, c.conversation.startTurn)
+		} else {
+			w.scheduleRequest(delay, c.request)
+		}
 	default:
 		c.hasEnded = true
 	}
@@ -85,6 +93,15 @@ func (c *clientCall) isReplyValid(reply *wire.Reply) bool {
 		}
 		return c.isSuccessValid(reply)
 	case wire.CodeNotFound:
+		if reply.Record.Exists() {
+			log := w.findLog(c.gateway.process, reply.Record.UID, reply.Record.Epoch)
+			turn := log.findTurn(request.After)
+			if request.Operation == wire.OperationErase {
+				return turn.after != request.After || request.After >= c.before.lastEventID
+			}
+			// The owner may have answered before a later turn was added.
+			return turn.isErased() || (request.After >= c.before.lastEventID && slices.ContainsFunc(log.turns, loggedTurn.isErased))
+		}
 		return !hasPersisted
 	case wire.CodeInvalidRequest:
 		return reply.Record.UID != c.before.uid || request.After > c.before.lastEventID
@@ -132,9 +149,20 @@ func (c *clientCall) isSuccessValid(reply *wire.Reply) bool {
 		return false
 	}
 	c.history = c.world.histories[reply.Record.UID]
-	switch c.request.Operation {
+	if c.request.IsConversation && prefix.GetTenant(reply.Key) == prefix.GetTenant(c.request.Key) {
+		c.request.Key = reply.Key
+		c.request.After = reply.Turn.After
+		c.cursor = reply.Turn.After
+		c.world.counts["turns continued"] += min(int(c.cursor), 1)
+	}
+	log := c.history.epochs[reply.Record.Epoch]
+	switch turn := log.findTurn(reply.Turn.After); c.request.Operation {
 	case wire.OperationCreate, wire.OperationTurn:
-		return c.history.released.hasTurn(&c.request)
+		return c.history.key == c.request.Key && c.history.released.hasTurn(&c.request)
+	case wire.OperationErase:
+		return turn.after == c.request.After && c.world.releaseErasure(log, turn)
+	case wire.OperationRead:
+		return turn.isVisible() || turn.erasureEnd > c.before.length || reply.Record.UID != c.before.uid
 	case wire.OperationCancel:
 		return reply.Turn.DoneID != 0
 	}
@@ -162,7 +190,11 @@ func (c *clientCall) HandleEvent(id uint64, entry *wire.Entry) {
 	w.counts["events delivered"]++
 	c.recordProgress()
 	c.cursor, h.deliveredEpoch = id, max(h.deliveredEpoch, c.frameEpoch)
+	if entry.Kind == wire.EntryToken && c.conversation != nil {
+		c.conversation.appendToken(entry)
+	}
 	if entry.Kind == wire.EntryDone {
+		w.counts["tokens cached"] += entry.Done.CachedTokens
 		c.finishTurn(entry.Done.Reason)
 	} else if c.isSlow && w.drawBool(0.1) {
 		c.gateway.scheduleInput(0, localSource, func(now clock.Monotonic) { c.gateway.Pause(now, c.routerCall) })
@@ -172,10 +204,14 @@ func (c *clientCall) HandleEvent(id uint64, entry *wire.Entry) {
 
 func (c *clientCall) finishTurn(reason wire.FinishReason) {
 	w, key := c.world, c.request.Key
-	if reason == wire.FinishCancelled && !w.hasRequested(key, wire.OperationCancel) && w.now+w.faults.clockJumps < w.config.AbandonTimeout {
+	isRequested := w.hasRequested(key, wire.OperationCancel) || w.hasRequested(key, wire.OperationErase)
+	if reason == wire.FinishCancelled && !isRequested && w.now+w.faults.clockJumps < w.config.AbandonTimeout {
 		w.failCheck("unjustified cancellation", "client-%d, event %d of %s", c.index, c.cursor, key)
 	}
-	if c.hasEnded = true; c.cursor == c.history.released.getLastEventID() && w.drawBool(0.9) {
+	c.hasEnded = true
+	if c.conversation != nil {
+		c.conversation.finishTurn(key, c.history.epochs[c.frameEpoch].findTurn(c.cursor-1).after)
+	} else if !isConversationKey(key) && c.cursor == c.history.released.getLastEventID() && w.drawBool(0.9) {
 		w.scheduleRequest(w.drawDuration(time.Millisecond, 2*time.Second), w.generateTurn(wire.OperationTurn, key, c.cursor))
 	}
 }
@@ -197,6 +233,8 @@ func (c *clientCall) HandleError(code wire.Code, message string) {
 		w.failCheck("call order", "client-%d gets error %s outside its stream", c.index, code)
 	case code == wire.CodeSessionUnavailable && w.canExceedPause():
 		c.retryCall()
+	case code == wire.CodeSessionDeleted && c.history.epochs[c.history.record.Epoch].findStarted().findTurn(c.cursor).isErased():
+		c.hasEnded = true
 	case w.isLive(c.history.record.UID):
 		w.failCheck("wrong error "+string(code), "client-%d: %s", c.index, message)
 	default:
@@ -221,7 +259,11 @@ func (c *clientCall) retryCall() {
 	}
 	c.world.scheduleEvent(c.world.drawDuration(time.Millisecond, 300*time.Millisecond), func() {
 		c.hasEnded = true
-		c.world.startCall(request)
+		if request.IsConversation {
+			c.conversation.startTurn()
+		} else {
+			c.world.startCall(request).conversation = c.conversation
+		}
 	})
 }
 

@@ -25,18 +25,20 @@ var errInjected = errors.New("injected engine error")
 // simulatedSequence is a sequence that a simulatedEngine has not closed.
 type simulatedSequence struct {
 	*fake.Sequence
-	id        engine.SequenceID
-	limit     int
-	isClosing bool
+	id                    engine.SequenceID
+	limit                 int
+	isClosing, isPoisoned bool
 }
 
 // simulatedEngine schedules the fake engine's sequences on the simulated clock.
 type simulatedEngine struct {
-	node                                *node
-	config                              fake.Config
-	renderer                            *fake.Engine
-	executor                            *executor.Executor
-	sequences                           []*simulatedSequence
+	node      *node
+	config    fake.Config
+	renderer  *fake.Engine
+	executor  *executor.Executor
+	sequences []*simulatedSequence
+	// tenantIndexes is indexed by the IDs of all sequences.
+	tenantIndexes                       map[engine.SequenceID]uint8
 	isRunning, isStepping, isPrefilling bool
 
 	// Until stuckUntil the engine emits nothing, and until failingUntil it fails every sequence.
@@ -49,7 +51,7 @@ func startEngine(n *node) *simulatedEngine {
 	w := n.world
 	e := &simulatedEngine{
 		node: n, config: fake.Config{BlockSize: storedBlockSize, Random: w.random.Uint32},
-		executor: executor.New(w.config.Engine, n.store), isInexact: !w.config.Engine.IsExact,
+		executor: executor.New(w.config.Engine, n.store), isInexact: !w.config.Engine.IsExact, tenantIndexes: map[engine.SequenceID]uint8{},
 	}
 	var err error
 	e.renderer, err = fake.New(e.config)
@@ -92,8 +94,8 @@ func (n *node) SendCommands(commands []generation.Command) {
 		w.failCheck("engine call", "%s sends commands to an engine that is not ready", n.member.Name)
 	}
 	for _, command := range commands {
-		for _, handle := range command.Blocks {
-			n.requireHeldBlock(handle)
+		if command.Kind == engine.CommandStart {
+			e.checkTenant(&command)
 		}
 	}
 	for _, command := range e.executor.AppendCommands(nil, commands) {
@@ -105,13 +107,24 @@ func (n *node) SendCommands(commands []generation.Command) {
 	e.scheduleWork()
 }
 
+// checkTenant fails if a sequence starts from a block that was computed for another tenant.
+func (e *simulatedEngine) checkTenant(start *generation.Command) {
+	tenantIndex := uint8(start.Sequence.Seed % maxTenantCount)
+	e.tenantIndexes[start.ID] = tenantIndex
+	for index, handle := range start.Blocks {
+		if other := e.node.getHeldBlock(handle).tenantIndex; other != tenantIndex {
+			e.node.world.failCheck("hit across tenants", "%s gives tenant %d block %d of tenant %d", e.node.member.Name, tenantIndex, index, other)
+		}
+	}
+}
+
 func (e *simulatedEngine) applyCommand(command *engine.Command) {
 	if command.Kind == engine.CommandStart {
 		opened, err := fake.OpenSequence(e.config, command.Sequence)
 		if err != nil {
 			e.node.world.failCheck("engine error", "%s: %v", e.node.member.Name, err)
 		}
-		e.sequences = append(e.sequences, &simulatedSequence{opened, command.ID, command.Limit, err != nil})
+		e.sequences = append(e.sequences, &simulatedSequence{opened, command.ID, command.Limit, err != nil, command.Sequence.Seed == poisonSeed})
 	}
 	for _, sequence := range e.sequences {
 		if sequence.id == command.ID {
@@ -135,7 +148,7 @@ func (e *simulatedEngine) scheduleWork() {
 	if !e.isPrefilling && slices.ContainsFunc(e.sequences, (*simulatedSequence).needsPrefill) {
 		waiting := slices.DeleteFunc(slices.Clone(e.sequences), func(s *simulatedSequence) bool { return !s.needsPrefill() })
 		sequence := drawElement(w, waiting...)
-		blockCount := min(w.drawInt(1, 12), sequence.CountPendingTokens()/fake.TokensPerBlock)
+		blockCount := min(w.drawInt(1, w.maxPrefillBlocks), sequence.CountPendingTokens()/fake.TokensPerBlock)
 		e.runAfter(&e.isPrefilling, time.Duration(blockCount*fake.TokensPerBlock)*w.prefillTokenDuration, func() []engine.Event {
 			if !slices.Contains(e.sequences, sequence) {
 				return nil
@@ -166,8 +179,13 @@ func (e *simulatedEngine) runStep() (events []engine.Event) {
 		if !sequence.needsStep() {
 			return false
 		}
+		isPoisoned := sequence.isPoisoned && !sequence.isClosing
+		if isPoisoned && w.poisonCrashesEngine {
+			e.crashEngine(w.drawDuration(10*time.Millisecond, 500*time.Millisecond))
+			return false
+		}
 		event := engine.Event{Kind: engine.EventClosed, ID: sequence.id}
-		if w.now < e.failingUntil {
+		if w.now < e.failingUntil || isPoisoned {
 			event.Err = errInjected
 		} else if !sequence.isClosing {
 			if err := sequence.GenerateToken(&event); err != nil {
@@ -188,7 +206,7 @@ func (e *simulatedEngine) emitEvents(now clock.Monotonic, events []engine.Event)
 			if e.isInexact {
 				output.Blocks[index].Checksum = e.node.world.random.Uint64()
 			}
-			e.node.trackBlock(output.Blocks[index])
+			e.node.trackBlock(output.Blocks[index].Handle, blockOrigin{output.Blocks[index].Checksum, e.tenantIndexes[output.ID]})
 		}
 	}
 	e.node.host.HandleOutputs(now, outputs)

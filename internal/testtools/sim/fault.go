@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"maps"
+	"fmt"
 	"slices"
 	"time"
 
@@ -26,6 +26,7 @@ var faultKinds = []faultKind{
 	{name: "stuck engine", inject: (*fault).blockEngine, isTolerated: true},
 	{name: "engine errors", inject: (*fault).failEngine, isTolerated: true},
 	{name: "engine crash", inject: (*fault).crashEngine, isTolerated: true},
+	{name: "poisoned input", inject: (*fault).sendPoison, isTolerated: true},
 	{name: "clock jump", inject: (*fault).advanceClock, isTolerated: true},
 	{name: "gateway crash", inject: (*fault).crashGateway, isTolerated: true},
 	{name: "cutoff", inject: (*fault).isolateNode, isTolerated: true, isExternal: true},
@@ -117,12 +118,22 @@ func (f *fault) advanceClock() {
 }
 
 func (f *fault) corruptMemory() {
-	// Handles differ between two runs of one seed, and so must not order anything.
-	if handles := slices.SortedFunc(maps.Keys(f.target.heldBlocks), func(a, b blockstore.Handle) int {
-		return f.target.heldBlocks[a] - f.target.heldBlocks[b]
-	}); len(handles) > 0 {
-		f.target.checksums[drawElement(f.world, handles...)] = f.random.Uint64()
+	n := f.target
+	handles := n.listHeldBlocks()
+	slices.SortFunc(handles, func(a, b blockstore.Handle) int { return n.heldBlocks[a].number - n.heldBlocks[b].number })
+	if len(handles) > 0 {
+		n.heldBlocks[drawElement(f.world, handles...)].checksum = f.random.Uint64()
 	}
+}
+
+// sendPoison starts a session on which every engine fails or crashes. It may cost each
+// other session two of the three failures that would end it.
+func (f *fault) sendPoison() {
+	f.countEngineFault()
+	f.countEngineFault()
+	request := f.generateTurn(wire.OperationCreate, formatKey(0, fmt.Sprint("poison-", f.faults.count)), 0)
+	request.Seed = poisonSeed
+	f.startCall(request)
 }
 
 func (f *fault) crashGateway() {

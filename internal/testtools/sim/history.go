@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -33,90 +34,6 @@ type attempt struct {
 	length     int
 	isJoint    bool
 	acceptedBy []wire.MemberID
-}
-
-// replicatedLog is the log of one epoch, as far as messages have carried it.
-type replicatedLog struct {
-	record  wire.Record
-	attempt *attempt
-	// previous is the log of the epoch before. data starts with a part of it once isStarted is set.
-	previous  *replicatedLog
-	isStarted bool
-
-	data []byte
-	// entries holds the encoded turns and events in data[:parsedLength].
-	entries      [][]byte
-	parsedLength int
-	// entryEnds[i] is the position in data after entries[i].
-	entryEnds []int
-	// eventEnds[i] is the length of entries after the event with ID i.
-	eventEnds []int
-	// appendLengths maps Append.Index, and acknowledged a node, to a length of the log.
-	appendLengths map[uint64]int
-	acknowledged  map[wire.MemberID]int
-}
-
-func newReplicatedLog(record wire.Record, started *attempt, previous *replicatedLog) *replicatedLog {
-	return &replicatedLog{
-		record: record, attempt: started, previous: previous, isStarted: previous == nil,
-		eventEnds: []int{0}, appendLengths: map[uint64]int{}, acknowledged: map[wire.MemberID]int{},
-	}
-}
-
-// getConfirmedLength returns how much of the log the node with id has declared to keep. In
-// a joint change, that includes what it acknowledges in the previous epoch.
-func (l *replicatedLog) getConfirmedLength(id wire.MemberID) int {
-	switch {
-	case !l.record.HasMember(id):
-		return l.acknowledged[id]
-	case !slices.Contains(l.attempt.acceptedBy, id):
-		return -1
-	case l.attempt.isJoint:
-		return max(l.acknowledged[id], min(l.previous.acknowledged[id], l.previous.acknowledged[l.record.Owner]))
-	}
-	return max(l.acknowledged[id], l.attempt.length)
-}
-
-// getData returns the bytes of the log, or those with which it would start now.
-func (l *replicatedLog) getData() []byte {
-	if l.isStarted {
-		return l.data
-	}
-	data, length := l.previous.getData(), l.attempt.length
-	if l.attempt.isJoint {
-		length = l.previous.acknowledged[l.record.Owner]
-	}
-	return data[:max(min(length, len(data)), 0)]
-}
-
-// writeAt adds data at offset, and reports whether it agrees with the known bytes.
-func (l *replicatedLog) writeAt(offset int, data []byte) bool {
-	if !l.isStarted {
-		l.data = slices.Clone(l.getData())
-		l.isStarted = true
-	}
-	if offset <= len(l.data) {
-		overlap := min(len(l.data)-offset, len(data))
-		if !bytes.Equal(l.data[offset:offset+overlap], data[:overlap]) {
-			return false
-		}
-		l.data = append(l.data, data[overlap:]...)
-	}
-	var entry wire.Entry
-	for wire.HasWholeEntry(l.data[l.parsedLength:]) {
-		rest, err := entry.Decode(l.data[l.parsedLength:])
-		requireNoError(err)
-		end := len(l.data) - len(rest)
-		if entry.IsEvent() || entry.Kind == wire.EntryTurn {
-			l.entries = append(l.entries, l.data[l.parsedLength:end])
-			l.entryEnds = append(l.entryEnds, end)
-		}
-		if entry.IsEvent() {
-			l.eventEnds = append(l.eventEnds, len(l.entries))
-		}
-		l.parsedLength = end
-	}
-	return true
 }
 
 // observeLogBytes fails unless all copies of an epoch's log are prefixes of one another.
@@ -160,6 +77,7 @@ func (w *world) observeMessage(from, to *process, message wire.Message) {
 	case *wire.Ack:
 		log := w.findLog(from, m.UID, m.Epoch)
 		log.acknowledged[from.member.ID] = max(log.acknowledged[from.member.ID], min(log.appendLengths[m.Index], m.Length))
+		log.frontiers[from.member.ID] = max(log.frontiers[from.member.ID], m.Blocks.Frontier)
 	case *wire.Reject:
 		if h := w.histories[m.UID]; h != nil && h.record.Owner == to.member.ID {
 			w.checkDenial(from, m.UID, m.Epoch)
@@ -200,8 +118,11 @@ func (w *world) observePrepare(from *process, prepare *wire.Prepare) {
 
 // observeAppend fails unless all members have what m declares as committed, and a standby gets no more.
 func (w *world) observeAppend(from *process, m *wire.Append) {
-	length := m.Checkpoint.Length
+	length, entryCount := m.Checkpoint.Length, len(w.observeLogBytes(from, m.UID, m.Epoch, 0, nil).entries)
 	log := w.observeLogBytes(from, m.UID, m.Epoch, length-len(m.Entries), m.Entries)
+	if last := len(log.entries) - 1; last >= entryCount && wire.EntryKind(log.entries[last][0]) == wire.EntryToken {
+		w.checkBlockLag(log)
+	}
 	committedLength := m.CommittedLength
 	if m.Index == 0 {
 		w.counts["standby batches"]++
@@ -214,6 +135,21 @@ func (w *world) observeAppend(from *process, m *wire.Append) {
 		if log.getConfirmedLength(id) < committedLength {
 			w.failCheck("uncommitted log", "%s declares %d bytes of %s as committed", from.member.Name, committedLength, w.histories[m.UID].key)
 		}
+	}
+}
+
+// checkBlockLag follows a new token. A sequence that outlasts an epoch may still use the
+// grantedTokens that it was granted before.
+func (w *world) checkBlockLag(log *replicatedLog) {
+	const maxLagTokens, grantedTokens = 256, 32
+	isLagging := func(id wire.MemberID) bool {
+		return log.contextLength > log.frontiers[id]*fake.TokensPerBlock+maxLagTokens
+	}
+	if slices.ContainsFunc(log.record.Buddies, isLagging) {
+		log.excessCount++
+	}
+	if log.excessCount > grantedTokens {
+		w.failCheck("block lag", "%+v has %d tokens, and its followers have the blocks %v", log.record, log.contextLength, log.frontiers)
 	}
 }
 
@@ -279,10 +215,7 @@ func (w *world) observeWrite(from *process, key string, previous, next wire.Reco
 
 // checkCreation fails if a create takes effect after its client has learned the outcome.
 func (w *world) checkCreation(h *history) {
-	var entry wire.Entry
-	_, err := entry.Decode(h.epochs[0].entries[0])
-	requireNoError(err)
-	if call := w.findCall(entry.Turn.Metadata); call.isDecided {
+	if call := w.findCall(h.epochs[0].turns[0].Metadata); call.isDecided {
 		w.failCheck("late create", "%s is created after the reply to client-%d", h.key, call.index)
 	}
 }
@@ -297,7 +230,13 @@ func (w *world) checkDeletion(key string, record wire.Record) {
 	last := len(log.entries) - 1
 	lacksLastEntry := func(id wire.MemberID) bool { return log.getConfirmedLength(id) < log.entryEnds[last] }
 	isIdle := wire.EntryKind(log.entries[last][0]) == wire.EntryDone && !slices.ContainsFunc(h.record.ListMembers(), lacksLastEntry)
-	if !isIdle || w.now+w.faults.clockJumps < w.config.IdleTimeout {
+	timeout := w.config.IdleTimeout
+	if !slices.ContainsFunc(log.turns, loggedTurn.isVisible) {
+		timeout = 0
+	} else if !slices.ContainsFunc(log.turns, func(turn loggedTurn) bool { return turn.isVisible() && turn.Lifetime != wire.LifetimeEphemeral }) {
+		timeout = min(timeout, w.config.AbandonTimeout)
+	}
+	if !isIdle || w.now+w.faults.clockJumps < timeout {
 		w.failCheck("unjustified deletion", "%s: %+v", key, record)
 	}
 }
@@ -316,7 +255,7 @@ func (w *world) checkFailure(from *process, record wire.Record, code wire.Code) 
 	case wire.CodeProtectionLost:
 		isJustified = !hasSurvivor && w.canExceedPause()
 	case wire.CodeRestoreFailed:
-		isJustified = w.faults.canFailRestore
+		isJustified = w.faults.canFailRestore || w.histories[record.UID].epochs[0].turns[0].Seed == poisonSeed
 	}
 	if !isJustified {
 		w.failCheck("unjustified "+string(code), "%s fails %+v", from.member.Name, record)

@@ -51,8 +51,8 @@ func (n *node) checkTotals(stats session.Stats) {
 	w := n.world
 	stats.Counters = session.Counters{} // they would only lengthen the messages
 	switch {
-	case stats.HeldBytes != int64(len(n.heldBlocks))*nominalBlockSize:
-		w.failCheck("block reference", "%s has %d references: %+v", n.member.Name, len(n.heldBlocks), stats)
+	case stats.HeldBytes != int64(n.heldCount*w.config.Engine.BlockSize):
+		w.failCheck("block reference", "%s has %d references: %+v", n.member.Name, n.heldCount, stats)
 	case stats.HeldBytes+stats.LogBytes > w.config.MemoryBytes && n.flushAt > w.now+time.Millisecond:
 		w.failCheck("memory limit", "%s: %+v", n.member.Name, stats)
 	case stats.Repairing > 0 && w.mode == modePlanned && !w.isConstrained && !w.changesEngines:

@@ -16,10 +16,17 @@ const (
 )
 
 // checkLiveness follows the last fault. Every call must end, every session regain
-// full protection, and deletion free everything.
+// full protection, and each deletion free whatever no other session uses.
 func (w *world) checkLiveness() {
 	w.waitUntil("call hangs", w.findOpenCall)
 	w.waitUntil("no recovery", w.findUnprotectedSession)
+	for _, key := range slices.Sorted(maps.Keys(w.directory.records)) {
+		if w.directory.records[key].UID != 0 && w.drawBool(0.5) {
+			w.startCall(wire.Request{Operation: wire.OperationDelete, Key: key})
+		}
+	}
+	w.waitUntil("deletion hangs", w.findOpenCall)
+	w.waitUntil("unused blocks", w.findUnusedBlocks)
 	w.waitUntil("deletion hangs", w.deleteSessions)
 	w.waitUntil("leak", w.findLeak)
 }

@@ -16,7 +16,7 @@ const (
 	storedBlockSize  = 16
 	maxMemoryBlocks  = 2048
 	// storeBlocks is the capacity of a block store, of which only the used part takes memory.
-	storeBlocks = 1 << 17
+	storeBlocks = 1 << 22
 	// startupDuration is the time from the start of a cluster to its workload.
 	startupDuration = 300 * time.Millisecond
 )
@@ -51,6 +51,18 @@ type scenario struct {
 	// networkDelay and directoryDelay are the least one-way delays.
 	networkDelay, directoryDelay time.Duration
 	prefillTokenDuration         time.Duration
+	maxPrefillBlocks             int
+	// batchesBlocks sends all blocks of one answer as one packet, which is faster to simulate.
+	batchesBlocks bool
+	// conversationShare of the keyCount clients resend their history, after a prompt of systemTokens.
+	conversationShare float64
+	systemTokens      int
+	// unreliableShare of the calls read slowly, and as many disconnect.
+	unreliableShare float64
+	// poisonCrashesEngine makes a poisoned input stop the whole engine, not only its sequence.
+	poisonCrashesEngine bool
+	// maxEventCount detects a livelock.
+	maxEventCount int
 	// activeDuration is the period in which requests and faults start.
 	activeDuration time.Duration
 }
@@ -64,6 +76,7 @@ func (w *world) generateScenario() scenario {
 	config.BuddyCount = drawElement(w, 1, 1, 2)
 	config.Engine.IsExact = w.drawBool(0.8)
 	config.HoldUntilCopied = w.drawBool(0.1)
+	config.LogOnlyStandbys = w.drawBool(0.15)
 	config.TokenRate = drawElement(w, 40.0, 40, 40, 40, 10, 0)
 	config.ScatterWidth = drawElement(w, config.ScatterWidth, config.ScatterWidth, config.BuddyCount+1)
 	config.MemoryBytes = maxMemoryBlocks * nominalBlockSize
@@ -71,10 +84,13 @@ func (w *world) generateScenario() scenario {
 	s := scenario{
 		mode:      drawElement(w, modePlanned, modeSingle, modeSingle, modeSingle, modeMultiple, modeMultiple, modeMultiple, modeMultiple),
 		nodeCount: config.BuddyCount + w.drawInt(2, 4), gatewayCount: w.drawInt(2, 3), keyCount: w.drawInt(1, 5),
-		isConstrained:  w.drawBool(0.2),
-		networkDelay:   w.drawDuration(50*time.Microsecond, 5*time.Millisecond),
-		directoryDelay: w.drawDuration(200*time.Microsecond, 20*time.Millisecond),
-		activeDuration: w.drawDuration(time.Second, 5*time.Second),
+		isConstrained:     w.drawBool(0.2),
+		networkDelay:      w.drawDuration(50*time.Microsecond, 5*time.Millisecond),
+		directoryDelay:    w.drawDuration(200*time.Microsecond, 20*time.Millisecond),
+		activeDuration:    w.drawDuration(time.Second, 5*time.Second),
+		conversationShare: drawElement(w, 0, 0.3, 0.8), systemTokens: drawElement(w, 20, 100, 400), unreliableShare: 0.1,
+		poisonCrashesEngine: w.drawBool(0.5), maxPrefillBlocks: 12,
+		maxEventCount: 2_000_000, // about ten times what the busiest correct run needs
 	}
 	s.rackCount = drawElement(w, 1, 2, 3, s.nodeCount, s.nodeCount)
 	if s.prefillTokenDuration = time.Second / fake.DefaultPrefillRate; s.mode == modeMultiple && w.drawBool(0.2) {
@@ -85,10 +101,10 @@ func (w *world) generateScenario() scenario {
 	}
 	if s.isConstrained {
 		s.keyCount = w.drawInt(4, 12)
-		switch w.drawInt(0, 2) {
+		switch w.drawInt(0, 3) {
 		case 0:
 			*drawElement(w, &config.MaxStreams, &config.Engine.MaxSequences) = w.drawInt(1, 4)
-		case 1:
+		case 1, 2:
 			config.MemoryBytes = int64(w.drawInt(20, 120)) * nominalBlockSize
 		default:
 			config.LinkGbps = 0.05
@@ -97,6 +113,7 @@ func (w *world) generateScenario() scenario {
 	if w.drawBool(0.15) {
 		config.AbandonTimeout = w.drawDuration(200*time.Millisecond, 3*time.Second)
 		config.IdleTimeout = w.drawDuration(200*time.Millisecond, 3*time.Second)
+		config.CacheTimeout = w.drawDuration(10*time.Millisecond, 3*time.Second)
 	}
 	if config.LinkGbps <= 0.3 && w.drawBool(0.6) {
 		s.maxPadding = int(config.GetLinkBudget() * drawElement(w, 0.005, 0.02, 0.1))

@@ -6,17 +6,22 @@ import (
 	"strings"
 )
 
-// writeTrace formats structs and pointers among arguments with formatValue.
 func (w *world) writeTrace(format string, arguments ...any) {
-	if w.trace == nil {
-		return
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%9.6f %s\n", w.now.Seconds(), formatText(format, arguments...))
 	}
+}
+
+// formatText is fmt.Sprintf, with formatValue for structs and pointers.
+func formatText(format string, arguments ...any) string {
 	for index, argument := range arguments {
-		if value := reflect.ValueOf(argument); value.Kind() == reflect.Struct || value.Kind() == reflect.Pointer {
+		_, isError := argument.(error)
+		value := reflect.ValueOf(argument)
+		if !isError && reflect.Indirect(value).Kind() == reflect.Struct {
 			arguments[index] = reflect.Indirect(value).Type().Name() + formatValue(value)
 		}
 	}
-	fmt.Fprintf(w.trace, "%9.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, arguments...))
+	return fmt.Sprintf(format, arguments...)
 }
 
 // formatValue omits zero fields, follows pointers, and shows byte slices as their lengths.

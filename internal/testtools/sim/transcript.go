@@ -6,6 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -13,22 +16,26 @@ import (
 // transcript is the reference model of a session: its released turns and events,
 // verified against the fake engine's definition.
 type transcript struct {
-	model    string
-	seed     uint64
 	verifier *fake.Verifier
 	entries  [][]byte
 	// events[i] is the encoded event with ID i+1.
 	events [][]byte
 	// turns is indexed by the ID of the event before the turn.
-	turns map[uint64]*wire.Turn
+	turns map[uint64]releasedTurn
 
-	// running is the turn without a done event, if any, and text its output.
-	running     *wire.Turn
-	text        string
-	outputCount int
+	// running is the turn without a done event, if any, and text its output, if it has stop strings.
+	running                 *wire.Turn
+	text                    string
+	inputCount, outputCount int
 }
 
-func newTranscript() transcript { return transcript{turns: map[uint64]*wire.Turn{}} }
+type releasedTurn struct {
+	*wire.Turn
+	// inputHash covers the encoded tokens of the request's whole input.
+	inputHash uint64
+}
+
+func newTranscript() transcript { return transcript{turns: map[uint64]releasedTurn{}} }
 
 func (t *transcript) getLastEventID() uint64 { return uint64(len(t.events)) }
 
@@ -56,21 +63,19 @@ func (t *transcript) appendEntry(encoded []byte) error {
 	}
 	switch entry.Kind {
 	case wire.EntryTurn:
-		if t.verifier == nil {
-			t.model, t.seed = entry.Turn.Model, entry.Turn.Seed
-			t.verifier = fake.NewVerifier(t.model, t.seed, storedBlockSize)
-		}
-		t.turns[t.getLastEventID()], t.running, t.text, t.outputCount = entry.Turn, entry.Turn, "", 0
-		t.verifier.AppendInput(string(entry.Turn.Context.Suffix))
+		t.startTurn(entry.Turn)
 	case wire.EntryToken:
 		if reason := t.getFinishReason(); reason != wire.FinishCancelled {
 			return fmt.Errorf("event %d is a token, expected finish reason %v", len(t.events), reason)
 		}
-		t.text, t.outputCount = t.text+string(entry.Text), t.outputCount+1
+		t.outputCount++
+		if len(t.running.Stop) > 0 {
+			t.text += string(entry.Text)
+		}
 		return t.verifier.CheckToken(entry.Token, string(entry.Text))
 	default:
 		expected := wire.Done{
-			Reason: t.getFinishReason(), InputTokens: len(t.running.Context.Suffix) / wire.TokenSize, CachedTokens: entry.Done.CachedTokens, State: entry.Done.State,
+			Reason: t.getFinishReason(), InputTokens: t.inputCount, CachedTokens: min(entry.Done.CachedTokens, t.inputCount), State: entry.Done.State,
 			OutputTokens: t.outputCount, ContextTokens: t.verifier.CountTokens(),
 		}
 		if t.running = nil; !reflect.DeepEqual(entry.Done, expected) {
@@ -80,10 +85,37 @@ func (t *transcript) appendEntry(encoded []byte) error {
 	return nil
 }
 
+// startTurn restarts the model at the first turn, and at each that has a whole conversation as its input.
+func (t *transcript) startTurn(turn *wire.Turn) {
+	input := turn.Context.Suffix
+	if t.verifier == nil || !turn.Signature.IsZero() {
+		t.verifier = fake.NewVerifier(turn.Model, turn.Seed, storedBlockSize)
+		input = wire.EncodeTokens(computeContext(t.entries))
+	}
+	t.turns[t.getLastEventID()] = releasedTurn{turn, xxh3.Hash(input)}
+	t.running = turn
+	t.text = ""
+	t.inputCount = t.verifier.AppendInput(string(input))
+	t.outputCount = 0
+}
+
 // hasTurn reports whether request, a create or a turn, is part of the transcript.
 func (t *transcript) hasTurn(request *wire.Request) bool {
 	turn, exists := t.turns[request.After]
-	return exists && string(turn.Context.Suffix) == string(request.Input) && uint64(turn.MaxTokens) == request.MaxTokens &&
+	return exists && turn.inputHash == xxh3.Hash(renderInput(request)) && uint64(turn.MaxTokens) == request.MaxTokens &&
 		slices.Equal(turn.Stop, request.Stop) &&
-		(request.After > 0 || t.model == request.Model && t.seed == request.Seed)
+		(request.Operation == wire.OperationTurn || turn.Model == request.Model && turn.Seed == request.Seed) &&
+		(request.Operation != wire.OperationTurn || request.After > 0)
+}
+
+// renderInput returns the encoded tokens of request.
+func renderInput(request *wire.Request) []byte {
+	if !request.IsConversation {
+		return request.Input
+	}
+	messages, err := wire.DecodeMessages(request.Input)
+	requireNoError(err)
+	tokens, err := fake.RenderInput(engine.Input{Model: request.Model, Messages: messages})
+	requireNoError(err)
+	return wire.EncodeTokens(tokens)
 }

@@ -12,15 +12,25 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// workload is the state of all clients.
-type workload struct {
+// workloadState is the state of all clients.
+type workloadState struct {
 	calls     []*clientCall
+	requested map[keyOperation]bool
 	isStopped bool
+}
+
+type keyOperation struct {
+	key       string
+	operation wire.Operation
 }
 
 func (w *world) startWorkload() {
 	for index := range w.keyCount {
-		key := fmt.Sprint("key-", index)
+		if w.drawBool(w.conversationShare) {
+			w.startRandomConversations()
+			continue
+		}
+		key := formatKey(drawElement(w, 0, 0, 1), fmt.Sprint("key-", index))
 		w.scheduleRequest(w.drawOffset(300*time.Millisecond), w.generateTurn(wire.OperationCreate, key, 0))
 	}
 	for range w.drawInt(0, 5*w.keyCount) {
@@ -52,7 +62,7 @@ func (w *world) generateTurn(operation wire.Operation, key string, after uint64)
 		if w.drawBool(0.4) { // such prompts share their first blocks
 			copy(request.Input, bytes.Repeat([]byte("shared prefix "), w.drawInt(0, len(request.Input)/10)))
 		}
-		request.Model, request.Seed = drawElement(w, fake.Model, fake.RandomModel, fake.RandomModel), w.random.Uint64N(1000)
+		request.Model, request.Seed = drawElement(w, fake.Model, fake.RandomModel, fake.RandomModel), w.drawSeed(key)
 	}
 	if w.drawBool(0.2) {
 		request.Stop = []string{"a b", "o t", "ki"} // the first two span two tokens
@@ -83,27 +93,33 @@ func (w *world) startRandomRequest() {
 		}
 	default:
 		request.Operation, request.After = wire.OperationDelete, 0
-		w.scheduleRequest(w.drawDuration(time.Millisecond, time.Second), w.generateTurn(wire.OperationCreate, request.Key, 0))
+		if !isConversationKey(request.Key) {
+			w.scheduleRequest(w.drawDuration(time.Millisecond, time.Second), w.generateTurn(wire.OperationCreate, request.Key, 0))
+		}
+	}
+	if isConversationKey(request.Key) && request.Operation <= wire.OperationContinue {
+		request = wire.Request{Operation: wire.OperationErase, Key: request.Key, After: earlier.request.After}
 	}
 	w.startCall(request)
 }
 
 // startCall sends request to a random gateway.
-func (w *world) startCall(request wire.Request) {
-	w.startCallAt(drawElement(w, w.gateways...), request)
+func (w *world) startCall(request wire.Request) *clientCall {
+	return w.startCallAt(drawElement(w, w.gateways...), request)
 }
 
 // startCallAt sends request to g. Its Metadata identifies the call.
-func (w *world) startCallAt(g *gateway, request wire.Request) {
+func (w *world) startCallAt(g *gateway, request wire.Request) *clientCall {
 	index := len(w.workload.calls)
 	request.Metadata = append(strconv.AppendInt(nil, int64(index), 10), make([]byte, w.minPadding)...)
 	if w.maxPadding > 0 && request.MaxTokens > 0 {
 		request.Metadata = append(request.Metadata, make([]byte, w.drawInt(0, w.maxPadding))...)
 	}
-	request.KeyIsNew = request.Operation == wire.OperationCreate && !w.hasRequested(request.Key, wire.OperationCreate) && w.drawBool(0.5)
+	request.KeyIsNew = request.Operation == wire.OperationCreate && !w.hasRequested(request.Key, wire.OperationCreate) && (request.IsConversation || w.drawBool(0.5))
+	w.workload.requested[keyOperation{request.Key, request.Operation}] = true
 	call := &clientCall{
 		world: w, index: index, gateway: g, request: request,
-		cursor: request.After, progressAt: w.now, isSlow: w.drawBool(0.1), before: w.takeSnapshot(request.Key),
+		cursor: request.After, progressAt: w.now, isSlow: w.drawBool(w.unreliableShare), before: w.takeSnapshot(request.Key),
 	}
 	w.workload.calls = append(w.workload.calls, call)
 	if w.trace != nil {
@@ -111,12 +127,13 @@ func (w *world) startCallAt(g *gateway, request wire.Request) {
 	}
 	if call.gateway.isDead {
 		call.retryCall()
-		return
+		return call
 	}
 	call.gateway.scheduleInput(0, localSource, func(now clock.Monotonic) { call.routerCall = call.gateway.Start(now, request, call) })
-	if !w.workload.isStopped && w.drawBool(0.1) {
+	if !w.workload.isStopped && w.drawBool(w.unreliableShare) {
 		call.gateway.scheduleInput(w.drawDuration(100*time.Microsecond, 2*time.Second), localSource, call.disconnectClient)
 	}
+	return call
 }
 
 // observeRequest learns the ID that the Router has given a call.
@@ -136,9 +153,7 @@ func (w *world) findCall(metadata []byte) *clientCall {
 }
 
 func (w *world) hasRequested(key string, operation wire.Operation) bool {
-	return slices.ContainsFunc(w.workload.calls, func(call *clientCall) bool {
-		return call.request.Key == key && call.request.Operation == operation
-	})
+	return w.workload.requested[keyOperation{key, operation}]
 }
 
 func (w *world) listOpenCalls() []*clientCall {

@@ -57,7 +57,7 @@ type world struct {
 	network   network
 	directory directory
 	faults    faultState
-	workload  workload
+	workload  workloadState
 	histories map[wire.UID]*history
 }
 
@@ -81,6 +81,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{},
 		processes: map[wire.MemberID]*process{}, histories: map[wire.UID]*history{}, directory: newDirectory(),
+		workload: workloadState{requested: map[keyOperation]bool{}},
 	}
 	w.scenario = w.generateScenario()
 	return w
@@ -117,7 +118,7 @@ func requireNoError(err error) {
 // failCheck ends the run with a Violation.
 func (w *world) failCheck(check, format string, arguments ...any) {
 	if !w.isTampered() || check == "engine call" || check == "block reference" || check == "livelock" {
-		panic(&Violation{check, w.now, fmt.Sprintf(format, arguments...)})
+		panic(&Violation{check, w.now, formatText(format, arguments...)})
 	}
 }
 
@@ -147,16 +148,13 @@ func (w *world) scheduleEvent(delay time.Duration, action func()) {
 	heap.Push(&w.queue, &event{w.now + delay, w.eventCount, action})
 }
 
-// maxEventCount is about ten times what the busiest correct run needs.
-const maxEventCount = 2_000_000
-
 func (w *world) runFor(duration time.Duration) {
 	end := w.now + duration
 	for len(w.queue) > 0 && w.queue[0].time <= end {
 		next := heap.Pop(&w.queue).(*event)
 		w.now = next.time
-		if next.action(); w.eventCount > maxEventCount {
-			w.failCheck("livelock", "more than %d events", maxEventCount)
+		if next.action(); w.eventCount > w.maxEventCount {
+			w.failCheck("livelock", "more than %d events", w.maxEventCount)
 		}
 	}
 	w.now = end

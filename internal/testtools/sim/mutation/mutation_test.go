@@ -15,7 +15,10 @@ import (
 	"testing"
 )
 
-var runsMutants = flag.Bool("mutants", false, "build and test every mutant, which takes minutes")
+var (
+	runsMutants = flag.Bool("mutants", false, "build and test every mutant, which takes minutes")
+	seedLimit   = flag.String("seeds", "30000", "number of seeds after which a mutant has survived")
+)
 
 // internalDirectory is the base of the paths in a mutation.
 const internalDirectory = "../../.."
@@ -86,7 +89,7 @@ func TestMutantsAreDetected(t *testing.T) {
 			var arguments []string
 			if m.detector == simulator {
 				// The rarest mutant fails about one seed in 4,000. A run ends at its first failure.
-				arguments = []string{"-first-seed", fmt.Sprint(firstSeeds[m.name]), "-seeds", "30000"}
+				arguments = []string{"-first-seed", fmt.Sprint(firstSeeds[m.name]), "-seeds", *seedLimit}
 			}
 			output, err := runDetector(t, m.detector, m.edits, arguments)
 			failure := failureMessage.FindSubmatch(output)

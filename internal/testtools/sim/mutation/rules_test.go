@@ -3,58 +3,49 @@ package mutation
 // The rule numbers are those of docs/architecture.md.
 var mutations = []mutation{
 	{"rule 1: sealed buddy acknowledges", simulator, []edit{
-		{"node/session/follow.go", "return false // rule 1", ""},
+		{"node/session/follower.go", "return // rule 1", ""},
+		{"protocol/replica/follower.go", "return // rule 1", ""},
 	}},
 	{"rule 2: sealed owner releases", simulator, []edit{
-		{"node/session/replicate.go", "return // rule 2", ""},
-		{"node/session/deliver.go", "r.isSealed() || ", ""},
-	}},
-	{"standby receives unsaved entries", simulator, []edit{
-		{"node/session/standby.go", "savedLength := r.owner.savedLength", "savedLength := len(r.log.data)"},
-	}},
-	{"failover ignores the standby", detector{"testtools/sim", "TestLargeLogsKeepPauseAndBudget"}, []edit{
-		{"node/session/partners.go", "best = h.selectStandbyAsBuddy(r, search)", ""},
+		{"node/session/owner.go", "if s.isSealed() { // rule 2", "if false {"},
+		{"protocol/replica/leader.go", "return false // rule 2", ""},
 	}},
 	{"rule 3: swap precedes the acknowledgement", simulator, []edit{
-		{"node/session/reconfigure.go", "case len(change.unprepared) == 0: // rule 3", "default:"},
+		{"protocol/reconfig/change.go", "len(c.unprepared) > 0 { // rule 3", "false {"},
+	}},
+	{"rule 3: candidate accepts without the log", simulator, []edit{
+		{"node/session/candidate.go", " // rule 3", " || true"},
 	}},
 	{"rule 4: unseal when the peer returns", simulator, []edit{
-		{"node/session/reconfigure.go", "return // rule 4", ""},
+		{"protocol/reconfig/change.go", "PhaseSwapping // rule 4", "PhaseSwapping || c.Kind == KindFailover"},
 	}},
-	{"rule 4: unseal after a timeout", simulator, []edit{
-		{"node/session/reconfigure.go", "case !change.swapSent && (change.isPlanned() || change.isDeletion()):", "case !change.isCreation():"},
+	{"rule 4: a swap that timed out counts as not sent", simulator, []edit{
+		{"protocol/reconfig/change.go", "result.Refused && !c.isSwapRepeated", "c.Kind != KindCreation"},
 	}},
 	{"rule 4: unseal after a refused repetition", detector{"testtools/sim", "TestRefusedRepetitionStaysSealed"}, []edit{
-		{"node/session/reconfigure.go", "result.Refused && !change.swapRepeated", "result.Refused"},
+		{"protocol/reconfig/change.go", "result.Refused && !c.isSwapRepeated", "result.Refused"},
 	}},
 	{"rule 5: timer discards a proposal", simulator, []edit{
-		{"node/session/candidate.go", "\t\t\t\th.readRecord(r)\n", "r.proposals = nil; h.updateUsage(r)\n"},
+		{"node/session/candidate.go", "{ // rule 12", "{ s.proposals = nil"},
 	}},
 	{"rule 6: proposal replaces another proposer's", simulator, []edit{
-		{"node/session/candidate.go", "// Proposals of other proposers stay (rule 6).",
-			"r.proposals = slices.DeleteFunc(r.proposals, func(p *proposal) bool { return p.next.Proposer != prepare.Next.Proposer })"},
+		{"protocol/reconfig/proposals.go", " // rule 6", "; *p = slices.DeleteFunc(*p, func(other *Proposal) bool { return !isReplaced(other) })"},
 	}},
-	{"rule 7: later epoch replaces an unresolved proposal", detector{"node/session", "TestCandidateStartsFromRecordedAttempt"}, []edit{
-		{"node/session/candidate.go", "h.observeRecord(r, prepare.Base)", "if prepare.Learner { h.observeRecord(r, prepare.Base) }"},
-		{"node/session/candidate.go", "r.record.Epoch == prepare.Base.Epoch", "r.record.Epoch <= prepare.Base.Epoch"},
+	{"rule 7: later epoch replaces an unresolved proposal", simulator, []edit{
+		{"node/session/candidate.go", "s.observeRecord(prepare.Base) // rule 7",
+			"if prepare.Base.Epoch > s.record.Epoch { s.proposals = nil }; s.observeRecord(prepare.Base)"},
 	}},
-	{"rule 8: earlier attempt replaces a later one", detector{"node/session", "TestCandidateStartsFromRecordedAttempt"}, []edit{
-		{"node/session/candidate.go", "attempt >= prepare.Next.Attempt", "attempt == prepare.Next.Attempt"},
+	{"rule 8: earlier attempt replaces a later one", simulator, []edit{
+		{"protocol/reconfig/proposals.go", ">= next.Attempt { // rule 8", "== next.Attempt {"},
 	}},
 	{"rule 9: any attempt's acknowledgement counts", simulator, []edit{
-		{"node/session/reconfigure.go", "reply.Attempt != change.next.Attempt", "false"},
+		{"protocol/reconfig/change.go", "reply.Attempt != c.prepare.Next.Attempt", "false"},
 	}},
 	{"rule 10: records are compared without UID", simulator, []edit{
-		{"node/session/epoch.go", "record.UID == r.uid && record.Epoch >= request.knownEpoch", "record.Exists() && record.Epoch >= request.knownEpoch"},
+		{"node/session/epoch.go", "record.UID == s.uid && record.Epoch >=", "record.Exists() && record.Epoch >="},
 	}},
 	{"rule 10: sessions outlive a restore", simulator, []edit{
-		{"node/session/host.go", "h.registration = registration\n", "h.registration = registration; return\n"},
-	}},
-	{"rule 10: slots outlive a lost frame", deltas, []edit{
-		{"protocol/wire/delta.go", "header.Previous != s.startedAt || ", ""},
-	}},
-	{"rule 10: a slot outlives its epoch", deltas, []edit{
-		{"protocol/wire/delta.go", " && current.epoch == updated.epoch", ""},
+		{"node/session/epoch.go", "!= registration // rule 10", "!= registration && false"},
 	}},
 	{"rule 11: absent record means deleted", simulator, []edit{
 		{"node/session/epoch.go", "result.RegistrationEnded &&", ""},
@@ -63,19 +54,19 @@ var mutations = []mutation{
 		{"node/session/epoch.go", "result.RegistrationEnded &&", "false &&"},
 	}},
 	{"rule 12: candidate ignores its proposer", simulator, []edit{
-		{"node/session/replica.go", "h.tickProposals(r)", ""},
+		{"node/session/candidate.go", "if s.proposals.QueryProposers(", "if false && s.proposals.QueryProposers("},
 	}},
 	{"rule 13: isolated member fails the session", simulator, []edit{
-		{"node/session/reconfigure.go", "return !p.IsRefused() && (p.Registered || !p.IsSuspected())", "return !p.IsSuspected()"},
+		{"node/session/proposer.go", "!member.IsRefused() && (member.Registered || !member.IsSuspected())", "!member.IsSuspected()"},
 	}},
 	{"rule 13: gateway fails a silent session", simulator, []edit{
 		{"gateway/router/directory.go", "!peer.Registered && ", ""},
 	}},
 	{"rule 14: reply precedes the acknowledgement", simulator, []edit{
-		{"node/session/request.go", "pendingReply{r.owner.lastIndex + 1, c, reply})", "pendingReply{0, c, reply}); h.sendSavedReplies(r, 0)"},
+		{"protocol/delivery/delivery.go", " && o.replies[0].Index <= committedIndex", ""},
 	}},
 	{"rule 14: refusal without confirmed ownership", simulator, []edit{
-		{"node/session/request.go", "h.replyWhenSaved(r, c, wire.Reply{Code: code, Message: message})", "h.sendReply(c, wire.Reply{Code: code, Record: r.record})"},
+		{"node/session/call.go", "c.replyWhenCommitted(s, wire.Reply{Code: code, Message: message}, 0)", "c.sendReply(wire.Reply{Code: code, Record: s.record})"},
 	}},
 	{"rule 15: record without replicas stays", simulator, []edit{
 		{"gateway/router/directory.go", "&& r.isEveryReplicaGone(rt)", "&& false"},
@@ -84,30 +75,68 @@ var mutations = []mutation{
 		{"gateway/sweeper.go", "s.sweepRecords(ctx)", ""},
 	}},
 	{"rule 16: call continues before the revocation", simulator, []edit{
-		{"gateway/router/call.go", "case r.awaitsRevocation(call):", ""},
+		{"gateway/router/permit.go", "call.withdrawnPermit > r.permits.revoked", "false"},
 		{"gateway/router/permit.go", "p.withdrawn > p.revoked &&", "false &&"},
 	}},
 	{"rule 16: another call's record replaces an unanswered create", simulator, []edit{
 		{"gateway/router/route.go", "call != answered && call.permit == 0", "call != answered"},
 	}},
-	{"token precedes the acknowledgement", simulator, []edit{
-		{"node/session/replicate.go", "o.isUnsent, o.gatewaysChanged = false, false",
-			"o.savedEvents = r.log.getEventCount(); h.deliverEvents(r); o.isUnsent, o.gatewaysChanged = false, false"},
+	{"rule 17: gateway accepts an unverified reply", simulator, []edit{
+		{"gateway/router/call.go", "if reply.IsUnverified &&", "if false &&"},
 	}},
-	{"acknowledgement precedes the blocks", simulator, []edit{
-		{"node/session/follow.go", "r.following.frontier >= message.RequiredBlocks", "true"},
+	{"rule 18: a move commits without its new member", simulator, []edit{
+		{"protocol/replica/leader.go", "next.HasMember(follower.ID) // rule 18", "false"},
+	}},
+	{"rule 18: a move commits without the member that it replaces", simulator, []edit{
+		{"protocol/replica/leader.go", "follower.IsVoter || next.HasMember", "next.HasMember"},
+	}},
+	{"rule 18: swap precedes the joint commit", simulator, []edit{
+		{"node/session/proposer.go", "s.owner.leader.IsJointCommitted() // rule 18", "true"},
+	}},
+	{"rule 19: a buddy gets appends before the successor", simulator, []edit{
+		{"protocol/replica/leader.go", "l.successor = l.FindFollower(next.Owner)", ""},
+	}},
+	{"rule 19: former owner keeps its uncommitted entries", simulator, []edit{
+		{"node/session/epoch.go", "s.owner.leader.GetCommitted().Checkpoint // rule 19", "s.owner.getCheckpoint()"},
+	}},
+	{"rule 20: non-member keeps its uncommitted entries", simulator, []edit{
+		{"node/session/epoch.go", "s.log.Truncate(s.committedLength) // rule 20", ""},
+	}},
+	{"rule 20: log bytes are served across epochs", simulator, []edit{
+		{"node/session/transfer.go", "s.record.Epoch != request.Epoch", "false"},
+	}},
+	{"rule 20: log bytes are accepted across epochs", simulator, []edit{
+		{"node/session/transfer.go", "s.record.Epoch != chunk.Epoch", "false"},
+	}},
+	{"rule 21: a block is accepted by its index", simulator, []edit{
+		{"node/session/transfer.go", "n.blocks.GetKey(&s.blocks.List, index) != header.Key", "false"},
+	}},
+	{"rule 21: blocks outlive their tokens", simulator, []edit{
+		{"node/session/memory.go", "s.log.TakeUnchangedTokens()", "len(s.log.GetTokens())"},
+	}},
+	{"rule 21: keys omit the tenant", simulator, []edit{
+		{"node/blockindex/blockindex.go", `%q", tenant, model`, `%q", "", model`},
+	}},
+	{"rule 22: the block lag is unbounded", simulator, []edit{
+		{"node/session/runner.go", "+maxLagTokens) // rule 22", "+1<<30)"},
+	}},
+	{"standby receives uncommitted entries", simulator, []edit{
+		{"protocol/replica/leader.go", "wire.Checkpoint{Length: l.committed.Checkpoint.Length}", "wire.Checkpoint{Length: l.config.Log.GetLength()}"},
+	}},
+	{"token precedes the acknowledgement", simulator, []edit{
+		{"node/session/owner.go", "committedEvents := o.leader.GetCommitted().EventCount", "committedEvents := s.log.CountEvents()"},
 	}},
 	{"gateway accepts an earlier epoch", fencing, []edit{
 		{"gateway/router/call.go", "case events.Epoch < call.route.record.Epoch:\n\t\tr.stats.StaleRejected++\n\t\treturn nil",
 			"case events.Epoch < call.route.record.Epoch && call.accepted && events.FirstID <= call.cursor+1:"},
 	}},
 	{"gateway ignores its lease", fencing, []edit{
-		{"gateway/router/call.go", "r.now-from.GetEcho() > wire.GatewayLease", "false"},
+		{"gateway/router/call.go", "r.now.Sub(from.GetEcho()) > wire.GatewayLease", "false"},
 	}},
 	{"owner ignores its lease", fencing, []edit{
-		{"node/session/deliver.go", "h.now < o.leaseUntil", "true"},
+		{"protocol/replica/leader.go", " && now.Sub(l.committed.SentAt) < wire.OwnerLease", ""},
 	}},
 	{"new owner skips the fence wait", fencing, []edit{
-		{"node/session/deliver.go", "len(o.unfenced) > 0 || ", ""},
+		{"protocol/delivery/delivery.go", "if len(o.unfenced) > 0 {", "if false {"},
 	}},
 }
