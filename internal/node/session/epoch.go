@@ -177,6 +177,7 @@ func (s *session) findStartCheckpoint(record *wire.Record, hasWon bool, winner *
 // startEpoch takes the node's role in s.record.
 func (s *session) startEpoch(start *wire.Checkpoint, formerOwner *owner) {
 	hadRole := s.role != wire.RoleNone
+	hadTurn := s.hasTurn()
 	s.role = wire.RoleNone
 	s.owner = nil
 	s.follower = nil
@@ -198,8 +199,11 @@ func (s *session) startEpoch(start *wire.Checkpoint, formerOwner *owner) {
 	s.node.sessions.byKey[s.key] = s
 	if s.record.Owner == s.node.self {
 		startOwner(s, start, formerOwner)
-	} else {
-		startFollower(s, wire.RoleBuddy, *start)
+		return
+	}
+	startFollower(s, wire.RoleBuddy, *start)
+	if hadTurn && !s.log.IsRunning() { // the new owner may have that turn
+		s.follower.reserveTurn(s.accounts.usage.GrowthBytes)
 	}
 }
 

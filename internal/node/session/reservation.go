@@ -56,6 +56,11 @@ func (a *turnAdmission) handleReply(from wire.MemberID, reply *wire.ReserveReply
 	a.call.acceptWhenCommitted(s, s.log.GetLastTurn())
 }
 
+func (f *follower) reserveTurn(growthBytes int64) {
+	f.reservedBytes = growthBytes
+	f.reservedUntil = f.session.node.now.Running.Add(reservationDuration)
+}
+
 // answerReserve keeps a buddy's capacity for an announced turn.
 func answerReserve(n *node, from wire.MemberID, reserve *wire.Reserve) {
 	s := n.sessions.touchSession(reserve.UID)
@@ -63,8 +68,7 @@ func answerReserve(n *node, from wire.MemberID, reserve *wire.Reserve) {
 	// owner more than a refusal.
 	isAccepted := true
 	if s != nil && s.follower != nil && s.record.Owner == from {
-		s.follower.reservedBytes = min(max(reserve.GrowthBytes, 0), n.config.MemoryBytes)
-		s.follower.reservedUntil = n.now.Running.Add(reservationDuration)
+		s.follower.reserveTurn(min(max(reserve.GrowthBytes, 0), n.config.MemoryBytes))
 		isAccepted = s.accounts.claimCapacity(s, wire.AdmissionTurn) == ""
 		if !isAccepted {
 			s.follower.reservedUntil = 0

@@ -36,8 +36,9 @@ func (s *session) visitMissingRanges(visit func(missingRange) bool) {
 	if f == nil {
 		return
 	}
-	if length < f.GetOwnerLength() && !visit(missingRange{s.record.Owner, wire.ObjectLog, s.getLogPriority(), length, f.GetOwnerLength()}) {
-		return
+	if length < f.GetOwnerLength() {
+		visit(missingRange{s.record.Owner, wire.ObjectLog, s.getLogPriority(), length, f.GetOwnerLength()})
+		return // the owner may have replaced the blocks of the context so far
 	}
 	heldCount, end := s.blocks.countHeld(), min(f.ownerBlocks, s.blocks.Len())
 	if heldCount >= end {
