@@ -21,11 +21,11 @@ func TestPartnersAreBoundedAndOnOtherRacks(t *testing.T) {
 	const scatterWidth = 64
 	nodes, choiceCounts := generateNodes(500, 25), map[wire.MemberID]int{}
 	for _, node := range nodes {
-		neighborhood := SelectNeighborhood(node, nodes, scatterWidth)
-		if len(neighborhood.Partners) != scatterWidth || neighborhood.SurvivorShare != 0.96 {
-			t.Fatalf("%s has %d partners and survivor share %v", node.Name, len(neighborhood.Partners), neighborhood.SurvivorShare)
+		peerSet := SelectPeerSet(node, nodes, scatterWidth)
+		if len(peerSet.Partners) != scatterWidth || peerSet.SurvivorShare != 0.96 {
+			t.Fatalf("%s has %d partners and survivor share %v", node.Name, len(peerSet.Partners), peerSet.SurvivorShare)
 		}
-		for _, partner := range neighborhood.Partners {
+		for _, partner := range peerSet.Partners {
 			if choiceCounts[partner.ID]++; partner.Rack == node.Rack {
 				t.Fatalf("%s has partner %s on its own rack", node.Name, partner.Name)
 			}
@@ -39,27 +39,35 @@ func TestPartnersAreBoundedAndOnOtherRacks(t *testing.T) {
 
 func TestLossOfOneNodeChangesOnePartner(t *testing.T) {
 	nodes := generateNodes(100, 10)
-	before := SelectNeighborhood(nodes[0], nodes, 16).Partners
+	before := SelectPeerSet(nodes[0], nodes, 16).Partners
 	for index := 1; index < len(nodes); index++ {
-		after := SelectNeighborhood(nodes[0], slices.Delete(slices.Clone(nodes), index, index+1), 16).Partners
+		after := SelectPeerSet(nodes[0], slices.Delete(slices.Clone(nodes), index, index+1), 16).Partners
 		if added := slices.DeleteFunc(after, func(node *wire.Member) bool { return slices.Contains(before, node) }); len(added) > 1 {
 			t.Fatalf("the loss of %s added %d partners", nodes[index].Name, len(added))
 		}
 	}
 }
 
-func TestPartnersAreSpreadInProportionToRackSize(t *testing.T) {
+// The ring selects the partners regardless of their racks, so only their order is balanced.
+func TestLeadingPartnersAreSpreadOverRacks(t *testing.T) {
+	nodes := generateNodes(400, 10)
+	for _, node := range nodes {
+		rackCounts := map[string]int{}
+		for _, partner := range SelectPeerSet(node, nodes, 96).Partners[:18] {
+			rackCounts[partner.Rack]++
+		}
+		if counts := slices.Collect(maps.Values(rackCounts)); len(counts) != 9 || slices.Max(counts) > 2 {
+			t.Fatalf("%s has its first 18 partners on racks %v, expected 2 on each of 9", node.Name, rackCounts)
+		}
+	}
+}
+
+func TestOnlyNodeOfRackGetsNoLargerShare(t *testing.T) {
 	nodes, choiceCount := generateNodes(401, 10), 0
 	nodes[400].Rack = "single"
 	for _, node := range nodes[:400] {
-		rackCounts := map[string]int{}
-		for _, partner := range SelectNeighborhood(node, nodes, 18).Partners {
-			rackCounts[partner.Rack]++
-		}
-		choiceCount += rackCounts["single"]
-		delete(rackCounts, "single")
-		if counts := slices.Collect(maps.Values(rackCounts)); len(counts) != 9 || slices.Max(counts) > 2 {
-			t.Fatalf("%s has partners on racks %v, expected at most 2 on each of 9", node.Name, rackCounts)
+		if slices.Contains(SelectPeerSet(node, nodes, 18).Partners, nodes[400]) {
+			choiceCount++
 		}
 	}
 	if choiceCount > 2*18 {
@@ -67,11 +75,32 @@ func TestPartnersAreSpreadInProportionToRackSize(t *testing.T) {
 	}
 }
 
+// A buddy connects to the standbys of its sessions, which are its owners' other partners.
+func TestPartnersOfPartnersAreBounded(t *testing.T) {
+	const scatterWidth = 32
+	nodes := generateNodes(500, 25)
+	peers := map[*wire.Member][]wire.MemberID{}
+	for _, owner := range nodes {
+		partners := SelectPeerSet(owner, nodes, scatterWidth).Partners
+		for _, buddy := range partners {
+			for _, standby := range partners {
+				peers[buddy] = append(peers[buddy], standby.ID)
+			}
+		}
+	}
+	for node, ids := range peers {
+		slices.Sort(ids)
+		if count := len(slices.Compact(ids)); count > 3*scatterWidth {
+			t.Fatalf("%s may connect to %d nodes, expected about %d", node.Name, count, 2*scatterWidth)
+		}
+	}
+}
+
 func TestSingleRackPairsCompatibleNodes(t *testing.T) {
 	nodes := generateNodes(4, 1)
 	nodes[1].Fingerprint, nodes[2].Kind = "other", wire.KindGateway
-	if neighborhood := SelectNeighborhood(nodes[0], nodes, 16); !slices.Equal(neighborhood.Partners, nodes[3:]) || len(neighborhood.Spares) > 0 {
-		t.Fatalf("neighborhood is %+v, expected only %s", neighborhood, nodes[3].Name)
+	if peerSet := SelectPeerSet(nodes[0], nodes, 16); !slices.Equal(peerSet.Partners, nodes[3:]) || len(peerSet.Fallbacks) > 0 {
+		t.Fatalf("peer set is %+v, expected only %s", peerSet, nodes[3].Name)
 	}
 }
 
