@@ -27,6 +27,8 @@ const (
 	engineRestartDelay = 200 * time.Millisecond
 	// renderTimeout ends a call of engine.Engine.Render, which then counts as the engine's failure.
 	renderTimeout = 30 * time.Second
+	// releaseBatchSize blocks share one lock of the store. It is within storeSlackBlocks.
+	releaseBatchSize = 256
 	// Engine work above these sizes can compute for a millisecond or more.
 	largePrefillTokens = 512
 	largeInputBytes    = 512 << 10
@@ -43,8 +45,9 @@ type environment struct {
 	executor     *executor.Executor
 	ctx          context.Context // of engine calls
 	engineCalls  sync.WaitGroup
-	commands     []engine.Command // reused by SendCommands
-	outputs      sync.Pool        // of *[]generation.Output
+	commands     []engine.Command    // reused by SendCommands
+	released     []blockstore.Handle // until flushReleases
+	outputs      sync.Pool           // of *[]generation.Output
 	malformedLog rate.Sometimes
 }
 
@@ -96,6 +99,7 @@ func (e *environment) stop() bool {
 }
 
 func (e *environment) flushHost(now clock.Monotonic) (next clock.Monotonic) {
+	defer e.flushReleases()
 	defer e.FlushBlocks()
 	return e.node.host.Flush(now)
 }
@@ -159,7 +163,17 @@ func (e *environment) Render(job *session.RenderJob) {
 	})
 }
 
-func (e *environment) ReleaseBlock(block blockstore.Handle) { e.node.store.Release(block) }
+func (e *environment) ReleaseBlock(block blockstore.Handle) {
+	e.released = append(e.released, block)
+	if len(e.released) == releaseBatchSize {
+		e.flushReleases()
+	}
+}
+
+func (e *environment) flushReleases() {
+	e.node.store.Release(e.released...)
+	e.released = e.released[:0]
+}
 
 func (e *environment) Report(event session.Event) { e.node.events.recordEvent(event) }
 

@@ -150,16 +150,18 @@ func (s *Store) Retain(handle Handle) {
 	}
 }
 
-// Release drops a reference. The last one frees the block.
-func (s *Store) Release(handle Handle) {
-	switch count := s.references[handle-1].Add(-1); {
-	case count < 0:
-		panic(fmt.Sprintf("blockstore: Release of free block %d", handle))
-	case count == 0:
-		s.mutex.Lock()
-		s.referencedCount--
-		s.cached = append(s.cached, handle)
-		s.mutex.Unlock()
+// Release drops a reference to each of handles. The last one frees a block.
+func (s *Store) Release(handles ...Handle) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, handle := range handles {
+		switch count := s.references[handle-1].Add(-1); {
+		case count < 0:
+			panic(fmt.Sprintf("blockstore: Release of free block %d", handle))
+		case count == 0:
+			s.referencedCount--
+			s.cached = append(s.cached, handle)
+		}
 	}
 }
 

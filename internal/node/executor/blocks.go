@@ -33,8 +33,4 @@ func (b *blockList) publishBlocks() (blocks []blockstore.Block) {
 	return blocks
 }
 
-func (b *blockList) releaseBlocks() {
-	for _, handle := range b.handles {
-		b.store.Release(handle)
-	}
-}
+func (b *blockList) releaseBlocks() { b.store.Release(b.handles...) }
