@@ -12,6 +12,9 @@ import (
 
 // Each turn ends with 21 MB on its owner and its buddy, so together they need 252 MB of 192 MiB.
 func TestTurnsThatOutgrowTheMemoryAllFinish(t *testing.T) {
+	if testing.Short() {
+		t.Skip("generates 240,000 tokens")
+	}
 	const turnCount, tokenCount, largeBlockSize = 6, 40_000, 8192
 	c := startClusterWith(t, cluster.Options{
 		Directory: t.TempDir(), NodeCount: 3, NodeMemoryBytes: 64 << 20, NodeArguments: []string{"--block-size=8192", "--token-rate=0"},

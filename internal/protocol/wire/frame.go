@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
@@ -124,6 +125,9 @@ func (d *decoder) readInstant() clock.Monotonic {
 
 // EncodeMessage appends the encoding of message to buffer.
 func EncodeMessage(buffer []byte, message Message) []byte {
+	if request, isRequest := message.(*Request); isRequest {
+		buffer = slices.Grow(buffer, request.estimateSize())
+	}
 	buffer, bodyStart := beginElement(buffer, byte(message.getKind()))
 	if packed, isPacked := message.(packedMessage); isPacked {
 		buffer = packed.encode(buffer)

@@ -146,6 +146,12 @@ type Request struct {
 	Trace Trace `cbor:"24,keyasint,omitzero"`
 }
 
+// estimateSize usually exceeds the encoded size, so that the large fields are copied only once.
+func (r *Request) estimateSize() int {
+	const smallFieldsSize = 2048
+	return len(r.Input) + len(r.Source) + len(r.Parameters) + len(r.Metadata) + len(r.State) + smallFieldsSize
+}
+
 // Trace identifies the HTTP request that started a turn.
 type Trace struct {
 	RequestID string `cbor:"1,keyasint,omitempty"`
