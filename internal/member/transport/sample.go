@@ -28,10 +28,13 @@ func (t *Transport) SamplePath(id wire.MemberID) (sample detector.PathSample) {
 
 // addToSample adds what one connection has sent between two readings.
 func addToSample(sample *detector.PathSample, previous, current socket.SendStats) {
+	if current.AckedBytes == previous.AckedBytes {
+		return // A cut path retransmits too, also while a relay answers its pings.
+	}
 	sample.SentPackets += int(int32(current.SentPackets - previous.SentPackets))
 	sample.LostPackets += int(int32(current.LostPackets - previous.LostPackets))
 	// A backlog at only one of the readings is a burst.
 	backlog := min(previous.UnsentBytes, current.UnsentBytes)
-	ackedBytes := max(current.AckedBytes-previous.AckedBytes, 1)
+	ackedBytes := current.AckedBytes - previous.AckedBytes
 	sample.QueueDelay = max(sample.QueueDelay, detector.SampleInterval*time.Duration(backlog)/time.Duration(ackedBytes))
 }
