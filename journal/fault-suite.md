@@ -226,3 +226,61 @@ race detector's 197 s of compilation fall away, which leaves under 800 s (comput
 ## A prompt behind other prompts
 
 `TestLinkBudget` with two buddies failed once in three long runs: before any fault, one prompt got no block for 3.3 s, while its owner sent the same buddy 216 blocks of other sessions, presumably older and shorter prompts. That order is intended, and the guarantees let a first token wait for the budget. Sending each waiting prompt a block now and then would have satisfied the check without bringing any token sooner, so we changed the check instead: another *prompt* on the same link now counts as progress. A review found that this also hid a late prefill after a fault, so it counts only until the first fault.
+
+## The suite on the core with standbys
+
+The first run of the port passed all but one of about 245 scenarios, with the restored checks below. The one
+failure expected `restore_failed` from a session that now survives.
+
+### Checks that the design changed
+
+| Before | Now | Why |
+|---|---|---|
+| A buddy had each block of the epoch before it acknowledged the next token | It has them when the token is released, except for the last 256 tokens. A block counts if it came for another session with the same prefix. If the buddy has reported absent blocks, those of earlier turns are left to repair. | Tokens commit on the log, and blocks are shared and evicted |
+| A buddy's log was its Prepare plus its appends | Each node's log is rebuilt from prepares, appends and chunks. New: an acknowledgement of bytes that never arrived is a violation, and so is an earlier event that differs from the released one. | Logs are fetched, and outlast a role |
+| An epoch's Prepare held all released events | The same for a failover. For a planned move, each new member acknowledged all that the old epoch ever released. The first append covers it too. | Joint commit |
+| No rebuild without the loss of all copies | The same, except under `AllowEviction`, which only the three tests that overfill the memory set | Eviction |
+| `rebuild_mismatch`: one inexact engine ends the session | `TestInexactRebuild`: with one, the stream continues elsewhere; with all, `restore_failed` | An engine failure hands over |
+| `TestDrainTimeout`: exit code 0 | Exit code 1, and a message that names the forced moves | A forced drain says so |
+| `TestCorruptedBlock` read the metric at once | It corrupts the buddy's copy, and waits for the metric | No token waits for that block |
+| `TestReturningNode`: no block before a delivered token is sent again | None that is 256 tokens older | The lag |
+| `context_bytes` of exactly 102,400 in the node's test | The blocks, the log and the overhead, within 128 bytes | Logs count, and an entry has fields of variable size |
+
+Each scenario also ends with no standby left, and `TestRandomFaults` with no log memory.
+
+### Checks that had been loosened
+
+| Check | Now |
+|---|---|
+| `AllowFalseSuspicion` in every parallel suite | Deleted |
+| 150% of the budget, in one test | 100%, in every history with proxies, with heartbeats and each hop of a relayed frame |
+| `AllowPromptCopy` counted another session's blocks, in five tests | Only the session's own blocks to a buddy, and only in `TestLinkBudget`. `TestPromptStall` asserted the exception; two violating histories replace it. |
+| 10 s for the Valkey baseline | 3 s |
+| No namespace test in CI | `.ci/run namespaces` |
+
+The 150% allowed for a proxy that forwards in bursts. The check now uses the senders' times. A
+frame's header has one, and a block was sent between its request and its arrival, so it counts
+in a second only if both are inside. That undercounts by the blocks in flight at the edges.
+`TestLinkBudget` shows 89.6% of the budget this way, and the interfaces 93.5% with all headers.
+
+### Real proportions
+
+| Test | Before | Now |
+|---|---|---|
+| Repair, return and drain | 4 KiB blocks at 0.1 Gbit/s | 64 KiB at 10 Gbit/s. The proxy holds each block for 3 ms after the prompt, so a copy still takes 1.5 s. Standbys keep only the log, or there would be no copy. |
+| `TestLinkBudget` | The same, with four prompts | Default sizes, and one prompt whose 164 MB exceed a second of budget |
+| `TestInterfaceBudget` | An eighth of block and link | Default sizes. `-long` has the 8 nodes with 150 streams, the shaped links and the comparison of gaps. Without it there are 4 nodes with 8 streams, for two cores. |
+| `TestOverload/link` | 16 KiB at 0.016 Gbit/s | 64 KiB at 0.064 Gbit/s. Its subject is a link that really is too small, and its prompts have one token. |
+
+### Faults that the new tests found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `TestLogMemory`: a node of 192 MiB with 120 MiB of logs had 289 to 309 MiB resident | Logs are on the Go heap, which may grow to twice its live size | The node lowers `GOGC` so that garbage stays within an eighth of `--memory`: 204 MiB, of which 38 are the empty process. `GOMEMLIMIT` was not tried, because a live heap above a wrong estimate would make the collector run all the time. |
+| `TestPacketDrops`: after a cut had healed, a node handed over all sessions and was unready for 20 s, and the next time for over 60 s | A cut connection retransmits. While a relay answered its pings, that counted as packet loss. | A connection that acknowledged nothing gives no sample |
+
+`TestTurnsOutgrowMemory` permits pauses of 33 s without a fault: a turn that has given up its
+memory waits until another ends.
+
+Two new tests were wrong at first. `TestSharedPrefix` repeated its prefix in every turn, which
+the nodes rightly refused, and five turns of 24,576 tokens did not outgrow the memory.
