@@ -65,6 +65,7 @@ func TestFindShortage(t *testing.T) {
 		"a running turn keeps its slot":            {others: counts{owned: 12}, before: owned, after: owned},
 		"the takeover reserve":                     {others: counts{owned: 6, backed: 4}, after: owned, expected: noSlots},
 		"racks share the takeover reserve":         {others: counts{owned: 6, backed: 4}, after: backedOfOtherRack},
+		"only the owner's rack limits a buddy":     {others: counts{owned: 6, backed: 5}, after: backedOfOtherRack},
 		"nodes of one rack add up":                 {others: counts{owned: 6, backed: 4}, after: newTurn(wire.RoleBuddy, 4), expected: noSlots},
 		"the owner moves to the fullest rack":      {others: counts{owned: 6, backed: 4}, before: backedOfOtherRack, after: backed, expected: noSlots},
 		"a handover uses its own reserve":          {others: counts{owned: 6, backed: 3}, before: backed, after: owned},

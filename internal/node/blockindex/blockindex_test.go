@@ -46,7 +46,7 @@ func (m *model) releaseHandle(handle blockstore.Handle) {
 
 func (m *model) applyRandomOperation() {
 	s := m.sessions[m.random.IntN(len(m.sessions))]
-	index := m.random.IntN(s.list.Len() + 1)
+	index := m.random.IntN(s.list.Len() + 2)
 	switch m.random.IntN(10) {
 	case 0, 1, 2:
 		for range m.random.IntN(7) {
@@ -54,7 +54,7 @@ func (m *model) applyRandomOperation() {
 		}
 		m.index.ExtendList(&s.list, ComputeRootKey(s.tenant, "model", "fingerprint"), s.tokens)
 	case 3:
-		s.tokens = s.tokens[:index*tokensPerBlock]
+		s.tokens = s.tokens[:min(index*tokensPerBlock, len(s.tokens))]
 		m.index.TruncateList(&s.list, index)
 	case 4:
 		s.isPinned = m.random.IntN(2) == 0
@@ -88,6 +88,9 @@ func (m *model) requireEqualState() {
 				pinned[content] = true
 			}
 			m.requireEqualBlock(s, index)
+		}
+		if block := m.index.GetBlock(&s.list, s.list.Len()); block.Handle != 0 {
+			m.t.Fatalf("the block beyond the list is %+v", block)
 		}
 		if actual, expected := m.index.CountHeld(&s.list), m.findFrontier(s, 0); actual != expected {
 			m.t.Fatalf("CountHeld is %d, expected %d", actual, expected)

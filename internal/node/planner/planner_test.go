@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/caldera-inference/tandem/internal/member/placement"
@@ -130,6 +131,10 @@ func TestSelectFollower(t *testing.T) {
 		for seed := range uint64(10) {
 			f := newFixture(seed, test.racks)
 			f.setConditions(test.conditions)
+			if test.expected != 0 {
+				// By load alone, the expected node would be the last choice.
+				f.addTurns(50, wire.RoleOwner, test.expected, test.expected)
+			}
 			selectFollower := f.SelectBuddy
 			if test.isStandby {
 				selectFollower = f.SelectStandby
@@ -172,6 +177,20 @@ func TestSessionsAreSpreadOverNodesAndRacks(t *testing.T) {
 		if len(pairCounts) < 3*len(buddyCounts) {
 			t.Fatalf("seed %d: the pairs of buddy and standby are %v, expected a mean of at least 3 for each buddy", seed, pairCounts)
 		}
+	}
+}
+
+// Every partner in use costs frames, and every partner less enlarges a successor's share.
+func TestSmallSessionsUseFewPartners(t *testing.T) {
+	f := newFixture(1, strings.Repeat("bcde", 10))
+	buddies := map[wire.MemberID]bool{}
+	for range slotCount {
+		buddy := f.SelectBuddy(&Search{Blocks: sessionBlocks, Streams: 1})
+		f.addTurns(1, wire.RoleOwner, buddy, 0)
+		buddies[buddy] = true
+	}
+	if len(buddies) != minActiveWidth {
+		t.Fatalf("%d partners are buddies, expected %d", len(buddies), minActiveWidth)
 	}
 }
 
@@ -239,6 +258,7 @@ func TestPlanMove(t *testing.T) {
 			racks: "aba", session: Session{Buddies: complete},
 			expected: Move{Reason: ReasonSameRack, Target: 2, Replaced: 1, Priority: turn},
 		},
+		"no node for the second buddy": {racks: "b", buddyCount: 2, session: Session{Buddies: complete}, isNeeded: true},
 		"the second buddy is missing": {
 			racks: "bcde", buddyCount: 2, session: Session{Buddies: complete, Standby: standby},
 			expected: Move{Reason: ReasonAddBuddy, Target: 2, Priority: repair},
@@ -368,5 +388,14 @@ func TestOvercommittedBuddyIsReplacedWithoutCopy(t *testing.T) {
 		if !slices.Equal(actual, expected) {
 			t.Errorf("with %+v the moves are %+v, expected %+v", activity, actual, expected)
 		}
+	}
+}
+
+func TestRebalanceTargetNeedsMemory(t *testing.T) {
+	f := newLoadedFixture(90, 90)
+	*f.nodes[4].Load = wire.Load{FreeSlots: slotCount, FreeBlocks: sessionBlocks - 1}
+	moves := f.runRebalance(t, Activity{})
+	if len(moves) > 0 {
+		t.Fatalf("a node without memory causes the moves %+v", moves)
 	}
 }

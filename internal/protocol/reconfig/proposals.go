@@ -85,11 +85,12 @@ func (p *Proposals) ResolveRecord(record *wire.Record, sender wire.Sender) (winn
 	var remaining Proposals
 	for _, proposal := range *p {
 		next := &proposal.Next
-		if next.Epoch > record.Epoch {
+		switch {
+		case next.Epoch > record.Epoch:
 			remaining = append(remaining, proposal)
-		} else if !proposal.IsAccepted {
+		case !proposal.IsAccepted:
 			sender.Send(next.Proposer, &wire.PrepareReply{UID: next.UID, Attempt: next.Attempt})
-		} else if next.Epoch == record.Epoch && next.Proposer == record.Proposer && next.Attempt == record.Attempt {
+		case next.Epoch == record.Epoch && next.Proposer == record.Proposer && next.Attempt == record.Attempt:
 			winner = proposal
 		}
 	}

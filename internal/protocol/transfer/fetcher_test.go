@@ -1,0 +1,41 @@
+package transfer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+func TestOnlyDataFromSourceContinuesDemand(t *testing.T) {
+	const source = 2
+	now := clock.Time{Monotonic: clock.Monotonic(time.Hour), Running: clock.Running(time.Hour)}
+	for name, test := range map[string]struct {
+		from                 wire.MemberID
+		byteCount            int
+		isPending, continues bool
+	}{
+		"data":         {from: source, byteCount: 1, continues: true},
+		"refusal":      {from: source},
+		"another node": {from: 3, byteCount: 1, isPending: true},
+	} {
+		var tickets []uint64
+		sendFetch := func(_ Demand, ticket uint64, maxBytes int) (wire.Object, int) {
+			tickets = append(tickets, ticket)
+			return wire.ObjectLog, maxBytes
+		}
+		f := NewFetcher(NewBudget(125e6, 64<<10))
+		f.AddDemand(Demand{UID: 1, Source: source, Priority: wire.TransferRepair})
+		f.SendRequests(now, sendFetch)
+		firstTicket := tickets[0]
+		for _, ticket := range tickets {
+			f.HandleAnswer(now.Running, test.from, wire.ObjectLog, ticket, test.byteCount, true)
+		}
+		tickets = nil
+		f.SendRequests(now, sendFetch)
+		if f.IsPending(firstTicket) != test.isPending || (len(tickets) > 0) != test.continues {
+			t.Errorf("%s: IsPending is %t and %d requests follow, expected %+v", name, f.IsPending(firstTicket), len(tickets), test)
+		}
+	}
+}
