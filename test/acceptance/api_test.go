@@ -211,7 +211,7 @@ func TestFailureDuringPrefill(t *testing.T) {
 	requireLongRun(t)
 	c := startCluster(t, "--nodes 3 --prefill-rate 100")
 	s := c.newSession()
-	u := s.newTurn(strings.Repeat("word", 1100), 20)
+	u := s.newTurn(generatePrompt(1100), 20)
 	go u.streamEvents()
 	time.Sleep(6 * time.Second)
 	c.sendSignal(syscall.SIGKILL, c.findNodes(s.getStatus().Owner)...)
@@ -224,20 +224,17 @@ func TestFailureDuringPrefill(t *testing.T) {
 	c.checkRecord()
 }
 
-// TestLargestContext fills a context with one prompt. Its status needs the log on
-// the buddy, which takes 3.05 s of the slowest link's budget.
+// TestLargestContext fills a context with one prompt, whose status must meet pauseLimit.
 func TestLargestContext(t *testing.T) {
 	requireLongRun(t)
 	for name, flags := range map[string]string{
-		"10_gbps": "--block-size 4096", "1_gbps": "--block-size 1024 --link-gbps 1", "scaled_by_64": "--block-size 1024 --link-gbps 0.15625",
+		"one_buddy": "--block-size 4096", "two_buddies": "--block-size 1024 --buddies 2", "log_only_standbys": "--block-size 1024 --log-only-standbys",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, "--instant-prompts "+flags)
-			transferSeconds := logBytesPerInputToken * 1048576 / (0.88 * c.getLinkBudget())
-			c.largeInputTimeout = max(pauseLimit, time.Duration(1.5*transferSeconds*float64(time.Second)))
 			stopMonitor := c.startMonitor()
-			defer func() { c.checkLinkBudget(stopMonitor()) }()
+			defer func() { c.checkLinkBudget("metrics", stopMonitor()) }()
 			defer c.checkRecord("context_too_large")
 			s := c.newSession()
 			u := s.startTurn(strings.Repeat("\x01", 4*(1048576-400)), 400)

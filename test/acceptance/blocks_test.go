@@ -16,10 +16,7 @@ func (c *cluster) startAdmittedStreams(requestCount int) []*turn {
 	for index := range turns {
 		group.Go(func() {
 			u := c.newSession().newTurn("", 400)
-			q := u.request
-			q.handleEvent = func(string) bool { return false }
-			if c.sendRequest(q).Status == 200 {
-				u.startStream()
+			if u.startIfAdmitted() {
 				turns[index] = u
 			}
 		})

@@ -33,24 +33,23 @@ type cluster struct {
 	flags     []string
 	launcher  *exec.Cmd
 	client    *http.Client
+	bridge    *bridge // nil on loopback.
+
+	defaultAPIKey string
 
 	// largeInputTimeout is the longest wait for the status of a body of 64 KiB or more.
 	largeInputTimeout time.Duration
 }
 
-// startCluster starts a cluster that ends with the test. A failed test keeps
-// the cluster's directory, with the members' logs and record.jsonl.
-func startCluster(t *testing.T, flags string) *cluster {
-	t.Helper()
+// newCluster creates the directory of a cluster. A failed test keeps it, with the
+// members' logs and record.jsonl.
+func newCluster(t *testing.T, flags string) *cluster {
 	directory, err := os.MkdirTemp("", "tandem-acceptance-")
 	requireNoError(t, err)
 	c := &cluster{t: t, directory: directory, flags: strings.Fields(flags), largeInputTimeout: pauseLimit}
 	// Without connection reuse, a transport error concerns only its own request.
 	c.client = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-	c.launcher = c.startProcess(slices.Concat([]string{*binaryPath, "cluster", "--dir", directory, "--port", "0"}, c.flags), filepath.Join(directory, "launcher.log"))
 	t.Cleanup(func() {
-		_ = c.launcher.Process.Signal(syscall.SIGTERM)
-		_ = c.launcher.Wait()
 		if t.Failed() {
 			t.Logf("tandem cluster %s: logs and record are in %s", flags, directory)
 			requireNoError(t, c.saveRecord(filepath.Join(directory, "record.jsonl")))
@@ -58,9 +57,22 @@ func startCluster(t *testing.T, flags string) *cluster {
 			_ = os.RemoveAll(directory)
 		}
 	})
+	return c
+}
+
+// startCluster starts a `tandem cluster` that ends with the test.
+func startCluster(t *testing.T, flags string) *cluster {
+	t.Helper()
+	c := newCluster(t, flags)
+	c.launcher = c.startProcess(slices.Concat([]string{*binaryPath, "cluster", "--dir", c.directory, "--port", "0"}, c.flags), filepath.Join(c.directory, "launcher.log"))
+	t.Cleanup(func() {
+		_ = c.launcher.Process.Signal(syscall.SIGTERM)
+		_ = c.launcher.Wait()
+	})
+	var err error
 	var content []byte
 	waitUntil(t, time.Minute, "cluster.json exists", func() bool {
-		content, err = os.ReadFile(filepath.Join(directory, "cluster.json"))
+		content, err = os.ReadFile(filepath.Join(c.directory, "cluster.json"))
 		return err == nil
 	})
 	requireNoError(t, json.Unmarshal(content, c))
@@ -120,12 +132,24 @@ func (c *cluster) restartMembers(members ...*member) {
 		c.t.Logf("%s exited after %v", members[0].Name, duration.Round(time.Second))
 	}
 	for _, m := range members {
-		command := c.startProcess(m.Command, m.Log)
-		c.mutex.Lock()
-		m.PID = command.Process.Pid
-		c.mutex.Unlock()
-		go func() { _ = command.Wait() }()
+		c.startMember(m)
 	}
+	c.waitForReadiness(members...)
+}
+
+func (c *cluster) startMember(m *member) {
+	command := c.startProcess(m.Command, m.Log)
+	c.mutex.Lock()
+	m.PID = command.Process.Pid
+	c.mutex.Unlock()
+	go func() { _ = command.Wait() }()
+}
+
+func (c *cluster) listMembers() []*member { return slices.Concat(c.Coordinators, c.Nodes, c.Gateways) }
+
+// waitForReadiness ends each member's outage once it is ready.
+func (c *cluster) waitForReadiness(members ...*member) {
+	c.t.Helper()
 	for _, m := range members {
 		waitUntil(c.t, 30*time.Second, m.Name+" is ready", func() bool {
 			status, _ := fetchURL(m.AdminURL + "/readyz")
@@ -159,9 +183,11 @@ func (c *cluster) findNodes(names ...string) []*member {
 	})
 }
 
+var adminClient = &http.Client{Timeout: 5 * time.Second}
+
 // fetchURL returns the status and body of a GET, or status 0 if it fails.
 func fetchURL(url string) (int, string) {
-	response, err := (&http.Client{Timeout: 5 * time.Second}).Get(url)
+	response, err := adminClient.Get(url)
 	if err != nil {
 		return 0, ""
 	}
@@ -207,5 +233,5 @@ func (c *cluster) waitForZeroMetrics(timeout time.Duration, names ...string) {
 
 func (c *cluster) waitForEmptyNodes() {
 	c.t.Helper()
-	c.waitForZeroMetrics(40*time.Second, "sessions_owned", "sessions_backed", "held_bytes", "reserved_bytes", "standby_log_bytes")
+	c.waitForZeroMetrics(40*time.Second, "sessions_owned", "sessions_backed", "sessions_standing", "sessions_transient", "held_bytes", "reserved_bytes", "log_bytes")
 }

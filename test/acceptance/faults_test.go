@@ -1,11 +1,9 @@
 package acceptance
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -102,29 +100,28 @@ type scenario struct {
 	workloads   []workload
 	faults      []fault
 	warmup      time.Duration // Load without faults.
-	// isPeak requires that all clients are admitted and no failover is chained.
+	// isPeak requires that all clients are admitted before the first fault.
+	// With -namespaces, the link is then also measured on a bridge.
 	isPeak bool
 	// hasQueuedInputs lets a body of 64 KiB or more wait a minute for its status.
 	hasQueuedInputs bool
 }
 
 func (s scenario) runScenario(t *testing.T) {
-	c := startCluster(t, strings.Replace(s.flags, "KEYS", writeKeyFile(t), 1))
+	start := startCluster
+	if *useNamespaces && s.isPeak {
+		start = startBridgedCluster
+	}
+	c := start(t, "--cache-timeout 1s "+strings.Replace(s.flags, "KEYS", writeKeyFile(t), 1))
 	if s.hasQueuedInputs {
 		c.largeInputTimeout = time.Minute
 	}
-	stopMonitor := c.startMonitor()
-	defer func() {
-		samples := stopMonitor()
-		c.checkLinkBudget(samples)
-		c.checkFailovers(samples, s.isPeak)
-	}()
 	// Each workload checks that the last three occur only where it expects them.
 	allowedCodes := []string{"no_capacity", "quota_exceeded", "not_found", "conflict", "session_deleted"}
 	if len(c.Coordinators) > 1 {
 		allowedCodes = append(allowedCodes, "directory_unavailable")
 	}
-	defer c.checkRecord(allowedCodes...)
+	c.registerChecks(allowedCodes...)
 	stopLoad := c.startLoad(s.clientCount, s.workloads)
 	defer stopLoad()
 	if s.isPeak {
@@ -186,35 +183,4 @@ func TestConfigurations(t *testing.T) {
 			s.runScenario(t)
 		})
 	}
-}
-
-// TestPeakLoad runs 150 streams on each node. At most three clusters share the
-// machine, and no other test does.
-func TestPeakLoad(t *testing.T) {
-	if !*isLongRun {
-		t.Skip("needs -long")
-	}
-	buildScaledFlags := func(factor int) string {
-		return fmt.Sprintf("--block-size %d --link-gbps %v", defaultBlockSize/factor, 10/float64(factor))
-	}
-	runScenarios := func(nodeCount int, scenarios ...scenario) {
-		for _, s := range scenarios {
-			s.flags, s.clientCount, s.isPeak = fmt.Sprintf("--nodes %d --racks 8 --gateways 2 %s", nodeCount, s.flags), nodeCount*150, true
-			t.Run(s.name, s.runScenario)
-		}
-	}
-	var group sync.WaitGroup
-	group.Go(func() {
-		runScenarios(16, scenario{name: "scaled_by_64", flags: buildScaledFlags(64), workloads: []workload{runPeakStream}, faults: rackFaults[:7]})
-	})
-	group.Go(func() {
-		// Each survivor gets twice the share of a failure that it gets among 16 nodes.
-		runScenarios(8, scenario{name: "eight_nodes", flags: buildScaledFlags(64), workloads: []workload{runPeakStream}, faults: rackFaults[:7]})
-	})
-	runScenarios(16,
-		scenario{name: "scaled_by_16", flags: buildScaledFlags(16), workloads: []workload{runPeakStream}, faults: rackFaults[:7]},
-		scenario{name: "scaled_by_64_short_logs", flags: buildScaledFlags(64), workloads: []workload{runShortLogStream}, faults: slices.Concat(nodeFaults[:2], rackFaults[5:7])})
-	group.Wait()
-	// Logs and link have their full size here; only the blocks are smaller.
-	runScenarios(16, scenario{name: "long_contexts", flags: "--block-size 16 --instant-prompts", workloads: []workload{newLongContextWorkload(100000, 12*time.Second)}, faults: rackFaults[5:7], hasQueuedInputs: true})
 }

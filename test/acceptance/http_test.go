@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,7 +20,7 @@ const silenceTimeout = 15 * time.Second
 
 // outputPattern matches an event with a token. The OpenAI endpoints send other
 // events before the prefill.
-var outputPattern = regexp.MustCompile(`event: token\n|event: response.output_text.delta\n|"delta":\{"content"`)
+var outputPattern = regexp.MustCompile(`event: token\n|event: content_block_delta\n|event: response.output_text.delta\n|"delta":\{"content"`)
 
 type object = map[string]any
 
@@ -97,6 +98,8 @@ func (c *cluster) retryRequest(q request) *response {
 	}
 }
 
+func (c *cluster) getAPIKey(q request) string { return cmp.Or(q.apiKey, c.defaultAPIKey) }
+
 func (c *cluster) getStatusTimeout(bodyBytes int) time.Duration {
 	if bodyBytes >= 64<<10 {
 		return c.largeInputTimeout
@@ -113,8 +116,8 @@ func (c *cluster) receiveResponse(q request, r *response) error {
 	if err != nil {
 		return err
 	}
-	if q.apiKey != "" {
-		httpRequest.Header.Set("Authorization", "Bearer "+q.apiKey)
+	if apiKey := c.getAPIKey(q); apiKey != "" {
+		httpRequest.Header.Set("Authorization", "Bearer "+apiKey)
 	}
 	for name, value := range q.header {
 		httpRequest.Header.Set(name, value)

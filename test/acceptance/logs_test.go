@@ -2,19 +2,17 @@ package acceptance
 
 import (
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 )
 
 // newLongContextWorkload sends a prompt of tokenCount tokens within rampDuration,
-// and streams for up to 100 s.
+// and streams for up to 500 s.
 func newLongContextWorkload(tokenCount int, rampDuration time.Duration) workload {
-	prompt := strings.Repeat("word", tokenCount)
 	return func(w *worker) {
 		w.sleepUpTo(rampDuration)
-		w.streamUntilStopped(prompt, 4000)
+		w.streamUntilStopped(generatePrompt(tokenCount), 20000)
 	}
 }
 
@@ -24,36 +22,36 @@ func newLargeInputWorkload(tokenLimit int) workload {
 		s := w.newSession()
 		defer s.deleteSession()
 		for index := 0; index < 3 && w.ctx.Err() == nil; index++ {
-			if s.runTurn(strings.Repeat("word", tokenLimit-w.random.IntN(tokenLimit/2)), 40).outcome != "length" {
+			if s.runTurn(generatePrompt(tokenLimit-w.random.IntN(tokenLimit/2)), 40).outcome != "length" {
 				return
 			}
 		}
 	}
 }
 
-// runMostlyIdleSession has a log of 50 KB, and a short turn every 15 s on average.
+// runMostlyIdleSession has a log of 500 KB, and a short turn every 15 s on average.
 func runMostlyIdleSession(w *worker) {
 	w.sleepUpTo(5 * time.Second)
 	s := w.newSession()
 	defer s.deleteSession()
-	for input := strings.Repeat("word", 10000); s.runTurn(input, 2).outcome == "length" && w.ctx.Err() == nil; input = "next" {
+	for input := generatePrompt(100000); s.runTurn(input, 2).outcome == "length" && w.ctx.Err() == nil; input = "next" {
 		w.sleepUpTo(30 * time.Second)
 	}
 }
 
-// TestLargeLogs uses logs and inputs that take about a second's budget or more.
-// The smallest blocks leave most of the budget to them.
+// TestLargeLogs uses the largest logs and inputs on the default link. Where the link
+// is a tenth of that, the inputs are at most a tenth of a 100,000-token context.
 func TestLargeLogs(t *testing.T) {
 	requireLongRun(t)
-	const flags = "--nodes 6 --racks 3 --block-size 16 --instant-prompts --prefill-rate 1000000 --link-gbps "
+	const flags = "--nodes 6 --racks 3 --instant-prompts "
 	for _, s := range []scenario{
-		{name: "long_contexts", flags: flags + "0.05", clientCount: 12, workloads: []workload{newLongContextWorkload(50000, time.Millisecond)}, warmup: 3 * time.Second, faults: rackFaults[:7], hasQueuedInputs: true},
-		{name: "long_contexts_two_buddies", flags: flags + "0.1 --buddies 2", clientCount: 12, workloads: []workload{newLongContextWorkload(50000, time.Millisecond)}, warmup: 3 * time.Second, faults: nodeFaults, hasQueuedInputs: true},
-		{name: "large_inputs", flags: flags + "0.1", clientCount: 16, workloads: []workload{newLargeInputWorkload(80000), runLongStream, runShortTurns, runCancels}, faults: rackFaults[:7], hasQueuedInputs: true},
-		{name: "inputs_below_64_kib", flags: flags + "0.1", clientCount: 40, workloads: []workload{newLargeInputWorkload(15000), runLongStream}, faults: nodeFaults},
-		// The streams take over half of the budget, as in TestPeakLoad at scale 64.
+		{name: "long_contexts", flags: flags + "--block-size 16", clientCount: 48, workloads: []workload{newLongContextWorkload(1000000, 3*time.Second)}, isPeak: true, faults: rackFaults[:7], hasQueuedInputs: true},
+		{name: "long_contexts_two_buddies", flags: flags + "--block-size 16 --buddies 2", clientCount: 24, workloads: []workload{newLongContextWorkload(1000000, 3*time.Second)}, isPeak: true, faults: nodeFaults, hasQueuedInputs: true},
+		{name: "large_inputs", flags: flags + "--block-size 16", clientCount: 16, workloads: []workload{newLargeInputWorkload(300000), runLongStream, runShortTurns, runCancels}, faults: rackFaults[:7]},
+		{name: "inputs_saturate_link", flags: flags + "--link-gbps 1", clientCount: 24, workloads: []workload{newLargeInputWorkload(3000), runLongStream}, faults: nodeFaults},
+		// The streams take over half of the budget.
 		{name: "busy_link", flags: "--nodes 8 --racks 4 --block-size 1024 --link-gbps 0.03", clientCount: 160, workloads: []workload{runShortLogStream}, warmup: 10 * time.Second, faults: slices.Concat(rackFaults[5:6], nodeFaults[:2])},
-		{name: "idle_sessions", flags: flags + "0.1", clientCount: 200, workloads: append(slices.Repeat([]workload{runMostlyIdleSession}, 9), runLongStream), warmup: 6 * time.Second, faults: nodeFaults[:3]},
+		{name: "idle_sessions", flags: flags + "--block-size 16", clientCount: 200, workloads: append(slices.Repeat([]workload{runMostlyIdleSession}, 9), runLongStream), warmup: 6 * time.Second, faults: nodeFaults[:3]},
 	} {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
@@ -62,18 +60,20 @@ func TestLargeLogs(t *testing.T) {
 	}
 }
 
-// TestLogAboveBudget loses the owner of a session whose tokens alone are five
-// seconds of budget. Promises 3 and 6 then both hold only if a third node
-// already has the log.
+// TestLogAboveBudget uses a link that is too small for the log: the tokens alone are
+// five seconds of budget. The cluster must refuse the session or keep every promise.
 func TestLogAboveBudget(t *testing.T) {
 	runWithKillAndFreeze(t, "--block-size 16 --instant-prompts --link-gbps 0.05", func(c *cluster, signal syscall.Signal) {
 		c.largeInputTimeout = time.Minute
 		stopMonitor := c.startMonitor()
-		defer func() { c.checkLinkBudget(stopMonitor()) }()
-		defer c.checkRecord()
+		defer func() { c.checkLinkBudget("metrics", stopMonitor()) }()
+		defer c.checkRecord("no_capacity")
 		s := c.newSession()
-		u := s.startTurn(strings.Repeat("word", 800000), 400)
-		owners := c.findNodes(s.getStatus().Owner)
+		u := s.newTurn(generatePrompt(800000), 1000)
+		if !u.startIfAdmitted() {
+			return
+		}
+		owners := c.findNodes(s.waitForFullStatus().Owner)
 		c.sendSignal(signal, owners...)
 		s.waitForProgress()
 		c.undoSignal(signal, owners...)

@@ -3,7 +3,6 @@ package acceptance
 import (
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -22,7 +21,7 @@ func runWithKillAndFreeze(t *testing.T, flags string, test func(*cluster, syscal
 
 func (c *cluster) startStreams(count, maxTokens int) (turns []*turn) {
 	for range count {
-		turns = append(turns, c.newSession().startTurn(strings.Repeat("word", 100), maxTokens))
+		turns = append(turns, c.newSession().startTurn(generatePrompt(100), maxTokens))
 	}
 	return turns
 }
@@ -48,6 +47,7 @@ func TestAllReplicasLost(t *testing.T) {
 		successor.id = s.id
 		successor.runTurn("", 1)
 		c.waitForEmptyNodes()
+		c.checkUsage()
 	})
 }
 
@@ -72,6 +72,7 @@ func TestTwoNodes(t *testing.T) {
 		c.waitForEmptyNodes()
 		c.newSession().runTurn("", 1)
 		c.checkRecord("protection_lost", "no_capacity")
+		c.checkUsage()
 	})
 }
 
@@ -108,7 +109,7 @@ func TestNodesLostInSequence(t *testing.T) {
 func TestLossDuringRepair(t *testing.T) {
 	runWithKillAndFreeze(t, "--link-gbps 2", func(c *cluster, signal syscall.Signal) {
 		s := c.newSession()
-		u := s.startTurn(strings.Repeat("word", 100000), 400)
+		u := s.startTurn(generatePrompt(100000), 400)
 		for _, protection := range []string{"full", "repairing"} {
 			s.waitForProgress()
 			status := s.getStatus()
@@ -158,7 +159,7 @@ func TestRackLossAtCapacity(t *testing.T) {
 			runWithKillAndFreeze(t, flags, func(c *cluster, signal syscall.Signal) {
 				var turns []*turn
 				for refusalCount := 0; refusalCount < 10 && len(turns) < 200; {
-					u := c.newSession().newTurn(strings.Repeat("word", 100), 600)
+					u := c.newSession().newTurn(generatePrompt(100), 600)
 					q := u.request
 					q.handleEvent = func(string) bool { return false }
 					if r := c.sendRequest(q); r.Status != 200 {
@@ -183,20 +184,21 @@ func TestRackLossAtCapacity(t *testing.T) {
 	}
 }
 
+func runTurnsUntilFailure(w *worker) {
+	s := w.newSession()
+	defer s.deleteSession()
+	for index := 0; index < 10 && w.ctx.Err() == nil; index++ {
+		u := s.startTurn(w.generateInput(300), 1+w.random.IntN(60))
+		if u.expectOutcome("length", "session_lost", "protection_lost"); u.outcome != "length" {
+			return
+		}
+	}
+}
+
 // TestOverlappingFaults interrupts several members at once, without waiting for
 // repair. Pauses and final errors are legal then, but a wrong event is not.
 func TestOverlappingFaults(t *testing.T) {
 	requireLongRun(t)
-	runTurnsUntilFailure := func(w *worker) {
-		s := w.newSession()
-		defer s.deleteSession()
-		for index := 0; index < 10 && w.ctx.Err() == nil; index++ {
-			u := s.startTurn(w.generateInput(300), 1+w.random.IntN(60))
-			if u.expectOutcome("length", "session_lost", "protection_lost"); u.outcome != "length" {
-				return
-			}
-		}
-	}
 	for _, buddyCount := range []string{"1", "2"} {
 		t.Run("buddies="+buddyCount, func(t *testing.T) {
 			t.Parallel()

@@ -17,7 +17,8 @@ import (
 )
 
 var (
-	isLongRun  = flag.Bool("long", false, "run every scenario; needs about 30 idle cores and 40 GiB")
+	isLongRun  = flag.Bool("long", false, "run the long scenarios; needs about 2 cores for each of -parallel")
+	isFullSize = flag.Bool("full-size", false, "run the dense, large and idle workloads; needs 16 idle cores and 25 GB")
 	binaryPath = flag.String("binary", "", "absolute path of the tandem binary (default: build it)")
 	randomSeed = flag.Uint64("seed", 1, "seed of the workloads and of the choice of faulty members")
 )
@@ -31,17 +32,28 @@ const (
 
 func TestMain(m *testing.M) {
 	flag.Parse()
+	if *useNamespaces {
+		enterNamespace()
+	}
+	directory, err := os.MkdirTemp("", "tandem-binary-")
+	if err != nil {
+		log.Panic(err)
+	}
+	defer os.RemoveAll(directory)
 	if *binaryPath == "" {
-		directory, err := os.MkdirTemp("", "tandem-binary-")
-		if err != nil {
-			log.Panic(err)
-		}
-		defer os.RemoveAll(directory)
 		*binaryPath = filepath.Join(directory, "tandem")
-		if output, err := exec.Command("go", "build", "-C", "../..", "-o", *binaryPath, "./cmd/tandem").CombinedOutput(); err != nil {
+		arguments := []string{"build", "-C", "../..", "-o", directory, "./cmd/tandem"}
+		if *modelPath != "" {
+			arguments = append(arguments, "./cmd/tandem-llama")
+		}
+		if output, err := exec.Command("go", arguments...).CombinedOutput(); err != nil {
 			log.Panicf("go build: %v\n%s", err, output)
 		}
 	}
+	if *useNamespaces {
+		createCertificates(filepath.Join(directory, "tls"))
+	}
+	go hostStalls.measureStalls()
 	m.Run()
 }
 
@@ -51,6 +63,13 @@ func requireLongRun(t *testing.T) {
 		t.Skip("needs -long")
 	}
 	t.Parallel()
+}
+
+// requireExclusiveRun skips the test without -full-size. No other test runs beside it.
+func requireExclusiveRun(t *testing.T) {
+	if !*isFullSize {
+		t.Skip("needs -full-size")
+	}
 }
 
 // runConcurrently runs all subtests at once in one slot of -parallel. It is for

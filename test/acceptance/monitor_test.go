@@ -77,12 +77,12 @@ type excess struct {
 	sent, received float64
 }
 
-// findExcesses checks every sampled interval of at most one second. It also
+// findExcesses checks every sampled interval of at most window. It also
 // returns the highest share of budget.
-func findExcesses(samples []sample, budget float64) (excesses []excess, highestShare float64) {
+func findExcesses(samples []sample, window time.Duration, budget float64) (excesses []excess, highestShare float64) {
 	firstIndex := 0
 	for index, last := range samples {
-		for firstIndex < index && (last.end.Sub(samples[firstIndex].start) > time.Second || samples[firstIndex].incarnation != last.incarnation) {
+		for firstIndex < index && (last.end.Sub(samples[firstIndex].start) > window || samples[firstIndex].incarnation != last.incarnation) {
 			firstIndex++
 		}
 		first := samples[firstIndex]
@@ -102,47 +102,71 @@ func findExcesses(samples []sample, budget float64) (excesses []excess, highestS
 
 func (c *cluster) getLinkBudget() float64 { return c.getNumericFlag("--link-gbps", 10) * 1e9 / 8 / 10 }
 
-// checkLinkBudget reports every excess.
-func (c *cluster) checkLinkBudget(nodeSamples [][]sample) {
+// checkLinkBudget reports every excess. The samples cover only about 0.9 of a second,
+// so it also checks intervals of 5 s.
+func (c *cluster) checkLinkBudget(source string, nodeSamples [][]sample) {
 	var highestShare float64
 	for index, samples := range nodeSamples {
-		excesses, share := findExcesses(samples, c.getLinkBudget())
-		highestShare = max(highestShare, share)
-		for _, e := range excesses {
-			c.t.Errorf("budget excess: %s sent %.1f%% and received %.1f%% between %s and %s",
-				c.Nodes[index].Name, 100*e.sent, 100*e.received, e.start.Format(time.StampMilli), e.end.Format(time.StampMilli))
+		for _, window := range []time.Duration{time.Second, 5 * time.Second} {
+			excesses, share := findExcesses(samples, window, c.getLinkBudget()*window.Seconds())
+			highestShare = max(highestShare, share)
+			for _, e := range excesses {
+				c.t.Errorf("budget excess in %v by the %s: %s sent %.1f%% and received %.1f%% between %s and %s",
+					window, source, c.Nodes[index].Name, 100*e.sent, 100*e.received, e.start.Format(time.StampMilli), e.end.Format(time.StampMilli))
+			}
 		}
 	}
-	c.t.Logf("link: highest share of the budget %.1f%%", 100*highestShare)
+	c.t.Logf("link: highest share of the budget %.1f%% by the %s", 100*highestShare, source)
 }
 
-// countHealthyFailovers counts one node's failovers since start whose replaced
-// peer had no fault, by peer and second.
-func (r *record) countHealthyFailovers(samples []sample, start time.Time) map[string]float64 {
-	counts := map[string]float64{}
+// failover names a replaced node and the sample that first showed its replacement.
+type failover struct {
+	peer       string
+	sampleTime time.Time
+}
+
+// countHealthyFailovers counts one node's failovers whose replaced peer had no fault.
+func (r *record) countHealthyFailovers(samples []sample) map[failover]float64 {
+	counts := map[failover]float64{}
 	for index, s := range samples {
 		previous := getPreviousSample(samples, index)
 		for peer, total := range s.failovers {
-			if count := total - previous.failovers[peer]; count > 0 && s.end.After(start) && !r.isFaulty(peer, s.end) {
-				counts[fmt.Sprintf("%s at %s", peer, s.end.Format(time.TimeOnly))] += count
+			if count := total - previous.failovers[peer]; count > 0 && !r.isFaulty(peer, s.end) {
+				counts[failover{peer, s.end}] += count
 			}
 		}
 	}
 	return counts
 }
 
-// checkFailovers logs the failovers that replaced a healthy node. With isStrict,
-// any from the first fault onward is an error.
-func (c *cluster) checkFailovers(nodeSamples [][]sample, isStrict bool) {
+// checkFailovers reports every failover that replaced a healthy node, unless this
+// process has measured a stall of the host just before it.
+func (c *cluster) checkFailovers(nodeSamples [][]sample) {
 	for index, samples := range nodeSamples {
-		if counts := c.countHealthyFailovers(samples, time.Time{}); len(counts) > 0 {
-			report := c.t.Logf
-			if isStrict && len(c.outages) > 0 && len(c.countHealthyFailovers(samples, c.outages[0].Start)) > 0 {
-				report = c.t.Errorf
+		for f, count := range c.countHealthyFailovers(samples) {
+			report, stall := c.t.Errorf, hostStalls.findLongest(f.sampleTime.Add(-time.Second), f.sampleTime)
+			if stall > 0 {
+				report = c.t.Logf
 			}
-			report("%s replaced healthy nodes: %v", c.Nodes[index].Name, counts)
+			report("%s replaced the healthy %s in %v sessions at %s; host stall: %v", c.Nodes[index].Name, f.peer, count, f.sampleTime.Format(time.StampMilli), stall)
 		}
 	}
+}
+
+// registerChecks checks the link, the failovers, the record and the usage when the test ends.
+func (c *cluster) registerChecks(allowedCodes ...string) {
+	if c.bridge != nil {
+		stopBridgeMonitor := c.bridge.startMonitor()
+		c.t.Cleanup(func() { c.checkLinkBudget("bridge", stopBridgeMonitor()) })
+	}
+	stopMonitor := c.startMonitor()
+	c.t.Cleanup(func() {
+		samples := stopMonitor()
+		c.checkLinkBudget("metrics", samples)
+		c.checkFailovers(samples)
+		c.checkRecord(append(allowedCodes, "not_found")...) // deleteSession provokes not_found.
+		c.checkUsage()
+	})
 }
 
 func TestMonitorContinuesAfterExcessAndRestart(t *testing.T) {
@@ -155,10 +179,10 @@ func TestMonitorContinuesAfterExcessAndRestart(t *testing.T) {
 		samples = append(samples, parseSample(sampleTime, sampleTime, fmt.Sprintf("\nprocess_start_time_seconds %d\ntandem_node_replication_sent_bytes_total %d\n"+
 			"tandem_node_peer_failovers_total{cause=\"owner_silent\",peer=\"node-1\"} %d\n", row[0], row[1], row[2])))
 	}
-	excesses, highestShare := findExcesses(samples, 100)
+	excesses, highestShare := findExcesses(samples, time.Second, 100)
 	expectEqual(t, "highest share", highestShare, 2)
 	expectEqual(t, "equality of the excesses", slices.EqualFunc(excesses, []float64{1.5, 2, 1.2}, func(e excess, share float64) bool { return e.sent == share }), true)
 
 	r := record{outages: []*outage{{Member: "node-1", Start: origin, End: origin.Add(time.Second)}, {Member: "node-2", Start: origin.Add(2 * time.Second)}}}
-	expectEqual(t, "failovers of healthy nodes", fmt.Sprint(r.countHealthyFailovers(samples, origin)), "map[node-1 at "+samples[6].end.Format(time.TimeOnly)+":3]")
+	expectEqual(t, "failovers of healthy nodes", fmt.Sprint(r.countHealthyFailovers(samples)), fmt.Sprint(map[failover]float64{{"node-1", samples[6].end}: 3}))
 }

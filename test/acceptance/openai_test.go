@@ -47,6 +47,7 @@ func runResponseChain(w *worker) {
 	}
 	c, s := w.cluster, w.newSession()
 	var responseID any
+	var responseIDs []string
 	for range 3 {
 		input := "x" + w.generateInput(100)
 		r := c.retryRequest(request{method: "POST", path: "/v1/responses", apiKey: w.apiKey, gateway: c.Gateways[0], body: encodeJSON(object{
@@ -65,13 +66,16 @@ func runResponseChain(w *worker) {
 			text.WriteString(parsed.Delta)
 		}
 		responseID = parsed.Response.ID
+		responseIDs = append(responseIDs, parsed.Response.ID)
 		expectEqual(c.t, "last event type", parsed.Type, "response.incomplete")
 		expectEqual(c.t, "response text", text.String(), s.verifier.generateText(renderUserMessage(input), 20))
 		after := w.random.IntN(len(events) - 1)
 		replay := c.retryRequest(request{method: "GET", path: fmt.Sprintf("/v1/responses/%s?stream=true&starting_after=%d", responseID, after), apiKey: w.apiKey})
 		expectEqual(c.t, "replay equality of "+replay.Request, replay.body == strings.Join(events[after+1:], ""), true)
 	}
-	c.expectResponse(c.retryRequest(request{method: "DELETE", path: fmt.Sprint("/v1/responses/", responseID), apiKey: w.apiKey, gateway: c.Gateways[0]}), 200, "")
+	for _, id := range responseIDs {
+		c.expectResponse(c.retryRequest(request{method: "DELETE", path: "/v1/responses/" + id, apiKey: w.apiKey, gateway: c.Gateways[0]}), 200, "")
+	}
 }
 
 type storedResponse struct {
@@ -91,7 +95,7 @@ func (r storedResponse) getText() (text string) {
 // TestOpenAIOptions covers stop, tools, background, store and disconnects.
 func TestOpenAIOptions(t *testing.T) {
 	requireLongRun(t)
-	c := startCluster(t, "--gateways 2")
+	c := startCluster(t, "--gateways 2 --cache-timeout 1s")
 	buildRequest := func(options object) request {
 		options["model"], options["input"], options["max_output_tokens"] = "fake", "Hello", 120
 		return request{method: "POST", path: "/v1/responses", body: encodeJSON(options)}

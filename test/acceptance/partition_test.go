@@ -159,7 +159,7 @@ func TestPartitions(t *testing.T) {
 			c := startCluster(t, "--nodes 6 --racks 3 --gateways 2 --block-size 1024")
 			n := startNetwork(c)
 			stopMonitor := c.startMonitor()
-			defer func() { c.checkLinkBudget(stopMonitor()) }()
+			defer func() { c.checkLinkBudget("metrics", stopMonitor()) }()
 			defer c.checkRecord("no_capacity", "directory_unavailable", "not_found", "session_deleted")
 			stopLoad := c.startLoad(36, mixedWorkloads[:6])
 			defer stopLoad()

@@ -19,6 +19,8 @@ type record struct {
 	mutex     sync.Mutex
 	exchanges []exchange
 	outages   []*outage
+
+	expectedUsage []usageRecord
 }
 
 func (r *record) addExchange(e exchange) {
@@ -28,9 +30,13 @@ func (r *record) addExchange(e exchange) {
 }
 
 func (r *record) beginOutage(name, signal string) {
+	r.addOutage(&outage{Member: name, Signal: signal, Start: time.Now()})
+}
+
+func (r *record) addOutage(o *outage) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.outages = append(r.outages, &outage{Member: name, Signal: signal, Start: time.Now()})
+	r.outages = append(r.outages, o)
 }
 
 func (r *record) endOutage(name string) {
@@ -104,7 +110,7 @@ func (c *cluster) checkRecord(allowedCodes ...string) {
 		} {
 			if isPresent {
 				if violationCounts[violation]++; violationCounts[violation] <= 3 {
-					c.t.Errorf("%s: %s", violation, encodeJSON(e))
+					c.t.Errorf("%s: %s; host stall: %v", violation, encodeJSON(e), hostStalls.findLongest(e.Start, e.End))
 				}
 			}
 		}

@@ -28,12 +28,13 @@ type session struct {
 }
 
 type sessionStatus struct {
-	ID, State, Owner, Protection string
-	Buddies                      []string
-	Epoch                        int
-	SameRack                     bool  `json:"same_rack"`
-	LastEventID                  int64 `json:"last_event_id"`
-	ContextTokens                int   `json:"context_tokens"`
+	ID, State, Owner, Standby, Protection string
+	CompleteCopies                        int `json:"complete_copies"`
+	Buddies                               []string
+	Epoch                                 int
+	SameRack                              bool  `json:"same_rack"`
+	LastEventID                           int64 `json:"last_event_id"`
+	ContextTokens                         int   `json:"context_tokens"`
 }
 
 // turn verifies the events of one turn. Its results are valid once done closes.
@@ -82,6 +83,7 @@ func (s *session) deleteSession() {
 
 func (s *session) newTurn(input string, maxTokens int) *turn {
 	u := &turn{session: s, request: s.buildRequest("POST", "/turns"), after: s.lastEventID.Load(), maxTokens: maxTokens, accepted: make(chan struct{}), done: make(chan struct{})}
+	u.request.assignRequestID()
 	u.inputTokens = s.verifier.appendInput(input)
 	if u.after == 0 {
 		u.request.path = "/v1/sessions"
@@ -115,9 +117,21 @@ func (u *turn) startStream() {
 	}
 }
 
+// startIfAdmitted sends the request once, and streams the turn unless it is refused.
+func (u *turn) startIfAdmitted() bool {
+	q := u.request
+	q.handleEvent = func(string) bool { return false }
+	if u.session.cluster.sendRequest(q).Status != 200 {
+		return false
+	}
+	u.startStream()
+	return true
+}
+
 // streamEvents repeats the POST until it succeeds, and then resumes by event ID.
 func (u *turn) streamEvents() {
 	defer close(u.done)
+	defer u.recordUsage()
 	s, q := u.session, u.request
 	for deadline := time.Now().Add(retryTimeout); s.cluster.t.Context().Err() == nil; time.Sleep(retryInterval) {
 		q.handleEvent = u.verifyEvent
@@ -136,6 +150,14 @@ func (u *turn) streamEvents() {
 			q = s.buildRequest("GET", "/events")
 			q.header = map[string]string{"Last-Event-ID": strconv.FormatInt(s.lastEventID.Load(), 10)}
 		}
+	}
+}
+
+// recordUsage skips turns that may not have started, or whose last events a delete may have removed.
+func (u *turn) recordUsage() {
+	isLost := u.outputTokens > 0 && (u.outcome == "session_lost" || u.outcome == "protection_lost")
+	if u.request.method == "POST" && (u.outcome == "length" || u.outcome == "cancelled" || isLost) {
+		u.session.cluster.expectUsage(u.request, usageRecord{Outcome: u.outcome, InputTokens: u.inputTokens, CachedTokens: unknownCount, OutputTokens: u.outputTokens})
 	}
 }
 

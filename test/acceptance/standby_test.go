@@ -2,29 +2,22 @@ package acceptance
 
 import (
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 )
 
-// With standbyFlags, the log of largePromptTokens takes over 4 s of the budget.
-// A failover then meets pauseLimit only if the next buddy already has that log.
+// With standbyFlags, logs and the link have their real size. A rebuild of
+// largePromptTokens would take 100 s.
 const (
-	standbyFlags      = "--block-size 16 --instant-prompts --prefill-rate 10000000 --link-gbps 0.02 "
-	largePromptTokens = 200000
+	standbyFlags      = "--block-size 16 --instant-prompts "
+	largePromptTokens = 1000000
 )
 
-// startCheckedCluster checks the record and the link budget when the test ends.
 func startCheckedCluster(t *testing.T, flags string, allowedCodes ...string) *cluster {
 	c := startCluster(t, flags)
-	c.largeInputTimeout = time.Minute
-	stopMonitor := c.startMonitor()
-	t.Cleanup(func() {
-		c.checkLinkBudget(stopMonitor())
-		c.checkRecord(append(allowedCodes, "not_found")...) // deleteSession provokes not_found.
-	})
+	c.registerChecks(allowedCodes...)
 	return c
 }
 
@@ -33,7 +26,7 @@ func (c *cluster) startConcurrentTurns(count, promptTokens, maxTokens int) []*tu
 	turns := make([]*turn, count)
 	var group sync.WaitGroup
 	for index := range turns {
-		group.Go(func() { turns[index] = c.newSession().startTurn(strings.Repeat("word", promptTokens), maxTokens) })
+		group.Go(func() { turns[index] = c.newSession().startTurn(generatePrompt(promptTokens), maxTokens) })
 	}
 	group.Wait()
 	return turns
@@ -56,21 +49,26 @@ func (s *session) waitForFullStatus() (status sessionStatus) {
 	waitUntil(s.cluster.t, 2*time.Minute, s.id+" reports full protection", func() bool {
 		time.Sleep(50 * time.Millisecond)
 		status = s.getStatus()
+		if status.Owner == "" {
+			s.cluster.t.Fatalf("status of %s is %+v, expected an owner", s.id, status)
+		}
 		return status.Protection == "full" && (!status.SameRack || s.cluster.getNumericFlag("--racks", 0) == 1)
 	})
 	return status
 }
 
-// findStandbys returns the nodes that hold a log as a standby.
-func (c *cluster) findStandbys() []*member {
-	standbys := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *member) bool {
-		_, exposition := fetchURL(node.AdminURL + "/metrics")
-		return sumSeries(exposition, "standby_log_bytes", "") == 0
+// waitForStandby returns the first fully protected status whose standby is complete.
+func (s *session) waitForStandby() (status sessionStatus) {
+	waitUntil(s.cluster.t, time.Minute, s.id+" has a complete standby", func() bool {
+		status = s.waitForFullStatus()
+		return status.Standby != "" && status.CompleteCopies == 2+len(status.Buddies)
 	})
-	if len(standbys) == 0 {
-		c.t.Fatal("standby_log_bytes is 0 on all nodes, expected a standby")
-	}
-	return standbys
+	return status
+}
+
+func (m *member) getMetric(name string) float64 {
+	_, exposition := fetchURL(m.AdminURL + "/metrics")
+	return sumSeries(exposition, name, "")
 }
 
 // roleFault signals the node that has role in a session, or that node's rack.
@@ -89,7 +87,7 @@ func (s *session) injectRoleFault(f roleFault) {
 	case "buddy":
 		victims = c.findNodes(status.Buddies[0])
 	case "standby":
-		victims = c.findStandbys()[:1]
+		victims = c.findNodes(s.waitForStandby().Standby)
 	}
 	if f.isRack {
 		victims = c.findNodes(victims[0].Rack)
@@ -142,6 +140,39 @@ func TestStandbys(t *testing.T) {
 	runConcurrently(t, subtests)
 }
 
+// TestFailoverSendsTail expects the standby to replace a lost member without receiving
+// the log again, and the crash of the successor right afterwards to rebuild only a tail.
+func TestFailoverSendsTail(t *testing.T) {
+	runWithKillAndFreeze(t, standbyFlags+"--nodes 8 --racks 4", func(c *cluster, signal syscall.Signal) {
+		defer c.checkRecord("not_found")
+		turns := c.startConcurrentTurns(1, largePromptTokens, 20000)
+		s := turns[0].session
+		for _, victimIndex := range []int{1, 0} {
+			before := s.waitForStandby()
+			members := slices.Concat(c.findNodes(before.Owner), c.findNodes(before.Buddies[0]), c.findNodes(before.Standby))
+			victim, survivor, standby := members[victimIndex], members[1-victimIndex], members[2]
+			expectEqual(c.t, "standby on a third rack", standby.Rack != victim.Rack && standby.Rack != survivor.Rack, true)
+			receivedBefore := standby.getMetric("replication_received_bytes_total")
+			c.sendSignal(signal, victim)
+			s.waitForProgress()
+			after := s.getStatus()
+			expectEqual(c.t, "membership of the former standby", after.Owner == standby.Name || after.Buddies[0] == standby.Name, true)
+			expectEqual(c.t, "protection after the failover", after.Protection, "full")
+			if received := standby.getMetric("replication_received_bytes_total") - receivedBefore; received > largePromptTokens*logBytesPerInputToken/20 {
+				c.t.Errorf("the standby received %v bytes in the failover, expected under 5%% of the log", received)
+			}
+			c.sendSignal(syscall.SIGKILL, survivor)
+			s.waitForProgress()
+			if rebuilt := standby.getMetric("blocks_rebuilt_total"); rebuilt > 256/16 {
+				c.t.Errorf("the former standby rebuilt %v blocks, expected at most those of 256 tokens", rebuilt)
+			}
+			c.undoSignal(signal, victim)
+			c.restartMembers(survivor)
+		}
+		c.deleteSessions(turns)
+	})
+}
+
 // runRollingRestart follows docs/runbook.md, and crashes a node as soon as the
 // runbook would continue.
 func runRollingRestart(t *testing.T) {
@@ -164,8 +195,8 @@ func newIdleSessionTest(flags string, sessionCount, promptTokens int, signal sys
 	return func(t *testing.T) {
 		c := startCheckedCluster(t, standbyFlags+"--nodes 4 "+flags, "no_capacity")
 		var turns []*turn
-		for len(turns) < sessionCount { // Each batch passes the budget within pauseLimit.
-			turns = append(turns, c.startConcurrentTurns(min(sessionCount, 24, largePromptTokens/4/promptTokens+1), promptTokens, 1)...)
+		for len(turns) < sessionCount {
+			turns = append(turns, c.startConcurrentTurns(min(sessionCount, 24), promptTokens, 1)...)
 		}
 		c.waitForFullProtection()
 		owners := c.findNodes(turns[0].session.getStatus().Owner)
@@ -199,7 +230,7 @@ func newGrowingLogTest(inputTokens int) func(*testing.T) {
 		stopLoad := c.startLoad(4, []workload{func(w *worker) {
 			s := w.newSession()
 			defer s.deleteSession()
-			for input := strings.Repeat("word", inputTokens); w.ctx.Err() == nil; {
+			for input := generatePrompt(inputTokens); w.ctx.Err() == nil; {
 				if s.runTurn(input, 40).outcome != "length" {
 					return
 				}
@@ -219,8 +250,7 @@ func runStandbyCleanup(t *testing.T) {
 	c := startCheckedCluster(t, standbyFlags+"--nodes 3 --idle-timeout 6s")
 	turns := c.startConcurrentTurns(1, largePromptTokens/4, 20000)
 	s := turns[0].session
-	s.waitForFullStatus()
-	standbys := c.findStandbys()
+	standbys := c.findNodes(s.waitForStandby().Standby)
 	c.sendSignal(syscall.SIGSTOP, standbys...)
 	c.expectResponse(s.sendRequest("POST", "/cancel"), 200, "")
 	turns[0].expectOutcome("cancelled")
@@ -230,7 +260,7 @@ func runStandbyCleanup(t *testing.T) {
 
 	successor := c.newSession()
 	successor.id = s.id
-	u := successor.startTurn(strings.Repeat("next", largePromptTokens), 400)
+	u := successor.startTurn(generatePrompt(largePromptTokens), 400)
 	successor.injectRoleFault(roleFault{"owner", syscall.SIGKILL, false})
 	u.expectOutcome("length")
 	c.waitForEmptyNodes()
@@ -248,10 +278,10 @@ func TestStandbyLifecycle(t *testing.T) {
 		"rolling_restart":        runRollingRestart,
 		"idle_session_kill":      newIdleSessionTest("", 1, largePromptTokens, syscall.SIGKILL),
 		"idle_session_freeze":    newIdleSessionTest("", 1, largePromptTokens, syscall.SIGSTOP),
-		"many_idle_sessions":     newIdleSessionTest("", 48, largePromptTokens/16, syscall.SIGKILL),
+		"many_idle_sessions":     newIdleSessionTest("", 480, 100000, syscall.SIGKILL),
 		"short_idle_logs":        newIdleSessionTest("--max-streams 16", 2400, 380, syscall.SIGKILL),
 		"growing_by_short_input": newGrowingLogTest(2000),
-		"growing_by_long_input":  newGrowingLogTest(8000),
+		"growing_by_long_input":  newGrowingLogTest(16000),
 		"cleanup":                runStandbyCleanup,
 	})
 }

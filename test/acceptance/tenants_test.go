@@ -10,11 +10,13 @@ import (
 )
 
 const (
-	dominantKey    = "secret-key-of-dominant"
-	minorKey       = "secret-key-of-minor"
-	twoStreamsKey  = "secret-key-of-two-streams"
-	smallMemoryKey = "secret-key-of-small-memory"
+	dominantKey    = "secret-7f3a9c1e5b82d406"
+	minorKey       = "secret-c41e08b7a95d2f63"
+	twoStreamsKey  = "secret-2b9d60f4e7a1c358"
+	smallMemoryKey = "secret-e8057c3fa6d1942b"
 )
+
+var tenantNames = map[string]string{dominantKey: "dominant", minorKey: "minor", twoStreamsKey: "two", smallMemoryKey: "small"}
 
 func writeKeyFile(t *testing.T) string {
 	path := filepath.Join(t.TempDir(), "keys.txt")
@@ -56,7 +58,7 @@ func TestTenants(t *testing.T) {
 
 	expectCreate(smallMemoryKey, 300, 429, "quota_exceeded")
 	small := newSession(smallMemoryKey)
-	small.runTurn(strings.Repeat("word", 200), 40)
+	small.runTurn(generatePrompt(200), 40)
 	expectCreate(smallMemoryKey, 40, 429, "quota_exceeded")
 	small.deleteSession()
 	expectCreate(smallMemoryKey, 40, 200, "")

@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -75,6 +76,15 @@ func (w *worker) generateInput(tokenLimit int) string {
 	return input.String()
 }
 
+// generatePrompt returns tokenCount random tokens, so that no two prompts share blocks.
+func generatePrompt(tokenCount int) string {
+	prompt := make([]byte, 0, 4*tokenCount)
+	for range tokenCount {
+		prompt = binary.LittleEndian.AppendUint32(prompt, rand.Uint32()&0x0f0f0f0f+0x61616161) // Four of a to p.
+	}
+	return string(prompt)
+}
+
 func (w *worker) streamUntilStopped(prompt string, maxTokens int) {
 	s := w.newSession()
 	defer s.deleteSession()
@@ -89,8 +99,6 @@ func (w *worker) streamUntilStopped(prompt string, maxTokens int) {
 }
 
 func runLongStream(w *worker) { w.streamUntilStopped(w.generateInput(500), 500+w.random.IntN(1000)) }
-
-func runPeakStream(w *worker) { w.streamUntilStopped(w.generateInput(2000), 10000) }
 
 // runShortLogStream ends after 1,500 to 3,000 tokens.
 func runShortLogStream(w *worker) {

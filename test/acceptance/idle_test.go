@@ -1,0 +1,83 @@
+package acceptance
+
+import (
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// runNextTurns gives each session a turn, 32 at a time, and returns the longest turn's duration.
+func runNextTurns(sessions []*session, inputTokens int) time.Duration {
+	durations := make([]time.Duration, len(sessions))
+	slots := make(chan struct{}, 32)
+	var group sync.WaitGroup
+	for index, s := range sessions {
+		slots <- struct{}{}
+		group.Go(func() {
+			start := time.Now()
+			s.runTurn(generatePrompt(inputTokens), 2)
+			durations[index] = time.Since(start)
+			<-slots
+		})
+	}
+	group.Wait()
+	return slices.Max(durations)
+}
+
+func (c *cluster) createIdleSessions(count, promptTokens int) (sessions []*session) {
+	for range count {
+		sessions = append(sessions, c.newSession())
+	}
+	runNextTurns(sessions, promptTokens)
+	return sessions
+}
+
+// TestManyIdleSessions loses three of four racks in turn, beside running streams.
+func TestManyIdleSessions(t *testing.T) {
+	requireExclusiveRun(t)
+	c := startCheckedCluster(t, "--nodes 4 --gateways 2 --block-size 16 --instant-prompts")
+	sessions := c.createIdleSessions(20000, 1000)
+	stopLoad := c.startLoad(40, []workload{runLongStream})
+	defer stopLoad()
+	for index, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP, syscall.SIGTERM} {
+		c.waitForFullProtection()
+		c.sendSignal(signal, c.Nodes[index])
+		if longest := runNextTurns(sessions[index*500:][:500], 1); longest > pauseLimit {
+			t.Errorf("a turn after %q took %v, expected at most %v", signal, longest, pauseLimit)
+		}
+		time.Sleep(pauseLimit)
+		c.undoSignal(signal, c.Nodes[index])
+	}
+	runNextTurns(sessions, 1)
+}
+
+// TestEviction keeps idle sessions whose two copies take three times the memory.
+// Their next turns must be right before, during and after a fault.
+func TestEviction(t *testing.T) {
+	requireLongRun(t)
+	for name, flags := range map[string]string{"no_disk": "", "disk": "--cache-size 512MiB", "full_disk": "--cache-size 64MiB"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCheckedCluster(t, "--memory 64MiB --block-size 16384 "+flags, "no_capacity")
+			sessions := c.createIdleSessions(200, 2000)
+			prefilledBefore := sumSeries(c.scrapeNodes(), "tokens_prefilled_total", "")
+			runNextTurns(sessions, 10)
+			prefilledShare := (sumSeries(c.scrapeNodes(), "tokens_prefilled_total", "") - prefilledBefore) / (200 * 2000)
+			t.Logf("next turns prefilled %.1f%% of the contexts", 100*prefilledShare)
+			expectEqual(t, "prefill of under a tenth of the contexts", prefilledShare < 0.1, name == "disk")
+			stopLoad := c.startLoad(8, []workload{runLongStream})
+			defer stopLoad()
+			for index, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP, syscall.SIGTERM} {
+				c.waitForFullProtection()
+				c.sendSignal(signal, c.Nodes[index])
+				runNextTurns(sessions, 10)
+				c.undoSignal(signal, c.Nodes[index])
+				for _, node := range c.Nodes {
+					expectEqual(t, node.Name+" within --memory", node.getMetric("allocated_bytes") <= 64<<20, true)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,94 @@
+package acceptance
+
+import (
+	"crypto/rand"
+	"os"
+	"slices"
+	"strings"
+	"time"
+)
+
+// usageRecord is a "usage" line of a member's log, or what a client expects of one.
+type usageRecord struct {
+	ID, Member, Session, Tenant, Outcome string
+	RequestID                            string `json:"request_id"`
+	InputTokens                          int    `json:"input_tokens"`
+	CachedTokens                         int    `json:"cached_tokens"`
+	OutputTokens                         int    `json:"output_tokens"`
+}
+
+// unknownCount is the expected CachedTokens if the API does not report them.
+const unknownCount = -1
+
+func (q *request) assignRequestID() { q.header = map[string]string{"X-Request-Id": rand.Text()} }
+
+// expectUsage records what a client that read q's turn to its end has received.
+func (c *cluster) expectUsage(q request, expected usageRecord) {
+	expected.RequestID, expected.Tenant = q.header["X-Request-Id"], tenantNames[c.getAPIKey(q)]
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.expectedUsage = append(c.expectedUsage, expected)
+}
+
+// readUsageRecords removes duplicates as docs/tenants.md says, and groups by request ID.
+func (c *cluster) readUsageRecords() map[string][]usageRecord {
+	recordsByID := map[string]usageRecord{}
+	for _, m := range slices.Concat(c.Nodes, c.Gateways) {
+		content, err := os.ReadFile(m.Log)
+		requireNoError(c.t, err)
+		for line := range strings.Lines(string(content)) {
+			if !strings.Contains(line, `"msg":"usage"`) {
+				continue
+			}
+			r := decodeJSON[usageRecord](c, line)
+			kept, isDuplicate := recordsByID[r.ID]
+			if !isDuplicate || slices.Compare([]int{r.OutputTokens, r.CachedTokens}, []int{kept.OutputTokens, kept.CachedTokens}) > 0 {
+				recordsByID[r.ID] = r
+			}
+		}
+	}
+	recordsByRequest := map[string][]usageRecord{}
+	for _, r := range recordsByID {
+		recordsByRequest[r.RequestID] = append(recordsByRequest[r.RequestID], r)
+	}
+	return recordsByRequest
+}
+
+// findLastOwner returns the node that ended the only turn of a session. A session that
+// stores nothing has no status after its turn.
+func (c *cluster) findLastOwner(sessionID string) (owner string) {
+	waitUntil(c.t, pauseLimit, sessionID+" has a usage record", func() bool {
+		for _, records := range c.readUsageRecords() {
+			if records[0].Session == sessionID {
+				owner = records[0].Member
+			}
+		}
+		return owner != ""
+	})
+	return owner
+}
+
+func (expected usageRecord) matchesRecord(actual usageRecord) bool {
+	expected.ID, expected.Member, expected.Session = actual.ID, actual.Member, actual.Session
+	if expected.CachedTokens == unknownCount {
+		expected.CachedTokens = min(actual.CachedTokens, actual.InputTokens)
+	}
+	return actual == expected
+}
+
+// checkUsage expects exactly one record of each turn, with the counts that its client saw.
+func (c *cluster) checkUsage() {
+	time.Sleep(300 * time.Millisecond) // A record may follow its turn's last event.
+	records, mismatchCount := c.readUsageRecords(), 0
+	for _, expected := range c.expectedUsage {
+		actual := records[expected.RequestID]
+		if len(actual) == 1 && expected.matchesRecord(actual[0]) {
+			continue
+		}
+		mismatchCount++
+		if mismatchCount <= 3 {
+			c.t.Errorf("usage records are %+v, expected %+v", actual, expected)
+		}
+	}
+	c.t.Logf("usage: %d turns, %d mismatches", len(c.expectedUsage), mismatchCount)
+}
