@@ -28,6 +28,7 @@ func (r *Router) selectOwner(call *Call) *node {
 	}
 	request.Related = related.Record.UID
 	request.Donor = wire.Record{}
+	request.DonorBytes = candidates[0].SharedBytes
 	if target != nil && (!related.Record.HasMember(target.ID) || related.SharedBytes < candidates[0].SharedBytes) {
 		request.Donor = candidates[0].Record
 	}

@@ -203,6 +203,7 @@ func (r *Router) sendRequest(call *Call, target *node) {
 	if !r.speaksPrefixVersion || !target.Member.Speaks(wire.PrefixVersion) {
 		request.Signature = wire.Signature{}
 		request.Donor = wire.Record{}
+		request.DonorBytes = 0
 	}
 	if call.accepted {
 		request.After = call.cursor

@@ -40,8 +40,11 @@ type donation struct {
 	heldCount int
 }
 
-func (d *donation) start(s *session, donor wire.Record) {
-	if donor.Exists() && donor.Owner != 0 && donor.Owner != s.node.self {
+// start begins a copy unless the node has about all that the donor is known to share.
+func (d *donation) start(s *session, request *wire.Request) {
+	donor, sharedCount := request.Donor, s.blocks.Len()*request.DonorBytes/max(request.Signature.Length, 1)
+	isUseful := sharedCount > s.blocks.countHeld()+s.node.countBlocks(maxLagTokens)
+	if isUseful && donor.Exists() && donor.Owner != 0 && donor.Owner != s.node.self {
 		*d = donation{donor: donor, deadline: s.node.now.Running.Add(maxDonorDelay), heldCount: s.blocks.countHeld()}
 		s.node.recipients = append(s.node.recipients, s)
 	}

@@ -166,7 +166,7 @@ func (c *call) createSession() {
 	}
 	c.changeLog(s, func() { s.log.AppendEntry(&wire.Entry{Kind: wire.EntryTurn, Turn: turn}) })
 	proposeCreation(s, c, listRelatedHolders(s, n.sessions.byUID[c.request.Related]))
-	s.donation.start(s, c.request.Donor)
+	s.donation.start(s, c.request)
 }
 
 // serveTurn replays the turn that the call asks for, or starts it.

@@ -115,8 +115,10 @@ type Request struct {
 	// Signature, if set, lets the router find the sessions that hold a prefix of Input. It
 	// is saved with the turn.
 	Signature Signature `cbor:"25,keyasint,omitzero"`
-	// Donor is a session whose owner has blocks of a create's input that the receiver may lack.
-	Donor Record `cbor:"26,keyasint,omitzero"`
+	// Donor is a session whose owner has blocks of a create's input that the receiver may
+	// lack. They cover at least DonorBytes of Signature.Length.
+	Donor      Record `cbor:"26,keyasint,omitzero"`
+	DonorBytes int    `cbor:"27,keyasint,omitempty"`
 	// PreviousKey names the session that a create should continue, if the client has named one.
 	PreviousKey string `cbor:"-"`
 
