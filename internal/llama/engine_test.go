@@ -95,3 +95,30 @@ func TestOverwrittenWeightsStopTheEngine(t *testing.T) {
 		t.Errorf("error is %v", err)
 	}
 }
+
+func BenchmarkImport(b *testing.B) {
+	const tokenCount = 8000
+	subject := openEngine(b, llamatest.GetModelPath(b, llamatest.TrainedModel), tuning.Options{SlotCount: 2, ThreadCount: 4})
+	size := subject.info.BlockSize
+	// As with the engine protocol, each block has just been copied into the processor's cache.
+	block := make([]byte, size)
+	b.SetBytes(int64(tokenCount * size))
+	for b.Loop() {
+		if err := subject.context.Cache.ImportBlocks(0, tokenCount, func(int) []byte { return block }); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
+func BenchmarkRender(b *testing.B) {
+	subject := openEngine(b, llamatest.GetModelPath(b, llamatest.TrainedModel), tuning.Options{SlotCount: 2})
+	text := strings.Repeat("The build failed again, so read the log and try the next fix. ", 8)
+	messages := slices.Repeat([]engine.Message{{Role: engine.RoleUser, Text: text}, {Role: engine.RoleAssistant, Text: text}}, 33)
+	for b.Loop() {
+		tokens, err := subject.Render(b.Context(), engine.Input{Messages: messages})
+		if err != nil {
+			b.Fatal(err)
+		}
+		b.ReportMetric(float64(len(tokens)), "tokens")
+	}
+}

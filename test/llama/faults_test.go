@@ -1,8 +1,11 @@
 package llama
 
 import (
+	"bytes"
 	"flag"
+	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -133,5 +136,37 @@ func TestRandomFaultsChangeNoByte(t *testing.T) {
 func TestDefaultKernelsChangeBytes(t *testing.T) {
 	if countChangedTurns(t, 10, "--llama-inexact") == 0 {
 		t.Error("no turn differs with llama.cpp's default settings")
+	}
+}
+
+// The engine closes a sequence for which it has no slot, and the node logs that.
+func TestAdmissionKeepsSlotsForATakeover(t *testing.T) {
+	const slotCount, nodeCount = 4, 3
+	c := startCluster(t, repeatModel(t, llamatest.RandomModel, nodeCount), "--llama-threads=1", fmt.Sprint("--llama-slots=", slotCount))
+	var clients errgroup.Group
+	var kill sync.Once
+	for index := range 2 * slotCount * nodeCount {
+		clients.Go(func() error {
+			result, err := readAnswer(t.Context(), c.url+"/v1/sessions", newLongRequest(llamatest.RandomModel, index+1, 40), func(partial *answer) {
+				if len(partial.record) == 10 {
+					kill.Do(func() { _ = c.Signal(c.Nodes[0], syscall.SIGKILL) })
+				}
+			})
+			if err == nil && len(result.tokens) != 40 {
+				return fmt.Errorf("a stream ended after %d of 40 tokens", len(result.tokens))
+			}
+			return err
+		})
+	}
+	mustSucceed(t, clients.Wait())
+	if c.IsRunning(c.Nodes[0]) {
+		t.Error("no node was killed")
+	}
+	for _, node := range c.Nodes {
+		log, err := os.ReadFile(node.LogPath)
+		mustSucceed(t, err)
+		if bytes.Contains(log, []byte("slots are in use")) {
+			t.Errorf("%s started more sequences than it has slots", node.Name)
+		}
 	}
 }

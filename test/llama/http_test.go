@@ -66,6 +66,8 @@ func postJSON(ctx context.Context, url string, body object) (*http.Response, err
 		if err != nil {
 			return nil, err
 		}
+		// llama-server closes a connection after a stream without announcing it.
+		request.Close = true
 		request.Header.Set("Content-Type", "application/json")
 		response, err := http.DefaultClient.Do(request)
 		if err != nil || response.StatusCode == http.StatusOK {

@@ -5,8 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 	"unsafe"
 )
+
+const bufferCount, blocksPerBuffer = 4, 32
 
 // Cache moves the KV cache's rows to and from blocks. A block has one token's row of
 // each tensor. It names no slot, so it is the same on every node.
@@ -23,6 +26,8 @@ type Cache struct {
 	// state has room for the largest saved sequence. It is kept because page faults
 	// would take longer than the import itself.
 	state []byte
+	// freeBuffers each have room for blocksPerBuffer blocks.
+	freeBuffers chan []byte
 }
 
 func newCache(context *Context, options ContextOptions) (*Cache, error) {
@@ -35,6 +40,10 @@ func newCache(context *Context, options ContextOptions) (*Cache, error) {
 	}
 	cache := &Cache{api: context.api, context: context.handle, options: options, tensors: tensors}
 	cache.state = bytes.Repeat([]byte{1}, cache.getStateSize(options.SlotTokens))
+	cache.freeBuffers = make(chan []byte, bufferCount)
+	for range bufferCount {
+		cache.freeBuffers <- make([]byte, blocksPerBuffer*cache.GetBlockSize())
+	}
 
 	// findCacheTensors has left one token in slot 0.
 	expected := make([]byte, cache.api.GetStateSize(cache.context, 0))
@@ -107,15 +116,34 @@ func (c *Cache) assembleState(slot, tokenCount int, getBlock func(position int) 
 		state = state[:start+tokenCount*tensor.Strides[1]]
 		tensorRows[index] = state[start:]
 	}
-	for position := range tokenCount {
-		block := getBlock(position)
-		for index, rows := range tensorRows {
-			rowSize := c.tensors[index].Strides[1]
-			copy(rows[position*rowSize:], block[:rowSize])
-			block = block[rowSize:]
-		}
-	}
+	c.scatterBlocks(tensorRows, tokenCount, getBlock)
 	return append(state, make([]byte, 4*(c.options.SlotCount-1-slot))...)
+}
+
+// scatterBlocks copies each block's rows into tensorRows. Blocks are read one at a time,
+// but the writes miss the processor's cache, so they are spread over goroutines.
+func (c *Cache) scatterBlocks(tensorRows [][]byte, tokenCount int, getBlock func(position int) []byte) {
+	blockSize := c.GetBlockSize()
+	var workers sync.WaitGroup
+	for start := 0; start < tokenCount; start += blocksPerBuffer {
+		buffer := <-c.freeBuffers
+		count := min(blocksPerBuffer, tokenCount-start)
+		for index := range count {
+			copy(buffer[index*blockSize:], getBlock(start+index))
+		}
+		workers.Go(func() {
+			offset := 0
+			for _, rows := range tensorRows {
+				rowSize := len(rows) / tokenCount
+				for index := range count {
+					copy(rows[(start+index)*rowSize:], buffer[index*blockSize+offset:][:rowSize])
+				}
+				offset += rowSize
+			}
+			c.freeBuffers <- buffer
+		})
+	}
+	workers.Wait()
 }
 
 func appendFields(state []byte, values ...int) []byte {
