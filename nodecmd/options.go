@@ -19,6 +19,9 @@ type options struct {
 	session session.Config
 	rack    string
 	memory  flags.Size
+
+	cacheDirectory string
+	cacheSize      flags.Size
 }
 
 func newDefaultOptions() *options {
@@ -31,6 +34,8 @@ func (o *options) addFlags(set *pflag.FlagSet) {
 	set.StringVar(&o.rack, "rack", "", "failure domain; a session's buddy is on another rack (default: the host name)")
 	set.IntVar(&config.MaxStreams, "max-streams", config.MaxStreams, "sessions that a node can generate at once, takeover reserve included")
 	set.Var(&o.memory, "memory", "memory for blocks and logs, such as 4GiB (default: 3/4 of the cgroup's or machine's)")
+	set.StringVar(&o.cacheDirectory, "cache-dir", "", "directory on a local disk for the blocks that are evicted from memory (default: they are recomputed)")
+	set.Var(&o.cacheSize, "cache-size", "disk space of each node's cache, such as 500GiB (default: 8 times --memory, at most 3/4 of the free space)")
 	set.Float64Var(&config.LinkGbps, "link-gbps", config.LinkGbps, "link capacity in Gbit/s")
 	set.Float64Var(&config.LinkShare, "link-share", config.LinkShare, "part of the link that replication may use, in each direction")
 	set.Float64Var(&config.TokenRate, "token-rate", config.TokenRate, "tokens a second for each stream; 0 is unpaced")

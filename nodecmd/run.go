@@ -31,16 +31,18 @@ func runNode(ctx context.Context, options *options, modelEngine engine.Engine) e
 	config := options.session
 	config.Self, config.MemoryBytes = member.Self, int64(options.memory)
 	config.Self.Rack, config.IdleTimeout = options.rack, options.member.IdleTimeout
+	config.DiskBytes = int64(options.cacheSize)
 	service, err := node.New(node.Config{
-		Session:      config,
-		Engine:       modelEngine,
-		Directory:    member.Directory,
-		Listener:     member.Listener,
-		ServerTLS:    member.Identity.NewServerConfig(),
-		ClientTLS:    member.Identity.NewClientConfig(),
-		DrainTimeout: options.member.DrainTimeout,
-		Logger:       member.Logger,
-		Registerer:   member.Registry,
+		Session:        config,
+		Engine:         modelEngine,
+		Directory:      member.Directory,
+		CacheDirectory: options.cacheDirectory,
+		Listener:       member.Listener,
+		ServerTLS:      member.Identity.NewServerConfig(),
+		ClientTLS:      member.Identity.NewClientConfig(),
+		DrainTimeout:   options.member.DrainTimeout,
+		Logger:         member.Logger,
+		Registerer:     member.Registry,
 	})
 	if err != nil {
 		return err

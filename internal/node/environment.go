@@ -43,12 +43,13 @@ type environment struct {
 	*transport.Transport
 	node         *Node
 	executor     *executor.Executor
-	ctx          context.Context // of engine calls
-	engineCalls  sync.WaitGroup
+	ctx          context.Context     // of engine calls
+	storeUsers   sync.WaitGroup      // engine calls and disk jobs
 	commands     []engine.Command    // reused by SendCommands
 	released     []blockstore.Handle // until flushReleases
 	outputs      sync.Pool           // of *[]generation.Output
 	malformedLog rate.Sometimes
+	diskErrorLog rate.Sometimes
 }
 
 func newEnvironment(n *Node) *environment {
@@ -56,6 +57,7 @@ func newEnvironment(n *Node) *environment {
 		node:         n,
 		executor:     executor.New(n.config.Session.Engine, n.store),
 		outputs:      sync.Pool{New: func() any { return new([]generation.Output) }},
+		diskErrorLog: rate.Sometimes{Interval: time.Minute},
 		malformedLog: rate.Sometimes{Interval: 5 * time.Second},
 	}
 }
@@ -64,7 +66,7 @@ func newEnvironment(n *Node) *environment {
 func (e *environment) start(ctx context.Context) {
 	config := &e.node.config
 	e.ctx = ctx
-	defer e.engineCalls.Go(e.runEngine)
+	defer e.storeUsers.Go(e.runEngine)
 	// The lock delays the first frame until e.Transport is set.
 	e.node.driver.Update(func(clock.Monotonic) {
 		e.Transport = transport.New(transport.Config{
@@ -81,13 +83,13 @@ func (e *environment) start(ctx context.Context) {
 }
 
 // stop follows the end of the context of start. It reports whether all engine
-// calls have returned.
+// calls and disk jobs have returned.
 func (e *environment) stop() bool {
 	e.Close()
 	e.node.driver.View(func() {}) // Later calls of Render see that e.ctx has ended.
 	idle := make(chan struct{})
 	go func() {
-		e.engineCalls.Wait()
+		e.storeUsers.Wait()
 		close(idle)
 	}()
 	select {
@@ -152,7 +154,7 @@ func (e *environment) Render(job *session.RenderJob) {
 	if e.ctx.Err() != nil {
 		return
 	}
-	e.engineCalls.Go(func() {
+	e.storeUsers.Go(func() {
 		if len(job.Request.Input) > largeInputBytes {
 			processors.Reserve()
 		}

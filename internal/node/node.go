@@ -21,6 +21,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/member/driver"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
+	"github.com/caldera-inference/tandem/internal/node/diskcache/cachefile"
 	"github.com/caldera-inference/tandem/internal/node/session"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -48,6 +49,8 @@ type Config struct {
 	Session   session.Config
 	Engine    engine.Engine
 	Directory *directory.Client
+	// CacheDirectory enables the disk cache. Session.DiskBytes requires it, and has a default with it.
+	CacheDirectory string
 	// Listener accepts plain TCP connections from members. Run closes it.
 	Listener net.Listener
 	// ServerTLS and ClientTLS are both nil for plaintext.
@@ -63,6 +66,7 @@ type Config struct {
 type Node struct {
 	config      Config
 	store       *blockstore.Store
+	cacheFile   *cachefile.File // nil without a disk cache
 	events      *eventRecorder
 	environment *environment
 	drainOnce   sync.Once
@@ -85,14 +89,22 @@ func New(config Config) (*Node, error) {
 	if config.DrainTimeout < 0 {
 		return nil, fmt.Errorf("drain-timeout %v must not be negative", config.DrainTimeout)
 	}
+	if config.Session.DiskBytes > 0 && config.CacheDirectory == "" {
+		return nil, errors.New("cache-size requires cache-dir")
+	}
 	memoryBytes := config.Session.MemoryBytes
 	store, err := blockstore.New(info.BlockSize, memoryBytes+memoryBytes/100*storeSlackPercent+storeSlackBlocks*int64(info.BlockSize))
 	if err != nil {
 		return nil, err
 	}
+	cacheFile, err := createCacheFile(&config, store)
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
 	n := &Node{
 		config:     config,
 		store:      store,
+		cacheFile:  cacheFile,
 		events:     newEventRecorder(config.Logger, config.Registerer),
 		drainStart: make(chan struct{}),
 	}
@@ -137,10 +149,13 @@ func (n *Node) Run(ctx context.Context) error {
 
 	n.driver.Close()
 	cancel()
-	isEngineIdle := n.environment.stop()
+	isStoreIdle := n.environment.stop()
 	tasks.Wait()
-	if err == nil && isEngineIdle { // A stuck engine call may still use its blocks.
+	if err == nil && isStoreIdle { // A stuck engine call or disk job may still use its blocks.
 		err = n.store.Close()
+	}
+	if n.cacheFile != nil && isStoreIdle {
+		err = errors.Join(err, n.cacheFile.Close())
 	}
 	return errors.Join(err, n.events.usage.Flush())
 }

@@ -106,11 +106,16 @@ func (x *Index) ExtendList(list *List, root wire.BlockKey, tokens []uint32) {
 		}
 		digest := sha256.Sum256(x.hashInput)
 		key = wire.BlockKey(digest[:])
-		id := x.addReference(x.getParent(list, len(list.ids)), key)
-		list.ids = append(list.ids, id)
-		if list.isPinned {
-			x.addPin(x.getEntry(id), 1)
-		}
+		x.AppendKey(list, key)
+	}
+}
+
+// AppendKey adds one block to list. key must follow the list's last key in its chain.
+func (x *Index) AppendKey(list *List, key wire.BlockKey) {
+	id := x.addReference(x.getParent(list, len(list.ids)), key)
+	list.ids = append(list.ids, id)
+	if list.isPinned {
+		x.addPin(x.getEntry(id), 1)
 	}
 }
 
@@ -229,6 +234,11 @@ func (x *Index) SetPinned(list *List, isPinned bool) {
 
 // GetKey returns the key of the block at index.
 func (x *Index) GetKey(list *List, index int) wire.BlockKey { return x.getEntry(list.ids[index]).key }
+
+// HasKey reports whether list has a block with key at index.
+func (x *Index) HasKey(list *List, index int, key wire.BlockKey) bool {
+	return index < len(list.ids) && x.GetKey(list, index) == key
+}
 
 // GetBlock returns the block at index. Its handle is 0 if it is absent or beyond the list.
 func (x *Index) GetBlock(list *List, index int) blockstore.Block {

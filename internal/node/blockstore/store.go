@@ -165,6 +165,13 @@ func (s *Store) Release(handles ...Handle) {
 	}
 }
 
+// ReleaseBlocks drops one reference to each of blocks.
+func (s *Store) ReleaseBlocks(blocks []Block) {
+	for _, block := range blocks {
+		s.Release(block.Handle)
+	}
+}
+
 // Close unmaps the memory. No block may be used afterwards.
 func (s *Store) Close() error {
 	return errors.Join(unix.Munmap(s.mapping), unix.Munmap(s.metadata))

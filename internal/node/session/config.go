@@ -21,6 +21,8 @@ type Config struct {
 	MaxStreams int
 	// MemoryBytes is the memory for blocks and logs.
 	MemoryBytes int64
+	// DiskBytes is the size of the disk cache for evicted blocks, or 0 for none.
+	DiskBytes int64
 	// LinkGbps is the link capacity, of which replication uses at most LinkShare.
 	LinkGbps, LinkShare float64
 	// TokenRate is the number of tokens a second for each stream; 0 is unpaced.

@@ -2,6 +2,7 @@ package session
 
 import (
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
+	"github.com/caldera-inference/tandem/internal/node/diskcache"
 	"github.com/caldera-inference/tandem/internal/node/generation"
 	"github.com/caldera-inference/tandem/internal/protocol/arbiter"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
@@ -17,8 +18,8 @@ type Environment interface {
 	// SendBlock sends header and block on the block connection to peer, holding
 	// its own reference to block meanwhile. A zero block sends only the header.
 	SendBlock(peer wire.MemberID, header wire.BlockHeader, block blockstore.Handle)
-	// ReleaseBlock drops the Host's reference to block.
-	ReleaseBlock(block blockstore.Handle)
+	// StartDiskJob is called only with Config.DiskBytes; Host.HandleDiskJob completes it.
+	diskcache.Device
 	// Render sets job.Tokens or job.Err; Host.HandleRendered completes it.
 	Render(job *RenderJob)
 	// SendCommands passes commands to the engine, whose events go to Host.HandleOutputs.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/member/placement"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
+	"github.com/caldera-inference/tandem/internal/node/diskcache"
 	"github.com/caldera-inference/tandem/internal/node/generation"
 	"github.com/caldera-inference/tandem/internal/node/planner"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
@@ -100,6 +101,12 @@ func (h *Host) HandleRendered(now clock.Monotonic, job *RenderJob) {
 	job.call.serve()
 }
 
+// HandleDiskJob completes a call of Environment.StartDiskJob.
+func (h *Host) HandleDiskJob(now clock.Monotonic, job *diskcache.Job) {
+	h.node.setTime(now)
+	h.node.sessions.touchSession(h.node.disk.CompleteJob(job))
+}
+
 // HandleOutputs takes the engine's events, and the references to their blocks.
 func (h *Host) HandleOutputs(now clock.Monotonic, outputs []generation.Output) {
 	n := h.node
@@ -143,6 +150,7 @@ func (h *Host) Flush(now clock.Monotonic) clock.Monotonic {
 	}
 	next := min(h.ticks.Next, n.sessions.runReviews(n.now, n.admitsBackgroundChange))
 	n.evictor.enforceLimit()
+	n.disk.StartJobs(n.now.Running, n.evictor.isMemoryScarce())
 	n.sessions.flushOwners()
 	next = min(next, n.scheduler.TakeCommands(n.now, n.environment.SendCommands), runTransfers(n))
 	n.peers.Flush()

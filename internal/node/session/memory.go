@@ -5,6 +5,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/node/blockindex"
+	"github.com/caldera-inference/tandem/internal/node/diskcache"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -21,6 +22,7 @@ const (
 type blockSet struct {
 	blockindex.List
 	session *session
+	disk    diskcache.Context
 	// isEvicted reports that the list ends before the context does, for lack of memory.
 	isEvicted bool
 	// isSuspended reports that a running turn has given up its memory until others end.
@@ -28,6 +30,18 @@ type blockSet struct {
 }
 
 func (b *blockSet) countHeld() int { return b.session.node.blocks.CountHeld(&b.List) }
+
+// findLoadEnd returns the index up to which the disk is supplying the absent blocks, or 0.
+func (b *blockSet) findLoadEnd() int { return b.session.node.disk.FindLoadEnd(&b.disk) }
+
+func (b *blockSet) isLoading() bool { return b.findLoadEnd() > 0 }
+
+// truncate keeps at most count blocks, in memory and on the disk.
+func (b *blockSet) truncate(count int) {
+	n := b.session.node
+	n.blocks.TruncateList(&b.List, count)
+	n.disk.TruncateContext(&b.disk, count)
+}
 
 // needsRebuild reports whether more than the permitted lag is absent of the blocks on which
 // output depends.
@@ -47,7 +61,7 @@ func (b *blockSet) isNeeded() bool {
 // as they fit without an eviction.
 func (b *blockSet) followLog() {
 	s, n := b.session, b.session.node
-	n.blocks.TruncateList(&b.List, n.countBlocks(s.log.TakeUnchangedTokens())) // rule 21
+	b.truncate(n.countBlocks(s.log.TakeUnchangedTokens())) // rule 21
 	if s.log.HasOtherFingerprint(n.fingerprint) {
 		n.blocks.TruncateList(&b.List, 0)
 		b.isEvicted = true
@@ -76,7 +90,7 @@ func (b *blockSet) followLog() {
 	}
 }
 
-// review gives a running turn its memory back once that is available.
+// review gives a running turn its memory back once that is available, and informs the disk cache.
 func (b *blockSet) review() {
 	s, n := b.session, b.session.node
 	missingBytes := n.getBlockBytes(n.countBlocks(len(s.log.GetTokens())) - b.Len())
@@ -87,6 +101,11 @@ func (b *blockSet) review() {
 		b.isEvicted = false
 	}
 	b.followLog()
+	isComputing := s.owner != nil && s.owner.runner.isOpen()
+	n.disk.UpdateContext(&b.disk, diskcache.Use{
+		UID: s.uid, Blocks: &b.List, UsedAt: s.recency.changedAt,
+		ShouldWrite: s.role >= wire.RoleLearner, ShouldLoad: b.isNeeded() && !isComputing, IsGrowing: s.log.IsRunning(),
+	})
 }
 
 // evictor keeps blocks and logs within Config.MemoryBytes.
@@ -102,6 +121,9 @@ func (e *evictor) getFreeBytes() int64 {
 	n := e.node
 	return n.config.MemoryBytes - n.getBlockBytes(n.blocks.GetTotals().Listed) - n.ledger.GetLogBytes()
 }
+
+// isMemoryScarce reports whether evictions are likely enough to write blocks to the disk.
+func (e *evictor) isMemoryScarce() bool { return e.getFreeBytes() < e.node.config.MemoryBytes/2 }
 
 // selectList returns the list from which the blocks of s may be evicted, or nil.
 func (e *evictor) selectList(s *session) *lruList {
@@ -126,7 +148,9 @@ func (e *evictor) enforceLimit() {
 			continue
 		}
 		excessCount := int(-e.getFreeBytes()/n.getBlockBytes(1)) + 1
-		n.blocks.TruncateList(&s.blocks.List, max(s.blocks.Len()-excessCount, 0))
+		keptCount := max(s.blocks.Len()-excessCount, 0)
+		n.disk.WriteBeforeEviction(&s.blocks.disk, keptCount)
+		n.blocks.TruncateList(&s.blocks.List, keptCount)
 		s.blocks.isEvicted = true
 		s.accounts.eviction.moveTo(s, e.selectList(s))
 		n.sessions.queueReview(s)

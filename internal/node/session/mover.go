@@ -210,7 +210,8 @@ func (m *mover) sendBatch() clock.Monotonic {
 
 func (m *mover) describeSession() planner.Session {
 	s, o, health := m.session, m.session.owner, &m.session.node.health
-	view := planner.Session{UID: s.uid, IsRebuilding: s.log.IsRunning() && s.blocks.needsRebuild(), FullMember: m.fullMember, Evacuation: health.evacuation}
+	view := planner.Session{UID: s.uid, FullMember: m.fullMember, Evacuation: health.evacuation}
+	view.IsRebuilding = s.log.IsRunning() && s.blocks.needsRebuild() && !s.blocks.isLoading()
 	view.Blocks, view.Streams = s.getSize()
 	if o.runner.failedAt != 0 {
 		view.Evacuation = planner.ReasonEngine

@@ -11,6 +11,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/node/admission"
 	"github.com/caldera-inference/tandem/internal/node/blockindex"
+	"github.com/caldera-inference/tandem/internal/node/diskcache"
 	"github.com/caldera-inference/tandem/internal/node/generation"
 	"github.com/caldera-inference/tandem/internal/node/planner"
 	"github.com/caldera-inference/tandem/internal/protocol/arbiter"
@@ -53,6 +54,7 @@ type node struct {
 	scheduler *generation.Scheduler
 	blocks    *blockindex.Index
 	evictor   evictor
+	disk      *diskcache.Cache
 	budget    transfer.Budget
 	fetcher   *transfer.Fetcher
 	server    *transfer.Server
@@ -100,6 +102,7 @@ func newNode(config Config, environment Environment, handler link.Handler[peerSt
 		BudgetBlocks: config.GetLinkBudget() / float64(info.BlockSize), MemoryBlocks: int(config.MemoryBytes / int64(info.BlockSize)),
 	})
 	n.evictor = evictor{node: n, spare: newLRUList(), idle: newLRUList(), caches: newLRUList()}
+	n.disk = diskcache.New(config.DiskBytes, info.BlockSize, n.blocks, environment)
 	n.health.node = n
 	n.hints.node = n
 	n.hintIndex = prefix.NewIndex()

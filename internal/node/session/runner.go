@@ -75,7 +75,8 @@ func (r *runner) review() clock.Monotonic {
 	}
 	isRetryDue := r.failedAt == 0 || n.now.Running.Sub(r.failedAt) >= localRetryDelay
 	isSuspect := faultCount == suspectFaultCount
-	if !isRetryDue || s.blocks.isSuspended || s.donation.donor.Exists() || !n.scheduler.CanStart(isSuspect) || r.isPrefixBeingComputed() {
+	awaitsBlocks := s.donation.donor.Exists() || s.blocks.isLoading()
+	if !isRetryDue || s.blocks.isSuspended || awaitsBlocks || !n.scheduler.CanStart(isSuspect) || r.isPrefixBeingComputed() {
 		return s.getRetryTime()
 	}
 	r.startSequence()

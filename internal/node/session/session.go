@@ -80,7 +80,7 @@ func (s *session) remove() {
 	s.isRemoved = true
 	s.proposals = nil
 	s.donation.stop(s)
-	s.node.blocks.TruncateList(&s.blocks.List, 0)
+	s.blocks.truncate(0)
 	s.accounts.update(s)
 	s.node.sessions.removeSession(s)
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/node/diskcache"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -23,6 +24,7 @@ type Counters struct {
 	BytesReceived uint64
 	// StaleRejected counts appends from fenced owners.
 	StaleRejected   uint64
+	Disk            diskcache.Counters
 	ProtectionDelay DelayHistogram `json:"-"`
 }
 
@@ -51,6 +53,8 @@ type Stats struct {
 	RepairBacklogBytes int64
 	// HeldBytes is the size of the stored blocks, and LogBytes that of the logs.
 	HeldBytes, LogBytes int64
+	// DiskBytes is the size of the blocks in the disk cache.
+	DiskBytes int64
 	// ReservedBytes is the memory that cannot be evicted or is promised to running turns.
 	ReservedBytes int64
 	Peers         int // members with which the node exchanges frames
@@ -88,9 +92,11 @@ type Summary struct {
 // GetStats returns a summary of the Host's state. Its cost does not depend on the number of sessions.
 func (h *Host) GetStats() Stats {
 	n, c := h.node, &h.node.census
+	counters := n.counters
+	counters.Disk = n.disk.GetCounters()
 	return Stats{
-		Counters: n.counters,
-		Owned:    c.owned, Cached: c.cached, Generating: c.generating, Backed: c.backed, Standing: c.standing, Transient: c.transient,
+		Counters: counters, DiskBytes: n.getBlockBytes(n.disk.CountOccupiedSlots()),
+		Owned: c.owned, Cached: c.cached, Generating: c.generating, Backed: c.backed, Standing: c.standing, Transient: c.transient,
 		Repairing: c.repairing + n.peers.countExposedSessions(), StandbyIncomplete: c.standbyIncomplete, SameRack: c.sameRack, Sealed: c.sealed,
 		Inheritable: n.ledger.CountInheritable(), Headroom: n.ledger.CountFreeSlots(wire.AdmissionTurn),
 		RepairBacklogBytes: n.getBlockBytes(c.unrepairedBlocks), HeldBytes: n.getBlockBytes(n.blocks.GetTotals().Held),

@@ -122,7 +122,8 @@ func sendFetch(n *node, demand transfer.Demand, ticket uint64, maxBytes int) (_ 
 		*fetch = wire.Fetch{UID: s.uid, Epoch: s.record.Epoch, Ticket: ticket, Object: missing.object, Priority: missing.priority}
 		if missing.object == wire.ObjectBlocks {
 			s.donation.redirectFetch(fetch)
-			fetch.First, fetch.Count = n.blocks.ClaimRange(&s.blocks.List, missing.from, missing.to, maxBytes/n.budget.BlockBytes, ticket, n.fetcher.IsPending)
+			from := max(missing.from, s.blocks.findLoadEnd())
+			fetch.First, fetch.Count = n.blocks.ClaimRange(&s.blocks.List, from, missing.to, maxBytes/n.budget.BlockBytes, ticket, n.fetcher.IsPending)
 			byteCount = fetch.Count * n.budget.BlockBytes
 		} else {
 			fetch.First, fetch.Count = s.logRequest.claimRange(missing, s.record.Epoch, maxBytes, ticket, n.fetcher)

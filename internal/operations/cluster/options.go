@@ -132,9 +132,13 @@ func (c *Cluster) planMembers() error {
 	return nil
 }
 
+func hasFlag(arguments []string, name string) bool {
+	return slices.ContainsFunc(arguments, func(argument string) bool { return strings.HasPrefix(argument, "--"+name) })
+}
+
 func (c *Cluster) planGateways() error {
 	scheme := "http://"
-	if slices.ContainsFunc(c.options.GatewayArguments, func(argument string) bool { return strings.HasPrefix(argument, "--https-cert") }) {
+	if hasFlag(c.options.GatewayArguments, "https-cert") {
 		scheme = "https://"
 	}
 	addresses := make([]string, c.options.GatewayCount)
@@ -189,6 +193,9 @@ func (c *Cluster) planNodes() {
 		member.SetFlag("memory", fmt.Sprint(c.options.NodeMemoryBytes))
 		if c.options.hasNodeFlag("--model") && !c.options.hasNodeFlag("--llama-threads") {
 			member.SetFlag("llama-threads", fmt.Sprint(tuning.GetDefaultThreadCount(c.options.NodeCount)))
+		}
+		if hasFlag(c.options.NodeArguments, "cache-size") && !hasFlag(c.options.NodeArguments, "cache-dir") {
+			member.SetFlag("cache-dir", filepath.Join(c.Directory, member.Name+".cache"))
 		}
 		member.Command = append(member.Command, c.options.NodeArguments...)
 		c.Nodes = append(c.Nodes, member)

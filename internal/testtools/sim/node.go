@@ -15,6 +15,7 @@ import (
 type node struct {
 	*process
 	engine *simulatedEngine
+	disk   simulatedDisk
 	index  int
 	host   *session.Host
 	store  *blockstore.Store
@@ -42,6 +43,7 @@ func (w *world) startNode(index int) {
 	requireNoError(config.Validate())
 	n := &node{process: p, index: index, store: takeStore()}
 	n.engine = startEngine(n)
+	n.disk = simulatedDisk{}
 	n.host = session.NewHost(config, n)
 	p.machine, p.node, w.nodes[index] = n.host, n, n
 }

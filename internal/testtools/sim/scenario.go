@@ -63,6 +63,7 @@ type scenario struct {
 	poisonCrashesEngine bool
 	// maxEventCount detects a livelock.
 	maxEventCount int
+	disk          diskBehavior
 	// activeDuration is the period in which requests and faults start.
 	activeDuration time.Duration
 }
@@ -106,6 +107,8 @@ func (w *world) generateScenario() scenario {
 			*drawElement(w, &config.MaxStreams, &config.Engine.MaxSequences) = w.drawInt(1, 4)
 		case 1, 2:
 			config.MemoryBytes = int64(w.drawInt(20, 120)) * nominalBlockSize
+			config.DiskBytes = drawElement[int64](w, 0, 10, 100, 1000) * nominalBlockSize
+			s.disk = w.drawDiskBehavior()
 		default:
 			config.LinkGbps = 0.05
 		}
@@ -124,9 +127,9 @@ func (w *world) generateScenario() scenario {
 
 func (s *scenario) describeScenario() string {
 	c := &s.config
-	return fmt.Sprintf("mode=%s nodes=%d racks=%d keys=%d buddies=%d exact=%t hold=%t rate=%v scatter=%d slots=%d blocks=%d gbps=%v idle=%v padding=%d",
+	return fmt.Sprintf("mode=%s nodes=%d racks=%d keys=%d buddies=%d exact=%t hold=%t rate=%v scatter=%d slots=%d blocks=%d disk=%d gbps=%v idle=%v padding=%d",
 		s.mode, s.nodeCount, s.rackCount, s.keyCount, c.BuddyCount, c.Engine.IsExact, c.HoldUntilCopied, c.TokenRate,
-		c.ScatterWidth, c.MaxStreams, c.MemoryBytes/nominalBlockSize, c.LinkGbps, c.IdleTimeout.Round(time.Millisecond), s.maxPadding)
+		c.ScatterWidth, c.MaxStreams, c.MemoryBytes/nominalBlockSize, c.DiskBytes/nominalBlockSize, c.LinkGbps, c.IdleTimeout.Round(time.Millisecond), s.maxPadding)
 }
 
 func (w *world) startCluster() {
