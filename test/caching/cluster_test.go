@@ -42,7 +42,7 @@ func TestMain(m *testing.M) {
 // testCluster sends each request through the next gateway.
 type testCluster struct {
 	*cluster.Cluster
-	t            *testing.T
+	t            testing.TB
 	tenant       string
 	requestCount int
 }
@@ -59,7 +59,7 @@ func startCluster(t *testing.T, tenants ...string) *testCluster {
 	return startClusterWith(t, options)
 }
 
-func startClusterWith(t *testing.T, options cluster.Options) *testCluster {
+func startClusterWith(t testing.TB, options cluster.Options) *testCluster {
 	started, err := cluster.Start(t.Context(), options)
 	c := &testCluster{Cluster: started, t: t}
 	c.checkError(err)

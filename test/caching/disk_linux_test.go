@@ -21,7 +21,7 @@ const (
 	diskContextTokens     = 8000
 )
 
-func startDiskCluster(t *testing.T, cacheSize string) *testCluster {
+func startDiskCluster(t testing.TB, cacheSize string) *testCluster {
 	return startClusterWith(t, cluster.Options{
 		Directory: t.TempDir(), NodeCount: 2, NodeMemoryBytes: diskMemoryBytes,
 		NodeArguments: []string{"--block-size=8192", "--token-rate=0", "--prefill-rate=200000", "--cache-size=" + cacheSize},
