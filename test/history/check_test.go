@@ -64,7 +64,7 @@ func buildHistory() *History {
 		if err := verifier.CheckToken(token, text); err != nil {
 			panic(err)
 		}
-		addEvent(formatToken(id, token, text), wire.Entry{Kind: wire.EntryToken, Token: token})
+		addEvent(FormatToken(id, token, text), wire.Entry{Kind: wire.EntryToken, Token: token})
 	}
 
 	startEpoch(firstOwner, secondOwner)
@@ -75,7 +75,7 @@ func buildHistory() *History {
 	startEpoch(secondOwner, secondBuddy)
 	addToken(2)
 	addToken(3)
-	addEvent(formatDone(4, wire.Done{InputTokens: MaxLagTokens, OutputTokens: 3, ContextTokens: MaxLagTokens + 3}), wire.Entry{Kind: wire.EntryDone})
+	addEvent(FormatDone(4, wire.Done{InputTokens: MaxLagTokens, OutputTokens: 3, ContextTokens: MaxLagTokens + 3}), wire.Entry{Kind: wire.EntryDone})
 	return h
 }
 
@@ -244,11 +244,11 @@ func TestViolations(t *testing.T) {
 
 		{2, "gap", "received event 3, expected 2", func(_ *History, e *Exchange) { e.Events = slices.Delete(e.Events, 1, 2) }},
 		{2, "duplicate", "received event 1, expected 2", func(_ *History, e *Exchange) { e.Events = slices.Insert(e.Events, 1, e.Events[0]) }},
-		{2, "wrong token", "event 2:", func(_ *History, e *Exchange) { e.Events[1].Text = formatToken(2, 0, "") }},
+		{2, "wrong token", "event 2:", func(_ *History, e *Exchange) { e.Events[1].Text = FormatToken(2, 0, "") }},
 		{2, "other encoding", "expected \"id: 2", func(_ *History, e *Exchange) { e.Events[1].Text += " " }},
 		{2, "readers diverge", "another connection", func(h *History, e *Exchange) {
 			other := *e
-			other.Events = []Event{{Text: formatToken(1, 0, "")}}
+			other.Events = []Event{{Text: FormatToken(1, 0, "")}}
 			h.Exchanges = append(h.Exchanges, &other)
 		}},
 		{2, "cancel without a request", "expected \"id: 4\\nevent: token", func(_ *History, e *Exchange) {

@@ -95,9 +95,9 @@ func (v *sessionView) verifyEvents(blockSize int, allowAbandonment bool) error {
 			if outputCount < turn.MaxTokens {
 				reason = wire.FinishCancelled
 			}
-			expected = formatDone(after+1, wire.Done{Reason: reason, InputTokens: inputCount, OutputTokens: outputCount, ContextTokens: verifier.CountTokens()})
+			expected = FormatDone(after+1, wire.Done{Reason: reason, InputTokens: inputCount, OutputTokens: outputCount, ContextTokens: verifier.CountTokens()})
 		} else {
-			expected = formatToken(after+1, fields.Token, fields.Text)
+			expected = FormatToken(after+1, fields.Token, fields.Text)
 			outputCount++
 		}
 		if event.Text != expected {
@@ -112,12 +112,14 @@ func (v *sessionView) verifyEvents(blockSize int, allowAbandonment bool) error {
 	return nil
 }
 
-func formatToken(id uint64, token uint32, text string) string {
+// FormatToken returns the Event.Text of a token.
+func FormatToken(id uint64, token uint32, text string) string {
 	quoted, _ := json.Marshal(text) // A string cannot fail.
 	return fmt.Sprintf("id: %d\nevent: token\ndata: {\"token\":%d,\"text\":%s}", id, token, quoted)
 }
 
-func formatDone(id uint64, done wire.Done) string {
+// FormatDone returns the Event.Text of a done event.
+func FormatDone(id uint64, done wire.Done) string {
 	return fmt.Sprintf("id: %d\nevent: done\ndata: "+`{"finish_reason":"%s","input_tokens":%d,"output_tokens":%d,"context_tokens":%d}`,
 		id, done.Reason, done.InputTokens, done.OutputTokens, done.ContextTokens)
 }

@@ -122,6 +122,9 @@ func (n *node) flushBlocks(id wire.MemberID) {
 	if !w.isTampered() {
 		w.fireTriggers(triggerBlock, n.process, w.processes[id])
 	}
+	if w.observer != nil {
+		w.observer.recordBlocks(n.member.ID, id, blocks)
+	}
 	n.sendPacket(id, blockChannel, size, func(now clock.Monotonic, peer *process, isCorrupt bool) {
 		if peer.node == nil {
 			return // a gateway accepts no block connection

@@ -19,6 +19,8 @@ func newSlowLinkWorld(seed uint64, tokenRate float64) *world {
 	c.BuddyCount, c.Engine.IsExact, c.HoldUntilCopied, c.ScatterWidth = 1, true, false, 3
 	c.LinkGbps, c.TokenRate, c.MaxStreams, c.MemoryBytes = 0.05, tokenRate, 192, storeBlocks/2*nominalBlockSize
 	c.AbandonTimeout, c.IdleTimeout = time.Minute, time.Hour
+	c.Engine.MaxSequences = 0
+	c.LogOnlyStandbys = false
 	return w
 }
 

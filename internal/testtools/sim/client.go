@@ -187,6 +187,9 @@ func (c *clientCall) HandleEvent(id uint64, entry *wire.Entry) {
 	if !bytes.Equal(entry.Encode(nil), h.released.events[id-1]) {
 		w.failCheck("diverged stream", "client-%d gets another event %d of %s: %+v", c.index, id, h.key, entry)
 	}
+	if w.observer != nil {
+		w.observer.recordEvent(c, id, entry)
+	}
 	w.counts["events delivered"]++
 	c.recordProgress()
 	c.cursor, h.deliveredEpoch = id, max(h.deliveredEpoch, c.frameEpoch)

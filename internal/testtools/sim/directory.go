@@ -32,6 +32,8 @@ type directory struct {
 	lastRegistration wire.Registration
 	restoreCount     int
 	faults           []directoryFault
+	// hasUnsentMembers reports that sendMembers is scheduled.
+	hasUnsentMembers bool
 	// isOverQuota refuses the swaps that store a record.
 	isOverQuota bool
 }
@@ -145,6 +147,9 @@ func (w *world) applyRequest(from *process, request *wire.DirectoryRequest) wire
 	case request.Action == wire.DirectoryCreate && !record.Exists() && isRegistered && isPermitted && !d.settledCreates[request.Next.UID],
 		request.Action == wire.DirectorySwap && record.Exists() && request.Version == formatVersion(record):
 		w.writeTrace("directory %s = %+v by %s", request.Key, request.Next, from.member.Name)
+		if w.observer != nil {
+			w.observer.recordWrite(request.Key, request.Next)
+		}
 		w.observeWrite(from, request.Key, record, request.Next)
 		d.outdated[request.Key], d.records[request.Key], record = record, request.Next, request.Next
 		w.fireTriggers(triggerSwapApplied, from, from)
@@ -224,6 +229,15 @@ func (p *process) endLease() {
 
 func (w *world) publishMembers(members []*wire.Member) {
 	w.directory.members = members
+	if !w.directory.hasUnsentMembers {
+		w.directory.hasUnsentMembers = true
+		w.scheduleEvent(w.membershipDelay, w.sendMembers)
+	}
+}
+
+func (w *world) sendMembers() {
+	members := w.directory.members
+	w.directory.hasUnsentMembers = false
 	for _, p := range w.listProcesses() {
 		delay, isPartial := w.getOutage(p.member.Name)
 		if isPartial {

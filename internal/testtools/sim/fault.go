@@ -129,6 +129,9 @@ func (f *fault) corruptMemory() {
 // sendPoison starts a session on which every engine fails or crashes. It may cost each
 // other session two of the three failures that would end it.
 func (f *fault) sendPoison() {
+	if f.isTampered() {
+		return // its client would check the replies
+	}
 	f.countEngineFault()
 	f.countEngineFault()
 	request := f.generateTurn(wire.OperationCreate, formatKey(0, fmt.Sprint("poison-", f.faults.count)), 0)

@@ -143,6 +143,9 @@ func (p *process) SendFrame(id wire.MemberID, frame []byte) {
 	} else {
 		w.visitMessages(&w.network.reader, frame, func(message wire.Message) { w.observeMessage(p, w.processes[id], message) })
 	}
+	if w.observer != nil {
+		w.observer.recordFrame(p.member.ID, id, frame)
+	}
 	p.sendPacket(id, controlChannel, len(frame), func(now clock.Monotonic, peer *process, _ bool) {
 		if err := peer.machine.HandleFrame(now, p.member.ID, frame); err != nil {
 			w.failCheck("malformed frame", "%s to %s: %v", p.member.Name, peer.member.Name, err)

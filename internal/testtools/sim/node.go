@@ -87,6 +87,9 @@ func (n *node) startDrain(timeout time.Duration, onExit func()) {
 func (n *node) Report(event session.Event) {
 	w := n.world
 	w.writeTrace("%s reports %+v", n.member.Name, event)
+	if w.observer != nil {
+		w.observer.recordReport(n, event)
+	}
 	cause, _, _ := strings.Cut(string(event.Cause), " block ") // omits the checksums
 	w.counts[fmt.Sprint("event ", event.Kind, " ", cause)]++
 	if event.Kind == session.EventRebuilding && w.mode != modeMultiple && w.config.MemoryBytes >= maxMemoryBlocks*nominalBlockSize {

@@ -51,7 +51,9 @@ type scenario struct {
 	// networkDelay and directoryDelay are the least one-way delays.
 	networkDelay, directoryDelay time.Duration
 	prefillTokenDuration         time.Duration
-	maxPrefillBlocks             int
+	// membershipDelay combines the changes of the membership that follow each other within it.
+	membershipDelay  time.Duration
+	maxPrefillBlocks int
 	// batchesBlocks sends all blocks of one answer as one packet, which is faster to simulate.
 	batchesBlocks bool
 	// conversationShare of the keyCount clients resend their history, after a prompt of systemTokens.

@@ -16,6 +16,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/node/session"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -38,12 +39,22 @@ type Result struct {
 	Counts map[string]int
 }
 
+// observer receives what happens in a run, for measurements and further checks.
+type observer interface {
+	recordFrame(from, to wire.MemberID, frame []byte)
+	recordBlocks(from, to wire.MemberID, blocks []sentBlock)
+	recordWrite(key string, record wire.Record)
+	recordReport(n *node, event session.Event)
+	recordEvent(call *clientCall, id uint64, entry *wire.Entry)
+}
+
 // world is the state of one run.
 type world struct {
 	scenario
-	random *rand.Rand
-	trace  io.Writer
-	counts map[string]int
+	random   *rand.Rand
+	trace    io.Writer
+	counts   map[string]int
+	observer observer // or nil
 
 	now        time.Duration
 	queue      eventQueue

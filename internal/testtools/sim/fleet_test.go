@@ -1,0 +1,227 @@
+package sim
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/operations/workload"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+var (
+	fleetWorkload  = flag.String("fleet", "", "make TestFleet run only this workload, dense or agent, at the size of the -fleet flags")
+	fleetNodes     = flag.Int("fleet-nodes", 12, "number of nodes")
+	fleetRacks     = flag.Int("fleet-racks", 6, "number of racks")
+	fleetSessions  = flag.Int("fleet-sessions", 2, "sessions for each node; one takes about 7 MB")
+	fleetBlockSize = flag.Int("fleet-block-size", 256, "bytes of link and memory for each block")
+	fleetRounds    = flag.Int("fleet-rounds", 1, "number of times that each fault is injected")
+)
+
+const (
+	nodesPerGateway = 20
+	// faultInterval is the least time between two faults.
+	faultInterval = 2 * time.Second
+)
+
+// fleet runs one workload with the default settings, and measures its streams. It implements observer.
+type fleet struct {
+	*world
+	*sampleRecorder
+	// longestGap is between two tokens of a stream, and firstTokenWaits precede the first.
+	longestGap      time.Duration
+	firstTokenWaits []time.Duration
+}
+
+func newFleet(nodeCount, rackCount int) *fleet {
+	w := newWorld(0, nil)
+	config := session.NewDefaultConfig()
+	config.Engine = w.config.Engine
+	config.Engine.BlockSize = *fleetBlockSize
+	config.Engine.IsExact = true
+	config.Engine.MaxSequences = 0
+	config.MemoryBytes = 256 << 30
+	w.scenario = scenario{
+		mode: modeMultiple, nodeCount: nodeCount, rackCount: rackCount, gatewayCount: max(nodeCount/nodesPerGateway, 2), config: config,
+		networkDelay: 100 * time.Microsecond, directoryDelay: 2 * time.Millisecond, membershipDelay: 100 * time.Millisecond,
+		maxPrefillBlocks: 8192, batchesBlocks: true, maxEventCount: math.MaxInt,
+	}
+	f := &fleet{world: w, sampleRecorder: newSampleRecorder(w)}
+	w.observer = f
+	return f
+}
+
+func (f *fleet) recordEvent(call *clientCall, id uint64, entry *wire.Entry) {
+	f.sampleRecorder.recordEvent(call, id, entry)
+	if id > call.request.After+1 {
+		f.longestGap = max(f.longestGap, f.now-call.progressAt)
+		return
+	}
+	f.firstTokenWaits = append(f.firstTokenWaits, f.now-call.progressAt)
+	call.request.Input = nil // it has been checked
+}
+
+// startSessions returns once sessionCount sessions stream and have complete standbys. Their
+// first input is exempt from the prefill rate.
+func (f *fleet) startSessions(spec workload.Spec, sessionCount int) {
+	for index := range sessionCount {
+		plan := spec.PlanSession(f.random)
+		if spec.Name == workload.Agent {
+			f.startAtRandomTurn(plan)
+		} else {
+			f.startStream(index, plan)
+		}
+		f.runFor(20 * time.Millisecond / time.Duration(f.nodeCount))
+	}
+	f.waitUntil("call hangs", func() error {
+		if len(f.firstTokenWaits) < sessionCount {
+			return fmt.Errorf("%d of %d sessions have a token", len(f.firstTokenWaits), sessionCount)
+		}
+		return nil
+	})
+	f.prefillTokenDuration = time.Second / fake.DefaultPrefillRate
+	f.maxPrefillBlocks = 32
+	f.waitForCopies(slices.Collect(maps.Keys(f.directory.records)), 3, nil)
+	f.mode = modeSingle
+}
+
+func (f *fleet) startStream(index int, plan workload.Session) {
+	call := f.startCall(wire.Request{
+		Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.RandomModel,
+		Input: []byte(plan.Turns[0].Input.Generate()), MaxTokens: uint64(plan.Turns[0].MaxTokens),
+	})
+	if index < sampleSize {
+		f.addExchange(call)
+	}
+}
+
+// startAtRandomTurn makes up the answers of the earlier turns.
+func (f *fleet) startAtRandomTurn(plan workload.Session) {
+	c := f.newConversation(plan, fake.RandomModel)
+	for range f.random.IntN(len(plan.Turns)) {
+		answer := workload.Text{Seed: f.random.Uint64(), TokenCount: plan.Turns[c.turnIndex].MaxTokens}
+		c.appendInput()
+		c.messages = append(c.messages, engine.Message{Role: engine.RoleAssistant, Text: answer.Generate()})
+		c.turnIndex++
+	}
+	c.startTurn()
+}
+
+// waitForCopies runs until the sessions with keys have copyCount complete copies, and no member among failed.
+func (f *fleet) waitForCopies(keys []string, copyCount int, failed []*node) {
+	hasCopies := func(key string) bool {
+		record := f.directory.records[key]
+		summary, _ := f.processes[record.Owner].node.host.GetSession(key)
+		return summary.Epoch == record.Epoch && summary.CompleteCopies >= copyCount && !hasAnyMember(record, failed)
+	}
+	deadline := f.now + recoveryTimeout
+	for keys = slices.Clone(keys); len(keys) > 0; keys = slices.DeleteFunc(keys, hasCopies) {
+		if f.now >= deadline {
+			f.failCheck("no recovery", "%d sessions have fewer than %d copies, such as %s", len(keys), copyCount, keys[0])
+		}
+		f.runFor(5 * time.Millisecond)
+	}
+}
+
+func hasAnyMember(record wire.Record, nodes []*node) bool {
+	return slices.ContainsFunc(nodes, func(n *node) bool { return record.HasMember(n.member.ID) })
+}
+
+// measureFault applies inject to nodes, and describes the recovery. It starts no further
+// fault for faultInterval.
+func (f *fleet) measureFault(inject func(*fault), nodes ...*node) string {
+	var keys []string
+	for key, record := range f.directory.records {
+		if hasAnyMember(record, nodes) {
+			keys = append(keys, key)
+		}
+	}
+	start := f.now
+	f.longestGap = 0
+	f.faults.count++
+	for _, n := range nodes {
+		f.recordFault(n)
+		inject(&fault{world: f.world, target: n, duration: 3 * time.Second})
+	}
+	f.waitForCopies(keys, 2, nodes)
+	repairDuration := f.now - start
+	f.runFor(max(faultInterval-repairDuration, 0))
+	return fmt.Sprintf("sessions=%d longest_gap=%v two_copies=%v", len(keys), f.longestGap.Round(time.Millisecond), repairDuration)
+}
+
+// runFaults aims each fault at the current owner of the oldest stream.
+func (f *fleet) runFaults(t *testing.T) {
+	findOwner := func() *node {
+		calls := f.listOpenCalls()
+		oldest := calls[slices.IndexFunc(calls, func(call *clientCall) bool { return call.history != nil })]
+		return f.processes[oldest.history.record.Owner].node
+	}
+	t.Log("crash:", f.measureFault((*fault).crashNode, findOwner()))
+	t.Log("second crash:", f.measureFault((*fault).crashNode, findOwner()))
+	t.Log("cutoff:", f.measureFault((*fault).powerOffNode, findOwner()))
+	rack := findOwner().member.Rack
+	nodes := slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return n.member.Rack != rack })
+	t.Log("rack:", f.measureFault((*fault).crashNode, nodes...))
+}
+
+// formatQuantiles sorts values, and formats their minimum, median, 99th percentile and maximum.
+func formatQuantiles[T cmp.Ordered](values []T) string {
+	if len(values) == 0 {
+		return "none"
+	}
+	slices.Sort(values)
+	return fmt.Sprintf("%v/%v/%v/%v", values[0], values[len(values)/2], values[len(values)*99/100], values[len(values)-1])
+}
+
+func (f *fleet) measureSteadyState() string {
+	f.longestGap = 0
+	f.frameCount = 0
+	f.runFor(faultInterval)
+	var nodePeers, gatewayPeers []int
+	for _, n := range f.nodes {
+		nodePeers = append(nodePeers, n.host.GetStats().Peers)
+	}
+	for _, g := range f.gateways {
+		gatewayPeers = append(gatewayPeers, g.GetStats().Peers)
+	}
+	return fmt.Sprintf("sessions=%d longest_gap=%v node_peers=%s gateway_peers=%s frames_per_node_second=%.0f", len(f.directory.records),
+		f.longestGap.Round(time.Millisecond), formatQuantiles(nodePeers), formatQuantiles(gatewayPeers), float64(f.frameCount/f.nodeCount)/faultInterval.Seconds())
+}
+
+// TestFleet runs full-size logs through each kind of failure. With -v it prints the measurements.
+func TestFleet(t *testing.T) {
+	for _, name := range []string{workload.Dense, workload.Agent} {
+		if *fleetWorkload != "" && *fleetWorkload != name {
+			continue
+		}
+		t.Run(name, func(t *testing.T) {
+			preset, _ := workload.FindPreset(name)
+			f := newFleet(*fleetNodes, *fleetRacks)
+			result := f.execute(func() {
+				f.startCluster()
+				f.startSessions(preset.Spec, f.nodeCount**fleetSessions)
+				t.Log("no fault:", f.measureSteadyState())
+				f.firstTokenWaits = nil
+				clear(f.counts)
+				for range *fleetRounds {
+					f.runFaults(t)
+				}
+			})
+			t.Logf("turns=%d continued=%d first_token=%s", len(f.firstTokenWaits), f.counts["turns continued"], formatQuantiles(f.firstTokenWaits))
+			if result.Violation != nil {
+				t.Fatal(result.Violation)
+			}
+			for _, violation := range f.checkSample() {
+				t.Error(violation)
+			}
+		})
+	}
+}

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// TestTurnsOutgrowMemory admits turns that reserve only a part of their memory, and together
+// need more than the nodes have. All must run to their ends.
+func TestTurnsOutgrowMemory(t *testing.T) {
+	const turnCount, maxTokens = 3, 16_000
+	for name, inject := range map[string]func(*fault){"crash": (*fault).crashNode, "pause": (*fault).pauseNode, "drain": (*fault).drainNode} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newSlowLinkWorld(0, 0)
+			w.nodeCount, w.isConstrained, w.unreliableShare = 3, true, 0
+			w.config.LinkGbps, w.config.MemoryBytes = 10, 1800*nominalBlockSize
+			result := w.execute(func() {
+				w.startCluster()
+				for index := range turnCount {
+					w.startCall(wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.RandomModel, MaxTokens: maxTokens})
+					w.runFor(time.Second)
+				}
+				calls := w.listOpenCalls()
+				if len(calls) < 2 {
+					w.failCheck("test setup", "%d turns were admitted, expected at least 2", len(calls))
+				}
+				w.runFor(55 * time.Second)
+				w.faults.count++
+				inject(&fault{world: w, target: w.processes[w.directory.records["0"].Owner].node, duration: 8 * time.Second})
+				w.runFor(time.Minute)
+				w.checkLiveness()
+				for _, call := range calls {
+					if call.cursor != maxTokens+1 {
+						w.failCheck("lost turn", "client-%d ended at event %d: %v", call.index, call.cursor, w.counts)
+					}
+				}
+			})
+			if result.Violation != nil {
+				t.Error(result.Violation)
+			}
+		})
+	}
+}

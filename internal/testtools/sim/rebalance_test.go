@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/operations/workload"
+)
+
+// runLoadedFleet runs script on a fleet whose nodes generate streamCount short streams each,
+// in 48 slots.
+func runLoadedFleet(t *testing.T, f *fleet, streamCount int, script func()) {
+	t.Parallel()
+	f.config.MaxStreams = 48
+	f.config.TokenRate = 2
+	result := f.execute(func() {
+		f.startCluster()
+		f.startSessions(workload.Spec{PromptTokens: 500, MaxTokens: 2000, TurnCount: 1, TenantCount: 1}, f.nodeCount*streamCount)
+		script()
+	})
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+	for _, violation := range f.checkSample() {
+		t.Error(violation)
+	}
+}
+
+// findNode returns an error that describes a node whose statistics match, or nil.
+func (w *world) findNode(matches func(session.Stats) bool) error {
+	for _, n := range w.nodes {
+		if stats := n.host.GetStats(); !n.isDead && matches(stats) {
+			stats.Counters = session.Counters{}
+			return errors.New(formatText("%s has %v", n.member.Name, stats))
+		}
+	}
+	return nil
+}
+
+func TestReturningRackRestoresTakeoverReserve(t *testing.T) {
+	const streamCount = 37
+	f := newFleet(16, 8)
+	runLoadedFleet(t, f, streamCount, func() {
+		f.measureFault((*fault).powerOffNode, f.nodes[0], f.nodes[8])
+		if f.findNode(func(stats session.Stats) bool { return stats.Headroom < 0 }) == nil {
+			f.failCheck("test setup", "14 nodes have a reserve for the streams of 16")
+		}
+		f.runFor(faultInterval)
+		f.waitUntil("no recovery", func() error {
+			return f.findNode(func(stats session.Stats) bool {
+				return stats.Headroom < 0 || min(stats.Owned, stats.Backed) < streamCount*2/3
+			})
+		})
+	})
+}
+
+func TestOverloadedSuccessorsHandOverAtOnce(t *testing.T) {
+	f := newFleet(16, 8)
+	// With two partners, a successor inherits more than its reserve while others have free slots.
+	f.config.ScatterWidth = 2
+	runLoadedFleet(t, f, 27, func() {
+		for range 4 {
+			f.scheduleEvent(500*time.Millisecond, func() {
+				if err := f.findNode(func(stats session.Stats) bool { return stats.Generating > f.config.MaxStreams }); err != nil {
+					f.failCheck("overload", "%v", err)
+				}
+			})
+			f.measureFault((*fault).crashNode, f.processes[f.directory.records["0"].Owner].node)
+		}
+		if f.counts["event reconfigured overload"] == 0 {
+			f.failCheck("test setup", "no successor was overloaded")
+		}
+	})
+}
+
+func TestRestartedNodeTakesItsShareFromFewPartners(t *testing.T) {
+	const streamCount = 25
+	f := newFleet(30, 10)
+	// As in a large fleet, most of a node's partners do not have it as a partner.
+	f.config.ScatterWidth = 8
+	runLoadedFleet(t, f, streamCount, func() {
+		f.faults.count++
+		f.mode = modePlanned
+		(&fault{world: f.world, target: f.nodes[0], duration: 15 * time.Second}).drainNode()
+		f.runFor(5 * time.Second)
+		f.waitUntil("no recovery", func() error {
+			return f.findNode(func(stats session.Stats) bool { return stats.Owned < streamCount*2/3 })
+		})
+	})
+}
