@@ -53,6 +53,9 @@ func (s *Sequence) IsClosed() bool { return s.isClosed }
 // GetStartLength returns the number of tokens with which the sequence started.
 func (s *Sequence) GetStartLength() int { return s.startLength }
 
+// GetCeiling returns the argument of the last SetCeiling.
+func (s *Sequence) GetCeiling() int { return s.ceiling }
+
 // Config holds a Scheduler's settings.
 type Config struct {
 	Engine engine.Info

@@ -31,7 +31,7 @@ func handlePrepare(n *node, from wire.MemberID, prepare *wire.Prepare) error {
 	}
 	addsWork := !s.isMember() || prepare.Next.Owner == n.self
 	missingBytes := int64(prepare.Checkpoint.Length - s.getAnnouncedLength())
-	lacksMemory := missingBytes > 0 && n.ledger.GetReservedBytes()+missingBytes > n.config.MemoryBytes && !s.isMember()
+	lacksMemory := missingBytes > 0 && !n.evictor.fitsAsAdmitted(s, missingBytes) && !s.isMember()
 	if isOutdated || lacksMemory || (addsWork && n.health.evacuation != "") || (prepare.IsJoint && s.follower == nil) {
 		n.peers.Send(from, &wire.PrepareReply{UID: s.uid, Attempt: prepare.Next.Attempt})
 		return nil
@@ -54,7 +54,9 @@ func (s *session) reviewProposals() clock.Monotonic {
 		hasLog := s.log.GetLength() >= proposal.Checkpoint.Length // rule 3
 		if hasLog && !proposal.IsAccepted {
 			proposal.IsAccepted = true // so that it counts in the claim
-			s.proposals.Answer(proposal, s.accounts.claimCapacity(s, proposal.Priority) == "", n.peers)
+			hasCapacity := s.accounts.claimCapacity(s, proposal.Priority) == ""
+			isFailover := proposal.Priority == wire.AdmissionRepair && !proposal.IsJoint
+			s.proposals.Answer(proposal, hasCapacity || (isFailover && n.evictor.fitsAsAdmitted(s, 0)), n.peers)
 		}
 	}
 	if len(s.proposals) == 0 {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/node/blockindex"
@@ -57,6 +58,16 @@ func (b *blockSet) isNeeded() bool {
 	return s.hasTurn() && !b.isSuspended && s.findClaimingRecord() != nil
 }
 
+// getUnadmittedBytes returns by how much the running turn's reservation has grown.
+func (b *blockSet) getUnadmittedBytes() int64 {
+	s := b.session
+	if !s.log.IsRunning() || !b.isNeeded() {
+		return 0
+	}
+	tokenCount := min(s.log.CountOutputTokens(), max(s.log.GetLastTurn().MaxTokens-growthHorizon, 0))
+	return s.node.getBlockBytes(s.node.countBlocks(tokenCount)) + int64(tokenCount)*logBytesPerToken
+}
+
 // followLog adjusts the list to the context. The blocks of a standby are listed only as far
 // as they fit without an eviction.
 func (b *blockSet) followLog() {
@@ -96,7 +107,7 @@ func (b *blockSet) review() {
 	missingBytes := n.getBlockBytes(n.countBlocks(len(s.log.GetTokens())) - b.Len())
 	if b.isSuspended {
 		fullBytes := n.getBlockBytes(b.Len()) + missingBytes + n.getGrowthBytes(s.log.CountRemainingTokens())
-		b.isSuspended = s.log.IsRunning() && n.ledger.GetReservedBytes()+fullBytes > n.config.MemoryBytes
+		b.isSuspended = s.log.IsRunning() && n.evictor.getPrecedingBytes(s)+fullBytes > n.config.MemoryBytes
 	} else if b.isEvicted && s.log.IsRunning() && missingBytes < n.evictor.getFreeBytes() {
 		b.isEvicted = false
 	}
@@ -174,6 +185,34 @@ func (e *evictor) suspendTurn() bool {
 	selected.accounts.update(selected)
 	e.node.sessions.queueReview(selected)
 	return true
+}
+
+// getPrecedingBytes returns the memory that a suspended turn must leave to others. The turn with
+// the lowest UID displaces the rest, or two nodes could each hold the turn that the other suspends.
+func (e *evictor) getPrecedingBytes(s *session) int64 {
+	precedes := func(other *session) bool {
+		return other.uid < s.uid && other.log.IsRunning() && other.blocks.isNeeded()
+	}
+	if slices.ContainsFunc(e.node.sessions.active, precedes) {
+		return e.node.ledger.GetReservedBytes()
+	}
+	return e.node.ledger.GetLogBytes()
+}
+
+// fitsAsAdmitted reports whether the node's reservations, with that of s and addedBytes, would
+// fit if no turn's had grown since its admission. That growth suspends turns, and never fails one.
+func (e *evictor) fitsAsAdmitted(s *session, addedBytes int64) bool {
+	n := e.node
+	excessBytes := n.ledger.GetReservedBytes() + addedBytes - s.blocks.getUnadmittedBytes() - n.config.MemoryBytes
+	for _, other := range n.sessions.active {
+		if excessBytes <= 0 {
+			break
+		}
+		if other != s {
+			excessBytes -= other.blocks.getUnadmittedBytes()
+		}
+	}
+	return excessBytes <= 0
 }
 
 // expireCaches runs at each tick.

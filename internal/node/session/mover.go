@@ -316,7 +316,7 @@ func (m *mover) isTargetReady(target *replica.Progress) bool {
 	knowsRole := target.Ack.Index > 0 && !m.needsFollows
 	// The target must have admitted the last turn. Once it is a voter, it is asked about the next.
 	knowsTurn := s.owner.admission == nil && target.Ack.Length >= s.log.GetLastTurn().End
-	return knowsRole && knowsTurn && s.owner.hasLog(target) && (isForced || s.owner.hasAllAvailable(target))
+	return knowsRole && knowsTurn && s.owner.hasLog(target) && (isForced || (s.owner.hasAllAvailable(target) && s.owner.runner.keepsLagBound(target)))
 }
 
 // cancelMove ends the move in progress, if any, and postpones the next. Its swap must not be unresolved.

@@ -11,6 +11,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
 	"github.com/caldera-inference/tandem/internal/node/generation"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/replica"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -152,6 +153,12 @@ func (r *runner) grantTokens() {
 		return
 	}
 	n.scheduler.SetCeiling(r.sequence, ceiling)
+}
+
+// keepsLagBound reports whether the tokens that are already granted leave a follower within rule 22.
+func (r *runner) keepsLagBound(progress *replica.Progress) bool {
+	n := r.session.node
+	return !r.isOpen() || n.countBlocks(r.sequence.GetCeiling()-maxLagTokens) <= progress.Ack.Blocks.Frontier
 }
 
 // handleOutput takes an event of the sequence, and the references to its blocks. err reports

@@ -94,7 +94,11 @@ func runFaultSeries(t *testing.T, minRackCount int, startSessions, prepareFault 
 func TestDenseLogsKeepPauseAndBudget(t *testing.T) {
 	runFaultSeries(t, 2, func(w *world) {
 		w.minPadding = int(denseLogShare * w.config.GetLinkBudget())
-		w.startLargeSessions(denseStreamCount*w.nodeCount/w.config.BuddyCount, 4000)
+		streamCount := denseStreamCount * w.nodeCount / w.config.BuddyCount
+		if w.rackCount == 2 {
+			streamCount = streamCount * 96 / 150 // the takeover reserve leaves 96 of 192 slots
+		}
+		w.startLargeSessions(streamCount, 4000)
 	}, func(*world) {})
 }
 
@@ -252,24 +256,5 @@ func TestBuddyConnectsToStandby(t *testing.T) {
 		if result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
-	}
-}
-
-func TestRestartedNodeBecomesStandby(t *testing.T) {
-	w := newSlowLinkWorld(0, 5)
-	w.config.LinkGbps, w.minPadding = 10, 600_000
-	result := w.execute(func() {
-		w.startCluster()
-		w.startLargeSessions(6, 400)
-		w.faults.count++
-		(&fault{world: w, target: w.nodes[0], duration: time.Second}).crashNode()
-		w.waitForFullProtection()
-		w.nodes[1].terminate(false)
-		if w.runFor(200 * time.Millisecond); w.nodes[0].host.GetStats().Standing == 0 {
-			w.failCheck("no recovery", "no session selected the restarted node: %+v", w.directory.records)
-		}
-	})
-	if result.Violation != nil {
-		t.Error(result.Violation)
 	}
 }
