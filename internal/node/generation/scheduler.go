@@ -198,12 +198,17 @@ func (s *Scheduler) TakeCommands(now clock.Time, send func([]Command)) clock.Mon
 		}
 		next = s.rounds.Next
 	}
+	s.SendCommands(send)
+	return next
+}
+
+// SendCommands is TakeCommands without the commands that only become due with time.
+func (s *Scheduler) SendCommands(send func([]Command)) {
 	if len(s.commands) > 0 {
 		send(s.commands)
 		clear(s.commands)
 		s.commands = s.commands[:0]
 	}
-	return next
 }
 
 // startRound grants one token to each sequence. One that is generating may be a second

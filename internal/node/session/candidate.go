@@ -30,6 +30,7 @@ func handlePrepare(n *node, from wire.MemberID, prepare *wire.Prepare) error {
 		n.peers.Send(from, &wire.Notice{Record: s.record})
 	}
 	addsWork := !s.isMember() || prepare.Next.Owner == n.self
+	s.accounts.update(s) // a new session has an overhead
 	missingBytes := int64(prepare.Checkpoint.Length - s.getAnnouncedLength())
 	lacksMemory := missingBytes > 0 && !n.evictor.fitsAsAdmitted(s, missingBytes) && !s.isMember()
 	if isOutdated || lacksMemory || (addsWork && n.health.evacuation != "") || (prepare.IsJoint && s.follower == nil) {

@@ -216,7 +216,9 @@ func (m *mover) describeSession() planner.Session {
 	if o.runner.failedAt != 0 {
 		view.Evacuation = planner.ReasonEngine
 	}
-	view.IsUrgent = health.isLeaving || (s.log.IsRunning() && (view.Evacuation == planner.ReasonEngine || s.node.peers.stalledCount > 1))
+	isStalled := func(id wire.MemberID) bool { return s.node.peers.GetPeer(id).Load.Has(wire.LoadBlocksStalled) }
+	sendsNoBlocks := s.node.peers.stalledCount > 1 && slices.ContainsFunc(s.record.Buddies, isStalled)
+	view.IsUrgent = health.isLeaving || (s.log.IsRunning() && (view.Evacuation == planner.ReasonEngine || sendsNoBlocks))
 	for _, progress := range o.leader.ListFollowers() {
 		described := planner.Copy{ID: progress.ID, IsComplete: o.hasAllAvailable(progress), IsRepairing: progress.Ack.Epoch != 0 && o.awaitsRepair(progress)}
 		if progress.Role == wire.RoleBuddy {

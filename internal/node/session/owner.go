@@ -354,6 +354,8 @@ func (o *owner) repeatMessages(peer wire.MemberID) {
 		if progress.Role == wire.RoleStandby {
 			o.leader.SendBatch(s.node.now.Running, progress, s.blocks.countHeld(), &s.node.scratch.append)
 		}
+	} else if progress.Role == wire.RoleBuddy {
+		o.mover.sendFollow(progress) // a buddy that has replaced the node says so again
 	}
 	if o.admission != nil {
 		o.admission.repeatReserve(peer)

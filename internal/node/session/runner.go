@@ -125,6 +125,7 @@ func (r *runner) startSequence() {
 		Tokens: s.log.ShareTokens(), OutputStart: turn.OutputStart, State: slices.Clone(r.state),
 		IsRebuild: heldCount < s.log.CountSettledBlocks(),
 	}, handles)
+	n.scheduler.SendCommands(n.environment.SendCommands) // before anything can release the blocks
 }
 
 // grantTokens lets the engine run ahead of the voters by at most maxUncommittedTokens in
