@@ -50,18 +50,28 @@ func (w *world) findOpenCall() error {
 	return nil
 }
 
+// sweepRecords asks about each session without a listed member, as a gateway's sweeper does.
+func (w *world) sweepRecords() {
+	for _, key := range slices.Sorted(maps.Keys(w.directory.records)) {
+		record := w.directory.records[key]
+		isListed := func(member *wire.Member) bool { return record.HasMember(member.ID) }
+		if record.Owner != 0 && !slices.ContainsFunc(w.directory.members, isListed) {
+			w.startCall(wire.Request{Operation: wire.OperationStatus, Key: key})
+		}
+	}
+}
+
 func (w *world) findUnprotectedSession() error {
 	for _, n := range w.nodes {
 		if n.isDead || n.isDraining {
 			return fmt.Errorf("%s has not restarted", n.member.Name)
 		}
 	}
+	if w.findOpenCall() == nil {
+		w.sweepRecords()
+	}
 	for _, key := range slices.Sorted(maps.Keys(w.directory.records)) {
 		record := w.directory.records[key]
-		isListed := func(member *wire.Member) bool { return record.HasMember(member.ID) }
-		if record.Owner != 0 && !slices.ContainsFunc(w.directory.members, isListed) && w.findOpenCall() == nil {
-			w.startCall(wire.Request{Operation: wire.OperationStatus, Key: key}) // as the gateway's sweeper does
-		}
 		for _, id := range record.ListMembers() {
 			n := w.processes[id].node
 			summary, _ := n.host.GetSession(key)

@@ -32,12 +32,7 @@ type detector struct{ directory, test string }
 var (
 	simulator = detector{"testtools/sim", "TestSeeds"}
 	fencing   = detector{"testtools/sim", "TestFormerOwnerIsFenced"}
-	deltas    = detector{"protocol/wire", "TestDeltaIsDecodedExactlyOrSkipped"}
 )
-
-// firstSeeds starts the search for a rare mutant at a seed that has detected it. After
-// a change of the protocol, that seed is as good a start as any other.
-var firstSeeds = map[string]int{"rule 16: another call's record replaces an unanswered create": 4541}
 
 type mutation struct {
 	name     string
@@ -74,7 +69,7 @@ func writeOverlay(t *testing.T, edits []edit) string {
 }
 
 var (
-	failureMessage = regexp.MustCompile(`--- FAIL: .*\n(?:.*\n)*?\s+\w+_test\.go:\d+: (.*)`)
+	failureMessage = regexp.MustCompile(`--- FAIL: .*\n(?:.*\n)*?\s+\w+\.go:\d+: (.*)`)
 	failedSeed     = regexp.MustCompile(`^-trace-seed (\d+)`)
 	scenario       = regexp.MustCompile(` \(mode=[^)]*\)`)
 )
@@ -89,7 +84,7 @@ func TestMutantsAreDetected(t *testing.T) {
 			var arguments []string
 			if m.detector == simulator {
 				// The rarest mutant fails about one seed in 4,000. A run ends at its first failure.
-				arguments = []string{"-first-seed", fmt.Sprint(firstSeeds[m.name]), "-seeds", *seedLimit}
+				arguments = []string{"-seeds", *seedLimit}
 			}
 			output, err := runDetector(t, m.detector, m.edits, arguments)
 			failure := failureMessage.FindSubmatch(output)

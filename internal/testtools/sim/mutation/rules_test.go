@@ -35,7 +35,8 @@ var mutations = []mutation{
 		{"node/session/candidate.go", "s.observeRecord(prepare.Base) // rule 7",
 			"if prepare.Base.Epoch > s.record.Epoch { s.proposals = nil }; s.observeRecord(prepare.Base)"},
 	}},
-	{"rule 8: earlier attempt replaces a later one", simulator, []edit{
+	// Package link drops reordered frames, so no simulated network can break rule 8.
+	{"rule 8: earlier attempt replaces a later one", detector{"protocol/reconfig", "TestInteractions"}, []edit{
 		{"protocol/reconfig/proposals.go", ">= next.Attempt { // rule 8", "== next.Attempt {"},
 	}},
 	{"rule 9: any attempt's acknowledgement counts", simulator, []edit{
@@ -81,7 +82,7 @@ var mutations = []mutation{
 	{"rule 16: another call's record replaces an unanswered create", simulator, []edit{
 		{"gateway/router/route.go", "call != answered && call.permit == 0", "call != answered"},
 	}},
-	{"rule 17: gateway accepts an unverified reply", simulator, []edit{
+	{"rule 17: gateway accepts an unverified reply", detector{"testtools/sim", "TestLostSessionStaysLost"}, []edit{
 		{"gateway/router/call.go", "if reply.IsUnverified &&", "if false &&"},
 	}},
 	{"rule 18: a move commits without its new member", simulator, []edit{
@@ -108,7 +109,7 @@ var mutations = []mutation{
 	{"rule 20: log bytes are accepted across epochs", simulator, []edit{
 		{"node/session/transfer.go", "s.record.Epoch != chunk.Epoch", "false"},
 	}},
-	{"rule 21: a block is accepted by its index", simulator, []edit{
+	{"rule 21: a block is accepted by its index", detector{"testtools/sim", "TestLateBlockOfReplacedAnswer"}, []edit{
 		{"node/session/transfer.go", "n.blocks.GetKey(&s.blocks.List, index) != header.Key", "false"},
 	}},
 	{"rule 21: blocks outlive their tokens", simulator, []edit{
@@ -122,6 +123,12 @@ var mutations = []mutation{
 	}},
 	{"standby receives uncommitted entries", simulator, []edit{
 		{"protocol/replica/leader.go", "wire.Checkpoint{Length: l.committed.Checkpoint.Length}", "wire.Checkpoint{Length: l.config.Log.GetLength()}"},
+	}},
+	{"failover ignores the standby", detector{"testtools/sim", "TestFailoverSendsOnlyTail"}, []edit{
+		{"node/session/proposer.go", "p.search.Holders = []wire.MemberID{s.standby}", ""},
+	}},
+	{"an erased turn keeps its blocks", simulator, []edit{
+		{"protocol/sessionlog/log.go", "l.truncateContext(l.ReadRequest(turn).Context.Keep)", ""},
 	}},
 	{"token precedes the acknowledgement", simulator, []edit{
 		{"node/session/owner.go", "committedEvents := o.leader.GetCommitted().EventCount", "committedEvents := s.log.CountEvents()"},

@@ -1,0 +1,38 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// TestLostSessionStaysLost cuts a pair off until one gateway has declared its session lost. The
+// pair then reaches another gateway, which remembers the record, but not the directory.
+func TestLostSessionStaysLost(t *testing.T) {
+	w := newSlowLinkWorld(0, 10)
+	w.mode = modeMultiple
+	result := w.execute(func() {
+		w.startCluster()
+		w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 1})
+		w.runFor(time.Second)
+		f, record := &fault{world: w, duration: 15 * time.Second}, w.directory.records["key"]
+		w.faults.count++
+		for _, id := range record.ListMembers() {
+			f.addDirectoryFault(w.processes[id].member.Name, false)
+		}
+		f.duration = 8 * time.Second
+		f.addNetworkFault(networkFault{loss: 1, matches: func(from, to *wire.Member, _ channel) bool {
+			return record.HasMember(from.ID) != record.HasMember(to.ID)
+		}})
+		w.runFor(6 * time.Second)
+		for _, g := range []*gateway{w.gateways[1], w.gateways[0]} {
+			w.startCallAt(g, wire.Request{Operation: wire.OperationStatus, Key: "key"})
+			w.runFor(maxPause)
+		}
+	})
+	if count := w.counts["reply "+string(wire.CodeSessionLost)]; result.Violation != nil || count != 2 {
+		t.Errorf("%d of 2 replies are session_lost, violation %v", count, result.Violation)
+	}
+}
