@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/test/harness"
@@ -65,12 +67,17 @@ func TestIdleSessions(t *testing.T) {
 
 // expectTruthfulStatus requires that none of sessions claims full protection by a crashed node.
 func expectTruthfulStatus(s *harness.Scenario, sessions []*harness.Session, crashed *cluster.Member) {
+	var requests errgroup.Group
 	for _, session := range sessions {
-		status := session.GetStatus()
-		if status.Protection == client.ProtectionFull && slices.Contains(status.Buddies, crashed.Name) {
-			s.T.Errorf("status %+v after the crash of %s", status, crashed.Name)
-		}
+		requests.Go(func() error {
+			status, err := session.Client.GetStatus(s.T.Context(), session.ID)
+			if status.Protection == client.ProtectionFull && (status.Owner == crashed.Name || slices.Contains(status.Buddies, crashed.Name)) {
+				return fmt.Errorf("status %+v after the crash of %s", status, crashed.Name)
+			}
+			return err
+		})
 	}
+	s.Require(requests.Wait())
 }
 
 // waitForMetrics requires that the metrics' sums over nodes are as expected, within limit of start.

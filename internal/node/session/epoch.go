@@ -32,7 +32,10 @@ func (s *session) reviewDirectory() clock.Monotonic {
 	if !s.needsRead && !isUnverified {
 		return clock.Never
 	}
-	if s.directoryCall == 0 && (s.isUrgent() || n.admitsBackgroundChange()) {
+	if s.directoryCall == 0 {
+		if !s.requestChange() {
+			return clock.Never
+		}
 		request := wire.DirectoryRequest{Action: wire.DirectoryRead}
 		if !s.record.Exists() {
 			request.Registration = s.proposals[0].Registration

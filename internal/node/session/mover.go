@@ -233,7 +233,7 @@ func (m *mover) describeSession() planner.Session {
 
 // reviewMove starts, advances or cancels a planned move, and returns when to look again.
 func (m *mover) reviewMove() clock.Monotonic {
-	s, n := m.session, m.session.node
+	s := m.session
 	if !m.isMoving() && s.proposer == nil && s.owner.findFailedBuddy() == nil {
 		if next := m.planMove(); !m.isMoving() {
 			return next
@@ -249,7 +249,10 @@ func (m *mover) reviewMove() clock.Monotonic {
 		}
 	} else if s.owner.hasFailed(target) || m.isMoveObsolete() {
 		m.cancelMove()
-	} else if m.isTargetReady(target) && (s.isUrgent() || n.admitsBackgroundChange()) {
+	} else if m.isTargetReady(target) {
+		if !s.requestChange() {
+			return clock.Never
+		}
 		proposeMove(s, m.move)
 	}
 	return s.getRetryTime()

@@ -30,8 +30,8 @@ const (
 	tokenOverhead = 72
 	partnerBytes  = 2 * (40 + transfer.MessageOverhead)
 	// maxBackgroundChanges limits the reads and reconfigurations in progress for which no
-	// client waits.
-	maxBackgroundChanges = 1024
+	// client waits. Tokens queue behind their messages. See journal/idle-failover.md.
+	maxBackgroundChanges = 256
 )
 
 // node holds the modules that a Host's sessions share. Each owns its state.

@@ -320,7 +320,10 @@ func (o *owner) reviewLifetime() clock.Monotonic {
 	if expiresAt := s.usedAt.Add(o.getIdleTimeout()); n.now.Monotonic < expiresAt {
 		return expiresAt
 	}
-	if s.proposer == nil && !o.hasCalls() && !o.needsAppend && !o.leader.HasUncommitted() && n.admitsBackgroundChange() {
+	if s.proposer == nil && !o.hasCalls() && !o.needsAppend && !o.leader.HasUncommitted() {
+		if !s.requestChange() {
+			return clock.Never
+		}
 		proposeEnd(s, wire.CodeSessionDeleted)
 	}
 	return s.getRetryTime()

@@ -97,6 +97,16 @@ func (s *session) isUrgent() bool {
 	return s.isRequested || s.log.IsRunning() || (s.owner != nil && s.owner.hasCalls())
 }
 
+// requestChange reports whether the session may start a read or a reconfiguration. If not, it
+// is reviewed again once it may.
+func (s *session) requestChange() bool {
+	if s.isUrgent() || s.node.admitsBackgroundChange() {
+		return true
+	}
+	s.node.sessions.deferReview(s)
+	return false
+}
+
 // isSealed reports whether the node has stopped acknowledging and releasing (rules 1 and 2).
 func (s *session) isSealed() bool { return s.proposer != nil && s.proposer.isSealing() }
 
@@ -222,7 +232,10 @@ func (s *session) reviewMembers() clock.Monotonic {
 		s.proposer.abandon(wire.Reply{})
 	}
 	isDue := !failed.IsSuspected() || failed.GetSuspicionAge() >= s.getFailoverDelay(failed)
-	if s.proposer == nil && isDue && (s.isUrgent() || s.node.admitsBackgroundChange()) {
+	if s.proposer == nil && isDue {
+		if !s.requestChange() {
+			return clock.Never
+		}
 		proposeFailover(s, failed)
 	}
 	return s.getRetryTime()

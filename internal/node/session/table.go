@@ -23,7 +23,7 @@ const (
 
 // schedule is a session's position in the table. A position is an index plus 1, or 0 for none.
 type schedule struct {
-	isQueued                                   bool
+	isQueued, isDeferred                       bool
 	reviewAt                                   clock.Monotonic
 	allPosition, activePosition, timerPosition int
 }
@@ -39,6 +39,8 @@ type table struct {
 	all, active []*session
 	timers      timerHeap
 	queued      []*session
+	// deferred lists the sessions that wait for the capacity to start a change, oldest first.
+	deferred []*session
 	// unflushed lists the owners with something to send or to grant.
 	unflushed []*owner
 
@@ -97,6 +99,13 @@ func (t *table) queueReview(s *session) {
 	}
 }
 
+func (t *table) deferReview(s *session) {
+	if !s.schedule.isDeferred {
+		s.schedule.isDeferred = true
+		t.deferred = append(t.deferred, s)
+	}
+}
+
 func (t *table) hasQueued() bool { return len(t.queued) > 0 }
 
 // scheduleReview sets the time of the next review of s, which may be clock.Never.
@@ -123,7 +132,7 @@ func (t *table) requestSweep(now clock.Running) {
 }
 
 // runReviews reviews the sessions that are queued or due, and returns when to continue, if
-// that is before the next tick. A sweep pauses while admitsWork is false.
+// that is before the next tick. A sweep and the deferred sessions wait while admitsWork is false.
 func (t *table) runReviews(now clock.Time, admitsWork func() bool) clock.Monotonic {
 	t.reviewQueued()
 	isTimerDue := func() bool { return len(t.timers) > 0 && t.timers[0].schedule.reviewAt <= now.Monotonic }
@@ -131,21 +140,35 @@ func (t *table) runReviews(now clock.Time, admitsWork func() bool) clock.Monoton
 		t.sweepCount = len(t.all)
 		t.sweepAt = 0
 	}
-	if now.Monotonic >= t.nextSliceAt && (isTimerDue() || t.sweepCount > 0) {
+	if now.Monotonic >= t.nextSliceAt && (isTimerDue() || t.hasBacklog()) {
 		t.nextSliceAt = now.Monotonic.Add(sliceInterval)
 		// The timers of active sessions are aligned, so that their messages share frames.
 		for len(t.queued) < len(t.active)+maxSliceReviews && isTimerDue() {
 			t.queueReview(heap.Pop(&t.timers).(*session))
 		}
 		t.reviewQueued()
+		t.reviewDeferred(admitsWork)
 		if admitsWork() {
 			t.sweepSlice()
 		}
 	}
-	if isTimerDue() || t.sweepCount > 0 {
+	if isTimerDue() || t.hasBacklog() {
 		return t.nextSliceAt
 	}
 	return clock.Never
+}
+
+func (t *table) hasBacklog() bool { return t.sweepCount > 0 || len(t.deferred) > 0 }
+
+func (t *table) reviewDeferred(admitsWork func() bool) {
+	for count := 0; count < maxSliceReviews && len(t.deferred) > 0 && admitsWork(); count++ {
+		s := t.deferred[0]
+		t.deferred[0] = nil
+		t.deferred = t.deferred[1:]
+		s.schedule.isDeferred = false
+		t.queueReview(s)
+		t.reviewQueued()
+	}
 }
 
 // sweepSlice moves backwards, so the removal of a session never hides another from it.
