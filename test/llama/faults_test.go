@@ -127,6 +127,7 @@ func countChangedTurns(t *testing.T, faultCount int, nodeArguments ...string) in
 }
 
 func TestRandomFaultsChangeNoByte(t *testing.T) {
+	t.Parallel()
 	if changedCount := countChangedTurns(t, 100); changedCount > 0 {
 		t.Errorf("%d turns differ from those without faults", changedCount)
 	}
@@ -134,6 +135,7 @@ func TestRandomFaultsChangeNoByte(t *testing.T) {
 
 // This shows that the comparison above can fail, and that inexact streams still survive.
 func TestDefaultKernelsChangeBytes(t *testing.T) {
+	t.Parallel()
 	if countChangedTurns(t, 10, "--llama-inexact") == 0 {
 		t.Error("no turn differs with llama.cpp's default settings")
 	}
@@ -141,6 +143,7 @@ func TestDefaultKernelsChangeBytes(t *testing.T) {
 
 // The engine closes a sequence for which it has no slot, and the node logs that.
 func TestAdmissionKeepsSlotsForATakeover(t *testing.T) {
+	t.Parallel()
 	const slotCount, nodeCount = 4, 3
 	c := startCluster(t, repeatModel(t, llamatest.RandomModel, nodeCount), "--llama-threads=1", fmt.Sprint("--llama-slots=", slotCount))
 	var clients errgroup.Group

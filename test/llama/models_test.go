@@ -73,6 +73,7 @@ func newLongRequest(model string, seed, tokenCount int) object {
 }
 
 func TestTwoModelsShareACluster(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, slices.Concat(repeatModel(t, llamatest.RandomModel, 3), repeatModel(t, llamatest.OtherRandomModel, 3)), "--llama-threads=1")
 	var texts []string
 	for index, model := range []string{llamatest.RandomModel, llamatest.OtherRandomModel} {
@@ -100,6 +101,7 @@ func TestTwoModelsShareACluster(t *testing.T) {
 }
 
 func TestWeightsAreReplacedNodeByNode(t *testing.T) {
+	t.Parallel()
 	const sessionCount, tokenCount = 6, 300
 	c := startCluster(t, repeatModel(t, llamatest.RandomModel, 4), "--llama-threads=1")
 	newPath := linkModel(t, llamatest.OtherRandomModel, llamatest.RandomModel)

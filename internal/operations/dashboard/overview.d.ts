@@ -22,6 +22,7 @@ interface Member {
   address?: string;
   admin_url?: string;
   fingerprint?: string;
+  models?: string[];
   error?: string;
   exhausted?: string[];
   load?: Load;

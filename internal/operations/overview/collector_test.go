@@ -151,6 +151,13 @@ func TestMinorityFingerprintIsReported(t *testing.T) {
 	requireEqual(t, "cluster warnings", collectSnapshot(t, collector).Warnings, expected)
 }
 
+func TestOtherModelIsNoMismatch(t *testing.T) {
+	cluster, collector := newCollector(3, 3)
+	cluster.Members[0].Fingerprint = "model-0"
+	cluster.Members[0].Models = []string{"other"}
+	requireEqual(t, "warning count", len(collectSnapshot(t, collector).Warnings), 0)
+}
+
 func TestCollectSession(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, collector := newCollector(2, 2)

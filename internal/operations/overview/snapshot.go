@@ -46,6 +46,7 @@ type Member struct {
 	Address     string          `json:"address,omitempty"`
 	AdminURL    string          `json:"admin_url,omitempty"`
 	Fingerprint string          `json:"fingerprint,omitempty"`
+	Models      []string        `json:"models,omitempty"`
 	// Error explains StateUnreachable, and a coordinator's StateNotReady.
 	Error string `json:"error,omitempty"`
 	// Exhausted names the resources for which the node has refused a request within currentWindow.
@@ -55,7 +56,7 @@ type Member struct {
 }
 
 func describeRegistered(member *wire.Member) Member {
-	return Member{Name: member.Name, Kind: member.Kind, Rack: member.Rack, Address: member.Address, AdminURL: member.AdminURL, Fingerprint: member.Fingerprint}
+	return Member{Name: member.Name, Kind: member.Kind, Rack: member.Rack, Address: member.Address, AdminURL: member.AdminURL, Fingerprint: member.Fingerprint, Models: member.Models}
 }
 
 func describeDeparted(entry directory.RosterEntry) Member {

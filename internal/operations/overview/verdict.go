@@ -125,8 +125,21 @@ func listMemberProblems(member Member) (problems []string) {
 }
 
 // listFingerprintWarnings returns a warning for each engine fingerprint other than
-// the most common one.
+// the most common one among the nodes with the same models.
 func listFingerprintWarnings(members []Member) []string {
+	groups := map[string][]Member{}
+	for _, member := range members {
+		models := strings.Join(member.Models, "\n")
+		groups[models] = append(groups[models], member)
+	}
+	warnings := []string{}
+	for _, models := range slices.Sorted(maps.Keys(groups)) {
+		warnings = append(warnings, listMinorityFingerprints(groups[models])...)
+	}
+	return warnings
+}
+
+func listMinorityFingerprints(members []Member) []string {
 	names := map[string][]string{}
 	for _, member := range members {
 		if member.Fingerprint != "" {
