@@ -21,6 +21,8 @@ type member struct {
 	AdminURL                      string `json:"admin_url"`
 	PID                           int
 	Command                       []string
+
+	stalls stallLog
 }
 
 // cluster is a running `tandem cluster` and the record of its clients.
@@ -66,6 +68,7 @@ func startCluster(t *testing.T, flags string) *cluster {
 	c := newCluster(t, flags)
 	c.launcher = c.startProcess(slices.Concat([]string{*binaryPath, "cluster", "--dir", c.directory, "--port", "0"}, c.flags), filepath.Join(c.directory, "launcher.log"))
 	t.Cleanup(func() {
+		c.saveDiagnostics()
 		_ = c.launcher.Process.Signal(syscall.SIGTERM)
 		_ = c.launcher.Wait()
 	})
@@ -77,6 +80,19 @@ func startCluster(t *testing.T, flags string) *cluster {
 	})
 	requireNoError(t, json.Unmarshal(content, c))
 	return c
+}
+
+// saveDiagnostics saves each running member's state if the test has failed.
+func (c *cluster) saveDiagnostics() {
+	if !c.t.Failed() {
+		return
+	}
+	for _, m := range slices.Concat(c.Nodes, c.Gateways) {
+		for suffix, path := range map[string]string{".readyz": "/readyz", ".metrics": "/metrics", ".goroutines": "/debug/pprof/goroutine?debug=1"} {
+			_, body := fetchURL(m.AdminURL + path)
+			requireNoError(c.t, os.WriteFile(filepath.Join(c.directory, m.Name+suffix), []byte(body), 0o600))
+		}
+	}
 }
 
 func (c *cluster) startProcess(arguments []string, logPath string) *exec.Cmd {
@@ -147,11 +163,12 @@ func (c *cluster) startMember(m *member) {
 
 func (c *cluster) listMembers() []*member { return slices.Concat(c.Coordinators, c.Nodes, c.Gateways) }
 
-// waitForReadiness ends each member's outage once it is ready.
+// waitForReadiness ends each member's outage once it is ready. A node that has
+// found itself unhealthy stays unready for 30 s.
 func (c *cluster) waitForReadiness(members ...*member) {
 	c.t.Helper()
 	for _, m := range members {
-		waitUntil(c.t, 30*time.Second, m.Name+" is ready", func() bool {
+		waitUntil(c.t, time.Minute, m.Name+" is ready", func() bool {
 			status, _ := fetchURL(m.AdminURL + "/readyz")
 			return status == http.StatusOK
 		})

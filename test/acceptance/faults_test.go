@@ -184,3 +184,35 @@ func TestConfigurations(t *testing.T) {
 		})
 	}
 }
+
+// TestDrainWithoutEtcd expects a planned move whose swap is unresolved to stop no stream.
+func TestDrainWithoutEtcd(t *testing.T) {
+	requireLongRun(t)
+	c := startCheckedCluster(t, "--block-size 1024")
+	turns := c.startConcurrentTurns(40, 1000, 4000)
+	for _, node := range c.Nodes[:3] {
+		c.waitForFullProtection()
+		c.sendSignal(syscall.SIGSTOP, c.Coordinators...)
+		c.sendSignal(syscall.SIGTERM, node)
+		time.Sleep(4500 * time.Millisecond)
+		c.sendSignal(syscall.SIGCONT, c.Coordinators...)
+		c.restartMembers(node)
+	}
+	c.deleteSessions(turns)
+}
+
+// TestSlowNode lets a node run for only 2 ms in every 100 ms, which is too often for a
+// suspicion. It must hand over its sessions.
+func TestSlowNode(t *testing.T) {
+	requireLongRun(t)
+	c := startCheckedCluster(t, "--nodes 6 --block-size 1024")
+	turns := c.startConcurrentTurns(60, 1000, 4000)
+	for range 150 {
+		c.sendSignal(syscall.SIGSTOP, c.Nodes[0])
+		time.Sleep(98 * time.Millisecond)
+		c.sendSignal(syscall.SIGCONT, c.Nodes[0])
+		time.Sleep(2 * time.Millisecond)
+	}
+	expectEqual(t, "sessions of the slow node", c.Nodes[0].getMetric("sessions_owned")+c.Nodes[0].getMetric("sessions_backed"), 0)
+	c.deleteSessions(turns)
+}

@@ -81,3 +81,29 @@ func TestEviction(t *testing.T) {
 		})
 	}
 }
+
+// TestMemoryFullOfLogs adds idle sessions until they are refused. All must survive a rack's loss.
+func TestMemoryFullOfLogs(t *testing.T) {
+	runWithKillAndFreeze(t, "--nodes 6 --racks 3 --memory 32MiB --block-size 256 --instant-prompts --prefill-rate 1000000", func(c *cluster, signal syscall.Signal) {
+		c.registerChecks("no_capacity")
+		var sessions []*session
+		for refusalCount := 0; refusalCount < 20 && len(sessions) < 2000; {
+			u := c.newSession().newTurn(generatePrompt(40000), 1)
+			if u.startIfAdmitted() && u.expectOutcome("length") {
+				sessions = append(sessions, u.session)
+			} else {
+				refusalCount++
+			}
+		}
+		c.t.Logf("%d sessions were admitted", len(sessions))
+		expectEqual(c.t, "two copies of all logs within --memory", 2*len(sessions)*40000*4 < 6*32<<20, true)
+		c.sendSignal(signal, c.findNodes("rack-0")...)
+		time.Sleep(10 * time.Second)
+		for _, s := range sessions {
+			status := s.getStatus()
+			expectEqual(c.t, "state of "+s.id, status.State+" "+status.Protection, "idle full")
+		}
+		c.undoSignal(signal, c.findNodes("rack-0")...)
+		runNextTurns(sessions, 1)
+	})
+}

@@ -53,7 +53,7 @@ func TestMain(m *testing.M) {
 	if *useNamespaces {
 		createCertificates(filepath.Join(directory, "tls"))
 	}
-	go hostStalls.measureStalls()
+	go hostStalls.measureTimerDelays()
 	m.Run()
 }
 

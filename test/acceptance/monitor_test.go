@@ -47,6 +47,14 @@ func (c *cluster) startMonitor() (stopMonitor func() [][]sample) {
 	var group sync.WaitGroup
 	for index, node := range c.Nodes {
 		group.Go(func() {
+			waits := runQueueWaits{}
+			for ctx.Err() == nil {
+				start := time.Now()
+				time.Sleep(sampleInterval)
+				node.stalls.addStall(start, waits.measureLongestWait(c.getPID(node)))
+			}
+		})
+		group.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(sampleInterval) {
 				start := time.Now()
 				if status, exposition := fetchURL(node.AdminURL + "/metrics"); status == 200 {
@@ -139,16 +147,21 @@ func (r *record) countHealthyFailovers(samples []sample) map[failover]float64 {
 	return counts
 }
 
-// checkFailovers reports every failover that replaced a healthy node, unless this
-// process has measured a stall of the host just before it.
+// checkFailovers reports every failover that replaced a healthy node, unless that node
+// or this process had to wait for a CPU just before it.
 func (c *cluster) checkFailovers(nodeSamples [][]sample) {
 	for index, samples := range nodeSamples {
 		for f, count := range c.countHealthyFailovers(samples) {
-			report, stall := c.t.Errorf, hostStalls.findLongest(f.sampleTime.Add(-time.Second), f.sampleTime)
-			if stall > 0 {
+			start := f.sampleTime.Add(-time.Second)
+			stallDuration := hostStalls.findLongest(start, f.sampleTime)
+			for _, peer := range c.findNodes(f.peer) {
+				stallDuration = max(stallDuration, peer.stalls.findLongest(start, f.sampleTime))
+			}
+			report := c.t.Errorf
+			if stallDuration > 0 {
 				report = c.t.Logf
 			}
-			report("%s replaced the healthy %s in %v sessions at %s; host stall: %v", c.Nodes[index].Name, f.peer, count, f.sampleTime.Format(time.StampMilli), stall)
+			report("%s replaced the healthy %s in %v sessions at %s; host stall: %v", c.Nodes[index].Name, f.peer, count, f.sampleTime.Format(time.StampMilli), stallDuration)
 		}
 	}
 }

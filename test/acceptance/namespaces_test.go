@@ -25,6 +25,8 @@ import (
 const (
 	namespaceVariable  = "ACCEPTANCE_IN_NAMESPACE"
 	ethernetHeaderSize = 14
+	tcpIPHeaderSize    = 52
+	packetSize         = 1500
 )
 
 var (
@@ -55,7 +57,11 @@ func createCertificates(directory string) {
 	if err != nil {
 		log.Panic(err)
 	}
-	config := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "tandem-member"}
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, "member.pem"), filepath.Join(directory, "member-key.pem"))
+	if err != nil {
+		log.Panic(err)
+	}
+	config := &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: x509.NewCertPool(), ServerName: "tandem-member"}
 	config.RootCAs.AppendCertsFromPEM(authority)
 	adminClient.Transport = &http.Transport{TLSClientConfig: config}
 }
@@ -81,16 +87,20 @@ func (b *bridge) getNamespace(m *member) string {
 	return b.name + "p" + strings.TrimPrefix(m.Address, b.subnet)
 }
 
-// addMember creates a namespace. Without segmentation offload, the bridge counts
-// and drops packets of at most 1,500 bytes.
+// addMember creates a namespace. Up to 1 Gbit/s it turns segmentation offload off, so
+// that the bridge counts and drops real packets. Above that, this takes too much CPU.
 func (b *bridge) addMember(kind string, index, firstHost int) *member {
 	m := &member{Name: fmt.Sprint(kind, "-", index), Address: fmt.Sprint(b.subnet, firstHost+index)}
 	m.AdminURL, m.Log = "https://"+m.Address+":7001", filepath.Join(b.cluster.directory, m.Name+".log")
+	segmentCount := 1
+	if b.cluster.getNumericFlag("--link-gbps", 10) > 1 {
+		segmentCount = 64
+	}
 	b.runScript(`ip netns add %[1]s
 		ip link add %[1]s master %[2]s up type veth peer name eth0 netns %[1]s
 		ip -n %[1]s address add %[3]s/24 dev eth0
-		ip -n %[1]s link set eth0 gso_max_segs 1 up
-		ip -n %[1]s link set lo up`, b.getNamespace(m), b.name, m.Address)
+		ip -n %[1]s link set eth0 gso_max_segs %[4]d up
+		ip -n %[1]s link set lo up`, b.getNamespace(m), b.name, m.Address, segmentCount)
 	m.Command = []string{"ip", "netns", "exec", b.getNamespace(m), *binaryPath, kind,
 		"--name=" + m.Name, "--listen=" + m.Address + ":7000", "--admin-listen=" + m.Address + ":7001", "--tls-dir=" + tlsDirectory}
 	return m
@@ -137,6 +147,7 @@ func startBridgedCluster(t *testing.T, flags string) *cluster {
 		c.startMember(m)
 	}
 	t.Cleanup(func() {
+		c.saveDiagnostics()
 		c.sendSignal(syscall.SIGKILL, c.listMembers()...)
 		c.waitForExit(time.Minute, c.listMembers()...)
 	})
@@ -157,7 +168,8 @@ func (b *bridge) startMonitor() (stopMonitor func() [][]sample) {
 			for _, match := range counterPattern.FindAllStringSubmatch(listing, -1) {
 				packetCount, _ := strconv.ParseFloat(match[2], 64)
 				byteCount, _ := strconv.ParseFloat(match[3], 64)
-				byteCounts[match[1]] = byteCount + ethernetHeaderSize*packetCount
+				mergedCount := max(0, byteCount/packetSize-packetCount) // Packets that offload has hidden.
+				byteCounts[match[1]] = byteCount + ethernetHeaderSize*packetCount + (ethernetHeaderSize+tcpIPHeaderSize)*mergedCount
 			}
 			expectEqual(b.cluster.t, "counter count", len(byteCounts), 2*len(samples))
 			for index, node := range b.cluster.Nodes {

@@ -52,6 +52,13 @@ func newPartialCut(index int, prefix string) networkFault {
 	}
 }
 
+func newUniformLoss(percent int) networkFault {
+	return func(c *cluster) ([]*member, func()) {
+		c.bridge.dropPackets(c.listMembers(), c.listMembers(), percent)
+		return c.Nodes, c.bridge.removeDropRules
+	}
+}
+
 func newThrottle(index int, rate string) networkFault {
 	return func(c *cluster) ([]*member, func()) {
 		return c.Nodes[index : index+1], c.bridge.throttleLink(c.Nodes[index], rate)
@@ -97,7 +104,8 @@ func TestNetworkFaults(t *testing.T) {
 			newIsolation(newNodeSelector("node-0"), 2, 2), newIsolation(newNodeSelector("node-1"), 10, 10),
 			newIsolation(newNodeSelector("node-2"), 30, 30), newIsolation(newNodeSelector("node-3"), 0, 50), newIsolation(newNodeSelector("node-4"), 20, 0),
 		},
-		"throttles": {newThrottle(0, "100mbit"), newThrottle(1, "20mbit"), newThrottle(2, "5mbit"), newThrottle(3, "1mbit")},
+		"packet_loss_everywhere": {newUniformLoss(1), newUniformLoss(3)},
+		"throttles":              {newThrottle(0, "100mbit"), newThrottle(1, "20mbit"), newThrottle(2, "5mbit"), newThrottle(3, "1mbit")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

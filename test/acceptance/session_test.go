@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -153,10 +154,10 @@ func (u *turn) streamEvents() {
 	}
 }
 
-// recordUsage skips turns that may not have started, or whose last events a delete may have removed.
+// recordUsage skips turns that may not have started.
 func (u *turn) recordUsage() {
-	isLost := u.outputTokens > 0 && (u.outcome == "session_lost" || u.outcome == "protection_lost")
-	if u.request.method == "POST" && (u.outcome == "length" || u.outcome == "cancelled" || isLost) {
+	isInterrupted := u.outputTokens > 0 && slices.Contains([]string{"session_lost", "protection_lost", "session_deleted"}, u.outcome)
+	if u.request.method == "POST" && (u.outcome == "length" || u.outcome == "cancelled" || isInterrupted) {
 		u.session.cluster.expectUsage(u.request, usageRecord{Outcome: u.outcome, InputTokens: u.inputTokens, CachedTokens: unknownCount, OutputTokens: u.outputTokens})
 	}
 }
