@@ -98,13 +98,16 @@ func (c *cluster) checkUsage() {
 	c.t.Logf("usage: %d turns, %d mismatches", len(c.expectedUsage), mismatchCount)
 }
 
-// TestRefusedCreateIsNotBilled repeats a create while etcd is frozen for 4 s.
+// TestRefusedCreateIsNotBilled freezes etcd for durations around the timeouts of a create.
 func TestRefusedCreateIsNotBilled(t *testing.T) {
 	requireLongRun(t)
-	c := startCheckedCluster(t, "--nodes 3", "directory_unavailable")
-	c.sendSignal(syscall.SIGSTOP, c.Coordinators...)
-	time.AfterFunc(4*time.Second, func() { c.sendSignal(syscall.SIGCONT, c.Coordinators...) })
-	for _, u := range c.startConcurrentTurns(20, 10, 17) {
-		u.expectOutcome("length")
+	c := startCluster(t, "--block-size 1024")
+	defer c.checkUsage()
+	defer c.startLoad(100, []workload{newEmptyPromptWorkload(17)})()
+	for _, milliseconds := range []time.Duration{600, 1100, 1600, 2200, 3200, 4000} {
+		time.Sleep(2 * time.Second)
+		c.sendSignal(syscall.SIGSTOP, c.Coordinators...)
+		time.Sleep(milliseconds * time.Millisecond)
+		c.sendSignal(syscall.SIGCONT, c.Coordinators...)
 	}
 }
