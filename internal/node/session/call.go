@@ -197,8 +197,8 @@ func handleFlow(n *node, from wire.MemberID, flow *wire.Flow) {
 func answerLocate(n *node, from wire.MemberID, locate *wire.Locate) {
 	s := n.sessions.byUID[locate.UID]
 	if locate.UID == 0 {
-		s = n.sessions.byKey[locate.Key]
-		if s == nil || !s.isMember() {
+		s = n.sessions.findMember(locate.Key)
+		if s == nil {
 			return
 		}
 	}

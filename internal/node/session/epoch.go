@@ -199,7 +199,6 @@ func (s *session) startEpoch(start *wire.Checkpoint, formerOwner *owner) {
 		s.blocks.followLog()
 		return
 	}
-	s.node.sessions.byKey[s.key] = s
 	if s.record.Owner == s.node.self {
 		startOwner(s, start, formerOwner)
 		return

@@ -88,7 +88,7 @@ func newNode(config Config, environment Environment, handler link.Handler[peerSt
 	n := &node{
 		config: config, self: config.Self.ID, environment: environment, fingerprint: xxh3.HashString(config.Self.Fingerprint),
 		random:    rand.New(rand.NewPCG(config.Seed, uint64(config.Self.ID))),
-		sessions:  table{byUID: map[wire.UID]*session{}, byKey: map[string]*session{}},
+		sessions:  table{byUID: map[wire.UID]*session{}, byKey: map[string][]*session{}},
 		scheduler: generation.NewScheduler(generation.Config{Engine: *info, TokenRate: config.TokenRate, MaxStreams: config.MaxStreams}),
 		blocks:    blockindex.New(info.TokensPerBlock, environment.ReleaseBlock),
 		budget:    budget, fetcher: transfer.NewFetcher(budget), server: transfer.NewServer(budget),

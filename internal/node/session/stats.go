@@ -122,7 +122,7 @@ func (h *Host) GetTenantUsage() map[string]tenant.Usage { return maps.Clone(h.no
 
 // GetSession describes the session with key, if the node is its owner or buddy.
 func (h *Host) GetSession(key string) (Summary, bool) {
-	if s := h.node.sessions.byKey[key]; s != nil && s.isMember() {
+	if s := h.node.sessions.findMember(key); s != nil {
 		return s.summarize(), true
 	}
 	return Summary{}, false

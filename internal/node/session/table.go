@@ -32,8 +32,8 @@ type schedule struct {
 // its map entries and one timer: no tick visits it.
 type table struct {
 	byUID map[wire.UID]*session
-	// byKey holds the latest session of each key of which the node became a member.
-	byKey map[string]*session
+	// byKey has several sessions for a key until the node learns that the earlier ones have ended.
+	byKey map[string][]*session
 	// active lists the sessions that react at once to a change of a peer. The others in all
 	// wait for a sweep.
 	all, active []*session
@@ -52,17 +52,29 @@ type table struct {
 
 func (t *table) addSession(s *session) {
 	t.byUID[s.uid] = s
+	t.byKey[s.key] = append(t.byKey[s.key], s)
 	setListed(&t.all, s, true, getAllPosition)
 	t.queueReview(s)
 }
 
 func (t *table) removeSession(s *session) {
 	delete(t.byUID, s.uid)
-	if t.byKey[s.key] == s {
+	t.byKey[s.key] = slices.DeleteFunc(t.byKey[s.key], func(other *session) bool { return other == s })
+	if len(t.byKey[s.key]) == 0 {
 		delete(t.byKey, s.key)
 	}
 	setListed(&t.all, s, false, getAllPosition)
 	t.scheduleReview(s, false, clock.Never)
+}
+
+// findMember returns the latest session with key of which the node is a member, or nil.
+func (t *table) findMember(key string) *session {
+	for _, s := range slices.Backward(t.byKey[key]) {
+		if s.isMember() {
+			return s
+		}
+	}
+	return nil
 }
 
 func getAllPosition(s *session) *int    { return &s.schedule.allPosition }

@@ -64,6 +64,9 @@ func (w *world) startRandomConversations() {
 		MaxContextTokens: 1500, ThinkTime: 150 * time.Millisecond, TimeScale: 1, BranchShare: 0.3, TenantCount: 1,
 	}
 	plan, model := spec.PlanSession(w.random), drawElement(w, fake.Model, fake.RandomModel)
+	for index := range plan.Turns {
+		plan.Turns[index].MaxTokens = min(plan.Turns[index].MaxTokens, 120) // it must end within recoveryTimeout
+	}
 	for range drawElement(w, 1, 1, 1, 2) {
 		plan.TenantIndex = drawElement(w, 0, 0, 1)
 		c := w.newConversation(plan, model)

@@ -98,6 +98,7 @@ func (w *world) generateScenario() scenario {
 	s.rackCount = drawElement(w, 1, 2, 3, s.nodeCount, s.nodeCount)
 	if s.prefillTokenDuration = time.Second / fake.DefaultPrefillRate; s.mode == modeMultiple && w.drawBool(0.2) {
 		s.prefillTokenDuration *= 20 // further faults then interrupt rebuilds
+		s.maxPrefillBlocks = 6       // a healthy engine reports progress within EngineTimeout
 	}
 	if config.LinkGbps == 10 && config.TokenRate == 10 && w.drawBool(0.3) {
 		s.keyCount = 8 * s.nodeCount // enough load for a restarted node to be given some
