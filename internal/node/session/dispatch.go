@@ -160,7 +160,7 @@ func (d *dispatcher) DescribeSelf(p *peer) wire.Load {
 	if n.fetcher.IsCongested(n.now.Monotonic) {
 		load.Flags |= wire.LoadCongested
 	}
-	if n.fetcher.IsStalled(p.ID) {
+	if n.fetcher.IsStalled(p.ID) && !p.IsSlow() {
 		load.Flags |= wire.LoadBlocksStalled
 	}
 	return load

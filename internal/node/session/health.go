@@ -16,6 +16,10 @@ const (
 	// isolationTimeout is how long a node stays cut off from a directory that its partners
 	// reach. It exceeds the time by which their view of an outage can differ from its own.
 	isolationTimeout = 3 * time.Second
+	// If more than one in evacuationDivisor partners is leaving, the network itself may be
+	// overloaded, and each evacuation would cause the next. The node then stays for stayDuration.
+	evacuationDivisor = 8
+	stayDuration      = 30 * time.Second
 )
 
 // health decides whether the node keeps its sessions.
@@ -31,6 +35,8 @@ type health struct {
 	// usedAt is the last time at which a session depended on the node, and connectedAt the
 	// last at which the node was no worse connected to the directory than its partners.
 	usedAt, connectedAt clock.Running
+	// staysUntil is the time before which the node's network is no reason for an evacuation.
+	staysUntil clock.Running
 	// flags are those that all peers were last told.
 	flags wire.LoadFlags
 }
@@ -57,6 +63,9 @@ func (h *health) update() {
 		h.isLeaving = true
 		h.forcedCount = n.census.owned + n.census.cached + n.census.backed
 		n.sessions.requestSweep(n.now.Running)
+	}
+	if n.peers.drainingPartnerCount > max(len(n.peers.partners)/evacuationDivisor, 1) {
+		h.staysUntil = n.now.Running.Add(stayDuration)
 	}
 	engineErr := n.scheduler.GetFailure()
 	if engineErr != nil && h.engineErr == nil {
@@ -85,6 +94,8 @@ func (h *health) findEvacuationReason() planner.Reason {
 		return planner.ReasonEngine
 	case h.leaveAt != 0:
 		return planner.ReasonDrain
+	case n.now.Running < h.staysUntil:
+		return ""
 	case n.peers.IsDegraded() || n.peers.stalledCount > 1 || n.now.Running.Sub(h.connectedAt) >= isolationTimeout:
 		return planner.ReasonUnhealthy
 	}

@@ -66,9 +66,9 @@ type peerTable struct {
 	partners []*peer
 	// serial increases with each change that sessions must review.
 	serial, takenSerial uint64
-	// At the last tick, reachablePartnerCount partners answered, and stalledCount peers
-	// got none of the node's blocks.
-	reachablePartnerCount, stalledCount int
+	// At the last tick, reachablePartnerCount partners answered, drainingPartnerCount of
+	// them were leaving, and stalledCount peers got none of the node's blocks.
+	reachablePartnerCount, drainingPartnerCount, stalledCount int
 }
 
 func (t *peerTable) Send(to wire.MemberID, message wire.Message) { t.GetPeer(to).Send(message) }
@@ -176,10 +176,12 @@ func (t *peerTable) watchPeers() {
 		watchUrgent:  {PingInterval: activePingInterval, Timeout: t.config.SuspectTimeout},
 	}
 	t.reachablePartnerCount = 0
+	t.drainingPartnerCount = 0
 	for _, p := range t.partners {
 		p.Watch(policies[watchIdle])
 		if p.IsReachable() {
 			t.reachablePartnerCount++
+			t.drainingPartnerCount += countIf(p.Load.Has(wire.LoadDraining))
 		}
 	}
 	t.stalledCount = 0

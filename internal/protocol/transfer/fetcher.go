@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,7 +48,11 @@ type pendingRequest struct {
 }
 
 // blockConnection is what the Fetcher knows of the blocks from one source.
-type blockConnection struct{ heardAt, timedOutAt clock.Running }
+type blockConnection struct {
+	heardAt clock.Running
+	// Requests have timed out from firstTimeoutAt to lastTimeoutAt, with no answer between.
+	firstTimeoutAt, lastTimeoutAt clock.Running
+}
 
 // RequestFunc sends a Fetch with ticket for at most maxBytes of what demand lacks. It
 // returns the object and the size of the answer, which is 0 if nothing is left to request.
@@ -199,12 +204,13 @@ func (f *Fetcher) ExpireRequests(now clock.Running) {
 		request := &f.pending[0]
 		f.pending = f.pending[1:]
 		f.endRequest(request)
-		if request.object == wire.ObjectBlocks && f.connections[request.Source].heardAt <= request.sentAt.Add(queueTimeout) {
-			f.connections[request.Source] = blockConnection{timedOutAt: now}
+		connection := f.connections[request.Source]
+		if request.object == wire.ObjectBlocks && connection.heardAt <= request.sentAt.Add(queueTimeout) {
+			f.connections[request.Source] = blockConnection{firstTimeoutAt: cmp.Or(connection.firstTimeoutAt, now), lastTimeoutAt: now}
 		}
 	}
 	for source, connection := range f.connections {
-		if now.Sub(max(connection.heardAt, connection.timedOutAt)) >= stallDuration {
+		if now.Sub(max(connection.heardAt, connection.lastTimeoutAt)) >= stallDuration {
 			delete(f.connections, source)
 		}
 	}
@@ -215,5 +221,9 @@ func (f *Fetcher) ExpireRequests(now clock.Running) {
 	}
 }
 
-// IsStalled reports whether the block connection from source appears to be dead.
-func (f *Fetcher) IsStalled(source wire.MemberID) bool { return f.connections[source].timedOutAt != 0 }
+// IsStalled reports whether the block connection from source appears to be dead. One
+// timeout is no evidence, because a congested connection still delivers its late answer.
+func (f *Fetcher) IsStalled(source wire.MemberID) bool {
+	connection := f.connections[source]
+	return connection.lastTimeoutAt.Sub(connection.firstTimeoutAt) >= requestTimeout
+}
