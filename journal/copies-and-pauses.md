@@ -1,0 +1,33 @@
+# Keeping copies away from streams
+
+With the new core, a demo's crash paused for 26 ms, but Dense on 16 nodes still added 219 ms. The protocol was not the cause. All figures are single runs on a shared machine or on 2-core virtual machines, so only large differences count.
+
+## The index
+
+A map from key to block had 2.8 million entries a node, and listing a standby's context missed the cache 6,250 times. Contexts form a tree with few branches, so an entry now names its successor, and only branches are in the map. Together with requests of at most 128 blocks, a crash on 8 nodes added 53 to 85 ms.
+
+## New standbys
+
+On 16 separate machines with 1 KiB blocks, all swaps were done after 150 ms, but streams resumed after up to 500 ms. Each new owner selected a standby at once, and whole logs then queued in front of the first acknowledgements on the same connections. Each source could have three requests outstanding, so the queue grew with the number of peers.
+
+We changed four things together:
+
+- A standby is selected 250 ms after a failure.
+- Repair and standby copies each have four requests outstanding over all sources. Where the network or a processor is slower than the budget, the queue is then bounded.
+- Truncating a context copies it only if an engine may be reading that part. Before, every handover copied 400 KB.
+- A drain hands over eight turns at a time.
+
+| Added pause, 16 machines of 2 cores | Before, 1 KiB blocks | After, 256-byte blocks |
+|---|---|---|
+| Crash | 439 ms | 120 ms |
+| Freeze | 618 ms | 283 ms |
+| Rack | 1,248 ms | 187 ms |
+| Drain | 1,232 ms | 176 ms |
+
+The block size changed too, so this overstates the gain. One pause of 1.9 s, three seconds after the rack's crash in the first run, stayed unexplained.
+
+Not built: hashing a standby's keys only just before each fetch. It would halve the 2 to 9 ms for which a log holds the node's lock, but move that work into the failover of an incomplete standby, which is the case of a second crash.
+
+## Freeing memory
+
+Twice a healthy node was silent for 145 ms and was replaced, each time about ten seconds after something else. Our first guess was the hypervisor. In one case the node had returned from a freeze, and all 450 of its retained copies expired in one review: 2.8 million blocks, each with a lock. Retention now ends after 5 to 10 s, by UID, and blocks are released in batches. The other was a node that had just started, and presumably received many logs at once.
