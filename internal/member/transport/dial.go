@@ -22,6 +22,9 @@ const (
 	// rejectedRedialInterval follows a handshake that failed for a lasting cause,
 	// such as a protocol version or certificate mismatch.
 	rejectedRedialInterval = time.Second
+	// replacementLifetime is how long a peer is not dialed after another incarnation has answered
+	// at its address. The handshakes of all its former peers would overload that one.
+	replacementLifetime = 10 * time.Second
 	// maxResetAttempts bounds the immediate attempts of one dial. A dying process
 	// can close its listener after its connections, and resets those in between.
 	maxResetAttempts = 3
@@ -68,11 +71,19 @@ func (t *Transport) runDial(p *peer, kind channelKind, delay time.Duration) {
 		timeout = firstRedialTimeout
 	}
 	channel.nextDial = time.Now().Add(redialInterval)
+	isReplaced := time.Since(p.replacedAt) < replacementLifetime
 	t.mutex.Unlock()
 
-	c, err := t.dialMember(member, kind, timeout)
+	var c *connection
+	err := errWrongIncarnation
+	if !isReplaced {
+		c, err = t.dialMember(member, kind, timeout)
+	}
 
 	t.mutex.Lock()
+	if !isReplaced && errors.Is(err, errWrongIncarnation) {
+		p.replacedAt = time.Now()
+	}
 	if err == nil {
 		t.registerConnection(p, c)
 	} else if isRejection(err) {

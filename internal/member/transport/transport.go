@@ -93,6 +93,8 @@ type peer struct {
 	// inUse is set by a send. Then only Disconnect removes the peer.
 	inUse    bool
 	channels [channelCount]channel
+	// replacedAt is the last time at which another incarnation answered a dial.
+	replacedAt time.Time
 }
 
 // channel is the succession of connections of one kind to one peer.

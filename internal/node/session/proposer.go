@@ -309,7 +309,9 @@ func (p *proposer) complete() {
 func (p *proposer) completeCreation() {
 	s := p.session
 	if len(p.calls) == 0 {
-		proposeEnd(s, wire.CodeSessionDeleted) // its caller was refused
+		// Its caller was refused, so nobody pays for its turn.
+		s.owner.reportedTurns = s.log.CountTurns()
+		proposeEnd(s, wire.CodeSessionDeleted)
 		return
 	}
 	s.reportEvent(EventCreated, "")

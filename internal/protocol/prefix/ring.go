@@ -95,7 +95,8 @@ const maxRootSenders = 32
 // All sessions of a fleet can have one RootAnchor, so in a large fleet only a sample of
 // them goes there. Any one of them leads to the prefix that they share.
 func (r Ring) ListOwnerTargets(uid wire.UID, signature *wire.Signature) []wire.MemberID {
-	if uint64(uid>>1)%uint64(max(len(r.nodes), 1)) >= maxRootSenders {
+	// The sample must barely depend on the number of nodes: each new hint can cost a connection.
+	if uint64(uint16(uid>>1))*uint64(len(r.nodes)) >= maxRootSenders<<16 {
 		return r.ListIndexNodes(signature.ConversationAnchor)
 	}
 	return r.ListIndexNodes(signature.ConversationAnchor, signature.RootAnchor)
