@@ -78,7 +78,9 @@ func (s *script) runCommand(t *testing.T, data *datadriven.TestData) {
 			s.writeActions(s.peer.Tick(s.policy), data.HasArg("show-pings"))
 		}
 	case "observe-silence":
-		fmt.Fprintf(&s.output, "suspect=%t\n", s.peer.RecordObservation(duration))
+		s.peer.RecordObservation(duration)
+		s.advanceClock(getArgument[time.Duration](t, data, "then"))
+		fmt.Fprintf(&s.output, "suspect=%t\n", s.peer.CheckConfirmation())
 	case "probe":
 		unanswered, needsPing := s.peer.RecordProbe()
 		fmt.Fprintf(&s.output, "unanswered=%v ping=%t\n", unanswered, needsPing)

@@ -17,7 +17,7 @@ const (
 func (p *Policy) getConfirmedTimeout() time.Duration { return p.Timeout * 3 / 5 }
 
 // getObserverTimeout returns for how long the second observer must get no answer.
-func (p *Policy) getObserverTimeout() time.Duration { return p.Timeout / 5 }
+func (p *Policy) getObserverTimeout() time.Duration { return p.Timeout / 10 }
 
 // isConfirmableIn reports whether a second observer's confirmation would suffice
 // after a further silence of delay.
@@ -33,10 +33,10 @@ func (p *Peer) isConfirmableIn(delay time.Duration) bool {
 	return silence+delay >= p.policy.getConfirmedTimeout() && p.GetPingAge()+delay >= jitterFactor*d.getJitter()
 }
 
-// needsProbe starts the second observer just in time, and only once a ping has been
-// unanswered for a tick.
+// needsProbe starts the second observer early enough for any phase of the ticks, but only
+// once a ping has been unanswered for a tick.
 func (p *Peer) needsProbe() bool {
-	leadTime := (p.policy.getObserverTimeout() + TickInterval).Truncate(TickInterval)
+	leadTime := p.policy.getObserverTimeout() + 2*TickInterval
 	return p.isConfirmableIn(leadTime) && p.GetPingAge() > 0
 }
 
@@ -61,9 +61,15 @@ func (p *Peer) RecordProbe() (unanswered time.Duration, needsPing bool) {
 }
 
 // RecordObservation takes a second observer's result of RecordProbe for the current
-// silence, and reports whether the peer has become suspected.
-func (p *Peer) RecordObservation(unanswered time.Duration) bool {
-	if unanswered < p.policy.getObserverTimeout() || !p.isConfirmableIn(0) || p.isSending(p.GetPingAge()) {
+// silence.
+func (p *Peer) RecordObservation(unanswered time.Duration) {
+	p.isConfirmed = unanswered >= p.policy.getObserverTimeout()
+}
+
+// CheckConfirmation reports whether the peer has become suspected by two observers.
+// Unlike Tick, it may be called at any time.
+func (p *Peer) CheckConfirmation() bool {
+	if !p.isConfirmed || !p.isConfirmableIn(0) || p.isSending(p.GetPingAge()) {
 		return false
 	}
 	return p.startSuspicion()

@@ -55,6 +55,8 @@ type Peer struct {
 	progressAt  clock.Running
 	// firstPingAt is 0 unless a ping is unanswered.
 	firstPingAt, lastPingAt clock.Running
+	// isConfirmed reports that a second observer has had no answer since firstPingAt either.
+	isConfirmed bool
 
 	suspectedAt, recoveredAt clock.Running
 	isRefused                bool
@@ -153,7 +155,8 @@ func (p *Peer) Tick(policy Policy) Actions {
 		p.falseSuspicionCount = 0
 	}
 	var actions Actions
-	if policy.Timeout == 0 || p.GetSilence() < policy.PingInterval && p.IsReachable() {
+	// The first ping leaves at the tick that is nearest to PingInterval.
+	if policy.Timeout == 0 || p.GetSilence() < policy.PingInterval-TickInterval/2 && p.IsReachable() {
 		p.firstPingAt = 0
 		return actions
 	}
@@ -163,6 +166,7 @@ func (p *Peer) Tick(policy Policy) Actions {
 	}
 	if p.firstPingAt == 0 {
 		p.firstPingAt = now
+		p.isConfirmed = false
 	}
 	if !p.IsSuspected() && p.hasTimedOut() {
 		actions.Suspect = p.startSuspicion()

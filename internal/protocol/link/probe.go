@@ -14,6 +14,7 @@ func (p *Peer[State]) askObserver() {
 	}
 	if p.observer != nil {
 		p.observer.Send(p.newProbe())
+		p.table.observed = append(p.table.observed, p)
 	}
 }
 
@@ -56,7 +57,17 @@ func (t *Table[State]) handleProbeReply(from *Peer[State], reply *wire.ProbeRepl
 	if reply.IsReachable {
 		target.offerRelay(from)
 	}
-	if from == target.observer && target.RecordObservation(reply.Unanswered) {
-		t.handler.HandleSuspicion(target)
+	if from == target.observer {
+		target.RecordObservation(reply.Unanswered)
+	}
+}
+
+// checkConfirmations follows every frame, so that a suspicion does not wait for a tick.
+func (t *Table[State]) checkConfirmations() {
+	for _, peer := range t.observed {
+		isNew := peer.CheckConfirmation()
+		if isNew {
+			t.handler.HandleSuspicion(peer)
+		}
 	}
 }

@@ -49,6 +49,8 @@ type Table[State any] struct {
 	byID    map[wire.MemberID]*Peer[State]
 	peers   []*Peer[State]
 	queue   []*Peer[State]
+	// observed holds the peers that have a second observer.
+	observed []*Peer[State]
 
 	detector    detector.Detector
 	health      detector.Health
@@ -122,6 +124,7 @@ func (t *Table[State]) HandleFrame(from wire.MemberID, frame []byte) error {
 	if err := t.readFrame(&t.reader, t.GetPeer(from), nil, frame); err != nil {
 		return fmt.Errorf("frame of %d bytes from member %x: %w", len(frame), from, err)
 	}
+	t.checkConfirmations()
 	return nil
 }
 
@@ -193,6 +196,7 @@ func (t *Table[State]) applyHeader(peer *Peer[State], header *wire.Header) {
 // Tick pings and suspects the peers that were watched since the last Tick, and
 // forgets unused ones.
 func (t *Table[State]) Tick() {
+	t.observed = nil
 	for _, peer := range t.peers {
 		peer.applyPolicy()
 	}
