@@ -52,6 +52,7 @@ type SendStats struct {
 	AckedBytes               uint64
 	// UnsentBytes wait in the kernel for the congestion or receive window.
 	UnsentBytes int
+	RoundTrip   time.Duration
 }
 
 // GetSendStats returns zeros if the kernel does not say, or unless conn is an open

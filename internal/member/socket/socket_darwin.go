@@ -25,5 +25,5 @@ func growReceiveBuffer(int, int) error { return nil }
 // hasRecentData is false, because the kernel does not report the time of a receipt.
 func hasRecentData(int, time.Duration) bool { return false }
 
-// readSendStats returns zeros, which leaves only round trips to reveal a slow path.
+// readSendStats returns zeros, so no path counts as slow.
 func readSendStats(int) SendStats { return SendStats{} }

@@ -71,5 +71,6 @@ func readSendStats(descriptor int) SendStats {
 		LostPackets: info.Total_retrans - info.Dsack_dups,
 		AckedBytes:  info.Bytes_acked,
 		UnsentBytes: int(info.Notsent_bytes),
+		RoundTrip:   time.Duration(info.Rtt) * time.Microsecond,
 	}
 }

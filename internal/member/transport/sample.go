@@ -36,5 +36,5 @@ func addToSample(sample *detector.PathSample, previous, current socket.SendStats
 	// A backlog at only one of the readings is a burst.
 	backlog := min(previous.UnsentBytes, current.UnsentBytes)
 	ackedBytes := current.AckedBytes - previous.AckedBytes
-	sample.QueueDelay = max(sample.QueueDelay, detector.SampleInterval*time.Duration(backlog)/time.Duration(ackedBytes))
+	sample.Delay = max(sample.Delay, current.RoundTrip, detector.SampleInterval*time.Duration(backlog)/time.Duration(ackedBytes))
 }

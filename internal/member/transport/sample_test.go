@@ -18,7 +18,7 @@ func TestSampleIgnoresCutConnection(t *testing.T) {
 
 	current.AckedBytes += 500
 	addToSample(&sample, previous, current)
-	expected := detector.PathSample{SentPackets: 2, LostPackets: 2, QueueDelay: detector.SampleInterval}
+	expected := detector.PathSample{SentPackets: 2, LostPackets: 2, Delay: detector.SampleInterval}
 	if sample != expected {
 		t.Errorf("sample %+v, expected %+v", sample, expected)
 	}

@@ -93,19 +93,22 @@ func TestRefusalFollowsDroppedSYN(t *testing.T) {
 
 func TestSampleShowsLastingBacklog(t *testing.T) {
 	sender, receiver := connectMembers(t, nil)
-	if sample := sender.SamplePath(2); sample.SentPackets == 0 || sample.QueueDelay != 0 {
+	if sample := sender.SamplePath(2); sample.SentPackets == 0 || sample.Delay > time.Second {
 		t.Fatalf("sample of an idle path is %+v", sample)
 	}
 	for range cap(receiver.frames) {
 		receiver.frames <- nil
 	}
-	const frameCount = 50 // more than the kernel's buffers hold
+	const frameCount = 800 // more than the kernel's buffers hold
 	for range frameCount {
-		sender.SendFrame(2, make([]byte, 1<<20))
+		sender.SendFrame(2, make([]byte, 64<<10))
 	}
-	waitUntil(t, "a sample has a queue delay", func() bool { return sender.SamplePath(2).QueueDelay > time.Second })
+	waitUntil(t, "a slow reader causes a queue delay", func() bool {
+		receiveValue(t, receiver.frames)
+		return sender.SamplePath(2).Delay > time.Second/4
+	})
 	for range frameCount {
 		receiveValue(t, receiver.frames)
 	}
-	waitUntil(t, "the queue delay has ended", func() bool { return sender.SamplePath(2).QueueDelay == 0 })
+	waitUntil(t, "the queue delay has ended", func() bool { return sender.SamplePath(2).Delay == 0 })
 }

@@ -9,7 +9,7 @@ import "time"
 const (
 	// jitterFactor times the recent jitter must pass without an answer, so that a busy
 	// machine's stalls cause no failover.
-	jitterFactor = 2
+	jitterFactor = 3
 	// probeExpiry is the gap between probes after which an observer starts anew.
 	probeExpiry = 3 * TickInterval
 )
@@ -30,14 +30,14 @@ func (p *Peer) isConfirmableIn(delay time.Duration) bool {
 		return false
 	}
 	silence := min(p.GetSilence(), d.getAge(p.policyAt))
-	return silence+delay >= p.policy.getConfirmedTimeout() && p.GetPingAge()+delay >= jitterFactor*d.getJitter()
+	return silence+delay >= p.policy.getConfirmedTimeout() && p.getPingAge()+delay >= jitterFactor*d.getJitter()
 }
 
 // needsProbe starts the second observer early enough for any phase of the ticks, but only
 // once a ping has been unanswered for a tick.
 func (p *Peer) needsProbe() bool {
 	leadTime := p.policy.getObserverTimeout() + 2*TickInterval
-	return p.isConfirmableIn(leadTime) && p.GetPingAge() > 0
+	return p.isConfirmableIn(leadTime) && p.getPingAge() > 0
 }
 
 // RecordProbe notes that another member asks about the peer. It returns for how long the
@@ -69,7 +69,7 @@ func (p *Peer) RecordObservation(unanswered time.Duration) {
 // CheckConfirmation reports whether the peer has become suspected by two observers.
 // Unlike Tick, it may be called at any time.
 func (p *Peer) CheckConfirmation() bool {
-	if !p.isConfirmed || !p.isConfirmableIn(0) || p.isSending(p.GetPingAge()) {
+	if !p.isConfirmed || !p.isConfirmableIn(0) || p.isSending(p.getPingAge()) {
 		return false
 	}
 	return p.startSuspicion()

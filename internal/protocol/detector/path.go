@@ -24,25 +24,20 @@ const (
 // PathSample describes the connections to one peer since the previous sample.
 type PathSample struct {
 	SentPackets, LostPackets int
-	// QueueDelay is the time that a lasting backlog of output needs at its current rate.
-	QueueDelay time.Duration
+	// Delay is the round trip between the kernels, which a busy process does not lengthen,
+	// or the time that a lasting backlog of output needs, if that is longer.
+	Delay time.Duration
 }
 
 // Path decides whether the path to one peer is slow or lossy. The zero value is a
 // healthy path.
 type Path struct {
-	maxRoundTrip time.Duration
-	score        int
-	hasLoss      bool
+	score   int
+	hasLoss bool
 	// isSlow is this end's verdict, and report holds the other end's.
 	isSlow    bool
 	report    wire.PathReport
 	reportAge int
-}
-
-// RecordRoundTrip adds the round trip of a ping to the next sample.
-func (p *Path) RecordRoundTrip(roundTrip time.Duration) {
-	p.maxRoundTrip = max(p.maxRoundTrip, roundTrip)
 }
 
 // RecordReport takes the other end's report.
@@ -54,12 +49,11 @@ func (p *Path) RecordReport(report wire.PathReport) {
 // RecordSample ends one SampleInterval.
 func (p *Path) RecordSample(sample PathSample) {
 	hasLoss := sample.LostPackets > 0 && sample.LostPackets*100 >= sample.SentPackets*lossPercent
-	if hasLoss || max(p.maxRoundTrip, sample.QueueDelay) >= slowDelay {
+	if hasLoss || sample.Delay >= slowDelay {
 		p.score = min(p.score+badSampleScore, maxScore)
 	} else {
 		p.score = max(p.score-1, 0)
 	}
-	p.maxRoundTrip = 0
 	p.hasLoss = p.score > 0 && (p.hasLoss || hasLoss)
 	p.isSlow = p.score > 0 && (p.isSlow || p.score >= slowScore)
 	p.reportAge++

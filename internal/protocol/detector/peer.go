@@ -95,8 +95,8 @@ func (p *Peer) IsFlapping() bool { return p.falseSuspicionCount > 1 }
 // GetSilence returns the time since the peer's last progress.
 func (p *Peer) GetSilence() time.Duration { return p.detector.getAge(p.progressAt) }
 
-// GetPingAge returns for how long the pings of Tick have been unanswered.
-func (p *Peer) GetPingAge() time.Duration {
+// getPingAge returns for how long the pings of Tick have been unanswered.
+func (p *Peer) getPingAge() time.Duration {
 	if p.firstPingAt == 0 {
 		return 0
 	}
@@ -106,13 +106,11 @@ func (p *Peer) GetPingAge() time.Duration {
 // GetSuspicionAge returns for how long a suspected peer has been suspected.
 func (p *Peer) GetSuspicionAge() time.Duration { return p.detector.getAge(p.suspectedAt) }
 
-// RecordProgress ends any suspicion. It returns for how long a ping was unanswered, or
-// 0 if there was none or the connection had yet to be established.
-func (p *Peer) RecordProgress() (roundTrip time.Duration) {
+// RecordProgress ends any suspicion.
+func (p *Peer) RecordProgress() {
 	now := p.detector.now.Running
 	if p.hasAnswered {
-		roundTrip = p.GetPingAge()
-		p.detector.recordDelay(roundTrip)
+		p.detector.recordDelay(p.getPingAge())
 	}
 	if p.IsSuspected() {
 		if p.GetSilence() < maxTimeoutFactor*p.expiredTimeout {
@@ -126,7 +124,6 @@ func (p *Peer) RecordProgress() (roundTrip time.Duration) {
 	p.hasAnswered = true
 	p.progressAt = now
 	p.firstPingAt, p.firstProbeAt = 0, 0
-	return roundTrip
 }
 
 // RecordRefusal suspects the peer at once, and reports whether that is new.
@@ -180,7 +177,7 @@ func (p *Peer) hasTimedOut() bool {
 	backoffCount := max(p.falseSuspicionCount-1, min(p.detector.countFalseSuspicions()/sharedBackoffCount, maxTimeoutFactor))
 	timeout := p.policy.Timeout + min(p.policy.Timeout*time.Duration(backoffCount), maxBackoff)
 	// The second condition gives a peer time to answer after the policy became stricter.
-	if p.GetSilence() < timeout || p.GetPingAge() < timeout*3/5 {
+	if p.GetSilence() < timeout || p.getPingAge() < timeout*3/5 {
 		return false
 	}
 	return p.GetSilence() >= timeout+maxInputLag || !p.isSending(timeout)

@@ -31,11 +31,7 @@ func (p *Peer[State]) needsLossMeasurement() bool {
 func (t *Table[State]) assessPaths() {
 	paths := make([]*detector.Path, 0, len(t.peers))
 	for _, peer := range t.peers {
-		sample := t.network.SamplePath(peer.ID)
-		if peer.GetPingAge() >= detector.SampleInterval {
-			sample = detector.PathSample{} // A cut path retransmits too, but is not slow once it heals.
-		}
-		peer.path.RecordSample(sample)
+		peer.path.RecordSample(t.network.SamplePath(peer.ID))
 		if peer.isAlive() {
 			paths = append(paths, &peer.path)
 		}

@@ -85,7 +85,7 @@ func (c *testCluster) applyCommand(t *testing.T, data *datadriven.TestData, path
 	case "refuse":
 		c.members[path.to-1].HandleRefused(path.from)
 	case "sample":
-		c.samples[path] = detector.PathSample{SentPackets: 100, LostPackets: getArgument[int](t, data, "loss"), QueueDelay: getArgument[time.Duration](t, data, "queue")}
+		c.samples[path] = detector.PathSample{SentPackets: 100, LostPackets: getArgument[int](t, data, "loss"), Delay: getArgument[time.Duration](t, data, "delay")}
 	case "send":
 		for _, epoch := range getArgument[[]int](t, data, "epochs") {
 			member.GetPeer(path.to).Send(&wire.Reject{Epoch: uint64(epoch)})

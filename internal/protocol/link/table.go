@@ -179,8 +179,7 @@ func (t *Table[State]) applyHeader(peer *Peer[State], header *wire.Header) {
 	peer.Load = header.Load
 	if header.Echo > peer.echo {
 		peer.echo = header.Echo
-		roundTrip := peer.RecordProgress()
-		peer.path.RecordRoundTrip(roundTrip)
+		peer.RecordProgress()
 	}
 	if lostIncoming {
 		peer.lossAt = header.SentAt

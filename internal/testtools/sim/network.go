@@ -160,8 +160,20 @@ func (p *process) IsSending(id wire.MemberID, period time.Duration) bool {
 	return c != nil && c.receivedAt > 0 && p.world.now-c.receivedAt < period
 }
 
-// SamplePath implements link.Network. The simulated network has no TCP statistics.
-func (*process) SamplePath(wire.MemberID) detector.PathSample { return detector.PathSample{} }
+// SamplePath implements link.Network. It reports the mean delay that faults add.
+func (p *process) SamplePath(id wire.MemberID) (sample detector.PathSample) {
+	c := p.connections[id]
+	if c == nil || c.peer == nil {
+		return sample
+	}
+	for _, fault := range p.world.network.faults {
+		isOnPath := fault.matches(&p.member, &c.peer.member, controlChannel) || fault.matches(&c.peer.member, &p.member, controlChannel)
+		if isOnPath && p.world.now < fault.end {
+			sample.Delay += fault.maxDelay / 2
+		}
+	}
+	return sample
+}
 
 // Disconnect implements link.Network.
 func (p *process) Disconnect(id wire.MemberID) { delete(p.connections, id) }
