@@ -44,7 +44,7 @@ func (o *options) addFlags(set *pflag.FlagSet) {
 	set.IntVar(&config.MaxContextTokens, "max-context-tokens", config.MaxContextTokens, "largest context of a session, input and output together")
 	set.BoolVar(&config.HoldUntilCopied, "hold-until-copied", config.HoldUntilCopied, "after a failure, pause until the new buddy has every block")
 	set.BoolVar(&config.LogOnlyStandbys, "log-only-standbys", config.LogOnlyStandbys, "keep no blocks as a standby, which halves replication but makes a second failure cost a rebuild")
-	set.DurationVar(&config.SuspectTimeout, "suspect-timeout", config.SuspectTimeout, "silence after which a peer is replaced")
+	set.DurationVar(&config.SuspectTimeout, "suspect-timeout", config.SuspectTimeout, "silence after which a peer is replaced; 3/5 of it if a second node confirms")
 	set.DurationVar(&config.EngineTimeout, "engine-timeout", config.EngineTimeout, "time without progress after which the engine counts as stuck, unless it declares its own")
 	set.DurationVar(&config.CacheTimeout, "cache-timeout", config.CacheTimeout, "time for which the context of a request that is not stored stays cached")
 	set.DurationVar(&config.AbandonTimeout, "abandon-timeout", config.AbandonTimeout, "time without a reader after which a turn is cancelled")
