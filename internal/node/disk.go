@@ -48,7 +48,7 @@ func (e *environment) StartDiskJob(job *diskcache.Job) {
 		n.store.Retain(block.Handle)
 	}
 	e.storeUsers.Go(func() {
-		processors.Reserve() // A blocking system call keeps its processor for up to 10 ms.
+		processors.ReserveBlocking(cachefile.MaxConcurrentCalls)
 		n.cacheFile.RunJob(job)
 		n.store.ReleaseBlocks(writtenBlocks)
 		if job.Err != nil {

@@ -21,9 +21,9 @@ const (
 	diskContextTokens     = 8000
 )
 
-func startDiskCluster(t testing.TB, cacheSize string) *testCluster {
+func startDiskCluster(t testing.TB, nodeCount int, cacheSize string) *testCluster {
 	return startClusterWith(t, cluster.Options{
-		Directory: t.TempDir(), NodeCount: 2, NodeMemoryBytes: diskMemoryBytes,
+		Directory: t.TempDir(), NodeCount: nodeCount, NodeMemoryBytes: diskMemoryBytes,
 		NodeArguments: []string{"--block-size=8192", "--token-rate=0", "--prefill-rate=200000", "--cache-size=" + cacheSize},
 	})
 }
@@ -38,7 +38,7 @@ func (c *testCluster) startIdleConversations() (conversations []*conversation) {
 
 // expectUnchangedAnswers repeats the last turns on a cluster that has never seen them.
 func (c *testCluster) expectUnchangedAnswers(conversations []*conversation) {
-	reference := startDiskCluster(c.t, "1")
+	reference := startDiskCluster(c.t, 2, "1")
 	for index, v := range conversations {
 		last := len(v.history) - 1
 		if expected := v.send(reference, v.history[:last]).text; v.history[last] != expected {
@@ -70,7 +70,7 @@ func (c *testCluster) statFile(file *os.File) (stats unix.Stat_t) {
 }
 
 func TestDiskKeepsFiveTimesTheMemory(t *testing.T) {
-	c := startDiskCluster(t, "128MiB")
+	c := startDiskCluster(t, 2, "128MiB")
 	conversations := c.startIdleConversations()
 	receivedBefore := c.sumNodeMetric("blocks_received_total")
 	for _, v := range conversations {
@@ -90,6 +90,26 @@ func TestDiskKeepsFiveTimesTheMemory(t *testing.T) {
 		gatewaytest.WaitUntil(t, node.Name+" has freed its disk", func() bool {
 			return c.sumMetric("tandem_node_disk_bytes", node) == 0 && c.statFile(file).Blocks*sectorSize <= maxMetadataBytes
 		})
+	}
+}
+
+func TestDiskContextsSurviveCrashAndDrain(t *testing.T) {
+	for _, signal := range []unix.Signal{unix.SIGKILL, unix.SIGTERM} {
+		c := startDiskCluster(t, 3, "128MiB")
+		conversations := c.startIdleConversations()
+		c.stopMembers(signal, c.Nodes[0])
+		for _, v := range conversations {
+			c.continueConversation(v, fmt.Sprint("after signal ", signal))
+		}
+	}
+}
+
+func TestBranchLoadsItsPrefixFromDisk(t *testing.T) {
+	c := startDiskCluster(t, 2, "128MiB")
+	oldest := c.startIdleConversations()[0]
+	expected, regenerated := oldest.answers[0], oldest.send(c, oldest.history[:1])
+	if regenerated.text != expected.text || regenerated.cachedTokens < expected.inputTokens-maxLostTokens {
+		t.Errorf("the regeneration is %+v, expected a hit with the text of %+v", regenerated, expected)
 	}
 }
 
@@ -116,7 +136,7 @@ func TestFaultyDiskChangesNoAnswer(t *testing.T) {
 		}, "disk_blocks_lost_total"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startDiskCluster(t, fmt.Sprint(cacheBytes))
+			c := startDiskCluster(t, 2, fmt.Sprint(cacheBytes))
 			conversations := c.startIdleConversations()
 			for _, node := range c.Nodes {
 				test.injectFault(c, node)

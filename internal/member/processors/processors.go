@@ -75,6 +75,17 @@ func (s *processorScaler) reserve() int {
 var active struct {
 	sync.Mutex
 	scaler *processorScaler
+	// blockingCount processors are added to those of scaler until blockingUntil.
+	blockingCount int
+	blockingUntil time.Time
+}
+
+// setProcessorCount requires the mutex of active.
+func setProcessorCount(count int) {
+	if time.Now().Before(active.blockingUntil) {
+		count += active.blockingCount
+	}
+	runtime.GOMAXPROCS(count)
 }
 
 // Scale adjusts GOMAXPROCS until ctx ends. The load raises it to at most its
@@ -97,7 +108,7 @@ func Scale(ctx context.Context) {
 		busyCores := float64(readCPUTime()-startCPUTime) / float64(time.Since(start))
 		metrics.Read(runnable)
 		active.Lock()
-		runtime.GOMAXPROCS(scaler.addSample(busyCores, runnable[0].Value.Uint64() > 0))
+		setProcessorCount(scaler.addSample(busyCores, runnable[0].Value.Uint64() > 0))
 		active.Unlock()
 	}
 }
@@ -109,7 +120,20 @@ func Reserve() {
 	active.Lock()
 	defer active.Unlock()
 	if active.scaler != nil {
-		runtime.GOMAXPROCS(active.scaler.reserve())
+		setProcessorCount(active.scaler.reserve())
+	}
+}
+
+// ReserveBlocking precedes each of at most count concurrent blocking system calls, and adds
+// count processors for about a second. Go takes a processor back from such a call only after up
+// to 10 ms, so a few calls can occupy all. ReserveBlocking does nothing unless Scale runs.
+func ReserveBlocking(count int) {
+	active.Lock()
+	defer active.Unlock()
+	if active.scaler != nil {
+		active.blockingCount = count
+		active.blockingUntil = time.Now().Add(shrinkSampleCount * cpuSampleInterval)
+		setProcessorCount(active.scaler.count)
 	}
 }
 

@@ -85,3 +85,23 @@ func TestReserveActsAtOnceAndOnlyWhileScaling(t *testing.T) {
 		t.Errorf("GOMAXPROCS is %d after Scale has returned, expected 1", runtime.GOMAXPROCS(0))
 	}
 }
+
+func TestBlockingCallsGetExtraProcessorsTemporarily(t *testing.T) {
+	const blockingCount = 6
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	ctx, cancel := context.WithCancel(t.Context())
+	var scaling sync.WaitGroup
+	scaling.Go(func() { Scale(ctx) })
+	defer scaling.Wait()
+	defer cancel()
+	waitForCount := func(expected int, action func()) {
+		for start := time.Now(); runtime.GOMAXPROCS(0) != expected; time.Sleep(time.Millisecond) {
+			if time.Since(start) > 10*time.Second {
+				t.Fatalf("GOMAXPROCS is %d, expected %d", runtime.GOMAXPROCS(0), expected)
+			}
+			action()
+		}
+	}
+	waitForCount(1+blockingCount, func() { ReserveBlocking(blockingCount) })
+	waitForCount(1, func() {})
+}

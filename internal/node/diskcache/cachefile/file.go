@@ -15,14 +15,22 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/diskcache"
 )
 
-// directAlignment is what direct I/O requires of addresses, offsets and lengths.
-const directAlignment = 4096
+const (
+	// directAlignment is what direct I/O requires of addresses, offsets and lengths.
+	directAlignment = 4096
+	// Reads have their own limit, so that they never wait behind writes and discards.
+	maxConcurrentReads  = 4
+	maxConcurrentWrites = 2
+	// MaxConcurrentCalls bounds the blocking system calls of a File.
+	MaxConcurrentCalls = maxConcurrentReads + maxConcurrentWrites
+)
 
 // File is safe for concurrent use, except for Close.
 type File struct {
-	file       *os.File
-	descriptor int
-	store      *blockstore.Store
+	file                          *os.File
+	descriptor                    int
+	store                         *blockstore.Store
+	readSemaphore, writeSemaphore chan struct{}
 	// mapping is never accessed. It makes a killed process free the file with its address
 	// space, after its sockets have closed, so that peers detect the crash at once.
 	mapping []byte
@@ -47,7 +55,10 @@ func Create(directory string, store *blockstore.Store) (*File, error) {
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	f := &File{file: file, descriptor: int(file.Fd()), store: store}
+	f := &File{
+		file: file, descriptor: int(file.Fd()), store: store,
+		readSemaphore: make(chan struct{}, maxConcurrentReads), writeSemaphore: make(chan struct{}, maxConcurrentWrites),
+	}
 	f.mapping, err = unix.Mmap(f.descriptor, 0, 1, unix.PROT_NONE, unix.MAP_PRIVATE)
 	if err != nil {
 		return nil, errors.Join(os.NewSyscallError("mmap", err), file.Close())
@@ -63,6 +74,12 @@ func (f *File) Close() error { return errors.Join(unix.Munmap(f.mapping), f.file
 
 // RunJob performs job and sets its results. It blocks for as long as the disk does.
 func (f *File) RunJob(job *diskcache.Job) {
+	semaphore := f.writeSemaphore
+	if job.Operation == diskcache.OperationRead {
+		semaphore = f.readSemaphore
+	}
+	semaphore <- struct{}{}
+	defer func() { <-semaphore }()
 	blockSize := int64(f.store.GetBlockSize())
 	for start, end := range iterateRuns(job.Slots) {
 		offset := int64(job.Slots[start]-1) * blockSize
