@@ -85,10 +85,6 @@ func (p *Peer[State]) applyPolicy() {
 	if p.nextPolicy.Timeout != 0 {
 		p.usedAt = p.table.GetRunTime()
 	}
-	if p.path.IsSlow() {
-		// Its reports would otherwise replace the pings that measure it.
-		p.nextPolicy.PingInterval = min(p.nextPolicy.PingInterval, detector.SampleInterval/2)
-	}
 	actions := p.Tick(p.nextPolicy)
 	if actions.Ping || p.needsLossMeasurement() {
 		p.schedulePing()
