@@ -173,6 +173,11 @@ func TestValidHistories(t *testing.T) {
 			addSecondCreation(h)
 			addExchange(h, wire.OperationStatus, http.StatusOK)
 		},
+		"create that is placed again after a timeout": func(h *History, e *Exchange) {
+			addSecondCreation(h)
+			h.Records[2].Time = e.RespondedAt
+			addExchange(h, wire.OperationDelete, http.StatusNoContent)
+		},
 		"slow copy of the prompt": func(h *History, _ *Exchange) { delayFirstEvent(h, 2500*time.Millisecond) },
 		"rebuild after the loss of all complete copies": func(h *History, e *Exchange) {
 			failAllMembers(h)

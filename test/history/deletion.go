@@ -55,7 +55,9 @@ func (c *checker) checkCreations() {
 		var writtenAfter time.Duration
 		if wasCreated[record.SessionID] {
 			exchanges := c.sessionExchanges[record.SessionID]
-			if index := slices.IndexFunc(exchanges, func(e *Exchange) bool { return e.Operation == wire.OperationDelete }); index >= 0 {
+			// Before any delete, the node has removed a session whose creation had timed out.
+			index := slices.IndexFunc(exchanges, func(e *Exchange) bool { return e.Operation == wire.OperationDelete && e.SentAt < record.Time })
+			if index >= 0 {
 				writtenAfter = exchanges[index].SentAt
 			}
 			if index := slices.IndexFunc(c.Messages, func(m Message) bool { return m.UID == record.UID }); index >= 0 {
