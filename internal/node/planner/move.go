@@ -169,6 +169,11 @@ func (p *Planner) selectReplacement(session *Session, move Move) wire.MemberID {
 			search.Buddies = append(search.Buddies, buddy.ID)
 		}
 	}
+	// A node that has returned from a false suspicion is not reliable yet, but needs no copy.
+	standby := session.Standby
+	if move.Reason == ReasonAddBuddy && standby.IsComplete && p.countCopiesOnRack(&search, p.config.DescribeNode(standby.ID).Rack) == 0 {
+		return standby.ID
+	}
 	if move.Priority == wire.AdmissionRepair {
 		return p.selectBuddyBelow(penaltyLimit, &search)
 	}
