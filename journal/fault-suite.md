@@ -252,11 +252,16 @@ Each scenario also ends with no standby left, and `TestRandomFaults` with no log
 
 | Check | Now |
 |---|---|
-| `AllowFalseSuspicion` in every parallel suite | Deleted |
+| `AllowFalseSuspicion` in every parallel suite | Deleted. A failover for silence is excused only within 1.5 s of a measured stall of the test process, of at least 60 ms. |
 | 150% of the budget, in one test | 100%, in every history with proxies, with heartbeats and each hop of a relayed frame |
 | `AllowPromptCopy` counted another session's blocks, in five tests | Only the session's own blocks to a buddy, and only in `TestLinkBudget`. `TestPromptStall` asserted the exception; two violating histories replace it. |
 | 10 s for the Valkey baseline | 3 s |
 | No namespace test in CI | `.ci/run namespaces` |
+
+With no excuse at all, one of 283 scenarios failed on two cores, and 8 of 18 in another run, both
+at a load average above 100. Separate clusters suspected nodes in the same 100 ms, and the
+proxy forwarded seven steps' appends at once. Such a stall is a real fault of every link, so
+the harness now measures it.
 
 The 150% allowed for a proxy that forwards in bursts. The check now uses the senders' times. A
 frame's header has one, and a block was sent between its request and its arrival, so it counts
@@ -278,9 +283,15 @@ in a second only if both are inside. That undercounts by the blocks in flight at
 |---|---|---|
 | `TestLogMemory`: a node of 192 MiB with 120 MiB of logs had 289 to 309 MiB resident | Logs are on the Go heap, which may grow to twice its live size | The node lowers `GOGC` so that garbage stays within an eighth of `--memory`: 204 MiB, of which 38 are the empty process. `GOMEMLIMIT` was not tried, because a live heap above a wrong estimate would make the collector run all the time. |
 | `TestPacketDrops`: after a cut had healed, a node handed over all sessions and was unready for 20 s, and the next time for over 60 s | A cut connection retransmits. While a relay answered its pings, that counted as packet loss. | A connection that acknowledged nothing gives no sample |
+| `TestReturningNode` with two buddies: the node did not become a buddy again | The owner cancelled the copy in progress for it, but the planner then avoided it as unreliable and started another copy | A complete standby on a rack of its own becomes the second buddy |
 
 `TestTurnsOutgrowMemory` permits pauses of 33 s without a fault: a turn that has given up its
 memory waits until another ends.
 
 Two new tests were wrong at first. `TestSharedPrefix` repeated its prefix in every turn, which
 the nodes rightly refused, and five turns of 24,576 tokens did not outgrow the memory.
+
+The check for late creates had a false positive. When etcd stalled for a second, a node deleted
+a session whose creation had timed out, and the gateway placed the same request again. The check
+dated that second record by the client's delete, three minutes later. It now uses only a delete
+that precedes the record.

@@ -100,7 +100,9 @@ func (s *Scenario) ListFailovers() (failovers []history.Failover) {
 	causes := []session.Cause{session.CauseOwnerCrashed, session.CauseOwnerSilent, session.CauseBuddyCrashed, session.CauseBuddySilent, session.CauseEngineStuck}
 	for _, line := range s.listLogLines("session reconfigured") {
 		if slices.Contains(causes, line.Cause) {
-			failovers = append(failovers, history.Failover{SessionID: line.Session, Node: line.Member, Peer: line.Peer, Cause: string(line.Cause)})
+			failovers = append(failovers, history.Failover{
+				SessionID: line.Session, Node: line.Member, Peer: line.Peer, Cause: string(line.Cause), FollowsStall: s.stalls.followsStall(line.Time),
+			})
 		}
 	}
 	return failovers

@@ -38,6 +38,7 @@ type Scenario struct {
 	cancelClients context.CancelFunc
 	clients       sync.WaitGroup
 	load          load
+	stalls        stallMonitor
 
 	mutex    sync.Mutex
 	sessions map[*Session]bool // not yet deleted
@@ -52,6 +53,7 @@ func newScenario(t *testing.T, c *testCluster) *Scenario {
 		sessions: map[*Session]bool{}, exiting: map[*cluster.Member]bool{}, signalled: map[*cluster.Member]bool{},
 	}
 	s.ctx, s.cancelClients = context.WithCancel(t.Context())
+	s.clients.Go(func() { s.stalls.recordStalls(s.ctx) })
 	return s
 }
 
@@ -123,8 +125,8 @@ func (s *Scenario) checkHistory() {
 		}
 	}
 	if gaps := recorded.ListGaps(0, s.Recorder.ReadClock()); len(gaps) > 0 {
-		s.T.Logf("%d requests, %d token gaps, %d messages, %d failovers; longest gap %v",
-			len(recorded.Exchanges), len(gaps), len(recorded.Messages), len(recorded.Failovers), gaps[len(gaps)-1].Round(time.Millisecond))
+		s.T.Logf("%d requests, %d token gaps, %d messages, %d failovers, %d stalls; longest gap %v",
+			len(recorded.Exchanges), len(gaps), len(recorded.Messages), len(recorded.Failovers), len(s.stalls.stalls), gaps[len(gaps)-1].Round(time.Millisecond))
 	}
 }
 

@@ -71,7 +71,7 @@ func buildHistory() *History {
 	h.Blocks = []Block{{Time: now, From: firstOwner, To: secondOwner, Header: wire.BlockHeader{UID: uid}, Size: 64}}
 	addToken(1)
 	h.Faults = []Fault{{now, FaultKill, "first-owner"}}
-	h.Failovers = []Failover{{sessionID, "second-owner", "first-owner", "owner_crashed"}}
+	h.Failovers = []Failover{{sessionID, "second-owner", "first-owner", "owner_crashed", false}}
 	startEpoch(secondOwner, secondBuddy)
 	addToken(2)
 	addToken(3)
@@ -197,6 +197,9 @@ func TestValidHistories(t *testing.T) {
 			for _, sentAt := range []time.Duration{2 * time.Second, 4 * time.Second} {
 				h.Frames = append(h.Frames, Frame{5 * time.Second, firstOwner, secondOwner, sentAt + time.Hour, h.LinkBudget})
 			}
+		},
+		"silence during a stall of the machine": func(h *History, _ *Exchange) {
+			h.Failovers[0] = Failover{sessionID, "second-owner", "second-buddy", "buddy_silent", true}
 		},
 		"explicit loss": func(h *History, e *Exchange) {
 			failAllMembers(h)
@@ -350,6 +353,9 @@ func TestViolations(t *testing.T) {
 
 		{6, "link budget exceeded", "second-owner received", func(h *History, _ *Exchange) { h.Blocks[0].Size = h.LinkBudget }},
 		{6, "chain of failovers", "neither had a fault", func(h *History, _ *Exchange) { h.Failovers[0].Peer = "second-buddy" }},
+		{6, "silence without a stall", "neither had a fault", func(h *History, _ *Exchange) {
+			h.Failovers[0] = Failover{sessionID, "second-owner", "second-buddy", "buddy_silent", false}
+		}},
 		{6, "flapping", "reached epoch 3", func(h *History, _ *Exchange) {
 			h.Records = append(h.Records, h.Records[1])
 			h.Records[2].Epoch = 3

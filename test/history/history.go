@@ -143,6 +143,8 @@ type Failover struct {
 	SessionID  string
 	Node, Peer string
 	Cause      string
+	// FollowsStall reports that the machine had just stalled the test process itself.
+	FollowsStall bool
 }
 
 // Rebuild is a recomputation of blocks by Node, the owner of Epoch.

@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -23,6 +24,9 @@ func (h *History) ListGaps(start, end time.Duration) (gaps []time.Duration) {
 // and no failover causes another.
 func (c *checker) checkReplicationLoad() {
 	for _, failover := range c.Failovers {
+		if failover.FollowsStall && strings.HasSuffix(failover.Cause, "_silent") {
+			continue
+		}
 		if !c.hasFault(failover.Node) && !c.hasFault(failover.Peer) && !c.hasFault(failover.SessionID, FaultPoison) {
 			c.reportf(failover.SessionID, "%s replaced %s (%s), although neither had a fault", failover.Node, failover.Peer, failover.Cause)
 		}
