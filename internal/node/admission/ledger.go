@@ -23,6 +23,8 @@ type Usage struct {
 	// LogBytes is the session's memory besides its blocks, and GrowthBytes the memory
 	// that is reserved for its next tokens.
 	LogBytes, GrowthBytes int64
+	// IsSpare reports that no session depends on the log, which can therefore be evicted.
+	IsSpare bool
 	// Role is wire.RoleOwner or wire.RoleBuddy if the node has or is about to have that
 	// role. With any other, the remaining fields are zero.
 	Role wire.Role
@@ -66,6 +68,7 @@ type Ledger struct {
 
 	totals                Totals
 	logBytes, growthBytes int64
+	spareLogBytes         int64 // a part of logBytes
 	idleCount             int
 	peers                 map[wire.MemberID]Totals
 	domains               map[Domain]Totals
@@ -97,6 +100,9 @@ func (l *Ledger) UpdateUsage(current, next *Usage) {
 func (l *Ledger) addUsage(usage *Usage, sign int) {
 	l.logBytes += int64(sign) * usage.LogBytes
 	l.growthBytes += int64(sign) * usage.GrowthBytes
+	if usage.IsSpare {
+		l.spareLogBytes += int64(sign) * usage.LogBytes
+	}
 	if usage.Blocks == 0 {
 		return
 	}
@@ -141,3 +147,6 @@ func (l *Ledger) CountInheritable() int { return l.inheritable }
 
 // GetLogBytes sums Usage.LogBytes.
 func (l *Ledger) GetLogBytes() int64 { return l.logBytes }
+
+// GetSpareLogBytes returns the part of GetLogBytes that is not reserved.
+func (l *Ledger) GetSpareLogBytes() int64 { return l.spareLogBytes }

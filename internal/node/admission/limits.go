@@ -81,7 +81,7 @@ func (l *Ledger) GetMemoryLimit() int64 { return l.getLimits(wire.AdmissionTurn)
 
 // GetReservedBytes returns the memory that cannot be evicted or is promised to running turns.
 func (l *Ledger) GetReservedBytes() int64 {
-	return int64(l.capacity.CountPinnedBlocks())*int64(l.capacity.BlockSize) + l.logBytes + l.growthBytes
+	return int64(l.capacity.CountPinnedBlocks())*int64(l.capacity.BlockSize) + l.logBytes - l.spareLogBytes + l.growthBytes
 }
 
 // CountFreeSlots returns the number of further turns that the node would accept as owner
@@ -141,7 +141,7 @@ func (l *Ledger) DescribeLoad(domain Domain) wire.Load {
 	if shared.Backed.Streams > unusedSlots {
 		load.Flags |= wire.LoadOvercommitted
 	}
-	if l.inheritable >= unusedSlots {
+	if l.inheritable >= unusedSlots || l.GetReservedBytes() >= limit.memoryBytes {
 		load.Flags |= wire.LoadFull
 	}
 	return load

@@ -132,6 +132,8 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 			return move
 		}
 	}
+	// A full owner that could not hand over has only full buddies.
+	full := session.findBuddy(func(buddy Copy) bool { return session.FullMember == buddy.ID || session.FullMember == p.config.Self.ID })
 	repairing := session.findBuddy(func(buddy Copy) bool { return buddy.IsRepairing })
 	otherEngine := session.findBuddy(func(buddy Copy) bool { return p.config.DescribeNode(buddy.ID).HasOtherEngine })
 	switch {
@@ -148,9 +150,9 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 		move.Reason = ReasonSameRack
 		move.Replaced = session.Buddies[0].ID
 		move.Priority = wire.AdmissionTurn
-	case session.findBuddy(func(buddy Copy) bool { return buddy.ID == session.FullMember }) != 0:
+	case full != 0:
 		move.Reason = ReasonRebalance
-		move.Replaced = session.FullMember
+		move.Replaced = full
 		move.Priority = wire.AdmissionTurn
 	}
 	return move

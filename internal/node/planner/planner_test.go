@@ -208,10 +208,13 @@ func TestPlanMove(t *testing.T) {
 		expected Move
 		isNeeded bool
 	}{
-		"healthy members":               {racks: "bc", session: Session{Buddies: complete, Standby: standby}},
-		"a drain waits for the blocks":  {racks: "bc", session: Session{Buddies: repairing, Evacuation: ReasonDrain}, isNeeded: true},
-		"no replacement":                {racks: "b", conditions: conditions{1: "draining"}, session: Session{Buddies: complete}, isNeeded: true},
-		"no handover to a full buddy":   {racks: "bc", conditions: conditions{1: "full"}, session: Session{Buddies: complete, FullMember: 100}},
+		"healthy members":              {racks: "bc", session: Session{Buddies: complete, Standby: standby}},
+		"a drain waits for the blocks": {racks: "bc", session: Session{Buddies: repairing, Evacuation: ReasonDrain}, isNeeded: true},
+		"no replacement":               {racks: "b", conditions: conditions{1: "draining"}, session: Session{Buddies: complete}, isNeeded: true},
+		"a full owner first replaces its full buddy": {
+			racks: "bc", conditions: conditions{1: "full"}, session: Session{Buddies: complete, FullMember: 100},
+			expected: Move{Reason: ReasonRebalance, Target: 2, Replaced: 1, Priority: wire.AdmissionTurn},
+		},
 		"no optional unreliable target": {racks: "ab", conditions: conditions{2: "unreliable"}, session: Session{Buddies: complete}, isNeeded: true},
 		"a repair precedes the racks":   {racks: "ab", session: Session{Buddies: repairing}},
 		"the owner drains": {

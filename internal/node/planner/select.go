@@ -31,8 +31,8 @@ const (
 	// repair, rackWeight would send every copy to the one node that has just started.
 	rackWeight, repairRackWeight = 3, 0.5
 	backlogWeight                = 2
-	// standbyBacklogFactor spreads the copies after a node's loss over many links.
-	standbyBacklogFactor = 4
+	// saturationFactor keeps new sessions and standbys away from a link that is behind.
+	saturationFactor = 4
 	// excessWeight keeps an even spread over racks from concentrating sessions on one pair.
 	excessWeight = 0.3
 	// slotWeight replaces penaltyFull in a repair, where a candidate needs only memory.
@@ -195,12 +195,13 @@ func (p *Planner) computeBuddyCost(search *Search, node Node) float64 {
 		// copy to the same node.
 		cost += repairRackWeight*rackFraction + p.computeBacklogCost(node) + tieBreakWeight*p.config.Random.Float64()
 	} else {
-		cost += rackWeight*rackFraction + tieBreakWeight*(1-computeFraction(load.FreeBlocks, p.config.MemoryBlocks))
+		cost += rackWeight*rackFraction + saturationFactor*p.computeBacklogCost(node) + tieBreakWeight*(1-computeFraction(load.FreeBlocks, p.config.MemoryBlocks))
 	}
 	if p.hasFullShare(node.ID) {
 		cost += excessWeight
 	}
-	if load.FreeBlocks < search.Blocks || (lacksSlot && !isRepair) {
+	isFull := search.Priority == wire.AdmissionTurn && load.Has(wire.LoadFull)
+	if load.FreeBlocks < search.Blocks || (lacksSlot && !isRepair) || isFull {
 		cost += penaltyFull
 	} else if lacksSlot {
 		cost += slotWeight
@@ -227,7 +228,7 @@ func (p *Planner) computeStandbyCost(search *Search, node Node) float64 {
 	// The random part spans two sessions. Without it, the standby would follow from the
 	// buddy, and one node would inherit all sessions of each pair.
 	cost += 4 * p.config.Random.Float64() * computeFraction(search.Blocks, owned.Blocks)
-	cost += standbyBacklogFactor * p.computeBacklogCost(node)
+	cost += saturationFactor * p.computeBacklogCost(node)
 	if node.Load.FreeBlocks < search.Blocks {
 		cost += penaltyFull
 	}

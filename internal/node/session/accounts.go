@@ -137,6 +137,7 @@ func (s *session) computeUsage() (usage admission.Usage) {
 	usage.LogBytes = sessionOverhead + s.log.GetMemorySize() + int64(s.getAnnouncedLength()-s.log.GetReceivedLength())
 	record := s.findClaimingRecord()
 	if record == nil {
+		usage.IsSpare = !s.isDependent()
 		return usage
 	}
 	usage.Blocks, usage.Streams = s.getSize()

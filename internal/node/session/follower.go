@@ -68,6 +68,15 @@ func (f *follower) stop() {
 	s.usedAt = s.node.now.Monotonic
 }
 
+// resign is stop, for a follower whose owner may not expect it.
+func (f *follower) resign() {
+	s := f.session
+	if !f.isDismissed {
+		s.node.peers.Send(s.record.Owner, &wire.Reject{UID: s.uid, Epoch: s.record.Epoch})
+	}
+	f.stop()
+}
+
 func handleFollow(n *node, from wire.MemberID, follow *wire.Follow) error {
 	record := &follow.Record
 	isRoleValid := follow.Role > wire.RoleNone && follow.Role < wire.RoleOwner && (follow.Role == wire.RoleBuddy) == record.HasMember(n.self)
@@ -183,10 +192,7 @@ func (f *follower) review() clock.Monotonic {
 	owner := n.peers.GetPeer(s.record.Owner)
 	f.followLog()
 	if !s.isDependent() && !f.canStay(owner) {
-		if !f.isDismissed {
-			owner.Send(&wire.Reject{UID: s.uid, Epoch: s.record.Epoch})
-		}
-		f.stop()
+		f.resign()
 		return clock.Never
 	}
 	f.reportBlocks()
@@ -218,7 +224,11 @@ func (f *follower) canStay(owner *peer) bool {
 	if f.isDismissed || (owner.IsSuspected() && owner.GetSuspicionAge() >= orphanTimeout) {
 		return false
 	}
-	return f.session.accounts.claimCapacity(f.session, f.priority) == ""
+	s, n := f.session, f.session.node
+	if s.accounts.claimCapacity(s, f.priority) != "" {
+		return false
+	}
+	return s.role != wire.RoleStandby || n.ledger.GetReservedBytes()+n.ledger.GetSpareLogBytes() <= n.config.MemoryBytes
 }
 
 // getTakeoverDelay lets a better successor, or a silent owner that returns, go first.

@@ -125,6 +125,8 @@ type evictor struct {
 	// spare lists the sessions with blocks of which the node is no member, idle those without
 	// a turn, and caches the owned ones that only cache a context.
 	spare, idle, caches lruList
+	// spareLogs lists the sessions without blocks that do not depend on the node.
+	spareLogs lruList
 }
 
 // getFreeBytes counts each listed block as used, so that the blocks in transit have their memory.
@@ -136,9 +138,11 @@ func (e *evictor) getFreeBytes() int64 {
 // isMemoryScarce reports whether evictions are likely enough to write blocks to the disk.
 func (e *evictor) isMemoryScarce() bool { return e.getFreeBytes() < e.node.config.MemoryBytes/2 }
 
-// selectList returns the list from which the blocks of s may be evicted, or nil.
+// selectList returns the list from which s may be evicted, or nil.
 func (e *evictor) selectList(s *session) *lruList {
 	switch {
+	case s.blocks.Len() == 0 && s.accounts.usage.IsSpare:
+		return &e.spareLogs
 	case s.blocks.Len() == 0 || s.blocks.isNeeded():
 		return nil
 	case s.role < wire.RoleLearner:
@@ -153,7 +157,7 @@ func (e *evictor) enforceLimit() {
 	for e.getFreeBytes() < 0 {
 		s := cmp.Or(e.spare.getOldest(), e.idle.getOldest())
 		if s == nil {
-			if !e.suspendTurn() {
+			if !e.evictSpareLog() && !e.suspendTurn() {
 				return
 			}
 			continue
@@ -166,6 +170,19 @@ func (e *evictor) enforceLimit() {
 		s.accounts.eviction.moveTo(s, e.selectList(s))
 		n.sessions.queueReview(s)
 	}
+}
+
+// evictSpareLog removes the oldest session in spareLogs, and reports whether there was one.
+func (e *evictor) evictSpareLog() bool {
+	s := e.spareLogs.getOldest()
+	if s == nil {
+		return false
+	}
+	if s.follower != nil {
+		s.follower.resign()
+	}
+	s.remove()
+	return true
 }
 
 // suspendTurn makes a running turn's blocks evictable, and reports whether there was one.
@@ -196,7 +213,7 @@ func (e *evictor) getPrecedingBytes(s *session) int64 {
 	if slices.ContainsFunc(e.node.sessions.active, precedes) {
 		return e.node.ledger.GetReservedBytes()
 	}
-	return e.node.ledger.GetLogBytes()
+	return e.node.ledger.GetLogBytes() - e.node.ledger.GetSpareLogBytes()
 }
 
 // fitsAsAdmitted reports whether the node's reservations, with that of s and addedBytes, would

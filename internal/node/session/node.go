@@ -101,7 +101,7 @@ func newNode(config Config, environment Environment, handler link.Handler[peerSt
 		Self: config.Self, BuddyCount: config.BuddyCount, Ledger: n.ledger, Random: n.random, DescribeNode: n.peers.describeNode,
 		BudgetBlocks: config.GetLinkBudget() / float64(info.BlockSize), MemoryBlocks: int(config.MemoryBytes / int64(info.BlockSize)),
 	})
-	n.evictor = evictor{node: n, spare: newLRUList(), idle: newLRUList(), caches: newLRUList()}
+	n.evictor = evictor{node: n, spare: newLRUList(), idle: newLRUList(), spareLogs: newLRUList(), caches: newLRUList()}
 	n.disk = diskcache.New(config.DiskBytes, info.BlockSize, n.blocks, environment)
 	n.health.node = n
 	n.hints.node = n

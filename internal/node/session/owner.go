@@ -36,6 +36,8 @@ type owner struct {
 	announcedBlocks int
 	// hasServedOnlyCreation reports that the session's create has been its only call.
 	hasServedOnlyCreation bool
+	// startLength is that of the log at the start of the epoch.
+	startLength int
 	// reportedTurns is the number of turns that need no EventTurnFinished any more.
 	reportedTurns int
 	// pausedAt and repairingSince time EventResumed and EventRepaired.
@@ -49,11 +51,12 @@ type owner struct {
 func startOwner(s *session, start *wire.Checkpoint, former *owner) {
 	n := s.node
 	o := &owner{
-		session: s,
-		leader:  replica.NewLeader(replica.LeaderConfig{Record: s.record, Log: &s.log, Sender: n.peers, CommittedLength: s.committedLength, MaxPushSize: n.budget.PushBytes}),
-		outlet:  delivery.NewOutlet(n.now.Monotonic, s.key, s.record, &s.log, start.Gateways, n.peers),
-		runner:  runner{session: s, state: slices.Clone(start.State)},
-		mover:   mover{session: s, holders: []wire.MemberID{s.standby}},
+		session:     s,
+		leader:      replica.NewLeader(replica.LeaderConfig{Record: s.record, Log: &s.log, Sender: n.peers, CommittedLength: s.committedLength, MaxPushSize: n.budget.PushBytes}),
+		outlet:      delivery.NewOutlet(n.now.Monotonic, s.key, s.record, &s.log, start.Gateways, n.peers),
+		runner:      runner{session: s, state: slices.Clone(start.State)},
+		mover:       mover{session: s, holders: []wire.MemberID{s.standby}},
+		startLength: start.Length,
 		// The last turn may have ended in an Append that its owner never saw committed.
 		reportedTurns: s.log.CountTurns() - 1,
 	}
@@ -100,7 +103,8 @@ func (o *owner) stop(staysOwner bool) (followers []wire.MemberID) {
 func (o *owner) reportUnfinishedTurn(failure wire.Code) {
 	s := o.session
 	turn := s.log.GetTurn(o.reportedTurns)
-	outputCount := int(max(s.log.CountEventsBefore(s.committedLength), turn.After) - turn.After)
+	// The former owner may have committed and reported all that the epoch started with.
+	outputCount := int(max(s.log.CountEventsBefore(max(s.committedLength, o.startLength)), turn.After) - turn.After)
 	event := s.newTurnEvent(EventTurnFinished, turn)
 	if turn.DoneID == 0 || turn.DoneID > turn.After+uint64(outputCount) {
 		event.Cause = Cause(failure)

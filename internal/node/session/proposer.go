@@ -73,7 +73,7 @@ func proposeCreation(s *session, c *call, holders []wire.MemberID) {
 // proposeFailover makes the node the owner, with a replacement for failed.
 func proposeFailover(s *session, failed *peer) {
 	n := s.node
-	prepare := wire.Prepare{Next: wire.Record{Owner: n.self}, Priority: wire.AdmissionRepair, TransferPriority: wire.TransferRepair}
+	prepare := wire.Prepare{Next: wire.Record{Owner: n.self}, Priority: wire.AdmissionRepair, TransferPriority: wire.TransferLog}
 	if s.owner != nil {
 		checkpoint := s.owner.getCheckpoint()
 		prepare.Checkpoint.CopyFrom(&checkpoint)

@@ -67,6 +67,20 @@ func NewBudget(limit float64, blockSize int) Budget {
 	return b
 }
 
+// getClass returns the highest of the priorities that take turns with priority. Admission
+// bounds neither inputs nor the blocks that follow short turns, so under a strict order they
+// could stop repair and logs indefinitely.
+func getClass(priority wire.TransferPriority) wire.TransferPriority {
+	switch priority {
+	case wire.TransferLog:
+		return wire.TransferLive
+	case wire.TransferRepair:
+		return wire.TransferInput
+	default:
+		return priority
+	}
+}
+
 // bucket is a token bucket that frames may overdraw.
 type bucket struct {
 	budget    Budget

@@ -32,6 +32,7 @@ type Demand struct {
 // lane holds the demands of one priority on one source.
 type lane struct {
 	source           wire.MemberID
+	priority         wire.TransferPriority
 	queue            []wire.UID
 	outstandingBytes int
 }
@@ -84,16 +85,16 @@ func (f *Fetcher) AddDemand(demand Demand) {
 		return
 	}
 	f.queued[demand] = struct{}{}
-	lanes := &f.lanes[demand.Priority]
-	index := slices.IndexFunc(*lanes, func(l *lane) bool { return l.source == demand.Source })
+	lanes := &f.lanes[getClass(demand.Priority)]
+	index := slices.IndexFunc(*lanes, func(l *lane) bool { return l.source == demand.Source && l.priority == demand.Priority })
 	if index < 0 {
 		index = len(*lanes)
-		*lanes = append(*lanes, &lane{source: demand.Source})
+		*lanes = append(*lanes, &lane{source: demand.Source, priority: demand.Priority})
 	}
 	(*lanes)[index].queue = append((*lanes)[index].queue, demand.UID)
 }
 
-// SendRequests calls request for the demands that fit into the budget, by priority and
+// SendRequests calls request for the demands that fit into the budget, by class and
 // then taking turns between sources. It returns when to continue.
 func (f *Fetcher) SendRequests(now clock.Time, request RequestFunc) clock.Monotonic {
 	if len(f.queued) == 0 {
@@ -101,21 +102,20 @@ func (f *Fetcher) SendRequests(now clock.Time, request RequestFunc) clock.Monoto
 	}
 	balance := f.getBalance(now.Monotonic)
 	isReady := func(l *lane) bool {
+		if l.priority >= wire.TransferRepair && f.priorityBytes[l.priority] > (copyRequests-1)*f.budget.RequestBytes {
+			return false
+		}
 		return len(l.queue) > 0 && l.outstandingBytes <= (laneRequests-1)*f.budget.RequestBytes
 	}
-	for priority := range wire.TransferPriorityCount {
-		lanes := f.lanes[priority]
+	for class, lanes := range f.lanes {
 		for index := slices.IndexFunc(lanes, isReady); index >= 0; index = slices.IndexFunc(lanes, isReady) {
-			if priority >= wire.TransferRepair && f.priorityBytes[priority] > (copyRequests-1)*f.budget.RequestBytes {
-				break
-			}
-			missingBytes := float64(f.outstandingBytes+f.budget.RequestBytes) + f.budget.floors[priority] - balance
+			missingBytes := float64(f.outstandingBytes+f.budget.RequestBytes) + f.budget.floors[class] - balance
 			if missingBytes > 0 {
 				return f.getRefillTime(now.Monotonic, missingBytes)
 			}
 			selected := lanes[index]
 			lanes = append(slices.Delete(lanes, index, index+1), selected)
-			f.serveLane(now.Running, selected, priority, request)
+			f.serveLane(now.Running, selected, request)
 		}
 	}
 	return clock.Never
@@ -123,8 +123,8 @@ func (f *Fetcher) SendRequests(now clock.Time, request RequestFunc) clock.Monoto
 
 // serveLane makes one request for the lane's first demand. Inputs take turns, so that a
 // short one never waits behind a long one. Copies finish one after another.
-func (f *Fetcher) serveLane(now clock.Running, l *lane, priority wire.TransferPriority, request RequestFunc) {
-	demand := Demand{l.queue[0], l.source, priority}
+func (f *Fetcher) serveLane(now clock.Running, l *lane, request RequestFunc) {
+	demand := Demand{l.queue[0], l.source, l.priority}
 	if _, isQueued := f.queued[demand]; !isQueued {
 		l.queue = l.queue[1:]
 		return
@@ -139,8 +139,8 @@ func (f *Fetcher) serveLane(now clock.Running, l *lane, priority wire.TransferPr
 	f.pending = append(f.pending, pendingRequest{Demand: demand, lane: l, ticket: f.lastTicket, object: object, outstandingBytes: size, sentAt: now})
 	l.outstandingBytes += size
 	f.outstandingBytes += size
-	f.priorityBytes[priority] += size
-	if priority == wire.TransferLog || priority == wire.TransferInput {
+	f.priorityBytes[l.priority] += size
+	if l.priority == wire.TransferLog || l.priority == wire.TransferInput {
 		l.queue = append(l.queue[1:], demand.UID)
 	}
 }

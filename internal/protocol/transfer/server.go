@@ -33,7 +33,8 @@ func (s *Server) HandleFetch(now, requestedAfter clock.Monotonic, from wire.Memb
 	fetch.Count = min(fetch.Count, s.budget.RequestBytes/s.getUnitSize(&fetch))
 	// After requestTimeout, the sender no longer has budget reserved for the answer.
 	expiresAt := min(now.Add(queueTimeout), requestedAfter.Add(requestTimeout))
-	s.queues[fetch.Priority] = append(s.queues[fetch.Priority], Request{fetch, from, expiresAt})
+	class := getClass(fetch.Priority)
+	s.queues[class] = append(s.queues[class], Request{fetch, from, expiresAt})
 }
 
 func (s *Server) getUnitSize(fetch *wire.Fetch) int {
@@ -43,7 +44,7 @@ func (s *Server) getUnitSize(fetch *wire.Fetch) int {
 	return 1
 }
 
-// ServeRequests calls answer for the requests that fit into the budget, by priority and
+// ServeRequests calls answer for the requests that fit into the budget, by class and
 // then in order, and with Count 0 for those that have expired. The caller charges what it
 // sends before the next call. ServeRequests returns when to continue.
 func (s *Server) ServeRequests(now clock.Monotonic, answer func(*Request)) clock.Monotonic {

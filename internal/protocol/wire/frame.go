@@ -57,7 +57,7 @@ const (
 	// LoadCongested asks owners to stop generating, because the node has received
 	// more than its link budget.
 	LoadCongested
-	// LoadFull means that another owned turn would take the node's takeover reserve.
+	// LoadFull means that another owned turn would take the node's reserve of slots or memory.
 	LoadFull
 	// LoadOvercommitted means that the node lacks the slots to take over from the
 	// receiver's rack. It asks the receiver to choose other buddies.
