@@ -20,6 +20,9 @@ const (
 	// turnReserveShare is the part of each resource that new sessions leave to the
 	// next turns of idle ones.
 	turnReserveShare = 1.0 / 32
+	// newLogShare is the part of the memory that new sessions may fill with logs. Logs cannot
+	// be evicted, a rack's loss can double a node's, and each next turn needs its blocks too.
+	newLogShare = 0.5
 	// repairMemoryShare is the part of the survivors' memory that repair can fill,
 	// given that sessions are not divisible.
 	repairMemoryShare = 0.95
@@ -118,6 +121,9 @@ func (l *Ledger) FindShortage(claim *Claim) Resource {
 		}
 	}
 	if l.GetReservedBytes() > max(claim.ReservedBefore, limit.memoryBytes) {
+		return ResourceMemory
+	}
+	if claim.Priority == wire.AdmissionNew && float64(l.logBytes-l.spareLogBytes) > newLogShare*float64(limit.memoryBytes) {
 		return ResourceMemory
 	}
 	return ""
