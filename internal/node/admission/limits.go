@@ -123,7 +123,8 @@ func (l *Ledger) FindShortage(claim *Claim) Resource {
 	if l.GetReservedBytes() > max(claim.ReservedBefore, limit.memoryBytes) {
 		return ResourceMemory
 	}
-	if claim.Priority == wire.AdmissionNew && float64(l.logBytes-l.spareLogBytes) > newLogShare*float64(limit.memoryBytes) {
+	addsLog := claim.Priority == wire.AdmissionNew && l.GetReservedBytes() > claim.ReservedBefore
+	if addsLog && float64(l.logBytes-l.spareLogBytes) > newLogShare*float64(limit.memoryBytes) {
 		return ResourceMemory
 	}
 	return ""
