@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -129,4 +130,25 @@ func TestCacheCausesNoRefusal(t *testing.T) {
 		})
 	}
 	group.Wait()
+}
+
+// runConversationUntilFailure accepts any broken stream, but no wrong text. It then resends the request.
+func runConversationUntilFailure(w *worker) {
+	c := w.cluster
+	v := c.newConversation(w.apiKey, systemPrompts[0][:4000])
+	v.appendMessage("user", "first")
+	for len(v.history) < 20 && w.ctx.Err() == nil {
+		r := c.sendRequest(v.buildRequest("fake", 20))
+		actual := c.parseAnswer(r)
+		expectedText := newVerifier(v.seed, int(c.getNumericFlag("--block-size", defaultBlockSize))).generateText(renderHistory(v.history), 20)
+		isBroken := r.TransportError != "" || r.Error.Message != ""
+		if !strings.HasPrefix(expectedText, actual.text) || !isBroken && actual.text != expectedText {
+			c.t.Errorf("text is %q, expected %q: %s", actual.text, expectedText, encodeJSON(r.exchange))
+		}
+		if !isBroken {
+			v.appendMessage("assistant", actual.text)
+			v.appendMessage("user", generatePrompt(100))
+		}
+		w.sleepUpTo(retryInterval)
+	}
 }

@@ -248,6 +248,13 @@ func (c *cluster) waitForZeroMetrics(timeout time.Duration, names ...string) {
 	}
 }
 
+// waitForAbandonedSessions waits for the sessions of unstored requests whose gateway
+// was lost. They remain for --abandon-timeout and --cache-timeout.
+func (c *cluster) waitForAbandonedSessions() {
+	c.t.Helper()
+	c.waitForZeroMetrics(90*time.Second, "sessions_owned")
+}
+
 func (c *cluster) waitForEmptyNodes() {
 	c.t.Helper()
 	c.waitForZeroMetrics(40*time.Second, "sessions_owned", "sessions_backed", "sessions_standing", "sessions_transient", "held_bytes", "reserved_bytes", "log_bytes")

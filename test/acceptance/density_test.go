@@ -12,6 +12,8 @@ func TestDense(t *testing.T) {
 	requireExclusiveRun(t)
 	for _, s := range []scenario{
 		{name: "eight_nodes", flags: "--nodes 8 --block-size 256", clientCount: 8 * 150, faults: nodeFaults},
+		// A tenth of the tokens leaves the logs and their transfers unchanged, on a tenth of the CPU.
+		{name: "slow_tokens", flags: "--nodes 8 --block-size 128 --token-rate 4", clientCount: 8 * 150, faults: slices.Repeat(nodeFaults, 2)},
 		{name: "sixteen_nodes", flags: "--nodes 16 --block-size 16", clientCount: 16 * 150, faults: slices.Concat(nodeFaults[:2], rackFaults[5:7])},
 	} {
 		s.flags += " --racks 8 --gateways 2 --instant-prompts"

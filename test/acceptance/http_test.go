@@ -166,7 +166,7 @@ func (c *cluster) readEvents(reader *bufio.Reader, watchdog *time.Timer, q reque
 		case line == ": keep-alive\n" && event == "":
 			r.KeepAliveCount++
 			continue
-		case r.Error.Code != "" || event+line == "\n":
+		case r.Error.Code != "" && !strings.HasPrefix(event+line, "event: response.failed\n") || event+line == "\n":
 			c.t.Errorf("%s: line %q follows an error or is outside an event", r.Request, line)
 		}
 		if event += line; line != "\n" {

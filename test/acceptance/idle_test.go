@@ -1,7 +1,12 @@
 package acceptance
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -53,15 +58,41 @@ func TestManyIdleSessions(t *testing.T) {
 	runNextTurns(sessions, 1)
 }
 
+// corruptCacheFiles overwrites 16 bytes in every 64 KiB of the nodes' unlinked cache files.
+func (c *cluster) corruptCacheFiles() {
+	if runtime.GOOS != "linux" {
+		c.t.Skip("needs /proc")
+	}
+	for _, node := range c.Nodes {
+		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", node.PID))
+		for _, path := range paths {
+			target, _ := os.Readlink(path)
+			if !strings.HasPrefix(target, node.getFlagValue("--cache-dir")) || !strings.HasSuffix(target, "(deleted)") {
+				continue
+			}
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			requireNoError(c.t, err)
+			for offset := int64(100); offset < 512<<20; offset += 64 << 10 {
+				_, err = file.WriteAt(make([]byte, 16), offset)
+				requireNoError(c.t, err)
+			}
+			requireNoError(c.t, file.Close())
+		}
+	}
+}
+
 // TestEviction keeps idle sessions whose two copies take three times the memory.
 // Their next turns must be right before, during and after a fault.
 func TestEviction(t *testing.T) {
 	requireLongRun(t)
-	for name, flags := range map[string]string{"no_disk": "", "disk": "--cache-size 512MiB", "full_disk": "--cache-size 64MiB"} {
+	for name, flags := range map[string]string{"no_disk": "", "disk": "--cache-size 512MiB", "corrupt_disk": "--cache-size 512MiB", "full_disk": "--cache-size 64MiB"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCheckedCluster(t, "--memory 64MiB --block-size 16384 "+flags, "no_capacity")
 			sessions := c.createIdleSessions(200, 2000)
+			if name == "corrupt_disk" {
+				c.corruptCacheFiles()
+			}
 			prefilledBefore := sumSeries(c.scrapeNodes(), "tokens_prefilled_total", "")
 			runNextTurns(sessions, 10)
 			prefilledShare := (sumSeries(c.scrapeNodes(), "tokens_prefilled_total", "") - prefilledBefore) / (200 * 2000)

@@ -202,8 +202,8 @@ func TestOverlappingFaults(t *testing.T) {
 	for _, buddyCount := range []string{"1", "2"} {
 		t.Run("buddies="+buddyCount, func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, "--nodes 6 --racks 3 --gateways 2 --coordinators 3 --block-size 4096 --drain-timeout 2s --buddies "+buddyCount)
-			stopLoad := c.startLoad(150, []workload{runTurnsUntilFailure})
+			c := startCluster(t, "--nodes 6 --racks 3 --gateways 2 --coordinators 3 --block-size 4096 --drain-timeout 2s --cache-timeout 10s --buddies "+buddyCount)
+			stopLoad := c.startLoad(150, []workload{runTurnsUntilFailure, runTurnsUntilFailure, runConversationUntilFailure})
 			defer stopLoad()
 			members, random := slices.Concat(c.Nodes, c.Gateways, c.Coordinators), rand.New(rand.NewPCG(*randomSeed, 0))
 			for range 30 {
@@ -217,6 +217,7 @@ func TestOverlappingFaults(t *testing.T) {
 				c.restartMembers(members[2:4]...)
 			}
 			stopLoad()
+			c.waitForAbandonedSessions()
 			c.waitForEmptyNodes()
 		})
 	}

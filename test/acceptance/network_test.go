@@ -128,7 +128,7 @@ func TestNetworkFaults(t *testing.T) {
 func TestRandomSplits(t *testing.T) {
 	requireNamespaces(t)
 	c := startBridgedCluster(t, networkFlags+"--block-size 1024")
-	stopLoad := c.startLoad(60, []workload{runTurnsUntilFailure})
+	stopLoad := c.startLoad(60, []workload{runTurnsUntilFailure, runTurnsUntilFailure, runConversationUntilFailure})
 	defer stopLoad()
 	members, random := c.listMembers(), rand.New(rand.NewPCG(*randomSeed, 0))
 	for range 12 {
@@ -140,6 +140,7 @@ func TestRandomSplits(t *testing.T) {
 	}
 	c.waitForReadiness(members...)
 	stopLoad()
+	c.waitForAbandonedSessions()
 	c.waitForEmptyNodes()
 	c.newSession().runTurn("", 1)
 	c.checkUsage()
