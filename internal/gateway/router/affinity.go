@@ -27,11 +27,8 @@ func (r *Router) selectOwner(call *Call) *node {
 		target = r.selectNode(call)
 	}
 	request.Related = related.Record.UID
-	request.Donor = wire.Record{}
+	request.Donor = candidates[0].Record
 	request.DonorBytes = candidates[0].SharedBytes
-	if target != nil && (!related.Record.HasMember(target.ID) || related.SharedBytes < candidates[0].SharedBytes) {
-		request.Donor = candidates[0].Record
-	}
 	return target
 }
 

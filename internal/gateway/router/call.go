@@ -298,7 +298,7 @@ func (r *Router) acceptReply(call *Call, reply *wire.Reply) {
 	if call.request.Operation == wire.OperationRead {
 		call.cursor = call.request.After
 	}
-	r.publishHint(&call.request, reply)
+	r.prepareHint(call, reply)
 	r.countAcceptedTurn(&call.request)
 	call.request = wire.Request{Operation: wire.OperationRead, Key: call.request.Key}
 	call.handler.HandleReply(reply)
@@ -350,6 +350,7 @@ func (r *Router) deliverEvent(call *Call, epoch uint64, entry *wire.Entry) {
 	if call.eventEpoch != epoch && call.eventEpoch != 0 {
 		r.environment.ReportPause(call.route.key, epoch, r.now.Sub(call.deliveredAt))
 	}
+	r.publishHint(&call.lookup)
 	call.cursor++
 	call.eventEpoch, call.deliveredAt = epoch, r.now
 	r.stats.EventsDelivered++

@@ -25,6 +25,9 @@ type lookup struct {
 	deadline   clock.Running
 	// id is that of the latest wire.Lookup.
 	id uint64
+	// hint, if set, has yet to be sent to the index nodes of hintAnchors.
+	hint        *wire.Hint
+	hintAnchors []uint64
 }
 
 func (l *lookup) isWaiting() bool { return len(l.unanswered) > 0 }
@@ -93,17 +96,33 @@ func (r *Router) tickLookup(call *Call) {
 	}
 }
 
-// publishHint tells the index nodes of a turn that reply has accepted. The lookup has just
-// used the same connections. Those of the root need only one turn of a conversation.
-func (r *Router) publishHint(request *wire.Request, reply *wire.Reply) {
-	signature := request.Signature
-	anchors := []uint64{signature.ConversationAnchor}
-	if request.Operation == wire.OperationCreate || signature.ConversationAnchor == 0 {
-		anchors = append(anchors, signature.RootAnchor)
+// prepareHint describes the turn that reply has accepted. The index nodes of the root need only
+// one turn of a conversation.
+//
+// A create that starts from another session's prefix is published at its first event. Until
+// then its members may lack those blocks, and its hint would hide the session that has them.
+func (r *Router) prepareHint(call *Call, reply *wire.Reply) {
+	request, l := &call.request, &call.lookup
+	isCreate := request.Operation == wire.OperationCreate
+	l.hint = &wire.Hint{Key: request.Key, Record: reply.Record, After: reply.Turn.After, Signature: request.Signature}
+	l.hintAnchors = []uint64{request.Signature.ConversationAnchor}
+	if isCreate || request.Signature.ConversationAnchor == 0 {
+		l.hintAnchors = append(l.hintAnchors, request.Signature.RootAnchor)
 	}
-	for _, id := range r.ring.ListIndexNodes(anchors...) {
-		r.links.GetPeer(id).Send(&wire.Hint{Key: request.Key, Record: reply.Record, After: reply.Turn.After, Signature: signature})
+	if !isCreate || len(l.Candidates) == 0 {
+		r.publishHint(l)
 	}
+}
+
+// publishHint sends the prepared hint, if any. The lookup has just used the same connections.
+func (r *Router) publishHint(l *lookup) {
+	if l.hint == nil {
+		return
+	}
+	for _, id := range r.ring.ListIndexNodes(l.hintAnchors...) {
+		r.links.GetPeer(id).Send(l.hint)
+	}
+	*l = lookup{}
 }
 
 func (r *Router) countAcceptedTurn(request *wire.Request) {
