@@ -155,7 +155,10 @@ func (h handlers) deleteResponse(writer http.ResponseWriter, request *api.Reques
 	if err != nil {
 		operation.Operation = wire.OperationDelete
 	}
-	if _, err := h.service.Call(request.Context(), request.Tenant, operation); err != nil {
+	// The response existed. An erasure that is repeated after a failover may find that its
+	// first attempt has already ended the session.
+	_, err = h.service.Call(request.Context(), request.Tenant, operation)
+	if err != nil && err.Code != wire.CodeNotFound {
 		return query.translateError(err)
 	}
 	api.WriteJSON(writer, map[string]any{"id": query.id, "object": "response", "deleted": true})
