@@ -70,17 +70,6 @@ func (a *agent) newHint(signature wire.Signature) *wire.Hint {
 	return &wire.Hint{Key: a.key, Record: record, After: uint64(len(a.segments)), Signature: signature}
 }
 
-// strategy is a way to find a session. The member IDs of nodes count from 1, and gateways follow.
-type strategy interface {
-	listAskedNodes(f *fleet, anchor uint64) []wire.MemberID
-	newSearch(key string, signature wire.Signature) Search
-	placeSession(f *fleet, signature wire.Signature, holder wire.MemberID) []wire.MemberID
-	publishTurn(f *fleet, gateway wire.MemberID, a *agent, signature wire.Signature, isCreate bool)
-	// publishChange follows a change of the session's members or of the ring, or with an
-	// empty hint the session's end.
-	publishChange(f *fleet, a *agent, hint *wire.Hint, informed Ring)
-}
-
 // measurement describes one turnInterval.
 type measurement struct {
 	laterCount, laterHitCount, firstCount, firstHitCount int
@@ -90,9 +79,9 @@ type measurement struct {
 }
 
 // fleet runs the real Ring, Index and Search on a model of the network and of the sessions.
+// The member IDs of nodes count from 1, and those of gateways follow.
 type fleet struct {
 	measurement
-	strategy  strategy
 	random    *rand.Rand
 	tenants   *rand.Zipf
 	now       time.Duration
@@ -105,10 +94,10 @@ type fleet struct {
 	promptCounts map[[2]uint64]int
 }
 
-func newFleet(nodeCount int, selected strategy) *fleet {
+func newFleet(nodeCount int) *fleet {
 	random := rand.New(rand.NewPCG(1, 2))
 	f := &fleet{
-		strategy: selected, random: random, tenants: rand.NewZipf(random, 1.2, 1, uint64(5*nodeCount)),
+		random: random, tenants: rand.NewZipf(random, 1.2, 1, uint64(5*nodeCount)),
 		usedUntil: map[[2]wire.MemberID]time.Duration{}, promptCounts: map[[2]uint64]int{},
 	}
 	f.nodes = generateNodes(nodeCount, nodeCount/nodesPerRack)
@@ -120,8 +109,8 @@ func newFleet(nodeCount int, selected strategy) *fleet {
 			f.appendTurn(a)
 		}
 		signature := a.computeSignature()
-		f.createSession(a, signature, 0)
-		f.strategy.publishTurn(f, a.members[0], a, signature, true)
+		f.createSession(a, 0)
+		f.publishTurn(a.members[0], a, signature, true)
 		f.agents = append(f.agents, a)
 	}
 	clear(f.usedUntil)
@@ -164,10 +153,10 @@ func (f *fleet) countPrompt(a *agent, change int) {
 }
 
 // createSession reports whether the owner already had the system prompt.
-func (f *fleet) createSession(a *agent, signature wire.Signature, holder wire.MemberID) bool {
+func (f *fleet) createSession(a *agent, holder wire.MemberID) bool {
 	a.uid = wire.UID(f.random.Uint64() | 1)
 	a.epoch = 1
-	a.members = f.strategy.placeSession(f, signature, holder)
+	a.members = wire.RemoveMember([]wire.MemberID{holder}, 0)
 	if len(a.members) == 0 {
 		a.members = append(a.members, f.selectPartner([]wire.MemberID{wire.MemberID(f.random.IntN(len(f.nodes)))}))
 	}
@@ -205,11 +194,30 @@ func (f *fleet) sendHint(from wire.MemberID, targets []wire.MemberID, hint *wire
 	}
 }
 
+func (f *fleet) publishTurn(gateway wire.MemberID, a *agent, signature wire.Signature, isCreate bool) {
+	anchors := []uint64{signature.ConversationAnchor}
+	if isCreate {
+		anchors = append(anchors, signature.RootAnchor)
+	}
+	f.sendHint(gateway, f.ring.ListIndexNodes(anchors...), a.newHint(signature))
+}
+
+// publishChange follows a change of the session's members or of the ring, or with an empty
+// hint the session's end.
+func (f *fleet) publishChange(a *agent, hint *wire.Hint, informed Ring) {
+	signature := a.computeSignature()
+	targets := f.ring.ListOwnerTargets(a.uid, &signature)
+	for _, id := range informed.ListOwnerTargets(a.uid, &signature) {
+		targets = wire.RemoveMember(targets, id)
+	}
+	f.sendHint(a.members[0], targets, hint)
+}
+
 func (f *fleet) findCandidates(gateway wire.MemberID, a *agent, signature wire.Signature) []Candidate {
-	search, delay := f.strategy.newSearch(a.key, signature), time.Duration(0)
+	search, delay := NewSearch(a.key, signature), time.Duration(0)
 	for anchor := search.TakeAnchor(); anchor != 0; anchor = search.TakeAnchor() {
 		answerTimes := []time.Duration{}
-		for _, id := range f.strategy.listAskedNodes(f, anchor) {
+		for _, id := range f.ring.ListIndexNodes(anchor) {
 			var matches []wire.Match
 			f.runOnIndex(id, func(index *Index) { matches = index.FindMatches(search.NewLookup(0)) })
 			search.AddMatches(matches)
@@ -231,7 +239,7 @@ func (f *fleet) runTurn(a *agent) {
 	if choice < 0.03 {
 		f.countPrompt(a, -1)
 		a.epoch++
-		f.strategy.publishChange(f, a, a.newHint(wire.Signature{}), Ring{})
+		f.publishChange(a, a.newHint(wire.Signature{}), Ring{})
 		*a = *f.newAgent()
 	} else {
 		if choice < 0.09 {
@@ -242,9 +250,9 @@ func (f *fleet) runTurn(a *agent) {
 	gateway, signature := wire.MemberID(len(f.nodes)+1+f.random.IntN(len(f.nodes)/nodesPerGateway)), a.computeSignature()
 	best := append(f.findCandidates(gateway, a, signature), Candidate{})[0]
 	isCreate := !best.IsExtended || best.Record.UID != a.uid
-	hasPrompt := !isCreate || f.createSession(a, signature, best.Record.Owner)
+	hasPrompt := !isCreate || f.createSession(a, best.Record.Owner)
 	f.useConnection(gateway, a.members[0], turnInterval*2/3)
-	f.strategy.publishTurn(f, gateway, a, signature, isCreate)
+	f.publishTurn(gateway, a, signature, isCreate)
 	if len(a.segments) == 2 {
 		f.firstCount++
 		f.firstHitCount += countIf(hasPrompt)
@@ -287,7 +295,7 @@ func (f *fleet) replaceMembers(isSelected func(wire.MemberID) bool) {
 		}
 		f.countPrompt(a, 1)
 		a.epoch++
-		f.strategy.publishChange(f, a, a.newHint(a.computeSignature()), Ring{})
+		f.publishChange(a, a.newHint(a.computeSignature()), Ring{})
 	}
 }
 
@@ -304,7 +312,7 @@ func (f *fleet) crashRack() (updateMembership func()) {
 		informed := f.ring
 		f.ring = NewRing(slices.DeleteFunc(slices.Clone(f.nodes), hasCrashed))
 		for _, a := range f.agents {
-			f.strategy.publishChange(f, a, a.newHint(a.computeSignature()), informed)
+			f.publishChange(a, a.newHint(a.computeSignature()), informed)
 		}
 	}
 }
@@ -331,22 +339,18 @@ func (f *fleet) formatMeasurement() string {
 
 // TestFleet prints its measurements with -v. See journal/prefix-lookup.md.
 func TestFleet(t *testing.T) {
-	for name, selected := range strategies {
-		t.Run(name, func(t *testing.T) {
-			f := newFleet(*fleetSize, selected)
-			measureInterval := func(phase string, updateMembership func()) {
-				f.runInterval(updateMembership)
-				t.Logf("%s: %s", phase, f.formatMeasurement())
-				if name != "group" && f.laterHitCount < f.laterCount*999/1000 {
-					t.Errorf("%s: %d of %d later turns found their history", phase, f.laterHitCount, f.laterCount)
-				}
-			}
-			f.runInterval(func() {})
-			measureInterval("no fault", func() {})
-			measureInterval("loss of a rack", f.crashRack())
-			f.restartIndexes()
-			f.replaceMembers(func(wire.MemberID) bool { return true })
-			measureInterval("after a rolling restart", func() {})
-		})
+	f := newFleet(*fleetSize)
+	measureInterval := func(phase string, updateMembership func()) {
+		f.runInterval(updateMembership)
+		t.Logf("%s: %s", phase, f.formatMeasurement())
+		if f.laterHitCount < f.laterCount*999/1000 {
+			t.Errorf("%s: %d of %d later turns found their history", phase, f.laterHitCount, f.laterCount)
+		}
 	}
+	f.runInterval(func() {})
+	measureInterval("no fault", func() {})
+	measureInterval("loss of a rack", f.crashRack())
+	f.restartIndexes()
+	f.replaceMembers(func(wire.MemberID) bool { return true })
+	measureInterval("after a rolling restart", func() {})
 }
