@@ -67,6 +67,7 @@ func (c *call) serveAsOwner(s *session) {
 		p.abandon(wire.Reply{}) // the deletion of a session that seemed unused
 	}
 	s.owner.hasServedOnlyCreation = false
+	s.owner.isUnclaimed = s.owner.isUnclaimed && (request.Operation == wire.OperationDelete || request.Operation == wire.OperationStatus)
 	switch {
 	case request.Operation == wire.OperationDelete:
 		c.serveDelete(s)
@@ -190,6 +191,7 @@ func handleFlow(n *node, from wire.MemberID, flow *wire.Flow) {
 	}
 	// No client knows of such a session, so none would delete it.
 	if isOwned && flow.Action == wire.FlowDecline && s.owner.hasServedOnlyCreation && s.proposer == nil {
+		s.owner.isUnclaimed = true
 		proposeEnd(s, wire.CodeSessionDeleted)
 	}
 }

@@ -36,6 +36,8 @@ type owner struct {
 	announcedBlocks int
 	// hasServedOnlyCreation reports that the session's create has been its only call.
 	hasServedOnlyCreation bool
+	// isUnclaimed reports that no client has received the first turn, so that it is not billed.
+	isUnclaimed bool
 	// startLength is that of the log at the start of the epoch.
 	startLength int
 	// reportedTurns is the number of turns that need no EventTurnFinished any more.
@@ -84,7 +86,7 @@ func startOwner(s *session, start *wire.Checkpoint, former *owner) {
 // stop ends the role after the record has moved, and returns the followers.
 func (o *owner) stop(staysOwner bool) (followers []wire.MemberID) {
 	o.redirectCalls()
-	if failure := o.session.record.Failure; failure != "" && o.reportedTurns < o.session.log.CountTurns() {
+	if failure := o.session.record.Failure; failure != "" && o.hasUnreportedTurn() {
 		o.reportUnfinishedTurn(failure)
 	}
 	if o.session.record.Failure != "" {
@@ -97,6 +99,10 @@ func (o *owner) stop(staysOwner bool) (followers []wire.MemberID) {
 		followers = append(followers, progress.ID)
 	}
 	return followers
+}
+
+func (o *owner) hasUnreportedTurn() bool {
+	return o.reportedTurns < o.session.log.CountTurns() && !o.isUnclaimed
 }
 
 // reportUnfinishedTurn reports the committed part of the turn during which the session has ended.
@@ -187,7 +193,7 @@ func (o *owner) advanceCommit() {
 		}
 	}
 	s.committedLength = committed.Checkpoint.Length
-	for ; o.reportedTurns < s.log.CountTurns(); o.reportedTurns++ {
+	for ; o.hasUnreportedTurn(); o.reportedTurns++ {
 		turn := s.log.GetTurn(o.reportedTurns)
 		if turn.DoneID == 0 || turn.DoneID > committed.EventCount {
 			break

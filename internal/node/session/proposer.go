@@ -309,8 +309,7 @@ func (p *proposer) complete() {
 func (p *proposer) completeCreation() {
 	s := p.session
 	if len(p.calls) == 0 {
-		// Its caller was refused, so nobody pays for its turn.
-		s.owner.reportedTurns = s.log.CountTurns()
+		s.owner.isUnclaimed = true // its caller was refused
 		proposeEnd(s, wire.CodeSessionDeleted)
 		return
 	}
