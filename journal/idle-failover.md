@@ -1,0 +1,50 @@
+# The failover of 100,000 idle sessions
+
+## Problem
+
+`go test ./test -run TestIdleSessions/two -long -v` runs 5 nodes with 100,000 idle sessions and 750
+streams of 100,000 tokens, with 64-byte blocks. Two nodes crash 10 s apart, so 40,000 and then
+50,000 sessions need a failover. The goal is every log on two nodes within 5 s.
+
+The first crash was repaired in 4.2 s, but the second took 23 s. A survivor's round trips exceeded
+100 ms for so long that it found itself unhealthy, and started to hand over all its sessions. Its
+peers then replaced it as a silent buddy 25,000 times. In a second run, two nodes also reported a
+stuck engine.
+
+## Causes
+
+1. Tokens and heartbeats queued behind the messages of 1,024 changes on each node, for 0.2 to 0.8 s.
+2. The sweep reviewed 64 sessions whenever one change had ended. Those that found no capacity
+   polled every 250 ms, so soon the whole backlog did. Timers took 520 of the 1,570 ms for which a
+   profile shows the node's lock held.
+
+## Options
+
+All runs were on a VM of 32 cores that other work overloaded, one run a row. "Pinned" means that the
+whole cluster, etcd and the clients had priority on 8 cores. The delayed tokens are one survivor's
+share with a commit delay above 100 ms, from its start until the second repair.
+
+| Changes at once | Waiting sessions | Machine | Repair, s | Delayed tokens | Chain of handovers |
+|---|---|---|---|---|---|
+| 1,024 | Poll | Load average 60 | 4.2 and 23.4 | | Yes |
+| 1,024 | Poll | 86 | 4.2 and over 8 | 47% | Yes |
+| 128 | Poll | 160 | 15.8 and over 14 | 25% | No |
+| 256 | Poll | 97 | 9.1 and 15.9 | 30% | No |
+| 256 | Queue | 180; a node got a fifth of a core | 30.2 and over 10 | 18% | Yes |
+| 256 | Queue | Pinned | 5.0 and 6.8, by the nodes' logs | 7% | No |
+| 256 | Queue | Pinned | 6.7 and 10.4 | | No |
+| 1,024 | Queue | Pinned | 6.5 and 9.6 | 36% | No, but 539 false failovers |
+
+The rows that are not pinned say more about the machine than about the options, and the queue's own
+gain was not measured on equal terms.
+
+## Decision
+
+A session that finds no capacity waits in a queue, and 256 changes run at once. More do not
+finish sooner, because the work is bound by CPU: about 250 µs under the lock for each failover.
+In both complete runs no session was lost and every token was right. The longest gaps were 253
+and 344 ms.
+
+The goal of 5 s is missed on this machine, so the test fails there. A node that is starved of CPU
+can still find itself unhealthy during a repair. Not tried: selecting the new standbys only after
+all failovers, which would postpone a Follow, a log and the blocks for each session.
