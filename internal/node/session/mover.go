@@ -243,13 +243,14 @@ func (m *mover) reviewMove() clock.Monotonic {
 		return clock.Never
 	}
 	target := s.owner.leader.FindFollower(m.move.Target)
-	if s.proposer != nil {
+	switch {
+	case s.proposer != nil:
 		if s.proposer.Kind == reconfig.KindMove && s.proposer.CanAbandon() && s.owner.hasFailed(target) {
 			s.proposer.abandon(wire.Reply{})
 		}
-	} else if s.owner.hasFailed(target) || m.isMoveObsolete() {
+	case s.owner.hasFailed(target) || m.isMoveObsolete():
 		m.cancelMove()
-	} else if m.isTargetReady(target) {
+	case m.isTargetReady(target):
 		if !s.requestChange() {
 			return clock.Never
 		}
