@@ -48,6 +48,7 @@ func (h *Host) SetMembers(now clock.Monotonic, members []*wire.Member) {
 	n.planner.SetPeers(selected)
 	n.hints.setMembers(members)
 	n.ledger.SetCapacity(n.computeCapacity(selected))
+	n.sessions.requestSweep(n.now.Running) // a session may be waiting for another rack
 }
 
 // SetRegistration records the node's registration and each renewal of it, or with 0 its end.
