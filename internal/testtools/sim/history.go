@@ -75,9 +75,7 @@ func (w *world) observeMessage(from, to *process, message wire.Message) {
 			w.observeLogBytes(from, m.UID, m.Epoch, m.Offset, m.Data)
 		}
 	case *wire.Ack:
-		log := w.findLog(from, m.UID, m.Epoch)
-		log.acknowledged[from.member.ID] = max(log.acknowledged[from.member.ID], min(log.appendLengths[m.Index], m.Length))
-		log.frontiers[from.member.ID] = max(log.frontiers[from.member.ID], m.Blocks.Frontier)
+		w.observeAck(from, m)
 	case *wire.Reject:
 		if h := w.histories[m.UID]; h != nil && h.record.Owner == to.member.ID {
 			w.checkDenial(from, m.UID, m.Epoch)
@@ -136,6 +134,16 @@ func (w *world) observeAppend(from *process, m *wire.Append) {
 			w.failCheck("uncommitted log", "%s declares %d bytes of %s as committed", from.member.Name, committedLength, w.histories[m.UID].key)
 		}
 	}
+}
+
+// observeAck fails if a follower's log is longer than its owner's.
+func (w *world) observeAck(from *process, ack *wire.Ack) {
+	id, log := from.member.ID, w.findLog(from, ack.UID, ack.Epoch)
+	if ownerLength := log.acknowledged[log.record.Owner]; ownerLength > 0 && ack.Length > max(ownerLength, len(log.data)) {
+		w.failCheck("diverged log", "%s sends %v, but its owner has %d bytes", from.member.Name, ack, ownerLength)
+	}
+	log.acknowledged[id] = max(log.acknowledged[id], min(log.appendLengths[ack.Index], ack.Length))
+	log.frontiers[id] = max(log.frontiers[id], ack.Blocks.Frontier)
 }
 
 // checkBlockLag follows a new token. A sequence that outlasts an epoch may still use the

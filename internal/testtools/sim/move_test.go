@@ -38,3 +38,31 @@ func TestDrainWithoutDirectoryPausesNoStream(t *testing.T) {
 		}
 	}
 }
+
+// TestHandoverLosesLastAppends drains an owner whose last frames miss the successor, but reach the
+// other buddy. That buddy must not keep a longer log, which would show when it takes over.
+func TestHandoverLosesLastAppends(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newSlowLinkWorld(seed, 40)
+		w.config.BuddyCount, w.config.LinkGbps, w.directoryDelay = 2, 10, 20*time.Millisecond
+		result := w.execute(func() {
+			w.startCluster()
+			w.startCall(wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.RandomModel, MaxTokens: 200})
+			w.runFor(time.Second)
+			record := w.directory.records["key"]
+			w.faults.armed[triggerSwapSent] = []faultKind{{name: "cut link", isExternal: true, inject: func(f *fault) {
+				f.duration = 300 * time.Millisecond
+				f.addNetworkFault(networkFault{loss: 1, matches: func(from, to *wire.Member, _ channel) bool {
+					return from.ID == record.Owner && to.ID == record.Buddies[0]
+				}})
+			}}}
+			w.processes[record.Owner].node.requestDrain()
+			w.runFor(2 * time.Second)
+			w.processes[record.Buddies[0]].terminate(false)
+			w.waitUntil("call hangs", w.findOpenCall)
+		})
+		if result.Violation != nil || w.counts["fault cut link"] != 1 {
+			t.Errorf("seed %d: expected one fault during the swap: violation %v, %v", seed, result.Violation, w.counts)
+		}
+	}
+}

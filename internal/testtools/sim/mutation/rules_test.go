@@ -94,7 +94,7 @@ var mutations = []mutation{
 	{"rule 18: swap precedes the joint commit", simulator, []edit{
 		{"node/session/proposer.go", "s.owner.leader.IsJointCommitted() // rule 18", "true"},
 	}},
-	{"rule 19: a buddy gets appends before the successor", simulator, []edit{
+	{"rule 19: a buddy gets appends before the successor", detector{"testtools/sim", "TestHandoverLosesLastAppends"}, []edit{
 		{"protocol/replica/leader.go", "l.successor = l.FindFollower(next.Owner)", ""},
 	}},
 	{"rule 19: former owner keeps its uncommitted entries", simulator, []edit{
