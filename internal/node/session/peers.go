@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/node/admission"
@@ -130,6 +131,9 @@ func (t *peerTable) describeNode(id wire.MemberID) planner.Node {
 }
 
 func (t *peerTable) setPartners(members []*wire.Member) {
+	if !slices.EqualFunc(t.partners, members, func(p *peer, member *wire.Member) bool { return p.ID == member.ID }) {
+		t.serial++ // a session may be waiting for the new partner
+	}
 	t.partners = t.partners[:0]
 	for _, member := range members {
 		t.partners = append(t.partners, t.GetPeer(member.ID))
