@@ -140,7 +140,8 @@ func (f *Fetcher) serveLane(now clock.Running, l *lane, request RequestFunc) {
 	l.outstandingBytes += size
 	f.outstandingBytes += size
 	f.priorityBytes[l.priority] += size
-	if l.priority == wire.TransferLog || l.priority == wire.TransferInput {
+	resumesStream := l.priority == wire.TransferTail && object == wire.ObjectBlocks // one request suffices for that
+	if l.priority == wire.TransferLog || l.priority == wire.TransferInput || resumesStream {
 		l.queue = append(l.queue[1:], demand.UID)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/node/session"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // runLoadedFleet runs script on a fleet whose nodes generate streamCount short streams each,
@@ -60,11 +61,16 @@ func TestOverloadedSuccessorsHandOverAtOnce(t *testing.T) {
 	f := newFleet(16, 8)
 	// With two partners, a successor inherits more than its reserve while others have free slots.
 	f.config.ScatterWidth = 2
+	countFreeSlots := func(id wire.MemberID) int {
+		return f.config.MaxStreams - f.processes[id].node.host.GetStats().Generating
+	}
 	runLoadedFleet(t, f, 27, func() {
 		for range 4 {
 			f.scheduleEvent(500*time.Millisecond, func() {
-				if err := f.findNode(func(stats session.Stats) bool { return stats.Generating > f.config.MaxStreams }); err != nil {
-					f.failCheck("overload", "%v", err)
+				for key, record := range f.directory.records {
+					if countFreeSlots(record.Owner) < 0 && countFreeSlots(record.Buddies[0]) > 0 {
+						f.failCheck("overload", "the owner of %s lacks a slot, and its buddy has one", key)
+					}
 				}
 			})
 			f.measureFault((*fault).crashNode, f.processes[f.directory.records["0"].Owner].node)
