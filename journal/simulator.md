@@ -105,3 +105,47 @@ Seeds that ran while fragments and permits were added found five more:
 ## An idle timeout before the last event was saved
 
 After the change to standbys, one seed in a million (569572) deleted a session whose last turn had ended only on its owner: the buddy was slow for longer than that run's idle timeout of 1.5 s. A session now expires only once all of its log is saved. Seeds 0 to 999,999 then passed on 5a3a4d6, with no exemption from the budget for logs.
+
+## On the rewritten core
+
+The random workload now also has clients that resend their history (from `workload.Spec`, with branches, regenerations and erasures), two tenants with equal prompts, and an input that fails every sequence or crashes every engine. A seed costs 28 ms of CPU. New checks:
+
+- Each block carries the tenant for which it was computed, and no sequence may start from another tenant's.
+- After half of the sessions are deleted, no node may hold more than the distinct blocks of its remaining ones.
+- No token is generated more than 256 tokens beyond a buddy's blocks, except the 32 granted in the previous epoch.
+- No follower acknowledges a longer log than its owner has.
+
+None of the defects gave a wrong token. The first three came from porting scenario tests whose failures looked like outdated expectations.
+
+| Found by | Symptom and cause | Fix |
+|---|---|---|
+| `TestFailoverSendsOnlyTail` | A failover sent whole logs. It passed over a standby on the survivor's or the failed node's rack, which with two racks is every standby. | A long log goes to its standby on any rack, and a planned move corrects the racks. |
+| `TestRackLossOnFullLink` | A stream at the lag bound waited over 3 s, behind all blocks of the other streams. | The blocks that hold a stream get the highest priority. That alone failed again with many such streams on one node, so they also take turns. |
+| `TestDenseLogsKeepPauseAndBudget` | A pair stayed on one rack for minutes. Its learner shared the lowest priority with standbys. | Learners outrank standbys. |
+| `TestTurnsOutgrowMemory` | **Admitted turns ended with `protection_lost` after one crash.** Long turns had grown into the memory that repair needs. | A failover does not count growth since admission; turns are suspended instead. |
+| The same | **Deadlock.** Each of two nodes kept the turn that the other had suspended. | The turn with the lowest UID displaces the others. |
+| `FuzzMessages` | **Use after free.** Blocks were released between a sequence's start and the end of that flush. | The command is sent at once. |
+| Seed 6586 | **Livelock.** A learner's log ended in a context that a resent history had replaced. It requested those blocks for ever, ahead of the rest of the log. | The log comes first. |
+| Seed 6357 | After a handover, the former owner gave away the slot of an uncommitted turn that its successor continued. | It keeps a reservation. |
+| `TestFullLinkSurvivesFaults` | Tokens granted before a planned move took the new buddy past the lag bound. | The move waits until they cannot. |
+| Seed 424 | Outdated reports of stalled blocks forced a handover to an incomplete buddy: a rebuild after one short cutoff. | Only a session whose own buddy is stalled is forced. |
+| Seed 15252 | An idle owner missed the notice of its replacement and kept the session. | After lost frames it repeats `Follow`. |
+| Seed 26264 | A prepare exceeded the memory limit by a new session's overhead. | It is counted first. |
+| Seeds 32967, 41639 | A late message about a deleted session hid its successor from lookups by key. | The index lists all sessions of a key. |
+| Seeds 103124, 131888 | An idle pair stayed on one rack after the other rack had registered again. | New partners start a review. |
+| `TestSlowPathIsAvoided` | A slow path's reports replaced its pings, so it had no round trips and became healthy after 6 s. | A slow path is pinged twice a sample. |
+
+Three failures were the simulator's own: its sweeper took one record at a time, its slow prefill broke the engine's progress timeout, and a heavy-tailed turn outlasted the liveness check.
+
+Not fixed: a standby that shares a rack with a member stays there, and a drained node exits before other standbys have its logs. The next failure then sends whole logs. That keeps the 3 s promise at real proportions, where a node's logs take about half a second of its budget, but not with single logs of several seconds, which admission accepts up to 10 s.
+
+### Mutants
+
+All 46 are detected, in 227 s on 9 busy cores. Random seeds find 35, and the other 11 have a test of their own. These survived 6,000 seeds or needed about as many:
+
+| Rule | Why | Detector |
+|---|---|---|
+| 8 | Package `link` drops reordered frames, so the rule is redundant on that link. | The transcripts of package `reconfig` |
+| 17 | No random check covers a reply after a final error. | `TestLostSessionStaysLost` |
+| 19, order of appends | The buddy's wrong log showed only if that buddy took over. Three versions of a directed test missed it. | The check of acknowledged lengths, in `TestHandoverLosesLastAppends` |
+| 21, accept by key | It needs a late block, a replaced context and then a takeover. | `TestLateBlockOfReplacedAnswer` |
