@@ -90,6 +90,14 @@ deleted 3.
 
 The causes of 79.3 and 49.9 were not examined.
 
+### A buddy fetched what was on its disk
+
+At first, a node read its disk only for a turn. In a new epoch, an idle buddy completes its copy, and it fetched blocks
+that its own disk had. It now reads them. This was found while looking for the cause of one failure of
+`TestDiskKeepsFiveTimesTheMemory` on an overloaded machine, in which the buddies fetched 1,321 of 10,521 blocks again.
+That failure did not recur in 39 runs without the fix, so its cause is unconfirmed. The simulator showed only one such block
+in ten drains, and none with a pause before the drain, so a disk that stalled for a second is the likelier cause.
+
 ## Not built
 
 - Copies to a new buddy, and to another owner of a prefix, use only blocks in memory. Sending five times 123 GB within the

@@ -113,9 +113,10 @@ func (b *blockSet) review() {
 	}
 	b.followLog()
 	isComputing := s.owner != nil && s.owner.runner.isOpen()
+	isCopying := s.follower != nil && s.role >= wire.RoleLearner && b.countHeld() < s.follower.ownerBlocks
 	n.disk.UpdateContext(&b.disk, diskcache.Use{
 		UID: s.uid, Blocks: &b.List, UsedAt: s.recency.changedAt,
-		ShouldWrite: s.role >= wire.RoleLearner, ShouldLoad: b.isNeeded() && !isComputing, IsGrowing: s.log.IsRunning(),
+		ShouldWrite: s.role >= wire.RoleLearner, ShouldLoad: isCopying || (b.isNeeded() && !isComputing), IsGrowing: s.log.IsRunning(),
 	})
 }
 

@@ -130,6 +130,9 @@ func (n *node) flushBlocks(id wire.MemberID) {
 			return // a gateway accepts no block connection
 		}
 		for _, sent := range blocks {
+			if sent.hasData && peer.node.disk.hasBlock(sent.checksum) {
+				w.counts["disk blocks fetched again"]++
+			}
 			peer.node.host.HandleBlock(now, n.member.ID, sent.header, peer.node.receiveBlock(sent, isCorrupt))
 		}
 	})

@@ -29,6 +29,15 @@ func (w *world) drawDiskBehavior() diskBehavior {
 // simulatedDisk is the content of a node's cache file.
 type simulatedDisk map[diskcache.Slot]sentBlock
 
+func (d simulatedDisk) hasBlock(checksum uint64) bool {
+	for _, stored := range d {
+		if stored.checksum == checksum {
+			return true
+		}
+	}
+	return false
+}
+
 // StartDiskJob implements session.Environment. The job takes effect when it completes.
 func (n *node) StartDiskJob(job *diskcache.Job) {
 	w := n.world

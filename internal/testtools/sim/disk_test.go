@@ -32,29 +32,42 @@ func TestDiskCacheSurvivesFaults(t *testing.T) {
 	t.Logf("%d blocks were read", readCount)
 }
 
+const diskContextTokens = 100 * fake.TokensPerBlock
+
+var healthyDisk = diskBehavior{maxDelay: time.Millisecond}
+
+// newDiskWorld returns nodes whose memory holds a fifth of the contexts of runDiskTurns.
+func newDiskWorld(seed uint64) *world {
+	w := newSlowLinkWorld(seed, 40)
+	w.disk = healthyDisk
+	w.prefillTokenDuration = time.Second / fake.DefaultPrefillRate
+	w.config.LinkGbps = 10
+	w.config.MemoryBytes = 300 * nominalBlockSize
+	w.config.DiskBytes = 10 * w.config.MemoryBytes
+	return w
+}
+
+// runDiskTurns runs one turn of 3 events in each of 30 sessions.
+func (w *world) runDiskTurns(operation wire.Operation, after uint64, inputTokens int) {
+	for index := range 30 {
+		input := bytes.Repeat([]byte{byte('A' + index)}, inputTokens*wire.TokenSize)
+		w.startCall(wire.Request{Operation: operation, Key: fmt.Sprint(index), After: after, Model: fake.Model, MaxTokens: 2, Input: input})
+		w.waitUntil("call hangs", w.findOpenCall)
+		if call := w.workload.calls[len(w.workload.calls)-1]; call.cursor != after+3 {
+			w.failCheck("refused turns", "session %d is at event %d", index, call.cursor)
+		}
+	}
+}
+
 // TestResumeFromDisk fills the disks with five times the memory, and then changes their behavior.
 func TestResumeFromDisk(t *testing.T) {
-	const sessionCount, contextBlocks, memoryBlocks = 30, 100, 300
-	healthy := diskBehavior{maxDelay: time.Millisecond}
 	for name, behavior := range map[string]diskBehavior{
-		"healthy":    healthy,
+		"healthy":    healthyDisk,
 		"slow":       {maxDelay: 20 * time.Second},
 		"unreadable": {maxDelay: time.Millisecond, errorRate: 1},
 		"corrupt":    {maxDelay: time.Millisecond, corruptionRate: 0.05},
 	} {
-		w := newSlowLinkWorld(0, 40)
-		w.config.LinkGbps, w.disk = 10, healthy
-		w.config.MemoryBytes, w.config.DiskBytes = memoryBlocks*nominalBlockSize, 10*memoryBlocks*nominalBlockSize
-		runTurns := func(operation wire.Operation, after uint64, inputTokens int) {
-			for index := range sessionCount {
-				input := bytes.Repeat([]byte{byte('A' + index)}, inputTokens*wire.TokenSize)
-				w.startCall(wire.Request{Operation: operation, Key: fmt.Sprint(index), After: after, Model: fake.Model, MaxTokens: 2, Input: input})
-				w.waitUntil("call hangs", w.findOpenCall)
-				if call := w.workload.calls[len(w.workload.calls)-1]; call.cursor != after+3 {
-					w.failCheck("refused turns", "session %d is at event %d", index, call.cursor)
-				}
-			}
-		}
+		w := newDiskWorld(0)
 		countReplacedBlocks := func() (count uint64) {
 			for _, n := range w.nodes {
 				stats := n.host.GetStats()
@@ -64,17 +77,33 @@ func TestResumeFromDisk(t *testing.T) {
 		}
 		result := w.execute(func() {
 			w.startCluster()
-			runTurns(wire.OperationCreate, 0, contextBlocks*fake.TokensPerBlock)
+			w.runDiskTurns(wire.OperationCreate, 0, diskContextTokens)
 			w.disk = behavior
 			countBefore := countReplacedBlocks()
-			runTurns(wire.OperationTurn, 3, 1)
-			if count := countReplacedBlocks() - countBefore; (count == 0) != (behavior == healthy) {
+			w.runDiskTurns(wire.OperationTurn, 3, 1)
+			if count := countReplacedBlocks() - countBefore; (count == 0) != (behavior == healthyDisk) {
 				t.Errorf("%s disks: %d blocks were recomputed or copied", name, count)
 			}
 			w.checkLiveness()
 		})
 		if result.Violation != nil {
 			t.Errorf("%s disks: %v", name, result.Violation)
+		}
+	}
+}
+
+// TestIdleBuddyPrefersItsDisk starts new epochs, in which buddies complete their copies again.
+func TestIdleBuddyPrefersItsDisk(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newDiskWorld(seed)
+		result := w.execute(func() {
+			w.startCluster()
+			w.runDiskTurns(wire.OperationCreate, 0, diskContextTokens)
+			drawElement(w, w.nodes...).startDrain(time.Minute, func() {})
+			w.runFor(5 * time.Second)
+		})
+		if count := result.Counts["disk blocks fetched again"]; count > 0 || result.Violation != nil {
+			t.Errorf("seed %d: %d blocks on disk were fetched again, violation %v", seed, count, result.Violation)
 		}
 	}
 }
