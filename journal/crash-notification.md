@@ -31,6 +31,17 @@ with ordinary pages, median (worst) until a connection breaks:
 | Process group | 0.26 (0.38) | 0.42 (0.88) |
 | Both processes | 0.20 (0.26) | 0.34 (0.64) |
 
+As process 1 of a PID namespace, with 2 GB, five kills took 0.2 to 0.3 ms.
+
+End to end, with 4 nodes and 16 contexts of 100,000 tokens (4 to 6 GB a node), the whole pause was
+as follows. Each cell has two or three kills at a load average over 60, so they are rough.
+
+| Median (worst), ms | Process | Process group |
+|---|---|---|
+| 4db5984 | 122 (292) | 119 (155) |
+| Without the companion | 179 (728) | 67 (69) |
+| With it | 49 (64) | 54 (60) |
+
 ## When both are killed
 
 The companion has its own process group, and a container whose process 1 is the member kills the
