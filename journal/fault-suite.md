@@ -295,3 +295,9 @@ The check for late creates had a false positive. When etcd stalled for a second,
 a session whose creation had timed out, and the gateway placed the same request again. The check
 dated that second record by the client's delete, three minutes later. It now uses only a delete
 that precedes the record.
+
+### Time on two cores
+
+The default suite took 298 s, and the namespace tests 410 s in all. Running `TestSlowNode` in a
+second process beside the others would save 150 s, but three of its five scenarios then had waits
+of 3 to 5 s. Alone on the same two cores, its longest gap is 236 ms, so they run in sequence.
