@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one host's part of a benchmark on many machines. docs/benchmarking.md has a whole run.
+# Runs one host's part of a benchmark on many machines. README.md has a whole run.
 #
 #   fleet.sh coordinator                     these three start members in the background
 #   fleet.sh nodes COUNT RACK [node flags]

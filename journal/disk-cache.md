@@ -106,3 +106,12 @@ in ten drains, and none with a pause before the drain, so a disk that stalled fo
 - An engine continues only from a prefix, so an owner recomputes everything after its first damaged block.
 - macOS reuses free slots, but does not return their space.
 - A slow disk is tested in the simulator and in package tests, not on a throttled device.
+
+## Disk faults as built
+
+| Disk | What the node does |
+|---|---|
+| The file system is full, or a write fails | Tries again after 1 s |
+| Writes are slow | Keeps at most 64 MiB of evicted blocks waiting (32 blocks, if they exceed 2 MiB), and drops the rest |
+| A read takes 1 s | Stops waiting for the disk until that read ends |
+| A block is unreadable or fails its checksum | Drops it |

@@ -113,3 +113,21 @@ sessions. It was not confirmed. Two earlier settings showed nothing about evicti
   abandon timeout.
 - The router encodes a request under its lock. One allocation instead of five cut a stored turn at 100,000 tokens
   from 2.8 and 3.3 ms to 0.8 and 1.7 ms, on a busy machine.
+
+## The exchange as built
+
+```mermaid
+sequenceDiagram
+    participant G as Gateway
+    participant I as Two index nodes
+    participant O as Owner
+    G->>I: Lookup, with about 70 hashes of the input's prefixes
+    I-->>G: The sessions with the longest matches
+    G->>O: Continue the session, or create one beside it
+    O-->>G: Accepted, then tokens
+    G->>I: Hint: this session now holds these hashes
+```
+
+Every node is an index node. A hash of the conversation's first turn selects two, on different racks. If they know
+nothing, a hash of the input's first 256 bytes selects two more. After a failover, or when an index node
+changes, owners send their hints again.

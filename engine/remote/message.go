@@ -1,5 +1,5 @@
 // Package remote runs an engine in a process of its own. Start is the node's side, and
-// Serve is the engine's. docs/engine-protocol.md specifies what they exchange.
+// Serve is the engine's. README.md specifies what they exchange.
 package remote
 
 import (

@@ -1,4 +1,4 @@
-"""The engine's side of Tandem's engine protocol, which docs/engine-protocol.md specifies."""
+"""The engine's side of Tandem's engine protocol, which engine/remote/README.md specifies."""
 
 import mmap
 import queue

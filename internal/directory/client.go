@@ -3,7 +3,7 @@
 // It uses only the etcd v3 gRPC API within etcd's default limits. No call
 // depends on one endpoint: a request that gets no response is also sent to
 // another endpoint, so every write here must be harmless when it is applied twice
-// or late. docs/directory.md describes the keys and values.
+// or late. README.md describes the keys and values.
 package directory
 
 import (

@@ -85,7 +85,7 @@ func (c *cluster) parseAnswer(r *response) answer {
 	}
 }
 
-// renderHistory applies the fake models' template from docs/openai.md.
+// renderHistory applies the fake models' template from docs/engines.md.
 func renderHistory(history []message) string {
 	var prompt strings.Builder
 	for _, m := range history {

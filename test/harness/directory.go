@@ -18,7 +18,7 @@ import (
 	"github.com/caldera-inference/tandem/test/history"
 )
 
-// The keys are those of docs/directory.md, except for markerKey.
+// The keys are those of internal/directory/README.md, except for markerKey.
 const (
 	keyPrefix     = "/tandem"
 	sessionPrefix = keyPrefix + "/sessions/"
