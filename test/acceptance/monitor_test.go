@@ -158,7 +158,8 @@ func (c *cluster) checkFailovers(nodeSamples [][]sample) {
 				stallDuration = max(stallDuration, peer.stalls.findLongest(start, f.sampleTime))
 			}
 			report := c.t.Errorf
-			if stallDuration > 0 {
+			// The ends of a faulty link cannot tell which of them is at fault.
+			if stallDuration > 0 || c.hasNetworkFault(c.Nodes[index].Name, f.sampleTime) {
 				report = c.t.Logf
 			}
 			report("%s replaced the healthy %s in %v sessions at %s; host stall: %v", c.Nodes[index].Name, f.peer, count, f.sampleTime.Format(time.StampMilli), stallDuration)

@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// networkFaultDuration is longer than a registration lasts.
+const networkFaultDuration = 9 * time.Second
+
 // networkFault starts a fault. It returns the members that a failover may replace
 // or whose clients may have to reconnect, and the function that ends the fault.
 type networkFault func(c *cluster) (affected []*member, undo func())
@@ -65,7 +68,7 @@ func newThrottle(index int, rate string) networkFault {
 	}
 }
 
-// injectNetworkFault applies f at full protection, for longer than a registration lasts.
+// injectNetworkFault applies f at full protection.
 func (c *cluster) injectNetworkFault(f networkFault) {
 	c.waitForFullProtection()
 	start := time.Now()
@@ -73,7 +76,7 @@ func (c *cluster) injectNetworkFault(f networkFault) {
 	for _, m := range affected {
 		c.addOutage(&outage{Member: m.Name, Signal: "network", Start: start})
 	}
-	time.Sleep(9 * time.Second)
+	time.Sleep(networkFaultDuration)
 	undo()
 	c.waitForReadiness(affected...)
 	time.Sleep(pauseLimit)

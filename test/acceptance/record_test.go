@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -67,6 +68,15 @@ func (r *record) isFaulty(name string, instant time.Time) bool {
 	})
 }
 
+func (r *record) hasNetworkFault(name string, instant time.Time) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(r.outages, func(o *outage) bool {
+		elapsed := instant.Sub(o.Start)
+		return o.Member == name && o.Signal == "network" && elapsed > 0 && elapsed < networkFaultDuration+time.Second
+	})
+}
+
 func (r *record) saveRecord(path string) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -88,6 +98,7 @@ func (c *cluster) checkRecord(allowedCodes ...string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var longestGap, longestHeaderDelay, longestFirstTokenDelay time.Duration
+	var longestGapEnd time.Time
 	eventCount, codeCounts, violationCounts := 0, map[string]int{}, map[string]int{}
 	for _, e := range c.exchanges {
 		eventCount += e.EventCount
@@ -99,7 +110,9 @@ func (c *cluster) checkRecord(allowedCodes ...string) {
 		if e.Error.Code != "" {
 			codeCounts[e.Error.Code]++
 		}
-		longestGap = max(longestGap, e.LongestGap)
+		if e.LongestGap > longestGap {
+			longestGap, longestGapEnd = e.LongestGap, e.LongestGapEnd
+		}
 		longestHeaderDelay = max(longestHeaderDelay, e.HeaderDelay)
 		longestFirstTokenDelay = max(longestFirstTokenDelay, e.FirstTokenDelay)
 		for violation, isPresent := range map[string]bool{
@@ -115,7 +128,13 @@ func (c *cluster) checkRecord(allowedCodes ...string) {
 			}
 		}
 	}
-	c.t.Logf("record: %d outages, %d exchanges, %d events; longest gap %v, status %v, first token %v; errors %v; violations %v",
-		len(c.outages), len(c.exchanges), eventCount, longestGap.Round(time.Millisecond), longestHeaderDelay.Round(time.Millisecond),
+	lastFault := "no fault"
+	for index, o := range c.outages {
+		if o.Start.Before(longestGapEnd) {
+			lastFault = fmt.Sprintf("outage %d (%s)", index, o.Signal)
+		}
+	}
+	c.t.Logf("record: %d outages, %d exchanges, %d events; longest gap %v after %s, status %v, first token %v; errors %v; violations %v",
+		len(c.outages), len(c.exchanges), eventCount, longestGap.Round(time.Millisecond), lastFault, longestHeaderDelay.Round(time.Millisecond),
 		longestFirstTokenDelay.Round(time.Millisecond), codeCounts, violationCounts)
 }
