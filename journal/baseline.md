@@ -2,7 +2,7 @@
 
 The tag `baseline` is commit `4e1d4b254c34f215a1cd9ca83a7a2a2f7b8a7c1b`: the product worked
 end to end, and no speed work had been done. The figures were measured on the otherwise idle
-32-core virtual machine of docs/performance.md, with 8 nodes, 150 streams each and default
+32-core virtual machine of [release-measurements.md](release-measurements.md), with 8 nodes, 150 streams each and default
 settings.
 
 `tandem bench --nodes 8 --streams 1200 --start-rate 1500 --warmup 2s --duration 8s`, three runs

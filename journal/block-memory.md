@@ -1,5 +1,7 @@
 # Block memory
 
+> **Partly replaced** by [crash-notification.md](crash-notification.md): the size of memory no longer delays the detection of a crash.
+
 ## Problem
 
 A full node holds about 120 GB of blocks. On the Go heap, the collector's headroom would

@@ -143,7 +143,7 @@ A later series of three alternating runs gave 26.9, 30.6 and 28.0 µs at `b32a70
 
 ## What remains
 
-A token costs about 30 µs; docs/performance.md has the breakdown. Half of Valkey's cost would be
+A token costs about 30 µs; [release-measurements.md](release-measurements.md) has the breakdown. Half of Valkey's cost would be
 20.3 µs, which is less than token replay needs (21.7) while it copies nothing.
 
 - About 40% of the state machine's remaining time is the prefetching itself. The next step would be to

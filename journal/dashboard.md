@@ -1,5 +1,7 @@
 # Viewing 2,000 nodes
 
+> **Partly replaced** by [dashboard-verdict.md](dashboard-verdict.md): how events are counted, dead members are recorded and the page is drawn.
+
 The dashboard runs in a gateway, beside the token path. It has to show a whole fleet, and
 should cost nothing while nobody looks. Figures are measured on a busy 32-core VM unless
 marked otherwise. Every figure for 2,000 nodes uses synthetic reports.

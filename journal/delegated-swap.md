@@ -1,5 +1,7 @@
 # A proposer that loses the directory
 
+> **Replaced** by [core-redesign.md](core-redesign.md): a planned move no longer seals the session.
+
 ## Problem
 
 The independent check cut one node off from etcd, and a create waited 5.4 s, until the cut ended. The node's write had been applied, but the response was lost. Its buddy read the record and knew the outcome, but told nobody.

@@ -1,5 +1,7 @@
 # Design review
 
+> **Replaced** by [core-redesign.md](core-redesign.md), which rewrote the node that is reviewed here.
+
 ## Question
 
 Can a reader who is new to the code start at docs/architecture.md and follow one token and one failover through the packages?

@@ -1,5 +1,7 @@
 # etcd at fleet load
 
+> **Partly replaced** by [etcd-priorities.md](etcd-priorities.md): the index pass and the batching timer.
+
 `go run ./internal/directory/fleetbench` runs three coordinator processes and 2,000 directory clients with a million records. 2,000 sessions start and 2,000 end each second, whatever the latency. A rack burst is 12,000 reads, each followed by a swap.
 
 All figures up to "A rack with the leader" are measured on one 32-core machine with one disk, over loopback without TLS. All clients ran in one process. **Other work kept the load average between 40 and 220**, except at the start of the first run, and the benchmark often got about 10 cores. So the durations are pessimistic and runs are not comparable; versions were not timed alternately. The overload was useful, though: it exposed states from which the system did not recover.

@@ -1,10 +1,12 @@
 # Failover time
 
+> **Replaced** by [copies-and-pauses.md](copies-and-pauses.md) and [second-observer.md](second-observer.md). These figures are from the first core.
+
 ## Problem
 
 Single faults met their pause goals at the `baseline` tag. Series of faults did not, because
 each fault meets the state that the previous one left. All figures were measured with 8 nodes
-and 1,200 streams on an otherwise idle 32-core virtual machine. docs/performance.md has the
+and 1,200 streams on an otherwise idle 32-core virtual machine. [release-measurements.md](release-measurements.md) has the
 final series and the duration of each step.
 
 ## Drains overcommitted their heirs

@@ -1,5 +1,7 @@
 # False suspicions and stalls
 
+> **Partly replaced** by [second-observer.md](second-observer.md), which shortened the timeout. These figures are from the first core.
+
 ## Problem
 
 Healthy nodes were failed over in three situations: two running nodes replaced each other just

@@ -14,7 +14,7 @@ A suspected owner may be alive. Its bytes must not reach a client, and two owner
 
 Bytes are safe without any lease: a sealed buddy acknowledges nothing, so a former owner can only send tokens that the successor has too. Because the lease is off the usual path, it can be long (500 ms) and never fires by accident.
 
-## Where we depart from the starting design
+## Where we depart from the [starting design](README.md)
 
 **The gateway's lease uses an echo, not silence.** "Drop the attachment after a lease of silence" does not bound the age of a frame: frames that are each delayed a little more never leave a gap. A frame that echoes the gateway's own clock reading was sent after that reading, which bounds its age without synchronized clocks. The successor's wait is the sum of both leases.
 

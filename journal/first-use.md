@@ -1,5 +1,7 @@
 # First use
 
+> **Partly replaced** by [agent-apis.md](agent-apis.md) and [dashboard-verdict.md](dashboard-verdict.md): a fake model now calls tools, and `tandem status` takes response IDs.
+
 ## An agent loop from the documentation alone
 
 The test: write an agent with OpenAI's JavaScript SDK from README.md and docs/, without reading source, and run it through node kills on four local nodes with member TLS, HTTPS and API keys.

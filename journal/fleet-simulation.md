@@ -1,6 +1,6 @@
 # Simulating the fleet
 
-This entry describes a simulator that was removed. [one-simulator.md](one-simulator.md) has its replacement.
+> **Replaced** by [one-simulator.md](one-simulator.md). The simulator described here was removed.
 
 Does a failure among 2,000 nodes and 300,000 long sessions stay local, and is it repaired in 15 s? `internal/testtools/sim/fleet` runs the production state machines of every node and gateway. All figures are simulated, one run each, unless marked as computed. Those before "At scatter width 96" date from a width of 64, and from replication paced at 91% of its budget.
 

@@ -1,5 +1,7 @@
 # Separate machines: what broke at each size
 
+> **Replaced** by [fleet-with-real-logs.md](fleet-with-real-logs.md). These runs used the first core.
+
 All runs used virtual machines joined by user-space tunnels, with mutual TLS and three coordinators. Their processors differ by up to a factor of two. `benchmarks/fleet.sh` started the members. Everything here is measured, one run each.
 
 ## 16 machines
@@ -34,7 +36,7 @@ The run was not repeated after the fixes: starting the machines and copying the 
 
 ## 200 and 1,120 nodes on hosts with spare CPU
 
-At 3ee5a97, with 4 nodes on 4 cores and about 2,200 streams on a gateway's 8 cores. The machine time did not allow 2,000 nodes at that density. docs/performance.md has the figures for 1,120.
+At 3ee5a97, with 4 nodes on 4 cores and about 2,200 streams on a gateway's 8 cores. The machine time did not allow 2,000 nodes at that density. [release-measurements.md](release-measurements.md) has the figures for 1,120.
 
 A rehearsal on 32 nodes chose the layout. Width 8 kept a host 35% busy and width 28 48%, with the tunnel's one thread at 53%, so we used 16. It also showed that **scaling the link down penalizes logs**, which do not shrink with the blocks. At 1/32, with 5,000-token contexts, each survivor of a rack resumed about 30 sessions a second and the rest waited for the next second, up to 2.4 s. Our wrong guess was a read that hung until its 2 s timeout. The real runs were scaled by 16.
 

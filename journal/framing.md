@@ -1,5 +1,7 @@
 # Framing of tokens
 
+> **Partly replaced** by [core-redesign.md](core-redesign.md), which removed the delta encoding.
+
 ## Problem
 
 A token cost 113 bytes of `Append` and `Ack`: 64 of engine state, 12 of log entry and 37 of

@@ -144,7 +144,7 @@ No event had wrong bytes. In the records checked for timing, with 41.9 million e
 | C. Logs exceed the budget after a failure | **Not fixed; now documented** | Up to 780% at scale 64. At scale 16 the highest share was 86%, and with full-size logs on a 10 Gbit/s link 61%. |
 | D. 1 MiB blocks exceed the budget | **Not fixed; now documented** for `--token-rate 0` | One node of `unpaced_large_blocks` received 113%, about 2 s after another was frozen. No log was forced. No node sent more than the budget. |
 
-Every excess of C coincided with forced logs. The log sizes are the check's estimate for the busiest survivor. They are also given as a multiple of the amount that [capacity.md](../docs/capacity.md#logs) lets pass at once (computed).
+Every excess of C coincided with forced logs. The log sizes are the check's estimate for the busiest survivor. They are also given as a multiple of the amount that that version's docs/capacity.md lets pass at once (computed).
 
 | Scenario | Fault | Logs | Most sent | Most received |
 |---|---|---|---|---|

@@ -1,12 +1,14 @@
 # Log-first repair, and who drives the block transfer
 
+> **Partly replaced** by [log-transfer.md](log-transfer.md) and [core-redesign.md](core-redesign.md): no log bypasses the budget, and no block is pushed.
+
 ## Problem
 
 After a node dies, 300 sessions have one copy. No token may leave until a new buddy has it, and one 100,000-token context takes 4.1 s to copy in the spare budget at 10 Gbit/s (computed). [protection.md](protection.md) compares the three ways to deal with that; this entry is about how the blocks move once the log has gone first.
 
 ## Push or pull
 
-The starting design has a pacer for each direction but does not say how a node limits what it *receives*.
+The [starting design](README.md) has a pacer for each direction but does not say how a node limits what it *receives*.
 
 | Option | Problem |
 |---|---|

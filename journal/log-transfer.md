@@ -1,5 +1,7 @@
 # Logs and the link budget
 
+> **Replaced** by [core-redesign.md](core-redesign.md): followers request logs, without grants.
+
 ## Problem
 
 Blocks were paced from the start, but a log was one message: it waited until the last second had room for all of it, or for 1 s at most. Four kinds of excess followed.

@@ -1,5 +1,7 @@
 # The OpenAI-compatible API
 
+> **Partly replaced** by [agent-apis.md](agent-apis.md): branches, retries, sampling options and the default token limit.
+
 Three requirements pull against each other: a customer changes only a base URL; an option that cannot
 be honoured is refused by name; and a broken stream never looks finished. Gateways also keep no state.
 

@@ -1,5 +1,7 @@
 # Pairing: one owner, one buddy, etcd as the arbiter
 
+> **Partly replaced** by [core-redesign.md](core-redesign.md): a session has a third copy, and a buddy acknowledges a token before its block arrives.
+
 ## Problem
 
 A session's state is 410 MB and changes 40 times a second. It has to survive one node, and the survivor has to continue within 100 ms.
@@ -29,7 +31,7 @@ The last is PacificA's split: data goes primary to backup, all replicas acknowle
 
 **Loss is detected by the protocol, not reported by the transport.** Each frame names its predecessor. A gap, for whatever reason (reset, full queue, simulated drop), makes both sides repeat what is unacknowledged. The alternative, connection events, would have left the simulator unable to test the real recovery path.
 
-## Where we depart from the starting design
+## Where we depart from the [starting design](README.md)
 
 - CBOR instead of protobuf for control messages. It has the same numbered optional fields, needs no code generator, and lets the state machine use the same structs as the wire.
 - A candidate may drop a prepared log when its proposer aborts the attempt. Without that, a proposer that unseals leaves the log on the candidate forever, since the record never moves.

@@ -1,5 +1,7 @@
 # Placement and admission
 
+> **Partly replaced** by [core-redesign.md](core-redesign.md): partners are the nearest nodes on a ring, and a turn reserves only its next 8,192 tokens.
+
 ## Problem
 
 A lost node's 150 streams and 300 copies must land where they overload nobody, without a scheduler, and without a node's work growing with the fleet.
@@ -18,7 +20,7 @@ The ranking is now applied within each rack; [rebalancing.md](rebalancing.md) sa
 
 Each pair ranks high in one direction only, so in a large fleet a node's owners and buddies are disjoint, and twice as many survivors share its repair.
 
-We depart from the starting design in treating the width as an upper bound. A partner in use costs two frames a step, whatever it holds, so a node uses 8 until it owns more than 8 seconds' worth of budget.
+We depart from the [starting design](README.md) in treating the width as an upper bound. A partner in use costs two frames a step, whatever it holds, so a node uses 8 until it owns more than 8 seconds' worth of budget.
 
 ## Admission
 

@@ -1,5 +1,7 @@
 # Protection after a failure: log first, two buddies, or hold
 
+> **Partly replaced** by [core-redesign.md](core-redesign.md): by default a standby has the blocks too, so a second failure costs no rebuild.
+
 ## Problem
 
 After a failure a session has one complete copy. It can resume as soon as a new buddy has the log, keep a second buddy all along, or wait for the copy. All three are built: the default, `--buddies 2` and `--hold-until-copied`.

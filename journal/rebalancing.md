@@ -1,5 +1,7 @@
 # Restoring the reserve, and evening out repair
 
+> **Partly replaced** by [core-redesign.md](core-redesign.md), which changed the choice of partners and how copies are requested. The simulator used here was replaced too: see [one-simulator.md](one-simulator.md).
+
 ## Problem
 
 After repeated rack faults, streams were back at 40 tokens a second only after 6 to 12 s. A simulated rack's repair took 73 s and 46,050 directory requests, where its failovers need 2,400. Figures are simulated, one run each, unless marked as measured.

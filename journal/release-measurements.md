@@ -1,5 +1,7 @@
 # Measurements of the first release
 
+> **Replaced** by [the current figures](../docs/performance.md).
+
 [benchmarking.md](../docs/benchmarking.md) defines each figure and describes `tandem bench`. The figures
 of one machine are from commit 92a4c49, unless they name another.
 

@@ -1,5 +1,7 @@
 # Choosing the scatter width
 
+> The default still holds. The figures predate the ring of [core-redesign.md](core-redesign.md), and their simulator was replaced: see [one-simulator.md](one-simulator.md).
+
 Among how many partners should a node spread its buddies? The criteria are pause, then repair time, then cost. All figures are from the [fleet simulation](fleet-simulation.md), one run each, unless marked as computed.
 
     go run ./internal/testtools/sim/fleet -nodes 200 -racks 20 -context 14000 -scatter-width 96 crash

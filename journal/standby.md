@@ -1,5 +1,7 @@
 # Standbys for large logs
 
+> **Replaced** by [core-redesign.md](core-redesign.md): every session has a standby, which also gets blocks. [simulator.md](simulator.md) has the current checks.
+
 ## Problem
 
 A failover sends the log before the stream resumes. Logs do not shrink with `--block-size`, so at 1/64 scale a rack's loss made a survivor send up to 6.4 MB through a budget that had 0.3 MB a second to spare. We had let the 3 s win and sent such logs regardless of the budget. The independent check measured 780% of it, and counted that as a violation of promise 6, which has no exception.

@@ -1,0 +1,101 @@
+# Journal
+
+Each entry records one design decision or measurement, with its options, numbers and mistakes. An entry describes the code of its time. [Architecture](../docs/architecture.md) describes the present.
+
+Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign.md](core-redesign.md). The *first core* is the node of commit 4db5984, which the last of these replaced. The *starting design* is the plan that preceded the code. It is not in the repository, so each entry states the part from which it departs.
+
+## Replication
+
+- [Rebuilding the node around one review](core-redesign.md)
+- [Keeping copies away from streams](copies-and-pauses.md)
+- [Pairing: one owner, one buddy, etcd as the arbiter](pairing.md) (partly replaced)
+- [Protection after a failure: log first, two buddies, or hold](protection.md) (partly replaced)
+- [Log-first repair, and who drives the block transfer](log-first-repair.md) (partly replaced)
+- [The failover of 100,000 idle sessions](idle-failover.md)
+- [Standbys for large logs](standby.md) (replaced)
+- [Logs and the link budget](log-transfer.md) (replaced)
+- [Live blocks and the link budget](block-budget.md) (replaced)
+- [A proposer that loses the directory](delegated-swap.md) (replaced)
+- [Failover time](failover-time.md) (replaced)
+- [Design review](design-review.md) (replaced)
+
+## Failure detection and fencing
+
+- [Fencing and failure detection](fencing.md)
+- [Crash notification](crash-notification.md)
+- [A second observer for silence](second-observer.md)
+- [Slow and lossy nodes](slow-nodes.md)
+- [Splits with a bridge](relays.md)
+- [Fencing a delayed create](create-guard.md)
+- [False suspicions and stalls](false-suspicion.md) (partly replaced)
+
+## Placement and caching
+
+- [Finding the nodes that hold a prefix](prefix-lookup.md)
+- [A disk for evicted blocks](disk-cache.md)
+- [Placement and admission](placement.md) (partly replaced)
+- [Choosing the scatter width](scatter-width.md)
+- [Restoring the reserve, and evening out repair](rebalancing.md) (partly replaced)
+
+## Engines
+
+- [The engine protocol](engine-protocol.md)
+- [Templates, sampling and grammars that resume exactly](constrained-output.md)
+- [Replacing weights node by node](engine-rollout.md)
+- [The fake engine on the self-scheduling interface](fake-engine.md)
+
+## APIs and tenants
+
+- [APIs for agents: whole conversations, typed output and a lazy parser](agent-apis.md)
+- [The OpenAI-compatible API](openai-api.md) (partly replaced)
+- [Refusing guessable API keys](api-keys.md)
+- [Cluster-wide quotas](quotas.md)
+- [One tenant must not stop a gateway's other tenants](tenant-isolation.md)
+- [Who writes a turn's usage record](usage-records.md)
+
+## etcd
+
+- [The etcd client](etcd-client.md)
+- [Failovers ahead of other writes](etcd-priorities.md)
+- [A rack's burst on coordinators that are short of CPU](etcd-burst.md)
+- [A leader that resumes](etcd-lease-expiry.md)
+- [A coordinator that has lost data](etcd-lost-disk.md)
+- [Swaps when etcd is over its quota](etcd-quota.md)
+- [etcd at fleet load](etcd-at-fleet-load.md) (partly replaced)
+
+## CPU, memory and network cost
+
+- [CPU per token](cpu-per-token.md)
+- [Client writes](client-writes.md)
+- [Connections and writers](connections.md)
+- [Block memory](block-memory.md) (partly replaced)
+- [Framing of tokens](framing.md) (partly replaced)
+- [Baselines](baselines.md)
+- [The baseline commit](baseline.md)
+
+## Operations
+
+- [Restarting a gateway](gateway-restart.md)
+- [Members with another protocol](protocol-versions.md)
+- [A dashboard that is green only when the cluster is healthy](dashboard-verdict.md)
+- [Viewing 2,000 nodes](dashboard.md) (partly replaced)
+- [The local cluster launcher](launcher.md)
+- [First use](first-use.md) (partly replaced)
+
+## Tests
+
+- [The deterministic simulator](simulator.md)
+- [One simulator for seeds and for the fleet](one-simulator.md)
+- [The fault suite](fault-suite.md)
+- [Tests of the core's packages](package-tests.md)
+- [Independent check](independent-check.md)
+- [Assumptions about etcd, server-sent events and the OpenAI SDK](assumptions.md)
+
+## Benchmarks
+
+- [Benchmarks at the customer's density](benchmark-workloads.md)
+- [The load generator](load-generator.md)
+- [The fleet with 100,000-token contexts](fleet-with-real-logs.md)
+- [Separate machines: what broke at each size](fleet.md) (replaced)
+- [Simulating the fleet](fleet-simulation.md) (replaced)
+- [Measurements of the first release](release-measurements.md) (replaced)
