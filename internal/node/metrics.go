@@ -183,7 +183,7 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{gauge, "tandem_node_draining", flag[stats.Draining], "1 while the node drains."},
 		{gauge, "tandem_node_engine_stuck", flag[stats.EngineStuck], "1 while the engine is stuck or has failed."},
 		{gauge, "tandem_node_max_streams", float64(config.MaxStreams), "Configured stream slots."},
-		{gauge, "tandem_node_memory_limit_bytes", float64(config.MemoryBytes), "Configured block memory."},
+		{gauge, "tandem_node_memory_limit_bytes", float64(config.MemoryBytes), "Configured memory for blocks and logs."},
 		{gauge, "tandem_node_disk_limit_bytes", float64(config.DiskBytes), "Configured size of the disk cache."},
 		{gauge, "tandem_node_block_size_bytes", float64(config.Engine.BlockSize), "Size of a block."},
 		{gauge, "tandem_node_token_rate", config.TokenRate, "Configured tokens a second for each stream; 0 is unpaced."},

@@ -31,7 +31,7 @@ func addClusterFlags(set *pflag.FlagSet) *clusterSettings {
 	set.IntVar(&s.options.CoordinatorCount, "coordinators", 1, "number of coordinators")
 	set.IntVar(&s.options.BuddyCount, "buddies", 1, "buddies for each session, 1 or 2")
 	set.BoolVar(&s.options.TLS, "tls", false, "use mutual TLS between members")
-	set.Var(&s.memory, "memory", "block memory of each node, such as 4GiB (default: an equal share of 3/4 of the cgroup's or machine's)")
+	set.Var(&s.memory, "memory", "memory of each node for blocks and logs, such as 4GiB (default: an equal share of 3/4 of the cgroup's or machine's)")
 	s.nodeFlags = s.adoptFlags(newNodeCommand().Flags())
 	s.gatewayFlags = s.adoptFlags(newGatewayCommand().Flags())
 	return s

@@ -36,7 +36,7 @@ func newGatewayCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "gateway",
 		Short: "Run a gateway, which serves the HTTP API",
-		Long: `Run a gateway, which serves the session API and the OpenAI-compatible API.
+		Long: `Run a gateway, which serves the session API and OpenAI's and Anthropic's APIs.
 
 SIGTERM drains it: it fails readiness, lets its streams finish, and after
 --drain-timeout tells the remaining clients to resume on another gateway.
