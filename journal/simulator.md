@@ -133,6 +133,8 @@ None of the defects gave a wrong token. The first three came from porting scenar
 | Seed 26264 | A prepare exceeded the memory limit by a new session's overhead. | It is counted first. |
 | Seeds 32967, 41639 | A late message about a deleted session hid its successor from lookups by key. | The index lists all sessions of a key. |
 | Seeds 103124, 131888 | An idle pair stayed on one rack after the other rack had registered again. | New partners start a review. |
+| Seed 220896 | With its block connections dead, an owner waited for a learner before it handed over: a first token after 3.01 s. | A move ends when its target reports stalled blocks. |
+| Seed 269602 | A relay admitted two large requests on one balance, and their receiver reached 103% of the budget. | Admitted frames count until they are charged. |
 | `TestSlowPathIsAvoided` | A slow path's reports replaced its pings, so it had no round trips and became healthy after 6 s. | A slow path is pinged twice a sample. |
 
 Three failures were the simulator's own: its sweeper took one record at a time, its slow prefill broke the engine's progress timeout, and a heavy-tailed turn outlasted the liveness check.

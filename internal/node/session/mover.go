@@ -311,6 +311,9 @@ func (m *mover) isMoveObsolete() bool {
 	if s.hasTurn() && n.peers.hasOtherEngine(m.move.Target) {
 		return true
 	}
+	if !m.move.IsHandover && !m.move.IsForced && n.peers.GetPeer(m.move.Target).Load.Has(wire.LoadBlocksStalled) {
+		return true
+	}
 	isOptional := m.move.Priority != wire.AdmissionRepair || m.move.Reason == planner.ReasonAddBuddy
 	return isOptional && (n.health.evacuation != "" || s.owner.runner.failedAt != 0 || slices.ContainsFunc(s.record.Buddies, isDraining))
 }

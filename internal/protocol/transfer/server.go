@@ -21,6 +21,8 @@ type Request struct {
 // Server paces the answers to peers' requests.
 type Server struct {
 	bucket
+	// admittedBytes have passed AdmitsFrame since the last ServeRequests, and are not charged yet.
+	admittedBytes int
 	queues [wire.TransferPriorityCount][]Request
 }
 
@@ -48,6 +50,7 @@ func (s *Server) getUnitSize(fetch *wire.Fetch) int {
 // then in order, and with Count 0 for those that have expired. The caller charges what it
 // sends before the next call. ServeRequests returns when to continue.
 func (s *Server) ServeRequests(now clock.Monotonic, answer func(*Request)) clock.Monotonic {
+	s.admittedBytes = 0
 	next := clock.Monotonic(clock.Never)
 	balance := s.getBalance(now)
 	for priority := range s.queues {
@@ -75,5 +78,9 @@ func (s *Server) ServeRequests(now clock.Monotonic, answer func(*Request)) clock
 // AdmitsFrame reports whether a large frame that nobody has requested fits into the budget.
 // It needs no more than the balance that the lowest priority leaves.
 func (s *Server) AdmitsFrame(now clock.Monotonic, size int) bool {
-	return s.getBalance(now) >= min(float64(size), s.budget.floors[wire.TransferStandby])
+	isAdmitted := s.getBalance(now)-float64(s.admittedBytes) >= min(float64(size), s.budget.floors[wire.TransferStandby])
+	if isAdmitted {
+		s.admittedBytes += size
+	}
+	return isAdmitted
 }
