@@ -31,7 +31,7 @@ func startServer(b *testing.B, arguments ...string) string {
 	host, port, err := net.SplitHostPort(address)
 	mustSucceed(b, err)
 	process, err := cluster.StartProcess(append([]string{
-		// No flag keeps the rotation of a quantized cache from BLAS, which slows batches down.
+		// No flag unloads BLAS. Without the rotation of a quantized cache, only prefill uses it.
 		"/usr/bin/env", "LLAMA_ATTN_ROT_DISABLE=1",
 		llamatest.GetInstalledPath(b, "bin/llama-server"), "--model", llamatest.GetModelPath(b, llamatest.TrainedModel),
 		"--host", host, "--port", port, "--threads", fmt.Sprint(*threadCount),

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/go-cmp/cmp"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/caldera-inference/tandem/internal/llama/llamatest"
@@ -20,8 +21,9 @@ import (
 )
 
 var (
-	faultModel = flag.String("model", llamatest.RandomModel, "model of the fault tests")
-	faultSeed  = flag.Uint64("seed", 1, "seed of the faults")
+	faultModel      = flag.String("model", llamatest.RandomModel, "model of the fault tests")
+	exactFaultCount = flag.Int("faults", 100, "number of faults in TestRandomFaultsChangeNoByte")
+	faultSeed       = flag.Uint64("seed", 1, "seed of the faults")
 )
 
 const (
@@ -112,7 +114,8 @@ func countChangedTurns(t *testing.T, faultCount int, nodeArguments ...string) in
 	var longestPause time.Duration
 	for number, answers := range expected.answers {
 		for turn, result := range actual.answers[number] {
-			if !slices.Equal(result.record, answers[turn].record) {
+			if difference := cmp.Diff(answers[turn].record, result.record); difference != "" {
+				t.Logf("conversation %d, turn %d (-expected +actual):\n%.600s", number, turn, difference)
 				changedCount++
 			}
 			eventCount += len(result.record)
@@ -128,7 +131,7 @@ func countChangedTurns(t *testing.T, faultCount int, nodeArguments ...string) in
 
 func TestRandomFaultsChangeNoByte(t *testing.T) {
 	t.Parallel()
-	if changedCount := countChangedTurns(t, 100); changedCount > 0 {
+	if changedCount := countChangedTurns(t, *exactFaultCount); changedCount > 0 {
 		t.Errorf("%d turns differ from those without faults", changedCount)
 	}
 }

@@ -21,9 +21,12 @@ type chunk struct {
 	Token   *uint32
 	Text    string
 	Deltas  []client.Delta
-	Choices []struct{ Delta json.RawMessage }
-	Usage   *usage
-	Error   json.RawMessage
+	Choices []struct {
+		Delta        json.RawMessage
+		FinishReason string `json:"finish_reason"`
+	}
+	Usage *usage
+	Error json.RawMessage
 }
 
 type usage struct {
@@ -36,7 +39,7 @@ type usage struct {
 
 // answer is a whole event stream.
 type answer struct {
-	// record has all its data but the IDs, times and usage of Chat Completions.
+	// record has all its data but the IDs, times, usage and keep-alives of Chat Completions.
 	record          []string
 	text, arguments string
 	tokens          []uint32
@@ -129,16 +132,19 @@ func (a *answer) addData(data string) error {
 	}
 	if len(event.Choices) > 0 && event.Choices[0].Delta != nil {
 		choice := event.Choices[0]
-		var delta struct{ Role, Content string }
+		var delta struct {
+			Content   string
+			ToolCalls json.RawMessage `json:"tool_calls"`
+		}
 		if err := json.Unmarshal(choice.Delta, &delta); err != nil {
 			return err
 		}
-		if delta.Role != "" && delta.Content == "" {
-			// This chunk precedes the prefill.
+		if delta.Content == "" && delta.ToolCalls == nil && choice.FinishReason == "" {
+			// This is the opening chunk, or a keep-alive after 5 s of silence.
 			return nil
 		}
 		a.text += delta.Content
-		data = string(choice.Delta)
+		data = string(choice.Delta) + choice.FinishReason
 	}
 	a.record = append(a.record, data)
 	a.arrivalTimes = append(a.arrivalTimes, time.Now())
