@@ -87,6 +87,9 @@ func NewScheduler(config Config) *Scheduler {
 // ListSequences returns the sequences that the engine has not yet closed.
 func (s *Scheduler) ListSequences() []*Sequence { return s.open }
 
+// FindSequence returns the open sequence with id, or nil.
+func (s *Scheduler) FindSequence(id engine.SequenceID) *Sequence { return s.byID[id] }
+
 // CanStart reports whether StartSequence may be called. Suspects start one at a time, so
 // that a failure of the engine identifies the one that causes it.
 func (s *Scheduler) CanStart(isSuspect bool) bool {

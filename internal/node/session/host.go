@@ -68,6 +68,7 @@ func (h *Host) HandleFrame(now clock.Monotonic, from wire.MemberID, frame []byte
 	n.setTime(now)
 	if n.peers.isNode(from) {
 		n.chargeReceived(len(frame))
+		n.sessions.prefetcher.prefetchFrame(&n.sessions, frame)
 	}
 	return n.peers.HandleFrame(from, frame)
 }
@@ -112,6 +113,7 @@ func (h *Host) HandleDiskJob(now clock.Monotonic, job *diskcache.Job) {
 func (h *Host) HandleOutputs(now clock.Monotonic, outputs []generation.Output) {
 	n := h.node
 	n.setTime(now)
+	n.sessions.prefetcher.prefetchOutputs(&n.sessions, n.scheduler, outputs)
 	for index := range outputs {
 		output := &outputs[index]
 		sequence, err := n.scheduler.HandleOutput(n.now.Running, output)

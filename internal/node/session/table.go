@@ -42,7 +42,8 @@ type table struct {
 	// deferred lists the sessions that wait for the capacity to start a change, oldest first.
 	deferred []*session
 	// unflushed lists the owners with something to send or to grant.
-	unflushed []*owner
+	unflushed  []*owner
+	prefetcher prefetcher
 
 	// The sweep in progress has yet to visit all[:sweepCount]. Another starts at sweepAt, unless that is 0.
 	sweepCount  int
@@ -158,6 +159,7 @@ func (t *table) runReviews(now clock.Time, admitsWork func() bool) clock.Monoton
 		for len(t.queued) < len(t.active)+maxSliceReviews && isTimerDue() {
 			t.queueReview(heap.Pop(&t.timers).(*session))
 		}
+		t.prefetcher.prefetchSessions(t.queued)
 		t.reviewQueued()
 		t.reviewDeferred(admitsWork)
 		if admitsWork() {

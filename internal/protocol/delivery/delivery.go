@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/prefetch"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -225,3 +226,6 @@ func (o *Outlet) RedirectCalls(now clock.Monotonic, record wire.Record) {
 	o.readers = nil
 	o.replies = nil
 }
+
+// Prefetch reads what ReleaseEvents and the next checkpoint use; see package prefetch.
+func (o *Outlet) Prefetch() byte { return prefetch.ReadLast(o.readers) + prefetch.ReadLast(o.attached) }

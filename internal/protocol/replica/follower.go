@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/protocol/prefetch"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -67,3 +68,10 @@ func (f *Follower) GetApplied() (*wire.Checkpoint, uint64) { return &f.applied, 
 // GetOwnerLength returns the length up to which the follower should fetch the log, or 0
 // before the first Append.
 func (f *Follower) GetOwnerLength() int { return f.ownerLength }
+
+// Prefetch reads what the next Append overwrites; see package prefetch.
+func (f *Follower) Prefetch() byte { return prefetchCheckpoint(&f.pending) }
+
+func prefetchCheckpoint(checkpoint *wire.Checkpoint) byte {
+	return prefetch.ReadLast(checkpoint.State) + prefetch.ReadLast(checkpoint.Gateways)
+}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/prefetch"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -256,4 +257,16 @@ func (l *Leader) EndJoint() {
 	for _, follower := range l.followers {
 		follower.IsVoter = follower.Role == wire.RoleBuddy
 	}
+}
+
+// Prefetch reads what the next Append or Ack uses; see package prefetch.
+func (l *Leader) Prefetch() (sum byte) {
+	if cap(l.uncommitted) > 0 {
+		position := &l.uncommitted[:1][0]
+		sum = prefetch.ReadObject(position) + prefetchCheckpoint(&position.Checkpoint)
+	}
+	for _, follower := range l.followers {
+		sum += prefetch.ReadObject(follower)
+	}
+	return sum
 }

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"unsafe"
 
+	"github.com/caldera-inference/tandem/internal/protocol/prefetch"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -178,4 +179,9 @@ func (l *Log) ReadDone(turn *Turn) wire.Done {
 	}
 	entry.Done.State = nil
 	return entry.Done
+}
+
+// Prefetch reads what the next token changes; see package prefetch.
+func (l *Log) Prefetch() byte {
+	return prefetch.ReadLast(l.data) + prefetch.ReadLast(l.eventOffsets) + prefetch.ReadLast(l.tokens) + prefetch.ReadLast(l.turns)
 }

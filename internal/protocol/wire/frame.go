@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -185,4 +186,20 @@ func (r *FrameReader) ReadMessage() (Message, error) {
 		return message, nil
 	}
 	return nil, r.frame.getError()
+}
+
+// ScanReplicatedUIDs yields the UID of each Append and Ack in frame, without decoding the
+// rest. It stops at a malformed message.
+func ScanReplicatedUIDs(frame []byte) iter.Seq[UID] {
+	return func(yield func(UID) bool) {
+		reader := FrameReader{frame: decoder{data: frame}}
+		reader.readElement() // the header
+		for len(reader.frame.data) > 0 {
+			messageKind := kind(reader.readElement())
+			isReplication := messageKind == (*Append)(nil).getKind() || messageKind == (*Ack)(nil).getKind()
+			if reader.frame.failed || (isReplication && !yield(UID(reader.body.readUint64()))) {
+				return
+			}
+		}
+	}
 }

@@ -330,3 +330,17 @@ func FuzzBlockHeader(f *testing.F) {
 		}
 	})
 }
+
+func TestScanReplicatedUIDs(t *testing.T) {
+	frame := (&Header{}).Encode(nil)
+	for _, message := range []Message{&Append{UID: 3, Entries: []byte("entries")}, &Fetch{UID: 5}, &Ack{UID: 7}} {
+		frame = EncodeMessage(frame, message)
+	}
+	expected := []UID{3, 7}
+	for size := range len(frame) + 1 {
+		actual := slices.Collect(ScanReplicatedUIDs(frame[:size]))
+		if len(actual) > len(expected) || !slices.Equal(actual, expected[:len(actual)]) || (len(actual) == len(expected)) != (size == len(frame)) {
+			t.Fatalf("%d of %d bytes have UIDs %v, expected a prefix of %v", size, len(frame), actual, expected)
+		}
+	}
+}
