@@ -84,14 +84,29 @@ func (s *Sequence) restoreState(sequence *engine.Sequence) {
 		return
 	}
 	s.state.sampler = digest(sequence.State[sha256.Size:])
-	// At the start of a turn, the key may belong to another context.
 	checkpoint := getCheckpoint(len(sequence.Tokens) / TokensPerBlock)
-	if sequence.OutputStart < len(sequence.Tokens) && checkpoint <= s.blockCount {
+	if sequence.OutputStart == len(sequence.Tokens) {
+		// At the start of a turn, the key belongs to a shorter context or to another one.
+		checkpoint = findCheckpoint(s.blocks, min(checkpoint, s.blockCount), digest(sequence.State))
+	}
+	if checkpoint > 0 && checkpoint <= s.blockCount {
 		s.state.key = digest(sequence.State)
 		s.checkpointKeys = [2]digest{s.state.key, s.state.key}
 		s.hashedCount = checkpoint * TokensPerBlock
 		s.unhashed = s.unhashed[s.hashedCount:]
 	}
+}
+
+// findCheckpoint returns the checkpoint of at most maxBlocks whose key is key, or 0. A
+// block is the keystream of its key, so its first bytes identify the key.
+func findCheckpoint(blocks engine.Blocks, maxBlocks int, key digest) int {
+	var expected [probeSize]byte
+	fillBlock(expected[:], key)
+	checkpoint := maxBlocks - maxBlocks%checkpointInterval
+	for checkpoint > 0 && [probeSize]byte(blocks.At(checkpoint-1)) != expected {
+		checkpoint -= checkpointInterval
+	}
+	return checkpoint
 }
 
 // GetLength returns the number of tokens in the context, pending ones included.

@@ -230,3 +230,22 @@ func TestTurnTakesOnlySamplerFromState(t *testing.T) {
 		t.Errorf("the key in an earlier turn's state changed the tokens from %v to %v", tokens[0], tokens[1])
 	}
 }
+
+func TestTurnUsesKeyOnlyOfItsOwnContext(t *testing.T) {
+	config := fake.Config{BlockSize: 64}
+	first := openSession(config, engine.Sequence{Model: fake.Model})
+	first.prefillText(t, strings.Repeat("a", 10_000))
+	state := first.generateEvent(t).State
+	withoutKey := slices.Concat(make([]byte, len(state)/2), state[len(state)/2:])
+	for _, text := range []string{strings.Repeat("a", 10_000), strings.Repeat("a", 30_000), strings.Repeat("a", 5000), strings.Repeat("b", 30_000)} {
+		generateFrom := func(state []byte) engine.Event {
+			s := openSession(config, engine.Sequence{Model: fake.Model, State: state})
+			s.prefillText(t, text)
+			s.prefillText(t, "next turn")
+			return s.generateEvent(t)
+		}
+		if actual, expected := generateFrom(state), generateFrom(withoutKey); actual.Token != expected.Token || !slices.Equal(actual.State, expected.State) {
+			t.Errorf("context of %d bytes %q yields %+v, expected %+v", len(text), text[:1], actual, expected)
+		}
+	}
+}

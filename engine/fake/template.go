@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -42,7 +43,7 @@ func RenderInput(input engine.Input) ([]uint32, error) {
 	}
 	p := promptPool.Get().(*prompt)
 	defer promptPool.Put(p)
-	p.text = p.text[:0]
+	p.text = slices.Grow(p.text[:0], estimatePromptSize(input.Messages))
 	if len(input.Parameters.Tools) > 0 && input.Parameters.ToolChoice != engine.ToolChoiceNone {
 		if err := p.appendTools(input.Parameters.Tools); err != nil {
 			return nil, err
@@ -53,6 +54,14 @@ func RenderInput(input engine.Input) ([]uint32, error) {
 	}
 	p.appendMarker(string(engine.RoleAssistant))
 	return tokenizeText(p.text), nil
+}
+
+func estimatePromptSize(messages []engine.Message) (size int) {
+	const markerSize = 32
+	for index := range messages {
+		size += markerSize + len(messages[index].Text)
+	}
+	return size
 }
 
 // appendTools normalizes each schema: keys are sorted, and numbers keep their text.
