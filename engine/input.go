@@ -3,6 +3,9 @@ package engine
 import (
 	"encoding/json"
 	"fmt"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // Input is the argument of Engine.Render.
@@ -102,7 +105,7 @@ func DecodeParameters(encoded []byte) (Parameters, error) {
 	if len(encoded) == 0 {
 		return parameters, nil
 	}
-	if err := json.Unmarshal(encoded, &parameters); err != nil {
+	if err := jsonv2.Unmarshal(encoded, &parameters, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)); err != nil {
 		return Parameters{}, fmt.Errorf("%w: decode parameters: %w", ErrInvalidInput, err)
 	}
 	return parameters, nil

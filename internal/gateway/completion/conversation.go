@@ -112,8 +112,9 @@ func EstimateSize(items []Item) (size int) {
 
 // NewConversationInput returns an operation whose input is items.
 func NewConversationInput(items []Item) wire.Request {
-	input := wire.AppendMessages(make([]byte, 0, EstimateSize(items)), BuildMessages(items)...)
-	return wire.Request{Input: input, IsConversation: true}
+	messages := BuildMessages(items)
+	input := wire.AppendMessages(make([]byte, 0, EstimateSize(items)), messages...)
+	return wire.Request{Input: input, IsConversation: true, Messages: messages}
 }
 
 // contentFields are the names under which some API keeps a part of a conversation, in

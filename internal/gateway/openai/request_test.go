@@ -163,7 +163,7 @@ func TestAcceptedOptions(t *testing.T) {
 		tools + `"tool_choice":{"type":"allowed_tools","tools":[{"type":"mcp"}]}`: setParameters(tools + `"tool_choice":"none"`),
 	} {
 		for endpoint, limitName := range map[string]string{"chat": "max_tokens", "response": "max_output_tokens"} {
-			expected := wire.Request{Model: "m", Input: wire.AppendMessages(nil, greeting), IsConversation: true}
+			expected := wire.Request{Model: "m", Input: wire.AppendMessages(nil, greeting), IsConversation: true, Messages: []engine.Message{greeting}}
 			modify(&expected)
 			actual, err := conversationParsers[endpoint](strings.Replace(fields, "LIMIT", limitName, 1))
 			if difference := cmp.Diff(expected, actual); err != nil || difference != "" {

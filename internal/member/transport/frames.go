@@ -136,15 +136,28 @@ func readFrame(reader *bufio.Reader) (frame []byte, buffer *bytes.Buffer, err er
 	case size <= frameReadBufferSize:
 		frame, err = readBuffered(reader, int(size))
 	default:
-		// The buffer grows with the bytes received, not with the announced size.
 		buffer = frameBuffers.Get().(*bytes.Buffer)
-		_, err = io.CopyN(buffer, reader, int64(size))
+		err = readLargeFrame(buffer, reader, int(size))
 		frame = buffer.Bytes()
 	}
 	if err == nil && crc32.Checksum(frame, castagnoli) != checksum {
 		err = fmt.Errorf("frame of %d bytes has a wrong checksum: %w", size, wire.ErrMalformed)
 	}
 	return frame, buffer, err
+}
+
+// readLargeFrame reads size bytes into buffer, which grows with the bytes received, not
+// with the announced size.
+func readLargeFrame(buffer *bytes.Buffer, reader io.Reader, size int) error {
+	const growthFactor = 64 // Doubling would allocate up to four times the frame.
+	for buffer.Len() < size {
+		count := min(size-buffer.Len(), max(growthFactor*buffer.Len(), maxPooledBufferSize/2))
+		buffer.Grow(count + bytes.MinRead)
+		if _, err := io.CopyN(buffer, reader, int64(count)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // readBuffered consumes size bytes without copying them. They are valid until

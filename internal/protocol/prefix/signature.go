@@ -49,6 +49,7 @@ func (c *content) appendFields(fields ...string) {
 
 // appendMessages omits reasoning, which clients often drop from earlier turns.
 func (c *content) appendMessages(messages []engine.Message) {
+	c.parts = slices.Grow(c.parts, 4*len(messages)) // a role and a text, each with its separator
 	hasUserMessage := false
 	for index := range messages {
 		message := &messages[index]
@@ -76,7 +77,10 @@ func readContent(request *wire.Request) (*content, error) {
 		c.appendFields(string(request.Input))
 		return c, nil
 	}
-	messages, err := wire.DecodeMessages(request.Input)
+	messages := request.Messages
+	if messages == nil {
+		messages, err = wire.DecodeMessages(request.Input)
+	}
 	c.appendMessages(messages)
 	return c, err
 }

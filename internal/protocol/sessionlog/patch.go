@@ -8,27 +8,33 @@ import (
 
 // CountCommonPrefix returns the number of leading elements that a and b share.
 func CountCommonPrefix[T comparable](a, b []T) int {
-	a = a[:min(len(a), len(b))]
-	for index := range a {
-		if a[index] != b[index] {
-			return index
-		}
+	const chunkLength = 256 // Arrays are compared with vector instructions.
+	length := min(len(a), len(b))
+	count := 0
+	for count+chunkLength <= length && *(*[chunkLength]T)(a[count:]) == *(*[chunkLength]T)(b[count:]) {
+		count += chunkLength
 	}
-	return len(a)
+	for count < length && a[count] == b[count] {
+		count++
+	}
+	return count
 }
 
 // ReadParameters returns the wire.Request.Parameters of turn.
 func (l *Log) ReadParameters(turn *Turn) []byte {
-	return l.resolvePatches(turn.Index, func(request *wire.Turn) wire.Patch { return request.Parameters })
+	return slices.Concat(l.resolvePatches(turn.Index, getParametersPatch)...)
 }
 
 // ReadSource returns the wire.Request.Source of turn.
 func (l *Log) ReadSource(turn *Turn) []byte {
-	return l.resolvePatches(turn.Index, func(request *wire.Turn) wire.Patch { return request.Source })
+	return slices.Concat(l.resolvePatches(turn.Index, getSourcePatch)...)
 }
 
-// resolvePatches assembles a field of the turn at index from the patches up to it.
-func (l *Log) resolvePatches(index int, getPatch func(*wire.Turn) wire.Patch) []byte {
+func getParametersPatch(request *wire.Turn) wire.Patch { return request.Parameters }
+func getSourcePatch(request *wire.Turn) wire.Patch     { return request.Source }
+
+// resolvePatches returns the consecutive parts of a field of the turn at index. They alias the log.
+func (l *Log) resolvePatches(index int, getPatch func(*wire.Turn) wire.Patch) [][]byte {
 	patch := getPatch(l.ReadRequest(&l.turns[index]))
 	parts := [][]byte{patch.Suffix}
 	for missingSize := patch.Keep; missingSize > 0 && index > 0; {
@@ -40,15 +46,27 @@ func (l *Log) resolvePatches(index int, getPatch func(*wire.Turn) wire.Patch) []
 		}
 	}
 	slices.Reverse(parts)
-	return slices.Concat(parts...)
+	return parts
+}
+
+// countSharedBytes is CountCommonPrefix for value and the concatenation of parts.
+func countSharedBytes(value []byte, parts [][]byte) (count int) {
+	for _, part := range parts {
+		sharedCount := CountCommonPrefix(value[count:], part)
+		count += sharedCount
+		if sharedCount < len(part) {
+			break
+		}
+	}
+	return count
 }
 
 // SetPatches stores parameters and source in next, the log's next turn, without what
 // they share with the last turn's.
 func (l *Log) SetPatches(next *wire.Turn, parameters, source []byte) {
 	if len(l.turns) > 0 {
-		next.Parameters.Keep = CountCommonPrefix(parameters, l.ReadParameters(l.GetLastTurn()))
-		next.Source.Keep = CountCommonPrefix(source, l.ReadSource(l.GetLastTurn()))
+		next.Parameters.Keep = countSharedBytes(parameters, l.resolvePatches(len(l.turns)-1, getParametersPatch))
+		next.Source.Keep = countSharedBytes(source, l.resolvePatches(len(l.turns)-1, getSourcePatch))
 	}
 	next.Parameters.Suffix = parameters[next.Parameters.Keep:]
 	next.Source.Suffix = source[next.Source.Keep:]

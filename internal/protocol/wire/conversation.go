@@ -21,12 +21,12 @@ func AppendMessages(buffer []byte, messages ...engine.Message) []byte {
 func DecodeMessages(input []byte) ([]engine.Message, error) {
 	var messages []engine.Message
 	for len(input) > 0 {
-		var message engine.Message
-		rest, err := messageDecoder.UnmarshalFirst(input, &message)
+		index := len(messages)
+		messages = append(messages, engine.Message{})
+		rest, err := messageDecoder.UnmarshalFirst(input, &messages[index])
 		if err != nil {
-			return nil, fmt.Errorf("message %d: %w: %w", len(messages), ErrMalformed, err)
+			return nil, fmt.Errorf("message %d: %w: %w", index, ErrMalformed, err)
 		}
-		messages = append(messages, message)
 		input = rest
 	}
 	return messages, nil

@@ -1,5 +1,7 @@
 package wire
 
+import "github.com/caldera-inference/tandem/engine"
+
 // Code is the outcome of a request or the cause of a stream's end.
 type Code string
 
@@ -126,6 +128,8 @@ type Request struct {
 	// with IsConversation the result of AppendMessages.
 	Input          []byte `cbor:"10,keyasint,omitempty"`
 	IsConversation bool   `cbor:"20,keyasint,omitempty"`
+	// Messages, if set, are those that Input encodes. The gateway computes Signature from them.
+	Messages []engine.Message `cbor:"-"`
 	// Parameters is the JSON encoding of engine.Parameters, or empty.
 	Parameters []byte `cbor:"21,keyasint,omitempty"`
 	// MaxTokens of 0 generates until the model ends its turn or the context is full.
