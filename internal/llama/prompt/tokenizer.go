@@ -32,6 +32,10 @@ type tokenizer struct {
 	specialTokens [256][]uint32
 	escaper       *strings.Replacer
 	maxTokenSize  int
+	// chunkPrefix absorbs the space that a SentencePiece vocabulary adds in each call of
+	// Tokenize. It is a line feed for such a vocabulary, and otherwise empty.
+	chunkPrefix       string
+	chunkPrefixTokens []uint32
 }
 
 // segment is a special token and the unescaped text up to the next one.
@@ -62,6 +66,10 @@ func newTokenizer(tokens *vocabulary.Vocabulary) *tokenizer {
 		slices.SortStableFunc(ids, func(a, b uint32) int { return cmp.Compare(len(tokens.Tokens[b].Text), len(tokens.Tokens[a].Text)) })
 	}
 	t.escaper = strings.NewReplacer(replacements...)
+	if ids := tokens.Tokenize("\n"); tokens.Decode(ids) == " \n" {
+		t.chunkPrefix = "\n"
+		t.chunkPrefixTokens = ids
+	}
 	return t
 }
 
@@ -129,12 +137,24 @@ func (t *tokenizer) tokenizeSegments(segments []segment) []uint32 {
 // appendText appends the tokens of text, of which none is special.
 func (t *tokenizer) appendText(tokens []uint32, text string) []uint32 {
 	text = strings.ToValidUTF8(text, string(utf8.RuneError))
+	tokenize := t.vocabulary.Tokenize
 	for text != "" {
 		size := t.getChunkSize(text)
-		tokens = append(tokens, t.vocabulary.Tokenize(text[:size])...)
+		tokens = append(tokens, tokenize(text[:size])...)
 		text = text[size:]
+		tokenize = t.tokenizeContinuation
 	}
 	return tokens
+}
+
+// tokenizeContinuation returns the tokens of a chunk that is not the first of its text.
+func (t *tokenizer) tokenizeContinuation(chunk string) []uint32 {
+	tokens := t.vocabulary.Tokenize(t.chunkPrefix + chunk)
+	prefixCount := min(len(t.chunkPrefixTokens), len(tokens))
+	if !slices.Equal(tokens[:prefixCount], t.chunkPrefixTokens) {
+		return t.vocabulary.Tokenize(chunk) // chunkPrefix has merged with chunk.
+	}
+	return tokens[prefixCount:]
 }
 
 // getChunkSize returns how much of text to pass to Tokenize. A chunk ends inside an
