@@ -33,7 +33,7 @@ func (h handlers) createMessage(writer http.ResponseWriter, request *api.Request
 		return api.NewFieldError("messages", "must end with a user message: assistant message prefill is not supported")
 	}
 	input := completion.NewConversationInput(parsed.items)
-	return completion.ServeEphemeralTurn(h.service, writer, request, input, parsed.options, messageFormat{parsed.showsThinking})
+	return completion.ServeEphemeralTurn(h.service, writer, request, input, parsed.options, parsed.format)
 }
 
 func (h handlers) countTokens(writer http.ResponseWriter, request *api.Request) *api.Error {

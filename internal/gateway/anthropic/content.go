@@ -9,7 +9,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 )
 
-// errorPrefix marks a tool result with is_error, for which templates have no field.
+// errorPrefix marks the result of a failed tool call, for which templates have no field.
 const errorPrefix = "Error: "
 
 var messageRoles = []engine.Role{engine.RoleUser, engine.RoleAssistant, engine.RoleSystem}
@@ -75,7 +75,7 @@ func readBlock(role engine.Role, blockType string, block *jsonbody.Object) (item
 }
 
 func readResultTexts(result *jsonbody.Object) (texts []string) {
-	if result.GetField("is_error").GetBool() {
+	if result.GetField("is_error").GetBool() || result.GetField("status").GetString() == "failed" {
 		texts = append(texts, errorPrefix)
 	}
 	content := result.GetField("content")

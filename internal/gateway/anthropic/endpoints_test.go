@@ -21,6 +21,7 @@ const agentFields = `"model":"fake-agent","seed":1,"max_tokens":500,"thinking":{
 type block struct {
 	Type, Text, Thinking, Signature, ID, Name string
 	Input                                     map[string]string
+	Caller                                    struct{ Type string }
 }
 
 type message struct {
@@ -130,6 +131,7 @@ func TestMessages(t *testing.T) {
 		expectEqual(t, "block count", len(result.Content), 3)
 		expectEqual(t, "first block", result.Content[0].Type, "thinking")
 		expectEqual(t, "argument count", len(result.Content[2].Input), 1)
+		expectEqual(t, "caller", result.Content[2].Caller.Type, "direct")
 		count := decodeJSON[map[string]int](t, readBody(t, sendMessage(t, url, "/count_tokens", agentFields), 200))
 		expectEqual(t, "counted tokens", count["input_tokens"], result.Usage["input_tokens"])
 	})
@@ -140,6 +142,15 @@ func TestMessages(t *testing.T) {
 		text := whole.Content[0].Text
 		stopped := createInBothForms(t, url, `"stop_sequences":["none","`+text[12:22]+`"]`)
 		expectEqual(t, "stopped message", []string{stopped.StopReason, stopped.StopSequence, stopped.Content[0].Text}, []string{"stop_sequence", text[12:22], text[:12]})
+	})
+	t.Run("max_tokens 0 only fills the cache", func(t *testing.T) {
+		system := `"system":"` + strings.Repeat("Be brief. ", 100) + `"`
+		result := decodeJSON[message](t, readBody(t, sendMessage(t, url, "", system+`,"max_tokens":0`), 200))
+		expectEqual(t, "content", result.Content, []block{})
+		expectEqual(t, "stop_reason", result.StopReason, "max_tokens")
+		streamed, types := accumulateEvents(t, readEvents(t, sendMessage(t, url, "", system+`,"max_tokens":0,"stream":true`)))
+		expectEqual(t, "events", types, "message_start message_delta message_stop")
+		expectEqual(t, "the input is cached", streamed.Usage["cache_read_input_tokens"] > 0, true)
 	})
 	t.Run("errors", func(t *testing.T) {
 		for _, path := range []string{"", "/count_tokens"} {

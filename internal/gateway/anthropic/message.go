@@ -31,6 +31,7 @@ type contentBlock struct {
 	ID        string          `json:"id,omitempty"`
 	Name      string          `json:"name,omitempty"`
 	Input     json.RawMessage `json:"input,omitempty"`
+	Caller    json.RawMessage `json:"caller,omitempty"`
 }
 
 type stopCause struct {
@@ -70,6 +71,7 @@ func newContentBlock(callIDs completion.CallIDs, partIndex int, part completion.
 		return contentBlock{Type: "thinking", Thinking: new(string(part.Text)), Signature: new(signature)}
 	case completion.KindToolCall:
 		block := contentBlock{Type: "tool_use", ID: callIDs.FormatID("toolu", partIndex), Name: part.Name, Input: part.Text}
+		block.Caller = json.RawMessage(`{"type":"direct"}`)
 		if !json.Valid(block.Input) {
 			block.Input = json.RawMessage("{}") // The arguments have not started, or were cut off.
 		}
@@ -88,11 +90,14 @@ func newEmptyMessage(turn *completion.Turn, model string) message {
 
 // messageFormat is the completion.Format of messages.
 type messageFormat struct {
+	// showsThinking reports that the client expects thinking blocks.
 	showsThinking bool
+	// hidesOutput reports that max_tokens is 0, with which a client only fills the cache.
+	hidesOutput bool
 }
 
 func (f messageFormat) isShown(kind completion.Kind) bool {
-	return f.showsThinking || kind != completion.KindReasoning
+	return !f.hidesOutput && (f.showsThinking || kind != completion.KindReasoning)
 }
 
 func (messageFormat) AppendErrorBody(err *api.Error, buffer []byte) []byte {

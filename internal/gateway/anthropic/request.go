@@ -14,10 +14,9 @@ var ignoredOptions = []string{
 
 // messageRequest is a request to create a message or to count its input.
 type messageRequest struct {
-	options *completion.Options
-	items   []completion.Item
-	// showsThinking reports that the client expects thinking blocks.
-	showsThinking     bool
+	options           *completion.Options
+	items             []completion.Item
+	format            messageFormat
 	endsWithAssistant bool
 }
 
@@ -30,7 +29,13 @@ func parseRequest(content []byte) (*messageRequest, *api.Error) {
 	body.GetField("model").Require()
 	options := &completion.Options{IsStreamed: body.GetField("stream").GetBool()}
 	options.ReadModel(body)
-	options.ReadTokenLimit(body, "max_tokens")
+	r := &messageRequest{options: options}
+	r.format.hidesOutput = body.GetField("max_tokens").Equals("0")
+	if r.format.hidesOutput {
+		options.MaxTokens = 1 // the shortest turn
+	} else {
+		options.ReadTokenLimit(body, "max_tokens")
+	}
 	options.ReadStop(body.GetField("stop_sequences"))
 	options.ReadSampling(body)
 	options.ReadFormat(body.GetField("output_format"))
@@ -40,10 +45,10 @@ func parseRequest(content []byte) (*messageRequest, *api.Error) {
 	readTools(body.GetField("tools"), options)
 	readToolChoice(body.GetField("tool_choice"), options)
 
-	r := &messageRequest{options: options, showsThinking: readThinking(body.GetField("thinking"), options)}
+	r.format.showsThinking = readThinking(body.GetField("thinking"), options)
 	outputConfig := body.GetField("output_config").GetObject()
 	options.ReadFormat(outputConfig.GetField("format"))
-	if r.showsThinking {
+	if r.format.showsThinking {
 		options.ReadEffort(outputConfig.GetField("effort"))
 	} else {
 		options.IgnoreField(outputConfig.GetField("effort"))
@@ -117,8 +122,13 @@ func readThinking(field jsonbody.Value, options *completion.Options) bool {
 	if thinkingType.GetString() == "disabled" {
 		return false
 	}
+	if thinkingType.GetString() == "between_tools" {
+		// No template has this mode. The SDKs also fall back to disabled.
+		options.IgnoreField(field)
+		return false
+	}
 	if thinkingType.GetString() != "enabled" && thinkingType.GetString() != "adaptive" {
-		thinkingType.RecordRefusal("must be enabled, adaptive or disabled, got %s", thinkingType)
+		thinkingType.RecordRefusal("must be enabled, adaptive, between_tools or disabled, got %s", thinkingType)
 	}
 	options.Parameters.Reasoning = "medium"
 	for _, name := range []string{"block_binding", "budget_tokens", "display"} {

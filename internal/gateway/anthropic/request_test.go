@@ -3,6 +3,7 @@ package anthropic
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -49,6 +50,31 @@ func TestConversation(t *testing.T) {
 	}
 	if difference := cmp.Diff(expectedParameters, request.options.Parameters); difference != "" {
 		t.Error(difference)
+	}
+}
+
+func TestToolResultStatus(t *testing.T) {
+	for status, expected := range map[string]string{"failed": "Error: no", "completed": "no"} {
+		request, err := parseFields(`"messages":[{"role":"user","content":[{"type":"tool_result","tool_use_id":"1","status":"` + status + `","content":"no"}]}]`)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := completion.BuildMessages(request.items)[0].Text; actual != expected {
+			t.Errorf("status %s: text is %q, expected %q", status, actual, expected)
+		}
+	}
+}
+
+func TestThinkingBetweenToolsIsIgnored(t *testing.T) {
+	request, err := parseFields(`"thinking":{"type":"between_tools"}`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	header := http.Header{}
+	request.options.ReportIgnored(header)
+	ignored := header.Get(completion.IgnoredOptionsHeader)
+	if ignored != "thinking" || request.options.Parameters.Reasoning != "none" {
+		t.Errorf("ignored options are %q and the effort is %q, expected thinking and none", ignored, request.options.Parameters.Reasoning)
 	}
 }
 

@@ -147,9 +147,10 @@ func (r *responseRequest) readItem(object *jsonbody.Object) {
 		r.items = append(r.items, result)
 	case "additional_tools", "tool_search_output":
 		r.options.ReadTools(object.GetField("tools"))
-	case "code_interpreter_call", "compaction", "compaction_trigger", "computer_call", "computer_call_output",
+	case "clock_call", "clock_call_output", "code_interpreter_call", "compaction", "compaction_trigger", "computer_call", "computer_call_output",
 		"configuration_update", "file_search_call", "image_generation_call", "mcp_approval_request",
-		"mcp_approval_response", "mcp_list_tools", "program", "program_output", "tool_search_call", "web_search_call":
+		"mcp_approval_response", "mcp_list_tools", "program", "program_output", "tool_search_call", "video_metadata_call",
+		"video_metadata_call_output", "video_read_call", "video_read_call_output", "web_search_call":
 		// These hold images, encrypted state, or the steps of a hosted tool.
 		r.options.IgnoreField(object.Value)
 	default:
