@@ -22,7 +22,6 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/member/address"
 	"github.com/caldera-inference/tandem/internal/member/certs"
-	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
 )
 
 // DefaultPeerPort completes an entry of Config.InitialCluster that has no port.
@@ -115,7 +114,7 @@ func (c *Coordinator) parseAddress(flagName, text, defaultPort string) (string, 
 	if strings.HasSuffix(hostPort, ":0") {
 		return "", fmt.Errorf("--%s %s: a coordinator needs a fixed port", flagName, hostPort)
 	}
-	return hostPort, flags.CheckEncryption(flagName, hostPort, c.identity)
+	return hostPort, certs.CheckEncryption(flagName, hostPort, c.identity)
 }
 
 func (c *Coordinator) parsePeers() error {

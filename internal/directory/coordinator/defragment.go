@@ -10,7 +10,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/caldera-inference/tandem/internal/member/certs"
-	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
 )
 
 // DefragmentCluster discards the history of the cluster at endpoints, shrinks the database
@@ -18,7 +17,7 @@ import (
 // each member's new size. identity may be nil.
 func DefragmentCluster(ctx context.Context, endpoints []string, identity *certs.Identity, onMemberDone func(name string, sizeBytes int64)) error {
 	for _, endpoint := range endpoints {
-		if err := flags.CheckEncryption("etcd-endpoints", endpoint, identity); err != nil {
+		if err := certs.CheckEncryption("etcd-endpoints", endpoint, identity); err != nil {
 			return err
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"go.etcd.io/etcd/etcdutl/v3/snapshot"
 
 	"github.com/caldera-inference/tandem/internal/member/certs"
-	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
 )
 
 // SaveSnapshot atomically writes the database of the first of endpoints that is
@@ -20,7 +19,7 @@ import (
 func SaveSnapshot(ctx context.Context, endpoints []string, identity *certs.Identity, path string) error {
 	failures := []error{errors.New("no etcd endpoint provided a snapshot")}
 	for _, endpoint := range endpoints {
-		if err := flags.CheckEncryption("etcd-endpoints", endpoint, identity); err != nil {
+		if err := certs.CheckEncryption("etcd-endpoints", endpoint, identity); err != nil {
 			return err
 		}
 		err := downloadSnapshot(ctx, newClientConfig(identity, endpoint), path)

@@ -108,7 +108,7 @@ func (m *Member) open(options *MemberOptions) error {
 	if address.IsUnspecified(m.Self.Address) {
 		return fmt.Errorf("other members cannot dial %s; set --advertise to this machine's address", m.Self.Address)
 	}
-	if err := flags.CheckEncryption("advertise", m.Self.Address, m.Identity); err != nil {
+	if err := certs.CheckEncryption("advertise", m.Self.Address, m.Identity); err != nil {
 		return err
 	}
 	m.Self.AdminURL = m.Admin.FormatURL(address.GetHost(m.Self.Address))
@@ -132,7 +132,7 @@ func (m *Member) open(options *MemberOptions) error {
 // is nil, it accepts only endpoints on loopback.
 func OpenDirectory(identity *certs.Identity, config directory.Config) (*directory.Client, error) {
 	for _, endpoint := range config.Endpoints {
-		if err := flags.CheckEncryption("etcd-endpoints", endpoint, identity); err != nil {
+		if err := certs.CheckEncryption("etcd-endpoints", endpoint, identity); err != nil {
 			return nil, err
 		}
 	}

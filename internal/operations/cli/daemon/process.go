@@ -89,7 +89,7 @@ func (p *Process) ParseAddress(flagName, value string) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("--%s: %w", flagName, err)
 	}
-	return hostPort, flags.CheckEncryption(flagName, hostPort, p.Identity)
+	return hostPort, certs.CheckEncryption(flagName, hostPort, p.Identity)
 }
 
 // Service is the work of a process.

@@ -2,7 +2,6 @@ package flags
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"path/filepath"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/caldera-inference/tandem/internal/member/address"
-	"github.com/caldera-inference/tandem/internal/member/certs"
 )
 
 const defaultEtcdPort = "2379"
@@ -47,15 +45,6 @@ func (*Endpoints) Type() string { return "addresses" }
 // AddTLSDirectory adds --tls-dir.
 func AddTLSDirectory(set *pflag.FlagSet, directory *string) {
 	set.StringVar(directory, "tls-dir", "", "`directory` from 'tandem certs'; enables mutual TLS, which any address but loopback requires")
-}
-
-// CheckEncryption returns an error that names flagName if hostPort is not on
-// loopback and identity is nil.
-func CheckEncryption(flagName, hostPort string, identity *certs.Identity) error {
-	if identity == nil && !address.IsLoopback(hostPort) {
-		return fmt.Errorf("--%s %s is not a loopback address, so --tls-dir is required; 'tandem certs' creates the certificates", flagName, hostPort)
-	}
-	return nil
 }
 
 // AddLogLevel adds --log-level.
