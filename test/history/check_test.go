@@ -313,12 +313,12 @@ func TestViolations(t *testing.T) {
 		{5, "error that the scenario excludes", "unexpected error", func(_ *History, e *Exchange) {
 			e.Events[3].Text = "event: error\ndata: " + formatError(wire.CodeSessionUnavailable, "true")
 		}},
-		{5, "session that vanished", "unexpected error", func(h *History, _ *Exchange) { addExchange(h, wire.OperationDelete, http.StatusNotFound) }},
-		{5, "session that vanished after a delete that reached no node", `unexpected error "not_found"`, func(h *History, _ *Exchange) {
+		{5, "missing session", "unexpected error", func(h *History, _ *Exchange) { addExchange(h, wire.OperationDelete, http.StatusNotFound) }},
+		{5, "missing session after a delete that reached no node", `unexpected error "not_found"`, func(h *History, _ *Exchange) {
 			addExchange(h, wire.OperationDelete, http.StatusServiceUnavailable)
 			addExchange(h, wire.OperationDelete, http.StatusNotFound)
 		}},
-		{5, "session that vanished after a refused connection", "unexpected error", func(h *History, _ *Exchange) {
+		{5, "missing session after a refused connection", "unexpected error", func(h *History, _ *Exchange) {
 			h.Messages, addExchange(h, wire.OperationDelete, 0).Err = nil, syscall.ECONNREFUSED
 			addExchange(h, wire.OperationDelete, http.StatusNotFound)
 		}},

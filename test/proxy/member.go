@@ -23,7 +23,7 @@ const (
 	helloPrefixSize = 16
 	helloSizeOffset = 8
 	blockChannel    = 1
-	goodbyeSize     = math.MaxUint32
+	closeRecordSize = math.MaxUint32
 	recordWithBlock = 1
 )
 
@@ -102,7 +102,7 @@ func (d *direction) readFrame() ([]byte, error) {
 		return nil, err
 	}
 	size := binary.LittleEndian.Uint32(record)
-	if size == goodbyeSize {
+	if size == closeRecordSize {
 		d.network.waitUntilConnected(d.path)
 		return record, nil
 	}

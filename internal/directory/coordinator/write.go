@@ -15,7 +15,7 @@ const (
 	// A round takes no further transaction once it has roundOperationCount operations,
 	// which etcd applies in 1 to 2 ms.
 	roundOperationCount = 64
-	// roundPause follows a round that had several transactions and room for more, so
+	// roundPause follows a round that had several transactions but was not full, so
 	// that the next is larger.
 	roundPause = 3 * time.Millisecond
 	// roundTimeout ends a round whose writes were forwarded to a lost leader.

@@ -19,7 +19,7 @@ const BlockOverhead = wire.BlockHeaderSize + 1 + crc32.Size
 const (
 	recordHeaderOnly byte = iota
 	recordBlock
-	recordGoodbye
+	recordClose
 )
 
 // Limits of the records in one system call and in one HandleBlocks call.
@@ -68,8 +68,8 @@ func readBlock(reader *bufio.Reader, store *blockstore.Store) (received Received
 	case recordHeaderOnly:
 	case recordBlock:
 		received.Block, err = readBlockContent(reader, store)
-	case recordGoodbye:
-		err = errGoodbye
+	case recordClose:
+		err = errRetired
 	default:
 		err = fmt.Errorf("block record type %d: %w", recordType, wire.ErrMalformed)
 	}

@@ -63,11 +63,11 @@ type blockWriter struct {
 	coalescer *coalescingConn // nil without TLS
 	goroutine sync.WaitGroup
 
-	mutex       sync.Mutex
-	queue       []outgoingBlock
-	running     bool
-	finished    bool
-	sendGoodbye bool
+	mutex           sync.Mutex
+	queue           []outgoingBlock
+	running         bool
+	finished        bool
+	sendCloseRecord bool
 }
 
 // enqueueBlocks takes over the references of blocks. flushQueue must follow.
@@ -98,10 +98,10 @@ func (w *blockWriter) flushQueue() {
 	}
 }
 
-func (w *blockWriter) finishOutput(sendGoodbye bool) {
+func (w *blockWriter) finishOutput(sendCloseRecord bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.finished, w.sendGoodbye = true, sendGoodbye
+	w.finished, w.sendCloseRecord = true, sendCloseRecord
 	w.startGoroutine()
 }
 
@@ -119,12 +119,12 @@ func (w *blockWriter) drainQueue() {
 	w.socket.WaitUntilDrained()
 	for {
 		w.mutex.Lock()
-		queue, finished, sendGoodbye := w.queue, w.finished, w.sendGoodbye
+		queue, finished, sendCloseRecord := w.queue, w.finished, w.sendCloseRecord
 		w.queue, w.running = nil, len(queue) > 0
 		w.mutex.Unlock()
 		if len(queue) == 0 {
-			if sendGoodbye {
-				_, _ = w.stream.Write(appendBlockPrefix(nil, &wire.BlockHeader{}, recordGoodbye))
+			if sendCloseRecord {
+				_, _ = w.stream.Write(appendBlockPrefix(nil, &wire.BlockHeader{}, recordClose))
 				w.socket.WaitUntilDrained()
 			} else if finished {
 				w.socket.Abort()

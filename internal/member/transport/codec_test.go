@@ -61,13 +61,13 @@ func TestBacklogIsDeliveredInBatches(t *testing.T) {
 		stream = appendFrame(stream, expected[index])
 	}
 	batchCount := 0
-	err := readFrames(bytes.NewReader(appendFramePrefix(stream, goodbyeSize, 0)), func(frames [][]byte) {
+	err := readFrames(bytes.NewReader(appendFramePrefix(stream, closeRecordSize, 0)), func(frames [][]byte) {
 		batchCount++
 		for _, frame := range frames {
 			actual = append(actual, bytes.Clone(frame))
 		}
 	})
-	if !errors.Is(err, errGoodbye) || !slices.EqualFunc(actual, expected, bytes.Equal) || batchCount > frameCount/10 {
+	if !errors.Is(err, errRetired) || !slices.EqualFunc(actual, expected, bytes.Equal) || batchCount > frameCount/10 {
 		t.Errorf("got %d frames in %d batches and error %v, expected the %d sent in at most %d", len(actual), batchCount, err, frameCount, frameCount/10)
 	}
 }
@@ -99,7 +99,7 @@ func TestFullQueueReleasesBlocks(t *testing.T) {
 
 func FuzzReadFrames(f *testing.F) {
 	f.Add(appendFrame(appendFrame(nil, []byte("small")), make([]byte, frameReadBufferSize+1)))
-	f.Add(appendFramePrefix(nil, goodbyeSize, 0))
+	f.Add(appendFramePrefix(nil, closeRecordSize, 0))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var encoded []byte
 		_ = readFrames(bytes.NewReader(data), func(frames [][]byte) {
@@ -114,7 +114,7 @@ func FuzzReadFrames(f *testing.F) {
 }
 
 func FuzzReadBlocks(f *testing.F) {
-	f.Add(appendBlockPrefix(encodeBlock(1), &wire.BlockHeader{}, recordGoodbye))
+	f.Add(appendBlockPrefix(encodeBlock(1), &wire.BlockHeader{}, recordClose))
 	f.Add(encodeBlock(1)[:BlockOverhead+3])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		store := newStore(t, 16, len(data)+1)

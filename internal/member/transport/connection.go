@@ -14,7 +14,7 @@ const (
 	// at the same time as a new one. After that, the peer dialed because it has
 	// lost the old connection.
 	simultaneousDialWindow = time.Second
-	// retireTimeout is how long a retired connection waits for the peer's goodbye.
+	// retireTimeout is how long a retired connection waits for the peer's close record.
 	retireTimeout = 2 * time.Second
 	// The memory that a connection's reader holds permanently. That for frames
 	// holds several steps.
@@ -22,8 +22,8 @@ const (
 	blockReadBufferSize = 4 << 10
 )
 
-// errGoodbye ends the input of a connection that the peer retired.
-var errGoodbye = errors.New("peer retired the connection")
+// errRetired ends the input of a connection that the peer retired.
+var errRetired = errors.New("peer retired the connection")
 
 // connection is one TCP connection after its handshake.
 type connection struct {
@@ -41,23 +41,23 @@ type connection struct {
 	sampledStats socket.SendStats
 }
 
-// retire closes a connection on purpose. Each side sends a goodbye record and
+// retire closes a connection on purpose. Each side sends a close record and
 // reads until the other's, so no data is lost and neither side redials.
 func (c *connection) retire() { c.closeWrite(true, retireTimeout) }
 
-// closeWrite ends the output with a goodbye record, or else by closing the
+// closeWrite ends the output with a close record, or else by closing the
 // socket once the output is flushed. The socket is closed after timeout at the
 // latest.
-func (c *connection) closeWrite(sendGoodbye bool, timeout time.Duration) {
+func (c *connection) closeWrite(sendCloseRecord bool, timeout time.Duration) {
 	if c.closeTimer != nil {
 		c.closeTimer.Reset(timeout)
 		return
 	}
 	c.closeTimer = time.AfterFunc(timeout, func() { _ = c.tcp.Close() })
 	if c.kind == controlChannel {
-		c.frames.finishOutput(sendGoodbye)
+		c.frames.finishOutput(sendCloseRecord)
 	} else {
-		c.blocks.finishOutput(sendGoodbye)
+		c.blocks.finishOutput(sendCloseRecord)
 	}
 }
 
@@ -103,7 +103,7 @@ func (t *Transport) serveConnection(p *peer, c *connection) {
 	}
 
 	t.mutex.Lock()
-	isRetired := errors.Is(err, errGoodbye)
+	isRetired := errors.Is(err, errRetired)
 	c.closeWrite(isRetired, flushTimeout)
 	if channel := &p.channels[c.kind]; channel.current == c {
 		channel.current = nil

@@ -19,8 +19,8 @@ const (
 	// of its size and its CRC-32C. Without the complement, a corrupt size would
 	// stall the reader instead of failing the checksum.
 	FrameOverhead = 12
-	// goodbyeSize is the size field of a goodbye record.
-	goodbyeSize = math.MaxUint32
+	// closeRecordSize is the size field of a close record.
+	closeRecordSize = math.MaxUint32
 	// maxQueuedFrameBytes is the backlog of one peer above which frames are dropped.
 	maxQueuedFrameBytes = wire.MaxFrameSize
 	// maxPooledBufferSize is the largest frame buffer that is reused.
@@ -80,9 +80,9 @@ func (w *frameWriter) writeEncoded(parts ...[]byte) {
 	}
 }
 
-func (w *frameWriter) finishOutput(sendGoodbye bool) {
-	if sendGoodbye {
-		w.writeEncoded(appendFramePrefix(nil, goodbyeSize, 0))
+func (w *frameWriter) finishOutput(sendCloseRecord bool) {
+	if sendCloseRecord {
+		w.writeEncoded(appendFramePrefix(nil, closeRecordSize, 0))
 	} else {
 		_ = w.socket.Close()
 	}
@@ -129,8 +129,8 @@ func readFrame(reader *bufio.Reader) (frame []byte, buffer *bytes.Buffer, err er
 	switch {
 	case size != ^binary.LittleEndian.Uint32(prefix[4:]):
 		err = fmt.Errorf("frame size %d does not match its complement: %w", size, wire.ErrMalformed)
-	case size == goodbyeSize:
-		err = errGoodbye
+	case size == closeRecordSize:
+		err = errRetired
 	case size > wire.MaxFrameSize:
 		err = fmt.Errorf("frame size %d exceeds %d: %w", size, wire.MaxFrameSize, wire.ErrMalformed)
 	case size <= frameReadBufferSize:

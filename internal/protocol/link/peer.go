@@ -25,7 +25,7 @@ type Peer[State any] struct {
 	State State
 
 	table *Table[State]
-	// outbox is empty, or has room for a header and then the next frame's messages.
+	// outbox is empty, or has space for a header and then the next frame's messages.
 	outbox          []byte
 	queued, pingDue bool
 	// Frame sequence numbers; see wire.Header.

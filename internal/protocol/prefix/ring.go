@@ -44,9 +44,6 @@ func NewRing(members []*wire.Member) Ring {
 	return ring
 }
 
-// CountNodes returns the number of index nodes.
-func (r Ring) CountNodes() int { return len(r.nodes) }
-
 // Equal reports whether r and other have the same nodes.
 func (r Ring) Equal(other Ring) bool {
 	return slices.EqualFunc(r.nodes, other.nodes, func(a, b ringNode) bool { return a.member.ID == b.member.ID })

@@ -79,7 +79,7 @@ func NewFetcher(budget Budget) *Fetcher {
 }
 
 // AddDemand queues demand, unless it is queued. It stays until nothing is left to request,
-// or a request fails; the caller then adds it again when it wants to retry.
+// or a request fails; the caller then adds it again to retry.
 func (f *Fetcher) AddDemand(demand Demand) {
 	if _, isQueued := f.queued[demand]; isQueued {
 		return

@@ -23,7 +23,7 @@ type Server struct {
 	bucket
 	// admittedBytes have passed AdmitsFrame since the last ServeRequests, and are not charged yet.
 	admittedBytes int
-	queues [wire.TransferPriorityCount][]Request
+	queues        [wire.TransferPriorityCount][]Request
 }
 
 // NewServer returns a Server whose bucket is full.
