@@ -89,6 +89,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [The fault suite](fault-suite.md)
 - [Tests of the core's packages](package-tests.md)
 - [Independent check](independent-check.md)
+- [Second review: compatibility, assumptions and structure](second-review.md)
 - [Assumptions about etcd, server-sent events and the OpenAI SDK](assumptions.md)
 
 ## Benchmarks
