@@ -45,6 +45,13 @@ finish sooner, because the work is bound by CPU: about 250 µs under the lock fo
 In both complete runs no session was lost and every token was right. The longest gaps were 253
 and 344 ms.
 
-The goal of 5 s is missed on this machine, so the test fails there. A node that is starved of CPU
-can still find itself unhealthy during a repair. Not tried: selecting the new standbys only after
-all failovers, which would postpone a Follow, a log and the blocks for each session.
+That missed the goal of 5 s on 8 cores. A node that is starved of CPU can still find itself
+unhealthy during a repair.
+
+## Standbys last
+
+Idle sessions now select their new standbys only once few others lack a second copy, and directory
+results reach the state machine in batches instead of on a goroutine each. With `tandem bench
+--workload dense --nodes 5 --streams 500 --idle-sessions 100000`, at raised priority on all 32 cores,
+the first crash's 40,000 failovers took 2.0 s instead of 3.4 s, and the second's 49,000 took 3.8 s.
+These are single runs.

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/engine/queue"
 	"github.com/caldera-inference/tandem/internal/member/processors"
 	"github.com/caldera-inference/tandem/internal/member/transport"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
@@ -29,6 +31,8 @@ const (
 	renderTimeout = 30 * time.Second
 	// releaseBatchSize blocks share one lock of the store. It is within storeSlackBlocks.
 	releaseBatchSize = 256
+	// resultBatchSize directory results hold the driver for about a millisecond.
+	resultBatchSize = 16
 	// Engine work above these sizes can compute for a millisecond or more.
 	largePrefillTokens = 512
 	largeInputBytes    = 512 << 10
@@ -48,6 +52,7 @@ type environment struct {
 	commands     []engine.Command    // reused by SendCommands
 	released     []blockstore.Handle // until flushReleases
 	outputs      sync.Pool           // of *[]generation.Output
+	results      *queue.Queue[wire.DirectoryResult]
 	malformedLog rate.Sometimes
 	diskErrorLog rate.Sometimes
 }
@@ -58,6 +63,7 @@ func newEnvironment(n *Node) *environment {
 		executor:     executor.New(n.config.Session.Engine, n.store),
 		outputs:      sync.Pool{New: func() any { return new([]generation.Output) }},
 		diskErrorLog: rate.Sometimes{Interval: time.Minute},
+		results:      queue.New[wire.DirectoryResult](),
 		malformedLog: rate.Sometimes{Interval: 5 * time.Second},
 	}
 }
@@ -66,6 +72,7 @@ func newEnvironment(n *Node) *environment {
 func (e *environment) start(ctx context.Context) {
 	config := &e.node.config
 	e.ctx = ctx
+	go e.deliverResults()
 	defer e.storeUsers.Go(e.runEngine)
 	// The lock delays the first frame until e.Transport is set.
 	e.node.driver.Update(func(clock.Monotonic) {
@@ -180,11 +187,26 @@ func (e *environment) flushReleases() {
 func (e *environment) Report(event session.Event) { e.node.events.recordEvent(event) }
 
 func (e *environment) CallDirectory(request wire.DirectoryRequest) {
-	e.node.config.Directory.Call(request, func(result wire.DirectoryResult) {
-		// The directory's callback must not block. Results of one transaction also
-		// wait for the driver together this way, and share a flush.
-		go e.updateHost(func(now clock.Monotonic) { e.node.host.HandleDirectoryResult(now, result) })
-	})
+	// The directory's callback must not block.
+	e.node.config.Directory.Call(request, func(result wire.DirectoryResult) { e.results.Push(result) })
+}
+
+// deliverResults passes the results of one transaction to the Host together.
+func (e *environment) deliverResults() {
+	for {
+		select {
+		case <-e.ctx.Done():
+			return
+		case <-e.results.Ready():
+		}
+		for batch := range slices.Chunk(e.results.PopAll(nil), resultBatchSize) {
+			e.updateHost(func(now clock.Monotonic) {
+				for _, result := range batch {
+					e.node.host.HandleDirectoryResult(now, result)
+				}
+			})
+		}
+	}
 }
 
 func (e *environment) HandleFrames(from wire.MemberID, frames [][]byte) {

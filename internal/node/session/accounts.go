@@ -176,7 +176,8 @@ func (s *session) appendWatches(watches []watch) []watch {
 		level = watchUrgent
 	}
 	isProtected := s.accounts.counts.repairing == 0
-	if s.owner != nil {
+	switch {
+	case s.owner != nil:
 		for _, progress := range s.owner.leader.ListFollowers() {
 			if progress.Role != wire.RoleStandby {
 				watches = append(watches, watch{progress.ID, level, isProtected && progress.Role == wire.RoleBuddy})
@@ -185,9 +186,9 @@ func (s *session) appendWatches(watches []watch) []watch {
 		for _, gateway := range s.owner.outlet.ListAttached() {
 			watches = append(watches, watch{peer: gateway, level: watchGateway})
 		}
-	} else if s.role == wire.RoleBuddy {
+	case s.role == wire.RoleBuddy:
 		watches = append(watches, watch{s.record.Owner, level, isProtected && s.record.Buddies[0] == s.node.self})
-	} else if s.follower != nil {
+	case s.follower != nil:
 		watches = append(watches, watch{peer: s.record.Owner, level: watchIdle})
 	}
 	if s.isMember() && s.standby != 0 && s.standby != s.node.self {

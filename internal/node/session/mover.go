@@ -171,6 +171,10 @@ func (m *mover) shouldKeepStandby(standby *replica.Progress) bool {
 
 func (m *mover) selectStandby() {
 	s, n := m.session, m.session.node
+	if !s.isUrgent() && n.peers.countExposedSessions() > maxBackgroundChanges {
+		m.postponeStandby() // others still lack their second copy
+		return
+	}
 	search := planner.Search{Buddies: s.record.Buddies, Excluded: append(slices.Clip(m.refusers), m.getLearner()), Holders: m.holders}
 	search.Blocks, search.Streams = s.getSize()
 	s.standby = m.returned
