@@ -31,3 +31,13 @@ Not built: hashing a standby's keys only just before each fetch. It would halve 
 ## Freeing memory
 
 Twice a healthy node was silent for 145 ms and was replaced, each time about ten seconds after something else. Our first guess was the hypervisor. In one case the node had returned from a freeze, and all 450 of its retained copies expired in one review: 2.8 million blocks, each with a lock. Retention now ends after 5 to 10 s, by UID, and blocks are released in batches. The other was a node that had just started, and presumably received many logs at once.
+
+## Drains and slots
+
+A drain on a quiet machine still added 40 ms, against 4 ms for a crash. The paced handovers take up to a second, and the copies for new standbys began in the middle of them. Those copies now wait up to 1.75 s while a partner drains. Three drains then added -1 to 24 ms on the shared machine, against 40 to 48 ms before.
+
+Beside idle sessions, 16 nodes admitted only 2,378 of 2,400 streams. With 8 active partners, both nodes of one rack often chose the same buddy, whose takeover reserve then took 38 slots instead of 21. A buddy that backs over 1.25 times the even share of a rack now loses to a further partner.
+
+## Stalls after a restart
+
+On 16 machines of 8 cores with 13 GB of blocks a node, failovers resumed their streams within 120 ms. Yet gaps of 200 to 680 ms came 14 to 35 s after each crash, and during the ramp. They involved the restarted host, whose node suspected all its peers while its own clock ran and the watcher beside it did not stall. So that host's network stood still, presumably while the hypervisor moved its memory, as in [fleet.md](fleet.md). A first touch of a huge page takes 8 ms there. We did not try touching pages ahead of their use.

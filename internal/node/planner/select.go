@@ -11,6 +11,9 @@ import (
 // sessions. It bounds what one successor inherits.
 const minActiveWidth = 8
 
+// maxRackExcess is the factor over an even takeover reserve at which a further partner is used.
+const maxRackExcess = 1.25
+
 // Penalties order the candidates. Each outweighs all smaller ones together, and the cost
 // of a candidate's load, which is below penaltyInactive.
 const (
@@ -162,6 +165,14 @@ func (p *Planner) AcceptsAffinity(id wire.MemberID) bool {
 	return 2*ledger.GetPeerTotals(id).Owned.Streams*width < ledger.GetStreamLimit()*p.config.BuddyCount
 }
 
+// backsExcessOfRack reports whether a node backs so many turns of this node's rack that their
+// takeover reserve takes slots which an even spread would leave to its own turns.
+func (p *Planner) backsExcessOfRack(load *wire.Load) bool {
+	limit := p.config.Ledger.GetStreamLimit()
+	evenShare := max(1-p.peers.SurvivorShare, 1.0/minActiveWidth) * float64(p.config.BuddyCount)
+	return float64(limit-load.Generating-load.FreeSlots) > maxRackExcess*evenShare*float64(limit)
+}
+
 func computeFraction(part, whole int) float64 {
 	return min(float64(max(part, 0))/float64(max(whole, 1)), 1)
 }
@@ -199,6 +210,9 @@ func (p *Planner) computeBuddyCost(search *Search, node Node) float64 {
 	}
 	if p.hasFullShare(node.ID) {
 		cost += excessWeight
+	}
+	if !isRepair && p.backsExcessOfRack(load) {
+		cost += penaltyInactive + rackWeight
 	}
 	isFull := search.Priority == wire.AdmissionTurn && load.Has(wire.LoadFull)
 	if load.FreeBlocks < search.Blocks || (lacksSlot && !isRepair) || isFull {

@@ -16,6 +16,8 @@ const (
 	// A failed move or search for a standby is repeated after a delay that doubles within these bounds.
 	minMoveRetryDelay = 250 * time.Millisecond
 	maxMoveRetryDelay = time.Minute
+	// A drain with complete standbys is over before that delay has reached drainRetryDelay.
+	drainRetryDelay = time.Second
 	// maxLearners limits the copies for planned moves, so that some finish early instead of all late.
 	maxLearners = 256
 	// maxHandovers limits the running turns that a working node hands over at once. Each pauses
@@ -171,8 +173,10 @@ func (m *mover) shouldKeepStandby(standby *replica.Progress) bool {
 
 func (m *mover) selectStandby() {
 	s, n := m.session, m.session.node
-	if !s.isUrgent() && n.peers.countExposedSessions() > maxBackgroundChanges {
-		m.postponeStandby() // others still lack their second copy
+	delaysFailovers := !s.isUrgent() && n.peers.countExposedSessions() > maxBackgroundChanges
+	delaysDrain := n.peers.drainingPartnerCount > 0 && m.standbyRetry.delay > 0 && m.standbyRetry.delay < drainRetryDelay
+	if delaysFailovers || delaysDrain {
+		m.postponeStandby()
 		return
 	}
 	search := planner.Search{Buddies: s.record.Buddies, Excluded: append(slices.Clip(m.refusers), m.getLearner()), Holders: m.holders}
