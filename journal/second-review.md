@@ -79,6 +79,6 @@ The import graph and the searches cover the whole tree. The Anthropic API and th
 | `transport`, which gateways use too, imports `node/blockstore`. `daemon` imports `session` for one default. `jsonbody` imports `api`. | Left |
 | `/v1/node` has Go's field names, so a rename changes its JSON, as happened twice above. | Left |
 | `Ring.CountNodes` had no caller. | **Removed** |
-| The transport's "goodbye", and everyday words in comments | **Renamed** to close record; five comments reworded |
+| The transport's "goodbye", and everyday words in comments | **Renamed** to close record; four comments reworded |
 | The benchmark says "victim" and "flood". | Left. They are in its JSON and its flags. |
 | About 90 statements assign several variables at once, not all of them related. | Left |
