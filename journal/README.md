@@ -88,7 +88,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [One simulator for seeds and for the fleet](one-simulator.md)
 - [The fault suite](fault-suite.md)
 - [Tests of the core's packages](package-tests.md)
-- [Independent check](independent-check.md)
+- [Independent check](independent-check.md), and [that of the new core](independent-check-of-new-core.md)
 - [Second review: compatibility, assumptions and structure](second-review.md)
 - [Assumptions about etcd, server-sent events and the OpenAI SDK](assumptions.md)
 

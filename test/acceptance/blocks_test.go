@@ -34,7 +34,7 @@ func newSimultaneousBlocksTest(flags string, signal syscall.Signal) func(*testin
 		t.Logf("%d sessions were admitted", len(turns))
 		if len(turns) == 0 {
 			// Promise 5 permits the refusal, and docs/capacity.md names this limit.
-			expectEqual(t, "presence of a block above 30% of the budget", c.getNumericFlag("--block-size", 0) > 0.3*c.getLinkBudget(), true)
+			expectEqual(t, "presence of a block above 28% of the budget", c.getNumericFlag("--block-size", 0) > 0.28*c.getLinkBudget(), true)
 			return
 		}
 		blockInterval := time.Duration(16 / c.getNumericFlag("--token-rate", 40) * float64(time.Second))
@@ -59,7 +59,7 @@ func TestSimultaneousBlocks(t *testing.T) {
 		"4_tokens_a_second":  newSimultaneousBlocksTest("--token-rate 4 --block-size 1048576 --link-gbps 0.5", syscall.SIGSTOP),
 		"2_tokens_a_second":  newSimultaneousBlocksTest("--token-rate 2 --block-size 262144 --link-gbps 0.1", syscall.SIGKILL),
 		"two_buddies":        newSimultaneousBlocksTest("--token-rate 4 --block-size 262144 --link-gbps 0.2 --buddies 2", syscall.SIGKILL),
-		"largest_block":      newSimultaneousBlocksTest("--token-rate 2 --block-size 1048576 --link-gbps 0.29", syscall.SIGKILL),
+		"largest_block":      newSimultaneousBlocksTest("--token-rate 2 --block-size 1048576 --link-gbps 0.3", syscall.SIGKILL),
 		"16_tokens_a_second": newSimultaneousBlocksTest("--token-rate 16 --block-size 262144 --link-gbps 0.4", syscall.SIGSTOP),
 		"block_above_budget": newSimultaneousBlocksTest("--token-rate 2 --block-size 1048576 --link-gbps 0.07", syscall.SIGKILL),
 	})

@@ -22,7 +22,8 @@ type member struct {
 	PID                           int
 	Command                       []string
 
-	stalls stallLog
+	stalls  stallLog
+	process *os.Process // Set by startMember.
 }
 
 // cluster is a running `tandem cluster` and the record of its clients.
@@ -157,6 +158,7 @@ func (c *cluster) startMember(m *member) {
 	command := c.startProcess(m.Command, m.Log)
 	c.mutex.Lock()
 	m.PID = command.Process.Pid
+	m.process = command.Process
 	c.mutex.Unlock()
 	go func() { _ = command.Wait() }()
 }

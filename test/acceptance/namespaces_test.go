@@ -148,7 +148,9 @@ func startBridgedCluster(t *testing.T, flags string) *cluster {
 	}
 	t.Cleanup(func() {
 		c.saveDiagnostics()
-		c.sendSignal(syscall.SIGKILL, c.listMembers()...)
+		for _, m := range c.listMembers() {
+			_ = m.process.Kill() // A failed test may leave a member that has exited.
+		}
 		c.waitForExit(time.Minute, c.listMembers()...)
 	})
 	c.waitForReadiness(c.listMembers()...)

@@ -3,6 +3,7 @@ package acceptance
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -57,6 +58,7 @@ func runResponseChain(w *worker) {
 			return
 		}
 		events := strings.SplitAfter(r.body, "\n\n")[:r.EventCount]
+		events = slices.DeleteFunc(events, func(event string) bool { return strings.HasPrefix(event, "event: keepalive\n") })
 		var text strings.Builder
 		var parsed responseEvent
 		for index, event := range events {

@@ -1,0 +1,60 @@
+# Independent check of the new core
+
+The [first independent check](independent-check.md) covered the earlier core. This one repeats it for the
+rewritten core, prefix reuse, usage records, the disk cache and a real model. It was again written from the
+specification, the docs, `--help`, logs and metrics, without reading the implementation.
+[test/acceptance](../test/acceptance/README.md) maps the promises to the tests.
+
+All figures are measured on one 32-core machine that ran other work, at load averages of 30 to 180, mostly
+from one run. They are upper bounds, not benchmarks.
+
+## What it found
+
+No run delivered a wrong, missing or duplicate event. No node exceeded its link budget: the highest share
+was 89% by its own counters and 95% by the Ethernet bytes on a bridge.
+
+| Test | Finding |
+|---|---|
+| `NetworkFaults`, `LargeLogs/busy_link` | With one node out, the other node of its rack became the buddy of 18 to 23 of 45 sessions. On a saturated link a turn's status took up to 7.5 s, and a first token 22 s. |
+| `Configurations/unpaced_large_blocks` | After one crash, 15 failovers of 100-token sessions took 8.2 s. |
+| `MemoryFullOfLogs` | After a rack had left and returned, the survivors stayed full of logs, and next turns were refused for over 90 s beside two empty nodes. |
+| `RefusedCreateIsNotBilled` | A create that etcd never recorded was billed beside its retry. The first fix lost the records of 2 in 2,114 delivered turns. |
+| `PopularPrefix` | 100 conversations on a cached prefix of 20,000 tokens prefilled 105,987 tokens. |
+| `SharedContexts` | A response's delete that raced with a reconfiguration took effect, but answered 404. |
+| `Dense` | A cancelled turn got a second usage record with the outcome `session_deleted`. |
+| `Dense` | A crash 3 s after a short freeze paused 129 streams for 3 to 4.8 s, at a load average of 105. Every session had reported full protection, which does not wait for a standby's log. At a load average of 43 the longest gap was 2.0 s. |
+| `Dense` | Once, without a fault, 35 streams paused for 3 to 9 s while prompts arrived and three nodes found themselves unhealthy. The cause is unknown; 5.8 s matches TCP's retransmission backoff. |
+| `AllReplicasLost/freeze`, `RandomSplits` | Replicas that were frozen or cut off, but declared lost, billed tokens that no client received: 54 instead of 25. |
+| `SlowNode` | A node that runs for 2 ms in every 100 ms still held 11 to 16 sessions after 15 s, in two of three runs. |
+
+## Checks that changed
+
+| Before | Now | Why |
+|---|---|---|
+| Peak load on a link 16 or 64 times slower | `Dense`: 150 streams of 100,000 tokens a node, at 10 Gbit/s | The logs were too large for the link by that factor. |
+| Standbys: 200,000 tokens on 0.02 Gbit/s, where only a standby could meet 3 s | 1,000,000 tokens at 10 Gbit/s. `FailoverSendsTail` requires that the standby receives under 5% of the log in a failover. | At real proportions a missing standby does not show in the pause, so the test counts bytes. |
+| Large logs and the largest context on slow links, with a longer timeout | The default link, and 3 s for the largest context's status | The same |
+| Long prompts of one repeated word | Random prompts | Equal prompts now share their blocks, which would remove the load. |
+| Failovers of healthy nodes were only logged, except at peak load. | They fail every load scenario, unless a wait for a CPU was measured or the proposer's link was faulty. | See below. |
+| The budget by the nodes' counters, over about 0.9 s | Also over 5 s, and also on a bridge | The short window hid an excess of up to a tenth. |
+| One delete ended a chain of responses. | Each response is deleted, and `keepalive` events are skipped. | Documented changes |
+| A block of a third of the budget is admitted. | 28% | The limit of the new admission. 28.0% is admitted and 28.9% is refused. |
+| A member is ready within 30 s. | A minute | A node that has found itself unhealthy stays unready for about 30 s. |
+
+## Telling a host's stall from a fault
+
+The first attempt excused a failover only if a timer of the test process was 60 ms late. At a load average
+of 100 it missed a node that was silent for 160 ms: the scheduler starves processes one at a time. The
+monitor now also reads each node thread's time in the run queue from `/proc`. On a busy host that excuses
+nearly every such failover, so only a quiet host checks this promise strictly. The 3 s limit is never excused.
+
+## Wrong guesses
+
+- A node seemed never to recover from healed partitions. It was the 30 s hold, against a timeout of 30 s.
+- Slow first tokens after packet loss looked like TCP's backoff. A plain drain on loopback reproduced them,
+  and each node's byte rates showed the overloaded buddy.
+- Double billing first appeared during a stall of the host's disk. Freezing etcd before the creates did not
+  reproduce it; freezing it under a steady flow of creates did.
+- Running ten scenarios beside the full-size ones stalled the host for up to 1.4 s, and 20 of them missed the 3 s.
+
+The kernel had no `netem`, so loss is a random drop rule of nftables, and delay and reordering are not covered.
