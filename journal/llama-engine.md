@@ -91,6 +91,7 @@ overloaded by other work.
 | The same on two cores | 100 | 0 of 321 | 1.3 s |
 | Random weights, default kernels | 10 | 37 of 39 | 0.5 s |
 | SmolLM2, AVX2 | 100 | 0 of 273 | 2.1 s |
+| SmolLM2, conda-forge | 15 | 0 of 60 | 2.5 s |
 
 The first run with SmolLM2, on conda-forge's build, failed: 100 of 267 turns changed, and a pause took 5.3 s. It
 kept no differences. A run with one fault showed the same symptoms, and each difference there was an empty chunk.
