@@ -38,7 +38,7 @@ run_system() {
 		kill -0 "$launcher_pid" 2>/dev/null
 		sleep 0.1
 	done
-	"$output_directory/tandem" bench --dir "$directory" --streams 600 --duration 20s \
+	"$output_directory/tandem" bench --dir "$directory" --streams 520 --duration 20s \
 		--output "$directory/report.json" "$@" >"$directory/report.txt" 2>&1 || status=1
 	kill "$launcher_pid"
 	wait "$launcher_pid"
