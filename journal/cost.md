@@ -111,7 +111,9 @@ With `--nodes 8 --block-size 256 --tls` and an HTTPS certificate, 1,200 streams
 grew the gateway by 32, 38 and 37 KiB each, against 22, 28 and 24 KiB. After a
 collection, 13.5 KiB of heap and 5 KiB of stack were live, against 12 and 4. `crypto/tls` holds 6 KiB
 of that heap. The rest of the growth is garbage, mostly of handshakes. Without HTTPS, the first table's
-runs had 16 to 21 KiB against 9 to 12; that difference is not explained.
+runs had 16 to 21 KiB against 9 to 12, and the discarded series 24 to 31 against 12 to 14. In one profiled run with
+17 against 10 KiB, the live heap was 6.4 against 4.8 KiB, and the stack 3.7 against 2.0. `router.Call` has grown
+by its lookup and its copy of the request. The larger stack is not explained.
 
 | Attempt, at 1,500 handshakes a second | KiB | Decision |
 |---|---|---|
