@@ -11,7 +11,7 @@ from one run. They are upper bounds, not benchmarks.
 ## What it found
 
 No run delivered a wrong, missing or duplicate event. No node exceeded its link budget: the highest share
-was 89% by its own counters and 95% by the Ethernet bytes on a bridge.
+was 89% by its own counters and 97% by the Ethernet bytes on a bridge.
 
 | Test | Finding |
 |---|---|
@@ -25,7 +25,7 @@ was 89% by its own counters and 95% by the Ethernet bytes on a bridge.
 | `Dense` | A crash 3 s after a short freeze paused 129 streams for 3 to 4.8 s, at a load average of 105. Every session had reported full protection, which does not wait for a standby's log. At a load average of 43 the longest gap was 2.0 s. |
 | `Dense` | Once, without a fault, 35 streams paused for 3 to 9 s while prompts arrived and three nodes found themselves unhealthy. The cause is unknown; 5.8 s matches TCP's retransmission backoff. |
 | `AllReplicasLost/freeze`, `RandomSplits` | Replicas that were frozen or cut off, but declared lost, billed tokens that no client received: 54 instead of 25. |
-| `SlowNode` | A node that runs for 2 ms in every 100 ms still held 11 to 16 sessions after 15 s, in two of three runs. |
+| `SlowNode` | A node that runs for 2 ms in every 100 ms still held 11 to 16 sessions after 15 s, in three of four runs. |
 
 ## Checks that changed
 
