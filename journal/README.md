@@ -40,6 +40,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 ## Engines
 
 - [The engine protocol](engine-protocol.md)
+- [An exact engine on llama.cpp](llama-engine.md)
 - [Templates, sampling and grammars that resume exactly](constrained-output.md)
 - [Replacing weights node by node](engine-rollout.md)
 - [The fake engine on the self-scheduling interface](fake-engine.md)
@@ -89,7 +90,8 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [One simulator for seeds and for the fleet](one-simulator.md)
 - [The fault suite](fault-suite.md)
 - [Tests of the core's packages](package-tests.md)
-- [Independent check](independent-check.md), and [that of the new core](independent-check-of-new-core.md)
+- [Independent check](independent-check.md) (replaced)
+- [Independent check of the new core](independent-check-of-new-core.md)
 - [Second review: compatibility, assumptions and structure](second-review.md)
 - [Assumptions about etcd, server-sent events and the OpenAI SDK](assumptions.md)
 

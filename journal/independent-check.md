@@ -1,5 +1,7 @@
 # Independent check
 
+> **Replaced** by [independent-check-of-new-core.md](independent-check-of-new-core.md). These records are of the first core.
+
 The product's own tests share their authors' assumptions. This check was written from the specification and `docs/` alone, without reading the implementation or its tests. Its code is the nested module [test/acceptance](../test/acceptance), which uses only the standard library.
 
 ```sh
