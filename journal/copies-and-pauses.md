@@ -41,3 +41,7 @@ Beside idle sessions, 16 nodes admitted only 2,378 of 2,400 streams. With 8 acti
 ## Stalls after a restart
 
 On 16 machines of 8 cores with 13 GB of blocks a node, failovers resumed their streams within 120 ms. Yet gaps of 200 to 680 ms came 14 to 35 s after each crash, and during the ramp. They involved the restarted host, whose node suspected all its peers while its own clock ran and the watcher beside it did not stall. So that host's network stood still, presumably while the hypervisor moved its memory, as in [fleet.md](fleet.md). A first touch of a huge page takes 8 ms there. We did not try touching pages ahead of their use.
+
+## Standbys without memory
+
+With `--memory` just above the members' needs, the median second after a crash had a gap of 225 to 414 ms, and 35 ms at 4db5984. A standby fetched the log, hashed all its keys, found that the turns' reserves left no memory, and refused. The owner tried the next node at once. Now a standby's log may use reserves that are still empty, keys are hashed only if the blocks fit, and each refusal doubles the delay. In one run on 8 nodes, the seconds after the crash then had gaps of 36 to 54 ms.

@@ -228,7 +228,7 @@ func (f *follower) canStay(owner *peer) bool {
 	if s.accounts.claimCapacity(s, f.priority) != "" {
 		return false
 	}
-	return s.role != wire.RoleStandby || n.ledger.GetReservedBytes()+n.ledger.GetSpareLogBytes() <= n.config.MemoryBytes
+	return s.role != wire.RoleStandby || n.getBlockBytes(n.blocks.GetTotals().Pinned)+n.ledger.GetLogBytes() <= n.config.MemoryBytes
 }
 
 // getTakeoverDelay lets a better successor, or a silent owner that returns, go first.

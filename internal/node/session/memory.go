@@ -85,7 +85,8 @@ func (b *blockSet) followLog() {
 	}
 	isNeeded := b.isNeeded()
 	isLogOnly := s.role == wire.RoleNone || (s.role == wire.RoleStandby && n.config.LogOnlyStandbys)
-	if !isNeeded && (b.isEvicted || isLogOnly) {
+	lacksMemory := s.role == wire.RoleStandby && n.getBlockBytes(n.countBlocks(len(tokens))-listedCount) > n.evictor.getFreeBytes()
+	if !isNeeded && (b.isEvicted || isLogOnly || lacksMemory) {
 		b.isEvicted = true
 		return
 	}
@@ -95,10 +96,7 @@ func (b *blockSet) followLog() {
 		root = blockindex.ComputeRootKey(tenantName, s.log.GetModel(), n.config.Self.Fingerprint)
 	}
 	n.blocks.ExtendList(&b.List, root, tokens)
-	b.isEvicted = !isNeeded && s.role < wire.RoleLearner && n.evictor.getFreeBytes() < 0
-	if b.isEvicted {
-		n.blocks.TruncateList(&b.List, max(listedCount, b.countHeld()))
-	}
+	b.isEvicted = false
 }
 
 // review gives a running turn its memory back once that is available, and informs the disk cache.

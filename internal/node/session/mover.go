@@ -147,7 +147,12 @@ func (m *mover) postponeStandby() { m.standbyRetry.recordFailure(m.session.node)
 func (m *mover) shouldKeepStandby(standby *replica.Progress) bool {
 	s, n := m.session, m.session.node
 	if standby.HasRejected {
+		// Each attempt can cost a whole log, so the delay doubles with each refusal.
 		m.refusers = append(m.refusers, standby.ID)
+		m.standbyRetry = backoff{}
+		for range m.refusers {
+			m.standbyRetry.recordFailure(n)
+		}
 		return false
 	}
 	if !n.peers.describeNode(standby.ID).IsUsable {
