@@ -32,6 +32,13 @@ func (c *cluster) expectUsage(q request, expected usageRecord) {
 	c.expectedUsage = append(c.expectedUsage, expected)
 }
 
+func (expected usageRecord) getRank() []int {
+	if expected.Outcome == "session_lost" {
+		return []int{1, expected.OutputTokens, expected.CachedTokens}
+	}
+	return []int{0, expected.OutputTokens, expected.CachedTokens}
+}
+
 // readUsageRecords removes duplicates as docs/tenants.md says, and groups by request ID.
 func (c *cluster) readUsageRecords() map[string][]usageRecord {
 	recordsByID := map[string]usageRecord{}
@@ -44,7 +51,7 @@ func (c *cluster) readUsageRecords() map[string][]usageRecord {
 			}
 			r := decodeJSON[usageRecord](c, line)
 			kept, isDuplicate := recordsByID[r.ID]
-			if !isDuplicate || slices.Compare([]int{r.OutputTokens, r.CachedTokens}, []int{kept.OutputTokens, kept.CachedTokens}) > 0 {
+			if !isDuplicate || slices.Compare(r.getRank(), kept.getRank()) > 0 {
 				recordsByID[r.ID] = r
 			}
 		}

@@ -15,7 +15,7 @@ import (
 const (
 	// A failed move or search for a standby is repeated after a delay that doubles within these bounds.
 	minMoveRetryDelay = 250 * time.Millisecond
-	maxMoveRetryDelay = time.Minute
+	maxMoveRetryDelay = 30 * time.Second
 	// A drain with complete standbys is over before that delay has reached drainRetryDelay.
 	drainRetryDelay = time.Second
 	// maxLearners limits the copies for planned moves, so that some finish early instead of all late.
@@ -187,7 +187,7 @@ func (m *mover) selectStandby() {
 	search := planner.Search{Buddies: s.record.Buddies, Excluded: append(slices.Clip(m.refusers), m.getLearner()), Holders: m.holders}
 	search.Blocks, search.Streams = s.getSize()
 	s.standby = m.returned
-	if s.standby == 0 {
+	if s.standby == 0 || s.standby == m.getLearner() {
 		s.standby = n.planner.SelectStandby(&search)
 	}
 	m.holders = nil

@@ -86,7 +86,8 @@ func startOwner(s *session, start *wire.Checkpoint, former *owner) {
 // stop ends the role after the record has moved, and returns the followers.
 func (o *owner) stop(staysOwner bool) (followers []wire.MemberID) {
 	o.redirectCalls()
-	if failure := o.session.record.Failure; failure != "" && o.hasUnreportedTurn() {
+	// The gateway reports a lost session's turn, because only it knows what was delivered.
+	if failure := o.session.record.Failure; failure != "" && failure != wire.CodeSessionLost && o.hasUnreportedTurn() {
 		o.reportUnfinishedTurn(failure)
 	}
 	if o.session.record.Failure != "" {

@@ -43,8 +43,9 @@ func (o *owner) lacksOnlyEvicted(progress *replica.Progress) bool {
 	if s.log.IsRunning() || !o.hasLog(progress) {
 		return false
 	}
-	ownerMissing := s.log.CountSettledBlocks() - s.blocks.countHeld()
-	return progress.Ack.Blocks.IsEvicted || (s.blocks.needsRebuild() && progress.Ack.Blocks.Missing <= ownerMissing)
+	// Another session may have brought shared blocks, of which the follower knows nothing.
+	ownerMissing := s.log.CountSettledBlocks() - min(s.blocks.countHeld(), o.announcedBlocks)
+	return progress.Ack.Blocks.IsEvicted || (ownerMissing > s.node.countBlocks(maxLagTokens) && progress.Ack.Blocks.Missing <= ownerMissing)
 }
 
 // hasAllAvailable reports whether no copy to a follower is in progress.
