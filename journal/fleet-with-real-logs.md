@@ -28,3 +28,31 @@ At 754d229, with 3 nodes on each host of 4 cores, 33 racks and 30,160 streams: 2
 - 30 sessions failed over from healthy nodes, after silences of 120 to 140 ms. Most came within seconds of a restart.
 - After the killed rack with etcd's leader, all swaps were done in 520 ms, but 13 streams took over 1 s. In the one that we examined, the new owner waited 400 ms for its first acknowledgement and as long again for its first token. The cause is unknown.
 - Rebalancing after a rack's return runs for over a minute, at about 0.6 handovers a node and second, and some standby is incomplete throughout.
+
+## 1,140 nodes
+
+At d843dac, on 380 node hosts, 100 gateway hosts of 5 cores and three coordinators of 8. A node with its tunnel and its share of gateway and generator needs about 1.8 cores, so 2,044 cores could not carry 2,000 nodes.
+
+**The first ramp collapsed.** At 1,800 creates a second, requests to etcd exceeded their 1 s timeout, and the generators repeated each refused create without a limit on the rate. After a minute a gateway had 116 streams and 7,400 refusals. The leader had answered 330,000 transactions, and the other two 58,000 together: a client stays with the endpoint that answers a hedge first, which is usually the leader. Running streams continued. We changed nothing, and started again at 600 a second. A gateway that sheds creates while etcd is slow is the obvious next step.
+
+**The second run** verified 2.7 billion tokens on 171,000 connections. Three nodes crashed together, then three froze, a rack crashed with three more nodes 2 s later, and then came two racks with etcd's leader, the leader alone, and a rack's drain.
+
+| ms, median (worst) | Rack | Frozen with the leader | Crashed with the leader |
+|---|---|---|---|
+| Failovers | 11,184 | 11,466 | 11,786 |
+| Read and prepare | 135 (548) | 350 (682) | 550 (1,327) |
+| Swap | 325 (595) | 500 (1,069) | 1,350 (2,422) |
+| Longest pause | 1,159 | 2,202 | 3,265 |
+
+The medians are estimated from those of each second.
+
+1. **etcd sets the pause of a rack.** Earlier in the run, the hypervisor took 19 and 24% of two coordinators' CPU time, and a tunnel thread of the leader was 68% busy. We could not separate that from etcd's own cost. One swap for all sessions of a pair would remove the dependence, but changes the stored format.
+2. The frozen leader that resumed cost no healthy member its registration, and added 6 ms.
+3. 855 sessions failed over from healthy nodes, in small groups. We did not establish whether those nodes had stalled or lost packets. The times to two copies include their repairs.
+4. 4,253 requests for a later turn were refused, mostly for slots, and were repeated.
+5. Deleting all 171,000 sessions at once overloaded etcd again. 92 generators had a delete that timed out, so the merged report says FAIL.
+6. A cutoff was a frozen process, not a partition. The slowest of the 39 drained nodes exited after 16 s.
+
+## A million seeds
+
+At e4aaa23, 29 of seeds 0 to 999,999 failed, none with a wrong token. Thirteen sessions stayed in repair, ten pauses were too long, three nodes exceeded a tiny memory limit by one log, one exceeded its budget by 2%, one call hung, and one session was ended with the input that broke every engine beside it. The hang was a returning node that became the standby while it was the learner. Most of the repairs waited for blocks that the owner had gained through another session and never announced.
