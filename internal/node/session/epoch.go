@@ -124,6 +124,10 @@ func (s *session) observeRecord(record wire.Record) {
 	start := s.findStartCheckpoint(&record, hasWon, winner)
 
 	s.record = record
+	if record.Owner != previous.Owner && n.fetcher.IsStalled(previous.Owner) {
+		// A block with a pending request is not requested from the new owner.
+		n.fetcher.CancelSource(previous.Owner, wire.ObjectBlocks)
+	}
 	notified := previous.ListMembers()
 	if formerProposer != nil && !hasWon {
 		formerProposer.ReleaseCandidates()

@@ -229,8 +229,7 @@ func (m *mover) describeSession() planner.Session {
 	if o.runner.failedAt != 0 {
 		view.Evacuation = planner.ReasonEngine
 	}
-	isStalled := func(id wire.MemberID) bool { return s.node.peers.GetPeer(id).Load.Has(wire.LoadBlocksStalled) }
-	sendsNoBlocks := s.node.peers.stalledCount > 1 && slices.ContainsFunc(s.record.Buddies, isStalled)
+	sendsNoBlocks := s.node.peers.stalledCount > 1 && slices.ContainsFunc(s.record.Buddies, s.node.peers.isStalled)
 	view.IsUrgent = health.isLeaving || (s.log.IsRunning() && (view.Evacuation == planner.ReasonEngine || sendsNoBlocks))
 	for _, progress := range o.leader.ListFollowers() {
 		described := planner.Copy{ID: progress.ID, IsComplete: o.hasAllAvailable(progress), IsRepairing: progress.Ack.Epoch != 0 && o.awaitsRepair(progress)}
@@ -324,9 +323,6 @@ func (m *mover) isMoveObsolete() bool {
 	if s.hasTurn() && n.peers.hasOtherEngine(m.move.Target) {
 		return true
 	}
-	if !m.move.IsHandover && !m.move.IsForced && n.peers.GetPeer(m.move.Target).Load.Has(wire.LoadBlocksStalled) {
-		return true
-	}
 	isOptional := m.move.Priority != wire.AdmissionRepair || m.move.Reason == planner.ReasonAddBuddy
 	return isOptional && (n.health.evacuation != "" || s.owner.runner.failedAt != 0 || slices.ContainsFunc(s.record.Buddies, isDraining))
 }
@@ -346,12 +342,16 @@ func (m *mover) cancelMove() {
 	if !m.isMoving() {
 		return
 	}
-	if learner := m.getLearner(); learner == m.session.standby && learner != 0 {
+	learner := m.getLearner()
+	if learner == m.session.standby && learner != 0 {
 		m.setRole(learner, wire.RoleStandby)
 	} else if learner != 0 {
 		m.setRole(learner, wire.RoleNone)
 	}
 	m.move = planner.Move{}
+	if learner != 0 && m.session.node.peers.isStalled(learner) && m.session.node.health.evacuation != "" {
+		return // the stream has waited for two stall reports, so its handover must not be postponed
+	}
 	m.moveRetry.recordFailure(m.session.node)
 }
 

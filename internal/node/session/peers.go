@@ -1,13 +1,11 @@
 package session
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/node/admission"
 	"github.com/caldera-inference/tandem/internal/node/planner"
-	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
 	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -16,9 +14,6 @@ import (
 const (
 	activePingInterval = 2 * link.TickInterval
 	idlePingInterval   = 750 * time.Millisecond
-	// stallGracePeriod gives a second follower time to report that the node's blocks do not
-	// arrive. The fault is then the node's own, and replacing the first would not help.
-	stallGracePeriod = 2 * batchInterval
 )
 
 // watchLevel states how soon a session needs to know of a peer's failure.
@@ -50,7 +45,6 @@ type peerState struct {
 	protectedCount int
 
 	status        peerStatus
-	stalledSince  clock.Running
 	hasLostFrames bool
 	// changeSerial and lossSerial are peerTable.serial as of the last change of status or
 	// loss of frames, and as of the last loss.
@@ -79,6 +73,11 @@ func (t *peerTable) isNode(id wire.MemberID) bool {
 }
 
 func (t *peerTable) isSuspected(id wire.MemberID) bool { return t.GetPeer(id).IsSuspected() }
+
+// isStalled reports whether the node's blocks do not reach the peer id.
+func (t *peerTable) isStalled(id wire.MemberID) bool {
+	return t.GetPeer(id).Load.Has(wire.LoadBlocksStalled)
+}
 
 func (t *peerTable) hasOtherEngine(id wire.MemberID) bool {
 	member, self := t.GetPeer(id).Member, &t.config.Self
@@ -111,10 +110,9 @@ func (t *peerTable) getDomain(p *peer) admission.Domain {
 }
 
 func (t *peerTable) getStatus(p *peer) peerStatus {
-	isStalled := p.State.stalledSince != 0 && t.GetRunTime().Sub(p.State.stalledSince) >= stallGracePeriod
 	return peerStatus{
 		isSuspected: p.IsSuspected(),
-		isUsable:    !p.IsSuspected() && !p.Load.Has(wire.LoadDraining) && !isStalled,
+		isUsable:    !p.IsSuspected() && !p.Load.Has(wire.LoadDraining) && !p.Load.Has(wire.LoadBlocksStalled),
 		isReliable:  p.IsReachable() && !p.IsQuarantined() && !p.IsSlow(),
 		isLeaving:   p.Load.Has(wire.LoadLeaving),
 	}
@@ -196,11 +194,8 @@ func (t *peerTable) watchPeers() {
 			}
 		}
 		if p.Load.Has(wire.LoadBlocksStalled) && !p.IsSuspected() {
-			p.State.stalledSince = cmp.Or(p.State.stalledSince, t.GetRunTime())
 			p.Watch(policies[watchIdle]) // its next frame may withdraw the report
 			t.stalledCount++
-		} else {
-			p.State.stalledSince = 0
 		}
 		t.publishChanges(p)
 	}

@@ -64,6 +64,9 @@ func (s *session) getLogPriority() wire.TransferPriority {
 	switch {
 	case s.isDependent() && s.log.IsRunning() && s.log.CountOutputTokens() > 0:
 		return wire.TransferTail
+	case !s.isDependent() && s.role == wire.RoleLearner && s.follower.isUrgent && s.node.config.TokenRate == 0:
+		// A higher priority would stop unpaced streams, whose blocks have this one, for the whole copy.
+		return wire.TransferInput
 	case s.isDependent() || (s.follower.isUrgent && s.follower.priority == wire.AdmissionRepair):
 		return wire.TransferLog
 	}
