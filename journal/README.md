@@ -12,6 +12,8 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [Protection after a failure: log first, two buddies, or hold](protection.md) (partly replaced)
 - [Log-first repair, and who drives the block transfer](log-first-repair.md) (partly replaced)
 - [The failover of 100,000 idle sessions](idle-failover.md)
+- [Standbys with blocks, with only the log, or a second buddy](standby-comparison.md)
+- [Pauses of Dense and Large on one machine](dense-pauses.md)
 - [Standbys for large logs](standby.md) (replaced)
 - [Logs and the link budget](log-transfer.md) (replaced)
 - [Live blocks and the link budget](block-budget.md) (replaced)
