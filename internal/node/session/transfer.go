@@ -184,6 +184,9 @@ func answerFetch(n *node, request *transfer.Request) {
 		end++
 	}
 	if end == request.First {
+		if request.Count > 0 {
+			n.sessions.queueReview(s) // another session may have dropped a shared block
+		}
 		sendBlock(n, target.ID, wire.BlockHeader{Ticket: request.Ticket, IsLast: true}, 0)
 		target.ScheduleFrame() // its echo shows that the next request is recent
 	}
