@@ -56,3 +56,5 @@ The medians are estimated from those of each second.
 ## A million seeds
 
 At e4aaa23, 29 of seeds 0 to 999,999 failed, none with a wrong token. Thirteen sessions stayed in repair, ten pauses were too long, three nodes exceeded a tiny memory limit by one log, one exceeded its budget by 2%, one call hung, and one session was ended with the input that broke every engine beside it. The hang was a returning node that became the standby while it was the learner. Most of the repairs waited for blocks that the owner had gained through another session and never announced.
+
+At 08d1071, five still failed. Two are fixed since. Seeds 549623, 660897 and 809568 remain: a node with under 2 MB of memory exceeds it while it receives a log of about 350 KB.

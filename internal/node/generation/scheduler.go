@@ -90,10 +90,10 @@ func (s *Scheduler) ListSequences() []*Sequence { return s.open }
 // FindSequence returns the open sequence with id, or nil.
 func (s *Scheduler) FindSequence(id engine.SequenceID) *Sequence { return s.byID[id] }
 
-// CanStart reports whether StartSequence may be called. Suspects start one at a time, so
-// that a failure of the engine identifies the one that causes it.
-func (s *Scheduler) CanStart(isSuspect bool) bool {
-	if isSuspect && slices.ContainsFunc(s.open, func(other *Sequence) bool { return other.IsSuspect }) {
+// CanStart reports whether StartSequence may be called. A turn that has failed before does not
+// start beside a suspect, so that a failure of the engine identifies the one that causes it.
+func (s *Scheduler) CanStart(hasFailed bool) bool {
+	if hasFailed && slices.ContainsFunc(s.open, func(other *Sequence) bool { return other.IsSuspect }) {
 		return false
 	}
 	return s.IsHealthy() && !s.health.needsProbe && s.hasFreeSequence()

@@ -77,7 +77,7 @@ func (r *runner) review() clock.Monotonic {
 	isRetryDue := r.failedAt == 0 || n.now.Running.Sub(r.failedAt) >= localRetryDelay
 	isSuspect := faultCount == suspectFaultCount
 	awaitsBlocks := s.donation.donor.Exists() || s.blocks.isLoading()
-	if !isRetryDue || s.blocks.isSuspended || awaitsBlocks || !n.scheduler.CanStart(isSuspect) || r.isPrefixBeingComputed() {
+	if !isRetryDue || s.blocks.isSuspended || awaitsBlocks || !n.scheduler.CanStart(faultCount > 0) || r.isPrefixBeingComputed() {
 		return s.getRetryTime()
 	}
 	r.startSequence()
