@@ -32,6 +32,9 @@ func handlePrepare(n *node, from wire.MemberID, prepare *wire.Prepare) error {
 	addsWork := !s.isMember() || prepare.Next.Owner == n.self
 	s.accounts.update(s) // a new session has an overhead
 	missingBytes := int64(prepare.Checkpoint.Length - s.getAnnouncedLength())
+	if s.accounts.usage.IsSpare {
+		missingBytes += s.accounts.usage.LogBytes // from now on it cannot be evicted
+	}
 	lacksMemory := missingBytes > 0 && !n.evictor.fitsAsAdmitted(s, missingBytes) && !s.isMember()
 	if isOutdated || lacksMemory || (addsWork && n.health.evacuation != "") || (prepare.IsJoint && s.follower == nil) {
 		n.peers.Send(from, &wire.PrepareReply{UID: s.uid, Attempt: prepare.Next.Attempt})
