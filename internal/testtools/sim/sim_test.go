@@ -77,7 +77,7 @@ func TestSeeds(t *testing.T) {
 // In seed 6378 a learner copies a long log beside unpaced streams. In the others, an owner's
 // block connections are dead.
 func TestRegressionSeeds(t *testing.T) {
-	for _, seed := range []uint64{6378, 50126, 353061, 490132, 573142, 629420, 691567, 696678, 938805, 89845, 250649, 333373, 337771, 508244, 743119, 549623, 660897} {
+	for _, seed := range []uint64{6378, 50126, 353061, 490132, 573142, 629420, 691567, 696678, 938805, 89845, 250649, 333373, 337771, 508244, 743119, 660897, 809568} {
 		result := Run(seed, nil)
 		if result.Violation != nil {
 			t.Errorf("-trace-seed %d (%s): %v", seed, result.Scenario, result.Violation)
