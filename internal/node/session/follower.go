@@ -73,6 +73,7 @@ func (f *follower) resign() {
 	s := f.session
 	if !f.isDismissed {
 		s.node.peers.Send(s.record.Owner, &wire.Reject{UID: s.uid, Epoch: s.record.Epoch})
+		s.blocks.truncate(0) // repeated offers would retain them indefinitely
 	}
 	f.stop()
 }
