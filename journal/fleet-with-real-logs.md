@@ -57,4 +57,10 @@ The medians are estimated from those of each second.
 
 At e4aaa23, 29 of seeds 0 to 999,999 failed, none with a wrong token. Thirteen sessions stayed in repair, ten pauses were too long, three nodes exceeded a tiny memory limit by one log, one exceeded its budget by 2%, one call hung, and one session was ended with the input that broke every engine beside it. The hang was a returning node that became the standby while it was the learner. Most of the repairs waited for blocks that the owner had gained through another session and never announced.
 
-At 08d1071, five still failed. Two are fixed since. Seeds 549623, 660897 and 809568 remain: a node with under 2 MB of memory exceeds it while it receives a log of about 350 KB.
+At 08d1071, five still failed. The causes were a standby's log that a proposal made necessary without counting it, a shared block that another session had dropped, and a failed turn that started beside a suspect. With those fixed, one seed showed a refused standby that kept its blocks. All million pass at ef06ea8. The fixes were made for these seeds, so others may still fail.
+
+## 90 minutes
+
+`tandem bench --streams 96 --max-tokens 230000 --stagger 0 --duration 90m --fault kill,group-kill,pause,drain,rack-kill,successor-kill --fault-interval 5s` ran at 0193db9 against 6 nodes in 3 racks with 256-byte blocks, at raised priority on a busy machine. It verified 20.8 million tokens through 462 faults, with no rebuild and no failover of a healthy node. The median crash added 14 ms, and the longest pause was 659 ms.
+
+Goroutines and descriptors stayed constant. From minute 10 to minute 88, a gateway grew from 38 to 47 MB with a flat heap, and the coordinator from 94 to 104 MB. Each node restarted about once a minute, so the run says nothing about slow leaks in nodes.

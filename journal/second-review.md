@@ -20,7 +20,7 @@ These differences were missing from the changelog:
 
 | Difference | Action |
 |---|---|
-| `prompt_cache_retention: "24h"` got 400, although the old manual accepts `prompt_cache_*`. | **Fixed.** It is a hint, and is reported as ignored. |
+| `prompt_cache_retention: "24h"` got 400, although the old manual accepts `prompt_cache_*`. | **Kept**, with an upgrade step: a client should not rely on a retention that it does not get. |
 | `tandem_node_standby_log_bytes` is gone, as are `StandbyBytes` and `ExactRebuild` in `/v1/node`. | Upgrade step |
 | A guessable key that is listed by its digest loads, and then gets 401. The old manual's example is one. | Upgrade step |
 | `cached_tokens` counts whole blocks, so it is 0 instead of 8 after a context of 8 tokens. | Upgrade step |

@@ -17,7 +17,7 @@ var labelOptions = []string{
 }
 
 // hintOptions promise no particular output. They are accepted and reported as ignored.
-var hintOptions = []string{"access_programs", "context_management", "prompt_cache_retention", "store", "truncation", "verbosity"}
+var hintOptions = []string{"access_programs", "context_management", "store", "truncation", "verbosity"}
 
 // neutralOptions holds, for each option that is not implemented, the JSON values that
 // request nothing. An option that is not listed requests nothing if it is empty.

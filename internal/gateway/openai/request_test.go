@@ -121,7 +121,7 @@ func TestSkippedInputIsReported(t *testing.T) {
 	const fields = `"tools":[{"type":"web_search"},{"type":"namespace","name":"maps","tools":[{"type":"custom","name":"a"},{"type":"function","name":"b"}]}],
 		"input":[{"role":"user","content":"Hi"},{"type":"reasoning","summary":[],"encrypted_content":"x"},{"type":"web_search_call","id":"1"},
 		{"type":"clock_call","id":"2","call_id":"3"},{"type":"clock_call_output","id":"4","call_id":"3","output":"12:00"}],
-		"truncation":"auto","prompt_cache_retention":"24h","text":{"verbosity":"low"}`
+		"truncation":"auto","text":{"verbosity":"low"}`
 	operation := expectMessages(t, "response", fields, greeting)
 	if string(operation.Parameters) != `{"tools":[{"name":"maps.b"}]}` {
 		t.Errorf("parameters are %s, expected only the tool maps.b", operation.Parameters)
@@ -129,7 +129,7 @@ func TestSkippedInputIsReported(t *testing.T) {
 	request, _ := parseResponseRequest(formatResponseRequest(fields))
 	header := http.Header{}
 	request.options.ReportIgnored(header)
-	const expected = "tools[0], tools[1].tools[0], input[1].encrypted_content, input[2], input[3], input[4], text.verbosity, truncation, prompt_cache_retention"
+	const expected = "tools[0], tools[1].tools[0], input[1].encrypted_content, input[2], input[3], input[4], text.verbosity, truncation"
 	if actual := header.Get(completion.IgnoredOptionsHeader); actual != expected {
 		t.Errorf("ignored options are %q, expected %q", actual, expected)
 	}
@@ -206,7 +206,7 @@ func TestRefusalsNameTheField(t *testing.T) {
 	for _, fields := range []string{
 		`"n":2`, `"logprobs":true`, `"top_logprobs":3`, `"logit_bias":{"1":5}`, `"presence_penalty":3`, `"echo":true`, `"suffix":"a"`,
 		`"tool_choice":"required"`, `"tool_choice":{"type":"function"}`, `"tool_choice":{"type":"web_search"}`, `"modalities":["text","audio"]`,
-		`"web_search_options":{}`, `"conversation":"c"`, `"parallelToolCalls":false`,
+		`"web_search_options":{}`, `"conversation":"c"`, `"prompt_cache_retention":"24h"`, `"parallelToolCalls":false`,
 		`"include":["message.output_text.logprobs"]`, `"max_token":5`, `"temperature":2.5`, `"top_p":"1"`, `"top_k":-2`, `"min_tokens":9`,
 		`"seed":1.5`, `"seed":"1"`, `"stream":"true"`, `"stream_options":true`, `"model":null`, `"stop":5`, `"add_generation_prompt":false`,
 		`"stop":"` + strings.Repeat("a", 1025) + `"`, `"stop":[` + strings.Repeat(`"a",`, 16) + `"a"]`,
