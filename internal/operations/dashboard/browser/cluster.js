@@ -52,7 +52,7 @@ export async function startCluster(t, ...flags) {
       return response.status;
     },
 
-    /** @type {(id: string) => Promise<{owner: string, buddies: string[], last_event_id: number}>} */
+    /** @type {(id: string) => Promise<{state: string, owner: string, buddies: string[], last_event_id: number}>} */
     getSession: async (id) => (await fetch(`${gateways[0].url}/v1/sessions/${id}`)).json(),
   };
 }

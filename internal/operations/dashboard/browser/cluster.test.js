@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { startCluster } from "./cluster.js";
-import { openPage, saveScreenshot, waitForText } from "./page.js";
+import { openPage, saveScreenshot, waitForText, waitUntil } from "./page.js";
 
 const phone = { viewport: { width: 390, height: 844 }, timezoneId: "Asia/Kolkata" };
 
@@ -44,17 +44,26 @@ test("shows a crash and explains a response's pause, also on a phone", async (t)
 test("counts each lost session once, alike on an early and a late page of two gateways", async (t) => {
   const cluster = await startCluster(t, "--nodes=4", "--racks=4", "--gateways=2");
   const { page } = await openPage(t, cluster.dashboardUrls[0]);
-  const replicaSets = [];
-  for (let index = 0; index < 60; index++) {
-    assert.equal(await cluster.createSession(`s${index}`, index % 2 ? 1 : 10000), 200);
-    const { owner, buddies } = await cluster.getSession(`s${index}`);
-    replicaSets.push([owner, ...buddies]);
-  }
-  const killedNames = replicaSets[1];
-  const lostCount = replicaSets.filter((names) => names.every((name) => killedNames.includes(name))).length;
+  const sessionIds = Array.from({ length: 60 }, (_, index) => `s${index}`);
+  const idleIds = sessionIds.slice(0, 30);
+  for (const id of sessionIds) assert.equal(await cluster.createSession(id, idleIds.includes(id) ? 1 : 10000), 200);
+  // Rebalancing may move a running session at any time, so only the idle ones have known members.
+  const replicaSets = (await Promise.all(idleIds.map(cluster.getSession))).map(({ owner, buddies }) => [owner, ...buddies]);
+  const killedNames = replicaSets[0];
   cluster.sendSignal("SIGSTOP", ...killedNames);
   cluster.sendSignal("SIGKILL", ...killedNames);
+
+  // The page must account for every session before a request reveals the loss of an idle one.
+  await waitUntil(async () => {
+    const summary = await page.locator("#summary").innerText();
+    const [, liveCount, failedCount] = summary.match(/Sessions\s+(\d+)\s.*\s0 repairing, (\d+) failed/is) ?? [];
+    assert.equal(Number(liveCount) + Number(failedCount), sessionIds.length, summary);
+  });
+  const hasFailed = (await Promise.all(sessionIds.map(cluster.getSession))).map(({ state }) => state === "failed");
+  assert.deepEqual(hasFailed.slice(0, idleIds.length), replicaSets.map((names) => names.every((name) => killedNames.includes(name))));
+  const lostCount = hasFailed.filter(Boolean).length;
   await waitForText(page, "#summary small", new RegExp(`^0 repairing, ${lostCount} failed`));
+  await waitForText(page, "#warnings", `sessions failed in the last 10 minutes: ${lostCount} (session_lost)`);
   await waitForText(page, "#warnings", "gone without a drain");
   await waitForText(page, "#health", "Critical");
   assert.doesNotMatch(await page.locator("#summary").innerText(), /100%/);
@@ -63,7 +72,8 @@ test("counts each lost session once, alike on an early and a late page of two ga
   const late = await openPage(t, cluster.dashboardUrls[1]);
   assert.equal(await late.page.locator(".rack h3 .down").count(), 2);
   for (const selector of ["#warnings", "#events :is(.failure, .failover)"]) {
-    assert.deepEqual(await late.page.locator(selector).allInnerTexts(), await page.locator(selector).allInnerTexts());
+    // The pages refresh at different times.
+    await waitUntil(async () => assert.deepEqual(await late.page.locator(selector).allInnerTexts(), await page.locator(selector).allInnerTexts()));
   }
 });
 
@@ -83,7 +93,7 @@ for (const flags of ["--nodes=3", "--nodes=8 --racks=4", "--nodes=5 --racks=3", 
     t.diagnostic(`headroom ${headroom}, admitted ${admittedCount}`);
     // A node's reserve is a whole number of slots, and placement is random.
     const tolerance = 2 * (await page.locator("#racks .card").count());
-    assert.ok(Math.abs(admittedCount - headroom) <= tolerance);
+    assert.ok(Math.abs(admittedCount - headroom) <= tolerance, `headroom is ${headroom}, but ${admittedCount} sessions were admitted`);
     await waitForText(page, "#warnings", "requests refused in the last minute: 10 (no_capacity)");
     await waitForText(page, "#summary small", /^headroom \d$/);
     await waitForText(page, "#health", "Critical");

@@ -1,6 +1,7 @@
 // Opens the dashboard in Chromium. Screenshots go to bin/screenshots.
 import { execFileSync } from "node:child_process";
 import { join } from "node:path";
+import { setTimeout } from "node:timers/promises";
 import { chromium } from "playwright-core";
 
 /**
@@ -18,7 +19,7 @@ export async function openPage(t, url, options = {}) {
   page.on("console", (message) => message.type() === "error" && problems.push(message.text()));
   page.on("request", (request) => request.url().startsWith(url) || problems.push(request.url()));
   await page.goto(url);
-  await page.locator("#updated", { hasText: "Updated" }).waitFor();
+  await waitForText(page, "#updated", "Updated");
   return { page, problems };
 }
 
@@ -35,6 +36,26 @@ export function saveScreenshot(page, name) {
  * @param {string} selector
  * @param {string | RegExp} hasText
  */
-export function waitForText(page, selector, hasText) {
-  return page.locator(selector, { hasText }).first().waitFor();
+export async function waitForText(page, selector, hasText) {
+  try {
+    await page.locator(selector, { hasText }).first().waitFor();
+  } catch (cause) {
+    throw new Error(`no ${selector} has the text ${hasText}. The page shows:\n${await page.locator("body").innerText()}`, { cause });
+  }
+}
+
+/**
+ * Polls until check passes, and throws its last error after 30 s.
+ * @param {() => Promise<void>} check
+ */
+export async function waitUntil(check) {
+  const deadline = Date.now() + 30_000;
+  for (;;) {
+    try {
+      return await check();
+    } catch (error) {
+      if (Date.now() > deadline) throw error;
+    }
+    await setTimeout(100);
+  }
 }
