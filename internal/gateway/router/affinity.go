@@ -17,14 +17,14 @@ const (
 )
 
 // selectOwner returns the node for a create, or nil, and tells it where the prefix is.
-func (r *Router) selectOwner(call *Call) *node {
-	request, candidates := &call.request, call.lookup.Candidates
+func (p *placer) selectOwner(request *pendingRequest) *node {
+	candidates := request.lookup.Candidates
 	if len(candidates) == 0 {
-		return r.selectNode(call)
+		return p.selectNode(request)
 	}
-	target, related := r.selectHolder(call)
+	target, related := p.selectHolder(request)
 	if target == nil {
-		target = r.selectNode(call)
+		target = p.selectNode(request)
 	}
 	request.Related = related.Record.UID
 	request.Donor = candidates[0].Record
@@ -32,15 +32,15 @@ func (r *Router) selectOwner(call *Call) *node {
 	return target
 }
 
-// selectHolder returns the best member of the call's candidates, and its session. If all are
+// selectHolder returns the best member of the request's candidates, and its session. If all are
 // too busy, it returns nil and the first candidate.
-func (r *Router) selectHolder(call *Call) (holder *node, related prefix.Candidate) {
-	related = call.lookup.Candidates[0]
-	if len(call.tried) >= maxHolderAttempts {
+func (p *placer) selectHolder(request *pendingRequest) (holder *node, related prefix.Candidate) {
+	related = request.lookup.Candidates[0]
+	if len(request.tried) >= maxHolderAttempts {
 		return nil, related
 	}
-	meanLoad, largestMargin := r.computeMeanLoad(), 0.0
-	for _, candidate := range call.lookup.Candidates {
+	meanLoad, largestMargin := p.computeMeanLoad(), 0.0
+	for _, candidate := range request.lookup.Candidates {
 		factor := sharedLoadFactor
 		if candidate.IsParent {
 			factor = branchLoadFactor
@@ -48,9 +48,9 @@ func (r *Router) selectHolder(call *Call) (holder *node, related prefix.Candidat
 		size := float64(candidate.SharedBytes) / affinityUnitBytes
 		loadLimit := factor*meanLoad + size*size
 		for _, id := range candidate.Record.ListMembers() {
-			peer := r.links.GetPeer(id)
+			peer := p.links.GetPeer(id)
 			// The load of a node that the gateway does not use yet is unknown, and counts as 0.
-			isAvailable := peer.Registered && call.canBePlacedOn(peer) && !peer.IsSlow() && (hasFreeCapacity(peer) || !peer.IsReachable())
+			isAvailable := peer.Registered && request.canBePlacedOn(peer) && !peer.IsSlow() && (hasFreeCapacity(peer) || !peer.IsReachable())
 			if margin := loadLimit - float64(getExpectedLoad(peer)); isAvailable && margin > largestMargin {
 				holder = peer
 				related = candidate
@@ -62,9 +62,9 @@ func (r *Router) selectHolder(call *Call) (holder *node, related prefix.Candidat
 }
 
 // computeMeanLoad estimates the fleet's mean from the preferred nodes that take sessions.
-func (r *Router) computeMeanLoad() float64 {
+func (p *placer) computeMeanLoad() float64 {
 	totalLoad, nodeCount := 0, 0
-	for _, peer := range r.preferred {
+	for _, peer := range p.preferred {
 		if peer.IsReachable() && !peer.Load.Has(wire.LoadDraining) {
 			totalLoad += getExpectedLoad(peer)
 			nodeCount++

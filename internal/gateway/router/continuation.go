@@ -26,7 +26,10 @@ type continuation struct {
 // selectContinuedSession returns the next session that the call should try to continue. A
 // session with a shorter common prefix than another is not worth continuing.
 func (c *Call) selectContinuedSession() (candidate prefix.Candidate, exists bool) {
-	candidates, attemptCount := c.lookup.Candidates, c.continuation.attemptCount
+	if c.getOperation() != wire.OperationCreate {
+		return prefix.Candidate{}, false
+	}
+	candidates, attemptCount := c.request.lookup.Candidates, c.request.continuation.attemptCount
 	if key := c.request.PreviousKey; key != "" {
 		if index := slices.IndexFunc(candidates, func(other prefix.Candidate) bool { return other.Key == key }); index >= 0 {
 			return candidates[index], attemptCount == 0
@@ -41,28 +44,28 @@ func (c *Call) selectContinuedSession() (candidate prefix.Candidate, exists bool
 }
 
 // startContinuation turns a create into wire.OperationContinue.
-func (r *Router) startContinuation(call *Call, candidate prefix.Candidate) {
-	call.continuation.attemptCount++
-	call.continuation.createKey = call.request.Key
-	r.observeHint(r.getRoute(candidate.Key), candidate.Record, nil)
-	r.restartCall(call, wire.OperationContinue, candidate.Key)
+func (d *dispatcher) startContinuation(call *Call, candidate prefix.Candidate) {
+	call.request.continuation.attemptCount++
+	call.request.continuation.createKey = call.request.Key
+	d.observeHint(d.routes.getRoute(candidate.Key), candidate.Record, nil)
+	d.restartCall(call, wire.OperationContinue, candidate.Key)
 }
 
 // abandonContinuation follows any outcome but success, which a new session need not share.
-func (r *Router) abandonContinuation(call *Call, cause wire.Code) {
+func (d *dispatcher) abandonContinuation(call *Call, cause wire.Code) {
 	if cause == wire.CodeSessionUnavailable {
-		call.continuation.attemptCount = maxContinuationAttempts
+		call.request.continuation.attemptCount = maxContinuationAttempts
 	}
-	r.restartCall(call, wire.OperationCreate, call.continuation.createKey)
+	d.restartCall(call, wire.OperationCreate, call.request.continuation.createKey)
 }
 
 // restartCall gives call a new ID, so that no late answer to its former request reaches it.
-func (r *Router) restartCall(call *Call, operation wire.Operation, key string) {
-	r.removeCall(call)
+func (d *dispatcher) restartCall(call *Call, operation wire.Operation, key string) {
+	d.removeCall(call)
 	call.request.Operation = operation
 	call.request.Key = key
 	call.request.KeyIsNew = operation == wire.OperationCreate
-	*call = Call{handler: call.handler, paused: call.paused, request: call.request, lookup: call.lookup, continuation: call.continuation}
-	r.addCall(call)
-	r.dispatchCall(call)
+	*call = Call{handler: call.handler, paused: call.paused, request: call.request}
+	d.addCall(call)
+	d.dispatchCall(call)
 }

@@ -17,6 +17,19 @@ const (
 	secondAnswerTimeout = link.TickInterval
 )
 
+// prefixFinder owns the exchange with index nodes: the lookups before a create, and the hints after it.
+type prefixFinder struct {
+	links *linkTable
+	ids   *idSequence
+
+	// isEnabled reports that the gateway speaks wire.PrefixVersion. Otherwise ring is empty.
+	isEnabled bool
+	ring      prefix.Ring
+	// lookups holds the calls that wait for index nodes, by wire.Lookup.ID.
+	lookups      map[uint64]*Call
+	timeoutCount uint64
+}
+
 // lookup is a create's search for the sessions that hold a prefix of its input.
 type lookup struct {
 	prefix.Search
@@ -25,71 +38,79 @@ type lookup struct {
 	deadline   clock.Running
 	// id is that of the latest wire.Lookup.
 	id uint64
-	// hint, if set, has yet to be sent to the index nodes of hintAnchors.
-	hint        *wire.Hint
-	hintAnchors []uint64
+}
+
+// pendingHint has yet to be sent to the index nodes of anchors.
+type pendingHint struct {
+	message wire.Hint
+	anchors []uint64
 }
 
 func (l *lookup) isWaiting() bool { return len(l.unanswered) > 0 }
 
-// LimitProtocol restricts the Router to the versions of self. Call it before SetMembers.
-func (r *Router) LimitProtocol(self *wire.Member) {
-	r.speaksPrefixVersion = self.Speaks(wire.PrefixVersion)
+func (c *Call) awaitsLookup() bool { return !c.isAccepted() && c.request.lookup.isWaiting() }
+
+func (f *prefixFinder) setMembers(members []*wire.Member) {
+	if f.isEnabled {
+		f.ring = prefix.NewRing(members)
+	}
 }
 
-func (r *Router) updateRing(members []*wire.Member) {
-	if r.speaksPrefixVersion {
-		r.ring = prefix.NewRing(members)
+func (f *prefixFinder) cancelLookup(call *Call) {
+	if call.awaitsLookup() {
+		delete(f.lookups, call.request.lookup.id)
 	}
 }
 
 // askIndexNodes ends the current round of the call's lookup, and starts the next, if any.
-func (r *Router) askIndexNodes(call *Call) {
-	l := &call.lookup
-	delete(r.lookups, l.id)
+func (f *prefixFinder) askIndexNodes(call *Call) {
+	l := &call.request.lookup
+	delete(f.lookups, l.id)
 	l.unanswered = nil
 	for anchor := l.TakeAnchor(); anchor != 0; anchor = l.TakeAnchor() {
-		l.id = r.allocateID()
-		l.deadline = r.links.GetRunTime().Add(firstAnswerTimeout)
-		for _, id := range r.ring.ListIndexNodes(anchor) {
-			peer := r.links.GetPeer(id)
+		l.id = f.ids.allocateID()
+		l.deadline = f.links.GetRunTime().Add(firstAnswerTimeout)
+		for _, id := range f.ring.ListIndexNodes(anchor) {
+			peer := f.links.GetPeer(id)
 			peer.Send(l.NewLookup(l.id)) // the answer of a suspected node ends the suspicion
 			if !peer.IsSuspected() {
 				l.unanswered = append(l.unanswered, peer)
 			}
 		}
 		if l.isWaiting() {
-			r.lookups[l.id] = call
+			f.lookups[l.id] = call
 			return
 		}
 	}
 }
 
-func (r *Router) handleLookupReply(from *node, reply *wire.LookupReply) {
-	call := r.lookups[reply.ID]
+// handleReply returns the call whose round of lookups reply has ended, or nil.
+func (f *prefixFinder) handleReply(from *node, reply *wire.LookupReply) *Call {
+	call := f.lookups[reply.ID]
 	if call == nil {
-		return
+		return nil
 	}
-	l := &call.lookup
+	l := &call.request.lookup
 	l.AddMatches(reply.Matches)
 	l.unanswered = slices.DeleteFunc(l.unanswered, func(peer *node) bool { return peer == from })
-	l.deadline = min(l.deadline, r.links.GetRunTime().Add(secondAnswerTimeout))
-	if !l.isWaiting() || l.HasContinuation() {
-		r.askIndexNodes(call)
-		r.dispatchCall(call)
+	l.deadline = min(l.deadline, f.links.GetRunTime().Add(secondAnswerTimeout))
+	if l.isWaiting() && !l.HasContinuation() {
+		return nil
 	}
+	f.askIndexNodes(call)
+	return call
 }
 
 // tickLookup gives up on the index nodes that have failed or are late.
-func (r *Router) tickLookup(call *Call) {
-	l := &call.lookup
-	if !l.isWaiting() {
+func (f *prefixFinder) tickLookup(call *Call) {
+	if !call.awaitsLookup() {
 		return
 	}
+	l := &call.request.lookup
 	l.unanswered = slices.DeleteFunc(l.unanswered, (*node).IsSuspected)
-	if !l.isWaiting() || r.links.GetRunTime() >= l.deadline {
-		r.stats.LookupTimeouts++
-		r.askIndexNodes(call)
+	if !l.isWaiting() || f.links.GetRunTime() >= l.deadline {
+		f.timeoutCount++
+		f.askIndexNodes(call)
 	}
 	for _, peer := range l.unanswered {
 		peer.Watch(activePolicy)
@@ -101,37 +122,28 @@ func (r *Router) tickLookup(call *Call) {
 //
 // A create that starts from another session's prefix is published at its first event. Until
 // then its members may lack those blocks, and its hint would hide the session that has them.
-func (r *Router) prepareHint(call *Call, reply *wire.Reply) {
-	request, l := &call.request, &call.lookup
+func (f *prefixFinder) prepareHint(call *Call, reply *wire.Reply) {
+	request := call.request
 	isCreate := request.Operation == wire.OperationCreate
-	l.hint = &wire.Hint{Key: request.Key, Record: reply.Record, After: reply.Turn.After, Signature: request.Signature}
-	l.hintAnchors = []uint64{request.Signature.ConversationAnchor}
-	if isCreate || request.Signature.ConversationAnchor == 0 {
-		l.hintAnchors = append(l.hintAnchors, request.Signature.RootAnchor)
+	call.hint = &pendingHint{
+		message: wire.Hint{Key: request.Key, Record: reply.Record, After: reply.Turn.After, Signature: request.Signature},
+		anchors: []uint64{request.Signature.ConversationAnchor},
 	}
-	if !isCreate || len(l.Candidates) == 0 {
-		r.publishHint(l)
+	if isCreate || request.Signature.ConversationAnchor == 0 {
+		call.hint.anchors = append(call.hint.anchors, request.Signature.RootAnchor)
+	}
+	if !isCreate || len(request.lookup.Candidates) == 0 {
+		f.publishHint(call)
 	}
 }
 
 // publishHint sends the prepared hint, if any. The lookup has just used the same connections.
-func (r *Router) publishHint(l *lookup) {
-	if l.hint == nil {
+func (f *prefixFinder) publishHint(call *Call) {
+	if call.hint == nil {
 		return
 	}
-	for _, id := range r.ring.ListIndexNodes(l.hintAnchors...) {
-		r.links.GetPeer(id).Send(l.hint)
+	for _, id := range f.ring.ListIndexNodes(call.hint.anchors...) {
+		f.links.GetPeer(id).Send(&call.hint.message)
 	}
-	*l = lookup{}
-}
-
-func (r *Router) countAcceptedTurn(request *wire.Request) {
-	switch {
-	case request.Operation == wire.OperationContinue:
-		r.stats.TurnsContinued++
-	case request.Operation == wire.OperationCreate && request.Related != 0:
-		r.stats.CreatesRelated++
-	case request.Operation == wire.OperationCreate:
-		r.stats.CreatesUnrelated++
-	}
+	call.hint = nil
 }

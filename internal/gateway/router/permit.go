@@ -1,15 +1,22 @@
 package router
 
-import "github.com/caldera-inference/tandem/internal/protocol/wire"
+import (
+	"slices"
 
-// permitState fences creates (rule 16). A node that stops answering may still
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// permitTable fences creates (rule 16). A node that stops answering may still
 // execute a create much later, when its client has had a reply from another node
 // and has deleted that session. So the call continues only after the directory has
 // revoked the first node's permit.
 //
 // A revocation also invalidates the earlier permits of other nodes. Their creates
 // are repeated.
-type permitState struct {
+type permitTable struct {
+	environment Environment
+	ids         *idSequence
+
 	registration wire.Registration
 	// The permits up to withdrawn must be revoked, and those up to revoked are.
 	withdrawn, revoked uint64
@@ -17,62 +24,46 @@ type permitState struct {
 	requestID, revoking uint64
 }
 
-// SetRegistration records the gateway's current registration, or 0 once the
-// previous one has ended.
-func (r *Router) SetRegistration(registration wire.Registration) {
-	r.permits.registration = registration
+// issuePermit returns the number of the permit for a create on target.
+func (t *permitTable) issuePermit(target *node) uint64 {
+	number := t.ids.allocateID()
+	target.State.permits = append(target.State.permits, number)
+	return number
 }
 
-// withdrawPermits gives up on the creates that target has not answered.
-func (r *Router) withdrawPermits(target *node) {
-	permits := target.State.permits
-	if len(permits) == 0 {
-		return
-	}
-	target.State.permits, r.permits.withdrawn = nil, max(r.permits.withdrawn, permits[len(permits)-1])
-	for _, rt := range r.routeList {
-		for _, call := range rt.calls {
-			if call.target == target && call.permit != 0 {
-				r.withdrawPermit(call, call.permit)
-			}
-		}
-	}
+// removePermit follows the node's answer to the create with the permit number.
+func (s *nodeState) removePermit(number uint64) {
+	s.permits = slices.DeleteFunc(s.permits, func(other uint64) bool { return other == number })
 }
 
-// withdrawPermit makes call wait until the directory has revoked the permit with number.
-func (r *Router) withdrawPermit(call *Call, number uint64) {
-	r.permits.withdrawn = max(r.permits.withdrawn, number)
-	call.withdrawnPermit = number
-	call.checked = false
-	r.detachCall(call)
+func (t *permitTable) withdrawUpTo(number uint64) { t.withdrawn = max(t.withdrawn, number) }
+
+// withdrawNodePermits requires that target has a permit.
+func (t *permitTable) withdrawNodePermits(target *node) {
+	t.withdrawUpTo(slices.Max(target.State.permits))
+	target.State.permits = nil
 }
 
-// tickPermits also covers the permits of calls that have ended.
-func (r *Router) tickPermits() {
-	for _, peer := range r.links.ListPeers() {
-		if len(peer.State.permits) > 0 {
-			if peer.Watch(activePolicy); peer.IsSuspected() {
-				r.withdrawPermits(peer)
-			}
-		}
-	}
-	if p := &r.permits; p.withdrawn > p.revoked && p.requestID == 0 {
-		p.requestID, p.revoking = r.allocateID(), p.withdrawn
-		r.environment.CallDirectory(wire.DirectoryRequest{
-			ID: p.requestID, Action: wire.DirectoryRevoke, Permit: wire.Permit{Registration: p.registration, Number: p.revoking},
+// startRevocation asks the directory to revoke the withdrawn permits, if there are any.
+func (t *permitTable) startRevocation() {
+	if t.withdrawn > t.revoked && t.requestID == 0 {
+		t.requestID = t.ids.allocateID()
+		t.revoking = t.withdrawn
+		t.environment.CallDirectory(wire.DirectoryRequest{
+			ID: t.requestID, Action: wire.DirectoryRevoke, Permit: wire.Permit{Registration: t.registration, Number: t.revoking},
 		})
 	}
 }
 
-func (r *Router) handleRevocation(err error) {
-	p := &r.permits
-	if p.requestID = 0; err == nil {
-		p.revoked = p.revoking
-		return
+// finishRevocation returns the highest number that the revocation covered.
+func (t *permitTable) finishRevocation(err error) uint64 {
+	t.requestID = 0
+	if err == nil {
+		t.revoked = t.revoking
 	}
-	for _, rt := range r.routeList {
-		r.refuseCalls(rt, p.revoking, r.awaitsRevocation)
-	}
+	return t.revoking
 }
 
-func (r *Router) awaitsRevocation(call *Call) bool { return call.withdrawnPermit > r.permits.revoked }
+func (t *permitTable) awaitsRevocation(call *Call) bool {
+	return call.withdrawnPermit > t.revoked
+}

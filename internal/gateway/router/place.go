@@ -3,8 +3,10 @@ package router
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
+	"github.com/caldera-inference/tandem/internal/member/placement"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -14,36 +16,85 @@ const (
 	maxPlacementAttempts = 8
 	// maxFallbackAttempts is the bound while no node reports free capacity.
 	maxFallbackAttempts = 3
+	// maxRelayCandidates bounds the connections that the search for a relay opens.
+	maxRelayCandidates = 64
 )
 
-// placeSession sends a create to a node that has not refused it yet.
-func (r *Router) placeSession(call *Call) {
-	if r.permits.registration == 0 {
-		call.checked = false // the next read refuses the call if the directory is unreachable
-		r.scheduleRetry(call)
-		return
+// placer owns the gateway's view of the nodes, and selects one for each new session.
+type placer struct {
+	self   wire.MemberID
+	links  *linkTable
+	random *rand.Rand
+
+	nodes     []*wire.Member // the preferred ones first
+	preferred []*node
+}
+
+func (p *placer) setMembers(members []*wire.Member) {
+	nodes, preferredCount := placement.SelectPreferredNodes(p.self, members)
+	p.nodes = nodes
+	p.preferred = nil
+	for _, member := range nodes[:preferredCount] {
+		p.preferred = append(p.preferred, p.links.GetPeer(member.ID))
 	}
-	target := r.selectOwner(call)
+}
+
+func (p *placer) watchPreferredNodes() {
+	for _, peer := range p.preferred {
+		if peer.Load.Has(wire.LoadReady) {
+			peer.Watch(idlePolicy)
+		} else {
+			peer.Watch(activePolicy)
+		}
+	}
+}
+
+func (p *placer) countReadyNodes() (readyCount int) {
+	for _, peer := range p.preferred {
+		if peer.IsReachable() && peer.Load.Has(wire.LoadReady) {
+			readyCount++
+		}
+	}
+	return readyCount
+}
+
+// listRelayCandidates returns buddies and the first of p.nodes.
+func (p *placer) listRelayCandidates(buddies []wire.MemberID) []wire.MemberID {
+	candidates := slices.Clone(buddies)
+	for _, member := range p.nodes[:min(len(p.nodes), maxRelayCandidates)] {
+		candidates = append(candidates, member.ID)
+	}
+	return candidates
+}
+
+// placeRequest returns the node for a create, or nil, and adds the create to that node's load.
+func (p *placer) placeRequest(request *pendingRequest) *node {
+	target := p.selectOwner(request)
 	if target != nil {
-		call.permit = r.allocateID()
-		target.State.permits = append(target.State.permits, call.permit)
-		target.State.createTimes = append(listUnseenCreates(target), r.now)
-		r.sendRequest(call, target)
-		return
+		target.State.createTimes = append(listUnseenCreates(target), p.links.GetTime())
 	}
-	if len(r.nodes) > 0 && !slices.ContainsFunc(r.nodes, call.isServedBy) {
-		r.endCall(call, &wire.Reply{Code: wire.CodeModelNotFound, Message: fmt.Sprintf("no node serves model %q", call.request.Model)})
-		return
-	}
-	r.endCall(call, cmp.Or(call.refusal, &wire.Reply{Code: wire.CodeNoCapacity}))
+	return target
 }
 
-func (c *Call) isServedBy(member *wire.Member) bool {
-	return slices.Contains(member.Models, c.request.Model)
+// describeRefusal returns the reply to a create for which no node is left.
+func (p *placer) describeRefusal(request *pendingRequest) *wire.Reply {
+	if len(p.nodes) > 0 && !slices.ContainsFunc(p.nodes, request.isServedBy) {
+		return &wire.Reply{Code: wire.CodeModelNotFound, Message: fmt.Sprintf("no node serves model %q", request.Model)}
+	}
+	return cmp.Or(request.refusal, &wire.Reply{Code: wire.CodeNoCapacity})
 }
 
-func (c *Call) canBePlacedOn(peer *node) bool {
-	return c.isServedBy(peer.Member) && !peer.IsSuspected() && !peer.Load.Has(wire.LoadDraining) && !slices.Contains(c.tried, peer.ID)
+func (r *pendingRequest) recordRefusal(from wire.MemberID, refusal *wire.Reply) {
+	r.tried = append(r.tried, from)
+	r.refusal = refusal
+}
+
+func (r *pendingRequest) isServedBy(member *wire.Member) bool {
+	return slices.Contains(member.Models, r.Model)
+}
+
+func (r *pendingRequest) canBePlacedOn(peer *node) bool {
+	return r.isServedBy(peer.Member) && !peer.IsSuspected() && !peer.Load.Has(wire.LoadDraining) && !slices.Contains(r.tried, peer.ID)
 }
 
 func hasFreeCapacity(peer *node) bool {
@@ -61,13 +112,13 @@ func getExpectedLoad(peer *node) int { return peer.Load.Generating + len(listUns
 // selectNode takes the less loaded of two random preferred nodes that report
 // free capacity. Without such a node it tries any, so that a busy gateway spills
 // over to the rest of the fleet.
-func (r *Router) selectNode(call *Call) *node {
-	if len(call.tried) >= maxPlacementAttempts || len(r.nodes) == 0 {
+func (p *placer) selectNode(request *pendingRequest) *node {
+	if len(request.tried) >= maxPlacementAttempts || len(p.nodes) == 0 {
 		return nil
 	}
 	candidates := make([]*node, 0, 64)
-	for _, peer := range r.preferred {
-		if hasFreeCapacity(peer) && call.canBePlacedOn(peer) {
+	for _, peer := range p.preferred {
+		if hasFreeCapacity(peer) && request.canBePlacedOn(peer) {
 			candidates = append(candidates, peer)
 		}
 	}
@@ -75,9 +126,9 @@ func (r *Router) selectNode(call *Call) *node {
 		candidates = slices.DeleteFunc(candidates, (*node).IsSlow)
 	}
 	if len(candidates) > 0 {
-		first, second := candidates[r.random.IntN(len(candidates))], candidates[r.random.IntN(len(candidates))]
+		first, second := candidates[p.random.IntN(len(candidates))], candidates[p.random.IntN(len(candidates))]
 		// After a refusal despite free slots, memory is the scarce resource.
-		if len(call.tried) > 0 {
+		if len(request.tried) > 0 {
 			return slices.MaxFunc(candidates, func(a, b *node) int { return a.Load.FreeBlocks - b.Load.FreeBlocks })
 		}
 		if getExpectedLoad(second) < getExpectedLoad(first) {
@@ -85,13 +136,13 @@ func (r *Router) selectNode(call *Call) *node {
 		}
 		return first
 	}
-	if len(call.tried) >= maxFallbackAttempts {
+	if len(request.tried) >= maxFallbackAttempts {
 		return nil
 	}
-	start := r.random.IntN(len(r.nodes))
-	for offset := range r.nodes {
-		if member := r.nodes[(start+offset)%len(r.nodes)]; call.isServedBy(member) {
-			if peer := r.links.GetPeer(member.ID); call.canBePlacedOn(peer) {
+	start := p.random.IntN(len(p.nodes))
+	for offset := range p.nodes {
+		if member := p.nodes[(start+offset)%len(p.nodes)]; request.isServedBy(member) {
+			if peer := p.links.GetPeer(member.ID); request.canBePlacedOn(peer) {
 				return peer
 			}
 		}

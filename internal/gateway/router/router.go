@@ -6,10 +6,8 @@ package router
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/member/placement"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
 	"github.com/caldera-inference/tandem/internal/protocol/prefix"
@@ -31,110 +29,145 @@ type nodeState struct {
 	createTimes []clock.Monotonic
 }
 
-type node = link.Peer[nodeState]
+type (
+	node      = link.Peer[nodeState]
+	linkTable = link.Table[nodeState]
+)
+
+// idSequence orders calls, permits and directory requests.
+type idSequence struct{ lastID uint64 }
+
+func (s *idSequence) allocateID() uint64 {
+	s.lastID++
+	return s.lastID
+}
 
 // Router is not safe for concurrent use. Call Flush after each batch of other
 // calls, and again by the time that it returns.
 type Router struct {
-	self        wire.MemberID
-	environment Environment
-	links       *link.Table[nodeState]
-	random      *rand.Rand
+	links *linkTable
+	ticks link.Schedule
 
-	now    clock.Monotonic
-	ticks  link.Schedule
-	lastID uint64 // orders calls, permits and directory requests
-
-	nodes     []*wire.Member // the preferred ones first
-	preferred []*node
-
-	calls             map[uint64]*Call
-	routes            map[string]*route
-	routeList         []*route
-	cache             recordCache
-	directoryCalls    map[uint64]directoryCall
-	directoryFailedAt clock.Running
-	permits           permitState
-
-	// ring is empty unless the gateway speaks wire.PrefixVersion.
-	ring                prefix.Ring
-	speaksPrefixVersion bool
-	// lookups holds the calls that wait for index nodes, by wire.Lookup.ID.
-	lookups map[uint64]*Call
-
-	entry wire.Entry
-	stats Stats
+	// These five do not use each other, and end no call.
+	routes    *routeTable
+	directory *directoryClient
+	permits   *permitTable
+	placer    *placer
+	prefixes  *prefixFinder
+	// Each of these three uses only the parts above it.
+	calls    *dispatcher
+	locator  *locator
+	receiver *receiver
 }
 
 // New returns a Router for the gateway self. seed initializes its random choices.
 func New(self wire.MemberID, seed uint64, environment Environment) *Router {
-	r := &Router{
-		self:           self,
-		environment:    environment,
-		random:         rand.New(rand.NewPCG(seed, uint64(self))),
-		calls:          map[uint64]*Call{},
-		lookups:        map[uint64]*Call{},
-		routes:         map[string]*route{},
-		directoryCalls: map[uint64]directoryCall{},
+	r := &Router{}
+	ids := &idSequence{}
+	links := link.NewTable[nodeState](self, environment, (*linkHandler)(r))
+	r.links = links
+	r.routes = &routeTable{links: links, byKey: map[string]*route{}}
+	r.directory = &directoryClient{environment: environment, links: links, ids: ids, pending: map[uint64]directoryCall{}}
+	r.permits = &permitTable{environment: environment, ids: ids}
+	r.placer = &placer{self: self, links: links, random: rand.New(rand.NewPCG(seed, uint64(self)))}
+	r.prefixes = &prefixFinder{links: links, ids: ids, isEnabled: true, lookups: map[uint64]*Call{}}
+	r.calls = &dispatcher{
+		links: links, ids: ids, routes: r.routes, directory: r.directory, permits: r.permits, placer: r.placer, prefixes: r.prefixes,
+		byID: map[uint64]*Call{},
 	}
-	r.speaksPrefixVersion = true
-	r.links = link.NewTable[nodeState](self, environment, (*linkHandler)(r))
+	r.locator = &locator{self: self, links: links, routes: r.routes, directory: r.directory, permits: r.permits, placer: r.placer, calls: r.calls}
+	r.receiver = &receiver{environment: environment, links: links, prefixes: r.prefixes, calls: r.calls}
 	return r
 }
 
-func (r *Router) setTime(now clock.Monotonic) {
-	r.now = now
-	r.links.SetTime(now)
-}
-
-func (r *Router) allocateID() uint64 {
-	r.lastID++
-	return r.lastID
+// LimitProtocol restricts the Router to the versions of self. Call it before SetMembers.
+func (r *Router) LimitProtocol(self *wire.Member) {
+	r.prefixes.isEnabled = self.Speaks(wire.PrefixVersion)
 }
 
 // SetMembers replaces the membership. It retains members.
 func (r *Router) SetMembers(now clock.Monotonic, members []*wire.Member) {
-	r.setTime(now)
+	r.links.SetTime(now)
 	r.links.SetMembers(members)
-	r.updateRing(members)
-	nodes, preferredCount := placement.SelectPreferredNodes(r.self, members)
-	r.nodes, r.preferred = nodes, nil
-	for _, member := range nodes[:preferredCount] {
-		r.preferred = append(r.preferred, r.links.GetPeer(member.ID))
+	r.prefixes.setMembers(members)
+	r.placer.setMembers(members)
+}
+
+// SetRegistration records the gateway's current registration, or 0 once the
+// previous one has ended.
+func (r *Router) SetRegistration(registration wire.Registration) {
+	r.permits.registration = registration
+}
+
+// Start begins a call. It retains request's slices until handler has a reply.
+func (r *Router) Start(now clock.Monotonic, request wire.Request, handler Handler) *Call {
+	r.links.SetTime(now)
+	call := &Call{handler: handler, request: &pendingRequest{Request: request}}
+	call.request.lookup.Search = prefix.NewSearch(request.Key, request.Signature)
+	r.calls.addCall(call)
+	r.prefixes.askIndexNodes(call)
+	r.calls.dispatchCall(call)
+	return call
+}
+
+// Pause stops the delivery of events until Resume.
+func (r *Router) Pause(now clock.Monotonic, call *Call) {
+	r.links.SetTime(now)
+	if !call.paused {
+		call.paused = true
+		call.sendFlow(wire.FlowPause)
 	}
+}
+
+// Resume continues after the last delivered event.
+func (r *Router) Resume(now clock.Monotonic, call *Call) {
+	r.links.SetTime(now)
+	if call.paused {
+		call.paused = false
+		call.deliveredAt = now
+		call.sendFlow(wire.FlowResume)
+	}
+}
+
+// Close ends call without a further use of its handler.
+func (r *Router) Close(now clock.Monotonic, call *Call) {
+	r.links.SetTime(now)
+	r.calls.closeCall(call)
 }
 
 // HandleFrame processes a frame from a node. An error means that it was malformed.
 func (r *Router) HandleFrame(now clock.Monotonic, from wire.MemberID, frame []byte) error {
-	r.setTime(now)
+	r.links.SetTime(now)
 	return r.links.HandleFrame(from, frame)
 }
 
 // HandleRefused reports that peer's address refused a connection, or that
 // another incarnation answered there.
 func (r *Router) HandleRefused(now clock.Monotonic, peer wire.MemberID) {
-	r.setTime(now)
+	r.links.SetTime(now)
 	r.links.HandleRefused(peer)
+}
+
+// HandleDirectoryResult completes a call of Environment.CallDirectory.
+func (r *Router) HandleDirectoryResult(now clock.Monotonic, result wire.DirectoryResult) {
+	r.links.SetTime(now)
+	if result.ID == r.permits.requestID {
+		r.locator.handleRevocation(result.Err)
+	} else {
+		r.locator.handleResult(&result)
+	}
 }
 
 // Flush runs timers and sends frames. It returns the time of the next timer.
 func (r *Router) Flush(now clock.Monotonic) clock.Monotonic {
-	r.setTime(now)
+	r.links.SetTime(now)
 	if r.ticks.Advance(now, link.TickInterval) {
-		r.tickPermits()
-		for _, rt := range r.routeList {
-			if len(rt.calls) > 0 {
-				r.tickRoute(rt)
-			}
+		r.calls.tickPermits()
+		for _, rt := range r.routes.list {
+			r.locator.tickRoute(rt)
 		}
-		r.routeList = slices.DeleteFunc(r.routeList, r.removeUnusedRoute)
-		for _, peer := range r.preferred {
-			if peer.Load.Has(wire.LoadReady) {
-				peer.Watch(idlePolicy)
-			} else {
-				peer.Watch(activePolicy)
-			}
-		}
+		r.routes.removeUnusedRoutes()
+		r.placer.watchPreferredNodes()
 		r.links.Tick()
 	}
 	r.links.Flush()
@@ -143,15 +176,14 @@ func (r *Router) Flush(now clock.Monotonic) clock.Monotonic {
 
 // GetStats returns a summary of the Router's state.
 func (r *Router) GetStats() Stats {
-	stats := r.stats
-	stats.Calls, stats.Routes = len(r.calls), len(r.routes)
-	stats.Peers, stats.PreferredNodes = len(r.links.ListPeers()), len(r.preferred)
+	stats := r.receiver.stats
+	stats.LookupTimeouts = r.prefixes.timeoutCount
+	stats.Calls = len(r.calls.byID)
+	stats.Routes = len(r.routes.list)
+	stats.Peers = len(r.links.ListPeers())
+	stats.ReadyNodes = r.placer.countReadyNodes()
+	stats.PreferredNodes = len(r.placer.preferred)
 	stats.IsRegistered = r.permits.registration != 0
-	for _, peer := range r.preferred {
-		if peer.IsReachable() && peer.Load.Has(wire.LoadReady) {
-			stats.ReadyNodes++
-		}
-	}
 	return stats
 }
 
@@ -159,18 +191,20 @@ func (r *Router) GetStats() Stats {
 type linkHandler Router
 
 func (l *linkHandler) HandleMessage(from *node, message wire.Message) error {
-	r := (*Router)(l)
 	switch message := message.(type) {
 	case *wire.Events:
-		return r.handleEvents(from, message)
+		return l.receiver.handleEvents(from, message)
 	case *wire.Reply:
-		r.handleReply(from, message)
+		l.receiver.handleReply(from, message)
 	case *wire.Fence:
-		r.handleFence(from, message)
+		l.locator.handleFence(from, message)
 	case *wire.LookupReply:
-		r.handleLookupReply(from, message)
+		call := l.prefixes.handleReply(from, message)
+		if call != nil {
+			l.calls.dispatchCall(call)
+		}
 	case *wire.Absent:
-		r.handleAbsent(from, message)
+		l.locator.handleAbsent(from, message)
 	default:
 		return fmt.Errorf("%T sent to a gateway: %w", message, wire.ErrMalformed)
 	}
@@ -180,18 +214,13 @@ func (l *linkHandler) HandleMessage(from *node, message wire.Message) error {
 // HandleLoss repeats every request to peer, which forgets this gateway's readers
 // when it learns of a loss.
 func (l *linkHandler) HandleLoss(peer *node) {
-	r := (*Router)(l)
-	r.withdrawPermits(peer)
-	for _, rt := range r.routeList {
-		for _, call := range rt.calls {
-			if call.target == peer {
-				r.scheduleRetry(call)
-			}
-		}
+	l.calls.withdrawPermits(peer)
+	for call := range l.routes.listCallsTo(peer) {
+		l.calls.scheduleRetry(call)
 	}
 }
 
-func (l *linkHandler) HandleSuspicion(*node) { l.ticks.Next = l.now }
+func (l *linkHandler) HandleSuspicion(*node) { l.ticks.Next = l.links.GetTime() }
 
 func (*linkHandler) DescribeSelf(*node) wire.Load { return wire.Load{} }
 

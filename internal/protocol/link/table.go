@@ -69,6 +69,9 @@ func NewTable[State any](self wire.MemberID, network Network, handler Handler[St
 // SetTime records the clock reading for the calls that follow.
 func (t *Table[State]) SetTime(now clock.Monotonic) { t.detector.SetTime(now) }
 
+// GetTime returns the argument of the last SetTime.
+func (t *Table[State]) GetTime() clock.Monotonic { return t.detector.GetTime().Monotonic }
+
 // GetRunTime returns a clock that stops while this member is itself stalled.
 // Timeouts use it, so that a member that was paused or starved of CPU reads its
 // sockets before it suspects anyone. Leases must not use it.

@@ -61,7 +61,7 @@ var mutations = []mutation{
 		{"node/session/proposer.go", "!member.IsRefused() && (member.Registered || !member.IsSuspected())", "!member.IsSuspected()"},
 	}},
 	{"rule 13: gateway fails a silent session", simulator, []edit{
-		{"gateway/router/directory.go", "!peer.Registered && ", ""},
+		{"gateway/router/locator.go", "!peer.Registered && ", ""},
 	}},
 	{"rule 14: reply precedes the acknowledgement", simulator, []edit{
 		{"protocol/delivery/delivery.go", " && o.replies[0].Index <= committedIndex", ""},
@@ -70,20 +70,20 @@ var mutations = []mutation{
 		{"node/session/call.go", "c.replyWhenCommitted(s, wire.Reply{Code: code, Message: message}, 0)", "c.sendReply(wire.Reply{Code: code, Record: s.record})"},
 	}},
 	{"rule 15: record without replicas stays", simulator, []edit{
-		{"gateway/router/directory.go", "&& r.isEveryReplicaGone(rt)", "&& false"},
+		{"gateway/router/locator.go", "&& l.isEveryReplicaGone(rt)", "&& false"},
 	}},
 	{"rule 15: no gateway sweeps", detector{"gateway", "TestLostSessions"}, []edit{
 		{"gateway/sweeper.go", "s.sweepRecords(ctx)", ""},
 	}},
 	{"rule 16: call continues before the revocation", simulator, []edit{
-		{"gateway/router/permit.go", "call.withdrawnPermit > r.permits.revoked", "false"},
-		{"gateway/router/permit.go", "p.withdrawn > p.revoked &&", "false &&"},
+		{"gateway/router/permit.go", "call.withdrawnPermit > t.revoked", "false"},
+		{"gateway/router/permit.go", "t.withdrawn > t.revoked &&", "false &&"},
 	}},
 	{"rule 16: another call's record replaces an unanswered create", simulator, []edit{
-		{"gateway/router/route.go", "call != answered && call.permit == 0", "call != answered"},
+		{"gateway/router/dispatcher.go", "call != answered && call.permit == 0", "call != answered"},
 	}},
 	{"rule 17: gateway accepts an unverified reply", detector{"testtools/sim", "TestLostSessionStaysLost"}, []edit{
-		{"gateway/router/call.go", "if reply.IsUnverified &&", "if false &&"},
+		{"gateway/router/receiver.go", "if reply.IsUnverified &&", "if false &&"},
 	}},
 	{"rule 18: a move commits without its new member", simulator, []edit{
 		{"protocol/replica/leader.go", "next.HasMember(follower.ID) // rule 18", "false"},
@@ -134,11 +134,11 @@ var mutations = []mutation{
 		{"node/session/owner.go", "committedEvents := o.leader.GetCommitted().EventCount", "committedEvents := s.log.CountEvents()"},
 	}},
 	{"gateway accepts an earlier epoch", fencing, []edit{
-		{"gateway/router/call.go", "case events.Epoch < call.route.record.Epoch:\n\t\tr.stats.StaleRejected++\n\t\treturn nil",
-			"case events.Epoch < call.route.record.Epoch && call.accepted && events.FirstID <= call.cursor+1:"},
+		{"gateway/router/receiver.go", "case events.Epoch < call.route.record.Epoch:\n\t\tr.stats.StaleRejected++\n\t\treturn nil",
+			"case events.Epoch < call.route.record.Epoch && call.isAccepted() && events.FirstID <= call.cursor+1:"},
 	}},
 	{"gateway ignores its lease", fencing, []edit{
-		{"gateway/router/call.go", "r.now.Sub(from.GetEcho()) > wire.GatewayLease", "false"},
+		{"gateway/router/receiver.go", "r.links.GetTime().Sub(from.GetEcho()) > wire.GatewayLease", "false"},
 	}},
 	{"owner ignores its lease", fencing, []edit{
 		{"protocol/replica/leader.go", " && now.Sub(l.committed.SentAt) < wire.OwnerLease", ""},

@@ -1,0 +1,294 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// unavailableTimeout ends a call that has had no working owner for this long.
+	// It exceeds the membership lease, so that the loss of all replicas is
+	// reported as such.
+	unavailableTimeout = 7500 * time.Millisecond
+	// A node that answers gets largeInputTimeout to save an input of largeInputSize
+	// bytes or more, which has to wait for the link budget.
+	largeInputSize    = 64 << 10
+	largeInputTimeout = time.Minute
+	maxRetryDelay     = 200 * time.Millisecond
+)
+
+// dispatcher owns the calls. It sends each one to the owner that its route names, or to
+// a node for a new session, and repeats it until it ends.
+type dispatcher struct {
+	links     *linkTable
+	ids       *idSequence
+	routes    *routeTable
+	directory *directoryClient
+	permits   *permitTable
+	placer    *placer
+	prefixes  *prefixFinder
+
+	byID map[uint64]*Call
+}
+
+func (d *dispatcher) addCall(call *Call) {
+	call.id = d.ids.allocateID()
+	call.route = d.routes.getRoute(call.request.Key)
+	call.checked = call.request.KeyIsNew || call.getOperation() == wire.OperationCount
+	call.waitingSince = d.links.GetRunTime()
+	d.byID[call.id] = call
+	call.route.calls = append(call.route.calls, call)
+}
+
+func (d *dispatcher) detachCall(call *Call) {
+	call.target = nil
+	call.attached = false
+	call.permit = 0
+	if call.waitingSince == 0 {
+		call.waitingSince = d.links.GetRunTime()
+	}
+}
+
+// removeCall replaces the route's list of calls instead of modifying it, so a
+// loop over that list may end calls.
+func (d *dispatcher) removeCall(call *Call) {
+	d.detachCall(call)
+	delete(d.byID, call.id)
+	d.prefixes.cancelLookup(call)
+	index := slices.Index(call.route.calls, call)
+	call.route.calls = slices.Concat(call.route.calls[:index], call.route.calls[index+1:])
+	call.route = nil
+}
+
+func (d *dispatcher) closeCall(call *Call) {
+	if call.route != nil {
+		call.sendFlow(wire.FlowClose)
+		d.removeCall(call)
+	}
+}
+
+// endCall ends call with an outcome that the Router determined itself.
+func (d *dispatcher) endCall(call *Call, reply *wire.Reply) {
+	if call.getOperation() == wire.OperationContinue && call.request.continuation.createKey != "" {
+		d.abandonContinuation(call, reply.Code)
+		return
+	}
+	d.closeCall(call)
+	if reply.Message == "" {
+		reply.Message = messages[reply.Code]
+	}
+	if call.isAccepted() {
+		call.handler.HandleError(reply.Code, reply.Message)
+	} else {
+		call.handler.HandleReply(reply)
+	}
+}
+
+var messages = map[wire.Code]string{
+	wire.CodeNotFound:             "the session does not exist",
+	wire.CodeNoCapacity:           "no node is ready to accept a session",
+	wire.CodeDirectoryUnavailable: "the session directory does not answer",
+	wire.CodeSessionUnavailable:   "no node serves the session at present",
+	wire.CodeSessionLost:          "every replica of the session was lost",
+	wire.CodeProtectionLost:       "no node had the capacity to become the session's buddy",
+	wire.CodeRestoreFailed:        "the engine failed, or a rebuilt block did not match its checksum",
+	wire.CodeSessionDeleted:       "the session was deleted",
+}
+
+func (d *dispatcher) scheduleRetry(call *Call) {
+	d.detachCall(call)
+	runTime := d.links.GetRunTime()
+	call.retryAt = runTime.Add(min(runTime.Sub(call.waitingSince)/2, maxRetryDelay))
+}
+
+// dispatchCall sends the request to the session's owner, or finds one first.
+func (d *dispatcher) dispatchCall(call *Call) {
+	d.detachCall(call)
+	if d.permits.awaitsRevocation(call) || call.awaitsLookup() {
+		return
+	}
+	rt, operation := call.route, call.getOperation()
+	candidate, canContinue := call.selectContinuedSession()
+	switch {
+	case canContinue:
+		d.startContinuation(call, candidate)
+	// A delete succeeds when its session ends, so it must not start from a cached
+	// record, which may be that of an earlier session with the same key.
+	case rt.record.Exists() && (call.checked || (operation != wire.OperationDelete && !call.isVerifying)):
+		d.sendRequest(call, d.links.GetPeer(rt.record.Owner))
+	case call.needsPlacement() && call.checked:
+		d.placeSession(call)
+	default:
+		d.directory.readRecord(rt, wire.DirectoryRead)
+	}
+}
+
+// placeSession sends a create to a node that has not refused it yet.
+func (d *dispatcher) placeSession(call *Call) {
+	if d.permits.registration == 0 {
+		call.checked = false // the next read refuses the call if the directory is unreachable
+		d.scheduleRetry(call)
+		return
+	}
+	target := d.placer.placeRequest(call.request)
+	if target == nil {
+		d.endCall(call, d.placer.describeRefusal(call.request))
+		return
+	}
+	call.permit = d.permits.issuePermit(target)
+	d.sendRequest(call, target)
+}
+
+func (d *dispatcher) sendRequest(call *Call, target *node) {
+	call.target = target
+	request := wire.Request{Operation: wire.OperationRead, Key: call.route.key, After: call.cursor}
+	if !call.isAccepted() {
+		request = call.request.Request
+	}
+	request.CallID = call.id
+	request.UID = call.route.record.UID
+	request.Epoch = call.route.record.Epoch
+	if call.permit != 0 {
+		request.Permit = wire.Permit{Registration: d.permits.registration, Number: call.permit}
+	}
+	if !d.prefixes.isEnabled || !target.Member.Speaks(wire.PrefixVersion) {
+		request.Signature = wire.Signature{}
+		request.Donor = wire.Record{}
+		request.DonorBytes = 0
+	}
+	if call.isUnresolvedCancel() {
+		request.Operation = wire.OperationStatus
+	}
+	target.Send(&request)
+}
+
+// withdrawPermits gives up on the creates that target has not answered.
+func (d *dispatcher) withdrawPermits(target *node) {
+	if len(target.State.permits) == 0 {
+		return
+	}
+	d.permits.withdrawNodePermits(target)
+	for call := range d.routes.listCallsTo(target) {
+		if call.permit != 0 {
+			d.withdrawPermit(call, call.permit)
+		}
+	}
+}
+
+// withdrawPermit makes call wait until the directory has revoked the permit with number.
+func (d *dispatcher) withdrawPermit(call *Call, number uint64) {
+	d.permits.withdrawUpTo(number)
+	call.withdrawnPermit = number
+	call.checked = false
+	d.detachCall(call)
+}
+
+// tickPermits also covers the permits of calls that have ended.
+func (d *dispatcher) tickPermits() {
+	for _, peer := range d.links.ListPeers() {
+		if len(peer.State.permits) == 0 {
+			continue
+		}
+		peer.Watch(activePolicy)
+		if peer.IsSuspected() {
+			d.withdrawPermits(peer)
+		}
+	}
+	d.permits.startRevocation()
+}
+
+// observeHint applies a record that was current at some unknown time. The call
+// answered, if any, has a reply from the record's owner.
+func (d *dispatcher) observeHint(rt *route, record wire.Record, answered *Call) {
+	switch {
+	case !record.Exists():
+	case !rt.record.Exists() && record.Failure == "":
+		d.adoptRecord(rt, record, answered)
+	case record.UID != rt.record.UID:
+		d.directory.readRecord(rt, wire.DirectoryRead)
+	case record.Failure != "":
+		d.endSession(rt, record.Failure)
+		d.dispatchWaitingCalls(rt)
+	case record.Epoch > rt.record.Epoch:
+		d.adoptRecord(rt, record, answered)
+	}
+}
+
+// adoptRecord moves the route to a later epoch and repeats its requests there.
+func (d *dispatcher) adoptRecord(rt *route, record wire.Record, answered *Call) {
+	if record.UID != rt.record.UID {
+		rt.adoptedAt = d.links.GetTime()
+	}
+	rt.setRecord(record)
+	for _, call := range rt.calls {
+		if call != answered && call.permit == 0 {
+			d.dispatchCall(call)
+		}
+	}
+}
+
+// endSession forgets the route's record and ends the calls that are bound to
+// that session. The others wait for the directory, because the key may already
+// name a new session.
+func (d *dispatcher) endSession(rt *route, cause wire.Code) {
+	rt.setRecord(wire.Record{})
+	for _, call := range rt.calls {
+		switch {
+		case call.isAccepted():
+			d.endCall(call, &wire.Reply{Code: cause})
+		case call.getOperation() == wire.OperationDelete && call.checked && cause == wire.CodeSessionDeleted:
+			d.endCall(call, &wire.Reply{})
+		case call.permit == 0:
+			d.detachCall(call)
+			call.checked = false
+		}
+	}
+}
+
+func (d *dispatcher) dispatchWaitingCalls(rt *route) {
+	for _, call := range rt.calls {
+		if call.target == nil {
+			d.dispatchCall(call)
+		}
+	}
+}
+
+// tickCall runs the call's timers and reports whether its owner is in doubt.
+func (d *dispatcher) tickCall(call *Call) bool {
+	d.prefixes.tickLookup(call)
+	runTime, target := d.links.GetRunTime(), call.target
+	if target != nil {
+		target.Watch(activePolicy)
+		if target.IsSuspected() {
+			target.FindRelay(func() []wire.MemberID { return d.placer.listRelayCandidates(call.route.record.Buddies) })
+		}
+		if call.attached && !target.IsSuspected() {
+			call.waitingSince = 0
+			return false
+		}
+	}
+	if call.waitingSince == 0 {
+		call.waitingSince = runTime
+	}
+	timeout := unavailableTimeout
+	if !call.isAccepted() && len(call.request.Input) >= largeInputSize && target != nil && !target.IsSuspected() {
+		timeout = largeInputTimeout
+	} else if call.getOperation() == wire.OperationContinue && (target == nil || !target.IsReachable()) {
+		timeout = continuationTimeout
+	}
+	switch {
+	case runTime.Sub(call.waitingSince) >= timeout:
+		d.endCall(call, &wire.Reply{Code: wire.CodeSessionUnavailable})
+		return false
+	case target == nil && runTime >= call.retryAt:
+		d.dispatchCall(call)
+	}
+	if call.route == nil || call.needsPlacement() && !call.route.record.Exists() {
+		return false
+	}
+	// No Fence comes for a call that is not attached yet.
+	ownerIsGone := !call.isAccepted() && target != nil && (target.IsSuspected() || !target.Registered)
+	return ownerIsGone || runTime.Sub(call.waitingSince) >= lookupInterval
+}

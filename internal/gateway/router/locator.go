@@ -1,0 +1,206 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// goneDelay is how long an unregistered node must have been suspected to count
+	// as gone. It leaves time for a relay to reach the node.
+	goneDelay = 500 * time.Millisecond
+	// membershipLag is how long the membership may lack a new node while the
+	// directory answers. Until then the gateway cannot even dial that node.
+	membershipLag = 3 * time.Second
+	// lookupInterval is how long a call waits before the Router looks for another
+	// owner, and the time between two such searches. After a failover the new
+	// owner's Fence usually arrives first, which spares the directory a read for
+	// every stream.
+	lookupInterval = 250 * time.Millisecond
+)
+
+// locator finds the current record of a route whose owner is unknown or in doubt, and ends
+// the calls that the directory's answer or failure decides.
+type locator struct {
+	self      wire.MemberID
+	links     *linkTable
+	routes    *routeTable
+	directory *directoryClient
+	permits   *permitTable
+	placer    *placer
+	calls     *dispatcher
+}
+
+func (l *locator) tickRoute(rt *route) {
+	needsLookup := false
+	for _, call := range rt.calls {
+		needsLookup = l.calls.tickCall(call) || needsLookup
+	}
+	if runTime := l.links.GetRunTime(); needsLookup && runTime >= rt.lookupAt {
+		rt.lookupAt = runTime.Add(lookupInterval)
+		l.locateSession(rt)
+	}
+	if needsLookup {
+		for _, buddy := range rt.record.Buddies {
+			l.links.GetPeer(buddy).Watch(activePolicy)
+		}
+	}
+}
+
+// locateSession asks the directory and the buddies for a newer record. Without
+// any record it asks the preferred nodes, which works while etcd is down.
+func (l *locator) locateSession(rt *route) {
+	l.directory.readRecord(rt, wire.DirectoryRead)
+	locate := &wire.Locate{Key: rt.key, UID: rt.record.UID, Epoch: rt.record.Epoch}
+	for _, buddy := range rt.record.Buddies {
+		l.links.GetPeer(buddy).Send(locate)
+	}
+	if !rt.record.Exists() {
+		for _, peer := range l.placer.preferred {
+			peer.Send(locate)
+		}
+	}
+}
+
+func (l *locator) handleFence(from *node, fence *wire.Fence) {
+	from.Send(&wire.FenceAck{UID: fence.Record.UID, Epoch: fence.Record.Epoch})
+	l.calls.observeHint(l.routes.getRoute(fence.Key), fence.Record, nil)
+}
+
+// handleAbsent usually finds that the route's record is outdated.
+func (l *locator) handleAbsent(from *node, absent *wire.Absent) {
+	rt := l.routes.byKey[absent.Key]
+	if rt != nil && absent.UID == rt.record.UID && absent.Epoch == rt.record.Epoch && !slices.Contains(rt.absentReplicas, from.ID) {
+		rt.absentReplicas = append(rt.absentReplicas, from.ID)
+		l.locateSession(rt)
+	}
+}
+
+func (l *locator) handleRevocation(err error) {
+	number := l.permits.finishRevocation(err)
+	if err == nil {
+		return
+	}
+	for _, rt := range l.routes.list {
+		l.refuseCalls(rt, number, l.permits.awaitsRevocation)
+	}
+}
+
+func (l *locator) handleResult(result *wire.DirectoryResult) {
+	request, isConclusive := l.directory.finishCall(result)
+	if !isConclusive {
+		return // The next tick repeats the request.
+	}
+	rt := request.route
+	switch {
+	case request.action == wire.DirectoryReadStale:
+		if result.Err == nil && !rt.record.Exists() && result.Record.Failure == "" {
+			l.calls.observeHint(rt, result.Record, nil)
+		}
+		l.refuseCalls(rt, result.ID, func(*Call) bool { return !rt.record.Exists() })
+	case result.Err != nil:
+		l.refuseCalls(rt, result.ID, func(call *Call) bool {
+			// An owner without the session shows that the record is outdated.
+			operation, isOutdated := call.getOperation(), slices.Contains(rt.absentReplicas, rt.record.Owner)
+			return isOutdated && !call.isAccepted() ||
+				call.needsPlacement() && !rt.record.Exists() ||
+				operation == wire.OperationDelete && !call.checked && l.links.GetRunTime().Sub(call.waitingSince) > wire.MaxElectionDuration
+		})
+		for _, call := range rt.calls {
+			if call.isVerifying && call.id < result.ID {
+				call.isVerifying, call.isUnverifiable = false, true
+			}
+		}
+		if len(rt.calls) > 0 && !rt.record.Exists() {
+			l.directory.readRecord(rt, wire.DirectoryReadStale)
+		}
+	case rt.record.UID == request.knownUID || rt.record.Exists() && rt.record.UID == result.Record.UID:
+		l.applyDirectoryRecord(rt, result)
+	}
+}
+
+// refuseCalls ends the waiting calls that started before the failed directory
+// request with requestID and depend on it.
+func (l *locator) refuseCalls(rt *route, requestID uint64, dependsOnDirectory func(*Call) bool) {
+	for _, call := range rt.calls {
+		if call.id < requestID && (call.target == nil || slices.Contains(rt.absentReplicas, call.target.ID)) && dependsOnDirectory(call) {
+			l.calls.endCall(call, &wire.Reply{Code: wire.CodeDirectoryUnavailable})
+		}
+	}
+}
+
+func (l *locator) applyDirectoryRecord(rt *route, result *wire.DirectoryResult) {
+	record := result.Record
+	if rt.record.Exists() && record.UID != rt.record.UID {
+		l.calls.endSession(rt, result.GetAbsenceCause(l.links.GetTime().Sub(rt.adoptedAt)))
+	} else if rt.record.Exists() && record.Failure != "" {
+		l.calls.endSession(rt, record.Failure)
+	}
+	if !record.Exists() || record.Failure != "" {
+		l.answerFromDirectory(rt, result)
+		return
+	}
+	var newlyChecked []*Call
+	for _, call := range rt.calls {
+		if !call.checked && call.id < result.ID {
+			call.checked = true
+			newlyChecked = append(newlyChecked, call)
+		}
+	}
+	if record.Epoch > rt.record.Epoch {
+		l.calls.adoptRecord(rt, record, nil)
+		return
+	}
+	if record.Epoch == rt.record.Epoch && l.isEveryReplicaGone(rt) {
+		failed := wire.Record{UID: record.UID, Epoch: record.Epoch + 1, Proposer: l.self, Failure: wire.CodeSessionLost}
+		l.directory.callDirectory(rt, wire.DirectoryRequest{Action: wire.DirectorySwap, Version: result.Version, Next: failed})
+	}
+	for _, call := range newlyChecked {
+		if call.target == nil {
+			l.calls.dispatchCall(call)
+		}
+	}
+}
+
+// answerFromDirectory completes the calls of a session that is absent or failed.
+func (l *locator) answerFromDirectory(rt *route, result *wire.DirectoryResult) {
+	record := result.Record
+	for _, call := range rt.calls {
+		isDelete := call.getOperation() == wire.OperationDelete
+		switch {
+		case call.id > result.ID || call.permit != 0 || l.permits.awaitsRevocation(call):
+		case record.Exists() && isDelete:
+			call.checked = true
+			if !rt.directoryBusy {
+				l.directory.callDirectory(rt, wire.DirectoryRequest{Action: wire.DirectorySwap, Version: result.Version})
+			}
+		case record.Exists():
+			l.calls.endCall(call, &wire.Reply{Code: record.Failure, Record: record})
+		case call.needsPlacement():
+			call.checked = true
+		case isDelete && call.checked:
+			l.calls.endCall(call, &wire.Reply{})
+		default:
+			l.calls.endCall(call, &wire.Reply{Code: wire.CodeNotFound})
+		}
+	}
+	l.calls.dispatchWaitingCalls(rt)
+}
+
+// isEveryReplicaGone decides whether the gateway may fail the session. Neither
+// an expired membership lease nor silence suffices alone.
+func (l *locator) isEveryReplicaGone(rt *route) bool {
+	for _, id := range rt.record.ListMembers() {
+		peer := l.links.GetPeer(id)
+		isGone := !peer.Registered && peer.IsSuspected() && peer.GetSuspicionAge() >= goneDelay
+		if neverListed := peer.Member.Name == ""; neverListed {
+			isGone = isGone && min(peer.GetSuspicionAge(), l.links.GetRunTime().Sub(l.directory.failedAt)) >= membershipLag
+		}
+		if !isGone && !slices.Contains(rt.absentReplicas, id) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,171 @@
+package router
+
+import (
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// receiver passes the replies and events of each session's current owner to the calls'
+// handlers, and rejects all others.
+type receiver struct {
+	environment Environment
+	links       *linkTable
+	prefixes    *prefixFinder
+	calls       *dispatcher
+
+	entry wire.Entry
+	stats Stats
+}
+
+func (r *receiver) handleReply(from *node, reply *wire.Reply) {
+	from.State.removePermit(reply.PermitNumber)
+	call := r.calls.byID[reply.CallID]
+	if call == nil || call.target != from {
+		if reply.Code == wire.CodeOK && call == nil {
+			from.Send(&wire.Flow{CallID: reply.CallID, Action: wire.FlowDecline, UID: reply.Record.UID})
+		} else if reply.Code == wire.CodeOK {
+			from.Send(&wire.Flow{CallID: reply.CallID, Action: wire.FlowClose, UID: reply.Record.UID}) // the call may yet use the session
+		}
+		return
+	}
+	if reply.PermitNumber != call.permit {
+		return // it answers an earlier request of the call
+	}
+	rt, isPlacement := call.route, call.permit != 0
+	call.permit = 0
+	switch {
+	case reply.Code == wire.CodeRetry:
+		// If the permit ended with the gateway's registration, a read fails too.
+		call.checked = call.checked && !isPlacement
+		r.calls.scheduleRetry(call)
+		r.calls.observeHint(rt, reply.Record, nil)
+	case reply.Code == wire.CodeNoCapacity && isPlacement:
+		call.request.recordRefusal(from.ID, reply)
+		r.calls.dispatchCall(call)
+	case reply.Code == wire.CodeDirectoryUnavailable && isPlacement:
+		// Another node may reach the directory, but this one's create may still be applied.
+		call.request.recordRefusal(from.ID, reply)
+		r.calls.withdrawPermit(call, reply.PermitNumber)
+	case !reply.Record.Exists():
+		// A node has counted the tokens, or refused to create the session.
+		if isPlacement && (reply.Code != wire.CodeOK || call.getOperation() == wire.OperationCount) {
+			r.calls.endCall(call, reply)
+		}
+	default:
+		r.calls.observeHint(rt, reply.Record, call)
+		if call.target != from {
+			return
+		}
+		if reply.Record.UID == rt.record.UID && reply.Record.Epoch == rt.record.Epoch {
+			r.acceptReply(call, reply)
+		} else {
+			r.calls.scheduleRetry(call)
+		}
+	}
+}
+
+// acceptReply handles the current owner's answer.
+func (r *receiver) acceptReply(call *Call, reply *wire.Reply) {
+	if reply.IsUnverified && !call.isAccepted() && !call.checked && !call.isUnverifiable { // rule 17
+		call.target.Send(&wire.Flow{CallID: call.id, Action: wire.FlowClose, UID: reply.Record.UID})
+		call.isVerifying = true
+		r.calls.dispatchCall(call)
+		return
+	}
+	if reply.Code == wire.CodeOK && call.getOperation() == wire.OperationCancel && reply.Turn.DoneID == 0 {
+		// This answers the status request that was sent instead of the cancel.
+		if call.isUnresolvedCancel() {
+			call.request.After, call.request.HasAfter = reply.Turn.After, true
+			r.calls.dispatchCall(call)
+		}
+		return
+	}
+	if reply.Code != wire.CodeOK || !call.getOperation().HasEvents() {
+		if !call.isAccepted() {
+			r.calls.endCall(call, reply)
+		} else if reply.Code == wire.CodeNotFound {
+			r.calls.endCall(call, &wire.Reply{Code: wire.CodeSessionDeleted}) // its turn was erased
+		}
+		return
+	}
+	call.attached = true
+	call.waitingSince = 0
+	if call.paused {
+		call.sendFlow(wire.FlowPause)
+	}
+	if call.isAccepted() {
+		return
+	}
+	call.cursor = reply.Turn.After
+	if call.getOperation() == wire.OperationRead {
+		call.cursor = call.request.After
+	}
+	r.prefixes.prepareHint(call, reply)
+	r.countAcceptedTurn(&call.request.Request)
+	call.request = nil
+	call.handler.HandleReply(reply)
+}
+
+func (r *receiver) countAcceptedTurn(request *wire.Request) {
+	switch {
+	case request.Operation == wire.OperationContinue:
+		r.stats.TurnsContinued++
+	case request.Operation == wire.OperationCreate && request.Related != 0:
+		r.stats.CreatesRelated++
+	case request.Operation == wire.OperationCreate:
+		r.stats.CreatesUnrelated++
+	}
+}
+
+func (r *receiver) handleEvents(from *node, events *wire.Events) error {
+	call := r.calls.byID[events.CallID]
+	switch {
+	case call == nil:
+		return nil
+	case events.Epoch < call.route.record.Epoch:
+		r.stats.StaleRejected++
+		return nil
+	case !call.attached || call.paused || call.target != from ||
+		events.Epoch != call.route.record.Epoch || events.FirstID > call.cursor+1:
+		return nil
+	case r.links.GetTime().Sub(from.GetEcho()) > wire.GatewayLease:
+		// The frame may be old enough for a successor to have stopped waiting for
+		// this gateway. The sender repeats the events only if it is still the owner.
+		call.sendFlow(wire.FlowResume)
+		return nil
+	}
+	id, entry := events.FirstID, &r.entry
+	for data := events.Entries; len(data) > 0; {
+		var err error
+		if data, err = entry.Decode(data); err != nil {
+			return err
+		}
+		if !entry.IsEvent() {
+			continue
+		}
+		if id > call.cursor {
+			r.deliverEvent(call, events.Epoch, entry)
+			if entry.Kind == wire.EntryDone {
+				r.calls.removeCall(call)
+				return nil
+			}
+		}
+		id++
+	}
+	if events.Backlog {
+		call.paused = true
+		call.handler.HandleBacklog()
+	}
+	return nil
+}
+
+func (r *receiver) deliverEvent(call *Call, epoch uint64, entry *wire.Entry) {
+	if call.eventEpoch != epoch && call.eventEpoch != 0 {
+		r.environment.ReportPause(call.route.key, epoch, r.links.GetTime().Sub(call.deliveredAt))
+	}
+	r.prefixes.publishHint(call)
+	call.cursor++
+	call.eventEpoch = epoch
+	call.deliveredAt = r.links.GetTime()
+	r.stats.EventsDelivered++
+	call.handler.HandleEvent(call.cursor, entry)
+}
