@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/operations/cli/daemon"
 	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
 )
@@ -16,7 +16,7 @@ const defaultDrainTimeout = 5 * time.Minute
 
 type options struct {
 	member  daemon.MemberOptions
-	session session.Config
+	session nodeconfig.Config
 	rack    string
 	memory  flags.Size
 
@@ -25,7 +25,7 @@ type options struct {
 }
 
 func newDefaultOptions() *options {
-	return &options{member: daemon.MemberOptions{DrainTimeout: defaultDrainTimeout}, session: session.NewDefaultConfig()}
+	return &options{member: daemon.MemberOptions{DrainTimeout: defaultDrainTimeout}, session: nodeconfig.NewDefaultConfig()}
 }
 
 func (o *options) addFlags(set *pflag.FlagSet) {

@@ -17,7 +17,8 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
 	"github.com/caldera-inference/tandem/internal/node/executor"
 	"github.com/caldera-inference/tandem/internal/node/generation"
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/session/call"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -40,7 +41,7 @@ const (
 
 var errEngineStopped = errors.New("the engine stopped")
 
-// environment implements session.Environment and transport.Handler. The Host calls it
+// environment implements host.Environment and transport.Handler. The Host calls it
 // with the driver locked, so no method waits for the engine: a stuck engine must not stop
 // the Host from handing sessions over.
 type environment struct {
@@ -157,7 +158,7 @@ func (e *environment) SendCommands(commands []generation.Command) {
 	clear(e.commands)
 }
 
-func (e *environment) Render(job *session.RenderJob) {
+func (e *environment) Render(job *call.RenderJob) {
 	if e.ctx.Err() != nil {
 		return
 	}
@@ -184,7 +185,7 @@ func (e *environment) flushReleases() {
 	e.released = e.released[:0]
 }
 
-func (e *environment) Report(event session.Event) { e.node.events.recordEvent(event) }
+func (e *environment) Report(event telemetry.Event) { e.node.events.recordEvent(event) }
 
 func (e *environment) CallDirectory(request wire.DirectoryRequest) {
 	// The directory's callback must not block.

@@ -13,7 +13,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/member/usage"
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
 )
 
 const (
@@ -23,29 +23,29 @@ const (
 
 // RecentEvent is an event with the wall time at which it happened.
 type RecentEvent struct {
-	session.Event
+	telemetry.Event
 	Time time.Time
 }
 
 // eventFormats says how each kind of event is published.
-var eventFormats = map[session.EventKind]struct {
+var eventFormats = map[telemetry.EventKind]struct {
 	level    slog.Level
 	message  string
 	isListed bool // by Node.ListRecentEvents
 }{
-	session.EventCreated:      {slog.LevelDebug, "session created", false},
-	session.EventDeleted:      {slog.LevelDebug, "session deleted", false},
-	session.EventPrefilled:    {slog.LevelDebug, "turn prefilled", false},
-	session.EventTurnFinished: {slog.LevelDebug, "turn finished", false},
-	session.EventEngineFailed: {slog.LevelError, "engine failed", true},
-	session.EventEvacuating:   {slog.LevelWarn, "handing all sessions over", true},
-	session.EventRefused:      {slog.LevelWarn, "request refused", false},
-	session.EventReconfigured: {slog.LevelInfo, "session reconfigured", true},
-	session.EventResumed:      {slog.LevelInfo, "session resumed", true},
-	session.EventRepaired:     {slog.LevelInfo, "session repaired", true},
-	session.EventRebuilding:   {slog.LevelWarn, "session rebuilding", true},
-	session.EventFailed:       {slog.LevelError, "session failed", true},
-	session.EventSuspected:    {slog.LevelWarn, "peer suspected", true},
+	telemetry.EventCreated:      {slog.LevelDebug, "session created", false},
+	telemetry.EventDeleted:      {slog.LevelDebug, "session deleted", false},
+	telemetry.EventPrefilled:    {slog.LevelDebug, "turn prefilled", false},
+	telemetry.EventTurnFinished: {slog.LevelDebug, "turn finished", false},
+	telemetry.EventEngineFailed: {slog.LevelError, "engine failed", true},
+	telemetry.EventEvacuating:   {slog.LevelWarn, "handing all sessions over", true},
+	telemetry.EventRefused:      {slog.LevelWarn, "request refused", false},
+	telemetry.EventReconfigured: {slog.LevelInfo, "session reconfigured", true},
+	telemetry.EventResumed:      {slog.LevelInfo, "session resumed", true},
+	telemetry.EventRepaired:     {slog.LevelInfo, "session repaired", true},
+	telemetry.EventRebuilding:   {slog.LevelWarn, "session rebuilding", true},
+	telemetry.EventFailed:       {slog.LevelError, "session failed", true},
+	telemetry.EventSuspected:    {slog.LevelWarn, "peer suspected", true},
 }
 
 // eventRecorder turns a Host's events into metrics, log lines and a history.
@@ -73,7 +73,7 @@ func newEventRecorder(logger *slog.Logger, registerer prometheus.Registerer) *ev
 }
 
 // recordEvent does not block: if the log is too slow, lines are dropped.
-func (r *eventRecorder) recordEvent(event session.Event) {
+func (r *eventRecorder) recordEvent(event telemetry.Event) {
 	r.metrics.observeEvent(&event)
 	timed, format := RecentEvent{event, time.Now()}, eventFormats[event.Kind]
 	r.recordHistory(timed)
@@ -81,7 +81,7 @@ func (r *eventRecorder) recordEvent(event session.Event) {
 	if format.isListed {
 		r.appendRecent(timed)
 	}
-	if !r.logger.Enabled(context.Background(), format.level) || event.Kind == session.EventRefused && !r.refusalLimiter.Allow() {
+	if !r.logger.Enabled(context.Background(), format.level) || event.Kind == telemetry.EventRefused && !r.refusalLimiter.Allow() {
 		return
 	}
 	select {

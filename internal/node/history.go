@@ -2,15 +2,15 @@ package node
 
 import (
 	"github.com/caldera-inference/tandem/internal/member/history"
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
 )
 
-var historyKinds = map[session.EventKind]history.Kind{
-	session.EventReconfigured: history.Move,
-	session.EventRebuilding:   history.Rebuild,
-	session.EventRepaired:     history.Repair,
-	session.EventFailed:       history.Failure,
-	session.EventRefused:      history.Shortage,
+var historyKinds = map[telemetry.EventKind]history.Kind{
+	telemetry.EventReconfigured: history.Move,
+	telemetry.EventRebuilding:   history.Rebuild,
+	telemetry.EventRepaired:     history.Repair,
+	telemetry.EventFailed:       history.Failure,
+	telemetry.EventRefused:      history.Shortage,
 }
 
 // GetHistory returns the node's events for operators.

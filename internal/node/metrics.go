@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -14,23 +14,23 @@ var (
 )
 
 // isFailover maps the causes of a reconfiguration to whether they are faults.
-var isFailover = map[session.Cause]bool{
-	session.CauseOwnerCrashed: true,
-	session.CauseOwnerSilent:  true,
-	session.CauseBuddyCrashed: true,
-	session.CauseBuddySilent:  true,
-	session.CauseEngineStuck:  true,
-	session.CauseUnhealthy:    false,
-	session.CauseOverload:     false,
-	session.CauseDrain:        false,
-	session.CauseRebalance:    false,
-	session.CauseSameRack:     false,
-	session.CauseAddBuddy:     false,
-	session.CauseCompleteCopy: false,
-	session.CauseEngineChange: false,
+var isFailover = map[telemetry.Cause]bool{
+	telemetry.CauseOwnerCrashed: true,
+	telemetry.CauseOwnerSilent:  true,
+	telemetry.CauseBuddyCrashed: true,
+	telemetry.CauseBuddySilent:  true,
+	telemetry.CauseEngineStuck:  true,
+	telemetry.CauseUnhealthy:    false,
+	telemetry.CauseOverload:     false,
+	telemetry.CauseDrain:        false,
+	telemetry.CauseRebalance:    false,
+	telemetry.CauseSameRack:     false,
+	telemetry.CauseAddBuddy:     false,
+	telemetry.CauseCompleteCopy: false,
+	telemetry.CauseEngineChange: false,
 }
 
-// eventMetrics holds the metrics that are derived from session.Event.
+// eventMetrics holds the metrics that are derived from telemetry.Event.
 type eventMetrics struct {
 	created, deleted, droppedLogLines                               prometheus.Counter
 	failovers, peerFailovers, moves, failures, refusals, suspicions *prometheus.CounterVec
@@ -90,20 +90,20 @@ func (m *eventMetrics) collectPeers(metrics chan<- prometheus.Metric, names []st
 	m.peerFailovers.Collect(metrics)
 }
 
-func (m *eventMetrics) getReconfigurationCounter(cause session.Cause) prometheus.Counter {
+func (m *eventMetrics) getReconfigurationCounter(cause telemetry.Cause) prometheus.Counter {
 	if isFailover[cause] {
 		return m.failovers.WithLabelValues(string(cause))
 	}
 	return m.moves.WithLabelValues(string(cause))
 }
 
-func (m *eventMetrics) observeEvent(event *session.Event) {
+func (m *eventMetrics) observeEvent(event *telemetry.Event) {
 	switch event.Kind {
-	case session.EventCreated:
+	case telemetry.EventCreated:
 		m.created.Inc()
-	case session.EventDeleted:
+	case telemetry.EventDeleted:
 		m.deleted.Inc()
-	case session.EventReconfigured:
+	case telemetry.EventReconfigured:
 		m.getReconfigurationCounter(event.Cause).Inc()
 		if isFailover[event.Cause] {
 			m.peerFailovers.WithLabelValues(string(event.Cause), event.Peer).Inc()
@@ -111,15 +111,15 @@ func (m *eventMetrics) observeEvent(event *session.Event) {
 		m.reconfigurations.WithLabelValues("total").Observe(event.Duration.Seconds())
 		m.reconfigurations.WithLabelValues("prepare").Observe(event.Prepare.Seconds())
 		m.reconfigurations.WithLabelValues("swap").Observe(event.Swap.Seconds())
-	case session.EventResumed:
+	case telemetry.EventResumed:
 		m.pauses.Observe(event.Duration.Seconds())
-	case session.EventRepaired:
+	case telemetry.EventRepaired:
 		m.repairs.Observe(event.Duration.Seconds())
-	case session.EventFailed:
+	case telemetry.EventFailed:
 		m.failures.WithLabelValues(string(event.Cause)).Inc()
-	case session.EventRefused:
+	case telemetry.EventRefused:
 		m.refusals.WithLabelValues(string(event.Cause)).Inc()
-	case session.EventSuspected:
+	case telemetry.EventSuspected:
 		m.suspicions.WithLabelValues(event.Peer).Inc()
 	}
 }
@@ -198,10 +198,10 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 	c.node.events.metrics.collectPeers(metrics, peerNames)
 }
 
-func newDelayMetric(histogram *session.DelayHistogram) prometheus.Metric {
+func newDelayMetric(histogram *telemetry.DelayHistogram) prometheus.Metric {
 	var count uint64
 	buckets := map[float64]uint64{}
-	for index, bound := range session.DelayBounds {
+	for index, bound := range telemetry.DelayBounds {
 		count += histogram.Counts[index]
 		buckets[bound] = count
 	}

@@ -1,4 +1,4 @@
-// Package node is the runtime of a serving node. It connects a session.Host,
+// Package node is the runtime of a serving node. It connects a host.Host,
 // which makes every decision, to the clock, the network, the engine and the
 // directory, and publishes its metrics and logs.
 package node
@@ -22,6 +22,8 @@ import (
 	"github.com/caldera-inference/tandem/internal/member/driver"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
 	"github.com/caldera-inference/tandem/internal/node/diskcache/cachefile"
+	"github.com/caldera-inference/tandem/internal/node/host"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/node/session"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -46,7 +48,7 @@ const (
 type Config struct {
 	// Session needs the Name, Rack, Address and AdminURL of Self. New sets the
 	// rest of Self, and Engine and Seed.
-	Session   session.Config
+	Session   nodeconfig.Config
 	Engine    engine.Engine
 	Directory *directory.Client
 	// CacheDirectory enables the disk cache. Session.DiskBytes requires it, and has a default with it.
@@ -74,7 +76,7 @@ type Node struct {
 
 	// driver guards the fields below it.
 	driver       *driver.Driver
-	host         *session.Host
+	host         *host.Host
 	registration wire.Registration
 	memberCount  int
 }
@@ -109,13 +111,13 @@ func New(config Config) (*Node, error) {
 		drainStart: make(chan struct{}),
 	}
 	n.environment = newEnvironment(n)
-	n.host = session.NewHost(config.Session, n.environment)
+	n.host = host.New(config.Session, n.environment)
 	n.driver = driver.New(n.environment.flushHost)
 	config.Registerer.MustRegister(statsCollector{n})
 	return n, nil
 }
 
-func completeSessionConfig(config *session.Config, info engine.Info) {
+func completeSessionConfig(config *nodeconfig.Config, info engine.Info) {
 	config.Engine, config.Seed = info, rand.Uint64()
 	config.MemoryBytes = min(config.MemoryBytes, maxHostBlockCount*int64(info.BlockSize))
 	self := &config.Self
@@ -198,13 +200,13 @@ func waitForInterval(ctx context.Context, interval time.Duration) bool {
 }
 
 // GetConfig returns the Host's settings, as New completed them.
-func (n *Node) GetConfig() session.Config { return n.config.Session }
+func (n *Node) GetConfig() nodeconfig.Config { return n.config.Session }
 
 // IsReady reports whether the node can take a new session.
 func (n *Node) IsReady() bool { return n.GetStats().IsReady }
 
 // GetStats returns a summary of the node's state.
-func (n *Node) GetStats() (stats session.Stats) {
+func (n *Node) GetStats() (stats host.Stats) {
 	n.driver.View(func() { stats = n.host.GetStats() })
 	return stats
 }

@@ -24,7 +24,8 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/gateway"
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -102,7 +103,7 @@ func startNode(t *testing.T, directoryClient *directory.Client, name string) *te
 	backend, err := fake.New(fake.Config{BlockSize: testBlockSize})
 	requireNoError(t, err)
 	n, listener := &testNode{engine: &stallingEngine{Engine: backend}, registry: prometheus.NewPedanticRegistry()}, openListener(t)
-	config := session.NewDefaultConfig()
+	config := nodeconfig.NewDefaultConfig()
 	config.Self, config.MemoryBytes = wire.Member{Name: name, Rack: name, Address: listener.Addr().String()}, 64<<20
 	n.Node, err = New(Config{
 		Session: config, Engine: n.engine, Directory: directoryClient, Listener: listener,
@@ -215,7 +216,7 @@ func TestEventsAreCountedWhileLogIsBlocked(t *testing.T) {
 	recorder := newEventRecorder(slog.New(slog.NewTextHandler(t.Output(), nil)), prometheus.NewRegistry())
 	var expectedEpochs, epochs []uint64
 	for epoch := range uint64(eventCount) {
-		recorder.recordEvent(session.Event{Kind: session.EventReconfigured, Cause: session.CauseOwnerCrashed, Epoch: epoch})
+		recorder.recordEvent(telemetry.Event{Kind: telemetry.EventReconfigured, Cause: telemetry.CauseOwnerCrashed, Epoch: epoch})
 		expectedEpochs = append(expectedEpochs, epoch)
 	}
 	failovers := testutil.ToFloat64(recorder.metrics.failovers.WithLabelValues("owner_crashed"))
@@ -233,9 +234,9 @@ func TestEventsAreCountedWhileLogIsBlocked(t *testing.T) {
 func TestEventLogNamesSessionAndLimitsRefusals(t *testing.T) {
 	var output strings.Builder
 	recorder := newEventRecorder(slog.New(slog.NewTextHandler(&output, nil)), prometheus.NewRegistry())
-	recorder.recordEvent(session.Event{Kind: session.EventFailed, Cause: "restore_failed", Key: "acme/run-7", Epoch: 2})
+	recorder.recordEvent(telemetry.Event{Kind: telemetry.EventFailed, Cause: "restore_failed", Key: "acme/run-7", Epoch: 2})
 	for range 1000 {
-		recorder.recordEvent(session.Event{Kind: session.EventRefused, Cause: "memory"})
+		recorder.recordEvent(telemetry.Event{Kind: telemetry.EventRefused, Cause: "memory"})
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()

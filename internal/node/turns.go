@@ -7,17 +7,17 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/member/tracing"
 	"github.com/caldera-inference/tandem/internal/member/usage"
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
 )
 
 // spanNames holds the events that end a span of their turn's trace.
-var spanNames = map[session.EventKind]string{session.EventPrefilled: "prefill", session.EventResumed: "failover"}
+var spanNames = map[telemetry.EventKind]string{telemetry.EventPrefilled: "prefill", telemetry.EventResumed: "failover"}
 
 // recordTurnEvent writes the usage record or the span of an event, if it has one. It does
 // not block.
 func recordTurnEvent(records *usage.Recorder, event RecentEvent) {
 	turn := event.Turn
-	if event.Kind == session.EventTurnFinished {
+	if event.Kind == telemetry.EventTurnFinished {
 		records.AddRecord(usage.Record{
 			UID: turn.UID, After: turn.After, Key: event.Key, Model: turn.Model, RequestID: turn.Trace.RequestID,
 			Outcome:     cmp.Or(string(event.Cause), turn.Done.Reason.String()),

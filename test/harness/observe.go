@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/test/history"
 )
@@ -97,7 +97,7 @@ func (s *Scenario) ListOtherNodes(excluded ...*cluster.Member) []*cluster.Member
 // during the scenario.
 func (s *Scenario) ListFailovers() (failovers []history.Failover) {
 	s.T.Helper()
-	causes := []session.Cause{session.CauseOwnerCrashed, session.CauseOwnerSilent, session.CauseBuddyCrashed, session.CauseBuddySilent, session.CauseEngineStuck}
+	causes := []telemetry.Cause{telemetry.CauseOwnerCrashed, telemetry.CauseOwnerSilent, telemetry.CauseBuddyCrashed, telemetry.CauseBuddySilent, telemetry.CauseEngineStuck}
 	for _, line := range s.listLogLines("session reconfigured") {
 		if slices.Contains(causes, line.Cause) {
 			failovers = append(failovers, history.Failover{
@@ -154,7 +154,7 @@ func (s *Scenario) WaitUntilUnready(member *cluster.Member) {
 type logLine struct {
 	Time                       time.Time
 	Msg, Member, Session, Peer string
-	Cause                      session.Cause
+	Cause                      telemetry.Cause
 	Epoch                      uint64
 }
 

@@ -19,7 +19,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/node"
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -53,7 +53,7 @@ func StartCluster(t testing.TB, nodeCount int, tokenRate float64) *Cluster {
 	c.Directory = c.openDirectory()
 	for index := range nodeCount {
 		listener := c.listenOnLoopback()
-		config := session.NewDefaultConfig()
+		config := nodeconfig.NewDefaultConfig()
 		config.Self = wire.Member{Name: fmt.Sprint("node-", index), Rack: fmt.Sprint("rack-", index), Address: listener.Addr().String()}
 		config.MemoryBytes, config.TokenRate = 64<<20, tokenRate
 		engine, err := fake.New(fake.Config{BlockSize: BlockSize})

@@ -261,6 +261,13 @@ func (x *Index) StoreBlock(list *List, index int, block blockstore.Block) {
 	x.totals.Held++
 }
 
+// DiscardBlocks drops the references to blocks that no list needs.
+func (x *Index) DiscardBlocks(blocks ...blockstore.Block) {
+	for _, block := range blocks {
+		x.release(block.Handle)
+	}
+}
+
 // DropBlock makes a damaged block absent from every list that has it.
 func (x *Index) DropBlock(list *List, index int) {
 	if index < len(list.ids) {

@@ -1,110 +1,57 @@
 package session
 
 import (
-	"slices"
-
-	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/node/admission"
+	"github.com/caldera-inference/tandem/internal/node/census"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/node/peers"
 	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-const (
-	// sessionOverhead estimates the memory of a session's structures.
-	sessionOverhead = 1536
-	// logBytesPerToken estimates what a generated token adds to a log and its indexes.
-	logBytesPerToken = 24
-	// growthHorizon is the number of a turn's next tokens for which memory is reserved.
-	growthHorizon = 8192
-)
-
-// accounts is what one session has contributed to the node's totals. update derives all of
-// it from the session's state, so no other code has to remember a total.
-type accounts struct {
-	usage           admission.Usage
-	counts          sessionCounts
-	tenantUsage     tenant.Usage
-	watches         []watch
-	eviction, cache lruEntry
-	// reviewedSerial is peerTable.serial as of the session's last review.
-	reviewedSerial uint64
-}
-
-func (a *accounts) update(s *session) {
-	n := s.node
-	n.blocks.SetPinned(&s.blocks.List, s.blocks.isNeeded())
-	usage := s.computeUsage()
-	n.ledger.UpdateUsage(&a.usage, &usage)
-	a.eviction.moveTo(s, n.evictor.selectList(s))
-
-	counts, tenantUsage := s.computeCounts()
-	n.census.replaceCounts(&a.counts, counts)
-	n.census.replaceTenantUsage(s.key, &a.tenantUsage, tenantUsage)
-	if counts.cached > 0 {
-		a.cache.moveTo(s, &n.evictor.caches)
-	} else {
-		a.cache.moveTo(s, nil)
+// updateAccounts derives all that the session contributes to the node's totals from its state,
+// so that no other code has to remember a total.
+func (s *Session) updateAccounts() {
+	var usage admission.Usage
+	var counts census.Entry
+	if !s.position.IsRemoved() {
+		usage = s.computeUsage()
+		counts = s.computeCounts()
 	}
-
-	var buffer [8]watch
-	if watches := s.appendWatches(buffer[:0]); !slices.Equal(watches, a.watches) {
-		n.peers.addWatches(watches, 1)
-		n.peers.addWatches(a.watches, -1)
-		a.watches = append(a.watches[:0], watches...)
-	}
+	s.blocks.SetUsage(&usage)
+	s.node.Census.UpdateEntry(s.key, &s.counts, &counts)
+	var buffer [8]peers.Watch
+	s.node.Peers.SetWatches(&s.watches, s.appendWatches(buffer[:0]))
 }
 
 // claimCapacity updates the accounts after a change of s, and returns the resource, if any,
 // that the change exhausts. The caller then reverts it.
-func (a *accounts) claimCapacity(s *session, priority wire.AdmissionPriority) admission.Resource {
-	claim := admission.Claim{Priority: priority, Before: a.usage, ReservedBefore: s.node.ledger.GetReservedBytes()}
-	s.blocks.followLog()
-	a.update(s)
-	claim.After = a.usage
-	return s.node.ledger.FindShortage(&claim)
+func (s *Session) claimCapacity(priority wire.AdmissionPriority) admission.Resource {
+	claim := admission.Claim{Priority: priority, Before: *s.blocks.GetUsage(), ReservedBefore: s.node.Ledger.GetReservedBytes()}
+	s.blocks.FollowLog()
+	s.updateAccounts()
+	claim.After = *s.blocks.GetUsage()
+	return s.node.Ledger.FindShortage(&claim)
 }
 
-func (a *accounts) hasChangedPeer(peers *peerTable) bool {
-	return slices.ContainsFunc(a.watches, func(w watch) bool { return peers.GetPeer(w.peer).State.changeSerial > a.reviewedSerial })
-}
-
-// listLossyPeers returns the watched peers with which frames were lost since the last review.
-func (a *accounts) listLossyPeers(peers *peerTable) (ids []wire.MemberID) {
-	if a.reviewedSerial == peers.serial {
-		return nil
-	}
-	for _, w := range a.watches {
-		if peers.GetPeer(w.peer).State.lossSerial > a.reviewedSerial && !slices.Contains(ids, w.peer) {
-			ids = append(ids, w.peer)
-		}
-	}
-	return ids
-}
-
-// getGrowthBytes returns the memory to reserve for a turn that may generate tokenCount more tokens.
-func (n *node) getGrowthBytes(tokenCount int) int64 {
-	tokenCount = min(tokenCount, growthHorizon)
-	return n.getBlockBytes(n.countBlocks(tokenCount+n.config.Engine.TokensPerBlock-1)) + int64(tokenCount)*logBytesPerToken
-}
+// HasDependentTurn implements memory.Session.
+func (s *Session) HasDependentTurn() bool { return s.hasTurn() && s.findClaimingRecord() != nil }
 
 // hasTurn reports whether a turn is running or is being admitted.
-func (s *session) hasTurn() bool {
-	return s.log.IsRunning() || (s.owner != nil && s.owner.admission != nil) || (s.follower != nil && s.follower.reservedUntil != 0)
+func (s *Session) hasTurn() bool {
+	return s.log.IsRunning() || (s.owner != nil && s.owner.pending != nil) || (s.follower != nil && s.follower.reservedUntil != 0)
 }
 
-// getSize returns the Blocks and Streams of the session's admission.Usage as a member.
-func (s *session) getSize() (blockCount, streamCount int) {
-	if s.hasTurn() {
-		streamCount = 1
-	}
-	return max(s.node.countBlocks(len(s.log.GetTokens())), 1), streamCount
+// getSize returns the session's admission.Usage as a member.
+func (s *Session) getSize() admission.Share {
+	return admission.Share{Streams: countIf(s.hasTurn()), Blocks: max(s.node.Settings.CountBlocks(len(s.log.GetTokens())), 1)}
 }
 
 // findClaimingRecord returns the record for whose epoch the node keeps capacity, or nil. An
 // owner keeps its claim until its handover has succeeded.
-func (s *session) findClaimingRecord() *wire.Record {
-	if s.proposer != nil && s.proposer.GetNext().Owner == s.node.self && s.proposer.Kind != reconfig.KindMove {
-		return s.proposer.GetNext()
+func (s *Session) findClaimingRecord() *wire.Record {
+	if s.change != nil && s.change.GetNext().Owner == s.node.Settings.Self.ID && s.change.Kind != reconfig.KindMove {
+		return s.change.GetNext()
 	}
 	for _, proposal := range s.proposals {
 		if proposal.IsAccepted && s.owner == nil {
@@ -117,90 +64,77 @@ func (s *session) findClaimingRecord() *wire.Record {
 	return nil
 }
 
-// getAnnouncedLength returns the length that the log will have once the node has fetched it.
-func (s *session) getAnnouncedLength() int {
-	length := s.log.GetReceivedLength()
-	for _, proposal := range s.proposals {
-		length = max(length, proposal.Checkpoint.Length)
-	}
-	if s.follower != nil {
-		length = max(length, s.follower.GetOwnerLength())
-	}
-	return length
-}
-
-func (s *session) computeUsage() (usage admission.Usage) {
+func (s *Session) computeUsage() (usage admission.Usage) {
 	n := s.node
-	if s.isRemoved {
-		return usage
-	}
-	usage.LogBytes = sessionOverhead + s.log.GetMemorySize() + int64(s.getAnnouncedLength()-s.log.GetReceivedLength())
+	usage.LogBytes = nodeconfig.SessionOverhead + s.log.GetMemorySize() + int64(s.getAnnouncedLength()-s.log.GetReceivedLength())
 	record := s.findClaimingRecord()
 	if record == nil {
 		usage.IsSpare = !s.isDependent()
 		return usage
 	}
-	usage.Blocks, usage.Streams = s.getSize()
+	size := s.getSize()
+	usage.Blocks = size.Blocks
+	usage.Streams = size.Streams
 	switch {
-	case s.owner != nil && s.owner.admission != nil:
-		usage.GrowthBytes = s.owner.admission.reserve.GrowthBytes
+	case s.owner != nil && s.owner.pending != nil:
+		usage.GrowthBytes = s.owner.pending.reserve.GrowthBytes
 	case s.follower != nil && s.follower.reservedUntil != 0:
 		usage.GrowthBytes = s.follower.reservedBytes
-	case !s.blocks.isSuspended:
-		usage.GrowthBytes = n.getGrowthBytes(s.log.CountRemainingTokens())
+	case !s.blocks.IsSuspended():
+		usage.GrowthBytes = n.Settings.GetGrowthBytes(s.log.CountRemainingTokens())
 	}
 	setPeer := func(index int, id wire.MemberID) {
-		usage.Peers[index] = admission.Peer{ID: id, Domain: n.peers.getDomain(n.peers.GetPeer(id))}
+		usage.Peers[index] = admission.Peer{ID: id, Domain: n.Peers.GetDomain(n.Peers.GetPeer(id))}
 	}
-	if record.Owner != n.self {
+	if record.Owner != n.Settings.Self.ID {
 		usage.Role = wire.RoleBuddy
 		setPeer(0, record.Owner)
 		return usage
 	}
 	usage.Role = wire.RoleOwner
-	usage.Standby = s.standby
+	usage.Standby = s.getStandby()
 	for index, buddy := range record.Buddies {
 		setPeer(index, buddy)
 	}
-	if s.owner != nil && s.owner.mover.getLearner() != 0 {
-		setPeer(len(record.Buddies), s.owner.mover.getLearner())
+	if s.owner != nil && s.owner.mover.GetLearner() != 0 {
+		setPeer(len(record.Buddies), s.owner.mover.GetLearner())
 	}
 	return usage
 }
 
 // appendWatches appends the peers on which the session depends. A buddy watches the standby
 // too, so that their connection exists before a failover needs it.
-func (s *session) appendWatches(watches []watch) []watch {
-	level := watchIdle
-	if s.isUrgent() || (s.owner != nil && s.owner.leader.HasUncommitted()) {
-		level = watchUrgent
+func (s *Session) appendWatches(watches []peers.Watch) []peers.Watch {
+	level := peers.LevelIdle
+	if s.isUrgent() || (s.owner != nil && s.owner.followers.HasUncommitted()) {
+		level = peers.LevelUrgent
 	}
-	isProtected := s.accounts.counts.repairing == 0
+	isProtected := s.counts.Repairing == 0
 	switch {
 	case s.owner != nil:
-		for _, progress := range s.owner.leader.ListFollowers() {
+		for _, progress := range s.owner.followers.ListFollowers() {
 			if progress.Role != wire.RoleStandby {
-				watches = append(watches, watch{progress.ID, level, isProtected && progress.Role == wire.RoleBuddy})
+				watches = append(watches, peers.Watch{Peer: progress.ID, Level: level, IsProtecting: isProtected && progress.Role == wire.RoleBuddy})
 			}
 		}
 		for _, gateway := range s.owner.outlet.ListAttached() {
-			watches = append(watches, watch{peer: gateway, level: watchGateway})
+			watches = append(watches, peers.Watch{Peer: gateway, Level: peers.LevelGateway})
 		}
 	case s.role == wire.RoleBuddy:
-		watches = append(watches, watch{s.record.Owner, level, isProtected && s.record.Buddies[0] == s.node.self})
+		watches = append(watches, peers.Watch{Peer: s.record.Owner, Level: level, IsProtecting: isProtected && s.record.Buddies[0] == s.node.Settings.Self.ID})
 	case s.follower != nil:
-		watches = append(watches, watch{peer: s.record.Owner, level: watchIdle})
+		watches = append(watches, peers.Watch{Peer: s.record.Owner, Level: peers.LevelIdle})
 	}
-	if s.isMember() && s.standby != 0 && s.standby != s.node.self {
-		watches = append(watches, watch{peer: s.standby, level: watchIdle})
+	if standby := s.getStandby(); s.IsMember() && standby != 0 && standby != s.node.Settings.Self.ID {
+		watches = append(watches, peers.Watch{Peer: standby, Level: peers.LevelIdle})
 	}
-	if s.proposer != nil {
-		for _, candidate := range s.proposer.ListUnprepared() {
-			watches = append(watches, watch{peer: candidate, level: watchUrgent})
+	if s.change != nil {
+		for _, candidate := range s.change.ListUnprepared() {
+			watches = append(watches, peers.Watch{Peer: candidate, Level: peers.LevelUrgent})
 		}
 	}
 	for _, proposal := range s.proposals {
-		watches = append(watches, watch{peer: proposal.Next.Proposer, level: watchUrgent})
+		watches = append(watches, peers.Watch{Peer: proposal.Next.Proposer, Level: peers.LevelUrgent})
 	}
 	return watches
 }

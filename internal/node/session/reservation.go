@@ -2,78 +2,134 @@ package session
 
 import (
 	"slices"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/node/admission"
+	"github.com/caldera-inference/tandem/internal/node/session/call"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// turnAdmission is a turn that waits for its buddies' capacity.
-type turnAdmission struct {
-	session    *session
-	call       *call
+// reservationDuration is how long a buddy keeps capacity for an announced turn.
+const reservationDuration = time.Second
+
+// pendingTurn is a turn that waits for the capacity of the voters.
+type pendingTurn struct {
+	call       *call.Call
 	turn       *wire.Turn
 	reserve    wire.Reserve
 	unanswered []wire.MemberID
 }
 
-func (a *turnAdmission) repeatReserve(buddy wire.MemberID) {
-	if slices.Contains(a.unanswered, buddy) {
-		a.session.node.peers.Send(buddy, &a.reserve)
+// serveNewTurn runs again once the call's input is rendered.
+func (o *owner) serveNewTurn(c *call.Call) {
+	s, n := o.session, o.session.node
+	if o.pending != nil || !n.Scheduler.IsHealthy() {
+		s.isRequested = true
+		c.SendRetry(s.record)
+		return
+	}
+	if !c.IsRendered() {
+		c.StartRendering(s.log.GetModel())
+		return
+	}
+	refusal := c.CheckContinuation(s.key, &s.log)
+	if refusal.Code != wire.CodeOK {
+		o.queueReply(c, refusal)
+		return
+	}
+	voters := o.followers.ListVoters()
+	if index := slices.IndexFunc(voters, n.Peers.HasOtherEngine); index >= 0 {
+		o.mover.NoteRefusal(voters[index])
+		o.mover.ResetBackoff()
+		c.SendRetry(s.record)
+		return
+	}
+	turn, refusal := c.BuildTurn(&s.log)
+	if turn == nil {
+		o.queueReply(c, refusal)
+		return
+	}
+	o.reserveTurn(&pendingTurn{call: c, turn: turn, unanswered: voters})
+}
+
+func (o *owner) reserveTurn(pending *pendingTurn) {
+	s, n := o.session, o.session.node
+	n.lastReserveID++
+	pending.reserve = wire.Reserve{UID: s.uid, ID: n.lastReserveID, GrowthBytes: call.ComputeGrowthBytes(n.Settings, pending.turn)}
+	o.pending = pending
+	shortage := s.claimCapacity(wire.AdmissionTurn)
+	if shortage != "" {
+		o.refuseTurn(n.Settings.Self.ID, shortage)
+		return
+	}
+	for _, voter := range pending.unanswered {
+		n.Peers.Send(voter, &pending.reserve)
 	}
 }
 
-func (a *turnAdmission) refuseTurn(fullMember wire.MemberID, resource admission.Resource) {
-	s := a.session
-	s.owner.admission = nil
-	s.owner.mover.fullMember = fullMember
-	s.accounts.update(s)
-	a.call.replyWhenCommitted(s, a.call.newRefusal(resource), 0)
+func (o *owner) refuseTurn(fullMember wire.MemberID, resource admission.Resource) {
+	c := o.pending.call
+	o.pending = nil
+	o.mover.NoteRefusal(fullMember)
+	o.session.updateAccounts()
+	o.queueReply(c, c.RecordRefusal(resource))
 }
 
-func (a *turnAdmission) handleReply(from wire.MemberID, reply *wire.ReserveReply) {
-	s := a.session
-	if reply.ID != a.reserve.ID {
+func (o *owner) redirectPendingTurn() {
+	if o.pending != nil {
+		o.pending.call.SendRetry(o.session.record)
+		o.pending = nil
+	}
+}
+
+// HandleReserveReply starts the pending turn once every voter has the capacity.
+func (s *Session) HandleReserveReply(from wire.MemberID, reply *wire.ReserveReply) {
+	o := s.owner
+	if o == nil || o.pending == nil || reply.ID != o.pending.reserve.ID {
 		return
 	}
 	if !reply.Accepted {
-		a.refuseTurn(from, resourceBuddy)
+		o.refuseTurn(from, call.ResourceBuddy)
 		return
 	}
-	a.unanswered = wire.RemoveMember(a.unanswered, from)
-	if len(a.unanswered) > 0 {
-		return
+	o.pending.unanswered = wire.RemoveMember(o.pending.unanswered, from)
+	if len(o.pending.unanswered) == 0 {
+		o.startPendingTurn()
 	}
-	s.owner.admission = nil
-	if s.isSealed() || a.turn.Context.Keep > len(s.log.GetTokens()) { // an erasure has shortened the context
-		a.call.sendRetry(s)
-		return
-	}
-	state := a.call.request.State
-	if a.call.request.Operation == wire.OperationTurn {
-		state = s.owner.runner.state
-	}
-	a.call.changeLog(s, func() { s.owner.runner.startTurn(a.turn, state) })
-	a.call.acceptWhenCommitted(s, s.log.GetLastTurn())
 }
 
-func (f *follower) reserveTurn(growthBytes int64) {
-	f.reservedBytes = growthBytes
-	f.reservedUntil = f.session.node.now.Running.Add(reservationDuration)
+func (o *owner) startPendingTurn() {
+	s, c, turn := o.session, o.pending.call, o.pending.turn
+	if s.isSealed() || turn.Context.Keep > len(s.log.GetTokens()) { // an erasure has shortened the context
+		o.redirectPendingTurn()
+		return
+	}
+	o.pending = nil
+	state := c.Request.State
+	if c.Request.Operation == wire.OperationTurn {
+		state = o.runner.GetState()
+	}
+	c.ChangeLog(&s.log, func() { o.runner.StartTurn(turn, state) })
+	o.queueReply(c, c.NewAcceptance(s.key, &s.log, s.log.GetLastTurn()))
 }
 
-// answerReserve keeps a buddy's capacity for an announced turn.
-func answerReserve(n *node, from wire.MemberID, reserve *wire.Reserve) {
-	s := n.sessions.touchSession(reserve.UID)
-	// A node that is not this owner's buddy will reject the turn's Append, which tells the
-	// owner more than a refusal.
-	isAccepted := true
-	if s != nil && s.follower != nil && s.record.Owner == from {
-		s.follower.reserveTurn(min(max(reserve.GrowthBytes, 0), n.config.MemoryBytes))
-		isAccepted = s.accounts.claimCapacity(s, wire.AdmissionTurn) == ""
-		if !isAccepted {
-			s.follower.reservedUntil = 0
-			s.accounts.update(s)
-		}
+func (s *Session) keepCapacity(growthBytes int64) {
+	s.follower.reservedBytes = growthBytes
+	s.follower.reservedUntil = s.node.Now.Running.Add(reservationDuration)
+}
+
+// HandleReserve keeps a follower's capacity for an announced turn, and reports whether the turn
+// may start. A node that does not follow this owner will reject the turn's Append, which tells
+// the owner more than a refusal.
+func (s *Session) HandleReserve(from wire.MemberID, reserve *wire.Reserve) (isAccepted bool) {
+	if s.follower == nil || s.record.Owner != from {
+		return true
 	}
-	n.peers.Send(from, &wire.ReserveReply{UID: reserve.UID, ID: reserve.ID, Accepted: isAccepted})
+	s.keepCapacity(min(max(reserve.GrowthBytes, 0), s.node.Settings.MemoryBytes))
+	shortage := s.claimCapacity(wire.AdmissionTurn)
+	if shortage != "" {
+		s.follower.reservedUntil = 0
+		s.updateAccounts()
+	}
+	return shortage == ""
 }

@@ -1,8 +1,25 @@
+// Package session is the state machine of one session on one node: its epochs, and the role
+// that the node has in each. It decides when each of its parts acts. The parts are the
+// subpackages, which know neither the Session nor its role.
+//
+// Inputs only record facts and queue a review. Session.Review then derives from the state what
+// to do next, what the session claims of the node and when to look again. A token takes a
+// shorter path: HandleOutput, FlushOwners, the buddy's HandleAppend, HandleAck and FlushOwners.
+//
+// "Rule N" in a comment refers to the list in docs/architecture.md.
 package session
 
 import (
+	"fmt"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/node/census"
+	"github.com/caldera-inference/tandem/internal/node/copier"
+	"github.com/caldera-inference/tandem/internal/node/memory"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/node/peers"
+	"github.com/caldera-inference/tandem/internal/node/sessiontable"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
 	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
@@ -10,20 +27,16 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-const (
-	// retentionDuration is how long a node keeps a session after it has lost its role, in
-	// case the owner selects it as a follower again.
-	retentionDuration = 10 * time.Second
-	// batchInterval separates two reviews of a running turn, and so two batches for its standby.
-	batchInterval = 250 * time.Millisecond
-)
+// retentionDuration is how long a node keeps a session after it has lost its role, in
+// case the owner selects it as a follower again.
+const retentionDuration = 10 * time.Second
 
-// session is everything that a node holds of one session.
+// Session is everything that a node holds of one session.
 //
-// Its log is always a prefix of the log of the owner of record. Only observeRecord changes
+// Its log is always a prefix of the log of the owner of record. Only ObserveRecord changes
 // record, and it shortens the log to what the new epoch is known to keep.
-type session struct {
-	node *node
+type Session struct {
+	node *Services
 	key  string
 	uid  wire.UID
 	// record is the newest that the node knows. It may not name the node.
@@ -31,173 +44,186 @@ type session struct {
 	log    sessionlog.Log
 	// committedLength is a length of the log that every later epoch keeps.
 	committedLength int
-	logRequest      logRequest
-	blocks          blockSet
-	donation        donation
+	blocks          memory.Context
+	copy            copier.Copy
+	reporter        telemetry.Reporter
 
 	// owner is set with wire.RoleOwner, and follower with any other role but wire.RoleNone.
 	role     wire.Role
 	owner    *owner
-	follower *follower
-	// standby is the last that a member knew of. It outlasts an epoch.
-	standby wire.MemberID
-	// proposer is the node's own effort to start the next epoch, and proposals are others'.
-	proposer  *proposer
+	follower *followerRole
+	// lastStandby is the last that the node knew of, as a buddy or in an earlier epoch.
+	lastStandby wire.MemberID
+	// change is the node's own effort to start the next epoch, and proposals are others'.
+	change    *change
 	proposals reconfig.Proposals
 
 	// directoryCall is the ID of the awaited directory request, or 0.
 	directoryCall uint64
 	// needsRead reports that the node may have missed a change of the record.
 	needsRead bool
-	// verifiedIn is the node's registration at the last time that record was known to be current.
-	verifiedIn wire.Registration
 	// isRequested marks an idle session for which a client is waiting.
 	isRequested bool
-	addedAt     clock.Monotonic
-	// usedAt is the last time at which a turn was running, or the node lost its role.
-	usedAt  clock.Monotonic
-	recency recency
 	// isSteady reports that an Append or an Ack needs no review.
-	isSteady  bool
-	isRemoved bool
+	isSteady bool
+	// verifiedIn is the node's registration at the last time that record was known to be current.
+	verifiedIn wire.Registration
+	addedAt    clock.Monotonic
+	// usedAt is the last time at which a turn was running, or the node lost its role.
+	usedAt clock.Monotonic
 
-	accounts accounts
-	schedule schedule
+	// updateAccounts derives these from the other fields.
+	counts   census.Entry
+	watches  peers.Watchlist
+	position sessiontable.Position
 }
 
-func addSession(n *node, key string, uid wire.UID) *session {
-	s := &session{
-		node: n, key: key, uid: uid, log: sessionlog.New(n.config.Engine.TokensPerBlock),
-		verifiedIn: n.arbiter.GetRegistration(), addedAt: n.now.Monotonic, usedAt: n.now.Monotonic,
+// Add adds a session without a record or a role to n.Sessions.
+func Add(n *Services, key string, uid wire.UID) *Session {
+	s := &Session{
+		node: n, key: key, uid: uid, log: sessionlog.New(n.Settings.Engine.TokensPerBlock),
+		verifiedIn: n.Arbiter.GetRegistration(), addedAt: n.Now.Monotonic, usedAt: n.Now.Monotonic,
 	}
-	s.blocks.session = s
-	n.sessions.addSession(s)
+	s.blocks = n.Memory.NewContext(s, key, uid, &s.log)
+	s.copy = copier.NewCopy(s, uid, &s.log, &s.blocks)
+	s.reporter = telemetry.NewReporter(n.Recorder, key, &s.record, &s.log)
+	n.Sessions.AddSession(key, uid, s)
 	return s
 }
 
-// remove frees a session that has no role and no proposer.
-func (s *session) remove() {
-	s.isRemoved = true
+// remove frees a session that has no role and no change.
+func (s *Session) remove() {
 	s.proposals = nil
-	s.donation.stop(s)
-	s.blocks.truncate(0)
-	s.accounts.update(s)
-	s.node.sessions.removeSession(s)
+	s.node.Copier.StopDonation(&s.copy)
+	s.blocks.TruncateBlocks(0)
+	s.node.Sessions.RemoveSession(s.key, s.uid, s)
+	s.updateAccounts()
 }
 
-func (s *session) isMember() bool { return s.role >= wire.RoleBuddy }
+// GetUID returns the session's UID.
+func (s *Session) GetUID() wire.UID { return s.uid }
+
+// GetRole implements memory.Session.
+func (s *Session) GetRole() wire.Role { return s.role }
+
+// GetBlocks returns the blocks that the node keeps of the session.
+func (s *Session) GetBlocks() *memory.Context { return &s.blocks }
+
+// GetPosition implements sessiontable.Session.
+func (s *Session) GetPosition() *sessiontable.Position { return &s.position }
+
+// IsMember reports whether the node is the owner or a buddy.
+func (s *Session) IsMember() bool { return s.role >= wire.RoleBuddy }
 
 // isDependent reports whether the session needs the node, now or in a proposed epoch.
-func (s *session) isDependent() bool {
-	return s.isMember() || s.proposer != nil || len(s.proposals) > 0
-}
+func (s *Session) isDependent() bool { return s.IsMember() || s.isChanging() }
+
+func (s *Session) isChanging() bool { return s.change != nil || len(s.proposals) > 0 }
 
 // isUrgent reports whether a client is waiting for the session.
-func (s *session) isUrgent() bool {
+func (s *Session) isUrgent() bool {
 	return s.isRequested || s.log.IsRunning() || (s.owner != nil && s.owner.hasCalls())
 }
 
-// requestChange reports whether the session may start a read or a reconfiguration. If not, it
-// is reviewed again once it may.
-func (s *session) requestChange() bool {
-	if s.isUrgent() || s.node.admitsBackgroundChange() {
-		return true
-	}
-	s.node.sessions.deferReview(s)
-	return false
-}
-
 // isSealed reports whether the node has stopped acknowledging and releasing (rules 1 and 2).
-func (s *session) isSealed() bool { return s.proposer != nil && s.proposer.isSealing() }
+func (s *Session) isSealed() bool { return s.change != nil && s.change.IsSealing() }
 
-func (s *session) newEvent(kind EventKind, cause Cause) Event {
-	return Event{Kind: kind, Cause: cause, Key: s.key, Epoch: s.record.Epoch}
+// getStandby returns the standby that a member knows of, or 0.
+func (s *Session) getStandby() wire.MemberID {
+	if s.owner != nil {
+		return s.owner.mover.GetStandby()
+	}
+	return s.lastStandby
 }
 
-func (s *session) reportEvent(kind EventKind, cause Cause) {
-	s.node.environment.Report(s.newEvent(kind, cause))
-}
+// QueueReview makes the node's next flush call Review.
+func (s *Session) QueueReview() { s.node.Sessions.QueueReview(s) }
 
-func (s *session) newTurnEvent(kind EventKind, turn *sessionlog.Turn) Event {
-	event := s.newEvent(kind, "")
-	event.Turn = &TurnReport{UID: s.uid, After: turn.After, Model: s.log.GetModel(), Trace: s.log.ReadRequest(turn).Trace, Done: s.log.ReadDone(turn)}
-	return event
-}
-
-func (s *session) reportTurn(kind EventKind, turn *sessionlog.Turn, duration time.Duration) {
-	event := s.newTurnEvent(kind, turn)
-	event.Duration = duration
-	s.node.environment.Report(event)
-}
-
-// review does whatever the session's state calls for, and updates what the node derives from it.
-func (s *session) review() {
+// Review does whatever the session's state calls for. The steps depend on their order: blocks
+// follow the log, roles act on both, a role may need a change of the record, and any of
+// these may alter what the session lacks and claims.
+func (s *Session) Review() {
 	n := s.node
-	for _, id := range s.accounts.listLossyPeers(n.peers) {
+	for _, id := range n.Peers.ListLossyPeers(&s.watches) {
 		s.repeatMessages(id)
 	}
-	if s.log.IsRunning() && s.role != wire.RoleNone {
-		s.usedAt = n.now.Monotonic
+	if s.followsTurn() {
+		s.usedAt = n.Now.Monotonic
 	}
-	s.recency.followLog(s)
-	s.blocks.review()
-	s.donation.review(s)
-	next := s.reviewProposals()
-	switch {
-	case s.owner != nil:
-		next = min(next, s.owner.review())
-	case s.follower != nil:
-		next = min(next, s.follower.review())
-	}
-	next = min(next, s.reviewMembers(), s.reviewDirectory())
+	s.reviewBlocks()
+	next := min(s.reviewProposals(), s.reviewRole(), s.reviewMembers(), s.reviewDirectory())
 	if s.role == wire.RoleNone && !s.isDependent() {
 		// A node loses all its roles at once, and freeing them at once would stall it.
 		expiresAt := s.usedAt.Add(retentionDuration - time.Duration(uint64(s.uid)%uint64(retentionDuration/2)))
-		if !s.record.Exists() || s.log.GetLength() == 0 || n.now.Monotonic >= expiresAt {
+		if !s.record.Exists() || s.log.GetLength() == 0 || n.Now.Monotonic >= expiresAt {
 			s.remove()
 			return
 		}
 		next = min(next, expiresAt)
 	}
-	if s.requestMissingData() {
+	isMissingData := n.Copier.RequestMissingData(&s.copy)
+	if isMissingData {
 		next = min(next, s.getRetryTime())
 	}
-	if s.log.IsRunning() && s.role != wire.RoleNone {
-		next = min(next, getNextMultiple(n.now.Monotonic, batchInterval))
+	if s.followsTurn() {
+		next = min(next, s.getBatchTime())
 	}
-	isChanging := s.proposer != nil || len(s.proposals) > 0
-	s.isSteady = s.log.IsRunning() && !isChanging && (s.owner == nil || s.owner.isSteady())
-	s.accounts.update(s)
-	s.accounts.reviewedSerial = n.peers.serial
-	n.sessions.scheduleReview(s, isChanging || s.isUrgent(), next)
+	s.isSteady = s.log.IsRunning() && !s.isChanging() && (s.owner == nil || s.owner.isSteady())
+	s.updateAccounts()
+	s.checkInvariants()
+	n.Peers.MarkReviewed(&s.watches)
+	n.Sessions.ScheduleReview(s, s.isChanging() || s.isUrgent(), next)
 }
 
-func getNextMultiple(now clock.Monotonic, interval time.Duration) clock.Monotonic {
-	return clock.Monotonic(time.Duration(now).Truncate(interval) + interval)
+func (s *Session) followsTurn() bool { return s.log.IsRunning() && s.role != wire.RoleNone }
+
+func (s *Session) reviewRole() clock.Monotonic {
+	switch s.role {
+	case wire.RoleNone:
+		return clock.Never
+	case wire.RoleOwner:
+		return s.owner.review()
+	default:
+		return s.reviewFollower()
+	}
+}
+
+func (s *Session) checkInvariants() {
+	isOwner, isFollower := s.role == wire.RoleOwner, s.role != wire.RoleOwner && s.role != wire.RoleNone
+	if isOwner != (s.owner != nil) || isFollower != (s.follower != nil) || (s.IsMember() && !s.record.HasMember(s.node.Settings.Self.ID)) {
+		panic(fmt.Sprintf("role %d with owner %p and follower %p in record %+v", s.role, s.owner, s.follower, s.record))
+	}
+	if isFollower && s.follower.IsSealed() != s.isSealed() {
+		panic(fmt.Sprintf("follower has isSealed %v, but its session has %v", s.follower.IsSealed(), s.isSealed()))
+	}
+}
+
+func (s *Session) getBatchTime() clock.Monotonic {
+	return s.node.Now.Monotonic.GetNextMultiple(nodeconfig.BatchInterval)
 }
 
 // getRetryTime returns when to look again at something for which the session waits.
-func (s *session) getRetryTime() clock.Monotonic {
+func (s *Session) getRetryTime() clock.Monotonic {
 	if s.isUrgent() && s.role != wire.RoleStandby {
-		return getNextMultiple(s.node.now.Monotonic, link.TickInterval)
+		return s.node.Now.Monotonic.GetNextMultiple(link.TickInterval)
 	}
-	return getNextMultiple(s.node.now.Monotonic, batchInterval)
+	return s.getBatchTime()
 }
 
-// isOutdated reports whether something has changed since the last review that the session
+// IsOutdated reports whether something has changed since the last review that the session
 // must react to.
-func (s *session) isOutdated() bool {
+func (s *Session) IsOutdated() bool {
 	n := s.node
-	if s.owner != nil && (n.health.evacuation != "" || s.owner.mover.isWaitingForNode() || s.accounts.counts.sameRack > 0) {
+	if s.owner != nil && (n.Health.IsEvacuating() || s.owner.mover.IsWaitingForNode() || s.counts.SameRack > 0) {
 		return true
 	}
-	return s.verifiedIn != n.arbiter.GetRegistration() || s.accounts.hasChangedPeer(n.peers)
+	return s.verifiedIn != n.Arbiter.GetRegistration() || n.Peers.HasChangedPeer(&s.watches)
 }
 
 // repeatMessages repeats whatever may have been in the frames lost to or from peer.
-func (s *session) repeatMessages(peer wire.MemberID) {
-	if s.proposer != nil {
-		s.proposer.RepeatPrepare(peer)
+func (s *Session) repeatMessages(peer wire.MemberID) {
+	if s.change != nil {
+		s.change.RepeatPrepare(peer)
 	}
 	if len(s.proposals) > 0 {
 		s.needsRead = true
@@ -205,14 +231,18 @@ func (s *session) repeatMessages(peer wire.MemberID) {
 	if s.owner != nil {
 		s.owner.repeatMessages(peer)
 	} else if s.follower != nil && peer == s.record.Owner {
-		s.follower.sendAck() // an owner that has dismissed the node says so again
+		s.follower.SendAck() // an owner that has dismissed the node says so again
 	}
 }
 
-func (s *session) handleReject(from wire.MemberID) {
+// HandleReject takes a peer's statement that it has no such role in an epoch.
+func (s *Session) HandleReject(from wire.MemberID, reject *wire.Reject) {
+	if reject.Epoch != s.record.Epoch {
+		return
+	}
 	switch {
 	case s.owner != nil:
-		if progress := s.owner.leader.FindFollower(from); progress != nil {
+		if progress := s.owner.followers.FindFollower(from); progress != nil {
 			progress.HasRejected = true
 		}
 	case s.role == wire.RoleBuddy && from == s.record.Owner:
@@ -220,45 +250,4 @@ func (s *session) handleReject(from wire.MemberID) {
 	case s.follower != nil && from == s.record.Owner:
 		s.follower.isDismissed = true
 	}
-}
-
-// reviewMembers starts a failover if a member has failed, and returns when to look again.
-func (s *session) reviewMembers() clock.Monotonic {
-	failed := s.findFailedMember()
-	if failed == nil {
-		return clock.Never
-	}
-	if s.proposer != nil && s.proposer.Kind == reconfig.KindMove && s.proposer.CanAbandon() {
-		s.proposer.abandon(wire.Reply{})
-	}
-	isDue := !failed.IsSuspected() || failed.GetSuspicionAge() >= s.getFailoverDelay(failed)
-	if s.proposer == nil && isDue {
-		if !s.requestChange() {
-			return clock.Never
-		}
-		proposeFailover(s, failed)
-	}
-	return s.getRetryTime()
-}
-
-// findFailedMember returns the peer that a member of the session has to replace, or nil.
-func (s *session) findFailedMember() *peer {
-	if s.owner != nil {
-		return s.owner.findFailedBuddy()
-	}
-	if s.role == wire.RoleBuddy && s.node.peers.isSuspected(s.record.Owner) {
-		return s.node.peers.GetPeer(s.record.Owner)
-	}
-	return nil
-}
-
-// getFailoverDelay returns how long after the suspicion of failed the node waits.
-func (s *session) getFailoverDelay(failed *peer) (delay time.Duration) {
-	if !s.isUrgent() {
-		delay = sweepDelay
-	}
-	if s.follower != nil {
-		delay += s.follower.getTakeoverDelay(failed)
-	}
-	return delay
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/member/certs"
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/operations/admin"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 )
@@ -56,7 +56,7 @@ func TestClusterLifecycle(t *testing.T) {
 		requireNoError(t, local.Restart(t.Context(), restarted))
 		requireNoError(t, local.WaitUntilReady(t.Context(), restarted))
 
-		var status struct{ Config session.Config }
+		var status struct{ Config nodeconfig.Config }
 		requireNoError(t, admin.NewClient(nil).GetJSON(t.Context(), restarted.AdminURL+"/v1/node", &status))
 		config := status.Config
 		if config.Self.Name != "node-2" || config.Self.Rack != "rack-0" || config.Self.Address != restarted.Address ||

@@ -25,6 +25,12 @@ func (t Monotonic) Add(duration time.Duration) Monotonic { return t + Monotonic(
 // Sub returns the time from earlier to t.
 func (t Monotonic) Sub(earlier Monotonic) time.Duration { return time.Duration(t - earlier) }
 
+// GetNextMultiple returns the first multiple of interval after t. Timers that are aligned in
+// this way fire together, so their messages share frames.
+func (t Monotonic) GetNextMultiple(interval time.Duration) Monotonic {
+	return Monotonic(time.Duration(t).Truncate(interval) + interval)
+}
+
 // Add returns the reading that is duration after t.
 func (t Running) Add(duration time.Duration) Running { return t + Running(duration) }
 

@@ -62,6 +62,9 @@ func (f *Follower) SetSealed(isSealed bool) {
 	f.ApplyPending()
 }
 
+// IsSealed returns the argument of the last SetSealed.
+func (f *Follower) IsSealed() bool { return f.isSealed }
+
 // GetApplied returns the latest checkpoint that the follower may acknowledge, and its index.
 func (f *Follower) GetApplied() (*wire.Checkpoint, uint64) { return &f.applied, f.appliedIndex }
 

@@ -95,6 +95,16 @@ func (l *Leader) ListFollowers() []*Progress { return l.followers }
 // ListBuddies returns the followers that the record names.
 func (l *Leader) ListBuddies() []*Progress { return l.followers[:len(l.config.Record.Buddies)] }
 
+// ListVoters returns the followers for which commits wait.
+func (l *Leader) ListVoters() (ids []wire.MemberID) {
+	for _, follower := range l.followers {
+		if follower.IsVoter {
+			ids = append(ids, follower.ID)
+		}
+	}
+	return ids
+}
+
 // FindFollower returns the follower with id, or nil.
 func (l *Leader) FindFollower(id wire.MemberID) *Progress {
 	for _, follower := range l.followers {

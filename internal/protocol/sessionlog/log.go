@@ -10,6 +10,9 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
+// SizeLimit leaves space in a log for one more token and a done event.
+const SizeLimit = wire.MaxLogSize - 1<<20
+
 // A slice that grows by n elements at once gets n/spareDivisor more, so that the next tokens
 // do not copy it again.
 const spareDivisor = 16

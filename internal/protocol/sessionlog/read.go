@@ -13,6 +13,9 @@ import (
 // GetLength returns the size of the log's whole entries, in bytes.
 func (l *Log) GetLength() int { return l.length }
 
+// IsFull reports whether the log exceeds SizeLimit.
+func (l *Log) IsFull() bool { return l.length > SizeLimit }
+
 // GetReceivedLength is like GetLength, but includes the start of an entry in transit.
 func (l *Log) GetReceivedLength() int { return len(l.data) }
 
@@ -80,6 +83,9 @@ func (l *Log) GetLastTurn() *Turn { return &l.turns[len(l.turns)-1] }
 
 // IsRunning reports whether the last turn lacks its done event.
 func (l *Log) IsRunning() bool { return len(l.turns) > 0 && l.GetLastTurn().DoneID == 0 }
+
+// IsStreaming reports whether the last turn is running and has its first token.
+func (l *Log) IsStreaming() bool { return l.IsRunning() && l.CountOutputTokens() > 0 }
 
 // CountOutputTokens returns the number of tokens that the last turn has generated.
 func (l *Log) CountOutputTokens() int {

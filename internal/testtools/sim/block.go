@@ -78,7 +78,7 @@ func (n *node) getHeldBlock(handle blockstore.Handle) *heldBlock {
 	return &n.heldBlocks[handle]
 }
 
-// ReleaseBlock implements session.Environment.
+// ReleaseBlock implements host.Environment.
 func (n *node) ReleaseBlock(handle blockstore.Handle) {
 	n.getHeldBlock(handle).number = 0
 	n.heldCount--
@@ -93,7 +93,7 @@ type sentBlock struct {
 	hasData bool
 }
 
-// SendBlock implements session.Environment.
+// SendBlock implements host.Environment.
 func (n *node) SendBlock(id wire.MemberID, header wire.BlockHeader, handle blockstore.Handle) {
 	w := n.world
 	n.unsentBlocks = append(n.unsentBlocks, sentBlock{header: header, hasData: handle != 0})

@@ -84,7 +84,7 @@ func (w *world) drawDirectoryDelay() time.Duration {
 	return w.directoryDelay + w.drawOffset(2*w.directoryDelay)
 }
 
-// CallDirectory implements session.Environment and router.Environment.
+// CallDirectory implements host.Environment and router.Environment.
 func (p *process) CallDirectory(request wire.DirectoryRequest) {
 	w := p.world
 	w.writeTrace("%s>directory %+v", p.member.Name, request)

@@ -38,7 +38,7 @@ func (d simulatedDisk) hasBlock(checksum uint64) bool {
 	return false
 }
 
-// StartDiskJob implements session.Environment. The job takes effect when it completes.
+// StartDiskJob implements host.Environment. The job takes effect when it completes.
 func (n *node) StartDiskJob(job *diskcache.Job) {
 	w := n.world
 	written := make([]sentBlock, len(job.Blocks))

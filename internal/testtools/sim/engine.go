@@ -10,7 +10,7 @@ import (
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/node/executor"
 	"github.com/caldera-inference/tandem/internal/node/generation"
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/session/call"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 )
 
@@ -81,13 +81,13 @@ func (e *simulatedEngine) crashEngine(downtime time.Duration) {
 	})
 }
 
-// Render implements session.Environment.
-func (n *node) Render(job *session.RenderJob) {
+// Render implements host.Environment.
+func (n *node) Render(job *call.RenderJob) {
 	job.Tokens, job.Err = executor.RenderRequest(context.Background(), n.engine.renderer, job.Model, job.Request)
 	n.scheduleInput(n.world.drawOffset(maxRenderDuration), localSource, func(now clock.Monotonic) { n.host.HandleRendered(now, job) })
 }
 
-// SendCommands implements session.Environment.
+// SendCommands implements host.Environment.
 func (n *node) SendCommands(commands []generation.Command) {
 	w, e := n.world, n.engine
 	if !e.isRunning {

@@ -3,7 +3,7 @@ package sim
 import (
 	"net/http"
 
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	recorded "github.com/caldera-inference/tandem/test/history"
 )
@@ -79,7 +79,7 @@ func (r *sampleRecorder) recordWrite(key string, record wire.Record) {
 }
 
 // recordReport keeps the failovers of all sessions.
-func (r *sampleRecorder) recordReport(n *node, event session.Event) {
+func (r *sampleRecorder) recordReport(n *node, event telemetry.Event) {
 	if event.IsFailover() {
 		r.sample.Failovers = append(r.sample.Failovers, recorded.Failover{SessionID: event.Key, Node: n.member.Name, Peer: event.Peer, Cause: string(event.Cause)})
 	}

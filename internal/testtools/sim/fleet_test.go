@@ -12,7 +12,7 @@ import (
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/fake"
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -43,7 +43,7 @@ type fleet struct {
 
 func newFleet(nodeCount, rackCount int) *fleet {
 	w := newWorld(0, nil)
-	config := session.NewDefaultConfig()
+	config := nodeconfig.NewDefaultConfig()
 	config.Engine = w.config.Engine
 	config.Engine.BlockSize = *fleetBlockSize
 	config.Engine.IsExact = true

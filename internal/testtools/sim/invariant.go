@@ -3,7 +3,8 @@ package sim
 import (
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/host"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
 )
 
 const (
@@ -47,9 +48,9 @@ func (c *clientCall) checkPause() {
 
 // checkTotals compares a Host's accounting with the references that it holds and
 // with its sessions.
-func (n *node) checkTotals(stats session.Stats) {
+func (n *node) checkTotals(stats host.Stats) {
 	w := n.world
-	stats.Counters = session.Counters{} // they would only lengthen the messages
+	stats.Counters = telemetry.Counters{} // they would only lengthen the messages
 	switch {
 	case stats.HeldBytes != int64(n.heldCount*w.config.Engine.BlockSize):
 		w.failCheck("block reference", "%s has %d references: %+v", n.member.Name, n.heldCount, stats)

@@ -6,7 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/host"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -104,8 +105,8 @@ func (w *world) findLeak() error {
 	}
 	for _, n := range w.nodes {
 		stats := n.host.GetStats()
-		stats.Counters = session.Counters{}
-		expected := session.Stats{Headroom: stats.Headroom, IsReady: true, Peers: stats.Peers, Partners: stats.Partners}
+		stats.Counters = telemetry.Counters{}
+		expected := host.Stats{Headroom: stats.Headroom, IsReady: true, Peers: stats.Peers, Partners: stats.Partners}
 		if stats != expected || n.store.CountReferenced() > 0 || len(n.engine.sequences) > 0 || len(n.disk) > 0 {
 			return fmt.Errorf("%s has %d blocks, %d sequences and %+v", n.member.Name, n.store.CountReferenced(), len(n.engine.sequences), stats)
 		}

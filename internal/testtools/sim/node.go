@@ -6,18 +6,19 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/host"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// node implements session.Environment.
+// node implements host.Environment.
 type node struct {
 	*process
 	engine *simulatedEngine
 	disk   simulatedDisk
 	index  int
-	host   *session.Host
+	host   *host.Host
 	store  *blockstore.Store
 	// heldBlocks is indexed by handle. heldCount are held, of blockCount that ever were.
 	heldBlocks            []heldBlock
@@ -44,7 +45,7 @@ func (w *world) startNode(index int) {
 	n := &node{process: p, index: index, store: takeStore()}
 	n.engine = startEngine(n)
 	n.disk = simulatedDisk{}
-	n.host = session.NewHost(config, n)
+	n.host = host.New(config, n)
 	p.machine, p.node, w.nodes[index] = n.host, n, n
 }
 
@@ -83,8 +84,8 @@ func (n *node) startDrain(timeout time.Duration, onExit func()) {
 	pollDrain()
 }
 
-// Report implements session.Environment.
-func (n *node) Report(event session.Event) {
+// Report implements host.Environment.
+func (n *node) Report(event telemetry.Event) {
 	w := n.world
 	w.writeTrace("%s reports %+v", n.member.Name, event)
 	if w.observer != nil {
@@ -92,10 +93,10 @@ func (n *node) Report(event session.Event) {
 	}
 	cause, _, _ := strings.Cut(string(event.Cause), " block ") // omits the checksums
 	w.counts[fmt.Sprint("event ", event.Kind, " ", cause)]++
-	if event.Kind == session.EventRebuilding && w.mode != modeMultiple && w.config.MemoryBytes >= maxMemoryBlocks*nominalBlockSize {
+	if event.Kind == telemetry.EventRebuilding && w.mode != modeMultiple && w.config.MemoryBytes >= maxMemoryBlocks*nominalBlockSize {
 		w.failCheck("unnecessary rebuild", "%s reports %+v", n.member.Name, event)
 	}
-	if event.Kind == session.EventSuspected && w.mode == modePlanned && !w.isConstrained {
+	if event.Kind == telemetry.EventSuspected && w.mode == modePlanned && !w.isConstrained {
 		w.failCheck("suspicion without a fault", "%s reports %+v", n.member.Name, event)
 	}
 	if event.IsFailover() && w.mode == modePlanned && !w.isConstrained {

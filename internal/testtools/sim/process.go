@@ -9,7 +9,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// stateMachine is what session.Host and router.Router have in common.
+// stateMachine is what host.Host and router.Router have in common.
 type stateMachine interface {
 	HandleFrame(now clock.Monotonic, from wire.MemberID, frame []byte) error
 	HandleRefused(now clock.Monotonic, peer wire.MemberID)

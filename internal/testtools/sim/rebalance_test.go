@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/host"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -30,10 +31,10 @@ func runLoadedFleet(t *testing.T, f *fleet, streamCount int, script func()) {
 }
 
 // findNode returns an error that describes a node whose statistics match, or nil.
-func (w *world) findNode(matches func(session.Stats) bool) error {
+func (w *world) findNode(matches func(host.Stats) bool) error {
 	for _, n := range w.nodes {
 		if stats := n.host.GetStats(); !n.isDead && matches(stats) {
-			stats.Counters = session.Counters{}
+			stats.Counters = telemetry.Counters{}
 			return errors.New(formatText("%s has %v", n.member.Name, stats))
 		}
 	}
@@ -45,12 +46,12 @@ func TestReturningRackRestoresTakeoverReserve(t *testing.T) {
 	f := newFleet(16, 8)
 	runLoadedFleet(t, f, streamCount, func() {
 		f.measureFault((*fault).powerOffNode, f.nodes[0], f.nodes[8])
-		if f.findNode(func(stats session.Stats) bool { return stats.Headroom < 0 }) == nil {
+		if f.findNode(func(stats host.Stats) bool { return stats.Headroom < 0 }) == nil {
 			f.failCheck("test setup", "14 nodes have a reserve for the streams of 16")
 		}
 		f.runFor(faultInterval)
 		f.waitUntil("no recovery", func() error {
-			return f.findNode(func(stats session.Stats) bool {
+			return f.findNode(func(stats host.Stats) bool {
 				return stats.Headroom < 0 || min(stats.Owned, stats.Backed) < streamCount*2/3
 			})
 		})
@@ -92,7 +93,7 @@ func TestRestartedNodeTakesItsShareFromFewPartners(t *testing.T) {
 		(&fault{world: f.world, target: f.nodes[0], duration: 15 * time.Second}).drainNode()
 		f.runFor(5 * time.Second)
 		f.waitUntil("no recovery", func() error {
-			return f.findNode(func(stats session.Stats) bool { return stats.Owned < streamCount*2/3 })
+			return f.findNode(func(stats host.Stats) bool { return stats.Owned < streamCount*2/3 })
 		})
 	})
 }

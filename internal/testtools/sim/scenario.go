@@ -6,7 +6,7 @@ import (
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/fake"
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 )
 
 const (
@@ -38,7 +38,7 @@ type scenario struct {
 	mode                               faultMode
 	nodeCount, rackCount, gatewayCount int
 	keyCount                           int
-	config                             session.Config
+	config                             nodeconfig.Config
 	// isConstrained reports that slots, memory or link are too small for the workload.
 	isConstrained bool
 	// allowsRefusals accepts no_capacity, and keeps the limit on pauses.
@@ -71,7 +71,7 @@ type scenario struct {
 }
 
 func (w *world) generateScenario() scenario {
-	config := session.NewDefaultConfig()
+	config := nodeconfig.NewDefaultConfig()
 	config.Engine = engine.Info{
 		Models: []string{fake.Model, fake.RandomModel}, BlockSize: nominalBlockSize, TokensPerBlock: fake.TokensPerBlock,
 		EndlessModels: []string{fake.Model, fake.RandomModel}, StateSize: 64,

@@ -16,7 +16,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -44,7 +44,7 @@ type observer interface {
 	recordFrame(from, to wire.MemberID, frame []byte)
 	recordBlocks(from, to wire.MemberID, blocks []sentBlock)
 	recordWrite(key string, record wire.Record)
-	recordReport(n *node, event session.Event)
+	recordReport(n *node, event telemetry.Event)
 	recordEvent(call *clientCall, id uint64, entry *wire.Entry)
 }
 

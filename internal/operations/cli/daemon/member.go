@@ -19,7 +19,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/member/certs"
 	"github.com/caldera-inference/tandem/internal/member/companion"
 	"github.com/caldera-inference/tandem/internal/member/tracing"
-	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/operations/admin"
 	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -49,7 +49,7 @@ func (o *MemberOptions) AddFlags(set *pflag.FlagSet) {
 	o.Endpoints = flags.Endpoints{"127.0.0.1:2379"}
 	flags.AddEndpoints(set, &o.Endpoints)
 	o.ProcessOptions.AddFlags(set)
-	set.DurationVar(&o.IdleTimeout, "idle-timeout", session.NewDefaultConfig().IdleTimeout, "time for which an idle or failed session is kept")
+	set.DurationVar(&o.IdleTimeout, "idle-timeout", nodeconfig.NewDefaultConfig().IdleTimeout, "time for which an idle or failed session is kept")
 	set.DurationVar(&o.DrainTimeout, "drain-timeout", o.DrainTimeout, "longest time between the start of a drain and the exit")
 	set.Uint16Var(&o.MaxProtocolVersion, "max-protocol-version", wire.MaxProtocolVersion, "highest `version` of the member protocol to use; 2 turns prefix lookups off")
 }

@@ -3,11 +3,11 @@ package mutation
 // The rule numbers are those of docs/architecture.md.
 var mutations = []mutation{
 	{"rule 1: sealed buddy acknowledges", simulator, []edit{
-		{"node/session/follower.go", "return // rule 1", ""},
+		{"node/session/follower/follower.go", "return // rule 1", ""},
 		{"protocol/replica/follower.go", "return // rule 1", ""},
 	}},
 	{"rule 2: sealed owner releases", simulator, []edit{
-		{"node/session/owner.go", "if s.isSealed() { // rule 2", "if false {"},
+		{"node/session/token.go", "if o.session.isSealed() { // rule 2", "if false {"},
 		{"protocol/replica/leader.go", "return false // rule 2", ""},
 	}},
 	{"rule 3: swap precedes the acknowledgement", simulator, []edit{
@@ -32,8 +32,8 @@ var mutations = []mutation{
 		{"protocol/reconfig/proposals.go", " // rule 6", "; *p = slices.DeleteFunc(*p, func(other *Proposal) bool { return !isReplaced(other) })"},
 	}},
 	{"rule 7: later epoch replaces an unresolved proposal", simulator, []edit{
-		{"node/session/candidate.go", "s.observeRecord(prepare.Base) // rule 7",
-			"if prepare.Base.Epoch > s.record.Epoch { s.proposals = nil }; s.observeRecord(prepare.Base)"},
+		{"node/session/candidate.go", "s.ObserveRecord(prepare.Base) // rule 7",
+			"if prepare.Base.Epoch > s.record.Epoch { s.proposals = nil }; s.ObserveRecord(prepare.Base)"},
 	}},
 	// Package link drops reordered frames, so no simulated network can break rule 8.
 	{"rule 8: earlier attempt replaces a later one", detector{"protocol/reconfig", "TestInteractions"}, []edit{
@@ -43,22 +43,22 @@ var mutations = []mutation{
 		{"protocol/reconfig/change.go", "reply.Attempt != c.prepare.Next.Attempt", "false"},
 	}},
 	{"rule 10: records are compared without UID", simulator, []edit{
-		{"node/session/epoch.go", "record.UID == s.uid && record.Epoch >=", "record.Exists() && record.Epoch >="},
+		{"node/session/directory.go", "record.UID == s.uid && record.Epoch >=", "record.Exists() && record.Epoch >="},
 	}},
 	{"rule 10: sessions outlive a restore", simulator, []edit{
-		{"node/session/epoch.go", "!= registration // rule 10", "!= registration && false"},
+		{"node/session/directory.go", "!= registration // rule 10", "!= registration && false"},
 	}},
 	{"rule 11: absent record means deleted", simulator, []edit{
-		{"node/session/epoch.go", "result.RegistrationEnded &&", ""},
+		{"node/session/directory.go", "result.RegistrationEnded &&", ""},
 	}},
 	{"rule 11: aborted creation leaks", simulator, []edit{
-		{"node/session/epoch.go", "result.RegistrationEnded &&", "false &&"},
+		{"node/session/directory.go", "result.RegistrationEnded &&", "false &&"},
 	}},
 	{"rule 12: candidate ignores its proposer", simulator, []edit{
 		{"node/session/candidate.go", "if s.proposals.QueryProposers(", "if false && s.proposals.QueryProposers("},
 	}},
 	{"rule 13: isolated member fails the session", simulator, []edit{
-		{"node/session/proposer.go", "!member.IsRefused() && (member.Registered || !member.IsSuspected())", "!member.IsSuspected()"},
+		{"node/session/proposer/candidates.go", "!member.IsRefused() && (member.Registered || !member.IsSuspected())", "!member.IsSuspected()"},
 	}},
 	{"rule 13: gateway fails a silent session", simulator, []edit{
 		{"gateway/router/locator.go", "!peer.Registered && ", ""},
@@ -67,7 +67,7 @@ var mutations = []mutation{
 		{"protocol/delivery/delivery.go", " && o.replies[0].Index <= committedIndex", ""},
 	}},
 	{"rule 14: refusal without confirmed ownership", simulator, []edit{
-		{"node/session/call.go", "c.replyWhenCommitted(s, wire.Reply{Code: code, Message: message}, 0)", "c.sendReply(wire.Reply{Code: code, Record: s.record})"},
+		{"node/session/serve.go", "o.queueReply(c, refusal) // rule 14", "c.SendReply(wire.Reply{Code: refusal.Code, Record: s.record})"},
 	}},
 	{"rule 15: record without replicas stays", simulator, []edit{
 		{"gateway/router/locator.go", "&& l.isEveryReplicaGone(rt)", "&& false"},
@@ -92,46 +92,46 @@ var mutations = []mutation{
 		{"protocol/replica/leader.go", "follower.IsVoter || next.HasMember", "next.HasMember"},
 	}},
 	{"rule 18: swap precedes the joint commit", simulator, []edit{
-		{"node/session/proposer.go", "s.owner.leader.IsJointCommitted() // rule 18", "true"},
+		{"node/session/change.go", "s.owner.followers.IsJointCommitted() // rule 18", "true"},
 	}},
 	{"rule 19: a buddy gets appends before the successor", detector{"testtools/sim", "TestHandoverLosesLastAppends"}, []edit{
 		{"protocol/replica/leader.go", "l.successor = l.FindFollower(next.Owner)", ""},
 	}},
 	{"rule 19: former owner keeps its uncommitted entries", simulator, []edit{
-		{"node/session/epoch.go", "s.owner.leader.GetCommitted().Checkpoint // rule 19", "s.owner.getCheckpoint()"},
+		{"node/session/epoch.go", "s.owner.followers.GetCommitted().Checkpoint // rule 19", "s.owner.getCheckpoint()"},
 	}},
 	{"rule 20: non-member keeps its uncommitted entries", simulator, []edit{
 		{"node/session/epoch.go", "s.log.Truncate(s.committedLength) // rule 20", ""},
 	}},
 	{"rule 20: log bytes are served across epochs", simulator, []edit{
-		{"node/session/transfer.go", "s.record.Epoch != request.Epoch", "false"},
+		{"node/copier/serve.go", "source.session.GetEpoch() != request.Epoch", "false"},
 	}},
 	{"rule 20: log bytes are accepted across epochs", simulator, []edit{
-		{"node/session/transfer.go", "s.record.Epoch != chunk.Epoch", "false"},
+		{"node/copier/copier.go", "target.session.GetEpoch() != chunk.Epoch", "false"},
 	}},
 	{"rule 21: a block is accepted by its index", detector{"testtools/sim", "TestLateBlockOfReplacedAnswer"}, []edit{
-		{"node/session/transfer.go", "n.blocks.GetKey(&s.blocks.List, index) != header.Key", "false"},
+		{"node/copier/copier.go", "!services.Index.HasKey(target.blocks.GetList(), int(header.Index), header.Key)", "false"},
 	}},
 	{"rule 21: blocks outlive their tokens", simulator, []edit{
-		{"node/session/memory.go", "s.log.TakeUnchangedTokens()", "len(s.log.GetTokens())"},
+		{"node/memory/context.go", "c.log.TakeUnchangedTokens()", "len(c.log.GetTokens())"},
 	}},
 	{"rule 21: keys omit the tenant", simulator, []edit{
 		{"node/blockindex/blockindex.go", `%q", tenant, model`, `%q", "", model`},
 	}},
 	{"rule 22: the block lag is unbounded", simulator, []edit{
-		{"node/session/runner.go", "+maxLagTokens) // rule 22", "+1<<30)"},
+		{"node/session/tracker/tracker.go", "+nodeconfig.MaxLagTokens) // rule 22", "+1<<30)"},
 	}},
 	{"standby receives uncommitted entries", simulator, []edit{
 		{"protocol/replica/leader.go", "wire.Checkpoint{Length: l.committed.Checkpoint.Length}", "wire.Checkpoint{Length: l.config.Log.GetLength()}"},
 	}},
 	{"failover ignores the standby", detector{"testtools/sim", "TestFailoverSendsOnlyTail"}, []edit{
-		{"node/session/proposer.go", "p.search.Holders = []wire.MemberID{s.standby}", ""},
+		{"node/session/failover.go", "Standby: s.getStandby(), ", ""},
 	}},
 	{"an erased turn keeps its blocks", simulator, []edit{
 		{"protocol/sessionlog/log.go", "l.truncateContext(l.ReadRequest(turn).Context.Keep)", ""},
 	}},
 	{"token precedes the acknowledgement", simulator, []edit{
-		{"node/session/owner.go", "committedEvents := o.leader.GetCommitted().EventCount", "committedEvents := s.log.CountEvents()"},
+		{"node/session/token.go", "committedEvents := o.followers.GetCommitted().EventCount", "committedEvents := o.session.log.CountEvents()"},
 	}},
 	{"gateway accepts an earlier epoch", fencing, []edit{
 		{"gateway/router/receiver.go", "case events.Epoch < call.route.record.Epoch:\n\t\tr.stats.StaleRejected++\n\t\treturn nil",

@@ -1,0 +1,125 @@
+package copier
+
+import (
+	"github.com/caldera-inference/tandem/internal/node/memory"
+	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
+	"github.com/caldera-inference/tandem/internal/protocol/transfer"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Range is a part of a session that the node lacks and Source has.
+type Range struct {
+	Source   wire.MemberID
+	Object   wire.Object
+	Priority wire.TransferPriority
+	From, To int
+}
+
+// Session is what a Copier needs of a session.
+type Session interface {
+	// GetEpoch returns the latest epoch that the node knows.
+	GetEpoch() uint64
+	// AppendMissingRanges appends what the node should fetch, most urgent first.
+	AppendMissingRanges(ranges []Range) []Range
+	// AcceptsLog reports whether ExtendLog may be called, with bytes of the same epoch.
+	AcceptsLog() bool
+	ExtendLog(offset int, data []byte) error
+	// ReportBlocks follows the last block of an answer.
+	ReportBlocks()
+	// QueueReview follows any other change of the session's blocks.
+	QueueReview()
+}
+
+// Copy is one session's part of a Copier.
+type Copy struct {
+	session    Session
+	uid        wire.UID
+	log        *sessionlog.Log
+	blocks     *memory.Context
+	logRequest logRequest
+	donation   *donation
+}
+
+// NewCopy returns the Copy of session. It retains log and blocks.
+func NewCopy(session Session, uid wire.UID, log *sessionlog.Log, blocks *memory.Context) Copy {
+	return Copy{session: session, uid: uid, log: log, blocks: blocks}
+}
+
+// listMissingRanges returns a slice that is valid until the next call.
+func (c *Copier) listMissingRanges(target *Copy) []Range {
+	c.ranges = target.session.AppendMissingRanges(c.ranges[:0])
+	if d := target.donation; d != nil {
+		c.ranges = append(c.ranges, Range{d.donor.Owner, wire.ObjectBlocks, wire.TransferInput, target.blocks.CountHeld(), target.blocks.CountListed()})
+	}
+	return c.ranges
+}
+
+// RequestMissingData queues the demands of target, and reports whether it has any. The caller
+// repeats it while it has, because a failed request ends its demand.
+func (c *Copier) RequestMissingData(target *Copy) (isMissing bool) {
+	for _, missing := range c.listMissingRanges(target) {
+		if !c.services.Peers.IsSuspected(missing.Source) {
+			c.fetcher.AddDemand(transfer.Demand{UID: target.uid, Source: missing.Source, Priority: missing.Priority})
+			isMissing = true
+		}
+	}
+	return isMissing
+}
+
+// sendFetch is a transfer.RequestFunc.
+func (c *Copier) sendFetch(demand transfer.Demand, ticket uint64, maxBytes int) (wire.Object, int) {
+	target := c.services.FindCopy(demand.UID)
+	if target == nil || c.services.Peers.IsSuspected(demand.Source) {
+		return wire.ObjectLog, 0
+	}
+	for _, missing := range c.listMissingRanges(target) {
+		if missing.Source != demand.Source || missing.Priority != demand.Priority {
+			continue
+		}
+		c.fetch = wire.Fetch{UID: target.uid, Epoch: target.session.GetEpoch(), Ticket: ticket, Object: missing.Object, Priority: missing.Priority}
+		byteCount := c.claimRange(target, missing, maxBytes, &c.fetch)
+		if byteCount > 0 {
+			c.services.Peers.Send(demand.Source, &c.fetch)
+			return missing.Object, byteCount
+		}
+	}
+	return wire.ObjectLog, 0
+}
+
+// claimRange completes fetch with the first part of missing that is not requested yet, and
+// returns the size of the answer.
+func (c *Copier) claimRange(target *Copy, missing Range, maxBytes int, fetch *wire.Fetch) int {
+	if missing.Object == wire.ObjectLog {
+		fetch.First, fetch.Count = target.logRequest.claimRange(missing, fetch.Epoch, maxBytes, fetch.Ticket, c.fetcher)
+		return fetch.Count
+	}
+	if d := target.donation; d != nil {
+		fetch.UID = d.donor.UID
+		fetch.Epoch = d.donor.Epoch
+	}
+	from, blockBytes := max(missing.From, target.blocks.FindLoadEnd()), c.services.Settings.Budget.BlockBytes
+	fetch.First, fetch.Count = c.services.Index.ClaimRange(target.blocks.GetList(), from, missing.To, maxBytes/blockBytes, fetch.Ticket, c.fetcher.IsPending)
+	return fetch.Count * blockBytes
+}
+
+// logRequest is the latest request for a part of a session's log, which ends at end.
+type logRequest struct {
+	ticket, epoch uint64
+	source        wire.MemberID
+	priority      wire.TransferPriority
+	end           int
+}
+
+// claimRange returns the next part of missing. It follows a pending request only if the
+// answers are certain to arrive in order.
+func (r *logRequest) claimRange(missing Range, epoch uint64, maxBytes int, ticket uint64, fetcher *transfer.Fetcher) (first, count int) {
+	first = missing.From
+	if r.source == missing.Source && r.priority == missing.Priority && r.epoch == epoch && fetcher.IsPending(r.ticket) {
+		first = max(first, r.end)
+	}
+	if first >= missing.To {
+		return first, 0
+	}
+	*r = logRequest{ticket, epoch, missing.Source, missing.Priority, min(missing.To, first+maxBytes)}
+	return first, r.end - first
+}

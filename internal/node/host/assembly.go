@@ -1,0 +1,74 @@
+package host
+
+import (
+	"math/rand/v2"
+
+	"github.com/caldera-inference/tandem/internal/member/placement"
+	"github.com/caldera-inference/tandem/internal/node/admission"
+	"github.com/caldera-inference/tandem/internal/node/blockindex"
+	"github.com/caldera-inference/tandem/internal/node/census"
+	"github.com/caldera-inference/tandem/internal/node/copier"
+	"github.com/caldera-inference/tandem/internal/node/diskcache"
+	"github.com/caldera-inference/tandem/internal/node/generation"
+	"github.com/caldera-inference/tandem/internal/node/health"
+	"github.com/caldera-inference/tandem/internal/node/memory"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/node/peers"
+	"github.com/caldera-inference/tandem/internal/node/planner"
+	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/session/call"
+	"github.com/caldera-inference/tandem/internal/node/session/follower"
+	"github.com/caldera-inference/tandem/internal/node/session/mover"
+	"github.com/caldera-inference/tandem/internal/node/session/proposer"
+	"github.com/caldera-inference/tandem/internal/node/session/runner"
+	"github.com/caldera-inference/tandem/internal/node/session/tracker"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/protocol/arbiter"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/prefix"
+)
+
+// New returns a Host without sessions. config must be valid.
+func New(config nodeconfig.Config, environment Environment) *Host {
+	settings := nodeconfig.NewSettings(config)
+	info, self, now := &settings.Engine, &settings.Self, &clock.Time{}
+	sessions, hintIndex := newSessionTable(), prefix.NewIndex()
+	blocks := blockindex.New(info.TokensPerBlock, environment.ReleaseBlock)
+	disk := diskcache.New(settings.DiskBytes, info.BlockSize, blocks, environment)
+	n := &session.Services{
+		Settings: settings, Now: now, Sessions: sessions.Table, Census: census.New(),
+		Random:    rand.New(rand.NewPCG(settings.Seed, uint64(self.ID))),
+		Recorder:  &telemetry.Recorder{Report: environment.Report},
+		Ledger:    admission.NewLedger(computeCapacity(settings, blocks, placement.PeerSet{SurvivorShare: 1})),
+		Scheduler: generation.NewScheduler(generation.Config{Engine: *info, TokenRate: settings.TokenRate, MaxStreams: settings.MaxStreams}),
+		Health:    health.NewMonitor(settings.BuddyCount, environment.Report),
+	}
+	dispatcher := &dispatcher{services: n, sessions: sessions, hintIndex: hintIndex}
+	n.Peers = peers.NewTable(self, settings.SuspectTimeout, meteredNetwork{environment, n}, dispatcher)
+	n.Arbiter = arbiter.New(environment, n.Peers)
+	n.Hints = prefix.NewPublisher(self, hintIndex, n.Peers, sessions)
+	n.Memory = memory.NewManager(settings, blocks, disk, n.Ledger, sessions.visitActiveBlocks)
+	n.Copier = copier.New(copier.Services{
+		Settings: settings, Now: now, Peers: n.Peers, Index: blocks, Counters: &n.Recorder.Counters, Network: environment, FindCopy: sessions.findCopy,
+	})
+	n.Planner = planner.New(planner.Config{
+		Self: *self, BuddyCount: settings.BuddyCount, Ledger: n.Ledger, Random: n.Random, DescribeNode: n.Peers.DescribeNode,
+		BudgetBlocks: settings.GetLinkBudget() / float64(info.BlockSize), MemoryBlocks: int(settings.MemoryBytes / int64(info.BlockSize)),
+	})
+
+	n.Calls = &call.Services{Settings: settings, Sender: n.Peers, Scheduler: n.Scheduler, Ledger: n.Ledger, Renderer: environment, Random: n.Random, Report: environment.Report}
+	n.Followers = &follower.Services{Settings: settings, Sender: n.Peers}
+	n.Movers = &mover.Services{Now: now, Peers: n.Peers, Planner: n.Planner, Health: n.Health, Totals: n.Census.GetTotals()}
+	n.Proposers = &proposer.Services{Settings: settings, Now: now, Peers: n.Peers, Planner: n.Planner}
+	n.Runners = &runner.Services{Settings: settings, Now: now, Scheduler: n.Scheduler, Index: blocks, Engine: environment, FindBlocks: sessions.findBlocks}
+	n.Trackers = &tracker.Services{Settings: settings, Now: now, Peers: n.Peers, ProtectionDelay: &n.Recorder.ProtectionDelay}
+	return &Host{services: n, sessions: sessions, dispatcher: dispatcher, blocks: blocks, disk: disk}
+}
+
+func computeCapacity(settings *nodeconfig.Settings, blocks *blockindex.Index, peerSet placement.PeerSet) admission.Capacity {
+	return admission.Capacity{
+		Slots: settings.MaxStreams, MemoryBytes: settings.MemoryBytes, BlockSize: settings.Engine.BlockSize, BuddyCount: settings.BuddyCount,
+		LinkStreams: settings.CountLinkStreams(len(peerSet.Partners)), SurvivorShare: peerSet.SurvivorShare,
+		CountPinnedBlocks: func() int { return blocks.GetTotals().Pinned },
+	}
+}

@@ -1,0 +1,234 @@
+// Package host is a node's state machine. It assembles the node's modules, passes each input to
+// the module or session that it concerns, and runs their timers. It performs no I/O, starts no
+// goroutine and reads no clock, so the same code runs in a node and in the simulator.
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/member/placement"
+	"github.com/caldera-inference/tandem/internal/node/blockindex"
+	"github.com/caldera-inference/tandem/internal/node/blockstore"
+	"github.com/caldera-inference/tandem/internal/node/diskcache"
+	"github.com/caldera-inference/tandem/internal/node/generation"
+	"github.com/caldera-inference/tandem/internal/node/health"
+	"github.com/caldera-inference/tandem/internal/node/memory"
+	"github.com/caldera-inference/tandem/internal/node/planner"
+	"github.com/caldera-inference/tandem/internal/node/session"
+	"github.com/caldera-inference/tandem/internal/node/session/call"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/link"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Host runs all sessions of one node. It is not safe for concurrent use. Call Flush after
+// each batch of other calls, and again by the time that it returns.
+type Host struct {
+	services          *session.Services
+	sessions          *sessionTable
+	dispatcher        *dispatcher
+	blocks            *blockindex.Index
+	disk              *diskcache.Cache
+	ticks, rebalances link.Schedule
+	uids              []wire.UID // reused for each batch that is prefetched
+}
+
+func (h *Host) setTime(now clock.Monotonic) {
+	h.services.Peers.SetTime(now)
+	*h.services.Now = clock.Time{Monotonic: now, Running: h.services.Peers.GetRunTime()}
+}
+
+func (h *Host) requestSweep() { h.sessions.RequestSweep(h.services.Now.Running) }
+
+// SetMembers replaces the membership. It retains members.
+func (h *Host) SetMembers(now clock.Monotonic, members []*wire.Member) {
+	h.setTime(now)
+	n := h.services
+	n.Peers.SetMembers(members)
+	selected := placement.SelectPeerSet(&n.Settings.Self, members, n.Settings.ScatterWidth)
+	n.Peers.SetPartners(selected.Partners)
+	n.Planner.SetPeers(selected)
+	n.Hints.SetMembers(members)
+	n.Ledger.SetCapacity(computeCapacity(n.Settings, h.blocks, selected))
+	h.requestSweep() // a session may be waiting for another rack
+}
+
+// SetRegistration records the node's registration and each renewal of it, or with 0 its end.
+// After a new one, every session reads its record again (rules 10 and 17).
+func (h *Host) SetRegistration(now clock.Monotonic, registration wire.Registration, validUntil clock.Monotonic) {
+	h.setTime(now)
+	n := h.services
+	if registration != n.Arbiter.GetRegistration() {
+		h.requestSweep()
+	}
+	n.Arbiter.SetRegistration(n.Now.Running, registration, validUntil)
+}
+
+// HandleFrame processes a frame from a peer. An error means that it was malformed.
+func (h *Host) HandleFrame(now clock.Monotonic, from wire.MemberID, frame []byte) error {
+	h.setTime(now)
+	if h.services.Peers.IsNode(from) {
+		h.services.Copier.ChargeReceived(len(frame))
+		h.uids = slices.AppendSeq(h.uids[:0], wire.ScanReplicatedUIDs(frame))
+		h.sessions.prefetchSessions(h.uids)
+	}
+	return h.services.Peers.HandleFrame(from, frame)
+}
+
+// HandleRefused reports that the process of id has ended.
+func (h *Host) HandleRefused(now clock.Monotonic, id wire.MemberID) {
+	h.setTime(now)
+	h.services.Peers.HandleRefused(id)
+}
+
+// HandleBlock takes over the reference to a block from a peer. block.Checksum is computed
+// from the received bytes; a zero handle means that only a header came.
+func (h *Host) HandleBlock(now clock.Monotonic, from wire.MemberID, header wire.BlockHeader, block blockstore.Block) {
+	h.setTime(now)
+	h.services.Copier.HandleBlock(from, &header, block)
+}
+
+// HandleDirectoryResult completes a call of Environment.CallDirectory.
+func (h *Host) HandleDirectoryResult(now clock.Monotonic, result wire.DirectoryResult) {
+	h.setTime(now)
+	isOwn := h.services.Arbiter.HandleResult(h.services.Now.Running, &result)
+	if isOwn {
+		h.dispatcher.completeDirectoryCall(&result)
+	}
+}
+
+// HandleRendered completes a call of Environment.Render.
+func (h *Host) HandleRendered(now clock.Monotonic, job *call.RenderJob) {
+	h.setTime(now)
+	h.dispatcher.serveCall(job.Complete())
+}
+
+// HandleDiskJob completes a call of Environment.StartDiskJob.
+func (h *Host) HandleDiskJob(now clock.Monotonic, job *diskcache.Job) {
+	h.setTime(now)
+	h.sessions.TouchSession(h.disk.CompleteJob(job))
+}
+
+// HandleOutputs takes the engine's events, and the references to their blocks.
+func (h *Host) HandleOutputs(now clock.Monotonic, outputs []generation.Output) {
+	h.setTime(now)
+	n := h.services
+	h.uids = h.uids[:0]
+	for index := range outputs {
+		if sequence := n.Scheduler.FindSequence(outputs[index].ID); sequence != nil {
+			h.uids = append(h.uids, sequence.UID)
+		}
+	}
+	h.sessions.prefetchSessions(h.uids)
+	for index := range outputs {
+		output := &outputs[index]
+		sequence, err := n.Scheduler.HandleOutput(n.Now.Running, output)
+		if s := h.sessions.findUser(sequence); s != nil {
+			s.HandleOutput(output, err)
+		} else {
+			h.blocks.DiscardBlocks(output.Blocks...)
+		}
+	}
+}
+
+// HandleEngineFailure reports that the engine has stopped and lost all sequences.
+func (h *Host) HandleEngineFailure(now clock.Monotonic, err error) {
+	h.setTime(now)
+	h.failSequences(h.services.Scheduler.HandleFailure(err))
+	h.updateHealth()
+}
+
+func (h *Host) failSequences(sequences []*generation.Sequence) {
+	for _, sequence := range sequences {
+		if s := h.sessions.findUser(sequence); s != nil {
+			s.HandleEngineFailure()
+		}
+	}
+}
+
+// Flush runs timers and reviews, and sends frames, blocks and engine commands. It returns
+// the time of the next timer.
+func (h *Host) Flush(now clock.Monotonic) clock.Monotonic {
+	h.setTime(now)
+	n := h.services
+	if h.ticks.Advance(now, link.TickInterval) {
+		h.runTick()
+	}
+	if n.Peers.TakeChanges() {
+		h.requestSweep()
+	}
+	next := min(h.ticks.Next, h.sessions.RunReviews(*n.Now, n.AdmitsBackgroundChange))
+	n.Memory.EnforceLimit(h.handleEviction)
+	h.disk.StartJobs(n.Now.Running, n.Memory.IsScarce())
+	n.FlushOwners()
+	next = min(next, n.Scheduler.TakeCommands(*n.Now, n.Runners.Engine.SendCommands), n.Copier.RunTransfers())
+	n.Peers.Flush()
+	if h.sessions.HasQueued() {
+		return now
+	}
+	return next
+}
+
+func (h *Host) handleEviction(uid wire.UID, eviction memory.Eviction) {
+	h.sessions.FindSession(uid).HandleEviction(eviction)
+}
+
+func (h *Host) runTick() {
+	n := h.services
+	h.failSequences(n.Scheduler.CheckHealth(n.Now.Running))
+	for _, result := range n.Arbiter.ExpireForwards(n.Now.Running) {
+		h.dispatcher.completeDirectoryCall(&result)
+	}
+	n.Copier.ExpireRequests()
+	n.Peers.WatchPeers()
+	h.updateHealth()
+	n.Memory.ExpireCaches(h.handleEviction)
+	n.Hints.PublishHints(n.Now.Running)
+	if h.rebalances.Advance(n.Now.Monotonic, planner.RebalanceInterval) && !n.Health.IsEvacuating() {
+		h.startRebalanceMoves()
+	}
+}
+
+func (h *Host) startRebalanceMoves() {
+	totals := h.services.Census.GetTotals()
+	activity := planner.Activity{Moves: totals.Moves, Handovers: totals.Handovers, Copies: totals.Copies}
+	for _, move := range h.services.Planner.PlanRebalance(activity, h.sessions.listMovable) {
+		h.sessions.TouchSession(move.UID).StartMove(move)
+	}
+}
+
+// updateHealth tells the sessions and the peers if the node starts or stops to take work.
+func (h *Host) updateHealth() {
+	n := h.services
+	before := n.Health.GetStatus()
+	n.Health.Update(*n.Now, &health.Observation{
+		Sessions: *n.Census.GetTotals(), Peers: n.Peers.GetCounts(), IsNetworkDegraded: n.Peers.IsDegraded(),
+		EngineErr: n.Scheduler.GetFailure(), IsEngineHealthy: n.Scheduler.IsHealthy(),
+		ReachesDirectory: n.Arbiter.IsConnected(n.Now.Running), PartnerReachesDirectory: n.Peers.SelectDirectoryRelay(0) != 0,
+	})
+	after := n.Health.GetStatus()
+	if after.Evacuation != before.Evacuation || after.IsLeaving != before.IsLeaving {
+		h.requestSweep()
+	}
+	if after.Flags != before.Flags {
+		for _, p := range n.Peers.ListPeers() {
+			p.ScheduleFrame()
+		}
+	}
+}
+
+// Drain starts to move every session to other nodes. Shortly before timeout, the sessions
+// that are not copied yet move with only their logs.
+func (h *Host) Drain(now clock.Monotonic, timeout time.Duration) {
+	h.setTime(now)
+	h.services.Health.StartDrain(now, timeout)
+	h.updateHealth()
+}
+
+// GetDrainStatus reports whether the node can exit without affecting a session, and how
+// many sessions had to move without waiting for their blocks.
+func (h *Host) GetDrainStatus() (isDrained bool, forcedCount int) {
+	n := h.services
+	return n.Health.IsDrained(n.Now.Running, n.Census.GetTotals()), n.Health.GetStatus().ForcedCount
+}

@@ -1,0 +1,166 @@
+// Package memory keeps a node's blocks and logs within its memory. Each session has a Context,
+// whose blocks follow its log. The Manager decides what is evicted, in this order: the
+// blocks of standbys, those of idle sessions, the logs of standbys, and running turns.
+package memory
+
+import (
+	"cmp"
+	"iter"
+
+	"github.com/caldera-inference/tandem/internal/node/admission"
+	"github.com/caldera-inference/tandem/internal/node/blockindex"
+	"github.com/caldera-inference/tandem/internal/node/diskcache"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// Logs cannot be evicted. Once they take maxLogShare of the memory that admission may use,
+	// the sessions that only cache a context are deleted, oldest first.
+	maxLogShare = 0.25
+	// maxExpiredCaches bounds the work that follows one call of ExpireCaches.
+	maxExpiredCaches = 64
+)
+
+// Eviction is what a session has lost, or must give up.
+type Eviction uint8
+
+// The evictions.
+const (
+	// EvictionBlocks has shortened the session's blocks.
+	EvictionBlocks Eviction = iota
+	// EvictionLog requires the caller to remove the session, which does not depend on the node.
+	EvictionLog
+	// EvictionTurn has suspended the running turn. Context.SetUsage must follow.
+	EvictionTurn
+	// EvictionCache asks the caller to delete an owned session that only caches a context.
+	EvictionCache
+)
+
+// Manager is not safe for concurrent use.
+type Manager struct {
+	settings *nodeconfig.Settings
+	index    *blockindex.Index
+	disk     *diskcache.Cache
+	ledger   *admission.Ledger
+	active   iter.Seq[*Context]
+	// spare lists the sessions with blocks of which the node is no member, idle those without
+	// a turn, and caches the owned ones that only cache a context.
+	spare, idle, caches lruList
+	// spareLogs lists the sessions without blocks that do not depend on the node.
+	spareLogs lruList
+}
+
+// NewManager returns a Manager without contexts. active yields at least those with a running turn.
+func NewManager(settings *nodeconfig.Settings, index *blockindex.Index, disk *diskcache.Cache, ledger *admission.Ledger, active iter.Seq[*Context]) *Manager {
+	return &Manager{
+		settings: settings, index: index, disk: disk, ledger: ledger, active: active,
+		spare: newLRUList(), idle: newLRUList(), caches: newLRUList(), spareLogs: newLRUList(),
+	}
+}
+
+// getFreeBytes counts each listed block as used, so that the blocks in transit have their memory.
+func (m *Manager) getFreeBytes() int64 {
+	return m.settings.MemoryBytes - m.settings.GetBlockBytes(m.index.GetTotals().Listed) - m.ledger.GetLogBytes()
+}
+
+// IsScarce reports whether evictions are likely enough to write blocks to the disk.
+func (m *Manager) IsScarce() bool { return m.getFreeBytes() < m.settings.MemoryBytes/2 }
+
+// FitsAllLogs reports whether the logs, those of standbys too, fit beside the blocks of the running turns.
+func (m *Manager) FitsAllLogs() bool {
+	return m.settings.GetBlockBytes(m.index.GetTotals().Pinned)+m.ledger.GetLogBytes() <= m.settings.MemoryBytes
+}
+
+// selectList returns the list from which c may be evicted, or nil.
+func (m *Manager) selectList(c *Context) *lruList {
+	switch {
+	case c.list.Len() == 0 && c.usage.IsSpare:
+		return &m.spareLogs
+	case c.list.Len() == 0 || c.isNeeded():
+		return nil
+	case c.session.GetRole() < wire.RoleLearner:
+		return &m.spare
+	}
+	return &m.idle
+}
+
+// EnforceLimit evicts until everything fits, and passes each eviction to handle before the next.
+func (m *Manager) EnforceLimit(handle func(wire.UID, Eviction)) {
+	for m.getFreeBytes() < 0 {
+		if c := cmp.Or(m.spare.getOldest(), m.idle.getOldest()); c != nil {
+			m.evictBlocks(c)
+			handle(c.uid, EvictionBlocks)
+		} else if c := m.spareLogs.getOldest(); c != nil {
+			handle(c.uid, EvictionLog)
+		} else if c := m.selectTurn(); c != nil {
+			c.isSuspended = true
+			handle(c.uid, EvictionTurn)
+		} else {
+			return
+		}
+	}
+}
+
+// evictBlocks takes the excess from the end of c, whose start other contexts may share.
+func (m *Manager) evictBlocks(c *Context) {
+	excessCount := int(-m.getFreeBytes()/m.settings.GetBlockBytes(1)) + 1
+	keptCount := max(c.list.Len()-excessCount, 0)
+	m.disk.WriteBeforeEviction(&c.disk, keptCount)
+	m.index.TruncateList(&c.list, keptCount)
+	c.isEvicted = true
+	c.eviction.moveTo(c, m.selectList(c))
+}
+
+// selectTurn returns the running turn to suspend, or nil. Turns reserve memory only for their
+// next tokens, so together they can outgrow the node. All nodes select by UID, which lets the
+// turn with the lowest always continue.
+func (m *Manager) selectTurn() (selected *Context) {
+	for c := range m.active {
+		if c.log.IsRunning() && c.isNeeded() && (selected == nil || c.uid > selected.uid) {
+			selected = c
+		}
+	}
+	return selected
+}
+
+// getPrecedingBytes returns the memory that a suspended turn must leave to others. The turn with
+// the lowest UID displaces the rest, or two nodes could each hold the turn that the other suspends.
+func (m *Manager) getPrecedingBytes(suspended *Context) int64 {
+	for c := range m.active {
+		if c.uid < suspended.uid && c.log.IsRunning() && c.isNeeded() {
+			return m.ledger.GetReservedBytes()
+		}
+	}
+	return m.ledger.GetLogBytes() - m.ledger.GetSpareLogBytes()
+}
+
+// FitsAsAdmitted reports whether the node's reservations, with that of c and addedBytes, would
+// fit if no turn's had grown since its admission. That growth suspends turns, and never fails one.
+func (m *Manager) FitsAsAdmitted(c *Context, addedBytes int64) bool {
+	excessBytes := m.ledger.GetReservedBytes() + addedBytes - c.getUnadmittedBytes() - m.settings.MemoryBytes
+	for other := range m.active {
+		if excessBytes <= 0 {
+			break
+		}
+		if other != c {
+			excessBytes -= other.getUnadmittedBytes()
+		}
+	}
+	return excessBytes <= 0
+}
+
+// ExpireCaches must run at each tick. handle must not call Context.SetUsage.
+func (m *Manager) ExpireCaches(handle func(wire.UID, Eviction)) {
+	excessBytes := m.ledger.GetLogBytes() - int64(maxLogShare*float64(m.ledger.GetMemoryLimit()))
+	if excessBytes <= 0 {
+		return
+	}
+	expiredCount := 0
+	m.caches.entries.Ascend(func(entry lruEntry) bool {
+		handle(entry.context.uid, EvictionCache)
+		excessBytes -= entry.context.usage.LogBytes
+		expiredCount++
+		return expiredCount < maxExpiredCaches && excessBytes > 0
+	})
+}

@@ -1,0 +1,83 @@
+package nodeconfig
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/caldera-inference/tandem/internal/protocol/transfer"
+)
+
+const (
+	// MaxLagTokens bounds the end of the context whose blocks a buddy may lack. A successor
+	// recomputes it, and generation waits at this bound.
+	MaxLagTokens = 256
+	// BatchInterval separates two reviews of a running turn, and so two batches for its standby.
+	BatchInterval = 250 * time.Millisecond
+	// SessionOverhead estimates the memory of a session's structures.
+	SessionOverhead = 1536
+	// LogBytesPerToken estimates what a generated token adds to a log and its indexes.
+	LogBytesPerToken = 24
+	// GrowthHorizon is the number of a turn's next tokens for which memory is reserved.
+	GrowthHorizon = 8192
+
+	// streamShare of the sustained link rate bounds the traffic of the admitted streams.
+	streamShare = 0.86
+	// tokenOverhead estimates one token's Append, Ack and Fetch without the engine's state,
+	// and partnerBytes the two frames that each partner in use adds to a step.
+	tokenOverhead = 72
+	partnerBytes  = 2 * (40 + transfer.MessageOverhead)
+)
+
+// Settings is a Config within its engine's limits. It never changes.
+type Settings struct {
+	Config
+	// Fingerprint is the wire.Turn.Fingerprint of the turns that the node can run.
+	Fingerprint uint64
+	Budget      transfer.Budget
+}
+
+// NewSettings completes config, which must be valid.
+func NewSettings(config Config) *Settings {
+	info := &config.Engine
+	info.ProgressTimeout = cmp.Or(info.ProgressTimeout, config.EngineTimeout)
+	config.MaxStreams = min(config.MaxStreams, cmp.Or(info.MaxSequences, math.MaxInt))
+	config.MaxContextTokens = min(config.MaxContextTokens, cmp.Or(info.MaxContextTokens, math.MaxInt))
+	return &Settings{
+		Config: config, Fingerprint: xxh3.HashString(config.Self.Fingerprint),
+		Budget: transfer.NewBudget(config.GetLinkBudget(), info.BlockSize),
+	}
+}
+
+// CountBlocks returns the number of whole blocks in tokenCount tokens.
+func (s *Settings) CountBlocks(tokenCount int) int { return tokenCount / s.Engine.TokensPerBlock }
+
+// CountLagBlocks returns MaxLagTokens in blocks.
+func (s *Settings) CountLagBlocks() int { return s.CountBlocks(MaxLagTokens) }
+
+// GetBlockBytes returns the memory of blockCount blocks.
+func (s *Settings) GetBlockBytes(blockCount int) int64 {
+	return int64(blockCount) * int64(s.Engine.BlockSize)
+}
+
+// GetGrowthBytes returns the memory to reserve for a turn that may generate tokenCount more tokens.
+func (s *Settings) GetGrowthBytes(tokenCount int) int64 {
+	tokenCount = min(tokenCount, GrowthHorizon)
+	return s.GetBlockBytes(s.CountBlocks(tokenCount+s.Engine.TokensPerBlock-1)) + int64(tokenCount)*LogBytesPerToken
+}
+
+// CountLinkStreams returns the number of streams that one direction of the link budget carries
+// to or from partnerCount partners.
+func (s *Settings) CountLinkStreams(partnerCount int) int {
+	if s.Budget.Rate <= 0 {
+		return 0
+	}
+	if s.TokenRate == 0 {
+		return math.MaxInt32
+	}
+	stepBytes := int(min(s.Budget.Rate*streamShare/s.TokenRate, math.MaxInt32))
+	tokenBytes := s.Budget.BlockBytes/s.Engine.TokensPerBlock + s.Engine.StateSize + tokenOverhead
+	return max((stepBytes-partnerCount*partnerBytes)/tokenBytes, stepBytes/(tokenBytes+partnerBytes))
+}

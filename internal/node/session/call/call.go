@@ -1,0 +1,125 @@
+// Package call interprets a gateway's request against a session's log. It finds or builds the
+// request's turn, applies the limits of size and quota, and composes the reply. It changes
+// no session.
+package call
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/caldera-inference/tandem/internal/node/admission"
+	"github.com/caldera-inference/tandem/internal/node/generation"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// The resources of a refusal besides those of package admission.
+const (
+	ResourceBuddy    admission.Resource = "buddy"
+	ResourceDraining admission.Resource = "draining"
+	ResourceEngine   admission.Resource = "engine"
+)
+
+// Services are the modules of the node that its calls use.
+type Services struct {
+	Settings  *nodeconfig.Settings
+	Sender    wire.Sender
+	Scheduler *generation.Scheduler
+	Ledger    *admission.Ledger
+	Renderer  Renderer
+	Random    *rand.Rand
+	Report    func(telemetry.Event)
+
+	renderingCount int
+}
+
+// Call is a request in progress.
+type Call struct {
+	Gateway wire.MemberID
+	Request *wire.Request
+
+	services *Services
+	// digest identifies a request that starts a turn, and rendered is the result for its input.
+	digest   uint64
+	rendered *RenderJob
+	// addedBytes is the call's change to its session's wire.Charge.
+	addedBytes int64
+}
+
+// New returns the Call for request, which it retains.
+func New(services *Services, gateway wire.MemberID, request *wire.Request) *Call {
+	c := &Call{Gateway: gateway, Request: request, services: services}
+	if request.Operation == wire.OperationCreate {
+		request.After = 0
+	}
+	if c.StartsTurn() {
+		c.digest = computeDigest(request)
+	}
+	return c
+}
+
+// computeDigest covers the fields in which a repeated request must equal the original.
+func computeDigest(request *wire.Request) uint64 {
+	fields := fmt.Appendf(nil, "%d %q %d %d", request.MaxTokens, request.Stop, request.Nonce, xxh3.Hash(request.Parameters))
+	if request.Operation != wire.OperationTurn {
+		fields = fmt.Appendf(fields, " %q %d", request.Model, request.Seed)
+	}
+	return xxh3.HashSeed(request.Input, xxh3.Hash(fields))
+}
+
+// StartsTurn reports whether the call starts a turn, unless it is a repetition.
+func (c *Call) StartsTurn() bool { return c.Request.Operation <= wire.OperationContinue }
+
+// FindTurn returns the turn of log to which the call refers, or else a refusal. It returns
+// neither if the call starts a new turn.
+func (c *Call) FindTurn(log *sessionlog.Log) (*sessionlog.Turn, wire.Reply) {
+	request, operation := c.Request, c.Request.Operation
+	if c.StartsTurn() {
+		return c.findRepeatedTurn(log)
+	}
+	turn := log.FindTurn(request.After)
+	switch {
+	case request.After > log.CountEvents():
+		return nil, formatRefusal(wire.CodeInvalidRequest, "event ID %d is beyond the last event ID %d", request.After, log.CountEvents())
+	case operation == wire.OperationStatus && !request.HasAfter && log.HasVisibleTurn():
+		return log.GetLastTurn(), wire.Reply{}
+	case operation == wire.OperationCancel || (operation == wire.OperationErase && turn.After == request.After):
+		return turn, wire.Reply{}
+	case turn.IsErased || operation == wire.OperationErase:
+		return nil, wire.Reply{Code: wire.CodeNotFound}
+	case operation == wire.OperationRead && request.After == log.CountEvents() && !log.IsRunning():
+		return nil, wire.Reply{Code: wire.CodeNoEvents}
+	case operation == wire.OperationRead || operation == wire.OperationStatus:
+		return turn, wire.Reply{}
+	}
+	return nil, formatRefusal(wire.CodeInvalidRequest, "operation %d is unknown", operation)
+}
+
+func (c *Call) findRepeatedTurn(log *sessionlog.Log) (*sessionlog.Turn, wire.Reply) {
+	request := c.Request
+	existing := log.FindTurn(request.After)
+	if request.Operation == wire.OperationContinue {
+		existing = log.FindTurnByDigest(c.digest)
+	} else if existing.After != request.After {
+		existing = nil
+	}
+	switch {
+	case existing != nil && existing.Digest == c.digest:
+		return existing, wire.Reply{}
+	case request.Operation == wire.OperationCreate:
+		return nil, formatRefusal(wire.CodeConflict, "a session with this id was created by a different request")
+	case request.Operation == wire.OperationTurn && !log.HasVisibleTurn():
+		return nil, wire.Reply{Code: wire.CodeNotFound}
+	case existing != nil:
+		return nil, formatRefusal(wire.CodeConflict, "a different turn already follows event %d", request.After)
+	case log.IsRunning():
+		return nil, formatRefusal(wire.CodeConflict, "the turn after event %d is still running", log.GetLastTurn().After)
+	case request.Operation == wire.OperationTurn && request.After != log.CountEvents():
+		return nil, formatRefusal(wire.CodeConflict, "after is %d, but the last done event has ID %d", request.After, log.CountEvents())
+	}
+	return nil, wire.Reply{}
+}

@@ -1,0 +1,74 @@
+package call
+
+import (
+	"fmt"
+
+	"github.com/caldera-inference/tandem/internal/node/admission"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/protocol/delivery"
+	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+func formatRefusal(code wire.Code, format string, arguments ...any) wire.Reply {
+	return wire.Reply{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// RecordRefusal counts a refusal for lack of resource, and returns its reply.
+func (c *Call) RecordRefusal(resource admission.Resource) wire.Reply {
+	c.services.Report(telemetry.Event{Kind: telemetry.EventRefused, Cause: telemetry.Cause(resource), Key: c.Request.Key})
+	return formatRefusal(wire.CodeNoCapacity, "no capacity to protect a turn with an input of %d bytes and max_tokens %d (exhausted: %s)",
+		len(c.Request.Input), c.Request.MaxTokens, resource)
+}
+
+// NewAcceptance returns the successful reply for turn of the session with key and log.
+func (c *Call) NewAcceptance(key string, log *sessionlog.Log, turn *sessionlog.Turn) wire.Reply {
+	saved := log.ReadRequest(turn)
+	reply := wire.Reply{
+		Key:    key,
+		Status: wire.Status{Model: log.GetModel(), Generating: log.IsRunning(), LastEventID: log.CountEvents(), ContextTokens: uint64(len(log.GetTokens()))},
+		Turn:   wire.TurnInfo{After: turn.After, DoneID: turn.DoneID, Metadata: saved.Metadata, Seed: saved.Seed, InputTokens: turn.InputTokens, Trace: saved.Trace},
+		Charge: ComputeCharge(c.services.Settings, log),
+	}
+	reply.Charge.AddedBytes = c.addedBytes
+	if c.Request.NeedsSource && !turn.IsErased {
+		reply.Turn.Source = log.ReadSource(turn)
+	}
+	return reply
+}
+
+func (c *Call) addressReply(reply *wire.Reply) {
+	reply.CallID = c.Request.CallID
+	reply.PermitNumber = c.Request.Permit.Number
+}
+
+// SendReply sends a reply that reveals nothing of a session's log.
+func (c *Call) SendReply(reply wire.Reply) {
+	c.addressReply(&reply)
+	c.services.Sender.Send(c.Gateway, &reply)
+}
+
+// SendRetry asks the gateway to repeat the call. record is the newest that the node knows.
+func (c *Call) SendRetry(record wire.Record) {
+	c.SendReply(wire.Reply{Code: wire.CodeRetry, Record: record})
+}
+
+// SendAbsence is SendRetry on a node that is not needed by the session.
+func (c *Call) SendAbsence(record wire.Record) {
+	c.SendRetry(record)
+	c.services.Sender.Send(c.Gateway, &wire.Absent{Key: c.Request.Key, UID: c.Request.UID, Epoch: c.Request.Epoch})
+}
+
+// NewDeferredReply returns reply as one that waits for the commit of the Append with index. A
+// successful reply to a streaming operation is followed by its events.
+func (c *Call) NewDeferredReply(reply wire.Reply, index uint64) delivery.Reply {
+	c.addressReply(&reply)
+	after := reply.Turn.After
+	if c.Request.Operation == wire.OperationRead {
+		after = c.Request.After
+	}
+	return delivery.Reply{
+		Gateway: c.Gateway, Message: reply, Index: index, After: after,
+		StartsReader: reply.Code == wire.CodeOK && c.Request.Operation.HasEvents(),
+	}
+}

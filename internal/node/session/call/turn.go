@@ -1,0 +1,118 @@
+package call
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/node/admission"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// maxLogTransfer bounds the time for which a log may occupy the link budget. A link that
+	// is too small for a session's log refuses the session.
+	maxLogTransfer = 10 * time.Second
+	// templateSlack is the end of a turn's input that its continuation may render differently,
+	// such as the marker that opens the assistant's answer.
+	templateSlack = 16
+)
+
+// CheckContinuation returns the zero value if the rendered call can add a turn to the session with
+// key and log, and otherwise a refusal.
+func (c *Call) CheckContinuation(key string, log *sessionlog.Log) wire.Reply {
+	refusal := c.CheckRendering()
+	if refusal.Code == wire.CodeOK && c.Request.Operation == wire.OperationContinue && (c.Request.Key != key || !c.extendsLastInput(log)) {
+		return formatRefusal(wire.CodeConflict, "the input does not extend that of the session's last turn")
+	}
+	return refusal
+}
+
+// extendsLastInput reports whether the call's context continues the conversation of log.
+func (c *Call) extendsLastInput(log *sessionlog.Log) bool {
+	tokens := c.rendered.Tokens
+	lastInput := log.GetTokens()[:min(log.GetLastTurn().OutputStart, len(log.GetTokens()))]
+	slack := 1 // the last token of a text can merge with what follows
+	if c.Request.IsConversation {
+		slack = templateSlack
+	}
+	return c.Request.Model == log.GetModel() && len(tokens) > len(lastInput) &&
+		sessionlog.CountCommonPrefix(tokens, lastInput)+slack >= len(lastInput)
+}
+
+// BuildTurn returns the entry that appends the rendered call's turn to log, or else a refusal.
+func (c *Call) BuildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
+	settings, request, input := c.services.Settings, c.Request, c.rendered.Tokens
+	isInvalidStop := func(stop string) bool { return stop == "" || len(stop) > wire.MaxStopSize }
+	if len(request.Stop) > wire.MaxStopCount || slices.ContainsFunc(request.Stop, isInvalidStop) {
+		return nil, formatRefusal(wire.CodeInvalidRequest, "stop must have at most %d strings of 1 to %d bytes", wire.MaxStopCount, wire.MaxStopSize)
+	}
+	if len(request.State) > settings.Engine.StateSize {
+		request.State = nil // it is that of another engine
+	}
+	turn := &wire.Turn{
+		Digest: c.digest, Model: request.Model, Seed: request.Seed, Lifetime: request.Lifetime,
+		Stop: request.Stop, Metadata: request.Metadata, Trace: request.Trace, InputTokens: len(input), Signature: request.Signature,
+		Fingerprint: settings.Fingerprint,
+	}
+	if request.Operation == wire.OperationTurn {
+		turn.Model = log.GetModel()
+		turn.Seed = log.ReadRequest(log.GetLastTurn()).Seed
+		turn.Context.Keep = len(log.GetTokens())
+	} else {
+		turn.Context.Keep = sessionlog.CountCommonPrefix(input, log.GetTokens())
+		input = input[turn.Context.Keep:]
+		if !request.HasSeed && !slices.Contains(settings.Engine.EndlessModels, turn.Model) {
+			turn.Seed = c.services.Random.Uint64()
+		}
+	}
+	log.SetPatches(turn, request.Parameters, request.Source)
+	refusal := c.limitTurn(log, turn, len(input))
+	if refusal.Code != wire.CodeOK {
+		return nil, refusal
+	}
+	turn.Context.Suffix = wire.EncodeTokens(input)
+	if refusal := checkQuota(settings, request, log, turn); refusal.Code != wire.CodeOK {
+		return nil, refusal
+	}
+	return turn, wire.Reply{}
+}
+
+// limitTurn sets turn.MaxTokens, or returns a refusal if the turn could never fit. A model
+// that ends its turns gets a context no longer than fits into the node's memory alone.
+func (c *Call) limitTurn(log *sessionlog.Log, turn *wire.Turn, newTokenCount int) wire.Reply {
+	settings, info := c.services.Settings, &c.services.Settings.Engine
+	contextTokens, limit := turn.Context.Keep+newTokenCount, settings.MaxContextTokens
+	turn.MaxTokens = cmp.Or(int(min(c.Request.MaxTokens, math.MaxInt32)), max(limit-contextTokens, 1))
+	if contextTokens+turn.MaxTokens > limit {
+		return formatRefusal(wire.CodeContextTooLarge, "this model's maximum context length is %d tokens, but the request has %d input tokens and max_tokens %d",
+			limit, contextTokens, turn.MaxTokens)
+	}
+	logSize := log.GetLength() + getEntrySize(turn) + newTokenCount*wire.TokenSize + settings.CountBlocks(contextTokens)*wire.ChecksumSize
+	if logSize > sessionlog.SizeLimit {
+		return formatRefusal(wire.CodeContextTooLarge, "a session log of %d bytes exceeds the limit of %d bytes", logSize, sessionlog.SizeLimit)
+	}
+	if float64(logSize) > settings.Budget.Rate*maxLogTransfer.Seconds() {
+		return c.RecordRefusal(admission.ResourceLink)
+	}
+	tokenBytes := float64(info.BlockSize)/float64(info.TokensPerBlock) + nodeconfig.LogBytesPerToken
+	fittingCount := int(float64(c.services.Ledger.GetMemoryLimit())/tokenBytes) - contextTokens
+	if fittingCount < 1 || (fittingCount < turn.MaxTokens && slices.Contains(info.EndlessModels, turn.Model)) {
+		return c.RecordRefusal(admission.ResourceMemory)
+	}
+	turn.MaxTokens = min(turn.MaxTokens, fittingCount)
+	return wire.Reply{}
+}
+
+func getEntrySize(turn *wire.Turn) int {
+	return len(turn.Context.Suffix) + len(turn.Parameters.Suffix) + len(turn.Source.Suffix) + len(turn.Metadata)
+}
+
+// ComputeGrowthBytes returns the memory that each member reserves for turn before it starts.
+func ComputeGrowthBytes(settings *nodeconfig.Settings, turn *wire.Turn) int64 {
+	blockBytes := settings.GetBlockBytes(settings.CountBlocks(len(turn.Context.Suffix) / wire.TokenSize))
+	return blockBytes + int64(getEntrySize(turn)+len(turn.Context.Suffix)) + settings.GetGrowthBytes(turn.MaxTokens)
+}

@@ -1,0 +1,94 @@
+package session
+
+import (
+	"github.com/caldera-inference/tandem/internal/node/copier"
+	"github.com/caldera-inference/tandem/internal/node/memory"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// GetCopy returns the session's part of the node's copier.Copier.
+func (s *Session) GetCopy() *copier.Copy { return &s.copy }
+
+// GetEpoch implements copier.Session.
+func (s *Session) GetEpoch() uint64 { return s.record.Epoch }
+
+// AppendMissingRanges implements copier.Session.
+func (s *Session) AppendMissingRanges(ranges []copier.Range) []copier.Range {
+	length := s.log.GetReceivedLength()
+	for _, p := range s.proposals {
+		if length < p.Checkpoint.Length {
+			ranges = append(ranges, copier.Range{Source: p.Next.Proposer, Object: wire.ObjectLog, Priority: p.TransferPriority, From: length, To: p.Checkpoint.Length})
+		}
+	}
+	if s.follower != nil {
+		ranges = s.follower.AppendMissingRanges(ranges, s.isDependent())
+	}
+	return ranges
+}
+
+// AcceptsLog implements copier.Session.
+func (s *Session) AcceptsLog() bool {
+	return s.follower != nil || (s.owner == nil && len(s.proposals) > 0)
+}
+
+// ExtendLog implements copier.Session.
+func (s *Session) ExtendLog(offset int, data []byte) error {
+	s.QueueReview()
+	s.log.Reserve(min(s.getAnnouncedLength(), wire.MaxLogSize))
+	err := s.log.WriteAt(offset, data)
+	if s.follower != nil {
+		s.followLog()
+		if !s.isDependent() {
+			s.follower.ResetBase()
+		}
+		s.follower.SendAck()
+	}
+	return err
+}
+
+// ReportBlocks implements copier.Session.
+func (s *Session) ReportBlocks() {
+	if s.follower != nil {
+		s.follower.ReportBlocks()
+	}
+}
+
+// getAnnouncedLength returns the length that the log will have once the node has fetched it.
+func (s *Session) getAnnouncedLength() int {
+	length := s.log.GetReceivedLength()
+	for _, proposal := range s.proposals {
+		length = max(length, proposal.Checkpoint.Length)
+	}
+	if s.follower != nil {
+		length = max(length, s.follower.GetOwnerLength())
+	}
+	return length
+}
+
+func (s *Session) reviewBlocks() {
+	n := s.node
+	if s.follower != nil {
+		s.blocks.Review(n.Now.Monotonic, false, s.follower.CountOwnerBlocks())
+		n.Copier.StopDonation(&s.copy)
+		return
+	}
+	s.blocks.Review(n.Now.Monotonic, s.owner != nil && s.owner.runner.IsOpen(), 0)
+	n.Copier.ReviewDonation(&s.copy)
+}
+
+// HandleEviction does what the node's memory.Manager requires.
+func (s *Session) HandleEviction(eviction memory.Eviction) {
+	switch eviction {
+	case memory.EvictionLog:
+		if s.follower != nil {
+			s.resignRole()
+		}
+		s.remove()
+		return
+	case memory.EvictionTurn:
+		s.updateAccounts()
+	case memory.EvictionCache:
+		s.usedAt = min(s.usedAt, s.node.Now.Monotonic.Add(-s.node.Settings.CacheTimeout))
+	}
+	s.QueueReview()
+}

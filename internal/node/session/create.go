@@ -1,0 +1,66 @@
+package session
+
+import (
+	"slices"
+
+	"github.com/caldera-inference/tandem/internal/node/session/call"
+	"github.com/caldera-inference/tandem/internal/node/session/proposer"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Create starts the session that the rendered call c asks for, if the node has the capacity.
+func Create(n *Services, c *call.Call) {
+	request := c.Request
+	s := Add(n, request.Key, wire.UID(n.Random.Uint64()|1))
+	turn, refusal := c.BuildTurn(&s.log)
+	if turn == nil {
+		c.SendReply(refusal)
+		return
+	}
+	c.ChangeLog(&s.log, func() { s.log.AppendEntry(&wire.Entry{Kind: wire.EntryTurn, Turn: turn}) })
+	holders := s.listRelatedHolders(n.Sessions.FindSession(request.Related))
+	s.startChange(proposer.NewCreation(n.Proposers, s.getBase(), n.Arbiter.GetRegistration(), request.State, holders))
+	s.change.Permit = request.Permit
+	s.change.calls = []*call.Call{c}
+	shortage := s.claimCapacity(wire.AdmissionNew)
+	if shortage != "" {
+		s.abandonChange(c.RecordRefusal(shortage))
+		return
+	}
+	n.Copier.StartDonation(&s.copy, request)
+}
+
+// listRelatedHolders returns the nodes that a new session should prefer as followers: those
+// of related, which may be nil, if it has most of the blocks. A popular prefix would put all
+// sessions on the same followers, so none gets more than its share.
+func (s *Session) listRelatedHolders(related *Session) []wire.MemberID {
+	n, tokens := s.node, s.log.GetTokens()
+	if related == nil || 2*sessionlog.CountCommonPrefix(tokens, related.log.GetTokens()) < len(tokens) {
+		return nil
+	}
+	return slices.DeleteFunc(append(related.record.ListMembers(), related.getStandby()), func(id wire.MemberID) bool {
+		return id == n.Settings.Self.ID || !n.Planner.AcceptsAffinity(id)
+	})
+}
+
+func (s *Session) completeCreation(c *change) {
+	if len(c.calls) == 0 {
+		s.deleteUnclaimed() // its caller was refused
+		return
+	}
+	s.reporter.ReportEvent(telemetry.EventCreated, "")
+	c.calls[0].Request.UID = s.uid
+	s.QueueReview()
+	s.ServeCall(c.calls[0])
+	c.calls = nil
+	s.owner.hasServedOnlyCreation = true
+	s.owner.mover.SetHolders(c.ListHolders())
+}
+
+// deleteUnclaimed ends an owned session of which no client knows, so that none would delete it.
+func (s *Session) deleteUnclaimed() {
+	s.owner.usage.IsUnclaimed = true
+	s.proposeEnd(wire.CodeSessionDeleted)
+}

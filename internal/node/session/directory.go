@@ -1,0 +1,100 @@
+package session
+
+import (
+	"math"
+
+	"github.com/caldera-inference/tandem/internal/protocol/arbiter"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// reviewDirectory issues the directory request that is due, if any, and returns when to look again.
+func (s *Session) reviewDirectory() clock.Monotonic {
+	n := s.node
+	if s.change != nil {
+		s.reviewChange()
+		return s.getRetryTime()
+	}
+	registration := n.Arbiter.GetRegistration()
+	if !s.isDependent() {
+		s.needsRead = false
+		s.verifiedIn = registration
+	}
+	isUnverified := registration != 0 && s.verifiedIn != registration // rule 10
+	if !s.needsRead && !isUnverified {
+		return clock.Never
+	}
+	if s.directoryCall == 0 {
+		if !s.requestChange() {
+			return clock.Never
+		}
+		request := wire.DirectoryRequest{Action: wire.DirectoryRead}
+		if !s.record.Exists() {
+			request.Registration = s.proposals[0].Registration
+		}
+		s.needsRead = false
+		s.callDirectory(request)
+	}
+	return s.getRetryTime()
+}
+
+func (s *Session) callDirectory(request wire.DirectoryRequest) {
+	n := s.node
+	var relay wire.MemberID
+	if !n.Arbiter.IsConnected(n.Now.Running) {
+		relay = n.Peers.SelectDirectoryRelay(n.Random.IntN(math.MaxInt32))
+	}
+	request.Key = s.key
+	s.directoryCall = n.Arbiter.StartCall(n.Now.Running, request, arbiter.Call{UID: s.uid, KnownEpoch: s.record.Epoch}, relay)
+}
+
+// HandleDirectoryResult takes the result of the session's request.
+func (s *Session) HandleDirectoryResult(result *wire.DirectoryResult, request *arbiter.Call) {
+	n := s.node
+	// Only the latest request belongs to the current change.
+	var requester *change
+	if s.directoryCall == result.ID {
+		s.directoryCall = 0
+		requester = s.change
+	}
+	if result.Err != nil && requester == nil {
+		s.needsRead = true
+		n.Sessions.ScheduleReview(s, true, s.getRetryTime())
+		return
+	}
+	s.QueueReview()
+	if previous := s.record; result.Err == nil {
+		s.applyDirectoryRecord(result, request)
+		// The proposer of the new record may be unable to reach the directory.
+		if requester == nil && s.record.Epoch > previous.Epoch {
+			s.announceRecord(previous.ListMembers())
+		}
+	}
+	if requester != nil && s.change == requester {
+		s.continueChange(result)
+	}
+}
+
+// applyDirectoryRecord interprets a result. The record was absent or older than
+// request.KnownEpoch only before the request started.
+func (s *Session) applyDirectoryRecord(result *wire.DirectoryResult, request *arbiter.Call) {
+	record := result.Record
+	s.verifiedIn = request.Registration
+	switch {
+	case record.UID == s.uid && record.Epoch >= request.KnownEpoch: // rule 10
+		s.ObserveRecord(record)
+	case record.UID == s.uid:
+		// The directory was restored from a backup. Continuing could roll back.
+		s.observeEnd(wire.CodeSessionLost)
+	case request.KnownEpoch > 0 || (result.RegistrationEnded && s.change == nil): // rule 11
+		s.observeEnd(result.GetAbsenceCause(s.node.Now.Monotonic.Sub(s.addedAt)))
+	}
+}
+
+func (s *Session) observeEnd(code wire.Code) {
+	record := wire.Record{UID: s.uid, Epoch: s.record.Epoch + 1, Failure: code}
+	if s.change != nil && s.change.GetNext().Failure == code {
+		record = *s.change.GetNext()
+	}
+	s.ObserveRecord(record)
+}

@@ -1,0 +1,87 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/node/peers"
+	"github.com/caldera-inference/tandem/internal/node/session/proposer"
+	"github.com/caldera-inference/tandem/internal/node/sessiontable"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// incompleteTakeoverDelay holds back a buddy that would have to rebuild.
+	incompleteTakeoverDelay = 1300 * time.Millisecond
+	// secondTakeoverDelay lets the first of two buddies take over uncontested.
+	secondTakeoverDelay = 100 * time.Millisecond
+)
+
+// reviewMembers starts a failover if a member has failed, and returns when to look again.
+func (s *Session) reviewMembers() clock.Monotonic {
+	id := s.findFailedMember()
+	if id == 0 {
+		return clock.Never
+	}
+	if s.canAbandonMove() {
+		s.abandonChange(wire.Reply{})
+	}
+	failed := s.node.Peers.GetPeer(id)
+	isDue := !failed.IsSuspected() || failed.GetSuspicionAge() >= s.getFailoverDelay(failed)
+	if s.change == nil && isDue {
+		if !s.requestChange() {
+			return clock.Never
+		}
+		s.proposeFailover(failed)
+	}
+	return s.getRetryTime()
+}
+
+// findFailedMember returns the peer that a member of the session has to replace, or 0.
+func (s *Session) findFailedMember() wire.MemberID {
+	if s.owner != nil {
+		return s.owner.followers.FindFailedBuddy()
+	}
+	if s.role == wire.RoleBuddy && s.node.Peers.IsSuspected(s.record.Owner) {
+		return s.record.Owner
+	}
+	return 0
+}
+
+// getFailoverDelay returns how long after the suspicion of failed the node waits.
+func (s *Session) getFailoverDelay(failed *peers.Peer) (delay time.Duration) {
+	if !s.isUrgent() {
+		delay = sessiontable.SweepDelay
+	}
+	if s.follower != nil {
+		delay += s.getTakeoverDelay(failed)
+	}
+	return delay
+}
+
+// getTakeoverDelay lets a better successor, or a silent owner that returns, go first.
+func (s *Session) getTakeoverDelay(owner *peers.Peer) time.Duration {
+	if s.log.IsRunning() && s.blocks.NeedsRebuild() && (!owner.IsRefused() || len(s.record.Buddies) > 1) {
+		return incompleteTakeoverDelay
+	}
+	isBuddyProposal := func(proposal *reconfig.Proposal) bool { return proposal.Next.Proposer != owner.ID }
+	first := s.record.Buddies[0]
+	if (first != s.node.Settings.Self.ID && !s.node.Peers.IsSuspected(first)) || slices.ContainsFunc(s.proposals, isBuddyProposal) {
+		return secondTakeoverDelay
+	}
+	return 0
+}
+
+// proposeFailover makes the node the owner, with a replacement for failed.
+func (s *Session) proposeFailover(failed *peers.Peer) {
+	failover := proposer.Failover{Failed: failed, Standby: s.getStandby(), IsUrgent: s.isUrgent()}
+	if s.owner != nil {
+		checkpoint := s.owner.getCheckpoint()
+		failover.Checkpoint = &checkpoint
+	} else {
+		failover.Checkpoint, _ = s.follower.GetApplied()
+	}
+	s.startChange(proposer.NewFailover(s.node.Proposers, s.getBase(), failover))
+}

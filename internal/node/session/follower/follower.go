@@ -1,0 +1,132 @@
+// Package follower is the role of a buddy, learner or standby in one epoch. It applies the
+// owner's appends, lists what the node has to fetch, and acknowledges what it has.
+package follower
+
+import (
+	"github.com/caldera-inference/tandem/internal/node/memory"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/protocol/replica"
+	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Services are the modules of the node that its followers use.
+type Services struct {
+	Settings *nodeconfig.Settings
+	Sender   wire.Sender
+
+	scratch wire.Ack // keeps the token path free of allocations
+}
+
+// Assignment is what the owner has asked of a follower.
+type Assignment struct {
+	Role wire.Role
+	// Priority is that with which a learner is admitted.
+	Priority wire.AdmissionPriority
+	// IsUrgent reports that a turn was running at the time.
+	IsUrgent bool
+}
+
+// Follower extends a replica.Follower by the session's blocks.
+type Follower struct {
+	replica.Follower
+	services   *Services
+	log        *sessionlog.Log
+	blocks     *memory.Context
+	uid        wire.UID
+	epoch      uint64
+	owner      wire.MemberID
+	assignment Assignment
+	// ownerBlocks is the number of leading blocks that the owner can send.
+	ownerBlocks int
+	// Tokens do not wait for the first baseBlocks, which repair copies. That number was
+	// set when the log had turnCount turns.
+	baseBlocks, turnCount int
+	// acknowledged is the progress in the last Ack.
+	acknowledged wire.BlockProgress
+}
+
+// New returns a Follower that starts the epoch of record at start. SetAssignment must follow.
+func New(services *Services, record *wire.Record, log *sessionlog.Log, blocks *memory.Context, start wire.Checkpoint) Follower {
+	return Follower{Follower: replica.NewFollower(log, start), services: services, log: log, blocks: blocks, uid: record.UID, epoch: record.Epoch, owner: record.Owner}
+}
+
+// GetAssignment returns the argument of the last SetAssignment.
+func (f *Follower) GetAssignment() Assignment { return f.assignment }
+
+// SetAssignment starts a role, which the session must already report to its blocks.
+func (f *Follower) SetAssignment(assignment Assignment) {
+	f.assignment = assignment
+	f.blocks.RestoreBlocks()
+	f.ResetBase()
+}
+
+// CountOwnerBlocks returns the number of leading blocks that the owner can send.
+func (f *Follower) CountOwnerBlocks() int { return f.ownerBlocks }
+
+// CountMissingBlocks returns the number of blocks that the node has yet to copy.
+func (f *Follower) CountMissingBlocks() int {
+	return max(min(f.ownerBlocks, f.blocks.CountListed())-f.blocks.CountHeld(), 0)
+}
+
+// ApplyAppend takes an Append of the follower's epoch. FollowLog and SendAck must follow.
+func (f *Follower) ApplyAppend(message *wire.Append) error {
+	f.ownerBlocks = message.HeldBlocks
+	return f.HandleAppend(message)
+}
+
+// HasNewTurn reports whether the log has gained a turn since the last FollowLog.
+func (f *Follower) HasNewTurn() bool { return f.turnCount != f.log.CountTurns() }
+
+// IsLogComplete reports whether the node has all of the log that the owner has announced.
+func (f *Follower) IsLogComplete() bool { return f.GetOwnerLength() <= f.log.GetLength() }
+
+// FollowLog must follow each extension of the log.
+func (f *Follower) FollowLog() {
+	f.ApplyPending()
+	f.blocks.FollowLog()
+	if f.HasNewTurn() {
+		f.ResetBase()
+	}
+}
+
+// ResetBase leaves the absent blocks of earlier output to repair, unless they are within the lag.
+func (f *Follower) ResetBase() {
+	f.turnCount = f.log.CountTurns()
+	f.baseBlocks = 0
+	if f.blocks.NeedsRebuild() {
+		f.baseBlocks = f.log.CountSettledBlocks()
+	}
+}
+
+// GetBlockProgress returns what the next Ack will report.
+func (f *Follower) GetBlockProgress() wire.BlockProgress {
+	base := min(f.baseBlocks, f.log.CountSettledBlocks())
+	if f.ownerBlocks+f.services.Settings.CountLagBlocks() >= base {
+		base = min(base, f.ownerBlocks) // an idle successor does not recompute its own lag
+	}
+	return wire.BlockProgress{Missing: max(base-f.blocks.CountHeld(), 0), Frontier: f.blocks.FindFrontier(base), IsEvicted: f.blocks.IsEvicted()}
+}
+
+// SendAck stays silent while the node is sealed, which the owner takes as a failure.
+func (f *Follower) SendAck() {
+	if f.IsSealed() {
+		return // rule 1
+	}
+	_, index := f.GetApplied()
+	f.acknowledged = f.GetBlockProgress()
+	ack := &f.services.scratch
+	*ack = wire.Ack{UID: f.uid, Epoch: f.epoch, Index: index, Length: f.log.GetLength(), Blocks: f.acknowledged}
+	f.services.Sender.Send(f.owner, ack)
+}
+
+// ReportBlocks acknowledges new blocks, unless the last Ack was so close to complete that
+// the owner cannot be waiting for this one.
+func (f *Follower) ReportBlocks() {
+	progress, last := f.GetBlockProgress(), f.acknowledged
+	wasCurrent := last.Missing == 0 && last.Frontier+f.services.Settings.CountLagBlocks()/2 >= f.ownerBlocks
+	hasRegressed := progress.Frontier < last.Frontier || progress.IsEvicted != last.IsEvicted
+	if hasRegressed || (progress != last && !wasCurrent) {
+		f.SendAck()
+	}
+}

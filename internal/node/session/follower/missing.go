@@ -1,0 +1,66 @@
+package follower
+
+import (
+	"github.com/caldera-inference/tandem/internal/node/copier"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// AppendMissingRanges appends what the node should fetch from the owner, most urgent first.
+// isVoter reports that commits wait for the node, now or in a proposed epoch.
+func (f *Follower) AppendMissingRanges(ranges []copier.Range, isVoter bool) []copier.Range {
+	addRange := func(object wire.Object, priority wire.TransferPriority, from, to int) {
+		if from < to {
+			ranges = append(ranges, copier.Range{Source: f.owner, Object: object, Priority: priority, From: from, To: to})
+		}
+	}
+	if length := f.log.GetReceivedLength(); length < f.GetOwnerLength() {
+		addRange(wire.ObjectLog, f.getLogPriority(isVoter), length, f.GetOwnerLength())
+		return ranges // the owner may have replaced the blocks of the context so far
+	}
+	if f.CountMissingBlocks() == 0 {
+		return ranges
+	}
+	newPriority, basePriority := f.getBlockPriorities(isVoter)
+	frontier, end := f.GetBlockProgress().Frontier, min(f.ownerBlocks, f.blocks.CountListed())
+	if newPriority == wire.TransferLive {
+		// Streams that are about to stop at the lag bound go before those that only catch up.
+		addRange(wire.ObjectBlocks, wire.TransferTail, frontier, end-f.services.Settings.CountBlocks(nodeconfig.MaxLagTokens*3/4))
+	}
+	addRange(wire.ObjectBlocks, newPriority, frontier, end)
+	addRange(wire.ObjectBlocks, basePriority, f.blocks.CountHeld(), min(f.baseBlocks, end))
+	return ranges
+}
+
+func (f *Follower) getLogPriority(isVoter bool) wire.TransferPriority {
+	assignment := &f.assignment
+	switch {
+	case isVoter && f.log.IsStreaming():
+		return wire.TransferTail
+	case isVoter:
+		return wire.TransferLog
+	case assignment.IsUrgent && assignment.Role == wire.RoleLearner && f.services.Settings.TokenRate == 0:
+		// A higher priority would stop unpaced streams, whose blocks have this one, for the whole copy.
+		return wire.TransferInput
+	case assignment.IsUrgent && assignment.Priority == wire.AdmissionRepair:
+		return wire.TransferLog
+	}
+	return wire.TransferRepair
+}
+
+// getBlockPriorities returns the priorities of the blocks from baseBlocks on, and before it.
+func (f *Follower) getBlockPriorities(isVoter bool) (newPriority, basePriority wire.TransferPriority) {
+	isStandby := f.assignment.Role == wire.RoleStandby
+	switch {
+	case f.services.Settings.TokenRate == 0 && !isStandby:
+		// Unpaced streams take whatever budget they get, so they cannot have priority.
+		return wire.TransferInput, wire.TransferInput
+	case isVoter && f.log.IsStreaming():
+		return wire.TransferLive, wire.TransferRepair
+	case isVoter && f.log.IsRunning():
+		return wire.TransferInput, wire.TransferRepair
+	case !isStandby && f.assignment.Priority != wire.AdmissionNew:
+		return wire.TransferRepair, wire.TransferRepair
+	}
+	return wire.TransferStandby, wire.TransferStandby
+}

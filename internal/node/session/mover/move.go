@@ -1,0 +1,184 @@
+package mover
+
+import (
+	"slices"
+
+	"github.com/caldera-inference/tandem/internal/node/planner"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// maxLearners limits the copies for planned moves, so that some finish early instead of all late.
+	maxLearners = 256
+	// maxHandovers limits the running turns that a working node hands over at once. Each pauses
+	// for as long as its successor is busy with the others.
+	maxHandovers = 8
+)
+
+// Step is what the caller of ReviewMove does next.
+type Step uint8
+
+// The steps.
+const (
+	// StepNone: no move is possible before the time that ReviewMove returns.
+	StepNone Step = iota
+	// StepWait: repeat ReviewMove soon.
+	StepWait
+	// StepPropose: the target is ready, so propose the result of GetMove.
+	StepPropose
+)
+
+// GetMove returns the move in progress, or the zero value.
+func (m *Mover) GetMove() planner.Move { return m.move }
+
+// IsMoving reports whether a move is in progress.
+func (m *Mover) IsMoving() bool { return m.move.Target != 0 }
+
+// HasFailedRecently reports whether the last attempt of a move failed.
+func (m *Mover) HasFailedRecently() bool { return m.moveRetry.delay > 0 }
+
+// ResetBackoff lets the next review plan a move at once.
+func (m *Mover) ResetBackoff() { m.moveRetry = backoff{} }
+
+// NoteRefusal names a member that cannot take a turn, which the next move avoids.
+func (m *Mover) NoteRefusal(member wire.MemberID) { m.fullMember = member }
+
+// GetLearner returns the node that is about to become a buddy, or 0.
+func (m *Mover) GetLearner() wire.MemberID {
+	if m.move.IsHandover {
+		return 0
+	}
+	return m.move.Target
+}
+
+// DescribeSession returns the planner's view of session.
+func (m *Mover) DescribeSession(session *Session) planner.Session {
+	nodes, status := m.services.Peers, m.services.Health.GetStatus()
+	view := planner.Session{
+		UID: m.record.UID, Blocks: session.Size.Blocks, Streams: session.Size.Streams, FullMember: m.fullMember, Evacuation: status.Evacuation,
+		IsRebuilding: m.log.IsRunning() && m.blocks.NeedsRebuild() && !m.blocks.IsLoading(),
+	}
+	if session.HasEngineFailed {
+		view.Evacuation = planner.ReasonEngine
+	}
+	sendsNoBlocks := nodes.GetCounts().Stalled > 1 && slices.ContainsFunc(m.record.Buddies, nodes.IsStalled)
+	view.IsUrgent = status.IsLeaving || (m.log.IsRunning() && (view.Evacuation == planner.ReasonEngine || sendsNoBlocks))
+	for _, follower := range m.followers.ListFollowers() {
+		described := planner.Copy{ID: follower.ID, IsRepairing: follower.Ack.Epoch != 0 && m.followers.AwaitsRepair(follower)}
+		if follower.Role == wire.RoleBuddy {
+			described.IsComplete = m.followers.HasAllAvailable(follower)
+			view.Buddies = append(view.Buddies, described)
+		} else if follower.ID == m.standby.id {
+			described.IsComplete = m.followers.IsComplete(follower)
+			view.Standby = described
+		}
+	}
+	return view
+}
+
+// ReviewMove starts, advances or cancels a move. No change of the record may be in progress.
+func (m *Mover) ReviewMove(session *Session) (Step, clock.Monotonic) {
+	if !m.IsMoving() {
+		step, next := m.planMove(session)
+		if !m.IsMoving() {
+			return step, next
+		}
+	}
+	if m.HasTargetFailed() || m.isMoveObsolete(session) {
+		m.CancelMove()
+	} else if m.isTargetReady(session) {
+		return StepPropose, clock.Never
+	}
+	return StepWait, clock.Never
+}
+
+// planMove starts the move that the session needs, if any.
+func (m *Mover) planMove(session *Session) (Step, clock.Monotonic) {
+	if m.followers.FindFailedBuddy() != 0 {
+		return StepNone, clock.Never
+	}
+	services := m.services
+	isUrgent := session.IsUrgent || services.Health.GetStatus().IsDraining
+	if retryAt := m.moveRetry.getRetryTime(services, isUrgent); services.Now.Monotonic < retryAt {
+		return StepNone, retryAt
+	}
+	view := m.DescribeSession(session)
+	m.fullMember = 0
+	move, isNeeded := services.Planner.PlanMove(&view)
+	switch {
+	case !isNeeded:
+		m.ResetBackoff()
+		return StepNone, clock.Never
+	case move.Target == 0:
+		m.moveRetry.recordFailure(services)
+		return StepNone, m.moveRetry.getRetryTime(services, isUrgent)
+	case move.IsHandover && m.log.IsRunning() && !view.IsUrgent && services.Totals.Handovers >= maxHandovers:
+		return StepWait, clock.Never
+	case move.IsHandover || move.IsForced || move.Target == m.standby.id || services.Totals.Copies < maxLearners:
+		m.StartMove(move)
+	}
+	return StepWait, clock.Never
+}
+
+// StartMove begins move. No other may be in progress.
+func (m *Mover) StartMove(move planner.Move) {
+	m.move = move
+	if !move.IsHandover {
+		m.setRole(move.Target, wire.RoleLearner)
+	}
+}
+
+// HasTargetFailed reports whether the move in progress cannot succeed.
+func (m *Mover) HasTargetFailed() bool {
+	return m.followers.HasFailed(m.followers.FindFollower(m.move.Target))
+}
+
+// isMoveObsolete reports whether the target has become unusable, or an optional move keeps a
+// necessary one waiting.
+func (m *Mover) isMoveObsolete(session *Session) bool {
+	nodes, move := m.services.Peers, &m.move
+	isDraining := func(id wire.MemberID) bool {
+		return id != move.Replaced && nodes.GetPeer(id).Load.Has(wire.LoadDraining)
+	}
+	if isDraining(move.Target) || (!move.IsHandover && !nodes.IsUsable(move.Target)) {
+		return true
+	}
+	if session.Size.Streams > 0 && nodes.HasOtherEngine(move.Target) {
+		return true
+	}
+	isOptional := move.Priority != wire.AdmissionRepair || move.Reason == planner.ReasonAddBuddy
+	return isOptional && (m.services.Health.IsEvacuating() || session.HasEngineFailed || slices.ContainsFunc(m.record.Buddies, isDraining))
+}
+
+func (m *Mover) isTargetReady(session *Session) bool {
+	move, target := &m.move, m.followers.FindFollower(m.move.Target)
+	// Only a learner acknowledges an index, so a standby has then learned of its new role.
+	knowsRole := target.Ack.Index > 0 && !m.needsFollows
+	// The target must have admitted the last turn. Once it is a voter, it is asked about the next.
+	knowsTurn := !session.IsAdmitting && target.Ack.Length >= m.log.GetLastTurn().End
+	if !knowsRole || !knowsTurn || !m.followers.HasLog(target) {
+		return false
+	}
+	isReplacedLeaving := move.Replaced != 0 && m.services.Peers.GetPeer(move.Replaced).Load.Has(wire.LoadLeaving)
+	isForced := move.IsForced || m.services.Health.GetStatus().IsLeaving || isReplacedLeaving
+	return isForced || (m.followers.HasAllAvailable(target) && m.followers.KeepsLagBound(target, session.Ceiling))
+}
+
+// CancelMove ends the move in progress, if any, and postpones the next. Its swap must not be unresolved.
+func (m *Mover) CancelMove() {
+	if !m.IsMoving() {
+		return
+	}
+	learner := m.GetLearner()
+	if learner == m.standby.id && learner != 0 {
+		m.setRole(learner, wire.RoleStandby)
+	} else if learner != 0 {
+		m.setRole(learner, wire.RoleNone)
+	}
+	m.move = planner.Move{}
+	if learner != 0 && m.services.Peers.IsStalled(learner) && m.services.Health.IsEvacuating() {
+		return // the stream has waited for two stall reports, so its handover must not be postponed
+	}
+	m.moveRetry.recordFailure(m.services)
+}

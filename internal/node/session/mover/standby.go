@@ -1,0 +1,159 @@
+package mover
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/node/planner"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/replica"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// A drain with complete standbys is over before the delay of a search has reached drainRetryDelay.
+	drainRetryDelay = time.Second
+	// Idle sessions get no new standbys while more than maxExposedSessions lack a second member.
+	maxExposedSessions = 256
+)
+
+// standbySearch is the session's standby, and what is known about candidates for the next.
+type standbySearch struct {
+	id          wire.MemberID
+	nextBatchAt clock.Monotonic
+	// holders are likely to have much of the session, so the next standby is preferably one of them.
+	holders []wire.MemberID
+	// former lost its role to a suspicion, and has most of the session if it returns.
+	former wire.MemberID
+	// returned is such a node, once it is to replace the standby.
+	returned wire.MemberID
+	// refusers have refused to be the standby.
+	refusers []wire.MemberID
+	retry    backoff
+}
+
+// GetStandby returns the standby, or 0.
+func (m *Mover) GetStandby() wire.MemberID { return m.standby.id }
+
+// ContinueFrom takes what the Mover of the previous epoch knew about candidates for standby.
+func (m *Mover) ContinueFrom(previous *Mover) {
+	m.standby.former = previous.standby.former
+	m.standby.holders = append(m.standby.holders, previous.move.Replaced)
+}
+
+// SetHolders names the nodes that the next search for a standby prefers.
+func (m *Mover) SetHolders(holders []wire.MemberID) { m.standby.holders = holders }
+
+// NoteFailover names the member that the epoch has replaced. If it returns, it becomes the standby.
+func (m *Mover) NoteFailover(failed wire.MemberID) { m.standby.former = failed }
+
+// ReviewStandby replaces a standby that has failed, and returns when to look again. A second
+// buddy makes a standby unnecessary. No change of the record may be in progress.
+func (m *Mover) ReviewStandby(session *Session) clock.Monotonic {
+	search := &m.standby
+	if standby := m.followers.FindFollower(search.id); standby != nil && !m.shouldKeepStandby(standby) {
+		if m.GetLearner() == standby.ID {
+			m.CancelMove()
+		}
+		if !standby.HasRejected && search.returned == 0 {
+			m.postponeStandby()
+		}
+		m.setRole(standby.ID, wire.RoleNone)
+		search.id = 0
+	}
+	if search.id != 0 || len(m.record.Buddies) > 1 {
+		return clock.Never
+	}
+	if m.services.Now.Monotonic >= search.retry.getRetryTime(m.services, false) {
+		m.selectStandby(session)
+	}
+	if search.id != 0 {
+		return clock.Never
+	}
+	return search.retry.getRetryTime(m.services, false)
+}
+
+// postponeStandby follows the loss of a node. Copies for new standbys would compete with
+// the failovers of the other sessions.
+func (m *Mover) postponeStandby() { m.standby.retry.recordFailure(m.services) }
+
+func (m *Mover) shouldKeepStandby(standby *replica.Progress) bool {
+	search, nodes := &m.standby, m.services.Peers
+	if standby.HasRejected {
+		// Each attempt can cost a whole log, so the delay doubles with each refusal.
+		search.refusers = append(search.refusers, standby.ID)
+		search.retry = backoff{}
+		for range search.refusers {
+			search.retry.recordFailure(m.services)
+		}
+		return false
+	}
+	if !nodes.IsUsable(standby.ID) {
+		search.former = cmp.Or(search.former, standby.ID)
+		// If the buddy has failed too, the node may be the one that is cut off.
+		return m.followers.FindFailedBuddy() != 0
+	}
+	if search.former == 0 {
+		return true
+	}
+	former := nodes.GetPeer(search.former)
+	if former.IsRefused() || m.followers.FindFollower(former.ID) != nil || m.followers.HasAllAvailable(standby) {
+		search.former = 0
+		return true
+	}
+	if standby.Ack.Epoch == 0 || !former.IsReachable() || former.IsFlapping() || !nodes.IsUsable(former.ID) {
+		return true
+	}
+	search.returned = search.former
+	search.former = 0
+	return false
+}
+
+func (m *Mover) selectStandby(session *Session) {
+	search, nodes := &m.standby, m.services.Peers
+	delaysFailovers := !session.IsUrgent && nodes.CountExposedSessions() > maxExposedSessions
+	delaysDrain := nodes.GetCounts().DrainingPartners > 0 && search.retry.delay > 0 && search.retry.delay < drainRetryDelay
+	if delaysFailovers || delaysDrain {
+		m.postponeStandby()
+		return
+	}
+	search.id = search.returned
+	if search.id == 0 || search.id == m.GetLearner() {
+		search.id = m.services.Planner.SelectStandby(&planner.Search{
+			Blocks: session.Size.Blocks, Streams: session.Size.Streams,
+			Buddies: m.record.Buddies, Excluded: append(slices.Clip(search.refusers), m.GetLearner()), Holders: search.holders,
+		})
+	}
+	search.holders = nil
+	search.returned = 0
+	if search.id == 0 {
+		search.refusers = nil
+		search.retry.recordFailure(m.services)
+		return
+	}
+	m.setRole(search.id, wire.RoleStandby)
+}
+
+// SendBatch sends the standby at most one batch in each nodeconfig.BatchInterval, and returns
+// when to look again.
+func (m *Mover) SendBatch() clock.Monotonic {
+	search, now := &m.standby, m.services.Now.Monotonic
+	standby := m.followers.FindFollower(search.id)
+	if standby == nil || standby.Role != wire.RoleStandby {
+		return clock.Never
+	}
+	if m.followers.HasLog(standby) {
+		search.retry = backoff{}
+	}
+	if !m.followers.IsBatchDue(standby, m.blocks.CountHeld()) {
+		return clock.Never
+	}
+	if now < search.nextBatchAt {
+		return search.nextBatchAt
+	}
+	search.nextBatchAt = now.GetNextMultiple(nodeconfig.BatchInterval)
+	m.followers.AnnounceBatch(standby)
+	return clock.Never
+}

@@ -1,0 +1,103 @@
+package runner
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/node/blockstore"
+	"github.com/caldera-inference/tandem/internal/node/generation"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Outcome is the effect of one output of the engine.
+type Outcome uint8
+
+// The outcomes.
+const (
+	// OutcomePrefill has added at most blocks and their checksums.
+	OutcomePrefill Outcome = iota
+	OutcomeToken
+	// OutcomeFinished has added the turn's last token and its done event.
+	OutcomeFinished
+	OutcomeFailed
+)
+
+// HandleOutput takes an event of the sequence, and the references to its blocks. err reports
+// that the sequence has failed.
+func (r *Runner) HandleOutput(output *generation.Output, err error) Outcome {
+	isToken := err == nil && output.Kind == engine.EventToken && r.IsOpen()
+	if isToken {
+		r.appendToken(output)
+	}
+	if len(output.Blocks) > 0 {
+		err = cmp.Or(r.storeBlocks(output.Blocks), err)
+	}
+	if err != nil && r.log.IsRunning() {
+		r.reporter.ReportEvent(telemetry.EventEngineFailed, telemetry.Cause(err.Error()))
+		r.RecordFault()
+		return OutcomeFailed
+	}
+	switch {
+	case !isToken:
+		return OutcomePrefill
+	case output.Finish == engine.FinishToolCalls:
+		r.FinishTurn(wire.FinishToolCalls)
+	case output.Finish != engine.FinishNone || r.log.HasStopString():
+		r.FinishTurn(wire.FinishStop)
+	case r.log.CountRemainingTokens() == 0 || r.log.IsFull():
+		r.FinishTurn(wire.FinishLength)
+	default:
+		return OutcomeToken
+	}
+	return OutcomeFinished
+}
+
+func (r *Runner) appendToken(output *generation.Output) {
+	r.log.AppendEntry(&wire.Entry{Kind: wire.EntryToken, Token: output.Token, Text: output.Text, Deltas: output.Deltas})
+	r.state = append(r.state[:0], output.State...)
+	r.blocks.FollowLog()
+	r.reporter.TokensGenerated++
+	if r.log.CountOutputTokens() == 1 {
+		turn := r.log.GetLastTurn()
+		r.reporter.TokensPrefilled += uint64(turn.OutputStart % r.services.Settings.Engine.TokensPerBlock)
+		r.reporter.ReportTurn(telemetry.EventPrefilled, turn, r.services.Now.Monotonic.Sub(r.startedAt))
+	}
+}
+
+// storeBlocks checks the sequence's newest blocks against the log, if the engine is exact.
+func (r *Runner) storeBlocks(blocks []blockstore.Block) error {
+	settings, checksums := r.services.Settings, r.log.GetChecksums()
+	for offset, block := range blocks {
+		index := r.sequence.BlockCount - len(blocks) + offset
+		if settings.Engine.IsExact && index < len(checksums) && block.Checksum != checksums[index] {
+			r.services.Index.DiscardBlocks(blocks[offset:]...)
+			r.CloseSequence()
+			r.sequence = nil // its later blocks are wrong too
+			return fmt.Errorf("recomputed block %d has checksum %x, expected %x", index, block.Checksum, checksums[index])
+		}
+		r.services.Index.StoreBlock(r.blocks.GetList(), index, block)
+		if index < settings.CountBlocks(r.sequence.GetStartLength()) {
+			r.reporter.TokensPrefilled += uint64(settings.Engine.TokensPerBlock)
+		}
+		if index < r.rebuiltBlocks {
+			r.reporter.BlocksRebuilt++
+		}
+	}
+	r.logChecksums()
+	return nil
+}
+
+// logChecksums records the checksums of the held blocks that the log lacks.
+func (r *Runner) logChecksums() {
+	var buffer [wire.ChecksumSize]byte
+	checksums := buffer[:0]
+	for index, heldCount := len(r.log.GetChecksums()), r.blocks.CountHeld(); index < heldCount; index++ {
+		checksums = binary.LittleEndian.AppendUint64(checksums, r.services.Index.GetBlock(r.blocks.GetList(), index).Checksum)
+	}
+	if len(checksums) > 0 {
+		r.log.AppendEntry(&wire.Entry{Kind: wire.EntryChecksums, Checksums: checksums})
+	}
+}

@@ -1,0 +1,209 @@
+// Package runner runs an owned session's turns on the engine. It appends their output to the
+// log and stores their blocks, and knows nothing of replication.
+package runner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/node/blockindex"
+	"github.com/caldera-inference/tandem/internal/node/blockstore"
+	"github.com/caldera-inference/tandem/internal/node/generation"
+	"github.com/caldera-inference/tandem/internal/node/memory"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/prefetch"
+	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// A turn with suspectFaultCount engine failures since its last progress may be their
+	// cause. One more ends the session.
+	suspectFaultCount = 2
+	// localRetryDelay leaves time for a handover, before a sequence restarts where it failed.
+	localRetryDelay = time.Second
+)
+
+// Engine is the node's access to its engine.
+type Engine interface {
+	// SendCommands passes commands to the engine. Before it returns, it takes its own
+	// reference to each of their blocks.
+	SendCommands(commands []generation.Command)
+}
+
+// Services are the modules of the node that its runners use.
+type Services struct {
+	Settings  *nodeconfig.Settings
+	Now       *clock.Time
+	Scheduler *generation.Scheduler
+	Index     *blockindex.Index
+	Engine    Engine
+	// FindBlocks returns the blocks of the session with uid, or nil.
+	FindBlocks func(uid wire.UID) *memory.Context
+}
+
+// Runner outlasts an epoch if the node stays the owner.
+type Runner struct {
+	services *Services
+	log      *sessionlog.Log
+	blocks   *memory.Context
+	reporter *telemetry.Reporter
+	// sequence is that of the last turn. It may be closed.
+	sequence *generation.Sequence
+	// state is the engine's state after the log's last token.
+	state []byte
+	uid   wire.UID
+	// rebuiltBlocks is the number of leading blocks that the sequence computes for the second time.
+	rebuiltBlocks int
+	startedAt     clock.Monotonic
+	// failedAt is the time at which the sequence failed, or 0.
+	failedAt clock.Running
+}
+
+// New returns a Runner that continues log from the engine state state, which it retains.
+func New(services *Services, uid wire.UID, log *sessionlog.Log, blocks *memory.Context, reporter *telemetry.Reporter, state []byte) Runner {
+	return Runner{services: services, uid: uid, log: log, blocks: blocks, reporter: reporter, state: state}
+}
+
+// GetState returns the engine's state after the log's last token. It is valid until the next.
+func (r *Runner) GetState() []byte { return r.state }
+
+// UsesSequence reports whether the outputs of sequence belong to the Runner.
+func (r *Runner) UsesSequence(sequence *generation.Sequence) bool { return r.sequence == sequence }
+
+// IsOpen reports whether the engine is working on the running turn.
+func (r *Runner) IsOpen() bool { return r.sequence != nil && !r.sequence.IsClosed() }
+
+// HasFailed reports whether the running turn has failed on this node, and not started again.
+func (r *Runner) HasFailed() bool { return r.failedAt != 0 }
+
+// CloseSequence discards the engine's further tokens.
+func (r *Runner) CloseSequence() {
+	if r.sequence != nil {
+		r.services.Scheduler.CloseSequence(r.sequence)
+	}
+}
+
+// SetCeiling sets the length of the context beyond which the open sequence must wait.
+func (r *Runner) SetCeiling(ceiling int) { r.services.Scheduler.SetCeiling(r.sequence, ceiling) }
+
+// GetCeiling returns the argument of the last SetCeiling, or 0 if no sequence is open.
+func (r *Runner) GetCeiling() int {
+	if !r.IsOpen() {
+		return 0
+	}
+	return r.sequence.GetCeiling()
+}
+
+// Phase is the progress of the last turn.
+type Phase uint8
+
+// The phases.
+const (
+	PhaseIdle Phase = iota
+	// PhaseWaiting lacks memory, blocks or the engine. Review must be repeated.
+	PhaseWaiting
+	PhaseRunning
+	// PhaseUnrecoverable: no engine can continue the turn, so the session must end.
+	PhaseUnrecoverable
+)
+
+// Review starts the running turn's sequence, unless awaitsBlocks reports that another node is
+// supplying its blocks.
+func (r *Runner) Review(awaitsBlocks bool) Phase {
+	if r.IsOpen() && (r.blocks.IsSuspended() || r.blocks.CountHeld() < r.sequence.BlockCount) {
+		r.CloseSequence() // one of its blocks was evicted or is damaged
+	}
+	faultCount := r.log.CountFaults()
+	switch {
+	case r.IsOpen():
+		return PhaseRunning
+	case !r.log.IsRunning():
+		return PhaseIdle
+	case faultCount > suspectFaultCount || r.log.HasOtherFingerprint(r.services.Settings.Fingerprint):
+		return PhaseUnrecoverable
+	case r.HasFailed() && r.services.Now.Running.Sub(r.failedAt) < localRetryDelay,
+		awaitsBlocks, r.blocks.IsLoading(), r.blocks.IsSuspended(),
+		!r.services.Scheduler.CanStart(faultCount > 0), r.isPrefixBeingComputed():
+		return PhaseWaiting
+	}
+	r.startSequence()
+	r.sequence.IsSuspect = faultCount == suspectFaultCount
+	return PhaseRunning
+}
+
+// isPrefixBeingComputed reports whether another session's prefill will yield the first block
+// that this one lacks.
+func (r *Runner) isPrefixBeingComputed() bool {
+	index := r.blocks.CountHeld()
+	return index < r.blocks.CountListed() && slices.ContainsFunc(r.services.Scheduler.ListSequences(), func(sequence *generation.Sequence) bool {
+		if sequence.IsClosed() || sequence.BlockCount > index || index >= r.services.Settings.CountBlocks(sequence.GetStartLength()) {
+			return false
+		}
+		other := r.services.FindBlocks(sequence.UID)
+		return other != nil && other.GetList().SharesBlock(r.blocks.GetList(), index)
+	})
+}
+
+func (r *Runner) startSequence() {
+	services, settings, log := r.services, r.services.Settings, r.log
+	turn, heldCount := log.GetLastTurn(), r.blocks.CountHeld()
+	if !turn.HasStarted {
+		uncachedCount := turn.OutputStart - heldCount*settings.Engine.TokensPerBlock
+		log.AppendEntry(&wire.Entry{Kind: wire.EntryCached, CachedTokens: max(turn.InputTokens-uncachedCount, 0)})
+		r.reporter.BlocksReused += uint64(heldCount)
+	}
+	r.logChecksums()
+	r.rebuiltBlocks = 0
+	if r.blocks.NeedsRebuild() {
+		r.reporter.ReportEvent(telemetry.EventRebuilding, "")
+		r.rebuiltBlocks = log.CountSettledBlocks()
+	}
+	handles := make([]blockstore.Handle, heldCount, heldCount+settings.CountBlocks(min(log.CountRemainingTokens(), nodeconfig.GrowthHorizon)))
+	for index := range handles {
+		handles[index] = services.Index.GetBlock(r.blocks.GetList(), index).Handle
+	}
+	r.startedAt = services.Now.Monotonic
+	r.failedAt = 0
+	r.sequence = services.Scheduler.StartSequence(r.uid, &engine.Sequence{
+		Model: log.GetModel(), Seed: log.ReadRequest(turn).Seed, Parameters: log.ReadParameters(turn),
+		Tokens: log.ShareTokens(), OutputStart: turn.OutputStart, State: slices.Clone(r.state),
+		IsRebuild: heldCount < log.CountSettledBlocks(),
+	}, handles)
+	services.Scheduler.SendCommands(services.Engine.SendCommands) // before anything can release the blocks
+}
+
+// StartTurn appends turn, which starts from the engine state state.
+func (r *Runner) StartTurn(turn *wire.Turn, state []byte) {
+	*r = New(r.services, r.uid, r.log, r.blocks, r.reporter, state)
+	r.log.AppendEntry(&wire.Entry{Kind: wire.EntryTurn, Turn: turn})
+	r.blocks.FollowLog()
+}
+
+// FinishTurn appends the done event of the running turn.
+func (r *Runner) FinishTurn(reason wire.FinishReason) {
+	turn := r.log.GetLastTurn()
+	done := wire.Done{
+		Reason: reason, InputTokens: turn.InputTokens, CachedTokens: turn.CachedTokens,
+		OutputTokens: r.log.CountOutputTokens(), ContextTokens: len(r.log.GetTokens()),
+	}
+	if turn.HasSource {
+		done.State = r.state
+	}
+	r.log.AppendEntry(&wire.Entry{Kind: wire.EntryDone, Done: done})
+	r.CloseSequence()
+	r.failedAt = 0
+}
+
+// RecordFault follows a failure of the sequence.
+func (r *Runner) RecordFault() {
+	r.CloseSequence()
+	r.failedAt = r.services.Now.Running
+	r.log.AppendEntry(&wire.Entry{Kind: wire.EntryFault})
+}
+
+// Prefetch reads what the next token changes; see package prefetch.
+func (r *Runner) Prefetch() byte { return prefetch.ReadObject(r.sequence) + prefetch.ReadLast(r.state) }

@@ -1,0 +1,126 @@
+package session
+
+import (
+	"github.com/caldera-inference/tandem/internal/node/session/call"
+	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// ServeCall answers a gateway's request, or starts the work that does.
+func (s *Session) ServeCall(c *call.Call) {
+	request := c.Request
+	switch {
+	case !s.isDependent():
+		c.SendAbsence(s.record)
+	case s.owner == nil || s.isSealed() || request.Epoch > s.record.Epoch || (request.Operation.HasEvents() && s.owner.isBlocked()):
+		s.isRequested = true
+		s.needsRead = s.needsRead || request.Epoch > s.record.Epoch
+		c.SendRetry(s.record)
+	case request.Operation == wire.OperationDelete:
+		s.serveDelete(c)
+	default:
+		s.owner.serveCall(c)
+	}
+}
+
+func (s *Session) serveDelete(c *call.Call) {
+	s.owner.hasServedOnlyCreation = false
+	if s.change != nil && s.change.Kind != reconfig.KindDeletion {
+		if !s.change.CanAbandon() {
+			c.SendRetry(s.record)
+			return
+		}
+		s.abandonChange(wire.Reply{})
+	}
+	if s.change == nil {
+		s.proposeEnd(wire.CodeSessionDeleted)
+	}
+	s.change.calls = append(s.change.calls, c)
+}
+
+func (o *owner) serveCall(c *call.Call) {
+	s, operation := o.session, c.Request.Operation
+	if s.change != nil && s.change.Kind == reconfig.KindDeletion && len(s.change.calls) == 0 {
+		s.abandonChange(wire.Reply{}) // the deletion of a session that seemed unused
+	}
+	o.hasServedOnlyCreation = false
+	o.usage.IsUnclaimed = o.usage.IsUnclaimed && operation == wire.OperationStatus
+	turn, refusal := c.FindTurn(&s.log)
+	if refusal.Code != wire.CodeOK {
+		o.queueReply(c, refusal) // rule 14
+		return
+	}
+	if turn == nil {
+		o.serveNewTurn(c)
+		return
+	}
+	if turn.DoneID == 0 && (operation == wire.OperationCancel || operation == wire.OperationErase) {
+		o.cancelTurn()
+	}
+	if operation == wire.OperationErase && !turn.IsErased {
+		c.ChangeLog(&s.log, func() { o.eraseTurn(turn) })
+	}
+	o.queueReply(c, c.NewAcceptance(s.key, &s.log, turn))
+}
+
+// queueReply sends reply once the next Append has committed (rule 14).
+func (o *owner) queueReply(c *call.Call, reply wire.Reply) {
+	o.outlet.QueueReply(c.NewDeferredReply(reply, o.followers.GetNextIndex()))
+	o.requestAppend()
+}
+
+// HandleFlow takes a gateway's change of a reader, and reports whether the reader exists.
+func (s *Session) HandleFlow(from wire.MemberID, flow *wire.Flow) (isReader bool) {
+	if s.owner == nil {
+		return false
+	}
+	isReader = s.owner.outlet.HandleFlow(s.node.Now.Monotonic, from, flow)
+	if flow.Action == wire.FlowDecline && s.owner.hasServedOnlyCreation && s.change == nil {
+		s.deleteUnclaimed()
+	}
+	return isReader
+}
+
+// RedirectReaders makes gateway repeat the requests of its readers.
+func (s *Session) RedirectReaders(gateway wire.MemberID) {
+	if s.owner != nil {
+		s.owner.outlet.RedirectReaders(s.node.Now.Monotonic, gateway)
+	}
+}
+
+// HandleFenceAck takes a gateway's confirmation of an epoch.
+func (s *Session) HandleFenceAck(from wire.MemberID, ack *wire.FenceAck) {
+	if s.owner != nil && s.record.Epoch == ack.Epoch {
+		s.owner.outlet.MarkFenced(from)
+	}
+}
+
+// HandleLocate answers a gateway that is looking for the owner.
+func (s *Session) HandleLocate(from wire.MemberID, locate *wire.Locate) {
+	if s.record.Epoch > locate.Epoch {
+		s.node.Peers.Send(from, &wire.Fence{Key: s.key, Record: s.record})
+	}
+	if !s.isDependent() {
+		s.node.Peers.Send(from, (*wire.Absent)(locate))
+		return
+	}
+	s.isRequested = true
+	s.QueueReview()
+}
+
+// completeReply adds to reply what is known only at its release.
+func (o *owner) completeReply(reply *wire.Reply) {
+	s, n := o.session, o.session.node
+	s.isRequested = false
+	reply.IsUnverified = !n.Arbiter.IsRegisteredAs(n.Now.Monotonic, s.verifiedIn) // rule 17
+	if reply.Code != wire.CodeOK {
+		return
+	}
+	status, summary := &reply.Status, s.Summarize()
+	status.Owner = summary.Owner
+	status.Buddies = summary.Buddies
+	status.Standby = summary.Standby
+	status.Repairing = summary.Repairing
+	status.SameRack = summary.SameRack
+	status.CompleteCopies = summary.CompleteCopies
+}

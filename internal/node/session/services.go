@@ -1,0 +1,81 @@
+package session
+
+import (
+	"math/rand/v2"
+
+	"github.com/caldera-inference/tandem/internal/node/admission"
+	"github.com/caldera-inference/tandem/internal/node/census"
+	"github.com/caldera-inference/tandem/internal/node/copier"
+	"github.com/caldera-inference/tandem/internal/node/generation"
+	"github.com/caldera-inference/tandem/internal/node/health"
+	"github.com/caldera-inference/tandem/internal/node/memory"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/node/peers"
+	"github.com/caldera-inference/tandem/internal/node/planner"
+	"github.com/caldera-inference/tandem/internal/node/session/call"
+	"github.com/caldera-inference/tandem/internal/node/session/follower"
+	"github.com/caldera-inference/tandem/internal/node/session/mover"
+	"github.com/caldera-inference/tandem/internal/node/session/proposer"
+	"github.com/caldera-inference/tandem/internal/node/session/runner"
+	"github.com/caldera-inference/tandem/internal/node/session/tracker"
+	"github.com/caldera-inference/tandem/internal/node/sessiontable"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/protocol/arbiter"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/prefix"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// maxBackgroundChanges limits the reads and reconfigurations in progress for which no
+// client waits. Tokens queue behind their messages. See journal/idle-failover.md.
+const maxBackgroundChanges = 256
+
+// Services are the modules of the node that its sessions use. Each owns its state.
+type Services struct {
+	Settings *nodeconfig.Settings
+	// Now is the time of the input that is being handled.
+	Now       *clock.Time
+	Random    *rand.Rand
+	Recorder  *telemetry.Recorder
+	Sessions  *sessiontable.Table[*Session]
+	Peers     *peers.Table
+	Arbiter   *arbiter.Arbiter
+	Ledger    *admission.Ledger
+	Planner   *planner.Planner
+	Scheduler *generation.Scheduler
+	Memory    *memory.Manager
+	Copier    *copier.Copier
+	Health    *health.Monitor
+	Census    *census.Census
+	Hints     *prefix.Publisher
+
+	// Each part of a session has access only to its own services.
+	Calls     *call.Services
+	Followers *follower.Services
+	Movers    *mover.Services
+	Proposers *proposer.Services
+	Runners   *runner.Services
+	Trackers  *tracker.Services
+
+	// unflushed lists the owners with something to send or to grant.
+	unflushed     []*owner
+	lastReserveID uint64
+	scratch       wire.Events // keeps the token path free of allocations
+}
+
+// AdmitsBackgroundChange reports whether the directory and the links have capacity for
+// work on a session for which no client waits.
+func (n *Services) AdmitsBackgroundChange() bool {
+	return n.Census.GetTotals().BackgroundChanges < maxBackgroundChanges && !n.Copier.IsSendCongested()
+}
+
+// FlushOwners is the end of the token path. It must follow each batch of inputs and reviews.
+func (n *Services) FlushOwners() {
+	for _, o := range n.unflushed {
+		if o.session.owner == o {
+			o.flush()
+		}
+	}
+	clear(n.unflushed)
+	n.unflushed = n.unflushed[:0]
+}

@@ -1,0 +1,128 @@
+package session
+
+import (
+	"github.com/caldera-inference/tandem/internal/node/generation"
+	"github.com/caldera-inference/tandem/internal/node/session/runner"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/protocol/replica"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// UsesSequence reports whether the outputs of sequence belong to the session.
+func (s *Session) UsesSequence(sequence *generation.Sequence) bool {
+	return s.owner != nil && s.owner.runner.UsesSequence(sequence)
+}
+
+// HandleOutput takes an event of the session's sequence, and the references to its blocks. err
+// reports that the sequence has failed.
+func (s *Session) HandleOutput(output *generation.Output, err error) {
+	o := s.owner
+	outcome := o.runner.HandleOutput(output, err)
+	if outcome != runner.OutcomePrefill || len(output.Blocks) > 0 {
+		o.requestAppend()
+	}
+	if outcome == runner.OutcomeFinished {
+		o.noteTurnEnd()
+	} else if outcome == runner.OutcomeFailed || (outcome == runner.OutcomePrefill && !s.isSteady) {
+		s.QueueReview()
+	}
+}
+
+// HandleEngineFailure follows the loss of the session's sequence.
+func (s *Session) HandleEngineFailure() {
+	s.owner.runner.RecordFault()
+	s.owner.requestAppend()
+	s.QueueReview()
+}
+
+func (o *owner) noteTurnEnd() {
+	s := o.session
+	s.usedAt = s.node.Now.Monotonic
+	o.mover.ResetBackoff() // an idle session has more possible targets
+	s.QueueReview()
+}
+
+// HandleAck takes a follower's acknowledgement.
+func (s *Session) HandleAck(from wire.MemberID, ack *wire.Ack) {
+	var progress *replica.Progress
+	if s.owner != nil && ack.Epoch == s.record.Epoch {
+		progress = s.owner.followers.FindFollower(from)
+	}
+	if progress == nil {
+		s.rejectEpoch(from, ack.Epoch)
+		return
+	}
+	s.owner.followers.RecordAck(progress, ack)
+	s.owner.advanceCommit()
+	s.owner.requestFlush()
+	if !s.isSteady {
+		s.QueueReview()
+	}
+}
+
+// advanceCommit releases the replies that every voter has acknowledged.
+func (o *owner) advanceCommit() {
+	s, committed := o.session, o.followers.CommitAppends()
+	s.committedLength = committed.Checkpoint.Length
+	s.reporter.ReportFinishedTurns(&o.usage, committed.EventCount)
+	o.outlet.ReleaseReplies(committed.Index, o.completeReply)
+}
+
+// requestAppend makes the next flush send an Append, even one without entries.
+func (o *owner) requestAppend() {
+	o.needsAppend = true
+	o.requestFlush()
+}
+
+func (o *owner) requestFlush() {
+	if n := o.session.node; !o.isUnflushed {
+		o.isUnflushed = true
+		n.unflushed = append(n.unflushed, o)
+	}
+}
+
+// flush releases events, sends the Append and grants tokens.
+func (o *owner) flush() {
+	o.isUnflushed = false
+	if o.session.isSealed() { // rule 2
+		return
+	}
+	committedEvents := o.followers.GetCommitted().EventCount
+	if o.outlet.HasUnsentEvents(committedEvents) && o.followers.MayRelease() {
+		if o.followers.HasLease(o.session.node.Now.Monotonic) {
+			o.releaseEvents(committedEvents)
+		} else if !o.followers.HasUncommitted() {
+			o.needsAppend = true // its commit renews the lease
+		}
+	}
+	if o.needsAppend {
+		o.needsAppend = false
+		checkpoint := o.getCheckpoint()
+		o.followers.AnnounceCheckpoint(&checkpoint)
+	}
+	if o.runner.IsOpen() && o.followers.MayRelease() {
+		o.grantTokens()
+	}
+}
+
+func (o *owner) releaseEvents(committedEvents uint64) {
+	s, now := o.session, o.session.node.Now.Monotonic
+	o.outlet.ReleaseEvents(now, committedEvents, &s.node.scratch)
+	if o.pausedAt != 0 {
+		s.reporter.ReportTurn(telemetry.EventResumed, s.log.GetLastTurn(), now.Sub(o.pausedAt))
+		o.pausedAt = 0
+	}
+}
+
+func (o *owner) grantTokens() {
+	s, n := o.session, o.session.node
+	ceiling, isKnown := o.followers.ComputeCeiling()
+	if !isKnown {
+		return
+	}
+	if n.Copier.IsSendCongested() || o.followers.HasCongestedVoter() {
+		n.Sessions.ScheduleReview(s, true, s.getRetryTime())
+		return
+	}
+	o.runner.SetCeiling(ceiling)
+}

@@ -1,0 +1,120 @@
+package tracker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/replica"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// ackTimeoutFactor extends the suspect timeout for a follower that answers pings but not
+// appends. It allows one TCP retransmission timeout.
+const ackTimeoutFactor = 3
+
+// HasFailed reports whether follower has to be replaced.
+func (t *Tracker) HasFailed(follower *replica.Progress) bool {
+	services := t.services
+	return follower.HasRejected || services.Peers.IsSuspected(follower.ID) ||
+		follower.GetAckDelay(services.Now.Running) > ackTimeoutFactor*services.Settings.SuspectTimeout
+}
+
+// FindFailedBuddy returns the first buddy that has failed, or 0.
+func (t *Tracker) FindFailedBuddy() wire.MemberID {
+	for _, buddy := range t.ListBuddies() {
+		if t.HasFailed(buddy) {
+			return buddy.ID
+		}
+	}
+	return 0
+}
+
+// HasLog reports whether follower has the log, except for what is in transit.
+func (t *Tracker) HasLog(follower *replica.Progress) bool {
+	ack := &follower.Ack
+	return ack.Epoch != 0 && ack.Length > 0 && ack.Length+t.services.Settings.Budget.PushBytes >= t.GetCommitted().Checkpoint.Length
+}
+
+// IsComplete reports whether follower could continue without computing more than the
+// permitted lag again.
+func (t *Tracker) IsComplete(follower *replica.Progress) bool {
+	blocks, blockCount := &follower.Ack.Blocks, max(t.log.CountSettledBlocks(), t.blocks.CountHeld())
+	return t.HasLog(follower) && blocks.Missing == 0 && blocks.Frontier+t.services.Settings.CountLagBlocks() >= blockCount
+}
+
+// lacksOnlyEvicted reports whether a follower of an idle session will get no more blocks,
+// because it or the owner has evicted them. The next turn recomputes them.
+func (t *Tracker) lacksOnlyEvicted(follower *replica.Progress) bool {
+	if t.log.IsRunning() || !t.HasLog(follower) {
+		return false
+	}
+	// Another session may have brought shared blocks, of which the follower knows nothing.
+	ownerMissing := t.log.CountSettledBlocks() - min(t.blocks.CountHeld(), t.announcedBlocks)
+	blocks := &follower.Ack.Blocks
+	return blocks.IsEvicted || (ownerMissing > t.services.Settings.CountLagBlocks() && blocks.Missing <= ownerMissing)
+}
+
+// HasAllAvailable reports whether no copy to follower is in progress.
+func (t *Tracker) HasAllAvailable(follower *replica.Progress) bool {
+	return t.IsComplete(follower) || t.lacksOnlyEvicted(follower)
+}
+
+// AwaitsRepair reports whether buddy is being sent older blocks.
+func (t *Tracker) AwaitsRepair(buddy *replica.Progress) bool {
+	if buddy.Ack.Epoch == 0 {
+		return t.repairingSince != 0
+	}
+	return buddy.Ack.Blocks.Missing > 0 && !t.lacksOnlyEvicted(buddy)
+}
+
+// IsRepairing reports whether the session lacks full protection.
+func (t *Tracker) IsRepairing() bool {
+	return len(t.ListBuddies()) < t.services.Settings.BuddyCount || (t.log.IsRunning() && t.blocks.NeedsRebuild()) ||
+		slices.ContainsFunc(t.ListBuddies(), t.AwaitsRepair) || t.FindFailedBuddy() != 0
+}
+
+// StartRepair makes the buddies count as incomplete until they report otherwise.
+func (t *Tracker) StartRepair() {
+	t.repairingSince = cmp.Or(t.repairingSince, t.services.Now.Monotonic)
+}
+
+// ContinueRepair takes over the repair, if any, of the Tracker of the previous epoch.
+func (t *Tracker) ContinueRepair(previous *Tracker) { t.repairingSince = previous.repairingSince }
+
+// ReviewRepair reports whether a repair has ended since the last call, and its duration.
+func (t *Tracker) ReviewRepair() (duration time.Duration, hasEnded bool) {
+	if t.IsRepairing() {
+		t.StartRepair()
+		return 0, false
+	}
+	startedAt := t.repairingSince
+	t.repairingSince = 0
+	return t.services.Now.Monotonic.Sub(startedAt), startedAt != 0
+}
+
+// CountCompleteCopies includes the owner's copy.
+func (t *Tracker) CountCompleteCopies() (count int) {
+	if !t.blocks.NeedsRebuild() {
+		count++
+	}
+	for _, follower := range t.ListFollowers() {
+		if t.IsComplete(follower) && !t.HasFailed(follower) {
+			count++
+		}
+	}
+	return count
+}
+
+// IsOnOneRack reports whether every buddy is on the owner's rack.
+func (t *Tracker) IsOnOneRack() bool {
+	return !slices.ContainsFunc(t.ListBuddies(), func(buddy *replica.Progress) bool {
+		return t.services.Peers.GetPeer(buddy.ID).Member.Rack != t.services.Settings.Self.Rack
+	})
+}
+
+// MayRelease implements nodeconfig.Config.HoldUntilCopied.
+func (t *Tracker) MayRelease() bool {
+	hasOlderBlocks := func(buddy *replica.Progress) bool { return buddy.Ack.Epoch != 0 && buddy.Ack.Blocks.Missing == 0 }
+	return !t.services.Settings.HoldUntilCopied || !t.log.IsRunning() || slices.ContainsFunc(t.ListBuddies(), hasOlderBlocks)
+}

@@ -1,0 +1,114 @@
+// Package tracker is an owner's view of its followers in one epoch. It sends them the log,
+// and judges from their acknowledgements which have failed, which are complete, and how far
+// generation may run ahead of them.
+package tracker
+
+import (
+	"slices"
+
+	"github.com/caldera-inference/tandem/internal/node/memory"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/node/peers"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/replica"
+	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// maxUncommittedTokens stops generation while a buddy's log lags.
+const maxUncommittedTokens = 32
+
+// Services are the modules of the node that its trackers use.
+type Services struct {
+	Settings *nodeconfig.Settings
+	Now      *clock.Time
+	Peers    *peers.Table
+	// ProtectionDelay counts each committed event.
+	ProtectionDelay *telemetry.DelayHistogram
+
+	scratch wire.Append // keeps the token path free of allocations
+}
+
+// Tracker extends a replica.Leader by the session's blocks and the state of the peers.
+type Tracker struct {
+	replica.Leader
+	services *Services
+	log      *sessionlog.Log
+	blocks   *memory.Context
+	// announcedLength and announcedBlocks are those of the last Append.
+	announcedLength, announcedBlocks int
+	// repairingSince is 0 while protection is full.
+	repairingSince clock.Monotonic
+}
+
+// New returns the Tracker for the epoch of record. Earlier epochs have committed log up to
+// committedLength.
+func New(services *Services, record wire.Record, log *sessionlog.Log, blocks *memory.Context, committedLength int) Tracker {
+	config := replica.LeaderConfig{Record: record, Log: log, Sender: services.Peers, CommittedLength: committedLength, MaxPushSize: services.Settings.Budget.PushBytes}
+	return Tracker{Leader: replica.NewLeader(config), services: services, log: log, blocks: blocks}
+}
+
+// IsAppendDue reports whether the log or the blocks have changed since the last AnnounceCheckpoint.
+func (t *Tracker) IsAppendDue() bool {
+	return t.announcedLength != t.log.GetLength() || t.announcedBlocks != t.blocks.CountHeld()
+}
+
+// AnnounceCheckpoint sends the log up to checkpoint, its end, to the buddies and learners.
+func (t *Tracker) AnnounceCheckpoint(checkpoint *wire.Checkpoint) {
+	t.announcedLength = checkpoint.Length
+	t.announcedBlocks = t.blocks.CountHeld()
+	t.SendAppend(*t.services.Now, checkpoint, t.announcedBlocks, &t.services.scratch)
+}
+
+// AnnounceBatch sends the committed log to standby.
+func (t *Tracker) AnnounceBatch(standby *replica.Progress) {
+	t.SendBatch(t.services.Now.Running, standby, t.blocks.CountHeld(), &t.services.scratch)
+}
+
+// RecordAck takes an acknowledgement of follower. CommitAppends must follow.
+func (t *Tracker) RecordAck(follower *replica.Progress, ack *wire.Ack) {
+	t.HandleAck(t.services.Now.Running, follower, ack, &t.services.scratch)
+}
+
+// CommitAppends commits all that every voter has acknowledged, and returns the position after that.
+func (t *Tracker) CommitAppends() *replica.Position {
+	committed := t.GetCommitted()
+	for eventCount := committed.EventCount; t.AdvanceCommit(); eventCount = committed.EventCount {
+		if committed.Index > 1 {
+			t.services.ProtectionDelay.AddEvents(t.services.Now.Monotonic.Sub(committed.SentAt), committed.EventCount-eventCount)
+		}
+	}
+	return committed
+}
+
+// ComputeCeiling returns the length up to which the running turn may extend the context. It is
+// ahead of the voters by maxUncommittedTokens in the log, or by nodeconfig.MaxLagTokens in
+// the blocks. isKnown is false while a voter has not acknowledged the turn.
+func (t *Tracker) ComputeCeiling() (ceiling int, isKnown bool) {
+	uncommittedCount := int(t.log.CountEvents() - t.GetCommitted().EventCount)
+	ceiling = len(t.log.GetTokens()) + min(t.log.CountRemainingTokens(), maxUncommittedTokens-uncommittedCount)
+	for _, follower := range t.ListFollowers() {
+		if !follower.IsVoter {
+			continue
+		}
+		if follower.Ack.Length < t.log.GetLastTurn().End {
+			return 0, false // its blocks are those of an earlier context
+		}
+		ceiling = min(ceiling, follower.Ack.Blocks.Frontier*t.services.Settings.Engine.TokensPerBlock+nodeconfig.MaxLagTokens) // rule 22
+	}
+	return ceiling, true
+}
+
+// HasCongestedVoter reports whether frames exceed the link budget of a voter.
+func (t *Tracker) HasCongestedVoter() bool {
+	return slices.ContainsFunc(t.ListFollowers(), func(follower *replica.Progress) bool {
+		return follower.IsVoter && t.services.Peers.GetPeer(follower.ID).Load.Has(wire.LoadCongested)
+	})
+}
+
+// KeepsLagBound reports whether the tokens up to ceiling, which are already granted, would leave
+// follower within rule 22.
+func (t *Tracker) KeepsLagBound(follower *replica.Progress, ceiling int) bool {
+	return t.services.Settings.CountBlocks(ceiling-nodeconfig.MaxLagTokens) <= follower.Ack.Blocks.Frontier
+}

@@ -1,0 +1,142 @@
+// Package sessiontable holds a node's sessions and decides when each is reviewed. An idle
+// session costs its map entries and one timer: no tick visits it.
+package sessiontable
+
+import (
+	"slices"
+
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Session is what a Table needs of its sessions.
+type Session interface {
+	// GetPosition returns the same Position at each call.
+	GetPosition() *Position
+	// Review must call Table.ScheduleReview or Table.RemoveSession.
+	Review()
+	// IsOutdated reports whether a sweep should review the session.
+	IsOutdated() bool
+}
+
+// Position locates a session in its Table's lists. Each index is one too high, or 0 for none.
+type Position struct {
+	isQueued, isDeferred              bool
+	reviewAt                          clock.Monotonic
+	allIndex, activeIndex, timerIndex int
+}
+
+// IsRemoved reports whether the session is in no Table.
+func (p *Position) IsRemoved() bool { return p.allIndex == 0 }
+
+// Table is not safe for concurrent use.
+type Table[S Session] struct {
+	byUID map[wire.UID]S
+	// byKey has several sessions for a key until the node learns that the earlier ones have ended.
+	byKey map[string][]S
+	// active lists the sessions that a sweep visits at once.
+	all, active []S
+	timers      timerHeap[S]
+	queued      []S
+	// deferred lists the arguments of DeferReview, oldest first.
+	deferred []S
+	prefetch func([]S)
+
+	// The sweep in progress has yet to visit all[:sweepCount]. Another starts at sweepAt, unless that is 0.
+	sweepCount  int
+	sweepAt     clock.Running
+	nextSliceAt clock.Monotonic
+}
+
+// New returns an empty Table, which passes each batch of due sessions to prefetch before their reviews.
+func New[S Session](prefetch func([]S)) *Table[S] {
+	return &Table[S]{byUID: map[wire.UID]S{}, byKey: map[string][]S{}, prefetch: prefetch}
+}
+
+// AddSession adds s and queues its review.
+func (t *Table[S]) AddSession(key string, uid wire.UID, s S) {
+	t.byUID[uid] = s
+	t.byKey[key] = append(t.byKey[key], s)
+	setListed(&t.all, s, true, getAllIndex)
+	t.QueueReview(s)
+}
+
+// RemoveSession reverts AddSession. s is not reviewed again.
+func (t *Table[S]) RemoveSession(key string, uid wire.UID, s S) {
+	delete(t.byUID, uid)
+	t.byKey[key] = slices.DeleteFunc(t.byKey[key], func(other S) bool { return other.GetPosition() == s.GetPosition() })
+	if len(t.byKey[key]) == 0 {
+		delete(t.byKey, key)
+	}
+	setListed(&t.all, s, false, getAllIndex)
+	t.ScheduleReview(s, false, clock.Never)
+}
+
+// FindSession returns the session with uid, or the zero value.
+func (t *Table[S]) FindSession(uid wire.UID) S { return t.byUID[uid] }
+
+// TouchSession is FindSession, and queues the session's review.
+func (t *Table[S]) TouchSession(uid wire.UID) S {
+	s, exists := t.byUID[uid]
+	if exists {
+		t.QueueReview(s)
+	}
+	return s
+}
+
+// ListByKey returns the sessions with key, oldest first.
+func (t *Table[S]) ListByKey(key string) []S { return t.byKey[key] }
+
+// ListAll returns all sessions. The slice is valid until the Table changes.
+func (t *Table[S]) ListAll() []S { return t.all }
+
+// ListActive is ListAll for the sessions that ScheduleReview has marked as active.
+func (t *Table[S]) ListActive() []S { return t.active }
+
+func getAllIndex(p *Position) *int    { return &p.allIndex }
+func getActiveIndex(p *Position) *int { return &p.activeIndex }
+
+// setListed adds s to list, or removes it by moving the last element to its index.
+func setListed[S Session](list *[]S, s S, isListed bool, getIndex func(*Position) *int) {
+	index := getIndex(s.GetPosition())
+	if isListed && *index == 0 {
+		*list = append(*list, s)
+		*index = len(*list)
+	} else if !isListed && *index != 0 {
+		last := (*list)[len(*list)-1]
+		(*list)[*index-1] = last
+		*getIndex(last.GetPosition()) = *index
+		*index = 0
+		*list = slices.Delete(*list, len(*list)-1, len(*list))
+	}
+}
+
+// timerHeap implements heap.Interface, ordered by Position.reviewAt.
+type timerHeap[S Session] []timer[S]
+
+type timer[S Session] struct {
+	*Position
+	session S
+}
+
+func (h timerHeap[S]) Len() int           { return len(h) }
+func (h timerHeap[S]) Less(i, j int) bool { return h[i].reviewAt < h[j].reviewAt }
+
+func (h timerHeap[S]) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].timerIndex = i + 1
+	h[j].timerIndex = j + 1
+}
+
+func (h *timerHeap[S]) Push(value any) {
+	s := value.(S)
+	*h = append(*h, timer[S]{s.GetPosition(), s})
+	s.GetPosition().timerIndex = len(*h)
+}
+
+func (h *timerHeap[S]) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	last.timerIndex = 0
+	return last.session
+}

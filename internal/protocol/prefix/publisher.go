@@ -1,0 +1,110 @@
+package prefix
+
+import (
+	"slices"
+
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// maxTickHints is the number of sessions whose hints one tick examines.
+const maxTickHints = 128
+
+// Sessions are the sessions of a Publisher's node.
+type Sessions interface {
+	// ListUIDs returns a new slice with the UIDs of at least the owned sessions.
+	ListUIDs() []wire.UID
+	// DescribeHint returns the hint of the session with uid, or nil unless the node owns it.
+	DescribeHint(uid wire.UID) *wire.Hint
+}
+
+// hintTask is a session whose hint the index nodes may lack.
+type hintTask struct {
+	uid   wire.UID
+	dueAt clock.Running
+}
+
+// Publisher keeps the hints of a node's owned sessions current. A gateway sends the hint of each
+// turn that it starts, so the owner acts only if the record or an index node changes.
+type Publisher struct {
+	self     *wire.Member
+	index    *Index
+	sender   wire.Sender
+	sessions Sessions
+	ring     Ring
+	// moved lists the sessions with a new record, in the order of dueAt.
+	moved []hintTask
+	// The index nodes of publishedRing have all other hints. A scan brings those of scanRing
+	// up to date, and has yet to visit unscanned.
+	publishedRing, scanRing Ring
+	unscanned               []wire.UID
+	needsScan               bool
+}
+
+// NewPublisher returns the Publisher of the node self, whose own part of the hints is index.
+func NewPublisher(self *wire.Member, index *Index, sender wire.Sender, sessions Sessions) *Publisher {
+	return &Publisher{self: self, index: index, sender: sender, sessions: sessions}
+}
+
+// SetMembers replaces the membership.
+func (p *Publisher) SetMembers(members []*wire.Member) {
+	if p.self.Speaks(wire.PrefixVersion) {
+		p.ring = NewRing(members)
+		p.needsScan = !p.ring.Equal(p.scanRing)
+	}
+}
+
+// QueueSession publishes the hint of the session with uid at dueAt, which must not decrease
+// from call to call.
+func (p *Publisher) QueueSession(uid wire.UID, dueAt clock.Running) {
+	p.moved = append(p.moved, hintTask{uid, dueAt})
+}
+
+// PublishHints must run at each tick.
+func (p *Publisher) PublishHints(now clock.Running) {
+	if len(p.unscanned) == 0 && p.needsScan {
+		p.needsScan = false
+		p.publishedRing = p.scanRing
+		p.scanRing = p.ring
+		p.unscanned = p.sessions.ListUIDs()
+	}
+	count := 0
+	for ; count < min(len(p.moved), maxTickHints) && p.moved[count].dueAt <= now; count++ {
+		p.publishHint(p.moved[count].uid, Ring{})
+	}
+	p.moved = slices.Delete(p.moved, 0, count)
+	remainingCount := max(len(p.unscanned)-(maxTickHints-count), 0)
+	for _, uid := range p.unscanned[remainingCount:] {
+		p.publishHint(uid, p.publishedRing)
+	}
+	p.unscanned = p.unscanned[:remainingCount]
+}
+
+// publishHint sends the hint of an owned session to its index nodes, except those in informed.
+func (p *Publisher) publishHint(uid wire.UID, informed Ring) {
+	hint := p.sessions.DescribeHint(uid)
+	if hint == nil {
+		return
+	}
+	informedNodes := informed.ListOwnerTargets(uid, &hint.Signature)
+	for _, id := range p.ring.ListOwnerTargets(uid, &hint.Signature) {
+		if !slices.Contains(informedNodes, id) {
+			p.sendHint(id, hint)
+		}
+	}
+}
+
+// WithdrawHint follows the end of a session that the node owned. hint has its final record.
+func (p *Publisher) WithdrawHint(hint *wire.Hint) {
+	for _, id := range p.ring.ListOwnerTargets(hint.Record.UID, &hint.Signature) {
+		p.sendHint(id, &wire.Hint{Record: hint.Record})
+	}
+}
+
+func (p *Publisher) sendHint(to wire.MemberID, hint *wire.Hint) {
+	if to == p.self.ID {
+		_ = p.index.ApplyHint(hint) // a gateway's invalid signature is not indexed
+	} else {
+		p.sender.Send(to, hint)
+	}
+}
