@@ -184,6 +184,13 @@ func TestValidHistories(t *testing.T) {
 			findBody[*wire.Ack](h, 0).Blocks.Missing = 1
 			h.Rebuilds, e.Events[1].Wait = []Rebuild{{sessionID, "second-owner", 2}}, PromisedPause+1
 		},
+		"reordered frames": func(h *History, _ *Exchange) {
+			message, first := findMessage[*wire.Append](h, 0)
+			overtaking := *message
+			overtaking.Body = &wire.Chunk{UID: uid, Epoch: 1, Offset: first.Checkpoint.Length - len(first.Entries), Data: first.Entries}
+			first.Entries = nil
+			h.Messages = slices.Insert(h.Messages, 0, overtaking)
+		},
 		"block of a shared prefix": func(h *History, _ *Exchange) { shareFirstBlock(h, strings.Repeat("abcd", 16)+"efgh") },
 		"joint move": func(h *History, _ *Exchange) {
 			makeFailoverJoint(h)

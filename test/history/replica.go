@@ -41,10 +41,19 @@ type loggedEvent struct {
 	earlierTokens int
 }
 
+// logWrite is a part of the log of one epoch.
+type logWrite struct {
+	epoch  uint64
+	offset int
+	data   []byte
+}
+
 // replicaLog is the part of one session's log that one node has sent or received.
 type replicaLog struct {
 	data  []byte
 	epoch uint64
+	// pendingWrites follow a gap, because a frame can overtake one on another path.
+	pendingWrites []logWrite
 	// verifiedEvents counts the events that have been compared with the released ones.
 	verifiedEvents int
 
@@ -58,18 +67,31 @@ type replicaLog struct {
 	checksumEnds []int
 }
 
-// writeAt stores bytes of the log of epoch, unless they follow a gap. Where the logs
-// of two epochs differ, the later one replaces the earlier.
+// writeAt stores bytes of the log of epoch, once all earlier bytes are there.
 func (l *replicaLog) writeAt(epoch uint64, offset int, data []byte) {
 	l.epoch = max(l.epoch, epoch)
-	if offset < 0 || offset > len(l.data) {
+	if offset < 0 {
 		return
 	}
+	l.pendingWrites = append(l.pendingWrites, logWrite{epoch, offset, data})
+	for {
+		index := slices.IndexFunc(l.pendingWrites, func(write logWrite) bool { return write.epoch == epoch && write.offset <= len(l.data) })
+		if index < 0 {
+			return
+		}
+		l.storeBytes(epoch, l.pendingWrites[index].offset, l.pendingWrites[index].data)
+		l.pendingWrites = slices.Delete(l.pendingWrites, index, index+1)
+	}
+}
+
+// storeBytes requires offset <= len(l.data). Where the logs of two epochs differ, the
+// later one replaces the earlier.
+func (l *replicaLog) storeBytes(epoch uint64, offset int, data []byte) {
 	overlap := min(len(l.data)-offset, len(data))
 	if slices.Equal(l.data[offset:][:overlap], data[:overlap]) {
 		l.data = append(l.data, data[overlap:]...)
 	} else if epoch == l.epoch {
-		*l = replicaLog{data: append(l.data[:offset], data...), epoch: epoch}
+		*l = replicaLog{data: append(l.data[:offset], data...), epoch: epoch, pendingWrites: l.pendingWrites}
 	}
 	for wire.HasWholeEntry(l.data[l.decodedSize:]) {
 		var entry wire.Entry
