@@ -316,19 +316,17 @@ func TestIdleTimeoutAppliesAfterStream(t *testing.T) {
 	})
 }
 
-// exhaustedListener reports the lack of descriptors once after isExhausted is set.
+// exhaustedListener reports the lack of descriptors while isExhausted is set.
 type exhaustedListener struct {
 	net.Listener
 	isExhausted atomic.Bool
 }
 
 func (l *exhaustedListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err == nil && l.isExhausted.Swap(false) {
-		conn.Close()
+	if l.isExhausted.Load() {
 		return nil, &net.OpError{Op: "accept", Err: syscall.EMFILE}
 	}
-	return conn, err
+	return l.Listener.Accept()
 }
 
 func TestIdleConnectionsYieldTheirDescriptors(t *testing.T) {
