@@ -38,7 +38,7 @@ type Scenario struct {
 	cancelClients context.CancelFunc
 	clients       sync.WaitGroup
 	load          load
-	stalls        stallMonitor
+	stalls        *stallMonitor
 
 	mutex    sync.Mutex
 	sessions map[*Session]bool // not yet deleted
@@ -49,11 +49,10 @@ type Scenario struct {
 
 func newScenario(t *testing.T, c *testCluster) *Scenario {
 	s := &Scenario{
-		testCluster: c, T: t, Limits: c.Config.Limits, startedAt: time.Now(),
+		testCluster: c, T: t, Limits: c.Config.Limits, startedAt: time.Now(), stalls: getStallMonitor(),
 		sessions: map[*Session]bool{}, exiting: map[*cluster.Member]bool{}, signalled: map[*cluster.Member]bool{},
 	}
 	s.ctx, s.cancelClients = context.WithCancel(t.Context())
-	s.clients.Go(func() { s.stalls.recordStalls(s.ctx) })
 	return s
 }
 
@@ -125,8 +124,8 @@ func (s *Scenario) checkHistory() {
 		}
 	}
 	if gaps := recorded.ListGaps(0, s.Recorder.ReadClock()); len(gaps) > 0 {
-		s.T.Logf("%d requests, %d token gaps, %d messages, %d failovers, %d stalls; longest gap %v",
-			len(recorded.Exchanges), len(gaps), len(recorded.Messages), len(recorded.Failovers), len(s.stalls.stalls), gaps[len(gaps)-1].Round(time.Millisecond))
+		s.T.Logf("%d requests, %d token gaps, %d messages, %d failovers; longest stall %v, longest gap %v",
+			len(recorded.Exchanges), len(gaps), len(recorded.Messages), len(recorded.Failovers), s.stalls.findLongestStall(s.startedAt), gaps[len(gaps)-1].Round(time.Millisecond))
 	}
 }
 

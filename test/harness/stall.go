@@ -1,7 +1,6 @@
 package harness
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
@@ -15,8 +14,8 @@ const (
 	maxFailoverDelay = 1500 * time.Millisecond
 )
 
-// stallMonitor records when the test process did not run. The proxies in it then forwarded
-// nothing, and the members on the same cores probably did not run either.
+// stallMonitor records when a CPU did not run the test process. A proxy's or a member's
+// thread on that CPU did not run either, even if the other CPUs did.
 type stallMonitor struct {
 	mutex  sync.Mutex
 	stalls []stall
@@ -24,8 +23,16 @@ type stallMonitor struct {
 
 type stall struct{ start, end time.Time }
 
-func (m *stallMonitor) recordStalls(ctx context.Context) {
-	for start := time.Now(); ctx.Err() == nil; {
+// getStallMonitor starts the process's monitor at its first call.
+var getStallMonitor = sync.OnceValue(func() *stallMonitor {
+	monitor := new(stallMonitor)
+	startOnEachCPU(monitor.recordStalls)
+	return monitor
+})
+
+// recordStalls never returns.
+func (m *stallMonitor) recordStalls() {
+	for start := time.Now(); ; {
 		time.Sleep(stallProbeInterval)
 		end := time.Now()
 		if end.Sub(start) >= stallProbeInterval+minStallDuration {
@@ -44,4 +51,16 @@ func (m *stallMonitor) followsStall(failoverTime time.Time) bool {
 	return slices.ContainsFunc(m.stalls, func(s stall) bool {
 		return failoverTime.After(s.start) && failoverTime.Sub(s.end) < maxFailoverDelay
 	})
+}
+
+// findLongestStall returns the duration of the longest stall that ended after start, or 0.
+func (m *stallMonitor) findLongestStall(start time.Time) (longest time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, s := range m.stalls {
+		if s.end.After(start) {
+			longest = max(longest, s.end.Sub(s.start)-stallProbeInterval)
+		}
+	}
+	return longest.Round(time.Millisecond)
 }
