@@ -48,6 +48,9 @@ type Info struct {
 	// restores, bit for bit. Any other engine continues from exactly the delivered
 	// tokens, but not necessarily as an uninterrupted run would.
 	IsExact bool
+	// RendersSuffix reports that Render accepts Input.IsContinuation with Messages. The context
+	// so far, followed by the result, must equal the rendering of the whole conversation.
+	RendersSuffix bool
 	// MaxSequences and MaxContextTokens are the number of sequences that can be
 	// open at once, and the length of each. Zero means no limit.
 	MaxSequences, MaxContextTokens int

@@ -17,7 +17,8 @@ type Input struct {
 	Messages []Message
 	// Text is used if there are no Messages. It is tokenized without a template.
 	Text string
-	// IsContinuation reports that Text is appended to a context that is not empty.
+	// IsContinuation reports that the input is appended to a context that is not empty.
+	// Messages are then only those after the last answer, whose turn had the same Parameters.
 	IsContinuation bool
 }
 

@@ -72,6 +72,7 @@ func (e *Engine) Info() engine.Info {
 		TokensPerBlock: TokensPerBlock,
 		StateSize:      stateSize,
 		IsExact:        true,
+		RendersSuffix:  true,
 	}
 }
 

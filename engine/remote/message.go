@@ -91,6 +91,7 @@ type encodedInfo struct {
 	TokensPerBlock    int      `cbor:"tokens_per_block"`
 	StateSize         int      `cbor:"state_size"`
 	IsExact           bool     `cbor:"is_exact"`
+	RendersSuffix     bool     `cbor:"renders_suffix,omitempty"`
 	MaxSequences      int      `cbor:"max_sequences"`
 	MaxContextTokens  int      `cbor:"max_context_tokens"`
 	ProgressTimeoutMS int64    `cbor:"progress_timeout_ms"`
@@ -99,7 +100,7 @@ type encodedInfo struct {
 func encodeInfo(info engine.Info) *encodedInfo {
 	return &encodedInfo{
 		Models: info.Models, EndlessModels: info.EndlessModels, Fingerprint: info.Fingerprint,
-		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact,
+		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact, RendersSuffix: info.RendersSuffix,
 		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens,
 		ProgressTimeoutMS: info.ProgressTimeout.Milliseconds(),
 	}
@@ -108,7 +109,7 @@ func encodeInfo(info engine.Info) *encodedInfo {
 func decodeInfo(info *encodedInfo) engine.Info {
 	return engine.Info{
 		Models: info.Models, EndlessModels: info.EndlessModels, Fingerprint: info.Fingerprint,
-		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact,
+		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact, RendersSuffix: info.RendersSuffix,
 		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens,
 		ProgressTimeout: time.Duration(info.ProgressTimeoutMS) * time.Millisecond,
 	}

@@ -62,6 +62,7 @@ type memberFields struct {
 	Models        []string        `json:"models,omitempty"`
 	EndlessModels []string        `json:"endless_models,omitempty"`
 	IsExact       bool            `json:"exact,omitempty"`
+	RendersSuffix bool            `json:"renders_suffix,omitempty"`
 	BytesPerToken int             `json:"bytes_per_token,omitempty"`
 	MinProtocol   uint16          `json:"min_protocol"`
 	MaxProtocol   uint16          `json:"max_protocol"`

@@ -12,6 +12,8 @@ type Model struct {
 	IsEndless bool
 	// IsExact reports that every node that serves the model has an exact engine.
 	IsExact bool
+	// RendersSuffix is likewise true of every such node.
+	RendersSuffix bool
 }
 
 func collectModels(members []*wire.Member) *map[string]Model {
@@ -20,9 +22,10 @@ func collectModels(members []*wire.Member) *map[string]Model {
 		for _, name := range member.Models {
 			previous, isKnown := models[name]
 			models[name] = Model{
-				Name:      name,
-				IsEndless: slices.Contains(member.EndlessModels, name),
-				IsExact:   member.IsExact && (previous.IsExact || !isKnown),
+				Name:          name,
+				IsEndless:     slices.Contains(member.EndlessModels, name),
+				IsExact:       member.IsExact && (previous.IsExact || !isKnown),
+				RendersSuffix: member.RendersSuffix && (previous.RendersSuffix || !isKnown),
 			}
 		}
 	}

@@ -207,6 +207,7 @@ func (o *Options) ApplyModel(model api.Model) *api.Error {
 	}
 	o.MaxTokens = cmp.Or(o.MaxTokens, EndlessMaxTokens)
 	o.ignoredPaths = append(o.ignoredPaths, o.samplingPaths...)
+	o.samplingPaths = nil
 	return nil
 }
 

@@ -63,8 +63,8 @@ func (c CallIDs) FormatID(prefix string, partIndex int) string {
 	return fmt.Sprintf("%s_%x", prefix, hash[:12])
 }
 
-// StartTurn starts a new turn, given an operation with its input and options. The
-// router selects the session, which may be one that already holds a prefix of the input.
+// StartTurn starts a new turn, given an operation with its input and options. Unless that
+// has a Key, the router selects the session, which may already hold a prefix of the input.
 func StartTurn(service *api.Service, header http.Header, request *api.Request, operation wire.Request) (*Turn, *api.Error) {
 	if err := CheckSize("the metadata and options", len(operation.Metadata), wire.MaxMetadataSize); err != nil {
 		return nil, err
@@ -72,8 +72,10 @@ func StartTurn(service *api.Service, header http.Header, request *api.Request, o
 	if err := CheckSize("the input, instructions and tools", len(operation.Source), wire.MaxSourceSize); err != nil {
 		return nil, err
 	}
-	operation.Operation = wire.OperationCreate
-	operation.Key, operation.KeyIsNew = request.Tenant.MakeKey(cryptorand.Text()), true
+	if operation.Key == "" {
+		operation.Operation = wire.OperationCreate
+		operation.Key, operation.KeyIsNew = request.Tenant.MakeKey(cryptorand.Text()), true
+	}
 	operation.Nonce = rand.Uint64() | 1
 	// A disconnect must not end this wait: only an accepted turn can be cancelled.
 	call, err := service.Open(context.WithoutCancel(request.Context()), request.Tenant, operation)

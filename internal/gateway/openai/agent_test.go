@@ -3,8 +3,12 @@ package openai_test
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 )
@@ -22,6 +26,8 @@ func TestAgents(t *testing.T) {
 	for name, check := range map[string]func(t *testing.T, client testClient){
 		"chat tool calls":     checkChatToolCalls,
 		"response tool loop":  checkResponseToolLoop,
+		"deleted previous":    checkDeletedPrevious,
+		"appended response":   checkAppendedResponse,
 		"format":              checkFormat,
 		"no token limit":      checkNoTokenLimit,
 		"options of a model":  checkOptionsOfModel,
@@ -178,5 +184,49 @@ func checkResentHistory(t *testing.T, client testClient) {
 	expectEqual(t, "the IDs are equal", second.ID == firstID, false)
 	if cachedTokens := second.Usage.PromptDetails.CachedTokens; cachedTokens < 4900 {
 		t.Errorf("cached_tokens is %d, expected about 5000", cachedTokens)
+	}
+}
+
+// The first request after a response is appended to its session. An equal one is a branch,
+// which is built from the whole history.
+func checkAppendedResponse(t *testing.T, client testClient) {
+	const fields = agentFields + `"max_output_tokens":null,`
+	previous := client.createResponse(fields + `"store":true`).readResult(200)
+	for _, change := range []string{"", "", `"instructions":"Be brief.",`, "", `"tool_choice":"none",`, `"tools":[],`, `"tools":[],"input":[],`} {
+		var descriptions [2]string
+		body := fields + change + formatPrevious(previous.ID)
+		for index := range descriptions {
+			response := client.createResponse(body).readResult(200)
+			history := client.sendRequest("GET /v1/responses/"+response.ID+"/input_items?limit=100", "").readResult(200).Data
+			descriptions[index] = fmt.Sprint(response.Usage.InputTokens)
+			for _, item := range slices.Concat(history, response.Output) {
+				descriptions[index] += fmt.Sprintln(item.Type, item.CallID, item.Arguments, item.Content)
+			}
+			if index == 0 {
+				previous = response
+			}
+		}
+		expectEqual(t, "input and output with "+change, descriptions[0], descriptions[1])
+	}
+}
+
+// A deletion shortens the session's context, also after a gateway has read the previous response.
+func checkDeletedPrevious(t *testing.T, client testClient) {
+	for range 30 {
+		first := client.createResponse(`"store":true`).readResult(200)
+		second := client.createResponse(formatPrevious(first.ID)).readResult(200)
+		var deletion sync.WaitGroup
+		deletion.Go(func() {
+			time.Sleep(rand.N(time.Millisecond))
+			client.sendRequest("DELETE /v1/responses/"+second.ID, "").readBody()
+		})
+		reply := client.createResponse(formatPrevious(second.ID))
+		deletion.Wait()
+		if reply.StatusCode != 200 {
+			reply.expectRefusal(400, "previous_response_id")
+			continue
+		}
+		addedCount := second.Usage.TotalTokens - first.Usage.TotalTokens
+		expectEqual(t, "context length", reply.readResult(200).Usage.TotalTokens, second.Usage.TotalTokens+addedCount)
 	}
 }

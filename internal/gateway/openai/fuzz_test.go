@@ -24,8 +24,8 @@ func FuzzParseRetrieveOptions(f *testing.F) {
 }
 
 func FuzzDecodeReply(f *testing.F) {
-	f.Add([]byte(`{"options":{"tool_choice":"auto","stop":[""]},"namespaces":[""]}`),
-		encodeSource(largeOptions{Instructions: new("i")}, []completion.Item{{Kind: completion.KindToolCall}, {Kind: 9}}))
+	source, _ := encodeSource(largeOptions{Instructions: new("i")}, []completion.Item{{Kind: completion.KindToolCall}, {Kind: 9}}, false)
+	f.Add([]byte(`{"options":{"tool_choice":"auto","stop":[""]},"namespaces":[""]}`), source)
 	f.Add([]byte("null"), []byte{0xff})
 	f.Fuzz(func(t *testing.T, metadata, source []byte) {
 		query := responseQuery{pattern: responseIDPattern, id: "resp_A_0"}

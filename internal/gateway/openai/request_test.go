@@ -285,10 +285,10 @@ func TestSourceGrowsAtItsEnd(t *testing.T) {
 		t.Fatal(err)
 	}
 	options := request.saved.large
-	first := encodeSource(options, request.items[:3])
+	first, _ := encodeSource(options, request.items[:3], false)
 	stableSize := bytes.Index(first, options.Text) - 4 // 4 bytes precede the text in its record.
 	options.Text = []byte(`{"format":{"type":"json_object"}}`)
-	if second := encodeSource(options, request.items); !bytes.HasSuffix(first, request.saved.large.Text) || !bytes.HasPrefix(second, first[:stableSize]) {
+	if second, _ := encodeSource(options, request.items, false); !bytes.HasSuffix(first, request.saved.large.Text) || !bytes.HasPrefix(second, first[:stableSize]) {
 		t.Errorf("source %q does not extend %q", second, first)
 	}
 }
@@ -309,7 +309,8 @@ func FuzzParseRequest(f *testing.F) {
 		if responseErr != nil {
 			return
 		}
-		options, items, err := decodeSource(encodeSource(request.saved.large, request.items))
+		source, _ := encodeSource(request.saved.large, request.items, false)
+		options, items, err := decodeSource(source)
 		if difference := cmp.Diff(request.saved.large, options) + cmp.Diff(request.items, items, cmpopts.EquateEmpty()); err != nil || difference != "" {
 			t.Fatalf("source: error %v, difference %s", err, difference)
 		}
@@ -362,7 +363,7 @@ func BenchmarkParseRequest(b *testing.B) {
 					b.Fatal(err)
 				}
 				operation, _ := request.newOperation()
-				request.attachSavedResponse(&operation)
+				request.attachSavedResponse(&operation, 0)
 			}
 		})
 	}

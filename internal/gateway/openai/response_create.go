@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
@@ -17,18 +19,23 @@ func (h handlers) resolveResponseRequest(request *api.Request) (*responseRequest
 	if err != nil {
 		return nil, err
 	}
-	if err := h.resolveReferences(request.Context(), request.Tenant, r); err != nil {
-		return nil, err
-	}
-	if r.saved.metadata.Options.PreviousResponseID != nil {
-		if err := h.prependHistory(request.Context(), request.Tenant, r); err != nil {
-			return nil, err
-		}
-	}
-	return r, r.options.ApplyModel(h.service.GetModel(r.options.Model))
+	return r, h.resolveReferences(request.Context(), request.Tenant, r)
 }
 
-// newOperation returns an operation with the input and the options of the request.
+// newWholeOperation adds the whole history to r, and returns its operation.
+func (h handlers) newWholeOperation(request *api.Request, r *responseRequest) (wire.Request, *api.Error) {
+	if r.saved.metadata.Options.PreviousResponseID != nil {
+		if _, err := h.prependHistory(request, r, true); err != nil {
+			return wire.Request{}, err
+		}
+	}
+	if err := r.options.ApplyModel(h.service.GetModel(r.options.Model)); err != nil {
+		return wire.Request{}, err
+	}
+	return r.newOperation()
+}
+
+// newOperation returns an operation with the items and the options of r.
 func (r *responseRequest) newOperation() (wire.Request, *api.Error) {
 	items := r.items
 	if r.saved.large.Instructions != nil {
@@ -44,10 +51,16 @@ func (r *responseRequest) newOperation() (wire.Request, *api.Error) {
 	return operation, err
 }
 
-// attachSavedResponse completes r.saved, and makes operation save it.
-func (r *responseRequest) attachSavedResponse(operation *wire.Request) {
+// attachSavedResponse completes r.saved, and makes operation save it. The first sourceKeep bytes
+// of its source are those of the session's last turn, and precede r.items.
+func (r *responseRequest) attachSavedResponse(operation *wire.Request, sourceKeep int) {
 	metadata := &r.saved.metadata
-	metadata.InputHash = completion.HashInput(operation)
+	metadata.OptionsHash = xxh3.HashSeed(operation.Parameters, r.saved.large.hashPrompt())
+	if r.chainHash != 0 {
+		metadata.InputHash = r.chainHash ^ metadata.OptionsHash
+	} else {
+		metadata.InputHash = completion.HashInput(operation)
+	}
 	metadata.Options.Model = operation.Model
 	if operation.MaxTokens > 0 {
 		metadata.Options.MaxOutputTokens = new(operation.MaxTokens)
@@ -59,8 +72,11 @@ func (r *responseRequest) attachSavedResponse(operation *wire.Request) {
 	if metadata.Options.Background {
 		operation.Lifetime = wire.LifetimeBackground
 	}
+	source, itemsEnd := encodeSource(r.saved.large, r.items, sourceKeep > 0)
+	metadata.ItemsEnd = sourceKeep + itemsEnd
+	operation.Source = source
+	operation.SourceKeep = sourceKeep
 	operation.Metadata = jsonbody.Append(nil, metadata)
-	operation.Source = encodeSource(r.saved.large, r.items)
 }
 
 func (h handlers) countInputTokens(writer http.ResponseWriter, request *api.Request) *api.Error {
@@ -68,7 +84,7 @@ func (h handlers) countInputTokens(writer http.ResponseWriter, request *api.Requ
 	if err != nil {
 		return err
 	}
-	operation, err := r.newOperation()
+	operation, err := h.newWholeOperation(request, r)
 	if err != nil {
 		return err
 	}
@@ -80,22 +96,30 @@ func (h handlers) countInputTokens(writer http.ResponseWriter, request *api.Requ
 	return nil
 }
 
+func (h handlers) startResponse(header http.Header, request *api.Request, r *responseRequest) (*completion.Turn, *api.Error) {
+	turn, err := h.appendToPrevious(header, request, *r)
+	if turn != nil || err != nil {
+		return turn, err
+	}
+	operation, err := h.newWholeOperation(request, r)
+	if err != nil {
+		return nil, err
+	}
+	r.attachSavedResponse(&operation, 0)
+	return completion.StartTurn(h.service, header, request, operation)
+}
+
 func (h handlers) createResponse(writer http.ResponseWriter, request *api.Request) *api.Error {
 	r, err := h.resolveResponseRequest(request)
 	if err != nil {
 		return err
 	}
-	operation, err := r.newOperation()
-	if err != nil {
-		return err
-	}
-	r.attachSavedResponse(&operation)
-	turn, err := completion.StartTurn(h.service, writer.Header(), request, operation)
+	turn, err := h.startResponse(writer.Header(), request, r)
 	if err != nil {
 		return err
 	}
 	r.saved.turn = turn.ID
-	r.saved.callIDs = turn.CallIDs
+	r.saved.callIDs = completion.CallIDs{InputHash: r.saved.metadata.InputHash, Seed: turn.CallIDs.Seed}
 	r.options.ReportIgnored(writer.Header())
 	return h.sendNewResponse(writer, request, r.saved, turn.Call, r.options.IsStreamed)
 }

@@ -7,6 +7,9 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
@@ -16,28 +19,34 @@ import (
 // maxReferencedResponses limits the reads of other turns that one request causes.
 const maxReferencedResponses = 1024
 
-// prependHistory puts the input and the output of the previous response before the
-// items of r.
-func (h handlers) prependHistory(ctx context.Context, owner tenant.Tenant, r *responseRequest) *api.Error {
+// prependHistory puts the output of the previous response before the items of r, and with
+// needsInput also that response's input. It returns the previous response.
+func (h handlers) prependHistory(request *api.Request, r *responseRequest, needsInput bool) (*storedResponse, *api.Error) {
 	id := *r.saved.metadata.Options.PreviousResponseID
-	previous, output, err := h.readFinishedResponse(ctx, responseQuery{owner: owner, pattern: responseIDPattern, id: id, needsSource: true})
+	query := responseQuery{owner: request.Tenant, pattern: responseIDPattern, id: id, needsSource: needsInput}
+	previous, output, err := h.readFinishedResponse(request.Context(), query)
 	if err != nil && err.Status == http.StatusNotFound {
 		// Agents send the whole history again when they get this code.
-		return &api.Error{
+		return nil, &api.Error{
 			Code: "previous_response_not_found", Status: http.StatusBadRequest, Param: previousIDField,
 			Message: fmt.Sprintf("Previous response with id '%.160s' not found. %s", id, notFoundCause),
 		}
 	}
 	if err != nil {
-		return attributeError(err, previousIDField)
+		return nil, attributeError(err, previousIDField)
 	}
+	ownInput := wire.AppendMessages(nil, engine.Message{Tokens: output.Tokens})
+	ownInput = wire.AppendMessages(ownInput, completion.BuildMessages(r.items)...)
+	r.chainHash = xxh3.HashSeed(ownInput, previous.callIDs.InputHash) | 1
 	outputItems := previous.listOutputItems(output.Parts)
 	outputItems[0].Tokens = output.Tokens
 	for index := 1; index < len(outputItems); index++ {
 		outputItems[index].IsContinuation = true
 	}
 	r.items = slices.Concat(previous.items, outputItems, r.items)
-	r.previousKey = owner.MakeKey(previous.turn.SessionID)
+	if previous.large.hashPrompt() == r.saved.large.hashPrompt() {
+		r.previousKey = request.Tenant.MakeKey(previous.turn.SessionID)
+	}
 
 	previousModel := previous.metadata.Options.Model
 	r.options.Model = cmp.Or(r.options.Model, previousModel)
@@ -49,7 +58,48 @@ func (h handlers) prependHistory(ctx context.Context, owner tenant.Tenant, r *re
 		r.options.Seed, r.options.HasSeed = previous.callIDs.Seed, true
 		r.state = output.State
 	}
-	return nil
+	return previous, nil
+}
+
+// appendToPrevious starts r as the next turn of the previous response's session, without reading
+// or sending the history. It returns neither a turn nor an error if r needs its whole history.
+func (h handlers) appendToPrevious(header http.Header, request *api.Request, r responseRequest) (*completion.Turn, *api.Error) {
+	ownItems := r.items
+	if r.saved.metadata.Options.PreviousResponseID == nil || len(ownItems) == 0 {
+		return nil, nil
+	}
+	if r.options.Model != "" && !h.service.GetModel(r.options.Model).RendersSuffix {
+		return nil, nil
+	}
+	previous, err := h.prependHistory(request, &r, false)
+	if err != nil {
+		return nil, err
+	}
+	model := h.service.GetModel(r.options.Model)
+	isSameSampler := model.Name == previous.metadata.Options.Model && r.options.Seed == previous.callIDs.Seed
+	hasOutput := len(r.items[0].Tokens) > 0
+	if !model.RendersSuffix || !isSameSampler || !hasOutput {
+		return nil, nil
+	}
+	if err := r.options.ApplyModel(model); err != nil {
+		return nil, err
+	}
+	operation := completion.NewConversationInput(ownItems)
+	if err := r.options.FillOperation(&operation); err != nil {
+		return nil, err
+	}
+	operation.Operation = wire.OperationTurn
+	operation.Key = request.Tenant.MakeKey(previous.turn.SessionID)
+	operation.After, operation.HasAfter = previous.doneID, true
+	r.attachSavedResponse(&operation, previous.metadata.ItemsEnd)
+	if r.saved.metadata.OptionsHash != previous.metadata.OptionsHash || r.saved.metadata.ItemsEnd > wire.MaxInputSize {
+		return nil, nil
+	}
+	turn, err := completion.StartTurn(h.service, header, request, operation)
+	if err != nil && err.Code != wire.CodeSessionUnavailable {
+		return nil, nil // A new session need not share this refusal.
+	}
+	return turn, err
 }
 
 // resolveReferences replaces each placeholder among the items of r.

@@ -30,6 +30,8 @@ func newPathQuery(request *api.Request, needsSource bool) responseQuery {
 type storedResponse struct {
 	*savedResponse
 	items []completion.Item
+	// doneID is that of wire.TurnInfo.
+	doneID uint64
 }
 
 func (q responseQuery) newOperation(kind wire.Operation) (wire.Request, *api.Error) {
@@ -61,7 +63,7 @@ func (q responseQuery) decodeReply(reply *wire.Reply) (*storedResponse, *api.Err
 	}
 	saved.large = large
 	saved.callIDs = completion.CallIDs{InputHash: saved.metadata.InputHash, Seed: reply.Turn.Seed}
-	return &storedResponse{savedResponse: saved, items: items}, nil
+	return &storedResponse{savedResponse: saved, items: items, doneID: reply.Turn.DoneID}, nil
 }
 
 // findResponse returns a response without reading its events.

@@ -22,8 +22,10 @@ type responseRequest struct {
 	references []itemReference
 	// state is the engine's state after the previous response.
 	state []byte
-	// previousKey is the key of the previous response's session.
+	// previousKey is the key of the previous response's session, if that has the same instructions and tools.
 	previousKey string
+	// chainHash, unless it is 0, covers the previous response and the request's own messages.
+	chainHash uint64
 }
 
 // itemReference is a placeholder among the items, for an output item of a stored response.

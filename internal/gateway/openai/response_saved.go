@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 
 	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
@@ -28,6 +29,10 @@ type responseMetadata struct {
 	Namespaces []string `json:"namespaces,omitempty"`
 	// HasSummary reports that the reasoning is presented as its own summary.
 	HasSummary bool `json:"has_summary,omitempty"`
+	// OptionsHash covers the instructions, the tools and the engine's parameters.
+	OptionsHash uint64 `json:"options_hash"`
+	// ItemsEnd is the offset after the last item in the turn's Source.
+	ItemsEnd int `json:"items_end"`
 }
 
 // smallOptions and largeOptions hold the options that a response repeats.
@@ -64,6 +69,15 @@ func (o *largeOptions) checkSize() *api.Error {
 	return completion.CheckSize("instructions, tools and text", size, maxLargeOptionsSize)
 }
 
+// hashPrompt covers the options that precede the items in a prompt.
+func (o *largeOptions) hashPrompt() uint64 {
+	hash := xxh3.Hash(o.Tools)
+	if o.Instructions != nil {
+		hash = xxh3.HashStringSeed(*o.Instructions, hash)
+	}
+	return hash
+}
+
 // sourceRecord is one element of the turn's Source, which is a sequence of CBOR maps.
 type sourceRecord struct {
 	largeOptions
@@ -72,21 +86,24 @@ type sourceRecord struct {
 
 var sourceDecoder, _ = cbor.DecOptions{MaxArrayElements: wire.MaxSourceSize}.DecMode() // The options are valid.
 
-// encodeSource returns a turn's Source. The log stores only what follows its common
-// prefix with the previous turn's, so the options that are not part of the prompt
-// come last.
-func encodeSource(options largeOptions, items []completion.Item) []byte {
+// encodeSource returns a turn's Source, and the offset after its last item. The log stores only
+// what follows its common prefix with the previous turn's, so the options that are not part of
+// the prompt come last. With isSuffix, it omits what precedes the items.
+func encodeSource(options largeOptions, items []completion.Item, isSuffix bool) (source []byte, itemsEnd int) {
 	buffer := bytes.NewBuffer(make([]byte, 0, len(options.Tools)+completion.EstimateSize(items)))
 	appendRecord := func(record sourceRecord) {
 		_ = cbor.MarshalToBuffer(&record, buffer) // A sourceRecord cannot fail.
 	}
-	appendRecord(sourceRecord{largeOptions: largeOptions{Tools: options.Tools}})
-	appendRecord(sourceRecord{largeOptions: largeOptions{Instructions: options.Instructions}})
+	if !isSuffix {
+		appendRecord(sourceRecord{largeOptions: largeOptions{Tools: options.Tools}})
+		appendRecord(sourceRecord{largeOptions: largeOptions{Instructions: options.Instructions}})
+	}
 	for index := range items {
 		appendRecord(sourceRecord{Item: &items[index]})
 	}
+	itemsEnd = buffer.Len()
 	appendRecord(sourceRecord{largeOptions: largeOptions{Text: options.Text}})
-	return buffer.Bytes()
+	return buffer.Bytes(), itemsEnd
 }
 
 // decodeSource is the inverse of encodeSource.

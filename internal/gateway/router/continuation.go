@@ -55,6 +55,8 @@ func (d *dispatcher) startContinuation(call *Call, candidate prefix.Candidate) {
 func (d *dispatcher) abandonContinuation(call *Call, cause wire.Code) {
 	if cause == wire.CodeSessionUnavailable {
 		call.request.continuation.attemptCount = maxContinuationAttempts
+	} else if call.request.PreviousKey != "" && call.route.record.Exists() {
+		call.request.lookup.AddParent(call.route.key, call.route.record)
 	}
 	d.restartCall(call, wire.OperationCreate, call.request.continuation.createKey)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/detector"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
@@ -119,5 +120,31 @@ func TestEarlierVersionOnEitherSideSendsNothingNew(t *testing.T) {
 		if create := f.takeRequest(wire.OperationCreate, "a/new", 0); len(f.lookups) > 0 || !create.Signature.IsZero() {
 			t.Errorf("the router sent %d lookups and the signature %+v", len(f.lookups), create.Signature)
 		}
+	}
+}
+
+// The index nodes know only the first turn of a session whose later turns were appended.
+func TestBranchStartsFromTheNamedSession(t *testing.T) {
+	f := startLookup(t, 3, 3)
+	f.takeRequest(wire.OperationCreate, "a/new", time.Second)
+	record := wire.Record{UID: 9, Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2}}
+	f.deliverMessage(1, &wire.Fence{Key: "a/old", Record: record})
+	question := engine.Message{Role: engine.RoleUser, Text: "question"}
+	answer := engine.Message{Role: engine.RoleAssistant, Text: "answer"}
+	request := wire.Request{
+		Operation: wire.OperationCreate, Key: "a/branch", KeyIsNew: true, PreviousKey: "a/old", Nonce: 1, Model: "model", QuotaBytes: 7,
+		IsConversation: true, Messages: []engine.Message{question, answer, question, answer, question},
+	}
+	request.Signature = prefix.ComputeSignature(&request)
+	f.lookups = nil
+	f.router.Start(f.now, request, f)
+	f.router.Flush(f.now)
+	f.deliverMessage(1, &wire.LookupReply{ID: f.lookups[0].ID})
+	f.deliverMessage(2, &wire.LookupReply{ID: f.lookups[0].ID})
+	attempt := f.takeRequest(wire.OperationContinue, "a/old", 0)
+	f.deliverMessage(1, &wire.Reply{CallID: attempt.CallID, Code: wire.CodeConflict, Record: record})
+	create := f.takeRequest(wire.OperationCreate, "a/branch", 0)
+	if create.Related != record.UID || create.Donor.UID != record.UID || create.DonorBytes <= request.Signature.FirstTurnLength {
+		t.Errorf("the create has Related %d, Donor %d and DonorBytes %d, expected two turns of session %d", create.Related, create.Donor.UID, create.DonorBytes, record.UID)
 	}
 }

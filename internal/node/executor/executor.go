@@ -44,6 +44,9 @@ func RenderRequest(ctx context.Context, renderer engine.Engine, model string, re
 		input.Text = string(request.Input)
 		return renderer.Render(ctx, input)
 	}
+	if input.IsContinuation && !renderer.Info().RendersSuffix {
+		return nil, fmt.Errorf("%w: the engine renders only whole conversations", engine.ErrInvalidInput)
+	}
 	input.Messages, err = wire.DecodeMessages(request.Input)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", engine.ErrInvalidInput, err)

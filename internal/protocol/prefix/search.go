@@ -83,6 +83,15 @@ func (s *Search) AddMatches(matches []wire.Match) {
 	slices.SortStableFunc(s.Candidates, func(a, b Candidate) int { return cmp.Compare(b.getRank(), a.getRank()) })
 }
 
+// AddParent puts first the session that the client has named as that of the previous turn. Its
+// hint does not cover the turns that were only appended to it.
+func (s *Search) AddParent(key string, record wire.Record) {
+	parent := Candidate{Key: key, Record: record, SharedBytes: s.signature.LastTurnLength, IsParent: true}
+	if len(s.Candidates) == 0 || s.Candidates[0].SharedBytes < parent.SharedBytes {
+		s.Candidates = slices.Insert(s.Candidates, 0, parent)
+	}
+}
+
 func (c *Candidate) getRank() int {
 	if c.IsExtended {
 		return 2*c.SharedBytes + 1

@@ -141,6 +141,9 @@ func ComputeSignature(request *wire.Request) wire.Signature {
 		signature.FirstTurnLength = append(c.turnEnds, c.length)[0]
 		signature.ConversationAnchor = signature.Hashes[slices.Index(signature.Offsets, signature.FirstTurnLength)]
 	}
+	if len(c.turnEnds) > 0 {
+		signature.LastTurnLength = c.turnEnds[len(c.turnEnds)-1]
+	}
 	if signature.RootAnchor == 0 && signature.ConversationAnchor == 0 {
 		return wire.Signature{}
 	}

@@ -62,12 +62,21 @@ func countSharedBytes(value []byte, parts [][]byte) (count int) {
 }
 
 // SetPatches stores parameters and source in next, the log's next turn, without what
-// they share with the last turn's.
+// they share with the last turn's. If next.Source.Keep is positive, source lacks that part already.
 func (l *Log) SetPatches(next *wire.Turn, parameters, source []byte) {
-	if len(l.turns) > 0 {
-		next.Parameters.Keep = countSharedBytes(parameters, l.resolvePatches(len(l.turns)-1, getParametersPatch))
-		next.Source.Keep = countSharedBytes(source, l.resolvePatches(len(l.turns)-1, getSourcePatch))
-	}
+	next.Parameters.Keep = l.countLastTurnBytes(parameters, getParametersPatch)
 	next.Parameters.Suffix = parameters[next.Parameters.Keep:]
-	next.Source.Suffix = source[next.Source.Keep:]
+	if next.Source.Keep <= 0 {
+		next.Source.Keep = l.countLastTurnBytes(source, getSourcePatch)
+		source = source[next.Source.Keep:]
+	}
+	next.Source.Suffix = source
+}
+
+// countLastTurnBytes returns the length of the common prefix of value and a field of the last turn.
+func (l *Log) countLastTurnBytes(value []byte, getPatch func(*wire.Turn) wire.Patch) int {
+	if len(l.turns) == 0 {
+		return 0
+	}
+	return countSharedBytes(value, l.resolvePatches(len(l.turns)-1, getPatch))
 }

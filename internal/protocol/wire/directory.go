@@ -50,9 +50,10 @@ type Member struct {
 	// only if theirs are equal.
 	Fingerprint string
 	Models      []string
-	// EndlessModels and IsExact are those of the node's engine.Info.
+	// EndlessModels, IsExact and RendersSuffix are those of the node's engine.Info.
 	EndlessModels []string
 	IsExact       bool
+	RendersSuffix bool
 	// BytesPerToken is the block memory that one context token takes, rounded up.
 	BytesPerToken int
 	// MinProtocol and MaxProtocol bound the protocol versions that the member speaks.

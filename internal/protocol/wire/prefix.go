@@ -29,9 +29,10 @@ type Signature struct {
 	IsContinuable bool `cbor:"5,keyasint,omitempty"`
 
 	// Offsets are the lengths that Hashes cover, and FirstTurnLength is the length that
-	// ConversationAnchor covers. They stay on the gateway.
-	Offsets         []int `cbor:"-"`
-	FirstTurnLength int   `cbor:"-"`
+	// ConversationAnchor covers. LastTurnLength is that of the previous turn's input, or 0.
+	// They stay on the gateway.
+	Offsets                         []int `cbor:"-"`
+	FirstTurnLength, LastTurnLength int   `cbor:"-"`
 }
 
 // IsZero reports whether the signature is absent.

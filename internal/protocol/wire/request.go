@@ -37,7 +37,8 @@ const (
 	// the router may instead continue a session of the same tenant, which Reply.Key
 	// and Reply.Turn then name.
 	OperationCreate Operation = iota + 1
-	// OperationTurn appends Input to the context and starts the turn after After.
+	// OperationTurn appends Input to the context and starts the turn after After. With
+	// IsConversation it needs Member.RendersSuffix, and the whole context counts as its input.
 	OperationTurn
 	// OperationContinue starts a turn whose Input is a whole context. It conflicts
 	// unless the session is idle and Input extends the input of its last turn.
@@ -146,6 +147,8 @@ type Request struct {
 	// with the previous turn's. A status or read returns it if NeedsSource is set.
 	Source      []byte `cbor:"22,keyasint,omitempty"`
 	NeedsSource bool   `cbor:"23,keyasint,omitempty"`
+	// SourceKeep is the number of leading bytes of the last turn's source that precede Source.
+	SourceKeep int `cbor:"31,keyasint,omitempty"`
 	// QuotaBytes, unless it is 0, limits the Charge.AddedBytes of the turn.
 	QuotaBytes int64 `cbor:"30,keyasint,omitempty"`
 	// Trace is saved with the turn.

@@ -59,9 +59,15 @@ func (c *Call) BuildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 		Fingerprint: settings.Fingerprint,
 	}
 	if request.Operation == wire.OperationTurn {
+		if request.IsConversation && log.GetLastTurn().IsErased {
+			return nil, formatRefusal(wire.CodeConflict, "the turn that the messages follow was erased")
+		}
 		turn.Model = log.GetModel()
 		turn.Seed = log.ReadRequest(log.GetLastTurn()).Seed
 		turn.Context.Keep = len(log.GetTokens())
+		if request.IsConversation {
+			turn.InputTokens += turn.Context.Keep
+		}
 	} else {
 		turn.Context.Keep = sessionlog.CountCommonPrefix(input, log.GetTokens())
 		input = input[turn.Context.Keep:]
@@ -69,6 +75,7 @@ func (c *Call) BuildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 			turn.Seed = c.services.Random.Uint64()
 		}
 	}
+	turn.Source.Keep = request.SourceKeep
 	log.SetPatches(turn, request.Parameters, request.Source)
 	refusal := c.limitTurn(log, turn, len(input))
 	if refusal.Code != wire.CodeOK {
