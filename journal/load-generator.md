@@ -71,3 +71,24 @@ Tests run it against a mock gateway with a missing, repeated or wrong event, wro
 a final error, a disconnect, a lost idle session and a stream that never resumes. Against
 a real cluster with a wrong `--block-size`, 150 of 164 sessions had failed, and only 4
 tokens had passed, when the 1 s run ended.
+
+## A baseline without rebalancing
+
+The baseline followed the victim's return at once, so it contained the rebalancing, and
+[understated](dense-pauses.md) what a fault adds by about 15 ms. At 16 nodes with 150 streams
+each, the 380 moves that follow a return end within 2 s.
+
+| Option | Result |
+|---|---|
+| One baseline before the first fault | Not built. It misses changes of the host's load, which were larger than a crash's cost. |
+| Wait for the moves, then a window as long as the fault's | Not built. It takes a third of the run. |
+| Also wait until `tandem_node_sessions_transient` is 0 | 17 s for each fault, because the gauge counts replicas that are kept after a move. |
+| One second without a move after each fault; a baseline joins the latest ones | Chosen: 9 s for each fault, as before. |
+
+A baseline is never longer than its fault's window, and a run's first fault has only two
+seconds. Both overstate what a fault adds. With `--workload dense --nodes 6 --streams 300` on
+three busy cores, baselines fell from 63 to 117 ms to 53 to 57 ms.
+
+The generator always waited for `Retry-After`, but then repeated a request for ever, so each
+refused create added almost one request a second. SDKs fail a call after three attempts. Every
+third refusal now sends the request to the end of the queue of `--start-rate`.

@@ -41,8 +41,9 @@ type monitor struct {
 	// victims holds the names of the members that the current fault has hit.
 	victims map[string]bool
 
-	// lastFailoverAt is the latest scrape that showed a new failover.
+	// lastFailoverAt and lastMoveAt are the latest scrapes that showed a new failover or move.
 	lastFailoverAt     time.Time
+	lastMoveAt         time.Time
 	repairing          backlog
 	incompleteStandbys backlog
 	// hasStandbys is set if the nodes report their standbys' state.
@@ -206,6 +207,8 @@ func (m *monitor) updateRecovery(observed *report.Second, now time.Time) {
 	m.peaks.repairBound = max(m.peaks.repairBound, m.computeRepairBound())
 }
 
+func (m *monitor) hasTwoCopies() bool { return m.repairing.count == 0 && m.sumGauge(metricSealed) == 0 }
+
 func (m *member) isUp() bool { return !m.isStopped && m.err == nil }
 
 // countStreams returns the streams that a node generates or a gateway serves.
@@ -231,6 +234,9 @@ func (m *monitor) addSample(member *member, current sample) report.Second {
 	member.totals.SentBlockTokens += getIncrease(metricSentBlocks) * fake.TokensPerBlock
 	if previous.values != nil { // The revision survives a restart.
 		member.totals.EtcdWrites += getIncrease(metricEtcdRevision)
+	}
+	if getIncrease(metricMoves) > 0 {
+		m.lastMoveAt = time.Now()
 	}
 	for bound, count := range current.protectionDelay {
 		m.protectionDelay[bound] += count - previous.protectionDelay[bound]

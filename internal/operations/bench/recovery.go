@@ -33,7 +33,7 @@ func (r *run) injectFaults(ctx context.Context, end time.Time) error {
 	if len(r.gateways) > 1 && r.config.usesOnlySessionAPI() {
 		randomKinds = append(randomKinds, faultGatewayKill)
 	}
-	if err := r.waitUntilSettled(ctx); err != nil {
+	if err := r.measureBaseline(ctx); err != nil {
 		return fmt.Errorf("before the first fault: %w", err)
 	}
 	for index := 0; index < cmp.Or(r.config.FaultCount, len(kinds)) || r.config.FaultCount == 0 && time.Now().Before(end); index++ {
@@ -41,21 +41,22 @@ func (r *run) injectFaults(ctx context.Context, end time.Time) error {
 		if kind == faultRandom {
 			kind = randomKinds[random.IntN(len(randomKinds))]
 		}
-		delay := r.config.FaultInterval + time.Duration(random.Int64N(int64(maxFaultJitter)))
-		if err := r.measureFault(ctx, kind, delay); err != nil {
+		if err := r.measureFault(ctx, kind, time.Duration(random.Int64N(int64(maxFaultJitter)))); err != nil {
 			return fmt.Errorf("%s: %w", kind, err)
 		}
 	}
 	return nil
 }
 
-// measureFault injects a fault after delay, and then observes the restored cluster
-// for as long, and with as many scrapes, as it observed the fault.
-func (r *run) measureFault(ctx context.Context, kind string, delay time.Duration) error {
+// measureFault follows a baseline. It injects a fault, restores the cluster and measures
+// the next baseline.
+func (r *run) measureFault(ctx context.Context, kind string, jitter time.Duration) error {
+	delay := max(r.config.FaultInterval-settleTime, 0) + jitter
 	if r.config.AfterRejoin {
 		if _, err := r.runFault(ctx, faultKill); err != nil {
 			return fmt.Errorf("restart a node for after-rejoin: %w", err)
 		}
+		delay = r.config.FaultInterval + jitter
 	}
 	if err := r.waitForTime(ctx, time.Now().Add(delay), recoveryPollInterval); err != nil {
 		return err
@@ -65,19 +66,14 @@ func (r *run) measureFault(ctx context.Context, kind string, delay time.Duration
 	if err != nil {
 		return err
 	}
-	if err := r.waitUntilSettled(ctx); err != nil {
+	if err := r.measureBaseline(ctx); err != nil {
 		return fmt.Errorf("after the victims returned: %w", err)
 	}
 	clear(r.monitor.victims)
 	result.HealthyFailovers = r.monitor.healthyFailovers - healthyBefore
-
-	r.recorder.beginFaultWindow(time.Now())
-	if err := r.waitForTime(ctx, time.Now().Add(result.Window.ToDuration()), recoveryPollInterval); err != nil {
-		return err
-	}
-	window, silence := r.recorder.inspectStreams()
-	result.BaselineGap = report.ToMilliseconds(max(window.longestGap, silence))
-	result.BaselineStall = report.ToMilliseconds(window.longestStall)
+	undisturbed := combineBaselines(r.baselines, result.Window.ToDuration())
+	result.BaselineGap = report.ToMilliseconds(undisturbed.longestGap)
+	result.BaselineStall = report.ToMilliseconds(undisturbed.longestStall)
 
 	r.recorder.updateReport(func(total *report.Report, _ *report.Second) { total.Faults = append(total.Faults, result) })
 	r.printProgress(kind+" "+strings.Join(result.Victims, ","),
@@ -143,28 +139,25 @@ func (r *run) waitUntilSettled(ctx context.Context) error {
 	m := r.monitor
 	// recoveredAt is the first scrape without a repair since the last failover or pause.
 	var recoveredAt time.Time
-	var silence time.Duration
 	err := r.waitUntil(ctx, recoveryPollInterval, func() bool {
-		var window faultWindow
-		window, silence = r.recorder.inspectStreams()
+		window, silence := r.recorder.inspectStreams()
 		if m.lastFailoverAt.After(recoveredAt) || silence > r.recorder.allowedGap+settleTime/2 {
 			recoveredAt = time.Time{}
 		}
-		if m.repairing.count > 0 || m.sumGauge(metricSealed) > 0 {
+		if !m.hasTwoCopies() {
 			return false
 		}
 		if recoveredAt.IsZero() {
 			recoveredAt = time.Now()
 		}
-		if r.config.WaitForStandbys && m.incompleteStandbys.count > 0 {
+		if r.lacksStandbys() {
 			return false
 		}
 		quietTime := min(time.Since(recoveredAt), time.Since(m.repairing.clearedAt), time.Since(window.lastLagAt))
 		return quietTime >= settleTime || time.Since(recoveredAt) >= lagTimeout
 	})
 	if err != nil {
-		return fmt.Errorf("%w with %d sessions repairing, %.0f in reconfiguration, %d incomplete standbys (see --wait-for-standbys) and a stream silent for %v",
-			err, m.repairing.count, m.sumGauge(metricSealed), m.incompleteStandbys.count, silence.Round(time.Millisecond))
+		return r.describeBacklog(err)
 	}
 	return nil
 }

@@ -65,6 +65,7 @@ type run struct {
 	workers      sync.WaitGroup
 	workerCount  int
 	monitor      *monitor
+	baselines    []baseline
 	phase        string
 	startedAt    time.Time
 	lastProgress time.Time

@@ -231,3 +231,22 @@ func TestRefusals(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedRequestsKeepStartRate(t *testing.T) {
+	config := newTestConfig()
+	config.AllowRefusals = true
+	config.StreamCount = 1
+	config.StartRate = 0.001
+	config.Duration = time.Second
+	result := runOnMock(t, &mockGateway{interceptRequest: func(writer http.ResponseWriter, request *http.Request) bool {
+		if request.Method != http.MethodPost {
+			return false
+		}
+		writer.Header().Set("Retry-After", "0")
+		http.Error(writer, formatError("code", true), http.StatusServiceUnavailable)
+		return true
+	}}, config)
+	if count := result.Refusals["code"]; count < 1 || count > attemptsPerCall {
+		t.Errorf("one start led to %d requests, expected 1 to %d", count, attemptsPerCall)
+	}
+}

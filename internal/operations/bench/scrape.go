@@ -30,6 +30,7 @@ const (
 	metricEtcdRevision       = "etcd_debugging_mvcc_current_revision"
 	metricRepairBacklog      = "tandem_node_repair_backlog_bytes"
 	metricSealed             = "tandem_node_sessions_sealed"
+	metricMoves              = "tandem_node_moves_total"
 	metricPeerFailovers      = "tandem_node_peer_failovers_total"
 	metricHeldBytes          = "tandem_node_held_bytes"
 	metricSentBytes          = "tandem_node_replication_sent_bytes_total"

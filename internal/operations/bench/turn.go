@@ -23,6 +23,8 @@ const (
 	reconnectDelay = 100 * time.Millisecond
 	// reconnectTimeout limits the attempts of a turn that receives no token.
 	reconnectTimeout = 30 * time.Second
+	// attemptsPerCall is how often the SDKs of OpenAI and Anthropic send a refused request.
+	attemptsPerCall = 3
 )
 
 var errWrongOutput = errors.New("wrong output")
@@ -55,7 +57,7 @@ type turn struct {
 func (t *turn) streamEvents(ctx context.Context) bool {
 	defer t.recorder.endTurn(&t.timing)
 	var brokenAt time.Time
-	brokenCount := 0
+	var brokenCount, refusalCount int
 	for t.timing.sentAt = time.Now(); ctx.Err() == nil; {
 		gateway, tokensBefore := t.selectGateway(), t.tokenCount
 		err := t.attemptRequest(ctx, gateway)
@@ -79,6 +81,11 @@ func (t *turn) streamEvents(ctx context.Context) bool {
 			return false
 		case refusal != nil && refusal.RetryAfter > 0:
 			sleep(ctx, refusal.RetryAfter+rand.N(refusal.RetryAfter/4))
+			refusalCount++
+			if refusalCount%attemptsPerCall == 0 {
+				// An SDK would now fail the call. Its repetition counts toward Config.StartRate.
+				sleep(ctx, t.startLimiter.Reserve().Delay())
+			}
 			t.timing.sentAt = time.Now()
 			continue
 		}

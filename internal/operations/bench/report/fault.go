@@ -20,7 +20,7 @@ type Fault struct {
 	Window Milliseconds `json:"window_ms"`
 	// Pause is the longest gap between two tokens of any stream.
 	Pause Milliseconds `json:"pause_ms"`
-	// BaselineGap and BaselineStall belong to a fault-free window of equal length.
+	// BaselineGap and BaselineStall belong to a fault-free period that is no longer than Window.
 	BaselineGap   Milliseconds `json:"baseline_gap_ms"`
 	BaselineStall Milliseconds `json:"baseline_stall_ms"`
 
