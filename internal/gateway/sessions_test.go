@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -95,6 +96,8 @@ func TestSessionAPI(t *testing.T) {
 		const tokenCount = 30_000
 		client, expected := newClient(t, first), joinEvents(predictEvents(t, testPrompt, tokenCount))
 		initialCount := second.GetStats().EventsDelivered
+		// The kernel has enlarged the receive buffer of a connection that was read fast.
+		http.DefaultClient.CloseIdleConnections()
 		slow := newClient(t, second).createSession("slow", tokenCount)
 		client.createSession("slow", tokenCount).expectEvents(expected)
 		if deliveredCount := second.GetStats().EventsDelivered - initialCount; deliveredCount > tokenCount/2 {

@@ -114,6 +114,20 @@ func (m *testMember) waitForCompanion(t testing.TB) (companion procfs.Proc) {
 	return companion
 }
 
+// stopProcess returns once SIGSTOP has stopped every thread of process.
+func stopProcess(t testing.TB, process procfs.Proc) {
+	t.Helper()
+	requireNoError(t, unix.Kill(process.PID, unix.SIGSTOP))
+	threads, err := procfs.AllThreads(process.PID)
+	requireNoError(t, err)
+	for _, thread := range threads {
+		waitUntil(t, "the thread has stopped", func() bool {
+			stat, err := thread.Stat()
+			return err == nil && stat.State == "T"
+		})
+	}
+}
+
 func waitForExit(t testing.TB, process procfs.Proc) {
 	t.Helper()
 	waitUntil(t, "the companion has exited", func() bool {
@@ -137,7 +151,7 @@ func TestSocketsCloseBeforeMemoryIsFreed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			member := startMember(t, true)
 			companion := member.waitForCompanion(t)
-			requireNoError(t, unix.Kill(companion.PID, unix.SIGSTOP))
+			stopProcess(t, companion)
 			requireNoError(t, unix.Kill(sign*member.Process.Pid, unix.SIGKILL))
 			if !member.waitForReset(t, 3*time.Second) {
 				t.Error("the connection is still open")
