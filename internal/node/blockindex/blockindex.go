@@ -8,33 +8,21 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// pageSize is the number of entries that are allocated together. A node has millions,
-// and copying them to grow one slice would stall its streams.
-const pageSize = 256
-
-// entry is one key to which a List refers. The block itself may be absent.
-type entry struct {
-	key      wire.BlockKey
-	checksum uint64
-	// ticket is that of the latest request for the block.
-	ticket uint64
-	handle blockstore.Handle
-	// referenceCount counts the lists that contain the entry, and pinCount the pinned ones.
-	referenceCount, pinCount int32
-	// next is the ID of one entry that follows this one in some list, or 0. branchCount
-	// others are in Index.branches.
-	next        uint32
-	branchCount int32
-}
+// A chain that grows by n blocks at once gets space for n/spareDivisor more, so that the next
+// block does not copy it.
+const spareDivisor = 16
 
 // List is the leading blocks of one session's context. The zero value is empty.
 type List struct {
-	ids      []uint32
+	// spans has more than one element only if the context branches from another.
+	spans    []span
+	length   int
 	isPinned bool
 	// prefix and frontier cache the results of CountHeld and FindFrontier.
 	prefix, frontier cursor
@@ -44,11 +32,32 @@ type List struct {
 type cursor struct{ start, end, dropCount int }
 
 // Len returns the number of blocks in the list, held or not.
-func (l *List) Len() int { return len(l.ids) }
+func (l *List) Len() int { return l.length }
+
+// findBlock returns the chain with the block at index, and the block's offset in it.
+func (l *List) findBlock(index int) (c *chain, offset int) {
+	c = l.spans[sort.Search(len(l.spans)-1, func(spanIndex int) bool { return index < l.spans[spanIndex].end })].chain
+	return c, index - c.start
+}
 
 // SharesBlock reports whether l and other have the same block at index.
 func (l *List) SharesBlock(other *List, index int) bool {
-	return index < min(len(l.ids), len(other.ids)) && l.ids[index] == other.ids[index]
+	if index >= min(l.length, other.length) {
+		return false
+	}
+	own, _ := l.findBlock(index)
+	others, _ := other.findBlock(index)
+	return own == others
+}
+
+// AppendHandles appends the handles of the first count blocks.
+func (l *List) AppendHandles(handles []blockstore.Handle, count int) []blockstore.Handle {
+	for _, s := range l.spans {
+		if s.start < count {
+			handles = append(handles, s.handles[:min(s.end, count)-s.start]...)
+		}
+	}
+	return handles
 }
 
 // Totals counts distinct blocks.
@@ -61,14 +70,8 @@ type Totals struct {
 type Index struct {
 	tokensPerBlock int
 	release        func(blockstore.Handle)
-
-	pages   []*[pageSize]entry
-	freeIDs []uint32
-	// branches finds the entries that no entry.next names. Lists form a tree with few
-	// branches, so nearly every block is found without the cache miss of a map.
-	branches map[wire.BlockKey]uint32
-	// root precedes the first entry of every list.
-	root   entry
+	// chains finds each chain by its first key.
+	chains map[wire.BlockKey]*chain
 	totals Totals
 	// dropCount counts the calls of DropBlock, each of which invalidates all cursors.
 	dropCount int
@@ -77,7 +80,7 @@ type Index struct {
 
 // New returns an empty Index, which calls release for each block that it no longer holds.
 func New(tokensPerBlock int, release func(blockstore.Handle)) *Index {
-	return &Index{tokensPerBlock: tokensPerBlock, release: release, branches: map[wire.BlockKey]uint32{}}
+	return &Index{tokensPerBlock: tokensPerBlock, release: release, chains: map[wire.BlockKey]*chain{}}
 }
 
 // ComputeRootKey returns the start of a key chain. Blocks with different roots are never shared.
@@ -89,132 +92,91 @@ func ComputeRootKey(tenant, model, fingerprint string) wire.BlockKey {
 // GetTotals returns the numbers of distinct blocks.
 func (x *Index) GetTotals() Totals { return x.totals }
 
-func (x *Index) getEntry(id uint32) *entry { return &x.pages[id/pageSize][id%pageSize] }
-
 // ExtendList adds the remaining whole blocks of tokens, the context of list. root is
 // needed only if list is empty.
 func (x *Index) ExtendList(list *List, root wire.BlockKey, tokens []uint32) {
 	key := root
-	if len(list.ids) > 0 {
-		key = x.GetKey(list, len(list.ids)-1)
+	if list.length > 0 {
+		key = x.GetKey(list, list.length-1)
 	}
-	list.ids = slices.Grow(list.ids, max(len(tokens)/x.tokensPerBlock-len(list.ids), 0))
-	for start := len(list.ids) * x.tokensPerBlock; start+x.tokensPerBlock <= len(tokens); start += x.tokensPerBlock {
+	for blockCount := len(tokens) / x.tokensPerBlock; list.length < blockCount; {
 		x.hashInput = append(x.hashInput[:0], key[:]...)
-		for _, token := range tokens[start : start+x.tokensPerBlock] {
+		for _, token := range tokens[list.length*x.tokensPerBlock:][:x.tokensPerBlock] {
 			x.hashInput = binary.LittleEndian.AppendUint32(x.hashInput, token)
 		}
 		digest := sha256.Sum256(x.hashInput)
 		key = wire.BlockKey(digest[:])
-		x.AppendKey(list, key)
+		x.appendKey(list, key, blockCount-list.length)
 	}
 }
 
-// AppendKey adds one block to list. key must follow the list's last key in its chain.
-func (x *Index) AppendKey(list *List, key wire.BlockKey) {
-	id := x.addReference(x.getParent(list, len(list.ids)), key)
-	list.ids = append(list.ids, id)
-	if list.isPinned {
-		x.addPin(x.getEntry(id), 1)
+// AppendKey adds one block to list. key must follow the list's last key.
+func (x *Index) AppendKey(list *List, key wire.BlockKey) { x.appendKey(list, key, 1) }
+
+// appendKey is AppendKey for the first of addedCount blocks.
+func (x *Index) appendKey(list *List, key wire.BlockKey, addedCount int) {
+	c := x.selectChain(list, key)
+	if c.start+len(c.entries) == list.length {
+		if len(c.entries)+addedCount > cap(c.entries) {
+			c.entries = slices.Grow(c.entries, addedCount+addedCount/spareDivisor)
+			c.handles = slices.Grow(c.handles, cap(c.entries)-len(c.handles))
+		}
+		c.entries = append(c.entries, entry{key: key})
+		c.handles = append(c.handles, 0)
+		x.totals.Listed++
 	}
+	list.length++
+	if c.start < list.length-1 {
+		x.moveEnd(list)
+		return
+	}
+	added := span{c, list.length}
+	x.addSpan(added, list.isPinned)
+	list.spans = append(list.spans, added)
 }
 
-// getParent returns the entry before the one at index.
-func (x *Index) getParent(list *List, index int) *entry {
-	if index == 0 {
-		return &x.root
+// selectChain returns the chain that has key after the blocks of list, or else one that ends before it.
+func (x *Index) selectChain(list *List, key wire.BlockKey) *chain {
+	if list.length > 0 {
+		last := list.spans[len(list.spans)-1]
+		following := last.entries[last.end-last.start:]
+		if len(following) > 0 && following[0].key == key {
+			return last.chain
+		}
+		// A chain can branch off only where another span ends, which saves most map lookups.
+		if len(following) == 0 && (last.getLastEntry().endCount == 1 || x.chains[key] == nil) {
+			return last.chain
+		}
 	}
-	return x.getEntry(list.ids[index-1])
+	if x.chains[key] == nil {
+		x.chains[key] = &chain{start: list.length}
+	}
+	return x.chains[key]
 }
 
-func (x *Index) addReference(parent *entry, key wire.BlockKey) uint32 {
-	var id uint32
-	if parent.next != 0 && x.getEntry(parent.next).key == key {
-		id = parent.next
-	} else if parent.branchCount > 0 {
-		id = x.branches[key]
-	}
-	if id == 0 {
-		id = x.addEntry(parent, key)
-	}
-	x.getEntry(id).referenceCount++
-	return id
-}
-
-func (x *Index) addEntry(parent *entry, key wire.BlockKey) uint32 {
-	var id uint32
-	if last := len(x.freeIDs) - 1; last >= 0 {
-		id = x.freeIDs[last]
-		x.freeIDs = x.freeIDs[:last]
-	} else {
-		id = uint32(x.totals.Listed + 1)
-	}
-	if int(id/pageSize) == len(x.pages) {
-		x.pages = append(x.pages, new([pageSize]entry))
-	}
-	*x.getEntry(id) = entry{key: key}
-	x.totals.Listed++
-	if parent.next == 0 {
-		parent.next = id
-	} else {
-		parent.branchCount++
-		x.branches[key] = id
-	}
-	return id
-}
-
-func (x *Index) removeEntry(parent *entry, id uint32) {
-	e := x.getEntry(id)
-	x.releaseBlock(e)
-	x.freeIDs = append(x.freeIDs, id)
-	x.totals.Listed--
-	if parent.next == id {
-		parent.next = 0
-	} else {
-		parent.branchCount--
-		delete(x.branches, e.key)
-	}
-}
-
-func (x *Index) addPin(e *entry, change int32) {
-	if e.pinCount == 0 || e.pinCount+change == 0 {
-		x.totals.Pinned += int(change)
-	}
-	e.pinCount += change
-	if e.pinCount < 0 || e.pinCount > e.referenceCount {
-		panic(fmt.Sprintf("block %x has pinCount %d and referenceCount %d", e.key, e.pinCount, e.referenceCount))
-	}
+// moveEnd makes the last span of list end at list.length.
+func (x *Index) moveEnd(list *List) {
+	last := &list.spans[len(list.spans)-1]
+	x.addSpan(span{last.chain, list.length}, list.isPinned)
+	x.removeSpan(*last, list.isPinned)
+	last.end = list.length
 }
 
 // TruncateList shortens list to at most count blocks, and frees those that no other list has.
 func (x *Index) TruncateList(list *List, count int) {
-	if count >= len(list.ids) {
+	if count >= list.length {
 		return
 	}
-	for index := len(list.ids) - 1; index >= count; index-- {
-		e := x.getEntry(list.ids[index])
-		if list.isPinned {
-			x.addPin(e, -1)
-		}
-		e.referenceCount--
-		if e.referenceCount == 0 {
-			x.removeEntry(x.getParent(list, index), list.ids[index])
-		}
+	for last := len(list.spans) - 1; last >= 0 && list.spans[last].start >= count; last-- {
+		x.removeSpan(list.spans[last], list.isPinned)
+		list.spans = slices.Delete(list.spans, last, last+1)
 	}
-	list.ids = list.ids[:count]
-	if count == 0 {
-		list.ids = nil
+	list.length = count
+	if count > 0 {
+		x.moveEnd(list)
 	}
 	list.prefix.end = min(list.prefix.end, count)
 	list.frontier = cursor{}
-}
-
-func (x *Index) releaseBlock(e *entry) {
-	if e.handle != 0 {
-		x.release(e.handle)
-		e.handle = 0
-		x.totals.Held--
-	}
 }
 
 // SetPinned selects whether the blocks of list count as Totals.Pinned.
@@ -223,41 +185,44 @@ func (x *Index) SetPinned(list *List, isPinned bool) {
 		return
 	}
 	list.isPinned = isPinned
-	change := int32(-1)
-	if isPinned {
-		change = 1
-	}
-	for _, id := range list.ids {
-		x.addPin(x.getEntry(id), change)
+	for _, s := range list.spans {
+		if isPinned {
+			x.pinSpan(s)
+		} else {
+			x.unpinSpan(s)
+		}
 	}
 }
 
 // GetKey returns the key of the block at index.
-func (x *Index) GetKey(list *List, index int) wire.BlockKey { return x.getEntry(list.ids[index]).key }
+func (x *Index) GetKey(list *List, index int) wire.BlockKey {
+	c, offset := list.findBlock(index)
+	return c.entries[offset].key
+}
 
 // HasKey reports whether list has a block with key at index.
 func (x *Index) HasKey(list *List, index int, key wire.BlockKey) bool {
-	return index < len(list.ids) && x.GetKey(list, index) == key
+	return index < list.length && x.GetKey(list, index) == key
 }
 
 // GetBlock returns the block at index. Its handle is 0 if it is absent or beyond the list.
 func (x *Index) GetBlock(list *List, index int) blockstore.Block {
-	if index >= len(list.ids) {
+	if index >= list.length {
 		return blockstore.Block{}
 	}
-	e := x.getEntry(list.ids[index])
-	return blockstore.Block{Handle: e.handle, Checksum: e.checksum}
+	c, offset := list.findBlock(index)
+	return blockstore.Block{Handle: c.handles[offset], Checksum: c.entries[offset].checksum}
 }
 
 // StoreBlock takes over the reference to block. It keeps the block only if list lacks one at index.
 func (x *Index) StoreBlock(list *List, index int, block blockstore.Block) {
-	if index >= len(list.ids) || x.GetBlock(list, index).Handle != 0 {
+	if index >= list.length || x.GetBlock(list, index).Handle != 0 {
 		x.release(block.Handle)
 		return
 	}
-	e := x.getEntry(list.ids[index])
-	e.handle = block.Handle
-	e.checksum = block.Checksum
+	c, offset := list.findBlock(index)
+	c.handles[offset] = block.Handle
+	c.entries[offset].checksum = block.Checksum
 	x.totals.Held++
 }
 
@@ -270,8 +235,9 @@ func (x *Index) DiscardBlocks(blocks ...blockstore.Block) {
 
 // DropBlock makes a damaged block absent from every list that has it.
 func (x *Index) DropBlock(list *List, index int) {
-	if index < len(list.ids) {
-		x.releaseBlock(x.getEntry(list.ids[index]))
+	if index < list.length {
+		c, offset := list.findBlock(index)
+		x.releaseBlock(&c.handles[offset])
 		x.dropCount++
 	}
 }
@@ -281,30 +247,36 @@ func (x *Index) CountHeld(list *List) int { return x.advanceCursor(list, &list.p
 
 // FindFrontier returns the index of the first absent block from start on.
 func (x *Index) FindFrontier(list *List, start int) int {
+	if heldCount := x.CountHeld(list); heldCount >= start {
+		return heldCount
+	}
 	return x.advanceCursor(list, &list.frontier, start)
 }
 
-func (x *Index) advanceCursor(list *List, c *cursor, start int) int {
-	if c.start != start || c.dropCount != x.dropCount {
-		*c = cursor{start, start, x.dropCount}
+func (x *Index) advanceCursor(list *List, held *cursor, start int) int {
+	if held.start != start || held.dropCount != x.dropCount {
+		*held = cursor{start, start, x.dropCount}
 	}
-	for c.end < len(list.ids) && x.getEntry(list.ids[c.end]).handle != 0 {
-		c.end++
+	for ; held.end < list.length; held.end++ {
+		if c, offset := list.findBlock(held.end); c.handles[offset] == 0 {
+			break
+		}
 	}
-	return c.end
+	return held.end
 }
 
 // ClaimRange finds the first run of at most maxCount blocks in [from, to) that are absent
 // and have no pending request, for any list, and marks them with ticket.
 func (x *Index) ClaimRange(list *List, from, to, maxCount int, ticket uint64, isPending func(ticket uint64) bool) (first, count int) {
 	var pendingTicket uint64
-	for index := from; index < min(to, len(list.ids)) && count < maxCount; index++ {
-		e := x.getEntry(list.ids[index])
-		if e.handle == 0 && e.ticket != 0 && e.ticket != pendingTicket && isPending(e.ticket) {
+	for index := from; index < min(to, list.length) && count < maxCount; index++ {
+		c, offset := list.findBlock(index)
+		e, isAbsent := &c.entries[offset], c.handles[offset] == 0
+		if isAbsent && e.ticket != 0 && e.ticket != pendingTicket && isPending(e.ticket) {
 			pendingTicket = e.ticket
 		}
 		isRequested := e.ticket != 0 && e.ticket == pendingTicket
-		if e.handle == 0 && !isRequested {
+		if isAbsent && !isRequested {
 			e.ticket = ticket
 			first = index - count
 			count++

@@ -95,6 +95,14 @@ func (m *model) requireEqualState() {
 		if actual, expected := m.index.CountHeld(&s.list), m.findFrontier(s, 0); actual != expected {
 			m.t.Fatalf("CountHeld is %d, expected %d", actual, expected)
 		}
+		count := m.random.IntN(s.list.Len() + 1)
+		var expectedHandles []blockstore.Handle
+		for index := range count {
+			expectedHandles = append(expectedHandles, m.held[s.getContent(index)].Handle)
+		}
+		if actual := s.list.AppendHandles(nil, count); !slices.Equal(actual, expectedHandles) {
+			m.t.Fatalf("AppendHandles(%d) is %v, expected %v", count, actual, expectedHandles)
+		}
 		start := m.random.IntN(3)
 		if actual, expected := m.index.FindFrontier(&s.list, start), m.findFrontier(s, start); actual != expected {
 			m.t.Fatalf("FindFrontier(%d) is %d, expected %d", start, actual, expected)
@@ -144,8 +152,8 @@ func FuzzIndex(f *testing.F) {
 		for _, s := range m.sessions {
 			m.index.TruncateList(&s.list, 0)
 		}
-		if m.index.GetTotals() != (Totals{}) || len(m.referenced) > 0 || len(m.index.branches) > 0 {
-			t.Fatalf("an empty index has totals %+v, %d references and %d branches", m.index.GetTotals(), len(m.referenced), len(m.index.branches))
+		if m.index.GetTotals() != (Totals{}) || len(m.referenced) > 0 || len(m.index.chains) > 0 {
+			t.Fatalf("an empty index has totals %+v, %d references and %d chains", m.index.GetTotals(), len(m.referenced), len(m.index.chains))
 		}
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/bits"
 	"sync"
-	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -30,14 +29,14 @@ type Store struct {
 	blockSize  int
 	blockCount int
 	mapping    []byte
-	data       []byte         // the whole huge pages of mapping
-	metadata   []byte         // the mapping behind occupied and references
-	references []atomic.Int32 // by block index, which is Handle-1
+	data       []byte // the whole huge pages of mapping
+	metadata   []byte // the mapping behind occupied and references
 	// trimCandidates marks the pages in which a block has become vacant.
 	trimCandidates []bool
 	trimMutex      sync.Mutex
 
-	mutex sync.Mutex
+	mutex      sync.Mutex
+	references []int32 // by block index, which is Handle-1
 	// occupied has one bit for each block, set unless the block is vacant. All
 	// words before searchStart are full.
 	occupied        []uint64
@@ -73,7 +72,7 @@ func New(blockSize int, capacityBytes int64) (*Store, error) {
 		data:       mapping[-uintptr(unsafe.Pointer(&mapping[0]))%hugePageSize:],
 		metadata:   metadata,
 		occupied:   unsafe.Slice((*uint64)(unsafe.Pointer(&metadata[0])), wordCount),
-		references: unsafe.Slice((*atomic.Int32)(unsafe.Pointer(&metadata[wordCount*8])), blockCount),
+		references: unsafe.Slice((*int32)(unsafe.Pointer(&metadata[wordCount*8])), blockCount),
 	}
 	s.trimCandidates = make([]bool, len(s.data)/hugePageSize)
 	s.discardDone.L = &s.mutex
@@ -105,7 +104,7 @@ func (s *Store) Allocate() (Handle, error) {
 	for {
 		if handle := s.takeFreeBlock(); handle != 0 {
 			s.referencedCount++
-			s.references[handle-1].Store(1)
+			s.references[handle-1] = 1
 			return handle, nil
 		}
 		if s.discardCount == 0 {
@@ -143,10 +142,15 @@ func (s *Store) GetBytes(handle Handle) []byte {
 	return s.data[end-s.blockSize : end : end]
 }
 
-// Retain adds a reference to a block that already has one.
-func (s *Store) Retain(handle Handle) {
-	if s.references[handle-1].Add(1) <= 1 {
-		panic(fmt.Sprintf("blockstore: Retain of free block %d", handle))
+// Retain adds a reference to each of handles, which must already have one.
+func (s *Store) Retain(handles ...Handle) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, handle := range handles {
+		if s.references[handle-1] <= 0 {
+			panic(fmt.Sprintf("blockstore: Retain of free block %d", handle))
+		}
+		s.references[handle-1]++
 	}
 }
 
@@ -155,7 +159,8 @@ func (s *Store) Release(handles ...Handle) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, handle := range handles {
-		switch count := s.references[handle-1].Add(-1); {
+		s.references[handle-1]--
+		switch count := s.references[handle-1]; {
 		case count < 0:
 			panic(fmt.Sprintf("blockstore: Release of free block %d", handle))
 		case count == 0:

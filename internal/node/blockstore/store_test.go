@@ -82,7 +82,7 @@ func TestLastReleaseFreesBlock(t *testing.T) {
 
 func TestUseOfFreeBlockPanics(t *testing.T) {
 	store := newStore(t, 16, 2)
-	for index, use := range []func(Handle){store.Retain, func(handle Handle) { store.Release(handle) }} {
+	for index, use := range []func(...Handle){store.Retain, store.Release} {
 		func() {
 			defer func() {
 				if recover() == nil {

@@ -59,9 +59,7 @@ func RenderRequest(ctx context.Context, renderer engine.Engine, model string, re
 func (e *Executor) AppendCommands(buffer []engine.Command, commands []generation.Command) []engine.Command {
 	for _, command := range commands {
 		if command.Kind == engine.CommandStart {
-			for _, handle := range command.Blocks {
-				e.store.Retain(handle)
-			}
+			e.store.Retain(command.Blocks...)
 			blocks := &blockList{store: e.store, handles: command.Blocks, publishedCount: len(command.Blocks)}
 			command.Sequence.Blocks = blocks
 			e.mutex.Lock()

@@ -162,10 +162,8 @@ func (r *Runner) startSequence() {
 		r.reporter.ReportEvent(telemetry.EventRebuilding, "")
 		r.rebuiltBlocks = log.CountSettledBlocks()
 	}
-	handles := make([]blockstore.Handle, heldCount, heldCount+settings.CountBlocks(min(log.CountRemainingTokens(), nodeconfig.GrowthHorizon)))
-	for index := range handles {
-		handles[index] = services.Index.GetBlock(r.blocks.GetList(), index).Handle
-	}
+	growthCount := settings.CountBlocks(min(log.CountRemainingTokens(), nodeconfig.GrowthHorizon))
+	handles := r.blocks.GetList().AppendHandles(make([]blockstore.Handle, 0, heldCount+growthCount), heldCount)
 	r.startedAt = services.Now.Monotonic
 	r.failedAt = 0
 	r.sequence = services.Scheduler.StartSequence(r.uid, &engine.Sequence{

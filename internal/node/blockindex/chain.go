@@ -1,0 +1,109 @@
+package blockindex
+
+import (
+	"fmt"
+
+	"github.com/caldera-inference/tandem/internal/node/blockstore"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// entry is one key to which a List refers.
+type entry struct {
+	key      wire.BlockKey
+	checksum uint64
+	// ticket is that of the latest request for the block.
+	ticket uint64
+	// endCount counts the spans that end with the entry, and pinnedEndCount those of pinned lists.
+	endCount, pinnedEndCount int32
+}
+
+// chain is a run of consecutive blocks. A List that has one of them has all earlier ones, so only
+// the ends of the lists are counted, and pinning a list visits no block.
+type chain struct {
+	// start is the index that entries[0] has in its lists.
+	start   int
+	entries []entry
+	// handles parallels entries, with 0 for an absent block.
+	handles []blockstore.Handle
+	// pinnedCount spans are pinned, of which the longest has pinnedLength entries.
+	pinnedCount, pinnedLength int
+}
+
+// span is the part of a List from chain.start to end, which is never empty.
+type span struct {
+	*chain
+	end int
+}
+
+func (s span) getLastEntry() *entry { return &s.entries[s.end-s.start-1] }
+
+func (x *Index) addSpan(s span, isPinned bool) {
+	s.getLastEntry().endCount++
+	if isPinned {
+		x.pinSpan(s)
+	}
+}
+
+// removeSpan reverts addSpan, and frees the blocks that no other span has.
+func (x *Index) removeSpan(s span, isPinned bool) {
+	if isPinned {
+		x.unpinSpan(s)
+	}
+	s.getLastEntry().endCount--
+	length := len(s.entries)
+	for ; length > 0 && s.entries[length-1].endCount == 0; length-- {
+		x.releaseBlock(&s.handles[length-1])
+		x.totals.Listed--
+	}
+	if length < s.pinnedLength {
+		panic(fmt.Sprintf("chain of %d blocks has pinnedLength %d", length, s.pinnedLength))
+	}
+	if length == 0 {
+		delete(x.chains, s.entries[0].key)
+	}
+	if length < len(s.entries) {
+		s.entries = shortenSlice(s.entries, length)
+		s.handles = shortenSlice(s.handles, length)
+	}
+}
+
+// shortenSlice returns elements[:length], or a copy if most of the array would be unused.
+func shortenSlice[T any](elements []T, length int) []T {
+	if length < cap(elements)/2 {
+		return append([]T(nil), elements[:length]...)
+	}
+	return elements[:length]
+}
+
+func (x *Index) pinSpan(s span) {
+	s.getLastEntry().pinnedEndCount++
+	s.pinnedCount++
+	x.setPinnedLength(s.chain, max(s.pinnedLength, s.end-s.start))
+}
+
+func (x *Index) unpinSpan(s span) {
+	s.getLastEntry().pinnedEndCount--
+	s.pinnedCount--
+	if s.pinnedCount == 0 {
+		x.setPinnedLength(s.chain, 0)
+		return
+	}
+	length := s.pinnedLength
+	for s.entries[length-1].pinnedEndCount == 0 {
+		length--
+	}
+	x.setPinnedLength(s.chain, length)
+}
+
+func (x *Index) setPinnedLength(c *chain, length int) {
+	x.totals.Pinned += length - c.pinnedLength
+	c.pinnedLength = length
+}
+
+func (x *Index) releaseBlock(handle *blockstore.Handle) {
+	if *handle != 0 {
+		x.release(*handle)
+		*handle = 0
+		x.totals.Held--
+	}
+}
