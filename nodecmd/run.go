@@ -48,7 +48,7 @@ func runNode(ctx context.Context, options *options, modelEngine engine.Engine) e
 		return err
 	}
 	member.Self = service.GetConfig().Self
-	go limitGarbage(ctx, config.MemoryBytes)
+	go adjustGCPercent(ctx, config.MemoryBytes)
 
 	member.Admin.HandleJSON("GET "+admin.EnginePath, func() any { return describeEngine(modelEngine) })
 	member.Admin.HandleJSON("GET /v1/node", func() any {

@@ -53,18 +53,6 @@ func TestFalseSuspicion(t *testing.T) {
 			})
 		})
 
-		// A CPU quota starves a process in the same way: it runs for a part of each period.
-		suite.Run("cpu_starvation", func(s *harness.Scenario) {
-			session, members := startStream(s, shortPrompt)
-			for range selectByMode(10, 100) {
-				s.Pause(members[0])
-				time.Sleep(280 * time.Millisecond)
-				s.Heal()
-				time.Sleep(20 * time.Millisecond)
-			}
-			s.WaitForProgress(session.Turn)
-		})
-
 		suite.Run("slow_engine", func(s *harness.Scenario) {
 			session, members := startStream(s, shortPrompt)
 			s.BreakEngine(members[0], harness.SlowSteps)
@@ -76,6 +64,19 @@ func TestFalseSuspicion(t *testing.T) {
 			s.BreakEngine(members[0], harness.StuckSteps)
 			s.WaitForEvents(20, session.Turn)
 			s.WaitForProgress()
+		})
+
+		// A CPU quota starves a process in the same way: it runs for a part of each period.
+		// The node then stays unready for 20 s, so this scenario is the last.
+		suite.Run("cpu_starvation", func(s *harness.Scenario) {
+			session, members := startStream(s, shortPrompt)
+			for range selectByMode(10, 100) {
+				s.Pause(members[0])
+				time.Sleep(280 * time.Millisecond)
+				s.Heal()
+				time.Sleep(20 * time.Millisecond)
+			}
+			s.WaitForProgress(session.Turn)
 		})
 	})
 }

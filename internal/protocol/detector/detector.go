@@ -16,8 +16,6 @@ const (
 	maxClockStep = 2 * TickInterval
 	// historyDuration is how long a delay or a false suspicion affects all peers.
 	historyDuration = 10 * time.Second
-	// maxJitter separates the delays of a busy machine from those of a fault.
-	maxJitter = 200 * time.Millisecond
 )
 
 // Detector holds what one member has observed across all its peers. The zero value
@@ -27,9 +25,9 @@ type Detector struct {
 
 	falseSuspicionCount int
 	falseSuspicionAt    clock.Running
-	// maxDelay is the delay that dominates getJitter, and maxDelayAt its time.
-	maxDelay   time.Duration
-	maxDelayAt clock.Running
+	jitter              jitterHistory
+	// stallDuration is the part of the current sample in which this member did not run.
+	stallDuration time.Duration
 }
 
 // SetTime records the clock reading for the calls that follow.
@@ -40,7 +38,8 @@ func (d *Detector) SetTime(now clock.Monotonic) {
 	}
 	d.now = clock.Time{Monotonic: now, Running: d.now.Running.Add(min(elapsed, maxClockStep))}
 	if elapsed > maxClockStep {
-		d.recordDelay(elapsed - TickInterval)
+		d.jitter.recordDelay(now, elapsed-TickInterval)
+		d.stallDuration += elapsed
 	}
 }
 
@@ -49,17 +48,12 @@ func (d *Detector) GetTime() clock.Time { return d.now }
 
 func (d *Detector) getAge(instant clock.Running) time.Duration { return d.now.Running.Sub(instant) }
 
-// recordDelay notes a ping's round trip or a stall of this member.
-func (d *Detector) recordDelay(delay time.Duration) {
-	if delay < maxJitter && delay > d.getJitter() {
-		d.maxDelay = delay
-		d.maxDelayAt = d.now.Running
-	}
-}
-
-// getJitter returns the longest recent delay, which decays over historyDuration.
-func (d *Detector) getJitter() time.Duration {
-	return d.maxDelay * max(historyDuration-d.getAge(d.maxDelayAt), 0) / historyDuration
+// EndSample ends one SampleInterval, and returns the percentage of it in which this member
+// did not run. A member that is merely busy calls SetTime often, so that is 0.
+func (d *Detector) EndSample() (stallPercent int) {
+	stallPercent = int(100 * min(d.stallDuration, SampleInterval) / SampleInterval)
+	d.stallDuration = 0
+	return stallPercent
 }
 
 func (d *Detector) recordFalseSuspicion() {

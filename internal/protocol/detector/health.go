@@ -19,20 +19,26 @@ const (
 	minFaultDuration   = 20 * time.Second
 	maxFaultDuration   = 10 * time.Minute
 	faultBackoffFactor = 4
+	// A member is contended from contendedPercent of stalls, averaged over about stallSampleCount samples.
+	contendedPercent = 10
+	stallSampleCount = 4
 )
 
 // Health decides whether this member is the cause of its slow paths. The zero value
 // is a healthy member. See journal/slow-nodes.md.
 type Health struct {
-	slowPathCount   int
-	assessmentCount int
-	isAtFault       bool
-	faultUntil      clock.Running
-	faultDuration   time.Duration
+	slowPathCount    int
+	meanStallPercent int
+	assessmentCount  int
+	isAtFault        bool
+	faultUntil       clock.Running
+	faultDuration    time.Duration
 }
 
-// Assess takes the paths to all live peers, after their samples.
-func (h *Health) Assess(now clock.Running, paths []*Path) {
+// Assess takes the paths to all live peers, after their samples, and the result of
+// Detector.EndSample.
+func (h *Health) Assess(now clock.Running, paths []*Path, stallPercent int) {
+	h.meanStallPercent = (h.meanStallPercent*(stallSampleCount-1) + stallPercent) / stallSampleCount
 	h.slowPathCount = countPaths(paths, (*Path).IsSlow)
 	causedCount := countPaths(paths, h.isCauseOf)
 	if causedCount >= max(minFaultyPaths, len(paths)/faultyPathRatio, h.slowPathCount/2) {
@@ -56,9 +62,10 @@ func countPaths(paths []*Path, matches func(*Path) bool) (count int) {
 }
 
 // isCauseOf attributes a slow path to the end that has at least twice as many slow
-// paths as the other. In an overload of the whole fleet, that is neither.
+// paths as the other. In an overload of the whole fleet, that is neither. Nor is it this
+// end if the other is short of CPU, and so would be no better owner.
 func (h *Health) isCauseOf(path *Path) bool {
-	return path.IsSlow() && path.report.SlowPathCount > 0 && path.report.SlowPathCount <= h.slowPathCount/2
+	return path.IsSlow() && !path.report.IsContended && path.report.SlowPathCount > 0 && path.report.SlowPathCount <= h.slowPathCount/2
 }
 
 func (h *Health) extendFault(now clock.Running) {
@@ -83,5 +90,5 @@ func (h *Health) BuildReport(path *Path) *wire.PathReport {
 	if !path.IsSlow() && !h.isAtFault {
 		return nil
 	}
-	return &wire.PathReport{IsSlow: path.isSlow, SlowPathCount: h.slowPathCount, IsAtFault: h.isAtFault}
+	return &wire.PathReport{IsSlow: path.isSlow, SlowPathCount: h.slowPathCount, IsAtFault: h.isAtFault, IsContended: h.meanStallPercent >= contendedPercent}
 }

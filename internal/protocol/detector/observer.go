@@ -30,7 +30,8 @@ func (p *Peer) isConfirmableIn(delay time.Duration) bool {
 		return false
 	}
 	silence := min(p.GetSilence(), d.getAge(p.policyAt))
-	return silence+delay >= p.policy.getConfirmedTimeout() && p.getPingAge()+delay >= jitterFactor*d.getJitter()
+	minPingAge := max(jitterFactor*d.getJitter(), d.GetContentionDelay())
+	return silence+delay >= p.policy.getConfirmedTimeout() && p.getPingAge()+delay >= minPingAge
 }
 
 // needsProbe starts the second observer early enough for any phase of the ticks, but only

@@ -9,9 +9,11 @@ import (
 const (
 	// SampleInterval is the period of Path.RecordSample and Health.Assess.
 	SampleInterval = 500 * time.Millisecond
-	// A sample is bad if it has a delay of slowDelay, or lossPercent of lost packets.
-	slowDelay   = 100 * time.Millisecond
-	lossPercent = 2
+	// A sample is bad if it has a delay of slowDelay, lossPercent of lost packets, or
+	// starvedPercent of stalls.
+	slowDelay      = 100 * time.Millisecond
+	lossPercent    = 2
+	starvedPercent = 75
 	// A bad sample adds badSampleScore to a path's score, and any other subtracts 1.
 	// The path is slow from slowScore until the score is 0 again.
 	badSampleScore = 2
@@ -46,10 +48,10 @@ func (p *Path) RecordReport(report wire.PathReport) {
 	p.reportAge = 0
 }
 
-// RecordSample ends one SampleInterval.
-func (p *Path) RecordSample(sample PathSample) {
+// RecordSample ends one SampleInterval. stallPercent is the result of Detector.EndSample.
+func (p *Path) RecordSample(sample PathSample, stallPercent int) {
 	hasLoss := sample.LostPackets > 0 && sample.LostPackets*100 >= sample.SentPackets*lossPercent
-	if hasLoss || sample.Delay >= slowDelay {
+	if hasLoss || sample.Delay >= slowDelay || stallPercent >= starvedPercent {
 		p.score = min(p.score+badSampleScore, maxScore)
 	} else {
 		p.score = max(p.score-1, 0)

@@ -110,7 +110,7 @@ func (p *Peer) GetSuspicionAge() time.Duration { return p.detector.getAge(p.susp
 func (p *Peer) RecordProgress() {
 	now := p.detector.now.Running
 	if p.hasAnswered {
-		p.detector.recordDelay(p.getPingAge())
+		p.detector.jitter.recordDelay(p.detector.now.Monotonic, p.getPingAge())
 	}
 	if p.IsSuspected() {
 		if p.GetSilence() < maxTimeoutFactor*p.expiredTimeout {
@@ -177,7 +177,7 @@ func (p *Peer) hasTimedOut() bool {
 	backoffCount := max(p.falseSuspicionCount-1, min(p.detector.countFalseSuspicions()/sharedBackoffCount, maxTimeoutFactor))
 	timeout := p.policy.Timeout + min(p.policy.Timeout*time.Duration(backoffCount), maxBackoff)
 	// The second condition gives a peer time to answer after the policy became stricter.
-	if p.GetSilence() < timeout || p.getPingAge() < timeout*3/5 {
+	if p.GetSilence() < timeout || p.getPingAge() < max(timeout*3/5, p.detector.GetContentionDelay()) {
 		return false
 	}
 	return p.GetSilence() >= timeout+maxInputLag || !p.isSending(timeout)

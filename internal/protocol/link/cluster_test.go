@@ -42,6 +42,8 @@ type testMember struct {
 	*Table[struct{}]
 	cluster               *testCluster
 	isFrozen, wasDegraded bool
+	// Unless stallPeriod is 0, the member is frozen for stallDuration in each.
+	stallDuration, stallPeriod time.Duration
 }
 
 // newTestCluster returns nodes with the IDs 1 to len(racks).
@@ -133,6 +135,9 @@ func (c *testCluster) runFor(t *testing.T, duration time.Duration) {
 	for range duration / TickInterval {
 		c.now = c.now.Add(TickInterval)
 		for _, member := range c.members {
+			if member.stallPeriod != 0 {
+				member.isFrozen = time.Duration(c.now)%member.stallPeriod < member.stallDuration
+			}
 			if !member.isFrozen {
 				member.runTick()
 			}

@@ -29,14 +29,15 @@ func (p *Peer[State]) needsLossMeasurement() bool {
 
 // assessPaths samples every path and exchanges the results with the peers.
 func (t *Table[State]) assessPaths() {
+	stallPercent := t.detector.EndSample()
 	paths := make([]*detector.Path, 0, len(t.peers))
 	for _, peer := range t.peers {
-		peer.path.RecordSample(t.network.SamplePath(peer.ID))
+		peer.path.RecordSample(t.network.SamplePath(peer.ID), stallPercent)
 		if peer.isAlive() {
 			paths = append(paths, &peer.path)
 		}
 	}
-	t.health.Assess(t.GetRunTime(), paths)
+	t.health.Assess(t.GetRunTime(), paths, stallPercent)
 	for _, peer := range t.peers {
 		if report := t.health.BuildReport(&peer.path); report != nil && peer.isAlive() {
 			peer.Send(report)

@@ -82,6 +82,9 @@ func (c *testCluster) applyCommand(t *testing.T, data *datadriven.TestData, path
 		c.isSending[path] = data.HasArg("sending")
 	case "freeze", "resume":
 		member.isFrozen = data.Cmd == "freeze"
+	case "starve":
+		member.stallDuration = getArgument[time.Duration](t, data, "for")
+		member.stallPeriod = getArgument[time.Duration](t, data, "period")
 	case "refuse":
 		c.members[path.to-1].HandleRefused(path.from)
 	case "sample":

@@ -26,4 +26,6 @@ type PathReport struct {
 	SlowPathCount int `cbor:"2,keyasint,omitempty"`
 	// IsAtFault reports that the sender attributes its slow paths to itself.
 	IsAtFault bool `cbor:"3,keyasint,omitempty"`
+	// IsContended reports that the sender often waits for a CPU.
+	IsContended bool `cbor:"4,keyasint,omitempty"`
 }

@@ -17,7 +17,7 @@ const ackTimeoutFactor = 3
 func (t *Tracker) HasFailed(follower *replica.Progress) bool {
 	services := t.services
 	return follower.HasRejected || services.Peers.IsSuspected(follower.ID) ||
-		follower.GetAckDelay(services.Now.Running) > ackTimeoutFactor*services.Settings.SuspectTimeout
+		follower.GetAckDelay(services.Now.Running) > max(ackTimeoutFactor*services.Settings.SuspectTimeout, services.Peers.GetContentionDelay())
 }
 
 // FindFailedBuddy returns the first buddy that has failed, or 0.
