@@ -145,11 +145,7 @@ func countValues(content []byte) (int, *Error) {
 	for index := 0; index < len(content); index++ {
 		switch content[index] {
 		case '"':
-			for index++; index < len(content) && content[index] != '"'; index++ {
-				if content[index] == '\\' {
-					index++
-				}
-			}
+			index = findClosingQuote(content, index)
 		case '[', '{':
 			valueCount++
 			depth++
@@ -166,4 +162,23 @@ func countValues(content []byte) (int, *Error) {
 		}
 	}
 	return valueCount, nil
+}
+
+// findClosingQuote returns the end of the string whose opening quote is at index, or
+// len(content) if it has none.
+func findClosingQuote(content []byte, index int) int {
+	for {
+		distance := bytes.IndexByte(content[index+1:], '"')
+		if distance < 0 {
+			return len(content)
+		}
+		index += 1 + distance
+		backslashCount := 0
+		for content[index-1-backslashCount] == '\\' {
+			backslashCount++
+		}
+		if backslashCount%2 == 0 {
+			return index
+		}
+	}
 }

@@ -1,13 +1,14 @@
 // Package jsonbody reads a JSON request body field by field.
 //
 // The unions in the APIs' schemas, and refusals that name an exact path, do not fit
-// the decoding of structs. A Value is a slice of the body, and is split or unquoted
-// only when it is read, so the parts that no handler reads take no memory.
+// the decoding of structs. A Value is a slice of the body, and is decoded only when it
+// is read, so a part that no handler reads takes only its span.
 package jsonbody
 
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -21,62 +22,74 @@ var syntaxOptions = []jsontext.Options{jsontext.AllowDuplicateNames(true), jsont
 
 // body is the state that all values of one request share.
 type body struct {
+	content []byte
+	// spans has an element for each value and each name in content, in the order of their starts.
+	spans      []span
 	scratch    []byte
 	firstError *api.Error
 }
 
+// span locates a value in body.content. Its children follow it in body.spans, up to nextIndex.
+type span struct{ start, end, nextIndex int32 }
+
 // Parse returns the object in content, and retains content. If content is not one
 // JSON object in UTF-8, the object is empty and GetError returns the cause.
 func Parse(content []byte) *Object {
-	root := Value{body: new(body), raw: bytes.Trim(bytes.TrimPrefix(content, []byte("\ufeff")), " \t\r\n")}
-	if !root.IsObject() || !utf8.Valid(content) || !root.raw.IsValid(syntaxOptions...) {
+	b := &body{content: bytes.Trim(bytes.TrimPrefix(content, []byte("\ufeff")), " \t\r\n")}
+	root := Value{body: b, raw: b.content}
+	if !root.IsObject() || !utf8.Valid(content) || !b.indexContent() {
 		root.raw = nil
-		root.body.firstError = api.DecodeJSON(content, &struct{}{}, api.IgnoreUnknownFields)
+		b.firstError = api.DecodeJSON(content, &struct{}{}, api.IgnoreUnknownFields)
 	}
 	return root.GetObject()
 }
 
-// splitContainer returns the elements of an array, or the alternating names and
-// values of an object. Parse has validated raw. A jsontext.Decoder would do that again
-// at each level of nesting, which adds half to the time for a long history.
-func splitContainer(raw jsontext.Value) (children []jsontext.Value) {
-	depth, start := 0, 1
-	for index := start; index < len(raw); index++ {
-		isSeparator := false
-		switch raw[index] {
-		case '"':
-			index = findClosingQuote(raw, index)
-		case '{', '[':
-			depth++
-		case '}', ']':
-			depth--
-			isSeparator = depth < 0
-		case ',', ':':
-			isSeparator = depth == 0
-		}
-		if isSeparator {
-			children = append(children, bytes.TrimSpace(raw[start:index]))
-			start = index + 1
-		}
-	}
-	return children
+// indexContent fills spans, so that no level of nesting scans the text again. It reports
+// whether content is one valid JSON value.
+func (b *body) indexContent() bool {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(b.content), syntaxOptions...)
+	return b.indexValue(decoder) == nil && int(decoder.InputOffset()) == len(b.content)
 }
 
-// findClosingQuote returns the end of the string whose opening quote is at index.
-func findClosingQuote(raw []byte, index int) int {
-	for {
-		index += 1 + bytes.IndexByte(raw[index+1:], '"')
-		backslashCount := 0
-		for raw[index-1-backslashCount] == '\\' {
-			backslashCount++
-		}
-		if backslashCount%2 == 0 {
-			return index
-		}
+func (b *body) indexValue(decoder *jsontext.Decoder) error {
+	index := len(b.spans)
+	if index == cap(b.spans) {
+		b.spans = slices.Grow(b.spans, 3*index+32) // append would copy a large index five times.
 	}
+	b.spans = append(b.spans, span{})
+	var start int64
+	if kind := decoder.PeekKind(); kind == '{' || kind == '[' {
+		if _, err := decoder.ReadToken(); err != nil {
+			return err
+		}
+		start = decoder.InputOffset() - 1
+		for kind = decoder.PeekKind(); kind != '}' && kind != ']'; kind = decoder.PeekKind() {
+			if err := b.indexValue(decoder); err != nil {
+				return err
+			}
+		}
+		if _, err := decoder.ReadToken(); err != nil {
+			return err
+		}
+	} else {
+		raw, err := decoder.ReadValue()
+		if err != nil {
+			return err
+		}
+		start = decoder.InputOffset() - int64(len(raw))
+	}
+	b.spans[index] = span{start: int32(start), end: int32(decoder.InputOffset()), nextIndex: int32(len(b.spans))}
+	return nil
+}
+
+func (b *body) getRaw(spanIndex int32) jsontext.Value {
+	return b.content[b.spans[spanIndex].start:b.spans[spanIndex].end]
 }
 
 func (b *body) unquoteString(raw jsontext.Value) string {
+	if bytes.IndexByte(raw, '\\') < 0 {
+		return string(raw[1 : len(raw)-1])
+	}
 	// The only possible error is an unpaired surrogate, which has been replaced.
 	b.scratch, _ = jsontext.AppendUnquote(b.scratch[:0], raw)
 	return string(b.scratch)

@@ -1,10 +1,6 @@
 package jsonbody
 
-import (
-	"iter"
-
-	"github.com/go-json-experiment/json/jsontext"
-)
+import "iter"
 
 // Object is a JSON object that records which of its fields have been read.
 type Object struct {
@@ -13,17 +9,23 @@ type Object struct {
 }
 
 type field struct {
-	name   string
-	raw    jsontext.Value
-	isRead bool
+	name      string
+	spanIndex int32
+	isRead    bool
 }
 
-func newObject(value Value, children []jsontext.Value) *Object {
-	object := &Object{Value: value, fields: make([]field, len(children)/2)}
+// GetObject returns an object. Each call starts with all fields unread.
+func (v Value) GetObject() *Object {
+	children := v.appendChildren(make([]int32, 0, 32), '{', "an object")
+	object := &Object{Value: v, fields: make([]field, len(children)/2)}
 	for index := range object.fields {
-		object.fields[index] = field{name: value.body.unquoteString(children[2*index]), raw: children[2*index+1]}
+		object.fields[index] = field{name: v.body.unquoteString(v.body.getRaw(children[2*index])), spanIndex: children[2*index+1]}
 	}
 	return object
+}
+
+func (o *Object) getValue(f field) Value {
+	return Value{body: o.body, raw: o.body.getRaw(f.spanIndex), spanIndex: f.spanIndex, parent: &o.Value, name: f.name}
 }
 
 // GetField returns the field called name, and marks it as read.
@@ -32,7 +34,7 @@ func (o *Object) GetField(name string) Value {
 	for index := range o.fields {
 		if o.fields[index].name == name {
 			o.fields[index].isRead = true
-			value.raw = o.fields[index].raw
+			value = o.getValue(o.fields[index])
 		}
 	}
 	return value
@@ -46,7 +48,7 @@ func (o *Object) ListUnreadFields() iter.Seq2[string, Value] {
 			if field.isRead {
 				continue
 			}
-			if o.GetError() != nil || !yield(field.name, Value{body: o.body, raw: field.raw, parent: &o.Value, name: field.name}) {
+			if o.GetError() != nil || !yield(field.name, o.getValue(field)) {
 				return
 			}
 		}

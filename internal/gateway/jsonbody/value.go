@@ -20,8 +20,9 @@ const maxExactFloat = 1 << 53
 // and for an absent field, and record a refusal for any other unexpected type. Their
 // strings and bytes do not refer to the body's memory.
 type Value struct {
-	body *body
-	raw  jsontext.Value
+	body      *body
+	raw       jsontext.Value
+	spanIndex int32
 	// parent is nil for the whole body. index applies if it is an array, and name otherwise.
 	parent *Value
 	name   string
@@ -183,24 +184,26 @@ func (v Value) GetObjectJSON() json.RawMessage {
 	return v.GetJSON()
 }
 
-// GetObject returns an object. Each call splits the value again.
-func (v Value) GetObject() *Object { return newObject(v, v.listChildren('{', "an object")) }
-
 // ListElements iterates over an array until a refusal is recorded. expectedType
 // describes the valid types in the refusal of another one.
 func (v Value) ListElements(expectedType string) iter.Seq[Value] {
 	return func(yield func(Value) bool) {
-		for index, raw := range v.listChildren('[', expectedType) {
-			if v.GetError() != nil || !yield(Value{body: v.body, raw: raw, parent: &v, index: index}) {
+		for index, child := range v.appendChildren(nil, '[', expectedType) {
+			if v.GetError() != nil || !yield(Value{body: v.body, raw: v.body.getRaw(child), spanIndex: child, parent: &v, index: index}) {
 				return
 			}
 		}
 	}
 }
 
-func (v Value) listChildren(kind jsontext.Kind, expectedType string) []jsontext.Value {
-	if !v.checkKind(kind, expectedType) || v.IsEmpty() {
-		return nil
+// appendChildren appends the span indexes of an array's elements, or of the alternating names
+// and values of an object.
+func (v Value) appendChildren(children []int32, kind jsontext.Kind, expectedType string) []int32 {
+	if v.checkKind(kind, expectedType) {
+		spans := v.body.spans
+		for child := v.spanIndex + 1; child < spans[v.spanIndex].nextIndex; child = spans[child].nextIndex {
+			children = append(children, child)
+		}
 	}
-	return splitContainer(v.raw)
+	return children
 }
