@@ -2,12 +2,15 @@ package fake
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/caldera-inference/tandem/engine"
 )
@@ -64,8 +67,30 @@ func estimatePromptSize(messages []engine.Message) (size int) {
 	return size
 }
 
-// appendTools normalizes each schema: keys are sorted, and numbers keep their text.
-func (p *prompt) appendTools(tools []engine.Tool) error {
+// toolsCache saves the formatting of the tools that an agent sends with every turn.
+var toolsCache, _ = lru.New[digest, string](32) // A positive size cannot fail.
+
+func (p *prompt) appendTools(tools []engine.Tool) (err error) {
+	hasher := sha256.New()
+	for _, tool := range tools {
+		fmt.Fprintf(hasher, "%d %d %d %t %s%s%s", len(tool.Name), len(tool.Description), len(tool.Parameters), tool.Strict,
+			tool.Name, tool.Description, []byte(tool.Parameters))
+	}
+	key := digest(hasher.Sum(nil))
+	text, isCached := toolsCache.Get(key)
+	if !isCached {
+		text, err = formatTools(tools)
+		if err != nil {
+			return err
+		}
+		toolsCache.Add(key, text)
+	}
+	p.appendSegment(segmentTools, text)
+	return nil
+}
+
+// formatTools normalizes each schema: keys are sorted, and numbers keep their text.
+func formatTools(tools []engine.Tool) (string, error) {
 	type definition struct {
 		Type        string         `json:"type"`
 		Name        string         `json:"name"`
@@ -82,15 +107,14 @@ func (p *prompt) appendTools(tools []engine.Tool) error {
 		decoder := json.NewDecoder(bytes.NewReader(tool.Parameters))
 		decoder.UseNumber()
 		if err := decoder.Decode(&definitions[index].Parameters); err != nil {
-			return fmt.Errorf("%w: the parameters of tool %q must be a JSON object: %w", engine.ErrInvalidInput, tool.Name, err)
+			return "", fmt.Errorf("%w: the parameters of tool %q must be a JSON object: %w", engine.ErrInvalidInput, tool.Name, err)
 		}
 	}
 	var text strings.Builder
 	encoder := json.NewEncoder(&text)
 	encoder.SetEscapeHTML(false)
 	err := encoder.Encode(definitions)
-	p.appendSegment(segmentTools, strings.TrimSuffix(text.String(), "\n"))
-	return err
+	return strings.TrimSuffix(text.String(), "\n"), err
 }
 
 func (p *prompt) appendMessage(message engine.Message) {
