@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/caldera-inference/tandem/engine"
 )
 
@@ -16,6 +18,10 @@ const stateSize = 2 * sha256.Size
 // the key of the last checkpoint but one, so a restore that lacks a few recent blocks
 // does not hash the whole context.
 const checkpointInterval = 32
+
+// checkpointCache holds the keys at the checkpoints of recent inputs. A resent history has no
+// state, and would otherwise be hashed from its start although its blocks are there.
+var checkpointCache, _ = lru.New[[probeSize]byte, digest](1 << 14) // A positive size cannot fail.
 
 // getCheckpoint returns the number of blocks up to the checkpoint in a state.
 func getCheckpoint(blockCount int) int {
@@ -81,32 +87,43 @@ func checkSequence(sequence *engine.Sequence) error {
 func (s *Sequence) restoreState(sequence *engine.Sequence) {
 	if len(sequence.State) == 0 {
 		s.state.setSeed(sequence.Seed)
-		return
+	} else {
+		s.state.sampler = digest(sequence.State[sha256.Size:])
 	}
-	s.state.sampler = digest(sequence.State[sha256.Size:])
-	checkpoint := getCheckpoint(len(sequence.Tokens) / TokensPerBlock)
-	if sequence.OutputStart == len(sequence.Tokens) {
-		// At the start of a turn, the key belongs to a shorter context or to another one.
-		checkpoint = findCheckpoint(s.blocks, min(checkpoint, s.blockCount), digest(sequence.State))
-	}
+	checkpoint, key := s.findCheckpoint(sequence)
 	if checkpoint > 0 && checkpoint <= s.blockCount {
-		s.state.key = digest(sequence.State)
-		s.checkpointKeys = [2]digest{s.state.key, s.state.key}
+		s.state.key = key
+		s.checkpointKeys = [2]digest{key, key}
 		s.hashedCount = checkpoint * TokensPerBlock
 		s.unhashed = s.unhashed[s.hashedCount:]
 	}
 }
 
-// findCheckpoint returns the checkpoint of at most maxBlocks whose key is key, or 0. A
-// block is the keystream of its key, so its first bytes identify the key.
-func findCheckpoint(blocks engine.Blocks, maxBlocks int, key digest) int {
-	var expected [probeSize]byte
-	fillBlock(expected[:], key)
-	checkpoint := maxBlocks - maxBlocks%checkpointInterval
-	for checkpoint > 0 && [probeSize]byte(blocks.At(checkpoint-1)) != expected {
-		checkpoint -= checkpointInterval
+// findCheckpoint returns the last checkpoint whose key is known, or 0.
+func (s *Sequence) findCheckpoint(sequence *engine.Sequence) (checkpoint int, key digest) {
+	checkpoint = getCheckpoint(len(sequence.Tokens) / TokensPerBlock)
+	copy(key[:], sequence.State)
+	if len(sequence.State) > 0 && sequence.OutputStart < len(sequence.Tokens) {
+		return checkpoint, key
 	}
-	return checkpoint
+	// At the start of a turn, the state's key belongs to a shorter context or to another one.
+	stateProbe := computeFirstProbe(key)
+	for checkpoint = min(checkpoint, s.blockCount-s.blockCount%checkpointInterval); checkpoint > 0; checkpoint -= checkpointInterval {
+		probe := [probeSize]byte(s.blocks.At(checkpoint - 1))
+		if probe == stateProbe {
+			return checkpoint, key
+		}
+		if cachedKey, isCached := checkpointCache.Get(probe); isCached {
+			return checkpoint, cachedKey
+		}
+	}
+	return 0, key
+}
+
+// computeFirstProbe returns the first bytes of the block with key. They identify the key.
+func computeFirstProbe(key digest) (probe [probeSize]byte) {
+	fillBlock(probe[:], key)
+	return probe
 }
 
 // GetLength returns the number of tokens in the context, pending ones included.
@@ -135,6 +152,9 @@ func (s *Sequence) Prefill(maxBlocks int) error {
 	}
 	if len(s.unhashed) > 0 {
 		return nil
+	}
+	if s.unhashed != nil && getCheckpoint(s.blockCount) > 0 {
+		checkpointCache.Add(computeFirstProbe(s.checkpointKeys[0]), s.checkpointKeys[0])
 	}
 	s.unhashed = nil // Releases the context's memory.
 	if s.unplanned != nil {
