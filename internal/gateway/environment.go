@@ -17,7 +17,7 @@ type environment struct {
 }
 
 func (e environment) SendFrame(peer wire.MemberID, frame []byte) {
-	e.gateway.transport.SendFrame(peer, frame)
+	e.gateway.sender.sendFrame(peer, frame)
 }
 
 func (e environment) IsSending(peer wire.MemberID, period time.Duration) bool {

@@ -78,6 +78,7 @@ type Gateway struct {
 	driver    *driver.Driver // guards router
 	router    *router.Router
 	transport *transport.Transport
+	sender    *frameSender
 	server    *httpstream.Server
 	service   *api.Service
 	keys      *tenant.KeyFile // nil without API keys
@@ -134,6 +135,7 @@ func New(config Config) (*Gateway, error) {
 			Self: config.Self, Listener: config.Listener, ServerTLS: config.ServerTLS, ClientTLS: config.ClientTLS,
 			Handler: environment{g}, Logger: config.Logger,
 		})
+		g.sender = newFrameSender(g.transport.SendFrame)
 	})
 	return g, nil
 }
