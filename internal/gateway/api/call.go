@@ -57,6 +57,7 @@ func (s *Service) newCall(operation wire.Request) *Call {
 
 // start passes operation to the router and waits for the reply.
 func (c *Call) start(ctx context.Context, operation wire.Request) (*wire.Reply, *Error) {
+	operation.EncodePayload()
 	c.service.config.RunLocked(func(now clock.Monotonic) {
 		if c.service.aborted && c.hasEvents {
 			c.abort()

@@ -41,6 +41,14 @@ type Peer[State any] struct {
 
 // Send adds message to the next frame. It does not retain message.
 func (p *Peer[State]) Send(message wire.Message) {
+	if frame := wire.TakeFrame(message); frame != nil {
+		if len(p.outbox) > 0 {
+			p.table.sendFrame(p)
+		}
+		p.outbox = frame
+		p.table.sendFrame(p)
+		return
+	}
 	p.outbox = wire.EncodeMessage(p.getOutbox(), message)
 	if len(p.outbox) >= frameSplitSize {
 		p.table.sendFrame(p)

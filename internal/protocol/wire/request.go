@@ -153,6 +153,8 @@ type Request struct {
 	QuotaBytes int64 `cbor:"30,keyasint,omitempty"`
 	// Trace is saved with the turn.
 	Trace Trace `cbor:"24,keyasint,omitzero"`
+	// Payload is the result of EncodePayload, or nil.
+	Payload *encodedPayload `cbor:"-"`
 }
 
 // estimateSize usually exceeds the encoded size, so that the large fields are copied only once.
