@@ -158,7 +158,8 @@ func (s *Server) countSilence() {
 		}
 		s.mutex.Lock()
 		for stream := range s.streams {
-			if time.Duration(stream.silence.Add(int64(tickInterval))) > keepAliveInterval {
+			silence := time.Duration(stream.silence.Add(int64(tickInterval)))
+			if silence > keepAliveInterval || (stream.needsWatch() && !stream.isWatched.Load()) {
 				stream.Notify()
 			}
 		}

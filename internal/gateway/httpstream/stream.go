@@ -43,6 +43,9 @@ type Stream struct {
 	queued atomic.Bool
 	// silence is the time.Duration since the last write, in steps of tickInterval.
 	silence atomic.Int64
+	// isWatched reports that watchConnection runs, or has received a pipelined request.
+	// It changes only under mutex.
+	isWatched atomic.Bool
 	// ended is closed in stateEnded.
 	ended chan struct{}
 	// startedConn is conn, for prefetchStreams, which takes no lock.
@@ -60,6 +63,8 @@ type Stream struct {
 	reusable bool
 	// blocked reports that the socket has buffered output.
 	blocked bool
+	// idleDeadline is set once the response is complete.
+	idleDeadline time.Time
 }
 
 // SetHeaders sets the response headers of an event stream.
@@ -116,7 +121,6 @@ func (s *Stream) Start(writer http.ResponseWriter, request *http.Request) {
 	}
 	output := s.appendOutput(make([]byte, 0, 512))
 	s.sendOutput(slices.Insert(output, 0, s.formatHead(writer.Header())...))
-	go s.watchConnection()
 }
 
 func (s *Stream) formatHead(header http.Header) []byte {
@@ -138,8 +142,11 @@ func (s *Stream) writeOutput(buffer []byte) []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.queued.Store(false)
+	if s.state == stateNew || s.state == stateEnded {
+		return buffer
+	}
+	s.updateWatch()
 	switch {
-	case s.state == stateNew || s.state == stateEnded:
 	case !s.blocked:
 		if buffer = s.appendOutput(buffer[:0]); len(buffer) > 0 || s.state == stateFinished {
 			s.sendOutput(buffer)
@@ -199,10 +206,14 @@ func (s *Stream) handleDrained() {
 
 // completeResponse ends a stream whose whole body the kernel has accepted.
 func (s *Stream) completeResponse() {
-	if !s.reusable || s.conn.SetReadDeadline(time.Now().Add(idleTimeout)) != nil {
+	s.idleDeadline = time.Now().Add(idleTimeout)
+	if !s.reusable || s.conn.SetReadDeadline(s.idleDeadline) != nil {
 		s.reusable = false
 		s.conn.socket.setResetOnClose(false)
 		s.conn.Close()
+		s.server.removeStream(s)
+	} else {
+		s.startWatch()
 	}
 	s.endSource()
 }
@@ -226,6 +237,7 @@ func (s *Stream) closeIfIdle() {
 func (s *Stream) abortLocked() {
 	s.reusable = false
 	s.conn.socket.buffered.Abort()
+	s.server.removeStream(s)
 	if s.state != stateEnded {
 		s.endSource()
 	}
@@ -239,28 +251,4 @@ func (s *Stream) endSource() {
 		defer s.server.activeCount.Add(-1)
 		source.HandleEnd()
 	}()
-}
-
-// watchConnection is the stream's only goroutine, and sleeps in one read. The
-// read fails if the client disconnects, and otherwise returns the start of the
-// next request, for which the connection goes back to net/http. If that request
-// was pipelined, only a write can detect a disconnect.
-func (s *Stream) watchConnection() {
-	defer s.server.removeStream(s)
-	if len(s.conn.unread) == 0 {
-		received := make([]byte, 1)
-		if _, err := s.conn.Read(received); err != nil {
-			s.abort()
-			return
-		}
-		s.conn.unread = received
-	}
-	<-s.ended
-	s.mutex.Lock()
-	reusable := s.reusable
-	s.mutex.Unlock()
-	if reusable {
-		s.conn.socket.streaming.Store(false)
-		s.server.listener.deliverResult(acceptResult{conn: s.conn})
-	}
 }

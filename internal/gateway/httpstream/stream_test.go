@@ -360,3 +360,45 @@ func TestIdleConnectionsYieldTheirDescriptors(t *testing.T) {
 	running.sendText("running", true)
 	streaming.expectBody("running")
 }
+
+func TestOnlyASilentStreamHasAGoroutine(t *testing.T) {
+	const pauseCount = 3
+	expectDuration(t, pauseCount*time.Second, func(t *testing.T, client *testClient, sources <-chan *testSource) {
+		client.sendText(streamRequest)
+		source := <-sources
+		var reader sync.WaitGroup
+		reader.Go(func() { client.expectBody(strings.Repeat("a", pauseCount)) })
+		for index := range pauseCount {
+			synctest.Wait()
+			wasWatched := source.stream.isWatched.Load()
+			time.Sleep(time.Second + time.Millisecond)
+			if isWatched := source.stream.isWatched.Load(); wasWatched || !isWatched {
+				t.Errorf("isWatched is %t before pause %d and %t after it, expected false and true", wasWatched, index, isWatched)
+			}
+			source.sendText("a", index == pauseCount-1)
+		}
+		reader.Wait()
+		client.sendText("GET /next HTTP/1.1\r\nHost: test\r\n\r\n")
+		client.expectBody("/next")
+	})
+}
+
+func TestDisconnectEndsFlowingStream(t *testing.T) {
+	runOverTCP(t, func(t *testing.T, connect func() *testClient, sources <-chan *testSource) {
+		client := connect()
+		client.sendText(streamRequest)
+		client.readResponse()
+		client.Close()
+		source, timeout := <-sources, time.After(20*time.Second)
+		for {
+			select {
+			case <-source.ended:
+				return
+			case <-timeout:
+				t.Fatal("the disconnect was not detected")
+			case <-time.After(time.Millisecond):
+				source.sendText("a", false)
+			}
+		}
+	})
+}
