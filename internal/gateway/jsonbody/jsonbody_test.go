@@ -51,7 +51,7 @@ func TestFirstRefusalNamesItsPath(t *testing.T) {
 	}
 }
 
-func TestUnreadValuesTakeNoMemory(t *testing.T) {
+func TestUnreadValuesAreNotDecoded(t *testing.T) {
 	content := []byte(`{"metadata":[` + strings.Repeat(`{"a":{}},`, 50_000) + `0]}`)
 	if allocationCount := testing.AllocsPerRun(3, func() { Parse(content) }); allocationCount > 20 {
 		t.Errorf("%v allocations, expected at most 20", allocationCount)
