@@ -34,7 +34,7 @@ func (s *Session) AcceptsLog() bool {
 // ExtendLog implements copier.Session.
 func (s *Session) ExtendLog(offset int, data []byte) error {
 	s.QueueReview()
-	s.log.Reserve(min(s.getAnnouncedLength(), wire.MaxLogSize))
+	s.log.Reserve(s.getAnnouncedLength())
 	err := s.log.WriteAt(offset, data)
 	if s.follower != nil {
 		s.followLog()
@@ -62,7 +62,7 @@ func (s *Session) getAnnouncedLength() int {
 	if s.follower != nil {
 		length = max(length, s.follower.GetOwnerLength())
 	}
-	return length
+	return min(length, wire.MaxLogSize)
 }
 
 func (s *Session) reviewBlocks() {
