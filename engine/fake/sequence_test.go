@@ -249,3 +249,17 @@ func TestTurnUsesKeyOnlyOfItsOwnContext(t *testing.T) {
 		}
 	}
 }
+
+// The second turn starts at a cached checkpoint, as after a resent history.
+func TestTurnWithoutStateMatchesVerifier(t *testing.T) {
+	const blockSize = 64
+	s := openSession(fake.Config{BlockSize: blockSize}, engine.Sequence{Model: fake.Model})
+	input := strings.Repeat("resent history. ", 1000)
+	s.prefillText(t, input)
+	s.prefillText(t, input)
+	verifier := fake.NewVerifier(fake.Model, 0, blockSize)
+	verifier.AppendInput(input + input)
+	if err := s.verifyTokens(t, verifier, 40); err != nil {
+		t.Error(err)
+	}
+}

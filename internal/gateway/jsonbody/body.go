@@ -54,7 +54,7 @@ func (b *body) indexContent() bool {
 func (b *body) indexValue(decoder *jsontext.Decoder) error {
 	index := len(b.spans)
 	if index == cap(b.spans) {
-		b.spans = slices.Grow(b.spans, index+32) // append would copy a large index five times.
+		b.spans = slices.Grow(b.spans, 2*index+64) // append would copy a large index five times.
 	}
 	b.spans = append(b.spans, span{})
 	var start int64

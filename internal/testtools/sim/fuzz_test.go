@@ -84,6 +84,8 @@ func (w *world) alterValue(value reflect.Value) {
 	switch {
 	case value.Kind() == reflect.Struct:
 		w.alterValue(value.Field(w.random.IntN(value.NumField())))
+	case value.Kind() == reflect.Pointer:
+		return // No pointer is encoded.
 	case value.Kind() == reflect.Bool:
 		value.SetBool(!value.Bool())
 	case value.Kind() == reflect.String:
