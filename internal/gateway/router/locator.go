@@ -1,9 +1,11 @@
 package router
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -34,19 +36,35 @@ type locator struct {
 }
 
 func (l *locator) tickRoute(rt *route) {
-	needsLookup := false
+	runTime := l.links.GetRunTime()
+	needsLookup, backoff := false, time.Duration(math.MaxInt64)
 	for _, call := range rt.calls {
-		needsLookup = l.calls.tickCall(call) || needsLookup
+		isInDoubt := l.calls.tickCall(call)
+		if isInDoubt {
+			needsLookup = true
+			backoff = min(backoff, call.getLookupBackoff(runTime))
+		}
 	}
-	if runTime := l.links.GetRunTime(); needsLookup && runTime >= rt.lookupAt {
+	if !needsLookup {
+		return
+	}
+	if runTime.Sub(rt.lookupAt) >= backoff {
 		rt.lookupAt = runTime.Add(lookupInterval)
 		l.locateSession(rt)
 	}
-	if needsLookup {
-		for _, buddy := range rt.record.Buddies {
-			l.links.GetPeer(buddy).Watch(activePolicy)
-		}
+	for _, buddy := range rt.record.Buddies {
+		l.links.GetPeer(buddy).Watch(activePolicy)
 	}
+}
+
+// getLookupBackoff returns what is added to lookupInterval. An owner that works but has not
+// replied may be waiting for the directory, which further reads would slow down.
+func (c *Call) getLookupBackoff(runTime clock.Running) time.Duration {
+	target := c.target
+	if target == nil || target.IsSuspected() || !target.Registered || slices.Contains(c.route.absentReplicas, target.ID) {
+		return 0
+	}
+	return runTime.Sub(c.waitingSince) / 2
 }
 
 // locateSession asks the directory and the buddies for a newer record. Without

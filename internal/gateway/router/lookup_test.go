@@ -68,7 +68,7 @@ func (*lookupFixture) SamplePath(wire.MemberID) detector.PathSample { return det
 
 func (f *lookupFixture) deliverMessage(from wire.MemberID, message wire.Message) {
 	f.now++
-	header := wire.Header{SentAt: f.now, Previous: f.headers[from].SentAt}
+	header := wire.Header{SentAt: f.now, Previous: f.headers[from].SentAt, Echo: f.now - 1}
 	f.headers[from] = header
 	if err := f.router.HandleFrame(f.now, from, wire.EncodeMessage(header.Encode(nil), message)); err != nil {
 		f.t.Fatal(err)
@@ -146,5 +146,35 @@ func TestBranchStartsFromTheNamedSession(t *testing.T) {
 	create := f.takeRequest(wire.OperationCreate, "a/branch", 0)
 	if create.Related != record.UID || create.Donor.UID != record.UID || create.DonorBytes <= request.Signature.FirstTurnLength {
 		t.Errorf("the create has Related %d, Donor %d and DonorBytes %d, expected two turns of session %d", create.Related, create.Donor.UID, create.DonorBytes, record.UID)
+	}
+}
+
+// readRecorder is a lookupFixture with a directory.
+type readRecorder struct {
+	*lookupFixture
+	reads []wire.DirectoryRequest
+}
+
+func (r *readRecorder) CallDirectory(request wire.DirectoryRequest) {
+	r.reads = append(r.reads, request)
+}
+
+func TestReadsBackOffWhileTheOwnerWorks(t *testing.T) {
+	f := startLookup(t, 3, 3)
+	directory := &readRecorder{lookupFixture: f}
+	f.router = New(100, 1, directory)
+	f.router.SetMembers(f.now, []*wire.Member{{ID: 1, Kind: wire.KindNode, Name: "1"}})
+	record := wire.Record{UID: 9, Epoch: 1, Owner: 1}
+	f.deliverMessage(1, &wire.Fence{Key: "a/old", Record: record})
+	f.router.Start(f.now, wire.Request{Operation: wire.OperationDelete, Key: "a/old"}, f)
+	readCount := 0
+	for end := f.now.Add(5 * time.Second); f.now < end; f.now = f.now.Add(link.TickInterval) {
+		f.deliverMessage(1, &wire.LookupReply{}) // It shows that the owner works.
+		for ; readCount < len(directory.reads); readCount++ {
+			f.router.HandleDirectoryResult(f.now, wire.DirectoryResult{ID: directory.reads[readCount].ID, Record: record})
+		}
+	}
+	if readCount < 2 || readCount > 5 {
+		t.Errorf("the router read the record %d times, expected 2 to 5", readCount)
 	}
 }
