@@ -129,26 +129,19 @@ func (e *etcdCluster) compactHistory(ctx context.Context, revision int64) error 
 	return err
 }
 
-// cpuTimes are in seconds. All members run in this process.
-type cpuTimes struct{ coordinators, members float64 }
-
-func (e *etcdCluster) readCPUTimes() (times cpuTimes, err error) {
+// readCPUTimes returns the CPU seconds of this process, which runs all members, and
+// then of each coordinator.
+func (e *etcdCluster) readCPUTimes() []float64 {
+	times := []float64{readCPUTime(os.Getpid())}
 	for _, coordinator := range e.coordinators {
-		seconds, err := readCPUTime(coordinator.process.GetPID())
-		if err != nil {
-			return times, err
-		}
-		times.coordinators += seconds
+		times = append(times, readCPUTime(coordinator.process.GetPID()))
 	}
-	times.members, err = readCPUTime(os.Getpid())
-	return times, err
+	return times
 }
 
-func readCPUTime(pid int) (seconds float64, err error) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return 0, err
-	}
-	status, err := process.Stat()
-	return status.CPUTime(), err
+// readCPUTime returns 0 for a process that has been killed.
+func readCPUTime(pid int) (seconds float64) {
+	process, _ := procfs.NewProc(pid)
+	status, _ := process.Stat()
+	return status.CPUTime()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,7 +35,7 @@ func (f *fleet) failOverRange(members []*member, firstIndex, sessionCount int, i
 }
 
 // takeOverSessions reads and swaps the records from nextIndex to endIndex. Like a
-// node, it issues all requests from one goroutine.
+// node, it reads all at once, and swaps each when its candidate is prepared.
 func (f *fleet) takeOverSessions(m *member, nextIndex, endIndex int, isUrgent bool) error {
 	type completion struct {
 		request wire.DirectoryRequest
@@ -44,6 +45,7 @@ func (f *fleet) takeOverSessions(m *member, nextIndex, endIndex int, isUrgent bo
 	sendRequest := func(request wire.DirectoryRequest) {
 		m.client.Call(request, func(result wire.DirectoryResult) { completions <- completion{request, result} })
 	}
+	start := time.Now()
 	for pendingCount := 0; (pendingCount > 0 || nextIndex < endIndex) && f.lifetime.Err() == nil; {
 		for ; nextIndex < endIndex && pendingCount < maxPendingRequests; nextIndex++ {
 			sendRequest(wire.DirectoryRequest{Action: wire.DirectoryRead, Key: formatKey(nextIndex), Urgent: isUrgent})
@@ -61,7 +63,7 @@ func (f *fleet) takeOverSessions(m *member, nextIndex, endIndex int, isUrgent bo
 			request.Action = wire.DirectorySwap
 			request.Version = completed.result.Version
 			request.Next = newRecord(record.UID, record.Epoch+1)
-			sendRequest(request)
+			time.AfterFunc(rand.N(f.prepareTime+1)-time.Since(start), func() { sendRequest(request) })
 		case record.Epoch != request.Next.Epoch || record.Owner != request.Next.Owner:
 			return fmt.Errorf("swap of %s returned %+v, expected %+v", request.Key, record, request.Next)
 		default:

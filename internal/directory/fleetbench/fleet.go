@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,7 +21,9 @@ import (
 )
 
 const (
-	pollInterval = 10 * time.Millisecond
+	pollInterval      = 10 * time.Millisecond
+	membersPerGateway = 10
+	joinConcurrency   = 32
 	// createRecords keeps fillConcurrency creates pending, fillChunkSize a member.
 	fillConcurrency = 2000
 	fillChunkSize   = 125
@@ -35,10 +38,12 @@ type fleet struct {
 	members []*member
 	// Sessions with an index below recordCount are idle and never end.
 	recordCount int
+	// prepareTime bounds the random time after which a failover may swap.
+	prepareTime time.Duration
 
-	errorCount, expiryCount atomic.Int64
-	mutex                   sync.Mutex
-	startLatency            *hdrhistogram.Histogram // in microseconds
+	startCount, errorCount, expiryCount atomic.Int64
+	mutex                               sync.Mutex
+	startLatency                        *hdrhistogram.Histogram // in microseconds
 }
 
 type member struct {
@@ -100,15 +105,28 @@ func (f *fleet) startMembers(config directory.Config, memberCount int) error {
 				}
 			})
 		})
-		f.workers.Go(func() {
-			client.WatchMembers(f.lifetime, func(members []*wire.Member) { m.visibleCount.Store(int64(len(members))) })
-		})
+		// Thousands of simultaneous TLS handshakes would exceed the timeouts on few cores.
+		if err := f.waitUntil(func() bool { return f.members[max(index-joinConcurrency, 0)].registration.Load() != 0 }); err != nil {
+			return err
+		}
 	}
-	for _, m := range f.members {
-		for m.registration.Load() == 0 || m.visibleCount.Load() < int64(memberCount) {
-			if err := sleepFor(f.lifetime, pollInterval); err != nil {
-				return err
-			}
+	for index, m := range f.members {
+		f.workers.Go(func() {
+			m.client.WatchMembers(f.lifetime, func(members []*wire.Member) { m.visibleCount.Store(int64(len(members))) })
+		})
+		if err := f.waitUntil(func() bool { return f.members[max(index-joinConcurrency, 0)].visibleCount.Load() != 0 }); err != nil {
+			return err
+		}
+	}
+	return f.waitUntil(func() bool {
+		return !slices.ContainsFunc(f.members, func(m *member) bool { return m.visibleCount.Load() < int64(memberCount) })
+	})
+}
+
+func (f *fleet) waitUntil(condition func() bool) error {
+	for !condition() {
+		if err := sleepFor(f.lifetime, pollInterval); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -131,22 +149,40 @@ func (f *fleet) createRecords(recordCount int) error {
 // latency, until the fleet stops.
 func (f *fleet) startAndEndSessions(startRate int) {
 	limiter := rate.NewLimiter(rate.Limit(startRate), 1+startRate/10)
-	for index := f.recordCount; limiter.Wait(f.lifetime) == nil; index++ {
+	for limiter.Wait(f.lifetime) == nil {
 		f.workers.Go(func() {
-			m, key, start := f.members[rand.N(len(f.members))], formatKey(index), time.Now()
-			version, err := f.createSession(m, key)
-			f.mutex.Lock()
-			err = cmp.Or(err, f.startLatency.RecordValue(time.Since(start).Microseconds()))
-			f.mutex.Unlock()
-			if err == nil {
-				err = f.swapRecord(m, wire.DirectoryRequest{Key: key, Version: version})
-			}
-			if err != nil {
+			if err := f.runSession(); err != nil {
 				f.fail(err)
 			}
 		})
 	}
 }
+
+// runSession makes the requests of a session that a client creates and deletes.
+func (f *fleet) runSession() error {
+	gateway := f.members[rand.N(1+len(f.members)/membersPerGateway)]
+	owner := f.members[rand.N(len(f.members))]
+	read := wire.DirectoryRequest{Action: wire.DirectoryRead, Key: f.allocateKey()}
+	start := time.Now()
+	if _, err := f.callUntilSuccess(gateway, read); err != nil {
+		return err
+	}
+	version, err := f.createSession(owner, read.Key)
+	f.mutex.Lock()
+	err = cmp.Or(err, f.startLatency.RecordValue(time.Since(start).Microseconds()))
+	f.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	for _, reader := range []*member{gateway, owner} {
+		if _, err := f.callUntilSuccess(reader, read); err != nil {
+			return err
+		}
+	}
+	return f.swapRecord(owner, wire.DirectoryRequest{Key: read.Key, Version: version})
+}
+
+func (f *fleet) allocateKey() string { return formatKey(f.recordCount + int(f.startCount.Add(1))) }
 
 func (f *fleet) createSession(m *member, key string) (version string, err error) {
 	request := wire.DirectoryRequest{Action: wire.DirectoryCreate, Key: key, Next: newRecord(wire.UID(rand.Uint64()), 1)}

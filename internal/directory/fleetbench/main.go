@@ -12,6 +12,7 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/operations/cli"
@@ -20,6 +21,8 @@ import (
 type options struct {
 	memberCount, recordCount, startRate, scatterWidth, repeatCount int
 	scenarios, coordinatorFlags                                    string
+	prepareTime                                                    time.Duration
+	overloadClientCount                                            int
 }
 
 func main() {
@@ -34,6 +37,8 @@ func main() {
 	flag.IntVar(&o.recordCount, "records", 1_000_000, "idle session records")
 	flag.IntVar(&o.startRate, "start-rate", 2000, "sessions that start, and end, each second")
 	flag.IntVar(&o.scatterWidth, "scatter-width", 96, "members that take over the sessions of one node")
+	flag.DurationVar(&o.prepareTime, "prepare-time", 20*time.Millisecond, "period over which the swaps of one failure are spread")
+	flag.IntVar(&o.overloadClientCount, "overload-clients", 50_000, "clients that create sessions at once in the overload scenario")
 	flag.IntVar(&o.repeatCount, "repeats", 3, "repetitions of each scenario")
 	flag.StringVar(&o.scenarios, "scenarios", allScenarios, "scenarios to run, in this order")
 	flag.StringVar(&o.coordinatorFlags, "coordinator-flags", "", "further flags of each coordinator, such as '--max-procs 2'")
@@ -61,6 +66,7 @@ func runBenchmark(o options) error {
 		return err
 	}
 	f := newFleet(ctx)
+	f.prepareTime = o.prepareTime
 	defer f.stop()
 
 	if err := f.measurePhase(fmt.Sprintf("%d members register and see each other", o.memberCount), func() error {

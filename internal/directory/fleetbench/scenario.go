@@ -23,7 +23,7 @@ const (
 	// observationTime is the length of a phase that has no end of its own.
 	observationTime = 10 * time.Second
 
-	allScenarios = "starts,node,rack,idle,killed-leader,frozen-leader,scan,compaction"
+	allScenarios = "starts,node,rack,idle,killed-leader,frozen-leader,scan,compaction,overload"
 )
 
 var scenarios = map[string]func(*benchmark, context.Context) error{
@@ -35,6 +35,7 @@ var scenarios = map[string]func(*benchmark, context.Context) error{
 	"frozen-leader": (*benchmark).measureFrozenLeader,
 	"scan":          (*benchmark).measureScan,
 	"compaction":    (*benchmark).measureCompaction,
+	"overload":      (*benchmark).measureOverload,
 }
 
 // benchmark runs scenarios on a fleet that starts and ends sessions all the time.
@@ -45,20 +46,21 @@ type benchmark struct {
 }
 
 func (b *benchmark) measureStarts(ctx context.Context) error {
-	before, err := b.etcd.readCPUTimes()
-	if err != nil {
+	sessionCount := b.startRate * int(observationTime.Seconds())
+	return b.measureCPU("session starts alone", sessionCount, func() error { return sleepFor(ctx, observationTime) })
+}
+
+// measureCPU measures phase, and prints the CPU time for each of its sessions.
+func (b *benchmark) measureCPU(label string, sessionCount int, phase func() error) error {
+	before := b.etcd.readCPUTimes()
+	if err := b.fleet.measurePhase(label, phase); err != nil {
 		return err
 	}
-	if err := b.fleet.measurePhase("session starts alone", func() error { return sleepFor(ctx, observationTime) }); err != nil {
-		return err
+	times := b.etcd.readCPUTimes()
+	for index := range times {
+		times[index] = 1e6 * max(times[index]-before[index], 0) / float64(sessionCount)
 	}
-	after, err := b.etcd.readCPUTimes()
-	if err != nil {
-		return err
-	}
-	sessionCount := float64(b.startRate) * observationTime.Seconds()
-	fmt.Printf("  CPU for each session: coordinators %.2f ms, members %.2f ms\n",
-		1e3*(after.coordinators-before.coordinators)/sessionCount, 1e3*(after.members-before.members)/sessionCount)
+	fmt.Printf("  CPU for each session: coordinators %.0f µs, members %.0f µs\n", times[1:], times[0])
 	return nil
 }
 
@@ -73,7 +75,7 @@ func (b *benchmark) measureBurst(name string, nodeCount int, injectFault func() 
 			return err
 		}
 	}
-	return b.fleet.measurePhase(fmt.Sprintf("%s: %d swaps, %d clients", name, sessionCount, clientCount), func() error {
+	return b.measureCPU(fmt.Sprintf("%s: %d swaps, %d clients", name, sessionCount, clientCount), sessionCount, func() error {
 		return b.fleet.failOverRandom(sessionCount, clientCount)
 	})
 }
@@ -129,8 +131,12 @@ func (b *benchmark) measureCompaction(ctx context.Context) error {
 		return err
 	}
 	label := fmt.Sprintf("compaction: file %d MB, in use %d MB", leader.status.DbSize/1e6, leader.status.DbSizeInUse/1e6)
+	return b.repeatNodeFailover(label, func() error { return b.etcd.compactHistory(ctx, leader.status.Header.Revision) })
+}
+
+func (b *benchmark) repeatNodeFailover(label string, phase func() error) error {
 	failOverNode := func() error { return b.fleet.failOverRandom(sessionsPerNode, min(b.scatterWidth, b.memberCount)) }
-	return b.repeatFailover(label, 250*time.Millisecond, failOverNode, func() error { return b.etcd.compactHistory(ctx, leader.status.Header.Revision) })
+	return b.repeatFailover(label, 250*time.Millisecond, failOverNode, phase)
 }
 
 // repeatFailover measures phase, and meanwhile times calls of failOver that are interval apart.
