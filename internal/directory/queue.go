@@ -117,7 +117,7 @@ func (c *Client) enqueueCall(pending *call) error {
 	pending.timer = time.AfterFunc(pending.getTimeout(), func() { pending.deliverResult(wire.DirectoryResult{Err: errTimeout}) })
 	target.calls = append(target.calls, pending)
 	mayOverlap := key.urgent && target.workerCount < maxUrgentWorkerCount && time.Since(target.latestBatchAt) < urgentOverlap
-	startsBatch := len(target.calls)%maxBatchSize == 1
+	startsBatch := len(target.calls)%maxBatchSize == 0
 	if target.workerCount == 0 || mayOverlap && startsBatch {
 		target.workerCount++
 		c.workers.Go(func() { c.drainQueue(target) })
