@@ -76,11 +76,11 @@ func (c *Client) sendBatch(first *call, operations []*pb.RequestOp) (*pb.TxnResp
 		// Every earlier registration of this client has ended and needs no fence.
 		operations = append(operations, c.guard.advanceCounter(wire.Registration(c.leaseID.Load())))
 	}
-	ctx := c.lifetime
-	if !first.Urgent {
-		ctx = priority.WithLow(ctx)
+	level := priority.Low
+	if first.Urgent {
+		level = priority.High
 	}
-	response, err := sendWrite(ctx, c, newTransaction(operations...))
+	response, err := sendWrite(priority.WithLevel(c.lifetime, level), c, newTransaction(operations...))
 	if isLeaseNotFound(err) {
 		c.failureLease.invalidate()
 	}

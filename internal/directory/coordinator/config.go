@@ -163,6 +163,7 @@ func (c *Coordinator) newEtcdConfig(ctx context.Context) *embed.Config {
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, compactionInterval.String()
 	config.CompactionSleepInterval = compactionStepDelay
 	config.QuotaBackendBytes = quotaBytes
+	config.MaxTxnOps += uint(highPriorityRounds.operationCount)
 	if !c.config.Logger.Enabled(ctx, slog.LevelDebug) {
 		// etcd formats each slow request even if the logger discards the message.
 		config.WarningUnaryRequestDuration = time.Hour

@@ -100,11 +100,9 @@ func (c *Coordinator) serveClients(ctx context.Context, etcd *embed.Etcd) error 
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	writes := newWriteScheduler()
-	tasks.Go(func() { writes.runRounds(ctx) })
 	tasks.Go(func() { leaseReaper{etcd.Server, c.config.Logger}.expireLeases(ctx) })
 
-	server := c.newClientServer(etcd.Server, writes)
+	server := c.newClientServer(ctx, etcd.Server)
 	defer server.Stop()
 	defer c.server.Store(nil)
 	serveErrors := make(chan error, 1)

@@ -23,9 +23,12 @@ const (
 
 // newClientServer returns etcd's gRPC services, adapted to thousands of clients
 // that all need the directory just after an election. See journal/etcd-at-fleet-load.md.
-func (c *Coordinator) newClientServer(etcd *etcdserver.EtcdServer, writes *writeScheduler) *grpc.Server {
+func (c *Coordinator) newClientServer(ctx context.Context, etcd *etcdserver.EtcdServer) *grpc.Server {
 	return v3rpc.Server(etcd, c.identity.NewServerConfig(), newReadPacer(etcd.LinearizableReadNotify),
-		grpc.ChainUnaryInterceptor(writes.scheduleWrite, addLeaseMargin),
+		grpc.ChainUnaryInterceptor(
+			newWriteScheduler(ctx, highPriorityRounds, etcd.LeaderChangedNotify),
+			newWriteScheduler(ctx, lowPriorityRounds, etcd.LeaderChangedNotify),
+			addLeaseMargin),
 		grpc.ChainStreamInterceptor(newRenewalLimiter()),
 		// A dynamic window costs a ping and its acknowledgement for each request.
 		grpc.StaticStreamWindowSize(windowSize), grpc.StaticConnWindowSize(windowSize),

@@ -11,59 +11,67 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory/priority"
 )
 
-const (
-	// A round takes no further transaction once it has roundOperationCount operations,
-	// which etcd applies in 1 to 2 ms.
-	roundOperationCount = 64
-	// roundPause follows a round that had several transactions but was not full, so
-	// that the next is larger.
-	roundPause = 3 * time.Millisecond
-	// roundTimeout ends a round whose writes were forwarded to a lost leader.
-	roundTimeout = electionTimeoutMs * time.Millisecond
+// roundTimeout is how long a round whose proposal was lost delays the next.
+const roundTimeout = electionTimeoutMs * time.Millisecond
+
+// roundPolicy shapes the rounds of one priority.
+type roundPolicy struct {
+	level priority.Level
+	// A round takes no further transaction once it has operationCount operations.
+	// etcd applies about 60 in a millisecond.
+	operationCount int
+	// pause follows a round that had several transactions but was not full, so that the
+	// next is larger.
+	pause time.Duration
+}
+
+var (
+	highPriorityRounds = roundPolicy{level: priority.High, operationCount: 512}
+	lowPriorityRounds  = roundPolicy{level: priority.Low, operationCount: 128, pause: 3 * time.Millisecond}
 )
 
-// writeScheduler passes low-priority transactions to etcd in rounds of bounded size.
-// etcd applies its log in order, so a failover would otherwise wait for their whole
-// backlog, which reaches seconds when idle sessions fail over or a compaction holds
-// the index lock. The writes of a round also share raft's messages and disk syncs.
-// See journal/etcd-priorities.md.
-type writeScheduler struct{ waiting chan *scheduledWrite }
-
-type scheduledWrite struct {
-	operationCount     int
-	admitted, finished chan struct{}
+// writeScheduler passes the transactions of one priority to etcd, one round at a time.
+// etcd applies its log in order, so a failover would otherwise wait for the whole
+// backlog of other writes, and so would every read. See journal/etcd-priorities.md.
+type writeScheduler struct {
+	roundPolicy
+	// watchLeader returns a channel that the next election closes.
+	watchLeader func() <-chan struct{}
+	waiting     chan *scheduledWrite
 }
 
-func newWriteScheduler() *writeScheduler {
-	return &writeScheduler{waiting: make(chan *scheduledWrite)}
+// newWriteScheduler returns an interceptor that works until ctx ends.
+func newWriteScheduler(ctx context.Context, policy roundPolicy, watchLeader func() <-chan struct{}) grpc.UnaryServerInterceptor {
+	s := &writeScheduler{roundPolicy: policy, watchLeader: watchLeader, waiting: make(chan *scheduledWrite)}
+	go s.runRounds(ctx)
+	return s.scheduleWrite
 }
 
-// scheduleWrite is a grpc.UnaryServerInterceptor.
 func (s *writeScheduler) scheduleWrite(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	transaction, isTransaction := request.(*pb.TxnRequest)
-	if !isTransaction || !priority.IsLow(ctx) {
+	if !isTransaction || priority.GetLevel(ctx) != s.level {
 		return handler(ctx, request)
 	}
-	write := &scheduledWrite{operationCount: len(transaction.Success), admitted: make(chan struct{}), finished: make(chan struct{})}
-	defer close(write.finished)
+	write := &scheduledWrite{operations: transaction.Success, handler: handler, results: make(chan writeResult, 1)}
 	select {
 	case s.waiting <- write:
-		<-write.admitted
-		return handler(ctx, request)
 	case <-ctx.Done():
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
+	result := <-write.results
+	if result.mustRunAlone {
+		return handler(ctx, request)
+	}
+	return result.response, result.err
 }
 
-// runRounds admits writes until ctx ends. A write that arrives alone never waits.
+// runRounds runs until ctx ends. A write that arrives alone never waits.
 func (s *writeScheduler) runRounds(ctx context.Context) {
 	for {
 		select {
-		case first := <-s.waiting:
-			round, isFull := s.collectRound(first)
-			runRound(round)
-			if len(round) > 1 && !isFull {
-				time.Sleep(roundPause)
+		case next := <-s.waiting:
+			for next != nil {
+				next = s.runRound(ctx, next)
 			}
 		case <-ctx.Done():
 			return
@@ -71,31 +79,31 @@ func (s *writeScheduler) runRounds(ctx context.Context) {
 	}
 }
 
-func (s *writeScheduler) collectRound(first *scheduledWrite) (round []*scheduledWrite, isFull bool) {
-	round = []*scheduledWrite{first}
-	for operationCount := first.operationCount; operationCount < roundOperationCount; {
-		select {
-		case write := <-s.waiting:
-			round = append(round, write)
-			operationCount += write.operationCount
-		default:
-			return round, false
-		}
+// runRound commits first with the writes that wait. It returns the one that did not fit, or nil.
+func (s *writeScheduler) runRound(ctx context.Context, first *scheduledWrite) *scheduledWrite {
+	current := round{writtenKeys: map[string]bool{}}
+	next := first
+	for next != nil && len(current.operations) < s.operationCount && !current.conflictsWith(next) {
+		current.addWrite(next)
+		next = s.pollWrite()
 	}
-	return round, true
+	pending, finish := context.WithTimeout(ctx, roundTimeout)
+	go func() {
+		defer finish()
+		current.commitWrites(ctx, s.watchLeader())
+	}()
+	<-pending.Done()
+	if len(current.writes) > 1 && next == nil && len(current.operations) < s.operationCount {
+		time.Sleep(s.pause)
+	}
+	return next
 }
 
-func runRound(round []*scheduledWrite) {
-	for _, write := range round {
-		close(write.admitted)
-	}
-	timeout := time.After(roundTimeout)
-	for _, write := range round {
-		select {
-		case <-write.finished:
-			continue
-		case <-timeout:
-			return
-		}
+func (s *writeScheduler) pollWrite() *scheduledWrite {
+	select {
+	case write := <-s.waiting:
+		return write
+	default:
+		return nil
 	}
 }

@@ -3,19 +3,31 @@
 package priority
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/grpc/metadata"
 )
 
-const lowPriorityHeader = "tandem-low-priority"
+const header = "tandem-priority"
 
-// WithLow marks the requests of ctx as ones that no paused stream waits for.
-func WithLow(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, lowPriorityHeader, "true")
+// Level is the priority of a transaction of record writes. Such a transaction has no
+// top-level conditions, and its nested ones compare single keys.
+type Level string
+
+// The levels.
+const (
+	// High marks writes that a paused stream waits for.
+	High Level = "high"
+	Low  Level = "low"
+)
+
+// WithLevel marks the requests of ctx with level.
+func WithLevel(ctx context.Context, level Level) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, header, string(level))
 }
 
-// IsLow reports whether the request that a server handles with ctx was sent with WithLow.
-func IsLow(ctx context.Context) bool {
-	return len(metadata.ValueFromIncomingContext(ctx, lowPriorityHeader)) > 0
+// GetLevel returns the level of the request that a server handles with ctx, or "".
+func GetLevel(ctx context.Context) Level {
+	return Level(cmp.Or(metadata.ValueFromIncomingContext(ctx, header)...))
 }

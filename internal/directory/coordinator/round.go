@@ -1,0 +1,95 @@
+package coordinator
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// scheduledWrite is one client's transaction, of the form that priority.Level describes.
+type scheduledWrite struct {
+	operations []*pb.RequestOp
+	handler    grpc.UnaryHandler
+	results    chan writeResult
+}
+
+type writeResult struct {
+	response *pb.TxnResponse
+	err      error
+	// mustRunAlone reports that etcd refused the round, perhaps for another of its writes.
+	mustRunAlone bool
+}
+
+// round merges transactions into one raft entry, whose effect is that of running them
+// in order. See journal/etcd-rack-burst.md.
+type round struct {
+	writes      []*scheduledWrite
+	operations  []*pb.RequestOp
+	writtenKeys map[string]bool
+}
+
+// conflictsWith reports whether a condition of write depends on the round's writes. etcd
+// evaluates all conditions of an entry before its first write.
+func (r *round) conflictsWith(write *scheduledWrite) bool {
+	for _, operation := range write.operations {
+		for _, condition := range operation.GetRequestTxn().GetCompare() {
+			if r.writtenKeys[string(condition.GetKey())] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (r *round) addWrite(write *scheduledWrite) {
+	r.writes = append(r.writes, write)
+	r.operations = append(r.operations, write.operations...)
+	for _, operation := range write.operations {
+		for _, nested := range operation.GetRequestTxn().GetSuccess() {
+			key := nested.GetRequestPut().GetKey()
+			if key == nil {
+				key = nested.GetRequestDeleteRange().GetKey()
+			}
+			r.writtenKeys[string(key)] = true
+		}
+	}
+}
+
+// commitWrites gives each write its result. It fails them when leaderChanged is closed,
+// because etcd would wait for seconds for a proposal that went to the lost leader. Only
+// the clients may repeat it: they must know that it can still be applied (rule 4).
+func (r *round) commitWrites(ctx context.Context, leaderChanged <-chan struct{}) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-leaderChanged:
+			cancel()
+		case <-ctx.Done():
+			return
+		}
+	}()
+	response, err := r.writes[0].handler(ctx, &pb.TxnRequest{Success: r.operations})
+	if err != nil {
+		for _, write := range r.writes {
+			write.results <- writeResult{err: err, mustRunAlone: len(r.writes) > 1 && isRefusal(err)}
+		}
+		return
+	}
+	merged := response.(*pb.TxnResponse)
+	remaining := merged.Responses
+	for _, write := range r.writes {
+		write.results <- writeResult{response: &pb.TxnResponse{Header: merged.Header, Succeeded: true, Responses: remaining[:len(write.operations)]}}
+		remaining = remaining[len(write.operations):]
+	}
+}
+
+// isRefusal reports whether err is etcd's final answer to a request: an exceeded
+// quota, a missing lease or a malformed operation.
+func isRefusal(err error) bool {
+	code := status.Code(err)
+	return code == codes.ResourceExhausted || code == codes.NotFound || code == codes.InvalidArgument
+}
