@@ -43,7 +43,8 @@ type Client struct {
 	logger    *slog.Logger
 	tlsConfig *tls.Config
 	endpoints []*endpoint
-	// preferred is the endpoint that gets each first attempt.
+	// preferred is the endpoint that gets each first attempt. It starts as assigned, a random one.
+	assigned  *endpoint
 	preferred atomic.Pointer[endpoint]
 	// slowUntil is when the latest evidence of a slow but working etcd expires.
 	slowUntil atomic.Pointer[time.Time]
@@ -90,7 +91,8 @@ func Open(config Config) (*Client, error) {
 		}
 		client.endpoints = append(client.endpoints, opened)
 	}
-	client.preferred.Store(client.endpoints[rand.N(len(client.endpoints))])
+	client.assigned = client.endpoints[rand.N(len(client.endpoints))]
+	client.preferred.Store(client.assigned)
 	return client, nil
 }
 

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"math"
@@ -67,5 +68,19 @@ func openEndpoint(text string, tlsConfig *tls.Config) (*endpoint, error) {
 func (c *Client) connectEndpoints() {
 	for _, target := range c.endpoints {
 		target.connection.Connect()
+	}
+}
+
+// restoreAssignedEndpoint prefers the assigned endpoint again if it answers quickly. The
+// leader wins most hedged requests, so all clients would otherwise end up there.
+func (c *Client) restoreAssignedEndpoint(ctx context.Context) {
+	if c.preferred.Load() == c.assigned {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, hedgeDelay)
+	defer cancel()
+	_, err := c.assigned.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(unusedKey)})
+	if err == nil {
+		c.preferred.Store(c.assigned)
 	}
 }

@@ -66,7 +66,8 @@ type testClient struct {
 func openClient(t *testing.T, endpoints ...string) *testClient {
 	client, err := Open(Config{Endpoints: endpoints, FailedRecordTTL: time.Second})
 	assertNoError(t, err)
-	client.preferred.Store(client.endpoints[0])
+	client.assigned = client.endpoints[0]
+	client.preferred.Store(client.assigned)
 	t.Cleanup(client.Close)
 	return &testClient{Client: client, t: t}
 }

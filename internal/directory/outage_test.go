@@ -50,6 +50,9 @@ func TestFrozenEndpoint(t *testing.T) {
 	<-expiry
 	assertEqual(t, 1, slices.Index(busy.endpoints, busy.preferred.Load()))
 	assertEqual(t, false, busy.callUntilSuccess(wire.DirectoryRequest{Key: "t/s", Registration: registration})[0].RegistrationEnded)
+
+	link.isFrozen.Store(false)
+	waitUntil(t, "the client returns to its endpoint", func() bool { return busy.preferred.Load() == busy.assigned })
 }
 
 func TestLeaderAndQuorumLoss(t *testing.T) {

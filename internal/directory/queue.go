@@ -30,6 +30,7 @@ const (
 
 var (
 	errTimeout   = errors.New("etcd did not respond within the request timeout")
+	errNotSent   = errors.New("etcd did not finish the earlier creates within the request timeout")
 	errNotJoined = errors.New("the member has not joined the cluster")
 	errClosed    = errors.New("the directory client is closed")
 )
@@ -47,6 +48,26 @@ func (c *call) getTimeout() time.Duration {
 		return urgentTimeout
 	}
 	return requestTimeout
+}
+
+// failAfter delivers result after timeout, unless the timer is stopped.
+func (c *call) failAfter(timeout time.Duration, result wire.DirectoryResult) {
+	c.timer = time.AfterFunc(timeout, func() { c.deliverResult(result) })
+}
+
+// markSent reports whether the call still needs to be sent.
+//
+// A create that times out in the queue is refused and costs etcd nothing, which bounds an
+// overload. One that timed out later would cost two more writes, to resolve and to delete
+// it. So its timeout starts again.
+func (c *call) markSent() bool {
+	if c.Action == wire.DirectoryCreate {
+		if !c.timer.Stop() {
+			return false
+		}
+		c.failAfter(urgentTimeout, wire.DirectoryResult{Err: errTimeout})
+	}
+	return !c.finished.Load()
 }
 
 // deliverResult delivers result, or returns false if the call already has one.
@@ -77,11 +98,14 @@ type queue struct {
 }
 
 // Call starts request and returns at once. done runs exactly once, on another
-// goroutine, within a second, or two for an urgent request; it must not block or
+// goroutine, within the time that wire.DirectoryResult states; it must not block or
 // call Close. Concurrent requests are not ordered. A write that repeats one that
 // timed out may get the result of that one. A create must use a Registration of
 // this Client.
 func (c *Client) Call(request wire.DirectoryRequest, done func(wire.DirectoryResult)) {
+	if request.Version == "" {
+		request.Version = encodeRecord(request.Base, c.clusterID.Load())
+	}
 	pending := &call{DirectoryRequest: request, done: done}
 	if err := c.enqueueCall(pending); err != nil {
 		go pending.deliverResult(wire.DirectoryResult{Err: err})
@@ -89,8 +113,8 @@ func (c *Client) Call(request wire.DirectoryRequest, done func(wire.DirectoryRes
 }
 
 // enqueueCall starts a worker if the queue has none. So a single request is sent at
-// once, and those that arrive meanwhile share the next transaction. Urgent calls must
-// not wait for an earlier transaction, so they get another worker.
+// once, and those that arrive meanwhile share the next transaction. A full batch of
+// urgent calls gains nothing by waiting, so it gets another worker.
 func (c *Client) enqueueCall(pending *call) error {
 	if len(pending.Key) > wire.MaxKeySize {
 		return fmt.Errorf("session key of %d bytes exceeds the limit of %d", len(pending.Key), wire.MaxKeySize)
@@ -114,11 +138,15 @@ func (c *Client) enqueueCall(pending *call) error {
 		target = &queue{batchLimit: maxBatchSize}
 		c.queues[key] = target
 	}
-	pending.timer = time.AfterFunc(pending.getTimeout(), func() { pending.deliverResult(wire.DirectoryResult{Err: errTimeout}) })
+	if pending.Action == wire.DirectoryCreate {
+		pending.failAfter(requestTimeout, wire.DirectoryResult{Err: errNotSent, Refused: true})
+	} else {
+		pending.failAfter(pending.getTimeout(), wire.DirectoryResult{Err: errTimeout})
+	}
 	target.calls = append(target.calls, pending)
 	mayOverlap := key.urgent && target.workerCount < maxUrgentWorkerCount && time.Since(target.latestBatchAt) < urgentOverlap
-	startsBatch := len(target.calls)%maxBatchSize == 0
-	if target.workerCount == 0 || mayOverlap && startsBatch {
+	fillsBatch := len(target.calls)%maxBatchSize == 0
+	if target.workerCount == 0 || mayOverlap && fillsBatch {
 		target.workerCount++
 		c.workers.Go(func() { c.drainQueue(target) })
 	}
@@ -190,7 +218,7 @@ func (c *Client) takeBatch(source *queue) []*call {
 			break
 		}
 		source.calls[0], source.calls = nil, source.calls[1:]
-		if !next.finished.Load() {
+		if next.markSent() {
 			batch = append(batch, next)
 		}
 	}

@@ -62,7 +62,7 @@ func TestUrgentReadLeavesAFrozenEndpointWhileEtcdIsSlow(t *testing.T) {
 	})
 }
 
-func TestUrgentCallsAreSentAtOnceAndOverlapOnlyRecentBatches(t *testing.T) {
+func TestUrgentCallsAreSentAtOnceAndOnlyFullBatchesOverlapRecentOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, etcd := openClient(t, "127.0.0.1:0"), &delayedKV{latency: urgentOverlap * 7 / 4}
 		client.endpoints[0].KVClient = etcd
@@ -79,9 +79,10 @@ func TestUrgentCallsAreSentAtOnceAndOverlapOnlyRecentBatches(t *testing.T) {
 			assertEqual(t, expected, etcd.batchSizes)
 		}
 		callAndAssertBatches(1, 0, 1)
-		callAndAssertBatches(2, urgentOverlap*5/4, 1, 1, 1)
-		callAndAssertBatches(4, urgentOverlap/4, 1, 1, 1)
-		callAndAssertBatches(0, etcd.latency, 1, 1, 1, 4)
+		callAndAssertBatches(maxBatchSize-1, 0, 1)
+		callAndAssertBatches(1, urgentOverlap*5/4, 1, maxBatchSize)
+		callAndAssertBatches(maxBatchSize, urgentOverlap/4, 1, maxBatchSize)
+		callAndAssertBatches(0, etcd.latency, 1, maxBatchSize, maxBatchSize)
 	})
 }
 
@@ -93,7 +94,7 @@ type priorityKV struct {
 
 func (p *priorityKV) Txn(ctx context.Context, request *pb.TxnRequest, _ ...grpc.CallOption) (*pb.TxnResponse, error) {
 	headers, _ := metadata.FromOutgoingContext(ctx)
-	p.isLow <- priority.IsLow(metadata.NewIncomingContext(ctx, headers))
+	p.isLow <- priority.GetLevel(metadata.NewIncomingContext(ctx, headers)) == priority.Low
 	return p.delayedKV.Txn(ctx, request)
 }
 
@@ -110,5 +111,56 @@ func TestIdleSwapsUseOneLowPriorityTransactionAtATime(t *testing.T) {
 		}
 		assertEqual(t, 2, len(etcd.isLow))
 		assertEqual(t, []bool{true, false}, []bool{<-etcd.isLow, <-etcd.isLow})
+	})
+}
+
+func TestOverloadRefusesOnlyUnsentCreates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const createCount = 200
+		client := openClient(t, "127.0.0.1:0")
+		etcd := &delayedKV{latency: requestTimeout * 7 / 10}
+		client.endpoints[0].KVClient = etcd
+		results := make(chan wire.DirectoryResult, createCount)
+		for index := range createCount {
+			client.Call(client.newCreate(fmt.Sprint(index), newRecord(1, 1)), func(result wire.DirectoryResult) { results <- result })
+			synctest.Wait()
+		}
+		successCount := 0
+		for range createCount {
+			result := <-results
+			assertEqual(t, result.Err != nil, result.Refused)
+			if result.Err == nil {
+				successCount++
+			}
+		}
+		time.Sleep(writeTimeout)
+		assertEqual(t, 1+maxBatchSize, successCount)
+		assertEqual(t, 2, etcd.countBatches())
+	})
+}
+
+func (d *delayedKV) countBatches() int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return len(d.batchSizes)
+}
+
+// queueingKV answers probes at once, as a coordinator does while writes wait for their round.
+type queueingKV struct{ delayedKV }
+
+func (*queueingKV) Range(context.Context, *pb.RangeRequest, ...grpc.CallOption) (*pb.RangeResponse, error) {
+	return &pb.RangeResponse{}, nil
+}
+
+func TestQueuedWriteIsRepeatedOnlyAfterTheSlowDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := openClient(t, "127.0.0.1:0")
+		etcd := &queueingKV{delayedKV{latency: time.Hour}}
+		client.endpoints[0].KVClient = etcd
+		client.Call(wire.DirectoryRequest{Action: wire.DirectorySwap, Key: "t/s", Urgent: true}, func(wire.DirectoryResult) {})
+		time.Sleep(slowHedgeDelay - time.Millisecond)
+		assertEqual(t, 1, etcd.countBatches())
+		time.Sleep(2 * time.Millisecond)
+		assertEqual(t, 2, etcd.countBatches())
 	})
 }

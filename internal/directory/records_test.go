@@ -42,6 +42,21 @@ func TestCreateSwapAndDelete(t *testing.T) {
 	assertEqual(t, wire.DirectoryResult{}, client.swapRecord("t/s", swapped.Version, newRecord(1, 3)))
 }
 
+func TestSwapWithoutAVersionExpectsItsBase(t *testing.T) {
+	t.Parallel()
+	client := openClient(t, coordinatortest.Start(t)...)
+	client.registerNode(1, "a")
+	client.createRecord("t/s", newRecord(1, 1))
+	swapFrom := func(base, next wire.Record) wire.Record {
+		return client.callUntilSuccess(wire.DirectoryRequest{Action: wire.DirectorySwap, Key: "t/s", Base: base, Next: next})[0].Record
+	}
+	assertEqual(t, newRecord(1, 1), swapFrom(newRecord(2, 1), newRecord(2, 2)))
+	assertEqual(t, newRecord(1, 2), swapFrom(newRecord(1, 1), newRecord(1, 2)))
+	assertEqual(t, newRecord(1, 2), swapFrom(newRecord(1, 1), wire.Record{}))
+	assertEqual(t, wire.Record{}, swapFrom(newRecord(1, 2), wire.Record{}))
+	assertEqual(t, wire.Record{}, swapFrom(wire.Record{}, newRecord(1, 1)))
+}
+
 func TestConcurrentSwapsHaveOneWinner(t *testing.T) {
 	t.Parallel()
 	client := openRegisteredClient(t)
@@ -236,7 +251,7 @@ func TestWriteCompletesWhenEtcdIsSlowerThanTheTimeout(t *testing.T) {
 	t.Parallel()
 	client := openClient(t, coordinatortest.Start(t)...)
 	client.endpoints[0].KVClient = interceptedKV{client.endpoints[0].KVClient, func(ctx context.Context, _ *pb.TxnRequest) error {
-		sleepFor(ctx, requestTimeout*3/2)
+		sleepFor(ctx, urgentTimeout*5/4)
 		return ctx.Err()
 	}}
 	client.registerNode(1, "a")

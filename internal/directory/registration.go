@@ -112,6 +112,7 @@ func (r *registrar) maintainRegistration(ctx context.Context) error {
 		return nil
 	}
 	r.client.connectEndpoints()
+	go r.client.restoreAssignedEndpoint(ctx)
 	return r.reclaimName(ctx)
 }
 

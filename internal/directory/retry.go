@@ -102,10 +102,9 @@ func sendHedged[Response any](ctx context.Context, client *Client, delay, timeou
 	}
 }
 
-// sendWrite sends a request that enters the raft log. If an attempt fails or
-// takes longer than hedgeDelay, the next one waits for a successful probe. A
-// probe is no faster than the writes committed before it, so a write that is
-// only slow is rarely sent twice. Earlier attempts keep running.
+// sendWrite sends a request that enters the raft log. If an attempt fails or is slow,
+// the next one waits for a successful probe. A write that only waits in a responsive
+// endpoint's queue is repeated at growing intervals. Earlier attempts keep running.
 //
 // An attempt may be applied after sendWrite has returned, even without an error.
 func sendWrite[Response any](ctx context.Context, client *Client, send sendFunc[Response]) (*Response, error) {
@@ -124,14 +123,24 @@ func sendWrite[Response any](ctx context.Context, client *Client, send sendFunc[
 	defer probe.Stop()
 
 	var err error
+	// pendingTarget has the latest attempt, which is not repeated there before repeatAt.
+	var pendingTarget *endpoint
+	var repeatAt time.Time
 	for attemptCount := 0; ; {
 		select {
 		case <-permits:
+			target := client.preferred.Load()
+			start := time.Now()
+			if target == pendingTarget && start.Before(repeatAt) {
+				probe.Reset(repeatAt.Sub(start))
+				continue
+			}
 			attemptCount++
+			pendingTarget = target
+			repeatAt = start.Add(time.Duration(attemptCount) * slowHedgeDelay)
 			probe.Reset(time.Duration(attemptCount) * client.getHedgeDelay())
 			go func() {
-				start := time.Now()
-				if runAttempt(ctx, client.preferred.Load(), send, results) == nil {
+				if runAttempt(ctx, target, send, results) == nil {
 					client.observeSuccess(start, hedgeDelay)
 				}
 			}()
@@ -146,6 +155,7 @@ func sendWrite[Response any](ctx context.Context, client *Client, send sendFunc[
 			if err = result.err; err == nil || !isRetryable(err) {
 				return result.response, err
 			}
+			pendingTarget = nil
 			if probe.Stop() {
 				probe.Reset(time.Duration(attemptCount-1) * retryDelay)
 			}

@@ -34,8 +34,8 @@ func (f *fleet) failOverRange(members []*member, firstIndex, sessionCount int, i
 	return group.Wait()
 }
 
-// takeOverSessions reads and swaps the records from nextIndex to endIndex. Like a
-// node, it reads all at once, and swaps each when its candidate is prepared.
+// takeOverSessions swaps the records from nextIndex to endIndex. Like a node, it reads
+// them first unless a peer has crashed, and swaps each when its candidate is prepared.
 func (f *fleet) takeOverSessions(m *member, nextIndex, endIndex int, isUrgent bool) error {
 	type completion struct {
 		request wire.DirectoryRequest
@@ -48,7 +48,13 @@ func (f *fleet) takeOverSessions(m *member, nextIndex, endIndex int, isUrgent bo
 	start := time.Now()
 	for pendingCount := 0; (pendingCount > 0 || nextIndex < endIndex) && f.lifetime.Err() == nil; {
 		for ; nextIndex < endIndex && pendingCount < maxPendingRequests; nextIndex++ {
-			sendRequest(wire.DirectoryRequest{Action: wire.DirectoryRead, Key: formatKey(nextIndex), Urgent: isUrgent})
+			request := wire.DirectoryRequest{ID: uint64(nextIndex), Action: wire.DirectoryRead, Key: formatKey(nextIndex), Urgent: isUrgent}
+			if f.isFailureSilent {
+				sendRequest(request)
+			} else {
+				request.Base = f.records[nextIndex]
+				completions <- completion{request, wire.DirectoryResult{Record: request.Base}}
+			}
 			pendingCount++
 		}
 		completed := <-completions
@@ -67,6 +73,7 @@ func (f *fleet) takeOverSessions(m *member, nextIndex, endIndex int, isUrgent bo
 		case record.Epoch != request.Next.Epoch || record.Owner != request.Next.Owner:
 			return fmt.Errorf("swap of %s returned %+v, expected %+v", request.Key, record, request.Next)
 		default:
+			f.records[request.ID] = record
 			pendingCount--
 		}
 	}

@@ -37,7 +37,9 @@ type fleet struct {
 
 	members []*member
 	// Sessions with an index below recordCount are idle and never end.
-	recordCount int
+	recordCount     int
+	records         []wire.Record
+	isFailureSilent bool
 	// prepareTime bounds the random time after which a failover may swap.
 	prepareTime time.Duration
 
@@ -134,11 +136,13 @@ func (f *fleet) waitUntil(condition func() bool) error {
 
 func (f *fleet) createRecords(recordCount int) error {
 	f.recordCount = recordCount
+	f.records = make([]wire.Record, recordCount)
 	var group errgroup.Group
 	group.SetLimit(fillConcurrency)
 	for index := 0; index < recordCount && f.lifetime.Err() == nil; index++ {
 		group.Go(func() error {
-			_, err := f.createSession(f.members[index/fillChunkSize%len(f.members)], formatKey(index))
+			created, err := f.createSession(f.members[index/fillChunkSize%len(f.members)], formatKey(index))
+			f.records[index] = created.Record
 			return err
 		})
 	}
@@ -164,35 +168,30 @@ func (f *fleet) runSession() error {
 	owner := f.members[rand.N(len(f.members))]
 	read := wire.DirectoryRequest{Action: wire.DirectoryRead, Key: f.allocateKey()}
 	start := time.Now()
-	if _, err := f.callUntilSuccess(gateway, read); err != nil {
-		return err
-	}
-	version, err := f.createSession(owner, read.Key)
+	created, err := f.createSession(owner, read.Key)
 	f.mutex.Lock()
 	err = cmp.Or(err, f.startLatency.RecordValue(time.Since(start).Microseconds()))
 	f.mutex.Unlock()
 	if err != nil {
 		return err
 	}
-	for _, reader := range []*member{gateway, owner} {
-		if _, err := f.callUntilSuccess(reader, read); err != nil {
-			return err
-		}
+	if _, err := f.callUntilSuccess(gateway, read); err != nil {
+		return err
 	}
-	return f.swapRecord(owner, wire.DirectoryRequest{Key: read.Key, Version: version})
+	return f.swapRecord(owner, wire.DirectoryRequest{Key: read.Key, Base: created.Record})
 }
 
 func (f *fleet) allocateKey() string { return formatKey(f.recordCount + int(f.startCount.Add(1))) }
 
-func (f *fleet) createSession(m *member, key string) (version string, err error) {
+func (f *fleet) createSession(m *member, key string) (wire.DirectoryResult, error) {
 	request := wire.DirectoryRequest{Action: wire.DirectoryCreate, Key: key, Next: newRecord(wire.UID(rand.Uint64()), 1)}
 	for {
 		request.Registration = wire.Registration(m.registration.Load())
 		switch result, err := f.callUntilSuccess(m, request); {
 		case err != nil || result.Record.UID == request.Next.UID:
-			return result.Version, err
+			return result, err
 		case !result.RegistrationEnded:
-			return "", fmt.Errorf("create of %s returned %+v, expected %+v", key, result.Record, request.Next)
+			return result, fmt.Errorf("create of %s returned %+v, expected %+v", key, result.Record, request.Next)
 		}
 	}
 }

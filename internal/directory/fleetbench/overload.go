@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -39,11 +41,28 @@ func (b *benchmark) measureOverload(context.Context) error {
 	sessions := slices.Concat(sessionsByClient...)
 	fmt.Printf("  goodput: %.0f creates a second\n", float64(len(sessions))/(observationTime+time.Since(deadline)).Seconds())
 	return b.repeatNodeFailover(fmt.Sprintf("delete %d sessions at once", len(sessions)), func() error {
-		var group errgroup.Group
+		var pending sync.WaitGroup
+		pending.Add(len(sessions))
 		for _, session := range sessions {
-			group.Go(func() error { return b.fleet.swapRecord(session.owner, session.deletion) })
+			b.fleet.startDeletion(session, pending.Done)
 		}
-		return group.Wait()
+		pending.Wait()
+		return nil
+	})
+}
+
+// startDeletion uses no goroutine, because so many would delay the failovers in this process.
+func (f *fleet) startDeletion(session createdSession, done func()) {
+	session.owner.client.Call(session.deletion, func(result wire.DirectoryResult) {
+		if result.Err != nil && f.lifetime.Err() == nil {
+			f.errorCount.Add(1)
+			time.AfterFunc(reconfig.RetryInterval, func() { f.startDeletion(session, done) })
+			return
+		}
+		if result.Record.Exists() {
+			f.fail(fmt.Errorf("record %s remains after its deletion", session.deletion.Key))
+		}
+		done()
 	})
 }
 

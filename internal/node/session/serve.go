@@ -34,6 +34,8 @@ func (s *Session) serveDelete(c *call.Call) {
 	}
 	if s.change == nil {
 		s.proposeEnd(wire.CodeSessionDeleted)
+		// The gateway has just read the record.
+		s.change.SkipsRead = !s.log.IsRunning() && s.node.Arbiter.IsConnected(s.node.Now.Running)
 	}
 	s.change.calls = append(s.change.calls, c)
 }

@@ -54,8 +54,10 @@ type Arbiter struct {
 
 	registration wire.Registration
 	validUntil   clock.Monotonic
-	// connectedUntil is reset by a failed request.
+	// connectedUntil is reset by a failed request, unless the directory has answered
+	// another one meanwhile: the request's ID is then at most lastIDAtAnswer.
 	connectedUntil clock.Running
+	lastIDAtAnswer uint64
 }
 
 // New returns an Arbiter of a node that is not registered.
@@ -96,7 +98,7 @@ func (a *Arbiter) StartCall(now clock.Running, request wire.DirectoryRequest, ca
 	}
 	a.sent = append(a.sent, forward{relay, request.ID, now.Add(forwardTimeout)})
 	a.sender.Send(relay, &wire.DirectoryForward{
-		ID: request.ID, Action: request.Action, Key: request.Key, Version: request.Version,
+		ID: request.ID, Action: request.Action, Key: request.Key, Version: request.Version, Base: request.Base,
 		Next: request.Next, Registration: request.Registration, Urgent: request.Urgent,
 	})
 	return request.ID
@@ -106,7 +108,8 @@ func (a *Arbiter) StartCall(now clock.Running, request wire.DirectoryRequest, ca
 func (a *Arbiter) HandleResult(now clock.Running, result *wire.DirectoryResult) bool {
 	if result.Err == nil {
 		a.connectedUntil = now.Add(renewalTimeout)
-	} else if !result.Refused {
+		a.lastIDAtAnswer = a.lastID
+	} else if !result.Refused && result.ID > a.lastIDAtAnswer {
 		a.connectedUntil = 0
 	}
 	origin, isServed := a.served[result.ID]
@@ -139,7 +142,7 @@ func (a *Arbiter) HandleForward(from wire.MemberID, message *wire.DirectoryForwa
 	a.lastID++
 	a.served[a.lastID] = forward{peer: from, id: message.ID}
 	a.directory.CallDirectory(wire.DirectoryRequest{
-		ID: a.lastID, Action: message.Action, Key: message.Key, Version: message.Version,
+		ID: a.lastID, Action: message.Action, Key: message.Key, Version: message.Version, Base: message.Base,
 		Next: message.Next, Registration: message.Registration, Urgent: message.Urgent,
 	})
 }

@@ -68,6 +68,9 @@ type Change struct {
 	StartedAt clock.Running
 	// Permit is the gateway's permit for a creation.
 	Permit wire.Permit
+	// SkipsRead omits the read before the first swap. That read keeps an outage of the
+	// directory from stopping, by rule 4, a stream that could have continued.
+	SkipsRead bool
 
 	sender wire.Sender
 	phase  Phase
@@ -180,7 +183,7 @@ func (c *Change) TakeRequest(now clock.Running, maySwap bool) (request wire.Dire
 	if c.phase == PhaseSelecting || !c.IsRetryDue(now) {
 		return request, false
 	}
-	if c.version == "" && c.Kind != KindCreation {
+	if c.version == "" && c.Kind != KindCreation && !c.SkipsRead {
 		return wire.DirectoryRequest{Action: wire.DirectoryRead}, true
 	}
 	if len(c.unprepared) > 0 { // rule 3
@@ -192,6 +195,9 @@ func (c *Change) TakeRequest(now clock.Running, maySwap bool) (request wire.Dire
 	c.isSwapRepeated = c.phase == PhaseSwapping
 	c.phase = PhaseSwapping
 	request = wire.DirectoryRequest{Action: wire.DirectorySwap, Version: c.version, Next: c.prepare.Next}
+	if c.version == "" {
+		request.Base = c.prepare.Base
+	}
 	switch c.Kind {
 	case KindDeletion:
 		request.Next = wire.Record{}
@@ -224,6 +230,7 @@ func (c *Change) HandleResult(now clock.Running, result *wire.DirectoryResult) O
 	if c.phase == PhaseSwapping && result.Refused && !c.isSwapRepeated { // rule 4
 		c.phase = PhasePreparing
 		c.version = ""
+		c.SkipsRead = false
 	}
 	if c.phase == PhaseSwapping {
 		return OutcomeUnknown

@@ -37,6 +37,7 @@ func (c *cluster) RunCommand(command transcript.Command) {
 		kind := kinds[transcript.GetArgument(command, "kind", "")]
 		*change = NewChange(c.Now.Running, kind, buildPrepare(id, kind), c.NewSender(id))
 		change.Permit = wire.Permit{Registration: 8, Number: 1}
+		change.SkipsRead = command.HasFlag("skips-read")
 	case "start-attempt":
 		change.StartAttempt(transcript.GetArgument(command, "attempt", uint64(1)), command.ListMembers("buddies"))
 	case "postpone-attempt":

@@ -101,6 +101,7 @@ type DirectoryForward struct {
 	Next         Record          `cbor:"5,keyasint,omitzero"`
 	Registration Registration    `cbor:"6,keyasint,omitempty"`
 	Urgent       bool            `cbor:"7,keyasint,omitempty"`
+	Base         Record          `cbor:"8,keyasint,omitzero"`
 }
 
 // DirectoryAnswer carries the DirectoryResult of a DirectoryForward.

@@ -141,8 +141,10 @@ type DirectoryRequest struct {
 	ID     uint64 // copied to the result
 	Action DirectoryAction
 	Key    string // see Request.Key
-	// Version is the DirectoryResult.Version that a swap expects.
+	// Version is the DirectoryResult.Version that a swap expects. Without one, it
+	// expects Base, and fails also if another release has stored further fields.
 	Version string
+	Base    Record
 	Next    Record
 	// Registration guards a create. A read that sets it also learns, atomically
 	// with the record, whether that registration has ended.
@@ -153,13 +155,13 @@ type DirectoryRequest struct {
 }
 
 // DirectoryResult answers a DirectoryRequest. Every request gets exactly one
-// result, within about a second, or two if it is Urgent.
+// result, within about a second, two if it is Urgent, and three for a create.
 type DirectoryResult struct {
 	ID uint64
 	// Err reports that the outcome is unknown: a write may still be applied.
 	Err error
-	// Refused qualifies the Err of a swap: this request has not been applied and
-	// never will be. An earlier request for the same swap still may.
+	// Refused qualifies the Err of a write: this request has not been applied and
+	// never will be. An earlier request for the same write still may.
 	Refused bool
 	// Record is the record after the operation, whether or not it wrote.
 	Record Record

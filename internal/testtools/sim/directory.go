@@ -88,6 +88,9 @@ func (w *world) drawDirectoryDelay() time.Duration {
 func (p *process) CallDirectory(request wire.DirectoryRequest) {
 	w := p.world
 	w.writeTrace("%s>directory %+v", p.member.Name, request)
+	if request.Version == "" {
+		request.Version = formatVersion(request.Base)
+	}
 	sendResult := func(delay time.Duration, result wire.DirectoryResult) {
 		result.ID = request.ID
 		p.scheduleInput(delay, localSource, func(now clock.Monotonic) {

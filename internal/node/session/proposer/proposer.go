@@ -109,6 +109,7 @@ func NewFailover(services *Services, base Base, failover Failover) Proposer {
 	}
 	p := newProposer(services, base, reconfig.KindFailover, prepare)
 	p.Cause = getFailoverCause(base.Record.Owner == self, failed.IsRefused())
+	p.SkipsRead = failed.IsRefused()
 	p.Failed = failed.Member
 	p.FailedAt = services.Now.Monotonic.Add(-failed.GetSilence())
 	p.search = planner.Search{
