@@ -48,7 +48,7 @@ func newScript(isSending bool) *script {
 	s.advanceClock(time.Hour)
 	s.peer = s.detector.NewPeer(func(time.Duration) bool { return isSending })
 	s.peer.Tick(s.policy)
-	s.peer.RecordProgress()
+	s.peer.RecordEcho(0)
 	return s
 }
 
@@ -65,11 +65,11 @@ func (s *script) runCommand(t *testing.T, data *datadriven.TestData) {
 	case "stall":
 		s.advanceClock(duration)
 	case "answer":
-		s.peer.RecordProgress()
+		s.peer.RecordEcho(0)
 		for range duration / TickInterval {
 			s.advanceClock(TickInterval)
 			s.peer.Tick(s.policy)
-			s.peer.RecordProgress()
+			s.peer.RecordEcho(0)
 		}
 		fmt.Fprintf(&s.output, "quarantined=%t flapping=%t\n", s.peer.IsQuarantined(), s.peer.IsFlapping())
 	case "stay-silent":

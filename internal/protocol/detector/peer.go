@@ -13,6 +13,9 @@ const (
 	// late because one side has a backlog of input, which a failover would add to.
 	// See journal/false-suspicion.md.
 	maxInputLag = 400 * time.Millisecond
+	// maxRoundTrip plus the ping interval of a stream's peer is below its lease. A connection
+	// with a longer backlog renews no lease, so it holds its streams as a dead one does.
+	maxRoundTrip = 400 * time.Millisecond
 	// A silence shorter than maxTimeoutFactor timeouts is a false suspicion.
 	// Each one after the first within backoffDuration adds one timeout.
 	maxTimeoutFactor = 4
@@ -43,7 +46,7 @@ type Actions struct {
 }
 
 // Peer decides whether one member has failed. Progress means that the member has
-// echoed a newer frame, which proves both directions.
+// echoed a recent frame, which proves both directions.
 type Peer struct {
 	detector  *Detector
 	isSending func(period time.Duration) bool
@@ -106,8 +109,13 @@ func (p *Peer) getPingAge() time.Duration {
 // GetSuspicionAge returns for how long a suspected peer has been suspected.
 func (p *Peer) GetSuspicionAge() time.Duration { return p.detector.getAge(p.suspectedAt) }
 
-// RecordProgress ends any suspicion.
-func (p *Peer) RecordProgress() {
+// RecordEcho takes the age of a frame that the peer has newly echoed. Unless that is too
+// old, it is progress and ends any suspicion.
+func (p *Peer) RecordEcho(age time.Duration) {
+	// Only a ping is echoed at once, and an unwatched peer gets none.
+	if p.policy.Timeout != 0 && age >= maxRoundTrip+p.policy.PingInterval {
+		return
+	}
 	now := p.detector.now.Running
 	if p.hasAnswered {
 		p.detector.jitter.recordDelay(p.detector.now.Monotonic, p.getPingAge())

@@ -21,7 +21,8 @@ type direction struct{ from, to wire.MemberID }
 
 type packet struct {
 	direction
-	frame []byte
+	frame     []byte
+	arrivesAt clock.Monotonic
 }
 
 // testCluster connects Tables by a network without delay, and logs what they report.
@@ -35,6 +36,7 @@ type testCluster struct {
 	findsRelay map[direction]bool
 	isCut      map[direction]bool
 	isSending  map[direction]bool
+	delays     map[direction]time.Duration
 	samples    map[direction]detector.PathSample
 }
 
@@ -50,7 +52,7 @@ type testMember struct {
 func newTestCluster(racks []string) *testCluster {
 	c := &testCluster{
 		now:      clock.Monotonic(time.Hour),
-		policies: map[direction]Policy{}, samples: map[direction]detector.PathSample{},
+		policies: map[direction]Policy{}, samples: map[direction]detector.PathSample{}, delays: map[direction]time.Duration{},
 		findsRelay: map[direction]bool{}, isCut: map[direction]bool{}, isSending: map[direction]bool{},
 	}
 	var membership []*wire.Member
@@ -73,7 +75,8 @@ func (m *testMember) writeLog(format string, arguments ...any) {
 }
 
 func (m *testMember) SendFrame(to wire.MemberID, frame []byte) {
-	m.cluster.packets = append(m.cluster.packets, packet{direction{m.self, to}, bytes.Clone(frame)})
+	c, path := m.cluster, direction{m.self, to}
+	c.packets = append(c.packets, packet{path, bytes.Clone(frame), c.now.Add(c.delays[path])})
 }
 
 func (m *testMember) IsSending(peer wire.MemberID, _ time.Duration) bool {
@@ -146,7 +149,7 @@ func (c *testCluster) runFor(t *testing.T, duration time.Duration) {
 	}
 }
 
-// deliverPackets leaves only the packets to frozen members in transit.
+// deliverPackets leaves only delayed packets, and those to frozen members, in transit.
 func (c *testCluster) deliverPackets(t *testing.T) {
 	var unread []packet
 	for count := 0; len(c.packets) > 0; count++ {
@@ -159,7 +162,7 @@ func (c *testCluster) deliverPackets(t *testing.T) {
 		if c.isCut[next.direction] {
 			continue
 		}
-		if receiver.isFrozen {
+		if receiver.isFrozen || next.arrivesAt > c.now {
 			unread = append(unread, next)
 			continue
 		}

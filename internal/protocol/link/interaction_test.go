@@ -82,6 +82,8 @@ func (c *testCluster) applyCommand(t *testing.T, data *datadriven.TestData, path
 		c.isSending[path] = data.HasArg("sending")
 	case "freeze", "resume":
 		member.isFrozen = data.Cmd == "freeze"
+	case "delay":
+		c.delays[path] = getArgument[time.Duration](t, data, "by")
 	case "starve":
 		member.stallDuration = getArgument[time.Duration](t, data, "for")
 		member.stallPeriod = getArgument[time.Duration](t, data, "period")

@@ -185,7 +185,7 @@ func (t *Table[State]) applyHeader(peer *Peer[State], header *wire.Header) {
 	peer.Load = header.Load
 	if header.Echo > peer.echo {
 		peer.echo = header.Echo
-		peer.RecordProgress()
+		peer.RecordEcho(t.detector.GetTime().Monotonic.Sub(header.Echo))
 	}
 	if lostIncoming {
 		peer.lossAt = header.SentAt
