@@ -22,9 +22,6 @@ const (
 	// rejectedRedialInterval follows a handshake that failed for a lasting cause,
 	// such as a protocol version or certificate mismatch.
 	rejectedRedialInterval = time.Second
-	// replacementLifetime is how long a peer is not dialed after another incarnation has answered
-	// at its address. The handshakes of all its former peers would overload that one.
-	replacementLifetime = 10 * time.Second
 	// maxResetAttempts bounds the immediate attempts of one dial. A dying process
 	// can close its listener after its connections, and resets those in between.
 	maxResetAttempts = 3
@@ -36,7 +33,7 @@ var errUnknownAddress = errors.New("peer's address is unknown")
 // caller holds t.mutex.
 func (t *Transport) startDial(p *peer, kind channelKind) {
 	channel := &p.channels[kind]
-	if channel.current != nil || channel.dialing || !t.isActive(p) {
+	if channel.current != nil || channel.dialing || t.hasEnded(p) || !t.isActive(p) {
 		return
 	}
 	channel.dialing = true
@@ -71,18 +68,13 @@ func (t *Transport) runDial(p *peer, kind channelKind, delay time.Duration) {
 		timeout = firstRedialTimeout
 	}
 	channel.nextDial = time.Now().Add(redialInterval)
-	isReplaced := time.Since(p.replacedAt) < replacementLifetime
 	t.mutex.Unlock()
 
-	var c *connection
-	err := errWrongIncarnation
-	if !isReplaced {
-		c, err = t.dialMember(member, kind, timeout)
-	}
+	c, err := t.dialMember(member, kind, timeout)
 
 	t.mutex.Lock()
-	if !isReplaced && errors.Is(err, errWrongIncarnation) {
-		p.replacedAt = time.Now()
+	if kind == controlChannel {
+		p.isReplaced = errors.Is(err, errWrongIncarnation)
 	}
 	if err == nil {
 		t.registerConnection(p, c)

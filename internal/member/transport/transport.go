@@ -93,8 +93,8 @@ type peer struct {
 	// inUse is set by a send. Then only Disconnect removes the peer.
 	inUse    bool
 	channels [channelCount]channel
-	// replacedAt is the last time at which another incarnation answered a dial.
-	replacedAt time.Time
+	// isReplaced reports that another incarnation answered the last control dial.
+	isReplaced bool
 }
 
 // channel is the succession of connections of one kind to one peer.
@@ -236,13 +236,24 @@ func (t *Transport) ensurePeer(id wire.MemberID) *peer {
 
 // resolveMember sets p.member, if it is unknown and the directory lists it.
 func (t *Transport) resolveMember(p *peer) {
-	if p.member != nil {
-		return
-	}
-	if index := slices.IndexFunc(t.members, func(member *wire.Member) bool { return member.ID == p.id }); index >= 0 {
-		p.member = t.members[index]
+	if p.member == nil {
+		p.member = t.findMember(p.id)
 	}
 }
+
+// findMember returns the directory's entry for id, or nil.
+func (t *Transport) findMember(id wire.MemberID) *wire.Member {
+	for _, member := range t.members {
+		if member.ID == id {
+			return member
+		}
+	}
+	return nil
+}
+
+// hasEnded reports whether p can never answer again. Neither condition suffices: a live member
+// can lose its registration, and a stale DNS record can lead to its predecessor.
+func (t *Transport) hasEnded(p *peer) bool { return p.isReplaced && t.findMember(p.id) == nil }
 
 // openChannel returns the channel for a send, and dials if it is not connected.
 func (t *Transport) openChannel(id wire.MemberID, kind channelKind) *channel {

@@ -311,6 +311,20 @@ func TestOtherIncarnationIsReportedAsRefusal(t *testing.T) {
 	if peer := receiveValue(t, a.refusals); peer != 2 || len(successor.frames) != 0 {
 		t.Errorf("peer %d was refused and the successor has %d frames, expected 2 and 0", peer, len(successor.frames))
 	}
+
+	// The predecessor gets pings for as long as a session watches it.
+	startsDial := func(members ...*wire.Member) bool {
+		a.SetMembers(members)
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		return a.openChannel(2, controlChannel).dialing
+	}
+	if startsDial(successor.member) {
+		t.Error("the unlisted peer 2 is dialed again")
+	}
+	if !startsDial(&wire.Member{ID: 2}) {
+		t.Error("the listed peer 2 is not dialed again")
+	}
 }
 
 func TestResetHandshakeIsRedialedWithoutSend(t *testing.T) {
