@@ -80,6 +80,10 @@ func (d *Driver) Unlock() {
 	if d.closed || d.waiterCount.Load() > 0 && now.Sub(d.batchStart) < maxFlushDelay {
 		return
 	}
+	d.flushBatch(now)
+}
+
+func (d *Driver) flushBatch(now clock.Monotonic) {
 	d.batchStart = 0
 	// A later deadline leaves the timer alone: an early flush is harmless.
 	if next := d.flush(now); next < d.deadline {
@@ -113,11 +117,14 @@ func (d *Driver) Update(input func(now clock.Monotonic)) {
 	input(now)
 }
 
-// View calls read with exclusive access to the state machine. No flush follows,
-// so read must not change it.
+// View calls read with exclusive access to the flushed state machine, whose limits
+// may not hold within a batch. No flush follows, so read must not change it.
 func (d *Driver) View(read func()) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.batchStart != 0 && !d.closed {
+		d.flushBatch(d.readClock())
+	}
 	read()
 }
 

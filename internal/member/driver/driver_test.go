@@ -99,3 +99,21 @@ func TestRunnableInputsShareFlush(t *testing.T) {
 		}
 	})
 }
+
+func TestViewSeesNoUnflushedInput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		isFlushed := true
+		d := New(func(clock.Monotonic) clock.Monotonic {
+			isFlushed = true
+			return clock.Never
+		})
+		defer d.Close()
+		d.waiterCount.Add(1)
+		d.Update(func(clock.Monotonic) { isFlushed = false })
+		d.View(func() {
+			if !isFlushed {
+				t.Error("View ran between an input and its flush")
+			}
+		})
+	})
+}
