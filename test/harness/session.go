@@ -166,10 +166,10 @@ func (s *Session) GetStatus() client.Status {
 }
 
 // WaitForProtection returns the owner, followed by the buddies, once the session
-// has all its buddies and they have all its blocks.
+// has all its buddies, they have all its blocks, and no move is about to replace one.
 func (s *Session) WaitForProtection() (members []*cluster.Member) {
 	s.scenario.T.Helper()
-	status := s.WaitForStatus(s.scenario.isProtected)
+	status := s.WaitForStatus(s.hasStableProtection)
 	for _, name := range append([]string{status.Owner}, status.Buddies...) {
 		members = append(members, s.scenario.GetMember(name))
 	}
@@ -181,12 +181,19 @@ func (s *Session) WaitForProtection() (members []*cluster.Member) {
 func (s *Session) WaitForThreeCopies() (holders []*cluster.Member) {
 	s.scenario.T.Helper()
 	status := s.WaitForStatus(func(status client.Status) bool {
-		return s.scenario.isProtected(status) && status.CompleteCopies == 3 && (status.Standby != "" || len(status.Buddies) == 2)
+		return s.hasStableProtection(status) && status.CompleteCopies == 3 && (status.Standby != "" || len(status.Buddies) == 2)
 	})
 	for _, name := range slices.Concat([]string{status.Owner}, status.Buddies, []string{status.Standby})[:3] {
 		holders = append(holders, s.scenario.GetMember(name))
 	}
 	return holders
+}
+
+// hasStableProtection reports whether a fault that is injected now hits the members in status.
+// A move that is not yet prepared needs all of them, so the fault stops it.
+func (s *Session) hasStableProtection(status client.Status) bool {
+	const maxMoveDuration = time.Second
+	return s.scenario.isProtected(status) && !s.scenario.Recorder.HasRecentMove(s.ID, status.Epoch, maxMoveDuration)
 }
 
 func (s *Scenario) isProtected(status client.Status) bool {

@@ -3,6 +3,7 @@ package history
 import (
 	"maps"
 	"path"
+	"slices"
 	"sync"
 	"time"
 
@@ -83,6 +84,24 @@ func (r *Recorder) AddFrame(frame Frame, messages []Message) {
 		message.Time = frame.Time
 		r.history.Messages = append(r.history.Messages, message)
 	}
+}
+
+// HasRecentMove reports whether a planned move of the session beyond epoch was prepared
+// within maxAge.
+func (r *Recorder) HasRecentMove(sessionID string, epoch uint64, maxAge time.Duration) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	oldestTime := r.ReadClock() - maxAge
+	for _, message := range slices.Backward(r.history.Messages) {
+		if message.Time < oldestTime {
+			break
+		}
+		prepare, isPrepare := message.Body.(*wire.Prepare)
+		if isPrepare && prepare.IsJoint && prepare.Next.Epoch > epoch && message.SessionID == sessionID {
+			return true
+		}
+	}
+	return false
 }
 
 // GetSessionID returns the ID of the session that was prepared with uid.
