@@ -107,6 +107,9 @@ func TestSessionAPI(t *testing.T) {
 	})
 
 	t.Run("largest context with every byte escaped", func(t *testing.T) {
+		if testing.Short() {
+			t.Skip("under the race detector, the in-process nodes stall past the suspect timeout")
+		}
 		const promptSize = (1<<20 - 1) * 4
 		body := fmt.Sprintf(`{"model":"fake","max_tokens":1,"prompt":"%s"}`, strings.Repeat(`\u0001`, promptSize))
 		newClient(t, first).sendRequest("POST /v1/sessions", body).expectEvents(joinEvents(predictEvents(t, strings.Repeat("\x01", promptSize), 1)))
