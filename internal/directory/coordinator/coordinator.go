@@ -100,6 +100,7 @@ func (c *Coordinator) serveClients(ctx context.Context, etcd *embed.Etcd) error 
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	tasks.Go(func() { c.replaceCrashedLeaders(ctx, etcd.Server) })
 	tasks.Go(func() { leaseReaper{etcd.Server, c.config.Logger}.expireLeases(ctx) })
 
 	server := c.newClientServer(ctx, etcd.Server)

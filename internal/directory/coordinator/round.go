@@ -62,16 +62,8 @@ func (r *round) addWrite(write *scheduledWrite) {
 // because etcd would wait for seconds for a proposal that went to the lost leader. Only
 // the clients may repeat it: they must know that it can still be applied (rule 4).
 func (r *round) commitWrites(ctx context.Context, leaderChanged <-chan struct{}) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := cancelOnClose(ctx, leaderChanged)
 	defer cancel()
-	go func() {
-		select {
-		case <-leaderChanged:
-			cancel()
-		case <-ctx.Done():
-			return
-		}
-	}()
 	response, err := r.writes[0].handler(ctx, &pb.TxnRequest{Success: r.operations})
 	if err != nil {
 		for _, write := range r.writes {
