@@ -65,11 +65,12 @@ func (c *Client) resolveRefusal(swaps []*call, refusal error) ([]wire.DirectoryR
 }
 
 func (c *Client) sendBatch(first *call, operations []*pb.RequestOp) (*pb.TxnResponse, error) {
+	delay := c.getHedgeDelay()
+	// The first request of a paused stream must leave a frozen endpoint even if etcd is slow.
+	if first.Urgent && (!isWrite(first.Action) || first.Base.Exists()) {
+		delay = hedgeDelay
+	}
 	if !isWrite(first.Action) {
-		delay := c.getHedgeDelay()
-		if first.Urgent {
-			delay = hedgeDelay // a paused stream must leave a frozen endpoint even if etcd is slow
-		}
 		return sendHedged(c.lifetime, c, delay, first.getTimeout(), newTransaction(operations...))
 	}
 	if first.Action == wire.DirectoryCreate {
@@ -80,7 +81,7 @@ func (c *Client) sendBatch(first *call, operations []*pb.RequestOp) (*pb.TxnResp
 	if first.Urgent {
 		level = priority.High
 	}
-	response, err := sendWrite(priority.WithLevel(c.lifetime, level), c, newTransaction(operations...))
+	response, err := sendWrite(priority.WithLevel(c.lifetime, level), c, delay, newTransaction(operations...))
 	if isLeaseNotFound(err) {
 		c.failureLease.invalidate()
 	}

@@ -17,7 +17,7 @@ import (
 // unused lease and can never revive one that has ended.
 func (c *Client) grantLease(ctx context.Context, ttl time.Duration) (*pb.LeaseGrantResponse, error) {
 	request := &pb.LeaseGrantRequest{TTL: int64(math.Ceil(ttl.Seconds()))}
-	return sendWrite(ctx, c, func(ctx context.Context, target *endpoint) (*pb.LeaseGrantResponse, error) {
+	return sendWrite(ctx, c, c.getHedgeDelay(), func(ctx context.Context, target *endpoint) (*pb.LeaseGrantResponse, error) {
 		return target.LeaseGrant(ctx, request)
 	})
 }
@@ -45,7 +45,7 @@ func (c *Client) renewLease(ctx context.Context, leaseID int64) (clusterID uint6
 
 // revokeLease succeeds if the lease has ended, now or earlier.
 func (c *Client) revokeLease(ctx context.Context, leaseID int64) error {
-	_, err := sendWrite(ctx, c, func(ctx context.Context, target *endpoint) (*pb.LeaseRevokeResponse, error) {
+	_, err := sendWrite(ctx, c, c.getHedgeDelay(), func(ctx context.Context, target *endpoint) (*pb.LeaseRevokeResponse, error) {
 		return target.LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: leaseID})
 	})
 	if isLeaseNotFound(err) {

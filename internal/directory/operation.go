@@ -28,7 +28,7 @@ func newTransaction(operations ...*pb.RequestOp) sendFunc[pb.TxnResponse] {
 }
 
 func (c *Client) commitOperations(ctx context.Context, operations ...*pb.RequestOp) error {
-	_, err := sendWrite(ctx, c, newTransaction(operations...))
+	_, err := sendWrite(ctx, c, c.getHedgeDelay(), newTransaction(operations...))
 	return err
 }
 

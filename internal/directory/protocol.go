@@ -58,7 +58,7 @@ func (c *Client) joinCluster(ctx context.Context, self *wire.Member, writes []*p
 	}
 	requireNoBound(maxProtocolPrefix, 0, int(self.MinProtocol))
 	requireNoBound(minProtocolPrefix, int(self.MaxProtocol)+1, math.MaxUint16+1)
-	response, err := sendWrite(ctx, c, newTransaction(&pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: join}}))
+	response, err := sendWrite(ctx, c, c.getHedgeDelay(), newTransaction(&pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: join}}))
 	if err != nil {
 		return err
 	}

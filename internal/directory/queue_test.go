@@ -62,6 +62,18 @@ func TestUrgentReadLeavesAFrozenEndpointWhileEtcdIsSlow(t *testing.T) {
 	})
 }
 
+func TestSwapWithoutAReadLeavesAFrozenEndpointWhileEtcdIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := openClient(t, "127.0.0.1:0", "127.0.0.1:0")
+		client.endpoints[0].KVClient = &delayedKV{latency: time.Hour}
+		client.endpoints[1].KVClient = &delayedKV{}
+		start := time.Now()
+		client.slowUntil.Store(new(start.Add(slowPeriod)))
+		assertNoError(t, client.callOnce(wire.DirectoryRequest{Action: wire.DirectorySwap, Key: "t/s", Base: newRecord(1, 1), Urgent: true})[0].Err)
+		assertEqual(t, 2*hedgeDelay, time.Since(start))
+	})
+}
+
 func TestUrgentCallsAreSentAtOnceAndOnlyFullBatchesOverlapRecentOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, etcd := openClient(t, "127.0.0.1:0"), &delayedKV{latency: urgentOverlap * 7 / 4}

@@ -41,7 +41,7 @@ func TestSwapThatExceedsTheQuotaIsNotRefused(t *testing.T) {
 func TestRefusalOfASecondAttemptIsNotFinal(t *testing.T) {
 	t.Parallel()
 	var attemptCount atomic.Int64
-	_, err := sendWrite(t.Context(), openClient(t, coordinatortest.Start(t)...).Client, func(ctx context.Context, _ *endpoint) (*pb.TxnResponse, error) {
+	_, err := sendWrite(t.Context(), openClient(t, coordinatortest.Start(t)...).Client, hedgeDelay, func(ctx context.Context, _ *endpoint) (*pb.TxnResponse, error) {
 		if attemptCount.Add(1) == 1 {
 			<-ctx.Done()
 		}

@@ -139,7 +139,7 @@ func (r *registrar) renewRegistration(ctx context.Context) error {
 // proposed to revoke the lease. The delete orders the read after that proposal.
 func (r *registrar) confirmRegistration(ctx context.Context) error {
 	readGuard := newGet(formatGuardKey(wire.Registration(r.leaseID)), false)
-	response, err := sendWrite(ctx, r.client, newTransaction(readGuard, newDelete(unusedKey)))
+	response, err := sendWrite(ctx, r.client, r.client.getHedgeDelay(), newTransaction(readGuard, newDelete(unusedKey)))
 	if err == nil && getValue(response.Responses[0]) == "" {
 		return rpctypes.ErrGRPCLeaseNotFound
 	}

@@ -102,12 +102,12 @@ func sendHedged[Response any](ctx context.Context, client *Client, delay, timeou
 	}
 }
 
-// sendWrite sends a request that enters the raft log. If an attempt fails or is slow,
-// the next one waits for a successful probe. A write that only waits in a responsive
-// endpoint's queue is repeated at growing intervals. Earlier attempts keep running.
+// sendWrite sends a request that enters the raft log. If an attempt fails or takes longer
+// than delay, the next one waits for a successful probe. A write that only waits in a
+// responsive endpoint's queue is repeated at growing intervals. Earlier attempts keep running.
 //
 // An attempt may be applied after sendWrite has returned, even without an error.
-func sendWrite[Response any](ctx context.Context, client *Client, send sendFunc[Response]) (*Response, error) {
+func sendWrite[Response any](ctx context.Context, client *Client, delay time.Duration, send sendFunc[Response]) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	results, permits := make(chan attemptResult[Response]), make(chan struct{}, 1)
@@ -138,7 +138,7 @@ func sendWrite[Response any](ctx context.Context, client *Client, send sendFunc[
 			attemptCount++
 			pendingTarget = target
 			repeatAt = start.Add(time.Duration(attemptCount) * slowHedgeDelay)
-			probe.Reset(time.Duration(attemptCount) * client.getHedgeDelay())
+			probe.Reset(time.Duration(attemptCount) * delay)
 			go func() {
 				if runAttempt(ctx, target, send, results) == nil {
 					client.observeSuccess(start, hedgeDelay)

@@ -20,7 +20,7 @@ func TestExceededQuotaIsLoggedOnce(t *testing.T) {
 	defer client.Close()
 	refuseWrite := func(context.Context, *endpoint) (*pb.TxnResponse, error) { return nil, rpctypes.ErrGRPCNoSpace }
 	for range 2 {
-		if _, err := sendWrite(t.Context(), client, refuseWrite); !errors.Is(err, rpctypes.ErrGRPCNoSpace) {
+		if _, err := sendWrite(t.Context(), client, hedgeDelay, refuseWrite); !errors.Is(err, rpctypes.ErrGRPCNoSpace) {
 			t.Fatalf("error is %v, expected %v", err, rpctypes.ErrGRPCNoSpace)
 		}
 	}

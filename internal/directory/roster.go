@@ -125,7 +125,7 @@ func (c *Client) ForgetMember(ctx context.Context, entry RosterEntry) error {
 
 func (c *Client) deleteRosterEntry(ctx context.Context, entry RosterEntry) (wasDeleted bool, err error) {
 	key := entry.formatKey(rosterPrefix)
-	response, err := sendWrite(ctx, c, newTransaction(newConditionalWrite(key, newDelete(key), requireAbsent(entry.formatKey(memberPrefix)))))
+	response, err := sendWrite(ctx, c, c.getHedgeDelay(), newTransaction(newConditionalWrite(key, newDelete(key), requireAbsent(entry.formatKey(memberPrefix)))))
 	if err != nil {
 		return false, err
 	}

@@ -77,7 +77,7 @@ func (f *fleet) createSessionsUntil(deadline time.Time) (sessions []createdSessi
 		owner.client.Call(create, func(result wire.DirectoryResult) { results <- result })
 		result := <-results
 		if result.Err == nil {
-			sessions = append(sessions, createdSession{owner, wire.DirectoryRequest{Key: create.Key, Version: result.Version}})
+			sessions = append(sessions, createdSession{owner, wire.DirectoryRequest{Action: wire.DirectorySwap, Key: create.Key, Version: result.Version}})
 			continue
 		}
 		f.errorCount.Add(1)
