@@ -70,7 +70,7 @@ func TestWatchSurvivesCompaction(t *testing.T) {
 	watcher.waitForMembers(1)
 
 	link.isFrozen.Store(true)
-	time.Sleep(watchTimeout + hedgeDelay)
+	time.Sleep(watchTimeout + requestTimeout + hedgeDelay)
 	deregister()
 	other.registerNode(2, "b")
 	response, err := other.endpoints[0].Put(t.Context(), &pb.PutRequest{Key: []byte("unrelated")})
@@ -102,7 +102,7 @@ func TestIdleWatchStaysOpen(t *testing.T) {
 	members := newMirror(client.Client, memberPrefix, decodeMember)
 	waitUntil(t, "the list succeeds", func() bool { return members.loadValues(t.Context()) == nil })
 	ctx, cancel := context.WithCancel(t.Context())
-	time.AfterFunc(watchTimeout+hedgeDelay, cancel)
+	time.AfterFunc(watchTimeout+requestTimeout+hedgeDelay, cancel)
 	if _, err := members.watchEndpoint(ctx, client.endpoints[0]); ctx.Err() == nil {
 		t.Fatalf("the watch ended early: %v", err)
 	}

@@ -37,7 +37,7 @@ func (d *delayedKV) Txn(ctx context.Context, request *pb.TxnRequest, _ ...grpc.C
 func (d *delayedKV) Range(ctx context.Context, _ *pb.RangeRequest, _ ...grpc.CallOption) (*pb.RangeResponse, error) {
 	d.probeCount.Add(1)
 	sleepFor(ctx, d.latency)
-	return &pb.RangeResponse{}, nil
+	return &pb.RangeResponse{}, ctx.Err()
 }
 
 func TestSwapAfterASlowReadSendsNoProbe(t *testing.T) {

@@ -19,9 +19,9 @@ import (
 const (
 	listTimeout = 10 * time.Second
 	// progressInterval is how often a watch requests a progress notification,
-	// and watchTimeout how long it may then be silent before it is reopened.
+	// and watchTimeout how long it may then be silent before its endpoint is probed.
 	progressInterval = time.Second
-	watchTimeout     = 2500 * time.Millisecond
+	watchTimeout     = 1500 * time.Millisecond
 	// Notifications are notifyDelayPerKey apart for each key, because the cost
 	// of handling one grows with the key count.
 	notifyDelayPerKey = time.Millisecond
@@ -148,8 +148,12 @@ func (m *mirror[Value]) watchEndpoint(ctx context.Context, target *endpoint) (wa
 	// WithRequireLeader makes a partitioned etcd member end the stream.
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
-	timeout := time.AfterFunc(watchTimeout, cancel)
-	defer timeout.Stop()
+	silence := time.NewTicker(watchTimeout)
+	defer silence.Stop()
+	go func() {
+		defer cancel()
+		waitForFailedProbe(ctx, target, silence.C)
+	}()
 	stream, err := target.Watch(ctx)
 	if err != nil {
 		return false, err
@@ -164,7 +168,7 @@ func (m *mirror[Value]) watchEndpoint(ctx context.Context, target *endpoint) (wa
 		if err != nil {
 			return wasCreated, err
 		}
-		timeout.Reset(watchTimeout)
+		silence.Reset(watchTimeout)
 		revision := response.Header.GetRevision()
 		switch {
 		case response.Canceled, response.Header.GetClusterId() != m.clusterID, response.Created && revision < m.revision:
@@ -183,6 +187,23 @@ func (m *mirror[Value]) watchEndpoint(ctx context.Context, target *endpoint) (wa
 			if !m.messageLimiter.Allow() {
 				return wasCreated, errMessageRate
 			}
+		}
+	}
+}
+
+// waitForFailedProbe probes target at each tick, until that fails or ctx ends.
+//
+// Silence alone must not end a watch. To resume one, etcd decodes every change of any key
+// since its revision while it blocks all writes and watches, which silences the others.
+func waitForFailedProbe(ctx context.Context, target *endpoint, ticks <-chan time.Time) {
+	for err := error(nil); err == nil; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			probe, cancel := context.WithTimeout(ctx, requestTimeout)
+			_, err = target.Range(probe, &pb.RangeRequest{Key: []byte(unusedKey), Serializable: true})
+			cancel()
 		}
 	}
 }
