@@ -70,6 +70,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 
 - [CPU per token](cpu-per-token.md)
 - [Cost of the new core](cost.md)
+- [The gateway's cost](gateway-cost.md)
 - [Client writes](client-writes.md)
 - [Connections and writers](connections.md)
 - [Block memory](block-memory.md) (partly replaced)
