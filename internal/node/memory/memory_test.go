@@ -1,0 +1,138 @@
+package memory_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/node/admission"
+	"github.com/caldera-inference/tandem/internal/node/blockstore"
+	"github.com/caldera-inference/tandem/internal/node/memory"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/nodetest"
+)
+
+// review does what the review of a session does, with a log of one block's size.
+func review(n *nodetest.Node, s *nodetest.Session) {
+	n.AdvanceClocks(time.Second)
+	s.Blocks.Review(n.Now.Monotonic, false, 0)
+	s.Blocks.SetUsage(&admission.Usage{LogBytes: nodetest.BlockSize, IsSpare: s.Role == wire.RoleStandby})
+}
+
+// addSession adds a session with four blocks that no other has.
+func addSession(n *nodetest.Node, role wire.Role, isRunning bool) *nodetest.Session {
+	s := n.AddSession("tenant/id", role)
+	s.StartTurn(uint32(s.UID), 4, 1)
+	if !isRunning {
+		s.FinishTurn()
+	}
+	review(n, s)
+	return s
+}
+
+type eviction struct {
+	UID  wire.UID
+	Kind memory.Eviction
+}
+
+// shrinkMemory sets the memory to just over blockCount blocks, and returns the distinct evictions.
+func shrinkMemory(n *nodetest.Node, blockCount int64) (evictions []eviction) {
+	n.Settings.MemoryBytes = blockCount*nodetest.BlockSize + 1
+	n.Memory.EnforceLimit(func(uid wire.UID, kind memory.Eviction) {
+		evictions = append(evictions, eviction{uid, kind})
+		blocks := &n.Sessions[uid-1].Blocks
+		usage := *blocks.GetUsage()
+		if kind == memory.EvictionLog {
+			usage = admission.Usage{}
+		}
+		blocks.SetUsage(&usage)
+	})
+	return slices.Compact(evictions)
+}
+
+func TestEvictionOrder(t *testing.T) {
+	n := nodetest.NewNode(1)
+	lowerTurn, higherTurn := addSession(n, wire.RoleBuddy, true), addSession(n, wire.RoleOwner, true)
+	recent, old := addSession(n, wire.RoleOwner, true), addSession(n, wire.RoleBuddy, false)
+	recent.FinishTurn()
+	review(n, recent)
+	review(n, old) // only a change of the log counts as use
+	moved := addSession(n, wire.RoleBuddy, false)
+	moved.Blocks.ApplyRecency(memory.Recency{LogLength: moved.Log.GetLength(), ChangedAt: 1})
+	review(n, moved)
+	standby := addSession(n, wire.RoleStandby, true)
+
+	nodetest.RequireEqual(t, "evictions at the limit", shrinkMemory(n, 30), nil)
+	nodetest.RequireEqual(t, "evictions", shrinkMemory(n, 9), []eviction{
+		{standby.UID, memory.EvictionBlocks},
+		{moved.UID, memory.EvictionBlocks}, {old.UID, memory.EvictionBlocks}, {recent.UID, memory.EvictionBlocks},
+		{standby.UID, memory.EvictionLog},
+		{higherTurn.UID, memory.EvictionTurn}, {higherTurn.UID, memory.EvictionBlocks},
+	})
+	nodetest.RequireEqual(t, "blocks of the turn with the lowest UID", lowerTurn.Blocks.CountListed(), 4)
+}
+
+func TestIdleSessionLosesOnlyTheExcessUntilItsNextTurn(t *testing.T) {
+	n := nodetest.NewNode(1)
+	s := addSession(n, wire.RoleOwner, false)
+	s.StoreBlocks(0, 4)
+	shrinkMemory(n, 4)
+	nodetest.RequireEqual(t, "released handles", n.Released, []blockstore.Handle{nodetest.NewBlock(3).Handle})
+	review(n, s)
+	nodetest.RequireEqual(t, "blocks after a review", s.Blocks.CountListed(), 3)
+	s.StartTurn(1, 1, 1)
+	nodetest.RequireEqual(t, "blocks of the next turn", s.Blocks.CountListed(), 5)
+}
+
+func TestSuspendedTurnResumesOnceItFits(t *testing.T) {
+	n := nodetest.NewNode(1)
+	first, second := addSession(n, wire.RoleOwner, true), addSession(n, wire.RoleOwner, true)
+	shrinkMemory(n, 9)
+	review(n, second)
+	nodetest.RequireEqual(t, "IsSuspended beside the first turn", second.Blocks.IsSuspended(), true)
+	first.FinishTurn()
+	review(n, first)
+	review(n, second)
+	nodetest.RequireEqual(t, "IsSuspended", second.Blocks.IsSuspended(), false)
+	nodetest.RequireEqual(t, "evictions", shrinkMemory(n, 9), []eviction{{first.UID, memory.EvictionBlocks}})
+}
+
+func TestStandbyBlocksTakeOnlyFreeMemory(t *testing.T) {
+	n := nodetest.NewNode(1)
+	shrinkMemory(n, 8)
+	nodetest.RequireEqual(t, "blocks of the first standby", addSession(n, wire.RoleStandby, true).Blocks.CountListed(), 4)
+	second := addSession(n, wire.RoleStandby, false)
+	nodetest.RequireEqual(t, "blocks of the second standby", second.Blocks.CountListed(), 0)
+	second.Role = wire.RoleBuddy
+	second.Blocks.RestoreBlocks()
+	nodetest.RequireEqual(t, "its blocks as a buddy", second.Blocks.CountListed(), 4)
+}
+
+func TestBlocksAreSharedWithinATenantAndFollowTheLog(t *testing.T) {
+	n := nodetest.NewNode(1)
+	for _, key := range []string{"a/first", "a/second", "b/first"} {
+		n.AddSession(key, wire.RoleOwner).StartTurn(7, 4, 1)
+	}
+	n.Sessions[0].StoreBlocks(0, 4)
+	s := n.Sessions[1]
+	nodetest.RequireEqual(t, "blocks of the same tenant", s.Blocks.CountHeld(), 4)
+	nodetest.RequireEqual(t, "blocks of another tenant", n.Sessions[2].Blocks.CountHeld(), 0)
+	s.FinishTurn()
+	edit := wire.Patch{Keep: 3*nodetest.TokensPerBlock - 1, Suffix: make([]byte, 100*wire.TokenSize)}
+	s.AppendEntry(wire.Entry{Kind: wire.EntryTurn, Turn: &wire.Turn{MaxTokens: 1, Fingerprint: n.Settings.Fingerprint, Context: edit}})
+	nodetest.RequireEqual(t, "blocks after an edit of the third", s.Blocks.CountHeld(), 2)
+}
+
+func TestOldestCachesExpireOnceLogsExceedTheirShare(t *testing.T) {
+	n := nodetest.NewNode(1)
+	var expired []wire.UID
+	for _, isCache := range []bool{false, true, true, true} {
+		s := addSession(n, wire.RoleOwner, false)
+		if isCache {
+			s.AppendEntry(wire.Entry{Kind: wire.EntryErase})
+		}
+		s.Blocks.SetUsage(&admission.Usage{LogBytes: n.Settings.MemoryBytes * 7 / 100})
+		n.Memory.ExpireCaches(func(uid wire.UID, _ memory.Eviction) { expired = append(expired, uid) })
+	}
+	nodetest.RequireEqual(t, "expired sessions", expired, []wire.UID{2})
+}

@@ -1,0 +1,118 @@
+package tracker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/nodetest"
+)
+
+// fixture owns a stream of 40 blocks and one token, with buddy 2 and standby 3.
+type fixture struct {
+	*nodetest.Node
+	*nodetest.Session
+	Tracker
+}
+
+func newFixture() *fixture {
+	f := &fixture{Node: nodetest.NewNode(3)}
+	f.Session = f.AddSession("tenant/id", wire.RoleOwner)
+	f.StartTurn(1, 40, 100)
+	f.GenerateTokens(1)
+	f.StoreBlocks(0, 40)
+	services := &Services{Settings: f.Settings, Now: &f.Now, Peers: f.Peers, ProtectionDelay: &f.Recorder.ProtectionDelay}
+	f.Tracker = New(services, wire.Record{Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2}}, &f.Log, &f.Blocks, 0)
+	f.SetRole(3, wire.RoleStandby)
+	return f
+}
+
+// replicateLog sends an Append, which the follower id acknowledges with blocks.
+func (f *fixture) replicateLog(id wire.MemberID, blocks wire.BlockProgress) {
+	ack := &wire.Ack{Epoch: 1, Index: f.GetNextIndex(), Length: f.Log.GetLength(), Blocks: blocks}
+	f.AnnounceCheckpoint(&wire.Checkpoint{Length: ack.Length})
+	f.RecordAck(f.FindFollower(id), ack)
+	f.CommitAppends()
+}
+
+func TestGenerationWaitsOnlyForVoters(t *testing.T) {
+	f := newFixture()
+	requireCeiling := func(expected int) {
+		t.Helper()
+		ceiling, isKnown := f.ComputeCeiling()
+		nodetest.RequireEqual(t, "ceiling", ceiling, expected)
+		nodetest.RequireEqual(t, "isKnown", isKnown, expected != 0)
+	}
+	requireCeiling(0)
+	f.replicateLog(2, wire.BlockProgress{Frontier: 25})
+	requireCeiling(25*nodetest.TokensPerBlock + 256)
+	f.replicateLog(2, wire.BlockProgress{Frontier: 40})
+	requireCeiling(641 + maxUncommittedTokens)
+	f.GenerateTokens(80)
+	requireCeiling(641 + maxUncommittedTokens)
+	f.replicateLog(2, wire.BlockProgress{Frontier: 40})
+	requireCeiling(640 + 100)
+	f.FinishTurn()
+	f.StartTurn(2, 1, 100)
+	requireCeiling(0)
+}
+
+func TestProtectionFollowsTheBuddysBlocks(t *testing.T) {
+	type protection struct {
+		CompleteCopies          int
+		IsRepairing, MayRelease bool
+	}
+	for name, test := range map[string]struct {
+		isIdle   bool
+		blocks   wire.BlockProgress
+		expected protection
+	}{
+		"at the lag bound":      {false, wire.BlockProgress{Frontier: 24}, protection{2, false, true}},
+		"beyond the lag bound":  {false, wire.BlockProgress{Frontier: 23}, protection{1, false, true}},
+		"older block absent":    {false, wire.BlockProgress{Frontier: 40, Missing: 1}, protection{1, true, false}},
+		"evicted during a turn": {false, wire.BlockProgress{Missing: 40, IsEvicted: true}, protection{1, true, false}},
+		"copying while idle":    {true, wire.BlockProgress{Missing: 40}, protection{1, true, true}},
+		"evicted while idle":    {true, wire.BlockProgress{Missing: 40, IsEvicted: true}, protection{1, false, true}},
+	} {
+		f := newFixture()
+		f.Settings.HoldUntilCopied = true
+		if test.isIdle {
+			f.FinishTurn()
+		}
+		f.replicateLog(2, test.blocks)
+		nodetest.RequireEqual(t, name, protection{f.CountCompleteCopies(), f.IsRepairing(), f.MayRelease()}, test.expected)
+	}
+}
+
+func TestFailedBuddyIsNoCopy(t *testing.T) {
+	for name, fail := range map[string]func(*fixture){
+		"crash":       func(f *fixture) { f.Peers.HandleRefused(2) },
+		"rejection":   func(f *fixture) { f.FindFollower(2).HasRejected = true },
+		"ack timeout": func(f *fixture) { f.AdvanceClocks(1) },
+	} {
+		f := newFixture()
+		f.replicateLog(3, wire.BlockProgress{Frontier: 40})
+		f.replicateLog(2, wire.BlockProgress{Frontier: 40})
+		f.AnnounceCheckpoint(&wire.Checkpoint{Length: f.Log.GetLength()})
+		f.AdvanceClocks(3 * f.Settings.SuspectTimeout)
+		nodetest.RequireEqual(t, "copies before the "+name, f.CountCompleteCopies(), 3)
+		fail(f)
+		nodetest.RequireEqual(t, "failed buddy after the "+name, f.FindFailedBuddy(), 2)
+		nodetest.RequireEqual(t, "copies after the "+name, f.CountCompleteCopies(), 2)
+	}
+}
+
+func TestRepairEndsOnceWithTheBuddysReport(t *testing.T) {
+	f := newFixture()
+	f.StartRepair()
+	var durations []time.Duration
+	for _, missingCount := range []int{40, 0, 0, 0} {
+		f.AdvanceClocks(time.Second)
+		duration, hasEnded := f.ReviewRepair()
+		if hasEnded {
+			durations = append(durations, duration)
+		}
+		f.replicateLog(2, wire.BlockProgress{Frontier: 40, Missing: missingCount})
+	}
+	nodetest.RequireEqual(t, "durations", durations, []time.Duration{3 * time.Second})
+}

@@ -1,0 +1,83 @@
+package prefix
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// publisherFixture is node 1, which owns the sessions with the UIDs from 1 to sessionCount. All
+// have the same signature.
+type publisherFixture struct {
+	*Publisher
+	sessionCount wire.UID
+	hintCounts   map[wire.MemberID]int
+}
+
+var publishedRequest = newTextRequest(longText[:10_000])
+
+// newPublisherFixture makes node 1 one of the two index nodes.
+func newPublisherFixture(sessionCount wire.UID) *publisherFixture {
+	f, nodes := &publisherFixture{hintCounts: map[wire.MemberID]int{}}, generateNodes(2, 2)
+	f.Publisher = NewPublisher(nodes[0], NewIndex(), f, f)
+	f.SetMembers(nodes)
+	f.PublishHints(0)
+	f.sessionCount = sessionCount
+	return f
+}
+
+func (f *publisherFixture) Send(to wire.MemberID, _ wire.Message) { f.hintCounts[to]++ }
+
+func (f *publisherFixture) ListUIDs() (uids []wire.UID) {
+	for uid := range f.sessionCount {
+		uids = append(uids, uid+1)
+	}
+	return uids
+}
+
+func (f *publisherFixture) DescribeHint(uid wire.UID) *wire.Hint {
+	if uid > f.sessionCount {
+		return nil
+	}
+	return newHint(uid, publishedRequest)
+}
+
+// requireTick runs a tick at now, after which each peer must have had expected hints in all.
+func (f *publisherFixture) requireTick(t *testing.T, now clock.Running, expected map[wire.MemberID]int) {
+	t.Helper()
+	f.PublishHints(now)
+	if !maps.Equal(f.hintCounts, expected) {
+		t.Fatalf("hintCounts is %v, expected %v", f.hintCounts, expected)
+	}
+}
+
+func TestMovedSessionIsPublishedWhenDueAndWithdrawnAtItsEnd(t *testing.T) {
+	f := newPublisherFixture(1)
+	f.QueueSession(1, 10)
+	f.QueueSession(2, 10) // no longer owned
+	f.requireTick(t, 9, nil)
+	f.requireTick(t, 10, map[wire.MemberID]int{2: 1})
+	if findBest(f.index, publishedRequest).Record.UID != 1 {
+		t.Error("the node's own index lacks the hint")
+	}
+	final := f.DescribeHint(1)
+	final.Record = wire.Record{UID: 1, Epoch: 2, Failure: wire.CodeSessionDeleted}
+	f.WithdrawHint(final)
+	f.requireTick(t, 11, map[wire.MemberID]int{2: 2})
+	if findBest(f.index, publishedRequest).Record.UID != 0 {
+		t.Error("the node's own index keeps the withdrawn hint")
+	}
+}
+
+func TestOnlyANewIndexNodeGetsAllHintsInSlices(t *testing.T) {
+	const sessionCount = 2*maxTickHints + 1
+	f, nodes := newPublisherFixture(sessionCount), generateNodes(3, 3)
+	f.SetMembers(nodes[:2])
+	f.requireTick(t, 1, nil)
+	f.SetMembers(nodes[1:])
+	for _, expected := range []int{maxTickHints, 2 * maxTickHints, sessionCount, sessionCount} {
+		f.requireTick(t, 1, map[wire.MemberID]int{3: expected})
+	}
+}
