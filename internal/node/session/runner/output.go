@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -28,12 +27,19 @@ const (
 // HandleOutput takes an event of the sequence, and the references to its blocks. err reports
 // that the sequence has failed.
 func (r *Runner) HandleOutput(output *generation.Output, err error) Outcome {
+	mismatch := r.verifyBlocks(output.Blocks)
+	if mismatch != nil {
+		r.services.Index.DiscardBlocks(output.Blocks...)
+		r.CloseSequence()
+		r.sequence = nil // its token and its later blocks are wrong too
+		err = mismatch
+	}
 	isToken := err == nil && output.Kind == engine.EventToken && r.IsOpen()
 	if isToken {
 		r.appendToken(output)
 	}
-	if len(output.Blocks) > 0 {
-		err = cmp.Or(r.storeBlocks(output.Blocks), err)
+	if len(output.Blocks) > 0 && mismatch == nil {
+		r.storeBlocks(output.Blocks)
 	}
 	if err != nil && r.log.IsRunning() {
 		r.reporter.ReportEvent(telemetry.EventEngineFailed, telemetry.Cause(err.Error()))
@@ -67,17 +73,23 @@ func (r *Runner) appendToken(output *generation.Output) {
 	}
 }
 
-// storeBlocks checks the sequence's newest blocks against the log, if the engine is exact.
-func (r *Runner) storeBlocks(blocks []blockstore.Block) error {
+// verifyBlocks checks the sequence's newest blocks against the log, if the engine is exact.
+func (r *Runner) verifyBlocks(blocks []blockstore.Block) error {
 	settings, checksums := r.services.Settings, r.log.GetChecksums()
 	for offset, block := range blocks {
 		index := r.sequence.BlockCount - len(blocks) + offset
 		if settings.Engine.IsExact && index < len(checksums) && block.Checksum != checksums[index] {
-			r.services.Index.DiscardBlocks(blocks[offset:]...)
-			r.CloseSequence()
-			r.sequence = nil // its later blocks are wrong too
 			return fmt.Errorf("recomputed block %d has checksum %x, expected %x", index, block.Checksum, checksums[index])
 		}
+	}
+	return nil
+}
+
+// storeBlocks takes the sequence's newest blocks.
+func (r *Runner) storeBlocks(blocks []blockstore.Block) {
+	settings := r.services.Settings
+	for offset, block := range blocks {
+		index := r.sequence.BlockCount - len(blocks) + offset
 		r.services.Index.StoreBlock(r.blocks.GetList(), index, block)
 		if index < settings.CountBlocks(r.sequence.GetStartLength()) {
 			r.reporter.TokensPrefilled += uint64(settings.Engine.TokensPerBlock)
@@ -87,7 +99,6 @@ func (r *Runner) storeBlocks(blocks []blockstore.Block) error {
 		}
 	}
 	r.logChecksums()
-	return nil
 }
 
 // logChecksums records the checksums of the held blocks that the log lacks.

@@ -1,0 +1,145 @@
+package runner
+
+import (
+	"fmt"
+	"io"
+	"testing"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/node/generation"
+	"github.com/caldera-inference/tandem/internal/node/memory"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/nodetest"
+)
+
+// fixture is a Runner with a scripted engine.
+type fixture struct {
+	*nodetest.Node
+	*nodetest.Session
+	runner Runner
+	// start is the latest engine.CommandStart.
+	start generation.Command
+}
+
+// newFixture adds a session to n whose turn has an input of 20 blocks and at most three tokens.
+func newFixture(n *nodetest.Node) *fixture {
+	f := &fixture{Node: n, Session: n.AddSession("tenant/id", wire.RoleOwner)}
+	f.StartTurn(1, 20, 3)
+	reporter := telemetry.NewReporter(&n.Recorder, "tenant/id", &wire.Record{}, &f.Log)
+	f.runner = New(&Services{
+		Settings: n.Settings, Now: &n.Now, Scheduler: n.Scheduler, Index: n.Index, Engine: f,
+		FindBlocks: func(uid wire.UID) *memory.Context { return &n.Sessions[uid-1].Blocks },
+	}, f.UID, &f.Log, &f.Blocks, &reporter, nil)
+	return f
+}
+
+func (f *fixture) SendCommands(commands []generation.Command) {
+	for _, command := range commands {
+		if command.Kind == engine.CommandStart {
+			f.start = command
+		}
+	}
+}
+
+func (f *fixture) requirePhase(t *testing.T, expected Phase) {
+	t.Helper()
+	nodetest.RequireEqual(t, "phase", f.runner.Review(false), expected)
+	if expected == PhaseRunning {
+		f.runner.SetCeiling(1000)
+	}
+}
+
+// emitEvent passes event for the latest sequence, which publishes the blocks in [from, to).
+func (f *fixture) emitEvent(event engine.Event, from, to int) Outcome {
+	event.ID = f.start.ID
+	output := &generation.Output{Event: event}
+	for index := from; index < to; index++ {
+		output.Blocks = append(output.Blocks, nodetest.NewBlock(index))
+	}
+	sequence, err := f.Scheduler.HandleOutput(f.Now.Running, output)
+	if sequence == nil || !f.runner.UsesSequence(sequence) {
+		return OutcomePrefill
+	}
+	return f.runner.HandleOutput(output, err)
+}
+
+var token = engine.Event{Kind: engine.EventToken, State: []byte("state")}
+
+func TestTurnEndsWithItsReason(t *testing.T) {
+	for finish, reason := range map[engine.Finish]wire.FinishReason{
+		engine.FinishNone: wire.FinishLength, engine.FinishStop: wire.FinishStop, engine.FinishToolCalls: wire.FinishToolCalls,
+	} {
+		f := newFixture(nodetest.NewNode(1))
+		f.StoreBlocks(0, 5)
+		f.requirePhase(t, PhaseRunning)
+		outcomes := []Outcome{f.emitEvent(token, 5, 20), f.emitEvent(token, 0, 0), f.emitEvent(engine.Event{Kind: engine.EventToken, Finish: finish}, 0, 0)}
+		nodetest.RequireEqual(t, "outcomes", outcomes, []Outcome{OutcomeToken, OutcomeToken, OutcomeFinished})
+		nodetest.RequireEqual(t, "done event", f.Log.ReadDone(f.Log.GetLastTurn()), wire.Done{Reason: reason, InputTokens: 320, CachedTokens: 80, OutputTokens: 3, ContextTokens: 323})
+		f.requirePhase(t, PhaseIdle)
+	}
+}
+
+func TestCancelledTurnKeepsLateBlocksButNoToken(t *testing.T) {
+	f := newFixture(nodetest.NewNode(1))
+	f.requirePhase(t, PhaseRunning)
+	f.runner.FinishTurn(wire.FinishCancelled)
+	f.emitEvent(token, 0, 20)
+	nodetest.RequireEqual(t, "output tokens", f.Log.CountOutputTokens(), 0)
+	nodetest.RequireEqual(t, "checksums", len(f.Log.GetChecksums()), 20)
+}
+
+func TestSharedPrefixIsComputedOnce(t *testing.T) {
+	n := nodetest.NewNode(1)
+	first, second := newFixture(n), newFixture(n)
+	first.requirePhase(t, PhaseRunning)
+	second.requirePhase(t, PhaseWaiting)
+	first.emitEvent(engine.Event{Kind: engine.EventProgress}, 0, 12)
+	second.requirePhase(t, PhaseWaiting)
+	first.runner.FinishTurn(wire.FinishCancelled)
+	second.requirePhase(t, PhaseRunning)
+	nodetest.RequireEqual(t, "blocks at the start", len(second.start.Blocks), 12)
+}
+
+func TestSequenceRestartsBeforeADamagedBlock(t *testing.T) {
+	f := newFixture(nodetest.NewNode(1))
+	f.requirePhase(t, PhaseRunning)
+	f.emitEvent(token, 0, 20)
+	f.Index.DropBlock(f.Blocks.GetList(), 2)
+	f.requirePhase(t, PhaseRunning)
+	nodetest.RequireEqual(t, "blocks at the start", len(f.start.Blocks), 2)
+	nodetest.RequireEqual(t, "sequence", *f.start.Sequence, engine.Sequence{Model: "model", Tokens: f.Log.GetTokens(), OutputStart: 320, State: token.State, IsRebuild: true})
+	nodetest.RequireEqual(t, "outcome", f.emitEvent(token, 2, 20), OutcomeToken)
+	nodetest.RequireEqual(t, "BlocksRebuilt", f.Recorder.BlocksRebuilt, 18)
+}
+
+func TestExactEngineYieldsNoTokenFromAWrongRebuild(t *testing.T) {
+	type result struct {
+		Outcome                                  Outcome
+		OutputTokens, HeldBlocks, ReleasedBlocks int
+	}
+	for isExact, expected := range map[bool]result{true: {OutcomeFailed, 1, 0, 20}, false: {OutcomeToken, 2, 20, 0}} {
+		f := newFixture(nodetest.NewNode(1))
+		f.Settings.Engine.IsExact = isExact
+		f.GenerateTokens(1)
+		f.requirePhase(t, PhaseRunning)
+		outcome := f.emitEvent(token, 100, 120)
+		nodetest.RequireEqual(t, fmt.Sprint("result with IsExact ", isExact), result{outcome, f.Log.CountOutputTokens(), f.Blocks.CountHeld(), len(f.Released)}, expected)
+	}
+}
+
+func TestThirdFailureWithoutProgressEndsTheSession(t *testing.T) {
+	f := newFixture(nodetest.NewNode(1))
+	for index, expected := range []Phase{PhaseWaiting, PhaseWaiting, PhaseWaiting, PhaseUnrecoverable} {
+		f.requirePhase(t, PhaseRunning)
+		if index == 1 {
+			f.emitEvent(token, 0, 20)
+		}
+		nodetest.RequireEqual(t, "outcome", f.emitEvent(engine.Event{Kind: engine.EventClosed, Err: io.EOF}, 0, 0), OutcomeFailed)
+		f.Scheduler.TakeCommands(f.Now, f.SendCommands) // starts a health probe, which passes
+		f.emitEvent(token, 0, 0)
+		f.emitEvent(engine.Event{Kind: engine.EventClosed}, 0, 0)
+		f.requirePhase(t, expected)
+		f.AdvanceClocks(localRetryDelay)
+	}
+}
