@@ -125,7 +125,7 @@ func (f *Follower) SendAck() {
 func (f *Follower) ReportBlocks() {
 	progress, last := f.GetBlockProgress(), f.acknowledged
 	wasCurrent := last.Missing == 0 && last.Frontier+f.services.Settings.CountLagBlocks()/2 >= f.ownerBlocks
-	hasRegressed := progress.Frontier < last.Frontier || progress.IsEvicted != last.IsEvicted
+	hasRegressed := progress.Frontier < last.Frontier || progress.Missing > last.Missing || progress.IsEvicted != last.IsEvicted
 	if hasRegressed || (progress != last && !wasCurrent) {
 		f.SendAck()
 	}
