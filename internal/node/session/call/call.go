@@ -6,6 +6,7 @@ package call
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -57,18 +58,24 @@ func New(services *Services, gateway wire.MemberID, request *wire.Request) *Call
 		request.After = 0
 	}
 	if c.StartsTurn() {
-		c.digest = computeDigest(request)
+		c.digest = c.computeDigest()
 	}
 	return c
 }
 
 // computeDigest covers the fields in which a repeated request must equal the original.
-func computeDigest(request *wire.Request) uint64 {
+func (c *Call) computeDigest() uint64 {
+	request := c.Request
 	fields := fmt.Appendf(nil, "%d %q %d %d", request.MaxTokens, request.Stop, request.Nonce, xxh3.Hash(request.Parameters))
 	if request.Operation != wire.OperationTurn {
-		fields = fmt.Appendf(fields, " %q %d", request.Model, request.Seed)
+		fields = fmt.Appendf(fields, " %q %d %t", request.Model, request.Seed, c.needsRandomSeed())
 	}
 	return xxh3.HashSeed(request.Input, xxh3.Hash(fields))
+}
+
+// needsRandomSeed reports whether the request omits a seed that has no default.
+func (c *Call) needsRandomSeed() bool {
+	return !c.Request.HasSeed && !slices.Contains(c.services.Settings.Engine.EndlessModels, c.Request.Model)
 }
 
 // StartsTurn reports whether the call starts a turn, unless it is a repetition.

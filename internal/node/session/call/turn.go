@@ -71,7 +71,7 @@ func (c *Call) BuildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 	} else {
 		turn.Context.Keep = sessionlog.CountCommonPrefix(input, log.GetTokens())
 		input = input[turn.Context.Keep:]
-		if !request.HasSeed && !slices.Contains(settings.Engine.EndlessModels, turn.Model) {
+		if c.needsRandomSeed() {
 			turn.Seed = c.services.Random.Uint64()
 		}
 	}
