@@ -21,6 +21,10 @@ const (
 	MaxTextSize = 1 << 16
 )
 
+// MaxTokensPerBlock is the largest Info.TokensPerBlock. Generation waits while a buddy's blocks
+// lag by 256 tokens, so a block must be complete and published well before that.
+const MaxTokensPerBlock = 128
+
 // ErrInvalidInput marks an error of Render that the client's request caused. The
 // client receives the error's text with status 400.
 var ErrInvalidInput = errors.New("invalid input")
@@ -66,6 +70,8 @@ func (i Info) Validate() error {
 		return fmt.Errorf("the engine's Models %q and Fingerprint %q must not be empty", i.Models, i.Fingerprint)
 	case i.BlockSize <= 0 || i.TokensPerBlock <= 0:
 		return fmt.Errorf("the engine's BlockSize %d and TokensPerBlock %d must be positive", i.BlockSize, i.TokensPerBlock)
+	case i.TokensPerBlock > MaxTokensPerBlock:
+		return fmt.Errorf("the engine's TokensPerBlock %d must be at most %d", i.TokensPerBlock, MaxTokensPerBlock)
 	case i.StateSize < 0 || i.StateSize > MaxStateSize:
 		return fmt.Errorf("the engine's StateSize %d must be from 0 to %d", i.StateSize, MaxStateSize)
 	default:

@@ -81,23 +81,19 @@ func NewDefaultConfig() Config {
 
 // Validate reports every setting that is out of range, by its flag name.
 func (c *Config) Validate() error {
-	var problems []error
+	problems := []error{c.Engine.Validate()}
 	require := func(valid bool, format string, arguments ...any) {
 		if !valid {
 			problems = append(problems, fmt.Errorf(format, arguments...))
 		}
 	}
 	const maxContextTokens = wire.MaxInputSize / wire.TokenSize
-	require(c.Engine.BlockSize > 0 && c.Engine.TokensPerBlock > 0,
-		"engine block size %d and tokens per block %d must be positive", c.Engine.BlockSize, c.Engine.TokensPerBlock)
 	require(c.MaxStreams > 0, "max-streams %d must be positive", c.MaxStreams)
 	require(c.MemoryBytes >= int64(c.Engine.BlockSize), "memory of %d bytes is less than one block of %d bytes", c.MemoryBytes, c.Engine.BlockSize)
 	require(c.LinkGbps > 0 && c.LinkGbps <= 1e6, "link-gbps %v must be above 0 and at most 1000000", c.LinkGbps)
 	require(c.TokenRate == 0 || c.TokenRate >= 0.001 && c.TokenRate <= 1e6, "token-rate %v must be 0 or from 0.001 to 1000000", c.TokenRate)
 	require(c.BuddyCount == 1 || c.BuddyCount == 2, "buddies %d must be 1 or 2", c.BuddyCount)
 	require(c.LinkShare > 0 && c.LinkShare <= 1, "link-share %v must be above 0 and at most 1", c.LinkShare)
-	require(len(c.Engine.Models) > 0, "the engine must have a model")
-	require(c.Engine.StateSize <= engine.MaxStateSize, "engine state size %d must be at most %d", c.Engine.StateSize, engine.MaxStateSize)
 	require(c.CacheTimeout >= 0, "cache-timeout %v must not be negative", c.CacheTimeout)
 	require(c.ScatterWidth >= c.BuddyCount, "scatter-width %d must be at least buddies %d", c.ScatterWidth, c.BuddyCount)
 	require(c.MaxContextTokens > 0 && c.MaxContextTokens <= maxContextTokens, "max-context-tokens %d must be from 1 to %d", c.MaxContextTokens, maxContextTokens)
