@@ -38,6 +38,8 @@ func formatField(name string, value reflect.Value) string {
 		return fmt.Sprint(typed)
 	case wire.DirectoryAction:
 		return [...]string{"read", "read-stale", "create", "swap", "revoke"}[typed]
+	case wire.Role:
+		return [...]string{"", "standby", "learner", "buddy", "owner"}[typed]
 	case wire.Object:
 		return [...]string{"log", "blocks"}[typed]
 	case wire.TransferPriority:
@@ -78,7 +80,10 @@ func formatEntries(data []byte) string {
 			return err.Error()
 		}
 		data = rest
-		names = append(names, map[wire.EntryKind]string{wire.EntryTurn: "turn", wire.EntryDone: "done", wire.EntryToken: formatText(entry.Text)}[entry.Kind])
+		names = append(names, map[wire.EntryKind]string{
+			wire.EntryTurn: "turn", wire.EntryDone: "done", wire.EntryToken: formatText(entry.Text),
+			wire.EntryCached: "cached", wire.EntryChecksums: "checksums",
+		}[entry.Kind])
 	}
 	return fmt.Sprint(names)
 }
