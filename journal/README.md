@@ -93,6 +93,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [One simulator for seeds and for the fleet](one-simulator.md)
 - [The fault suite](fault-suite.md)
 - [Tests of the core's packages](package-tests.md)
+- [Tests of the node's modules](module-tests.md)
 - [Independent check](independent-check.md) (replaced)
 - [Independent check of the new core](independent-check-of-new-core.md)
 - [Second review: compatibility, assumptions and structure](second-review.md)
