@@ -26,6 +26,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [Fencing and failure detection](fencing.md)
 - [Crash notification](crash-notification.md)
 - [A second observer for silence](second-observer.md)
+- [Contention, starvation and connections that trickle](cpu-contention.md)
 - [Slow and lossy nodes](slow-nodes.md)
 - [Splits with a bridge](relays.md)
 - [Fencing a delayed create](create-guard.md)

@@ -47,8 +47,8 @@ and 40 busy loops joined them four times for 14 s. Cells count the suspicions of
 
 **The goal for false failovers is missed.** In the third run, all suspicions came before 200 ms, so
 they were the short timeout's, and the margin removes most of those. In the last two, none did: the
-margin had turned it off, and the present core still had more stalls over 200 ms than 4db5984. Why
-is unknown. In the first run, which other work disturbed most, nodes also withdrew as unhealthy, and
+margin had turned it off, and the present core still had more stalls over 200 ms than 4db5984. [cpu-contention.md](cpu-contention.md)
+has the cause and the fix. In the first run, which other work disturbed most, nodes also withdrew as unhealthy, and
 a stream paused for 11.5 s against 1.2 s.
 
 The first stall of over 120 ms on a quiet machine cannot be told from a freeze. Where that matters
