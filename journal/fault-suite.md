@@ -301,3 +301,46 @@ that precedes the record.
 The default suite took 298 s, and the namespace tests 410 s in all. Running `TestSlowNode` in a
 second process beside the others would save 150 s, but three of its five scenarios then had waits
 of 3 to 5 s. Alone on the same two cores, its longest gap is 236 ms, so they run in sequence.
+
+## Flaky tests
+
+One run of `.ci/run` failed because the dashboard never showed "0 repairing, 9 failed". Either
+the product miscounted or the test expected the wrong number. A script repeated the scenario 48
+times and compared four counts. In 14 runs, rebalancing had moved a session after the test sampled
+its members. In one of them that changed the count: the test expected 12, while the members at
+the kill, the statuses and the page all gave 13. The product was right in all 48.
+
+Every suite was then repeated on 2 to 6 CPUs, usually beside another suite.
+
+| Failure | Runs | Cause | Change, and how strict it is |
+|---|---|---|---|
+| The dashboard's count | 1 of 48 | Above | Live and failed sessions on the page must sum to 60 before any request, and the failed ones must equal the statuses. An idle session must fail exactly if both members died. Which running sessions may fail is left to `TestAllReplicasLost`. The two pages are polled until they agree. |
+| `TestReconfiguration`: no swap was intercepted | 1 of 9 | A rebalancing move was prepared 3 ms before the cut, and replaced the buddy that the scenario had sampled | The harness samples members only while the proxies have seen no prepare of a move. No expectation changed. A flag that disables rebalancing would have removed it from every scenario. |
+| `TestLossDuringRepair`: "acknowledged 2711 bytes but had received 2688" | 1 of 9 | The proxies recorded appends 50 and 51 before 49, and the checker discarded bytes after a gap | It keeps them until the gap is filled in the same epoch. Every acknowledged byte must still have arrived. |
+| `TestTurnsOutgrowMemory`: 3,494 bytes above the limit | 1 of 9 | Metrics could be read between an input and the flush that evicts (inferred from the code) | A fix in the product: `Driver.View` first flushes a pending batch |
+| `TestIdleConnectionsYieldTheirDescriptors` | 1 of 2 | The listener's only error came before the connections counted as idle | The listener stays exhausted, as a real one does |
+| `TestSessionAPI/slow_reader` | 2 of 20 | A pooled connection whose receive buffer had grown (inferred: 0 of 80 since) | A new connection, and the same limit |
+| `TestSocketsCloseBeforeMemoryIsFreed` | 1 of 20 | SIGSTOP had not yet stopped all 32 threads | It waits for them |
+| `TestSessionAPI/largest` with the race detector | 3 of 3 under load | Instrumented nodes in one process stall for 450 ms on a million tokens, and refuse the create | **Looser:** `-short` skips it again, so it runs only without the race detector |
+
+### Stalls of single CPUs
+
+In an earlier failed run, several clusters suspected nodes within the same 100 ms, and the stall
+monitor excused none of them. It was one goroutine, which cannot see a stall of another CPU. Now
+each CPU has a pinned probe. The 60 ms and 1.5 s are unchanged, but **more failovers are excused**,
+because any CPU's stall counts.
+
+One unexcused failover remained, on 6 CPUs that also compiled and ran the race tests: a node was
+silent for 190 ms although no probe had just waited 60 ms. Reading each member's `schedstat` might explain it, at
+about 20,000 reads a second (computed); that was not built.
+
+### The schedule
+
+The mutation check, the linters, the model checks and their installations ran beside the tests on
+real time, and the simulator ran at normal priority beside the fault suite. Now all of the
+CPU-bound checks end first, the others run one after another, and `go test` runs one package for
+each six cores. Temporary files are in `/dev/shm`, as a precaution against slow fsyncs after an
+installation. So CI no longer runs etcd or the disk cache on a real disk; `go test ./...` still does.
+
+Two changes pay for that. The namespace tests run in up to three processes, 168 s instead of 350.
+PyTorch gets one thread: 133 s of CPU instead of 1,044, and the same wall time.
