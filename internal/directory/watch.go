@@ -14,6 +14,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 const (
@@ -109,6 +111,9 @@ func (m *mirror[Value]) followChanges(ctx context.Context) {
 		}
 		m.client.logger.Debug("directory watch ended", "prefix", m.prefix, "error", err)
 		endpointIndex = (endpointIndex + 1) % len(endpoints)
+		if status.Code(err) == codes.Canceled { // after seconds of silence
+			m.skipUnrelatedChanges(ctx)
+		}
 		switch {
 		case errors.Is(err, errHistoryLost):
 			remainingAttempts = 0
@@ -141,6 +146,21 @@ func (m *mirror[Value]) loadValues(ctx context.Context) error {
 		}
 	})
 	return nil
+}
+
+// skipUnrelatedChanges advances m.revision if no key under the prefix has changed, so that
+// etcd has little to replay for the next watch; see waitForFailedProbe.
+func (m *mirror[Value]) skipUnrelatedChanges(ctx context.Context) {
+	request := &pb.RangeRequest{
+		Key: []byte(m.prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(m.prefix)), MinModRevision: m.revision + 1, KeysOnly: true,
+	}
+	response, err := sendHedged(ctx, m.client, slowHedgeDelay, listTimeout, func(ctx context.Context, target *endpoint) (*pb.RangeResponse, error) {
+		return target.Range(ctx, request)
+	})
+	// Count ignores MinModRevision, and so reveals deletions.
+	if err == nil && response.Header.GetClusterId() == m.clusterID && len(response.Kvs) == 0 && response.Count == int64(len(m.values)) {
+		m.revision = response.Header.GetRevision()
+	}
 }
 
 // watchEndpoint applies the events from target until the stream fails.

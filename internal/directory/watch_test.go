@@ -8,6 +8,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+
+	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 )
 
 type silentWatchClient struct{}
@@ -29,4 +31,23 @@ func TestSilentWatchEndsOnlyIfItsEndpointIsSilentToo(t *testing.T) {
 			assertEqual(t, expectedLifetime, time.Since(start))
 		})
 	}
+}
+
+func TestMirrorSkipsOnlyUnrelatedChanges(t *testing.T) {
+	t.Parallel()
+	client := openClient(t, coordinatortest.Start(t)...)
+	values := newMirror(client.Client, "a/", func(value []byte) ([]byte, error) { return value, nil })
+	assertSkipped := func(expected bool, change *pb.RequestOp) {
+		t.Helper()
+		waitUntil(t, "the list succeeds", func() bool { return values.loadValues(t.Context()) == nil })
+		listRevision := values.revision
+		_, err := newTransaction(change)(t.Context(), client.endpoints[0])
+		assertNoError(t, err)
+		values.skipUnrelatedChanges(t.Context())
+		assertEqual(t, expected, values.revision > listRevision)
+	}
+	assertSkipped(false, newPut("a/1", "created", 0))
+	assertSkipped(true, newPut("b/1", "unrelated", 0))
+	assertSkipped(false, newPut("a/1", "modified", 0))
+	assertSkipped(false, newDelete("a/1"))
 }
