@@ -154,7 +154,7 @@ func (s *Session) Review() {
 	next := min(s.reviewProposals(), s.reviewRole(), s.reviewMembers(), s.reviewDirectory())
 	if s.role == wire.RoleNone && !s.isDependent() {
 		// A node loses all its roles at once, and freeing them at once would stall it.
-		expiresAt := s.usedAt.Add(retentionDuration - time.Duration(uint64(s.uid)%uint64(retentionDuration/2)))
+		expiresAt := s.usedAt.Add(retentionDuration - s.uid.GetJitter(retentionDuration/2))
 		if !s.record.Exists() || s.log.GetLength() == 0 || n.Now.Monotonic >= expiresAt {
 			s.remove()
 			return

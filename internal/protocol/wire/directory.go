@@ -17,6 +17,11 @@ type MemberID uint64
 // reused session ID does not revive an old epoch.
 type UID uint64
 
+// GetJitter returns a duration below limit, which spreads the timers of many sessions.
+func (u UID) GetJitter(limit time.Duration) time.Duration {
+	return time.Duration(uint64(u) % uint64(limit))
+}
+
 // Registration identifies one period of a member's presence in the directory.
 // Once ended, it never becomes valid again. Zero means not registered.
 type Registration int64

@@ -13,6 +13,9 @@ import (
 )
 
 const (
+	// searchSpread is the time over which a node's sessions repeat their searches. Each log
+	// occupies its new standby for milliseconds, so many at once would pause its streams.
+	searchSpread = 500 * time.Millisecond
 	// A drain with complete standbys is over before the delay of a search has reached drainRetryDelay.
 	drainRetryDelay = time.Second
 	// Idle sessions get no new standbys while more than maxExposedSessions lack a second member.
@@ -66,13 +69,20 @@ func (m *Mover) ReviewStandby(session *Session) clock.Monotonic {
 	if search.id != 0 || len(m.record.Buddies) > 1 {
 		return clock.Never
 	}
-	if m.services.Now.Monotonic >= search.retry.getRetryTime(m.services, false) {
+	if m.services.Now.Monotonic >= m.getSearchTime() {
 		m.selectStandby(session)
 	}
 	if search.id != 0 {
 		return clock.Never
 	}
-	return search.retry.getRetryTime(m.services, false)
+	return m.getSearchTime()
+}
+
+func (m *Mover) getSearchTime() clock.Monotonic {
+	if m.standby.retry.delay == 0 {
+		return 0
+	}
+	return m.standby.retry.getRetryTime(m.services, false).Add(m.record.UID.GetJitter(searchSpread))
 }
 
 // postponeStandby follows the loss of a node. Copies for new standbys would compete with

@@ -2,7 +2,6 @@ package proposer
 
 import (
 	"slices"
-	"time"
 
 	"github.com/caldera-inference/tandem/internal/node/admission"
 	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
@@ -81,7 +80,7 @@ func (p *Proposer) selectCandidates(size admission.Share) Verdict {
 // and no other member could save it (rule 13). The timeout varies by session, because each
 // failure frees memory that may save another.
 func (p *Proposer) isProtectionLost() bool {
-	jitter := time.Duration(uint64(p.GetNext().UID) % uint64(protectionTimeout/4))
+	jitter := p.GetNext().UID.GetJitter(protectionTimeout / 4)
 	maySurvive := func(id wire.MemberID) bool {
 		member := p.services.Peers.GetPeer(id)
 		return !member.IsRefused() && (member.Registered || !member.IsSuspected())
