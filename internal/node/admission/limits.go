@@ -94,11 +94,6 @@ func (l *Ledger) CountFreeSlots(priority wire.AdmissionPriority) int {
 	return min(limit.slots, limit.sentStreams) - l.totals.Owned.Streams - l.inheritable
 }
 
-// CountExcessBlocks returns the node's wire.Load.ExcessBlocks.
-func (l *Ledger) CountExcessBlocks() int {
-	return max(l.totals.CountSharedBlocks()-int(l.capacity.MemoryBytes/int64(l.capacity.BlockSize)), 0)
-}
-
 // Claim is a change of one session that the Ledger already includes.
 type Claim struct {
 	Priority      wire.AdmissionPriority
@@ -149,7 +144,6 @@ func (l *Ledger) DescribeLoad(domain Domain) wire.Load {
 	limit, shared := l.getLimits(wire.AdmissionNew), l.domains[domain]
 	load.FreeSlots = min(min(limit.slots, limit.sentStreams)-load.Generating-shared.Backed.Streams, limit.receivedStreams-load.Backed)
 	load.SharedBlocks = shared.CountSharedBlocks()
-	load.ExcessBlocks = l.CountExcessBlocks()
 	unusedSlots := l.GetStreamLimit() - load.Generating
 	if shared.Backed.Streams > unusedSlots {
 		load.Flags |= wire.LoadOvercommitted

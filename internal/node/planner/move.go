@@ -41,8 +41,6 @@ type Copy struct {
 	// IsComplete reports that it could continue without a rebuild, and IsRepairing that it
 	// is known to be far from that.
 	IsComplete, IsRepairing bool
-	// IsEvicted reports that its node keeps only a part of the blocks, or none.
-	IsEvicted bool
 }
 
 // Session is the planner's view of an owned session.
@@ -165,12 +163,8 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 func (p *Planner) selectReplacement(session *Session, move Move) wire.MemberID {
 	search := Search{
 		Blocks: session.Blocks, Streams: session.Streams, Priority: move.Priority,
-		Excluded: []wire.MemberID{move.Replaced},
+		Excluded: []wire.MemberID{move.Replaced}, Holders: []wire.MemberID{session.Standby.ID},
 		AllowsOtherEngine: session.Streams == 0 && move.Reason == ReasonDrain,
-	}
-	// A standby that has evicted the blocks saves no copy, and its memory is full.
-	if !session.Standby.IsEvicted {
-		search.Holders = []wire.MemberID{session.Standby.ID}
 	}
 	for _, buddy := range session.Buddies {
 		if buddy.ID != move.Replaced {

@@ -34,8 +34,6 @@ const (
 	// repair, rackWeight would send every copy to the one node that has just started.
 	rackWeight, repairRackWeight = 3, 0.5
 	backlogWeight                = 2
-	// evictionWeight keeps copies away from the nodes that already evict the most contexts.
-	evictionWeight = 8
 	// saturationFactor keeps new sessions and standbys away from a link that is behind.
 	saturationFactor = 4
 	// excessWeight keeps an even spread over racks from concentrating sessions on one pair.
@@ -81,7 +79,6 @@ func (p *Planner) selectBuddyBelow(maxCost float64, search *Search) wire.MemberI
 	if best.ID != 0 {
 		best.Load.FreeSlots -= search.Streams
 		best.Load.SharedBlocks += search.Blocks
-		best.Load.ExcessBlocks += min(best.Load.ExcessBlocks, search.Blocks)
 	}
 	return best.ID
 }
@@ -208,7 +205,6 @@ func (p *Planner) computeBuddyCost(search *Search, node Node) float64 {
 		// Survivors choose at the same moment, so a common preference would make them all
 		// copy to the same node.
 		cost += repairRackWeight*rackFraction + p.computeBacklogCost(node) + tieBreakWeight*p.config.Random.Float64()
-		cost += evictionWeight * computeFraction(load.ExcessBlocks, load.ExcessBlocks+ledger.CountExcessBlocks()+p.config.MemoryBlocks)
 	} else {
 		cost += rackWeight*rackFraction + saturationFactor*p.computeBacklogCost(node) + tieBreakWeight*(1-computeFraction(load.FreeBlocks, p.config.MemoryBlocks))
 	}

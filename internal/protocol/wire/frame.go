@@ -83,8 +83,6 @@ type Load struct {
 	// SharedBlocks is what the node would have to copy after the loss of the
 	// receiver's rack.
 	SharedBlocks int
-	// ExcessBlocks is by how much the contexts of which the node is a member exceed its memory.
-	ExcessBlocks int
 }
 
 // Has reports whether flag is set.
@@ -106,7 +104,7 @@ func (h *Header) Encode(buffer []byte) []byte {
 		buffer = binary.AppendUvarint(buffer, uint64(instant))
 	}
 	load := &h.Load
-	for _, count := range [...]int{int(load.Flags), load.Generating, load.Backed, load.FreeSlots, load.FreeBlocks, load.MissingBlocks, load.SharedBlocks, load.ExcessBlocks} {
+	for _, count := range [...]int{int(load.Flags), load.Generating, load.Backed, load.FreeSlots, load.FreeBlocks, load.MissingBlocks, load.SharedBlocks} {
 		buffer = appendInt(buffer, count)
 	}
 	return endElement(buffer, bodyStart)
@@ -119,7 +117,7 @@ func (h *Header) decode(flags byte, d *decoder) {
 	h.Previous = h.SentAt - d.readInstant()
 	h.Echo = d.readInstant()
 	h.LossAt = d.readInstant()
-	h.Load = Load{LoadFlags(d.readInt()), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readInt()}
+	h.Load = Load{LoadFlags(d.readInt()), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readInt()}
 }
 
 func (d *decoder) readInstant() clock.Monotonic {

@@ -65,7 +65,7 @@ func (m *Mover) DescribeSession(session *Session) planner.Session {
 	sendsNoBlocks := nodes.GetCounts().Stalled > 1 && slices.ContainsFunc(m.record.Buddies, nodes.IsStalled)
 	view.IsUrgent = status.IsLeaving || (m.log.IsRunning() && (view.Evacuation == planner.ReasonEngine || sendsNoBlocks))
 	for _, follower := range m.followers.ListFollowers() {
-		described := planner.Copy{ID: follower.ID, IsEvicted: follower.Ack.Blocks.IsEvicted, IsRepairing: follower.Ack.Epoch != 0 && m.followers.AwaitsRepair(follower)}
+		described := planner.Copy{ID: follower.ID, IsRepairing: follower.Ack.Epoch != 0 && m.followers.AwaitsRepair(follower)}
 		if follower.Role == wire.RoleBuddy {
 			described.IsComplete = m.followers.HasAllAvailable(follower)
 			view.Buddies = append(view.Buddies, described)
