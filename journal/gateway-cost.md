@@ -99,8 +99,8 @@ The last change cannot affect HTTP, so that column's last step is noise.
   500 ms of silence, and at the end of the response. The price is that a disconnect is noticed two tokens
   or up to 0.5 s later.
 - `crypto/tls` keeps its input buffers: 3 KiB after a handshake, and 11 KiB on average after these long prompts.
-  It has no call to free them, so `releaseTLSBuffers` resets the empty ones by reflection. It selects fields by
-  type, so another layout in a later Go only loses the gain.
+  It has no call to free them, so commit 43a871d reset the empty ones by reflection. **That was removed again:** it
+  wrote to a security library's private fields for 2 KiB, or 12 after long prompts, and missed the goal anyway.
 
 **The goal of 16 KiB with HTTPS is missed.** After a collection, about 8 KiB are live. The rest is the peak
 of the ramp: a handshake allocates 55 KiB, and flowing streams allocate too little to start

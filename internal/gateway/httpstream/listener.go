@@ -149,9 +149,6 @@ func adoptConnection(conn net.Conn, buffered []byte) *hijackedConn {
 		}
 		hijacked.socket = conn.(*clientSocket)
 	}
-	if tlsConn, isTLS := hijacked.Conn.(*tls.Conn); isTLS {
-		releaseTLSBuffers(tlsConn)
-	}
 	// Some clients send an empty line after a request's body.
 	hijacked.unread = bytes.TrimLeft(slices.Concat(buffered, hijacked.unread), "\r\n")
 	return hijacked
