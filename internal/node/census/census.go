@@ -15,16 +15,18 @@ type Counts struct {
 	Dependents int
 	// BackgroundChanges are reads and reconfigurations for which no client waits.
 	BackgroundChanges int
+	// EmptyStandbys are the owned sessions whose standby has none of the log yet.
+	EmptyStandbys int
 	// Moves, Handovers and Copies are those of planner.Activity.
 	Moves, Handovers, Copies int
 	// MissingBlocks are what the node lacks as a follower, and UnrepairedBlocks what its buddies lack.
 	MissingBlocks, UnrepairedBlocks int
 }
 
-func (c *Counts) listFields() [17]*int {
+func (c *Counts) listFields() [18]*int {
 	return [...]*int{
 		&c.Owned, &c.Cached, &c.Generating, &c.Backed, &c.Standing, &c.Transient, &c.Repairing, &c.StandbyIncomplete, &c.SameRack, &c.Sealed,
-		&c.Dependents, &c.BackgroundChanges, &c.Moves, &c.Handovers, &c.Copies, &c.MissingBlocks, &c.UnrepairedBlocks,
+		&c.Dependents, &c.BackgroundChanges, &c.EmptyStandbys, &c.Moves, &c.Handovers, &c.Copies, &c.MissingBlocks, &c.UnrepairedBlocks,
 	}
 }
 

@@ -32,17 +32,19 @@ import (
 func New(config nodeconfig.Config, environment Environment) *Host {
 	settings := nodeconfig.NewSettings(config)
 	info, self, now := &settings.Engine, &settings.Self, &clock.Time{}
-	sessions, hintIndex := newSessionTable(), prefix.NewIndex()
+	hintIndex := prefix.NewIndex()
 	blocks := blockindex.New(info.TokensPerBlock, environment.ReleaseBlock)
 	disk := diskcache.New(settings.DiskBytes, info.BlockSize, blocks, environment)
 	n := &session.Services{
-		Settings: settings, Now: now, Sessions: sessions.Table, Census: census.New(),
+		Settings: settings, Now: now, Census: census.New(),
 		Random:    rand.New(rand.NewPCG(settings.Seed, uint64(self.ID))),
 		Recorder:  &telemetry.Recorder{Report: environment.Report},
 		Ledger:    admission.NewLedger(computeCapacity(settings, blocks, placement.PeerSet{SurvivorShare: 1})),
 		Scheduler: generation.NewScheduler(generation.Config{Engine: *info, TokenRate: settings.TokenRate, MaxStreams: settings.MaxStreams}),
 		Health:    health.NewMonitor(settings.BuddyCount, environment.Report),
 	}
+	sessions := newSessionTable(n.HasCapacity)
+	n.Sessions = sessions.Table
 	dispatcher := &dispatcher{services: n, sessions: sessions, hintIndex: hintIndex}
 	n.Peers = peers.NewTable(self, settings.SuspectTimeout, meteredNetwork{environment, n}, dispatcher)
 	n.Arbiter = arbiter.New(environment, n.Peers)

@@ -158,7 +158,7 @@ func (h *Host) Flush(now clock.Monotonic) clock.Monotonic {
 	if n.Peers.TakeChanges() {
 		h.requestSweep()
 	}
-	next := min(h.ticks.Next, h.sessions.RunReviews(*n.Now, n.AdmitsBackgroundChange))
+	next := min(h.ticks.Next, h.sessions.RunReviews(*n.Now))
 	n.Memory.EnforceLimit(h.handleEviction)
 	h.disk.StartJobs(n.Now.Running, n.Memory.IsScarce())
 	n.FlushOwners()

@@ -21,9 +21,9 @@ type sessionTable struct {
 	sum byte
 }
 
-func newSessionTable() *sessionTable {
+func newSessionTable(hasCapacity func(sessiontable.Work) bool) *sessionTable {
 	t := &sessionTable{}
-	t.Table = sessiontable.New(func(batch []*session.Session) { t.sum += session.Prefetch(batch) })
+	t.Table = sessiontable.New(hasCapacity, func(batch []*session.Session) { t.sum += session.Prefetch(batch) })
 	return t
 }
 

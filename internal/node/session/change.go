@@ -26,16 +26,6 @@ func (c *change) answerCalls(reply wire.Reply) {
 	c.calls = nil
 }
 
-// requestChange reports whether the session may start a read or a reconfiguration. If not, it
-// is reviewed again once it may.
-func (s *Session) requestChange() bool {
-	if s.isUrgent() || s.node.AdmitsBackgroundChange() {
-		return true
-	}
-	s.node.Sessions.DeferReview(s)
-	return false
-}
-
 func (s *Session) getBase() proposer.Base {
 	return proposer.Base{Key: s.key, UID: s.uid, Record: s.record, Log: &s.log}
 }

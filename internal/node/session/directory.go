@@ -3,6 +3,7 @@ package session
 import (
 	"math"
 
+	"github.com/caldera-inference/tandem/internal/node/sessiontable"
 	"github.com/caldera-inference/tandem/internal/protocol/arbiter"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -25,7 +26,7 @@ func (s *Session) reviewDirectory() clock.Monotonic {
 		return clock.Never
 	}
 	if s.directoryCall == 0 {
-		if !s.requestChange() {
+		if !s.requestWork(sessiontable.WorkChange) {
 			return clock.Never
 		}
 		request := wire.DirectoryRequest{Action: wire.DirectoryRead}

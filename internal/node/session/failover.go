@@ -31,7 +31,7 @@ func (s *Session) reviewMembers() clock.Monotonic {
 	failed := s.node.Peers.GetPeer(id)
 	isDue := !failed.IsSuspected() || failed.GetSuspicionAge() >= s.getFailoverDelay(failed)
 	if s.change == nil && isDue {
-		if !s.requestChange() {
+		if !s.requestWork(sessiontable.WorkChange) {
 			return clock.Never
 		}
 		s.proposeFailover(failed)

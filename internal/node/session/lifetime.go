@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/node/sessiontable"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -31,7 +32,7 @@ func (o *owner) reviewLifetime() clock.Monotonic {
 		return expiresAt
 	}
 	if s.change == nil && !o.isBusy() {
-		if !s.requestChange() {
+		if !s.requestWork(sessiontable.WorkChange) {
 			return clock.Never
 		}
 		s.proposeEnd(wire.CodeSessionDeleted)

@@ -4,6 +4,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/planner"
 	"github.com/caldera-inference/tandem/internal/node/session/mover"
 	"github.com/caldera-inference/tandem/internal/node/session/proposer"
+	"github.com/caldera-inference/tandem/internal/node/sessiontable"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -20,7 +21,7 @@ func (o *owner) reviewFollowers() clock.Monotonic {
 	s, next := o.session, clock.Monotonic(clock.Never)
 	if s.change == nil {
 		state := o.describeSession()
-		next = min(o.mover.ReviewStandby(&state), o.reviewMove(&state))
+		next = min(o.reviewStandby(&state), o.reviewMove(&state))
 	} else if o.mover.IsMoving() {
 		if s.canAbandonMove() && o.mover.HasTargetFailed() {
 			s.abandonChange(wire.Reply{})
@@ -34,6 +35,18 @@ func (o *owner) reviewFollowers() clock.Monotonic {
 	return min(next, o.mover.SendBatch())
 }
 
+func (o *owner) reviewStandby(state *mover.Session) clock.Monotonic {
+	s := o.session
+	o.mover.ReviewStandby()
+	if s.node.Now.Monotonic >= o.mover.GetSearchTime() {
+		if !s.requestWork(sessiontable.WorkStandby) {
+			return clock.Never
+		}
+		o.mover.SelectStandby(state)
+	}
+	return o.mover.GetSearchTime()
+}
+
 // reviewMove swaps in the target of a move once it is ready. The stream continues (rule 18).
 func (o *owner) reviewMove(state *mover.Session) clock.Monotonic {
 	s := o.session
@@ -42,7 +55,7 @@ func (o *owner) reviewMove(state *mover.Session) clock.Monotonic {
 		return next
 	}
 	if step == mover.StepPropose {
-		if !s.requestChange() {
+		if !s.requestWork(sessiontable.WorkChange) {
 			return clock.Never
 		}
 		s.startChange(proposer.NewMove(s.node.Proposers, s.getBase(), o.mover.GetMove()))

@@ -28,7 +28,7 @@ import (
 
 // maxBackgroundChanges limits the reads and reconfigurations in progress for which no
 // client waits. Tokens queue behind their messages. See journal/idle-failover.md.
-const maxBackgroundChanges = 256
+const maxBackgroundChanges = 128
 
 // Services are the modules of the node that its sessions use. Each owns its state.
 type Services struct {
@@ -63,10 +63,14 @@ type Services struct {
 	scratch       wire.Events // keeps the token path free of allocations
 }
 
-// AdmitsBackgroundChange reports whether the directory and the links have capacity for
-// work on a session for which no client waits.
-func (n *Services) AdmitsBackgroundChange() bool {
-	return n.Census.GetTotals().BackgroundChanges < maxBackgroundChanges && !n.Copier.IsSendCongested()
+// HasCapacity reports whether the node can start more work for which no client waits.
+func (n *Services) HasCapacity(work sessiontable.Work) bool {
+	totals := n.Census.GetTotals()
+	count := totals.BackgroundChanges
+	if work == sessiontable.WorkStandby {
+		count += totals.EmptyStandbys
+	}
+	return count < maxBackgroundChanges && !n.Copier.IsSendCongested()
 }
 
 // FlushOwners is the end of the token path. It must follow each batch of inputs and reviews.

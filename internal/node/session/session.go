@@ -139,6 +139,11 @@ func (s *Session) getStandby() wire.MemberID {
 // QueueReview makes the node's next flush call Review.
 func (s *Session) QueueReview() { s.node.Sessions.QueueReview(s) }
 
+// requestWork reports whether the session may start work. If not, it is reviewed again once it may.
+func (s *Session) requestWork(work sessiontable.Work) bool {
+	return s.isUrgent() || s.node.Sessions.RequestWork(s, work)
+}
+
 // Review does whatever the session's state calls for. The steps depend on their order: blocks
 // follow the log, roles act on both, a role may need a change of the record, and any of
 // these may alter what the session lacks and claims.

@@ -90,6 +90,7 @@ func (o *owner) addCounts(counts *census.Entry) {
 	counts.Generating = countIf(log.IsRunning())
 	counts.Repairing = countIf(o.followers.IsRepairing())
 	counts.StandbyIncomplete = countIf(standby != nil && !o.followers.IsComplete(standby))
+	counts.EmptyStandbys = countIf(standby != nil && standby.Ack.Length == 0)
 	counts.SameRack = countIf(o.followers.IsOnOneRack())
 	counts.Moves = countIf(o.mover.IsMoving())
 	counts.Handovers = countIf(o.mover.GetMove().IsHandover && log.IsRunning())

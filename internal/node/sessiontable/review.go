@@ -12,11 +12,24 @@ const (
 	// SweepDelay keeps the directory and the links free for the running turns of all
 	// survivors, before idle sessions react to a failure.
 	SweepDelay = 150 * time.Millisecond
-	// In each sliceInterval, a sweep skips at most maxSliceSkips sessions. It and the timers
-	// review at most maxSliceReviews each, so that neither stalls a stream.
-	sliceInterval   = time.Millisecond
+	// Sessions that are not active are reviewed in slices of maxSliceReviews, in which a sweep
+	// skips at most maxSliceSkips. sliceGap separates the end of one from the next, so the
+	// slower a node is, the more it postpones them.
+	sliceGap        = 500 * time.Microsecond
 	maxSliceSkips   = 2048
 	maxSliceReviews = 64
+)
+
+// Work is a kind of work for which no client waits.
+type Work uint8
+
+// The kinds, in the order in which they get the node's capacity.
+const (
+	// WorkChange is a read or a change of a record. A sweep counts as such.
+	WorkChange Work = iota
+	// WorkStandby is the selection of a standby.
+	WorkStandby
+	workCount
 )
 
 // QueueReview makes the next RunReviews review s.
@@ -27,12 +40,24 @@ func (t *Table[S]) QueueReview(s S) {
 	}
 }
 
-// DeferReview reviews s once the node admits more work.
-func (t *Table[S]) DeferReview(s S) {
-	if p := s.GetPosition(); !p.isDeferred {
-		p.isDeferred = true
-		t.deferred = append(t.deferred, s)
+// RequestWork reports whether s may start work. If not, s is reviewed again once it may.
+func (t *Table[S]) RequestWork(s S, work Work) bool {
+	if t.admitsWork(work) {
+		return true
 	}
+	if p := s.GetPosition(); !p.isWaiting[work] {
+		p.isWaiting[work] = true
+		t.waiting[work] = append(t.waiting[work], s)
+	}
+	return false
+}
+
+func (t *Table[S]) admitsWork(work Work) bool {
+	return t.hasCapacity(work) && (work == WorkChange || !t.hasWaitingChanges())
+}
+
+func (t *Table[S]) hasWaitingChanges() bool {
+	return t.sweepCount > 0 || len(t.waiting[WorkChange]) > 0
 }
 
 // HasQueued reports whether RunReviews should be called at once.
@@ -40,15 +65,23 @@ func (t *Table[S]) HasQueued() bool { return len(t.queued) > 0 }
 
 // ScheduleReview sets the time of the next review of s, which may be clock.Never.
 func (t *Table[S]) ScheduleReview(s S, isActive bool, at clock.Monotonic) {
-	setListed(&t.active, s, isActive, getActiveIndex)
 	p := s.GetPosition()
-	if p.timerIndex != 0 && at != p.reviewAt {
-		heap.Remove(&t.timers, p.timerIndex-1)
+	wasActive := p.activeIndex != 0
+	if p.timerIndex != 0 && (at != p.reviewAt || isActive != wasActive) {
+		heap.Remove(t.getTimers(wasActive), p.timerIndex-1)
 	}
+	setListed(&t.active, s, isActive, getActiveIndex)
 	p.reviewAt = at
 	if p.timerIndex == 0 && at != clock.Never {
-		heap.Push(&t.timers, s)
+		heap.Push(t.getTimers(isActive), s)
 	}
+}
+
+func (t *Table[S]) getTimers(isActive bool) *timerHeap[S] {
+	if isActive {
+		return &t.activeTimers
+	}
+	return &t.idleTimers
 }
 
 // RequestSweep reviews the outdated sessions: the active ones now, and the others after SweepDelay.
@@ -62,48 +95,64 @@ func (t *Table[S]) RequestSweep(now clock.Running) {
 }
 
 // RunReviews reviews the sessions that are queued or due, and returns when to continue, if
-// that is before the next tick. A sweep and the deferred sessions wait while admitsWork is false.
-func (t *Table[S]) RunReviews(now clock.Time, admitsWork func() bool) clock.Monotonic {
+// that is before the next tick.
+func (t *Table[S]) RunReviews(now clock.Time) clock.Monotonic {
+	// The timers of active sessions are aligned, so that their messages share frames.
+	for t.activeTimers.isDue(now.Monotonic) {
+		t.QueueReview(heap.Pop(&t.activeTimers).(S))
+	}
 	t.reviewQueued()
-	isTimerDue := func() bool { return len(t.timers) > 0 && t.timers[0].reviewAt <= now.Monotonic }
 	if t.sweepCount == 0 && t.sweepAt != 0 && now.Running >= t.sweepAt {
 		t.sweepCount = len(t.all)
 		t.sweepAt = 0
 	}
-	if now.Monotonic >= t.nextSliceAt && (isTimerDue() || t.hasBacklog()) {
-		t.nextSliceAt = now.Monotonic.Add(sliceInterval)
-		// The timers of active sessions are aligned, so that their messages share frames.
-		for len(t.queued) < len(t.active)+maxSliceReviews && isTimerDue() {
-			t.QueueReview(heap.Pop(&t.timers).(S))
-		}
-		t.prefetch(t.queued)
-		t.reviewQueued()
-		t.reviewDeferred(admitsWork)
-		if admitsWork() {
-			t.sweepSlice()
-		}
+	t.nextSliceAt = cmp.Or(t.nextSliceAt, now.Monotonic.Add(sliceGap))
+	if !t.hasSliceWork(now.Monotonic) {
+		return clock.Never
 	}
-	if isTimerDue() || t.hasBacklog() {
+	if now.Monotonic < t.nextSliceAt {
 		return t.nextSliceAt
 	}
-	return clock.Never
+	t.runSlice(now.Monotonic)
+	t.nextSliceAt = 0
+	return now.Monotonic // the time of the next call is that of the slice's end
 }
 
-func (t *Table[S]) hasBacklog() bool { return t.sweepCount > 0 || len(t.deferred) > 0 }
+func (t *Table[S]) hasSliceWork(now clock.Monotonic) bool {
+	return t.idleTimers.isDue(now) || (t.hasWaitingChanges() && t.admitsWork(WorkChange)) || (len(t.waiting[WorkStandby]) > 0 && t.admitsWork(WorkStandby))
+}
 
-func (t *Table[S]) reviewDeferred(admitsWork func() bool) {
-	for count := 0; count < maxSliceReviews && len(t.deferred) > 0 && admitsWork(); count++ {
-		s := t.deferred[0]
-		clear(t.deferred[:1])
-		t.deferred = t.deferred[1:]
-		s.GetPosition().isDeferred = false
+func (t *Table[S]) runSlice(now clock.Monotonic) {
+	for len(t.queued) < maxSliceReviews && t.idleTimers.isDue(now) {
+		t.QueueReview(heap.Pop(&t.idleTimers).(S))
+	}
+	t.reviewQueued()
+	switch {
+	case len(t.waiting[WorkChange]) > 0:
+		t.reviewWaiting(WorkChange)
+	case t.sweepCount > 0:
+		t.continueSweep()
+	default:
+		t.reviewWaiting(WorkStandby)
+	}
+}
+
+func (t *Table[S]) reviewWaiting(work Work) {
+	for count := 0; count < maxSliceReviews && len(t.waiting[work]) > 0 && t.admitsWork(work); count++ {
+		s := t.waiting[work][0]
+		clear(t.waiting[work][:1])
+		t.waiting[work] = t.waiting[work][1:]
+		s.GetPosition().isWaiting[work] = false
 		t.QueueReview(s)
 		t.reviewQueued()
 	}
 }
 
-// sweepSlice moves backwards, so the removal of a session never hides another from it.
-func (t *Table[S]) sweepSlice() {
+// continueSweep moves backwards, so the removal of a session never hides another from it.
+func (t *Table[S]) continueSweep() {
+	if !t.admitsWork(WorkChange) {
+		return
+	}
 	t.sweepCount = min(t.sweepCount, len(t.all))
 	for end := max(t.sweepCount-maxSliceSkips, 0); t.sweepCount > end && len(t.queued) < maxSliceReviews; t.sweepCount-- {
 		if s := t.all[t.sweepCount-1]; s.IsOutdated() {
@@ -114,6 +163,9 @@ func (t *Table[S]) sweepSlice() {
 }
 
 func (t *Table[S]) reviewQueued() {
+	if len(t.queued) > 1 {
+		t.prefetch(t.queued)
+	}
 	for index := 0; index < len(t.queued); index++ { // a review can queue other sessions
 		s := t.queued[index]
 		if !s.GetPosition().IsRemoved() {

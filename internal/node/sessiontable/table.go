@@ -21,7 +21,8 @@ type Session interface {
 
 // Position locates a session in its Table's lists. Each index is one too high, or 0 for none.
 type Position struct {
-	isQueued, isDeferred              bool
+	isQueued                          bool
+	isWaiting                         [workCount]bool
 	reviewAt                          clock.Monotonic
 	allIndex, activeIndex, timerIndex int
 }
@@ -34,13 +35,14 @@ type Table[S Session] struct {
 	byUID map[wire.UID]S
 	// byKey has several sessions for a key until the node learns that the earlier ones have ended.
 	byKey map[string][]S
-	// active lists the sessions that a sweep visits at once.
-	all, active []S
-	timers      timerHeap[S]
-	queued      []S
-	// deferred lists the arguments of DeferReview, oldest first.
-	deferred []S
-	prefetch func([]S)
+	// active lists the sessions whose sweeps and timers do not wait for a slice.
+	all, active              []S
+	activeTimers, idleTimers timerHeap[S]
+	queued                   []S
+	// waiting lists the sessions that RequestWork has refused, oldest first.
+	waiting     [workCount][]S
+	hasCapacity func(Work) bool
+	prefetch    func([]S)
 
 	// The sweep in progress has yet to visit all[:sweepCount]. Another starts at sweepAt, unless that is 0.
 	sweepCount  int
@@ -48,9 +50,10 @@ type Table[S Session] struct {
 	nextSliceAt clock.Monotonic
 }
 
-// New returns an empty Table, which passes each batch of due sessions to prefetch before their reviews.
-func New[S Session](prefetch func([]S)) *Table[S] {
-	return &Table[S]{byUID: map[wire.UID]S{}, byKey: map[string][]S{}, prefetch: prefetch}
+// New returns an empty Table. hasCapacity reports whether the node can start more work of a kind.
+// prefetch gets each batch of sessions before their reviews.
+func New[S Session](hasCapacity func(Work) bool, prefetch func([]S)) *Table[S] {
+	return &Table[S]{byUID: map[wire.UID]S{}, byKey: map[string][]S{}, hasCapacity: hasCapacity, prefetch: prefetch}
 }
 
 // AddSession adds s and queues its review.
@@ -109,34 +112,4 @@ func setListed[S Session](list *[]S, s S, isListed bool, getIndex func(*Position
 		*index = 0
 		*list = slices.Delete(*list, len(*list)-1, len(*list))
 	}
-}
-
-// timerHeap implements heap.Interface, ordered by Position.reviewAt.
-type timerHeap[S Session] []timer[S]
-
-type timer[S Session] struct {
-	*Position
-	session S
-}
-
-func (h timerHeap[S]) Len() int           { return len(h) }
-func (h timerHeap[S]) Less(i, j int) bool { return h[i].reviewAt < h[j].reviewAt }
-
-func (h timerHeap[S]) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].timerIndex = i + 1
-	h[j].timerIndex = j + 1
-}
-
-func (h *timerHeap[S]) Push(value any) {
-	s := value.(S)
-	*h = append(*h, timer[S]{s.GetPosition(), s})
-	s.GetPosition().timerIndex = len(*h)
-}
-
-func (h *timerHeap[S]) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = slices.Delete(*h, len(*h)-1, len(*h))
-	last.timerIndex = 0
-	return last.session
 }

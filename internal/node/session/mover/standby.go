@@ -18,8 +18,6 @@ const (
 	searchSpread = 500 * time.Millisecond
 	// A drain with complete standbys is over before the delay of a search has reached drainRetryDelay.
 	drainRetryDelay = time.Second
-	// Idle sessions get no new standbys while more than maxExposedSessions lack a second member.
-	maxExposedSessions = 256
 )
 
 // standbySearch is the session's standby, and what is known about candidates for the next.
@@ -52,9 +50,8 @@ func (m *Mover) SetHolders(holders []wire.MemberID) { m.standby.holders = holder
 // NoteFailover names the member that the epoch has replaced. If it returns, it becomes the standby.
 func (m *Mover) NoteFailover(failed wire.MemberID) { m.standby.former = failed }
 
-// ReviewStandby replaces a standby that has failed, and returns when to look again. A second
-// buddy makes a standby unnecessary. No change of the record may be in progress.
-func (m *Mover) ReviewStandby(session *Session) clock.Monotonic {
+// ReviewStandby dismisses a standby that has failed. No change of the record may be in progress.
+func (m *Mover) ReviewStandby() {
 	search := &m.standby
 	if standby := m.followers.FindFollower(search.id); standby != nil && !m.shouldKeepStandby(standby) {
 		if m.GetLearner() == standby.ID {
@@ -66,19 +63,13 @@ func (m *Mover) ReviewStandby(session *Session) clock.Monotonic {
 		m.setRole(standby.ID, wire.RoleNone)
 		search.id = 0
 	}
-	if search.id != 0 || len(m.record.Buddies) > 1 {
-		return clock.Never
-	}
-	if m.services.Now.Monotonic >= m.getSearchTime() {
-		m.selectStandby(session)
-	}
-	if search.id != 0 {
-		return clock.Never
-	}
-	return m.getSearchTime()
 }
 
-func (m *Mover) getSearchTime() clock.Monotonic {
+// GetSearchTime returns when SelectStandby is due. A second buddy makes a standby unnecessary.
+func (m *Mover) GetSearchTime() clock.Monotonic {
+	if m.standby.id != 0 || len(m.record.Buddies) > 1 {
+		return clock.Never
+	}
 	if m.standby.retry.delay == 0 {
 		return 0
 	}
@@ -121,11 +112,11 @@ func (m *Mover) shouldKeepStandby(standby *replica.Progress) bool {
 	return false
 }
 
-func (m *Mover) selectStandby(session *Session) {
-	search, nodes := &m.standby, m.services.Peers
-	delaysFailovers := !session.IsUrgent && nodes.CountExposedSessions() > maxExposedSessions
-	delaysDrain := nodes.GetCounts().DrainingPartners > 0 && search.retry.delay > 0 && search.retry.delay < drainRetryDelay
-	if delaysFailovers || delaysDrain {
+// SelectStandby assigns the role of standby, or else postpones the next search.
+func (m *Mover) SelectStandby(session *Session) {
+	search := &m.standby
+	isReplacement := search.retry.delay > 0
+	if isReplacement && search.retry.delay < drainRetryDelay && m.services.Peers.GetCounts().DrainingPartners > 0 {
 		m.postponeStandby()
 		return
 	}
