@@ -191,6 +191,15 @@ func TestValidHistories(t *testing.T) {
 			first.Entries = nil
 			h.Messages = slices.Insert(h.Messages, 0, overtaking)
 		},
+		"acknowledgement that a later epoch overtakes": func(h *History, _ *Exchange) {
+			message, first := findMessage[*wire.Append](h, 0)
+			entries := slices.Repeat((&wire.Entry{Kind: wire.EntryToken}).Encode(nil), 20)
+			uncommitted, lateAck := *message, *message
+			uncommitted.Body = &wire.Append{UID: uid, Epoch: 1, Index: 2, Checkpoint: wire.Checkpoint{Length: first.Checkpoint.Length + len(entries)}, Entries: entries}
+			lateAck.From, lateAck.To = secondOwner, firstOwner
+			lateAck.Body = &wire.Ack{UID: uid, Epoch: 1, Index: 2}
+			h.Messages = append(slices.Insert(h.Messages, 3, uncommitted), lateAck)
+		},
 		"block of a shared prefix": func(h *History, _ *Exchange) { shareFirstBlock(h, strings.Repeat("abcd", 16)+"efgh") },
 		"joint move": func(h *History, _ *Exchange) {
 			makeFailoverJoint(h)

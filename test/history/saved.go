@@ -15,6 +15,8 @@ type followerKey struct {
 
 // followerState is what one follower was sent, and has acknowledged, in one epoch.
 type followerState struct {
+	// receivedLength is the longest log of the epoch. A later epoch can truncate it while an Ack is in transit.
+	receivedLength int
 	// appendLengths maps the index of each append to the length of the log.
 	appendLengths      map[uint64]int
 	acknowledgedLength int
@@ -76,7 +78,10 @@ func (r *logReplay) getFollower(epoch epochKey, node wire.MemberID) *followerSta
 // copyBytes notes that both ends of message have data at offset in the log of epoch.
 func (r *logReplay) copyBytes(message *Message, epoch uint64, offset int, data []byte) {
 	r.getLog(message.UID, message.From).writeAt(epoch, offset, data)
-	r.getLog(message.UID, message.To).writeAt(epoch, offset, data)
+	log := r.getLog(message.UID, message.To)
+	log.writeAt(epoch, offset, data)
+	follower := r.getFollower(epochKey{message.UID, epoch}, message.To)
+	follower.receivedLength = max(follower.receivedLength, len(log.data))
 }
 
 func (r *logReplay) applyMessage(message *Message) {
@@ -114,7 +119,8 @@ func (r *logReplay) applyAck(message *Message, ack *wire.Ack) {
 	key := epochKey{ack.UID, ack.Epoch}
 	follower := r.getFollower(key, message.From)
 	follower.hasReportedAbsence = follower.hasReportedAbsence || ack.Blocks.Missing > 0 || ack.Blocks.IsEvicted
-	length, heldLength := follower.appendLengths[ack.Index], len(r.getLog(ack.UID, message.From).data)
+	length := follower.appendLengths[ack.Index]
+	heldLength := max(follower.receivedLength, len(r.getLog(ack.UID, message.From).data))
 	if length > heldLength && r.records[key] != nil {
 		r.reportf(message.SessionID, "%s acknowledged %d bytes of epoch %d at %v, but had received %d", r.getName(message.From), length, ack.Epoch, message.Time, heldLength)
 	}
