@@ -27,10 +27,13 @@ const (
 	// many. A decrease aims at targetUtilization in the busiest sample.
 	maxUtilization    = 0.7
 	targetUtilization = 0.6
-	growthFactor      = 3
+	growthFactor      = collectorGroup
+	// The garbage collector takes one of each collectorGroup processors. With any other
+	// count it interrupts all of them in turn, for up to 10 ms each.
+	collectorGroup = 4
 	// reservedCount covers a computation, the garbage collector and the token path.
 	// It may exceed the cores: the kernel preempts a large copy, which Go cannot.
-	reservedCount = 3
+	reservedCount = collectorGroup
 )
 
 // processorScaler chooses GOMAXPROCS from the recent CPU use.
@@ -55,12 +58,20 @@ func (s *processorScaler) addSample(busyCores float64, hasBacklog bool) int {
 	case busyCores > maxUtilization*float64(s.count), s.backlogCount >= backlogSampleCount:
 		s.count = max(min(s.count*growthFactor, s.limit), s.count)
 	case s.sampleCount == shrinkSampleCount:
-		s.count = min(int(s.peakCores/targetUtilization)+1, s.count)
+		s.count = min(countNeededProcessors(s.peakCores), s.count)
 	default:
 		return s.count
 	}
 	s.peakCores, s.sampleCount = 0, 0
 	return s.count
+}
+
+// countNeededProcessors returns 1 or a multiple of collectorGroup.
+func countNeededProcessors(busyCores float64) int {
+	if busyCores < targetUtilization {
+		return 1
+	}
+	return (int(busyCores/targetUtilization)/collectorGroup + 1) * collectorGroup
 }
 
 // reserve returns the number to use for at least shrinkSampleCount samples.

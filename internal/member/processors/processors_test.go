@@ -17,9 +17,9 @@ func TestProcessorCountFollowsLoad(t *testing.T) {
 	}{
 		{"short idle period", 0.1, shrinkSampleCount - 1, 8},
 		{"long idle period", 0.1, 1, 1},
-		{"one saturated sample", 0.95, 1, 3},
+		{"one saturated sample", 0.95, 1, 4},
 		{"still saturated", 2.9, 1, 8},
-		{"steady load", 2, shrinkSampleCount, 4},
+		{"steady load", 1, shrinkSampleCount, 4},
 		{"burst below the threshold", 2.7, 1, 4},
 		{"idle after that burst", 0, shrinkSampleCount - 1, 4},
 		{"idle", 0, shrinkSampleCount, 1},
