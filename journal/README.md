@@ -7,7 +7,9 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 ## Replication
 
 - [Rebuilding the node around one review](core-redesign.md)
-- [Keeping copies away from streams](copies-and-pauses.md)
+- [Splitting the node's state machine](session-split.md)
+- [Keeping copies away from streams](copies-and-pauses.md) (partly replaced)
+- [What was left of a crash's pause](failover-cpu.md)
 - [Pairing: one owner, one buddy, etcd as the arbiter](pairing.md) (partly replaced)
 - [Protection after a failure: log first, two buddies, or hold](protection.md) (partly replaced)
 - [Log-first repair, and who drives the block transfer](log-first-repair.md) (partly replaced)

@@ -44,3 +44,14 @@ None lost or changed a token. Ten are missing triggers or accounts, which a leve
 ## Size
 
 The aim was a smaller core. It is not smaller: `session` fell from 6,916 lines to about 4,800, but with the packages that came out of it the sum is about 8,200. That includes features that the release lacks: keyed blocks, eviction, engine health, continued and erased turns, and joint commit. The roles in `session` still share one `node` struct of modules.
+
+[session-split.md](session-split.md) later divided those roles into packages.
+
+## Smaller decisions
+
+Each answered one failure of the simulator or of the [independent check](independent-check-of-new-core.md). None was timed by itself.
+
+- **Priorities that take turns.** Admission bounds neither inputs nor the blocks of short turns, so under a strict order they stopped repair and logs indefinitely. Logs now share a class with live blocks, and repair with inputs. They stay separate priorities because a class has one queue for each, or an input would wait behind a whole repair.
+- **A standby's log can be evicted.** It was reserved at first, so standbys caused refusals, which they must not. It now goes after all blocks, and counts as reserved from the prepare that needs it.
+- **New sessions fill at most half of the memory with logs.** Without that, survivors of a rack's loss were full of logs, and refused next turns for over 90 s.
+- **A create whose caller was refused is not billed.** Its swap may still succeed, and the client's retry was then billed beside it. The owner deletes such a session without a usage record.

@@ -55,3 +55,33 @@ results reach the state machine in batches instead of on a goroutine each. With 
 --workload dense --nodes 5 --streams 500 --idle-sessions 100000`, at raised priority on all 32 cores,
 the first crash's 40,000 failovers took 2.0 s instead of 3.4 s, and the second's 49,000 took 3.8 s.
 These are single runs.
+
+## A collapse after the failovers
+
+`tandem bench --workload dense --nodes 4 --racks 4 --streams 360 --idle-sessions 100000 --fault kill`
+once paused streams for **6.9 s**, with 10,778 failovers of healthy nodes. It began when the last idle
+session had its second copy. "Standbys last" had three faults:
+
+1. Its 30,000 waiting sessions polled, and each change of a peer reset their delay to 250 ms.
+2. Once they could, they all selected a standby, with no limit. The receivers then polled for the logs.
+3. A slice of reviews was due 1 ms after the *start* of the last. It also grew with the number of active
+   sessions. So once a slice took longer than that, one ran after every frame.
+
+Standbys now wait in a second queue behind the changes, and those without any log count against the same
+limit. Active sessions have timers of their own, and the gap follows the *end* of a slice.
+
+Each cell is one run on 14 cores of a shared machine.
+
+| Code | Longest gap, ms | Two copies, s | Standbys, s |
+|---|---|---|---|
+| Before | 6,873 | 14.4 | 24.1 |
+| The queue and the gap | 99 | 3.8 | 7.2 |
+| 96 changes at once instead of 256 | 125 | 4.3 | 5.5 |
+| **128 changes, and 1, 4 or 8 processors** | 68, 70 | 3.7, 3.4 | 6.7, 6.2 |
+
+With 96 changes, most seconds had gaps of 33 to 49 ms instead of 50 to 99. The rest were garbage
+collections of 200 ms on two or three processors, of which Go then interrupts each in turn. With four it
+dedicates one.
+
+**Wrong guess:** fewer changes alone would do. Before the fix, three runs on an idle machine paused for
+337, 187 and 408 ms with 256, and for 117, 126 and 935 ms with 48. Those took 5.5 to 7.3 s for two copies.

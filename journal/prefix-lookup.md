@@ -102,9 +102,21 @@ owner tells its followers the session's age.
 
 That passes the test, but does not reach 1.05 under load. With 60 agents whose two copies take about half of the memory,
 through a crash, a rack's loss and a rolling restart, prefill fell from 1.26, 1.44 and 1.49 to 1.12, 1.25 and 1.31.
-The likely cause of the rest is that restarted nodes stay empty while the others evict, because nothing moves idle
-sessions. It was not confirmed. Two earlier settings showed nothing about eviction: in one the active contexts barely fitted
+Two earlier settings showed nothing about eviction: in one the active contexts barely fitted
 (5.6 before, 4.0 after). In the other, 1 KiB blocks let the logs exceed their share, which deletes cached sessions (2.3, 2.2).
+
+The rest comes from imbalance. In two traced runs, every rebuild fell within or just after a rolling restart of 8 nodes
+in 15 s. A drain prefers a session's buddy and standby, and nothing moves idle sessions to a restarted node. So one node
+had 1,450 MB of contexts for 400 MB of memory, and evicted after 6 s, while another had 290 MB and kept all.
+
+| Three seeds, with 400 MB a node and 4 KiB blocks | Prefill over minimum |
+|---|---|
+| **Unchanged** | 1.41, 1.25, 1.94 |
+| A standby that has evicted the blocks is not preferred | 1.61, 1.09, 1.66 |
+| Repairs also avoid the nodes whose contexts exceed their memory most | 1.17, 1.24, 1.56 |
+
+Both changes are commit 3aa61ea, which the next one removes. They are far from 1.05, within the spread of the seeds, and
+need a field in every frame. The remedy would be to rebalance idle sessions, which a restart every two seconds outruns.
 
 ## Known costs
 
