@@ -62,7 +62,8 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 ## etcd
 
 - [The etcd client](etcd-client.md)
-- [Failovers ahead of other writes](etcd-priorities.md)
+- [A rack's swaps, and overload](etcd-rack-burst.md)
+- [Failovers ahead of other writes](etcd-priorities.md) (partly replaced)
 - [A rack's burst on coordinators that are short of CPU](etcd-burst.md)
 - [A leader that resumes](etcd-lease-expiry.md)
 - [A coordinator that has lost data](etcd-lost-disk.md)
