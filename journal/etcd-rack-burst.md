@@ -14,9 +14,9 @@ The benchmark had issued a node's 12 swaps at one instant, so they shared a tran
 | Only full batches overlap | 890 (1,115) | 238 | 55 (71) | |
 | A coordinator merges waiting transactions | 846 (928) | 223 | 53 (68) | |
 | No read after a crash, and no repetition of a queued write | 674 (729) | 170 | 48 (59) | 1,186, 1,079, 1,271 |
-| An election as soon as the leader refuses connections | | | | 969, 967, 950 |
+| An election as soon as the leader refuses connections, and an earlier probe | 780 (917) | 197 | 47 (53) | 969, 967, 950 |
 
-Cells are the median (worst). With a frozen leader and reads (`-silent`), the rack took 1,291, 1,613 and 1,446 ms before, and 1,326, 1,183 and 1,168 ms after. The goals of 400 ms and, for a frozen leader, 1 s are not met on these cores.
+Cells are the median (worst). We do not know whether the last row's slower rack is noise or the cost of the probes. With a frozen leader and reads (`-silent`), the rack took 1,291, 1,613 and 1,446 ms before, and 1,326, 1,183 and 1,168 ms after. The goals of 400 ms and, for a frozen leader, 1 s are not met on these cores.
 
 **Roofline.** Each coordinator applies the log on one goroutine. That is 30% of a profile of repeated bursts, or by our estimate 25 µs a swap: a third compares, a third puts, and a sixth decodes. So 12,000 swaps need about 300 ms however many cores there are. Less would need fewer keys, and so another stored format. The else-branch costs only its decoding, and watchers and garbage collection a few percent. Renewals and progress requests of 1,000 idle members take 1.1 cores of the coordinators and 0.6 of the clients; we left them.
 
