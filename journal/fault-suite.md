@@ -318,6 +318,8 @@ Every suite was then repeated on 2 to 6 CPUs, usually beside another suite.
 | `TestReconfiguration`: no swap was intercepted | 1 of 9 | A rebalancing move was prepared 3 ms before the cut, and replaced the buddy that the scenario had sampled | The harness samples members only while the proxies have seen no prepare of a move. No expectation changed. A flag that disables rebalancing would have removed it from every scenario. |
 | `TestLossDuringRepair`: "acknowledged 2711 bytes but had received 2688" | 1 of 9 | The proxies recorded appends 50 and 51 before 49, and the checker discarded bytes after a gap | It keeps them until the gap is filled in the same epoch. Every acknowledged byte must still have arrived. |
 | `TestTurnsOutgrowMemory`: 3,494 bytes above the limit | 1 of 9 | Metrics could be read between an input and the flush that evicts (inferred from the code) | A fix in the product: `Driver.View` first flushes a pending batch |
+| The same message in `TestPartition` and `TestFastRestart` | 2 in 3 later runs | An acknowledgement was in transit while the next epoch truncated the log | It is compared with the longest log that the node had received in its own epoch |
+| `TestRollForwardAndBack`: `no_capacity` | 1 of 14 | A restarted gateway that was registered but had no membership yet refused creates (inferred; a unit test shows it) | A fix in the product: the create waits |
 | `TestIdleConnectionsYieldTheirDescriptors` | 1 of 2 | The listener's only error came before the connections counted as idle | The listener stays exhausted, as a real one does |
 | `TestSessionAPI/slow_reader` | 2 of 20 | A pooled connection whose receive buffer had grown (inferred: 0 of 80 since) | A new connection, and the same limit |
 | `TestSocketsCloseBeforeMemoryIsFreed` | 1 of 20 | SIGSTOP had not yet stopped all 32 threads | It waits for them |

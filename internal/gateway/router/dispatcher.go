@@ -127,7 +127,7 @@ func (d *dispatcher) dispatchCall(call *Call) {
 
 // placeSession sends a create to a node that has not refused it yet.
 func (d *dispatcher) placeSession(call *Call) {
-	if d.permits.registration == 0 {
+	if d.permits.registration == 0 || !d.placer.hasMembership {
 		call.checked = false // the next read refuses the call if the directory is unreachable
 		d.scheduleRetry(call)
 		return

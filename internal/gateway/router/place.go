@@ -28,10 +28,13 @@ type placer struct {
 
 	nodes     []*wire.Member // the preferred ones first
 	preferred []*node
+	// hasMembership distinguishes a gateway that is starting from a cluster without nodes.
+	hasMembership bool
 }
 
 func (p *placer) setMembers(members []*wire.Member) {
 	nodes, preferredCount := placement.SelectPreferredNodes(p.self, members)
+	p.hasMembership = true
 	p.nodes = nodes
 	p.preferred = nil
 	for _, member := range nodes[:preferredCount] {
