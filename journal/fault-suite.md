@@ -324,6 +324,7 @@ Every suite was then repeated on 2 to 6 CPUs, usually beside another suite.
 | `TestSessionAPI/slow_reader` | 2 of 20 | A pooled connection whose receive buffer had grown (inferred: 0 of 80 since) | A new connection, and the same limit |
 | `TestSocketsCloseBeforeMemoryIsFreed` | 1 of 20 | SIGSTOP had not yet stopped all 32 threads | It waits for them |
 | `TestSessionAPI/largest` with the race detector | 3 of 3 under load | Instrumented nodes in one process stall for 450 ms on a million tokens, and refuse the create | **Looser:** `-short` skips it again, so it runs only without the race detector |
+| `TestUnreadValuesAreNotDecoded` with the race detector | 26 of 26 | 28 allocations in the instrumented build, against a limit of 20 | The same limit, only without the race detector |
 
 ### Stalls of single CPUs
 
@@ -335,6 +336,10 @@ because any CPU's stall counts.
 One unexcused failover remained, on 6 CPUs that also compiled and ran the race tests: a node was
 silent for 190 ms although no probe had just waited 60 ms. Reading each member's `schedstat` might explain it, at
 about 20,000 reads a second (computed); that was not built.
+
+An excused failover can still break a scenario's own expectation. Beside other suites, a stall of
+188 ms used up the standby of `TestDrainWithCompleteStandby`, once in 20 runs. Only the schedule
+guards against that.
 
 ### The schedule
 

@@ -52,6 +52,9 @@ func TestFirstRefusalNamesItsPath(t *testing.T) {
 }
 
 func TestUnreadValuesAreNotDecoded(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the race detector, which runs with -short, adds allocations")
+	}
 	content := []byte(`{"metadata":[` + strings.Repeat(`{"a":{}},`, 50_000) + `0]}`)
 	if allocationCount := testing.AllocsPerRun(3, func() { Parse(content) }); allocationCount > 20 {
 		t.Errorf("%v allocations, expected at most 20", allocationCount)
