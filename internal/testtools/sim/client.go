@@ -71,7 +71,7 @@ func (c *clientCall) HandleReply(reply *wire.Reply) {
 		c.hasEnded = true
 		if delay := w.drawDuration(10*time.Millisecond, time.Second); c.conversation != nil {
 			w.scheduleEvent(delay, c.conversation.startTurn)
-		} else {
+		} else if !w.isScripted {
 			w.scheduleRequest(delay, c.request)
 		}
 	default:
@@ -214,7 +214,7 @@ func (c *clientCall) finishTurn(reason wire.FinishReason) {
 	c.hasEnded = true
 	if c.conversation != nil {
 		c.conversation.finishTurn(key, c.history.epochs[c.frameEpoch].findTurn(c.cursor-1).after)
-	} else if !isConversationKey(key) && c.cursor == c.history.released.getLastEventID() && w.drawBool(0.9) {
+	} else if !w.isScripted && !isConversationKey(key) && c.cursor == c.history.released.getLastEventID() && w.drawBool(0.9) {
 		w.scheduleRequest(w.drawDuration(time.Millisecond, 2*time.Second), w.generateTurn(wire.OperationTurn, key, c.cursor))
 	}
 }

@@ -32,6 +32,8 @@ type directory struct {
 	lastRegistration wire.Registration
 	restoreCount     int
 	faults           []directoryFault
+	// busyUntil is when the requests so far will have been served, in the order of their arrival.
+	busyUntil time.Duration
 	// hasUnsentMembers reports that sendMembers is scheduled.
 	hasUnsentMembers bool
 	// isOverQuota refuses the swaps that store a record.
@@ -84,6 +86,14 @@ func (w *world) drawDirectoryDelay() time.Duration {
 	return w.directoryDelay + w.drawOffset(2*w.directoryDelay)
 }
 
+// queueRequest returns the time until the directory has served a request that reaches it after delay.
+func (w *world) queueRequest(delay time.Duration) time.Duration {
+	d := &w.directory
+	election, _ := w.getOutage("")
+	d.busyUntil = max(d.busyUntil, w.now+election) + w.directoryServiceTime
+	return max(d.busyUntil-w.now, delay)
+}
+
 // CallDirectory implements host.Environment and router.Environment.
 func (p *process) CallDirectory(request wire.DirectoryRequest) {
 	w := p.world
@@ -103,7 +113,7 @@ func (p *process) CallDirectory(request wire.DirectoryRequest) {
 	}
 	outage, isPartial := w.getOutage(p.member.Name)
 	if outage < directoryTimeout && (!isPartial || w.drawBool(0.5)) {
-		w.scheduleEvent(outage+w.drawDirectoryDelay(), func() {
+		w.scheduleEvent(w.queueRequest(outage)+w.drawDirectoryDelay(), func() {
 			result, delay := w.applyRequest(p, &request), w.drawDirectoryDelay()
 			if outage, _ := w.getOutage(p.member.Name); outage >= directoryTimeout {
 				result, delay = wire.DirectoryResult{Err: fmt.Errorf("the response to request %d was lost", request.ID)}, directoryTimeout

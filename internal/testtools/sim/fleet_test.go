@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,15 +22,20 @@ var (
 	fleetWorkload  = flag.String("fleet", "", "make TestFleet run only this workload, dense or agent, at the size of the -fleet flags")
 	fleetNodes     = flag.Int("fleet-nodes", 12, "number of nodes")
 	fleetRacks     = flag.Int("fleet-racks", 6, "number of racks")
-	fleetSessions  = flag.Int("fleet-sessions", 2, "sessions for each node; one takes about 7 MB")
+	fleetSessions  = flag.Int("fleet-sessions", 2, "sessions for each node; one takes about 7 MB; 0 starts only those of the sample")
 	fleetBlockSize = flag.Int("fleet-block-size", 256, "bytes of link and memory for each block")
-	fleetRounds    = flag.Int("fleet-rounds", 1, "number of times that each fault is injected")
+	fleetStalled   = flag.Int("fleet-stalled", 3, "further sessions for each node, which stream only once a fault is about to hit them")
+	fleetFullSize  = flag.Int("fleet-full-size", 2, "largest number of stalled sessions that get a full-size prompt before a fault")
+	fleetFaults    = flag.String("fleet-faults", "crash,cutoff,rack,leader", "faults to inject in turn; leader is a rack's power loss with etcd's leader")
+	fleetEtcdRate  = flag.Int("fleet-etcd-rate", 20_000, "requests that etcd serves in a second during faults")
 )
 
 const (
 	nodesPerGateway = 20
 	// faultInterval is the least time between two faults.
 	faultInterval = 2 * time.Second
+	// electionDuration is the longest election of etcd in journal/etcd-priorities.md.
+	electionDuration = 600 * time.Millisecond
 )
 
 // fleet runs one workload with the default settings, and measures its streams. It implements observer.
@@ -39,6 +45,7 @@ type fleet struct {
 	// longestGap is between two tokens of a stream, and firstTokenWaits precede the first.
 	longestGap      time.Duration
 	firstTokenWaits []time.Duration
+	stalledKeys     []string
 }
 
 func newFleet(nodeCount, rackCount int) *fleet {
@@ -48,11 +55,12 @@ func newFleet(nodeCount, rackCount int) *fleet {
 	config.Engine.BlockSize = *fleetBlockSize
 	config.Engine.IsExact = true
 	config.Engine.MaxSequences = 0
+	config.Engine.ProgressTimeout = time.Hour // an engine may have only stalled sessions
 	config.MemoryBytes = 256 << 30
 	w.scenario = scenario{
 		mode: modeMultiple, nodeCount: nodeCount, rackCount: rackCount, gatewayCount: max(nodeCount/nodesPerGateway, 2), config: config,
 		networkDelay: 100 * time.Microsecond, directoryDelay: 2 * time.Millisecond, membershipDelay: 100 * time.Millisecond,
-		maxPrefillBlocks: 8192, batchesBlocks: true, maxEventCount: math.MaxInt,
+		maxPrefillBlocks: 8192, batchesBlocks: true, maxEventCount: math.MaxInt, recoveryTimeout: w.recoveryTimeout,
 	}
 	f := &fleet{world: w, sampleRecorder: newSampleRecorder(w)}
 	w.observer = f
@@ -65,7 +73,9 @@ func (f *fleet) recordEvent(call *clientCall, id uint64, entry *wire.Entry) {
 		f.longestGap = max(f.longestGap, f.now-call.progressAt)
 		return
 	}
-	f.firstTokenWaits = append(f.firstTokenWaits, f.now-call.progressAt)
+	if !strings.HasPrefix(call.request.Key, stalledPrefix) {
+		f.firstTokenWaits = append(f.firstTokenWaits, f.now-call.progressAt)
+	}
 	call.request.Input = nil // it has been checked
 }
 
@@ -122,7 +132,7 @@ func (f *fleet) waitForCopies(keys []string, copyCount int, failed []*node) {
 		summary, _ := f.processes[record.Owner].node.host.GetSession(key)
 		return summary.Epoch == record.Epoch && summary.CompleteCopies >= copyCount && !hasAnyMember(record, failed)
 	}
-	deadline := f.now + recoveryTimeout
+	deadline := f.now + f.recoveryTimeout
 	for keys = slices.Clone(keys); len(keys) > 0; keys = slices.DeleteFunc(keys, hasCopies) {
 		if f.now >= deadline {
 			f.failCheck("no recovery", "%d sessions have fewer than %d copies, such as %s", len(keys), copyCount, keys[0])
@@ -157,19 +167,50 @@ func (f *fleet) measureFault(inject func(*fault), nodes ...*node) string {
 	return fmt.Sprintf("sessions=%d longest_gap=%v two_copies=%v", len(keys), f.longestGap.Round(time.Millisecond), repairDuration)
 }
 
-// runFaults aims each fault at the current owner of the oldest stream.
-func (f *fleet) runFaults(t *testing.T) {
-	findOwner := func() *node {
-		calls := f.listOpenCalls()
-		oldest := calls[slices.IndexFunc(calls, func(call *clientCall) bool { return call.history != nil })]
-		return f.processes[oldest.history.record.Owner].node
+// findOldestMembers returns the owner and the buddy of the oldest stream, at which faults aim.
+func (f *fleet) findOldestMembers() (owner, buddy *node) {
+	calls := f.listOpenCalls()
+	record := calls[slices.IndexFunc(calls, func(call *clientCall) bool { return call.cursor > call.request.After })].history.record
+	return f.processes[record.Owner].node, f.processes[record.Buddies[0]].node
+}
+
+func (w *world) listRackNodes(rack string) []*node {
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.member.Rack != rack })
+}
+
+// dropAllPackets cuts the target off from every member and from the directory.
+func (f *fault) dropAllPackets() {
+	f.addNetworkFault(networkFault{matches: f.involvesTarget, loss: 1})
+	f.addDirectoryFault(f.target.member.Name, false)
+}
+
+// runFault injects one of the -fleet-faults.
+func (f *fleet) runFault(t *testing.T, name string, spec workload.Spec) {
+	owner, buddy := f.findOldestMembers()
+	rack := f.listRackNodes(owner.member.Rack)
+	prepareVictims := func(nodes ...*node) {
+		f.directoryServiceTime = 0
+		t.Log("streams on the victims:", f.activateSessions(nodes, spec, *fleetFullSize))
+		f.directoryServiceTime = time.Second / time.Duration(*fleetEtcdRate)
 	}
-	t.Log("crash:", f.measureFault((*fault).crashNode, findOwner()))
-	t.Log("second crash:", f.measureFault((*fault).crashNode, findOwner()))
-	t.Log("cutoff:", f.measureFault((*fault).powerOffNode, findOwner()))
-	rack := findOwner().member.Rack
-	nodes := slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return n.member.Rack != rack })
-	t.Log("rack:", f.measureFault((*fault).crashNode, nodes...))
+	switch name {
+	case "crash":
+		prepareVictims(owner, buddy)
+		t.Log("crash:", f.measureFault((*fault).crashNode, owner))
+		t.Log("second crash:", f.measureFault((*fault).crashNode, buddy))
+	case "cutoff":
+		prepareVictims(owner)
+		t.Log("cutoff:", f.measureFault((*fault).dropAllPackets, owner))
+	case "rack":
+		prepareVictims(rack...)
+		t.Log("rack:", f.measureFault((*fault).crashNode, rack...))
+	case "leader":
+		prepareVictims(rack...)
+		f.directory.faults = append(f.directory.faults, directoryFault{end: f.now + electionDuration})
+		t.Log("rack and leader:", f.measureFault((*fault).powerOffNode, rack...))
+	default:
+		t.Fatalf("%q in -fleet-faults must be crash, cutoff, rack or leader", name)
+	}
 }
 
 // formatQuantiles sorts values, and formats their minimum, median, 99th percentile and maximum.
@@ -207,12 +248,14 @@ func TestFleet(t *testing.T) {
 			f := newFleet(*fleetNodes, *fleetRacks)
 			result := f.execute(func() {
 				f.startCluster()
-				f.startSessions(preset.Spec, f.nodeCount**fleetSessions)
+				f.startSessions(preset.Spec, cmp.Or(f.nodeCount**fleetSessions, sampleSize))
+				t.Log("first tokens without a cache:", formatQuantiles(f.firstTokenWaits))
+				f.startStalledSessions(f.nodeCount * *fleetStalled)
 				t.Log("no fault:", f.measureSteadyState())
 				f.firstTokenWaits = nil
 				clear(f.counts)
-				for range *fleetRounds {
-					f.runFaults(t)
+				for fault := range strings.SplitSeq(*fleetFaults, ",") {
+					f.runFault(t, fault, preset.Spec)
 				}
 			})
 			t.Logf("turns=%d continued=%d first_token=%s", len(f.firstTokenWaits), f.counts["turns continued"], formatQuantiles(f.firstTokenWaits))

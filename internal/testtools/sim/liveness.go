@@ -11,10 +11,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-const (
-	recoveryTimeout = 40 * time.Second
-	pollInterval    = 250 * time.Millisecond
-)
+const pollInterval = 250 * time.Millisecond
 
 // checkLiveness follows the last fault. Every call must end, every session regain
 // full protection, and each deletion free whatever no other session uses.
@@ -35,7 +32,7 @@ func (w *world) checkLiveness() {
 // waitUntil runs until findProblem returns nil, or fails check after recoveryTimeout.
 func (w *world) waitUntil(check string, findProblem func() error) {
 	w.writeTrace("start of check %q", check)
-	deadline := w.now + recoveryTimeout
+	deadline := w.now + w.recoveryTimeout
 	for err := findProblem(); err != nil; err = findProblem() {
 		if w.now >= deadline {
 			w.failCheck(check, "%v", err)

@@ -45,6 +45,14 @@ type scenario struct {
 	allowsRefusals bool
 	// changesEngines accepts repairs after planned moves, which cannot copy blocks to another engine.
 	changesEngines bool
+	// isScripted keeps the clients of the session API from adding turns and repeating refused requests.
+	isScripted bool
+	// minGeneratingTokens is the shortest context for which engines generate tokens.
+	minGeneratingTokens int
+	// directoryServiceTime is the time for which one request occupies the directory.
+	directoryServiceTime time.Duration
+	// recoveryTimeout limits each wait for a condition.
+	recoveryTimeout time.Duration
 	// minPadding and maxPadding bound the bytes added to each turn's metadata, which make logs
 	// large enough to need a wire.Offer or a wire.Fragment.
 	minPadding, maxPadding int
@@ -92,7 +100,7 @@ func (w *world) generateScenario() scenario {
 		directoryDelay:    w.drawDuration(200*time.Microsecond, 20*time.Millisecond),
 		activeDuration:    w.drawDuration(time.Second, 5*time.Second),
 		conversationShare: drawElement(w, 0, 0.3, 0.8), systemTokens: drawElement(w, 20, 100, 400), unreliableShare: 0.1,
-		poisonCrashesEngine: w.drawBool(0.5), maxPrefillBlocks: 12,
+		poisonCrashesEngine: w.drawBool(0.5), maxPrefillBlocks: 12, recoveryTimeout: 40 * time.Second,
 		maxEventCount: 2_000_000, // about ten times what the busiest correct run needs
 	}
 	s.rackCount = drawElement(w, 1, 2, 3, s.nodeCount, s.nodeCount)

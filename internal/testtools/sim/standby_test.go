@@ -48,7 +48,7 @@ func (w *world) waitForStandbys() {
 func (w *world) waitForFullProtection() {
 	w.runFor(2 * time.Second)
 	for start := w.now; w.findUnprotectedSession() != nil; w.runFor(pollInterval) {
-		if w.now-start > 5*recoveryTimeout {
+		if w.now-start > 5*w.recoveryTimeout {
 			w.failCheck("no recovery", "%v", w.findUnprotectedSession())
 		}
 	}
