@@ -101,6 +101,7 @@ func (p *process) CallDirectory(request wire.DirectoryRequest) {
 	if request.Version == "" {
 		request.Version = formatVersion(request.Base)
 	}
+	w.counts["directory requests"]++
 	sendResult := func(delay time.Duration, result wire.DirectoryResult) {
 		result.ID = request.ID
 		p.scheduleInput(delay, localSource, func(now clock.Monotonic) {

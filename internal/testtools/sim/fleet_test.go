@@ -79,9 +79,9 @@ func (f *fleet) recordEvent(call *clientCall, id uint64, entry *wire.Entry) {
 	call.request.Input = nil // it has been checked
 }
 
-// startSessions returns once sessionCount sessions stream and have complete standbys. Their
+// startSessions returns once sessionCount sessions stream and have copyCount copies. Their
 // first input is exempt from the prefill rate.
-func (f *fleet) startSessions(spec workload.Spec, sessionCount int) {
+func (f *fleet) startSessions(spec workload.Spec, sessionCount, copyCount int) {
 	for index := range sessionCount {
 		plan := spec.PlanSession(f.random)
 		if spec.Name == workload.Agent {
@@ -99,7 +99,7 @@ func (f *fleet) startSessions(spec workload.Spec, sessionCount int) {
 	})
 	f.prefillTokenDuration = time.Second / fake.DefaultPrefillRate
 	f.maxPrefillBlocks = 32
-	f.waitForCopies(slices.Collect(maps.Keys(f.directory.records)), 3, nil)
+	f.waitForCopies(slices.Collect(maps.Keys(f.directory.records)), copyCount, nil)
 	f.mode = modeSingle
 }
 
@@ -145,15 +145,20 @@ func hasAnyMember(record wire.Record, nodes []*node) bool {
 	return slices.ContainsFunc(nodes, func(n *node) bool { return record.HasMember(n.member.ID) })
 }
 
-// measureFault applies inject to nodes, and describes the recovery. It starts no further
-// fault for faultInterval.
-func (f *fleet) measureFault(inject func(*fault), nodes ...*node) string {
-	var keys []string
-	for key, record := range f.directory.records {
+// listSessionsOn returns the keys of the sessions that have a member among nodes.
+func (w *world) listSessionsOn(nodes []*node) (keys []string) {
+	for key, record := range w.directory.records {
 		if hasAnyMember(record, nodes) {
 			keys = append(keys, key)
 		}
 	}
+	return keys
+}
+
+// measureFault applies inject to nodes, and describes the recovery. It starts no further
+// fault for faultInterval.
+func (f *fleet) measureFault(inject func(*fault), nodes ...*node) string {
+	keys := f.listSessionsOn(nodes)
 	start := f.now
 	f.longestGap = 0
 	f.faults.count++
@@ -248,7 +253,7 @@ func TestFleet(t *testing.T) {
 			f := newFleet(*fleetNodes, *fleetRacks)
 			result := f.execute(func() {
 				f.startCluster()
-				f.startSessions(preset.Spec, cmp.Or(f.nodeCount**fleetSessions, sampleSize))
+				f.startSessions(preset.Spec, cmp.Or(f.nodeCount**fleetSessions, sampleSize), 3)
 				t.Log("first tokens without a cache:", formatQuantiles(f.firstTokenWaits))
 				f.startStalledSessions(f.nodeCount * *fleetStalled)
 				t.Log("no fault:", f.measureSteadyState())

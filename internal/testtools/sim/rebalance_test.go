@@ -19,7 +19,7 @@ func runLoadedFleet(t *testing.T, f *fleet, streamCount int, script func()) {
 	f.config.TokenRate = 2
 	result := f.execute(func() {
 		f.startCluster()
-		f.startSessions(workload.Spec{PromptTokens: 500, MaxTokens: 2000, TurnCount: 1, TenantCount: 1}, f.nodeCount*streamCount)
+		f.startSessions(workload.Spec{PromptTokens: 500, MaxTokens: 2000, TurnCount: 1, TenantCount: 1}, f.nodeCount*streamCount, 3)
 		script()
 	})
 	if result.Violation != nil {
