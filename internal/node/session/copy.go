@@ -22,6 +22,27 @@ func (s *Session) AppendMissingRanges(ranges []copier.Range) []copier.Range {
 	}
 	if s.follower != nil {
 		ranges = s.follower.AppendMissingRanges(ranges, s.isDependent())
+		ranges = s.appendDrainingSources(ranges)
+	}
+	return ranges
+}
+
+// appendDrainingSources lets a draining buddy supply the blocks of its replacement too. It
+// sends nothing else, whereas the owner's link also carries the streams that it handed over.
+func (s *Session) appendDrainingSources(ranges []copier.Range) []copier.Range {
+	for _, missing := range ranges {
+		if missing.Object != wire.ObjectBlocks || missing.Priority != wire.TransferRepair {
+			continue
+		}
+		for _, id := range s.record.Buddies {
+			if id == s.node.Settings.Self.ID {
+				continue
+			}
+			if load := &s.node.Peers.GetPeer(id).Load; load.Has(wire.LoadDraining) && !load.Has(wire.LoadLeaving) {
+				missing.Source = id
+				ranges = append(ranges, missing)
+			}
+		}
 	}
 	return ranges
 }
