@@ -159,7 +159,7 @@ func (w *world) listSessionsOn(nodes []*node) (keys []string) {
 // fault for faultInterval.
 func (f *fleet) measureFault(inject func(*fault), nodes ...*node) string {
 	keys := f.listSessionsOn(nodes)
-	start := f.now
+	start, requestsBefore := f.now, f.counts["directory requests"]
 	f.longestGap = 0
 	f.faults.count++
 	for _, n := range nodes {
@@ -169,7 +169,8 @@ func (f *fleet) measureFault(inject func(*fault), nodes ...*node) string {
 	f.waitForCopies(keys, 2, nodes)
 	repairDuration := f.now - start
 	f.runFor(max(faultInterval-repairDuration, 0))
-	return fmt.Sprintf("sessions=%d longest_gap=%v two_copies=%v", len(keys), f.longestGap.Round(time.Millisecond), repairDuration)
+	return fmt.Sprintf("sessions=%d longest_gap=%v two_copies=%v directory_requests=%d",
+ len(keys), f.longestGap.Round(time.Millisecond), repairDuration, f.counts["directory requests"]-requestsBefore)
 }
 
 // findOldestMembers returns the owner and the buddy of the oldest stream, at which faults aim.

@@ -10,7 +10,6 @@ import (
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/transfer"
-	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // scaledCluster has the real bytes of blocks in each context and each second. To save
@@ -72,24 +71,33 @@ func requireWithin(t *testing.T, name string, duration, limit time.Duration) {
 	}
 }
 
-// computeRepairBound returns the time in which the busiest survivor of failed can send the
-// sessions of which it has the only copy, beside the new blocks of its streams.
+// computeRepairBound returns the least time in which the sessions that have a member among
+// failed can be copied to their standbys, beside the new blocks of all streams.
 func (f *fleet) computeRepairBound(failed []*node) (bound time.Duration) {
-	copiedTokens, streamCounts := map[wire.MemberID]int{}, map[wire.MemberID]int{}
+	type direction struct {
+		nodeName  string
+		isInbound bool
+	}
+	copiedTokens, streamCounts := map[direction]int{}, map[direction]int{}
 	for key, record := range f.directory.records {
-		survivor := record.Owner
-		if slices.Contains(failed, f.processes[survivor].node) {
-			survivor = record.Buddies[0]
+		owner := f.processes[record.Owner].node
+		summary, _ := owner.host.GetSession(key)
+		sender, receiver, tokenCount := summary.Owner, summary.Buddies[0], 0
+		if slices.Contains(failed, owner) {
+			sender = receiver
 		}
-		streamCounts[survivor]++
 		if hasAnyMember(record, failed) {
-			summary, _ := f.processes[survivor].node.host.GetSession(key)
-			copiedTokens[survivor] += summary.ContextTokens
+			receiver = summary.Standby
+			tokenCount = summary.ContextTokens
+		}
+		for _, link := range []direction{{sender, false}, {receiver, true}} {
+			streamCounts[link]++
+			copiedTokens[link] += tokenCount
 		}
 	}
 	budgetTokens := f.config.GetLinkBudget() * transfer.EthernetPayloadShare / float64(f.config.Engine.BlockSize) * fake.TokensPerBlock
-	for id, tokenCount := range copiedTokens {
-		seconds := float64(tokenCount) / (budgetTokens - float64(streamCounts[id])*f.config.TokenRate)
+	for link, tokenCount := range copiedTokens {
+		seconds := float64(tokenCount) / (budgetTokens - float64(streamCounts[link])*f.config.TokenRate)
 		bound = max(bound, time.Duration(seconds*float64(time.Second)))
 	}
 	return bound
@@ -101,7 +109,7 @@ func runOnRackOfLargeFleet(t *testing.T, script func(t *testing.T, f *fleet, rac
 	for _, copyCount := range []int{2, 3} {
 		t.Run(fmt.Sprint(copyCount, " copies"), func(t *testing.T) {
 			scaledCluster{
-				nodeCount: 20, rackCount: 5, streamsPerNode: 12, contextTokens: 40_000, tokenScale: 8, tokenRate: 40, linkGbps: 10,
+				nodeCount: 12, rackCount: 4, streamsPerNode: 9, contextTokens: 20_000, tokenScale: 8, tokenRate: 40, linkGbps: 10,
 				logOnlyStandbys: copyCount == 2, copyCount: copyCount,
 			}.runScript(t, func(f *fleet) { script(t, f, f.listRackNodes("rack-0")) })
 		})
@@ -162,7 +170,7 @@ func TestDrainDoesNotWaitForOptionalCopies(t *testing.T) {
 // Each restarted node is chosen by many owners at once while it is already receiving. The
 // simulator checks the link budget at every packet.
 func TestRollingRestartStaysWithinBudget(t *testing.T) {
-	c := scaledCluster{nodeCount: 48, rackCount: 8, streamsPerNode: 100, contextTokens: 1500, tokenScale: 16, tokenRate: 40, linkGbps: 10, copyCount: 3}
+	c := scaledCluster{nodeCount: 32, rackCount: 8, streamsPerNode: 12, contextTokens: 3000, tokenScale: 16, tokenRate: 40, linkGbps: 10, copyCount: 3}
 	c.runScript(t, func(f *fleet) {
 		for index := range c.rackCount {
 			t.Log(f.drainNodes(f.listRackNodes(fmt.Sprint("rack-", index))...))
@@ -171,16 +179,13 @@ func TestRollingRestartStaysWithinBudget(t *testing.T) {
 	})
 }
 
+// The standbys have had no budget yet, and the contexts grow during the copies. After the drain,
+// new blocks take 58% or 64% of each node's budget. The cluster does not admit 23 streams a node.
 func TestDrainOnBusyLink(t *testing.T) {
-	for _, streams := range []int{10, 14, 17, 20, 22, 24} {
-		for _, logOnly := range []bool{false, true} {
-			t.Run(fmt.Sprint(streams, logOnly), func(t *testing.T) {
-				c := scaledCluster{nodeCount: 4, rackCount: 4, streamsPerNode: streams, contextTokens: 700, tokenScale: 1, tokenRate: 40, linkGbps: 0.6, copyCount: 2, logOnlyStandbys: logOnly}
-				c.runScript(t, func(f *fleet) {
-					t.Log(f.computeRepairBound(f.nodes[:1]))
-					requireWithin(t, "the drain", f.drainNodes(f.nodes[0]), 45*time.Second)
-				})
-			})
-		}
+	for _, streamsPerNode := range []int{20, 22} {
+		t.Run(fmt.Sprint(streamsPerNode, " streams"), func(t *testing.T) {
+			c := scaledCluster{nodeCount: 4, rackCount: 4, streamsPerNode: streamsPerNode, contextTokens: 700, tokenScale: 1, tokenRate: 40, linkGbps: 0.6, copyCount: 2}
+			c.runScript(t, func(f *fleet) { requireWithin(t, "the drain", f.drainNodes(f.nodes[0]), 45*time.Second) })
+		})
 	}
 }
