@@ -25,19 +25,21 @@ type scaledCluster struct {
 }
 
 func (c scaledCluster) runScript(t *testing.T, script func(*fleet)) {
+	if testing.Short() {
+		t.Skip("simulates up to two minutes")
+	}
 	t.Parallel()
 	f := newFleet(c.nodeCount, c.rackCount)
 	f.config.Engine.BlockSize = fake.DefaultBlockSize * c.tokenScale
 	f.config.TokenRate = c.tokenRate / float64(c.tokenScale)
 	f.config.LinkGbps = c.linkGbps
 	f.config.LogOnlyStandbys = c.logOnlyStandbys
-	f.recoveryTimeout = 2 * time.Minute
+	f.recoveryTimeout = 5 * time.Minute // the default of --drain-timeout
 	f.allowsRefusals = true
 	result := f.execute(func() {
 		f.startCluster()
 		spec := workload.Spec{PromptTokens: c.contextTokens / c.tokenScale, MaxTokens: 36_000, TurnCount: 1, TenantCount: 1}
 		f.startSessions(spec, c.nodeCount*c.streamsPerNode, c.copyCount)
-		debugLoop(f)
 		script(f)
 	})
 	if result.Violation != nil {
@@ -104,7 +106,7 @@ func (f *fleet) computeRepairBound(failed []*node) (bound time.Duration) {
 }
 
 // runOnRackOfLargeFleet runs script with and without blocks on the standbys. The loss of a rack
-// leaves each other node about six sessions to copy, as in a fleet of 50 racks.
+// leaves each other node six sessions to copy, as in a fleet of 50 racks.
 func runOnRackOfLargeFleet(t *testing.T, script func(t *testing.T, f *fleet, rack []*node)) {
 	for _, copyCount := range []int{2, 3} {
 		t.Run(fmt.Sprint(copyCount, " copies"), func(t *testing.T) {
@@ -136,7 +138,7 @@ func TestRackRepairIsCloseToItsBound(t *testing.T) {
 	})
 }
 
-func TestDrainEvensOutItsReceivers(t *testing.T) {
+func TestRackDrainIsCloseToItsBound(t *testing.T) {
 	runOnRackOfLargeFleet(t, func(t *testing.T, f *fleet, rack []*node) {
 		limit := 5 * time.Second
 		if f.config.LogOnlyStandbys {
@@ -179,13 +181,19 @@ func TestRollingRestartStaysWithinBudget(t *testing.T) {
 	})
 }
 
-// The standbys have had no budget yet, and the contexts grow during the copies. After the drain,
-// new blocks take 58% or 64% of each node's budget. The cluster does not admit 23 streams a node.
+// The standbys have had no budget yet, and the contexts grow during the copies, so a drain's
+// duration is proportional to the contexts at its start, and exponential in the load.
 func TestDrainOnBusyLink(t *testing.T) {
-	for _, streamsPerNode := range []int{20, 22} {
+	const referenceTokens = 740
+	// After the drain, new blocks take 58% or 64% of each node's budget. The cluster does not
+	// admit 23 streams a node.
+	for streamsPerNode, referenceLimit := range map[int]time.Duration{20: 45 * time.Second, 22: 2 * time.Minute} {
 		t.Run(fmt.Sprint(streamsPerNode, " streams"), func(t *testing.T) {
 			c := scaledCluster{nodeCount: 4, rackCount: 4, streamsPerNode: streamsPerNode, contextTokens: 700, tokenScale: 1, tokenRate: 40, linkGbps: 0.6, copyCount: 2}
-			c.runScript(t, func(f *fleet) { requireWithin(t, "the drain", f.drainNodes(f.nodes[0]), 45*time.Second) })
+			c.runScript(t, func(f *fleet) {
+				meanTokens := c.contextTokens + f.counts["events delivered"]/len(f.directory.records)
+				requireWithin(t, "the drain", f.drainNodes(f.nodes[0]), referenceLimit*time.Duration(meanTokens)/referenceTokens)
+			})
 		})
 	}
 }
