@@ -21,9 +21,10 @@
 # FLEET_BINARY        the tandem executable (default: from PATH)
 # FLEET_MEMBER_BINARY the members' executable, if it is another one
 # FLEET_FAULTS        space-separated OFFSET:ACTION:TARGETS[:LABEL]. OFFSET counts seconds from
-#                     START. ACTION is kill, pause, drain, or external for a fault that you
-#                     inject yourself. TARGETS is a comma-separated list of members
-#                     (HOST-node-0), hosts, racks and "leader", which is etcd's.
+#                     START. ACTION is kill, pause, drain, cutoff, or external for a fault that
+#                     you inject yourself. TARGETS is a comma-separated list of members
+#                     (HOST-node-0), hosts, racks and "leader", which is etcd's. cutoff needs
+#                     root and nft, and drops all members' packets to and from the target's host.
 # FLEET_DOWNTIME      seconds after which a victim is restarted or continued (default: 12)
 set -euo pipefail
 shopt -s nullglob
@@ -92,11 +93,25 @@ is_target() {
 	fi
 }
 
-# inject_fault TIME SIGNAL LABEL NAME signals a member at TIME and restores it later.
+# drop_packets TABLE silently drops the TCP packets between this host's members and other hosts'.
+# It also hides the nodes' metrics, in which their former sessions would count as repairing.
+drop_packets() {
+	local ports='{ 2379, 2380, 7000-7499, 9000-9499 }'
+	local rules="tcp sport $ports drop; tcp dport $ports drop;"
+	nft "table inet $1 {
+		chain input { type filter hook input priority 0; tcp dport 7500-7999 drop; iif lo accept; $rules }
+		chain output { type filter hook output priority 0; oif lo accept; $rules }
+	}"
+}
+
+# inject_fault TIME ACTION LABEL NAME hits a member at TIME and restores it later.
 inject_fault() {
-	local time=$1 signal=$2 label=$3 name=$4 pid
+	local time=$1 action=$2 signal=${signals[$2]} label=$3 name=$4 pid
 	pid=$(<"$directory/$name.pid")
 	sleep_until "$time"
+	if [[ $action == cutoff ]]; then
+		drop_packets "fleet_$pid"
+	fi
 	kill -s "$signal" "$pid"
 	echo "$EPOCHREALTIME $label $name" >>"$report_directory/$host.faults"
 	if [[ $signal == TERM ]]; then
@@ -104,20 +119,25 @@ inject_fault() {
 		echo "$name exited $((${EPOCHREALTIME/./} / 1000 - time * 1000)) ms after its drain began" >>"$report_directory/$host.exits"
 	fi
 	sleep_until $((time + ${FLEET_DOWNTIME:-12}))
-	if [[ $signal == STOP ]]; then
+	if [[ $action == cutoff ]]; then
+		nft delete table inet "fleet_$pid"
+	elif [[ $signal == STOP ]]; then
 		kill -s CONT "$pid"
 	else
 		start_member "$name"
 	fi
 }
 
-declare -A signals=([kill]=KILL [pause]=STOP [drain]=TERM [external]=0)
+declare -A signals=([kill]=KILL [pause]=STOP [drain]=TERM [cutoff]=0 [external]=0)
 
 validate_faults() {
 	local fault
 	for fault in ${FLEET_FAULTS:-}; do
-		if ! [[ $fault =~ ^[1-9][0-9]*:(kill|pause|drain|external):[^:]+(:[^:]+)?$ ]]; then
-			echo "$fault in FLEET_FAULTS must have the form OFFSET:kill|pause|drain|external:TARGETS[:LABEL]" >&2
+		if ! [[ $fault =~ ^[1-9][0-9]*:(kill|pause|drain|cutoff|external):[^:]+(:[^:]+)?$ ]]; then
+			echo "$fault in FLEET_FAULTS must have the form OFFSET:kill|pause|drain|cutoff|external:TARGETS[:LABEL]" >&2
+			exit 2
+		elif [[ $fault == *:cutoff:* ]] && { [[ $host == 127.* ]] || ! nft list tables >/dev/null; }; then
+			echo "$fault in FLEET_FAULTS needs root, nft and a FLEET_HOST that is not on loopback" >&2
 			exit 2
 		fi
 	done
@@ -130,7 +150,7 @@ schedule_fault() {
 	sleep_until $(($1 + offset - 2))
 	for name in $(list_members); do
 		if is_target "$name" "$targets" && is_running "$name"; then
-			inject_fault $(($1 + offset)) "${signals[$action]}" "${label:-$action}" "$name" &
+			inject_fault $(($1 + offset)) "$action" "${label:-$action}" "$name" &
 		fi
 	done
 }
