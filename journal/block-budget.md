@@ -112,7 +112,7 @@ The duration is exponential in the load, so three small losses were enough:
 
 The simulated figures are from `go run ./internal/testtools/sim/fleet -nodes 4 -racks 4 -streams 20 -context 700 -token-scale 1 -link-gbps 0.6 restart`. The measured ones have a resolution of 3 s. With one core for each cluster, the drain took 87 s and twice over 120 s before, and 39, 42 and 42 s after.
 
-The draining node has every block and sends nothing. Learners that requested their blocks from it would add a fourth sender without streams. That is not built: it needs a second source for each copy, and it matters only in a small cluster with a nearly full link.
+The draining node has every block and sends nothing. Learners that requested their blocks from it would add a fourth sender without streams. That was [built later](repair-times.md).
 
 ## A priority inversion
 

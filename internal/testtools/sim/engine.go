@@ -129,7 +129,7 @@ func (e *simulatedEngine) applyCommand(command *engine.Command) {
 	for _, sequence := range e.sequences {
 		if sequence.id == command.ID {
 			sequence.limit = max(sequence.limit, command.Limit)
-			if sequence.GetLength() < e.node.world.minGeneratingTokens {
+			if !sequence.isClosing && sequence.GetLength() < e.node.world.minGeneratingTokens {
 				sequence.limit = 0
 			}
 			sequence.isClosing = sequence.isClosing || command.Kind == engine.CommandClose
