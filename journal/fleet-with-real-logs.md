@@ -64,3 +64,15 @@ At 08d1071, five still failed. The causes were a standby's log that a proposal m
 `tandem bench --streams 96 --max-tokens 230000 --stagger 0 --duration 90m --fault kill,group-kill,pause,drain,rack-kill,successor-kill --fault-interval 5s` ran at 0193db9 against 6 nodes in 3 racks with 256-byte blocks, at raised priority on a busy machine. It verified 20.8 million tokens through 462 faults, with no rebuild and no failover of a healthy node. The median crash added 14 ms, and the longest pause was 659 ms.
 
 Goroutines and descriptors stayed constant. From minute 10 to minute 88, a gateway grew from 38 to 47 MB with a flat heap, and the coordinator from 94 to 104 MB. Each node restarted about once a minute, so the run says nothing about slow leaks in nodes.
+
+## 90 minutes with nodes that never restart
+
+At daa02d9, three of six nodes and both gateways ran throughout, while the other three had 371 kills, freezes and drains. Blocks had 256 bytes, and idle sessions and caches expired after 2 minutes. Two generators, one of them with agents, verified 14.8 million tokens in 126,000 turns of 29,000 sessions. A third client abandoned two streams a second. The three cores were saturated by other work; the longest pause was 977 ms, and the three nodes failed over 164 sessions from each other.
+
+| Minute 11; 44; 88 | Heap without logs, MB | Resident, MB | Goroutines | Descriptors |
+|---|---|---|---|---|
+| Node, mean | 20; 26; 28 | 121; 126; 137 | 46 to 48 | 29 |
+| Gateway, mean | 7; 10; 14 | 46; 49; 54 | 78 to 88 | 59 to 69 |
+| Coordinator | 13; 13; 14 | 93; 86; 77 | 86 | 26 |
+
+Memory was not yet flat. In the heap profiles of the first hour, the largest growth was in structures that have a bound but had not reached it: a node's prefix hints (100 MB) and the peak size of its block index, a gateway's record cache (131,072 records), and the event history of both (32,768 of each kind).

@@ -35,7 +35,28 @@ All are simulated, one fault of each kind, at least 2 s apart. Each cell is the 
 
 On Dense a node's share of all frames is the same at both sizes, 538 and 535 a second, and a gateway has 60 peers. On Agent it is not: a gateway has 130 peers at 200 nodes and 273 at 2,000 after a few seconds, because lookups and continuations go to any node. Of 874 turns during the faults at 2,000 nodes, 842 continued their session; 6% of the workload's turns are branches or regenerations.
 
-**One run failed.** Agent on 2,000 nodes with 64 KiB blocks never finished its setup. All agents started cold within 20 ms; first tokens took up to 45 s (median 0.2 s), and 7 sessions still lacked a third copy after 52 s. We did not find the cause. A context of 400,000 tokens needs 15 s of the budget for each copy, and prefix affinity may have put several on one node. The 9.8 s after the second crash at 200 nodes is probably the same limit: the new standbys had had only 2 s.
+**One run failed.** Agent on 2,000 nodes with 64 KiB blocks never finished its setup. All agents started cold within 20 ms; first tokens took up to 45 s (median 0.2 s), and 7 sessions still lacked a third copy after 52 s. The 9.8 s after the second crash at 200 nodes is probably the link's limit: the new standbys had had only 2 s.
+
+The failure repeats on 400 nodes, with 31 s. Nearly every waiting agent's owner or buddy was using its whole budget, which carries 27,000 tokens of blocks a second. One node owned ten agents with 828,000 tokens, where the mean is one agent. Prefix affinity concentrates them: with shared system prompts, the busiest node got 8 agents and 221 got none; without, 3 and 122. A gateway counts the unknown load of a holder as 0, and load counts turns, not their input. This is not fixed. The setup exempts these inputs from the prefill, which would take longer than the link.
+
+## 300,000 sessions
+
+Sharing log bytes between simulated nodes was not built. The block index would still take 300 GB, and each simulated second has 12 million tokens. Instead, every node has 150 running sessions, but **those that no fault hits have one token and generate nothing**. They have slots, buddies, standbys, readers and records. Before a fault, all sessions that the victims own or back start to stream at 40 tokens a second, and some get 100,000 tokens. docs/testing.md has the command.
+
+The cutoff now drops packets. etcd serves 20,000 requests a second in one queue, without priorities or timeouts, and an election takes 600 ms. That rate is an assumption, a quarter of what [one machine](etcd-priorities.md) reached. Each row is one fault on 2,000 nodes, against a longest gap of 33 ms without one.
+
+| Dense | Sessions hit | Given 100,000 tokens | Longest gap, ms | Two copies, ms | Requests to etcd |
+|---|---|---|---|---|---|
+| Crash | 260 | All | 58 | 40 | |
+| The successor's crash | 214 | All | 48 | 35 | |
+| Cutoff | 215 | All | 158 | 140 | |
+| Rack | 10,798 | 600 | **788** | 770 | 33,450 |
+| Rack's power loss with etcd's leader | 10,893 | 600 | **2,895** | 2,880 | 49,370 |
+| The same before swaps omitted their read | 10,394 | 1,000 | **2,457** | 2,485 | |
+
+The first three rows also precede that change. In both rack faults, etcd gets 3 to 4.5 requests for each session that needs one swap, and their queue sets the pause. We did not break them down. The real client sends swaps first, so the model may overstate this. About a tenth of the sessions left the victims while their streams were started. The runs took 23 to 42 minutes and 21 to 26 GB.
+
+**Agent failed its last fault.** With one agent on each of 2,000 nodes, the longest gaps were 34, 34, 156 and 41 ms for the first four. During the loss of the rack with the leader, one client's wait exceeded 3 s. It had begun before that fault, so it may be the prefill of a long input; we did not examine it. The flags are `-fleet agent -fleet-nodes 2000 -fleet-racks 50 -fleet-sessions 1 -fleet-stalled 0`.
 
 ## What 10,000 nodes need
 

@@ -170,7 +170,7 @@ func (f *fleet) measureFault(inject func(*fault), nodes ...*node) string {
 	repairDuration := f.now - start
 	f.runFor(max(faultInterval-repairDuration, 0))
 	return fmt.Sprintf("sessions=%d longest_gap=%v two_copies=%v directory_requests=%d",
- len(keys), f.longestGap.Round(time.Millisecond), repairDuration, f.counts["directory requests"]-requestsBefore)
+		len(keys), f.longestGap.Round(time.Millisecond), repairDuration, f.counts["directory requests"]-requestsBefore)
 }
 
 // findOldestMembers returns the owner and the buddy of the oldest stream, at which faults aim.
