@@ -105,6 +105,8 @@ type scenario struct {
 	isPeak bool
 	// hasQueuedInputs lets a body of 64 KiB or more wait a minute for its status.
 	hasQueuedInputs bool
+	// extraCodes are error codes that the workloads provoke and check themselves.
+	extraCodes []string
 }
 
 func (s scenario) runScenario(t *testing.T) {
@@ -121,7 +123,7 @@ func (s scenario) runScenario(t *testing.T) {
 	if len(c.Coordinators) > 1 {
 		allowedCodes = append(allowedCodes, "directory_unavailable")
 	}
-	c.registerChecks(allowedCodes...)
+	c.registerChecks(append(allowedCodes, s.extraCodes...)...)
 	stopLoad := c.startLoad(s.clientCount, s.workloads)
 	defer stopLoad()
 	if s.isPeak {

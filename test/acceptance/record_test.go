@@ -56,6 +56,12 @@ func (r *record) hasOutageSince(start time.Time) bool {
 	return slices.ContainsFunc(r.outages, func(o *outage) bool { return o.End.IsZero() || o.End.After(start) })
 }
 
+func (r *record) hasOutageStartBetween(start, end time.Time) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(r.outages, func(o *outage) bool { return o.Start.After(start) && o.Start.Before(end) })
+}
+
 // isFaulty reports whether a failover at instant may replace the member name:
 // during its outage, and until the next fault or for pauseLimit after it.
 func (r *record) isFaulty(name string, instant time.Time) bool {
