@@ -123,6 +123,9 @@ func (f *Follower) SendAck() {
 // ReportBlocks acknowledges new blocks, unless the last Ack was so close to complete that
 // the owner cannot be waiting for this one.
 func (f *Follower) ReportBlocks() {
+	if f.GetOwnerLength() == 0 {
+		return // the first Append may change the context, and gets an Ack anyway
+	}
 	progress, last := f.GetBlockProgress(), f.acknowledged
 	wasCurrent := last.Missing == 0 && last.Frontier+f.services.Settings.CountLagBlocks()/2 >= f.ownerBlocks
 	hasRegressed := progress.Frontier < last.Frontier || progress.Missing > last.Missing || progress.IsEvicted != last.IsEvicted
