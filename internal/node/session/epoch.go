@@ -80,7 +80,7 @@ func (s *Session) findStartCheckpoint(record *wire.Record, hasWon bool, winner *
 
 // startEpoch takes the node's role in s.record.
 func (s *Session) startEpoch(start *wire.Checkpoint, formerOwner *owner) {
-	hadRole := s.role != wire.RoleNone
+	formerRole := s.role
 	hadTurn := s.hasTurn()
 	s.role = wire.RoleNone
 	s.owner = nil
@@ -94,7 +94,7 @@ func (s *Session) startEpoch(start *wire.Checkpoint, formerOwner *owner) {
 	}
 	s.committedLength = min(s.committedLength, s.log.GetReceivedLength())
 	if start == nil || s.log.GetLength() != start.Length || s.log.CountTurns() == 0 {
-		if hadRole {
+		if formerRole != wire.RoleNone {
 			s.usedAt = s.node.Now.Monotonic
 		}
 		s.blocks.FollowLog()
@@ -105,6 +105,9 @@ func (s *Session) startEpoch(start *wire.Checkpoint, formerOwner *owner) {
 		return
 	}
 	s.assignRole(follower.Assignment{Role: wire.RoleBuddy, Priority: wire.AdmissionRepair}, *start)
+	if formerRole < wire.RoleLearner {
+		s.follower.ExtendBase()
+	}
 	if hadTurn && !s.log.IsRunning() { // the new owner may have that turn
 		s.keepCapacity(s.blocks.GetUsage().GrowthBytes)
 	}

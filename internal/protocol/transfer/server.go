@@ -23,7 +23,9 @@ type Server struct {
 	bucket
 	// admittedBytes have passed AdmitsFrame since the last ServeRequests, and are not charged yet.
 	admittedBytes int
-	queues        [wire.TransferPriorityCount][]Request
+	// nextOverdraftAt is the earliest time at which another such frame may exceed the balance.
+	nextOverdraftAt clock.Monotonic
+	queues          [wire.TransferPriorityCount][]Request
 }
 
 // NewServer returns a Server whose bucket is full.
@@ -76,11 +78,14 @@ func (s *Server) ServeRequests(now clock.Monotonic, answer func(*Request)) clock
 }
 
 // AdmitsFrame reports whether a large frame that nobody has requested fits into the budget.
-// It needs no more than the balance that the lowest priority leaves.
+// It cannot be split, so once a second it may overdraw the balance that the lowest priority leaves.
 func (s *Server) AdmitsFrame(now clock.Monotonic, size int) bool {
-	isAdmitted := s.getBalance(now)-float64(s.admittedBytes) >= min(float64(size), s.budget.floors[wire.TransferStandby])
-	if isAdmitted {
-		s.admittedBytes += size
+	if balance := s.getBalance(now) - float64(s.admittedBytes); balance < float64(size) {
+		if balance < s.budget.floors[wire.TransferStandby] || now < s.nextOverdraftAt {
+			return false
+		}
+		s.nextOverdraftAt = now.Add(time.Second)
 	}
-	return isAdmitted
+	s.admittedBytes += size
+	return true
 }

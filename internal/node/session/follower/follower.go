@@ -99,6 +99,14 @@ func (f *Follower) ResetBase() {
 	}
 }
 
+// ExtendBase follows the promotion of a node for which generation has not waited so far. It leaves
+// the absent blocks to repair if they take over half of the lag, or the next token would wait for them.
+func (f *Follower) ExtendBase() {
+	if settledCount := f.log.CountSettledBlocks(); f.blocks.CountHeld()+f.services.Settings.CountLagBlocks()/2 < settledCount {
+		f.baseBlocks = settledCount
+	}
+}
+
 // GetBlockProgress returns what the next Ack will report.
 func (f *Follower) GetBlockProgress() wire.BlockProgress {
 	base := min(f.baseBlocks, f.log.CountSettledBlocks())

@@ -54,7 +54,7 @@ func (m *Mover) GetLearner() wire.MemberID {
 
 // DescribeSession returns the planner's view of session.
 func (m *Mover) DescribeSession(session *Session) planner.Session {
-	nodes, status := m.services.Peers, m.services.Health.GetStatus()
+	status := m.services.Health.GetStatus()
 	view := planner.Session{
 		UID: m.record.UID, Blocks: session.Size.Blocks, Streams: session.Size.Streams, FullMember: m.fullMember, Evacuation: status.Evacuation,
 		IsRebuilding: m.log.IsRunning() && m.blocks.NeedsRebuild() && !m.blocks.IsLoading(),
@@ -62,8 +62,7 @@ func (m *Mover) DescribeSession(session *Session) planner.Session {
 	if session.HasEngineFailed {
 		view.Evacuation = planner.ReasonEngine
 	}
-	sendsNoBlocks := nodes.GetCounts().Stalled > 1 && slices.ContainsFunc(m.record.Buddies, nodes.IsStalled)
-	view.IsUrgent = status.IsLeaving || (m.log.IsRunning() && (view.Evacuation == planner.ReasonEngine || sendsNoBlocks))
+	view.IsUrgent = status.IsLeaving || m.sendsNoBlocks() || (m.log.IsRunning() && view.Evacuation == planner.ReasonEngine)
 	for _, follower := range m.followers.ListFollowers() {
 		described := planner.Copy{ID: follower.ID, IsRepairing: follower.Ack.Epoch != 0 && m.followers.AwaitsRepair(follower)}
 		if follower.Role == wire.RoleBuddy {
@@ -75,6 +74,13 @@ func (m *Mover) DescribeSession(session *Session) planner.Session {
 		}
 	}
 	return view
+}
+
+// sendsNoBlocks reports whether a running turn is stopped by the node's own block connections, so
+// that only a handover can help.
+func (m *Mover) sendsNoBlocks() bool {
+	nodes := m.services.Peers
+	return m.log.IsRunning() && m.services.Health.IsEvacuating() && nodes.GetCounts().Stalled > 1 && slices.ContainsFunc(m.record.Buddies, nodes.IsStalled)
 }
 
 // ReviewMove starts, advances or cancels a move. No change of the record may be in progress.
@@ -141,7 +147,7 @@ func (m *Mover) isMoveObsolete(session *Session) bool {
 	isDraining := func(id wire.MemberID) bool {
 		return id != move.Replaced && nodes.GetPeer(id).Load.Has(wire.LoadDraining)
 	}
-	if isDraining(move.Target) || (!move.IsHandover && !nodes.IsUsable(move.Target)) {
+	if isDraining(move.Target) || (!move.IsHandover && (!nodes.IsUsable(move.Target) || m.sendsNoBlocks())) {
 		return true
 	}
 	if session.Size.Streams > 0 && nodes.HasOtherEngine(move.Target) {
@@ -177,7 +183,7 @@ func (m *Mover) CancelMove() {
 		m.setRole(learner, wire.RoleNone)
 	}
 	m.move = planner.Move{}
-	if learner != 0 && m.services.Peers.IsStalled(learner) && m.services.Health.IsEvacuating() {
+	if learner != 0 && m.sendsNoBlocks() {
 		return // the stream has waited for two stall reports, so its handover must not be postponed
 	}
 	m.moveRetry.recordFailure(m.services)
