@@ -34,7 +34,7 @@ const (
 	// repair, rackWeight would send every copy to the one node that has just started.
 	rackWeight, repairRackWeight = 3, 0.5
 	backlogWeight                = 2
-	// saturationFactor keeps new sessions and standbys away from a link that is behind.
+	// saturationFactor keeps new sessions away from a link that is behind.
 	saturationFactor = 4
 	// excessWeight keeps an even spread over racks from concentrating sessions on one pair.
 	excessWeight = 0.3
@@ -242,7 +242,6 @@ func (p *Planner) computeStandbyCost(search *Search, node Node) float64 {
 	// The random part spans two sessions. Without it, the standby would follow from the
 	// buddy, and one node would inherit all sessions of each pair.
 	cost += 4 * p.config.Random.Float64() * computeFraction(search.Blocks, owned.Blocks)
-	cost += saturationFactor * p.computeBacklogCost(node)
 	if node.Load.FreeBlocks < search.Blocks {
 		cost += penaltyFull
 	}
