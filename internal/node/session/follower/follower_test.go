@@ -104,3 +104,14 @@ func TestBlocksAreAcknowledgedOnlyIfTheOwnerMayBeWaiting(t *testing.T) {
 	f.Index.DropBlock(f.Blocks.GetList(), 30)
 	requireReports("Missing=10 Frontier=47")
 }
+
+func TestPromotedStandbyKeepsHalfOfTheLagFree(t *testing.T) {
+	for lagBlocks, expected := range map[int]wire.BlockProgress{8: {Frontier: 40}, 9: {Missing: 9, Frontier: 49}} {
+		f := newFixture(t, Assignment{Role: wire.RoleStandby})
+		f.StoreBlocks(0, 40)
+		f.receiveTokens(t, lagBlocks*nodetest.TokensPerBlock)
+		f.SetAssignment(Assignment{Role: wire.RoleBuddy})
+		f.ExtendBase()
+		nodetest.RequireEqual(t, "progress", f.GetBlockProgress(), expected)
+	}
+}
