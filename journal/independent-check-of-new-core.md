@@ -58,3 +58,68 @@ nearly every such failover, so only a quiet host checks this promise strictly. T
 - Running ten scenarios beside the full-size ones stalled the host for up to 1.4 s, and 20 of them missed the 3 s.
 
 The kernel had no `netem`, so loss is a random drop rule of nftables, and delay and reordering are not covered.
+
+## The repeat after the last fixes
+
+The node, the router, failure detection, the etcd client, stream writing and `previous_response_id` had all changed.
+Every scenario ran again with unchanged checks, on 4 to 13 CPUs of its own, each batch on the newest commit of its time.
+
+| Commit | Scenarios | Events | Violations |
+|---|---|---|---|
+| a5b5c8b | The APIs, caching, eviction, losses of replicas and of etcd | 1,178,666 | 0 |
+| 4bee63c | `NetworkFaults`, `RandomSplits` | 808,676 | **1** |
+| 4bee63c | `Partitions`, `OverlappingFaults`, `RollingUpgrade`, `SlowNode` | 364,295 | 0 |
+| d5e3b9d | 22 of `Configurations`, `RackLossAtCapacity`, `SimultaneousBlocks`, `FailoverSendsTail`, `RealModel` | 2,032,240 | 0 |
+| 20a22ab | The other 6, `LargeLogs`, `Standbys` | 4,212,269 | 0 |
+| 20a22ab | `Dense` on loopback, `Large` on a bridge, 20,000 and 60,000 idle sessions | 7,496,421 | 0 |
+| 20a22ab | `NetworkFaults/packet_loss` with seeds 2 to 4, to estimate how often it fails | 888,133 | **1** |
+
+Scenarios in which pauses are legal verify their events without counting them. No event was wrong, missing or
+duplicated, and no usage record differed. The highest share of the link budget was 89% by the counters and 93% on a bridge.
+
+### A node that loses many packets can exceed 3 s
+
+`NetworkFaults/packet_loss` failed in two of four runs, each time with one of about 27,000 requests.
+
+| Loss at one node | Violation | Host stall | What the logs show |
+|---|---|---|---|
+| 30% each way | A stream paused for 3.25 s. | 68 ms | The lossy owner replaced two healthy buddies in turn, the second in 2.5 s. It found itself unhealthy 2.4 s after the loss began, and needed another 2.1 s to hand over. |
+| 50% inbound | A delete waited 3.79 s for its status. | None | The session was created on that node after the loss had begun. The node found itself unhealthy after 3.3 s. |
+
+### Within the promises, but slow
+
+- `Dense` had longest gaps of 1.43 s, 0.83 s and 0.52 s. The first two came with the crash that follows a freeze of 230 ms.
+- Two drains in the agent scenarios of `Configurations` took 25 s and 59 s, and one repair in `LargeLogs/busy_link` 51 s.
+- Healthy nodes were replaced in 14 sessions, always after a measured wait for a CPU. Ten of these were proposed by a lossy node.
+
+### New workloads
+
+| Test | Workload and check |
+|---|---|
+| `ResponseChains` | Concurrent branches, changed instructions and tools, and deletes of the parent during its continuation, through node and rack faults. Each response must equal that of a second cluster without faults or deletes. |
+| `Disconnects` | Clients of all three APIs leave before the status, during the prefill, in mid-stream or after a stall. Each turn must be cancelled, and billed for at most 0.5 s more, or 3.5 s near a fault. |
+| `Storms` | 1,500 creates and 1,500 deletes, 192 at a time, during the loss of a node, etcd's leader, or a rack with the leader. Deleted IDs are used again. |
+| `TwoCrashesAmongIdleSessions` | The second crash follows once the metrics report full protection. Every session must then continue. |
+
+Two guesses were wrong. A chain cannot be compared with its resent history, because the fake models tokenize their
+own text differently; the test compares `input_items` with the history, and verifies the resent one separately. And the first
+`Disconnects` derived its limit from the turn's whole duration, and reported 28 billed tokens for 26 received. That is within
+the documented two: a new owner generates at once, so moves had put the turn ahead of its rate. The limit now starts at the last read.
+
+### Review of the fault suite's changed checks
+
+This review read only their descriptions in [the fault suite's entry](fault-suite.md). None relaxes the 3 s after a single fault, or the comparison of events.
+
+| Change | Verdict |
+|---|---|
+| A stall of any CPU excuses a failover | **Weaker.** On a busy host, almost any failover of a healthy node passes. |
+| The dashboard's failed sessions equal the statuses | **Weaker.** A running session that fails without cause passes there, and is left to `TestAllReplicasLost`. |
+| An acknowledgement is compared with the longest log of its epoch | **Slightly weaker.** One that is sent after the truncation passes too. |
+| `TestSessionAPI/largest` without the race detector; temporary files in `/dev/shm`; `TestInterfaceBudget` with 8 streams; no sampling during a move | The same assertions with **less coverage**: races at a million tokens, a disk's latency, the budget at density outside `-long`, and faults during a move. |
+| Blocks may lag by 256 tokens, and evicted ones may be rebuilt | Weaker, as the design requires. The exception for absent blocks trusts the buddy's own report. |
+| `TestTurnsOutgrowMemory` permits 33 s | It follows an exception in the guarantees, but a client cannot tell that pause from a failure. |
+| Reordered appends, the listener, the slow reader, stopped threads, the allocation count, the drain's exit code, inexact rebuilds | As strict |
+| The budget at 100%, and the deleted permissions | Stricter |
+
+One acceptance check had changed too: among duplicate usage records it prefers `session_lost`, as the docs now say. So the
+excess tokens of an isolated owner are still logged, and only that rule keeps them off the bill.
