@@ -224,4 +224,4 @@ func (l *linkHandler) HandleSuspicion(*node) { l.ticks.Next = l.links.GetTime() 
 
 func (*linkHandler) DescribeSelf(*node) wire.Load { return wire.Load{} }
 
-func (*linkHandler) AdmitsRelay(*node, int) bool { return true }
+func (*linkHandler) AdmitRelay(_ *node, size int) int { return size }

@@ -74,10 +74,8 @@ func (c *Copier) ChargeReceived(byteCount int) {
 // IsSendCongested reports whether the node should cause fewer frames.
 func (c *Copier) IsSendCongested() bool { return c.server.IsCongested(c.services.Now.Monotonic) }
 
-// AdmitsFrame reports whether a large frame that nobody has requested fits into the budget.
-func (c *Copier) AdmitsFrame(size int) bool {
-	return c.server.AdmitsFrame(c.services.Now.Monotonic, size)
-}
+// AdmitBytes returns how many of size bytes that nobody has requested fit into the budget.
+func (c *Copier) AdmitBytes(size int) int { return c.server.AdmitBytes(c.services.Now.Monotonic, size) }
 
 // DescribeReception returns the flags that tell p how its traffic arrives.
 func (c *Copier) DescribeReception(p *peers.Peer) (flags wire.LoadFlags) {

@@ -16,6 +16,9 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
+// MaxFaultCount is the number of consecutive engine failures that a turn survives.
+const MaxFaultCount = 2
+
 // Command is an engine.Command whose Sequence still lacks its Blocks.
 type Command struct {
 	engine.Command
@@ -36,8 +39,8 @@ type Sequence struct {
 	UID wire.UID
 	// BlockCount is the number of blocks that the sequence has.
 	BlockCount int
-	// IsSuspect marks a sequence that may have broken other engines, until its first progress.
-	IsSuspect bool
+	// FaultCount is the number of engine failures that the turn has seen, until its next token.
+	FaultCount int
 
 	id engine.SequenceID
 	// The context has length tokens, of which startLength were given. The engine may extend
@@ -90,10 +93,14 @@ func (s *Scheduler) ListSequences() []*Sequence { return s.open }
 // FindSequence returns the open sequence with id, or nil.
 func (s *Scheduler) FindSequence(id engine.SequenceID) *Sequence { return s.byID[id] }
 
-// CanStart reports whether StartSequence may be called. A turn that has failed before does not
-// start beside a suspect, so that a failure of the engine identifies the one that causes it.
-func (s *Scheduler) CanStart(hasFailed bool) bool {
-	if hasFailed && slices.ContainsFunc(s.open, func(other *Sequence) bool { return other.IsSuspect }) {
+// CanStart reports whether StartSequence may be called for a turn with faultCount. The next failure
+// of a turn with MaxFaultCount should be its own. So it starts beside no sequence that has yet to
+// generate a token, and no turn that has failed starts beside it.
+func (s *Scheduler) CanStart(faultCount int) bool {
+	conflicts := func(other *Sequence) bool {
+		return other.FaultCount == MaxFaultCount || (faultCount == MaxFaultCount && other.length == other.startLength)
+	}
+	if faultCount > 0 && slices.ContainsFunc(s.open, conflicts) {
 		return false
 	}
 	return s.IsHealthy() && !s.health.needsProbe && s.hasFreeSequence()
@@ -182,7 +189,7 @@ func (s *Scheduler) applyOutput(sequence *Sequence, output *Output) error {
 	}
 	if output.Kind == engine.EventToken {
 		sequence.length++
-		sequence.IsSuspect = false
+		sequence.FaultCount = 0
 		if sequence.length > sequence.limit {
 			return fmt.Errorf("the engine generated token %d beyond the limit of %d", sequence.length, sequence.limit)
 		}

@@ -90,8 +90,8 @@ func requireTokenCount(t *testing.T, sequence *Sequence, minCount, maxCount int)
 
 func (f *fixture) requireHealth(t *testing.T, isHealthy, canStart bool) {
 	t.Helper()
-	if f.IsHealthy() != isHealthy || f.CanStart(false) != canStart {
-		t.Fatalf("IsHealthy is %t and CanStart is %t with failure %v, expected %t and %t", f.IsHealthy(), f.CanStart(false), f.GetFailure(), isHealthy, canStart)
+	if f.IsHealthy() != isHealthy || f.CanStart(0) != canStart {
+		t.Fatalf("IsHealthy is %t and CanStart is %t with failure %v, expected %t and %t", f.IsHealthy(), f.CanStart(0), f.GetFailure(), isHealthy, canStart)
 	}
 }
 
@@ -242,12 +242,12 @@ func TestSequenceCountsUntilEngineClosesIt(t *testing.T) {
 
 func TestSuspectsStartOneAtATime(t *testing.T) {
 	f := newFixture(40, 0)
-	f.startTurn(1).IsSuspect = true
-	if f.CanStart(true) || !f.CanStart(false) {
-		t.Fatalf("beside a suspect, CanStart is %t for a suspect and %t for others", f.CanStart(true), f.CanStart(false))
+	f.startTurn(1).FaultCount = MaxFaultCount
+	if f.CanStart(1) || !f.CanStart(0) {
+		t.Fatalf("beside a suspect, CanStart is %t for a suspect and %t for others", f.CanStart(1), f.CanStart(0))
 	}
 	f.runFor(time.Millisecond)
-	if !f.CanStart(true) {
+	if !f.CanStart(1) {
 		t.Fatal("a suspect cannot start after the previous one's first token")
 	}
 }

@@ -170,10 +170,13 @@ func (d *dispatcher) DescribeSelf(p *peers.Peer) wire.Load {
 	return load
 }
 
-// AdmitsRelay keeps large relayed requests within the link budget of both nodes.
-func (d *dispatcher) AdmitsRelay(p *peers.Peer, size int) bool {
+// AdmitRelay keeps large relayed requests within the link budget of both nodes.
+func (d *dispatcher) AdmitRelay(p *peers.Peer, size int) int {
 	if p.Member.Kind != wire.KindNode || size <= d.services.Settings.Budget.PushBytes {
-		return true
+		return size
 	}
-	return !p.Load.Has(wire.LoadCongested) && d.services.Copier.AdmitsFrame(size)
+	if p.Load.Has(wire.LoadCongested) {
+		return 0
+	}
+	return d.services.Copier.AdmitBytes(size)
 }

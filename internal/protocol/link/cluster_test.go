@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -46,6 +47,7 @@ type testMember struct {
 	isFrozen, wasDegraded bool
 	// Unless stallPeriod is 0, the member is frozen for stallDuration in each.
 	stallDuration, stallPeriod time.Duration
+	relayBudget                int
 }
 
 // newTestCluster returns nodes with the IDs 1 to len(racks).
@@ -60,7 +62,7 @@ func newTestCluster(racks []string) *testCluster {
 		membership = append(membership, &wire.Member{ID: wire.MemberID(index + 1), Kind: wire.KindNode, Rack: rack})
 	}
 	for _, entry := range membership {
-		member := &testMember{cluster: c}
+		member := &testMember{cluster: c, relayBudget: math.MaxInt}
 		member.Table = NewTable[struct{}](entry.ID, member, member)
 		member.SetTime(c.now)
 		member.SetMembers(membership)
@@ -96,10 +98,15 @@ func (m *testMember) HandleMessage(peer *testPeer, message wire.Message) error {
 	return nil
 }
 
-func (m *testMember) Disconnect(peer wire.MemberID)   { m.writeLog("disconnects from %d", peer) }
-func (m *testMember) HandleLoss(peer *testPeer)       { m.writeLog("reports a loss with %d", peer.ID) }
-func (m *testMember) HandleSuspicion(peer *testPeer)  { m.writeLog("suspects %d", peer.ID) }
-func (m *testMember) AdmitsRelay(*testPeer, int) bool { return true }
+func (m *testMember) Disconnect(peer wire.MemberID)  { m.writeLog("disconnects from %d", peer) }
+func (m *testMember) HandleLoss(peer *testPeer)      { m.writeLog("reports a loss with %d", peer.ID) }
+func (m *testMember) HandleSuspicion(peer *testPeer) { m.writeLog("suspects %d", peer.ID) }
+
+func (m *testMember) AdmitRelay(_ *testPeer, size int) int {
+	size = min(size, m.relayBudget)
+	m.relayBudget -= size
+	return size
+}
 
 func (m *testMember) DescribeSelf(*testPeer) wire.Load { return wire.Load{} }
 

@@ -34,9 +34,10 @@ type Peer[State any] struct {
 	nextPolicy Policy
 	usedAt     clock.Running
 	// observer is the second observer of the current silence, or nil.
-	observer *Peer[State]
-	path     detector.Path
-	relay    relayState[State]
+	observer  *Peer[State]
+	path      detector.Path
+	relay     relayState[State]
+	fragments fragmentState
 }
 
 // Send adds message to the next frame. It does not retain message.

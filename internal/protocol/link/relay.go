@@ -87,20 +87,24 @@ func (p *Peer[State]) recordArrival(header *wire.Header, relay *Peer[State]) {
 
 // relayFrame sends a copy of frame through the peer's relay, if it has one.
 func (p *Peer[State]) relayFrame(frame []byte) {
-	if p.isRelayed() && !p.relay.peer.isRelayed() && p.table.handler.AdmitsRelay(p.relay.peer, len(frame)) {
-		p.relay.peer.Send(&wire.Relay{Source: p.table.self, Destination: p.ID, Frame: frame})
+	if p.isRelayed() && !p.relay.peer.isRelayed() {
+		p.relay.peer.queueRelay(wire.Relay{Source: p.table.self, Destination: p.ID, Frame: frame})
 	}
 }
 
 func (t *Table[State]) handleRelay(from *Peer[State], message *wire.Relay) error {
+	frame := from.fragments.addFragment(message)
+	if len(frame) == 0 {
+		return nil
+	}
 	if message.Destination == t.self {
-		return t.readFrame(&t.relayReader, t.GetPeer(message.Source), from, message.Frame)
+		return t.readFrame(&t.relayReader, t.GetPeer(message.Source), from, frame)
 	}
 	// Forwarding along a relayed path could send the frame back to its source,
 	// which would wrap it again, without end.
 	destination := t.GetPeer(message.Destination)
-	if message.Source == from.ID && !destination.isRelayed() && t.handler.AdmitsRelay(destination, len(message.Frame)) {
-		destination.Send(message)
+	if message.Source == from.ID && !destination.isRelayed() {
+		destination.queueRelay(wire.Relay{Source: message.Source, Destination: message.Destination, Frame: frame})
 	}
 	return nil
 }

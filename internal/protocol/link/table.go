@@ -34,9 +34,8 @@ type Handler[State any] interface {
 	HandleSuspicion(peer *Peer[State])
 	// DescribeSelf returns the load for a frame to peer.
 	DescribeSelf(peer *Peer[State]) wire.Load
-	// AdmitsRelay reports whether a relayed frame of size bytes may be sent to peer now. If
-	// not, it is dropped, and its source repeats it like any lost frame.
-	AdmitsRelay(peer *Peer[State], size int) bool
+	// AdmitRelay returns how many of size relayed bytes may be sent to peer now.
+	AdmitRelay(peer *Peer[State], size int) int
 }
 
 // Table holds the peers of one member. It is not safe for concurrent use.
@@ -49,6 +48,8 @@ type Table[State any] struct {
 	byID    map[wire.MemberID]*Peer[State]
 	peers   []*Peer[State]
 	queue   []*Peer[State]
+	// backlogged holds the peers for which relayed frames wait.
+	backlogged []*Peer[State]
 	// observed holds the peers that have a second observer.
 	observed []*Peer[State]
 
@@ -146,7 +147,7 @@ func (t *Table[State]) readFrame(reader *wire.FrameReader, peer, relay *Peer[Sta
 	t.applyHeader(peer, &header)
 	if err = t.readMessages(reader, peer, relay); err != nil {
 		// The rest of the frame is lost.
-		peer.lossAt = header.SentAt
+		peer.recordLoss(header.SentAt)
 		peer.ScheduleFrame()
 		t.handler.HandleLoss(peer)
 	}
@@ -188,7 +189,7 @@ func (t *Table[State]) applyHeader(peer *Peer[State], header *wire.Header) {
 		peer.RecordEcho(t.detector.GetTime().Monotonic.Sub(header.Echo))
 	}
 	if lostIncoming {
-		peer.lossAt = header.SentAt
+		peer.recordLoss(header.SentAt)
 	}
 	if header.Ping || lostIncoming {
 		peer.ScheduleFrame()
@@ -196,6 +197,11 @@ func (t *Table[State]) applyHeader(peer *Peer[State], header *wire.Header) {
 	if lostIncoming || lostOutgoing {
 		t.handler.HandleLoss(peer)
 	}
+}
+
+func (p *Peer[State]) recordLoss(before clock.Monotonic) {
+	p.lossAt = before
+	p.fragments.incoming = nil // the next fragment may be another frame's
 }
 
 // Tick pings and suspects the peers that were watched since the last Tick, and
@@ -220,6 +226,7 @@ func (t *Table[State]) Tick() {
 
 // Flush sends one frame to each peer that has messages waiting.
 func (t *Table[State]) Flush() {
+	t.sendBacklog()
 	// Relaying a frame can extend the queue.
 	for index := 0; index < len(t.queue); index++ {
 		peer := t.queue[index]

@@ -60,7 +60,7 @@ func (p *pair) RunCommand(command transcript.Command) {
 		p.Printf("1: pending=%d reserved=%d IsStalled=%t IsCongested=%t",
 			len(p.fetcher.pending), p.fetcher.outstandingBytes, p.fetcher.IsStalled(2), p.fetcher.IsCongested(p.Now.Monotonic))
 	case "server-status":
-		p.Printf("2: IsCongested=%t AdmitsFrame=%t", p.server.IsCongested(p.Now.Monotonic), p.server.AdmitsFrame(p.Now.Monotonic, wire.MaxFrameSize))
+		p.Printf("2: IsCongested=%t AdmitBytes=%d", p.server.IsCongested(p.Now.Monotonic), p.server.AdmitBytes(p.Now.Monotonic, wire.MaxFrameSize))
 	default:
 		command.Fail("unknown command")
 	}

@@ -21,11 +21,9 @@ type Request struct {
 // Server paces the answers to peers' requests.
 type Server struct {
 	bucket
-	// admittedBytes have passed AdmitsFrame since the last ServeRequests, and are not charged yet.
+	// admittedBytes have passed AdmitBytes since the last ServeRequests, and are not charged yet.
 	admittedBytes int
-	// nextOverdraftAt is the earliest time at which another such frame may exceed the balance.
-	nextOverdraftAt clock.Monotonic
-	queues          [wire.TransferPriorityCount][]Request
+	queues        [wire.TransferPriorityCount][]Request
 }
 
 // NewServer returns a Server whose bucket is full.
@@ -77,15 +75,14 @@ func (s *Server) ServeRequests(now clock.Monotonic, answer func(*Request)) clock
 	return next
 }
 
-// AdmitsFrame reports whether a large frame that nobody has requested fits into the budget.
-// It cannot be split, so once a second it may overdraw the balance that the lowest priority leaves.
-func (s *Server) AdmitsFrame(now clock.Monotonic, size int) bool {
-	if balance := s.getBalance(now) - float64(s.admittedBytes); balance < float64(size) {
-		if balance < s.budget.floors[wire.TransferStandby] || now < s.nextOverdraftAt {
-			return false
-		}
-		s.nextOverdraftAt = now.Add(time.Second)
+// AdmitBytes returns how many of size bytes that nobody has requested fit into the budget. The
+// receiver has reserved nothing for them, so they stay within what its copies leave.
+func (s *Server) AdmitBytes(now clock.Monotonic, size int) int {
+	available := min(s.getBalance(now)-s.budget.floors[wire.TransferTail], s.budget.floors[wire.TransferInput])
+	count := min(max(int(available)-s.admittedBytes, 0), size)
+	if count < min(size, s.budget.PushBytes) {
+		return 0 // its header would be a large part of it
 	}
-	s.admittedBytes += size
-	return true
+	s.admittedBytes += count
+	return count
 }

@@ -208,12 +208,15 @@ func (m *Chunk) decode(d *decoder) {
 type Relay struct {
 	Source, Destination MemberID
 	Frame               []byte
+	// Frame may be a fragment, with Offset bytes of the frame before it and RemainingSize after it.
+	Offset, RemainingSize int
 }
 
 func (m *Relay) encode(buffer []byte) []byte {
-	return appendBytes(appendUint64(appendUint64(buffer, m.Source), m.Destination), m.Frame)
+	buffer = appendBytes(appendUint64(appendUint64(buffer, m.Source), m.Destination), m.Frame)
+	return appendInt(appendInt(buffer, m.Offset), m.RemainingSize)
 }
 
 func (m *Relay) decode(d *decoder) {
-	*m = Relay{MemberID(d.readUint64()), MemberID(d.readUint64()), d.readBytes()}
+	*m = Relay{MemberID(d.readUint64()), MemberID(d.readUint64()), d.readBytes(), d.readInt(), d.readInt()}
 }

@@ -54,7 +54,7 @@ type scenario struct {
 	// recoveryTimeout limits each wait for a condition.
 	recoveryTimeout time.Duration
 	// minPadding and maxPadding bound the bytes added to each turn's metadata, which make logs
-	// large enough to need a wire.Offer or a wire.Fragment.
+	// large enough to be fetched.
 	minPadding, maxPadding int
 	// networkDelay and directoryDelay are the least one-way delays.
 	networkDelay, directoryDelay time.Duration

@@ -19,13 +19,8 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-const (
-	// A turn with suspectFaultCount engine failures since its last progress may be their
-	// cause. One more ends the session.
-	suspectFaultCount = 2
-	// localRetryDelay leaves time for a handover, before a sequence restarts where it failed.
-	localRetryDelay = time.Second
-)
+// localRetryDelay leaves time for a handover, before a sequence restarts where it failed.
+const localRetryDelay = time.Second
 
 // Engine is the node's access to its engine.
 type Engine interface {
@@ -123,15 +118,15 @@ func (r *Runner) Review(awaitsBlocks bool) Phase {
 		return PhaseRunning
 	case !r.log.IsRunning():
 		return PhaseIdle
-	case faultCount > suspectFaultCount || r.log.HasOtherFingerprint(r.services.Settings.Fingerprint):
+	case faultCount > generation.MaxFaultCount || r.log.HasOtherFingerprint(r.services.Settings.Fingerprint):
 		return PhaseUnrecoverable
 	case r.HasFailed() && r.services.Now.Running.Sub(r.failedAt) < localRetryDelay,
 		awaitsBlocks, r.blocks.IsLoading(), r.blocks.IsSuspended(),
-		!r.services.Scheduler.CanStart(faultCount > 0), r.isPrefixBeingComputed():
+		!r.services.Scheduler.CanStart(faultCount), r.isPrefixBeingComputed():
 		return PhaseWaiting
 	}
 	r.startSequence()
-	r.sequence.IsSuspect = faultCount == suspectFaultCount
+	r.sequence.FaultCount = faultCount
 	return PhaseRunning
 }
 
