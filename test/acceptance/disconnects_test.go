@@ -11,10 +11,10 @@ import (
 
 // disconnect is a request whose client left before the end of its turn.
 type disconnect struct {
-	RequestID         string
-	TokenCount        int
-	LastReadTime, End time.Time
-	IsAccepted        bool // The client received the status 200.
+	RequestID                string
+	TokenCount               int
+	Start, LastReadTime, End time.Time
+	IsAccepted               bool // The client received the status 200.
 }
 
 // sendAndDisconnect reads up to 30 tokens, sometimes stops reading, and closes the connection.
@@ -40,7 +40,7 @@ func sendAndDisconnect(w *worker) disconnect {
 	}
 	r := w.cluster.retryRequest(q)
 	w.cluster.expectResponse(r, 200, "")
-	d.End = r.End
+	d.Start, d.End = r.Start, r.End
 	return d
 }
 
@@ -60,7 +60,7 @@ func sendAndTimeOut(w *worker) disconnect {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Millisecond<<w.random.IntN(10))
 	defer cancel()
 	httpRequest, _ := http.NewRequestWithContext(ctx, q.method, c.Gateways[0].URL+q.path, strings.NewReader(q.body)) // The URL is valid.
-	d := disconnect{RequestID: q.header["X-Request-Id"], LastReadTime: time.Now()}
+	d := disconnect{RequestID: q.header["X-Request-Id"], Start: time.Now(), LastReadTime: time.Now()}
 	httpRequest.Header.Set("X-Request-Id", d.RequestID)
 	httpResponse, err := c.client.Do(httpRequest)
 	<-ctx.Done()
@@ -87,8 +87,11 @@ func (c *cluster) checkDisconnects(disconnects []disconnect) {
 		if c.hasOutageStartBetween(d.End.Add(-pauseLimit), d.End.Add(500*time.Millisecond)) {
 			unreadDuration += pauseLimit
 		}
+		tokenRate := c.getNumericFlag("--token-rate", 40)
+		// A client that reads late has received fewer tokens than were generated.
+		generatedCount := max(d.TokenCount, int(d.LastReadTime.Sub(d.Start).Seconds()*tokenRate))
 		// One token is for rounding. Another is for a move, whose new owner generates at once.
-		tokenLimit := d.TokenCount + 2 + int(unreadDuration.Seconds()*c.getNumericFlag("--token-rate", 40))
+		tokenLimit := generatedCount + 2 + int(unreadDuration.Seconds()*tokenRate)
 		if len(actual) != 1 || actual[0].Outcome != "cancelled" || actual[0].OutputTokens < d.TokenCount || actual[0].OutputTokens > tokenLimit {
 			violations = append(violations, encodeJSON(object{"records": actual, "token_limit": tokenLimit, "disconnect": d}))
 		}
