@@ -73,6 +73,9 @@ Every scenario ran again with unchanged checks, on 4 to 13 CPUs of its own, each
 | 20a22ab | The other 6, `LargeLogs`, `Standbys` | 4,212,269 | 0 |
 | 20a22ab | `Dense` on loopback, `Large` on a bridge, 20,000 and 60,000 idle sessions | 7,496,421 | 0 |
 | 20a22ab | `NetworkFaults/packet_loss` with seeds 2 to 4, to estimate how often it fails | 888,133 | **1** |
+| 20a22ab | The four new workloads, 20 times | 3,355,749 | 0, and one mistake of a test |
+| 446a827 | The corrected `Disconnects`, 20 times | 1,006,209 | 0 |
+| 446a827 | `Dense` on a bridge with TLS, on only 7 CPUs | 11,111,366 | 0 |
 
 Scenarios in which pauses are legal verify their events without counting them. No event was wrong, missing or
 duplicated, and no usage record differed. The highest share of the link budget was 89% by the counters and 93% on a bridge.
@@ -89,8 +92,11 @@ duplicated, and no usage record differed. The highest share of the link budget w
 ### Within the promises, but slow
 
 - `Dense` had longest gaps of 1.43 s, 0.83 s and 0.52 s. The first two came with the crash that follows a freeze of 230 ms.
+- On the bridge, that crash gave 2.72 s and 2.48 s. With 16 nodes, one gap without a fault was 2.35 s, 25 requests got
+  `directory_unavailable`, and a prompt waited 37 s for its status. Healthy nodes were replaced in 274 sessions, after waits for a CPU.
+  Commit, network and CPUs all differed from the first run, so the cause is open.
 - Two drains in the agent scenarios of `Configurations` took 25 s and 59 s, and one repair in `LargeLogs/busy_link` 51 s.
-- Healthy nodes were replaced in 14 sessions, always after a measured wait for a CPU. Ten of these were proposed by a lossy node.
+- In the table's first seven rows, healthy nodes were replaced in 14 sessions, always after a measured wait for a CPU. Ten of these were proposed by a lossy node.
 
 ### New workloads
 
@@ -105,6 +111,10 @@ Two guesses were wrong. A chain cannot be compared with its resent history, beca
 own text differently; the test compares `input_items` with the history, and verifies the resent one separately. And the first
 `Disconnects` derived its limit from the turn's whole duration, and reported 28 billed tokens for 26 received. That is within
 the documented two: a new owner generates at once, so moves had put the turn ahead of its rate. The limit now starts at the last read.
+
+That limit failed once in 20 runs, when a status was read 0.6 s late, although the turn ended 235 ms after the disconnect. It now
+includes the tokens generated before the last read. Timing the end by the usage record instead failed in 13 of 16 subtests: records had
+times up to 7 s late, apparently those of the log's write, while their token counts showed a prompt end.
 
 ### Review of the fault suite's changed checks
 
