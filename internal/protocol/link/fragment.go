@@ -37,6 +37,9 @@ func (p *Peer[State]) queueRelay(message wire.Relay) {
 
 // sendFragment sends as much of message as the handler admits, and leaves the rest in it.
 func (p *Peer[State]) sendFragment(message *wire.Relay) {
+	if message.Offset > 0 && p.GetSilence() >= maxRelaySilence {
+		return // the peer could not report that its link is congested
+	}
 	size := p.table.handler.AdmitRelay(p, len(message.Frame))
 	if size == 0 {
 		return

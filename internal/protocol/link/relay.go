@@ -15,6 +15,8 @@ const (
 	// relaySearchInterval spaces the probes of FindRelay. A candidate pings the peer
 	// at one probe, and reports the answer at the next.
 	relaySearchInterval = 100 * time.Millisecond
+	// maxRelaySilence is the silence after which a relay no longer counts on reaching a peer.
+	maxRelaySilence = 2 * relaySearchInterval
 )
 
 // relayState tracks the direct and the relayed path to one peer.
@@ -66,7 +68,7 @@ func (p *Peer[State]) isRelayed() bool { return p.table.GetRunTime() < p.relay.u
 
 // canBeRelayedTo reports whether frames that this member forwards would reach the peer.
 func (p *Peer[State]) canBeRelayedTo() bool {
-	return p.IsReachable() && !p.isRelayed() && p.GetSilence() < 2*relaySearchInterval
+	return p.IsReachable() && !p.isRelayed() && p.GetSilence() < maxRelaySilence
 }
 
 func (p *Peer[State]) isRecent(instant clock.Running) bool {
@@ -95,6 +97,7 @@ func (p *Peer[State]) relayFrame(frame []byte) {
 func (t *Table[State]) handleRelay(from *Peer[State], message *wire.Relay) error {
 	frame := from.fragments.addFragment(message)
 	if len(frame) == 0 {
+		from.ScheduleFrame() // further fragments depend on its echo and its wire.Load
 		return nil
 	}
 	if message.Destination == t.self {
