@@ -49,3 +49,21 @@ Rejected on paper:
 
 The price is that a session has no standby for up to 750 ms after a failover instead of 250. A second
 crash within that time copies whole logs.
+
+## On a full link
+
+With `tandem bench --nodes 8 --streams 1200 --max-tokens 1200 --link-gbps 4 --wait-for-standbys=false`, the
+standbys' blocks never fit into the budget. A crash was then worse than at 4db5984. The runs shared a machine
+with other work, and only the first two rows alternated.
+
+| Code | Pause, ms | Two copies, s |
+|---|---|---|
+| 4db5984 | 59, 57, 51 | 3.6, 3.5, 3.4 |
+| Before | 162, 159, 319 | 10.9, 4.6, 14.4 |
+| A promoted standby that lags by over 128 tokens leaves those blocks to repair | 53, 73 | 9.0, 13.0 |
+| **Also, the choice of a standby ignores its backlog** | 55, 92, 87 | 4.0, 4.3, 4.0 |
+
+A standby just inside the lag bound became a buddy for whose blocks the next tokens waited. And on a
+saturated link every node has a backlog, so that term outweighed the even spread, and single survivors
+became the buddy of too many streams. Both causes are inferred from the code. The last row ran beside
+the simulator, with generator stalls of 12 to 17 ms.

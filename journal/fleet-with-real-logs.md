@@ -53,11 +53,33 @@ The medians are estimated from those of each second.
 5. Deleting all 171,000 sessions at once overloaded etcd again. 92 generators had a delete that timed out, so the merged report says FAIL.
 6. A cutoff was a frozen process, not a partition. The slowest of the 39 drained nodes exited after 16 s.
 
+## 16 machines again
+
+At d5e3b9d, after the work in [failover-cpu.md](failover-cpu.md): 16 nodes of 4 cores in 8 racks, three coordinators of 2, and four gateways on two hosts of 8. Blocks had 256 bytes, and a round trip took at least 2 ms. One run verified 28 million tokens. docs/performance.md has the pauses. The earlier run at b356d61 had 4 KiB blocks, so the two are not comparable; there a crash added 139 to 173 ms, a freeze 262, a rack 267 and a drain 488.
+
+- The swap is now most of a crash: 34 to 54 ms in the median, after a prepare of 4 to 7. That is three or four raft rounds in sequence, by our estimate.
+- In the second of two crashes, 15 of 350 sessions took 160 to 575 ms to prepare. Presumably they had no standby's log yet. Two copies then took 8.6 s.
+- Copies used only about half of the budget, because four requests of 128 small blocks do not cover the round trip. Rebalancing never ended in the 18 s between a node's return and the next fault, so some standby was always incomplete. Two copies after the cutoff took 13.3 s; we did not examine why.
+- Returned nodes were five times silent for over 120 ms, within 8 s of their return, and 99 sessions failed over from them. The hosts' watchers saw no such stall. The benchmark does not count those as false, because it attributes them to the fault.
+
 ## A million seeds
 
 At e4aaa23, 29 of seeds 0 to 999,999 failed, none with a wrong token. Thirteen sessions stayed in repair, ten pauses were too long, three nodes exceeded a tiny memory limit by one log, one exceeded its budget by 2%, one call hung, and one session was ended with the input that broke every engine beside it. The hang was a returning node that became the standby while it was the learner. Most of the repairs waited for blocks that the owner had gained through another session and never announced.
 
 At 08d1071, five still failed. The causes were a standby's log that a proposal made necessary without counting it, a shared block that another session had dropped, and a failed turn that started beside a suspect. With those fixed, one seed showed a refused standby that kept its blocks. All million pass at ef06ea8. The fixes were made for these seeds, so others may still fail.
+
+The [split](session-split.md) and the changes to timing after it made other seeds fail, again none with a wrong token.
+
+| Commit | Failed | Causes |
+|---|---|---|
+| 2fe774f | 2 of 350,000 | A former owner reported missing blocks before its first append. A relayed request exceeded the budget. |
+| 20a22ab | 5 of 1,000,000 | Three streams whose owner could send no blocks waited for a learner instead of a handover, for 3.05 s. Two relayed requests. |
+| a1aee0c | 4 of 1,000,000 | One relayed request, and two pauses from the first remedy for those. One turn had its last attempt beside a new input that broke the engine. |
+| df47056 | 1 of 600,000 | Fragments were sent into a stalled link. |
+
+**Relayed requests.** A request that is relayed around a cut is not fetched, and in these seeds it had a fifth of a second's budget. Admitting it only after the link had been unused protected the sender, but not the receiver. One overdraft a second dropped frames for so long that streams paused for over 3 s. It is now sent in fragments, which stop while the receiver is congested or silent. At real proportions that matters only above about 6 MB.
+
+**Wrong guesses** for the last attempt: that the rule between failed turns was not symmetric, and that late blocks reset the other turn's fault count. Neither change altered the trace. The other turn had been cancelled and sent again.
 
 ## 90 minutes
 
