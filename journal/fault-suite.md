@@ -351,3 +351,5 @@ installation. So CI no longer runs etcd or the disk cache on a real disk; `go te
 
 Two changes pay for that. The namespace tests run in up to three processes, 168 s instead of 350.
 PyTorch gets one thread: 133 s of CPU instead of 1,044, and the same wall time.
+
+With every check in sequence, the whole run took 24 minutes on 19 cores, too close to its limit of 30. The two checks with real models therefore run beside the four with other clients again. Each of them keeps about one core busy.
