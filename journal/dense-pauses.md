@@ -77,3 +77,52 @@ result. Nor has `rack-kill`: two racks admitted only 64 of the 66 streams.
 The second run verified 3.7 million tokens and lost no session. A time limit ended the first
 with 99.3% of its idle sessions verified. At 754d229, only 2,378 of 2,400 streams were admitted
 beside idle sessions, probably because their next turns reserve 6 slots a node; hence the 2,300.
+
+## Twenty faults of each kind
+
+This series replaces the figures above. Its baselines exclude rebalancing. Dense ran at 20a22ab, alternating with
+4db5984, and Large at 2fe774f. Semicolons separate the three runs. During the first of 4db5984, the host withheld
+about 12 vCPUs. A time limit ended that run and those with `--after-rejoin`. No token was wrong, and no healthy
+node was replaced.
+
+| Scenario | Fault | Pause/baseline, ms | Added, median (worst) |
+|---|---|---|---|
+| Dense | Crash | 86/38 48/36 58/34 66/36 53/37 55/41 56/37; 55/36 46/35 57/35 58/35 51/37 51/34 74/38; 50/38 57/36 55/35 56/36 54/37 55/38 58/34 | 19 (48) |
+| Dense | Freeze | 164/38 148/37 159/38 157/37 154/35 160/36 147/36; 148/35 151/37 167/35 166/37 142/36 168/34 164/33; 161/38 159/35 153/36 164/35 152/38 154/34 157/38 | 120 (134) |
+| Dense | Rack | 60/35 62/36 61/37 62/38 72/37 64/36 58/36; 61/40 65/36 56/35 67/37 66/38 66/38 53/36; 53/35 58/33 57/37 67/39 67/39 58/34 58/35 | 25 (35) |
+| Dense | Successor | 56/37 61/42 69/41 54/38 62/37 60/36 64/36; 60/40 52/37 60/38 59/37 54/38 53/34 78/37; 60/36 54/35 59/42 90/39 50/40 58/35 58/38 | 20 (51) |
+| Dense | Drain | 54/37 48/42 54/41 46/37 52/37 70/35 54/33; 48/40 56/35 51/38 78/37 55/38 62/35 82/37; 66/37 55/36 61/42 48/39 66/40 70/36 55/34 | 19 (45) |
+| Dense, 4db5984 | Crash | 197/40; 150/33; 136/33 | 117 (157) |
+| Dense, 4db5984 | Freeze | 332/40; 327/36; 326/33 | 292 (293) |
+| Dense, 4db5984 | Rack | 1140/152; 211/36; 194/34 | 175 (988) |
+| Dense, 4db5984 | Successor | none; 166/34; 189/37 | 142 (152) |
+| Dense, 4db5984 | Drain | 523/152; 40/36; 38/37 | 4 (371) |
+| Dense after a rejoin | Crash | 59/39 51/39; 57/39 56/39; 48/34 54/35 | 18 (20) |
+| Dense after a rejoin | Freeze | 154/39; 162/39; 140/35 | 115 (123) |
+| Dense after a rejoin | Rack | 72/39; 61/39; 62/35 | 27 (33) |
+| Dense after a rejoin | Successor | 56/39; 52/37; 52/35 | 17 (17) |
+| Dense after a rejoin | Drain | 51/39; 53/39; 44/35 | 12 (14) |
+| Scarce memory | Crash | 60/42; 64/39; 71/36 | 25 (35) |
+| Scarce memory | Freeze | 217/42; 197/39; 190/36 | 158 (175) |
+| Scarce memory | Rack | 152/37; 234/44; 208/40 | 168 (190) |
+| Scarce memory | Drain | 77/37; 62/37; 73/35 | 38 (40) |
+| Scarce memory, 4db5984 | Crash | 495/114; 150/34; 165/34 | 131 (381) |
+| Scarce memory, 4db5984 | Freeze | 649/114; 294/34; 301/34 | 267 (535) |
+| Scarce memory, 4db5984 | Rack | none; 234/34; 219/33 | 193 (200) |
+| Scarce memory, 4db5984 | Drain | 256/114; 48/34; 54/34 | 20 (142) |
+| Large | Crash | 48/37 32/37 38/37 32/37 43/37 36/37; 32/28 32/28 35/29 34/28 45/29 49/30; 34/28 41/30 39/30 40/30 32/30 35/30 36/30 | 6 (19) |
+| Large | Freeze | 151/37 149/37 136/37; 145/28 136/28 143/29; 134/30 158/30 158/30 | 114 (128) |
+| Large | Rack | 40/28 98/28 91/28 44/29; 36/28 102/30 51/30 76/30; 32/28 136/29 45/29 97/29 | 34 (107) |
+| Large | Successor | 40/32 33/29 42/37; 34/28 35/28 31/29; 38/30 28/28 29/29 | 5 (8) |
+| Large | Drain | 49/37 32/37 36/37; 33/28 31/29 36/30; 34/30 36/30 41/30 | 5 (12) |
+
+- **Dense's drain got worse.** At ffd2b7e with spread searches, on another host, it paused for 45 ms and a crash
+  for 48 ([failover-cpu.md](failover-cpu.md)); here both take 55. We did not find out whether the host, the
+  [rounds of etcd](etcd-rack-burst.md) or the four processors cause that. 4db5984 drains more slowly, and adds less.
+- **Large's rack** had 6 nodes in 3 racks and 48 streams. The first loss of each run added 4 to 12 ms. While a rack is
+  away, every standby must share a member's rack, and it stays there. Presumably that is why later losses added up to
+  107 ms and took up to 8.8 s for two copies. A fourth rack avoids it, so we built no move for standbys.
+- Large's other faults had 60 streams, about 18 GB a node.
+- With scarce memory, two copies took 1.1 to 1.4 s after a crash (1.2 to 1.7 at 4db5984), 1.5 s after a freeze (1.6 to
+  2.3) and 2.2 to 2.7 s after a rack's crash (2.4, 2.8). A drained node exited after 1.2 to 1.8 s (2.4 to 3.1).
+- A crash among 100,000 idle sessions on 4 nodes paused 58/31, 54/33 and 53/32 ms. Two copies took 3.4, 3.4 and 3.0 s.
