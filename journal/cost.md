@@ -122,3 +122,19 @@ by its lookup and its copy of the request. The larger stack is not explained.
 | `GOGC=25` | 28, 25 | Still above 16, and collection is already a sixth of a long request |
 
 A metrics scrape was left alone: 6 ms every 15 s is 0.04% of a core.
+
+## After the split
+
+`tandem bench --nodes 4 --streams 520 --start-rate 1500 --warmup 2s --duration 6s`, in three alternating runs on each
+of two idle machines. Cells are µs for each token.
+
+| | `4db5984` | `daa02d9` | `b6a9cd0` |
+|---|---|---|---|
+| First machine | 21.3, 22.9, 31.0 | | 34.1, 40.9, 43.1 |
+| Second machine | 31.0, 33.5, 33.8 | 47.1, 46.9, 47.3 | 48.1, 47.5, 48.3 |
+
+So the busy machine above understated the loss: it is 1.4 to 1.8 times, not 1.35, and nearly all of it is on the nodes. In
+one run they took 33 µs by default, 23 with `--log-only-standbys` and 19 at `4db5984`. The standby's copy of the blocks
+is therefore about 10 µs. In a profile, clearing and copying pages is a fifth of a node, the state machine about a quarter, and no
+function has more than 8%. Nothing was changed. On the first machine, the protection delay's p99 was at most 3, 5 and 10 ms,
+against 5, 2.5 and 5.

@@ -126,3 +126,5 @@ node was replaced.
 - With scarce memory, two copies took 1.1 to 1.4 s after a crash (1.2 to 1.7 at 4db5984), 1.5 s after a freeze (1.6 to
   2.3) and 2.2 to 2.7 s after a rack's crash (2.4, 2.8). A drained node exited after 1.2 to 1.8 s (2.4 to 3.1).
 - A crash among 100,000 idle sessions on 4 nodes paused 58/31, 54/33 and 53/32 ms. Two copies took 3.4, 3.4 and 3.0 s.
+- With 66 streams, in three alternating runs, Large's crash after a rejoin paused 34/28, 44/29 and 40/29 ms at b6a9cd0.
+  Without a rejoin, 4db5984 paused 109/29, 106/29 and 115/32 ms, and needed 4.7 to 6.0 s for two copies.

@@ -67,3 +67,7 @@ A standby just inside the lag bound became a buddy for whose blocks the next tok
 saturated link every node has a backlog, so that term outweighed the even spread, and single survivors
 became the buddy of too many streams. Both causes are inferred from the code. The last row ran beside
 the simulator, with generator stalls of 12 to 17 ms.
+
+Three alternating runs on an idle machine then gave, at b6a9cd0 and at 4db5984: pauses of 44, 38 and 61 ms against
+56, 37 and 183\*; two copies after 3.6, 5.6 and 4.6 s against 3.5, 3.5 and 3.8; and a drained node's exit after 9.9,
+8.3 and 9.3 s against 10.7, 10.0 and 7.3. Repair stays slower, because its receiver is chosen before the failure.

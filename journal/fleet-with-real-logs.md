@@ -76,6 +76,7 @@ The [split](session-split.md) and the changes to timing after it made other seed
 | 20a22ab | 5 of 1,000,000 | Three streams whose owner could send no blocks waited for a learner instead of a handover, for 3.05 s. Two relayed requests. |
 | a1aee0c | 4 of 1,000,000 | One relayed request, and two pauses from the first remedy for those. One turn had its last attempt beside a new input that broke the engine. |
 | df47056 | 1 of 600,000 | Fragments were sent into a stalled link. |
+| b6a9cd0 | 0 of 1,000,000 | The fixes were made for these seeds, so others may still fail. |
 
 **Relayed requests.** A request that is relayed around a cut is not fetched, and in these seeds it had a fifth of a second's budget. Admitting it only after the link had been unused protected the sender, but not the receiver. One overdraft a second dropped frames for so long that streams paused for over 3 s. It is now sent in fragments, which stop while the receiver is congested or silent. At real proportions that matters only above about 6 MB.
 
