@@ -1,5 +1,8 @@
 # Functions with which checks install their tools. Source it from the repository's root.
 PATH="$PWD/bin/nodejs/bin:$PWD/bin/lint/bin:$PATH:/usr/sbin"
+# The linter's cache holds absolute paths. One that checkouts share reports findings in
+# the files of a deleted checkout, whose nolint directives it can no longer read.
+export GOLANGCI_LINT_CACHE="$PWD/bin/lint-cache"
 
 # install_debian_package PROGRAM PACKAGE installs PACKAGE unless PROGRAM exists.
 install_debian_package() {
