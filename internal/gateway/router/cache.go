@@ -1,18 +1,30 @@
 package router
 
-import "github.com/caldera-inference/tandem/internal/protocol/wire"
+import (
+	"time"
 
-const cacheGenerationSize = 1 << 16
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// A generation ends at either limit. A record lasts until the end of the following one.
+const (
+	cacheGenerationSize     = 1 << 16
+	cacheGenerationDuration = 5 * time.Minute
+)
 
 // recordCache remembers the records of recently used sessions, so that their
 // next request needs no directory read. An outdated record costs a round trip,
 // never a wrong answer, because the node checks it.
 type recordCache struct {
 	current, previous map[string]wire.Record
+	// endsAt is the end of the current generation.
+	endsAt clock.Running
 }
 
-func (c *recordCache) putRecord(key string, record wire.Record) {
-	if c.current == nil || len(c.current) >= cacheGenerationSize {
+func (c *recordCache) putRecord(now clock.Running, key string, record wire.Record) {
+	if now >= c.endsAt || len(c.current) >= cacheGenerationSize {
+		c.endsAt = now.Add(cacheGenerationDuration)
 		c.current, c.previous = map[string]wire.Record{}, c.current
 	}
 	c.current[key] = record

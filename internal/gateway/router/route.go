@@ -54,7 +54,7 @@ func (t *routeTable) removeUnusedRoutes() {
 		}
 		delete(t.byKey, rt.key)
 		if rt.record.Exists() {
-			t.cache.putRecord(rt.key, rt.record)
+			t.cache.putRecord(t.links.GetRunTime(), rt.key, rt.record)
 		}
 		return true
 	})

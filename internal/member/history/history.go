@@ -10,13 +10,15 @@ import (
 )
 
 const (
-	// Window is the time for which summaries are kept.
+	// Window is the time for which summaries and events are kept.
 	Window = 10 * time.Minute
 	// Resolution is the length of the interval that one summary covers.
 	Resolution = 5 * time.Second
 	// maxEventCount limits the single events of each kind, so that a burst of one
 	// kind cannot evict another.
 	maxEventCount = 32768
+	// retainedEventCount is the number of latest events of each kind that may outlast Window.
+	retainedEventCount = 1024
 )
 
 // Kind is the type of an Event.
@@ -64,7 +66,7 @@ func (r *Recorder) Record(event Event) {
 		r.events = map[Kind][]Event{}
 		r.summaries = summarySet{}
 	}
-	r.expireSummaries()
+	r.expireHistory()
 	event.Time = time.Now().UTC()
 	r.summaries.addSummary(Summary{
 		Time: event.Time, Kind: event.Kind, Cause: event.Cause, Peer: event.Peer, Count: 1, MaxSeconds: event.Seconds,
@@ -78,10 +80,17 @@ func (r *Recorder) Record(event Event) {
 	}
 }
 
-func (r *Recorder) expireSummaries() {
-	if time.Since(r.expiredAt) >= Resolution {
-		r.expiredAt = time.Now()
-		maps.DeleteFunc(r.summaries, func(_ summaryKey, summary Summary) bool { return r.expiredAt.Sub(summary.Time) > Window })
+func (r *Recorder) expireHistory() {
+	if time.Since(r.expiredAt) < Resolution {
+		return
+	}
+	r.expiredAt = time.Now()
+	maps.DeleteFunc(r.summaries, func(_ summaryKey, summary Summary) bool { return r.expiredAt.Sub(summary.Time) > Window })
+	for kind, events := range r.events {
+		for len(events) > retainedEventCount && r.expiredAt.Sub(events[0].Time) > Window {
+			events = events[1:]
+		}
+		r.events[kind] = events
 	}
 }
 
@@ -89,7 +98,7 @@ func (r *Recorder) expireSummaries() {
 func (r *Recorder) ListSummaries() []Summary {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.expireSummaries()
+	r.expireHistory()
 	return r.summaries.listSummaries()
 }
 

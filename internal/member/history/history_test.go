@@ -35,6 +35,22 @@ func TestRepairBurstIsCountedExactlyAndEvictsNoFailover(t *testing.T) {
 	})
 }
 
+func TestOnlyTheLatestEventsOutlastTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var recorder Recorder
+		for range 2 * retainedEventCount {
+			recorder.Record(Event{Kind: Move, Key: "/0"})
+		}
+		for _, expectedCount := range []int{2*retainedEventCount + 1, retainedEventCount + 1} {
+			time.Sleep(Window)
+			recorder.Record(Event{Kind: Move, Key: "/0"})
+			if count := len(recorder.ListEvents("/0")); count != expectedCount {
+				t.Errorf("the session has %d events, expected %d", count, expectedCount)
+			}
+		}
+	})
+}
+
 func BenchmarkRecord(b *testing.B) {
 	var recorder Recorder
 	for b.Loop() {

@@ -48,7 +48,7 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 	dispatcher := &dispatcher{services: n, sessions: sessions, hintIndex: hintIndex}
 	n.Peers = peers.NewTable(self, settings.SuspectTimeout, meteredNetwork{environment, n}, dispatcher)
 	n.Arbiter = arbiter.New(environment, n.Peers)
-	n.Hints = prefix.NewPublisher(self, hintIndex, n.Peers, sessions)
+	n.Hints = prefix.NewPublisher(self, hintIndex, n.Peers, sessions, settings.IdleTimeout)
 	n.Memory = memory.NewManager(settings, blocks, disk, n.Ledger, sessions.visitActiveBlocks)
 	n.Copier = copier.New(copier.Services{
 		Settings: settings, Now: now, Peers: n.Peers, Index: blocks, Counters: &n.Recorder.Counters, Network: environment, FindCopy: sessions.findCopy,

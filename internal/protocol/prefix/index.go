@@ -1,10 +1,13 @@
 package prefix
 
 import (
+	"cmp"
 	"container/list"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -17,16 +20,26 @@ const (
 	maxBucketSize = 64
 	// maxMatches bounds the result of a lookup.
 	maxMatches = 8
+	// minHintLifetime protects a hint whose sender has a newer membership than this node.
+	minHintLifetime = time.Minute
 )
+
+type indexEntry struct {
+	*wire.Hint
+	receivedAt clock.Running
+}
 
 // Index holds the hints that one node has received, and forgets the oldest when it is full.
 // It is not safe for concurrent use.
 type Index struct {
-	// hints has values of type *wire.Hint, the oldest first, as has each bucket.
+	// hints has values of type indexEntry, the oldest first, as has each bucket.
 	hints     list.List
 	byUID     map[wire.UID]*list.Element
 	buckets   map[uint64][]*wire.Hint
 	hashCount int
+	// prunedAt is the time of the last pruneHints, and cursor the hint that the next one examines.
+	prunedAt clock.Running
+	cursor   *list.Element
 }
 
 // NewIndex returns an empty Index.
@@ -44,7 +57,7 @@ func (x *Index) ApplyHint(hint *wire.Hint) error {
 		return fmt.Errorf("hint with %d hashes, a key of %d bytes and record %+v: %w", len(hashes), len(hint.Key), record, wire.ErrMalformed)
 	}
 	if element := x.byUID[record.UID]; element != nil {
-		current := element.Value.(*wire.Hint)
+		current := element.Value.(indexEntry)
 		if current.Record.Epoch > record.Epoch || (current.Record.Epoch == record.Epoch && current.After > hint.After) {
 			return nil
 		}
@@ -53,7 +66,7 @@ func (x *Index) ApplyHint(hint *wire.Hint) error {
 	if len(hashes) == 0 {
 		return nil
 	}
-	x.byUID[record.UID] = x.hints.PushBack(hint)
+	x.byUID[record.UID] = x.hints.PushBack(indexEntry{hint, x.prunedAt})
 	x.hashCount += len(hashes) + hintOverhead
 	for _, hash := range hashes {
 		bucket := x.buckets[hash]
@@ -65,8 +78,29 @@ func (x *Index) ApplyHint(hint *wire.Hint) error {
 	return nil
 }
 
+// pruneHints removes the hints that are older than lifetime. It also examines one other hint,
+// in turn, and removes that unless isAssigned accepts it.
+func (x *Index) pruneHints(now clock.Running, lifetime time.Duration, isAssigned func(*wire.Hint) bool) {
+	x.prunedAt = now
+	for x.hints.Len() > 0 && now.Sub(x.hints.Front().Value.(indexEntry).receivedAt) > lifetime {
+		x.removeHint(x.hints.Front())
+	}
+	element := cmp.Or(x.cursor, x.hints.Front())
+	if element == nil || now.Sub(element.Value.(indexEntry).receivedAt) < minHintLifetime {
+		x.cursor = nil
+		return
+	}
+	x.cursor = element.Next()
+	if !isAssigned(element.Value.(indexEntry).Hint) {
+		x.removeHint(element)
+	}
+}
+
 func (x *Index) removeHint(element *list.Element) {
-	hint := x.hints.Remove(element).(*wire.Hint)
+	if x.cursor == element {
+		x.cursor = element.Next()
+	}
+	hint := x.hints.Remove(element).(indexEntry).Hint
 	delete(x.byUID, hint.Record.UID)
 	x.hashCount -= len(hint.Signature.Hashes) + hintOverhead
 	for _, hash := range hint.Signature.Hashes {

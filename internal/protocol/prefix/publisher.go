@@ -2,13 +2,20 @@ package prefix
 
 import (
 	"slices"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// maxTickHints is the number of sessions whose hints one tick examines.
-const maxTickHints = 128
+const (
+	// maxTickHints is the number of sessions whose hints one tick examines.
+	maxTickHints = 128
+	// turnAllowance is how much longer than an idle session a hint lasts, because it is sent at
+	// the start of a turn. Hints must expire: a withdrawal can be lost, and in a large fleet
+	// most of them skip the index nodes of the root; see Ring.ListOwnerTargets.
+	turnAllowance = 10 * time.Minute
+)
 
 // Sessions are the sessions of a Publisher's node.
 type Sessions interface {
@@ -27,11 +34,12 @@ type hintTask struct {
 // Publisher keeps the hints of a node's owned sessions current. A gateway sends the hint of each
 // turn that it starts, so the owner acts only if the record or an index node changes.
 type Publisher struct {
-	self     *wire.Member
-	index    *Index
-	sender   wire.Sender
-	sessions Sessions
-	ring     Ring
+	self         *wire.Member
+	index        *Index
+	sender       wire.Sender
+	sessions     Sessions
+	ring         Ring
+	hintLifetime time.Duration
 	// moved lists the sessions with a new record, in the order of dueAt.
 	moved []hintTask
 	// The index nodes of publishedRing have all other hints. A scan brings those of scanRing
@@ -42,8 +50,9 @@ type Publisher struct {
 }
 
 // NewPublisher returns the Publisher of the node self, whose own part of the hints is index.
-func NewPublisher(self *wire.Member, index *Index, sender wire.Sender, sessions Sessions) *Publisher {
-	return &Publisher{self: self, index: index, sender: sender, sessions: sessions}
+// idleTimeout is the longest time for which a session is kept after a turn.
+func NewPublisher(self *wire.Member, index *Index, sender wire.Sender, sessions Sessions, idleTimeout time.Duration) *Publisher {
+	return &Publisher{self: self, index: index, sender: sender, sessions: sessions, hintLifetime: idleTimeout + turnAllowance}
 }
 
 // SetMembers replaces the membership.
@@ -62,6 +71,7 @@ func (p *Publisher) QueueSession(uid wire.UID, dueAt clock.Running) {
 
 // PublishHints must run at each tick.
 func (p *Publisher) PublishHints(now clock.Running) {
+	p.index.pruneHints(now, p.hintLifetime, p.isIndexNode)
 	if len(p.unscanned) == 0 && p.needsScan {
 		p.needsScan = false
 		p.publishedRing = p.scanRing
@@ -78,6 +88,12 @@ func (p *Publisher) PublishHints(now clock.Running) {
 		p.publishHint(uid, p.publishedRing)
 	}
 	p.unscanned = p.unscanned[:remainingCount]
+}
+
+// isIndexNode reports whether lookups and the withdrawal of hint still come to this node.
+func (p *Publisher) isIndexNode(hint *wire.Hint) bool {
+	ids := p.ring.ListIndexNodes(hint.Signature.ConversationAnchor, hint.Signature.RootAnchor)
+	return slices.Contains(ids, p.self.ID)
 }
 
 // publishHint sends the hint of an owned session to its index nodes, except those in informed.

@@ -1,8 +1,11 @@
 package prefix
 
 import (
+	"fmt"
 	"maps"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -21,7 +24,7 @@ var publishedRequest = newTextRequest(longText[:10_000])
 // newPublisherFixture makes node 1 one of the two index nodes.
 func newPublisherFixture(sessionCount wire.UID) *publisherFixture {
 	f, nodes := &publisherFixture{hintCounts: map[wire.MemberID]int{}}, generateNodes(2, 2)
-	f.Publisher = NewPublisher(nodes[0], NewIndex(), f, f)
+	f.Publisher = NewPublisher(nodes[0], NewIndex(), f, f, time.Hour)
 	f.SetMembers(nodes)
 	f.PublishHints(0)
 	f.sessionCount = sessionCount
@@ -79,5 +82,45 @@ func TestOnlyANewIndexNodeGetsAllHintsInSlices(t *testing.T) {
 	f.SetMembers(nodes[1:])
 	for _, expected := range []int{maxTickHints, 2 * maxTickHints, sessionCount, sessionCount} {
 		f.requireTick(t, 1, map[wire.MemberID]int{3: expected})
+	}
+}
+
+func TestHintExpiresUnlessItIsRepeated(t *testing.T) {
+	f := newPublisherFixture(0)
+	applyHints(t, f.index, newHint(1, publishedRequest), newHint(2, publishedRequest))
+	f.PublishHints(clock.Running(time.Hour + turnAllowance))
+	if f.index.CountHints() != 2 {
+		t.Fatalf("the index has %d hints at the end of their lifetime, expected 2", f.index.CountHints())
+	}
+	applyHints(t, f.index, newHint(1, publishedRequest))
+	f.PublishHints(clock.Running(2 * time.Hour))
+	if best := findBest(f.index, publishedRequest); best.Record.UID != 1 || f.index.CountHints() != 1 {
+		t.Errorf("best candidate of %d is %+v, expected only session 1", f.index.CountHints(), best)
+	}
+}
+
+func TestFormerIndexNodeForgetsItsHints(t *testing.T) {
+	const hintCount = 100
+	f, nodes := newPublisherFixture(0), generateNodes(6, 3)
+	f.SetMembers(nodes)
+	expectedCount := 0
+	for uid := wire.UID(1); uid <= hintCount; uid++ {
+		hint := newHint(uid, newTextRequest(fmt.Sprint(uid, longText[:1000])))
+		applyHints(t, f.index, hint)
+		if slices.Contains(NewRing(nodes).ListOwnerTargets(uid, &hint.Signature), nodes[0].ID) {
+			expectedCount++
+		}
+	}
+	for range hintCount {
+		f.PublishHints(clock.Running(minHintLifetime - 1))
+	}
+	if count := f.index.CountHints(); count != hintCount {
+		t.Errorf("the index has %d hints before minHintLifetime, expected %d", count, hintCount)
+	}
+	for range hintCount {
+		f.PublishHints(clock.Running(minHintLifetime))
+	}
+	if count := f.index.CountHints(); count != expectedCount || count == 0 || count == hintCount {
+		t.Errorf("the index has %d of %d hints, expected the %d that the ring assigns to it", count, hintCount, expectedCount)
 	}
 }
