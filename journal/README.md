@@ -67,12 +67,12 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A rack's burst on coordinators that are short of CPU](etcd-burst.md)
 - [A leader that resumes](etcd-lease-expiry.md)
 - [A coordinator that has lost data](etcd-lost-disk.md)
-- [Swaps when etcd is over its quota](etcd-quota.md)
+- [Swaps when etcd is over its quota](etcd-quota.md) (partly replaced)
 - [etcd at fleet load](etcd-at-fleet-load.md) (partly replaced)
 
 ## CPU, memory and network cost
 
-- [CPU per token](cpu-per-token.md)
+- [CPU per token](cpu-per-token.md) (partly replaced)
 - [Cost of the new core](cost.md)
 - [The gateway's cost](gateway-cost.md)
 - [Client writes](client-writes.md)

@@ -1,5 +1,7 @@
 # Keeping copies away from streams
 
+> **Partly replaced** by [failover-cpu.md](failover-cpu.md): the index keeps blocks in arrays, and a standby is selected 250 to 750 ms after a failure.
+
 With the new core, a demo's crash paused for 26 ms, but Dense on 16 nodes still added 219 ms. The protocol was not the cause. All figures are single runs on a shared machine or on 2-core virtual machines, so only large differences count.
 
 ## The index

@@ -1,5 +1,7 @@
 # CPU per token
 
+> **Partly replaced** by [cost.md](cost.md): these figures are from the first core, which pushed its blocks.
+
 ## Problem
 
 At the `baseline` tag a token cost 45 µs, of which the nodes took 31. The roofline is 17 µs,

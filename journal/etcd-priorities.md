@@ -1,5 +1,7 @@
 # Failovers ahead of other writes
 
+> **Partly replaced** by [etcd-rack-burst.md](etcd-rack-burst.md): a coordinator now merges waiting transactions.
+
 This replaces "The index pass" and the 1 ms batching timer of [etcd-at-fleet-load.md](etcd-at-fleet-load.md).
 
 All figures are measured with `fleetbench`: three coordinators and all clients on one 32-core machine, over TLS. **Other work kept the load average between 5 and 59.** "Before" is the released client and coordinator on etcd 3.7.5.

@@ -1,5 +1,7 @@
 # Swaps when etcd is over its quota
 
+> **Partly replaced** by [core-redesign.md](core-redesign.md) and [etcd-rack-burst.md](etcd-rack-burst.md): a drain no longer seals the session, and no read precedes the swap after a crash.
+
 ## Problem
 
 A member reads the record before it sends a swap, so that an etcd outage leaves a healthy pair unsealed. Under the NOSPACE alarm the read succeeds and the swap fails. Every error counted as an unknown outcome, so rule 4 kept the pair sealed until the alarm was cleared. A drain or one false suspicion was enough. Without the fix, `TestRefusedSwapUnseals` (simulated) and `TestEtcdOverQuota` (real processes) fail.
@@ -26,4 +28,4 @@ So the error does not say whether the attempt was applied. It does say that the 
 | Let coordinators refuse creates below the quota, to keep room for swaps | Would keep real failovers working too, but not on an existing etcd, and only until the room is used. Not built. |
 | **Read after the error of an only attempt** | Chosen. The client reports `Refused` if the record is unchanged. The session counts that as "no swap sent" only for its first request. |
 
-A swap that timed out before its refusal still seals the session until the alarm is cleared; docs/directory.md states that limit. `TestRefusedRepetitionStaysSealed` detects the mutant that unseals there.
+A swap that timed out before its refusal still seals the session until the alarm is cleared; rule 4 in docs/architecture.md states that limit. `TestRefusedRepetitionStaysSealed` detects the mutant that unseals there.

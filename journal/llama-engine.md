@@ -79,6 +79,11 @@ Decoding, in tokens a second for each of three alternating rounds:
 its cache's rotation reaches. Turning the rotation off gave the 161 above. The cause is unknown, so the factor
 of two says little about Tandem.
 
+Each request had 254 input and 96 output tokens, on three unpaced nodes with 4 threads each. With the prefill
+included, the medians were 46, 65 and 38 tokens a second for one stream, in the table's order, and 112, 95 and 54
+for eight. `llama-server` always prefills with BLAS, which is faster and not exact. Its defaults are slow in
+conda-forge's build, which lacks F16 instructions, and should do much better in a native build.
+
 ## Faults
 
 Twelve clients run three-turn conversations with sampling, schemas and tools on four nodes. Nodes and engines are

@@ -1,5 +1,18 @@
 // Package test is the fault suite: scenarios on real processes under load, whose
-// histories are checked against the promises. docs/testing.md explains its flags.
+// histories are checked against the promises.
+//
+// Each scenario starts clients, injects faults, ends them and deletes its sessions. It passes
+// if every session regains full protection, nothing is left in etcd or on a node, and its
+// history satisfies docs/guarantees.md. A failover between two healthy nodes fails it, unless
+// the test process had just waited 60 ms for a CPU.
+//
+// The default run needs 2 idle cores. These flags need -timeout 1h:
+//
+//	-long          every combination of faults, and full sizes; needs 8 idle cores and 30 GiB
+//	-namespaces    packet loss and slow links; needs Linux, root, ip, tc, nft and unshare
+//	-race-members  members with the race detector; needs 8 idle cores
+//
+// "-run RandomFaults -seed 7" selects another sequence of random faults.
 package test
 
 import (

@@ -36,8 +36,8 @@ wait_until are_all_members_scraped
 wait_until grep -q 'a successor has taken over' "$work_directory/gateway-a.log"
 check_stream 10.0.0.1:8443 10.0.0.1
 
-# The commands of docs/directory.md.
+# The commands of docs/maintenance.md.
 relocate_paths restored <deploy/systemd/tandem.env >"$work_directory/etc/tandem.env"
-commands=$(grep -E '^(set -a|tandem coordinator [a-z])' docs/directory.md | relocate_paths restored)
+commands=$(grep -E '^(set -a|tandem coordinator [a-z])' docs/maintenance.md | relocate_paths restored)
 (cd "$work_directory" && bash -euc "$commands")
 [[ -d $work_directory/data-restored/member ]]

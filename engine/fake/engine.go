@@ -3,6 +3,16 @@
 //
 // Every token depends on bytes read from two stored blocks, so a replica with a
 // missing or wrong block produces a stream that a Verifier rejects.
+//
+// The chat template renders each segment as "\n<|NAME|>\nTEXT", and ends with
+// "\n<|assistant|>\n". In a text, "<|" becomes "<||". With previous_response_id, earlier
+// output stays in the context as the tokens that were generated. NAME is one of:
+//
+//   - tools, which is first: a JSON array of {"type","name","description","parameters","strict"}
+//   - system (also for instructions), developer, user, assistant: the concatenated text parts
+//   - name: the name of the message that follows
+//   - tool_call: {"arguments","id","name"}
+//   - tool_result: {"id","output"}
 package fake
 
 import (

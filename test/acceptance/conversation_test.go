@@ -85,7 +85,7 @@ func (c *cluster) parseAnswer(r *response) answer {
 	}
 }
 
-// renderHistory applies the fake models' template from docs/engines.md.
+// renderHistory applies the fake models' template, as the comment of package engine/fake states it.
 func renderHistory(history []message) string {
 	var prompt strings.Builder
 	for _, m := range history {

@@ -31,7 +31,39 @@ measure pauses and cost.
 
 The target is the gateways given by URL, the running local cluster in --dir, or else
 a temporary cluster started with the flags of "tandem cluster". The exit code is 1
-after a wrong byte, a lost session or a broken connection.`,
+after a wrong byte, a lost session or a broken connection. For a running cluster,
+repeat its --prefill-rate or --instant-prompts, and its --block-size if no node is in
+--admin-urls. Faults need a local cluster.
+
+Faults, each followed by a recovery and the restart of its targets:
+  kill, pause, drain     SIGKILL, SIGSTOP or SIGTERM to the node with the most streams
+  group-kill             SIGKILL to that node's process group
+  rack-kill, rack-pause  SIGKILL or SIGSTOP to every node in its rack
+  successor-kill         kill, then kill the node that took over the most streams
+  double-kill            kill, then kill the node with the most sessions under repair
+  rolling-restart        drain each node, once the previous one is ready again
+  gateway-kill           SIGKILL to the gateway with the most streams
+  random                 kill, pause, drain or, with several gateways, gateway-kill
+
+Figures in the report:
+  pause, added       longest gap between two tokens; the same less the baseline
+  baseline           longest gap in the latest seconds without a move, as many as the recovery took
+  copies, standbys   time until every session has two complete copies; a complete standby too
+                     (from metrics that are read about every 50 ms)
+  full rate          time until no stream stays over a token behind 95% of the token rate
+  repair bound       least time in which the busiest node's link budget can send its repairs
+  exit               time until a drained node has exited
+  false              sessions that failed over from a node that was not a fault's target
+  budget             busiest second's share of a node's link budget, without TCP and TLS overhead
+  stall              longest time between two reads of the generator; a gap can be wrong by as much
+  first token        time from opening the connection of the request that was accepted
+  beyond prefill     that time less the prefill of the new tokens, which no earlier request had
+                     (a resent answer is new, because the fake model tokenizes it differently)
+  prefill x minimum  tokens that the nodes prefilled, divided by the new tokens
+  highest load       most tokens that one node generated, divided by the mean
+  idle cores         a node's CPU use with --idle-sessions, before any stream starts
+  CPU per token      of all members; take it from a run without faults, which reads fewer metrics
+  protection delay   time from a token's generation to its release`,
 		Example: `  tandem bench
   tandem bench --workload dense --fault kill,pause --faults 40 --plot gaps.svg
   tandem bench --workload dense --fault kill --faults 20 --binary ./older-tandem
