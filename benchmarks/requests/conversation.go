@@ -73,19 +73,19 @@ func buildChatRequest(c *conversation) (string, object) {
 	tools := c.listTools(func(name string, schema object) object {
 		return object{"type": "function", "function": object{"name": name, "parameters": schema}}
 	})
-	return "/v1/chat/completions", object{"model": "fake", "messages": c.messages, "max_tokens": 1, "tools": tools}
+	return "/v1/chat/completions", object{"model": "fake", "messages": c.messages, "max_tokens": 1, "tools": tools, "stream": true}
 }
 
 func buildMessagesRequest(c *conversation) (string, object) {
 	tools := c.listTools(func(name string, schema object) object { return object{"name": name, "input_schema": schema} })
-	return "/v1/messages", object{"model": "fake", "messages": c.messages, "max_tokens": 1, "tools": tools}
+	return "/v1/messages", object{"model": "fake", "messages": c.messages, "max_tokens": 1, "tools": tools, "stream": true}
 }
 
 func buildStoredRequest(c *conversation) (string, object) {
 	tools := c.listTools(func(name string, schema object) object {
 		return object{"type": "function", "name": name, "parameters": schema, "strict": false}
 	})
-	return "/v1/responses", object{"model": "fake", "input": c.messages, "max_output_tokens": 1, "tools": tools}
+	return "/v1/responses", object{"model": "fake", "input": c.messages, "max_output_tokens": 1, "tools": tools, "stream": true}
 }
 
 func buildUnstoredRequest(c *conversation) (string, object) {
