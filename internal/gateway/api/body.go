@@ -22,9 +22,8 @@ const (
 	// MaxBodySize fits 4 MiB of text in which every byte is escaped as \u00XX. It
 	// applies before and after decompression.
 	MaxBodySize = 25 << 20
-	// MaxNestingDepth and MaxValueCount bound the stack and the heap of any JSON decoder.
-	MaxNestingDepth = 128
-	MaxValueCount   = 1 << 18
+	// MaxValueCount bounds the elements and fields of a body, and so the heap of any JSON decoder.
+	MaxValueCount = 1 << 18
 
 	// decodedValueSize is the memory that a body is charged for each JSON value.
 	decodedValueSize = 64
@@ -72,7 +71,7 @@ func (c *bodyCharge) release() {
 // readAll reads and charges at most MaxBodySize bytes. failure completes the message
 // "the request body" for an error of source.
 func (c *bodyCharge) readAll(source io.Reader, failure string) ([]byte, *Error) {
-	content, err := io.ReadAll(chunkReader{chargedReader{c, io.LimitReader(source, MaxBodySize+1)}})
+	content, err := io.ReadAll(chargedReader{c, io.LimitReader(source, MaxBodySize+1)})
 	if refusal, isRefusal := errors.AsType[*Error](err); isRefusal {
 		return nil, refusal
 	}
@@ -82,7 +81,7 @@ func (c *bodyCharge) readAll(source io.Reader, failure string) ([]byte, *Error) 
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return nil, NewError(CodeRequestTimeout, "")
 	case err != nil:
-		return nil, newBodyError("%s: %v", failure, err)
+		return nil, NewBodyError("%s: %v", failure, err)
 	}
 	return content, nil
 }
@@ -93,7 +92,7 @@ type chargedReader struct {
 }
 
 func (r chargedReader) Read(buffer []byte) (int, error) {
-	count, err := r.source.Read(buffer)
+	count, err := r.source.Read(buffer[:min(len(buffer), maxReadSize)])
 	if refusal := r.charge.addBytes(count); refusal != nil {
 		return 0, refusal
 	}
@@ -123,7 +122,7 @@ func decompressBody(content []byte, encoding string, charge *bodyCharge) ([]byte
 	}
 	failure := "does not match its Content-Encoding " + encoding
 	if err != nil {
-		return nil, newBodyError("%s: %v", failure, err)
+		return nil, NewBodyError("%s: %v", failure, err)
 	}
 	defer reader.Close()
 	return charge.readAll(reader, failure)
@@ -137,48 +136,13 @@ func newZstdReader(source io.Reader) (io.ReadCloser, error) {
 	return decoder.IOReadCloser(), nil
 }
 
-// countValues returns an upper bound on the elements and fields in the JSON text
-// content, or an error if it exceeds a limit. It allocates nothing, and leaves syntax
-// errors to the decoder.
-func countValues(content []byte) (int, *Error) {
-	valueCount, depth := 0, 0
-	for index := 0; index < len(content); index++ {
-		switch content[index] {
-		case '"':
-			index = findClosingQuote(content, index)
-		case '[', '{':
-			valueCount++
-			depth++
-		case ']', '}':
-			depth--
-		case ',':
-			valueCount++
-		}
-		if depth > MaxNestingDepth {
-			return 0, newBodyError("is nested more than %d levels deep at byte offset %d", MaxNestingDepth, index)
-		}
-		if valueCount > MaxValueCount {
-			return 0, NewError(CodeRequestTooLarge, fmt.Sprintf("the request body has more than %d JSON values", MaxValueCount))
-		}
-	}
-	return valueCount, nil
+// estimateValueCount returns an upper bound on the elements and fields that a decoder accepts in
+// the JSON text content. It also counts the punctuation in strings, which needs no parser.
+func estimateValueCount(content []byte) int {
+	return min(bytes.Count(content, []byte(","))+bytes.Count(content, []byte("["))+bytes.Count(content, []byte("{")), MaxValueCount)
 }
 
-// findClosingQuote returns the end of the string whose opening quote is at index, or
-// len(content) if it has none.
-func findClosingQuote(content []byte, index int) int {
-	for {
-		distance := bytes.IndexByte(content[index+1:], '"')
-		if distance < 0 {
-			return len(content)
-		}
-		index += 1 + distance
-		backslashCount := 0
-		for content[index-1-backslashCount] == '\\' {
-			backslashCount++
-		}
-		if backslashCount%2 == 0 {
-			return index
-		}
-	}
+// NewBodyError returns a refusal whose message starts with "the request body".
+func NewBodyError(format string, arguments ...any) *Error {
+	return NewError(wire.CodeInvalidRequest, "the request body "+fmt.Sprintf(format, arguments...))
 }

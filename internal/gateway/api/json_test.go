@@ -3,7 +3,6 @@ package api
 import (
 	"bytes"
 	"encoding/json"
-	"strings"
 	"testing"
 )
 
@@ -22,18 +21,4 @@ func FuzzAppendJSONString(f *testing.F) {
 			t.Fatalf("encoding of %q is %s, expected %s", text, actual, &expected)
 		}
 	})
-}
-
-func TestSyntaxErrorNamesWholeCharacter(t *testing.T) {
-	for body, expected := range map[string]string{
-		`{"model": “fake”}`:    `byte offset 10: invalid character '“' (U+201C) looking for beginning of value`,
-		"{\"a\":1,\u00a0\"b\"": "byte offset 7: invalid character '\u00a0' (U+00A0)",
-		`{"a"：1}`:              `'：' (U+FF1A) after object key`,
-		`{"a":🙂}`:              `'🙂' (U+1F642)`,
-		`{'a':1}`:              `invalid character '\''`,
-	} {
-		if err := DecodeJSON([]byte(body), new(any), IgnoreUnknownFields); err == nil || !strings.Contains(err.Message, expected) {
-			t.Errorf("error for %s is %v, expected %s", body, err, expected)
-		}
-	}
 }

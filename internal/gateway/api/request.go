@@ -19,8 +19,7 @@ type Request struct {
 	Tenant tenant.Tenant
 	// ID is the response's RequestIDHeader.
 	ID string
-	// Content is the decompressed body, within MaxNestingDepth and MaxValueCount. It
-	// must not be retained after the handler returns.
+	// Content is the decompressed body. It must not be retained after the handler returns.
 	Content []byte
 
 	traceParent string
@@ -48,7 +47,7 @@ func (r *Request) ReleaseContent() {
 	r.charge.release()
 }
 
-// decodeContent decompresses Content and applies the limits on its structure.
+// decodeContent decompresses Content and charges its decoded values.
 func (r *Request) decodeContent() *Error {
 	if len(r.Content) == 0 {
 		return nil
@@ -58,11 +57,7 @@ func (r *Request) decodeContent() *Error {
 		return err
 	}
 	r.Content = content
-	valueCount, err := countValues(content)
-	if err != nil {
-		return err
-	}
-	return r.charge.addBytes(valueCount * decodedValueSize)
+	return r.charge.addBytes(estimateValueCount(content) * decodedValueSize)
 }
 
 // HandlerFunc serves a request. It either writes a response or returns an Error.

@@ -71,19 +71,9 @@ func (s testServer) expectResponse(request *http.Request, expectedStatus int, ex
 
 func TestBodyLimits(t *testing.T) {
 	server := newTestServer(t, echoContent)
-	expectResponse := func(body string, status int, text string) {
-		t.Helper()
-		server.expectResponse(newPost(busyKey, strings.NewReader(body)), status, text)
-	}
 	server.expectResponse(newPost(busyKey, newBody(MaxBodySize)), 200, "")
 	server.expectResponse(newPost(busyKey, newBody(MaxBodySize+1)), 413, "26214400 bytes")
 	server.expectResponse(newPost(busyKey, newBody(1<<20), iotest.ErrReader(os.ErrDeadlineExceeded)), 408, "")
-	expectResponse(strings.Repeat(`{"a":[`, MaxNestingDepth/2), 200, "")
-	expectResponse(strings.Repeat(`{"a":[`, MaxNestingDepth/2)+"[", 400, "more than 128 levels deep")
-	expectResponse(`["\\",`+strings.Repeat("[", MaxNestingDepth), 400, "levels deep")
-	expectResponse(`"\"`+strings.Repeat("[{,", MaxValueCount)+`"`, 200, "")
-	expectResponse("["+strings.Repeat("0,", MaxValueCount-1)+"0]", 200, "")
-	expectResponse("["+strings.Repeat("0,", MaxValueCount)+"0]", 413, "JSON values")
 	if free := server.service.shares.bodyMemory.free; free != bodyMemorySize {
 		t.Errorf("finished requests still hold %d bytes", bodyMemorySize-free)
 	}
@@ -116,7 +106,6 @@ func TestCompressedBodies(t *testing.T) {
 		}
 		expectResponse(encoding, compressBytes([]byte(text)), 200, text)
 		expectResponse(encoding, compressBytes([]byte(text))[:12], 400, "Content-Encoding "+encoding)
-		expectResponse(encoding, compressBytes(bytes.Repeat([]byte("["), 1000)), 400, "levels deep")
 		expectResponse(encoding, compressBytes(make([]byte, MaxBodySize+1)), 413, "")
 	}
 	expectResponse("identity", []byte(text), 200, text)

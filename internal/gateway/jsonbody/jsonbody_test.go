@@ -3,9 +3,11 @@ package jsonbody
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"math"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -90,15 +92,25 @@ func convertValue(value Value) any {
 func FuzzParse(f *testing.F) {
 	for _, content := range []string{
 		"\ufeff {\"a\" : [1e999, \"\\ud800x\\u00e9\\n\", {\"\\u0061\":true}] , \"b\":1, \"b\":false}\r\n",
+		`{"a":[1 2]}`, `{"a":[,1]}`, `{"a":01}`, `{"a":tru}`, `{"a":1`, `{"a":[-0.1E+2,null,[],{}]}`, `{"a":1"b"}`, "{\"a\":1}\x00",
 		`{"a":1}}`, `{"a":1,}`, `{"a"}`, `{"a":1]`, `{"a":[}`, `{1:2}`, `[]`, ``, "{\"a\":\"\xff\"}", `{"a":"\ud800\ud800\udc00\\\"/\/"}`,
 	} {
 		f.Add([]byte(content))
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
 		var expected any
-		expectedErr := api.DecodeJSON(content, &expected, api.IgnoreUnknownFields)
+		text := bytes.TrimPrefix(content, []byte(byteOrderMark))
+		decoder := json.NewDecoder(bytes.NewReader(text))
+		decoder.UseNumber()
+		expectedErr := decoder.Decode(&expected)
+		if _, isObject := expected.(map[string]any); !isObject || !utf8.Valid(text) || !json.Valid(text) {
+			expectedErr = errors.New("the body is not one JSON object in UTF-8")
+		}
 		original := bytes.Clone(content)
 		body := Parse(content)
+		if body.body.limitError != nil {
+			t.Skip("package json has other limits")
+		}
 		actual := convertValue(body.Value)
 		if (body.GetError() == nil) != (expectedErr == nil) || !bytes.Equal(content, original) {
 			t.Fatalf("error is %v, expected %v; the body is now %q", body.GetError(), expectedErr, content)
@@ -107,4 +119,65 @@ func FuzzParse(f *testing.F) {
 			t.Fatal(difference)
 		}
 	})
+}
+
+func TestSyntaxErrorNamesWholeCharacter(t *testing.T) {
+	for body, expected := range map[string]string{
+		`{"model": “fake”}`:    `byte offset 10: invalid character '“' (U+201C) looking for beginning of value`,
+		"{\"a\":1,\u00a0\"b\"": "byte offset 7: invalid character '\u00a0' (U+00A0)",
+		`{"a"：1}`:              `'：' (U+FF1A) after object key`,
+		`{"a":🙂}`:              `'🙂' (U+1F642)`,
+		`{'a':1}`:              `invalid character '\''`,
+	} {
+		if err := Parse([]byte(body)).GetError(); err == nil || !strings.Contains(err.Message, expected) {
+			t.Errorf("error for %s is %v, expected %s", body, err, expected)
+		}
+	}
+}
+
+func TestStructureLimits(t *testing.T) {
+	nestValue := func(value string) string {
+		return strings.Repeat(`{"a":[`, maxNestingDepth/2) + value + strings.Repeat("]}", maxNestingDepth/2)
+	}
+	for index, test := range []struct {
+		content         string
+		expectedStatus  int
+		expectedMessage string
+	}{
+		{nestValue(""), 0, ""},
+		{nestValue("[]"), 400, "more than 128 levels deep"},
+		{`{"\\":` + strings.Repeat("[", maxNestingDepth), 400, "levels deep"},
+		{`{"a":"\"` + strings.Repeat("[{,", api.MaxValueCount) + `"}`, 0, ""},
+		{`{"a":[` + strings.Repeat("0,", api.MaxValueCount-2) + "0]}", 0, ""},
+		{`{"a":[` + strings.Repeat("0,", api.MaxValueCount-1) + "0]}", 413, "JSON values"},
+	} {
+		var actual api.Error
+		if err := Parse([]byte(test.content)).GetError(); err != nil {
+			actual = *err
+		}
+		if actual.Status != test.expectedStatus || !strings.Contains(actual.Message, test.expectedMessage) {
+			t.Errorf("body %d: error is %d %q, expected %d %q", index, actual.Status, actual.Message, test.expectedStatus, test.expectedMessage)
+		}
+	}
+}
+
+// Each byte and escape is tried at each position of a word, and at the end of the source.
+func TestUnquotingMatchesStandardLibrary(t *testing.T) {
+	parts := []string{`\u00e9`, `\ud83d\ude42`, `\uD83D`, `\ude42\ud83d`, `\ud83d\u0041`, `\ud83d\ude4`, `\u00g0`, `\u+123`, "é", "\u0080"}
+	for character := range rune(utf8.RuneSelf) {
+		parts = append(parts, string(character), `\`+string(character))
+	}
+	for _, part := range parts {
+		for position := range 2 * wordSize {
+			for _, suffix := range []string{``, `"`, `é"`, strings.Repeat(`long\n`, 30) + `"`} {
+				source := []byte(`"` + strings.Repeat("a", position) + part + suffix)
+				var expected string
+				isValid := json.Unmarshal(source, &expected) == nil
+				actual, size := unquoteString(nil, source)
+				if isValid != (size == len(source)) || isValid && string(actual) != expected {
+					t.Fatalf("source %q is %q with size %d, expected %q and validity %t", source, actual, size, expected, isValid)
+				}
+			}
+		}
+	}
 }

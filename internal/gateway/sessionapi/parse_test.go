@@ -76,7 +76,7 @@ func TestParseCreateNamesCause(t *testing.T) {
 		`{` + valid + `,"id":"../b"}`:       "id must be",
 		`{` + valid + `,"id":"a\n"}`:        "id must be",
 		`{` + valid + `,"max_token":1}`:     "max_token is an unknown field",
-		`{"id":` + strings.Repeat("[", 1e5): "max depth",
+		`{"id":` + strings.Repeat("[", 1e5): "levels deep",
 		`{` + valid + `,"` + strings.Repeat("x", 1e5) + `":1}`:    "unknown field",
 		`{` + valid + `,"id":"` + strings.Repeat("a", 129) + `"}`: "id must be",
 	} {
