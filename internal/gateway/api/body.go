@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
 
 	"github.com/andybalholm/brotli"
 	"github.com/klauspost/compress/zstd"
@@ -32,13 +33,16 @@ const (
 	unchargedBodySize = 16 << 10
 	// largeBodySize takes about half a millisecond to parse.
 	largeBodySize = 64 << 10
-	// maxReadSize bounds one copy of a body's bytes, which Go cannot preempt.
-	maxReadSize = 256 << 10
 	// maxZstdWindowSize is the limit of RFC 9659.
 	maxZstdWindowSize = 8 << 20
 
 	supportedEncodings = "gzip, deflate, br, zstd"
 )
+
+// readBuffer holds a part of a body whose size is not known yet.
+type readBuffer [2 * unchargedBodySize]byte
+
+var readBuffers = sync.Pool{New: func() any { return new(readBuffer) }}
 
 // bodyCharge is the memory that one request holds in its tenant's account. A body is
 // charged as it arrives, so announcing a large one reserves nothing.
@@ -71,32 +75,36 @@ func (c *bodyCharge) release() {
 // readAll reads and charges at most MaxBodySize bytes. failure completes the message
 // "the request body" for an error of source.
 func (c *bodyCharge) readAll(source io.Reader, failure string) ([]byte, *Error) {
-	content, err := io.ReadAll(chargedReader{c, io.LimitReader(source, MaxBodySize+1)})
-	if refusal, isRefusal := errors.AsType[*Error](err); isRefusal {
-		return nil, refusal
+	var parts [][]byte
+	defer func() {
+		for _, part := range parts {
+			readBuffers.Put((*readBuffer)(part[:cap(part)]))
+		}
+	}()
+	var size int
+	var err error
+	for err == nil && size <= MaxBodySize {
+		if size == len(parts)*len(readBuffer{}) {
+			parts = append(parts, readBuffers.Get().(*readBuffer)[:0])
+		}
+		part := parts[len(parts)-1]
+		var count int
+		count, err = source.Read(part[len(part):cap(part)])
+		parts[len(parts)-1] = part[:len(part)+count]
+		size += count
+		if refusal := c.addBytes(count); refusal != nil {
+			return nil, refusal
+		}
 	}
 	switch {
-	case len(content) > MaxBodySize:
+	case size > MaxBodySize:
 		return nil, NewError(CodeRequestTooLarge, "")
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return nil, NewError(CodeRequestTimeout, "")
-	case err != nil:
+	case err != io.EOF: //nolint:errorlint // A Reader ends with exactly this value.
 		return nil, NewBodyError("%s: %v", failure, err)
 	}
-	return content, nil
-}
-
-type chargedReader struct {
-	charge *bodyCharge
-	source io.Reader
-}
-
-func (r chargedReader) Read(buffer []byte) (int, error) {
-	count, err := r.source.Read(buffer[:min(len(buffer), maxReadSize)])
-	if refusal := r.charge.addBytes(count); refusal != nil {
-		return 0, refusal
-	}
-	return count, err
+	return bytes.Join(parts, nil), nil
 }
 
 // decompressBody reverses the Content-Encoding encoding.
