@@ -36,24 +36,24 @@ const (
 
 // Message is one element of a conversation. No text in it may become a control token.
 type Message struct {
-	Role      Role       `json:"role" cbor:"1,keyasint"`
-	Name      string     `json:"name,omitempty" cbor:"2,keyasint,omitempty"`
-	Text      string     `json:"text,omitempty" cbor:"3,keyasint,omitempty"`
-	Reasoning string     `json:"reasoning,omitempty" cbor:"4,keyasint,omitempty"`
-	ToolCalls []ToolCall `json:"tool_calls,omitempty" cbor:"5,keyasint,omitempty"`
+	Role      Role       `json:"role"`
+	Name      string     `json:"name,omitempty"`
+	Text      string     `json:"text,omitempty"`
+	Reasoning string     `json:"reasoning,omitempty"`
+	ToolCalls []ToolCall `json:"tool_calls,omitempty"`
 	// ToolCallID names the call that a message of RoleTool answers.
-	ToolCallID string `json:"tool_call_id,omitempty" cbor:"6,keyasint,omitempty"`
+	ToolCallID string `json:"tool_call_id,omitempty"`
 	// Tokens, if set, are the tokens as which the same model generated this assistant
 	// message. An engine may use them in place of the other fields, which keeps the
 	// message's blocks valid. They come from a session's log, never from a client.
-	Tokens []uint32 `json:"tokens,omitempty" cbor:"7,keyasint,omitempty"`
+	Tokens []uint32 `json:"tokens,omitempty"`
 }
 
 // ToolCall is a call of a Tool in an assistant's Message.
 type ToolCall struct {
-	ID        string `json:"id" cbor:"1,keyasint"`
-	Name      string `json:"name" cbor:"2,keyasint"`
-	Arguments string `json:"arguments" cbor:"3,keyasint"`
+	ID        string `json:"id"`
+	Name      string `json:"name"`
+	Arguments string `json:"arguments"`
 }
 
 // Tool is a function that the model may call.

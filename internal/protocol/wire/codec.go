@@ -150,10 +150,10 @@ func endElement(buffer []byte, bodyStart int) []byte {
 // maxListLength bounds every list in a message.
 const maxListLength = 4096
 
-var cborDecoder = newCBORDecoder(maxListLength)
+var cborDecoder = newCBORDecoder()
 
-func newCBORDecoder(maxArrayElements int) cbor.DecMode {
-	mode, err := cbor.DecOptions{MaxNestedLevels: 8, MaxArrayElements: maxArrayElements, MaxMapPairs: 64, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+func newCBORDecoder() cbor.DecMode {
+	mode, err := cbor.DecOptions{MaxNestedLevels: 8, MaxArrayElements: maxListLength, MaxMapPairs: 64, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 	if err != nil {
 		panic(err)
 	}
