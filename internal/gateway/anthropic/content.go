@@ -29,7 +29,7 @@ func (r *messageRequest) readMessage(message *jsonbody.Object) {
 	completion.RefuseUnreadContent(message, !content.IsEmpty())
 	r.endsWithAssistant = role == engine.RoleAssistant && !content.IsEmpty()
 	if content.Require().IsString() {
-		r.items = append(r.items, completion.NewTextItem(role, content.GetString()))
+		r.items = append(r.items, completion.NewTextItem(role, content.AliasString()))
 		return
 	}
 	var lastKind completion.Kind
@@ -80,7 +80,7 @@ func readResultTexts(result *jsonbody.Object) (texts []string) {
 	}
 	content := result.GetField("content")
 	if content.IsString() {
-		return append(texts, content.GetString())
+		return append(texts, content.AliasString())
 	}
 	for element := range content.ListElements("a string or an array of content blocks") {
 		texts = append(texts, readBlockTexts(element.GetObject())...)

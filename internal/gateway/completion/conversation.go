@@ -152,7 +152,7 @@ func RefuseUnreadContent(object *jsonbody.Object, hasContent bool) {
 // ReadTexts returns a string, or the texts in an array of content parts.
 func ReadTexts(content jsonbody.Value) (texts []string) {
 	if content.IsString() {
-		return []string{content.GetString()}
+		return []string{content.AliasString()}
 	}
 	for element := range content.ListElements("a string or an array of content parts") {
 		texts = append(texts, ReadTextPart(element.GetObject()))
@@ -165,7 +165,7 @@ func ReadTextPart(part *jsonbody.Object) (text string) {
 	partType := part.GetField("type").Require()
 	switch partType.GetString() {
 	case "text", "input_text", "output_text", "reasoning_text", "summary_text":
-		text = part.GetField("text").Require().GetString()
+		text = part.GetField("text").Require().AliasString()
 	case "refusal":
 		text = part.GetField("refusal").Require().GetString()
 	default:

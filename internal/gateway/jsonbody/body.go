@@ -1,14 +1,15 @@
 // Package jsonbody reads a JSON request body field by field.
 //
 // The unions in the APIs' schemas, and refusals that name an exact path, do not fit
-// the decoding of structs. A Value is a slice of the body, and is decoded only when it
-// is read, so a part that no handler reads takes only its span.
+// the decoding of structs. A Value is a slice of the body, so a part that no handler reads
+// allocates nothing but its span.
 package jsonbody
 
 import (
 	"bytes"
 	"encoding/json"
 	"unicode/utf8"
+	"unsafe"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -31,6 +32,7 @@ type body struct {
 // JSON object in UTF-8, the object is empty and GetError returns the cause.
 func Parse(content []byte) *Object {
 	b := &body{scanner: scanner{content: bytes.Trim(bytes.TrimPrefix(content, []byte(byteOrderMark)), whiteSpace)}}
+	b.texts = make([]byte, len(b.content)+wordSize)
 	root := Value{body: b, raw: b.content}
 	isValid := root.IsObject() && utf8.Valid(content) && b.scanValue(0) && b.offset == len(b.content)
 	if !isValid {
@@ -47,9 +49,10 @@ func (b *body) getRaw(spanIndex int32) jsontext.Value {
 	return b.content[b.spans[spanIndex].start:b.spans[spanIndex].end]
 }
 
-func (b *body) unquoteString(raw jsontext.Value) string {
-	b.scratch, _ = unquoteString(b.scratch, raw)
-	return string(b.scratch)
+// aliasText returns a decoded string, which keeps all of b.texts in memory.
+func (b *body) aliasText(spanIndex int32) string {
+	span := &b.spans[spanIndex]
+	return unsafe.String(&b.texts[span.start], span.textEnd-span.start)
 }
 
 // Append appends content to buffer as one line of JSON, without HTML escapes.

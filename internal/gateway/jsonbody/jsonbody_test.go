@@ -173,7 +173,9 @@ func TestUnquotingMatchesStandardLibrary(t *testing.T) {
 				source := []byte(`"` + strings.Repeat("a", position) + part + suffix)
 				var expected string
 				isValid := json.Unmarshal(source, &expected) == nil
-				actual, size := unquoteString(nil, source)
+				actual := make([]byte, len(source)+wordSize)
+				textSize, size := unquoteString(actual, source)
+				actual = actual[:textSize]
 				if isValid != (size == len(source)) || isValid && string(actual) != expected {
 					t.Fatalf("source %q is %q with size %d, expected %q and validity %t", source, actual, size, expected, isValid)
 				}

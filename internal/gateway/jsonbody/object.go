@@ -1,6 +1,9 @@
 package jsonbody
 
-import "iter"
+import (
+	"iter"
+	"strings"
+)
 
 // Object is a JSON object that records which of its fields have been read.
 type Object struct {
@@ -19,7 +22,7 @@ func (v Value) GetObject() *Object {
 	children := v.appendChildren(make([]int32, 0, 32), '{', "an object")
 	object := &Object{Value: v, fields: make([]field, len(children)/2)}
 	for index := range object.fields {
-		object.fields[index] = field{name: v.body.unquoteString(v.body.getRaw(children[2*index])), spanIndex: children[2*index+1]}
+		object.fields[index] = field{name: v.body.aliasText(children[2*index]), spanIndex: children[2*index+1]}
 	}
 	return object
 }
@@ -48,7 +51,7 @@ func (o *Object) ListUnreadFields() iter.Seq2[string, Value] {
 			if field.isRead {
 				continue
 			}
-			if o.GetError() != nil || !yield(field.name, o.getValue(field)) {
+			if o.GetError() != nil || !yield(strings.Clone(field.name), o.getValue(field)) {
 				return
 			}
 		}

@@ -14,7 +14,7 @@ import (
 const maxNestingDepth = 128
 
 // span locates a value in a body. Its children follow it in the list of spans, up to nextIndex.
-type span struct{ start, end, nextIndex int32 }
+type span struct{ start, end, textEnd, nextIndex int32 }
 
 // scanner validates a JSON text and lists its spans in one pass, so that no level of nesting
 // scans the text again. Its methods report whether the text at offset was valid.
@@ -22,11 +22,12 @@ type span struct{ start, end, nextIndex int32 }
 type scanner struct {
 	content []byte
 	offset  int
+	// texts holds each decoded string, from its span's start to its textEnd.
+	texts []byte
 	// spans has an element for each value and each name, in the order of their starts.
 	spans         []span
 	valueCount    int
 	hasWhiteSpace bool
-	scratch       []byte
 	// limitError is set if the text exceeds maxNestingDepth or api.MaxValueCount.
 	limitError *api.Error
 }
@@ -63,8 +64,8 @@ func (s *scanner) scanValue(depth int) (isValid bool) {
 	case '[':
 		isValid = s.scanChildren(']', depth+1)
 	case '"':
-		var size int
-		s.scratch, size = unquoteString(s.scratch, s.content[s.offset:])
+		textSize, size := unquoteString(s.texts[s.offset:], s.content[s.offset:])
+		s.spans[index].textEnd = int32(s.offset + textSize)
 		s.offset += size
 		isValid = size > 0
 	default:

@@ -18,52 +18,50 @@ const (
 // shortEscapes maps the byte after a backslash to its meaning.
 var shortEscapes = [256]byte{'"': '"', '\\': '\\', '/': '/', 'b': '\b', 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t'}
 
-// unquoteString decodes the JSON string at the start of source into the memory of buffer. size is
-// the string's length in source, or 0 if it is invalid. An unpaired surrogate becomes U+FFFD.
-func unquoteString(buffer, source []byte) (text []byte, size int) {
-	text = buffer[:cap(buffer)]
-	length := 0
+// unquoteString decodes the JSON string at the start of source into text, which must be longer than
+// source by wordSize. sourceSize is 0 if the string is invalid. An unpaired surrogate becomes U+FFFD.
+func unquoteString(text, source []byte) (textSize, sourceSize int) {
 	for offset := 1; offset < len(source); {
-		if length+2*wordSize > len(text) {
-			text = append(text, make([]byte, len(text)+64)...)
-		}
-		word := loadWord(source[offset:])
-		binary.LittleEndian.PutUint64(text[length:], word)
+		word := loadWord(source, offset)
+		binary.LittleEndian.PutUint64(text[textSize:textSize+wordSize:textSize+wordSize], word)
 		plainCount := countPlainBytes(word)
 		if plainCount == wordSize { // With a constant step, the next load need not wait for plainCount.
 			offset += wordSize
-			length += wordSize
+			textSize += wordSize
 			continue
 		}
 		offset += plainCount
-		length += plainCount
-		rest := source[offset:]
-		if len(rest) > 1 && rest[0] == '\\' && shortEscapes[rest[1]] != 0 {
-			text[length] = shortEscapes[rest[1]]
+		textSize += plainCount
+		special := byte(word >> (8 * plainCount & 63))
+		if special == '"' {
+			return textSize, offset + 1
+		}
+		if special != '\\' || offset+1 >= len(source) {
+			break
+		}
+		if unescaped := shortEscapes[source[offset+1]]; unescaped != 0 {
+			text[textSize] = unescaped
 			offset += 2
-			length++
+			textSize++
 			continue
 		}
-		if len(rest) > 0 && rest[0] == '"' {
-			return text[:length], offset + 1
-		}
-		character, escapeSize := decodeUnicodeEscape(rest)
+		character, escapeSize := decodeUnicodeEscape(source[offset:])
 		if character < 0 {
 			break
 		}
 		offset += escapeSize
-		length += utf8.EncodeRune(text[length:], character)
+		textSize += utf8.EncodeRune(text[textSize:], character)
 	}
-	return nil, 0
+	return 0, 0
 }
 
-// loadWord returns the first wordSize bytes of source, padded with zeros.
-func loadWord(source []byte) uint64 {
-	if len(source) >= wordSize {
-		return binary.LittleEndian.Uint64(source)
+// loadWord returns the wordSize bytes of source at offset, padded with zeros.
+func loadWord(source []byte, offset int) uint64 {
+	if offset+wordSize <= len(source) {
+		return binary.LittleEndian.Uint64(source[offset : offset+wordSize : offset+wordSize])
 	}
 	var padded [wordSize]byte
-	copy(padded[:], source)
+	copy(padded[:], source[offset:])
 	return binary.LittleEndian.Uint64(padded[:])
 }
 

@@ -18,7 +18,7 @@ const maxExactFloat = 1 << 53
 
 // Value is a part of a request body. Its accessors return the zero value for null
 // and for an absent field, and record a refusal for any other unexpected type. Their
-// strings and bytes do not refer to the body's memory.
+// strings and bytes do not refer to the body's memory, except for AliasString.
 type Value struct {
 	body      *body
 	raw       jsontext.Value
@@ -102,11 +102,15 @@ func (v Value) checkKind(kind jsontext.Kind, expectedType string) bool {
 }
 
 // GetString returns a string.
-func (v Value) GetString() string {
+func (v Value) GetString() string { return strings.Clone(v.AliasString()) }
+
+// AliasString is GetString without a copy. The result keeps as much memory alive as the body
+// has, so it must not outlive the request's handler.
+func (v Value) AliasString() string {
 	if !v.checkKind('"', "a string") {
 		return ""
 	}
-	return v.body.unquoteString(v.raw)
+	return v.body.aliasText(v.spanIndex)
 }
 
 // GetBool returns a boolean.
@@ -194,6 +198,14 @@ func (v Value) ListElements(expectedType string) iter.Seq[Value] {
 			}
 		}
 	}
+}
+
+// CountElements returns the length of an array, or 0 for any other value.
+func (v Value) CountElements() int {
+	if !v.IsArray() {
+		return 0
+	}
+	return len(v.appendChildren(nil, '[', ""))
 }
 
 // appendChildren appends the span indexes of an array's elements, or of the alternating names

@@ -33,8 +33,8 @@ func parseChatRequest(content []byte) (completionRequest, *api.Error) {
 	request.options.ReadFormat(body.GetField("response_format"))
 	readReasoning(body, request.options)
 
-	var items []completion.Item
 	messages := body.GetField("messages").Require()
+	items := make([]completion.Item, 0, messages.CountElements())
 	for message := range messages.ListElements("an array") {
 		items = appendChatMessage(items, message.GetObject())
 	}

@@ -3,6 +3,7 @@ package openai
 import (
 	"cmp"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/engine"
@@ -46,6 +47,7 @@ func parseResponseRequest(content []byte) (*responseRequest, *api.Error) {
 	if input.IsString() {
 		r.items = append(r.items, completion.NewTextItem(engine.RoleUser, input.GetString()))
 	} else {
+		r.items = slices.Grow(r.items, input.CountElements())
 		for element := range input.ListElements("a string or an array of items") {
 			r.readItem(element.GetObject())
 		}
