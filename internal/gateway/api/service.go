@@ -145,7 +145,7 @@ func (s *Service) Open(ctx context.Context, owner tenant.Tenant, operation wire.
 	request := getRequest(ctx)
 	if operation.Operation == wire.OperationCreate {
 		operation.Signature = prefix.ComputeSignature(&operation)
-		operation.Messages = nil // The router retains operation.
+		operation.Messages, operation.Tools = nil, nil // The router retains operation.
 	}
 	request.slot.release()
 	if operation.Operation == wire.OperationRead {

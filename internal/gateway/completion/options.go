@@ -224,6 +224,7 @@ func (o *Options) FillOperation(operation *wire.Request) *api.Error {
 	operation.Seed, operation.HasSeed = o.Seed, o.HasSeed
 	operation.MaxTokens = o.MaxTokens
 	operation.Stop = o.Stop
+	operation.Tools = o.Parameters.Tools
 	if !reflect.ValueOf(o.Parameters).IsZero() {
 		operation.Parameters = jsonbody.Append(nil, &o.Parameters)
 	}

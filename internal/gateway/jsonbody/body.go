@@ -7,11 +7,12 @@ package jsonbody
 
 import (
 	"bytes"
-	"encoding/json"
 	"unicode/utf8"
 	"unsafe"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 )
@@ -19,6 +20,9 @@ import (
 // syntaxOptions select the syntax of encoding/json: the last of equal names wins,
 // and an unpaired surrogate escape becomes U+FFFD.
 var syntaxOptions = []jsontext.Options{jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)}
+
+// outputOptions select the output of encoding/json, which is slower for raw values.
+var outputOptions = json.JoinOptions(jsonv1.DefaultOptionsV1(), jsontext.EscapeForHTML(false))
 
 const byteOrderMark, whiteSpace = "\ufeff", " \t\r\n"
 
@@ -58,10 +62,8 @@ func (b *body) aliasText(spanIndex int32) string {
 // Append appends content to buffer as one line of JSON, without HTML escapes.
 func Append(buffer []byte, content any) []byte {
 	output := bytes.NewBuffer(buffer)
-	encoder := json.NewEncoder(output)
-	encoder.SetEscapeHTML(false)
-	_ = encoder.Encode(content) // The APIs' types and validated JSON cannot fail.
-	return bytes.TrimSuffix(output.Bytes(), []byte("\n"))
+	_ = json.MarshalWrite(output, content, outputOptions) // The APIs' types and validated JSON cannot fail.
+	return output.Bytes()
 }
 
 // MakeNullable returns a pointer that encodes the empty string as null.

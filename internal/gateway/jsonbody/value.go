@@ -176,7 +176,9 @@ func (v Value) GetJSON() json.RawMessage {
 		return nil
 	}
 	compact := v.raw.Clone()
-	_ = compact.Compact(syntaxOptions...) // Parse has validated the text.
+	if v.body.hasWhiteSpace {
+		_ = compact.Compact(syntaxOptions...) // Parse has validated the text.
+	}
 	return json.RawMessage(compact)
 }
 

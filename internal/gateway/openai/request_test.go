@@ -166,6 +166,8 @@ func TestAcceptedOptions(t *testing.T) {
 		for endpoint, limitName := range map[string]string{"chat": "max_tokens", "response": "max_output_tokens"} {
 			expected := wire.Request{Model: "m", Input: wire.AppendMessages(nil, greeting), IsConversation: true, Messages: []engine.Message{greeting}}
 			modify(&expected)
+			parameters, _ := engine.DecodeParameters(expected.Parameters)
+			expected.Tools = parameters.Tools
 			actual, err := conversationParsers[endpoint](strings.Replace(fields, "LIMIT", limitName, 1))
 			if difference := cmp.Diff(expected, actual); err != nil || difference != "" {
 				t.Errorf("%s, %s: error %v, difference %s", endpoint, fields, err, difference)

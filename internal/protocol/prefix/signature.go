@@ -65,24 +65,27 @@ func (c *content) appendMessages(messages []engine.Message) {
 }
 
 func readContent(request *wire.Request) (*content, error) {
-	parameters, err := engine.DecodeParameters(request.Parameters)
-	if err != nil {
-		return nil, err
+	tools, messages := request.Tools, request.Messages
+	if messages == nil {
+		parameters, err := engine.DecodeParameters(request.Parameters)
+		if err == nil && request.IsConversation {
+			messages, err = wire.DecodeMessages(request.Input)
+		}
+		if err != nil {
+			return nil, err
+		}
+		tools = parameters.Tools
 	}
 	c := &content{}
-	for _, tool := range parameters.Tools {
+	for _, tool := range tools {
 		c.appendFields(tool.Name, tool.Description, string(tool.Parameters))
 	}
-	if !request.IsConversation {
+	if request.IsConversation {
+		c.appendMessages(messages)
+	} else {
 		c.appendFields(string(request.Input))
-		return c, nil
 	}
-	messages := request.Messages
-	if messages == nil {
-		messages, err = wire.DecodeMessages(request.Input)
-	}
-	c.appendMessages(messages)
-	return c, err
+	return c, nil
 }
 
 // listOffsets returns the lengths of the prefixes to hash, in increasing order. If one input

@@ -129,8 +129,10 @@ type Request struct {
 	// with IsConversation the result of AppendMessages.
 	Input          []byte `cbor:"10,keyasint,omitempty"`
 	IsConversation bool   `cbor:"20,keyasint,omitempty"`
-	// Messages, if set, are those that Input encodes. The gateway computes Signature from them.
+	// Messages and Tools, if Messages is set, are those that Input and Parameters encode. The
+	// gateway computes Signature from them.
 	Messages []engine.Message `cbor:"-"`
+	Tools    []engine.Tool    `cbor:"-"`
 	// Parameters is the JSON encoding of engine.Parameters, or empty.
 	Parameters []byte `cbor:"21,keyasint,omitempty"`
 	// MaxTokens of 0 generates until the model ends its turn or the context is full.
