@@ -37,10 +37,10 @@ type body struct {
 func Parse(content []byte) *Object {
 	b := &body{scanner: scanner{content: bytes.Trim(bytes.TrimPrefix(content, []byte(byteOrderMark)), whiteSpace)}}
 	b.texts = make([]byte, len(b.content)+wordSize)
-	root := Value{body: b, raw: b.content}
-	isValid := root.IsObject() && utf8.Valid(content) && b.scanValue(0) && b.offset == len(b.content)
+	root := Value{body: b}
+	isValid := b.peekByte() == '{' && utf8.Valid(content) && b.scanValue(0) && b.offset == len(b.content)
 	if !isValid {
-		root.raw = nil
+		root.spanIndex = absentIndex
 		b.firstError = b.limitError
 		if b.firstError == nil {
 			b.firstError = describeInvalidBody(content)
@@ -49,7 +49,17 @@ func Parse(content []byte) *Object {
 	return root.GetObject()
 }
 
+func (b *body) getKind(spanIndex int32) jsontext.Kind {
+	if spanIndex == absentIndex {
+		return 'n'
+	}
+	return b.getRaw(spanIndex).Kind()
+}
+
 func (b *body) getRaw(spanIndex int32) jsontext.Value {
+	if spanIndex == absentIndex {
+		return nil
+	}
 	return b.content[b.spans[spanIndex].start:b.spans[spanIndex].end]
 }
 

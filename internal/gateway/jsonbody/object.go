@@ -27,20 +27,16 @@ func (v Value) GetObject() *Object {
 	return object
 }
 
-func (o *Object) getValue(f field) Value {
-	return Value{body: o.body, raw: o.body.getRaw(f.spanIndex), spanIndex: f.spanIndex, parent: &o.Value, name: f.name}
-}
-
 // GetField returns the field called name, and marks it as read.
 func (o *Object) GetField(name string) Value {
-	value := Value{body: o.body, parent: &o.Value, name: name}
+	spanIndex := int32(absentIndex)
 	for index := range o.fields {
 		if o.fields[index].name == name {
 			o.fields[index].isRead = true
-			value = o.getValue(o.fields[index])
+			spanIndex = o.fields[index].spanIndex
 		}
 	}
-	return value
+	return Value{body: o.body, parent: &o.Value, name: name, spanIndex: spanIndex}
 }
 
 // ListUnreadFields iterates over the fields that GetField has not returned, until a
@@ -51,7 +47,7 @@ func (o *Object) ListUnreadFields() iter.Seq2[string, Value] {
 			if field.isRead {
 				continue
 			}
-			if o.GetError() != nil || !yield(strings.Clone(field.name), o.getValue(field)) {
+			if o.GetError() != nil || !yield(strings.Clone(field.name), Value{body: o.body, parent: &o.Value, name: field.name, spanIndex: field.spanIndex}) {
 				return
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -20,14 +21,15 @@ const maxExactFloat = 1 << 53
 // and for an absent field, and record a refusal for any other unexpected type. Their
 // strings and bytes do not refer to the body's memory, except for AliasString.
 type Value struct {
-	body      *body
-	raw       jsontext.Value
-	spanIndex int32
-	// parent is nil for the whole body. index applies if it is an array, and name otherwise.
+	body *body
+	// parent is nil for the whole body. name applies unless it is an array.
 	parent *Value
 	name   string
-	index  int
+	// spanIndex is absentIndex for an absent field.
+	spanIndex int32
 }
+
+const absentIndex = -1
 
 // GetPath returns the position of the value, such as "messages[2].content".
 func (v Value) GetPath() string {
@@ -35,7 +37,8 @@ func (v Value) GetPath() string {
 	case v.parent == nil || v.parent.parent == nil:
 		return v.name
 	case v.parent.IsArray():
-		return v.parent.GetPath() + "[" + strconv.Itoa(v.index) + "]"
+		index := slices.Index(v.parent.appendChildren(nil, '[', ""), v.spanIndex)
+		return v.parent.GetPath() + "[" + strconv.Itoa(index) + "]"
 	default:
 		return v.parent.GetPath() + "." + v.name
 	}
@@ -52,23 +55,23 @@ func (v Value) RecordRefusal(format string, arguments ...any) {
 }
 
 // IsNull reports whether the value is null or absent.
-func (v Value) IsNull() bool { return v.raw == nil || v.raw.Kind() == 'n' }
+func (v Value) IsNull() bool { return v.body.getKind(v.spanIndex) == 'n' }
 
 // IsString reports whether the value is a string.
-func (v Value) IsString() bool { return v.raw.Kind() == '"' }
+func (v Value) IsString() bool { return v.body.getKind(v.spanIndex) == '"' }
 
 // IsArray reports whether the value is an array.
-func (v Value) IsArray() bool { return v.raw.Kind() == '[' }
+func (v Value) IsArray() bool { return v.body.getKind(v.spanIndex) == '[' }
 
 // IsObject reports whether the value is an object.
-func (v Value) IsObject() bool { return v.raw.Kind() == '{' }
+func (v Value) IsObject() bool { return v.body.getKind(v.spanIndex) == '{' }
 
 // IsEmpty reports whether the value is absent, null, false, "", [] or {}.
 func (v Value) IsEmpty() bool {
 	if v.IsArray() || v.IsObject() {
-		return v.raw[1:len(v.raw)-1].Kind() == 0
+		return v.getRaw()[1:len(v.getRaw())-1].Kind() == 0
 	}
-	return v.IsNull() || v.raw.Kind() == 'f' || string(v.raw) == `""`
+	return v.IsNull() || v.body.getKind(v.spanIndex) == 'f' || string(v.getRaw()) == `""`
 }
 
 // Equals reports whether the value is the compact JSON text expected. Numbers are
@@ -78,12 +81,12 @@ func (v Value) Equals(expected string) bool {
 	if err != nil {
 		return string(v.GetJSON()) == expected
 	}
-	number, err := strconv.ParseFloat(string(v.raw), 64)
+	number, err := strconv.ParseFloat(string(v.getRaw()), 64)
 	return err == nil && number == expectedNumber
 }
 
 // String returns the start of the value's JSON text, for error messages.
-func (v Value) String() string { return fmt.Sprintf("%.64s", []byte(v.raw)) }
+func (v Value) String() string { return fmt.Sprintf("%.64s", []byte(v.getRaw())) }
 
 // Require refuses a value that is null or absent, and returns v.
 func (v Value) Require() Value {
@@ -95,10 +98,11 @@ func (v Value) Require() Value {
 
 // checkKind reports whether the value has kind, and refuses any other except null.
 func (v Value) checkKind(kind jsontext.Kind, expectedType string) bool {
-	if v.raw.Kind() != kind && !v.IsNull() {
+	actual := v.body.getKind(v.spanIndex)
+	if actual != kind && actual != 'n' {
 		v.RecordRefusal("must be %s, got %s", expectedType, v)
 	}
-	return v.raw.Kind() == kind
+	return actual == kind
 }
 
 // GetString returns a string.
@@ -114,7 +118,9 @@ func (v Value) AliasString() string {
 }
 
 // GetBool returns a boolean.
-func (v Value) GetBool() bool { return v.raw.Kind() != 'f' && v.checkKind('t', "true or false") }
+func (v Value) GetBool() bool {
+	return v.body.getKind(v.spanIndex) != 'f' && v.checkKind('t', "true or false")
+}
 
 // GetBoolOrTrue returns a boolean whose default is true.
 func (v Value) GetBoolOrTrue() bool { return v.IsNull() || v.GetBool() }
@@ -124,7 +130,7 @@ func (v Value) GetNumber(minimum, maximum float64) float64 {
 	if !v.checkKind('0', "a number") {
 		return 0
 	}
-	number, err := strconv.ParseFloat(string(v.raw), 64)
+	number, err := strconv.ParseFloat(string(v.getRaw()), 64)
 	if err != nil || number < minimum || number > maximum {
 		v.RecordRefusal("must be from %v to %v, got %s", minimum, maximum, v)
 		return 0
@@ -151,14 +157,14 @@ func (v Value) GetUint() uint64 {
 }
 
 // IsNegative reports whether the value is a number with a minus sign.
-func (v Value) IsNegative() bool { return len(v.raw) > 0 && v.raw[0] == '-' }
+func (v Value) IsNegative() bool { return len(v.getRaw()) > 0 && v.getRaw()[0] == '-' }
 
 // getDigits returns a whole number in decimal digits, and any other value's JSON text.
 func (v Value) getDigits() string {
 	if v.IsNull() {
 		return "0"
 	}
-	text := string(v.raw)
+	text := string(v.getRaw())
 	whole, fraction, hasFraction := strings.Cut(text, ".")
 	if hasFraction && strings.Trim(fraction, "0") == "" {
 		return whole
@@ -175,7 +181,7 @@ func (v Value) GetJSON() json.RawMessage {
 	if v.IsNull() {
 		return nil
 	}
-	compact := v.raw.Clone()
+	compact := v.getRaw().Clone()
 	if v.body.hasWhiteSpace {
 		_ = compact.Compact(syntaxOptions...) // Parse has validated the text.
 	}
@@ -194,8 +200,8 @@ func (v Value) GetObjectJSON() json.RawMessage {
 // describes the valid types in the refusal of another one.
 func (v Value) ListElements(expectedType string) iter.Seq[Value] {
 	return func(yield func(Value) bool) {
-		for index, child := range v.appendChildren(nil, '[', expectedType) {
-			if v.GetError() != nil || !yield(Value{body: v.body, raw: v.body.getRaw(child), spanIndex: child, parent: &v, index: index}) {
+		for _, child := range v.appendChildren(nil, '[', expectedType) {
+			if v.GetError() != nil || !yield(Value{body: v.body, spanIndex: child, parent: &v}) {
 				return
 			}
 		}
@@ -221,3 +227,5 @@ func (v Value) appendChildren(children []int32, kind jsontext.Kind, expectedType
 	}
 	return children
 }
+
+func (v Value) getRaw() jsontext.Value { return v.body.getRaw(v.spanIndex) }
