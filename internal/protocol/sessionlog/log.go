@@ -66,6 +66,8 @@ type Turn struct {
 	offset, End int
 	// settledTokens is the result of Log.countSettledTokens before the first token.
 	settledTokens int
+	// keptSizes holds the wire.Patch.Keep of each patchedField.
+	keptSizes [2]int32
 }
 
 // New returns an empty log for an engine with tokensPerBlock.
@@ -180,6 +182,7 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 		MaxTokens: request.MaxTokens, InputTokens: request.InputTokens, OutputStart: len(l.tokens),
 		HasSource: request.Source.Keep+len(request.Source.Suffix) > 0,
 		offset:    l.length, End: end, settledTokens: settledTokens,
+		keptSizes: [...]int32{parametersField: int32(request.Parameters.Keep), sourceField: int32(request.Source.Keep)},
 	})
 	l.model = request.Model
 	l.stop = request.Stop

@@ -1,6 +1,7 @@
 package sessionlog
 
 import (
+	"math"
 	"slices"
 
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -22,25 +23,33 @@ func CountCommonPrefix[T comparable](a, b []T) int {
 
 // ReadParameters returns the wire.Request.Parameters of turn.
 func (l *Log) ReadParameters(turn *Turn) []byte {
-	return slices.Concat(l.resolvePatches(turn.Index, getParametersPatch)...)
+	return slices.Concat(l.resolvePatches(turn.Index, parametersField)...)
 }
 
 // ReadSource returns the wire.Request.Source of turn.
 func (l *Log) ReadSource(turn *Turn) []byte {
-	return slices.Concat(l.resolvePatches(turn.Index, getSourcePatch)...)
+	return slices.Concat(l.resolvePatches(turn.Index, sourceField)...)
 }
 
-func getParametersPatch(request *wire.Turn) wire.Patch { return request.Parameters }
-func getSourcePatch(request *wire.Turn) wire.Patch     { return request.Source }
+// patchedField indexes the result of listPatches.
+type patchedField int
+
+const (
+	parametersField patchedField = iota
+	sourceField
+)
+
+func listPatches(request *wire.Turn) [2]wire.Patch {
+	return [...]wire.Patch{parametersField: request.Parameters, sourceField: request.Source}
+}
 
 // resolvePatches returns the consecutive parts of a field of the turn at index. They alias the log.
-func (l *Log) resolvePatches(index int, getPatch func(*wire.Turn) wire.Patch) [][]byte {
-	patch := getPatch(l.ReadRequest(&l.turns[index]))
-	parts := [][]byte{patch.Suffix}
-	for missingSize := patch.Keep; missingSize > 0 && index > 0; {
-		index--
-		patch = getPatch(l.ReadRequest(&l.turns[index]))
-		if patch.Keep < missingSize {
+// It decodes only the turns that supply a part.
+func (l *Log) resolvePatches(index int, field patchedField) (parts [][]byte) {
+	for missingSize := math.MaxInt; missingSize > 0 && index >= 0; index-- {
+		turn := &l.turns[index]
+		if int(turn.keptSizes[field]) < missingSize {
+			patch := listPatches(l.ReadRequest(turn))[field]
 			parts = append(parts, patch.Suffix[:min(missingSize-patch.Keep, len(patch.Suffix))])
 			missingSize = patch.Keep
 		}
@@ -64,19 +73,19 @@ func countSharedBytes(value []byte, parts [][]byte) (count int) {
 // SetPatches stores parameters and source in next, the log's next turn, without what
 // they share with the last turn's. If next.Source.Keep is positive, source lacks that part already.
 func (l *Log) SetPatches(next *wire.Turn, parameters, source []byte) {
-	next.Parameters.Keep = l.countLastTurnBytes(parameters, getParametersPatch)
+	next.Parameters.Keep = l.countLastTurnBytes(parameters, parametersField)
 	next.Parameters.Suffix = parameters[next.Parameters.Keep:]
 	if next.Source.Keep <= 0 {
-		next.Source.Keep = l.countLastTurnBytes(source, getSourcePatch)
+		next.Source.Keep = l.countLastTurnBytes(source, sourceField)
 		source = source[next.Source.Keep:]
 	}
 	next.Source.Suffix = source
 }
 
 // countLastTurnBytes returns the length of the common prefix of value and a field of the last turn.
-func (l *Log) countLastTurnBytes(value []byte, getPatch func(*wire.Turn) wire.Patch) int {
+func (l *Log) countLastTurnBytes(value []byte, field patchedField) int {
 	if len(l.turns) == 0 {
 		return 0
 	}
-	return countSharedBytes(value, l.resolvePatches(len(l.turns)-1, getPatch))
+	return countSharedBytes(value, l.resolvePatches(len(l.turns)-1, field))
 }
