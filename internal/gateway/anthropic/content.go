@@ -18,14 +18,34 @@ var messageRoles = []engine.Role{engine.RoleUser, engine.RoleAssistant, engine.R
 // type that ends with "_tool_result".
 var skippedBlocks = []string{"container_upload", "fallback", "mcp_tool_listing", "mcp_tool_use", "redacted_thinking", "server_tool_use"}
 
-// readMessage adds the items of an element of messages.
-func (r *messageRequest) readMessage(message *jsonbody.Object) {
+func (r *messageRequest) readMessages(field jsonbody.Value) {
+	var messages []*jsonbody.Object
+	lastUserIndex := 0
+	for element := range field.ListElements("an array") {
+		message := element.GetObject()
+		if strings.EqualFold(message.GetField("role").AliasString(), string(engine.RoleUser)) {
+			lastUserIndex = len(messages)
+		}
+		messages = append(messages, message)
+	}
+	r.items = slices.Grow(r.items, len(messages))
+	for index, message := range messages {
+		r.readMessage(message, index < lastUserIndex)
+	}
+}
+
+// readMessage adds the items of an element of messages. precedesUser reports whether a later
+// element has the role user.
+func (r *messageRequest) readMessage(message *jsonbody.Object, precedesUser bool) {
 	roleField := message.GetField("role").Require()
 	role := engine.Role(strings.ToLower(roleField.GetString()))
 	if !slices.Contains(messageRoles, role) {
 		roleField.RecordRefusal("must be user, assistant or system, got %s", roleField)
 	}
 	content := message.GetField("content")
+	if isClearedByUser(message.GetField("clear_at"), role) && precedesUser {
+		return
+	}
 	completion.RefuseUnreadContent(message, !content.IsEmpty())
 	r.endsWithAssistant = role == engine.RoleAssistant && !content.IsEmpty()
 	if content.Require().IsString() {
@@ -49,6 +69,17 @@ func (r *messageRequest) readMessage(message *jsonbody.Object) {
 		}
 		lastKind = item.Kind
 	}
+}
+
+// isClearedByUser reports whether clearAt hides its message once a user's message follows.
+func isClearedByUser(clearAt jsonbody.Value, role engine.Role) bool {
+	if clearAt.IsNull() || clearAt.GetString() == "never" {
+		return false
+	}
+	if clearAt.GetString() != "next_user_message" || role != engine.RoleSystem {
+		clearAt.RecordRefusal("must be never or, in a system message, next_user_message; got %s", clearAt)
+	}
+	return true
 }
 
 func readBlock(role engine.Role, blockType string, block *jsonbody.Object) (item completion.Item) {

@@ -20,10 +20,11 @@ var deltaPrefixes = [...]string{
 
 // messageEncoder is the api.Encoder of a streamed message.
 type messageEncoder struct {
-	format   messageFormat
-	turn     *completion.Turn
-	model    string
-	splitter completion.Splitter
+	format    messageFormat
+	turn      *completion.Turn
+	model     string
+	maxTokens uint64
+	splitter  completion.Splitter
 	// openKind is the kind of the block at blockIndex, or 0 if it has not started.
 	openKind   completion.Kind
 	blockIndex int64
@@ -54,7 +55,7 @@ func (e *messageEncoder) AppendEvent(buffer []byte, _ uint64, entry *wire.Entry)
 		return e.AppendError(buffer, completion.ErrCancelled)
 	}
 	buffer = appendEventHead(e.appendBlockStop(buffer), "message_delta")
-	buffer = jsonbody.Append(append(buffer, `,"delta":`...), newStopCause(e.splitter.Summary))
+	buffer = jsonbody.Append(append(buffer, `,"delta":`...), newStopCause(e.splitter.Summary, e.maxTokens))
 	buffer = jsonbody.Append(append(buffer, `,"usage":`...), newUsage(entry.Done))
 	return append(appendEventHead(append(buffer, eventEnd...), "message_stop"), eventEnd...)
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 )
 
 const agentFields = `"model":"fake-agent","seed":1,"max_tokens":500,"thinking":{"type":"enabled","budget_tokens":100},
@@ -165,4 +167,14 @@ func TestMessages(t *testing.T) {
 		events := readEvents(t, response)
 		expectEqual(t, "last event's error", events[len(events)-1].Error.Type, "api_error")
 	})
+}
+
+func TestMaxTokensMayExceedTheContext(t *testing.T) {
+	const contextTokens, fields = 32, `"model":"fake-agent","seed":1,"max_tokens":32000,"system":`
+	url := gatewaytest.StartCluster(t, 2, 0, func(config *nodeconfig.Config) { config.MaxContextTokens = contextTokens }).StartGateway(nil).URL
+	result := createInBothForms(t, url, fields+strconv.Quote(strings.Repeat("word", 16)))
+	expectEqual(t, "stop_reason", result.StopReason, "model_context_window_exceeded")
+	expectEqual(t, "context", result.Usage["input_tokens"]+result.Usage["output_tokens"], contextTokens)
+	refusal := decodeJSON[event](t, readBody(t, sendMessage(t, url, "", fields+strconv.Quote(strings.Repeat("word", contextTokens))), 400))
+	expectEqual(t, refusal.Error.Message, strings.HasPrefix(refusal.Error.Message, "prompt is too long"), true)
 }

@@ -51,13 +51,15 @@ func newUsage(done wire.Done) usage {
 	return usage{InputTokens: done.InputTokens - done.CachedTokens, CacheReadTokens: done.CachedTokens, OutputTokens: done.OutputTokens}
 }
 
-func newStopCause(summary completion.Summary) stopCause {
+func newStopCause(summary completion.Summary, maxTokens uint64) stopCause {
 	reason := "end_turn"
 	switch {
 	case summary.StopString != "":
 		reason = "stop_sequence"
-	case summary.Reason == wire.FinishLength:
+	case summary.Reason == wire.FinishLength && uint64(summary.OutputTokens) == maxTokens:
 		reason = "max_tokens"
+	case summary.Reason == wire.FinishLength:
+		reason = "model_context_window_exceeded"
 	case summary.Reason == wire.FinishToolCalls:
 		reason = "tool_use"
 	}
@@ -105,12 +107,12 @@ func (messageFormat) AppendErrorBody(err *api.Error, buffer []byte) []byte {
 }
 
 func (f messageFormat) NewEncoder(turn *completion.Turn, options *completion.Options) api.Encoder {
-	return &messageEncoder{format: f, turn: turn, model: options.Model, splitter: completion.NewSplitter(options.Stop)}
+	return &messageEncoder{format: f, turn: turn, model: options.Model, maxTokens: options.MaxTokens, splitter: completion.NewSplitter(options.Stop)}
 }
 
 func (f messageFormat) NewResult(turn *completion.Turn, options *completion.Options, output completion.Output) any {
 	result := newEmptyMessage(turn, options.Model)
-	result.stopCause = newStopCause(output.Summary)
+	result.stopCause = newStopCause(output.Summary, options.MaxTokens)
 	result.Usage = newUsage(output.Done)
 	for index, part := range output.Parts {
 		if f.isShown(part.Kind) {

@@ -1,8 +1,6 @@
 package anthropic
 
 import (
-	"slices"
-
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
@@ -64,10 +62,7 @@ func parseRequest(content []byte) (*messageRequest, *api.Error) {
 		r.items = append(r.items, completion.Item{Kind: completion.KindText, Role: engine.RoleSystem, Texts: systemTexts})
 	}
 	messages := body.GetField("messages").Require()
-	r.items = slices.Grow(r.items, messages.CountElements())
-	for message := range messages.ListElements("an array") {
-		r.readMessage(message.GetObject())
-	}
+	r.readMessages(messages)
 	if messages.IsEmpty() || len(r.items) == 0 {
 		messages.RecordRefusal("must have at least one message")
 	}

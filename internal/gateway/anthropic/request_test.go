@@ -65,6 +65,21 @@ func TestToolResultStatus(t *testing.T) {
 	}
 }
 
+func TestUserMessageClearsSystemMessage(t *testing.T) {
+	request, err := parseFields(`"messages":[{"role":"user","content":"a"},{"role":"system","content":"b","clear_at":"next_user_message"},
+		{"role":"system","content":"c","clear_at":"never"},{"role":"user","content":"d"},{"role":"system","content":"e","clear_at":"next_user_message"}]`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var texts string
+	for _, message := range completion.BuildMessages(request.items) {
+		texts += message.Text
+	}
+	if texts != "acde" {
+		t.Errorf("the texts are %q, expected acde", texts)
+	}
+}
+
 func TestThinkingBetweenToolsIsIgnored(t *testing.T) {
 	request, err := parseFields(`"thinking":{"type":"between_tools"}`)
 	if err != nil {
@@ -88,6 +103,8 @@ func TestRefusalsNameTheField(t *testing.T) {
 		{`"tool_choice":{"type":"any"}`, "tool_choice"},
 		{`"tools":[{"type":"function","function":{"name":"ls"}}]`, "tools[0].type"},
 		{`"tools":[{"name":"ls","parameters":{"type":"object"}}]`, "tools[0].parameters"},
+		{`"messages":[{"role":"user","content":"a","clear_at":"next_user_message"}]`, "messages[0].clear_at"},
+		{`"messages":[{"role":"system","content":"a","clear_at":"later"}]`, "messages[0].clear_at"},
 		{`"messages":[{"role":"tool","content":"a"}]`, "messages[0].role"},
 		{`"messages":[{"role":"user","Content":"a"}]`, "messages[0].Content"},
 		{`"messages":[{"role":"assistant","content":"a","tool_calls":[{}]}]`, "messages[0].tool_calls"},

@@ -48,7 +48,7 @@ type Gateway struct {
 
 // StartCluster starts nodeCount nodes, each on its own rack, that generate
 // tokenRate tokens a second for each stream. 0 is unpaced.
-func StartCluster(t testing.TB, nodeCount int, tokenRate float64) *Cluster {
+func StartCluster(t testing.TB, nodeCount int, tokenRate float64, options ...func(*nodeconfig.Config)) *Cluster {
 	c := &Cluster{t: t, endpoints: coordinatortest.Start(t), nodeStops: map[string]func(){}}
 	c.Directory = c.openDirectory()
 	for index := range nodeCount {
@@ -56,6 +56,9 @@ func StartCluster(t testing.TB, nodeCount int, tokenRate float64) *Cluster {
 		config := nodeconfig.NewDefaultConfig()
 		config.Self = wire.Member{Name: fmt.Sprint("node-", index), Rack: fmt.Sprint("rack-", index), Address: listener.Addr().String()}
 		config.MemoryBytes, config.TokenRate = 64<<20, tokenRate
+		for _, configure := range options {
+			configure(&config)
+		}
 		engine, err := fake.New(fake.Config{BlockSize: BlockSize})
 		c.checkError(err)
 		member, err := node.New(node.Config{

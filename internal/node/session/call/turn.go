@@ -93,7 +93,12 @@ func (c *Call) BuildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 func (c *Call) limitTurn(log *sessionlog.Log, turn *wire.Turn, newTokenCount int) wire.Reply {
 	settings, info := c.services.Settings, &c.services.Settings.Engine
 	contextTokens, limit := turn.Context.Keep+newTokenCount, settings.MaxContextTokens
-	turn.MaxTokens = cmp.Or(int(min(c.Request.MaxTokens, math.MaxInt32)), max(limit-contextTokens, 1))
+	remainingCount := max(limit-contextTokens, 1)
+	turn.MaxTokens = cmp.Or(int(min(c.Request.MaxTokens, math.MaxInt32)), remainingCount)
+	isEndless := slices.Contains(info.EndlessModels, turn.Model)
+	if c.Request.IsConversation && !isEndless {
+		turn.MaxTokens = min(turn.MaxTokens, remainingCount) // Agents send a fixed, large limit.
+	}
 	if contextTokens+turn.MaxTokens > limit {
 		return formatRefusal(wire.CodeContextTooLarge, "this model's maximum context length is %d tokens, but the request has %d input tokens and max_tokens %d",
 			limit, contextTokens, turn.MaxTokens)
@@ -107,7 +112,7 @@ func (c *Call) limitTurn(log *sessionlog.Log, turn *wire.Turn, newTokenCount int
 	}
 	tokenBytes := float64(info.BlockSize)/float64(info.TokensPerBlock) + nodeconfig.LogBytesPerToken
 	fittingCount := int(float64(c.services.Ledger.GetMemoryLimit())/tokenBytes) - contextTokens
-	if fittingCount < 1 || (fittingCount < turn.MaxTokens && slices.Contains(info.EndlessModels, turn.Model)) {
+	if fittingCount < 1 || (fittingCount < turn.MaxTokens && isEndless) {
 		return c.RecordRefusal(admission.ResourceMemory)
 	}
 	turn.MaxTokens = min(turn.MaxTokens, fittingCount)
