@@ -67,10 +67,25 @@ func (c *Call) getLookupBackoff(runTime clock.Running) time.Duration {
 	return runTime.Sub(c.waitingSince) / 2
 }
 
+// awaitsFailover reports whether only streams wait, for a buddy that will announce the next
+// record. After the loss of a rack, their reads would outnumber and delay the swaps.
+func (l *locator) awaitsFailover(rt *route) bool {
+	needsRead := func(call *Call) bool {
+		return !call.isAccepted() || l.links.GetRunTime().Sub(call.waitingSince) > wire.MaxElectionDuration
+	}
+	canTakeOver := func(id wire.MemberID) bool {
+		buddy := l.links.GetPeer(id)
+		return buddy.Registered && !buddy.IsSuspected()
+	}
+	return len(rt.absentReplicas) == 0 && !slices.ContainsFunc(rt.calls, needsRead) && slices.ContainsFunc(rt.record.Buddies, canTakeOver)
+}
+
 // locateSession asks the directory and the buddies for a newer record. Without
 // any record it asks the preferred nodes, which works while etcd is down.
 func (l *locator) locateSession(rt *route) {
-	l.directory.readRecord(rt, wire.DirectoryRead)
+	if !l.awaitsFailover(rt) {
+		l.directory.readRecord(rt, wire.DirectoryRead)
+	}
 	locate := &wire.Locate{Key: rt.key, UID: rt.record.UID, Epoch: rt.record.Epoch}
 	for _, buddy := range rt.record.Buddies {
 		l.links.GetPeer(buddy).Send(locate)

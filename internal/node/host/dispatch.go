@@ -129,6 +129,12 @@ func (d *dispatcher) completeDirectoryCall(result *wire.DirectoryResult) {
 	if s := d.sessions.FindSession(request.UID); exists && s != nil {
 		s.HandleDirectoryResult(result, &request)
 	}
+	for _, id := range d.services.Arbiter.TakeSharingProbes(result.ID) {
+		probe, _ := d.services.Arbiter.TakeCall(id)
+		if s := d.sessions.FindSession(probe.UID); s != nil {
+			s.HandleProbeResult(id, result.Err)
+		}
+	}
 }
 
 // HandleLoss drops a gateway's readers at once, because the gateway repeats its requests.

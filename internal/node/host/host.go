@@ -193,6 +193,7 @@ func (h *Host) runTick() {
 func (h *Host) startRebalanceMoves() {
 	totals := h.services.Census.GetTotals()
 	activity := planner.Activity{Moves: totals.Moves, Handovers: totals.Handovers, Copies: totals.Copies}
+	activity.HasFailovers = h.services.Peers.GetCounts().FailingPartners > 0
 	for _, move := range h.services.Planner.PlanRebalance(activity, h.sessions.listMovable) {
 		h.sessions.TouchSession(move.UID).StartMove(move)
 	}

@@ -43,6 +43,8 @@ type Peer = link.Peer[State]
 type Counts struct {
 	// Of the Partners, ReachablePartners answered, and DrainingPartners of those were leaving.
 	Partners, ReachablePartners, DrainingPartners int
+	// FailingPartners were suspected so recently that their sessions may still be failing over.
+	FailingPartners int
 	// Stalled peers got none of the node's blocks.
 	Stalled int
 }
@@ -193,6 +195,9 @@ func (t *Table) WatchPeers() {
 	t.counts = Counts{Partners: len(t.partners)}
 	for _, p := range t.partners {
 		p.Watch(policies[LevelIdle])
+		if p.IsSuspected() && p.GetSuspicionAge() < wire.MaxElectionDuration {
+			t.counts.FailingPartners++
+		}
 		if !p.IsReachable() {
 			continue
 		}

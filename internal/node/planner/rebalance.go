@@ -29,6 +29,8 @@ type Activity struct {
 	Moves int
 	// Handovers give away a running turn, and Copies have a learner.
 	Handovers, Copies int
+	// HasFailovers reports that paused streams may be waiting for the directory.
+	HasFailovers bool
 }
 
 // PlanRebalance returns moves that shed overload, restore the takeover reserve of the node
@@ -51,7 +53,7 @@ func (p *Planner) PlanRebalance(activity Activity, listSessions func() []Session
 	for own > limit && plan.addHandover(ReasonOverload, wire.AdmissionRepair, hasFreeSlot) {
 		own--
 	}
-	if activity.Moves+len(plan.moves) >= maxOptionalMoves {
+	if activity.HasFailovers || activity.Moves+len(plan.moves) >= maxOptionalMoves {
 		return plan.moves
 	}
 	shouldOwn := func(node Node) bool {

@@ -6,6 +6,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/sessiontable"
 	"github.com/caldera-inference/tandem/internal/protocol/arbiter"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -46,7 +47,20 @@ func (s *Session) callDirectory(request wire.DirectoryRequest) {
 		relay = n.Peers.SelectDirectoryRelay(n.Random.IntN(math.MaxInt32))
 	}
 	request.Key = s.key
-	s.directoryCall = n.Arbiter.StartCall(n.Now.Running, request, arbiter.Call{UID: s.uid, KnownEpoch: s.record.Epoch}, relay)
+	isProbe := request.Action == wire.DirectoryRead && request.Urgent && s.change.Kind == reconfig.KindFailover
+	s.directoryCall = n.Arbiter.StartCall(n.Now.Running, request, arbiter.Call{UID: s.uid, KnownEpoch: s.record.Epoch, IsProbe: isProbe}, relay)
+}
+
+// HandleProbeResult ends the call with id, which has shared another session's read.
+func (s *Session) HandleProbeResult(id uint64, err error) {
+	if s.directoryCall != id {
+		return
+	}
+	s.directoryCall = 0
+	if s.change != nil {
+		s.change.SkipsRead = err == nil
+	}
+	s.QueueReview()
 }
 
 // HandleDirectoryResult takes the result of the session's request.

@@ -32,6 +32,9 @@ type Call struct {
 	// KnownEpoch and Registration were the session's and the node's at the start.
 	KnownEpoch   uint64
 	Registration wire.Registration
+	// IsProbe marks a read that only has to show that the directory answers. All probes
+	// share the request of the one in progress.
+	IsProbe bool
 }
 
 // forward is a request that one node has passed to another.
@@ -51,6 +54,8 @@ type Arbiter struct {
 	// those that it performs for peers, by its own request ID.
 	sent   []forward
 	served map[uint64]forward
+	// probeIDs lists the probes in progress. Only the first has a request.
+	probeIDs []uint64
 
 	registration wire.Registration
 	validUntil   clock.Monotonic
@@ -92,6 +97,12 @@ func (a *Arbiter) StartCall(now clock.Running, request wire.DirectoryRequest, ca
 	request.ID = a.lastID
 	call.Registration = a.registration
 	a.calls[request.ID] = call
+	if call.IsProbe && relay == 0 {
+		a.probeIDs = append(a.probeIDs, request.ID)
+		if len(a.probeIDs) > 1 {
+			return request.ID
+		}
+	}
 	if relay == 0 || request.Action == wire.DirectoryCreate {
 		a.directory.CallDirectory(request)
 		return request.ID
@@ -132,6 +143,15 @@ func (a *Arbiter) TakeCall(id uint64) (Call, bool) {
 	call, exists := a.calls[id]
 	delete(a.calls, id)
 	return call, exists
+}
+
+// TakeSharingProbes returns the IDs of the other calls that end with the request with id.
+func (a *Arbiter) TakeSharingProbes(id uint64) (ids []uint64) {
+	if len(a.probeIDs) > 0 && a.probeIDs[0] == id {
+		ids = a.probeIDs[1:]
+		a.probeIDs = nil
+	}
+	return ids
 }
 
 // HandleForward performs a peer's read or swap.

@@ -102,6 +102,9 @@ func (p *process) CallDirectory(request wire.DirectoryRequest) {
 		request.Version = formatVersion(request.Base)
 	}
 	w.counts["directory requests"]++
+	if request.Action < wire.DirectoryCreate {
+		w.counts["directory reads by "+string(p.member.Kind)]++
+	}
 	sendResult := func(delay time.Duration, result wire.DirectoryResult) {
 		result.ID = request.ID
 		p.scheduleInput(delay, localSource, func(now clock.Monotonic) {

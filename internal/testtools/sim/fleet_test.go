@@ -159,7 +159,8 @@ func (w *world) listSessionsOn(nodes []*node) (keys []string) {
 // fault for faultInterval.
 func (f *fleet) measureFault(inject func(*fault), nodes ...*node) string {
 	keys := f.listSessionsOn(nodes)
-	start, requestsBefore := f.now, f.counts["directory requests"]
+	start := f.now
+	countsBefore := maps.Clone(f.counts)
 	f.longestGap = 0
 	f.faults.count++
 	for _, n := range nodes {
@@ -169,8 +170,10 @@ func (f *fleet) measureFault(inject func(*fault), nodes ...*node) string {
 	f.waitForCopies(keys, 2, nodes)
 	repairDuration := f.now - start
 	f.runFor(max(faultInterval-repairDuration, 0))
-	return fmt.Sprintf("sessions=%d longest_gap=%v two_copies=%v directory_requests=%d",
-		len(keys), f.longestGap.Round(time.Millisecond), repairDuration, f.counts["directory requests"]-requestsBefore)
+	getIncrease := func(name string) int { return f.counts[name] - countsBefore[name] }
+	return fmt.Sprintf("sessions=%d longest_gap=%v two_copies=%v directory_requests=%d node_reads=%d gateway_reads=%d",
+		len(keys), f.longestGap.Round(time.Millisecond), repairDuration,
+		getIncrease("directory requests"), getIncrease("directory reads by node"), getIncrease("directory reads by gateway"))
 }
 
 // findOldestMembers returns the owner and the buddy of the oldest stream, at which faults aim.
