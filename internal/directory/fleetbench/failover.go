@@ -34,8 +34,8 @@ func (f *fleet) failOverRange(members []*member, firstIndex, sessionCount int, i
 	return group.Wait()
 }
 
-// takeOverSessions swaps the records from nextIndex to endIndex. Like a node, it reads
-// them first unless a peer has crashed, and swaps each when its candidate is prepared.
+// takeOverSessions swaps the records from nextIndex to endIndex. Like a node, it first
+// waits for one read unless a peer has crashed, and swaps each when its candidate is prepared.
 func (f *fleet) takeOverSessions(m *member, nextIndex, endIndex int, isUrgent bool) error {
 	type completion struct {
 		request wire.DirectoryRequest
@@ -46,14 +46,21 @@ func (f *fleet) takeOverSessions(m *member, nextIndex, endIndex int, isUrgent bo
 		m.client.Call(request, func(result wire.DirectoryResult) { completions <- completion{request, result} })
 	}
 	start := time.Now()
+	if f.isFailureSilent {
+		if _, err := f.callUntilSuccess(m, wire.DirectoryRequest{Action: wire.DirectoryRead, Key: formatKey(nextIndex), Urgent: isUrgent}); err != nil {
+			return err
+		}
+	}
 	for pendingCount := 0; (pendingCount > 0 || nextIndex < endIndex) && f.lifetime.Err() == nil; {
 		for ; nextIndex < endIndex && pendingCount < maxPendingRequests; nextIndex++ {
-			request := wire.DirectoryRequest{ID: uint64(nextIndex), Action: wire.DirectoryRead, Key: formatKey(nextIndex), Urgent: isUrgent}
-			if f.isFailureSilent {
-				sendRequest(request)
+			base := f.records[nextIndex]
+			request := wire.DirectoryRequest{
+				ID: uint64(nextIndex), Action: wire.DirectorySwap, Key: formatKey(nextIndex), Base: base, Next: newRecord(base.UID, base.Epoch+1), Urgent: isUrgent,
+			}
+			if delay := rand.N(f.prepareTime+1) - time.Since(start); delay > 0 {
+				time.AfterFunc(delay, func() { sendRequest(request) })
 			} else {
-				request.Base = f.records[nextIndex]
-				completions <- completion{request, wire.DirectoryResult{Record: request.Base}}
+				sendRequest(request)
 			}
 			pendingCount++
 		}
@@ -65,11 +72,6 @@ func (f *fleet) takeOverSessions(m *member, nextIndex, endIndex int, isUrgent bo
 			sendRequest(request)
 		case !record.Exists():
 			return fmt.Errorf("record %s is absent", request.Key)
-		case request.Action == wire.DirectoryRead:
-			request.Action = wire.DirectorySwap
-			request.Version = completed.result.Version
-			request.Next = newRecord(record.UID, record.Epoch+1)
-			time.AfterFunc(rand.N(f.prepareTime+1)-time.Since(start), func() { sendRequest(request) })
 		case record.Epoch != request.Next.Epoch || record.Owner != request.Next.Owner:
 			return fmt.Errorf("swap of %s returned %+v, expected %+v", request.Key, record, request.Next)
 		default:

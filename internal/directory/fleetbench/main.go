@@ -40,7 +40,7 @@ func main() {
 	flag.IntVar(&o.scatterWidth, "scatter-width", 96, "members that take over the sessions of one node")
 	flag.DurationVar(&o.prepareTime, "prepare-time", 20*time.Millisecond, "period over which the swaps of one failure are spread")
 	flag.IntVar(&o.overloadClientCount, "overload-clients", 50_000, "clients that create sessions at once in the overload scenario")
-	flag.BoolVar(&o.isFailureSilent, "silent", false, "nodes become silent instead of crashing, so each failover first reads its record")
+	flag.BoolVar(&o.isFailureSilent, "silent", false, "nodes become silent instead of crashing, so each member first reads one record")
 	flag.IntVar(&o.repeatCount, "repeats", 3, "repetitions of each scenario")
 	flag.StringVar(&o.scenarios, "scenarios", allScenarios, "scenarios to run, in this order")
 	flag.StringVar(&o.coordinatorFlags, "coordinator-flags", "", "further flags of each coordinator, such as '--max-procs 2'")

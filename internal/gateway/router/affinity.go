@@ -1,6 +1,8 @@
 package router
 
 import (
+	"math"
+
 	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -22,43 +24,58 @@ func (p *placer) selectOwner(request *pendingRequest) *node {
 	if len(candidates) == 0 {
 		return p.selectNode(request)
 	}
-	target, related := p.selectHolder(request)
-	if target == nil {
-		target = p.selectNode(request)
-	}
-	request.Related = related.Record.UID
+	selected := p.selectHolder(request)
+	request.LoadLimit = selected.loadLimit
+	request.Related = selected.candidate.Record.UID
 	request.Donor = candidates[0].Record
 	request.DonorBytes = candidates[0].SharedBytes
-	return target
+	if selected.peer == nil {
+		return p.selectNode(request)
+	}
+	return selected.peer
 }
 
-// selectHolder returns the best member of the request's candidates, and its session. If all are
-// too busy, it returns nil and the first candidate.
-func (p *placer) selectHolder(request *pendingRequest) (holder *node, related prefix.Candidate) {
-	related = request.lookup.Candidates[0]
-	if len(request.tried) >= maxHolderAttempts {
-		return nil, related
+// holder is a member of a candidate's session. It enforces loadLimit itself, because the gateway
+// may not know its load, and never knows what other gateways are sending to it.
+type holder struct {
+	peer      *node
+	candidate prefix.Candidate
+	loadLimit int
+}
+
+// selectHolder returns the best member of the request's candidates. If all are too busy, it
+// returns the first candidate without a peer.
+func (p *placer) selectHolder(request *pendingRequest) holder {
+	best := holder{candidate: request.lookup.Candidates[0]}
+	if len(request.tried)+request.busyHolderCount >= maxHolderAttempts {
+		return best
 	}
 	meanLoad, largestMargin := p.computeMeanLoad(), 0.0
 	for _, candidate := range request.lookup.Candidates {
-		factor := sharedLoadFactor
-		if candidate.IsParent {
-			factor = branchLoadFactor
-		}
-		size := float64(candidate.SharedBytes) / affinityUnitBytes
-		loadLimit := factor*meanLoad + size*size
+		loadLimit := computeLoadLimit(&candidate, meanLoad)
 		for _, id := range candidate.Record.ListMembers() {
 			peer := p.links.GetPeer(id)
-			// The load of a node that the gateway does not use yet is unknown, and counts as 0.
 			isAvailable := peer.Registered && request.canBePlacedOn(peer) && !peer.IsSlow() && (hasFreeCapacity(peer) || !peer.IsReachable())
-			if margin := loadLimit - float64(getExpectedLoad(peer)); isAvailable && margin > largestMargin {
-				holder = peer
-				related = candidate
+			margin := loadLimit - float64(getExpectedLoad(peer))
+			if !peer.IsReachable() { // it has reported no load yet
+				margin -= meanLoad
+			}
+			if isAvailable && margin > largestMargin {
+				best = holder{peer, candidate, int(math.Ceil(loadLimit))}
 				largestMargin = margin
 			}
 		}
 	}
-	return holder, related
+	return best
+}
+
+func computeLoadLimit(candidate *prefix.Candidate, meanLoad float64) float64 {
+	factor := sharedLoadFactor
+	if candidate.IsParent {
+		factor = branchLoadFactor
+	}
+	size := float64(candidate.SharedBytes) / affinityUnitBytes
+	return factor*meanLoad + size*size
 }
 
 // computeMeanLoad estimates the fleet's mean from the preferred nodes that take sessions.

@@ -41,10 +41,12 @@ type Call struct {
 type pendingRequest struct {
 	wire.Request
 	// tried lists the nodes that have refused the create, and refusal is the last one's answer.
-	tried        []wire.MemberID
-	refusal      *wire.Reply
-	lookup       lookup
-	continuation continuation
+	tried   []wire.MemberID
+	refusal *wire.Reply
+	// busyHolderCount further nodes have refused it only for its LoadLimit.
+	busyHolderCount int
+	lookup          lookup
+	continuation    continuation
 }
 
 func (c *Call) isAccepted() bool { return c.request == nil }

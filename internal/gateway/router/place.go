@@ -87,8 +87,12 @@ func (p *placer) describeRefusal(request *pendingRequest) *wire.Reply {
 	return cmp.Or(request.refusal, &wire.Reply{Code: wire.CodeNoCapacity})
 }
 
-func (r *pendingRequest) recordRefusal(from wire.MemberID, refusal *wire.Reply) {
-	r.tried = append(r.tried, from)
+func (r *pendingRequest) recordRefusal(from *node, refusal *wire.Reply) {
+	if refusal.Code == wire.CodeNoCapacity && r.LoadLimit > 0 && from.Load.Generating >= r.LoadLimit {
+		r.busyHolderCount++
+		return
+	}
+	r.tried = append(r.tried, from.ID)
 	r.refusal = refusal
 }
 

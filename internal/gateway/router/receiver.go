@@ -39,11 +39,11 @@ func (r *receiver) handleReply(from *node, reply *wire.Reply) {
 		r.calls.scheduleRetry(call)
 		r.calls.observeHint(rt, reply.Record, nil)
 	case reply.Code == wire.CodeNoCapacity && isPlacement:
-		call.request.recordRefusal(from.ID, reply)
+		call.request.recordRefusal(from, reply)
 		r.calls.dispatchCall(call)
 	case reply.Code == wire.CodeDirectoryUnavailable && isPlacement:
 		// Another node may reach the directory, but this one's create may still be applied.
-		call.request.recordRefusal(from.ID, reply)
+		call.request.recordRefusal(from, reply)
 		r.calls.withdrawPermit(call, reply.PermitNumber)
 	case !reply.Record.Exists():
 		// A node has counted the tokens, or refused to create the session.

@@ -169,7 +169,7 @@ func (d *dispatcher) DescribeSelf(p *peers.Peer) wire.Load {
 	}
 	load := n.Ledger.DescribeLoad(domain)
 	if p.Member.Kind == wire.KindGateway {
-		load.Generating += n.Calls.CountRendering()
+		load.Generating = d.countTurns()
 	}
 	load.Flags |= n.Health.GetStatus().Flags | n.Copier.DescribeReception(p)
 	load.MissingBlocks = n.Census.GetTotals().MissingBlocks

@@ -69,11 +69,18 @@ func (d *dispatcher) serveWithoutSession(c *call.Call) {
 		c.SendReply(c.RecordRefusal(call.ResourceEngine))
 	case n.Health.IsEvacuating():
 		c.SendReply(c.RecordRefusal(call.ResourceDraining))
+	case !c.IsRendered() && request.LoadLimit > 0 && d.countTurns() >= request.LoadLimit:
+		c.SendReply(wire.Reply{Code: wire.CodeNoCapacity})
 	case !c.IsRendered():
 		c.StartRendering(request.Model)
 	default:
 		d.serveRendered(c)
 	}
+}
+
+// countTurns returns the wire.Load.Generating for gateways, which includes the turns about to start.
+func (d *dispatcher) countTurns() int {
+	return d.services.Ledger.GetTotals().Owned.Streams + d.services.Calls.CountRendering()
 }
 
 func (d *dispatcher) serveRendered(c *call.Call) {

@@ -51,6 +51,8 @@ type Session struct {
 	Standby         Copy
 	// IsRebuilding reports that a running turn waits for blocks that the owner lacks.
 	IsRebuilding bool
+	// IsStarting reports that the running turn has no token yet, so that no stream is paused.
+	IsStarting bool
 	// FullMember is the member that has just refused a turn for lack of capacity or of the
 	// owner's engine, or 0.
 	FullMember wire.MemberID
@@ -97,6 +99,9 @@ func (p *Planner) planHandover(session *Session) Move {
 		move.Reason = session.Evacuation
 	case session.IsRebuilding:
 		move.Reason = ReasonCompleteCopy
+		if session.IsStarting {
+			move.Priority = wire.AdmissionTurn
+		}
 	case session.FullMember == p.config.Self.ID:
 		move.Reason = ReasonRebalance
 		move.Priority = wire.AdmissionTurn

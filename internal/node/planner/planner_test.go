@@ -229,6 +229,10 @@ func TestPlanMove(t *testing.T) {
 			racks: "bc", session: Session{Buddies: complete, IsRebuilding: true},
 			expected: Move{Reason: ReasonCompleteCopy, Target: 1, IsHandover: true, Priority: repair},
 		},
+		"the owner lacks blocks before the first token": {
+			racks: "bc", session: Session{Buddies: complete, IsRebuilding: true, IsStarting: true},
+			expected: Move{Reason: ReasonCompleteCopy, Target: 1, IsHandover: true, Priority: wire.AdmissionTurn},
+		},
 		"the owner is full": {
 			racks: "bc", session: Session{Buddies: complete, FullMember: 100},
 			expected: Move{Reason: ReasonRebalance, Target: 1, IsHandover: true, Priority: turn},
@@ -386,6 +390,7 @@ func TestOvercommittedBuddyIsReplacedWithoutCopy(t *testing.T) {
 		{}:                        {{UID: 91, Reason: ReasonRebalance, Target: 4, Replaced: 2, Priority: wire.AdmissionTurn}},
 		{Moves: 1, Copies: 1}:     nil,
 		{Moves: maxOptionalMoves}: nil,
+		{HasFailovers: true}:      nil,
 	} {
 		actual := f.PlanRebalance(activity, listSessions)
 		if !slices.Equal(actual, expected) {

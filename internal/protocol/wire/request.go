@@ -122,6 +122,8 @@ type Request struct {
 	// lack. They cover at least DonorBytes of Signature.Length.
 	Donor      Record `cbor:"26,keyasint,omitzero"`
 	DonorBytes int    `cbor:"27,keyasint,omitempty"`
+	// LoadLimit, unless 0, is the Load.Generating from which the receiver refuses a create.
+	LoadLimit int `cbor:"32,keyasint,omitempty"`
 	// PreviousKey names the session that a create should continue, if the client has named one.
 	PreviousKey string `cbor:"-"`
 

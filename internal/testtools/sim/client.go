@@ -22,6 +22,8 @@ type clientCall struct {
 	before     snapshot
 	// conversation, if any, waits for the call's turn.
 	conversation *conversation
+	// prefillDuration is what an idle engine needs for the turn's new input.
+	prefillDuration time.Duration
 
 	// history is set by a success reply.
 	history    *history

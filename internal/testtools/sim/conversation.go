@@ -101,7 +101,9 @@ func (c *conversation) startTurn() {
 	}
 	request.Seed = w.drawSeed(request.Key)
 	request.Signature = prefix.ComputeSignature(&request)
-	w.startCall(request).conversation = c
+	call := w.startCall(request)
+	call.conversation = c
+	call.prefillDuration = time.Duration(c.plan.Turns[c.turnIndex].Input.TokenCount) * w.prefillTokenDuration
 }
 
 func isConversationKey(key string) bool { return strings.Contains(key, "/chat-") }

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -25,7 +27,7 @@ func (f *fleet) startStalledSessions(sessionCount int) {
 	var requests []wire.Request
 	for index := range sessionCount {
 		key := fmt.Sprint(stalledPrefix, index)
-		f.stalledKeys = append(f.stalledKeys, key)
+		f.stalledKeys[key] = true
 		requests = append(requests, wire.Request{Operation: wire.OperationCreate, Key: key, Model: fake.RandomModel, Input: []byte("wait"), MaxTokens: 1})
 	}
 	f.sendRequests(requests, 500*time.Millisecond)
@@ -36,33 +38,49 @@ func (f *fleet) startStalledSessions(sessionCount int) {
 	}
 }
 
-// activateSessions starts a stream in each stalled session that has a member among nodes.
-// The first fullCount get a prompt of spec, beginning with those that nodes own.
-func (f *fleet) activateSessions(nodes []*node, spec workload.Spec, fullCount int) string {
-	var owned, backed []string
-	f.stalledKeys = slices.DeleteFunc(f.stalledKeys, func(key string) bool {
+// listSessionsByRole returns those of keys whose owner, buddy and standby are among nodes.
+func (f *fleet) listSessionsByRole(keys []string, nodes []*node) (owned, backed, standing []string) {
+	for _, key := range keys {
 		record := f.directory.records[key]
-		if slices.Contains(nodes, f.processes[record.Owner].node) {
+		owner := f.processes[record.Owner].node
+		summary, _ := owner.host.GetSession(key)
+		switch {
+		case slices.Contains(nodes, owner):
 			owned = append(owned, key)
-		} else if hasAnyMember(record, nodes) {
+		case hasAnyMember(record, nodes):
 			backed = append(backed, key)
+		case slices.ContainsFunc(nodes, func(n *node) bool { return n.member.Name == summary.Standby }):
+			standing = append(standing, key)
 		}
-		return hasAnyMember(record, nodes)
-	})
-	keys := slices.Concat(owned, backed)
+	}
+	return owned, backed, standing
+}
+
+// activateSessions starts a stream with a full-size log in each stalled session that has a copy on
+// one of nodes. The first promptCount get a prompt of spec, beginning with those that nodes own.
+// The others get as many bytes of wire.Request.Source, which need no tokens and blocks in memory.
+func (f *fleet) activateSessions(nodes []*node, spec workload.Spec, promptCount int) string {
+	owned, backed, standing := f.listSessionsByRole(slices.Sorted(maps.Keys(f.stalledKeys)), nodes)
+	keys := slices.Concat(owned, backed, standing)
+	padding := make([]byte, spec.PromptTokens*wire.TokenSize+spec.PromptTokens/fake.TokensPerBlock*wire.ChecksumSize)
 	var cancels, turns []wire.Request
 	for index, key := range keys {
-		input := workload.Text{Seed: f.random.Uint64(), TokenCount: fake.TokensPerBlock}
-		if index < fullCount {
-			input.TokenCount = spec.PromptTokens
+		delete(f.stalledKeys, key)
+		turn := wire.Request{Operation: wire.OperationTurn, Key: key, After: 1, MaxTokens: 36_000}
+		input := workload.Text{Seed: f.random.Uint64(), TokenCount: spec.PromptTokens}
+		if index >= promptCount {
+			input.TokenCount = fake.TokensPerBlock
+			turn.Source = padding
 		}
+		turn.Input = []byte(input.Generate())
 		cancels = append(cancels, wire.Request{Operation: wire.OperationCancel, Key: key})
-		turns = append(turns, wire.Request{Operation: wire.OperationTurn, Key: key, After: 1, Input: []byte(input.Generate()), MaxTokens: 36_000})
+		turns = append(turns, turn)
 	}
+	f.random.Shuffle(len(turns), reflect.Swapper(turns))
 	f.sendRequests(cancels, 0)
-	f.sendRequests(turns, 0)
+	f.sendRequests(turns, 500*time.Millisecond)
 	f.waitForCopies(keys, 3, nil)
-	return fmt.Sprintf("owned=%d backed=%d full_size=%d", len(owned), len(backed), min(fullCount, len(keys)))
+	return fmt.Sprintf("owned=%d backed=%d standing=%d prompts=%d", len(owned), len(backed), len(standing), min(promptCount, len(keys)))
 }
 
 // sendRequests spreads requests over duration, and repeats the refused ones until all have succeeded.

@@ -25,7 +25,7 @@ var (
 	fleetSessions  = flag.Int("fleet-sessions", 2, "sessions for each node; one takes about 7 MB; 0 starts only those of the sample")
 	fleetBlockSize = flag.Int("fleet-block-size", 256, "bytes of link and memory for each block")
 	fleetStalled   = flag.Int("fleet-stalled", 3, "further sessions for each node, which stream only once a fault is about to hit them")
-	fleetFullSize  = flag.Int("fleet-full-size", 2, "largest number of stalled sessions that get a full-size prompt before a fault")
+	fleetFullSize  = flag.Int("fleet-full-size", 2, "largest number of stalled sessions that get a full-size prompt before a fault; the others get only a log of that size")
 	fleetFaults    = flag.String("fleet-faults", "crash,cutoff,rack,leader", "faults to inject in turn; leader is a rack's power loss with etcd's leader")
 	fleetEtcdRate  = flag.Int("fleet-etcd-rate", 20_000, "requests that etcd serves in a second during faults")
 )
@@ -45,7 +45,7 @@ type fleet struct {
 	// longestGap is between two tokens of a stream, and firstTokenWaits precede the first.
 	longestGap      time.Duration
 	firstTokenWaits []time.Duration
-	stalledKeys     []string
+	stalledKeys     map[string]bool
 }
 
 func newFleet(nodeCount, rackCount int) *fleet {
@@ -62,7 +62,7 @@ func newFleet(nodeCount, rackCount int) *fleet {
 		networkDelay: 100 * time.Microsecond, directoryDelay: 2 * time.Millisecond, membershipDelay: 100 * time.Millisecond,
 		maxPrefillBlocks: 8192, batchesBlocks: true, maxEventCount: math.MaxInt, recoveryTimeout: w.recoveryTimeout,
 	}
-	f := &fleet{world: w, sampleRecorder: newSampleRecorder(w)}
+	f := &fleet{world: w, sampleRecorder: newSampleRecorder(w), stalledKeys: map[string]bool{}}
 	w.observer = f
 	return f
 }
@@ -129,8 +129,11 @@ func (f *fleet) startAtRandomTurn(plan workload.Session) {
 func (f *fleet) waitForCopies(keys []string, copyCount int, failed []*node) {
 	hasCopies := func(key string) bool {
 		record := f.directory.records[key]
+		if hasAnyMember(record, failed) {
+			return false
+		}
 		summary, _ := f.processes[record.Owner].node.host.GetSession(key)
-		return summary.Epoch == record.Epoch && summary.CompleteCopies >= copyCount && !hasAnyMember(record, failed)
+		return summary.Epoch == record.Epoch && summary.CompleteCopies >= copyCount
 	}
 	deadline := f.now + f.recoveryTimeout
 	for keys = slices.Clone(keys); len(keys) > 0; keys = slices.DeleteFunc(keys, hasCopies) {
@@ -166,6 +169,10 @@ func (f *fleet) measureFault(inject func(*fault), nodes ...*node) string {
 	for _, n := range nodes {
 		f.recordFault(n)
 		inject(&fault{world: f.world, target: n, duration: 3 * time.Second})
+		if n.isDead { // a rack's logs take gigabytes
+			n.host = nil
+			n.machine = nil
+		}
 	}
 	f.waitForCopies(keys, 2, nodes)
 	repairDuration := f.now - start

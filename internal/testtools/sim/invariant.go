@@ -39,6 +39,8 @@ func (c *clientCall) checkPause() {
 		return
 	case w.mode == modePlanned && c.cursor > c.request.After:
 		limit = maxPause / 4
+	case c.history != nil && c.cursor == c.request.After:
+		limit += c.prefillDuration
 	}
 	pause := w.now - c.progressAt
 	if w.longestPause = max(w.longestPause, pause); pause > limit {

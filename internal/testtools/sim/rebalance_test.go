@@ -33,7 +33,10 @@ func runLoadedFleet(t *testing.T, f *fleet, streamCount int, script func()) {
 // findNode returns an error that describes a node whose statistics match, or nil.
 func (w *world) findNode(matches func(host.Stats) bool) error {
 	for _, n := range w.nodes {
-		if stats := n.host.GetStats(); !n.isDead && matches(stats) {
+		if n.isDead {
+			continue
+		}
+		if stats := n.host.GetStats(); matches(stats) {
 			stats.Counters = telemetry.Counters{}
 			return errors.New(formatText("%s has %v", n.member.Name, stats))
 		}

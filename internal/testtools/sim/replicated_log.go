@@ -68,11 +68,22 @@ func (l *replicatedLog) getData() []byte {
 	return data[:max(min(length, len(data)), 0)]
 }
 
+// startData shares the memory of the previous log if that has no further bytes.
+func (l *replicatedLog) startData() {
+	previous := l.previous.findStarted()
+	l.data = l.getData()
+	l.isStarted = true
+	if len(l.data) == len(previous.data) {
+		previous.data = slices.Clip(previous.data)
+	} else {
+		l.data = slices.Clip(l.data)
+	}
+}
+
 // writeAt adds data at offset, and reports whether it agrees with the known bytes.
 func (l *replicatedLog) writeAt(offset int, data []byte) bool {
 	if !l.isStarted {
-		l.data = slices.Clone(l.getData())
-		l.isStarted = true
+		l.startData()
 	}
 	if offset <= len(l.data) {
 		overlap := min(len(l.data)-offset, len(data))

@@ -57,7 +57,7 @@ func (m *Mover) DescribeSession(session *Session) planner.Session {
 	status := m.services.Health.GetStatus()
 	view := planner.Session{
 		UID: m.record.UID, Blocks: session.Size.Blocks, Streams: session.Size.Streams, FullMember: m.fullMember, Evacuation: status.Evacuation,
-		IsRebuilding: m.log.IsRunning() && m.blocks.NeedsRebuild() && !m.blocks.IsLoading(),
+		IsRebuilding: m.log.IsRunning() && m.blocks.NeedsRebuild() && !m.blocks.IsLoading(), IsStarting: !m.log.IsStreaming(),
 	}
 	if session.HasEngineFailed {
 		view.Evacuation = planner.ReasonEngine
