@@ -192,7 +192,7 @@ func (d *dispatcher) tickPermits() {
 			continue
 		}
 		peer.Watch(activePolicy)
-		if peer.IsSuspected() {
+		if isFailing(peer) {
 			d.withdrawPermits(peer)
 		}
 	}
@@ -289,6 +289,6 @@ func (d *dispatcher) tickCall(call *Call) bool {
 		return false
 	}
 	// No Fence comes for a call that is not attached yet.
-	ownerIsGone := !call.isAccepted() && target != nil && (target.IsSuspected() || !target.Registered)
+	ownerIsGone := !call.isAccepted() && target != nil && (isFailing(target) || !target.Registered)
 	return ownerIsGone || runTime.Sub(call.waitingSince) >= lookupInterval
 }

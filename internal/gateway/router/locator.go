@@ -61,7 +61,7 @@ func (l *locator) tickRoute(rt *route) {
 // replied may be waiting for the directory, which further reads would slow down.
 func (c *Call) getLookupBackoff(runTime clock.Running) time.Duration {
 	target := c.target
-	if target == nil || target.IsSuspected() || !target.Registered || slices.Contains(c.route.absentReplicas, target.ID) {
+	if target == nil || isFailing(target) || !target.Registered || slices.Contains(c.route.absentReplicas, target.ID) {
 		return 0
 	}
 	return runTime.Sub(c.waitingSince) / 2

@@ -101,7 +101,7 @@ func (r *pendingRequest) isServedBy(member *wire.Member) bool {
 }
 
 func (r *pendingRequest) canBePlacedOn(peer *node) bool {
-	return r.isServedBy(peer.Member) && !peer.IsSuspected() && !peer.Load.Has(wire.LoadDraining) && !slices.Contains(r.tried, peer.ID)
+	return r.isServedBy(peer.Member) && !isFailing(peer) && !peer.Load.Has(wire.LoadDraining) && !slices.Contains(r.tried, peer.ID)
 }
 
 func hasFreeCapacity(peer *node) bool {

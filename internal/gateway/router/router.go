@@ -34,6 +34,9 @@ type (
 	linkTable = link.Table[nodeState]
 )
 
+// isFailing reports whether other nodes are about to take over the work of peer.
+func isFailing(peer *node) bool { return peer.IsSuspected() || peer.IsDegraded() }
+
 // idSequence orders calls, permits and directory requests.
 type idSequence struct{ lastID uint64 }
 

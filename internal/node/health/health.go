@@ -135,6 +135,9 @@ func (m *Monitor) computeFlags(o *Observation) (flags wire.LoadFlags) {
 	} else if o.IsEngineHealthy && o.ReachesDirectory && o.Peers.ReachablePartners >= m.buddyCount {
 		flags |= wire.LoadReady
 	}
+	if m.IsEvacuating() && o.IsNetworkDegraded {
+		flags |= wire.LoadDegraded
+	}
 	if m.status.IsLeaving {
 		flags |= wire.LoadLeaving
 	}

@@ -21,7 +21,7 @@ const (
 
 // status is what the sessions that watch a peer react to.
 type status struct {
-	isSuspected, isUsable, isReliable, isLeaving bool
+	isSuspected, isUsable, isReliable, isLeaving, isDegraded bool
 }
 
 // State is what a Table keeps for another node or a gateway.
@@ -129,6 +129,7 @@ func getStatus(p *Peer) status {
 		isUsable:    !p.IsSuspected() && !p.Load.Has(wire.LoadDraining) && !p.Load.Has(wire.LoadBlocksStalled),
 		isReliable:  p.IsReachable() && !p.IsQuarantined() && !p.IsSlow(),
 		isLeaving:   p.Load.Has(wire.LoadLeaving),
+		isDegraded:  p.IsDegraded(),
 	}
 }
 

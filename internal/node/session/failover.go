@@ -17,6 +17,8 @@ const (
 	incompleteTakeoverDelay = 1300 * time.Millisecond
 	// secondTakeoverDelay lets the first of two buddies take over uncontested.
 	secondTakeoverDelay = 100 * time.Millisecond
+	// takeoverDuration is the time that a buddy gets to take over from an owner with a bad network.
+	takeoverDuration = 500 * time.Millisecond
 )
 
 // reviewMembers starts a failover if a member has failed, and returns when to look again.
@@ -44,11 +46,23 @@ func (s *Session) findFailedMember() wire.MemberID {
 	if s.owner != nil {
 		return s.owner.followers.FindFailedBuddy()
 	}
-	if s.role == wire.RoleBuddy && s.node.Peers.IsSuspected(s.record.Owner) {
+	if s.role == wire.RoleBuddy && (s.node.Peers.IsSuspected(s.record.Owner) || s.node.Now.Running < s.follower.takeoverUntil) {
 		return s.record.Owner
 	}
 	return 0
 }
+
+// reviewDegradedOwner lets a buddy take over from an owner that answers, because a handover
+// would need several round trips on that owner's link. The buddy tries once, for
+// takeoverDuration, so the stream continues if no candidate or directory is available.
+func (s *Session) reviewDegradedOwner() {
+	if s.follower.takeoverUntil == 0 && s.isUrgent() && !s.needsRebuild() && !s.node.Health.IsEvacuating() {
+		s.follower.takeoverUntil = s.node.Now.Running.Add(takeoverDuration)
+	}
+}
+
+// needsRebuild reports whether the running turn would have to wait for blocks on this node.
+func (s *Session) needsRebuild() bool { return s.log.IsRunning() && s.blocks.NeedsRebuild() }
 
 // getFailoverDelay returns how long after the suspicion of failed the node waits.
 func (s *Session) getFailoverDelay(failed *peers.Peer) (delay time.Duration) {
@@ -57,13 +71,15 @@ func (s *Session) getFailoverDelay(failed *peers.Peer) (delay time.Duration) {
 	}
 	if s.follower != nil {
 		delay += s.getTakeoverDelay(failed)
+	} else if s.node.Peers.IsInDoubt() && !failed.IsRefused() {
+		delay += takeoverDuration
 	}
 	return delay
 }
 
 // getTakeoverDelay lets a better successor, or a silent owner that returns, go first.
 func (s *Session) getTakeoverDelay(owner *peers.Peer) time.Duration {
-	if s.log.IsRunning() && s.blocks.NeedsRebuild() && (!owner.IsRefused() || len(s.record.Buddies) > 1) {
+	if s.needsRebuild() && (!owner.IsRefused() || len(s.record.Buddies) > 1) {
 		return incompleteTakeoverDelay
 	}
 	isBuddyProposal := func(proposal *reconfig.Proposal) bool { return proposal.Next.Proposer != owner.ID }

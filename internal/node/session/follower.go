@@ -21,6 +21,8 @@ type followerRole struct {
 	isDismissed bool
 	// checkAt is when a follower that has had no Append reads the record.
 	checkAt clock.Running
+	// takeoverUntil is 0, or the time before which a buddy treats a degraded owner as failed.
+	takeoverUntil clock.Running
 	// reservedBytes are kept until reservedUntil, for a turn that is not in the log yet.
 	reservedBytes int64
 	reservedUntil clock.Running
@@ -138,7 +140,9 @@ func (s *Session) reviewFollower() clock.Monotonic {
 		s.needsRead = true
 		f.SendAck()
 	}
-	if s.change == nil && owner.GetSilence() < peers.UrgentPingInterval {
+	if owner.IsDegraded() {
+		s.reviewDegradedOwner()
+	} else if s.change == nil && owner.GetSilence() < peers.UrgentPingInterval {
 		s.isRequested = false
 	}
 	if !hasAppend || f.reservedUntil != 0 || s.isRequested {

@@ -107,6 +107,7 @@ func (s *Session) HandleLocate(from wire.MemberID, locate *wire.Locate) {
 		return
 	}
 	s.isRequested = true
+	s.needsRead = s.needsRead || locate.Epoch > s.record.Epoch
 	s.QueueReview()
 }
 

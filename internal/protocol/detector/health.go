@@ -9,8 +9,7 @@ import (
 
 const (
 	// A member is at fault if it causes at least minFaultyPaths slow paths, and one in
-	// faultyPathRatio, in faultyAssessments consecutive assessments. The repetition lets
-	// the peers' reports catch up when all paths become slow together.
+	// faultyPathRatio, in faultyAssessments consecutive assessments.
 	minFaultyPaths    = 2
 	faultyPathRatio   = 8
 	faultyAssessments = 2
@@ -19,29 +18,39 @@ const (
 	minFaultDuration   = 20 * time.Second
 	maxFaultDuration   = 10 * time.Minute
 	faultBackoffFactor = 4
-	// A member is contended from contendedPercent of stalls, averaged over about stallSampleCount samples.
+	// A member is contended from contendedPercent of stalls, averaged over about stallSampleCount
+	// samples, and starved from starvedPercent.
 	contendedPercent = 10
-	stallSampleCount = 4
+	starvedPercent   = 75
+	stallSampleCount = 10
 )
 
 // Health decides whether this member is the cause of its slow paths. The zero value
 // is a healthy member. See journal/slow-nodes.md.
 type Health struct {
 	slowPathCount    int
-	meanStallPercent int
+	symptomCount     int
+	isInDoubt        bool
+	meanStallPercent float64
 	assessmentCount  int
 	isAtFault        bool
 	faultUntil       clock.Running
 	faultDuration    time.Duration
 }
 
-// Assess takes the paths to all live peers, after their samples, and the result of
-// Detector.EndSample.
-func (h *Health) Assess(now clock.Running, paths []*Path, stallPercent int) {
-	h.meanStallPercent = (h.meanStallPercent*(stallSampleCount-1) + stallPercent) / stallSampleCount
+// RecordStall takes the result of Detector.EndSample, and reports whether this member hardly runs.
+func (h *Health) RecordStall(stallPercent int) (isStarved bool) {
+	h.meanStallPercent += (float64(stallPercent) - h.meanStallPercent) / stallSampleCount
+	return h.meanStallPercent >= starvedPercent
+}
+
+// Assess takes the paths to all live peers, after their samples.
+func (h *Health) Assess(now clock.Running, paths []*Path) {
+	minPathCount := max(minFaultyPaths, len(paths)/faultyPathRatio)
 	h.slowPathCount = countPaths(paths, (*Path).IsSlow)
-	causedCount := countPaths(paths, h.isCauseOf)
-	if causedCount >= max(minFaultyPaths, len(paths)/faultyPathRatio, h.slowPathCount/2) {
+	h.symptomCount = countPaths(paths, (*Path).hasSymptoms)
+	h.isInDoubt = h.symptomCount >= minPathCount
+	if countPaths(paths, h.isCauseOf) >= max(minPathCount, h.slowPathCount/2) {
 		h.assessmentCount++
 	} else {
 		h.assessmentCount = 0
@@ -61,9 +70,9 @@ func countPaths(paths []*Path, matches func(*Path) bool) (count int) {
 	return count
 }
 
-// isCauseOf attributes a slow path to the end that has at least twice as many slow
-// paths as the other. In an overload of the whole fleet, that is neither. Nor is it this
-// end if the other is short of CPU, and so would be no better owner.
+// isCauseOf attributes a slow path to this end if it has twice as many slow paths as the other
+// has paths with symptoms. Symptoms come first, so that is neither end while all paths become slow
+// together. Nor is it this end if the other is short of CPU, and so would be no better owner.
 func (h *Health) isCauseOf(path *Path) bool {
 	return path.IsSlow() && !path.report.IsContended && path.report.SlowPathCount > 0 && path.report.SlowPathCount <= h.slowPathCount/2
 }
@@ -80,15 +89,23 @@ func (h *Health) extendFault(now clock.Running) {
 // IsAtFault reports whether this member is slow or lossy towards many peers.
 func (h *Health) IsAtFault() bool { return h.isAtFault }
 
+// IsInDoubt reports whether so many paths have symptoms that this member may be their cause.
+func (h *Health) IsInDoubt() bool { return h.isInDoubt }
+
 // IsPeerSlow reports whether the peer at the end of path is worth avoiding.
 func (h *Health) IsPeerSlow(path *Path) bool {
 	return path.IsPeerAtFault() || path.IsSlow() && !h.isAtFault
 }
 
-// BuildReport returns the report for the other end of path, or nil if it needs none.
-func (h *Health) BuildReport(path *Path) *wire.PathReport {
+// TakeReport must follow each Assess. It returns the report that is due for the other end of path, or nil.
+func (h *Health) TakeReport(path *Path) *wire.PathReport {
 	if !path.IsSlow() && !h.isAtFault {
+		path.reportedCount = 0
 		return nil
 	}
-	return &wire.PathReport{IsSlow: path.isSlow, SlowPathCount: h.slowPathCount, IsAtFault: h.isAtFault, IsContended: h.meanStallPercent >= contendedPercent}
+	path.reportedCount++
+	if path.reportedCount%reportInterval != 1 {
+		return nil
+	}
+	return &wire.PathReport{IsSlow: path.isSlow, SlowPathCount: h.symptomCount, IsAtFault: h.isAtFault, IsContended: h.meanStallPercent >= contendedPercent}
 }

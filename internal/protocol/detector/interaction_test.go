@@ -86,7 +86,7 @@ func (s *script) runCommand(t *testing.T, data *datadriven.TestData) {
 		fmt.Fprintf(&s.output, "unanswered=%v ping=%t\n", unanswered, needsPing)
 	case "sample":
 		for range getArgument[int](t, data, "count") {
-			s.path.RecordSample(PathSample{SentPackets: 100, LostPackets: getArgument[int](t, data, "loss"), Delay: getArgument[time.Duration](t, data, "delay")}, 0)
+			s.path.RecordSample(PathSample{SentPackets: 100, LostPackets: getArgument[int](t, data, "loss"), Delay: getArgument[time.Duration](t, data, "delay")}, false)
 		}
 		fmt.Fprintf(&s.output, "slow=%t needs-traffic=%t\n", s.path.IsSlow(), s.path.NeedsTraffic())
 	default:

@@ -8,22 +8,23 @@ import (
 
 const (
 	// SampleInterval is the period of Path.RecordSample and Health.Assess.
-	SampleInterval = 500 * time.Millisecond
-	// A sample is bad if it has a delay of slowDelay, lossPercent of lost packets, or
-	// starvedPercent of stalls.
+	SampleInterval = 100 * time.Millisecond
+	// Each sample subtracts 1 from a path's score. It adds its percentage of lost packets, and
+	// delayScore for each slowDelay, but at most maxSampleScore: one event proves nothing.
 	slowDelay      = 100 * time.Millisecond
-	lossPercent    = 2
-	starvedPercent = 75
-	// A bad sample adds badSampleScore to a path's score, and any other subtracts 1.
-	// The path is slow from slowScore until the score is 0 again.
-	badSampleScore = 2
-	slowScore      = 6
-	maxScore       = 12
-	// reportLifetime is the number of samples for which a wire.PathReport holds.
-	reportLifetime = 6
+	delayScore     = 3
+	maxSampleScore = 11
+	// A path is slow from slowScore until its score is 0 again. That takes three samples
+	// for a severe fault, and seconds for a mild one.
+	slowScore = 2*maxSampleScore + 1
+	maxScore  = 60
+	// A wire.PathReport is repeated after reportInterval samples, and holds for reportLifetime.
+	reportInterval = 5
+	reportLifetime = 6 * reportInterval
 )
 
-// PathSample describes the connections to one peer since the previous sample.
+// PathSample describes the connections to one peer since the previous sample. The zero
+// value means that nothing was measured.
 type PathSample struct {
 	SentPackets, LostPackets int
 	// Delay is the round trip between the kernels, which a busy process does not lengthen,
@@ -36,10 +37,14 @@ type PathSample struct {
 type Path struct {
 	score   int
 	hasLoss bool
+	// delay is the latest that was measured.
+	delay time.Duration
 	// isSlow is this end's verdict, and report holds the other end's.
 	isSlow    bool
 	report    wire.PathReport
 	reportAge int
+	// reportedCount is the number of consecutive samples for which the other end has needed a report.
+	reportedCount int
 }
 
 // RecordReport takes the other end's report.
@@ -48,15 +53,18 @@ func (p *Path) RecordReport(report wire.PathReport) {
 	p.reportAge = 0
 }
 
-// RecordSample ends one SampleInterval. stallPercent is the result of Detector.EndSample.
-func (p *Path) RecordSample(sample PathSample, stallPercent int) {
-	hasLoss := sample.LostPackets > 0 && sample.LostPackets*100 >= sample.SentPackets*lossPercent
-	if hasLoss || sample.Delay >= slowDelay || stallPercent >= starvedPercent {
-		p.score = min(p.score+badSampleScore, maxScore)
-	} else {
-		p.score = max(p.score-1, 0)
+// RecordSample ends one SampleInterval. isStarved is the result of Health.RecordStall.
+func (p *Path) RecordSample(sample PathSample, isStarved bool) {
+	if sample != (PathSample{}) {
+		p.delay = sample.Delay
 	}
-	p.hasLoss = p.score > 0 && (p.hasLoss || hasLoss)
+	lossPercent := 100 * max(sample.LostPackets, 0) / max(sample.SentPackets, 1)
+	sampleScore := min(lossPercent+delayScore*int(p.delay/slowDelay), maxSampleScore)
+	if isStarved {
+		sampleScore = maxSampleScore
+	}
+	p.score = min(max(p.score+sampleScore-1, 0), maxScore)
+	p.hasLoss = p.score > 0 && (p.hasLoss || lossPercent > 0)
 	p.isSlow = p.score > 0 && (p.isSlow || p.score >= slowScore)
 	p.reportAge++
 	if p.reportAge > reportLifetime {
@@ -70,6 +78,9 @@ func (p *Path) NeedsTraffic() bool { return p.hasLoss }
 
 // IsSlow reports whether either end has measured the path as slow or lossy.
 func (p *Path) IsSlow() bool { return p.isSlow || p.report.IsSlow }
+
+// hasSymptoms reports whether the path is slow, or may be about to become so.
+func (p *Path) hasSymptoms() bool { return p.score > 0 || p.IsSlow() }
 
 // IsPeerAtFault reports whether the other end attributes its slow paths to itself.
 func (p *Path) IsPeerAtFault() bool { return p.report.IsAtFault }

@@ -1,6 +1,8 @@
 package link
 
 import (
+	"time"
+
 	"github.com/caldera-inference/tandem/internal/protocol/detector"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -12,15 +14,27 @@ const (
 	minHealthyNodes = 2
 	// lossPingInterval is the time without progress after which a lossy path gets a ping.
 	lossPingInterval = TickInterval * 3 / 2
+	// maxLiveSilence tolerates the short suspicions that a slow path causes.
+	maxLiveSilence = 2 * time.Second
 )
 
 // IsSlow reports whether the peer or the path to it is slow or lossy, so that the peer
 // should get no new work while there is an alternative. All peers can be slow at once.
 func (p *Peer[State]) IsSlow() bool { return p.table.health.IsPeerSlow(&p.path) }
 
+// IsDegraded reports whether no client should wait for the peer, although it may answer. Either it
+// says so, or it has just timed out on a slow path while this member's other paths work.
+func (p *Peer[State]) IsDegraded() bool {
+	return p.Load.Has(wire.LoadDegraded) || p.IsSlow() && p.IsQuarantined() && !p.table.IsInDoubt()
+}
+
 // IsDegraded reports whether this member is slow or lossy towards many peers, and enough
 // healthy nodes remain to take its work.
 func (t *Table[State]) IsDegraded() bool { return t.isDegraded }
+
+// IsInDoubt reports whether this member has lost or delayed packets with so many peers that it may be
+// the cause of a peer's silence.
+func (t *Table[State]) IsInDoubt() bool { return t.health.IsInDoubt() }
 
 // needsLossMeasurement is false for a peer that is not watched, which pings would keep in use.
 func (p *Peer[State]) needsLossMeasurement() bool {
@@ -29,26 +43,35 @@ func (p *Peer[State]) needsLossMeasurement() bool {
 
 // assessPaths samples every path and exchanges the results with the peers.
 func (t *Table[State]) assessPaths() {
-	stallPercent := t.detector.EndSample()
+	isStarved := t.health.RecordStall(t.detector.EndSample())
 	paths := make([]*detector.Path, 0, len(t.peers))
 	for _, peer := range t.peers {
-		peer.path.RecordSample(t.network.SamplePath(peer.ID), stallPercent)
+		peer.path.RecordSample(peer.takeSample(), isStarved)
 		if peer.isAlive() {
 			paths = append(paths, &peer.path)
 		}
 	}
-	t.health.Assess(t.GetRunTime(), paths, stallPercent)
+	t.health.Assess(t.GetRunTime(), paths)
 	for _, peer := range t.peers {
-		if report := t.health.BuildReport(&peer.path); report != nil && peer.isAlive() {
+		report := t.health.TakeReport(&peer.path)
+		if report != nil && peer.isAlive() {
 			peer.Send(report)
 		}
 	}
 	t.isDegraded = t.health.IsAtFault() && t.canShedWork()
 }
 
-// isAlive tolerates the short suspicions that a slow path causes.
+// takeSample spares a path that has delivered no frame the system calls.
+func (p *Peer[State]) takeSample() detector.PathSample {
+	if p.sampledAt == p.receivedAt {
+		return detector.PathSample{}
+	}
+	p.sampledAt = p.receivedAt
+	return p.table.network.SamplePath(p.ID)
+}
+
 func (p *Peer[State]) isAlive() bool {
-	return p.echo != 0 && !p.IsRefused() && p.GetSilence() < 4*detector.SampleInterval
+	return p.echo != 0 && !p.IsRefused() && p.GetSilence() < maxLiveSilence
 }
 
 // canShedWork ranks the nodes that are at fault by their IDs, so that they agree on

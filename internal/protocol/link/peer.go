@@ -30,6 +30,8 @@ type Peer[State any] struct {
 	queued, pingDue bool
 	// Frame sequence numbers; see wire.Header.
 	sentAt, receivedAt, echo, lossAt, handledLossAt clock.Monotonic
+	// sampledAt is receivedAt as of the last sample of path.
+	sampledAt clock.Monotonic
 
 	nextPolicy Policy
 	usedAt     clock.Running

@@ -65,6 +65,9 @@ const (
 	LoadOvercommitted
 	// LoadBlocksStalled means that the receiver's blocks do not reach the node.
 	LoadBlocksStalled
+	// LoadDegraded accompanies LoadDraining if the node is slow or lossy. Each of its round trips
+	// can then take seconds, so its peers do not let a client wait for one.
+	LoadDegraded
 )
 
 // Load is a node's description of itself. It is a placement hint: the node

@@ -22,7 +22,7 @@ type ProbeReply struct {
 type PathReport struct {
 	// IsSlow reports that the sender has measured the path to the receiver as slow.
 	IsSlow bool `cbor:"1,keyasint,omitempty"`
-	// SlowPathCount is the number of the sender's paths that either end calls slow.
+	// SlowPathCount is the number of the sender's paths that are slow, or have recent losses or delays.
 	SlowPathCount int `cbor:"2,keyasint,omitempty"`
 	// IsAtFault reports that the sender attributes its slow paths to itself.
 	IsAtFault bool `cbor:"3,keyasint,omitempty"`

@@ -13,6 +13,9 @@ import (
 // redialInterval is the transport's least time between two dials of one peer.
 const redialInterval = 50 * time.Millisecond
 
+// retransmissionTimeout is that of a connection before TCP doubles it.
+const retransmissionTimeout = 45 * time.Millisecond
+
 // channel is one of the two connections between two members.
 type channel int
 
@@ -39,8 +42,8 @@ type networkFault struct {
 	// isStalled delays packets until after end, as TCP retransmission does.
 	isStalled bool
 	maxDelay  time.Duration
-	// The remaining fields are probabilities for each packet.
-	loss, duplication, reordering, corruption float64
+	// The remaining fields are probabilities for each packet. A retransmission is a loss that TCP repairs.
+	loss, retransmission, duplication, reordering, corruption float64
 }
 
 type network struct {
@@ -70,6 +73,9 @@ func (w *world) drawTransmission(from, to *process, kind channel) transmission {
 		}
 		if t.delay += w.drawOffset(fault.maxDelay + 1); fault.isStalled {
 			t.delay = max(t.delay, fault.end-w.now+w.drawOffset(200*time.Millisecond))
+		}
+		for timeout := retransmissionTimeout; fault.retransmission > 0 && timeout < time.Minute && w.drawBool(fault.retransmission); timeout *= 2 {
+			t.delay += timeout
 		}
 		t.isLost = t.isLost || w.drawBool(fault.loss)
 		t.isDuplicated = t.isDuplicated || w.drawBool(fault.duplication)
@@ -160,15 +166,22 @@ func (p *process) IsSending(id wire.MemberID, period time.Duration) bool {
 	return c != nil && c.receivedAt > 0 && p.world.now-c.receivedAt < period
 }
 
-// SamplePath implements link.Network. It reports the mean delay that faults add.
+// SamplePath implements link.Network. It reports the mean delay and loss that faults add.
 func (p *process) SamplePath(id wire.MemberID) (sample detector.PathSample) {
 	c := p.connections[id]
 	if c == nil || c.peer == nil {
 		return sample
 	}
+	sample.SentPackets = 100
 	for _, fault := range p.world.network.faults {
-		isOnPath := fault.matches(&p.member, &c.peer.member, controlChannel) || fault.matches(&c.peer.member, &p.member, controlChannel)
-		if isOnPath && p.world.now < fault.end {
+		if p.world.now >= fault.end {
+			continue
+		}
+		isOutgoing := fault.matches(&p.member, &c.peer.member, controlChannel)
+		if isOutgoing {
+			sample.LostPackets += int(100 * fault.retransmission)
+		}
+		if isOutgoing || fault.matches(&c.peer.member, &p.member, controlChannel) {
 			sample.Delay += fault.maxDelay / 2
 		}
 	}

@@ -168,7 +168,12 @@ func (m *Mover) isTargetReady(session *Session) bool {
 	}
 	isReplacedLeaving := move.Replaced != 0 && m.services.Peers.GetPeer(move.Replaced).Load.Has(wire.LoadLeaving)
 	isForced := move.IsForced || m.services.Health.GetStatus().IsLeaving || isReplacedLeaving
-	return isForced || (m.followers.HasAllAvailable(target) && m.followers.KeepsLagBound(target, session.Ceiling))
+	hasBlocks := m.followers.HasAllAvailable(target)
+	if move.Replaced != 0 && m.services.Peers.GetPeer(move.Replaced).IsDegraded() {
+		// As a voter, the target gets the rest of an input with priority.
+		hasBlocks = !m.followers.AwaitsRepair(target)
+	}
+	return isForced || (hasBlocks && m.followers.KeepsLagBound(target, session.Ceiling))
 }
 
 // CancelMove ends the move in progress, if any, and postpones the next. Its swap must not be unresolved.
