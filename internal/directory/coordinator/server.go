@@ -15,6 +15,8 @@ import (
 const (
 	// windowSize is the HTTP/2 flow control window, in bytes.
 	windowSize = 1 << 20
+	// workerCount goroutines are reused for requests. Further requests get their own.
+	workerCount = 64
 	// maxConcurrentRenewals bounds the lease renewals that a member handles at once.
 	// One that waits for a frozen leader or client counts for renewalPermitTimeout.
 	maxConcurrentRenewals = 8
@@ -30,6 +32,8 @@ func (c *Coordinator) newClientServer(ctx context.Context, etcd *etcdserver.Etcd
 			newWriteScheduler(ctx, lowPriorityRounds, etcd.LeaderChangedNotify),
 			addLeaseMargin),
 		grpc.ChainStreamInterceptor(newRenewalLimiter()),
+		// A new goroutine would grow its stack several times for each request.
+		grpc.NumStreamWorkers(workerCount),
 		// A dynamic window costs a ping and its acknowledgement for each request.
 		grpc.StaticStreamWindowSize(windowSize), grpc.StaticConnWindowSize(windowSize),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}),
