@@ -4,8 +4,6 @@ import (
 	"context"
 	"net/http"
 	"sync/atomic"
-
-	"github.com/caldera-inference/tandem/internal/member/processors"
 )
 
 // processorSlot is a request's permission to compute. The request releases it before
@@ -17,9 +15,6 @@ type processorSlot struct {
 
 // acquire returns false if ctx ends first.
 func (p *processorSlot) acquire(ctx context.Context) bool {
-	if len(p.share.tenantSlots) == cap(p.share.tenantSlots) {
-		processors.Reserve()
-	}
 	select {
 	case p.share.tenantSlots <- struct{}{}:
 	case <-ctx.Done():

@@ -105,6 +105,9 @@ type clientSocket struct {
 	streaming atomic.Bool
 }
 
+// Read does not wake the runtime's monitor thread, unlike that of c.Conn.
+func (c *clientSocket) Read(buffer []byte) (int, error) { return c.buffered.Read(buffer) }
+
 func (c *clientSocket) Write(data []byte) (int, error) {
 	if c.streaming.Load() {
 		return c.buffered.Write(data)

@@ -24,9 +24,10 @@ const (
 	backlogSampleCount = 5
 	backlogUtilization = 0.45
 	// Above maxUtilization of its processors, a process gets growthFactor times as
-	// many. A decrease aims at targetUtilization in the busiest sample.
+	// many. A decrease aims at a mean of targetUtilization. The busiest sample would mislead,
+	// because a garbage collection uses every idle processor.
 	maxUtilization    = 0.7
-	targetUtilization = 0.6
+	targetUtilization = 0.5
 	growthFactor      = collectorGroup
 	// The garbage collector takes one of each collectorGroup processors. With any other
 	// count it interrupts all of them in turn, for up to 10 ms each.
@@ -39,8 +40,8 @@ const (
 // processorScaler chooses GOMAXPROCS from the recent CPU use.
 type processorScaler struct {
 	count, limit int
-	// peakCores is the largest of the last sampleCount samples.
-	peakCores   float64
+	// totalCores is the sum of the last sampleCount samples.
+	totalCores   float64
 	sampleCount int
 	// backlogCount is the number of consecutive samples with runnable goroutines.
 	backlogCount int
@@ -52,17 +53,17 @@ func (s *processorScaler) addSample(busyCores float64, hasBacklog bool) int {
 	if s.backlogCount++; !hasBacklog || busyCores < backlogUtilization*float64(s.count) {
 		s.backlogCount = 0
 	}
-	s.peakCores = max(s.peakCores, busyCores)
+	s.totalCores += busyCores
 	s.sampleCount++
 	switch {
 	case busyCores > maxUtilization*float64(s.count), s.backlogCount >= backlogSampleCount:
 		s.count = max(min(s.count*growthFactor, s.limit), s.count)
 	case s.sampleCount == shrinkSampleCount:
-		s.count = min(countNeededProcessors(s.peakCores), s.count)
+		s.count = min(countNeededProcessors(s.totalCores/shrinkSampleCount), s.count)
 	default:
 		return s.count
 	}
-	s.peakCores, s.sampleCount = 0, 0
+	s.totalCores, s.sampleCount = 0, 0
 	return s.count
 }
 
@@ -77,7 +78,7 @@ func countNeededProcessors(busyCores float64) int {
 // reserve returns the number to use for at least shrinkSampleCount samples.
 func (s *processorScaler) reserve() int {
 	if s.count <= reservedCount {
-		s.count, s.peakCores, s.sampleCount = reservedCount, 0, 0
+		s.count, s.totalCores, s.sampleCount = reservedCount, 0, 0
 	}
 	return s.count
 }

@@ -21,8 +21,9 @@ func TestProcessorCountFollowsLoad(t *testing.T) {
 		{"still saturated", 2.9, 1, 8},
 		{"steady load", 1, shrinkSampleCount, 4},
 		{"burst below the threshold", 2.7, 1, 4},
-		{"idle after that burst", 0, shrinkSampleCount - 1, 4},
-		{"idle", 0, shrinkSampleCount, 1},
+		{"moderate load after that burst", 0.45, shrinkSampleCount - 1, 4},
+		{"a garbage collection", 0.9, 1, 4},
+		{"moderate load after that collection", 0.45, shrinkSampleCount - 1, 1},
 	} {
 		var actual int
 		for range step.sampleCount {
