@@ -7,6 +7,7 @@ import (
 	"github.com/docker/go-units"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/member/garbage"
 	"github.com/caldera-inference/tandem/internal/node"
 	"github.com/caldera-inference/tandem/internal/node/session"
 	"github.com/caldera-inference/tandem/internal/operations/admin"
@@ -48,7 +49,7 @@ func runNode(ctx context.Context, options *options, modelEngine engine.Engine) e
 		return err
 	}
 	member.Self = service.GetConfig().Self
-	go adjustGCPercent(ctx, config.MemoryBytes)
+	go garbage.AdjustPercent(ctx, func(heap garbage.Sample) int { return computeGCPercent(heap, config.MemoryBytes) })
 
 	member.Admin.HandleJSON("GET "+admin.EnginePath, func() any { return describeEngine(modelEngine) })
 	member.Admin.HandleJSON("GET /v1/node", func() any {

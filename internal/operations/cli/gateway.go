@@ -13,6 +13,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/handover"
 	"github.com/caldera-inference/tandem/internal/member/address"
 	"github.com/caldera-inference/tandem/internal/member/certs"
+	"github.com/caldera-inference/tandem/internal/member/garbage"
 	"github.com/caldera-inference/tandem/internal/operations/admin"
 	"github.com/caldera-inference/tandem/internal/operations/cli/daemon"
 	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
@@ -115,6 +116,7 @@ func runGateway(ctx context.Context, options *gatewayOptions) error {
 	})
 	dashboard.Mount(member.Admin, member.Directory, admin.NewClient(member.Identity).WithKeepAlive())
 	member.Logger.Info("listening for clients", "address", httpListener.Addr().String(), "https", config.HTTPS != nil)
+	go garbage.AdjustPercent(ctx, gateway.ComputeGCPercent)
 	go waitForSuccessor(ctx, listeners, member, service)
 	return member.Run(ctx, service, func() string { return fmt.Sprintf("%d open streams", service.GetStats().Streams) })
 }
