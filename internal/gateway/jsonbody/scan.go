@@ -3,7 +3,6 @@ package jsonbody
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -55,7 +54,7 @@ func (s *scanner) scanByte(expected byte) bool {
 func (s *scanner) scanValue(depth int) (isValid bool) {
 	first, index := s.peekByte(), len(s.spans)
 	if index == cap(s.spans) {
-		s.spans = slices.Grow(s.spans, 2*index+64) // append would copy a large index five times.
+		s.spans = append(make([]span, 0, 3*index+32), s.spans...) // append alone would copy a large index five times.
 	}
 	s.spans = append(s.spans, span{start: int32(s.offset)})
 	switch first {

@@ -41,7 +41,7 @@ const (
 type processorScaler struct {
 	count, limit int
 	// totalCores is the sum of the last sampleCount samples.
-	totalCores   float64
+	totalCores  float64
 	sampleCount int
 	// backlogCount is the number of consecutive samples with runnable goroutines.
 	backlogCount int
