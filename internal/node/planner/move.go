@@ -168,8 +168,12 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 func (p *Planner) selectReplacement(session *Session, move Move) wire.MemberID {
 	search := Search{
 		Blocks: session.Blocks, Streams: session.Streams, Priority: move.Priority,
-		Excluded: []wire.MemberID{move.Replaced}, Holders: []wire.MemberID{session.Standby.ID},
-		AllowsOtherEngine: session.Streams == 0 && move.Reason == ReasonDrain,
+		Excluded: []wire.MemberID{move.Replaced}, AllowsOtherEngine: session.Streams == 0 && move.Reason == ReasonDrain,
+	}
+	// An idle session's standby is incomplete because its node is short of memory. Preferring it
+	// would collect the sessions of a rolling restart on the fullest nodes.
+	if session.Streams > 0 || session.Standby.IsComplete {
+		search.Holders = []wire.MemberID{session.Standby.ID}
 	}
 	for _, buddy := range session.Buddies {
 		if buddy.ID != move.Replaced {

@@ -284,6 +284,18 @@ func TestPlanMove(t *testing.T) {
 	}
 }
 
+func TestIdleSessionAvoidsEvictedStandby(t *testing.T) {
+	f := newFixture(1, "bcd")
+	f.addTurns(20, wire.RoleOwner, 2, 0)
+	f.setConditions(conditions{1: "draining"})
+	for streamCount, expected := range []wire.MemberID{3, 2} {
+		move, _ := f.PlanMove(&Session{Streams: streamCount, Buddies: []Copy{{ID: 1}}, Standby: Copy{ID: 2}})
+		if move.Target != expected {
+			t.Errorf("with %d streams the target is %d, expected %d", streamCount, move.Target, expected)
+		}
+	}
+}
+
 // runRebalance applies the planned moves until there are none, and returns them.
 func (f *fixture) runRebalance(t *testing.T, activity Activity) (applied []Move) {
 	for len(applied) < 1000 {

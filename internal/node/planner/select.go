@@ -88,6 +88,16 @@ func (p *Planner) SelectStandby(search *Search) wire.MemberID {
 	return p.findCheapestNode(penaltyLimit, search, p.computeStandbyCost).ID
 }
 
+// SelectBetterStandby returns a node with memory on a rack without a copy, if standby shares a
+// member's rack. Otherwise it returns 0.
+func (p *Planner) SelectBetterStandby(search *Search, standby wire.MemberID) wire.MemberID {
+	isOnFreeRack := func(member *wire.Member) bool { return p.countCopiesOnRack(search, member.Rack) == 0 }
+	if p.countCopiesOnRack(search, p.config.DescribeNode(standby).Rack) == 0 || !slices.ContainsFunc(p.peers.Partners, isOnFreeRack) {
+		return 0
+	}
+	return p.findCheapestNode(penaltyEmpty+penaltyFull, search, p.computeStandbyCost).ID
+}
+
 func (p *Planner) findCheapestNode(maxCost float64, search *Search, computeCost func(*Search, Node) float64) Node {
 	var best Node
 	bestCost := maxCost

@@ -37,7 +37,7 @@ func (o *owner) reviewFollowers() clock.Monotonic {
 
 func (o *owner) reviewStandby(state *mover.Session) clock.Monotonic {
 	s := o.session
-	o.mover.ReviewStandby()
+	o.mover.ReviewStandby(state)
 	if s.node.Now.Monotonic >= o.mover.GetSearchTime() {
 		if !s.requestWork(sessiontable.WorkStandby) {
 			return clock.Never

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -98,5 +99,29 @@ func TestRestartedNodeTakesItsShareFromFewPartners(t *testing.T) {
 		f.waitUntil("no recovery", func() error {
 			return f.findNode(func(stats host.Stats) bool { return stats.Owned < streamCount*2/3 })
 		})
+	})
+}
+
+func TestStandbysMoveToReturningRack(t *testing.T) {
+	f := newFleet(6, 3)
+	findSharedRack := func() error {
+		racks := map[string]string{}
+		for _, n := range f.nodes {
+			racks[n.member.Name] = n.member.Rack
+		}
+		for key, record := range f.directory.records {
+			s, _ := f.processes[record.Owner].node.host.GetSession(key)
+			if s.CompleteCopies < 3 || racks[s.Standby] == racks[s.Owner] || racks[s.Standby] == racks[s.Buddies[0]] {
+				return fmt.Errorf("%s lacks complete copies on three racks: %+v", key, s)
+			}
+		}
+		return nil
+	}
+	runLoadedFleet(t, f, 20, func() {
+		f.measureFault((*fault).powerOffNode, f.listRackNodes("rack-0")...)
+		if findSharedRack() == nil {
+			f.failCheck("test setup", "three racks have copies while one is powered off")
+		}
+		f.waitUntil("no recovery", findSharedRack)
 	})
 }

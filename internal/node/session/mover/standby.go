@@ -28,8 +28,8 @@ type standbySearch struct {
 	holders []wire.MemberID
 	// former lost its role to a suspicion, and has most of the session if it returns.
 	former wire.MemberID
-	// returned is such a node, once it is to replace the standby.
-	returned wire.MemberID
+	// replacement is about to become the standby.
+	replacement wire.MemberID
 	// refusers have refused to be the standby.
 	refusers []wire.MemberID
 	retry    backoff
@@ -50,14 +50,15 @@ func (m *Mover) SetHolders(holders []wire.MemberID) { m.standby.holders = holder
 // NoteFailover names the member that the epoch has replaced. If it returns, it becomes the standby.
 func (m *Mover) NoteFailover(failed wire.MemberID) { m.standby.former = failed }
 
-// ReviewStandby dismisses a standby that has failed. No change of the record may be in progress.
-func (m *Mover) ReviewStandby() {
+// ReviewStandby dismisses a standby that has failed or has a better replacement. No change of the
+// record may be in progress.
+func (m *Mover) ReviewStandby(session *Session) {
 	search := &m.standby
-	if standby := m.followers.FindFollower(search.id); standby != nil && !m.shouldKeepStandby(standby) {
+	if standby := m.followers.FindFollower(search.id); standby != nil && !m.shouldKeepStandby(session, standby) {
 		if m.GetLearner() == standby.ID {
 			m.CancelMove()
 		}
-		if !standby.HasRejected && search.returned == 0 {
+		if !standby.HasRejected && search.replacement == 0 {
 			m.postponeStandby()
 		}
 		m.setRole(standby.ID, wire.RoleNone)
@@ -80,7 +81,7 @@ func (m *Mover) GetSearchTime() clock.Monotonic {
 // the failovers of the other sessions.
 func (m *Mover) postponeStandby() { m.standby.retry.recordFailure(m.services) }
 
-func (m *Mover) shouldKeepStandby(standby *replica.Progress) bool {
+func (m *Mover) shouldKeepStandby(session *Session, standby *replica.Progress) bool {
 	search, nodes := &m.standby, m.services.Peers
 	if standby.HasRejected {
 		// Each attempt can cost a whole log, so the delay doubles with each refusal.
@@ -97,7 +98,11 @@ func (m *Mover) shouldKeepStandby(standby *replica.Progress) bool {
 		return m.followers.FindFailedBuddy() != 0
 	}
 	if search.former == 0 {
-		return true
+		// The session lacks a complete standby during the copy, so the node replaces one at a time.
+		if totals := m.services.Totals; session.IsUrgent && totals.StandbyIncomplete+totals.Moves == 0 {
+			search.replacement = m.services.Planner.SelectBetterStandby(m.describeSearch(session), standby.ID)
+		}
+		return search.replacement == 0
 	}
 	former := nodes.GetPeer(search.former)
 	if former.IsRefused() || m.followers.FindFollower(former.ID) != nil || m.followers.HasAllAvailable(standby) {
@@ -107,7 +112,7 @@ func (m *Mover) shouldKeepStandby(standby *replica.Progress) bool {
 	if standby.Ack.Epoch == 0 || !former.IsReachable() || former.IsFlapping() || !nodes.IsUsable(former.ID) {
 		return true
 	}
-	search.returned = search.former
+	search.replacement = search.former
 	search.former = 0
 	return false
 }
@@ -120,21 +125,25 @@ func (m *Mover) SelectStandby(session *Session) {
 		m.postponeStandby()
 		return
 	}
-	search.id = search.returned
+	search.id = search.replacement
 	if search.id == 0 || search.id == m.GetLearner() {
-		search.id = m.services.Planner.SelectStandby(&planner.Search{
-			Blocks: session.Size.Blocks, Streams: session.Size.Streams,
-			Buddies: m.record.Buddies, Excluded: append(slices.Clip(search.refusers), m.GetLearner()), Holders: search.holders,
-		})
+		search.id = m.services.Planner.SelectStandby(m.describeSearch(session))
 	}
 	search.holders = nil
-	search.returned = 0
+	search.replacement = 0
 	if search.id == 0 {
 		search.refusers = nil
 		search.retry.recordFailure(m.services)
 		return
 	}
 	m.setRole(search.id, wire.RoleStandby)
+}
+
+func (m *Mover) describeSearch(session *Session) *planner.Search {
+	return &planner.Search{
+		Blocks: session.Size.Blocks, Streams: session.Size.Streams,
+		Buddies: m.record.Buddies, Excluded: append(slices.Clip(m.standby.refusers), m.GetLearner()), Holders: m.standby.holders,
+	}
 }
 
 // SendBatch sends the standby at most one batch in each nodeconfig.BatchInterval, and returns
