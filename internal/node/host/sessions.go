@@ -17,14 +17,10 @@ import (
 type sessionTable struct {
 	*sessiontable.Table[*session.Session]
 	batch []*session.Session
-	// sum keeps the compiler from removing the reads of session.Prefetch.
-	sum byte
 }
 
 func newSessionTable(hasCapacity func(sessiontable.Work) bool) *sessionTable {
-	t := &sessionTable{}
-	t.Table = sessiontable.New(hasCapacity, func(batch []*session.Session) { t.sum += session.Prefetch(batch) })
-	return t
+	return &sessionTable{Table: sessiontable.New(hasCapacity, session.Prefetch)}
 }
 
 // prefetchSessions precedes the handling of a batch of tokens or acknowledgements. The blocks of
@@ -35,7 +31,7 @@ func (t *sessionTable) prefetchSessions(uids []wire.UID) {
 			t.batch = append(t.batch, s)
 		}
 	}
-	t.sum += session.Prefetch(t.batch)
+	session.Prefetch(t.batch)
 	clear(t.batch)
 	t.batch = t.batch[:0]
 }

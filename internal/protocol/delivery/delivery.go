@@ -227,5 +227,8 @@ func (o *Outlet) RedirectCalls(now clock.Monotonic, record wire.Record) {
 	o.replies = nil
 }
 
-// Prefetch reads what ReleaseEvents and the next checkpoint use; see package prefetch.
-func (o *Outlet) Prefetch() byte { return prefetch.ReadLast(o.readers) + prefetch.ReadLast(o.attached) }
+// Prefetch loads what ReleaseEvents and the next checkpoint use; see package prefetch.
+func (o *Outlet) Prefetch() {
+	prefetch.LoadLast(o.readers)
+	prefetch.LoadLast(o.attached)
+}

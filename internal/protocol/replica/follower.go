@@ -72,9 +72,10 @@ func (f *Follower) GetApplied() (*wire.Checkpoint, uint64) { return &f.applied, 
 // before the first Append.
 func (f *Follower) GetOwnerLength() int { return f.ownerLength }
 
-// Prefetch reads what the next Append overwrites; see package prefetch.
-func (f *Follower) Prefetch() byte { return prefetchCheckpoint(&f.pending) }
+// Prefetch loads what the next Append overwrites; see package prefetch.
+func (f *Follower) Prefetch() { prefetchCheckpoint(&f.pending) }
 
-func prefetchCheckpoint(checkpoint *wire.Checkpoint) byte {
-	return prefetch.ReadLast(checkpoint.State) + prefetch.ReadLast(checkpoint.Gateways)
+func prefetchCheckpoint(checkpoint *wire.Checkpoint) {
+	prefetch.LoadLast(checkpoint.State)
+	prefetch.LoadLast(checkpoint.Gateways)
 }

@@ -269,14 +269,14 @@ func (l *Leader) EndJoint() {
 	}
 }
 
-// Prefetch reads what the next Append or Ack uses; see package prefetch.
-func (l *Leader) Prefetch() (sum byte) {
+// Prefetch loads what the next Append or Ack uses; see package prefetch.
+func (l *Leader) Prefetch() {
 	if cap(l.uncommitted) > 0 {
 		position := &l.uncommitted[:1][0]
-		sum = prefetch.ReadObject(position) + prefetchCheckpoint(&position.Checkpoint)
+		prefetch.LoadObject(position)
+		prefetchCheckpoint(&position.Checkpoint)
 	}
 	for _, follower := range l.followers {
-		sum += prefetch.ReadObject(follower)
+		prefetch.LoadObject(follower)
 	}
-	return sum
 }

@@ -187,7 +187,10 @@ func (l *Log) ReadDone(turn *Turn) wire.Done {
 	return entry.Done
 }
 
-// Prefetch reads what the next token changes; see package prefetch.
-func (l *Log) Prefetch() byte {
-	return prefetch.ReadLast(l.data) + prefetch.ReadLast(l.eventOffsets) + prefetch.ReadLast(l.tokens) + prefetch.ReadLast(l.turns)
+// Prefetch loads what the next token changes; see package prefetch.
+func (l *Log) Prefetch() {
+	prefetch.LoadLast(l.data)
+	prefetch.LoadLast(l.eventOffsets)
+	prefetch.LoadLast(l.tokens)
+	prefetch.LoadLast(l.turns)
 }

@@ -198,5 +198,8 @@ func (r *Runner) RecordFault() {
 	r.log.AppendEntry(&wire.Entry{Kind: wire.EntryFault})
 }
 
-// Prefetch reads what the next token changes; see package prefetch.
-func (r *Runner) Prefetch() byte { return prefetch.ReadObject(r.sequence) + prefetch.ReadLast(r.state) }
+// Prefetch loads what the next token changes; see package prefetch.
+func (r *Runner) Prefetch() {
+	prefetch.LoadObject(r.sequence)
+	prefetch.LoadLast(r.state)
+}
