@@ -14,7 +14,8 @@ const (
 	// MaxLagTokens bounds the end of the context whose blocks a buddy may lack. A successor
 	// recomputes it, and generation waits at this bound.
 	MaxLagTokens = 256
-	// BatchInterval separates two reviews of a running turn, and so two batches for its standby.
+	// BatchInterval separates two reviews of a running turn, and two batches for the standby of a
+	// session that is not streaming.
 	BatchInterval = 250 * time.Millisecond
 	// SessionOverhead estimates the memory of a session's structures.
 	SessionOverhead = 1536

@@ -15,10 +15,11 @@ var roles = map[string]wire.Role{"none": wire.RoleNone, "standby": wire.RoleStan
 // group is one session's Leader on node 1, and a Follower on each other node.
 type group struct {
 	*transcript.Script
-	log       sessionlog.Log
-	state     []byte
-	leader    Leader
-	followers map[wire.MemberID]*Follower
+	log        sessionlog.Log
+	state      []byte
+	heldBlocks int
+	leader     Leader
+	followers  map[wire.MemberID]*Follower
 }
 
 func TestInteractions(t *testing.T) {
@@ -38,11 +39,12 @@ func (g *group) RunCommand(command transcript.Command) {
 		record := wire.Record{UID: transcript.UID, Epoch: 1, Owner: ownerID, Buddies: command.ListMembers("buddies")}
 		g.leader = NewLeader(LeaderConfig{Record: record, Log: &g.log, Sender: g.NewSender(ownerID), MaxPushSize: 64})
 	case "append":
+		g.heldBlocks = transcript.GetArgument(command, "blocks", g.heldBlocks)
 		g.appendEntries(command.ListEntries())
 	case "set-role":
 		g.leader.SetRole(id, roles[transcript.GetArgument(command, "role", "")])
 	case "send-batch":
-		g.sendBatch(g.leader.FindFollower(id), transcript.GetArgument(command, "blocks", 0))
+		g.sendBatch(g.leader.FindFollower(id))
 	case "fetch":
 		f := g.followers[id]
 		offset := f.log.GetReceivedLength()
@@ -72,12 +74,12 @@ func (g *group) appendEntries(entries []*wire.Entry) {
 		g.log.AppendEntry(entry)
 		g.state = append(g.state[:0], entry.Text...)
 	}
-	g.leader.SendAppend(g.Now, &wire.Checkpoint{Length: g.log.GetLength(), State: g.state}, 0, new(wire.Append))
+	g.leader.SendAppend(g.Now, &wire.Checkpoint{Length: g.log.GetLength(), State: g.state}, g.heldBlocks, new(wire.Append))
 }
 
-func (g *group) sendBatch(standby *Progress, heldBlocks int) {
-	if g.leader.IsBatchDue(standby, heldBlocks) {
-		g.leader.SendBatch(g.Now.Running, standby, heldBlocks, new(wire.Append))
+func (g *group) sendBatch(standby *Progress) {
+	if g.leader.IsBatchDue(standby) {
+		g.leader.SendBatch(g.Now.Running, standby, new(wire.Append))
 	} else {
 		g.Printf("1: no batch is due")
 	}

@@ -17,6 +17,10 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
+// MaxUnsentSize is the amount of a stream's committed log above which a standby's batch does not
+// wait for a new block.
+const MaxUnsentSize = 256
+
 // Progress is a Leader's view of one follower.
 type Progress struct {
 	ID   wire.MemberID
@@ -156,7 +160,8 @@ func (l *Leader) IsCurrent(follower *Progress) bool {
 // SetSealed stops or resumes commits (rule 2).
 func (l *Leader) SetSealed(isSealed bool) { l.isSealed = isSealed }
 
-// SendAppend sends the log up to checkpoint, its end, to the buddies and learners.
+// SendAppend sends the log up to checkpoint, its end, to the buddies and learners. During a
+// stream it also sends a standby one batch for each block, which thus shares the step's frames.
 // scratch is overwritten.
 func (l *Leader) SendAppend(now clock.Time, checkpoint *wire.Checkpoint, heldBlocks int, scratch *wire.Append) {
 	l.lastIndex++
@@ -172,17 +177,30 @@ func (l *Leader) SendAppend(now clock.Time, checkpoint *wire.Checkpoint, heldBlo
 		if follower.Role != wire.RoleStandby && !waitsForSuccessor {
 			l.sendPosition(now.Running, follower, position, scratch)
 		}
+		if follower.Role == wire.RoleStandby && l.followsStream(follower) && l.isBehind(follower, MaxUnsentSize) {
+			l.SendBatch(now.Running, follower, scratch)
+		}
 	}
 }
 
-// IsBatchDue reports whether SendBatch would tell a standby anything new.
-func (l *Leader) IsBatchDue(standby *Progress, heldBlocks int) bool {
-	return !standby.hasSent || standby.sentLength < l.committed.Checkpoint.Length || standby.sentBlocks != heldBlocks
+func (l *Leader) followsStream(standby *Progress) bool {
+	return standby.hasSent && l.config.Log.IsStreaming()
+}
+
+// isBehind reports whether the committed position has other blocks than the last batch for
+// standby, or more than maxSize further bytes.
+func (l *Leader) isBehind(standby *Progress, maxSize int) bool {
+	return standby.sentBlocks != l.committed.heldBlocks || l.committed.Checkpoint.Length-standby.sentLength > maxSize
+}
+
+// IsBatchDue reports whether a standby needs a batch that SendAppend will not send.
+func (l *Leader) IsBatchDue(standby *Progress) bool {
+	return !standby.hasSent || (!l.followsStream(standby) && l.isBehind(standby, 0))
 }
 
 // SendBatch sends the committed log to a standby. scratch is overwritten.
-func (l *Leader) SendBatch(now clock.Running, standby *Progress, heldBlocks int, scratch *wire.Append) {
-	batch := Position{Checkpoint: wire.Checkpoint{Length: l.committed.Checkpoint.Length}, heldBlocks: heldBlocks}
+func (l *Leader) SendBatch(now clock.Running, standby *Progress, scratch *wire.Append) {
+	batch := Position{Checkpoint: wire.Checkpoint{Length: l.committed.Checkpoint.Length}, heldBlocks: l.committed.heldBlocks}
 	l.sendPosition(now, standby, &batch, scratch)
 }
 

@@ -147,7 +147,7 @@ func (m *Mover) describeSearch(session *Session) *planner.Search {
 }
 
 // SendBatch sends the standby at most one batch in each nodeconfig.BatchInterval, and returns
-// when to look again.
+// when to look again. The batches of a stream leave with its Appends instead.
 func (m *Mover) SendBatch() clock.Monotonic {
 	search, now := &m.standby, m.services.Now.Monotonic
 	standby := m.followers.FindFollower(search.id)
@@ -157,7 +157,7 @@ func (m *Mover) SendBatch() clock.Monotonic {
 	if m.followers.HasLog(standby) {
 		search.retry = backoff{}
 	}
-	if !m.followers.IsBatchDue(standby, m.blocks.CountHeld()) {
+	if !m.followers.IsBatchDue(standby) {
 		return clock.Never
 	}
 	if now < search.nextBatchAt {

@@ -11,6 +11,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
+	"github.com/caldera-inference/tandem/internal/protocol/replica"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -21,8 +22,8 @@ const (
 	// maxCreateRejections bounds the round trips before a creation is refused.
 	maxCreateRejections = 4
 	// tailSize is the end of a running turn's log that its failover's Prepare carries. A
-	// standby that lacks more than that, several batches, costs another round trip.
-	tailSize = 512
+	// standby that lacks more than that costs another round trip.
+	tailSize = 2 * replica.MaxUnsentSize
 )
 
 // Services are the modules of the node that its proposers use.

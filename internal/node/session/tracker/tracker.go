@@ -63,7 +63,7 @@ func (t *Tracker) AnnounceCheckpoint(checkpoint *wire.Checkpoint) {
 
 // AnnounceBatch sends the committed log to standby.
 func (t *Tracker) AnnounceBatch(standby *replica.Progress) {
-	t.SendBatch(t.services.Now.Running, standby, t.blocks.CountHeld(), &t.services.scratch)
+	t.SendBatch(t.services.Now.Running, standby, &t.services.scratch)
 }
 
 // RecordAck takes an acknowledgement of follower. CommitAppends must follow.
