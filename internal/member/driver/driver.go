@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/member/processors"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 )
 
@@ -146,6 +147,7 @@ func (d *Driver) runTimer() {
 		case <-d.done:
 			return
 		case <-d.timer.C:
+			processors.SampleLoad()
 			d.Update(func(clock.Monotonic) { d.deadline = clock.Never })
 		}
 	}

@@ -13,11 +13,10 @@ import (
 )
 
 const (
-	// cpuSampleInterval is the period at which the process's CPU use is read. It is
-	// no multiple of a token interval, so the samples fall in all phases of a step.
-	cpuSampleInterval = 41 * time.Millisecond
+	// cpuSampleInterval is the least time between two readings of the process's CPU use.
+	cpuSampleInterval = 40 * time.Millisecond
 	// shrinkSampleCount is the number of samples that a decrease is based on.
-	shrinkSampleCount = 25
+	shrinkSampleCount = 20
 	// backlogSampleCount consecutive samples with runnable goroutines cause an increase
 	// above backlogUtilization already: on a contended machine, a saturated thread gets
 	// part of a core. Below that, more threads would only lengthen the kernel's queues.
@@ -90,6 +89,9 @@ var active struct {
 	// blockingCount processors are added to those of scaler until blockingUntil.
 	blockingCount int
 	blockingUntil time.Time
+	// The process had used sampledCPUTime at sampledAt.
+	sampledAt      time.Time
+	sampledCPUTime time.Duration
 }
 
 // setProcessorCount requires the mutex of active.
@@ -100,29 +102,37 @@ func setProcessorCount(count int) {
 	runtime.GOMAXPROCS(count)
 }
 
-// Scale adjusts GOMAXPROCS until ctx ends. The load raises it to at most its
+// Scale lets SampleLoad adjust GOMAXPROCS until ctx ends. The load raises it to at most its
 // current value. A process calls Scale once.
 func Scale(ctx context.Context) {
 	limit := runtime.GOMAXPROCS(0)
-	scaler := &processorScaler{count: min(growthFactor, limit), limit: limit}
-	setScaler := func(scaler *processorScaler) {
-		active.Lock()
-		defer active.Unlock()
-		active.scaler = scaler
+	setScaler(&processorScaler{count: min(growthFactor, limit), limit: limit})
+	<-ctx.Done()
+	setScaler(nil)
+	runtime.GOMAXPROCS(limit)
+}
+
+func setScaler(scaler *processorScaler) {
+	active.Lock()
+	defer active.Unlock()
+	active.scaler = scaler
+}
+
+// SampleLoad must run at each tick of the process's state machine. A timer of its own would add
+// a quarter to a node's wake-ups. SampleLoad does nothing unless Scale runs.
+func SampleLoad() {
+	active.Lock()
+	defer active.Unlock()
+	elapsed := time.Since(active.sampledAt)
+	if active.scaler == nil || elapsed < cpuSampleInterval {
+		return
 	}
-	setScaler(scaler)
-	defer runtime.GOMAXPROCS(limit)
-	defer setScaler(nil)
+	usedTime := readCPUTime() - active.sampledCPUTime
+	active.sampledAt = time.Now()
+	active.sampledCPUTime += usedTime
 	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	for ctx.Err() == nil {
-		start, startCPUTime := time.Now(), readCPUTime()
-		time.Sleep(cpuSampleInterval)
-		busyCores := float64(readCPUTime()-startCPUTime) / float64(time.Since(start))
-		metrics.Read(runnable)
-		active.Lock()
-		setProcessorCount(scaler.addSample(busyCores, runnable[0].Value.Uint64() > 0))
-		active.Unlock()
-	}
+	metrics.Read(runnable)
+	setProcessorCount(active.scaler.addSample(float64(usedTime)/float64(elapsed), runnable[0].Value.Uint64() > 0))
 }
 
 // Reserve adds processors before a computation of more than about a millisecond.
@@ -144,7 +154,7 @@ func ReserveBlocking(count int) {
 	defer active.Unlock()
 	if active.scaler != nil {
 		active.blockingCount = count
-		active.blockingUntil = time.Now().Add(shrinkSampleCount * cpuSampleInterval)
+		active.blockingUntil = time.Now().Add(time.Second)
 		setProcessorCount(active.scaler.count)
 	}
 }

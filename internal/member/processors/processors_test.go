@@ -104,5 +104,5 @@ func TestBlockingCallsGetExtraProcessorsTemporarily(t *testing.T) {
 		}
 	}
 	waitForCount(1+blockingCount, func() { ReserveBlocking(blockingCount) })
-	waitForCount(1, func() {})
+	waitForCount(1, SampleLoad)
 }
