@@ -411,6 +411,18 @@ func TestOvercommittedBuddyIsReplacedWithoutCopy(t *testing.T) {
 	}
 }
 
+func TestOutdatedOrSmallLoadsCauseNoMoves(t *testing.T) {
+	outdated := newLoadedFixture(90, 90)
+	outdated.nodes[4].IsLoadCurrent = false
+	for name, f := range map[string]*fixture{"outdated": outdated, "small": newLoadedFixture(9, 9)} {
+		*f.nodes[4].Load = wire.Load{FreeSlots: slotCount, FreeBlocks: memoryBlocks}
+		moves := f.runRebalance(t, Activity{})
+		if len(moves) > 0 {
+			t.Errorf("%s loads cause the moves %+v", name, moves)
+		}
+	}
+}
+
 func TestRebalanceTargetNeedsMemory(t *testing.T) {
 	f := newLoadedFixture(90, 90)
 	*f.nodes[4].Load = wire.Load{FreeSlots: slotCount, FreeBlocks: sessionBlocks - 1}

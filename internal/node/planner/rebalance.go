@@ -92,7 +92,10 @@ func (p *Planner) updateBalances() (partners []Node, meanStreams float64) {
 	meanBacked := float64(backedCount) / float64(len(partners)+1)
 	for _, node := range partners {
 		b, streams := p.balances[node.ID], float64(node.Load.Generating)
-		b.isUnderloaded = streams < underloadThreshold*meanStreams || (b.isUnderloaded && streams < rebalanceThreshold*meanStreams)
+		// While the load rises, an old or small count looks like an underload. Each session that moves
+		// to a further partner for that reason costs two frames a step.
+		becomesUnderloaded := node.IsLoadCurrent && streams+minRebalanceGap < underloadThreshold*meanStreams
+		b.isUnderloaded = becomesUnderloaded || (b.isUnderloaded && streams < rebalanceThreshold*meanStreams)
 		b.isUnderbacked = b.isUnderloaded || (b.isUnderbacked && float64(node.Load.Backed) < rebalanceThreshold*meanBacked)
 		p.balances[node.ID] = b
 	}
