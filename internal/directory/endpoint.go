@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,8 +18,12 @@ import (
 	"github.com/caldera-inference/tandem/internal/member/address"
 )
 
-// windowSize is the HTTP/2 flow control window, in bytes.
-const windowSize = 1 << 20
+const (
+	// windowSize is the HTTP/2 flow control window, in bytes.
+	windowSize = 1 << 20
+	// pingInterval is below the 30 s after which hosts commonly forget an unused neighbor.
+	pingInterval = 20 * time.Second
+)
 
 // endpoint is the connection to one etcd member. It uses the gRPC stubs rather
 // than clientv3.Client, whose own retries wait on a frozen member for seconds.
@@ -62,12 +67,21 @@ func openEndpoint(text string, tlsConfig *tls.Config) (*endpoint, error) {
 	}, nil
 }
 
-// connectEndpoints starts to connect to each endpoint that has no connection.
-// Otherwise every member would need a TLS handshake with the surviving etcd
-// members during the failover that follows the loss of one.
-func (c *Client) connectEndpoints() {
-	for _, target := range c.endpoints {
-		target.connection.Connect()
+// pingEndpoint returns nil if target answers, with or without a quorum.
+func pingEndpoint(ctx context.Context, target *endpoint) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	_, err := target.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(unusedKey), Serializable: true})
+	return err
+}
+
+// pingEndpoints keeps all connections and their routes in use until ctx ends. The clients of
+// a lost etcd member move to the others at once, in the middle of a failover.
+func (c *Client) pingEndpoints(ctx context.Context) {
+	for delay := rand.N(nameCheckInterval); sleepFor(ctx, delay); delay = pingInterval - rand.N(pingInterval/2) {
+		for _, target := range c.endpoints {
+			_ = pingEndpoint(ctx, target)
+		}
 	}
 }
 

@@ -64,6 +64,7 @@ func (c *Client) Register(ctx context.Context, member wire.Member, onRenewal fun
 		r.entry = nil
 	}
 	c.isJoining.Store(true)
+	go c.pingEndpoints(ctx)
 	var previousErr error
 	for delay := time.Duration(0); sleepFor(ctx, delay); {
 		err := r.maintainRegistration(ctx)
@@ -111,7 +112,6 @@ func (r *registrar) maintainRegistration(ctx context.Context) error {
 	if time.Now().Before(r.nextNameCheck) {
 		return nil
 	}
-	r.client.connectEndpoints()
 	go r.client.restoreAssignedEndpoint(ctx)
 	return r.reclaimName(ctx)
 }

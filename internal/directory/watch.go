@@ -221,9 +221,7 @@ func waitForFailedProbe(ctx context.Context, target *endpoint, ticks <-chan time
 		case <-ctx.Done():
 			return
 		case <-ticks:
-			probe, cancel := context.WithTimeout(ctx, requestTimeout)
-			_, err = target.Range(probe, &pb.RangeRequest{Key: []byte(unusedKey), Serializable: true})
-			cancel()
+			err = pingEndpoint(ctx, target)
 		}
 	}
 }

@@ -26,7 +26,7 @@ type roundPolicy struct {
 }
 
 var (
-	highPriorityRounds = roundPolicy{level: priority.High, operationCount: 512}
+	highPriorityRounds = roundPolicy{level: priority.High, operationCount: 1024}
 	lowPriorityRounds  = roundPolicy{level: priority.Low, operationCount: 128, pause: 3 * time.Millisecond}
 )
 

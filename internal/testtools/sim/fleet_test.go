@@ -34,8 +34,8 @@ const (
 	nodesPerGateway = 20
 	// faultInterval is the least time between two faults.
 	faultInterval = 2 * time.Second
-	// electionDuration is the longest election of etcd in journal/etcd-priorities.md.
-	electionDuration = 600 * time.Millisecond
+	// electionDuration is twice the election timeout of a coordinator: the longest without a split vote.
+	electionDuration = 400 * time.Millisecond
 )
 
 // fleet runs one workload with the default settings, and measures its streams. It implements observer.
