@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/link"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -46,14 +47,19 @@ func (l *locator) tickRoute(rt *route) {
 		}
 	}
 	if !needsLookup {
+		l.watchBuddies(rt, idlePolicy) // so that a takeover needs no handshake
 		return
 	}
 	if runTime.Sub(rt.lookupAt) >= backoff {
 		rt.lookupAt = runTime.Add(lookupInterval)
 		l.locateSession(rt)
 	}
+	l.watchBuddies(rt, activePolicy)
+}
+
+func (l *locator) watchBuddies(rt *route, policy link.Policy) {
 	for _, buddy := range rt.record.Buddies {
-		l.links.GetPeer(buddy).Watch(activePolicy)
+		l.links.GetPeer(buddy).Watch(policy)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -49,5 +50,23 @@ func TestFormerOwnerIsFenced(t *testing.T) {
 		if result.Violation != nil {
 			t.Fatalf("seed %d: %v", seed, result.Violation)
 		}
+	}
+}
+
+// TestGatewayIsConnectedToBuddies has more nodes than one gateway prefers.
+func TestGatewayIsConnectedToBuddies(t *testing.T) {
+	f := newFleet(32, 8)
+	f.gatewayCount = 8
+	result := f.execute(func() {
+		f.startCluster()
+		f.startSessions(workload.Spec{PromptTokens: 16, MaxTokens: 1000, TurnCount: 1, TenantCount: 1}, 16, 3)
+		for _, call := range f.listOpenCalls() {
+			if buddy := call.history.record.Buddies[0]; call.gateway.connections[buddy] == nil {
+				t.Errorf("%s has no connection to the buddy of session %s", call.gateway.member.Name, call.request.Key)
+			}
+		}
+	})
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
 	}
 }
