@@ -11,7 +11,11 @@
 #   fleet.sh progress                        prints each generator's latest line
 #   fleet.sh metrics                         prints the local members' metrics
 #   fleet.sh stop                            kills the local members
-#   fleet.sh report DIRECTORY [merge flags]  merges all hosts' FLEET_REPORTS, copied to DIRECTORY
+#   fleet.sh report DIRECTORY [merge flags]  merges all hosts' FLEET_REPORTS, copied to DIRECTORY,
+#                                            and compares the result with the goals
+#   fleet.sh schedule NODE HOST NODE RACK... prints FLEET_FAULTS with every kind of fault, for a run
+#                                            of 285 s: two nodes to crash, a host to cut off, and
+#                                            five other racks
 #
 # FLEET_HOST          the name or address by which other hosts reach this one
 # FLEET_COORDINATORS  comma-separated hosts of the coordinators
@@ -164,6 +168,14 @@ record_report() {
 	rm "$path.pending"
 }
 
+# watch_host [watch flags] also keeps the members' warnings, which name each expired registration.
+watch_host() {
+	touch "$report_directory/$host-warnings.pending"
+	record_report "$host-watch" watch --host "$host" "$@"
+	grep -hE '"level":"(WARN|ERROR)"' /dev/null "$directory/$host"-{coordinator,node,gateway}-*.log >"$report_directory/$host.warnings" || true
+	rm "$report_directory/$host-warnings.pending"
+}
+
 # start_run START SECONDS [bench flags]
 start_run() {
 	local period=(--start-at "$1" --until $(($1 + $2))) admin_flags=() name file fault
@@ -173,13 +185,46 @@ start_run() {
 			admin_flags+=(--admin-urls "$(<"$directory/$name.admin")")
 		fi
 	done
-	record_report "$host-watch" watch --host "$host" "${period[@]}" "${admin_flags[@]}" &
+	watch_host "${period[@]}" "${admin_flags[@]}" &
 	for file in "$directory"/*.url; do
 		record_report "$(basename "$file" .url)" --gateways "$(<"$file")" "${period[@]}" "${@:3}" &
 	done
 	for fault in ${FLEET_FAULTS:-}; do
 		schedule_fault "$1" "$fault" &
 	done
+}
+
+# print_schedule NODE HOST NODE RACK RACK RACK RACK RACK leaves each victim 8 s between its return
+# and the next baseline. Nearly every node takes over sessions of a rack, so the second crash follows one.
+print_schedule() {
+	echo "15:kill:$1:crash 45:cutoff:$2 75:kill:$4:rack 105:kill:$5,leader:rack-leader 135:pause:$6,leader:frozen-rack-leader" \
+		"165:pause:leader:frozen-leader 195:kill:$7:rack-before-crash 197:kill:$3:second-crash 230:drain:$8"
+}
+
+# count_lost_registrations DIRECTORY counts the expiries among the members that no fault hit.
+count_lost_registrations() {
+	sed -nE 's/.*"msg":"registration ended.*"member":"([^"]+)".*/\1/p' /dev/null "$1"/**/*.warnings |
+		grep -cvxFf <(cut -d ' ' -f 3 "$merge_directory/faults") || true
+}
+
+# compare_goals LOST_REGISTRATIONS reads a merged report. The goals of faults apply by label.
+compare_goals() {
+	awk -v lost_count="$1" '
+		function compare_goal(name, actual, goal) {
+			printf "%-4s %-45s %6d, at most %d\n", (actual <= goal ? "met" : "MISS"), name, actual, goal
+		}
+		function parse_worst(spread) { return substr(spread, index(spread, "/") + 1) + 0 }
+		function compare_fault(pause_goal, copies_goal) {
+			compare_goal($1 ": added pause, ms", parse_worst($5), pause_goal)
+			compare_goal($1 ": two copies, ms", parse_worst($6), copies_goal)
+		}
+		/^Longest pause/ { compare_goal("longest pause, ms", $3, 2999) }
+		/^Unexplained failovers/ { compare_goal("failovers without a stall or a lost packet", $3, 0) }
+		/^crash x[0-9]+ / { compare_fault(50, 2000) }
+		/^cutoff x[0-9]+ / { compare_fault(200, 2000) }
+		/^rack x[0-9]+ / { compare_fault(400, 5000) }
+		/^(frozen-)?rack-leader x[0-9]+ / { compare_fault(1000, 5000) }
+		END { compare_goal("registrations lost by healthy members", lost_count, 0) }'
 }
 
 # merge_reports DIRECTORY [merge flags] fails if a generator or watcher has left no report.
@@ -194,7 +239,8 @@ merge_reports() {
 	gunzip -r "$merge_directory"
 	cat /dev/null "$1"/**/*.faults >"$merge_directory/faults"
 	cat /dev/null "$1"/**/*.exits | sort -nk3 | tail -n 1
-	"$binary" bench merge "$merge_directory"/*.json --fault-log "$merge_directory/faults" "${@:2}" || status=1
+	"$binary" bench merge "$merge_directory"/*.json --fault-log "$merge_directory/faults" "${@:2}" | tee "$merge_directory/text" || status=1
+	compare_goals "$(count_lost_registrations "$1")" <"$merge_directory/text"
 	for file in "$1"/**/*.pending; do
 		echo "INCOMPLETE: a report is missing; see $file"
 		status=1
@@ -261,6 +307,10 @@ stop)
 		rm -f "$directory/$name".{admin,command,pid,rack}
 	done
 	rm -f "$directory"/*.url
+	;;
+schedule)
+	: "${9:?two nodes, a host and five racks are required}"
+	print_schedule "${@:2}"
 	;;
 report)
 	merge_reports "${2:?DIRECTORY}" "${@:3}"

@@ -12,7 +12,7 @@ import (
 const watchInterval = 250 * time.Millisecond
 
 // Watch sends no load. From config.StartAt to config.Until, it records the metrics of
-// config.AdminURLs and the stalls of the host that it runs on, under the name host.
+// config.AdminURLs and the stalls and lost packets of the host that it runs on, under the name host.
 func Watch(ctx context.Context, config Config, host string) (*report.Report, error) {
 	monitor, err := startMonitor(ctx, &config)
 	if err != nil {
@@ -21,7 +21,9 @@ func Watch(ctx context.Context, config Config, host string) (*report.Report, err
 	defer monitor.httpClient.CloseIdleConnections()
 	r := &run{config: &config, recorder: newRecorder(0, 0), monitor: monitor, cleanupContext: context.WithoutCancel(ctx), startedAt: time.Now()}
 	// A loop without sockets is late only if its host is.
-	timer, err := poller.New(1, func(_ time.Time, interval time.Duration) {
+	sampler := hostSampler{current: report.Disturbance{Host: host}, readCounters: readHostCounters}
+	timer, err := poller.New(1, func(now time.Time, interval time.Duration) {
+		sampler.recordPoll(now, interval)
 		r.recorder.updateReport(func(_ *report.Report, second *report.Second) {
 			second.HostStall = second.HostStall.SelectLonger(report.Stall{Host: host, Duration: report.ToMilliseconds(interval)})
 		})
@@ -37,6 +39,7 @@ func Watch(ctx context.Context, config Config, host string) (*report.Report, err
 	}
 	result := r.recorder.report
 	result.WatcherCount = 1
+	result.Disturbances = sampler.disturbances
 	result.Summarize()
 	return result, nil
 }

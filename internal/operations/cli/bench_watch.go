@@ -21,7 +21,7 @@ func newBenchWatchCommand() *cobra.Command {
 	set := command.Flags()
 	output := addReportFlags(set)
 	hostname, _ := os.Hostname() // The name is only a label.
-	host := set.String("host", hostname, "`name` under which stalls are reported")
+	host := set.String("host", hostname, "`name` under which stalls and lost packets are reported; they explain the failovers of the nodes named NAME-*")
 	tlsDirectory := set.String("tls-dir", "", "certificate `directory` of the cluster, for HTTPS admin URLs")
 	set.StringSliceVar(&config.AdminURLs, "admin-urls", nil, "admin `URLs` of the members on this host")
 	set.DurationVar(&config.Duration, "duration", 10*time.Second, "length of the measurement")

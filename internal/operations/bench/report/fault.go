@@ -79,14 +79,13 @@ func ParseFaults(content string) ([]Fault, error) {
 // of an earlier one shares that one's baseline.
 func (r *Report) AddExternalFaults(faults []Fault, window time.Duration) error {
 	// victims holds those of the faults that share a baseline.
-	var victims, allVictims []string
+	var victims []string
 	var baselineEnd time.Time
 	for index, fault := range faults {
 		if index == 0 || fault.Time.Sub(faults[index-1].Time) > window {
 			baselineEnd = fault.Time
 			victims = nil
 		}
-		allVictims = append(allVictims, fault.Victims...)
 		if baselineEnd.Add(-window).Unix() < r.Start.Unix() || fault.Time.Add(window).Unix() > r.End.Unix() {
 			return fmt.Errorf("the reports do not cover fault-window %v before and after %s at %d", window, fault.Kind, fault.Time.Unix())
 		}
@@ -104,7 +103,7 @@ func (r *Report) AddExternalFaults(faults []Fault, window time.Duration) error {
 		r.measureRecovery(&fault)
 		r.Faults = append(r.Faults, fault)
 	}
-	r.HealthyFailovers = countHealthyFailovers(r.Failovers, allVictims)
+	r.collectFalseFailovers()
 	return nil
 }
 
@@ -125,14 +124,25 @@ func (f *Fault) measureWindow(seconds []Second, victims []string) {
 	}
 }
 
-// measureRecovery follows the timeline beyond the fault's window while a repair lasts.
-// One that outlasts the timeline counts until its end.
+// findFailoverEnd returns the last second of the window of f with a failover from a victim,
+// or else the end of that window.
+func (r *Report) findFailoverEnd(f *Fault) (unixTime int64) {
+	for _, second := range slices.Backward(r.selectSeconds(f.Time, f.Window.ToDuration())) {
+		if slices.ContainsFunc(f.Victims, func(victim string) bool { return second.Failovers[victim] > 0 }) {
+			return second.UnixTime
+		}
+	}
+	return f.Time.Add(f.Window.ToDuration()).Unix()
+}
+
+// measureRecovery follows the timeline to the first second without a repair after the
+// victims' failovers. A repair that outlasts the timeline counts until its end.
 func (r *Report) measureRecovery(f *Fault) {
-	windowEnd := f.Time.Add(f.Window.ToDuration()).Unix()
+	failoverEnd := r.findFailoverEnd(f)
 	measureUntil := func(getBacklog func(Second) (count int, clearedAt int64)) (elapsed Milliseconds, isCleared bool) {
 		for _, second := range r.selectSeconds(f.Time, r.End.Sub(f.Time)) {
 			count, clearedAt := getBacklog(second)
-			if count == 0 && clearedAt == 0 && second.UnixTime >= windowEnd {
+			if count == 0 && clearedAt == 0 && second.UnixTime >= failoverEnd {
 				break
 			}
 			if count > 0 || clearedAt > 0 {

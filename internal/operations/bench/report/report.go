@@ -74,6 +74,9 @@ type Report struct {
 	Faults           []Fault  `json:"faults,omitempty"`
 	Members          []Member `json:"members,omitempty"`
 	Timeline         []Second `json:"timeline"`
+	// Disturbances come from watchers, and FalseFailovers from AddExternalFaults.
+	Disturbances   []Disturbance   `json:"disturbances,omitempty"`
+	FalseFailovers []FalseFailover `json:"false_failovers,omitempty"`
 }
 
 // Replay is one read of a stream from its start.
@@ -175,6 +178,7 @@ func (r *Report) Merge(other *Report) {
 	r.Replays = append(r.Replays, other.Replays...)
 	r.Faults = append(r.Faults, other.Faults...)
 	r.Members = append(r.Members, other.Members...)
+	r.Disturbances = append(r.Disturbances, other.Disturbances...)
 	r.Timeline = mergeSeconds(slices.Concat(r.Timeline, other.Timeline))
 }
 

@@ -103,6 +103,34 @@ func TestExternalFaultsAreMeasuredOnTheTimeline(t *testing.T) {
 	}
 }
 
+func TestLaterFailoversAreNotPartOfARecovery(t *testing.T) {
+	r := New()
+	r.Start, r.End = time.Unix(100, 0), time.Unix(130, 0)
+	r.WatcherCount = 1
+	for second := range int64(30) {
+		r.Timeline = append(r.Timeline, Second{UnixTime: 100 + second})
+	}
+	r.Timeline[10].Merge(Second{Failovers: map[string]int64{"a-node": 300}, RepairingCount: 300, RepairedAt: 110_750})
+	r.Timeline[19].Merge(Second{Failovers: map[string]int64{"b-node": 17}, RepairedAt: 119_400})
+	r.Timeline[25].Merge(Second{Failovers: map[string]int64{"a-node": 4}, RepairedAt: 125_000}) // after its return
+	r.Disturbances = []Disturbance{{Host: "b", UnixTime: 118, Retransmissions: 2}, {Host: "b", UnixTime: 125, Stall: 200}, {Host: "a", UnixTime: 123, Stall: 200}}
+	if err := r.AddExternalFaults([]Fault{{Kind: "kill", Victims: []string{"a-node"}, Time: time.Unix(110, 0)}}, 10*time.Second); err != nil {
+		t.Fatal(err)
+	}
+	if actual := r.Faults[0].FullProtection; actual != 750 {
+		t.Errorf("FullProtection is %v, expected 750 ms", actual)
+	}
+	expected := []FalseFailover{{"b-node", 17, Disturbance{Host: "b", UnixTime: 119, Retransmissions: 2}}, {"a-node", 4, Disturbance{UnixTime: 125}}}
+	if difference := cmp.Diff(expected, r.FalseFailovers); difference != "" {
+		t.Error(difference)
+	}
+	var text strings.Builder
+	r.writeFalseFailovers(&text)
+	if !strings.Contains(text.String(), "Unexplained failovers\t4\n") {
+		t.Errorf("expected 4 unexplained failovers in:\n%s", text.String())
+	}
+}
+
 func TestParseRejectsOtherFiles(t *testing.T) {
 	for _, content := range []string{"", "null", `{"nodes":[]}`, `{"generators":1,"gap":{"hdr":""}}`, `{"generators":1,"gap":{"hdr":"HISTFAAA"}}`} {
 		if _, err := Parse([]byte(content)); err == nil {

@@ -143,6 +143,7 @@ func (r *Report) writeCost(table io.Writer) {
 	fmt.Fprintf(table, "Rebuilt blocks\t%.0f\n", s.RebuiltBlocks)
 	if len(r.Faults) > 0 {
 		fmt.Fprintf(table, "Failovers of healthy nodes\t%d\n", r.HealthyFailovers)
+		r.writeFalseFailovers(table)
 	} else {
 		fmt.Fprintf(table, "Failovers by failed node\t%s\n", formatValues(r.Failovers, "%d"))
 	}

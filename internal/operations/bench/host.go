@@ -1,0 +1,61 @@
+package bench
+
+import (
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/caldera-inference/tandem/internal/operations/bench/report"
+)
+
+// hostCounters are the kernel's totals since its start.
+type hostCounters struct {
+	processors      map[int64]procfs.CPUStat
+	retransmissions float64
+}
+
+// readHostCounters returns zero values on a system without /proc.
+func readHostCounters() (counters hostCounters) {
+	system, err := procfs.NewDefaultFS()
+	if err != nil {
+		return counters
+	}
+	status, _ := system.Stat()
+	counters.processors = status.CPU
+	process, _ := system.Self()
+	network, _ := process.Snmp()
+	if network.RetransSegs != nil {
+		counters.retransmissions = *network.RetransSegs
+	}
+	return counters
+}
+
+// hostSampler lists the seconds in which the host stalled or lost packets.
+type hostSampler struct {
+	readCounters func() hostCounters
+	// counters are those at the start of the second of current.
+	counters     hostCounters
+	current      report.Disturbance
+	disturbances []report.Disturbance
+}
+
+// recordPoll takes the interval between two polls of an idle loop, which ended at now.
+func (s *hostSampler) recordPoll(now time.Time, interval time.Duration) {
+	if now.Unix() != s.current.UnixTime {
+		s.startSecond(now.Unix())
+	}
+	s.current.Stall = max(s.current.Stall, report.ToMilliseconds(interval))
+}
+
+func (s *hostSampler) startSecond(unixTime int64) {
+	ended, counters := s.current, s.readCounters()
+	ended.Retransmissions = int(counters.retransmissions - s.counters.retransmissions)
+	for index, times := range counters.processors {
+		ended.Steal = max(ended.Steal, report.Milliseconds(1000*(times.Steal-s.counters.processors[index].Steal)))
+	}
+	if ended.UnixTime != 0 && ended.IsSignificant() {
+		s.disturbances = append(s.disturbances, ended)
+	}
+	s.counters = counters
+	s.current = report.Disturbance{Host: ended.Host, UnixTime: unixTime}
+}

@@ -1,0 +1,26 @@
+package bench
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/caldera-inference/tandem/internal/operations/bench/report"
+)
+
+func TestHostSamplerKeepsOnlyDisturbedSeconds(t *testing.T) {
+	counters := hostCounters{processors: map[int64]procfs.CPUStat{0: {Steal: 7}, 1: {Steal: 9}}, retransmissions: 100}
+	sampler := hostSampler{readCounters: func() hostCounters { return counters }}
+	sampler.recordPoll(time.Unix(1, 0), time.Millisecond)
+	sampler.recordPoll(time.Unix(2, 0), 80*time.Millisecond)
+	sampler.recordPoll(time.Unix(3, 0), time.Millisecond)
+	counters = hostCounters{processors: map[int64]procfs.CPUStat{0: {Steal: 7.25}, 1: {Steal: 9.125}}, retransmissions: 103}
+	sampler.recordPoll(time.Unix(4, 0), time.Millisecond)
+	sampler.recordPoll(time.Unix(5, 0), time.Millisecond)
+	expected := []report.Disturbance{{UnixTime: 2, Stall: 80}, {UnixTime: 3, Stall: 1, Steal: 250, Retransmissions: 3}}
+	if !slices.Equal(sampler.disturbances, expected) {
+		t.Errorf("the disturbances are %+v, expected %+v", sampler.disturbances, expected)
+	}
+}
