@@ -75,6 +75,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [CPU per token](cpu-per-token.md) (partly replaced)
 - [Cost of the new core](cost.md)
 - [The gateway's cost](gateway-cost.md)
+- [The cost of a request](request-cost.md)
 - [Client writes](client-writes.md)
 - [Connections and writers](connections.md)
 - [Block memory](block-memory.md) (partly replaced)
