@@ -73,14 +73,14 @@ func TestDrainCopiesFirst(t *testing.T) {
 // TestDrainWithCompleteStandby withholds all blocks. The drain must end before the lag
 // bound stops a stream, with full protection throughout.
 func TestDrainWithCompleteStandby(t *testing.T) {
-	config := newFullSizeConfig()
+	// With the default timeout, a stall of the machine can cost the standby its role.
+	config := newFullSizeConfig("--suspect-timeout=2s")
 	config.WorkerCount = -1
 	runForBuddyCounts(t, []int{1}, config, func(suite *harness.Suite) {
 		for roleIndex, role := range roles {
 			suite.Run(role, func(s *harness.Scenario) {
 				expectNoRepair(s)
-				session, _ := startStream(s, longPrompt)
-				holders := session.WaitForThreeCopies()
+				session, holders := startStreamWithStandby(s)
 				for _, holder := range holders {
 					s.Cut(proxy.Path{To: holder.Name, BlocksOnly: true})
 				}
