@@ -129,8 +129,7 @@ func (t *Transport) SetMembers(members []*wire.Member) {
 	t.members = members
 }
 
-// SendFrame implements link.Network. The blocks queued for the peer leave just
-// before frame, so the peer wakes once and acknowledges both together.
+// SendFrame implements link.Network.
 func (t *Transport) SendFrame(to wire.MemberID, frame []byte) {
 	if len(frame) > wire.MaxFrameSize {
 		go t.logWarning("dropped oversized frame", "size", len(frame), "limit", wire.MaxFrameSize)
@@ -138,14 +137,11 @@ func (t *Transport) SendFrame(to wire.MemberID, frame []byte) {
 	}
 	t.mutex.Lock()
 	channel := t.openChannel(to, controlChannel)
-	current, blockConnection := channel.current, t.peers[to].channels[blockChannel].current
+	current := channel.current
 	if current == nil && channel.dialing && len(channel.pendingFrames) < maxQueuedFrameBytes {
 		channel.pendingFrames = appendFrame(channel.pendingFrames, frame)
 	}
 	t.mutex.Unlock()
-	if blockConnection != nil {
-		blockConnection.blocks.flushQueue()
-	}
 	if current != nil {
 		current.frames.writeFrame(frame)
 	}
