@@ -97,6 +97,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [The deterministic simulator](simulator.md)
 - [One simulator for seeds and for the fleet](one-simulator.md)
 - [Times of repairs and drains when the standbys have no blocks](repair-times.md)
+- [Placement after racks and nodes return](placement-after-restarts.md)
 - [The fault suite](fault-suite.md)
 - [Tests of the core's packages](package-tests.md)
 - [Tests of the node's modules](module-tests.md)
