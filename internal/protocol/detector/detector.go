@@ -23,6 +23,7 @@ const (
 type Detector struct {
 	now clock.Time
 
+	// falseSuspicionCount counts each peer at most once in historyDuration.
 	falseSuspicionCount int
 	falseSuspicionAt    clock.Running
 	jitter              jitterHistory
@@ -38,7 +39,7 @@ func (d *Detector) SetTime(now clock.Monotonic) {
 	}
 	d.now = clock.Time{Monotonic: now, Running: d.now.Running.Add(min(elapsed, maxClockStep))}
 	if elapsed > maxClockStep {
-		d.jitter.recordDelay(now, elapsed-TickInterval)
+		d.jitter.recordDelay(now, elapsed-TickInterval, nil)
 		d.stallDuration += elapsed
 	}
 }

@@ -18,8 +18,9 @@ const (
 	contentionFactor = 6
 )
 
-// delay is a ping's round trip or a stall of this member.
+// delay is the round trip of a ping to peer, or a stall of this member if peer is nil.
 type delay struct {
+	peer     *Peer
 	duration time.Duration
 	endedAt  clock.Monotonic
 }
@@ -29,30 +30,47 @@ func (d delay) getRemainder(now clock.Monotonic) time.Duration {
 	return d.duration * max(historyDuration-now.Sub(d.endedAt), 0) / historyDuration
 }
 
-// jitterHistory holds the longest recent delays that do not overlap, longest first.
-// See journal/cpu-contention.md.
+// jitterHistory holds the longest recent delays that do not overlap, longest first, and only
+// one for each peer. See journal/cpu-contention.md.
 type jitterHistory [recurrenceCount]delay
 
-func (h *jitterHistory) recordDelay(now clock.Monotonic, duration time.Duration) {
+func (h *jitterHistory) recordDelay(now clock.Monotonic, duration time.Duration, peer *Peer) {
 	if duration == 0 || duration >= maxJitter {
 		return
 	}
-	index := slices.IndexFunc(h[:], func(other delay) bool { return now.Sub(other.endedAt) < duration })
+	index := slices.IndexFunc(h[:], func(other delay) bool {
+		return now.Sub(other.endedAt) < duration || peer != nil && other.peer == peer
+	})
 	if index < 0 {
 		index = len(h) - 1
 	}
 	if duration > h[index].getRemainder(now) {
-		h[index] = delay{duration, now}
+		h[index] = delay{peer, duration, now}
 	}
 	slices.SortFunc(h[:], func(a, b delay) int { return cmp.Compare(b.getRemainder(now), a.getRemainder(now)) })
 }
 
-// getJitter returns the longest recent delay.
-func (d *Detector) getJitter() time.Duration { return d.jitter[0].getRemainder(d.now.Monotonic) }
+// getJitter returns the longest recent delay. It ignores that of one other peer, because a single
+// node's stalls say nothing about the rest.
+func (p *Peer) getJitter() time.Duration {
+	now, shared := p.detector.now.Monotonic, p.detector.jitter[0]
+	if shared.peer != nil {
+		shared = p.detector.jitter[1]
+	}
+	return max(p.jitter[0].getRemainder(now), shared.getRemainder(now))
+}
 
-// GetContentionDelay returns for how long a working peer may fail to answer, because of the
-// delays that recur at present. It is 0 while they are shorter than a tick, and at most about 1 s.
-func (d *Detector) GetContentionDelay() time.Duration {
-	recurring := d.jitter[recurrenceCount-1].getRemainder(d.now.Monotonic)
+// GetContentionDelay returns for how long the peer may fail to answer although it works, because of
+// the delays that recur at present. It is 0 while they are shorter than a tick, and at most about 1 s.
+func (p *Peer) GetContentionDelay() time.Duration {
+	now := p.detector.now.Monotonic
+	recurring := max(p.jitter[recurrenceCount-1].getRemainder(now), p.detector.jitter[recurrenceCount-1].getRemainder(now))
 	return contentionFactor * max(recurring-TickInterval, 0)
+}
+
+// recordRoundTrip takes the age of the ping that the peer has answered.
+func (p *Peer) recordRoundTrip(duration time.Duration) {
+	now := p.detector.now.Monotonic
+	p.jitter.recordDelay(now, duration, nil) // for the peer itself, each delay counts
+	p.detector.jitter.recordDelay(now, duration, p)
 }

@@ -26,11 +26,11 @@ func (p *Peer) isConfirmableIn(delay time.Duration) bool {
 	if !p.IsReachable() || p.firstPingAt == 0 || p.policy.PingInterval > 2*TickInterval {
 		return false
 	}
-	if p.falseSuspicionCount > 0 || d.countFalseSuspicions() > 0 {
+	if p.falseSuspicionCount > 0 || d.countFalseSuspicions() > 1 {
 		return false
 	}
 	silence := min(p.GetSilence(), d.getAge(p.policyAt))
-	minPingAge := max(jitterFactor*d.getJitter(), d.GetContentionDelay())
+	minPingAge := max(jitterFactor*p.getJitter(), p.GetContentionDelay())
 	return silence+delay >= p.policy.getConfirmedTimeout() && p.getPingAge()+delay >= minPingAge
 }
 

@@ -60,6 +60,7 @@ type Peer struct {
 	firstPingAt, lastPingAt clock.Running
 	// isConfirmed reports that a second observer has had no answer since firstPingAt either.
 	isConfirmed bool
+	jitter      jitterHistory
 
 	suspectedAt, recoveredAt clock.Running
 	isRefused                bool
@@ -118,12 +119,14 @@ func (p *Peer) RecordEcho(age time.Duration) {
 	}
 	now := p.detector.now.Running
 	if p.hasAnswered {
-		p.detector.jitter.recordDelay(p.detector.now.Monotonic, p.getPingAge())
+		p.recordRoundTrip(p.getPingAge())
 	}
 	if p.IsSuspected() {
 		if p.GetSilence() < maxTimeoutFactor*p.expiredTimeout {
 			p.falseSuspicionCount = min(p.falseSuspicionCount+1, maxTimeoutFactor)
-			p.detector.recordFalseSuspicion()
+			if p.falseSuspicionCount == 1 || now.Sub(p.recoveredAt) > historyDuration {
+				p.detector.recordFalseSuspicion()
+			}
 		}
 		p.recoveredAt = now
 		p.suspectedAt = 0
@@ -185,7 +188,7 @@ func (p *Peer) hasTimedOut() bool {
 	backoffCount := max(p.falseSuspicionCount-1, min(p.detector.countFalseSuspicions()/sharedBackoffCount, maxTimeoutFactor))
 	timeout := p.policy.Timeout + min(p.policy.Timeout*time.Duration(backoffCount), maxBackoff)
 	// The second condition gives a peer time to answer after the policy became stricter.
-	if p.GetSilence() < timeout || p.getPingAge() < max(timeout*3/5, p.detector.GetContentionDelay()) {
+	if p.GetSilence() < timeout || p.getPingAge() < max(timeout*3/5, p.GetContentionDelay()) {
 		return false
 	}
 	return p.GetSilence() >= timeout+maxInputLag || !p.isSending(timeout)

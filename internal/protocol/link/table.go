@@ -78,9 +78,6 @@ func (t *Table[State]) GetTime() clock.Monotonic { return t.detector.GetTime().M
 // sockets before it suspects anyone. Leases must not use it.
 func (t *Table[State]) GetRunTime() clock.Running { return t.detector.GetTime().Running }
 
-// GetContentionDelay returns how much later than usual a working peer may answer at present.
-func (t *Table[State]) GetContentionDelay() time.Duration { return t.detector.GetContentionDelay() }
-
 // SetMembers replaces the membership.
 func (t *Table[State]) SetMembers(members []*wire.Member) {
 	t.members = members

@@ -16,8 +16,9 @@ const ackTimeoutFactor = 3
 // HasFailed reports whether follower has to be replaced.
 func (t *Tracker) HasFailed(follower *replica.Progress) bool {
 	services := t.services
-	return follower.HasRejected || services.Peers.IsSuspected(follower.ID) ||
-		follower.GetAckDelay(services.Now.Running) > max(ackTimeoutFactor*services.Settings.SuspectTimeout, services.Peers.GetContentionDelay())
+	peer := services.Peers.GetPeer(follower.ID)
+	return follower.HasRejected || peer.IsSuspected() ||
+		follower.GetAckDelay(services.Now.Running) > max(ackTimeoutFactor*services.Settings.SuspectTimeout, peer.GetContentionDelay())
 }
 
 // FindFailedBuddy returns the first buddy that has failed, or 0.
