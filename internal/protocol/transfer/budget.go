@@ -44,6 +44,8 @@ type Budget struct {
 	// part of a log that is sent without one.
 	RequestBytes, PushBytes int
 
+	// fullRequestBytes is RequestBytes without the limit that small blocks impose.
+	fullRequestBytes int
 	// floors[p] is the balance that a transfer of priority p must leave to higher ones.
 	// The lowest floor is left to frames.
 	floors   [wire.TransferPriorityCount]float64
@@ -54,7 +56,8 @@ type Budget struct {
 func NewBudget(limit float64, blockSize int) Budget {
 	quantum := limit * quantumShare
 	b := Budget{BlockBytes: blockSize + wire.BlockHeaderSize + MessageOverhead}
-	b.RequestBytes = max(min(int(quantum/2), maxRequestSize, maxRequestBlocks*b.BlockBytes), b.BlockBytes)
+	b.fullRequestBytes = max(min(int(quantum/2), maxRequestSize), b.BlockBytes)
+	b.RequestBytes = min(b.fullRequestBytes, maxRequestBlocks*b.BlockBytes)
 	b.PushBytes = max(int(min(quantum, maxRequestSize)/64), 512)
 	step := max(quantum, float64(b.BlockBytes))
 	b.floors = [...]float64{

@@ -105,7 +105,11 @@ func (f *Fetcher) SendRequests(now clock.Time, request RequestFunc) clock.Monoto
 		if l.priority >= wire.TransferRepair && f.priorityBytes[l.priority] > (copyRequests-1)*f.budget.RequestBytes {
 			return false
 		}
-		return len(l.queue) > 0 && l.outstandingBytes <= (laneRequests-1)*f.budget.RequestBytes
+		windowBytes := laneRequests * f.budget.RequestBytes
+		if l.priority == wire.TransferTail { // streams are paused for each round trip
+			windowBytes = laneRequests * f.budget.fullRequestBytes
+		}
+		return len(l.queue) > 0 && l.outstandingBytes+f.budget.RequestBytes <= windowBytes
 	}
 	for class, lanes := range f.lanes {
 		for index := slices.IndexFunc(lanes, isReady); index >= 0; index = slices.IndexFunc(lanes, isReady) {

@@ -39,3 +39,20 @@ func TestOnlyDataFromSourceContinuesDemand(t *testing.T) {
 		}
 	}
 }
+
+func TestPausedStreamGetsLogInOneRoundTrip(t *testing.T) {
+	const logBytes = 1e6
+	now := clock.Time{Monotonic: clock.Monotonic(time.Hour), Running: clock.Running(time.Hour)}
+	for _, blockSize := range []int{16, 64 << 10} {
+		requestedBytes := 0
+		f := NewFetcher(NewBudget(125e6, blockSize))
+		f.AddDemand(Demand{UID: 1, Source: 2, Priority: wire.TransferTail})
+		f.SendRequests(now, func(_ Demand, _ uint64, maxBytes int) (wire.Object, int) {
+			requestedBytes += maxBytes
+			return wire.ObjectLog, maxBytes
+		})
+		if requestedBytes < logBytes {
+			t.Errorf("blockSize %d: requestedBytes is %d, expected at least %.0f", blockSize, requestedBytes, logBytes)
+		}
+	}
+}
