@@ -42,6 +42,9 @@ func (m *Mover) GetStandby() wire.MemberID { return m.standby.id }
 func (m *Mover) ContinueFrom(previous *Mover) {
 	m.standby.former = previous.standby.former
 	m.standby.holders = append(m.standby.holders, previous.move.Replaced)
+	if replaced := previous.move.Replaced; replaced != 0 && m.services.Peers.IsUsable(replaced) {
+		m.standby.retry = backoff{} // it needs no copy
+	}
 }
 
 // SetHolders names the nodes that the next search for a standby prefers.
