@@ -118,8 +118,10 @@ func (f *Fetcher) SendRequests(now clock.Time, request RequestFunc) clock.Monoto
 				return f.getRefillTime(now.Monotonic, missingBytes)
 			}
 			selected := lanes[index]
-			lanes = append(slices.Delete(lanes, index, index+1), selected)
-			f.serveLane(now.Running, selected, request)
+			keepsTurn := f.serveLane(now.Running, selected, request)
+			if !keepsTurn {
+				lanes = append(slices.Delete(lanes, index, index+1), selected)
+			}
 		}
 	}
 	return clock.Never
@@ -127,17 +129,17 @@ func (f *Fetcher) SendRequests(now clock.Time, request RequestFunc) clock.Monoto
 
 // serveLane makes one request for the lane's first demand. Inputs take turns, so that a
 // short one never waits behind a long one. Copies finish one after another.
-func (f *Fetcher) serveLane(now clock.Running, l *lane, request RequestFunc) {
+func (f *Fetcher) serveLane(now clock.Running, l *lane, request RequestFunc) (keepsTurn bool) {
 	demand := Demand{l.queue[0], l.source, l.priority}
 	if _, isQueued := f.queued[demand]; !isQueued {
 		l.queue = l.queue[1:]
-		return
+		return false
 	}
 	object, size := request(demand, f.lastTicket+1, f.budget.RequestBytes)
 	if size == 0 {
 		l.queue = l.queue[1:]
 		delete(f.queued, demand)
-		return
+		return false
 	}
 	f.lastTicket++
 	f.pending = append(f.pending, pendingRequest{Demand: demand, lane: l, ticket: f.lastTicket, object: object, outstandingBytes: size, sentAt: now})
@@ -148,6 +150,8 @@ func (f *Fetcher) serveLane(now clock.Running, l *lane, request RequestFunc) {
 	if l.priority == wire.TransferLog || l.priority == wire.TransferInput || resumesStream {
 		l.queue = append(l.queue[1:], demand.UID)
 	}
+	// Hashing a complete log takes milliseconds, so the logs of many sources must not end together.
+	return l.priority >= wire.TransferRepair && object == wire.ObjectLog
 }
 
 func (f *Fetcher) findRequest(ticket uint64) (index int, exists bool) {

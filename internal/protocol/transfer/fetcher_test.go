@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -54,5 +55,22 @@ func TestPausedStreamGetsLogInOneRoundTrip(t *testing.T) {
 		if requestedBytes < logBytes {
 			t.Errorf("blockSize %d: requestedBytes is %d, expected at least %.0f", blockSize, requestedBytes, logBytes)
 		}
+	}
+}
+
+func TestCopiesOfLogsStartOneAfterAnother(t *testing.T) {
+	now := clock.Time{Monotonic: clock.Monotonic(time.Hour), Running: clock.Running(time.Hour)}
+	f := NewFetcher(NewBudget(125e6, 256))
+	for source := range wire.MemberID(8) {
+		f.AddDemand(Demand{UID: wire.UID(source), Source: source, Priority: wire.TransferRepair})
+	}
+	var sources []wire.MemberID
+	f.SendRequests(now, func(demand Demand, _ uint64, maxBytes int) (wire.Object, int) {
+		sources = append(sources, demand.Source)
+		return wire.ObjectLog, maxBytes
+	})
+	expected := []wire.MemberID{0, 0, 1, 1}
+	if !slices.Equal(sources, expected) {
+		t.Errorf("requests went to %v, expected %v", sources, expected)
 	}
 }
