@@ -140,6 +140,7 @@ func (t *Table) DescribeNode(id wire.MemberID) planner.Node {
 	return planner.Node{
 		Peer: admission.Peer{ID: id, Domain: t.GetDomain(p)}, Rack: p.Member.Rack, Load: &p.Load,
 		IsUsable: status.isUsable, IsReliable: status.isReliable, HasEnded: p.IsRefused(), HasOtherEngine: t.HasOtherEngine(id),
+		HasRecovered:  p.IsReachable() && p.IsQuarantined() && !p.IsSlow(),
 		IsLoadCurrent: p.IsReachable() && p.GetSilence() < reconfig.RetryInterval,
 	}
 }

@@ -22,6 +22,8 @@ type Node struct {
 	IsUsable bool
 	// IsReliable reports that it answers, and has lately been neither suspected nor slow.
 	IsReliable bool
+	// HasRecovered reports that only a past suspicion keeps it from being reliable.
+	HasRecovered bool
 	// IsLoadCurrent reports that Load has only just arrived.
 	IsLoadCurrent bool
 	// HasEnded reports that the node's process appears to have ended.

@@ -67,6 +67,10 @@ type conditions map[wire.MemberID]string
 var conditionSetters = map[string]func(*Node){
 	"suspected":  func(n *Node) { n.IsUsable = false },
 	"unreliable": func(n *Node) { n.IsReliable = false },
+	"recovered": func(n *Node) {
+		n.IsReliable = false
+		n.HasRecovered = true
+	},
 	"ended": func(n *Node) {
 		n.IsUsable = false
 		n.HasEnded = true
@@ -115,6 +119,9 @@ func TestSelectFollower(t *testing.T) {
 		"a repair accepts the own rack":          {racks: "ab", conditions: conditions{2: "suspected"}, search: Search{Priority: repair}, expected: 1},
 		"a repair avoids the failed rack":        {racks: "bbc", search: Search{Priority: repair, FailedRack: "b"}, expected: 3},
 		"the first holder":                       {racks: "bcde", search: Search{Priority: repair, Holders: ids{3, 1}}, expected: 3},
+		"a standby that has recovered":           {racks: "bc", conditions: conditions{1: "recovered"}, search: Search{Priority: repair, Holders: ids{1}}, expected: 1},
+		"no other node that has recovered":       {racks: "bc", conditions: conditions{1: "recovered"}, search: Search{Priority: repair, Holders: ids{0, 1}}, expected: 2},
+		"no slow standby":                        {racks: "bc", conditions: conditions{1: "unreliable"}, search: Search{Priority: repair, Holders: ids{1}}, expected: 2},
 		"another rack before a holder":           {racks: "ab", search: Search{Priority: repair, Holders: ids{1}}, expected: 2},
 		"a holder on any rack for a long log":    {racks: "ab", search: Search{Priority: repair, Holders: ids{1}, IsCopyCostly: true}, expected: 1},
 		"no other engine":                        {racks: "b", conditions: conditions{1: "other engine"}, search: Search{Priority: repair}},

@@ -112,7 +112,9 @@ func (p *Planner) findCheapestNode(maxCost float64, search *Search, computeCost 
 			}
 			penalty += penaltyOtherEngine
 		}
-		if !node.IsReliable || (search.FailedRack != "" && node.Rack == search.FailedRack) {
+		// A past suspicion is no reason to give up the standby's complete copy.
+		isReliable := node.IsReliable || (node.HasRecovered && slices.Index(search.Holders, id) == 0)
+		if !isReliable || (search.FailedRack != "" && node.Rack == search.FailedRack) {
 			penalty += penaltyUnreliable
 		}
 		if cost := penalty + computeCost(search, node); cost < bestCost {
