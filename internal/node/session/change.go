@@ -17,6 +17,8 @@ type change struct {
 	// calls wait for the outcome of a creation or deletion.
 	calls              []*call.Call
 	proposedAt, swapAt clock.Monotonic
+	// hasTimedOut reports that the directory has left a request of the change unanswered.
+	hasTimedOut bool
 }
 
 func (c *change) answerCalls(reply wire.Reply) {
@@ -102,6 +104,7 @@ func (s *Session) applyVerdict(verdict proposer.Verdict) {
 // continueChange takes a directory result that did not move the record.
 func (s *Session) continueChange(result *wire.DirectoryResult) {
 	unavailable := wire.Reply{Code: wire.CodeDirectoryUnavailable, Record: s.record}
+	s.change.hasTimedOut = s.change.hasTimedOut || (result.Err != nil && !result.Refused)
 	outcome := s.change.HandleResult(s.node.Now.Running, result)
 	switch {
 	case outcome == reconfig.OutcomeConflict:

@@ -43,7 +43,7 @@ func (s *Session) reviewDirectory() clock.Monotonic {
 func (s *Session) callDirectory(request wire.DirectoryRequest) {
 	n := s.node
 	var relay wire.MemberID
-	if !n.Arbiter.IsConnected(n.Now.Running) {
+	if !n.Arbiter.IsConnected(n.Now.Running) || (s.change != nil && s.change.hasTimedOut) {
 		relay = n.Peers.SelectDirectoryRelay(n.Random.IntN(math.MaxInt32))
 	}
 	request.Key = s.key

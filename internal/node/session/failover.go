@@ -31,7 +31,7 @@ func (s *Session) reviewMembers() clock.Monotonic {
 		s.abandonChange(wire.Reply{})
 	}
 	failed := s.node.Peers.GetPeer(id)
-	isDue := !failed.IsSuspected() || failed.GetSuspicionAge() >= s.getFailoverDelay(failed)
+	isDue := !failed.IsSuspected() || (failed.GetSuspicionAge() >= s.getFailoverDelay(failed) && !failed.AwaitsConfirmation())
 	if s.change == nil && isDue {
 		if !s.requestWork(sessiontable.WorkChange) {
 			return clock.Never
@@ -71,8 +71,6 @@ func (s *Session) getFailoverDelay(failed *peers.Peer) (delay time.Duration) {
 	}
 	if s.follower != nil {
 		delay += s.getTakeoverDelay(failed)
-	} else if s.node.Peers.IsInDoubt() && !failed.IsRefused() {
-		delay += takeoverDuration
 	}
 	return delay
 }

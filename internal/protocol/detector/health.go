@@ -90,7 +90,7 @@ func (h *Health) extendFault(now clock.Running) {
 func (h *Health) IsAtFault() bool { return h.isAtFault }
 
 // IsInDoubt reports whether so many paths have symptoms that this member may be their cause.
-func (h *Health) IsInDoubt() bool { return h.isInDoubt }
+func (h *Health) IsInDoubt() bool { return h.isInDoubt || h.isAtFault }
 
 // IsPeerSlow reports whether the peer at the end of path is worth avoiding.
 func (h *Health) IsPeerSlow(path *Path) bool {

@@ -67,6 +67,9 @@ func (p *Peer) RecordObservation(unanswered time.Duration) {
 	p.isConfirmed = unanswered >= p.policy.getObserverTimeout()
 }
 
+// IsConfirmed reports whether a second observer has had no answer in the current silence either.
+func (p *Peer) IsConfirmed() bool { return p.isConfirmed }
+
 // CheckConfirmation reports whether the peer has become suspected by two observers.
 // Unlike Tick, it may be called at any time.
 func (p *Peer) CheckConfirmation() bool {

@@ -75,21 +75,26 @@ func (p *Peer[State]) isAlive() bool {
 }
 
 // canShedWork ranks the nodes that are at fault by their IDs, so that they agree on
-// which of them go on serving.
+// which of them go on serving. It takes one silent node to have failed, and the silence of
+// further ones as a result of its own fault.
 func (t *Table[State]) canShedWork() bool {
 	nodeCount := 1
-	var healthyCount, rank int
+	var healthyCount, silentCount, rank int
 	for _, peer := range t.peers {
-		if peer.Member.Kind != wire.KindNode || !peer.isAlive() {
+		if peer.Member.Kind != wire.KindNode || !peer.isAlive() && (!peer.Registered || peer.IsRefused()) {
 			continue
 		}
 		nodeCount++
 		if peer.path.IsPeerAtFault() && peer.ID < t.self {
 			rank++
 		}
-		if !peer.path.IsPeerAtFault() && !peer.Load.Has(wire.LoadDraining) {
-			healthyCount++
+		if peer.path.IsPeerAtFault() || peer.Load.Has(wire.LoadDraining) {
+			continue
+		}
+		healthyCount++
+		if !peer.isAlive() {
+			silentCount++
 		}
 	}
-	return healthyCount >= minHealthyNodes && rank*degradedRatio < nodeCount
+	return healthyCount-min(silentCount, 1) >= minHealthyNodes && rank*degradedRatio < nodeCount
 }

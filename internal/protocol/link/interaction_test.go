@@ -116,6 +116,9 @@ func describePeer(peer *testPeer) string {
 	if peer.IsSlow() {
 		description += " slow"
 	}
+	if peer.AwaitsConfirmation() {
+		description += " unconfirmed"
+	}
 	if peer.isRelayed() {
 		description += fmt.Sprint(" through ", peer.relay.peer.ID)
 	}

@@ -101,7 +101,7 @@ func (p *Peer[State]) applyPolicy() {
 		p.schedulePing()
 	}
 	p.nextPolicy = Policy{}
-	if actions.Probe {
+	if actions.Probe || p.AwaitsConfirmation() {
 		p.askObserver()
 	} else {
 		p.observer = nil

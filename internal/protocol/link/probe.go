@@ -1,6 +1,20 @@
 package link
 
-import "github.com/caldera-inference/tandem/internal/protocol/wire"
+import (
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// confirmationTimeout is the lead that the healthy end of a lossy path gets for its failovers.
+const confirmationTimeout = 500 * time.Millisecond
+
+// AwaitsConfirmation reports whether the suspected peer should not be replaced yet, because this
+// member may be the cause of its silence, and no second observer has confirmed it.
+func (p *Peer[State]) AwaitsConfirmation() bool {
+	hasEvidence := p.IsConfirmed() || p.IsRefused() || p.IsDegraded()
+	return p.IsSuspected() && !hasEvidence && p.table.IsInDoubt() && p.GetSuspicionAge() < confirmationTimeout
+}
 
 // newProbe names the current silence by the last echo, which any progress changes.
 func (p *Peer[State]) newProbe() *wire.Probe {

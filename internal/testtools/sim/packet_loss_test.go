@@ -68,3 +68,51 @@ func TestLossyOwnerContinuesWithoutDirectory(t *testing.T) {
 		}
 	}
 }
+
+// TestLossyRackKeepsNoSession loses no packets between the two nodes of the rack, so they
+// are each other's best candidates.
+func TestLossyRackKeepsNoSession(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newSlowLinkWorld(seed, 10)
+		w.nodeCount = 6
+		w.rackCount = 3
+		w.config.ScatterWidth = 4
+		result := w.execute(func() {
+			w.startCluster()
+			w.startStreams(20)
+			rack := w.nodes[0].member.Rack
+			crossesUplink := func(from, to *wire.Member, _ channel) bool { return (from.Rack == rack) != (to.Rack == rack) }
+			w.faults.count++
+			w.network.faults = append(w.network.faults, networkFault{matches: crossesUplink, end: w.now + time.Minute, retransmission: 0.5})
+			w.runFor(2 * maxPause)
+			for key, record := range w.directory.records {
+				if w.processes[record.Owner].member.Rack == rack {
+					t.Errorf("seed %d: the owner of %s is in the lossy rack", seed, key)
+				}
+			}
+		})
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
+
+// TestDeleteAvoidsLossyDirectoryPath lets half of the owner's directory requests time out.
+func TestDeleteAvoidsLossyDirectoryPath(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newSlowLinkWorld(seed, 10)
+		result := w.execute(func() {
+			w.startCluster()
+			w.startStreams(20)
+			w.faults.count++
+			w.directory.faults = append(w.directory.faults, directoryFault{memberName: w.nodes[0].member.Name, end: w.now + time.Minute, isPartial: true})
+			for index := range 20 {
+				w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationDelete, Key: fmt.Sprint("key-", index)})
+			}
+			w.runFor(directoryTimeout * 3 / 2)
+		})
+		if result.Violation != nil || len(w.listOpenCalls()) > 0 {
+			t.Errorf("seed %d: %d open calls, expected 0; violation %v", seed, len(w.listOpenCalls()), result.Violation)
+		}
+	}
+}

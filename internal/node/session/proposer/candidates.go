@@ -59,7 +59,7 @@ func (p *Proposer) selectCandidates(size admission.Share) Verdict {
 	}
 	for len(search.Buddies) < buddyCount {
 		candidate := p.services.Planner.SelectBuddy(search)
-		if candidate == 0 {
+		if candidate == 0 || p.wouldIsolateSession(candidate) {
 			break
 		}
 		search.Buddies = append(search.Buddies, candidate)
@@ -74,6 +74,17 @@ func (p *Proposer) selectCandidates(size admission.Share) Verdict {
 		p.proposeBuddies(search.Buddies)
 	}
 	return VerdictContinue
+}
+
+// wouldIsolateSession reports whether a failover to candidate may put all members behind a
+// lossy uplink of the node's rack, and remove the one that clients can reach.
+func (p *Proposer) wouldIsolateSession(candidate wire.MemberID) bool {
+	nodes, rack := p.services.Peers, p.services.Settings.Self.Rack
+	if p.Kind != reconfig.KindFailover || !nodes.IsInDoubt() || nodes.GetPeer(candidate).Member.Rack != rack {
+		return false
+	}
+	failed := nodes.GetPeer(p.Failed.ID)
+	return failed.Member.Rack != rack && !failed.IsRefused() && p.services.Now.Running.Sub(p.StartedAt) < sameRackDelay
 }
 
 // isProtectionLost reports whether a session without a candidate has waited long enough,

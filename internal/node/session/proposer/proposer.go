@@ -19,6 +19,8 @@ import (
 const (
 	// protectionTimeout is how long a session waits for a buddy before it fails.
 	protectionTimeout = 2 * time.Second
+	// sameRackDelay lets a member outside a rack with a lossy uplink take over first.
+	sameRackDelay = time.Second
 	// maxCreateRejections bounds the round trips before a creation is refused.
 	maxCreateRejections = 4
 	// tailSize is the end of a running turn's log that its failover's Prepare carries. A
