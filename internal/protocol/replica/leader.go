@@ -183,8 +183,11 @@ func (l *Leader) SendAppend(now clock.Time, checkpoint *wire.Checkpoint, heldBlo
 	}
 }
 
+// followsStream reports whether a turn is streaming whose request standby has been sent. Short
+// turns thus still share their batches.
 func (l *Leader) followsStream(standby *Progress) bool {
-	return standby.hasSent && l.config.Log.IsStreaming()
+	log := l.config.Log
+	return standby.hasSent && log.IsStreaming() && standby.sentLength >= log.GetLastTurn().End
 }
 
 // isBehind reports whether the committed position has other blocks than the last batch for
