@@ -30,8 +30,8 @@ const DefaultPeerPort = "2380"
 const (
 	// A failover that coincides with the loss of the leader waits for an
 	// election, which starts after one to two election timeouts.
-	heartbeatIntervalMs = 20
-	electionTimeoutMs   = 200
+	heartbeatIntervalMs = 30
+	electionTimeoutMs   = 300
 	// compactionInterval is how often history is discarded, and its minimum age.
 	compactionInterval = 3 * time.Minute
 	// compactionStepDelay separates the steps of a compaction, which visits every

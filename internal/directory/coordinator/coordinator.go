@@ -22,7 +22,7 @@ import (
 
 // transferTimeout bounds the transfer of leadership at a stop, which cannot
 // succeed without a quorum.
-const transferTimeout = 3 * electionTimeoutMs * time.Millisecond
+const transferTimeout = 2 * electionTimeoutMs * time.Millisecond
 
 // Coordinator is one etcd member. Its methods are safe for concurrent use.
 type Coordinator struct {

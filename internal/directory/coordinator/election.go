@@ -18,7 +18,7 @@ import (
 const (
 	// campaignInterval separates the survivors' campaigns, so that they do not split the
 	// vote. The first fails if its log is behind.
-	campaignInterval = 3 * heartbeatIntervalMs * time.Millisecond
+	campaignInterval = 2 * heartbeatIntervalMs * time.Millisecond
 	// A killed process can accept one more connection, so dialBurst dials need no interval.
 	dialInterval = electionTimeoutMs * time.Millisecond
 	dialBurst    = 4

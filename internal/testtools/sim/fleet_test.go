@@ -35,7 +35,7 @@ const (
 	// faultInterval is the least time between two faults.
 	faultInterval = 2 * time.Second
 	// electionDuration is twice the election timeout of a coordinator: the longest without a split vote.
-	electionDuration = 400 * time.Millisecond
+	electionDuration = 600 * time.Millisecond
 )
 
 // fleet runs one workload with the default settings, and measures its streams. It implements observer.
