@@ -146,14 +146,24 @@ func TestTurnsOutgrowMemory(t *testing.T) {
 	runForBuddyCounts(t, []int{1}, config, func(suite *harness.Suite) {
 		suite.Run("all_finish", func(s *harness.Scenario) {
 			expectRebuild(s, func() {
-				// Some node has three of any four sessions, and 14 MiB for each.
-				sessions := startAdmittedStreams(s, 8, shortPrompt, 28000)
-				for _, session := range sessions {
-					session.Turn.ExpectOutcome("length")
-					expectMemoryWithinLimit(s)
+				// Placement is random. In a few rounds, each suspended turn has a member that has
+				// kept its blocks, so none is recomputed.
+				const maxRoundCount = 4
+				for round := 0; round < maxRoundCount && s.SumMetric(rebuiltBlocksMetric, s.Nodes...) == 0; round++ {
+					runLongTurns(s)
 				}
-				s.T.Logf("%d turns finished", len(sessions))
 			})
 		})
 	})
+}
+
+func runLongTurns(s *harness.Scenario) {
+	// Some node has three of any four sessions, and 14 MiB for each.
+	sessions := startAdmittedStreams(s, 8, shortPrompt, 28000)
+	for _, session := range sessions {
+		session.Turn.ExpectOutcome("length")
+		expectMemoryWithinLimit(s)
+	}
+	s.T.Logf("%d turns finished", len(sessions))
+	s.EndSessions()
 }
