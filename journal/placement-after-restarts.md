@@ -21,6 +21,27 @@ ran alternately three times, on three cores. The first crash of each run does no
 
 No standby moves while another of the node's is incomplete, so none does with `--log-only-standbys` or full memory.
 
+## The stall of a returned node
+
+Dense's drain [added 19 ms](dense-pauses.md), and we suspected the handovers, etcd or the processor count. All three
+guesses were wrong. The longest gaps came in the second after the drained node's exit, and not after a run's first drain. In a profile, the
+node that had returned from the previous fault was busy for up to 350 ms without a break. Every owner had selected it as a
+standby, and each log costs about 3 ms: half for the keys of its blocks, the rest for indexing and page faults. Logs of running
+sessions were limited only for each source, so tokens queued behind up to eight of them.
+
+`tandem bench --workload dense --nodes 6 --streams 660 --fault drain --faults 4` ran alternately on eight cores. Each row
+adds to the one above.
+
+| Change | Added ms; semicolons separate runs | Median |
+|---|---|---|
+| None | 3, 9, 11, 8; 14, 13, 26, 6; 6, 8, 31, 12 | 10 |
+| A context's unshared keys are appended in one loop: 1.3 ms instead of 2.0 | 2, 6, 14, 8; 7, 12, 6, 14 | 8 |
+| **These logs share the limit of four requests that repair has** | 3, -1, 1, 1; 3, 6, 9, 3; 3, 8, 7, 23 | 3 |
+| A limit of two; not kept | 7, 2, 9, 28; 7, 0, 14, 6 | 7 |
+
+Standbys were complete after 4.2 to 4.5 s in the first three rows. A crash added a median of 15 ms before and 11 after.
+The price is that two silent sources can hold all four requests for 600 ms, and delay a turn's long input.
+
 ## Idle sessions in a rolling restart
 
 With full memory, [prefill was 1.25 to 1.94 times the minimum](prefix-lookup.md#full-memory). Real runs were too

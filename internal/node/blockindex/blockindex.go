@@ -80,7 +80,8 @@ type Index struct {
 
 // New returns an empty Index, which calls release for each block that it no longer holds.
 func New(tokensPerBlock int, release func(blockstore.Handle)) *Index {
-	return &Index{tokensPerBlock: tokensPerBlock, release: release, chains: map[wire.BlockKey]*chain{}}
+	hashInput := make([]byte, len(wire.BlockKey{})+tokensPerBlock*wire.TokenSize)
+	return &Index{tokensPerBlock: tokensPerBlock, release: release, chains: map[wire.BlockKey]*chain{}, hashInput: hashInput}
 }
 
 // ComputeRootKey returns the start of a key chain. Blocks with different roots are never shared.
@@ -100,30 +101,46 @@ func (x *Index) ExtendList(list *List, root wire.BlockKey, tokens []uint32) {
 		key = x.GetKey(list, list.length-1)
 	}
 	for blockCount := len(tokens) / x.tokensPerBlock; list.length < blockCount; {
-		x.hashInput = append(x.hashInput[:0], key[:]...)
-		for _, token := range tokens[list.length*x.tokensPerBlock:][:x.tokensPerBlock] {
-			x.hashInput = binary.LittleEndian.AppendUint32(x.hashInput, token)
+		listedCount := x.totals.Listed
+		key = x.computeKey(key, tokens, list.length)
+		x.AppendKey(list, key)
+		if x.totals.Listed > listedCount && list.length < blockCount {
+			x.extendUnshared(list, key, tokens)
 		}
-		digest := sha256.Sum256(x.hashInput)
-		key = wire.BlockKey(digest[:])
-		x.appendKey(list, key, blockCount-list.length)
 	}
 }
 
-// AppendKey adds one block to list. key must follow the list's last key.
-func (x *Index) AppendKey(list *List, key wire.BlockKey) { x.appendKey(list, key, 1) }
+// extendUnshared is ExtendList for a list that ends with key, which no other list has.
+func (x *Index) extendUnshared(list *List, key wire.BlockKey, tokens []uint32) {
+	c := list.spans[len(list.spans)-1].chain
+	addedCount := len(tokens)/x.tokensPerBlock - list.length
+	if len(c.entries)+addedCount > cap(c.entries) {
+		c.entries = slices.Grow(c.entries, addedCount+addedCount/spareDivisor)
+		c.handles = slices.Grow(c.handles, cap(c.entries)-len(c.handles))
+	}
+	for range addedCount {
+		key = x.computeKey(key, tokens, list.length)
+		x.appendEntry(c, key)
+		list.length++
+	}
+	x.moveEnd(list)
+}
 
-// appendKey is AppendKey for the first of addedCount blocks.
-func (x *Index) appendKey(list *List, key wire.BlockKey, addedCount int) {
+// computeKey returns the key of the block at index of tokens, which follows previous.
+func (x *Index) computeKey(previous wire.BlockKey, tokens []uint32, index int) wire.BlockKey {
+	input := append(x.hashInput[:0], previous[:]...)
+	for _, token := range tokens[index*x.tokensPerBlock:][:x.tokensPerBlock] {
+		input = binary.LittleEndian.AppendUint32(input, token)
+	}
+	digest := sha256.Sum256(input)
+	return wire.BlockKey(digest[:])
+}
+
+// AppendKey adds one block to list. key must follow the list's last key.
+func (x *Index) AppendKey(list *List, key wire.BlockKey) {
 	c := x.selectChain(list, key)
 	if c.start+len(c.entries) == list.length {
-		if len(c.entries)+addedCount > cap(c.entries) {
-			c.entries = slices.Grow(c.entries, addedCount+addedCount/spareDivisor)
-			c.handles = slices.Grow(c.handles, cap(c.entries)-len(c.handles))
-		}
-		c.entries = append(c.entries, entry{key: key})
-		c.handles = append(c.handles, 0)
-		x.totals.Listed++
+		x.appendEntry(c, key)
 	}
 	list.length++
 	if c.start < list.length-1 {

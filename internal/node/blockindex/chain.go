@@ -37,6 +37,12 @@ type span struct {
 
 func (s span) getLastEntry() *entry { return &s.entries[s.end-s.start-1] }
 
+func (x *Index) appendEntry(c *chain, key wire.BlockKey) {
+	c.entries = append(c.entries, entry{key: key})
+	c.handles = append(c.handles, 0)
+	x.totals.Listed++
+}
+
 func (x *Index) addSpan(s span, isPinned bool) {
 	s.getLastEntry().endCount++
 	if isPinned {

@@ -16,8 +16,8 @@ const (
 	stallDuration = 3 * time.Second
 	// laneRequests full requests to one source hide the round trip between them.
 	laneRequests = 2
-	// copyRequests is the same for all sources together, at each priority for which no token
-	// waits. Where the network or a processor is slower than the budget, more would only
+	// copyRequests is the same for all sources together, at each priority that copies whole logs
+	// or contexts. Where the network or a processor is slower than the budget, more would only
 	// queue in front of the streams' frames.
 	copyRequests = 4
 )
@@ -102,7 +102,8 @@ func (f *Fetcher) SendRequests(now clock.Time, request RequestFunc) clock.Monoto
 	}
 	balance := f.getBalance(now.Monotonic)
 	isReady := func(l *lane) bool {
-		if l.priority >= wire.TransferRepair && f.priorityBytes[l.priority] > (copyRequests-1)*f.budget.RequestBytes {
+		isCopy := l.priority == wire.TransferLog || l.priority >= wire.TransferRepair
+		if isCopy && f.priorityBytes[l.priority] > (copyRequests-1)*f.budget.RequestBytes {
 			return false
 		}
 		windowBytes := laneRequests * f.budget.RequestBytes

@@ -58,19 +58,20 @@ func TestPausedStreamGetsLogInOneRoundTrip(t *testing.T) {
 	}
 }
 
-func TestCopiesOfLogsStartOneAfterAnother(t *testing.T) {
+func TestFewLogsAreCopiedAtOnce(t *testing.T) {
 	now := clock.Time{Monotonic: clock.Monotonic(time.Hour), Running: clock.Running(time.Hour)}
-	f := NewFetcher(NewBudget(125e6, 256))
-	for source := range wire.MemberID(8) {
-		f.AddDemand(Demand{UID: wire.UID(source), Source: source, Priority: wire.TransferRepair})
-	}
-	var sources []wire.MemberID
-	f.SendRequests(now, func(demand Demand, _ uint64, maxBytes int) (wire.Object, int) {
-		sources = append(sources, demand.Source)
-		return wire.ObjectLog, maxBytes
-	})
-	expected := []wire.MemberID{0, 0, 1, 1}
-	if !slices.Equal(sources, expected) {
-		t.Errorf("requests went to %v, expected %v", sources, expected)
+	for priority, expected := range map[wire.TransferPriority][]wire.MemberID{wire.TransferLog: {0, 1, 2, 3}, wire.TransferRepair: {0, 0, 1, 1}} {
+		f := NewFetcher(NewBudget(125e6, 256))
+		for source := range wire.MemberID(8) {
+			f.AddDemand(Demand{UID: wire.UID(source), Source: source, Priority: priority})
+		}
+		var sources []wire.MemberID
+		f.SendRequests(now, func(demand Demand, _ uint64, maxBytes int) (wire.Object, int) {
+			sources = append(sources, demand.Source)
+			return wire.ObjectLog, maxBytes
+		})
+		if !slices.Equal(sources, expected) {
+			t.Errorf("priority %v: requests went to %v, expected %v", priority, sources, expected)
+		}
 	}
 }
