@@ -46,8 +46,16 @@ A chat turn of 100,000 tokens took 14.2 ms of CPU over all members, and now take
 | The changes to processors and garbage below | 4.2, 4.9, 3.4 (8.0) | 4.3, 5.3, 4.4 (7.2) | 34, 37, 30 (54) |
 
 **Wrong guess:** eight bytes at a time were expected to beat `jsontext` several times. With an escape every 20 bytes, as in
-source code, both reach 0.5 to 0.8 GB/s, so the first row gained nothing. The scanner stays because it decodes in the same
-pass at no further cost, which `jsontext` cannot: one pass replaces three. It is fuzzed against `encoding/json`. No other library was timed.
+source code, both reach 0.5 to 0.8 GB/s, so the first row gained nothing. The scanner's use was that it decoded in the same
+pass, which `jsontext` cannot. No other library was timed.
+
+**That scanner (`4fb9483`, `df65917`) was replaced by `jsontext` again**, so the first table is faster than the present code.
+A parser of untrusted JSON is not particular to Tandem, and the usual turn gained only a millisecond from ours. Without TLS, chat took:
+
+| ms | 128 tools | 100,000 tokens | 1,000,000 tokens |
+|---|---|---|---|
+| Our scanner | 5.1, 5.4, 5.5 | 6.1, 5.5, 5.9 | 42, 40, 40 |
+| `jsontext` | 5.8, 5.4, 5.7 | 8.0, 6.8, 6.9 | 55, 45, 55 |
 
 The packed encoding changed one golden value without a new protocol version, because no release has spoken version 2 or 3.
 

@@ -7,6 +7,7 @@ package jsonbody
 
 import (
 	"bytes"
+	"errors"
 	"unicode/utf8"
 	"unsafe"
 
@@ -28,21 +29,24 @@ const byteOrderMark, whiteSpace = "\ufeff", " \t\r\n"
 
 // body is the state that all values of one request share.
 type body struct {
-	scanner
-	firstError *api.Error
+	content       []byte
+	spans         []span
+	hasWhiteSpace bool
+	firstError    *api.Error
 }
 
 // Parse returns the object in content, and retains content. If content is not one
 // JSON object in UTF-8, the object is empty and GetError returns the cause.
 func Parse(content []byte) *Object {
-	b := &body{scanner: scanner{content: bytes.Trim(bytes.TrimPrefix(content, []byte(byteOrderMark)), whiteSpace)}}
-	b.texts = make([]byte, len(b.content)+wordSize)
+	b := &body{content: bytes.Trim(bytes.TrimPrefix(content, []byte(byteOrderMark)), whiteSpace)}
+	var s scanner
+	err := s.scanContent(b.content)
+	b.spans = s.spans
+	b.hasWhiteSpace = s.compactSize != len(b.content)
 	root := Value{body: b}
-	isValid := b.peekByte() == '{' && utf8.Valid(content) && b.scanValue(0) && b.offset == len(b.content)
-	if !isValid {
+	if err != nil || !root.IsObject() || len(root.getRaw()) < len(b.content) || !utf8.Valid(content) {
 		root.spanIndex = absentIndex
-		b.firstError = b.limitError
-		if b.firstError == nil {
+		if !errors.As(err, &b.firstError) {
 			b.firstError = describeInvalidBody(content)
 		}
 	}
@@ -63,10 +67,15 @@ func (b *body) getRaw(spanIndex int32) jsontext.Value {
 	return b.content[b.spans[spanIndex].start:b.spans[spanIndex].end]
 }
 
-// aliasText returns a decoded string, which keeps all of b.texts in memory.
+// aliasText returns a decoded string, which may keep all of b.content in memory.
 func (b *body) aliasText(spanIndex int32) string {
-	span := &b.spans[spanIndex]
-	return unsafe.String(&b.texts[span.start], span.textEnd-span.start)
+	raw := b.getRaw(spanIndex)
+	text := raw[1 : len(raw)-1]
+	if bytes.IndexByte(text, '\\') >= 0 {
+		// The only possible error is an unpaired surrogate, which has been replaced.
+		text, _ = jsontext.AppendUnquote(make([]byte, 0, len(raw)), raw)
+	}
+	return unsafe.String(unsafe.SliceData(text), len(text))
 }
 
 // Append appends content to buffer as one line of JSON, without HTML escapes.

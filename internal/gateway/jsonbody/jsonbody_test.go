@@ -108,7 +108,8 @@ func FuzzParse(f *testing.F) {
 		}
 		original := bytes.Clone(content)
 		body := Parse(content)
-		if body.body.limitError != nil {
+		_, exceedsLimit := errors.AsType[*api.Error](new(scanner).scanContent(bytes.TrimPrefix(content, []byte(byteOrderMark))))
+		if exceedsLimit {
 			t.Skip("package json has other limits")
 		}
 		actual := convertValue(body.Value)
@@ -161,24 +162,19 @@ func TestStructureLimits(t *testing.T) {
 	}
 }
 
-// Each byte and escape is tried at each position of a word, and at the end of the source.
 func TestUnquotingMatchesStandardLibrary(t *testing.T) {
 	parts := []string{`\u00e9`, `\ud83d\ude42`, `\uD83D`, `\ude42\ud83d`, `\ud83d\u0041`, `\ud83d\ude4`, `\u00g0`, `\u+123`, "é", "\u0080"}
 	for character := range rune(utf8.RuneSelf) {
 		parts = append(parts, string(character), `\`+string(character))
 	}
 	for _, part := range parts {
-		for position := range 2 * wordSize {
-			for _, suffix := range []string{``, `"`, `é"`, strings.Repeat(`long\n`, 30) + `"`} {
-				source := []byte(`"` + strings.Repeat("a", position) + part + suffix)
-				var expected string
-				isValid := json.Unmarshal(source, &expected) == nil
-				actual := make([]byte, len(source)+wordSize)
-				textSize, size := unquoteString(actual, source)
-				actual = actual[:textSize]
-				if isValid != (size == len(source)) || isValid && string(actual) != expected {
-					t.Fatalf("source %q is %q with size %d, expected %q and validity %t", source, actual, size, expected, isValid)
-				}
+		for _, suffix := range []string{``, `"`, `é"`, strings.Repeat(`long\n`, 30) + `"`} {
+			source := `"` + part + suffix
+			var expected string
+			isValid := json.Unmarshal([]byte(source), &expected) == nil
+			value := parseValue(source)
+			if actual := value.GetString(); isValid != (value.GetError() == nil) || actual != expected {
+				t.Fatalf("source %q is %q with error %v, expected %q and validity %t", source, actual, value.GetError(), expected, isValid)
 			}
 		}
 	}

@@ -13,93 +13,64 @@ import (
 const maxNestingDepth = 128
 
 // span locates a value in a body. Its children follow it in the list of spans, up to nextIndex.
-type span struct{ start, end, textEnd, nextIndex int32 }
+type span struct{ start, end, nextIndex int32 }
 
-// scanner validates a JSON text and lists its spans in one pass, so that no level of nesting
-// scans the text again. Its methods report whether the text at offset was valid.
-// journal/request-cost.md compares it with package jsontext.
+// scanner validates a JSON text and lists its spans, so that no level of nesting scans the text again.
 type scanner struct {
-	content []byte
-	offset  int
-	// texts holds each decoded string, from its span's start to its textEnd.
-	texts []byte
+	decoder *jsontext.Decoder
 	// spans has an element for each value and each name, in the order of their starts.
-	spans         []span
-	valueCount    int
-	hasWhiteSpace bool
-	// limitError is set if the text exceeds maxNestingDepth or api.MaxValueCount.
-	limitError *api.Error
+	spans      []span
+	valueCount int
+	// compactSize is the size that the text would have without white space.
+	compactSize int
 }
 
-// peekByte skips white space and returns the next byte, or 0 at the end.
-func (s *scanner) peekByte() byte {
-	for ; s.offset < len(s.content); s.offset++ {
-		character := s.content[s.offset]
-		if character != ' ' && character != '\t' && character != '\r' && character != '\n' {
-			return character
-		}
-		s.hasWhiteSpace = true
-	}
-	return 0
+// scanContent returns an *api.Error if content exceeds maxNestingDepth or api.MaxValueCount.
+func (s *scanner) scanContent(content []byte) error {
+	s.decoder = jsontext.NewDecoder(bytes.NewBuffer(content), syntaxOptions...)
+	return s.scanValue(0)
 }
 
-func (s *scanner) scanByte(expected byte) bool {
-	if s.peekByte() != expected {
-		return false
-	}
-	s.offset++
-	return true
-}
-
-func (s *scanner) scanValue(depth int) (isValid bool) {
-	first, index := s.peekByte(), len(s.spans)
+func (s *scanner) scanValue(depth int) (err error) {
+	index := len(s.spans)
 	if index == cap(s.spans) {
 		s.spans = append(make([]span, 0, 3*index+32), s.spans...) // append alone would copy a large index five times.
 	}
-	s.spans = append(s.spans, span{start: int32(s.offset)})
-	switch first {
-	case '{':
-		isValid = s.scanChildren('}', depth+1)
-	case '[':
-		isValid = s.scanChildren(']', depth+1)
-	case '"':
-		textSize, size := unquoteString(s.texts[s.offset:], s.content[s.offset:])
-		s.spans[index].textEnd = int32(s.offset + textSize)
-		s.offset += size
-		isValid = size > 0
-	default:
-		size := max(bytes.IndexAny(s.content[s.offset:], ",]}"+whiteSpace), 0)
-		isValid = jsontext.Value(s.content[s.offset : s.offset+size]).IsValid()
-		s.offset += size
+	s.spans = append(s.spans, span{})
+	var start int64
+	if kind := s.decoder.PeekKind(); kind == '{' || kind == '[' {
+		start, err = s.scanChildren(depth + 1)
+	} else {
+		var raw jsontext.Value
+		raw, err = s.decoder.ReadValue()
+		start = s.decoder.InputOffset() - int64(len(raw))
+		s.compactSize += len(raw)
 	}
-	s.spans[index].end = int32(s.offset)
-	s.spans[index].nextIndex = int32(len(s.spans))
-	return isValid
+	s.spans[index] = span{start: int32(start), end: int32(s.decoder.InputOffset()), nextIndex: int32(len(s.spans))}
+	return err
 }
 
-func (s *scanner) scanChildren(closingBracket byte, depth int) bool {
+// scanChildren reads an array or an object, and returns its offset.
+func (s *scanner) scanChildren(depth int) (start int64, err error) {
+	bracket, err := s.decoder.ReadToken()
+	isObject := bracket.Kind() == '{'
+	start = s.decoder.InputOffset() - 1
 	if depth > maxNestingDepth {
-		s.limitError = api.NewBodyError("is nested more than %d levels deep at byte offset %d", maxNestingDepth, s.offset)
-		return false
+		return start, api.NewBodyError("is nested more than %d levels deep at byte offset %d", maxNestingDepth, start)
 	}
-	s.offset++
-	for isFirst := true; !s.scanByte(closingBracket); isFirst = false {
-		if !isFirst && !s.scanByte(',') {
-			return false
+	for childCount := 0; err == nil; childCount++ {
+		if kind := s.decoder.PeekKind(); kind == '}' || kind == ']' {
+			s.compactSize += len("[]") + max(childCount-1, 0)
+			_, err = s.decoder.ReadToken()
+			break
 		}
-		s.valueCount++
+		if !isObject || childCount%2 == 0 {
+			s.valueCount++
+		}
 		if s.valueCount > api.MaxValueCount {
-			s.limitError = api.NewError(api.CodeRequestTooLarge, fmt.Sprintf("the request body has more than %d JSON values", api.MaxValueCount))
-			return false
+			return start, api.NewError(api.CodeRequestTooLarge, fmt.Sprintf("the request body has more than %d JSON values", api.MaxValueCount))
 		}
-		if closingBracket == '}' && !s.scanName() {
-			return false
-		}
-		if !s.scanValue(depth) {
-			return false
-		}
+		err = s.scanValue(depth)
 	}
-	return true
+	return start, err
 }
-
-func (s *scanner) scanName() bool { return s.peekByte() == '"' && s.scanValue(0) && s.scanByte(':') }

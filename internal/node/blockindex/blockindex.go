@@ -128,7 +128,8 @@ func (x *Index) extendUnshared(list *List, key wire.BlockKey, tokens []uint32) {
 
 // computeKey returns the key of the block at index of tokens, which follows previous.
 func (x *Index) computeKey(previous wire.BlockKey, tokens []uint32, index int) wire.BlockKey {
-	input := append(x.hashInput[:0], previous[:]...)
+	input := x.hashInput[:0]
+	input = append(input, previous[:]...)
 	for _, token := range tokens[index*x.tokensPerBlock:][:x.tokensPerBlock] {
 		input = binary.LittleEndian.AppendUint32(input, token)
 	}
