@@ -1,6 +1,16 @@
 package prefetch
 
-import "testing"
+import (
+	"testing"
+	"unsafe"
+)
+
+func TestReadRangeReadsEachCacheLine(t *testing.T) {
+	object := [2*cacheLineSize + 8]byte{0: 1, cacheLineSize: 2, 2 * cacheLineSize: 4, 2*cacheLineSize + 7: 8}
+	if sum := readRange(unsafe.Pointer(&object), unsafe.Sizeof(object)); sum != 15 {
+		t.Errorf("sum is %d, expected 15", sum)
+	}
+}
 
 func TestLoadsAcceptEmptyInputsAndDoNotAllocate(t *testing.T) {
 	allocationCount := testing.AllocsPerRun(10, func() {
