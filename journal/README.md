@@ -74,6 +74,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 
 - [CPU per token](cpu-per-token.md) (partly replaced)
 - [Cost of the new core](cost.md)
+- [Frames and wake-ups](wake-ups.md)
 - [The gateway's cost](gateway-cost.md)
 - [The cost of a request](request-cost.md)
 - [Client writes](client-writes.md)
