@@ -88,6 +88,12 @@ func (b *benchmark) measureLeaderLoss(ctx context.Context, name string, signal s
 	if err := b.measureBurst(name, nodesPerRack, func() error { return leader.process.Signal(signal) }); err != nil {
 		return nil, err
 	}
+	survivorIndex := (slices.Index(b.etcd.coordinators, leader) + 1) % coordinatorCount
+	status, err := b.etcd.client.Status(ctx, b.etcd.endpoints[survivorIndex])
+	if err != nil {
+		return nil, err
+	}
+	fmt.Printf("  elections: %d\n", status.RaftTerm-leader.status.RaftTerm)
 	return leader, sleepFor(ctx, outageDuration)
 }
 
