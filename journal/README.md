@@ -111,6 +111,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 
 - [Benchmarks at the customer's density](benchmark-workloads.md)
 - [The load generator](load-generator.md)
+- [Before the run on 2,000 nodes](fleet-preparation.md)
 - [The fleet with 100,000-token contexts](fleet-with-real-logs.md)
 - [Separate machines: what broke at each size](fleet.md) (replaced)
 - [Simulating the fleet](fleet-simulation.md) (replaced)

@@ -37,7 +37,7 @@ On Dense a node's share of all frames is the same at both sizes, 538 and 535 a s
 
 **One run failed.** Agent on 2,000 nodes with 64 KiB blocks never finished its setup. All agents started cold within 20 ms; first tokens took up to 45 s (median 0.2 s), and 7 sessions still lacked a third copy after 52 s. The 9.8 s after the second crash at 200 nodes is probably the link's limit: the new standbys had had only 2 s.
 
-The failure repeats on 400 nodes, with 31 s. Nearly every waiting agent's owner or buddy was using its whole budget, which carries 27,000 tokens of blocks a second. One node owned ten agents with 828,000 tokens, where the mean is one agent. Prefix affinity concentrates them: with shared system prompts, the busiest node got 8 agents and 221 got none; without, 3 and 122. A gateway counts the unknown load of a holder as 0, and load counts turns, not their input. This is not fixed. The setup exempts these inputs from the prefill, which would take longer than the link.
+The failure repeats on 400 nodes, with 31 s. Nearly every waiting agent's owner or buddy was using its whole budget, which carries 27,000 tokens of blocks a second. One node owned ten agents with 828,000 tokens, where the mean is one agent. Prefix affinity concentrates them: with shared system prompts, the busiest node got 8 agents and 221 got none; without, 3 and 122. A gateway counts the unknown load of a holder as 0, and load counts turns, not their input. A [later entry](fleet-preparation.md#agent) fixes it. The setup exempts these inputs from the prefill, which would take longer than the link.
 
 ## 300,000 sessions
 
@@ -56,7 +56,7 @@ The cutoff now drops packets. etcd serves 20,000 requests a second in one queue,
 
 The first three rows also precede that change. In both rack faults, etcd gets 3 to 4.5 requests for each session that needs one swap, and their queue sets the pause. We did not break them down. The real client sends swaps first, so the model may overstate this. About a tenth of the sessions left the victims while their streams were started. The runs took 23 to 42 minutes and 21 to 26 GB.
 
-**Agent failed its last fault.** With one agent on each of 2,000 nodes, the longest gaps were 34, 34, 156 and 41 ms for the first four. During the loss of the rack with the leader, one client's wait exceeded 3 s. It had begun before that fault, so it may be the prefill of a long input; we did not examine it. The flags are `-fleet agent -fleet-nodes 2000 -fleet-racks 50 -fleet-sessions 1 -fleet-stalled 0`.
+**Agent failed its last fault.** With one agent on each of 2,000 nodes, the longest gaps were 34, 34, 156 and 41 ms for the first four. During the loss of the rack with the leader, one client's wait exceeded 3 s. It had begun before that fault, so it may be the prefill of a long input; [it was](fleet-preparation.md#agent). The flags are `-fleet agent -fleet-nodes 2000 -fleet-racks 50 -fleet-sessions 1 -fleet-stalled 0`.
 
 ## What 10,000 nodes need
 
@@ -70,7 +70,7 @@ Computed, for 250 racks, 500 gateways and 1.5 million streams.
 | Watch events of a rolling restart | 8 million | 200 million | Watches through a proxy, or cells |
 | Lease renewals | 2,100 a second | 10,500 a second | Cells |
 | Records of running sessions | 300,000 | 1.5 million | Cells, or records divided by key among several etcd clusters |
-| Creates for Agent, at 30,000 turns a second for each 2,000 nodes, of which 9% start a session or a branch | 2,700 a second | 13,500 a second | Already above the 2,000 measured. Branches should stay in their parent's record. |
+| Creates for Agent, at 30,000 turns a second for each 2,000 nodes, of which 9% start a session or a branch | 2,700 a second | 13,500 a second | Cells; [one machine](etcd-rack-burst.md) reached 7,000 to 15,100. Branches should stay in their parent's record. |
 | A gateway's peers on Agent | Up to 2,000 | Up to 10,000 | Cells, or a front end that routes by conversation |
 
 The simplest design is five independent cells of 2,000 nodes, each with its own etcd, and a front end that selects the cell by tenant.
