@@ -75,6 +75,7 @@ func startRepair(s *harness.Scenario) (session *harness.Session, pair, others []
 	})
 	s.Kill(members[1])
 	waitForBlock()
+	s.WaitUntilReplaced(members[1])
 	return session, pair, s.ListOtherNodes(members[1], pair[0], pair[1])
 }
 
