@@ -30,19 +30,22 @@ func (d delay) getRemainder(now clock.Monotonic) time.Duration {
 	return d.duration * max(historyDuration-now.Sub(d.endedAt), 0) / historyDuration
 }
 
-// jitterHistory holds the longest recent delays that do not overlap, longest first, and only
-// one for each peer. See journal/cpu-contention.md.
+// jitterHistory holds the longest recent delays that do not overlap, longest first, and never
+// only those of one peer. See journal/cpu-contention.md.
 type jitterHistory [recurrenceCount]delay
 
 func (h *jitterHistory) recordDelay(now clock.Monotonic, duration time.Duration, peer *Peer) {
 	if duration == 0 || duration >= maxJitter {
 		return
 	}
-	index := slices.IndexFunc(h[:], func(other delay) bool {
-		return now.Sub(other.endedAt) < duration || peer != nil && other.peer == peer
-	})
+	index := slices.IndexFunc(h[:], func(other delay) bool { return now.Sub(other.endedAt) < duration })
 	if index < 0 {
 		index = len(h) - 1
+	}
+	if peer != nil && h.countDelaysOf(peer) == len(h)-1 {
+		for h[index].peer != peer {
+			index = (index + len(h) - 1) % len(h)
+		}
 	}
 	if duration > h[index].getRemainder(now) {
 		h[index] = delay{peer, duration, now}
@@ -50,14 +53,21 @@ func (h *jitterHistory) recordDelay(now clock.Monotonic, duration time.Duration,
 	slices.SortFunc(h[:], func(a, b delay) int { return cmp.Compare(b.getRemainder(now), a.getRemainder(now)) })
 }
 
-// getJitter returns the longest recent delay. It ignores that of one other peer, because a single
+func (h *jitterHistory) countDelaysOf(peer *Peer) (count int) {
+	for _, entry := range h {
+		if entry.peer == peer {
+			count++
+		}
+	}
+	return count
+}
+
+// getJitter returns the longest recent delay. It ignores those of one other peer, because a single
 // node's stalls say nothing about the rest.
 func (p *Peer) getJitter() time.Duration {
-	now, shared := p.detector.now.Monotonic, p.detector.jitter[0]
-	if shared.peer != nil {
-		shared = p.detector.jitter[1]
-	}
-	return max(p.jitter[0].getRemainder(now), shared.getRemainder(now))
+	now, shared := p.detector.now.Monotonic, p.detector.jitter[:]
+	index := slices.IndexFunc(shared, func(entry delay) bool { return entry.peer == nil || entry.peer != shared[0].peer })
+	return max(p.jitter[0].getRemainder(now), shared[index].getRemainder(now))
 }
 
 // GetContentionDelay returns for how long the peer may fail to answer although it works, because of
