@@ -80,7 +80,10 @@ func (o *owner) stop(staysOwner bool) (followers []wire.MemberID) {
 	s := o.session
 	o.redirectCalls()
 	// The gateway reports a lost session's turn, because only it knows what was delivered.
-	if failure := s.record.Failure; failure != "" && failure != wire.CodeSessionLost {
+	// Only an owner deletes a session, so another node's deletion shows that it had taken over.
+	failure := s.record.Failure
+	wasReplaced := failure == wire.CodeSessionDeleted && (s.change == nil || s.change.GetNext().Failure != failure)
+	if failure != "" && failure != wire.CodeSessionLost && !wasReplaced {
 		// The former owner may have committed and reported all that the epoch started with.
 		s.reporter.ReportUnfinishedTurn(&o.usage, max(s.committedLength, o.startLength), failure)
 	}

@@ -70,3 +70,24 @@ func TestSlowPathIsAvoided(t *testing.T) {
 		t.Error(result.Violation)
 	}
 }
+
+// TestReplacedOwnerReportsNoUsage deletes sessions while their former owner is cut off.
+func TestReplacedOwnerReportsNoUsage(t *testing.T) {
+	w := newSlowLinkWorld(0, 10)
+	result := w.execute(func() {
+		w.startCluster()
+		ownerID := w.startStreams(20)[0].Owner
+		involvesOwner := func(from, to *wire.Member, _ channel) bool { return from.ID == ownerID || to.ID == ownerID }
+		w.faults.count++
+		w.network.faults = append(w.network.faults, networkFault{matches: involvesOwner, end: w.now + 4*time.Second, loss: 1})
+		w.runFor(2 * time.Second)
+		for index := range 20 {
+			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationDelete, Key: fmt.Sprint("key-", index)})
+		}
+		w.runFor(10 * time.Second)
+	})
+	recordCount := w.counts["event turn_finished session_deleted"]
+	if result.Violation != nil || recordCount != 20 {
+		t.Errorf("%d usage records, expected 20; violation %v", recordCount, result.Violation)
+	}
+}
