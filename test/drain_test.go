@@ -73,8 +73,7 @@ func TestDrainCopiesFirst(t *testing.T) {
 // TestDrainWithCompleteStandby withholds all blocks. The drain must end before the lag
 // bound stops a stream, with full protection throughout.
 func TestDrainWithCompleteStandby(t *testing.T) {
-	// With the default timeout, a stall of the machine can cost the standby its role.
-	config := newFullSizeConfig("--suspect-timeout=2s")
+	config := newFullSizeConfig()
 	config.WorkerCount = -1
 	runForBuddyCounts(t, []int{1}, config, func(suite *harness.Suite) {
 		for roleIndex, role := range roles {

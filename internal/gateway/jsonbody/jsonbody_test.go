@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -177,5 +179,24 @@ func TestUnquotingMatchesStandardLibrary(t *testing.T) {
 				t.Fatalf("source %q is %q with error %v, expected %q and validity %t", source, actual, value.GetError(), expected, isValid)
 			}
 		}
+	}
+}
+
+func TestPathDoesNotVisitOtherElements(t *testing.T) {
+	countAllocations := func(elementCount int) float64 {
+		elements := slices.Collect(parseValue("[" + strings.Repeat("0,", elementCount) + "0]").ListElements("an array"))
+		return testing.AllocsPerRun(3, func() { elements[0].GetPath() })
+	}
+	if actual, expected := countAllocations(10_000), countAllocations(1); actual != expected {
+		t.Errorf("GetPath has %v allocations in a long array, expected %v", actual, expected)
+	}
+}
+
+func TestPathDoesNotAliasBody(t *testing.T) {
+	content := []byte(`{"option":1}`)
+	path := maps.Collect(Parse(content).ListUnreadFields())["option"].GetPath()
+	clear(content)
+	if path != "option" {
+		t.Errorf("path is %q after the body was cleared", path)
 	}
 }

@@ -47,7 +47,8 @@ func (o *Object) ListUnreadFields() iter.Seq2[string, Value] {
 			if field.isRead {
 				continue
 			}
-			if o.GetError() != nil || !yield(strings.Clone(field.name), Value{body: o.body, parent: &o.Value, name: field.name, spanIndex: field.spanIndex}) {
+			name := strings.Clone(field.name) // the caller may keep it, or the value's path
+			if o.GetError() != nil || !yield(name, Value{body: o.body, parent: &o.Value, name: name, spanIndex: field.spanIndex}) {
 				return
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"iter"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -22,9 +21,10 @@ const maxExactFloat = 1 << 53
 // strings and bytes do not refer to the body's memory, except for AliasString.
 type Value struct {
 	body *body
-	// parent is nil for the whole body. name applies unless it is an array.
+	// parent is nil for the whole body. index applies if it is an array, and name otherwise.
 	parent *Value
 	name   string
+	index  int32
 	// spanIndex is absentIndex for an absent field.
 	spanIndex int32
 }
@@ -37,8 +37,7 @@ func (v Value) GetPath() string {
 	case v.parent == nil || v.parent.parent == nil:
 		return v.name
 	case v.parent.IsArray():
-		index := slices.Index(v.parent.appendChildren(nil, '[', ""), v.spanIndex)
-		return v.parent.GetPath() + "[" + strconv.Itoa(index) + "]"
+		return v.parent.GetPath() + "[" + strconv.Itoa(int(v.index)) + "]"
 	default:
 		return v.parent.GetPath() + "." + v.name
 	}
@@ -200,8 +199,8 @@ func (v Value) GetObjectJSON() json.RawMessage {
 // describes the valid types in the refusal of another one.
 func (v Value) ListElements(expectedType string) iter.Seq[Value] {
 	return func(yield func(Value) bool) {
-		for _, child := range v.appendChildren(nil, '[', expectedType) {
-			if v.GetError() != nil || !yield(Value{body: v.body, spanIndex: child, parent: &v}) {
+		for index, child := range v.appendChildren(nil, '[', expectedType) {
+			if v.GetError() != nil || !yield(Value{body: v.body, spanIndex: child, parent: &v, index: int32(index)}) {
 				return
 			}
 		}

@@ -8,6 +8,19 @@ import (
 
 var allocation []byte
 
+func TestAdjustPercentKeepsMinimum(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	AdjustPercent(ctx, func(Sample) int {
+		cancel()
+		return 0
+	})
+	if actual := debug.SetGCPercent(100); actual != percentStep {
+		t.Errorf("GOGC is %d, expected %d", actual, percentStep)
+	}
+}
+
 func TestAdjustPercentSamplesAllocationsAndRoundsDown(t *testing.T) {
 	const allocationSize = 1 << 20
 	defer debug.SetGCPercent(debug.SetGCPercent(150))

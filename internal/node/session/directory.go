@@ -57,10 +57,15 @@ func (s *Session) HandleProbeResult(id uint64, err error) {
 		return
 	}
 	s.directoryCall = 0
-	if s.change != nil {
-		s.change.SkipsRead = err == nil
-	}
 	s.QueueReview()
+	if s.change == nil {
+		return
+	}
+	if err != nil {
+		s.continueChange(&wire.DirectoryResult{ID: id, Err: err})
+		return
+	}
+	s.change.SkipsRead = true
 }
 
 // HandleDirectoryResult takes the result of the session's request.
