@@ -30,6 +30,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A second observer for silence](second-observer.md)
 - [Contention, starvation and connections that trickle](cpu-contention.md)
 - [Slow and lossy nodes](slow-nodes.md)
+- [Pauses on lossy links and after cutoffs](lossy-links.md)
 - [Splits with a bridge](relays.md)
 - [Fencing a delayed create](create-guard.md)
 - [False suspicions and stalls](false-suspicion.md) (partly replaced)

@@ -1,5 +1,7 @@
 # Slow and lossy nodes
 
+> **Partly replaced** by [lossy-links.md](lossy-links.md): paths are scored ten times a second, and buddies take over.
+
 ## Problem
 
 A node with 10% packet loss or a 20 Mbit/s link still answers pings, so it kept getting sessions.
