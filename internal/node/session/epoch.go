@@ -32,6 +32,11 @@ func (s *Session) ObserveRecord(record wire.Record) {
 	if formerOwner != nil {
 		notified = append(notified, formerOwner.stop(hasWon && record.Owner == n.Settings.Self.ID)...)
 	}
+	if s.role == wire.RoleBuddy && record.Failure == wire.CodeSessionDeleted && n.Peers.GetPeer(previous.Owner).IsRefused() {
+		// The owner may have crashed between its swap and its usage record.
+		cursor := telemetry.UsageCursor{TurnIndex: s.log.CountTurns() - 1, IsUnclaimed: s.log.CountEvents() == 0}
+		s.reporter.ReportUnfinishedTurn(&cursor, s.log.GetLength(), record.Failure)
+	}
 	// A swap of the node may have started an epoch that record has already replaced.
 	if formerOwner != nil || formerChange != nil || record.Owner == n.Settings.Self.ID {
 		s.announceRecord(append(notified, s.lastStandby))

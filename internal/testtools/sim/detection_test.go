@@ -91,3 +91,23 @@ func TestReplacedOwnerReportsNoUsage(t *testing.T) {
 		t.Errorf("%d usage records, expected 20; violation %v", recordCount, result.Violation)
 	}
 }
+
+// TestBuddyReportsUsageOfDeletedTurn crashes an owner before it learns that its deletion has succeeded.
+func TestBuddyReportsUsageOfDeletedTurn(t *testing.T) {
+	w := newSlowLinkWorld(0, 10)
+	result := w.execute(func() {
+		w.startCluster()
+		owner := w.processes[w.startStreams(1)[0].Owner].node
+		w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationDelete, Key: "key-0"})
+		for w.directory.records["key-0"].UID != 0 {
+			w.runFor(time.Microsecond)
+		}
+		w.faults.count++
+		owner.terminate(false)
+		w.runFor(10 * time.Second)
+	})
+	recordCount := w.counts["event turn_finished session_deleted"]
+	if result.Violation != nil || recordCount != 1 {
+		t.Errorf("%d usage records, expected 1; violation %v", recordCount, result.Violation)
+	}
+}
