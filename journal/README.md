@@ -114,6 +114,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [The load generator](load-generator.md)
 - [Before the run on 2,000 nodes](fleet-preparation.md)
 - [The fleet with 100,000-token contexts](fleet-with-real-logs.md)
+- [Flat memory over 90 minutes](flat-memory.md)
 - [Separate machines: what broke at each size](fleet.md) (replaced)
 - [Simulating the fleet](fleet-simulation.md) (replaced)
 - [Measurements of the first release](release-measurements.md) (replaced)

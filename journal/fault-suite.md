@@ -353,3 +353,19 @@ Two changes pay for that. The namespace tests run in up to three processes, 168 
 PyTorch gets one thread: 133 s of CPU instead of 1,044, and the same wall time.
 
 With every check in sequence, the whole run took 24 minutes on 19 cores, too close to its limit of 30. The two checks with real models therefore run beside the four with other clients again. Each of them keeps about one core busy.
+
+## Thirteen runs on two cores
+
+`go test -count=1 ./...` ran in fresh clones of 13 commits from c50da92 to 303eedb, on two CPUs. Twelve passed, in 398 to 632 s, most of them beside other tests on the same CPUs. One failed while a second fault suite and the caching tests ran there too: copying a prompt's 25 MB through the proxies delayed two first tokens to 3.5 and 3.7 s, and the simulator exceeded Go's timeout of 10 minutes. We changed neither limit.
+
+Repetitions of single tests found more. Some ran while a script stopped the test process and a quarter of the members for 200 ms every 1 to 4 s.
+
+| Failure | Runs | Cause | Change |
+|---|---|---|---|
+| `TestSuccessorLoss`: the new buddy was an empty node | 2 of 80 cutoffs | The complete standby had been suspected seconds before, and a failover preferred any reliable node | A fix in the product: a past suspicion does not count against the standby. 0 of 160 since. |
+| The same test, with the standby in repair; `TestDrainWithCompleteStandby`: another new buddy | Once; 1 of 150 | A standby counts as complete while it lacks up to 16 blocks, which these tests delay or withhold. It lacked 1 to 15 in 49 of 240 samples (inferred from that and the code). | Both wait until it has the whole prompt. No expectation changed. |
+| `TestDrainWithCompleteStandby` with stalls | 2 of 50 | A suspected standby loses its role | It runs with `--suspect-timeout=2s`, because it tests no detection. 0 of 250 with both changes. |
+| `TestTurnsOutgrowMemory`: no rebuild | Once | Handovers to complete copies replaced the rebuilds | It repeats its turns, at most four times, until one is rebuilt. Two nodes that both hold longer turns would force that, but admit none of them. |
+| `TestInexactRebuild`: an idle session was lost | 1 of 7 | Two kills came 132 ms apart, and idle sessions react after 150 ms | The second fault waits until no record names the first node |
+
+At 4d90048, both demos passed with binaries from `go install github.com/caldera-inference/tandem/cmd/...@main`, which git's `insteadOf` pointed at a local repository. The one with SmolLM2 then needs `--llama-library`, and its error says so.

@@ -98,4 +98,4 @@ At daa02d9, three of six nodes and both gateways ran throughout, while the other
 | Gateway, mean | 7; 10; 14 | 46; 49; 54 | 78 to 88 | 59 to 69 |
 | Coordinator | 13; 13; 14 | 93; 86; 77 | 86 | 26 |
 
-Memory was not yet flat. In the heap profiles of the first hour, the largest growth was in structures that have a bound but had not reached it: a node's prefix hints (100 MB) and the peak size of its block index, a gateway's record cache (131,072 records), and the event history of both (32,768 of each kind).
+Memory was not yet flat. In the heap profiles of the first hour, the largest growth was in structures that have a bound but had not reached it: a node's prefix hints (100 MB) and the peak size of its block index, a gateway's record cache (131,072 records), and the event history of both (32,768 of each kind). [flat-memory.md](flat-memory.md) has the remedies and the next run.
