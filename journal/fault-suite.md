@@ -364,7 +364,7 @@ Repetitions of single tests found more. Some ran while a script stopped the test
 |---|---|---|---|
 | `TestSuccessorLoss`: the new buddy was an empty node | 2 of 80 cutoffs | The complete standby had been suspected seconds before, and a failover preferred any reliable node | A fix in the product: a past suspicion does not count against the standby. 0 of 160 since. |
 | The same test, with the standby in repair; `TestDrainWithCompleteStandby`: another new buddy | Once; 1 of 150 | A standby counts as complete while it lacks up to 16 blocks, which these tests delay or withhold. It lacked 1 to 15 in 49 of 240 samples (inferred from that and the code). | Both wait until it has the whole prompt. No expectation changed. |
-| `TestDrainWithCompleteStandby` with stalls | 2 of 50 | A suspected standby loses its role | It runs with `--suspect-timeout=2s`, because it tests no detection. 0 of 250 with both changes. |
+| `TestDrainWithCompleteStandby` with stalls | 2 of 50 | A suspected standby loses its role | `--suspect-timeout=2s` gave 0 of 250, but a review rejected that as a change of timing. Not fixed: such a drain makes a whole copy. |
 | `TestTurnsOutgrowMemory`: no rebuild | Once | Handovers to complete copies replaced the rebuilds | It repeats its turns, at most four times, until one is rebuilt. Two nodes that both hold longer turns would force that, but admit none of them. |
 | `TestInexactRebuild`: an idle session was lost | 1 of 7 | Two kills came 132 ms apart, and idle sessions react after 150 ms | The second fault waits until no record names the first node |
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"strings"
 	"sync"
@@ -26,6 +27,8 @@ const (
 	// MaxValueCount bounds the elements and fields of a body, and so the heap of any JSON decoder.
 	MaxValueCount = 1 << 18
 
+	// maxDiscardedSize bounds what is read of a body after its refusal.
+	maxDiscardedSize = 4 * MaxBodySize
 	// decodedValueSize is the memory that a body is charged for each JSON value.
 	decodedValueSize = 64
 	// unchargedBodySize is exempt from the charge, so that a tenant's large requests
@@ -153,4 +156,12 @@ func estimateValueCount(content []byte) int {
 // NewBodyError returns a refusal whose message starts with "the request body".
 func NewBodyError(format string, arguments ...any) *Error {
 	return NewError(wire.CodeInvalidRequest, "the request body "+fmt.Sprintf(format, arguments...))
+}
+
+// discardBody follows a complete response, and ends at RequestTimeout at the latest. Many clients
+// read nothing until they have sent the body, and would otherwise report a reset connection.
+func discardBody(writer http.ResponseWriter, request *http.Request) {
+	if http.NewResponseController(writer).Flush() == nil {
+		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedSize)
+	}
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -72,8 +73,13 @@ type ErrorFormat func(err *Error, buffer []byte) []byte
 // anything else before, except Service.Call.
 func (s *Service) NewHandler(handle HandlerFunc, errorFormat ErrorFormat) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if err := s.serveRequest(writer, request, handle); err != nil {
-			s.WriteRefusal(writer, request, err, errorFormat)
+		err := s.serveRequest(writer, request, handle)
+		if err == nil {
+			return
+		}
+		s.WriteRefusal(writer, request, err, errorFormat)
+		if err.Code == CodeRequestTooLarge {
+			discardBody(writer, request)
 		}
 	})
 }
@@ -92,8 +98,10 @@ func (s *Service) WriteRefusal(writer http.ResponseWriter, request *http.Request
 	if err.Status == http.StatusUnsupportedMediaType {
 		header.Set("Accept-Encoding", supportedEncodings)
 	}
+	body := append(errorFormat(err, nil), '\n')
+	header.Set("Content-Length", strconv.Itoa(len(body)))
 	writer.WriteHeader(err.Status)
-	_, _ = writer.Write(append(errorFormat(err, nil), '\n')) // Fails only if the client has disconnected.
+	_, _ = writer.Write(body) // Fails only if the client has disconnected.
 }
 
 // CountRefusal records a refusal in the metrics and the debug log. It omits the
@@ -127,6 +135,7 @@ func (s *Service) serveRequest(writer http.ResponseWriter, httpRequest *http.Req
 	request.Request = httpRequest.WithContext(context.WithValue(httpRequest.Context(), requestKey{}, request))
 	defer request.ReleaseContent()
 	if request.ContentLength > MaxBodySize {
+		writer.Header().Set("Connection", "close")
 		return NewError(CodeRequestTooLarge, "")
 	}
 	request.Content, refusal = request.charge.readAll(request.Body, "could not be read")

@@ -1,12 +1,14 @@
 package api
 
 import (
+	"bufio"
 	"bytes"
 	"compress/gzip"
 	"compress/zlib"
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -189,5 +191,24 @@ func TestReaderLimitsWithoutQuotas(t *testing.T) {
 	counts = append(counts, addReaders("/b"))
 	if fmt.Sprint(counts) != "[1004 4 1]" {
 		t.Errorf("admitted reader counts are %v, expected [1004 4 1]", counts)
+	}
+}
+
+func TestRefusalReachesClientThatWritesFirst(t *testing.T) {
+	server := httptest.NewServer(newTestServer(t, echoContent).handler)
+	defer server.Close()
+	connection, err := net.Dial("tcp", server.Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	request := newPost(busyKey, newBody(MaxBodySize+1))
+	request.ContentLength = MaxBodySize + 1
+	if err := request.Write(connection); err != nil {
+		t.Fatal(err)
+	}
+	statusLine, err := bufio.NewReader(connection).ReadString('\n')
+	if !strings.HasPrefix(statusLine, "HTTP/1.1 413") {
+		t.Errorf("status line is %q with error %v, expected 413", statusLine, err)
 	}
 }
