@@ -26,6 +26,8 @@ type conversation struct {
 	path, apiKey string
 	seed         uint64
 	history      []message
+
+	transformRequest func(request) request // Optional.
 }
 
 // answer is the result of one request. inputTokens includes cachedTokens.
@@ -106,6 +108,9 @@ func (v *conversation) buildRequest(model string, maxTokens int) request {
 	}
 	q := request{method: "POST", path: v.path, apiKey: v.apiKey, body: encodeJSON(body)}
 	q.assignRequestID()
+	if v.transformRequest != nil {
+		return v.transformRequest(q)
+	}
 	return q
 }
 

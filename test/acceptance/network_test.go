@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -92,6 +93,20 @@ func requireNamespaces(t *testing.T) {
 // The link, the streams of a node and their contexts are each a tenth of production or less.
 const networkFlags = "--nodes 6 --racks 3 --gateways 2 --link-gbps 1 --cache-timeout 1s "
 
+func runNetworkFaults(t *testing.T, faults []networkFault, workloads []workload) {
+	t.Parallel()
+	c := startBridgedCluster(t, networkFlags)
+	c.registerChecks("no_capacity", "directory_unavailable", "session_deleted")
+	stopLoad := c.startLoad(48, workloads)
+	defer stopLoad()
+	time.Sleep(pauseLimit)
+	for _, f := range faults {
+		c.injectNetworkFault(f)
+	}
+	stopLoad()
+	c.waitForEmptyNodes()
+}
+
 func TestNetworkFaults(t *testing.T) {
 	requireNamespaces(t)
 	for name, faults := range map[string][]networkFault{
@@ -111,17 +126,23 @@ func TestNetworkFaults(t *testing.T) {
 		"throttles":              {newThrottle(0, "100mbit"), newThrottle(1, "20mbit"), newThrottle(2, "5mbit"), newThrottle(3, "1mbit")},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := startBridgedCluster(t, networkFlags)
-			c.registerChecks("no_capacity", "directory_unavailable", "session_deleted")
-			stopLoad := c.startLoad(48, slices.Concat(mixedWorkloads[:6], []workload{runLongStream, runAgentSession}))
-			defer stopLoad()
-			time.Sleep(pauseLimit)
-			for _, f := range faults {
-				c.injectNetworkFault(f)
-			}
-			stopLoad()
-			c.waitForEmptyNodes()
+			runNetworkFaults(t, faults, slices.Concat(mixedWorkloads[:6], []workload{runLongStream, runAgentSession}))
+		})
+	}
+}
+
+// TestRequestsOnFaultyLinks creates, continues and deletes sessions while one node's link is lossy or throttled.
+func TestRequestsOnFaultyLinks(t *testing.T) {
+	requireNamespaces(t)
+	faultsByName := map[string][]networkFault{"throttles": {newThrottle(0, "10mbit"), newThrottle(1, "2mbit"), newThrottle(2, "500kbit"), newThrottle(3, "100kbit")}}
+	for index, percent := range []int{10, 25, 40, 60, 80} {
+		selectMembers := newNodeSelector(fmt.Sprint("node-", index))
+		faultsByName["outbound_loss"] = append(faultsByName["outbound_loss"], newIsolation(selectMembers, percent, 0))
+		faultsByName["inbound_loss"] = append(faultsByName["inbound_loss"], newIsolation(selectMembers, 0, percent))
+	}
+	for name, faults := range faultsByName {
+		t.Run(name, func(t *testing.T) {
+			runNetworkFaults(t, faults, []workload{runLongStream, runShortTurns, runDeleteAndReuse, runDuplicateRequests, runChatCompletion, runResponseChain})
 		})
 	}
 }
