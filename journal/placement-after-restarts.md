@@ -68,3 +68,13 @@ that a branch on a node with a busy link gives up its copy after 200 ms and pref
 
 Moving idle sessions in the background was not built. At 10 Gbit/s, filling a node of 123 GB takes 16 minutes, and
 cached conversations end sooner than that.
+
+## Branches just after a failover
+
+The [independent check](repeat-after-lossy-links.md) saw three branches prefill old tokens within 0.4 s of a crash. One got 10,000 of
+43,696 tokens from the cache. From the logs and the code we inferred two causes, and fixed both without reproducing the runs. The
+new session asked for its parent's blocks in the epoch that the hint had, and the owner refused any other epoch, although only
+logs need that rule. It also asked only the hint's owner, which had crashed, and never the buddy.
+
+One cause probably remains: a branch on its parent's repairing buddy asks for no copy if the buddy has about as much as the hint proves.
+That cost 927 tokens.

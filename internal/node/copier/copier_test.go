@@ -24,7 +24,7 @@ type fixture struct {
 }
 
 func newFixture(missing ...Range) *fixture {
-	f := &fixture{Node: nodetest.NewNode(2), missing: missing}
+	f := &fixture{Node: nodetest.NewNode(3), missing: missing}
 	f.Session = f.AddSession("tenant/id", wire.RoleBuddy)
 	f.StartTurn(1, 40, 1)
 	f.copy = NewCopy(f, f.UID, &f.Log, &f.Blocks)
@@ -117,7 +117,7 @@ func TestSourceDropsABlockThatArrivesTwiceWithTheSameDamage(t *testing.T) {
 	nodetest.RequireEqual(t, "held blocks", source.Blocks.CountHeld(), 3)
 }
 
-func TestDataPassesOnlyWithinAnEpoch(t *testing.T) {
+func TestOnlyBlocksPassBetweenEpochs(t *testing.T) {
 	f := newFixture()
 	for _, chunk := range []wire.Chunk{{UID: 1, Epoch: 2, Data: []byte("other")}, {UID: 1, Epoch: 1, Data: []byte("same")}} {
 		nodetest.RequireEqual(t, "error", f.HandleChunk(2, &chunk), nil)
@@ -132,7 +132,18 @@ func TestDataPassesOnlyWithinAnEpoch(t *testing.T) {
 	}
 	// The first answer extends to the end of the log, and the second ends at the first absent block.
 	f.RequireMessages(t, fmt.Sprintf("2: Chunk UID=1 Epoch=1 Ticket=1 Data=(%d bytes)", f.Log.GetLength()), "2: Chunk UID=1 Epoch=2 Ticket=2")
-	nodetest.RequireEqual(t, "sentBlocks", f.sentBlocks, []wire.BlockHeader{*f.newHeader(0, false), *f.newHeader(1, true), {Ticket: 2, IsLast: true}})
+	expected := []wire.BlockHeader{*f.newHeader(0, false), *f.newHeader(1, true), *f.newHeader(0, false), *f.newHeader(1, true)}
+	expected[2].Ticket = 2
+	expected[3].Ticket = 2
+	nodetest.RequireEqual(t, "sentBlocks", f.sentBlocks, expected)
+}
+
+func TestBuddyDonatesAfterOwnerCrash(t *testing.T) {
+	f := newFixture()
+	donor := wire.Record{UID: 9, Epoch: 5, Owner: 3, Buddies: []wire.MemberID{2}}
+	f.StartDonation(&f.copy, &wire.Request{Donor: donor, DonorBytes: 40, Signature: wire.Signature{Length: 40}})
+	f.Peers.HandleRefused(3)
+	f.requireFetches(t, "2: Fetch UID=9 Epoch=5 Ticket=1 Object=blocks Priority=input Count=40")
 }
 
 func TestDonationEndsWhenAPrefillIsFaster(t *testing.T) {

@@ -16,8 +16,8 @@ const (
 	minDonorShare = 0.25
 )
 
-// donation is the copy of a new session's leading blocks from the owner of another session.
-// It replaces a prefill when that owner is too busy to take the new session itself.
+// donation is the copy of a new session's leading blocks from a member of another session.
+// It replaces a prefill when those members are too busy to take the new session themselves.
 type donation struct {
 	donor wire.Record
 	// The copy ends at deadline, unless more than heldCount blocks are there by then.
@@ -33,10 +33,20 @@ func (c *Copy) HasDonation() bool { return c.donation != nil }
 func (c *Copier) StartDonation(target *Copy, request *wire.Request) {
 	settings, donor, heldCount := c.services.Settings, request.Donor, target.blocks.CountHeld()
 	sharedCount := target.blocks.CountListed() * request.DonorBytes / max(request.Signature.Length, 1)
-	if sharedCount > heldCount+settings.CountLagBlocks() && donor.Exists() && donor.Owner != 0 && donor.Owner != settings.Self.ID {
+	if sharedCount > heldCount+settings.CountLagBlocks() && donor.Exists() && c.selectSource(&donor) != 0 && donor.Owner != settings.Self.ID {
 		target.donation = &donation{donor: donor, deadline: c.services.Now.Running.Add(maxDonorDelay), heldCount: heldCount}
 		c.recipients = append(c.recipients, target)
 	}
+}
+
+// selectSource returns the first other member of donor that is not suspected, or 0.
+func (c *Copier) selectSource(donor *wire.Record) wire.MemberID {
+	for _, id := range donor.ListMembers() {
+		if id != 0 && id != c.services.Settings.Self.ID && !c.services.Peers.IsSuspected(id) {
+			return id
+		}
+	}
+	return 0
 }
 
 // StopDonation ends the donation to target, if any.
@@ -58,7 +68,7 @@ func (c *Copier) ReviewDonation(target *Copy) {
 	earnedSeconds := float64(settings.GetBlockBytes(heldCount-d.heldCount)) / (minDonorShare * settings.Budget.Rate)
 	d.deadline = min(d.deadline.Add(time.Duration(earnedSeconds*float64(time.Second))), now.Add(maxDonorDelay))
 	d.heldCount = heldCount
-	isSlow := now >= d.deadline || c.services.Peers.IsSuspected(d.donor.Owner)
+	isSlow := now >= d.deadline || c.selectSource(&d.donor) == 0
 	if isSlow || heldCount == target.blocks.CountListed() || !target.log.IsRunning() {
 		c.StopDonation(target)
 	}

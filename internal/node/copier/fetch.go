@@ -48,8 +48,8 @@ func NewCopy(session Session, uid wire.UID, log *sessionlog.Log, blocks *memory.
 // listMissingRanges returns a slice that is valid until the next call.
 func (c *Copier) listMissingRanges(target *Copy) []Range {
 	c.ranges = target.session.AppendMissingRanges(c.ranges[:0])
-	if d := target.donation; d != nil {
-		c.ranges = append(c.ranges, Range{d.donor.Owner, wire.ObjectBlocks, wire.TransferInput, target.blocks.CountHeld(), target.blocks.CountListed()})
+	if d := target.donation; d != nil && c.selectSource(&d.donor) != 0 {
+		c.ranges = append(c.ranges, Range{c.selectSource(&d.donor), wire.ObjectBlocks, wire.TransferInput, target.blocks.CountHeld(), target.blocks.CountListed()})
 	}
 	return c.ranges
 }

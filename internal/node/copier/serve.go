@@ -22,7 +22,8 @@ func (c *Copier) HandleCorruptBlock(message *wire.CorruptBlock) {
 
 func (c *Copier) answerFetch(request *transfer.Request) {
 	source, target := c.services.FindCopy(request.UID), c.services.Peers.GetPeer(request.From)
-	if source == nil || source.session.GetEpoch() != request.Epoch { // rule 20
+	// A key identifies a block in any epoch, and a donation may start from an outdated record.
+	if source == nil || (request.Object == wire.ObjectLog && source.session.GetEpoch() != request.Epoch) { // rule 20
 		request.Count = 0
 	}
 	if request.Object == wire.ObjectLog {
