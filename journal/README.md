@@ -105,6 +105,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [Tests of the node's modules](module-tests.md)
 - [Independent check](independent-check.md) (replaced)
 - [Independent check of the new core](independent-check-of-new-core.md)
+- [Repeat of the independent check, after the work on lossy links](repeat-after-lossy-links.md)
 - [Second review: compatibility, assumptions and structure](second-review.md)
 - [Assumptions about etcd, server-sent events and the OpenAI SDK](assumptions.md)
 
