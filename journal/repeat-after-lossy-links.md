@@ -51,3 +51,5 @@ In one run of `Agents/two_buddies`, three nodes prefilled at about their limit f
 
 - Promise 3 has no exceptions in the design. The guarantees list several, including a rack of 40 nodes with etcd's leader, and long turns that outgrow memory. The one for packet loss was removed during this check.
 - At be44533, the sizing page computed 9 to 24 bytes of log for a token, and the benchmarking page 5 to 12. Large had 68, 66 or 60 streams, depending on the paragraph. The README and the performance page cited ten commits.
+
+After this check, the gateway stopped bounding the token limit of a conversation, and `/v1/messages` got the documented code. `TestTokenLimitAboveContext` then passed.

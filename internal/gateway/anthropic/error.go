@@ -48,6 +48,7 @@ func appendErrorBody(err *api.Error, buffer []byte) []byte {
 	if err.Code == wire.CodeContextTooLarge {
 		// Agents compact their history when they find this phrase.
 		object.Message = "prompt is too long: " + err.Message
+		object.Code = "context_length_exceeded"
 	}
 	if err == errThreadNotFound {
 		object.Details = map[string]wire.Code{"error_code": err.Code}

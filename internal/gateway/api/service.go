@@ -161,7 +161,7 @@ func (s *Service) openCall(ctx context.Context, owner tenant.Tenant, operation w
 	if refusalTime := s.refusalTime.Load(); refusalTime != nil && !time.Now().Before(*refusalTime) {
 		return nil, NewError(CodeGatewayDraining, "")
 	}
-	if len(operation.Input) > wire.MaxInputSize || operation.MaxTokens > maxContextTokens {
+	if len(operation.Input) > wire.MaxInputSize || (operation.MaxTokens > maxContextTokens && !operation.IsConversation) {
 		return nil, NewError(wire.CodeContextTooLarge, fmt.Sprintf(
 			"the maximum context length is %d tokens or less, but the request has %d bytes of input and max_tokens %d",
 			maxContextTokens, len(operation.Input), operation.MaxTokens))
