@@ -128,3 +128,32 @@ node was replaced.
 - A crash among 100,000 idle sessions on 4 nodes paused 58/31, 54/33 and 53/32 ms. Two copies took 3.4, 3.4 and 3.0 s.
 - With 66 streams, in three alternating runs, Large's crash after a rejoin paused 34/28, 44/29 and 40/29 ms at b6a9cd0.
   Without a rejoin, 4db5984 paused 109/29, 106/29 and 115/32 ms, and needed 4.7 to 6.0 s for two copies.
+
+## At 8676767
+
+These are the runs behind [the current figures](../docs/performance.md). The host was busy: the guest's vCPUs waited for it for
+83, 43 and 300 s in the three runs of six minutes, and for 45, 6 and 29 s in those of 4db5984, which took two and a half. Our time limit
+of 260 s ended each series after 17 or 18 of its 20 faults, so the benchmark reported `incomplete_run`, and no other failure.
+
+| Pause/baseline, ms | 8676767 | 4db5984 |
+|---|---|---|
+| Crash | 61/40 57/42 57/48 65/41; 69/38 64/41 60/42 63/47; 64/40 44/40 67/68 110/64 | 271/51; 197/34; 190/34 |
+| Freeze | 167/40 161/48 165/43 167/42; 159/38 180/41 164/42 159/42; 174/41 162/40 197/68 216/64 | 412/51; 330/34; 343/35 |
+| Rack | 81/40 70/48 97/43; 76/38 84/41 86/47 79/47; 66/41 87/63 166/68 | 256/51; 238/34; 264/36 |
+| Successor | 59/42 65/48 59/43; 72/40 52/42 59/47; 65/41 164/63 103/68 | 321/51; 198/34; 198/36 |
+| Drain | 52/42 53/48 60/41; 50/40 50/42 52/47; 46/41 74/63 85/68 | 107/46; 72/36; 66/37 |
+
+| µs for each token | 8676767 | 4db5984 |
+|---|---|---|
+| Default | 40.1, 47.0, 59.3 | 60.7, 29.1, 33.9 |
+| Log-only standbys | 36.6, 41.9, 52.6 | |
+| Valkey with huge pages, in the same runs | 48.7, 58.4, 71.1 | |
+| 200 long turns | 44.5, 42.5, 59.4 | 67.7, 33.9, 44.7 |
+| Turns of 10 tokens | 165, 175, 351 | 231, 125, 142 |
+| Sessions of 10 tokens | 618, 679, 935 | 1,121, 547, 666 |
+
+The drain's earlier rise is [explained and mostly removed](placement-after-restarts.md#the-stall-of-a-returned-node). The rack's median rose from 25 to 39 ms,
+and that of 4db5984 from 175 to 205. We presume the host, but did not check.
+
+At b6a9cd0, on a full link with contexts of about 1,300 tokens, a crash paused for 38 to 61 ms, and two copies took 3.6 to 5.6 s against
+3.5 to 3.8 at 4db5984. A node with 25,000 idle sessions used 0.012 core in the series above.

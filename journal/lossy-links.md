@@ -95,3 +95,9 @@ still takes 2 to 5 s, because it has four requests outstanding; we could not mea
 No restart caused a suspicion here. To imitate memory that the hypervisor has yet to supply, a throwaway build spent
 24 ms more on each new context. The longest gap after a restart was then 134 to 163 ms on 16 nodes, because the node
 took turns between its sources, and their logs ended together. With one log after another, it is 84 to 107 ms.
+
+## A seed that still fails
+
+Of seeds 0 to 129,999 at 6eaecdc, seed 81720 exceeds a node's inbound budget by 1.6%, on a link of 50 Mbit/s with four faults. About
+100 KB of relayed frames were sent into a stalled connection. The check counts them when they are sent, and the receiver, which had not got them,
+went on fetching. We changed neither the check nor the system.
