@@ -98,6 +98,6 @@ took turns between its sources, and their logs ended together. With one log afte
 
 ## A seed that still fails
 
-Of seeds 0 to 129,999 at 6eaecdc, seed 81720 exceeds a node's inbound budget by 1.6%, on a link of 50 Mbit/s with four faults. About
-100 KB of relayed frames were sent into a stalled connection. The check counts them when they are sent, and the receiver, which had not got them,
+Of seeds 0 to 129,999 at 6eaecdc, seed 81720 exceeds a node's inbound budget by 1.6%, on a link of 50 Mbit/s with four faults. It still
+fails at 196a3b5. By our reading of the trace, up to 100 KB of relayed frames were sent into a stalled connection. The check counts them when they are sent, and the receiver, which had not got them,
 went on fetching. We changed neither the check nor the system.
