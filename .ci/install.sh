@@ -33,3 +33,16 @@ install_golangci_lint() {
 	fi
 	hash -r
 }
+
+# build_last_release builds $last_release_path, and tandem-llama beside it, from git history.
+last_release=6a90e0b
+last_release_path=$PWD/bin/$last_release/tandem
+build_last_release() {
+	local source_directory
+	if [[ ! -x $last_release_path ]]; then
+		source_directory=$(mktemp -d)
+		git archive "$last_release" | tar -x -C "$source_directory"
+		go build -C "$source_directory" -o "$PWD/bin/$last_release/" ./cmd/tandem ./cmd/tandem-llama
+		rm -r "$source_directory"
+	fi
+}

@@ -62,7 +62,7 @@ for name in "$@"; do
 		for index in "${!binaries[@]}"; do
 			path=$output_directory/$name.$index.$round
 			echo "Running $name with ${binaries[index]}; see $path.log"
-			"$tandem" bench --binary "${binaries[index]}" --seed "$round" --fault "$kind_list" --faults $((${FAULTS:-5} * ${#kinds[@]})) \
+			"$tandem" bench --binary "${binaries[index]}" --seed "$round" --baseline 30s --fault "$kind_list" --faults $((${FAULTS:-5} * ${#kinds[@]})) \
 				"${flags[@]}" --output "$path.json" >"$path.log" 2>&1 || status=1
 			tail -n 1 "$path.log"
 		done

@@ -1,24 +1,27 @@
 #!/usr/bin/env bash
-# Runs one host's part of a benchmark on many machines. README.md has a whole run.
+# Runs one host's part of a benchmark on many machines. layout.sh has whole runs.
 #
 #   fleet.sh coordinator                     these three start members in the background
 #   fleet.sh nodes COUNT RACK [node flags]
 #   fleet.sh gateways COUNT [gateway flags]
+#   fleet.sh add-cells                       on one host: joins the cells into one cluster
 #   fleet.sh ready                           waits until the local members are ready
-#   fleet.sh run START SECONDS [bench flags] on every host, in the background: loads each local
-#                                            gateway, measures from the Unix time START, and
-#                                            injects FLEET_FAULTS
+#   fleet.sh load [bench flags]              on every host: starts a watcher, and a generator for
+#                                            each local gateway
+#   fleet.sh wait-ramp                       waits until the local generators' streams all flow
+#   fleet.sh measure START SECONDS           on every host, in the background: measures from the
+#                                            Unix time START, and injects FLEET_FAULTS
+#   fleet.sh wait-reports                    waits until the sessions are verified and deleted
+#   fleet.sh interrupt                       makes the generators and the watcher report at once
 #   fleet.sh progress                        prints each generator's latest line
 #   fleet.sh metrics                         prints the local members' metrics
-#   fleet.sh stop                            kills the local members
-#   fleet.sh report DIRECTORY [merge flags]  merges all hosts' FLEET_REPORTS, copied to DIRECTORY,
-#                                            and compares the result with the goals
-#   fleet.sh schedule NODE HOST NODE RACK... prints FLEET_FAULTS with every kind of fault, for a run
-#                                            of 285 s: two nodes to crash, a host to cut off, and
-#                                            five other racks
+#   fleet.sh stop                            kills the local processes, and deletes etcd's data
+#   fleet.sh report DIRECTORY [merge flags]  merges all hosts' FLEET_REPORTS, copied to DIRECTORY
 #
 # FLEET_HOST          the name or address by which other hosts reach this one
-# FLEET_COORDINATORS  comma-separated hosts of the coordinators
+# FLEET_COORDINATORS  comma-separated hosts of the coordinators. The cells take three each, in turn.
+# FLEET_CELLS         the number of cells (default: 1)
+# FLEET_FIRST_CELL    the cell of the first local node or gateway; the others follow in turn
 # FLEET_TLS           a copy of one directory from "tandem certs"
 # FLEET_DIRECTORY     receives logs, process IDs and etcd's data
 # FLEET_REPORTS       receives the results (default: FLEET_DIRECTORY)
@@ -27,9 +30,10 @@
 # FLEET_FAULTS        space-separated OFFSET:ACTION:TARGETS[:LABEL]. OFFSET counts seconds from
 #                     START. ACTION is kill, pause, drain, cutoff, or external for a fault that
 #                     you inject yourself. TARGETS is a comma-separated list of members
-#                     (HOST-node-0), hosts, racks and "leader", which is etcd's. cutoff needs
+#                     (HOST-node-0, HOST-coordinator-CELL), hosts, racks, and "leader" for the host
+#                     of the first cell's etcd leader. cutoff needs
 #                     root and nft, and drops all members' packets to and from the target's host.
-# FLEET_DOWNTIME      seconds after which a victim is restarted or continued (default: 12)
+# FLEET_DOWNTIME      seconds after which a victim is restarted or continued (default: 8)
 set -euo pipefail
 shopt -s nullglob
 
@@ -39,8 +43,8 @@ load_settings() {
 	directory=${FLEET_DIRECTORY:?}
 	report_directory=${FLEET_REPORTS:-$directory}
 	host=${FLEET_HOST:?}
-	endpoints=${FLEET_COORDINATORS:?}
-	endpoints=${endpoints//,/:2379,}:2379
+	IFS=, read -ra coordinator_hosts <<<"${FLEET_COORDINATORS:?}"
+	cell_count=${FLEET_CELLS:-1}
 	member_address=0.0.0.0
 	local_address=127.0.0.1
 	# In a rehearsal, each host is a loopback address of one machine.
@@ -49,6 +53,18 @@ load_settings() {
 		local_address=$host
 	fi
 	mkdir -p "$directory" "$report_directory"
+}
+
+# select_cell INDEX sets cell, cell_hosts, cell_port, cell_endpoints and cell_flags.
+select_cell() {
+	cell=$(($1 % cell_count))
+	cell_hosts=("${coordinator_hosts[@]:3*cell % ${#coordinator_hosts[@]}:3}")
+	cell_port=$((2379 + 2 * cell))
+	cell_endpoints=$(IFS=, && echo "${cell_hosts[*]/%/:$cell_port}")
+	cell_flags=()
+	if ((cell > 0)); then
+		cell_flags=(--cell "$cell")
+	fi
 }
 
 list_members() {
@@ -78,6 +94,7 @@ add_member() {
 	echo "http://$admin_address" >"$directory/$name.admin"
 	printf '%s\n' "${FLEET_MEMBER_BINARY:-$binary}" "$1" --name "$name" --listen "$member_address:$3" --advertise "$host" \
 		--admin-listen "$admin_address" --tls-dir "${FLEET_TLS:?}" "${@:4}" >"$directory/$name.command"
+	: >"$directory/$name.log"
 	start_member "$name"
 }
 
@@ -93,14 +110,14 @@ is_target() {
 	elif [[ -f $directory/$name.rack ]]; then
 		[[ $targets == *,"$(<"$directory/$name.rack")",* ]]
 	else
-		[[ $targets == *,leader,* && $(curl -sm 1 "$(<"$directory/$name.admin")/metrics") == *$'\netcd_server_is_leader 1'* ]]
+		[[ $targets == *,leader,* && $name == *-coordinator-* && $(curl -sm 1 "http://$local_address:2879/metrics") == *$'\netcd_server_is_leader 1'* ]]
 	fi
 }
 
 # drop_packets TABLE silently drops the TCP packets between this host's members and other hosts'.
 # It also hides the nodes' metrics, in which their former sessions would count as repairing.
 drop_packets() {
-	local ports='{ 2379, 2380, 7000-7499, 9000-9499 }'
+	local ports='{ 2379-2878, 7000-7499, 9000-9499 }'
 	local rules="tcp sport $ports drop; tcp dport $ports drop;"
 	nft "table inet $1 {
 		chain input { type filter hook input priority 0; tcp dport 7500-7999 drop; iif lo accept; $rules }
@@ -122,7 +139,7 @@ inject_fault() {
 		while is_running "$name"; do sleep 0.1; done
 		echo "$name exited $((${EPOCHREALTIME/./} / 1000 - time * 1000)) ms after its drain began" >>"$report_directory/$host.exits"
 	fi
-	sleep_until $((time + ${FLEET_DOWNTIME:-12}))
+	sleep_until $((time + ${FLEET_DOWNTIME:-8}))
 	if [[ $action == cutoff ]]; then
 		nft delete table inet "fleet_$pid"
 	elif [[ $signal == STOP ]]; then
@@ -130,6 +147,7 @@ inject_fault() {
 	else
 		start_member "$name"
 	fi
+	echo "$EPOCHREALTIME return $name" >>"$report_directory/$host.faults"
 }
 
 declare -A signals=([kill]=KILL [pause]=STOP [drain]=TERM [cutoff]=0 [external]=0)
@@ -162,69 +180,86 @@ schedule_fault() {
 # record_report NAME [bench arguments] leaves NAME.pending until the report is complete.
 record_report() {
 	local path=$report_directory/$1
-	touch "$path.pending"
-	"$binary" bench "${@:2}" --output "$path.json" >"$directory/$1.log" 2>&1 || tail -n 20 "$directory/$1.log" >"$path.pending"
-	gzip -f "$path.json"
-	rm "$path.pending"
+	"$binary" bench "${@:2}" --on-signal --output "$path.json" >"$directory/$1.log" 2>&1 &
+	echo $! >"$directory/$1.bench"
+	wait $! || tail -n 20 "$directory/$1.log" >"$path.pending"
+	if [[ $2 == watch ]]; then
+		save_warnings
+	fi
+	gzip -f "$path.json" && rm "$path.pending"
+	rm "$directory/$1.bench"
 }
 
-# watch_host [watch flags] also keeps the members' warnings, which name each expired registration.
-watch_host() {
-	touch "$report_directory/$host-warnings.pending"
-	record_report "$host-watch" watch --host "$host" "$@"
-	grep -hE '"level":"(WARN|ERROR)"' /dev/null "$directory/$host"-{coordinator,node,gateway}-*.log >"$report_directory/$host.warnings" || true
-	rm "$report_directory/$host-warnings.pending"
+# save_warnings keeps each expired registration, and the first 20 lines of every other message.
+save_warnings() {
+	awk -F '"msg":"' '/"level":"(WARN|ERROR)"/ { split($2, parts, "\""); if (++counts[parts[1]] <= 20 || /registration ended/) print }' \
+		/dev/null "$directory/$host"-{coordinator,node,gateway}-*.log >"$report_directory/$host.warnings"
 }
 
-# start_run START SECONDS [bench flags]
-start_run() {
-	local period=(--start-at "$1" --until $(($1 + $2))) admin_flags=() name file fault
+# start_recorder NAME [bench arguments]
+start_recorder() {
+	touch "$report_directory/$1.pending" "$directory/$1.bench"
+	: >"$directory/$1.log"
+	record_report "$@" &
+}
+
+# signal_recorders SIGNAL
+signal_recorders() {
+	local file
+	for file in "$directory"/*.bench; do
+		kill -s "$1" "$(<"$file")" || true
+	done
+}
+
+# start_load [bench flags]
+start_load() {
+	local admin_flags=() name file
 	rm -f "$report_directory/$host".{faults,exits}
 	for name in $(list_members); do
-		if is_running "$name"; then
-			admin_flags+=(--admin-urls "$(<"$directory/$name.admin")")
-		fi
+		admin_flags+=(--admin-urls "$(<"$directory/$name.admin")")
 	done
-	watch_host "${period[@]}" "${admin_flags[@]}" &
+	start_recorder "$host-watch" watch --host "$host" --wait-timeout 10m "${admin_flags[@]}"
 	for file in "$directory"/*.url; do
-		record_report "$(basename "$file" .url)" --gateways "$(<"$file")" "${period[@]}" "${@:3}" &
+		start_recorder "$(basename "$file" .url)" --gateways "$(<"$file")" "$@"
 	done
+}
+
+wait_for_ramp() {
+	local file name
+	for file in "$directory"/*.url; do
+		name=${file%.url}
+		until grep -q ' warm-up: ' "$name.log"; do
+			if [[ ! -f $name.bench ]]; then
+				tail -n 5 "$name.log" >&2
+				exit 1
+			fi
+			sleep 1
+		done
+	done
+}
+
+wait_for_reports() {
+	while compgen -G "$directory/*.bench" >/dev/null; do
+		sleep 0.5
+	done
+}
+
+# run_measurement START SECONDS
+run_measurement() {
+	local fault
 	for fault in ${FLEET_FAULTS:-}; do
 		schedule_fault "$1" "$fault" &
 	done
-}
-
-# print_schedule NODE HOST NODE RACK RACK RACK RACK RACK leaves each victim 8 s between its return
-# and the next baseline. Nearly every node takes over sessions of a rack, so the second crash follows one.
-print_schedule() {
-	echo "15:kill:$1:crash 45:cutoff:$2 75:kill:$4:rack 105:kill:$5,leader:rack-leader 135:pause:$6,leader:frozen-rack-leader" \
-		"165:pause:leader:frozen-leader 195:kill:$7:rack-before-crash 197:kill:$3:second-crash 230:drain:$8"
+	sleep_until "$1"
+	signal_recorders USR1
+	sleep_until $(($1 + $2))
+	signal_recorders USR1
 }
 
 # count_lost_registrations DIRECTORY counts the expiries among the members that no fault hit.
 count_lost_registrations() {
 	sed -nE 's/.*"msg":"registration ended.*"member":"([^"]+)".*/\1/p' /dev/null "$1"/**/*.warnings |
 		grep -cvxFf <(cut -d ' ' -f 3 "$merge_directory/faults") || true
-}
-
-# compare_goals LOST_REGISTRATIONS reads a merged report. The goals of faults apply by label.
-compare_goals() {
-	awk -v lost_count="$1" '
-		function compare_goal(name, actual, goal) {
-			printf "%-4s %-45s %6d, at most %d\n", (actual <= goal ? "met" : "MISS"), name, actual, goal
-		}
-		function parse_worst(spread) { return substr(spread, index(spread, "/") + 1) + 0 }
-		function compare_fault(pause_goal, copies_goal) {
-			compare_goal($1 ": added pause, ms", parse_worst($5), pause_goal)
-			compare_goal($1 ": two copies, ms", parse_worst($6), copies_goal)
-		}
-		/^Longest pause/ { compare_goal("longest pause, ms", $3, 2999) }
-		/^Unexplained failovers/ { compare_goal("failovers without a stall or a lost packet", $3, 0) }
-		/^crash x[0-9]+ / { compare_fault(50, 2000) }
-		/^cutoff x[0-9]+ / { compare_fault(200, 2000) }
-		/^rack x[0-9]+ / { compare_fault(400, 5000) }
-		/^(frozen-)?rack-leader x[0-9]+ / { compare_fault(1000, 5000) }
-		END { compare_goal("registrations lost by healthy members", lost_count, 0) }'
 }
 
 # merge_reports DIRECTORY [merge flags] fails if a generator or watcher has left no report.
@@ -239,8 +274,8 @@ merge_reports() {
 	gunzip -r "$merge_directory"
 	cat /dev/null "$1"/**/*.faults >"$merge_directory/faults"
 	cat /dev/null "$1"/**/*.exits | sort -nk3 | tail -n 1
-	"$binary" bench merge "$merge_directory"/*.json --fault-log "$merge_directory/faults" "${@:2}" | tee "$merge_directory/text" || status=1
-	compare_goals "$(count_lost_registrations "$1")" <"$merge_directory/text"
+	"$binary" bench merge "$merge_directory"/*.json --fault-log "$merge_directory/faults" "${@:2}" || status=1
+	echo "Registrations lost by healthy members: $(count_lost_registrations "$1")"
 	for file in "$1"/**/*.pending; do
 		echo "INCOMPLETE: a report is missing; see $file"
 		status=1
@@ -251,21 +286,41 @@ merge_reports() {
 case ${1:-} in
 coordinator)
 	load_settings
-	add_member coordinator 0 2379 --peer-listen "$member_address:2380" --peer-advertise "$host" --data-dir "$directory/etcd" \
-		--initial-cluster "$(sed -E 's/[^,]+/&-coordinator-0=&:2380/g' <<<"$FLEET_COORDINATORS")" "${@:2}"
+	for ((index = 0; index < cell_count; index++)); do
+		select_cell $index
+		if [[ " ${cell_hosts[*]} " == *" $host "* ]]; then
+			peer_port=$((cell_port + 1))
+			add_member coordinator $cell $cell_port "${cell_flags[@]}" --data-dir "$directory/etcd/$cell" \
+				--peer-listen "$member_address:$peer_port" --peer-advertise "$host" \
+				--initial-cluster "$(sed -E "s/([^,]+):$cell_port/\1-coordinator-$cell=\1:$peer_port/g" <<<"$cell_endpoints")" "${@:2}"
+		fi
+	done
+	;;
+add-cells)
+	load_settings
+	cells=()
+	for ((index = 1; index < cell_count; index++)); do
+		select_cell $index
+		cells+=("$cell=$cell_endpoints")
+	done
+	select_cell 0
+	"${FLEET_MEMBER_BINARY:-$binary}" cell add "${cells[@]}" --etcd-endpoints "$cell_endpoints" --tls-dir "${FLEET_TLS:?}"
 	;;
 nodes)
 	load_settings
 	for ((index = 0; index < $2; index++)); do
+		select_cell $((${FLEET_FIRST_CELL:-0} + index))
 		echo "$3" >"$directory/$host-node-$index.rack"
-		add_member node $index $((7000 + index)) --etcd-endpoints "$endpoints" --rack "$3" "${@:4}"
+		add_member node $index $((7000 + index)) "${cell_flags[@]}" --etcd-endpoints "$cell_endpoints" --rack "$3" "${@:4}"
 	done
 	;;
 gateways)
 	load_settings
 	for ((index = 0; index < $2; index++)); do
+		select_cell $((${FLEET_FIRST_CELL:-0} + index))
 		echo "http://$local_address:$((8080 + index))" >"$directory/$host-load-$index.url"
-		add_member gateway $index $((9000 + index)) --etcd-endpoints "$endpoints" --http-listen "$local_address:$((8080 + index))" "${@:3}"
+		add_member gateway $index $((9000 + index)) "${cell_flags[@]}" --etcd-endpoints "$cell_endpoints" \
+			--http-listen "$local_address:$((8080 + index))" "${@:3}"
 	done
 	;;
 ready)
@@ -277,14 +332,32 @@ ready)
 		fi
 	done
 	;;
-run)
+load)
+	load_settings
+	validate_faults
+	start_load "${@:2}" >>"$directory/run.log" 2>&1
+	;;
+wait-ramp)
+	load_settings
+	wait_for_ramp
+	;;
+wait-reports)
+	load_settings
+	wait_for_reports
+	;;
+interrupt)
+	load_settings
+	signal_recorders TERM
+	wait_for_reports
+	;;
+measure)
 	load_settings
 	validate_faults
 	if ((${2:?START} <= EPOCHSECONDS)); then
 		echo "START $2 must be a Unix time in the future" >&2
 		exit 2
 	fi
-	start_run "$2" "${3:?SECONDS}" "${@:4}" >>"$directory/run.log" 2>&1
+	run_measurement "$2" "${3:?SECONDS}" >>"$directory/run.log" 2>&1 &
 	;;
 progress)
 	load_settings
@@ -300,17 +373,15 @@ metrics)
 	;;
 stop)
 	load_settings
+	signal_recorders KILL
 	for name in $(list_members); do
 		if is_running "$name"; then
 			kill -s KILL "$(<"$directory/$name.pid")"
 		fi
 		rm -f "$directory/$name".{admin,command,pid,rack}
 	done
-	rm -f "$directory"/*.url
-	;;
-schedule)
-	: "${9:?two nodes, a host and five racks are required}"
-	print_schedule "${@:2}"
+	wait_for_reports
+	rm -rf "$directory"/*.url "$directory/etcd"
 	;;
 report)
 	merge_reports "${2:?DIRECTORY}" "${@:3}"

@@ -82,16 +82,31 @@ func (c *Client) GetGatewayURL() string { return c.config.Gateways[c.gatewayInde
 // CreateSession starts a session and returns the events of its first turn. The
 // stream lasts no longer than ctx.
 func (c *Client) CreateSession(ctx context.Context, create CreateRequest) (*Stream, error) {
-	if create.ID == "" {
-		create.ID = rand.Text()
+	isIDReplaceable := create.ID == ""
+	create.ID = cmp.Or(create.ID, rand.Text())
+	stream := &Stream{ctx: ctx, retrier: retrier{client: c}}
+	err := stream.retrier.run(ctx, func(gateway string) error {
+		for {
+			stream.sessionID = create.ID
+			err := stream.openResponse(gateway, request{http.MethodPost, "/v1/sessions", create, isIDReplaceable})
+			refusal, isRefused := errors.AsType[*Error](err)
+			isIDReplaceable = isIDReplaceable && isRefused && refusal.isDeclined()
+			if !isIDReplaceable || refusal.Code != CodeIDUnavailable {
+				return err
+			}
+			create.ID = rand.Text()
+		}
+	})
+	if err != nil {
+		return nil, err
 	}
-	return c.openStream(ctx, create.ID, 0, request{http.MethodPost, "/v1/sessions", create})
+	return stream, nil
 }
 
 // StartTurn appends input to an idle session and returns the events of the new
 // turn. The stream lasts no longer than ctx.
 func (c *Client) StartTurn(ctx context.Context, sessionID string, turn TurnRequest) (*Stream, error) {
-	return c.openStream(ctx, sessionID, turn.After, request{http.MethodPost, formatSessionPath(sessionID) + "/turns", turn})
+	return c.openStream(ctx, sessionID, turn.After, request{method: http.MethodPost, path: formatSessionPath(sessionID) + "/turns", body: turn})
 }
 
 // ReadEvents returns the events that follow the event ID after, through the next

@@ -33,6 +33,7 @@ const (
 	CodeGatewayDraining      = "gateway_draining"
 	CodeNoCapacity           = "no_capacity"
 	CodeDirectoryUnavailable = "directory_unavailable"
+	CodeIDUnavailable        = "id_unavailable"
 )
 
 // Error is a gateway's refusal of a request, or the error event of a stream.
@@ -65,6 +66,12 @@ func (e *Error) Is(target error) bool {
 		return e.StatusCode == http.StatusGone || e.StatusCode == 0 && !e.Retryable
 	}
 	return false
+}
+
+// isDeclined reports whether a gateway has refused the request, and so ends any turn that a node
+// starts for it later. After any other failure of a create, its turn may be running.
+func (e *Error) isDeclined() bool {
+	return e.StatusCode != 0 && e.Code != "" && e.Code != CodeGatewayDraining
 }
 
 // decodeError returns the error in data, or nil if data has another format.

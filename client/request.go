@@ -18,6 +18,9 @@ type request struct {
 	method string
 	path   string
 	body   any // encoded as JSON unless nil
+	// isIDReplaceable marks a create whose ID the client has generated, and whose earlier
+	// attempts were all declined.
+	isIDReplaceable bool
 }
 
 // send makes one attempt. If it returns a response, the status is a success and
@@ -37,6 +40,9 @@ func (c *Client) send(ctx context.Context, gateway string, request request) (*ht
 	}
 	if request.body != nil {
 		httpRequest.Header.Set("Content-Type", "application/json")
+	}
+	if request.isIDReplaceable {
+		httpRequest.Header.Set("Tandem-Id-Replaceable", "true")
 	}
 	if c.config.APIKey != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+c.config.APIKey)

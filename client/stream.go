@@ -96,25 +96,28 @@ func (s *Stream) finish(err error) {
 }
 
 func (s *Stream) connect(request request) error {
-	return s.retrier.run(s.ctx, func(gateway string) error {
-		response, err := s.retrier.client.send(s.ctx, gateway, request)
-		if err != nil {
-			return err
-		}
-		s.body = response.Body
-		if response.StatusCode == http.StatusNoContent {
-			s.finish(io.EOF)
-			return nil
-		}
-		if contentType := response.Header.Get("Content-Type"); !strings.HasPrefix(strings.ToLower(contentType), "text/event-stream") {
-			_ = response.Body.Close()
-			return fmt.Errorf("%w: Content-Type is %q, expected text/event-stream", ErrProtocol, contentType)
-		}
-		s.scanner = bufio.NewScanner(response.Body)
-		s.scanner.Buffer(nil, maxMessageSize)
-		s.scanner.Split(s.splitEvent)
+	return s.retrier.run(s.ctx, func(gateway string) error { return s.openResponse(gateway, request) })
+}
+
+// openResponse makes one attempt to connect.
+func (s *Stream) openResponse(gateway string, request request) error {
+	response, err := s.retrier.client.send(s.ctx, gateway, request)
+	if err != nil {
+		return err
+	}
+	s.body = response.Body
+	if response.StatusCode == http.StatusNoContent {
+		s.finish(io.EOF)
 		return nil
-	})
+	}
+	if contentType := response.Header.Get("Content-Type"); !strings.HasPrefix(strings.ToLower(contentType), "text/event-stream") {
+		_ = response.Body.Close()
+		return fmt.Errorf("%w: Content-Type is %q, expected text/event-stream", ErrProtocol, contentType)
+	}
+	s.scanner = bufio.NewScanner(response.Body)
+	s.scanner.Buffer(nil, maxMessageSize)
+	s.scanner.Split(s.splitEvent)
+	return nil
 }
 
 // splitEvent is a bufio.SplitFunc that drops an event truncated by a disconnect.

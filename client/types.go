@@ -5,7 +5,8 @@ import "encoding/json"
 // CreateRequest describes a session and its first turn.
 type CreateRequest struct {
 	// ID is 1 to 128 characters of A-Z, a-z, 0-9, "_" and "-". If it is empty the
-	// client generates one, so that a retry cannot create a second session.
+	// client generates one, so that a retry cannot create a second session. It also
+	// avoids a failed cell, on which an ID of the caller's may depend.
 	ID     string `json:"id"`
 	Model  string `json:"model"`
 	Prompt string `json:"prompt"`
@@ -118,6 +119,7 @@ const (
 type Status struct {
 	ID            string   `json:"id"`
 	State         string   `json:"state"`
+	Cell          string   `json:"cell"`
 	Epoch         uint64   `json:"epoch"`
 	Owner         string   `json:"owner"`
 	Buddies       []string `json:"buddies"`

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"time"
 )
 
@@ -58,6 +59,10 @@ type Info struct {
 	// MaxSequences and MaxContextTokens are the number of sequences that can be
 	// open at once, and the length of each. Zero means no limit.
 	MaxSequences, MaxContextTokens int
+	// CacheTokens is the number of tokens that the attention cache holds for all open
+	// sequences together. The node admits only the turns that fit it after a takeover, and
+	// that it can import in time. Zero means no limit.
+	CacheTokens int
 	// ProgressTimeout is the longest time without an event while the engine has
 	// work. Zero selects the node's --engine-timeout.
 	ProgressTimeout time.Duration
@@ -77,6 +82,13 @@ func (i Info) Validate() error {
 	default:
 		return nil
 	}
+}
+
+// IsEquivalent reports whether i and other describe the same engine. CacheTokens may
+// differ, because an engine derives it from the memory that is free at its start.
+func (i Info) IsEquivalent(other Info) bool {
+	other.CacheTokens = i.CacheTokens
+	return reflect.DeepEqual(i, other)
 }
 
 // Engine generates tokens for many sequences. It is safe for concurrent use.
@@ -159,6 +171,13 @@ type Blocks interface {
 	// Append adds a block with undefined content. The engine must fill all of it
 	// before the sequence's next event, which publishes it.
 	Append() ([]byte, error)
+}
+
+// ConcurrentBlocks is a Blocks that several goroutines can read at once.
+type ConcurrentBlocks interface {
+	Blocks
+	// CopyBlock copies the block at index to destination. Its calls may overlap each other.
+	CopyBlock(destination []byte, index int)
 }
 
 // EventKind is the type of an Event.

@@ -3,6 +3,7 @@ package engine
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -12,7 +13,7 @@ import (
 type Input struct {
 	Model      string
 	Parameters Parameters
-	// Messages is a whole conversation. The engine renders it, with Parameters.Tools,
+	// Messages is a whole conversation. The engine renders it, with Parameters.ListTemplateTools,
 	// in the model's chat template, up to the start of the assistant's answer.
 	Messages []Message
 	// Text is used if there are no Messages. It is tokenized without a template.
@@ -63,6 +64,10 @@ type Tool struct {
 	// Parameters is the JSON schema of the function's arguments.
 	Parameters json.RawMessage `json:"parameters,omitempty"`
 	Strict     bool            `json:"strict,omitempty"`
+	// IsInMessages reports that a message's text defines the tool, which was loaded during
+	// the conversation. It may be called, but the template's list of tools omits it, so
+	// the blocks before that message stay valid.
+	IsInMessages bool `json:"in_messages,omitempty"`
 }
 
 // ToolChoice states whether the model calls a tool.
@@ -98,6 +103,11 @@ type Parameters struct {
 	MinP              float64  `json:"min_p,omitempty"`
 	FrequencyPenalty  float64  `json:"frequency_penalty,omitempty"`
 	PresencePenalty   float64  `json:"presence_penalty,omitempty"`
+}
+
+// ListTemplateTools returns the Tools that the chat template lists.
+func (p *Parameters) ListTemplateTools() []Tool {
+	return slices.DeleteFunc(slices.Clone(p.Tools), func(tool Tool) bool { return tool.IsInMessages })
 }
 
 // DecodeParameters decodes Sequence.Parameters.

@@ -1,20 +1,25 @@
 # Journal
 
-Each entry records one design decision or measurement, with its options, numbers and mistakes. An entry describes the code of its time. [Architecture](../docs/architecture.md) describes the present.
+Each entry records one design decision or measurement, with its options, numbers and mistakes. An entry describes the code of its time. [Architecture](../docs/architecture.md) describes the present. An entry that is marked as replaced names its successor at its top.
 
 Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign.md](core-redesign.md). The *first core* is the node of commit 4db5984, which the last of these replaced. The *starting design* is the plan that preceded the code. It is not in the repository, so each entry states the part from which it departs.
 
-## Replication
+## Replication and repair
 
 - [Rebuilding the node around one review](core-redesign.md)
 - [Splitting the node's state machine](session-split.md)
+- [A voting standby](voting-standby.md)
+- [One queue for background work](background-queue.md)
+- [The order and pace of repair](repair-order.md)
+- [Copies that cause failovers](copy-congestion.md)
 - [Keeping copies away from streams](copies-and-pauses.md) (partly replaced)
-- [What was left of a crash's pause](failover-cpu.md)
+- [What was left of a crash's pause](failover-cpu.md) (partly replaced)
 - [Pairing: one owner, one buddy, etcd as the arbiter](pairing.md) (partly replaced)
 - [Protection after a failure: log first, two buddies, or hold](protection.md) (partly replaced)
 - [Log-first repair, and who drives the block transfer](log-first-repair.md) (partly replaced)
-- [The failover of 100,000 idle sessions](idle-failover.md)
+- [The failover of 100,000 idle sessions](idle-failover.md) (partly replaced)
 - [Standbys with blocks, with only the log, or a second buddy](standby-comparison.md)
+- [Times of repairs and drains when the standbys have no blocks](repair-times.md)
 - [Pauses of Dense and Large on one machine](dense-pauses.md)
 - [Standbys for large logs](standby.md) (replaced)
 - [Logs and the link budget](log-transfer.md) (replaced)
@@ -27,25 +32,33 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 
 - [Fencing and failure detection](fencing.md)
 - [Crash notification](crash-notification.md)
-- [A second observer for silence](second-observer.md)
-- [Contention, starvation and connections that trickle](cpu-contention.md)
-- [Slow and lossy nodes](slow-nodes.md)
+- [A second observer for silence](second-observer.md) (partly replaced)
+- [One adaptive timeout](one-adaptive-timeout.md)
+- [Silence is no reason for a final error](silence.md)
+- [Contention, starvation and connections that trickle](cpu-contention.md) (partly replaced)
+- [Slow and lossy nodes](slow-nodes.md) (partly replaced)
 - [Pauses on lossy links and after cutoffs](lossy-links.md)
 - [Splits with a bridge](relays.md)
 - [Fencing a delayed create](create-guard.md)
 - [False suspicions and stalls](false-suspicion.md) (partly replaced)
 
-## Placement and caching
+## Placement, admission and caching
 
 - [Finding the nodes that hold a prefix](prefix-lookup.md)
 - [A disk for evicted blocks](disk-cache.md)
 - [Placement and admission](placement.md) (partly replaced)
+- [Refuse before working](refuse-before-working.md)
+- [An owner's cost, and eviction between tenants](owner-cost-and-fair-eviction.md)
 - [Choosing the scatter width](scatter-width.md)
 - [Restoring the reserve, and evening out repair](rebalancing.md) (partly replaced)
+- [No moves for balance](no-moves-for-balance.md)
+- [Placement after racks and nodes return](placement-after-restarts.md)
 
 ## Engines
 
 - [The engine protocol](engine-protocol.md)
+- [The vLLM adapter](vllm-adapter.md)
+- [Reserving an engine's cache and restore time](engine-cache.md)
 - [An exact engine on llama.cpp](llama-engine.md)
 - [Templates, sampling and grammars that resume exactly](constrained-output.md)
 - [Replacing weights node by node](engine-rollout.md)
@@ -54,18 +67,22 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 ## APIs and tenants
 
 - [APIs for agents: whole conversations, typed output and a lazy parser](agent-apis.md)
+- [Applying, announcing or refusing each part of an agent's request](agent-inputs.md)
 - [The OpenAI-compatible API](openai-api.md) (partly replaced)
+- [A gateway's crash behind a proxy](truncated-streams.md)
 - [Refusing guessable API keys](api-keys.md)
 - [Cluster-wide quotas](quotas.md)
 - [One tenant must not stop a gateway's other tenants](tenant-isolation.md)
-- [Who writes a turn's usage record](usage-records.md)
+- [Who writes a turn's usage record](usage-records.md) (partly replaced)
+- [One turn and one bill for each request](billing-once.md)
 
-## etcd
+## Cells and etcd
 
+- [Cells](cells.md)
 - [The etcd client](etcd-client.md)
 - [A rack's swaps, and overload](etcd-rack-burst.md)
 - [Failovers ahead of other writes](etcd-priorities.md) (partly replaced)
-- [A rack's burst on coordinators that are short of CPU](etcd-burst.md)
+- [A rack's burst on coordinators that are short of CPU](etcd-burst.md) (partly replaced)
 - [A leader that resumes](etcd-lease-expiry.md)
 - [A coordinator that has lost data](etcd-lost-disk.md)
 - [Swaps when etcd is over its quota](etcd-quota.md) (partly replaced)
@@ -74,11 +91,12 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 ## CPU, memory and network cost
 
 - [CPU per token](cpu-per-token.md) (partly replaced)
-- [Cost of the new core](cost.md)
+- [Cost of the new core](cost.md) (partly replaced)
 - [Frames and wake-ups](wake-ups.md)
+- [Five changes to the token and block paths](token-and-block-paths.md)
 - [The gateway's cost](gateway-cost.md)
 - [The cost of a request](request-cost.md)
-- [Client writes](client-writes.md)
+- [Client writes](client-writes.md) (partly replaced)
 - [Connections and writers](connections.md)
 - [Block memory](block-memory.md) (partly replaced)
 - [Framing of tokens](framing.md) (partly replaced)
@@ -88,8 +106,10 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 ## Operations
 
 - [Restarting a gateway](gateway-restart.md)
+- [Deployment files under real systemd, and with cells](deployment.md)
 - [Members with another protocol](protocol-versions.md)
-- [A dashboard that is green only when the cluster is healthy](dashboard-verdict.md)
+- [A status that is true after the fault](truthful-status.md)
+- [A dashboard that is green only when the cluster is healthy](dashboard-verdict.md) (partly replaced)
 - [Viewing 2,000 nodes](dashboard.md) (partly replaced)
 - [The local cluster launcher](launcher.md)
 - [First use](first-use.md) (partly replaced)
@@ -98,20 +118,23 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 
 - [The deterministic simulator](simulator.md)
 - [One simulator for seeds and for the fleet](one-simulator.md)
-- [Times of repairs and drains when the standbys have no blocks](repair-times.md)
-- [Placement after racks and nodes return](placement-after-restarts.md)
+- [Rare faults of billing and liveness](rare-seeds.md)
 - [The fault suite](fault-suite.md)
 - [Tests of the core's packages](package-tests.md)
 - [Tests of the node's modules](module-tests.md)
 - [Independent check](independent-check.md) (replaced)
 - [Independent check of the new core](independent-check-of-new-core.md)
 - [Repeat of the independent check, after the work on lossy links](repeat-after-lossy-links.md)
+- [An outside check of voting standbys, cells and idempotency keys](outside-check-of-cells.md)
+- [Regression tests against 6a90e0b](regression-tests-on-the-release.md)
 - [Second review: compatibility, assumptions and structure](second-review.md)
 - [Assumptions about etcd, server-sent events and the OpenAI SDK](assumptions.md)
 
 ## Benchmarks
 
-- [Benchmarks at the customer's density](benchmark-workloads.md)
+- [Recovery on one machine, a cell, a zone and the fleet](recovery-on-separate-machines.md)
+- [Measuring a whole recovery](measuring-recovery.md)
+- [Benchmarks at production density](benchmark-workloads.md) (partly replaced)
 - [The load generator](load-generator.md)
 - [Before the run on 2,000 nodes](fleet-preparation.md)
 - [The fleet with 100,000-token contexts](fleet-with-real-logs.md)

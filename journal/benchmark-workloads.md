@@ -1,4 +1,6 @@
-# Benchmarks at the customer's density
+# Benchmarks at production density
+
+> **Partly replaced** by [measuring-recovery.md](measuring-recovery.md): the baseline precedes the first fault, and a fault's window includes the victim's return.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # Client writes
 
+> **Partly replaced** by [truncated-streams.md](truncated-streams.md): an HTTP/1.0 request that may come from nginx gets chunks.
+
 ## Problem
 
 Every token ends in one write to a client's socket, and a gateway carries up to 15,000 streams at

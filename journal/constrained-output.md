@@ -37,7 +37,48 @@ with the digits so far.
 
 A second list of schemas, written for the fake agent, found one unsound case: `items` and `prefixItems` from two
 parts of an `allOf`. It is now refused. It also found two needless refusals, an unanchored pattern with
-`minLength`, and integers of 20 digits. `oneOf` remains unsound if its options overlap.
+`minLength`, and integers of 20 digits.
+
+### Generated schemas
+
+Written examples test one keyword at a time, but the faults were where keywords meet. `TestGeneratedSchemas`
+draws schemas from 37 keywords and a few names and values, walks each grammar at random, and gives the documents
+to an independent validator. Of 3,000 schemas, the compiler accepted 1,945, and **269 of those gave an invalid
+document**.
+
+| Cause | Now |
+|---|---|
+| `enum` and `const` ignored every sibling but `type` | Each value is validated against the siblings. |
+| `oneOf` acted as `anyOf` | It is refused unless types, values, ranges, lengths or required properties prove the options disjoint. |
+| `unevaluatedProperties` and `unevaluatedItems` were unknown | They become `additionalProperties` and `items` after `$ref` and `allOf` are merged, and are refused beside a union. |
+| A merge let one schema's properties escape the other's `additionalProperties` | Each property gets both schemas. |
+| `propertyNames` skipped listed properties, and `"if": false` and `"contains": false` counted as absent | Enforced, and refused. |
+| `^` and `$` inside a pattern were dropped | Refused. |
+
+Afterwards, 12,663 of 20,000 schemas were accepted, and none gave an invalid document in 10 walks:
+
+```sh
+go test ./internal/llama/schema -run Generated -v -schemas 20000
+```
+
+Two more causes came from reading, since the generator cannot show them. The validator shares Go's `\s`, which
+lacks ECMAScript's Unicode spaces, and a nested `$id` changes what a `$ref` means. `format` stays an annotation,
+as in the standard. These changes can alter tokens, so they raised the engine's fingerprint.
+
+### A maintained library instead
+
+These options were judged from llguidance's documentation and by reasoning. None was built.
+
+| Option | Finding |
+|---|---|
+| llguidance | The best candidate. It has the same rule for `oneOf`, and enforces more: `patternProperties`, and property counts in part. But it is Rust, so each node would need a second native library, which is part of the fingerprint, and `go test ./...` could no longer test a turn. |
+| XGrammar | It is C++, with the same cost. |
+| Validate the finished answer | Its tokens have already been streamed. |
+| Intersection and complement of derivatives, for an exact `oneOf` and `not` | A state could be impossible to complete without being `Nothing`, so a model could write itself into a dead end. |
+| The test's validator, for the values of an `enum` | Merged subschemas would each need compiling, and its work cannot be counted against the request's limit. |
+
+The fix took about 400 lines. If users need the keywords that are still refused, switch to llguidance rather
+than add them here.
 
 ## Templates
 
@@ -45,6 +86,19 @@ A client's text passes through the Jinja template with a noncharacter after each
 special token. Escaping only whole tokens would miss one that forms where the template joins two fields.
 llama.cpp also matches *added* tokens such as `<tool_response>` when it is told to parse no special ones, so
 the text is cut inside them before it is tokenized.
+
+That escaping also hid a client's tags from the template's own tests. Qwen3's looks for `</think>` in an earlier
+answer to drop its reasoning, so resent reasoning stayed in the prompt as plain text. Leaving those two tags
+unescaped would turn a client's text into special tokens. Escaping the template's string literals instead would
+break Nemotron's, which splits text that it has written itself. The renderer now moves such reasoning to
+`reasoning_content` first. It also closes the reasoning for the effort `none` if a template ignores
+`enable_thinking`.
+
+Templates read the clock through `strftime_now`, so the first tokens of a conversation changed at midnight and
+between time zones, and every cached context missed at once. The time of the session's creation would make a
+resent history's output depend on whether its session was still cached. An undefined function fails the
+templates of Mistral and gpt-oss. It now returns a constant, the date that Llama 3's templates fall back to. The
+price is that such a model is told a past date unless a message states the real one.
 
 A probe at start-up renders a tool call and system messages to learn what the template supports. Of 17 published
 templates that the Jinja library ships for its tests, all rendered a tool conversation: 3 natively, and 14

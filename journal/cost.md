@@ -1,5 +1,7 @@
 # Cost of the new core
 
+> **Partly replaced** by [token-and-block-paths.md](token-and-block-paths.md): the prefetching is deleted, and the figures were measured again.
+
 ## Problem
 
 The rewritten core had never been profiled. In the first run its nodes took 34 µs for a token,

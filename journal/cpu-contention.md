@@ -1,5 +1,7 @@
 # Contention, starvation and connections that trickle
 
+> **Partly replaced** by [one-adaptive-timeout.md](one-adaptive-timeout.md): the formulas that extend the timeout.
+
 Continues [second-observer.md](second-observer.md) and [slow-nodes.md](slow-nodes.md). All figures are measured on 3 or 4
 cores of a virtual machine whose other cores were busy.
 

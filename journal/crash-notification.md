@@ -67,7 +67,8 @@ is the worse order. The table counts the late closes in 30 kills.
   and 0.6 ms with 16, 32 and 64 on one CPU. The tables used 64; the code has 32.
 
 A joint kill on saturated CPUs is therefore still often late. It is then detected as a
-[silence](second-observer.md). The arm64 assembly has run only under QEMU, without `CLONE_VM`.
+[silence](second-observer.md). The arm64 assembly had run only under QEMU, without `CLONE_VM`. A mistake in it
+could corrupt the member's memory, so it was deleted. On arm64, silence reveals a crash after about 120 ms.
 
 ## One peer was 200 ms late
 

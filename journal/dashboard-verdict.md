@@ -1,5 +1,7 @@
 # A dashboard that is green only when the cluster is healthy
 
+> **Partly replaced** by [truthful-status.md](truthful-status.md): which events are recorded, where their counts are kept, and how headroom is computed.
+
 Figures are from local clusters on a busy 32-core VM, in headless Chromium.
 
 ## What 4db5984 showed

@@ -55,7 +55,7 @@ new snapshot. Healthy cells are dim and the others bright, so a lost rack stands
 
 The timeline's pauses are shorter than clients' gaps. A node measures from the failed peer's
 last frame to the next saved token, which gave 12 ms in one kill, less than a token interval.
-In the run behind `docs/dashboard.png` (8 nodes, 220 streams, a freeze and then a kill), the
+In one run (8 nodes, 220 streams, a freeze and then a kill), the
 longest pause was 254 ms on the dashboard and 290 ms at the load generator. The pause alerts
 therefore use the gateways' histogram.
 

@@ -1,6 +1,8 @@
 # etcd at fleet load
 
 > **Partly replaced** by [etcd-priorities.md](etcd-priorities.md): the index pass and the batching timer.
+>
+> Also by [cells.md](cells.md#the-coordinators-patches): the limit on renewals and the gRPC tuning are deleted.
 
 `go run ./internal/directory/fleetbench` runs three coordinator processes and 2,000 directory clients with a million records. 2,000 sessions start and 2,000 end each second, whatever the latency. A rack burst is 12,000 reads, each followed by a swap.
 

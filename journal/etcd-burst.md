@@ -1,5 +1,7 @@
 # A rack's burst on coordinators that are short of CPU
 
+> **Partly replaced** by [cells.md](cells.md#the-coordinators-patches): the pacer of reads, the limit on renewals and the gRPC tuning are deleted.
+
 ## Problem
 
 At 1,120 nodes a frozen rack with etcd's leader paused streams for 3.12 s ([fleet.md](fleet.md), item 4). With coordinators limited to 2 processors, the new leader sometimes stepped down with "quorum is not active".

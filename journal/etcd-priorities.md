@@ -1,6 +1,8 @@
 # Failovers ahead of other writes
 
 > **Partly replaced** by [etcd-rack-burst.md](etcd-rack-burst.md): a coordinator now merges waiting transactions.
+>
+> Also by [cells.md](cells.md#the-coordinators-patches): the pacer of reads is deleted.
 
 This replaces "The index pass" and the 1 ms batching timer of [etcd-at-fleet-load.md](etcd-at-fleet-load.md).
 

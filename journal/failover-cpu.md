@@ -1,5 +1,7 @@
 # What was left of a crash's pause
 
+> **Partly replaced** by [background-queue.md](background-queue.md): a queue, not a fixed delay, decides when a new standby is selected.
+
 Continues [copies-and-pauses.md](copies-and-pauses.md).
 
 ## Problem

@@ -35,7 +35,7 @@ Only the last was built. The others were rejected by reasoning.
   POST is a visible 503. So each connection gets one more request served, with `Connection: close`. That
   ends after 5 minutes, so that the last stream still has 90 minutes within the timeout of 2 hours.
 - **systemd.** `restart` means stop and then start, which cannot overlap. `ExecReload` starts the successor,
-  which sends `MAINPID` before its predecessor may exit. The command lines are tested; systemd itself is not.
+  which sends `MAINPID` before its predecessor may exit. Real systemd later showed [two faults](deployment.md) in that.
 
 `TestGatewayRestart` restarts twice, in both orders. Two clients create sessions without retries during the
 first restart, and none fails. A stream on each predecessor survives the death of its owner.

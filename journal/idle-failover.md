@@ -1,5 +1,7 @@
 # The failover of 100,000 idle sessions
 
+> **Partly replaced** by [voting-standby.md](voting-standby.md) and [background-queue.md](background-queue.md): an idle session's repair is no longer urgent, and one queue paces it.
+
 ## Problem
 
 `go test ./test -run TestIdleSessions/two -long -v` runs 5 nodes with 100,000 idle sessions and 750

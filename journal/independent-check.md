@@ -176,7 +176,7 @@ Small runs on two cores, while the new tests were written, found the following o
 
 ### Violation C: is the conflict unavoidable?
 
-The developers hold that the logs of `PeakLoad/scaled_by_64` are too large for any implementation to keep both the 3 s and the budget. **This check does not agree.** All figures in this section are computed.
+One view is that the logs of `PeakLoad/scaled_by_64` are too large for any implementation to keep both the 3 s and the budget. **This check does not agree.** All figures in this section are computed.
 
 The budget *B* is 1,953,125 bytes a second. Prompts average 875 tokens, and a stream ends at 10,000. A rack's loss moves 600 logs over 14 survivors, which then run 171 streams each. A node's loss moves 300, with 161 streams each.
 

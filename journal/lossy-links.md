@@ -96,8 +96,11 @@ No restart caused a suspicion here. To imitate memory that the hypervisor has ye
 24 ms more on each new context. The longest gap after a restart was then 134 to 163 ms on 16 nodes, because the node
 took turns between its sources, and their logs ended together. With one log after another, it is 84 to 107 ms.
 
-## A seed that still fails
+## Relayed bytes in a stalled connection
 
 Of seeds 0 to 129,999 at 6eaecdc, seed 81720 exceeds a node's inbound budget by 1.6%, on a link of 50 Mbit/s with four faults. It still
-fails at 196a3b5. By our reading of the trace, up to 100 KB of relayed frames were sent into a stalled connection. The check counts them when they are sent, and the receiver, which had not got them,
-went on fetching. We changed neither the check nor the system.
+failed at 196a3b5. By our reading of the trace, up to 100 KB of relayed frames were sent into a stalled connection. The check counts them when they are sent, and the receiver, which had not got them,
+went on fetching. The relay stopped only after 200 ms of silence, which at its full rate is a fifth of a second's budget.
+
+A relay now has a window: the bytes that the receiver has not echoed stay within the part of its bucket that its copies leave. That replaces the
+timeout. `TestStalledRelayKeepsBudget` injects this fault directly. It failed for 8 of 60 seeds before, by up to 1.5%, and for none afterwards.

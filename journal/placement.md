@@ -40,3 +40,7 @@ All measured on 16 nodes in 8 racks unless stated.
 | On 4 nodes whose streams used 60% of the budget, a drain had not finished after 2 minutes: learners get new blocks too, and together left nothing for the old ones | Learners take a quarter of the spare streams at most | See [independent-check.md](independent-check.md) |
 | In a rolling restart at `--link-gbps 0.3125`, the worst gap was 223 ms: the log waited for the budget after the seal | First attempt: wait before sealing | 82 ms, but 10.07% of the link, and first tokens' p99 rose from 0.5 to 1.5 s |
 | | Second attempt: send no log, since the follower has it | 76 ms, 8.98%, 0.38 s |
+
+## Standbys repelled buddies
+
+`TestRackLossOnFullLink` admitted 93 streams in one seed, against its limit of 95. We blamed the refusal before work, but 16 seeds gave the same spread at 6a90e0b (95 to 99, mean 97.4) as afterwards (93 to 99, mean 97.5). One node had stayed at 5 buddy roles while the others reached 13. It had the most standbys, and their missing blocks counted as its backlog, although they are sent last and delay no buddy. Without them, the seeds admit 97 to 100 (mean 98.8, simulated).

@@ -118,6 +118,35 @@ had 1,450 MB of contexts for 400 MB of memory, and evicted after 6 s, while anot
 Both changes are commit 3aa61ea, which the next one removes. They are far from 1.05, within the spread of the seeds, and
 need a field in every frame. The remedy would be to rebalance idle sessions, which a restart every two seconds outruns.
 
+## A turn that overtakes its hint
+
+With three cells, a request that followed a turn of one token on another gateway sometimes missed the cache, without any fault.
+We guessed that its lookup overtook the hint. That was the smaller of two causes:
+
+| Failed runs, with real processes on five busy cores | `TestConversationsAvoidAFailedCell` | `TestResentHistoriesHitTheCacheAcrossCells` |
+|---|---|---|
+| Unchanged | 6 of 10 | 2 of 10 |
+| The done event waits for the hint | 7 of 20 | 3 of 20 |
+| A cell's health is reported as soon as one of its nodes answers | 2 of 20 | 0 of 20 |
+| **Both** | 0 of 20 | 0 of 20 |
+
+A gateway was ready up to 50 ms before its balancer learned that a cell had nodes, and did not search that cell meanwhile.
+The same old report moved a branch away from its parent just after a burst had ended (2 of 50 runs of
+`TestGeneratedIDsAvoidAFailedCell`). A search that finds a branch's parent now renews the report (0 of 104).
+
+| Option for the hint | Verdict |
+|---|---|
+| Send it earlier, or repeat a lookup that misses | Not built. The first only narrows the race, and the second delays every true miss. |
+| The first token waits for it | Not built. The next turn follows the done event, so only that has to wait. |
+| An acknowledgement message | Not needed. The hint's frame asks for an echo, which nodes of the last release also send. |
+| End the call, and deliver its done event later | The simulator reported fenced output in 6 seeds: a successor had delivered meanwhile. |
+| **Treat the done event like one that the network has delayed** | Its epoch and lease are checked again at its release. |
+
+A turn costs no further message, but two frames without one: about 26 frames instead of 24 in the whole cluster. In seven alternating
+runs of 600 streamed one-token chats, the median time to the token was 2.8 to 4.0 ms before and 3.0 to 4.2 ms after, or 0.4 ms more on average.
+The done event followed within 0.05 ms. If an index node is frozen and not suspected yet, a short turn ends up to 250 ms after its hint,
+which is the timeout of a lookup.
+
 ## Known costs
 
 - A branch has its own log, about 0.5 MB at 100,000 tokens.
@@ -138,6 +167,7 @@ sequenceDiagram
     G->>O: Continue the session, or create one beside it
     O-->>G: Accepted, then tokens
     G->>I: Hint: this session now holds these hashes
+    I-->>G: Echo, for which the done event waits
 ```
 
 Every node is an index node. A hash of the conversation's first turn selects two, on different racks. If they know

@@ -1,6 +1,8 @@
 # Restoring the reserve, and evening out repair
 
 > **Partly replaced** by [core-redesign.md](core-redesign.md), which changed the choice of partners and how copies are requested. The simulator used here was replaced too: see [one-simulator.md](one-simulator.md).
+>
+> Also by [no-moves-for-balance.md](no-moves-for-balance.md): an uneven load alone moves no session.
 
 ## Problem
 

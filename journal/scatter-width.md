@@ -1,6 +1,6 @@
 # Choosing the scatter width
 
-> The default still holds. The figures predate the ring of [core-redesign.md](core-redesign.md), and their simulator was replaced: see [one-simulator.md](one-simulator.md).
+> The last section gives the present default. The other figures predate the ring of [core-redesign.md](core-redesign.md), and their simulator was replaced: see [one-simulator.md](one-simulator.md).
 
 Among how many partners should a node spread its buddies? The criteria are pause, then repair time, then cost. All figures are from the [fleet simulation](fleet-simulation.md), one run each, unless marked as computed.
 
@@ -21,7 +21,7 @@ Among how many partners should a node spread its buddies? The criteria are pause
 
 Width 1 is not a fixed pairing here: partners are not mutual, and a node falls back on its spares.
 
-## The default is 96
+## The first default was 96
 
 **Pause** does not depend on the width.
 
@@ -36,3 +36,11 @@ Width 1 is not a fixed pairing here: partners are not mutual, and a node falls b
 With the small contexts of the first table, 96 gains nothing over 64.
 
 **Cost** is half as many peers again, and 37% more simulated frames. Real CPU cost was not measured. The expected loss for each session is the same at every width; a wide scatter makes losses frequent and small. A cluster with at most 64 nodes on other racks is unaffected.
+
+## The default is 16
+
+Every run on separate machines that passed with real logs used 16, and the only one at 96 collapsed. A default that no large cluster had survived was not safe, so it is now the measured one. [recovery-on-separate-machines.md](recovery-on-separate-machines.md) has those runs.
+
+The argument for 96 has also become weaker: a standby now holds the blocks, so the second copy after a crash needs no transfer. The width decides how soon the third copy follows, which takes about four times as long at 16 with full-size contexts (computed).
+
+Widths of 16, 32 and 96 have not been compared on the same code and machines, so we do not know that the width caused that collapse.

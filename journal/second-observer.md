@@ -1,5 +1,7 @@
 # A second observer for silence
 
+> **Partly replaced** by [one-adaptive-timeout.md](one-adaptive-timeout.md): the formulas that extend the timeout.
+
 ## Problem
 
 A frozen or cut-off node was suspected after 200 ms, because one lost packet can stall a connection

@@ -1,5 +1,7 @@
 # Who writes a turn's usage record
 
+> **Partly replaced** by [billing-once.md](billing-once.md): a long turn also has periodic records.
+
 ## Problem
 
 A finished request left nothing to bill. Token counts existed only in the response, so a client that

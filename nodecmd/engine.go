@@ -9,7 +9,7 @@ import (
 )
 
 func describeEngine(modelEngine engine.Engine) admin.EngineStatus {
-	status := admin.EngineStatus{NodePID: os.Getpid(), Models: modelEngine.Info().Models}
+	status := admin.EngineStatus{NodePID: os.Getpid(), Models: modelEngine.Info().Models, IsExact: modelEngine.Info().IsExact}
 	if process, isRemote := modelEngine.(*remote.Engine); isRemote {
 		status.EnginePID = process.GetPID()
 	}

@@ -38,6 +38,7 @@ func (o *options) addFlags(set *pflag.FlagSet) {
 	set.Var(&o.cacheSize, "cache-size", "disk space of each node's cache, such as 500GiB (default: 8 times --memory, at most 3/4 of the free space)")
 	set.Float64Var(&config.LinkGbps, "link-gbps", config.LinkGbps, "link capacity in Gbit/s")
 	set.Float64Var(&config.LinkShare, "link-share", config.LinkShare, "part of the link that replication may use, in each direction")
+	set.Var((*flags.Size)(&config.RestoreRate), "restore-rate", "bytes a second that vLLM, or another engine with a cache of its own, imports in a takeover")
 	set.Float64Var(&config.TokenRate, "token-rate", config.TokenRate, "tokens a second for each stream; 0 is unpaced")
 	set.IntVar(&config.BuddyCount, "buddies", config.BuddyCount, "buddies for each session, 1 or 2")
 	set.IntVar(&config.ScatterWidth, "scatter-width", config.ScatterWidth, "largest number of nodes among which one node spreads its buddies")

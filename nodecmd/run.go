@@ -9,7 +9,6 @@ import (
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/member/garbage"
 	"github.com/caldera-inference/tandem/internal/node"
-	"github.com/caldera-inference/tandem/internal/node/session"
 	"github.com/caldera-inference/tandem/internal/operations/admin"
 	"github.com/caldera-inference/tandem/internal/operations/cli/daemon"
 	"github.com/caldera-inference/tandem/internal/operations/overview"
@@ -55,12 +54,13 @@ func runNode(ctx context.Context, options *options, modelEngine engine.Engine) e
 	member.Admin.HandleJSON("GET /v1/node", func() any {
 		return map[string]any{"member": member.Self, "config": service.GetConfig(), "stats": service.GetStats(), "events": service.ListRecentEvents()}
 	})
-	member.Admin.HandleJSON("GET /v1/sessions", func() any {
-		return map[string]any{"sessions": append([]session.Summary{}, service.ListSessions()...)}
-	})
 	overview.MountNode(member.Admin, service)
 	return member.Run(ctx, service, func() string {
 		stats := service.GetStats()
-		return fmt.Sprintf("owner of %d sessions, buddy of %d, %s of blocks", stats.Owned, stats.Backed, units.BytesSize(float64(stats.HeldBytes)))
+		remaining := fmt.Sprintf("owner of %d sessions, buddy of %d, %s of blocks", stats.Owned, stats.BuddyCount, units.BytesSize(float64(stats.HeldBytes)))
+		if err := service.CheckDrainProgress(); err != nil {
+			return fmt.Sprintf("%s; warning: %v", remaining, err)
+		}
+		return remaining
 	})
 }

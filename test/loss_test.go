@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/client"
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/test/harness"
 	"github.com/caldera-inference/tandem/test/history"
@@ -20,6 +21,12 @@ func allowSessionLoss(s *harness.Scenario, codes ...wire.Code) {
 	s.Limits.ExtraResponseTime = history.PromisedErrorDelay - history.PromisedPause
 }
 
+// allowSilentMembers lets the sessions whose members are all silent wait for their return.
+func allowSilentMembers(s *harness.Scenario) {
+	allowSessionLoss(s, wire.CodeSessionUnavailable)
+	s.Limits.ExtraPause = history.PromisedErrorDelay - history.PromisedPause
+}
+
 func expectFailed(s *harness.Scenario, session *harness.Session, code string) {
 	s.T.Helper()
 	session.Turn.ExpectOutcome(code)
@@ -29,7 +36,8 @@ func expectFailed(s *harness.Scenario, session *harness.Session, code string) {
 	session.StartReader(getOtherGateway(s, session), 0).ExpectOutcome(code)
 }
 
-// TestAllReplicasLost loses the owner and all buddies of a session at once.
+// TestAllReplicasLost loses the owner and all buddies of a session at once. It ends
+// if they have crashed, and continues if they were only silent.
 func TestAllReplicasLost(t *testing.T) {
 	runSuites(t, harness.Config{NodeCount: 6}, func(suite *harness.Suite) {
 		for _, name := range []string{"kill", "kill_and_restart"} {
@@ -52,24 +60,41 @@ func TestAllReplicasLost(t *testing.T) {
 		fault := []nodeFault{pause, cutoff}[suite.GetBuddyCount()-1]
 		for _, fault := range selectByMode([]nodeFault{fault}, []nodeFault{pause, cutoff}) {
 			suite.Run(fault.name, func(s *harness.Scenario) {
-				allowSessionLoss(s, wire.CodeSessionLost, wire.CodeSessionUnavailable)
-				// Another session on the same nodes continues if they return before its error.
-				s.Limits.ExtraPause = history.PromisedErrorDelay - history.PromisedPause
+				allowSilentMembers(s)
 				session, members := startStream(s, shortPrompt)
 				for _, member := range members {
 					fault.inject(s, member)
 				}
-				faultTime := time.Now()
-				session.Turn.ExpectOutcome(client.CodeSessionLost)
-				// The history bounds each connection's wait, but the client may have resumed.
-				if delay := time.Since(faultTime); delay > history.PromisedErrorDelay {
-					s.T.Errorf("session_lost arrived %v after the fault, limit %v", delay, history.PromisedErrorDelay)
-				}
-				// The replicas that return must not revive the session.
+				// This error arrives after the members' registrations have expired.
+				session.StartReader(getOtherGateway(s, session), 0).ExpectOutcome(client.CodeSessionUnavailable)
 				s.Recover()
-				expectFailed(s, session, client.CodeSessionLost)
+				s.WaitForProgress(session.Turn)
+				if session.Turn.HasEnded() {
+					s.T.Errorf("the turn ended with %s, expected it to continue", session.Turn.WaitForOutcome())
+				}
 			})
 		}
+	})
+}
+
+// TestNewGatewayWaitsForSilentMembers asks a gateway that has never seen the members registered.
+func TestNewGatewayWaitsForSilentMembers(t *testing.T) {
+	runSuites(t, harness.Config{NodeCount: 6}, func(suite *harness.Suite) {
+		suite.Run("pause", func(s *harness.Scenario) {
+			allowSilentMembers(s)
+			session, members := startStream(s, shortPrompt)
+			for _, member := range members {
+				s.Pause(member)
+			}
+			gateway := getOtherGateway(s, session)
+			session.StartReader(gateway, 0).ExpectOutcome(client.CodeSessionUnavailable)
+			s.Kill(gateway)
+			s.RestartMembers()
+			s.Require(s.WaitUntilReady(s.T.Context(), gateway))
+			session.StartReader(gateway, 0).ExpectOutcome(client.CodeSessionUnavailable)
+			s.Recover()
+			s.WaitForProgress(session.Turn)
+		})
 	})
 }
 
@@ -99,24 +124,22 @@ func TestProtectionLost(t *testing.T) {
 	})
 }
 
-// TestEndedSessionsStayEnded cuts off both members of idle sessions. One gateway reports them
-// lost and deletes some. The other, which had served them, is asked once the members are back.
+// TestEndedSessionsStayEnded makes all three holders of idle sessions look crashed. One gateway reports
+// them lost and deletes some. The other, which had served them, is asked once the nodes are back.
 func TestEndedSessionsStayEnded(t *testing.T) {
 	runForBuddyCounts(t, []int{1}, harness.Config{WorkerCount: -1}, func(suite *harness.Suite) {
-		suite.Run("both_members_cut_off", func(s *harness.Scenario) {
+		suite.Run("all_holders_refuse_connections", func(s *harness.Scenario) {
 			allowSessionLoss(s, wire.CodeSessionLost, wire.CodeSessionUnavailable)
 			sessions := s.NewSessions(96)
 			s.RunTurns(sessions, 16, shortPrompt, 2)
-			members := sessions[0].WaitForProtection()
+			members := sessions[0].WaitForThreeCopies()
 			sessions = slices.DeleteFunc(sessions, func(session *harness.Session) bool {
-				pair := session.WaitForProtection()
-				return !slices.Contains(members, pair[0]) || !slices.Contains(members, pair[1])
+				return slices.ContainsFunc(session.WaitForThreeCopies(), func(holder *cluster.Member) bool { return !slices.Contains(members, holder) })
 			})
 			if len(sessions) < 2 {
-				s.T.Fatalf("%d sessions are on %s and %s, expected at least 2", len(sessions), members[0].Name, members[1].Name)
+				s.T.Fatalf("%d sessions have the same holders, expected at least 2", len(sessions))
 			}
-			s.CutOff(members[0])
-			s.CutOff(members[1])
+			acceptConnections := s.RefuseConnections(members...)
 			healAt := time.Now().Add(7 * time.Second)
 			for index, session := range sessions {
 				other := *session
@@ -128,6 +151,7 @@ func TestEndedSessionsStayEnded(t *testing.T) {
 				}
 			}
 			time.Sleep(time.Until(healAt))
+			acceptConnections()
 			s.Heal()
 			expectEnded(s, sessions)
 			s.Recover()

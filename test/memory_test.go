@@ -139,26 +139,19 @@ func TestLogMemory(t *testing.T) {
 // must wait until others end, and then recompute their blocks.
 func TestTurnsOutgrowMemory(t *testing.T) {
 	config := harness.Config{
-		Topology: harness.Direct, NodeCount: 3, BlockSize: 8 << 10, MemoryBytes: 32 << 20, WorkerCount: -1,
+		Topology: harness.Direct, NodeCount: 2, BlockSize: 8 << 10, MemoryBytes: 32 << 20, WorkerCount: -1,
 		NodeArguments: []string{"--token-rate=0", "--prefill-rate=100000"},
 		Limits:        history.Limits{AllowEviction: true, ExtraPause: 30 * time.Second},
 	}
 	runForBuddyCounts(t, []int{1}, config, func(suite *harness.Suite) {
 		suite.Run("all_finish", func(s *harness.Scenario) {
-			expectRebuild(s, func() {
-				// Placement is random. In a few rounds, each suspended turn has a member that has
-				// kept its blocks, so none is recomputed.
-				const maxRoundCount = 4
-				for round := 0; round < maxRoundCount && s.SumMetric(rebuiltBlocksMetric, s.Nodes...) == 0; round++ {
-					runLongTurns(s)
-				}
-			})
+			expectRebuild(s, func() { runLongTurns(s) })
 		})
 	})
 }
 
 func runLongTurns(s *harness.Scenario) {
-	// Some node has three of any four sessions, and 14 MiB for each.
+	// Both nodes have every session, and 14 MiB for each, so neither can keep a suspended turn's blocks.
 	sessions := startAdmittedStreams(s, 8, shortPrompt, 28000)
 	for _, session := range sessions {
 		session.Turn.ExpectOutcome("length")

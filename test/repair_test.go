@@ -63,10 +63,9 @@ func startStreamWithStandby(s *harness.Scenario) (*harness.Session, []*cluster.M
 
 const rebuiltBlocksMetric = "tandem_node_blocks_rebuilt_total"
 
-// startRepair kills a buddy of a long session. It returns the owner and the new
+// startRepair kills a buddy of the result of startLongStream. It returns the owner and the new
 // buddy once the first block is on its way, and the other living nodes.
-func startRepair(s *harness.Scenario) (session *harness.Session, pair, others []*cluster.Member) {
-	session, members := startLongStream(s)
+func startRepair(s *harness.Scenario, session *harness.Session, members []*cluster.Member) (pair, others []*cluster.Member) {
 	waitForBlock := s.Intercept(func(packet proxy.Packet) bool {
 		if packet.Block != nil && concernsSession(packet, session) && !slices.Contains(members, s.GetMember(packet.To)) {
 			pair = []*cluster.Member{s.GetMember(packet.From), s.GetMember(packet.To)}
@@ -76,7 +75,16 @@ func startRepair(s *harness.Scenario) (session *harness.Session, pair, others []
 	s.Kill(members[1])
 	waitForBlock()
 	s.WaitUntilReplaced(members[1])
-	return session, pair, s.ListOtherNodes(members[1], pair[0], pair[1])
+	return pair, s.ListOtherNodes(members[1], pair[0], pair[1])
+}
+
+// startIncompleteRepair is startRepair for a new buddy that never gets the block at blockIndex
+// from the owner. It must rebuild however late the owner fails.
+func startIncompleteRepair(s *harness.Scenario, blockIndex uint32) (session *harness.Session, pair, others []*cluster.Member) {
+	session, members := startLongStream(s)
+	s.WithholdBlock(proxy.BlockID{From: members[0].Name, SessionID: session.ID, Index: blockIndex})
+	pair, others = startRepair(s, session, members)
+	return session, pair, others
 }
 
 // TestLossDuringRepair loses a second node while a new buddy still lacks blocks.
@@ -93,7 +101,8 @@ func TestLossDuringRepair(t *testing.T) {
 					if s.Config.BuddyCount == 1 {
 						s.Limits.ExtraPause, s.Limits.OnlyIfAllMembersFail = history.PromisedPause, true
 					}
-					session, pair, others := startRepair(s)
+					session, members := startLongStream(s)
+					pair, others := startRepair(s, session, members)
 					survivors := slices.Concat(others, pair[1-roleIndex:][:1])
 					rebuiltBefore := s.SumMetric(rebuiltBlocksMetric, survivors...)
 					s.WaitForProgress(session.Turn)
@@ -140,17 +149,20 @@ func TestInexactRebuild(t *testing.T) {
 	config := newRepairConfig()
 	config.Limits = history.Limits{ExtraPause: history.PromisedPause, OnlyIfAllMembersFail: true}
 	runForBuddyCounts(t, []int{1}, config, func(suite *harness.Suite) {
-		suite.Run("on_one_node", func(s *harness.Scenario) {
-			session, pair, _ := startRepair(s)
-			s.BreakEngine(pair[1], harness.InexactRebuilds)
-			s.WaitForProgress(session.Turn)
-			s.Kill(pair[0])
-			s.WaitForLog(pair[1], "recomputed block")
-			s.WaitForEvents(blockEventCount, session.Turn)
-		})
+		// A node that lacks only the last blocks counts as a complete copy.
+		for _, blockIndex := range []uint32{0, longPrompt/fake.TokensPerBlock - 1} {
+			suite.Run(fmt.Sprint("on_one_node/block=", blockIndex), func(s *harness.Scenario) {
+				session, pair, _ := startIncompleteRepair(s, blockIndex)
+				s.BreakEngine(pair[1], harness.InexactRebuilds)
+				s.WaitForProgress(session.Turn)
+				s.Kill(pair[0])
+				s.WaitForLog(pair[1], "recomputed block")
+				s.WaitForEvents(blockEventCount, session.Turn)
+			})
+		}
 		suite.Run("on_every_node", func(s *harness.Scenario) {
 			s.Limits.ErrorCodes = []wire.Code{wire.CodeRestoreFailed}
-			session, pair, others := startRepair(s)
+			session, pair, others := startIncompleteRepair(s, 0)
 			for _, node := range append(others, pair[1]) {
 				s.BreakEngine(node, harness.InexactRebuilds)
 			}

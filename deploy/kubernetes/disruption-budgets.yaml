@@ -6,6 +6,8 @@ spec:
   maxUnavailable: 1
   selector:
     matchLabels: {app: tandem-coordinator}
+    # Each further cell has its own budget.
+    matchExpressions: [{key: tandem/cell, operator: DoesNotExist}]
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

@@ -11,6 +11,7 @@ apiVersion: apps/v1
 kind: Deployment
 metadata:
   name: gateway
+  labels: {app: tandem-gateway}
 spec:
   replicas: 3
   strategy:
@@ -39,6 +40,8 @@ spec:
             - --api-keys=/etc/tandem/gateway/keys.txt
             - --https-cert=/etc/tandem/gateway/https.pem
             - --https-key=/etc/tandem/gateway/https-key.pem
+            # With several cells:
+            # - --seed-endpoints=coordinator-cell-1-0.coordinator,coordinator-cell-1-1.coordinator,coordinator-cell-1-2.coordinator
           lifecycle:
             # A draining gateway refuses new streams, so it leaves the Service first.
             preStop: {sleep: {seconds: 5}}

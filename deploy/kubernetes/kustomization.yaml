@@ -2,12 +2,12 @@ apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: tandem
 resources:
-  - coordinator.yaml
+  - coordinator
+  - coordinator-service.yaml
   - gateway.yaml
   - disruption-budgets.yaml
-  - racks/rack-a
-  - racks/rack-b
-  - racks/rack-c
+  - racks
+  # - cells/cell-1
 images:
   - {name: tandem, newName: tandem, newTag: dev} # Set your registry and version.
 configMapGenerator:
@@ -16,6 +16,7 @@ configMapGenerator:
       labels: {app: tandem-config}
     literals:
       - TANDEM_TLS_DIR=/etc/tandem/tls
+      - TANDEM_CELL=0
       - TANDEM_ETCD_ENDPOINTS=coordinator-0.coordinator:2379,coordinator-1.coordinator:2379,coordinator-2.coordinator:2379
       - TANDEM_LINK_GBPS=10
 patches:

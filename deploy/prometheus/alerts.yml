@@ -16,7 +16,7 @@ groups:
         expr: tandem_gateway_pause_seconds_count - ignoring (le) tandem_gateway_pause_seconds_bucket{le=~"3(\\.0)?"}
 
       - alert: TandemPauseOverLimit
-        expr: sum(increase(instance:gateway_pauses_over_limit:total[5m])) > 0
+        expr: sum(increase(instance:gateway_pauses_over_limit:total[5m])) > 0 or sum(increase(tandem_gateway_stalls_total[5m])) > 0
         labels: {severity: critical}
         annotations:
           summary: A stream paused for more than 3 s.
@@ -50,7 +50,7 @@ groups:
           summary: Output from fenced owners has been rejected for 10 minutes.
 
       - alert: TandemRepairBacklog
-        expr: tandem_node_repair_backlog_bytes > 0 and tandem_node_sessions_repairing > 0
+        expr: tandem_node_repair_backlog_bytes > 0 and tandem_node_sessions_repairing > 0 unless tandem_node_sessions_repairing == tandem_node_sessions_deferred
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -85,6 +85,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Sessions have had all their replicas on one rack for 10 minutes.
+
+      - alert: TandemCellUnavailable
+        expr: count by (cell) (tandem_gateway_cell_ready == 0)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Gateways that cannot start sessions in {{ $labels.cell }}: {{ $value }}."
+
+      - record: cell:sessions:count
+        expr: sum by (cell) (tandem_node_info * on (instance) group_left () (tandem_node_sessions_owned + tandem_node_sessions_cached))
+
+      - alert: TandemCellOversized
+        expr: count by (cell) (tandem_node_info) > 250 or count by (cell, rack) (tandem_node_info) > 40 or cell:sessions:count > 1250000
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.cell }} is larger than what was measured{{ with $labels.rack }}, in {{ . }}{{ end }}."
 
       - alert: TandemEngineStuck
         expr: tandem_node_engine_stuck == 1

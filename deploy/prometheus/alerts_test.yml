@@ -91,6 +91,9 @@ tests:
       - {series: 'tandem_node_sessions_repairing{instance="a"}', values: 3x10}
       - {series: 'tandem_node_repair_backlog_bytes{instance="b"}', values: 9000 4000 0x8}
       - {series: 'tandem_node_sessions_repairing{instance="b"}', values: 3 1 0x8}
+      - {series: 'tandem_node_repair_backlog_bytes{instance="idle"}', values: 9000x10}
+      - {series: 'tandem_node_sessions_repairing{instance="idle"}', values: 3x10}
+      - {series: 'tandem_node_sessions_deferred{instance="idle"}', values: 3x10}
     alert_rule_test:
       - {alertname: TandemRepairBacklog, eval_time: 1m}
       - alertname: TandemRepairBacklog
@@ -180,3 +183,31 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: tandem, instance: c}
             exp_annotations: {summary: The coordinator c uses more than 80% of its database quota.}
+
+  - name: alerts name the cell, and a stall alerts before its stream resumes
+    interval: 1m
+    input_series:
+      - {series: 'tandem_gateway_cell_ready{instance="g", cell="cell-0"}', values: 1x20}
+      - {series: 'tandem_gateway_cell_ready{instance="g", cell="cell-1"}', values: 1x5 0x15}
+      - {series: 'tandem_node_info{instance="a", cell="cell-0", rack="r"}', values: 1x20}
+      - {series: 'tandem_node_sessions_owned{instance="a"}', values: 1250000x20}
+      - {series: 'tandem_node_sessions_cached{instance="a"}', values: 0x2 1x18}
+      - {series: tandem_gateway_stalls_total, values: 0x18 1x2}
+    alert_rule_test:
+      - {alertname: TandemCellUnavailable, eval_time: 5m}
+      - alertname: TandemCellUnavailable
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical, cell: cell-1}
+            exp_annotations: {summary: "Gateways that cannot start sessions in cell-1: 1."}
+      - {alertname: TandemCellOversized, eval_time: 16m}
+      - alertname: TandemCellOversized
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, cell: cell-0}
+            exp_annotations: {summary: cell-0 is larger than what was measured.}
+      - alertname: TandemPauseOverLimit
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: A stream paused for more than 3 s.}

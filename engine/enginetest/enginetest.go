@@ -13,7 +13,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"github.com/caldera-inference/tandem/engine"
@@ -51,7 +50,7 @@ func Run[Test T](t Test, factory func(Test) engine.Engine, nondeterministicModel
 // other sequences. nondeterministicModels names the models that draw tokens at random.
 func Check(ctx context.Context, source, target engine.Engine, nondeterministicModels ...string) error {
 	info := source.Info()
-	if other := target.Info(); !reflect.DeepEqual(other, info) {
+	if other := target.Info(); !other.IsEquivalent(info) {
 		return fmt.Errorf("the Info of two instances differs: %+v and %+v", info, other)
 	}
 	if err := info.Validate(); err != nil {

@@ -22,6 +22,7 @@ type computation struct {
 // inexactEngine is the fake engine with the rounding differences of a real one.
 type inexactEngine struct {
 	engine.Engine
+	model           string
 	claimsExactness bool
 	changesBlock    func(computation) bool
 	changeCommand   func(*engine.Command)
@@ -52,14 +53,14 @@ func newInexactEngine(t *testing.T, changesBlock func(computation) bool) *inexac
 		t.Fatal(err)
 	}
 	return &inexactEngine{
-		Engine: instance, claimsExactness: true, changesBlock: changesBlock, changeCommand: func(*engine.Command) {},
+		Engine: instance, model: fake.Model, claimsExactness: true, changesBlock: changesBlock, changeCommand: func(*engine.Command) {},
 		sequences: map[engine.SequenceID]*recordedBlocks{},
 	}
 }
 
 func (e *inexactEngine) Info() engine.Info {
 	info := e.Engine.Info()
-	info.Models = []string{fake.Model}
+	info.Models = []string{e.model}
 	info.IsExact = e.claimsExactness
 	return info
 }
@@ -147,5 +148,23 @@ func TestContractViolationsFail(t *testing.T) {
 		if err := enginetest.Check(t.Context(), instance, instance); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Check returned %v, expected an error about %q", err, expected)
 		}
+	}
+}
+
+// An engine that takes a turn's output for a part of its prompt starts its JSON value again.
+func TestEngineWithoutReplayFails(t *testing.T) {
+	instance := newInexactEngine(t, func(computation) bool { return false })
+	instance.claimsExactness = false
+	instance.model = fake.AgentModel
+	if err := enginetest.Check(t.Context(), instance, instance); err != nil {
+		t.Fatal(err)
+	}
+	instance.changeCommand = func(command *engine.Command) {
+		if command.Kind == engine.CommandStart && len(command.Sequence.Parameters) > 0 {
+			command.Sequence.OutputStart = len(command.Sequence.Tokens)
+		}
+	}
+	if err := enginetest.Check(t.Context(), instance, instance); err == nil || !strings.Contains(err.Error(), "expected JSON") {
+		t.Errorf("Check returned %v, expected an error about JSON", err)
 	}
 }

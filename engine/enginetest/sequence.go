@@ -39,8 +39,9 @@ func (b *heapBlocks) Append() ([]byte, error) {
 
 // output is what a node's log holds of one token.
 type output struct {
-	description string
-	state       []byte
+	description     string
+	text, arguments string
+	state           []byte
 }
 
 // sequence is what a node would replicate of one engine.Sequence.
@@ -72,6 +73,7 @@ func (s *sequence) getPrompt() []uint32 { return s.tokens[:s.start.OutputStart] 
 func (s *sequence) restoreAt(outputCount, blockCount int) *sequence {
 	restored := newTurn(s.start.Model, s.tokens[:s.start.OutputStart+outputCount], s.published[:min(blockCount, len(s.published))])
 	restored.start.OutputStart = s.start.OutputStart
+	restored.start.Parameters = s.start.Parameters
 	restored.outputs = slices.Clone(s.outputs[:outputCount])
 	if outputCount > 0 {
 		restored.start.State = s.outputs[outputCount-1].state
@@ -106,7 +108,11 @@ func (s *sequence) recordEvent(event engine.Event, info engine.Info) error {
 func (s *sequence) recordToken(event engine.Event, info engine.Info) error {
 	textSize, isValid := len(event.Text), utf8.Valid(event.Text)
 	description := fmt.Sprintf("token %d with finish %d and text %q", event.Token, event.Finish, event.Text)
+	var arguments []byte
 	for _, delta := range event.Deltas {
+		if delta.Kind == engine.DeltaToolArguments {
+			arguments = append(arguments, delta.Text...)
+		}
 		textSize += len(delta.Text)
 		isValid = isValid && utf8.Valid(delta.Text)
 		description += fmt.Sprintf(", delta %q of kind %d", delta.Text, delta.Kind)
@@ -120,7 +126,7 @@ func (s *sequence) recordToken(event engine.Event, info engine.Info) error {
 		return fmt.Errorf("a state of %d bytes exceeds StateSize %d", len(event.State), info.StateSize)
 	}
 	s.tokens = append(s.tokens, event.Token)
-	s.outputs = append(s.outputs, output{description: description, state: bytes.Clone(event.State)})
+	s.outputs = append(s.outputs, output{description: description, text: string(event.Text), arguments: string(arguments), state: bytes.Clone(event.State)})
 	s.isFinished = event.Finish != engine.FinishNone
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -22,6 +23,15 @@ const (
 
 // parallelKeyword in the last input makes AgentModel call two tools.
 const parallelKeyword = "parallel"
+
+// loopInstruction in a tool's description makes AgentModel call that tool in every turn, until
+// a result has loopEnd. It pauses to answer an input that matches summaryRequestPattern.
+const (
+	loopEnd         = "LOOP_DONE"
+	loopInstruction = "until it returns " + loopEnd
+)
+
+var summaryRequestPattern = regexp.MustCompile(`(?i)summarize this|(create|write) a (\w+ )?summary`)
 
 // plannedToken is the output of one token of AgentModel.
 type plannedToken struct {
@@ -57,12 +67,10 @@ func planTurn(options agentOptions, promptTokens []uint32, firstToken uint32) []
 		plan = planWords(random, engine.DeltaReasoning, minReasoningTokens)
 	}
 	finish := engine.FinishStop
-	switch callCount := countToolCalls(options, findLastSegment(promptTokens)); {
-	case callCount > 0:
+	switch tools := selectCalledTools(options, decodePrompt(promptTokens)); {
+	case len(tools) > 0:
 		finish = engine.FinishToolCalls
-		// Agents list their plainest tool first. A later one may start work that never ends.
-		for index := range callCount {
-			tool := options.tools[index%len(options.tools)]
+		for _, tool := range tools {
 			plan = append(plan, plannedToken{kind: engine.DeltaToolName, text: tool.name})
 			plan = append(plan, planJSON(engine.DeltaToolArguments, tool.schema.GenerateText(random.Uint64()))...)
 		}
@@ -75,23 +83,36 @@ func planTurn(options agentOptions, promptTokens []uint32, firstToken uint32) []
 	return plan
 }
 
-func countToolCalls(options agentOptions, lastSegment []byte) int {
-	isAfterResult := bytes.HasPrefix(lastSegment, []byte(markerStart+segmentToolResult+markerEnd))
+func selectCalledTools(options agentOptions, promptText []byte) []agentTool {
+	resultMarker := []byte(markerStart + segmentToolResult + markerEnd)
+	tools, lastSegment := options.tools, findLastSegment(promptText)
+	loopIndex := slices.IndexFunc(tools, func(tool agentTool) bool { return tool.isLoop })
 	switch {
-	case len(options.tools) == 0 || isAfterResult && !options.isCallRequired:
-		return 0
+	case loopIndex >= 0 && !options.isCallRequired:
+		_, sinceFirstResult, _ := bytes.Cut(promptText, resultMarker)
+		if bytes.Contains(sinceFirstResult, []byte(loopEnd)) || summaryRequestPattern.Match(lastSegment) {
+			return nil
+		}
+		return tools[loopIndex : loopIndex+1]
+	case len(tools) == 0 || bytes.HasPrefix(lastSegment, resultMarker) && !options.isCallRequired:
+		return nil
 	case options.allowsParallelCalls && bytes.Contains(bytes.ToLower(lastSegment), []byte(parallelKeyword)):
-		return 2
+		return []agentTool{tools[0], tools[1%len(tools)]}
 	default:
-		return 1
+		// Agents list their plainest tool first. A later one may start work that never ends.
+		return tools[:1]
 	}
+}
+
+// decodePrompt returns the text of a prompt, without the marker that opens the answer.
+func decodePrompt(promptTokens []uint32) []byte {
+	text, _ := binary.Append(nil, binary.LittleEndian, promptTokens) // A slice of integers cannot fail.
+	return bytes.TrimSuffix(bytes.TrimRight(text, "\x00"), []byte(markerStart+engine.RoleAssistant+markerEnd))
 }
 
 // findLastSegment returns the last message of a prompt, from its marker on. It returns
 // all the text of a prompt without markers.
-func findLastSegment(promptTokens []uint32) []byte {
-	text, _ := binary.Append(nil, binary.LittleEndian, promptTokens) // A slice of integers cannot fail.
-	text = bytes.TrimSuffix(bytes.TrimRight(text, "\x00"), []byte(markerStart+engine.RoleAssistant+markerEnd))
+func findLastSegment(text []byte) []byte {
 	for end := len(text); ; {
 		end = bytes.LastIndex(text[:end], []byte(markerStart))
 		if end < 0 || !bytes.HasPrefix(text[end:], []byte(markerStart+"|")) {

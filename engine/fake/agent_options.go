@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -31,6 +32,8 @@ type agentOptions struct {
 type agentTool struct {
 	name   string
 	schema *jsonsample.Schema
+	// isLoop reports that the description has loopInstruction.
+	isLoop bool
 }
 
 func newAgentOptions(parameters engine.Parameters) (agentOptions, error) {
@@ -71,7 +74,7 @@ func listCallableTools(parameters engine.Parameters) (tools []agentTool, firstEr
 			firstError = cmp.Or(firstError, fmt.Errorf("the parameters of tool %q: %w", tool.Name, err))
 			continue
 		}
-		tools = append(tools, agentTool{name: tool.Name, schema: schema})
+		tools = append(tools, agentTool{name: tool.Name, schema: schema, isLoop: strings.Contains(tool.Description, loopInstruction)})
 	}
 	if len(tools) > 0 {
 		return tools, nil

@@ -48,7 +48,7 @@ func RenderInput(input engine.Input) ([]uint32, error) {
 	defer promptPool.Put(p)
 	p.text = slices.Grow(p.text[:0], estimatePromptSize(input.Messages))
 	if len(input.Parameters.Tools) > 0 && input.Parameters.ToolChoice != engine.ToolChoiceNone && !input.IsContinuation {
-		if err := p.appendTools(input.Parameters.Tools); err != nil {
+		if err := p.appendTools(input.Parameters.ListTemplateTools()); err != nil {
 			return nil, err
 		}
 	}

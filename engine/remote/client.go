@@ -50,6 +50,7 @@ func startClient(ctx context.Context, config Config) (*client, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return p.connection.runWriter(ctx) })
 	group.Go(c.receiveMessages)
+	group.Go(func() error { return c.sequences.runDeferred(ctx) })
 	go func() {
 		defer stop()
 		err := group.Wait()

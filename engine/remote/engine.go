@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +22,8 @@ type Config struct {
 	Command []string
 	// DefaultEnvironment has NAME=VALUE pairs that the node's environment overrides.
 	DefaultEnvironment []string
+	// StagingSize is the number of bytes of shared memory for block copies; 0 selects the default.
+	StagingSize int64
 }
 
 // Engine implements engine.Engine with an engine process. The process ends whenever Run
@@ -102,7 +103,7 @@ func (e *Engine) restartProcess(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !reflect.DeepEqual(c.info, e.info) {
+	if !c.info.IsEquivalent(e.info) {
 		c.stop()
 		return fmt.Errorf("the restarted engine describes itself as %+v, expected %+v; restart the node to change its engine", c.info, e.info)
 	}

@@ -25,7 +25,7 @@ func newExporter(c *connection, staging []byte, ringOffset, blockSize int, disco
 	return &exporter{
 		connection: c, staging: staging, ringOffset: ringOffset, blockSize: blockSize, disconnected: disconnected,
 		blockPool: sync.Pool{New: func() any { return new(make([]byte, blockSize)) }},
-		usedSlots: make(chan struct{}, max(ringSize/blockSize, windowCount)),
+		usedSlots: make(chan struct{}, max(min(ringSize, len(staging)-ringOffset)/blockSize, windowCount)),
 	}
 }
 

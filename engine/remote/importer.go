@@ -31,7 +31,7 @@ type importer struct {
 
 // newImporter returns an importer that uses staging, a prefix of the staging memory.
 func newImporter(c *connection, staging []byte, blockSize int, disconnected <-chan struct{}) *importer {
-	blocksPerWindow := max(windowSize/blockSize, 1)
+	blocksPerWindow := max(min(windowSize, len(staging)/windowCount)/blockSize, 1)
 	clear(staging[:windowCount*blocksPerWindow*blockSize]) // Keeps page faults out of the first restore.
 	return &importer{
 		connection: c, staging: staging, blockSize: blockSize, blocksPerWindow: blocksPerWindow,

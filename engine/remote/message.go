@@ -94,6 +94,7 @@ type encodedInfo struct {
 	RendersSuffix     bool     `cbor:"renders_suffix,omitempty"`
 	MaxSequences      int      `cbor:"max_sequences"`
 	MaxContextTokens  int      `cbor:"max_context_tokens"`
+	CacheTokens       int      `cbor:"cache_tokens,omitempty"`
 	ProgressTimeoutMS int64    `cbor:"progress_timeout_ms"`
 }
 
@@ -101,7 +102,7 @@ func encodeInfo(info engine.Info) *encodedInfo {
 	return &encodedInfo{
 		Models: info.Models, EndlessModels: info.EndlessModels, Fingerprint: info.Fingerprint,
 		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact, RendersSuffix: info.RendersSuffix,
-		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens,
+		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens,
 		ProgressTimeoutMS: info.ProgressTimeout.Milliseconds(),
 	}
 }
@@ -110,7 +111,7 @@ func decodeInfo(info *encodedInfo) engine.Info {
 	return engine.Info{
 		Models: info.Models, EndlessModels: info.EndlessModels, Fingerprint: info.Fingerprint,
 		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact, RendersSuffix: info.RendersSuffix,
-		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens,
+		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens,
 		ProgressTimeout: time.Duration(info.ProgressTimeoutMS) * time.Millisecond,
 	}
 }
@@ -137,6 +138,8 @@ func (e engineError) Error() string { return e.text }
 func (e engineError) Is(target error) bool {
 	return e.isInvalidInput && target == engine.ErrInvalidInput
 }
+
+func (m *message) isCopy() bool { return m.Type == typeRead || m.Type == typeWrite }
 
 func (m *message) setError(err error) {
 	if err != nil {

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// stagingSize is the size of the staging memory. Only the pages in use cost memory.
-const stagingSize = 128 << 20
+// DefaultStagingSize is the default of Config.StagingSize. Only the pages in use cost memory.
+const DefaultStagingSize = 128 << 20
 
 // process is an engine process with the node's ends of its socket and staging memory.
 type process struct {
@@ -24,7 +25,7 @@ type process struct {
 }
 
 func startProcess(config Config) (*process, error) {
-	stagingFile, err := createStagingFile()
+	stagingFile, err := createStagingFile(cmp.Or(config.StagingSize, DefaultStagingSize))
 	if err != nil {
 		return nil, fmt.Errorf("create the staging memory: %w", err)
 	}

@@ -14,7 +14,7 @@ func newProcessAttributes() *syscall.SysProcAttr {
 }
 
 // createStagingFile seals the file's size, because a truncation would crash the node.
-func createStagingFile() (*os.File, error) {
+func createStagingFile(stagingSize int64) (*os.File, error) {
 	descriptor, err := unix.MemfdCreate("tandem-staging", unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
 	if err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ import (
 // When the node dies, the engine exits because its socket closes.
 func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
-func createStagingFile() (*os.File, error) {
+func createStagingFile(stagingSize int64) (*os.File, error) {
 	file, err := os.CreateTemp("", "tandem-staging")
 	if err != nil {
 		return nil, err

@@ -2,36 +2,51 @@ package remote
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/engine/queue"
 )
 
 // sequenceTable is the node's view of the sequences in one engine process. It copies
 // their blocks and emits their events. A message never makes it panic.
 //
-// Only the goroutine that receives messages may call handleMessage and flushEvents.
+// Only the goroutine that receives messages may call handleMessage and flushEvents. It
+// defers copies to runDeferred, along with the messages of the same sequence that follow
+// them. So a copy delays no other sequence's tokens.
 type sequenceTable struct {
 	connection *connection
-	staging    []byte
-	blockSize  int
+	copier     copier
 	emit       atomic.Pointer[func([]engine.Event)]
 	// sequences maps the ID of each open sequence to its *openSequence.
 	sequences sync.Map
 	events    []engine.Event
+	deferred  *queue.Queue[deferredMessage]
 }
 
 type openSequence struct {
 	blocks engine.Blocks
 	// appendError is set once a block could not be stored. The sequence is then closing.
 	appendError error
+	// While deferredCount is positive, only runDeferred uses the other fields.
+	deferredCount atomic.Int64
+}
+
+type deferredMessage struct {
+	sequence *openSequence
+	message  *message
 }
 
 func newSequenceTable(p *process, blockSize int) *sequenceTable {
-	return &sequenceTable{connection: p.connection, staging: p.staging, blockSize: blockSize}
+	return &sequenceTable{
+		connection: p.connection,
+		copier:     copier{connection: p.connection, staging: p.staging, blockSize: blockSize},
+		deferred:   queue.New[deferredMessage](),
+	}
 }
 
 // startEvents emits EventReady. Earlier commands are ignored.
@@ -60,20 +75,21 @@ func (t *sequenceTable) handleMessage(m *message) error {
 	if !isOpen {
 		return fmt.Errorf("%s message for sequence %d, which is not open", m.Type, id)
 	}
-	sequence := value.(*openSequence)
-	switch {
-	case m.Type == typeRead || m.Type == typeWrite:
-		return t.copyBlocks(sequence, m)
-	case m.Type == typeClosed:
+	if m.Type == typeClosed {
 		t.sequences.Delete(id)
-		t.events = append(t.events, engine.Event{Kind: engine.EventClosed, ID: id, Err: cmp.Or(sequence.appendError, m.getError())})
-	case m.Type == typeProgress || sequence.appendError != nil:
-		t.events = append(t.events, engine.Event{Kind: engine.EventProgress, ID: id})
-	default:
-		event, err := decodeToken(m)
+	}
+	sequence := value.(*openSequence)
+	if !m.isCopy() && sequence.deferredCount.Load() == 0 {
+		event, err := sequence.decodeEvent(m)
 		t.events = append(t.events, event)
 		return err
 	}
+	// An earlier event of the sequence must not publish the blocks of a write.
+	if slices.ContainsFunc(t.events, func(event engine.Event) bool { return event.ID == id }) {
+		t.flushEvents()
+	}
+	sequence.deferredCount.Add(1)
+	t.deferred.Push(deferredMessage{sequence, m})
 	return nil
 }
 
@@ -84,38 +100,42 @@ func (t *sequenceTable) flushEvents() {
 	}
 }
 
-func (t *sequenceTable) copyBlocks(sequence *openSequence, m *message) error {
-	if m.Offset < 0 || m.Offset > len(t.staging) || m.BlockCount < 0 || m.BlockCount > (len(t.staging)-m.Offset)/t.blockSize {
-		return fmt.Errorf("%s message for %d blocks at offset %d exceeds the staging memory of %d bytes", m.Type, m.BlockCount, m.Offset, len(t.staging))
-	}
-	region := t.staging[m.Offset:][:m.BlockCount*t.blockSize]
-	reply := &message{Type: typeReadDone, ID: m.ID, Offset: m.Offset, BlockCount: m.BlockCount}
-	if m.Type == typeWrite {
-		reply.Type = typeWriteDone
-		t.appendBlocks(engine.SequenceID(m.ID), sequence, region)
-	} else if sequence.appendError == nil {
-		if m.BlockIndex < 0 || m.BlockIndex > sequence.blocks.Len()-m.BlockCount {
-			return fmt.Errorf("read message for %d blocks from index %d, but sequence %d has %d", m.BlockCount, m.BlockIndex, m.ID, sequence.blocks.Len())
+// runDeferred handles the deferred messages in order, until one is invalid or ctx ends.
+func (t *sequenceTable) runDeferred(ctx context.Context) error {
+	var batch []deferredMessage
+	for {
+		if err := waitForValue(ctx, t.deferred.Ready()); err != nil {
+			return err
 		}
-		for index := range m.BlockCount {
-			copy(region[index*t.blockSize:], sequence.blocks.At(m.BlockIndex+index))
+		batch = t.deferred.PopAll(batch)
+		for _, deferred := range batch {
+			if err := t.handleDeferred(deferred.sequence, deferred.message); err != nil {
+				return err
+			}
+			deferred.sequence.deferredCount.Add(-1)
 		}
 	}
-	t.connection.sendMessages(reply)
-	return nil
 }
 
-func (t *sequenceTable) appendBlocks(id engine.SequenceID, sequence *openSequence, region []byte) {
-	// An earlier event of the sequence must not publish these blocks.
-	if slices.ContainsFunc(t.events, func(event engine.Event) bool { return event.ID == id }) {
-		t.flushEvents()
+func (t *sequenceTable) handleDeferred(sequence *openSequence, m *message) error {
+	if m.isCopy() {
+		return t.copier.copyBlocks(sequence, m)
 	}
-	for ; len(region) > 0 && sequence.appendError == nil; region = region[t.blockSize:] {
-		block, err := sequence.blocks.Append()
-		if err != nil {
-			sequence.appendError = fmt.Errorf("append block %d: %w", sequence.blocks.Len(), err)
-			t.connection.sendMessages(&message{Type: typeClose, ID: uint64(id)})
-		}
-		copy(block, region)
+	event, err := sequence.decodeEvent(m)
+	if err == nil {
+		(*t.emit.Load())([]engine.Event{event})
+	}
+	return err
+}
+
+func (s *openSequence) decodeEvent(m *message) (engine.Event, error) {
+	id := engine.SequenceID(m.ID)
+	switch {
+	case m.Type == typeClosed:
+		return engine.Event{Kind: engine.EventClosed, ID: id, Err: cmp.Or(s.appendError, m.getError())}, nil
+	case m.Type == typeProgress || s.appendError != nil:
+		return engine.Event{Kind: engine.EventProgress, ID: id}, nil
+	default:
+		return decodeToken(m)
 	}
 }

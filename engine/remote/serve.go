@@ -56,7 +56,7 @@ func Serve(ctx context.Context, instance engine.Engine) error {
 
 	blockSize := instance.Info().BlockSize
 	if maxSize := len(staging) / 2 / windowCount; blockSize <= 0 || blockSize > maxSize {
-		return fmt.Errorf("the engine's BlockSize %d must be from 1 to %d; lower its TokensPerBlock", blockSize, maxSize)
+		return fmt.Errorf("the engine's BlockSize %d must be from 1 to %d; lower its TokensPerBlock or raise --engine-staging-size", blockSize, maxSize)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	s := &server{

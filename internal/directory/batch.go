@@ -37,6 +37,10 @@ func (c *Client) executeBatch(batch []*call) ([]wire.DirectoryResult, error) {
 	for index, pending := range batch {
 		result := &results[index]
 		result.ResetAge = resetAge
+		if pending.Action == wire.DirectoryReadTableVersion {
+			result.TableVersion, result.Err = decodeTableVersion(response.Responses[index])
+			continue
+		}
 		if !response.Responses[index].GetResponseTxn().GetSucceeded() {
 			result.Version = getValue(response.Responses[index])
 		}
@@ -95,10 +99,15 @@ func (c *Client) buildOperation(request *wire.DirectoryRequest) (operation *pb.R
 	switch request.Action {
 	case wire.DirectoryRead, wire.DirectoryReadStale:
 		return newGet(key, request.Action == wire.DirectoryReadStale), "", nil
+	case wire.DirectoryReadTableVersion:
+		return newTableVersionGet(), "", nil
 	case wire.DirectoryCreate:
 		conditions := []*pb.Compare{requireAbsent(key), c.guard.requireUnfenced(request.Registration)}
 		if request.Permit != (wire.Permit{}) {
-			conditions = append(conditions, requirePermit(request.Permit))
+			conditions = append(conditions, requirePermit(request.Permit), requireNoLaterTable(request.Permit.TableVersion))
+		}
+		if grant := request.Permit.Grant; grant != (wire.Grant{}) {
+			conditions = append(conditions, requirePermit(grant.GetPermit()))
 		}
 		return c.buildWrite(key, request.Next, c.clusterID.Load(), conditions...)
 	case wire.DirectoryRevoke:
@@ -108,7 +117,14 @@ func (c *Client) buildOperation(request *wire.DirectoryRequest) (operation *pb.R
 		// from a restored snapshot leaves it failed. The same holds for a Version
 		// that does not decode, whose cluster ID is 0.
 		_, clusterID, _ := decodeRecord(request.Version)
-		return c.buildWrite(key, request.Next, clusterID, requireValue(key, pb.Compare_EQUAL, request.Version))
+		conditions := []*pb.Compare{requireValue(key, pb.Compare_EQUAL, request.Version)}
+		if request.Version == "" && request.Next.Pointer != nil {
+			conditions[0] = requireAbsent(key)
+		}
+		if request.Permit.TableVersion != 0 {
+			conditions = append(conditions, requireNoLaterTable(request.Permit.TableVersion))
+		}
+		return c.buildWrite(key, request.Next, clusterID, conditions...)
 	default:
 		return nil, "", fmt.Errorf("unknown directory action %d", request.Action)
 	}
@@ -119,7 +135,7 @@ func (c *Client) buildWrite(key string, next wire.Record, clusterID uint64, cond
 		return newConditionalWrite(key, newDelete(key), conditions...), "", nil
 	}
 	var leaseID int64
-	if next.Failure != wire.CodeOK {
+	if next.Failure != wire.CodeOK && next.Pointer == nil {
 		if leaseID, err = c.failureLease.acquire(c); err != nil {
 			return nil, "", err
 		}

@@ -34,6 +34,10 @@ type Config struct {
 	// FailedRecordTTL is how long the record of a failed session is kept. Zero
 	// selects one hour.
 	FailedRecordTTL time.Duration
+	// Identity is what Register requires of etcd.
+	Identity Identity
+	// OnRefusal, if not nil, is called with each ErrWrongDirectory before the first registration.
+	OnRefusal func(error)
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -41,7 +45,7 @@ type Config struct {
 // Client is a connection to the directory. It is safe for concurrent use.
 type Client struct {
 	logger    *slog.Logger
-	tlsConfig *tls.Config
+	config    Config
 	endpoints []*endpoint
 	// preferred is the endpoint that gets each first attempt. It starts as assigned, a random one.
 	assigned  *endpoint
@@ -77,7 +81,7 @@ func Open(config Config) (*Client, error) {
 	}
 	client := &Client{
 		logger:            cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		tlsConfig:         config.TLS,
+		config:            config,
 		failureLease:      sharedLease{ttl: cmp.Or(config.FailedRecordTTL, defaultFailedRecordTTL)},
 		queues:            make(map[queueKey]*queue),
 		refusalLogLimiter: rate.Sometimes{Interval: refusalLogInterval},

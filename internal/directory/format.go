@@ -43,6 +43,8 @@ type storedRecord struct {
 	Proposer  wire.MemberID   `json:"proposer,omitempty"`
 	Attempt   uint64          `json:"attempt,omitempty"`
 	Failure   wire.Code       `json:"failure,omitempty"`
+	Standby   wire.MemberID   `json:"standby,omitempty"`
+	Pointer   *wire.Pointer   `json:"pointer,omitempty"`
 }
 
 type storedMember struct {
@@ -52,20 +54,22 @@ type storedMember struct {
 
 // memberFields is convertible to and from wire.Member.
 type memberFields struct {
-	ID            wire.MemberID   `json:"id"`
-	Kind          wire.MemberKind `json:"kind"`
-	Name          string          `json:"name"`
-	Rack          string          `json:"rack,omitempty"`
-	Address       string          `json:"address"`
-	AdminURL      string          `json:"admin_url,omitempty"`
-	Fingerprint   string          `json:"fingerprint,omitempty"`
-	Models        []string        `json:"models,omitempty"`
-	EndlessModels []string        `json:"endless_models,omitempty"`
-	IsExact       bool            `json:"exact,omitempty"`
-	RendersSuffix bool            `json:"renders_suffix,omitempty"`
-	BytesPerToken int             `json:"bytes_per_token,omitempty"`
-	MinProtocol   uint16          `json:"min_protocol"`
-	MaxProtocol   uint16          `json:"max_protocol"`
+	ID               wire.MemberID   `json:"id"`
+	Kind             wire.MemberKind `json:"kind"`
+	Name             string          `json:"name"`
+	Rack             string          `json:"rack,omitempty"`
+	Address          string          `json:"address"`
+	AdminURL         string          `json:"admin_url,omitempty"`
+	Fingerprint      string          `json:"fingerprint,omitempty"`
+	Models           []string        `json:"models,omitempty"`
+	EndlessModels    []string        `json:"endless_models,omitempty"`
+	IsExact          bool            `json:"exact,omitempty"`
+	RendersSuffix    bool            `json:"renders_suffix,omitempty"`
+	MaxContextTokens int             `json:"max_context_tokens,omitempty"`
+	BytesPerToken    int             `json:"bytes_per_token,omitempty"`
+	MinProtocol      uint16          `json:"min_protocol"`
+	MaxProtocol      uint16          `json:"max_protocol"`
+	Cell             wire.CellID     `json:"cell,omitempty"`
 }
 
 func formatRecordKey(sessionKey string) string {
@@ -89,10 +93,13 @@ func encodeRecord(record wire.Record, clusterID uint64) string {
 	if !record.Exists() {
 		return ""
 	}
+	if record.Pointer != nil {
+		clusterID = 0 // A pointer has no epoch that a restore could outdate.
+	}
 	return encodeJSON(storedRecord{
 		Format: formatVersion, ClusterID: clusterID,
-		UID: record.UID, Epoch: record.Epoch, Owner: record.Owner, Buddies: record.Buddies,
-		Proposer: record.Proposer, Attempt: record.Attempt, Failure: record.Failure,
+		UID: record.UID, Epoch: record.Epoch, Owner: record.Owner, Buddies: record.Buddies, Standby: record.Standby,
+		Proposer: record.Proposer, Attempt: record.Attempt, Failure: record.Failure, Pointer: record.Pointer,
 	})
 }
 
@@ -109,8 +116,8 @@ func decodeRecord(value string) (record wire.Record, clusterID uint64, err error
 		return wire.Record{}, 0, errors.New("decode session record: epoch is 0")
 	}
 	return wire.Record{
-		UID: stored.UID, Epoch: stored.Epoch, Owner: stored.Owner, Buddies: stored.Buddies,
-		Proposer: stored.Proposer, Attempt: stored.Attempt, Failure: stored.Failure,
+		UID: stored.UID, Epoch: stored.Epoch, Owner: stored.Owner, Buddies: stored.Buddies, Standby: stored.Standby,
+		Proposer: stored.Proposer, Attempt: stored.Attempt, Failure: stored.Failure, Pointer: stored.Pointer,
 	}, stored.ClusterID, nil
 }
 
@@ -119,7 +126,7 @@ func decodeRecord(value string) (record wire.Record, clusterID uint64, err error
 // an outdated epoch, so it reads as failed.
 func resolveRecord(value string, currentClusterID uint64) (wire.Record, error) {
 	record, clusterID, err := decodeRecord(value)
-	if record.Exists() && clusterID != currentClusterID {
+	if record.Exists() && record.Pointer == nil && clusterID != currentClusterID {
 		return wire.Record{UID: record.UID, Epoch: restoredEpoch, Failure: wire.CodeSessionLost}, nil
 	}
 	return record, err

@@ -17,6 +17,8 @@ type CoordinatorStatus struct {
 	Err error
 	// Alarms holds the errors that the member reports, such as a missing leader.
 	Alarms []string
+	// VersionError reports that the member's etcd is older than Tandem supports.
+	VersionError error
 
 	id      uint64
 	members []*pb.Member
@@ -58,7 +60,7 @@ func (c *Client) resolveCoordinator(ctx context.Context, member *pb.Member, conf
 	if len(member.ClientURLs) == 0 {
 		return CoordinatorStatus{Name: cmp.Or(member.PeerURLs...), Alarms: []string{"the member has not started"}}
 	}
-	target, err := openEndpoint(member.ClientURLs[0], c.tlsConfig)
+	target, err := openEndpoint(member.ClientURLs[0], c.config.TLS)
 	if err != nil {
 		return CoordinatorStatus{Err: err}
 	}
@@ -77,6 +79,7 @@ func probeCoordinator(ctx context.Context, target *endpoint) CoordinatorStatus {
 	if err == nil {
 		list, _ := pb.NewClusterClient(target.connection).MemberList(ctx, &pb.MemberListRequest{}) // Another endpoint may supply it.
 		status.members = list.GetMembers()
+		status.VersionError = checkVersion(response.Version)
 	}
 	return status
 }

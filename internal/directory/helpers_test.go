@@ -14,6 +14,7 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
 
 const testTimeout = 30 * time.Second
@@ -32,14 +33,7 @@ func assertEqual[T any](t testing.TB, expected, actual T) {
 	}
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
-}
+var waitUntil = polling.NewWaiter(testTimeout)
 
 // runInBackground runs task until the returned function is called or the test ends.
 func runInBackground(t *testing.T, task func(context.Context)) (stop func()) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 func (c *Client) readRange(ctx context.Context, delay time.Duration, request *pb.RangeRequest) (*pb.RangeResponse, error) {
@@ -56,6 +57,36 @@ func newConditionalWrite(key string, write *pb.RequestOp, conditions ...*pb.Comp
 
 func requireAbsent(key string) *pb.Compare {
 	return &pb.Compare{Key: []byte(key), Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{}}
+}
+
+// requireEmptyRange returns the condition that no key from firstKey on starts with prefix.
+func requireEmptyRange(firstKey, prefix string) *pb.Compare {
+	condition := requireAbsent(firstKey)
+	condition.RangeEnd = []byte(clientv3.GetPrefixRangeEnd(prefix))
+	return condition
+}
+
+// addRangeCondition adds the condition that a range is empty, and the read of its first
+// value if the transaction fails.
+func addRangeCondition(transaction *pb.TxnRequest, condition *pb.Compare) {
+	read := &pb.RangeRequest{Key: condition.Key, RangeEnd: condition.RangeEnd, Limit: 1}
+	transaction.Compare = append(transaction.Compare, condition)
+	transaction.Failure = append(transaction.Failure, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: read}})
+}
+
+// commitUnlessConflict returns no conflicts if transaction succeeds. Otherwise it returns, for
+// each call of addRangeCondition, the range's first value or "".
+func (c *Client) commitUnlessConflict(ctx context.Context, transaction *pb.TxnRequest) (conflicts []string, err error) {
+	response, err := sendWrite(ctx, c, c.getHedgeDelay(), newTransaction(&pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: transaction}}))
+	if err != nil {
+		return nil, err
+	}
+	if result := response.Responses[0].GetResponseTxn(); !result.GetSucceeded() {
+		for _, read := range result.GetResponses() {
+			conflicts = append(conflicts, getValue(read))
+		}
+	}
+	return conflicts, nil
 }
 
 // requireValue compares the stored value with value, byte by byte. The

@@ -41,7 +41,7 @@ func TestFrozenEndpoint(t *testing.T) {
 	busy.createRecord("t/s", newRecord(1, 1))
 
 	link.isFrozen.Store(true)
-	expiry := time.After(registrationTTL + time.Second)
+	expiry := time.After(wire.RegistrationTTL + time.Second)
 	assertWithinFailoverLimit(t, func() {
 		assertEqual(t, newRecord(1, 2), busy.swapRecord("t/s", busy.readRecord("t/s").Version, newRecord(1, 2)).Record)
 	})
@@ -188,7 +188,7 @@ func TestNoSpaceAlarmRefusesOnlyRequestsThatAddData(t *testing.T) {
 	setAlarm(pb.AlarmRequest_ACTIVATE)
 	swap := wire.DirectoryRequest{Action: wire.DirectorySwap, Key: "t/kept", Version: kept.Version, Next: newRecord(1, 2)}
 	results := client.callOnce(swap, client.newCreate("t/new", newRecord(3, 1)))
-	_, grantErr := client.grantLease(t.Context(), registrationTTL)
+	_, grantErr := client.grantLease(t.Context(), wire.RegistrationTTL)
 	for _, err := range []error{results[0].Err, results[1].Err, grantErr} {
 		if !errors.Is(err, rpctypes.ErrGRPCNoSpace) {
 			t.Errorf("error is %v, expected %v", err, rpctypes.ErrGRPCNoSpace)
@@ -196,7 +196,7 @@ func TestNoSpaceAlarmRefusesOnlyRequestsThatAddData(t *testing.T) {
 	}
 	assertEqual(t, []bool{true, false}, []bool{results[0].Refused, results[1].Refused})
 	assertEqual(t, wire.Record{}, client.swapRecord("t/deleted", deleted.Version, wire.Record{}).Record)
-	time.Sleep(registrationTTL + time.Second)
+	time.Sleep(wire.RegistrationTTL + time.Second)
 	assertEqual(t, registration, client.getRegistration())
 	assertEqual(t, map[string]wire.Record{"t/kept": newRecord(1, 1)}, client.scanAllRecords())
 

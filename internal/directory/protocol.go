@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -45,46 +43,20 @@ func listProtocolWrites(self *wire.Member, leaseID int64) []*pb.RequestOp {
 // joinCluster commits writes, which include listProtocolWrites, unless a registered
 // member shares no protocol version with self. It then returns errIncompatible.
 func (c *Client) joinCluster(ctx context.Context, self *wire.Member, writes []*pb.RequestOp) error {
-	if err := c.checkMembersWithoutBounds(ctx, self); err != nil {
-		return err
-	}
 	join := &pb.TxnRequest{Success: writes}
-	requireNoBound := func(prefix string, firstVersion, endVersion int) {
-		condition := requireAbsent(formatVersionPrefix(prefix, firstVersion))
-		condition.RangeEnd = []byte(formatVersionPrefix(prefix, endVersion))
-		read := &pb.RangeRequest{Key: condition.Key, RangeEnd: condition.RangeEnd, Limit: 1}
-		join.Compare = append(join.Compare, condition)
-		join.Failure = append(join.Failure, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: read}})
-	}
-	requireNoBound(maxProtocolPrefix, 0, int(self.MinProtocol))
-	requireNoBound(minProtocolPrefix, int(self.MaxProtocol)+1, math.MaxUint16+1)
-	response, err := sendWrite(ctx, c, c.getHedgeDelay(), newTransaction(&pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: join}}))
-	if err != nil {
-		return err
-	}
-	if result := response.Responses[0].GetResponseTxn(); !result.GetSucceeded() {
-		var conflict string
-		for _, read := range result.GetResponses() {
-			conflict = cmp.Or(conflict, getValue(read))
-		}
-		return newIncompatibilityError(self, conflict)
-	}
-	return nil
-}
-
-// checkMembersWithoutBounds refuses a cluster of protocol 1, whose members store no bounds
-// and check none. Beside members with bounds, such a member came later and is ignored.
-func (c *Client) checkMembersWithoutBounds(ctx context.Context, self *wire.Member) error {
-	bounds, err := c.readRange(ctx, c.getHedgeDelay(),
-		&pb.RangeRequest{Key: []byte(minProtocolPrefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(minProtocolPrefix)), CountOnly: true})
-	if err != nil || bounds.Count > 0 {
-		return err
-	}
-	members, err := c.ListMembers(ctx)
-	if index := slices.IndexFunc(members, func(member *wire.Member) bool { return member.MaxProtocol < self.MinProtocol }); index >= 0 {
-		return newIncompatibilityError(self, describeProtocols(members[index]))
+	addRangeCondition(join, requireNoBound(maxProtocolPrefix, 0, int(self.MinProtocol)))
+	addRangeCondition(join, requireNoBound(minProtocolPrefix, int(self.MaxProtocol)+1, math.MaxUint16+1))
+	conflicts, err := c.commitUnlessConflict(ctx, join)
+	if conflicts != nil {
+		return newIncompatibilityError(self, cmp.Or(conflicts...))
 	}
 	return err
+}
+
+func requireNoBound(prefix string, firstVersion, endVersion int) *pb.Compare {
+	condition := requireAbsent(formatVersionPrefix(prefix, firstVersion))
+	condition.RangeEnd = []byte(formatVersionPrefix(prefix, endVersion))
+	return condition
 }
 
 func decodeCompatibleMember(value []byte) (*wire.Member, error) {

@@ -55,19 +55,16 @@ func TestOneOfSimultaneousIncompatibleMembersJoins(t *testing.T) {
 	assertEqual(t, 1, len(client.listMemberIDs()))
 }
 
-func TestReleasedMemberBlocksAJoinOnlyIfItCameFirst(t *testing.T) {
+func TestIncompatibleMemberAppearsOnlyInRoster(t *testing.T) {
 	t.Parallel()
 	endpoints := coordinatortest.Start(t)
 	client := openClient(t, endpoints...)
-	const releasedKey = memberPrefix + "node/node-3"
-	registerReleased := newPut(releasedKey, readGoldenFile(t, "4db5984/member.json"), 0)
-	assertNoError(t, client.commitOperations(t.Context(), registerReleased))
-	assertRefusal(t, client.newRangeRegistrar(2, 2).startRegistration(t.Context()), "node-3 speaks versions 1 to 1")
-
-	assertNoError(t, client.commitOperations(t.Context(), newDelete(releasedKey)))
 	client.registerNode(1, "a")
 	client.startWatch()
-	assertNoError(t, client.commitOperations(t.Context(), registerReleased))
+	const version = wire.MaxProtocolVersion + 1
+	incompatible := &wire.Member{ID: 11, Kind: wire.KindNode, Name: "c", MinProtocol: version, MaxProtocol: version}
+	// joinCluster would refuse this registration.
+	assertNoError(t, client.commitOperations(t.Context(), newPut(memberPrefix+"node/c", encodeMember(incompatible), 0)))
 	openClient(t, endpoints...).registerNode(2, "b")
 	client.waitForMembers(1, 2)
 	assertEqual(t, []wire.MemberID{1, 2}, listIDs(client.requireRoster().Members))

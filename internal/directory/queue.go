@@ -15,9 +15,9 @@ const (
 	// maxBatchSize keeps a transaction within etcd's default --max-txn-ops of
 	// 128, which bounds the top-level operations plus those of any one nested
 	// transaction. A request adds at most two of the first (its own and a guard
-	// read), the guard counter one, and a nested transaction counts at most three.
+	// read), the guard counter one, and a nested transaction counts at most five.
 	// With wire.MaxKeySize, a batch is far below the default --max-request-bytes.
-	maxBatchSize = 62
+	maxBatchSize = 61
 	// maxUrgentWorkerCount bounds the concurrent transactions of an urgent queue.
 	// Every other queue has one at a time.
 	maxUrgentWorkerCount = 5
@@ -119,8 +119,9 @@ func (c *Client) enqueueCall(pending *call) error {
 	if len(pending.Key) > wire.MaxKeySize {
 		return fmt.Errorf("session key of %d bytes exceeds the limit of %d", len(pending.Key), wire.MaxKeySize)
 	}
-	if pending.Action == wire.DirectorySwap && c.isJoining.Load() {
-		// A refused gateway sees no node, and would fail every session as lost.
+	if isPointerWrite := pending.Next.Pointer != nil || pending.Base.Pointer != nil; pending.Action == wire.DirectorySwap && !isPointerWrite && c.isJoining.Load() {
+		// A refused gateway sees no node, and would fail every session as lost. Pointers do not
+		// depend on the membership, and a cell is a home from the moment that it is listed.
 		return errNotJoined
 	}
 	key := queueKey{pending.Action, pending.Urgent}
@@ -231,5 +232,5 @@ func (c *Client) takeBatch(source *queue) []*call {
 }
 
 func isWrite(action wire.DirectoryAction) bool {
-	return action != wire.DirectoryRead && action != wire.DirectoryReadStale
+	return action != wire.DirectoryRead && action != wire.DirectoryReadStale && action != wire.DirectoryReadTableVersion
 }

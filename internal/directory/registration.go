@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	registrationTTL = 5 * time.Second
-	renewalInterval = time.Second
 	// Renewals tolerate more latency than reads: an expiry sends two changes to
 	// every member, which adds to the overload that caused it.
 	renewalHedgeDelay = 2 * hedgeDelay
@@ -74,6 +72,12 @@ func (c *Client) Register(ctx context.Context, member wire.Member, onRenewal fun
 				c.logger.Error("refusing to join the cluster until its incompatible members have stopped", "error", err)
 			})
 			err = nil
+		case errors.Is(err, ErrWrongDirectory):
+			c.refusalLogLimiter.Do(func() { c.logger.Error("refusing to join", "error", err) })
+			if c.config.OnRefusal != nil && !r.wasRegistered {
+				c.config.OnRefusal(err)
+			}
+			err = nil
 		case err != nil && previousErr == nil && ctx.Err() == nil:
 			c.logger.Warn("directory is unavailable", "error", err)
 		case err == nil && previousErr != nil:
@@ -81,14 +85,14 @@ func (c *Client) Register(ctx context.Context, member wire.Member, onRenewal fun
 		}
 		previousErr, delay = err, rand.N(hedgeDelay)
 		if err == nil {
-			delay = renewalInterval - delay
+			delay = wire.RenewalInterval - delay
 		}
 	}
 	if r.leaseID != 0 {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 		defer cancel()
 		if err := r.endRegistration(ctx); err != nil {
-			c.logger.Warn("deregistration failed; the lease will expire", "ttl", registrationTTL, "error", err)
+			c.logger.Warn("deregistration failed; the lease will expire", "ttl", wire.RegistrationTTL, "error", err)
 		}
 	}
 }
@@ -131,7 +135,7 @@ func (r *registrar) renewRegistration(ctx context.Context) error {
 			return err
 		}
 	}
-	r.validUntil = sendTime.Add(registrationTTL)
+	r.validUntil = sendTime.Add(wire.RegistrationTTL)
 	return nil
 }
 
@@ -148,8 +152,11 @@ func (r *registrar) confirmRegistration(ctx context.Context) error {
 
 func (r *registrar) startRegistration(ctx context.Context) error {
 	if r.leaseID == 0 {
-		r.validUntil = time.Now().Add(registrationTTL)
-		lease, err := r.client.grantLease(ctx, registrationTTL)
+		if err := r.client.ClaimIdentity(ctx, r.client.config.Identity); err != nil {
+			return err
+		}
+		r.validUntil = time.Now().Add(wire.RegistrationTTL)
+		lease, err := r.client.grantLease(ctx, wire.RegistrationTTL)
 		if err != nil {
 			return err
 		}

@@ -15,7 +15,7 @@ import (
 
 const (
 	// The roster lists the members that are expected to run. Its keys have no lease,
-	// so a dead member stays visible to operators. The protocol never reads it.
+	// so a dead member stays visible to operators, and a silent node to a gateway that starts later.
 	rosterPrefix = "/tandem/roster/"
 	// drainedEntryTTL is how long a drained member stays in the roster.
 	drainedEntryTTL = 10 * time.Minute
@@ -27,6 +27,7 @@ type RosterEntry struct {
 	Kind      wire.MemberKind `json:"kind"`
 	Name      string          `json:"name"`
 	Rack      string          `json:"rack,omitempty"`
+	Address   string          `json:"address,omitempty"`
 	IsDrained bool            `json:"drained,omitempty"`
 }
 
@@ -40,7 +41,7 @@ type Roster struct {
 }
 
 func newRosterEntry(member *wire.Member) RosterEntry {
-	return RosterEntry{ID: member.ID, Kind: member.Kind, Name: member.Name, Rack: member.Rack}
+	return RosterEntry{ID: member.ID, Kind: member.Kind, Name: member.Name, Rack: member.Rack, Address: member.Address}
 }
 
 func (e RosterEntry) formatKey(prefix string) string { return prefix + string(e.Kind) + "/" + e.Name }
@@ -78,6 +79,21 @@ func (c *Client) ReadRoster(ctx context.Context) (Roster, error) {
 		}
 	}
 	return roster, nil
+}
+
+// ListDepartedNodes returns the nodes that have lost their registration without a drain, and so may
+// still hold sessions. It retries until it succeeds or ctx ends.
+func (c *Client) ListDepartedNodes(ctx context.Context) (nodes []*wire.Member) {
+	_, departed, err := c.readRoster(ctx, true)
+	for err != nil && sleepFor(ctx, slowHedgeDelay) {
+		_, departed, err = c.readRoster(ctx, true)
+	}
+	for _, entry := range departed {
+		if entry.Kind == wire.KindNode && !entry.IsDrained && entry.Address != "" {
+			nodes = append(nodes, &wire.Member{ID: entry.ID, Kind: entry.Kind, Name: entry.Name, Rack: entry.Rack, Address: entry.Address})
+		}
+	}
+	return nodes
 }
 
 // readRoster omits the values of registered if keysOnly is set.

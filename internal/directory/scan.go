@@ -24,17 +24,22 @@ const (
 // exists throughout the scan, in no particular order. It also schedules the
 // expiry of records from before an etcd restore.
 func (c *Client) ScanRecords(ctx context.Context, visit func(key string, record wire.Record)) error {
+	return c.ScanKeys(ctx, "", visit)
+}
+
+// ScanKeys is ScanRecords for the keys that start with keyPrefix.
+func (c *Client) ScanKeys(ctx context.Context, keyPrefix string, visit func(key string, record wire.Record)) error {
 	for bucket := range bucketCount {
-		if err := c.scanPrefix(ctx, formatBucketPrefix(bucket), visit); err != nil {
+		if err := c.scanPrefix(ctx, formatBucketPrefix(bucket), keyPrefix, visit); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *Client) scanPrefix(ctx context.Context, prefix string, visit func(key string, record wire.Record)) error {
-	for startKey := prefix; ; {
-		request := &pb.RangeRequest{Key: []byte(startKey), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), Limit: scanPageSize}
+func (c *Client) scanPrefix(ctx context.Context, prefix, keyPrefix string, visit func(key string, record wire.Record)) error {
+	for startKey := prefix + keyPrefix; ; {
+		request := &pb.RangeRequest{Key: []byte(startKey), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix + keyPrefix)), Limit: scanPageSize}
 		page, err := c.readRange(ctx, hedgeDelay, request)
 		for attempt := 1; err != nil && attempt < maxPageAttempts && sleepFor(ctx, hedgeDelay); attempt++ {
 			page, err = c.readRange(ctx, hedgeDelay, request)
@@ -50,7 +55,7 @@ func (c *Client) scanPrefix(ctx context.Context, prefix string, visit func(key s
 				c.logger.Error("ignoring a directory value", "key", string(pair.Key), "error", err)
 				continue
 			}
-			if record.Failure != wire.CodeOK && pair.Lease == 0 {
+			if record.Failure != wire.CodeOK && record.Pointer == nil && pair.Lease == 0 {
 				// The swap attaches a lease. If it fails, the next scan repeats it.
 				c.Call(wire.DirectoryRequest{Action: wire.DirectorySwap, Key: key, Version: value, Next: record}, func(wire.DirectoryResult) {})
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -36,7 +37,8 @@ func (g *Gateway) HandOver(self wire.Member) {
 	time.AfterFunc(handoverExitDelay, func() { g.busyCount.Add(-1) })
 	g.drainOnce.Do(g.startDrain)
 	g.service.RefuseStreamsAfter(handoverAdmissionPeriod)
-	g.renamed <- self
+	g.renamedSelf = self
+	close(g.renamed)
 }
 
 // IsDraining reports whether Drain or HandOver has been called.
@@ -67,20 +69,26 @@ func (g *Gateway) waitForRequests(ctx context.Context) {
 	}
 }
 
-// maintainRegistration keeps the gateway in the membership until ctx ends.
-func (g *Gateway) maintainRegistration(ctx context.Context) {
+// maintainRegistration keeps the gateway in the membership of one cell until ctx ends.
+func (g *Gateway) maintainRegistration(ctx context.Context, client *directory.Client, onRenewal func(wire.Registration, time.Time)) {
 	original, endOriginal := context.WithCancel(ctx)
 	defer endOriginal()
+	select {
+	case <-g.renamed:
+		endOriginal() // The original name would displace the successor in a new cell.
+	default:
+	}
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		g.config.Directory.Register(original, g.config.Self, g.setRegistration)
+		client.Register(original, g.config.Self, onRenewal)
 	}()
 	select {
-	case <-ended:
-	case self := <-g.renamed:
+	case <-ctx.Done():
+		<-ended
+	case <-g.renamed:
 		endOriginal()
 		<-ended
-		g.config.Directory.Register(ctx, self, g.setRegistration)
+		client.Register(ctx, g.renamedSelf, onRenewal)
 	}
 }

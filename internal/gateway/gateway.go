@@ -1,5 +1,5 @@
-// Package gateway runs a gateway: it connects a router.Router to the nodes and
-// the directory, and serves the HTTP APIs on top of it.
+// Package gateway runs a gateway: it connects a cellpool.Pool to the nodes and
+// the directory of each cell, and serves the HTTP APIs on top of it.
 //
 // A token travels from the transport through the router, which fences it, to its
 // api.Call, which queues it. After the router's lock is released, a writer of
@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -22,13 +21,12 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/gateway/cellpool"
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
 	"github.com/caldera-inference/tandem/internal/gateway/router"
-	"github.com/caldera-inference/tandem/internal/member/driver"
 	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/member/transport"
-	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -38,8 +36,8 @@ const shutdownTimeout = 2 * time.Second
 // Config holds a Gateway's settings.
 type Config struct {
 	// Self describes the gateway in the membership. New sets its Kind.
-	Self      wire.Member
-	Directory *directory.Client
+	Self  wire.Member
+	Cells *directory.CellSet
 
 	// Listener accepts connections from members. ServerTLS and ClientTLS secure
 	// those connections, or are nil for plaintext.
@@ -66,35 +64,36 @@ type Config struct {
 
 // Stats is a summary of a Gateway's state.
 type Stats struct {
+	// Stats holds the sums over all cells. IsRegistered is true if it is in any.
 	router.Stats
-	Streams  int // open event streams
-	Nodes    int // nodes in the membership
-	Draining bool
+	// ReadyCells counts the active cells that can start sessions, of Cells in all.
+	ReadyCells, Cells int
+	Streams           int // open event streams
+	Draining          bool
 }
 
 // Gateway is one gateway member. It is safe for concurrent use.
 type Gateway struct {
-	config    Config
-	driver    *driver.Driver // guards router
-	router    *router.Router
-	transport *transport.Transport
-	sender    *frameSender
-	server    *httpstream.Server
-	service   *api.Service
-	keys      *tenant.KeyFile // nil without API keys
-	origins   originPolicy
-	ledger    *tenant.Ledger
-	sweeper   *sweeper
-	pauses    prometheus.Histogram
-	history   history.Recorder
-	losses    lossTracker // guarded by driver
+	config  Config
+	cells   *cellpool.Pool
+	server  *httpstream.Server
+	service *api.Service
+	keys    *tenant.KeyFile // nil without API keys
+	origins originPolicy
+	ledger  *tenant.Ledger
+	pauses  prometheus.Histogram
+	stalls  prometheus.Counter
+	history history.Recorder
+	// sweptLossCount counts the lost sessions that the sweepers have found.
+	sweptLossCount atomic.Uint64
 
 	drainOnce    sync.Once
 	drainStarted chan struct{}
 	// busyCount counts the running handlers, and a recent handover. A drain waits for both.
 	busyCount atomic.Int64
-	// renamed receives the argument of HandOver.
-	renamed chan wire.Member
+	// renamed is closed once HandOver has set renamedSelf.
+	renamed     chan struct{}
+	renamedSelf wire.Member
 }
 
 // New returns a Gateway. If it succeeds, the caller must call Run, which closes
@@ -109,7 +108,7 @@ func New(config Config) (*Gateway, error) {
 	}
 	config.Self.Kind = wire.KindGateway
 	g := &Gateway{config: config, keys: keys, ledger: tenant.NewLedger(), drainStarted: make(chan struct{})}
-	g.renamed = make(chan wire.Member, 1)
+	g.renamed = make(chan struct{})
 	g.origins, err = newOriginPolicy(config.AllowedOrigins, keys != nil)
 	if err != nil {
 		return nil, err
@@ -117,26 +116,17 @@ func New(config Config) (*Gateway, error) {
 	g.server = httpstream.NewServer(httpstream.Config{
 		Listener: config.HTTPListener, TLS: config.HTTPS, RequestTimeout: api.RequestTimeout, Logger: config.Logger,
 	})
-	g.router = router.New(config.Self.ID, rand.Uint64(), environment{g})
-	g.router.LimitProtocol(&config.Self)
-	g.driver = driver.New(func(now clock.Monotonic) clock.Monotonic {
-		defer g.server.Flush()
-		return g.router.Flush(now)
+	g.cells = cellpool.New(cellpool.Config{
+		Transport: transport.Config{
+			Self: config.Self, Listener: config.Listener, ServerTLS: config.ServerTLS, ClientTLS: config.ClientTLS, Logger: config.Logger,
+		},
+		Directories: config.Cells, AfterFlush: g.server.Flush, OnMembers: g.setMembers, NewObserver: g.newCellObserver,
 	})
 	g.service = api.NewService(api.Config{
-		Router: g.router, RunLocked: g.driver.Update, Streams: g.server, OnRefusal: g.recordRefusal,
+		Cells: g.cells, Streams: g.server, History: &g.history,
 		Keys: keys, Ledger: g.ledger, Logger: config.Logger, Registerer: config.Registerer,
 	})
-	g.sweeper = newSweeper(config.Self.ID, config.Directory, g.service, config.Logger)
 	g.registerMetrics()
-	// The lock keeps an early frame from reaching the router before g.transport is set.
-	g.driver.Update(func(clock.Monotonic) {
-		g.transport = transport.New(transport.Config{
-			Self: config.Self, Listener: config.Listener, ServerTLS: config.ServerTLS, ClientTLS: config.ClientTLS,
-			Handler: environment{g}, Logger: config.Logger,
-		})
-		g.sender = newFrameSender(g.transport.SendFrame)
-	})
 	return g, nil
 }
 
@@ -153,17 +143,16 @@ func loadKeys(config Config) (*tenant.KeyFile, error) {
 // Run serves until a drain is complete or ctx ends, and then returns nil. Streams
 // that are still open end with gateway_draining.
 func (g *Gateway) Run(ctx context.Context) error {
+	stopPublisher := g.history.StartPublisher(g.newHistoryWriter())
+	defer stopPublisher()
 	// The router must keep working while the HTTP server shuts down.
 	background, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
 	var group sync.WaitGroup
-	group.Go(func() { g.maintainRegistration(background) })
-	group.Go(func() { g.config.Directory.WatchMembers(background, g.setMembers) })
-	group.Go(func() { g.sweeper.run(background) })
+	group.Go(func() { g.cells.Run(background) })
 	var usageError error
 	group.Go(func() { usageError = g.service.FollowTurns(background) })
 	if g.keys != nil {
 		group.Go(func() { g.keys.Watch(background) })
-		group.Go(func() { g.watchUsage(background) })
 	}
 
 	serving, stopServing := context.WithCancel(ctx)
@@ -187,32 +176,31 @@ func (g *Gateway) Run(ctx context.Context) error {
 	g.server.Shutdown(shutdown)
 	stopBackground()
 	group.Wait()
-	g.transport.Close()
-	g.driver.Close()
 	return errors.Join(serveError, usageError)
 }
 
 // IsReady reports whether the gateway can start sessions.
 func (g *Gateway) IsReady() bool {
 	stats := g.GetStats()
-	return !stats.Draining && stats.IsRegistered && stats.ReadyNodes > 0
+	return !stats.Draining && stats.ReadyCells > 0
 }
 
 // GetStats returns the current Stats.
 func (g *Gateway) GetStats() Stats {
-	stats := Stats{Streams: g.server.CountStreams(), Nodes: g.sweeper.countNodes(), Draining: g.IsDraining()}
-	g.driver.View(func() { stats.Stats = g.router.GetStats() })
+	stats := Stats{Streams: g.server.CountStreams(), Draining: g.IsDraining()}
+	for _, current := range g.cells.ListCells() {
+		stats.Add(current.GetStats())
+		stats.Cells++
+	}
+	for _, isReady := range g.getCellReadiness() {
+		if isReady {
+			stats.ReadyCells++
+		}
+	}
 	return stats
 }
 
-func (g *Gateway) setRegistration(registration wire.Registration, _ time.Time) {
-	g.driver.Update(func(clock.Monotonic) { g.router.SetRegistration(registration) })
-}
-
-func (g *Gateway) setMembers(members []*wire.Member) {
-	g.transport.SetMembers(members)
+func (g *Gateway) setMembers(members []*wire.Member, largestCount int) {
 	g.service.SetMembers(members)
-	g.ledger.SetMemberCount(len(members))
-	g.driver.Update(func(now clock.Monotonic) { g.router.SetMembers(now, members) })
-	g.sweeper.setMembers(members)
+	g.ledger.SetMemberCount(largestCount)
 }

@@ -1,22 +1,17 @@
 package gateway
 
 import (
-	"net/http"
+	"context"
 
-	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // GetHistory returns the pauses, refusals and lost sessions that the gateway has seen.
 func (g *Gateway) GetHistory() *history.Recorder { return &g.history }
-
-// recordRefusal records err if the cluster is at fault, and not the client.
-func (g *Gateway) recordRefusal(err *api.Error) {
-	if err.Status == http.StatusServiceUnavailable && err.Code != api.CodeGatewayDraining {
-		g.history.Record(history.Event{Kind: history.Refusal, Cause: string(err.Code)})
-	}
-}
 
 // lossTracker finds the sessions that this gateway has marked as failed, which no node
 // is left to report. Of all gateways, only the one whose swap was applied counts each.
@@ -41,10 +36,25 @@ func (t *lossTracker) observeResult(self wire.MemberID, request *wire.DirectoryR
 	return result.Record.Failure != wire.CodeOK && result.Record.Proposer == self
 }
 
-// recordLoss requires the driver's lock.
-func (g *Gateway) recordLoss(request *wire.DirectoryRequest, result *wire.DirectoryResult) {
-	isLoss := g.losses.observeResult(g.config.Self.ID, request, result)
-	if isLoss {
-		g.history.Record(history.Event{Kind: history.Failure, Cause: string(result.Record.Failure), Key: request.Key, Epoch: result.Record.Epoch})
+// historyWriter stores the gateway's history in every cell, so that no cell's outage hides it.
+type historyWriter struct {
+	config  *Config
+	writers map[*directory.Client]*directory.HistoryWriter
+}
+
+func (g *Gateway) newHistoryWriter() historyWriter {
+	return historyWriter{&g.config, map[*directory.Client]*directory.HistoryWriter{}}
+}
+
+func (w historyWriter) WriteHistory(ctx context.Context, value []byte) error {
+	var group errgroup.Group
+	for _, current := range w.config.Cells.List() {
+		writer := w.writers[current.Client]
+		if writer == nil {
+			writer = current.Client.NewHistoryWriter(w.config.Self.ID, history.Window)
+			w.writers[current.Client] = writer
+		}
+		group.Go(func() error { return writer.WriteHistory(ctx, value) })
 	}
+	return group.Wait()
 }

@@ -38,10 +38,23 @@ func (g *Gateway) registerMetrics() {
 	addCounter("prefix_lookup_timeouts_total", "Prefix lookups that an index node did not answer in time.",
 		func(stats Stats) uint64 { return stats.LookupTimeouts })
 	addCounter("swept_sessions_lost_total", "Sessions that a sweep found to have lost all replicas before any client did.",
-		func(Stats) uint64 { return g.sweeper.lostCount.Load() })
+		func(Stats) uint64 { return g.sweptLossCount.Load() })
+	g.stalls = factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "stalls_total", Help: "Streams that had no event for 3 s, counted before they resume."})
+	if g.config.Registerer != nil {
+		g.config.Registerer.MustRegister(prometheus.CollectorFunc(g.collectCellMetrics))
+	}
 	g.pauses = factory.NewHistogram(prometheus.HistogramOpts{
 		Name:    metricPrefix + "pause_seconds",
-		Help:    "Gap between two events of a stream across a change of epoch.",
+		Help:    "Gap between two events of a stream across a change of epoch, or any other unusual gap of over 1 s.",
 		Buckets: []float64{0.025, 0.05, 0.075, 0.1, 0.15, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10, 30},
 	})
+}
+
+var cellReadyDescription = prometheus.NewDesc(metricPrefix+"cell_ready", "1 while the gateway can start sessions in an active cell, otherwise 0.", []string{"cell"}, nil)
+
+func (g *Gateway) collectCellMetrics(metrics chan<- prometheus.Metric) {
+	values := map[bool]float64{true: 1}
+	for id, isReady := range g.getCellReadiness() {
+		metrics <- prometheus.MustNewConstMetric(cellReadyDescription, prometheus.GaugeValue, values[isReady], id.String())
+	}
 }

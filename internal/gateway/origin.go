@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/member/address"
 )
 
 // originSyntax matches an element of Config.AllowedOrigins.
@@ -43,11 +44,15 @@ func newOriginPolicy(allowedOrigins []string, hasKeys bool) (originPolicy, error
 // visitor's browser.
 //
 // Only browsers send Origin, and they send it with every request that changes
-// state. The Host header is not checked, because a proxy may set it to any name.
-// After DNS rebinding, Origin still names the remote site. Sec-Fetch-Site admits
-// a page that shares an HTTPS proxy with the gateway: browsers do not send that
-// header to a rebound name, which cannot have a valid certificate.
+// state. A page that has pointed its own DNS name at loopback (DNS rebinding) reads
+// without Origin, so only Host identifies it. Sec-Fetch-Site admits a page that shares
+// a proxy with the gateway. A load balancer's probes may name any host.
 func (p originPolicy) checkOrigin(header http.Header, request *http.Request) *api.Error {
+	isProbe := request.URL.Path == "/healthz" || request.URL.Path == "/readyz"
+	if !p.hasKeys && !isProbe && !p.isAdmittedHost(request.Host) {
+		return api.NewError(api.CodeForbiddenOrigin, fmt.Sprintf(
+			"a gateway without --api-keys serves the host %.200q only if --allow-origins has its URL", request.Host))
+	}
 	origin := request.Header.Get("Origin")
 	if origin == "" || request.Header.Get("Sec-Fetch-Site") == "same-origin" {
 		return nil
@@ -72,6 +77,16 @@ func (p originPolicy) checkOrigin(header http.Header, request *http.Request) *ap
 
 func (p originPolicy) isAdmitted(origin string) bool {
 	return isLoopbackOrigin(origin) || slices.ContainsFunc(p.patterns, func(pattern *regexp.Regexp) bool { return pattern.MatchString(origin) })
+}
+
+// isAdmittedHost reports whether hostPort belongs to an admitted origin, or is an address
+// or a name that no web site can register, such as that of an upstream in nginx.
+func (p originPolicy) isAdmittedHost(hostPort string) bool {
+	host := strings.ToLower(address.GetHost(hostPort))
+	if net.ParseIP(host) != nil || !strings.Contains(host, ".") || strings.HasSuffix(host, ".internal") {
+		return true
+	}
+	return slices.ContainsFunc([]string{"http://" + host, "https://" + host, "http://" + hostPort, "https://" + hostPort}, p.isAdmitted)
 }
 
 func isPreflight(request *http.Request) bool {

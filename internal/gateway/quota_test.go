@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"encoding/json"
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -15,7 +16,7 @@ func TestContextQuota(t *testing.T) {
 	t.Parallel()
 	text := strings.Repeat("word", 20_000)
 	var tenants []string
-	for _, name := range []string{"sessions", "chat", "responses", "long", "log"} {
+	for _, name := range []string{"sessions", "chat", "responses", "long", "log", "shared"} {
 		tenants = append(tenants, name+" context-bytes=1M")
 	}
 	member := gatewaytest.StartCluster(t, 3, 200).StartGateway(func(config *gateway.Config) {
@@ -40,6 +41,23 @@ func TestContextQuota(t *testing.T) {
 			createLarge("excess", 1).expectRefusal(429, "quota_exceeded")
 			client.sendRequest("DELETE /v1/sessions/running", "").expectStatus(204)
 		}
+	})
+
+	runAsTenant("shared", func(t *testing.T, client testClient) {
+		createSession := func(prompt string) *testResponse {
+			response := client.sendRequest("POST /v1/sessions", fmt.Sprintf(`{"model":"fake","prompt":%q,"max_tokens":1}`, prompt))
+			response.readBody()
+			return response
+		}
+		for range 6 { // They leave 168 KB, and at least three of them share 5 KB of blocks.
+			createSession(text[:len(text)/4]).expectStatus(200)
+		}
+		gatewaytest.WaitUntil(t, "shared blocks count once, and Retry-After is the idle timeout", func() bool {
+			header := createSession(text + text).expectStatus(429).Header
+			remainingBytes, _ := strconv.Atoi(header.Get("X-Ratelimit-Remaining-Context-Bytes"))
+			retrySeconds, _ := strconv.Atoi(header.Get("Retry-After"))
+			return remainingBytes > 180_000 && retrySeconds > 3500 && retrySeconds < 3610
+		})
 	})
 
 	runAsTenant("chat", func(_ *testing.T, client testClient) {

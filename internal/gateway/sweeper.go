@@ -13,6 +13,8 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/gateway/cellpool"
+	"github.com/caldera-inference/tandem/internal/gateway/cellrouter"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -29,31 +31,33 @@ const (
 // sweeper collects the records of sessions whose replicas have all died, which
 // no node would ever delete. It only asks for their status: the router then
 // marks them as lost, and the directory expires failed records. So a sweep is
-// harmless if its view is outdated or if two gateways sweep at once.
+// harmless if its view is outdated or if two gateways sweep at once. It also
+// deletes the cell's pointers to sessions that have ended.
 type sweeper struct {
-	self      wire.MemberID
-	directory *directory.Client
-	service   *api.Service
-	logger    *slog.Logger
-	view      atomic.Pointer[membershipView]
-	requested chan struct{}
-	lostCount atomic.Uint64
+	self        wire.MemberID
+	cell        *cellpool.Cell
+	directories *directory.CellSet
+	logger      *slog.Logger
+	view        atomic.Pointer[membershipView]
+	requested   chan struct{}
+	lostCount   *atomic.Uint64
 }
 
 // membershipView is an immutable summary of the membership.
 type membershipView struct {
 	nodes map[wire.MemberID]bool
-	// isElected reports that this gateway has the lowest ID of all gateways.
+	// isElected reports that this gateway has the lowest rank of all gateways.
 	isElected bool
 }
 
-func newSweeper(self wire.MemberID, client *directory.Client, service *api.Service, logger *slog.Logger) *sweeper {
-	s := &sweeper{self: self, directory: client, service: service, logger: logger, requested: make(chan struct{}, 1)}
+func newSweeper(config *Config, cell *cellpool.Cell, lostCount *atomic.Uint64) *sweeper {
+	s := &sweeper{self: config.Self.ID, cell: cell, directories: config.Cells, logger: config.Logger, lostCount: lostCount, requested: make(chan struct{}, 1)}
 	s.view.Store(&membershipView{})
 	return s
 }
 
-func (s *sweeper) countNodes() int { return len(s.view.Load().nodes) }
+// rankGateway permutes the random IDs, so that different gateways sweep different cells.
+func (s *sweeper) rankGateway(id wire.MemberID) uint64 { return uint64(id) * (2*uint64(s.cell.ID) + 1) }
 
 // setMembers requests a sweep if a node has left, or if this gateway succeeds
 // one whose sweep may be unfinished.
@@ -62,7 +66,7 @@ func (s *sweeper) setMembers(members []*wire.Member) {
 	for _, member := range members {
 		if member.Kind == wire.KindNode {
 			next.nodes[member.ID] = true
-		} else if member.ID < s.self {
+		} else if s.rankGateway(member.ID) < s.rankGateway(s.self) {
 			next.isElected = false
 		}
 	}
@@ -83,7 +87,7 @@ func (s *sweeper) requestSweep() {
 	}
 }
 
-func (s *sweeper) run(ctx context.Context) {
+func (s *sweeper) run(ctx context.Context, client *directory.Client) {
 	nextSweep := time.Now().Add(sweepInterval)
 	for {
 		select {
@@ -93,19 +97,23 @@ func (s *sweeper) run(ctx context.Context) {
 			nextSweep = time.Now().Add(min(time.Until(nextSweep), sweepDelay))
 		case <-time.After(time.Until(nextSweep)):
 			if s.view.Load().isElected {
-				s.sweepRecords(ctx)
+				s.sweepRecords(ctx, client)
 			}
 			nextSweep = time.Now().Add(sweepInterval)
 		}
 	}
 }
 
-func (s *sweeper) sweepRecords(ctx context.Context) {
+func (s *sweeper) sweepRecords(ctx context.Context, client *directory.Client) {
 	var calls errgroup.Group
 	calls.SetLimit(sweepConcurrency)
 	isRegistered := func(id wire.MemberID) bool { return s.view.Load().nodes[id] }
-	scanError := s.directory.ScanRecords(ctx, func(key string, record wire.Record) {
-		if record.Failure == wire.CodeOK && !slices.ContainsFunc(record.ListMembers(), isRegistered) {
+	table, _ := s.directories.GetTable()
+	pointers := cellrouter.Pointers{Directories: s.directories, Table: table}
+	scanError := client.ScanRecords(ctx, func(key string, record wire.Record) {
+		if record.Pointer != nil {
+			calls.Go(func() error { return pointers.CollectPointer(ctx, s.cell.ID, key, record) })
+		} else if record.Failure == wire.CodeOK && !slices.ContainsFunc(record.ListMembers(), isRegistered) {
 			calls.Go(func() error { return s.checkSession(ctx, key) })
 		}
 	})
@@ -116,12 +124,11 @@ func (s *sweeper) sweepRecords(ctx context.Context) {
 }
 
 func (s *sweeper) checkSession(ctx context.Context, key string) error {
-	_, err := s.service.Call(ctx, tenant.Tenant{}, wire.Request{Operation: wire.OperationStatus, Key: key})
-	switch {
-	case err == nil:
+	reply := s.cell.Call(ctx, wire.Request{Operation: wire.OperationStatus, Key: key})
+	switch err := api.NewError(reply.Code, reply.Message); {
 	case err.Retryable:
 		return fmt.Errorf("session %s: %w", key, err)
-	case err.Code == wire.CodeSessionLost:
+	case err.Code == wire.CodeSessionLost && !wire.IsEphemeralKey(key):
 		s.lostCount.Add(1)
 		s.logger.Warn("session lost with all its replicas", tenant.DescribeKey(key))
 	}

@@ -79,6 +79,19 @@ func TestTenants(t *testing.T) {
 		})
 		newTenantClient(t, first, "a").sendRequest("GET /v1/sessions/shared", "").expectRefusal(401, "unauthorized")
 	})
+
+	t.Run("reload with an invalid line", func(t *testing.T) {
+		if err := os.WriteFile(keysPath, []byte("invalid\n"+gatewaytest.GetAPIKey("a")+" a\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		gatewaytest.WaitUntil(t, "the valid line applies", func() bool {
+			return strings.Contains(newTenantClient(t, first, "a").sendRequest("GET /v1/sessions/shared", "").readBody(), `"idle"`)
+		})
+		newTenantClient(t, first, "new").sendRequest("GET /v1/sessions/shared", "").expectRefusal(401, "unauthorized")
+		if problems := first.ListProblems(); len(problems) != 1 || !strings.Contains(problems[0], "line 1") {
+			t.Errorf("problems are %q, expected one that names line 1", problems)
+		}
+	})
 }
 
 // publicListener reports a non-loopback address without listening on one.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 
+	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -15,11 +16,16 @@ type usageReport struct {
 	tenants map[string]tenant.Usage
 }
 
-// watchUsage feeds the nodes' usage reports to the ledger until ctx ends. It
+// watchUsage feeds the usage reports of one cell's nodes to the ledger until ctx ends. It
 // decodes only the reports that changed.
-func (g *Gateway) watchUsage(ctx context.Context) {
+func (g *Gateway) watchUsage(ctx context.Context, client *directory.Client) {
 	reports := map[wire.MemberID]usageReport{}
-	g.config.Directory.WatchUsage(ctx, func(published map[wire.MemberID][]byte) {
+	defer func() {
+		for _, report := range reports {
+			g.ledger.ReplaceReport(report.tenants, nil)
+		}
+	}()
+	client.WatchUsage(ctx, func(published map[wire.MemberID][]byte) {
 		for id, previous := range reports {
 			if _, exists := published[id]; !exists {
 				g.ledger.ReplaceReport(previous.tenants, nil)

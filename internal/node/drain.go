@@ -3,11 +3,16 @@ package node
 import (
 	"context"
 	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 const (
@@ -15,16 +20,53 @@ const (
 	drainGracePeriod  = 3 * time.Second
 	drainPollInterval = 20 * time.Millisecond
 	drainLogInterval  = time.Second
+	// drainStallTimeout is the time without progress after which a drain is reported.
+	drainStallTimeout = 10 * time.Second
 )
+
+// drainState is safe for concurrent use.
+type drainState struct {
+	once      sync.Once
+	started   chan struct{} // closed by Drain
+	isStalled atomic.Bool
+}
 
 // Drain starts moving the node's sessions to other nodes, after which Run
 // returns. It does not wait, and further calls do nothing.
-func (n *Node) Drain() { n.drainOnce.Do(func() { close(n.drainStart) }) }
+func (n *Node) Drain() { n.drain.once.Do(func() { close(n.drain.started) }) }
+
+// CheckDrainProgress returns an error while a drain cannot move its sessions.
+func (n *Node) CheckDrainProgress() error {
+	if n.drain.isStalled.Load() {
+		return fmt.Errorf("drain has moved no session for %v; it needs %d other ready nodes with the same engine and free memory", drainStallTimeout, 1+n.config.Session.BuddyCount)
+	}
+	return nil
+}
+
+// watchMembers passes the membership to the Host until ctx ends. It drains the node once
+// another process has taken its name, because no operator could see or drain it afterwards.
+func (n *Node) watchMembers(ctx context.Context) {
+	self, wasListed := &n.config.Session.Self, false
+	n.config.Directory.WatchMembers(ctx, func(members []*wire.Member) {
+		n.setMembers(members)
+		index := slices.IndexFunc(members, func(member *wire.Member) bool { return member.Kind == self.Kind && member.Name == self.Name })
+		if index < 0 {
+			return
+		}
+		isListed := members[index].ID == self.ID
+		if wasListed && !isListed {
+			n.config.Logger.Warn("draining because another node has registered under this name", "successor", members[index].Address)
+			n.Drain()
+		}
+		wasListed = isListed
+	})
+}
 
 func (n *Node) waitUntilDrained(ctx context.Context) error {
 	logger, timeout, start := n.config.Logger, n.config.DrainTimeout, time.Now()
 	n.driver.Update(func(now clock.Monotonic) { n.host.Drain(now, timeout) })
 	progress := rate.Sometimes{Interval: drainLogInterval}
+	minRemainingCount, progressTime := math.MaxInt, start
 	for waitForInterval(ctx, drainPollInterval) {
 		var isDrained bool
 		var forcedCount int
@@ -37,13 +79,17 @@ func (n *Node) waitUntilDrained(ctx context.Context) error {
 			logger.Info("drained", "elapsed", elapsed)
 			return nil
 		}
+		stats := n.GetStats()
+		ownedCount := stats.Owned + stats.Cached
 		if elapsed > timeout+drainGracePeriod {
-			stats := n.GetStats()
-			return fmt.Errorf("drain-timeout %v expired while the node was owner of %d sessions and buddy of %d; each ends unless its other member finds a new buddy", timeout, stats.Owned+stats.Cached, stats.Backed)
+			return fmt.Errorf("drain-timeout %v expired while the node was owner of %d sessions and buddy of %d; each ends unless its other member finds a new buddy", timeout, ownedCount, stats.BuddyCount)
 		}
+		if remainingCount := 2*ownedCount + stats.BuddyCount; remainingCount < minRemainingCount { // An owner needs two moves.
+			minRemainingCount, progressTime = remainingCount, time.Now()
+		}
+		n.drain.isStalled.Store(time.Since(progressTime) >= drainStallTimeout)
 		progress.Do(func() {
-			stats := n.GetStats()
-			logger.Info("draining", "owned", stats.Owned, "backed", stats.Backed, "held_bytes", stats.HeldBytes, "elapsed", elapsed, "timeout", timeout)
+			logger.Info("draining", "owned", stats.Owned, "backed", stats.BuddyCount, "held_bytes", stats.HeldBytes, "elapsed", elapsed, "timeout", timeout)
 		})
 	}
 	return nil

@@ -158,19 +158,20 @@ func (e *environment) SendCommands(commands []generation.Command) {
 	clear(e.commands)
 }
 
-func (e *environment) Render(job *call.RenderJob) {
+func (e *environment) Render(job *call.RenderJob) (cancel func()) {
+	ctx, cancel := context.WithTimeout(e.ctx, renderTimeout)
 	if e.ctx.Err() != nil {
-		return
+		return cancel
 	}
 	e.storeUsers.Go(func() {
+		defer cancel()
 		if len(job.Request.Input) > largeInputBytes {
 			processors.Reserve()
 		}
-		ctx, cancel := context.WithTimeout(e.ctx, renderTimeout)
-		defer cancel()
-		job.Tokens, job.Err = executor.RenderRequest(ctx, e.node.config.Engine, job.Model, job.Request)
+		job.SetResult(executor.RenderRequest(ctx, e.node.config.Engine, job.Model, job.Request))
 		e.updateHost(func(now clock.Monotonic) { e.node.host.HandleRendered(now, job) })
 	})
+	return cancel
 }
 
 func (e *environment) ReleaseBlock(block blockstore.Handle) {
@@ -186,6 +187,8 @@ func (e *environment) flushReleases() {
 }
 
 func (e *environment) Report(event telemetry.Event) { e.node.events.recordEvent(event) }
+
+func (e *environment) IsUsageWritten() bool { return e.node.events.usage.IsWritten() }
 
 func (e *environment) CallDirectory(request wire.DirectoryRequest) {
 	// The directory's callback must not block.

@@ -46,6 +46,8 @@ var eventFormats = map[telemetry.EventKind]struct {
 	telemetry.EventRebuilding:   {slog.LevelWarn, "session rebuilding", true},
 	telemetry.EventFailed:       {slog.LevelError, "session failed", true},
 	telemetry.EventSuspected:    {slog.LevelWarn, "peer suspected", true},
+
+	telemetry.EventTurnProgressed: {slog.LevelDebug, "turn progressed", false},
 }
 
 // eventRecorder turns a Host's events into metrics, log lines and a history.

@@ -24,6 +24,9 @@ func (r *eventRecorder) recordHistory(event RecentEvent) {
 	if event.IsFailover() {
 		kind = history.Failover
 	}
+	if kind == history.Failure {
+		kind = history.GetLossKind(event.Key)
+	}
 	r.history.Record(history.Event{
 		Kind: kind, Cause: string(event.Cause), Peer: event.Peer, Seconds: event.Duration.Seconds(), Key: event.Key, Epoch: event.Epoch,
 	})

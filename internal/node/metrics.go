@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -15,19 +16,22 @@ var (
 
 // isFailover maps the causes of a reconfiguration to whether they are faults.
 var isFailover = map[telemetry.Cause]bool{
-	telemetry.CauseOwnerCrashed: true,
-	telemetry.CauseOwnerSilent:  true,
-	telemetry.CauseBuddyCrashed: true,
-	telemetry.CauseBuddySilent:  true,
-	telemetry.CauseEngineStuck:  true,
-	telemetry.CauseUnhealthy:    false,
-	telemetry.CauseOverload:     false,
-	telemetry.CauseDrain:        false,
-	telemetry.CauseRebalance:    false,
-	telemetry.CauseSameRack:     false,
-	telemetry.CauseAddBuddy:     false,
-	telemetry.CauseCompleteCopy: false,
-	telemetry.CauseEngineChange: false,
+	telemetry.CauseOwnerCrashed:   true,
+	telemetry.CauseOwnerSilent:    true,
+	telemetry.CauseBuddyCrashed:   true,
+	telemetry.CauseBuddySilent:    true,
+	telemetry.CauseStandbyCrashed: true,
+	telemetry.CauseStandbySilent:  true,
+	telemetry.CauseStandby:        false,
+	telemetry.CauseEngineStuck:    true,
+	telemetry.CauseUnhealthy:      false,
+	telemetry.CauseOverload:       false,
+	telemetry.CauseDrain:          false,
+	telemetry.CauseRebalance:      false,
+	telemetry.CauseSameRack:       false,
+	telemetry.CauseAddBuddy:       false,
+	telemetry.CauseCompleteCopy:   false,
+	telemetry.CauseEngineChange:   false,
 }
 
 // eventMetrics holds the metrics that are derived from telemetry.Event.
@@ -116,7 +120,9 @@ func (m *eventMetrics) observeEvent(event *telemetry.Event) {
 	case telemetry.EventRepaired:
 		m.repairs.Observe(event.Duration.Seconds())
 	case telemetry.EventFailed:
-		m.failures.WithLabelValues(string(event.Cause)).Inc()
+		if history.GetLossKind(event.Key) == history.Failure {
+			m.failures.WithLabelValues(string(event.Cause)).Inc()
+		}
 	case telemetry.EventRefused:
 		m.refusals.WithLabelValues(string(event.Cause)).Inc()
 	case telemetry.EventSuspected:
@@ -162,13 +168,15 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{counter, "tandem_node_stale_rejected_total", float64(stats.StaleRejected), "Appends from fenced owners that were rejected."},
 		{gauge, "tandem_node_sessions_owned", float64(stats.Owned), "Sessions that the node owns."},
 		{gauge, "tandem_node_sessions_generating", float64(stats.Generating), "Owned sessions with a running turn."},
-		{gauge, "tandem_node_sessions_backed", float64(stats.Backed), "Sessions of which the node is a buddy."},
-		{gauge, "tandem_node_sessions_standing", float64(stats.Standing), "Sessions of which the node is the standby."},
+		{gauge, "tandem_node_sessions_backed", float64(stats.BuddyCount), "Sessions of which the node is a buddy."},
+		{gauge, "tandem_node_sessions_standing", float64(stats.StandbyCount), "Sessions of which the node is the standby."},
 		{gauge, "tandem_node_sessions_cached", float64(stats.Cached), "Owned sessions that remain only as a cache of their context."},
-		{gauge, "tandem_node_sessions_standby_incomplete", float64(stats.StandbyIncomplete), "Owned sessions whose standby lacks a part of the log or the blocks."},
+		{gauge, "tandem_node_sessions_standby_incomplete", float64(stats.StandbyIncomplete), "Owned sessions whose standby is not selected yet, is silent, or lacks a part of the log or the blocks."},
 		{gauge, "tandem_node_log_bytes", float64(stats.LogBytes), "Memory of the logs in the node's replicas."},
 		{gauge, "tandem_node_sessions_transient", float64(stats.Transient), "Proposals, copies in progress and replicas kept after losing a role."},
 		{gauge, "tandem_node_sessions_repairing", float64(stats.Repairing), "Owned sessions without full protection."},
+		{gauge, "tandem_node_sessions_repairing_idle", float64(stats.RepairingIdle), "Sessions without full protection that have no running turn."},
+		{gauge, "tandem_node_sessions_deferred", float64(stats.Deferred), "Idle sessions without full protection that have two logs."},
 		{gauge, "tandem_node_sessions_same_rack", float64(stats.SameRack), "Owned sessions with no buddy on another rack."},
 		{gauge, "tandem_node_sessions_sealed", float64(stats.Sealed), "Sessions in reconfiguration."},
 		{gauge, "tandem_node_inheritable_streams", float64(stats.Inheritable), "Most running turns that the loss of one node or rack would add."},
@@ -192,6 +200,8 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 	} {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metric.name, metric.help, nil, nil), metric.valueType, metric.value)
 	}
+	labels := prometheus.Labels{"cell": config.Self.Cell.String(), "rack": config.Self.Rack}
+	metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("tandem_node_info", "1, with the node's cell and rack.", nil, labels), gauge, 1)
 	metrics <- newDelayMetric(&stats.ProtectionDelay)
 	var peerNames []string
 	c.node.driver.View(func() { peerNames = c.node.host.ListPeerNames() })

@@ -20,11 +20,11 @@ import (
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/member/driver"
+	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
 	"github.com/caldera-inference/tandem/internal/node/diskcache/cachefile"
 	"github.com/caldera-inference/tandem/internal/node/host"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
-	"github.com/caldera-inference/tandem/internal/node/session"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -71,8 +71,8 @@ type Node struct {
 	cacheFile   *cachefile.File // nil without a disk cache
 	events      *eventRecorder
 	environment *environment
-	drainOnce   sync.Once
-	drainStart  chan struct{} // closed by Drain
+	drain       drainState
+	pageMutex   sync.Mutex // serializes the pages of all listings
 
 	// driver guards the fields below it.
 	driver       *driver.Driver
@@ -104,11 +104,11 @@ func New(config Config) (*Node, error) {
 		return nil, errors.Join(err, store.Close())
 	}
 	n := &Node{
-		config:     config,
-		store:      store,
-		cacheFile:  cacheFile,
-		events:     newEventRecorder(config.Logger, config.Registerer),
-		drainStart: make(chan struct{}),
+		config:    config,
+		store:     store,
+		cacheFile: cacheFile,
+		events:    newEventRecorder(config.Logger, config.Registerer),
+		drain:     drainState{started: make(chan struct{})},
 	}
 	n.environment = newEnvironment(n)
 	n.host = host.New(config.Session, n.environment)
@@ -126,6 +126,7 @@ func completeSessionConfig(config *nodeconfig.Config, info engine.Info) {
 	self.EndlessModels = info.EndlessModels
 	self.IsExact = info.IsExact
 	self.RendersSuffix = info.RendersSuffix
+	self.MaxContextTokens = config.GetContextLimit()
 	self.Models, self.BytesPerToken = info.Models, (info.BlockSize-1)/max(info.TokensPerBlock, 1)+1
 }
 
@@ -135,10 +136,12 @@ func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	n.environment.start(ctx)
+	stopPublisher := n.GetHistory().StartPublisher(n.config.Directory.NewHistoryWriter(n.config.Session.Self.ID, history.Window))
+	defer stopPublisher()
 
 	var tasks sync.WaitGroup
 	tasks.Go(func() { n.config.Directory.Register(ctx, n.config.Session.Self, n.setRegistration) })
-	tasks.Go(func() { n.config.Directory.WatchMembers(ctx, n.setMembers) })
+	tasks.Go(func() { n.watchMembers(ctx) })
 	tasks.Go(func() { n.events.writeLogs(ctx) })
 	tasks.Go(func() { n.publishUsage(ctx) })
 	tasks.Go(func() { n.trimStore(ctx) })
@@ -146,7 +149,7 @@ func (n *Node) Run(ctx context.Context) error {
 	var err error
 	select {
 	case <-ctx.Done():
-	case <-n.drainStart:
+	case <-n.drain.started:
 		err = n.waitUntilDrained(ctx)
 	}
 
@@ -210,18 +213,6 @@ func (n *Node) IsReady() bool { return n.GetStats().IsReady }
 func (n *Node) GetStats() (stats host.Stats) {
 	n.driver.View(func() { stats = n.host.GetStats() })
 	return stats
-}
-
-// GetSession describes the session with key, if the node is its owner or buddy.
-func (n *Node) GetSession(key string) (summary session.Summary, exists bool) {
-	n.driver.View(func() { summary, exists = n.host.GetSession(key) })
-	return summary, exists
-}
-
-// ListSessions describes the sessions of which the node is owner or buddy.
-func (n *Node) ListSessions() (sessions []session.Summary) {
-	n.driver.View(func() { sessions = n.host.ListSessions() })
-	return sessions
 }
 
 // ListRecentEvents returns the last events about faults and their recovery,

@@ -28,6 +28,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
 
 const (
@@ -68,14 +69,7 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for start := time.Now(); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Since(start) > 20*time.Second {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
+var waitUntil = polling.NewWaiter(20 * time.Second)
 
 // startRunner calls run on a goroutine that the end of the test waits for.
 func startRunner(t *testing.T, run func(context.Context) error) (cancel func(), exited <-chan struct{}) {
@@ -114,13 +108,13 @@ func startNode(t *testing.T, directoryClient *directory.Client, name string) *te
 	return n
 }
 
-func startGateway(t *testing.T, directoryClient *directory.Client) *client.Client {
+func startGateway(t *testing.T, cells *directory.CellSet) *client.Client {
 	t.Helper()
 	listener, httpListener, keysPath := openListener(t), openListener(t), filepath.Join(t.TempDir(), "keys")
 	requireNoError(t, os.WriteFile(keysPath, []byte(testAPIKey+" acme\n"), 0o600))
 	g, err := gateway.New(gateway.Config{
-		Self:      wire.Member{ID: 1, Name: "gateway", Address: listener.Addr().String()},
-		Directory: directoryClient, Listener: listener, HTTPListener: httpListener, APIKeysPath: keysPath, Logger: discardLogger,
+		Self:  wire.Member{ID: 1, Name: "gateway", Address: listener.Addr().String()},
+		Cells: cells, Listener: listener, HTTPListener: httpListener, APIKeysPath: keysPath, Logger: discardLogger,
 	})
 	requireNoError(t, err)
 	startRunner(t, g.Run)
@@ -139,7 +133,7 @@ func waitForIdleUsage(t *testing.T, directoryClient *directory.Client, id wire.M
 	watcher.Go(func() {
 		directoryClient.WatchUsage(t.Context(), func(usage map[wire.MemberID][]byte) {
 			var contextBytes int64
-			_, err := fmt.Sscanf(string(usage[id]), `{"acme":{"streams":0,"context_bytes":%d}}`, &contextBytes)
+			_, err := fmt.Sscanf(string(usage[id]), `{"acme":{"streams":0,"context_bytes":%d,"next_expiry":%d}}`, &contextBytes, new(int64))
 			if err == nil {
 				published.Store(contextBytes)
 			}
@@ -156,9 +150,10 @@ func TestStreamSurvivesLossOfOwner(t *testing.T) {
 		"stuck engine": func(n *testNode) { n.engine.isStalled.Store(true) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			directoryClient, err := directory.Open(directory.Config{Endpoints: coordinatortest.Start(t)})
+			cells, err := directory.OpenCellSet(directory.Config{Endpoints: coordinatortest.Start(t)})
 			requireNoError(t, err)
-			t.Cleanup(directoryClient.Close)
+			t.Cleanup(cells.Close)
+			directoryClient := cells.GetFirstClient()
 			nodes := map[string]*testNode{}
 			for _, name := range []string{"node-0", "node-1", "node-2"} {
 				nodes[name] = startNode(t, directoryClient, name)
@@ -166,7 +161,7 @@ func TestStreamSurvivesLossOfOwner(t *testing.T) {
 			for name, n := range nodes {
 				waitUntil(t, name+" is ready", n.IsReady)
 			}
-			sessionClient := startGateway(t, directoryClient)
+			sessionClient := startGateway(t, cells)
 			getOwner := func() *testNode {
 				status, err := sessionClient.GetStatus(t.Context(), "session")
 				requireNoError(t, err)

@@ -17,11 +17,14 @@ var spanNames = map[telemetry.EventKind]string{telemetry.EventPrefilled: "prefil
 // not block.
 func recordTurnEvent(records *usage.Recorder, event RecentEvent) {
 	turn := event.Turn
-	if event.Kind == telemetry.EventTurnFinished {
+	if event.Kind == telemetry.EventTurnFinished || event.Kind == telemetry.EventTurnProgressed {
+		outcome := usage.OutcomeRunning
+		if event.Kind == telemetry.EventTurnFinished {
+			outcome = cmp.Or(string(event.Cause), turn.Done.Reason.String())
+		}
 		records.AddRecord(usage.Record{
 			UID: turn.UID, After: turn.After, Key: event.Key, Model: turn.Model, RequestID: turn.Trace.RequestID,
-			Outcome:     cmp.Or(string(event.Cause), turn.Done.Reason.String()),
-			InputTokens: turn.Done.InputTokens, CachedTokens: turn.Done.CachedTokens, OutputTokens: turn.Done.OutputTokens,
+			Outcome: outcome, InputTokens: turn.Done.InputTokens, CachedTokens: turn.Done.CachedTokens, OutputTokens: turn.Done.OutputTokens,
 		})
 	}
 	if name := spanNames[event.Kind]; name != "" {

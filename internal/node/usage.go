@@ -28,7 +28,7 @@ func (n *Node) publishUsage(ctx context.Context) {
 	for interval := tenant.GetReportInterval(0); waitForInterval(ctx, interval); {
 		var usage map[string]tenant.Usage
 		n.driver.View(func() {
-			usage = n.host.GetTenantUsage()
+			usage = n.collectUsage()
 			interval = tenant.GetReportInterval(n.memberCount)
 			if n.registration != registration {
 				registration, published = n.registration, nil // Usage ends with its registration.
@@ -54,4 +54,16 @@ func (n *Node) writeUsage(ctx context.Context, registration wire.Registration, u
 	ctx, cancel := context.WithTimeout(ctx, usageTimeout)
 	defer cancel()
 	return n.config.Directory.PublishUsage(ctx, n.config.Session.Self.ID, registration, encoded)
+}
+
+// collectUsage requires the driver's lock.
+func (n *Node) collectUsage() map[string]tenant.Usage {
+	usages := n.host.GetTenantUsage()
+	for name, usage := range usages {
+		if expiry, exists := n.host.FindNextExpiry(name); exists {
+			usage.NextExpiry = n.driver.GetWallTime(expiry).Unix() + 1
+			usages[name] = usage
+		}
+	}
+	return usages
 }

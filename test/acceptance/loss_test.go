@@ -26,18 +26,39 @@ func (c *cluster) startStreams(count, maxTokens int) (turns []*turn) {
 	return turns
 }
 
+// expectWaitForReturn requires that turns deliver nothing while frozen nodes lose their
+// registrations, and continue once those nodes do.
+func (c *cluster) expectWaitForReturn(turns []*turn, frozen ...*member) {
+	time.Sleep(500 * time.Millisecond)
+	var lastEventIDs []int64
+	for _, u := range turns {
+		lastEventIDs = append(lastEventIDs, u.session.lastEventID.Load())
+	}
+	time.Sleep(12 * time.Second)
+	for index, u := range turns {
+		expectEqual(c.t, "last event without a buddy", u.session.lastEventID.Load(), lastEventIDs[index])
+	}
+	c.sendSignal(syscall.SIGCONT, frozen...)
+	for _, u := range turns {
+		u.session.waitForProgress()
+		expectEqual(c.t, "state after the return", u.session.getStatus().State, "generating")
+	}
+	c.deleteSessions(turns)
+	c.waitForEmptyNodes()
+}
+
 func TestAllReplicasLost(t *testing.T) {
 	runWithKillAndFreeze(t, "--idle-timeout 8s", func(c *cluster, signal syscall.Signal) {
 		u := c.startStreams(1, 4000)[0]
 		s, status := u.session, u.session.getStatus()
 		replicas, start := c.findNodes(status.Owner, status.Buddies[0]), time.Now()
 		c.sendSignal(signal, replicas...)
+		if signal == syscall.SIGSTOP {
+			c.expectWaitForReturn([]*turn{u}, replicas...)
+			return
+		}
 		u.expectOutcome("session_lost")
 		expectEqual(c.t, "session_lost within 10 s", time.Since(start) < 10*time.Second, true)
-		if signal == syscall.SIGSTOP {
-			c.sendSignal(syscall.SIGCONT, replicas...)
-			time.Sleep(time.Second)
-		}
 		expectEqual(c.t, "state", s.getStatus().State, "failed")
 		c.expectResponse(s.sendRequest("GET", "/events"), 410, "session_lost")
 		c.expectResponse(c.sendRequest(u.request), 410, "session_lost")
@@ -61,6 +82,10 @@ func TestTwoNodes(t *testing.T) {
 			u.session.waitForProgress()
 		}
 		c.sendSignal(signal, c.Nodes[0])
+		if signal == syscall.SIGSTOP {
+			c.expectWaitForReturn(turns, c.Nodes[0])
+			return
+		}
 		time.Sleep(500 * time.Millisecond)
 		lastEventID := turns[0].session.lastEventID.Load()
 		for _, u := range turns {
@@ -90,6 +115,10 @@ func TestNodesLostInSequence(t *testing.T) {
 					u.session.waitForProgress()
 				}
 				c.sendSignal(signal, c.Nodes[4])
+				if signal == syscall.SIGSTOP {
+					c.expectWaitForReturn(turns, c.Nodes[:5]...)
+					return
+				}
 				for _, u := range turns {
 					u.expectOutcome("protection_lost")
 				}

@@ -17,10 +17,11 @@ import (
 )
 
 var (
-	isLongRun  = flag.Bool("long", false, "run the long scenarios; needs about 2 cores for each of -parallel")
-	isFullSize = flag.Bool("full-size", false, "run the dense, large and idle workloads; needs 16 idle cores and 25 GB")
-	binaryPath = flag.String("binary", "", "absolute path of the tandem binary (default: build it)")
-	randomSeed = flag.Uint64("seed", 1, "seed of the workloads and of the choice of faulty members")
+	isLongRun   = flag.Bool("long", false, "run the long scenarios; needs about 2 cores for each of -parallel")
+	isFullSize  = flag.Bool("full-size", false, "run the dense, large and idle workloads; needs 16 idle cores and 25 GB")
+	binaryPath  = flag.String("binary", "", "absolute path of the tandem binary (default: build it)")
+	releasePath = flag.String("release", "", "absolute path of the last release's binary")
+	randomSeed  = flag.Uint64("seed", 1, "seed of the workloads and of the choice of faulty members")
 )
 
 const (

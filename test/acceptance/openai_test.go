@@ -73,7 +73,9 @@ func runResponseChain(w *worker) {
 		expectEqual(c.t, "response text", text.String(), s.verifier.generateText(renderUserMessage(input), 20))
 		after := w.random.IntN(len(events) - 1)
 		replay := c.retryRequest(request{method: "GET", path: fmt.Sprintf("/v1/responses/%s?stream=true&starting_after=%d", responseID, after), apiKey: w.apiKey})
-		expectEqual(c.t, "replay equality of "+replay.Request, replay.body == strings.Join(events[after+1:], ""), true)
+		if expected := strings.Join(events[after+1:], ""); !c.isSameStream(replay.body, expected) {
+			c.t.Errorf("%s is\n%s\nexpected\n%s", replay.Request, replay.body, expected)
+		}
 	}
 	for _, id := range responseIDs {
 		c.expectResponse(c.retryRequest(request{method: "DELETE", path: "/v1/responses/" + id, apiKey: w.apiKey, gateway: c.Gateways[0]}), 200, "")

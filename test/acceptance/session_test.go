@@ -158,7 +158,7 @@ func (u *turn) streamEvents() {
 func (u *turn) recordUsage() {
 	isInterrupted := u.outputTokens > 0 && slices.Contains([]string{"session_lost", "protection_lost", "session_deleted"}, u.outcome)
 	if u.request.method == "POST" && (u.outcome == "length" || u.outcome == "cancelled" || isInterrupted) {
-		u.session.cluster.expectUsage(u.request, usageRecord{Outcome: u.outcome, InputTokens: u.inputTokens, CachedTokens: unknownCount, OutputTokens: u.outputTokens})
+		u.session.cluster.expectUsage(u.request, usageRecord{Outcome: u.outcome, InputTokens: u.inputTokens, CachedTokens: unknownCount, OutputTokens: u.outputTokens, maxTokens: u.maxTokens})
 	}
 }
 

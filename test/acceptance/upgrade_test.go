@@ -21,8 +21,26 @@ func (c *cluster) replaceGateway(gateway *member) {
 	waitUntil(c.t, 30*time.Second, gateway.Name+" takes over", func() bool { return countTakeovers() > previousCount })
 }
 
-// TestRollingUpgrade goes from protocol version 2 to 3 and back, with a fault after each step.
+// addedFieldRemover removes the fields of the Open Responses schema that the last release omits
+// from a response object, if they have their default values.
+var addedFieldRemover = strings.NewReplacer(
+	`,"completed_at":null,"truncation":"disabled","service_tier":"default","top_logprobs":0`, "",
+	`,"reasoning":null`, "",
+	`,"presence_penalty":0,"frequency_penalty":0,"max_tool_calls":null,"safety_identifier":null,"prompt_cache_key":null`, "",
+)
+
+// isSameStream compares two Responses streams byte for byte. With mixed versions, either may lack
+// the fields of addedFieldRemover.
+func (c *cluster) isSameStream(first, second string) bool {
+	return first == second || c.hasMixedVersions && addedFieldRemover.Replace(first) == addedFieldRemover.Replace(second)
+}
+
+// TestRollingUpgrade rolls the nodes and gateways back to the last release and forward again, with
+// a fault after each step.
 func TestRollingUpgrade(t *testing.T) {
+	if *releasePath == "" {
+		t.Skip("needs -release")
+	}
 	requireLongRun(t)
 	for name, listMembers := range map[string]func(*cluster) []*member{
 		"nodes_first": func(c *cluster) []*member { return slices.Concat(c.Nodes, c.Gateways) },
@@ -30,12 +48,13 @@ func TestRollingUpgrade(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startCheckedCluster(t, "--nodes 5 --gateways 2 --block-size 256 --instant-prompts --cache-timeout 20s --max-protocol-version 2", "no_capacity", "session_deleted")
+			c := startCheckedCluster(t, "--nodes 5 --gateways 2 --block-size 256 --instant-prompts --cache-timeout 20s", "no_capacity", "session_deleted")
+			c.hasMixedVersions = true
 			stopLoad := c.startLoad(30, slices.Concat(mixedWorkloads, slices.Repeat([]workload{newAgentWorkload(false)}, 5)))
 			defer stopLoad()
-			for _, version := range []string{"3", "2"} {
+			for _, executable := range []string{*releasePath, *binaryPath} {
 				for index, m := range listMembers(c) {
-					m.Command = append(m.Command, "--max-protocol-version="+version)
+					m.Command[0] = executable
 					c.waitForFullProtection()
 					if slices.Contains(c.Gateways, m) {
 						c.replaceGateway(m)
@@ -49,7 +68,7 @@ func TestRollingUpgrade(t *testing.T) {
 					time.Sleep(time.Second)
 					c.undoSignal(signal, victim)
 				}
-				if version == "3" {
+				if executable == *binaryPath {
 					v := c.newConversation("", generatePrompt(5000))
 					v.sendMessage("first", 80)
 					v.continueFromCache("next turn after the upgrade", 100, 1)

@@ -17,6 +17,10 @@ type usageRecord struct {
 	InputTokens                          int    `json:"input_tokens"`
 	CachedTokens                         int    `json:"cached_tokens"`
 	OutputTokens                         int    `json:"output_tokens"`
+	// loss is the turn's record with the outcome session_lost, if it has one.
+	loss *usageRecord
+	// maxTokens is that of the client's request.
+	maxTokens int
 }
 
 // unknownCount is the expected CachedTokens if the API does not report them.
@@ -32,14 +36,14 @@ func (c *cluster) expectUsage(q request, expected usageRecord) {
 	c.expectedUsage = append(c.expectedUsage, expected)
 }
 
+// getRank orders the records of one turn by their output, and then by how final their outcome is.
+// A finish reason is the most final.
 func (expected usageRecord) getRank() []int {
-	if expected.Outcome == "session_lost" {
-		return []int{1, expected.OutputTokens, expected.CachedTokens}
-	}
-	return []int{0, expected.OutputTokens, expected.CachedTokens}
+	outcomeRanks := map[string]int{"running": -2, "session_lost": -1, "protection_lost": -1, "restore_failed": -1, "session_deleted": -1}
+	return []int{expected.OutputTokens, outcomeRanks[expected.Outcome]}
 }
 
-// readUsageRecords removes duplicates as docs/tenants.md says, and groups by request ID.
+// readUsageRecords removes duplicates as "tandem usage" does, and groups by request ID.
 func (c *cluster) readUsageRecords() map[string][]usageRecord {
 	recordsByID := map[string]usageRecord{}
 	for _, m := range slices.Concat(c.Nodes, c.Gateways) {
@@ -51,9 +55,15 @@ func (c *cluster) readUsageRecords() map[string][]usageRecord {
 			}
 			r := decodeJSON[usageRecord](c, line)
 			kept, isDuplicate := recordsByID[r.ID]
-			if !isDuplicate || slices.Compare(r.getRank(), kept.getRank()) > 0 {
-				recordsByID[r.ID] = r
+			cachedTokens, loss := max(r.CachedTokens, kept.CachedTokens), kept.loss
+			if r.Outcome == "session_lost" && (loss == nil || r.OutputTokens > loss.OutputTokens) {
+				loss = &r
 			}
+			if !isDuplicate || slices.Compare(r.getRank(), kept.getRank()) > 0 {
+				kept = r
+			}
+			kept.CachedTokens, kept.loss = cachedTokens, loss
+			recordsByID[r.ID] = kept
 		}
 	}
 	recordsByRequest := map[string][]usageRecord{}
@@ -78,7 +88,15 @@ func (c *cluster) findLastOwner(sessionID string) (owner string) {
 }
 
 func (expected usageRecord) matchesRecord(actual usageRecord) bool {
-	expected.ID, expected.Member, expected.Session = actual.ID, actual.Member, actual.Session
+	// An owner can die between a turn's record and its last events. The gateway's record must still be exact.
+	if expected.Outcome == "session_lost" && actual.Outcome == "length" && actual.loss != nil {
+		if actual.Tenant != expected.Tenant || actual.InputTokens != expected.InputTokens || actual.OutputTokens != expected.maxTokens {
+			return false
+		}
+		actual = *actual.loss
+	}
+	expected.ID, expected.Member, expected.Session, expected.loss = actual.ID, actual.Member, actual.Session, actual.loss
+	expected.maxTokens = 0
 	if expected.CachedTokens == unknownCount {
 		expected.CachedTokens = min(actual.CachedTokens, actual.InputTokens)
 	}

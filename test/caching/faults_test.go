@@ -65,10 +65,11 @@ func TestLostSessionIsReplacedAtOnce(t *testing.T) {
 	var status struct {
 		Owner   string
 		Buddies []string
+		Standby string
 	}
 	c.checkError(json.Unmarshal(content, &status))
 	c.stopMembers(syscall.SIGKILL, slices.DeleteFunc(slices.Clone(c.Nodes), func(node *cluster.Member) bool {
-		return node.Name != status.Owner && node.Name != status.Buddies[0]
+		return node.Name != status.Owner && node.Name != status.Buddies[0] && node.Name != status.Standby
 	})...)
 	start := time.Now()
 	next := c.addTurn(v, "next")

@@ -71,6 +71,26 @@ func (s *Scenario) CutOff(member *cluster.Member) {
 	s.Cut(proxy.Path{From: member.Name}, proxy.Path{To: member.Name})
 }
 
+// RefuseConnections cuts members off and closes their ports while they keep running, as a
+// firewall can. It needs the topology Proxied.
+func (s *Scenario) RefuseConnections(members ...*cluster.Member) (acceptConnections func()) {
+	for _, member := range members {
+		s.CutOff(member)
+	}
+	setListening := func(isListening bool) {
+		for _, member := range members {
+			s.Require(s.network.setRunning(member, isListening))
+		}
+	}
+	setListening(false)
+	for _, member := range members {
+		for _, listener := range s.network.(*loopbackNetwork).listeners[member] {
+			listener.CloseConnections()
+		}
+	}
+	return func() { setListening(true) }
+}
+
 // Cut interrupts the traffic on paths.
 func (s *Scenario) Cut(paths ...proxy.Path) {
 	if s.Config.Topology == Direct {
@@ -92,6 +112,12 @@ func (s *Scenario) DelayBlocks(delay time.Duration) {
 	proxies := s.network.(*loopbackNetwork)
 	proxies.SetBlockDelay(delay)
 	s.T.Cleanup(func() { proxies.SetBlockDelay(0) })
+}
+
+// WithholdBlock keeps the block id from every receiver until the end of the scenario. It needs
+// the topology Proxied.
+func (s *Scenario) WithholdBlock(id proxy.BlockID) {
+	s.T.Cleanup(s.network.(*loopbackNetwork).WithholdBlock(id))
 }
 
 // Heal ends all partitions, pauses and engine faults.

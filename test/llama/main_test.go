@@ -16,6 +16,7 @@ import (
 	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/internal/llama/llamatest"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
+	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
 
 const waitTimeout = 2 * time.Minute
@@ -37,10 +38,17 @@ func mustSucceed(t testing.TB, err error) {
 // startCluster starts a node for each of modelPaths.
 func startCluster(t testing.TB, modelPaths []string, nodeArguments ...string) *testCluster {
 	t.Helper()
+	return startClusterWithExecutable(t, getExecutablePath(t), modelPaths, nodeArguments...)
+}
+
+func getExecutablePath(t testing.TB) string { return llamatest.GetInstalledPath(t, "../tandem") }
+
+func startClusterWithExecutable(t testing.TB, executable string, modelPaths []string, nodeArguments ...string) *testCluster {
+	t.Helper()
 	directory, err := os.MkdirTemp(t.ArtifactDir(), "cluster")
 	mustSucceed(t, err)
 	local, err := cluster.Start(t.Context(), cluster.Options{
-		Executable:    llamatest.GetInstalledPath(t, "../tandem"),
+		Executable:    executable,
 		Directory:     directory,
 		NodeCount:     len(modelPaths),
 		NodeArguments: append(nodeArguments, "--model="+modelPaths[0]),
@@ -70,14 +78,7 @@ func linkModel(t testing.TB, name, newName string) string {
 	return path
 }
 
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("waited %v until %s", waitTimeout, description)
-		}
-	}
-}
+var waitUntil = polling.NewWaiter(waitTimeout)
 
 func (c *testCluster) getOwner(sessionID string) *cluster.Member {
 	status, err := c.api.GetStatus(c.t.Context(), sessionID)

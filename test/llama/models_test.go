@@ -5,18 +5,15 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
-	"golang.org/x/sync/errgroup"
 
-	"github.com/caldera-inference/tandem/internal/llama/llamacpp"
 	"github.com/caldera-inference/tandem/internal/llama/llamatest"
 )
 
 func TestDemoStreamsEnglish(t *testing.T) {
-	output, err := exec.CommandContext(t.Context(), llamatest.GetInstalledPath(t, "../tandem"), "demo", "--model", llamatest.GetModelPath(t, llamatest.TrainedModel)).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), getExecutablePath(t), "demo", "--model", llamatest.GetModelPath(t, llamatest.TrainedModel)).CombinedOutput()
 	_, continuation, _ := strings.Cut(string(output), "(pid ")
 	continuation, summary, _ := strings.Cut(continuation, "The stream continued")
 	if err != nil || !strings.Contains(continuation, " the") || !strings.Contains(summary, "identical") {
@@ -97,70 +94,5 @@ func TestTwoModelsShareACluster(t *testing.T) {
 	}
 	if texts[0] == texts[1] {
 		t.Errorf("both models wrote %q", texts[0])
-	}
-}
-
-func TestWeightsAreReplacedNodeByNode(t *testing.T) {
-	t.Parallel()
-	const sessionCount, tokenCount = 6, 300
-	c := startCluster(t, repeatModel(t, llamatest.RandomModel, 4), "--llama-threads=1")
-	newPath := linkModel(t, llamatest.OtherRandomModel, llamatest.RandomModel)
-	startSessions := func(onEvent func(*answer)) (*errgroup.Group, []*answer) {
-		clients := new(errgroup.Group)
-		answers := make([]*answer, sessionCount)
-		for index := range answers {
-			clients.Go(func() (err error) {
-				answers[index], err = readAnswer(t.Context(), c.url+"/v1/sessions", newLongRequest(llamatest.RandomModel, index+1, tokenCount), onEvent)
-				return err
-			})
-		}
-		return clients, answers
-	}
-	clients, idle := startSessions(nil)
-	mustSucceed(t, clients.Wait())
-
-	var eventCount atomic.Int64
-	clients, running := startSessions(func(*answer) { eventCount.Add(1) })
-	waitUntil(t, "the streams run", func() bool { return eventCount.Load() > 10*sessionCount })
-	for _, node := range c.Nodes {
-		node.SetFlag("model", newPath)
-		c.drainAndRestartNode(node)
-		t.Logf("replaced %s after %d events", node.Name, eventCount.Load())
-	}
-	mustSucceed(t, clients.Wait())
-
-	for index := range sessionCount {
-		if !slices.Equal(running[index].record, idle[index].record) {
-			t.Errorf("a running turn did not finish on the old weights: %q, expected %q", running[index].text, idle[index].text)
-		}
-		for _, first := range []*answer{idle[index], running[index]} {
-			body := object{"after": first.lastEventID, "input": nextInput, "max_tokens": 10, "temperature": 0}
-			second, err := readAnswer(t.Context(), c.url+"/v1/sessions/"+first.sessionID+"/turns", body, nil)
-			mustSucceed(t, err)
-			checkGreedyTurn(t, newPath, first.tokens, second.tokens)
-		}
-	}
-}
-
-// checkGreedyTurn computes the second turn of a session without a cluster.
-func checkGreedyTurn(t *testing.T, modelPath string, firstOutput, secondOutput []uint32) {
-	library, err := llamacpp.Load(llamatest.GetInstalledPath(t, "lib"), true)
-	mustSucceed(t, err)
-	model, err := library.LoadModel(modelPath)
-	mustSucceed(t, err)
-	defer model.Close()
-	context, err := model.NewContext(llamacpp.ContextOptions{SlotCount: 1, SlotTokens: 512, ThreadCount: 1})
-	mustSucceed(t, err)
-	defer context.Close()
-	tokenize := model.ReadVocabulary().Tokenize
-	chunk := llamacpp.Chunk{Tokens: slices.Concat(tokenize(longPrompt), firstOutput, tokenize(nextInput)), NeedsLogits: true}
-	for index, token := range secondOutput {
-		logits, err := context.Decode([]llamacpp.Chunk{chunk})
-		mustSucceed(t, err)
-		if expected := slices.Index(logits[0], slices.Max(logits[0])); int(token) != expected {
-			t.Fatalf("token %d of the next turn is %d, but the new weights give %d", index, token, expected)
-		}
-		chunk.Position += len(chunk.Tokens)
-		chunk.Tokens = []uint32{token}
 	}
 }

@@ -19,6 +19,9 @@ type Listener struct {
 	network *Network
 	forward func(dialer, target net.Conn)
 
+	// dialers is the set of accepted connections.
+	dialers sync.Map
+
 	mutex  sync.Mutex
 	socket net.Listener // nil while refusing
 }
@@ -65,7 +68,16 @@ func (l *Listener) Refuse() {
 	}
 }
 
+// CloseConnections closes the established connections.
+func (l *Listener) CloseConnections() {
+	for dialer := range l.dialers.Range {
+		dialer.(net.Conn).Close()
+	}
+}
+
 func (l *Listener) serveConnection(dialer net.Conn) {
+	l.dialers.Store(dialer, true)
+	defer l.dialers.Delete(dialer)
 	defer l.network.trackConnection(dialer)()
 	target, err := net.Dial("tcp", l.Target)
 	if err == nil {

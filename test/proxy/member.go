@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math"
 	"net"
@@ -20,11 +21,12 @@ import (
 
 // The parts of package transport's encoding that delimit its records.
 const (
-	helloPrefixSize = 16
-	helloSizeOffset = 8
-	blockChannel    = 1
-	closeRecordSize = math.MaxUint32
-	recordWithBlock = 1
+	helloPrefixSize  = 16
+	helloSizeOffset  = 8
+	blockChannel     = 1
+	closeRecordSize  = math.MaxUint32
+	recordHeaderOnly = 0
+	recordWithBlock  = 1
 )
 
 type hello struct {
@@ -141,6 +143,10 @@ func (d *direction) readBlock() ([]byte, error) {
 	time.Sleep(time.Duration(d.network.blockDelay.Load()))
 	block.Corrupted = blockstore.ComputeChecksum(content) != block.Header.Checksum
 	d.network.waitUntilConnected(d.path)
+	if _, isWithheld := d.network.withheldBlocks.Load(BlockID{d.path.From, block.SessionID, block.Header.Index}); isWithheld {
+		record = append(record[:wire.BlockHeaderSize], recordHeaderOnly)
+		return binary.LittleEndian.AppendUint32(record, crc32.Checksum(record, crc32.MakeTable(crc32.Castagnoli))), nil
+	}
 	d.network.recorder.AddBlock(block)
 	return record, nil
 }

@@ -35,6 +35,12 @@ func (p Path) includesPath(actual Path) bool {
 	return (p.From == Any || p.From == actual.From) && (p.To == Any || p.To == actual.To) && (!p.BlocksOnly || actual.BlocksOnly)
 }
 
+// BlockID selects a block of a session, as the member named From sends it.
+type BlockID struct {
+	From, SessionID string
+	Index           uint32
+}
+
 // Packet is a unit of traffic that has not been forwarded yet.
 type Packet struct {
 	Path
@@ -55,6 +61,8 @@ type Network struct {
 	recorder   *history.Recorder
 	blockSize  int
 	blockDelay atomic.Int64
+	// withheldBlocks is a set of BlockID.
+	withheldBlocks sync.Map
 
 	mutex       sync.Mutex
 	healed      sync.Cond
@@ -84,6 +92,13 @@ func (n *Network) Cut(paths ...Path) {
 
 // SetBlockDelay makes each block occupy its connection for delay.
 func (n *Network) SetBlockDelay(delay time.Duration) { n.blockDelay.Store(int64(delay)) }
+
+// WithholdBlock forwards only the header of the block id until release is called. Unlike a
+// partition, that leaves the connection healthy.
+func (n *Network) WithholdBlock(id BlockID) (release func()) {
+	n.withheldBlocks.Store(id, true)
+	return func() { n.withheldBlocks.Delete(id) }
+}
 
 // Heal resumes all paths.
 func (n *Network) Heal() {

@@ -4,6 +4,7 @@ package sdk
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log"
 	"net/http"
@@ -19,6 +20,9 @@ import (
 	"github.com/openai/openai-go/v3"
 	"github.com/openai/openai-go/v3/option"
 )
+
+// apiKey is what every client sends. Most clusters require none.
+const apiKey = "test-7f3a9c1e5b82d406"
 
 // binaryDirectory holds the programs tandem and agent.
 var binaryDirectory string
@@ -61,7 +65,7 @@ func startCluster(t *testing.T, arguments ...string) *testCluster {
 		return err == nil && json.Unmarshal(content, c) == nil
 	})
 	// A retry could hide a failed request.
-	c.client = openai.NewClient(option.WithBaseURL(c.Gateways[0].URL+"/v1"), option.WithAPIKey("unused"), option.WithMaxRetries(0))
+	c.client = openai.NewClient(option.WithBaseURL(c.Gateways[0].URL+"/v1"), option.WithAPIKey(apiKey), option.WithMaxRetries(0))
 	return c
 }
 
@@ -138,7 +142,11 @@ func expectEqual[T comparable](t *testing.T, name string, actual, expected T) {
 
 func expectErrorCode(t *testing.T, err error, code string) {
 	t.Helper()
-	if !strings.Contains(fmt.Sprint(err), code) {
-		t.Fatalf("error is %v, expected code %s", err, code)
+	description := fmt.Sprint(err)
+	if statusError, isStatusError := errors.AsType[*openai.Error](err); isStatusError {
+		description = statusError.RawJSON() // its Error method omits the body
+	}
+	if !strings.Contains(description, code) {
+		t.Fatalf("error is %s, expected code %s", description, code)
 	}
 }

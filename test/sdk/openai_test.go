@@ -148,9 +148,6 @@ func TestLostSessionIsAnError(t *testing.T) {
 	expectErrorCode(t, err, "session_lost")
 	_, err = readEvents(responseStream, nil)
 	expectErrorCode(t, err, "session_lost")
-	response, err := cluster.client.Responses.Get(t.Context(), responseID, responses.ResponseGetParams{})
-	checkError(t, err)
-	expectEqual(t, "status", response.Status, responses.ResponseStatusFailed)
-	expectEqual(t, "code", response.Error.Code, "session_lost")
-	checkError(t, cluster.client.Responses.Delete(t.Context(), responseID))
+	_, err = cluster.client.Responses.Get(t.Context(), responseID, responses.ResponseGetParams{})
+	expectErrorCode(t, err, "session_lost")
 }

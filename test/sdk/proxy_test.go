@@ -39,12 +39,20 @@ func startKillingProxy(cluster *testCluster) *killingProxy {
 	return proxy
 }
 
+// refuseOtherHost fails the test if request is for another host. Clients have the test's server
+// as their HTTP proxy.
+func refuseOtherHost(t *testing.T, writer http.ResponseWriter, request *http.Request) (isRefused bool) {
+	if request.URL.Host == "" {
+		return false
+	}
+	t.Errorf("the client tried to reach %s", request.URL.Host)
+	writer.WriteHeader(http.StatusForbidden)
+	return true
+}
+
 func (p *killingProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	t := p.cluster.t
-	if request.URL.Host != "" {
-		// Clients have this server as their HTTP proxy for all other hosts.
-		t.Errorf("the client tried to reach %s", request.URL.Host)
-		writer.WriteHeader(http.StatusForbidden)
+	if refuseOtherHost(t, writer, request) {
 		return
 	}
 	response, err := p.forwardRequest(request)

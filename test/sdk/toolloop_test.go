@@ -62,21 +62,29 @@ func TestChatToolLoopSurvivesKill(t *testing.T) {
 	expectEqual(t, "conversation", actual, runChatToolLoop(t, cluster, cluster.Gateways[0].URL))
 }
 
-// runClient runs a program that must finish one tool loop through proxy, and print its answer.
-func runClient(t *testing.T, proxy *killingProxy, homeDirectory string, arguments ...string) {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+// runIsolatedProgram runs a client that must print an answer. It can reach only url, and gets
+// no variables but those that configure clients, and environment.
+func runIsolatedProgram(t *testing.T, url, homeDirectory string, environment []string, arguments ...string) {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Stderr = t.Output()
-	command.Env = []string{
+	command.WaitDelay = time.Second
+	command.Env = append([]string{
 		"PATH=" + os.Getenv("PATH"), "HOME=" + homeDirectory,
-		"OPENAI_BASE_URL=" + proxy.URL + "/v1", "OPENAI_API_KEY=unused", "OPENAI_AGENTS_DISABLE_TRACING=1",
-		"ANTHROPIC_BASE_URL=" + proxy.URL, "ANTHROPIC_API_KEY=unused", "LANGSMITH_TRACING=false",
-		"HTTP_PROXY=" + proxy.URL, "HTTPS_PROXY=" + proxy.URL, "NO_PROXY=127.0.0.1", "NODE_USE_ENV_PROXY=1",
-	}
+		"OPENAI_BASE_URL=" + url + "/v1", "OPENAI_API_KEY=" + apiKey, "OPENAI_AGENTS_DISABLE_TRACING=1",
+		"ANTHROPIC_BASE_URL=" + url, "ANTHROPIC_API_KEY=" + apiKey, "LANGSMITH_TRACING=false",
+		"HTTP_PROXY=" + url, "HTTPS_PROXY=" + url, "NO_PROXY=127.0.0.1", "NODE_USE_ENV_PROXY=1",
+	}, environment...)
 	answer, err := command.Output()
+	t.Logf("%s", answer)
 	checkError(t, err)
 	expectEqual(t, "the answer is empty", strings.TrimSpace(string(answer)) == "", false)
+}
+
+// runClient runs a program that must finish one tool loop through proxy.
+func runClient(t *testing.T, proxy *killingProxy, homeDirectory string, arguments ...string) {
+	runIsolatedProgram(t, proxy.URL, homeDirectory, nil, arguments...)
 	proxy.checkToolLoop(t)
 }
 
@@ -106,7 +114,7 @@ func TestFrameworksSurviveKill(t *testing.T) {
 const codexConfig = `
 model = "fake-agent"
 model_provider = "tandem"
-model_providers.tandem = { name = "Tandem", base_url = "%s/v1" }
+model_providers.tandem = { name = "Tandem", base_url = "%s/v1", env_key = "OPENAI_API_KEY" }
 
 analytics.enabled = false
 feedback.enabled = false
@@ -114,11 +122,15 @@ check_for_update_on_startup = false
 features = { apps = false, plugins = false, statsig_gates = false, daemon_auto_start = false }
 `
 
+// configureCodex returns the command that runs Codex CLI against url, without a prompt.
+func configureCodex(t *testing.T, url, homeDirectory string) []string {
+	checkError(t, os.Mkdir(filepath.Join(homeDirectory, ".codex"), 0o700))
+	checkError(t, os.WriteFile(filepath.Join(homeDirectory, ".codex/config.toml"), fmt.Appendf(nil, codexConfig, url), 0o600))
+	return []string{"javascript/node_modules/.bin/codex", "exec", "--skip-git-repo-check", "--sandbox=read-only", "--cd", t.TempDir()}
+}
+
 func TestCodexSurvivesKill(t *testing.T) {
 	proxy := startClientTest(t)
 	homeDirectory := t.TempDir()
-	checkError(t, os.Mkdir(filepath.Join(homeDirectory, ".codex"), 0o700))
-	checkError(t, os.WriteFile(filepath.Join(homeDirectory, ".codex/config.toml"), fmt.Appendf(nil, codexConfig, proxy.URL), 0o600))
-	runClient(t, proxy, homeDirectory,
-		"javascript/node_modules/.bin/codex", "exec", "--skip-git-repo-check", "--sandbox=read-only", "--cd", t.TempDir(), "List the files.")
+	runClient(t, proxy, homeDirectory, append(configureCodex(t, proxy.URL, homeDirectory), "List the files.")...)
 }

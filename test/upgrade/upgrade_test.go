@@ -1,10 +1,10 @@
-// Package upgrade_test rolls a loaded cluster of real processes across protocol versions.
+// Package upgrade_test rolls a loaded cluster of real processes from the last release to
+// this checkout and back. ".ci/run upgrade" builds that release and runs it.
 package upgrade_test
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,26 +12,21 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/engine"
-	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/operations/cli"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 )
 
-const (
-	blockSize = 256
-	// clientCount is the number of clients of each kind: streaming, idle and chatting.
-	clientCount = 8
-)
+// clientCount is the number of active clients of each kind.
+const clientCount = 8
 
-var sharedPrompt = strings.Repeat("All sessions start with this text. ", 100)
+var releasePath = flag.String("release", "", "absolute path of the last release's tandem executable")
 
 // TestMain lets the test binary stand in for tandem when it is started as a member.
 func TestMain(m *testing.M) {
@@ -49,194 +44,195 @@ func checkError(t *testing.T, err error) {
 	}
 }
 
-// sessionClient verifies every token of one session of the model fake-random.
-type sessionClient struct {
+type turnRunner interface {
+	runTurn(ctx context.Context) error
+}
+
+// rollout is a cluster and its clients.
+type rollout struct {
+	*cluster.Cluster
+	t           *testing.T
+	gatewayURLs []string
 	client      *client.Client
-	verifier    *fake.Verifier
-	id          string
-	lastEventID uint64
+	chats       []*chatClient
+	// idleClients are divided into groups, each of which has a turn only once in a while.
+	idleClients [][]turnRunner
 }
 
-func (s *sessionClient) openTurn(ctx context.Context) (*client.Stream, error) {
-	if s.id == "" {
-		s.verifier = fake.NewVerifier(fake.RandomModel, 0, blockSize)
-		s.verifier.AppendInput(sharedPrompt)
-		return s.client.CreateSession(ctx, client.CreateRequest{Model: fake.RandomModel, Prompt: sharedPrompt, MaxTokens: 30})
-	}
-	s.verifier.AppendInput("next")
-	return s.client.StartTurn(ctx, s.id, client.TurnRequest{After: s.lastEventID, Input: "next", MaxTokens: 30})
-}
-
-func (s *sessionClient) runTurn(ctx context.Context) error {
-	stream, err := s.openTurn(ctx)
-	if err != nil {
-		return fmt.Errorf("session %q: %w", s.id, err)
-	}
-	defer stream.Close()
-	s.id = stream.SessionID()
-	for event, err := range stream.Events() {
-		if err == nil && event.Done == nil {
-			err = s.verifier.CheckToken(event.Token, event.Text)
+func startRelease(t *testing.T) *rollout {
+	directory, err := os.MkdirTemp("", "tandem-upgrade-")
+	checkError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log("the members' logs are in", directory)
+		} else {
+			os.RemoveAll(directory)
 		}
-		if err != nil {
-			return fmt.Errorf("session %q after event %d: %w", s.id, s.lastEventID, err)
-		}
-		s.lastEventID = event.ID
-	}
-	return nil
-}
-
-// chatClient resends its history, and verifies every answer.
-type chatClient struct {
-	gateways  []string
-	messages  []engine.Message
-	sessionID string
-	// continuedCount counts the turns, of turnCount, that ran in the session of the previous one.
-	turnCount, continuedCount atomic.Int64
-}
-
-// postMessages tries the next gateway if one is down or draining, as a load balancer does.
-func (c *chatClient) postMessages() (content []byte, sessionID string, err error) {
-	var messages []map[string]any
-	for _, message := range c.messages {
-		messages = append(messages, map[string]any{"role": message.Role, "content": message.Text})
-	}
-	body, err := json.Marshal(map[string]any{"model": fake.Model, "max_tokens": 8, "messages": messages})
-	if err != nil {
-		return nil, "", err
-	}
-	index := int(c.turnCount.Load())
-	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); index++ {
-		var response *http.Response
-		response, err = http.Post(c.gateways[index%len(c.gateways)]+"/v1/chat/completions", "application/json", bytes.NewReader(body))
-		if err != nil {
-			continue
-		}
-		content, err = io.ReadAll(response.Body)
-		response.Body.Close()
-		if err == nil && !bytes.Contains(content, []byte("gateway_draining")) {
-			return content, response.Header.Get("Tandem-Session-Id"), nil
-		}
-	}
-	return content, "", err
-}
-
-func (c *chatClient) runTurn(context.Context) error {
-	content, sessionID, err := c.postMessages()
-	if err != nil {
-		return err
-	}
-	tokens, err := fake.RenderInput(engine.Input{Model: fake.Model, Messages: c.messages})
-	if err != nil {
-		return err
-	}
-	verifier, expected := fake.NewVerifier(fake.Model, 0, blockSize), ""
-	verifier.AppendTokens(tokens)
-	for range 8 {
-		token := verifier.PredictToken()
-		text := string(fake.AppendText(nil, token))
-		expected += text
-		_ = verifier.CheckToken(token, text)
-	}
-	var parsed struct {
-		Choices []struct{ Message struct{ Content string } }
-	}
-	if json.Unmarshal(content, &parsed) != nil || len(parsed.Choices) != 1 || parsed.Choices[0].Message.Content != expected {
-		return fmt.Errorf("the response is %s, expected the text %q", content, expected)
-	}
-	c.messages = append(c.messages, engine.Message{Role: engine.RoleAssistant, Text: expected}, engine.Message{Role: engine.RoleUser, Text: "next"})
-	if sessionID == c.sessionID {
-		c.continuedCount.Add(1)
-	}
-	c.sessionID = sessionID
-	c.turnCount.Add(1)
-	return nil
-}
-
-// countContinuedTurns returns how many of the next turns of chats run in their previous session.
-func countContinuedTurns(t *testing.T, chats []*chatClient) (count int64) {
-	waitForTurns := func() {
-		var targets []int64
-		for _, chat := range chats {
-			targets = append(targets, chat.turnCount.Load()+2)
-		}
-		for index, chat := range chats {
-			gatewaytest.WaitUntil(t, "a chat has had two more turns", func() bool { return chat.turnCount.Load() >= targets[index] })
-		}
-	}
-	for _, sign := range []int64{-1, 1} {
-		waitForTurns()
-		for _, chat := range chats {
-			count += sign * chat.continuedCount.Load()
-		}
-	}
-	return count
-}
-
-// restartAllMembers uses an order in which each version's gateway meets both versions' nodes.
-func restartAllMembers(t *testing.T, local *cluster.Cluster, version string) {
-	for _, member := range slices.Concat(local.Gateways[:1], local.Nodes, local.Gateways[1:]) {
-		checkError(t, local.Signal(member, syscall.SIGTERM))
-		checkError(t, local.WaitForExit(t.Context(), member))
-		member.SetFlag("max-protocol-version", version)
-		checkError(t, local.Restart(t.Context(), member))
-		checkError(t, local.WaitUntilReady(t.Context(), member))
-	}
-}
-
-// Version 3 adds messages, and fields to requests and log entries. Its visible effect is
-// that a resent history continues its session.
-func TestRollForwardAndBack(t *testing.T) {
+	})
 	local, err := cluster.Start(t.Context(), cluster.Options{
-		Directory: t.TempDir(), NodeCount: 4, GatewayCount: 2, NodeMemoryBytes: 256 << 20,
-		NodeArguments:    []string{fmt.Sprint("--block-size=", blockSize), "--max-protocol-version=2"},
-		GatewayArguments: []string{"--max-protocol-version=2"},
+		Executable: *releasePath, Directory: directory, NodeCount: 6, RackCount: 3, GatewayCount: 2, CoordinatorCount: 3,
+		NodeMemoryBytes: 256 << 20, NodeArguments: []string{fmt.Sprint("--block-size=", blockSize), "--instant-prompts"},
 	})
 	checkError(t, err)
-	defer local.Stop()
-	gateways := []string{local.Gateways[0].URL, local.Gateways[1].URL}
-	shared, err := client.New(client.Config{Gateways: gateways})
+	t.Cleanup(local.Stop)
+	r := &rollout{Cluster: local, t: t, gatewayURLs: []string{local.Gateways[0].URL, local.Gateways[1].URL}}
+	r.client, err = client.New(client.Config{Gateways: r.gatewayURLs})
 	checkError(t, err)
+	return r
+}
 
-	var isFinished atomic.Bool
+// startLoad runs turns without interruption until the test ends.
+func (r *rollout) startLoad() {
 	var group sync.WaitGroup
-	defer group.Wait()
-	defer isFinished.Store(true)
-	repeatTurns := func(runTurn func(context.Context) error) {
-		for !isFinished.Load() {
-			if err := runTurn(t.Context()); err != nil {
-				t.Error(err)
+	r.t.Cleanup(group.Wait)
+	repeatTurns := func(runner turnRunner) {
+		for r.t.Context().Err() == nil {
+			if err := runner.runTurn(context.Background()); err != nil {
+				r.t.Errorf("%s: %v", time.Now().Format(time.StampMilli), err)
 				return
 			}
 		}
 	}
-	var chats []*chatClient
 	for index := range clientCount {
-		chat := &chatClient{gateways: gateways, messages: []engine.Message{{Role: engine.RoleUser, Text: fmt.Sprint(sharedPrompt, index)}}}
-		chats = append(chats, chat)
-		group.Go(func() { repeatTurns(chat.runTurn) })
-		group.Go(func() { repeatTurns((&sessionClient{client: shared}).runTurn) })
+		chat := &chatClient{balancer: balancer{gateways: r.gatewayURLs}, messages: []engine.Message{{Role: engine.RoleUser, Text: fmt.Sprint(sharedPrompt, index)}}}
+		r.chats = append(r.chats, chat)
+		group.Go(func() { repeatTurns(chat) })
+		group.Go(func() { repeatTurns(&sessionClient{client: r.client, maxTokens: 20 * (1 + index)}) })
 	}
+}
 
-	var idleSessions []*sessionClient
-	for step, version := range []string{"2", "3", "2"} {
-		if step > 0 {
-			restartAllMembers(t, local, version)
-		}
-		if count := countContinuedTurns(t, chats); (version == "2" && count > 0) || (version == "3" && count < clientCount) {
-			t.Errorf("%d turns continued their session at version %s", count, version)
-		}
-		for range clientCount {
-			idleSessions = append(idleSessions, &sessionClient{client: shared})
-		}
-		var turns sync.WaitGroup
-		for _, session := range idleSessions {
-			turns.Go(func() {
-				if err := session.runTurn(t.Context()); err != nil {
-					t.Errorf("at version %s: %v", version, err)
-				}
-			})
-		}
-		turns.Wait()
+func (r *rollout) runTurns(runners []turnRunner) {
+	var group sync.WaitGroup
+	for _, runner := range runners {
+		group.Go(func() {
+			if err := runner.runTurn(r.t.Context()); err != nil {
+				r.t.Error(err)
+			}
+		})
 	}
+	group.Wait()
+	if r.t.Failed() {
+		r.t.FailNow()
+	}
+}
+
+// advanceIdleClients adds a group, and continues an earlier one. So some idle sessions go
+// through one restart without a request, and others through many.
+func (r *rollout) advanceIdleClients() {
+	var added []turnRunner
+	for index := range clientCount {
+		added = append(added, &sessionClient{client: r.client, maxTokens: 2}, &responseClient{balancer: balancer{r.gatewayURLs, index}})
+	}
+	var continued []turnRunner
+	if count := len(r.idleClients); count%2 == 1 {
+		continued = r.idleClients[count/2]
+	}
+	r.runTurns(slices.Concat(added, continued))
+	r.idleClients = append(r.idleClients, added)
+}
+
+// continueIdleClients verifies every idle session with another turn.
+func (r *rollout) continueIdleClients() {
+	for groups := range slices.Chunk(r.idleClients, 4) {
+		r.runTurns(slices.Concat(groups...))
+	}
+}
+
+func (r *rollout) restartMember(member *cluster.Member, signal syscall.Signal, executable string) {
+	t := r.t
+	t.Logf("%s: %s is %s, and restarts as %s", time.Now().Format(time.StampMilli), member.Name, signal, executable)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	checkError(t, r.Signal(member, signal))
+	checkError(t, r.WaitForExit(ctx, member))
+	member.Command[0] = executable
+	checkError(t, r.Restart(ctx, member))
+	checkError(t, r.WaitUntilReady(ctx, member))
+	r.advanceIdleClients()
+}
+
+// rollMembers uses an order in which each version's gateway meets both versions' nodes. Halfway,
+// a node of each version crashes.
+func (r *rollout) rollMembers(executable string) {
+	half := len(r.Nodes) / 2
+	for _, member := range slices.Concat(r.Gateways[:1], r.Nodes[:half]) {
+		r.restartMember(member, syscall.SIGTERM, executable)
+	}
+	for _, node := range []*cluster.Member{r.Nodes[half], r.Nodes[0]} {
+		r.waitForProtection()
+		r.restartMember(node, syscall.SIGKILL, node.Command[0])
+	}
+	r.waitForProtection()
+	for _, member := range slices.Concat(r.Nodes[half:], r.Gateways[1:]) {
+		r.restartMember(member, syscall.SIGTERM, executable)
+	}
+}
+
+func (r *rollout) rollCoordinators(executable string) {
+	for _, member := range r.Coordinators {
+		r.restartMember(member, syscall.SIGTERM, executable)
+	}
+}
+
+func (r *rollout) waitForProtection() {
+	for _, node := range r.Nodes {
+		gatewaytest.WaitUntil(r.t, node.Name+" has no session under repair", func() bool {
+			response, err := http.Get(node.AdminURL + "/metrics")
+			checkError(r.t, err)
+			defer response.Body.Close()
+			metrics, err := io.ReadAll(response.Body)
+			return err == nil && strings.Contains(string(metrics), "\ntandem_node_sessions_repairing 0\n")
+		})
+	}
+}
+
+func (r *rollout) checkCacheHits() {
+	r.t.Helper()
+	if count := r.countContinuedTurns(); count < clientCount {
+		r.t.Errorf("%d turns continued their session, expected at least %d", count, clientCount)
+	}
+	for _, chat := range r.chats {
+		count := chat.continuedCount.Load()
+		gatewaytest.WaitUntil(r.t, "a resent history continues its session", func() bool { return chat.continuedCount.Load() > count })
+	}
+}
+
+// countContinuedTurns returns how many of the next turns of r.chats, at least two of each, run in
+// their previous session.
+func (r *rollout) countContinuedTurns() int64 {
+	waitForTurns := func() (continuedCount int64) {
+		var targets []int64
+		for _, chat := range r.chats {
+			targets = append(targets, chat.turnCount.Load()+2)
+		}
+		for index, chat := range r.chats {
+			gatewaytest.WaitUntil(r.t, "a chat has had two more turns", func() bool { return chat.turnCount.Load() >= targets[index] })
+		}
+		for _, chat := range r.chats {
+			continuedCount += chat.continuedCount.Load()
+		}
+		return continuedCount
+	}
+	countBefore := waitForTurns()
+	return waitForTurns() - countBefore
+}
+
+func TestRollForwardAndBack(t *testing.T) {
+	if *releasePath == "" {
+		t.Skip("needs -release")
+	}
+	currentPath, err := os.Executable()
+	checkError(t, err)
+	r := startRelease(t)
+	r.startLoad()
+	r.advanceIdleClients()
+
+	r.rollCoordinators(currentPath)
+	r.rollMembers(currentPath)
+	r.checkCacheHits()
+
+	r.rollMembers(*releasePath)
+	r.rollCoordinators(*releasePath)
+	r.checkCacheHits()
+	r.continueIdleClients()
 }

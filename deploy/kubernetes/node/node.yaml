@@ -23,7 +23,8 @@ spec:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
-                matchLabels: {app: tandem-node}
+                # Kustomize would add a rack's and a cell's labels to matchLabels.
+                matchExpressions: [{key: app, operator: In, values: [tandem-node]}]
       containers:
         - name: tandem
           args:

@@ -58,9 +58,14 @@ type Config struct {
 	// InitialCluster has a name=address entry with the PeerAdvertise of every
 	// coordinator. Empty means that this is the only one.
 	InitialCluster []string
+	// PortOffset is added to the port of every address above.
+	PortOffset uint16
 	// TLSDirectory, if set, holds the files of package certs. Without it, all
 	// addresses must be loopback.
 	TLSDirectory string
+	// LeaderIndex, if not nil, selects the member that should lead, in the order of their names
+	// and modulo their number.
+	LeaderIndex *int
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -92,12 +97,16 @@ func New(config Config) (*Coordinator, error) {
 	return c, nil
 }
 
-func (c *Coordinator) normalizeListener(flagPrefix string, listen, advertise *string) (err error) {
-	if *listen, err = c.parseAddress(flagPrefix+"listen", *listen, ""); err != nil {
+func (c *Coordinator) normalizeListener(flagPrefix string, listen, advertise *string) error {
+	withoutOffset, err := address.Normalize(*listen, "")
+	if err != nil {
+		return fmt.Errorf("--%slisten: %w", flagPrefix, err)
+	}
+	if *listen, err = c.parseAddress(flagPrefix+"listen", withoutOffset, ""); err != nil {
 		return err
 	}
-	_, port, _ := net.SplitHostPort(*listen) // validated above
-	if *advertise, err = c.parseAddress(flagPrefix+"advertise", cmp.Or(*advertise, *listen), port); err != nil {
+	_, port, _ := net.SplitHostPort(withoutOffset) // validated above
+	if *advertise, err = c.parseAddress(flagPrefix+"advertise", cmp.Or(*advertise, withoutOffset), port); err != nil {
 		return err
 	}
 	if address.IsUnspecified(*advertise) {
@@ -113,6 +122,9 @@ func (c *Coordinator) parseAddress(flagName, text, defaultPort string) (string, 
 	}
 	if strings.HasSuffix(hostPort, ":0") {
 		return "", fmt.Errorf("--%s %s: a coordinator needs a fixed port", flagName, hostPort)
+	}
+	if hostPort, err = address.AddToPort(hostPort, c.config.PortOffset); err != nil {
+		return "", fmt.Errorf("--%s: %w", flagName, err)
 	}
 	return hostPort, certs.CheckEncryption(flagName, hostPort, c.identity)
 }

@@ -56,6 +56,9 @@ func (c *Coordinator) Run(ctx context.Context) error {
 // Drain makes Run transfer the leadership, if this member has it, and return.
 func (c *Coordinator) Drain() { c.startDrain() }
 
+// GetListenAddress returns Config.Listen as host:port.
+func (c *Coordinator) GetListenAddress() string { return c.config.Listen }
+
 // IsReady reports whether the member accepts clients and knows a leader.
 func (c *Coordinator) IsReady() bool {
 	server := c.server.Load()
@@ -102,6 +105,9 @@ func (c *Coordinator) serveClients(ctx context.Context, etcd *embed.Etcd) error 
 	defer cancel()
 	tasks.Go(func() { c.replaceCrashedLeaders(ctx, etcd.Server) })
 	tasks.Go(func() { leaseReaper{etcd.Server, c.config.Logger}.expireLeases(ctx) })
+	if c.config.LeaderIndex != nil {
+		tasks.Go(func() { c.claimLeadership(ctx, etcd.Server, leadershipInterval) })
+	}
 
 	server := c.newClientServer(ctx, etcd.Server)
 	defer server.Stop()

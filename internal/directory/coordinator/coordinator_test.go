@@ -317,6 +317,8 @@ func TestInvalidConfig(t *testing.T) {
 		"--peer-listen :2 is not a loopback":   func(c *coordinator.Config) { c.PeerListen = ":2" },
 		"b.example:2380 is not a loopback":     func(c *coordinator.Config) { c.InitialCluster = []string{"b=b.example"} },
 		"set --peer-advertise":                 func(c *coordinator.Config) { c.PeerListen, c.TLSDirectory = ":2", tlsDirectory },
+		"plus 65535 exceeds":                   func(c *coordinator.Config) { c.PortOffset = 65535 },
+		"must contain a=127.0.0.1:12":          func(c *coordinator.Config) { c.PortOffset, c.InitialCluster = 10, []string{"b=127.0.0.1:2"} },
 		"unique name":                          func(c *coordinator.Config) { c.InitialCluster = []string{"a=127.0.0.1:2", "a=127.0.0.1:3"} },
 		"must contain a=127.0.0.1:2":           func(c *coordinator.Config) { c.InitialCluster = []string{"b=127.0.0.1:2"} },
 	} {

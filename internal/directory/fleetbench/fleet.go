@@ -87,7 +87,7 @@ func (f *fleet) measurePhase(label string, phase func() error) error {
 	return nil
 }
 
-func (f *fleet) startMembers(config directory.Config, memberCount int) error {
+func (f *fleet) startMembers(config directory.Config, memberCount, rackNodeCount int) error {
 	for index := range memberCount {
 		client, err := directory.Open(config)
 		if err != nil {
@@ -97,7 +97,7 @@ func (f *fleet) startMembers(config directory.Config, memberCount int) error {
 		f.members = append(f.members, m)
 		host := fmt.Sprintf("node-%d.example", index)
 		self := wire.Member{
-			ID: newMemberID(), Kind: wire.KindNode, Name: host, Rack: fmt.Sprintf("rack-%d", index/nodesPerRack),
+			ID: newMemberID(), Kind: wire.KindNode, Name: host, Rack: fmt.Sprintf("rack-%d", index/rackNodeCount),
 			Address: host + ":7000", AdminURL: "https://" + host + ":7001", Fingerprint: "fake/65536", Models: []string{"fake", "fake-random"},
 		}
 		f.workers.Go(func() {

@@ -19,11 +19,11 @@ import (
 )
 
 type options struct {
-	memberCount, recordCount, startRate, scatterWidth, repeatCount int
-	scenarios, coordinatorFlags                                    string
-	isFailureSilent                                                bool
-	prepareTime                                                    time.Duration
-	overloadClientCount                                            int
+	memberCount, recordCount, startRate, scatterWidth, rackNodeCount, repeatCount int
+	scenarios, coordinatorFlags                                                   string
+	isFailureSilent                                                               bool
+	prepareTime                                                                   time.Duration
+	overloadClientCount                                                           int
 }
 
 func main() {
@@ -37,7 +37,8 @@ func main() {
 	flag.IntVar(&o.memberCount, "members", 2000, "members that register and watch the membership")
 	flag.IntVar(&o.recordCount, "records", 1_000_000, "idle session records")
 	flag.IntVar(&o.startRate, "start-rate", 2000, "sessions that start, and end, each second")
-	flag.IntVar(&o.scatterWidth, "scatter-width", 96, "members that take over the sessions of one node")
+	flag.IntVar(&o.scatterWidth, "scatter-width", 16, "members that take over the sessions of one node")
+	flag.IntVar(&o.rackNodeCount, "rack-nodes", 40, "nodes that fail with a rack")
 	flag.DurationVar(&o.prepareTime, "prepare-time", 20*time.Millisecond, "period over which the swaps of one failure are spread")
 	flag.IntVar(&o.overloadClientCount, "overload-clients", 50_000, "clients that create sessions at once in the overload scenario")
 	flag.BoolVar(&o.isFailureSilent, "silent", false, "nodes become silent instead of crashing, so each member first reads one record")
@@ -52,8 +53,8 @@ func main() {
 }
 
 func runBenchmark(o options) error {
-	if min(o.memberCount, o.startRate, o.scatterWidth) < 1 || o.recordCount < sessionsPerNode*nodesPerRack {
-		return fmt.Errorf("-members, -start-rate and -scatter-width must be positive, and -records at least %d", sessionsPerNode*nodesPerRack)
+	if min(o.memberCount, o.startRate, o.scatterWidth, o.rackNodeCount) < 1 || o.recordCount < sessionsPerNode*o.rackNodeCount {
+		return fmt.Errorf("-members, -start-rate, -scatter-width and -rack-nodes must be positive, and -records at least %d", sessionsPerNode*o.rackNodeCount)
 	}
 	for name := range strings.SplitSeq(o.scenarios, ",") {
 		if scenarios[name] == nil {
@@ -73,7 +74,7 @@ func runBenchmark(o options) error {
 	defer f.stop()
 
 	if err := f.measurePhase(fmt.Sprintf("%d members register and see each other", o.memberCount), func() error {
-		return f.startMembers(directory.Config{Endpoints: etcd.endpoints, TLS: etcd.tlsConfig}, o.memberCount)
+		return f.startMembers(directory.Config{Endpoints: etcd.endpoints, TLS: etcd.tlsConfig}, o.memberCount, o.rackNodeCount)
 	}); err != nil {
 		return err
 	}

@@ -16,7 +16,6 @@ import (
 
 const (
 	sessionsPerNode = 300 // owned and backed
-	nodesPerRack    = 40
 	// outageDuration is how long a lost leader stays down. It exceeds the TTL of
 	// a registration, so a member that fails to renew elsewhere is counted.
 	outageDuration = 8 * time.Second
@@ -29,7 +28,7 @@ const (
 var scenarios = map[string]func(*benchmark, context.Context) error{
 	"starts":        (*benchmark).measureStarts,
 	"node":          func(b *benchmark, _ context.Context) error { return b.measureBurst("node", 1, nil) },
-	"rack":          func(b *benchmark, _ context.Context) error { return b.measureBurst("rack", nodesPerRack, nil) },
+	"rack":          func(b *benchmark, _ context.Context) error { return b.measureBurst("rack", b.rackNodeCount, nil) },
 	"idle":          (*benchmark).measureIdleFailover,
 	"killed-leader": (*benchmark).measureKilledLeader,
 	"frozen-leader": (*benchmark).measureFrozenLeader,
@@ -85,7 +84,7 @@ func (b *benchmark) measureLeaderLoss(ctx context.Context, name string, signal s
 	if err != nil {
 		return nil, err
 	}
-	if err := b.measureBurst(name, nodesPerRack, func() error { return leader.process.Signal(signal) }); err != nil {
+	if err := b.measureBurst(name, b.rackNodeCount, func() error { return leader.process.Signal(signal) }); err != nil {
 		return nil, err
 	}
 	survivorIndex := (slices.Index(b.etcd.coordinators, leader) + 1) % coordinatorCount

@@ -29,10 +29,25 @@ func (h handlers) createMessage(writer http.ResponseWriter, request *api.Request
 	if err != nil {
 		return err
 	}
-	if parsed.endsWithAssistant {
+	if parsed.endsWithAssistant && !parsed.options.IsCompaction {
 		return api.NewFieldError("messages", "must end with a user message: assistant message prefill is not supported")
 	}
-	input := completion.NewConversationInput(parsed.items)
+	conversation := completion.Conversation{Service: h.service, Request: request, Options: parsed.options}
+	if _, err := parsed.applyClearingEdits(conversation); err != nil {
+		return err
+	}
+	if rule := parsed.compactionRule; rule != nil && !parsed.format.hidesOutput {
+		needsSummary, err := conversation.NeedsSummary(parsed.items, rule.threshold)
+		switch {
+		case err != nil:
+			return err
+		case needsSummary && rule.pauses:
+			parsed.options.RequestAutomaticSummary()
+		case needsSummary:
+			return conversation.ServeCompactingTurn(writer, parsed.items, compactingFormat{parsed.format, parsed, conversation})
+		}
+	}
+	input := parsed.options.NewWholeInput(parsed.items)
 	return completion.ServeEphemeralTurn(h.service, writer, request, input, parsed.options, parsed.format)
 }
 
@@ -41,14 +56,19 @@ func (h handlers) countTokens(writer http.ResponseWriter, request *api.Request) 
 	if err != nil {
 		return err
 	}
-	operation := completion.NewConversationInput(parsed.items)
-	if err := parsed.options.FillOperation(&operation); err != nil {
-		return err
-	}
-	tokenCount, err := completion.CountTokens(h.service, request, operation)
+	conversation := completion.Conversation{Service: h.service, Request: request, Options: parsed.options}
+	clearedCount, err := parsed.applyClearingEdits(conversation)
 	if err != nil {
 		return err
 	}
-	api.WriteJSON(writer, map[string]uint64{"input_tokens": tokenCount})
+	tokenCount, err := conversation.CountTokens(parsed.items)
+	if err != nil {
+		return err
+	}
+	result := map[string]any{"input_tokens": tokenCount}
+	if parsed.format.contextReport != nil {
+		result["context_management"] = map[string]uint64{"original_input_tokens": tokenCount + clearedCount}
+	}
+	api.WriteJSON(writer, result)
 	return nil
 }

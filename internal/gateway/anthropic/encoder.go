@@ -25,6 +25,9 @@ type messageEncoder struct {
 	model     string
 	maxTokens uint64
 	splitter  completion.Splitter
+	// If isCompaction is set, summaryParts collects the output, which is sent as one block.
+	isCompaction bool
+	summaryParts []completion.Part
 	// openKind is the kind of the block at blockIndex, or 0 if it has not started.
 	openKind   completion.Kind
 	blockIndex int64
@@ -32,11 +35,19 @@ type messageEncoder struct {
 
 func (e *messageEncoder) AppendBegin(buffer []byte) []byte {
 	buffer = append(appendEventHead(buffer, "message_start"), `,"message":`...)
-	return append(jsonbody.Append(buffer, newEmptyMessage(e.turn, e.model)), eventEnd...)
+	buffer = append(jsonbody.Append(buffer, newEmptyMessage(e.turn, e.model)), eventEnd...)
+	if e.format.summary != nil {
+		buffer = e.appendCompactionBlock(buffer, e.format.summary)
+	}
+	return buffer
 }
 
 func (e *messageEncoder) AppendEvent(buffer []byte, _ uint64, entry *wire.Entry) []byte {
 	for _, fragment := range e.splitter.SplitEvent(entry) {
+		if e.isCompaction {
+			e.summaryParts = completion.AppendFragment(e.summaryParts, fragment)
+			continue
+		}
 		if !e.format.isShown(fragment.Kind) {
 			continue
 		}
@@ -54,9 +65,15 @@ func (e *messageEncoder) AppendEvent(buffer []byte, _ uint64, entry *wire.Entry)
 	if entry.Done.Reason == wire.FinishCancelled {
 		return e.AppendError(buffer, completion.ErrCancelled)
 	}
+	if e.isCompaction {
+		buffer = e.appendCompactionBlock(buffer, &completion.Output{Summary: e.splitter.Summary, Parts: e.summaryParts})
+	}
 	buffer = appendEventHead(e.appendBlockStop(buffer), "message_delta")
-	buffer = jsonbody.Append(append(buffer, `,"delta":`...), newStopCause(e.splitter.Summary, e.maxTokens))
-	buffer = jsonbody.Append(append(buffer, `,"usage":`...), newUsage(entry.Done))
+	buffer = jsonbody.Append(append(buffer, `,"delta":`...), newStopCause(e.splitter.Summary, e.maxTokens, e.isCompaction))
+	buffer = jsonbody.Append(append(buffer, `,"usage":`...), e.format.newUsage(entry.Done))
+	if e.format.contextReport != nil {
+		buffer = jsonbody.Append(append(buffer, `,"context_management":`...), e.format.contextReport)
+	}
 	return append(appendEventHead(append(buffer, eventEnd...), "message_stop"), eventEnd...)
 }
 
@@ -65,6 +82,10 @@ func (*messageEncoder) AppendKeepAlive(buffer []byte) []byte {
 }
 
 func (*messageEncoder) AppendError(buffer []byte, err *api.Error) []byte {
+	return appendErrorEvent(buffer, err)
+}
+
+func appendErrorEvent(buffer []byte, err *api.Error) []byte {
 	return append(appendErrorBody(err, append(buffer, "event: error\ndata: "...)), "\n\n"...)
 }
 
@@ -76,6 +97,14 @@ func (e *messageEncoder) appendBlockStart(buffer []byte, fragment completion.Fra
 	}
 	buffer = append(e.appendBlockHead(buffer, "content_block_start"), `,"content_block":`...)
 	return append(jsonbody.Append(buffer, block), eventEnd...)
+}
+
+// appendCompactionBlock appends a whole block, whose only delta has its content.
+func (e *messageEncoder) appendCompactionBlock(buffer []byte, summary *completion.Output) []byte {
+	e.openKind = completion.KindText
+	buffer = append(e.appendBlockHead(buffer, "content_block_start"), `,"content_block":{"type":"compaction","content":null}`+eventEnd...)
+	buffer = append(e.appendBlockHead(buffer, "content_block_delta"), `,"delta":{"type":"compaction_delta","content":`...)
+	return e.appendBlockStop(append(append(buffer, newCompactionBlock(summary).Content...), "}"+eventEnd...))
 }
 
 // appendBlockStop ends the open block, if any.

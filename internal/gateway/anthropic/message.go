@@ -20,7 +20,8 @@ type message struct {
 	Model   string         `json:"model"`
 	Content []contentBlock `json:"content"`
 	stopCause
-	Usage usage `json:"usage"`
+	Usage         usage          `json:"usage"`
+	ContextReport *contextReport `json:"context_management,omitempty"`
 }
 
 type contentBlock struct {
@@ -32,6 +33,7 @@ type contentBlock struct {
 	Name      string          `json:"name,omitempty"`
 	Input     json.RawMessage `json:"input,omitempty"`
 	Caller    json.RawMessage `json:"caller,omitempty"`
+	Content   json.RawMessage `json:"content,omitempty"`
 }
 
 type stopCause struct {
@@ -45,13 +47,16 @@ type usage struct {
 	CacheCreationTokens int `json:"cache_creation_input_tokens"`
 	CacheReadTokens     int `json:"cache_read_input_tokens"`
 	OutputTokens        int `json:"output_tokens"`
+	// Type is set only in Iterations, which has each turn of a message that follows its own summary.
+	Type       string  `json:"type,omitempty"`
+	Iterations []usage `json:"iterations,omitempty"`
 }
 
-func newUsage(done wire.Done) usage {
-	return usage{InputTokens: done.InputTokens - done.CachedTokens, CacheReadTokens: done.CachedTokens, OutputTokens: done.OutputTokens}
+func newUsage(done wire.Done, iterationType string) usage {
+	return usage{Type: iterationType, InputTokens: done.InputTokens - done.CachedTokens, CacheReadTokens: done.CachedTokens, OutputTokens: done.OutputTokens}
 }
 
-func newStopCause(summary completion.Summary, maxTokens uint64) stopCause {
+func newStopCause(summary completion.Summary, maxTokens uint64, isCompaction bool) stopCause {
 	reason := "end_turn"
 	switch {
 	case summary.StopString != "":
@@ -62,6 +67,8 @@ func newStopCause(summary completion.Summary, maxTokens uint64) stopCause {
 		reason = "model_context_window_exceeded"
 	case summary.Reason == wire.FinishToolCalls:
 		reason = "tool_use"
+	case isCompaction:
+		reason = "compaction"
 	}
 	return stopCause{Reason: &reason, Sequence: jsonbody.MakeNullable(summary.StopString)}
 }
@@ -96,6 +103,18 @@ type messageFormat struct {
 	showsThinking bool
 	// hidesOutput reports that max_tokens is 0, with which a client only fills the cache.
 	hidesOutput bool
+	// contextReport is nil unless the request has context_management.
+	contextReport *contextReport
+	// summary is the turn that preceded the message's own, if any.
+	summary *completion.Output
+}
+
+func (f messageFormat) newUsage(done wire.Done) usage {
+	result := newUsage(done, "")
+	if f.summary != nil {
+		result.Iterations = []usage{newUsage(f.summary.Done, "compaction"), newUsage(done, "message")}
+	}
+	return result
 }
 
 func (f messageFormat) isShown(kind completion.Kind) bool {
@@ -107,13 +126,24 @@ func (messageFormat) AppendErrorBody(err *api.Error, buffer []byte) []byte {
 }
 
 func (f messageFormat) NewEncoder(turn *completion.Turn, options *completion.Options) api.Encoder {
-	return &messageEncoder{format: f, turn: turn, model: options.Model, maxTokens: options.MaxTokens, splitter: completion.NewSplitter(options.Stop)}
+	return &messageEncoder{
+		format: f, turn: turn, model: options.Model, maxTokens: options.MaxTokens,
+		isCompaction: options.IsCompaction, splitter: completion.NewSplitter(options.Stop),
+	}
 }
 
 func (f messageFormat) NewResult(turn *completion.Turn, options *completion.Options, output completion.Output) any {
 	result := newEmptyMessage(turn, options.Model)
-	result.stopCause = newStopCause(output.Summary, options.MaxTokens)
-	result.Usage = newUsage(output.Done)
+	result.stopCause = newStopCause(output.Summary, options.MaxTokens, options.IsCompaction)
+	result.Usage = f.newUsage(output.Done)
+	result.ContextReport = f.contextReport
+	if options.IsCompaction {
+		result.Content = append(result.Content, newCompactionBlock(&output))
+		return result
+	}
+	if f.summary != nil {
+		result.Content = append(result.Content, newCompactionBlock(f.summary))
+	}
 	for index, part := range output.Parts {
 		if f.isShown(part.Kind) {
 			result.Content = append(result.Content, newContentBlock(turn.CallIDs, index, part))

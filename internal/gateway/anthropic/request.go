@@ -1,23 +1,28 @@
 package anthropic
 
 import (
+	"cmp"
+
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
 	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 )
 
-// ignoredOptions offer hosted tools, or select services that do not change the output.
+// ignoredOptions select services that do not change the output.
 var ignoredOptions = []string{
-	"billing_policy", "diagnostics", "fallbacks", "inference_geo", "mcp_servers", "resumption", "server_timeout_minutes", "thread",
+	"billing_policy", "diagnostics", "fallbacks", "inference_geo", "resumption", "server_timeout_minutes", "thread",
 }
 
 // messageRequest is a request to create a message or to count its input.
 type messageRequest struct {
 	options           *completion.Options
 	items             []completion.Item
-	format            messageFormat
+	format            *messageFormat
 	endsWithAssistant bool
+	clearingEdits     []clearingEdit
+	// compactionRule is nil unless the request has one.
+	compactionRule *compactionRule
 }
 
 func parseRequest(content []byte) (*messageRequest, *api.Error) {
@@ -29,7 +34,7 @@ func parseRequest(content []byte) (*messageRequest, *api.Error) {
 	body.GetField("model").Require()
 	options := &completion.Options{IsStreamed: body.GetField("stream").GetBool()}
 	options.ReadModel(body)
-	r := &messageRequest{options: options}
+	r := &messageRequest{options: options, format: &messageFormat{}}
 	r.format.hidesOutput = body.GetField("max_tokens").Equals("0")
 	if r.format.hidesOutput {
 		options.MaxTokens = 1 // the shortest turn
@@ -42,10 +47,12 @@ func parseRequest(content []byte) (*messageRequest, *api.Error) {
 	for _, name := range ignoredOptions {
 		options.IgnoreField(body.GetField(name))
 	}
-	readTools(body.GetField("tools"), options)
-	readToolChoice(body.GetField("tool_choice"), options)
+	readTools(body, options)
 
-	r.format.showsThinking = readThinking(body.GetField("thinking"), options)
+	readThinking(body.GetField("thinking"), options)
+	options.ReadTemplateOptions(body)
+	options.Parameters.Reasoning = cmp.Or(options.Parameters.Reasoning, completion.EffortNone)
+	r.format.showsThinking = options.Parameters.Reasoning != completion.EffortNone
 	outputConfig := body.GetField("output_config").GetObject()
 	options.ReadFormat(outputConfig.GetField("format"))
 	if r.format.showsThinking {
@@ -57,7 +64,7 @@ func parseRequest(content []byte) (*messageRequest, *api.Error) {
 	options.CheckUnreadOptions(outputConfig)
 
 	system := body.GetField("system")
-	systemTexts := completion.ReadTexts(system)
+	systemTexts := options.ReadTexts(system)
 	if !system.IsEmpty() {
 		r.items = append(r.items, completion.Item{Kind: completion.KindText, Role: engine.RoleSystem, Texts: systemTexts})
 	}
@@ -66,24 +73,39 @@ func parseRequest(content []byte) (*messageRequest, *api.Error) {
 	if messages.IsEmpty() || len(r.items) == 0 {
 		messages.RecordRefusal("must have at least one message")
 	}
+	options.SelectTools(r.items)
+	readToolChoice(body.GetField("tool_choice"), options)
+	r.readContextManagement(body.GetField("context_management"))
+	r.readCompaction(body.GetField("compaction"))
 	options.CheckUnreadOptions(body)
 	return r, body.GetError()
 }
 
-// readTools skips Anthropic's own tools, which have a versioned type and no schema.
-func readTools(field jsonbody.Value, options *completion.Options) {
-	for element := range field.ListElements("an array") {
-		tool := element.GetObject()
-		toolType := tool.GetField("type")
-		switch toolType.GetString() {
-		case "", "custom":
-			options.ReadFunction("", tool, "input_schema")
-		case "function":
-			toolType.RecordRefusal("must be custom, with name and input_schema; function is OpenAI's notation")
-		default:
-			options.IgnoreField(element)
+func readTools(body *jsonbody.Object, options *completion.Options) {
+	var tools []completion.Tool
+	for element := range body.GetField("tools").ListElements("an array") {
+		if tool, isSupported := readTool(element.GetObject(), options); isSupported {
+			tools = append(tools, tool)
 		}
 	}
+	options.DeclareTools(tools)
+	for server := range body.GetField("mcp_servers").ListElements("an array") {
+		options.OmitTool(server.GetObject())
+	}
+}
+
+// readTool omits Anthropic's own tools, which have a versioned type and no schema.
+func readTool(object *jsonbody.Object, options *completion.Options) (tool completion.Tool, isSupported bool) {
+	toolType := object.GetField("type")
+	switch toolType.GetString() {
+	case "", "custom":
+		return options.ReadFunction("", object, "input_schema"), true
+	case "function":
+		toolType.RecordRefusal("must be custom, with name and input_schema; function is OpenAI's notation")
+	default:
+		options.OmitTool(object)
+	}
+	return completion.Tool{}, false
 }
 
 func readToolChoice(field jsonbody.Value, options *completion.Options) {
@@ -109,29 +131,25 @@ func readToolChoice(field jsonbody.Value, options *completion.Options) {
 	options.CheckUnreadOptions(choice)
 }
 
-// readThinking reports whether field enables thinking, which is off by default.
-func readThinking(field jsonbody.Value, options *completion.Options) bool {
-	options.Parameters.Reasoning = "none"
+func readThinking(field jsonbody.Value, options *completion.Options) {
 	if field.IsNull() {
-		return false
+		return
 	}
 	thinking := field.GetObject()
 	thinkingType := thinking.GetField("type").Require()
-	if thinkingType.GetString() == "disabled" {
-		return false
-	}
-	if thinkingType.GetString() == "between_tools" {
+	options.Parameters.Reasoning = completion.EffortNone
+	switch thinkingType.GetString() {
+	case "disabled":
+	case "between_tools":
 		// No template has this mode. The SDKs also fall back to disabled.
 		options.IgnoreField(field)
-		return false
-	}
-	if thinkingType.GetString() != "enabled" && thinkingType.GetString() != "adaptive" {
+	case "enabled", "adaptive":
+		options.Parameters.Reasoning = completion.EffortDefault
+		for _, name := range []string{"block_binding", "budget_tokens", "display"} {
+			options.IgnoreField(thinking.GetField(name))
+		}
+		options.CheckUnreadOptions(thinking)
+	default:
 		thinkingType.RecordRefusal("must be enabled, adaptive, between_tools or disabled, got %s", thinkingType)
 	}
-	options.Parameters.Reasoning = "medium"
-	for _, name := range []string{"block_binding", "budget_tokens", "display"} {
-		options.IgnoreField(thinking.GetField(name))
-	}
-	options.CheckUnreadOptions(thinking)
-	return true
 }

@@ -25,7 +25,7 @@ const conversation = `"system":[{"type":"text","text":"Be brief.","cache_control
 	"thinking":{"type":"adaptive"},"output_config":{"effort":"high","format":{"type":"json_schema","schema":{"type":"string"}}},
 	"messages":[{"role":"user","content":[{"type":"document","title":"T","source":{"type":"text","data":"a"}},{"type":"text","text":"b"}]},
 	{"role":"assistant","content":[{"type":"redacted_thinking","data":"x"},{"type":"thinking","thinking":"Hm.","signature":"s"},
-		{"type":"server_tool_use","id":"2"},{"type":"web_search_tool_result","tool_use_id":"2"},
+		{"type":"server_tool_use","id":"2","name":"web_search","input":{}},{"type":"web_search_tool_result","tool_use_id":"2"},
 		{"type":"text","text":"Wait.","citations":null},{"type":"tool_use","id":"1","name":"ls","input":{"b": 1,"a":2}}]},
 	{"role":"user","content":[{"type":"tool_result","tool_use_id":"1","is_error":true,"content":[{"type":"text","text":"no"}]},{"type":"text","text":"Go on."}]}]`
 
@@ -35,13 +35,15 @@ func TestConversation(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectedMessages := []engine.Message{
-		{Role: engine.RoleSystem, Text: "Be brief."},
+		{Role: engine.RoleSystem, Text: "Be brief.\n\n[These tools are not available, so do not claim to have used them: web_search.]"},
 		{Role: engine.RoleUser, Text: "T\na\nb"},
-		{Role: engine.RoleAssistant, Reasoning: "Hm.", Text: "Wait.", ToolCalls: []engine.ToolCall{{ID: "1", Name: "ls", Arguments: `{"b":1,"a":2}`}}},
+		{Role: engine.RoleAssistant, Reasoning: "Hm.", ToolCalls: []engine.ToolCall{{ID: "2", Name: "web_search", Arguments: "{}"}}},
+		{Role: engine.RoleTool, ToolCallID: "2", Text: "[The result was omitted here, because this model cannot read it.]\n"},
+		{Role: engine.RoleAssistant, Text: "Wait.", ToolCalls: []engine.ToolCall{{ID: "1", Name: "ls", Arguments: `{"b":1,"a":2}`}}},
 		{Role: engine.RoleTool, ToolCallID: "1", Text: "Error: no"},
 		{Role: engine.RoleUser, Text: "Go on."},
 	}
-	if difference := cmp.Diff(expectedMessages, completion.BuildMessages(request.items)); difference != "" {
+	if difference := cmp.Diff(expectedMessages, request.options.NewWholeInput(request.items).Messages); difference != "" {
 		t.Error(difference)
 	}
 	expectedParameters := engine.Parameters{

@@ -118,7 +118,7 @@ func decompressBody(content []byte, encoding string, charge *bodyCharge) ([]byte
 		err    error
 	)
 	switch strings.ToLower(encoding) {
-	case "", "identity", "utf-8": // Some clients mistake the header for the character set.
+	case "", "identity", "none", "utf-8": // Some clients mistake the header for the character set.
 		return content, nil
 	case "gzip", "x-gzip":
 		reader, err = gzip.NewReader(source)

@@ -3,11 +3,12 @@ package api
 import (
 	"context"
 	"sync"
+	"time"
 
+	"github.com/caldera-inference/tandem/internal/gateway/cellpool"
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
-	"github.com/caldera-inference/tandem/internal/gateway/router"
+	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
-	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -26,17 +27,24 @@ type Call struct {
 	// requestedKey differs from Reply.Key if a create has continued another session.
 	requestedKey string
 	hasEvents    bool
+	// indexedRequest is set once the call of the request with requestID has a session.
+	requestID      string
+	indexedRequest *history.Request
+	// isSelfContained reports that a repetition of the request needs none of this session.
+	isSelfContained bool
 	// share is set if the call counts as a reader, and admission if it was also charged
 	// for a turn.
 	share     *share
 	hasQuota  bool
 	admission *tenant.Admission
-	// Config.RunLocked guards the next four fields. turn is nil unless the turn runs.
-	routerCall  *router.Call
+	// events is set if events follow Reply.
+	events cellpool.Stream
+	// The lock of its cell guards the next four fields. turn is nil unless the turn runs.
+	cancelAbort func() bool // nil once the call has ended
 	turn        *observedTurn
 	lastTokenID uint64
 	meter       tokenMeter
-	// changed signals the reply and, while stream is nil, changes of queue.
+	// changed signals changes of queue while stream is nil.
 	changed chan struct{}
 
 	mutex  sync.Mutex
@@ -52,55 +60,65 @@ type Call struct {
 }
 
 func (s *Service) newCall(operation wire.Request) *Call {
-	return &Call{service: s, requestedKey: operation.Key, hasEvents: operation.Operation.HasEvents(), changed: make(chan struct{}, 1)}
+	return &Call{service: s, requestedKey: operation.Key, hasEvents: operation.Operation.HasEvents(), isSelfContained: operation.Nonce != 0, changed: make(chan struct{}, 1)}
 }
 
 // start passes operation to the router and waits for the reply.
 func (c *Call) start(ctx context.Context, operation wire.Request) (*wire.Reply, *Error) {
-	operation.EncodePayload()
-	c.service.config.RunLocked(func(now clock.Monotonic) {
-		if c.service.aborted && c.hasEvents {
-			c.abort()
-			return
-		}
-		c.service.calls[c] = struct{}{}
-		c.routerCall = c.service.config.Router.Start(now, operation, (*callHandler)(c))
-	})
-	select {
-	case <-c.changed:
-	case <-ctx.Done():
-		c.Close()
+	if operation.NeedsSource && operation.SourceLimit == 0 {
+		return c.startWithSource(ctx, operation)
+	}
+	wait, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if c.hasEvents {
+		defer context.AfterFunc(c.service.serving, cancel)()
+	}
+	reply := c.service.config.Cells.Call(wait, operation, (*callHandler)(c))
+	if c.Reply != nil {
+		return reply, nil // Its events follow.
+	}
+	c.Reply = reply
+	c.releaseQuota()
+	switch {
+	case reply.Code == wire.CodeOK:
+		return reply, nil
+	case ctx.Err() != nil:
 		return &wire.Reply{Code: errDisconnected.Code}, errDisconnected
+	case wait.Err() != nil:
+		return &wire.Reply{Code: CodeGatewayDraining}, NewError(CodeGatewayDraining, "")
+	default:
+		return reply, NewError(reply.Code, reply.Message)
 	}
-	if c.Reply.Code != wire.CodeOK {
-		return c.Reply, NewError(c.Reply.Code, c.Reply.Message)
-	}
-	return c.Reply, nil
 }
 
 // Close stops the delivery of events. The turn itself continues.
-func (c *Call) Close() {
-	c.service.config.RunLocked(func(now clock.Monotonic) {
-		if _, active := c.service.calls[c]; active {
-			c.service.config.Router.Close(now, c.routerCall)
-			c.unregister()
-		}
-	})
+func (c *Call) Close() { c.endEvents(c.unregister) }
+
+// abort ends the call with gateway_draining.
+func (c *Call) abort() {
+	c.endEvents(func() { (*callHandler)(c).HandleError(CodeGatewayDraining, "") })
 }
 
-// abort ends the call with gateway_draining. The router's lock must be held.
-func (c *Call) abort() {
-	if c.Reply == nil {
-		(*callHandler)(c).HandleReply(&wire.Reply{Code: CodeGatewayDraining})
-	} else {
-		(*callHandler)(c).HandleError(CodeGatewayDraining, "")
+// endEvents calls onEnd under the cell's lock, unless the call has ended already.
+func (c *Call) endEvents(onEnd func()) {
+	if !c.hasEvents {
+		return
 	}
+	c.events.Close(func() {
+		if c.cancelAbort != nil {
+			onEnd()
+		}
+	})
 }
 
 // unregister runs once, under the router's lock, when the call ends.
 func (c *Call) unregister() {
-	delete(c.service.calls, c)
+	c.cancelAbort()
+	c.cancelAbort = nil
 	c.releaseQuota()
+	if c.indexedRequest != nil {
+		c.service.config.History.Requests.AddEnded(c.indexedRequest)
+	}
 	if c.turn != nil {
 		c.service.detached.addTurn(c.takeTurn())
 	}
@@ -109,6 +127,10 @@ func (c *Call) unregister() {
 // observeReply starts the accounting of a call whose events follow.
 func (c *Call) observeReply() {
 	c.meter.selectSeries(c.service.tokens, c.Reply)
+	if c.requestID != "" {
+		c.indexedRequest = &history.Request{ID: c.requestID, Time: time.Now(), Key: c.Reply.Key}
+		c.service.config.History.Requests.AddRunning(c.indexedRequest)
+	}
 	if c.Reply.Turn.DoneID != 0 {
 		return
 	}
@@ -127,6 +149,12 @@ func (c *Call) takeTurn() *observedTurn {
 	return turn
 }
 
+func (c *Call) isStreamed() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.stream != nil
+}
+
 // notifyConsumer reports a change of queue. c.mutex must be held.
 func (c *Call) notifyConsumer() {
 	if c.stream != nil {
@@ -139,18 +167,16 @@ func (c *Call) notifyConsumer() {
 	}
 }
 
-// callHandler is the router.Handler of a Call. It frees quota before it queues
+// callHandler is the cellpool.Handler of a Call. It frees quota before it queues
 // a last event, so a client that has seen that event can start its next turn.
 type callHandler Call
 
+func (h *callHandler) SetStream(stream cellpool.Stream) { h.events = stream }
+
 func (h *callHandler) HandleReply(reply *wire.Reply) {
 	h.Reply = reply
-	if reply.Code != wire.CodeOK || !h.hasEvents {
-		(*Call)(h).unregister()
-	} else {
-		(*Call)(h).observeReply()
-	}
-	h.changed <- struct{}{}
+	h.cancelAbort = context.AfterFunc(h.service.serving, (*Call)(h).abort)
+	(*Call)(h).observeReply()
 }
 
 func (h *callHandler) HandleEvent(id uint64, entry *wire.Entry) {
@@ -158,6 +184,10 @@ func (h *callHandler) HandleEvent(id uint64, entry *wire.Entry) {
 		if h.turn != nil {
 			h.service.finishTurn(h.turn, id)
 			h.turn = nil
+		}
+		if h.isSelfContained && entry.Done.Abandonment != wire.AbandonmentNone {
+			h.HandleError(wire.CodeSessionUnavailable, "the turn was cancelled while its node could not reach the gateway")
+			return
 		}
 		(*Call)(h).unregister()
 	} else {
@@ -176,8 +206,15 @@ func (h *callHandler) HandleEvent(id uint64, entry *wire.Entry) {
 func (h *callHandler) HandleError(code wire.Code, message string) {
 	err := NewError(code, message)
 	h.service.streamErrors.WithLabelValues(string(code)).Inc()
+	recordStreamError(h.service.config.History, h.Reply.Key, code)
+	if h.turn != nil {
+		h.turn.isUndelivered = !(*Call)(h).isStreamed()
+	}
 	if h.turn != nil && !err.Retryable {
-		h.service.failTurn((*Call)(h).takeTurn(), err)
+		h.service.failTurn((*Call)(h).takeTurn(), err, string(code))
+	}
+	if h.isSelfContained {
+		err = err.MakeRetryable()
 	}
 	(*Call)(h).unregister()
 	h.mutex.Lock()

@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
-	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -113,7 +113,7 @@ func (c *Call) takeBatch() {
 func (c *Call) fetchBacklog(fetched <-chan struct{}) {
 	c.share.backlogWindow <- struct{}{}
 	defer func() { <-c.share.backlogWindow }()
-	c.service.config.RunLocked(func(now clock.Monotonic) { c.service.config.Router.Resume(now, c.routerCall) })
+	c.events.Resume()
 	select {
 	case <-fetched:
 	case <-time.After(backlogFetchTimeout):
@@ -151,10 +151,14 @@ func (c *Call) Stream(writer http.ResponseWriter, request *Request, encoder Enco
 	_, sessionID := tenant.SplitKey(c.Reply.Key)
 	writer.Header().Set(SessionIDHeader, sessionID)
 	stream := c.service.config.Streams.NewStream(&streamSource{call: c, encoder: encoder, onEnd: onEnd})
-	c.mutex.Lock()
-	c.stream = stream
-	c.mutex.Unlock()
+	c.setStream(stream)
 	stream.Start(writer, request.Request)
+}
+
+func (c *Call) setStream(stream *httpstream.Stream) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.stream = stream
 }
 
 // streamSource is the httpstream.Source of a Call.
@@ -201,7 +205,7 @@ func (s *streamSource) AppendKeepAlive(buffer []byte) []byte {
 
 func (s *streamSource) HandleBlocked() {
 	call := s.call
-	call.service.config.RunLocked(func(now clock.Monotonic) { call.service.config.Router.Pause(now, call.routerCall) })
+	call.events.Pause()
 	call.mutex.Lock()
 	defer call.mutex.Unlock()
 	call.paused = true

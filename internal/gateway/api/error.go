@@ -44,6 +44,7 @@ var codeProperties = map[wire.Code]struct {
 	CodeQuotaExceeded:             {http.StatusTooManyRequests, "the tenant has reached a limit"},
 	wire.CodeNoCapacity:           {http.StatusServiceUnavailable, "the cluster has no capacity for the request"},
 	wire.CodeDirectoryUnavailable: {http.StatusServiceUnavailable, "the session directory is unavailable"},
+	wire.CodeIDUnavailable:        {http.StatusServiceUnavailable, "the cell of this id is unavailable; repeat the request with another id"},
 	wire.CodeSessionUnavailable:   {http.StatusServiceUnavailable, "no replica of the session is reachable"},
 	CodeGatewayDraining:           {http.StatusServiceUnavailable, "the gateway is shutting down; continue on another"},
 }
@@ -80,6 +81,17 @@ func NewFieldError(field, format string, arguments ...any) *Error {
 	err := NewError(wire.CodeInvalidRequest, field+" "+fmt.Sprintf(format, arguments...))
 	err.Param = field
 	return err
+}
+
+// MakeRetryable gives the failure of a session a status that SDKs retry. It is for requests
+// whose repetition gets another session.
+func (e *Error) MakeRetryable() *Error {
+	if e.Status != http.StatusGone {
+		return e
+	}
+	retryable := *e
+	retryable.Status, retryable.Retryable = http.StatusServiceUnavailable, true
+	return &retryable
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }

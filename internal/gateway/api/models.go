@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -14,6 +16,8 @@ type Model struct {
 	IsExact bool
 	// RendersSuffix is likewise true of every such node.
 	RendersSuffix bool
+	// MaxContextTokens is the lowest limit that such a node tells, or 0.
+	MaxContextTokens int
 }
 
 func collectModels(members []*wire.Member) *map[string]Model {
@@ -22,10 +26,11 @@ func collectModels(members []*wire.Member) *map[string]Model {
 		for _, name := range member.Models {
 			previous, isKnown := models[name]
 			models[name] = Model{
-				Name:          name,
-				IsEndless:     slices.Contains(member.EndlessModels, name),
-				IsExact:       member.IsExact && (previous.IsExact || !isKnown),
-				RendersSuffix: member.RendersSuffix && (previous.RendersSuffix || !isKnown),
+				Name:             name,
+				IsEndless:        slices.Contains(member.EndlessModels, name),
+				IsExact:          member.IsExact && (previous.IsExact || !isKnown),
+				RendersSuffix:    member.RendersSuffix && (previous.RendersSuffix || !isKnown),
+				MaxContextTokens: min(cmp.Or(previous.MaxContextTokens, member.MaxContextTokens), cmp.Or(member.MaxContextTokens, math.MaxInt)),
 			}
 		}
 	}

@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"net/http"
+	"strconv"
 
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -103,4 +105,30 @@ func (s *Service) deleteAndRefund(ctx context.Context, operation wire.Request) (
 		s.config.Ledger.RefundBytes(operation.Key, before.Charge.SessionBytes)
 	}
 	return reply, nil
+}
+
+// setRateLimitHeaders describes owner's quotas before the request. The streams quota uses the names
+// that OpenAI's clients know.
+func (s *Service) setRateLimitHeaders(header http.Header, owner tenant.Tenant) {
+	if !owner.HasQuota() {
+		return
+	}
+	setHeaders := func(resource string, limit, remaining int64) {
+		if limit > 0 {
+			header.Set("X-Ratelimit-Limit-"+resource, strconv.FormatInt(limit, 10))
+			header.Set("X-Ratelimit-Remaining-"+resource, strconv.FormatInt(remaining, 10))
+		}
+	}
+	remaining := s.config.Ledger.GetRemaining(owner)
+	setHeaders("Requests", owner.Quota.Streams, remaining.Streams)
+	setHeaders("Context-Bytes", owner.Quota.ContextBytes, remaining.ContextBytes)
+}
+
+// getRetrySeconds returns the Retry-After of a refusal. A GET can exceed only a limit on readers.
+func (s *Service) getRetrySeconds(request *http.Request, refusal *Error) int {
+	if refusal.Code != CodeQuotaExceeded || request.Method == http.MethodGet {
+		return 1
+	}
+	owner, _ := s.authenticateRequest(request) // A key that was just removed gives no usage.
+	return int(s.config.Ledger.GetRetryDelay(owner).Seconds()) + 1
 }

@@ -90,7 +90,7 @@ func (s *Service) WriteRefusal(writer http.ResponseWriter, request *http.Request
 	header := writer.Header()
 	header.Set("Content-Type", "application/json")
 	if err.Retryable {
-		header.Set("Retry-After", "1")
+		header.Set("Retry-After", strconv.Itoa(s.getRetrySeconds(request, err)))
 	}
 	if err.Status == http.StatusUnauthorized {
 		header.Set("WWW-Authenticate", "Bearer")
@@ -109,10 +109,10 @@ func (s *Service) WriteRefusal(writer http.ResponseWriter, request *http.Request
 func (s *Service) CountRefusal(request *http.Request, err *Error) {
 	if err != errDisconnected {
 		s.refusals.WithLabelValues(string(err.Code)).Inc()
-		if s.config.OnRefusal != nil {
-			s.config.OnRefusal(err)
+		owner, authenticationError := s.authenticateRequest(request)
+		if authenticationError == nil { // Strangers must not displace the tenants' requests.
+			recordRefusal(s.config.History, request.Header.Get(RequestIDHeader), owner, err)
 		}
-		owner, _ := s.authenticateRequest(request) // An unauthorized request has no tenant.
 		s.config.Logger.Debug("request refused", "route", request.Pattern, tenant.DescribeKey(owner.MakeKey(request.PathValue("id"))), "code", err.Code)
 	}
 }
@@ -122,6 +122,7 @@ func (s *Service) serveRequest(writer http.ResponseWriter, httpRequest *http.Req
 	if refusal != nil {
 		return refusal
 	}
+	s.setRateLimitHeaders(writer.Header(), owner)
 	share := s.shares.getShare(owner.Name)
 	if !share.connections.tryAcquire(1) {
 		writer.Header().Set("Connection", "close")

@@ -111,6 +111,7 @@ func TestCompressedBodies(t *testing.T) {
 		expectResponse(encoding, compressBytes(make([]byte, MaxBodySize+1)), 413, "")
 	}
 	expectResponse("identity", []byte(text), 200, text)
+	expectResponse("none", []byte(text), 200, text)
 	expectResponse("lzma", []byte(text), 415, "lzma")
 }
 

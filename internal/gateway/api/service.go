@@ -8,6 +8,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -19,11 +20,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/caldera-inference/tandem/internal/gateway/cellpool"
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
-	"github.com/caldera-inference/tandem/internal/gateway/router"
+	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/member/usage"
-	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -31,23 +32,12 @@ import (
 // SessionIDHeader is the response header that names the session of a call.
 const SessionIDHeader = "Tandem-Session-Id"
 
-// Router is the part of router.Router that serves calls.
-type Router interface {
-	Start(now clock.Monotonic, request wire.Request, handler router.Handler) *router.Call
-	Pause(now clock.Monotonic, call *router.Call)
-	Resume(now clock.Monotonic, call *router.Call)
-	Close(now clock.Monotonic, call *router.Call)
-}
-
 // Config holds a Service's dependencies.
 type Config struct {
-	Router Router
-	// RunLocked runs action with exclusive access to Router, and afterwards calls
-	// Streams.Flush.
-	RunLocked func(action func(now clock.Monotonic))
-	Streams   *httpstream.Server
-	// OnRefusal, if not nil, is called for each refused request.
-	OnRefusal func(*Error)
+	Cells   *cellpool.Pool
+	Streams *httpstream.Server
+	// History may be nil.
+	History *history.Recorder
 	// Keys is nil on a gateway without API keys.
 	Keys       *tenant.KeyFile
 	Ledger     *tenant.Ledger
@@ -62,7 +52,7 @@ type Service struct {
 	// bytesPerToken maps each served model to the block memory of one token.
 	bytesPerToken atomic.Pointer[map[string]int64]
 	models        atomic.Pointer[map[string]Model]
-	// refusalTime, if not nil, is when Open starts to refuse.
+	// refusalTime, if not nil, is the earliest arrival of a request that Open refuses.
 	refusalTime atomic.Pointer[time.Time]
 
 	refusals, streamErrors *prometheus.CounterVec
@@ -70,21 +60,20 @@ type Service struct {
 	usage                  *usage.Recorder
 	detached               turnQueue
 
-	// calls holds the calls that the router has not ended. It and aborted are
-	// guarded by RunLocked.
-	calls   map[*Call]struct{}
-	aborted bool
+	// serving ends at AbortOpenCalls.
+	serving     context.Context
+	stopServing context.CancelFunc
 }
 
 // NewService returns a Service that knows no models yet.
 func NewService(config Config) *Service {
+	config.History = cmp.Or(config.History, &history.Recorder{})
 	factory := promauto.With(config.Registerer)
 	service := &Service{
 		config: config,
 		shares: newShareTable(),
 		tokens: newTokenMetrics(factory),
 		usage:  usage.NewRecorder(config.Logger, config.Registerer),
-		calls:  map[*Call]struct{}{},
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "tandem_gateway_refusals_total", Help: "Requests refused before any event, by error code.",
 		}, []string{"code"}),
@@ -97,6 +86,7 @@ func NewService(config Config) *Service {
 		service.refusals.WithLabelValues(string(code))
 		service.streamErrors.WithLabelValues(string(code))
 	}
+	service.serving, service.stopServing = context.WithCancel(context.Background())
 	service.SetMembers(nil)
 	return service
 }
@@ -158,7 +148,7 @@ func (s *Service) Open(ctx context.Context, owner tenant.Tenant, operation wire.
 }
 
 func (s *Service) openCall(ctx context.Context, owner tenant.Tenant, operation wire.Request, meter tokenMeter) (*Call, *Error) {
-	if refusalTime := s.refusalTime.Load(); refusalTime != nil && !time.Now().Before(*refusalTime) {
+	if refusalTime := s.refusalTime.Load(); refusalTime != nil && !getRequest(ctx).arrivalTime.Before(*refusalTime) {
 		return nil, NewError(CodeGatewayDraining, "")
 	}
 	if len(operation.Input) > wire.MaxInputSize || (operation.MaxTokens > maxContextTokens && !operation.IsConversation) {
@@ -168,6 +158,7 @@ func (s *Service) openCall(ctx context.Context, owner tenant.Tenant, operation w
 	}
 	call := s.newCall(operation)
 	call.meter = meter
+	call.requestID = getRequest(ctx).ID
 	if err := call.admitOperation(ctx, owner, &operation); err != nil {
 		call.releaseQuota()
 		return nil, err
@@ -178,7 +169,7 @@ func (s *Service) openCall(ctx context.Context, owner tenant.Tenant, operation w
 	return call, nil
 }
 
-// RefuseStreamsAfter makes Open refuse with gateway_draining once delay has passed.
+// RefuseStreamsAfter makes Open refuse the requests that arrive after delay with gateway_draining.
 // It replaces the effect of an earlier call.
 func (s *Service) RefuseStreamsAfter(delay time.Duration) {
 	s.refusalTime.Store(new(time.Now().Add(delay)))
@@ -186,14 +177,4 @@ func (s *Service) RefuseStreamsAfter(delay time.Duration) {
 
 // AbortOpenCalls ends all current and later calls of Open with gateway_draining.
 // Service.Call keeps working, so that handlers can still free their sessions.
-func (s *Service) AbortOpenCalls() {
-	s.config.RunLocked(func(now clock.Monotonic) {
-		s.aborted = true
-		for call := range s.calls {
-			if call.hasEvents {
-				s.config.Router.Close(now, call.routerCall)
-				call.abort()
-			}
-		}
-	})
-}
+func (s *Service) AbortOpenCalls() { s.stopServing() }

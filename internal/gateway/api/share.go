@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -85,6 +87,7 @@ type share struct {
 	// gateway's queue alternates between tenants.
 	tenantSlots, gatewaySlots chan struct{}
 	backlogWindow             chan struct{}
+	sourceWindow              *semaphore.Weighted
 
 	mutex sync.Mutex
 	// sessionReaders is indexed by session key.
@@ -113,6 +116,7 @@ func (t *shareTable) getShare(tenantName string) *share {
 			tenantSlots:    make(chan struct{}, cap(t.processorSlots)/2),
 			gatewaySlots:   t.processorSlots,
 			backlogWindow:  make(chan struct{}, backlogWindowSize),
+			sourceWindow:   semaphore.NewWeighted(maxTenantSourceParts),
 			sessionReaders: map[string]int{},
 		}
 	}

@@ -23,6 +23,8 @@ type observedTurn struct {
 	// record has the output so far, and no outcome.
 	record   usage.Record
 	hasQuota bool
+	// isUndelivered reports that the client got an error and nothing else.
+	isUndelivered bool
 }
 
 func newObservedTurn(reply *wire.Reply, hasQuota bool) *observedTurn {
@@ -45,15 +47,15 @@ func (s *Service) finishTurn(turn *observedTurn, doneID uint64) {
 	}
 }
 
-// failTurn handles the end of the session during turn.
-func (s *Service) failTurn(turn *observedTurn, err *Error) {
+// failTurn handles the end of the session during turn, whose record gets outcome.
+func (s *Service) failTurn(turn *observedTurn, err *Error, outcome string) {
 	record := turn.record
 	if turn.hasQuota {
 		s.config.Ledger.RemoveSession(record.Key, record.After, record.After+uint64(record.OutputTokens))
 	}
 	// Only an owner can delete a session, and it then writes the record.
-	if err.Status == http.StatusGone {
-		record.Outcome = string(err.Code)
+	if err.Status == http.StatusGone && !turn.isUndelivered {
+		record.Outcome = outcome
 		s.usage.AddRecord(record)
 	}
 }
@@ -116,9 +118,9 @@ func (s *Service) pollTurn(ctx context.Context, turn *observedTurn) {
 	case err != nil && err.Retryable:
 		s.detached.addTurn(turn)
 	case reply.Record.Exists() && reply.Record.UID != turn.record.UID:
-		s.failTurn(turn, NewError(wire.CodeSessionDeleted, ""))
+		s.failTurn(turn, NewError(wire.CodeSessionDeleted, ""), usage.OutcomeRunning)
 	case err != nil:
-		s.failTurn(turn, err)
+		s.failTurn(turn, err, usage.OutcomeRunning) // it may have finished on another gateway
 	case reply.Turn.DoneID != 0:
 		s.finishTurn(turn, reply.Turn.DoneID)
 	default:

@@ -1,11 +1,11 @@
 package completion
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/caldera-inference/tandem/engine"
-	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -37,6 +37,13 @@ type Item struct {
 	// IsContinuation is set on the other items of that output.
 	Tokens         []uint32 `cbor:"7,keyasint,omitempty"`
 	IsContinuation bool     `cbor:"8,keyasint,omitempty"`
+	// IsSummary marks the result of NewSummaryItem.
+	IsSummary bool `cbor:"9,keyasint,omitempty"`
+	// Tools holds the arguments of LoadTool, and ToolsJSON their notation in the Responses API.
+	Tools     []Tool `cbor:"10,keyasint,omitempty"`
+	ToolsJSON []byte `cbor:"11,keyasint,omitempty"`
+	// ReplacesUserMessages marks a summary in front of which only the instructions remain.
+	ReplacesUserMessages bool `cbor:"12,keyasint,omitempty"`
 }
 
 // NewTextItem returns a message with one content part.
@@ -53,6 +60,23 @@ func (i *Item) getRole() engine.Role {
 	default:
 		return engine.RoleAssistant
 	}
+}
+
+func (i *Item) isInstruction() bool {
+	return i.Role == engine.RoleSystem || i.Role == engine.RoleDeveloper
+}
+
+// attributionPrefix starts a line that Claude Code puts in front of its system prompt. The line
+// addresses the server and changes between requests, so in a prompt it would defeat the cache.
+const attributionPrefix = "x-anthropic-billing-header:"
+
+// joinTexts returns the text that the model sees.
+func (i *Item) joinTexts() string {
+	if i.isInstruction() && len(i.Texts) > 0 && strings.HasPrefix(i.Texts[0], attributionPrefix) {
+		_, remainder, _ := strings.Cut(i.Texts[0], "\n")
+		return remainder + strings.Join(i.Texts[1:], "")
+	}
+	return strings.Join(i.Texts, "")
 }
 
 // belongsTo reports whether the item is a further part of message. An assistant's
@@ -81,7 +105,7 @@ func BuildMessages(items []Item) []engine.Message {
 			messages = append(messages, engine.Message{Role: item.getRole(), Tokens: item.Tokens})
 		}
 		message := &messages[len(messages)-1]
-		text := strings.Join(item.Texts, "")
+		text := item.joinTexts()
 		switch item.Kind {
 		case KindText:
 			message.Name = item.Name
@@ -117,60 +141,21 @@ func NewConversationInput(items []Item) wire.Request {
 	return wire.Request{Input: input, IsConversation: true, Messages: messages}
 }
 
-// contentFields are the names under which some API keeps a part of a conversation, in
-// lower case and without separators.
-var contentFields = []string{
-	"args", "arguments", "attachments", "audio", "content", "contents", "description", "files", "functioncall",
-	"functioncalls", "image", "images", "imageurl", "input", "inputschema", "message", "name", "output", "parameters",
-	"parts", "prefix", "reasoning", "reasoningcontent", "refusal", "result", "text", "thinking", "toolcall",
-	"toolcallid", "toolcalls", "toolinvocations", "tooluse",
-}
-
-// annotationFields are the fields that SDKs add to a message, even to one without content.
-var annotationFields = []string{
-	"annotations", "cache_control", "caller", "id", "index", "metadata", "phase", "provider_specific_fields",
-	"reasoning_details", "status", "type",
-}
-
-var separatorRemover = strings.NewReplacer("_", "", "-", "", " ", "")
-
-// RefuseUnreadContent refuses an unread field of a message, a part or a tool that the
-// model would have to see. Other unknown fields are accepted, because clients send
-// earlier output back as their SDK has annotated it. hasContent reports whether the
-// caller found any; if not, an unknown field is presumed to hold it.
-func RefuseUnreadContent(object *jsonbody.Object, hasContent bool) {
-	for name, field := range object.ListUnreadFields() {
-		if field.IsEmpty() || slices.Contains(annotationFields, name) {
-			continue
-		}
-		if !hasContent || slices.Contains(contentFields, separatorRemover.Replace(strings.ToLower(name))) {
-			field.RecordRefusal("is not a supported field here, so the model would not see its content")
-		}
+// NewWholeInput is NewConversationInput for items that start at the beginning of the
+// conversation. It adds what the options tell the model: the request for a summary, and which tools it lacks.
+func (o *Options) NewWholeInput(items []Item) wire.Request {
+	if o.IsCompaction {
+		items = append(slices.Clip(items), NewTextItem(engine.RoleUser, cmp.Or(o.SummaryPrompt, DefaultSummaryPrompt)))
 	}
-}
-
-// ReadTexts returns a string, or the texts in an array of content parts.
-func ReadTexts(content jsonbody.Value) (texts []string) {
-	if content.IsString() {
-		return []string{content.AliasString()}
+	note := o.tools.describeOmittedTools()
+	if note == "" {
+		return NewConversationInput(items)
 	}
-	for element := range content.ListElements("a string or an array of content parts") {
-		texts = append(texts, ReadTextPart(element.GetObject()))
+	first := NewTextItem(engine.RoleSystem, note)
+	if len(items) > 0 && items[0].isInstruction() {
+		first = items[0]
+		first.Texts = slices.Concat(first.Texts, []string{"\n\n", note})
+		items = items[1:]
 	}
-	return texts
-}
-
-// ReadTextPart returns the text of a content part, and refuses any other medium.
-func ReadTextPart(part *jsonbody.Object) (text string) {
-	partType := part.GetField("type").Require()
-	switch partType.GetString() {
-	case "text", "input_text", "output_text", "reasoning_text", "summary_text":
-		text = part.GetField("text").Require().AliasString()
-	case "refusal":
-		text = part.GetField("refusal").Require().GetString()
-	default:
-		partType.RecordRefusal("supports only text, got %s", partType)
-	}
-	RefuseUnreadContent(part, true)
-	return text
+	return NewConversationInput(slices.Concat([]Item{first}, items))
 }

@@ -1,6 +1,7 @@
 package completion
 
 import (
+	"context"
 	"net/http"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
@@ -17,36 +18,46 @@ type Format interface {
 	AppendErrorBody(err *api.Error, buffer []byte) []byte
 }
 
-// ServeEphemeralTurn answers request with a turn that is erased when the request
-// ends. operation holds its input.
-func ServeEphemeralTurn(service *api.Service, writer http.ResponseWriter, request *api.Request, operation wire.Request, options *Options, format Format) *api.Error {
-	if err := options.ApplyModel(service.GetModel(options.Model)); err != nil {
-		return err
-	}
-	if err := options.FillOperation(&operation); err != nil {
+func (o *Options) fillEphemeralOperation(service *api.Service, operation *wire.Request) *api.Error {
+	if err := o.ApplyModel(service.GetModel(o.Model)); err != nil {
 		return err
 	}
 	operation.Lifetime = wire.LifetimeEphemeral
-	turn, err := StartTurn(service, writer.Header(), request, operation)
+	return o.FillOperation(operation)
+}
+
+// StartEphemeralTurn starts a turn that is not stored. operation holds its input.
+func StartEphemeralTurn(service *api.Service, header http.Header, request *api.Request, operation wire.Request, options *Options) (*Turn, *api.Error) {
+	if err := options.fillEphemeralOperation(service, &operation); err != nil {
+		return nil, err
+	}
+	return StartTurn(service, header, request, operation)
+}
+
+// ServeEphemeralTurn answers request with the result of StartEphemeralTurn.
+func ServeEphemeralTurn(service *api.Service, writer http.ResponseWriter, request *api.Request, operation wire.Request, options *Options, format Format) *api.Error {
+	turn, err := StartEphemeralTurn(service, writer.Header(), request, operation, options)
 	if err != nil {
 		return err
 	}
 	options.ReportIgnored(writer.Header())
 	if options.IsStreamed {
-		turn.Call.Stream(writer, request, format.NewEncoder(turn, options), func(api.Outcome) {
-			EndTurn(service, turn.ID, wire.OperationErase)
-		})
+		turn.Call.Stream(writer, request, format.NewEncoder(turn, options), turn.EndStream)
 		return nil
 	}
-	defer EndTurn(service, turn.ID, wire.OperationErase)
+	defer func() { turn.EndRequest(request.Context().Err() != nil) }()
 	return WriteWhenReady(writer, format.AppendErrorBody, func() (any, *api.Error) {
-		output, err := CollectOutput(request.Context(), turn.Call, options.Stop)
-		if err != nil {
-			return nil, err
-		}
-		if output.Reason == wire.FinishCancelled {
-			return nil, ErrCancelled
-		}
-		return format.NewResult(turn, options, output), nil
+		return collectResult(request.Context(), turn, options, format)
 	})
+}
+
+func collectResult(ctx context.Context, turn *Turn, options *Options, format Format) (any, *api.Error) {
+	output, err := turn.CollectOutput(ctx, options.Stop)
+	if err != nil {
+		return nil, err
+	}
+	if output.Reason == wire.FinishCancelled {
+		return nil, ErrCancelled
+	}
+	return format.NewResult(turn, options, output), nil
 }

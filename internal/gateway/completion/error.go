@@ -22,6 +22,8 @@ func TranslateErrors(handle api.HandlerFunc) api.HandlerFunc {
 			err.Status, err.Param = http.StatusNotFound, "model"
 		case err.Code == wire.CodeContextTooLarge:
 			err.Status = http.StatusBadRequest
+		case err.Code == wire.CodeConflict:
+			writer.Header().Set("X-Should-Retry", "false") // The SDKs retry 409 by default.
 		}
 		return err
 	}

@@ -5,8 +5,10 @@ package completion
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -35,12 +37,15 @@ type Options struct {
 	MaxTokens  uint64
 	Stop       []string
 	Parameters engine.Parameters
-	// Namespaces lists the namespaces of the tools; see QualifyToolName.
-	Namespaces []string
+	CallForms  CallForms
 	IsStreamed bool
+	// IsCompaction reports that the turn summarizes its conversation; see RequestSummary.
+	IsCompaction bool
+	// SummaryPrompt, unless it is empty, replaces DefaultSummaryPrompt.
+	SummaryPrompt string
 
-	// toolNames is the set of the names in Parameters.Tools.
-	toolNames map[string]bool
+	tools       toolSet
+	allowsMedia bool
 	// ignoredPaths holds the values of IgnoredOptionsHeader.
 	ignoredPaths []string
 	// samplingPaths names the sampling options that differ from their default.
@@ -138,16 +143,6 @@ func (o *Options) ReadSampling(body *jsonbody.Object) {
 	}
 }
 
-// ReadEffort reads a reasoning effort.
-func (o *Options) ReadEffort(field jsonbody.Value) {
-	efforts := []string{"none", "minimal", "low", "medium", "high", "xhigh", "max"}
-	effort := strings.ToLower(field.GetString())
-	if effort != "" && !slices.Contains(efforts, effort) {
-		field.RecordRefusal("must be one of %s, got %s", strings.Join(efforts, ", "), field)
-	}
-	o.Parameters.Reasoning = cmp.Or(effort, o.Parameters.Reasoning)
-}
-
 // ReadFormat reads an output format in the notation of any of the APIs.
 func (o *Options) ReadFormat(field jsonbody.Value) {
 	if field.IsEmpty() {
@@ -181,11 +176,20 @@ func GetNested(object *jsonbody.Object, name string) *jsonbody.Object {
 	return nested.GetObject()
 }
 
-// IgnoreField reports field in IgnoredOptionsHeader, unless it is empty. The names
-// in its path must be constants, not the client's text.
+// IgnoreField reports field in IgnoredOptionsHeader, unless it is empty.
 func (o *Options) IgnoreField(field jsonbody.Value) {
-	if !field.IsEmpty() && len(o.ignoredPaths) < maxIgnoredCount {
-		o.ignoredPaths = append(o.ignoredPaths, field.GetPath())
+	if !field.IsEmpty() {
+		o.addIgnoredPath(field)
+	}
+}
+
+// unsafePathCharacters matches what a client's field name must not put into the header.
+var unsafePathCharacters = regexp.MustCompile(`[^\w.\[\]-]`)
+
+func (o *Options) addIgnoredPath(field jsonbody.Value) {
+	if len(o.ignoredPaths) < maxIgnoredCount {
+		path := fmt.Sprintf("%.128s", field.GetPath())
+		o.ignoredPaths = append(o.ignoredPaths, unsafePathCharacters.ReplaceAllString(path, "?"))
 	}
 }
 
@@ -196,6 +200,9 @@ func (o *Options) DependsOnModel() bool {
 
 // ApplyModel sets the defaults of model, and refuses the options that it cannot honour.
 func (o *Options) ApplyModel(model api.Model) *api.Error {
+	if err := o.checkOmittedTools(); err != nil {
+		return err
+	}
 	if !model.IsEndless {
 		if o.endlessPath != "" && model.Name != "" {
 			return api.NewFieldError(o.endlessPath, "is not supported by model %q, which ends its turns itself", model.Name)
@@ -224,7 +231,7 @@ func (o *Options) FillOperation(operation *wire.Request) *api.Error {
 	operation.Seed, operation.HasSeed = o.Seed, o.HasSeed
 	operation.MaxTokens = o.MaxTokens
 	operation.Stop = o.Stop
-	operation.Tools = o.Parameters.Tools
+	operation.Tools = o.Parameters.ListTemplateTools()
 	if !reflect.ValueOf(o.Parameters).IsZero() {
 		operation.Parameters = jsonbody.Append(nil, &o.Parameters)
 	}

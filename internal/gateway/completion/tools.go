@@ -1,12 +1,39 @@
 package completion
 
 import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 )
 
 // maxNamespaceSize limits a name that is copied into the name of each of its tools.
 const maxNamespaceSize = 128
+
+// ToolType is the form in which a client expects the calls of a tool. The model sees a
+// function in each case.
+type ToolType string
+
+// The tool types. Their values are those of OpenAI's API, and are saved with stored responses.
+const (
+	ToolFunction ToolType = ""
+	// ToolCustom takes one text in place of arguments.
+	ToolCustom ToolType = "custom"
+	// ToolSearch is the client's search for further tools.
+	ToolSearch ToolType = "tool_search"
+)
+
+// Tool is a tool that the client runs.
+type Tool struct {
+	Function engine.Tool `cbor:"1,keyasint"`
+	// Namespace is a part of Function.Name; see QualifyToolName.
+	Namespace string   `cbor:"2,keyasint,omitempty"`
+	Type      ToolType `cbor:"3,keyasint,omitempty"`
+	// IsDeferred hides the tool from the model until the conversation loads it.
+	IsDeferred bool `cbor:"4,keyasint,omitempty"`
+}
 
 // QualifyToolName returns the name by which a model calls a function of namespace,
 // which may be empty.
@@ -17,13 +44,12 @@ func QualifyToolName(namespace, name string) string {
 	return namespace + "." + name
 }
 
-// ReadTools adds an array of tools in either of OpenAI's notations. Only functions
-// are offered to the model.
-func (o *Options) ReadTools(field jsonbody.Value) {
+// ReadTools returns the tools in an array in either of OpenAI's notations.
+func (o *Options) ReadTools(field jsonbody.Value) (tools []Tool) {
 	for element := range field.ListElements("an array") {
 		tool := element.GetObject()
 		if tool.GetField("type").GetString() != "namespace" {
-			o.readTool("", tool)
+			tools = o.appendTool(tools, "", tool)
 			continue
 		}
 		nameField := tool.GetField("name").Require()
@@ -31,107 +57,65 @@ func (o *Options) ReadTools(field jsonbody.Value) {
 		if namespace == "" || len(namespace) > maxNamespaceSize {
 			nameField.RecordRefusal("must have 1 to %d bytes, got %d", maxNamespaceSize, len(namespace))
 		}
-		o.Namespaces = append(o.Namespaces, namespace)
 		for member := range tool.GetField("tools").ListElements("an array") {
-			o.readTool(namespace, member.GetObject())
+			tools = o.appendTool(tools, namespace, member.GetObject())
 		}
 	}
+	return tools
 }
 
-func (o *Options) readTool(namespace string, tool *jsonbody.Object) {
-	if !isFunction(tool) {
-		o.IgnoreField(tool.Value)
-		return
+func (o *Options) appendTool(tools []Tool, namespace string, tool *jsonbody.Object) []Tool {
+	switch toolType := readToolType(tool); {
+	case toolType == ToolFunction:
+		return append(tools, o.ReadFunction(namespace, GetNested(tool, "function"), "parameters"))
+	case toolType == ToolCustom:
+		return append(tools, o.readCustomTool(namespace, GetNested(tool, "custom")))
+	case toolType == ToolSearch && tool.GetField("execution").GetString() == "client":
+		return append(tools, Tool{Type: ToolSearch, Function: engine.Tool{
+			Name:        string(ToolSearch),
+			Description: tool.GetField("description").GetString(),
+			Parameters:  tool.GetField("parameters").GetObjectJSON(),
+		}})
+	default:
+		o.OmitTool(tool)
+		return tools
 	}
-	o.ReadFunction(namespace, GetNested(tool, "function"), "parameters")
 }
 
-func isFunction(tool *jsonbody.Object) bool {
+func readToolType(tool *jsonbody.Object) ToolType {
 	toolType := tool.GetField("type").GetString()
-	return toolType == "" || toolType == "function"
+	if toolType == "function" {
+		return ToolFunction
+	}
+	return ToolType(toolType)
 }
 
-// ReadFunction adds a tool whose JSON schema is in the field called schemaName.
-func (o *Options) ReadFunction(namespace string, function *jsonbody.Object, schemaName string) {
-	tool := engine.Tool{
+// ReadFunction returns a tool whose JSON schema is in the field called schemaName.
+func (o *Options) ReadFunction(namespace string, function *jsonbody.Object, schemaName string) Tool {
+	tool := Tool{Namespace: namespace, IsDeferred: function.GetField("defer_loading").GetBool(), Function: engine.Tool{
 		Name:        QualifyToolName(namespace, function.GetField("name").Require().GetString()),
 		Description: function.GetField("description").GetString(),
 		Parameters:  function.GetField(schemaName).GetObjectJSON(),
 		Strict:      function.GetField("strict").GetBool(),
-	}
-	RefuseUnreadContent(function, true)
-	o.Parameters.Tools = append(o.Parameters.Tools, tool)
-	if o.toolNames == nil {
-		o.toolNames = map[string]bool{}
-	}
-	o.toolNames[tool.Name] = true
+	}}
+	o.CheckUnreadContent(function, true)
+	return tool
 }
 
-// ReadToolChoice reads tool_choice and parallel_tool_calls, after the tools.
-func (o *Options) ReadToolChoice(body *jsonbody.Object) {
-	o.Parameters.SingleToolCall = !body.GetField("parallel_tool_calls").GetBoolOrTrue()
-	field := body.GetField("tool_choice")
-	if !field.IsObject() {
-		o.readToolMode(field)
-		return
-	}
-	choice := field.GetObject()
-	switch {
-	case isFunction(choice):
-		o.RequireToolCall(field)
-		o.allowFunction(choice)
-	case choice.GetField("type").GetString() == "allowed_tools":
-		allowed := GetNested(choice, "allowed_tools")
-		o.readToolMode(allowed.GetField("mode"))
-		for element := range allowed.GetField("tools").Require().ListElements("an array") {
-			tool := element.GetObject()
-			if isFunction(tool) {
-				o.allowFunction(tool)
-			}
-		}
-		if o.Parameters.AllowedTools != nil {
-			return
-		}
-		if o.Parameters.ToolChoice == engine.ToolChoiceRequired {
-			field.RecordRefusal("requires a tool call, but allows no function")
-		}
-		o.Parameters.ToolChoice = engine.ToolChoiceNone
-	default:
-		field.RecordRefusal("can force only a function, got the type %s", choice.GetField("type"))
-	}
-}
+// readCustomTool returns a function with one string. The model reads the tool's grammar,
+// but no engine enforces it.
+func (o *Options) readCustomTool(namespace string, custom *jsonbody.Object) Tool {
+	tool := o.ReadFunction(namespace, custom, "parameters")
+	tool.Type = ToolCustom
+	tool.Function.Parameters = json.RawMessage(customToolSchema)
+	tool.Function.Strict = true
 
-func (o *Options) readToolMode(field jsonbody.Value) {
-	mode := field.GetString()
-	switch {
-	case mode == "none":
-		o.Parameters.ToolChoice = engine.ToolChoiceNone
-	case mode == "required" || mode == "any":
-		o.RequireToolCall(field)
-	case mode != "" && mode != "auto":
-		field.RecordRefusal("must be auto, none, required or an object that names a function, got %s", field)
+	format := custom.GetField("format")
+	grammar := GetNested(format.GetObject(), "grammar")
+	if definition := grammar.GetField("definition").GetString(); definition != "" {
+		syntax := cmp.Or(grammar.GetField("syntax").GetString(), "lark")
+		tool.Function.Description += fmt.Sprintf("\nThe string in \"input\" must match this %s grammar:\n%s", syntax, definition)
+		o.IgnoreField(format)
 	}
-}
-
-func (o *Options) allowFunction(tool *jsonbody.Object) {
-	function := GetNested(tool, "function")
-	o.AllowTool(function.GetField("namespace").GetString(), function.GetField("name"))
-}
-
-// RequireToolCall makes the model call a tool, as field demands.
-func (o *Options) RequireToolCall(field jsonbody.Value) {
-	if len(o.Parameters.Tools) == 0 {
-		field.RecordRefusal("requires a tool call, but tools has no function")
-	}
-	o.Parameters.ToolChoice = engine.ToolChoiceRequired
-	o.structuredPath = field.GetPath()
-}
-
-// AllowTool adds the function that nameField names to the only ones that may be called.
-func (o *Options) AllowTool(namespace string, nameField jsonbody.Value) {
-	name := QualifyToolName(namespace, nameField.Require().GetString())
-	if !o.toolNames[name] {
-		nameField.RecordRefusal("must be the name of a function in tools, got %s", nameField)
-	}
-	o.Parameters.AllowedTools = append(o.Parameters.AllowedTools, name)
+	return tool
 }

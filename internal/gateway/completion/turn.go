@@ -1,6 +1,7 @@
 package completion
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"encoding/binary"
@@ -31,18 +32,49 @@ func (t TurnID) NewOperation(kind wire.Operation) wire.Request {
 	return wire.Request{Operation: kind, Key: t.Owner.MakeKey(t.SessionID), After: t.After, HasAfter: true}
 }
 
-// EndTurn cancels or erases turn after its client has left. If that fails, the owner
-// does the same after its abandon timeout.
-func EndTurn(service *api.Service, turn TurnID, kind wire.Operation) {
-	_, _ = service.Call(context.Background(), turn.Owner, turn.NewOperation(kind))
-}
-
 // Turn is a turn whose events are being read.
 type Turn struct {
 	ID      TurnID
 	Call    *api.Call
 	CallIDs CallIDs
+	// CreatedAt is the arrival of the request that started the turn, in Unix seconds.
+	CreatedAt int64
+
+	service  *api.Service
+	lifetime wire.Lifetime
+	// hasKey reports that the request had an idempotency key, so that it may be repeated.
+	hasKey bool
+	// isUndelivered reports that CollectOutput has failed while the client was waiting.
+	isUndelivered bool
 }
+
+// CollectOutput returns the whole output, for a request that is not streamed.
+func (t *Turn) CollectOutput(ctx context.Context, stop []string) (Output, *api.Error) {
+	output, err := CollectOutput(ctx, t.Call, stop)
+	t.isUndelivered = err != nil && ctx.Err() == nil
+	return output, err
+}
+
+// EndRequest cancels or erases a turn that must not outlive its request. If that fails, the
+// owner does the same after a timeout.
+func (t *Turn) EndRequest(isDisconnected bool) {
+	var operation wire.Request
+	switch {
+	case t.lifetime == wire.LifetimeEphemeral:
+		operation = t.ID.NewOperation(wire.OperationErase)
+	case t.lifetime == wire.LifetimeDefault && !t.hasKey && (isDisconnected || t.isUndelivered):
+		operation = t.ID.NewOperation(wire.OperationCancel)
+	default:
+		return
+	}
+	if t.isUndelivered { // What is not billed must not stay readable.
+		operation.Operation, operation.IsUndelivered = wire.OperationErase, true
+	}
+	_, _ = t.service.Call(context.Background(), t.ID.Owner, operation)
+}
+
+// EndStream is EndRequest for a streamed turn.
+func (t *Turn) EndStream(outcome api.Outcome) { t.EndRequest(outcome == api.OutcomeDisconnected) }
 
 // CallIDs derives the IDs of a turn's tool calls. They enter the next turn's prompt,
 // so they depend on the input and the seed, but not on the session: a whole tool
@@ -65,31 +97,54 @@ func (c CallIDs) FormatID(prefix string, partIndex int) string {
 
 // StartTurn starts a new turn, given an operation with its input and options. Unless that
 // has a Key, the router selects the session, which may already hold a prefix of the input.
+// If request has an idempotency key, the operation must have no Key, and the turn may not be new.
 func StartTurn(service *api.Service, header http.Header, request *api.Request, operation wire.Request) (*Turn, *api.Error) {
+	turn, err := openTurn(service, request, operation, getIdempotencyKey(request))
+	if err != nil {
+		return nil, err
+	}
+	request.ReleaseContent()
+	header.Set(api.SessionIDHeader, turn.ID.SessionID)
+	return turn, nil
+}
+
+func openTurn(service *api.Service, request *api.Request, operation wire.Request, idempotencyKey string) (*Turn, *api.Error) {
 	if err := CheckSize("the metadata and options", len(operation.Metadata), wire.MaxMetadataSize); err != nil {
 		return nil, err
 	}
 	if err := CheckSize("the input, instructions and tools", len(operation.Source), wire.MaxSourceSize); err != nil {
 		return nil, err
 	}
-	if operation.Key == "" {
-		operation.Operation = wire.OperationCreate
-		operation.Key, operation.KeyIsNew = request.Tenant.MakeKey(cryptorand.Text()), true
-	}
-	operation.Nonce = rand.Uint64() | 1
 	// A disconnect must not end this wait: only an accepted turn can be cancelled.
-	call, err := service.Open(context.WithoutCancel(request.Context()), request.Tenant, operation)
-	if err != nil {
-		return nil, err
+	ctx := context.WithoutCancel(request.Context())
+	var call *api.Call
+	var err *api.Error
+	if idempotencyKey == "" {
+		call, err = openNewTurn(ctx, service, request, &operation)
+	} else {
+		call, err = openKeyedTurn(ctx, service, request, &operation, idempotencyKey)
 	}
-	request.ReleaseContent()
+	if err != nil {
+		return nil, err.MakeRetryable()
+	}
 	_, sessionID := tenant.SplitKey(call.Reply.Key)
-	header.Set(api.SessionIDHeader, sessionID)
 	return &Turn{
 		ID:      TurnID{Owner: request.Tenant, SessionID: sessionID, After: call.Reply.Turn.After},
 		Call:    call,
 		CallIDs: CallIDs{InputHash: HashInput(&operation), Seed: call.Reply.Turn.Seed},
+
+		CreatedAt: cmp.Or(call.Reply.Turn.Trace.ArrivalTime, request.GetArrivalTime().Unix()),
+		service:   service, lifetime: operation.Lifetime, hasKey: idempotencyKey != "",
 	}, nil
+}
+
+func openNewTurn(ctx context.Context, service *api.Service, request *api.Request, operation *wire.Request) (*api.Call, *api.Error) {
+	if operation.Key == "" {
+		operation.Operation = wire.OperationCreate
+		operation.Key, operation.KeyIsNew = request.Tenant.MakeKey(operation.Lifetime.MarkSessionID(cryptorand.Text())), true
+	}
+	operation.Nonce = rand.Uint64() | 1
+	return service.Open(ctx, request.Tenant, *operation)
 }
 
 // CountTokens returns the length of the input of operation.

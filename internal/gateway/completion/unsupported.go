@@ -17,7 +17,10 @@ var labelOptions = []string{
 }
 
 // hintOptions promise no particular output. They are accepted and reported as ignored.
-var hintOptions = []string{"access_programs", "context_management", "store", "truncation", "verbosity"}
+var hintOptions = []string{
+	"access_programs", "budget_tokens", "context_management", "prompt_cache_retention", "store", "thinking_budget",
+	"truncation", "ttl", "verbosity",
+}
 
 // neutralOptions holds, for each option that is not implemented, the JSON values that
 // request nothing. An option that is not listed requests nothing if it is empty.
@@ -27,14 +30,15 @@ var neutralOptions = map[string][]string{
 	"do_sample":                     {`true`},
 	"dry_multiplier":                {`0`},
 	"dynatemp_range":                {`0`},
+	"echo":                          {`false`},
 	"function_call":                 {`"none"`, `"auto"`},
 	"include_reasoning":             {`true`},
 	"length_penalty":                {`1`},
-	"logit_bias":                    {`{}`, `[]`},
+	"logit_bias":                    {`{}`},
 	"logprobs":                      {`false`},
 	"min_tokens":                    {`0`},
 	"mirostat":                      {`0`},
-	"modalities":                    {`["text"]`, `[]`},
+	"modalities":                    {`["text"]`},
 	"n":                             {`1`},
 	"n_predict":                     {`-1`},
 	"n_probs":                       {`0`},
@@ -47,7 +51,6 @@ var neutralOptions = map[string][]string{
 	"top_a":                         {`0`},
 	"top_logprobs":                  {`0`},
 	"truncation":                    {`"disabled"`},
-	"ttl":                           {`"30m"`},
 	"typical_p":                     {`1`},
 	"verbosity":                     {`"medium"`},
 	"web_search_options":            {`null`},
@@ -58,8 +61,11 @@ var neutralOptions = map[string][]string{
 // output. The caller has read the fields that it implements.
 func (o *Options) CheckUnreadOptions(object *jsonbody.Object) {
 	for name, field := range object.ListUnreadFields() {
+		o.ignoreCacheLifetime(name, field)
 		neutralValues := neutralOptions[name]
-		if field.IsNull() || slices.Contains(labelOptions, name) || slices.ContainsFunc(neutralValues, field.Equals) {
+		// Languages with one type for lists and maps send [] for any unset option.
+		isUnset := field.IsNull() || field.IsArray() && field.IsEmpty()
+		if isUnset || slices.Contains(labelOptions, name) || slices.ContainsFunc(neutralValues, field.Equals) {
 			continue
 		}
 		switch {
@@ -72,6 +78,18 @@ func (o *Options) CheckUnreadOptions(object *jsonbody.Object) {
 			field.RecordRefusal("is an unknown field: names are in lower case, with underscores")
 		case !field.IsEmpty():
 			field.RecordRefusal("is an unknown field or an unsupported option")
+		case field.Equals("false"):
+			o.addIgnoredPath(field) // It may turn off something that stays on.
 		}
+	}
+}
+
+// ignoreCacheLifetime reports the ttl of a field named cache_control, unless it is that field's default.
+func (o *Options) ignoreCacheLifetime(name string, field jsonbody.Value) {
+	if name != "cache_control" || !field.IsObject() {
+		return
+	}
+	if lifetime := field.GetObject().GetField("ttl"); !lifetime.Equals(`"5m"`) {
+		o.IgnoreField(lifetime)
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
 
 // BlockSize is the block size of the nodes' fake engine: one byte for each token.
@@ -77,8 +78,8 @@ func (c *Cluster) StartGateway(configure func(*gateway.Config)) *Gateway {
 	name, listener, metrics := fmt.Sprint("gateway-", c.gatewayCount), c.listenOnLoopback(), prometheus.NewRegistry()
 	c.gatewayCount++
 	config := gateway.Config{
-		Self:      wire.Member{ID: wire.MemberID(rand.Uint64() | 1), Name: name, Address: listener.Addr().String()},
-		Directory: c.openDirectory(), Listener: listener, HTTPListener: c.listenOnLoopback(),
+		Self:  wire.Member{ID: wire.MemberID(rand.Uint64() | 1), Name: name, Address: listener.Addr().String()},
+		Cells: c.openCells(), Listener: listener, HTTPListener: c.listenOnLoopback(),
 		DrainTimeout: gateway.DefaultDrainTimeout, Logger: c.newLogger(name), Registerer: metrics,
 	}
 	if configure != nil {
@@ -102,14 +103,7 @@ func (c *Cluster) CrashNodes(names ...string) {
 }
 
 // WaitUntil fails the test unless condition becomes true within 20 seconds.
-func WaitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
-}
+var WaitUntil = polling.NewWaiter(20 * time.Second)
 
 func (c *Cluster) runMember(run func(context.Context) error) (stop func(), stopped <-chan struct{}) {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -128,11 +122,13 @@ func (c *Cluster) runMember(run func(context.Context) error) (stop func(), stopp
 	return stop, done
 }
 
-func (c *Cluster) openDirectory() *directory.Client {
-	client, err := directory.Open(directory.Config{Endpoints: c.endpoints})
+func (c *Cluster) openDirectory() *directory.Client { return c.openCells().GetFirstClient() }
+
+func (c *Cluster) openCells() *directory.CellSet {
+	cells, err := directory.OpenCellSet(directory.Config{Endpoints: c.endpoints})
 	c.checkError(err)
-	c.t.Cleanup(client.Close)
-	return client
+	c.t.Cleanup(cells.Close)
+	return cells
 }
 
 func (c *Cluster) listenOnLoopback() net.Listener {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,16 +49,14 @@ type Stream struct {
 	isWatched atomic.Bool
 	// ended is closed in stateEnded.
 	ended chan struct{}
-	// startedConn is conn, for prefetchStreams, which takes no lock.
-	startedConn atomic.Pointer[hijackedConn]
 
 	mutex  sync.Mutex
 	state  streamState
 	source Source
 	conn   *hijackedConn
 	// chunked selects chunked framing, which makes a truncated body visible to the
-	// client. An HTTP/1.0 body ends with its connection instead, and a truncated
-	// one with a reset.
+	// client. Otherwise the body ends with its connection, and a truncated one with
+	// a reset.
 	chunked bool
 	// reusable reports that the connection may carry another request.
 	reusable bool
@@ -108,10 +107,9 @@ func (s *Stream) Start(writer http.ResponseWriter, request *http.Request) {
 	pipelined, _ := buffers.Peek(buffers.Reader.Buffered()) // Buffered bytes cannot fail.
 	s.conn = adoptConnection(conn, pipelined)
 	s.conn.socket.streaming.Store(true)
-	s.startedConn.Store(s.conn)
 	s.state = stateOpen
-	s.chunked = request.ProtoAtLeast(1, 1)
-	s.reusable = s.chunked && !request.Close
+	s.chunked = needsChunks(request)
+	s.reusable = request.ProtoAtLeast(1, 1) && !request.Close
 	if !s.chunked {
 		s.conn.socket.setResetOnClose(true)
 	}
@@ -121,6 +119,16 @@ func (s *Stream) Start(writer http.ResponseWriter, request *http.Request) {
 	}
 	output := s.appendOutput(make([]byte, 0, 512))
 	s.sendOutput(slices.Insert(output, 0, s.formatHead(writer.Header())...))
+}
+
+// needsChunks is true for HTTP/1.1, and for requests that may come from nginx. That
+// proxy can declare HTTP/1.0, but always decodes chunks. Without them it takes a crash
+// for the end of the body, because TLS or a TCP proxy hides the reset from it. It adds
+// "Connection: close", which an HTTP/1.0 client has no reason to send. Each chunk
+// holds whole events, so a parser that cannot decode chunks skips their size lines as
+// unknown fields. See journal/truncated-streams.md.
+func needsChunks(request *http.Request) bool {
+	return request.ProtoAtLeast(1, 1) || request.TLS != nil || strings.EqualFold(request.Header.Get("Connection"), "close")
 }
 
 func (s *Stream) formatHead(header http.Header) []byte {

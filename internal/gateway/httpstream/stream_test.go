@@ -191,13 +191,18 @@ func TestPipelinedRequestsFollowStream(t *testing.T) {
 	})
 }
 
-func TestHTTP10BodyEndsWithConnection(t *testing.T) {
+func TestHTTP10BodyIsChunkedOnlyForNginx(t *testing.T) {
 	runOverTCP(t, func(t *testing.T, connect func() *testClient, sources <-chan *testSource) {
-		client := connect()
-		client.sendText("GET /stream HTTP/1.0\r\nConnection: keep-alive\r\n\r\n")
-		(<-sources).sendText("event", true)
-		if response := client.expectBody("event"); response.TransferEncoding != nil || response.Header.Get("X-Accel-Buffering") != "no" {
-			t.Errorf("unexpected transfer encoding %v or headers %v", response.TransferEncoding, response.Header)
+		for _, option := range []string{"keep-alive", "close"} {
+			client := connect()
+			client.sendText("GET /stream HTTP/1.0\r\nConnection: " + option + "\r\n\r\n")
+			(<-sources).sendText("event", true)
+			response := client.expectBody("event")
+			_, isTLS := client.Conn.(*tls.Conn)
+			isChunked := response.TransferEncoding != nil
+			if isChunked != (isTLS || option == "close") || !response.Close || response.Header.Get("X-Accel-Buffering") != "no" {
+				t.Errorf("%s: unexpected transfer encoding %v or headers %v", option, response.TransferEncoding, response.Header)
+			}
 		}
 	})
 }

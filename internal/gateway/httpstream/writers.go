@@ -69,27 +69,12 @@ func (p *writerPool) runWriter() {
 			p.queue, p.head = slices.Delete(p.queue, 0, p.head), 0
 		}
 		p.mutex.Unlock()
-		prefetchStreams(claimed[:count])
 		for _, stream := range claimed[:count] {
 			buffer = stream.writeOutput(buffer)
 		}
 		clear(claimed[:count])
 		p.mutex.Lock()
 	}
-}
-
-// prefetchStreams loads the streams and their sockets in one loop, so that the CPU
-// overlaps the cache misses. The result only keeps the compiler from removing the
-// loads. See journal/cpu-per-token.md.
-//
-//go:noinline
-func prefetchStreams(streams []*Stream) (count int) {
-	for _, stream := range streams {
-		if conn := stream.startedConn.Load(); conn != nil && conn.socket.buffered.Prefetch() {
-			count++
-		}
-	}
-	return count
 }
 
 func (p *writerPool) stop() {

@@ -39,12 +39,20 @@ func (o *Object) GetField(name string) Value {
 	return Value{body: o.body, parent: &o.Value, name: name, spanIndex: spanIndex}
 }
 
+// HasField reports whether the object has a field called name, even if that is null.
+func (o *Object) HasField(name string) bool { return o.GetField(name).spanIndex != absentIndex }
+
 // ListUnreadFields iterates over the fields that GetField has not returned, until a
 // refusal is recorded.
-func (o *Object) ListUnreadFields() iter.Seq2[string, Value] {
+func (o *Object) ListUnreadFields() iter.Seq2[string, Value] { return o.listFields(false) }
+
+// ListReadFields is ListUnreadFields for the other fields.
+func (o *Object) ListReadFields() iter.Seq2[string, Value] { return o.listFields(true) }
+
+func (o *Object) listFields(isRead bool) iter.Seq2[string, Value] {
 	return func(yield func(string, Value) bool) {
 		for _, field := range o.fields {
-			if field.isRead {
+			if field.isRead != isRead {
 				continue
 			}
 			name := strings.Clone(field.name) // the caller may keep it, or the value's path

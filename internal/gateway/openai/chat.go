@@ -2,7 +2,6 @@ package openai
 
 import (
 	"net/http"
-	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
@@ -28,21 +27,20 @@ func readCompletionOptions(body *jsonbody.Object) completionRequest {
 func parseChatRequest(content []byte) (completionRequest, *api.Error) {
 	body := jsonbody.Parse(content)
 	request := readCompletionOptions(body)
-	request.options.ReadTools(body.GetField("tools"))
-	request.options.ReadToolChoice(body)
-	request.options.ReadFormat(body.GetField("response_format"))
+	request.options.ReadToolOptions(body)
+	readOutputOptions(body, request.options)
 	readReasoning(body, request.options)
 
 	messages := body.GetField("messages").Require()
 	items := make([]completion.Item, 0, messages.CountElements())
 	for message := range messages.ListElements("an array") {
-		items = appendChatMessage(items, message.GetObject())
+		items = appendChatMessage(items, request.options, message.GetObject())
 	}
 	if len(items) == 0 {
 		messages.RecordRefusal("must have at least one message")
 	}
 	request.options.CheckUnreadOptions(body)
-	request.input = completion.NewConversationInput(items)
+	request.input = request.options.NewWholeInput(items)
 	return request, body.GetError()
 }
 
@@ -65,7 +63,11 @@ func (chatFormat) AppendErrorBody(err *api.Error, buffer []byte) []byte {
 
 func (f chatFormat) NewEncoder(turn *completion.Turn, options *completion.Options) api.Encoder {
 	identity := newIdentity("chatcmpl", "chat.completion.chunk", turn, options)
-	return &chatEncoder{chunkEncoder: newChunkEncoder(identity, options.Stop, f.includeUsage), callIDs: turn.CallIDs}
+	return &chatEncoder{
+		chunkEncoder: newChunkEncoder(identity, options.Stop, f.includeUsage),
+		callIDs:      turn.CallIDs,
+		toolTypes:    options.CallForms.ToolTypes,
+	}
 }
 
 func (chatFormat) NewResult(turn *completion.Turn, options *completion.Options, output completion.Output) any {
@@ -75,12 +77,17 @@ func (chatFormat) NewResult(turn *completion.Turn, options *completion.Options, 
 		Reasoning: output.JoinText(completion.KindReasoning),
 	}
 	for index, part := range output.Parts {
-		if part.Kind == completion.KindToolCall {
-			message.ToolCalls = append(message.ToolCalls, chatToolCall{
-				ID: turn.CallIDs.FormatID(callPrefix, index), Type: "function",
-				Function: chatFunction{Name: part.Name, Arguments: string(part.Text)},
-			})
+		if part.Kind != completion.KindToolCall {
+			continue
 		}
+		call := chatToolCall{ID: turn.CallIDs.FormatID(callPrefix, index), Type: "function"}
+		if options.CallForms.ToolTypes[part.Name] == completion.ToolCustom {
+			call.Type = "custom"
+			call.Custom = &chatCustomCall{Name: part.Name, Input: completion.DecodeCustomInput(string(part.Text))}
+		} else {
+			call.Function = &chatFunction{Name: part.Name, Arguments: string(part.Text)}
+		}
+		message.ToolCalls = append(message.ToolCalls, call)
 	}
 	if message.ToolCalls != nil {
 		message.Content = jsonbody.MakeNullable(*message.Content)
@@ -101,7 +108,7 @@ type identity struct {
 }
 
 func newIdentity(prefix, object string, turn *completion.Turn, options *completion.Options) identity {
-	return identity{ID: prefix + "-" + turn.ID.String(), Object: object, Created: time.Now().Unix(), Model: options.Model}
+	return identity{ID: prefix + "-" + turn.ID.String(), Object: object, Created: turn.CreatedAt, Model: options.Model}
 }
 
 type completionResult struct {
@@ -128,9 +135,15 @@ type chatMessage struct {
 }
 
 type chatToolCall struct {
-	ID       string       `json:"id"`
-	Type     string       `json:"type"`
-	Function chatFunction `json:"function"`
+	ID       string          `json:"id"`
+	Type     string          `json:"type"`
+	Function *chatFunction   `json:"function,omitempty"`
+	Custom   *chatCustomCall `json:"custom,omitempty"`
+}
+
+type chatCustomCall struct {
+	Name  string `json:"name"`
+	Input string `json:"input"`
 }
 
 type chatFunction struct {

@@ -59,6 +59,9 @@ type chatEncoder struct {
 	chunkEncoder
 	callIDs   completion.CallIDs
 	callCount int64
+	toolTypes map[string]completion.ToolType
+	// customInput is set during a call of a custom tool.
+	customInput *completion.CustomInputDecoder
 }
 
 func (e *chatEncoder) AppendBegin(buffer []byte) []byte {
@@ -90,13 +93,21 @@ func (e *chatEncoder) AppendEvent(buffer []byte, _ uint64, entry *wire.Entry) []
 func (e *chatEncoder) appendToolCall(buffer []byte, fragment completion.Fragment) []byte {
 	if fragment.StartsPart {
 		e.callCount++
+		e.customInput = nil
+		if e.toolTypes[string(fragment.Name)] == completion.ToolCustom {
+			e.customInput = &completion.CustomInputDecoder{}
+		}
+	}
+	callType, textKey, text := "function", `"arguments":`, fragment.Text
+	if e.customInput != nil {
+		callType, textKey, text = "custom", `"input":`, e.customInput.DecodeFragment(text)
 	}
 	buffer = strconv.AppendInt(append(buffer, `[{"index":`...), e.callCount-1, 10)
 	if fragment.StartsPart {
-		buffer = fmt.Appendf(buffer, `,"id":"%s","type":"function","function":{"name":`, e.callIDs.FormatID(callPrefix, fragment.PartIndex))
+		buffer = fmt.Appendf(buffer, `,"id":"%s","type":"%s","%[2]s":{"name":`, e.callIDs.FormatID(callPrefix, fragment.PartIndex), callType)
 		buffer = append(api.AppendJSONString(buffer, fragment.Name), ',')
 	} else {
-		buffer = append(buffer, `,"function":{`...)
+		buffer = append(append(append(buffer, `,"`...), callType...), `":{`...)
 	}
-	return append(api.AppendJSONString(append(buffer, `"arguments":`...), fragment.Text), "}}]"...)
+	return append(api.AppendJSONString(append(buffer, textKey...), text), "}}]"...)
 }

@@ -60,9 +60,10 @@ type result struct {
 }
 
 type item struct {
-	ID, Type, Arguments string
-	CallID              string `json:"call_id"`
-	Content             []struct{ Text string }
+	ID, Type, Arguments, Input string
+	EncryptedContent           string `json:"encrypted_content"`
+	CallID                     string `json:"call_id"`
+	Content                    []struct{ Text string }
 }
 
 type inputDetails struct {
@@ -108,7 +109,11 @@ type testReply struct {
 func (c testClient) sendRequest(route, body string) *testReply {
 	c.t.Helper()
 	response := gatewaytest.SendRequest(c.t, c.url, route, body, http.Header{"Authorization": {"Bearer " + c.apiKey}})
-	return &testReply{Response: response, t: c.t, reader: bufio.NewReader(response.Body)}
+	return newTestReply(c.t, response)
+}
+
+func newTestReply(t *testing.T, response *http.Response) *testReply {
+	return &testReply{Response: response, t: t, reader: bufio.NewReader(response.Body)}
 }
 
 func formatChatBody(fields string) string {

@@ -13,7 +13,7 @@ import (
 var messageRoles = []engine.Role{engine.RoleSystem, engine.RoleDeveloper, engine.RoleUser, engine.RoleAssistant}
 
 // readMessageText returns the role and the content of a message of either endpoint.
-func readMessageText(message *jsonbody.Object) completion.Item {
+func readMessageText(options *completion.Options, message *jsonbody.Object) completion.Item {
 	roleField := message.GetField("role").Require()
 	role := engine.Role(strings.ToLower(roleField.GetString()))
 	if !slices.Contains(messageRoles, role) {
@@ -21,9 +21,9 @@ func readMessageText(message *jsonbody.Object) completion.Item {
 	}
 	item := completion.Item{Kind: completion.KindText, Role: role, Name: message.GetField("name").GetString()}
 	content := message.GetField("content")
-	item.Texts = completion.ReadTexts(content)
+	item.Texts = options.ReadTexts(content)
 	if role != engine.RoleAssistant && content.IsNull() {
-		completion.RefuseUnreadContent(message, false) // A misspelled field is the more exact cause.
+		options.CheckUnreadContent(message, false) // A misspelled field is the more exact cause.
 		content.Require()
 	}
 	refusal := message.GetField("refusal").GetString()
@@ -38,13 +38,13 @@ func hasText(item completion.Item) bool {
 }
 
 // appendChatMessage appends the items of an element of a chat completion's messages.
-func appendChatMessage(items []completion.Item, message *jsonbody.Object) []completion.Item {
+func appendChatMessage(items []completion.Item, options *completion.Options, message *jsonbody.Object) []completion.Item {
 	if strings.EqualFold(message.GetField("role").GetString(), "tool") {
-		return append(items, readToolResult(message, "tool_call_id", "content"))
+		return append(items, readToolResult(options, message, "tool_call_id", "content"))
 	}
-	text := readMessageText(message)
+	text := readMessageText(options, message)
 	if text.Role != engine.RoleAssistant {
-		completion.RefuseUnreadContent(message, hasText(text))
+		options.CheckUnreadContent(message, hasText(text))
 		return append(items, text)
 	}
 	reasoning := cmp.Or(message.GetField("reasoning_content").GetString(), message.GetField("reasoning").GetString())
@@ -54,20 +54,20 @@ func appendChatMessage(items []completion.Item, message *jsonbody.Object) []comp
 	items = append(items, text)
 	calls := message.GetField("tool_calls")
 	for call := range calls.ListElements("an array") {
-		items = append(items, readToolCall(call.GetObject(), "id"))
+		items = append(items, readToolCall(options, call.GetObject(), "id"))
 	}
-	completion.RefuseUnreadContent(message, hasText(text) || !calls.IsEmpty())
+	options.CheckUnreadContent(message, hasText(text) || !calls.IsEmpty())
 	return items
 }
 
 // readToolCall returns a call of a function or of a custom tool. idName is the field
 // with the call's ID.
-func readToolCall(call *jsonbody.Object, idName string) completion.Item {
+func readToolCall(options *completion.Options, call *jsonbody.Object, idName string) completion.Item {
 	var function *jsonbody.Object
 	var arguments string
 	if strings.HasPrefix(call.GetField("type").GetString(), "custom") {
 		function = completion.GetNested(call, "custom")
-		arguments = string(jsonbody.Append(nil, map[string]string{"input": function.GetField("input").GetString()}))
+		arguments = completion.EncodeCustomInput(function.GetField("input").GetString())
 	} else {
 		function = completion.GetNested(call, "function")
 		arguments = getTextOrJSON(function.GetField("arguments"))
@@ -78,21 +78,24 @@ func readToolCall(call *jsonbody.Object, idName string) completion.Item {
 		Name:   completion.QualifyToolName(function.GetField("namespace").GetString(), function.GetField("name").Require().GetString()),
 		Texts:  []string{arguments},
 	}
-	completion.RefuseUnreadContent(function, arguments != "")
-	completion.RefuseUnreadContent(call, true)
+	options.CheckUnreadContent(function, arguments != "")
+	if function != call {
+		options.CheckUnreadContent(call, true)
+	}
 	return item
 }
 
 // readToolResult returns a tool's result, given the names of its two fields.
-func readToolResult(result *jsonbody.Object, idName, outputName string) completion.Item {
+func readToolResult(options *completion.Options, result *jsonbody.Object, idName, outputName string) completion.Item {
+	options.AllowMedia()
 	output := result.GetField(outputName)
 	item := completion.Item{
 		Kind:   completion.KindToolResult,
 		CallID: result.GetField(idName).Require().GetString(),
-		Texts:  completion.ReadTexts(output),
+		Texts:  options.ReadTexts(output),
 	}
 	result.GetField("name") // It repeats the name in the call.
-	completion.RefuseUnreadContent(result, !output.IsNull())
+	options.CheckUnreadContent(result, !output.IsNull())
 	return item
 }
 

@@ -19,15 +19,25 @@ type model struct {
 	Type        string `json:"type"`
 	DisplayName string `json:"display_name"`
 	CreatedAt   string `json:"created_at"`
+	Lifecycle   string `json:"lifecycle"`
+	// Input and output share the context, so both limits equal ContextLength.
+	MaxInputTokens int `json:"max_input_tokens,omitempty"`
+	MaxTokens      int `json:"max_tokens,omitempty"`
 
-	IsExact bool `json:"exact"`
+	// ContextLength is OpenRouter's name, and MaxModelLength is vLLM's.
+	ContextLength  int  `json:"context_length,omitempty"`
+	MaxModelLength int  `json:"max_model_len,omitempty"`
+	IsExact        bool `json:"exact"`
 }
 
 func (h handlers) newModel(name string) model {
+	served := h.service.GetModel(name)
+	limit := served.MaxContextTokens
 	return model{
 		ID: name, Object: "model", OwnedBy: "tandem",
-		Type: "model", DisplayName: name, CreatedAt: "1970-01-01T00:00:00Z",
-		IsExact: h.service.GetModel(name).IsExact,
+		Type: "model", DisplayName: name, CreatedAt: "1970-01-01T00:00:00Z", Lifecycle: "active",
+		MaxInputTokens: limit, MaxTokens: limit, ContextLength: limit, MaxModelLength: limit,
+		IsExact: served.IsExact,
 	}
 }
 

@@ -29,6 +29,7 @@ func Register(mux *http.ServeMux, service *api.Service) {
 		"POST /v1/completions":               h.createTextCompletion,
 		"POST /v1/responses":                 h.createResponse,
 		"POST /v1/responses/input_tokens":    h.countInputTokens,
+		"POST /v1/responses/compact":         h.compactConversation,
 		"GET /v1/responses/{id}":             h.getResponse,
 		"GET /v1/responses/{id}/input_items": h.listInputItems,
 		"POST /v1/responses/{id}/cancel":     h.cancelResponse,
@@ -61,6 +62,9 @@ func readReasoning(body *jsonbody.Object, options *completion.Options) (hasSumma
 	reasoning := body.GetField("reasoning").GetObject()
 	options.ReadEffort(body.GetField("reasoning_effort"))
 	options.ReadEffort(reasoning.GetField("effort"))
+	options.ReadReasoningSwitch(reasoning.GetField("enabled"))
+	options.ReadReasoningSwitch(body.GetField("thinking"))
+	options.ReadTemplateOptions(body)
 	options.IgnoreField(reasoning.GetField("context"))
 	options.IgnoreField(reasoning.GetField("mode"))
 	for _, name := range []string{"summary", "generate_summary"} {
@@ -69,4 +73,20 @@ func readReasoning(body *jsonbody.Object, options *completion.Options) (hasSumma
 	}
 	options.CheckUnreadOptions(reasoning)
 	return hasSummary
+}
+
+// readOutputOptions reads the output's format in the notations of both conversation endpoints,
+// which clients that support both tend to mix.
+func readOutputOptions(body *jsonbody.Object, options *completion.Options) {
+	options.ReadFormat(body.GetField("response_format"))
+	text := body.GetField("text").GetObject()
+	options.ReadFormat(text.GetField("format"))
+	options.CheckUnreadOptions(text)
+	// All other values of include concern items that no response has.
+	include := body.GetField("include")
+	for element := range include.ListElements("an array") {
+		if element.GetString() == "message.output_text.logprobs" {
+			include.RecordRefusal("does not support %s", element)
+		}
+	}
 }

@@ -117,22 +117,63 @@ func TestCallsOfOtherToolsStayInTheHistory(t *testing.T) {
 	}
 }
 
-func TestSkippedInputIsReported(t *testing.T) {
-	const fields = `"tools":[{"type":"web_search"},{"type":"namespace","name":"maps","tools":[{"type":"custom","name":"a"},{"type":"function","name":"b"}]}],
-		"input":[{"role":"user","content":"Hi"},{"type":"reasoning","summary":[],"encrypted_content":"x"},{"type":"web_search_call","id":"1"},
-		{"type":"clock_call","id":"2","call_id":"3"},{"type":"clock_call_output","id":"4","call_id":"3","output":"12:00"}],
-		"truncation":"auto","text":{"verbosity":"low"}`
-	operation := expectMessages(t, "response", fields, greeting)
+func TestOmittedInputIsReportedToClientAndModel(t *testing.T) {
+	const fields = `"tools":[{"type":"web_search"},{"type":"namespace","name":"maps","tools":[{"type":"function","name":"b"}]}],
+		"instructions":"Be brief.",
+		"input":[{"role":"user","content":"Hi"},{"type":"reasoning","summary":[],"encrypted_content":"x"},
+		{"type":"web_search_call","id":"1","action":{"query":"Nile"}},
+		{"type":"computer_call","call_id":"3","action":{"type":"screenshot"}},
+		{"type":"computer_call_output","call_id":"3","output":{"type":"computer_screenshot","image_url":"data:"}},
+		{"role":"user","content":[{"type":"input_file","file_id":"f"}]},{"type":"compaction","encrypted_content":"gAAAA"}],
+		"truncation":"auto","text":{"verbosity":"low"},"use_\r\ncache":false`
+	const cause = " was omitted here, because this model cannot read it.]\n"
+	operation := expectMessages(t, "response", fields,
+		engine.Message{Role: engine.RoleSystem, Text: "Be brief.\n\n[These tools are not available, so do not claim to have used them: web_search.]"},
+		greeting,
+		engine.Message{Role: engine.RoleAssistant, ToolCalls: []engine.ToolCall{{ID: "1", Name: "web_search", Arguments: `{"query":"Nile"}`}}},
+		engine.Message{Role: engine.RoleTool, ToolCallID: "1", Text: "[The result" + cause},
+		engine.Message{Role: engine.RoleAssistant, ToolCalls: []engine.ToolCall{{ID: "3", Name: "computer", Arguments: `{"type":"screenshot"}`}}},
+		engine.Message{Role: engine.RoleTool, ToolCallID: "3", Text: "[An image" + cause},
+		engine.Message{Role: engine.RoleUser, Text: "[A file" + cause},
+		engine.Message{Role: engine.RoleUser, Text: "[A summary of the earlier conversation" + cause})
 	if string(operation.Parameters) != `{"tools":[{"name":"maps.b"}]}` {
 		t.Errorf("parameters are %s, expected only the tool maps.b", operation.Parameters)
 	}
 	request, _ := parseResponseRequest(formatResponseRequest(fields))
 	header := http.Header{}
 	request.options.ReportIgnored(header)
-	const expected = "tools[0], tools[1].tools[0], input[1].encrypted_content, input[2], input[3], input[4], text.verbosity, truncation"
+	const expected = "tools[0], input[1].encrypted_content, input[2], input[4], input[5].content[0], input[6], text.verbosity, truncation, use_??cache"
 	if actual := header.Get(completion.IgnoredOptionsHeader); actual != expected {
 		t.Errorf("ignored options are %q, expected %q", actual, expected)
 	}
+}
+
+func TestCacheLifetimesAreReportedAsIgnored(t *testing.T) {
+	request, err := parseResponseRequest(formatResponseRequest(`"input":[{"role":"user","content":[
+		{"type":"input_text","text":"a","cache_control":{"type":"ephemeral"}},
+		{"type":"input_text","text":"b","cache_control":{"type":"ephemeral","ttl":"5m"}},
+		{"type":"input_text","text":"c","cache_control":{"type":"ephemeral","ttl":"1h"}}]}],
+		"prompt_cache_options":{"ttl":"30m"},"prompt_cache_retention":"24h","cache_control":{"ttl":"1h"}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	header := http.Header{}
+	request.options.ReportIgnored(header)
+	const expected = "prompt_cache_options.ttl, input[0].content[2].cache_control.ttl, prompt_cache_retention, cache_control.ttl"
+	if actual := header.Get(completion.IgnoredOptionsHeader); actual != expected {
+		t.Errorf("ignored options are %q, expected %q", actual, expected)
+	}
+}
+
+func TestFieldsThatRepeatValidOnesAreAccepted(t *testing.T) {
+	expectMessages(t, "chat", `"messages":[{"role":"user","content":"Hi","text":"Hi","parts":[{"type":"text","text":"Hi"}]},
+		{"role":"assistant","reasoning_content":"Hm.","thinking":"Hm.","function_call":{"name":"ls","arguments":"{\"a\": 1}"},
+			"tool_calls":[{"id":"1","name":"ls","args":{"a":1},"function":{"name":"ls","arguments":"{\"a\":1}"}}]},
+		{"role":"tool","tool_call_id":"1","toolCallId":"1","content":"ok","output":"ok"}]`,
+		greeting,
+		engine.Message{Role: engine.RoleAssistant, Reasoning: "Hm.", ToolCalls: []engine.ToolCall{{ID: "1", Name: "ls", Arguments: `{"a":1}`}}},
+		engine.Message{Role: engine.RoleTool, ToolCallID: "1", Text: "ok"})
+	expectRefusal(t, parseChatFields, `"messages":[{"role":"user","content":"Hi","parts":["Hi","more"]}]`, "messages[0].parts")
 }
 
 func TestAcceptedOptions(t *testing.T) {
@@ -147,6 +188,14 @@ func TestAcceptedOptions(t *testing.T) {
 			"client_metadata":{"install":"a1"},"stream_options":{"continuous_usage_stats":true},"reasoning":{"summary":"auto"},
 			"repetition_penalty":1,"min_p":0,"skip_special_tokens":true,"cache_prompt":true,"extra_body":{},
 			"prompt_cache_retention":"in-memory","prompt_cache_options":{"mode":"explicit","ttl":"30m"}`: func(*wire.Request) {},
+		`"n":[],"logprobs":[],"web_search_options":[],"prompt_cache_retention":"24h","prompt_cache_options":{"ttl":"12h"},
+			"text":{"format":{"type":"text"}},"response_format":{"type":"text"},"include":["reasoning.encrypted_content"]`: func(*wire.Request) {},
+
+		`"reasoning_effort":"high","thinking":{"type":"disabled"}`: setParameters(`"reasoning":"none"`),
+		`"reasoning":{"enabled":false}`:                            setParameters(`"reasoning":"none"`),
+		`"chat_template_kwargs":{"enable_thinking":true}`:          setParameters(`"reasoning":"medium"`),
+		`"reasoning_effort":"low","enable_thinking":true`:          setParameters(`"reasoning":"low"`),
+
 		`"seed":-1`:                   func(r *wire.Request) { r.Seed, r.HasSeed = math.MaxUint64, true },
 		`"seed":18446744073709551615`: func(r *wire.Request) { r.Seed, r.HasSeed = math.MaxUint64, true },
 		`"seed":0.0`:                  func(r *wire.Request) { r.HasSeed = true },
@@ -208,7 +257,7 @@ func TestRefusalsNameTheField(t *testing.T) {
 	for _, fields := range []string{
 		`"n":2`, `"logprobs":true`, `"top_logprobs":3`, `"logit_bias":{"1":5}`, `"presence_penalty":3`, `"echo":true`, `"suffix":"a"`,
 		`"tool_choice":"required"`, `"tool_choice":{"type":"function"}`, `"tool_choice":{"type":"web_search"}`, `"modalities":["text","audio"]`,
-		`"web_search_options":{}`, `"conversation":"c"`, `"prompt_cache_retention":"24h"`, `"parallelToolCalls":false`,
+		`"web_search_options":{}`, `"conversation":"c"`, `"parallelToolCalls":false`,
 		`"include":["message.output_text.logprobs"]`, `"max_token":5`, `"temperature":2.5`, `"top_p":"1"`, `"top_k":-2`, `"min_tokens":9`,
 		`"seed":1.5`, `"seed":"1"`, `"stream":"true"`, `"stream_options":true`, `"model":null`, `"stop":5`, `"add_generation_prompt":false`,
 		`"stop":"` + strings.Repeat("a", 1025) + `"`, `"stop":[` + strings.Repeat(`"a",`, 16) + `"a"]`,
@@ -219,10 +268,9 @@ func TestRefusalsNameTheField(t *testing.T) {
 		expectRefusal(t, parseResponseFields, fields, param)
 	}
 	for fields, param := range map[string]string{
-		`"max_tokens":0`:                                          "max_tokens",
-		`"messages":[]`:                                           "messages",
-		`"messages":["Hi"]`:                                       "messages[0]",
-		`"prompt_cache_options":{"ttl":"12h"}`:                    "prompt_cache_options.ttl",
+		`"max_tokens":0`:    "max_tokens",
+		`"messages":[]`:     "messages",
+		`"messages":["Hi"]`: "messages[0]",
 		`"response_format":{"type":"json_schema"}`:                "response_format.schema",
 		`"tools":[{"type":"function","function":{}}]`:             "tools[0].function.name",
 		`"tools":[{"name":"a","input_schema":{"type":"object"}}]`: "tools[0].input_schema",

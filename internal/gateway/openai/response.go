@@ -1,7 +1,6 @@
 package openai
 
 import (
-	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -24,10 +23,15 @@ type response struct {
 	IncompleteDetails map[string]string `json:"incomplete_details"`
 	// AccessPrograms is always null. The official Go SDK declares the field as required.
 	AccessPrograms *struct{} `json:"access_programs"`
-	// The options and Seed are nil if they were lost with the session.
+	// CompletedAt is always null, because a session's log holds no times.
+	CompletedAt *int64 `json:"completed_at"`
+	// The next three options have the same value in every response.
+	Truncation  string `json:"truncation"`
+	ServiceTier string `json:"service_tier"`
+	TopLogprobs int    `json:"top_logprobs"`
 	*smallOptions
 	*largeOptions
-	Seed   *uint64        `json:"seed,omitempty"`
+	Seed   uint64         `json:"seed"`
 	Output []responseItem `json:"output"`
 	Usage  *responseUsage `json:"usage"`
 }
@@ -41,22 +45,17 @@ type responseUsage struct {
 	OutputDetails    outputDetails `json:"output_tokens_details"`
 }
 
-// newLostResponse describes a response whose session has failed with err.
-func newLostResponse(id string, err *api.Error) response {
-	return response{ID: id, Object: "response", Status: statusFailed, Error: new(newErrorObject(err)), Output: []responseItem{}}
-}
-
 func (r *savedResponse) formatRunning() response {
 	return response{
-		ID: formatResponseID(r.turn), Object: "response", Status: statusInProgress,
-		smallOptions: &r.metadata.Options, largeOptions: &r.large, Seed: &r.callIDs.Seed, Output: []responseItem{},
+		ID: formatResponseID(r.turn), Object: "response", Status: statusInProgress, Truncation: "disabled", ServiceTier: "default",
+		smallOptions: &r.metadata.Options, largeOptions: &r.large, Seed: r.callIDs.Seed, Output: []responseItem{},
 	}
 }
 
 func (r *savedResponse) formatFinished(output completion.Output) response {
 	result := r.formatRunning()
 	result.Usage = new(responseUsage(newCompletionUsage(output.Summary)))
-	for _, item := range r.listOutputItems(output.Parts) {
+	for _, item := range append(r.listLeadingItems(), r.listOutputItems(output.Parts)...) {
 		result.Output = append(result.Output, r.formatItem(item, statusCompleted))
 	}
 	switch output.Reason {

@@ -22,12 +22,31 @@ func (h handlers) resolveResponseRequest(request *api.Request) (*responseRequest
 	return r, h.resolveReferences(request.Context(), request.Tenant, r)
 }
 
+// completeItems adds the whole history to the items of r, and removes what a summary replaces.
+func (h handlers) completeItems(request *api.Request, r *responseRequest) *api.Error {
+	if r.saved.metadata.Options.PreviousResponseID != nil && !r.hasHistory {
+		if _, err := h.prependHistory(request, r, true); err != nil {
+			return err
+		}
+		r.options.SelectTools(r.items)
+	}
+	r.hasHistory = true
+	r.items = completion.RemoveSummarizedItems(r.items)
+	return nil
+}
+
+// listPromptItems returns the instructions and the items of r.
+func (r *responseRequest) listPromptItems() []completion.Item {
+	if r.saved.large.Instructions == nil {
+		return r.items
+	}
+	return slices.Concat([]completion.Item{completion.NewTextItem(engine.RoleSystem, *r.saved.large.Instructions)}, r.items)
+}
+
 // newWholeOperation adds the whole history to r, and returns its operation.
 func (h handlers) newWholeOperation(request *api.Request, r *responseRequest) (wire.Request, *api.Error) {
-	if r.saved.metadata.Options.PreviousResponseID != nil {
-		if _, err := h.prependHistory(request, r, true); err != nil {
-			return wire.Request{}, err
-		}
+	if err := h.completeItems(request, r); err != nil {
+		return wire.Request{}, err
 	}
 	if err := r.options.ApplyModel(h.service.GetModel(r.options.Model)); err != nil {
 		return wire.Request{}, err
@@ -37,14 +56,11 @@ func (h handlers) newWholeOperation(request *api.Request, r *responseRequest) (w
 
 // newOperation returns an operation with the items and the options of r.
 func (r *responseRequest) newOperation() (wire.Request, *api.Error) {
-	items := r.items
-	if r.saved.large.Instructions != nil {
-		items = slices.Concat([]completion.Item{completion.NewTextItem(engine.RoleSystem, *r.saved.large.Instructions)}, items)
-	}
+	items := r.listPromptItems()
 	if len(items) == 0 {
 		return wire.Request{}, api.NewFieldError("input", "must have at least one message")
 	}
-	operation := completion.NewConversationInput(items)
+	operation := r.options.NewWholeInput(items)
 	operation.State = r.state
 	operation.PreviousKey = r.previousKey
 	err := r.options.FillOperation(&operation)
@@ -61,6 +77,8 @@ func (r *responseRequest) attachSavedResponse(operation *wire.Request, sourceKee
 	} else {
 		metadata.InputHash = completion.HashInput(operation)
 	}
+	metadata.CallForms = r.options.CallForms
+	metadata.IsCompaction = r.options.IsCompaction
 	metadata.Options.Model = operation.Model
 	if operation.MaxTokens > 0 {
 		metadata.Options.MaxOutputTokens = new(operation.MaxTokens)
@@ -96,11 +114,23 @@ func (h handlers) countInputTokens(writer http.ResponseWriter, request *api.Requ
 	return nil
 }
 
+// startResponse starts the turn of r, and completes r.saved.
 func (h handlers) startResponse(header http.Header, request *api.Request, r *responseRequest) (*completion.Turn, *api.Error) {
+	r.saved.metadata.Options.CreatedAt = request.GetArrivalTime().Unix()
 	turn, err := h.appendToPrevious(header, request, *r)
-	if turn != nil || err != nil {
-		return turn, err
+	if turn == nil && err == nil {
+		turn, err = h.startWholeTurn(header, request, r)
 	}
+	if err != nil {
+		return nil, err
+	}
+	r.saved.turn = turn.ID
+	r.saved.metadata.Options.CreatedAt = turn.CreatedAt
+	r.saved.callIDs = completion.CallIDs{InputHash: r.saved.metadata.InputHash, Seed: turn.CallIDs.Seed}
+	return turn, nil
+}
+
+func (h handlers) startWholeTurn(header http.Header, request *api.Request, r *responseRequest) (*completion.Turn, *api.Error) {
 	operation, err := h.newWholeOperation(request, r)
 	if err != nil {
 		return nil, err
@@ -114,30 +144,27 @@ func (h handlers) createResponse(writer http.ResponseWriter, request *api.Reques
 	if err != nil {
 		return err
 	}
+	conversation := completion.Conversation{Service: h.service, Request: request, Options: r.options}
+	needsSummary, err := h.needsSummary(conversation, r)
+	if err != nil {
+		return err
+	}
+	if needsSummary {
+		return conversation.ServeCompactingTurn(writer, r.listPromptItems(), compactingFormat{handlers: h, request: request, parsed: r})
+	}
 	turn, err := h.startResponse(writer.Header(), request, r)
 	if err != nil {
 		return err
 	}
-	r.saved.turn = turn.ID
-	r.saved.callIDs = completion.CallIDs{InputHash: r.saved.metadata.InputHash, Seed: turn.CallIDs.Seed}
 	r.options.ReportIgnored(writer.Header())
-	return h.sendNewResponse(writer, request, r.saved, turn.Call, r.options.IsStreamed)
+	return h.sendNewResponse(writer, request, r.saved, turn, r.options.IsStreamed)
 }
 
-// sendNewResponse answers the request that started call.
-func (h handlers) sendNewResponse(writer http.ResponseWriter, request *api.Request, saved *savedResponse, call *api.Call, isStreamed bool) *api.Error {
-	options := &saved.metadata.Options
-	endRequest := func(isDisconnected bool) {
-		if !options.Store {
-			completion.EndTurn(h.service, saved.turn, wire.OperationErase)
-		} else if isDisconnected && !options.Background {
-			completion.EndTurn(h.service, saved.turn, wire.OperationCancel)
-		}
-	}
+// sendNewResponse answers the request that started turn.
+func (h handlers) sendNewResponse(writer http.ResponseWriter, request *api.Request, saved *savedResponse, turn *completion.Turn, isStreamed bool) *api.Error {
+	call, options := turn.Call, &saved.metadata.Options
 	if isStreamed {
-		call.Stream(writer, request, newResponseEncoder(saved, call.Reply.Turn.InputTokens, fromFirstEvent), func(outcome api.Outcome) {
-			endRequest(outcome == api.OutcomeDisconnected)
-		})
+		call.Stream(writer, request, newResponseEncoder(saved, call.Reply.Turn.InputTokens, fromFirstEvent), turn.EndStream)
 		return nil
 	}
 	if options.Background {
@@ -145,9 +172,9 @@ func (h handlers) sendNewResponse(writer http.ResponseWriter, request *api.Reque
 		api.WriteJSON(writer, saved.formatRunning())
 		return nil
 	}
-	defer func() { endRequest(request.Context().Err() != nil) }()
+	defer func() { turn.EndRequest(request.Context().Err() != nil) }()
 	return completion.WriteWhenReady(writer, appendErrorBody, func() (any, *api.Error) {
-		output, err := completion.CollectOutput(request.Context(), call, options.Stop)
+		output, err := turn.CollectOutput(request.Context(), options.Stop)
 		return saved.formatFinished(output), err
 	})
 }

@@ -41,6 +41,15 @@ var (
 	callEvents = itemEvents{
 		delta: "response.function_call_arguments.delta", done: "response.function_call_arguments.done", doneKey: `"arguments":`,
 	}
+	customCallEvents = itemEvents{
+		delta: "response.custom_tool_call_input.delta", done: "response.custom_tool_call_input.done", doneKey: `"input":`,
+	}
+	// searchCallEvents is empty, because the item is only sent whole.
+	searchCallEvents = itemEvents{}
+
+	eventsByToolType = map[completion.ToolType]*itemEvents{
+		completion.ToolFunction: &callEvents, completion.ToolCustom: &customCallEvents, completion.ToolSearch: &searchCallEvents,
+	}
 )
 
 // responseEncoder is the api.Encoder of a streamed response. It must receive the
@@ -51,9 +60,12 @@ type responseEncoder struct {
 	splitter completion.Splitter
 	// parts is the output so far. events and itemFields, which identifies an item and
 	// its part, belong to the last of them.
-	parts      []completion.Part
-	events     *itemEvents
-	itemFields string
+	parts       []completion.Part
+	events      *itemEvents
+	itemFields  string
+	customInput completion.CustomInputDecoder
+	// outputIndex is the number of items that are done.
+	outputIndex int
 	// inputTokens and outputTokens are the usage so far, which a failure reports.
 	inputTokens, outputTokens int
 	// sequenceNumber is that of the latest event. Events up to startingAfter are
@@ -76,6 +88,9 @@ func (e *responseEncoder) AppendBegin(buffer []byte) []byte {
 			buffer = append(append(buffer, running...), "}\n\n"...)
 		}
 	}
+	for _, item := range e.saved.listLeadingItems() {
+		buffer = e.appendWholeItem(buffer, e.saved.formatItem(item, statusCompleted))
+	}
 	return buffer
 }
 
@@ -91,13 +106,20 @@ func (e *responseEncoder) AppendEvent(buffer []byte, _ uint64, entry *wire.Entry
 		buffer = e.appendFragment(buffer, completion.Fragment{Kind: completion.KindText, StartsPart: true})
 	}
 	finished := e.saved.formatFinished(completion.Output{Summary: e.splitter.Summary, Parts: e.parts})
-	if finished.Status == statusCompleted {
-		return e.appendValueEvent(e.appendItemEnd(buffer, statusCompleted), "response.completed", `"response":`, finished)
+	lastItem := finished.Output[len(finished.Output)-1]
+	if e.saved.metadata.IsCompaction {
+		buffer = e.appendWholeItem(buffer, lastItem)
+	} else {
+		buffer = e.appendItemEnd(buffer, lastItem.Status)
 	}
-	return e.appendValueEvent(e.appendItemEnd(buffer, statusIncomplete), "response.incomplete", `"response":`, finished)
+	return e.appendValueEvent(buffer, "response."+lastItem.Status, `"response":`, finished)
 }
 
 func (e *responseEncoder) appendFragment(buffer []byte, fragment completion.Fragment) []byte {
+	if e.saved.metadata.IsCompaction {
+		e.parts = completion.AppendFragment(e.parts, fragment)
+		return buffer // Its only item is sent whole.
+	}
 	if fragment.StartsPart && len(e.parts) > 0 {
 		buffer = e.appendItemEnd(buffer, statusCompleted)
 	}
@@ -105,7 +127,10 @@ func (e *responseEncoder) appendFragment(buffer []byte, fragment completion.Frag
 	if fragment.StartsPart {
 		buffer = e.appendItemStart(buffer)
 	}
-	if len(fragment.Text) == 0 || !e.countEvent() {
+	if e.events == &customCallEvents {
+		fragment.Text = e.customInput.DecodeFragment(fragment.Text)
+	}
+	if len(fragment.Text) == 0 || e.events.delta == "" || !e.countEvent() {
 		return buffer
 	}
 	buffer = append(e.appendEventHead(buffer, e.events.delta), e.itemFields...)
@@ -122,14 +147,15 @@ func (e *responseEncoder) appendItemStart(buffer []byte) []byte {
 	case item.Kind == completion.KindText:
 		e.events = &messageEvents
 	case item.Kind == completion.KindToolCall:
-		e.events = &callEvents
+		e.events = eventsByToolType[e.saved.metadata.ToolTypes[item.Name]]
+		e.customInput = completion.CustomInputDecoder{}
 	case e.saved.metadata.HasSummary:
 		e.events = &summaryEvents
 	default:
 		e.events = &reasoningEvents
 	}
-	e.itemFields = fmt.Sprintf(`"item_id":"%s","output_index":%d,%s`, item.ID, index, e.events.partFields)
-	buffer = e.appendValueEvent(buffer, "response.output_item.added", formatItemKey(index), e.saved.formatItem(item, statusInProgress))
+	e.itemFields = fmt.Sprintf(`"item_id":"%s","output_index":%d,%s`, item.ID, e.outputIndex, e.events.partFields)
+	buffer = e.appendValueEvent(buffer, "response.output_item.added", e.formatItemKey(), e.saved.formatItem(item, statusInProgress))
 	if e.events.partEvent != "" {
 		buffer = e.appendValueEvent(buffer, e.events.partEvent+".added", e.itemFields+`"part":`, newContentPart(e.events.partType, ""))
 	}
@@ -141,18 +167,35 @@ func (e *responseEncoder) appendItemEnd(buffer []byte, status string) []byte {
 	index := len(e.parts) - 1
 	item := e.saved.newOutputItem(index, e.parts[index])
 	formatted := e.saved.formatItem(item, status)
-	fields := e.itemFields + e.events.textFields
-	if item.Kind == completion.KindToolCall {
+	fields, text := e.itemFields+e.events.textFields, item.Texts[0]
+	switch e.events {
+	case &callEvents:
 		fields += fmt.Sprintf(`"name":%s,`, jsonbody.Append(nil, formatted.Name))
+	case &customCallEvents:
+		text = *formatted.Input
 	}
-	buffer = e.appendValueEvent(buffer, e.events.done, fields+e.events.doneKey, item.Texts[0])
+	if e.events.done != "" {
+		buffer = e.appendValueEvent(buffer, e.events.done, fields+e.events.doneKey, text)
+	}
 	if e.events.partEvent != "" {
 		buffer = e.appendValueEvent(buffer, e.events.partEvent+".done", e.itemFields+`"part":`, newContentPart(e.events.partType, item.Texts[0]))
 	}
-	return e.appendValueEvent(buffer, "response.output_item.done", formatItemKey(index), formatted)
+	return e.appendItemDone(buffer, formatted)
 }
 
-func formatItemKey(index int) string { return fmt.Sprintf(`"output_index":%d,"item":`, index) }
+func (e *responseEncoder) appendWholeItem(buffer []byte, item responseItem) []byte {
+	return e.appendItemDone(e.appendValueEvent(buffer, "response.output_item.added", e.formatItemKey(), item), item)
+}
+
+func (e *responseEncoder) appendItemDone(buffer []byte, item responseItem) []byte {
+	buffer = e.appendValueEvent(buffer, "response.output_item.done", e.formatItemKey(), item)
+	e.outputIndex++
+	return buffer
+}
+
+func (e *responseEncoder) formatItemKey() string {
+	return fmt.Sprintf(`"output_index":%d,"item":`, e.outputIndex)
+}
 
 // AppendKeepAlive repeats the last sequence number, because no replay has this event.
 func (e *responseEncoder) AppendKeepAlive(buffer []byte) []byte {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -39,7 +40,11 @@ func (h handlers) prependHistory(request *api.Request, r *responseRequest, needs
 	ownInput = wire.AppendMessages(ownInput, completion.BuildMessages(r.items)...)
 	r.chainHash = xxh3.HashSeed(ownInput, previous.callIDs.InputHash) | 1
 	outputItems := previous.listOutputItems(output.Parts)
-	outputItems[0].Tokens = output.Tokens
+	if previous.metadata.IsCompaction {
+		previous.items = completion.ListRetainedItems(previous.items)
+	} else {
+		outputItems[0].Tokens = output.Tokens
+	}
 	for index := 1; index < len(outputItems); index++ {
 		outputItems[index].IsContinuation = true
 	}
@@ -65,7 +70,10 @@ func (h handlers) prependHistory(request *api.Request, r *responseRequest, needs
 // or sending the history. It returns neither a turn nor an error if r needs its whole history.
 func (h handlers) appendToPrevious(header http.Header, request *api.Request, r responseRequest) (*completion.Turn, *api.Error) {
 	ownItems := r.items
-	if r.saved.metadata.Options.PreviousResponseID == nil || len(ownItems) == 0 {
+	if r.saved.metadata.Options.PreviousResponseID == nil || r.hasHistory || len(ownItems) == 0 || completion.HasIdempotencyKey(request) {
+		return nil, nil
+	}
+	if r.options.IsCompaction || slices.ContainsFunc(ownItems, func(item completion.Item) bool { return item.IsSummary }) {
 		return nil, nil
 	}
 	if r.options.Model != "" && !h.service.GetModel(r.options.Model).RendersSuffix {
@@ -112,26 +120,36 @@ func (h handlers) resolveReferences(ctx context.Context, owner tenant.Tenant, r 
 			if responseCount > maxReferencedResponses {
 				return api.NewFieldError("input", "must refer to the items of at most %d responses", maxReferencedResponses)
 			}
-			stored, output, err := h.readFinishedResponse(ctx, responseQuery{owner: owner, pattern: itemIDPattern, id: reference.id})
+			query := responseQuery{owner: owner, pattern: itemIDPattern, id: reference.id, needsSource: strings.HasPrefix(reference.id, summaryIDPrefix)}
+			stored, output, err := h.readFinishedResponse(ctx, query)
 			if err != nil {
 				return attributeError(err, reference.path)
 			}
-			for _, item := range stored.listOutputItems(output.Parts) {
+			items := stored.listOutputItems(output.Parts)
+			if query.needsSource {
+				items = append(items, stored.listLeadingItems()...)
+			}
+			for _, item := range items {
 				itemsByID[item.ID] = item
-				readSize += len(item.Name) + len(item.Texts[0])
+				readSize += measureItem(item)
 			}
 		}
 		item, exists := itemsByID[reference.id]
 		if !exists {
 			return attributeError(newNotFoundError(reference.id), reference.path)
 		}
-		insertedSize += len(item.Name) + len(item.Texts[0])
+		insertedSize += measureItem(item)
 		if max(readSize, insertedSize) > wire.MaxInputSize {
 			return api.NewError(wire.CodeContextTooLarge, fmt.Sprintf("the referenced items exceed the maximum context length of %d bytes", wire.MaxInputSize))
 		}
 		r.items[reference.itemIndex] = item
 	}
 	return nil
+}
+
+// measureItem returns the size of an output item, whose last text is its content.
+func measureItem(item completion.Item) int {
+	return len(item.Name) + len(item.Texts[len(item.Texts)-1])
 }
 
 // readFinishedResponse returns a response and its output, and refuses one that still runs.

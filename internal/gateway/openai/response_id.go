@@ -17,7 +17,7 @@ const turnPattern = `_([A-Z2-7]{1,128})_(0|[1-9][0-9]{0,17})`
 
 var (
 	responseIDPattern = regexp.MustCompile(`^resp` + turnPattern + `$`)
-	itemIDPattern     = regexp.MustCompile(`^(?:msg|rs|fc)` + turnPattern + `(?:_[0-9]+)?$`)
+	itemIDPattern     = regexp.MustCompile(`^(?:msg|rs|fc|cmp)` + turnPattern + `(?:_[0-9]+)?$`)
 )
 
 var itemPrefixes = map[completion.Kind]string{

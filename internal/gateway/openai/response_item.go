@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"encoding/json"
 	"strings"
 
 	"github.com/caldera-inference/tandem/engine"
@@ -17,11 +18,17 @@ type responseItem struct {
 	Summary []contentPart `json:"summary,omitzero"`
 	Content []contentPart `json:"content,omitzero"`
 
-	CallID    string  `json:"call_id,omitempty"`
-	Namespace string  `json:"namespace,omitempty"`
-	Name      string  `json:"name,omitempty"`
-	Arguments *string `json:"arguments,omitempty"`
+	CallID    string `json:"call_id,omitempty"`
+	Namespace string `json:"namespace,omitempty"`
+	Name      string `json:"name,omitempty"`
+	// Arguments is a string, except in a call of the tool search.
+	Arguments any     `json:"arguments,omitempty"`
+	Input     *string `json:"input,omitempty"`
 	Output    *string `json:"output,omitempty"`
+
+	Execution        string          `json:"execution,omitempty"`
+	Tools            json.RawMessage `json:"tools,omitempty"`
+	EncryptedContent *string         `json:"encrypted_content,omitempty"`
 }
 
 type contentPart struct {
@@ -50,8 +57,19 @@ func newContentParts(partType string, texts []string) []contentPart {
 // formatItem returns the representation of item in the response.
 func (r *savedResponse) formatItem(item completion.Item, status string) responseItem {
 	result := responseItem{ID: item.ID, Status: status, CallID: item.CallID}
-	switch item.Kind {
-	case completion.KindText:
+	switch {
+	case item.IsSummary:
+		result.Type = "compaction"
+		result.EncryptedContent = new(encodeSummary(item))
+	case item.ToolsJSON != nil && item.Kind == completion.KindText:
+		result.Type = "additional_tools"
+		result.Role = item.Role
+		result.Tools = item.ToolsJSON
+	case item.ToolsJSON != nil:
+		result.Type = "tool_search_output"
+		result.Execution = "client"
+		result.Tools = item.ToolsJSON
+	case item.Kind == completion.KindText:
 		result.Type = "message"
 		result.Role = item.Role
 		partType := "input_text"
@@ -59,7 +77,7 @@ func (r *savedResponse) formatItem(item completion.Item, status string) response
 			partType = "output_text"
 		}
 		result.Content = newContentParts(partType, item.Texts)
-	case completion.KindReasoning:
+	case item.Kind == completion.KindReasoning:
 		result.Type = "reasoning"
 		if r.metadata.HasSummary {
 			result.Summary = newContentParts("summary_text", item.Texts)
@@ -67,26 +85,34 @@ func (r *savedResponse) formatItem(item completion.Item, status string) response
 			result.Summary = []contentPart{}
 			result.Content = newContentParts("reasoning_text", item.Texts)
 		}
-	case completion.KindToolCall:
-		result.Type = "function_call"
-		result.Namespace, result.Name = splitToolName(r.metadata.Namespaces, item.Name)
-		result.Arguments = new(strings.Join(item.Texts, ""))
-	case completion.KindToolResult:
+	case item.Kind == completion.KindToolCall:
+		r.formatToolCall(&result, item)
+	case item.Kind == completion.KindToolResult:
 		result.Type = "function_call_output"
 		result.Output = new(strings.Join(item.Texts, ""))
 	}
 	return result
 }
 
-// splitToolName is the inverse of completion.QualifyToolName.
-func splitToolName(namespaces []string, qualifiedName string) (namespace, name string) {
-	for _, namespace := range namespaces {
-		name, isMember := strings.CutPrefix(qualifiedName, completion.QualifyToolName(namespace, ""))
-		if isMember {
-			return namespace, name
+func (r *savedResponse) formatToolCall(result *responseItem, item completion.Item) {
+	arguments := strings.Join(item.Texts, "")
+	result.Namespace, result.Name = r.metadata.SplitToolName(item.Name)
+	switch r.metadata.ToolTypes[item.Name] {
+	case completion.ToolCustom:
+		result.Type = "custom_tool_call"
+		result.Input = new(completion.DecodeCustomInput(arguments))
+	case completion.ToolSearch:
+		if !json.Valid([]byte(arguments)) {
+			arguments = "{}" // They have not started, or were cut off.
 		}
+		result.Type = "tool_search_call"
+		result.Name = ""
+		result.Execution = "client"
+		result.Arguments = json.RawMessage(arguments)
+	default:
+		result.Type = "function_call"
+		result.Arguments = arguments
 	}
-	return "", qualifiedName
 }
 
 // newOutputItem returns the part at index of the response's output as an item.
@@ -103,6 +129,12 @@ func (r *savedResponse) newOutputItem(index int, part completion.Part) completio
 
 // listOutputItems returns the items of a finished response, which has at least one.
 func (r *savedResponse) listOutputItems(parts []completion.Part) []completion.Item {
+	if r.metadata.IsCompaction {
+		output := completion.Output{Parts: parts}
+		item := completion.NewSummaryItem(output.JoinText(completion.KindText), false)
+		item.ID = summaryIDPrefix + r.turn.String()
+		return []completion.Item{item}
+	}
 	if len(parts) == 0 {
 		parts = []completion.Part{{Kind: completion.KindText}}
 	}

@@ -19,11 +19,13 @@ type responseQuery struct {
 	id      string
 	// needsSource requests the input items and the large options.
 	needsSource bool
+	// isFromPath is false if a new response refers to the response, which keeps it from expiring.
+	isFromPath bool
 }
 
 // newPathQuery names the response in the path of request.
 func newPathQuery(request *api.Request, needsSource bool) responseQuery {
-	return responseQuery{owner: request.Tenant, pattern: responseIDPattern, id: request.PathValue("id"), needsSource: needsSource}
+	return responseQuery{owner: request.Tenant, pattern: responseIDPattern, id: request.PathValue("id"), needsSource: needsSource, isFromPath: true}
 }
 
 // storedResponse is the result of a responseQuery.
@@ -38,6 +40,7 @@ func (q responseQuery) newOperation(kind wire.Operation) (wire.Request, *api.Err
 	turn, err := parseID(q.owner, q.pattern, q.id)
 	operation := turn.NewOperation(kind)
 	operation.NeedsSource = q.needsSource
+	operation.RenewsSession = !q.isFromPath
 	return operation, err
 }
 
@@ -62,6 +65,9 @@ func (q responseQuery) decodeReply(reply *wire.Reply) (*storedResponse, *api.Err
 		return nil, &api.Error{Code: "server_error", Message: "decode the response's input: " + err.Error(), Status: http.StatusInternalServerError}
 	}
 	saved.large = large
+	if saved.metadata.StartsWithSummary && len(items) > 0 {
+		saved.summary = items[len(items)-1].GetSummary()
+	}
 	saved.callIDs = completion.CallIDs{InputHash: saved.metadata.InputHash, Seed: reply.Turn.Seed}
 	return &storedResponse{savedResponse: saved, items: items, doneID: reply.Turn.DoneID}, nil
 }

@@ -19,14 +19,20 @@ type savedResponse struct {
 	callIDs  completion.CallIDs
 	metadata responseMetadata
 	large    largeOptions
+	// summary is set with responseMetadata.StartsWithSummary, if the source was read.
+	summary string
 }
 
 // responseMetadata is the content of the turn's Metadata, in JSON.
 type responseMetadata struct {
 	Options smallOptions `json:"options"`
 	// InputHash is that of completion.CallIDs.
-	InputHash  uint64   `json:"input_hash"`
-	Namespaces []string `json:"namespaces,omitempty"`
+	InputHash uint64 `json:"input_hash"`
+	completion.CallForms
+	// IsCompaction reports that the output is presented as one compaction item.
+	IsCompaction bool `json:"is_compaction,omitempty"`
+	// StartsWithSummary reports that the last input item, a summary, is also the first output item.
+	StartsWithSummary bool `json:"starts_with_summary,omitempty"`
 	// HasSummary reports that the reasoning is presented as its own summary.
 	HasSummary bool `json:"has_summary,omitempty"`
 	// OptionsHash covers the instructions, the tools and the engine's parameters.
@@ -46,10 +52,15 @@ type smallOptions struct {
 	ParallelToolCalls  bool              `json:"parallel_tool_calls"`
 	PreviousResponseID *string           `json:"previous_response_id"`
 	ToolChoice         json.RawMessage   `json:"tool_choice"`
-	Reasoning          json.RawMessage   `json:"reasoning,omitempty"`
+	Reasoning          json.RawMessage   `json:"reasoning"`
 	Temperature        *float64          `json:"temperature"`
 	TopP               *float64          `json:"top_p"`
 	Stop               []string          `json:"stop,omitempty"`
+	PresencePenalty    float64           `json:"presence_penalty"`
+	FrequencyPenalty   float64           `json:"frequency_penalty"`
+	MaxToolCalls       json.RawMessage   `json:"max_tool_calls"`
+	SafetyIdentifier   json.RawMessage   `json:"safety_identifier"`
+	PromptCacheKey     json.RawMessage   `json:"prompt_cache_key"`
 }
 
 type largeOptions struct {

@@ -58,12 +58,7 @@ func (h handlers) getResponse(writer http.ResponseWriter, request *api.Request) 
 	if options.isStreamed {
 		return h.replayResponse(writer, request, options.startingAfter)
 	}
-	err = h.writeResponse(writer, request)
-	if err != nil && err.Status == http.StatusGone {
-		api.WriteJSON(writer, newLostResponse(request.PathValue("id"), err))
-		return nil
-	}
-	return err
+	return h.writeResponse(writer, request)
 }
 
 // writeResponse sends the current state of the response in the path of request.
@@ -141,23 +136,16 @@ func (h handlers) cancelResponse(writer http.ResponseWriter, request *api.Reques
 	return h.writeResponse(writer, request)
 }
 
-// deleteResponse erases one turn. A failed session has no turns, and is deleted whole.
+// deleteResponse erases one turn.
 func (h handlers) deleteResponse(writer http.ResponseWriter, request *api.Request) *api.Error {
 	query := newPathQuery(request, false)
-	operation, err := query.newOperation(wire.OperationErase)
+	stored, err := h.findResponse(request.Context(), query)
 	if err != nil {
 		return err
-	}
-	_, err = h.findResponse(request.Context(), query)
-	if err != nil && err.Status != http.StatusGone {
-		return err
-	}
-	if err != nil {
-		operation.Operation = wire.OperationDelete
 	}
 	// The response existed. An erasure that is repeated after a failover may find that its
 	// first attempt has already ended the session.
-	_, err = h.service.Call(request.Context(), request.Tenant, operation)
+	_, err = h.service.Call(request.Context(), request.Tenant, stored.turn.NewOperation(wire.OperationErase))
 	if err != nil && err.Code != wire.CodeNotFound {
 		return query.translateError(err)
 	}

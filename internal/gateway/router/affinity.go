@@ -74,8 +74,14 @@ func computeLoadLimit(candidate *prefix.Candidate, meanLoad float64) float64 {
 	if candidate.IsParent {
 		factor = branchLoadFactor
 	}
+	return factor*meanLoad + ComputeCopyCost(candidate)
+}
+
+// ComputeCopyCost returns the number of further running turns on a node that is preferable to
+// a start without the candidate's prefix.
+func ComputeCopyCost(candidate *prefix.Candidate) float64 {
 	size := float64(candidate.SharedBytes) / affinityUnitBytes
-	return factor*meanLoad + size*size
+	return size * size
 }
 
 // computeMeanLoad estimates the fleet's mean from the preferred nodes that take sessions.

@@ -1,7 +1,10 @@
 package router
 
 import (
+	"time"
+
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -16,11 +19,16 @@ type Call struct {
 	request *pendingRequest
 	// hint, if set, is published at the next event.
 	hint *pendingHint
+	// sentHints must arrive before the done event is delivered.
+	sentHints []sentHint
 
 	// cursor is the ID of the last delivered event.
 	cursor      uint64
 	eventEpoch  uint64
 	deliveredAt clock.Monotonic
+	// lastGap preceded the last event, and isStalled reports that the current gap was reported.
+	lastGap   time.Duration
+	isStalled bool
 
 	// attached reports that target has sent a successful reply.
 	attached, paused bool
@@ -47,6 +55,8 @@ type pendingRequest struct {
 	busyHolderCount int
 	lookup          lookup
 	continuation    continuation
+	// onSearchEnd is set if the call only looks up prefixes.
+	onSearchEnd func(*prefix.Search)
 }
 
 func (c *Call) isAccepted() bool { return c.request == nil }

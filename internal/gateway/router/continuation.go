@@ -26,7 +26,7 @@ type continuation struct {
 // selectContinuedSession returns the next session that the call should try to continue. A
 // session with a shorter common prefix than another is not worth continuing.
 func (c *Call) selectContinuedSession() (candidate prefix.Candidate, exists bool) {
-	if c.getOperation() != wire.OperationCreate {
+	if c.getOperation() != wire.OperationCreate || !c.request.KeyIsNew {
 		return prefix.Candidate{}, false
 	}
 	candidates, attemptCount := c.request.lookup.Candidates, c.request.continuation.attemptCount
@@ -40,6 +40,9 @@ func (c *Call) selectContinuedSession() (candidate prefix.Candidate, exists bool
 		return prefix.Candidate{}, false
 	}
 	candidate = candidates[attemptCount]
+	if wire.IsEphemeralKey(candidate.Key) && c.request.Lifetime != wire.LifetimeEphemeral {
+		return prefix.Candidate{}, false // The new session still shares its blocks.
+	}
 	return candidate, candidate.IsExtended && candidate.SharedBytes == candidates[0].SharedBytes
 }
 

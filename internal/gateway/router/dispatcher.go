@@ -1,9 +1,11 @@
 package router
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -30,7 +32,10 @@ type dispatcher struct {
 	placer    *placer
 	prefixes  *prefixFinder
 
-	byID map[uint64]*Call
+	maxInlinePayloadSize int
+	byID                 map[uint64]*Call
+	// closedDeadlines holds the time until which a reply may follow, for each call ID that its client has closed.
+	closedDeadlines map[uint64]clock.Running
 }
 
 func (d *dispatcher) addCall(call *Call) {
@@ -65,12 +70,42 @@ func (d *dispatcher) removeCall(call *Call) {
 func (d *dispatcher) closeCall(call *Call) {
 	if call.route != nil {
 		call.sendFlow(wire.FlowClose)
+		call.withdrawInput()
 		d.removeCall(call)
 	}
 }
 
+func (c *Call) isSavingLargeInput() bool {
+	return !c.isAccepted() && len(c.request.Input) >= largeInputSize
+}
+
+func (d *dispatcher) recordClosedCall(call *Call) {
+	timeout := unavailableTimeout
+	if call.isSavingLargeInput() {
+		timeout = largeInputTimeout
+	}
+	d.closedDeadlines[call.id] = d.links.GetRunTime().Add(timeout)
+}
+
+func (d *dispatcher) expireClosedCalls() {
+	runTime := d.links.GetRunTime()
+	maps.DeleteFunc(d.closedDeadlines, func(_ uint64, deadline clock.Running) bool { return runTime >= deadline })
+}
+
+// isSearch reports whether the call is from StartSearch, and so has no handler.
+func (c *Call) isSearch() bool { return !c.isAccepted() && c.request.onSearchEnd != nil }
+
+func (d *dispatcher) endSearch(call *Call) {
+	d.removeCall(call)
+	call.request.onSearchEnd(&call.request.lookup.Search)
+}
+
 // endCall ends call with an outcome that the Router determined itself.
 func (d *dispatcher) endCall(call *Call, reply *wire.Reply) {
+	if call.isSearch() {
+		d.endSearch(call)
+		return
+	}
 	if call.getOperation() == wire.OperationContinue && call.request.continuation.createKey != "" {
 		d.abandonContinuation(call, reply.Code)
 		return
@@ -112,6 +147,8 @@ func (d *dispatcher) dispatchCall(call *Call) {
 	rt, operation := call.route, call.getOperation()
 	candidate, canContinue := call.selectContinuedSession()
 	switch {
+	case call.isSearch():
+		d.endSearch(call)
 	case canContinue:
 		d.startContinuation(call, candidate)
 	// A delete succeeds when its session ends, so it must not start from a cached
@@ -127,6 +164,10 @@ func (d *dispatcher) dispatchCall(call *Call) {
 
 // placeSession sends a create to a node that has not refused it yet.
 func (d *dispatcher) placeSession(call *Call) {
+	if d.isPlacementForbidden(call) {
+		d.endCall(call, &wire.Reply{Code: wire.CodeRetry})
+		return
+	}
 	if d.permits.registration == 0 || !d.placer.hasMembership {
 		call.checked = false // the next read refuses the call if the directory is unreachable
 		d.scheduleRetry(call)
@@ -148,18 +189,19 @@ func (d *dispatcher) sendRequest(call *Call, target *node) {
 		request = call.request.Request
 	}
 	request.CallID = call.id
+	request.Confirms = request.Operation <= wire.OperationContinue
 	request.UID = call.route.record.UID
 	request.Epoch = call.route.record.Epoch
 	if call.permit != 0 {
-		request.Permit = wire.Permit{Registration: d.permits.registration, Number: call.permit}
-	}
-	if !d.prefixes.isEnabled || !target.Member.Speaks(wire.PrefixVersion) {
-		request.Signature = wire.Signature{}
-		request.Donor = wire.Record{}
-		request.DonorBytes = 0
+		request.Permit.Registration, request.Permit.Number = d.permits.registration, call.permit
+	} else {
+		request.Permit = wire.Permit{}
 	}
 	if call.isUnresolvedCancel() {
 		request.Operation = wire.OperationStatus
+	}
+	if request.GetPayloadSize() > d.maxInlinePayloadSize && target.Member.Speaks(wire.PayloadVersion) {
+		request.DetachPayload()
 	}
 	target.Send(&request)
 }
@@ -273,7 +315,7 @@ func (d *dispatcher) tickCall(call *Call) bool {
 		call.waitingSince = runTime
 	}
 	timeout := unavailableTimeout
-	if !call.isAccepted() && len(call.request.Input) >= largeInputSize && target != nil && !target.IsSuspected() {
+	if call.isSavingLargeInput() && target != nil && !target.IsSuspected() {
 		timeout = largeInputTimeout
 	} else if call.getOperation() == wire.OperationContinue && (target == nil || !target.IsReachable()) {
 		timeout = continuationTimeout

@@ -13,8 +13,10 @@ type Environment interface {
 	link.Network
 	// CallDirectory starts request; Router.HandleDirectoryResult completes it.
 	CallDirectory(request wire.DirectoryRequest)
-	// ReportPause publishes the gap between two events of one stream that were
-	// delivered under different epochs.
+	// ReportStall publishes that a stream has had no event for wire.MaxPause.
+	ReportStall(key string)
+	// ReportPause publishes the gap between two events of one stream, if it is unusually long
+	// or they are of different epochs.
 	ReportPause(key string, epoch uint64, pause time.Duration)
 }
 
@@ -49,9 +51,27 @@ type Stats struct {
 	Calls          int
 	Routes         int
 	Peers          int
+	Nodes          int // in the membership
 	// ReadyNodes counts the preferred nodes that are reachable and have a
 	// reachable partner, of PreferredNodes in all.
 	ReadyNodes     int
 	PreferredNodes int
 	IsRegistered   bool
+}
+
+// Add adds the Stats of another cell's Router.
+func (s *Stats) Add(other Stats) {
+	s.EventsDelivered += other.EventsDelivered
+	s.StaleRejected += other.StaleRejected
+	s.TurnsContinued += other.TurnsContinued
+	s.CreatesRelated += other.CreatesRelated
+	s.CreatesUnrelated += other.CreatesUnrelated
+	s.LookupTimeouts += other.LookupTimeouts
+	s.Calls += other.Calls
+	s.Routes += other.Routes
+	s.Peers += other.Peers
+	s.Nodes += other.Nodes
+	s.ReadyNodes += other.ReadyNodes
+	s.PreferredNodes += other.PreferredNodes
+	s.IsRegistered = s.IsRegistered || other.IsRegistered
 }

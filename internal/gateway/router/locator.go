@@ -40,8 +40,8 @@ func (l *locator) tickRoute(rt *route) {
 	runTime := l.links.GetRunTime()
 	needsLookup, backoff := false, time.Duration(math.MaxInt64)
 	for _, call := range rt.calls {
-		isInDoubt := l.calls.tickCall(call)
-		if isInDoubt {
+		isLocallyDegraded := l.calls.tickCall(call)
+		if isLocallyDegraded {
 			needsLookup = true
 			backoff = min(backoff, call.getLookupBackoff(runTime))
 		}
@@ -55,6 +55,16 @@ func (l *locator) tickRoute(rt *route) {
 		l.locateSession(rt)
 	}
 	l.watchBuddies(rt, activePolicy)
+	if l.dependsOnStandby(rt) {
+		l.links.GetPeer(rt.record.Standby).Watch(activePolicy)
+	}
+}
+
+// dependsOnStandby reports whether no member appears able to continue the session.
+func (l *locator) dependsOnStandby(rt *route) bool {
+	return rt.record.Standby != 0 && !slices.ContainsFunc(rt.record.ListMembers(), func(id wire.MemberID) bool {
+		return !l.links.GetPeer(id).IsSuspected() && !slices.Contains(rt.absentReplicas, id)
+	})
 }
 
 func (l *locator) watchBuddies(rt *route, policy link.Policy) {
@@ -95,6 +105,9 @@ func (l *locator) locateSession(rt *route) {
 	locate := &wire.Locate{Key: rt.key, UID: rt.record.UID, Epoch: rt.record.Epoch}
 	for _, buddy := range rt.record.Buddies {
 		l.links.GetPeer(buddy).Send(locate)
+	}
+	if l.dependsOnStandby(rt) {
+		l.links.GetPeer(rt.record.Standby).Send(locate)
 	}
 	if !rt.record.Exists() {
 		for _, peer := range l.placer.preferred {
@@ -210,12 +223,12 @@ func (l *locator) answerFromDirectory(rt *route, result *wire.DirectoryResult) {
 		isDelete := call.getOperation() == wire.OperationDelete
 		switch {
 		case call.id > result.ID || call.permit != 0 || l.permits.awaitsRevocation(call):
-		case record.Exists() && isDelete:
+		case record.Exists() && record.Pointer == nil && isDelete:
 			call.checked = true
 			if !rt.directoryBusy {
 				l.directory.callDirectory(rt, wire.DirectoryRequest{Action: wire.DirectorySwap, Version: result.Version})
 			}
-		case record.Exists():
+		case record.Exists() && (!isDelete || !call.checked):
 			l.calls.endCall(call, &wire.Reply{Code: record.Failure, Record: record})
 		case call.needsPlacement():
 			call.checked = true
@@ -228,12 +241,11 @@ func (l *locator) answerFromDirectory(rt *route, result *wire.DirectoryResult) {
 	l.calls.dispatchWaitingCalls(rt)
 }
 
-// isEveryReplicaGone decides whether the gateway may fail the session. Neither
-// an expired membership lease nor silence suffices alone.
+// isEveryReplicaGone decides whether the gateway may fail the session (rule 13).
 func (l *locator) isEveryReplicaGone(rt *route) bool {
-	for _, id := range rt.record.ListMembers() {
+	for _, id := range rt.record.ListReplicas() { // rule 25
 		peer := l.links.GetPeer(id)
-		isGone := !peer.Registered && peer.IsSuspected() && peer.GetSuspicionAge() >= goneDelay
+		isGone := !peer.Registered && peer.HasEnded() && peer.GetSuspicionAge() >= goneDelay
 		if neverListed := peer.Member.Name == ""; neverListed {
 			isGone = isGone && min(peer.GetSuspicionAge(), l.links.GetRunTime().Sub(l.directory.failedAt)) >= membershipLag
 		}

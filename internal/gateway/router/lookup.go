@@ -22,9 +22,7 @@ type prefixFinder struct {
 	links *linkTable
 	ids   *idSequence
 
-	// isEnabled reports that the gateway speaks wire.PrefixVersion. Otherwise ring is empty.
-	isEnabled bool
-	ring      prefix.Ring
+	ring prefix.Ring
 	// lookups holds the calls that wait for index nodes, by wire.Lookup.ID.
 	lookups      map[uint64]*Call
 	timeoutCount uint64
@@ -40,21 +38,11 @@ type lookup struct {
 	id uint64
 }
 
-// pendingHint has yet to be sent to the index nodes of anchors.
-type pendingHint struct {
-	message wire.Hint
-	anchors []uint64
-}
-
 func (l *lookup) isWaiting() bool { return len(l.unanswered) > 0 }
 
 func (c *Call) awaitsLookup() bool { return !c.isAccepted() && c.request.lookup.isWaiting() }
 
-func (f *prefixFinder) setMembers(members []*wire.Member) {
-	if f.isEnabled {
-		f.ring = prefix.NewRing(members)
-	}
-}
+func (f *prefixFinder) setMembers(members []*wire.Member) { f.ring = prefix.NewRing(members) }
 
 func (f *prefixFinder) cancelLookup(call *Call) {
 	if call.awaitsLookup() {
@@ -115,35 +103,4 @@ func (f *prefixFinder) tickLookup(call *Call) {
 	for _, peer := range l.unanswered {
 		peer.Watch(activePolicy)
 	}
-}
-
-// prepareHint describes the turn that reply has accepted. The index nodes of the root need only
-// one turn of a conversation.
-//
-// A create that starts from another session's prefix is published at its first event. Until
-// then its members may lack those blocks, and its hint would hide the session that has them.
-func (f *prefixFinder) prepareHint(call *Call, reply *wire.Reply) {
-	request := call.request
-	isCreate := request.Operation == wire.OperationCreate
-	call.hint = &pendingHint{
-		message: wire.Hint{Key: request.Key, Record: reply.Record, After: reply.Turn.After, Signature: request.Signature},
-		anchors: []uint64{request.Signature.ConversationAnchor},
-	}
-	if isCreate || request.Signature.ConversationAnchor == 0 {
-		call.hint.anchors = append(call.hint.anchors, request.Signature.RootAnchor)
-	}
-	if !isCreate || len(request.lookup.Candidates) == 0 {
-		f.publishHint(call)
-	}
-}
-
-// publishHint sends the prepared hint, if any. The lookup has just used the same connections.
-func (f *prefixFinder) publishHint(call *Call) {
-	if call.hint == nil {
-		return
-	}
-	for _, id := range f.ring.ListIndexNodes(call.hint.anchors...) {
-		f.links.GetPeer(id).Send(&call.hint.message)
-	}
-	call.hint = nil
 }

@@ -26,16 +26,16 @@ type lookupFixture struct {
 	lookups  []*wire.Lookup
 	requests []*wire.Request
 	headers  map[wire.MemberID]wire.Header
+	load     wire.Load
 }
 
-func startLookup(t *testing.T, gatewayVersion, nodeVersion uint16) *lookupFixture {
+func startLookup(t *testing.T) *lookupFixture {
 	f := &lookupFixture{t: t, now: clock.Monotonic(time.Second), headers: map[wire.MemberID]wire.Header{}}
 	f.router = New(100, 1, f)
-	f.router.LimitProtocol(&wire.Member{MaxProtocol: gatewayVersion})
 	f.router.SetRegistration(1)
 	var members []*wire.Member
 	for id := wire.MemberID(1); id <= 2; id++ {
-		members = append(members, &wire.Member{ID: id, Kind: wire.KindNode, Name: fmt.Sprint(id), Models: []string{"model"}, MaxProtocol: nodeVersion})
+		members = append(members, &wire.Member{ID: id, Kind: wire.KindNode, Name: fmt.Sprint(id), Models: []string{"model"}})
 	}
 	f.router.SetMembers(f.now, members)
 	request := wire.Request{
@@ -68,7 +68,7 @@ func (*lookupFixture) SamplePath(wire.MemberID) detector.PathSample { return det
 
 func (f *lookupFixture) deliverMessage(from wire.MemberID, message wire.Message) {
 	f.now++
-	header := wire.Header{SentAt: f.now, Previous: f.headers[from].SentAt, Echo: f.now - 1}
+	header := wire.Header{SentAt: f.now, Previous: f.headers[from].SentAt, Echo: f.now - 1, Load: f.load}
 	f.headers[from] = header
 	if err := f.router.HandleFrame(f.now, from, wire.EncodeMessage(header.Encode(nil), message)); err != nil {
 		f.t.Fatal(err)
@@ -94,9 +94,9 @@ func (f *lookupFixture) takeRequest(operation wire.Operation, key string, timeou
 }
 
 func TestSilentIndexNodesOnlyDelayACreate(t *testing.T) {
-	startLookup(t, 3, 3).takeRequest(wire.OperationCreate, "a/new", firstAnswerTimeout+link.TickInterval)
+	startLookup(t).takeRequest(wire.OperationCreate, "a/new", firstAnswerTimeout+link.TickInterval)
 
-	f := startLookup(t, 3, 3)
+	f := startLookup(t)
 	f.deliverMessage(1, &wire.LookupReply{ID: f.lookups[0].ID})
 	f.takeRequest(wire.OperationCreate, "a/new", secondAnswerTimeout+link.TickInterval)
 }
@@ -104,7 +104,7 @@ func TestSilentIndexNodesOnlyDelayACreate(t *testing.T) {
 func TestRefusedContinuationBecomesARelatedCreate(t *testing.T) {
 	record := wire.Record{UID: 9, Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2}}
 	for _, code := range []wire.Code{wire.CodeConflict, wire.CodeNoCapacity, wire.CodeContextTooLarge} {
-		f := startLookup(t, 3, 3)
+		f := startLookup(t)
 		f.deliverMessage(1, &wire.LookupReply{ID: f.lookups[0].ID}) // a node that has just started
 		f.deliverMessage(2, &wire.LookupReply{ID: f.lookups[0].ID, Matches: []wire.Match{{Key: "a/old", Record: record, Length: 300, IsContinuable: true}}})
 		attempt := f.takeRequest(wire.OperationContinue, "a/old", 0)
@@ -115,17 +115,9 @@ func TestRefusedContinuationBecomesARelatedCreate(t *testing.T) {
 	}
 }
 
-func TestEarlierVersionOnEitherSideSendsNothingNew(t *testing.T) {
-	for _, f := range []*lookupFixture{startLookup(t, 2, 3), startLookup(t, 3, 2)} {
-		if create := f.takeRequest(wire.OperationCreate, "a/new", 0); len(f.lookups) > 0 || !create.Signature.IsZero() {
-			t.Errorf("the router sent %d lookups and the signature %+v", len(f.lookups), create.Signature)
-		}
-	}
-}
-
 // The index nodes know only the first turn of a session whose later turns were appended.
 func TestBranchStartsFromTheNamedSession(t *testing.T) {
-	f := startLookup(t, 3, 3)
+	f := startLookup(t)
 	f.takeRequest(wire.OperationCreate, "a/new", time.Second)
 	record := wire.Record{UID: 9, Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2}}
 	f.deliverMessage(1, &wire.Fence{Key: "a/old", Record: record})
@@ -160,7 +152,7 @@ func (r *readRecorder) CallDirectory(request wire.DirectoryRequest) {
 }
 
 func TestReadsBackOffWhileTheOwnerWorks(t *testing.T) {
-	f := startLookup(t, 3, 3)
+	f := startLookup(t)
 	directory := &readRecorder{lookupFixture: f}
 	f.router = New(100, 1, directory)
 	f.router.SetMembers(f.now, []*wire.Member{{ID: 1, Kind: wire.KindNode, Name: "1"}})
@@ -176,5 +168,22 @@ func TestReadsBackOffWhileTheOwnerWorks(t *testing.T) {
 	}
 	if readCount < 2 || readCount > 5 {
 		t.Errorf("the router read the record %d times, expected 2 to 5", readCount)
+	}
+}
+
+func TestIdleNodeIsUnreadyAfterOneSecondOfSilence(t *testing.T) {
+	f := startLookup(t)
+	f.router = New(100, 1, f) // It has no call, which would shorten the suspect timeout.
+	f.router.SetMembers(f.now, []*wire.Member{{ID: 1, Kind: wire.KindNode, Name: "1"}})
+	f.load.Flags = wire.LoadReady
+	f.deliverMessage(1, &wire.LookupReply{})
+	start := f.now
+	for _, expectedCount := range []int{1, 0} {
+		for end := f.now.Add(500 * time.Millisecond); f.now < end; f.router.Flush(f.now) {
+			f.now = f.now.Add(time.Millisecond)
+		}
+		if readyCount := f.router.GetStats().ReadyNodes; readyCount != expectedCount {
+			t.Errorf("after %v of silence, ReadyNodes is %d, expected %d", f.now.Sub(start), readyCount, expectedCount)
+		}
 	}
 }

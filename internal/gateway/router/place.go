@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/member/placement"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
@@ -18,6 +19,9 @@ const (
 	maxFallbackAttempts = 3
 	// maxRelayCandidates bounds the connections that the search for a relay opens.
 	maxRelayCandidates = 64
+	// maxReadySilence makes a gateway that reaches no node unready within a second, long before
+	// it suspects an idle node. It exceeds idlePolicy.PingInterval.
+	maxReadySilence = 850 * time.Millisecond
 )
 
 // placer owns the gateway's view of the nodes, and selects one for each new session.
@@ -28,18 +32,20 @@ type placer struct {
 
 	nodes     []*wire.Member // the preferred ones first
 	preferred []*node
+	primary   []*node // the start of preferred
 	// hasMembership distinguishes a gateway that is starting from a cluster without nodes.
 	hasMembership bool
 }
 
 func (p *placer) setMembers(members []*wire.Member) {
-	nodes, preferredCount := placement.SelectPreferredNodes(p.self, members)
+	nodes, primaryCount, preferredCount := placement.SelectPreferredNodes(p.self, members)
 	p.hasMembership = true
 	p.nodes = nodes
 	p.preferred = nil
 	for _, member := range nodes[:preferredCount] {
 		p.preferred = append(p.preferred, p.links.GetPeer(member.ID))
 	}
+	p.primary = p.preferred[:primaryCount]
 }
 
 func (p *placer) watchPreferredNodes() {
@@ -54,7 +60,7 @@ func (p *placer) watchPreferredNodes() {
 
 func (p *placer) countReadyNodes() (readyCount int) {
 	for _, peer := range p.preferred {
-		if peer.IsReachable() && peer.Load.Has(wire.LoadReady) {
+		if peer.IsReachable() && peer.Load.Has(wire.LoadReady) && peer.GetSilence() < maxReadySilence {
 			readyCount++
 		}
 	}
@@ -116,7 +122,7 @@ func listUnseenCreates(peer *node) []clock.Monotonic {
 
 func getExpectedLoad(peer *node) int { return peer.Load.Generating + len(listUnseenCreates(peer)) }
 
-// selectNode takes the less loaded of two random preferred nodes that report
+// selectNode takes a lightly loaded one of the preferred nodes that report
 // free capacity. Without such a node it tries any, so that a busy gateway spills
 // over to the rest of the fleet.
 func (p *placer) selectNode(request *pendingRequest) *node {
@@ -133,15 +139,11 @@ func (p *placer) selectNode(request *pendingRequest) *node {
 		candidates = slices.DeleteFunc(candidates, (*node).IsSlow)
 	}
 	if len(candidates) > 0 {
-		first, second := candidates[p.random.IntN(len(candidates))], candidates[p.random.IntN(len(candidates))]
 		// After a refusal despite free slots, memory is the scarce resource.
 		if len(request.tried) > 0 {
 			return slices.MaxFunc(candidates, func(a, b *node) int { return a.Load.FreeBlocks - b.Load.FreeBlocks })
 		}
-		if getExpectedLoad(second) < getExpectedLoad(first) {
-			return second
-		}
-		return first
+		return selectCheapNode(p.random, candidates, p.primary)
 	}
 	if len(request.tried) >= maxFallbackAttempts {
 		return nil

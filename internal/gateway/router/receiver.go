@@ -1,6 +1,9 @@
 package router
 
 import (
+	"slices"
+
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -12,8 +15,19 @@ type receiver struct {
 	prefixes    *prefixFinder
 	calls       *dispatcher
 
-	entry wire.Entry
-	stats Stats
+	entry    wire.Entry
+	stats    Stats
+	deferred []deferredDone
+}
+
+// deferredDone is a done event that waits for its call's hint. The client may send its next turn
+// to any gateway at once, and that must find the session.
+type deferredDone struct {
+	call *Call
+	from *node
+	// echo is from.GetEcho() at the arrival of events.
+	echo   clock.Monotonic
+	events wire.Events
 }
 
 func (r *receiver) handleReply(from *node, reply *wire.Reply) {
@@ -21,7 +35,7 @@ func (r *receiver) handleReply(from *node, reply *wire.Reply) {
 	call := r.calls.byID[reply.CallID]
 	if call == nil || call.target != from {
 		if reply.Code == wire.CodeOK && call == nil {
-			from.Send(&wire.Flow{CallID: reply.CallID, Action: wire.FlowDecline, UID: reply.Record.UID})
+			r.answerLateReply(from, reply)
 		} else if reply.Code == wire.CodeOK {
 			from.Send(&wire.Flow{CallID: reply.CallID, Action: wire.FlowClose, UID: reply.Record.UID}) // the call may yet use the session
 		}
@@ -34,6 +48,9 @@ func (r *receiver) handleReply(from *node, reply *wire.Reply) {
 	call.permit = 0
 	switch {
 	case reply.Code == wire.CodeRetry:
+		if isPlacement && call.request.Permit.Grant != (wire.Grant{}) {
+			call.request.Permit.Grant = wire.RevokedGrant // Unlike the permit, it cannot be renewed.
+		}
 		// If the permit ended with the gateway's registration, a read fails too.
 		call.checked = call.checked && !isPlacement
 		r.calls.scheduleRetry(call)
@@ -61,6 +78,17 @@ func (r *receiver) handleReply(from *node, reply *wire.Reply) {
 			r.calls.scheduleRetry(call)
 		}
 	}
+}
+
+// answerLateReply follows the success of a call that has ended. A client that has closed its
+// connection has not cancelled its turn, but one that was refused must not be billed.
+func (r *receiver) answerLateReply(from *node, reply *wire.Reply) {
+	flow := wire.Flow{CallID: reply.CallID, Action: wire.FlowConfirm, After: reply.Turn.After, UID: reply.Record.UID}
+	if _, wasClosed := r.calls.closedDeadlines[reply.CallID]; wasClosed && reply.Turn.NeedsConfirmation {
+		from.Send(&flow)
+	}
+	flow.Action = wire.FlowDecline
+	from.Send(&flow)
 }
 
 // acceptReply handles the current owner's answer.
@@ -99,6 +127,9 @@ func (r *receiver) acceptReply(call *Call, reply *wire.Reply) {
 	if call.getOperation() == wire.OperationRead {
 		call.cursor = call.request.After
 	}
+	if reply.Turn.NeedsConfirmation {
+		call.sendFlow(wire.FlowConfirm)
+	}
 	r.prefixes.prepareHint(call, reply)
 	r.countAcceptedTurn(&call.request.Request)
 	call.request = nil
@@ -116,7 +147,8 @@ func (r *receiver) countAcceptedTurn(request *wire.Request) {
 	}
 }
 
-func (r *receiver) handleEvents(from *node, events *wire.Events) error {
+// handleEvents takes events that arrived when from.GetEcho() was echo.
+func (r *receiver) handleEvents(from *node, echo clock.Monotonic, events *wire.Events) error {
 	call := r.calls.byID[events.CallID]
 	switch {
 	case call == nil:
@@ -127,7 +159,7 @@ func (r *receiver) handleEvents(from *node, events *wire.Events) error {
 	case !call.attached || call.paused || call.target != from ||
 		events.Epoch != call.route.record.Epoch || events.FirstID > call.cursor+1:
 		return nil
-	case r.links.GetTime().Sub(from.GetEcho()) > wire.GatewayLease:
+	case r.links.GetTime().Sub(echo) > wire.GatewayLease:
 		// The frame may be old enough for a successor to have stopped waiting for
 		// this gateway. The sender repeats the events only if it is still the owner.
 		call.sendFlow(wire.FlowResume)
@@ -143,6 +175,12 @@ func (r *receiver) handleEvents(from *node, events *wire.Events) error {
 			continue
 		}
 		if id > call.cursor {
+			r.prefixes.publishHint(call)
+			if entry.Kind == wire.EntryDone && r.prefixes.isHintInTransit(call) {
+				done := wire.Events{CallID: call.id, Epoch: events.Epoch, FirstID: id, Entries: entry.Encode(nil)}
+				r.deferred = append(r.deferred, deferredDone{call, from, echo, done})
+				return nil
+			}
 			r.deliverEvent(call, events.Epoch, entry)
 			if entry.Kind == wire.EntryDone {
 				r.calls.removeCall(call)
@@ -158,11 +196,20 @@ func (r *receiver) handleEvents(from *node, events *wire.Events) error {
 	return nil
 }
 
+// releaseDoneEvents treats each event whose hint has arrived like one that the network has
+// delayed, so it is subject to fencing.
+func (r *receiver) releaseDoneEvents() {
+	r.deferred = slices.DeleteFunc(r.deferred, func(done deferredDone) bool {
+		if r.prefixes.isHintInTransit(done.call) {
+			return false
+		}
+		_ = r.handleEvents(done.from, done.echo, &done.events) // Its entry is valid.
+		return true
+	})
+}
+
 func (r *receiver) deliverEvent(call *Call, epoch uint64, entry *wire.Entry) {
-	if call.eventEpoch != epoch && call.eventEpoch != 0 {
-		r.environment.ReportPause(call.route.key, epoch, r.links.GetTime().Sub(call.deliveredAt))
-	}
-	r.prefixes.publishHint(call)
+	r.reportPause(call, epoch)
 	call.cursor++
 	call.eventEpoch = epoch
 	call.deliveredAt = r.links.GetTime()

@@ -50,6 +50,8 @@ func (s *idSequence) allocateID() uint64 {
 type Router struct {
 	links *linkTable
 	ticks link.Schedule
+	// models lists what the nodes serve.
+	models []string
 
 	// These five do not use each other, and end no call.
 	routes    *routeTable
@@ -73,19 +75,21 @@ func New(self wire.MemberID, seed uint64, environment Environment) *Router {
 	r.directory = &directoryClient{environment: environment, links: links, ids: ids, pending: map[uint64]directoryCall{}}
 	r.permits = &permitTable{environment: environment, ids: ids}
 	r.placer = &placer{self: self, links: links, random: rand.New(rand.NewPCG(seed, uint64(self)))}
-	r.prefixes = &prefixFinder{links: links, ids: ids, isEnabled: true, lookups: map[uint64]*Call{}}
+	r.prefixes = &prefixFinder{links: links, ids: ids, lookups: map[uint64]*Call{}}
 	r.calls = &dispatcher{
 		links: links, ids: ids, routes: r.routes, directory: r.directory, permits: r.permits, placer: r.placer, prefixes: r.prefixes,
-		byID: map[uint64]*Call{},
+		maxInlinePayloadSize: wire.MaxInlinePayloadSize, byID: map[uint64]*Call{}, closedDeadlines: map[uint64]clock.Running{},
 	}
 	r.locator = &locator{self: self, links: links, routes: r.routes, directory: r.directory, permits: r.permits, placer: r.placer, calls: r.calls}
 	r.receiver = &receiver{environment: environment, links: links, prefixes: r.prefixes, calls: r.calls}
 	return r
 }
 
-// LimitProtocol restricts the Router to the versions of self. Call it before SetMembers.
-func (r *Router) LimitProtocol(self *wire.Member) {
-	r.prefixes.isEnabled = self.Speaks(wire.PrefixVersion)
+// AddDeparted names the nodes that lost their registration before the first SetMembers. Their
+// sessions are not lost while they are only silent (rule 13). It retains nodes.
+func (r *Router) AddDeparted(now clock.Monotonic, nodes []*wire.Member) {
+	r.links.SetTime(now)
+	r.links.AddDeparted(nodes)
 }
 
 // SetMembers replaces the membership. It retains members.
@@ -94,6 +98,7 @@ func (r *Router) SetMembers(now clock.Monotonic, members []*wire.Member) {
 	r.links.SetMembers(members)
 	r.prefixes.setMembers(members)
 	r.placer.setMembers(members)
+	r.models = listModels(members)
 }
 
 // SetRegistration records the gateway's current registration, or 0 once the
@@ -104,9 +109,12 @@ func (r *Router) SetRegistration(registration wire.Registration) {
 
 // Start begins a call. It retains request's slices until handler has a reply.
 func (r *Router) Start(now clock.Monotonic, request wire.Request, handler Handler) *Call {
+	return r.StartAfterSearch(now, request, new(prefix.NewSearch(request.Key, request.Signature)), handler)
+}
+
+func (r *Router) startCall(now clock.Monotonic, call *Call, search prefix.Search) *Call {
 	r.links.SetTime(now)
-	call := &Call{handler: handler, request: &pendingRequest{Request: request}}
-	call.request.lookup.Search = prefix.NewSearch(request.Key, request.Signature)
+	call.request.lookup.Search = search
 	r.calls.addCall(call)
 	r.prefixes.askIndexNodes(call)
 	r.calls.dispatchCall(call)
@@ -135,6 +143,9 @@ func (r *Router) Resume(now clock.Monotonic, call *Call) {
 // Close ends call without a further use of its handler.
 func (r *Router) Close(now clock.Monotonic, call *Call) {
 	r.links.SetTime(now)
+	if call.route != nil {
+		r.calls.recordClosedCall(call)
+	}
 	r.calls.closeCall(call)
 }
 
@@ -166,13 +177,16 @@ func (r *Router) Flush(now clock.Monotonic) clock.Monotonic {
 	r.links.SetTime(now)
 	if r.ticks.Advance(now, link.TickInterval) {
 		r.calls.tickPermits()
+		r.calls.expireClosedCalls()
 		for _, rt := range r.routes.list {
 			r.locator.tickRoute(rt)
+			r.receiver.reportStalls(rt)
 		}
 		r.routes.removeUnusedRoutes()
 		r.placer.watchPreferredNodes()
 		r.links.Tick()
 	}
+	r.receiver.releaseDoneEvents()
 	r.links.Flush()
 	return r.ticks.Next
 }
@@ -184,6 +198,7 @@ func (r *Router) GetStats() Stats {
 	stats.Calls = len(r.calls.byID)
 	stats.Routes = len(r.routes.list)
 	stats.Peers = len(r.links.ListPeers())
+	stats.Nodes = len(r.placer.nodes)
 	stats.ReadyNodes = r.placer.countReadyNodes()
 	stats.PreferredNodes = len(r.placer.preferred)
 	stats.IsRegistered = r.permits.registration != 0
@@ -196,9 +211,11 @@ type linkHandler Router
 func (l *linkHandler) HandleMessage(from *node, message wire.Message) error {
 	switch message := message.(type) {
 	case *wire.Events:
-		return l.receiver.handleEvents(from, message)
+		return l.receiver.handleEvents(from, from.GetEcho(), message)
 	case *wire.Reply:
 		l.receiver.handleReply(from, message)
+	case *wire.PayloadFetch:
+		l.calls.sendPayload(from, message)
 	case *wire.Fence:
 		l.locator.handleFence(from, message)
 	case *wire.LookupReply:
@@ -227,4 +244,4 @@ func (l *linkHandler) HandleSuspicion(*node) { l.ticks.Next = l.links.GetTime() 
 
 func (*linkHandler) DescribeSelf(*node) wire.Load { return wire.Load{} }
 
-func (*linkHandler) AdmitRelay(_ *node, size int) int { return size }
+func (*linkHandler) AdmitRelay(_ *node, size, _ int) int { return size }

@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
@@ -44,6 +45,7 @@ func parseCreate(request *api.Request) (wire.Request, *completion.Options, *api.
 	}
 	operation, err := newOperation(wire.OperationCreate, request, sessionID)
 	operation.KeyIsNew = idField.IsNull()
+	operation.IsKeyReplaceable = !operation.KeyIsNew && strings.EqualFold(request.Header.Get("Tandem-Id-Replaceable"), "true")
 	operation.Input = input
 	return operation, options, err
 }
@@ -71,8 +73,7 @@ func readTurnFields(body *jsonbody.Object, inputName string, options *completion
 	options.ReadTokenLimit(body, "max_tokens")
 	options.ReadStop(body.GetField("stop"))
 	options.ReadSampling(body)
-	options.ReadTools(body.GetField("tools"))
-	options.ReadToolChoice(body)
+	options.ReadToolOptions(body)
 	options.ReadFormat(body.GetField("response_format"))
 	options.ReadEffort(body.GetField("reasoning_effort"))
 	stream := body.GetField("stream")

@@ -11,6 +11,7 @@ type status struct {
 	ID             string     `json:"id"`
 	Model          string     `json:"model,omitempty"`
 	State          string     `json:"state"`
+	Cell           string     `json:"cell"`
 	Epoch          uint64     `json:"epoch"`
 	Owner          string     `json:"owner"`
 	Buddies        []string   `json:"buddies"`
@@ -29,6 +30,7 @@ func newStatus(sessionID string, reply *wire.Reply, failure *api.Error) status {
 		ID:             sessionID,
 		Model:          reply.Status.Model,
 		State:          "idle",
+		Cell:           reply.Cell.String(),
 		Epoch:          reply.Record.Epoch,
 		Owner:          reply.Status.Owner,
 		Buddies:        append([]string{}, reply.Status.Buddies...),

@@ -21,7 +21,7 @@ type Renderer struct {
 	// templateError is the reason why the model accepts no messages.
 	templateError error
 	// These report what the template can render.
-	hasTools, hasFirstSystemMessage, hasLaterSystemMessages bool
+	hasTools, hasReasoning, hasFirstSystemMessage, hasLaterSystemMessages bool
 }
 
 // NewRenderer returns a renderer for the Jinja source of a chat template. If the
@@ -37,6 +37,7 @@ func NewRenderer(tokens *vocabulary.Vocabulary, source string, maxContextTokens 
 		return renderer
 	}
 	renderer.template = template{compiled: compiled, tokenizer: renderer.tokenizer}
+	renderer.hasReasoning = strings.Contains(source, vocabulary.ReasoningEnd)
 	renderer.probeTemplate()
 	return renderer
 }
@@ -90,6 +91,9 @@ func (r *Renderer) renderConversation(input engine.Input) (string, error) {
 	}
 	messages := make([]message, len(input.Messages))
 	for index, source := range input.Messages {
+		if r.hasReasoning {
+			source = extractReasoning(source)
+		}
 		source.Text = r.tokenizer.escapeText(source.Text)
 		if source.Role == engine.RoleDeveloper {
 			source.Role = engine.RoleSystem
@@ -97,6 +101,7 @@ func (r *Renderer) renderConversation(input engine.Input) (string, error) {
 		messages[index] = message(source)
 	}
 	parameters := input.Parameters
+	parameters.Tools = parameters.ListTemplateTools()
 	if !r.hasTools {
 		messages = inlineTools(messages, parameters.Tools, r.tokenizer.escapeText)
 		parameters.Tools = nil
@@ -109,6 +114,9 @@ func (r *Renderer) renderConversation(input engine.Input) (string, error) {
 	rendered, err := r.template.renderMessages(messages, parameters)
 	if err != nil {
 		return "", fmt.Errorf("the model's chat template rejects the messages: %w", err)
+	}
+	if r.hasReasoning && parameters.Reasoning == "none" {
+		rendered = closeReasoning(rendered)
 	}
 	return rendered, nil
 }

@@ -132,3 +132,41 @@ func TestRefusalNamesItsCause(t *testing.T) {
 		}
 	}
 }
+
+func TestTemplateCannotReadTheClock(t *testing.T) {
+	actual := tokens.Decode(renderInput(t, `{{ strftime_now('%-d %b %Y, %H:%M %Z') }}`, newToolInput("")))
+	if expected := "26 Jul 2024, 00:00 UTC"; actual != expected {
+		t.Errorf("text is %q, expected %q", actual, expected)
+	}
+}
+
+func TestReasoningInsideAnAnswerReachesTheTemplateAsReasoning(t *testing.T) {
+	const source = `{% for m in messages %}{% if m.role == 'user' %}{{ m.content }}{% else %}` +
+		`{% if loop.last %}<think>{{ m.reasoning_content }}</think>{% endif %}{{ m.content.split('</think>')[-1] }}{% endif %};{% endfor %}`
+	ids := renderInput(t, source, engine.Input{Messages: []engine.Message{
+		{Role: engine.RoleAssistant, Text: "<think>\nearlier\n</think>\n\na"},
+		{Role: engine.RoleUser, Text: "b</think>"},
+		{Role: engine.RoleAssistant, Text: "<think>\nlatest\n</think>\n\nc</think>"},
+	}})
+	if actual, expected := tokens.Decode(ids), "a;b</think>;<think>latest</think>c</think>;"; actual != expected {
+		t.Errorf("text is %q, expected %q", actual, expected)
+	}
+	if actual := tokens.Decode(listSpecialTokens(ids)); actual != "<think></think>" {
+		t.Errorf("special tokens are %q, expected only the template's", actual)
+	}
+}
+
+func TestEffortNoneEndsReasoningWithAnyTemplate(t *testing.T) {
+	input := newToolInput("")
+	input.Parameters.Reasoning = "none"
+	for source, expected := range map[string]string{
+		`A{% if enable_thinking is false %}<think></think>{% endif %}`: "A<think></think>",
+		`{# </think> #}A{{ '<think>\n' }}`:                             "A<think>\n\n</think>\n\n",
+		`{# </think> #}A`:                                              "A<think>\n\n</think>\n\n",
+		`A`:                                                            "A",
+	} {
+		if actual := tokens.Decode(renderInput(t, source, input)); actual != expected {
+			t.Errorf("%s: text is %q, expected %q", source, actual, expected)
+		}
+	}
+}

@@ -3,12 +3,22 @@ package prompt
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/ardanlabs/jinja"
+	"github.com/ncruces/go-strftime"
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/llama/orderedjson"
 )
+
+// templateDate stands in for the clock, so that a conversation has the same tokens on
+// every node and day. Llama 3's templates use this date when they have no clock.
+var templateDate = time.Date(2024, time.July, 26, 0, 0, 0, 0, time.UTC)
+
+func formatTemplateDate(arguments []jinja.Value, _ map[string]jinja.Value) (jinja.Value, error) {
+	return jinja.NewString(strftime.Format(arguments[0].AsString(), templateDate)), nil
+}
 
 // template executes Jinja source with the variables that transformers provides.
 type template struct {
@@ -35,6 +45,7 @@ func (t template) renderMessages(messages []message, parameters engine.Parameter
 		"messages":              jinja.NewList(messageValues),
 		"tools":                 jinja.None(),
 		"add_generation_prompt": jinja.NewBool(true),
+		"strftime_now":          jinja.NewCallable("strftime_now", formatTemplateDate),
 		"bos_token":             jinja.NewString(tokens.GetText(tokens.BeginID)),
 		"eos_token":             jinja.NewString(tokens.GetText(tokens.EndID)),
 	}

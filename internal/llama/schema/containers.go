@@ -9,6 +9,20 @@ import (
 // maxPropertyCount limits one object, since matching optional properties is quadratic.
 const maxPropertyCount = 1000
 
+// getPropertySchema returns nil if schema does not restrict the property name.
+func (c *compiler) getPropertySchema(schema object, name string) any {
+	if properties := getKeyword[object](c, schema, "properties"); properties.Has(name) {
+		return properties.Values[name]
+	}
+	return schema.Values["additionalProperties"]
+}
+
+// isMap reports whether the grammar lets the model choose the names of the properties.
+func (c *compiler) isMap(schema object) bool {
+	nameCount := len(getKeyword[object](c, schema, "properties").Keys) + len(getKeyword[[]any](c, schema, "required"))
+	return nameCount == 0 && (schema.Values["additionalProperties"] != nil || !schema.Has("properties"))
+}
+
 func (c *compiler) compileObject(schema object) expression {
 	additional := schema.Values["additionalProperties"]
 	properties := getKeyword[object](c, schema, "properties").CopyWithout()
@@ -27,8 +41,7 @@ func (c *compiler) compileObject(schema object) expression {
 		c.setError("an object has %d properties, and the limit is %d", len(properties.Keys), maxPropertyCount)
 		return grammar.Nothing
 	}
-	isMap := len(properties.Keys) == 0 && (additional != nil || !schema.Has("properties"))
-	if isMap {
+	if c.isMap(schema) {
 		name := c.compileSchema(c.mergeSchemas(newSchema("type", "string"), schema.Values["propertyNames"]))
 		return c.enclosed("{", c.list(c.Sequence(name, c.colon, c.compileSchema(additional))), "}")
 	}
@@ -37,6 +50,9 @@ func (c *compiler) compileObject(schema object) expression {
 	atStart, afterProperty := grammar.Empty, grammar.Empty
 	for _, name := range slices.Backward(properties.Keys) {
 		fromName := c.Sequence(c.compileLiteral(name), c.colon, c.compileSchema(properties.Values[name]), afterProperty)
+		if !c.isValid(name, schema.Values["propertyNames"]) {
+			fromName = grammar.Nothing
+		}
 		if isRequired[name] {
 			atStart, afterProperty = grammar.Nothing, grammar.Nothing
 		}
@@ -46,19 +62,20 @@ func (c *compiler) compileObject(schema object) expression {
 	return c.enclosed("{", atStart, "}")
 }
 
+// getItemSchema returns nil if schema does not restrict the item at index.
+func (c *compiler) getItemSchema(schema object, index int) any {
+	if prefix := getKeyword[[]any](c, schema, "prefixItems"); index < len(prefix) {
+		return prefix[index]
+	}
+	return schema.Values["items"]
+}
+
 func (c *compiler) compileArray(schema object) expression {
 	minCount := c.getCount(schema, "minItems", 0)
 	maxCount := c.getCount(schema, "maxItems", grammar.Unbounded)
-	itemSchema := schema.Values["items"]
-	prefixSchemas := getKeyword[[]any](c, schema, "prefixItems")
-	if tuple, isTuple := itemSchema.([]any); isTuple {
-		// This is how drafts before 2020 spell prefixItems.
-		prefixSchemas = tuple
-		itemSchema = false
-	}
-	item := c.compileSchema(itemSchema)
+	item := c.compileSchema(schema.Values["items"])
 	var prefix []expression
-	for _, prefixSchema := range prefixSchemas {
+	for _, prefixSchema := range getKeyword[[]any](c, schema, "prefixItems") {
 		prefix = append(prefix, c.compileSchema(prefixSchema))
 	}
 	prefix = append(prefix, item)

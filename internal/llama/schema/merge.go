@@ -6,31 +6,6 @@ import (
 	"slices"
 )
 
-var enforcedKeywords = []string{
-	"$ref", "allOf", "anyOf", "oneOf", "const", "enum", "type",
-	"properties", "required", "additionalProperties", "propertyNames",
-	"items", "prefixItems", "minItems", "maxItems", "minLength", "maxLength", "pattern", "format",
-	"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum", "multipleOf",
-}
-
-// getConstraints returns a new object with the keywords of a schema that restrict values.
-func (c *compiler) getConstraints(value any) object {
-	if value == false {
-		return newSchema("enum", []any{})
-	}
-	schema, isObject := value.(object)
-	if !isObject && value != nil && value != true {
-		c.setError("%.80s is not a schema", encodeValue(value))
-	}
-	var result object
-	for _, keyword := range schema.Keys {
-		if slices.Contains(enforcedKeywords, keyword) || slices.Contains(unenforceableKeywords, keyword) {
-			result.Set(keyword, schema.Values[keyword])
-		}
-	}
-	return result
-}
-
 // mergeSchemas returns a schema for the values that satisfy both first and other.
 func (c *compiler) mergeSchemas(first object, other any) object {
 	c.subschemaCount++
@@ -53,28 +28,84 @@ func (c *compiler) mergeSchemas(first object, other any) object {
 			// compileSchema resolves the first $ref before it comes to allOf.
 			result.Set("allOf", slices.Concat(getKeyword[[]any](c, result, "allOf"), []any{newSchema(keyword, value)}))
 		case keyword == "properties":
-			result.Set(keyword, mergeProperties(getKeyword[object](c, first, keyword), getKeyword[object](c, second, keyword)))
+			// These are merged below, since they also depend on additionalProperties.
+		case keyword == "additionalProperties" || keyword == "propertyNames" || keyword == "items":
+			result.Set(keyword, intersectSchemas(first.Values[keyword], value))
+		case keyword == "enum":
+			isExcluded := func(value any) bool { return !c.isValid(value, newSchema(keyword, first.Values[keyword])) }
+			result.Set(keyword, slices.DeleteFunc(slices.Clone(getKeyword[[]any](c, second, keyword)), isExcluded))
 		case keyword == "type":
 			result.Set(keyword, intersectTypes(c.getTypes(first), c.getTypes(second)))
 		default:
 			c.reportUnenforceable(fmt.Sprintf("two different values of %q at once", keyword))
 		}
 	}
+	if result.Has("properties") {
+		result.Set("properties", c.mergeProperties(first, second))
+	}
 	return result
 }
 
-func mergeProperties(first, second object) object {
-	result := first.CopyWithout()
-	for _, name := range second.Keys {
-		result.Set(name, newSchema("allOf", []any{first.Values[name], second.Values[name]}))
+func (c *compiler) mergeProperties(first, second object) object {
+	var result object
+	for _, schema := range []object{first, second} {
+		for _, name := range getKeyword[object](c, schema, "properties").Keys {
+			result.Set(name, intersectSchemas(c.getPropertySchema(first, name), c.getPropertySchema(second, name)))
+		}
 	}
 	return result
+}
+
+// intersectSchemas accepts nil for an absent subschema.
+func intersectSchemas(first, second any) any {
+	switch {
+	case first == nil:
+		return second
+	case second == nil:
+		return first
+	default:
+		return newSchema("allOf", []any{first, second})
+	}
+}
+
+func (c *compiler) mergeAllOf(schema object) object {
+	merged := schema.CopyWithout("allOf")
+	for _, part := range getKeyword[[]any](c, schema, "allOf") {
+		merged = c.mergeSchemas(merged, part)
+	}
+	return merged
+}
+
+// inlineSchemas returns an equivalent of schema without $ref and allOf.
+func (c *compiler) inlineSchemas(schema object) object {
+	c.depth++
+	defer func() { c.depth-- }()
+	switch {
+	case !c.isWithinLimits():
+		return object{}
+	case schema.Has("$ref"):
+		return c.inlineSchemas(c.mergeSchemas(schema.CopyWithout("$ref"), c.resolveReference(getKeyword[string](c, schema, "$ref"))))
+	case schema.Has("allOf"):
+		return c.inlineSchemas(c.mergeAllOf(schema))
+	default:
+		return schema
+	}
+}
+
+// listOptions returns each option of the union keyword, merged with the other keywords.
+func (c *compiler) listOptions(schema object, keyword string) []object {
+	var options []object
+	for _, option := range getKeyword[[]any](c, schema, keyword) {
+		options = append(options, c.mergeSchemas(schema.CopyWithout(keyword), option))
+	}
+	return options
+}
+
+func includesType(types []any, name any) bool {
+	return slices.Contains(types, name) || name == "integer" && slices.Contains(types, "number")
 }
 
 func intersectTypes(first, second []any) []any {
-	includes := func(types []any, name any) bool {
-		return slices.Contains(types, name) || name == "integer" && slices.Contains(types, "number")
-	}
 	names := []any{"object", "array", "string", "number", "integer", "boolean", "null"}
-	return slices.DeleteFunc(names, func(name any) bool { return !includes(first, name) || !includes(second, name) })
+	return slices.DeleteFunc(names, func(name any) bool { return !includesType(first, name) || !includesType(second, name) })
 }

@@ -8,9 +8,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/caldera-inference/tandem/internal/llama/grammar"
@@ -22,12 +20,8 @@ const (
 	maxDepth           = 128
 	maxSubschemaCount  = 20_000
 	maxExpressionCount = 500_000
+	maxComparisonCount = 500_000
 )
-
-var unenforceableKeywords = []string{
-	"not", "if", "contains", "uniqueItems", "patternProperties", "minProperties", "maxProperties",
-	"dependencies", "dependentRequired", "dependentSchemas", "$dynamicRef",
-}
 
 type (
 	expression = grammar.Expression
@@ -36,7 +30,8 @@ type (
 
 // Options modify Compile.
 type Options struct {
-	// IsStrict makes a keyword that a grammar cannot enforce an error. Otherwise it is ignored.
+	// IsStrict makes a keyword that a grammar cannot enforce an error. Otherwise it is
+	// ignored, and so is a schema that no value satisfies.
 	IsStrict bool
 	// RequiresObject restricts the document to an object.
 	RequiresObject bool
@@ -48,12 +43,16 @@ type compiler struct {
 	root     any
 	// references holds the compiled target of each $ref.
 	references map[string]expression
+	// alternatives holds the result of listAlternatives for each $ref.
+	alternatives map[string][]object
 	// openReferences holds the valueDepth of each $ref whose target is being compiled.
 	openReferences map[string]int
 	// depth counts the enclosing subschemas, and valueDepth the objects and arrays.
 	depth, valueDepth int
 	subschemaCount    int
-	err               error
+	// comparisonCount counts the calls of isValid and excludesAlternative.
+	comparisonCount int
+	err             error
 }
 
 // Compile adds the documents of the encoded schema to rules.
@@ -62,11 +61,21 @@ func Compile(rules *grammar.Grammar, encoded []byte, options Options) (grammar.E
 	if err != nil {
 		return grammar.Nothing, err
 	}
-	c := compiler{syntax: newSyntax(rules), isStrict: options.IsStrict, root: root, references: map[string]expression{}, openReferences: map[string]int{}}
-	if options.RequiresObject {
-		root = c.mergeSchemas(newSchema("type", "object"), root)
+	c := compiler{
+		syntax: newSyntax(rules), isStrict: options.IsStrict, root: root,
+		references: map[string]expression{}, alternatives: map[string][]object{}, openReferences: map[string]int{},
 	}
-	result := c.compileSchema(root)
+	if hasRebasedReference(root, true, false) {
+		c.reportUnenforceable(`a "$ref" in a subschema with its own "$id"`)
+	}
+	var anyDocument object
+	if options.RequiresObject {
+		anyDocument = newSchema("type", "object")
+	}
+	result := c.compileSchema(c.mergeSchemas(anyDocument, root))
+	if result == grammar.Nothing && !c.isStrict {
+		result = c.compileSchema(anyDocument)
+	}
 	if result == grammar.Nothing {
 		c.setError("no value satisfies the schema")
 	}
@@ -96,6 +105,9 @@ func (c *compiler) reportUnenforceable(description string) {
 func (c *compiler) isWithinLimits() bool {
 	if c.depth > maxDepth || c.subschemaCount > maxSubschemaCount || c.Len() > maxExpressionCount {
 		c.setError("the schema is too large: the limits are %d levels, %d subschemas and %d grammar nodes", maxDepth, maxSubschemaCount, maxExpressionCount)
+	}
+	if c.comparisonCount > maxComparisonCount {
+		c.setError(`the schema is too large: its "oneOf" and "enum" need more than %d comparisons`, maxComparisonCount)
 	}
 	return c.err == nil
 }
@@ -140,47 +152,36 @@ func (c *compiler) compileSchema(value any) expression {
 	case schema.Has("$ref"):
 		return c.compileReference(getKeyword[string](c, schema, "$ref"), schema.CopyWithout("$ref"))
 	case schema.Has("allOf"):
-		merged := schema.CopyWithout("allOf")
-		for _, part := range getKeyword[[]any](c, schema, "allOf") {
-			merged = c.mergeSchemas(merged, part)
-		}
-		return c.compileSchema(merged)
+		return c.compileSchema(c.mergeAllOf(schema))
 	case schema.Has("anyOf"):
-		return c.compileUnion(schema, "anyOf")
+		return c.compileUnion(c.listOptions(schema, "anyOf"))
+	case hasValues(schema):
+		return c.compileValues(schema)
 	case schema.Has("oneOf"):
-		return c.compileUnion(schema, "oneOf")
-	case schema.Has("const"):
-		return c.compileValues([]any{schema.Values["const"]}, c.getTypes(schema))
-	case schema.Has("enum"):
-		return c.compileValues(getKeyword[[]any](c, schema, "enum"), c.getTypes(schema))
-	}
-	for _, keyword := range unenforceableKeywords {
-		if schema.Has(keyword) && schema.Values[keyword] != false {
-			c.reportUnenforceable(strconv.Quote(keyword))
-		}
+		options := c.listOptions(schema, "oneOf")
+		c.checkExclusive(options)
+		return c.compileUnion(options)
 	}
 	var options []expression
-	for _, name := range c.getTypes(schema) {
+	for _, name := range c.getGeneratedTypes(schema) {
+		c.checkEnforceable(schema, name)
 		options = append(options, c.compileType(schema, name))
 	}
 	return c.Choice(options...)
 }
 
-func (c *compiler) compileUnion(schema object, keyword string) expression {
+func (c *compiler) compileUnion(schemas []object) expression {
 	var options []expression
-	for _, option := range getKeyword[[]any](c, schema, keyword) {
-		options = append(options, c.compileSchema(c.mergeSchemas(schema.CopyWithout(keyword), option)))
+	for _, schema := range schemas {
+		options = append(options, c.compileSchema(schema))
 	}
 	return c.Choice(options...)
 }
 
-// compileValues matches those of values that have one of types.
-func (c *compiler) compileValues(values, types []any) expression {
+func (c *compiler) compileValues(schema object) expression {
 	var options []expression
-	for _, value := range values {
-		if len(intersectTypes([]any{getTypeName(value)}, types)) > 0 {
-			options = append(options, c.compileLiteral(value))
-		}
+	for _, value := range c.listValues(schema) {
+		options = append(options, c.compileLiteral(value))
 	}
 	return c.Choice(options...)
 }
@@ -214,7 +215,7 @@ func getTypeName(value any) string {
 	}
 }
 
-// getTypes returns the declared types, or else those that the keywords suggest.
+// getTypes returns the types that schema permits.
 func (c *compiler) getTypes(schema object) []any {
 	name, isSingle := schema.Values["type"].(string)
 	switch {
@@ -222,13 +223,21 @@ func (c *compiler) getTypes(schema object) []any {
 		return []any{name}
 	case schema.Has("type"):
 		return getKeyword[[]any](c, schema, "type")
+	default:
+		return []any{"object", "array", "string", "number", "boolean", "null"}
+	}
+}
+
+// getGeneratedTypes returns the declared types, or else those that the keywords suggest.
+func (c *compiler) getGeneratedTypes(schema object) []any {
+	switch {
+	case schema.Has("type"):
 	case slices.ContainsFunc([]string{"properties", "required", "additionalProperties"}, schema.Has):
 		return []any{"object"}
 	case schema.Has("items") || schema.Has("prefixItems"):
 		return []any{"array"}
-	default:
-		return []any{"object", "array", "string", "number", "boolean", "null"}
 	}
+	return c.getTypes(schema)
 }
 
 func (c *compiler) compileType(schema object, name any) expression {
@@ -251,50 +260,4 @@ func (c *compiler) compileType(schema object, name any) expression {
 		c.reportUnenforceable(fmt.Sprintf("the unknown type %.80s", encodeValue(name)))
 		return c.anyValue
 	}
-}
-
-func (c *compiler) compileReference(reference string, siblings object) expression {
-	if len(siblings.Keys) > 0 {
-		return c.compileSchema(c.mergeSchemas(siblings, c.resolveReference(reference)))
-	}
-	if _, isKnown := c.references[reference]; !isKnown {
-		// Recursive uses get this placeholder.
-		c.references[reference] = c.Lazy(func() expression { return c.references[reference] })
-		c.openReferences[reference] = c.valueDepth
-		c.references[reference] = c.compileSchema(c.resolveReference(reference))
-		delete(c.openReferences, reference)
-	}
-	if depth, isOpen := c.openReferences[reference]; isOpen && depth == c.valueDepth {
-		// A cycle that enters no object or array adds no value.
-		return grammar.Nothing
-	}
-	return c.references[reference]
-}
-
-var pointerUnescaper = strings.NewReplacer("~1", "/", "~0", "~")
-
-func (c *compiler) resolveReference(reference string) any {
-	pointer, err := url.PathUnescape(reference)
-	segments := strings.Split(pointer, "/")
-	target := c.root
-	for _, segment := range segments[1:] {
-		target = getChild(target, pointerUnescaper.Replace(segment))
-	}
-	if err != nil || segments[0] != "#" || target == nil {
-		c.reportUnenforceable(fmt.Sprintf("the $ref %q, which names no part of the schema", reference))
-		return true
-	}
-	return target
-}
-
-func getChild(parent any, name string) any {
-	if items, isArray := parent.([]any); isArray {
-		index, err := strconv.Atoi(name)
-		if err != nil || index < 0 || index >= len(items) {
-			return nil
-		}
-		return items[index]
-	}
-	members, _ := parent.(object)
-	return members.Values[name]
 }

@@ -15,24 +15,32 @@ import (
 var examples = map[string][]string{
 	`{}`:                {`[1.5e-3, {"a": null}]`, `"é\n\"🙂"`},
 	`{"type":"object"}`: {`{}`, "{\n  \"a\": [true]\n}"},
-	`{"type":"integer","minimum":-17,"maximum":1203}`:                             {"-17", "0", "99", "1203"},
-	`{"type":"integer","minimum":100,"maximum":100}`:                              {"100"},
-	`{"type":"integer","multipleOf":1.5,"exclusiveMaximum":0}`:                    {"-3", "-300"},
-	`{"type":"number","exclusiveMinimum":0,"exclusiveMaximum":1}`:                 {"0.001", "0.999"},
-	`{"type":"number","minimum":-2.5,"maximum":1e300,"multipleOf":0.25}`:          {"-2.5", "1234.75", "3"},
-	`{"type":["string","null"],"minLength":2,"maxLength":3}`:                      {"null", `"漢字"`, `"a\tb"`},
-	`{"type":"string","pattern":"^[A-Z]{2}-\\d+(\\.[^a-z])?$"}`:                   {`"AB-12"`, `"AB-1.\""`},
-	`{"type":"string","pattern":"^#[a-f]+$","minLength":3,"maxLength":5}`:         {`"#ab"`, `"#abcd"`},
-	`{"type":"string","pattern":"^sk_","minLength":5,"maxLength":6}`:              {`"sk_ab"`},
-	`{"type":"string","pattern":"@"}`:                                             {`"a@b"`},
-	`{"type":"string","format":"date-time"}`:                                      {`"2024-02-29T12:00:00Z"`},
-	`{"type":"string","format":"email"}`:                                          {`"a.b@example.org"`},
-	`{"type":"string","format":"uri"}`:                                            {`"https://example.org/a?b=1"`},
-	`{"type":"string","format":"duration"}`:                                       {`"PT1H30M"`},
-	`{"type":"string","format":"ipv4"}`:                                           {`"192.0.2.255"`},
-	`{"type":"string","enum":["<a>",1,null]}`:                                     {`"<a>"`},
-	`{"enum":[1.5,2,{"a":[]}]}`:                                                   {"1.5", "2", `{"a":[]}`},
-	`{"items":{"type":"boolean"},"minItems":2,"maxItems":3}`:                      {"[true, false]", "[true,true,true]"},
+	`{"type":"integer","minimum":-17,"maximum":1203}`:                                                   {"-17", "0", "99", "1203"},
+	`{"type":"integer","minimum":100,"maximum":100}`:                                                    {"100"},
+	`{"type":"integer","multipleOf":1.5,"exclusiveMaximum":0}`:                                          {"-3", "-300"},
+	`{"type":"number","exclusiveMinimum":0,"exclusiveMaximum":1}`:                                       {"0.001", "0.999"},
+	`{"type":"number","minimum":-2.5,"maximum":1e300,"multipleOf":0.25}`:                                {"-2.5", "1234.75", "3"},
+	`{"type":["string","null"],"minLength":2,"maxLength":3}`:                                            {"null", `"漢字"`, `"a\tb"`},
+	`{"type":"string","pattern":"^[A-Z]{2}-\\d+(\\.[^a-z])?$"}`:                                         {`"AB-12"`, `"AB-1.\""`},
+	`{"type":"string","pattern":"^#[a-f]+$","minLength":3,"maxLength":5}`:                               {`"#ab"`, `"#abcd"`},
+	`{"type":"string","pattern":"^sk_","minLength":5,"maxLength":6}`:                                    {`"sk_ab"`},
+	`{"type":"string","pattern":"@"}`:                                                                   {`"a@b"`},
+	`{"type":"string","format":"date-time"}`:                                                            {`"2024-02-29T12:00:00Z"`},
+	`{"type":"string","format":"email"}`:                                                                {`"a.b@example.org"`},
+	`{"type":"string","format":"uri"}`:                                                                  {`"https://example.org/a?b=1"`},
+	`{"type":"string","format":"duration"}`:                                                             {`"PT1H30M"`},
+	`{"type":"string","format":"ipv4"}`:                                                                 {`"192.0.2.255"`},
+	`{"type":"string","enum":["<a>",1,null]}`:                                                           {`"<a>"`},
+	`{"enum":[1.5,2,{"a":[]}]}`:                                                                         {"1.5", "2", `{"a":[]}`},
+	`{"items":{"type":"boolean"},"minItems":2,"maxItems":3}`:                                            {"[true, false]", "[true,true,true]"},
+	`{"enum":[1,5,"a","abc"],"minimum":2,"minLength":2}`:                                                {"5", `"abc"`},
+	`{"allOf":[{"properties":{"a":{"const":1}}}],"required":["b"],"unevaluatedProperties":{"const":2}}`: {`{"a":1,"b":2}`},
+	`{"prefixItems":[{"const":1}],"unevaluatedItems":false}`:                                            {"[1]"},
+	`{"oneOf":[{"type":"null"},{"type":"integer","maximum":0},{"type":"number","exclusiveMinimum":0}]}`: {"null", "0", "0.5"},
+	`{"type":"object","oneOf":[{"required":["a"]},{"required":["b"]}]}`:                                 {`{"a":1}`, `{"b":1}`},
+	`{"oneOf":[{"type":"null"},{"type":"object","properties":{"of":{"$ref":"#"},"op":{"const":"+"}},"required":["of","op"]},` +
+		`{"type":"object","properties":{"of":{"$ref":"#"},"op":{"enum":["-"]}},"required":["of","op"]}]}`: {`{"of":{"of":null,"op":"-"},"op":"+"}`},
+	`{"type":"string","uniqueItems":true}`:                                        {`"a"`},
 	`{"type":"array","maxItems":0}`:                                               {"[]"},
 	`{"prefixItems":[{"const":1},{"type":"null"}],"items":false,"minItems":1}`:    {"[1]", "[1,null]"},
 	`{"additionalProperties":{"type":"integer"},"propertyNames":{"maxLength":1}}`: {`{"a":1,"b":2}`},
@@ -44,10 +52,12 @@ var examples = map[string][]string{
 	`{"properties":{"a":{"const":1},"b":{"const":2}},"anyOf":[{"required":["a"]},{"required":["b"]}]}`: {`{"a":1}`, `{"b":2}`},
 }
 
+const maxDocumentBytes = 2000
+
 // generateDocument follows random allowed bytes, and prefers those that close a value.
-func generateDocument(t *testing.T, rules *grammar.Grammar, rest grammar.Expression, random *rand.Rand) string {
-	document := ""
-	for {
+// It stops after maxDocumentBytes, because a recursive schema may have no finite document.
+func generateDocument(t *testing.T, rules *grammar.Grammar, rest grammar.Expression, random *rand.Rand) (document string, isComplete bool) {
+	for len(document) < maxDocumentBytes {
 		var allowed []string
 		for value := range 256 {
 			text := string([]byte{byte(value)})
@@ -61,7 +71,7 @@ func generateDocument(t *testing.T, rules *grammar.Grammar, rest grammar.Express
 			}
 		}
 		if rules.MatchesEmpty(rest) && (len(allowed) == 0 || random.IntN(4) == 0) {
-			return document
+			return document, true
 		}
 		if len(allowed) == 0 {
 			t.Fatalf("nothing may follow the incomplete %q", document)
@@ -70,6 +80,7 @@ func generateDocument(t *testing.T, rules *grammar.Grammar, rest grammar.Express
 		document += text
 		rest = rules.Consume(rest, text)
 	}
+	return document, false
 }
 
 func decodeDocument(t *testing.T, text string) any {
@@ -92,20 +103,33 @@ func TestGrammarAgreesWithValidator(t *testing.T) {
 				t.Errorf("the grammar of %s lacks %s", source, document)
 			}
 		}
-		compiler := jsonschema.NewCompiler()
-		compiler.AssertFormat()
-		if err := compiler.AddResource("schema", decodeDocument(t, source)); err != nil {
-			t.Fatal(err)
-		}
-		validator := compiler.MustCompile("schema")
-		random := rand.New(rand.NewPCG(1, 1))
-		for range 60 {
-			document := generateDocument(t, rules, root, random)
-			if err := validator.Validate(decodeDocument(t, document)); err != nil {
-				t.Fatalf("the grammar of %s has %s: %v", source, document, err)
-			}
+		if count := checkDocuments(t, source, rules, root, 60); count > 0 {
+			t.Errorf("%d documents of %s are incomplete after %d bytes", count, source, maxDocumentBytes)
 		}
 	}
+}
+
+// checkDocuments validates documentCount random matches of root against the schema source, except
+// for those that are incomplete after maxDocumentBytes.
+func checkDocuments(t *testing.T, source string, rules *grammar.Grammar, root grammar.Expression, documentCount int) (incompleteCount int) {
+	compiler := jsonschema.NewCompiler()
+	compiler.AssertFormat()
+	if err := compiler.AddResource("schema", decodeDocument(t, source)); err != nil {
+		t.Fatal(err)
+	}
+	validator := compiler.MustCompile("schema")
+	random := rand.New(rand.NewPCG(1, uint64(len(source))))
+	for range documentCount {
+		document, isComplete := generateDocument(t, rules, root, random)
+		if !isComplete {
+			incompleteCount++
+			continue
+		}
+		if err := validator.Validate(decodeDocument(t, document)); err != nil {
+			t.Fatalf("the grammar of %s has %s: %v", source, document, err)
+		}
+	}
+	return incompleteCount
 }
 
 func TestUnenforceableKeywordIsAnErrorOnlyIfStrict(t *testing.T) {
@@ -114,6 +138,9 @@ func TestUnenforceableKeywordIsAnErrorOnlyIfStrict(t *testing.T) {
 		`{"type":"string","pattern":"^(?!a).$"}`:         "pattern",
 		`{"prefixItems":[{}],"allOf":[{"items":false}]}`: "prefixItems",
 		`{"$ref":"#/missing"}`:                           "#/missing",
+		`{"oneOf":[{"type":"integer"},{"minimum":2}]}`:   "oneOf",
+		`{"anyOf":[{}],"unevaluatedItems":false}`:        "unevaluatedItems",
+		`{"items":{"$id":"a","items":{"$ref":"#"}}}`:     "$id",
 		`{"type":"float"}`:                               "float",
 	} {
 		_, err := Compile(grammar.New(), []byte(source), Options{IsStrict: true})
@@ -122,6 +149,16 @@ func TestUnenforceableKeywordIsAnErrorOnlyIfStrict(t *testing.T) {
 		}
 		if _, err := Compile(grammar.New(), []byte(source), Options{}); err != nil {
 			t.Errorf("%s without IsStrict: %v", source, err)
+		}
+	}
+}
+
+func TestPatternsUseECMAScriptWhiteSpace(t *testing.T) {
+	rules := grammar.New()
+	root, err := Compile(rules, []byte(`{"type":"string","pattern":"^\\S.$"}`), Options{IsStrict: true})
+	for text, expected := range map[string]bool{"é漢": true, "\u00a0a": false, "a\u2028": false} {
+		if actual := rules.MatchesEmpty(rules.Consume(root, `"`+text+`"`)); err != nil || actual != expected {
+			t.Errorf("the match of %q is %t with error %v, expected %t", text, actual, err, expected)
 		}
 	}
 }

@@ -58,18 +58,23 @@ func (c *compiler) compileString(schema object) expression {
 	return c.quoted(c.Repeat(c.character, minLength, maxLength))
 }
 
+// translatePattern converts ECMAScript's syntax to that of package regexp.
+func translatePattern(source string) string {
+	return unicodeEscape.ReplaceAllString(source, `\x{$1}`)
+}
+
 // parsePattern returns a pattern for whole strings that contain a match of source
 // and have a permitted length.
 func parsePattern(source string, minLength, maxLength int) (*pattern, error) {
 	if len(source) > maxPatternSize {
 		return nil, fmt.Errorf("it exceeds %d bytes", maxPatternSize)
 	}
-	parsed, err := regexpsyntax.Parse(unicodeEscape.ReplaceAllString(source, `\x{$1}`), regexpsyntax.Perl)
+	parsed, err := regexpsyntax.Parse(translatePattern(source), regexpsyntax.Perl)
 	if err != nil {
 		return nil, err
 	}
-	if containsOperator(parsed, regexpsyntax.OpWordBoundary) || containsOperator(parsed, regexpsyntax.OpNoWordBoundary) {
-		return nil, fmt.Errorf(`it has \b or \B`)
+	if hasInnerAssertion(parsed, true, true) {
+		return nil, fmt.Errorf(`it has \b or \B, or ^ or $ between other parts`)
 	}
 	parts := []*pattern{parsed}
 	if parsed.Op == regexpsyntax.OpConcat {
@@ -86,6 +91,29 @@ func parsePattern(source string, minLength, maxLength int) (*pattern, error) {
 		}
 	}
 	return nil, fmt.Errorf("it must itself keep the length within minLength %d and maxLength %d", minLength, maxLength)
+}
+
+// hasInnerAssertion reports whether parsed has an assertion that its position does not
+// satisfy. isFirst and isLast state that nothing can precede and follow parsed.
+func hasInnerAssertion(parsed *pattern, isFirst, isLast bool) bool {
+	switch parsed.Op {
+	case regexpsyntax.OpBeginText:
+		return !isFirst
+	case regexpsyntax.OpEndText:
+		return !isLast
+	case regexpsyntax.OpBeginLine, regexpsyntax.OpEndLine, regexpsyntax.OpWordBoundary, regexpsyntax.OpNoWordBoundary:
+		return true
+	}
+	if _, maxCount := getRepeatCounts(parsed); maxCount > 1 {
+		isFirst, isLast = false, false
+	}
+	isChoice := parsed.Op == regexpsyntax.OpAlternate
+	for index, part := range parsed.Sub {
+		if hasInnerAssertion(part, isFirst && (isChoice || index == 0), isLast && (isChoice || index == len(parsed.Sub)-1)) {
+			return true
+		}
+	}
+	return false
 }
 
 func getPadding(parsed *pattern, anchor regexpsyntax.Op) []*pattern {
@@ -177,13 +205,17 @@ func (s *syntax) compilePattern(parsed *pattern) expression {
 		return s.Sequence(parts...)
 	case regexpsyntax.OpCharClass:
 		for bounds := range slices.Chunk(parsed.Rune, 2) {
-			parts = append(parts, s.characterRange(bounds[0], bounds[1]))
+			if parsed.Rune[len(parsed.Rune)-1] == utf8.MaxRune {
+				parts = append(parts, s.rangeWithoutSpaces(bounds[0], bounds[1]))
+			} else {
+				parts = append(parts, s.characterRange(bounds[0], bounds[1]))
+			}
 		}
 		return s.Choice(parts...)
 	case regexpsyntax.OpAnyChar:
 		return s.character
 	case regexpsyntax.OpAnyCharNotNL:
-		return s.characterRange(' ', utf8.MaxRune)
+		return s.rangeWithoutSpaces(' ', utf8.MaxRune)
 	case regexpsyntax.OpAlternate, regexpsyntax.OpNoMatch:
 		return s.Choice(parts...)
 	default:
@@ -191,4 +223,17 @@ func (s *syntax) compilePattern(parsed *pattern) expression {
 		minCount, maxCount := getRepeatCounts(parsed)
 		return s.Repeat(s.Sequence(parts...), minCount, maxCount)
 	}
+}
+
+// rangeWithoutSpaces is characterRange for a negated class. It omits the characters that
+// are white space or line breaks in ECMAScript, but not in package regexp.
+func (s *syntax) rangeWithoutSpaces(low, high rune) expression {
+	var options []expression
+	for _, space := range "\v\u00a0\u1680\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2007\u2008\u2009\u200a\u2028\u2029\u202f\u205f\u3000\ufeff" {
+		if low <= space && space <= high {
+			options = append(options, s.characterRange(low, space-1))
+			low = space + 1
+		}
+	}
+	return s.Choice(append(options, s.characterRange(low, high))...)
 }

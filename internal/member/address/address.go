@@ -5,6 +5,7 @@ package address
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net"
 	"net/url"
 	"regexp"
@@ -30,6 +31,23 @@ func Normalize(text, defaultPort string) (string, error) {
 		}
 	}
 	return "", fmt.Errorf("address %q must have the form HOST:PORT", text)
+}
+
+// AddToPort returns the address text with offset added to its port. Port 0 stays 0.
+func AddToPort(text string, offset uint16) (string, error) {
+	hostPort, err := Normalize(text, "")
+	if err != nil {
+		return "", err
+	}
+	host, portText, _ := net.SplitHostPort(hostPort) // validated above
+	port, _ := strconv.Atoi(portText)
+	if port > 0 {
+		port += int(offset)
+	}
+	if port > math.MaxUint16 {
+		return "", fmt.Errorf("the port of %s plus %d exceeds %d", hostPort, offset, math.MaxUint16)
+	}
+	return net.JoinHostPort(host, strconv.Itoa(port)), nil
 }
 
 // GetHost returns the host of address, which may lack the port.

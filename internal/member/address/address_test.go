@@ -33,6 +33,16 @@ func TestNormalize(t *testing.T) {
 	}
 }
 
+func TestAddToPort(t *testing.T) {
+	for text, expected := range map[string]string{
+		"10.0.0.1:2379": "10.0.0.1:2389", "https://[::1]:1/": "[::1]:11", ":65525": ":65535", "etcd:0": "etcd:0", "etcd:65526": "", "etcd": "",
+	} {
+		if actual, err := AddToPort(text, 10); actual != expected || (err != nil) != (expected == "") {
+			t.Errorf("AddToPort(%q, 10) = %q, %v; expected %q", text, actual, err, expected)
+		}
+	}
+}
+
 func TestIsLoopback(t *testing.T) {
 	for text, expected := range map[string]bool{
 		"127.0.0.1:1": true, "127.1.2.3": true, "[::1]:1": true, "LocalHost:1": true,

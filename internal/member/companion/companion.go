@@ -21,7 +21,7 @@ import (
 const restartDelay = 100 * time.Millisecond
 
 // Start keeps a companion of this process running until stop is called. It does
-// nothing on platforms other than Linux on amd64 and arm64.
+// nothing on platforms other than Linux on amd64.
 func Start(logger *slog.Logger) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var supervisor sync.WaitGroup

@@ -152,3 +152,8 @@ func (d *Driver) runTimer() {
 		}
 	}
 }
+
+// GetWallTime returns the time at which the Driver's clock reads instant.
+func (d *Driver) GetWallTime(instant clock.Monotonic) time.Time {
+	return d.startTime.Add(instant.Sub(startInstant))
+}

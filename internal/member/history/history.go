@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/caldera-inference/tandem/internal/member/tenant"
 )
 
 const (
@@ -14,6 +16,8 @@ const (
 	Window = 10 * time.Minute
 	// Resolution is the length of the interval that one summary covers.
 	Resolution = 5 * time.Second
+	// tenantResolution replaces Resolution for the summaries of each tenant.
+	tenantResolution = time.Minute
 	// maxEventCount limits the single events of each kind, so that a burst of one
 	// kind cannot evict another.
 	maxEventCount = 32768
@@ -21,41 +25,16 @@ const (
 	retainedEventCount = 1024
 )
 
-// Kind is the type of an Event.
-type Kind string
-
-// The event kinds.
-const (
-	Failure  Kind = "failure"  // a session's final error
-	Refusal  Kind = "refusal"  // a request that a gateway answered with 503
-	Failover Kind = "failover" // a reconfiguration after a fault
-	Pause    Kind = "pause"    // the gap in a stream across a reconfiguration, at its gateway
-	Move     Kind = "move"     // a planned reconfiguration
-	Rebuild  Kind = "rebuild"  // the start of a recomputation of blocks
-	Repair   Kind = "repair"   // a return to full protection
-	Shortage Kind = "shortage" // one node's refusal, after which the gateway may try another
-)
-
-// Event is one occurrence.
-type Event struct {
-	// Time is the end of the event, on the recording member's clock.
-	Time  time.Time `json:"time"`
-	Kind  Kind      `json:"kind"`
-	Cause string    `json:"cause,omitempty"`
-	// Peer is the name of the replaced node.
-	Peer    string  `json:"peer,omitempty"`
-	Seconds float64 `json:"seconds"`
-	// Key is the session's key. An event without one is only summarized.
-	Key   string `json:"-"`
-	Epoch uint64 `json:"epoch"`
-}
-
 // Recorder stores events. The zero value is ready for concurrent use.
 type Recorder struct {
-	mutex     sync.Mutex
-	events    map[Kind][]Event // oldest first; stored elements are never modified
-	summaries summarySet
-	expiredAt time.Time
+	// Requests is empty on a node.
+	Requests RequestIndex
+
+	mutex                      sync.Mutex
+	events                     map[Kind][]Event // oldest first; stored elements are never modified
+	summaries, tenantSummaries summarySet
+	expiredAt                  time.Time
+	severeEvents               chan<- struct{} // nil without a publisher
 }
 
 // Record stores event with the current time.
@@ -63,21 +42,37 @@ func (r *Recorder) Record(event Event) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.events == nil {
-		r.events = map[Kind][]Event{}
-		r.summaries = summarySet{}
+		r.events, r.summaries, r.tenantSummaries = map[Kind][]Event{}, summarySet{}, summarySet{}
 	}
 	r.expireHistory()
 	event.Time = time.Now().UTC()
-	r.summaries.addSummary(Summary{
-		Time: event.Time, Kind: event.Kind, Cause: event.Cause, Peer: event.Peer, Count: 1, MaxSeconds: event.Seconds,
-	}, Resolution)
-	if event.Key != "" {
-		events := r.events[event.Kind]
-		if len(events) == maxEventCount {
-			events = events[1:]
-		}
-		r.events[event.Kind] = append(events, event)
+	summary := Summary{Time: event.Time, Kind: event.Kind, Cause: event.Cause, Peer: event.Peer, Count: 1}
+	if event.Seconds > 0 {
+		summary.MaxSeconds, summary.MaxTime = event.Seconds, event.Time
 	}
+	r.summaries.addSummary(summary, Resolution)
+	tenantName, sessionID := tenant.SplitKey(event.Key)
+	if tenantName != "" && event.isClientError() {
+		r.tenantSummaries.addSummary(Summary{Time: event.Time, Kind: event.Kind, Tenant: tenantName, Count: 1}, tenantResolution)
+	}
+	if sessionID != "" {
+		r.events[event.Kind] = appendBounded(r.events[event.Kind], event, maxEventCount)
+	}
+	if event.isSevere() {
+		select {
+		case r.severeEvents <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// appendBounded drops the first element of a list of maxLength. It overwrites none, so
+// earlier values of list stay readable without a lock.
+func appendBounded[T any](list []T, element T, maxLength int) []T {
+	if len(list) == maxLength {
+		list = list[1:]
+	}
+	return append(list, element)
 }
 
 func (r *Recorder) expireHistory() {
@@ -85,7 +80,8 @@ func (r *Recorder) expireHistory() {
 		return
 	}
 	r.expiredAt = time.Now()
-	maps.DeleteFunc(r.summaries, func(_ summaryKey, summary Summary) bool { return r.expiredAt.Sub(summary.Time) > Window })
+	r.summaries.deleteExpired()
+	r.tenantSummaries.deleteExpired()
 	for kind, events := range r.events {
 		for len(events) > retainedEventCount && r.expiredAt.Sub(events[0].Time) > Window {
 			events = events[1:]
@@ -94,23 +90,24 @@ func (r *Recorder) expireHistory() {
 	}
 }
 
-// ListSummaries returns the summaries of the last Window, newest first.
-func (r *Recorder) ListSummaries() []Summary {
+// GetSummaries returns the summaries of the last Window, newest first.
+func (r *Recorder) GetSummaries() Summaries {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	r.expireHistory()
-	return r.summaries.listSummaries()
+	summaries, tenantSummaries := maps.Clone(r.summaries), maps.Clone(r.tenantSummaries)
+	r.mutex.Unlock()
+	return Summaries{Events: summaries.listSummaries(), TenantEvents: MergeSummaries(tenantSummaries.listSummaries(), 0)}
 }
 
-// ListEvents returns the stored events of the session with key, in no particular order.
-func (r *Recorder) ListEvents(key string) []Event {
+// ListEvents returns the stored events whose key matches, in no particular order.
+func (r *Recorder) ListEvents(matches func(key string) bool) []Event {
 	r.mutex.Lock()
 	lists := slices.Collect(maps.Values(r.events))
 	r.mutex.Unlock() // Record is on the token path and must not wait for the scan.
 	var found []Event
 	for _, events := range lists {
 		for _, event := range events {
-			if event.Key == key {
+			if matches(event.Key) {
 				found = append(found, event)
 			}
 		}

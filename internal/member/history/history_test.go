@@ -9,6 +9,8 @@ import (
 	"github.com/google/go-cmp/cmp"
 )
 
+func isFirstSession(key string) bool { return key == "/0" }
+
 func TestRepairBurstIsCountedExactlyAndEvictsNoFailover(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var recorder Recorder
@@ -19,17 +21,17 @@ func TestRepairBurstIsCountedExactlyAndEvictsNoFailover(t *testing.T) {
 			recorder.Record(Event{Kind: Repair, Key: fmt.Sprint("/", index), Seconds: float64(index % 7)})
 		}
 		expected := []Summary{
-			{Time: time.Now(), Kind: Repair, Count: 75000, MaxSeconds: 6},
-			{Time: crash.Time, Kind: Failover, Cause: "owner_crashed", Peer: "node-1", Count: 1, MaxSeconds: 0.1},
+			{Time: time.Now(), Kind: Repair, Count: 75000, MaxSeconds: 6, MaxTime: time.Now()},
+			{Time: crash.Time, Kind: Failover, Cause: "owner_crashed", Peer: "node-1", Count: 1, MaxSeconds: 0.1, MaxTime: crash.Time},
 		}
-		if difference := cmp.Diff(expected, recorder.ListSummaries()); difference != "" {
+		if difference := cmp.Diff(expected, recorder.GetSummaries().Events); difference != "" {
 			t.Errorf("summaries (-expected +actual):\n%s", difference)
 		}
 		time.Sleep(Window - Resolution)
-		if difference := cmp.Diff(expected[:1], recorder.ListSummaries()); difference != "" {
+		if difference := cmp.Diff(expected[:1], recorder.GetSummaries().Events); difference != "" {
 			t.Errorf("summaries after the failover expired (-expected +actual):\n%s", difference)
 		}
-		if difference := cmp.Diff([]Event{crash}, recorder.ListEvents("/0")); difference != "" {
+		if difference := cmp.Diff([]Event{crash}, recorder.ListEvents(isFirstSession)); difference != "" {
 			t.Errorf("events of the first session (-expected +actual):\n%s", difference)
 		}
 	})
@@ -44,7 +46,7 @@ func TestOnlyTheLatestEventsOutlastTheWindow(t *testing.T) {
 		for _, expectedCount := range []int{2*retainedEventCount + 1, retainedEventCount + 1} {
 			time.Sleep(Window)
 			recorder.Record(Event{Kind: Move, Key: "/0"})
-			if count := len(recorder.ListEvents("/0")); count != expectedCount {
+			if count := len(recorder.ListEvents(isFirstSession)); count != expectedCount {
 				t.Errorf("the session has %d events, expected %d", count, expectedCount)
 			}
 		}

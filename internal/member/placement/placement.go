@@ -33,6 +33,8 @@ type PeerSet struct {
 	// SurvivorShare is the fraction of the compatible nodes that remains after
 	// the loss of the largest rack, or of one node if there is only one rack.
 	SurvivorShare float64
+	// NodeCount is the number of compatible nodes, with the node itself.
+	NodeCount int
 }
 
 // SelectPeerSet ranks the nodes compatible with self by their distance on a hash ring,
@@ -64,11 +66,8 @@ func SelectPeerSet(self *wire.Member, members []*wire.Member, scatterWidth int) 
 	if len(otherRack) == 0 {
 		otherRack, sameRack, largestRackSize = sameRack, nil, 1
 	}
-	selfHash := xxh3.HashString(self.Name)
-	getDistance := func(member *wire.Member) uint64 {
-		difference := xxh3.HashString(member.Name) - selfHash
-		return min(difference, -difference)
-	}
+	ranks := rankByDistance(self, slices.Concat(otherRack, sameRack, otherEngines))
+	getDistance := func(member *wire.Member) int { return ranks[member.ID] }
 	sortByKey(otherRack, getDistance)
 	sortByKey(sameRack, getDistance)
 	partnerCount := min(scatterWidth, len(otherRack))
@@ -77,7 +76,20 @@ func SelectPeerSet(self *wire.Member, members []*wire.Member, scatterWidth int) 
 		Fallbacks:     slices.Concat(otherRack[partnerCount:min(partnerCount+fallbackCount, len(otherRack))], sameRack[:min(fallbackCount, len(sameRack))]),
 		OtherEngines:  sortByKey(otherEngines, getDistance)[:min(fallbackCount, len(otherEngines))],
 		SurvivorShare: max(1-float64(largestRackSize)/float64(nodeCount), 0.5),
+		NodeCount:     nodeCount,
 	}
+}
+
+// rankByDistance alternates between the successors and the predecessors of self on the ring. Distances
+// count nodes, because uneven gaps between hashes would give some nodes twice as many sources.
+func rankByDistance(self *wire.Member, others []*wire.Member) map[wire.MemberID]int {
+	selfHash := xxh3.HashString(self.Name)
+	sortByKey(others, func(member *wire.Member) uint64 { return xxh3.HashString(member.Name) - selfHash })
+	ranks := make(map[wire.MemberID]int, len(others))
+	for index, member := range others {
+		ranks[member.ID] = min(2*index, 2*(len(others)-index)-1)
+	}
+	return ranks
 }
 
 // interleaveRacks orders ranked so that every prefix has each rack's best nodes, in
@@ -110,8 +122,9 @@ func sortByKey[Key cmp.Ordered](members []*wire.Member, getKey func(*wire.Member
 
 // SelectPreferredNodes returns every node, starting with the preferredCount on
 // which the gateway places new sessions. The gateways take evenly spaced windows
-// of one ring, so all nodes are covered equally.
-func SelectPreferredNodes(gateway wire.MemberID, members []*wire.Member) (nodes []*wire.Member, preferredCount int) {
+// of one ring, so all nodes are covered equally. The first primaryCount nodes are
+// primary for no other gateway.
+func SelectPreferredNodes(gateway wire.MemberID, members []*wire.Member) (nodes []*wire.Member, primaryCount, preferredCount int) {
 	gatewayIndex, gatewayCount := 0, 1
 	for _, member := range members {
 		if member.Kind == wire.KindNode {
@@ -127,5 +140,6 @@ func SelectPreferredNodes(gateway wire.MemberID, members []*wire.Member) (nodes 
 	start := gatewayIndex * len(nodes) / gatewayCount
 	windowCount := max(gatewaysPerNode, (minPreferredCount*gatewayCount+len(nodes)-1)/max(len(nodes), 1))
 	end := (gatewayIndex + windowCount) * len(nodes) / gatewayCount
-	return slices.Concat(nodes[start:], nodes[:start]), min(end-start, len(nodes))
+	primaryEnd := (gatewayIndex + 1) * len(nodes) / gatewayCount
+	return slices.Concat(nodes[start:], nodes[:start]), primaryEnd - start, min(end-start, len(nodes))
 }

@@ -32,7 +32,7 @@ func TestPartnersAreBoundedAndOnOtherRacks(t *testing.T) {
 		}
 	}
 	counts := slices.Sorted(maps.Values(choiceCounts))
-	if len(counts) != len(nodes) || counts[0] < scatterWidth/2 || counts[len(counts)-1] > scatterWidth*3/2 {
+	if len(counts) != len(nodes) || counts[0] < scatterWidth*7/8 || counts[len(counts)-1] > scatterWidth*9/8 {
 		t.Fatalf("%d nodes are chosen %d to %d times", len(counts), counts[0], counts[len(counts)-1])
 	}
 }
@@ -110,12 +110,18 @@ func TestGatewaysCoverNodesEqually(t *testing.T) {
 		for _, gateway := range members[size.nodeCount:] {
 			gateway.Kind = wire.KindGateway
 		}
-		coverage := map[wire.MemberID]int{}
+		coverage, primaryCoverage := map[wire.MemberID]int{}, map[wire.MemberID]int{}
 		for _, gateway := range members[size.nodeCount:] {
-			nodes, preferredCount := SelectPreferredNodes(gateway.ID, members)
+			nodes, primaryCount, preferredCount := SelectPreferredNodes(gateway.ID, members)
 			for _, node := range nodes[:preferredCount] {
 				coverage[node.ID]++
 			}
+			for _, node := range nodes[:primaryCount] {
+				primaryCoverage[node.ID]++
+			}
+		}
+		if len(primaryCoverage) != size.nodeCount || slices.ContainsFunc(slices.Collect(maps.Values(primaryCoverage)), func(count int) bool { return count != 1 }) {
+			t.Errorf("%+v: nodes are primary for %v gateways, expected 1 each", size, primaryCoverage)
 		}
 		if counts := slices.Compact(slices.Sorted(maps.Values(coverage))); len(coverage) != size.nodeCount || len(counts) > 1 {
 			t.Errorf("%+v: %d nodes are preferred by %v gateways", size, len(coverage), counts)

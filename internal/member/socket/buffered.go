@@ -50,11 +50,6 @@ func NewBufferedConn(conn net.Conn) *BufferedConn {
 	return c
 }
 
-// Prefetch loads the constant fields on both sides of those that mutex guards, which
-// brings a write's state into the CPU's cache. The caller must use the result, or the
-// compiler removes the loads.
-func (c *BufferedConn) Prefetch() bool { return c.Conn != nil && c.raw != nil }
-
 // Write sends or buffers all of data, which it does not retain. It fails once
 // the connection is closed or an earlier write has failed.
 func (c *BufferedConn) Write(data []byte) (int, error) {

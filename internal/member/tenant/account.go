@@ -19,6 +19,8 @@ type account struct {
 	// reported is the sum of the nodes' last reports.
 	reported Usage
 	estimate Usage
+	// expiries holds each Usage.NextExpiry of those reports that is not 0.
+	expiries []int64
 	// pending is the cost of admitted turns that no node has accepted yet.
 	pending Usage
 

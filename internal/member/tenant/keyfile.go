@@ -11,12 +11,13 @@ import (
 
 const pollInterval = 500 * time.Millisecond
 
-// KeyFile holds the keys of the last valid version of a file. It is safe for
-// concurrent use.
+// KeyFile holds the keys of the valid lines of a file. It is safe for concurrent use.
 type KeyFile struct {
 	path   string
 	logger *slog.Logger
 	keys   atomic.Pointer[Keys]
+	// reloadError holds the result of GetError.
+	reloadError atomic.Value
 
 	// lastRead and lastApplied belong to the goroutine that runs Watch.
 	lastRead, lastApplied fileVersion
@@ -47,6 +48,12 @@ func LoadKeyFile(path string, logger *slog.Logger) (*KeyFile, error) {
 // FindTenant returns the tenant that apiKey belongs to.
 func (f *KeyFile) FindTenant(apiKey string) (Tenant, bool) { return f.keys.Load().FindTenant(apiKey) }
 
+// GetError returns the reason why the file is not applied in full, or "". It holds no key.
+func (f *KeyFile) GetError() string {
+	message, _ := f.reloadError.Load().(string)
+	return message
+}
+
 // Watch reloads the file whenever its content changes, until ctx ends.
 func (f *KeyFile) Watch(ctx context.Context) {
 	ticker := time.NewTicker(pollInterval)
@@ -71,9 +78,18 @@ func (f *KeyFile) pollFile() {
 	}
 	f.lastApplied = f.lastRead
 	keys, err := f.parseVersion(f.lastRead)
-	if err != nil {
-		f.logger.Error("API keys not reloaded; the previous keys stay valid", "error", err)
+	switch {
+	case keys == nil:
+		f.reloadError.Store(fmt.Sprintf("%v; the previous keys stay valid", err))
+		f.logger.Error("API keys not reloaded", "error", f.GetError())
 		return
+	case err != nil:
+		// An invalid line must neither keep a removed key valid nor lift a quota.
+		keys.inheritQuotas(f.keys.Load())
+		f.reloadError.Store(fmt.Sprintf("%v; only the valid lines apply", err))
+		f.logger.Error("API key file has invalid lines", "error", f.GetError())
+	default:
+		f.reloadError.Store("")
 	}
 	f.keys.Store(keys)
 	f.logger.Info("API keys reloaded", "path", f.path, "key_count", len(keys.tenants))
@@ -87,13 +103,14 @@ func (f *KeyFile) readVersion() fileVersion {
 	return fileVersion{content: string(content)}
 }
 
+// parseVersion returns nil keys only if the file could not be read.
 func (f *KeyFile) parseVersion(version fileVersion) (*Keys, error) {
 	if version.readError != "" {
 		return nil, fmt.Errorf("read API key file: %s", version.readError)
 	}
 	keys, err := ParseKeys([]byte(version.content))
 	if err != nil {
-		return nil, fmt.Errorf("API key file %s: %w", f.path, err)
+		return keys, fmt.Errorf("API key file %s: %w", f.path, err)
 	}
 	return keys, nil
 }

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -8,9 +9,10 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/docker/go-units"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 const (
@@ -21,8 +23,11 @@ const (
 )
 
 var (
-	keyPattern  = regexp.MustCompile(`^[!#-&(-~]+$`)
+	keyPattern  = regexp.MustCompile(`^[!-~]+$`)
 	namePattern = regexp.MustCompile(`^[A-Za-z0-9._@-]+$`)
+	// punctuatedPattern matches a key in quotes or before a separator. These habits from
+	// other formats would silently become part of the key.
+	punctuatedPattern = regexp.MustCompile(`^((".{16,}"|'.{16,}')[,;:]?|["'][\w+/=.-]{16,}|[\w+/=.-]{16,}["',;:])$`)
 	// wordsPattern matches a name such as acme-research-eu-west-1.
 	wordsPattern = regexp.MustCompile(`^[A-Z]?[a-z]+([._@-]([A-Z]?[a-z]+|[0-9]{1,4}))+$`)
 )
@@ -32,7 +37,8 @@ type digest = [sha256.Size]byte
 // Keys is an immutable set of API keys. It holds only their digests, so the
 // duration of a lookup reveals nothing about a key.
 type Keys struct {
-	tenants map[digest]*Tenant
+	tenants       map[digest]*Tenant
+	tenantsByName map[string]*Tenant
 	// isUnchecked marks the keys that the file gave as digests. FindTenant is the first
 	// to see them, and refuses the guessable ones.
 	isUnchecked map[digest]bool
@@ -42,21 +48,30 @@ type Keys struct {
 //
 //	KEY TENANT [streams=N] [context-bytes=SIZE] [# comment]
 //
-// where KEY is an API key, or "sha256:" and its digest in hexadecimal. An error
-// names a line and a field but never quotes them, because they may hold a key.
-func ParseKeys(content []byte) (*Keys, error) {
-	if !utf8.Valid(content) {
-		return nil, errors.New("the file is not encoded as UTF-8")
-	}
-	keys := &Keys{tenants: map[digest]*Tenant{}, isUnchecked: map[digest]bool{}}
-	tenantsByName := map[string]*Tenant{}
-	text := strings.NewReplacer("\ufeff", "", "\r\n", "\n", "\r", "\n").Replace(string(content))
+// where KEY is an API key, or "sha256:" and its digest in hexadecimal. It returns the
+// keys of all valid lines, and the error of the first other line. An error names a line
+// and a field but never quotes them, because they may hold a key.
+func ParseKeys(content []byte) (keys *Keys, firstError error) {
+	keys = &Keys{tenants: map[digest]*Tenant{}, tenantsByName: map[string]*Tenant{}, isUnchecked: map[digest]bool{}}
+	// The decoder replaces invalid bytes instead of failing.
+	text, _, _ := transform.String(unicode.BOMOverride(unicode.UTF8.NewDecoder()), string(content))
+	text = strings.NewReplacer("\ufeff", "", "\r\n", "\n", "\r", "\n").Replace(text)
 	for index, line := range strings.Split(text, "\n") {
-		if err := keys.parseLine(line, tenantsByName); err != nil {
-			return nil, fmt.Errorf("line %d: %w", index+1, err)
+		if err := keys.parseLine(line); err != nil && firstError == nil {
+			firstError = fmt.Errorf("line %d: %w", index+1, err)
 		}
 	}
-	return keys, nil
+	return keys, firstError
+}
+
+// inheritQuotas fills each omitted quota from previous.
+func (k *Keys) inheritQuotas(previous *Keys) {
+	for name, tenant := range k.tenantsByName {
+		if earlier := previous.tenantsByName[name]; earlier != nil {
+			tenant.Quota.Streams = cmp.Or(tenant.Quota.Streams, earlier.Quota.Streams)
+			tenant.Quota.ContextBytes = cmp.Or(tenant.Quota.ContextBytes, earlier.Quota.ContextBytes)
+		}
+	}
 }
 
 // FindTenant returns the tenant that apiKey belongs to.
@@ -69,7 +84,7 @@ func (k *Keys) FindTenant(apiKey string) (Tenant, bool) {
 	return *tenant, true
 }
 
-func (k *Keys) parseLine(line string, tenantsByName map[string]*Tenant) error {
+func (k *Keys) parseLine(line string) error {
 	var fields []string
 	for field := range strings.FieldsSeq(line) {
 		if strings.HasPrefix(field, "#") {
@@ -99,19 +114,20 @@ func (k *Keys) parseLine(line string, tenantsByName map[string]*Tenant) error {
 	if wordsPattern.MatchString(fields[0]) && !wordsPattern.MatchString(name) && !isGuessable(name) {
 		return errors.New("field 1 looks like a tenant name and field 2 like a key, but the order is KEY TENANT")
 	}
-	k.isUnchecked[keyDigest] = isDigest
 	if earlier := k.tenants[keyDigest]; earlier != nil && earlier.Name != name {
 		return errors.New("an earlier line gives the same key to another tenant")
 	}
-	if tenantsByName[name] == nil {
-		tenantsByName[name] = &Tenant{Name: strings.Clone(name)}
-	}
-	k.tenants[keyDigest] = tenantsByName[name]
+	tenant := cmp.Or(k.tenantsByName[name], &Tenant{Name: strings.Clone(name)})
+	quota := tenant.Quota
 	for index, field := range fields[2:] {
-		if err := parseQuota(field, &tenantsByName[name].Quota); err != nil {
+		if err := parseQuota(field, &quota); err != nil {
 			return fmt.Errorf("field %d: %w", index+3, err)
 		}
 	}
+	tenant.Quota = quota
+	k.tenantsByName[tenant.Name] = tenant
+	k.tenants[keyDigest] = tenant
+	k.isUnchecked[keyDigest] = isDigest
 	return nil
 }
 
@@ -123,9 +139,7 @@ func parseKey(field string) (digest, error) {
 		}
 		return digest(decoded), nil
 	}
-	// Quotes and trailing separators are habits from other formats, which would
-	// silently become part of the key.
-	if !keyPattern.MatchString(field) || strings.ContainsAny(field[len(field)-1:], ",;:") {
+	if !keyPattern.MatchString(field) || punctuatedPattern.MatchString(field) {
 		return digest{}, errors.New("the key (field 1) must be printable ASCII, without quotes or a trailing comma, semicolon or colon; a line is KEY TENANT")
 	}
 	return sha256.Sum256([]byte(field)), nil

@@ -16,6 +16,8 @@ func TestParseKeysAcceptsCommonForms(t *testing.T) {
 	for name, content := range map[string]string{
 		"plain":           "sk-secret-7f3a9c1e5b82d4 acme streams=3 context-bytes=4GiB\n",
 		"windows":         "\ufeff# keys\r\n\r\nsk-secret-7f3a9c1e5b82d4 acme streams=3 context-bytes=4G\r\n",
+		"latin-1 comment": "# caf\xe9\nsk-secret-7f3a9c1e5b82d4 acme streams=3 context-bytes=4G",
+		"utf-16":          "\xfe\xff\x00" + strings.Join(strings.Split("sk-secret-7f3a9c1e5b82d4 acme streams=3 context-bytes=4G", ""), "\x00"),
 		"tabs and case":   "\tsk-secret-7f3a9c1e5b82d4\tacme  Context_Bytes=4gb STREAMS=3 # production",
 		"digest":          fmt.Sprintf("SHA256:%X acme streams=3 context-bytes=4294967296", sha256.Sum256([]byte("sk-secret-7f3a9c1e5b82d4"))),
 		"quota elsewhere": "sk-secret-7f3a9c1e5b82d4 acme streams=3\nsk-other-7f3a9c1e5b82d4 acme streams=3 context-bytes=4096M\n",
@@ -91,7 +93,7 @@ func TestKeyFileReload(t *testing.T) {
 	if _, err := LoadKeyFile(path, logger); err == nil {
 		t.Fatal("a file without keys was accepted at startup")
 	}
-	writeFile("old-secret-7f3a9c1e5b82d4 acme\n")
+	writeFile("old-secret-7f3a9c1e5b82d4 acme streams=3\n")
 	file, err := LoadKeyFile(path, logger)
 	if err != nil {
 		t.Fatal(err)
@@ -102,13 +104,17 @@ func TestKeyFileReload(t *testing.T) {
 		validKey      string
 	}{
 		{"being overwritten", "", 1, "old-secret-7f3a9c1e5b82d4"},
-		{"malformed", "\nnew-secret-7f3a9c1e5b82d4\n", 5, "old-secret-7f3a9c1e5b82d4"},
+		{"malformed", "\nthird-secret-7f3a9c1e5b82d4 acme streams=x\nnew-secret-7f3a9c1e5b82d4 acme\n", 5, "new-secret-7f3a9c1e5b82d4"},
 		{"rotated", "new-secret-7f3a9c1e5b82d4 acme\n", 2, "new-secret-7f3a9c1e5b82d4"},
 		{"last key revoked", "", 2, ""},
 	} {
 		writeFile(step.content)
 		for range step.pollCount {
 			file.pollFile()
+		}
+		tenant, _ := file.FindTenant("new-secret-7f3a9c1e5b82d4")
+		if isMalformed := step.name == "malformed"; (file.GetError() != "") != isMalformed || (tenant.Quota.Streams == 3) != isMalformed {
+			t.Errorf("%s: error is %q and quota is %+v", step.name, file.GetError(), tenant.Quota)
 		}
 		for _, key := range []string{"old-secret-7f3a9c1e5b82d4", "new-secret-7f3a9c1e5b82d4"} {
 			if _, found := file.FindTenant(key); found != (key == step.validKey) {

@@ -59,10 +59,16 @@ func (l *Ledger) ReplaceReport(previous, next map[string]Usage) {
 	for name, usage := range previous {
 		account := l.getAccount(name)
 		account.reported = account.reported.subtract(usage)
+		if index := slices.Index(account.expiries, usage.NextExpiry); index >= 0 {
+			account.expiries = slices.Delete(account.expiries, index, index+1)
+		}
 	}
 	for name, usage := range next {
 		account := l.getAccount(name)
 		account.reported = account.reported.add(usage)
+		if usage.NextExpiry != 0 {
+			account.expiries = append(account.expiries, usage.NextExpiry)
+		}
 	}
 }
 

@@ -67,7 +67,7 @@ func TestLimitsAreExactThroughOneGateway(t *testing.T) {
 						t.Fatalf("admitted is %t at usage %+v", actual, used)
 					}
 					if expected {
-						sessions[turn.Key] = &session{step % nodeCount, Usage{1, 100}}
+						sessions[turn.Key] = &session{step % nodeCount, Usage{Streams: 1, ContextBytes: 100}}
 					}
 				case action == "report":
 					time.Sleep(time.Second / nodeCount)
@@ -79,7 +79,7 @@ func TestLimitsAreExactThroughOneGateway(t *testing.T) {
 					key := rapid.SampledFrom(slices.Sorted(maps.Keys(sessions))).Draw(t, "key")
 					if action == "finish" {
 						ledger.FinishTurn(key, 0, 3)
-						sessions[key].usage = Usage{0, 50}
+						sessions[key].usage = Usage{ContextBytes: 50}
 					} else {
 						if ledger.IsCharged(key, 0) {
 							ledger.RemoveSession(key, 0, 3)
@@ -96,7 +96,7 @@ func TestLimitsAreExactThroughOneGateway(t *testing.T) {
 
 func TestUsageThroughOtherGatewaysCounts(t *testing.T) {
 	ledger, quota := NewLedger(), Usage{Streams: 2, ContextBytes: 1000}
-	busy, idle := map[string]Usage{"acme": {2, 500}}, map[string]Usage{"acme": {0, 950}, "other": {9, 9000}}
+	busy, idle := map[string]Usage{"acme": {Streams: 2, ContextBytes: 500}}, map[string]Usage{"acme": {Streams: 0, ContextBytes: 950}, "other": {Streams: 9, ContextBytes: 9000}}
 	ledger.ReplaceReport(nil, busy)
 	if startTurn(ledger, quota, newTurn("a")) {
 		t.Fatal("admitted above the streams limit")
@@ -176,7 +176,7 @@ func TestGrowthOfLongTurnCountsUntilItEnds(t *testing.T) {
 		Key: "acme/continued", Turn: wire.TurnInfo{After: 7}, Status: wire.Status{LastEventID: 7},
 		Charge: wire.Charge{SessionBytes: wire.ChargeHorizon, AddedBytes: wire.ChargeHorizon, TokenBytes: 1, RemainingTokens: 1 << 20},
 	})
-	ledger.ReplaceReport(nil, map[string]Usage{"acme": {1, outputTokens + wire.ChargeHorizon}})
+	ledger.ReplaceReport(nil, map[string]Usage{"acme": {Streams: 1, ContextBytes: outputTokens + wire.ChargeHorizon}})
 	if startTurn(ledger, owner.Quota, newTurn("a")) {
 		t.Fatal("the reported growth does not count")
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"regexp"
 	"strings"
+	"unicode"
 )
 
 // The lower limits on an API key. 16 random hexadecimal digits meet them.
@@ -16,9 +17,11 @@ const (
 
 // The estimated entropy of a key's parts.
 const (
-	digitBits  = 3.3
-	letterBits = 4.7
-	wordBits   = 14
+	digitBits     = 3.3
+	letterBits    = 4.7
+	symbolBits    = 5
+	separatorBits = 2
+	wordBits      = 14
 	// textLetterBits applies to a run of letters that could be several words.
 	textLetterBits = 2
 )
@@ -30,9 +33,9 @@ var (
 		`api|keys|prod(uction)?|staging|tenants?|customers?|gateways?|tandem|bearer|authorization`,
 		`your|here|example|sample|change|replace|insert|placeholder|password|qwerty(uiop)?|asdf(ghjkl)?`,
 	}, "|"))
-	// segmentPattern matches a number, or a run of letters that could be one word.
-	segmentPattern         = regexp.MustCompile(`[0-9]+|[A-Z]?[a-z]+|[A-Z]+`)
-	unpronounceablePattern = regexp.MustCompile(`(?i)[^aeiouy]{5}|^[a-f]+$|.{24}`)
+	// segmentPattern matches a number, a run of letters that could be one word, or a symbol.
+	segmentPattern         = regexp.MustCompile(`[0-9]+|[A-Z]?[a-z]+|[A-Z]+|[^ ]`)
+	unpronounceablePattern = regexp.MustCompile(`(?i)[^aeiouy]{5}|^[^aeiouy]{4}|q[^u]|[jvz][^aeiouy]|[^aeiouyn][jxz]|^[a-f]+$|.{24}`)
 )
 
 // GenerateKey returns an API key with 192 random bits.
@@ -67,8 +70,12 @@ func estimateBits(key string) (bits float64) {
 	for _, segment := range segmentPattern.FindAllString(predictablePattern.ReplaceAllString(key, " "), -1) {
 		size := float64(len(segment))
 		switch {
-		case segment[0] <= '9':
+		case unicode.IsDigit(rune(segment[0])):
 			bits += size * digitBits
+		case strings.ContainsAny(segment, "._-"):
+			bits += separatorBits
+		case !unicode.IsLetter(rune(segment[0])):
+			bits += symbolBits
 		case unpronounceablePattern.MatchString(segment):
 			bits += size * letterBits
 		default:

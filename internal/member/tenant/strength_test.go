@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 )
@@ -53,6 +54,28 @@ func TestDigestOfGuessableKeyAdmitsNobody(t *testing.T) {
 		}
 		if _, found := keys.FindTenant(key); found {
 			t.Errorf("key %q was accepted", key)
+		}
+	}
+}
+
+func TestShortestRandomKeysLoad(t *testing.T) {
+	const alphanumerics = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789"
+	const keyCount = 5000
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, symbols := range []string{"", "-_", "+/", "!@#$%^&*", "!\"#$%&'()*+,-./:;<=>?@[\\]^_`{|}~"} {
+		alphabet, key, refusedCount := alphanumerics+symbols, make([]byte, minKeySize), 0
+		for range keyCount {
+			for index := range key {
+				key[index] = alphabet[random.IntN(len(alphabet))]
+			}
+			if _, err := ParseKeys(append(key, " acme"...)); err != nil {
+				refusedCount++
+			}
+		}
+		// A random key can resemble text by chance.
+		t.Logf("%d of %d keys with the symbols %q were refused", refusedCount, keyCount, symbols)
+		if refusedCount > keyCount/1000 {
+			t.Error("expected at most one refusal in a thousand")
 		}
 	}
 }

@@ -22,21 +22,23 @@ type Usage struct {
 	// ContextBytes is the block memory of one copy of each session, including
 	// what running turns may still add.
 	ContextBytes int64 `json:"context_bytes"`
+	// NextExpiry is the Unix time at which the first idle session of a report expires, or 0.
+	NextExpiry int64 `json:"next_expiry,omitempty"`
 }
 
 func (u Usage) add(other Usage) Usage {
-	return Usage{u.Streams + other.Streams, u.ContextBytes + other.ContextBytes}
+	return Usage{Streams: u.Streams + other.Streams, ContextBytes: u.ContextBytes + other.ContextBytes}
 }
 
 func (u Usage) subtract(other Usage) Usage {
-	return Usage{u.Streams - other.Streams, u.ContextBytes - other.ContextBytes}
+	return Usage{Streams: u.Streams - other.Streams, ContextBytes: u.ContextBytes - other.ContextBytes}
 }
 
 // clamp limits each field to its range. If the bounds cross, lower wins.
 func (u Usage) clamp(lower, upper Usage) Usage {
 	return Usage{
-		max(lower.Streams, min(u.Streams, upper.Streams), 0),
-		max(lower.ContextBytes, min(u.ContextBytes, upper.ContextBytes), 0),
+		Streams:      max(lower.Streams, min(u.Streams, upper.Streams), 0),
+		ContextBytes: max(lower.ContextBytes, min(u.ContextBytes, upper.ContextBytes), 0),
 	}
 }
 

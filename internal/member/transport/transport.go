@@ -19,6 +19,8 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/member/socket"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/membership"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -67,9 +69,10 @@ type Transport struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	logLimiter *rate.Limiter
+	startTime  time.Time
 
 	mutex       sync.Mutex
-	members     []*wire.Member
+	members     membership.Index
 	peers       map[wire.MemberID]*peer
 	connections map[*connection]struct{} // including retired ones
 	unflushed   []*blockWriter           // those that SendBlock has used since FlushBlocks
@@ -113,6 +116,7 @@ type channel struct {
 func New(config Config) *Transport {
 	t := &Transport{
 		config:      config,
+		startTime:   time.Now(),
 		logLimiter:  rate.NewLimiter(rate.Every(5*time.Second), 5),
 		peers:       map[wire.MemberID]*peer{},
 		connections: map[*connection]struct{}{},
@@ -126,7 +130,18 @@ func New(config Config) *Transport {
 func (t *Transport) SetMembers(members []*wire.Member) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.members = members
+	t.members.SetMembers(t.readClock(), members)
+}
+
+// AddDeparted supplies the addresses of nodes that have no registration but may return. It retains nodes.
+func (t *Transport) AddDeparted(nodes []*wire.Member) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.members.AddDeparted(t.readClock(), nodes)
+}
+
+func (t *Transport) readClock() clock.Monotonic {
+	return clock.Monotonic(1).Add(time.Since(t.startTime))
 }
 
 // SendFrame implements link.Network.
@@ -230,26 +245,19 @@ func (t *Transport) ensurePeer(id wire.MemberID) *peer {
 	return p
 }
 
-// resolveMember sets p.member, if it is unknown and the directory lists it.
+// resolveMember sets p.member, if it is unknown and the directory has listed it.
 func (t *Transport) resolveMember(p *peer) {
 	if p.member == nil {
-		p.member = t.findMember(p.id)
+		p.member, _ = t.members.FindMember(t.readClock(), p.id)
 	}
-}
-
-// findMember returns the directory's entry for id, or nil.
-func (t *Transport) findMember(id wire.MemberID) *wire.Member {
-	for _, member := range t.members {
-		if member.ID == id {
-			return member
-		}
-	}
-	return nil
 }
 
 // hasEnded reports whether p can never answer again. Neither condition suffices: a live member
 // can lose its registration, and a stale DNS record can lead to its predecessor.
-func (t *Transport) hasEnded(p *peer) bool { return p.isReplaced && t.findMember(p.id) == nil }
+func (t *Transport) hasEnded(p *peer) bool {
+	_, isRegistered := t.members.FindMember(t.readClock(), p.id)
+	return p.isReplaced && !isRegistered
+}
 
 // openChannel returns the channel for a send, and dials if it is not connected.
 func (t *Transport) openChannel(id wire.MemberID, kind channelKind) *channel {

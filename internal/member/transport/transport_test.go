@@ -18,6 +18,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
 
 const (
@@ -127,14 +128,7 @@ func receiveValue[T any](t *testing.T, values <-chan T) (value T) {
 	return value
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for start := time.Now(); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Since(start) > testTimeout {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
+var waitUntil = polling.NewWaiter(testTimeout)
 
 func waitForConnections(t *testing.T, count int, a, b *testMember) {
 	t.Helper()

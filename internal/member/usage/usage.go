@@ -24,6 +24,9 @@ const (
 	flushTimeout = 10 * time.Second
 )
 
+// OutcomeRunning is the Outcome of a record with the usage so far, which any later one replaces.
+const OutcomeRunning = "running"
+
 // Record is the usage of one turn.
 type Record struct {
 	// UID and After identify the turn.
@@ -33,7 +36,7 @@ type Record struct {
 	Key       string
 	Model     string
 	RequestID string
-	// Outcome is the finish reason, or the error code that ended the session.
+	// Outcome is the finish reason, the fault that ended the turn, or OutcomeRunning.
 	Outcome                                 string
 	InputTokens, CachedTokens, OutputTokens int
 }
@@ -70,10 +73,12 @@ func NewRecorder(logger *slog.Logger, registerer prometheus.Registerer) *Recorde
 // AddRecord queues record. It does not block.
 func (r *Recorder) AddRecord(record Record) {
 	tenantName, sessionID := tenant.SplitKey(record.Key)
-	r.turns.WithLabelValues(tenantName, record.Model, record.Outcome).Inc()
-	r.tokens.WithLabelValues(tenantName, record.Model, "input").Add(float64(record.InputTokens))
-	r.tokens.WithLabelValues(tenantName, record.Model, "cached").Add(float64(record.CachedTokens))
-	r.tokens.WithLabelValues(tenantName, record.Model, "output").Add(float64(record.OutputTokens))
+	if record.Outcome != OutcomeRunning {
+		r.turns.WithLabelValues(tenantName, record.Model, record.Outcome).Inc()
+		r.tokens.WithLabelValues(tenantName, record.Model, "input").Add(float64(record.InputTokens))
+		r.tokens.WithLabelValues(tenantName, record.Model, "cached").Add(float64(record.CachedTokens))
+		r.tokens.WithLabelValues(tenantName, record.Model, "output").Add(float64(record.OutputTokens))
+	}
 	r.backlog.Inc()
 
 	line := slog.NewRecord(time.Now(), slog.LevelInfo, "usage", 0)
@@ -90,6 +95,13 @@ func (r *Recorder) AddRecord(record Record) {
 		r.written = make(chan struct{})
 		go r.writeQueue()
 	}
+}
+
+// IsWritten reports whether the log has accepted every record so far.
+func (r *Recorder) IsWritten() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.written == nil
 }
 
 // Flush waits until the queued records are written, for at most flushTimeout.

@@ -1,6 +1,6 @@
 // Package admission accounts for what a node's sessions have reserved, and decides
-// whether one more fits: stream slots, memory and link rate, each with enough left to
-// take over from and repair the loss of any one rack.
+// whether one more fits: stream slots, memory, link rate and the engine's cache, each with
+// enough left to take over from and repair the loss of any one rack.
 package admission
 
 import "github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -23,6 +23,8 @@ type Usage struct {
 	// LogBytes is the session's memory besides its blocks, and GrowthBytes the memory
 	// that is reserved for its next tokens.
 	LogBytes, GrowthBytes int64
+	// UnlistedBytes is reserved for the blocks that Capacity.CountPinnedBlocks does not count yet.
+	UnlistedBytes int64
 	// IsSpare reports that no session depends on the log, which can therefore be evicted.
 	IsSpare bool
 	// Role is wire.RoleOwner or wire.RoleBuddy if the node has or is about to have that
@@ -30,6 +32,8 @@ type Usage struct {
 	Role wire.Role
 	// Streams is 1 during a turn, and Blocks the size of the context, at least 1.
 	Streams, Blocks int
+	// TurnBlocks is the size that the context of a running turn reaches with its reserved tokens.
+	TurnBlocks int
 	// Peers are the buddies and the learner of an owner, or the owner of a buddy.
 	Peers [3]Peer
 	// Standby is that of an owner.
@@ -37,28 +41,29 @@ type Usage struct {
 }
 
 // Share sums sessions.
-type Share struct{ Streams, Blocks int }
+type Share struct{ Streams, Blocks, TurnBlocks int }
 
 func (s *Share) add(usage *Usage, sign int) {
 	s.Streams += sign * usage.Streams
 	s.Blocks += sign * usage.Blocks
+	s.TurnBlocks += sign * usage.TurnBlocks
 }
 
 // Totals sums the sessions that the node has with one peer, with one Domain, or in all.
 type Totals struct {
-	Owned, Backed Share
-	// Standing are the owned sessions of which the peer is the standby.
-	Standing Share
+	Owned, BuddyCount Share
+	// StandbyCount are the owned sessions of which the peer is the standby.
+	StandbyCount Share
 }
 
 // CountSharedBlocks returns what the node would have to copy after the loss of the peer or Domain.
-func (t Totals) CountSharedBlocks() int { return t.Owned.Blocks + t.Backed.Blocks }
+func (t Totals) CountSharedBlocks() int { return t.Owned.Blocks + t.BuddyCount.Blocks }
 
 func (t *Totals) add(usage *Usage, sign int) {
 	if usage.Role == wire.RoleOwner {
 		t.Owned.add(usage, sign)
 	} else {
-		t.Backed.add(usage, sign)
+		t.BuddyCount.add(usage, sign)
 	}
 }
 
@@ -91,7 +96,7 @@ func (l *Ledger) UpdateUsage(current, next *Usage) {
 	if current.Streams != next.Streams || current.Role != next.Role || current.Peers[0] != next.Peers[0] {
 		l.inheritable = 0
 		for _, totals := range l.domains {
-			l.inheritable = max(l.inheritable, totals.Backed.Streams)
+			l.inheritable = max(l.inheritable, totals.BuddyCount.Streams)
 		}
 	}
 	*current = *next
@@ -99,7 +104,7 @@ func (l *Ledger) UpdateUsage(current, next *Usage) {
 
 func (l *Ledger) addUsage(usage *Usage, sign int) {
 	l.logBytes += int64(sign) * usage.LogBytes
-	l.growthBytes += int64(sign) * usage.GrowthBytes
+	l.growthBytes += int64(sign) * (usage.GrowthBytes + usage.UnlistedBytes)
 	if usage.IsSpare {
 		l.spareLogBytes += int64(sign) * usage.LogBytes
 	}
@@ -120,7 +125,7 @@ func (l *Ledger) addUsage(usage *Usage, sign int) {
 	}
 	if usage.Standby != 0 {
 		totals := l.peers[usage.Standby]
-		totals.Standing.add(usage, sign)
+		totals.StandbyCount.add(usage, sign)
 		storeTotals(l.peers, usage.Standby, totals)
 	}
 }

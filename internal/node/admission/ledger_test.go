@@ -112,7 +112,7 @@ func TestDescribeLoad(t *testing.T) {
 		{newPeer(2).Domain, wire.Load{Generating: 7, FreeSlots: 3, SharedBlocks: 7, Flags: wire.LoadFull}},
 	} {
 		l := newLoadedLedger(newCapacity(), map[Usage]int{newTurn(wire.RoleOwner, 2): test.expected.Generating, newTurn(wire.RoleBuddy, 1): 4, {LogBytes: 1000}: 1})
-		test.expected.Backed = 4
+		test.expected.BuddyCount = 4
 		test.expected.FreeBlocks = 900
 		if actual := l.DescribeLoad(test.domain); actual != test.expected {
 			t.Errorf("the load for %+v is %+v, expected %+v", test.domain, actual, test.expected)
@@ -176,17 +176,17 @@ func FuzzLedger(f *testing.F) {
 func requireRecount(t *testing.T, l *Ledger, usages []Usage) {
 	sumTotals := func(matches func(Peer) bool) Totals {
 		return Totals{
-			Owned:  sumUsages(usages, func(u Usage) bool { return u.Role == wire.RoleOwner && matches(u.Peers[0]) }),
-			Backed: sumUsages(usages, func(u Usage) bool { return u.Role == wire.RoleBuddy && matches(u.Peers[0]) }),
+			Owned:      sumUsages(usages, func(u Usage) bool { return u.Role == wire.RoleOwner && matches(u.Peers[0]) }),
+			BuddyCount: sumUsages(usages, func(u Usage) bool { return u.Role == wire.RoleBuddy && matches(u.Peers[0]) }),
 		}
 	}
 	inheritable := 0
 	for id := 1; id <= 6; id++ {
 		peer := newPeer(id)
 		ofPeer := sumTotals(func(other Peer) bool { return other == peer })
-		ofPeer.Standing = sumUsages(usages, func(u Usage) bool { return u.Standby == peer.ID })
+		ofPeer.StandbyCount = sumUsages(usages, func(u Usage) bool { return u.Standby == peer.ID })
 		ofDomain := sumTotals(func(other Peer) bool { return other.Domain == peer.Domain })
-		inheritable = max(inheritable, ofDomain.Backed.Streams)
+		inheritable = max(inheritable, ofDomain.BuddyCount.Streams)
 		if l.GetPeerTotals(peer.ID) != ofPeer || l.GetDomainTotals(peer.Domain) != ofDomain {
 			t.Fatalf("%+v has totals %+v and %+v, expected %+v and %+v", peer, l.GetPeerTotals(peer.ID), l.GetDomainTotals(peer.Domain), ofPeer, ofDomain)
 		}

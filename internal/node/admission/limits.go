@@ -14,6 +14,9 @@ const (
 	ResourceSlots  Resource = "slots"
 	ResourceMemory Resource = "memory"
 	ResourceLink   Resource = "link"
+	// ResourceEngineCache is EngineCache.Blocks, and ResourceRestore EngineCache.RestoreBlocks.
+	ResourceEngineCache Resource = "engine_cache"
+	ResourceRestore     Resource = "restore"
 )
 
 const (
@@ -36,6 +39,7 @@ type Capacity struct {
 	BuddyCount  int
 	// LinkStreams is the number of streams that one direction of the link budget carries.
 	LinkStreams int
+	EngineCache EngineCache
 	// SurvivorShare is the fraction of the nodes that remains after the largest single failure.
 	SurvivorShare float64
 	// CountPinnedBlocks returns the number of distinct blocks of the running turns. All
@@ -82,6 +86,11 @@ func (l *Ledger) GetStreamLimit() int {
 // GetMemoryLimit returns the most memory that admitted turns may reserve.
 func (l *Ledger) GetMemoryLimit() int64 { return l.getLimits(wire.AdmissionTurn).memoryBytes }
 
+// IsMemoryExhausted reports whether the node refuses some claims for lack of memory.
+func (l *Ledger) IsMemoryExhausted() bool {
+	return l.GetReservedBytes() > l.getLimits(wire.AdmissionNew).memoryBytes
+}
+
 // GetReservedBytes returns the memory that cannot be evicted or is promised to running turns.
 func (l *Ledger) GetReservedBytes() int64 {
 	return int64(l.capacity.CountPinnedBlocks())*int64(l.capacity.BlockSize) + l.logBytes - l.spareLogBytes + l.growthBytes
@@ -92,6 +101,19 @@ func (l *Ledger) GetReservedBytes() int64 {
 func (l *Ledger) CountFreeSlots(priority wire.AdmissionPriority) int {
 	limit := l.getLimits(priority)
 	return min(limit.slots, limit.sentStreams) - l.totals.Owned.Streams - l.inheritable
+}
+
+// FindSlotShortage returns the resource that one more owned turn would exhaust, or "", if
+// reservedCount others are about to start.
+func (l *Ledger) FindSlotShortage(priority wire.AdmissionPriority, reservedCount int) Resource {
+	limit, afterTakeover := l.getLimits(priority), l.totals.Owned.Streams+l.inheritable+reservedCount+1
+	switch {
+	case afterTakeover > limit.slots:
+		return ResourceSlots
+	case afterTakeover > limit.sentStreams:
+		return ResourceLink
+	}
+	return ""
 }
 
 // Claim is a change of one session that the Ledger already includes.
@@ -110,14 +132,17 @@ func (l *Ledger) FindShortage(claim *Claim) Resource {
 	if after.Streams > 0 && (before.Streams == 0 || hasMoved) {
 		inherited := l.inheritable
 		if isBacked {
-			inherited = l.domains[after.Peers[0].Domain].Backed.Streams
+			inherited = l.domains[after.Peers[0].Domain].BuddyCount.Streams
 		}
 		afterTakeover := l.totals.Owned.Streams + inherited
 		if afterTakeover > limit.slots {
 			return ResourceSlots
 		}
-		if afterTakeover > limit.sentStreams || (isBacked && l.totals.Backed.Streams > limit.receivedStreams) {
+		if afterTakeover > limit.sentStreams || (isBacked && l.totals.BuddyCount.Streams > limit.receivedStreams) {
 			return ResourceLink
+		}
+		if shortage := l.findCacheShortage(claim); shortage != "" {
+			return shortage
 		}
 	}
 	if l.GetReservedBytes() > max(claim.ReservedBefore, limit.memoryBytes) {
@@ -134,18 +159,18 @@ func (l *Ledger) FindShortage(claim *Claim) Resource {
 // or, with the zero Domain, for a gateway.
 func (l *Ledger) DescribeLoad(domain Domain) wire.Load {
 	load := wire.Load{
-		Generating: l.totals.Owned.Streams, Backed: l.totals.Backed.Streams,
-		FreeBlocks: int((l.capacity.MemoryBytes - l.GetReservedBytes()) / int64(l.capacity.BlockSize)),
+		Generating: l.totals.Owned.Streams, BuddyCount: l.totals.BuddyCount.Streams,
+		FreeBlocks: min(int((l.capacity.MemoryBytes-l.GetReservedBytes())/int64(l.capacity.BlockSize)), l.countFreeCacheBlocks(domain)),
 	}
 	if domain == (Domain{}) {
 		load.FreeSlots = l.CountFreeSlots(wire.AdmissionNew)
 		return load
 	}
 	limit, shared := l.getLimits(wire.AdmissionNew), l.domains[domain]
-	load.FreeSlots = min(min(limit.slots, limit.sentStreams)-load.Generating-shared.Backed.Streams, limit.receivedStreams-load.Backed)
+	load.FreeSlots = min(min(limit.slots, limit.sentStreams)-load.Generating-shared.BuddyCount.Streams, limit.receivedStreams-load.BuddyCount)
 	load.SharedBlocks = shared.CountSharedBlocks()
 	unusedSlots := l.GetStreamLimit() - load.Generating
-	if shared.Backed.Streams > unusedSlots {
+	if shared.BuddyCount.Streams > unusedSlots {
 		load.Flags |= wire.LoadOvercommitted
 	}
 	if l.inheritable >= unusedSlots || l.GetReservedBytes() >= limit.memoryBytes {

@@ -4,6 +4,7 @@
 package blockindex
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -14,10 +15,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// A chain that grows by n blocks at once gets space for n/spareDivisor more, so that the next
-// block does not copy it.
-const spareDivisor = 16
-
 // List is the leading blocks of one session's context. The zero value is empty.
 type List struct {
 	// spans has more than one element only if the context branches from another.
@@ -26,7 +23,13 @@ type List struct {
 	isPinned bool
 	// prefix and frontier cache the results of CountHeld and FindFrontier.
 	prefix, frontier cursor
+	// groupCount is the argument of NewList, or nil.
+	groupCount *int
 }
+
+// NewList returns an empty List whose distinct blocks are counted in *groupCount. Lists that can
+// share blocks must have the same groupCount.
+func NewList(groupCount *int) List { return List{groupCount: groupCount} }
 
 // cursor states that the blocks in [start, end) were held while Index.dropCount was dropCount.
 type cursor struct{ start, end, dropCount int }
@@ -73,6 +76,8 @@ type Index struct {
 	// chains finds each chain by its first key.
 	chains map[wire.BlockKey]*chain
 	totals Totals
+	// ungroupedCount is the groupCount of the lists without one.
+	ungroupedCount int
 	// dropCount counts the calls of DropBlock, each of which invalidates all cursors.
 	dropCount int
 	hashInput []byte
@@ -115,8 +120,10 @@ func (x *Index) extendUnshared(list *List, key wire.BlockKey, tokens []uint32) {
 	c := list.spans[len(list.spans)-1].chain
 	addedCount := len(tokens)/x.tokensPerBlock - list.length
 	if len(c.entries)+addedCount > cap(c.entries) {
-		c.entries = slices.Grow(c.entries, addedCount+addedCount/spareDivisor)
-		c.handles = slices.Grow(c.handles, cap(c.entries)-len(c.handles))
+		// The capacity of tokens covers the later slices of a long context, and its next blocks.
+		capacity := cap(tokens)/x.tokensPerBlock - c.start
+		c.entries = append(make([]entry, 0, capacity), c.entries...)
+		c.handles = append(make([]blockstore.Handle, 0, capacity), c.handles...)
 	}
 	for range addedCount {
 		key = x.computeKey(key, tokens, list.length)
@@ -167,7 +174,7 @@ func (x *Index) selectChain(list *List, key wire.BlockKey) *chain {
 		}
 	}
 	if x.chains[key] == nil {
-		x.chains[key] = &chain{start: list.length}
+		x.chains[key] = &chain{start: list.length, groupCount: cmp.Or(list.groupCount, &x.ungroupedCount)}
 	}
 	return x.chains[key]
 }
@@ -195,6 +202,14 @@ func (x *Index) TruncateList(list *List, count int) {
 	}
 	list.prefix.end = min(list.prefix.end, count)
 	list.frontier = cursor{}
+}
+
+// TakeBlocks moves all blocks of list to a new List, which is not pinned.
+func (x *Index) TakeBlocks(list *List) List {
+	taken := *list
+	*list = List{isPinned: list.isPinned, groupCount: list.groupCount}
+	x.SetPinned(&taken, false)
+	return taken
 }
 
 // SetPinned selects whether the blocks of list count as Totals.Pinned.

@@ -27,6 +27,10 @@ type chain struct {
 	handles []blockstore.Handle
 	// pinnedCount spans are pinned, of which the longest has pinnedLength entries.
 	pinnedCount, pinnedLength int
+	// groupCount is that of the chain's lists.
+	groupCount *int
+	// chargedEnds holds the sorted ends of the spans of all Charges.
+	chargedEnds []int
 }
 
 // span is the part of a List from chain.start to end, which is never empty.
@@ -41,6 +45,7 @@ func (x *Index) appendEntry(c *chain, key wire.BlockKey) {
 	c.entries = append(c.entries, entry{key: key})
 	c.handles = append(c.handles, 0)
 	x.totals.Listed++
+	*c.groupCount++
 }
 
 func (x *Index) addSpan(s span, isPinned bool) {
@@ -60,6 +65,7 @@ func (x *Index) removeSpan(s span, isPinned bool) {
 	for ; length > 0 && s.entries[length-1].endCount == 0; length-- {
 		x.releaseBlock(&s.handles[length-1])
 		x.totals.Listed--
+		*s.groupCount--
 	}
 	if length < s.pinnedLength {
 		panic(fmt.Sprintf("chain of %d blocks has pinnedLength %d", length, s.pinnedLength))

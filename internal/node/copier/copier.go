@@ -5,6 +5,7 @@ package copier
 
 import (
 	"slices"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/node/blockindex"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
@@ -43,7 +44,7 @@ type Copier struct {
 	services Services
 	fetcher  *transfer.Fetcher
 	server   *transfer.Server
-	// recipients are the copies with a donation in progress.
+	// recipients are the copies with a prefix copy in progress.
 	recipients []*Copy
 	// corruptChecksums are those of the last blocks that arrived damaged.
 	corruptChecksums []uint64
@@ -56,7 +57,8 @@ type Copier struct {
 // New returns a Copier with the whole link budget available.
 func New(services Services) *Copier {
 	budget := services.Settings.Budget
-	return &Copier{services: services, fetcher: transfer.NewFetcher(budget), server: transfer.NewServer(budget)}
+	sampleDelay := func(source wire.MemberID) time.Duration { return services.Peers.GetPeer(source).SampleQueueingDelay() }
+	return &Copier{services: services, fetcher: transfer.NewFetcher(budget, sampleDelay), server: transfer.NewServer(budget)}
 }
 
 // ChargeSent counts a frame or block to another node against the link budget.
@@ -74,8 +76,10 @@ func (c *Copier) ChargeReceived(byteCount int) {
 // IsSendCongested reports whether the node should cause fewer frames.
 func (c *Copier) IsSendCongested() bool { return c.server.IsCongested(c.services.Now.Monotonic) }
 
-// AdmitBytes returns how many of size bytes that nobody has requested fit into the budget.
-func (c *Copier) AdmitBytes(size int) int { return c.server.AdmitBytes(c.services.Now.Monotonic, size) }
+// AdmitBytes is transfer.Server.AdmitBytes.
+func (c *Copier) AdmitBytes(size, unechoedBytes int) int {
+	return c.server.AdmitBytes(c.services.Now.Monotonic, size, unechoedBytes)
+}
 
 // DescribeReception returns the flags that tell p how its traffic arrives.
 func (c *Copier) DescribeReception(p *peers.Peer) (flags wire.LoadFlags) {

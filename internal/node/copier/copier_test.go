@@ -39,7 +39,7 @@ func (f *fixture) GetEpoch() uint64                           { return 1 }
 func (f *fixture) AppendMissingRanges(ranges []Range) []Range { return append(ranges, f.missing...) }
 func (f *fixture) AcceptsLog() bool                           { return true }
 func (f *fixture) ReportBlocks()                              { f.reportCount++ }
-func (f *fixture) QueueReview()                               {}
+func (f *fixture) QueueReconcile()                            {}
 
 func (f *fixture) ExtendLog(_ int, data []byte) error {
 	f.receivedLog += string(data)
@@ -141,12 +141,12 @@ func TestOnlyBlocksPassBetweenEpochs(t *testing.T) {
 func TestBuddyDonatesAfterOwnerCrash(t *testing.T) {
 	f := newFixture()
 	donor := wire.Record{UID: 9, Epoch: 5, Owner: 3, Buddies: []wire.MemberID{2}}
-	f.StartDonation(&f.copy, &wire.Request{Donor: donor, DonorBytes: 40, Signature: wire.Signature{Length: 40}})
+	f.StartPrefixCopy(&f.copy, &wire.Request{Donor: donor, DonorBytes: 40, Signature: wire.Signature{Length: 40}})
 	f.Peers.HandleRefused(3)
 	f.requireFetches(t, "2: Fetch UID=9 Epoch=5 Ticket=1 Object=blocks Priority=input Count=40")
 }
 
-func TestDonationEndsWhenAPrefillIsFaster(t *testing.T) {
+func TestPrefixCopyEndsWhenAPrefillIsFaster(t *testing.T) {
 	for name, end := range map[string]func(*fixture){
 		"slow donor":               func(f *fixture) { f.AdvanceClocks(maxDonorDelay) },
 		"crashed donor":            func(f *fixture) { f.Peers.HandleRefused(2) },
@@ -156,20 +156,34 @@ func TestDonationEndsWhenAPrefillIsFaster(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture()
 			request := &wire.Request{Donor: wire.Record{UID: 9, Epoch: 5, Owner: 2}, DonorBytes: 16, Signature: wire.Signature{Length: 40}}
-			f.StartDonation(&f.copy, request)
+			f.StartPrefixCopy(&f.copy, request)
 			f.requireFetches(t) // the donor has no more than the lag
 			request.DonorBytes++
-			f.StartDonation(&f.copy, request)
+			f.StartPrefixCopy(&f.copy, request)
 			f.requireFetches(t, "2: Fetch UID=9 Epoch=5 Ticket=1 Object=blocks Priority=input Count=40")
 			header := f.newHeader(0, false)
 			header.UID = 9
 			f.HandleBlock(2, header, nodetest.NewBlock(0))
-			f.ReviewDonation(&f.copy)
+			f.ReconcilePrefixCopy(&f.copy)
 			nodetest.RequireEqual(t, "held blocks", f.Blocks.CountHeld(), 1)
-			nodetest.RequireEqual(t, "HasDonation after one block", f.copy.HasDonation(), true)
+			nodetest.RequireEqual(t, "HasPrefixCopy after one block", f.copy.HasPrefixCopy(), true)
 			end(f)
-			f.ReviewDonation(&f.copy)
-			nodetest.RequireEqual(t, "HasDonation", f.copy.HasDonation(), false)
+			f.ReconcilePrefixCopy(&f.copy)
+			nodetest.RequireEqual(t, "HasPrefixCopy", f.copy.HasPrefixCopy(), false)
 		})
 	}
+}
+
+// TestPrefixCopyOfSmallBlocksContinues uses a small part of the link budget, and is faster than a prefill.
+func TestPrefixCopyOfSmallBlocksContinues(t *testing.T) {
+	const blockInterval = time.Second * nodetest.TokensPerBlock / (2 * typicalPrefillRate)
+	f := newFixture()
+	f.StartPrefixCopy(&f.copy, &wire.Request{Donor: wire.Record{UID: 9, Epoch: 5, Owner: 2}, DonorBytes: 40, Signature: wire.Signature{Length: 40}})
+	f.AdvanceClocks(maxDonorDelay - 2*blockInterval)
+	for index := range 30 {
+		f.AdvanceClocks(blockInterval)
+		f.StoreBlocks(index, index+1)
+		f.ReconcilePrefixCopy(&f.copy)
+	}
+	nodetest.RequireEqual(t, "HasPrefixCopy", f.copy.HasPrefixCopy(), true)
 }

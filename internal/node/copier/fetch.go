@@ -26,8 +26,8 @@ type Session interface {
 	ExtendLog(offset int, data []byte) error
 	// ReportBlocks follows the last block of an answer.
 	ReportBlocks()
-	// QueueReview follows any other change of the session's blocks.
-	QueueReview()
+	// QueueReconcile follows any other change of the session's blocks.
+	QueueReconcile()
 }
 
 // Copy is one session's part of a Copier.
@@ -37,7 +37,7 @@ type Copy struct {
 	log        *sessionlog.Log
 	blocks     *memory.Context
 	logRequest logRequest
-	donation   *donation
+	prefixCopy *prefixCopy
 }
 
 // NewCopy returns the Copy of session. It retains log and blocks.
@@ -48,7 +48,7 @@ func NewCopy(session Session, uid wire.UID, log *sessionlog.Log, blocks *memory.
 // listMissingRanges returns a slice that is valid until the next call.
 func (c *Copier) listMissingRanges(target *Copy) []Range {
 	c.ranges = target.session.AppendMissingRanges(c.ranges[:0])
-	if d := target.donation; d != nil && c.selectSource(&d.donor) != 0 {
+	if d := target.prefixCopy; d != nil && c.selectSource(&d.donor) != 0 {
 		c.ranges = append(c.ranges, Range{c.selectSource(&d.donor), wire.ObjectBlocks, wire.TransferInput, target.blocks.CountHeld(), target.blocks.CountListed()})
 	}
 	return c.ranges
@@ -93,7 +93,7 @@ func (c *Copier) claimRange(target *Copy, missing Range, maxBytes int, fetch *wi
 		fetch.First, fetch.Count = target.logRequest.claimRange(missing, fetch.Epoch, maxBytes, fetch.Ticket, c.fetcher)
 		return fetch.Count
 	}
-	if d := target.donation; d != nil {
+	if d := target.prefixCopy; d != nil {
 		fetch.UID = d.donor.UID
 		fetch.Epoch = d.donor.Epoch
 	}

@@ -9,20 +9,20 @@ import (
 
 // HandleFetch queues the request of a peer.
 func (c *Copier) HandleFetch(from *peers.Peer, fetch *wire.Fetch) {
-	c.server.HandleFetch(c.services.Now.Monotonic, from.GetEcho(), from.ID, *fetch)
+	c.server.HandleFetch(c.services.Now.Monotonic, from.GetEcho(), from.ID, from.Load.MissingBlocks, *fetch)
 }
 
 // HandleCorruptBlock drops a block that a peer has received damaged twice.
 func (c *Copier) HandleCorruptBlock(message *wire.CorruptBlock) {
 	if source := c.services.FindCopy(message.UID); source != nil {
-		source.session.QueueReview()
+		source.session.QueueReconcile()
 		c.services.Index.DropBlock(source.blocks.GetList(), int(message.Index))
 	}
 }
 
 func (c *Copier) answerFetch(request *transfer.Request) {
 	source, target := c.services.FindCopy(request.UID), c.services.Peers.GetPeer(request.From)
-	// A key identifies a block in any epoch, and a donation may start from an outdated record.
+	// A key identifies a block in any epoch, and a prefix copy may start from an outdated record.
 	if source == nil || (request.Object == wire.ObjectLog && source.session.GetEpoch() != request.Epoch) { // rule 20
 		request.Count = 0
 	}
@@ -53,7 +53,7 @@ func (c *Copier) sendBlocks(source *Copy, target *peers.Peer, request *transfer.
 	}
 	if end == request.First {
 		if request.Count > 0 {
-			source.session.QueueReview() // another session may have dropped a shared block
+			source.session.QueueReconcile() // another session may have dropped a shared block
 		}
 		c.sendBlock(target.ID, wire.BlockHeader{Ticket: request.Ticket, IsLast: true}, 0)
 		target.ScheduleFrame() // its echo shows that the next request is recent

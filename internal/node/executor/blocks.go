@@ -2,7 +2,7 @@ package executor
 
 import "github.com/caldera-inference/tandem/internal/node/blockstore"
 
-// blockList implements engine.Blocks. It holds one reference to each block.
+// blockList implements engine.ConcurrentBlocks. It holds one reference to each block.
 type blockList struct {
 	store   *blockstore.Store
 	handles []blockstore.Handle
@@ -13,6 +13,8 @@ type blockList struct {
 func (b *blockList) Len() int { return len(b.handles) }
 
 func (b *blockList) At(index int) []byte { return b.store.GetBytes(b.handles[index]) }
+
+func (b *blockList) CopyBlock(destination []byte, index int) { copy(destination, b.At(index)) }
 
 func (b *blockList) Append() ([]byte, error) {
 	handle, err := b.store.Allocate()

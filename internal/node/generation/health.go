@@ -60,6 +60,10 @@ func (s *Scheduler) failEngine(err error) (lost []*Sequence) {
 	return lost
 }
 
+// RecordStall follows a period in which the node did not run. The engine shares its processors,
+// and the node could not have read its events, so the engine's timeout starts again.
+func (s *Scheduler) RecordStall(now clock.Running) { s.health.progressAt = now }
+
 // CheckHealth closes and returns the sessions' sequences if the engine is stuck.
 func (s *Scheduler) CheckHealth(now clock.Running) []*Sequence {
 	h := &s.health

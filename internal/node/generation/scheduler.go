@@ -95,10 +95,12 @@ func (s *Scheduler) FindSequence(id engine.SequenceID) *Sequence { return s.byID
 
 // CanStart reports whether StartSequence may be called for a turn with faultCount. The next failure
 // of a turn with MaxFaultCount should be its own. So it starts beside no sequence that has yet to
-// generate a token, and no turn that has failed starts beside it.
+// generate a token, and no turn that has failed starts beside it. A new turn that is paused does not
+// count, because it may wait a minute for its reader.
 func (s *Scheduler) CanStart(faultCount int) bool {
 	conflicts := func(other *Sequence) bool {
-		return other.FaultCount == MaxFaultCount || (faultCount == MaxFaultCount && other.length == other.startLength)
+		isStarting := other.length == other.startLength && (other.FaultCount > 0 || s.hasWork(other))
+		return other.FaultCount == MaxFaultCount || (faultCount == MaxFaultCount && isStarting)
 	}
 	if faultCount > 0 && slices.ContainsFunc(s.open, conflicts) {
 		return false

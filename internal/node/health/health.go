@@ -4,9 +4,9 @@ package health
 import (
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/node/census"
 	"github.com/caldera-inference/tandem/internal/node/peers"
 	"github.com/caldera-inference/tandem/internal/node/planner"
+	"github.com/caldera-inference/tandem/internal/node/sessionstats"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -21,14 +21,14 @@ const (
 	// reach. It exceeds the time by which their view of an outage can differ from its own.
 	isolationTimeout = 3 * time.Second
 	// If more than one in evacuationDivisor partners is leaving, the network itself may be
-	// overloaded, and each evacuation would cause the next. The node then stays for stayDuration.
-	evacuationDivisor = 8
-	stayDuration      = 30 * time.Second
+	// overloaded, and each evacuation would cause the next. They are then suppressed for suppressionDuration.
+	evacuationDivisor   = 8
+	suppressionDuration = 30 * time.Second
 )
 
 // Observation is the state of the node from which a Monitor decides.
 type Observation struct {
-	Sessions census.Counts
+	Sessions sessionstats.Counts
 	Peers    peers.Counts
 	// EngineErr is the engine's failure. An engine that is starting has none, but is not healthy.
 	EngineErr       error
@@ -61,8 +61,8 @@ type Monitor struct {
 	// usedAt is the last time at which a session depended on the node, and connectedAt the
 	// last at which the node was no worse connected to the directory than its partners.
 	usedAt, connectedAt clock.Running
-	// staysUntil is the time before which the node's network is no reason for an evacuation.
-	staysUntil clock.Running
+	// evacuationSuppressedUntil is the time before which the node's network is no reason for an evacuation.
+	evacuationSuppressedUntil clock.Running
 }
 
 // NewMonitor returns the Monitor of a node whose new sessions need buddyCount partners.
@@ -83,7 +83,7 @@ func (m *Monitor) StartDrain(now clock.Monotonic, timeout time.Duration) {
 }
 
 // IsDrained reports whether a node with sessions can exit without affecting any.
-func (m *Monitor) IsDrained(now clock.Running, sessions *census.Counts) bool {
+func (m *Monitor) IsDrained(now clock.Running, sessions *sessionstats.Counts) bool {
 	return m.status.IsDraining && sessions.Dependents == 0 && now.Sub(m.usedAt) >= exitDelay
 }
 
@@ -98,10 +98,10 @@ func (m *Monitor) Update(now clock.Time, o *Observation) {
 	}
 	if status.IsDraining && now.Monotonic >= m.leaveAt && !status.IsLeaving {
 		status.IsLeaving = true
-		status.ForcedCount = o.Sessions.Owned + o.Sessions.Cached + o.Sessions.Backed
+		status.ForcedCount = o.Sessions.Owned + o.Sessions.Cached + o.Sessions.BuddyCount
 	}
 	if o.Peers.DrainingPartners > max(o.Peers.Partners/evacuationDivisor, 1) {
-		m.staysUntil = now.Running.Add(stayDuration)
+		m.evacuationSuppressedUntil = now.Running.Add(suppressionDuration)
 	}
 	if o.EngineErr != nil && m.engineErr == nil {
 		m.report(telemetry.Event{Kind: telemetry.EventEngineFailed, Cause: telemetry.Cause(o.EngineErr.Error())})
@@ -121,7 +121,7 @@ func (m *Monitor) findEvacuationReason(now clock.Running, o *Observation) planne
 		return planner.ReasonEngine
 	case m.status.IsDraining:
 		return planner.ReasonDrain
-	case now < m.staysUntil:
+	case now < m.evacuationSuppressedUntil:
 		return ""
 	case o.IsNetworkDegraded || o.Peers.Stalled > 1 || now.Sub(m.connectedAt) >= isolationTimeout:
 		return planner.ReasonUnhealthy
@@ -137,6 +137,9 @@ func (m *Monitor) computeFlags(o *Observation) (flags wire.LoadFlags) {
 	}
 	if m.IsEvacuating() && o.IsNetworkDegraded {
 		flags |= wire.LoadDegraded
+	}
+	if m.IsEvacuating() && !m.status.IsDraining {
+		flags |= wire.LoadUnhealthy
 	}
 	if m.status.IsLeaving {
 		flags |= wire.LoadLeaving

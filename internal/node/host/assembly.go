@@ -5,12 +5,13 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/member/placement"
 	"github.com/caldera-inference/tandem/internal/node/admission"
+	"github.com/caldera-inference/tandem/internal/node/background"
 	"github.com/caldera-inference/tandem/internal/node/blockindex"
-	"github.com/caldera-inference/tandem/internal/node/census"
 	"github.com/caldera-inference/tandem/internal/node/copier"
 	"github.com/caldera-inference/tandem/internal/node/diskcache"
 	"github.com/caldera-inference/tandem/internal/node/generation"
 	"github.com/caldera-inference/tandem/internal/node/health"
+	"github.com/caldera-inference/tandem/internal/node/intake"
 	"github.com/caldera-inference/tandem/internal/node/memory"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/node/peers"
@@ -22,9 +23,11 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/session/proposer"
 	"github.com/caldera-inference/tandem/internal/node/session/runner"
 	"github.com/caldera-inference/tandem/internal/node/session/tracker"
+	"github.com/caldera-inference/tandem/internal/node/sessionstats"
+	"github.com/caldera-inference/tandem/internal/node/sessiontable"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
-	"github.com/caldera-inference/tandem/internal/protocol/arbiter"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/directoryclient"
 	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 )
 
@@ -36,18 +39,18 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 	blocks := blockindex.New(info.TokensPerBlock, environment.ReleaseBlock)
 	disk := diskcache.New(settings.DiskBytes, info.BlockSize, blocks, environment)
 	n := &session.Services{
-		Settings: settings, Now: now, Census: census.New(),
+		Settings: settings, Now: now, Stats: sessionstats.New(), Pacer: background.NewPacer(),
 		Random:    rand.New(rand.NewPCG(settings.Seed, uint64(self.ID))),
-		Recorder:  &telemetry.Recorder{Report: environment.Report},
+		Recorder:  &telemetry.Recorder{Report: environment.Report, IsUsageWritten: environment.IsUsageWritten},
 		Ledger:    admission.NewLedger(computeCapacity(settings, blocks, placement.PeerSet{SurvivorShare: 1})),
 		Scheduler: generation.NewScheduler(generation.Config{Engine: *info, TokenRate: settings.TokenRate, MaxStreams: settings.MaxStreams}),
 		Health:    health.NewMonitor(settings.BuddyCount, environment.Report),
 	}
-	sessions := newSessionTable(n.HasCapacity)
+	sessions := &sessionTable{sessiontable.New[*session.Session](n.Pacer, n.HasCapacity)}
 	n.Sessions = sessions.Table
 	dispatcher := &dispatcher{services: n, sessions: sessions, hintIndex: hintIndex}
 	n.Peers = peers.NewTable(self, settings.SuspectTimeout, meteredNetwork{environment, n}, dispatcher)
-	n.Arbiter = arbiter.New(environment, n.Peers)
+	n.Directory = directoryclient.New(environment, n.Peers)
 	n.Hints = prefix.NewPublisher(self, hintIndex, n.Peers, sessions, settings.IdleTimeout)
 	n.Memory = memory.NewManager(settings, blocks, disk, n.Ledger, sessions.visitActiveBlocks)
 	n.Copier = copier.New(copier.Services{
@@ -58,12 +61,13 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 		BudgetBlocks: settings.GetLinkBudget() / float64(info.BlockSize), MemoryBlocks: int(settings.MemoryBytes / int64(info.BlockSize)),
 	})
 
-	n.Calls = &call.Services{Settings: settings, Sender: n.Peers, Scheduler: n.Scheduler, Ledger: n.Ledger, Renderer: environment, Random: n.Random, Report: environment.Report}
+	dispatcher.intake = intake.NewQueue(now, n.Peers, environment)
+	n.Calls = &call.Services{Settings: settings, Sender: n.Peers, Scheduler: n.Scheduler, Ledger: n.Ledger, QueueJob: dispatcher.intake.QueueJob, Random: n.Random, Report: environment.Report}
 	n.Followers = &follower.Services{Settings: settings, Sender: n.Peers}
-	n.Movers = &mover.Services{Now: now, Peers: n.Peers, Planner: n.Planner, Health: n.Health, Totals: n.Census.GetTotals()}
+	n.Movers = &mover.Services{Now: now, Peers: n.Peers, Planner: n.Planner, Health: n.Health, Totals: n.Stats.GetTotals(), Pacer: n.Pacer, Budget: &settings.Budget}
 	n.Proposers = &proposer.Services{Settings: settings, Now: now, Peers: n.Peers, Planner: n.Planner}
 	n.Runners = &runner.Services{Settings: settings, Now: now, Scheduler: n.Scheduler, Index: blocks, Engine: environment, FindBlocks: sessions.findBlocks}
-	n.Trackers = &tracker.Services{Settings: settings, Now: now, Peers: n.Peers, ProtectionDelay: &n.Recorder.ProtectionDelay}
+	n.Trackers = &tracker.Services{Settings: settings, Now: now, Peers: n.Peers, Pacer: n.Pacer, ProtectionDelay: &n.Recorder.ProtectionDelay}
 	return &Host{services: n, sessions: sessions, dispatcher: dispatcher, blocks: blocks, disk: disk}
 }
 
@@ -71,6 +75,7 @@ func computeCapacity(settings *nodeconfig.Settings, blocks *blockindex.Index, pe
 	return admission.Capacity{
 		Slots: settings.MaxStreams, MemoryBytes: settings.MemoryBytes, BlockSize: settings.Engine.BlockSize, BuddyCount: settings.BuddyCount,
 		LinkStreams: settings.CountLinkStreams(len(peerSet.Partners)), SurvivorShare: peerSet.SurvivorShare,
+		EngineCache:       admission.EngineCache{Blocks: settings.CountBlocks(settings.Engine.CacheTokens), RestoreBlocks: settings.CountRestoreBlocks()},
 		CountPinnedBlocks: func() int { return blocks.GetTotals().Pinned },
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/caldera-inference/tandem/internal/node/admission"
+	"github.com/caldera-inference/tandem/internal/node/intake"
 	"github.com/caldera-inference/tandem/internal/node/peers"
 	"github.com/caldera-inference/tandem/internal/node/session"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
@@ -17,7 +18,10 @@ import (
 type dispatcher struct {
 	services  *session.Services
 	sessions  *sessionTable
+	intake    *intake.Queue
 	hintIndex *prefix.Index
+	// prefillTokens is the result of the last measurePrefill.
+	prefillTokens int
 }
 
 func (d *dispatcher) HandleMessage(from *peers.Peer, message wire.Message) error {
@@ -41,9 +45,9 @@ func (d *dispatcher) HandleMessage(from *peers.Peer, message wire.Message) error
 	case *wire.CorruptBlock:
 		n.Copier.HandleCorruptBlock(m)
 	case *wire.DirectoryForward:
-		n.Arbiter.HandleForward(from.ID, m)
+		n.Directory.HandleForward(from.ID, m)
 	case *wire.DirectoryAnswer:
-		result, isExpected := n.Arbiter.HandleAnswer(from.ID, m)
+		result, isExpected := n.Directory.HandleAnswer(from.ID, m)
 		if isExpected {
 			d.completeDirectoryCall(&result)
 		}
@@ -104,7 +108,7 @@ func (d *dispatcher) handleRoleMessage(from *peers.Peer, message wire.Message) e
 }
 
 // ensureSession returns the session that key and uid name, which it adds if necessary, and
-// queues its review.
+// queues its reconcile.
 func (d *dispatcher) ensureSession(key string, uid wire.UID) *session.Session {
 	if s := d.sessions.TouchSession(uid); s != nil {
 		return s
@@ -125,12 +129,12 @@ func (d *dispatcher) handleFollow(from wire.MemberID, follow *wire.Follow) error
 
 // completeDirectoryCall passes result to the session that asked for it.
 func (d *dispatcher) completeDirectoryCall(result *wire.DirectoryResult) {
-	request, exists := d.services.Arbiter.TakeCall(result.ID)
+	request, exists := d.services.Directory.TakeCall(result.ID)
 	if s := d.sessions.FindSession(request.UID); exists && s != nil {
 		s.HandleDirectoryResult(result, &request)
 	}
-	for _, id := range d.services.Arbiter.TakeSharingProbes(result.ID) {
-		probe, _ := d.services.Arbiter.TakeCall(id)
+	for _, id := range d.services.Directory.TakeSharingProbes(result.ID) {
+		probe, _ := d.services.Directory.TakeCall(id)
 		if s := d.sessions.FindSession(probe.UID); s != nil {
 			s.HandleProbeResult(id, result.Err)
 		}
@@ -144,6 +148,7 @@ func (d *dispatcher) HandleLoss(p *peers.Peer) {
 	if p.Member.Kind == wire.KindNode {
 		return
 	}
+	d.intake.RedirectCalls(p.ID)
 	for _, s := range d.sessions.ListActive() {
 		s.RedirectReaders(p.ID)
 	}
@@ -154,7 +159,13 @@ func (d *dispatcher) HandleLoss(p *peers.Peer) {
 func (d *dispatcher) HandleSuspicion(p *peers.Peer) {
 	n := d.services
 	n.Peers.NoteSuspicion(p)
+	if n.Peers.IsNode(p.ID) && !p.Load.IsShuttingDown() {
+		n.Pacer.RecordFailure()
+	}
 	n.Copier.CancelSource(p.ID, wire.ObjectLog, wire.ObjectBlocks)
+	if p.IsRefused() {
+		d.intake.RedirectCalls(p.ID) // a crashed gateway cannot withdraw its calls
+	}
 	isExpected := p.Load.Has(wire.LoadDraining) || (p.IsRefused() && p.GetEcho() == 0)
 	if !isExpected || n.Ledger.GetPeerTotals(p.ID).CountSharedBlocks() > 0 {
 		n.Recorder.Report(telemetry.Event{Kind: telemetry.EventSuspected, Peer: p.Member.Name, Duration: p.GetSilence()})
@@ -169,20 +180,20 @@ func (d *dispatcher) DescribeSelf(p *peers.Peer) wire.Load {
 	}
 	load := n.Ledger.DescribeLoad(domain)
 	if p.Member.Kind == wire.KindGateway {
-		load.Generating = d.countTurns()
+		d.describeOwnedWork(&load)
 	}
 	load.Flags |= n.Health.GetStatus().Flags | n.Copier.DescribeReception(p)
-	load.MissingBlocks = n.Census.GetTotals().MissingBlocks
+	load.MissingBlocks = n.Stats.GetTotals().MissingBlocks
 	return load
 }
 
 // AdmitRelay keeps large relayed requests within the link budget of both nodes.
-func (d *dispatcher) AdmitRelay(p *peers.Peer, size int) int {
+func (d *dispatcher) AdmitRelay(p *peers.Peer, size, unechoedBytes int) int {
 	if p.Member.Kind != wire.KindNode || size <= d.services.Settings.Budget.PushBytes {
 		return size
 	}
 	if p.Load.Has(wire.LoadCongested) {
 		return 0
 	}
-	return d.services.Copier.AdmitBytes(size)
+	return d.services.Copier.AdmitBytes(size, unechoedBytes)
 }

@@ -3,11 +3,11 @@ package host
 import (
 	"github.com/caldera-inference/tandem/internal/node/copier"
 	"github.com/caldera-inference/tandem/internal/node/diskcache"
+	"github.com/caldera-inference/tandem/internal/node/intake"
 	"github.com/caldera-inference/tandem/internal/node/session"
-	"github.com/caldera-inference/tandem/internal/node/session/call"
 	"github.com/caldera-inference/tandem/internal/node/session/runner"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
-	"github.com/caldera-inference/tandem/internal/protocol/arbiter"
+	"github.com/caldera-inference/tandem/internal/protocol/directoryclient"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -18,15 +18,17 @@ type Environment interface {
 	link.Network
 	copier.Network
 	// Host.HandleDirectoryResult completes each request.
-	arbiter.Directory
+	directoryclient.Directory
 	// Host.HandleDiskJob completes each job. There are none without nodeconfig.Config.DiskBytes.
 	diskcache.Device
 	// Host.HandleRendered completes each job.
-	call.Renderer
+	intake.Renderer
 	// The engine's events go to Host.HandleOutputs.
 	runner.Engine
 	// Report publishes an event for logs and metrics.
 	Report(event telemetry.Event)
+	// IsUsageWritten reports whether the log has the usage records of all reported events.
+	IsUsageWritten() bool
 }
 
 // meteredNetwork charges the frames to other nodes to the link budget.

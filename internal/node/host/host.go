@@ -4,7 +4,7 @@
 package host
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/member/placement"
@@ -31,15 +31,17 @@ type Host struct {
 	blocks            *blockindex.Index
 	disk              *diskcache.Cache
 	ticks, rebalances link.Schedule
-	uids              []wire.UID // reused for each batch that is prefetched
 }
 
 func (h *Host) setTime(now clock.Monotonic) {
-	h.services.Peers.SetTime(now)
-	*h.services.Now = clock.Time{Monotonic: now, Running: h.services.Peers.GetRunTime()}
+	n := h.services
+	previous := *n.Now
+	n.Peers.SetTime(now)
+	*n.Now = clock.Time{Monotonic: now, Running: n.Peers.GetRunTime()}
+	if now.Sub(previous.Monotonic) > n.Now.Running.Sub(previous.Running) {
+		n.Scheduler.RecordStall(n.Now.Running)
+	}
 }
-
-func (h *Host) requestSweep() { h.sessions.RequestSweep(h.services.Now.Running) }
 
 // SetMembers replaces the membership. It retains members.
 func (h *Host) SetMembers(now clock.Monotonic, members []*wire.Member) {
@@ -49,9 +51,9 @@ func (h *Host) SetMembers(now clock.Monotonic, members []*wire.Member) {
 	selected := placement.SelectPeerSet(&n.Settings.Self, members, n.Settings.ScatterWidth)
 	n.Peers.SetPartners(selected.Partners)
 	n.Planner.SetPeers(selected)
+	n.Pacer.SetNodeCount(selected.NodeCount)
 	n.Hints.SetMembers(members)
 	n.Ledger.SetCapacity(computeCapacity(n.Settings, h.blocks, selected))
-	h.requestSweep() // a session may be waiting for another rack
 }
 
 // SetRegistration records the node's registration and each renewal of it, or with 0 its end.
@@ -59,10 +61,10 @@ func (h *Host) SetMembers(now clock.Monotonic, members []*wire.Member) {
 func (h *Host) SetRegistration(now clock.Monotonic, registration wire.Registration, validUntil clock.Monotonic) {
 	h.setTime(now)
 	n := h.services
-	if registration != n.Arbiter.GetRegistration() {
-		h.requestSweep()
+	if registration != n.Directory.GetRegistration() {
+		h.sessions.RequestSweep()
 	}
-	n.Arbiter.SetRegistration(n.Now.Running, registration, validUntil)
+	n.Directory.SetRegistration(n.Now.Running, registration, validUntil)
 }
 
 // HandleFrame processes a frame from a peer. An error means that it was malformed.
@@ -70,8 +72,6 @@ func (h *Host) HandleFrame(now clock.Monotonic, from wire.MemberID, frame []byte
 	h.setTime(now)
 	if h.services.Peers.IsNode(from) {
 		h.services.Copier.ChargeReceived(len(frame))
-		h.uids = slices.AppendSeq(h.uids[:0], wire.ScanReplicatedUIDs(frame))
-		h.sessions.prefetchSessions(h.uids)
 	}
 	return h.services.Peers.HandleFrame(from, frame)
 }
@@ -92,7 +92,7 @@ func (h *Host) HandleBlock(now clock.Monotonic, from wire.MemberID, header wire.
 // HandleDirectoryResult completes a call of Environment.CallDirectory.
 func (h *Host) HandleDirectoryResult(now clock.Monotonic, result wire.DirectoryResult) {
 	h.setTime(now)
-	isOwn := h.services.Arbiter.HandleResult(h.services.Now.Running, &result)
+	isOwn := h.services.Directory.HandleResult(h.services.Now.Running, &result)
 	if isOwn {
 		h.dispatcher.completeDirectoryCall(&result)
 	}
@@ -101,7 +101,9 @@ func (h *Host) HandleDirectoryResult(now clock.Monotonic, result wire.DirectoryR
 // HandleRendered completes a call of Environment.Render.
 func (h *Host) HandleRendered(now clock.Monotonic, job *call.RenderJob) {
 	h.setTime(now)
-	h.dispatcher.serveCall(job.Complete())
+	if c := h.dispatcher.intake.CompleteJob(job); c != nil {
+		h.dispatcher.serveCall(c)
+	}
 }
 
 // HandleDiskJob completes a call of Environment.StartDiskJob.
@@ -114,13 +116,6 @@ func (h *Host) HandleDiskJob(now clock.Monotonic, job *diskcache.Job) {
 func (h *Host) HandleOutputs(now clock.Monotonic, outputs []generation.Output) {
 	h.setTime(now)
 	n := h.services
-	h.uids = h.uids[:0]
-	for index := range outputs {
-		if sequence := n.Scheduler.FindSequence(outputs[index].ID); sequence != nil {
-			h.uids = append(h.uids, sequence.UID)
-		}
-	}
-	h.sessions.prefetchSessions(h.uids)
 	for index := range outputs {
 		output := &outputs[index]
 		sequence, err := n.Scheduler.HandleOutput(n.Now.Running, output)
@@ -147,7 +142,7 @@ func (h *Host) failSequences(sequences []*generation.Sequence) {
 	}
 }
 
-// Flush runs timers and reviews, and sends frames, blocks and engine commands. It returns
+// Flush runs timers and reconciles, and sends frames, blocks and engine commands. It returns
 // the time of the next timer.
 func (h *Host) Flush(now clock.Monotonic) clock.Monotonic {
 	h.setTime(now)
@@ -156,12 +151,14 @@ func (h *Host) Flush(now clock.Monotonic) clock.Monotonic {
 		h.runTick()
 	}
 	if n.Peers.TakeChanges() {
-		h.requestSweep()
+		h.sessions.RequestSweep()
 	}
-	next := min(h.ticks.Next, h.sessions.RunReviews(*n.Now))
+	next := min(h.ticks.Next, h.sessions.ReconcileDue(now))
+	next = min(next, n.Memory.RunSlice(now, func(uid wire.UID) { h.sessions.TouchSession(uid) }))
 	n.Memory.EnforceLimit(h.handleEviction)
 	h.disk.StartJobs(n.Now.Running, n.Memory.IsScarce())
 	n.FlushOwners()
+	h.dispatcher.intake.StartWork()
 	next = min(next, n.Scheduler.TakeCommands(*n.Now, n.Runners.Engine.SendCommands), n.Copier.RunTransfers())
 	n.Peers.Flush()
 	if h.sessions.HasQueued() {
@@ -177,23 +174,25 @@ func (h *Host) handleEviction(uid wire.UID, eviction memory.Eviction) {
 func (h *Host) runTick() {
 	n := h.services
 	h.failSequences(n.Scheduler.CheckHealth(n.Now.Running))
-	for _, result := range n.Arbiter.ExpireForwards(n.Now.Running) {
+	for _, result := range n.Directory.ExpireForwards(n.Now.Running) {
 		h.dispatcher.completeDirectoryCall(&result)
 	}
 	n.Copier.ExpireRequests()
+	h.dispatcher.intake.ExpireFetches()
+	h.dispatcher.measurePrefill()
 	n.Peers.WatchPeers()
 	h.updateHealth()
 	n.Memory.ExpireCaches(h.handleEviction)
-	n.Hints.PublishHints(n.Now.Running)
+	n.Hints.PublishHints(n.Now.Running, n.Pacer.IsThrottled())
 	if h.rebalances.Advance(n.Now.Monotonic, planner.RebalanceInterval) && !n.Health.IsEvacuating() {
 		h.startRebalanceMoves()
 	}
 }
 
 func (h *Host) startRebalanceMoves() {
-	totals := h.services.Census.GetTotals()
+	totals := h.services.Stats.GetTotals()
 	activity := planner.Activity{Moves: totals.Moves, Handovers: totals.Handovers, Copies: totals.Copies}
-	activity.HasFailovers = h.services.Peers.GetCounts().FailingPartners > 0
+	activity.IsBusy = h.sessions.HasBacklog() || h.services.Pacer.IsThrottled()
 	for _, move := range h.services.Planner.PlanRebalance(activity, h.sessions.listMovable) {
 		h.sessions.TouchSession(move.UID).StartMove(move)
 	}
@@ -204,13 +203,13 @@ func (h *Host) updateHealth() {
 	n := h.services
 	before := n.Health.GetStatus()
 	n.Health.Update(*n.Now, &health.Observation{
-		Sessions: *n.Census.GetTotals(), Peers: n.Peers.GetCounts(), IsNetworkDegraded: n.Peers.IsDegraded(),
-		EngineErr: n.Scheduler.GetFailure(), IsEngineHealthy: n.Scheduler.IsHealthy(),
-		ReachesDirectory: n.Arbiter.IsConnected(n.Now.Running), PartnerReachesDirectory: n.Peers.SelectDirectoryRelay(0) != 0,
+		Sessions: *n.Stats.GetTotals(), Peers: n.Peers.GetCounts(), IsNetworkDegraded: n.Peers.IsDegraded(),
+		EngineErr: cmp.Or(n.Scheduler.GetFailure(), h.dispatcher.intake.GetTokenizerFailure()), IsEngineHealthy: n.Scheduler.IsHealthy(),
+		ReachesDirectory: n.Directory.IsConnected(n.Now.Running), PartnerReachesDirectory: n.Peers.SelectDirectoryRelay(0) != 0,
 	})
 	after := n.Health.GetStatus()
 	if after.Evacuation != before.Evacuation || after.IsLeaving != before.IsLeaving {
-		h.requestSweep()
+		h.sessions.RequestSweep()
 	}
 	if after.Flags != before.Flags {
 		for _, p := range n.Peers.ListPeers() {
@@ -231,5 +230,5 @@ func (h *Host) Drain(now clock.Monotonic, timeout time.Duration) {
 // many sessions had to move without waiting for their blocks.
 func (h *Host) GetDrainStatus() (isDrained bool, forcedCount int) {
 	n := h.services
-	return n.Health.IsDrained(n.Now.Running, n.Census.GetTotals()), n.Health.GetStatus().ForcedCount
+	return n.Health.IsDrained(n.Now.Running, n.Stats.GetTotals()), n.Health.GetStatus().ForcedCount
 }

@@ -25,10 +25,11 @@ import (
 // The scripts run four Hosts on four racks, a gateway and a directory. Nothing takes time,
 // and after each command all messages are delivered in order. The commands are:
 //
-//	create node=ID               the gateway creates a session with an input of one block
+//	create node=ID [tokens=N]    the gateway creates a session with an input of one block
+//	turn node=ID after=EVENT     the gateway starts the next turn
 //	read node=ID after=EVENT     the gateway reads the session's events
 //	generate node=ID text=TEXT   the node's engine emits a token
-//	crash node=ID                the node's connections are refused
+//	crash node=(ID,...)          the nodes' connections are refused
 //	drain node=ID                the node starts to drain
 //	run for=DURATION             time passes
 func TestInteractions(t *testing.T) { transcript.Run(t, newCluster) }
@@ -68,12 +69,16 @@ func newCluster(script *transcript.Script) transcript.System {
 func (c *cluster) HandleMessage(_, _ wire.MemberID, _ wire.Message) {}
 
 func (c *cluster) RunCommand(command transcript.Command) {
-	n, now := c.nodes[transcript.GetArgument(command, "node", 1)-1], c.script.Now.Monotonic
+	ids := transcript.GetArgument(command, "node", []int{1})
+	n, now := c.nodes[ids[0]-1], c.script.Now.Monotonic
+	after, maxTokens := transcript.GetArgument(command, "after", uint64(0)), transcript.GetArgument(command, "tokens", uint64(100))
 	switch command.Name {
 	case "create":
-		c.sendRequest(n.id, &wire.Request{Operation: wire.OperationCreate, Model: "model", HasSeed: true, MaxTokens: 100})
+		c.sendRequest(n.id, &wire.Request{Operation: wire.OperationCreate, Model: "model", HasSeed: true, MaxTokens: maxTokens})
+	case "turn":
+		c.sendRequest(n.id, &wire.Request{Operation: wire.OperationTurn, After: after, MaxTokens: maxTokens})
 	case "read":
-		c.sendRequest(n.id, &wire.Request{Operation: wire.OperationRead, After: transcript.GetArgument(command, "after", uint64(0))})
+		c.sendRequest(n.id, &wire.Request{Operation: wire.OperationRead, After: after})
 	case "generate":
 		if n.length >= n.limit {
 			command.Fail("the engine may generate no token")
@@ -82,9 +87,8 @@ func (c *cluster) RunCommand(command transcript.Command) {
 		text := transcript.GetArgument(command, "text", "")
 		n.host.HandleOutputs(now, []generation.Output{{Event: engine.Event{Kind: engine.EventToken, ID: n.sequenceID, Text: []byte(text)}}})
 	case "crash":
-		n.hasCrashed = true
-		for _, other := range c.nodes {
-			other.queueInput(func(h *Host, now clock.Monotonic) { h.HandleRefused(now, n.id) })
+		for _, id := range ids {
+			c.nodes[id-1].crash()
 		}
 	case "drain":
 		n.host.Drain(now, time.Minute)
@@ -170,6 +174,13 @@ type node struct {
 	gatewayHeader wire.Header
 }
 
+func (n *node) crash() {
+	n.hasCrashed = true
+	for _, other := range n.nodes {
+		other.queueInput(func(h *Host, now clock.Monotonic) { h.HandleRefused(now, n.id) })
+	}
+}
+
 func (n *node) queueInput(apply func(*Host, clock.Monotonic)) {
 	n.inTransit = append(n.inTransit, func() {
 		if !n.hasCrashed {
@@ -201,9 +212,10 @@ func (n *node) CallDirectory(request wire.DirectoryRequest) {
 	n.queueInput(func(h *Host, now clock.Monotonic) { h.HandleDirectoryResult(now, result) })
 }
 
-func (n *node) Render(job *call.RenderJob) {
-	job.Tokens = make([]uint32, nodetest.TokensPerBlock)
+func (n *node) Render(job *call.RenderJob) (cancel func()) {
+	job.SetResult(make([]uint32, nodetest.TokensPerBlock), nil)
 	n.queueInput(func(h *Host, now clock.Monotonic) { h.HandleRendered(now, job) })
+	return func() {}
 }
 
 func (n *node) SendCommands(commands []generation.Command) {
@@ -232,3 +244,5 @@ func (*node) SamplePath(wire.MemberID) detector.PathSample { return detector.Pat
 func (*node) Disconnect(wire.MemberID)                     {}
 func (*node) StartDiskJob(*diskcache.Job)                  {}
 func (*node) ReleaseBlock(blockstore.Handle)               {}
+
+func (*node) IsUsageWritten() bool { return true }

@@ -16,24 +16,6 @@ import (
 // prefix.Sessions.
 type sessionTable struct {
 	*sessiontable.Table[*session.Session]
-	batch []*session.Session
-}
-
-func newSessionTable(hasCapacity func(sessiontable.Work) bool) *sessionTable {
-	return &sessionTable{Table: sessiontable.New(hasCapacity, session.Prefetch)}
-}
-
-// prefetchSessions precedes the handling of a batch of tokens or acknowledgements. The blocks of
-// each step evict the sessions from the CPU's cache. See journal/cost.md.
-func (t *sessionTable) prefetchSessions(uids []wire.UID) {
-	for _, uid := range uids {
-		if s := t.FindSession(uid); s != nil {
-			t.batch = append(t.batch, s)
-		}
-	}
-	session.Prefetch(t.batch)
-	clear(t.batch)
-	t.batch = t.batch[:0]
 }
 
 // findMember returns the latest session with key of which the node is a member, or nil.

@@ -1,27 +1,34 @@
 package host
 
 import (
+	"math"
+	"strings"
+
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/node/session"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // Stats is a summary of a Host's state.
 type Stats struct {
 	telemetry.Counters
-	Owned      int // sessions that the node owns, without Cached
-	Cached     int // owned sessions that remain only as a cache of their context
-	Generating int // owned sessions with a running turn
-	Backed     int // sessions of which the node is a buddy
-	Standing   int // sessions of which the node is the standby
+	Owned        int // sessions that the node owns, without Cached
+	Cached       int // owned sessions that remain only as a cache of their context
+	Generating   int // owned sessions with a running turn
+	BuddyCount   int // sessions of which the node is a buddy
+	StandbyCount int // sessions of which the node is the standby
 	// Transient counts other replicas: proposals, copies in progress and those kept after
 	// the node lost its role.
 	Transient int
 	// Repairing counts the sessions without full protection that the node owns, or is about
 	// to take over.
 	Repairing         int
-	StandbyIncomplete int // owned sessions whose standby lacks a part of the log or the blocks
+	RepairingIdle     int // the part of Repairing that is known to have no running turn
+	Deferred          int // the part of RepairingIdle that would survive the loss of a further node
+	Ownerless         int // the part of Repairing that the node counts as a buddy or a voting standby
+	StandbyIncomplete int // owned sessions whose standby is due, silent or lacks a part of the log or the blocks
 	SameRack          int // owned sessions with no buddy on another rack
 	Sealed            int // sessions that a reconfiguration has stopped
 	// Inheritable is the largest number of running turns that the loss of one node or rack
@@ -49,20 +56,25 @@ type Stats struct {
 
 // GetStats returns a summary of the Host's state. Its cost does not depend on the number of sessions.
 func (h *Host) GetStats() Stats {
-	n, c, settings := h.services, h.services.Census.GetTotals(), h.services.Settings
+	n, c, settings := h.services, h.services.Stats.GetTotals(), h.services.Settings
 	counters, partnerCount := n.Recorder.Counters, n.Peers.GetCounts().ReachablePartners
 	counters.Disk = h.disk.GetCounters()
 	return Stats{
 		Counters: counters, DiskBytes: settings.GetBlockBytes(h.disk.CountOccupiedSlots()),
-		Owned: c.Owned, Cached: c.Cached, Generating: c.Generating, Backed: c.Backed, Standing: c.Standing, Transient: c.Transient,
-		Repairing: c.Repairing + n.Peers.CountExposedSessions(), StandbyIncomplete: c.StandbyIncomplete, SameRack: c.SameRack, Sealed: c.Sealed,
-		Inheritable: n.Ledger.CountInheritable(), Headroom: n.Ledger.CountFreeSlots(wire.AdmissionTurn),
+		Owned: c.Owned, Cached: c.Cached, Generating: c.Generating, BuddyCount: c.BuddyCount, StandbyCount: c.StandbyCount, Transient: c.Transient,
+		Repairing: c.Repairing + n.Peers.CountExposedSessions(), RepairingIdle: c.RepairingIdle, StandbyIncomplete: c.StandbyIncomplete, SameRack: c.SameRack, Sealed: c.Sealed,
+		Deferred: c.Deferred, Ownerless: c.Ownerless, Inheritable: n.Ledger.CountInheritable(), Headroom: n.Ledger.CountFreeSlots(wire.AdmissionTurn),
 		RepairBacklogBytes: settings.GetBlockBytes(c.UnrepairedBlocks), HeldBytes: settings.GetBlockBytes(h.blocks.GetTotals().Held),
 		LogBytes: n.Ledger.GetLogBytes(), ReservedBytes: n.Ledger.GetReservedBytes(),
 		Peers: len(n.Peers.ListPeers()), Partners: partnerCount,
-		IsReady:  n.Arbiter.GetRegistration() != 0 && (partnerCount > 0 || n.Planner.HasOnlyOtherEngines()) && n.Scheduler.IsHealthy() && !n.Health.IsEvacuating(),
+		IsReady:  n.Directory.GetRegistration() != 0 && (partnerCount > 0 || n.Planner.HasOnlyOtherEngines()) && n.Scheduler.IsHealthy() && !n.Health.IsEvacuating(),
 		Draining: n.Health.GetStatus().IsDraining, EngineStuck: n.Scheduler.GetFailure() != nil,
 	}
+}
+
+// GetNewSessionLimits returns the values of Stats.ReservedBytes and Stats.LogBytes that new sessions may reach.
+func (h *Host) GetNewSessionLimits() (reservedBytes, logBytes int64) {
+	return h.services.Ledger.GetNewSessionLimits()
 }
 
 // ListPeerNames returns the names of the nodes with which the node exchanges frames.
@@ -76,7 +88,14 @@ func (h *Host) ListPeerNames() (names []string) {
 }
 
 // GetTenantUsage returns the usage of each named tenant among the owned sessions.
-func (h *Host) GetTenantUsage() map[string]tenant.Usage { return h.services.Census.GetTenantUsage() }
+func (h *Host) GetTenantUsage() map[string]tenant.Usage {
+	usages := h.services.Stats.GetTenantUsage()
+	for name, usage := range usages {
+		usage.ContextBytes -= h.services.Memory.GetDuplicateBytes(name)
+		usages[name] = usage
+	}
+	return usages
+}
 
 // GetSession describes the session with key, if the node is its owner or buddy.
 func (h *Host) GetSession(key string) (session.Summary, bool) {
@@ -86,12 +105,29 @@ func (h *Host) GetSession(key string) (session.Summary, bool) {
 	return session.Summary{}, false
 }
 
-// ListSessions describes the sessions of which the node is owner or buddy.
-func (h *Host) ListSessions() (summaries []session.Summary) {
-	for _, s := range h.sessions.ListAll() {
-		if s.IsMember() {
+const (
+	// FirstPage is the cursor with which a listing starts.
+	FirstPage = math.MaxInt
+	// pageSize is the number of sessions that one page visits, in under half a millisecond.
+	pageSize = 128
+)
+
+// ListSessionPage describes some of the sessions of which the node is owner or buddy, and whose
+// key starts with keyPrefix. next is 0 after the last page. The table moves a session only to
+// a lower index, so a listing may repeat a session but misses none.
+func (h *Host) ListSessionPage(keyPrefix string, cursor int) (summaries []session.Summary, next int) {
+	all := h.sessions.ListAll()
+	end := min(cursor, len(all))
+	next = max(end-pageSize, 0)
+	for _, s := range all[next:end] {
+		if s.IsMember() && strings.HasPrefix(s.GetKey(), keyPrefix) {
 			summaries = append(summaries, s.Summarize())
 		}
 	}
-	return summaries
+	return summaries, next
+}
+
+// FindNextExpiry returns the earliest time at which an expiry can lower a tenant's usage.
+func (h *Host) FindNextExpiry(tenantName string) (expiry clock.Monotonic, exists bool) {
+	return h.services.Memory.FindNextExpiry(tenantName)
 }

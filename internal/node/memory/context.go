@@ -30,30 +30,41 @@ type Recency struct {
 // node's capacity.
 type Context struct {
 	manager *Manager
+	share   *share
 	log     *sessionlog.Log
 	list    blockindex.List
+	charge  blockindex.Charge
 	// isEvicted reports that the list ends before the context does, for lack of memory.
 	isEvicted bool
+	// isListing reports that it does so only until Manager.RunSlice has listed the rest.
+	isListing bool
 	// isSuspended reports that a running turn has given up its memory until others end.
 	isSuspended bool
 	disk        diskcache.Context
 
-	session         Session
-	key             string
-	uid             wire.UID
-	usage           admission.Usage
-	recency         Recency
-	eviction, cache lruEntry
+	session          Session
+	key              string
+	uid              wire.UID
+	usage            admission.Usage
+	recency          Recency
+	eviction, expiry lruEntry
 }
 
 // NewContext returns the Context of session, whose log it retains. The result must not be
 // copied once a method has been called.
 func (m *Manager) NewContext(session Session, key string, uid wire.UID, log *sessionlog.Log) Context {
-	return Context{manager: m, session: session, key: key, uid: uid, log: log}
+	tenantName, _ := tenant.SplitKey(key)
+	share := m.ensureShare(tenantName)
+	return Context{manager: m, share: share, list: blockindex.NewList(&share.blockCount), session: session, key: key, uid: uid, log: log}
 }
 
 // CountListed returns the number of leading blocks for which there is memory.
-func (c *Context) CountListed() int { return c.list.Len() }
+func (c *Context) CountListed() int {
+	if c.isListing {
+		return c.list.Len() + c.countUnlisted()
+	}
+	return c.list.Len()
+}
 
 // CountHeld returns the index of the first absent block.
 func (c *Context) CountHeld() int { return c.manager.index.CountHeld(&c.list) }
@@ -67,8 +78,8 @@ func (c *Context) GetList() *blockindex.List { return &c.list }
 // FindLoadEnd returns the index up to which the disk is supplying the absent blocks, or 0.
 func (c *Context) FindLoadEnd() int { return c.manager.disk.FindLoadEnd(&c.disk) }
 
-// IsLoading reports whether the disk is supplying absent blocks.
-func (c *Context) IsLoading() bool { return c.FindLoadEnd() > 0 }
+// IsLoading reports whether the disk or another context may yet supply absent blocks.
+func (c *Context) IsLoading() bool { return c.isListing || c.FindLoadEnd() > 0 }
 
 // IsEvicted reports whether some blocks are not listed.
 func (c *Context) IsEvicted() bool { return c.isEvicted }
@@ -94,6 +105,14 @@ func (c *Context) ApplyRecency(recency Recency) {
 
 // TruncateBlocks keeps at most count blocks, in memory and on the disk.
 func (c *Context) TruncateBlocks(count int) {
+	c.truncateLists(count)
+	c.setListing(false)
+}
+
+func (c *Context) truncateLists(count int) {
+	if count == 0 {
+		c.discardList()
+	}
 	c.manager.index.TruncateList(&c.list, count)
 	c.manager.disk.TruncateContext(&c.disk, count)
 }
@@ -119,31 +138,30 @@ func (c *Context) getUnadmittedBytes() int64 {
 // FollowLog must follow each change of the log. The blocks of a standby are listed only if
 // they fit without an eviction.
 func (c *Context) FollowLog() {
-	m, settings := c.manager, c.manager.settings
-	c.TruncateBlocks(settings.CountBlocks(c.log.TakeUnchangedTokens())) // rule 21
-	if c.log.HasOtherFingerprint(settings.Fingerprint) {
-		m.index.TruncateList(&c.list, 0)
+	settings := c.manager.settings
+	c.truncateLists(settings.CountBlocks(c.log.TakeUnchangedTokens())) // rule 21
+	switch {
+	case c.log.HasOtherFingerprint(settings.Fingerprint):
+		c.discardList()
 		c.isEvicted = true
-		return
-	}
-	unlistedCount := c.countUnlisted()
-	if unlistedCount == 0 {
+	case c.countUnlisted() == 0:
 		c.isEvicted = false
-		return
+	case c.isNeeded() || (!c.isEvicted && c.mayListSpareBlocks()):
+		c.isEvicted = false
+		c.extendList()
+	default:
+		c.isEvicted = true
 	}
-	role := c.session.GetRole()
-	isLogOnly := role == wire.RoleNone || (role == wire.RoleStandby && settings.LogOnlyStandbys)
-	lacksMemory := role == wire.RoleStandby && settings.GetBlockBytes(unlistedCount) > m.getFreeBytes()
-	c.isEvicted = !c.isNeeded() && (c.isEvicted || isLogOnly || lacksMemory)
-	if c.isEvicted {
-		return
+	c.setListing(!c.isEvicted && c.countUnlisted() > 0)
+}
+
+// mayListSpareBlocks reports whether the node's role lets it list blocks that no turn needs.
+func (c *Context) mayListSpareBlocks() bool {
+	m, role := c.manager, c.session.GetRole()
+	if role == wire.RoleStandby {
+		return !m.settings.LogOnlyStandbys && m.settings.GetBlockBytes(c.countUnlisted()) <= m.getFreeBytes()
 	}
-	var root wire.BlockKey
-	if c.list.Len() == 0 {
-		tenantName, _ := tenant.SplitKey(c.key)
-		root = blockindex.ComputeRootKey(tenantName, c.log.GetModel(), settings.Self.Fingerprint)
-	}
-	m.index.ExtendList(&c.list, root, c.log.GetTokens())
+	return role != wire.RoleNone
 }
 
 // RestoreBlocks is FollowLog for a node with a new role, which may list evicted blocks again.
@@ -152,10 +170,10 @@ func (c *Context) RestoreBlocks() {
 	c.FollowLog()
 }
 
-// Review gives a running turn its memory back once that is available, and informs the disk
+// Reconcile gives a running turn its memory back once that is available, and informs the disk
 // cache. isComputing reports that the engine has the blocks. A member or learner is about
 // to copy the first copiedCount from its owner, unless the disk has them.
-func (c *Context) Review(now clock.Monotonic, isComputing bool, copiedCount int) {
+func (c *Context) Reconcile(now clock.Monotonic, isComputing bool, copiedCount int) {
 	m, settings := c.manager, c.manager.settings
 	if c.log.GetLength() > c.recency.LogLength {
 		c.recency = Recency{c.log.GetLength(), now}
@@ -184,11 +202,28 @@ func (c *Context) GetUsage() *admission.Usage { return &c.usage }
 func (c *Context) SetUsage(usage *admission.Usage) {
 	m := c.manager
 	m.index.SetPinned(&c.list, c.isNeeded())
-	m.ledger.UpdateUsage(&c.usage, usage)
-	c.eviction.moveTo(c, m.selectList(c))
-	if c.session.GetRole() == wire.RoleOwner && !c.log.HasVisibleTurn() {
-		c.cache.moveTo(c, &m.caches)
-	} else {
-		c.cache.moveTo(c, nil)
+	c.updateLedger(*usage)
+	if len(m.backlog.listing) > 0 && m.ledger.IsMemoryExhausted() {
+		m.completeNeededLists()
 	}
+	c.updateCharge()
+	c.eviction.moveTo(c, m.selectList(c))
+	switch isOwner := c.session.GetRole() == wire.RoleOwner; {
+	case isOwner && !c.log.HasVisibleTurn():
+		c.expiry.moveTo(c, &c.share.caches)
+	case isOwner && c.log.HasStoredTurn() && !c.log.IsRunning():
+		c.expiry.moveTo(c, &c.share.stored)
+	default:
+		c.expiry.moveTo(c, nil)
+	}
+}
+
+// updateLedger adds the needed blocks that are not listed yet to usage.
+func (c *Context) updateLedger(usage admission.Usage) {
+	usage.UnlistedBytes = 0
+	if c.isListing && c.isNeeded() {
+		usage.UnlistedBytes = c.manager.settings.GetBlockBytes(c.countUnlisted())
+	}
+	c.share.logBytes += usage.LogBytes - c.usage.LogBytes
+	c.manager.ledger.UpdateUsage(&c.usage, &usage)
 }

@@ -39,23 +39,25 @@ const (
 
 // Manager is not safe for concurrent use.
 type Manager struct {
-	settings *nodeconfig.Settings
-	index    *blockindex.Index
-	disk     *diskcache.Cache
-	ledger   *admission.Ledger
-	active   iter.Seq[*Context]
-	// spare lists the sessions with blocks of which the node is no member, idle those without
-	// a turn, and caches the owned ones that only cache a context.
-	spare, idle, caches lruList
+	settings       *nodeconfig.Settings
+	index          *blockindex.Index
+	disk           *diskcache.Cache
+	ledger         *admission.Ledger
+	active         iter.Seq[*Context]
+	sharesByTenant map[string]*share
+	shares         []*share // in a deterministic order
+	// spare lists the sessions with blocks of which the node is no member.
+	spare lruList
 	// spareLogs lists the sessions without blocks that do not depend on the node.
 	spareLogs lruList
+	backlog   backlog
 }
 
 // NewManager returns a Manager without contexts. active yields at least those with a running turn.
 func NewManager(settings *nodeconfig.Settings, index *blockindex.Index, disk *diskcache.Cache, ledger *admission.Ledger, active iter.Seq[*Context]) *Manager {
 	return &Manager{
 		settings: settings, index: index, disk: disk, ledger: ledger, active: active,
-		spare: newLRUList(), idle: newLRUList(), caches: newLRUList(), spareLogs: newLRUList(),
+		spare: newLRUList(), sharesByTenant: map[string]*share{}, spareLogs: newLRUList(),
 	}
 }
 
@@ -82,13 +84,15 @@ func (m *Manager) selectList(c *Context) *lruList {
 	case c.session.GetRole() < wire.RoleLearner:
 		return &m.spare
 	}
-	return &m.idle
+	return &c.share.idle
 }
 
 // EnforceLimit evicts until everything fits, and passes each eviction to handle before the next.
 func (m *Manager) EnforceLimit(handle func(wire.UID, Eviction)) {
 	for m.getFreeBytes() < 0 {
-		if c := cmp.Or(m.spare.getOldest(), m.idle.getOldest()); c != nil {
+		if len(m.backlog.discarded) > 0 {
+			m.freeDiscardedBlocks(m.countExcessBlocks())
+		} else if c := cmp.Or(m.spare.getOldest(), m.selectIdleContext()); c != nil {
 			m.evictBlocks(c)
 			handle(c.uid, EvictionBlocks)
 		} else if c := m.spareLogs.getOldest(); c != nil {
@@ -102,13 +106,17 @@ func (m *Manager) EnforceLimit(handle func(wire.UID, Eviction)) {
 	}
 }
 
+func (m *Manager) countExcessBlocks() int {
+	return int(-m.getFreeBytes()/m.settings.GetBlockBytes(1)) + 1
+}
+
 // evictBlocks takes the excess from the end of c, whose start other contexts may share.
 func (m *Manager) evictBlocks(c *Context) {
-	excessCount := int(-m.getFreeBytes()/m.settings.GetBlockBytes(1)) + 1
-	keptCount := max(c.list.Len()-excessCount, 0)
+	keptCount := max(c.list.Len()-m.countExcessBlocks(), 0)
 	m.disk.WriteBeforeEviction(&c.disk, keptCount)
 	m.index.TruncateList(&c.list, keptCount)
 	c.isEvicted = true
+	c.setListing(false)
 	c.eviction.moveTo(c, m.selectList(c))
 }
 
@@ -156,8 +164,12 @@ func (m *Manager) ExpireCaches(handle func(wire.UID, Eviction)) {
 	if excessBytes <= 0 {
 		return
 	}
+	largest := m.selectCacheShare()
+	if largest == nil {
+		return
+	}
 	expiredCount := 0
-	m.caches.entries.Ascend(func(entry lruEntry) bool {
+	largest.caches.entries.Ascend(func(entry lruEntry) bool {
 		handle(entry.context.uid, EvictionCache)
 		excessBytes -= entry.context.usage.LogBytes
 		expiredCount++

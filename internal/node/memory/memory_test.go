@@ -12,10 +12,10 @@ import (
 	"github.com/caldera-inference/tandem/internal/testtools/nodetest"
 )
 
-// review does what the review of a session does, with a log of one block's size.
-func review(n *nodetest.Node, s *nodetest.Session) {
+// reconcile does what the reconcile of a session does, with a log of one block's size.
+func reconcile(n *nodetest.Node, s *nodetest.Session) {
 	n.AdvanceClocks(time.Second)
-	s.Blocks.Review(n.Now.Monotonic, false, 0)
+	s.Blocks.Reconcile(n.Now.Monotonic, false, 0)
 	s.Blocks.SetUsage(&admission.Usage{LogBytes: nodetest.BlockSize, IsSpare: s.Role == wire.RoleStandby})
 }
 
@@ -26,7 +26,7 @@ func addSession(n *nodetest.Node, role wire.Role, isRunning bool) *nodetest.Sess
 	if !isRunning {
 		s.FinishTurn()
 	}
-	review(n, s)
+	reconcile(n, s)
 	return s
 }
 
@@ -55,11 +55,11 @@ func TestEvictionOrder(t *testing.T) {
 	lowerTurn, higherTurn := addSession(n, wire.RoleBuddy, true), addSession(n, wire.RoleOwner, true)
 	recent, old := addSession(n, wire.RoleOwner, true), addSession(n, wire.RoleBuddy, false)
 	recent.FinishTurn()
-	review(n, recent)
-	review(n, old) // only a change of the log counts as use
+	reconcile(n, recent)
+	reconcile(n, old) // only a change of the log counts as use
 	moved := addSession(n, wire.RoleBuddy, false)
 	moved.Blocks.ApplyRecency(memory.Recency{LogLength: moved.Log.GetLength(), ChangedAt: 1})
-	review(n, moved)
+	reconcile(n, moved)
 	standby := addSession(n, wire.RoleStandby, true)
 
 	nodetest.RequireEqual(t, "evictions at the limit", shrinkMemory(n, 30), nil)
@@ -78,8 +78,8 @@ func TestIdleSessionLosesOnlyTheExcessUntilItsNextTurn(t *testing.T) {
 	s.StoreBlocks(0, 4)
 	shrinkMemory(n, 4)
 	nodetest.RequireEqual(t, "released handles", n.Released, []blockstore.Handle{nodetest.NewBlock(3).Handle})
-	review(n, s)
-	nodetest.RequireEqual(t, "blocks after a review", s.Blocks.CountListed(), 3)
+	reconcile(n, s)
+	nodetest.RequireEqual(t, "blocks after a reconcile", s.Blocks.CountListed(), 3)
 	s.StartTurn(1, 1, 1)
 	nodetest.RequireEqual(t, "blocks of the next turn", s.Blocks.CountListed(), 5)
 }
@@ -88,11 +88,11 @@ func TestSuspendedTurnResumesOnceItFits(t *testing.T) {
 	n := nodetest.NewNode(1)
 	first, second := addSession(n, wire.RoleOwner, true), addSession(n, wire.RoleOwner, true)
 	shrinkMemory(n, 9)
-	review(n, second)
+	reconcile(n, second)
 	nodetest.RequireEqual(t, "IsSuspended beside the first turn", second.Blocks.IsSuspended(), true)
 	first.FinishTurn()
-	review(n, first)
-	review(n, second)
+	reconcile(n, first)
+	reconcile(n, second)
 	nodetest.RequireEqual(t, "IsSuspended", second.Blocks.IsSuspended(), false)
 	nodetest.RequireEqual(t, "evictions", shrinkMemory(n, 9), []eviction{{first.UID, memory.EvictionBlocks}})
 }
@@ -135,4 +135,35 @@ func TestOldestCachesExpireOnceLogsExceedTheirShare(t *testing.T) {
 		n.Memory.ExpireCaches(func(uid wire.UID, _ memory.Eviction) { expired = append(expired, uid) })
 	}
 	nodetest.RequireEqual(t, "expired sessions", expired, []wire.UID{2})
+}
+
+func TestLargestTenantIsEvicted(t *testing.T) {
+	n := nodetest.NewNode(1)
+	addIdleSession := func(key string, token uint32) *nodetest.Session {
+		s := n.AddSession(key, wire.RoleOwner)
+		s.StartTurn(token, 4, 1)
+		s.FinishTurn()
+		reconcile(n, s)
+		return s
+	}
+	for range 3 {
+		addIdleSession("small/id", 1) // shared blocks count once
+	}
+	oldest := addIdleSession("large/id", 1)
+	addIdleSession("large/id", 2)
+	nodetest.RequireEqual(t, "evictions", shrinkMemory(n, 16), []eviction{{oldest.UID, memory.EvictionBlocks}})
+}
+
+func TestSharedBlocksAreChargedOnce(t *testing.T) {
+	n := nodetest.NewNode(1)
+	for _, blockCount := range []int{4, 9, 6} {
+		s := n.AddSession("tenant/id", wire.RoleOwner)
+		s.StartTurn(1, blockCount, 1)
+		reconcile(n, s)
+	}
+	for index, expectedCount := range []int64{10, 6, 0} {
+		nodetest.RequireEqual(t, "duplicate bytes", n.Memory.GetDuplicateBytes("tenant"), expectedCount*nodetest.BlockSize)
+		n.Sessions[index].Role = wire.RoleBuddy
+		reconcile(n, n.Sessions[index])
+	}
 }

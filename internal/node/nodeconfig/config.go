@@ -26,6 +26,8 @@ type Config struct {
 	DiskBytes int64
 	// LinkGbps is the link capacity, of which replication uses at most LinkShare.
 	LinkGbps, LinkShare float64
+	// RestoreRate is the number of bytes a second that an engine with Engine.CacheTokens imports.
+	RestoreRate int64
 	// TokenRate is the number of tokens a second for each stream; 0 is unpaced.
 	TokenRate float64
 	// BuddyCount is the number of buddies of each session, 1 or 2.
@@ -58,6 +60,8 @@ type Config struct {
 	IdleTimeout time.Duration
 	// CacheTimeout replaces a longer IdleTimeout for a session that only caches a context.
 	CacheTimeout time.Duration
+	// SliceBlocks is the number of blocks that the node hashes or frees at once.
+	SliceBlocks int
 }
 
 // NewDefaultConfig returns the defaults. The caller sets Self, Engine, Seed and
@@ -67,15 +71,17 @@ func NewDefaultConfig() Config {
 		MaxStreams:       192,
 		LinkGbps:         10,
 		LinkShare:        0.1,
+		RestoreRate:      8 << 30,
 		TokenRate:        40,
 		BuddyCount:       1,
-		ScatterWidth:     96,
+		ScatterWidth:     16,
 		MaxContextTokens: 1 << 20,
 		SuspectTimeout:   200 * time.Millisecond,
 		EngineTimeout:    500 * time.Millisecond,
 		AbandonTimeout:   time.Minute,
 		IdleTimeout:      time.Hour,
 		CacheTimeout:     10 * time.Minute,
+		SliceBlocks:      8192, // about a millisecond
 	}
 }
 
@@ -92,6 +98,7 @@ func (c *Config) Validate() error {
 	require(c.MemoryBytes >= int64(c.Engine.BlockSize), "memory of %d bytes is less than one block of %d bytes", c.MemoryBytes, c.Engine.BlockSize)
 	require(c.LinkGbps > 0 && c.LinkGbps <= 1e6, "link-gbps %v must be above 0 and at most 1000000", c.LinkGbps)
 	require(c.TokenRate == 0 || c.TokenRate >= 0.001 && c.TokenRate <= 1e6, "token-rate %v must be 0 or from 0.001 to 1000000", c.TokenRate)
+	require(c.RestoreRate > 0, "restore-rate %d must be positive", c.RestoreRate)
 	require(c.BuddyCount == 1 || c.BuddyCount == 2, "buddies %d must be 1 or 2", c.BuddyCount)
 	require(c.LinkShare > 0 && c.LinkShare <= 1, "link-share %v must be above 0 and at most 1", c.LinkShare)
 	require(c.CacheTimeout >= 0, "cache-timeout %v must not be negative", c.CacheTimeout)

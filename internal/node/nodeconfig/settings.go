@@ -14,7 +14,7 @@ const (
 	// MaxLagTokens bounds the end of the context whose blocks a buddy may lack. A successor
 	// recomputes it, and generation waits at this bound.
 	MaxLagTokens = 256
-	// BatchInterval separates two reviews of a running turn, and two batches for the standby of a
+	// BatchInterval separates two reconciles of a running turn, and two batches for the standby of a
 	// session that is not streaming.
 	BatchInterval = 250 * time.Millisecond
 	// SessionOverhead estimates the memory of a session's structures.
@@ -24,6 +24,9 @@ const (
 	// GrowthHorizon is the number of a turn's next tokens for which memory is reserved.
 	GrowthHorizon = 8192
 
+	// restoreDuration is the part of a takeover's 3 s in which the engine imports blocks. The rest
+	// covers the detection of the failure and the first step.
+	restoreDuration = 1500 * time.Millisecond
 	// streamShare of the sustained link rate bounds the traffic of the admitted streams.
 	streamShare = 0.86
 	// tokenOverhead estimates one token's Append, Ack and Fetch without the engine's state,
@@ -45,11 +48,16 @@ func NewSettings(config Config) *Settings {
 	info := &config.Engine
 	info.ProgressTimeout = cmp.Or(info.ProgressTimeout, config.EngineTimeout)
 	config.MaxStreams = min(config.MaxStreams, cmp.Or(info.MaxSequences, math.MaxInt))
-	config.MaxContextTokens = min(config.MaxContextTokens, cmp.Or(info.MaxContextTokens, math.MaxInt))
+	config.MaxContextTokens = config.GetContextLimit()
 	return &Settings{
 		Config: config, Fingerprint: xxh3.HashString(config.Self.Fingerprint),
 		Budget: transfer.NewBudget(config.GetLinkBudget(), info.BlockSize),
 	}
+}
+
+// GetContextLimit returns the lower of MaxContextTokens and the engine's limit.
+func (c *Config) GetContextLimit() int {
+	return min(c.MaxContextTokens, cmp.Or(c.Engine.MaxContextTokens, math.MaxInt))
 }
 
 // CountBlocks returns the number of whole blocks in tokenCount tokens.
@@ -67,6 +75,11 @@ func (s *Settings) GetBlockBytes(blockCount int) int64 {
 func (s *Settings) GetGrowthBytes(tokenCount int) int64 {
 	tokenCount = min(tokenCount, GrowthHorizon)
 	return s.GetBlockBytes(s.CountBlocks(tokenCount+s.Engine.TokensPerBlock-1)) + int64(tokenCount)*LogBytesPerToken
+}
+
+// CountRestoreBlocks returns the number of blocks that the engine can import in one takeover.
+func (s *Settings) CountRestoreBlocks() int {
+	return int(float64(s.RestoreRate) * restoreDuration.Seconds() / float64(s.Engine.BlockSize))
 }
 
 // CountLinkStreams returns the number of streams that one direction of the link budget carries

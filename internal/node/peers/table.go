@@ -3,6 +3,7 @@
 package peers
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,7 +22,7 @@ const (
 
 // status is what the sessions that watch a peer react to.
 type status struct {
-	isSuspected, isUsable, isReliable, isLeaving, isDegraded bool
+	isSuspected, isDown, isUsable, isReliable, isLeaving, isDegraded bool
 }
 
 // State is what a Table keeps for another node or a gateway.
@@ -43,8 +44,6 @@ type Peer = link.Peer[State]
 type Counts struct {
 	// Of the Partners, ReachablePartners answered, and DrainingPartners of those were leaving.
 	Partners, ReachablePartners, DrainingPartners int
-	// FailingPartners were suspected so recently that their sessions may still be failing over.
-	FailingPartners int
 	// Stalled peers got none of the node's blocks.
 	Stalled int
 }
@@ -52,18 +51,25 @@ type Counts struct {
 // Table implements wire.Sender. It is not safe for concurrent use.
 type Table struct {
 	*link.Table[State]
-	self           *wire.Member
-	suspectTimeout time.Duration
+	self     *wire.Member
+	policies [levelCount]link.Policy
 	// partners are always connected, so that a failover needs no handshake.
 	partners []*Peer
-	// serial increases with each change that sessions must review.
+	// serial increases with each change that sessions must reconcile.
 	serial, takenSerial uint64
-	counts              Counts
+	// arrivalSerial is serial as of the last time that a node became available.
+	arrivalSerial uint64
+	counts        Counts
 }
 
 // NewTable returns the Table of the node self, which it retains.
 func NewTable(self *wire.Member, suspectTimeout time.Duration, network link.Network, handler link.Handler[State]) *Table {
-	return &Table{Table: link.NewTable(self.ID, network, handler), self: self, suspectTimeout: suspectTimeout}
+	policies := [levelCount]link.Policy{
+		LevelGateway: {PingInterval: time.Second, Timeout: 4 * time.Second},
+		LevelIdle:    {PingInterval: idlePingInterval, Timeout: idlePingInterval + suspectTimeout},
+		LevelUrgent:  {PingInterval: UrgentPingInterval, Timeout: suspectTimeout},
+	}
+	return &Table{Table: link.NewTable(self.ID, network, handler), self: self, policies: policies}
 }
 
 // Send queues message for the peer to.
@@ -72,14 +78,22 @@ func (t *Table) Send(to wire.MemberID, message wire.Message) { t.GetPeer(to).Sen
 // GetCounts describes the peers at the last tick.
 func (t *Table) GetCounts() Counts { return t.counts }
 
-// GetSerial returns a number that increases with each change of a peer.
-func (t *Table) GetSerial() uint64 { return t.serial }
+// GetArrivalSerial returns a number that increases whenever a node becomes available for new copies.
+func (t *Table) GetArrivalSerial() uint64 { return t.arrivalSerial }
 
 // IsNode reports whether the peer id is not known to be a gateway.
 func (t *Table) IsNode(id wire.MemberID) bool { return t.GetPeer(id).Member.Kind != wire.KindGateway }
 
 // IsSuspected reports whether the peer id appears to have failed.
 func (t *Table) IsSuspected(id wire.MemberID) bool { return t.GetPeer(id).IsSuspected() }
+
+// VerifyEnd reports whether the process of the peer id has ended. It pings the peer, whose
+// address may refuse the connection, so that a later call knows more.
+func (t *Table) VerifyEnd(id wire.MemberID) bool {
+	p := t.GetPeer(id)
+	p.Watch(t.policies[LevelIdle])
+	return p.HasEnded()
+}
 
 // IsUsable returns planner.Node.IsUsable.
 func (t *Table) IsUsable(id wire.MemberID) bool { return getStatus(t.GetPeer(id)).isUsable }
@@ -106,15 +120,6 @@ func (t *Table) GetName(id wire.MemberID) string {
 	return t.GetPeer(id).Member.Name
 }
 
-// ListNames is GetName for each of ids.
-func (t *Table) ListNames(ids []wire.MemberID) []string {
-	names := make([]string, len(ids))
-	for index, id := range ids {
-		names[index] = t.GetName(id)
-	}
-	return names
-}
-
 // GetDomain returns the failure domain of the node p.
 func (t *Table) GetDomain(p *Peer) admission.Domain {
 	if p.Member.Rack == t.self.Rack || p.Member.Rack == "" {
@@ -123,9 +128,21 @@ func (t *Table) GetDomain(p *Peer) admission.Domain {
 	return admission.Domain{Rack: p.Member.Rack}
 }
 
+// IsDown reports whether p is worth replacing in idle sessions. That costs thousands of copies,
+// so a silent peer gets as long to return as its registration lasts.
+func IsDown(p *Peer) bool {
+	return p.IsRefused() || (p.IsSuspected() && p.GetSilence() >= wire.RegistrationTTL)
+}
+
+// Speaks reports whether both the node and the peer id speak the protocol version.
+func (t *Table) Speaks(id wire.MemberID, version uint16) bool {
+	return t.self.Speaks(version) && t.GetPeer(id).Member.Speaks(version)
+}
+
 func getStatus(p *Peer) status {
 	return status{
 		isSuspected: p.IsSuspected(),
+		isDown:      IsDown(p),
 		isUsable:    !p.IsSuspected() && !p.Load.Has(wire.LoadDraining) && !p.Load.Has(wire.LoadBlocksStalled),
 		isReliable:  p.IsReachable() && !p.IsQuarantined() && !p.IsSlow(),
 		isLeaving:   p.Load.Has(wire.LoadLeaving),
@@ -139,7 +156,8 @@ func (t *Table) DescribeNode(id wire.MemberID) planner.Node {
 	status := getStatus(p)
 	return planner.Node{
 		Peer: admission.Peer{ID: id, Domain: t.GetDomain(p)}, Rack: p.Member.Rack, Load: &p.Load,
-		IsUsable: status.isUsable, IsReliable: status.isReliable, HasEnded: p.IsRefused(), HasOtherEngine: t.HasOtherEngine(id),
+		MaxProtocol: cmp.Or(p.Member.MaxProtocol, wire.MaxProtocolVersion),
+		IsUsable:    status.isUsable, IsReliable: status.isReliable, HasEnded: p.IsRefused(), HasOtherEngine: t.HasOtherEngine(id),
 		HasRecovered:  p.IsReachable() && p.IsQuarantined() && !p.IsSlow(),
 		IsLoadCurrent: p.IsReachable() && p.GetSilence() < reconfig.RetryInterval,
 	}
@@ -147,9 +165,8 @@ func (t *Table) DescribeNode(id wire.MemberID) planner.Node {
 
 // SetPartners replaces the nodes that are pinged even if no session watches them.
 func (t *Table) SetPartners(members []*wire.Member) {
-	if !slices.EqualFunc(t.partners, members, func(p *Peer, member *wire.Member) bool { return p.ID == member.ID }) {
-		t.serial++ // a session may be waiting for the new partner
-	}
+	t.serial++ // a session may be waiting for a new node
+	t.arrivalSerial = t.serial
 	t.partners = t.partners[:0]
 	for _, member := range members {
 		t.partners = append(t.partners, t.GetPeer(member.ID))
@@ -167,7 +184,7 @@ func (t *Table) SelectDirectoryRelay(offset int) wire.MemberID {
 }
 
 // CountExposedSessions returns the number of sessions that have lost a member, and have not
-// been reviewed since.
+// been reconciled since.
 func (t *Table) CountExposedSessions() (count int) {
 	for _, p := range t.ListPeers() {
 		if p.IsSuspected() {
@@ -189,17 +206,9 @@ func (t *Table) NoteSuspicion(p *Peer) {
 
 // WatchPeers must run at each tick.
 func (t *Table) WatchPeers() {
-	policies := [levelCount]link.Policy{
-		LevelGateway: {PingInterval: time.Second, Timeout: 4 * time.Second},
-		LevelIdle:    {PingInterval: idlePingInterval, Timeout: idlePingInterval + t.suspectTimeout},
-		LevelUrgent:  {PingInterval: UrgentPingInterval, Timeout: t.suspectTimeout},
-	}
 	t.counts = Counts{Partners: len(t.partners)}
 	for _, p := range t.partners {
-		p.Watch(policies[LevelIdle])
-		if p.IsSuspected() && p.GetSuspicionAge() < wire.MaxElectionDuration {
-			t.counts.FailingPartners++
-		}
+		p.Watch(t.policies[LevelIdle])
 		if !p.IsReachable() {
 			continue
 		}
@@ -211,11 +220,11 @@ func (t *Table) WatchPeers() {
 	for _, p := range t.ListPeers() {
 		for level, count := range p.State.watchCounts {
 			if count > 0 {
-				p.Watch(policies[level])
+				p.Watch(t.policies[level])
 			}
 		}
 		if p.Load.Has(wire.LoadBlocksStalled) && !p.IsSuspected() {
-			p.Watch(policies[LevelIdle]) // its next frame may withdraw the report
+			p.Watch(t.policies[LevelIdle]) // its next frame may withdraw the report
 			t.counts.Stalled++
 		}
 		t.publishChanges(p)
@@ -229,8 +238,16 @@ func (t *Table) publishChanges(p *Peer) {
 	if status == state.status && !state.hasLostFrames {
 		return
 	}
-	t.serial++
+	isArrival := status.isUsable && status.isReliable && status != state.status && slices.Contains(t.partners, p)
 	state.status = status
+	if state.watchCounts == [levelCount]int{} && !isArrival {
+		state.hasLostFrames = false
+		return
+	}
+	t.serial++
+	if isArrival {
+		t.arrivalSerial = t.serial
+	}
 	state.changeSerial = t.serial
 	if state.hasLostFrames {
 		state.hasLostFrames = false

@@ -28,8 +28,8 @@ type Watch struct {
 // Watchlist holds one session's watches. The zero value is empty.
 type Watchlist struct {
 	watches []Watch
-	// reviewedSerial is Table.serial as of the last MarkReviewed.
-	reviewedSerial uint64
+	// reconciledSerial is Table.serial as of the last MarkReconciled.
+	reconciledSerial uint64
 }
 
 // SetWatches copies watches into list.
@@ -51,21 +51,21 @@ func (t *Table) addWatches(watches []Watch, sign int) {
 	}
 }
 
-// MarkReviewed records that the session of list has reacted to all changes so far.
-func (t *Table) MarkReviewed(list *Watchlist) { list.reviewedSerial = t.serial }
+// MarkReconciled records that the session of list has reacted to all changes so far.
+func (t *Table) MarkReconciled(list *Watchlist) { list.reconciledSerial = t.serial }
 
-// HasChangedPeer reports whether a peer in list has changed since MarkReviewed.
+// HasChangedPeer reports whether a peer in list has changed since MarkReconciled.
 func (t *Table) HasChangedPeer(list *Watchlist) bool {
-	return slices.ContainsFunc(list.watches, func(w Watch) bool { return t.GetPeer(w.Peer).State.changeSerial > list.reviewedSerial })
+	return slices.ContainsFunc(list.watches, func(w Watch) bool { return t.GetPeer(w.Peer).State.changeSerial > list.reconciledSerial })
 }
 
-// ListLossyPeers returns the peers in list with which frames were lost since MarkReviewed.
+// ListLossyPeers returns the peers in list with which frames were lost since MarkReconciled.
 func (t *Table) ListLossyPeers(list *Watchlist) (ids []wire.MemberID) {
-	if list.reviewedSerial == t.serial {
+	if list.reconciledSerial == t.serial {
 		return nil
 	}
 	for _, w := range list.watches {
-		if t.GetPeer(w.Peer).State.lossSerial > list.reviewedSerial && !slices.Contains(ids, w.Peer) {
+		if t.GetPeer(w.Peer).State.lossSerial > list.reconciledSerial && !slices.Contains(ids, w.Peer) {
 			ids = append(ids, w.Peer)
 		}
 	}

@@ -17,6 +17,7 @@ const (
 	ReasonRebalance    Reason = "rebalance"
 	ReasonOverload     Reason = "overload" // the owner has more running turns than slots
 	ReasonSameRack     Reason = "same_rack"
+	ReasonStandby      Reason = "standby" // the record has to name the standby, which is the target
 	ReasonAddBuddy     Reason = "add_buddy"
 	ReasonCompleteCopy Reason = "complete_copy" // a node that has the blocks is available
 	ReasonEngineChange Reason = "engine_change" // the members have different fingerprints
@@ -32,7 +33,17 @@ type Move struct {
 	IsHandover       bool
 	// IsForced reports that the move waits only until Target has the log.
 	IsForced bool
-	Priority wire.AdmissionPriority
+	// IsAwaited reports that a requested turn cannot start before the move.
+	IsAwaited bool
+	Priority  wire.AdmissionPriority
+}
+
+// AddsBuddy reports whether Target has to become a learner first.
+func (m Move) AddsBuddy() bool { return !m.IsHandover && m.Reason != ReasonStandby }
+
+// EndsDelay reports whether a client of the session is delayed until the move is complete.
+func (m Move) EndsDelay() bool {
+	return m.IsForced || m.IsAwaited || slices.Contains([]Reason{ReasonEngine, ReasonUnhealthy, ReasonOverload, ReasonCompleteCopy}, m.Reason)
 }
 
 // Copy is the planner's view of a session's follower.
@@ -49,8 +60,15 @@ type Session struct {
 	Blocks, Streams int
 	Buddies         []Copy
 	Standby         Copy
+	// IsStandbyUnrecorded reports that the standby could vote if the record named it.
+	IsStandbyUnrecorded bool
+	// IsNodeQuiet reports that none of the owner's sessions is moving or filling a standby.
+	IsNodeQuiet bool
 	// IsRebuilding reports that a running turn waits for blocks that the owner lacks.
 	IsRebuilding bool
+	// IsLastAttempt reports that one more failure of an engine ends the session. The owner then
+	// completes its rebuild, because the member with the blocks may be the one that has failed.
+	IsLastAttempt bool
 	// IsStarting reports that the running turn has no token yet, so that no stream is paused.
 	IsStarting bool
 	// FullMember is the member that has just refused a turn for lack of capacity or of the
@@ -97,7 +115,7 @@ func (p *Planner) planHandover(session *Session) Move {
 	switch {
 	case session.Evacuation != "":
 		move.Reason = session.Evacuation
-	case session.IsRebuilding:
+	case session.IsRebuilding && !session.IsLastAttempt:
 		move.Reason = ReasonCompleteCopy
 		if session.IsStarting {
 			move.Priority = wire.AdmissionTurn
@@ -129,7 +147,7 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 		isOnOneRack = isOnOneRack && node.Rack == p.config.Self.Rack
 		if !node.IsUsable {
 			move.Reason = ReasonUnhealthy
-			if node.Load.Has(wire.LoadDraining) {
+			if node.Load.IsShuttingDown() {
 				move.Reason = ReasonDrain
 			}
 			move.Replaced = buddy.ID
@@ -145,6 +163,7 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 	case otherEngine != 0:
 		move.Reason = ReasonEngineChange
 		move.Replaced = otherEngine
+		move.IsAwaited = session.FullMember != 0
 	case len(session.Buddies) < p.config.BuddyCount:
 		move.Reason = ReasonAddBuddy
 	case repairing != 0 && session.Standby.IsComplete && (session.IsRebuilding || p.config.DescribeNode(session.Standby.ID).Rack != p.config.Self.Rack):
@@ -159,6 +178,19 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 		move.Reason = ReasonRebalance
 		move.Replaced = full
 		move.Priority = wire.AdmissionTurn
+	case session.IsStandbyUnrecorded:
+		move.Reason = ReasonStandby
+		move.Target = session.Standby.ID
+	case session.IsNodeQuiet && session.Standby.IsComplete && session.Streams > 0 && p.hasRackWithoutCopy(session):
+		// The replaced buddy or the present standby then stays as the standby, so no copy is lost.
+		move.Reason = ReasonSameRack
+		move.Replaced = session.Buddies[0].ID
+		move.Priority = wire.AdmissionTurn
+		search := Search{Blocks: session.Blocks, Streams: session.Streams, Priority: move.Priority, Buddies: []wire.MemberID{move.Replaced}}
+		move.Target = p.selectBuddyBelow(penaltyEmpty+penaltyFull, &search)
+		if move.Target == 0 {
+			return Move{}
+		}
 	}
 	return move
 }
@@ -168,7 +200,7 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 func (p *Planner) selectReplacement(session *Session, move Move) wire.MemberID {
 	search := Search{
 		Blocks: session.Blocks, Streams: session.Streams, Priority: move.Priority,
-		Excluded: []wire.MemberID{move.Replaced}, AllowsOtherEngine: session.Streams == 0 && move.Reason == ReasonDrain,
+		Excluded: []wire.MemberID{move.Replaced}, AllowsOtherEngine: session.Streams == 0 && move.Replaced != 0 && p.config.DescribeNode(move.Replaced).Load.Has(wire.LoadDraining),
 	}
 	// An idle session's standby is incomplete because its node is short of memory. Preferring it
 	// would collect the sessions of a rolling restart on the fullest nodes.
@@ -189,4 +221,11 @@ func (p *Planner) selectReplacement(session *Session, move Move) wire.MemberID {
 		return p.selectBuddyBelow(penaltyLimit, &search)
 	}
 	return p.selectBuddyBelow(penaltyUnreliable, &search)
+}
+
+// hasRackWithoutCopy reports whether the standby shares a member's rack, although a third rack exists.
+func (p *Planner) hasRackWithoutCopy(session *Session) bool {
+	racks := [...]string{p.config.Self.Rack, p.config.DescribeNode(session.Buddies[0].ID).Rack}
+	return slices.Contains(racks[:], p.config.DescribeNode(session.Standby.ID).Rack) &&
+		slices.ContainsFunc(p.peers.Partners, func(member *wire.Member) bool { return !slices.Contains(racks[:], member.Rack) })
 }

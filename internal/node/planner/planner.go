@@ -14,7 +14,8 @@ import (
 // Node is the planner's view of another node.
 type Node struct {
 	admission.Peer
-	Rack string
+	Rack        string
+	MaxProtocol uint16
 	// Load is the node's latest. The planner adds its own choices, until the next frame
 	// replaces it.
 	Load *wire.Load
@@ -48,8 +49,6 @@ type Config struct {
 type Planner struct {
 	config Config
 	peers  placement.PeerSet
-	// balances holds the hysteresis of PlanRebalance for each partner.
-	balances map[wire.MemberID]balance
 }
 
 // New returns a Planner that knows no other node.
@@ -61,11 +60,4 @@ func (p *Planner) HasOnlyOtherEngines() bool {
 }
 
 // SetPeers replaces the nodes among which the Planner selects.
-func (p *Planner) SetPeers(peers placement.PeerSet) {
-	balances := map[wire.MemberID]balance{}
-	for _, partner := range peers.Partners {
-		balances[partner.ID] = p.balances[partner.ID]
-	}
-	p.peers = peers
-	p.balances = balances
-}
+func (p *Planner) SetPeers(peers placement.PeerSet) { p.peers = peers }

@@ -240,6 +240,9 @@ func TestPlanMove(t *testing.T) {
 			racks: "bc", session: Session{Buddies: complete, IsRebuilding: true, IsStarting: true},
 			expected: Move{Reason: ReasonCompleteCopy, Target: 1, IsHandover: true, Priority: wire.AdmissionTurn},
 		},
+		"the owner lacks blocks at the turn's last attempt": {
+			racks: "bc", session: Session{Buddies: complete, IsRebuilding: true, IsLastAttempt: true},
+		},
 		"the owner is full": {
 			racks: "bc", session: Session{Buddies: complete, FullMember: 100},
 			expected: Move{Reason: ReasonRebalance, Target: 1, IsHandover: true, Priority: turn},
@@ -263,6 +266,10 @@ func TestPlanMove(t *testing.T) {
 		"the buddy has another engine": {
 			racks: "bc", conditions: conditions{1: "other engine"}, session: Session{Buddies: complete},
 			expected: Move{Reason: ReasonEngineChange, Target: 2, Replaced: 1, Priority: repair},
+		},
+		"a turn waits for a buddy with the owner's engine": {
+			racks: "bc", conditions: conditions{1: "other engine"}, session: Session{Buddies: complete, FullMember: 1},
+			expected: Move{Reason: ReasonEngineChange, Target: 2, Replaced: 1, IsAwaited: true, Priority: repair},
 		},
 		"only the standby is complete": {
 			racks: "bcde", session: Session{Buddies: repairing, Standby: standby},
@@ -327,11 +334,11 @@ func (f *fixture) applyMove(move Move) {
 	if move.IsHandover {
 		next.Role = wire.RoleBuddy
 		f.sessions = slices.Delete(f.sessions, index, index+1)
-		target.Load.Backed--
+		target.Load.BuddyCount--
 	} else {
 		f.sessions[index].Buddies[0].ID = move.Target
-		f.nodes[move.Replaced].Load.Backed--
-		target.Load.Backed++
+		f.nodes[move.Replaced].Load.BuddyCount--
+		target.Load.BuddyCount++
 		target.Load.FreeSlots--
 	}
 	f.config.Ledger.UpdateUsage(f.usages[move.UID], &next)
@@ -345,7 +352,7 @@ func newLoadedFixture(ownedCount, partnerCount int) *fixture {
 		f.addTurns(ownedCount/3, wire.RoleOwner, id, 0)
 	}
 	for _, node := range f.nodes {
-		*node.Load = wire.Load{Generating: partnerCount, Backed: partnerCount, FreeSlots: slotCount - partnerCount, FreeBlocks: memoryBlocks}
+		*node.Load = wire.Load{Generating: partnerCount, BuddyCount: partnerCount, FreeSlots: slotCount - partnerCount, FreeBlocks: memoryBlocks}
 	}
 	return f
 }
@@ -375,19 +382,12 @@ func TestOverloadIsShedRegardlessOfOtherMoves(t *testing.T) {
 	}
 }
 
-func TestNewNodeGetsSessions(t *testing.T) {
+func TestEmptyNodeCausesNoMove(t *testing.T) {
 	f := newLoadedFixture(90, 90)
-	load := f.nodes[4].Load
-	*load = wire.Load{FreeSlots: slotCount, FreeBlocks: memoryBlocks}
-	for _, move := range f.runRebalance(t, Activity{}) {
-		if move.Target != 4 || move.Priority != wire.AdmissionTurn {
-			t.Fatalf("%+v is not an optional move to the new node", move)
-		}
-	}
-	// Four nodes share their 360 turns with it, so the mean is 72.
-	minCount := rebalanceThreshold * 72
-	if float64(4*load.Generating) < minCount || len(f.sessions) < int(minCount) {
-		t.Fatalf("the node has handed over %d turns and keeps %d, expected at least %.0f and %d", load.Generating, len(f.sessions), minCount/4, int(minCount))
+	*f.nodes[4].Load = wire.Load{FreeSlots: slotCount, FreeBlocks: memoryBlocks}
+	moves := f.runRebalance(t, Activity{})
+	if len(moves) > 0 {
+		t.Fatalf("an empty node causes the moves %+v", moves)
 	}
 }
 
@@ -409,7 +409,7 @@ func TestOvercommittedBuddyIsReplacedWithoutCopy(t *testing.T) {
 		{}:                        {{UID: 91, Reason: ReasonRebalance, Target: 4, Replaced: 2, Priority: wire.AdmissionTurn}},
 		{Moves: 1, Copies: 1}:     nil,
 		{Moves: maxOptionalMoves}: nil,
-		{HasFailovers: true}:      nil,
+		{IsBusy: true}:            nil,
 	} {
 		actual := f.PlanRebalance(activity, listSessions)
 		if !slices.Equal(actual, expected) {
@@ -418,20 +418,9 @@ func TestOvercommittedBuddyIsReplacedWithoutCopy(t *testing.T) {
 	}
 }
 
-func TestOutdatedOrSmallLoadsCauseNoMoves(t *testing.T) {
-	outdated := newLoadedFixture(90, 90)
-	outdated.nodes[4].IsLoadCurrent = false
-	for name, f := range map[string]*fixture{"outdated": outdated, "small": newLoadedFixture(9, 9)} {
-		*f.nodes[4].Load = wire.Load{FreeSlots: slotCount, FreeBlocks: memoryBlocks}
-		moves := f.runRebalance(t, Activity{})
-		if len(moves) > 0 {
-			t.Errorf("%s loads cause the moves %+v", name, moves)
-		}
-	}
-}
-
 func TestRebalanceTargetNeedsMemory(t *testing.T) {
 	f := newLoadedFixture(90, 90)
+	f.setConditions(conditions{2: "overcommitted"})
 	*f.nodes[4].Load = wire.Load{FreeSlots: slotCount, FreeBlocks: sessionBlocks - 1}
 	moves := f.runRebalance(t, Activity{})
 	if len(moves) > 0 {

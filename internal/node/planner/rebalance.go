@@ -10,41 +10,34 @@ import (
 const (
 	// RebalanceInterval is the period of PlanRebalance.
 	RebalanceInterval = 100 * time.Millisecond
-	// A partner is underloaded from when it runs less than underloadThreshold of the
-	// mean number of turns until it runs rebalanceThreshold, which its sources keep.
-	underloadThreshold = 0.5
-	rebalanceThreshold = 0.8
 	// minRebalanceGap is the least by which a move's target has fewer turns than its source.
 	minRebalanceGap = 4
 	// maxOptionalMoves limits the moves in progress beside which an optional one starts.
 	maxOptionalMoves = 4
 )
 
-// balance states that a partner is being given sessions to own and to back, each until it
-// has its share.
-type balance struct{ isUnderloaded, isUnderbacked bool }
-
 // Activity counts a node's moves in progress.
 type Activity struct {
 	Moves int
 	// Handovers give away a running turn, and Copies have a learner.
 	Handovers, Copies int
-	// HasFailovers reports that paused streams may be waiting for the directory.
-	HasFailovers bool
+	// IsBusy reports that other background work is waiting or has just been slowed.
+	IsBusy bool
 }
 
-// PlanRebalance returns moves that shed overload, restore the takeover reserve of the node
-// and of its buddies, and load new nodes. listSessions returns the running sessions that
-// may move. No optional move takes its target's reserve, so the moves end.
+// PlanRebalance returns moves that shed overload, or restore the takeover reserve of the node or of
+// its buddies. An uneven load alone causes none: new sessions fill a new node without a copy.
+// listSessions returns the running sessions that may move. No optional move takes its target's
+// reserve, so the moves end.
 func (p *Planner) PlanRebalance(activity Activity, listSessions func() []Session) []Move {
 	ledger := p.config.Ledger
 	limit, own := ledger.GetStreamLimit(), ledger.GetTotals().Owned.Streams-activity.Handovers
-	partners, meanStreams := p.updateBalances()
+	partners := p.listReliablePartners()
 	lacksReserve := own+ledger.CountInheritable() > limit
-	needsMoves := func(node Node) bool {
-		return p.balances[node.ID].isUnderbacked || node.Load.Has(wire.LoadOvercommitted)
-	}
-	if !lacksReserve && !slices.ContainsFunc(partners, needsMoves) {
+	hasOvercommittedBuddy := slices.ContainsFunc(partners, func(node Node) bool {
+		return node.Load.Has(wire.LoadOvercommitted) && ledger.GetPeerTotals(node.ID).Owned.Streams > 0
+	})
+	if !lacksReserve && !hasOvercommittedBuddy {
 		return nil
 	}
 	plan := rebalancePlan{planner: p, sessions: listSessions()}
@@ -53,53 +46,52 @@ func (p *Planner) PlanRebalance(activity Activity, listSessions func() []Session
 	for own > limit && plan.addHandover(ReasonOverload, wire.AdmissionRepair, hasFreeSlot) {
 		own--
 	}
-	if activity.HasFailovers || activity.Moves+len(plan.moves) >= maxOptionalMoves {
+	if activity.IsBusy || activity.Moves+len(plan.moves) >= maxOptionalMoves {
 		return plan.moves
 	}
 	shouldOwn := func(node Node) bool {
 		// The node would inherit the session again from the target's domain.
-		reducesTakeover := own > limit || ledger.GetDomainTotals(node.Domain).Backed.Streams < ledger.CountInheritable()
-		takesShare := p.balances[node.ID].isUnderloaded && float64(own) >= rebalanceThreshold*meanStreams
+		reducesTakeover := own > limit || ledger.GetDomainTotals(node.Domain).BuddyCount.Streams < ledger.CountInheritable()
 		hasCapacity := !node.Load.Has(wire.LoadFull) && own-node.Load.Generating >= minRebalanceGap
-		return hasCapacity && ((lacksReserve && reducesTakeover) || takesShare)
+		return hasCapacity && lacksReserve && reducesTakeover
 	}
 	// A handover copies nothing, so it is preferred.
 	if plan.addHandover(ReasonRebalance, wire.AdmissionTurn, shouldOwn) {
 		shouldOwn = func(Node) bool { return false }
 	}
 	if activity.Copies == 0 || own > limit {
-		plan.addCopy(partners, shouldOwn, own > limit)
+		target := selectEmptiestNode(partners, func(node Node) bool {
+			return (hasOvercommittedBuddy || shouldOwn(node)) && (own > limit || !p.hasFullShare(node.ID))
+		})
+		if target.ID != 0 {
+			plan.addCopy(target, shouldOwn(target))
+		}
 	}
 	return plan.moves
 }
 
-// updateBalances returns the partners that can be given sessions, and the mean number of
-// turns that they and the node run.
-func (p *Planner) updateBalances() (partners []Node, meanStreams float64) {
-	totals := p.config.Ledger.GetTotals()
-	if totals.Owned.Streams == 0 {
-		return nil, 0
+func (p *Planner) listReliablePartners() (partners []Node) {
+	if p.config.Ledger.GetTotals().Owned.Streams == 0 {
+		return nil
 	}
-	streamCount, backedCount := totals.Owned.Streams, totals.Backed.Streams
 	for _, member := range p.peers.Partners {
 		if node := p.config.DescribeNode(member.ID); node.IsUsable && node.IsReliable {
 			partners = append(partners, node)
-			streamCount += node.Load.Generating
-			backedCount += node.Load.Backed
 		}
 	}
-	meanStreams = float64(streamCount) / float64(len(partners)+1)
-	meanBacked := float64(backedCount) / float64(len(partners)+1)
-	for _, node := range partners {
-		b, streams := p.balances[node.ID], float64(node.Load.Generating)
-		// While the load rises, an old or small count looks like an underload. Each session that moves
-		// to a further partner for that reason costs two frames a step.
-		becomesUnderloaded := node.IsLoadCurrent && streams+minRebalanceGap < underloadThreshold*meanStreams
-		b.isUnderloaded = becomesUnderloaded || (b.isUnderloaded && streams < rebalanceThreshold*meanStreams)
-		b.isUnderbacked = b.isUnderloaded || (b.isUnderbacked && float64(node.Load.Backed) < rebalanceThreshold*meanBacked)
-		p.balances[node.ID] = b
+	return partners
+}
+
+// selectEmptiestNode returns the accepted node with the most free slots, or the zero Node.
+func selectEmptiestNode(nodes []Node, accepts func(Node) bool) (best Node) {
+	mostSlots := 0
+	for _, node := range nodes {
+		if node.Load.FreeSlots > mostSlots && accepts(node) {
+			best = node
+			mostSlots = node.Load.FreeSlots
+		}
 	}
-	return partners, meanStreams
+	return best
 }
 
 // rebalancePlan collects the moves of one PlanRebalance call.
@@ -133,41 +125,18 @@ func (r *rebalancePlan) addHandover(reason Reason, priority wire.AdmissionPriori
 	return true
 }
 
-// addCopy makes the partner with the most free slots a session's buddy: in place of an
-// overcommitted buddy, so that it can become the owner, or to give a new node its share.
-func (r *rebalancePlan) addCopy(partners []Node, shouldOwn func(Node) bool, isOverloaded bool) {
-	p := r.planner
-	hasOvercommitted := slices.ContainsFunc(partners, func(node Node) bool {
-		return node.Load.Has(wire.LoadOvercommitted) && p.config.Ledger.GetPeerTotals(node.ID).Owned.Streams > 0
-	})
-	var target Node
-	for _, node := range partners {
-		hasCapacity := node.Load.FreeSlots > 0 && (isOverloaded || !p.hasFullShare(node.ID))
-		isUseful := hasOvercommitted || p.balances[node.ID].isUnderbacked || shouldOwn(node)
-		if hasCapacity && isUseful && (target.ID == 0 || node.Load.FreeSlots > target.Load.FreeSlots) {
-			target = node
-		}
-	}
-	if target.ID == 0 {
-		return
-	}
+// addCopy makes target a buddy in the session for which that copies the least. It replaces an
+// overcommitted buddy, or with replacesAny another one, so that it can become the owner.
+func (r *rebalancePlan) addCopy(target Node, replacesAny bool) {
 	rankBuddy := func(buddy *wire.Load) int {
 		switch {
 		case buddy.Has(wire.LoadOvercommitted):
-			return 3
-		case p.balances[target.ID].isUnderbacked && buddy.Backed-target.Load.Backed >= minRebalanceGap:
 			return 2
-		case shouldOwn(target):
+		case replacesAny:
 			return 1
 		}
 		return 0
 	}
-	r.addCheapestReplacement(target, rankBuddy)
-}
-
-// addCheapestReplacement replaces a buddy of the highest positive rank by target, in the
-// session for which that copies the least.
-func (r *rebalancePlan) addCheapestReplacement(target Node, rankBuddy func(*wire.Load) int) {
 	var best Move
 	bestRank, bestBlocks := 0, 0
 	for _, session := range r.sessions {

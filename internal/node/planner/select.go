@@ -60,6 +60,20 @@ type Search struct {
 	IsCopyCostly bool
 	// AllowsOtherEngine is set if an idle session must replace a member.
 	AllowsOtherEngine bool
+	// MinProtocol is the version that a candidate must speak.
+	MinProtocol uint16
+}
+
+// ListEligibleNodes returns all nodes that search can select, whatever their present state.
+func (p *Planner) ListEligibleNodes(search *Search) (ids []wire.MemberID) {
+	members := slices.Concat(p.peers.Partners, p.peers.Fallbacks)
+	if search.AllowsOtherEngine {
+		members = append(members, p.peers.OtherEngines...)
+	}
+	for _, member := range members {
+		ids = append(ids, member.ID)
+	}
+	return ids
 }
 
 // SelectBuddy returns the best candidate for buddy, or 0. Only a repair accepts one on the
@@ -88,16 +102,6 @@ func (p *Planner) SelectStandby(search *Search) wire.MemberID {
 	return p.findCheapestNode(penaltyLimit, search, p.computeStandbyCost).ID
 }
 
-// SelectBetterStandby returns a node with memory on a rack without a copy, if standby shares a
-// member's rack. Otherwise it returns 0.
-func (p *Planner) SelectBetterStandby(search *Search, standby wire.MemberID) wire.MemberID {
-	isOnFreeRack := func(member *wire.Member) bool { return p.countCopiesOnRack(search, member.Rack) == 0 }
-	if p.countCopiesOnRack(search, p.config.DescribeNode(standby).Rack) == 0 || !slices.ContainsFunc(p.peers.Partners, isOnFreeRack) {
-		return 0
-	}
-	return p.findCheapestNode(penaltyEmpty+penaltyFull, search, p.computeStandbyCost).ID
-}
-
 func (p *Planner) findCheapestNode(maxCost float64, search *Search, computeCost func(*Search, Node) float64) Node {
 	var best Node
 	bestCost := maxCost
@@ -105,6 +109,9 @@ func (p *Planner) findCheapestNode(maxCost float64, search *Search, computeCost 
 		node := p.config.DescribeNode(id)
 		if !node.IsUsable || slices.Contains(search.Buddies, id) || slices.Contains(search.Excluded, id) {
 			return node.IsUsable
+		}
+		if node.MaxProtocol < search.MinProtocol {
+			return false
 		}
 		if node.HasOtherEngine {
 			if !search.AllowsOtherEngine {
@@ -249,7 +256,7 @@ func (p *Planner) computeBacklogCost(node Node) float64 {
 // buddies after its loss.
 func (p *Planner) computeStandbyCost(search *Search, node Node) float64 {
 	ledger := p.config.Ledger
-	owned, standing := ledger.GetTotals().Owned, ledger.GetPeerTotals(node.ID).Standing
+	owned, standing := ledger.GetTotals().Owned, ledger.GetPeerTotals(node.ID).StandbyCount
 	cost := computeFraction(standing.Blocks, owned.Blocks) + computeFraction(standing.Streams, owned.Streams)
 	// The random part spans two sessions. Without it, the standby would follow from the
 	// buddy, and one node would inherit all sessions of each pair.

@@ -2,9 +2,9 @@ package session
 
 import (
 	"github.com/caldera-inference/tandem/internal/node/admission"
-	"github.com/caldera-inference/tandem/internal/node/census"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/node/peers"
+	"github.com/caldera-inference/tandem/internal/node/sessionstats"
 	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -13,13 +13,14 @@ import (
 // so that no other code has to remember a total.
 func (s *Session) updateAccounts() {
 	var usage admission.Usage
-	var counts census.Entry
+	var counts sessionstats.Entry
 	if !s.position.IsRemoved() {
 		usage = s.computeUsage()
 		counts = s.computeCounts()
+		counts.RepairingIdle = countIf(counts.Repairing > 0 && !s.log.IsRunning())
 	}
 	s.blocks.SetUsage(&usage)
-	s.node.Census.UpdateEntry(s.key, &s.counts, &counts)
+	s.node.Stats.UpdateEntry(s.key, &s.counts, &counts)
 	var buffer [8]peers.Watch
 	s.node.Peers.SetWatches(&s.watches, s.appendWatches(buffer[:0]))
 }
@@ -83,6 +84,7 @@ func (s *Session) computeUsage() (usage admission.Usage) {
 	case !s.blocks.IsSuspended():
 		usage.GrowthBytes = n.Settings.GetGrowthBytes(s.log.CountRemainingTokens())
 	}
+	usage.TurnBlocks = size.Streams * (size.Blocks + int(usage.GrowthBytes/n.Settings.GetBlockBytes(1)))
 	setPeer := func(index int, id wire.MemberID) {
 		usage.Peers[index] = admission.Peer{ID: id, Domain: n.Peers.GetDomain(n.Peers.GetPeer(id))}
 	}
@@ -92,7 +94,10 @@ func (s *Session) computeUsage() (usage admission.Usage) {
 		return usage
 	}
 	usage.Role = wire.RoleOwner
-	usage.Standby = s.getStandby()
+	usage.Standby = record.Standby
+	if s.owner != nil && s.getStandby() != 0 {
+		usage.Standby = s.getStandby()
+	}
 	for index, buddy := range record.Buddies {
 		setPeer(index, buddy)
 	}
@@ -106,22 +111,26 @@ func (s *Session) computeUsage() (usage admission.Usage) {
 // too, so that their connection exists before a failover needs it.
 func (s *Session) appendWatches(watches []peers.Watch) []peers.Watch {
 	level := peers.LevelIdle
-	if s.isUrgent() || (s.owner != nil && s.owner.followers.HasUncommitted()) {
+	if s.isUrgent() {
 		level = peers.LevelUrgent
 	}
 	isProtected := s.counts.Repairing == 0
 	switch {
 	case s.owner != nil:
 		for _, progress := range s.owner.followers.ListFollowers() {
-			if progress.Role != wire.RoleStandby {
+			if !progress.TakesBatches() {
 				watches = append(watches, peers.Watch{Peer: progress.ID, Level: level, IsProtecting: isProtected && progress.Role == wire.RoleBuddy})
 			}
 		}
-		for _, gateway := range s.owner.outlet.ListAttached() {
+		for _, gateway := range s.owner.publisher.ListAttached() {
 			watches = append(watches, peers.Watch{Peer: gateway, Level: peers.LevelGateway})
 		}
 	case s.role == wire.RoleBuddy:
 		watches = append(watches, peers.Watch{Peer: s.record.Owner, Level: level, IsProtecting: isProtected && s.record.Buddies[0] == s.node.Settings.Self.ID})
+	case s.hasVote():
+		for _, member := range s.record.ListMembers() {
+			watches = append(watches, peers.Watch{Peer: member, Level: level})
+		}
 	case s.follower != nil:
 		watches = append(watches, peers.Watch{Peer: s.record.Owner, Level: peers.LevelIdle})
 	}
@@ -130,11 +139,11 @@ func (s *Session) appendWatches(watches []peers.Watch) []peers.Watch {
 	}
 	if s.change != nil {
 		for _, candidate := range s.change.ListUnprepared() {
-			watches = append(watches, peers.Watch{Peer: candidate, Level: peers.LevelUrgent})
+			watches = append(watches, peers.Watch{Peer: candidate, Level: level})
 		}
 	}
 	for _, proposal := range s.proposals {
-		watches = append(watches, peers.Watch{Peer: proposal.Next.Proposer, Level: peers.LevelUrgent})
+		watches = append(watches, peers.Watch{Peer: proposal.Next.Proposer, Level: level})
 	}
 	return watches
 }

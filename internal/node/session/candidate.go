@@ -37,8 +37,8 @@ func (s *Session) HandlePrepare(prepare *wire.Prepare) error {
 	return nil
 }
 
-// reviewProposals answers the proposals whose log has arrived, and returns when to look again.
-func (s *Session) reviewProposals() clock.Monotonic {
+// reconcileProposals answers the proposals whose log has arrived, and returns when to look again.
+func (s *Session) reconcileProposals() clock.Monotonic {
 	n := s.node
 	for _, proposal := range s.proposals {
 		hasLog := s.log.GetLength() >= proposal.Checkpoint.Length // rule 3

@@ -29,7 +29,7 @@ func (c *change) answerCalls(reply wire.Reply) {
 }
 
 func (s *Session) getBase() proposer.Base {
-	return proposer.Base{Key: s.key, UID: s.uid, Record: s.record, Log: &s.log}
+	return proposer.Base{Key: s.key, UID: s.uid, Record: s.record, Log: &s.log, Size: s.getSize()}
 }
 
 // startChange seals the session, if p requires it, before the first attempt of p.
@@ -53,10 +53,10 @@ func (s *Session) updateSeal() {
 	}
 }
 
-func (s *Session) reviewChange() {
+func (s *Session) reconcileChange() {
 	c, now := s.change, s.node.Now
 	if c.CanAbandon() {
-		s.reviewAttempt()
+		s.reconcileAttempt()
 	}
 	if s.change != c || s.directoryCall != 0 {
 		return
@@ -74,25 +74,30 @@ func (s *Session) reviewChange() {
 	s.callDirectory(request)
 }
 
-func (s *Session) reviewAttempt() {
+func (s *Session) reconcileAttempt() {
 	if s.change.Kind == reconfig.KindFailover && s.findFailedMember() == 0 {
 		s.abandonChange(wire.Reply{})
 		return
 	}
-	s.applyVerdict(s.change.ReviewAttempt(s.getSize()))
+	isNewRound := s.change.GetPhase() == reconfig.PhaseSelecting && s.change.Kind == reconfig.KindFailover
+	if isNewRound && !s.requestFailover() {
+		return
+	}
+	s.applyVerdict(s.change.ReconcileAttempt(s.getSize()))
 }
 
 // HandlePrepareReply takes a candidate's answer.
 func (s *Session) HandlePrepareReply(from wire.MemberID, reply *wire.PrepareReply) {
 	isRefused := s.change != nil && s.change.HandlePrepareReply(from, reply)
 	if isRefused {
-		s.applyVerdict(s.change.RejectCandidate(from, s.getSize()))
+		s.applyVerdict(s.change.HandleRefusal(from, s.getSize()))
 	}
 }
 
 func (s *Session) applyVerdict(verdict proposer.Verdict) {
 	switch {
 	case verdict == proposer.VerdictProtectionLost:
+		s.change.AbortAttempt()
 		s.proposeEnd(wire.CodeProtectionLost)
 	case verdict == proposer.VerdictNoCandidate && s.change.Kind == reconfig.KindCreation:
 		s.abandonChange(s.change.calls[0].RecordRefusal(call.ResourceBuddy))
@@ -152,7 +157,7 @@ func (s *Session) completeChange(c *change) {
 		event.Duration = now.Sub(c.proposedAt)
 		event.Prepare = c.swapAt.Sub(c.proposedAt)
 		event.Swap = now.Sub(c.swapAt)
-		if c.Kind == reconfig.KindFailover {
+		if event.IsFailover() {
 			event.Peer = c.Failed.Name
 			event.Duration = now.Sub(c.FailedAt)
 			s.owner.noteFailover(c.Failed.ID, c.FailedAt)

@@ -54,8 +54,7 @@ func (s *Session) AcceptsLog() bool {
 
 // ExtendLog implements copier.Session.
 func (s *Session) ExtendLog(offset int, data []byte) error {
-	s.QueueReview()
-	s.log.Reserve(s.getAnnouncedLength())
+	s.QueueReconcile()
 	err := s.log.WriteAt(offset, data)
 	if s.follower != nil {
 		s.followLog()
@@ -86,15 +85,15 @@ func (s *Session) getAnnouncedLength() int {
 	return min(length, wire.MaxLogSize)
 }
 
-func (s *Session) reviewBlocks() {
+func (s *Session) reconcileBlocks() {
 	n := s.node
 	if s.follower != nil {
-		s.blocks.Review(n.Now.Monotonic, false, s.follower.CountOwnerBlocks())
-		n.Copier.StopDonation(&s.copy)
+		s.blocks.Reconcile(n.Now.Monotonic, false, s.follower.CountOwnerBlocks())
+		n.Copier.StopPrefixCopy(&s.copy)
 		return
 	}
-	s.blocks.Review(n.Now.Monotonic, s.owner != nil && s.owner.runner.IsOpen(), 0)
-	n.Copier.ReviewDonation(&s.copy)
+	s.blocks.Reconcile(n.Now.Monotonic, s.owner != nil && s.owner.runner.IsOpen(), 0)
+	n.Copier.ReconcilePrefixCopy(&s.copy)
 }
 
 // HandleEviction does what the node's memory.Manager requires.
@@ -111,5 +110,5 @@ func (s *Session) HandleEviction(eviction memory.Eviction) {
 	case memory.EvictionCache:
 		s.usedAt = min(s.usedAt, s.node.Now.Monotonic.Add(-s.node.Settings.CacheTimeout))
 	}
-	s.QueueReview()
+	s.QueueReconcile()
 }

@@ -14,14 +14,9 @@ import (
 func Create(n *Services, c *call.Call) {
 	request := c.Request
 	s := Add(n, request.Key, wire.UID(n.Random.Uint64()|1))
-	turn, refusal := c.BuildTurn(&s.log)
-	if turn == nil {
-		c.SendReply(refusal)
-		return
-	}
-	c.ChangeLog(&s.log, func() { s.log.AppendEntry(&wire.Entry{Kind: wire.EntryTurn, Turn: turn}) })
+	s.log = c.TakeLog()
 	holders := s.listRelatedHolders(n.Sessions.FindSession(request.Related))
-	s.startChange(proposer.NewCreation(n.Proposers, s.getBase(), n.Arbiter.GetRegistration(), request.State, holders))
+	s.startChange(proposer.NewCreation(n.Proposers, s.getBase(), n.Directory.GetRegistration(), request, holders))
 	s.change.Permit = request.Permit
 	s.change.calls = []*call.Call{c}
 	shortage := s.claimCapacity(wire.AdmissionNew)
@@ -29,7 +24,7 @@ func Create(n *Services, c *call.Call) {
 		s.abandonChange(c.RecordRefusal(shortage))
 		return
 	}
-	n.Copier.StartDonation(&s.copy, request)
+	n.Copier.StartPrefixCopy(&s.copy, request)
 }
 
 // listRelatedHolders returns the nodes that a new session should prefer as followers: those
@@ -52,7 +47,7 @@ func (s *Session) completeCreation(c *change) {
 	}
 	s.reporter.ReportEvent(telemetry.EventCreated, "")
 	c.calls[0].Request.UID = s.uid
-	s.QueueReview()
+	s.QueueReconcile()
 	s.ServeCall(c.calls[0])
 	c.calls = nil
 	s.owner.hasServedOnlyCreation = true
@@ -61,6 +56,6 @@ func (s *Session) completeCreation(c *change) {
 
 // deleteUnclaimed ends an owned session of which no client knows, so that none would delete it.
 func (s *Session) deleteUnclaimed() {
-	s.owner.usage.IsUnclaimed = true
+	s.owner.claim.Decline()
 	s.proposeEnd(wire.CodeSessionDeleted)
 }

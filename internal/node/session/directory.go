@@ -3,23 +3,24 @@ package session
 import (
 	"math"
 
+	"github.com/caldera-inference/tandem/internal/node/background"
 	"github.com/caldera-inference/tandem/internal/node/sessiontable"
-	"github.com/caldera-inference/tandem/internal/protocol/arbiter"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/directoryclient"
 	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// reviewDirectory issues the directory request that is due, if any, and returns when to look again.
-func (s *Session) reviewDirectory() clock.Monotonic {
+// reconcileDirectory issues the directory request that is due, if any, and returns when to look again.
+func (s *Session) reconcileDirectory() clock.Monotonic {
 	n := s.node
 	if s.change != nil {
-		s.reviewChange()
+		s.reconcileChange()
 		return s.getRetryTime()
 	}
-	registration := n.Arbiter.GetRegistration()
+	registration := n.Directory.GetRegistration()
 	if !s.isDependent() {
-		s.needsRead = false
+		s.needsRead = s.needsRead && s.hasVote()
 		s.verifiedIn = registration
 	}
 	isUnverified := registration != 0 && s.verifiedIn != registration // rule 10
@@ -27,7 +28,11 @@ func (s *Session) reviewDirectory() clock.Monotonic {
 		return clock.Never
 	}
 	if s.directoryCall == 0 {
-		if !s.requestWork(sessiontable.WorkChange) {
+		work := sessiontable.WorkRepair
+		if !s.isDependent() {
+			work = sessiontable.WorkOptional
+		}
+		if !s.requestWork(work) {
 			return clock.Never
 		}
 		request := wire.DirectoryRequest{Action: wire.DirectoryRead}
@@ -43,12 +48,12 @@ func (s *Session) reviewDirectory() clock.Monotonic {
 func (s *Session) callDirectory(request wire.DirectoryRequest) {
 	n := s.node
 	var relay wire.MemberID
-	if !n.Arbiter.IsConnected(n.Now.Running) || (s.change != nil && s.change.hasTimedOut) {
+	if !n.Directory.IsConnected(n.Now.Running) || (s.change != nil && s.change.hasTimedOut) {
 		relay = n.Peers.SelectDirectoryRelay(n.Random.IntN(math.MaxInt32))
 	}
 	request.Key = s.key
 	isProbe := request.Action == wire.DirectoryRead && request.Urgent && s.change.Kind == reconfig.KindFailover
-	s.directoryCall = n.Arbiter.StartCall(n.Now.Running, request, arbiter.Call{UID: s.uid, KnownEpoch: s.record.Epoch, IsProbe: isProbe}, relay)
+	s.directoryCall = n.Directory.StartCall(n.Now.Running, request, directoryclient.Call{UID: s.uid, KnownEpoch: s.record.Epoch, IsProbe: isProbe}, relay)
 }
 
 // HandleProbeResult ends the call with id, which has shared another session's read.
@@ -57,7 +62,7 @@ func (s *Session) HandleProbeResult(id uint64, err error) {
 		return
 	}
 	s.directoryCall = 0
-	s.QueueReview()
+	s.QueueReconcile()
 	if s.change == nil {
 		return
 	}
@@ -69,8 +74,9 @@ func (s *Session) HandleProbeResult(id uint64, err error) {
 }
 
 // HandleDirectoryResult takes the result of the session's request.
-func (s *Session) HandleDirectoryResult(result *wire.DirectoryResult, request *arbiter.Call) {
+func (s *Session) HandleDirectoryResult(result *wire.DirectoryResult, request *directoryclient.Call) {
 	n := s.node
+	n.Pacer.RecordDelay(background.SignalDirectory, n.Now.Running.Sub(request.StartedAt))
 	// Only the latest request belongs to the current change.
 	var requester *change
 	if s.directoryCall == result.ID {
@@ -79,10 +85,10 @@ func (s *Session) HandleDirectoryResult(result *wire.DirectoryResult, request *a
 	}
 	if result.Err != nil && requester == nil {
 		s.needsRead = true
-		n.Sessions.ScheduleReview(s, true, s.getRetryTime())
+		n.Sessions.ScheduleReconcile(s, true, s.getRetryTime())
 		return
 	}
-	s.QueueReview()
+	s.QueueReconcile()
 	if previous := s.record; result.Err == nil {
 		s.applyDirectoryRecord(result, request)
 		// The proposer of the new record may be unable to reach the directory.
@@ -97,7 +103,7 @@ func (s *Session) HandleDirectoryResult(result *wire.DirectoryResult, request *a
 
 // applyDirectoryRecord interprets a result. The record was absent or older than
 // request.KnownEpoch only before the request started.
-func (s *Session) applyDirectoryRecord(result *wire.DirectoryResult, request *arbiter.Call) {
+func (s *Session) applyDirectoryRecord(result *wire.DirectoryResult, request *directoryclient.Call) {
 	record := result.Record
 	s.verifiedIn = request.Registration
 	switch {

@@ -25,17 +25,15 @@ func (s *Session) ObserveRecord(record wire.Record) {
 	if record.Owner != previous.Owner {
 		n.Copier.CancelIfStalled(previous.Owner)
 	}
-	notified := previous.ListMembers()
+	notified := previous.ListReplicas()
 	if formerChange != nil && !hasWon {
 		formerChange.ReleaseCandidates()
 	}
 	if formerOwner != nil {
 		notified = append(notified, formerOwner.stop(hasWon && record.Owner == n.Settings.Self.ID)...)
 	}
-	if s.role == wire.RoleBuddy && record.Failure == wire.CodeSessionDeleted && n.Peers.GetPeer(previous.Owner).IsRefused() {
-		// The owner may have crashed between its swap and its usage record.
-		cursor := telemetry.UsageCursor{TurnIndex: s.log.CountTurns() - 1, IsUnclaimed: s.log.CountEvents() == 0}
-		s.reporter.ReportUnfinishedTurn(&cursor, s.log.GetLength(), record.Failure)
+	if s.role == wire.RoleBuddy && record.Failure == wire.CodeSessionDeleted && n.Peers.IsSuspected(previous.Owner) {
+		s.reportUsageForOwner(n.Peers.GetPeer(previous.Owner))
 	}
 	// A swap of the node may have started an epoch that record has already replaced.
 	if formerOwner != nil || formerChange != nil || record.Owner == n.Settings.Self.ID {

@@ -21,8 +21,8 @@ const (
 	takeoverDuration = 500 * time.Millisecond
 )
 
-// reviewMembers starts a failover if a member has failed, and returns when to look again.
-func (s *Session) reviewMembers() clock.Monotonic {
+// reconcileMembers starts a failover if a member has failed, and returns when to look again.
+func (s *Session) reconcileMembers() clock.Monotonic {
 	id := s.findFailedMember()
 	if id == 0 {
 		return clock.Never
@@ -31,31 +31,56 @@ func (s *Session) reviewMembers() clock.Monotonic {
 		s.abandonChange(wire.Reply{})
 	}
 	failed := s.node.Peers.GetPeer(id)
-	isDue := !failed.IsSuspected() || (failed.GetSuspicionAge() >= s.getFailoverDelay(failed) && !failed.AwaitsConfirmation())
-	if s.change == nil && isDue {
-		if !s.requestWork(sessiontable.WorkChange) {
-			return clock.Never
-		}
-		s.proposeFailover(failed)
+	if s.change != nil {
+		return s.getRetryTime()
 	}
+	if !s.isUrgent() && !peers.IsDown(failed) && !s.wasRejectedBy(id) {
+		return clock.Never
+	}
+	if failed.IsSuspected() && (failed.GetSuspicionAge() < s.getTakeoverDelay(failed) || failed.AwaitsConfirmation()) {
+		return s.getRetryTime()
+	}
+	if !s.requestFailover() {
+		return clock.Never
+	}
+	s.proposeFailover(failed)
 	return s.getRetryTime()
 }
 
-// findFailedMember returns the peer that a member of the session has to replace, or 0.
-func (s *Session) findFailedMember() wire.MemberID {
-	if s.owner != nil {
-		return s.owner.followers.FindFailedBuddy()
+// requestFailover is requestWork for the replacement of the failed member. A session that has lost
+// only its standby waits for those that have lost their owner or buddy.
+func (s *Session) requestFailover() bool {
+	if s.owner != nil && s.owner.followers.FindFailedBuddy() == 0 {
+		return s.requestWork(sessiontable.WorkStandby)
 	}
-	if s.role == wire.RoleBuddy && (s.node.Peers.IsSuspected(s.record.Owner) || s.node.Now.Running < s.follower.takeoverUntil) {
+	return s.requestWork(sessiontable.WorkRepair)
+}
+
+func (s *Session) wasRejectedBy(follower wire.MemberID) bool {
+	return s.owner != nil && s.owner.followers.FindFollower(follower).HasRejected
+}
+
+// findFailedMember returns the peer that the node has to replace, or 0.
+func (s *Session) findFailedMember() wire.MemberID {
+	n := s.node
+	isWorking := func(id wire.MemberID) bool {
+		member := n.Peers.GetPeer(id)
+		return !peers.IsDown(member) && (!member.IsSuspected() || !s.isUrgent())
+	}
+	switch {
+	case s.owner != nil:
+		return s.owner.followers.FindFailedVoter()
+	case s.role == wire.RoleBuddy && (n.Peers.IsSuspected(s.record.Owner) || n.Now.Running < s.follower.takeoverUntil),
+		s.hasVote() && !slices.ContainsFunc(s.record.ListMembers(), isWorking):
 		return s.record.Owner
 	}
 	return 0
 }
 
-// reviewDegradedOwner lets a buddy take over from an owner that answers, because a handover
+// reconcileDegradedOwner lets a buddy take over from an owner that answers, because a handover
 // would need several round trips on that owner's link. The buddy tries once, for
 // takeoverDuration, so the stream continues if no candidate or directory is available.
-func (s *Session) reviewDegradedOwner() {
+func (s *Session) reconcileDegradedOwner() {
 	if s.follower.takeoverUntil == 0 && s.isUrgent() && !s.needsRebuild() && !s.node.Health.IsEvacuating() {
 		s.follower.takeoverUntil = s.node.Now.Running.Add(takeoverDuration)
 	}
@@ -64,19 +89,11 @@ func (s *Session) reviewDegradedOwner() {
 // needsRebuild reports whether the running turn would have to wait for blocks on this node.
 func (s *Session) needsRebuild() bool { return s.log.IsRunning() && s.blocks.NeedsRebuild() }
 
-// getFailoverDelay returns how long after the suspicion of failed the node waits.
-func (s *Session) getFailoverDelay(failed *peers.Peer) (delay time.Duration) {
-	if !s.isUrgent() {
-		delay = sessiontable.SweepDelay
-	}
-	if s.follower != nil {
-		delay += s.getTakeoverDelay(failed)
-	}
-	return delay
-}
-
 // getTakeoverDelay lets a better successor, or a silent owner that returns, go first.
 func (s *Session) getTakeoverDelay(owner *peers.Peer) time.Duration {
+	if s.role != wire.RoleBuddy {
+		return 0
+	}
 	if s.needsRebuild() && (!owner.IsRefused() || len(s.record.Buddies) > 1) {
 		return incompleteTakeoverDelay
 	}
@@ -90,7 +107,7 @@ func (s *Session) getTakeoverDelay(owner *peers.Peer) time.Duration {
 
 // proposeFailover makes the node the owner, with a replacement for failed.
 func (s *Session) proposeFailover(failed *peers.Peer) {
-	failover := proposer.Failover{Failed: failed, Standby: s.getStandby(), IsUrgent: s.isUrgent()}
+	failover := proposer.Failover{Failed: failed, Standby: s.getStandby(), IsUrgent: s.isUrgent(), HasResigned: s.wasRejectedBy(failed.ID)}
 	if s.owner != nil {
 		checkpoint := s.owner.getCheckpoint()
 		failover.Checkpoint = &checkpoint

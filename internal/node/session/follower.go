@@ -11,7 +11,8 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// orphanTimeout is how long a standby waits for the successor of a failed owner.
+// orphanTimeout is how long a standby waits for the successor of a failed owner. One with a
+// vote then reads the record instead, because it may hold the last log.
 const orphanTimeout = 10 * time.Second
 
 // followerRole is the role of a buddy, learner or standby in one epoch.
@@ -70,6 +71,9 @@ func (s *Session) acceptRole(follow *wire.Follow) bool {
 		s.lastStandby = follow.Standby
 		return s.role == follow.Role
 	}
+	if follow.MayHoldVote && s.follower == nil { // rule 24
+		return false
+	}
 	if s.role == follow.Role && !s.follower.isDismissed {
 		return true
 	}
@@ -88,10 +92,14 @@ func (s *Session) HandleAppend(from wire.MemberID, message *wire.Append) error {
 		s.rejectAppend(from, message.Epoch)
 		return nil
 	}
+	if !s.log.IsRunning() && message.Index != 0 && s.log.HasStoredTurn() {
+		// The owner answers a request (rule 14), which may have renewed the session.
+		s.usedAt = s.node.Now.Monotonic
+	}
 	err := f.ApplyAppend(message)
 	s.committedLength = max(s.committedLength, message.CommittedLength)
 	if !s.isSteady || !s.log.IsRunning() || f.HasNewTurn() || !f.IsLogComplete() {
-		s.QueueReview()
+		s.QueueReconcile()
 	}
 	s.followLog()
 	s.node.Copier.RequestMissingData(&s.copy)
@@ -102,7 +110,7 @@ func (s *Session) HandleAppend(from wire.MemberID, message *wire.Append) error {
 func (s *Session) rejectAppend(from wire.MemberID, epoch uint64) {
 	if epoch > s.record.Epoch && s.isChanging() {
 		s.needsRead = true // the owner's Follow was lost
-		s.QueueReview()
+		s.QueueReconcile()
 		return
 	}
 	if epoch < s.record.Epoch {
@@ -120,8 +128,8 @@ func (s *Session) followLog() {
 	s.follower.FollowLog()
 }
 
-// reviewFollower returns when to look again.
-func (s *Session) reviewFollower() clock.Monotonic {
+// reconcileFollower returns when to look again.
+func (s *Session) reconcileFollower() clock.Monotonic {
 	f, now := s.follower, s.node.Now
 	owner := s.node.Peers.GetPeer(s.record.Owner)
 	s.followLog()
@@ -141,9 +149,13 @@ func (s *Session) reviewFollower() clock.Monotonic {
 		f.SendAck()
 	}
 	if owner.IsDegraded() {
-		s.reviewDegradedOwner()
+		s.reconcileDegradedOwner()
 	} else if s.change == nil && owner.GetSilence() < peers.UrgentPingInterval {
 		s.isRequested = false
+	}
+	if s.hasVote() && isOrphaned(owner) && now.Running >= f.checkAt {
+		f.checkAt = now.Running.Add(owner.GetSuspicionAge())
+		s.needsRead = true
 	}
 	if !hasAppend || f.reservedUntil != 0 || s.isRequested {
 		return s.getRetryTime()
@@ -155,11 +167,15 @@ func (s *Session) reviewFollower() clock.Monotonic {
 }
 
 // renewRole reports whether a standby or learner still has an owner and can claim the
-// capacity. Neither was asked before the log grew.
+// capacity. Unlike a buddy, it has not reserved the memory for a new turn.
 func (s *Session) renewRole(owner *peers.Peer) bool {
-	if s.follower.isDismissed || (owner.IsSuspected() && owner.GetSuspicionAge() >= orphanTimeout) {
+	if s.follower.isDismissed || (isOrphaned(owner) && !s.hasVote()) {
 		return false
 	}
 	shortage := s.claimCapacity(s.follower.GetAssignment().Priority)
 	return shortage == "" && (s.role != wire.RoleStandby || s.node.Memory.FitsAllLogs())
+}
+
+func isOrphaned(owner *peers.Peer) bool {
+	return owner.IsSuspected() && owner.GetSuspicionAge() >= orphanTimeout
 }

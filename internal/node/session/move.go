@@ -6,6 +6,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/session/proposer"
 	"github.com/caldera-inference/tandem/internal/node/sessiontable"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -16,12 +17,12 @@ func (o *owner) describeSession() mover.Session {
 	}
 }
 
-// reviewFollowers returns when to look again.
-func (o *owner) reviewFollowers() clock.Monotonic {
+// reconcileFollowers returns when to look again.
+func (o *owner) reconcileFollowers() clock.Monotonic {
 	s, next := o.session, clock.Monotonic(clock.Never)
 	if s.change == nil {
 		state := o.describeSession()
-		next = min(o.reviewStandby(&state), o.reviewMove(&state))
+		next = min(o.reconcileStandby(&state), o.reconcileMove(&state))
 	} else if o.mover.IsMoving() {
 		if s.canAbandonMove() && o.mover.HasTargetFailed() {
 			s.abandonChange(wire.Reply{})
@@ -32,14 +33,24 @@ func (o *owner) reviewFollowers() clock.Monotonic {
 	if hasNewRoles {
 		o.requestAppend()
 	}
+	if s.change == nil && !o.needsAppend {
+		o.mover.OfferVote()
+	}
 	return min(next, o.mover.SendBatch())
 }
 
-func (o *owner) reviewStandby(state *mover.Session) clock.Monotonic {
+func (o *owner) reconcileStandby(state *mover.Session) clock.Monotonic {
 	s := o.session
-	o.mover.ReviewStandby(state)
+	needsAppend := o.mover.ReconcileStandby()
+	if needsAppend {
+		o.requestAppend()
+	}
 	if s.node.Now.Monotonic >= o.mover.GetSearchTime() {
-		if !s.requestWork(sessiontable.WorkStandby) {
+		work := sessiontable.WorkStandby
+		if s.log.IsRunning() {
+			work = sessiontable.WorkTurn
+		}
+		if !s.node.Sessions.RequestWork(s, work) {
 			return clock.Never
 		}
 		o.mover.SelectStandby(state)
@@ -47,18 +58,40 @@ func (o *owner) reviewStandby(state *mover.Session) clock.Monotonic {
 	return o.mover.GetSearchTime()
 }
 
-// reviewMove swaps in the target of a move once it is ready. The stream continues (rule 18).
-func (o *owner) reviewMove(state *mover.Session) clock.Monotonic {
+// requestMove reports whether a step of move may start. If not, the session is reconciled again once it may.
+func (s *Session) requestMove(move planner.Move) bool {
+	work := sessiontable.WorkRepair
+	switch {
+	case s.isUrgent() && move.EndsDelay():
+		return true
+	case move.Priority != wire.AdmissionRepair:
+		work = sessiontable.WorkOptional
+	case s.log.IsRunning():
+		work = sessiontable.WorkTurn
+	}
+	return s.node.Sessions.RequestWork(s, work)
+}
+
+// hasBackgroundJob implements sessionstats.Counts.BackgroundJobs.
+func (s *Session) hasBackgroundJob() bool {
+	if s.owner != nil && (s.owner.mover.IsCopyingLog() || (s.change != nil && s.change.Kind == reconfig.KindMove)) {
+		return true
+	}
+	return !s.isUrgent() && (s.directoryCall != 0 || (s.change != nil && s.change.GetPhase() != reconfig.PhaseSelecting))
+}
+
+// reconcileMove swaps in the target of a move once it is ready. The stream continues (rule 18).
+func (o *owner) reconcileMove(state *mover.Session) clock.Monotonic {
 	s := o.session
-	step, next := o.mover.ReviewMove(state)
+	step, next := o.mover.ReconcileMove(state, s.requestMove)
 	if step == mover.StepNone {
 		return next
 	}
 	if step == mover.StepPropose {
-		if !s.requestWork(sessiontable.WorkChange) {
+		if !s.requestMove(o.mover.GetMove()) {
 			return clock.Never
 		}
-		s.startChange(proposer.NewMove(s.node.Proposers, s.getBase(), o.mover.GetMove()))
+		s.startChange(proposer.NewMove(s.node.Proposers, s.getBase(), o.mover.GetMove(), s.getStandby()))
 		o.followers.BeginJoint(s.change.GetNext())
 		o.requestAppend()
 	}

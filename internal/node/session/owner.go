@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/node/session/claim"
 	"github.com/caldera-inference/tandem/internal/node/session/mover"
 	"github.com/caldera-inference/tandem/internal/node/session/runner"
 	"github.com/caldera-inference/tandem/internal/node/session/tracker"
-	"github.com/caldera-inference/tandem/internal/node/sessiontable"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/delivery"
@@ -20,12 +20,13 @@ import (
 const blockedReaderTimeout = time.Second
 
 // owner is the role of a session's owner in one epoch. Tokens pass from its runner through its
-// followers to its outlet.
+// followers to its publisher.
 type owner struct {
 	session   *Session
 	runner    runner.Runner
 	followers tracker.Tracker
-	outlet    delivery.Outlet
+	publisher delivery.Publisher
+	claim     claim.Tracker
 	usage     telemetry.UsageCursor
 
 	// needsAppend reports that the next flush sends an Append, and isUnflushed that the
@@ -51,26 +52,24 @@ func (s *Session) startOwner(start *wire.Checkpoint, former *owner) {
 		session:     s,
 		runner:      runner.New(n.Runners, s.uid, &s.log, &s.blocks, &s.reporter, slices.Clone(start.State)),
 		followers:   tracker.New(n.Trackers, s.record, &s.log, &s.blocks, s.committedLength),
-		outlet:      delivery.NewOutlet(n.Now.Monotonic, s.key, s.record, &s.log, start.Gateways, n.Peers),
+		publisher:   delivery.NewPublisher(n.Now.Monotonic, s.key, s.record, &s.log, start.Gateways, n.Peers),
 		startLength: start.Length,
-		// The last turn may have ended in an Append that its owner never saw committed.
-		usage: telemetry.UsageCursor{TurnIndex: s.log.CountTurns() - 1},
+		claim:       claim.NewTracker(n.Now.Running, &s.log, n.Settings.AbandonTimeout, start.Turn),
+		usage:       s.newUsageCursor(start),
 	}
 	o.mover = mover.New(n.Movers, s.key, s.record, s.lastStandby, &s.log, &s.blocks, &o.followers)
 	if former != nil {
 		o.runner = former.runner
-		o.usage.TurnIndex = former.usage.TurnIndex
+		o.claim = former.claim
+		o.usage = former.usage
 		o.followers.ContinueRepair(&former.followers)
 		o.mover.ContinueFrom(former.mover)
-	} else if !s.log.IsRunning() && len(start.Gateways) == 0 && n.Now.Monotonic.Sub(s.usedAt) > retentionDuration {
-		o.usage.TurnIndex++
 	}
 	s.role = wire.RoleOwner
 	s.owner = o
 	s.blocks.FollowLog()
 	if s.record.Epoch > 1 {
-		// The delay keeps new connections out of a failover.
-		n.Hints.QueueSession(s.uid, n.Now.Running.Add(sessiontable.SweepDelay))
+		n.Hints.QueueSession(s.uid)
 	}
 	o.requestAppend()
 }
@@ -79,15 +78,8 @@ func (s *Session) startOwner(start *wire.Checkpoint, former *owner) {
 func (o *owner) stop(staysOwner bool) (followers []wire.MemberID) {
 	s := o.session
 	o.redirectCalls()
-	// The gateway reports a lost session's turn, because only it knows what was delivered.
-	// Only an owner deletes a session, so another node's deletion shows that it had taken over.
-	failure := s.record.Failure
-	wasReplaced := failure == wire.CodeSessionDeleted && (s.change == nil || s.change.GetNext().Failure != failure)
-	if failure != "" && failure != wire.CodeSessionLost && !wasReplaced {
-		// The former owner may have committed and reported all that the epoch started with.
-		s.reporter.ReportUnfinishedTurn(&o.usage, max(s.committedLength, o.startLength), failure)
-	}
 	if s.record.Failure != "" {
+		o.reportFinalUsage()
 		s.node.Hints.WithdrawHint(s.DescribeHint())
 	}
 	if !staysOwner {
@@ -117,42 +109,43 @@ func (o *owner) noteFailover(failed wire.MemberID, failedAt clock.Monotonic) {
 	}
 }
 
-func (o *owner) hasCalls() bool { return o.outlet.HasCalls() || o.pending != nil }
+func (o *owner) hasCalls() bool { return o.publisher.HasCalls() || o.pending != nil }
 
 func (o *owner) redirectCalls() {
-	o.outlet.RedirectCalls(o.session.node.Now.Monotonic, o.session.record)
+	o.publisher.RedirectCalls(o.session.node.Now.Monotonic, o.session.record)
 	o.redirectPendingTurn()
 }
 
 // getCheckpoint returns the end of the log. It aliases the owner's state.
 func (o *owner) getCheckpoint() wire.Checkpoint {
-	return wire.Checkpoint{Length: o.session.log.GetLength(), State: o.runner.GetState(), Gateways: o.outlet.ListAttached()}
+	return wire.Checkpoint{Length: o.session.log.GetLength(), State: o.runner.GetState(), Gateways: o.publisher.ListAttached(), Turn: o.getTurnState()}
 }
 
-// isSteady reports whether an Ack needs no review while a turn runs.
+// isSteady reports whether an Ack needs no reconcile while a turn runs.
 func (o *owner) isSteady() bool {
 	committed := o.followers.GetCommitted()
 	return o.runner.IsOpen() && !o.mover.IsMoving() && committed.Index > 0 && committed.Checkpoint.Length >= o.session.log.GetLastTurn().End
 }
 
-// review returns when to look again.
-func (o *owner) review() clock.Monotonic {
+// reconcile returns when to look again.
+func (o *owner) reconcile() clock.Monotonic {
 	s := o.session
 	o.advanceCommit()
-	o.reviewGateways()
-	duration, isRepaired := o.followers.ReviewRepair()
+	o.reconcileUsage()
+	o.reconcileGateways()
+	duration, isRepaired := o.followers.ReconcileRepair()
 	if isRepaired {
 		event := s.reporter.NewEvent(telemetry.EventRepaired, "")
 		event.Duration = duration
 		s.reporter.Report(event)
 	}
-	next := min(o.reviewLifetime(), o.reviewRunner(), o.reviewFollowers())
+	next := min(o.reconcileLifetime(), o.reconcileRunner(), o.reconcileFollowers())
 	o.needsAppend = o.needsAppend || o.followers.IsAppendDue()
 	o.requestFlush()
-	if o.outlet.IsFencing() || o.blockedSince != 0 {
+	if o.publisher.IsFencing() || o.blockedSince != 0 {
 		next = min(next, s.getRetryTime())
 	}
-	if o.isBusy() || len(o.outlet.ListAttached()) > 0 || s.isRequested {
+	if o.isBusy() || len(o.publisher.ListAttached()) > 0 || s.isRequested || o.usage.HasUnwrittenRecord() {
 		next = min(next, s.getBatchTime())
 	}
 	return next
@@ -161,9 +154,9 @@ func (o *owner) review() clock.Monotonic {
 // isBusy reports whether a call or an Append is in progress.
 func (o *owner) isBusy() bool { return o.needsAppend || o.followers.HasUncommitted() || o.hasCalls() }
 
-func (o *owner) reviewRunner() clock.Monotonic {
+func (o *owner) reconcileRunner() clock.Monotonic {
 	s := o.session
-	phase := o.runner.Review(s.copy.HasDonation())
+	phase := o.runner.Reconcile(s.copy.HasPrefixCopy(), o.claim.MayGenerate())
 	if phase == runner.PhaseIdle || phase == runner.PhaseRunning {
 		return clock.Never
 	}
@@ -173,24 +166,24 @@ func (o *owner) reviewRunner() clock.Monotonic {
 	return s.getRetryTime()
 }
 
-func (o *owner) reviewGateways() {
+func (o *owner) reconcileGateways() {
 	s, n := o.session, o.session.node
-	for _, id := range o.outlet.ListAttached() {
+	for _, id := range o.publisher.ListAttached() {
 		gateway := n.Peers.GetPeer(id)
 		if gateway.IsSuspected() {
-			o.outlet.RedirectReaders(n.Now.Monotonic, id)
+			o.publisher.RedirectReaders(n.Now.Monotonic, id)
 		}
 		if gateway.IsRefused() {
-			o.outlet.MarkFenced(id)
+			o.publisher.MarkFenced(id)
 		}
 	}
 	if !s.isSealed() {
-		hasExpired := o.outlet.ExpireGateways(n.Now.Monotonic)
+		hasExpired := o.publisher.ExpireGateways(n.Now.Monotonic)
 		o.needsAppend = o.needsAppend || hasExpired
 	}
 	if !s.isSealed() && (!s.log.IsRunning() || n.Scheduler.IsHealthy()) {
 		o.blockedSince = 0
-		s.isRequested = s.isRequested && o.followers.FindFailedBuddy() != 0
+		s.isRequested = s.isRequested && o.followers.FindFailedVoter() != 0
 		return
 	}
 	o.blockedSince = cmp.Or(o.blockedSince, n.Now.Running)
@@ -206,7 +199,7 @@ func (o *owner) isBlocked() bool {
 
 func (o *owner) repeatMessages(peer wire.MemberID) {
 	s := o.session
-	o.outlet.RepeatFence(peer)
+	o.publisher.RepeatFence(peer)
 	progress := o.followers.FindFollower(peer)
 	if progress == nil {
 		return
@@ -214,11 +207,11 @@ func (o *owner) repeatMessages(peer wire.MemberID) {
 	if s.isUrgent() || o.mover.IsMoving() || !o.followers.IsCurrent(progress) {
 		o.mover.SendFollow(progress)
 		o.requestAppend()
-		if progress.Role == wire.RoleStandby {
+		if progress.TakesBatches() {
 			o.followers.AnnounceBatch(progress)
 		}
-	} else if progress.Role == wire.RoleBuddy {
-		o.mover.SendFollow(progress) // a buddy that has replaced the node says so again
+	} else if progress.Role == wire.RoleBuddy || progress.MayHoldVote() {
+		o.mover.SendFollow(progress) // a voter that has replaced the node says so again
 	}
 	if o.pending != nil && slices.Contains(o.pending.unanswered, peer) {
 		s.node.Peers.Send(peer, &o.pending.reserve)

@@ -15,7 +15,6 @@ const reservationDuration = time.Second
 // pendingTurn is a turn that waits for the capacity of the voters.
 type pendingTurn struct {
 	call       *call.Call
-	turn       *wire.Turn
 	reserve    wire.Reserve
 	unanswered []wire.MemberID
 }
@@ -28,8 +27,13 @@ func (o *owner) serveNewTurn(c *call.Call) {
 		c.SendRetry(s.record)
 		return
 	}
-	if !c.IsRendered() {
-		c.StartRendering(s.log.GetModel())
+	if !c.IsRenderedFor(&s.log) {
+		if shortage := n.Ledger.FindSlotShortage(wire.AdmissionTurn, 0); shortage != "" {
+			o.mover.NoteRefusal(n.Settings.Self.ID)
+			o.queueReply(c, c.RecordRefusal(shortage))
+			return
+		}
+		c.RenderNextTurn(&s.log)
 		return
 	}
 	refusal := c.CheckContinuation(s.key, &s.log)
@@ -44,18 +48,13 @@ func (o *owner) serveNewTurn(c *call.Call) {
 		c.SendRetry(s.record)
 		return
 	}
-	turn, refusal := c.BuildTurn(&s.log)
-	if turn == nil {
-		o.queueReply(c, refusal)
-		return
-	}
-	o.reserveTurn(&pendingTurn{call: c, turn: turn, unanswered: voters})
+	o.reserveTurn(&pendingTurn{call: c, unanswered: voters})
 }
 
 func (o *owner) reserveTurn(pending *pendingTurn) {
 	s, n := o.session, o.session.node
 	n.lastReserveID++
-	pending.reserve = wire.Reserve{UID: s.uid, ID: n.lastReserveID, GrowthBytes: call.ComputeGrowthBytes(n.Settings, pending.turn)}
+	pending.reserve = wire.Reserve{UID: s.uid, ID: n.lastReserveID, GrowthBytes: pending.call.GetGrowthBytes()}
 	o.pending = pending
 	shortage := s.claimCapacity(wire.AdmissionTurn)
 	if shortage != "" {
@@ -99,8 +98,8 @@ func (s *Session) HandleReserveReply(from wire.MemberID, reply *wire.ReserveRepl
 }
 
 func (o *owner) startPendingTurn() {
-	s, c, turn := o.session, o.pending.call, o.pending.turn
-	if s.isSealed() || turn.Context.Keep > len(s.log.GetTokens()) { // an erasure has shortened the context
+	s, c := o.session, o.pending.call
+	if s.isSealed() || !c.IsRenderedFor(&s.log) { // a turn was erased meanwhile
 		o.redirectPendingTurn()
 		return
 	}
@@ -109,7 +108,8 @@ func (o *owner) startPendingTurn() {
 	if c.Request.Operation == wire.OperationTurn {
 		state = o.runner.GetState()
 	}
-	c.ChangeLog(&s.log, func() { o.runner.StartTurn(turn, state) })
+	s.log = c.TakeLog()
+	o.runner.StartTurn(state)
 	o.queueReply(c, c.NewAcceptance(s.key, &s.log, s.log.GetLastTurn()))
 }
 

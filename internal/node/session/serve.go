@@ -35,7 +35,7 @@ func (s *Session) serveDelete(c *call.Call) {
 	if s.change == nil {
 		s.proposeEnd(wire.CodeSessionDeleted)
 		// The gateway has just read the record.
-		s.change.SkipsRead = !s.log.IsRunning() && s.node.Arbiter.IsConnected(s.node.Now.Running)
+		s.change.SkipsRead = !s.log.IsRunning() && s.node.Directory.IsConnected(s.node.Now.Running)
 	}
 	s.change.calls = append(s.change.calls, c)
 }
@@ -46,7 +46,6 @@ func (o *owner) serveCall(c *call.Call) {
 		s.abandonChange(wire.Reply{}) // the deletion of a session that seemed unused
 	}
 	o.hasServedOnlyCreation = false
-	o.usage.IsUnclaimed = o.usage.IsUnclaimed && operation == wire.OperationStatus
 	turn, refusal := c.FindTurn(&s.log)
 	if refusal.Code != wire.CodeOK {
 		o.queueReply(c, refusal) // rule 14
@@ -56,8 +55,15 @@ func (o *owner) serveCall(c *call.Call) {
 		o.serveNewTurn(c)
 		return
 	}
+	if c.Request.RenewsSession {
+		s.usedAt = s.node.Now.Monotonic
+	}
 	if turn.DoneID == 0 && (operation == wire.OperationCancel || operation == wire.OperationErase) {
-		o.cancelTurn()
+		cause := wire.AbandonmentNone
+		if c.Request.IsUndelivered || !o.claim.IsClaimed() {
+			cause = wire.AbandonmentUnclaimed
+		}
+		o.cancelTurn(cause)
 	}
 	if operation == wire.OperationErase && !turn.IsErased {
 		c.ChangeLog(&s.log, func() { o.eraseTurn(turn) })
@@ -67,7 +73,11 @@ func (o *owner) serveCall(c *call.Call) {
 
 // queueReply sends reply once the next Append has committed (rule 14).
 func (o *owner) queueReply(c *call.Call, reply wire.Reply) {
-	o.outlet.QueueReply(c.NewDeferredReply(reply, o.followers.GetNextIndex()))
+	if reply.Code == wire.CodeOK && reply.Turn.DoneID == 0 && c.Request.Operation.HasEvents() {
+		o.claim.NoteAcceptance(o.session.node.Now.Running, c.Request)
+		reply.Turn.NeedsConfirmation = !o.claim.IsClaimed()
+	}
+	o.publisher.QueueReply(c.NewDeferredReply(reply, o.followers.GetNextIndex()))
 	o.requestAppend()
 }
 
@@ -76,7 +86,14 @@ func (s *Session) HandleFlow(from wire.MemberID, flow *wire.Flow) (isReader bool
 	if s.owner == nil {
 		return false
 	}
-	isReader = s.owner.outlet.HandleFlow(s.node.Now.Monotonic, from, flow)
+	s.owner.claim.HandleFlow(flow)
+	if flow.Action == wire.FlowConfirm {
+		return true
+	}
+	if !s.owner.claim.IsClaimed() {
+		s.owner.requestAppend() // a successor must know of a FlowDecline
+	}
+	isReader = s.owner.publisher.HandleFlow(s.node.Now.Monotonic, from, flow)
 	if flow.Action == wire.FlowDecline && s.owner.hasServedOnlyCreation && s.change == nil {
 		s.deleteUnclaimed()
 	}
@@ -86,14 +103,14 @@ func (s *Session) HandleFlow(from wire.MemberID, flow *wire.Flow) (isReader bool
 // RedirectReaders makes gateway repeat the requests of its readers.
 func (s *Session) RedirectReaders(gateway wire.MemberID) {
 	if s.owner != nil {
-		s.owner.outlet.RedirectReaders(s.node.Now.Monotonic, gateway)
+		s.owner.publisher.RedirectReaders(s.node.Now.Monotonic, gateway)
 	}
 }
 
 // HandleFenceAck takes a gateway's confirmation of an epoch.
 func (s *Session) HandleFenceAck(from wire.MemberID, ack *wire.FenceAck) {
 	if s.owner != nil && s.record.Epoch == ack.Epoch {
-		s.owner.outlet.MarkFenced(from)
+		s.owner.publisher.MarkFenced(from)
 	}
 }
 
@@ -102,20 +119,21 @@ func (s *Session) HandleLocate(from wire.MemberID, locate *wire.Locate) {
 	if s.record.Epoch > locate.Epoch {
 		s.node.Peers.Send(from, &wire.Fence{Key: s.key, Record: s.record})
 	}
-	if !s.isDependent() {
+	mayBeMember := s.IsMember() || (s.isChanging() && locate.Epoch > s.record.Epoch)
+	if !mayBeMember && !s.hasVote() { // rule 25
 		s.node.Peers.Send(from, (*wire.Absent)(locate))
 		return
 	}
 	s.isRequested = true
 	s.needsRead = s.needsRead || locate.Epoch > s.record.Epoch
-	s.QueueReview()
+	s.QueueReconcile()
 }
 
 // completeReply adds to reply what is known only at its release.
 func (o *owner) completeReply(reply *wire.Reply) {
 	s, n := o.session, o.session.node
 	s.isRequested = false
-	reply.IsUnverified = !n.Arbiter.IsRegisteredAs(n.Now.Monotonic, s.verifiedIn) // rule 17
+	reply.IsUnverified = !n.Directory.IsRegisteredAs(n.Now.Monotonic, s.verifiedIn) // rule 17
 	if reply.Code != wire.CodeOK {
 		return
 	}

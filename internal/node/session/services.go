@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/caldera-inference/tandem/internal/node/admission"
-	"github.com/caldera-inference/tandem/internal/node/census"
+	"github.com/caldera-inference/tandem/internal/node/background"
 	"github.com/caldera-inference/tandem/internal/node/copier"
 	"github.com/caldera-inference/tandem/internal/node/generation"
 	"github.com/caldera-inference/tandem/internal/node/health"
@@ -18,17 +18,18 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/session/proposer"
 	"github.com/caldera-inference/tandem/internal/node/session/runner"
 	"github.com/caldera-inference/tandem/internal/node/session/tracker"
+	"github.com/caldera-inference/tandem/internal/node/sessionstats"
 	"github.com/caldera-inference/tandem/internal/node/sessiontable"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
-	"github.com/caldera-inference/tandem/internal/protocol/arbiter"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/directoryclient"
 	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// maxBackgroundChanges limits the reads and reconfigurations in progress for which no
-// client waits. Tokens queue behind their messages. See journal/idle-failover.md.
-const maxBackgroundChanges = 128
+// maxBackgroundJobs limits the background work in progress, in case it stops completing. Each
+// lower priority may use half as much, so that slow copies cannot block a higher one.
+const maxBackgroundJobs = 32
 
 // Services are the modules of the node that its sessions use. Each owns its state.
 type Services struct {
@@ -38,15 +39,16 @@ type Services struct {
 	Random    *rand.Rand
 	Recorder  *telemetry.Recorder
 	Sessions  *sessiontable.Table[*Session]
+	Pacer     *background.Pacer
 	Peers     *peers.Table
-	Arbiter   *arbiter.Arbiter
+	Directory *directoryclient.Client
 	Ledger    *admission.Ledger
 	Planner   *planner.Planner
 	Scheduler *generation.Scheduler
 	Memory    *memory.Manager
 	Copier    *copier.Copier
 	Health    *health.Monitor
-	Census    *census.Census
+	Stats     *sessionstats.Counter
 	Hints     *prefix.Publisher
 
 	// Each part of a session has access only to its own services.
@@ -63,17 +65,12 @@ type Services struct {
 	scratch       wire.Events // keeps the token path free of allocations
 }
 
-// HasCapacity reports whether the node can start more work for which no client waits.
+// HasCapacity reports whether the node can start more background work.
 func (n *Services) HasCapacity(work sessiontable.Work) bool {
-	totals := n.Census.GetTotals()
-	count := totals.BackgroundChanges
-	if work == sessiontable.WorkStandby {
-		count += totals.EmptyStandbys
-	}
-	return count < maxBackgroundChanges && !n.Copier.IsSendCongested()
+	return n.Stats.GetTotals().BackgroundJobs < maxBackgroundJobs>>work && !n.Copier.IsSendCongested()
 }
 
-// FlushOwners is the end of the token path. It must follow each batch of inputs and reviews.
+// FlushOwners is the end of the token path. It must follow each batch of inputs and reconciles.
 func (n *Services) FlushOwners() {
 	for _, o := range n.unflushed {
 		if o.session.owner == o {

@@ -2,7 +2,7 @@
 // that the node has in each. It decides when each of its parts acts. The parts are the
 // subpackages, which know neither the Session nor its role.
 //
-// Inputs only record facts and queue a review. Session.Review then derives from the state what
+// Inputs only record facts and queue a reconcile. Session.Reconcile then derives from the state what
 // to do next, what the session claims of the node and when to look again. A token takes a
 // shorter path: HandleOutput, FlushOwners, the buddy's HandleAppend, HandleAck and FlushOwners.
 //
@@ -13,11 +13,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/node/census"
 	"github.com/caldera-inference/tandem/internal/node/copier"
 	"github.com/caldera-inference/tandem/internal/node/memory"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/node/peers"
+	"github.com/caldera-inference/tandem/internal/node/sessionstats"
 	"github.com/caldera-inference/tandem/internal/node/sessiontable"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
@@ -64,16 +64,16 @@ type Session struct {
 	needsRead bool
 	// isRequested marks an idle session for which a client is waiting.
 	isRequested bool
-	// isSteady reports that an Append or an Ack needs no review.
+	// isSteady reports that an Append or an Ack needs no reconcile.
 	isSteady bool
 	// verifiedIn is the node's registration at the last time that record was known to be current.
 	verifiedIn wire.Registration
 	addedAt    clock.Monotonic
-	// usedAt is the last time at which a turn was running, or the node lost its role.
+	// usedAt is the last time at which a turn was running, a request renewed the session, or the node lost its role.
 	usedAt clock.Monotonic
 
 	// updateAccounts derives these from the other fields.
-	counts   census.Entry
+	counts   sessionstats.Entry
 	watches  peers.Watchlist
 	position sessiontable.Position
 }
@@ -82,7 +82,7 @@ type Session struct {
 func Add(n *Services, key string, uid wire.UID) *Session {
 	s := &Session{
 		node: n, key: key, uid: uid, log: sessionlog.New(n.Settings.Engine.TokensPerBlock),
-		verifiedIn: n.Arbiter.GetRegistration(), addedAt: n.Now.Monotonic, usedAt: n.Now.Monotonic,
+		verifiedIn: n.Directory.GetRegistration(), addedAt: n.Now.Monotonic, usedAt: n.Now.Monotonic,
 	}
 	s.blocks = n.Memory.NewContext(s, key, uid, &s.log)
 	s.copy = copier.NewCopy(s, uid, &s.log, &s.blocks)
@@ -94,7 +94,7 @@ func Add(n *Services, key string, uid wire.UID) *Session {
 // remove frees a session that has no role and no change.
 func (s *Session) remove() {
 	s.proposals = nil
-	s.node.Copier.StopDonation(&s.copy)
+	s.node.Copier.StopPrefixCopy(&s.copy)
 	s.blocks.TruncateBlocks(0)
 	s.node.Sessions.RemoveSession(s.key, s.uid, s)
 	s.updateAccounts()
@@ -118,6 +118,14 @@ func (s *Session) IsMember() bool { return s.role >= wire.RoleBuddy }
 // isDependent reports whether the session needs the node, now or in a proposed epoch.
 func (s *Session) isDependent() bool { return s.IsMember() || s.isChanging() }
 
+// hasVote reports whether the node is a standby that may take over (rule 23).
+func (s *Session) hasVote() bool {
+	return s.follower != nil && s.follower.HasVote() && s.record.Standby == s.node.Settings.Self.ID
+}
+
+// isAuthoritative reports whether the session can continue from the node's log.
+func (s *Session) isAuthoritative() bool { return s.isDependent() || s.hasVote() }
+
 func (s *Session) isChanging() bool { return s.change != nil || len(s.proposals) > 0 }
 
 // isUrgent reports whether a client is waiting for the session.
@@ -136,18 +144,18 @@ func (s *Session) getStandby() wire.MemberID {
 	return s.lastStandby
 }
 
-// QueueReview makes the node's next flush call Review.
-func (s *Session) QueueReview() { s.node.Sessions.QueueReview(s) }
+// QueueReconcile makes the node's next flush call Reconcile.
+func (s *Session) QueueReconcile() { s.node.Sessions.QueueReconcile(s) }
 
-// requestWork reports whether the session may start work. If not, it is reviewed again once it may.
+// requestWork reports whether the session may start work. If not, it is reconciled again once it may.
 func (s *Session) requestWork(work sessiontable.Work) bool {
 	return s.isUrgent() || s.node.Sessions.RequestWork(s, work)
 }
 
-// Review does whatever the session's state calls for. The steps depend on their order: blocks
+// Reconcile does whatever the session's state calls for. The steps depend on their order: blocks
 // follow the log, roles act on both, a role may need a change of the record, and any of
 // these may alter what the session lacks and claims.
-func (s *Session) Review() {
+func (s *Session) Reconcile() {
 	n := s.node
 	for _, id := range n.Peers.ListLossyPeers(&s.watches) {
 		s.repeatMessages(id)
@@ -155,8 +163,8 @@ func (s *Session) Review() {
 	if s.followsTurn() {
 		s.usedAt = n.Now.Monotonic
 	}
-	s.reviewBlocks()
-	next := min(s.reviewProposals(), s.reviewRole(), s.reviewMembers(), s.reviewDirectory())
+	s.reconcileBlocks()
+	next := min(s.reconcileProposals(), s.reconcileRole(), s.reconcileMembers(), s.reconcileDirectory())
 	if s.role == wire.RoleNone && !s.isDependent() {
 		// A node loses all its roles at once, and freeing them at once would stall it.
 		expiresAt := s.usedAt.Add(retentionDuration - s.uid.GetJitter(retentionDuration/2))
@@ -176,20 +184,20 @@ func (s *Session) Review() {
 	s.isSteady = s.log.IsRunning() && !s.isChanging() && (s.owner == nil || s.owner.isSteady())
 	s.updateAccounts()
 	s.checkInvariants()
-	n.Peers.MarkReviewed(&s.watches)
-	n.Sessions.ScheduleReview(s, s.isChanging() || s.isUrgent(), next)
+	n.Peers.MarkReconciled(&s.watches)
+	n.Sessions.ScheduleReconcile(s, s.isChanging() || s.isUrgent(), next)
 }
 
 func (s *Session) followsTurn() bool { return s.log.IsRunning() && s.role != wire.RoleNone }
 
-func (s *Session) reviewRole() clock.Monotonic {
+func (s *Session) reconcileRole() clock.Monotonic {
 	switch s.role {
 	case wire.RoleNone:
 		return clock.Never
 	case wire.RoleOwner:
-		return s.owner.review()
+		return s.owner.reconcile()
 	default:
-		return s.reviewFollower()
+		return s.reconcileFollower()
 	}
 }
 
@@ -215,14 +223,14 @@ func (s *Session) getRetryTime() clock.Monotonic {
 	return s.getBatchTime()
 }
 
-// IsOutdated reports whether something has changed since the last review that the session
+// IsOutdated reports whether something has changed since the last reconcile that the session
 // must react to.
 func (s *Session) IsOutdated() bool {
 	n := s.node
 	if s.owner != nil && (n.Health.IsEvacuating() || s.owner.mover.IsWaitingForNode() || s.counts.SameRack > 0) {
 		return true
 	}
-	return s.verifiedIn != n.Arbiter.GetRegistration() || n.Peers.HasChangedPeer(&s.watches)
+	return s.verifiedIn != n.Directory.GetRegistration() || n.Peers.HasChangedPeer(&s.watches)
 }
 
 // repeatMessages repeats whatever may have been in the frames lost to or from peer.

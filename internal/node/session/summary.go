@@ -1,10 +1,13 @@
 package session
 
 import (
+	"fmt"
+	"slices"
+
 	"github.com/caldera-inference/tandem/internal/member/tenant"
-	"github.com/caldera-inference/tandem/internal/node/census"
 	"github.com/caldera-inference/tandem/internal/node/session/call"
-	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
+	"github.com/caldera-inference/tandem/internal/node/sessionstats"
+	"github.com/caldera-inference/tandem/internal/protocol/replica"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -29,23 +32,41 @@ type Summary struct {
 	ReservedBytes int64
 }
 
+// GetKey returns the session's key.
+func (s *Session) GetKey() string { return s.key }
+
 // Summarize describes a session of which the node is a member.
 func (s *Session) Summarize() Summary {
-	names, settings, usage := s.node.Peers, s.node.Settings, s.blocks.GetUsage()
+	settings, usage := s.node.Settings, s.blocks.GetUsage()
 	summary := Summary{
 		Key: s.key, IsOwner: s.owner != nil, Epoch: s.record.Epoch,
-		Owner: names.GetName(s.record.Owner), Buddies: names.ListNames(s.record.Buddies), Standby: names.GetName(s.getStandby()),
+		Owner: s.formatName(s.record.Owner), Standby: s.formatName(s.getStandby()),
 		Generating: s.log.IsRunning(), IsCache: !s.log.HasVisibleTurn(), LastEventID: s.log.CountEvents(), ContextTokens: len(s.log.GetTokens()),
 		ReservedBytes: settings.GetBlockBytes(settings.CountBlocks(len(s.log.GetTokens()))) + usage.LogBytes + usage.GrowthBytes,
+	}
+	for _, buddy := range s.record.Buddies {
+		summary.Buddies = append(summary.Buddies, s.formatName(buddy))
 	}
 	if s.owner == nil {
 		summary.Repairing = s.follower.GetBlockProgress().Missing > 0 && s.log.IsRunning()
 		return summary
 	}
-	summary.Repairing = s.owner.followers.IsRepairing()
+	// No gateway can connect to a buddy that is not registered.
+	isUnregistered := func(id wire.MemberID) bool { return !s.node.Peers.GetPeer(id).Registered }
+	summary.Repairing = s.owner.followers.IsRepairing() || slices.ContainsFunc(s.record.Buddies, isUnregistered)
 	summary.SameRack = s.owner.followers.IsOnOneRack()
 	summary.CompleteCopies = s.owner.followers.CountCompleteCopies()
 	return summary
+}
+
+// formatName returns the name of the node id, or "" for 0. The name of a node that left the
+// membership may be unknown.
+func (s *Session) formatName(id wire.MemberID) string {
+	name := s.node.Peers.GetName(id)
+	if name == "" && id != 0 {
+		return fmt.Sprint("unregistered-", id)
+	}
+	return name
 }
 
 // DescribeHint describes the last whole input. A turn that only appends to the context has
@@ -66,31 +87,70 @@ func countIf(condition bool) int {
 	return 0
 }
 
-func (s *Session) computeCounts() (counts census.Entry) {
-	counts.Backed = countIf(s.role == wire.RoleBuddy)
-	counts.Standing = countIf(s.role == wire.RoleStandby)
+func (s *Session) computeCounts() (counts sessionstats.Entry) {
+	counts.BuddyCount = countIf(s.role == wire.RoleBuddy)
+	counts.StandbyCount = countIf(s.role == wire.RoleStandby)
 	counts.Transient = countIf(s.role == wire.RoleNone || s.role == wire.RoleLearner)
 	counts.Sealed = countIf(s.IsMember() && s.isSealed())
-	counts.Dependents = countIf(s.isDependent())
-	counts.BackgroundChanges = countIf(!s.isUrgent() && (s.directoryCall != 0 || (s.change != nil && s.change.GetPhase() != reconfig.PhaseSelecting)))
+	counts.Dependents = countIf(s.isAuthoritative())
+	counts.BackgroundJobs = countIf(s.hasBackgroundJob())
 	if s.follower != nil {
+		counts.Repairing = countIf(s.isNextOwner())
+		counts.Ownerless = counts.Repairing
+	}
+	if s.follower != nil && s.role != wire.RoleStandby {
 		counts.MissingBlocks = s.follower.CountMissingBlocks()
-		counts.Repairing = countIf(s.record.Buddies[0] == s.node.Settings.Self.ID && s.findFailedMember() != 0)
 	}
 	if s.owner != nil {
 		s.owner.addCounts(&counts)
 	}
+	counts.Deferred = countIf(counts.Repairing > 0 && !s.log.IsRunning() && s.hasSuccessor())
 	return counts
 }
 
-func (o *owner) addCounts(counts *census.Entry) {
-	log, standby := &o.session.log, o.followers.FindFollower(o.mover.GetStandby())
+// isNextOwner reports whether a follower is the first that can take over from a failed owner. An
+// idle session may wait for that owner's return instead.
+func (s *Session) isNextOwner() bool {
+	if s.hasVote() {
+		return !slices.ContainsFunc(s.record.ListMembers(), s.isWorkingPeer)
+	}
+	return s.record.Buddies[0] == s.node.Settings.Self.ID && s.findFailedMember() != 0
+}
+
+func (s *Session) isWorkingPeer(id wire.MemberID) bool {
+	return id != s.node.Settings.Self.ID && !s.node.Peers.IsSuspected(id)
+}
+
+// hasSuccessor reports whether the session would survive the loss of this node too. A standby
+// without a vote has the log, but cannot take over. Only the owner knows of the vote, so a buddy
+// relies on the record.
+func (s *Session) hasSuccessor() bool {
+	if s.owner == nil {
+		return slices.ContainsFunc(s.record.ListReplicas()[1:], s.isWorkingPeer)
+	}
+	followers := &s.owner.followers
+	return slices.ContainsFunc(followers.ListFollowers(), func(follower *replica.Progress) bool {
+		return (follower.Role == wire.RoleBuddy || follower.MayHoldVote()) && followers.HasLog(follower) && !followers.HasFailed(follower)
+	})
+}
+
+// isStandbyIncomplete is false if no node can be the standby, and true while the search waits in
+// the background queue.
+func (o *owner) isStandbyIncomplete() bool {
+	standby := o.followers.FindFollower(o.mover.GetStandby())
+	if standby == nil {
+		return o.session.node.Now.Monotonic >= o.mover.GetSearchTime()
+	}
+	return !o.followers.IsComplete(standby) || o.followers.HasFailed(standby)
+}
+
+func (o *owner) addCounts(counts *sessionstats.Entry) {
+	log := &o.session.log
 	counts.Owned = countIf(log.HasVisibleTurn())
 	counts.Cached = 1 - counts.Owned
 	counts.Generating = countIf(log.IsRunning())
 	counts.Repairing = countIf(o.followers.IsRepairing())
-	counts.StandbyIncomplete = countIf(standby != nil && !o.followers.IsComplete(standby))
-	counts.EmptyStandbys = countIf(standby != nil && standby.Ack.Length == 0)
+	counts.StandbyIncomplete = countIf(o.isStandbyIncomplete())
 	counts.SameRack = countIf(o.followers.IsOnOneRack())
 	counts.Moves = countIf(o.mover.IsMoving())
 	counts.Handovers = countIf(o.mover.GetMove().IsHandover && log.IsRunning())

@@ -24,7 +24,7 @@ func (s *Session) HandleOutput(output *generation.Output, err error) {
 	if outcome == runner.OutcomeFinished {
 		o.noteTurnEnd()
 	} else if outcome == runner.OutcomeFailed || (outcome == runner.OutcomePrefill && !s.isSteady) {
-		s.QueueReview()
+		s.QueueReconcile()
 	}
 }
 
@@ -32,14 +32,14 @@ func (s *Session) HandleOutput(output *generation.Output, err error) {
 func (s *Session) HandleEngineFailure() {
 	s.owner.runner.RecordFault()
 	s.owner.requestAppend()
-	s.QueueReview()
+	s.QueueReconcile()
 }
 
 func (o *owner) noteTurnEnd() {
 	s := o.session
 	s.usedAt = s.node.Now.Monotonic
 	o.mover.ResetBackoff() // an idle session has more possible targets
-	s.QueueReview()
+	s.QueueReconcile()
 }
 
 // HandleAck takes a follower's acknowledgement.
@@ -56,7 +56,7 @@ func (s *Session) HandleAck(from wire.MemberID, ack *wire.Ack) {
 	s.owner.advanceCommit()
 	s.owner.requestFlush()
 	if !s.isSteady {
-		s.QueueReview()
+		s.QueueReconcile()
 	}
 }
 
@@ -65,7 +65,7 @@ func (o *owner) advanceCommit() {
 	s, committed := o.session, o.followers.CommitAppends()
 	s.committedLength = committed.Checkpoint.Length
 	s.reporter.ReportFinishedTurns(&o.usage, committed.EventCount)
-	o.outlet.ReleaseReplies(committed.Index, o.completeReply)
+	o.publisher.ReleaseReplies(committed.Index, o.completeReply)
 }
 
 // requestAppend makes the next flush send an Append, even one without entries.
@@ -88,7 +88,7 @@ func (o *owner) flush() {
 		return
 	}
 	committedEvents := o.followers.GetCommitted().EventCount
-	if o.outlet.HasUnsentEvents(committedEvents) && o.followers.MayRelease() {
+	if o.publisher.HasUnsentEvents(committedEvents) && o.followers.MayRelease() {
 		if o.followers.HasLease(o.session.node.Now.Monotonic) {
 			o.releaseEvents(committedEvents)
 		} else if !o.followers.HasUncommitted() {
@@ -107,7 +107,7 @@ func (o *owner) flush() {
 
 func (o *owner) releaseEvents(committedEvents uint64) {
 	s, now := o.session, o.session.node.Now.Monotonic
-	o.outlet.ReleaseEvents(now, committedEvents, &s.node.scratch)
+	o.publisher.ReleaseEvents(now, committedEvents, &s.node.scratch)
 	if o.pausedAt != 0 {
 		s.reporter.ReportTurn(telemetry.EventResumed, s.log.GetLastTurn(), now.Sub(o.pausedAt))
 		o.pausedAt = 0
@@ -116,12 +116,16 @@ func (o *owner) releaseEvents(committedEvents uint64) {
 
 func (o *owner) grantTokens() {
 	s, n := o.session, o.session.node
+	if !o.claim.MayGenerate() {
+		o.runner.SetCeiling(0)
+		return
+	}
 	ceiling, isKnown := o.followers.ComputeCeiling()
 	if !isKnown {
 		return
 	}
 	if n.Copier.IsSendCongested() || o.followers.HasCongestedVoter() {
-		n.Sessions.ScheduleReview(s, true, s.getRetryTime())
+		n.Sessions.ScheduleReconcile(s, true, s.getRetryTime())
 		return
 	}
 	o.runner.SetCeiling(ceiling)

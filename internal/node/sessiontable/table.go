@@ -1,10 +1,11 @@
-// Package sessiontable holds a node's sessions and decides when each is reviewed. An idle
+// Package sessiontable holds a node's sessions and decides when each is reconciled. An idle
 // session costs its map entries and one timer: no tick visits it.
 package sessiontable
 
 import (
 	"slices"
 
+	"github.com/caldera-inference/tandem/internal/node/background"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -13,17 +14,17 @@ import (
 type Session interface {
 	// GetPosition returns the same Position at each call.
 	GetPosition() *Position
-	// Review must call Table.ScheduleReview or Table.RemoveSession.
-	Review()
-	// IsOutdated reports whether a sweep should review the session.
+	// Reconcile must call Table.ScheduleReconcile or Table.RemoveSession.
+	Reconcile()
+	// IsOutdated reports whether a sweep should reconcile the session.
 	IsOutdated() bool
 }
 
 // Position locates a session in its Table's lists. Each index is one too high, or 0 for none.
 type Position struct {
-	isQueued                          bool
+	isQueued, isAdmitted              bool
 	isWaiting                         [workCount]bool
-	reviewAt                          clock.Monotonic
+	reconcileAt                       clock.Monotonic
 	allIndex, activeIndex, timerIndex int
 }
 
@@ -42,29 +43,29 @@ type Table[S Session] struct {
 	// waiting lists the sessions that RequestWork has refused, oldest first.
 	waiting     [workCount][]S
 	hasCapacity func(Work) bool
-	prefetch    func([]S)
+	pacer       *background.Pacer
+	now         clock.Monotonic
 
-	// The sweep in progress has yet to visit all[:sweepCount]. Another starts at sweepAt, unless that is 0.
+	// The sweep in progress has yet to visit all[:sweepCount]. With needsSweep, another follows.
 	sweepCount  int
-	sweepAt     clock.Running
+	needsSweep  bool
 	nextSliceAt clock.Monotonic
 }
 
-// New returns an empty Table. hasCapacity reports whether the node can start more work of a kind.
-// prefetch gets each batch of sessions before their reviews.
-func New[S Session](hasCapacity func(Work) bool, prefetch func([]S)) *Table[S] {
-	return &Table[S]{byUID: map[wire.UID]S{}, byKey: map[string][]S{}, hasCapacity: hasCapacity, prefetch: prefetch}
+// New returns an empty Table. Background work starts at the rate of pacer, and only while hasCapacity holds.
+func New[S Session](pacer *background.Pacer, hasCapacity func(Work) bool) *Table[S] {
+	return &Table[S]{byUID: map[wire.UID]S{}, byKey: map[string][]S{}, pacer: pacer, hasCapacity: hasCapacity}
 }
 
-// AddSession adds s and queues its review.
+// AddSession adds s and queues its reconcile.
 func (t *Table[S]) AddSession(key string, uid wire.UID, s S) {
 	t.byUID[uid] = s
 	t.byKey[key] = append(t.byKey[key], s)
 	setListed(&t.all, s, true, getAllIndex)
-	t.QueueReview(s)
+	t.QueueReconcile(s)
 }
 
-// RemoveSession reverts AddSession. s is not reviewed again.
+// RemoveSession reverts AddSession. s is not reconciled again.
 func (t *Table[S]) RemoveSession(key string, uid wire.UID, s S) {
 	delete(t.byUID, uid)
 	t.byKey[key] = slices.DeleteFunc(t.byKey[key], func(other S) bool { return other.GetPosition() == s.GetPosition() })
@@ -72,17 +73,17 @@ func (t *Table[S]) RemoveSession(key string, uid wire.UID, s S) {
 		delete(t.byKey, key)
 	}
 	setListed(&t.all, s, false, getAllIndex)
-	t.ScheduleReview(s, false, clock.Never)
+	t.ScheduleReconcile(s, false, clock.Never)
 }
 
 // FindSession returns the session with uid, or the zero value.
 func (t *Table[S]) FindSession(uid wire.UID) S { return t.byUID[uid] }
 
-// TouchSession is FindSession, and queues the session's review.
+// TouchSession is FindSession, and queues the session's reconcile.
 func (t *Table[S]) TouchSession(uid wire.UID) S {
 	s, exists := t.byUID[uid]
 	if exists {
-		t.QueueReview(s)
+		t.QueueReconcile(s)
 	}
 	return s
 }
@@ -93,7 +94,7 @@ func (t *Table[S]) ListByKey(key string) []S { return t.byKey[key] }
 // ListAll returns all sessions. The slice is valid until the Table changes.
 func (t *Table[S]) ListAll() []S { return t.all }
 
-// ListActive is ListAll for the sessions that ScheduleReview has marked as active.
+// ListActive is ListAll for the sessions that ScheduleReconcile has marked as active.
 func (t *Table[S]) ListActive() []S { return t.active }
 
 func getAllIndex(p *Position) *int    { return &p.allIndex }

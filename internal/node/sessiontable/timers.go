@@ -27,7 +27,7 @@ func (h timerHeap[S]) Swap(i, j int) {
 
 func (h *timerHeap[S]) Push(value any) {
 	s := value.(S)
-	*h = append(*h, timer[S]{s.GetPosition().reviewAt, s})
+	*h = append(*h, timer[S]{s.GetPosition().reconcileAt, s})
 	s.GetPosition().timerIndex = len(*h)
 }
 

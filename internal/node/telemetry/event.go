@@ -26,6 +26,9 @@ const (
 	EventSuspected    EventKind = "suspected"
 	EventEngineFailed EventKind = "engine_failed"
 	EventEvacuating   EventKind = "evacuating" // the node takes no work and hands its sessions over
+
+	// EventTurnProgressed has the usage so far of a turn that has run for long.
+	EventTurnProgressed EventKind = "turn_progressed"
 )
 
 // Cause explains an Event.
@@ -38,15 +41,18 @@ const (
 	CauseBuddyCrashed Cause = "buddy_crashed"
 	CauseBuddySilent  Cause = "buddy_silent"
 
-	CauseEngineStuck  = Cause(planner.ReasonEngine)
-	CauseUnhealthy    = Cause(planner.ReasonUnhealthy)
-	CauseDrain        = Cause(planner.ReasonDrain)
-	CauseRebalance    = Cause(planner.ReasonRebalance)
-	CauseOverload     = Cause(planner.ReasonOverload)
-	CauseSameRack     = Cause(planner.ReasonSameRack)
-	CauseAddBuddy     = Cause(planner.ReasonAddBuddy)
-	CauseCompleteCopy = Cause(planner.ReasonCompleteCopy)
-	CauseEngineChange = Cause(planner.ReasonEngineChange)
+	CauseStandbyCrashed Cause = "standby_crashed"
+	CauseStandbySilent  Cause = "standby_silent"
+	CauseStandby              = Cause(planner.ReasonStandby)
+	CauseEngineStuck          = Cause(planner.ReasonEngine)
+	CauseUnhealthy            = Cause(planner.ReasonUnhealthy)
+	CauseDrain                = Cause(planner.ReasonDrain)
+	CauseRebalance            = Cause(planner.ReasonRebalance)
+	CauseOverload             = Cause(planner.ReasonOverload)
+	CauseSameRack             = Cause(planner.ReasonSameRack)
+	CauseAddBuddy             = Cause(planner.ReasonAddBuddy)
+	CauseCompleteCopy         = Cause(planner.ReasonCompleteCopy)
+	CauseEngineChange         = Cause(planner.ReasonEngineChange)
 )
 
 // Event is a notable change. It never contains a session's text.
@@ -54,6 +60,7 @@ type Event struct {
 	Kind EventKind
 	// Cause is one of the constants for EventReconfigured and EventEvacuating, the error
 	// code for EventFailed and for an EventTurnFinished that the end of its session caused,
+	// or else CauseGatewayLost or empty,
 	// the exhausted resource for EventRefused, and the engine's
 	// error for EventEngineFailed.
 	Cause Cause
@@ -73,7 +80,7 @@ type Event struct {
 
 // IsFailover reports whether the event is a reconfiguration that replaced a failed member.
 func (e Event) IsFailover() bool {
-	return e.Kind == EventReconfigured && slices.Contains([]Cause{CauseOwnerCrashed, CauseOwnerSilent, CauseBuddyCrashed, CauseBuddySilent}, e.Cause)
+	return e.Kind == EventReconfigured && slices.Contains([]Cause{CauseOwnerCrashed, CauseOwnerSilent, CauseBuddyCrashed, CauseBuddySilent, CauseStandbyCrashed, CauseStandbySilent}, e.Cause)
 }
 
 // TurnReport describes one turn. EventTurnFinished is reported when the turn's done event
@@ -84,6 +91,6 @@ type TurnReport struct {
 	After uint64
 	Model string
 	Trace wire.Trace
-	// Done is set for EventTurnFinished, without its State.
+	// Done is set for EventTurnFinished and EventTurnProgressed, without its State.
 	Done wire.Done
 }

@@ -35,6 +35,8 @@ type Recorder struct {
 	Counters
 	// Report publishes an event for logs and metrics.
 	Report func(Event)
+	// IsUsageWritten reports whether the log has the usage records of all reported events.
+	IsUsageWritten func() bool
 }
 
 // Reporter reports the events of one session.

@@ -13,16 +13,11 @@ import (
 func TestUsageCoversExactlyTheCommittedTokens(t *testing.T) {
 	n := nodetest.NewNode(1)
 	s := n.AddSession("tenant/id", wire.RoleOwner)
-	// Two turns have the events 1 to 3 and 4 to 6. The log has lengths[i] after event i.
-	lengths := []int{0}
+	// Two turns have the events 1 to 3 and 4 to 6.
 	for range 2 {
 		s.StartTurn(0, 0, 2)
-		for range 2 {
-			s.GenerateTokens(1)
-			lengths = append(lengths, s.Log.GetLength())
-		}
+		s.GenerateTokens(2)
 		s.FinishTurn()
-		lengths = append(lengths, s.Log.GetLength())
 	}
 	type usage struct {
 		After        uint64
@@ -39,8 +34,7 @@ func TestUsageCoversExactlyTheCommittedTokens(t *testing.T) {
 		{telemetry.UsageCursor{}, 2, []usage{{0, 2, "protection_lost"}}},
 		{telemetry.UsageCursor{}, 4, []usage{{0, 2, ""}, {3, 1, "protection_lost"}}},
 		{telemetry.UsageCursor{}, 6, []usage{{0, 2, ""}, {3, 2, ""}}},
-		{telemetry.UsageCursor{TurnIndex: 1}, 6, []usage{{3, 2, ""}}},
-		{telemetry.UsageCursor{IsUnclaimed: true}, 4, nil},
+		{telemetry.NewUsageCursor(0, 1, 0), 6, []usage{{3, 2, ""}}},
 	} {
 		var actual []usage
 		reporter.Report = func(event telemetry.Event) {
@@ -49,7 +43,7 @@ func TestUsageCoversExactlyTheCommittedTokens(t *testing.T) {
 		cursor := test.cursor
 		reporter.ReportFinishedTurns(&cursor, test.committedEvents)
 		reporter.ReportFinishedTurns(&cursor, test.committedEvents)
-		reporter.ReportUnfinishedTurn(&cursor, lengths[test.committedEvents], wire.CodeProtectionLost)
+		reporter.ReportUnfinishedTurn(&cursor, test.committedEvents, wire.CodeProtectionLost)
 		nodetest.RequireEqual(t, fmt.Sprintf("usage of %d events from %+v", test.committedEvents, test.cursor), actual, test.expected)
 	}
 }

@@ -22,6 +22,8 @@ const (
 	drainSilenceTimeout = 10 * time.Second
 	keepAliveTimeout    = 30 * time.Second
 	connectTimeout      = 5 * time.Second
+	// maxIdleConnectionCount applies to each member.
+	maxIdleConnectionCount = 16
 )
 
 // Client calls the admin endpoints of members. It is safe for concurrent use, and
@@ -42,6 +44,7 @@ func NewClient(identity *certs.Identity) *Client {
 func (c *Client) WithKeepAlive() *Client {
 	transport := c.httpClient.Transport.(*http.Transport).Clone()
 	transport.DisableKeepAlives, transport.IdleConnTimeout = false, keepAliveTimeout
+	transport.MaxIdleConnsPerHost = maxIdleConnectionCount
 	// Connection attempts outlive their requests, so they need their own limits.
 	transport.DialContext, transport.TLSHandshakeTimeout = (&net.Dialer{Timeout: connectTimeout}).DialContext, connectTimeout
 	return &Client{httpClient: http.Client{Transport: transport}}
@@ -49,7 +52,12 @@ func (c *Client) WithKeepAlive() *Client {
 
 // Probe returns nil if a GET of url succeeds.
 func (c *Client) Probe(ctx context.Context, url string) error {
-	body, err := c.send(ctx, http.MethodGet, url)
+	return c.SendRequest(ctx, http.MethodGet, url)
+}
+
+// SendRequest returns nil if a request without a body succeeds.
+func (c *Client) SendRequest(ctx context.Context, method, url string) error {
+	body, err := c.send(ctx, method, url)
 	if err != nil {
 		return err
 	}

@@ -9,4 +9,5 @@ type EngineStatus struct {
 	// EnginePID is 0 unless an engine process is ready.
 	EnginePID int      `json:"engine_pid,omitempty"`
 	Models    []string `json:"models"`
+	IsExact   bool     `json:"is_exact"`
 }

@@ -1,7 +1,7 @@
 // Package admin serves a member's health checks, metrics and operator endpoints.
 //
-// Health checks and metrics are open to whoever can reach the listener. All other
-// endpoints are restricted: on loopback, which serves plain HTTP, to local callers
+// Health checks, and metrics without their tenants, are open to whoever can reach the
+// listener. All else is restricted: on loopback, which serves plain HTTP, to local callers
 // other than foreign web pages; on any other address, which serves HTTPS, to
 // callers with a member certificate.
 package admin
@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/caldera-inference/tandem/internal/member/address"
 	"github.com/caldera-inference/tandem/internal/member/certs"
@@ -82,7 +81,7 @@ func Listen(config Config) (*Server, error) {
 		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
 
-	s.mux.Handle("GET /metrics", promhttp.HandlerFor(config.Gatherer, promhttp.HandlerOpts{DisableCompression: true}))
+	s.mux.Handle("GET /metrics", s.newMetricsHandler(config.Gatherer))
 	s.mux.Handle("GET /healthz", newProbeHandler(func() bool { return true }))
 	s.Handle("/debug/pprof/", http.HandlerFunc(pprof.Index))
 	s.Handle("/debug/pprof/cmdline", http.HandlerFunc(pprof.Cmdline))
@@ -122,9 +121,14 @@ func (s *Server) Handle(pattern string, handler http.Handler) {
 
 // HandleJSON adds a restricted endpoint that responds with the result of getValue.
 func (s *Server) HandleJSON(pattern string, getValue func() any) {
-	s.Handle(pattern, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	s.HandleQuery(pattern, func(*http.Request) any { return getValue() })
+}
+
+// HandleQuery is HandleJSON for a result that depends on the request.
+func (s *Server) HandleQuery(pattern string, getValue func(*http.Request) any) {
+	s.Handle(pattern, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(getValue()) // Fails only if the caller has gone.
+		_ = json.NewEncoder(writer).Encode(getValue(request)) // Fails only if the caller has gone.
 	}))
 }
 

@@ -50,7 +50,7 @@ const smallCluster = "--json --nodes 3 --memory 256MiB --block-size 1024 --strea
 func TestFaultsAreMeasuredAndReportsMerge(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "report.json")
-	result := runBench(t, smallCluster+"--fault kill,pause --faults 2 --fault-interval 0s --max-pause 3s --idle-sessions 3 --replay 1 --output", path)
+	result := runBench(t, smallCluster+"--fault kill,pause --faults 2 --baseline 2s --max-pause 3s --idle-sessions 3 --replay 1 --output", path)
 	if len(result.Faults) != 2 || len(result.Replays) != 1 || result.ContinuedIdleCount != 3 || result.Summary.WireOverBlockBytes < 1 {
 		t.Fatalf("faults %+v, replays %+v, summary %+v", result.Faults, result.Replays, result.Summary)
 	}

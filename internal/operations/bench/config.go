@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -48,20 +49,26 @@ type Config struct {
 	Seed           uint64
 	IdleCount      int
 	IdleTokens     int
-	FloodCount     int
-	FloodTokens    int
-	ReplayCount    int
+	// UncheckedIdleShare is the fraction of the idle sessions that are neither continued nor deleted.
+	UncheckedIdleShare float64
+	FloodCount         int
+	FloodTokens        int
+	ReplayCount        int
 
 	StartRate      float64
 	Warmup         time.Duration
 	Duration       time.Duration
 	StartAt, Until time.Time
+	// Signals, if not nil, replaces the times above: one value starts the measurement, and the next ends it.
+	Signals <-chan os.Signal
 	// WaitTimeout limits a ramp without progress, and the recovery from a fault.
 	WaitTimeout time.Duration
 
 	FaultKinds    []string
 	FaultCount    int
 	FaultInterval time.Duration
+	// Baseline is the measured time before the first fault.
+	Baseline time.Duration
 	// FaultDelay is the time between the two crashes of one fault.
 	FaultDelay time.Duration
 	// AfterRejoin restarts a node FaultInterval before each fault.
@@ -119,10 +126,11 @@ func (c *Config) Validate() error {
 	require(c.BlockSize > 0 && c.BlockSize%16 == 0, "block-size %d must be a positive multiple of 16", c.BlockSize)
 	require(c.StartRate > 0, "start-rate %v must be positive", c.StartRate)
 	require(c.Stagger >= 0 && c.Stagger <= 1, "stagger %v must be from 0 to 1", c.Stagger)
+	require(c.UncheckedIdleShare >= 0 && c.UncheckedIdleShare <= 1, "unchecked-idle-share %v must be from 0 to 1", c.UncheckedIdleShare)
 	require(w.Skew >= 0, "skew %v must not be negative", w.Skew)
 	require(c.Duration > 0, "duration %v must be positive", c.Duration)
 	require(c.WaitTimeout > 0, "wait-timeout %v must be positive", c.WaitTimeout)
-	require(min(w.ThinkTime, c.Warmup, c.FaultInterval, c.FaultDelay, c.MaxPause) >= 0, "think-time, warmup, fault-interval, fault-delay and max-pause must not be negative")
+	require(min(w.ThinkTime, c.Warmup, c.Baseline, c.FaultInterval, c.FaultDelay, c.MaxPause) >= 0, "think-time, warmup, baseline, fault-interval, fault-delay and max-pause must not be negative")
 	require(c.Until.IsZero() || c.Until.After(c.StartAt) && time.Until(c.Until) > 0, "until %s must be in the future and after start-at", c.Until.Format(time.RFC3339))
 	require(c.FaultCount >= 0, "faults %d must not be negative", c.FaultCount)
 	require(c.FaultCount <= 0 || len(c.FaultKinds) > 0, "faults %d requires --fault", c.FaultCount)

@@ -142,6 +142,7 @@ func (f *fault) addVictim(victim *member) {
 	f.result.Victims = append(f.result.Victims, victim.Name)
 	f.result.VictimStreams += int(victim.countStreams())
 	f.result.LastSignal = report.ToMilliseconds(time.Since(f.result.Time))
+	f.monitor.firstFailoverAt = time.Time{}
 	f.monitor.victims[victim.Name] = true
 	f.setStopped(victim, f.signal != syscall.SIGTERM)
 }

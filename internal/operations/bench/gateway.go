@@ -35,7 +35,9 @@ func connectGateways(ctx context.Context, config *Config, httpClient *http.Clien
 				return nil, err
 			}
 			g.url = probe.GetGatewayURL()
-			if _, err := probe.GetStatus(ctx, rand.Text()); !errors.Is(err, client.ErrNotFound) {
+			// The probe's ID may belong to a failed cell, which new sessions avoid.
+			_, err = probe.GetStatus(ctx, rand.Text())
+			if refusal, isRefused := errors.AsType[*client.Error](err); !errors.Is(err, client.ErrNotFound) && (!isRefused || refusal.Code != client.CodeDirectoryUnavailable) {
 				return nil, fmt.Errorf("gateway %s is not usable: %w", g.url, err)
 			}
 			settings.RetryTimeout = reconnectTimeout

@@ -1,12 +1,18 @@
 package bench
 
 import (
+	"cmp"
+	"context"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
 
 	"github.com/caldera-inference/tandem/internal/operations/bench/report"
 )
+
+// hostPollInterval is the sleep whose overshoot shows a stall of the host.
+const hostPollInterval = 2 * time.Millisecond
 
 // hostCounters are the kernel's totals since its start.
 type hostCounters struct {
@@ -37,6 +43,27 @@ type hostSampler struct {
 	counters     hostCounters
 	current      report.Disturbance
 	disturbances []report.Disturbance
+}
+
+// startHostSampler records the disturbances of this machine under the name host, until stop is called.
+func startHostSampler(host string, recorder *recorder) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() {
+		sampler := hostSampler{current: report.Disturbance{Host: host}, readCounters: readHostCounters}
+		for start := time.Now(); sleep(ctx, hostPollInterval); start = time.Now() {
+			interval := time.Since(start)
+			sampler.recordPoll(start.Add(interval), interval)
+			recorder.updateReport(func(_ *report.Report, second *report.Second) {
+				second.HostStall = second.HostStall.SelectLonger(report.Stall{Host: cmp.Or(host, "local"), Duration: report.ToMilliseconds(interval)})
+			})
+		}
+		recorder.updateReport(func(result *report.Report, _ *report.Second) { result.Disturbances = sampler.disturbances })
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
 }
 
 // recordPoll takes the interval between two polls of an idle loop, which ended at now.

@@ -57,8 +57,8 @@ func TestMonitorAccumulatesAcrossRestart(t *testing.T) {
 	addSample(1, 100, 52, 5020, map[string]int64{"healthy": 8, "victim": 30})
 	addSample(2, 100, 53, 5100, map[string]int64{"healthy": 8, "victim": 30})
 	addSample(3, 200, 1, 9000, map[string]int64{"healthy": 1})
-	if node.totals.CPUSeconds != 4 || node.totals.PeakLinkShare != 0.08 || m.healthyFailovers != 2 || m.failoversByPeer["victim"] != 30 {
-		t.Errorf("totals %+v, failovers %v, of healthy nodes %d", node.totals, m.failoversByPeer, m.healthyFailovers)
+	if node.totals.CPUSeconds != 4 || node.totals.PeakLinkShare != 0.08 || m.failoversByPeer["healthy"] != 2 || m.failoversByPeer["victim"] != 30 {
+		t.Errorf("totals %+v, failovers %v", node.totals, m.failoversByPeer)
 	}
 }
 

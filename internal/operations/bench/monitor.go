@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -33,18 +34,20 @@ var scrapeIntervals = map[string]time.Duration{report.RoleGateway: time.Second, 
 
 // monitor accumulates the members' metrics. It is not safe for concurrent use.
 type monitor struct {
-	httpClient       *http.Client
-	members          []*member
-	failoversByPeer  map[string]int64
-	healthyFailovers int64
-	protectionDelay  report.Buckets
+	httpClient      *http.Client
+	members         []*member
+	failoversByPeer map[string]int64
+	protectionDelay report.Buckets
 	// victims holds the names of the members that the current fault has hit.
 	victims map[string]bool
 
 	// lastFailoverAt and lastMoveAt are the latest scrapes that showed a new failover or move.
-	lastFailoverAt     time.Time
-	lastMoveAt         time.Time
+	lastFailoverAt time.Time
+	lastMoveAt     time.Time
+	// firstFailoverAt is the first such scrape since the latest fault's last signal.
+	firstFailoverAt    time.Time
 	repairing          backlog
+	repairingTurns     backlog
 	incompleteStandbys backlog
 	// hasStandbys is set if the nodes report their standbys' state.
 	hasStandbys bool
@@ -58,14 +61,15 @@ type backlog struct {
 	clearedAt time.Time
 }
 
-// updateCount reports whether the backlog has just been cleared.
-func (b *backlog) updateCount(count float64, now time.Time) (isCleared bool) {
-	isCleared = b.count > 0 && count == 0
-	if isCleared {
+// updateCount returns what a scrape at now contributes to the timeline.
+func (b *backlog) updateCount(count float64, now time.Time) report.Backlog {
+	observed := report.Backlog{PeakCount: int(count)}
+	if b.count > 0 && count == 0 {
 		b.clearedAt = now
+		observed.ClearedAt = now.UnixMilli()
 	}
 	b.count = int(count)
-	return isCleared
+	return observed
 }
 
 // peaks holds the largest values since the latest fault.
@@ -142,19 +146,6 @@ func (m *monitor) selectMember(role string, getScore func(*member) float64) (*me
 	}), nil
 }
 
-// measureIdleCores measures each member's CPU use over duration, with no scrape in between.
-func (m *monitor) measureIdleCores(ctx context.Context, duration time.Duration) {
-	m.scrapeMembers(ctx, m.members)
-	m.resetTotals()
-	if len(m.members) == 0 || !sleep(ctx, duration) {
-		return
-	}
-	m.scrapeMembers(ctx, m.members)
-	for _, member := range m.members {
-		member.totals.IdleCores = member.totals.CPUSeconds / duration.Seconds()
-	}
-}
-
 // listDue returns the members whose latest sample is older than their scrape interval.
 func (m *monitor) listDue() []*member {
 	return slices.DeleteFunc(slices.Clone(m.members), func(member *member) bool {
@@ -189,19 +180,15 @@ func (m *monitor) scrapeMembers(ctx context.Context, members []*member) (observe
 
 // updateRecovery adds the cluster's gauges to observed, and follows them over time.
 func (m *monitor) updateRecovery(observed *report.Second, now time.Time) {
+	observed.Repairs = m.repairing.updateCount(m.sumGauge(metricRepairing), now)
+	observed.TurnRepairs = m.repairingTurns.updateCount(m.sumGauge(metricRepairing)-m.sumGauge(metricRepairingIdle), now)
+	observed.IncompleteStandbys = m.incompleteStandbys.updateCount(m.sumGauge(metricIncompleteStandbys), now)
 	if len(observed.Failovers) > 0 {
 		m.lastFailoverAt = now
+		m.firstFailoverAt = cmp.Or(m.firstFailoverAt, now)
+		observed.FirstFailoverAt = now.UnixMilli()
+		observed.Repairs.ClearedAt = now.UnixMilli()
 	}
-	isRepaired := m.repairing.updateCount(m.sumGauge(metricRepairing), now)
-	if isRepaired || len(observed.Failovers) > 0 {
-		observed.RepairedAt = now.UnixMilli()
-	}
-	areStandbysCompleted := m.incompleteStandbys.updateCount(m.sumGauge(metricIncompleteStandbys), now)
-	if areStandbysCompleted {
-		observed.StandbysCompletedAt = now.UnixMilli()
-	}
-	observed.RepairingCount = m.repairing.count
-	observed.IncompleteStandbyCount = m.incompleteStandbys.count
 	observed.OverheadBytes = int64(m.sumGauge(metricResidentBytes) - m.sumGauge(metricHeldBytes))
 	m.peaks.linkShare = max(m.peaks.linkShare, observed.PeakLinkShare)
 	m.peaks.repairBound = max(m.peaks.repairBound, m.computeRepairBound())
@@ -217,7 +204,7 @@ func (m *member) countStreams() float64 {
 }
 
 func (m *monitor) addSample(member *member, current sample) report.Second {
-	observed := report.Second{Failovers: map[string]int64{}}
+	observed := report.Second{Failovers: map[string]int64{}, CrashFailovers: map[string]int64{}}
 	previous := member.latest
 	// The start time of a running process moves by a second when the clock is adjusted.
 	if hasRestarted := math.Abs(current.values[metricStartTime]-previous.values[metricStartTime]) > 1.5; hasRestarted {
@@ -235,7 +222,7 @@ func (m *monitor) addSample(member *member, current sample) report.Second {
 	if previous.values != nil { // The revision survives a restart.
 		member.totals.EtcdWrites += getIncrease(metricEtcdRevision)
 	}
-	if getIncrease(metricMoves) > 0 {
+	if observed.MoveCount = int64(getIncrease(metricMoves)); observed.MoveCount > 0 {
 		m.lastMoveAt = time.Now()
 	}
 	for bound, count := range current.protectionDelay {
@@ -245,9 +232,7 @@ func (m *monitor) addSample(member *member, current sample) report.Second {
 		if increase := count - previous.failoversByPeer[peer]; increase > 0 {
 			m.failoversByPeer[peer] += increase
 			observed.Failovers[peer] = increase
-			if !m.victims[peer] {
-				m.healthyFailovers += increase
-			}
+			observed.CrashFailovers[peer] = current.crashFailoversByPeer[peer] - previous.crashFailoversByPeer[peer]
 		}
 	}
 	if current.values[metricLinkCapacity] > 0 && current.latency <= maxLinkSampleLatency {
@@ -309,22 +294,22 @@ func (m *monitor) listUp(role string) (members []*member) {
 func (m *monitor) resetTotals() {
 	clear(m.failoversByPeer)
 	clear(m.protectionDelay)
-	m.healthyFailovers = 0
 	for _, member := range m.members {
-		member.totals = report.Member{IdleResidentBytes: member.totals.IdleResidentBytes, IdleCores: member.totals.IdleCores}
+		member.totals = report.Member{IdleResidentBytes: member.totals.IdleResidentBytes, IdleCores: member.totals.IdleCores, InitialSessions: member.latest.countSessions()}
 		member.linkSamples = member.linkSamples[max(len(member.linkSamples)-1, 0):]
 	}
 }
 
 func (m *monitor) copyTotals(result *report.Report) {
-	result.Failovers, result.HealthyFailovers = m.failoversByPeer, m.healthyFailovers
-	result.ProtectionDelay = m.protectionDelay
+	result.Failovers = maps.Clone(m.failoversByPeer)
+	result.ProtectionDelay = maps.Clone(m.protectionDelay)
 	for _, member := range m.members {
 		totals := member.totals
 		totals.Name, totals.Role = member.Name, member.role
 		if values := member.latest.values; member.isUp() {
 			totals.ResidentBytes, totals.HeldBlockBytes = values[metricResidentBytes], values[metricHeldBytes]
 			totals.OpenFiles, totals.Streams = values[metricOpenFiles], member.countStreams()
+			totals.Sessions = member.latest.countSessions()
 			totals.Peers = values[metricPeers]
 		}
 		result.Members = append(result.Members, totals)

@@ -43,8 +43,6 @@ type recorder struct {
 	// flowing holds the turns between their first token and their end.
 	flowing map[*turnTiming]struct{}
 	window  faultWindow
-	// unmeasured replaces a timeline entry outside the measurement.
-	unmeasured report.Second
 	// lastScrape provides the gauges of a second that has no scrape.
 	lastScrape report.Second
 }
@@ -53,9 +51,12 @@ type recorder struct {
 type turnTiming struct {
 	kind    workload.TurnKind
 	isFlood bool
+	isIdle  bool
 	// newTokens is the part of contextTokens that no earlier request contained.
 	newTokens, contextTokens int
 
+	// firstSentAt is the time of the first attempt, and sentAt of the first after the last refusal.
+	firstSentAt time.Time
 	sentAt      time.Time
 	lastTokenAt time.Time
 	// lag is how far the stream has fallen behind a token every allowedGap.
@@ -91,14 +92,13 @@ func (r *recorder) updateReport(change func(*report.Report, *report.Second)) {
 
 // findSecond requires r.mutex.
 func (r *recorder) findSecond(now time.Time) *report.Second {
-	if !r.isMeasuring {
-		return &r.unmeasured
-	}
 	timeline := &r.report.Timeline
 	if len(*timeline) == 0 || (*timeline)[len(*timeline)-1].UnixTime < now.Unix() {
 		*timeline = append(*timeline, report.Second{
 			UnixTime: now.Unix(), StreamCount: len(r.flowing), OverheadBytes: r.lastScrape.OverheadBytes,
-			RepairingCount: r.lastScrape.RepairingCount, IncompleteStandbyCount: r.lastScrape.IncompleteStandbyCount,
+			Repairs:            report.Backlog{PeakCount: r.lastScrape.Repairs.PeakCount},
+			TurnRepairs:        report.Backlog{PeakCount: r.lastScrape.TurnRepairs.PeakCount},
+			IncompleteStandbys: report.Backlog{PeakCount: r.lastScrape.IncompleteStandbys.PeakCount},
 		})
 	}
 	return &(*timeline)[len(*timeline)-1]
@@ -130,6 +130,7 @@ func (r *recorder) recordTokens(timing *turnTiming, tokenCount int, now time.Tim
 		r.flowing[timing] = struct{}{}
 	}
 	if !r.isMeasuring {
+		r.recordUnmeasuredToken(timing, previous)
 		return
 	}
 	second := r.findSecond(now)
@@ -147,16 +148,34 @@ func (r *recorder) recordTokens(timing *turnTiming, tokenCount int, now time.Tim
 	r.updateFaultWindow(timing, gap)
 }
 
+// recordUnmeasuredToken requires r.mutex. previous is the time of the turn's previous token.
+func (r *recorder) recordUnmeasuredToken(timing *turnTiming, previous time.Time) {
+	result := r.report
+	delay := timing.lastTokenAt.Sub(timing.firstSentAt) - r.computePrefillTime(timing)
+	switch {
+	case !previous.IsZero():
+		result.UnmeasuredPause = max(result.UnmeasuredPause, report.ToMilliseconds(timing.lastTokenAt.Sub(previous)))
+	case timing.kind == workload.First && timing.isIdle:
+		result.IdleFirstToken.Record(delay)
+	case timing.kind == workload.First:
+		result.RampFirstToken.Record(delay)
+	}
+}
+
+func (r *recorder) computePrefillTime(timing *turnTiming) time.Duration {
+	if r.prefillRate == 0 {
+		return 0
+	}
+	return time.Duration(float64(timing.newTokens) / r.prefillRate * float64(time.Second))
+}
+
 // recordFirstToken requires r.mutex.
 func (r *recorder) recordFirstToken(timing *turnTiming, latency time.Duration) {
 	result := r.report
 	result.MeasuredTurnCount++
 	result.NewInputTokens += int64(timing.newTokens)
 	result.ContextTokens += int64(timing.contextTokens)
-	var prefillTime time.Duration
-	if r.prefillRate > 0 {
-		prefillTime = time.Duration(float64(timing.newTokens) / r.prefillRate * float64(time.Second))
-	}
+	prefillTime := r.computePrefillTime(timing)
 	switch {
 	case timing.isFlood:
 		result.FloodFirstToken.Record(latency)
@@ -215,8 +234,9 @@ func (r *recorder) recordScrape(observed report.Second) {
 		r.lastScrape = observed
 		earlier := *second
 		second.Merge(observed)
-		second.RepairingCount = max(earlier.RepairingCount, observed.RepairingCount)
-		second.IncompleteStandbyCount = max(earlier.IncompleteStandbyCount, observed.IncompleteStandbyCount)
+		second.Repairs.PeakCount = max(earlier.Repairs.PeakCount, observed.Repairs.PeakCount)
+		second.TurnRepairs.PeakCount = max(earlier.TurnRepairs.PeakCount, observed.TurnRepairs.PeakCount)
+		second.IncompleteStandbys.PeakCount = max(earlier.IncompleteStandbys.PeakCount, observed.IncompleteStandbys.PeakCount)
 		second.OverheadBytes = observed.OverheadBytes
 	})
 }
@@ -231,10 +251,13 @@ func (r *recorder) recordFailure(kind failureKind, err error) {
 	})
 }
 
-func (r *recorder) beginFaultWindow(now time.Time) {
+// beginFaultWindow returns the window that it ends.
+func (r *recorder) beginFaultWindow(now time.Time) faultWindow {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	ended := r.window
 	r.window = faultWindow{lastLagAt: now}
+	return ended
 }
 
 // inspectStreams returns the fault window and the longest gap that is still open.
@@ -253,7 +276,7 @@ func (r *recorder) describeProgress() string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	description := fmt.Sprintf("%d streams, %d tokens verified", len(r.flowing), r.report.VerifiedTokens)
-	if timeline := r.report.Timeline; len(timeline) > 1 {
+	if timeline := r.report.Timeline; r.isMeasuring && len(timeline) > 1 {
 		description += fmt.Sprintf(", longest gap %v", timeline[len(timeline)-2].LongestGap)
 	}
 	if count := sumCounts(r.report.Refusals); count > 0 {

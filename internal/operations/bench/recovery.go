@@ -33,9 +33,10 @@ func (r *run) injectFaults(ctx context.Context, end time.Time) error {
 	if len(r.gateways) > 1 && r.config.usesOnlySessionAPI() {
 		randomKinds = append(randomKinds, faultGatewayKill)
 	}
-	if err := r.measureBaseline(ctx); err != nil {
-		return fmt.Errorf("before the first fault: %w", err)
+	if err := r.waitForTime(ctx, time.Now().Add(max(r.config.Baseline, time.Second)), recoveryPollInterval); err != nil {
+		return err
 	}
+	end = end.Add(r.config.Baseline)
 	for index := 0; index < cmp.Or(r.config.FaultCount, len(kinds)) || r.config.FaultCount == 0 && time.Now().Before(end); index++ {
 		kind := kinds[index%len(kinds)]
 		if kind == faultRandom {
@@ -48,45 +49,59 @@ func (r *run) injectFaults(ctx context.Context, end time.Time) error {
 	return nil
 }
 
-// measureFault follows a baseline. It injects a fault, restores the cluster and measures
-// the next baseline.
+// measureFault runs one fault of kind after Config.FaultInterval and jitter.
 func (r *run) measureFault(ctx context.Context, kind string, jitter time.Duration) error {
-	delay := max(r.config.FaultInterval-settleTime, 0) + jitter
+	delay := max(r.config.FaultInterval-quietTime, 0) + jitter
 	if r.config.AfterRejoin {
-		if _, err := r.runFault(ctx, faultKill); err != nil {
+		restart := &fault{run: r, faultType: faultTypes[faultKill], result: report.Fault{Kind: "rejoin"}}
+		if err := restart.stopAndRestoreVictims(ctx); err != nil {
 			return fmt.Errorf("restart a node for after-rejoin: %w", err)
 		}
+		restart.endWindow()
 		delay = r.config.FaultInterval + jitter
 	}
 	if err := r.waitForTime(ctx, time.Now().Add(delay), recoveryPollInterval); err != nil {
 		return err
 	}
-	healthyBefore := r.monitor.healthyFailovers
-	result, err := r.runFault(ctx, kind)
-	if err != nil {
+	f := &fault{run: r, faultType: faultTypes[kind], result: report.Fault{Kind: kind}}
+	if err := f.stopAndRestoreVictims(ctx); err != nil {
 		return err
 	}
-	if err := r.measureBaseline(ctx); err != nil {
+	haveMovesEnded, err := r.waitForMoves(ctx)
+	f.result.IsUnsettled = !haveMovesEnded
+	f.endWindow()
+	if err != nil {
 		return fmt.Errorf("after the victims returned: %w", err)
 	}
-	clear(r.monitor.victims)
-	result.HealthyFailovers = r.monitor.healthyFailovers - healthyBefore
-	undisturbed := combineBaselines(r.baselines, result.Window.ToDuration())
-	result.BaselineGap = report.ToMilliseconds(undisturbed.longestGap)
-	result.BaselineStall = report.ToMilliseconds(undisturbed.longestStall)
-
-	r.recorder.updateReport(func(total *report.Report, _ *report.Second) { total.Faults = append(total.Faults, result) })
-	r.printProgress(kind+" "+strings.Join(result.Victims, ","),
-		fmt.Sprintf("pause %v, %v without a fault, full protection after %v", result.Pause, result.BaselineGap, result.FullProtection))
 	return nil
 }
 
-// runFault injects a fault, measures the recovery and restores the victims.
-func (r *run) runFault(ctx context.Context, kind string) (report.Fault, error) {
-	f := &fault{run: r, faultType: faultTypes[kind], result: report.Fault{Kind: kind}}
+func (f *fault) stopAndRestoreVictims(ctx context.Context) error {
 	err := f.measureRecovery(ctx)
+	f.addStreamWindow(f.recorder.beginFaultWindow(time.Now()))
 	// Even an interrupted run leaves no member paused or dead.
-	return f.result, cmp.Or(err, f.restoreVictims(r.cleanupContext))
+	err = cmp.Or(err, f.restoreVictims(f.cleanupContext))
+	f.result.Downtime = report.ToMilliseconds(time.Since(f.result.Time))
+	return err
+}
+
+func (f *fault) addStreamWindow(window faultWindow) {
+	f.result.Pause = max(f.result.Pause, report.ToMilliseconds(window.longestGap))
+	f.result.GeneratorStall = max(f.result.GeneratorStall, report.ToMilliseconds(window.longestStall))
+}
+
+// endWindow adds the time since the victims' return to the result, and reports it.
+func (f *fault) endWindow() {
+	window, silence := f.recorder.inspectStreams()
+	window.longestGap = max(window.longestGap, silence)
+	f.addStreamWindow(window)
+	result := f.result
+	result.ReturnPause = report.ToMilliseconds(window.longestGap)
+	result.Window = report.ToMilliseconds(time.Since(result.Time))
+	f.recorder.updateReport(func(total *report.Report, _ *report.Second) { total.Faults = append(total.Faults, result) })
+	clear(f.monitor.victims)
+	f.printProgress(result.Kind+" "+strings.Join(result.Victims, ","),
+		fmt.Sprintf("pause %v, %v after the return, full protection after %v", result.Pause, result.ReturnPause, result.FullProtection))
 }
 
 func (f *fault) measureRecovery(ctx context.Context) error {
@@ -119,9 +134,7 @@ func (f *fault) measureRecovery(ctx context.Context) error {
 
 	measureUntil := func(end time.Time) report.Milliseconds { return report.ToMilliseconds(max(end.Sub(signalledAt), 0)) }
 	result := &f.result
-	result.Window = report.ToMilliseconds(time.Since(start))
-	result.Pause = report.ToMilliseconds(window.longestGap)
-	result.GeneratorStall = report.ToMilliseconds(window.longestStall)
+	result.TurnProtection = max(measureUntil(f.monitor.firstFailoverAt), measureUntil(f.monitor.repairingTurns.clearedAt))
 	result.FullRate = measureUntil(window.lastLagAt)
 	result.FullProtection = max(measureUntil(f.monitor.lastFailoverAt), measureUntil(f.monitor.repairing.clearedAt))
 	if f.monitor.hasStandbys && f.monitor.incompleteStandbys.count == 0 {
@@ -130,34 +143,5 @@ func (f *fault) measureRecovery(ctx context.Context) error {
 	result.RepairBound = report.ToMilliseconds(f.monitor.peaks.repairBound)
 	result.PeakBudgetShare = f.monitor.peaks.linkShare / report.BudgetShare
 	result.Failovers = sumCounts(f.monitor.failoversByPeer) - failoversBefore
-	return nil
-}
-
-// waitUntilSettled returns once every copy is complete and, for settleTime, no session
-// has failed over or been repairing and no stream has lagged.
-func (r *run) waitUntilSettled(ctx context.Context) error {
-	m := r.monitor
-	// recoveredAt is the first scrape without a repair since the last failover or pause.
-	var recoveredAt time.Time
-	err := r.waitUntil(ctx, recoveryPollInterval, func() bool {
-		window, silence := r.recorder.inspectStreams()
-		if m.lastFailoverAt.After(recoveredAt) || silence > r.recorder.allowedGap+settleTime/2 {
-			recoveredAt = time.Time{}
-		}
-		if !m.hasTwoCopies() {
-			return false
-		}
-		if recoveredAt.IsZero() {
-			recoveredAt = time.Now()
-		}
-		if r.lacksStandbys() {
-			return false
-		}
-		quietTime := min(time.Since(recoveredAt), time.Since(m.repairing.clearedAt), time.Since(window.lastLagAt))
-		return quietTime >= settleTime || time.Since(recoveredAt) >= lagTimeout
-	})
-	if err != nil {
-		return r.describeBacklog(err)
-	}
 	return nil
 }

@@ -35,18 +35,18 @@ func TestRecoveryIncludesStandbysIfConfigured(t *testing.T) {
 	}
 }
 
-func TestBaselineExcludesRebalancing(t *testing.T) {
-	const rebalanceGap = time.Hour
-	// The moves last for more scrapes than fit in settleTime.
-	const moveCount = 25
+func TestFaultWindowLastsUntilMovesEnd(t *testing.T) {
+	// The moves last for more scrapes than fit in quietTime.
+	const moveCount = 45
 	streams := newRecorder(40, 0)
 	streams.beginMeasurement()
 	scrapeCount := 0
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		scrapeCount++
 		writeGauges(writer, map[string]int{metricBlockSize: 16, metricMoves: min(scrapeCount, moveCount)})
-		if scrapeCount <= moveCount {
-			streams.recordTokens(&turnTiming{lastTokenAt: time.Now().Add(-rebalanceGap)}, 1, time.Now())
+		if now := time.Now(); scrapeCount == moveCount {
+			timing := &turnTiming{lastTokenAt: now.Add(-time.Minute)}
+			streams.recordTokens(timing, 1, now)
 		}
 	}))
 	t.Cleanup(server.Close)
@@ -55,25 +55,13 @@ func TestBaselineExcludesRebalancing(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := &run{config: config, monitor: m, recorder: streams}
-	if err := r.measureBaseline(t.Context()); err != nil {
-		t.Fatal(err)
+	f := &fault{run: &run{config: config, monitor: m, recorder: streams}}
+	if haveEnded, err := f.waitForMoves(t.Context()); err != nil || !haveEnded {
+		t.Fatalf("waitForMoves returned %t, %v", haveEnded, err)
 	}
-	if measured := r.baselines[0]; measured.longestGap != 0 || measured.length < settleTime {
-		t.Errorf("the baseline is %+v, expected at least %v without a gap", measured, settleTime)
-	}
-}
-
-func TestBaselineIsNoLongerThanFaultWindow(t *testing.T) {
-	baselines := []baseline{{time.Second, 90, 9}, {time.Second, 40, 1}, {time.Second, 30, 2}}
-	for length, expected := range map[time.Duration]baseline{
-		time.Millisecond:        {time.Second, 30, 2},
-		2900 * time.Millisecond: {2 * time.Second, 40, 2},
-		time.Minute:             {3 * time.Second, 90, 9},
-	} {
-		if actual := combineBaselines(baselines, length); actual != expected {
-			t.Errorf("the baseline for %v is %+v, expected %+v", length, actual, expected)
-		}
+	f.endWindow()
+	if result := streams.report.Faults[0]; result.Pause != 60_000 || result.ReturnPause != 60_000 {
+		t.Errorf("the fault is %+v, expected the last move's pause of 60000 ms", result)
 	}
 }
 

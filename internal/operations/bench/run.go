@@ -65,7 +65,6 @@ type run struct {
 	workers      sync.WaitGroup
 	workerCount  int
 	monitor      *monitor
-	baselines    []baseline
 	phase        string
 	startedAt    time.Time
 	lastProgress time.Time
@@ -111,7 +110,12 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	// Every garbage collection scans each worker's stack. An untouched allocation makes
 	// collections rare; unlike a larger GOGC, its cost does not grow with the contexts.
 	defer runtime.KeepAlive(make([]byte, min(max(config.StreamCount*ballastPerStream, minBallast), maxBallast)))
+	stopSampler := func() {}
+	if config.Cluster != nil {
+		stopSampler = startHostSampler("", r.recorder)
+	}
 	r.executeRun(ctx)
+	stopSampler()
 	r.poller.Close()
 	return r.finishReport(), nil
 }
@@ -154,12 +158,26 @@ func (r *run) executeRun(ctx context.Context) {
 	load, endLoad := context.WithCancel(ctx)
 	err := r.runPhases(ctx, load)
 	endLoad()
-	r.workers.Wait()
+	r.waitForCleanup()
 	if err == nil {
 		err = context.Cause(ctx)
 	}
 	if err != nil {
 		r.recorder.recordFailure(failureIncompleteRun, err)
+	}
+}
+
+// waitForCleanup observes the cluster until the workers have ended.
+func (r *run) waitForCleanup() {
+	r.phase = "cleanup"
+	working, endWork := context.WithCancel(context.Background())
+	go func() {
+		r.workers.Wait()
+		endWork()
+	}()
+	for isWorking := true; isWorking; {
+		isWorking = sleep(working, progressInterval)
+		r.observeCluster(r.cleanupContext)
 	}
 }
 
@@ -191,13 +209,18 @@ func (r *run) runPhases(ctx, load context.Context) error {
 	})
 
 	r.phase = "warm-up"
+	if len(r.config.FaultKinds) > 0 {
+		if _, err := r.waitForMoves(ctx); err != nil {
+			return fmt.Errorf("before the first fault: %w", err)
+		}
+	}
 	start := r.config.StartAt
 	if start.IsZero() {
 		start = time.Now().Add(r.config.Warmup)
 	} else if delay := time.Since(start); delay > 0 {
 		fmt.Fprintf(r.config.Progress, "the ramp ended %v after start-at\n", delay.Round(time.Millisecond))
 	}
-	if err := r.waitForTime(ctx, start, progressInterval); err != nil {
+	if err := r.waitForBoundary(ctx, start, progressInterval); err != nil {
 		return err
 	}
 	startWorkers(r.config.FloodCount, (*worker).runFlood)
@@ -215,8 +238,19 @@ func (r *run) measureIdleSessions(ctx context.Context) error {
 		result.IdleRamp = report.ToMilliseconds(time.Since(r.startedAt))
 	})
 	sleep(ctx, r.config.Warmup)
-	r.monitor.measureIdleCores(ctx, min(r.config.Duration, maxIdleMeasurement))
+	r.scrapeAllMembers(ctx)
+	r.monitor.resetTotals()
+	if duration := min(r.config.Duration, maxIdleMeasurement); len(r.monitor.members) > 0 && sleep(ctx, duration) {
+		r.scrapeAllMembers(ctx)
+		for _, member := range r.monitor.members {
+			member.totals.IdleCores = member.totals.CPUSeconds / duration.Seconds()
+		}
+	}
 	return context.Cause(ctx)
+}
+
+func (r *run) scrapeAllMembers(ctx context.Context) {
+	r.recorder.recordScrape(r.monitor.scrapeMembers(ctx, r.monitor.members))
 }
 
 // waitForRamp waits until sessionCount sessions have received a token.
@@ -238,12 +272,12 @@ func (r *run) waitForRamp(ctx context.Context, sessionCount int) error {
 
 func (r *run) runMeasurement(ctx context.Context, scrapeInterval time.Duration) error {
 	r.phase = "measuring"
-	r.monitor.scrapeMembers(ctx, r.monitor.members)
+	r.scrapeAllMembers(ctx)
 	r.monitor.resetTotals()
 	r.recorder.beginMeasurement()
 	cpuAtStart := getCPUTime()
 	defer func() {
-		r.monitor.scrapeMembers(r.cleanupContext, r.monitor.members)
+		r.scrapeAllMembers(r.cleanupContext)
 		r.recorder.endMeasurement()
 		r.recorder.updateReport(func(result *report.Report, _ *report.Second) {
 			result.GeneratorCPUSeconds = (getCPUTime() - cpuAtStart).Seconds()
@@ -257,7 +291,7 @@ func (r *run) runMeasurement(ctx context.Context, scrapeInterval time.Duration) 
 	if len(r.config.FaultKinds) > 0 {
 		return r.injectFaults(ctx, end)
 	}
-	return r.waitForTime(ctx, end, scrapeInterval)
+	return r.waitForBoundary(ctx, end, scrapeInterval)
 }
 
 func (r *run) finishReport() *report.Report {
@@ -266,12 +300,31 @@ func (r *run) finishReport() *report.Report {
 	if result.Failures[string(failureWrongOutput)] > 0 && len(r.monitor.members) == 0 {
 		fmt.Fprintf(r.config.Progress, "Tokens were verified with --block-size %d, which must equal that of the nodes.\n", r.config.BlockSize)
 	}
+	result.AnalyzeFaults()
 	result.Summarize()
 	if pause := result.Summary.LongestPause; r.config.MaxPause > 0 && pause > report.ToMilliseconds(r.config.MaxPause) {
 		r.recorder.recordFailure(failureLongPause, fmt.Errorf("a pause of %v exceeds max-pause %v", pause, r.config.MaxPause))
 		result.Summarize()
 	}
 	return result
+}
+
+// waitForBoundary observes the cluster until the measurement starts or ends: at the next of
+// Config.Signals, or without them at deadline.
+func (r *run) waitForBoundary(ctx context.Context, deadline time.Time, interval time.Duration) error {
+	if r.config.Signals == nil {
+		return r.waitForTime(ctx, deadline, interval)
+	}
+	for {
+		select {
+		case <-r.config.Signals:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(r.monitor.limitInterval(interval)):
+			r.observeCluster(ctx)
+		}
+	}
 }
 
 // waitForTime observes the cluster every interval until deadline.

@@ -23,6 +23,11 @@ const (
 	metricGatewayStreams     = "tandem_gateway_streams"
 	metricGenerating         = "tandem_node_sessions_generating"
 	metricRepairing          = "tandem_node_sessions_repairing"
+	metricRepairingIdle      = "tandem_node_sessions_repairing_idle"
+	metricOwned              = "tandem_node_sessions_owned"
+	metricCached             = "tandem_node_sessions_cached"
+	metricBuddySessions      = "tandem_node_sessions_backed"
+	metricStandbySessions    = "tandem_node_sessions_standing"
 	metricIncompleteStandbys = "tandem_node_sessions_standby_incomplete"
 	metricGeneratedTokens    = "tandem_node_tokens_generated_total"
 	metricPrefilledTokens    = "tandem_node_tokens_prefilled_total"
@@ -56,7 +61,9 @@ type sample struct {
 	// values holds each counter and gauge, summed over its labels.
 	values          map[string]float64
 	failoversByPeer map[string]int64
-	protectionDelay report.Buckets
+	// crashFailoversByPeer is the part of failoversByPeer in which the peer's process had ended.
+	crashFailoversByPeer map[string]int64
+	protectionDelay      report.Buckets
 }
 
 func fetchSample(ctx context.Context, httpClient *http.Client, adminURL string) (sample, error) {
@@ -79,17 +86,21 @@ func fetchSample(ctx context.Context, httpClient *http.Client, adminURL string) 
 	if err != nil {
 		return sample{}, fmt.Errorf("GET %s: %w", request.URL, err)
 	}
-	s := sample{time: start.Add(latency / 2), latency: latency, values: map[string]float64{}, failoversByPeer: map[string]int64{}}
+	s := sample{time: start.Add(latency / 2), latency: latency, values: map[string]float64{}, failoversByPeer: map[string]int64{}, crashFailoversByPeer: map[string]int64{}}
 	for name, family := range families {
 		for _, metric := range family.GetMetric() {
 			s.values[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
 		}
 	}
 	for _, metric := range families[metricPeerFailovers].GetMetric() {
+		labels := map[string]string{}
 		for _, label := range metric.GetLabel() {
-			if label.GetName() == "peer" {
-				s.failoversByPeer[label.GetValue()] += int64(metric.GetCounter().GetValue())
-			}
+			labels[label.GetName()] = label.GetValue()
+		}
+		count := int64(metric.GetCounter().GetValue())
+		s.failoversByPeer[labels["peer"]] += count
+		if strings.HasSuffix(labels["cause"], "_crashed") {
+			s.crashFailoversByPeer[labels["peer"]] += count
 		}
 	}
 	s.protectionDelay = report.Buckets{}
@@ -100,6 +111,14 @@ func fetchSample(ctx context.Context, httpClient *http.Client, adminURL string) 
 		}
 	}
 	return s, nil
+}
+
+func (s *sample) countSessions() report.SessionCounts {
+	return report.SessionCounts{
+		Owner:   s.values[metricOwned] + s.values[metricCached],
+		Buddy:   s.values[metricBuddySessions],
+		Standby: s.values[metricStandbySessions],
+	}
 }
 
 func (s *sample) detectRole() string {

@@ -38,7 +38,7 @@ func (w *worker) newSession(spec *workload.Spec, api string) *session {
 		worker:       w,
 		plan:         spec.PlanSession(w.random),
 		api:          api,
-		id:           "bench-" + cryptorand.Text(),
+		id:           generateSessionID(),
 		model:        w.config.Models[w.random.IntN(len(w.config.Models))],
 		gatewayIndex: w.index,
 	}
@@ -46,6 +46,8 @@ func (w *worker) newSession(spec *workload.Spec, api string) *session {
 	s.resetVerifier()
 	return s
 }
+
+func generateSessionID() string { return "bench-" + cryptorand.Text() }
 
 func (s *session) resetVerifier() {
 	s.verifier = fake.NewVerifier(s.model, s.plan.Seed, s.config.BlockSize)
@@ -91,7 +93,7 @@ func (s *session) prepareTurn(plan workload.Turn) *turn {
 	s.setupSlots <- struct{}{}
 	defer func() { <-s.setupSlots }()
 	request := protocols[s.api].buildRequest(s, plan)
-	t := &turn{session: s, maxTokens: plan.MaxTokens, path: request.path, isStored: request.isStored}
+	t := &turn{session: s, maxTokens: plan.MaxTokens, path: request.path, isStored: request.isStored, isIDReplaceable: s.api == APISession && !s.exists}
 	t.body, _ = json.Marshal(request.body) // Strings and numbers always encode.
 	t.inputTokens = s.verifier.AppendInput(request.input)
 
@@ -105,6 +107,7 @@ func (s *session) prepareTurn(plan workload.Turn) *turn {
 	t.timing.contextTokens = s.verifier.CountTokens()
 	t.timing.kind = plan.Kind
 	t.timing.isFlood = s.isFlood
+	t.timing.isIdle = s.isIdle
 	return t
 }
 

@@ -50,6 +50,8 @@ type turn struct {
 	path     string
 	body     []byte
 	isStored bool
+	// isIDReplaceable is set while gateways have declined each attempt of a create, as in package client.
+	isIDReplaceable bool
 }
 
 // streamEvents reads the turn to its end, across refusals and broken connections, and
@@ -58,11 +60,17 @@ func (t *turn) streamEvents(ctx context.Context) bool {
 	defer t.recorder.endTurn(&t.timing)
 	var brokenAt time.Time
 	var brokenCount, refusalCount int
-	for t.timing.sentAt = time.Now(); ctx.Err() == nil; {
+	t.timing.firstSentAt = time.Now()
+	for t.timing.sentAt = t.timing.firstSentAt; ctx.Err() == nil; {
 		gateway, tokensBefore := t.selectGateway(), t.tokenCount
 		err := t.attemptRequest(ctx, gateway)
 		refusal, _ := errors.AsType[*client.Error](err)
+		t.isIDReplaceable = t.isIDReplaceable && refusal != nil && refusal.StatusCode != 0 && refusal.Code != client.CodeGatewayDraining
 		switch {
+		case t.isIDReplaceable && refusal.Code == client.CodeIDUnavailable:
+			id := generateSessionID()
+			t.id, t.body = id, bytes.Replace(t.body, []byte(t.id), []byte(id), 1)
+			continue
 		case errors.Is(err, errTurnDone):
 			return true
 		case errors.Is(err, errWrongOutput) || errors.Is(err, poller.ErrMalformed):
@@ -130,6 +138,9 @@ func (t *turn) attemptRequest(ctx context.Context, gateway *gateway) error {
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	if t.isIDReplaceable {
+		request.Header.Set("Tandem-Id-Replaceable", "true")
+	}
 	if apiKey := t.config.APIKeys[t.getKeyIndex()]; apiKey != "" {
 		request.Header.Set("Authorization", "Bearer "+apiKey)
 	}
@@ -172,7 +183,7 @@ func (t *turn) readRefusal(response *poller.Response) error {
 	refusal := &body.Error
 	refusal.StatusCode = response.StatusCode
 	refusal.Retryable = response.StatusCode == http.StatusServiceUnavailable || response.StatusCode == http.StatusTooManyRequests
-	if !refusal.Retryable || refusal.Code == client.CodeGatewayDraining {
+	if !refusal.Retryable || refusal.Code == client.CodeGatewayDraining || refusal.Code == client.CodeIDUnavailable {
 		return refusal
 	}
 	t.lastRefusal.Store(refusal)

@@ -19,6 +19,7 @@ type worker struct {
 	index   int
 	random  *rand.Rand
 	isFlood bool
+	isIdle  bool
 	// markStarted counts one session toward the ramp. It is idempotent.
 	markStarted func()
 }
@@ -56,13 +57,16 @@ func (w *worker) runFlood(_, load context.Context) {
 // runIdle keeps the worker's share of the idle sessions until the load ends, and then
 // verifies with a second turn that each context has survived.
 func (w *worker) runIdle(ctx, load context.Context) {
+	w.isIdle = true
 	spec := workload.Spec{PromptTokens: w.config.IdleTokens, MaxTokens: 1, TenantCount: len(w.config.APIKeys)}
 	var sessions []*session
 	for index := w.index; index < w.config.IdleCount && load.Err() == nil; index += idleWorkerCount {
 		w.beginRampSession()
 		s := w.newSession(&spec, APISession)
 		s.runTurns(load)
-		sessions = append(sessions, s)
+		if w.random.Float64() >= w.config.UncheckedIdleShare {
+			sessions = append(sessions, s)
+		}
 	}
 	<-load.Done()
 	for _, s := range sessions {

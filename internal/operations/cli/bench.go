@@ -46,14 +46,18 @@ Faults, each followed by a recovery and the restart of its targets:
   random                 kill, pause, drain or, with several gateways, gateway-kill
 
 Figures in the report:
-  pause, added       longest gap between two tokens; the same less the baseline
-  baseline           longest gap in the latest seconds without a move, as many as the recovery took
-  copies, standbys   time until every session has two complete copies; a complete standby too
-                     (from metrics that are read about every 50 ms)
+  window             time from a fault until its targets have returned and the moves have ended;
+                     ">" if sessions still moved
+  pause, added       longest gap between two tokens in the window; the same less the baseline
+  return             longest gap in the window after the targets' return
+  baseline           longest gap in an equally long period before the first fault (the median one)
+  turn copies        time until every running turn has two complete copies
+  all copies         the same for every session (from metrics that are read about every 50 ms)
+  standbys           time until every session has a complete standby too
   full rate          time until no stream stays over a token behind 95% of the token rate
   repair bound       least time in which the busiest node's link budget can send its repairs
   exit               time until a drained node has exited
-  false              sessions that failed over from a node that was not a fault's target
+  false              sessions that failed over from a node that no fault had stopped
   budget             busiest second's share of a node's link budget, without TCP and TLS overhead
   stall              longest time between two reads of the generator; a gap can be wrong by as much
   first token        time from opening the connection of the request that was accepted

@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"os/signal"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -29,17 +32,18 @@ func addLoadFlags(set *pflag.FlagSet) *bench.Config {
 	set.Uint64Var(&c.Seed, "seed", 0, "seed of the prompts, lengths and random faults (default: random)")
 	set.IntVar(&c.IdleCount, "idle-sessions", 0, "extra sessions that stay idle, and are verified at the end")
 	set.IntVar(&c.IdleTokens, "idle-tokens", 32, "tokens in an idle session's prompt; steady: --prompt-tokens")
+	set.Float64Var(&c.UncheckedIdleShare, "unchecked-idle-share", 0, "`fraction` of the idle sessions that are left to expire, which shortens the end of a large run")
 	set.IntVar(&c.FloodCount, "flood", 0, "concurrent long prompts beside the load")
 	set.IntVar(&c.FloodTokens, "flood-tokens", 100_000, "tokens in each prompt of --flood")
 	set.IntVar(&c.ReplayCount, "replay", 0, "streams to read again from their start at the end")
 	set.Float64Var(&c.StartRate, "start-rate", 500, "largest number of new sessions a second")
 	set.DurationVar(&c.Warmup, "warmup", time.Second, "time from the end of the ramp to the measurement")
 	set.DurationVar(&c.Duration, "duration", 10*time.Second, "length of the measurement")
-	set.Func("start-at", "wall-clock `time` (RFC 3339 or Unix seconds) that replaces --warmup", newTimeParser(&c.StartAt))
-	set.Func("until", "wall-clock `time` that replaces --duration", newTimeParser(&c.Until))
+	addBoundaryFlags(set, c)
 	set.DurationVar(&c.WaitTimeout, "wait-timeout", 2*time.Minute, "longest wait for progress in the ramp, or for the recovery from a fault")
 	set.StringSliceVar(&c.FaultKinds, "fault", nil, "`kinds` of fault to inject in turn: "+strings.Join(bench.ListFaultKinds(), ", "))
 	set.IntVar(&c.FaultCount, "faults", 0, "number of faults, which replaces --duration (default: as many as fit)")
+	set.DurationVar(&c.Baseline, "baseline", 10*time.Second, "measured time before the first fault, with which each fault is compared")
 	set.DurationVar(&c.FaultInterval, "fault-interval", time.Second, "time at full protection before each fault")
 	set.DurationVar(&c.FaultDelay, "fault-delay", 2*time.Second, "time between the two crashes of successor-kill and double-kill")
 	set.BoolVar(&c.AfterRejoin, "after-rejoin", false, "restart a node, empty, one --fault-interval before each fault")
@@ -48,6 +52,21 @@ func addLoadFlags(set *pflag.FlagSet) *bench.Config {
 	set.BoolVar(&c.AllowRefusals, "allow-refusals", false, "start measuring while sessions are still being refused, to test overload")
 	set.DurationVar(&c.MaxPause, "max-pause", 0, "fail after a longer gap between two tokens (default: no limit)")
 	return c
+}
+
+// addBoundaryFlags adds the flags with which several processes measure the same period.
+func addBoundaryFlags(set *pflag.FlagSet, c *bench.Config) {
+	set.Func("start-at", "wall-clock `time` (RFC 3339 or Unix seconds) at which the measurement starts", newTimeParser(&c.StartAt))
+	set.Func("until", "wall-clock `time` that replaces --duration", newTimeParser(&c.Until))
+	set.BoolFunc("on-signal", "start the measurement at the first SIGUSR1, and end it at the second", func(value string) error {
+		isEnabled, err := strconv.ParseBool(value)
+		if isEnabled {
+			signals := make(chan os.Signal, 2)
+			signal.Notify(signals, syscall.SIGUSR1)
+			c.Signals = signals
+		}
+		return err
+	})
 }
 
 // addSpecFlags adds a flag for each setting of w, with its value as the default.

@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -22,8 +21,7 @@ func newBenchMergeCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	output := addReportFlags(command.Flags())
-	faultsPath := command.Flags().String("fault-log", "", "`file` with a line UNIX_TIME KIND MEMBER... for each fault that you injected")
-	window := command.Flags().Duration("fault-window", 10*time.Second, "time after each fault that is compared with as much time before it")
+	faultsPath := command.Flags().String("fault-log", "", "`file` with a line UNIX_TIME KIND MEMBER... for each fault that you injected, and with the KIND return for its end")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		merged := report.New()
 		for _, path := range paths {
@@ -38,7 +36,7 @@ func newBenchMergeCommand() *cobra.Command {
 			merged.Merge(part)
 		}
 		if *faultsPath != "" {
-			if err := addLoggedFaults(merged, *faultsPath, *window); err != nil {
+			if err := addLoggedFaults(merged, *faultsPath); err != nil {
 				return fmt.Errorf("fault-log %s: %w", *faultsPath, err)
 			}
 		}
@@ -48,10 +46,7 @@ func newBenchMergeCommand() *cobra.Command {
 	return command
 }
 
-func addLoggedFaults(merged *report.Report, path string, window time.Duration) error {
-	if window < time.Second {
-		return fmt.Errorf("fault-window %v must be at least 1s", window)
-	}
+func addLoggedFaults(merged *report.Report, path string) error {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -60,7 +55,7 @@ func addLoggedFaults(merged *report.Report, path string, window time.Duration) e
 	if err != nil {
 		return err
 	}
-	return merged.AddExternalFaults(faults, window)
+	return merged.AddExternalFaults(faults)
 }
 
 // reportOutput holds the flags that select a report's formats.

@@ -21,12 +21,12 @@ func newBenchWatchCommand() *cobra.Command {
 	set := command.Flags()
 	output := addReportFlags(set)
 	hostname, _ := os.Hostname() // The name is only a label.
-	host := set.String("host", hostname, "`name` under which stalls and lost packets are reported; they explain the failovers of the nodes named NAME-*")
+	host := set.String("host", hostname, "`name` under which stalls and lost packets are reported; they are shown beside the failovers from the nodes named NAME-*")
 	tlsDirectory := set.String("tls-dir", "", "certificate `directory` of the cluster, for HTTPS admin URLs")
 	set.StringSliceVar(&config.AdminURLs, "admin-urls", nil, "admin `URLs` of the members on this host")
 	set.DurationVar(&config.Duration, "duration", 10*time.Second, "length of the measurement")
-	set.Func("start-at", "wall-clock `time` (RFC 3339 or Unix seconds) at which the measurement starts", newTimeParser(&config.StartAt))
-	set.Func("until", "wall-clock `time` that replaces --duration", newTimeParser(&config.Until))
+	set.DurationVar(&config.WaitTimeout, "wait-timeout", 0, "longest wait after the measurement for the deletion of all sessions")
+	addBoundaryFlags(set, &config)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := output.checkPaths(); err != nil {
 			return err

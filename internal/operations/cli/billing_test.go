@@ -182,10 +182,44 @@ func TestUsageMatchesWhatClientsReceived(t *testing.T) {
 		}
 	}
 	expectExactRecord(lost, "session_lost")
-	if outputTokens := waitForRecord(abandoned, "session_lost"); outputTokens < abandoned.tokenCount {
+	if outputTokens := waitForRecord(abandoned, "running"); outputTokens < abandoned.tokenCount {
 		t.Errorf("the abandoned turn's record has %d output tokens, and its client received %d", outputTokens, abandoned.tokenCount)
 	}
 	expectExactRecord(replayed, "length")
+}
+
+// TestUndeliveredOutputIsNotBilled ends a completion without a stream with protection_lost, so its
+// client receives an error and no token.
+func TestUndeliveredOutputIsNotBilled(t *testing.T) {
+	t.Parallel()
+	c := launchObservedCluster(t, "--nodes=2")
+	bodies := make(chan string, 1)
+	go func() {
+		const request = `{"model":"fake","max_tokens":10000,"messages":[{"role":"user","content":"Hello"}]}`
+		response, err := http.Post(c.Gateways[0].URL+"/v1/chat/completions", "application/json", strings.NewReader(request))
+		if err != nil {
+			bodies <- err.Error()
+			return
+		}
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body) // A truncated body fails the comparison below.
+		bodies <- string(body)
+	}()
+	waitUntil(t, "the gateway has received a token", func() bool {
+		return !strings.Contains(fetchMetrics(t, c.Gateways[0]), "tandem_gateway_events_total 0\n")
+	})
+	requireNoError(t, c.Signal(c.Nodes[0], syscall.SIGKILL))
+	requireContains(t, <-bodies, "protection_lost")
+	// A member writes all its records before it exits.
+	for _, member := range []*cluster.Member{c.Nodes[1], c.Gateways[0]} {
+		requireNoError(t, c.Signal(member, syscall.SIGTERM))
+		waitUntil(t, member.Name+" has exited", func() bool { return syscall.Kill(member.PID, 0) != nil })
+		content, err := os.ReadFile(member.LogPath)
+		requireNoError(t, err)
+		if bytes.Contains(content, []byte(`"msg":"usage"`)) {
+			t.Errorf("%s has written a usage record, expected none", member.Name)
+		}
+	}
 }
 
 func TestFailoverIsTracedAndCounted(t *testing.T) {

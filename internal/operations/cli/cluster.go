@@ -100,19 +100,25 @@ func notifyOnTermination(parent context.Context) (context.Context, context.Cance
 }
 
 func newDemoCommand() *cobra.Command {
+	var engineCommand string
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Kill a node mid-stream and show that the stream survives",
 		Long: `Start a temporary cluster, stream a response, kill the generating node, and
-compare the response with an uninterrupted one. The exit code is 0 only if the
-two are identical.`,
+compare the response with an uninterrupted one. With an exact engine, the exit
+code is 0 only if the two are identical.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx, stop := notifyOnTermination(command.Context())
 			defer stop()
-			return demo.Run(ctx, command.OutOrStdout(), formatLlamaArguments(command.Flags()))
+			nodeArguments := formatLlamaArguments(command.Flags())
+			if engineCommand != "" {
+				nodeArguments = append(nodeArguments, "--engine-command="+engineCommand)
+			}
+			return demo.Run(ctx, command.OutOrStdout(), nodeArguments)
 		},
 	}
 	addLlamaFlags(command.Flags())
+	addEngineCommandFlag(command.Flags(), &engineCommand)
 	return command
 }

@@ -11,7 +11,10 @@ import (
 )
 
 // launcherFlags are the members' flags whose values the launcher chooses.
-var launcherFlags = []string{"name", "rack", "listen", "advertise", "admin-listen", "http-listen", "etcd-endpoints", "tls-dir", "memory", "buddies"}
+var launcherFlags = []string{
+	"name", "rack", "listen", "advertise", "admin-listen", "http-listen", "etcd-endpoints", "seed-endpoints",
+	"cell", "cluster-name", "tls-dir", "memory", "buddies",
+}
 
 // clusterSettings holds the flags that describe a local cluster.
 type clusterSettings struct {
@@ -26,9 +29,10 @@ type clusterSettings struct {
 func addClusterFlags(set *pflag.FlagSet) *clusterSettings {
 	s := &clusterSettings{set: set}
 	set.IntVar(&s.options.NodeCount, "nodes", 4, "number of nodes")
+	set.IntVar(&s.options.CellCount, "cells", 1, "number of cells among which the nodes are divided")
 	set.IntVar(&s.options.RackCount, "racks", 0, "number of racks (default: one for each node)")
 	set.IntVar(&s.options.GatewayCount, "gateways", 1, "number of gateways")
-	set.IntVar(&s.options.CoordinatorCount, "coordinators", 1, "number of coordinators")
+	set.IntVar(&s.options.CoordinatorCount, "coordinators", 1, "number of coordinators in each cell")
 	set.IntVar(&s.options.BuddyCount, "buddies", 1, "buddies for each session, 1 or 2")
 	set.BoolVar(&s.options.TLS, "tls", false, "use mutual TLS between members")
 	set.Var(&s.memory, "memory", "memory of each node for blocks and logs, such as 4GiB (default: an equal share of 3/4 of the cgroup's or machine's)")
@@ -53,9 +57,9 @@ func (s *clusterSettings) adoptFlags(memberSet *pflag.FlagSet) (names []string) 
 
 func (s *clusterSettings) buildOptions() (cluster.Options, error) {
 	options := s.options
-	if options.GatewayCount == 0 || options.CoordinatorCount == 0 || options.BuddyCount == 0 {
-		return options, fmt.Errorf("gateways %d, coordinators %d and buddies %d must each be at least 1",
-			options.GatewayCount, options.CoordinatorCount, options.BuddyCount)
+	if options.CellCount == 0 || options.GatewayCount == 0 || options.CoordinatorCount == 0 || options.BuddyCount == 0 {
+		return options, fmt.Errorf("cells %d, gateways %d, coordinators %d and buddies %d must each be at least 1",
+			options.CellCount, options.GatewayCount, options.CoordinatorCount, options.BuddyCount)
 	}
 	options.NodeMemoryBytes = int64(s.memory)
 	options.NodeArguments = s.formatArguments(s.nodeFlags)

@@ -2,26 +2,34 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
+	"time"
 
 	"github.com/docker/go-units"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator"
+	"github.com/caldera-inference/tandem/internal/member/address"
 	"github.com/caldera-inference/tandem/internal/member/certs"
 	"github.com/caldera-inference/tandem/internal/operations/cli/daemon"
 	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 func newCoordinatorCommand() *cobra.Command {
 	var options daemon.ProcessOptions
 	var config coordinator.Config
+	var identity directory.Identity
 	command := &cobra.Command{
 		Use:   "coordinator",
 		Short: "Run one member of the directory, an embedded etcd",
@@ -38,6 +46,10 @@ with the same --name and an empty --data-dir while the others have a quorum.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			tuneCoordinatorRuntime(&options)
+			var err error
+			if options.AdminListen, err = address.AddToPort(options.AdminListen, config.PortOffset); err != nil {
+				return fmt.Errorf("--admin-listen: %w", err)
+			}
 			// etcd registers its metrics globally.
 			process, err := daemon.OpenProcess(&options, prometheus.DefaultGatherer)
 			if err != nil {
@@ -45,18 +57,49 @@ with the same --name and an empty --data-dir while the others have a quorum.`,
 			}
 			defer process.Close()
 			config.TLSDirectory, config.Logger = options.TLSDirectory, process.Logger.With("member", config.Name)
+			if command.Flags().Changed("cell") {
+				config.LeaderIndex = new(int(identity.Cell))
+			}
 			service, err := coordinator.New(config)
 			if err != nil {
 				return err
 			}
 			config.Logger.Info("starting", "kind", "coordinator", "admin_address", process.Admin.Addr().String())
-			return process.Run(command.Context(), service)
+			if config.LeaderIndex == nil && identity.ClusterName == "" {
+				return process.Run(command.Context(), service)
+			}
+			return runWithIdentity(command.Context(), process, service, identity)
 		},
 	}
 	addCoordinatorFlags(command.Flags(), &config)
+	flags.AddIdentity(command.Flags(), &identity.Cell, &identity.ClusterName)
 	options.AddFlags(command.Flags())
 	command.AddCommand(newSnapshotCommand(), newRestoreCommand(), newDefragmentCommand())
 	return command
+}
+
+// runWithIdentity runs service, and stops it if its data is that of another cell or cluster.
+func runWithIdentity(ctx context.Context, process *daemon.Process, service *coordinator.Coordinator, identity directory.Identity) error {
+	client, err := directory.Open(directory.Config{Endpoints: []string{service.GetListenAddress()}, TLS: process.Identity.NewClientConfig()})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, refuse := context.WithCancelCause(ctx)
+	defer refuse(nil)
+	go func() {
+		for ctx.Err() == nil {
+			err := client.ClaimIdentity(ctx, identity)
+			if errors.Is(err, directory.ErrWrongDirectory) {
+				refuse(err)
+			} else if err == nil {
+				return
+			}
+			time.Sleep(time.Second)
+		}
+	}()
+	err = process.Run(ctx, service)
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // coordinatorGCPercent replaces the default GOGC of 100. Each collection visits
@@ -81,30 +124,49 @@ func addCoordinatorFlags(set *pflag.FlagSet, config *coordinator.Config) {
 	set.StringVar(&config.PeerListen, "peer-listen", "127.0.0.1:"+coordinator.DefaultPeerPort, "`address` for the other coordinators")
 	set.StringVar(&config.PeerAdvertise, "peer-advertise", "", "`address` or host that others dial for --peer-listen (default: the same)")
 	set.StringSliceVar(&config.InitialCluster, "initial-cluster", nil, "`NAME=PEER_ADDRESS,...` of all coordinators (default: only this one)")
+	set.Uint16Var(&config.PortOffset, "port-offset", 0, "`number` added to every port in these flags, so that several cells' coordinators can share machines and settings")
 }
 
 func newSnapshotCommand() *cobra.Command {
-	var endpoints flags.Endpoints
-	var tlsDirectory string
+	var target targetOptions
 	command := &cobra.Command{
 		Use:   "snapshot FILE",
-		Short: "Save the running directory to a file",
+		Short: "Save the running directory to FILE, or that of each of several cells to FILE.cell-N",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			identity, err := certs.LoadIdentity(tlsDirectory, slog.Default())
-			if err != nil {
-				return err
+			paths, err := saveSnapshots(command.Context(), &target, arguments[0])
+			for _, path := range paths {
+				fmt.Fprintf(command.OutOrStdout(), "Saved %s.\n", path)
 			}
-			if err := coordinator.SaveSnapshot(command.Context(), endpoints, identity, arguments[0]); err != nil {
-				return err
-			}
-			fmt.Fprintf(command.OutOrStdout(), "Saved %s.\n", arguments[0])
-			return nil
+			return err
 		},
 	}
-	flags.AddEndpoints(command.Flags(), &endpoints)
-	flags.AddTLSDirectory(command.Flags(), &tlsDirectory)
+	target.addFlags(command.Flags())
 	return command
+}
+
+// saveSnapshots returns the files that it has written, even if a cell has failed.
+func saveSnapshots(ctx context.Context, target *targetOptions, basePath string) ([]string, error) {
+	cells, _, err := target.openCells(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer cells.Close()
+	identity, err := certs.LoadIdentity(target.tlsDirectory, slog.Default())
+	if err != nil {
+		return nil, err
+	}
+	paths, err := directory.QueryCells(cells, func(cell directory.Cell) ([]string, error) {
+		path := basePath
+		if len(cells.List()) > 1 {
+			path += "." + cell.ID.String()
+		}
+		if err := coordinator.SaveSnapshot(ctx, cell.Endpoints, identity, path); err != nil {
+			return nil, err
+		}
+		return []string{path}, nil
+	})
+	return slices.Concat(paths...), err
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -129,6 +191,7 @@ Every session from before the restore ends with an error.`,
 		},
 	}
 	addCoordinatorFlags(command.Flags(), &config)
+	flags.AddIdentity(command.Flags(), new(wire.CellID), new(string)) // The coordinator checks them at its start.
 	options.AddFlags(command.Flags())
 	return command
 }

@@ -41,12 +41,12 @@ this command does not stop the drain.`,
 }
 
 func drainMember(ctx context.Context, target *targetOptions, name string, output io.Writer) error {
-	directoryClient, adminClient, err := target.openClients()
+	cells, adminClient, err := target.openCells(ctx)
 	if err != nil {
 		return err
 	}
-	defer directoryClient.Close()
-	member, err := lookUpMember(ctx, directoryClient, name)
+	defer cells.Close()
+	member, err := lookUpMember(ctx, cells, name)
 	if err != nil {
 		return err
 	}
@@ -66,19 +66,26 @@ func drainMember(ctx context.Context, target *targetOptions, name string, output
 	return nil
 }
 
-func lookUpMember(ctx context.Context, directoryClient *directory.Client, name string) (*wire.Member, error) {
+func lookUpMember(ctx context.Context, cells *directory.CellSet, name string) (*wire.Member, error) {
 	ctx, cancel := context.WithTimeout(ctx, memberLookupTimeout)
 	defer cancel()
-	members, err := directoryClient.ListMembers(ctx)
-	if err != nil {
+	var members []*wire.Member
+	lists, err := directory.QueryCells(cells, func(cell directory.Cell) ([]*wire.Member, error) { return cell.Client.ListMembers(ctx) })
+	for _, member := range slices.Concat(lists...) {
+		// A gateway is registered in every cell.
+		if member.Name == name && !slices.ContainsFunc(members, func(other *wire.Member) bool { return other.ID == member.ID }) {
+			members = append(members, member)
+		}
+	}
+	if err != nil && len(members) == 0 {
 		return nil, fmt.Errorf("list the members in etcd: %w", err)
 	}
-	switch members = slices.DeleteFunc(members, func(member *wire.Member) bool { return member.Name != name }); len(members) {
+	switch len(members) {
 	case 0:
 		return nil, fmt.Errorf("no running node or gateway is named %q; 'tandem status' lists them", name)
 	case 1:
 		return members[0], nil
 	default:
-		return nil, fmt.Errorf("both a node and a gateway are named %q; send SIGTERM to one of them instead", name)
+		return nil, fmt.Errorf("several members are named %q; send SIGTERM to one of them instead", name)
 	}
 }

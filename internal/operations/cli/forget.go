@@ -29,26 +29,33 @@ tandem status and the dashboard. Running members are not affected.`,
 }
 
 func forgetMembers(ctx context.Context, target *targetOptions, name string, output io.Writer) error {
-	directoryClient, _, err := target.openClients()
+	cells, _, err := target.openCells(ctx)
 	if err != nil {
 		return err
 	}
-	defer directoryClient.Close()
-	roster, err := directoryClient.ReadRoster(ctx)
-	if err != nil {
-		return err
+	defer cells.Close()
+	lists, err := directory.QueryCells(cells, func(cell directory.Cell) ([]string, error) { return forgetInCell(ctx, cell.Client, name) })
+	removed := slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+	for _, description := range removed {
+		fmt.Fprintf(output, "Removed %s.\n", description)
 	}
-	entries := slices.DeleteFunc(roster.Departed, func(entry directory.RosterEntry) bool {
-		return name == "" || entry.Name != name && entry.Rack != name
-	})
-	if len(entries) == 0 {
+	if len(removed) == 0 && err == nil {
 		return fmt.Errorf("no gone or drained member has the name or rack %q; 'tandem status' lists them", name)
 	}
-	for _, entry := range entries {
-		if err := directoryClient.ForgetMember(ctx, entry); err != nil {
-			return fmt.Errorf("forget %s: %w", entry.Name, err)
+	return err
+}
+
+// forgetInCell returns the kind and name of each member that it has removed.
+func forgetInCell(ctx context.Context, client *directory.Client, name string) (removed []string, err error) {
+	roster, err := client.ReadRoster(ctx)
+	for _, entry := range roster.Departed {
+		if name == "" || entry.Name != name && entry.Rack != name {
+			continue
 		}
-		fmt.Fprintf(output, "Removed %s %s.\n", entry.Kind, entry.Name)
+		if err := client.ForgetMember(ctx, entry); err != nil {
+			return removed, fmt.Errorf("forget %s: %w", entry.Name, err)
+		}
+		removed = append(removed, fmt.Sprint(entry.Kind, " ", entry.Name))
 	}
-	return nil
+	return removed, err
 }

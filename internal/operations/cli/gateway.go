@@ -59,6 +59,7 @@ To restart it, run the same command again. A gateway with the same --name and
 	set.Var(&options.httpsKey, "https-key", "PEM private key of --https-cert")
 	set.Var(&options.allowedOrigins, "allow-origins", "comma-separated `origins` of web pages that may call the API, such as https://*.example.com")
 	options.AddFlags(set)
+	flags.AddSeedEndpoints(set, &options.SeedEndpoints)
 	return command
 }
 
@@ -85,7 +86,7 @@ func runGateway(ctx context.Context, options *gatewayOptions) error {
 
 	config := gateway.Config{
 		Self:           member.Self,
-		Directory:      member.Directory,
+		Cells:          member.Cells,
 		Listener:       member.Listener,
 		ServerTLS:      member.Identity.NewServerConfig(),
 		ClientTLS:      member.Identity.NewClientConfig(),
@@ -110,11 +111,8 @@ func runGateway(ctx context.Context, options *gatewayOptions) error {
 	member.Admin.HandleJSON("GET /v1/gateway", func() any {
 		return map[string]any{"member": member.Self, "stats": service.GetStats()}
 	})
-	overview.MountMember(member.Admin, service.GetHistory(), func() overview.Report {
-		stats := service.GetStats()
-		return overview.Report{ID: member.Self.ID, State: overview.GetState(service.IsReady(), stats.Draining), Load: overview.Load{Streams: stats.Streams}}
-	})
-	dashboard.Mount(member.Admin, member.Directory, admin.NewClient(member.Identity).WithKeepAlive())
+	overview.MountGateway(member.Admin, member.Self.ID, service)
+	dashboard.Mount(member.Admin, overview.NewCellSource(member.Cells), admin.NewClient(member.Identity).WithKeepAlive())
 	member.Logger.Info("listening for clients", "address", httpListener.Addr().String(), "https", config.HTTPS != nil)
 	go garbage.AdjustPercent(ctx, gateway.ComputeGCPercent)
 	go waitForSuccessor(ctx, listeners, member, service)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
+	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
 
 const commandTimeout = time.Minute
@@ -69,14 +70,7 @@ func runTandem(t *testing.T, expectedExitCode int, arguments ...string) string {
 	return string(output)
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(commandTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %v while waiting until %s", commandTimeout, description)
-		}
-	}
-}
+var waitUntil = polling.NewWaiter(commandTimeout)
 
 // launchCluster runs "tandem cluster" in directory until the end of the test.
 func launchCluster(t *testing.T, directory string, arguments ...string) (*cluster.Process, *cluster.Cluster) {

@@ -24,20 +24,26 @@ const llamaProgram, llamaFlagPrefix = "tandem-llama", "llama-"
 
 // engineSettings holds the flags that choose a node's engine.
 type engineSettings struct {
-	set       *pflag.FlagSet
-	command   string
-	fake      fake.Config
-	blockSize flags.Size
+	set         *pflag.FlagSet
+	command     string
+	fake        fake.Config
+	blockSize   flags.Size
+	stagingSize flags.Size
 }
 
 func addEngineFlags(set *pflag.FlagSet) *engineSettings {
-	s := &engineSettings{set: set, blockSize: fake.DefaultBlockSize}
+	s := &engineSettings{set: set, blockSize: fake.DefaultBlockSize, stagingSize: remote.DefaultStagingSize}
 	addLlamaFlags(set)
-	set.StringVar(&s.command, "engine-command", "", "shell `command` that starts an engine process, in place of the fake engine")
+	addEngineCommandFlag(set, &s.command)
+	set.Var(&s.stagingSize, "engine-staging-size", "shared memory through which blocks pass to and from an engine process")
 	set.Var(&s.blockSize, "block-size", "bytes in a block of the fake engine; a multiple of 16")
 	set.Float64Var(&s.fake.PrefillRate, "prefill-rate", fake.DefaultPrefillRate, "known tokens a second that a node's fake engine turns into blocks")
 	set.BoolVar(&s.fake.InstantPrompts, "instant-prompts", false, "exempt prompts and turn inputs, but not rebuilds, from --prefill-rate")
 	return s
+}
+
+func addEngineCommandFlag(set *pflag.FlagSet, command *string) {
+	set.StringVar(command, "engine-command", "", "shell `command` that starts an engine process, in place of the fake engine")
 }
 
 func addLlamaFlags(set *pflag.FlagSet) {
@@ -62,17 +68,17 @@ func (s *engineSettings) startEngine(ctx context.Context) (engine.Engine, error)
 	case hasModel && s.command != "":
 		return nil, errors.New("--model and --engine-command each choose the engine; pass only one")
 	case hasModel:
-		return startLlama(ctx, formatLlamaArguments(s.set))
+		return s.startLlama(ctx, formatLlamaArguments(s.set))
 	case s.command != "":
 		// exec makes the engine the node's own child, and env permits NAME=VALUE prefixes.
-		return remote.Start(ctx, remote.Config{Command: []string{"/bin/sh", "-c", "exec env " + s.command}})
+		return remote.Start(ctx, remote.Config{Command: []string{"/bin/sh", "-c", "exec env " + s.command}, StagingSize: int64(s.stagingSize)})
 	default:
 		s.fake.BlockSize = int(s.blockSize)
 		return fake.New(s.fake)
 	}
 }
 
-func startLlama(ctx context.Context, arguments []string) (engine.Engine, error) {
+func (s *engineSettings) startLlama(ctx context.Context, arguments []string) (engine.Engine, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -85,7 +91,8 @@ func startLlama(ctx context.Context, arguments []string) (engine.Engine, error) 
 		return nil, fmt.Errorf(`--model needs the program %s in %s or on PATH; "go build ./cmd/%[1]s" builds it`, llamaProgram, filepath.Dir(executable))
 	}
 	return remote.Start(ctx, remote.Config{
-		Command: append([]string{program}, arguments...),
+		Command:     append([]string{program}, arguments...),
+		StagingSize: int64(s.stagingSize),
 		// Huge pages shorten both a restore and the exit of a crashed process.
 		DefaultEnvironment: []string{"GLIBC_TUNABLES=glibc.malloc.hugetlb=1"},
 	})

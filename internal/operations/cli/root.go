@@ -27,6 +27,7 @@ TANDEM_MAX_STREAMS. A flag on the command line takes precedence.`,
 	flags.ConfigureRoot(root)
 	root.AddCommand(
 		newBenchCommand(),
+		newCellCommand(),
 		newCertsCommand(),
 		newCheckEngineCommand(),
 		newClusterCommand(),
@@ -36,7 +37,9 @@ TANDEM_MAX_STREAMS. A flag on the command line takes precedence.`,
 		newGatewayCommand(),
 		newKeygenCommand(),
 		newNodeCommand(),
+		newSessionsCommand(),
 		newStatusCommand(),
+		newUsageCommand(),
 		newVersionCommand(),
 	)
 	return root

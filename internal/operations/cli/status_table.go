@@ -24,10 +24,8 @@ const (
 func printStatus(output io.Writer, status any) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	switch status := status.(type) {
-	case *overview.Snapshot:
+	case clusterView:
 		printClusterStatus(table, status)
-		printEventsAndWarnings(table, status.Digest, status.Warnings)
-		fmt.Fprintln(table, "\nHealth:", status.Health)
 	case *overview.MemberDetail:
 		printMemberStatus(table, &status.Member)
 		printEventsAndWarnings(table, overview.DigestEvents(status.Events), status.Warnings)
@@ -37,44 +35,12 @@ func printStatus(output io.Writer, status any) error {
 	return table.Flush()
 }
 
-func printClusterStatus(table io.Writer, snapshot *overview.Snapshot) {
-	fmt.Fprintln(table, "NODE\tRACK\tSTATE\tSTREAMS\tHEADROOM\tOWNED\tBACKED\tREPAIRING\tMEMORY")
-	for _, node := range snapshot.Nodes {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", node.Name, cmp.Or(node.Rack, "-"), node.State, formatLoadCells(node.Load))
-	}
-	fmt.Fprintf(table, "total\t\t\t%s\n", formatLoadCells(&snapshot.Total))
-
-	fmt.Fprintln(table, "\nGATEWAY\tSTATE\tSTREAMS\tDASHBOARD")
-	for _, gateway := range snapshot.Gateways {
-		streams := "-"
-		if gateway.Load != nil {
-			streams = fmt.Sprint(gateway.Load.Streams)
-		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", gateway.Name, gateway.State, streams, gateway.AdminURL)
-	}
-
-	fmt.Fprintln(table, "\nCOORDINATOR\tSTATE\tADDRESS")
-	for _, coordinator := range snapshot.Coordinators {
-		fmt.Fprintf(table, "%s\t%s\t%s\n", coordinator.Name, coordinator.State, strings.TrimSpace(coordinator.Address+"  "+coordinator.Error))
-	}
-}
-
-func formatLoadCells(load *overview.Load) string {
-	if load == nil {
-		return "-\t-\t-\t-\t-\t-"
-	}
-	return fmt.Sprintf("%d/%d\t%d\t%d\t%d\t%d\t%s", load.Streams, load.MaxStreams, load.Headroom, load.Owned, load.Backed, load.Repairing, formatMemoryUse(load))
-}
-
-func formatMemoryUse(load *overview.Load) string {
-	return units.BytesSize(float64(load.HeldBytes)) + "/" + units.BytesSize(float64(load.MemoryBytes))
-}
-
 func printMemberStatus(table io.Writer, member *overview.Member) {
 	printField(table, "Name", member.Name)
 	printField(table, "Kind", member.Kind)
 	printField(table, "State", member.State)
 	printField(table, "Error", member.Error)
+	printField(table, "Cell", member.Cell)
 	printField(table, "Rack", member.Rack)
 	printField(table, "Address", member.Address)
 	printField(table, "Admin URL", member.AdminURL)
@@ -94,6 +60,7 @@ func printMemberStatus(table io.Writer, member *overview.Member) {
 		printField(table, "Repair backlog", units.BytesSize(float64(load.RepairBacklogBytes)))
 		printField(table, "Same rack", load.SameRack)
 		printField(table, "Memory", formatMemoryUse(load))
+		printField(table, "Log memory", units.BytesSize(float64(load.LogBytes)))
 		printField(table, "Reserved memory", units.BytesSize(float64(load.ReservedBytes)))
 		printField(table, "Exhausted", strings.Join(member.Exhausted, ", "))
 	}
@@ -102,7 +69,12 @@ func printMemberStatus(table io.Writer, member *overview.Member) {
 func printSessionStatus(table io.Writer, session *overview.Session) {
 	printField(table, "Session", session.ID)
 	printField(table, "Tenant", session.Tenant)
+	printField(table, "Cell", session.Cell)
 	printField(table, "State", session.State)
+	if request := session.Request; request != nil {
+		printField(table, "Request", request.ID+" at "+request.Time.Local().Format(eventTimeLayout))
+		printField(table, "Refusal", request.Refusal)
+	}
 	printField(table, "Failure", session.Failure)
 	if session.Epoch > 0 {
 		printField(table, "Epoch", session.Epoch)

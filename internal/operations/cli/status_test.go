@@ -30,7 +30,8 @@ func TestStatus(t *testing.T) {
 	requireContains(t, runStatus(0, "gateway-0", "--json"), `"kind": "gateway"`, `"streams": 1`)
 	requireContains(t, runStatus(0, "session", stream.SessionID(), "--tenant=acme"), "generating", "owner", "buddy")
 	requireContains(t, runStatus(0, stream.SessionID(), "--tenant=acme", "--json"), `"state": "generating"`)
-	requireContains(t, runStatus(1, stream.SessionID()), "not found", "--tenant")
+	requireContains(t, runStatus(0, stream.SessionID()), "acme", "generating")
+	requireContains(t, runStatus(1, stream.SessionID(), "--tenant=other"), "not found")
 
 	for _, baseURL := range []string{local.Gateways[0].AdminURL, startDashboardServer(t, directory)} {
 		for _, path := range []string{"/", "/static/main.js", "/v1/overview"} {
@@ -54,7 +55,7 @@ func TestStatus(t *testing.T) {
 func TestStatusRejectsInvalidArguments(t *testing.T) {
 	t.Parallel()
 	requireContains(t, runTandem(t, 1, "status"), "--dir or --etcd-endpoints")
-	requireContains(t, runTandem(t, 1, "status", "rack", "a"), "expected node, gateway or session")
+	requireContains(t, runTandem(t, 1, "status", "rack", "a"), "expected cell, node, gateway or session")
 	requireContains(t, runTandem(t, 1, "status", "node", ""), "is empty")
 	requireContains(t, runTandem(t, 1, "status", "--serve=127.0.0.1:0", "--json"), "neither arguments nor --json")
 	if err := serveDashboard(t.Context(), ":0", nil, nil, t.Output()); err == nil {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,24 +21,26 @@ import (
 type targetOptions struct {
 	clusterDirectory string
 	endpoints        flags.Endpoints
+	seedEndpoints    flags.Endpoints
 	tlsDirectory     string
 }
 
 func (o *targetOptions) addFlags(set *pflag.FlagSet) {
 	set.StringVar(&o.clusterDirectory, "dir", "", "`directory` of a local cluster (default: "+cluster.DefaultDirectory+", unless --etcd-endpoints is set)")
 	flags.AddEndpoints(set, &o.endpoints)
+	flags.AddSeedEndpoints(set, &o.seedEndpoints)
 	flags.AddTLSDirectory(set, &o.tlsDirectory)
 }
 
-// openClients returns clients of the cluster's directory, which the caller must
+// openCells returns clients of the cluster's directories, which the caller must
 // close, and of its members' admin endpoints.
-func (o *targetOptions) openClients() (*directory.Client, *admin.Client, error) {
+func (o *targetOptions) openCells(ctx context.Context) (*directory.CellSet, *admin.Client, error) {
 	if len(o.endpoints) == 0 {
 		local, err := cluster.Load(cmp.Or(o.clusterDirectory, cluster.DefaultDirectory))
 		if err != nil {
 			return nil, nil, fmt.Errorf("%w; select a cluster with --dir or --etcd-endpoints", err)
 		}
-		o.endpoints, o.tlsDirectory = local.EtcdEndpoints, local.TLSDirectory
+		o.endpoints, o.seedEndpoints, o.tlsDirectory = local.EtcdEndpoints, local.SeedEndpoints, local.TLSDirectory
 	} else if o.clusterDirectory != "" {
 		return nil, nil, errors.New("--dir and --etcd-endpoints select different clusters; set only one")
 	}
@@ -45,6 +48,10 @@ func (o *targetOptions) openClients() (*directory.Client, *admin.Client, error) 
 	if err != nil {
 		return nil, nil, err
 	}
-	directoryClient, err := daemon.OpenDirectory(identity, directory.Config{Endpoints: o.endpoints})
-	return directoryClient, admin.NewClient(identity), err
+	set, err := daemon.OpenCells(identity, directory.Config{Endpoints: o.endpoints}, o.seedEndpoints)
+	if err != nil {
+		return nil, nil, err
+	}
+	_ = set.Load(ctx) // If nothing answers, the set keeps the given cell, whose first use fails.
+	return set, admin.NewClient(identity), nil
 }

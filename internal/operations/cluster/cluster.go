@@ -88,6 +88,9 @@ func (c *Cluster) startMembers(ctx context.Context) error {
 	if err := c.startTier(ctx, c.Coordinators, c.checkReadiness); err != nil {
 		return err
 	}
+	if err := c.addCells(ctx); err != nil {
+		return err
+	}
 	if err := c.startTier(ctx, c.Nodes, c.checkReadiness); err != nil {
 		return err
 	}

@@ -16,11 +16,13 @@ const ManifestFile = "cluster.json"
 
 // Manifest is the content of ManifestFile.
 type Manifest struct {
-	Gateways      []*Member `json:"gateways"`
-	Nodes         []*Member `json:"nodes"`
-	Coordinators  []*Member `json:"coordinators"`
-	EtcdEndpoints []string  `json:"etcd_endpoints"`
-	TLSDirectory  string    `json:"tls_dir,omitempty"`
+	Gateways     []*Member `json:"gateways"`
+	Nodes        []*Member `json:"nodes"`
+	Coordinators []*Member `json:"coordinators"`
+	// EtcdEndpoints has the coordinators of cell 0, and SeedEndpoints those of the other cells.
+	EtcdEndpoints []string `json:"etcd_endpoints"`
+	SeedEndpoints []string `json:"seed_endpoints,omitempty"`
+	TLSDirectory  string   `json:"tls_dir,omitempty"`
 }
 
 // Member describes one process. Only its process IDs change after the cluster has started.
@@ -29,6 +31,8 @@ type Member struct {
 	// PID is written by Cluster.Restart, so it must not be read during that call.
 	PID  int    `json:"pid"`
 	Rack string `json:"rack,omitempty"`
+	// Cell is the name of a node's or coordinator's cell.
+	Cell string `json:"cell,omitempty"`
 	// EnginePID is a node's latest engine process. A started Cluster updates it at any
 	// time, so the users of that Cluster call FetchEngineStatus instead.
 	EnginePID int `json:"engine_pid,omitempty"`

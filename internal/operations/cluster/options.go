@@ -13,11 +13,13 @@ import (
 	"github.com/caldera-inference/tandem/internal/llama/tuning"
 	"github.com/caldera-inference/tandem/internal/member/certs"
 	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // Limits of one local cluster, which keep its ports within the reserved range.
 const (
 	maxNodeCount        = 4000
+	maxCellCount        = 100
 	maxGatewayCount     = 500
 	maxCoordinatorCount = 9
 )
@@ -30,6 +32,8 @@ type Options struct {
 	// Directory receives the manifest, logs, certificates and etcd data.
 	Directory string
 	NodeCount int
+	// CellCount defaults to 1. Each cell has CoordinatorCount coordinators, and consecutive nodes.
+	CellCount int
 	// RackCount defaults to NodeCount. Node i is in rack i mod RackCount.
 	RackCount int
 	// GatewayCount and CoordinatorCount default to 1.
@@ -58,6 +62,7 @@ type Options struct {
 
 func (o *Options) applyDefaults() (err error) {
 	o.RackCount = cmp.Or(o.RackCount, o.NodeCount)
+	o.CellCount = cmp.Or(o.CellCount, 1)
 	o.BuddyCount = cmp.Or(o.BuddyCount, 1)
 	o.GatewayCount = cmp.Or(o.GatewayCount, 1)
 	o.CoordinatorCount = cmp.Or(o.CoordinatorCount, 1)
@@ -84,7 +89,11 @@ func (o *Options) validate() error {
 	if o.Directory == "" {
 		return errors.New("dir must not be empty")
 	}
+	if minimum := o.CellCount * (1 + o.BuddyCount); o.CellCount > 1 && o.NodeCount < minimum {
+		return fmt.Errorf("nodes %d must be at least %d, so that each of %d cells has an owner and its buddies", o.NodeCount, minimum, o.CellCount)
+	}
 	return cmp.Or(
+		checkRange("cells", o.CellCount, 1, maxCellCount),
 		checkRange("nodes", o.NodeCount, 1, maxNodeCount),
 		checkRange("racks", o.RackCount, 1, maxNodeCount),
 		checkRange("gateways", o.GatewayCount, 1, maxGatewayCount),
@@ -112,15 +121,20 @@ func (c *Cluster) planMembers() error {
 	if err := c.planGateways(); err != nil {
 		return err
 	}
-	if err := c.planCoordinators(); err != nil {
-		return err
+	for id := range wire.CellID(c.options.CellCount) {
+		if err := c.planCoordinators(id); err != nil {
+			return err
+		}
 	}
 	c.planNodes()
 	if err := c.ports.Err(); err != nil {
 		return err
 	}
-	for _, member := range slices.Concat(c.Gateways, c.Nodes) {
+	for _, member := range c.Gateways {
 		member.SetFlag("etcd-endpoints", strings.Join(c.EtcdEndpoints, ","))
+		if len(c.SeedEndpoints) > 0 {
+			member.SetFlag("seed-endpoints", strings.Join(c.SeedEndpoints, ","))
+		}
 	}
 	if c.options.ConfigureMember != nil {
 		for _, member := range c.ListMembers() {
@@ -162,10 +176,12 @@ func (c *Cluster) planGateways() error {
 	return nil
 }
 
-func (c *Cluster) planCoordinators() error {
+func (c *Cluster) planCoordinators(id wire.CellID) error {
+	firstIndex := len(c.Coordinators)
 	var peers []string
 	for index := range c.options.CoordinatorCount {
-		member := c.newMember("coordinator", index)
+		member := c.newMember("coordinator", firstIndex+index)
+		c.assignCell(member, id)
 		member.PeerAddress = c.ports.ReserveAddress()
 		member.SetFlag("peer-listen", member.PeerAddress)
 		// An earlier cluster's data names only dead members and their old ports.
@@ -175,10 +191,14 @@ func (c *Cluster) planCoordinators() error {
 		}
 		member.SetFlag("data-dir", dataDirectory)
 		peers = append(peers, member.Name+"="+member.PeerAddress)
-		c.EtcdEndpoints = append(c.EtcdEndpoints, member.Address)
+		if id == 0 {
+			c.EtcdEndpoints = append(c.EtcdEndpoints, member.Address)
+		} else {
+			c.SeedEndpoints = append(c.SeedEndpoints, member.Address)
+		}
 		c.Coordinators = append(c.Coordinators, member)
 	}
-	for _, member := range c.Coordinators {
+	for _, member := range c.Coordinators[firstIndex:] {
 		member.SetFlag("initial-cluster", strings.Join(peers, ","))
 	}
 	return nil
@@ -187,6 +207,8 @@ func (c *Cluster) planCoordinators() error {
 func (c *Cluster) planNodes() {
 	for index := range c.options.NodeCount {
 		member := c.newMember("node", index)
+		c.assignCell(member, wire.CellID(index*c.options.CellCount/c.options.NodeCount))
+		member.SetFlag("etcd-endpoints", strings.Join(c.ListEndpoints(member.Cell), ","))
 		member.Rack = fmt.Sprintf("rack-%d", index%c.options.RackCount)
 		member.SetFlag("rack", member.Rack)
 		member.SetFlag("buddies", fmt.Sprint(c.options.BuddyCount))

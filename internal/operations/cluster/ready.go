@@ -78,12 +78,20 @@ func (c *Cluster) checkReadiness(ctx context.Context, member *Member) error {
 
 // checkPlacement returns nil once gateway can place sessions on all its nodes.
 func (c *Cluster) checkPlacement(ctx context.Context, gateway *Member) error {
-	var status struct{ Stats router.Stats }
+	var status struct {
+		Stats struct {
+			router.Stats
+			ReadyCells int
+		}
+	}
 	if err := adminClient.GetJSON(ctx, gateway.AdminURL+"/v1/gateway", &status); err != nil {
 		return err
 	}
 	if stats := status.Stats; stats.PreferredNodes == 0 || c.canPair() && stats.ReadyNodes < stats.PreferredNodes {
 		return fmt.Errorf("%d of %d nodes can accept sessions", stats.ReadyNodes, stats.PreferredNodes)
+	}
+	if c.options.CellCount > 1 && status.Stats.ReadyCells < c.options.CellCount {
+		return fmt.Errorf("%d of %d cells can accept sessions", status.Stats.ReadyCells, c.options.CellCount)
 	}
 	return nil
 }

@@ -29,10 +29,10 @@ type Mux interface {
 }
 
 // Mount adds the page at /, its assets, and its data at /v1/overview to mux.
-func Mount(mux Mux, directory overview.Directory, client overview.AdminClient) {
+func Mount(mux Mux, cells overview.CellSource, client overview.AdminClient) {
 	mux.Handle("GET /{$}", http.HandlerFunc(serveAsset))
 	mux.Handle("GET /static/{name}", http.HandlerFunc(serveAsset))
-	collector := overview.NewCollector(directory, client, concurrency)
+	collector := overview.NewCollector(cells, client, concurrency)
 	mux.Handle("GET /v1/overview", &snapshotCache{collector: collector})
 	mux.Handle("GET /v1/overview/session", newSessionHandler(collector))
 }
@@ -48,6 +48,8 @@ func newSessionHandler(collector *overview.Collector) http.HandlerFunc {
 		switch {
 		case errors.Is(err, overview.ErrNotFound):
 			http.Error(writer, err.Error(), http.StatusNotFound)
+		case errors.Is(err, overview.ErrAmbiguous):
+			http.Error(writer, err.Error(), http.StatusConflict)
 		case err != nil:
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		default:

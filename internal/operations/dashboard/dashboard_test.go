@@ -4,6 +4,7 @@ import (
 	"compress/gzip"
 	"errors"
 	"flag"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/member/history"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/operations/overview"
 	"github.com/caldera-inference/tandem/internal/operations/overview/overviewtest"
 )
@@ -24,7 +26,7 @@ var usesBrowser = flag.Bool("browser", false, "run the tests in browser/, which 
 
 func newHandler(cluster *overviewtest.Cluster) http.Handler {
 	mux := http.NewServeMux()
-	Mount(mux, cluster, cluster)
+	Mount(mux, cluster.ListCells, cluster)
 	return mux
 }
 
@@ -77,7 +79,9 @@ func TestCompressionAndRevalidation(t *testing.T) {
 }
 
 func TestReportsUnavailableDirectory(t *testing.T) {
-	response := getOverview(newHandler(&overviewtest.Cluster{DirectoryError: errors.New("rpc error")}), nil)
+	cluster := overviewtest.NewCluster(0, 0)
+	cluster.DirectoryError = errors.New("rpc error")
+	response := getOverview(newHandler(cluster), nil)
 	if !strings.Contains(response.Body.String(), `"health":"critical"`) || !strings.Contains(response.Body.String(), "no quorum") {
 		t.Errorf("response is %d %q, expected a critical verdict with the cause", response.Code, response.Body)
 	}
@@ -125,14 +129,31 @@ func newFaultyFleet() *overviewtest.Cluster {
 	return cluster
 }
 
+// newFleetOfCells returns 2,000 nodes in 16 cells, of which cell-5 is frozen, and 300 tenants.
+func newFleetOfCells() *overviewtest.Cluster {
+	cluster := overviewtest.NewCluster(2000, 50)
+	cluster.AddGateway()
+	report := cluster.GetReport(2000)
+	report.Tenants = map[string]tenant.Usage{}
+	for index := range int64(300) {
+		report.Tenants[fmt.Sprint("tenant-", index)] = tenant.Usage{Streams: 40000 / (index + 1), ContextBytes: 16e12 / (index + 1)}
+	}
+	report.Events = []history.Summary{{Time: time.Now(), Kind: history.Throttle, Cause: "quota_exceeded", Count: 40}}
+	report.TenantEvents = []history.Summary{{Time: time.Now(), Kind: history.Throttle, Tenant: "tenant-250", Count: 40}}
+	cluster.DivideIntoCells(16)[5].DirectoryError = errors.New("no quorum")
+	return cluster
+}
+
 func TestInBrowser(t *testing.T) {
 	if !*usesBrowser {
 		t.Skip("requires -browser")
 	}
 	server := httptest.NewServer(newHandler(newFaultyFleet()))
 	defer server.Close()
+	cellsServer := httptest.NewServer(newHandler(newFleetOfCells()))
+	defer cellsServer.Close()
 	command := exec.CommandContext(t.Context(), "node", "--test", "--test-concurrency=1", "browser/fleet.test.js", "browser/cluster.test.js")
-	command.Env, command.Stdout, command.Stderr = append(os.Environ(), "FLEET_URL="+server.URL), t.Output(), t.Output()
+	command.Env, command.Stdout, command.Stderr = append(os.Environ(), "FLEET_URL="+server.URL, "CELLS_URL="+cellsServer.URL), t.Output(), t.Output()
 	if err := command.Run(); err != nil {
 		t.Fatal(err)
 	}
@@ -140,8 +161,8 @@ func TestInBrowser(t *testing.T) {
 
 // BenchmarkSnapshot excludes the network, but includes the members' JSON encoding.
 func BenchmarkSnapshot(b *testing.B) {
-	cluster := overviewtest.NewCluster(2000, 50)
-	cache := snapshotCache{collector: overview.NewCollector(cluster, cluster, concurrency)}
+	cluster := newFleetOfCells()
+	cache := snapshotCache{collector: overview.NewCollector(cluster.ListCells, cluster, concurrency)}
 	for b.Loop() {
 		cache.latest = encodedSnapshot{}
 		cache.getSnapshot(b.Context())

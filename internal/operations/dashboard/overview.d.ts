@@ -5,6 +5,9 @@ interface Snapshot {
   health: "healthy" | "degraded" | "critical";
   total: Load;
   warnings: string[];
+  notes: string[];
+  cells: Cell[];
+  tenants: Tenant[];
   nodes: Member[];
   gateways: Member[];
   coordinators: Member[];
@@ -14,16 +17,34 @@ interface Snapshot {
   event_totals: Record<EventKind, { count: number; max_seconds: number }>;
 }
 
+interface Cell {
+  name: string;
+  state: "joining" | "active" | "leaving" | "draining";
+  has_quorum: boolean;
+  node_count: number;
+  ready_node_count: number;
+  total: Load;
+}
+
+interface Tenant {
+  name: string;
+  streams: number;
+  context_bytes: number;
+  errors: Partial<Record<EventKind, number>>;
+}
+
 interface Member {
   name: string;
   kind: "node" | "gateway" | "coordinator";
   state: "ready" | "not_ready" | "draining" | "engine_stuck" | "unreachable" | "gone" | "drained";
+  cell?: string;
   rack?: string;
   address?: string;
   admin_url?: string;
   fingerprint?: string;
   models?: string[];
   error?: string;
+  problems?: string[];
   exhausted?: string[];
   load?: Load;
 }
@@ -32,18 +53,22 @@ interface Load {
   streams: number;
   max_streams: number;
   headroom: number;
+  memory_bound?: boolean;
   owned: number;
   backed: number;
   standing: number;
   repairing: number;
+  deferred: number;
+  protected?: number;
   same_rack: number;
   repair_backlog_bytes: number;
   held_bytes: number;
+  log_bytes: number;
   reserved_bytes: number;
   memory_bytes: number;
 }
 
-type EventKind = "failure" | "refusal" | "failover" | "pause" | "rebuild" | "move" | "repair";
+type EventKind = "failure" | "interruption" | "stall" | "refusal" | "throttle" | "cache_loss" | "failover" | "pause" | "rebuild" | "move" | "repair";
 
 interface ClusterEvent {
   time: string;
@@ -56,6 +81,9 @@ interface ClusterEvent {
 
 interface Session {
   id: string;
+  tenant?: string;
+  cell?: string;
+  request?: { id: string; time: string; refusal?: string };
   state: string;
   failure?: string;
   protection?: string;

@@ -2,6 +2,7 @@
 package demo
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ var errEarlyEnd = fmt.Errorf("the model ended its answer within %d tokens, befor
 
 // Run starts a cluster, whose members run this program, in a temporary
 // directory, kills the owner of a stream and describes the outcome on output. It
-// returns nil only if the response is byte-identical to an uninterrupted one.
+// fails if an exact engine's response differs from an uninterrupted one.
 // nodeArguments are passed to each node.
 func Run(ctx context.Context, output io.Writer, nodeArguments []string) error {
 	directory, err := os.MkdirTemp("", "tandem-demo-")
@@ -63,6 +64,10 @@ func Run(ctx context.Context, output io.Writer, nodeArguments []string) error {
 	expected, err := streamUninterrupted(ctx, local, request)
 	if err != nil {
 		return fmt.Errorf("uninterrupted run: %w", err)
+	}
+	if !status.IsExact && !bytes.Equal(actual, expected) {
+		fmt.Fprintln(output, "The responses differ, because this engine is inexact: a restore changes its rounding.")
+		return nil
 	}
 	return compareBodies(output, actual, expected)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 
 	"github.com/caldera-inference/tandem/client"
 )
@@ -35,7 +36,11 @@ func (r *recorder) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response, err
 }
 
+// commentPattern matches the keep-alives of an event stream, which depend on timing.
+var commentPattern = regexp.MustCompile(`(?m)^:.*\n`)
+
 func compareBodies(output io.Writer, actual, expected []byte) error {
+	actual, expected = commentPattern.ReplaceAll(actual, nil), commentPattern.ReplaceAll(expected, nil)
 	fmt.Fprintf(output, "  with the kill:  %d bytes, SHA-256 %.8x\n", len(actual), sha256.Sum256(actual))
 	fmt.Fprintf(output, "  uninterrupted:  %d bytes, SHA-256 %.8x\n", len(expected), sha256.Sum256(expected))
 	if !bytes.Equal(actual, expected) {

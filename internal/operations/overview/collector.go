@@ -2,91 +2,104 @@ package overview
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// memberTimeout is the silence after which a member counts as unreachable.
-const memberTimeout = time.Second
-
 var (
 	// ErrNotFound reports that the requested member or session does not exist.
 	ErrNotFound = errors.New("not found")
-	// ErrNoQuorum reports that etcd does not serve linearizable reads.
+	// ErrNoQuorum reports that a cell's etcd does not serve linearizable reads.
 	ErrNoQuorum = errors.New("etcd is unavailable: a majority of the coordinators is down or unreachable")
 )
 
-// Directory is the part of directory.Client that a Collector uses.
-type Directory interface {
-	CheckQuorum(ctx context.Context) error
-	ProbeCoordinators(ctx context.Context) []directory.CoordinatorStatus
-	ReadRoster(ctx context.Context) (directory.Roster, error)
-	Call(request wire.DirectoryRequest, done func(wire.DirectoryResult))
-}
-
-// AdminClient is the part of admin.Client that a Collector uses.
-type AdminClient interface {
-	GetJSON(ctx context.Context, url string, target any) error
-}
-
-// Collector queries a cluster. While any coordinator answers, a result does not depend
-// on earlier calls, so all Collectors agree. It is safe for concurrent use.
+// Collector queries a cluster. While any coordinator of each cell answers, a result does not
+// depend on earlier calls, so all Collectors agree. It is safe for concurrent use.
 type Collector struct {
-	directory   Directory
+	listCells   CellSource
 	client      AdminClient
 	concurrency int
-	lastRoster  atomic.Pointer[directory.Roster]
+	rosters     rosterCache
 }
 
-// NewCollector returns a Collector whose calls query at most concurrency members at once.
-func NewCollector(source Directory, client AdminClient, concurrency int) *Collector {
-	c := &Collector{directory: source, client: client, concurrency: concurrency}
-	c.lastRoster.Store(&directory.Roster{})
-	return c
+// NewCollector returns a Collector whose calls query about concurrency members at once.
+func NewCollector(listCells CellSource, client AdminClient, concurrency int) *Collector {
+	return &Collector{listCells: listCells, client: client, concurrency: concurrency, rosters: rosterCache{rosters: map[wire.CellID]directory.Roster{}}}
 }
 
-// readRoster returns the best known roster, which is usable even with an error.
-func (c *Collector) readRoster(ctx context.Context) (*directory.Roster, error) {
-	quorumError := c.directory.CheckQuorum(ctx)
-	roster, err := c.directory.ReadRoster(ctx)
-	if err == nil {
-		c.lastRoster.Store(&roster)
-	}
-	if quorumError != nil || err != nil {
-		return c.lastRoster.Load(), ErrNoQuorum
-	}
-	return &roster, nil
+func (c *Collector) readTopology(ctx context.Context) *topology {
+	table, directories := c.listCells()
+	return c.rosters.readTopology(ctx, table, directories)
 }
 
 // CollectCluster queries every member. All failures are part of the result.
 func (c *Collector) CollectCluster(ctx context.Context) *Snapshot {
-	var coordinators []directory.CoordinatorStatus
-	var probe sync.WaitGroup
-	probe.Go(func() { coordinators = c.directory.ProbeCoordinators(ctx) })
-	roster, err := c.readRoster(ctx)
-	members := make([]Member, len(roster.Members))
-	events := make([][]history.Summary, len(roster.Members))
-	c.visitMembers(roster.Members, func(index int, member *wire.Member) {
-		members[index], events[index] = c.queryReport(ctx, member)
+	table, directories := c.listCells()
+	coordinators := make([][]Member, len(directories))
+	var probes sync.WaitGroup
+	for index, source := range directories {
+		probes.Go(func() {
+			for _, probe := range source.ProbeCoordinators(ctx) {
+				coordinators[index] = append(coordinators[index], describeCoordinator(probe, table.Entries[index].ID.String()))
+			}
+		})
+	}
+	cluster := c.rosters.readTopology(ctx, table, directories)
+	members := cluster.describeMembers()
+	reports := c.collectReports(ctx, members)
+	summaries := readStoredSummaries(ctx, cluster.cells, reports)
+	for _, report := range reports {
+		summaries.AddRecent(report.Summaries)
+	}
+	probes.Wait()
+	return newSnapshot(cluster.cells, append(members, slices.Concat(coordinators...)...), reports, summaries)
+}
+
+// collectReports completes the registered members, and returns the reports of those that responded.
+func (c *Collector) collectReports(ctx context.Context, members []Member) map[wire.MemberID]*Report {
+	results := make([]*Report, len(members))
+	runQueries(len(members), c.concurrency, func(index int) { results[index] = c.queryReport(ctx, &members[index]) })
+	reports := map[wire.MemberID]*Report{}
+	for _, report := range results {
+		if report != nil {
+			reports[report.ID] = report
+		}
+	}
+	return reports
+}
+
+// readStoredSummaries returns the events of the members that have no report, because they
+// have exited or do not respond.
+func readStoredSummaries(ctx context.Context, cells []*cellRoster, reports map[wire.MemberID]*Report) (total history.Summaries) {
+	values := make([]map[wire.MemberID][]byte, len(cells))
+	runQueries(len(cells), len(cells), func(index int) {
+		if cells[index].isReachable { // The verdict already names a directory that fails.
+			values[index], _ = cells[index].directory.ReadHistories(ctx, func(id wire.MemberID) bool { return reports[id] == nil })
+		}
 	})
-	for _, entry := range roster.Departed {
-		members = append(members, describeDeparted(entry))
+	latest := map[wire.MemberID]history.Summaries{} // A gateway has a copy in each cell.
+	for _, cellValues := range values {
+		for id, value := range cellValues {
+			var stored history.Summaries
+			if json.Unmarshal(value, &stored) != nil || len(stored.Events) == 0 {
+				continue
+			}
+			if known := latest[id].Events; known == nil || stored.Events[0].Time.After(known[0].Time) {
+				latest[id] = stored
+			}
+		}
 	}
-	probe.Wait()
-	for _, status := range coordinators {
-		members = append(members, describeCoordinator(status))
+	for _, stored := range latest {
+		total.AddRecent(stored)
 	}
-	return newSnapshot(members, roster.Incompatible, slices.Concat(events...), err == nil)
+	return total
 }
 
 // MemberDetail is a member with the events that it reported, newest first.
@@ -98,67 +111,52 @@ type MemberDetail struct {
 
 // CollectMember queries the node with the given name, or else the gateway.
 func (c *Collector) CollectMember(ctx context.Context, name string) (*MemberDetail, error) {
-	roster, err := c.readRoster(ctx)
-	if err != nil {
-		return nil, err
+	cluster := c.readTopology(ctx)
+	members := cluster.describeMembers()
+	index := slices.IndexFunc(members, func(member Member) bool { return member.Name == name && member.id != 0 })
+	if index < 0 {
+		index = slices.IndexFunc(members, func(member Member) bool { return member.Name == name })
 	}
-	var members []Member
-	for _, member := range roster.Members {
-		members = append(members, describeRegistered(member))
+	if index < 0 {
+		return nil, errors.Join(fmt.Errorf("node or gateway %.200q: %w", name, ErrNotFound), checkQuorums(cluster.cells...))
 	}
-	warnings := listFingerprintWarnings(members)
-	for _, registered := range slices.Backward(roster.Members) { // Nodes are listed last.
-		if registered.Name == name {
-			member, events := c.queryReport(ctx, registered)
-			return &MemberDetail{member, history.MergeSummaries(events, history.Resolution), warnings}, nil
-		}
+	detail := &MemberDetail{Member: members[index], Events: []history.Summary{}, Warnings: listFingerprintWarnings(members)}
+	if report := c.queryReport(ctx, &detail.Member); report != nil {
+		detail.Events = append(detail.Events, report.Events...)
+		detail.Warnings = append(detail.Warnings, report.Problems...)
 	}
-	for _, entry := range slices.Backward(roster.Departed) {
-		if entry.Name == name {
-			return &MemberDetail{describeDeparted(entry), []history.Summary{}, warnings}, nil
-		}
-	}
-	return nil, fmt.Errorf("node or gateway %q: %w", name, ErrNotFound)
+	return detail, nil
 }
 
-// visitMembers calls visit concurrently for all members and waits for the calls.
-func (c *Collector) visitMembers(members []*wire.Member, visit func(index int, member *wire.Member)) {
-	var group errgroup.Group
-	group.SetLimit(c.concurrency)
-	for index, member := range members {
-		group.Go(func() error {
-			visit(index, member)
-			return nil
-		})
+// checkQuorums returns an ErrNoQuorum that names the first of cells without one.
+func checkQuorums(cells ...*cellRoster) error {
+	for _, current := range cells {
+		if !current.hasQuorum {
+			return fmt.Errorf("%s: %w", current.ID, ErrNoQuorum)
+		}
 	}
-	_ = group.Wait() // No call fails.
+	return nil
 }
 
-func (c *Collector) queryReport(ctx context.Context, registered *wire.Member) (Member, []history.Summary) {
-	member := describeRegistered(registered)
+// queryReport completes member. It returns nil unless that is registered and responds.
+func (c *Collector) queryReport(ctx context.Context, member *Member) *Report {
+	if member.id == 0 {
+		return nil
+	}
 	var report Report
-	err := c.queryMember(ctx, registered, ReportPath, &report)
-	if err == nil && report.ID != registered.ID {
+	err := queryMember(ctx, c.client, member.AdminURL, ReportPath, &report)
+	if err == nil && report.ID != member.id {
 		// The member was restarted, or its address is loopback on another machine.
-		err = fmt.Errorf("another process listens on %s", registered.AdminURL)
+		err = fmt.Errorf("another process listens on %s", member.AdminURL)
 	}
 	if err != nil {
 		member.State = StateUnreachable
 		member.Error = err.Error()
-		return member, nil
+		return nil
 	}
 	member.State = report.State
 	member.Load = &report.Load
+	member.Problems = report.Problems
 	member.Exhausted = sumEvents(report.Events, history.Shortage, currentWindow).causes
-	return member, report.Events
-}
-
-func (c *Collector) queryMember(ctx context.Context, member *wire.Member, path string, target any) error {
-	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
-	defer cancel()
-	err := c.client.GetJSON(ctx, member.AdminURL+path, target)
-	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("no response from %s within %v", member.AdminURL, memberTimeout)
-	}
-	return err
+	return &report
 }

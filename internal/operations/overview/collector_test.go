@@ -30,7 +30,7 @@ func requireEqual[T any](t *testing.T, description string, actual, expected T) {
 func newCollector(nodeCount, rackCount int) (*overviewtest.Cluster, *overview.Collector) {
 	cluster := overviewtest.NewCluster(nodeCount, rackCount)
 	cluster.AddGateway()
-	return cluster, overview.NewCollector(cluster, cluster, concurrency)
+	return cluster, overview.NewCollector(cluster.ListCells, cluster, concurrency)
 }
 
 func collectSnapshot(t *testing.T, collector *overview.Collector) *overview.Snapshot {
@@ -47,7 +47,7 @@ func requireNodes(t *testing.T, snapshot *overview.Snapshot, expected ...string)
 	requireEqual(t, "nodes", actual, expected)
 }
 
-func TestSilentRackCostsTwoTimeouts(t *testing.T) {
+func TestSilentRackCostsOneTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, collector := newCollector(2000, 50)
 		for index := 2; index < 2000; index += 50 {
@@ -55,9 +55,12 @@ func TestSilentRackCostsTwoTimeouts(t *testing.T) {
 		}
 		startTime := time.Now()
 		snapshot := collectSnapshot(t, collector)
-		requireEqual(t, "duration", time.Since(startTime), 2*time.Second)
-		requireEqual(t, "concurrent queries", cluster.MaxPendingCount, concurrency)
-		requireEqual(t, "warnings", snapshot.Warnings, []string{"racks down: rack-2", "unreachable: node-2, node-52, node-102, node-152, node-202 and 35 more"})
+		requireEqual(t, "duration", time.Since(startTime), 1100*time.Millisecond)
+		requireEqual(t, "only silent members exceed the concurrency", cluster.MaxPendingCount <= 40+concurrency, true)
+		requireEqual(t, "warnings", snapshot.Warnings, []string{
+			"racks down: rack-2", "unreachable: node-2, node-52, node-102, node-152, node-202 and 35 more",
+			"over the measured limit of 250 nodes in a cell, so recovery may be slow: cell-0 (2000)",
+		})
 		requireEqual(t, "error in the third rack", snapshot.Nodes[80].Error, "no response from http://node-2.invalid within 1s")
 	})
 }
@@ -86,6 +89,9 @@ func TestVerdict(t *testing.T) {
 		{func(c cluster) {
 			c.Coordinators = []directory.CoordinatorStatus{{Name: "a", Alarms: []string{"alarm:NOSPACE"}}}
 		}, "degraded [not ready: a]"},
+		{func(c cluster) {
+			c.Coordinators = []directory.CoordinatorStatus{{Name: "a", VersionError: errors.New("etcd 3.5.9 is not supported")}}
+		}, "degraded [etcd 3.5.9 is not supported: a]"},
 		{addEvent(0, refusal), "critical [requests refused in the last minute: 4 (no_capacity)]"},
 		{addEvent(2*time.Minute, refusal), "healthy []"},
 		{addEvent(0, history.Summary{Kind: history.Shortage, Cause: "memory", Count: 1}), "degraded [refusing requests for lack of memory: node-0]"},
@@ -133,11 +139,11 @@ func TestDirectoryOutageKeepsPreviousMembership(t *testing.T) {
 	cluster.DirectoryError = errors.New("no quorum")
 	snapshot := collectSnapshot(t, collector)
 	requireNodes(t, snapshot, "rack-0/node-0 ready", "rack-1/node-1 ready")
-	expected := overview.Verdict{Health: overview.Critical, Warnings: []string{
+	expected := overview.Verdict{Health: overview.Critical, Notes: []string{}, Warnings: []string{
 		"the coordinators have no quorum, or it is unreachable: new sessions are refused and failovers wait",
 	}}
 	requireEqual(t, "verdict", snapshot.Verdict, expected)
-	requireEqual(t, "verdict without a previous membership", collectSnapshot(t, overview.NewCollector(cluster, cluster, 1)).Verdict, expected)
+	requireEqual(t, "verdict without a previous membership", collectSnapshot(t, overview.NewCollector(cluster.ListCells, cluster, 1)).Verdict, expected)
 }
 
 func TestMinorityFingerprintIsReported(t *testing.T) {
@@ -188,7 +194,7 @@ func TestCollectSession(t *testing.T) {
 		} {
 			actual, err := collector.CollectSession(t.Context(), "acme", expected.ID)
 			requireEqual(t, "error", err, nil)
-			expected.Events = []history.Event{}
+			expected.Cell, expected.Events = "cell-0", []history.Event{}
 			requireEqual(t, "session", actual, expected)
 		}
 		if _, err := collector.CollectSession(t.Context(), "", "live"); !errors.Is(err, overview.ErrNotFound) {
@@ -219,6 +225,8 @@ func TestCollectSessionAcceptsQuotedIDs(t *testing.T) {
 func TestPausesOfAnEndedSessionAreExplained(t *testing.T) {
 	cluster, collector := newCollector(1, 1)
 	getTime := func(seconds int64) time.Time { return time.Unix(seconds, 0) }
+	const search = overview.SearchPath + "?id=chatcmpl-A&id=A"
+	cluster.Responses["http://gateway-0.invalid"+search] = overview.SearchResult{Keys: []string{"/A"}}
 	const query = overview.EventsPath + "?key=%2FA"
 	cluster.Responses["http://node-0.invalid"+query] = []history.Event{
 		{Time: getTime(1), Kind: history.Move, Cause: "rebalance", Epoch: 2},

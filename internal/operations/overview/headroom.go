@@ -5,17 +5,68 @@ import (
 	"slices"
 )
 
-// estimateHeadroom returns the number of new streams that nodes would admit.
-func estimateHeadroom(nodes []Member) int {
-	pools := map[string][]Member{} // Nodes pair only within one fingerprint.
-	for _, node := range nodes {
-		if node.State == StateReady {
-			pools[node.Fingerprint] = append(pools[node.Fingerprint], node)
+// groupPools divides the ready nodes into the groups that can pair: those of one cell and fingerprint.
+func groupPools(nodes []Member) map[[2]string][]Member {
+	return groupMembers(groupMembers(nodes, isReady)[true], func(node Member) [2]string { return [2]string{node.Cell, node.Fingerprint} })
+}
+
+// applyMemoryLimits lowers the Headroom of the nodes whose memory runs out before their slots.
+func applyMemoryLimits(nodes []Member) {
+	for _, pool := range groupPools(nodes) {
+		counts, total := estimateMemoryHeadroom(pool)
+		if counts == nil || total >= estimatePoolHeadroom(pool) {
+			continue
+		}
+		for index, node := range pool {
+			node.Load.Headroom = min(node.Load.Headroom, counts[index])
+			node.Load.IsMemoryBound = true
 		}
 	}
-	headroom := 0
-	for _, pool := range pools {
-		headroom += estimatePoolHeadroom(pool)
+}
+
+// estimateMemoryHeadroom returns how many more streams fit each node's memory, and their total,
+// if they are as large as the present ones. counts is nil if the pool has no session.
+func estimateMemoryHeadroom(pool []Member) (counts []int, total int) {
+	var sum Load
+	for _, node := range pool {
+		if node.Load.MaxReservedBytes == 0 {
+			return nil, 0
+		}
+		sum.addLoad(node.Load)
+	}
+	replicaCount := int64(sum.Owned + sum.Cached + sum.Backed + sum.Standing)
+	if replicaCount == 0 {
+		return nil, 0
+	}
+	// Owner and buddies reserve a stream's blocks. The standby adds only its log.
+	memberCount := 1 + int64(max(pool[0].Load.BuddyCount, 1))
+	logBytes := max(sum.LogBytes/replicaCount*min(memberCount+1, int64(len(pool))), 1)
+	blockBytes := sum.HeldBytes / replicaCount * memberCount
+	if sum.Streams > 0 {
+		blockBytes = max(sum.ReservedBytes-sum.LogBytes, 0) / int64(sum.Streams)
+	}
+	var copyCount int64
+	for _, node := range pool {
+		freeBytes, freeLogBytes := node.Load.MaxReservedBytes-node.Load.ReservedBytes, node.Load.MaxLogBytes-node.Load.LogBytes
+		copyCount += max(0, min(freeBytes*memberCount/(blockBytes+logBytes), freeLogBytes*memberCount/logBytes))
+		count := int(copyCount/memberCount) - total // The remainder passes to the next node.
+		counts = append(counts, count)
+		total += count
+	}
+	return counts, total
+}
+
+// estimateHeadroom returns the number of new streams that nodes would admit. It must follow
+// applyMemoryLimits.
+func estimateHeadroom(nodes []Member) (headroom int) {
+	for _, pool := range groupPools(nodes) {
+		if !pool[0].Load.IsMemoryBound {
+			headroom += estimatePoolHeadroom(pool)
+			continue
+		}
+		for _, node := range pool { // The limits of memory already allow for a takeover.
+			headroom += max(node.Load.Headroom, 0)
+		}
 	}
 	return headroom
 }

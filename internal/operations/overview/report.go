@@ -1,23 +1,11 @@
 // Package overview collects the state of a cluster for operators, from the
-// directory and the members' admin endpoints. It only reads.
+// directory of each cell and the members' admin endpoints, which it also implements.
 package overview
 
 import (
-	"encoding/json"
-	"net/http"
-
 	"github.com/caldera-inference/tandem/internal/member/history"
-	"github.com/caldera-inference/tandem/internal/node"
-	"github.com/caldera-inference/tandem/internal/node/session"
-	"github.com/caldera-inference/tandem/internal/operations/admin"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-)
-
-// The admin endpoints that a Collector queries.
-const (
-	ReportPath  = "/v1/status"         // a member's Report
-	EventsPath  = "/v1/status/events"  // a member's events of the session ?key=
-	ReplicaPath = "/v1/status/replica" // a node's session.Summary of the session ?key=, or null
 )
 
 // State is the condition of a member.
@@ -34,8 +22,8 @@ const (
 	StateDrained     State = "drained"
 )
 
-// GetState returns the state of a running member.
-func GetState(isReady, isDraining bool) State {
+// getState returns the state of a running member.
+func getState(isReady, isDraining bool) State {
 	switch {
 	case isDraining:
 		return StateDraining
@@ -49,10 +37,14 @@ func GetState(isReady, isDraining bool) State {
 // Report is a member's description of itself. Its size does not depend on the
 // number of sessions.
 type Report struct {
-	ID     wire.MemberID     `json:"id,string"`
-	State  State             `json:"state"`
-	Load   Load              `json:"load"`
-	Events []history.Summary `json:"events,omitempty"`
+	ID    wire.MemberID `json:"id,string"`
+	State State         `json:"state"`
+	Load  Load          `json:"load"`
+	// Problems describes the faults that only the member itself can detect.
+	Problems []string `json:"problems,omitempty"`
+	// Tenants is a gateway's view of each tenant's usage in the whole cluster.
+	Tenants map[string]tenant.Usage `json:"tenants,omitempty"`
+	history.Summaries
 }
 
 // Load is the work of one node, or the total of several. A gateway sets only Streams.
@@ -60,81 +52,63 @@ type Load struct {
 	// Streams counts running turns on a node and open event streams on a gateway.
 	Streams    int `json:"streams"`
 	MaxStreams int `json:"max_streams"`
-	// Headroom is the number of new streams that would be admitted if memory suffices.
-	// A total is less than the sum of its nodes; see estimateHeadroom.
+	// Headroom is the number of new streams that would be admitted. In a Report it follows only
+	// from the slots. A total is less than the sum of its nodes; see estimateHeadroom.
 	Headroom int `json:"headroom"`
+	// IsMemoryBound reports that memory, and not the slots, limits Headroom.
+	IsMemoryBound bool `json:"memory_bound,omitempty"`
 	// BuddyCount is the node's number of buddies for each session. A total has none.
-	BuddyCount         int   `json:"buddies,omitempty"`
-	Owned              int   `json:"owned"`
-	Backed             int   `json:"backed"`
-	Standing           int   `json:"standing"`
-	Repairing          int   `json:"repairing"`
+	BuddyCount int `json:"buddies,omitempty"`
+	Owned      int `json:"owned"`
+	Cached     int `json:"cached"`
+	Backed     int `json:"backed"`
+	Standing   int `json:"standing"`
+	// Repairing counts the sessions without full protection. Of those, Deferred are idle
+	// and have two logs. Ownerless are counted by a follower, and so are not among Owned.
+	Repairing int `json:"repairing"`
+	Deferred  int `json:"deferred"`
+	Ownerless int `json:"ownerless,omitempty"`
+	// Protected counts the sessions with full protection. Only a total has it.
+	Protected          int   `json:"protected,omitempty"`
 	SameRack           int   `json:"same_rack"`
 	RepairBacklogBytes int64 `json:"repair_backlog_bytes"`
-	HeldBytes          int64 `json:"held_bytes"`
-	ReservedBytes      int64 `json:"reserved_bytes"`
-	MemoryBytes        int64 `json:"memory_bytes"`
+	// The blocks take HeldBytes of MemoryBytes, and the logs LogBytes.
+	HeldBytes     int64 `json:"held_bytes"`
+	LogBytes      int64 `json:"log_bytes"`
+	ReservedBytes int64 `json:"reserved_bytes"`
+	MemoryBytes   int64 `json:"memory_bytes"`
+	// A node refuses the new sessions that would exceed these. A total has neither.
+	MaxReservedBytes int64 `json:"max_reserved_bytes,omitempty"`
+	MaxLogBytes      int64 `json:"max_log_bytes,omitempty"`
 }
 
-func (l *Load) addLoad(other *Load) {
-	l.Streams += other.Streams
-	l.MaxStreams += other.MaxStreams
-	l.Owned += other.Owned
-	l.Backed += other.Backed
-	l.Standing += other.Standing
-	l.Repairing += other.Repairing
-	l.SameRack += other.SameRack
-	l.RepairBacklogBytes += other.RepairBacklogBytes
-	l.HeldBytes += other.HeldBytes
-	l.ReservedBytes += other.ReservedBytes
-	l.MemoryBytes += other.MemoryBytes
-}
-
-// MountMember serves the result of getReport and the events of recorder.
-func MountMember(server *admin.Server, recorder *history.Recorder, getReport func() Report) {
-	server.HandleJSON("GET "+ReportPath, func() any {
-		report := getReport()
-		report.Events = recorder.ListSummaries()
-		return report
-	})
-	handleSessionQuery(server, EventsPath, func(key string) any { return recorder.ListEvents(key) })
-}
-
-// MountNode serves all that a Collector queries of a node.
-func MountNode(server *admin.Server, service *node.Node) {
-	MountMember(server, service.GetHistory(), func() Report { return newNodeReport(service) })
-	handleSessionQuery(server, ReplicaPath, func(key string) any { return findReplica(service, key) })
-}
-
-func handleSessionQuery(server *admin.Server, path string, getValue func(key string) any) {
-	server.Handle("GET "+path, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(getValue(request.FormValue("key"))) // Fails only if the caller has gone.
-	}))
-}
-
-func findReplica(service *node.Node, key string) *session.Summary {
-	summary, exists := service.GetSession(key)
-	if !exists {
-		return nil
+// sumLoads returns the total of the nodes that responded.
+func sumLoads(nodes []Member) Load {
+	total := Load{Headroom: estimateHeadroom(nodes)}
+	for _, node := range nodes {
+		if node.Load != nil {
+			total.addLoad(node.Load)
+		}
 	}
-	return &summary
+	return total
 }
 
-func newNodeReport(service *node.Node) Report {
-	config, stats := service.GetConfig(), service.GetStats()
-	report := Report{
-		ID:    config.Self.ID,
-		State: GetState(service.IsReady(), stats.Draining),
-		Load: Load{
-			Streams: stats.Generating, MaxStreams: config.MaxStreams, Headroom: stats.Headroom, BuddyCount: config.BuddyCount,
-			Owned: stats.Owned, Backed: stats.Backed, Standing: stats.Standing, Repairing: stats.Repairing, SameRack: stats.SameRack,
-			RepairBacklogBytes: stats.RepairBacklogBytes,
-			HeldBytes:          stats.HeldBytes, ReservedBytes: stats.ReservedBytes, MemoryBytes: config.MemoryBytes,
-		},
-	}
-	if stats.EngineStuck {
-		report.State = StateEngineStuck
-	}
-	return report
+func (l *Load) addLoad(node *Load) {
+	l.Streams += node.Streams
+	l.MaxStreams += node.MaxStreams
+	l.IsMemoryBound = l.IsMemoryBound || node.IsMemoryBound
+	l.Owned += node.Owned
+	l.Cached += node.Cached
+	l.Backed += node.Backed
+	l.Standing += node.Standing
+	l.Repairing += node.Repairing
+	l.Deferred += node.Deferred
+	l.Ownerless += node.Ownerless
+	l.Protected += max(node.Owned+node.Cached+node.Ownerless-node.Repairing, 0)
+	l.SameRack += node.SameRack
+	l.RepairBacklogBytes += node.RepairBacklogBytes
+	l.HeldBytes += node.HeldBytes
+	l.LogBytes += node.LogBytes
+	l.ReservedBytes += node.ReservedBytes
+	l.MemoryBytes += node.MemoryBytes
 }

@@ -4,11 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/url"
-	"regexp"
 	"slices"
-	"strings"
 	"sync"
-	"unicode"
 
 	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/member/history"
@@ -17,16 +14,17 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// objectIDPattern matches the IDs of the model APIs, which contain a session ID.
-var objectIDPattern = regexp.MustCompile(`^(?:resp|msg|chatcmpl|cmpl|fc|rs)[_-](.+?)(?:_\d+)*$`)
-
 // Session is a session's directory record, the state of each recorded replica, and
 // its history.
 type Session struct {
 	ID     string `json:"id"`
 	Tenant string `json:"tenant,omitempty"`
+	Cell   string `json:"cell,omitempty"`
+	// Request is set if the session was found by a request's ID.
+	Request *history.Request `json:"request,omitempty"`
 	// State is "generating", "idle", "failed", "unknown" without a reply from the
-	// owner, or "ended" if only its events or its cached context are left.
+	// owner, "ended" if only its events or its cached context are left, or "refused" if
+	// Request created no session.
 	State   string    `json:"state"`
 	Failure wire.Code `json:"failure,omitempty"`
 	Epoch   uint64    `json:"epoch"`
@@ -52,56 +50,65 @@ type Replica struct {
 	ContextTokens int    `json:"context_tokens"`
 }
 
-// listSessionIDs returns the sessions that quotedID may name. The literal reading is
-// first, because a client may choose a session ID such as msg_1.
-func listSessionIDs(quotedID string) []string {
-	id := strings.TrimFunc(quotedID, func(character rune) bool {
-		return character != '_' && character != '-' && !unicode.In(character, unicode.Letter, unicode.Digit)
-	})
-	if match := objectIDPattern.FindStringSubmatch(id); match != nil {
-		return []string{id, match[1]}
+// CollectSession queries a session's record, its replicas and its events. quotedID is the ID of
+// a session, response, message, completion or request. tenantName is needed only if several
+// tenants use that ID.
+func (c *Collector) CollectSession(ctx context.Context, tenantName, quotedID string) (*Session, error) {
+	search, err := newLookup(tenantName, quotedID)
+	if err != nil {
+		return nil, err
 	}
-	return []string{id}
+	cluster := c.readTopology(ctx)
+	found, err := c.resolveLookup(ctx, search, cluster)
+	if err != nil {
+		return nil, err
+	}
+	status := &Session{State: "ended", Replicas: []Replica{}, Events: []history.Event{}}
+	status.Tenant, status.ID = tenant.SplitKey(found.key)
+	if request := search.listLatestRequests()[status.Tenant]; request != nil && request.Key == found.key {
+		status.Request = request
+	}
+	members, _ := cluster.listGateways()
+	var replicas sync.WaitGroup
+	switch {
+	case found.record.Exists():
+		status.Cell = found.cell.ID.String()
+		members = append(members, found.cell.listMembers(wire.KindNode)...)
+		replicas.Go(func() { c.collectReplicas(ctx, &found.cell.Roster, found.key, &found.record, status) })
+	case status.Request != nil && status.Request.Refusal != "":
+		status.State = "refused"
+		return status, nil
+	case found.err != nil:
+		status.State = "unknown"
+	default:
+		members = append(members, cluster.listNodes()...)
+	}
+	status.Events = c.collectSessionEvents(ctx, members, found.key)
+	replicas.Wait()
+	return status, nil
 }
 
-// CollectSession queries a session's record, its replicas, and every member for its
-// events. quotedID is a session ID or the ID of a response, message or completion.
-// tenantName is empty in a cluster without API keys.
-func (c *Collector) CollectSession(ctx context.Context, tenantName, quotedID string) (*Session, error) {
-	// Without a quorum, which is when streams stay paused, outdated records have to do.
-	roster, quorumError := c.readRoster(ctx)
-	action := wire.DirectoryRead
-	if quorumError != nil {
-		action = wire.DirectoryReadStale
+// getRecordState returns the Session.State that applies without a reply from the owner.
+func getRecordState(record *wire.Record) string {
+	if record.Failure != wire.CodeOK {
+		return "failed"
 	}
-	tenantName = strings.TrimSpace(tenantName)
-	for _, id := range listSessionIDs(quotedID) {
-		key := tenant.Tenant{Name: tenantName}.MakeKey(id)
-		results := make(chan wire.DirectoryResult, 1)
-		c.directory.Call(wire.DirectoryRequest{Action: action, Key: key}, func(result wire.DirectoryResult) { results <- result })
-		result := <-results
-		if result.Err != nil {
-			return nil, ErrNoQuorum
-		}
-		status := &Session{ID: id, Tenant: tenantName, State: "ended", Replicas: []Replica{}, Events: c.collectSessionEvents(ctx, roster.Members, key)}
-		if result.Record.Exists() {
-			c.collectReplicas(ctx, roster, key, &result.Record, status)
-		}
-		if result.Record.Exists() || len(status.Events) > 0 {
-			return status, nil
-		}
+	return "unknown"
+}
+
+func getSummaryState(summary *session.Summary) string {
+	switch {
+	case summary.Generating:
+		return "generating"
+	case summary.IsCache:
+		return "ended"
+	default:
+		return "idle"
 	}
-	if quorumError != nil {
-		return nil, quorumError
-	}
-	return nil, fmt.Errorf("session %.200q: %w; it belongs to another tenant, never existed, or has ended without a recorded pause", quotedID, ErrNotFound)
 }
 
 func (c *Collector) collectReplicas(ctx context.Context, roster *directory.Roster, key string, record *wire.Record, status *Session) {
-	status.State = "unknown"
-	if record.Failure != wire.CodeOK {
-		status.State = "failed"
-	}
+	status.State = getRecordState(record)
 	status.Failure = record.Failure
 	status.Epoch = record.Epoch
 	memberIDs := record.ListMembers()
@@ -139,7 +146,7 @@ func (c *Collector) queryReplica(ctx context.Context, roster *directory.Roster, 
 	member := roster.Members[index]
 	replica.Node, replica.Rack = member.Name, member.Rack
 	var summary *session.Summary
-	if err := c.queryMember(ctx, member, ReplicaPath+"?key="+url.QueryEscape(key), &summary); err != nil {
+	if err := queryMember(ctx, c.client, member.AdminURL, ReplicaPath+"?key="+url.QueryEscape(key), &summary); err != nil {
 		return nil, fmt.Errorf("unreachable: %w", err)
 	}
 	if summary == nil {
@@ -150,12 +157,7 @@ func (c *Collector) queryReplica(ctx context.Context, roster *directory.Roster, 
 }
 
 func (s *Session) applyOwnerSummary(summary *session.Summary) {
-	s.State = "idle"
-	if summary.Generating {
-		s.State = "generating"
-	} else if summary.IsCache {
-		s.State = "ended"
-	}
+	s.State = getSummaryState(summary)
 	s.Protection = "full"
 	if summary.Repairing {
 		s.Protection = "repairing"

@@ -10,12 +10,12 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// collectSessionEvents asks all members, because the directory names neither a
+// collectSessionEvents asks all of members, because the directory names neither a
 // session's former nodes nor its gateways.
 func (c *Collector) collectSessionEvents(ctx context.Context, members []*wire.Member, key string) []history.Event {
 	lists := make([][]history.Event, len(members))
-	c.visitMembers(members, func(index int, member *wire.Member) {
-		_ = c.queryMember(ctx, member, EventsPath+"?key="+url.QueryEscape(key), &lists[index]) // See Session.Events.
+	runQueries(len(members), c.concurrency, func(index int) {
+		_ = queryMember(ctx, c.client, members[index].AdminURL, EventsPath+"?key="+url.QueryEscape(key), &lists[index]) // See Session.Events.
 	})
 	events := append([]history.Event{}, slices.Concat(lists...)...)
 	slices.SortStableFunc(events, func(a, b history.Event) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.Epoch, b.Epoch)) })

@@ -8,14 +8,12 @@ import (
 	"strings"
 
 	"github.com/caldera-inference/tandem/internal/member/history"
+	"github.com/caldera-inference/tandem/internal/protocol/cell"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-const (
-	// maxWarningNameCount limits the members that one warning names.
-	maxWarningNameCount = 5
-	// maxPauseSeconds is the longest pause that the guarantees allow.
-	maxPauseSeconds = 3
-)
+// maxWarningNameCount limits the members that one warning names.
+const maxWarningNameCount = 5
 
 // Health is the overall condition of a cluster.
 type Health string
@@ -31,57 +29,85 @@ const (
 type Verdict struct {
 	Health   Health   `json:"health"`
 	Warnings []string `json:"warnings"`
+	// Notes describes what an operator should know, but is no fault of the cluster.
+	Notes []string `json:"notes"`
 }
 
 func assessCluster(snapshot *Snapshot) Verdict {
-	critical := listCriticalWarnings(snapshot)
-	warnings := slices.Concat(critical, listDegradedWarnings(snapshot), listMemberWarnings(snapshot), listFingerprintWarnings(snapshot.Nodes))
-	switch {
-	case len(critical) > 0:
-		return Verdict{Critical, warnings}
-	case len(warnings) > 0:
-		return Verdict{Degraded, warnings}
-	default:
-		return Verdict{Healthy, []string{}}
+	critical := append(listOutageWarnings(snapshot), listClientWarnings(snapshot)...)
+	degraded := slices.Concat(listDegradedWarnings(snapshot), listMemberWarnings(snapshot), listFingerprintWarnings(snapshot.Nodes), listSizeWarnings(snapshot.Cells))
+	verdict := Verdict{Health: Healthy, Warnings: append([]string{}, slices.Concat(critical, degraded)...), Notes: listNotes(snapshot)}
+	if len(critical) > 0 {
+		verdict.Health = Critical
+	} else if len(degraded) > 0 {
+		verdict.Health = Degraded
 	}
+	return verdict
 }
 
-func listCriticalWarnings(snapshot *Snapshot) (warnings []string) {
-	isReady := func(member Member) bool { return member.State == StateReady }
+// listOutageWarnings describes the parts of the cluster that cannot serve.
+func listOutageWarnings(snapshot *Snapshot) (warnings []string) {
+	var withoutQuorum, withoutNodes []string
+	for _, current := range snapshot.Cells {
+		if !current.HasQuorum {
+			withoutQuorum = append(withoutQuorum, current.Name)
+		} else if current.ReadyNodeCount == 0 && current.NodeCount > 0 && current.State == cell.Active {
+			withoutNodes = append(withoutNodes, current.Name)
+		}
+	}
+	if len(withoutQuorum) == len(snapshot.Cells) {
+		return []string{"the coordinators have no quorum, or it is unreachable: new sessions are refused and failovers wait"}
+	}
+	warnings = appendWarning(warnings, "the coordinators have no quorum, or it is unreachable, so failovers wait in", withoutQuorum)
 	switch {
-	case !snapshot.HasQuorum:
-		warnings = append(warnings, "the coordinators have no quorum, or it is unreachable: new sessions are refused and failovers wait")
 	case !slices.ContainsFunc(snapshot.Nodes, isReady):
-		warnings = append(warnings, "no node is ready")
+		return append(warnings, "no node is ready")
 	case !slices.ContainsFunc(snapshot.Gateways, isReady):
 		warnings = append(warnings, "no gateway is ready")
 	}
-	if failures := snapshot.EventTotals[history.Failure]; failures.Count > 0 {
-		warnings = append(warnings, formatTotal("sessions failed in the last 10 minutes", failures))
+	return appendWarning(warnings, "no node is ready in", withoutNodes)
+}
+
+// listClientWarnings describes the recent faults that reached clients.
+func listClientWarnings(snapshot *Snapshot) (warnings []string) {
+	totals := snapshot.EventTotals
+	warnings = appendTotal(warnings, "sessions failed in the last 10 minutes", totals[history.Failure])
+	warnings = appendTotal(warnings, "streams interrupted in the last 10 minutes", totals[history.Interruption])
+	warnings = appendTotal(warnings, "requests refused in the last minute", sumEvents(snapshot.Events, history.Refusal, currentWindow))
+	if count := totals[history.Stall].Count; count > 0 {
+		warnings = append(warnings, fmt.Sprintf("streams stalled for over %.0f s in the last 10 minutes: %d", wire.MaxPause.Seconds(), count))
 	}
-	if refusals := sumEvents(snapshot.Events, history.Refusal, currentWindow); refusals.Count > 0 {
-		warnings = append(warnings, formatTotal("requests refused in the last minute", refusals))
-	}
-	if seconds := snapshot.EventTotals[history.Pause].MaxSeconds; seconds > maxPauseSeconds {
+	if seconds := totals[history.Pause].MaxSeconds; seconds > wire.MaxPause.Seconds() {
 		warnings = append(warnings, fmt.Sprintf("a stream paused for %.1f s in the last 10 minutes", seconds))
 	}
 	return warnings
 }
 
 func listDegradedWarnings(snapshot *Snapshot) (warnings []string) {
-	if len(snapshot.DownRacks) > 0 {
-		warnings = append(warnings, "racks down: "+formatNames(snapshot.DownRacks))
+	total := &snapshot.Total
+	warnings = appendWarning(warnings, "racks down", snapshot.DownRacks)
+	warnings = appendWarning(warnings, "ignored for an incompatible protocol version", snapshot.Incompatible)
+	if count := total.Repairing - total.Deferred; count > 0 {
+		warnings = append(warnings, fmt.Sprintf("sessions without full protection: %d", count))
 	}
-	if len(snapshot.Incompatible) > 0 {
-		warnings = append(warnings, "ignored for an incompatible protocol version: "+formatNames(snapshot.Incompatible))
-	}
-	if snapshot.Total.Repairing > 0 {
-		warnings = append(warnings, fmt.Sprintf("sessions without full protection: %d", snapshot.Total.Repairing))
-	}
-	if snapshot.Total.Headroom == 0 && snapshot.Total.Streams > 0 {
+	if total.Headroom == 0 && total.Streams > 0 {
 		warnings = append(warnings, "no headroom for new streams")
 	}
 	return warnings
+}
+
+func listNotes(snapshot *Snapshot) []string {
+	notes := []string{}
+	if count := snapshot.Total.Deferred; count > 0 {
+		notes = append(notes, fmt.Sprintf("idle sessions that have two logs, and get a further copy in the background: %d", count))
+	}
+	var throttled []string
+	for _, current := range snapshot.Tenants {
+		if count := current.Errors[history.Throttle]; count > 0 {
+			throttled = append(throttled, fmt.Sprintf("%s (%d)", current.Name, count))
+		}
+	}
+	return appendWarning(notes, "requests refused at a tenant's limit in the last 10 minutes", throttled)
 }
 
 // listMemberWarnings returns one warning for each problem, with the members that have it.
@@ -93,7 +119,7 @@ func listMemberWarnings(snapshot *Snapshot) (warnings []string) {
 		}
 	}
 	for _, problem := range slices.Sorted(maps.Keys(names)) {
-		warnings = append(warnings, problem+": "+formatNames(names[problem]))
+		warnings = appendWarning(warnings, problem, names[problem])
 	}
 	return warnings
 }
@@ -106,6 +132,7 @@ var stateProblems = map[State]string{
 }
 
 func listMemberProblems(member Member) (problems []string) {
+	problems = slices.Clone(member.Problems)
 	if problem, exists := stateProblems[member.State]; exists {
 		problems = append(problems, problem)
 	}
@@ -125,16 +152,12 @@ func listMemberProblems(member Member) (problems []string) {
 }
 
 // listFingerprintWarnings returns a warning for each engine fingerprint other than
-// the most common one among the nodes with the same models.
+// the most common one among the nodes with the same cell and models.
 func listFingerprintWarnings(members []Member) []string {
-	groups := map[string][]Member{}
-	for _, member := range members {
-		models := strings.Join(member.Models, "\n")
-		groups[models] = append(groups[models], member)
-	}
+	groups := groupMembers(members, func(member Member) string { return member.Cell + "\n" + strings.Join(member.Models, "\n") })
 	warnings := []string{}
-	for _, models := range slices.Sorted(maps.Keys(groups)) {
-		warnings = append(warnings, listMinorityFingerprints(groups[models])...)
+	for _, key := range slices.Sorted(maps.Keys(groups)) {
+		warnings = append(warnings, listMinorityFingerprints(groups[key])...)
 	}
 	return warnings
 }
@@ -159,8 +182,20 @@ func listMinorityFingerprints(members []Member) []string {
 	return warnings
 }
 
-func formatTotal(description string, total EventTotal) string {
-	return fmt.Sprintf("%s: %d (%s)", description, total.Count, strings.Join(total.causes, ", "))
+// appendTotal appends nothing if total has no event.
+func appendTotal(warnings []string, description string, total EventTotal) []string {
+	if total.Count == 0 {
+		return warnings
+	}
+	return append(warnings, fmt.Sprintf("%s: %d (%s)", description, total.Count, strings.Join(total.causes, ", ")))
+}
+
+// appendWarning appends nothing if names is empty.
+func appendWarning(warnings []string, description string, names []string) []string {
+	if len(names) == 0 {
+		return warnings
+	}
+	return append(warnings, description+": "+formatNames(names))
 }
 
 func formatNames(names []string) string {

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
-	"github.com/caldera-inference/tandem/internal/protocol/prefetch"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -40,10 +39,18 @@ type Reply struct {
 	// Index is that of an Append which is sent after the reply was made. Its commit also
 	// proves that the node was still the owner then (rule 14).
 	Index uint64
+	// OnRemove, if not nil, is called when the reply is sent or dropped.
+	OnRemove func()
 }
 
-// Outlet is the output of one session's owner in one epoch.
-type Outlet struct {
+func (r *Reply) notifyRemoval() {
+	if r.OnRemove != nil {
+		r.OnRemove()
+	}
+}
+
+// Publisher is the output of one session's owner in one epoch.
+type Publisher struct {
 	key    string
 	record wire.Record
 	log    *sessionlog.Log
@@ -60,9 +67,9 @@ type Outlet struct {
 	usedAt clock.Monotonic
 }
 
-// NewOutlet fences the gateways that the previous epoch had attached.
-func NewOutlet(now clock.Monotonic, key string, record wire.Record, log *sessionlog.Log, gateways []wire.MemberID, sender wire.Sender) Outlet {
-	o := Outlet{
+// NewPublisher fences the gateways that the previous epoch had attached.
+func NewPublisher(now clock.Monotonic, key string, record wire.Record, log *sessionlog.Log, gateways []wire.MemberID, sender wire.Sender) Publisher {
+	o := Publisher{
 		key: key, record: record, log: log, sender: sender, usedAt: now,
 		attached: slices.Clone(gateways), unfenced: slices.Clone(gateways), fenceUntil: now.Add(wire.FenceTimeout),
 	}
@@ -73,21 +80,23 @@ func NewOutlet(now clock.Monotonic, key string, record wire.Record, log *session
 }
 
 // ListAttached returns the gateways that the next checkpoint must name.
-func (o *Outlet) ListAttached() []wire.MemberID { return o.attached }
+func (o *Publisher) ListAttached() []wire.MemberID { return o.attached }
 
 // HasCalls reports whether a reader or a reply is waiting.
-func (o *Outlet) HasCalls() bool { return len(o.readers)+len(o.replies) > 0 }
+func (o *Publisher) HasCalls() bool { return len(o.readers)+len(o.replies) > 0 }
 
-// GetUnreadSince returns the time since which the session has had no reader, or clock.Never.
-func (o *Outlet) GetUnreadSince() clock.Monotonic {
-	if len(o.readers) > 0 || slices.ContainsFunc(o.replies, func(reply Reply) bool { return reply.StartsReader }) {
-		return clock.Never
-	}
-	return o.usedAt
+// HasReader reports whether a call of gateway receives events.
+func (o *Publisher) HasReader(gateway wire.MemberID) bool {
+	return slices.ContainsFunc(o.readers, func(r reader) bool { return r.Gateway == gateway })
+}
+
+// AwaitsReader reports whether a call of gateway will receive events once its reply is released.
+func (o *Publisher) AwaitsReader(gateway wire.MemberID) bool {
+	return slices.ContainsFunc(o.replies, func(reply Reply) bool { return reply.StartsReader && reply.Gateway == gateway })
 }
 
 // QueueReply keeps reply until ReleaseReplies reaches its index.
-func (o *Outlet) QueueReply(reply Reply) {
+func (o *Publisher) QueueReply(reply Reply) {
 	reply.Message.Record = o.record
 	o.replies = append(o.replies, reply)
 	if reply.StartsReader && !slices.Contains(o.attached, reply.Gateway) {
@@ -96,17 +105,19 @@ func (o *Outlet) QueueReply(reply Reply) {
 }
 
 // ReleaseReplies sends the replies up to committedIndex, after passing each to complete.
-func (o *Outlet) ReleaseReplies(committedIndex uint64, complete func(*wire.Reply)) {
+func (o *Publisher) ReleaseReplies(committedIndex uint64, complete func(*wire.Reply)) {
 	for len(o.replies) > 0 && o.replies[0].Index <= committedIndex { // rule 14
 		reply := &o.replies[0]
 		o.replies = o.replies[1:]
 		complete(&reply.Message)
 		o.sender.Send(reply.Gateway, &reply.Message)
+		reply.notifyRemoval()
 		if reply.StartsReader {
 			call := Call{reply.Gateway, reply.Message.CallID}
 			o.readers = slices.DeleteFunc(o.readers, func(other reader) bool { return other.Call == call })
 			o.readers = append(o.readers, reader{Call: call, cursor: reply.After})
 		}
+		*reply = Reply{} // later replies keep the array alive
 	}
 	if len(o.replies) == 0 {
 		o.replies = nil
@@ -114,7 +125,7 @@ func (o *Outlet) ReleaseReplies(committedIndex uint64, complete func(*wire.Reply
 }
 
 // HasUnsentEvents reports whether ReleaseEvents would send anything.
-func (o *Outlet) HasUnsentEvents(committedEvents uint64) bool {
+func (o *Publisher) HasUnsentEvents(committedEvents uint64) bool {
 	if len(o.unfenced) > 0 {
 		return false
 	}
@@ -123,7 +134,7 @@ func (o *Outlet) HasUnsentEvents(committedEvents uint64) bool {
 
 // ReleaseEvents sends the readers the events up to committedEvents. HasUnsentEvents must
 // be true, and the owner must have its lease. scratch is overwritten.
-func (o *Outlet) ReleaseEvents(now clock.Monotonic, committedEvents uint64, scratch *wire.Events) {
+func (o *Publisher) ReleaseEvents(now clock.Monotonic, committedEvents uint64, scratch *wire.Events) {
 	if committedEvents > o.log.CountEvents() {
 		panic(fmt.Sprintf("committedEvents %d exceeds the log's %d events", committedEvents, o.log.CountEvents()))
 	}
@@ -148,13 +159,13 @@ func (o *Outlet) ReleaseEvents(now clock.Monotonic, committedEvents uint64, scra
 	}
 }
 
-func (o *Outlet) removeReader(now clock.Monotonic, index int) {
+func (o *Publisher) removeReader(now clock.Monotonic, index int) {
 	o.readers = slices.Delete(o.readers, index, index+1)
 	o.usedAt = now
 }
 
 // HandleFlow applies flow and reports whether its call is a reader.
-func (o *Outlet) HandleFlow(now clock.Monotonic, from wire.MemberID, flow *wire.Flow) bool {
+func (o *Publisher) HandleFlow(now clock.Monotonic, from wire.MemberID, flow *wire.Flow) bool {
 	index := slices.IndexFunc(o.readers, func(r reader) bool { return r.Call == Call{from, flow.CallID} })
 	if index < 0 {
 		return false
@@ -173,23 +184,23 @@ func (o *Outlet) HandleFlow(now clock.Monotonic, from wire.MemberID, flow *wire.
 }
 
 // RepeatFence sends the Fence to gateway, unless it is fenced.
-func (o *Outlet) RepeatFence(gateway wire.MemberID) {
+func (o *Publisher) RepeatFence(gateway wire.MemberID) {
 	if slices.Contains(o.unfenced, gateway) {
 		o.sender.Send(gateway, &wire.Fence{Key: o.key, Record: o.record})
 	}
 }
 
 // MarkFenced notes that gateway has acknowledged the epoch, or has ended.
-func (o *Outlet) MarkFenced(gateway wire.MemberID) {
+func (o *Publisher) MarkFenced(gateway wire.MemberID) {
 	o.unfenced = slices.DeleteFunc(o.unfenced, func(id wire.MemberID) bool { return id == gateway })
 }
 
 // IsFencing reports whether a gateway may still accept an earlier epoch's events.
-func (o *Outlet) IsFencing() bool { return len(o.unfenced) > 0 }
+func (o *Publisher) IsFencing() bool { return len(o.unfenced) > 0 }
 
 // ExpireGateways ends the wait for fences once the leases have run out, and detaches the
 // gateways that can have no event in transit. It reports whether it detached any.
-func (o *Outlet) ExpireGateways(now clock.Monotonic) bool {
+func (o *Publisher) ExpireGateways(now clock.Monotonic) bool {
 	if now >= o.fenceUntil {
 		o.unfenced = nil
 	}
@@ -204,7 +215,7 @@ func (o *Outlet) ExpireGateways(now clock.Monotonic) bool {
 }
 
 // RedirectReaders asks gateway to repeat the calls that receive events.
-func (o *Outlet) RedirectReaders(now clock.Monotonic, gateway wire.MemberID) {
+func (o *Publisher) RedirectReaders(now clock.Monotonic, gateway wire.MemberID) {
 	for index, r := range slices.Backward(o.readers) {
 		if r.Gateway == gateway {
 			o.sender.Send(gateway, &wire.Reply{CallID: r.ID, Code: wire.CodeRetry, Record: o.record})
@@ -214,21 +225,16 @@ func (o *Outlet) RedirectReaders(now clock.Monotonic, gateway wire.MemberID) {
 }
 
 // RedirectCalls asks every gateway to repeat its calls at the owner in record.
-func (o *Outlet) RedirectCalls(now clock.Monotonic, record wire.Record) {
+func (o *Publisher) RedirectCalls(now clock.Monotonic, record wire.Record) {
 	for _, r := range o.readers {
 		o.sender.Send(r.Gateway, &wire.Reply{CallID: r.ID, Code: wire.CodeRetry, Record: record})
 		o.usedAt = now
 	}
 	for _, reply := range o.replies {
 		o.sender.Send(reply.Gateway, &wire.Reply{CallID: reply.Message.CallID, PermitNumber: reply.Message.PermitNumber, Code: wire.CodeRetry, Record: record})
+		reply.notifyRemoval()
 		o.usedAt = now
 	}
 	o.readers = nil
 	o.replies = nil
-}
-
-// Prefetch loads what ReleaseEvents and the next checkpoint use; see package prefetch.
-func (o *Outlet) Prefetch() {
-	prefetch.LoadLast(o.readers)
-	prefetch.LoadLast(o.attached)
 }

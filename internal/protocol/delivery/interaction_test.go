@@ -1,9 +1,9 @@
 package delivery
 
 import (
+	"slices"
 	"testing"
 
-	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/transcript"
@@ -11,11 +11,11 @@ import (
 
 var flowActions = map[string]wire.FlowAction{"pause": wire.FlowPause, "resume": wire.FlowResume, "close": wire.FlowClose, "decline": wire.FlowDecline}
 
-// owner is the Outlet of node 1 in epoch 2. The script acts as the gateways 8 and 9.
+// owner is the Publisher of node 1 in epoch 2. The script acts as the gateways 8 and 9.
 type owner struct {
 	*transcript.Script
-	log    sessionlog.Log
-	outlet Outlet
+	log       sessionlog.Log
+	publisher Publisher
 }
 
 func TestInteractions(t *testing.T) {
@@ -30,32 +30,32 @@ func (o *owner) RunCommand(command transcript.Command) {
 	getNumber := func(key string) uint64 { return transcript.GetArgument(command, key, uint64(0)) }
 	switch command.Name {
 	case "start":
-		o.outlet = NewOutlet(now, "t/s", wire.Record{UID: transcript.UID, Epoch: 2}, &o.log, command.ListMembers("attached"), o.NewSender(1))
+		o.publisher = NewPublisher(now, "t/s", wire.Record{UID: transcript.UID, Epoch: 2}, &o.log, command.ListMembers("attached"), o.NewSender(1))
 	case "append":
 		for _, entry := range command.ListEntries() {
 			o.log.AppendEntry(entry)
 		}
 	case "queue-reply":
 		message := wire.Reply{CallID: getNumber("call"), PermitNumber: getNumber("permit")}
-		o.outlet.QueueReply(Reply{Gateway: gateway, Message: message, StartsReader: command.HasFlag("after"), After: getNumber("after"), Index: getNumber("index")})
+		o.publisher.QueueReply(Reply{Gateway: gateway, Message: message, StartsReader: command.HasFlag("after"), After: getNumber("after"), Index: getNumber("index")})
 	case "commit":
-		o.outlet.ReleaseReplies(getNumber("index"), func(reply *wire.Reply) { reply.Key = "t/s" })
-		if o.outlet.HasUnsentEvents(getNumber("events")) {
-			o.outlet.ReleaseEvents(now, getNumber("events"), new(wire.Events))
+		o.publisher.ReleaseReplies(getNumber("index"), func(reply *wire.Reply) { reply.Key = "t/s" })
+		if o.publisher.HasUnsentEvents(getNumber("events")) {
+			o.publisher.ReleaseEvents(now, getNumber("events"), new(wire.Events))
 		}
 	case "pause", "resume", "close", "decline":
-		isReader := o.outlet.HandleFlow(now, gateway, &wire.Flow{CallID: getNumber("call"), Action: flowActions[command.Name], After: getNumber("after")})
+		isReader := o.publisher.HandleFlow(now, gateway, &wire.Flow{CallID: getNumber("call"), Action: flowActions[command.Name], After: getNumber("after")})
 		if !isReader {
 			o.Printf("1: the call is not a reader")
 		}
 	case "repeat-fence":
-		o.outlet.RepeatFence(gateway)
+		o.publisher.RepeatFence(gateway)
 	case "expire-gateways":
-		o.Printf("1: hasDetached=%t", o.outlet.ExpireGateways(now))
+		o.Printf("1: hasDetached=%t", o.publisher.ExpireGateways(now))
 	case "redirect-readers":
-		o.outlet.RedirectReaders(now, gateway)
+		o.publisher.RedirectReaders(now, gateway)
 	case "redirect-calls":
-		o.outlet.RedirectCalls(now, wire.Record{UID: transcript.UID, Epoch: 3})
+		o.publisher.RedirectCalls(now, wire.Record{UID: transcript.UID, Epoch: 3})
 	case "status":
 		o.printStatus()
 	default:
@@ -64,11 +64,11 @@ func (o *owner) RunCommand(command transcript.Command) {
 }
 
 func (o *owner) printStatus() {
-	readers := "has a reader"
-	if since := o.outlet.GetUnreadSince(); since != clock.Never {
-		readers = "unread for " + o.Now.Monotonic.Sub(since).String()
+	readers := "has no reader"
+	if attached := o.publisher.ListAttached(); slices.ContainsFunc(attached, o.publisher.HasReader) || slices.ContainsFunc(attached, o.publisher.AwaitsReader) {
+		readers = "has a reader"
 	}
-	o.Printf("1: attached=%v IsFencing=%t HasCalls=%t, %s", o.outlet.ListAttached(), o.outlet.IsFencing(), o.outlet.HasCalls(), readers)
+	o.Printf("1: attached=%v IsFencing=%t HasCalls=%t, %s", o.publisher.ListAttached(), o.publisher.IsFencing(), o.publisher.HasCalls(), readers)
 }
 
 func (o *owner) HandleMessage(from, to wire.MemberID, message wire.Message) {
@@ -76,6 +76,6 @@ func (o *owner) HandleMessage(from, to wire.MemberID, message wire.Message) {
 	case *wire.Fence:
 		o.NewSender(to).Send(from, &wire.FenceAck{UID: message.Record.UID, Epoch: message.Record.Epoch})
 	case *wire.FenceAck:
-		o.outlet.MarkFenced(from)
+		o.publisher.MarkFenced(from)
 	}
 }

@@ -14,7 +14,7 @@ const (
 	TickInterval = 25 * time.Millisecond
 	// maxClockStep is the most that the running clock advances at once.
 	maxClockStep = 2 * TickInterval
-	// historyDuration is how long a delay or a false suspicion affects all peers.
+	// historyDuration is how long a delay affects the timeouts.
 	historyDuration = 10 * time.Second
 )
 
@@ -23,10 +23,7 @@ const (
 type Detector struct {
 	now clock.Time
 
-	// falseSuspicionCount counts each peer at most once in historyDuration.
-	falseSuspicionCount int
-	falseSuspicionAt    clock.Running
-	jitter              jitterHistory
+	delays delayHistory
 	// stallDuration is the part of the current sample in which this member did not run.
 	stallDuration time.Duration
 }
@@ -39,7 +36,7 @@ func (d *Detector) SetTime(now clock.Monotonic) {
 	}
 	d.now = clock.Time{Monotonic: now, Running: d.now.Running.Add(min(elapsed, maxClockStep))}
 	if elapsed > maxClockStep {
-		d.jitter.recordDelay(now, elapsed-TickInterval, nil)
+		d.delays.recordDelay(now, elapsed-TickInterval, nil)
 		d.stallDuration += elapsed
 	}
 }
@@ -55,16 +52,4 @@ func (d *Detector) EndSample() (stallPercent int) {
 	stallPercent = int(100 * min(d.stallDuration, SampleInterval) / SampleInterval)
 	d.stallDuration = 0
 	return stallPercent
-}
-
-func (d *Detector) recordFalseSuspicion() {
-	d.falseSuspicionCount = d.countFalseSuspicions() + 1
-	d.falseSuspicionAt = d.now.Running
-}
-
-func (d *Detector) countFalseSuspicions() int {
-	if d.getAge(d.falseSuspicionAt) > historyDuration {
-		return 0
-	}
-	return d.falseSuspicionCount
 }

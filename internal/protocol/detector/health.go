@@ -28,14 +28,14 @@ const (
 // Health decides whether this member is the cause of its slow paths. The zero value
 // is a healthy member. See journal/slow-nodes.md.
 type Health struct {
-	slowPathCount    int
-	symptomCount     int
-	isInDoubt        bool
-	meanStallPercent float64
-	assessmentCount  int
-	isAtFault        bool
-	faultUntil       clock.Running
-	faultDuration    time.Duration
+	slowPathCount     int
+	impairedPathCount int
+	isLocallyDegraded bool
+	meanStallPercent  float64
+	assessmentCount   int
+	isAtFault         bool
+	faultUntil        clock.Running
+	faultDuration     time.Duration
 }
 
 // RecordStall takes the result of Detector.EndSample, and reports whether this member hardly runs.
@@ -44,12 +44,12 @@ func (h *Health) RecordStall(stallPercent int) (isStarved bool) {
 	return h.meanStallPercent >= starvedPercent
 }
 
-// Assess takes the paths to all live peers, after their samples.
+// Assess takes the paths to all live nodes, after their samples.
 func (h *Health) Assess(now clock.Running, paths []*Path) {
 	minPathCount := max(minFaultyPaths, len(paths)/faultyPathRatio)
 	h.slowPathCount = countPaths(paths, (*Path).IsSlow)
-	h.symptomCount = countPaths(paths, (*Path).hasSymptoms)
-	h.isInDoubt = h.symptomCount >= minPathCount
+	h.impairedPathCount = countPaths(paths, (*Path).hasLossOrDelay)
+	h.isLocallyDegraded = h.impairedPathCount >= minPathCount
 	if countPaths(paths, h.isCauseOf) >= max(minPathCount, h.slowPathCount/2) {
 		h.assessmentCount++
 	} else {
@@ -70,9 +70,10 @@ func countPaths(paths []*Path, matches func(*Path) bool) (count int) {
 	return count
 }
 
-// isCauseOf attributes a slow path to this end if it has twice as many slow paths as the other
-// has paths with symptoms. Symptoms come first, so that is neither end while all paths become slow
-// together. Nor is it this end if the other is short of CPU, and so would be no better owner.
+// isCauseOf attributes a slow path to this end if it has twice as many slow paths as the other end
+// has paths with loss or delay. A path shows loss or delay before it counts as slow, so no end is
+// blamed when all paths become slow together. This end is not blamed either if the other is
+// short of CPU, and so would be no better owner.
 func (h *Health) isCauseOf(path *Path) bool {
 	return path.IsSlow() && !path.report.IsContended && path.report.SlowPathCount > 0 && path.report.SlowPathCount <= h.slowPathCount/2
 }
@@ -89,8 +90,8 @@ func (h *Health) extendFault(now clock.Running) {
 // IsAtFault reports whether this member is slow or lossy towards many peers.
 func (h *Health) IsAtFault() bool { return h.isAtFault }
 
-// IsInDoubt reports whether so many paths have symptoms that this member may be their cause.
-func (h *Health) IsInDoubt() bool { return h.isInDoubt || h.isAtFault }
+// IsLocallyDegraded reports whether so many paths have loss or delay that this member may be the cause.
+func (h *Health) IsLocallyDegraded() bool { return h.isLocallyDegraded || h.isAtFault }
 
 // IsPeerSlow reports whether the peer at the end of path is worth avoiding.
 func (h *Health) IsPeerSlow(path *Path) bool {
@@ -107,5 +108,5 @@ func (h *Health) TakeReport(path *Path) *wire.PathReport {
 	if path.reportedCount%reportInterval != 1 {
 		return nil
 	}
-	return &wire.PathReport{IsSlow: path.isSlow, SlowPathCount: h.symptomCount, IsAtFault: h.isAtFault, IsContended: h.meanStallPercent >= contendedPercent}
+	return &wire.PathReport{IsSlow: path.isSlow, SlowPathCount: max(h.impairedPathCount, 1), IsAtFault: h.isAtFault, IsContended: h.meanStallPercent >= contendedPercent}
 }

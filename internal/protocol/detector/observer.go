@@ -6,13 +6,8 @@ import "time"
 // connection for 200 ms. A second observer has another connection. If it gets no answer
 // either, the peer itself is silent, and a shorter timeout suffices.
 
-const (
-	// jitterFactor times the recent jitter must pass without an answer, so that a busy
-	// machine's stalls cause no failover.
-	jitterFactor = 3
-	// probeExpiry is the gap between probes after which an observer starts anew.
-	probeExpiry = 3 * TickInterval
-)
+// probeExpiry is the gap between probes after which an observer starts anew.
+const probeExpiry = 3 * TickInterval
 
 func (p *Policy) getConfirmedTimeout() time.Duration { return p.Timeout * 3 / 5 }
 
@@ -26,12 +21,8 @@ func (p *Peer) isConfirmableIn(delay time.Duration) bool {
 	if !p.IsReachable() || p.firstPingAt == 0 || p.policy.PingInterval > 2*TickInterval {
 		return false
 	}
-	if p.falseSuspicionCount > 0 || d.countFalseSuspicions() > 1 {
-		return false
-	}
 	silence := min(p.GetSilence(), d.getAge(p.policyAt))
-	minPingAge := max(jitterFactor*p.getJitter(), p.GetContentionDelay())
-	return silence+delay >= p.policy.getConfirmedTimeout() && p.getPingAge()+delay >= minPingAge
+	return silence+delay >= p.policy.getConfirmedTimeout() && p.getPingAge()+delay >= p.GetAdaptiveTimeout()
 }
 
 // needsProbe starts the second observer early enough for any phase of the ticks, but only

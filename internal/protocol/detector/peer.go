@@ -9,21 +9,11 @@ import (
 const (
 	// maxPingInterval spaces the pings to a peer that does not answer.
 	maxPingInterval = 200 * time.Millisecond
-	// maxInputLag extends the timeout of a peer that is still sending. Its echo is
-	// late because one side has a backlog of input, which a failover would add to.
-	// See journal/false-suspicion.md.
-	maxInputLag = 400 * time.Millisecond
 	// maxRoundTrip plus the ping interval of a stream's peer is below its lease. A connection
-	// with a longer backlog renews no lease, so it holds its streams as a dead one does.
+	// with a longer backlog renews no lease, so it holds its streams as a dead one does. A peer
+	// that is still sending gets that much longer, because its echo may wait in a backlog of
+	// input, which a failover would add to. See journal/false-suspicion.md.
 	maxRoundTrip = 400 * time.Millisecond
-	// A silence shorter than maxTimeoutFactor timeouts is a false suspicion.
-	// Each one after the first within backoffDuration adds one timeout.
-	maxTimeoutFactor = 4
-	backoffDuration  = 30 * time.Second
-	maxBackoff       = 800 * time.Millisecond
-	// False suspicions of many peers point at this member or its network. Every
-	// sharedBackoffCount add one timeout for all peers.
-	sharedBackoffCount = 3
 	// quarantineDuration is how long a peer is avoided after a suspicion.
 	quarantineDuration = time.Second
 )
@@ -60,13 +50,10 @@ type Peer struct {
 	firstPingAt, lastPingAt clock.Running
 	// isConfirmed reports that a second observer has had no answer since firstPingAt either.
 	isConfirmed bool
-	jitter      jitterHistory
+	delays      delayHistory
 
-	suspectedAt, recoveredAt clock.Running
-	isRefused                bool
-	falseSuspicionCount      int
-	// expiredTimeout is policy.Timeout as of suspectedAt. A failover relaxes policy.
-	expiredTimeout time.Duration
+	suspectedAt, recoveredAt, previousRecoveryAt clock.Running
+	isRefused                                    bool
 
 	// firstProbeAt is 0 unless a ping on behalf of another member is unanswered.
 	firstProbeAt, lastProbeAt clock.Running
@@ -90,11 +77,13 @@ func (p *Peer) IsReachable() bool { return p.hasAnswered && !p.IsSuspected() }
 // IsQuarantined reports whether the peer was suspected too recently to be given
 // new work while there is an alternative.
 func (p *Peer) IsQuarantined() bool {
-	return p.recoveredAt != 0 && p.detector.getAge(p.recoveredAt) < quarantineDuration*time.Duration(1+2*p.falseSuspicionCount)
+	return p.recoveredAt != 0 && (p.detector.getAge(p.recoveredAt) < quarantineDuration || p.IsFlapping())
 }
 
-// IsFlapping reports whether the peer has had more than one recent false suspicion.
-func (p *Peer) IsFlapping() bool { return p.falseSuspicionCount > 1 }
+// IsFlapping reports whether the peer has recovered from two suspicions within historyDuration.
+func (p *Peer) IsFlapping() bool {
+	return p.previousRecoveryAt != 0 && p.detector.getAge(p.previousRecoveryAt) < historyDuration
+}
 
 // GetSilence returns the time since the peer's last progress.
 func (p *Peer) GetSilence() time.Duration { return p.detector.getAge(p.progressAt) }
@@ -122,12 +111,7 @@ func (p *Peer) RecordEcho(age time.Duration) {
 		p.recordRoundTrip(p.getPingAge())
 	}
 	if p.IsSuspected() {
-		if p.GetSilence() < maxTimeoutFactor*p.expiredTimeout {
-			p.falseSuspicionCount = min(p.falseSuspicionCount+1, maxTimeoutFactor)
-			if p.falseSuspicionCount == 1 || now.Sub(p.recoveredAt) > historyDuration {
-				p.detector.recordFalseSuspicion()
-			}
-		}
+		p.previousRecoveryAt = p.recoveredAt
 		p.recoveredAt = now
 		p.suspectedAt = 0
 		p.isRefused = false
@@ -148,7 +132,6 @@ func (p *Peer) startSuspicion() (isNew bool) {
 		return false
 	}
 	p.suspectedAt = p.detector.now.Running
-	p.expiredTimeout = p.policy.Timeout
 	return true
 }
 
@@ -158,9 +141,6 @@ func (p *Peer) Tick(policy Policy) Actions {
 	if policy != p.policy {
 		p.policy = policy
 		p.policyAt = now
-	}
-	if now.Sub(p.recoveredAt) > backoffDuration {
-		p.falseSuspicionCount = 0
 	}
 	var actions Actions
 	// The first ping leaves at the tick that is nearest to PingInterval.
@@ -185,11 +165,10 @@ func (p *Peer) Tick(policy Policy) Actions {
 
 // hasTimedOut reports whether this member's own observations justify a suspicion.
 func (p *Peer) hasTimedOut() bool {
-	backoffCount := max(p.falseSuspicionCount-1, min(p.detector.countFalseSuspicions()/sharedBackoffCount, maxTimeoutFactor))
-	timeout := p.policy.Timeout + min(p.policy.Timeout*time.Duration(backoffCount), maxBackoff)
+	timeout := p.policy.Timeout
 	// The second condition gives a peer time to answer after the policy became stricter.
-	if p.GetSilence() < timeout || p.getPingAge() < max(timeout*3/5, p.GetContentionDelay()) {
+	if p.GetSilence() < timeout || p.getPingAge() < max(timeout*3/5, p.GetAdaptiveTimeout()) {
 		return false
 	}
-	return p.GetSilence() >= timeout+maxInputLag || !p.isSending(timeout)
+	return p.GetSilence() >= timeout+maxRoundTrip || !p.isSending(timeout)
 }

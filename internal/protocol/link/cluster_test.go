@@ -50,7 +50,7 @@ type testMember struct {
 	relayBudget                int
 }
 
-// newTestCluster returns nodes with the IDs 1 to len(racks).
+// newTestCluster returns members with the IDs 1 to len(racks). Those in the rack "gateway" are gateways.
 func newTestCluster(racks []string) *testCluster {
 	c := &testCluster{
 		now:      clock.Monotonic(time.Hour),
@@ -59,7 +59,11 @@ func newTestCluster(racks []string) *testCluster {
 	}
 	var membership []*wire.Member
 	for index, rack := range racks {
-		membership = append(membership, &wire.Member{ID: wire.MemberID(index + 1), Kind: wire.KindNode, Rack: rack})
+		kind := wire.KindNode
+		if rack == "gateway" {
+			kind = wire.KindGateway
+		}
+		membership = append(membership, &wire.Member{ID: wire.MemberID(index + 1), Kind: kind, Rack: rack})
 	}
 	for _, entry := range membership {
 		member := &testMember{cluster: c, relayBudget: math.MaxInt}
@@ -102,7 +106,7 @@ func (m *testMember) Disconnect(peer wire.MemberID)  { m.writeLog("disconnects f
 func (m *testMember) HandleLoss(peer *testPeer)      { m.writeLog("reports a loss with %d", peer.ID) }
 func (m *testMember) HandleSuspicion(peer *testPeer) { m.writeLog("suspects %d", peer.ID) }
 
-func (m *testMember) AdmitRelay(_ *testPeer, size int) int {
+func (m *testMember) AdmitRelay(_ *testPeer, size, _ int) int {
 	size = min(size, m.relayBudget)
 	m.relayBudget -= size
 	return size

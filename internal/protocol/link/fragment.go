@@ -13,6 +13,9 @@ type fragmentState struct {
 	// outgoing has not been empty since queuedAt.
 	outgoing []wire.Relay
 	queuedAt clock.Running
+	// unechoedBytes were sent after the peer's echo, the last of them after the frame lastSentAfter.
+	unechoedBytes int
+	lastSentAfter clock.Monotonic
 	// incoming is the start of a frame.
 	incoming []byte
 }
@@ -27,6 +30,7 @@ func (p *Peer[State]) queueRelay(message wire.Relay) {
 			return
 		}
 		f.queuedAt = now
+		p.schedulePing()
 		p.table.backlogged = append(p.table.backlogged, p)
 	}
 	if now.Sub(f.queuedAt) < pathTimeout {
@@ -37,12 +41,18 @@ func (p *Peer[State]) queueRelay(message wire.Relay) {
 
 // sendFragment sends as much of message as the handler admits, and leaves the rest in it.
 func (p *Peer[State]) sendFragment(message *wire.Relay) {
-	if message.Offset > 0 && p.GetSilence() >= maxRelaySilence {
-		return // the peer could not report that its link is congested
+	f := &p.fragments
+	if p.echo > f.lastSentAfter {
+		f.unechoedBytes = 0
 	}
-	size := p.table.handler.AdmitRelay(p, len(message.Frame))
+	size := p.table.handler.AdmitRelay(p, len(message.Frame), f.unechoedBytes)
 	if size == 0 {
 		return
+	}
+	f.unechoedBytes += size
+	f.lastSentAfter = p.sentAt
+	if len(f.outgoing) > 0 {
+		p.schedulePing() // the rest of the backlog may wait for the echo
 	}
 	fragment := *message
 	fragment.Frame = message.Frame[:size]

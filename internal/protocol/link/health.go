@@ -25,16 +25,16 @@ func (p *Peer[State]) IsSlow() bool { return p.table.health.IsPeerSlow(&p.path) 
 // IsDegraded reports whether no client should wait for the peer, although it may answer. Either it
 // says so, or it has just timed out on a slow path while this member's other paths work.
 func (p *Peer[State]) IsDegraded() bool {
-	return p.Load.Has(wire.LoadDegraded) || p.IsSlow() && p.IsQuarantined() && !p.table.IsInDoubt()
+	return p.Load.Has(wire.LoadDegraded) || p.IsSlow() && p.IsQuarantined() && !p.table.IsLocallyDegraded()
 }
 
 // IsDegraded reports whether this member is slow or lossy towards many peers, and enough
 // healthy nodes remain to take its work.
 func (t *Table[State]) IsDegraded() bool { return t.isDegraded }
 
-// IsInDoubt reports whether this member has lost or delayed packets with so many peers that it may be
+// IsLocallyDegraded reports whether this member has lost or delayed packets with so many peers that it may be
 // the cause of a peer's silence.
-func (t *Table[State]) IsInDoubt() bool { return t.health.IsInDoubt() }
+func (t *Table[State]) IsLocallyDegraded() bool { return t.health.IsLocallyDegraded() }
 
 // needsLossMeasurement is false for a peer that is not watched, which pings would keep in use.
 func (p *Peer[State]) needsLossMeasurement() bool {
@@ -47,7 +47,8 @@ func (t *Table[State]) assessPaths() {
 	paths := make([]*detector.Path, 0, len(t.peers))
 	for _, peer := range t.peers {
 		peer.path.RecordSample(peer.takeSample(), isStarved)
-		if peer.isAlive() {
+		// Overloaded gateways slow the paths of all nodes, and a move would only add to their load.
+		if peer.isAlive() && peer.Member.Kind != wire.KindGateway {
 			paths = append(paths, &peer.path)
 		}
 	}

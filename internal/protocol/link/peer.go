@@ -1,6 +1,8 @@
 package link
 
 import (
+	"cmp"
+
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/detector"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -38,20 +40,26 @@ type Peer[State any] struct {
 	// observer is the second observer of the current silence, or nil.
 	observer  *Peer[State]
 	path      detector.Path
+	delays    delayMeter
 	relay     relayState[State]
 	fragments fragmentState
 }
 
+func (p *Peer[State]) resolveMember() {
+	member, isRegistered := p.table.members.FindMember(p.table.GetTime(), p.ID)
+	p.Member = cmp.Or(member, p.Member)
+	p.Registered = isRegistered
+}
+
+// HasEnded reports whether the peer's process is gone, and its sessions with it. Silence shows
+// that only once another node has taken the peer's name, or after membership.ReturnTimeout.
+func (p *Peer[State]) HasEnded() bool {
+	member, _ := p.table.members.FindMember(p.table.GetTime(), p.ID)
+	return p.IsRefused() || (p.IsSuspected() && member == nil) // rule 13
+}
+
 // Send adds message to the next frame. It does not retain message.
 func (p *Peer[State]) Send(message wire.Message) {
-	if frame := wire.TakeFrame(message); frame != nil {
-		if len(p.outbox) > 0 {
-			p.table.sendFrame(p)
-		}
-		p.outbox = frame
-		p.table.sendFrame(p)
-		return
-	}
 	p.outbox = wire.EncodeMessage(p.getOutbox(), message)
 	if len(p.outbox) >= frameSplitSize {
 		p.table.sendFrame(p)
@@ -78,6 +86,13 @@ func (p *Peer[State]) ScheduleFrame() {
 func (p *Peer[State]) schedulePing() {
 	p.pingDue = true
 	p.ScheduleFrame()
+}
+
+// RequestEcho pings the peer. Once GetEcho reaches the result, the peer has handled all earlier
+// messages, except those of lost frames.
+func (p *Peer[State]) RequestEcho() clock.Monotonic {
+	p.schedulePing()
+	return p.sentAt + 1
 }
 
 // Watch applies policy at the next Table.Tick, unless a stricter one is given.

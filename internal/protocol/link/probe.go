@@ -13,7 +13,7 @@ const confirmationTimeout = 500 * time.Millisecond
 // member may be the cause of its silence, and no second observer has confirmed it.
 func (p *Peer[State]) AwaitsConfirmation() bool {
 	hasEvidence := p.IsConfirmed() || p.IsRefused() || p.IsDegraded()
-	return p.IsSuspected() && !hasEvidence && p.table.IsInDoubt() && p.GetSuspicionAge() < confirmationTimeout
+	return p.IsSuspected() && !hasEvidence && p.table.IsLocallyDegraded() && p.GetSuspicionAge() < confirmationTimeout
 }
 
 // newProbe names the current silence by the last echo, which any progress changes.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/detector"
+	"github.com/caldera-inference/tandem/internal/protocol/membership"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -34,8 +35,9 @@ type Handler[State any] interface {
 	HandleSuspicion(peer *Peer[State])
 	// DescribeSelf returns the load for a frame to peer.
 	DescribeSelf(peer *Peer[State]) wire.Load
-	// AdmitRelay returns how many of size relayed bytes may be sent to peer now.
-	AdmitRelay(peer *Peer[State], size int) int
+	// AdmitRelay returns how many of size relayed bytes may be sent to peer now. unechoedBytes
+	// of the earlier ones may not have reached it.
+	AdmitRelay(peer *Peer[State], size, unechoedBytes int) int
 }
 
 // Table holds the peers of one member. It is not safe for concurrent use.
@@ -44,7 +46,7 @@ type Table[State any] struct {
 	network Network
 	handler Handler[State]
 
-	members []*wire.Member
+	members membership.Index
 	byID    map[wire.MemberID]*Peer[State]
 	peers   []*Peer[State]
 	queue   []*Peer[State]
@@ -80,16 +82,17 @@ func (t *Table[State]) GetRunTime() clock.Running { return t.detector.GetTime().
 
 // SetMembers replaces the membership.
 func (t *Table[State]) SetMembers(members []*wire.Member) {
-	t.members = members
+	t.members.SetMembers(t.GetTime(), members)
 	for _, peer := range t.peers {
-		peer.Registered = false
-	}
-	for _, member := range members {
-		if peer := t.byID[member.ID]; peer != nil {
-			peer.Member, peer.Registered = member, true
-		}
+		peer.resolveMember()
 	}
 }
+
+// AddDeparted is membership.Index.AddDeparted.
+func (t *Table[State]) AddDeparted(nodes []*wire.Member) { t.members.AddDeparted(t.GetTime(), nodes) }
+
+// ListDeparted returns the nodes that have lost their registration, but may return.
+func (t *Table[State]) ListDeparted() []wire.MemberID { return t.members.ListDeparted() }
 
 // GetPeer returns the peer with id, adding it if necessary. The pointer stays
 // valid for as long as the peer is watched before every Tick.
@@ -100,9 +103,7 @@ func (t *Table[State]) GetPeer(id wire.MemberID) *Peer[State] {
 	}
 	peer := &Peer[State]{ID: id, Member: &wire.Member{ID: id}, table: t, usedAt: t.GetRunTime()}
 	peer.Peer = t.detector.NewPeer(func(period time.Duration) bool { return t.network.IsSending(id, period) })
-	if index := slices.IndexFunc(t.members, func(member *wire.Member) bool { return member.ID == id }); index >= 0 {
-		peer.Member, peer.Registered = t.members[index], true
-	}
+	peer.resolveMember()
 	t.byID[id] = peer
 	t.peers = append(t.peers, peer)
 	return peer
@@ -183,6 +184,7 @@ func (t *Table[State]) applyHeader(peer *Peer[State], header *wire.Header) {
 	peer.Load = header.Load
 	if header.Echo > peer.echo {
 		peer.echo = header.Echo
+		peer.delays.recordEcho(t.GetTime(), header.Echo)
 		peer.RecordEcho(t.detector.GetTime().Monotonic.Sub(header.Echo))
 	}
 	if lostIncoming {
@@ -244,6 +246,7 @@ func (t *Table[State]) sendFrame(peer *Peer[State]) {
 	frame := outbox[wire.MaxHeaderSize-len(encodedHeader):]
 	copy(frame, encodedHeader)
 	peer.sentAt = header.SentAt
+	peer.delays.recordFrame(header.SentAt)
 	peer.usedAt = t.GetRunTime()
 	peer.pingDue = false
 	peer.outbox = outbox[:0]

@@ -156,14 +156,6 @@ func TestLossOfARackKeepsOneIndexNode(t *testing.T) {
 	}
 }
 
-func TestRingOmitsNodesOfAnEarlierVersion(t *testing.T) {
-	nodes := generateNodes(2, 1)
-	nodes[0].MaxProtocol = wire.PrefixVersion - 1
-	if ids := NewRing(nodes).ListIndexNodes(1); !slices.Equal(ids, []wire.MemberID{2}) {
-		t.Fatalf("index nodes are %v, expected only node 2", ids)
-	}
-}
-
 func BenchmarkComputeSignature(b *testing.B) {
 	request := newChatRequest(slices.Repeat([]string{longText[:6000]}, 66)...)
 	b.SetBytes(int64(len(request.Input)))

@@ -10,7 +10,8 @@ import (
 
 const (
 	// maxTickHints is the number of sessions whose hints one tick examines.
-	maxTickHints = 128
+	// Each may need a new connection, so a node that is recovering examines only throttledTickHints.
+	maxTickHints, throttledTickHints = 128, 2
 	// turnAllowance is how much longer than an idle session a hint lasts, because it is sent at
 	// the start of a turn. Hints must expire: a withdrawal can be lost, and in a large fleet
 	// most of them skip the index nodes of the root; see Ring.ListOwnerTargets.
@@ -25,12 +26,6 @@ type Sessions interface {
 	DescribeHint(uid wire.UID) *wire.Hint
 }
 
-// hintTask is a session whose hint the index nodes may lack.
-type hintTask struct {
-	uid   wire.UID
-	dueAt clock.Running
-}
-
 // Publisher keeps the hints of a node's owned sessions current. A gateway sends the hint of each
 // turn that it starts, so the owner acts only if the record or an index node changes.
 type Publisher struct {
@@ -40,8 +35,8 @@ type Publisher struct {
 	sessions     Sessions
 	ring         Ring
 	hintLifetime time.Duration
-	// moved lists the sessions with a new record, in the order of dueAt.
-	moved []hintTask
+	// moved lists the sessions with a new record.
+	moved []wire.UID
 	// The index nodes of publishedRing have all other hints. A scan brings those of scanRing
 	// up to date, and has yet to visit unscanned.
 	publishedRing, scanRing Ring
@@ -57,20 +52,15 @@ func NewPublisher(self *wire.Member, index *Index, sender wire.Sender, sessions 
 
 // SetMembers replaces the membership.
 func (p *Publisher) SetMembers(members []*wire.Member) {
-	if p.self.Speaks(wire.PrefixVersion) {
-		p.ring = NewRing(members)
-		p.needsScan = !p.ring.Equal(p.scanRing)
-	}
+	p.ring = NewRing(members)
+	p.needsScan = !p.ring.Equal(p.scanRing)
 }
 
-// QueueSession publishes the hint of the session with uid at dueAt, which must not decrease
-// from call to call.
-func (p *Publisher) QueueSession(uid wire.UID, dueAt clock.Running) {
-	p.moved = append(p.moved, hintTask{uid, dueAt})
-}
+// QueueSession publishes the hint of the session with uid at one of the next ticks.
+func (p *Publisher) QueueSession(uid wire.UID) { p.moved = append(p.moved, uid) }
 
-// PublishHints must run at each tick.
-func (p *Publisher) PublishHints(now clock.Running) {
+// PublishHints must run at each tick. isThrottled reports a recent failure or congestion.
+func (p *Publisher) PublishHints(now clock.Running, isThrottled bool) {
 	p.index.pruneHints(now, p.hintLifetime, p.isIndexNode)
 	if len(p.unscanned) == 0 && p.needsScan {
 		p.needsScan = false
@@ -78,12 +68,16 @@ func (p *Publisher) PublishHints(now clock.Running) {
 		p.scanRing = p.ring
 		p.unscanned = p.sessions.ListUIDs()
 	}
-	count := 0
-	for ; count < min(len(p.moved), maxTickHints) && p.moved[count].dueAt <= now; count++ {
-		p.publishHint(p.moved[count].uid, Ring{})
+	limit := maxTickHints
+	if isThrottled {
+		limit = throttledTickHints
 	}
-	p.moved = slices.Delete(p.moved, 0, count)
-	remainingCount := max(len(p.unscanned)-(maxTickHints-count), 0)
+	count := min(len(p.moved), limit)
+	for _, uid := range p.moved[:count] {
+		p.publishHint(uid, Ring{})
+	}
+	p.moved = p.moved[count:]
+	remainingCount := max(len(p.unscanned)-(limit-count), 0)
 	for _, uid := range p.unscanned[remainingCount:] {
 		p.publishHint(uid, p.publishedRing)
 	}

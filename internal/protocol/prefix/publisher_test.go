@@ -26,7 +26,7 @@ func newPublisherFixture(sessionCount wire.UID) *publisherFixture {
 	f, nodes := &publisherFixture{hintCounts: map[wire.MemberID]int{}}, generateNodes(2, 2)
 	f.Publisher = NewPublisher(nodes[0], NewIndex(), f, f, time.Hour)
 	f.SetMembers(nodes)
-	f.PublishHints(0)
+	f.PublishHints(0, false)
 	f.sessionCount = sessionCount
 	return f
 }
@@ -50,17 +50,16 @@ func (f *publisherFixture) DescribeHint(uid wire.UID) *wire.Hint {
 // requireTick runs a tick at now, after which each peer must have had expected hints in all.
 func (f *publisherFixture) requireTick(t *testing.T, now clock.Running, expected map[wire.MemberID]int) {
 	t.Helper()
-	f.PublishHints(now)
+	f.PublishHints(now, false)
 	if !maps.Equal(f.hintCounts, expected) {
 		t.Fatalf("hintCounts is %v, expected %v", f.hintCounts, expected)
 	}
 }
 
-func TestMovedSessionIsPublishedWhenDueAndWithdrawnAtItsEnd(t *testing.T) {
+func TestMovedSessionIsPublishedAndWithdrawnAtItsEnd(t *testing.T) {
 	f := newPublisherFixture(1)
-	f.QueueSession(1, 10)
-	f.QueueSession(2, 10) // no longer owned
-	f.requireTick(t, 9, nil)
+	f.QueueSession(1)
+	f.QueueSession(2) // no longer owned
 	f.requireTick(t, 10, map[wire.MemberID]int{2: 1})
 	if findBest(f.index, publishedRequest).Record.UID != 1 {
 		t.Error("the node's own index lacks the hint")
@@ -72,6 +71,18 @@ func TestMovedSessionIsPublishedWhenDueAndWithdrawnAtItsEnd(t *testing.T) {
 	if findBest(f.index, publishedRequest).Record.UID != 0 {
 		t.Error("the node's own index keeps the withdrawn hint")
 	}
+}
+
+func TestRecoveringNodePublishesFewHints(t *testing.T) {
+	f := newPublisherFixture(maxTickHints)
+	for uid := range wire.UID(maxTickHints) {
+		f.QueueSession(uid + 1)
+	}
+	f.PublishHints(1, true)
+	if count := f.hintCounts[2]; count != throttledTickHints {
+		t.Errorf("%d hints in a throttled tick, expected %d", count, throttledTickHints)
+	}
+	f.requireTick(t, 2, map[wire.MemberID]int{2: maxTickHints})
 }
 
 func TestOnlyANewIndexNodeGetsAllHintsInSlices(t *testing.T) {
@@ -88,12 +99,12 @@ func TestOnlyANewIndexNodeGetsAllHintsInSlices(t *testing.T) {
 func TestHintExpiresUnlessItIsRepeated(t *testing.T) {
 	f := newPublisherFixture(0)
 	applyHints(t, f.index, newHint(1, publishedRequest), newHint(2, publishedRequest))
-	f.PublishHints(clock.Running(time.Hour + turnAllowance))
+	f.PublishHints(clock.Running(time.Hour+turnAllowance), false)
 	if f.index.CountHints() != 2 {
 		t.Fatalf("the index has %d hints at the end of their lifetime, expected 2", f.index.CountHints())
 	}
 	applyHints(t, f.index, newHint(1, publishedRequest))
-	f.PublishHints(clock.Running(2 * time.Hour))
+	f.PublishHints(clock.Running(2*time.Hour), false)
 	if best := findBest(f.index, publishedRequest); best.Record.UID != 1 || f.index.CountHints() != 1 {
 		t.Errorf("best candidate of %d is %+v, expected only session 1", f.index.CountHints(), best)
 	}
@@ -112,13 +123,13 @@ func TestFormerIndexNodeForgetsItsHints(t *testing.T) {
 		}
 	}
 	for range hintCount {
-		f.PublishHints(clock.Running(minHintLifetime - 1))
+		f.PublishHints(clock.Running(minHintLifetime-1), false)
 	}
 	if count := f.index.CountHints(); count != hintCount {
 		t.Errorf("the index has %d hints before minHintLifetime, expected %d", count, hintCount)
 	}
 	for range hintCount {
-		f.PublishHints(clock.Running(minHintLifetime))
+		f.PublishHints(clock.Running(minHintLifetime), false)
 	}
 	if count := f.index.CountHints(); count != expectedCount || count == 0 || count == hintCount {
 		t.Errorf("the index has %d of %d hints, expected the %d that the ring assigns to it", count, hintCount, expectedCount)

@@ -29,11 +29,11 @@ type Ring struct {
 	hasSeveralRacks bool
 }
 
-// NewRing returns the ring of the nodes in members that speak wire.PrefixVersion.
+// NewRing returns the ring of the nodes in members.
 func NewRing(members []*wire.Member) Ring {
 	var ring Ring
 	for _, member := range members {
-		if member.Kind == wire.KindNode && member.Speaks(wire.PrefixVersion) {
+		if member.Kind == wire.KindNode {
 			ring.nodes = append(ring.nodes, ringNode{xxh3.HashString(member.Name), member})
 			ring.hasSeveralRacks = ring.hasSeveralRacks || member.Rack != ring.nodes[0].member.Rack
 		}

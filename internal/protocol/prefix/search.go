@@ -64,6 +64,11 @@ func (s *Search) NewLookup(id uint64) *wire.Lookup {
 // HasContinuation reports whether the best candidate can be continued.
 func (s *Search) HasContinuation() bool { return len(s.Candidates) > 0 && s.Candidates[0].IsExtended }
 
+// HasLastTurn reports whether that candidate has the turn before the input, so that none can be better.
+func (s *Search) HasLastTurn() bool {
+	return s.HasContinuation() && s.Candidates[0].SharedBytes >= s.signature.LastTurnLength
+}
+
 // AddMatches merges the answer of one index node. It ignores the sessions of other tenants.
 func (s *Search) AddMatches(matches []wire.Match) {
 	for _, match := range matches {

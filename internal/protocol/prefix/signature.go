@@ -74,7 +74,7 @@ func readContent(request *wire.Request) (*content, error) {
 		if err != nil {
 			return nil, err
 		}
-		tools = parameters.Tools
+		tools = parameters.ListTemplateTools()
 	}
 	c := &content{}
 	for _, tool := range tools {

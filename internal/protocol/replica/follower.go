@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/caldera-inference/tandem/engine"
-	"github.com/caldera-inference/tandem/internal/protocol/prefetch"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -19,6 +18,8 @@ type Follower struct {
 	// pending is the latest checkpoint, if it waits for the log or for the end of a seal.
 	pending      wire.Checkpoint
 	pendingIndex uint64
+	// hasVote and isVotePending are the wire.Append.GrantsVote of applied and of pending.
+	hasVote, isVotePending bool
 	// ownerLength is the longest log that the owner has announced.
 	ownerLength int
 	isSealed    bool
@@ -40,6 +41,9 @@ func (f *Follower) HandleAppend(message *wire.Append) error {
 		f.pendingIndex = message.Index
 		f.pending.CopyFrom(&message.Checkpoint)
 	}
+	if message.Index == f.pendingIndex {
+		f.isVotePending = message.GrantsVote
+	}
 	err := f.log.WriteAt(message.Checkpoint.Length-len(message.Entries), message.Entries)
 	f.ApplyPending()
 	return err
@@ -53,6 +57,9 @@ func (f *Follower) ApplyPending() {
 	if f.pendingIndex > f.appliedIndex && f.log.GetLength() >= f.pending.Length && f.pending.Length >= f.applied.Length {
 		f.appliedIndex = f.pendingIndex
 		f.applied, f.pending = f.pending, f.applied
+	}
+	if f.appliedIndex == f.pendingIndex {
+		f.hasVote = f.isVotePending // rule 24
 	}
 }
 
@@ -72,10 +79,8 @@ func (f *Follower) GetApplied() (*wire.Checkpoint, uint64) { return &f.applied, 
 // before the first Append.
 func (f *Follower) GetOwnerLength() int { return f.ownerLength }
 
-// Prefetch loads what the next Append overwrites; see package prefetch.
-func (f *Follower) Prefetch() { prefetchCheckpoint(&f.pending) }
+// HasPendingAppend reports whether an Append with an index waits for the log or for the end of a seal.
+func (f *Follower) HasPendingAppend() bool { return f.pendingIndex > f.appliedIndex }
 
-func prefetchCheckpoint(checkpoint *wire.Checkpoint) {
-	prefetch.LoadLast(checkpoint.State)
-	prefetch.LoadLast(checkpoint.Gateways)
-}
+// HasVote reports whether a standby may take over from the result of GetApplied (rule 23).
+func (f *Follower) HasVote() bool { return f.hasVote }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
-	"github.com/caldera-inference/tandem/internal/protocol/prefetch"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -27,17 +26,35 @@ type Progress struct {
 	Role wire.Role
 	// Ack is the latest; its Epoch is 0 until the first.
 	Ack wire.Ack
-	// IsVoter reports that commits wait for the follower.
+	// IsVoter reports that commits wait for the follower as a member, of this epoch or the next.
 	IsVoter bool
 	// HasRejected reports that the node does not follow this epoch.
 	HasRejected bool
 
+	// voteIndex is that of the last Append that granted a vote, or 0 once the vote has ended.
+	// grantIndex is that of the first.
+	voteIndex, grantIndex uint64
+	// roleIndex is that of the last Append before Role changed.
+	roleIndex uint64
 	// sentLength and sentBlocks are those of the last Append, if hasSent.
 	sentLength, sentBlocks int
 	hasSent                bool
 	// unansweredSince is the time of the first Append after the latest Ack, or 0.
 	unansweredSince clock.Running
 }
+
+// MayHoldVote reports whether the follower may take over as the standby, so that commits
+// wait for it (rule 23). Only its acknowledgement or a new epoch ends that (rule 24).
+func (p *Progress) MayHoldVote() bool { return p.voteIndex != 0 }
+
+// HasAckedInRole reports whether Ack answers an Append that was sent after the last change of Role.
+func (p *Progress) HasAckedInRole() bool { return p.Ack.Index > p.roleIndex }
+
+// TakesBatches reports whether the follower gets batches instead of every Append.
+func (p *Progress) TakesBatches() bool { return p.Role == wire.RoleStandby && !p.MayHoldVote() }
+
+// HasConfirmedVote reports whether the standby is known to be able to take over.
+func (p *Progress) HasConfirmedVote() bool { return p.MayHoldVote() && p.Ack.Index >= p.grantIndex }
 
 // GetAckDelay returns for how long an Append has had no answer.
 func (p *Progress) GetAckDelay(now clock.Running) time.Duration {
@@ -76,6 +93,8 @@ type Leader struct {
 	uncommitted []Position
 	committed   Position
 	isSealed    bool
+	// renewsVote reports that the standby keeps its vote until a turn starts.
+	renewsVote bool
 
 	// jointIndex is that of the first Append of a planned move, or 0. successor is the
 	// next owner, if the move is a handover.
@@ -126,8 +145,11 @@ func (l *Leader) SetRole(id wire.MemberID, role wire.Role) {
 		follower = &Progress{ID: id, sentLength: l.committed.Checkpoint.Length}
 		l.followers = append(l.followers, follower)
 	}
-	if follower.IsVoter {
+	if follower.IsVoter || (follower.MayHoldVote() && role == wire.RoleNone) {
 		panic(fmt.Sprintf("voter %x changes from role %d to role %d", id, follower.Role, role))
+	}
+	if follower.Role != role {
+		follower.roleIndex = l.lastIndex
 	}
 	follower.Role = role
 	follower.IsVoter = role == wire.RoleBuddy
@@ -154,7 +176,7 @@ func (l *Leader) HasLease(now clock.Monotonic) bool {
 // IsCurrent reports whether follower has acknowledged all that it was sent.
 func (l *Leader) IsCurrent(follower *Progress) bool {
 	hasLog := follower.Ack.Epoch != 0 && follower.Ack.Length >= follower.sentLength && follower.unansweredSince == 0
-	return hasLog && (follower.Role == wire.RoleStandby || follower.Ack.Index == l.lastIndex)
+	return hasLog && (follower.TakesBatches() || follower.Ack.Index == l.lastIndex)
 }
 
 // SetSealed stops or resumes commits (rule 2).
@@ -172,7 +194,12 @@ func (l *Leader) SendAppend(now clock.Time, checkpoint *wire.Checkpoint, heldBlo
 	position.Checkpoint.CopyFrom(checkpoint)
 	position.SentAt = now.Monotonic
 	position.heldBlocks = heldBlocks
+	l.renewsVote = l.renewsVote && !l.config.Log.IsRunning()
 	for _, follower := range l.followers {
+		if follower.MayHoldVote() {
+			l.sendToVoteHolder(now.Running, follower, position, scratch)
+			continue
+		}
 		waitsForSuccessor := l.successor != nil && follower != l.successor // rule 19
 		if follower.Role != wire.RoleStandby && !waitsForSuccessor {
 			l.sendPosition(now.Running, follower, position, scratch)
@@ -198,7 +225,7 @@ func (l *Leader) isBehind(standby *Progress, maxSize int) bool {
 
 // IsBatchDue reports whether a standby needs a batch that SendAppend will not send.
 func (l *Leader) IsBatchDue(standby *Progress) bool {
-	return !standby.hasSent || (!l.followsStream(standby) && l.isBehind(standby, 0))
+	return standby.TakesBatches() && (!standby.hasSent || (!l.followsStream(standby) && l.isBehind(standby, 0)))
 }
 
 // SendBatch sends the committed log to a standby. scratch is overwritten.
@@ -212,6 +239,7 @@ func (l *Leader) sendPosition(now clock.Running, follower *Progress, position *P
 	*message = wire.Append{
 		UID: l.config.Record.UID, Epoch: l.config.Record.Epoch, Index: position.Index, Checkpoint: position.Checkpoint,
 		CommittedLength: l.committed.Checkpoint.Length, HeldBlocks: position.heldBlocks,
+		GrantsVote: follower.MayHoldVote() && follower.voteIndex == position.Index,
 	}
 	if length-follower.sentLength <= l.config.MaxPushSize {
 		message.Entries = l.config.Log.ReadRange(follower.sentLength, length)
@@ -235,6 +263,9 @@ func (l *Leader) HandleAck(now clock.Running, follower *Progress, ack *wire.Ack,
 	isNew := ack.Index > follower.Ack.Index
 	follower.Ack = *ack
 	follower.unansweredSince = 0
+	if ack.Index > follower.voteIndex { // rule 24
+		follower.voteIndex = 0
+	}
 	if follower != l.successor || !isNew || ack.Index < l.jointIndex {
 		return
 	}
@@ -252,7 +283,8 @@ func (l *Leader) AdvanceCommit() bool {
 		return false // rule 2
 	}
 	for _, follower := range l.followers {
-		if follower.IsVoter && follower.Ack.Index <= l.committed.Index {
+		isAwaited := follower.IsVoter || follower.MayHoldVote() // rule 23
+		if isAwaited && follower.Ack.Index <= l.committed.Index {
 			return false
 		}
 	}
@@ -287,17 +319,5 @@ func (l *Leader) EndJoint() {
 	l.successor = nil
 	for _, follower := range l.followers {
 		follower.IsVoter = follower.Role == wire.RoleBuddy
-	}
-}
-
-// Prefetch loads what the next Append or Ack uses; see package prefetch.
-func (l *Leader) Prefetch() {
-	if cap(l.uncommitted) > 0 {
-		position := &l.uncommitted[:1][0]
-		prefetch.LoadObject(position)
-		prefetchCheckpoint(&position.Checkpoint)
-	}
-	for _, follower := range l.followers {
-		prefetch.LoadObject(follower)
 	}
 }

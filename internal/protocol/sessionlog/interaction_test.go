@@ -52,7 +52,7 @@ func (r *receiver) RunCommand(command transcript.Command) {
 		r.printTurns()
 	case "read-request":
 		turn := l.GetTurn(getNumber("turn"))
-		r.Printf("parameters=%s source=%s, stored as %s", l.ReadParameters(turn), l.ReadSource(turn), transcript.FormatValue(l.ReadRequest(turn).Source))
+		r.Printf("parameters=%s source=%s, stored as %s", l.ReadParameters(turn), l.ReadSource(turn, 0, wire.MaxLogSize), transcript.FormatValue(l.ReadRequest(turn).Source))
 	default:
 		command.Fail("unknown command")
 	}

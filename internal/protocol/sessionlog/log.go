@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/caldera-inference/tandem/internal/protocol/buffer"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -14,22 +15,29 @@ import (
 const SizeLimit = wire.MaxLogSize - 1<<20
 
 // A slice that grows by n elements at once gets n/spareDivisor more, so that the next tokens
-// do not copy it again.
-const spareDivisor = 16
+// do not copy it again. As with append, it also gets 1/growthDivisor of its former length.
+const spareDivisor, growthDivisor = 16, 4
 
 // Log is one node's copy of a session's log. The zero value is empty.
 type Log struct {
-	// data[:length] holds whole entries. The rest is the start of one that is in transit.
-	data   []byte
-	length int
+	// The first length bytes of segments and tail are whole entries. The rest of tail is the start
+	// of one that is in transit.
+	segments []segment
+	tail     segment
+	length   int
+	// revision identifies the entries from a Fork until their next change, and is otherwise nil.
+	// baseRevision is that from which the log was forked.
+	revision, baseRevision *byte
 
-	// eventOffsets[i] is the position in data of the event with ID i+1.
+	// eventOffsets[i] is the offset of the event with ID i+1.
 	eventOffsets []uint32
 	turns        []Turn
 	// tokens is the context of the last turn. The first sharedTokens elements of its array
-	// are never overwritten, because an engine may be reading them.
+	// are never overwritten, because an engine or a fork may be reading them.
 	tokens       []uint32
 	sharedTokens int
+	// nextTokens is nil, or the start of the context of the turn that is in transit.
+	nextTokens []uint32
 	// unchangedTokens is the least length of tokens since TakeUnchangedTokens.
 	unchangedTokens int
 	// checksums are those of the leading blocks of tokens.
@@ -39,7 +47,7 @@ type Log struct {
 	model string
 	stop  []string // of the last turn
 	// visibleCount counts the turns that are not erased, and storedCount those among
-	// them that are not ephemeral.
+	// them that are stored.
 	visibleCount, storedCount int
 	requestsSize              int
 	// faultCount consecutive fault entries end at faultEnd.
@@ -75,45 +83,65 @@ func New(tokensPerBlock int) Log { return Log{tokensPerBlock: tokensPerBlock} }
 
 // AppendEntry adds an entry that this node has made.
 func (l *Log) AppendEntry(entry *wire.Entry) {
-	if l.length != len(l.data) {
-		panic(fmt.Sprintf("append to a log of %d bytes whose last whole entry ends at %d", len(l.data), l.length))
+	if l.length != l.GetReceivedLength() {
+		panic(fmt.Sprintf("append to a log of %d bytes whose last whole entry ends at %d", l.GetReceivedLength(), l.length))
 	}
-	l.data = entry.Encode(l.data)
-	if err := l.indexEntry(entry, len(l.data)); err != nil {
+	l.appendBytes(entry.Encode(l.readSegment(l.length)), 0) // It is encoded in place if it fits.
+	if err := l.indexEntry(entry, l.GetReceivedLength()); err != nil {
 		panic(err)
-	}
-}
-
-// Reserve allocates the memory for a log of length bytes, which is about to arrive in parts.
-func (l *Log) Reserve(length int) {
-	if length > cap(l.data) {
-		l.data = slices.Grow(l.data, length+length/spareDivisor-len(l.data))
 	}
 }
 
 // WriteAt adds the bytes of data that follow the log's end, if data starts at offset.
 // It ignores data after a gap. After an error, the log ends before the invalid entry.
 func (l *Log) WriteAt(offset int, data []byte) error {
-	overlap := len(l.data) - offset
+	overlap := l.GetReceivedLength() - offset
 	if offset < 0 || overlap < 0 || overlap >= len(data) {
 		return nil
 	}
 	if offset+len(data) > wire.MaxLogSize {
 		return fmt.Errorf("log of %d bytes exceeds %d: %w", offset+len(data), wire.MaxLogSize, wire.ErrMalformed)
 	}
-	l.data = append(l.data, data[overlap:]...)
-	return l.indexNewEntries()
+	data = data[overlap:]
+	partialEntry := l.readSegment(l.length)
+	entrySize := min(wire.PeekEntrySize(partialEntry), wire.MaxLogSize)
+	missingSize := min(max(entrySize-len(partialEntry), 0), len(data))
+	// That entry is indexed first, so that the following ones cannot move it to another segment.
+	l.appendBytes(data[:missingSize], entrySize)
+	if err := l.indexNewEntries(); err != nil {
+		return err
+	}
+	l.appendBytes(data[missingSize:], 0)
+	if err := l.indexNewEntries(); err != nil {
+		return err
+	}
+	// A context that needs a new array is decoded as it arrives.
+	if context, inputCount := wire.PeekContext(l.readSegment(l.length)); context.Keep <= len(l.tokens) && context.Keep+inputCount > cap(l.tokens) {
+		l.decodeNextTokens(context, inputCount)
+	}
+	return nil
+}
+
+// decodeNextTokens extends l.nextTokens to the end of context, whose whole Suffix has inputCount tokens.
+func (l *Log) decodeNextTokens(context wire.Patch, inputCount int) {
+	if l.nextTokens == nil {
+		l.nextTokens = l.tokens[:context.Keep]
+	}
+	if tokenCount := context.Keep + inputCount; tokenCount > cap(l.nextTokens) {
+		l.nextTokens = buffer.CopyWithCapacity(l.nextTokens, tokenCount+context.Keep/growthDivisor+inputCount/spareDivisor)
+	}
+	l.nextTokens = wire.DecodeTokens(l.nextTokens, context.Suffix[(len(l.nextTokens)-context.Keep)*wire.TokenSize:])
 }
 
 func (l *Log) indexNewEntries() error {
 	var entry wire.Entry
-	for wire.HasWholeEntry(l.data[l.length:]) {
-		rest, err := entry.Decode(l.data[l.length:])
+	for data := l.readSegment(l.length); wire.HasWholeEntry(data); data = l.readSegment(l.length) {
+		rest, err := entry.Decode(data)
 		if err == nil {
-			err = l.indexEntry(&entry, len(l.data)-len(rest))
+			err = l.indexEntry(&entry, l.length+len(data)-len(rest))
 		}
 		if err != nil {
-			l.data = l.data[:l.length]
+			l.truncateBytes(l.length)
 			return err
 		}
 	}
@@ -153,6 +181,7 @@ func (l *Log) indexEntry(entry *wire.Entry, end int) error {
 	case wire.EntryDone:
 		l.GetLastTurn().DoneID = l.CountEvents()
 	case wire.EntryChecksums:
+		l.checksums = slices.Grow(l.checksums, len(entry.Checksums)/wire.ChecksumSize)
 		for rest := entry.Checksums; len(rest) >= wire.ChecksumSize; rest = rest[wire.ChecksumSize:] {
 			l.checksums = append(l.checksums, binary.LittleEndian.Uint64(rest))
 		}
@@ -165,7 +194,7 @@ func (l *Log) indexEntry(entry *wire.Entry, end int) error {
 	case wire.EntryErase:
 		l.indexErasure(&l.turns[entry.TurnIndex])
 	}
-	l.length = end
+	l.length, l.revision = end, nil
 	return nil
 }
 
@@ -175,8 +204,8 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 	if l.HasOtherFingerprint(request.Fingerprint) {
 		l.checksums = nil
 	}
-	inputCount := len(request.Context.Suffix) / wire.TokenSize
-	l.tokens = wire.DecodeTokens(slices.Grow(l.tokens, inputCount+inputCount/spareDivisor), request.Context.Suffix)
+	l.decodeNextTokens(request.Context, len(request.Context.Suffix)/wire.TokenSize)
+	l.tokens, l.nextTokens = l.nextTokens, nil
 	l.turns = append(l.turns, Turn{
 		Index: len(l.turns), After: l.CountEvents(), Digest: request.Digest, Fingerprint: request.Fingerprint, Lifetime: request.Lifetime,
 		MaxTokens: request.MaxTokens, InputTokens: request.InputTokens, OutputStart: len(l.tokens),
@@ -188,7 +217,7 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 	l.stop = request.Stop
 	l.requestsSize += end - l.length
 	l.visibleCount++
-	if request.Lifetime != wire.LifetimeEphemeral {
+	if request.Lifetime.IsStored() {
 		l.storedCount++
 	}
 }
@@ -206,7 +235,9 @@ func (l *Log) indexErasure(erased *Turn) {
 	if erased.Lifetime == wire.LifetimeEphemeral {
 		return
 	}
-	l.storedCount--
+	if erased.Lifetime.IsStored() {
+		l.storedCount--
+	}
 	for index := len(l.turns) - 1; index >= 0; index-- {
 		turn := &l.turns[index]
 		if !turn.IsErased || turn.Lifetime == wire.LifetimeEphemeral {
@@ -233,18 +264,19 @@ func (l *Log) truncateContext(tokenCount int) {
 // entries if they are only tokens, and that of the whole log otherwise.
 func (l *Log) Truncate(length int) {
 	if length >= l.length {
-		l.data = l.data[:min(length, len(l.data))]
+		l.truncateBytes(length)
 		return
 	}
 	if l.removeTokensFrom(length) {
 		return
 	}
 	unchanged := l.tokens[:l.unchangedTokens]
-	*l = Log{data: l.data[:length], tokensPerBlock: l.tokensPerBlock}
+	l.truncateBytes(length)
+	*l = Log{segments: l.segments, tail: l.tail, tokensPerBlock: l.tokensPerBlock}
 	if err := l.indexNewEntries(); err != nil {
 		panic(fmt.Sprintf("prefix of %d bytes of a valid log: %v", length, err))
 	}
-	l.data = l.data[:l.length]
+	l.truncateBytes(l.length)
 	l.unchangedTokens = CountCommonPrefix(unchanged, l.tokens)
 }
 
@@ -285,16 +317,17 @@ func (l *Log) removeTokensFrom(length int) bool {
 	l.checksums = l.checksums[:checksumCount]
 	l.truncateContext(len(l.tokens) - (len(l.eventOffsets) - eventCount))
 	l.eventOffsets = l.eventOffsets[:eventCount]
-	l.data = l.data[:length]
+	l.truncateBytes(length)
 	l.length = length
 	return true
 }
 
 // decodeEntry decodes the indexed entry at offset, and returns its end.
 func (l *Log) decodeEntry(entry *wire.Entry, offset int) int {
-	rest, err := entry.Decode(l.data[offset:])
+	data := l.readSegment(offset)
+	rest, err := entry.Decode(data)
 	if err != nil {
 		panic(fmt.Sprintf("indexed entry at log offset %d: %v", offset, err))
 	}
-	return len(l.data) - len(rest)
+	return offset + len(data) - len(rest)
 }

@@ -52,22 +52,24 @@ func generateLog(seed uint64) (*Log, *rand.Rand) {
 	return &l, random
 }
 
+func readAllBytes(l *Log) []byte { return l.ReadRange(0, l.GetReceivedLength()) }
+
 // requireFreshIndex fails unless l equals a new log that has received data at once.
 func requireFreshIndex(t *testing.T, l *Log, data []byte) {
 	t.Helper()
 	expected := New(l.tokensPerBlock)
 	err := expected.WriteAt(0, data)
-	historyFields := cmpopts.IgnoreFields(Log{}, "data", "sharedTokens", "unchangedTokens", "faultCount", "faultEnd")
+	historyFields := cmpopts.IgnoreFields(Log{}, "segments", "tail", "revision", "baseRevision", "nextTokens", "sharedTokens", "unchangedTokens", "faultCount", "faultEnd")
 	difference := cmp.Diff(&expected, l, cmp.AllowUnexported(Log{}, Turn{}), cmpopts.EquateEmpty(), historyFields)
-	if err != nil || difference != "" || l.CountFaults() != expected.CountFaults() || !bytes.HasPrefix(data, l.data) {
-		t.Fatalf("log %x with %d faults differs from a fresh index of %x (error %v): %s", l.data, l.CountFaults(), data, err, difference)
+	if err != nil || difference != "" || l.CountFaults() != expected.CountFaults() || !bytes.HasPrefix(data, readAllBytes(l)) {
+		t.Fatalf("log %x with %d faults differs from a fresh index of %x (error %v): %s", readAllBytes(l), l.CountFaults(), data, err, difference)
 	}
 }
 
 func TestArbitraryPiecesGiveTheSameIndex(t *testing.T) {
 	for seed := range uint64(200) {
 		source, random := generateLog(seed)
-		requireFreshIndex(t, source, source.data)
+		requireFreshIndex(t, source, readAllBytes(source))
 		l := New(source.tokensPerBlock)
 		for l.GetLength() < source.GetLength() {
 			// A piece may overlap the log's end or follow a gap.
@@ -77,13 +79,12 @@ func TestArbitraryPiecesGiveTheSameIndex(t *testing.T) {
 			if offset <= expectedLength {
 				expectedLength = max(expectedLength, offset+len(piece))
 			}
-			l.Reserve(random.IntN(source.GetLength()))
 			err := l.WriteAt(offset, piece)
 			if err != nil || l.GetReceivedLength() != expectedLength {
 				t.Fatalf("seed %d: %d bytes at offset %d gave length %d and error %v, expected length %d", seed, len(piece), offset, l.GetReceivedLength(), err, expectedLength)
 			}
 		}
-		requireFreshIndex(t, &l, source.data)
+		requireFreshIndex(t, &l, readAllBytes(source))
 	}
 }
 
@@ -147,7 +148,7 @@ func TestEveryEventIsFoundOnce(t *testing.T) {
 			}
 			after = endID
 		}
-		if expected := listEvents(t, l.data); !slices.EqualFunc(actual, expected, bytes.Equal) {
+		if expected := listEvents(t, readAllBytes(l)); !slices.EqualFunc(actual, expected, bytes.Equal) {
 			t.Fatalf("seed %d: events are %x, expected %x", seed, actual, expected)
 		}
 	}
@@ -180,7 +181,7 @@ func TestOversizedLogIsRejected(t *testing.T) {
 func FuzzWriteAt(f *testing.F) {
 	for seed := range uint64(20) {
 		l, random := generateLog(seed)
-		f.Add(l.data[:random.IntN(len(l.data)+1)], random.Uint(), random.Uint())
+		f.Add(l.ReadRange(0, random.IntN(l.GetLength()+1)), random.Uint(), random.Uint())
 	}
 	f.Fuzz(func(t *testing.T, data []byte, split, length uint) {
 		l := New(1)
@@ -192,7 +193,7 @@ func FuzzWriteAt(f *testing.F) {
 		}
 		for index := range l.CountTurns() {
 			turn := l.GetTurn(index)
-			if size := len(l.ReadSource(turn)) + len(l.ReadParameters(turn)); size > len(data) {
+			if size := len(l.ReadSource(turn, 0, wire.MaxLogSize)) + len(l.ReadParameters(turn)); size > len(data) {
 				t.Fatalf("turn %d has a request of %d bytes in a log of %d", index, size, len(data))
 			}
 		}

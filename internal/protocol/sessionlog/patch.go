@@ -23,12 +23,12 @@ func CountCommonPrefix[T comparable](a, b []T) int {
 
 // ReadParameters returns the wire.Request.Parameters of turn.
 func (l *Log) ReadParameters(turn *Turn) []byte {
-	return slices.Concat(l.resolvePatches(turn.Index, parametersField)...)
+	return slices.Concat(l.resolvePatches(turn.Index, parametersField, 0, math.MaxInt)...)
 }
 
-// ReadSource returns the wire.Request.Source of turn.
-func (l *Log) ReadSource(turn *Turn) []byte {
-	return slices.Concat(l.resolvePatches(turn.Index, sourceField)...)
+// ReadSource returns the bytes in [from, to) that the wire.Request.Source of turn has.
+func (l *Log) ReadSource(turn *Turn, from, to int) []byte {
+	return slices.Concat(l.resolvePatches(turn.Index, sourceField, from, to)...)
 }
 
 // patchedField indexes the result of listPatches.
@@ -43,15 +43,17 @@ func listPatches(request *wire.Turn) [2]wire.Patch {
 	return [...]wire.Patch{parametersField: request.Parameters, sourceField: request.Source}
 }
 
-// resolvePatches returns the consecutive parts of a field of the turn at index. They alias the log.
-// It decodes only the turns that supply a part.
-func (l *Log) resolvePatches(index int, field patchedField) (parts [][]byte) {
-	for missingSize := math.MaxInt; missingSize > 0 && index >= 0; index-- {
+// resolvePatches returns the consecutive parts of the range [from, to) in a field of the turn at
+// index. They alias the log. It decodes only the turns that supply a part.
+func (l *Log) resolvePatches(index int, field patchedField, from, to int) (parts [][]byte) {
+	for ; to > from && index >= 0; index-- {
 		turn := &l.turns[index]
-		if int(turn.keptSizes[field]) < missingSize {
+		if int(turn.keptSizes[field]) < to {
 			patch := listPatches(l.ReadRequest(turn))[field]
-			parts = append(parts, patch.Suffix[:min(missingSize-patch.Keep, len(patch.Suffix))])
-			missingSize = patch.Keep
+			part := patch.Suffix[:min(to-patch.Keep, len(patch.Suffix))]
+			skippedSize := min(max(from-patch.Keep, 0), len(part))
+			parts = append(parts, part[skippedSize:])
+			to = patch.Keep
 		}
 	}
 	slices.Reverse(parts)
@@ -87,5 +89,5 @@ func (l *Log) countLastTurnBytes(value []byte, field patchedField) int {
 	if len(l.turns) == 0 {
 		return 0
 	}
-	return countSharedBytes(value, l.resolvePatches(len(l.turns)-1, field))
+	return countSharedBytes(value, l.resolvePatches(len(l.turns)-1, field, 0, math.MaxInt))
 }

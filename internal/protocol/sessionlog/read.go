@@ -6,7 +6,7 @@ import (
 	"sort"
 	"unsafe"
 
-	"github.com/caldera-inference/tandem/internal/protocol/prefetch"
+	"github.com/caldera-inference/tandem/internal/protocol/buffer"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -17,18 +17,28 @@ func (l *Log) GetLength() int { return l.length }
 func (l *Log) IsFull() bool { return l.length > SizeLimit }
 
 // GetReceivedLength is like GetLength, but includes the start of an entry in transit.
-func (l *Log) GetReceivedLength() int { return len(l.data) }
+func (l *Log) GetReceivedLength() int { return l.tail.start + len(l.tail.data) }
 
 // GetMemorySize returns the bytes that the log and its indexes occupy, without the
 // spare capacity of their slices.
 func (l *Log) GetMemorySize() int64 {
-	return int64(len(l.data) + 4*len(l.eventOffsets) + 4*len(l.tokens) + 8*len(l.checksums) + int(unsafe.Sizeof(Turn{}))*len(l.turns))
+	return int64(l.GetReceivedLength() + 4*len(l.eventOffsets) + 4*len(l.tokens) + 8*len(l.checksums) + int(unsafe.Sizeof(Turn{}))*len(l.turns))
 }
 
 // ReadRange returns the bytes of [from, to) that the log has. They are valid until it changes.
 func (l *Log) ReadRange(from, to int) []byte {
-	to = min(to, len(l.data))
-	return l.data[min(from, to):to]
+	to = min(to, l.GetReceivedLength())
+	from = min(from, to)
+	data := l.readSegment(from)
+	if len(data) >= to-from {
+		return data[:to-from]
+	}
+	data = buffer.CopyWithCapacity(data, to-from)
+	for len(data) < cap(data) {
+		part := l.readSegment(from + len(data))
+		data = append(data, part[:min(len(part), cap(data)-len(data))]...)
+	}
+	return data
 }
 
 // GetModel returns the model of the last turn.
@@ -64,7 +74,7 @@ func (l *Log) HasVisibleTurn() bool { return l.visibleCount > 0 }
 // GetRequestsSize returns the total size of the entries that start turns.
 func (l *Log) GetRequestsSize() int { return l.requestsSize }
 
-// HasStoredTurn reports whether some turn is neither erased nor ephemeral.
+// HasStoredTurn reports whether some turn is stored and not erased.
 func (l *Log) HasStoredTurn() bool { return l.storedCount > 0 }
 
 // CountFaults returns the number of engine failures since the turn's last progress.
@@ -144,7 +154,7 @@ func (l *Log) ReadEvents(after, lastID uint64, maxBytes int) (entries []byte, en
 		endID++
 	}
 	var entry wire.Entry
-	return l.data[start:l.decodeEntry(&entry, int(l.eventOffsets[endID-1]))], endID
+	return l.ReadRange(start, l.decodeEntry(&entry, int(l.eventOffsets[endID-1]))), endID
 }
 
 // HasStopString reports whether the last token of the running turn completes one of its
@@ -185,12 +195,4 @@ func (l *Log) ReadDone(turn *Turn) wire.Done {
 	}
 	entry.Done.State = nil
 	return entry.Done
-}
-
-// Prefetch loads what the next token changes; see package prefetch.
-func (l *Log) Prefetch() {
-	prefetch.LoadLast(l.data)
-	prefetch.LoadLast(l.eventOffsets)
-	prefetch.LoadLast(l.tokens)
-	prefetch.LoadLast(l.turns)
 }

@@ -40,7 +40,7 @@ type Budget struct {
 	Rate float64
 	// BlockBytes is the traffic of one block.
 	BlockBytes int
-	// RequestBytes is the size of the largest request, and PushBytes that of the largest
+	// RequestBytes is the size of the largest request for blocks, and PushBytes that of the largest
 	// part of a log that is sent without one.
 	RequestBytes, PushBytes int
 
@@ -68,6 +68,15 @@ func NewBudget(limit float64, blockSize int) Budget {
 	b.capacity = 2*quantum + 3*step
 	b.Rate = payloadShare*limit - b.capacity
 	return b
+}
+
+// getRequestBytes returns the size of the largest request of priority. wire.TransferLog has no
+// blocks, and with their limit a long input would take dozens of round trips.
+func (b *Budget) getRequestBytes(priority wire.TransferPriority) int {
+	if priority == wire.TransferLog {
+		return b.fullRequestBytes
+	}
+	return b.RequestBytes
 }
 
 // getClass returns the highest of the priorities that take turns with priority. Admission

@@ -79,7 +79,7 @@ func runOnEachLink(t *testing.T, test func(*testing.T, *network)) {
 	for _, link := range links {
 		n := &network{limit: link.limit, budget: NewBudget(link.limit, link.blockSize), random: rand.New(rand.NewPCG(1, 0)), maxDelaySteps: 1, arrivals: map[int][]func(){}}
 		for id := range n.nodes {
-			n.nodes[id] = simulatedNode{fetcher: NewFetcher(n.budget), server: NewServer(n.budget), sent: direction{}, received: direction{}}
+			n.nodes[id] = simulatedNode{fetcher: NewFetcher(n.budget, sampleNoDelay), server: NewServer(n.budget), sent: direction{}, received: direction{}}
 		}
 		t.Run(fmt.Sprintf("limit=%.0f,blockSize=%d", link.limit, link.blockSize), func(t *testing.T) { test(t, n) })
 	}
@@ -179,7 +179,7 @@ func (n *network) sendFetch(demand Demand, ticket uint64, maxBytes int) (wire.Ob
 	c.requestedCounts[ticket] = count
 	sentAt := n.now.Monotonic
 	n.sendMessage(c.Source, func(source *simulatedNode) {
-		source.server.HandleFetch(n.now.Monotonic, sentAt, c.target, wire.Fetch{UID: c.UID, Ticket: ticket, Object: wire.ObjectBlocks, Priority: c.Priority, Count: count})
+		source.server.HandleFetch(n.now.Monotonic, sentAt, c.target, 0, wire.Fetch{UID: c.UID, Ticket: ticket, Object: wire.ObjectBlocks, Priority: c.Priority, Count: count})
 	})
 	return wire.ObjectBlocks, count * n.budget.BlockBytes
 }
@@ -262,10 +262,26 @@ func TestOversizedFetchIsShortened(t *testing.T) {
 	const now = clock.Monotonic(time.Hour)
 	budget := NewBudget(125e6, 64<<10)
 	server := NewServer(budget)
-	server.HandleFetch(now, now, 1, wire.Fetch{Count: wire.MaxLogSize})
+	server.HandleFetch(now, now, 1, 0, wire.Fetch{Count: wire.MaxLogSize})
 	servedBytes := 0
 	server.ServeRequests(now, func(request *Request) { servedBytes += request.Count })
 	if servedBytes != budget.RequestBytes {
 		t.Fatalf("the answer has %d bytes, expected %d", servedBytes, budget.RequestBytes)
+	}
+}
+
+func TestLargestBacklogIsRepairedFirst(t *testing.T) {
+	server, now := NewServer(NewBudget(1e9, 1000)), clock.Monotonic(time.Hour)
+	for from, request := range []struct {
+		age      time.Duration
+		backlog  int
+		priority wire.TransferPriority
+	}{{queueTimeout / 2, 1, wire.TransferRepair}, {0, 2, wire.TransferRepair}, {0, 3, wire.TransferRepair}, {0, 4, wire.TransferInput}, {0, 5, wire.TransferRepair}} {
+		server.HandleFetch(now.Add(-request.age), now, wire.MemberID(from), request.backlog, wire.Fetch{Priority: request.priority, Count: 1})
+	}
+	var order []wire.MemberID
+	server.ServeRequests(now, func(request *Request) { order = append(order, request.From) })
+	if expected := []wire.MemberID{0, 2, 1, 3, 4}; !slices.Equal(order, expected) {
+		t.Errorf("the order is %v, expected %v", order, expected)
 	}
 }

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -71,11 +72,30 @@ type Fetcher struct {
 	outstandingBytes int
 	priorityBytes    [wire.TransferPriorityCount]int // the parts of outstandingBytes
 	connections      map[wire.MemberID]blockConnection
+	controls         map[wire.MemberID]congestionControl
+	sampleDelay      DelayFunc
 }
 
+// DelayFunc returns a new sample of the queueing delay on the path to source, or 0.
+type DelayFunc func(source wire.MemberID) time.Duration
+
 // NewFetcher returns a Fetcher whose bucket is full.
-func NewFetcher(budget Budget) *Fetcher {
-	return &Fetcher{bucket: bucket{budget: budget}, queued: map[Demand]struct{}{}, connections: map[wire.MemberID]blockConnection{}}
+func NewFetcher(budget Budget, sampleDelay DelayFunc) *Fetcher {
+	return &Fetcher{
+		bucket: bucket{budget: budget}, queued: map[Demand]struct{}{}, connections: map[wire.MemberID]blockConnection{},
+		controls: map[wire.MemberID]congestionControl{}, sampleDelay: sampleDelay,
+	}
+}
+
+// isPaced reports whether priority yields to congestion, because no client waits for it.
+func isPaced(priority wire.TransferPriority) bool { return priority >= wire.TransferRepair }
+
+// paceCopy follows a request of size bytes to source.
+func (f *Fetcher) paceCopy(now clock.Running, source wire.MemberID, size int) {
+	control := f.controls[source]
+	control.recordDelay(now, f.sampleDelay(source))
+	control.recordRequest(now, float64(size)/float64(f.budget.fullRequestBytes))
+	f.controls[source] = control
 }
 
 // AddDemand queues demand, unless it is queued. It stays until nothing is left to request,
@@ -100,21 +120,26 @@ func (f *Fetcher) SendRequests(now clock.Time, request RequestFunc) clock.Monoto
 	if len(f.queued) == 0 {
 		return clock.Never
 	}
-	balance := f.getBalance(now.Monotonic)
+	balance, next := f.getBalance(now.Monotonic), clock.Monotonic(clock.Never)
 	isReady := func(l *lane) bool {
-		isCopy := l.priority == wire.TransferLog || l.priority >= wire.TransferRepair
-		if isCopy && f.priorityBytes[l.priority] > (copyRequests-1)*f.budget.RequestBytes {
+		requestBytes := f.budget.getRequestBytes(l.priority)
+		isCopy := l.priority == wire.TransferLog || isPaced(l.priority)
+		if isCopy && f.priorityBytes[l.priority] > (copyRequests-1)*requestBytes {
 			return false
 		}
-		windowBytes := laneRequests * f.budget.RequestBytes
+		if delay := f.controls[l.source].nextAt.Sub(now.Running); delay > 0 && isPaced(l.priority) && len(l.queue) > 0 {
+			next = min(next, now.Monotonic.Add(delay))
+			return false
+		}
+		windowBytes := laneRequests * requestBytes
 		if l.priority == wire.TransferTail { // streams are paused for each round trip
 			windowBytes = laneRequests * f.budget.fullRequestBytes
 		}
-		return len(l.queue) > 0 && l.outstandingBytes+f.budget.RequestBytes <= windowBytes
+		return len(l.queue) > 0 && l.outstandingBytes+requestBytes <= windowBytes
 	}
 	for class, lanes := range f.lanes {
 		for index := slices.IndexFunc(lanes, isReady); index >= 0; index = slices.IndexFunc(lanes, isReady) {
-			missingBytes := float64(f.outstandingBytes+f.budget.RequestBytes) + f.budget.floors[class] - balance
+			missingBytes := float64(f.outstandingBytes+f.budget.getRequestBytes(lanes[index].priority)) + f.budget.floors[class] - balance
 			if missingBytes > 0 {
 				return f.getRefillTime(now.Monotonic, missingBytes)
 			}
@@ -125,7 +150,7 @@ func (f *Fetcher) SendRequests(now clock.Time, request RequestFunc) clock.Monoto
 			}
 		}
 	}
-	return clock.Never
+	return next
 }
 
 // serveLane makes one request for the lane's first demand. Inputs take turns, so that a
@@ -136,7 +161,7 @@ func (f *Fetcher) serveLane(now clock.Running, l *lane, request RequestFunc) (ke
 		l.queue = l.queue[1:]
 		return false
 	}
-	object, size := request(demand, f.lastTicket+1, f.budget.RequestBytes)
+	object, size := request(demand, f.lastTicket+1, f.budget.getRequestBytes(l.priority))
 	if size == 0 {
 		l.queue = l.queue[1:]
 		delete(f.queued, demand)
@@ -144,6 +169,9 @@ func (f *Fetcher) serveLane(now clock.Running, l *lane, request RequestFunc) (ke
 	}
 	f.lastTicket++
 	f.pending = append(f.pending, pendingRequest{Demand: demand, lane: l, ticket: f.lastTicket, object: object, outstandingBytes: size, sentAt: now})
+	if isPaced(l.priority) {
+		f.paceCopy(now, l.source, size)
+	}
 	l.outstandingBytes += size
 	f.outstandingBytes += size
 	f.priorityBytes[l.priority] += size
@@ -224,6 +252,7 @@ func (f *Fetcher) ExpireRequests(now clock.Running) {
 			delete(f.connections, source)
 		}
 	}
+	maps.DeleteFunc(f.controls, func(_ wire.MemberID, control congestionControl) bool { return control.isIdle(now) })
 	for priority := range f.lanes {
 		f.lanes[priority] = slices.DeleteFunc(f.lanes[priority], func(l *lane) bool {
 			return l.outstandingBytes == 0 && (len(l.queue) == 0 || len(f.queued) == 0)

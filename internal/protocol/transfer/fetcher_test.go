@@ -26,7 +26,7 @@ func TestOnlyDataFromSourceContinuesDemand(t *testing.T) {
 			tickets = append(tickets, ticket)
 			return wire.ObjectLog, maxBytes
 		}
-		f := NewFetcher(NewBudget(125e6, 64<<10))
+		f := NewFetcher(NewBudget(125e6, 64<<10), sampleNoDelay)
 		f.AddDemand(Demand{UID: 1, Source: source, Priority: wire.TransferRepair})
 		f.SendRequests(now, sendFetch)
 		firstTicket := tickets[0]
@@ -46,7 +46,7 @@ func TestPausedStreamGetsLogInOneRoundTrip(t *testing.T) {
 	now := clock.Time{Monotonic: clock.Monotonic(time.Hour), Running: clock.Running(time.Hour)}
 	for _, blockSize := range []int{16, 64 << 10} {
 		requestedBytes := 0
-		f := NewFetcher(NewBudget(125e6, blockSize))
+		f := NewFetcher(NewBudget(125e6, blockSize), sampleNoDelay)
 		f.AddDemand(Demand{UID: 1, Source: 2, Priority: wire.TransferTail})
 		f.SendRequests(now, func(_ Demand, _ uint64, maxBytes int) (wire.Object, int) {
 			requestedBytes += maxBytes
@@ -61,7 +61,7 @@ func TestPausedStreamGetsLogInOneRoundTrip(t *testing.T) {
 func TestFewLogsAreCopiedAtOnce(t *testing.T) {
 	now := clock.Time{Monotonic: clock.Monotonic(time.Hour), Running: clock.Running(time.Hour)}
 	for priority, expected := range map[wire.TransferPriority][]wire.MemberID{wire.TransferLog: {0, 1, 2, 3}, wire.TransferRepair: {0, 0, 1, 1}} {
-		f := NewFetcher(NewBudget(125e6, 256))
+		f := NewFetcher(NewBudget(125e6, 256), sampleNoDelay)
 		for source := range wire.MemberID(8) {
 			f.AddDemand(Demand{UID: wire.UID(source), Source: source, Priority: priority})
 		}
@@ -73,5 +73,51 @@ func TestFewLogsAreCopiedAtOnce(t *testing.T) {
 		if !slices.Equal(sources, expected) {
 			t.Errorf("priority %v: requests went to %v, expected %v", priority, sources, expected)
 		}
+	}
+}
+
+func sampleNoDelay(wire.MemberID) time.Duration { return 0 }
+
+func TestQueueingDelaySlowsOnlyCopiesFromItsSource(t *testing.T) {
+	const congestedSource, otherSource = 2, 3
+	delay := 4 * targetDelay
+	f := NewFetcher(NewBudget(125e6, 64<<10), func(source wire.MemberID) time.Duration {
+		if source == congestedSource {
+			return delay
+		}
+		return 0
+	})
+	copied, urgent, other := Demand{1, congestedSource, wire.TransferStandby}, Demand{2, congestedSource, wire.TransferLive}, Demand{3, otherSource, wire.TransferStandby}
+	now := clock.Time{Monotonic: clock.Monotonic(time.Hour), Running: clock.Running(time.Hour)}
+	countRequests := func(duration time.Duration) map[Demand]int {
+		counts := map[Demand]int{}
+		for range duration / (100 * time.Millisecond) {
+			now = clock.Time{Monotonic: now.Monotonic.Add(100 * time.Millisecond), Running: now.Running.Add(100 * time.Millisecond)}
+			answered := map[Demand]uint64{}
+			for _, demand := range []Demand{copied, urgent, other} {
+				f.AddDemand(demand)
+			}
+			f.SendRequests(now, func(demand Demand, ticket uint64, maxBytes int) (wire.Object, int) {
+				if answered[demand] != 0 {
+					return wire.ObjectBlocks, 0
+				}
+				answered[demand] = ticket
+				return wire.ObjectBlocks, maxBytes
+			})
+			for demand, ticket := range answered {
+				counts[demand]++
+				f.HandleAnswer(now.Running, demand.Source, wire.ObjectBlocks, ticket, 1, true)
+			}
+			f.ExpireRequests(now.Running)
+		}
+		return counts
+	}
+	if counts := countRequests(5 * time.Second); counts[copied] > 10 || counts[urgent] != 50 || counts[other] != 50 {
+		t.Errorf("with a delay of %v the requests are %v, expected at most 10 for %v and 50 for the others", delay, counts, copied)
+	}
+	delay = 0
+	countRequests(8 * time.Second)
+	if counts := countRequests(time.Second); counts[copied] != 10 || len(f.controls) > 0 {
+		t.Errorf("after the congestion there are %d requests and %d controls, expected 10 and 0", counts[copied], len(f.controls))
 	}
 }

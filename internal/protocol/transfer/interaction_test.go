@@ -25,7 +25,7 @@ type pair struct {
 func TestInteractions(t *testing.T) {
 	transcript.Run(t, func(script *transcript.Script) transcript.System {
 		budget := NewBudget(125e6, 64<<10)
-		return &pair{Script: script, fetcher: NewFetcher(budget), server: NewServer(budget), missing: map[wire.UID]*wire.Fetch{}}
+		return &pair{Script: script, fetcher: NewFetcher(budget, sampleNoDelay), server: NewServer(budget), missing: map[wire.UID]*wire.Fetch{}}
 	})
 }
 
@@ -60,7 +60,7 @@ func (p *pair) RunCommand(command transcript.Command) {
 		p.Printf("1: pending=%d reserved=%d IsStalled=%t IsCongested=%t",
 			len(p.fetcher.pending), p.fetcher.outstandingBytes, p.fetcher.IsStalled(2), p.fetcher.IsCongested(p.Now.Monotonic))
 	case "server-status":
-		p.Printf("2: IsCongested=%t AdmitBytes=%d", p.server.IsCongested(p.Now.Monotonic), p.server.AdmitBytes(p.Now.Monotonic, wire.MaxFrameSize))
+		p.Printf("2: IsCongested=%t AdmitBytes=%d", p.server.IsCongested(p.Now.Monotonic), p.server.AdmitBytes(p.Now.Monotonic, wire.MaxFrameSize, 0))
 	default:
 		command.Fail("unknown command")
 	}
@@ -91,7 +91,7 @@ func (p *pair) sendAnswer(request *Request) {
 func (p *pair) HandleMessage(from, _ wire.MemberID, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Fetch:
-		p.server.HandleFetch(p.Now.Monotonic, p.Now.Monotonic.Add(-p.requestAge), from, *message)
+		p.server.HandleFetch(p.Now.Monotonic, p.Now.Monotonic.Add(-p.requestAge), from, 0, *message)
 	case *wire.Chunk:
 		p.fetcher.ChargeMessage(p.Now.Monotonic, len(message.Data))
 		p.fetcher.HandleAnswer(p.Now.Running, from, p.missing[message.UID].Object, message.Ticket, len(message.Data), true)

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
@@ -14,7 +15,9 @@ const queueTimeout = 200 * time.Millisecond
 // Request is a peer's Fetch.
 type Request struct {
 	wire.Fetch
-	From      wire.MemberID
+	From wire.MemberID
+	// backlog is the number of blocks that From has yet to receive from all its sources.
+	backlog   int
 	expiresAt clock.Monotonic
 }
 
@@ -29,14 +32,27 @@ type Server struct {
 // NewServer returns a Server whose bucket is full.
 func NewServer(budget Budget) *Server { return &Server{bucket: bucket{budget: budget}} }
 
-// HandleFetch queues a request, shortened to Budget.RequestBytes. Its sender made it after
+// HandleFetch queues a request, shortened to the largest size. Its sender made it after
 // the local time requestedAfter.
-func (s *Server) HandleFetch(now, requestedAfter clock.Monotonic, from wire.MemberID, fetch wire.Fetch) {
-	fetch.Count = min(fetch.Count, s.budget.RequestBytes/s.getUnitSize(&fetch))
+func (s *Server) HandleFetch(now, requestedAfter clock.Monotonic, from wire.MemberID, backlog int, fetch wire.Fetch) {
+	fetch.Count = min(fetch.Count, s.budget.getRequestBytes(fetch.Priority)/s.getUnitSize(&fetch))
 	// After requestTimeout, the sender no longer has budget reserved for the answer.
 	expiresAt := min(now.Add(queueTimeout), requestedAfter.Add(requestTimeout))
 	class := getClass(fetch.Priority)
-	s.queues[class] = append(s.queues[class], Request{fetch, from, expiresAt})
+	request, queue := Request{fetch, from, backlog, expiresAt}, s.queues[class]
+	index := len(queue)
+	for index > 0 && request.precedes(&queue[index-1]) {
+		index--
+	}
+	s.queues[class] = slices.Insert(queue, index, request)
+}
+
+// precedes lets the repair with the larger backlog go first, because the node that has the
+// most to receive decides when the last session is protected again. A request that has used
+// half of queueTimeout is not passed, so that none is refused for this order.
+func (r *Request) precedes(other *Request) bool {
+	areRepairs := r.Priority == wire.TransferRepair && other.Priority == wire.TransferRepair
+	return areRepairs && r.From != other.From && r.backlog > other.backlog && r.expiresAt.Sub(other.expiresAt) < queueTimeout/2
 }
 
 func (s *Server) getUnitSize(fetch *wire.Fetch) int {
@@ -76,10 +92,12 @@ func (s *Server) ServeRequests(now clock.Monotonic, answer func(*Request)) clock
 }
 
 // AdmitBytes returns how many of size bytes that nobody has requested fit into the budget. The
-// receiver has reserved nothing for them, so they stay within what its copies leave.
-func (s *Server) AdmitBytes(now clock.Monotonic, size int) int {
-	available := min(s.getBalance(now)-s.budget.floors[wire.TransferTail], s.budget.floors[wire.TransferInput])
-	count := min(max(int(available)-s.admittedBytes, 0), size)
+// receiver has reserved nothing for them, and counts them only on arrival. Together with the
+// unechoedBytes in transit, they therefore stay within what its copies leave.
+func (s *Server) AdmitBytes(now clock.Monotonic, size, unechoedBytes int) int {
+	available := int(s.getBalance(now)-s.budget.floors[wire.TransferTail]) - s.admittedBytes
+	window := int(s.budget.floors[wire.TransferInput]) - unechoedBytes
+	count := max(min(available, window, size), 0)
 	if count < min(size, s.budget.PushBytes) {
 		return 0 // its header would be a large part of it
 	}

@@ -21,8 +21,8 @@ import (
 // The range of protocol versions that this release speaks. Two members can connect
 // if their ranges overlap.
 const (
-	MinProtocolVersion = 2
-	MaxProtocolVersion = 3
+	MinProtocolVersion = 3
+	MaxProtocolVersion = 4
 )
 
 // MaxLogSize is the largest session log in bytes.

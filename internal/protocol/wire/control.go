@@ -40,11 +40,14 @@ type Follow struct {
 	Priority AdmissionPriority `cbor:"4,keyasint,omitempty"`
 	// Standby is the session's standby, which a buddy needs for a failover.
 	Standby MemberID `cbor:"5,keyasint,omitempty"`
-	// IsUrgent reports that a turn is running, which a new follower cannot know yet.
+	// IsUrgent reports that a turn is running or waits for this copy, which a new follower cannot know yet.
 	IsUrgent bool `cbor:"6,keyasint,omitempty"`
 	// The log has had LogLength for LogAge, which orders the sessions for eviction.
 	LogLength int           `cbor:"10,keyasint,omitempty"`
 	LogAge    time.Duration `cbor:"11,keyasint,omitempty"`
+	// MayHoldVote reports that the receiver has been granted a vote. One that no longer follows this
+	// epoch may have used it, and must not follow again (rule 24).
+	MayHoldVote bool `cbor:"12,keyasint,omitempty"`
 }
 
 // Prepare asks a member of a proposed epoch to hold the log that it starts from.
@@ -153,13 +156,18 @@ const (
 	FlowClose
 	// FlowDecline answers the successful reply to a call that has ended.
 	FlowDecline
+	// FlowWithdraw ends a call without a reply, if the node has yet to fetch or render its input.
+	FlowWithdraw
+	// FlowConfirm answers a reply with TurnInfo.NeedsConfirmation that is passed on to the client.
+	FlowConfirm
 )
 
 // Flow controls the events of one call.
 type Flow struct {
 	CallID uint64     `cbor:"1,keyasint,omitempty"`
 	Action FlowAction `cbor:"2,keyasint,omitempty"`
-	// After is the event ID after which a FlowResume continues.
+	// After is the event ID after which a FlowResume continues, or the TurnInfo.After of
+	// the reply that a FlowConfirm or FlowDecline answers.
 	After uint64 `cbor:"3,keyasint,omitempty"`
 	UID   UID    `cbor:"4,keyasint,omitempty"`
 }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -8,6 +9,13 @@ import (
 // MaxElectionDuration is how long the directory may be without a leader after one
 // split vote. A delete is repeated for that long before it is refused.
 const MaxElectionDuration = 1400 * time.Millisecond
+
+// A member renews its registration every RenewalInterval, and loses it RegistrationTTL
+// after the last renewal.
+const (
+	RenewalInterval = time.Second
+	RegistrationTTL = 5 * RenewalInterval
+)
 
 // MemberID identifies one incarnation of a node or gateway. It is random, never
 // zero, and new at every process start.
@@ -32,6 +40,11 @@ type Registration int64
 type Permit struct {
 	Registration Registration `cbor:"1,keyasint,omitempty"`
 	Number       uint64       `cbor:"2,keyasint,omitempty"`
+	// TableVersion is that of the list of cells by which the gateway selected this cell. The
+	// directory must have no later one.
+	TableVersion uint64 `cbor:"3,keyasint,omitempty"`
+	// Grant, unless it is zero, must be valid too.
+	Grant Grant `cbor:"4,keyasint,omitzero"`
 }
 
 // MemberKind distinguishes nodes from gateways.
@@ -59,15 +72,25 @@ type Member struct {
 	EndlessModels []string
 	IsExact       bool
 	RendersSuffix bool
+	// MaxContextTokens is the longest context of a session, or 0 if the node does not tell it.
+	MaxContextTokens int
 	// BytesPerToken is the block memory that one context token takes, rounded up.
 	BytesPerToken int
 	// MinProtocol and MaxProtocol bound the protocol versions that the member speaks.
 	MinProtocol, MaxProtocol uint16
+	// Cell is that of a node.
+	Cell CellID `cbor:",omitempty"`
 }
 
 // IsCompatible reports whether m shares a protocol version with this release.
 func (m *Member) IsCompatible() bool {
 	return m.MinProtocol <= MaxProtocolVersion && m.MaxProtocol >= MinProtocolVersion
+}
+
+// Speaks reports whether m may be sent the messages of version. A MaxProtocol of 0 stands
+// for MaxProtocolVersion.
+func (m *Member) Speaks(version uint16) bool {
+	return cmp.Or(m.MaxProtocol, MaxProtocolVersion) >= version
 }
 
 // Record is the directory's entry for one session. Buddies is never modified
@@ -82,6 +105,10 @@ type Record struct {
 	Attempt  uint64   `cbor:"6,keyasint,omitempty"`
 	// Failure is the final error of a failed session, which has no members.
 	Failure Code `cbor:"7,keyasint,omitempty"`
+	// Standby is the only other node that can be granted a vote (rule 23), or 0.
+	Standby MemberID `cbor:"12,keyasint,omitempty"`
+	// Pointer is set if Failure is CodeOtherCell. Nodes do not pass it on.
+	Pointer *Pointer `cbor:"-"`
 }
 
 // Exists reports whether r is a record rather than the absence of one.
@@ -100,6 +127,14 @@ func (r *Record) ListMembers() []MemberID {
 	return append([]MemberID{r.Owner}, r.Buddies...)
 }
 
+// ListReplicas returns the members, followed by the standby if there is one.
+func (r *Record) ListReplicas() []MemberID {
+	if r.Standby == 0 {
+		return r.ListMembers()
+	}
+	return append(r.ListMembers(), r.Standby)
+}
+
 // IsValid reports whether r is a failed record without members, or has an owner and
 // one or two buddies, all distinct.
 func (r *Record) IsValid() bool {
@@ -107,7 +142,7 @@ func (r *Record) IsValid() bool {
 		return r.Owner == 0 && len(r.Buddies) == 0
 	}
 	members := r.ListMembers()
-	if len(members) < 2 || len(members) > 3 || slices.Contains(members, 0) {
+	if len(members) < 2 || len(members) > 3 || slices.Contains(members, 0) || r.HasMember(r.Standby) {
 		return false
 	}
 	slices.Sort(members)
@@ -134,11 +169,14 @@ const (
 	// after it. With Registration 0, that is its only effect.
 	DirectoryCreate
 	// DirectorySwap replaces the record with Next, or deletes it if Next does
-	// not exist, provided that the record still has Version.
+	// not exist, provided that the record still has Version. A pointer may also replace the
+	// absence of a record. Permit.TableVersion applies unless it is 0.
 	DirectorySwap
 	// DirectoryRevoke invalidates Permit and its registration's earlier permits.
 	// It concerns no record.
 	DirectoryRevoke
+	// DirectoryReadTableVersion reads the version of the list of cells. It concerns no record.
+	DirectoryReadTableVersion
 )
 
 // DirectoryRequest is one operation on one session's record.
@@ -172,6 +210,8 @@ type DirectoryResult struct {
 	Record Record
 	// Version is an opaque token that identifies Record in a later swap.
 	Version string
+	// TableVersion answers DirectoryReadTableVersion.
+	TableVersion uint64
 	// RegistrationEnded reports that the request's Registration is not valid.
 	RegistrationEnded bool
 	// ResetAge is the time since this member last found that the directory was

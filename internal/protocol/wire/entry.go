@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/caldera-inference/tandem/engine"
 )
@@ -66,7 +67,8 @@ type Done struct {
 	OutputTokens              int
 	ContextTokens             int
 	// State is the engine's state, if the turn has a Source; see Request.State.
-	State []byte
+	State       []byte
+	Abandonment Abandonment
 }
 
 // Turn is the request that starts a turn. See Request for most of its fields.
@@ -109,19 +111,32 @@ const (
 
 // EncodeTokens returns the encoding of tokens for Turn.Context.
 func EncodeTokens(tokens []uint32) []byte {
-	buffer := make([]byte, 0, len(tokens)*TokenSize)
-	for _, token := range tokens {
-		buffer = binary.LittleEndian.AppendUint32(buffer, token)
+	buffer := make([]byte, len(tokens)*TokenSize)
+	for index, token := range tokens {
+		binary.LittleEndian.PutUint32(buffer[index*TokenSize:], token)
 	}
 	return buffer
 }
 
 // DecodeTokens appends the tokens encoded in input to tokens.
 func DecodeTokens(tokens []uint32, input []byte) []uint32 {
-	for ; len(input) >= TokenSize; input = input[TokenSize:] {
-		tokens = append(tokens, binary.LittleEndian.Uint32(input))
+	start, count := len(tokens), len(input)/TokenSize
+	tokens = slices.Grow(tokens, count)[:start+count]
+	for index := range count {
+		tokens[start+index] = binary.LittleEndian.Uint32(input[index*TokenSize:])
 	}
 	return tokens
+}
+
+// GetEntrySize returns the size of the turn's encoded Entry, without copying its patches.
+func (t *Turn) GetEntrySize() int {
+	fields, suffixSize := appendCBOR(nil, t), 0
+	for _, patch := range [...]Patch{t.Context, t.Parameters, t.Source} {
+		fields = appendInt(appendInt(fields, patch.Keep), len(patch.Suffix))
+		suffixSize += len(patch.Suffix)
+	}
+	bodySize := len(fields) + suffixSize
+	return 1 + len(appendInt(nil, bodySize)) + bodySize
 }
 
 // IsEvent reports whether clients see the entry.
@@ -148,6 +163,9 @@ func (e *Entry) Encode(buffer []byte) []byte {
 			buffer = appendInt(buffer, count)
 		}
 		buffer = appendBytes(buffer, done.State)
+		if done.Abandonment != AbandonmentNone {
+			buffer = append(buffer, byte(done.Abandonment))
+		}
 	case EntryTurn:
 		buffer = append(buffer, appendCBOR(nil, e.Turn)...)
 		for _, patch := range [...]Patch{e.Turn.Context, e.Turn.Parameters, e.Turn.Source} {
@@ -163,6 +181,33 @@ func HasWholeEntry(data []byte) bool {
 	d.readByte()
 	d.readBytes()
 	return !d.failed
+}
+
+// PeekEntrySize returns the size of the entry that starts with data, or 0 if data does not state it yet.
+func PeekEntrySize(data []byte) int {
+	d := decoder{data: data}
+	d.readByte()
+	bodySize := d.readInt()
+	if d.failed {
+		return 0
+	}
+	return len(data) - len(d.data) + bodySize
+}
+
+// PeekContext returns the part of Turn.Context that is in data, the start of an entry, and the number
+// of tokens in its whole Suffix. It returns zero values if data has no such part.
+func PeekContext(data []byte) (context Patch, tokenCount int) {
+	d := decoder{data: data}
+	if EntryKind(d.readByte()) != EntryTurn {
+		return Patch{}, 0
+	}
+	bodySize := d.readInt()
+	d.readCBOR(new(Turn))
+	keptCount, suffixSize := d.readInt(), d.readInt()
+	if d.failed || suffixSize > min(bodySize, MaxLogSize) {
+		return Patch{}, 0
+	}
+	return Patch{keptCount, d.data[:min(suffixSize, len(d.data))]}, suffixSize / TokenSize
 }
 
 // Decode reads the first entry of data into e and returns the remainder. It reuses
@@ -189,7 +234,10 @@ func (e *Entry) Decode(data []byte) ([]byte, error) {
 	case EntryErase:
 		e.TurnIndex = d.readInt()
 	case EntryDone:
-		e.Done = Done{FinishReason(d.readByte()), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readBytes()}
+		e.Done = Done{FinishReason(d.readByte()), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readBytes(), AbandonmentNone}
+		if len(d.data) > 0 {
+			e.Done.Abandonment = Abandonment(d.readByte())
+		}
 		if e.Done.Reason > FinishToolCalls {
 			e.Done.Reason = FinishStop // a reason of a later protocol version
 		}

@@ -3,7 +3,6 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
-	"iter"
 	"math"
 	"slices"
 	"time"
@@ -68,6 +67,8 @@ const (
 	// LoadDegraded accompanies LoadDraining if the node is slow or lossy. Each of its round trips
 	// can then take seconds, so its peers do not let a client wait for one.
 	LoadDegraded
+	// LoadUnhealthy accompanies LoadDraining if the node is not shutting down, and so may recover.
+	LoadUnhealthy
 )
 
 // Load is a node's description of itself. It is a placement hint: the node
@@ -75,21 +76,27 @@ const (
 type Load struct {
 	Flags      LoadFlags
 	Generating int
-	// Backed is the number of running turns of which the node is a buddy.
-	Backed int
+	// BuddyCount is the number of running turns of which the node is a buddy.
+	BuddyCount int
 	// FreeSlots is the number of further running turns that the node accepts: as
 	// owner if the frame goes to a gateway, as the receiver's buddy otherwise.
 	FreeSlots  int
 	FreeBlocks int
-	// MissingBlocks is the number of blocks that the node has yet to receive.
+	// MissingBlocks is the number of blocks that the node has yet to receive as a buddy or learner.
 	MissingBlocks int
 	// SharedBlocks is what the node would have to copy after the loss of the
 	// receiver's rack.
 	SharedBlocks int
+	// IdleCount counts the owned sessions without a running turn, and PrefillTokens the tokens that
+	// the engine has yet to prefill. Only a frame to a gateway has them.
+	IdleCount, PrefillTokens int
 }
 
 // Has reports whether flag is set.
 func (l *Load) Has(flag LoadFlags) bool { return l.Flags&flag != 0 }
+
+// IsShuttingDown reports whether the node will never take work again.
+func (l *Load) IsShuttingDown() bool { return l.Has(LoadDraining) && !l.Has(LoadUnhealthy) }
 
 // The flags of an encoded Header.
 const (
@@ -98,7 +105,7 @@ const (
 )
 
 // MaxHeaderSize bounds the encoding of a Header.
-const MaxHeaderSize = 2 + 4*binary.MaxVarintLen64 + 7*binary.MaxVarintLen32
+const MaxHeaderSize = 2 + 4*binary.MaxVarintLen64 + 9*binary.MaxVarintLen32
 
 // Encode appends the header to buffer.
 func (h *Header) Encode(buffer []byte) []byte {
@@ -107,8 +114,11 @@ func (h *Header) Encode(buffer []byte) []byte {
 		buffer = binary.AppendUvarint(buffer, uint64(instant))
 	}
 	load := &h.Load
-	for _, count := range [...]int{int(load.Flags), load.Generating, load.Backed, load.FreeSlots, load.FreeBlocks, load.MissingBlocks, load.SharedBlocks} {
+	for _, count := range [...]int{int(load.Flags), load.Generating, load.BuddyCount, load.FreeSlots, load.FreeBlocks, load.MissingBlocks, load.SharedBlocks} {
 		buffer = appendInt(buffer, count)
+	}
+	if load.IdleCount+load.PrefillTokens > 0 {
+		buffer = appendInt(appendInt(buffer, load.IdleCount), load.PrefillTokens)
 	}
 	return endElement(buffer, bodyStart)
 }
@@ -120,7 +130,14 @@ func (h *Header) decode(flags byte, d *decoder) {
 	h.Previous = h.SentAt - d.readInstant()
 	h.Echo = d.readInstant()
 	h.LossAt = d.readInstant()
-	h.Load = Load{LoadFlags(d.readInt()), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readInt()}
+	h.Load = Load{
+		Flags: LoadFlags(d.readInt()), Generating: d.readInt(), BuddyCount: d.readInt(), FreeSlots: d.readInt(),
+		FreeBlocks: d.readInt(), MissingBlocks: d.readInt(), SharedBlocks: d.readInt(),
+	}
+	if len(d.data) > 0 {
+		h.Load.IdleCount = d.readInt()
+		h.Load.PrefillTokens = d.readInt()
+	}
 }
 
 func (d *decoder) readInstant() clock.Monotonic {
@@ -189,20 +206,4 @@ func (r *FrameReader) ReadMessage() (Message, error) {
 		return message, nil
 	}
 	return nil, r.frame.getError()
-}
-
-// ScanReplicatedUIDs yields the UID of each Append and Ack in frame, without decoding the
-// rest. It stops at a malformed message.
-func ScanReplicatedUIDs(frame []byte) iter.Seq[UID] {
-	return func(yield func(UID) bool) {
-		reader := FrameReader{frame: decoder{data: frame}}
-		reader.readElement() // the header
-		for len(reader.frame.data) > 0 {
-			messageKind := kind(reader.readElement())
-			isReplication := messageKind == (*Append)(nil).getKind() || messageKind == (*Ack)(nil).getKind()
-			if reader.frame.failed || (isReplication && !yield(UID(reader.body.readUint64()))) {
-				return
-			}
-		}
-	}
 }

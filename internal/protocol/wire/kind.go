@@ -53,6 +53,8 @@ func (*PathReport) getKind() kind       { return 27 }
 func (*Hint) getKind() kind             { return 28 }
 func (*Lookup) getKind() kind           { return 29 }
 func (*LookupReply) getKind() kind      { return 30 }
+func (*PayloadFetch) getKind() kind     { return 31 }
+func (*PayloadChunk) getKind() kind     { return 32 }
 
 var messageTypes = [...]Message{
 	new(Append), new(Ack), new(Events), new(Fetch), new(Chunk), new(Relay),
@@ -62,6 +64,7 @@ var messageTypes = [...]Message{
 	new(Request), new(Reply), new(Flow), new(Fence), new(FenceAck), new(Locate), new(Absent),
 	new(Probe), new(ProbeReply), new(PathReport),
 	new(Hint), new(Lookup), new(LookupReply),
+	new(PayloadFetch), new(PayloadChunk),
 }
 
 func newMessage(messageKind kind) Message {

@@ -11,6 +11,7 @@ type Checkpoint struct {
 	State []byte `cbor:"2,keyasint,omitempty"`
 	// Gateways lists the attached gateways, which a new owner must fence.
 	Gateways []MemberID `cbor:"3,keyasint,omitempty"`
+	Turn     TurnState  `cbor:"10,keyasint,omitzero"`
 }
 
 // CopyFrom overwrites c with source, reusing the memory of c.
@@ -18,7 +19,11 @@ func (c *Checkpoint) CopyFrom(source *Checkpoint) {
 	c.Length = source.Length
 	c.State = append(c.State[:0], source.State...)
 	c.Gateways = append(c.Gateways[:0], source.Gateways...)
+	c.Turn = source.Turn
 }
+
+// VoteVersion is the protocol version that added Append.GrantsVote and Record.Standby.
+const VoteVersion = 4
 
 // Append tells a follower how far the log extends.
 type Append struct {
@@ -35,6 +40,8 @@ type Append struct {
 	CommittedLength int
 	// HeldBlocks is the number of leading blocks that the owner can send.
 	HeldBlocks int
+	// GrantsVote lets a standby take over from Checkpoint, until it applies an Append without it (rule 23).
+	GrantsVote bool
 }
 
 func (m *Append) encode(buffer []byte) []byte {
@@ -50,7 +57,7 @@ func (m *Append) encode(buffer []byte) []byte {
 	for _, gateway := range m.Checkpoint.Gateways {
 		buffer = appendUint64(buffer, gateway)
 	}
-	return buffer
+	return m.Checkpoint.Turn.encode(appendBool(buffer, m.GrantsVote))
 }
 
 func (m *Append) decode(d *decoder) {
@@ -71,6 +78,8 @@ func (m *Append) decode(d *decoder) {
 	for range gatewayCount {
 		m.Checkpoint.Gateways = append(m.Checkpoint.Gateways, MemberID(d.readUint64()))
 	}
+	m.GrantsVote = len(d.data) > 0 && d.readBool()
+	m.Checkpoint.Turn.decode(d)
 }
 
 // Ack reports what a follower holds.

@@ -1,58 +1,87 @@
 package wire
 
+import "encoding/binary"
+
 const (
-	// minPayloadSize takes about 50 µs to encode.
-	minPayloadSize = 64 << 10
-	// The bytes that enclose a CBOR map of indefinite length, and the first byte of a map
-	// whose length follows in the second.
-	cborMapStart, cborMapEnd, cborMapWithLength = 0xbf, 0xff, 0xb8
+	// PayloadVersion is the first protocol version in which a node fetches payloads.
+	PayloadVersion = 4
+	// MaxInlinePayloadSize is the largest payload that costs a node less than a round trip. The
+	// payload of a Request is the concatenation of its Input, Parameters and Source.
+	MaxInlinePayloadSize = 32 << 10
 )
 
-// encodedPayload is the end of an encoded Request. The bytes of buffer before start are unused.
-type encodedPayload struct {
-	buffer []byte
-	start  int
+// PayloadSizes describes a payload that the receiver of its Request has yet to fetch.
+type PayloadSizes struct {
+	Input      uint32 `cbor:"1,keyasint,omitempty"`
+	Parameters uint32 `cbor:"2,keyasint,omitempty"`
+	Source     uint32 `cbor:"3,keyasint,omitempty"`
 }
 
-// EncodePayload encodes Input, Parameters and Source for TakeFrame, if they are large. They must
-// not change afterwards. A gateway calls it before it takes its router's lock.
-func (r *Request) EncodePayload() {
-	payloadSize := len(r.Input) + len(r.Parameters) + len(r.Source)
-	if payloadSize < minPayloadSize {
-		return
-	}
-	unusedSize := 2 * (r.estimateSize() - payloadSize)
-	buffer := make([]byte, unusedSize, unusedSize+r.estimateSize())
-	buffer = append(appendCBOR(buffer, &Request{Input: r.Input, Parameters: r.Parameters, Source: r.Source}), cborMapEnd)
-	r.Payload = &encodedPayload{buffer: buffer, start: len(buffer) - len(trimMapHead(buffer[unusedSize:]))}
+// IsPayloadDetached reports whether the request is the result of DetachPayload.
+func (r *Request) IsPayloadDetached() bool { return r.Detached != PayloadSizes{} }
+
+// GetPayloadSize returns the size of the payload, detached or not.
+func (r *Request) GetPayloadSize() int {
+	return r.GetInputSize() + len(r.Parameters) + int(r.Detached.Parameters) + len(r.Source) + int(r.Detached.Source)
 }
 
-// TakeFrame returns MaxHeaderSize unused bytes followed by the encoding of message, without copying
-// its payload. It succeeds at most once after Request.EncodePayload, and otherwise returns nil.
-func TakeFrame(message Message) []byte {
-	request, isRequest := message.(*Request)
-	if !isRequest || request.Payload == nil {
-		return nil
-	}
-	payload := *request.Payload
-	*request.Payload = encodedPayload{}
-	rest := *request
-	rest.Input, rest.Parameters, rest.Source = nil, nil, nil
-	fields := append([]byte{cborMapStart}, trimMapHead(appendCBOR(nil, &rest))...)
-	head := append(make([]byte, MaxHeaderSize), byte(request.getKind()))
-	head = append(appendInt(head, len(fields)+len(payload.buffer)-payload.start), fields...)
-	if len(head) > payload.start {
-		return nil
-	}
-	frame := payload.buffer[payload.start-len(head):]
-	copy(frame, head)
-	return frame
+// GetInputSize returns the size of Input, detached or not.
+func (r *Request) GetInputSize() int { return len(r.Input) + int(r.Detached.Input) }
+
+// DetachPayload replaces the payload by its sizes.
+func (r *Request) DetachPayload() {
+	r.Detached = PayloadSizes{uint32(len(r.Input)), uint32(len(r.Parameters)), uint32(len(r.Source))}
+	r.Input, r.Parameters, r.Source = nil, nil, nil
 }
 
-// trimMapHead returns what follows the head of a CBOR map of less than 256 pairs.
-func trimMapHead(encoded []byte) []byte {
-	if encoded[0] == cborMapWithLength {
-		return encoded[2:]
+// AttachPayload reverts DetachPayload. It retains payload, which must have GetPayloadSize bytes.
+func (r *Request) AttachPayload(payload []byte) {
+	d := decoder{data: payload}
+	r.Input = d.readFixed(int(r.Detached.Input))
+	r.Parameters = d.readFixed(int(r.Detached.Parameters))
+	r.Source = d.readFixed(int(r.Detached.Source))
+	r.Detached = PayloadSizes{}
+}
+
+// ListPayloadChunks returns the answer to fetch, which aliases the payload.
+func (r *Request) ListPayloadChunks(fetch *PayloadFetch) (chunks []PayloadChunk) {
+	fieldOffset := 0
+	for _, field := range [...][]byte{r.Input, r.Parameters, r.Source} {
+		from, to := max(fetch.Offset, fieldOffset), min(fetch.Offset+fetch.Size, fieldOffset+len(field))
+		if from < to {
+			chunks = append(chunks, PayloadChunk{CallID: fetch.CallID, Offset: from, Data: field[from-fieldOffset : to-fieldOffset]})
+		}
+		fieldOffset += len(field)
 	}
-	return encoded[1:]
+	return chunks
+}
+
+// PayloadFetch asks a gateway for Size bytes of a call's detached payload, from Offset. The answer
+// is one or more PayloadChunks, or a FlowWithdraw if the call no longer waits for the sender.
+type PayloadFetch struct {
+	CallID       uint64
+	Offset, Size int
+}
+
+func (m *PayloadFetch) encode(buffer []byte) []byte {
+	return appendInt(appendInt(binary.AppendUvarint(buffer, m.CallID), m.Offset), m.Size)
+}
+
+func (m *PayloadFetch) decode(d *decoder) {
+	*m = PayloadFetch{d.readUvarint(), d.readInt(), d.readInt()}
+}
+
+// PayloadChunk is the part of a call's payload that starts at Offset.
+type PayloadChunk struct {
+	CallID uint64
+	Offset int
+	Data   []byte
+}
+
+func (m *PayloadChunk) encode(buffer []byte) []byte {
+	return appendBytes(appendInt(binary.AppendUvarint(buffer, m.CallID), m.Offset), m.Data)
+}
+
+func (m *PayloadChunk) decode(d *decoder) {
+	*m = PayloadChunk{d.readUvarint(), d.readInt(), d.readBytes()}
 }

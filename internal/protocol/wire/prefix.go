@@ -1,17 +1,5 @@
 package wire
 
-import "cmp"
-
-// PrefixVersion is the protocol version that added this file's types and Request.Donor. A member
-// sends them only if both it and the receiver speak that version.
-const PrefixVersion = 3
-
-// Speaks reports whether m may be sent the messages of version. A MaxProtocol of 0 stands
-// for MaxProtocolVersion.
-func (m *Member) Speaks(version uint16) bool {
-	return cmp.Or(m.MaxProtocol, MaxProtocolVersion) >= version
-}
-
 // MaxSignatureHashes bounds Signature.Hashes and Lookup.Hashes.
 const MaxSignatureHashes = 128
 

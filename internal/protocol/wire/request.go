@@ -67,10 +67,16 @@ const (
 	LifetimeDefault Lifetime = iota
 	// LifetimeBackground runs the turn to its end.
 	LifetimeBackground
-	// LifetimeEphemeral is LifetimeDefault for a turn that its gateway erases when the
-	// request ends. The session then remains only as a cache of its context.
+	// LifetimeEphemeral is for a turn that cannot be resumed. Its gateway erases it when the request
+	// ends, and its owner when the gateway is gone. The session remains as a cache of its context.
 	LifetimeEphemeral
+	// LifetimeReplayable is LifetimeDefault for the only turn of a session that is such a cache.
+	// Its request can be repeated until the session expires.
+	LifetimeReplayable
 )
+
+// IsStored reports whether the turn keeps its session for the idle timeout.
+func (l Lifetime) IsStored() bool { return l != LifetimeEphemeral && l != LifetimeReplayable }
 
 // Limits on the fields of a Request.
 const (
@@ -91,6 +97,10 @@ type Request struct {
 	UID    UID    `cbor:"2,keyasint,omitempty"`
 	Epoch  uint64 `cbor:"3,keyasint,omitempty"`
 	Permit Permit `cbor:"15,keyasint,omitzero"`
+	// Confirms promises a FlowConfirm or FlowDecline for a reply with Turn.NeedsConfirmation.
+	Confirms bool `cbor:"50,keyasint,omitempty"`
+	// IsUndelivered marks a cancel or erase whose client got an error and nothing else.
+	IsUndelivered bool `cbor:"51,keyasint,omitempty"`
 
 	Operation Operation `cbor:"4,keyasint,omitempty"`
 	// Key names the session in the directory: tenant, "/", session ID.
@@ -115,6 +125,8 @@ type Request struct {
 	// KeyIsNew marks a create whose session ID the gateway generated, which
 	// saves the directory read that looks for an existing session.
 	KeyIsNew bool `cbor:"-"`
+	// IsKeyReplaceable marks a create whose client answers CodeIDUnavailable with another key.
+	IsKeyReplaceable bool `cbor:"-"`
 	// Signature, if set, lets the router find the sessions that hold a prefix of Input. It
 	// is saved with the turn.
 	Signature Signature `cbor:"25,keyasint,omitzero"`
@@ -151,14 +163,19 @@ type Request struct {
 	// with the previous turn's. A status or read returns it if NeedsSource is set.
 	Source      []byte `cbor:"22,keyasint,omitempty"`
 	NeedsSource bool   `cbor:"23,keyasint,omitempty"`
+	// RenewsSession makes a read restart the idle timeout, because a new turn refers to the session.
+	RenewsSession bool `cbor:"70,keyasint,omitempty"`
+	// SourceLimit, unless 0, restricts the returned source to that many bytes from SourceOffset.
+	SourceLimit  uint32 `cbor:"41,keyasint,omitempty"`
+	SourceOffset uint32 `cbor:"42,keyasint,omitempty"`
 	// SourceKeep is the number of leading bytes of the last turn's source that precede Source.
 	SourceKeep int `cbor:"31,keyasint,omitempty"`
 	// QuotaBytes, unless it is 0, limits the Charge.AddedBytes of the turn.
 	QuotaBytes int64 `cbor:"30,keyasint,omitempty"`
 	// Trace is saved with the turn.
 	Trace Trace `cbor:"24,keyasint,omitzero"`
-	// Payload is the result of EncodePayload, or nil.
-	Payload *encodedPayload `cbor:"-"`
+	// Detached is set by DetachPayload.
+	Detached PayloadSizes `cbor:"40,keyasint,omitzero"`
 }
 
 // estimateSize usually exceeds the encoded size, so that the large fields are copied only once.
@@ -172,6 +189,8 @@ type Trace struct {
 	RequestID string `cbor:"1,keyasint,omitempty"`
 	// Parent is a W3C traceparent value, or empty.
 	Parent string `cbor:"2,keyasint,omitempty"`
+	// ArrivalTime is in seconds since the Unix epoch.
+	ArrivalTime int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // Reply answers a Request. It describes committed state only.
@@ -191,6 +210,8 @@ type Reply struct {
 	// IsUnverified reports that the node's registration may have lapsed since it last
 	// read Record, so a gateway may have declared the session lost (rule 17).
 	IsUnverified bool `cbor:"9,keyasint,omitempty"`
+	// Cell is set by the gateway to the cell that has answered.
+	Cell CellID `cbor:"-"`
 }
 
 // Status is the state of a live session.
@@ -221,4 +242,8 @@ type TurnInfo struct {
 	// InputTokens is the turn's Done.InputTokens.
 	InputTokens int   `cbor:"6,keyasint,omitempty"`
 	Trace       Trace `cbor:"7,keyasint,omitzero"`
+	// SourceSize is the size of the whole source, of which Source may be a part.
+	SourceSize int `cbor:"20,keyasint,omitempty"`
+	// NeedsConfirmation reports that the turn waits for a FlowConfirm; see Claim.
+	NeedsConfirmation bool `cbor:"21,keyasint,omitempty"`
 }

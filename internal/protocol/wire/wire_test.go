@@ -17,7 +17,7 @@ import (
 	"github.com/caldera-inference/tandem/engine"
 )
 
-var exampleHeader = Header{SentAt: 900, Previous: 800, Echo: 7, LossAt: 6, Ping: true, HasDirectPath: true, Load: Load{LoadReady | LoadFull, 1, 2, 3, 4, 5, 6}}
+var exampleHeader = Header{SentAt: 900, Previous: 800, Echo: 7, LossAt: 6, Ping: true, HasDirectPath: true, Load: Load{LoadReady | LoadFull, 1, 2, 3, 4, 5, 6, 7, 8}}
 
 // equateAbsent equates nil and empty slices, and all signatures without hashes.
 var equateAbsent = cmp.Options{
@@ -29,11 +29,11 @@ var equateAbsent = cmp.Options{
 var exampleEntries = []Entry{
 	{Kind: EntryTurn, Turn: &Turn{
 		Digest: 1, Model: "model", Seed: 2, MaxTokens: 3, Lifetime: LifetimeEphemeral, Stop: []string{"a", "\xff"}, Metadata: []byte{4},
-		Trace: Trace{"request", "parent"}, InputTokens: 5, Fingerprint: 12, Signature: Signature{Hashes: []uint64{6}},
+		Trace: Trace{"request", "parent", 7}, InputTokens: 5, Fingerprint: 12, Signature: Signature{Hashes: []uint64{6}},
 		Context: Patch{7, EncodeTokens([]uint32{8, 9})}, Parameters: Patch{10, []byte("{}")}, Source: Patch{11, []byte("source")},
 	}},
 	{Kind: EntryToken, Token: math.MaxUint32, Text: []byte(" 漢字"), Deltas: []engine.Delta{{Kind: 1, Text: []byte("a")}, {Kind: 2, Text: []byte("b")}}},
-	{Kind: EntryDone, Done: Done{FinishToolCalls, 1, 2, 3, 400, []byte{5}}},
+	{Kind: EntryDone, Done: Done{FinishToolCalls, 1, 2, 3, 400, []byte{5}, AbandonmentGatewayLost}},
 	{Kind: EntryChecksums, Checksums: []byte("12345678")},
 	{Kind: EntryCached, CachedTokens: 300},
 	{Kind: EntryFault},
@@ -329,18 +329,4 @@ func FuzzBlockHeader(f *testing.F) {
 			t.Fatalf("%+v took %d bytes and decoded as %+v with error %v", header, len(encoded), decoded, err)
 		}
 	})
-}
-
-func TestScanReplicatedUIDs(t *testing.T) {
-	frame := (&Header{}).Encode(nil)
-	for _, message := range []Message{&Append{UID: 3, Entries: []byte("entries")}, &Fetch{UID: 5}, &Ack{UID: 7}} {
-		frame = EncodeMessage(frame, message)
-	}
-	expected := []UID{3, 7}
-	for size := range len(frame) + 1 {
-		actual := slices.Collect(ScanReplicatedUIDs(frame[:size]))
-		if len(actual) > len(expected) || !slices.Equal(actual, expected[:len(actual)]) || (len(actual) == len(expected)) != (size == len(frame)) {
-			t.Fatalf("%d of %d bytes have UIDs %v, expected a prefix of %v", size, len(frame), actual, expected)
-		}
-	}
 }

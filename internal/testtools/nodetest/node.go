@@ -77,6 +77,7 @@ func NewNode(nodeCount int) *Node {
 	n := &Node{Members: NewMembers(nodeCount)}
 	settings := nodeconfig.NewSettings(NewConfig(n.Members[0]))
 	n.Settings = settings
+	n.Recorder.IsUsageWritten = func() bool { return true }
 	n.Recorder.Report = func(event telemetry.Event) { n.Events = append(n.Events, event) }
 	n.Index = blockindex.New(TokensPerBlock, func(handle blockstore.Handle) { n.Released = append(n.Released, handle) })
 	n.Ledger = admission.NewLedger(admission.Capacity{
@@ -147,8 +148,9 @@ type network struct {
 	messages []string
 }
 
-func (*network) DescribeSelf(*peers.Peer) wire.Load { return wire.Load{} }
-func (*network) HandleSuspicion(*peers.Peer)        {}
+func (*network) DescribeSelf(*peers.Peer) wire.Load          { return wire.Load{} }
+func (*network) HandleSuspicion(*peers.Peer)                 {}
+func (*network) IsSending(wire.MemberID, time.Duration) bool { return false }
 
 func (n *network) SendFrame(to wire.MemberID, frame []byte) {
 	for message := range ReadMessages(frame) {

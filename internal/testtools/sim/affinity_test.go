@@ -12,7 +12,7 @@ import (
 // prompt on every gateway, so that none of them knows of the others' creates.
 func TestSimultaneousGatewaysDoNotOverloadAHolder(t *testing.T) {
 	const nodeCount, maxTurnCount = 24, 6
-	f := newFleet(nodeCount, 6)
+	f := newFleet(0, nodeCount, 6)
 	f.gatewayCount = nodeCount
 	spec := workload.Spec{SystemTokens: 20_000, PromptTokens: 20, MaxTokens: 1000, TurnCount: 1, TenantCount: 1}
 	result := f.execute(func() {

@@ -134,3 +134,39 @@ func TestLogsPassSlowNetwork(t *testing.T) {
 		}
 	}
 }
+
+// TestStalledRelayKeepsBudget relays large requests to a node whose own copies fill its link, and
+// stalls the relay's connection. The node cannot count what it has not received.
+func TestStalledRelayKeepsBudget(t *testing.T) {
+	for seed := range uint64(60) {
+		w := newSlowLinkWorld(seed, 10)
+		w.mode = modeMultiple
+		w.nodeCount = 3
+		result := w.execute(func() {
+			w.startCluster()
+			w.startIdleSessions(24)
+			target, gateway := w.nodes[0], w.gateways[0]
+			w.faults.count++
+			f := &fault{world: w, duration: 5 * time.Second}
+			f.addNetworkFault(networkFault{loss: 1, matches: func(from, to *wire.Member, _ channel) bool {
+				return from.ID == gateway.member.ID && to.ID == target.member.ID
+			}})
+			w.minPadding = int(0.1 * w.config.GetLinkBudget())
+			for index := range 30 {
+				w.startCallAt(w.gateways[1], wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.Model, MaxTokens: 1})
+			}
+			w.runFor(time.Second)
+			w.continueIdleSessions(gateway, 24)
+			w.runFor(w.drawOffset(time.Second))
+			relay := drawElement(w, w.nodes[1:]...)
+			f.duration = time.Second
+			f.addNetworkFault(networkFault{isStalled: true, matches: func(from, to *wire.Member, _ channel) bool {
+				return from.ID == relay.member.ID && to.ID == target.member.ID
+			}})
+			w.runFor(3 * time.Second)
+		})
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}

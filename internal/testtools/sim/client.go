@@ -27,6 +27,7 @@ type clientCall struct {
 
 	// history is set by a success reply.
 	history    *history
+	turnAfter  uint64
 	cursor     uint64
 	frameEpoch uint64
 	// isDecided reports a reply that leaves no doubt about the request's effect.
@@ -151,6 +152,7 @@ func (c *clientCall) isSuccessValid(reply *wire.Reply) bool {
 		return false
 	}
 	c.history = c.world.histories[reply.Record.UID]
+	c.turnAfter = reply.Turn.After
 	if c.request.IsConversation && prefix.GetTenant(reply.Key) == prefix.GetTenant(c.request.Key) {
 		c.request.Key = reply.Key
 		c.request.After = reply.Turn.After
@@ -200,17 +202,27 @@ func (c *clientCall) HandleEvent(id uint64, entry *wire.Entry) {
 	}
 	if entry.Kind == wire.EntryDone {
 		w.counts["tokens cached"] += entry.Done.CachedTokens
-		c.finishTurn(entry.Done.Reason)
+		c.finishTurn(&entry.Done)
 	} else if c.isSlow && w.drawBool(0.1) {
 		c.gateway.scheduleInput(0, localSource, func(now clock.Monotonic) { c.gateway.Pause(now, c.routerCall) })
 		c.HandleBacklog()
 	}
 }
 
-func (c *clientCall) finishTurn(reason wire.FinishReason) {
+func (c *clientCall) finishTurn(done *wire.Done) {
 	w, key := c.world, c.request.Key
 	isRequested := w.hasRequested(key, wire.OperationCancel) || w.hasRequested(key, wire.OperationErase)
-	if reason == wire.FinishCancelled && !isRequested && w.now+w.faults.clockJumps < w.config.AbandonTimeout {
+	// Only a client that has lost its first call may find that its turn was not resumable.
+	// The APIs report each abandonment as session_unavailable.
+	isUnresumable := done.Abandonment == wire.AbandonmentGatewayLost && c.request.Operation == wire.OperationRead
+	isUnresumable = isUnresumable || (done.Abandonment != wire.AbandonmentNone && w.canExceedPause())
+	isUnresumable = isUnresumable && c.history.released.turns[c.turnAfter].Lifetime == wire.LifetimeEphemeral
+	// A third client may read the end of a conversation's turn whose own client was never told of it.
+	isDeclined := false
+	if done.Abandonment == wire.AbandonmentUnclaimed && w.faults.count > 0 && isConversationKey(key) {
+		isDeclined = w.findCall(c.history.released.turns[c.turnAfter].Metadata).history != c.history
+	}
+	if done.Reason == wire.FinishCancelled && !isRequested && !isUnresumable && !isDeclined && w.now+w.faults.clockJumps < w.config.AbandonTimeout {
 		w.failCheck("unjustified cancellation", "client-%d, event %d of %s", c.index, c.cursor, key)
 	}
 	c.hasEnded = true

@@ -99,6 +99,7 @@ func (c *conversation) startTurn() {
 		Nonce: w.random.Uint64() | 1, Model: c.model, Lifetime: c.lifetime, MaxTokens: uint64(c.plan.Turns[c.turnIndex].MaxTokens),
 		Input: wire.AppendMessages(nil, c.messages...), IsConversation: true,
 	}
+	request.Trace.RequestID = request.Key
 	request.Seed = w.drawSeed(request.Key)
 	request.Signature = prefix.ComputeSignature(&request)
 	call := w.startCall(request)

@@ -92,8 +92,8 @@ func TestReplacedOwnerReportsNoUsage(t *testing.T) {
 	}
 }
 
-// TestBuddyReportsUsageOfDeletedTurn crashes an owner before it learns that its deletion has succeeded.
-func TestBuddyReportsUsageOfDeletedTurn(t *testing.T) {
+// TestDeletedTurnIsBilledDespiteCrash crashes an owner before it learns that its deletion has succeeded.
+func TestDeletedTurnIsBilledDespiteCrash(t *testing.T) {
 	w := newSlowLinkWorld(0, 10)
 	result := w.execute(func() {
 		w.startCluster()

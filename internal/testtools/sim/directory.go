@@ -11,12 +11,8 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// These match package directory.
-const (
-	directoryTimeout = time.Second
-	leaseDuration    = 5 * time.Second
-	renewalInterval  = 500 * time.Millisecond
-)
+// directoryTimeout is the time after which a request fails; see wire.DirectoryResult.
+const directoryTimeout = time.Second
 
 // directory models etcd behind the semantics of wire.DirectoryRequest.
 type directory struct {
@@ -202,7 +198,7 @@ func (p *process) maintainLease() {
 		if isConnected {
 			p.reportRegistration()
 		}
-	case isValid && w.now-p.lease.renewedAt < leaseDuration:
+	case isValid && w.now-p.lease.renewedAt < wire.RegistrationTTL:
 	case isConnected:
 		p.startLease()
 	default:
@@ -210,7 +206,7 @@ func (p *process) maintainLease() {
 			return
 		}
 	}
-	w.scheduleEvent(renewalInterval, p.maintainLease)
+	w.scheduleEvent(wire.RenewalInterval, p.maintainLease)
 }
 
 func (p *process) startLease() {
@@ -225,7 +221,7 @@ func (p *process) startLease() {
 
 // reportRegistration tells the process of a grant or renewal. The margin allows for its clock's rate.
 func (p *process) reportRegistration() {
-	registration, validUntil := p.lease.registration, p.readClock().Add(leaseDuration*95/100)
+	registration, validUntil := p.lease.registration, p.readClock().Add(wire.RegistrationTTL*95/100)
 	p.scheduleInput(p.world.drawDirectoryDelay(), localSource, func(now clock.Monotonic) {
 		if p.node != nil {
 			p.node.host.SetRegistration(now, registration, validUntil)
@@ -262,7 +258,7 @@ func (w *world) sendMembers() {
 		}
 		p.lease.membersAt = max(p.lease.membersAt, w.now+delay+w.drawDirectoryDelay())
 		p.scheduleInput(p.lease.membersAt-w.now, localSource, func(now clock.Monotonic) {
-			p.members = members
+			p.members.SetMembers(now, members)
 			p.machine.SetMembers(now, members)
 		})
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/generation"
 	"github.com/caldera-inference/tandem/internal/node/session/call"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // maxRenderDuration and maxStepDuration bound the time of one call.
@@ -43,6 +44,12 @@ type simulatedEngine struct {
 
 	// Until stuckUntil the engine emits nothing, and until failingUntil it fails every sequence.
 	stuckUntil, failingUntil time.Duration
+	// Until tokenizerFailingUntil it renders no input.
+	tokenizerFailingUntil time.Duration
+	// With isTokenizerStuck, a create's render job returns only when it is cancelled.
+	// stuckJobCount counts those that have not returned.
+	isTokenizerStuck bool
+	stuckJobCount    int
 	// isInexact makes the engine's blocks differ from those of any other call.
 	isInexact bool
 }
@@ -82,9 +89,22 @@ func (e *simulatedEngine) crashEngine(downtime time.Duration) {
 }
 
 // Render implements host.Environment.
-func (n *node) Render(job *call.RenderJob) {
-	job.Tokens, job.Err = executor.RenderRequest(context.Background(), n.engine.renderer, job.Model, job.Request)
+func (n *node) Render(job *call.RenderJob) (cancel func()) {
+	if n.engine.isTokenizerStuck && job.Request.Operation == wire.OperationCreate {
+		n.engine.stuckJobCount++
+		return func() {
+			n.engine.stuckJobCount--
+			job.SetResult(nil, context.Canceled)
+			n.scheduleInput(0, localSource, func(now clock.Monotonic) { n.host.HandleRendered(now, job) })
+		}
+	}
+	if n.world.now < n.engine.tokenizerFailingUntil {
+		job.SetResult(nil, errInjected)
+	} else {
+		job.SetResult(executor.RenderRequest(context.Background(), n.engine.renderer, job.Model, job.Request))
+	}
 	n.scheduleInput(n.world.drawOffset(maxRenderDuration), localSource, func(now clock.Monotonic) { n.host.HandleRendered(now, job) })
+	return func() {} // the job returns within maxRenderDuration anyway
 }
 
 // SendCommands implements host.Environment.

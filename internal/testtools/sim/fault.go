@@ -100,6 +100,7 @@ func (f *fault) blockEngine() {
 func (f *fault) failEngine() {
 	f.countEngineFault()
 	f.target.engine.failingUntil = f.now + f.duration
+	f.target.engine.tokenizerFailingUntil = f.now + f.duration
 }
 
 func (f *fault) crashEngine() {

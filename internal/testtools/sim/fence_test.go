@@ -55,7 +55,7 @@ func TestFormerOwnerIsFenced(t *testing.T) {
 
 // TestGatewayIsConnectedToBuddies has more nodes than one gateway prefers.
 func TestGatewayIsConnectedToBuddies(t *testing.T) {
-	f := newFleet(32, 8)
+	f := newFleet(0, 32, 8)
 	f.gatewayCount = 8
 	result := f.execute(func() {
 		f.startCluster()

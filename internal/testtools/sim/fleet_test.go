@@ -46,10 +46,14 @@ type fleet struct {
 	longestGap      time.Duration
 	firstTokenWaits []time.Duration
 	stalledKeys     map[string]bool
+	// returnTime, unless 0, is when the nodes that were cut off return with their copies.
+	returnTime time.Duration
+	// activeKeys holds the sessions that had an open call between the last fault and returnTime.
+	activeKeys map[string]bool
 }
 
-func newFleet(nodeCount, rackCount int) *fleet {
-	w := newWorld(0, nil)
+func newFleet(seed uint64, nodeCount, rackCount int) *fleet {
+	w := newWorld(seed, nil)
 	config := nodeconfig.NewDefaultConfig()
 	config.Engine = w.config.Engine
 	config.Engine.BlockSize = *fleetBlockSize
@@ -126,10 +130,12 @@ func (f *fleet) startAtRandomTurn(plan workload.Session) {
 }
 
 // waitForCopies runs until the sessions with keys have copyCount complete copies, and no member among failed.
+// Only a session that was idle throughout a cutoff may keep the member that has returned from it.
 func (f *fleet) waitForCopies(keys []string, copyCount int, failed []*node) {
 	hasCopies := func(key string) bool {
 		record := f.directory.records[key]
-		if hasAnyMember(record, failed) {
+		mayKeepMember := f.returnTime != 0 && f.now >= f.returnTime && !f.activeKeys[key]
+		if slices.ContainsFunc(failed, func(n *node) bool { return record.HasMember(n.member.ID) && (n.isDead || !mayKeepMember) }) {
 			return false
 		}
 		summary, _ := f.processes[record.Owner].node.host.GetSession(key)
@@ -139,6 +145,11 @@ func (f *fleet) waitForCopies(keys []string, copyCount int, failed []*node) {
 	for keys = slices.Clone(keys); len(keys) > 0; keys = slices.DeleteFunc(keys, hasCopies) {
 		if f.now >= deadline {
 			f.failCheck("no recovery", "%d sessions have fewer than %d copies, such as %s", len(keys), copyCount, keys[0])
+		}
+		if f.now < f.returnTime {
+			for _, call := range f.listOpenCalls() {
+				f.activeKeys[call.request.Key] = true
+			}
 		}
 		f.runFor(5 * time.Millisecond)
 	}
@@ -166,9 +177,11 @@ func (f *fleet) measureFault(inject func(*fault), nodes ...*node) string {
 	countsBefore := maps.Clone(f.counts)
 	f.longestGap = 0
 	f.faults.count++
+	f.returnTime = start + 3*time.Second
+	f.activeKeys = map[string]bool{}
 	for _, n := range nodes {
 		f.recordFault(n)
-		inject(&fault{world: f.world, target: n, duration: 3 * time.Second})
+		inject(&fault{world: f.world, target: n, duration: f.returnTime - start})
 		if n.isDead { // a rack's logs take gigabytes
 			n.host = nil
 			n.machine = nil
@@ -261,7 +274,7 @@ func TestFleet(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			preset, _ := workload.FindPreset(name)
-			f := newFleet(*fleetNodes, *fleetRacks)
+			f := newFleet(0, *fleetNodes, *fleetRacks)
 			result := f.execute(func() {
 				f.startCluster()
 				f.startSessions(preset.Spec, cmp.Or(f.nodeCount**fleetSessions, sampleSize), 3)

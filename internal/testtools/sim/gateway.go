@@ -28,6 +28,9 @@ func (w *world) startGateway(index int) {
 	g := &gateway{index: index, calls: map[uint64]*clientCall{}, fencedEpochs: map[wire.UID]uint64{}}
 	g.process = w.newProcess(wire.Member{Kind: wire.KindGateway, Name: fmt.Sprint("gateway-", index)})
 	g.Router = router.New(g.member.ID, w.random.Uint64(), g)
+	if index%2 == 1 {
+		g.SetMaxInlinePayloadSize(0)
+	}
 	g.machine, w.gateways[index] = g, g
 }
 
@@ -49,6 +52,11 @@ func (g *gateway) noteEpoch(message wire.Message) {
 			call.frameEpoch = message.Epoch
 		}
 	}
+}
+
+// ReportStall implements router.Environment.
+func (g *gateway) ReportStall(key string) {
+	g.world.writeTrace("%s reports a stall of %s", g.member.Name, key)
 }
 
 // ReportPause implements router.Environment.

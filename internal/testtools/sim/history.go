@@ -126,7 +126,7 @@ func (w *world) observeAppend(from *process, m *wire.Append) {
 		w.counts["standby batches"]++
 		committedLength = length
 	} else {
-		log.appendLengths[m.Index] = length
+		log.appendLengths[m.Index] = max(log.appendLengths[m.Index], length) // the end of a vote has no entries
 		log.acknowledged[from.member.ID] = max(log.acknowledged[from.member.ID], length)
 	}
 	for _, id := range log.record.ListMembers() {

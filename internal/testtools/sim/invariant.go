@@ -59,7 +59,7 @@ func (n *node) checkTotals(stats host.Stats) {
 	case stats.HeldBytes+stats.LogBytes > w.config.MemoryBytes && n.flushAt > w.now+time.Millisecond:
 		w.failCheck("memory limit", "%s: %+v", n.member.Name, stats)
 	case stats.Repairing > 0 && w.mode == modePlanned && !w.isConstrained && !w.changesEngines:
-		w.failCheck("planned move repairs", "%s: %+v", n.member.Name, n.host.ListSessions())
+		w.failCheck("planned move repairs", "%s: %+v", n.member.Name, n.host.GetStats())
 	case stats.Headroom < 0 && w.faults.count == 0:
 		w.failCheck("takeover headroom", "%s: %+v", n.member.Name, stats)
 	}

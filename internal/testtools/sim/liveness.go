@@ -27,6 +27,7 @@ func (w *world) checkLiveness() {
 	w.waitUntil("unused blocks", w.findUnusedBlocks)
 	w.waitUntil("deletion hangs", w.deleteSessions)
 	w.waitUntil("leak", w.findLeak)
+	w.checkUsage()
 }
 
 // waitUntil runs until findProblem returns nil, or fails check after recoveryTimeout.

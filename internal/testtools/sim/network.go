@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
@@ -95,7 +94,7 @@ func (p *process) connectPeer(id wire.MemberID) *connection {
 
 // sendPacket calls receive as an input of the peer with id, unless the packet is lost.
 func (p *process) sendPacket(id wire.MemberID, kind channel, size int, receive func(now clock.Monotonic, peer *process, isCorrupt bool)) {
-	if p.connections[id] == nil && !slices.ContainsFunc(p.members, func(member *wire.Member) bool { return member.ID == id }) {
+	if member, _ := p.members.FindMember(p.readClock(), id); p.connections[id] == nil && member == nil {
 		return // the address is unknown
 	}
 	w, c := p.world, p.connectPeer(id)
@@ -110,6 +109,7 @@ func (p *process) sendPacket(id wire.MemberID, kind channel, size int, receive f
 		w.writeTrace("%s>%s packet lost on channel %d", p.member.Name, c.peer.member.Name, kind)
 		return
 	}
+	t.delay = c.peer.passHostQueue(p.passHostQueue(0, size), size) + t.delay
 	if !t.isReordered {
 		t.delay = max(t.delay, c.lastArrivals[kind]-w.now)
 		c.lastArrivals[kind] = w.now + t.delay
@@ -123,6 +123,16 @@ func (p *process) sendPacket(id wire.MemberID, kind channel, size int, receive f
 	if t.isDuplicated {
 		c.peer.scheduleInput(t.delay+w.drawDuration(time.Microsecond, time.Second), source, deliver)
 	}
+}
+
+// passHostQueue returns the delay of a packet of size bytes that has already been delayed by delay.
+func (p *process) passHostQueue(delay time.Duration, size int) time.Duration {
+	if p.byteRate == 0 {
+		return delay
+	}
+	now := p.world.now
+	p.queueEnd = max(p.queueEnd, now) + time.Duration(float64(size)/p.byteRate*float64(time.Second))
+	return max(delay, p.queueEnd-now)
 }
 
 // redial reports a refusal by a dead peer, if its machine is reachable.

@@ -29,6 +29,9 @@ type node struct {
 
 	sentBytes, receivedBytes trafficLog
 	isDraining               bool
+
+	usageRecords []telemetry.Event
+	isLogStalled bool
 }
 
 func (w *world) startNode(index int) {
@@ -88,6 +91,7 @@ func (n *node) startDrain(timeout time.Duration, onExit func()) {
 func (n *node) Report(event telemetry.Event) {
 	w := n.world
 	w.writeTrace("%s reports %+v", n.member.Name, event)
+	n.recordUsage(event)
 	if w.observer != nil {
 		w.observer.recordReport(n, event)
 	}

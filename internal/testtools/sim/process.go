@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/membership"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -37,8 +38,12 @@ type process struct {
 
 	// connections holds the peers whose address the transport knows.
 	connections map[wire.MemberID]*connection
-	members     []*wire.Member
+	members     membership.Index
 	lease       lease
+	// byteRate, unless 0, is the number of bytes a second that the host sends and receives together.
+	// Packets wait in one queue, which is empty from queueEnd on.
+	byteRate float64
+	queueEnd time.Duration
 }
 
 // input is a call into the state machine. Inputs from one source stay in order.

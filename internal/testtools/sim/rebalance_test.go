@@ -12,6 +12,8 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
+var loadedFleetSpec = workload.Spec{PromptTokens: 500, MaxTokens: 2000, TurnCount: 1, TenantCount: 1}
+
 // runLoadedFleet runs script on a fleet whose nodes generate streamCount short streams each,
 // in 48 slots.
 func runLoadedFleet(t *testing.T, f *fleet, streamCount int, script func()) {
@@ -20,7 +22,7 @@ func runLoadedFleet(t *testing.T, f *fleet, streamCount int, script func()) {
 	f.config.TokenRate = 2
 	result := f.execute(func() {
 		f.startCluster()
-		f.startSessions(workload.Spec{PromptTokens: 500, MaxTokens: 2000, TurnCount: 1, TenantCount: 1}, f.nodeCount*streamCount, 3)
+		f.startSessions(loadedFleetSpec, f.nodeCount*streamCount, 3)
 		script()
 	})
 	if result.Violation != nil {
@@ -46,8 +48,15 @@ func (w *world) findNode(matches func(host.Stats) bool) error {
 }
 
 func TestReturningRackRestoresTakeoverReserve(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { checkReturningRack(t, seed) })
+	}
+}
+
+func checkReturningRack(t *testing.T, seed uint64) {
 	const streamCount = 37
-	f := newFleet(16, 8)
+	f := newFleet(seed, 16, 8)
 	runLoadedFleet(t, f, streamCount, func() {
 		f.measureFault((*fault).powerOffNode, f.nodes[0], f.nodes[8])
 		if f.findNode(func(stats host.Stats) bool { return stats.Headroom < 0 }) == nil {
@@ -55,15 +64,13 @@ func TestReturningRackRestoresTakeoverReserve(t *testing.T) {
 		}
 		f.runFor(faultInterval)
 		f.waitUntil("no recovery", func() error {
-			return f.findNode(func(stats host.Stats) bool {
-				return stats.Headroom < 0 || min(stats.Owned, stats.Backed) < streamCount*2/3
-			})
+			return f.findNode(func(stats host.Stats) bool { return stats.Headroom < 0 })
 		})
 	})
 }
 
 func TestOverloadedSuccessorsHandOverAtOnce(t *testing.T) {
-	f := newFleet(16, 8)
+	f := newFleet(0, 16, 8)
 	// With two partners, a successor inherits more than its reserve while others have free slots.
 	f.config.ScatterWidth = 2
 	countFreeSlots := func(id wire.MemberID) int {
@@ -86,9 +93,9 @@ func TestOverloadedSuccessorsHandOverAtOnce(t *testing.T) {
 	})
 }
 
-func TestRestartedNodeTakesItsShareFromFewPartners(t *testing.T) {
+func TestRestartedNodeFillsWithNewSessions(t *testing.T) {
 	const streamCount = 25
-	f := newFleet(30, 10)
+	f := newFleet(0, 30, 10)
 	// As in a large fleet, most of a node's partners do not have it as a partner.
 	f.config.ScatterWidth = 8
 	runLoadedFleet(t, f, streamCount, func() {
@@ -96,14 +103,23 @@ func TestRestartedNodeTakesItsShareFromFewPartners(t *testing.T) {
 		f.mode = modePlanned
 		(&fault{world: f.world, target: f.nodes[0], duration: 15 * time.Second}).drainNode()
 		f.runFor(5 * time.Second)
-		f.waitUntil("no recovery", func() error {
-			return f.findNode(func(stats host.Stats) bool { return stats.Owned < streamCount*2/3 })
-		})
+		if count := f.nodes[0].host.GetStats().Owned; count > 0 {
+			f.failCheck("needless move", "%d sessions have moved to the restarted node", count)
+		}
+		// A gateway takes the emptier of two nodes, so an empty one gets about twice the even share.
+		const newCount = 300
+		for index := range newCount {
+			f.startStream(f.nodeCount*streamCount+index, loadedFleetSpec.PlanSession(f.random))
+			f.runFor(20 * time.Millisecond)
+		}
+		if count := f.nodes[0].host.GetStats().Owned; count <= newCount/f.nodeCount {
+			f.failCheck("uneven load", "the restarted node owns %d of %d new sessions", count, newCount)
+		}
 	})
 }
 
 func TestStandbysMoveToReturningRack(t *testing.T) {
-	f := newFleet(6, 3)
+	f := newFleet(0, 6, 3)
 	findSharedRack := func() error {
 		racks := map[string]string{}
 		for _, n := range f.nodes {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,6 +21,8 @@ type scaledCluster struct {
 	contextTokens, tokenScale int
 	tokenRate, linkGbps       float64
 	logOnlyStandbys           bool
+	// slotCount, unless 0, replaces the default of --max-streams.
+	slotCount int
 	// copyCount copies of each session are complete when the script starts.
 	copyCount int
 }
@@ -29,10 +32,11 @@ func (c scaledCluster) runScript(t *testing.T, script func(*fleet)) {
 		t.Skip("simulates up to two minutes")
 	}
 	t.Parallel()
-	f := newFleet(c.nodeCount, c.rackCount)
+	f := newFleet(0, c.nodeCount, c.rackCount)
 	f.config.Engine.BlockSize = fake.DefaultBlockSize * c.tokenScale
 	f.config.TokenRate = c.tokenRate / float64(c.tokenScale)
 	f.config.LinkGbps = c.linkGbps
+	f.config.MaxStreams = cmp.Or(c.slotCount, f.config.MaxStreams)
 	f.config.LogOnlyStandbys = c.logOnlyStandbys
 	f.recoveryTimeout = 5 * time.Minute // the default of --drain-timeout
 	f.allowsRefusals = true
@@ -149,7 +153,8 @@ func TestRackDrainIsCloseToItsBound(t *testing.T) {
 }
 
 func TestDrainDoesNotWaitForOptionalCopies(t *testing.T) {
-	c := scaledCluster{nodeCount: 4, rackCount: 4, streamsPerNode: 12, contextTokens: 100_000, tokenScale: 16, tokenRate: 40, linkGbps: 10, copyCount: 3}
+	// Three nodes have slots for all streams, but no takeover reserve.
+	c := scaledCluster{nodeCount: 4, rackCount: 4, streamsPerNode: 12, slotCount: 22, contextTokens: 100_000, tokenScale: 16, tokenRate: 40, linkGbps: 10, copyCount: 3}
 	c.runScript(t, func(f *fleet) {
 		f.faults.count++
 		f.nodes[0].terminate(false)

@@ -248,7 +248,7 @@ func TestBuddyConnectsToStandby(t *testing.T) {
 			w.startCluster()
 			w.startLargeSessions(1, 400)
 			w.runFor(time.Second)
-			standby := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.host.GetStats().Standing > 0 })]
+			standby := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.host.GetStats().StandbyCount > 0 })]
 			if buddy := w.processes[w.directory.records["0"].Buddies[0]]; buddy.connections[standby.member.ID] == nil {
 				w.failCheck("no recovery", "%s has no connection to %s", buddy.member.Name, standby.member.Name)
 			}

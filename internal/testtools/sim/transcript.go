@@ -76,7 +76,7 @@ func (t *transcript) appendEntry(encoded []byte) error {
 	default:
 		expected := wire.Done{
 			Reason: t.getFinishReason(), InputTokens: t.inputCount, CachedTokens: min(entry.Done.CachedTokens, t.inputCount), State: entry.Done.State,
-			OutputTokens: t.outputCount, ContextTokens: t.verifier.CountTokens(),
+			OutputTokens: t.outputCount, ContextTokens: t.verifier.CountTokens(), Abandonment: entry.Done.Abandonment,
 		}
 		if t.running = nil; !reflect.DeepEqual(entry.Done, expected) {
 			return fmt.Errorf("event %d is %+v, expected %+v", len(t.events), entry.Done, expected)

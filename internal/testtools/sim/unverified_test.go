@@ -5,14 +5,16 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// TestLostSessionStaysLost cuts a pair off until one gateway has declared its session lost. The
-// pair then reaches another gateway, which remembers the record, but not the directory.
+// TestLostSessionStaysLost cuts a pair off until one gateway, whose connections a firewall refuses,
+// has declared its session lost. The pair then reaches another gateway, which remembers the record, but not the directory.
 func TestLostSessionStaysLost(t *testing.T) {
 	w := newSlowLinkWorld(0, 10)
 	w.mode = modeMultiple
+	w.nodeCount = 2 // a standby would take over
 	result := w.execute(func() {
 		w.startCluster()
 		w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 1})
@@ -27,6 +29,9 @@ func TestLostSessionStaysLost(t *testing.T) {
 			return record.HasMember(from.ID) != record.HasMember(to.ID)
 		}})
 		w.runFor(6 * time.Second)
+		for _, id := range record.ListMembers() {
+			w.gateways[1].scheduleInput(200*time.Millisecond, localSource, func(now clock.Monotonic) { w.gateways[1].HandleRefused(now, id) })
+		}
 		for _, g := range []*gateway{w.gateways[1], w.gateways[0]} {
 			w.startCallAt(g, wire.Request{Operation: wire.OperationStatus, Key: "key"})
 			w.runFor(maxPause)

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { createOpenAI } from "@ai-sdk/openai";
+import Anthropic from "@anthropic-ai/sdk";
 import { ChatOpenAI } from "@langchain/openai";
 import { generateText, jsonSchema, type ModelMessage, tool } from "ai";
 import OpenAI from "openai";
@@ -49,6 +50,29 @@ test("features", async (t) => {
     assert.deepEqual(texts, Array(3).fill(response.output_text));
     await openai.responses.delete(id);
     await assert.rejects(openai.responses.retrieve(id), OpenAI.NotFoundError);
+  });
+
+  const longQuestion = { role: "user", content: "The river is wide. ".repeat(400) } as const;
+
+  await t.test("openai continues from an automatic compaction", async () => {
+    const request = { model: "fake-agent", context_management: [{ type: "compaction", compact_threshold: 1000 }] };
+    const first = await openai.responses.stream({ ...request, input: [longQuestion] }).finalResponse();
+    assert.deepEqual(first.output.map(({ type }) => type), ["compaction", "message"]);
+    const output = first.output as OpenAI.Responses.ResponseInput;
+    const next = await openai.responses.create({ ...request, input: [longQuestion, ...output, question] });
+    assert.deepEqual(next.output.map(({ type }) => type), ["message"]);
+  });
+
+  await t.test("anthropic continues from an automatic compaction", async () => {
+    const { messages } = new Anthropic({ ...settings, baseURL: gateway.url }).beta;
+    const edit = { type: "compact_20260112", trigger: { type: "input_tokens", value: 1000 } } as const;
+    const request = { model: "fake-agent", max_tokens: 500, seed: 1, context_management: { edits: [edit] } };
+    const first = await messages.stream({ ...request, messages: [longQuestion] }).finalMessage();
+    const [summary] = (await messages.create({ ...request, messages: [longQuestion] })).content;
+    assert.ok(summary.type === "compaction" && first.content[0].type === "compaction");
+    assert.equal(first.content[0].content, summary.content);
+    const next = await messages.create({ ...request, messages: [longQuestion, { role: "assistant", content: first.content }, question] });
+    assert.deepEqual(next.content.map(({ type }) => type), ["text"]);
   });
 
   await t.test("leaving a foreground stream cancels it", async () => {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/node/admission"
 	"github.com/caldera-inference/tandem/internal/node/generation"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
@@ -23,6 +24,8 @@ const (
 	ResourceBuddy    admission.Resource = "buddy"
 	ResourceDraining admission.Resource = "draining"
 	ResourceEngine   admission.Resource = "engine"
+	// ResourceRequests is the tenant's share of the memory for calls that are not rendered yet.
+	ResourceRequests admission.Resource = "requests"
 )
 
 // Services are the modules of the node that its calls use.
@@ -31,11 +34,12 @@ type Services struct {
 	Sender    wire.Sender
 	Scheduler *generation.Scheduler
 	Ledger    *admission.Ledger
-	Renderer  Renderer
 	Random    *rand.Rand
 	Report    func(telemetry.Event)
+	// QueueJob runs job in the background, or else refuses c.
+	QueueJob func(c *Call, job *RenderJob)
 
-	renderingCount int
+	replies replyLedger
 }
 
 // Call is a request in progress.
@@ -44,9 +48,11 @@ type Call struct {
 	Request *wire.Request
 
 	services *Services
-	// digest identifies a request that starts a turn, and rendered is the result for its input.
+	// digest caches the result of getDigest.
 	digest   uint64
 	rendered *RenderJob
+	// shortage is the argument of RecordRefusal.
+	shortage admission.Resource
 	// addedBytes is the call's change to its session's wire.Charge.
 	addedBytes int64
 }
@@ -57,20 +63,31 @@ func New(services *Services, gateway wire.MemberID, request *wire.Request) *Call
 	if request.Operation == wire.OperationCreate {
 		request.After = 0
 	}
-	if c.StartsTurn() {
-		c.digest = c.computeDigest()
+	if len(request.State) > services.Settings.Engine.StateSize {
+		request.State = nil // it is that of another engine
 	}
 	return c
 }
 
-// computeDigest covers the fields in which a repeated request must equal the original.
-func (c *Call) computeDigest() uint64 {
+// GetTenant returns the name of the tenant whose request it is.
+func (c *Call) GetTenant() string {
+	name, _ := tenant.SplitKey(c.Request.Key)
+	return name
+}
+
+// getDigest identifies a request that starts a turn. It covers the fields in which a repeated
+// request must equal the original, so its first call needs the payload.
+func (c *Call) getDigest() uint64 {
+	if c.digest != 0 {
+		return c.digest
+	}
 	request := c.Request
 	fields := fmt.Appendf(nil, "%d %q %d %d", request.MaxTokens, request.Stop, request.Nonce, xxh3.Hash(request.Parameters))
 	if request.Operation != wire.OperationTurn {
 		fields = fmt.Appendf(fields, " %q %d %t", request.Model, request.Seed, c.needsRandomSeed())
 	}
-	return xxh3.HashSeed(request.Input, xxh3.Hash(fields))
+	c.digest = xxh3.HashSeed(request.Input, xxh3.Hash(fields))
+	return c.digest
 }
 
 // needsRandomSeed reports whether the request omits a seed that has no default.
@@ -80,6 +97,11 @@ func (c *Call) needsRandomSeed() bool {
 
 // StartsTurn reports whether the call starts a turn, unless it is a repetition.
 func (c *Call) StartsTurn() bool { return c.Request.Operation <= wire.OperationContinue }
+
+// CreatesSession reports whether the call is a create whose session is not known to exist.
+func (c *Call) CreatesSession() bool {
+	return c.Request.Operation == wire.OperationCreate && c.Request.UID == 0
+}
 
 // FindTurn returns the turn of log to which the call refers, or else a refusal. It returns
 // neither if the call starts a new turn.
@@ -110,12 +132,12 @@ func (c *Call) findRepeatedTurn(log *sessionlog.Log) (*sessionlog.Turn, wire.Rep
 	request := c.Request
 	existing := log.FindTurn(request.After)
 	if request.Operation == wire.OperationContinue {
-		existing = log.FindTurnByDigest(c.digest)
+		existing = log.FindTurnByDigest(c.getDigest())
 	} else if existing.After != request.After {
 		existing = nil
 	}
 	switch {
-	case existing != nil && existing.Digest == c.digest:
+	case existing != nil && existing.Digest == c.getDigest():
 		return existing, wire.Reply{}
 	case request.Operation == wire.OperationCreate:
 		return nil, formatRefusal(wire.CodeConflict, "a session with this id was created by a different request")

@@ -23,16 +23,17 @@ type fixture struct {
 func newFixture() *fixture {
 	f := &fixture{Node: nodetest.NewNode(1)}
 	f.Session = f.AddSession("", wire.RoleOwner)
-	f.services = &Services{Settings: f.Settings, Scheduler: f.Scheduler, Ledger: f.Ledger, Renderer: f, Random: rand.New(rand.NewPCG(1, 1)), Report: f.Recorder.Report}
+	f.services = &Services{Settings: f.Settings, Scheduler: f.Scheduler, Ledger: f.Ledger, QueueJob: renderInPlace, Random: rand.New(rand.NewPCG(1, 1)), Report: f.Recorder.Report}
 	return f
 }
 
-func (f *fixture) Render(job *RenderJob) {
+func renderInPlace(c *Call, job *RenderJob) {
+	var tokens []uint32
 	for _, character := range job.Request.Input {
-		job.Tokens = append(job.Tokens, uint32(character))
+		tokens = append(tokens, uint32(character))
 	}
-	job.Err = map[string]error{"invalid": engine.ErrInvalidInput, "crash": io.EOF}[string(job.Request.Input)]
-	job.Complete()
+	job.SetResult(tokens, map[string]error{"invalid": engine.ErrInvalidInput, "crash": io.EOF}[string(job.Request.Input)])
+	*c = *job.GetCall()
 }
 
 func (f *fixture) newCall(request wire.Request) *Call {
@@ -175,4 +176,13 @@ func TestQuotaAdmitsExactlyWhatIsCharged(t *testing.T) {
 		limited.FinishTurn()
 		unlimited.FinishTurn()
 	}
+}
+
+func TestDeferredRepliesAreChargedToTheirTenant(t *testing.T) {
+	f := newFixture()
+	busy, other := New(f.services, 9, &wire.Request{Key: "busy/"}), New(f.services, 9, &wire.Request{Key: "other/"})
+	reply := busy.NewDeferredReply(wire.Reply{Turn: wire.TurnInfo{Source: make([]byte, replyMemorySize/2)}}, 1)
+	nodetest.RequireEqual(t, "CanDeferReply", []bool{busy.CanDeferReply(), other.CanDeferReply()}, []bool{false, true})
+	reply.OnRemove()
+	nodetest.RequireEqual(t, "CanDeferReply after the removal", busy.CanDeferReply(), true)
 }

@@ -37,7 +37,7 @@ func checkQuota(settings *nodeconfig.Settings, request *wire.Request, log *sessi
 		return wire.Reply{}
 	}
 	current := ComputeCharge(settings, log)
-	requestsSize := log.GetRequestsSize() + len((&wire.Entry{Kind: wire.EntryTurn, Turn: turn}).Encode(nil))
+	requestsSize := log.GetRequestsSize() + turn.GetEntrySize()
 	tokenCount := turn.Context.Keep + len(turn.Context.Suffix)/wire.TokenSize + int(min(request.MaxTokens, wire.ChargeHorizon))
 	addedBytes := nodeconfig.SessionOverhead + int64(requestsSize) + int64(tokenCount)*current.TokenBytes - current.SessionBytes
 	if addedBytes <= request.QuotaBytes {

@@ -5,58 +5,110 @@ import (
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// Renderer is the node's access to its engine's tokenizer.
-type Renderer interface {
-	// Render sets job.Tokens or job.Err in the background. RenderJob.Complete must follow.
-	Render(job *RenderJob)
-}
-
-// RenderJob converts the input of a request to tokens.
+// RenderJob converts the input of a request to tokens, outside the node's state machine.
 type RenderJob struct {
 	Model   string
 	Request *wire.Request
 
-	Tokens []uint32
-	Err    error
-
+	// call is the job's own copy of the Call, or nil for a probe of the tokenizer.
 	call *Call
+	// randomSeed and memoryLimit are what Call.BuildTurn needs of the node's changing state.
+	randomSeed  uint64
+	memoryLimit int64
+
+	tokens []uint32
+	err    error
+	// log is nil unless the call starts a turn. SetResult appends that turn, or sets refusal.
+	log         *sessionlog.Log
+	growthBytes int64
+	refusal     wire.Reply
 }
 
-// Complete returns the call that was waiting for the job, which must then be served again.
-func (j *RenderJob) Complete() *Call {
-	j.call.services.renderingCount--
-	j.call.rendered = j
-	return j.call
+// StartRendering converts the input of a call without a session to the tokens of model.
+// RenderJob.GetCall replaces c.
+func (c *Call) StartRendering(model string) {
+	var log *sessionlog.Log
+	if c.CreatesSession() {
+		log = new(sessionlog.New(c.services.Settings.Engine.TokensPerBlock))
+	}
+	c.queueJob(model, log)
 }
 
-// CountRendering returns the number of calls that wait for their tokens.
-func (s *Services) CountRendering() int { return s.renderingCount }
+// RenderNextTurn is StartRendering for a call that adds a turn to log.
+func (c *Call) RenderNextTurn(log *sessionlog.Log) { c.queueJob(log.GetModel(), log.Fork()) }
 
-// IsRendered reports whether the job of StartRendering is complete.
+func (c *Call) queueJob(model string, log *sessionlog.Log) {
+	job := &RenderJob{Model: model, Request: c.Request, call: new(*c), memoryLimit: c.services.Ledger.GetMemoryLimit(), log: log}
+	job.call.rendered = job
+	if c.needsRandomSeed() {
+		job.randomSeed = c.services.Random.Uint64()
+	}
+	c.services.QueueJob(c, job)
+}
+
+// SetResult takes the tokenizer's result, and builds the log with the call's turn from it. It may run
+// concurrently with the node's state machine.
+func (j *RenderJob) SetResult(tokens []uint32, err error) {
+	j.tokens, j.err = tokens, err
+	if err != nil || j.log == nil {
+		return
+	}
+	turn, refusal := j.call.BuildTurn(j.log)
+	if turn == nil {
+		j.refusal = refusal
+		return
+	}
+	j.call.ChangeLog(j.log, func() { j.log.AppendEntry(&wire.Entry{Kind: wire.EntryTurn, Turn: turn}) })
+	j.growthBytes = computeGrowthBytes(j.call.services.Settings, turn)
+}
+
+// GetCall returns the rendered call.
+func (j *RenderJob) GetCall() *Call { return j.call }
+
+// GetTokenizerFailure returns the job's error, unless that is the fault of its input.
+func (j *RenderJob) GetTokenizerFailure() error {
+	if errors.Is(j.err, engine.ErrInvalidInput) {
+		return nil
+	}
+	return j.err
+}
+
+// IsRendered reports whether the call is the result of RenderJob.GetCall.
 func (c *Call) IsRendered() bool { return c.rendered != nil }
 
-// StartRendering converts the call's input to the tokens of model.
-func (c *Call) StartRendering(model string) {
-	c.services.renderingCount++
-	c.services.Renderer.Render(&RenderJob{Model: model, Request: c.Request, call: c})
+// IsRenderedFor reports whether the call is the result of RenderNextTurn(log), and log has not changed since.
+func (c *Call) IsRenderedFor(log *sessionlog.Log) bool {
+	return c.IsRendered() && c.rendered.log != nil && c.rendered.log.IsForkOf(log)
 }
 
-// CheckRendering returns the refusal for a failed rendering, or the zero value.
+// CheckRendering returns the refusal for a failed rendering or for its turn, or the zero value.
 func (c *Call) CheckRendering() wire.Reply {
-	err := c.rendered.Err
-	if errors.Is(err, engine.ErrInvalidInput) {
-		return wire.Reply{Code: wire.CodeInvalidRequest, Message: err.Error()}
+	if c.rendered.err == nil {
+		return c.rendered.refusal
 	}
-	if err != nil {
+	if err := c.rendered.GetTokenizerFailure(); err != nil {
 		c.services.Scheduler.RequestProbe()
 		c.services.Report(telemetry.Event{Kind: telemetry.EventEngineFailed, Cause: telemetry.Cause(err.Error()), Key: c.Request.Key})
 		return c.RecordRefusal(ResourceEngine)
 	}
-	return wire.Reply{}
+	return wire.Reply{Code: wire.CodeInvalidRequest, Message: c.rendered.err.Error()}
 }
 
 // CountInputTokens returns the length of the rendered input.
-func (c *Call) CountInputTokens() int { return len(c.rendered.Tokens) }
+func (c *Call) CountInputTokens() int { return len(c.rendered.tokens) }
+
+// GetGrowthBytes returns the memory that each member reserves for the call's turn before it starts.
+func (c *Call) GetGrowthBytes() int64 { return c.rendered.growthBytes }
+
+// TakeLog returns the log that ends with the call's turn, if CheckRendering has no refusal. It
+// frees the call's payload and tokens, because only the log counts as the node's memory.
+func (c *Call) TakeLog() sessionlog.Log {
+	log := *c.rendered.log
+	c.rendered = &RenderJob{}
+	c.Request.DetachPayload()
+	return log
+}

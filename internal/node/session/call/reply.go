@@ -1,6 +1,7 @@
 package call
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/caldera-inference/tandem/internal/node/admission"
@@ -14,11 +15,11 @@ func formatRefusal(code wire.Code, format string, arguments ...any) wire.Reply {
 	return wire.Reply{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// RecordRefusal counts a refusal for lack of resource, and returns its reply.
+// RecordRefusal returns the reply for a lack of resource. The refusal is counted with the reply.
 func (c *Call) RecordRefusal(resource admission.Resource) wire.Reply {
-	c.services.Report(telemetry.Event{Kind: telemetry.EventRefused, Cause: telemetry.Cause(resource), Key: c.Request.Key})
+	c.shortage = resource
 	return formatRefusal(wire.CodeNoCapacity, "no capacity to protect a turn with an input of %d bytes and max_tokens %d (exhausted: %s)",
-		len(c.Request.Input), c.Request.MaxTokens, resource)
+		c.Request.GetInputSize(), c.Request.MaxTokens, resource)
 }
 
 // NewAcceptance returns the successful reply for turn of the session with key and log.
@@ -32,7 +33,9 @@ func (c *Call) NewAcceptance(key string, log *sessionlog.Log, turn *sessionlog.T
 	}
 	reply.Charge.AddedBytes = c.addedBytes
 	if c.Request.NeedsSource && !turn.IsErased {
-		reply.Turn.Source = log.ReadSource(turn)
+		offset, limit := int(c.Request.SourceOffset), cmp.Or(int(c.Request.SourceLimit), wire.MaxLogSize)
+		reply.Turn.Source = log.ReadSource(turn, offset, offset+limit)
+		reply.Turn.SourceSize = saved.Source.Keep + len(saved.Source.Suffix)
 	}
 	return reply
 }
@@ -40,6 +43,9 @@ func (c *Call) NewAcceptance(key string, log *sessionlog.Log, turn *sessionlog.T
 func (c *Call) addressReply(reply *wire.Reply) {
 	reply.CallID = c.Request.CallID
 	reply.PermitNumber = c.Request.Permit.Number
+	if c.shortage != "" {
+		c.services.Report(telemetry.Event{Kind: telemetry.EventRefused, Cause: telemetry.Cause(c.shortage), Key: c.Request.Key})
+	}
 }
 
 // SendReply sends a reply that reveals nothing of a session's log.
@@ -70,5 +76,6 @@ func (c *Call) NewDeferredReply(reply wire.Reply, index uint64) delivery.Reply {
 	return delivery.Reply{
 		Gateway: c.Gateway, Message: reply, Index: index, After: after,
 		StartsReader: reply.Code == wire.CodeOK && c.Request.Operation.HasEvents(),
+		OnRemove:     c.services.replies.chargeReply(c.GetTenant(), &reply),
 	}
 }

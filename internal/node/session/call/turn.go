@@ -24,16 +24,15 @@ const (
 // CheckContinuation returns the zero value if the rendered call can add a turn to the session with
 // key and log, and otherwise a refusal.
 func (c *Call) CheckContinuation(key string, log *sessionlog.Log) wire.Reply {
-	refusal := c.CheckRendering()
-	if refusal.Code == wire.CodeOK && c.Request.Operation == wire.OperationContinue && (c.Request.Key != key || !c.extendsLastInput(log)) {
+	if c.rendered.err == nil && c.Request.Operation == wire.OperationContinue && (c.Request.Key != key || !c.extendsLastInput(log)) {
 		return formatRefusal(wire.CodeConflict, "the input does not extend that of the session's last turn")
 	}
-	return refusal
+	return c.CheckRendering()
 }
 
 // extendsLastInput reports whether the call's context continues the conversation of log.
 func (c *Call) extendsLastInput(log *sessionlog.Log) bool {
-	tokens := c.rendered.Tokens
+	tokens := c.rendered.tokens
 	lastInput := log.GetTokens()[:min(log.GetLastTurn().OutputStart, len(log.GetTokens()))]
 	slack := 1 // the last token of a text can merge with what follows
 	if c.Request.IsConversation {
@@ -43,18 +42,16 @@ func (c *Call) extendsLastInput(log *sessionlog.Log) bool {
 		sessionlog.CountCommonPrefix(tokens, lastInput)+slack >= len(lastInput)
 }
 
-// BuildTurn returns the entry that appends the rendered call's turn to log, or else a refusal.
+// BuildTurn returns the entry that appends the rendered call's turn to log, or else a refusal. Of
+// the node it reads only the settings, because RenderJob.SetResult calls it.
 func (c *Call) BuildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
-	settings, request, input := c.services.Settings, c.Request, c.rendered.Tokens
+	settings, request, input := c.services.Settings, c.Request, c.rendered.tokens
 	isInvalidStop := func(stop string) bool { return stop == "" || len(stop) > wire.MaxStopSize }
 	if len(request.Stop) > wire.MaxStopCount || slices.ContainsFunc(request.Stop, isInvalidStop) {
 		return nil, formatRefusal(wire.CodeInvalidRequest, "stop must have at most %d strings of 1 to %d bytes", wire.MaxStopCount, wire.MaxStopSize)
 	}
-	if len(request.State) > settings.Engine.StateSize {
-		request.State = nil // it is that of another engine
-	}
 	turn := &wire.Turn{
-		Digest: c.digest, Model: request.Model, Seed: request.Seed, Lifetime: request.Lifetime,
+		Digest: c.getDigest(), Model: request.Model, Seed: request.Seed, Lifetime: request.Lifetime,
 		Stop: request.Stop, Metadata: request.Metadata, Trace: request.Trace, InputTokens: len(input), Signature: request.Signature,
 		Fingerprint: settings.Fingerprint,
 	}
@@ -72,7 +69,7 @@ func (c *Call) BuildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 		turn.Context.Keep = sessionlog.CountCommonPrefix(input, log.GetTokens())
 		input = input[turn.Context.Keep:]
 		if c.needsRandomSeed() {
-			turn.Seed = c.services.Random.Uint64()
+			turn.Seed = c.rendered.randomSeed
 		}
 	}
 	turn.Source.Keep = request.SourceKeep
@@ -99,6 +96,9 @@ func (c *Call) limitTurn(log *sessionlog.Log, turn *wire.Turn, newTokenCount int
 	if c.Request.IsConversation && !isEndless {
 		turn.MaxTokens = min(turn.MaxTokens, remainingCount) // Agents send a fixed, large limit.
 	}
+	if contextTokens >= limit {
+		return formatRefusal(wire.CodeContextTooLarge, "this model's maximum context length is %d tokens, but the request has %d input tokens", limit, contextTokens)
+	}
 	if contextTokens+turn.MaxTokens > limit {
 		return formatRefusal(wire.CodeContextTooLarge, "this model's maximum context length is %d tokens, but the request has %d input tokens and max_tokens %d",
 			limit, contextTokens, turn.MaxTokens)
@@ -111,7 +111,7 @@ func (c *Call) limitTurn(log *sessionlog.Log, turn *wire.Turn, newTokenCount int
 		return c.RecordRefusal(admission.ResourceLink)
 	}
 	tokenBytes := float64(info.BlockSize)/float64(info.TokensPerBlock) + nodeconfig.LogBytesPerToken
-	fittingCount := int(float64(c.services.Ledger.GetMemoryLimit())/tokenBytes) - contextTokens
+	fittingCount := int(float64(c.rendered.memoryLimit)/tokenBytes) - contextTokens
 	if fittingCount < 1 || (fittingCount < turn.MaxTokens && isEndless) {
 		return c.RecordRefusal(admission.ResourceMemory)
 	}
@@ -123,8 +123,7 @@ func getEntrySize(turn *wire.Turn) int {
 	return len(turn.Context.Suffix) + len(turn.Parameters.Suffix) + len(turn.Source.Suffix) + len(turn.Metadata)
 }
 
-// ComputeGrowthBytes returns the memory that each member reserves for turn before it starts.
-func ComputeGrowthBytes(settings *nodeconfig.Settings, turn *wire.Turn) int64 {
+func computeGrowthBytes(settings *nodeconfig.Settings, turn *wire.Turn) int64 {
 	blockBytes := settings.GetBlockBytes(settings.CountBlocks(len(turn.Context.Suffix) / wire.TokenSize))
 	return blockBytes + int64(getEntrySize(turn)+len(turn.Context.Suffix)) + settings.GetGrowthBytes(turn.MaxTokens)
 }

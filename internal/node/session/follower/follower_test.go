@@ -76,6 +76,39 @@ func TestOnlyVotersGetTheLivePriority(t *testing.T) {
 	}
 }
 
+func TestLogForAVoteDoesNotWaitBehindRepairs(t *testing.T) {
+	f := newFixture(t, Assignment{Role: wire.RoleStandby, Priority: wire.AdmissionRepair})
+	length := f.Log.GetLength()
+	message := wire.Append{Checkpoint: wire.Checkpoint{Length: length + 32}}
+	nodetest.RequireEqual(t, "error of the batch", f.ApplyAppend(&message), nil)
+	f.requireRanges(t, false, fmt.Sprintf("repair %d-%d", length, length+32))
+	message.Index, message.GrantsVote = 2, true
+	nodetest.RequireEqual(t, "error of the grant", f.ApplyAppend(&message), nil)
+	f.requireRanges(t, false, fmt.Sprintf("log %d-%d", length, length+32))
+}
+
+func TestLogOfALearnerWithAVoteDoesNotWaitBehindRepairs(t *testing.T) {
+	for hasVote, priority := range map[bool]string{false: "repair", true: "log"} {
+		f := newFixture(t, Assignment{Role: wire.RoleStandby})
+		length := f.Log.GetLength()
+		nodetest.RequireEqual(t, "error of the grant", f.ApplyAppend(&wire.Append{Index: 2, Checkpoint: wire.Checkpoint{Length: length}, GrantsVote: hasVote}), nil)
+		f.SetAssignment(Assignment{Role: wire.RoleLearner, Priority: wire.AdmissionTurn})
+		nodetest.RequireEqual(t, "error of the turn", f.ApplyAppend(&wire.Append{Index: 3, Checkpoint: wire.Checkpoint{Length: length + 32}}), nil)
+		f.requireRanges(t, false, fmt.Sprintf("%s %d-%d", priority, length, length+32))
+	}
+}
+
+func TestInputKeepsItsPriorityAfterTheFirstToken(t *testing.T) {
+	f := newFixture(t, Assignment{Role: wire.RoleBuddy})
+	f.StoreBlocks(0, 30)
+	f.ResetBase()
+	f.requireRanges(t, true, "input 30-40")
+	f.receiveTokens(t, 4*nodetest.TokensPerBlock)
+	f.requireRanges(t, true, "tail 30-32", "input 30-44")
+	f.StoreBlocks(30, 40)
+	f.requireRanges(t, true, "live 40-44")
+}
+
 func TestBlocksAreAcknowledgedOnlyIfTheOwnerMayBeWaiting(t *testing.T) {
 	f := newFixture(t, Assignment{Role: wire.RoleBuddy})
 	requireReports := func(expected ...string) {

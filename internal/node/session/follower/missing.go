@@ -26,6 +26,10 @@ func (f *Follower) AppendMissingRanges(ranges []copier.Range, isVoter bool) []co
 	if newPriority == wire.TransferLive {
 		// Streams that are about to stop at the lag bound go before those that only catch up.
 		addRange(wire.ObjectBlocks, wire.TransferTail, frontier, end-f.services.Settings.CountBlocks(nodeconfig.MaxLagTokens*3/4))
+		if frontier < f.services.Settings.CountBlocks(f.log.GetLastTurn().OutputStart) {
+			// Admission bounds only generation, so short inputs at its priority could stop all long ones.
+			newPriority = wire.TransferInput
+		}
 	}
 	addRange(wire.ObjectBlocks, newPriority, frontier, end)
 	addRange(wire.ObjectBlocks, basePriority, f.blocks.CountHeld(), min(f.baseBlocks, end))
@@ -39,10 +43,12 @@ func (f *Follower) getLogPriority(isVoter bool) wire.TransferPriority {
 		return wire.TransferTail
 	case isVoter:
 		return wire.TransferLog
+	case (assignment.Role == wire.RoleStandby || f.HasVote()) && f.HasPendingAppend(): // commits wait for its vote (rule 23)
+		return wire.TransferLog
 	case assignment.IsUrgent && assignment.Role == wire.RoleLearner && f.services.Settings.TokenRate == 0:
 		// A higher priority would stop unpaced streams, whose blocks have this one, for the whole copy.
 		return wire.TransferInput
-	case assignment.IsUrgent && assignment.Priority == wire.AdmissionRepair:
+	case assignment.IsUrgent && assignment.Role == wire.RoleLearner && assignment.Priority == wire.AdmissionRepair:
 		return wire.TransferLog
 	}
 	return wire.TransferRepair

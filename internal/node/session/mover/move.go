@@ -3,27 +3,20 @@ package mover
 import (
 	"slices"
 
+	"github.com/caldera-inference/tandem/internal/node/generation"
 	"github.com/caldera-inference/tandem/internal/node/planner"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-const (
-	// maxLearners limits the copies for planned moves, so that some finish early instead of all late.
-	maxLearners = 256
-	// maxHandovers limits the running turns that a working node hands over at once. Each pauses
-	// for as long as its successor is busy with the others.
-	maxHandovers = 8
-)
-
-// Step is what the caller of ReviewMove does next.
+// Step is what the caller of ReconcileMove does next.
 type Step uint8
 
 // The steps.
 const (
-	// StepNone: no move is possible before the time that ReviewMove returns.
+	// StepNone: no move is possible before the time that ReconcileMove returns.
 	StepNone Step = iota
-	// StepWait: repeat ReviewMove soon.
+	// StepWait: repeat ReconcileMove soon.
 	StepWait
 	// StepPropose: the target is ready, so propose the result of GetMove.
 	StepPropose
@@ -38,7 +31,7 @@ func (m *Mover) IsMoving() bool { return m.move.Target != 0 }
 // HasFailedRecently reports whether the last attempt of a move failed.
 func (m *Mover) HasFailedRecently() bool { return m.moveRetry.delay > 0 }
 
-// ResetBackoff lets the next review plan a move at once.
+// ResetBackoff lets the next reconcile plan a move at once.
 func (m *Mover) ResetBackoff() { m.moveRetry = backoff{} }
 
 // NoteRefusal names a member that cannot take a turn, which the next move avoids.
@@ -46,7 +39,7 @@ func (m *Mover) NoteRefusal(member wire.MemberID) { m.fullMember = member }
 
 // GetLearner returns the node that is about to become a buddy, or 0.
 func (m *Mover) GetLearner() wire.MemberID {
-	if m.move.IsHandover {
+	if !m.move.AddsBuddy() {
 		return 0
 	}
 	return m.move.Target
@@ -59,6 +52,8 @@ func (m *Mover) DescribeSession(session *Session) planner.Session {
 		UID: m.record.UID, Blocks: session.Size.Blocks, Streams: session.Size.Streams, FullMember: m.fullMember, Evacuation: status.Evacuation,
 		IsRebuilding: m.log.IsRunning() && m.blocks.NeedsRebuild() && !m.blocks.IsLoading(), IsStarting: !m.log.IsStreaming(),
 	}
+	view.IsLastAttempt = m.log.CountFaults() >= generation.MaxFaultCount
+	view.IsNodeQuiet = m.services.Totals.Moves+m.services.Totals.StandbyIncomplete == 0
 	if session.HasEngineFailed {
 		view.Evacuation = planner.ReasonEngine
 	}
@@ -71,6 +66,7 @@ func (m *Mover) DescribeSession(session *Session) planner.Session {
 		} else if follower.ID == m.standby.id {
 			described.IsComplete = m.followers.IsComplete(follower)
 			view.Standby = described
+			view.IsStandbyUnrecorded = follower.ID != m.record.Standby && m.canVote(follower)
 		}
 	}
 	return view
@@ -83,10 +79,11 @@ func (m *Mover) sendsNoBlocks() bool {
 	return m.log.IsRunning() && m.services.Health.IsEvacuating() && nodes.GetCounts().Stalled > 1 && slices.ContainsFunc(m.record.Buddies, nodes.IsStalled)
 }
 
-// ReviewMove starts, advances or cancels a move. No change of the record may be in progress.
-func (m *Mover) ReviewMove(session *Session) (Step, clock.Monotonic) {
+// ReconcileMove starts, advances or cancels a move. No change of the record may be in progress.
+// requestStart reports whether a move may start now, and otherwise causes another call later.
+func (m *Mover) ReconcileMove(session *Session, requestStart func(planner.Move) bool) (Step, clock.Monotonic) {
 	if !m.IsMoving() {
-		step, next := m.planMove(session)
+		step, next := m.planMove(session, requestStart)
 		if !m.IsMoving() {
 			return step, next
 		}
@@ -100,8 +97,8 @@ func (m *Mover) ReviewMove(session *Session) (Step, clock.Monotonic) {
 }
 
 // planMove starts the move that the session needs, if any.
-func (m *Mover) planMove(session *Session) (Step, clock.Monotonic) {
-	if m.followers.FindFailedBuddy() != 0 {
+func (m *Mover) planMove(session *Session, requestStart func(planner.Move) bool) (Step, clock.Monotonic) {
+	if m.followers.FindFailedVoter() != 0 {
 		return StepNone, clock.Never
 	}
 	services := m.services
@@ -119,19 +116,19 @@ func (m *Mover) planMove(session *Session) (Step, clock.Monotonic) {
 	case move.Target == 0:
 		m.moveRetry.recordFailure(services)
 		return StepNone, m.moveRetry.getRetryTime(services, isUrgent)
-	case move.IsHandover && m.log.IsRunning() && !view.IsUrgent && services.Totals.Handovers >= maxHandovers:
-		return StepWait, clock.Never
-	case move.IsHandover || move.IsForced || move.Target == m.standby.id || services.Totals.Copies < maxLearners:
-		m.StartMove(move)
+	case !requestStart(move):
+		m.fullMember = view.FullMember
+		return StepNone, clock.Never
 	}
+	m.StartMove(move)
 	return StepWait, clock.Never
 }
 
 // StartMove begins move. No other may be in progress.
 func (m *Mover) StartMove(move planner.Move) {
 	m.move = move
-	if !move.IsHandover {
-		m.setRole(move.Target, wire.RoleLearner)
+	if move.AddsBuddy() {
+		m.startCopy(move.Target, wire.RoleLearner)
 	}
 }
 
@@ -150,7 +147,7 @@ func (m *Mover) isMoveObsolete(session *Session) bool {
 	if isDraining(move.Target) || (!move.IsHandover && (!nodes.IsUsable(move.Target) || m.sendsNoBlocks())) {
 		return true
 	}
-	if session.Size.Streams > 0 && nodes.HasOtherEngine(move.Target) {
+	if session.Size.Streams > 0 && (nodes.HasOtherEngine(move.Target) || move.Reason == planner.ReasonStandby) {
 		return true
 	}
 	isOptional := move.Priority != wire.AdmissionRepair || move.Reason == planner.ReasonAddBuddy
@@ -159,8 +156,10 @@ func (m *Mover) isMoveObsolete(session *Session) bool {
 
 func (m *Mover) isTargetReady(session *Session) bool {
 	move, target := &m.move, m.followers.FindFollower(m.move.Target)
-	// Only a learner acknowledges an index, so a standby has then learned of its new role.
-	knowsRole := target.Ack.Index > 0 && !m.needsFollows
+	if move.Reason == planner.ReasonStandby {
+		return true
+	}
+	knowsRole := target.HasAckedInRole() && !m.needsFollows
 	// The target must have admitted the last turn. Once it is a voter, it is asked about the next.
 	knowsTurn := !session.IsAdmitting && target.Ack.Length >= m.log.GetLastTurn().End
 	if !knowsRole || !knowsTurn || !m.followers.HasLog(target) {

@@ -4,16 +4,20 @@
 package mover
 
 import (
+	"time"
+
 	"github.com/caldera-inference/tandem/internal/node/admission"
-	"github.com/caldera-inference/tandem/internal/node/census"
+	"github.com/caldera-inference/tandem/internal/node/background"
 	"github.com/caldera-inference/tandem/internal/node/health"
 	"github.com/caldera-inference/tandem/internal/node/memory"
 	"github.com/caldera-inference/tandem/internal/node/peers"
 	"github.com/caldera-inference/tandem/internal/node/planner"
 	"github.com/caldera-inference/tandem/internal/node/session/tracker"
+	"github.com/caldera-inference/tandem/internal/node/sessionstats"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/replica"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
+	"github.com/caldera-inference/tandem/internal/protocol/transfer"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -23,7 +27,9 @@ type Services struct {
 	Peers   *peers.Table
 	Planner *planner.Planner
 	Health  *health.Monitor
-	Totals  *census.Counts
+	Totals  *sessionstats.Counts
+	Pacer   *background.Pacer
+	Budget  *transfer.Budget
 }
 
 // Session is the state of a Mover's session, besides its log, blocks and followers.
@@ -59,9 +65,9 @@ type Mover struct {
 // New returns the Mover for the epoch of record. lastStandby is that of the previous epoch, or 0.
 func New(services *Services, key string, record wire.Record, lastStandby wire.MemberID, log *sessionlog.Log, blocks *memory.Context, followers *tracker.Tracker) *Mover {
 	m := &Mover{services: services, key: key, record: record, log: log, blocks: blocks, followers: followers, needsFollows: true}
-	m.standby.holders = []wire.MemberID{lastStandby}
-	if record.HasMember(lastStandby) {
-		m.postponeStandby()
+	m.standby.holders = []wire.MemberID{record.Standby, lastStandby}
+	if record.Epoch == 1 || record.Standby == lastStandby {
+		m.startRecordedStandby()
 	}
 	return m
 }
@@ -87,12 +93,21 @@ func (m *Mover) SendFollow(follower *replica.Progress) {
 	recency := m.blocks.GetRecency()
 	follow := wire.Follow{
 		Key: m.key, Record: m.record, Role: follower.Role, Priority: wire.AdmissionRepair, Standby: m.standby.id, IsUrgent: m.log.IsRunning(),
-		LogLength: recency.LogLength, LogAge: m.services.Now.Monotonic.Sub(recency.ChangedAt),
+		LogLength: recency.LogLength, LogAge: m.services.Now.Monotonic.Sub(recency.ChangedAt), MayHoldVote: follower.MayHoldVote(),
 	}
 	if follower.Role == wire.RoleLearner {
 		follow.Priority = m.move.Priority
+		follow.IsUrgent = follow.IsUrgent || m.move.IsAwaited
 	}
 	m.services.Peers.Send(follower.ID, &follow)
+}
+
+// startCopy is setRole for a job of the background queue, to which it charges the log's copy.
+func (m *Mover) startCopy(id wire.MemberID, role wire.Role) {
+	if m.followers.FindFollower(id) == nil {
+		m.services.Pacer.RecordCopy(time.Duration(float64(m.log.GetLength()) / m.services.Budget.Rate * float64(time.Second)))
+	}
+	m.setRole(id, role)
 }
 
 func (m *Mover) setRole(id wire.MemberID, role wire.Role) {

@@ -3,21 +3,13 @@ package mover
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/node/peers"
 	"github.com/caldera-inference/tandem/internal/node/planner"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/replica"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-)
-
-const (
-	// searchSpread is the time over which a node's sessions repeat their searches. Each log
-	// occupies its new standby for milliseconds, so many at once would pause its streams.
-	searchSpread = 500 * time.Millisecond
-	// A drain with complete standbys is over before the delay of a search has reached drainRetryDelay.
-	drainRetryDelay = time.Second
 )
 
 // standbySearch is the session's standby, and what is known about candidates for the next.
@@ -28,8 +20,8 @@ type standbySearch struct {
 	holders []wire.MemberID
 	// former lost its role to a suspicion, and has most of the session if it returns.
 	former wire.MemberID
-	// replacement is about to become the standby.
-	replacement wire.MemberID
+	// isReplacement reports that SelectStandby has started the standby.
+	isReplacement bool
 	// refusers have refused to be the standby.
 	refusers []wire.MemberID
 	retry    backoff
@@ -42,8 +34,8 @@ func (m *Mover) GetStandby() wire.MemberID { return m.standby.id }
 func (m *Mover) ContinueFrom(previous *Mover) {
 	m.standby.former = previous.standby.former
 	m.standby.holders = append(m.standby.holders, previous.move.Replaced)
-	if replaced := previous.move.Replaced; replaced != 0 && m.services.Peers.IsUsable(replaced) {
-		m.standby.retry = backoff{} // it needs no copy
+	if m.record.Standby == previous.move.Replaced {
+		m.startRecordedStandby()
 	}
 }
 
@@ -53,39 +45,28 @@ func (m *Mover) SetHolders(holders []wire.MemberID) { m.standby.holders = holder
 // NoteFailover names the member that the epoch has replaced. If it returns, it becomes the standby.
 func (m *Mover) NoteFailover(failed wire.MemberID) { m.standby.former = failed }
 
-// ReviewStandby dismisses a standby that has failed or has a better replacement. No change of the
-// record may be in progress.
-func (m *Mover) ReviewStandby(session *Session) {
+// startRecordedStandby bypasses the background queue, for a new session or a node that has a copy already.
+func (m *Mover) startRecordedStandby() {
+	if m.record.Standby != 0 && m.services.Peers.IsUsable(m.record.Standby) {
+		m.standby.id = m.record.Standby
+		m.setRole(m.standby.id, wire.RoleStandby)
+	}
+}
+
+// ReconcileStandby dismisses a standby that is unusable or has a better replacement. It reports whether an
+// Append has to end the standby's vote first (rule 24). No change of the record may be in progress.
+func (m *Mover) ReconcileStandby() (needsAppend bool) {
 	search := &m.standby
-	if standby := m.followers.FindFollower(search.id); standby != nil && !m.shouldKeepStandby(session, standby) {
-		if m.GetLearner() == standby.ID {
-			m.CancelMove()
-		}
-		if !standby.HasRejected && search.replacement == 0 {
-			m.postponeStandby()
-		}
-		m.setRole(standby.ID, wire.RoleNone)
-		search.id = 0
+	standby := m.followers.FindFollower(search.id)
+	if standby == nil || m.shouldKeepStandby(standby) {
+		return false
 	}
-}
-
-// GetSearchTime returns when SelectStandby is due. A second buddy makes a standby unnecessary.
-func (m *Mover) GetSearchTime() clock.Monotonic {
-	if m.standby.id != 0 || len(m.record.Buddies) > 1 {
-		return clock.Never
+	if standby.MayHoldVote() { // rule 24
+		return m.followers.RevokeVote()
 	}
-	if m.standby.retry.delay == 0 {
-		return 0
+	if m.move.Target == standby.ID {
+		m.CancelMove()
 	}
-	return m.standby.retry.getRetryTime(m.services, false).Add(m.record.UID.GetJitter(searchSpread))
-}
-
-// postponeStandby follows the loss of a node. Copies for new standbys would compete with
-// the failovers of the other sessions.
-func (m *Mover) postponeStandby() { m.standby.retry.recordFailure(m.services) }
-
-func (m *Mover) shouldKeepStandby(session *Session, standby *replica.Progress) bool {
-	search, nodes := &m.standby, m.services.Peers
 	if standby.HasRejected {
 		// Each attempt can cost a whole log, so the delay doubles with each refusal.
 		search.refusers = append(search.refusers, standby.ID)
@@ -93,53 +74,78 @@ func (m *Mover) shouldKeepStandby(session *Session, standby *replica.Progress) b
 		for range search.refusers {
 			search.retry.recordFailure(m.services)
 		}
-		return false
 	}
-	if !nodes.IsUsable(standby.ID) {
+	search.holders = []wire.MemberID{search.former}
+	if m.services.Peers.IsSuspected(standby.ID) {
 		search.former = cmp.Or(search.former, standby.ID)
-		// If the buddy has failed too, the node may be the one that is cut off.
-		return m.followers.FindFailedBuddy() != 0
-	}
-	if search.former == 0 {
-		// The session lacks a complete standby during the copy, so the node replaces one at a time.
-		if totals := m.services.Totals; session.IsUrgent && totals.StandbyIncomplete+totals.Moves == 0 {
-			search.replacement = m.services.Planner.SelectBetterStandby(m.describeSearch(session), standby.ID)
-		}
-		return search.replacement == 0
-	}
-	former := nodes.GetPeer(search.former)
-	if former.IsRefused() || m.followers.FindFollower(former.ID) != nil || m.followers.HasAllAvailable(standby) {
+	} else {
 		search.former = 0
-		return true
 	}
-	if standby.Ack.Epoch == 0 || !former.IsReachable() || former.IsFlapping() || !nodes.IsUsable(former.ID) {
-		return true
-	}
-	search.replacement = search.former
-	search.former = 0
+	m.setRole(standby.ID, wire.RoleNone)
+	search.id = 0
 	return false
+}
+
+// canVote reports whether standby lacks nothing for a vote but its name in the record.
+func (m *Mover) canVote(standby *replica.Progress) bool {
+	nodes := m.services.Peers
+	return !m.log.IsRunning() && standby.Role == wire.RoleStandby && m.followers.HasLog(standby) &&
+		nodes.IsUsable(standby.ID) && nodes.Speaks(standby.ID, wire.VoteVersion)
+}
+
+// OfferVote lets the recorded standby of an idle session take over if all members fail (rule 23).
+func (m *Mover) OfferVote() {
+	if standby := m.followers.FindFollower(m.record.Standby); standby != nil && m.canVote(standby) {
+		m.followers.OfferVote(standby)
+	}
+}
+
+// IsCopyingLog reports whether a follower that the background queue has admitted still lacks the log.
+func (m *Mover) IsCopyingLog() bool {
+	return slices.ContainsFunc(m.followers.ListFollowers(), func(follower *replica.Progress) bool {
+		isAdmitted := follower.Role == wire.RoleLearner || (follower.Role == wire.RoleStandby && m.standby.isReplacement)
+		return isAdmitted && !m.followers.HasLog(follower)
+	})
+}
+
+// GetSearchTime returns when SelectStandby is due. A second buddy makes a standby unnecessary.
+func (m *Mover) GetSearchTime() clock.Monotonic {
+	if m.standby.id != 0 || len(m.record.Buddies) > 1 {
+		return clock.Never
+	}
+	return m.standby.retry.getRetryTime(m.services, false)
+}
+
+func (m *Mover) shouldKeepStandby(standby *replica.Progress) bool {
+	former, nodes := m.standby.former, m.services.Peers
+	switch {
+	case standby.HasRejected:
+		return false
+	case nodes.IsSuspected(standby.ID):
+		// If a voter has failed too, this node may be the one that is cut off.
+		return m.followers.FindFailedVoter() != 0 || (!m.log.IsRunning() && !peers.IsDown(nodes.GetPeer(standby.ID)))
+	case !nodes.IsUsable(standby.ID):
+		return false
+	case former == 0 || m.followers.FindFollower(former) != nil || m.followers.HasAllAvailable(standby):
+		m.standby.former = 0
+		return true
+	}
+	returned := nodes.GetPeer(former)
+	return standby.Ack.Epoch == 0 || !returned.IsReachable() || returned.IsFlapping() || !nodes.IsUsable(former)
 }
 
 // SelectStandby assigns the role of standby, or else postpones the next search.
 func (m *Mover) SelectStandby(session *Session) {
 	search := &m.standby
-	isReplacement := search.retry.delay > 0
-	if isReplacement && search.retry.delay < drainRetryDelay && m.services.Peers.GetCounts().DrainingPartners > 0 {
-		m.postponeStandby()
-		return
-	}
-	search.id = search.replacement
-	if search.id == 0 || search.id == m.GetLearner() {
-		search.id = m.services.Planner.SelectStandby(m.describeSearch(session))
-	}
+	search.id = m.services.Planner.SelectStandby(m.describeSearch(session))
 	search.holders = nil
-	search.replacement = 0
+	search.isReplacement = true
 	if search.id == 0 {
 		search.refusers = nil
 		search.retry.recordFailure(m.services)
 		return
 	}
-	m.setRole(search.id, wire.RoleStandby)
+	m.startCopy(search.id, wire.RoleStandby)
 }
 
 func (m *Mover) describeSearch(session *Session) *planner.Search {

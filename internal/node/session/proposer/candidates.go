@@ -20,23 +20,27 @@ const (
 	VerdictProtectionLost
 )
 
-// ReviewAttempt reacts to suspicions, and starts an attempt for a session of size if there is
+// ReconcileAttempt reacts to suspicions, and starts an attempt for a session of size if there is
 // none. No swap may be unresolved.
-func (p *Proposer) ReviewAttempt(size admission.Share) Verdict {
+func (p *Proposer) ReconcileAttempt(size admission.Share) Verdict {
 	if index := slices.IndexFunc(p.ListUnprepared(), p.services.Peers.IsSuspected); index >= 0 {
-		return p.RejectCandidate(p.ListUnprepared()[index], size)
+		return p.replaceCandidate(p.ListUnprepared()[index], size)
 	}
-	switch {
-	case p.GetPhase() != reconfig.PhaseSelecting || !p.IsRetryDue(p.services.Now.Running):
+	if p.GetPhase() != reconfig.PhaseSelecting || !p.IsRetryDue(p.services.Now.Running) {
 		return VerdictContinue
-	case p.isProtectionLost():
-		return VerdictProtectionLost
 	}
 	return p.selectCandidates(size)
 }
 
-// RejectCandidate replaces a candidate that has refused a session of size, or is suspected.
-func (p *Proposer) RejectCandidate(candidate wire.MemberID, size admission.Share) Verdict {
+// HandleRefusal replaces a candidate that has refused a session of size.
+func (p *Proposer) HandleRefusal(candidate wire.MemberID, size admission.Share) Verdict {
+	if !p.services.Peers.GetPeer(candidate).Load.Has(wire.LoadUnhealthy) {
+		p.refusers = append(p.refusers, candidate)
+	}
+	return p.replaceCandidate(candidate, size)
+}
+
+func (p *Proposer) replaceCandidate(candidate wire.MemberID, size admission.Share) Verdict {
 	if p.Kind == reconfig.KindMove {
 		return VerdictNoCandidate
 	}
@@ -67,7 +71,10 @@ func (p *Proposer) selectCandidates(size admission.Share) Verdict {
 	switch {
 	case p.Kind == reconfig.KindCreation && (len(search.Buddies) < buddyCount || len(search.Excluded) >= maxCreateRejections):
 		return VerdictNoCandidate
+	case len(search.Buddies) == 0 && p.isProtectionLost():
+		return VerdictProtectionLost
 	case len(search.Buddies) == 0:
+		p.refusers = nil
 		search.Excluded = nil
 		p.PostponeAttempt(p.services.Now.Running)
 	default:
@@ -80,21 +87,32 @@ func (p *Proposer) selectCandidates(size admission.Share) Verdict {
 // lossy uplink of the node's rack, and remove the one that clients can reach.
 func (p *Proposer) wouldIsolateSession(candidate wire.MemberID) bool {
 	nodes, rack := p.services.Peers, p.services.Settings.Self.Rack
-	if p.Kind != reconfig.KindFailover || !nodes.IsInDoubt() || nodes.GetPeer(candidate).Member.Rack != rack {
+	if p.Kind != reconfig.KindFailover || !nodes.IsLocallyDegraded() || nodes.GetPeer(candidate).Member.Rack != rack {
 		return false
 	}
 	failed := nodes.GetPeer(p.Failed.ID)
 	return failed.Member.Rack != rack && !failed.IsRefused() && p.services.Now.Running.Sub(p.StartedAt) < sameRackDelay
 }
 
-// isProtectionLost reports whether a session without a candidate has waited long enough,
-// and no other member could save it (rule 13). The timeout varies by session, because each
-// failure frees memory that may save another.
+// isProtectionLost reports whether no other member is left to save the session, and every eligible
+// node has refused it or has ended (rule 13). A silent node has done neither. The timeout varies
+// by session, because each failure frees memory that may save another.
 func (p *Proposer) isProtectionLost() bool {
-	jitter := p.GetNext().UID.GetJitter(protectionTimeout / 4)
-	maySurvive := func(id wire.MemberID) bool {
-		member := p.services.Peers.GetPeer(id)
-		return !member.IsRefused() && (member.Registered || !member.IsSuspected())
+	nodes := p.services.Peers
+	mayBeAlive := func(id wire.MemberID) bool { return !nodes.VerifyEnd(id) }
+	mayAccept := func(id wire.MemberID) bool {
+		return !slices.Contains(p.refusers, id) && !nodes.GetPeer(id).Load.IsShuttingDown() && mayBeAlive(id)
 	}
-	return p.services.Now.Running.Sub(p.StartedAt) >= protectionTimeout+jitter && !slices.ContainsFunc(p.others, maySurvive)
+	timeout := protectionTimeout + p.GetNext().UID.GetJitter(protectionTimeout/4)
+	if p.services.Now.Running.Sub(p.StartedAt) < timeout || slices.ContainsFunc(p.others, mayBeAlive) {
+		return false
+	}
+	departed := wire.RemoveMember(nodes.ListDeparted(), p.services.Settings.Self.ID)
+	remainingCount := 0
+	for _, id := range append(departed, p.services.Planner.ListEligibleNodes(&p.search)...) {
+		if mayAccept(id) {
+			remainingCount++
+		}
+	}
+	return remainingCount == 0
 }

@@ -5,6 +5,7 @@ package proposer
 import (
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/node/admission"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/node/peers"
 	"github.com/caldera-inference/tandem/internal/node/planner"
@@ -44,6 +45,7 @@ type Base struct {
 	UID    wire.UID
 	Record wire.Record
 	Log    *sessionlog.Log
+	Size   admission.Share
 }
 
 // Proposer extends a reconfig.Change by the choice of its candidates.
@@ -60,6 +62,10 @@ type Proposer struct {
 	others []wire.MemberID
 	// search selects the buddies of a creation or a failover.
 	search planner.Search
+	// fixedStandby, unless 0, is the standby of each attempt.
+	fixedStandby wire.MemberID
+	// refusers have refused for lack of capacity, since the search last ran out of candidates.
+	refusers []wire.MemberID
 }
 
 func newProposer(services *Services, base Base, kind reconfig.Kind, prepare wire.Prepare) Proposer {
@@ -71,17 +77,20 @@ func newProposer(services *Services, base Base, kind reconfig.Kind, prepare wire
 	prepare.Next.Proposer = self
 	return Proposer{
 		Change: reconfig.NewChange(services.Now.Running, kind, prepare, services.Peers), Cause: telemetry.Cause(prepare.Cause),
-		services: services, others: wire.RemoveMember(base.Record.ListMembers(), self), search: planner.Search{Priority: prepare.Priority},
+		services: services, others: wire.RemoveMember(base.Record.ListMembers(), self), search: planner.Search{Priority: prepare.Priority, Blocks: base.Size.Blocks, Streams: base.Size.Streams},
 	}
 }
 
 // NewCreation proposes epoch 1 (rule 11), from the engine state state. The buddy is
 // preferably one of holders.
-func NewCreation(services *Services, base Base, registration wire.Registration, state []byte, holders []wire.MemberID) Proposer {
+func NewCreation(services *Services, base Base, registration wire.Registration, request *wire.Request, holders []wire.MemberID) Proposer {
 	length := base.Log.GetLength()
 	prepare := wire.Prepare{
 		Next: wire.Record{Owner: services.Settings.Self.ID}, Registration: registration, Priority: wire.AdmissionNew,
-		Checkpoint: wire.Checkpoint{Length: length, State: state}, TransferPriority: wire.TransferLog,
+		Checkpoint: wire.Checkpoint{Length: length, State: request.State}, TransferPriority: wire.TransferLog,
+	}
+	if request.Confirms {
+		prepare.Checkpoint.Turn.Claim = wire.ClaimPending // the buddy may take over before the first Append
 	}
 	if length <= services.Settings.Budget.PushBytes {
 		prepare.Entries = base.Log.ReadRange(0, length)
@@ -93,8 +102,10 @@ func NewCreation(services *Services, base Base, registration wire.Registration, 
 
 // Failover describes the loss of a member.
 type Failover struct {
-	Failed  *peers.Peer
-	Standby wire.MemberID
+	// HasResigned reports that Failed has given up its role, as a standby without memory does.
+	HasResigned bool
+	Failed      *peers.Peer
+	Standby     wire.MemberID
 	// Checkpoint covers every committed entry.
 	Checkpoint *wire.Checkpoint
 	// IsUrgent reports that a client is waiting.
@@ -111,7 +122,7 @@ func NewFailover(services *Services, base Base, failover Failover) Proposer {
 		prepare.TransferPriority = wire.TransferTail
 	}
 	p := newProposer(services, base, reconfig.KindFailover, prepare)
-	p.Cause = getFailoverCause(base.Record.Owner == self, failed.IsRefused())
+	p.Cause = getFailoverCause(&base.Record, &failover)
 	p.SkipsRead = failed.IsRefused()
 	p.Failed = failed.Member
 	p.FailedAt = services.Now.Monotonic.Add(-failed.GetSilence())
@@ -121,29 +132,43 @@ func NewFailover(services *Services, base Base, failover Failover) Proposer {
 		IsCopyCostly:      failover.IsUrgent && length > services.Settings.Budget.PushBytes,
 		AllowsOtherEngine: !base.Log.IsRunning() && length == base.Log.GetLength(),
 	}
+	if !base.Record.HasMember(self) {
+		p.search.MinProtocol = wire.VoteVersion
+	}
 	return p
 }
 
-func getFailoverCause(isOwner, hasCrashed bool) telemetry.Cause {
-	switch {
-	case isOwner && hasCrashed:
-		return telemetry.CauseBuddyCrashed
-	case isOwner:
-		return telemetry.CauseBuddySilent
-	case hasCrashed:
-		return telemetry.CauseOwnerCrashed
+func getFailoverCause(record *wire.Record, failover *Failover) telemetry.Cause {
+	failed := failover.Failed
+	if failover.HasResigned && !record.HasMember(failed.ID) {
+		return telemetry.CauseStandby // only a new epoch ends its vote, but it has not failed
 	}
-	return telemetry.CauseOwnerSilent
+	crashed, silent := telemetry.CauseStandbyCrashed, telemetry.CauseStandbySilent
+	if failed.ID == record.Owner {
+		crashed, silent = telemetry.CauseOwnerCrashed, telemetry.CauseOwnerSilent
+	} else if record.HasMember(failed.ID) {
+		crashed, silent = telemetry.CauseBuddyCrashed, telemetry.CauseBuddySilent
+	}
+	if failed.IsRefused() {
+		return crashed
+	}
+	return silent
 }
 
 // NewMove proposes the target of move, and sends the prepares.
-func NewMove(services *Services, base Base, move planner.Move) Proposer {
+func NewMove(services *Services, base Base, move planner.Move, standby wire.MemberID) Proposer {
 	self, buddies := services.Settings.Self.ID, base.Record.Buddies
 	next := wire.Record{Owner: self, Buddies: append(wire.RemoveMember(buddies, move.Replaced), move.Target)}
 	if move.IsHandover {
 		next = wire.Record{Owner: move.Target, Buddies: append(wire.RemoveMember(buddies, move.Target), self)}
+	} else if !move.AddsBuddy() {
+		next.Buddies = buddies
 	}
 	p := newProposer(services, base, reconfig.KindMove, wire.Prepare{Next: next, Priority: move.Priority, Cause: string(move.Reason)})
+	p.search.Holders = []wire.MemberID{standby, move.Replaced}
+	if !move.AddsBuddy() {
+		p.fixedStandby = standby
+	}
 	p.proposeBuddies(next.Buddies)
 	return p
 }
@@ -161,7 +186,20 @@ func NewEnd(services *Services, base Base, code wire.Code) Proposer {
 
 func (p *Proposer) proposeBuddies(buddies []wire.MemberID) {
 	p.services.lastAttempt++
-	p.StartAttempt(p.services.lastAttempt, buddies)
+	p.StartAttempt(p.services.lastAttempt, buddies, p.selectStandby(buddies))
+}
+
+// selectStandby names the next epoch's standby in advance, which saves a swap once the session is idle.
+func (p *Proposer) selectStandby(buddies []wire.MemberID) wire.MemberID {
+	if len(buddies) != 1 {
+		return 0
+	}
+	if p.fixedStandby != 0 {
+		return p.fixedStandby
+	}
+	others := wire.RemoveMember([]wire.MemberID{p.GetNext().Owner, buddies[0]}, p.services.Settings.Self.ID)
+	search := planner.Search{Blocks: p.search.Blocks, Streams: p.search.Streams, Buddies: others, Excluded: p.search.Excluded, Holders: p.search.Holders}
+	return p.services.Planner.SelectStandby(&search)
 }
 
 // IsSealing reports whether the change stops the session. A deletion lets it continue until

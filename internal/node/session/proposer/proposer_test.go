@@ -39,21 +39,21 @@ var size admission.Share
 func TestCreationReplacesABoundedNumberOfCandidates(t *testing.T) {
 	n, services, base := newFixture(9, wire.Record{})
 	n.Settings.BuddyCount = 2
-	p := NewCreation(services, base, 1, nil, []wire.MemberID{7})
-	requireAttempt(t, &p, p.ReviewAttempt(size), 1, 1, 7, 2)
-	requireAttempt(t, &p, p.ReviewAttempt(size), 1, 1, 7, 2)
-	requireAttempt(t, &p, p.RejectCandidate(2, size), 2, 1, 7, 3)
+	p := NewCreation(services, base, 1, &wire.Request{}, []wire.MemberID{7})
+	requireAttempt(t, &p, p.ReconcileAttempt(size), 1, 1, 7, 2)
+	requireAttempt(t, &p, p.ReconcileAttempt(size), 1, 1, 7, 2)
+	requireAttempt(t, &p, p.HandleRefusal(2, size), 2, 1, 7, 3)
 	n.Peers.HandleRefused(7)
-	requireAttempt(t, &p, p.ReviewAttempt(size), 3, 1, 3, 4)
-	requireAttempt(t, &p, p.RejectCandidate(4, size), 4, 1, 3, 5)
-	nodetest.RequireEqual(t, "verdict of the fourth rejection", p.RejectCandidate(5, size), VerdictNoCandidate)
+	requireAttempt(t, &p, p.ReconcileAttempt(size), 3, 1, 3, 4)
+	requireAttempt(t, &p, p.HandleRefusal(4, size), 4, 1, 3, 5)
+	nodetest.RequireEqual(t, "verdict of the fourth rejection", p.HandleRefusal(5, size), VerdictNoCandidate)
 }
 
 func TestCreationNeedsAllBuddies(t *testing.T) {
 	n, services, base := newFixture(2, wire.Record{})
 	n.Settings.BuddyCount = 2
-	p := NewCreation(services, base, 1, nil, nil)
-	nodetest.RequireEqual(t, "verdict", p.ReviewAttempt(size), VerdictNoCandidate)
+	p := NewCreation(services, base, 1, &wire.Request{}, nil)
+	nodetest.RequireEqual(t, "verdict", p.ReconcileAttempt(size), VerdictNoCandidate)
 	n.RequireMessages(t)
 }
 
@@ -63,14 +63,14 @@ func TestFailoverTriesTheOtherBuddyThenTheStandbyThenAnyNode(t *testing.T) {
 	n.Peers.HandleRefused(2)
 	p := NewFailover(services, base, Failover{Failed: n.Peers.GetPeer(2), Standby: 5, Checkpoint: &wire.Checkpoint{}})
 	nodetest.RequireEqual(t, "Cause", p.Cause, telemetry.CauseOwnerCrashed)
-	requireAttempt(t, &p, p.ReviewAttempt(size), 1, 1, 4)
-	requireAttempt(t, &p, p.RejectCandidate(4, size), 2, 1, 5)
-	requireAttempt(t, &p, p.RejectCandidate(5, size), 3, 1, 3)
-	p.RejectCandidate(3, size)
-	p.ReviewAttempt(size)
+	requireAttempt(t, &p, p.ReconcileAttempt(size), 1, 1, 4)
+	requireAttempt(t, &p, p.HandleRefusal(4, size), 2, 1, 5)
+	requireAttempt(t, &p, p.HandleRefusal(5, size), 3, 1, 3)
+	p.HandleRefusal(3, size)
+	p.ReconcileAttempt(size)
 	nodetest.RequireEqual(t, "phase after all have refused", p.GetPhase(), reconfig.PhaseSelecting)
 	n.AdvanceClocks(reconfig.RetryInterval)
-	requireAttempt(t, &p, p.ReviewAttempt(size), 4, 1, 5)
+	requireAttempt(t, &p, p.ReconcileAttempt(size), 4, 1, 5)
 }
 
 func TestProtectionIsLostOnlyOnceTheOtherMemberIsGone(t *testing.T) {
@@ -81,17 +81,17 @@ func TestProtectionIsLostOnlyOnceTheOtherMemberIsGone(t *testing.T) {
 			n.Peers.HandleRefused(2)
 		}
 		n.AdvanceClocks(protectionTimeout - reconfig.RetryInterval)
-		nodetest.RequireEqual(t, "verdict before protectionTimeout", p.ReviewAttempt(size), VerdictContinue)
+		nodetest.RequireEqual(t, "verdict before protectionTimeout", p.ReconcileAttempt(size), VerdictContinue)
 		n.AdvanceClocks(reconfig.RetryInterval)
-		nodetest.RequireEqual(t, fmt.Sprint("verdict with hasCrashed ", hasCrashed), p.ReviewAttempt(size), expected)
+		nodetest.RequireEqual(t, fmt.Sprint("verdict with hasCrashed ", hasCrashed), p.ReconcileAttempt(size), expected)
 	}
 }
 
 func TestMoveProposesOnlyItsTarget(t *testing.T) {
 	for move, expected := range map[planner.Move][]wire.MemberID{{Target: 3, IsHandover: true}: {3, 2, 1}, {Target: 4, Replaced: 2}: {1, 3, 4}} {
 		_, services, base := newFixture(5, wire.Record{Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2, 3}})
-		p := NewMove(services, base, move)
-		requireAttempt(t, &p, p.ReviewAttempt(size), 1, expected...)
-		nodetest.RequireEqual(t, "verdict of a rejection", p.RejectCandidate(move.Target, size), VerdictNoCandidate)
+		p := NewMove(services, base, move, 0)
+		requireAttempt(t, &p, p.ReconcileAttempt(size), 1, expected...)
+		nodetest.RequireEqual(t, "verdict of a rejection", p.HandleRefusal(move.Target, size), VerdictNoCandidate)
 	}
 }

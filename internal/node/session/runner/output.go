@@ -3,6 +3,7 @@ package runner
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
@@ -104,8 +105,9 @@ func (r *Runner) storeBlocks(blocks []blockstore.Block) {
 // logChecksums records the checksums of the held blocks that the log lacks.
 func (r *Runner) logChecksums() {
 	var buffer [wire.ChecksumSize]byte
-	checksums := buffer[:0]
-	for index, heldCount := len(r.log.GetChecksums()), r.blocks.CountHeld(); index < heldCount; index++ {
+	loggedCount, heldCount := len(r.log.GetChecksums()), r.blocks.CountHeld()
+	checksums := slices.Grow(buffer[:0], max(heldCount-loggedCount, 0)*wire.ChecksumSize)
+	for index := loggedCount; index < heldCount; index++ {
 		checksums = binary.LittleEndian.AppendUint64(checksums, r.services.Index.GetBlock(r.blocks.GetList(), index).Checksum)
 	}
 	if len(checksums) > 0 {

@@ -14,7 +14,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
-	"github.com/caldera-inference/tandem/internal/protocol/prefetch"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -99,20 +98,25 @@ type Phase uint8
 // The phases.
 const (
 	PhaseIdle Phase = iota
-	// PhaseWaiting lacks memory, blocks or the engine. Review must be repeated.
+	// PhaseWaiting lacks memory, blocks or the engine. Reconcile must be repeated.
 	PhaseWaiting
 	PhaseRunning
 	// PhaseUnrecoverable: no engine can continue the turn, so the session must end.
 	PhaseUnrecoverable
 )
 
-// Review starts the running turn's sequence, unless awaitsBlocks reports that another node is
-// supplying its blocks.
-func (r *Runner) Review(awaitsBlocks bool) Phase {
+// Reconcile starts the running turn's sequence, unless awaitsBlocks reports that another node is
+// supplying its blocks. A turn that has failed runs apart from others, so it holds no sequence
+// unless it mayGenerate.
+func (r *Runner) Reconcile(awaitsBlocks, mayGenerate bool) Phase {
 	if r.IsOpen() && (r.blocks.IsSuspended() || r.blocks.CountHeld() < r.sequence.BlockCount) {
 		r.CloseSequence() // one of its blocks was evicted or is damaged
 	}
 	faultCount := r.log.CountFaults()
+	isWithheld := faultCount > 0 && !mayGenerate
+	if isWithheld {
+		r.CloseSequence()
+	}
 	switch {
 	case r.IsOpen():
 		return PhaseRunning
@@ -121,7 +125,7 @@ func (r *Runner) Review(awaitsBlocks bool) Phase {
 	case faultCount > generation.MaxFaultCount || r.log.HasOtherFingerprint(r.services.Settings.Fingerprint):
 		return PhaseUnrecoverable
 	case r.HasFailed() && r.services.Now.Running.Sub(r.failedAt) < localRetryDelay,
-		awaitsBlocks, r.blocks.IsLoading(), r.blocks.IsSuspended(),
+		isWithheld, awaitsBlocks, r.blocks.IsLoading(), r.blocks.IsSuspended(),
 		!r.services.Scheduler.CanStart(faultCount), r.isPrefixBeingComputed():
 		return PhaseWaiting
 	}
@@ -169,18 +173,22 @@ func (r *Runner) startSequence() {
 	services.Scheduler.SendCommands(services.Engine.SendCommands) // before anything can release the blocks
 }
 
-// StartTurn appends turn, which starts from the engine state state.
-func (r *Runner) StartTurn(turn *wire.Turn, state []byte) {
+// StartTurn follows the append of a turn, which starts from the engine state state.
+func (r *Runner) StartTurn(state []byte) {
 	*r = New(r.services, r.uid, r.log, r.blocks, r.reporter, state)
-	r.log.AppendEntry(&wire.Entry{Kind: wire.EntryTurn, Turn: turn})
 	r.blocks.FollowLog()
 }
 
 // FinishTurn appends the done event of the running turn.
-func (r *Runner) FinishTurn(reason wire.FinishReason) {
+func (r *Runner) FinishTurn(reason wire.FinishReason) { r.appendDone(reason, wire.AbandonmentNone) }
+
+// CancelTurn is FinishTurn with wire.FinishCancelled.
+func (r *Runner) CancelTurn(cause wire.Abandonment) { r.appendDone(wire.FinishCancelled, cause) }
+
+func (r *Runner) appendDone(reason wire.FinishReason, cause wire.Abandonment) {
 	turn := r.log.GetLastTurn()
 	done := wire.Done{
-		Reason: reason, InputTokens: turn.InputTokens, CachedTokens: turn.CachedTokens,
+		Reason: reason, Abandonment: cause, InputTokens: turn.InputTokens, CachedTokens: turn.CachedTokens,
 		OutputTokens: r.log.CountOutputTokens(), ContextTokens: len(r.log.GetTokens()),
 	}
 	if turn.HasSource {
@@ -196,10 +204,4 @@ func (r *Runner) RecordFault() {
 	r.CloseSequence()
 	r.failedAt = r.services.Now.Running
 	r.log.AppendEntry(&wire.Entry{Kind: wire.EntryFault})
-}
-
-// Prefetch loads what the next token changes; see package prefetch.
-func (r *Runner) Prefetch() {
-	prefetch.LoadObject(r.sequence)
-	prefetch.LoadLast(r.state)
 }

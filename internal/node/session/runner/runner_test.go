@@ -44,7 +44,7 @@ func (f *fixture) SendCommands(commands []generation.Command) {
 
 func (f *fixture) requirePhase(t *testing.T, expected Phase) {
 	t.Helper()
-	nodetest.RequireEqual(t, "phase", f.runner.Review(false), expected)
+	nodetest.RequireEqual(t, "phase", f.runner.Reconcile(false, true), expected)
 	if expected == PhaseRunning {
 		f.runner.SetCeiling(1000)
 	}

@@ -18,7 +18,7 @@ func (t *Tracker) HasFailed(follower *replica.Progress) bool {
 	services := t.services
 	peer := services.Peers.GetPeer(follower.ID)
 	return follower.HasRejected || peer.IsSuspected() ||
-		follower.GetAckDelay(services.Now.Running) > max(ackTimeoutFactor*services.Settings.SuspectTimeout, peer.GetContentionDelay())
+		follower.GetAckDelay(services.Now.Running) > max(ackTimeoutFactor*services.Settings.SuspectTimeout, peer.GetAdaptiveTimeout())
 }
 
 // FindFailedBuddy returns the first buddy that has failed, or 0.
@@ -26,6 +26,16 @@ func (t *Tracker) FindFailedBuddy() wire.MemberID {
 	for _, buddy := range t.ListBuddies() {
 		if t.HasFailed(buddy) {
 			return buddy.ID
+		}
+	}
+	return 0
+}
+
+// FindFailedVoter is FindFailedBuddy, and also returns a failed standby that may hold a vote.
+func (t *Tracker) FindFailedVoter() wire.MemberID {
+	for _, follower := range t.ListFollowers() {
+		if (follower.Role == wire.RoleBuddy || follower.MayHoldVote()) && t.HasFailed(follower) {
+			return follower.ID
 		}
 	}
 	return 0
@@ -83,8 +93,8 @@ func (t *Tracker) StartRepair() {
 // ContinueRepair takes over the repair, if any, of the Tracker of the previous epoch.
 func (t *Tracker) ContinueRepair(previous *Tracker) { t.repairingSince = previous.repairingSince }
 
-// ReviewRepair reports whether a repair has ended since the last call, and its duration.
-func (t *Tracker) ReviewRepair() (duration time.Duration, hasEnded bool) {
+// ReconcileRepair reports whether a repair has ended since the last call, and its duration.
+func (t *Tracker) ReconcileRepair() (duration time.Duration, hasEnded bool) {
 	if t.IsRepairing() {
 		t.StartRepair()
 		return 0, false

@@ -6,6 +6,7 @@ package tracker
 import (
 	"slices"
 
+	"github.com/caldera-inference/tandem/internal/node/background"
 	"github.com/caldera-inference/tandem/internal/node/memory"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/node/peers"
@@ -24,6 +25,7 @@ type Services struct {
 	Settings *nodeconfig.Settings
 	Now      *clock.Time
 	Peers    *peers.Table
+	Pacer    *background.Pacer
 	// ProtectionDelay counts each committed event.
 	ProtectionDelay *telemetry.DelayHistogram
 
@@ -66,6 +68,11 @@ func (t *Tracker) AnnounceBatch(standby *replica.Progress) {
 	t.SendBatch(t.services.Now.Running, standby, &t.services.scratch)
 }
 
+// OfferVote grants standby a vote, if the session is idle.
+func (t *Tracker) OfferVote(standby *replica.Progress) {
+	t.GrantVote(t.services.Now.Running, standby, &t.services.scratch)
+}
+
 // RecordAck takes an acknowledgement of follower. CommitAppends must follow.
 func (t *Tracker) RecordAck(follower *replica.Progress, ack *wire.Ack) {
 	t.HandleAck(t.services.Now.Running, follower, ack, &t.services.scratch)
@@ -75,8 +82,10 @@ func (t *Tracker) RecordAck(follower *replica.Progress, ack *wire.Ack) {
 func (t *Tracker) CommitAppends() *replica.Position {
 	committed := t.GetCommitted()
 	for eventCount := committed.EventCount; t.AdvanceCommit(); eventCount = committed.EventCount {
-		if committed.Index > 1 {
-			t.services.ProtectionDelay.AddEvents(t.services.Now.Monotonic.Sub(committed.SentAt), committed.EventCount-eventCount)
+		if committed.Index > 1 && committed.EventCount > eventCount {
+			delay := t.services.Now.Monotonic.Sub(committed.SentAt)
+			t.services.ProtectionDelay.AddEvents(delay, committed.EventCount-eventCount)
+			t.services.Pacer.RecordDelay(background.SignalCommit, delay)
 		}
 	}
 	return committed

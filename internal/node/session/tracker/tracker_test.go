@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/node/background"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/nodetest"
 )
@@ -21,7 +22,7 @@ func newFixture() *fixture {
 	f.StartTurn(1, 40, 100)
 	f.GenerateTokens(1)
 	f.StoreBlocks(0, 40)
-	services := &Services{Settings: f.Settings, Now: &f.Now, Peers: f.Peers, ProtectionDelay: &f.Recorder.ProtectionDelay}
+	services := &Services{Settings: f.Settings, Now: &f.Now, Peers: f.Peers, Pacer: background.NewPacer(), ProtectionDelay: &f.Recorder.ProtectionDelay}
 	f.Tracker = New(services, wire.Record{Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2}}, &f.Log, &f.Blocks, 0)
 	f.SetRole(3, wire.RoleStandby)
 	return f
@@ -108,7 +109,7 @@ func TestRepairEndsOnceWithTheBuddysReport(t *testing.T) {
 	var durations []time.Duration
 	for _, missingCount := range []int{40, 0, 0, 0} {
 		f.AdvanceClocks(time.Second)
-		duration, hasEnded := f.ReviewRepair()
+		duration, hasEnded := f.ReconcileRepair()
 		if hasEnded {
 			durations = append(durations, duration)
 		}

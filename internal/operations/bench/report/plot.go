@@ -45,7 +45,7 @@ func (r *Report) RenderPlot() []byte {
 		writeLine(`<text x="%.1f" y="%g" text-anchor="middle">%.0f s</text>`, plotLeft+second*secondWidth, plotBottom+18, second)
 	}
 	writeLine(`<text x="%g" y="%g">%s</text>`, plotLeft, plotBottom+40, html.EscapeString(r.Workload))
-	for _, second := range r.Timeline {
+	for _, second := range r.selectMeasuredSeconds() {
 		x := plotLeft + (float64(second.UnixTime-firstSecond)+0.5)*secondWidth
 		const bar = `<path d="M%.1f %gv-%.1f" stroke="%s" stroke-width="%.1f"/>`
 		writeLine(bar, x, plotBottom, computeHeight(float64(second.LongestGap)), gapColor, max(secondWidth*0.8, 1))

@@ -40,6 +40,18 @@ type Report struct {
 	IdleRamp           Milliseconds `json:"idle_ramp_ms,omitempty"`
 	IdleCount          int64        `json:"idle_sessions,omitempty"`
 	ContinuedIdleCount int64        `json:"continued_idle_sessions,omitempty"`
+	// RampFirstToken and IdleFirstToken hold the delays of the ramp's first tokens beyond their
+	// prefill. They count from the first attempt, so they include the waits after refusals.
+	RampFirstToken Histogram `json:"ramp_first_token"`
+	IdleFirstToken Histogram `json:"idle_first_token"`
+	// UnmeasuredPause is the longest gap before Start or after End.
+	UnmeasuredPause Milliseconds `json:"unmeasured_pause_ms"`
+	// HealthyFailovers is the number of sessions in FalseFailovers.
+	HealthyFailovers int64           `json:"healthy_failovers"`
+	FalseFailovers   []FalseFailover `json:"false_failovers,omitempty"`
+	Disturbances     []Disturbance   `json:"disturbances,omitempty"`
+	// Timeline is sorted. It has tokens, gaps and the generator's stalls only from Start to End.
+	Timeline []Second `json:"timeline"`
 
 	// The remaining fields cover the measurement, from Start to End.
 	Start          time.Time `json:"start"`
@@ -69,14 +81,8 @@ type Report struct {
 	GeneratorCPUSeconds float64 `json:"generator_cpu_seconds"`
 	// Failovers counts sessions by the name of the node that they failed away from.
 	Failovers map[string]int64 `json:"failovers"`
-	// HealthyFailovers counts those whose node was not a victim of an injected fault.
-	HealthyFailovers int64    `json:"healthy_failovers"`
-	Faults           []Fault  `json:"faults,omitempty"`
-	Members          []Member `json:"members,omitempty"`
-	Timeline         []Second `json:"timeline"`
-	// Disturbances come from watchers, and FalseFailovers from AddExternalFaults.
-	Disturbances   []Disturbance   `json:"disturbances,omitempty"`
-	FalseFailovers []FalseFailover `json:"false_failovers,omitempty"`
+	Faults    []Fault          `json:"faults,omitempty"`
+	Members   []Member         `json:"members,omitempty"`
 }
 
 // Replay is one read of a stream from its start.
@@ -110,6 +116,9 @@ type Member struct {
 	GeneratedTokens   float64 `json:"generated_tokens,omitempty"`
 	PrefilledTokens   float64 `json:"prefilled_tokens,omitempty"`
 	Peers             float64 `json:"peers,omitempty"`
+	// InitialSessions is sampled at the start of the measurement, and Sessions at its end.
+	InitialSessions SessionCounts `json:"initial_sessions,omitzero"`
+	Sessions        SessionCounts `json:"sessions,omitzero"`
 	// EtcdWrites is the growth of a coordinator's revision.
 	EtcdWrites float64 `json:"etcd_writes,omitempty"`
 	// IdleCores is the CPU use with the idle sessions and no stream.
@@ -119,6 +128,13 @@ type Member struct {
 	PeakLinkShare float64 `json:"peak_link_share,omitempty"`
 	// FailedScrapes does not count scrapes during a fault injected into the member.
 	FailedScrapes int `json:"failed_scrapes,omitempty"`
+}
+
+// SessionCounts counts a node's sessions, idle or not, by its role in them.
+type SessionCounts struct {
+	Owner   float64 `json:"owner"`
+	Buddy   float64 `json:"buddy"`
+	Standby float64 `json:"standby"`
 }
 
 // New returns an empty report.
@@ -178,6 +194,8 @@ func (r *Report) Merge(other *Report) {
 	r.Replays = append(r.Replays, other.Replays...)
 	r.Faults = append(r.Faults, other.Faults...)
 	r.Members = append(r.Members, other.Members...)
+	r.FalseFailovers = append(r.FalseFailovers, other.FalseFailovers...)
+	r.UnmeasuredPause = max(r.UnmeasuredPause, other.UnmeasuredPause)
 	r.Disturbances = append(r.Disturbances, other.Disturbances...)
 	r.Timeline = mergeSeconds(slices.Concat(r.Timeline, other.Timeline))
 }
@@ -190,6 +208,8 @@ type labeledHistogram struct {
 func (r *Report) listHistograms() []labeledHistogram {
 	return []labeledHistogram{
 		{"Token gap", &r.Gap},
+		{"Ramp, beyond prefill", &r.RampFirstToken},
+		{"  of idle sessions", &r.IdleFirstToken},
 		{"First token, new session", &r.FirstToken},
 		{"First token, later turn", &r.TurnFirstToken},
 		{"  beyond its prefill", &r.TurnBeyondPrefill},

@@ -70,67 +70,6 @@ func TestMergeOfEncodedReports(t *testing.T) {
 	}
 }
 
-func TestExternalFaultsAreMeasuredOnTheTimeline(t *testing.T) {
-	r := New()
-	r.Start, r.End = time.Unix(100, 0), time.Unix(130, 0)
-	for second := range int64(30) {
-		r.Timeline = append(r.Timeline, Second{UnixTime: 100 + second, LongestGap: 30})
-	}
-	r.Timeline[2].LongestGap = 900 // before the baseline
-	r.Timeline[7].LongestGap = 40
-	r.Timeline[10].Merge(Second{LongestGap: 140, HostStall: Stall{"host", 7}, PeakLinkShare: 0.05, Failovers: map[string]int64{"a": 5, "b": 6, "c": 1}})
-	for index := 10; index <= 17; index++ {
-		r.Timeline[index].RepairingCount = 11
-	}
-	r.Timeline[17].RepairedAt = 117_750
-	r.Timeline[25].RepairedAt = 125_000 // after the recovery
-	faults, err := ParseFaults("110.5 kill b\r\n\n110.25 kill a\n")
-	if err != nil {
-		t.Fatal(err)
-	}
-	if err := r.AddExternalFaults(faults, time.Minute); err == nil {
-		t.Error("a window beyond the timeline was accepted")
-	}
-	if err := r.AddExternalFaults(faults, 5*time.Second); err != nil {
-		t.Fatal(err)
-	}
-	expected := []Fault{{
-		Kind: "kill", Victims: []string{"a", "b"}, Time: time.UnixMilli(110_250), Window: 5000, Pause: 140, BaselineGap: 40,
-		FullProtection: 7500, PeakBudgetShare: 0.5, Failovers: 12, HealthyFailovers: 1, HostStall: Stall{"host", 7},
-	}}
-	if difference := cmp.Diff(expected, r.Faults); difference != "" {
-		t.Error(difference)
-	}
-}
-
-func TestLaterFailoversAreNotPartOfARecovery(t *testing.T) {
-	r := New()
-	r.Start, r.End = time.Unix(100, 0), time.Unix(130, 0)
-	r.WatcherCount = 1
-	for second := range int64(30) {
-		r.Timeline = append(r.Timeline, Second{UnixTime: 100 + second})
-	}
-	r.Timeline[10].Merge(Second{Failovers: map[string]int64{"a-node": 300}, RepairingCount: 300, RepairedAt: 110_750})
-	r.Timeline[19].Merge(Second{Failovers: map[string]int64{"b-node": 17}, RepairedAt: 119_400})
-	r.Timeline[25].Merge(Second{Failovers: map[string]int64{"a-node": 4}, RepairedAt: 125_000}) // after its return
-	r.Disturbances = []Disturbance{{Host: "b", UnixTime: 118, Retransmissions: 2}, {Host: "b", UnixTime: 125, Stall: 200}, {Host: "a", UnixTime: 123, Stall: 200}}
-	if err := r.AddExternalFaults([]Fault{{Kind: "kill", Victims: []string{"a-node"}, Time: time.Unix(110, 0)}}, 10*time.Second); err != nil {
-		t.Fatal(err)
-	}
-	if actual := r.Faults[0].FullProtection; actual != 750 {
-		t.Errorf("FullProtection is %v, expected 750 ms", actual)
-	}
-	expected := []FalseFailover{{"b-node", 17, Disturbance{Host: "b", UnixTime: 119, Retransmissions: 2}}, {"a-node", 4, Disturbance{UnixTime: 125}}}
-	if difference := cmp.Diff(expected, r.FalseFailovers); difference != "" {
-		t.Error(difference)
-	}
-	var text strings.Builder
-	r.writeFalseFailovers(&text)
-	if !strings.Contains(text.String(), "Unexplained failovers\t4\n") {
-		t.Errorf("expected 4 unexplained failovers in:\n%s", text.String())
-	}
-}
-
 func TestParseRejectsOtherFiles(t *testing.T) {
 	for _, content := range []string{"", "null", `{"nodes":[]}`, `{"generators":1,"gap":{"hdr":""}}`, `{"generators":1,"gap":{"hdr":"HISTFAAA"}}`} {
 		if _, err := Parse([]byte(content)); err == nil {

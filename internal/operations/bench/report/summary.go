@@ -51,6 +51,13 @@ type NodeSummary struct {
 	GeneratedTokens MeanAndMax `json:"generated_tokens"`
 	HeldBlockBytes  MeanAndMax `json:"held_block_bytes"`
 	Peers           MeanAndMax `json:"peers"`
+	// InitialSessionCount and SessionCount add up the owned sessions, at the start and the end of the measurement.
+	InitialSessionCount float64 `json:"initial_sessions"`
+	SessionCount        float64 `json:"sessions"`
+	// InitialImbalance and Imbalance divide the most sessions on a node by the mean, at the
+	// start and the end of the measurement.
+	InitialImbalance SessionCounts `json:"initial_imbalance,omitzero"`
+	Imbalance        SessionCounts `json:"imbalance,omitzero"`
 }
 
 // MeanAndMax summarizes one figure over the nodes.
@@ -59,11 +66,15 @@ type MeanAndMax struct {
 	Max  float64 `json:"max"`
 }
 
+func (m MeanAndMax) computeMaxOverMean() float64 { return computeRatio(m.Max, m.Mean) }
+
 // FaultSummary summarizes repeated faults.
 type FaultSummary struct {
 	Count          int    `json:"count"`
 	Pause          Spread `json:"pause"`
 	FullRate       Spread `json:"full_rate"`
+	ReturnPause    Spread `json:"return_pause"`
+	TurnProtection Spread `json:"turn_protection"`
 	FullProtection Spread `json:"full_protection"`
 	BaselineGap    Spread `json:"baseline_gap"`
 	// AddedPause is each fault's pause less its own baseline gap.
@@ -97,7 +108,7 @@ func (r *Report) Summarize() {
 		CPUPerTokenByRole:    map[string]float64{},
 		GeneratorCPUPerToken: computeRatio(r.GeneratorCPUSeconds, millionTokens),
 	}
-	for _, second := range r.Timeline {
+	for _, second := range r.selectMeasuredSeconds() {
 		s.LongestPause = max(s.LongestPause, second.LongestGap)
 		s.GeneratorStall = max(s.GeneratorStall, second.GeneratorStall)
 		s.HostStall = s.HostStall.SelectLonger(second.HostStall)
@@ -155,12 +166,28 @@ func (r *Report) summarizeNodes() NodeSummary {
 		}
 		return result
 	}
+	computeImbalance := func(getCounts func(Member) SessionCounts) SessionCounts {
+		return SessionCounts{
+			Owner:   summarizeValue(func(node Member) float64 { return getCounts(node).Owner }).computeMaxOverMean(),
+			Buddy:   summarizeValue(func(node Member) float64 { return getCounts(node).Buddy }).computeMaxOverMean(),
+			Standby: summarizeValue(func(node Member) float64 { return getCounts(node).Standby }).computeMaxOverMean(),
+		}
+	}
+	var initialCount, finalCount float64
+	for _, node := range nodes {
+		initialCount += node.InitialSessions.Owner
+		finalCount += node.Sessions.Owner
+	}
 	return NodeSummary{
-		Cores:           summarizeValue(func(node Member) float64 { return computeRatio(node.CPUSeconds, r.End.Sub(r.Start).Seconds()) }),
-		IdleCores:       summarizeValue(func(node Member) float64 { return node.IdleCores }),
-		GeneratedTokens: summarizeValue(func(node Member) float64 { return node.GeneratedTokens }),
-		HeldBlockBytes:  summarizeValue(func(node Member) float64 { return node.HeldBlockBytes }),
-		Peers:           summarizeValue(func(node Member) float64 { return node.Peers }),
+		InitialSessionCount: initialCount,
+		SessionCount:        finalCount,
+		InitialImbalance:    computeImbalance(func(node Member) SessionCounts { return node.InitialSessions }),
+		Imbalance:           computeImbalance(func(node Member) SessionCounts { return node.Sessions }),
+		Cores:               summarizeValue(func(node Member) float64 { return computeRatio(node.CPUSeconds, r.End.Sub(r.Start).Seconds()) }),
+		IdleCores:           summarizeValue(func(node Member) float64 { return node.IdleCores }),
+		GeneratedTokens:     summarizeValue(func(node Member) float64 { return node.GeneratedTokens }),
+		HeldBlockBytes:      summarizeValue(func(node Member) float64 { return node.HeldBlockBytes }),
+		Peers:               summarizeValue(func(node Member) float64 { return node.Peers }),
 	}
 }
 
@@ -184,6 +211,8 @@ func summarizeFaultKind(faults []Fault) FaultSummary {
 		BaselineGap:    computeSpread(faults, func(fault Fault) Milliseconds { return fault.BaselineGap }),
 		FullRate:       computeSpread(faults, func(fault Fault) Milliseconds { return fault.FullRate }),
 		FullProtection: computeSpread(faults, func(fault Fault) Milliseconds { return fault.FullProtection }),
+		ReturnPause:    computeSpread(faults, func(fault Fault) Milliseconds { return fault.ReturnPause }),
+		TurnProtection: computeSpread(faults, func(fault Fault) Milliseconds { return fault.TurnProtection }),
 		Exit:           computeSpread(faults, func(fault Fault) Milliseconds { return fault.Exit }),
 	}
 	if !slices.ContainsFunc(faults, func(fault Fault) bool { return fault.CompleteStandbys == nil }) {
@@ -197,10 +226,10 @@ func summarizeFaultKind(faults []Fault) FaultSummary {
 	return summary
 }
 
-func computeSpread(faults []Fault, getValue func(Fault) Milliseconds) Spread {
+func computeSpread[Item any](items []Item, getValue func(Item) Milliseconds) Spread {
 	var values []Milliseconds
-	for _, fault := range faults {
-		values = append(values, getValue(fault))
+	for _, item := range items {
+		values = append(values, getValue(item))
 	}
 	slices.Sort(values)
 	last := len(values) - 1

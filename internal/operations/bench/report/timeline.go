@@ -3,6 +3,7 @@ package report
 import (
 	"cmp"
 	"slices"
+	"sort"
 )
 
 // Second is one wall-clock second. A gap belongs to the second in which it ended.
@@ -19,16 +20,31 @@ type Second struct {
 
 	// Failovers counts sessions by the name of the node that they failed away from.
 	Failovers map[string]int64 `json:"failovers,omitempty"`
-	// RepairingCount is the largest number of sessions without full protection.
-	RepairingCount         int `json:"repairing,omitempty"`
-	IncompleteStandbyCount int `json:"incomplete_standbys,omitempty"`
-	// RepairedAt is the last scrape that showed a failover or the end of a repair, in
-	// Unix milliseconds. StandbysCompletedAt is the same for the standbys.
-	RepairedAt          int64   `json:"repaired_at,omitempty"`
-	StandbysCompletedAt int64   `json:"standbys_completed_at,omitempty"`
-	PeakLinkShare       float64 `json:"peak_link_share,omitempty"`
+	// CrashFailovers is the part of Failovers in which that node's process had ended.
+	CrashFailovers map[string]int64 `json:"crash_failovers,omitempty"`
+	// FirstFailoverAt is the first scrape that showed a failover, in Unix milliseconds.
+	FirstFailoverAt int64 `json:"first_failover_at,omitempty"`
+	MoveCount       int64 `json:"moves,omitempty"`
+	// Repairs holds the sessions without full protection, and TurnRepairs those of them with a
+	// running turn. A failover counts as the end of a repair.
+	Repairs            Backlog `json:"repairs,omitzero"`
+	TurnRepairs        Backlog `json:"turn_repairs,omitzero"`
+	IncompleteStandbys Backlog `json:"standby_repairs,omitzero"`
+	PeakLinkShare      float64 `json:"peak_link_share,omitempty"`
 	// OverheadBytes is the members' resident memory less the blocks that they hold.
 	OverheadBytes int64 `json:"overhead_bytes,omitempty"`
+}
+
+// Backlog describes the sessions that waited for a copy during one second.
+type Backlog struct {
+	PeakCount int `json:"sessions,omitempty"`
+	// ClearedAt is the last scrape at which a host's count returned to 0, in Unix milliseconds.
+	ClearedAt int64 `json:"cleared_at,omitempty"`
+}
+
+func (b *Backlog) merge(other Backlog) {
+	b.PeakCount += other.PeakCount
+	b.ClearedAt = max(b.ClearedAt, other.ClearedAt)
 }
 
 // Stall is the longest time in which a host did not run an idle watcher.
@@ -52,19 +68,49 @@ func (s *Second) Merge(other Second) {
 	s.Errors += other.Errors
 	s.Resumptions += other.Resumptions
 	s.Refusals += other.Refusals
-	s.RepairingCount += other.RepairingCount
-	s.IncompleteStandbyCount += other.IncompleteStandbyCount
+	s.MoveCount += other.MoveCount
+	s.Repairs.merge(other.Repairs)
+	s.TurnRepairs.merge(other.TurnRepairs)
+	s.IncompleteStandbys.merge(other.IncompleteStandbys)
 	s.OverheadBytes += other.OverheadBytes
 	s.LongestGap = max(s.LongestGap, other.LongestGap)
 	s.GeneratorStall = max(s.GeneratorStall, other.GeneratorStall)
-	s.RepairedAt = max(s.RepairedAt, other.RepairedAt)
-	s.StandbysCompletedAt = max(s.StandbysCompletedAt, other.StandbysCompletedAt)
+	if other.FirstFailoverAt != 0 && (s.FirstFailoverAt == 0 || other.FirstFailoverAt < s.FirstFailoverAt) {
+		s.FirstFailoverAt = other.FirstFailoverAt
+	}
 	s.PeakLinkShare = max(s.PeakLinkShare, other.PeakLinkShare)
 	s.HostStall = s.HostStall.SelectLonger(other.HostStall)
 	if s.Failovers == nil && len(other.Failovers) > 0 {
 		s.Failovers = map[string]int64{}
 	}
 	addCounts(s.Failovers, other.Failovers)
+	if s.CrashFailovers == nil && len(other.CrashFailovers) > 0 {
+		s.CrashFailovers = map[string]int64{}
+	}
+	addCounts(s.CrashFailovers, other.CrashFailovers)
+}
+
+func (s *Second) hasRecoveryWork() bool {
+	return s.MoveCount > 0 || len(s.Failovers) > 0 || s.Repairs.PeakCount > 0 || s.IncompleteStandbys.PeakCount > 0
+}
+
+// selectSeconds returns the timeline from the Unix time start up to, but without, end.
+func (r *Report) selectSeconds(start, end int64) []Second {
+	findIndex := func(unixTime int64) int {
+		return sort.Search(len(r.Timeline), func(index int) bool { return r.Timeline[index].UnixTime >= unixTime })
+	}
+	return r.Timeline[findIndex(start):findIndex(max(start, end))]
+}
+
+func (r *Report) selectMeasuredSeconds() []Second {
+	return r.selectSeconds(r.Start.Unix(), r.End.Unix()+1)
+}
+
+func combineSeconds(seconds []Second) (total Second) {
+	for _, second := range seconds {
+		total.Merge(second)
+	}
+	return total
 }
 
 func mergeSeconds(seconds []Second) (merged []Second) {

@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"regexp"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -36,6 +38,8 @@ type MemberOptions struct {
 	Listen             string
 	Advertise          string
 	Endpoints          flags.Endpoints
+	SeedEndpoints      flags.Endpoints // of a gateway
+	Identity           directory.Identity
 	IdleTimeout        time.Duration
 	DrainTimeout       time.Duration
 	MaxProtocolVersion uint16
@@ -48,10 +52,11 @@ func (o *MemberOptions) AddFlags(set *pflag.FlagSet) {
 	set.StringVar(&o.Advertise, "advertise", "", "`address` or host that other members dial (default: the listen address)")
 	o.Endpoints = flags.Endpoints{"127.0.0.1:2379"}
 	flags.AddEndpoints(set, &o.Endpoints)
+	flags.AddIdentity(set, &o.Identity.Cell, &o.Identity.ClusterName)
 	o.ProcessOptions.AddFlags(set)
 	set.DurationVar(&o.IdleTimeout, "idle-timeout", nodeconfig.NewDefaultConfig().IdleTimeout, "time for which an idle or failed session is kept")
 	set.DurationVar(&o.DrainTimeout, "drain-timeout", o.DrainTimeout, "longest time between the start of a drain and the exit")
-	set.Uint16Var(&o.MaxProtocolVersion, "max-protocol-version", wire.MaxProtocolVersion, "highest `version` of the member protocol to use; 2 turns prefix lookups off")
+	set.Uint16Var(&o.MaxProtocolVersion, "max-protocol-version", wire.MaxProtocolVersion, "highest `version` of the member protocol to use; 3 holds back the features that need all members, such as cells")
 }
 
 // Member holds the resources of every node and gateway.
@@ -60,9 +65,13 @@ type Member struct {
 	Registry *prometheus.Registry
 	Self     wire.Member
 	// Listener accepts plain TCP connections from other members.
-	Listener  net.Listener
+	Listener net.Listener
+	// Directory is the one of Cells that the flags name.
 	Directory *directory.Client
+	Cells     *directory.CellSet
 
+	// admitted ends, with the cause, when Directory turns out to be that of another cell or cluster.
+	admitted    context.Context
 	stopTracing func()
 }
 
@@ -86,6 +95,7 @@ func OpenMember(kind wire.MemberKind, options *MemberOptions) (*Member, error) {
 	}
 	m := &Member{Process: process, Registry: registry, Self: wire.Member{ID: wire.MemberID(1 + rand.Uint64N(math.MaxUint64)), Kind: kind}}
 	m.Self.MaxProtocol = options.MaxProtocolVersion
+	m.Self.Cell = options.Identity.Cell
 	if err := m.open(options); err != nil {
 		m.Close()
 		return nil, err
@@ -124,20 +134,25 @@ func (m *Member) open(options *MemberOptions) error {
 	if err != nil {
 		return err
 	}
-	m.Directory, err = OpenDirectory(m.Identity, directory.Config{Endpoints: options.Endpoints, FailedRecordTTL: options.IdleTimeout, Logger: m.Logger})
-	return err
+	config := directory.Config{Endpoints: options.Endpoints, Identity: options.Identity, FailedRecordTTL: options.IdleTimeout, Logger: m.Logger}
+	m.admitted, config.OnRefusal = context.WithCancelCause(context.Background())
+	if m.Cells, err = OpenCells(m.Identity, config, options.SeedEndpoints); err != nil {
+		return err
+	}
+	m.Directory = m.Cells.GetFirstClient()
+	return nil
 }
 
-// OpenDirectory opens the directory with the TLS settings of identity. If identity
+// OpenCells opens the directories with the TLS settings of identity. If identity
 // is nil, it accepts only endpoints on loopback.
-func OpenDirectory(identity *certs.Identity, config directory.Config) (*directory.Client, error) {
-	for _, endpoint := range config.Endpoints {
+func OpenCells(identity *certs.Identity, config directory.Config, seedEndpoints []string) (*directory.CellSet, error) {
+	for _, endpoint := range slices.Concat(config.Endpoints, seedEndpoints) {
 		if err := certs.CheckEncryption("etcd-endpoints", endpoint, identity); err != nil {
 			return nil, err
 		}
 	}
 	config.TLS = identity.NewClientConfig()
-	return directory.Open(config)
+	return directory.OpenCellSet(config, seedEndpoints...)
 }
 
 // CheckLabel returns an error that names flagName unless value can be the name of
@@ -157,7 +172,12 @@ func (m *Member) Run(ctx context.Context, service Service, describeRemaining fun
 	drainHandler := admin.NewDrainHandler(m.Self.ID, service.Drain, describeRemaining)
 	m.Admin.Handle("POST /v1/drain", drainHandler)
 	m.Logger.Info("starting", "kind", m.Self.Kind, "address", m.Self.Address, "admin_url", m.Self.AdminURL)
-	err := m.Process.Run(ctx, service)
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	context.AfterFunc(m.admitted, stop)
+	go m.Directory.LogUnsupportedVersions(running)
+	err := m.Process.Run(running, service)
+	err = cmp.Or(context.Cause(m.admitted), err)
 	if err == nil {
 		m.markDrained(ctx)
 	}
@@ -166,9 +186,15 @@ func (m *Member) Run(ctx context.Context, service Service, describeRemaining fun
 }
 
 func (m *Member) markDrained(ctx context.Context) {
-	if err := m.Directory.MarkDrained(ctx, &m.Self); err != nil {
-		m.Logger.Warn("cannot record the completed drain; tandem status will list this member as gone", "error", err)
+	var group sync.WaitGroup
+	for _, cell := range m.Cells.List() {
+		group.Go(func() {
+			if err := cell.Client.MarkDrained(ctx, &m.Self); err != nil {
+				m.Logger.Warn("cannot record the completed drain; tandem status will list this member as gone", "cell", cell.ID.String(), "error", err)
+			}
+		})
 	}
+	group.Wait()
 }
 
 // Close releases all resources.
@@ -176,8 +202,8 @@ func (m *Member) Close() {
 	if m.Listener != nil {
 		m.Listener.Close()
 	}
-	if m.Directory != nil {
-		m.Directory.Close()
+	if m.Cells != nil {
+		m.Cells.Close()
 	}
 	if m.stopTracing != nil {
 		m.stopTracing()

@@ -45,14 +45,14 @@ export async function startCluster(t, ...flags) {
      * Returns the HTTP status. The stream is read in the background.
      * @param {string} id
      */
-    async createSession(id, maxTokens = 10000) {
-      const body = JSON.stringify({ id, model: "fake", prompt: "Hello", max_tokens: maxTokens });
+    async createSession(id, maxTokens = 10000, prompt = "Hello") {
+      const body = JSON.stringify({ id, model: "fake", prompt, max_tokens: maxTokens });
       const response = await fetch(`${gateways[0].url}/v1/sessions`, { method: "POST", body });
       response.text().catch(() => {}); // The stream breaks when the cluster stops.
       return response.status;
     },
 
-    /** @type {(id: string) => Promise<{state: string, owner: string, buddies: string[], last_event_id: number}>} */
+    /** @type {(id: string) => Promise<{state: string, owner: string, buddies: string[], standby: string, last_event_id: number}>} */
     getSession: async (id) => (await fetch(`${gateways[0].url}/v1/sessions/${id}`)).json(),
   };
 }

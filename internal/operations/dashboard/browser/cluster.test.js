@@ -42,13 +42,13 @@ test("shows a crash and explains a response's pause, also on a phone", async (t)
 });
 
 test("counts each lost session once, alike on an early and a late page of two gateways", async (t) => {
-  const cluster = await startCluster(t, "--nodes=4", "--racks=4", "--gateways=2");
+  const cluster = await startCluster(t, "--nodes=5", "--racks=5", "--gateways=2");
   const { page } = await openPage(t, cluster.dashboardUrls[0]);
   const sessionIds = Array.from({ length: 60 }, (_, index) => `s${index}`);
   const idleIds = sessionIds.slice(0, 30);
   for (const id of sessionIds) assert.equal(await cluster.createSession(id, idleIds.includes(id) ? 1 : 10000), 200);
   // Rebalancing may move a running session at any time, so only the idle ones have known members.
-  const replicaSets = (await Promise.all(idleIds.map(cluster.getSession))).map(({ owner, buddies }) => [owner, ...buddies]);
+  const replicaSets = (await Promise.all(idleIds.map(cluster.getSession))).map(({ owner, buddies, standby }) => [owner, ...buddies, standby]);
   const killedNames = replicaSets[0];
   cluster.sendSignal("SIGSTOP", ...killedNames);
   cluster.sendSignal("SIGKILL", ...killedNames);
@@ -70,7 +70,7 @@ test("counts each lost session once, alike on an early and a late page of two ga
   await saveScreenshot(page, "lost");
 
   const late = await openPage(t, cluster.dashboardUrls[1]);
-  assert.equal(await late.page.locator(".rack h3 .down").count(), 2);
+  assert.equal(await late.page.locator(".rack h3 .down").count(), killedNames.length);
   for (const selector of ["#warnings", "#events :is(.failure, .failover)"]) {
     // The pages refresh at different times.
     await waitUntil(async () => assert.deepEqual(await late.page.locator(selector).allInnerTexts(), await page.locator(selector).allInnerTexts()));
@@ -108,6 +108,32 @@ test("names exhausted memory", async (t) => {
   await waitForText(page, "#warnings", "lack of memory");
   await waitForText(page, "#summary", "limited by memory");
   await saveScreenshot(page, "memory");
+});
+
+test("the headroom follows memory", async (t) => {
+  const cluster = await startCluster(t, "--memory=64MiB", "--block-size=1024", "--instant-prompts");
+  const createLargeSession = () => cluster.createSession(crypto.randomUUID(), 10000, crypto.randomUUID().repeat(2800));
+  for (let index = 0; index < 10; index++) assert.equal(await createLargeSession(), 200);
+  const { page } = await openPage(t, cluster.dashboardUrls[0]);
+  const headroom = Number((await page.locator("#summary").innerText()).match(/headroom (\d+)/)?.[1]);
+  let admittedCount = 0;
+  while ((await createLargeSession()) === 200) admittedCount++;
+  t.diagnostic(`headroom ${headroom}, admitted ${admittedCount}`);
+  assert.ok(Math.abs(admittedCount - headroom) <= 4, `headroom is ${headroom}, but ${admittedCount} sessions were admitted`);
+});
+
+test("a lookup refreshes, and ends on a frozen gateway", async (t) => {
+  const cluster = await startCluster(t);
+  const { page } = await openPage(t, cluster.dashboardUrls[0]);
+  await cluster.createSession("first");
+  await page.getByLabel("response or message ID").fill("first");
+  await page.keyboard.press("Enter");
+  await waitForText(page, "#session", "generating");
+  await fetch(`${cluster.apiUrl}/v1/sessions/first/cancel`, { method: "POST" });
+  await waitForText(page, "#session", "idle");
+  cluster.sendSignal("SIGSTOP", "gateway-0");
+  await page.keyboard.press("Enter");
+  await waitForText(page, "#session", "does not answer").finally(() => cluster.sendSignal("SIGCONT", "gateway-0"));
 });
 
 test("distinguishes a drain, a dead node and a dead rack", async (t) => {

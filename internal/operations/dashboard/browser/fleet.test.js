@@ -9,8 +9,8 @@ test("shows 2,000 nodes on one screen and keeps names as text", async (t) => {
   const { page, problems } = await openPage(t, fleetUrl);
   await saveScreenshot(page, "fleet");
   assert.equal(await page.locator(".rack").count(), 50);
-  assert.equal(await page.locator(".cell").count(), 2000);
-  assert.equal(await page.locator(".cell.down").count(), 40);
+  assert.equal(await page.locator(".tile").count(), 2000);
+  assert.equal(await page.locator(".tile.down").count(), 40);
   const { y, height } = await page.locator("#racks").evaluate((racks) => racks.getBoundingClientRect());
   assert.ok(y + height <= 1000, `the racks end at ${y + height} px`);
   const renderMilliseconds = await page.evaluate(() => Array.from({ length: 5 }, () => {
@@ -44,4 +44,38 @@ test("sends no request while the page is hidden", async (t) => {
     return count;
   });
   assert.equal(requestCount, 0);
+});
+
+test("shows 16 cells and the tenants, and selects a cell", async (t) => {
+  const { page, problems } = await openPage(t, String(process.env.CELLS_URL));
+  await saveScreenshot(page, "cells");
+  assert.equal(await page.locator("#cells .card").count(), 16);
+  assert.match(await page.locator("#cells .down").innerText(), /cell-5\s+no quorum/);
+  assert.match(await page.locator("#tenants tr").first().innerText(), /tenant-250\s+159\s+[\d.]+ GiB\s+40\s+0\s+0/);
+  assert.match(await page.locator("#summary").innerText(), /Refused requests\s+40/);
+  await page.locator("#cell-3").click();
+  assert.equal(await page.locator("#racks button").count(), 125);
+  assert.equal(await page.locator("#coordinators .card").count(), 3);
+  await page.setViewportSize({ width: 390, height: 844 });
+  await saveScreenshot(page, "cells-phone");
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+  assert.deepEqual(problems, []);
+});
+
+test("a low window can close the details, and always shows that it is not updating", async (t) => {
+  const viewport = { width: 802, height: 293 };
+  const { page } = await openPage(t, fleetUrl, { viewport });
+  /** @param {string} selector */
+  const requireInViewport = async (selector) => {
+    const box = await page.locator(selector).boundingBox();
+    assert.ok(box && box.y >= 0 && box.y + box.height <= viewport.height, `${selector} is at y = ${box?.y}`);
+  };
+  await page.locator("#racks button").first().click();
+  await requireInViewport("#detail-close");
+  await page.context().setOffline(true);
+  await page.getByText("Not updating").waitFor();
+  await saveScreenshot(page, "low", false);
+  await requireInViewport("#health");
+  await page.locator("#detail-close").click();
+  assert.ok(await page.locator("#detail").isHidden());
 });

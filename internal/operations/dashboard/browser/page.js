@@ -27,8 +27,8 @@ export async function openPage(t, url, options = {}) {
  * @param {import("playwright-core").Page} page
  * @param {string} name
  */
-export function saveScreenshot(page, name) {
-  return page.screenshot({ path: join(import.meta.dirname, "../../../../bin/screenshots", `${name}.png`), fullPage: true });
+export function saveScreenshot(page, name, fullPage = true) {
+  return page.screenshot({ path: join(import.meta.dirname, "../../../../bin/screenshots", `${name}.png`), fullPage });
 }
 
 /**

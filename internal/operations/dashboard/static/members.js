@@ -2,8 +2,10 @@
 import { createElement, createFields, getElement, updateChildren } from "./dom.js";
 import { formatBytes, formatIdentifier, formatPercent, formatQuantity } from "./format.js";
 
-// With more matching nodes than this, each is a small cell instead of a card.
+// With more matching nodes than this, each is a small tile instead of a card.
 const maxCardCount = 48;
+// With more gateways or coordinators than this, their cards are narrow.
+const maxWideCardCount = 12;
 
 /** @param {Member} member */
 function getKey(member) {
@@ -15,16 +17,17 @@ function getKey(member) {
  * @param {Member} member
  * @returns {[string, string]}
  */
-function getCondition({ kind, state, load, exhausted }) {
+function getCondition({ kind, state, load, exhausted, problems }) {
+  if (problems) return ["degraded", `${formatIdentifier(state)}, has a problem`];
   if (state === "draining" || state === "drained") return ["draining", state];
   if (state === "not_ready") return ["degraded", "not ready"];
   if (state !== "ready") return ["down", formatIdentifier(state)];
   if (!load || kind !== "node") return ["healthy", "ready"];
-  if (load.repairing > 0) return ["repairing", `${load.repairing} repairing`];
+  if (load.repairing > load.deferred) return ["repairing", `${load.repairing} repairing`];
   if (exhausted) return ["degraded", `refusing: ${exhausted.join(", ")}`];
   if (load.same_rack > 0) return ["degraded", `${load.same_rack} on one rack`];
   if (load.headroom <= 0) return ["degraded", "no headroom"];
-  return ["healthy", "protected"];
+  return ["healthy", load.deferred > 0 ? `${load.deferred} idle to repair` : "protected"];
 }
 
 /**
@@ -35,7 +38,7 @@ function createCardContent({ name, kind, load }, label) {
   const heading = createElement("span", "row", createElement("b", "", name), createElement("span", "state", label));
   if (!load) return [heading];
   if (kind === "gateway") return [heading, createElement("small", "", formatQuantity(load.streams, "stream"))];
-  const figures = [`${load.streams}/${load.max_streams} streams`, `buddy of ${load.backed}`, formatBytes(load.held_bytes)];
+  const figures = [`${load.streams}/${load.max_streams} streams`, `buddy of ${load.backed}`, formatBytes(load.held_bytes + load.log_bytes)];
   return [heading, createElement("span", "meter"), createElement("small", "", figures.join(" · "))];
 }
 
@@ -46,7 +49,7 @@ function createCardContent({ name, kind, load }, label) {
  */
 function createMember(member, isDense, selectedKey) {
   const [className, label] = getCondition(member);
-  const button = isDense ? createElement("button", `cell ${className}`) : createElement("button", `card ${className}`, ...createCardContent(member, label));
+  const button = isDense ? createElement("button", `tile ${className}`) : createElement("button", `card ${className}`, ...createCardContent(member, label));
   button.id = getKey(member);
   button.ariaPressed = String(button.id === selectedKey);
   button.title = `${member.name}: ${label}`;
@@ -90,8 +93,10 @@ export function renderMembers(snapshot, filter, selectedKey) {
     return Object.assign(createElement("section", "rack", heading, members), { id: `rack/${name}` });
   });
   updateChildren(getElement("racks"), sections);
-  updateChildren(getElement("gateways"), snapshot.gateways.map((gateway) => createMember(gateway, false, selectedKey)));
-  updateChildren(getElement("coordinators"), snapshot.coordinators.map((coordinator) => createMember(coordinator, false, selectedKey)));
+  for (const [id, members] of Object.entries({ gateways: snapshot.gateways, coordinators: snapshot.coordinators })) {
+    getElement(id).classList.toggle("dense", members.length > maxWideCardCount);
+    updateChildren(getElement(id), members.map((member) => createMember(member, false, selectedKey)));
+  }
 }
 
 /**
@@ -107,14 +112,16 @@ export function renderDetail(snapshot, selectedKey) {
     State: formatIdentifier(member.state),
     Error: member.error,
     "To remove": member.state === "gone" ? `tandem forget ${member.name}` : undefined,
+    Problems: member.problems?.join("; "),
+    Cell: member.cell,
     Rack: member.rack,
     Streams: load?.streams,
     ...(load && member.kind === "node" && {
-      Headroom: `${load.headroom} of ${load.max_streams} slots`,
+      Headroom: load.memory_bound ? `${load.headroom}, limited by memory` : `${load.headroom} of ${load.max_streams} slots`,
       Sessions: `owner of ${load.owned}, buddy of ${load.backed}, standby of ${load.standing}`,
       Repairing: `${load.repairing}, ${formatBytes(load.repair_backlog_bytes)} to copy`,
       "On one rack": load.same_rack,
-      Memory: `${formatBytes(load.held_bytes)} of ${formatBytes(load.memory_bytes)}, ${formatBytes(load.reserved_bytes)} reserved`,
+      Memory: `${formatBytes(load.held_bytes + load.log_bytes)} of ${formatBytes(load.memory_bytes)}, ${formatBytes(load.reserved_bytes)} reserved`,
     }),
     Address: member.address,
     "Admin URL": member.admin_url,

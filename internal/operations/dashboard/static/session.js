@@ -1,6 +1,10 @@
 // The lookup of one session.
-import { createElement, createFields, getElement } from "./dom.js";
+import { createElement, createFields, getElement, updateChildren } from "./dom.js";
 import { formatCause, formatCount, formatDuration, formatIdentifier, formatTime, formatDateTime } from "./format.js";
+
+const refreshIntervalMilliseconds = 3000;
+// A lookup may wait for the timeouts of etcd, the gateways and the nodes in turn.
+const requestTimeoutMilliseconds = 8000;
 
 let lookup = new AbortController();
 
@@ -19,7 +23,11 @@ function describeEvent(event) {
 /** @param {Session} session */
 function createSessionView(session) {
   const fields = createFields({
-    Session: session.id,
+    Session: session.id || undefined,
+    Tenant: session.tenant,
+    Cell: session.cell,
+    Request: session.request && `${session.request.id} at ${formatDateTime(Date.parse(session.request.time))}`,
+    Refusal: session.request?.refusal,
     State: `${formatIdentifier(session.failure ?? session.state)}, as of ${formatTime(Date.now())}`,
     Protection: session.protection,
     "Complete copies": session.protection && session.complete_copies,
@@ -30,7 +38,32 @@ function createSessionView(session) {
   return [createElement("dl", "fields", ...fields), createElement("ul", "", ...items)];
 }
 
-/** @param {HTMLFormElement} form */
+/** @param {string} message */
+function createErrorView(message) {
+  return [createElement("p", "state down", message)];
+}
+
+/**
+ * Returns the view of a lookup's result, and whether a repetition can change it.
+ * @param {URLSearchParams} query
+ * @param {AbortSignal} signal
+ */
+async function fetchView(query, signal) {
+  try {
+    const response = await fetch(`v1/overview/session?${query}`, { signal: AbortSignal.any([signal, AbortSignal.timeout(requestTimeoutMilliseconds)]) });
+    if (!response.ok) return { view: createErrorView(await response.text()), canChange: response.status >= 500 };
+    /** @type {Session} */
+    const session = await response.json();
+    return { view: createSessionView(session), canChange: session.cell !== undefined || session.state === "unknown" };
+  } catch {
+    return { view: createErrorView(`The server of this page, ${location.host}, does not answer.`), canChange: true };
+  }
+}
+
+/**
+ * Shows the session that form names, and refreshes it until the next lookup.
+ * @param {HTMLFormElement} form
+ */
 export async function lookUpSession(form) {
   lookup.abort();
   lookup = new AbortController();
@@ -38,11 +71,13 @@ export async function lookUpSession(form) {
   const result = getElement("session");
   result.replaceChildren("Searching…");
   const query = new URLSearchParams(Array.from(form.querySelectorAll("input"), (input) => [input.name, input.value]));
-  try {
-    const response = await fetch(`v1/overview/session?${query}`, { signal });
-    if (!response.ok) throw new Error(await response.text());
-    result.replaceChildren(...createSessionView(await response.json()));
-  } catch (error) {
-    if (!signal.aborted) result.replaceChildren(createElement("p", "state down", error instanceof Error ? error.message : String(error)));
+  while (!signal.aborted) {
+    if (!document.hidden) {
+      const { view, canChange } = await fetchView(query, signal);
+      if (signal.aborted) return;
+      updateChildren(result, view);
+      if (!canChange) return;
+    }
+    await new Promise((resolve) => setTimeout(resolve, refreshIntervalMilliseconds));
   }
 }

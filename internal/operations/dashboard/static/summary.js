@@ -5,13 +5,16 @@ import { formatBytes, formatCount, formatDuration, formatPercent, formatQuantity
 /**
  * @param {Snapshot["health"] | "unknown"} health
  * @param {string[]} warnings
+ * @param {string[]} notes
  */
-export function renderVerdict(health, warnings) {
+export function renderVerdict(health, warnings, notes) {
   const heading = { healthy: "Healthy", degraded: "Degraded", critical: "Critical", unknown: "Not updating" }[health];
   document.title = `${heading} · Tandem`;
   document.body.dataset.health = health;
   updateChildren(getElement("health"), [new Text(heading)]);
-  updateChildren(getElement("warnings"), warnings.map((warning) => Object.assign(createElement("li", "", warning), { id: `warning/${encodeURIComponent(warning)}` })));
+  for (const [id, texts] of Object.entries({ warnings, notes })) {
+    updateChildren(getElement(id), texts.map((text) => Object.assign(createElement("li", "", text), { id: `${id}/${encodeURIComponent(text)}` })));
+  }
 }
 
 /**
@@ -27,27 +30,30 @@ function createFigure(label, value, note, className = "") {
 /** @param {Snapshot} snapshot */
 function createProtectionFigure({ health, total, event_totals }) {
   const failedCount = event_totals.failure.count;
-  const sessionCount = total.owned + failedCount;
+  const protectedCount = total.protected ?? 0;
+  const sessionCount = protectedCount + total.repairing + failedCount;
   let className = health === "healthy" ? "healthy" : "";
-  if (total.repairing > 0) className = "repairing";
+  if (total.repairing > total.deferred) className = "repairing";
   if (failedCount > 0) className = "down";
-  const share = sessionCount > 0 ? formatPercent(total.owned - total.repairing, sessionCount) : "–";
-  return createFigure("Fully protected", share, `${formatCount(total.repairing)} repairing, ${formatCount(failedCount)} failed`, className);
+  const share = sessionCount > 0 ? formatPercent(protectedCount, sessionCount) : "–";
+  const idleNote = total.deferred > 0 ? `, ${formatCount(total.deferred)} idle with two logs` : "";
+  return createFigure("Fully protected", share, `${formatCount(total.repairing - total.deferred)} repairing, ${formatCount(failedCount)} failed${idleNote}`, className);
 }
 
 /** @param {Snapshot} snapshot */
 export function renderSummary(snapshot) {
-  const { total, event_totals: { failover, pause, refusal } } = snapshot;
+  const { total, event_totals: { failover, pause, refusal, throttle } } = snapshot;
   const nodes = snapshot.nodes.filter((node) => node.state !== "drained");
   const readyCount = nodes.filter((node) => node.state === "ready").length;
   const rackCount = new Set(nodes.map((node) => node.rack)).size;
-  const lacksMemory = nodes.some((node) => node.exhausted?.includes("memory"));
+  let refusalClass = throttle.count > 0 ? "throttle" : "";
+  if (refusal.count > 0) refusalClass = "down";
   updateChildren(getElement("summary"), [
     createFigure("Ready nodes", formatCount(readyCount), `of ${formatCount(nodes.length)} in ${formatQuantity(rackCount, "rack")}`),
-    createFigure("Streams", formatCount(total.streams), lacksMemory ? "limited by memory" : `headroom ${formatCount(total.headroom)}`),
+    createFigure("Streams", formatCount(total.streams), `headroom ${formatCount(total.headroom)}${total.memory_bound ? ", limited by memory" : ""}`),
     createFigure("Sessions", formatCount(total.owned), `${formatPercent(total.reserved_bytes, total.memory_bytes)} of ${formatBytes(total.memory_bytes)} reserved`),
     createProtectionFigure(snapshot),
-    createFigure("Refused requests", formatCount(refusal.count), "in 10 minutes", refusal.count > 0 ? "down" : ""),
+    createFigure("Refused requests", formatCount(refusal.count + throttle.count), `in 10 minutes, ${formatCount(throttle.count)} with 429`, refusalClass),
     createFigure("Longest pause", pause.count > 0 ? formatDuration(pause.max_seconds) : "–", `${formatQuantity(failover.count, "failover")} in 10 minutes`, pause.max_seconds > 3 ? "down" : ""),
   ]);
 }

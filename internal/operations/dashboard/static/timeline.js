@@ -1,12 +1,12 @@
 // The chart and the table of recent events.
 import { createElement, createShape, getElement, updateChildren } from "./dom.js";
-import { formatCause, formatCount, formatDuration, formatTime } from "./format.js";
+import { formatCause, formatCount, formatDuration, formatIdentifier, formatTime } from "./format.js";
 
 const minuteMilliseconds = 60_000;
 // Coordinates in pixels. Pauses are plotted above one row for each other kind.
 const plot = { left: 56, right: 8, top: 8, bottom: 108, axis: 176 };
 const minWidthOfThreeTicks = 450;
-const rowPositions = { failover: 122, move: 122, repair: 138, rebuild: 138, failure: 154, refusal: 154 };
+const rowPositions = { failover: 122, move: 122, repair: 138, rebuild: 138, cache_loss: 138, failure: 154, interruption: 154, stall: 154, refusal: 154, throttle: 154 };
 
 /**
  * Maps 10 ms to 10 s onto the plot's height logarithmically, and clamps the rest.
@@ -67,11 +67,11 @@ export function renderTimeline({ time, events }) {
 
 /** @param {ClusterEvent[]} digest */
 export function renderEvents(digest) {
-  const rows = digest.map((event) => {
+  const rows = digest.map((event, index) => {
     const duration = event.max_seconds > 0 ? formatDuration(event.max_seconds) : "–";
-    const cells = [formatTime(Date.parse(event.time)), event.kind, formatCause(event), formatCount(event.session_count), duration];
+    const cells = [formatTime(Date.parse(event.time)), formatIdentifier(event.kind), formatCause(event), formatCount(event.session_count), duration];
     const row = createElement("tr", event.kind, ...cells.map((text) => createElement("td", "", text)));
-    row.id = ["event", event.kind, event.cause, event.peer].join("/");
+    row.id = ["event", index, event.kind, event.cause, event.peer].join("/");
     return row;
   });
   if (rows.length === 0) rows.push(createElement("tr", "", Object.assign(createElement("td", "", "No events in the last 10 minutes"), { colSpan: 5 })));

@@ -10,22 +10,21 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/operations/overview"
+	"github.com/caldera-inference/tandem/internal/protocol/cell"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// Cluster implements overview.Directory and overview.AdminClient without a network.
+// Cluster implements overview.AdminClient without a network.
 // Its fields may be changed only between collections.
 type Cluster struct {
-	Members        []*wire.Member
-	Departed       []directory.RosterEntry
-	Coordinators   []directory.CoordinatorStatus
-	Records        map[string]wire.Record
-	DirectoryError error
+	// Cell has all members, and is the only cell until DivideIntoCells.
+	Cell
 	// Responses is indexed by URL. A query of any other URL is never answered.
 	Responses map[string]any
 	// QueryCount counts all queries, and MaxPendingCount the most unanswered at once.
 	QueryCount, MaxPendingCount int
 
+	cells        []*Cell
 	mutex        sync.Mutex
 	pendingCount int
 }
@@ -33,6 +32,7 @@ type Cluster struct {
 // NewCluster returns a cluster of healthy nodes, which are assigned to racks round-robin.
 func NewCluster(nodeCount, rackCount int) *Cluster {
 	c := &Cluster{Responses: map[string]any{}}
+	c.cells = []*Cell{&c.Cell}
 	for index := range nodeCount {
 		name, streams := fmt.Sprint("node-", index), 100+index*37%61
 		member := &wire.Member{
@@ -65,22 +65,28 @@ func (c *Cluster) SilenceMember(index int) {
 	delete(c.Responses, c.Members[index].AdminURL+overview.ReportPath)
 }
 
-// CheckQuorum implements overview.Directory.
-func (c *Cluster) CheckQuorum(context.Context) error { return c.DirectoryError }
-
-// ProbeCoordinators implements overview.Directory.
-func (c *Cluster) ProbeCoordinators(context.Context) []directory.CoordinatorStatus {
-	return c.Coordinators
+// DivideIntoCells gives each of count cells a range of the nodes, and every gateway.
+func (c *Cluster) DivideIntoCells(count int) []*Cell {
+	nodeCount := slices.IndexFunc(c.Members, func(member *wire.Member) bool { return member.Kind == wire.KindGateway })
+	c.cells = nil
+	for nodes := range slices.Chunk(c.Members[:nodeCount], nodeCount/count) {
+		added := &Cell{Members: slices.Concat(nodes, c.Members[nodeCount:])}
+		for index := range 3 {
+			added.Coordinators = append(added.Coordinators, directory.CoordinatorStatus{Name: fmt.Sprint("coordinator-", 3*len(c.cells)+index)})
+		}
+		c.cells = append(c.cells, added)
+	}
+	return c.cells
 }
 
-// ReadRoster implements overview.Directory.
-func (c *Cluster) ReadRoster(context.Context) (directory.Roster, error) {
-	return directory.Roster{Members: slices.Clone(c.Members), Departed: c.Departed}, c.DirectoryError
-}
-
-// Call implements overview.Directory for reads.
-func (c *Cluster) Call(request wire.DirectoryRequest, done func(wire.DirectoryResult)) {
-	done(wire.DirectoryResult{Record: c.Records[request.Key], Err: c.DirectoryError})
+// ListCells is an overview.CellSource.
+func (c *Cluster) ListCells() (table *cell.Table, directories []overview.Directory) {
+	table = &cell.Table{}
+	for index, current := range c.cells {
+		table.Entries = append(table.Entries, cell.Entry{ID: wire.CellID(index), State: cell.Active})
+		directories = append(directories, current)
+	}
+	return table, directories
 }
 
 // GetJSON implements overview.AdminClient.

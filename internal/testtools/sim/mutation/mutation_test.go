@@ -78,7 +78,7 @@ func TestMutantsAreDetected(t *testing.T) {
 	if !*runsMutants {
 		t.Skip("needs -mutants; .ci/run mutation passes it")
 	}
-	for _, m := range mutations {
+	for _, m := range append(cellMutations, mutations...) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			var arguments []string

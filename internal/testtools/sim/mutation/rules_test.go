@@ -58,10 +58,31 @@ var mutations = []mutation{
 		{"node/session/candidate.go", "if s.proposals.QueryProposers(", "if false && s.proposals.QueryProposers("},
 	}},
 	{"rule 13: isolated member fails the session", simulator, []edit{
-		{"node/session/proposer/candidates.go", "!member.IsRefused() && (member.Registered || !member.IsSuspected())", "!member.IsSuspected()"},
+		{"node/session/proposer/candidates.go", "!nodes.VerifyEnd(id)", "!nodes.IsSuspected(id)"},
 	}},
 	{"rule 13: gateway fails a silent session", simulator, []edit{
-		{"gateway/router/locator.go", "!peer.Registered && ", ""},
+		{"gateway/router/locator.go", "!peer.Registered && peer.HasEnded()", "peer.IsSuspected()"},
+	}},
+	{"rule 13: a silent node without a registration has ended", detector{"testtools/sim", "TestSlowNodesLoseNoSession"}, []edit{
+		{"protocol/link/peer.go", "member == nil) // rule 13", "(member == nil || !p.Registered))"},
+	}},
+	{"rule 23: commits ignore a standby's vote", detector{"testtools/sim", "TestStandbyCompetesWithMembers"}, []edit{
+		{"protocol/replica/leader.go", " || follower.MayHoldVote() // rule 23", ""},
+	}},
+	{"rule 24: standby keeps its vote in a turn", detector{"testtools/sim", "TestStandbyCompetesWithMembers"}, []edit{
+		{"protocol/replica/follower.go", "= f.isVotePending // rule 24", "= f.isVotePending || f.hasVote"},
+	}},
+	{"rule 24: any acknowledgement ends a vote", detector{"testtools/sim", "TestStandbyCompetesWithMembers"}, []edit{
+		{"protocol/replica/leader.go", "ack.Index > follower.voteIndex { // rule 24", "true {"},
+	}},
+	{"rule 24: a standby that has used its vote follows again", detector{"testtools/sim", "TestReplacedMembersCannotRecruitTheirStandbyAgain"}, []edit{
+		{"node/session/follower.go", "follow.MayHoldVote && s.follower == nil { // rule 24", "false {"},
+	}},
+	{"rule 25: gateway fails a session that has a standby", detector{"testtools/sim", "TestVerdictWaitsForStandby"}, []edit{
+		{"gateway/router/locator.go", "ListReplicas() { // rule 25", "ListMembers() {"},
+	}},
+	{"rule 25: standby with a vote denies the session", detector{"testtools/sim", "TestVerdictWaitsForStandby"}, []edit{
+		{"node/session/serve.go", " && !s.hasVote() { // rule 25", " {"},
 	}},
 	{"rule 14: reply precedes the acknowledgement", simulator, []edit{
 		{"protocol/delivery/delivery.go", " && o.replies[0].Index <= committedIndex", ""},
@@ -73,7 +94,7 @@ var mutations = []mutation{
 		{"gateway/router/locator.go", "&& l.isEveryReplicaGone(rt)", "&& false"},
 	}},
 	{"rule 15: no gateway sweeps", detector{"gateway", "TestLostSessions"}, []edit{
-		{"gateway/sweeper.go", "s.sweepRecords(ctx)", ""},
+		{"gateway/sweeper.go", "s.sweepRecords(ctx, client)", ""},
 	}},
 	{"rule 16: call continues before the revocation", simulator, []edit{
 		{"gateway/router/permit.go", "call.withdrawnPermit > t.revoked", "false"},
@@ -138,7 +159,7 @@ var mutations = []mutation{
 			"case events.Epoch < call.route.record.Epoch && call.isAccepted() && events.FirstID <= call.cursor+1:"},
 	}},
 	{"gateway ignores its lease", fencing, []edit{
-		{"gateway/router/receiver.go", "r.links.GetTime().Sub(from.GetEcho()) > wire.GatewayLease", "false"},
+		{"gateway/router/receiver.go", "r.links.GetTime().Sub(echo) > wire.GatewayLease", "false"},
 	}},
 	{"owner ignores its lease", fencing, []edit{
 		{"protocol/replica/leader.go", " && now.Sub(l.committed.SentAt) < wire.OwnerLease", ""},

@@ -1,0 +1,81 @@
+package remote
+
+import (
+	"fmt"
+	"runtime"
+	"sync"
+
+	"github.com/caldera-inference/tandem/engine"
+)
+
+// minParallelSize is the number of bytes whose copy justifies a goroutine.
+const minParallelSize = 1 << 20
+
+// copier executes read and write messages.
+type copier struct {
+	connection *connection
+	staging    []byte
+	blockSize  int
+}
+
+func (c *copier) copyBlocks(sequence *openSequence, m *message) error {
+	if m.Offset < 0 || m.Offset > len(c.staging) || m.BlockCount < 0 || m.BlockCount > (len(c.staging)-m.Offset)/c.blockSize {
+		return fmt.Errorf("%s message for %d blocks at offset %d exceeds the staging memory of %d bytes", m.Type, m.BlockCount, m.Offset, len(c.staging))
+	}
+	reply := &message{Type: typeReadDone, ID: m.ID, Offset: m.Offset, BlockCount: m.BlockCount}
+	if m.Type == typeWrite {
+		reply.Type = typeWriteDone
+		c.appendBlocks(sequence, m)
+	} else if sequence.appendError == nil {
+		if m.BlockIndex < 0 || m.BlockIndex > sequence.blocks.Len()-m.BlockCount {
+			return fmt.Errorf("read message for %d blocks from index %d, but sequence %d has %d", m.BlockCount, m.BlockIndex, m.ID, sequence.blocks.Len())
+		}
+		c.readBlocks(sequence.blocks, m)
+	}
+	c.connection.sendMessages(reply)
+	return nil
+}
+
+func (c *copier) getSlot(m *message, index int) []byte {
+	return c.staging[m.Offset+index*c.blockSize:][:c.blockSize]
+}
+
+func (c *copier) readBlocks(blocks engine.Blocks, m *message) {
+	if concurrent, isConcurrent := blocks.(engine.ConcurrentBlocks); isConcurrent {
+		c.runInParallel(m.BlockCount, func(index int) { concurrent.CopyBlock(c.getSlot(m, index), m.BlockIndex+index) })
+		return
+	}
+	for index := range m.BlockCount {
+		copy(c.getSlot(m, index), blocks.At(m.BlockIndex+index))
+	}
+}
+
+func (c *copier) appendBlocks(sequence *openSequence, m *message) {
+	blocks := make([][]byte, 0, m.BlockCount)
+	for len(blocks) < m.BlockCount && sequence.appendError == nil {
+		block, err := sequence.blocks.Append()
+		if err != nil {
+			sequence.appendError = fmt.Errorf("append block %d: %w", sequence.blocks.Len(), err)
+			c.connection.sendMessages(&message{Type: typeClose, ID: m.ID})
+			break
+		}
+		blocks = append(blocks, block)
+	}
+	c.runInParallel(len(blocks), func(index int) { copy(blocks[index], c.getSlot(m, index)) })
+}
+
+func (c *copier) runInParallel(blockCount int, copyBlock func(index int)) {
+	// Half of the processors remain for tokens and heartbeats.
+	workerCount := max(min(blockCount, blockCount*c.blockSize/minParallelSize, runtime.GOMAXPROCS(0)/2), 1)
+	runWorker := func(firstIndex int) {
+		for index := firstIndex; index < blockCount; index += workerCount {
+			copyBlock(index)
+		}
+	}
+	var workers sync.WaitGroup
+	for firstIndex := 1; firstIndex < workerCount; firstIndex++ {
+		workers.Go(func() { runWorker(firstIndex) })
+	}
+	runWorker(0)
+	workers.Wait()
+}

@@ -1,0 +1,60 @@
+"""Conversion of Tandem's parameters and messages to vLLM's chat request, which its templates and parsers take."""
+
+import json
+from contextlib import suppress
+from datetime import datetime
+from typing import Any
+
+from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
+
+from .node import Message
+
+# A conversation must have the same tokens on every node and day. Llama 3's templates default to this date.
+TEMPLATE_DATE = datetime(2024, 7, 26)
+SAMPLING_DEFAULTS = {
+    "temperature": 1.0,
+    "top_p": 1.0,
+    "repetition_penalty": 1.0,
+    "top_k": 0,
+    "min_p": 0.0,
+    "frequency_penalty": 0.0,
+    "presence_penalty": 0.0,
+}
+
+
+def convert_tool(tool: Message) -> Message:
+    fields = ("name", "description", "parameters", "strict")
+    return {"type": "function", "function": {name: tool[name] for name in fields if name in tool}}
+
+
+def convert_call(call: Message) -> Message:
+    arguments = call.get("arguments", "")
+    # vLLM decodes valid arguments for the template. Escape sequences must not hide a control token until then.
+    with suppress(json.JSONDecodeError):
+        arguments = json.dumps(json.loads(arguments), ensure_ascii=False)
+    return {"id": call["id"], "type": "function", "function": {"name": call["name"], "arguments": arguments}}
+
+
+def convert_message(message: Message) -> Any:
+    converted: Message = {
+        name: message[name] for name in ("role", "name", "reasoning", "tool_call_id") if name in message
+    }
+    converted["content"] = message.get("text", "")
+    if calls := message.get("tool_calls"):
+        converted["tool_calls"] = [convert_call(call) for call in calls]
+    return converted
+
+
+def create_chat_request(parameters: Message, seed: int = 0) -> ChatCompletionRequest:
+    """Return a request without messages. Its tools are those that the model may call."""
+    fields: Message = {name: parameters.get(name, default) for name, default in SAMPLING_DEFAULTS.items()}
+    allowed_names = parameters.get("allowed_tools")
+    tools = [tool for tool in parameters.get("tools", []) if not allowed_names or tool["name"] in allowed_names]
+    if tools and parameters.get("tool_choice") != "none":
+        fields["tools"] = [convert_tool(tool) for tool in tools]
+        fields["tool_choice"] = parameters.get("tool_choice", "auto")
+        fields["parallel_tool_calls"] = not parameters.get("single_tool_call")
+    if "schema" in parameters and fields.get("tool_choice") != "required":
+        schema = {"name": "answer", "schema": parameters["schema"]}
+        fields["response_format"] = {"type": "json_schema", "json_schema": schema}
+    return ChatCompletionRequest(messages=[], seed=seed % 2**63, reasoning_effort=parameters.get("reasoning"), **fields)

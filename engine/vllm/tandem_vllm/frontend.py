@@ -1,0 +1,87 @@
+"""The work that precedes scheduling: validation, grammars and replays. It runs off the scheduler's thread."""
+
+import copy
+import itertools
+import time
+
+from vllm.inputs import tokens_input
+from vllm.parser.abstract_parser import Parser
+from vllm.v1.engine.core import EngineCore
+from vllm.v1.engine.detokenizer import IncrementalDetokenizer
+from vllm.v1.engine.input_processor import InputProcessor
+from vllm.v1.request import Request
+
+from .chat import create_chat_request
+from .node import Message
+from .turn import Turn
+
+GRAMMAR_POLL_SECONDS = 0.001
+
+
+def get_sequence_id(request: Request) -> int:
+    return int(request.request_id.partition("-")[0])
+
+
+class Frontend:
+    def __init__(
+        self, core: EngineCore, processor: InputProcessor, parser_class: type[Parser] | None, models: list[str]
+    ) -> None:
+        self._core = core
+        self._processor = processor
+        self._parser_class = parser_class
+        self._models = models
+        self._model_config = core.vllm_config.model_config
+        self._tokenizer = processor.get_tokenizer()
+        configured = self._model_config.try_get_generation_config().get("eos_token_id") or []
+        self._end_tokens = {
+            self._tokenizer.eos_token_id,
+            *([configured] if isinstance(configured, int) else configured),
+        }
+        self._request_numbers = itertools.count()
+
+    def create_turn(self, model: str, parameters: Message, seed: int, prompt: list[int]) -> Turn:
+        if model not in self._models:
+            raise ValueError(f"model is {model!r}, expected one of {self._models}")
+        request = create_chat_request(parameters, seed)
+        if request.tools and (self._parser_class is None or self._parser_class.tool_parser_cls is None):
+            raise ValueError(f"model {model} does not support tools, because its engine has no --tool-call-parser")
+        variables = self._processor.renderer.resolve_chat_params(request.build_chat_params()).chat_template_kwargs
+        parser = None
+        if self._parser_class is not None and (request.tools or self._parser_class.reasoning_parser_cls):
+            parser = self._parser_class(
+                self._tokenizer,
+                list(request.tools or []),
+                model_config=self._model_config,
+                chat_template_kwargs=variables,
+            )
+            parser.set_prompt_token_ids(prompt)
+            adjusted = parser.adjust_request(request)
+            assert isinstance(adjusted, type(request))
+            request = adjusted
+        sampling = request.to_sampling_params(self._model_config.max_model_len - len(prompt), {})
+        # A finished request would lose its blocks before their export.
+        sampling.ignore_eos = True
+        core_request = self._processor.process_inputs("turn", tokens_input(prompt), sampling, ("generate",))
+        core_request.reasoning_ended = request.resolve_reasoning_ended(parser, prompt)
+        core_request.reasoning_parser_kwargs = {"chat_template_kwargs": variables}
+        detokenizer = IncrementalDetokenizer.from_new_request(self._tokenizer, core_request)
+        return Turn(request, core_request, detokenizer, parser, self._end_tokens)
+
+    def create_request(self, sequence_id: int, turn: Turn, tokens: list[int]) -> Request:
+        """Return the request as vLLM would hold it after generating up to the end of tokens and preempting it."""
+        core_request = copy.copy(turn.core_request)
+        core_request.request_id = f"{sequence_id}-{next(self._request_numbers)}"
+        request, _ = self._core.preprocess_add_request(core_request)
+        # Penalties and grammars distinguish the output from the prompt.
+        output = tokens[request.num_prompt_tokens :]
+        request.append_output_token_ids(output)
+        # With prefill_stats, the scheduler asserts that cached tokens are part of the prompt.
+        request.prefill_stats = None
+        if structured := request.structured_output_request:
+            while not structured.is_grammar_ready:
+                time.sleep(GRAMMAR_POLL_SECONDS)
+            if isinstance(structured.grammar, Exception):
+                raise structured.grammar
+            if not self._core.structured_output_manager.accept_tokens(request, output):
+                raise ValueError(f"the grammar rejects the {len(output)} tokens that the turn has generated")
+        return request

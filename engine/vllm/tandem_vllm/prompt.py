@@ -1,0 +1,57 @@
+"""Conversion of a render message to tokens."""
+
+import json
+import re
+import uuid
+from typing import Any
+
+from vllm.renderers import BaseRenderer
+
+from .chat import TEMPLATE_DATE, convert_message, convert_tool, create_chat_request
+from .node import Message
+
+
+class PromptRenderer:
+    """Applies vLLM's chat template. Only the template's own text becomes control tokens."""
+
+    def __init__(self, renderer: BaseRenderer[Any]) -> None:
+        self._renderer = renderer
+        self._tokenizer = renderer.get_tokenizer()
+        names = [token.content for token in self._tokenizer.added_tokens_decoder.values() if token.special]
+        self._control_pattern = re.compile("|".join(map(re.escape, names)))
+        # The separator splits each control token in a client's text. The parts are tokenized separately.
+        self._separator = str(uuid.uuid4().int)
+
+    def render_prompt(self, request: Message, parameters: Message) -> list[int]:
+        if messages := json.loads(request["messages"]):
+            return self._tokenize_text(self._apply_template(messages, parameters))
+        start_tokens: list[int] = [] if request.get("is_continuation") else self._tokenizer.encode("")
+        return start_tokens + self._tokenize_text(self._escape_strings(request.get("text", "")))
+
+    def _apply_template(self, messages: list[Message], parameters: Message) -> str:
+        tools = [convert_tool(tool) for tool in parameters.get("tools", []) if not tool.get("in_messages")]
+        variables = {
+            "tools": self._escape_strings(tools) or None,
+            "tokenize": False,
+            "strftime_now": TEMPLATE_DATE.strftime,
+        }
+        settings = create_chat_request(parameters).build_chat_params()
+        settings = self._renderer.resolve_chat_params(settings, template_kwargs=variables)
+        conversation = self._escape_strings([convert_message(message) for message in messages])
+        prompt: Any = self._renderer.render_messages(conversation, settings)[1]
+        return str(prompt["prompt"])
+
+    def _escape_strings(self, value: Any) -> Any:
+        match value:
+            case str():
+                return self._control_pattern.sub(lambda name: name[0][0] + self._separator + name[0][1:], value)
+            case list():
+                return [self._escape_strings(element) for element in value]
+            case dict():
+                return {self._escape_strings(key): self._escape_strings(element) for key, element in value.items()}
+            case _:
+                return value
+
+    def _tokenize_text(self, text: str) -> list[int]:
+        encoded_parts = self._tokenizer(text.split(self._separator), add_special_tokens=False)["input_ids"]
+        return [token for part in encoded_parts for token in part]

@@ -1,0 +1,65 @@
+"""Conversion of a turn's tokens to text, reasoning and tool calls."""
+
+from enum import IntEnum
+
+from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
+from vllm.parser.abstract_parser import Parser
+from vllm.v1.engine import EngineCoreRequest
+from vllm.v1.engine.detokenizer import IncrementalDetokenizer
+
+from .node import Message
+
+
+class DeltaKind(IntEnum):
+    REASONING = 1
+    TOOL_NAME = 2
+    TOOL_ARGUMENTS = 3
+
+
+class Finish(IntEnum):
+    STOP = 1
+    TOOL_CALLS = 2
+
+
+class Turn:
+    """Its state depends only on the tokens passed to decode_token, so replaying them resumes a turn anywhere."""
+
+    def __init__(
+        self,
+        chat_request: ChatCompletionRequest,
+        core_request: EngineCoreRequest,
+        detokenizer: IncrementalDetokenizer,
+        parser: Parser | None,
+        end_tokens: set[int],
+    ) -> None:
+        self.core_request = core_request
+        self._chat_request = chat_request
+        self._detokenizer = detokenizer
+        self._parser = parser
+        self._end_tokens = end_tokens
+        self._call_count = 0
+
+    def decode_token(self, token: int) -> Message:
+        """Return the fields of the token message."""
+        is_last = token in self._end_tokens
+        self._detokenizer.update([token], stop_terminated=is_last)
+        text = self._detokenizer.get_next_output_text(finished=is_last, delta=True)
+        deltas: list[tuple[DeltaKind, str | None]] = []
+        if self._parser is not None:
+            prompt = self.core_request.prompt_token_ids
+            parsed = self._parser.parse_delta(text, [token], self._chat_request, prompt, finished=is_last)
+            text = ""
+            if parsed is not None:
+                text = parsed.content or ""
+                deltas.append((DeltaKind.REASONING, parsed.reasoning))
+                for function in (call.function for call in parsed.tool_calls if call.function):
+                    if function.name and self._call_count and not self._chat_request.parallel_tool_calls:
+                        is_last = True
+                        break
+                    self._call_count += bool(function.name)
+                    deltas += [(DeltaKind.TOOL_NAME, function.name), (DeltaKind.TOOL_ARGUMENTS, function.arguments)]
+        fields: Message = {"token": token, "text": text}
+        fields["deltas"] = [{"kind": kind.value, "text": content} for kind, content in deltas if content]
+        if is_last:
+            fields["finish"] = (Finish.TOOL_CALLS if self._call_count else Finish.STOP).value
+        return fields

@@ -1,0 +1,114 @@
+"""Streams of the official SDKs through faults of a cluster."""
+
+import json
+import os
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from typing import Any
+
+import anthropic
+import openai
+import pytest
+from cluster import Cluster, get_engine_pid, start_cluster, wait_until
+from common import QUESTION, SCHEMA
+
+ANSWER = {"animal": "the émeu, the okapi, the ibis and " * 4}
+LONG_SCHEMA = SCHEMA | {"properties": {"animal": {"enum": [ANSWER["animal"]]}}}
+REQUEST: dict[str, Any] = {
+    "model": "smollm2",
+    "messages": [{"role": "user", "content": QUESTION}],
+    "max_tokens": 200,
+    "extra_body": {"temperature": 0},
+}
+CLUSTER_SIZE = 5
+PROMISED_PAUSE_SECONDS = 3
+
+# It returns the ID of the session, and the parts of the answer.
+type StreamStarter = Callable[[str], tuple[str, Iterator[str | None]]]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    # The cache holds one turn of the longest context.
+    arguments = ["--tool-call-parser=hermes", "--max-model-len=2048", "--num-gpu-blocks-override=65"]
+    with start_cluster(tmp_path_factory.mktemp("cluster"), [f"--nodes={CLUSTER_SIZE}"], arguments) as started:
+        yield started
+
+
+def create_openai_client(url: str) -> openai.OpenAI:
+    return openai.OpenAI(base_url=f"{url}/v1", api_key="unused", max_retries=0, timeout=60)
+
+
+def stream_json_answer(url: str) -> tuple[str, Iterator[str | None]]:
+    answer_format: Any = {"type": "json_schema", "json_schema": {"name": "answer", "schema": LONG_SCHEMA}}
+    stream = create_openai_client(url).chat.completions.create(stream=True, response_format=answer_format, **REQUEST)
+    return stream.response.headers["Tandem-Session-Id"], (chunk.choices[0].delta.content for chunk in stream)
+
+
+def stream_tool_arguments(url: str) -> tuple[str, Iterator[str | None]]:
+    client = anthropic.Anthropic(base_url=url, api_key="unused", max_retries=0, timeout=60)
+    tools: Any = [{"name": "choose", "input_schema": LONG_SCHEMA, "strict": True}]
+    choice: Any = {"type": "any", "disable_parallel_tool_use": True}
+    stream = client.messages.create(stream=True, tools=tools, tool_choice=choice, **REQUEST)
+    parts = (getattr(getattr(event, "delta", None), "partial_json", None) for event in stream)
+    return stream.response.headers["Tandem-Session-Id"], parts
+
+
+def check_stream_survives(
+    cluster: Cluster, start_stream: StreamStarter, inject_fault: Callable[[dict[str, Any]], None]
+) -> dict[str, Any]:
+    """Return the node that had the fault, which is no longer in cluster.nodes."""
+    session_id, all_parts = start_stream(cluster.url)
+    parts = filter(None, all_parts)
+    text = next(parts) + next(parts)
+    owner = cluster.find_owner(session_id)
+    cluster.nodes.remove(owner)
+    generated_count = cluster.sum_metric("tandem_node_tokens_generated_total")
+    inject_fault(owner)
+    previous_time, gaps = time.monotonic(), []
+    for part in parts:
+        gaps.append(time.monotonic() - previous_time)
+        previous_time = time.monotonic()
+        text += part
+    print(f"The longest of {len(gaps)} gaps was {max(gaps):.2f} s.")
+    assert json.loads(text) == ANSWER
+    assert max(gaps) < PROMISED_PAUSE_SECONDS
+    assert cluster.sum_metric("tandem_node_tokens_generated_total") > generated_count
+    return owner
+
+
+def test_cache_is_reserved_for_takeovers(cluster: Cluster) -> None:
+    """A turn that may fill a cache needs that of its buddy too, although the nodes have free slots."""
+    request: dict[str, Any] = REQUEST | {"max_tokens": 1900}
+    answer_format: Any = {"type": "json_schema", "json_schema": {"name": "answer", "schema": LONG_SCHEMA}}
+    client = create_openai_client(cluster.url)
+    with ExitStack() as streams, pytest.raises(openai.InternalServerError, match="no capacity"):
+        for _ in range(CLUSTER_SIZE):
+            streams.enter_context(client.chat.completions.create(stream=True, response_format=answer_format, **request))
+    wait_until(lambda: cluster.sum_metric("tandem_node_sessions_generating") == 0)
+
+
+def test_engine_crash(cluster: Cluster) -> None:
+    node = check_stream_survives(
+        cluster, stream_json_answer, lambda owner: os.kill(get_engine_pid(owner), signal.SIGKILL)
+    )
+    wait_until(lambda: get_engine_pid(node))
+    cluster.nodes.append(node)
+
+
+def test_drain(cluster: Cluster) -> None:
+    check_stream_survives(cluster, stream_tool_arguments, lambda owner: os.kill(owner["pid"], signal.SIGTERM))
+
+
+def test_node_crash(cluster: Cluster) -> None:
+    check_stream_survives(cluster, stream_tool_arguments, lambda owner: os.kill(owner["pid"], signal.SIGKILL))
+
+
+def test_freeze(cluster: Cluster, request: pytest.FixtureRequest) -> None:
+    def freeze_node(owner: dict[str, Any]) -> None:
+        os.kill(owner["pid"], signal.SIGSTOP)
+        request.addfinalizer(lambda: os.kill(owner["pid"], signal.SIGKILL))
+
+    check_stream_survives(cluster, stream_json_answer, freeze_node)

@@ -1,0 +1,51 @@
+"""Whatever cannot resume is refused at start-up."""
+
+from pathlib import Path
+from typing import Any
+
+import pytest
+from common import MODEL_DIRECTORY
+from mock_node import start_engine
+from transformers import MistralConfig, Qwen3NextConfig
+
+from tandem_vllm.main import check_vllm_version
+from tandem_vllm.settings import create_config, parse_arguments
+
+
+def check_refusal(expected: str, *arguments: str) -> None:
+    with pytest.raises(SystemExit, match=expected):
+        create_config(parse_arguments([f"--model={MODEL_DIRECTORY}", *arguments]), "unused")
+
+
+def test_other_version_is_refused() -> None:
+    check_vllm_version("0.36.0+cu130")
+    with pytest.raises(SystemExit, match="pip install vllm==0.36.0"):
+        check_vllm_version("0.36.1")
+
+
+def test_hybrid_model_is_refused(tmp_path: Path) -> None:
+    Qwen3NextConfig(architectures=["Qwen3NextForCausalLM"]).save_pretrained(tmp_path)
+    check_refusal("hybrid", f"--model={tmp_path}", "--max-model-len=1024")
+
+
+def test_sliding_window_is_refused(tmp_path: Path, capfd: pytest.CaptureFixture[str]) -> None:
+    sizes: dict[str, Any] = {"num_hidden_layers": 1, "hidden_size": 256, "intermediate_size": 256, "head_dim": 64}
+    MistralConfig(architectures=["MistralForCausalLM"], sliding_window=128, **sizes).save_pretrained(tmp_path)
+    arguments = [f"--model={tmp_path}", f"--tokenizer={MODEL_DIRECTORY}", "--load-format=dummy", "--max-model-len=1024"]
+    with pytest.raises(AssertionError, match="exited"), start_engine(*arguments):
+        pass
+    assert "expected full attention" in capfd.readouterr().err
+
+
+@pytest.mark.parametrize(
+    ("argument", "expected"),
+    [
+        ("--exact", "VLLM_BATCH_INVARIANT"),
+        ("--enable-lora", "LoRA"),
+        ("--pipeline-parallel-size=2", "pipeline"),
+        ('--speculative-config={"method": "ngram", "num_speculative_tokens": 2}', "speculative"),
+        ("--block-size=256", "--block-size"),
+    ],
+)
+def test_option_is_refused(argument: str, expected: str) -> None:
+    check_refusal(expected, argument)

@@ -1,0 +1,66 @@
+package anthropic
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/gateway/completion"
+	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
+)
+
+// compactionRule is an edit of the type editCompact.
+type compactionRule struct {
+	threshold uint64
+	// pauses reports that the summary is the whole message.
+	pauses bool
+}
+
+func (r *messageRequest) readCompactEdit(edit *jsonbody.Object) {
+	r.compactionRule = &compactionRule{
+		threshold: readQuantity(edit.GetField("trigger"), "input_tokens", 0),
+		pauses:    edit.GetField("pause_after_compaction").GetBool(),
+	}
+	if instructions := strings.TrimSpace(edit.GetField("instructions").GetString()); instructions != "" {
+		r.options.SummaryPrompt = completion.DefaultSummaryPrompt + "\n\n" + instructions
+	}
+}
+
+// readCompaction reads the option that requests only a summary. It must follow the other options.
+func (r *messageRequest) readCompaction(field jsonbody.Value) {
+	if field.IsEmpty() {
+		return
+	}
+	compaction := field.GetObject()
+	if compactionType := compaction.GetField("type").Require(); compactionType.GetString() != "summarize" {
+		compactionType.RecordRefusal("must be summarize, got %s", compactionType)
+	}
+	r.options.SummaryPrompt = strings.TrimSpace(compaction.GetField("instructions").GetString())
+	r.options.CheckUnreadOptions(compaction)
+	r.options.RequestSummary()
+}
+
+// newCompactionBlock returns a block whose content is null unless summary is complete.
+func newCompactionBlock(summary *completion.Output) contentBlock {
+	return contentBlock{Type: "compaction", Content: jsonbody.Append(nil, jsonbody.MakeNullable(summary.GetSummary()))}
+}
+
+// compactingFormat is the completion.CompactingFormat of messages.
+type compactingFormat struct {
+	*messageFormat
+	parsed       *messageRequest
+	conversation completion.Conversation
+}
+
+func (compactingFormat) AppendErrorEvent(buffer []byte, err *api.Error) []byte {
+	return appendErrorEvent(buffer, err)
+}
+
+func (f compactingFormat) StartAnswer(header http.Header, summary *completion.Output) (*completion.Turn, *api.Error) {
+	f.summary = summary
+	parsed := f.parsed
+	if text := summary.GetSummary(); text != "" {
+		parsed.items = parsed.options.ReplaceWithSummary(parsed.items, text)
+	}
+	return completion.StartEphemeralTurn(f.conversation.Service, header, f.conversation.Request, parsed.options.NewWholeInput(parsed.items), parsed.options)
+}

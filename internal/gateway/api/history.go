@@ -1,0 +1,43 @@
+package api
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/member/history"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// recordRefusal makes err visible to operators. Only a limit or a fault of the cluster is an event.
+func recordRefusal(recorder *history.Recorder, requestID string, owner tenant.Tenant, err *Error) {
+	event := history.Event{Cause: string(err.Code), Key: owner.MakeKey("")}
+	recorder.Requests.AddEnded(&history.Request{ID: requestID, Time: time.Now(), Key: event.Key, Refusal: event.Cause})
+	switch {
+	case err.Status == http.StatusTooManyRequests:
+		event.Kind = history.Throttle
+	case err.Status == http.StatusServiceUnavailable && err.Code != CodeGatewayDraining:
+		event.Kind = history.Refusal
+	default:
+		return
+	}
+	recorder.Record(event)
+}
+
+// recordStreamError records the error that ends a stream of the session with key, unless it is
+// intended or the member that failed the session records it.
+func recordStreamError(recorder *history.Recorder, key string, code wire.Code) {
+	event := history.Event{Cause: string(code), Key: key}
+	switch code {
+	case wire.CodeSessionUnavailable, wire.CodeDirectoryUnavailable:
+		event.Kind = history.Interruption
+	case wire.CodeSessionLost, wire.CodeProtectionLost, wire.CodeRestoreFailed:
+		if history.GetLossKind(key) == history.Failure {
+			return
+		}
+		event.Kind = history.Failure
+	default:
+		return
+	}
+	recorder.Record(event)
+}

@@ -1,0 +1,162 @@
+package cellpool
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/directory"
+	"github.com/caldera-inference/tandem/internal/gateway/cellrouter"
+	"github.com/caldera-inference/tandem/internal/gateway/router"
+	"github.com/caldera-inference/tandem/internal/member/driver"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/link"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// A directory without a quorum is noticed after at most the sum of these.
+const (
+	quorumProbeInterval = 300 * time.Millisecond
+	quorumProbeTimeout  = 500 * time.Millisecond
+)
+
+// Cell is the gateway's router for one cell.
+type Cell struct {
+	ID wire.CellID
+
+	pool     *Pool
+	observer Observer
+	sender   *frameSender
+	// nextClient holds the latest argument of setDirectory until run takes it.
+	nextClient chan *directory.Client
+
+	driver *driver.Driver // guards the following fields
+	router *router.Router
+	// client is the latest that was not nil.
+	client           *directory.Client
+	healthReports    link.Schedule
+	hasReportedNodes bool
+}
+
+func newCell(pool *Pool, entry directory.Cell) *Cell {
+	c := &Cell{ID: entry.ID, pool: pool, sender: newFrameSender(pool.transport.SendFrame), nextClient: make(chan *directory.Client, 1), client: entry.Client}
+	c.router = router.New(pool.config.Transport.Self.ID, rand.Uint64(), environment{c})
+	c.driver = driver.New(c.flushRouter)
+	c.observer = pool.config.NewObserver(c)
+	return c
+}
+
+func (c *Cell) flushRouter(now clock.Monotonic) clock.Monotonic {
+	defer c.pool.config.AfterFlush()
+	next := c.router.Flush(now)
+	if c.healthReports.Advance(now, cellrouter.HealthInterval) {
+		c.pool.router.Balancer.AgeRefusal(c.ID)
+		c.reportHealth()
+	} else if !c.hasReportedNodes {
+		c.reportHealth() // No conversation is searched in a cell without nodes.
+	}
+	return next
+}
+
+// reportHealth requires the lock of c.driver.
+func (c *Cell) reportHealth() {
+	health := c.router.GetHealth()
+	c.hasReportedNodes = health.NodeCount > 0
+	c.pool.router.Balancer.SetHealth(c.ID, health)
+}
+
+// setDirectory applies a version of the table, in which client is nil if the cell is not listed.
+func (c *Cell) setDirectory(client *directory.Client, tableVersion uint64) {
+	c.driver.Update(func(clock.Monotonic) {
+		c.router.SetTableVersion(tableVersion)
+		if client != nil {
+			c.client = client
+		}
+	})
+	select {
+	case <-c.nextClient:
+	default:
+	}
+	c.nextClient <- client
+}
+
+// run uses one directory client after another until ctx ends.
+func (c *Cell) run(ctx context.Context) {
+	var current *directory.Client
+	stop := func() {}
+	defer func() { stop() }()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case next := <-c.nextClient:
+			if next != current {
+				stop()
+				current, stop = next, c.startTasks(ctx, next)
+			}
+		}
+	}
+}
+
+func (c *Cell) startTasks(ctx context.Context, client *directory.Client) (stop func()) {
+	if client == nil {
+		c.setMembers(nil)
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { c.observer.Run(ctx, client) })
+	tasks.Go(func() { c.watchMembers(ctx, client) })
+	tasks.Go(func() { c.probeQuorum(ctx, client) })
+	return func() {
+		cancel()
+		tasks.Wait()
+	}
+}
+
+// watchMembers lists the departed nodes after the registered ones, so that it misses none that expires in between.
+func (c *Cell) watchMembers(ctx context.Context, client *directory.Client) {
+	addDeparted := sync.OnceFunc(func() {
+		nodes := client.ListDepartedNodes(ctx)
+		c.pool.transport.AddDeparted(nodes)
+		c.driver.Update(func(now clock.Monotonic) { c.router.AddDeparted(now, nodes) })
+	})
+	client.WatchMembers(ctx, func(members []*wire.Member) {
+		addDeparted()
+		c.setMembers(members)
+	})
+}
+
+func (c *Cell) setMembers(members []*wire.Member) {
+	c.pool.members.setMembers(c.ID, members, func(all []*wire.Member, largestCount int) {
+		c.pool.transport.SetMembers(all)
+		c.pool.config.OnMembers(all, largestCount)
+	})
+	c.driver.Update(func(now clock.Monotonic) { c.router.SetMembers(now, members) })
+	c.observer.SetMembers(members)
+}
+
+// probeQuorum sends no probe while there is no other cell to prefer.
+func (c *Cell) probeQuorum(ctx context.Context, client *directory.Client) {
+	for ticks := time.Tick(quorumProbeInterval); ctx.Err() == nil; {
+		probe, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
+		c.pool.router.Balancer.SetQuorum(c.ID, len(c.pool.GetTable().Entries) == 1 || client.CheckQuorum(probe) == nil)
+		cancel()
+		select {
+		case <-ctx.Done():
+		case <-ticks:
+		}
+	}
+}
+
+// SetRegistration is the callback of directory.Client.Register.
+func (c *Cell) SetRegistration(registration wire.Registration, _ time.Time) {
+	c.driver.Update(func(clock.Monotonic) { c.router.SetRegistration(registration) })
+}
+
+// GetStats returns the Stats of the cell's router.
+func (c *Cell) GetStats() (stats router.Stats) {
+	c.driver.View(func() { stats = c.router.GetStats() })
+	return stats
+}

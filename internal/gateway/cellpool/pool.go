@@ -1,0 +1,137 @@
+// Package cellpool runs a gateway's routers: one router.Router for each cell, with its own lock
+// and directory client, and the cellrouter.Router that selects among them.
+package cellpool
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/directory"
+	"github.com/caldera-inference/tandem/internal/gateway/cellrouter"
+	"github.com/caldera-inference/tandem/internal/member/transport"
+	"github.com/caldera-inference/tandem/internal/protocol/cell"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Observer does the gateway's other work for one cell.
+type Observer interface {
+	// Run must keep the gateway registered in client, and report that to Cell.SetRegistration,
+	// until ctx ends. It is called again if the cell gets another client.
+	Run(ctx context.Context, client *directory.Client)
+	// SetMembers receives the cell's membership, which is empty after its removal.
+	SetMembers(members []*wire.Member)
+	// The remaining methods run under the cell's lock, and must not block.
+	ReportPause(key string, epoch uint64, pause time.Duration)
+	ReportStall(key string)
+	ObserveResult(request *wire.DirectoryRequest, result *wire.DirectoryResult)
+}
+
+// Config holds a Pool's dependencies.
+type Config struct {
+	// Transport lacks its Handler.
+	Transport   transport.Config
+	Directories *directory.CellSet
+	// AfterFlush is called under a cell's lock, after each batch of its inputs.
+	AfterFlush func()
+	// OnMembers receives the members of all cells, and the size of the largest membership.
+	OnMembers   func(members []*wire.Member, largestCount int)
+	NewObserver func(*Cell) Observer
+}
+
+// Pool is safe for concurrent use.
+type Pool struct {
+	config    Config
+	router    *cellrouter.Router
+	transport *transport.Transport
+	members   memberTable
+	// started is closed once transport is set.
+	started chan struct{}
+	// cells keeps a cell after its removal, because it may still have calls.
+	cells [wire.MaxCellID + 1]atomic.Pointer[Cell]
+}
+
+// New starts accepting connections from nodes. The caller must call Run.
+func New(config Config) *Pool {
+	p := &Pool{config: config, router: cellrouter.New(), started: make(chan struct{})}
+	p.members.byCell = map[wire.CellID][]*wire.Member{}
+	config.Transport.Handler = (*transportHandler)(p)
+	p.transport = transport.New(config.Transport)
+	close(p.started)
+	return p
+}
+
+// Run follows the list of cells until ctx ends, and then closes all connections.
+func (p *Pool) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	var known []*Cell
+	p.config.Directories.Watch(ctx, func(table *cell.Table, listed []directory.Cell) {
+		clients := map[wire.CellID]*directory.Client{}
+		for _, entry := range listed {
+			clients[entry.ID] = entry.Client
+			if p.cells[entry.ID].Load() == nil {
+				added := newCell(p, entry)
+				known = append(known, added)
+				p.cells[entry.ID].Store(added)
+				group.Go(func() { added.run(ctx) })
+			}
+		}
+		p.router.SetTable(table)
+		for _, current := range known {
+			current.setDirectory(clients[current.ID], table.Version)
+		}
+	})
+	group.Wait()
+	p.transport.Close()
+	for _, current := range known {
+		current.driver.Close()
+	}
+}
+
+// GetTable returns the list of cells by which the pool routes.
+func (p *Pool) GetTable() *cell.Table { return p.router.GetTable() }
+
+// ListCells returns the cells of the current table.
+func (p *Pool) ListCells() (cells []*Cell) {
+	for _, entry := range p.GetTable().Entries {
+		cells = append(cells, p.cells[entry.ID].Load())
+	}
+	return cells
+}
+
+// transportHandler passes each node's input to the router of its cell.
+type transportHandler Pool
+
+func (h *transportHandler) findCell(id wire.MemberID) *Cell {
+	<-h.started
+	member := h.transport.GetMember(id)
+	if member == nil || member.Cell > wire.MaxCellID {
+		return nil
+	}
+	return h.cells[member.Cell].Load()
+}
+
+func (h *transportHandler) HandleFrames(from wire.MemberID, frames [][]byte) {
+	target := h.findCell(from)
+	if target == nil {
+		return
+	}
+	var err error
+	now := target.driver.Lock()
+	for _, frame := range frames {
+		err = cmp.Or(target.router.HandleFrame(now, from, frame), err)
+	}
+	target.driver.Unlock()
+	if err != nil {
+		h.config.Transport.Logger.Warn("malformed frame", "peer", from, "error", err)
+	}
+}
+
+func (h *transportHandler) HandleRefused(peer wire.MemberID) {
+	if target := h.findCell(peer); target != nil {
+		target.driver.Update(func(now clock.Monotonic) { target.router.HandleRefused(now, peer) })
+	}
+}

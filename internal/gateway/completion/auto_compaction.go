@@ -1,0 +1,111 @@
+package completion
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// maxDefaultThreshold is Anthropic's default.
+const maxDefaultThreshold = 150_000
+
+// Conversation is the input of a request whose context the gateway manages.
+type Conversation struct {
+	Service *api.Service
+	Request *api.Request
+	Options *Options
+}
+
+// CountTokens returns the length of the input that items make.
+func (c Conversation) CountTokens(items []Item) (uint64, *api.Error) {
+	operation := c.Options.NewWholeInput(items)
+	if err := c.Options.FillOperation(&operation); err != nil {
+		return 0, err
+	}
+	return CountTokens(c.Service, c.Request, operation)
+}
+
+// NeedsSummary reports whether the input that items make has more than threshold tokens, and does not
+// end with a summary. The threshold 0 selects a default that leaves a quarter of the context for one.
+func (c Conversation) NeedsSummary(items []Item, threshold uint64) (bool, *api.Error) {
+	if c.Options.IsCompaction || len(items) == 0 || items[len(items)-1].IsSummary {
+		return false, nil
+	}
+	contextLength := uint64(c.Service.GetModel(c.Options.Model).MaxContextTokens)
+	threshold = cmp.Or(threshold, min(contextLength*3/4, maxDefaultThreshold), maxDefaultThreshold)
+	tokenCount, err := c.CountTokens(items)
+	return tokenCount > threshold, err
+}
+
+// CompactingFormat is the Format of a turn that follows the summary of its conversation.
+type CompactingFormat interface {
+	Format
+	// AppendErrorEvent appends an error that precedes every other event of a stream.
+	AppendErrorEvent(buffer []byte, err *api.Error) []byte
+	// StartAnswer starts the turn. If summary is not complete, its input is the whole conversation.
+	StartAnswer(header http.Header, summary *Output) (*Turn, *api.Error)
+}
+
+// GetSummary returns the text of a turn with Options.RequestSummary, or "" unless it is complete.
+func (o *Output) GetSummary() string {
+	if o.Reason != wire.FinishStop {
+		return ""
+	}
+	return o.JoinText(KindText)
+}
+
+// ServeCompactingTurn answers with two turns: a summary of items, and format.StartAnswer.
+func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []Item, format CompactingFormat) *api.Error {
+	summaryTurn, err := c.startSummary(items)
+	if err != nil {
+		return err
+	}
+	startAnswer := func(ctx context.Context) (*Turn, *api.Error) {
+		summary, err := summaryTurn.CollectOutput(ctx, nil)
+		summaryTurn.EndRequest(ctx.Err() != nil)
+		if err != nil {
+			return nil, err.MakeRetryable()
+		}
+		return format.StartAnswer(http.Header{}, &summary) // The response's header may have been sent.
+	}
+	writer.Header().Set(api.SessionIDHeader, summaryTurn.ID.SessionID)
+	c.Options.ReportIgnored(writer.Header())
+	if c.Options.IsStreamed {
+		stream, ctx := c.Service.StartDeferredStream(writer, c.Request)
+		if turn, err := startAnswer(ctx); err != nil {
+			stream.Fail(format.AppendErrorEvent(nil, err))
+		} else {
+			stream.AttachCall(turn.Call, format.NewEncoder(turn, c.Options), turn.EndStream)
+		}
+		return nil
+	}
+	return WriteWhenReady(writer, format.AppendErrorBody, func() (any, *api.Error) {
+		turn, err := startAnswer(c.Request.Context())
+		if err != nil {
+			return nil, err
+		}
+		defer func() { turn.EndRequest(c.Request.Context().Err() != nil) }()
+		return collectResult(c.Request.Context(), turn, c.Options, format)
+	})
+}
+
+func (c Conversation) startSummary(items []Item) (*Turn, *api.Error) {
+	// The options of the answer must be refused before the summary is billed.
+	if err := c.Options.ApplyModel(c.Service.GetModel(c.Options.Model)); err != nil {
+		return nil, err
+	}
+	options := *c.Options
+	options.RequestAutomaticSummary()
+	operation := options.NewWholeInput(items)
+	if err := options.fillEphemeralOperation(c.Service, &operation); err != nil {
+		return nil, err
+	}
+	key := getIdempotencyKey(c.Request)
+	if key != "" {
+		key += summaryKeySuffix
+	}
+	return openTurn(c.Service, c.Request, operation, key)
+}

@@ -1,0 +1,83 @@
+package completion
+
+import (
+	"slices"
+
+	"github.com/caldera-inference/tandem/engine"
+)
+
+const (
+	// DefaultSummaryPrompt follows the conversation, which therefore needs no prefill.
+	DefaultSummaryPrompt = "Summarize this conversation. The summary will replace it, so it must hold all that you need to continue: " +
+		"the user's requests and constraints, what has been done and found, with exact names and values, and what remains to be done. " +
+		"Reply with the summary only."
+	summaryHeading = "The earlier conversation was replaced by this summary. Continue from it.\n\n"
+)
+
+// RequestSummary makes the turn's text a summary of its conversation. It must follow the other options.
+func (o *Options) RequestSummary() {
+	o.IsCompaction = true
+	o.Parameters.ToolChoice = engine.ToolChoiceNone
+	o.Parameters.AllowedTools = nil
+	o.Parameters.Schema = nil
+	o.Stop = nil
+	o.structuredPath = ""
+}
+
+// RequestAutomaticSummary is RequestSummary for a request whose token limit is meant for an answer.
+func (o *Options) RequestAutomaticSummary() {
+	o.RequestSummary()
+	o.MaxTokens = 0
+}
+
+// NewSummaryItem returns the message that stands for a compacted conversation.
+func NewSummaryItem(summary string, replacesUserMessages bool) Item {
+	return Item{Kind: KindText, Role: engine.RoleUser, Texts: []string{summaryHeading, summary}, IsSummary: true, ReplacesUserMessages: replacesUserMessages}
+}
+
+// ReplaceWithSummary returns the instructions among items and then summary, and selects their tools.
+func (o *Options) ReplaceWithSummary(items []Item, summary string) []Item {
+	items = RemoveSummarizedItems(append(items, NewSummaryItem(summary, true)))
+	o.SelectTools(items)
+	return items
+}
+
+// GetSummary returns the argument of NewSummaryItem.
+func (i *Item) GetSummary() string { return i.Texts[len(i.Texts)-1] }
+
+// ListRetainedItems returns the items that stay in front of their summary: the instructions,
+// and the user's latest messages, as far as they fit into a quarter of the conversation's size.
+func ListRetainedItems(items []Item) (retained []Item) {
+	availableSize := EstimateSize(items) / 4
+	for index, item := range slices.Backward(items) {
+		if item.isReplacedBySummary() {
+			continue
+		}
+		if item.Role == engine.RoleUser {
+			availableSize -= EstimateSize(items[index : index+1])
+		}
+		if item.Role != engine.RoleUser || availableSize >= 0 {
+			retained = append(retained, item)
+		}
+	}
+	slices.Reverse(retained)
+	return retained
+}
+
+// RemoveSummarizedItems returns items without the output, the tool results and the earlier
+// summaries that precede the last summary; see also Item.ReplacesUserMessages.
+func RemoveSummarizedItems(items []Item) []Item {
+	for index := len(items) - 1; index > 0; index-- {
+		if items[index].IsSummary {
+			retained := slices.DeleteFunc(slices.Clone(items[:index]), func(item Item) bool {
+				return item.isReplacedBySummary() || items[index].ReplacesUserMessages && !item.isInstruction()
+			})
+			return append(retained, items[index:]...)
+		}
+	}
+	return items
+}
+
+func (i *Item) isReplacedBySummary() bool {
+	return i.Kind != KindText || i.Role == engine.RoleAssistant || i.IsSummary
+}

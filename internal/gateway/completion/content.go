@@ -1,0 +1,110 @@
+package completion
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
+)
+
+// mediaNames maps the types of content parts that no model can read to what they hold.
+var mediaNames = map[string]string{
+	"image": "An image", "image_url": "An image", "input_image": "An image", "computer_screenshot": "A screenshot",
+	"file": "A file", "input_file": "A file", "container_upload": "A file",
+	"audio": "A recording", "audio_url": "A recording", "input_audio": "A recording",
+	"video": "A video", "video_url": "A video", "input_video": "A video",
+	"browser_state": "The browser's state", "encrypted_content": "Encrypted content",
+}
+
+// ReadTexts returns a string, or the texts in an array of content parts.
+func (o *Options) ReadTexts(content jsonbody.Value) (texts []string) {
+	if content.IsString() {
+		return []string{content.AliasString()}
+	}
+	for element := range content.ListElements("a string or an array of content parts") {
+		texts = append(texts, o.ReadTextPart(element.GetObject()))
+	}
+	return texts
+}
+
+// ReadTextPart returns the text of a content part. For other media, see OmitMedia.
+func (o *Options) ReadTextPart(part *jsonbody.Object) (text string) {
+	partType := part.GetField("type").Require()
+	switch partType.AliasString() {
+	case "text", "input_text", "output_text", "reasoning_text", "summary_text":
+		text = part.GetField("text").Require().AliasString()
+	case "refusal":
+		text = part.GetField("refusal").Require().GetString()
+	default:
+		mediaName, isMedia := mediaNames[partType.AliasString()]
+		if isMedia {
+			return o.OmitMedia(part.Value, partType, mediaName)
+		}
+		partType.RecordRefusal("supports only text, got %s", partType)
+	}
+	o.CheckUnreadContent(part, true)
+	return text
+}
+
+// AllowMedia must be called at each tool result. From the first one on, a program adds the
+// media to the conversation, in results or in messages after them. It cannot take them
+// back, so a refusal would fail all of its later requests.
+func (o *Options) AllowMedia() { o.allowsMedia = true }
+
+// OmitMedia is OmitContent after AllowMedia. Before, it refuses typeField.
+func (o *Options) OmitMedia(part, typeField jsonbody.Value, subject string) string {
+	if !o.allowsMedia {
+		typeField.RecordRefusal("supports only text, got %s", typeField)
+	}
+	return o.OmitContent(part, subject)
+}
+
+// OmitContent reports field to the client as ignored, and returns the note that tells the
+// model. subject is the start of a sentence, such as "An image".
+func (o *Options) OmitContent(field jsonbody.Value, subject string) string {
+	o.IgnoreField(field)
+	return "[" + subject + " was omitted here, because this model cannot read it.]\n"
+}
+
+// contentFields are the names under which some API keeps a part of a conversation, in
+// lower case and without separators.
+var contentFields = []string{
+	"args", "arguments", "attachments", "audio", "content", "contents", "description", "files", "functioncall",
+	"functioncalls", "image", "images", "imageurl", "input", "inputschema", "message", "name", "output", "parameters",
+	"parts", "prefix", "reasoning", "reasoningcontent", "refusal", "result", "text", "thinking", "toolcall",
+	"toolcallid", "toolcalls", "toolinvocations", "tooluse",
+}
+
+// annotationFields are the fields that SDKs add to a message, even to one without content.
+var annotationFields = []string{
+	"annotations", "cache_control", "caller", "id", "index", "metadata", "phase", "provider_specific_fields",
+	"reasoning_details", "status", "type",
+}
+
+var separatorRemover = strings.NewReplacer("_", "", "-", "", " ", "")
+
+// CheckUnreadContent refuses an unread field of a message, a part or a tool that the
+// model would have to see, unless it only repeats the fields that were read. Other unknown
+// fields are accepted, because clients send earlier output back as their SDK has annotated
+// it. hasContent reports whether the caller found any; if not, an unknown field is presumed
+// to hold it.
+func (o *Options) CheckUnreadContent(object *jsonbody.Object, hasContent bool) {
+	var readScalars scalarSet
+	for name, field := range object.ListUnreadFields() {
+		o.ignoreCacheLifetime(name, field)
+		if field.IsEmpty() || slices.Contains(annotationFields, name) {
+			continue
+		}
+		if hasContent && !slices.Contains(contentFields, separatorRemover.Replace(strings.ToLower(name))) {
+			continue
+		}
+		if readScalars == nil {
+			readScalars = collectReadScalars(object)
+		}
+		if readScalars.isRepeatedBy(field) {
+			o.IgnoreField(field)
+		} else {
+			field.RecordRefusal("is not a supported field here, so the model would not see its content")
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package completion
+
+import (
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
+)
+
+// ReadToolOptions reads the tools and their choice, in an API whose conversations load no tools.
+func (o *Options) ReadToolOptions(body *jsonbody.Object) {
+	tools := o.ReadTools(body.GetField("tools"))
+	for index := range tools {
+		tools[index].IsDeferred = false
+	}
+	o.DeclareTools(tools)
+	o.SelectTools(nil)
+	o.ReadToolChoice(body)
+}
+
+// ReadToolChoice reads tool_choice and parallel_tool_calls, after SelectTools.
+func (o *Options) ReadToolChoice(body *jsonbody.Object) {
+	o.Parameters.SingleToolCall = !body.GetField("parallel_tool_calls").GetBoolOrTrue()
+	field := body.GetField("tool_choice")
+	if !field.IsObject() {
+		o.readToolMode(field)
+		return
+	}
+	choice := field.GetObject()
+	switch {
+	case isNamedTool(choice):
+		o.RequireToolCall(field)
+		o.allowFunction(choice)
+	case choice.GetField("type").GetString() == "allowed_tools":
+		allowed := GetNested(choice, "allowed_tools")
+		o.readToolMode(allowed.GetField("mode"))
+		for element := range allowed.GetField("tools").Require().ListElements("an array") {
+			tool := element.GetObject()
+			if isNamedTool(tool) {
+				o.allowFunction(tool)
+			}
+		}
+		if o.Parameters.AllowedTools != nil {
+			return
+		}
+		if o.Parameters.ToolChoice == engine.ToolChoiceRequired {
+			field.RecordRefusal("requires a tool call, but allows no function")
+		}
+		o.Parameters.ToolChoice = engine.ToolChoiceNone
+	default:
+		field.RecordRefusal("can force only a function or a custom tool, got the type %s", choice.GetField("type"))
+	}
+}
+
+func isNamedTool(tool *jsonbody.Object) bool {
+	toolType := readToolType(tool)
+	return toolType == ToolFunction || toolType == ToolCustom
+}
+
+func (o *Options) readToolMode(field jsonbody.Value) {
+	mode := field.GetString()
+	switch {
+	case mode == "none":
+		o.Parameters.ToolChoice = engine.ToolChoiceNone
+	case mode == "required" || mode == "any":
+		o.RequireToolCall(field)
+	case mode != "" && mode != "auto":
+		field.RecordRefusal("must be auto, none, required or an object that names a function, got %s", field)
+	}
+}
+
+func (o *Options) allowFunction(tool *jsonbody.Object) {
+	function := GetNested(GetNested(tool, "function"), "custom")
+	o.AllowTool(function.GetField("namespace").GetString(), function.GetField("name"))
+}
+
+// RequireToolCall makes the model call a tool, as field demands.
+func (o *Options) RequireToolCall(field jsonbody.Value) {
+	if len(o.Parameters.Tools) == 0 {
+		field.RecordRefusal("requires a tool call, but tools has no function")
+	}
+	o.Parameters.ToolChoice = engine.ToolChoiceRequired
+	o.structuredPath = field.GetPath()
+}
+
+// AllowTool adds the function that nameField names to the only ones that may be called.
+func (o *Options) AllowTool(namespace string, nameField jsonbody.Value) {
+	name := QualifyToolName(namespace, nameField.Require().GetString())
+	if !o.selectNamedTool(name) {
+		nameField.RecordRefusal("must be the name of a function in tools, got %s", nameField)
+	}
+	o.Parameters.AllowedTools = append(o.Parameters.AllowedTools, name)
+}

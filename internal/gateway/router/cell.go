@@ -1,0 +1,78 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/prefix"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// maxEchoAge is the silence from which a preferred node no longer counts for Health. It
+// exceeds the ping interval of idlePolicy.
+const maxEchoAge = 750 * time.Millisecond
+
+// Health is what the preferred nodes show of their cell.
+type Health struct {
+	// Models lists what any node of the cell serves.
+	Models []string
+	// NodeCount counts the preferred nodes that answer, and TurnCount their running turns.
+	NodeCount, TurnCount int
+	HasFreeCapacity      bool
+}
+
+// GetHealth returns the current Health.
+func (r *Router) GetHealth() Health {
+	health := Health{Models: r.models}
+	for _, peer := range r.placer.preferred {
+		if peer.IsReachable() && r.links.GetTime().Sub(peer.GetEcho()) <= maxEchoAge {
+			health.NodeCount++
+			health.TurnCount += getExpectedLoad(peer)
+			health.HasFreeCapacity = health.HasFreeCapacity || hasFreeCapacity(peer)
+		}
+	}
+	return health
+}
+
+func listModels(members []*wire.Member) (models []string) {
+	for _, member := range members {
+		models = append(models, member.Models...)
+	}
+	slices.Sort(models)
+	return slices.Compact(models)
+}
+
+// SetTableVersion ends with wire.CodeRetry each create that would be placed under a lower
+// Permit.TableVersion.
+func (r *Router) SetTableVersion(version uint64) { r.permits.tableVersion = version }
+
+// isPlacementForbidden reports whether the directory is certain to refuse the call's create.
+func (d *dispatcher) isPlacementForbidden(call *Call) bool {
+	permit := &call.request.Permit
+	return permit.TableVersion < d.permits.tableVersion || permit.Grant == wire.RevokedGrant
+}
+
+// Refuse is like Close for a call whose client gets a refusal, or a turn in another cell. If a
+// node accepts the call later, it is told to end that turn without billing it.
+func (r *Router) Refuse(now clock.Monotonic, call *Call) {
+	r.links.SetTime(now)
+	r.calls.closeCall(call)
+}
+
+// IssueGrant returns a permit that ends with the gateway's registration or its next revocation.
+func (r *Router) IssueGrant() wire.Grant {
+	return wire.Grant{Registration: r.permits.registration, Number: r.permits.ids.allocateID()}
+}
+
+// StartSearch looks for the sessions that hold a prefix of signature, as a create with key
+// would, and passes the result to onEnd. onEnd must not block or call back into the Router.
+func (r *Router) StartSearch(now clock.Monotonic, key string, signature wire.Signature, onEnd func(*prefix.Search)) {
+	request := &pendingRequest{Request: wire.Request{Operation: wire.OperationCreate, Key: key, KeyIsNew: true}, onSearchEnd: onEnd}
+	r.startCall(now, &Call{request: request}, prefix.NewSearch(key, signature))
+}
+
+// StartAfterSearch is like Start for a create whose StartSearch has ended with search.
+func (r *Router) StartAfterSearch(now clock.Monotonic, request wire.Request, search *prefix.Search, handler Handler) *Call {
+	return r.startCall(now, &Call{handler: handler, request: &pendingRequest{Request: request}}, *search)
+}

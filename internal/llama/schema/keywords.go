@@ -1,0 +1,76 @@
+package schema
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+)
+
+var enforcedKeywords = []string{
+	"$ref", "allOf", "anyOf", "oneOf", "const", "enum", "type",
+	"properties", "required", "additionalProperties", "propertyNames",
+	"items", "prefixItems", "minItems", "maxItems", "minLength", "maxLength", "pattern", "format",
+	"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum", "multipleOf",
+}
+
+// unenforceableKeywords holds the type that each restricts, or "" for all types.
+var unenforceableKeywords = map[string]string{
+	"not": "", "if": "", "$dynamicRef": "", "$recursiveRef": "", "contains": "array", "uniqueItems": "array",
+	"patternProperties": "object", "minProperties": "object", "maxProperties": "object",
+	"dependencies": "object", "dependentRequired": "object", "dependentSchemas": "object",
+}
+
+func (c *compiler) checkEnforceable(schema object, typeName any) {
+	for _, keyword := range schema.Keys {
+		restrictedType, isListed := unenforceableKeywords[keyword]
+		isDisabled := (keyword == "uniqueItems" || keyword == "not") && schema.Values[keyword] == false
+		if isListed && !isDisabled && (restrictedType == "" || restrictedType == typeName) {
+			c.reportUnenforceable(strconv.Quote(keyword))
+		}
+	}
+}
+
+// getConstraints returns a new object with the keywords of a schema that restrict values.
+// It replaces those whose meaning would change in a merge with another schema.
+func (c *compiler) getConstraints(value any) object {
+	if value == false {
+		return newSchema("enum", []any{})
+	}
+	schema, isObject := value.(object)
+	if !isObject && value != nil && value != true {
+		c.setError("%.80s is not a schema", encodeValue(value))
+	}
+	var result object
+	for _, keyword := range schema.Keys {
+		if _, isUnenforceable := unenforceableKeywords[keyword]; isUnenforceable || slices.Contains(enforcedKeywords, keyword) {
+			result.Set(keyword, schema.Values[keyword])
+		}
+	}
+	if tuple, isTuple := schema.Values["items"].([]any); isTuple {
+		// This is the spelling of drafts before 2020.
+		result = result.CopyWithout("items")
+		result.Set("prefixItems", tuple)
+		if schema.Has("additionalItems") {
+			result.Set("items", schema.Values["additionalItems"])
+		}
+	}
+	result = c.replaceUnevaluated(result, schema, "unevaluatedProperties", "additionalProperties")
+	return c.replaceUnevaluated(result, schema, "unevaluatedItems", "items")
+}
+
+// replaceUnevaluated adds keyword of source to constraints, under the name replacement.
+// The two mean the same once $ref and allOf are merged.
+func (c *compiler) replaceUnevaluated(constraints, source object, keyword, replacement string) object {
+	if source.Values[keyword] == nil || source.Values[keyword] == true {
+		return constraints
+	}
+	merged := c.inlineSchemas(constraints)
+	switch {
+	case merged.Has(replacement):
+	case merged.Has("anyOf") || merged.Has("oneOf"):
+		c.reportUnenforceable(fmt.Sprintf(`%q together with "anyOf" or "oneOf"`, keyword))
+	default:
+		merged.Set(replacement, source.Values[keyword])
+	}
+	return merged
+}

@@ -1,0 +1,58 @@
+package admission
+
+import (
+	"testing"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+func newCachedTurn(role wire.Role, peerID, turnBlocks int) Usage {
+	usage := newTurn(role, peerID)
+	usage.TurnBlocks = turnBlocks
+	return usage
+}
+
+// newCacheLedger has a cache of 100 blocks, of which a takeover can import 40.
+func newCacheLedger(usages ...Usage) *Ledger {
+	capacity := newCapacity()
+	capacity.EngineCache = EngineCache{Blocks: 100, RestoreBlocks: 40}
+	l := NewLedger(capacity)
+	for _, usage := range usages {
+		l.UpdateUsage(new(Usage), &usage)
+	}
+	return l
+}
+
+func TestEngineCacheShortage(t *testing.T) {
+	owned, backed := newCachedTurn(wire.RoleOwner, 1, 50), newCachedTurn(wire.RoleBuddy, 1, 30)
+	for name, test := range map[string]struct {
+		others   []Usage
+		claimed  Usage
+		expected Resource
+	}{
+		"the last block":                {[]Usage{owned, backed}, newCachedTurn(wire.RoleOwner, 1, 20), ""},
+		"the takeover reserve":          {[]Usage{owned, backed}, newCachedTurn(wire.RoleOwner, 1, 21), ResourceEngineCache},
+		"a buddy needs the cache":       {[]Usage{owned, owned}, backed, ResourceEngineCache},
+		"racks share the reserve":       {[]Usage{owned, backed}, newCachedTurn(wire.RoleBuddy, 2, 40), ""},
+		"the last block of a restore":   {[]Usage{backed}, newCachedTurn(wire.RoleBuddy, 1, 10), ""},
+		"nodes of one rack add up":      {[]Usage{backed}, newCachedTurn(wire.RoleBuddy, 4, 11), ResourceRestore},
+		"a single long restore":         {[]Usage{owned}, newCachedTurn(wire.RoleBuddy, 1, 50), ""},
+		"a single turn fills the cache": {nil, newCachedTurn(wire.RoleOwner, 1, 101), ""},
+	} {
+		if actual := claimUsage(newCacheLedger(test.others...), new(Usage), test.claimed, wire.AdmissionTurn); actual != test.expected {
+			t.Errorf("%s: the shortage is %q, expected %q", name, actual, test.expected)
+		}
+		if actual := claimUsage(newCacheLedger(test.others...), new(Usage), test.claimed, wire.AdmissionRepair); actual != "" {
+			t.Errorf("%s: a repair is refused for %q", name, actual)
+		}
+	}
+}
+
+func TestLoadReportsFreeCacheBlocks(t *testing.T) {
+	l := newCacheLedger(newCachedTurn(wire.RoleOwner, 1, 50), newCachedTurn(wire.RoleBuddy, 1, 30))
+	for domain, expected := range map[Domain]int{{}: 20, newPeer(1).Domain: 10, newPeer(2).Domain: 40} {
+		if actual := l.DescribeLoad(domain).FreeBlocks; actual != expected {
+			t.Errorf("FreeBlocks for %+v is %d, expected %d", domain, actual, expected)
+		}
+	}
+}

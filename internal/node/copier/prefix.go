@@ -1,0 +1,102 @@
+package copier
+
+import (
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/node/blockstore"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// A donor may fall maxDonorDelay behind the lower of minDonorShare of the link budget and
+	// typicalPrefillRate, in tokens a second. A slower one is busy, and a prefill is likely to be faster.
+	maxDonorDelay      = 200 * time.Millisecond
+	minDonorShare      = 0.25
+	typicalPrefillRate = 8192
+)
+
+// prefixCopy is the copy of a new session's leading blocks from a member of another session.
+// It replaces a prefill when those members are too busy to take the new session themselves.
+type prefixCopy struct {
+	donor wire.Record
+	// The copy ends at deadline, unless more than heldCount blocks are there by then.
+	deadline  clock.Running
+	heldCount int
+}
+
+// HasPrefixCopy reports whether the session's turn should wait for a donor's blocks.
+func (c *Copy) HasPrefixCopy() bool { return c.prefixCopy != nil }
+
+// StartPrefixCopy begins a copy from the donor of request, unless target has about all that the
+// donor is known to share.
+func (c *Copier) StartPrefixCopy(target *Copy, request *wire.Request) {
+	settings, donor, heldCount := c.services.Settings, request.Donor, target.blocks.CountHeld()
+	sharedCount := target.blocks.CountListed() * request.DonorBytes / max(request.Signature.Length, 1)
+	if sharedCount > heldCount+settings.CountLagBlocks() && donor.Exists() && c.selectSource(&donor) != 0 && donor.Owner != settings.Self.ID {
+		target.prefixCopy = &prefixCopy{donor: donor, deadline: c.services.Now.Running.Add(maxDonorDelay), heldCount: heldCount}
+		c.recipients = append(c.recipients, target)
+	}
+}
+
+// selectSource returns the first other member of donor that is not suspected, or 0.
+func (c *Copier) selectSource(donor *wire.Record) wire.MemberID {
+	for _, id := range donor.ListMembers() {
+		if id != 0 && id != c.services.Settings.Self.ID && !c.services.Peers.IsSuspected(id) {
+			return id
+		}
+	}
+	return 0
+}
+
+// StopPrefixCopy ends the prefix copy to target, if any.
+func (c *Copier) StopPrefixCopy(target *Copy) {
+	if target.prefixCopy != nil {
+		target.prefixCopy = nil
+		c.recipients = slices.DeleteFunc(slices.Clone(c.recipients), func(other *Copy) bool { return other == target })
+		target.session.QueueReconcile()
+	}
+}
+
+// ReconcilePrefixCopy ends a prefix copy that is complete or too slow.
+func (c *Copier) ReconcilePrefixCopy(target *Copy) {
+	d := target.prefixCopy
+	if d == nil {
+		return
+	}
+	settings, now, heldCount := c.services.Settings, c.services.Now.Running, target.blocks.CountHeld()
+	minBlockRate := min(minDonorShare*settings.Budget.Rate/float64(settings.Engine.BlockSize), typicalPrefillRate/float64(settings.Engine.TokensPerBlock))
+	earnedSeconds := float64(heldCount-d.heldCount) / minBlockRate
+	d.deadline = min(d.deadline.Add(time.Duration(earnedSeconds*float64(time.Second))), now.Add(maxDonorDelay))
+	d.heldCount = heldCount
+	isSlow := now >= d.deadline || c.selectSource(&d.donor) == 0
+	if isSlow || heldCount == target.blocks.CountListed() || !target.log.IsRunning() {
+		c.StopPrefixCopy(target)
+	}
+}
+
+// storeDonatedBlock reports whether some recipient needs block, and then takes over its
+// reference. The first block with another key ends the common prefix (rule 21).
+func (c *Copier) storeDonatedBlock(header *wire.BlockHeader, block blockstore.Block) (isStored bool) {
+	index := int(header.Index)
+	for _, target := range c.recipients {
+		if target.prefixCopy.donor.UID != header.UID {
+			continue
+		}
+		if !c.services.Index.HasKey(target.blocks.GetList(), index, header.Key) {
+			if index <= target.blocks.CountHeld() {
+				c.StopPrefixCopy(target)
+			}
+			continue
+		}
+		if !isStored {
+			c.services.Index.StoreBlock(target.blocks.GetList(), index, block)
+			isStored = true
+		}
+		if header.IsLast {
+			target.session.QueueReconcile()
+		}
+	}
+	return isStored
+}

@@ -1,0 +1,144 @@
+// Package claim tracks whether a client still waits for a session's running turn. It decides
+// when that turn may generate, and when it is abandoned.
+package claim
+
+import (
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// SilenceLimit is how long a gateway may be silent and still count as a reader. It pings the
+	// owner several times within that. After the same time again, a turn that cannot be resumed
+	// is suspended.
+	SilenceLimit = 400 * time.Millisecond
+	// gatewayTimeout cancels a suspended turn. It outlasts a failover and the search for a relay.
+	gatewayTimeout = 5 * time.Second
+	// minReaderWait is the least that a new owner waits for a reader.
+	minReaderWait = time.Second
+)
+
+// Presence is what an owner observes of the readers of its turn.
+type Presence uint8
+
+// The presences.
+const (
+	// PresenceReading also applies while the owner cannot serve any reader.
+	PresenceReading Presence = iota
+	PresenceAbsent
+	// PresenceGatewayEnded is PresenceAbsent after the exit of each gateway that had a reader.
+	PresenceGatewayEnded
+)
+
+// Tracker belongs to one owner in one epoch.
+type Tracker struct {
+	log            *sessionlog.Log
+	abandonTimeout time.Duration
+
+	// turnIndex is that of the turn to which the other fields apply.
+	turnIndex   int
+	claim       wire.Claim
+	readAt      clock.Running
+	isSuspended bool
+	// isContinuation reports that no client can repeat the turn's request. A successor does not know it.
+	isContinuation bool
+	// isClaimedByRead reports that only a read has claimed the turn, perhaps for another client.
+	isClaimedByRead bool
+}
+
+// NewTracker continues from the state of the previous epoch. It retains log.
+func NewTracker(now clock.Running, log *sessionlog.Log, abandonTimeout time.Duration, state wire.TurnState) Tracker {
+	t := Tracker{log: log, abandonTimeout: abandonTimeout, turnIndex: log.CountTurns() - 1, claim: state.Claim}
+	t.readAt = now.Add(-min(state.UnreadFor.ToDuration(), max(t.getTimeout()-minReaderWait, 0)))
+	return t
+}
+
+// SaveState sets the fields of state that NewTracker reads.
+func (t *Tracker) SaveState(now clock.Running, state *wire.TurnState) {
+	if t.log.IsRunning() {
+		state.Claim = t.claim
+		state.UnreadFor = wire.RoundDuration(now.Sub(t.readAt))
+	}
+}
+
+func (t *Tracker) isResumable() bool { return t.log.GetLastTurn().Lifetime != wire.LifetimeEphemeral }
+
+func (t *Tracker) getTimeout() time.Duration {
+	if t.isResumable() {
+		return t.abandonTimeout
+	}
+	return min(t.abandonTimeout, gatewayTimeout)
+}
+
+// IsClaimed reports whether a client has been told of the last turn.
+func (t *Tracker) IsClaimed() bool { return t.claim == wire.ClaimConfirmed }
+
+// IsBillable reports whether the running turn is billed if its session ends after eventCount events.
+// A read alone does not show that the turn's request was answered, which may then run again.
+func (t *Tracker) IsBillable(eventCount uint64) bool {
+	return t.IsClaimed() && (!t.isClaimedByRead || eventCount > t.log.GetLastTurn().After)
+}
+
+// MayGenerate reports whether the running turn may get further tokens.
+func (t *Tracker) MayGenerate() bool { return t.IsClaimed() && !t.isSuspended }
+
+// NoteAcceptance follows a successful request for the events of the running turn.
+func (t *Tracker) NoteAcceptance(now clock.Running, request *wire.Request) {
+	t.readAt = now
+	t.isSuspended = false
+	// Only the request that has created the session has a permit.
+	isNewTurn := t.turnIndex != t.log.CountTurns()-1 || request.Permit.Number != 0
+	t.turnIndex = t.log.CountTurns() - 1
+	if request.Operation == wire.OperationRead {
+		t.isClaimedByRead = t.isClaimedByRead || !t.IsClaimed()
+	} else {
+		t.isContinuation, t.isClaimedByRead = request.Operation == wire.OperationContinue, false
+	}
+	if !request.Confirms {
+		t.claim = wire.ClaimConfirmed
+	} else if isNewTurn || !t.IsClaimed() {
+		t.claim = wire.ClaimPending
+	}
+}
+
+// HandleFlow takes a gateway's answer to the reply for the turn that follows event flow.After.
+func (t *Tracker) HandleFlow(flow *wire.Flow) {
+	switch {
+	case t.IsClaimed() || flow.After != t.log.GetLastTurn().After:
+	case flow.Action == wire.FlowConfirm:
+		t.claim = wire.ClaimConfirmed
+	case flow.Action == wire.FlowDecline:
+		t.Decline()
+	}
+}
+
+// Decline records that no client has been told of the last turn.
+func (t *Tracker) Decline() { t.claim = wire.ClaimDeclined }
+
+// Reconcile reports whether the running turn must be cancelled, and why.
+func (t *Tracker) Reconcile(now clock.Running, presence Presence) (cause wire.Abandonment, isAbandoned bool) {
+	if presence == PresenceReading || (t.IsClaimed() && t.log.GetLastTurn().Lifetime == wire.LifetimeBackground) {
+		t.readAt = now
+	}
+	unreadFor := now.Sub(t.readAt)
+	isAbandoned = unreadFor >= t.getTimeout()
+	if t.isContinuation && t.claim == wire.ClaimDeclined && presence != PresenceReading {
+		isAbandoned = true // A reader would start it, although its request may be billed in another session.
+	}
+	if !t.isResumable() {
+		t.isSuspended = unreadFor >= SilenceLimit
+		isAbandoned = isAbandoned || presence == PresenceGatewayEnded || (t.claim == wire.ClaimDeclined && presence == PresenceAbsent)
+		cause = wire.AbandonmentGatewayLost
+	} else if t.claim == wire.ClaimPending && unreadFor >= minReaderWait {
+		// The gateway may have told its client before it failed.
+		t.claim = wire.ClaimConfirmed
+		isAbandoned = false
+	}
+	if !t.IsClaimed() {
+		cause = wire.AbandonmentUnclaimed
+	}
+	return cause, isAbandoned
+}

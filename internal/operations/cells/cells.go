@@ -1,0 +1,209 @@
+// Package cells adds, drains and removes the cells of a running cluster.
+//
+// Each operation is a series of versions of the cell.Table, and stores one in every cell before
+// it derives the next. It is idempotent, and first completes one that was interrupted.
+package cells
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/caldera-inference/tandem/internal/directory"
+	"github.com/caldera-inference/tandem/internal/gateway/cellrouter"
+	"github.com/caldera-inference/tandem/internal/protocol/cell"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// moveConcurrency limits the keys that move at once, and so the load on a joining cell's etcd.
+const moveConcurrency = 64
+
+// Operator changes the cells of one cluster. It is not safe for concurrent use.
+type Operator struct {
+	// Cells must have been loaded.
+	Cells *directory.CellSet
+	// Progress receives a line for each step.
+	Progress io.Writer
+	// LostCells lists the cells whose etcd is gone for good. They are neither read nor written.
+	LostCells []wire.CellID
+}
+
+// Add makes the cells of entries active. An entry without endpoints names a draining cell.
+func (o *Operator) Add(ctx context.Context, entries []cell.Entry) error {
+	table, err := o.completeTable(ctx)
+	if err != nil {
+		return err
+	}
+	if table.Version == 0 && !slices.ContainsFunc(entries, func(entry cell.Entry) bool { return entry.ID == 0 }) {
+		entries = append([]cell.Entry{{ID: 0}}, entries...) // Its endpoints are only those of the command's flag.
+	}
+	var changed []cell.Entry
+	for _, entry := range entries {
+		current, exists := table.FindEntry(entry.ID)
+		entry.State = cell.Joining
+		switch {
+		case !exists && entry.Endpoints == nil:
+			return fmt.Errorf("%s is new, so it needs its endpoints, as in %d=HOST:PORT,HOST:PORT", entry.ID, entry.ID)
+		case entry.Endpoints == nil:
+			entry.Endpoints = current.Endpoints
+		}
+		if entry.Endpoints, err = o.Cells.CompleteEndpoints(ctx, entry.Endpoints); err != nil {
+			return fmt.Errorf("%s: %w", entry.ID, err)
+		}
+		if current.State == cell.Active {
+			entry.State = cell.Active
+		}
+		if entry.State != current.State || !slices.Equal(entry.Endpoints, current.Endpoints) {
+			changed = append(changed, entry)
+		}
+	}
+	if len(changed) == 0 {
+		return nil
+	}
+	next := table.WithEntries(changed...)
+	next.ClusterName = cmp.Or(next.ClusterName, "tandem-"+strings.ToLower(cryptorand.Text()[:8]))
+	for _, entry := range next.Entries {
+		if err := o.Cells.ClaimCell(ctx, entry, next); err != nil {
+			return fmt.Errorf("%s: %w", entry.ID, err)
+		}
+	}
+	return o.applyTable(ctx, next)
+}
+
+// Drain makes the cell id get no new session, and moves its share of the keys to the others.
+func (o *Operator) Drain(ctx context.Context, id wire.CellID) error {
+	table, err := o.completeTable(ctx)
+	if err != nil {
+		return err
+	}
+	entry, exists := table.FindEntry(id)
+	switch {
+	case !exists:
+		return fmt.Errorf("the cluster has no %s; 'tandem cell list' shows its cells", id)
+	case entry.State == cell.Draining:
+		return nil
+	case len(table.ListCells(cell.Active)) == 1:
+		return fmt.Errorf("%s is the only active cell; add another one first", id)
+	}
+	entry.State = cell.Leaving
+	return o.applyTable(ctx, table.WithEntries(entry))
+}
+
+// Remove takes the draining cell id out of the cluster, with any sessions that it still has.
+func (o *Operator) Remove(ctx context.Context, id wire.CellID) error {
+	table, _ := o.Cells.GetTable()
+	if err := o.applyTable(ctx, table.WithoutCell(id)); err != nil {
+		return err
+	}
+	return o.visitRecords(ctx, func(pointers cellrouter.Pointers, ctx context.Context, id wire.CellID, key string, record wire.Record) error {
+		if record.Pointer == nil {
+			return nil
+		}
+		return pointers.CollectPointer(ctx, id, key, record)
+	})
+}
+
+// Repair stores the table and the pointers that a restored or emptied etcd has lost.
+func (o *Operator) Repair(ctx context.Context) error {
+	if _, err := o.completeTable(ctx); err != nil {
+		return err
+	}
+	return o.visitRecords(ctx, cellrouter.Pointers.MoveKey)
+}
+
+// CountSessions returns the number of live sessions in the cell id.
+func (o *Operator) CountSessions(ctx context.Context, id wire.CellID) (sessionCount int, err error) {
+	err = o.Cells.GetClient(id).ScanRecords(ctx, func(_ string, record wire.Record) {
+		if record.Failure == wire.CodeOK {
+			sessionCount++
+		}
+	})
+	return sessionCount, err
+}
+
+func (o *Operator) listCells() []directory.Cell {
+	return slices.DeleteFunc(slices.Clone(o.Cells.List()), func(current directory.Cell) bool { return slices.Contains(o.LostCells, current.ID) })
+}
+
+// completeTable returns a table that every cell has stored, and in which no keys move.
+func (o *Operator) completeTable(ctx context.Context) (*cell.Table, error) {
+	for _, current := range o.listCells() {
+		if err := errors.Join(current.Client.CheckQuorum(ctx), o.Cells.LoadTable(ctx, current.Client)); err != nil {
+			return nil, fmt.Errorf("%s: %w", current.ID, err)
+		}
+	}
+	table, _ := o.Cells.GetTable()
+	if table.Version == 0 && !table.HasCell(0) {
+		return nil, fmt.Errorf("%s is not part of a cluster yet; pass the --etcd-endpoints of a cell that is, such as cell-0", table.Entries[0].ID)
+	}
+	if table.Version == 0 {
+		return table, nil
+	}
+	err := o.applyTable(ctx, table)
+	table, _ = o.Cells.GetTable()
+	return table, err
+}
+
+// applyTable stores table, moves the keys whose home it changes, and stores that they have moved.
+func (o *Operator) applyTable(ctx context.Context, table *cell.Table) error {
+	if err := o.storeTable(ctx, table); err != nil || !table.IsMovingKeys() {
+		return err
+	}
+	fmt.Fprintln(o.Progress, "Moving session IDs to their new home cells.")
+	if err := o.visitRecords(ctx, cellrouter.Pointers.MoveKey); err != nil {
+		return err
+	}
+	return o.storeTable(ctx, table.WithKeysMoved())
+}
+
+// storeTable writes to the cells of the previous table first, in order. So of two concurrent
+// commands, one fails before it has changed anything.
+func (o *Operator) storeTable(ctx context.Context, table *cell.Table) error {
+	isStored := map[wire.CellID]bool{}
+	for range 2 {
+		for _, current := range o.listCells() {
+			if isStored[current.ID] {
+				continue
+			}
+			if err := current.Client.StoreTable(ctx, table); err != nil {
+				return fmt.Errorf("%s: %w", current.ID, err)
+			}
+			isStored[current.ID] = true
+		}
+		if err := o.Cells.AdoptTable(table); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type visitFunc func(pointers cellrouter.Pointers, ctx context.Context, id wire.CellID, key string, record wire.Record) error
+
+// visitRecords scans all cells at once.
+func (o *Operator) visitRecords(ctx context.Context, visit visitFunc) error {
+	table, _ := o.Cells.GetTable()
+	pointers := cellrouter.Pointers{Directories: o.Cells, Table: table, DrawRandom: rand.Uint64}
+	visits, ctx := errgroup.WithContext(ctx)
+	visits.SetLimit(moveConcurrency)
+	var scans errgroup.Group
+	for _, current := range o.listCells() {
+		scans.Go(func() error {
+			return current.Client.ScanRecords(ctx, func(key string, record wire.Record) {
+				visits.Go(func() error { return visit(pointers, ctx, current.ID, key, record) })
+			})
+		})
+	}
+	scanError := scans.Wait()
+	if err := cmp.Or(visits.Wait(), scanError); err != nil {
+		return fmt.Errorf("%w; run the command again to continue", err)
+	}
+	return nil
+}

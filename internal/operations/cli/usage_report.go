@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/caldera-inference/tandem/internal/member/usage"
+)
+
+func newUsageCommand() *cobra.Command {
+	var (
+		since, until  time.Time
+		printsRecords bool
+	)
+	command := &cobra.Command{
+		Use:   "usage LOG...",
+		Short: "Sum the usage records in the members' logs",
+		Long: `Sum the tokens of each tenant and model, counting each turn once.
+
+Give it the logs of all nodes and gateways together, because a turn can have records
+in several. LOG is a file, which may end in .gz, a directory with *.log* files, or - for
+standard input. A turn belongs to the period in which it ended.`,
+		Example: `  tandem usage .tandem
+  journalctl -o cat -u 'tandem-*' | tandem usage - --since 2027-01-01 --until 2027-02-01`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			var merger usage.Merger
+			for _, path := range paths {
+				if err := readUsagePath(command, &merger, path); err != nil {
+					return err
+				}
+			}
+			lines := merger.ListLines()
+			if len(lines) == 0 {
+				return errors.New(`the logs have no usage record; expected the members' JSON lines with "msg":"usage"`)
+			}
+			lines = slices.DeleteFunc(lines, func(line usage.Line) bool {
+				return line.Time.Before(since) || (!until.IsZero() && !line.Time.Before(until))
+			})
+			if printsRecords {
+				return writeUsageRecords(command.OutOrStdout(), lines)
+			}
+			return writeUsageTotals(command.OutOrStdout(), lines)
+		},
+	}
+	timeFormats := []string{time.RFC3339, time.DateTime, time.DateOnly}
+	command.Flags().TimeVar(&since, "since", time.Time{}, timeFormats, "start of the period: a date in UTC, or an RFC 3339 time")
+	command.Flags().TimeVar(&until, "until", time.Time{}, timeFormats, "end of the period, which is excluded")
+	command.Flags().BoolVar(&printsRecords, "json", false, "print each turn's record as a line of JSON, instead of the sums")
+	return command
+}
+
+func readUsagePath(command *cobra.Command, merger *usage.Merger, path string) error {
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return readUsageFile(command, merger, path)
+	}
+	for _, entry := range entries {
+		if !strings.Contains(entry.Name(), ".log") {
+			continue
+		}
+		if err := readUsageFile(command, merger, filepath.Join(path, entry.Name())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func readUsageFile(command *cobra.Command, merger *usage.Merger, path string) (err error) {
+	log := command.InOrStdin()
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		log = file
+	}
+	if filepath.Ext(path) == ".gz" {
+		if log, err = gzip.NewReader(log); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	damagedLines, err := merger.ReadLog(log)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	for _, lineNumber := range damagedLines {
+		command.PrintErrf("%s:%d: skipped a usage record that is not valid JSON\n", path, lineNumber)
+	}
+	return nil
+}
+
+func writeUsageRecords(output io.Writer, lines []usage.Line) error {
+	buffered := bufio.NewWriter(output)
+	encoder := json.NewEncoder(buffered)
+	for _, line := range lines {
+		if err := encoder.Encode(line); err != nil {
+			return err
+		}
+	}
+	return buffered.Flush()
+}
+
+func writeUsageTotals(output io.Writer, lines []usage.Line) error {
+	type total struct{ turnCount, inputTokens, cachedTokens, outputTokens int }
+	totals := map[string]total{}
+	for _, line := range lines {
+		label := cmp.Or(line.Tenant, "-") + "\t" + line.Model
+		sum := totals[label]
+		totals[label] = total{sum.turnCount + 1, sum.inputTokens + line.InputTokens, sum.cachedTokens + line.CachedTokens, sum.outputTokens + line.OutputTokens}
+	}
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "TENANT\tMODEL\tTURNS\tINPUT\tCACHED\tOUTPUT")
+	for _, label := range slices.Sorted(maps.Keys(totals)) {
+		sum := totals[label]
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\n", label, sum.turnCount, sum.inputTokens, sum.cachedTokens, sum.outputTokens)
+	}
+	return table.Flush()
+}

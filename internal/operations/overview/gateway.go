@@ -1,0 +1,27 @@
+package overview
+
+import (
+	"net/http"
+
+	"github.com/caldera-inference/tandem/internal/gateway"
+	"github.com/caldera-inference/tandem/internal/operations/admin"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// MountGateway serves all that a Collector queries of the gateway id, and deletes of the
+// session ?key= at SessionsPath.
+func MountGateway(server *admin.Server, id wire.MemberID, service *gateway.Gateway) {
+	getReport := func() Report {
+		stats := service.GetStats()
+		return Report{
+			ID: id, State: getState(service.IsReady(), stats.Draining), Load: Load{Streams: stats.Streams},
+			Problems: service.ListProblems(), Tenants: service.GetTenantUsage(),
+		}
+	}
+	mountMember(server, service.GetHistory(), getReport, service.ListTenants)
+	server.Handle("DELETE "+SessionsPath, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := service.DeleteSession(request.Context(), request.FormValue("key")); err != nil {
+			http.Error(writer, err.Message, err.Status)
+		}
+	}))
+}

@@ -1,0 +1,98 @@
+package overview
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// listingTimeout replaces memberTimeout for a node's SessionList, which it builds slowly.
+const listingTimeout = 10 * time.Second
+
+// ListedSession is one session of a tenant.
+type ListedSession struct {
+	ID string `json:"id"`
+	// State is that of a Session.
+	State string `json:"state"`
+	Cell  string `json:"cell"`
+	// The remaining fields are unset without a reply from the owner.
+	Owner         string `json:"owner,omitempty"`
+	ContextTokens int    `json:"context_tokens"`
+	// MemoryBytes is the size of one complete copy.
+	MemoryBytes int64 `json:"memory_bytes"`
+}
+
+// ListSessions returns all sessions of a tenant, the largest first. With an error, it lacks
+// those of the cells that the error names.
+func (c *Collector) ListSessions(ctx context.Context, tenantName string) ([]ListedSession, error) {
+	cells := c.readTopology(ctx).cells
+	lists, failures := make([][]ListedSession, len(cells)), make([]error, len(cells))
+	var group sync.WaitGroup
+	for index, current := range cells {
+		group.Go(func() { lists[index], failures[index] = c.listCellSessions(ctx, current, tenantName) })
+	}
+	group.Wait()
+	sessions := append([]ListedSession{}, slices.Concat(lists...)...)
+	slices.SortFunc(sessions, func(a, b ListedSession) int {
+		return cmp.Or(cmp.Compare(b.MemoryBytes, a.MemoryBytes), cmp.Compare(a.ID, b.ID))
+	})
+	return sessions, errors.Join(failures...)
+}
+
+// listCellSessions takes the sessions from the directory, which also has those of dead nodes,
+// and their details from the owners.
+func (c *Collector) listCellSessions(ctx context.Context, current *cellRoster, tenantName string) (sessions []ListedSession, err error) {
+	if err := checkQuorums(current); err != nil {
+		return nil, err
+	}
+	indexesByOwner := map[wire.MemberID]map[string]int{}
+	err = current.directory.ScanKeys(ctx, tenant.Tenant{Name: tenantName}.MakeKey(""), func(key string, record wire.Record) {
+		if record.Pointer != nil {
+			return
+		}
+		if indexesByOwner[record.Owner] == nil {
+			indexesByOwner[record.Owner] = map[string]int{}
+		}
+		indexesByOwner[record.Owner][key] = len(sessions)
+		_, id := tenant.SplitKey(key)
+		sessions = append(sessions, ListedSession{ID: id, State: getRecordState(&record), Cell: current.ID.String()})
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", current.ID, err)
+	}
+	owners := slices.DeleteFunc(current.listMembers(wire.KindNode), func(node *wire.Member) bool { return indexesByOwner[node.ID] == nil })
+	runQueries(len(owners), c.concurrency, func(ownerIndex int) {
+		ctx, cancel := context.WithTimeout(ctx, listingTimeout)
+		defer cancel()
+		owner := owners[ownerIndex]
+		var list SessionList
+		_ = c.client.GetJSON(ctx, owner.AdminURL+SessionsPath+"?tenant="+url.QueryEscape(tenantName), &list) // Its sessions stay unknown.
+		for _, summary := range list.Sessions {
+			if index, isOwned := indexesByOwner[owner.ID][summary.Key]; isOwned {
+				listed := &sessions[index]
+				listed.State, listed.Owner = getSummaryState(&summary), summary.Owner
+				listed.ContextTokens, listed.MemoryBytes = summary.ContextTokens, summary.ReservedBytes
+			}
+		}
+	})
+	return sessions, nil
+}
+
+// FindGatewayURL returns the admin URL of a gateway that responds, if possible a ready one.
+func (c *Collector) FindGatewayURL(ctx context.Context) (string, error) {
+	gateways := slices.DeleteFunc(c.readTopology(ctx).describeMembers(), func(member Member) bool { return member.Kind != wire.KindGateway })
+	c.collectReports(ctx, gateways)
+	gateways = slices.DeleteFunc(gateways, func(gateway Member) bool { return gateway.Load == nil })
+	if len(gateways) == 0 {
+		return "", errors.New("no gateway responds")
+	}
+	return gateways[max(slices.IndexFunc(gateways, isReady), 0)].AdminURL, nil
+}

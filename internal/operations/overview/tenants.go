@@ -1,0 +1,54 @@
+package overview
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/caldera-inference/tandem/internal/member/history"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// Tenant is one tenant's current usage, and its clients' errors within history.Window.
+type Tenant struct {
+	Name string `json:"name"`
+	// Streams and ContextBytes are what its quotas limit.
+	Streams      int64 `json:"streams"`
+	ContextBytes int64 `json:"context_bytes"`
+	// Errors counts the events of each kind.
+	Errors map[history.Kind]int `json:"errors"`
+
+	errorCount int
+}
+
+// listTenants omits the tenants without usage or errors. Each gateway reports the usage of the
+// whole cluster, or less if it is cut off from a cell, so the largest value counts.
+func listTenants(reports map[wire.MemberID]*Report, events []history.Summary) []Tenant {
+	byName := map[string]*Tenant{}
+	getTenant := func(name string) *Tenant {
+		if byName[name] == nil {
+			byName[name] = &Tenant{Name: name, Errors: map[history.Kind]int{}}
+		}
+		return byName[name]
+	}
+	for _, report := range reports {
+		for name, usage := range report.Tenants {
+			current := getTenant(name)
+			current.Streams = max(current.Streams, usage.Streams)
+			current.ContextBytes = max(current.ContextBytes, usage.ContextBytes)
+		}
+	}
+	for _, event := range events {
+		current := getTenant(event.Tenant)
+		current.Errors[event.Kind] += event.Count
+		current.errorCount += event.Count
+	}
+	tenants := []Tenant{}
+	for current := range maps.Values(byName) {
+		tenants = append(tenants, *current)
+	}
+	slices.SortFunc(tenants, func(a, b Tenant) int {
+		return cmp.Or(cmp.Compare(b.errorCount, a.errorCount), cmp.Compare(b.Streams, a.Streams), cmp.Compare(b.ContextBytes, a.ContextBytes), cmp.Compare(a.Name, b.Name))
+	})
+	return tenants
+}

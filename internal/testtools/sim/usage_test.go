@@ -1,0 +1,232 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/operations/workload"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// runUsageScript runs script in clusters with 40 tokens a second and the default timeouts.
+func runUsageScript(t *testing.T, script func(w *world)) {
+	t.Helper()
+	runUsageScriptOnNodes(t, 4, script)
+}
+
+func runUsageScriptOnNodes(t *testing.T, nodeCount int, script func(w *world)) {
+	t.Helper()
+	for seed := range uint64(5) {
+		w := newSlowLinkWorld(seed, 0)
+		w.nodeCount, w.rackCount = nodeCount, nodeCount
+		w.config.LinkGbps, w.config.TokenRate, w.unreliableShare = 10, 40, 0
+		w.config.AbandonTimeout, w.config.IdleTimeout, w.config.CacheTimeout = time.Minute, time.Hour, 10*time.Minute
+		w.mode, w.faults.count, w.isScripted, w.workload.isStopped = modeMultiple, 1, true, false
+		result := w.execute(func() {
+			w.startCluster()
+			script(w)
+		})
+		if result.Violation != nil {
+			t.Fatalf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
+
+// startEndlessTurn returns a call that has streamed for a second, and is never retried.
+func startEndlessTurn(w *world, lifetime wire.Lifetime) *clientCall {
+	call := w.startCall(wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 4000, Lifetime: lifetime})
+	call.isSlow, call.isRetrying = false, true
+	w.runFor(time.Second)
+	return call
+}
+
+func requireOneRecord(w *world, kind telemetry.EventKind) telemetry.Event {
+	var records []telemetry.Event
+	for _, record := range w.listUsageRecords() {
+		if record.Kind == kind {
+			records = append(records, record)
+		}
+	}
+	if len(records) != 1 {
+		w.failCheck("usage", "the records of kind %s are %+v, expected one", kind, records)
+	}
+	return records[0]
+}
+
+// stallContinuation pauses the owner and buddy of a conversation's session, and with stallsStandby
+// its standby. It returns the call of the second turn, which starts during that pause.
+func stallContinuation(w *world, lifetime wire.Lifetime, stallsStandby bool) *clientCall {
+	turns := []workload.Turn{{MaxTokens: 20}, {HistoryLength: 1, MaxTokens: 1, ThinkTime: 2 * time.Second}}
+	c := w.newConversation(workload.Session{Turns: turns}, fake.Model)
+	c.lifetime, c.eraseShare = lifetime, 0
+	c.startTurn()
+	w.runFor(2 * time.Second)
+	if len(w.workload.calls) != 1 {
+		w.failCheck("test setup", "the second turn has started before the pause")
+	}
+	first := w.workload.calls[0].history
+	summary, _ := w.processes[first.record.Owner].node.host.GetSession(first.key)
+	for _, n := range w.nodes {
+		if slices.Contains(first.record.ListMembers(), n.member.ID) || (stallsStandby && n.member.Name == summary.Standby) {
+			n.pauseFor(3500 * time.Millisecond)
+		}
+	}
+	w.runFor(600 * time.Millisecond)
+	w.workload.isStopped = true // so that a refused turn is not retried
+	return w.workload.calls[1]
+}
+
+func TestStalledContinuationIsBilledOnce(t *testing.T) {
+	for _, test := range []struct {
+		// outcome must occur with some seed. With others, the gateway does not find the stalled session.
+		outcome       string
+		nodeCount     int
+		stallsStandby bool
+	}{{"continued", 4, false}, {"recreated", 6, true}, {"refused", 4, true}} {
+		t.Run(test.outcome, func(t *testing.T) {
+			for _, lifetime := range []wire.Lifetime{wire.LifetimeEphemeral, wire.LifetimeDefault, wire.LifetimeBackground} {
+				hasOccurred := false
+				runUsageScriptOnNodes(t, test.nodeCount, func(w *world) {
+					call := stallContinuation(w, lifetime, test.stallsStandby)
+					w.runFor(300 * time.Millisecond)
+					hasWaited := call.history == nil && !call.hasEnded
+					w.runFor(70 * time.Second)
+					outcome, expectedCount := "recreated", 2
+					switch call.history {
+					case nil:
+						outcome, expectedCount = "refused", 1
+					case w.workload.calls[0].history:
+						outcome = "continued"
+					}
+					if outcome == "refused" && test.outcome != outcome {
+						w.failCheck("usage", "the turn was refused, expected it to be %s", test.outcome)
+					}
+					hasOccurred = hasOccurred || (hasWaited && outcome == test.outcome)
+					if records := w.listUsageRecords(); len(records) != expectedCount {
+						w.failCheck("usage", "%d records after a %s turn, expected %d: %+v", len(records), outcome, expectedCount, records)
+					}
+				})
+				if !hasOccurred {
+					t.Errorf("with lifetime %d, no turn was %s after waiting for the stalled owner", lifetime, test.outcome)
+				}
+			}
+		})
+	}
+}
+
+func TestReadStartsNoDeclinedContinuation(t *testing.T) {
+	for _, lifetime := range []wire.Lifetime{wire.LifetimeDefault, wire.LifetimeBackground} {
+		hasReadTurn := false
+		runUsageScriptOnNodes(t, 6, func(w *world) {
+			call := stallContinuation(w, lifetime, true)
+			first := w.workload.calls[0]
+			w.runFor(10 * time.Second)
+			reader := w.startCall(wire.Request{Operation: wire.OperationRead, Key: first.request.Key, After: first.cursor})
+			w.runFor(10 * time.Second)
+			hasReadTurn = hasReadTurn || (call.history != first.history && reader.cursor > first.cursor)
+			for _, record := range w.listUsageRecords() {
+				w.checkBilledTurn(record)
+			}
+		})
+		if !hasReadTurn {
+			t.Errorf("with lifetime %d, no client has read a declined turn", lifetime)
+		}
+	}
+}
+
+func TestTurnEndsWithItsGateway(t *testing.T) {
+	for _, isPoweredOff := range []bool{false, true} {
+		runUsageScript(t, func(w *world) {
+			call := startEndlessTurn(w, wire.LifetimeEphemeral)
+			call.gateway.terminate(isPoweredOff)
+			w.runFor(time.Second)
+			if isPoweredOff {
+				w.runFor(5 * time.Second)
+			}
+			record := requireOneRecord(w, telemetry.EventTurnFinished)
+			if record.Cause != telemetry.CauseGatewayLost || record.Turn.Done.OutputTokens > int(call.cursor)+40 {
+				w.failCheck("usage", "a client with %d tokens is billed %+v, with cause %q", call.cursor, record.Turn.Done, record.Cause)
+			}
+		})
+	}
+}
+
+func TestTurnOutlastsPausedGateway(t *testing.T) {
+	runUsageScript(t, func(w *world) {
+		call := startEndlessTurn(w, wire.LifetimeEphemeral)
+		call.gateway.pauseFor(3500 * time.Millisecond)
+		w.runFor(10 * time.Second)
+		if call.hasEnded || call.cursor < 280 {
+			w.failCheck("usage", "the call is at event %d, and hasEnded is %t", call.cursor, call.hasEnded)
+		}
+	})
+}
+
+func TestMovesRestartNoTimer(t *testing.T) {
+	runUsageScript(t, func(w *world) {
+		startEndlessTurn(w, wire.LifetimeDefault).gateway.terminate(false)
+		for range 3 {
+			w.runFor(15 * time.Second)
+			owner := w.processes[w.directory.records["key"].Owner].node
+			owner.startDrain(10*time.Second, func() { owner.restartAfter(0) })
+		}
+		w.runFor(13 * time.Second)
+		if done := requireOneRecord(w, telemetry.EventTurnProgressed).Turn.Done; done.OutputTokens < 2000 {
+			w.failCheck("usage", "the record of the first minute is %+v", done)
+		}
+		w.runFor(6 * time.Second)
+		requireOneRecord(w, telemetry.EventTurnFinished)
+	})
+}
+
+func TestSuccessorWritesOnlyUnwrittenRecords(t *testing.T) {
+	for _, isLogStalled := range []bool{false, true} {
+		runUsageScript(t, func(w *world) {
+			w.startCall(wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 39}).isSlow = false
+			w.runFor(500 * time.Millisecond)
+			owner := w.processes[w.directory.records["key"].Owner].node
+			owner.isLogStalled = isLogStalled
+			w.runFor(time.Second)
+			w.startCall(wire.Request{Operation: wire.OperationTurn, Key: "key", After: 40, MaxTokens: 1})
+			w.runFor(time.Second)
+			owner.terminate(false)
+			w.startCall(wire.Request{Operation: wire.OperationStatus, Key: "key"})
+			w.runFor(3 * time.Second)
+			if records := w.listUsageRecords(); len(records) != 2 {
+				w.failCheck("usage", "with isLogStalled %t, 2 turns have the records %+v", isLogStalled, records)
+			}
+		})
+	}
+}
+
+// TestReplacedBuddyBillsNothing lets a buddy miss its replacement, the end of the turn and the
+// deletion. On its return it still suspects the owner, and finds no record.
+func TestReplacedBuddyBillsNothing(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newSpaciousWorld(seed, 4)
+		result := w.execute(func() {
+			w.startCluster()
+			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 20})
+			w.runFor(time.Second)
+			w.faults.count++
+			f := &fault{world: w, target: w.processes[w.directory.records["key"].Buddies[0]].node, duration: 4 * time.Second}
+			f.addDirectoryFault(f.target.member.Name, false)
+			f.addNetworkFault(networkFault{loss: 1, matches: f.involvesTarget})
+			f.other = w.processes[w.directory.records["key"].Owner]
+			f.duration += time.Second
+			f.addNetworkFault(networkFault{loss: 1, matches: func(from, to *wire.Member, _ channel) bool {
+				return from.ID == f.other.member.ID && f.isTarget(to)
+			}})
+			w.waitUntil("call hangs", w.findOpenCall)
+			w.waitUntil("deletion hangs", w.deleteSessions)
+			w.waitUntil("leak", w.findLeak)
+			w.checkUsage()
+		})
+		if count := len(w.listUsageRecords()); result.Violation != nil || count != 1 {
+			t.Errorf("seed %d: %d usage records, expected 1; violation %v", seed, count, result.Violation)
+		}
+	}
+}

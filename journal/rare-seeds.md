@@ -1,0 +1,54 @@
+# Rare faults of billing and liveness
+
+The simulator found these in 210,000 seeds after [billing-once.md](billing-once.md).
+
+| Fault | Cause | Change |
+|---|---|---|
+| A turn was billed although its request had moved to another session. | The request had been sent twice. One copy was refused, the other accepted later, and the gateway confirmed that late reply as if the client had closed its connection. | A call that restarts is never confirmed. |
+| A successor generated for a request that nobody had answered. | The owner crashed before its first `Append`, and the creation's checkpoint said "confirmed". | It says "pending". |
+| An unanswered turn was billed when another request deleted or cancelled it. | Only the claim was checked, and a read sets it before any reply is released. | The turn's entry must be committed too. |
+| A deleted turn had no record. | The owner lost power between its swap and its record. | See below. |
+| A turn that had failed twice waited for a minute. | It must not start beside a sequence without a token, and one was paused for a reader that never came. | A new, paused turn does not count. |
+| A replaced owner kept an idle session until its expiry. | The standby had taken over, its notice was lost, and the owner asked only its buddy, which knew no better. | After lost frames it asks a standby with a vote too. |
+
+**The deleted turn.** At first the buddy wrote the record if it suspected the owner. A buddy that had itself been cut off then billed 16 of 31 tokens, because an absent record does not tell its last epoch. We then had the owner write a progress record before the swap (bc32088), but that gave every deleted turn two records without any fault. So the buddy writes the record after all, but only if the owner refuses connections or a second node has confirmed its silence.
+
+**The paused sequence.** Exempting every paused sequence ended 9 of 100,000 seeds with `restore_failed`, because a turn that has failed before is also paused for a moment when it starts.
+
+## Engine rollouts beyond the tested seeds
+
+`TestEnginesAreReplacedNodeByNode` had been given twice the memory. It has its own again: of seeds 0 to 599, four fail with either amount, and none only with the smaller. Other changes then shifted the runs: 214 and 453 passed without a fix, and six of seeds 0 to 2,999 failed.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 503 and 748, earlier 214 | A client disconnected before its reply, and the gateway declined the turn. That waited for the abandon timeout, and a drain with it, because no other node had the old engine. The gateway kept only the highest ID of the calls that must not be confirmed, and every continuation raised it. | The gateway keeps the IDs of closed calls for as long as they could have waited, and confirms only those. |
+| 249 | A turn waited 3 s for a buddy with the new engine. No turn was running, so the 4 MB log was copied behind those of other sessions' standbys. | A move for which a turn waits skips the background queue, and its log has a running turn's priority. |
+
+Three seeds still fail. In 1427 the turn arrives after the copy has started, and a follower keeps the priority of its first `Follow`. In 2253 two buddies are replaced one after the other, which takes 1.4 s each. Both pause for over 3 s, with logs of about 3 MB on 0.3 Gbit/s. In 1460, a turn among 48 sessions is refused for lack of memory; we did not look further.
+
+## One bad engine ended a session
+
+A successor lacked one block, recomputed it wrongly, and handed the session over. The next owner had no blocks, so it handed the session back to the complete copy. After three failures on the same engine within 40 ms, the session ended with `restore_failed`. An owner now completes its rebuild if the turn has only one attempt left. Forbidding the first return too would cost a whole prefill after every transient failure.
+
+## Other findings
+
+**A check that was right.** We had exempted a turn that another client had read from the check for double bills. But a declined continuation waited a minute for a repetition that cannot come, and any read of its session started it, under a request that was already billed in a new session. The owner now cancels it at the decline, and the exemption is gone. Without it, seed 1375 billed an input twice: another client read and deleted a session whose create was unanswered, and the create ran again. A turn that only a read has claimed is now billed at a deletion only if it has a token. By the code, a request is still billed twice if another client reads its turn before the gateway has answered for it, and the turn gets a token.
+
+**A check that was wrong.** One abandonment was permitted after several faults and the other was not, although the APIs report both as `session_unavailable`.
+
+**Not fixed.** If owner and buddy die between a turn's usage record and its last events, the finished record outranks the gateway's. One of 25 runs of `TestRequestsRaceDoubleFaults/crashes` thus billed 2 tokens to a client that had received 1 and `session_lost`. The logs cannot tell that from a turn that was read to its end on another gateway.
+
+One seed in 100,000, with six faults on a link of 50 Mbit/s, received 1% more than the budget in one second.
+
+## 300,000 seeds at 83c3380
+
+Five seeds from 20,000,000 on fail, none with a wrong or lost token. They are not fixed.
+
+| Seeds | Finding |
+|---|---|
+| 20049755 | A cut-off owner took its successor's delete for its own, and wrote a second record with the same counts. `tandem usage` keeps the right one. |
+| 20058375 | Other clients read and deleted a conversation's session while a crash delayed the answer to its create. The create ran again, and both turns were billed. |
+| 20107507, 20250377 | A node suspected a peer during that peer's planned restart, apparently the process that had exited. |
+| 20249098 | A first token took 3.04 s, with logs of 375 KB on 0.3 Gbit/s. |
+
+A run of a million seeds at c3f0152 reached its timeout of 22 minutes on 32 cores shortly before its end, and so reported nothing. Use `-v`, which prints failures as they occur.

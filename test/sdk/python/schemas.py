@@ -1,0 +1,93 @@
+"""Validate replies against Open Responses' schemas and the SDKs' own.
+
+The requests cover the cases of Open Responses' compliance tests that need neither
+WebSockets nor images.
+"""
+
+import json
+import os
+from typing import Any
+
+import anthropic
+import httpx
+import openai
+from openresponses_types import types
+from pydantic import BaseModel
+
+MODEL = "fake-agent"
+QUESTION = {"type": "message", "role": "user", "content": "How deep is the Nile?"}
+ANSWER = {"type": "message", "role": "assistant", "content": "Deep."}
+TOOL = {"type": "function", "name": "get_depth", "parameters": {"type": "object"}}
+
+# Each request has the types of its expected output items.
+REQUESTS: list[tuple[dict[str, Any], list[str]]] = [
+    ({"input": [QUESTION]}, ["message"]),
+    ({"input": [{**QUESTION, "role": "system"}, QUESTION]}, ["message"]),
+    ({"input": [QUESTION, ANSWER, QUESTION]}, ["message"]),
+    ({"input": [QUESTION, {**ANSWER, "phase": "commentary"}, QUESTION]}, ["message"]),
+    ({"input": [QUESTION], "tools": [TOOL]}, ["function_call"]),
+    ({"input": [QUESTION], "max_output_tokens": 2}, ["message"]),
+    (
+        {"input": [QUESTION], "reasoning": {"effort": "low", "summary": "auto"}},
+        ["reasoning", "message"],
+    ),
+]
+
+# The annotation of each model's type is an enumeration with one member.
+EVENT_MODELS: dict[str, type[BaseModel]] = {
+    next(iter(model.model_fields["type"].annotation)).value: model
+    for name, model in vars(types).items()
+    if name.endswith("StreamingEvent")
+}
+
+
+def check_response(
+    client: httpx.Client, fields: dict[str, Any], expected: list[str]
+) -> None:
+    body = {"model": MODEL, **fields}
+    response = client.post("responses", json=body).raise_for_status()
+    types.ResponseResource.model_validate_json(response.text)
+    actual = [item["type"] for item in response.json()["output"]]
+    assert actual == expected, f"{fields} yields {actual}, expected {expected}"
+
+    stream = client.post("responses", json={**body, "stream": True}).raise_for_status()
+    events = [
+        line.removeprefix("data: ")
+        for line in stream.iter_lines()
+        if line.startswith("data: ")
+    ]
+    assert events, f"{fields} yields no event"
+    for event in events:
+        EVENT_MODELS[json.loads(event)["type"]].model_validate_json(event)
+
+
+def check_compaction(client: httpx.Client) -> None:
+    body = {"input": [QUESTION, ANSWER]}
+    response = client.post("responses/compact", json={"model": MODEL, **body})
+    types.CompactResource.model_validate_json(response.raise_for_status().text)
+    assert response.json()["output"][-1]["type"] == "compaction", response.text
+    status = client.post("responses/compact", json=body).status_code
+    assert status == 400, f"without a model, the status is {status}, expected 400"
+
+
+def check_models() -> None:
+    openai_client = openai.OpenAI(_strict_response_validation=True)
+    assert MODEL in [model.id for model in openai_client.models.list()]
+    anthropic_client = anthropic.Anthropic(_strict_response_validation=True)
+    lengths = {
+        model.id: model.max_input_tokens for model in anthropic_client.models.list()
+    }
+    assert lengths[MODEL] == 1 << 20, lengths
+
+
+def main() -> None:
+    with httpx.Client(base_url=os.environ["OPENAI_BASE_URL"]) as client:
+        for fields, expected in REQUESTS:
+            check_response(client, fields, expected)
+        check_compaction(client)
+    check_models()
+    print("All replies are valid.")
+
+
+if __name__ == "__main__":
+    main()
