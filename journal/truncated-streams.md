@@ -37,3 +37,5 @@ a size line is an unknown field. Other HTTP/1.0 requests keep the unframed body 
 
 One case is out of a gateway's reach, by reasoning: an HTTP proxy between nginx and the gateway may remove
 the chunks itself.
+
+[Proxies in series](bug-proxy-chain.md) later made every stream chunked.

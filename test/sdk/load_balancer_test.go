@@ -101,6 +101,7 @@ func checkGatewayCrash(t *testing.T, arguments ...string) {
 		"HAProxy": startHAProxy(t, gateway.URL, "http"),
 		// A TCP proxy turns the reset of a connection into an ordinary close.
 		"nginx and a TCP proxy": startNginx(t, startHAProxy(t, gateway.URL, "tcp")),
+		"nginx and HAProxy":     startNginx(t, startHAProxy(t, gateway.URL, "http")),
 	}
 	var urls []string
 	readToEnd := map[string]func() ([]string, error){}

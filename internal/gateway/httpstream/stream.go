@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +37,10 @@ const (
 )
 
 // Stream is one response of type text/event-stream.
+//
+// Its body is chunked even for HTTP/1.0. nginx and HAProxy can declare that version, and report
+// a truncated body only if it has chunks. Each chunk holds whole events, so a parser that cannot
+// decode chunks skips their size lines as unknown fields. See journal/bug-proxy-chain.md.
 type Stream struct {
 	server *Server
 	// queued reports that the stream is in the writers' queue.
@@ -54,10 +57,6 @@ type Stream struct {
 	state  streamState
 	source Source
 	conn   *hijackedConn
-	// chunked selects chunked framing, which makes a truncated body visible to the
-	// client. Otherwise the body ends with its connection, and a truncated one with
-	// a reset.
-	chunked bool
 	// reusable reports that the connection may carry another request.
 	reusable bool
 	// blocked reports that the socket has buffered output.
@@ -108,10 +107,9 @@ func (s *Stream) Start(writer http.ResponseWriter, request *http.Request) {
 	s.conn = adoptConnection(conn, pipelined)
 	s.conn.socket.streaming.Store(true)
 	s.state = stateOpen
-	s.chunked = needsChunks(request)
 	s.reusable = request.ProtoAtLeast(1, 1) && !request.Close
-	if !s.chunked {
-		s.conn.socket.setResetOnClose(true)
+	if !request.ProtoAtLeast(1, 1) {
+		s.conn.socket.setResetOnClose(true) // for a client that does not decode chunks
 	}
 	if !s.server.addStream(s) {
 		s.abortLocked()
@@ -121,21 +119,9 @@ func (s *Stream) Start(writer http.ResponseWriter, request *http.Request) {
 	s.sendOutput(slices.Insert(output, 0, s.formatHead(writer.Header())...))
 }
 
-// needsChunks is true for HTTP/1.1, and for requests that may come from nginx. That
-// proxy can declare HTTP/1.0, but always decodes chunks. Without them it takes a crash
-// for the end of the body, because TLS or a TCP proxy hides the reset from it. It adds
-// "Connection: close", which an HTTP/1.0 client has no reason to send. Each chunk
-// holds whole events, so a parser that cannot decode chunks skips their size lines as
-// unknown fields. See journal/truncated-streams.md.
-func needsChunks(request *http.Request) bool {
-	return request.ProtoAtLeast(1, 1) || request.TLS != nil || strings.EqualFold(request.Header.Get("Connection"), "close")
-}
-
 func (s *Stream) formatHead(header http.Header) []byte {
 	header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
-	if s.chunked {
-		header.Set("Transfer-Encoding", "chunked")
-	}
+	header.Set("Transfer-Encoding", "chunked")
 	if !s.reusable {
 		header.Set("Connection", "close")
 	}
@@ -171,15 +157,13 @@ func (s *Stream) appendOutput(buffer []byte) []byte {
 	if len(buffer) == 0 && time.Duration(s.silence.Load()) > keepAliveInterval {
 		buffer = s.source.AppendKeepAlive(buffer)
 	}
-	if s.chunked && len(buffer) > 0 {
+	if len(buffer) > 0 {
 		sizeLine := append(strconv.AppendInt(make([]byte, 0, 18), int64(len(buffer)), 16), "\r\n"...)
 		buffer = append(slices.Insert(buffer, 0, sizeLine...), "\r\n"...)
 	}
 	if finished {
 		s.state = stateFinished
-		if s.chunked {
-			buffer = append(buffer, lastChunk...)
-		}
+		buffer = append(buffer, lastChunk...)
 	}
 	return buffer
 }

@@ -191,16 +191,14 @@ func TestPipelinedRequestsFollowStream(t *testing.T) {
 	})
 }
 
-func TestHTTP10BodyIsChunkedOnlyForNginx(t *testing.T) {
+func TestHTTP10BodyIsChunked(t *testing.T) {
 	runOverTCP(t, func(t *testing.T, connect func() *testClient, sources <-chan *testSource) {
-		for _, option := range []string{"keep-alive", "close"} {
+		for _, option := range []string{"keep-alive", "close", ""} {
 			client := connect()
 			client.sendText("GET /stream HTTP/1.0\r\nConnection: " + option + "\r\n\r\n")
 			(<-sources).sendText("event", true)
 			response := client.expectBody("event")
-			_, isTLS := client.Conn.(*tls.Conn)
-			isChunked := response.TransferEncoding != nil
-			if isChunked != (isTLS || option == "close") || !response.Close || response.Header.Get("X-Accel-Buffering") != "no" {
+			if response.TransferEncoding == nil || !response.Close || response.Header.Get("X-Accel-Buffering") != "no" {
 				t.Errorf("%s: unexpected transfer encoding %v or headers %v", option, response.TransferEncoding, response.Header)
 			}
 		}
