@@ -200,7 +200,7 @@ func (o *Options) DependsOnModel() bool {
 
 // ApplyModel sets the defaults of model, and refuses the options that it cannot honour.
 func (o *Options) ApplyModel(model api.Model) *api.Error {
-	if err := o.checkOmittedTools(); err != nil {
+	if err := cmp.Or(o.tools.conflictError, o.checkOmittedTools()); err != nil {
 		return err
 	}
 	if !model.IsEndless {

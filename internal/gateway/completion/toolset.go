@@ -17,8 +17,10 @@ type toolSet struct {
 	isLoaded []bool
 	// indexes maps the name of each declared tool to its index.
 	indexes map[string]int
-	// selected is the set of the names in Parameters.Tools.
-	selected map[string]bool
+	// selected maps each name in Parameters.Tools to its namespace, and conflictError refuses
+	// tools of two namespaces that have one such name.
+	selected      map[string]string
+	conflictError *api.Error
 	// omittedNames lists the tools that the server would have to run or to define, and
 	// omissionError is the refusal of the first.
 	omittedNames  []string
@@ -32,12 +34,18 @@ type toolSet struct {
 type CallForms struct {
 	// Namespaces lists the namespaces of the tools.
 	Namespaces []string `json:"namespaces,omitempty"`
+	// AmbiguousNames maps a qualified name to its namespace if it starts with another namespace
+	// and a dot.
+	AmbiguousNames map[string]string `json:"ambiguous_names,omitempty"`
 	// ToolTypes holds the type of each tool that is not a function, by its qualified name.
 	ToolTypes map[string]ToolType `json:"tool_types,omitempty"`
 }
 
 // SplitToolName is the inverse of QualifyToolName.
 func (f *CallForms) SplitToolName(qualifiedName string) (namespace, name string) {
+	if namespace, isAmbiguous := f.AmbiguousNames[qualifiedName]; isAmbiguous {
+		return namespace, strings.TrimPrefix(qualifiedName, QualifyToolName(namespace, ""))
+	}
 	for _, namespace := range f.Namespaces {
 		name, isMember := strings.CutPrefix(qualifiedName, QualifyToolName(namespace, ""))
 		if isMember {
@@ -115,8 +123,8 @@ func (i *Item) LoadTool(tool Tool) {
 // deferred, followed by those that items load.
 func (o *Options) SelectTools(items []Item) {
 	o.Parameters.Tools = nil
-	o.CallForms = CallForms{ToolTypes: map[string]ToolType{}}
-	o.tools.selected = make(map[string]bool, len(o.tools.declared))
+	o.CallForms = CallForms{ToolTypes: map[string]ToolType{}, AmbiguousNames: map[string]string{}}
+	o.tools.selected = make(map[string]string, len(o.tools.declared))
 	for index, tool := range o.tools.declared {
 		if !o.tools.isHidden(index) {
 			o.selectTool(tool)
@@ -138,6 +146,21 @@ func (o *Options) SelectTools(items []Item) {
 			o.selectTool(tool)
 		}
 	}
+	o.recordAmbiguousNames()
+}
+
+func (o *Options) recordAmbiguousNames() {
+	isNamespace := map[string]bool{}
+	for _, namespace := range o.CallForms.Namespaces {
+		isNamespace[namespace] = true
+	}
+	for name, namespace := range o.tools.selected {
+		for length := range min(len(name), maxNamespaceSize+1) {
+			if name[length] == '.' && length != len(namespace) && isNamespace[name[:length]] {
+				o.CallForms.AmbiguousNames[name] = namespace
+			}
+		}
+	}
 }
 
 // selectNamedTool makes the tool called name callable even if it is deferred.
@@ -145,15 +168,19 @@ func (o *Options) selectNamedTool(name string) (exists bool) {
 	if index, isDeclared := o.tools.indexes[name]; isDeclared {
 		o.selectTool(o.tools.declared[index])
 	}
-	return o.tools.selected[name]
+	_, exists = o.tools.selected[name]
+	return exists
 }
 
 func (o *Options) selectTool(tool Tool) {
 	name, forms := tool.Function.Name, &o.CallForms
-	if o.tools.selected[name] {
+	if namespace, isSelected := o.tools.selected[name]; isSelected {
+		if namespace != tool.Namespace {
+			o.tools.conflictError = api.NewFieldError("tools", "has two tools that the model would call %.200q, in the namespaces %q and %q", name, namespace, tool.Namespace)
+		}
 		return
 	}
-	o.tools.selected[name] = true
+	o.tools.selected[name] = tool.Namespace
 	o.Parameters.Tools = append(o.Parameters.Tools, tool.Function)
 	if tool.Type != ToolFunction {
 		forms.ToolTypes[name] = tool.Type

@@ -62,7 +62,7 @@ func (r *responseRequest) newOperation() (wire.Request, *api.Error) {
 	}
 	operation := r.options.NewWholeInput(items)
 	operation.State = r.state
-	operation.PreviousKey = r.previousKey
+	operation.PreviousKey, operation.PreviousDoneID = r.previousKey, r.previousDoneID
 	err := r.options.FillOperation(&operation)
 	return operation, err
 }

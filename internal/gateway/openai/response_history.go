@@ -50,17 +50,19 @@ func (h handlers) prependHistory(request *api.Request, r *responseRequest, needs
 	}
 	r.items = slices.Concat(previous.items, outputItems, r.items)
 	if previous.large.hashPrompt() == r.saved.large.hashPrompt() {
-		r.previousKey = request.Tenant.MakeKey(previous.turn.SessionID)
+		r.previousKey, r.previousDoneID = request.Tenant.MakeKey(previous.turn.SessionID), previous.doneID
 	}
 
 	previousModel := previous.metadata.Options.Model
 	r.options.Model = cmp.Or(r.options.Model, previousModel)
+	if !r.options.HasSeed {
+		r.options.Seed, r.options.HasSeed = previous.callIDs.Seed, true
+	}
 	if r.options.Model != previousModel {
 		for index := range r.items {
 			r.items[index].Tokens = nil
 		}
-	} else if !r.options.HasSeed || r.options.Seed == previous.callIDs.Seed {
-		r.options.Seed, r.options.HasSeed = previous.callIDs.Seed, true
+	} else if r.options.Seed == previous.callIDs.Seed {
 		r.state = output.State
 	}
 	return previous, nil

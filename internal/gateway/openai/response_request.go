@@ -22,7 +22,8 @@ type responseRequest struct {
 	// state is the engine's state after the previous response.
 	state []byte
 	// previousKey is the key of the previous response's session, if that has the same instructions and tools.
-	previousKey string
+	previousKey    string
+	previousDoneID uint64
 	// chainHash, unless it is 0, covers the previous response and the request's own messages.
 	chainHash uint64
 	// hasHistory reports that items includes those of the previous responses.

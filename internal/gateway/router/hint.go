@@ -10,8 +10,9 @@ import (
 
 // pendingHint has yet to be sent to the index nodes of anchors.
 type pendingHint struct {
-	message wire.Hint
-	anchors []uint64
+	message     wire.Hint
+	anchors     []uint64
+	isEphemeral bool
 }
 
 // sentHint has arrived once indexNode echoes frameTime. Its turn waits for that until deadline.
@@ -30,8 +31,9 @@ func (f *prefixFinder) prepareHint(call *Call, reply *wire.Reply) {
 	request := call.request
 	isCreate := request.Operation == wire.OperationCreate
 	call.hint = &pendingHint{
-		message: wire.Hint{Key: request.Key, Record: reply.Record, After: reply.Turn.After, Signature: request.Signature},
-		anchors: []uint64{request.Signature.ConversationAnchor},
+		message:     wire.Hint{Key: request.Key, Record: reply.Record, After: reply.Turn.After, Signature: request.Signature},
+		anchors:     []uint64{request.Signature.ConversationAnchor},
+		isEphemeral: request.Lifetime == wire.LifetimeEphemeral,
 	}
 	if isCreate || request.Signature.ConversationAnchor == 0 {
 		call.hint.anchors = append(call.hint.anchors, request.Signature.RootAnchor)
@@ -56,6 +58,14 @@ func (f *prefixFinder) publishHint(call *Call) {
 		call.sentHints = append(call.sentHints, sentHint{peer, peer.RequestEcho(), f.links.GetRunTime().Add(firstAnswerTimeout)})
 	}
 	call.hint = nil
+}
+
+// publishDetachedHint is publishHint for a call that ends before its first event. The turn
+// continues without the call, unless it is ephemeral.
+func (f *prefixFinder) publishDetachedHint(call *Call) {
+	if call.hint != nil && !call.hint.isEphemeral {
+		f.publishHint(call)
+	}
 }
 
 // isHintInTransit reports whether another gateway's lookup could overtake the call's hint at an

@@ -83,3 +83,22 @@ func TestWaitingDoneEventIsCheckedAgain(t *testing.T) {
 		})
 	}
 }
+
+// The request of a polled background response ends before the turn's first event.
+func TestCallWithoutEventsPublishesItsHint(t *testing.T) {
+	f := &hintFixture{lookupFixture: startLookup(t)}
+	f.Handler = f
+	record := wire.Record{UID: 9, Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2}}
+	for _, indexNode := range []wire.MemberID{1, 2} {
+		f.deliverMessage(indexNode, &wire.LookupReply{ID: f.lookups[0].ID, Matches: []wire.Match{{Key: "a/old", Record: record, Length: 300}}})
+	}
+	create := f.takeRequest(wire.OperationCreate, "a/new", 0)
+	call := f.router.calls.byID[create.CallID]
+	record = wire.Record{UID: 10, Epoch: 1, Owner: call.target.ID, Buddies: wire.RemoveMember([]wire.MemberID{1, 2}, call.target.ID)}
+	f.deliverMessage(record.Owner, &wire.Reply{CallID: create.CallID, PermitNumber: create.Permit.Number, Record: record})
+	f.router.Close(f.now, call)
+	f.router.Flush(f.now)
+	if len(f.hints) != 2 || f.hints[0].Key != "a/new" {
+		t.Errorf("the index nodes got the hints %v, expected one each for a/new", f.hints)
+	}
+}

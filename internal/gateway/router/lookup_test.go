@@ -25,6 +25,7 @@ type lookupFixture struct {
 	now      clock.Monotonic
 	lookups  []*wire.Lookup
 	requests []*wire.Request
+	hints    []*wire.Hint
 	headers  map[wire.MemberID]wire.Header
 	load     wire.Load
 }
@@ -56,6 +57,8 @@ func (f *lookupFixture) SendFrame(_ wire.MemberID, frame []byte) {
 		switch message := message.(type) {
 		case *wire.Lookup:
 			f.lookups = append(f.lookups, message)
+		case *wire.Hint:
+			f.hints = append(f.hints, message)
 		case *wire.Request:
 			f.requests = append(f.requests, message)
 		}

@@ -145,6 +145,7 @@ func (r *Router) Close(now clock.Monotonic, call *Call) {
 	r.links.SetTime(now)
 	if call.route != nil {
 		r.calls.recordClosedCall(call)
+		r.prefixes.publishDetachedHint(call)
 	}
 	r.calls.closeCall(call)
 }

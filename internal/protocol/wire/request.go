@@ -138,6 +138,8 @@ type Request struct {
 	LoadLimit int `cbor:"32,keyasint,omitempty"`
 	// PreviousKey names the session that a create should continue, if the client has named one.
 	PreviousKey string `cbor:"-"`
+	// PreviousDoneID, unless 0, must be the last event of that session. Otherwise the request is a branch.
+	PreviousDoneID uint64 `cbor:"90,keyasint,omitempty"`
 
 	// The remaining fields apply to the operations that start a turn. Input is text, or
 	// with IsConversation the result of AppendMessages.

@@ -149,6 +149,11 @@ func (c *Call) findRepeatedTurn(log *sessionlog.Log) (*sessionlog.Turn, wire.Rep
 		return nil, formatRefusal(wire.CodeConflict, "the turn after event %d is still running", log.GetLastTurn().After)
 	case request.Operation == wire.OperationTurn && request.After != log.CountEvents():
 		return nil, formatRefusal(wire.CodeConflict, "after is %d, but the last done event has ID %d", request.After, log.CountEvents())
+	case request.PreviousDoneID != 0 && request.PreviousDoneID != log.CountEvents():
+		return nil, formatRefusal(wire.CodeConflict, "another turn already follows event %d", request.PreviousDoneID)
+	case request.Lifetime.IsStored() != (log.HasStoredTurn() || log.GetLastTurn().Lifetime.IsStored()):
+		// A log is kept and charged as a whole, so a stored turn would retain an unstored one.
+		return nil, formatRefusal(wire.CodeConflict, "stored and unstored turns cannot share a session")
 	}
 	return nil, wire.Reply{}
 }

@@ -104,8 +104,9 @@ func (c *Call) limitTurn(log *sessionlog.Log, turn *wire.Turn, newTokenCount int
 			limit, contextTokens, turn.MaxTokens)
 	}
 	logSize := log.GetLength() + getEntrySize(turn) + newTokenCount*wire.TokenSize + settings.CountBlocks(contextTokens)*wire.ChecksumSize
-	if logSize > sessionlog.SizeLimit {
-		return formatRefusal(wire.CodeContextTooLarge, "a session log of %d bytes exceeds the limit of %d bytes", logSize, sessionlog.SizeLimit)
+	if finalSize := logSize + turn.MaxTokens*nodeconfig.LogBytesPerToken; logSize > sessionlog.SizeLimit || (log.CountTurns() > 0 && finalSize > sessionlog.SizeLimit) {
+		// Earlier turns must not cut this one's output short. A new session does not have them.
+		return formatRefusal(wire.CodeContextTooLarge, "with the input and max_tokens %d, the session's log needs %d bytes, and its limit is %d", turn.MaxTokens, finalSize, sessionlog.SizeLimit)
 	}
 	if float64(logSize) > settings.Budget.Rate*maxLogTransfer.Seconds() {
 		return c.RecordRefusal(admission.ResourceLink)
