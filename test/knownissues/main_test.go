@@ -1,0 +1,54 @@
+// Package knownissues shows the open bugs of README.md on real processes. Each script starts its
+// own cluster. It exits with 1 after printing the violation, with 0 if there is none, and with 2 if
+// its set-up fails. With --control, it leaves the trigger out.
+package knownissues
+
+import (
+	"flag"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
+)
+
+var binaryPath = flag.String("binary", "", "absolute path of the tandem binary")
+
+type reproduction struct {
+	// command is a path below scripts/, and its arguments.
+	command string
+	knownissue.Issue
+}
+
+func TestKnownIssues(t *testing.T) {
+	if *binaryPath == "" {
+		t.Skip("needs -binary, Python and root; see .ci/checks/known-issues")
+	}
+	for name, reproduction := range reproductions {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			reproduction.CheckViolations(t, reproduction.runScript(t)...)
+		})
+	}
+}
+
+func (r reproduction) runScript(t *testing.T) (violations []string) {
+	fields := strings.Fields(r.command)
+	// After SIGINT, a script stops its cluster.
+	arguments := []string{"--signal=INT", "--kill-after=20", "300", "python3", "-B", filepath.Join("test/knownissues/scripts", fields[0]), *binaryPath}
+	command := exec.Command("timeout", slices.Concat(arguments, fields[1:])...)
+	command.Dir = "../.."
+	command.Stderr = t.Output()
+	output, err := command.Output()
+	t.Logf("%s", output)
+	if err == nil {
+		return nil
+	}
+	_, violation, hasViolation := strings.Cut(string(output), "BUG: ")
+	if command.ProcessState.ExitCode() != 1 || !hasViolation {
+		t.Fatalf("%s: %v", r.command, err)
+	}
+	return []string{strings.TrimSpace(violation)}
+}
