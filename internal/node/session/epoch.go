@@ -110,6 +110,7 @@ func (s *Session) startEpoch(start *wire.Checkpoint, formerOwner *owner) {
 	s.assignRole(follower.Assignment{Role: wire.RoleBuddy, Priority: wire.AdmissionRepair}, *start)
 	if formerRole < wire.RoleLearner {
 		s.follower.ExtendBase()
+		s.usedAt = s.node.Now.Monotonic // It may have missed a turn. The first Append has the exact time.
 	}
 	if hadTurn && !s.log.IsRunning() { // the new owner may have that turn
 		s.keepCapacity(s.blocks.GetUsage().GrowthBytes)

@@ -92,9 +92,8 @@ func (s *Session) HandleAppend(from wire.MemberID, message *wire.Append) error {
 		s.rejectAppend(from, message.Epoch)
 		return nil
 	}
-	if !s.log.IsRunning() && message.Index != 0 && s.log.HasStoredTurn() {
-		// The owner answers a request (rule 14), which may have renewed the session.
-		s.usedAt = s.node.Now.Monotonic
+	if _, appliedIndex := f.GetApplied(); message.Index == 0 || message.Index >= appliedIndex {
+		s.restoreTimers(&message.Checkpoint.Turn)
 	}
 	err := f.ApplyAppend(message)
 	s.committedLength = max(s.committedLength, message.CommittedLength)
@@ -122,7 +121,6 @@ func (s *Session) rejectAppend(from wire.MemberID, epoch uint64) {
 // followLog must follow each extension of a follower's log.
 func (s *Session) followLog() {
 	if s.follower.HasNewTurn() {
-		s.usedAt = s.node.Now.Monotonic
 		s.follower.reservedUntil = 0
 	}
 	s.follower.FollowLog()

@@ -16,12 +16,16 @@ import (
 func (o *owner) reconcileLifetime() clock.Monotonic {
 	s, settings, now := o.session, o.session.node.Settings, o.session.node.Now.Monotonic
 	turn := s.log.GetLastTurn()
+	o.updateReaderDeadline()
 	if s.log.IsRunning() {
 		o.reconcileClaim()
 		return clock.Never
 	}
-	if turn.Lifetime == wire.LifetimeEphemeral && !turn.IsErased && !s.isSealed() {
-		erasesAt := s.usedAt.Add(min(settings.AbandonTimeout, settings.IdleTimeout))
+	if now < s.readerDeadline && s.log.HasVisibleTurn() {
+		return s.readerDeadline
+	}
+	if turn.Lifetime == wire.LifetimeEphemeral && !turn.IsErased && !s.isSealed() && !o.hasCalls() {
+		erasesAt := s.usedAt.Add(getReaderTimeout(settings))
 		if now < erasesAt {
 			return erasesAt
 		}
@@ -37,6 +41,39 @@ func (o *owner) reconcileLifetime() clock.Monotonic {
 		s.proposeEnd(wire.CodeSessionDeleted)
 	}
 	return s.getRetryTime()
+}
+
+// getReaderTimeout returns how long a finished turn waits for its reader.
+func getReaderTimeout(settings *nodeconfig.Settings) time.Duration {
+	return min(settings.AbandonTimeout, settings.IdleTimeout)
+}
+
+// updateReaderDeadline keeps the turns for the gateways that must repeat their reads. No reader
+// can return while the owner is blocked, so that time does not count.
+func (o *owner) updateReaderDeadline() {
+	s, interruptedAt := o.session, o.publisher.GetInterruptionTime()
+	if interruptedAt == 0 {
+		return
+	}
+	if o.blockedSince != 0 && len(o.publisher.ListAttached()) > 0 {
+		interruptedAt = s.node.Now.Monotonic
+	}
+	s.readerDeadline = max(s.readerDeadline, interruptedAt.Add(max(getReaderTimeout(s.node.Settings), claim.MinReaderWait)))
+}
+
+// saveTimers sets the fields of state that restoreTimers reads.
+func (o *owner) saveTimers(state *wire.TurnState) {
+	if s, now := o.session, o.session.node.Now.Monotonic; !s.log.IsRunning() {
+		state.IdleFor = now.Sub(s.usedAt)
+		state.ReaderWait = max(s.readerDeadline.Sub(now), 0)
+	}
+}
+
+// restoreTimers takes the owner's timers from an Append that has just arrived, so that no move or
+// failover restarts them. An Append without them restarts the idle timeout, which loses nothing.
+func (s *Session) restoreTimers(state *wire.TurnState) {
+	s.usedAt = s.node.Now.Monotonic.Add(-state.IdleFor)
+	s.readerDeadline = s.node.Now.Monotonic.Add(state.ReaderWait)
 }
 
 // reconcileClaim cancels the running turn once no client waits for it.
@@ -59,8 +96,10 @@ func (o *owner) observeReaders() claim.Presence {
 		return o.publisher.AwaitsReader(id) || (o.publisher.HasReader(id) && peers.GetPeer(id).GetSilence() < claim.SilenceLimit)
 	}
 	switch {
-	case o.blockedSince != 0 || slices.ContainsFunc(gateways, isReading):
+	case slices.ContainsFunc(gateways, isReading):
 		return claim.PresenceReading
+	case o.blockedSince != 0:
+		return claim.PresenceUnknown
 	case len(gateways) == 0 || slices.ContainsFunc(gateways, func(id wire.MemberID) bool { return !peers.GetPeer(id).IsRefused() }):
 		return claim.PresenceAbsent
 	default:

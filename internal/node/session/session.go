@@ -71,6 +71,8 @@ type Session struct {
 	addedAt    clock.Monotonic
 	// usedAt is the last time at which a turn was running, a request renewed the session, or the node lost its role.
 	usedAt clock.Monotonic
+	// readerDeadline is the time until which the turns are kept for a reader that was interrupted.
+	readerDeadline clock.Monotonic
 
 	// updateAccounts derives these from the other fields.
 	counts   sessionstats.Entry

@@ -23,6 +23,7 @@ func (o *owner) getTurnState() (state wire.TurnState) {
 	now := o.session.node.Now.Running
 	o.claim.SaveState(now, &state)
 	o.usage.SaveState(now, &state)
+	o.saveTimers(&state)
 	return state
 }
 

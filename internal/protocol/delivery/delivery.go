@@ -65,6 +65,8 @@ type Publisher struct {
 	fenceUntil clock.Monotonic
 	// usedAt is the time at which a reader last left, or the epoch began.
 	usedAt clock.Monotonic
+	// interruptedAt is the result of GetInterruptionTime.
+	interruptedAt clock.Monotonic
 }
 
 // NewPublisher fences the gateways that the previous epoch had attached.
@@ -75,9 +77,14 @@ func NewPublisher(now clock.Monotonic, key string, record wire.Record, log *sess
 	}
 	for _, gateway := range gateways {
 		o.RepeatFence(gateway)
+		o.interruptedAt = now
 	}
 	return o
 }
+
+// GetInterruptionTime returns the last time at which a reader that had not finished was dropped,
+// or 0. The start of the epoch counts if the previous one may have had a reader.
+func (o *Publisher) GetInterruptionTime() clock.Monotonic { return o.interruptedAt }
 
 // ListAttached returns the gateways that the next checkpoint must name.
 func (o *Publisher) ListAttached() []wire.MemberID { return o.attached }
@@ -220,6 +227,7 @@ func (o *Publisher) RedirectReaders(now clock.Monotonic, gateway wire.MemberID) 
 		if r.Gateway == gateway {
 			o.sender.Send(gateway, &wire.Reply{CallID: r.ID, Code: wire.CodeRetry, Record: o.record})
 			o.removeReader(now, index)
+			o.interruptedAt = now
 		}
 	}
 }
@@ -228,7 +236,7 @@ func (o *Publisher) RedirectReaders(now clock.Monotonic, gateway wire.MemberID) 
 func (o *Publisher) RedirectCalls(now clock.Monotonic, record wire.Record) {
 	for _, r := range o.readers {
 		o.sender.Send(r.Gateway, &wire.Reply{CallID: r.ID, Code: wire.CodeRetry, Record: record})
-		o.usedAt = now
+		o.usedAt, o.interruptedAt = now, now
 	}
 	for _, reply := range o.replies {
 		o.sender.Send(reply.Gateway, &wire.Reply{CallID: reply.Message.CallID, PermitNumber: reply.Message.PermitNumber, Code: wire.CodeRetry, Record: record})

@@ -30,7 +30,7 @@ const (
 	AbandonmentGatewayLost
 )
 
-// TurnState is what the next owner needs to cancel and bill turns as the previous one would have.
+// TurnState is what the next owner needs to cancel, bill and expire turns as the previous one would have.
 type TurnState struct {
 	Claim Claim `cbor:"1,keyasint,omitempty"`
 	// UnreadFor is the time since the running turn had a reader, and UnbilledFor the time since its
@@ -40,6 +40,10 @@ type TurnState struct {
 	// FirstUnbilledTurn is the number, from 1, of the first turn whose final usage record may be
 	// unwritten. It is 0 if that is unknown.
 	FirstUnbilledTurn uint32 `cbor:"4,keyasint,omitempty"`
+	// IdleFor is the elapsed part of the idle timeout, and ReaderWait the time that an interrupted
+	// reader has left to return. Both are 0 while a turn runs.
+	IdleFor    time.Duration `cbor:"10,keyasint,omitempty"`
+	ReaderWait time.Duration `cbor:"11,keyasint,omitempty"`
 }
 
 // CoarseDuration counts half seconds, so that up to a minute takes one byte of an Append.
@@ -62,13 +66,20 @@ func (s *TurnState) encode(buffer []byte) []byte {
 	for _, value := range [...]uint64{uint64(s.Claim), uint64(s.UnreadFor), uint64(s.UnbilledFor), uint64(s.FirstUnbilledTurn)} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
-	return buffer
+	if s.IdleFor == 0 && s.ReaderWait == 0 {
+		return buffer
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(s.IdleFor)), uint64(s.ReaderWait))
 }
 
 // decode reads the last field of a message, which is absent if it is zero.
 func (s *TurnState) decode(d *decoder) {
 	*s = TurnState{}
 	if len(d.data) > 0 {
-		*s = TurnState{Claim(d.readInt()), CoarseDuration(d.readUvarint()), CoarseDuration(d.readUvarint()), uint32(d.readUvarint())}
+		*s = TurnState{Claim(d.readInt()), CoarseDuration(d.readUvarint()), CoarseDuration(d.readUvarint()), uint32(d.readUvarint()), 0, 0}
+	}
+	if len(d.data) > 0 {
+		s.IdleFor = time.Duration(d.readInstant())
+		s.ReaderWait = time.Duration(d.readInstant())
 	}
 }

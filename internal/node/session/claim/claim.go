@@ -17,8 +17,8 @@ const (
 	SilenceLimit = 400 * time.Millisecond
 	// gatewayTimeout cancels a suspended turn. It outlasts a failover and the search for a relay.
 	gatewayTimeout = 5 * time.Second
-	// minReaderWait is the least that a new owner waits for a reader.
-	minReaderWait = time.Second
+	// MinReaderWait is the least that a new owner waits for a reader.
+	MinReaderWait = time.Second
 )
 
 // Presence is what an owner observes of the readers of its turn.
@@ -26,8 +26,9 @@ type Presence uint8
 
 // The presences.
 const (
-	// PresenceReading also applies while the owner cannot serve any reader.
 	PresenceReading Presence = iota
+	// PresenceUnknown applies while the owner cannot serve any reader. It pauses the timeout.
+	PresenceUnknown
 	PresenceAbsent
 	// PresenceGatewayEnded is PresenceAbsent after the exit of each gateway that had a reader.
 	PresenceGatewayEnded
@@ -43,6 +44,8 @@ type Tracker struct {
 	claim       wire.Claim
 	readAt      clock.Running
 	isSuspended bool
+	// pausedAt is the time of the last Reconcile if that had PresenceUnknown, and otherwise 0.
+	pausedAt clock.Running
 	// isContinuation reports that no client can repeat the turn's request. A successor does not know it.
 	isContinuation bool
 	// isClaimedByRead reports that only a read has claimed the turn, perhaps for another client.
@@ -52,8 +55,14 @@ type Tracker struct {
 // NewTracker continues from the state of the previous epoch. It retains log.
 func NewTracker(now clock.Running, log *sessionlog.Log, abandonTimeout time.Duration, state wire.TurnState) Tracker {
 	t := Tracker{log: log, abandonTimeout: abandonTimeout, turnIndex: log.CountTurns() - 1, claim: state.Claim}
-	t.readAt = now.Add(-min(state.UnreadFor.ToDuration(), max(t.getTimeout()-minReaderWait, 0)))
+	t.resumeTimeout(now, state.UnreadFor.ToDuration())
 	return t
+}
+
+// resumeTimeout continues a timeout of which unreadFor had elapsed when readers were last served.
+func (t *Tracker) resumeTimeout(now clock.Running, unreadFor time.Duration) {
+	t.readAt = now.Add(-min(unreadFor, max(t.getTimeout()-MinReaderWait, 0)))
+	t.pausedAt = 0
 }
 
 // SaveState sets the fields of state that NewTracker reads.
@@ -120,6 +129,13 @@ func (t *Tracker) Decline() { t.claim = wire.ClaimDeclined }
 
 // Reconcile reports whether the running turn must be cancelled, and why.
 func (t *Tracker) Reconcile(now clock.Running, presence Presence) (cause wire.Abandonment, isAbandoned bool) {
+	if t.pausedAt != 0 {
+		t.resumeTimeout(now, max(t.pausedAt.Sub(t.readAt), 0))
+	}
+	if presence == PresenceUnknown {
+		t.pausedAt = now
+		return wire.AbandonmentNone, false
+	}
 	if presence == PresenceReading || (t.IsClaimed() && t.log.GetLastTurn().Lifetime == wire.LifetimeBackground) {
 		t.readAt = now
 	}
@@ -132,7 +148,7 @@ func (t *Tracker) Reconcile(now clock.Running, presence Presence) (cause wire.Ab
 		t.isSuspended = unreadFor >= SilenceLimit
 		isAbandoned = isAbandoned || presence == PresenceGatewayEnded || (t.claim == wire.ClaimDeclined && presence == PresenceAbsent)
 		cause = wire.AbandonmentGatewayLost
-	} else if t.claim == wire.ClaimPending && unreadFor >= minReaderWait {
+	} else if t.claim == wire.ClaimPending && unreadFor >= MinReaderWait {
 		// The gateway may have told its client before it failed.
 		t.claim = wire.ClaimConfirmed
 		isAbandoned = false

@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	shortAbandonTimeout = 10 * time.Second
+	shortIdleTimeout    = 20 * time.Second
+)
+
+// runLifetimeScript runs script in clusters with 40 tokens a second and short timeouts.
+func runLifetimeScript(t *testing.T, script func(w *world)) {
+	t.Helper()
+	for seed := range uint64(2) {
+		w := newSlowLinkWorld(seed, 0)
+		w.nodeCount, w.rackCount = 4, 4
+		w.config.LinkGbps, w.config.TokenRate, w.unreliableShare = 10, 40, 0
+		w.config.AbandonTimeout, w.config.IdleTimeout, w.config.CacheTimeout = shortAbandonTimeout, shortIdleTimeout, 0
+		w.mode, w.faults.count, w.isScripted, w.workload.isStopped = modeMultiple, 1, true, false
+		result := w.execute(func() {
+			w.startCluster()
+			script(w)
+		})
+		if result.Violation != nil {
+			t.Fatalf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
+
+func getOwnerNode(w *world) *node { return w.processes[w.directory.records["key"].Owner].node }
+
+func getBuddyNode(w *world) *node { return w.processes[w.directory.records["key"].Buddies[0]].node }
+
+func crashAndRestart(n *node) {
+	n.terminate(false)
+	n.restartAfter(time.Second)
+}
+
+func drainAndRestart(n *node) { n.startDrain(10*time.Second, func() { n.restartAfter(0) }) }
+
+// epochChanges are the ways in which the session with the key "key" gets other members.
+var epochChanges = map[string]func(w *world){
+	"owner crash": func(w *world) { crashAndRestart(getOwnerNode(w)) },
+	"buddy crash": func(w *world) { crashAndRestart(getBuddyNode(w)) },
+	"owner drain": func(w *world) { drainAndRestart(getOwnerNode(w)) },
+	"buddy drain": func(w *world) { drainAndRestart(getBuddyNode(w)) },
+}
+
+// startTurnOf100 returns a call that has read the start of a turn with 100 tokens, and is never retried.
+func startTurnOf100(w *world, lifetime wire.Lifetime) *clientCall {
+	call := w.startCall(wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 100, Lifetime: lifetime})
+	call.isSlow, call.isRetrying = false, true
+	w.runFor(time.Second)
+	return call
+}
+
+// checkSlowReader pauses a reader for longer than all timeouts, and resumes it after injectFault.
+func checkSlowReader(w *world, lifetime wire.Lifetime, injectFault func(*clientCall)) {
+	call := startTurnOf100(w, lifetime)
+	call.gateway.scheduleInput(0, localSource, func(now clock.Monotonic) { call.gateway.Pause(now, call.routerCall) })
+	w.runFor(shortIdleTimeout + 5*time.Second)
+	injectFault(call)
+	w.runFor(3 * time.Second)
+	call.HandleBacklog()
+	w.runFor(3 * time.Second)
+	if call.cursor != 101 {
+		w.failCheck("lost events", "the reader has %d events, expected 101", call.cursor)
+	}
+	w.runFor(shortAbandonTimeout)
+	requireSessionExists(w, false)
+}
+
+func requireSessionExists(w *world, expected bool) {
+	if exists := w.directory.records["key"].UID != 0; exists != expected {
+		w.failCheck("expiry", "the session's existence is %t, expected %t", exists, expected)
+	}
+}
+
+func TestSlowReaderSurvivesEpochChange(t *testing.T) {
+	for name, changeEpoch := range epochChanges {
+		for _, lifetime := range []wire.Lifetime{wire.LifetimeEphemeral, wire.LifetimeReplayable, wire.LifetimeDefault} {
+			t.Run(fmt.Sprintf("%s/lifetime=%d", name, lifetime), func(t *testing.T) {
+				runLifetimeScript(t, func(w *world) { checkSlowReader(w, lifetime, func(*clientCall) { changeEpoch(w) }) })
+			})
+		}
+	}
+}
+
+// TestSlowReaderSurvivesPausedGateway changes the epoch after the owner has detached the gateway.
+func TestSlowReaderSurvivesPausedGateway(t *testing.T) {
+	for name, changeEpoch := range epochChanges {
+		t.Run(name, func(t *testing.T) {
+			runLifetimeScript(t, func(w *world) {
+				checkSlowReader(w, wire.LifetimeEphemeral, func(call *clientCall) {
+					call.gateway.pauseFor(7 * time.Second)
+					w.runFor(4 * time.Second)
+					requireSessionExists(w, true)
+					changeEpoch(w)
+					w.runFor(3 * time.Second)
+				})
+			})
+		})
+	}
+}
+
+func TestEpochChangesKeepIdleTimeout(t *testing.T) {
+	for name, changeEpoch := range epochChanges {
+		t.Run(name, func(t *testing.T) {
+			runLifetimeScript(t, func(w *world) {
+				startTurnOf100(w, wire.LifetimeDefault)
+				w.waitUntil("call hangs", w.findOpenCall)
+				for range 3 {
+					w.runFor(5 * time.Second)
+					changeEpoch(w)
+					w.startCall(wire.Request{Operation: wire.OperationStatus, Key: "key"})
+				}
+				w.runFor(4 * time.Second)
+				requireSessionExists(w, true)
+				w.runFor(3 * time.Second)
+				requireSessionExists(w, false)
+			})
+		})
+	}
+}
+
+func TestEpochChangesKeepAbandonTimeout(t *testing.T) {
+	for name, changeEpoch := range epochChanges {
+		t.Run(name, func(t *testing.T) {
+			runLifetimeScript(t, func(w *world) {
+				startEndlessTurn(w, wire.LifetimeDefault).gateway.terminate(false)
+				for range 2 {
+					w.runFor(4 * time.Second)
+					changeEpoch(w)
+				}
+				w.runFor(5 * time.Second)
+				if done := requireOneRecord(w, telemetry.EventTurnFinished).Turn.Done; done.OutputTokens < 380 {
+					w.failCheck("expiry", "the turn has ended after %d tokens, expected at least 380", done.OutputTokens)
+				}
+			})
+		})
+	}
+}
+
+// TestFailoverWaitIsNoAbandonment seals the owner for longer than the abandon timeout.
+func TestFailoverWaitIsNoAbandonment(t *testing.T) {
+	runLifetimeScript(t, func(w *world) {
+		call := startTurnOf100(w, wire.LifetimeDefault)
+		for _, n := range w.nodes {
+			if n != getOwnerNode(w) {
+				n.pauseFor(shortAbandonTimeout + 5*time.Second)
+			}
+		}
+		w.runFor(shortAbandonTimeout + 7*time.Second)
+		reader := w.startCall(wire.Request{Operation: wire.OperationRead, Key: "key", After: call.cursor})
+		reader.isSlow = false
+		w.runFor(5 * time.Second)
+		if reader.cursor != 101 {
+			w.failCheck("lost events", "the turn has %d events, expected 101", reader.cursor)
+		}
+	})
+}
