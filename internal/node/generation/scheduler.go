@@ -48,6 +48,9 @@ type Sequence struct {
 	startLength, length       int
 	limit, paceLimit, ceiling int
 	isClosed                  bool
+	// startBlockCount blocks were given. sliceStart is the start of the sequence's timeSlice, or 0.
+	startBlockCount int
+	sliceStart      clock.Running
 }
 
 // IsClosed reports whether the sequence's further tokens are discarded.
@@ -75,6 +78,8 @@ type Scheduler struct {
 	byID     map[engine.SequenceID]*Sequence
 	open     []*Sequence // until their engine.EventClosed
 	commands []Command
+	// slotRequests is ordered by the time of the first request.
+	slotRequests []slotRequest
 
 	rounds link.Schedule
 	// nextIndex is the element of open that the next round serves first.
@@ -105,7 +110,7 @@ func (s *Scheduler) CanStart(faultCount int) bool {
 	if faultCount > 0 && slices.ContainsFunc(s.open, conflicts) {
 		return false
 	}
-	return s.IsHealthy() && !s.health.needsProbe && s.hasFreeSequence()
+	return s.IsHealthy() && !s.health.needsProbe
 }
 
 func (s *Scheduler) hasFreeSequence() bool {
@@ -113,11 +118,12 @@ func (s *Scheduler) hasFreeSequence() bool {
 }
 
 // StartSequence opens a sequence, which generates nothing before SetCeiling. Its first token
-// does not wait for the next round.
+// does not wait for the next round. CanStart and RequestSlot must have returned true.
 func (s *Scheduler) StartSequence(uid wire.UID, start *engine.Sequence, blocks []blockstore.Handle) *Sequence {
 	s.lastID++
 	length := len(start.Tokens)
 	sequence := &Sequence{UID: uid, BlockCount: len(blocks), id: s.lastID, startLength: length, length: length, limit: length, paceLimit: length + 1}
+	sequence.startBlockCount = len(blocks)
 	s.byID[sequence.id] = sequence
 	s.open = append(s.open, sequence)
 	s.commands = append(s.commands, Command{engine.Command{Kind: engine.CommandStart, ID: sequence.id, Limit: length, Sequence: start}, blocks})

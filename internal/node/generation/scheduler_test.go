@@ -90,8 +90,8 @@ func requireTokenCount(t *testing.T, sequence *Sequence, minCount, maxCount int)
 
 func (f *fixture) requireHealth(t *testing.T, isHealthy, canStart bool) {
 	t.Helper()
-	if f.IsHealthy() != isHealthy || f.CanStart(0) != canStart {
-		t.Fatalf("IsHealthy is %t and CanStart is %t with failure %v, expected %t and %t", f.IsHealthy(), f.CanStart(0), f.GetFailure(), isHealthy, canStart)
+	if mayStart := f.CanStart(0) && f.RequestSlot(f.now.Running, 1); f.IsHealthy() != isHealthy || mayStart != canStart {
+		t.Fatalf("IsHealthy is %t and CanStart is %t with failure %v, expected %t and %t", f.IsHealthy(), mayStart, f.GetFailure(), isHealthy, canStart)
 	}
 }
 

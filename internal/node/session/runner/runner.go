@@ -128,6 +128,8 @@ func (r *Runner) Reconcile(awaitsBlocks, mayGenerate bool) Phase {
 		isWithheld, awaitsBlocks, r.blocks.IsLoading(), r.blocks.IsSuspended(),
 		!r.services.Scheduler.CanStart(faultCount), r.isPrefixBeingComputed():
 		return PhaseWaiting
+	case !r.services.Scheduler.RequestSlot(r.services.Now.Running, r.uid):
+		return PhaseWaiting
 	}
 	r.startSequence()
 	r.sequence.FaultCount = faultCount
