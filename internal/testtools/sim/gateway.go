@@ -18,14 +18,16 @@ type gateway struct {
 	calls map[uint64]*clientCall
 	// fencedEpochs holds the highest epoch that the gateway has acknowledged.
 	fencedEpochs map[wire.UID]uint64
-	reader       wire.FrameReader
+	// earlierEpochs holds the frameEpoch values that the current frame has replaced.
+	earlierEpochs map[*clientCall]uint64
+	reader        wire.FrameReader
 }
 
 func (w *world) startGateway(index int) {
 	if previous := w.gateways[index]; previous != nil {
 		previous.isPoweredOff = false
 	}
-	g := &gateway{index: index, calls: map[uint64]*clientCall{}, fencedEpochs: map[wire.UID]uint64{}}
+	g := &gateway{index: index, calls: map[uint64]*clientCall{}, fencedEpochs: map[wire.UID]uint64{}, earlierEpochs: map[*clientCall]uint64{}}
 	g.process = w.newProcess(wire.Member{Kind: wire.KindGateway, Name: fmt.Sprint("gateway-", index)})
 	g.Router = router.New(g.member.ID, w.random.Uint64(), g)
 	if index%2 == 1 {
@@ -40,7 +42,13 @@ func (g *gateway) HandleFrame(now clock.Monotonic, from wire.MemberID, frame []b
 	if !g.world.isTampered() {
 		g.world.visitMessages(&g.reader, frame, g.noteEpoch)
 	}
-	return g.Router.HandleFrame(now, from, frame)
+	err := g.Router.HandleFrame(now, from, frame)
+	// A done event that the Router has deferred does not belong to an older epoch's later frame.
+	for call, epoch := range g.earlierEpochs {
+		call.frameEpoch = max(call.frameEpoch, epoch)
+	}
+	clear(g.earlierEpochs)
+	return err
 }
 
 func (g *gateway) noteEpoch(message wire.Message) {
@@ -49,6 +57,7 @@ func (g *gateway) noteEpoch(message wire.Message) {
 		g.world.visitMessages(new(wire.FrameReader), message.Frame, g.noteEpoch)
 	case *wire.Events:
 		if call := g.calls[message.CallID]; call != nil {
+			g.earlierEpochs[call] = max(g.earlierEpochs[call], call.frameEpoch)
 			call.frameEpoch = message.Epoch
 		}
 	}
