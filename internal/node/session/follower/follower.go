@@ -129,7 +129,7 @@ func (f *Follower) SendAck() {
 }
 
 // ReportBlocks acknowledges new blocks, unless the last Ack was so close to complete that
-// the owner cannot be waiting for this one.
+// the owner cannot be waiting for this one. The last block of an idle session is always acknowledged.
 func (f *Follower) ReportBlocks() {
 	if f.GetOwnerLength() == 0 {
 		return // the first Append may change the context, and gets an Ack anyway
@@ -137,7 +137,8 @@ func (f *Follower) ReportBlocks() {
 	progress, last := f.GetBlockProgress(), f.acknowledged
 	wasCurrent := last.Missing == 0 && last.Frontier+f.services.Settings.CountLagBlocks()/2 >= f.ownerBlocks
 	hasRegressed := progress.Frontier < last.Frontier || progress.Missing > last.Missing || progress.IsEvicted != last.IsEvicted
-	if hasRegressed || (progress != last && !wasCurrent) {
+	isFinal := !f.log.IsRunning() && progress.Frontier >= f.ownerBlocks
+	if hasRegressed || (progress != last && (!wasCurrent || isFinal)) {
 		f.SendAck()
 	}
 }

@@ -104,13 +104,16 @@ func (t *Tracker) ReconcileRepair() (duration time.Duration, hasEnded bool) {
 	return t.services.Now.Monotonic.Sub(startedAt), startedAt != 0
 }
 
-// CountCompleteCopies includes the owner's copy.
+// CountCompleteCopies includes the owner's copy. Only a running turn's copy may lack blocks, and only
+// those in transit, up to the permitted lag.
 func (t *Tracker) CountCompleteCopies() (count int) {
-	if !t.blocks.NeedsRebuild() {
+	if !t.blocks.NeedsRebuild() && !t.blocks.IsEvicted() {
 		count++
 	}
 	for _, follower := range t.ListFollowers() {
-		if t.IsComplete(follower) && !t.HasFailed(follower) {
+		blocks := &follower.Ack.Blocks
+		hasAllBlocks := blocks.Frontier >= min(t.log.CountSettledBlocks(), t.blocks.CountHeld())
+		if t.IsComplete(follower) && !t.HasFailed(follower) && !blocks.IsEvicted && (hasAllBlocks || t.log.IsRunning()) {
 			count++
 		}
 	}

@@ -68,12 +68,15 @@ func TestProtectionFollowsTheBuddysBlocks(t *testing.T) {
 		blocks   wire.BlockProgress
 		expected protection
 	}{
-		"at the lag bound":      {false, wire.BlockProgress{Frontier: 24}, protection{2, false, true}},
-		"beyond the lag bound":  {false, wire.BlockProgress{Frontier: 23}, protection{1, false, true}},
-		"older block absent":    {false, wire.BlockProgress{Frontier: 40, Missing: 1}, protection{1, true, false}},
-		"evicted during a turn": {false, wire.BlockProgress{Missing: 40, IsEvicted: true}, protection{1, true, false}},
-		"copying while idle":    {true, wire.BlockProgress{Missing: 40}, protection{1, true, true}},
-		"evicted while idle":    {true, wire.BlockProgress{Missing: 40, IsEvicted: true}, protection{1, false, true}},
+		"at the lag bound":       {false, wire.BlockProgress{Frontier: 24}, protection{2, false, true}},
+		"beyond the lag bound":   {false, wire.BlockProgress{Frontier: 23}, protection{1, false, true}},
+		"older block absent":     {false, wire.BlockProgress{Frontier: 40, Missing: 1}, protection{1, true, false}},
+		"evicted during a turn":  {false, wire.BlockProgress{Missing: 40, IsEvicted: true}, protection{1, true, false}},
+		"evicted within the lag": {false, wire.BlockProgress{Frontier: 24, IsEvicted: true}, protection{1, false, true}},
+		"lagging while idle":     {true, wire.BlockProgress{Frontier: 39}, protection{1, false, true}},
+		"complete while idle":    {true, wire.BlockProgress{Frontier: 40}, protection{2, false, true}},
+		"copying while idle":     {true, wire.BlockProgress{Missing: 40}, protection{1, true, true}},
+		"evicted while idle":     {true, wire.BlockProgress{Missing: 40, IsEvicted: true}, protection{1, false, true}},
 	} {
 		f := newFixture()
 		f.Settings.HoldUntilCopied = true
