@@ -25,6 +25,8 @@ type Usage struct {
 	LogBytes, GrowthBytes int64
 	// UnlistedBytes is reserved for the blocks that Capacity.CountPinnedBlocks does not count yet.
 	UnlistedBytes int64
+	// DuplicateBytes is the memory of the engine's own copies of listed blocks.
+	DuplicateBytes int64
 	// IsSpare reports that no session depends on the log, which can therefore be evicted.
 	IsSpare bool
 	// Role is wire.RoleOwner or wire.RoleBuddy if the node has or is about to have that
@@ -74,6 +76,7 @@ type Ledger struct {
 	totals                Totals
 	logBytes, growthBytes int64
 	spareLogBytes         int64 // a part of logBytes
+	duplicateBytes        int64
 	idleCount             int
 	peers                 map[wire.MemberID]Totals
 	domains               map[Domain]Totals
@@ -105,6 +108,7 @@ func (l *Ledger) UpdateUsage(current, next *Usage) {
 func (l *Ledger) addUsage(usage *Usage, sign int) {
 	l.logBytes += int64(sign) * usage.LogBytes
 	l.growthBytes += int64(sign) * (usage.GrowthBytes + usage.UnlistedBytes)
+	l.duplicateBytes += int64(sign) * usage.DuplicateBytes
 	if usage.IsSpare {
 		l.spareLogBytes += int64(sign) * usage.LogBytes
 	}
@@ -155,3 +159,6 @@ func (l *Ledger) GetLogBytes() int64 { return l.logBytes }
 
 // GetSpareLogBytes returns the part of GetLogBytes that is not reserved.
 func (l *Ledger) GetSpareLogBytes() int64 { return l.spareLogBytes }
+
+// GetDuplicateBytes sums Usage.DuplicateBytes.
+func (l *Ledger) GetDuplicateBytes() int64 { return l.duplicateBytes }

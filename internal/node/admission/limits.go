@@ -93,7 +93,7 @@ func (l *Ledger) IsMemoryExhausted() bool {
 
 // GetReservedBytes returns the memory that cannot be evicted or is promised to running turns.
 func (l *Ledger) GetReservedBytes() int64 {
-	return int64(l.capacity.CountPinnedBlocks())*int64(l.capacity.BlockSize) + l.logBytes - l.spareLogBytes + l.growthBytes
+	return int64(l.capacity.CountPinnedBlocks())*int64(l.capacity.BlockSize) + l.logBytes - l.spareLogBytes + l.growthBytes + l.duplicateBytes
 }
 
 // CountFreeSlots returns the number of further turns that the node would accept as owner

@@ -63,7 +63,7 @@ func NewManager(settings *nodeconfig.Settings, index *blockindex.Index, disk *di
 
 // getFreeBytes counts each listed block as used, so that the blocks in transit have their memory.
 func (m *Manager) getFreeBytes() int64 {
-	return m.settings.MemoryBytes - m.settings.GetBlockBytes(m.index.GetTotals().Listed) - m.ledger.GetLogBytes()
+	return m.settings.MemoryBytes - m.settings.GetBlockBytes(m.index.GetTotals().Listed) - m.ledger.GetLogBytes() - m.ledger.GetDuplicateBytes()
 }
 
 // IsScarce reports whether evictions are likely enough to write blocks to the disk.
@@ -71,7 +71,7 @@ func (m *Manager) IsScarce() bool { return m.getFreeBytes() < m.settings.MemoryB
 
 // FitsAllLogs reports whether the logs, those of standbys too, fit beside the blocks of the running turns.
 func (m *Manager) FitsAllLogs() bool {
-	return m.settings.GetBlockBytes(m.index.GetTotals().Pinned)+m.ledger.GetLogBytes() <= m.settings.MemoryBytes
+	return m.settings.GetBlockBytes(m.index.GetTotals().Pinned)+m.ledger.GetLogBytes()+m.ledger.GetDuplicateBytes() <= m.settings.MemoryBytes
 }
 
 // selectList returns the list from which c may be evicted, or nil.

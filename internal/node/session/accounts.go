@@ -84,6 +84,9 @@ func (s *Session) computeUsage() (usage admission.Usage) {
 	case !s.blocks.IsSuspended():
 		usage.GrowthBytes = n.Settings.GetGrowthBytes(s.log.CountRemainingTokens())
 	}
+	if s.owner != nil && !s.blocks.IsSuspended() {
+		usage.DuplicateBytes = n.Settings.GetBlockBytes(s.owner.runner.CountDuplicateBlocks())
+	}
 	usage.TurnBlocks = size.Streams * (size.Blocks + int(usage.GrowthBytes/n.Settings.GetBlockBytes(1)))
 	setPeer := func(index int, id wire.MemberID) {
 		usage.Peers[index] = admission.Peer{ID: id, Domain: n.Peers.GetDomain(n.Peers.GetPeer(id))}

@@ -35,10 +35,6 @@ func (w *world) crashNodes(nodes ...*node) {
 	}
 }
 
-func (w *world) getOwner(call *clientCall) *node {
-	return w.processes[w.directory.records[call.request.Key].Owner].node
-}
-
 // requireStreaming runs for duration, in which each of calls must stay open and pause for at most maxPause.
 func (w *world) requireStreaming(calls []*clientCall, duration time.Duration) {
 	for deadline := w.now + duration; w.now < deadline; w.runFor(checkInterval) {
@@ -70,6 +66,30 @@ func TestTurnsBeyondEngineSlotsContinue(t *testing.T) {
 		for _, n := range w.nodes[:2] {
 			w.crashNodes(n)
 			w.requireStreaming(calls, 10*time.Second)
+		}
+	})
+}
+
+// TestIdenticalTurnsStayWithinMemory generates equal blocks in many sequences, beside idle contexts that fill the memory.
+func TestIdenticalTurnsStayWithinMemory(t *testing.T) {
+	const memoryBlocks, turnCount = 600, 6
+	w := newSpaciousWorld(0, 2)
+	w.config.MemoryBytes = memoryBlocks * nominalBlockSize
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		for range 10 {
+			w.startTurns(1, 1000, 20)
+		}
+		w.waitUntil("call hangs", w.findOpenCall)
+		for index := range turnCount {
+			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: formatKey(0, fmt.Sprint(index)), Model: fake.Model, MaxTokens: 500})
+		}
+		w.requireStreaming(w.listOpenCalls(), 45*time.Second)
+		for _, n := range w.nodes {
+			// Each sequence may have a block that no reconcile has counted yet.
+			if count := n.store.CountReferenced(); count > memoryBlocks+turnCount {
+				t.Errorf("%s stores %d blocks, but has memory for %d", n.member.Name, count, memoryBlocks)
+			}
 		}
 	})
 }

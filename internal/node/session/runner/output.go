@@ -91,6 +91,9 @@ func (r *Runner) storeBlocks(blocks []blockstore.Block) {
 	settings := r.services.Settings
 	for offset, block := range blocks {
 		index := r.sequence.BlockCount - len(blocks) + offset
+		if r.services.Index.GetBlock(r.blocks.GetList(), index).Handle != 0 {
+			r.duplicateBlocks++
+		}
 		r.services.Index.StoreBlock(r.blocks.GetList(), index, block)
 		if index < settings.CountBlocks(r.sequence.GetStartLength()) {
 			r.reporter.TokensPrefilled += uint64(settings.Engine.TokensPerBlock)

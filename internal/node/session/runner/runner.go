@@ -52,7 +52,9 @@ type Runner struct {
 	uid   wire.UID
 	// rebuiltBlocks is the number of leading blocks that the sequence computes for the second time.
 	rebuiltBlocks int
-	startedAt     clock.Monotonic
+	// duplicateBlocks were computed by the sequence although the node already held them.
+	duplicateBlocks int
+	startedAt       clock.Monotonic
 	// failedAt is the time at which the sequence failed, or 0.
 	failedAt clock.Running
 }
@@ -70,6 +72,15 @@ func (r *Runner) UsesSequence(sequence *generation.Sequence) bool { return r.seq
 
 // IsOpen reports whether the engine is working on the running turn.
 func (r *Runner) IsOpen() bool { return r.sequence != nil && !r.sequence.IsClosed() }
+
+// CountDuplicateBlocks returns the blocks that only the open sequence refers to. Sessions with equal
+// output share each block, but an engine keeps the copy that it wrote until the sequence closes.
+func (r *Runner) CountDuplicateBlocks() int {
+	if !r.IsOpen() {
+		return 0
+	}
+	return r.duplicateBlocks
+}
 
 // HasFailed reports whether the running turn has failed on this node, and not started again.
 func (r *Runner) HasFailed() bool { return r.failedAt != 0 }
@@ -158,7 +169,7 @@ func (r *Runner) startSequence() {
 		r.reporter.BlocksReused += uint64(heldCount)
 	}
 	r.logChecksums()
-	r.rebuiltBlocks = 0
+	r.rebuiltBlocks, r.duplicateBlocks = 0, 0
 	if r.blocks.NeedsRebuild() {
 		r.reporter.ReportEvent(telemetry.EventRebuilding, "")
 		r.rebuiltBlocks = log.CountSettledBlocks()
