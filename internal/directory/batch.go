@@ -27,6 +27,11 @@ func (c *Client) executeBatch(batch []*call) ([]wire.DirectoryResult, error) {
 			operations = append(operations, newGet(formatGuardKey(pending.Registration), pending.Action == wire.DirectoryReadStale))
 		}
 	}
+	if batch[0].Precondition != nil {
+		if err := c.applyPreconditions(batch, operations, results); err != nil {
+			return nil, err
+		}
+	}
 
 	response, err := c.sendBatch(batch[0], operations)
 	if err != nil || batch[0].Action == wire.DirectoryRevoke {

@@ -83,8 +83,8 @@ func (c *call) deliverResult(result wire.DirectoryResult) bool {
 // queueKey selects a queue. Queues are independent, so reads never share a
 // transaction with writes, and urgent requests never wait for others.
 type queueKey struct {
-	action wire.DirectoryAction
-	urgent bool
+	action                  wire.DirectoryAction
+	urgent, hasPrecondition bool
 }
 
 // queue holds unsent calls. Client.mutex protects it.
@@ -124,7 +124,7 @@ func (c *Client) enqueueCall(pending *call) error {
 		// depend on the membership, and a cell is a home from the moment that it is listed.
 		return errNotJoined
 	}
-	key := queueKey{pending.Action, pending.Urgent}
+	key := queueKey{pending.Action, pending.Urgent, pending.Precondition != nil}
 	if pending.Action == wire.DirectoryCreate {
 		key.urgent = false // see createGuard
 	}

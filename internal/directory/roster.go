@@ -83,13 +83,18 @@ func (c *Client) ReadRoster(ctx context.Context) (Roster, error) {
 
 // ListDepartedNodes returns the nodes that have lost their registration without a drain, and so may
 // still hold sessions. It retries until it succeeds or ctx ends.
-func (c *Client) ListDepartedNodes(ctx context.Context) (nodes []*wire.Member) {
+func (c *Client) ListDepartedNodes(ctx context.Context) []*wire.Member {
 	_, departed, err := c.readRoster(ctx, true)
 	for err != nil && sleepFor(ctx, slowHedgeDelay) {
 		_, departed, err = c.readRoster(ctx, true)
 	}
+	return listRecoverableNodes(departed)
+}
+
+// listRecoverableNodes returns the nodes among departed that may return. Those of earlier releases have no Address.
+func listRecoverableNodes(departed []RosterEntry) (nodes []*wire.Member) {
 	for _, entry := range departed {
-		if entry.Kind == wire.KindNode && !entry.IsDrained && entry.Address != "" {
+		if entry.Kind == wire.KindNode && !entry.IsDrained {
 			nodes = append(nodes, &wire.Member{ID: entry.ID, Kind: entry.Kind, Name: entry.Name, Rack: entry.Rack, Address: entry.Address})
 		}
 	}
@@ -103,6 +108,12 @@ func (c *Client) readRoster(ctx context.Context, keysOnly bool) (registered []*m
 	if err != nil {
 		return nil, nil, err
 	}
+	registered, departed = decodeRoster(response)
+	return registered, departed, nil
+}
+
+// decodeRoster takes the response to a read below memberPrefix and one below rosterPrefix.
+func decodeRoster(response *pb.TxnResponse) (registered []*mvccpb.KeyValue, departed []RosterEntry) {
 	registered = response.Responses[0].GetResponseRange().GetKvs()
 	isRegistered := map[string]bool{}
 	for _, pair := range registered {
@@ -115,7 +126,7 @@ func (c *Client) readRoster(ctx context.Context, keysOnly bool) (registered []*m
 			departed = append(departed, entry)
 		}
 	}
-	return registered, departed, nil
+	return registered, departed
 }
 
 // MarkDrained records that member has left on purpose, unless it has a successor.

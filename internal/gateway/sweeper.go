@@ -124,7 +124,7 @@ func (s *sweeper) sweepRecords(ctx context.Context, client *directory.Client) {
 }
 
 func (s *sweeper) checkSession(ctx context.Context, key string) error {
-	reply := s.cell.Call(ctx, wire.Request{Operation: wire.OperationStatus, Key: key})
+	reply := s.cell.Call(ctx, wire.Request{Operation: wire.OperationStatus, Key: key, IsSweep: true})
 	switch err := api.NewError(reply.Code, reply.Message); {
 	case err.Retryable:
 		return fmt.Errorf("session %s: %w", key, err)

@@ -87,6 +87,7 @@ func (s *Scenario) RefuseConnections(members ...*cluster.Member) (acceptConnecti
 		for _, listener := range s.network.(*loopbackNetwork).listeners[member] {
 			listener.CloseConnections()
 		}
+		s.network.(*loopbackNetwork).CloseConnectionsFrom(member.Name)
 	}
 	return func() { setListening(true) }
 }

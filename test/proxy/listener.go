@@ -11,7 +11,7 @@ import (
 const etcdCloseDelay = 500 * time.Millisecond
 
 // Listener is the proxy of one target address. Its user calls Refuse when the
-// target's process ends, because members take a refusal as proof of a crash.
+// target's process ends, because members take a refusal as a sign of a crash.
 type Listener struct {
 	// Address is where the proxy listens, and Target where it forwards to.
 	Address, Target string
@@ -19,7 +19,7 @@ type Listener struct {
 	network *Network
 	forward func(dialer, target net.Conn)
 
-	// dialers is the set of accepted connections.
+	// dialers maps each accepted connection to the name of the member that dialed it, or to "".
 	dialers sync.Map
 
 	mutex  sync.Mutex
@@ -75,8 +75,21 @@ func (l *Listener) CloseConnections() {
 	}
 }
 
+// CloseConnectionsFrom closes the connections that the named member has established to other members.
+func (n *Network) CloseConnectionsFrom(member string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, listener := range n.listeners {
+		for dialer, name := range listener.dialers.Range {
+			if name == member {
+				dialer.(net.Conn).Close()
+			}
+		}
+	}
+}
+
 func (l *Listener) serveConnection(dialer net.Conn) {
-	l.dialers.Store(dialer, true)
+	l.dialers.Store(dialer, "")
 	defer l.dialers.Delete(dialer)
 	defer l.network.trackConnection(dialer)()
 	target, err := net.Dial("tcp", l.Target)

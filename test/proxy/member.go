@@ -37,7 +37,7 @@ type hello struct {
 
 // AddMemberProxy returns a proxy through which all others reach the named node
 // or gateway, which listens at target without TLS.
-func (n *Network) AddMemberProxy(member, address, target string) *Listener {
+func (n *Network) AddMemberProxy(member, address, target string) (listener *Listener) {
 	return n.addListener(address, target, func(dialer, target net.Conn) {
 		outbound := &direction{network: n, source: bufio.NewReader(dialer)}
 		request, err := outbound.readHello()
@@ -46,6 +46,7 @@ func (n *Network) AddMemberProxy(member, address, target string) *Listener {
 			return
 		}
 		n.recorder.AddMember(fields.From)
+		listener.dialers.Store(dialer, fields.From.Name)
 		carriesBlocks := fields.Kind == blockChannel
 		outbound.path, outbound.from, outbound.to = Path{fields.From.Name, member, carriesBlocks}, fields.From.ID, fields.To
 		inbound := &direction{n, bufio.NewReader(target), Path{member, fields.From.Name, carriesBlocks}, fields.To, fields.From.ID}

@@ -29,6 +29,9 @@ func (e environment) Disconnect(peer wire.MemberID) { e.cell.pool.transport.Disc
 
 func (e environment) CallDirectory(request wire.DirectoryRequest) {
 	e.cell.client.Call(request, func(result wire.DirectoryResult) {
+		if len(result.Conflicts) > 0 {
+			e.cell.pool.transport.AddDeparted(result.Conflicts)
+		}
 		e.cell.driver.Update(func(now clock.Monotonic) {
 			e.cell.observer.ObserveResult(&request, &result)
 			e.cell.router.HandleDirectoryResult(now, result)

@@ -3,7 +3,6 @@ package router
 import (
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -17,8 +16,7 @@ type directoryClient struct {
 	links       *linkTable
 	ids         *idSequence
 
-	pending  map[uint64]directoryCall
-	failedAt clock.Running
+	pending map[uint64]directoryCall
 }
 
 // directoryCall is a directory request in progress.
@@ -60,6 +58,5 @@ func (c *directoryClient) finishCall(result *wire.DirectoryResult) (request dire
 	if result.Err == nil {
 		return request, true
 	}
-	c.failedAt = c.links.GetRunTime()
 	return request, c.getStallTime()-request.stallTime <= maxRequestStall
 }

@@ -14,9 +14,6 @@ const (
 	// goneDelay is how long an unregistered node must have been suspected to count
 	// as gone. It leaves time for a relay to reach the node.
 	goneDelay = 500 * time.Millisecond
-	// membershipLag is how long the membership may lack a new node while the
-	// directory answers. Until then the gateway cannot even dial that node.
-	membershipLag = 3 * time.Second
 	// lookupInterval is how long a call waits before the Router looks for another
 	// owner, and the time between two such searches. After a failover the new
 	// owner's Fence usually arrives first, which spares the directory a read for
@@ -47,6 +44,8 @@ func (l *locator) tickRoute(rt *route) {
 		}
 	}
 	if !needsLookup {
+		// The standby may get a vote while the owner works.
+		rt.absentReplicas = slices.DeleteFunc(rt.absentReplicas, func(id wire.MemberID) bool { return id == rt.record.Standby })
 		l.watchBuddies(rt, idlePolicy) // so that a takeover needs no handshake
 		return
 	}
@@ -103,6 +102,7 @@ func (l *locator) locateSession(rt *route) {
 		l.directory.readRecord(rt, wire.DirectoryRead)
 	}
 	locate := &wire.Locate{Key: rt.key, UID: rt.record.UID, Epoch: rt.record.Epoch}
+	locate.IsSweep = !slices.ContainsFunc(rt.calls, func(call *Call) bool { return call.isAccepted() || !call.request.IsSweep })
 	for _, buddy := range rt.record.Buddies {
 		l.links.GetPeer(buddy).Send(locate)
 	}
@@ -145,6 +145,7 @@ func (l *locator) handleResult(result *wire.DirectoryResult) {
 	if !isConclusive {
 		return // The next tick repeats the request.
 	}
+	l.links.AddDeparted(result.Conflicts)
 	rt := request.route
 	switch {
 	case request.action == wire.DirectoryReadStale:
@@ -207,7 +208,8 @@ func (l *locator) applyDirectoryRecord(rt *route, result *wire.DirectoryResult) 
 	}
 	if record.Epoch == rt.record.Epoch && l.isEveryReplicaGone(rt) {
 		failed := wire.Record{UID: record.UID, Epoch: record.Epoch + 1, Proposer: l.self, Failure: wire.CodeSessionLost}
-		l.directory.callDirectory(rt, wire.DirectoryRequest{Action: wire.DirectorySwap, Version: result.Version, Next: failed})
+		ended := slices.DeleteFunc(record.ListReplicas(), func(id wire.MemberID) bool { return slices.Contains(rt.absentReplicas, id) })
+		l.directory.callDirectory(rt, wire.DirectoryRequest{Action: wire.DirectorySwap, Version: result.Version, Next: failed, Precondition: l.links.NewPrecondition(ended)})
 	}
 	for _, call := range newlyChecked {
 		if call.target == nil {
@@ -245,10 +247,7 @@ func (l *locator) answerFromDirectory(rt *route, result *wire.DirectoryResult) {
 func (l *locator) isEveryReplicaGone(rt *route) bool {
 	for _, id := range rt.record.ListReplicas() { // rule 25
 		peer := l.links.GetPeer(id)
-		isGone := !peer.Registered && peer.HasEnded() && peer.GetSuspicionAge() >= goneDelay
-		if neverListed := peer.Member.Name == ""; neverListed {
-			isGone = isGone && min(peer.GetSuspicionAge(), l.links.GetRunTime().Sub(l.directory.failedAt)) >= membershipLag
-		}
+		isGone := peer.HasEnded() && peer.GetSuspicionAge() >= goneDelay
 		if !isGone && !slices.Contains(rt.absentReplicas, id) {
 			return false
 		}

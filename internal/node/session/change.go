@@ -96,8 +96,7 @@ func (s *Session) HandlePrepareReply(from wire.MemberID, reply *wire.PrepareRepl
 
 func (s *Session) applyVerdict(verdict proposer.Verdict) {
 	switch {
-	case verdict == proposer.VerdictProtectionLost:
-		s.change.AbortAttempt()
+	case verdict == proposer.VerdictProtectionLost, verdict == proposer.VerdictLastNode && s.hasClient():
 		s.proposeEnd(wire.CodeProtectionLost)
 	case verdict == proposer.VerdictNoCandidate && s.change.Kind == reconfig.KindCreation:
 		s.abandonChange(s.change.calls[0].RecordRefusal(call.ResourceBuddy))

@@ -48,7 +48,8 @@ func (s *Session) reconcileDirectory() clock.Monotonic {
 func (s *Session) callDirectory(request wire.DirectoryRequest) {
 	n := s.node
 	var relay wire.MemberID
-	if !n.Directory.IsConnected(n.Now.Running) || (s.change != nil && s.change.hasTimedOut) {
+	needsRelay := !n.Directory.IsConnected(n.Now.Running) || (s.change != nil && s.change.hasTimedOut)
+	if needsRelay && request.Precondition == nil {
 		relay = n.Peers.SelectDirectoryRelay(n.Random.IntN(math.MaxInt32))
 	}
 	request.Key = s.key
@@ -77,6 +78,7 @@ func (s *Session) HandleProbeResult(id uint64, err error) {
 func (s *Session) HandleDirectoryResult(result *wire.DirectoryResult, request *directoryclient.Call) {
 	n := s.node
 	n.Pacer.RecordDelay(background.SignalDirectory, n.Now.Running.Sub(request.StartedAt))
+	n.Peers.AddDeparted(result.Conflicts)
 	// Only the latest request belongs to the current change.
 	var requester *change
 	if s.directoryCall == result.ID {

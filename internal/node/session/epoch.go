@@ -90,6 +90,7 @@ func (s *Session) startEpoch(start *wire.Checkpoint, formerOwner *owner) {
 	s.follower = nil
 	s.change = nil
 	s.isRequested = false
+	s.isSwept = false
 	if start == nil {
 		s.log.Truncate(s.committedLength) // rule 20
 	} else {

@@ -124,7 +124,8 @@ func (s *Session) HandleLocate(from wire.MemberID, locate *wire.Locate) {
 		s.node.Peers.Send(from, (*wire.Absent)(locate))
 		return
 	}
-	s.isRequested = true
+	s.isRequested = s.isRequested || !locate.IsSweep
+	s.isSwept = s.isSwept || locate.IsSweep
 	s.needsRead = s.needsRead || locate.Epoch > s.record.Epoch
 	s.QueueReconcile()
 }
@@ -133,6 +134,7 @@ func (s *Session) HandleLocate(from wire.MemberID, locate *wire.Locate) {
 func (o *owner) completeReply(reply *wire.Reply) {
 	s, n := o.session, o.session.node
 	s.isRequested = false
+	s.isSwept = false
 	reply.IsUnverified = !n.Directory.IsRegisteredAs(n.Now.Monotonic, s.verifiedIn) // rule 17
 	if reply.Code != wire.CodeOK {
 		return

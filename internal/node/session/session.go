@@ -64,6 +64,8 @@ type Session struct {
 	needsRead bool
 	// isRequested marks an idle session for which a client is waiting.
 	isRequested bool
+	// isSwept marks an idle session that a gateway's sweep has found without a registered member.
+	isSwept bool
 	// isSteady reports that an Append or an Ack needs no reconcile.
 	isSteady bool
 	// verifiedIn is the node's registration at the last time that record was known to be current.
@@ -130,8 +132,11 @@ func (s *Session) isAuthoritative() bool { return s.isDependent() || s.hasVote()
 
 func (s *Session) isChanging() bool { return s.change != nil || len(s.proposals) > 0 }
 
-// isUrgent reports whether a client is waiting for the session.
-func (s *Session) isUrgent() bool {
+// isUrgent reports whether the session's work bypasses the background queue.
+func (s *Session) isUrgent() bool { return s.hasClient() || s.isSwept }
+
+// hasClient reports whether a client is waiting for the session.
+func (s *Session) hasClient() bool {
 	return s.isRequested || s.log.IsRunning() || (s.owner != nil && s.owner.hasCalls())
 }
 

@@ -51,11 +51,13 @@ func (p *Peer[State]) resolveMember() {
 	p.Registered = isRegistered
 }
 
-// HasEnded reports whether the peer's process is gone, and its sessions with it. Silence shows
-// that only once another node has taken the peer's name, or after membership.ReturnTimeout.
+// HasEnded reports whether the peer's process appears to be gone, and its sessions with it: it has
+// no registration, and refuses connections. Silence shows that only once another node has taken the
+// peer's name, or after membership.ReturnTimeout. The membership may be outdated, so a final error
+// also needs Table.NewPrecondition.
 func (p *Peer[State]) HasEnded() bool {
 	member, _ := p.table.members.FindMember(p.table.GetTime(), p.ID)
-	return p.IsRefused() || (p.IsSuspected() && member == nil) // rule 13
+	return !p.Registered && (p.IsRefused() || (p.IsSuspected() && member == nil)) // rule 13
 }
 
 // Send adds message to the next frame. It does not retain message.

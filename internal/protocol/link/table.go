@@ -83,13 +83,33 @@ func (t *Table[State]) GetRunTime() clock.Running { return t.detector.GetTime().
 // SetMembers replaces the membership.
 func (t *Table[State]) SetMembers(members []*wire.Member) {
 	t.members.SetMembers(t.GetTime(), members)
+	t.resolveMembers()
+}
+
+func (t *Table[State]) resolveMembers() {
 	for _, peer := range t.peers {
 		peer.resolveMember()
 	}
 }
 
 // AddDeparted is membership.Index.AddDeparted.
-func (t *Table[State]) AddDeparted(nodes []*wire.Member) { t.members.AddDeparted(t.GetTime(), nodes) }
+func (t *Table[State]) AddDeparted(nodes []*wire.Member) {
+	if len(nodes) > 0 {
+		t.members.AddDeparted(t.GetTime(), nodes)
+		t.resolveMembers()
+	}
+}
+
+// ListRegisteredNodes is membership.Index.ListRegisteredNodes.
+func (t *Table[State]) ListRegisteredNodes() []wire.MemberID { return t.members.ListRegisteredNodes() }
+
+// NewPrecondition returns what the directory must verify of the nodes in ended, for which Peer.HasEnded holds.
+func (t *Table[State]) NewPrecondition(ended []wire.MemberID) *wire.Precondition {
+	unknown := slices.DeleteFunc(slices.Clone(ended), func(id wire.MemberID) bool {
+		return t.GetPeer(id).IsRefused() || t.members.HasExpired(t.GetTime(), id)
+	})
+	return &wire.Precondition{Ended: ended, Unknown: unknown}
+}
 
 // ListDeparted returns the nodes that have lost their registration, but may return.
 func (t *Table[State]) ListDeparted() []wire.MemberID { return t.members.ListDeparted() }

@@ -28,6 +28,10 @@ func (e entry) hasExpired(now clock.Monotonic) bool {
 type Index struct {
 	entries  map[wire.MemberID]entry
 	departed []wire.MemberID
+	// registeredNodes is sorted, and never modified in place.
+	registeredNodes []wire.MemberID
+	// expired holds the nodes whose entries were removed after ReturnTimeout.
+	expired map[wire.MemberID]bool
 }
 
 // SetMembers replaces the registered members, which it retains. It forgets a departed node
@@ -35,16 +39,27 @@ type Index struct {
 func (x *Index) SetMembers(now clock.Monotonic, members []*wire.Member) {
 	previous := x.entries
 	x.entries = make(map[wire.MemberID]entry, len(members))
+	x.registeredNodes = make([]wire.MemberID, 0, len(members))
 	for _, member := range members {
 		x.entries[member.ID] = entry{member: member}
 		delete(previous, member.ID)
+		delete(x.expired, member.ID)
+		if member.Kind == wire.KindNode {
+			x.registeredNodes = append(x.registeredNodes, member.ID)
+		}
+	}
+	slices.Sort(x.registeredNodes)
+	if x.expired == nil {
+		x.expired = map[wire.MemberID]bool{}
 	}
 	x.departed = nil
 	for id, absent := range previous {
 		isSuccessor := func(member *wire.Member) bool {
 			return member.Name == absent.member.Name && member.Kind == wire.KindNode
 		}
-		if absent.member.Kind == wire.KindNode && !absent.hasExpired(now) && !slices.ContainsFunc(members, isSuccessor) {
+		if absent.hasExpired(now) {
+			x.expired[id] = true
+		} else if absent.member.Kind == wire.KindNode && !slices.ContainsFunc(members, isSuccessor) {
 			x.entries[id] = entry{absent.member, cmp.Or(absent.departedAt, now)}
 			x.departed = append(x.departed, id)
 		}
@@ -52,7 +67,7 @@ func (x *Index) SetMembers(now clock.Monotonic, members []*wire.Member) {
 	slices.Sort(x.departed)
 }
 
-// AddDeparted adds nodes that lost their registration before the first SetMembers, which must follow.
+// AddDeparted adds those of nodes that SetMembers has not listed. Their ReturnTimeout starts at now.
 func (x *Index) AddDeparted(now clock.Monotonic, nodes []*wire.Member) {
 	if x.entries == nil {
 		x.entries = map[wire.MemberID]entry{}
@@ -60,6 +75,7 @@ func (x *Index) AddDeparted(now clock.Monotonic, nodes []*wire.Member) {
 	for _, node := range nodes {
 		if _, exists := x.entries[node.ID]; !exists {
 			x.entries[node.ID] = entry{node, now}
+			x.departed = append(x.departed, node.ID)
 		}
 	}
 }
@@ -71,6 +87,19 @@ func (x *Index) FindMember(now clock.Monotonic, id wire.MemberID) (member *wire.
 		return nil, false
 	}
 	return found.member, found.departedAt == 0
+}
+
+// HasExpired reports whether the node id has had no registration for ReturnTimeout.
+func (x *Index) HasExpired(now clock.Monotonic, id wire.MemberID) bool {
+	return x.expired[id] || x.entries[id].hasExpired(now)
+}
+
+// ListRegisteredNodes returns sorted IDs, which the caller may retain but must not modify.
+func (x *Index) ListRegisteredNodes() []wire.MemberID {
+	if x.registeredNodes == nil {
+		return []wire.MemberID{}
+	}
+	return x.registeredNodes
 }
 
 // ListDeparted returns the nodes without a registration that could return as of the last SetMembers.

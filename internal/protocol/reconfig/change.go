@@ -68,6 +68,8 @@ type Change struct {
 	StartedAt clock.Running
 	// Permit is the gateway's permit for a creation.
 	Permit wire.Permit
+	// Precondition is that of the swap, or nil.
+	Precondition *wire.Precondition
 	// SkipsRead omits the read before the first swap. That read keeps an outage of the
 	// directory from stopping, by rule 4, a stream that could have continued.
 	SkipsRead bool
@@ -195,7 +197,7 @@ func (c *Change) TakeRequest(now clock.Running, maySwap bool) (request wire.Dire
 	}
 	c.isSwapRepeated = c.phase == PhaseSwapping
 	c.phase = PhaseSwapping
-	request = wire.DirectoryRequest{Action: wire.DirectorySwap, Version: c.version, Next: c.prepare.Next}
+	request = wire.DirectoryRequest{Action: wire.DirectorySwap, Version: c.version, Next: c.prepare.Next, Precondition: c.Precondition}
 	if c.version == "" {
 		request.Base = c.prepare.Base
 	}
@@ -223,6 +225,10 @@ func (c *Change) HandleResult(now clock.Running, result *wire.DirectoryResult) O
 		}
 		return OutcomeConflict
 	}
+	if len(result.Conflicts) > 0 {
+		c.phase = PhasePreparing
+		return OutcomeUnavailable
+	}
 	if result.Err == nil {
 		c.version = result.Version
 		return OutcomePending
@@ -237,7 +243,8 @@ func (c *Change) HandleResult(now clock.Running, result *wire.DirectoryResult) O
 		return OutcomeUnknown
 	}
 	outlastsElection := result.Refused || now.Sub(c.StartedAt) > wire.MaxElectionDuration
-	if c.Kind == KindMove || c.Kind == KindCreation || (c.Kind == KindDeletion && outlastsElection) {
+	// The reasons for a final error may not outlast an outage of the directory.
+	if c.Kind == KindMove || c.Kind == KindCreation || c.Precondition != nil || (c.Kind == KindDeletion && outlastsElection) {
 		return OutcomeUnavailable
 	}
 	return OutcomePending

@@ -192,6 +192,8 @@ type Locate struct {
 	// UID and Epoch are those of the gateway's record, if it has one.
 	UID   UID    `cbor:"2,keyasint,omitempty"`
 	Epoch uint64 `cbor:"3,keyasint,omitempty"`
+	// IsSweep reports that no client waits, but only a request with Request.IsSweep.
+	IsSweep bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Absent answers a Locate or a Request if the node has no log of the session.

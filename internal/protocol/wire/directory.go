@@ -193,6 +193,8 @@ type DirectoryRequest struct {
 	// with the record, whether that registration has ended.
 	Registration Registration
 	Permit       Permit
+	// Precondition, unless it is nil, must hold too for a swap. No peer can forward it.
+	Precondition *Precondition
 	// Urgent requests belong to paused streams and are sent ahead of others.
 	Urgent bool
 }
@@ -214,6 +216,9 @@ type DirectoryResult struct {
 	TableVersion uint64
 	// RegistrationEnded reports that the request's Registration is not valid.
 	RegistrationEnded bool
+	// Conflicts are the nodes that violate the request's Precondition. If there are any, neither this
+	// request nor an earlier one for the same swap will be applied.
+	Conflicts []*Member
 	// ResetAge is the time since this member last found that the directory was
 	// restored or had lost all its data, or zero if it never did.
 	ResetAge time.Duration

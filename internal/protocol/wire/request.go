@@ -125,6 +125,8 @@ type Request struct {
 	// KeyIsNew marks a create whose session ID the gateway generated, which
 	// saves the directory read that looks for an existing session.
 	KeyIsNew bool `cbor:"-"`
+	// IsSweep marks a status request for which no client waits.
+	IsSweep bool `cbor:"-"`
 	// IsKeyReplaceable marks a create whose client answers CodeIDUnavailable with another key.
 	IsKeyReplaceable bool `cbor:"-"`
 	// Signature, if set, lets the router find the sessions that hold a prefix of Input. It

@@ -20,10 +20,13 @@ type directory struct {
 	// outdated holds the previous record of each key, for stale reads and restores.
 	outdated map[string]wire.Record
 	// settledCreates holds the sessions for which a create has had a result.
-	settledCreates map[wire.UID]bool
-	revokedPermits map[wire.Registration]uint64
+	settledCreates      map[wire.UID]bool
+	revokedPermits      map[wire.Registration]uint64
+	failedPreconditions map[*wire.Precondition]bool
 
-	members          []*wire.Member
+	members []*wire.Member
+	// roster holds the last process that has registered under each name.
+	roster           []*wire.Member
 	registrations    map[wire.Registration]bool
 	lastRegistration wire.Registration
 	restoreCount     int
@@ -43,14 +46,14 @@ type directoryFault struct {
 	end        time.Duration
 	// isPartial affects only half of the requests, and no lease.
 	isPartial bool
+	// isWatchLag affects no request and no lease, but holds back the changes of the membership.
+	isWatchLag bool
 }
 
 // lease is the directory's state of one process.
 type lease struct {
 	registration wire.Registration
 	renewedAt    time.Duration
-	// wasUnlisted reports that the membership has lacked the process while it ran.
-	wasUnlisted bool
 	// membersAt keeps the process's views of the membership in order.
 	membersAt time.Duration
 }
@@ -59,7 +62,7 @@ func newDirectory() directory {
 	return directory{
 		records: map[string]wire.Record{}, outdated: map[string]wire.Record{},
 		settledCreates: map[wire.UID]bool{}, registrations: map[wire.Registration]bool{},
-		revokedPermits: map[wire.Registration]uint64{},
+		revokedPermits: map[wire.Registration]uint64{}, failedPreconditions: map[*wire.Precondition]bool{},
 	}
 }
 
@@ -68,7 +71,7 @@ func newDirectory() directory {
 func (w *world) getOutage(memberName string) (remaining time.Duration, isPartial bool) {
 	for _, fault := range w.directory.faults {
 		switch {
-		case w.now >= fault.end || fault.memberName != "" && fault.memberName != memberName:
+		case w.now >= fault.end || fault.isWatchLag || fault.memberName != "" && fault.memberName != memberName:
 		case fault.isPartial:
 			isPartial = true
 		default:
@@ -76,6 +79,16 @@ func (w *world) getOutage(memberName string) (remaining time.Duration, isPartial
 		}
 	}
 	return remaining, isPartial
+}
+
+// getWatchLag returns for how long the member keeps its present view of the membership.
+func (w *world) getWatchLag(memberName string) (remaining time.Duration) {
+	for _, fault := range w.directory.faults {
+		if fault.isWatchLag && fault.memberName == memberName {
+			remaining = max(remaining, fault.end-w.now)
+		}
+	}
+	return remaining
 }
 
 func (w *world) drawDirectoryDelay() time.Duration {
@@ -105,6 +118,9 @@ func (p *process) CallDirectory(request wire.DirectoryRequest) {
 		result.ID = request.ID
 		p.scheduleInput(delay, localSource, func(now clock.Monotonic) {
 			w.writeTrace("directory>%s %+v", p.member.Name, result)
+			if p.node == nil {
+				p.members.AddDeparted(now, result.Conflicts)
+			}
 			p.machine.HandleDirectoryResult(now, result)
 		})
 	}
@@ -149,7 +165,12 @@ func (w *world) applyRequest(from *process, request *wire.DirectoryRequest) wire
 	record, isRegistered := d.records[request.Key], d.registrations[request.Registration]
 	permit := request.Permit
 	isPermitted := d.registrations[permit.Registration] && permit.Number > d.revokedPermits[permit.Registration]
+	conflicts := d.listConflicts(request.Precondition)
 	switch {
+	case len(conflicts) > 0:
+		w.counts["failed preconditions"]++
+		d.failedPreconditions[request.Precondition] = true
+	case d.failedPreconditions[request.Precondition]: // an earlier attempt of that swap
 	case request.Action == wire.DirectoryRevoke && isPermitted:
 		d.revokedPermits[permit.Registration] = permit.Number
 	case request.Action == wire.DirectoryReadStale:
@@ -167,7 +188,15 @@ func (w *world) applyRequest(from *process, request *wire.DirectoryRequest) wire
 		d.outdated[request.Key], d.records[request.Key], record = record, request.Next, request.Next
 		w.fireTriggers(triggerSwapApplied, from, from)
 	}
-	return wire.DirectoryResult{Record: record, Version: formatVersion(record), RegistrationEnded: request.Registration != 0 && !isRegistered}
+	return wire.DirectoryResult{Record: record, Version: formatVersion(record), RegistrationEnded: request.Registration != 0 && !isRegistered, Conflicts: conflicts}
+}
+
+func (d *directory) listConflicts(precondition *wire.Precondition) []*wire.Member {
+	if precondition == nil {
+		return nil
+	}
+	departed := slices.DeleteFunc(slices.Clone(d.roster), func(member *wire.Member) bool { return slices.Contains(d.members, member) })
+	return precondition.ListConflicts(d.members, departed)
 }
 
 // restoreDirectory replaces etcd by a backup. Its records read as failed, and
@@ -215,8 +244,9 @@ func (p *process) startLease() {
 	registration := d.lastRegistration
 	d.registrations[registration], p.lease.registration, p.lease.renewedAt = true, registration, w.now
 	p.reportRegistration()
-	others := slices.DeleteFunc(slices.Clone(d.members), func(member *wire.Member) bool { return member.Name == p.member.Name })
-	w.publishMembers(append(others, &p.member))
+	hasSameName := func(member *wire.Member) bool { return member.Name == p.member.Name }
+	d.roster = append(slices.DeleteFunc(d.roster, hasSameName), &p.member)
+	w.publishMembers(append(slices.DeleteFunc(slices.Clone(d.members), hasSameName), &p.member))
 }
 
 // reportRegistration tells the process of a grant or renewal. The margin allows for its clock's rate.
@@ -233,7 +263,7 @@ func (p *process) reportRegistration() {
 
 func (p *process) endLease() {
 	d := &p.world.directory
-	if p.lease.wasUnlisted = true; d.registrations[p.lease.registration] {
+	if d.registrations[p.lease.registration] {
 		p.world.writeTrace("lease of %s (%d) ended", p.member.Name, p.member.ID)
 		delete(d.registrations, p.lease.registration)
 		p.world.publishMembers(slices.DeleteFunc(slices.Clone(d.members), func(member *wire.Member) bool { return member == &p.member }))
@@ -256,7 +286,7 @@ func (w *world) sendMembers() {
 		if isPartial {
 			delay += w.drawOffset(directoryTimeout)
 		}
-		p.lease.membersAt = max(p.lease.membersAt, w.now+delay+w.drawDirectoryDelay())
+		p.lease.membersAt = max(p.lease.membersAt, w.now+max(delay, w.getWatchLag(p.member.Name))+w.drawDirectoryDelay())
 		p.scheduleInput(p.lease.membersAt-w.now, localSource, func(now clock.Monotonic) {
 			p.members.SetMembers(now, members)
 			p.machine.SetMembers(now, members)

@@ -221,7 +221,7 @@ func (f *fault) delayPackets() {
 
 func (f *fault) addDirectoryFault(memberName string, isPartial bool) {
 	f.writeTrace("FAULT directory member=%q partial=%t", memberName, isPartial)
-	f.directory.faults = append(f.directory.faults, directoryFault{memberName, f.now + f.duration, isPartial})
+	f.directory.faults = append(f.directory.faults, directoryFault{memberName: memberName, end: f.now + f.duration, isPartial: isPartial})
 }
 
 func (f *fault) cutDirectory() {

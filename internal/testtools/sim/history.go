@@ -254,14 +254,19 @@ func (w *world) checkFailure(from *process, record wire.Record, code wire.Code) 
 	w.counts["final "+string(code)]++
 	hasSurvivor := slices.ContainsFunc(record.ListMembers(), func(id wire.MemberID) bool {
 		member := w.processes[id]
-		return member != from && !member.isDead && !member.lease.wasUnlisted
+		looksCrashed := member.hasRefused && !slices.Contains(w.directory.members, &member.member)
+		return member != from && !member.isDead && !looksCrashed
+	})
+	hasFreeNode := !w.isConstrained && slices.ContainsFunc(w.nodes, func(n *node) bool {
+		isEligible := n.process != from && n.member.Fingerprint == from.member.Fingerprint && slices.Contains(w.directory.members, &n.member)
+		return isEligible && !n.isDead && !n.isDraining
 	})
 	var isJustified bool
 	switch code {
 	case wire.CodeSessionLost:
 		isJustified = !hasSurvivor && w.mode == modeMultiple
 	case wire.CodeProtectionLost:
-		isJustified = !hasSurvivor && w.canExceedPause()
+		isJustified = !hasSurvivor && !hasFreeNode && w.canExceedPause()
 	case wire.CodeRestoreFailed:
 		isJustified = w.faults.canFailRestore || w.histories[record.UID].epochs[0].turns[0].Seed == poisonSeed
 	}

@@ -55,7 +55,7 @@ func (w *world) sweepRecords() {
 		record := w.directory.records[key]
 		isListed := func(member *wire.Member) bool { return record.HasMember(member.ID) }
 		if record.Owner != 0 && !slices.ContainsFunc(w.directory.members, isListed) {
-			w.startCall(wire.Request{Operation: wire.OperationStatus, Key: key})
+			w.startCall(wire.Request{Operation: wire.OperationStatus, Key: key, IsSweep: true})
 		}
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
@@ -40,7 +41,9 @@ type networkFault struct {
 	end     time.Duration
 	// isStalled delays packets until after end, as TCP retransmission does.
 	isStalled bool
-	maxDelay  time.Duration
+	// isRefusing resets the connections and refuses new ones, as a firewall can.
+	isRefusing bool
+	maxDelay   time.Duration
 	// The remaining fields are probabilities for each packet. A retransmission is a loss that TCP repairs.
 	loss, retransmission, duplication, reordering, corruption float64
 }
@@ -84,6 +87,12 @@ func (w *world) drawTransmission(from, to *process, kind channel) transmission {
 	return t
 }
 
+func (w *world) isRefusing(from, to *process) bool {
+	return slices.ContainsFunc(w.network.faults, func(fault networkFault) bool {
+		return fault.isRefusing && w.now < fault.end && fault.matches(&from.member, &to.member, controlChannel)
+	})
+}
+
 // connectPeer returns the connection to a peer, which it adds if necessary.
 func (p *process) connectPeer(id wire.MemberID) *connection {
 	if p.connections[id] == nil {
@@ -98,7 +107,7 @@ func (p *process) sendPacket(id wire.MemberID, kind channel, size int, receive f
 		return // the address is unknown
 	}
 	w, c := p.world, p.connectPeer(id)
-	if c.peer.isDead {
+	if c.peer.isDead || w.isRefusing(p, c.peer) {
 		if kind == controlChannel {
 			p.redial(c)
 		}
@@ -135,7 +144,7 @@ func (p *process) passHostQueue(delay time.Duration, size int) time.Duration {
 	return max(delay, p.queueEnd-now)
 }
 
-// redial reports a refusal by a dead peer, if its machine is reachable.
+// redial reports a refusal by the peer, if its machine is reachable.
 func (p *process) redial(c *connection) {
 	w := p.world
 	if c.dialAt > w.now || c.peer.isPoweredOff {
@@ -144,6 +153,7 @@ func (p *process) redial(c *connection) {
 	c.dialAt = max(w.now, c.dialAt+redialInterval)
 	request, response := w.drawTransmission(p, c.peer, controlChannel), w.drawTransmission(c.peer, p, controlChannel)
 	if !request.isLost && !response.isLost {
+		c.peer.hasRefused = true
 		p.scheduleInput(c.dialAt-w.now+max(request.delay, response.delay), localSource, func(now clock.Monotonic) {
 			p.machine.HandleRefused(now, c.peer.member.ID)
 		})

@@ -33,8 +33,10 @@ type process struct {
 
 	// A dead process refuses connections unless its machine is powered off.
 	isDead, isPoweredOff bool
-	pausedUntil          time.Duration
-	backlog              []input
+	// hasRefused reports that a dial of the process was refused, which a firewall does while it runs.
+	hasRefused  bool
+	pausedUntil time.Duration
+	backlog     []input
 
 	// connections holds the peers whose address the transport knows.
 	connections map[wire.MemberID]*connection

@@ -35,7 +35,9 @@ const (
 
 // scenario is the configuration of one run.
 type scenario struct {
-	mode                               faultMode
+	mode faultMode
+	// extraFaultKinds are each as frequent in modeMultiple as one of those drawn from faultKinds.
+	extraFaultKinds                    []faultKind
 	nodeCount, rackCount, gatewayCount int
 	keyCount                           int
 	config                             nodeconfig.Config

@@ -49,6 +49,7 @@ func (w *world) scheduleFaults() {
 		for index := range kinds {
 			kinds[index] = drawElement(w, faultKinds...)
 		}
+		kinds = append(kinds, w.extraFaultKinds...)
 		for range w.drawInt(1, 4) {
 			start := w.drawOffset(w.activeDuration)
 			for range w.drawInt(1, 4) {

@@ -30,6 +30,7 @@ func TestLostSessionStaysLost(t *testing.T) {
 		}})
 		w.runFor(6 * time.Second)
 		for _, id := range record.ListMembers() {
+			w.processes[id].hasRefused = true
 			w.gateways[1].scheduleInput(200*time.Millisecond, localSource, func(now clock.Monotonic) { w.gateways[1].HandleRefused(now, id) })
 		}
 		for _, g := range []*gateway{w.gateways[1], w.gateways[0]} {

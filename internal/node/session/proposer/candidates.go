@@ -18,6 +18,9 @@ const (
 	VerdictNoCandidate
 	// VerdictProtectionLost: propose the end of the session instead.
 	VerdictProtectionLost
+	// VerdictLastNode is VerdictProtectionLost if a client waits for the session. No other node is
+	// left, so its end would free no memory for another session's copy.
+	VerdictLastNode
 )
 
 // ReconcileAttempt reacts to suspicions, and starts an attempt for a session of size if there is
@@ -71,16 +74,26 @@ func (p *Proposer) selectCandidates(size admission.Share) Verdict {
 	switch {
 	case p.Kind == reconfig.KindCreation && (len(search.Buddies) < buddyCount || len(search.Excluded) >= maxCreateRejections):
 		return VerdictNoCandidate
-	case len(search.Buddies) == 0 && p.isProtectionLost():
-		return VerdictProtectionLost
 	case len(search.Buddies) == 0:
-		p.refusers = nil
-		search.Excluded = nil
-		p.PostponeAttempt(p.services.Now.Running)
-	default:
-		p.proposeBuddies(search.Buddies)
+		return p.restartSearch()
 	}
+	p.proposeBuddies(search.Buddies)
 	return VerdictContinue
+}
+
+// restartSearch follows a search that has run out of candidates.
+func (p *Proposer) restartSearch() Verdict {
+	isLost, hasRefusers := p.isProtectionLost(), len(p.refusers) > 0
+	p.refusers = nil
+	p.search.Excluded = nil
+	p.PostponeAttempt(p.services.Now.Running)
+	switch {
+	case !isLost:
+		return VerdictContinue
+	case hasRefusers:
+		return VerdictProtectionLost
+	}
+	return VerdictLastNode
 }
 
 // wouldIsolateSession reports whether a failover to candidate may put all members behind a

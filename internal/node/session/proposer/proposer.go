@@ -180,6 +180,10 @@ func NewEnd(services *Services, base Base, code wire.Code) Proposer {
 		kind = reconfig.KindDeletion
 	}
 	p := newProposer(services, base, kind, wire.Prepare{Next: wire.Record{Failure: code}})
+	if code == wire.CodeProtectionLost {
+		p.Precondition = services.Peers.NewPrecondition(p.others)
+		p.Precondition.AllNodes = services.Peers.ListRegisteredNodes()
+	}
 	p.proposeBuddies(nil)
 	return p
 }

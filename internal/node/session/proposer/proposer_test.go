@@ -74,16 +74,29 @@ func TestFailoverTriesTheOtherBuddyThenTheStandbyThenAnyNode(t *testing.T) {
 }
 
 func TestProtectionIsLostOnlyOnceTheOtherMemberIsGone(t *testing.T) {
-	for hasCrashed, expected := range map[bool]Verdict{false: VerdictContinue, true: VerdictProtectionLost} {
+	for hasCrashed, expected := range map[bool]Verdict{false: VerdictContinue, true: VerdictLastNode} {
 		n, services, base := newFixture(2, wire.Record{Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2}})
 		p := NewFailover(services, base, Failover{Failed: n.Peers.GetPeer(2), Checkpoint: &wire.Checkpoint{}})
+		n.Peers.HandleRefused(2)
 		if hasCrashed {
-			n.Peers.HandleRefused(2)
+			n.Peers.SetMembers(n.Members[:1])
 		}
 		n.AdvanceClocks(protectionTimeout - reconfig.RetryInterval)
 		nodetest.RequireEqual(t, "verdict before protectionTimeout", p.ReconcileAttempt(size), VerdictContinue)
 		n.AdvanceClocks(reconfig.RetryInterval)
 		nodetest.RequireEqual(t, fmt.Sprint("verdict with hasCrashed ", hasCrashed), p.ReconcileAttempt(size), expected)
+	}
+}
+
+func TestProtectionIsLostOnceAllOtherNodesHaveRefused(t *testing.T) {
+	n, services, base := newFixture(4, wire.Record{Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2}})
+	p := NewFailover(services, base, Failover{Failed: n.Peers.GetPeer(2), Checkpoint: &wire.Checkpoint{}})
+	n.Peers.HandleRefused(2)
+	n.Peers.SetMembers([]*wire.Member{n.Members[0], n.Members[2], n.Members[3]})
+	n.AdvanceClocks(protectionTimeout)
+	nodetest.RequireEqual(t, "verdict before any refusal", p.ReconcileAttempt(size), VerdictContinue)
+	for _, expected := range []Verdict{VerdictContinue, VerdictProtectionLost} {
+		nodetest.RequireEqual(t, "verdict of a refusal", p.HandleRefusal(p.GetNext().Buddies[0], size), expected)
 	}
 }
 

@@ -61,7 +61,7 @@ var mutations = []mutation{
 		{"node/session/proposer/candidates.go", "!nodes.VerifyEnd(id)", "!nodes.IsSuspected(id)"},
 	}},
 	{"rule 13: gateway fails a silent session", simulator, []edit{
-		{"gateway/router/locator.go", "!peer.Registered && peer.HasEnded()", "peer.IsSuspected()"},
+		{"gateway/router/locator.go", "peer.HasEnded()", "peer.IsSuspected()"},
 	}},
 	{"rule 13: a silent node without a registration has ended", detector{"testtools/sim", "TestSlowNodesLoseNoSession"}, []edit{
 		{"protocol/link/peer.go", "member == nil) // rule 13", "(member == nil || !p.Registered))"},
