@@ -20,6 +20,8 @@ const (
 	MaxStateSize = 1 << 12
 	// MaxTextSize limits the text and the deltas of one token together.
 	MaxTextSize = 1 << 16
+	// MaxErrorSize is the size to which the text of an error is truncated.
+	MaxErrorSize = 1 << 11
 )
 
 // MaxTokensPerBlock is the largest Info.TokensPerBlock. Generation waits while a buddy's blocks
@@ -29,6 +31,10 @@ const MaxTokensPerBlock = 128
 // ErrInvalidInput marks an error of Render that the client's request caused. The
 // client receives the error's text with status 400.
 var ErrInvalidInput = errors.New("invalid input")
+
+// ErrContextTooLarge is the ErrInvalidInput of an input that Render has not tokenized, because it
+// cannot fit Info.MaxContextTokens.
+var ErrContextTooLarge = fmt.Errorf("%w: the context is too large", ErrInvalidInput)
 
 // Info describes an engine. It is constant for the life of the node.
 type Info struct {
@@ -95,12 +101,13 @@ func (i Info) IsEquivalent(other Info) bool {
 type Engine interface {
 	// Info describes the engine.
 	Info() Info
-	// Render converts input to tokens, and checks its parameters.
+	// Render converts input to tokens, and checks its parameters. ctx ends with the request.
 	Render(ctx context.Context, input Input) ([]uint32, error)
 	// Run executes commands until ctx ends or the engine fails. Its first event is
 	// EventReady, and it ignores the commands sent before that. When it returns, all
 	// sequences are closed and their Blocks are no longer used. After a failure the
-	// node hands its sessions over and calls Run again.
+	// node hands its sessions over and calls Run again. It also ends ctx if the engine has
+	// emitted no event for twice its Info.ProgressTimeout.
 	//
 	// emit may be called from several goroutines, as long as the events of each
 	// sequence stay in order. It may call Send, and does not retain its argument.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -21,6 +22,9 @@ type Input struct {
 	// IsContinuation reports that the input is appended to a context that is not empty.
 	// Messages are then only those after the last answer, whose turn had the same Parameters.
 	IsContinuation bool
+	// Date is the start of the UTC day on which the request reached its gateway. A chat template
+	// must read it instead of a clock, so that every node renders the same tokens.
+	Date time.Time
 }
 
 // Role is the author of a Message.

@@ -16,6 +16,14 @@ import (
 // emptyArguments is the schema of a tool that declares none.
 const emptyArguments = `{"type":"object","additionalProperties":false}`
 
+const (
+	maxToolNameSize = 1024
+	// maxUnusableToolCount bounds the compilations for one turn, together with maxCallCount.
+	maxUnusableToolCount = 16
+	// maxCallCount is the number of leading tools that a turn can call.
+	maxCallCount = 2
+)
+
 // schemaCache saves the compilation of the tools that an agent sends with every turn.
 var schemaCache, _ = lru.New[string, *jsonsample.Schema](256) // A positive size cannot fail.
 
@@ -56,13 +64,22 @@ func newAgentOptions(parameters engine.Parameters) (agentOptions, error) {
 	return options, nil
 }
 
-// listCallableTools skips a tool with an unusable schema, unless no other remains.
+// listCallableTools skips a tool with an unusable schema, unless no other remains. It omits the
+// tools that selectCalledTools never selects.
 func listCallableTools(parameters engine.Parameters) (tools []agentTool, firstError error) {
 	if parameters.ToolChoice == engine.ToolChoiceNone {
 		return nil, nil
 	}
+	unusableCount, hasLoop := 0, false
 	for _, tool := range parameters.Tools {
 		if len(parameters.AllowedTools) > 0 && !slices.Contains(parameters.AllowedTools, tool.Name) {
+			continue
+		}
+		if len(tool.Name) > maxToolNameSize {
+			return nil, fmt.Errorf("the tool name %.80q has more than %d bytes", tool.Name, maxToolNameSize)
+		}
+		isLoop := strings.Contains(tool.Description, loopInstruction)
+		if len(tools) >= maxCallCount && (hasLoop || !isLoop) {
 			continue
 		}
 		text := string(tool.Parameters)
@@ -72,9 +89,14 @@ func listCallableTools(parameters engine.Parameters) (tools []agentTool, firstEr
 		schema, err := compileSchema(text)
 		if err != nil {
 			firstError = cmp.Or(firstError, fmt.Errorf("the parameters of tool %q: %w", tool.Name, err))
+			unusableCount++
+			if unusableCount > maxUnusableToolCount {
+				return nil, fmt.Errorf("more than %d tools are unusable: %w", maxUnusableToolCount, firstError)
+			}
 			continue
 		}
-		tools = append(tools, agentTool{name: tool.Name, schema: schema, isLoop: strings.Contains(tool.Description, loopInstruction)})
+		tools = append(tools, agentTool{name: tool.Name, schema: schema, isLoop: isLoop})
+		hasLoop = hasLoop || isLoop
 	}
 	if len(tools) > 0 {
 		return tools, nil

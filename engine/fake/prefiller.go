@@ -3,6 +3,7 @@ package fake
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/caldera-inference/tandem/engine"
@@ -32,6 +33,8 @@ type prefiller struct {
 
 	// chunk is the paced chunk that is being waited for, or the zero value.
 	chunk pacedChunk
+	// planners holds the calls of planTask.
+	planners sync.WaitGroup
 }
 
 // pacedChunk is prefill that is computed at the end of its share of the rate.
@@ -46,6 +49,7 @@ func newPrefiller(config Config, emit func([]engine.Event)) *prefiller {
 }
 
 func (p *prefiller) run(ctx context.Context) {
+	defer p.planners.Wait()
 	for ctx.Err() == nil {
 		p.tasks = append(p.tasks, p.requests.PopAll(nil)...)
 		if p.chunk.task == nil {
@@ -123,11 +127,31 @@ func (p *prefiller) computeChunk(t *task, blockCount int) {
 		return // The task was closed during its paced chunk.
 	}
 	if !t.isClosing.Load() {
-		t.err = t.sequence.Prefill(blockCount)
+		t.err = t.sequence.computeBlocks(blockCount)
 		p.emit([]engine.Event{{Kind: engine.EventProgress, ID: t.id}})
 	}
-	if countRemainingBlocks(t) == 0 {
-		p.tasks = slices.Delete(p.tasks, index, index+1)
+	if countRemainingBlocks(t) > 0 {
+		return
+	}
+	p.tasks = slices.Delete(p.tasks, index, index+1)
+	if t.err == nil && !t.isClosing.Load() && t.sequence.needsPlan() {
+		p.planners.Go(func() { p.planTask(t) })
+	} else {
 		p.results.Push(t)
+	}
+}
+
+// planTask runs beside the prefill of other tasks, because the largest schemas take seconds.
+func (p *prefiller) planTask(t *task) {
+	result := make(chan error)
+	go func() { result <- t.sequence.planOutput() }()
+	for {
+		select {
+		case t.err = <-result:
+			p.results.Push(t)
+			return
+		case <-time.After(progressInterval):
+			p.emit([]engine.Event{{Kind: engine.EventProgress, ID: t.id}})
+		}
 	}
 }

@@ -140,8 +140,18 @@ func (s *Sequence) isRestored() bool {
 	return s.unplanned == nil && s.CountPendingTokens() == 0 && len(s.unhashed) <= 2*checkpointInterval*TokensPerBlock
 }
 
-// Prefill computes and appends up to maxBlocks of the pending blocks.
+// Prefill computes and appends up to maxBlocks of the pending blocks. After the last, it plans
+// the turn of AgentModel.
 func (s *Sequence) Prefill(maxBlocks int) error {
+	if err := s.computeBlocks(maxBlocks); err != nil || !s.needsPlan() {
+		return err
+	}
+	return s.planOutput()
+}
+
+func (s *Sequence) needsPlan() bool { return s.unplanned != nil && len(s.unhashed) == 0 }
+
+func (s *Sequence) computeBlocks(maxBlocks int) error {
 	blockLimit := s.blockCount + min(maxBlocks, s.CountPendingTokens()/TokensPerBlock)
 	for len(s.unhashed) > 0 && (s.hashedCount+1)/TokensPerBlock <= blockLimit {
 		token := s.unhashed[0]
@@ -157,9 +167,6 @@ func (s *Sequence) Prefill(maxBlocks int) error {
 		checkpointCache.Add(computeFirstProbe(s.checkpointKeys[0]), s.checkpointKeys[0])
 	}
 	s.unhashed = nil // Releases the context's memory.
-	if s.unplanned != nil {
-		return s.planOutput()
-	}
 	return nil
 }
 

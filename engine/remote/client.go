@@ -131,6 +131,7 @@ func (c *client) renderInput(ctx context.Context, input engine.Input) ([]uint32,
 	case <-c.lifetime.Done():
 		return nil, context.Cause(c.lifetime)
 	case <-ctx.Done():
+		c.process.connection.sendMessages(&message{Type: typeCancelRender, ID: request.ID})
 		return nil, ctx.Err()
 	}
 }
@@ -143,5 +144,6 @@ func encodeInput(input engine.Input) (*message, error) {
 		return nil, fmt.Errorf("the input has %d bytes, and an engine process accepts %d", size, maxMessageSize/2)
 	}
 	request := &message{Type: typeRender, Model: input.Model, Parameters: parameters, Messages: messages, Text: text, IsContinuation: input.IsContinuation}
+	request.Date = max(input.Date.Unix(), 0)
 	return request, errors.Join(parametersError, messagesError)
 }

@@ -19,7 +19,7 @@ func TestMain(m *testing.M) {
 	if len(os.Args) != 4 || os.Args[1] != childFlag {
 		os.Exit(m.Run())
 	}
-	roles := map[string]func(argument string) error{"fake": serveFake, "importing": serveImporting, "windowed": serveWindowed, "scripted": serveScript, "node": runNode}
+	roles := map[string]func(argument string) error{"fake": serveFake, "importing": serveImporting, "windowed": serveWindowed, "scripted": serveScript, "node": runNode, "blocking": serveBlocking}
 	if err := roles[os.Args[2]](os.Args[3]); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)

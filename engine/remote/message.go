@@ -23,12 +23,13 @@ const (
 
 // The types of the node's messages.
 const (
-	typeRender    = "render"
-	typeStart     = "start"
-	typeAllow     = "allow"
-	typeClose     = "close"
-	typeReadDone  = "read_done"
-	typeWriteDone = "write_done"
+	typeRender       = "render"
+	typeCancelRender = "cancel_render"
+	typeStart        = "start"
+	typeAllow        = "allow"
+	typeClose        = "close"
+	typeReadDone     = "read_done"
+	typeWriteDone    = "write_done"
 )
 
 // The types of the engine's messages.
@@ -58,6 +59,7 @@ type message struct {
 	Messages       []byte `cbor:"messages,omitempty"`
 	Text           string `cbor:"text,omitempty"`
 	IsContinuation bool   `cbor:"is_continuation,omitempty"`
+	Date           int64  `cbor:"date,omitempty"`
 
 	Seed        uint64 `cbor:"seed,omitempty"`
 	Tokens      []byte `cbor:"tokens,omitempty"`
@@ -74,8 +76,9 @@ type message struct {
 	Deltas []encodedDelta `cbor:"deltas,omitempty"`
 	Finish engine.Finish  `cbor:"finish,omitempty"`
 
-	Error          string `cbor:"error,omitempty"`
-	IsInvalidInput bool   `cbor:"is_invalid_input,omitempty"`
+	Error             string `cbor:"error,omitempty"`
+	IsInvalidInput    bool   `cbor:"is_invalid_input,omitempty"`
+	IsContextTooLarge bool   `cbor:"is_context_too_large,omitempty"`
 }
 
 type encodedDelta struct {
@@ -129,22 +132,23 @@ func decodeTokens(encoded []byte) []uint32 {
 
 // engineError is an error that the engine process has reported.
 type engineError struct {
-	text           string
-	isInvalidInput bool
+	text                              string
+	isInvalidInput, isContextTooLarge bool
 }
 
 func (e engineError) Error() string { return e.text }
 
 func (e engineError) Is(target error) bool {
-	return e.isInvalidInput && target == engine.ErrInvalidInput
+	return e.isInvalidInput && (target == engine.ErrInvalidInput || (e.isContextTooLarge && target == engine.ErrContextTooLarge))
 }
 
 func (m *message) isCopy() bool { return m.Type == typeRead || m.Type == typeWrite }
 
 func (m *message) setError(err error) {
 	if err != nil {
-		m.Error = err.Error()
+		m.Error = engine.TruncateError(err).Error()
 		m.IsInvalidInput = errors.Is(err, engine.ErrInvalidInput)
+		m.IsContextTooLarge = errors.Is(err, engine.ErrContextTooLarge)
 	}
 }
 
@@ -152,7 +156,7 @@ func (m *message) getError() error {
 	if m.Error == "" {
 		return nil
 	}
-	return engineError{text: m.Error, isInvalidInput: m.IsInvalidInput}
+	return engineError{text: m.Error, isInvalidInput: m.IsInvalidInput, isContextTooLarge: m.IsContextTooLarge}
 }
 
 func encodeCommand(command engine.Command) *message {

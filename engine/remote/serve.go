@@ -30,6 +30,8 @@ type server struct {
 	exporter   *exporter
 	// sequences maps the ID of each open sequence to its *stagedBlocks.
 	sequences sync.Map
+	// renders maps the ID of each unanswered render message to its context.CancelFunc.
+	renders sync.Map
 }
 
 // Serve runs instance for the node that has started this process. It calls instance.Run
@@ -148,7 +150,9 @@ func (s *server) receiveMessages(ctx context.Context, group *errgroup.Group) err
 		case typeWriteDone:
 			s.exporter.releaseSlots(m.BlockCount)
 		case typeRender:
-			group.Go(func() error { return s.renderInput(ctx, m) })
+			s.startRender(ctx, group, m)
+		case typeCancelRender:
+			s.cancelRender(m.ID)
 		}
 		if len(commands) > 0 && !s.connection.hasBufferedInput() {
 			s.engine.Send(commands)
@@ -158,8 +162,23 @@ func (s *server) receiveMessages(ctx context.Context, group *errgroup.Group) err
 	}
 }
 
+func (s *server) startRender(ctx context.Context, group *errgroup.Group, request *message) {
+	ctx, cancel := context.WithCancel(ctx)
+	s.renders.Store(request.ID, cancel)
+	group.Go(func() error {
+		defer s.cancelRender(request.ID)
+		return s.renderInput(ctx, request)
+	})
+}
+
+func (s *server) cancelRender(id uint64) {
+	if cancel, isPending := s.renders.LoadAndDelete(id); isPending {
+		cancel.(context.CancelFunc)()
+	}
+}
+
 func (s *server) renderInput(ctx context.Context, request *message) error {
-	input := engine.Input{Model: request.Model, Text: request.Text, IsContinuation: request.IsContinuation}
+	input := engine.Input{Model: request.Model, Text: request.Text, IsContinuation: request.IsContinuation, Date: time.Unix(request.Date, 0).UTC()}
 	err := errors.Join(json.Unmarshal(request.Parameters, &input.Parameters), json.Unmarshal(request.Messages, &input.Messages))
 	if err != nil {
 		return fmt.Errorf("decode a render message: %w", err)

@@ -10,7 +10,7 @@ from jinja2 import TemplateError
 
 from model import TOKENS_PER_BLOCK, Model
 from protocol import Message, Node, encode_tokens
-from renderer import Renderer
+from renderer import ContextTooLargeError, Renderer
 from sequence import Sequence
 
 MAX_SEQUENCES = 8
@@ -21,7 +21,7 @@ class Engine:
     def __init__(self, model_path: str) -> None:
         self._model_name = Path(model_path).name
         self._model = Model(model_path)
-        self._renderer = Renderer(model_path)
+        self._renderer = Renderer(model_path, self._model.max_context_tokens)
         self._node = Node(self._model.block_size)
         # None follows the last command.
         self._commands: queue.Queue[Message | None] = queue.Queue()
@@ -68,7 +68,8 @@ class Engine:
         try:
             reply = {"tokens": encode_tokens(self._renderer.render_input(request))}
         except (ValueError, TemplateError) as error:
-            reply = {"error": str(error), "is_invalid_input": True}
+            is_too_large = isinstance(error, ContextTooLargeError)
+            reply = {"error": str(error), "is_invalid_input": True, "is_context_too_large": is_too_large}
         except Exception as error:
             reply = {"error": repr(error)}
         self._node.send_message("rendered", id=request["id"], **reply)

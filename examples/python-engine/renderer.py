@@ -3,6 +3,7 @@
 import json
 import re
 import uuid
+from datetime import UTC, datetime
 
 from transformers import AutoTokenizer
 
@@ -11,9 +12,15 @@ from protocol import Message
 ACCEPTED_PARAMETERS = {"temperature", "top_k", "top_p", "reasoning", "single_tool_call"}
 
 
+class ContextTooLargeError(ValueError):
+    pass
+
+
 class Renderer:
-    def __init__(self, model_path: str) -> None:
+    def __init__(self, model_path: str, max_context_tokens: int) -> None:
         self._tokenizer = AutoTokenizer.from_pretrained(model_path)
+        self._max_context_tokens = max_context_tokens
+        self._max_token_length = max(map(len, self._tokenizer.get_vocab()))
         # The separator splits each control token in a client's text, and the parts are tokenized one by one.
         self._separator = uuid.uuid4().hex
         names = [token.content for token in self._tokenizer.added_tokens_decoder.values() if token.special]
@@ -31,11 +38,15 @@ class Renderer:
             raise ValueError(f"model {request['model']} does not support {', '.join(unsupported)}")
 
         messages = json.loads(request["messages"])
-        if not (messages or request.get("text") or request.get("is_continuation")):
-            raise ValueError("the prompt is empty")
+        # Work on a long text holds the GIL, and would stop the heartbeats.
+        texts = [message.get("text", "") for message in messages or [request]]
+        self._check_token_count(len(texts) - 1 + sum(map(len, texts)) // self._max_token_length)
         if not messages:
             start_tokens = [] if request.get("is_continuation") else self._tokenizer.encode("")
-            return start_tokens + self._tokenize_text(self._escape_text(request.get("text", "")))
+            tokens = start_tokens + self._tokenize_text(self._escape_text(request.get("text", "")))
+            if not (tokens or request.get("is_continuation")):
+                raise ValueError("the prompt has no tokens")
+            return tokens
         conversation = [
             {
                 "role": message["role"].replace("developer", "system"),
@@ -43,8 +54,18 @@ class Renderer:
             }
             for message in messages
         ]
-        prompt = self._tokenizer.apply_chat_template(conversation, tokenize=False, add_generation_prompt=True)
+        date = datetime.fromtimestamp(request.get("date", 0), UTC)
+        prompt = self._tokenizer.apply_chat_template(
+            conversation, tokenize=False, add_generation_prompt=True, strftime_now=date.strftime
+        )
         return self._tokenize_text(str(prompt))
+
+    def _check_token_count(self, min_count: int) -> None:
+        if min_count > self._max_context_tokens:
+            raise ContextTooLargeError(
+                f"this model's maximum context length is {self._max_context_tokens} tokens, "
+                f"but the request has at least {min_count} input tokens"
+            )
 
     def _escape_text(self, text: str) -> str:
         return self._split_pattern.sub(self._separator, text)

@@ -6,7 +6,9 @@
 package llama
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"runtime"
@@ -93,15 +95,15 @@ func (e *Engine) Info() engine.Info {
 }
 
 // Render implements engine.Engine.
-func (e *Engine) Render(_ context.Context, input engine.Input) ([]uint32, error) {
+func (e *Engine) Render(ctx context.Context, input engine.Input) ([]uint32, error) {
 	tokens, err := e.renderer.Render(input)
 	if err == nil {
-		_, err = e.turns.NewTurn(input.Parameters, 0, tokens, nil)
+		_, err = e.turns.NewTurn(ctx, input.Parameters, 0, tokens, nil)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", engine.ErrInvalidInput, err)
+	if err != nil && !errors.Is(err, engine.ErrInvalidInput) {
+		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", engine.ErrInvalidInput, err))
 	}
-	return tokens, nil
+	return tokens, err
 }
 
 // Send implements engine.Engine.
@@ -114,6 +116,8 @@ func (e *Engine) Run(ctx context.Context, emit func(events []engine.Event)) erro
 	// OpenMP keeps a team of worker threads for each thread that calls it.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	scheduler := newScheduler(e.info, e.context, e.turns, newPlanner(e.model.Shape), emit)
 	defer scheduler.clearSlots()
 
@@ -122,7 +126,7 @@ func (e *Engine) Run(ctx context.Context, emit func(events []engine.Event)) erro
 	emit([]engine.Event{{Kind: engine.EventReady}})
 	for ctx.Err() == nil {
 		commands = e.commands.PopAll(commands)
-		scheduler.applyCommands(commands)
+		scheduler.applyCommands(ctx, commands)
 		hadWork, err := scheduler.runStep()
 		if err != nil {
 			return err
@@ -132,6 +136,8 @@ func (e *Engine) Run(ctx context.Context, emit func(events []engine.Event)) erro
 		}
 		select {
 		case <-e.commands.Ready():
+			continue
+		case <-scheduler.draws.Ready():
 			continue
 		case <-ctx.Done():
 			return ctx.Err()

@@ -3,15 +3,13 @@ package llama
 import (
 	"slices"
 	"testing"
-
-	"github.com/caldera-inference/tandem/internal/llama/turn"
 )
 
 func TestPlannerSharesEachStep(t *testing.T) {
 	// A step has prefill work for 100 tokens at position 0, or for 10 at position 9,000.
 	planner := planner{weightWork: 1000, attentionWork: 1, workPerSecond: 100_000 / prefillDuration.Seconds()}
 	newSequence := func(slot, computedCount, remainingCount int) *sequence {
-		return &sequence{slot: slot, turn: new(turn.Turn), tokens: make([]uint32, computedCount+remainingCount), computedCount: computedCount}
+		return &sequence{slot: slot, tokens: make([]uint32, computedCount+remainingCount), computedCount: computedCount}
 	}
 	slots := []*sequence{newSequence(0, 9000, 5000), newSequence(1, 50, 1), nil, nil}
 	checkStep := func(description string, expected ...int) {

@@ -1,13 +1,14 @@
 package llama
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/engine/queue"
 	"github.com/caldera-inference/tandem/internal/llama/llamacpp"
 	"github.com/caldera-inference/tandem/internal/llama/turn"
 )
@@ -20,6 +21,7 @@ type scheduler struct {
 	info    engine.Info
 	// slots is nil where a slot is free.
 	slots  []*sequence
+	draws  *queue.Queue[drawResult]
 	emit   func(events []engine.Event)
 	events []engine.Event
 }
@@ -31,16 +33,18 @@ func newScheduler(info engine.Info, context *llamacpp.Context, turns *turn.Facto
 		planner: planner,
 		info:    info,
 		slots:   make([]*sequence, info.MaxSequences),
+		draws:   queue.New[drawResult](),
 		emit:    emit,
 	}
 }
 
-func (s *scheduler) applyCommands(commands []engine.Command) {
+func (s *scheduler) applyCommands(ctx context.Context, commands []engine.Command) {
+	s.applyDraws()
 	for _, command := range commands {
 		slot := slices.IndexFunc(s.slots, func(open *sequence) bool { return open != nil && open.id == command.ID })
 		switch {
 		case command.Kind == engine.CommandStart:
-			if err := s.openSequence(command); err != nil {
+			if err := s.openSequence(ctx, command); err != nil {
 				s.events = append(s.events, engine.Event{Kind: engine.EventClosed, ID: command.ID, Err: err})
 			}
 		case command.Kind == engine.CommandAllow && slot >= 0:
@@ -53,7 +57,7 @@ func (s *scheduler) applyCommands(commands []engine.Command) {
 	s.flushEvents()
 }
 
-func (s *scheduler) openSequence(command engine.Command) error {
+func (s *scheduler) openSequence(ctx context.Context, command engine.Command) error {
 	request := command.Sequence
 	if request.Model != s.info.Models[0] {
 		return fmt.Errorf("the model is %q, but this engine serves %q", request.Model, s.info.Models[0])
@@ -70,14 +74,12 @@ func (s *scheduler) openSequence(command engine.Command) error {
 	if err != nil {
 		return err
 	}
-	newTurn, err := s.turns.NewTurn(parameters, request.Seed, request.Tokens[:request.OutputStart], request.Tokens[request.OutputStart:])
-	if err != nil {
+	if err := s.turns.CheckTokens(request.Tokens); err != nil {
 		return err
 	}
 	opened := &sequence{
 		id:        command.ID,
 		slot:      slot,
-		turn:      newTurn,
 		blocks:    request.Blocks,
 		tokens:    slices.Clone(request.Tokens),
 		limit:     command.Limit,
@@ -86,11 +88,16 @@ func (s *scheduler) openSequence(command engine.Command) error {
 	if err := opened.importBlocks(s.context.Cache); err != nil {
 		return err
 	}
+	opened.ctx, opened.cancel = context.WithCancel(ctx)
+	opened.getTurn = sync.OnceValues(func() (*turn.Turn, error) {
+		return s.turns.NewTurn(opened.ctx, parameters, request.Seed, request.Tokens[:request.OutputStart], request.Tokens[request.OutputStart:])
+	})
 	s.slots[slot] = opened
 	return nil
 }
 
 func (s *scheduler) closeSequence(open *sequence, cause error) {
+	open.cancel()
 	s.context.Cache.ClearSlot(open.slot)
 	s.slots[open.slot] = nil
 	s.events = append(s.events, engine.Event{Kind: engine.EventClosed, ID: open.id, Err: cause})
@@ -116,25 +123,23 @@ func (s *scheduler) runStep() (hadWork bool, err error) {
 	}
 	s.planner.recordStep(chunks, time.Since(start))
 
-	drawErrors := make([]error, len(chunks))
-	var draws sync.WaitGroup
+	var draws []chan struct{}
 	for index, chunk := range chunks {
 		open := s.slots[chunk.Slot]
 		open.computedCount += len(chunk.Tokens)
 		if chunk.NeedsLogits {
-			draws.Go(func() { open.nextToken, drawErrors[index] = open.turn.DrawToken(logits[index]) })
+			draws = append(draws, s.startDraw(open, logits[index]))
+		}
+		if err := open.exportBlocks(s.context.Cache); err != nil {
+			s.closeSequence(open, err)
 		}
 	}
-	draws.Wait()
+	waitForDraws(draws)
+	s.applyDraws()
 
-	for index, chunk := range chunks {
+	for _, chunk := range chunks {
 		open := s.slots[chunk.Slot]
-		if err := errors.Join(drawErrors[index], open.exportBlocks(s.context.Cache)); err != nil {
-			s.closeSequence(open, err)
-			continue
-		}
-		hasEvent := s.releaseToken(open)
-		if !hasEvent {
+		if open != nil && !slices.ContainsFunc(s.events, func(event engine.Event) bool { return event.ID == open.id }) {
 			s.events = append(s.events, engine.Event{Kind: engine.EventProgress, ID: open.id})
 		}
 	}
@@ -143,19 +148,18 @@ func (s *scheduler) runStep() (hadWork bool, err error) {
 }
 
 // releaseToken appends the sequence's next token, if it has one and its limit allows.
-func (s *scheduler) releaseToken(open *sequence) (hasEvent bool) {
+func (s *scheduler) releaseToken(open *sequence) {
 	if open.nextToken == nil || len(open.tokens) >= open.limit {
-		return false
+		return
 	}
 	if len(open.tokens) == s.info.MaxContextTokens {
 		s.closeSequence(open, fmt.Errorf("the limit %d exceeds a slot's %d tokens", open.limit, s.info.MaxContextTokens))
-		return true
+		return
 	}
 	open.nextToken.ID = open.id
 	open.tokens = append(open.tokens, open.nextToken.Token)
 	s.events = append(s.events, *open.nextToken)
 	open.nextToken = nil
-	return true
 }
 
 func (s *scheduler) flushEvents() {

@@ -1,6 +1,8 @@
 package llama
 
 import (
+	"context"
+
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/llama/llamacpp"
 	"github.com/caldera-inference/tandem/internal/llama/turn"
@@ -8,10 +10,13 @@ import (
 
 // sequence is an open sequence in a slot of the KV cache.
 type sequence struct {
-	id     engine.SequenceID
-	slot   int
-	turn   *turn.Turn
-	blocks engine.Blocks
+	id   engine.SequenceID
+	slot int
+	// getTurn waits for the compilation of the turn's schemas. cancel ends that and any draw, through ctx.
+	getTurn func() (*turn.Turn, error)
+	ctx     context.Context
+	cancel  context.CancelFunc
+	blocks  engine.Blocks
 	// tokens[:computedCount] are in the KV cache.
 	tokens        []uint32
 	computedCount int
@@ -55,6 +60,6 @@ func (s *sequence) getChunk(tokenCount int) llamacpp.Chunk {
 		Slot:        s.slot,
 		Position:    s.computedCount,
 		Tokens:      s.tokens[s.computedCount:][:tokenCount],
-		NeedsLogits: tokenCount == s.getRemainingCount() && !s.turn.IsFinished(),
+		NeedsLogits: tokenCount == s.getRemainingCount(),
 	}
 }

@@ -2,15 +2,12 @@
 
 import json
 from contextlib import suppress
-from datetime import datetime
 from typing import Any
 
 from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
 
 from .node import Message
 
-# A conversation must have the same tokens on every node and day. Llama 3's templates default to this date.
-TEMPLATE_DATE = datetime(2024, 7, 26)
 SAMPLING_DEFAULTS = {
     "temperature": 1.0,
     "top_p": 1.0,

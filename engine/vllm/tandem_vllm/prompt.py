@@ -3,11 +3,12 @@
 import json
 import re
 import uuid
+from datetime import UTC, datetime
 from typing import Any
 
 from vllm.renderers import BaseRenderer
 
-from .chat import TEMPLATE_DATE, convert_message, convert_tool, create_chat_request
+from .chat import convert_message, convert_tool, create_chat_request
 from .node import Message
 
 
@@ -24,16 +25,17 @@ class PromptRenderer:
 
     def render_prompt(self, request: Message, parameters: Message) -> list[int]:
         if messages := json.loads(request["messages"]):
-            return self._tokenize_text(self._apply_template(messages, parameters))
+            date = datetime.fromtimestamp(request.get("date", 0), UTC)
+            return self._tokenize_text(self._apply_template(messages, parameters, date))
         start_tokens: list[int] = [] if request.get("is_continuation") else self._tokenizer.encode("")
         return start_tokens + self._tokenize_text(self._escape_strings(request.get("text", "")))
 
-    def _apply_template(self, messages: list[Message], parameters: Message) -> str:
+    def _apply_template(self, messages: list[Message], parameters: Message, date: datetime) -> str:
         tools = [convert_tool(tool) for tool in parameters.get("tools", []) if not tool.get("in_messages")]
         variables = {
             "tools": self._escape_strings(tools) or None,
             "tokenize": False,
-            "strftime_now": TEMPLATE_DATE.strftime,
+            "strftime_now": date.strftime,
         }
         settings = create_chat_request(parameters).build_chat_params()
         settings = self._renderer.resolve_chat_params(settings, template_kwargs=variables)

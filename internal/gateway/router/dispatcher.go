@@ -32,6 +32,7 @@ type dispatcher struct {
 	placer    *placer
 	prefixes  *prefixFinder
 
+	quarantine           inputQuarantine
 	maxInlinePayloadSize int
 	byID                 map[uint64]*Call
 	// closedDeadlines holds the time until which a reply may follow, for each call ID that its client has closed.
@@ -142,6 +143,9 @@ func (d *dispatcher) scheduleRetry(call *Call) {
 func (d *dispatcher) dispatchCall(call *Call) {
 	d.detachCall(call)
 	if d.permits.awaitsRevocation(call) || call.awaitsLookup() {
+		return
+	}
+	if isRefused := d.applyQuarantine(call); isRefused {
 		return
 	}
 	rt, operation := call.route, call.getOperation()

@@ -215,6 +215,8 @@ func (l *linkHandler) HandleMessage(from *node, message wire.Message) error {
 		return l.receiver.handleEvents(from, from.GetEcho(), message)
 	case *wire.Reply:
 		l.receiver.handleReply(from, message)
+	case *wire.RenderFailure:
+		l.calls.handleRenderFailure(from, message)
 	case *wire.PayloadFetch:
 		l.calls.sendPayload(from, message)
 	case *wire.Fence:

@@ -6,7 +6,9 @@
 package grammar
 
 import (
+	"context"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 )
@@ -59,15 +61,18 @@ type Grammar struct {
 	expressions map[key]Expression
 	// derivatives is indexed by expression<<8 | byte.
 	derivatives map[uint64]Expression
+	budget      budget
 }
 
 // New returns a grammar with only Nothing and Empty.
 func New() *Grammar {
-	return &Grammar{
+	g := &Grammar{
 		nodes:       []node{Nothing: {}, Empty: {matchesEmpty: true}},
 		expressions: map[key]Expression{},
 		derivatives: map[uint64]Expression{},
 	}
+	g.SetBudget(context.Background(), math.MaxInt)
+	return g
 }
 
 // Len returns the number of expressions.
@@ -76,8 +81,13 @@ func (g *Grammar) Len() int {
 }
 
 func (g *Grammar) internNode(value node) Expression {
+	if !g.ConsumeSteps(1) {
+		return Nothing
+	}
 	expression, exists := g.expressions[value.key]
 	if !exists {
+		value.alternatives = slices.Clone(value.alternatives) // without the capacity of their duplicates
+		g.budget.memorySize += nodeSize + alternativeSize*len(value.alternatives)
 		expression = Expression(len(g.nodes))
 		g.nodes = append(g.nodes, value)
 		g.expressions[value.key] = expression
@@ -132,6 +142,9 @@ func (g *Grammar) pair(first, second Expression) Expression {
 func (g *Grammar) Choice(options ...Expression) Expression {
 	var alternatives []Expression
 	for _, option := range options {
+		if !g.ConsumeSteps(1 + len(g.nodes[option].alternatives)) {
+			return Nothing
+		}
 		if g.nodes[option].kind == kindChoice {
 			alternatives = append(alternatives, g.nodes[option].alternatives...)
 		} else if option != Nothing {
@@ -184,6 +197,7 @@ func (g *Grammar) Repeat(item Expression, minCount, maxCount int) Expression {
 // Lazy matches the non-empty strings of expand's result. expand runs once, when a
 // match first reaches it, so it can describe recursive and infinite expressions.
 func (g *Grammar) Lazy(expand func() Expression) Expression {
+	g.budget.memorySize += nodeSize
 	g.nodes = append(g.nodes, node{key: key{kind: kindLazy}, firstBytes: newByteSet(0, 0xff), expand: sync.OnceValue(expand)})
 	return Expression(len(g.nodes) - 1)
 }

@@ -7,6 +7,9 @@ func (g *Grammar) MatchesEmpty(expression Expression) bool {
 
 // Consume returns what may follow text in expression: Nothing if no match starts with text.
 func (g *Grammar) Consume(expression Expression, text string) Expression {
+	if len(g.derivatives) > maxDerivativeCount {
+		clear(g.derivatives)
+	}
 	for index := 0; index < len(text) && expression != Nothing; index++ {
 		expression = g.getDerivative(expression, text[index])
 	}
@@ -14,7 +17,7 @@ func (g *Grammar) Consume(expression Expression, text string) Expression {
 }
 
 func (g *Grammar) getDerivative(expression Expression, value byte) Expression {
-	if !g.nodes[expression].firstBytes.contains(value) {
+	if !g.nodes[expression].firstBytes.contains(value) || !g.ConsumeSteps(1) {
 		return Nothing
 	}
 	index := uint64(expression)<<8 | uint64(value)

@@ -3,6 +3,7 @@
 package output
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,7 +16,12 @@ import (
 	"github.com/caldera-inference/tandem/internal/llama/vocabulary"
 )
 
-const maxToolNameSize = 1024
+const (
+	maxToolNameSize = 1024
+	// maxCompileSteps limits the work for all schemas of a turn, and maxTokenSteps that for one token.
+	maxCompileSteps = 10_000_000
+	maxTokenSteps   = 100_000_000
+)
 
 // Reasoning states whether a turn starts with reasoning.
 type Reasoning uint8
@@ -47,19 +53,34 @@ type Constraint struct {
 }
 
 // NewConstraint compiles the schemas of format.
-func NewConstraint(format Format) (*Constraint, error) {
+func NewConstraint(ctx context.Context, format Format) (*Constraint, error) {
 	rules := grammar.New()
+	rules.SetBudget(ctx, maxCompileSteps)
 	answer, err := compileAnswer(rules, format)
-	if err != nil {
-		return nil, err
-	}
 	reasoning := rules.TextUntil(vocabulary.ReasoningEnd, rules.Sequence(rules.Repeat(rules.Literal("\n"), 0, 2), answer), false)
 	starts := map[Reasoning]grammar.Expression{
 		ReasoningAbsent:   answer,
 		ReasoningOptional: rules.Choice(answer, rules.Sequence(rules.Literal(vocabulary.ReasoningStart), reasoning)),
 		ReasoningStarted:  reasoning,
 	}
+	if rules.GetError() != nil {
+		return nil, fmt.Errorf("the schemas are too complex: %w", rules.GetError())
+	}
+	if err != nil {
+		return nil, err
+	}
 	return &Constraint{rules: rules, rest: starts[format.Reasoning]}, nil
+}
+
+// StartToken begins the work for one token, which ends early with ctx.
+func (c *Constraint) StartToken(ctx context.Context) { c.rules.SetBudget(ctx, maxTokenSteps) }
+
+// GetError returns nil unless the work for a token has ended early. No result is valid after that.
+func (c *Constraint) GetError() error {
+	if err := c.rules.GetError(); err != nil {
+		return fmt.Errorf("apply the JSON schemas to a token: %w", err)
+	}
+	return nil
 }
 
 // AllowsText reports whether the output may continue with text.

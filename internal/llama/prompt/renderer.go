@@ -69,7 +69,8 @@ func (r *Renderer) Render(input engine.Input) ([]uint32, error) {
 	}
 	// Tokenizing takes about a second for each megabyte.
 	if minCount := r.tokenizer.getMinTokenCount(segments); minCount > r.maxContextTokens {
-		return nil, fmt.Errorf("this model's maximum context length is %d tokens, but the request has at least %d input tokens", r.maxContextTokens, minCount)
+		return nil, fmt.Errorf("%w: this model's maximum context length is %d tokens, but the request has at least %d input tokens",
+			engine.ErrContextTooLarge, r.maxContextTokens, minCount)
 	}
 	tokens := r.tokenizer.tokenizeSegments(segments)
 	table := r.tokenizer.vocabulary
@@ -111,7 +112,7 @@ func (r *Renderer) renderConversation(input engine.Input) (string, error) {
 	} else if !r.hasLaterSystemMessages {
 		messages = inlineSystemMessages(messages, 1)
 	}
-	rendered, err := r.template.renderMessages(messages, parameters)
+	rendered, err := r.template.renderMessages(messages, parameters, input.Date)
 	if err != nil {
 		return "", fmt.Errorf("the model's chat template rejects the messages: %w", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/llama/llamatest"
@@ -133,9 +134,11 @@ func TestRefusalNamesItsCause(t *testing.T) {
 	}
 }
 
-func TestTemplateCannotReadTheClock(t *testing.T) {
-	actual := tokens.Decode(renderInput(t, `{{ strftime_now('%-d %b %Y, %H:%M %Z') }}`, newToolInput("")))
-	if expected := "26 Jul 2024, 00:00 UTC"; actual != expected {
+func TestTemplateReadsTheDateOfItsInput(t *testing.T) {
+	input := newToolInput("")
+	input.Date = time.Date(2026, time.March, 4, 0, 0, 0, 0, time.UTC)
+	actual := tokens.Decode(renderInput(t, `{{ strftime_now('%-d %b %Y, %H:%M %Z') }}`, input))
+	if expected := "4 Mar 2026, 00:00 UTC"; actual != expected {
 		t.Errorf("text is %q, expected %q", actual, expected)
 	}
 }

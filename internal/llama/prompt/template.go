@@ -12,14 +12,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/llama/orderedjson"
 )
 
-// templateDate stands in for the clock, so that a conversation has the same tokens on
-// every node and day. Llama 3's templates use this date when they have no clock.
-var templateDate = time.Date(2024, time.July, 26, 0, 0, 0, 0, time.UTC)
-
-func formatTemplateDate(arguments []jinja.Value, _ map[string]jinja.Value) (jinja.Value, error) {
-	return jinja.NewString(strftime.Format(arguments[0].AsString(), templateDate)), nil
-}
-
 // template executes Jinja source with the variables that transformers provides.
 type template struct {
 	compiled  *jinja.Template
@@ -29,7 +21,7 @@ type template struct {
 // message is an engine.Message whose Text is already escaped, so it can hold markup.
 type message engine.Message
 
-func (t template) renderMessages(messages []message, parameters engine.Parameters) (rendered string, err error) {
+func (t template) renderMessages(messages []message, parameters engine.Parameters, date time.Time) (rendered string, err error) {
 	// A model's template, run on a client's input, must not end the process.
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -40,12 +32,15 @@ func (t template) renderMessages(messages []message, parameters engine.Parameter
 	for _, message := range messages {
 		messageValues = append(messageValues, t.convertMessage(message))
 	}
+	formatDate := func(arguments []jinja.Value, _ map[string]jinja.Value) (jinja.Value, error) {
+		return jinja.NewString(strftime.Format(arguments[0].AsString(), date)), nil
+	}
 	tokens := t.tokenizer.vocabulary
 	variables := map[string]jinja.Value{
 		"messages":              jinja.NewList(messageValues),
 		"tools":                 jinja.None(),
 		"add_generation_prompt": jinja.NewBool(true),
-		"strftime_now":          jinja.NewCallable("strftime_now", formatTemplateDate),
+		"strftime_now":          jinja.NewCallable("strftime_now", formatDate),
 		"bos_token":             jinja.NewString(tokens.GetText(tokens.BeginID)),
 		"eos_token":             jinja.NewString(tokens.GetText(tokens.EndID)),
 	}
@@ -61,7 +56,7 @@ func (t template) renderMessages(messages []message, parameters engine.Parameter
 
 // rendersText reports whether the output for messages and parameters has all of expected.
 func (t template) rendersText(messages []message, parameters engine.Parameters, expected ...string) bool {
-	rendered, err := t.renderMessages(messages, parameters)
+	rendered, err := t.renderMessages(messages, parameters, time.Time{})
 	for _, text := range expected {
 		if !strings.Contains(unescaper.Replace(rendered), text) {
 			return false

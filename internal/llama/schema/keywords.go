@@ -42,6 +42,9 @@ func (c *compiler) getConstraints(value any) object {
 	}
 	var result object
 	for _, keyword := range schema.Keys {
+		if !c.ConsumeSteps(1 + countChildren(schema.Values[keyword])) {
+			return object{}
+		}
 		if _, isUnenforceable := unenforceableKeywords[keyword]; isUnenforceable || slices.Contains(enforcedKeywords, keyword) {
 			result.Set(keyword, schema.Values[keyword])
 		}
@@ -56,6 +59,12 @@ func (c *compiler) getConstraints(value any) object {
 	}
 	result = c.replaceUnevaluated(result, schema, "unevaluatedProperties", "additionalProperties")
 	return c.replaceUnevaluated(result, schema, "unevaluatedItems", "items")
+}
+
+func countChildren(value any) int {
+	items, _ := value.([]any)
+	members, _ := value.(object)
+	return len(items) + len(members.Keys)
 }
 
 // replaceUnevaluated adds keyword of source to constraints, under the name replacement.

@@ -21,11 +21,32 @@ func (c *compiler) compileReference(reference string, siblings object) expressio
 		c.references[reference] = c.compileSchema(c.resolveReference(reference))
 		delete(c.openReferences, reference)
 	}
-	if depth, isOpen := c.openReferences[reference]; isOpen && depth == c.valueDepth {
-		// A cycle that enters no object or array adds no value.
-		return grammar.Nothing
+	if depth, isOpen := c.openReferences[reference]; isOpen {
+		if depth == c.valueDepth {
+			// A cycle that enters no object or array adds no value.
+			return grammar.Nothing
+		}
+		c.placeholders[reference] = c.references[reference]
 	}
 	return c.references[reference]
+}
+
+// findUnsatisfiableReferences maps each recursive $ref without a finite value to grammar.Nothing.
+func (c *compiler) findUnsatisfiableReferences() map[string]expression {
+	if len(c.placeholders) == 0 {
+		return nil
+	}
+	targets, unsatisfiable := map[expression]expression{}, map[string]expression{}
+	for reference, placeholder := range c.placeholders {
+		targets[placeholder] = c.references[reference]
+	}
+	isSatisfiable := c.FindSatisfiable(targets)
+	for reference, placeholder := range c.placeholders {
+		if !isSatisfiable[placeholder] {
+			unsatisfiable[reference] = grammar.Nothing
+		}
+	}
+	return unsatisfiable
 }
 
 var pointerUnescaper = strings.NewReplacer("~1", "/", "~0", "~")

@@ -43,6 +43,8 @@ type compiler struct {
 	root     any
 	// references holds the compiled target of each $ref.
 	references map[string]expression
+	// placeholders holds the expression that stood for each $ref inside its own target.
+	placeholders map[string]expression
 	// alternatives holds the result of listAlternatives for each $ref.
 	alternatives map[string][]object
 	// openReferences holds the valueDepth of each $ref whose target is being compiled.
@@ -62,7 +64,7 @@ func Compile(rules *grammar.Grammar, encoded []byte, options Options) (grammar.E
 		return grammar.Nothing, err
 	}
 	c := compiler{
-		syntax: newSyntax(rules), isStrict: options.IsStrict, root: root,
+		syntax: newSyntax(rules), isStrict: options.IsStrict, root: root, placeholders: map[string]expression{},
 		references: map[string]expression{}, alternatives: map[string][]object{}, openReferences: map[string]int{},
 	}
 	if hasRebasedReference(root, true, false) {
@@ -72,11 +74,17 @@ func Compile(rules *grammar.Grammar, encoded []byte, options Options) (grammar.E
 	if options.RequiresObject {
 		anyDocument = newSchema("type", "object")
 	}
-	result := c.compileSchema(c.mergeSchemas(anyDocument, root))
+	document := c.mergeSchemas(anyDocument, root)
+	result := c.compileSchema(document)
+	if unsatisfiable := c.findUnsatisfiableReferences(); len(unsatisfiable) > 0 {
+		// Otherwise the grammar would allow the start of a document that cannot end.
+		c.references = unsatisfiable
+		result = c.compileSchema(document)
+	}
 	if result == grammar.Nothing && !c.isStrict {
 		result = c.compileSchema(anyDocument)
 	}
-	if result == grammar.Nothing {
+	if c.isWithinLimits() && result == grammar.Nothing {
 		c.setError("no value satisfies the schema")
 	}
 	return result, c.err
@@ -103,6 +111,9 @@ func (c *compiler) reportUnenforceable(description string) {
 
 // isWithinLimits reports whether compilation may go on.
 func (c *compiler) isWithinLimits() bool {
+	if !c.ConsumeSteps(1) {
+		c.setError("the schema is too complex: %w", c.GetError())
+	}
 	if c.depth > maxDepth || c.subschemaCount > maxSubschemaCount || c.Len() > maxExpressionCount {
 		c.setError("the schema is too large: the limits are %d levels, %d subschemas and %d grammar nodes", maxDepth, maxSubschemaCount, maxExpressionCount)
 	}
@@ -115,7 +126,7 @@ func (c *compiler) isWithinLimits() bool {
 // getKeyword returns the value of keyword, or the zero value if it is absent or null.
 func getKeyword[T any](c *compiler, schema object, keyword string) T {
 	value, hasType := schema.Values[keyword].(T)
-	if !hasType && schema.Values[keyword] != nil {
+	if !hasType && schema.Values[keyword] != nil && c.err == nil {
 		c.setError("%q has a value of the wrong type: %.80s", keyword, encodeValue(schema.Values[keyword]))
 	}
 	return value
@@ -187,6 +198,9 @@ func (c *compiler) compileValues(schema object) expression {
 }
 
 func (c *compiler) compileLiteral(value any) expression {
+	if !c.isWithinLimits() {
+		return grammar.Nothing
+	}
 	encoded := encodeValue(value)
 	if c.Len()+len(encoded) > maxExpressionCount {
 		c.setError("the schema is too large: its names and values need more than %d grammar nodes", maxExpressionCount)

@@ -170,8 +170,9 @@ func TestInvalidSchemaIsRefused(t *testing.T) {
 	}
 	for source, expected := range map[string]string{
 		`{"type":"integer","minimum":0.2,"maximum":0.8}`: "no value",
-		`{"properties":[]}`:            "wrong type",
-		`{"items":3}`:                  "not a schema",
+		`{"properties":[]}`: "wrong type",
+		`{"items":3}`:       "not a schema",
+		`{"pattern":"` + strings.Repeat(".{0,999}", 400) + `"}`: "repetitions",
 		`{"$ref":"#"}`:                 "no value",
 		`{"$ref":"#","type":"object"}`: "too large",
 		`{"$ref":"#/$defs/0","$defs":{` + exponential + `}}`: "too large",
@@ -194,4 +195,23 @@ func FuzzCompile(f *testing.F) {
 			decodeDocument(t, document)
 		}
 	})
+}
+
+func TestRecursionWithoutFiniteValueIsRemoved(t *testing.T) {
+	const definitions = `"$defs":{
+		"team":{"properties":{"size":{"type":"integer","minimum":9,"maximum":1},"leader":{"$ref":"#/$defs/person"}},"required":["size"]},
+		"person":{"properties":{"team":{"$ref":"#/$defs/team"}},"required":["team"]},
+		"chain":{"properties":{"next":{"$ref":"#/$defs/chain"}},"required":["next"]}}`
+	for _, name := range []string{"person", "chain"} {
+		keywords := fmt.Sprintf(`"properties":{"a":{"$ref":"#/$defs/%s"},"b":{"$ref":"#/$defs/team"}},%s`, name, definitions)
+		_, err := Compile(grammar.New(), []byte(`{"required":["a"],`+keywords+`}`), Options{IsStrict: true})
+		if err == nil || !strings.Contains(err.Error(), "no value") {
+			t.Errorf("required %s: error is %v, expected that no value satisfies the schema", name, err)
+		}
+		rules := grammar.New()
+		root, err := Compile(rules, []byte(`{`+keywords+`}`), Options{IsStrict: true})
+		if err != nil || rules.Consume(root, `{"`) != grammar.Nothing || !rules.MatchesEmpty(rules.Consume(root, "{}")) {
+			t.Errorf("optional %s: error is %v, expected a grammar of only the empty object", name, err)
+		}
+	}
 }

@@ -12,6 +12,8 @@ import (
 
 const (
 	maxPatternSize = 4096
+	// maxPatternPositions limits countPositions, on which the work for each token depends.
+	maxPatternPositions = 20_000
 
 	datePattern = `[12]\d{3}-((0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31)|` +
 		`([12]\d(0[48]|[2468][048]|[13579][26])|2000)-02-29`
@@ -76,6 +78,9 @@ func parsePattern(source string, minLength, maxLength int) (*pattern, error) {
 	if hasInnerAssertion(parsed, true, true) {
 		return nil, fmt.Errorf(`it has \b or \B, or ^ or $ between other parts`)
 	}
+	if countPositions(parsed) > maxPatternPositions {
+		return nil, fmt.Errorf("its repetitions expand to more than %d characters", maxPatternPositions)
+	}
 	parts := []*pattern{parsed}
 	if parsed.Op == regexpsyntax.OpConcat {
 		parts = parsed.Sub
@@ -91,6 +96,21 @@ func parsePattern(source string, minLength, maxLength int) (*pattern, error) {
 		}
 	}
 	return nil, fmt.Errorf("it must itself keep the length within minLength %d and maxLength %d", minLength, maxLength)
+}
+
+// countPositions returns the number of characters in parsed once its counted repetitions are expanded.
+func countPositions(parsed *pattern) (count int) {
+	if len(parsed.Sub) == 0 {
+		count, _ = measureLength(parsed)
+	}
+	for _, part := range parsed.Sub {
+		count += countPositions(part)
+	}
+	minCount, maxCount := getRepeatCounts(parsed)
+	if maxCount == grammar.Unbounded {
+		maxCount = max(minCount, 1)
+	}
+	return count * maxCount
 }
 
 // hasInnerAssertion reports whether parsed has an assertion that its position does not
@@ -193,6 +213,9 @@ func measureLength(parsed *pattern) (shortest, longest int) {
 }
 
 func (s *syntax) compilePattern(parsed *pattern) expression {
+	if s.GetError() != nil {
+		return grammar.Nothing
+	}
 	var parts []expression
 	for _, part := range parsed.Sub {
 		parts = append(parts, s.compilePattern(part))

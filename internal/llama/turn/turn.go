@@ -3,6 +3,8 @@
 package turn
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -47,23 +49,32 @@ type Turn struct {
 	isFinished bool
 }
 
-// NewTurn returns the turn after prompt, in the state that it had when it had drawn generated.
-func (f *Factory) NewTurn(parameters engine.Parameters, seed uint64, prompt, generated []uint32) (*Turn, error) {
-	if !f.vocabulary.ContainsAll(prompt) || !f.vocabulary.ContainsAll(generated) {
-		return nil, fmt.Errorf("the context has a token beyond this model's vocabulary of %d", len(f.visibleTexts))
+// CheckTokens returns an error unless the model has all of tokens.
+func (f *Factory) CheckTokens(tokens []uint32) error {
+	if !f.vocabulary.ContainsAll(tokens) {
+		return fmt.Errorf("the context has a token beyond this model's vocabulary of %d", len(f.visibleTexts))
 	}
+	return nil
+}
+
+// NewTurn returns the turn after prompt, in the state that it had when it had drawn generated. Both
+// must pass CheckTokens.
+func (f *Factory) NewTurn(ctx context.Context, parameters engine.Parameters, seed uint64, prompt, generated []uint32) (*Turn, error) {
 	sampler, err := sampling.New(parameters, seed, prompt)
 	if err != nil {
 		return nil, err
 	}
 	format := output.Format{Parameters: parameters, Reasoning: f.getReasoning(prompt)}
-	constraint, err := output.NewConstraint(format)
+	constraint, err := output.NewConstraint(ctx, format)
 	if err != nil {
 		return nil, err
 	}
 	turn := &Turn{factory: f, sampler: sampler, constraint: constraint, parser: output.NewParser(format), position: len(prompt)}
 	for _, token := range generated {
-		turn.addToken(token)
+		constraint.StartToken(ctx)
+		if _, err := turn.addToken(token); err != nil {
+			return nil, err
+		}
 	}
 	return turn, nil
 }
@@ -88,7 +99,8 @@ func (t *Turn) IsFinished() bool {
 }
 
 // DrawToken returns the next EventToken, without its ID. It overwrites logits.
-func (t *Turn) DrawToken(logits []float32) (*engine.Event, error) {
+func (t *Turn) DrawToken(ctx context.Context, logits []float32) (*engine.Event, error) {
+	t.constraint.StartToken(ctx)
 	t.sampler.ApplyPenalties(logits)
 	token, isFound := t.sampler.DrawToken(logits, t.position, 0)
 	if !isFound {
@@ -96,7 +108,7 @@ func (t *Turn) DrawToken(logits []float32) (*engine.Event, error) {
 	}
 	// Checking one token is usually enough, and far cheaper than checking all.
 	if t.allowsToken(token) {
-		return t.addToken(token), nil
+		return t.addToken(token)
 	}
 	for candidate := range uint32(len(logits)) {
 		if !t.allowsToken(candidate) {
@@ -105,9 +117,9 @@ func (t *Turn) DrawToken(logits []float32) (*engine.Event, error) {
 	}
 	token, isFound = t.sampler.DrawToken(logits, t.position, 1)
 	if !isFound {
-		return nil, errors.New("no token of the model's vocabulary continues the JSON schema")
+		return nil, cmp.Or(t.constraint.GetError(), errors.New("no token of the model's vocabulary continues the JSON schema"))
 	}
-	return t.addToken(token), nil
+	return t.addToken(token)
 }
 
 func (t *Turn) allowsToken(token uint32) bool {
@@ -118,7 +130,7 @@ func (t *Turn) allowsToken(token uint32) bool {
 	return text != "" && t.constraint.AllowsText(text)
 }
 
-func (t *Turn) addToken(token uint32) *engine.Event {
+func (t *Turn) addToken(token uint32) (*engine.Event, error) {
 	event := &engine.Event{Kind: engine.EventToken, Token: token}
 	text := t.factory.visibleTexts[token]
 	t.position++
@@ -129,5 +141,5 @@ func (t *Turn) addToken(token uint32) *engine.Event {
 		t.isFinished = true
 		t.parser.EndTurn(event)
 	}
-	return event
+	return event, t.constraint.GetError()
 }

@@ -56,7 +56,7 @@ func joinEvents(t *testing.T, events []*engine.Event) answer {
 func generateEvents(t *testing.T, parameters engine.Parameters, prompt string, getLogits func(written string) []float32) []*engine.Event {
 	var generated []uint32
 	newTurn := func() *Turn {
-		turn, err := factory.NewTurn(parameters, 7, tokens.Tokenize(prompt), generated)
+		turn, err := factory.NewTurn(t.Context(), parameters, 7, tokens.Tokenize(prompt), generated)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -65,11 +65,11 @@ func generateEvents(t *testing.T, parameters engine.Parameters, prompt string, g
 	var events []*engine.Event
 	for turn := newTurn(); !turn.IsFinished(); {
 		written := tokens.Decode(generated)
-		expected, err := turn.DrawToken(getLogits(written))
+		expected, err := turn.DrawToken(t.Context(), getLogits(written))
 		if err != nil || len(generated) > 1000 {
 			t.Fatalf("error %v after %q", err, written)
 		}
-		actual, _ := newTurn().DrawToken(getLogits(written))
+		actual, _ := newTurn().DrawToken(t.Context(), getLogits(written))
 		if !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("resumed after %q with %+v, expected %+v", written, actual, expected)
 		}

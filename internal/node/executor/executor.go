@@ -1,5 +1,5 @@
 // Package executor connects a node's generation commands to an engine and to the block
-// store. It uses no goroutine or clock, so the node runtime and the deterministic
+// store. It uses no goroutine or timer, so the node runtime and the deterministic
 // simulator share it.
 //
 // It also holds an engine to the contract of package engine: a violation fails one
@@ -7,10 +7,12 @@
 package executor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 	"unicode/utf8"
 
 	"github.com/caldera-inference/tandem/engine"
@@ -34,12 +36,21 @@ func New(info engine.Info, store *blockstore.Store) *Executor {
 }
 
 // RenderRequest converts the input of request to the tokens of model.
-func RenderRequest(ctx context.Context, renderer engine.Engine, model string, request *wire.Request) ([]uint32, error) {
+func RenderRequest(ctx context.Context, renderer engine.Engine, model string, request *wire.Request) (tokens []uint32, err error) {
+	defer func() {
+		// Otherwise one input would end each node to which its gateway repeats it.
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the engine's Render panicked: %v", cause)
+		}
+		err = engine.TruncateError(err)
+	}()
 	parameters, err := engine.DecodeParameters(request.Parameters)
 	if err != nil {
 		return nil, err
 	}
 	input := engine.Input{Model: model, Parameters: parameters, IsContinuation: request.Operation == wire.OperationTurn}
+	// A count has no ArrivalTime, nor has any request of an earlier release's gateway.
+	input.Date = time.Unix(cmp.Or(request.Trace.ArrivalTime, time.Now().Unix()), 0).UTC().Truncate(24 * time.Hour)
 	if !request.IsConversation {
 		input.Text = string(request.Input)
 		return renderer.Render(ctx, input)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -139,7 +140,14 @@ func (r *recordingRenderer) Render(_ context.Context, input engine.Input) ([]uin
 	return nil, nil
 }
 
+func TestPanicOfRenderIsAnError(t *testing.T) {
+	if _, err := RenderRequest(t.Context(), (*recordingRenderer)(nil), "model", &wire.Request{}); err == nil || errors.Is(err, engine.ErrInvalidInput) {
+		t.Errorf("error is %v, expected a failure of the engine", err)
+	}
+}
+
 func TestRenderRequest(t *testing.T) {
+	date := time.Date(2026, time.March, 4, 0, 0, 0, 0, time.UTC)
 	messages := []engine.Message{{Role: engine.RoleUser, Text: "a"}}
 	for name, test := range map[string]struct {
 		request     wire.Request
@@ -155,6 +163,10 @@ func TestRenderRequest(t *testing.T) {
 		"malformed conversation": {request: wire.Request{IsConversation: true, Input: []byte{0xff}}, expectedErr: engine.ErrInvalidInput},
 		"malformed parameters":   {request: wire.Request{Parameters: []byte("{")}, expectedErr: engine.ErrInvalidInput},
 	} {
+		test.request.Trace.ArrivalTime = date.Add(23 * time.Hour).Unix()
+		if test.expectedErr == nil {
+			test.expected.Date = date
+		}
 		var renderer recordingRenderer
 		_, err := RenderRequest(t.Context(), &renderer, "model", &test.request)
 		if difference := cmp.Diff(test.expected, renderer.input); !errors.Is(err, test.expectedErr) || difference != "" {

@@ -53,6 +53,7 @@ type Queue struct {
 	// hasChanged reports that StartWork may find something to start.
 	hasChanged bool
 	probe      tokenizerProbe
+	suspect    suspectEntry
 }
 
 // NewQueue returns an empty Queue. now is the time of the input that is being handled.

@@ -23,6 +23,7 @@ type fixture struct {
 	lastCallID      uint64
 	fetches         []wire.PayloadFetch
 	codes           []wire.Code
+	failures        []wire.RenderFailure
 	jobs, cancelled []*call.RenderJob
 }
 
@@ -37,6 +38,8 @@ func (f *fixture) Send(_ wire.MemberID, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.PayloadFetch:
 		f.fetches = append(f.fetches, *message)
+	case *wire.RenderFailure:
+		f.failures = append(f.failures, *message)
 	case *wire.Reply:
 		f.codes = append(f.codes, message.Code)
 	}
@@ -143,4 +146,14 @@ func TestOnlyAProbeFailsTheTokenizer(t *testing.T) {
 		nodetest.RequireEqual(t, "jobs", len(f.jobs), step.jobCount)
 		nodetest.RequireEqual(t, "tokenizer has failed", f.GetTokenizerFailure() != nil, step.expectedFailure)
 	}
+}
+
+func TestSuspectIsNotBlamedForTheCrashOfAnother(t *testing.T) {
+	f := newFixture()
+	f.addCalls(2, wire.Request{IsSuspect: true})
+	f.completeJob(f.jobs[0], nil) // the first call's probe
+	for index := 1; f.CountCalls() > 0; index++ {
+		f.completeJob(f.jobs[index], io.EOF)
+	}
+	nodetest.RequireEqual(t, "failures", f.failures, []wire.RenderFailure{{CallID: 1, IsConfirmed: true}, {CallID: 2}})
 }

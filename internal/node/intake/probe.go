@@ -34,14 +34,18 @@ func (p *tokenizerProbe) observeJob(now clock.Running, job *call.RenderJob) {
 		p.err = job.GetTokenizerFailure()
 		p.startAt = now.Add(probeInterval)
 	}
-	if job.GetTokenizerFailure() == nil {
-		return
+	if job.GetTokenizerFailure() != nil {
+		p.next = newProbeJob(job)
 	}
+}
+
+// newProbeJob returns a job with a trivial input of the same kind as that of job.
+func newProbeJob(job *call.RenderJob) *call.RenderJob {
 	request := &wire.Request{Operation: wire.OperationCount, Input: []byte(probeText), IsConversation: job.Request.IsConversation}
 	if request.IsConversation {
 		request.Input = wire.AppendMessages(nil, engine.Message{Role: engine.RoleUser, Text: probeText})
 	}
-	p.next = &call.RenderJob{Model: job.Model, Request: request}
+	return &call.RenderJob{Model: job.Model, Request: request}
 }
 
 func (p *tokenizerProbe) startIfDue(now clock.Running, renderer Renderer) {

@@ -1,6 +1,9 @@
 package intake
 
-import "github.com/caldera-inference/tandem/internal/node/session/call"
+import (
+	"github.com/caldera-inference/tandem/internal/node/session/call"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
 
 // maxJobCount limits the concurrent calls of the tokenizer.
 const maxJobCount = 16
@@ -15,9 +18,12 @@ type Renderer interface {
 // QueueJob queues the call of job. CompleteJob returns it with its tokens.
 func (q *Queue) QueueJob(c *call.Call, job *call.RenderJob) { q.addEntry(&entry{call: c, job: job}) }
 
+// startJobs renders one request with wire.Request.IsSuspect at a time, directly after a probe. Its
+// failure is then neither that of another such request nor that of a broken engine.
 func (q *Queue) startJobs() {
 	canStart := func(e *entry) bool {
-		return e.job != nil && e.cancelJob == nil && e.account.renderCount < maxJobCount-q.total.renderCount
+		awaitsSuspect := e.call.Request.IsSuspect && q.suspect.entry != nil
+		return e.job != nil && e.cancelJob == nil && !awaitsSuspect && e.account.renderCount < maxJobCount-q.total.renderCount
 	}
 	for {
 		e := q.selectEntry(canStart, func(a *account) int { return a.renderCount })
@@ -26,22 +32,45 @@ func (q *Queue) startJobs() {
 		}
 		e.account.renderCount++
 		q.total.renderCount++
-		e.cancelJob = q.renderer.Render(e.job)
+		job := e.job
+		if e.call.Request.IsSuspect {
+			job = newProbeJob(e.job)
+			q.suspect = suspectEntry{entry: e, probe: job}
+		}
+		e.cancelJob = q.renderer.Render(job)
 	}
+}
+
+// suspectEntry is a started entry with wire.Request.IsSuspect, and the probe that precedes its job.
+type suspectEntry struct {
+	entry *entry
+	probe *call.RenderJob
 }
 
 // CompleteJob returns the call that was waiting for job, which must then be served again, or nil.
 func (q *Queue) CompleteJob(job *call.RenderJob) *call.Call {
 	q.probe.observeJob(q.now.Running, job)
-	e := q.findEntry(func(e *entry) bool { return e.job == job })
+	e := q.findEntry(func(e *entry) bool { return e.job == job || q.suspect == suspectEntry{e, job} })
 	if e == nil {
-		return nil // job is a probe
+		return nil // job is that of q.probe
+	}
+	if job != e.job && !e.isCancelled {
+		e.cancelJob = q.renderer.Render(e.job)
+		return nil
+	}
+	hasPassedProbe := false
+	if e == q.suspect.entry {
+		hasPassedProbe = q.suspect.probe.GetTokenizerFailure() == nil
+		q.suspect = suspectEntry{}
 	}
 	e.account.renderCount--
 	q.total.renderCount--
 	q.removeEntry(e)
 	if e.isCancelled {
 		return nil
+	}
+	if job.GetTokenizerFailure() != nil {
+		q.sender.Send(e.call.Gateway, &wire.RenderFailure{CallID: e.call.Request.CallID, IsConfirmed: hasPassedProbe})
 	}
 	return job.GetCall()
 }

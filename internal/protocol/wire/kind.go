@@ -55,6 +55,7 @@ func (*Lookup) getKind() kind           { return 29 }
 func (*LookupReply) getKind() kind      { return 30 }
 func (*PayloadFetch) getKind() kind     { return 31 }
 func (*PayloadChunk) getKind() kind     { return 32 }
+func (*RenderFailure) getKind() kind    { return 33 }
 
 var messageTypes = [...]Message{
 	new(Append), new(Ack), new(Events), new(Fetch), new(Chunk), new(Relay),
@@ -65,6 +66,7 @@ var messageTypes = [...]Message{
 	new(Probe), new(ProbeReply), new(PathReport),
 	new(Hint), new(Lookup), new(LookupReply),
 	new(PayloadFetch), new(PayloadChunk),
+	new(RenderFailure),
 }
 
 func newMessage(messageKind kind) Message {

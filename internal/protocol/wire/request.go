@@ -99,6 +99,8 @@ type Request struct {
 	Permit Permit `cbor:"15,keyasint,omitzero"`
 	// Confirms promises a FlowConfirm or FlowDecline for a reply with Turn.NeedsConfirmation.
 	Confirms bool `cbor:"50,keyasint,omitempty"`
+	// IsSuspect reports that the gateway has received a RenderFailure for the same input.
+	IsSuspect bool `cbor:"110,keyasint,omitempty"`
 	// IsUndelivered marks a cancel or erase whose client got an error and nothing else.
 	IsUndelivered bool `cbor:"51,keyasint,omitempty"`
 

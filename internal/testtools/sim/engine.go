@@ -21,6 +21,9 @@ const (
 	maxStepDuration   = 9 * time.Millisecond
 )
 
+// tokenizerPoison is an input whose rendering crashes the engine.
+const tokenizerPoison = "tokenizer poison"
+
 var errInjected = errors.New("injected engine error")
 
 // simulatedSequence is a sequence that a simulatedEngine has not closed.
@@ -81,6 +84,7 @@ func (e *simulatedEngine) crashEngine(downtime time.Duration) {
 			return
 		}
 		e.isRunning = false
+		e.node.world.counts["engine crashes"]++
 		e.sequences = nil
 		e.executor.ReleaseSequences()
 		e.node.host.HandleEngineFailure(now, errInjected)
@@ -98,7 +102,11 @@ func (n *node) Render(job *call.RenderJob) (cancel func()) {
 			n.scheduleInput(0, localSource, func(now clock.Monotonic) { n.host.HandleRendered(now, job) })
 		}
 	}
-	if n.world.now < n.engine.tokenizerFailingUntil {
+	isPoisoned := string(job.Request.Input) == tokenizerPoison
+	if isPoisoned {
+		n.engine.crashEngine(time.Second)
+	}
+	if isPoisoned || n.world.now < n.engine.tokenizerFailingUntil {
 		job.SetResult(nil, errInjected)
 	} else {
 		job.SetResult(executor.RenderRequest(context.Background(), n.engine.renderer, job.Model, job.Request))

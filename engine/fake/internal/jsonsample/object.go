@@ -26,7 +26,7 @@ func (g *generator) buildObject(schemas constraints, attempt int) []byte {
 	if len(g.enclosing) <= maxOptionalDepth && attempt%2 == 0 {
 		minCount = min(max(minCount, 1), maxCount)
 	}
-	var fields objectFields
+	fields := objectFields{names: map[string]bool{}}
 	for _, name := range required {
 		if !g.addField(&fields, schemas, name) {
 			return nil
@@ -38,6 +38,9 @@ func (g *generator) buildObject(schemas constraints, attempt int) []byte {
 		}
 	}
 	for range min(minCount, maxTextSize) - len(fields.names) {
+		if !g.validator.consumeSteps(1) {
+			return nil
+		}
 		name, isAllowed := g.generateName(schemas)
 		if isAllowed {
 			g.addField(&fields, schemas, name)
@@ -47,19 +50,19 @@ func (g *generator) buildObject(schemas constraints, attempt int) []byte {
 }
 
 type objectFields struct {
-	names []string
+	names map[string]bool
 	texts [][]byte
 }
 
 // addField adds a property and those that it requires, and reports whether it succeeded.
 func (g *generator) addField(fields *objectFields, schemas constraints, name string) bool {
-	if slices.Contains(fields.names, name) {
+	if fields.names[name] {
 		return true
 	}
 	var valueSchemas constraints
 	var dependents []string
 	for _, s := range schemas {
-		valueSchemas = append(valueSchemas, findPropertySchemas(s, name)...)
+		valueSchemas = append(valueSchemas, g.validator.findPropertySchemas(s, name)...)
 		legacyDependents, _ := s.Dependencies[name].([]string)
 		dependents = slices.Concat(dependents, s.DependentRequired[name], legacyDependents)
 	}
@@ -67,7 +70,7 @@ func (g *generator) addField(fields *objectFields, schemas constraints, name str
 	if value == nil {
 		return false
 	}
-	fields.names = append(fields.names, name)
+	fields.names[name] = true
 	fields.texts = append(fields.texts, slices.Concat(encodeJSON(name), []byte(":"), value))
 	for _, dependent := range dependents {
 		g.addField(fields, schemas, dependent)
@@ -82,7 +85,7 @@ func (g *generator) generateName(schemas constraints) (name string, isAllowed bo
 	stringType.Add("string")
 	nameSchemas := constraints{{Types: &stringType}}
 	for _, s := range schemas {
-		if patterns := listPropertyPatterns(s); len(patterns) > 0 {
+		if patterns := g.validator.listPropertyPatterns(s); len(patterns) > 0 {
 			nameSchemas[0].Pattern = pickElement(g.random, patterns)
 		} else if s.AdditionalProperties == false || s.Properties != nil && s.MinProperties == nil {
 			return "", false
@@ -94,15 +97,19 @@ func (g *generator) generateName(schemas constraints) (name string, isAllowed bo
 	return name, err == nil
 }
 
-func listPropertyPatterns(s *jsonschema.Schema) []jsonschema.Regexp {
+// listPropertyPatterns returns nil if the budget ends.
+func (v *validator) listPropertyPatterns(s *jsonschema.Schema) []jsonschema.Regexp {
+	if !v.consumeSteps(len(s.PatternProperties)) {
+		return nil
+	}
 	return slices.SortedFunc(maps.Keys(s.PatternProperties), func(a, b jsonschema.Regexp) int {
 		return strings.Compare(a.String(), b.String())
 	})
 }
 
-func findPropertySchemas(s *jsonschema.Schema, name string) constraints {
+func (v *validator) findPropertySchemas(s *jsonschema.Schema, name string) constraints {
 	schemas := constraints{}.addSchemas(s.Properties[name])
-	for _, pattern := range listPropertyPatterns(s) {
+	for _, pattern := range v.listPropertyPatterns(s) {
 		if pattern.MatchString(name) {
 			schemas = append(schemas, s.PatternProperties[pattern])
 		}

@@ -24,6 +24,10 @@ const Wildcard = 0
 // maxSchemaTokens bounds the time of a compilation, which is quadratic.
 const maxSchemaTokens = 50000
 
+// maxLocationsSize limits the result of sumLocationSizes. The compiler stores the location of each
+// subschema, and repeats it in each error.
+const maxLocationsSize = 8 << 20
+
 // drafts lists the dialects in which a schema without "$schema" is tried.
 var drafts = []*jsonschema.Draft{jsonschema.Draft2020, jsonschema.Draft7, jsonschema.Draft4}
 
@@ -71,10 +75,27 @@ func checkLimits(text []byte) error {
 	return fmt.Errorf("the schema has more than %d JSON tokens", maxSchemaTokens)
 }
 
+// sumLocationSizes sums the sizes of the JSON pointers to value, which has locationSize, and to its descendants.
+func sumLocationSizes(value any, locationSize int) int {
+	totalSize := locationSize
+	object, _ := value.(map[string]any)
+	for name, field := range object {
+		totalSize += sumLocationSizes(field, locationSize+len("/")+len(name))
+	}
+	array, _ := value.([]any)
+	for _, item := range array {
+		totalSize += sumLocationSizes(item, locationSize+len("/0"))
+	}
+	return totalSize
+}
+
 func compileAnyDraft(text []byte) (*jsonschema.Schema, error) {
 	document, err := jsonschema.UnmarshalJSON(bytes.NewReader(text))
 	if err != nil {
 		return nil, err
+	}
+	if sumLocationSizes(document, 0) > maxLocationsSize {
+		return nil, fmt.Errorf("the JSON pointers to the schema's values total more than %d bytes", maxLocationsSize)
 	}
 	var firstError error
 	for _, draft := range drafts {

@@ -44,7 +44,7 @@ func (v *validator) reserveValidation(value any, schemas constraints) bool {
 		hasBudget := v.consumeSteps(1 + len(object) + len(array))
 		for name, field := range object {
 			applied = applied.addSchemas(s.DependentSchemas[name], s.Dependencies[name])
-			nested := findPropertySchemas(s, name).addSchemas(s.UnevaluatedProperties, s.PropertyNames)
+			nested := v.findPropertySchemas(s, name).addSchemas(s.UnevaluatedProperties, s.PropertyNames)
 			hasBudget = hasBudget && v.reserveValidation(field, nested)
 		}
 		for index, item := range array {

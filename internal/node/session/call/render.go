@@ -95,7 +95,11 @@ func (c *Call) CheckRendering() wire.Reply {
 		c.services.Report(telemetry.Event{Kind: telemetry.EventEngineFailed, Cause: telemetry.Cause(err.Error()), Key: c.Request.Key})
 		return c.RecordRefusal(ResourceEngine)
 	}
-	return wire.Reply{Code: wire.CodeInvalidRequest, Message: c.rendered.err.Error()}
+	code := wire.CodeInvalidRequest
+	if errors.Is(c.rendered.err, engine.ErrContextTooLarge) {
+		code = wire.CodeContextTooLarge
+	}
+	return wire.Reply{Code: code, Message: c.rendered.err.Error()}
 }
 
 // CountInputTokens returns the length of the rendered input.

@@ -1,0 +1,85 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// quarantineDuration exceeds the time in which an engine loads its model, so a client that keeps
+	// repeating an input cannot fail engines faster than they restart.
+	quarantineDuration  = 10 * time.Minute
+	maxQuarantinedCount = 1024
+)
+
+// inputQuarantine holds the inputs during whose rendering an engine has failed.
+type inputQuarantine struct {
+	inputs []quarantinedInput // in the order of their expiry
+}
+
+type quarantinedInput struct {
+	// size saves the computation of digest for almost all other inputs.
+	size      int
+	digest    uint64
+	expiresAt clock.Running
+	// isConfirmed is that of wire.RenderFailure.
+	isConfirmed bool
+}
+
+func computeInputDigest(request *wire.Request) uint64 {
+	tenantName, _ := tenant.SplitKey(request.Key)
+	return xxh3.HashSeed(request.Input, xxh3.Hash(fmt.Appendf(nil, "%q %q %d", tenantName, request.Model, xxh3.Hash(request.Parameters))))
+}
+
+// findInput returns the element for the input of request, or nil.
+func (q *inputQuarantine) findInput(now clock.Running, request *wire.Request) *quarantinedInput {
+	for len(q.inputs) > 0 && now >= q.inputs[0].expiresAt {
+		q.inputs = q.inputs[1:]
+	}
+	isRendered := request.Operation <= wire.OperationContinue || request.Operation == wire.OperationCount
+	if !isRendered || !slices.ContainsFunc(q.inputs, func(input quarantinedInput) bool { return input.size == len(request.Input) }) {
+		return nil
+	}
+	digest := computeInputDigest(request)
+	if index := slices.IndexFunc(q.inputs, func(input quarantinedInput) bool { return input.digest == digest }); index >= 0 {
+		return &q.inputs[index]
+	}
+	return nil
+}
+
+func (q *inputQuarantine) recordFailure(now clock.Running, request *wire.Request, isConfirmed bool) {
+	if input := q.findInput(now, request); input != nil {
+		input.isConfirmed = input.isConfirmed || isConfirmed
+		return
+	}
+	q.inputs = append(q.inputs, quarantinedInput{len(request.Input), computeInputDigest(request), now.Add(quarantineDuration), isConfirmed})
+	q.inputs = q.inputs[max(len(q.inputs)-maxQuarantinedCount, 0):]
+}
+
+func (d *dispatcher) handleRenderFailure(from *node, failure *wire.RenderFailure) {
+	if call := d.byID[failure.CallID]; call != nil && call.target == from && !call.isAccepted() {
+		d.quarantine.recordFailure(d.links.GetRunTime(), &call.request.Request, failure.IsConfirmed)
+		d.applyQuarantine(call)
+	}
+}
+
+// applyQuarantine marks the request of call if its input may have failed an engine, and ends call if it has.
+func (d *dispatcher) applyQuarantine(call *Call) (isRefused bool) {
+	if call.isAccepted() || call.isSearch() {
+		return false
+	}
+	input := d.quarantine.findInput(d.links.GetRunTime(), &call.request.Request)
+	call.request.IsSuspect = input != nil
+	if input == nil || !input.isConfirmed {
+		return false
+	}
+	d.endCall(call, &wire.Reply{Code: wire.CodeInvalidRequest, Message: "the model's engine has failed twice while it tokenized this input"})
+	return true
+}
