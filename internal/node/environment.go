@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -56,6 +57,8 @@ type environment struct {
 	results      *queue.Queue[wire.DirectoryResult]
 	malformedLog rate.Sometimes
 	diskErrorLog rate.Sometimes
+	// cancelRun ends the latest call of engine.Engine.Run.
+	cancelRun atomic.Pointer[context.CancelCauseFunc]
 }
 
 func newEnvironment(n *Node) *environment {
@@ -126,7 +129,10 @@ func (e *environment) updateHost(deliver func(now clock.Monotonic)) {
 
 func (e *environment) runEngine() {
 	for {
-		err := cmp.Or(e.node.config.Engine.Run(e.ctx, e.handleEvents), errEngineStopped)
+		ctx, cancel := context.WithCancelCause(e.ctx)
+		e.cancelRun.Store(&cancel)
+		cancel(cmp.Or(e.node.config.Engine.Run(ctx, e.handleEvents), errEngineStopped))
+		err := context.Cause(ctx)
 		e.updateHost(func(now clock.Monotonic) {
 			e.executor.ReleaseSequences()
 			e.node.host.HandleEngineFailure(now, err)
@@ -136,6 +142,8 @@ func (e *environment) runEngine() {
 		}
 	}
 }
+
+func (e *environment) RestartEngine(cause error) { (*e.cancelRun.Load())(cause) }
 
 func (e *environment) handleEvents(events []engine.Event) {
 	outputs := e.outputs.Get().(*[]generation.Output)

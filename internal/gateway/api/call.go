@@ -185,6 +185,10 @@ func (h *callHandler) HandleEvent(id uint64, entry *wire.Entry) {
 			h.service.finishTurn(h.turn, id)
 			h.turn = nil
 		}
+		if entry.Done.Abandonment == wire.AbandonmentRestoreFailed {
+			h.HandleError(wire.CodeRestoreFailed, "no engine could continue the turn")
+			return
+		}
 		if h.isSelfContained && entry.Done.Abandonment != wire.AbandonmentNone {
 			h.HandleError(wire.CodeSessionUnavailable, "the turn was cancelled while its node could not reach the gateway")
 			return

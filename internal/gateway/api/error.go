@@ -84,9 +84,9 @@ func NewFieldError(field, format string, arguments ...any) *Error {
 }
 
 // MakeRetryable gives the failure of a session a status that SDKs retry. It is for requests
-// whose repetition gets another session.
+// whose repetition gets another session. An input that fails engines would only fail further ones.
 func (e *Error) MakeRetryable() *Error {
-	if e.Status != http.StatusGone {
+	if e.Status != http.StatusGone || e.Code == wire.CodeRestoreFailed {
 		return e
 	}
 	retryable := *e

@@ -63,7 +63,7 @@ func StartCluster(t testing.TB, nodeCount int, tokenRate float64, options ...fun
 		engine, err := fake.New(fake.Config{BlockSize: BlockSize})
 		c.checkError(err)
 		member, err := node.New(node.Config{
-			Session: config, Engine: engine, Directory: c.openDirectory(), Listener: listener,
+			Session: config, Engine: poisonableEngine{engine}, Directory: c.openDirectory(), Listener: listener,
 			Logger: c.newLogger(config.Self.Name), Registerer: prometheus.NewRegistry(),
 		})
 		c.checkError(err)

@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -72,5 +73,14 @@ func (r *savedResponse) formatFinished(output completion.Output) response {
 	if result.Status != statusCompleted {
 		result.Output[len(result.Output)-1].Status = statusIncomplete
 	}
+	return result
+}
+
+func (r *savedResponse) formatFailed(output completion.Output, err *api.Error) response {
+	output.Reason = wire.FinishCancelled
+	result := r.formatFinished(output)
+	result.Status = statusFailed
+	result.Error = new(newErrorObject(err))
+	result.IncompleteDetails = nil
 	return result
 }

@@ -216,12 +216,8 @@ func (e *responseEncoder) AppendError(buffer []byte, err *api.Error) []byte {
 	buffer = appendErrorEvent(buffer, err, e.sequenceNumber)
 
 	output := completion.Output{Summary: e.splitter.Summary, Parts: e.parts}
-	output.Done = wire.Done{Reason: wire.FinishCancelled, InputTokens: e.inputTokens, OutputTokens: e.outputTokens}
-	failed := e.saved.formatFinished(output)
-	failed.Status = statusFailed
-	failed.Error = new(newErrorObject(err))
-	failed.IncompleteDetails = nil
-	return e.appendValueEvent(buffer, "response.failed", `"response":`, failed)
+	output.Done = wire.Done{InputTokens: e.inputTokens, OutputTokens: e.outputTokens}
+	return e.appendValueEvent(buffer, "response.failed", `"response":`, e.saved.formatFailed(output, err))
 }
 
 // appendErrorEvent appends err twice: the Vercel AI SDK requires the flat fields, and

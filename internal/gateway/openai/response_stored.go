@@ -74,6 +74,12 @@ func (h handlers) writeResponse(writer http.ResponseWriter, request *api.Request
 		return nil
 	}
 	output, err := completion.CollectOutput(request.Context(), call, stored.metadata.Options.Stop)
+	if err != nil && err.Code == wire.CodeRestoreFailed {
+		failed := stored.formatFailed(output, err)
+		failed.Usage = nil // Only a done event states it.
+		api.WriteJSON(writer, failed)
+		return nil
+	}
 	if err != nil {
 		return err
 	}

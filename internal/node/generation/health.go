@@ -24,6 +24,8 @@ type health struct {
 	probeAt    clock.Running
 	// progressAt is the last time at which the engine emitted an event or had no work.
 	progressAt clock.Running
+	// timeoutCount progress timeouts have passed since the engine's last event.
+	timeoutCount int
 }
 
 // IsHealthy reports whether the engine can take sessions.
@@ -51,6 +53,7 @@ func (s *Scheduler) HandleFailure(err error) []*Sequence {
 func (s *Scheduler) failEngine(err error) (lost []*Sequence) {
 	s.health.err = err
 	s.health.needsProbe = true
+	s.markAmbiguousFaults()
 	for _, sequence := range s.open {
 		if !sequence.isClosed && sequence.UID != 0 {
 			s.CloseSequence(sequence)
@@ -72,9 +75,20 @@ func (s *Scheduler) CheckHealth(now clock.Running) []*Sequence {
 	}
 	if timeout := s.config.Engine.ProgressTimeout; now.Sub(h.progressAt) > timeout {
 		h.progressAt = now
+		h.timeoutCount++
 		return s.failEngine(fmt.Errorf("the engine made no progress for %v", timeout))
 	}
 	return nil
+}
+
+// TakeRestartRequest returns a reason to restart the engine, once, if it is still stuck one timeout
+// after its sequences were closed. Otherwise it returns nil.
+func (s *Scheduler) TakeRestartRequest() error {
+	if s.health.timeoutCount < 2 {
+		return nil
+	}
+	s.health.timeoutCount = 0
+	return s.health.err
 }
 
 func (s *Scheduler) startDueProbe(now clock.Running) {

@@ -16,7 +16,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// MaxFaultCount is the number of consecutive engine failures that a turn survives.
+// MaxFaultCount is the number of consecutive engine failures that a turn survives in any case.
 const MaxFaultCount = 2
 
 // Command is an engine.Command whose Sequence still lacks its Blocks.
@@ -41,6 +41,9 @@ type Sequence struct {
 	BlockCount int
 	// FaultCount is the number of engine failures that the turn has seen, until its next token.
 	FaultCount int
+	Probation  Probation
+	// IsFaultAmbiguous reports that the engine has failed while the sequence was not its only suspect.
+	IsFaultAmbiguous bool
 
 	id engine.SequenceID
 	// The context has length tokens, of which startLength were given. The engine may extend
@@ -79,7 +82,8 @@ type Scheduler struct {
 	open     []*Sequence // until their engine.EventClosed
 	commands []Command
 	// slotRequests is ordered by the time of the first request.
-	slotRequests []slotRequest
+	slotRequests            []slotRequest
+	isolationRequestedUntil clock.Running
 
 	rounds link.Schedule
 	// nextIndex is the element of open that the next round serves first.
@@ -138,6 +142,9 @@ func (s *Scheduler) SetCeiling(sequence *Sequence, ceiling int) {
 
 func (s *Scheduler) raiseLimit(sequence *Sequence) {
 	limit := sequence.ceiling
+	if sequence.Probation.IsIsolated {
+		sequence.unpaceProbation()
+	}
 	if s.config.TokenRate > 0 {
 		limit = min(limit, sequence.paceLimit)
 	}
@@ -160,7 +167,7 @@ var errUnexpectedClose = errors.New("the engine closed a sequence without an err
 // HandleOutput returns the session's sequence to which output belongs, or nil. An error
 // means that this sequence has failed.
 func (s *Scheduler) HandleOutput(now clock.Running, output *Output) (*Sequence, error) {
-	s.health.progressAt = now
+	s.health.progressAt, s.health.timeoutCount = now, 0
 	if output.Kind == engine.EventReady {
 		s.health.isRunning = true
 		return nil, nil

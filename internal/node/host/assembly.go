@@ -68,7 +68,7 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 	n.Proposers = &proposer.Services{Settings: settings, Now: now, Peers: n.Peers, Planner: n.Planner}
 	n.Runners = &runner.Services{Settings: settings, Now: now, Scheduler: n.Scheduler, Index: blocks, Engine: environment, FindBlocks: sessions.findBlocks}
 	n.Trackers = &tracker.Services{Settings: settings, Now: now, Peers: n.Peers, Pacer: n.Pacer, ProtectionDelay: &n.Recorder.ProtectionDelay}
-	return &Host{services: n, sessions: sessions, dispatcher: dispatcher, blocks: blocks, disk: disk}
+	return &Host{services: n, sessions: sessions, dispatcher: dispatcher, blocks: blocks, disk: disk, restartEngine: environment.RestartEngine}
 }
 
 func computeCapacity(settings *nodeconfig.Settings, blocks *blockindex.Index, peerSet placement.PeerSet) admission.Capacity {

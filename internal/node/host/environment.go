@@ -25,6 +25,8 @@ type Environment interface {
 	intake.Renderer
 	// The engine's events go to Host.HandleOutputs.
 	runner.Engine
+	// RestartEngine stops the engine, if it can. Host.HandleEngineFailure then follows, with cause.
+	RestartEngine(cause error)
 	// Report publishes an event for logs and metrics.
 	Report(event telemetry.Event)
 	// IsUsageWritten reports whether the log has the usage records of all reported events.

@@ -31,6 +31,7 @@ type Host struct {
 	blocks            *blockindex.Index
 	disk              *diskcache.Cache
 	ticks, rebalances link.Schedule
+	restartEngine     func(cause error)
 }
 
 func (h *Host) setTime(now clock.Monotonic) {
@@ -130,14 +131,14 @@ func (h *Host) HandleOutputs(now clock.Monotonic, outputs []generation.Output) {
 // HandleEngineFailure reports that the engine has stopped and lost all sequences.
 func (h *Host) HandleEngineFailure(now clock.Monotonic, err error) {
 	h.setTime(now)
-	h.failSequences(h.services.Scheduler.HandleFailure(err))
+	h.failSequences(h.services.Scheduler.HandleFailure(err), h.dispatcher.intake.MayHaveFailedEngine())
 	h.updateHealth()
 }
 
-func (h *Host) failSequences(sequences []*generation.Sequence) {
+func (h *Host) failSequences(sequences []*generation.Sequence, hasOtherSuspect bool) {
 	for _, sequence := range sequences {
 		if s := h.sessions.findUser(sequence); s != nil {
-			s.HandleEngineFailure()
+			s.HandleEngineFailure(hasOtherSuspect || sequence.IsFaultAmbiguous)
 		}
 	}
 }
@@ -173,7 +174,10 @@ func (h *Host) handleEviction(uid wire.UID, eviction memory.Eviction) {
 
 func (h *Host) runTick() {
 	n := h.services
-	h.failSequences(n.Scheduler.CheckHealth(n.Now.Running))
+	h.failSequences(n.Scheduler.CheckHealth(n.Now.Running), false)
+	if cause := n.Scheduler.TakeRestartRequest(); cause != nil {
+		h.restartEngine(cause)
+	}
 	for _, result := range n.Directory.ExpireForwards(n.Now.Running) {
 		h.dispatcher.completeDirectoryCall(&result)
 	}

@@ -245,4 +245,6 @@ func (*node) Disconnect(wire.MemberID)                     {}
 func (*node) StartDiskJob(*diskcache.Job)                  {}
 func (*node) ReleaseBlock(blockstore.Handle)               {}
 
+func (*node) RestartEngine(error) {}
+
 func (*node) IsUsageWritten() bool { return true }

@@ -28,6 +28,11 @@ type tokenizerProbe struct {
 // GetTokenizerFailure returns the reason for which the node cannot render any input, or nil.
 func (q *Queue) GetTokenizerFailure() error { return q.probe.err }
 
+// MayHaveFailedEngine reports whether a job is running, or has failed since the last successful probe.
+func (q *Queue) MayHaveFailedEngine() bool {
+	return q.total.renderCount > 0 || q.probe.next != nil || q.probe.running != nil
+}
+
 func (p *tokenizerProbe) observeJob(now clock.Running, job *call.RenderJob) {
 	if job == p.running {
 		p.running = nil

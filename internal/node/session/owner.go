@@ -161,7 +161,7 @@ func (o *owner) reconcileRunner() clock.Monotonic {
 		return clock.Never
 	}
 	if phase == runner.PhaseUnrecoverable && s.change == nil {
-		s.proposeEnd(wire.CodeRestoreFailed)
+		o.failTurn()
 	}
 	return s.getRetryTime()
 }

@@ -28,11 +28,20 @@ func (s *Session) HandleOutput(output *generation.Output, err error) {
 	}
 }
 
-// HandleEngineFailure follows the loss of the session's sequence.
-func (s *Session) HandleEngineFailure() {
-	s.owner.runner.RecordFault()
+// HandleEngineFailure follows the loss of the session's sequence; see runner.Runner.RecordFault.
+func (s *Session) HandleEngineFailure(isAmbiguous bool) {
+	s.owner.runner.RecordFault(isAmbiguous)
 	s.owner.requestAppend()
 	s.QueueReconcile()
+}
+
+// failTurn ends the running turn, which no engine can continue.
+func (o *owner) failTurn() {
+	if s := o.session; !s.log.HasIndependentTurns() {
+		s.proposeEnd(wire.CodeRestoreFailed)
+	} else if !s.isSealed() {
+		o.cancelTurn(wire.AbandonmentRestoreFailed)
+	}
 }
 
 func (o *owner) noteTurnEnd() {

@@ -67,6 +67,9 @@ func (r *Reporter) ReportFinishedTurns(cursor *UsageCursor, committedEvents uint
 		if event.Turn.Done.Abandonment == wire.AbandonmentGatewayLost {
 			event.Cause = CauseGatewayLost
 		}
+		if event.Turn.Done.Abandonment == wire.AbandonmentRestoreFailed {
+			event.Cause = Cause(wire.CodeRestoreFailed)
+		}
 		if event.Turn.Done.Abandonment != wire.AbandonmentUnclaimed {
 			r.Report(event)
 		}

@@ -50,8 +50,7 @@ type Log struct {
 	// them that are stored.
 	visibleCount, storedCount int
 	requestsSize              int
-	// faultCount consecutive fault entries end at faultEnd.
-	faultCount, faultEnd int
+	faults                    faultIndex
 }
 
 // Turn is the index of one turn.
@@ -189,8 +188,7 @@ func (l *Log) indexEntry(entry *wire.Entry, end int) error {
 		l.GetLastTurn().CachedTokens = entry.CachedTokens
 		l.GetLastTurn().HasStarted = true
 	case wire.EntryFault:
-		l.faultCount = l.CountFaults() + 1
-		l.faultEnd = end
+		l.indexFault(entry, end)
 	case wire.EntryErase:
 		l.indexErasure(&l.turns[entry.TurnIndex])
 	}
@@ -213,6 +211,7 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 		offset:    l.length, End: end, settledTokens: settledTokens,
 		keptSizes: [...]int32{parametersField: int32(request.Parameters.Keep), sourceField: int32(request.Source.Keep)},
 	})
+	l.faults = faultIndex{probationEnd: len(l.tokens) + probationTokens}
 	l.model = request.Model
 	l.stop = request.Stop
 	l.requestsSize += end - l.length

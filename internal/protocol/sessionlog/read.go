@@ -77,14 +77,6 @@ func (l *Log) GetRequestsSize() int { return l.requestsSize }
 // HasStoredTurn reports whether some turn is stored and not erased.
 func (l *Log) HasStoredTurn() bool { return l.storedCount > 0 }
 
-// CountFaults returns the number of engine failures since the turn's last progress.
-func (l *Log) CountFaults() int {
-	if l.faultEnd != l.length {
-		return 0
-	}
-	return l.faultCount
-}
-
 // GetTurn returns the turn at index.
 func (l *Log) GetTurn(index int) *Turn { return &l.turns[index] }
 

@@ -56,6 +56,8 @@ type Entry struct {
 	TurnIndex    int    // EntryErase
 	Done         Done   // EntryDone
 	Turn         *Turn  // EntryTurn
+	// IsAmbiguous marks an EntryFault that another input may have caused.
+	IsAmbiguous bool
 }
 
 // Done is the last event of a turn.
@@ -155,6 +157,10 @@ func (e *Entry) Encode(buffer []byte) []byte {
 		buffer = appendBytes(buffer, e.Checksums)
 	case EntryCached:
 		buffer = appendInt(buffer, e.CachedTokens)
+	case EntryFault:
+		if e.IsAmbiguous {
+			buffer = append(buffer, 1)
+		}
 	case EntryErase:
 		buffer = appendInt(buffer, e.TurnIndex)
 	case EntryDone:
@@ -231,6 +237,8 @@ func (e *Entry) Decode(data []byte) ([]byte, error) {
 		e.Checksums = d.readBytes()
 	case EntryCached:
 		e.CachedTokens = d.readInt()
+	case EntryFault:
+		e.IsAmbiguous = len(d.data) > 0 && d.readByte() != 0
 	case EntryErase:
 		e.TurnIndex = d.readInt()
 	case EntryDone:

@@ -28,6 +28,8 @@ const (
 	AbandonmentUnclaimed
 	// AbandonmentGatewayLost ends a turn that no other gateway can resume.
 	AbandonmentGatewayLost
+	// AbandonmentRestoreFailed ends a turn that no engine can continue. Its readers get CodeRestoreFailed.
+	AbandonmentRestoreFailed
 )
 
 // TurnState is what the next owner needs to cancel, bill and expire turns as the previous one would have.

@@ -36,7 +36,7 @@ var exampleEntries = []Entry{
 	{Kind: EntryDone, Done: Done{FinishToolCalls, 1, 2, 3, 400, []byte{5}, AbandonmentGatewayLost}},
 	{Kind: EntryChecksums, Checksums: []byte("12345678")},
 	{Kind: EntryCached, CachedTokens: 300},
-	{Kind: EntryFault},
+	{Kind: EntryFault, IsAmbiguous: true},
 	{Kind: EntryErase, TurnIndex: 2},
 }
 

@@ -222,7 +222,9 @@ func (c *clientCall) finishTurn(done *wire.Done) {
 	if done.Abandonment == wire.AbandonmentUnclaimed && w.faults.count > 0 && isConversationKey(key) {
 		isDeclined = w.findCall(c.history.released.turns[c.turnAfter].Metadata).history != c.history
 	}
-	if done.Reason == wire.FinishCancelled && !isRequested && !isUnresumable && !isDeclined && w.now+w.faults.clockJumps < w.config.AbandonTimeout {
+	if done.Abandonment == wire.AbandonmentRestoreFailed {
+		w.checkFailure(w.processes[c.history.record.Owner], c.history.record, wire.CodeRestoreFailed)
+	} else if done.Reason == wire.FinishCancelled && !isRequested && !isUnresumable && !isDeclined && w.now+w.faults.clockJumps < w.config.AbandonTimeout {
 		w.failCheck("unjustified cancellation", "client-%d, event %d of %s", c.index, c.cursor, key)
 	}
 	c.hasEnded = true

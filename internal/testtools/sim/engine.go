@@ -32,6 +32,7 @@ type simulatedSequence struct {
 	id                    engine.SequenceID
 	limit                 int
 	isClosing, isPoisoned bool
+	generatedCount        int
 }
 
 // simulatedEngine schedules the fake engine's sequences on the simulated clock.
@@ -53,6 +54,8 @@ type simulatedEngine struct {
 	// stuckJobCount counts those that have not returned.
 	isTokenizerStuck bool
 	stuckJobCount    int
+	// poisonDelayTokens is the output of a poisoned sequence before it fails.
+	poisonDelayTokens int
 	// isInexact makes the engine's blocks differ from those of any other call.
 	isInexact bool
 }
@@ -91,6 +94,9 @@ func (e *simulatedEngine) crashEngine(downtime time.Duration) {
 		e.becomeReady(downtime)
 	})
 }
+
+// RestartEngine implements host.Environment. The new engine is stuck for as long as the old one would have been.
+func (n *node) RestartEngine(error) { n.engine.crashEngine(0) }
 
 // Render implements host.Environment.
 func (n *node) Render(job *call.RenderJob) (cancel func()) {
@@ -152,7 +158,7 @@ func (e *simulatedEngine) applyCommand(command *engine.Command) {
 		if err != nil {
 			e.node.world.failCheck("engine error", "%s: %v", e.node.member.Name, err)
 		}
-		e.sequences = append(e.sequences, &simulatedSequence{opened, command.ID, command.Limit, err != nil, command.Sequence.Seed == poisonSeed})
+		e.sequences = append(e.sequences, &simulatedSequence{opened, command.ID, command.Limit, err != nil, command.Sequence.Seed == poisonSeed, 0})
 	}
 	for _, sequence := range e.sequences {
 		if sequence.id == command.ID {
@@ -210,7 +216,7 @@ func (e *simulatedEngine) runStep() (events []engine.Event) {
 		if !sequence.needsStep() {
 			return false
 		}
-		isPoisoned := sequence.isPoisoned && !sequence.isClosing
+		isPoisoned := sequence.isPoisoned && !sequence.isClosing && sequence.generatedCount >= e.poisonDelayTokens
 		if isPoisoned && w.poisonCrashesEngine {
 			e.crashEngine(w.drawDuration(10*time.Millisecond, 500*time.Millisecond))
 			return false
@@ -219,6 +225,7 @@ func (e *simulatedEngine) runStep() (events []engine.Event) {
 		if w.now < e.failingUntil || isPoisoned {
 			event.Err = errInjected
 		} else if !sequence.isClosing {
+			sequence.generatedCount++
 			if err := sequence.GenerateToken(&event); err != nil {
 				w.failCheck("engine error", "%s: %v", e.node.member.Name, err)
 				event = engine.Event{Kind: engine.EventClosed, ID: sequence.id, Err: err}

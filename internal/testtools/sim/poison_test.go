@@ -35,3 +35,65 @@ func TestRepeatedInputCrashesTwoTokenizers(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyInputsThatCrashEnginesFail(t *testing.T) {
+	const streamCount, poisonCount = 12, 6
+	for seed := range uint64(4) {
+		w := newSpaciousWorld(seed, 3)
+		w.mode, w.poisonCrashesEngine = modeMultiple, true
+		startSession := func(index int, sessionSeed uint64) {
+			w.startCallAt(w.gateways[0], wire.Request{
+				Operation: wire.OperationCreate, Key: formatKey(0, fmt.Sprint(index)), Model: fake.Model, MaxTokens: 600, Seed: sessionSeed, HasSeed: true,
+			})
+		}
+		result := w.execute(func() {
+			w.startCluster()
+			w.faults.count++
+			for _, n := range w.nodes {
+				n.engine.poisonDelayTokens = int(seed%2) * 5
+			}
+			for index := range streamCount {
+				startSession(index, 0)
+			}
+			w.runFor(time.Second)
+			for index := range poisonCount {
+				startSession(streamCount+index, poisonSeed)
+			}
+			w.runFor(25 * time.Second)
+			for index := range streamCount + poisonCount {
+				record := w.directory.records[formatKey(0, fmt.Sprint(index))]
+				if record.Exists() && (record.Failure != "") != (index >= streamCount) {
+					t.Errorf("seed %d: session %d has the failure %q, expected one only from index %d on", seed, index, record.Failure, streamCount)
+				}
+			}
+			if count := w.counts["engine crashes"]; count < 3 || count > 6*poisonCount {
+				t.Errorf("seed %d: %d inputs crashed %d engines, expected 3 to %d", seed, poisonCount, count, 6*poisonCount)
+			}
+		})
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
+
+func TestStuckEngineIsRestarted(t *testing.T) {
+	w := newSpaciousWorld(0, 3)
+	w.mode = modeMultiple
+	result := w.execute(func() {
+		w.startCluster()
+		w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 1000})
+		w.runFor(time.Second)
+		w.faults.count++
+		w.processes[w.directory.records["key"].Owner].node.engine.stuckUntil = w.now + time.Hour
+		w.runFor(w.config.EngineTimeout / 2)
+		for expected := range 2 {
+			w.runFor(w.config.EngineTimeout)
+			if count := w.counts["engine crashes"]; count != expected {
+				t.Errorf("%d restarts after %d timeouts, expected %d", count, expected+1, expected)
+			}
+		}
+	})
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+}

@@ -44,7 +44,7 @@ func (r *Runner) HandleOutput(output *generation.Output, err error) Outcome {
 	}
 	if err != nil && r.log.IsRunning() {
 		r.reporter.ReportEvent(telemetry.EventEngineFailed, telemetry.Cause(err.Error()))
-		r.RecordFault()
+		r.RecordFault(false)
 		return OutcomeFailed
 	}
 	switch {

@@ -112,7 +112,7 @@ const (
 	// PhaseWaiting lacks memory, blocks or the engine. Reconcile must be repeated.
 	PhaseWaiting
 	PhaseRunning
-	// PhaseUnrecoverable: no engine can continue the turn, so the session must end.
+	// PhaseUnrecoverable: no engine can continue the turn, so it must end.
 	PhaseUnrecoverable
 )
 
@@ -124,6 +124,7 @@ func (r *Runner) Reconcile(awaitsBlocks, mayGenerate bool) Phase {
 		r.CloseSequence() // one of its blocks was evicted or is damaged
 	}
 	faultCount := r.log.CountFaults()
+	probation := generation.Probation{End: r.log.GetProbationEnd(), IsIsolated: faultCount > generation.MaxFaultCount}
 	isWithheld := faultCount > 0 && !mayGenerate
 	if isWithheld {
 		r.CloseSequence()
@@ -133,17 +134,18 @@ func (r *Runner) Reconcile(awaitsBlocks, mayGenerate bool) Phase {
 		return PhaseRunning
 	case !r.log.IsRunning():
 		return PhaseIdle
-	case faultCount > generation.MaxFaultCount || r.log.HasOtherFingerprint(r.services.Settings.Fingerprint):
+	case (probation.IsIsolated && !r.log.IsLastFaultAmbiguous()) || r.log.HasOtherFingerprint(r.services.Settings.Fingerprint):
 		return PhaseUnrecoverable
 	case r.HasFailed() && r.services.Now.Running.Sub(r.failedAt) < localRetryDelay,
 		isWithheld, awaitsBlocks, r.blocks.IsLoading(), r.blocks.IsSuspended(),
 		!r.services.Scheduler.CanStart(faultCount), r.isPrefixBeingComputed():
 		return PhaseWaiting
-	case !r.services.Scheduler.RequestSlot(r.services.Now.Running, r.uid):
+	case !r.services.Scheduler.RequestProbation(r.services.Now.Running, len(r.log.GetTokens()), probation),
+		!r.services.Scheduler.RequestSlot(r.services.Now.Running, r.uid):
 		return PhaseWaiting
 	}
 	r.startSequence()
-	r.sequence.FaultCount = faultCount
+	r.sequence.FaultCount, r.sequence.Probation = faultCount, probation
 	return PhaseRunning
 }
 
@@ -212,9 +214,9 @@ func (r *Runner) appendDone(reason wire.FinishReason, cause wire.Abandonment) {
 	r.failedAt = 0
 }
 
-// RecordFault follows a failure of the sequence.
-func (r *Runner) RecordFault() {
+// RecordFault follows a failure of the sequence, which with isAmbiguous another input may have caused.
+func (r *Runner) RecordFault(isAmbiguous bool) {
 	r.CloseSequence()
 	r.failedAt = r.services.Now.Running
-	r.log.AppendEntry(&wire.Entry{Kind: wire.EntryFault})
+	r.log.AppendEntry(&wire.Entry{Kind: wire.EntryFault, IsAmbiguous: isAmbiguous})
 }
