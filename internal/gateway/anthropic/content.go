@@ -23,12 +23,26 @@ func (r *messageRequest) readMessages(field jsonbody.Value) {
 			lastUserIndex = len(messages)
 		}
 		messages = append(messages, message)
+		r.unreadSummaryCount += countSummaries(message.GetField("content"))
 	}
 	r.items = slices.Grow(r.items, len(messages))
 	for index, message := range messages {
 		r.readMessage(message, index < lastUserIndex)
 	}
 	r.items = completion.RemoveSummarizedItems(r.items)
+}
+
+// countSummaries returns the number of compaction blocks in content that replace something.
+func countSummaries(content jsonbody.Value) (count int) {
+	if !content.IsArray() {
+		return 0
+	}
+	for element := range content.ListElements("an array") {
+		if block := element.GetObject(); block.GetField("type").AliasString() == "compaction" && block.GetField("content").AliasString() != "" {
+			count++
+		}
+	}
+	return count
 }
 
 // readMessage adds the items of an element of messages. precedesUser reports whether a later
@@ -62,6 +76,9 @@ func (r *messageRequest) readMessage(message *jsonbody.Object, precedesUser bool
 			if summary := block.GetField("content").GetString(); summary != "" {
 				r.items = append(r.items, completion.NewSummaryItem(summary, true))
 				r.endsWithAssistant, lastKind = false, 0
+				if r.unreadSummaryCount--; r.unreadSummaryCount == 0 {
+					r.options.UnloadDeferredTools()
+				}
 			}
 			continue
 		}

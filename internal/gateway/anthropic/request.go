@@ -21,6 +21,8 @@ type messageRequest struct {
 	format            *messageFormat
 	endsWithAssistant bool
 	clearingEdits     []clearingEdit
+	// unreadSummaryCount counts the compaction blocks after the block that is being read.
+	unreadSummaryCount int
 	// compactionRule is nil unless the request has one.
 	compactionRule *compactionRule
 }

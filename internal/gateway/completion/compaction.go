@@ -47,7 +47,11 @@ func (i *Item) GetSummary() string { return i.Texts[len(i.Texts)-1] }
 
 // ListRetainedItems returns the items that stay in front of their summary: the instructions,
 // and the user's latest messages, as far as they fit into a quarter of the conversation's size.
-func ListRetainedItems(items []Item) (retained []Item) {
+// An empty summary replaces nothing.
+func ListRetainedItems(items []Item, summary string) (retained []Item) {
+	if summary == "" {
+		return items
+	}
 	availableSize := EstimateSize(items) / 4
 	for index, item := range slices.Backward(items) {
 		if item.isReplacedBySummary() {
@@ -65,8 +69,10 @@ func ListRetainedItems(items []Item) (retained []Item) {
 }
 
 // RemoveSummarizedItems returns items without the output, the tool results and the earlier
-// summaries that precede the last summary; see also Item.ReplacesUserMessages.
+// summaries that precede the last summary; see also Item.ReplacesUserMessages. It also removes
+// empty summaries, which replace nothing.
 func RemoveSummarizedItems(items []Item) []Item {
+	items = slices.DeleteFunc(items, func(item Item) bool { return item.IsSummary && item.GetSummary() == "" })
 	for index := len(items) - 1; index > 0; index-- {
 		if items[index].IsSummary {
 			retained := slices.DeleteFunc(slices.Clone(items[:index]), func(item Item) bool {

@@ -85,7 +85,7 @@ var separatorRemover = strings.NewReplacer("_", "", "-", "", " ", "")
 
 // CheckUnreadContent refuses an unread field of a message, a part or a tool that the
 // model would have to see, unless it only repeats the fields that were read. Other unknown
-// fields are accepted, because clients send earlier output back as their SDK has annotated
+// fields are reported as ignored, because clients send earlier output back as their SDK has annotated
 // it. hasContent reports whether the caller found any; if not, an unknown field is presumed
 // to hold it.
 func (o *Options) CheckUnreadContent(object *jsonbody.Object, hasContent bool) {
@@ -96,6 +96,7 @@ func (o *Options) CheckUnreadContent(object *jsonbody.Object, hasContent bool) {
 			continue
 		}
 		if hasContent && !slices.Contains(contentFields, separatorRemover.Replace(strings.ToLower(name))) {
+			o.IgnoreField(field)
 			continue
 		}
 		if readScalars == nil {

@@ -44,6 +44,8 @@ type Item struct {
 	ToolsJSON []byte `cbor:"11,keyasint,omitempty"`
 	// ReplacesUserMessages marks a summary in front of which only the instructions remain.
 	ReplacesUserMessages bool `cbor:"12,keyasint,omitempty"`
+	// IsCustom marks the call or the result of a ToolCustom.
+	IsCustom bool `cbor:"13,keyasint,omitempty"`
 }
 
 // NewTextItem returns a message with one content part.

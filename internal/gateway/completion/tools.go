@@ -57,6 +57,7 @@ func (o *Options) ReadTools(field jsonbody.Value) (tools []Tool) {
 		if namespace == "" || len(namespace) > maxNamespaceSize {
 			nameField.RecordRefusal("must have 1 to %d bytes, got %d", maxNamespaceSize, len(namespace))
 		}
+		o.IgnoreField(tool.GetField("description"))
 		for member := range tool.GetField("tools").ListElements("an array") {
 			tools = o.appendTool(tools, namespace, member.GetObject())
 		}

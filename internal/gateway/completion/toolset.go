@@ -110,6 +110,10 @@ func (o *Options) LoadDeferredTool(item *Item, name string) bool {
 	return true
 }
 
+// UnloadDeferredTools lets LoadDeferredTool load each tool once more, after a summary has replaced
+// the items that hold the definitions.
+func (o *Options) UnloadDeferredTools() { clear(o.tools.isLoaded) }
+
 func (s *toolSet) isHidden(index int) bool { return s.declared[index].IsDeferred && !s.hasHostedSearch }
 
 // LoadTool makes tool callable from the item on. Its definition becomes a part of the item's

@@ -109,7 +109,7 @@ func StartTurn(service *api.Service, header http.Header, request *api.Request, o
 }
 
 func openTurn(service *api.Service, request *api.Request, operation wire.Request, idempotencyKey string) (*Turn, *api.Error) {
-	if err := CheckSize("the metadata and options", len(operation.Metadata), wire.MaxMetadataSize); err != nil {
+	if err := CheckMetadataSize(operation.Metadata); err != nil {
 		return nil, err
 	}
 	if err := CheckSize("the input, instructions and tools", len(operation.Source), wire.MaxSourceSize); err != nil {
@@ -156,6 +156,11 @@ func CountTokens(service *api.Service, request *api.Request, operation wire.Requ
 	operation.Key, operation.KeyIsNew = request.Tenant.MakeKey(cryptorand.Text()), true
 	reply, err := service.Call(request.Context(), request.Tenant, operation)
 	return reply.Status.ContextTokens, err
+}
+
+// CheckMetadataSize refuses a value for wire.Request.Metadata that is too large.
+func CheckMetadataSize(metadata []byte) *api.Error {
+	return CheckSize("the metadata and options", len(metadata), wire.MaxMetadataSize)
 }
 
 // CheckSize refuses the parts of a request that description names, if size exceeds maxSize.

@@ -225,3 +225,10 @@ func BenchmarkAppendEvent(b *testing.B) {
 		})
 	}
 }
+
+func TestLostSessionFailsItsResponseEvenIfTheRequestIsRetryable(t *testing.T) {
+	events := string(newResponseEncoder(newSaved(), 2, fromFirstEvent).AppendError(nil, api.NewError(wire.CodeSessionLost, "").MakeRetryable()))
+	if !strings.Contains(events, "event: response.failed") {
+		t.Errorf("events are %q, expected response.failed", events)
+	}
+}

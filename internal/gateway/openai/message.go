@@ -65,7 +65,7 @@ func appendChatMessage(items []completion.Item, options *completion.Options, mes
 func readToolCall(options *completion.Options, call *jsonbody.Object, idName string) completion.Item {
 	var function *jsonbody.Object
 	var arguments string
-	if strings.HasPrefix(call.GetField("type").GetString(), "custom") {
+	if hasCustomType(call) {
 		function = completion.GetNested(call, "custom")
 		arguments = completion.EncodeCustomInput(function.GetField("input").GetString())
 	} else {
@@ -77,12 +77,18 @@ func readToolCall(options *completion.Options, call *jsonbody.Object, idName str
 		CallID: call.GetField(idName).Require().GetString(),
 		Name:   completion.QualifyToolName(function.GetField("namespace").GetString(), function.GetField("name").Require().GetString()),
 		Texts:  []string{arguments},
+
+		IsCustom: hasCustomType(call),
 	}
 	options.CheckUnreadContent(function, arguments != "")
 	if function != call {
 		options.CheckUnreadContent(call, true)
 	}
 	return item
+}
+
+func hasCustomType(call *jsonbody.Object) bool {
+	return strings.HasPrefix(call.GetField("type").GetString(), "custom")
 }
 
 // readToolResult returns a tool's result, given the names of its two fields.
@@ -93,6 +99,8 @@ func readToolResult(options *completion.Options, result *jsonbody.Object, idName
 		Kind:   completion.KindToolResult,
 		CallID: result.GetField(idName).Require().GetString(),
 		Texts:  options.ReadTexts(output),
+
+		IsCustom: result.GetField("type").Equals(`"custom_tool_call_output"`),
 	}
 	result.GetField("name") // It repeats the name in the call.
 	options.CheckUnreadContent(result, !output.IsNull())

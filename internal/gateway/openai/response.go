@@ -56,7 +56,7 @@ func (r *savedResponse) formatRunning() response {
 func (r *savedResponse) formatFinished(output completion.Output) response {
 	result := r.formatRunning()
 	result.Usage = new(responseUsage(newCompletionUsage(output.Summary)))
-	for _, item := range append(r.listLeadingItems(), r.listOutputItems(output.Parts)...) {
+	for _, item := range append(r.listLeadingItems(), r.listOutputItems(&output)...) {
 		result.Output = append(result.Output, r.formatItem(item, statusCompleted))
 	}
 	switch output.Reason {

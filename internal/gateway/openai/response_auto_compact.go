@@ -34,6 +34,11 @@ func (h handlers) needsSummary(conversation completion.Conversation, r *response
 	if err := h.completeItems(conversation.Request, r); err != nil {
 		return false, err
 	}
+	if r.saved.metadata.Options.Store { // A refusal must precede the summary's bill.
+		if err := completion.CheckMetadataSize(jsonbody.Append(nil, &r.saved.metadata)); err != nil {
+			return false, err
+		}
+	}
 	return conversation.NeedsSummary(r.listPromptItems(), *r.compactionThreshold)
 }
 

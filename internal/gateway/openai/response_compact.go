@@ -51,14 +51,14 @@ func (h handlers) compactConversation(writer http.ResponseWriter, request *api.R
 		return err
 	}
 	r.saved.metadata.IsCompaction = true
-	format := compactionFormat{saved: r.saved, retained: completion.ListRetainedItems(r.items)}
+	format := compactionFormat{saved: r.saved, items: r.items}
 	return completion.ServeEphemeralTurn(h.service, writer, request, operation, r.options, format)
 }
 
 // compactionFormat is the completion.Format of compactConversation.
 type compactionFormat struct {
-	saved    *savedResponse
-	retained []completion.Item
+	saved *savedResponse
+	items []completion.Item
 }
 
 func (compactionFormat) AppendErrorBody(err *api.Error, buffer []byte) []byte {
@@ -73,8 +73,9 @@ func (f compactionFormat) NewResult(turn *completion.Turn, _ *completion.Options
 	f.saved.turn = turn.ID
 	finished := f.saved.formatFinished(output)
 	result := compactedResponse{ID: finished.ID, Object: "response.compaction", CreatedAt: finished.CreatedAt, Usage: finished.Usage}
-	assignUniqueIDs(turn.ID, f.retained)
-	for _, item := range f.retained {
+	retained := completion.ListRetainedItems(f.items, output.GetSummary())
+	assignUniqueIDs(turn.ID, retained)
+	for _, item := range retained {
 		result.Output = append(result.Output, f.saved.formatItem(item, statusCompleted))
 	}
 	result.Output = append(result.Output, finished.Output...)

@@ -140,8 +140,17 @@ func (h handlers) startWholeTurn(header http.Header, request *api.Request, r *re
 }
 
 func (h handlers) createResponse(writer http.ResponseWriter, request *api.Request) *api.Error {
-	r, err := h.resolveResponseRequest(request)
+	r, err := parseResponseRequest(request.Content)
 	if err != nil {
+		return err
+	}
+	if completion.HasIdempotencyKey(request) && r.saved.metadata.Options.Store {
+		r.saved.metadata.RequestHash = completion.HashRequest(request)
+		if isAnswered, err := h.replayKeyedResponse(writer, request, r); isAnswered || err != nil {
+			return err
+		}
+	}
+	if err := h.resolveReferences(request.Context(), request.Tenant, r); err != nil {
 		return err
 	}
 	conversation := completion.Conversation{Service: h.service, Request: request, Options: r.options}

@@ -209,7 +209,8 @@ func (e *responseEncoder) AppendKeepAlive(buffer []byte) []byte {
 // skip an event.
 func (e *responseEncoder) AppendError(buffer []byte, err *api.Error) []byte {
 	e.sequenceNumber = max(e.sequenceNumber, e.startingAfter)
-	if err.Retryable && e.saved.metadata.Options.Store {
+	// A lost session is retryable only as a new request, so the code decides whether the client can resume.
+	if api.NewError(err.Code, "").Retryable && e.saved.metadata.Options.Store {
 		return appendErrorEvent(buffer, err, e.sequenceNumber)
 	}
 	e.sequenceNumber++

@@ -39,9 +39,9 @@ func (h handlers) prependHistory(request *api.Request, r *responseRequest, needs
 	ownInput := wire.AppendMessages(nil, engine.Message{Tokens: output.Tokens})
 	ownInput = wire.AppendMessages(ownInput, completion.BuildMessages(r.items)...)
 	r.chainHash = xxh3.HashSeed(ownInput, previous.callIDs.InputHash) | 1
-	outputItems := previous.listOutputItems(output.Parts)
+	outputItems := previous.listOutputItems(&output)
 	if previous.metadata.IsCompaction {
-		previous.items = completion.ListRetainedItems(previous.items)
+		previous.items = completion.ListRetainedItems(previous.items, output.GetSummary())
 	} else {
 		outputItems[0].Tokens = output.Tokens
 	}
@@ -127,7 +127,7 @@ func (h handlers) resolveReferences(ctx context.Context, owner tenant.Tenant, r 
 			if err != nil {
 				return attributeError(err, reference.path)
 			}
-			items := stored.listOutputItems(output.Parts)
+			items := stored.listOutputItems(&output)
 			if query.needsSource {
 				items = append(items, stored.listLeadingItems()...)
 			}

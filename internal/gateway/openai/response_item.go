@@ -89,6 +89,9 @@ func (r *savedResponse) formatItem(item completion.Item, status string) response
 		r.formatToolCall(&result, item)
 	case item.Kind == completion.KindToolResult:
 		result.Type = "function_call_output"
+		if item.IsCustom {
+			result.Type = "custom_tool_call_output"
+		}
 		result.Output = new(strings.Join(item.Texts, ""))
 	}
 	return result
@@ -97,11 +100,11 @@ func (r *savedResponse) formatItem(item completion.Item, status string) response
 func (r *savedResponse) formatToolCall(result *responseItem, item completion.Item) {
 	arguments := strings.Join(item.Texts, "")
 	result.Namespace, result.Name = r.metadata.SplitToolName(item.Name)
-	switch r.metadata.ToolTypes[item.Name] {
-	case completion.ToolCustom:
+	switch toolType := r.metadata.ToolTypes[item.Name]; {
+	case item.IsCustom || toolType == completion.ToolCustom:
 		result.Type = "custom_tool_call"
 		result.Input = new(completion.DecodeCustomInput(arguments))
-	case completion.ToolSearch:
+	case toolType == completion.ToolSearch:
 		if !json.Valid([]byte(arguments)) {
 			arguments = "{}" // They have not started, or were cut off.
 		}
@@ -123,18 +126,19 @@ func (r *savedResponse) newOutputItem(index int, part completion.Part) completio
 	}
 	if part.Kind == completion.KindToolCall {
 		item.CallID = r.callIDs.FormatID(callPrefix, index)
+		item.IsCustom = r.metadata.ToolTypes[part.Name] == completion.ToolCustom
 	}
 	return item
 }
 
 // listOutputItems returns the items of a finished response, which has at least one.
-func (r *savedResponse) listOutputItems(parts []completion.Part) []completion.Item {
+func (r *savedResponse) listOutputItems(output *completion.Output) []completion.Item {
 	if r.metadata.IsCompaction {
-		output := completion.Output{Parts: parts}
-		item := completion.NewSummaryItem(output.JoinText(completion.KindText), false)
+		item := completion.NewSummaryItem(output.GetSummary(), false)
 		item.ID = summaryIDPrefix + r.turn.String()
 		return []completion.Item{item}
 	}
+	parts := output.Parts
 	if len(parts) == 0 {
 		parts = []completion.Part{{Kind: completion.KindText}}
 	}

@@ -37,6 +37,8 @@ type responseMetadata struct {
 	HasSummary bool `json:"has_summary,omitempty"`
 	// OptionsHash covers the instructions, the tools and the engine's parameters.
 	OptionsHash uint64 `json:"options_hash"`
+	// RequestHash is the completion.HashRequest of a request with an idempotency key.
+	RequestHash uint64 `json:"request_hash,omitempty"`
 	// ItemsEnd is the offset after the last item in the turn's Source.
 	ItemsEnd int `json:"items_end"`
 }

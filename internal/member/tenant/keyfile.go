@@ -84,7 +84,8 @@ func (f *KeyFile) pollFile() {
 		f.logger.Error("API keys not reloaded", "error", f.GetError())
 		return
 	case err != nil:
-		// An invalid line must neither keep a removed key valid nor lift a quota.
+		// An invalid line must not keep a removed key valid, revoke its own key, or lift a quota.
+		keys.inheritKeys(f.keys.Load())
 		keys.inheritQuotas(f.keys.Load())
 		f.reloadError.Store(fmt.Sprintf("%v; only the valid lines apply", err))
 		f.logger.Error("API key file has invalid lines", "error", f.GetError())

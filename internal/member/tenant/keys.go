@@ -42,6 +42,8 @@ type Keys struct {
 	// isUnchecked marks the keys that the file gave as digests. FindTenant is the first
 	// to see them, and refuses the guessable ones.
 	isUnchecked map[digest]bool
+	// listedKeys holds the first field of each line, even of an invalid one.
+	listedKeys []digest
 }
 
 // ParseKeys reads lines of the form
@@ -62,6 +64,21 @@ func ParseKeys(content []byte) (keys *Keys, firstError error) {
 		}
 	}
 	return keys, firstError
+}
+
+// inheritKeys gives each key on an invalid line its tenant from previous.
+func (k *Keys) inheritKeys(previous *Keys) {
+	for _, keyDigest := range k.listedKeys {
+		if earlier := previous.tenants[keyDigest]; earlier != nil && k.tenants[keyDigest] == nil {
+			k.addKey(keyDigest, cmp.Or(k.tenantsByName[earlier.Name], &Tenant{Name: earlier.Name}), previous.isUnchecked[keyDigest])
+		}
+	}
+}
+
+func (k *Keys) addKey(keyDigest digest, tenant *Tenant, isUnchecked bool) {
+	k.tenantsByName[tenant.Name] = tenant
+	k.tenants[keyDigest] = tenant
+	k.isUnchecked[keyDigest] = isUnchecked
 }
 
 // inheritQuotas fills each omitted quota from previous.
@@ -95,10 +112,13 @@ func (k *Keys) parseLine(line string) error {
 	if len(fields) == 0 {
 		return nil
 	}
+	keyDigest, err := parseKey(fields[0])
+	if err == nil {
+		k.listedKeys = append(k.listedKeys, keyDigest)
+	}
 	if len(fields) == 1 {
 		return errors.New("expected a key and a tenant name, separated by white space; a comment starts with #")
 	}
-	keyDigest, err := parseKey(fields[0])
 	if err != nil {
 		return err
 	}
@@ -125,9 +145,7 @@ func (k *Keys) parseLine(line string) error {
 		}
 	}
 	tenant.Quota = quota
-	k.tenantsByName[tenant.Name] = tenant
-	k.tenants[keyDigest] = tenant
-	k.isUnchecked[keyDigest] = isDigest
+	k.addKey(keyDigest, tenant, isDigest)
 	return nil
 }
 

@@ -126,3 +126,18 @@ func TestKeyFileReload(t *testing.T) {
 		t.Errorf("expected one error for line 2 and no key in the log:\n%s", text)
 	}
 }
+
+func TestKeyOnInvalidLineStaysValid(t *testing.T) {
+	const key = "secret-7f3a9c1e5b82d4"
+	file := &KeyFile{path: filepath.Join(t.TempDir(), "keys"), logger: slog.New(slog.DiscardHandler)}
+	for _, fields := range []string{" acme streams=200", " acme streams=1,000", ""} {
+		if err := os.WriteFile(file.path, []byte(key+fields), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		file.pollFile()
+		file.pollFile()
+		if tenant, _ := file.FindTenant(key); tenant.Name != "acme" || tenant.Quota.Streams != 200 {
+			t.Errorf("with the fields %q, the tenant is %+v, expected acme with 200 streams", fields, tenant)
+		}
+	}
+}

@@ -209,13 +209,23 @@ func (c *Context) SetUsage(usage *admission.Usage) {
 	c.updateCharge()
 	c.eviction.moveTo(c, m.selectList(c))
 	switch isOwner := c.session.GetRole() == wire.RoleOwner; {
-	case isOwner && !c.log.HasVisibleTurn():
+	case isOwner && c.isCache():
 		c.expiry.moveTo(c, &c.share.caches)
 	case isOwner && c.log.HasStoredTurn() && !c.log.IsRunning():
 		c.expiry.moveTo(c, &c.share.stored)
 	default:
 		c.expiry.moveTo(c, nil)
 	}
+}
+
+// isCache reports whether the session only saves work for later requests. No quota limits such
+// sessions, so they expire early if memory is short.
+func (c *Context) isCache() bool {
+	if !c.log.HasVisibleTurn() {
+		return true
+	}
+	last := c.log.GetLastTurn()
+	return !c.log.HasStoredTurn() && !c.log.IsRunning() && (last.IsErased || last.Lifetime == wire.LifetimeReplayable)
 }
 
 // updateLedger adds the needed blocks that are not listed yet to usage.

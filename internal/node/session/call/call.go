@@ -138,6 +138,9 @@ func (c *Call) findRepeatedTurn(log *sessionlog.Log) (*sessionlog.Turn, wire.Rep
 	}
 	switch {
 	case existing != nil && existing.Digest == c.getDigest():
+		if request.Operation == wire.OperationCreate && existing.IsErased && log.HasStoredTurn() {
+			return nil, formatRefusal(wire.CodeNotFound, "the response to this request was deleted")
+		}
 		return existing, wire.Reply{}
 	case request.Operation == wire.OperationCreate:
 		return nil, formatRefusal(wire.CodeConflict, "a session with this id was created by a different request")

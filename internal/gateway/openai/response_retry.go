@@ -1,0 +1,37 @@
+package openai
+
+import (
+	"net/http"
+
+	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/gateway/completion"
+)
+
+// replayKeyedResponse answers request if its idempotency key has a stored response with output. A
+// repeated create could not: it needs the same input, and the responses or the summary from
+// which that was made may be gone.
+func (h handlers) replayKeyedResponse(writer http.ResponseWriter, request *api.Request, r *responseRequest) (isAnswered bool, err *api.Error) {
+	query := responseQuery{owner: request.Tenant, pattern: responseIDPattern, needsSource: true}
+	var stored *storedResponse
+	var call *api.Call
+	for failureCount := 0; failureCount == 0 || (err != nil && err.Status == http.StatusGone); failureCount++ {
+		query.id = formatResponseID(completion.GetKeyedTurnID(request, failureCount))
+		stored, call, err = h.openResponse(request.Context(), query)
+	}
+	switch {
+	case err != nil && err.Status == http.StatusNotFound:
+		return false, nil
+	case err != nil:
+		return false, err
+	case stored.metadata.RequestHash != r.saved.metadata.RequestHash:
+		call.Close()
+		return false, completion.NewKeyConflictError(request)
+	case call.Reply.Status.LastEventID == 0:
+		call.Close()
+		return false, nil // The first create may still need its confirmation.
+	}
+	request.ReleaseContent()
+	writer.Header().Set(api.SessionIDHeader, stored.turn.SessionID)
+	r.options.ReportIgnored(writer.Header())
+	return true, h.sendNewResponse(writer, request, stored.savedResponse, completion.NewRepeatedTurn(stored.turn, call), r.options.IsStreamed)
+}
