@@ -78,7 +78,7 @@ var contentFields = []string{
 // annotationFields are the fields that SDKs add to a message, even to one without content.
 var annotationFields = []string{
 	"annotations", "cache_control", "caller", "id", "index", "metadata", "phase", "provider_specific_fields",
-	"reasoning_details", "status", "type",
+	"reasoning_details", "signature", "status", "type",
 }
 
 var separatorRemover = strings.NewReplacer("_", "", "-", "", " ", "")
@@ -96,7 +96,7 @@ func (o *Options) CheckUnreadContent(object *jsonbody.Object, hasContent bool) {
 			continue
 		}
 		if hasContent && !slices.Contains(contentFields, separatorRemover.Replace(strings.ToLower(name))) {
-			o.IgnoreField(field)
+			o.ignoreUnknownField(name, field)
 			continue
 		}
 		if readScalars == nil {
@@ -107,5 +107,14 @@ func (o *Options) CheckUnreadContent(object *jsonbody.Object, hasContent bool) {
 		} else {
 			field.RecordRefusal("is not a supported field here, so the model would not see its content")
 		}
+	}
+}
+
+// ignoreUnknownField reports only the first field with each name, so that a field on every message
+// leaves space in the header for other omissions.
+func (o *Options) ignoreUnknownField(name string, field jsonbody.Value) {
+	if len(o.unknownNames) < maxIgnoredCount && !slices.Contains(o.unknownNames, name) {
+		o.unknownNames = append(o.unknownNames, strings.Clone(name))
+		o.IgnoreField(field)
 	}
 }

@@ -2,6 +2,7 @@ package completion
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
@@ -58,6 +59,10 @@ func collectResult(ctx context.Context, turn *Turn, options *Options, format For
 	}
 	if output.Reason == wire.FinishCancelled {
 		return nil, ErrCancelled
+	}
+	if options.RequiresSummary && output.GetSummary() == "" {
+		return nil, api.NewError(wire.CodeContextTooLarge, fmt.Sprintf(
+			"the model did not complete a summary in %d tokens; shorten the input or raise max_output_tokens", output.OutputTokens))
 	}
 	return format.NewResult(turn, options, output), nil
 }

@@ -41,6 +41,10 @@ type Options struct {
 	IsStreamed bool
 	// IsCompaction reports that the turn summarizes its conversation; see RequestSummary.
 	IsCompaction bool
+	// RequiresSummary makes an incomplete summary an error, where the result has no status to report it.
+	RequiresSummary bool
+	// unknownNames holds the arguments of ignoreUnknownField.
+	unknownNames []string
 	// SummaryPrompt, unless it is empty, replaces DefaultSummaryPrompt.
 	SummaryPrompt string
 

@@ -106,12 +106,12 @@ func (o *Options) ReadFunction(namespace string, function *jsonbody.Object, sche
 // readCustomTool returns a function with one string. The model reads the tool's grammar,
 // but no engine enforces it.
 func (o *Options) readCustomTool(namespace string, custom *jsonbody.Object) Tool {
+	format := custom.GetField("format") // ReadFunction reports the unread fields.
 	tool := o.ReadFunction(namespace, custom, "parameters")
 	tool.Type = ToolCustom
 	tool.Function.Parameters = json.RawMessage(customToolSchema)
 	tool.Function.Strict = true
 
-	format := custom.GetField("format")
 	grammar := GetNested(format.GetObject(), "grammar")
 	if definition := grammar.GetField("definition").GetString(); definition != "" {
 		syntax := cmp.Or(grammar.GetField("syntax").GetString(), "lark")

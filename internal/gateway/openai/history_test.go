@@ -1,7 +1,6 @@
 package openai_test
 
 import (
-	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -25,11 +24,9 @@ func TestHistoryIsKept(t *testing.T) {
 
 func checkTruncatedSummary(t *testing.T, client testClient) {
 	const start = `"seed":1,"max_output_tokens":1,"input":[` + longConversation
-	var compacted struct{ Output json.RawMessage }
-	expectEqual(t, "decoding error", json.Unmarshal([]byte(client.sendAgentRequest("responses/compact", start+`]`).readBody()), &compacted), nil)
+	expectEqual(t, "code", client.sendAgentRequest("responses/compact", start+`]`).readResult(400).Error.Code, "context_length_exceeded")
 	triggered := client.sendAgentRequest("responses", start+`,{"type":"compaction_trigger"}]`).readResult(200)
 	for _, fields := range []string{
-		`"input":` + string(compacted.Output),
 		`"input":"Hi",` + formatPrevious(triggered.ID),
 		fmt.Sprintf(`"input":[%s,{"id":%q}]`, longConversation, triggered.Output[0].ID),
 	} {
@@ -64,7 +61,7 @@ func checkCustomToolItems(t *testing.T, client testClient) {
 func checkUnappliedFields(t *testing.T, client testClient) {
 	for expected, reply := range map[string]*testReply{
 		"tools[0].description":    client.sendAgentRequest("responses", `"input":"Hi","tools":[{"type":"namespace","name":"maps","description":"Text","tools":[{"name":"a"}]}]`),
-		"tools[0].input_examples": client.sendAgentRequest("messages", `"messages":[`+riverQuestion+`],"tools":[{"name":"a","input_examples":[{"b":1}]}]`),
+		"tools[0].input_examples": client.sendAgentRequest("messages", `"messages":[`+riverQuestion+`],"tools":[{"name":"a","input_examples":[{"b":1}]},{"name":"c","input_examples":[{"b":1}]}]`),
 		"input[0].context":        client.sendAgentRequest("responses", `"input":[{"role":"user","content":"Hi","context":"Text"}]`),
 	} {
 		reply.readResult(200)

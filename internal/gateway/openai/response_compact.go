@@ -46,6 +46,7 @@ func (h handlers) compactConversation(writer http.ResponseWriter, request *api.R
 		return api.NewFieldError("stream", "is not supported here; create a response whose input ends with a compaction_trigger")
 	}
 	r.options.RequestSummary()
+	r.options.RequiresSummary = true
 	operation, err := h.newWholeOperation(request, r)
 	if err != nil {
 		return err
