@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/caldera-inference/tandem/internal/member/socket"
 )
@@ -62,6 +61,7 @@ func (l *listener) wrapConnection(conn net.Conn) net.Conn {
 		_ = tcpConn.SetWriteBuffer(sendBufferSize) // The first read reports a broken connection.
 	}
 	client := &clientSocket{Conn: conn, buffered: socket.NewBufferedConn(conn)}
+	client.buffered.Conn = stallTimeoutConn{conn}
 	if l.tlsConfig != nil {
 		return tls.Server(client, l.tlsConfig)
 	}
@@ -97,7 +97,7 @@ func (l *listener) Close() error {
 }
 
 // clientSocket is the layer of a connection below TLS. While a Stream owns it,
-// Write does not block. Otherwise Write blocks for at most stallTimeout, which
+// Write does not block. Otherwise Write blocks until the client stalls, which
 // gives net/http backpressure.
 type clientSocket struct {
 	net.Conn
@@ -112,10 +112,7 @@ func (c *clientSocket) Write(data []byte) (int, error) {
 	if c.streaming.Load() {
 		return c.buffered.Write(data)
 	}
-	if err := c.SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
-		return 0, err
-	}
-	return c.Conn.Write(data)
+	return stallTimeoutConn{c.Conn}.Write(data)
 }
 
 // setResetOnClose selects whether closing the socket, also by the death of this

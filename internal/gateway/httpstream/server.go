@@ -27,11 +27,9 @@ const (
 	// idleTimeout closes a connection between requests. It exceeds the usual idle
 	// timeouts of clients and proxies, so that they close first.
 	idleTimeout = 2 * time.Minute
-	// stallTimeout drops a client whose connection blocks one write.
-	stallTimeout = time.Minute
 	// keepAliveInterval is the silence after which a stream sends a keep-alive.
 	keepAliveInterval = 5 * time.Second
-	// tickInterval is the resolution of stallTimeout and keepAliveInterval.
+	// tickInterval is the resolution of keepAliveInterval.
 	tickInterval = 250 * time.Millisecond
 )
 

@@ -140,13 +140,10 @@ func (s *Stream) writeOutput(buffer []byte) []byte {
 		return buffer
 	}
 	s.updateWatch()
-	switch {
-	case !s.blocked:
+	if !s.blocked {
 		if buffer = s.appendOutput(buffer[:0]); len(buffer) > 0 || s.state == stateFinished {
 			s.sendOutput(buffer)
 		}
-	case time.Duration(s.silence.Load()) > stallTimeout:
-		s.abortLocked()
 	}
 	return buffer
 }
@@ -186,6 +183,10 @@ func (s *Stream) sendOutput(output []byte) {
 func (s *Stream) handleDrained() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if _, err := s.conn.socket.buffered.Write(nil); err != nil { // The client has stalled or left.
+		s.abortLocked()
+		return
+	}
 	s.blocked = false
 	s.silence.Store(0)
 	if s.state == stateFinished {

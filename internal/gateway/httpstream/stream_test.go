@@ -73,7 +73,7 @@ func startServer(t testing.TB, listener net.Listener, tlsConfig *tls.Config) <-c
 	go func() {
 		served <- server.Serve(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path != "/stream" {
-				_, _ = io.WriteString(writer, request.URL.Path)
+				_, _ = writer.Write([]byte(request.URL.Path))
 				return
 			}
 			source := &testSource{ended: make(chan struct{})}
