@@ -91,6 +91,16 @@ func sendStatus(status int, body string) http.HandlerFunc {
 	}
 }
 
+// withUID makes handler answer for the session with the UID 7.
+func withUID(handler http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Tandem-Session-Uid", "7")
+		handler(writer, request)
+	}
+}
+
+var sendSessionStatus = withUID(sendStatus(http.StatusOK, "{}"))
+
 func abortConnection(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
 
 func readText(stream *client.Stream, err error) (string, error) {
@@ -164,24 +174,24 @@ func TestFinalErrorsAreNotRetried(t *testing.T) {
 		"not a stream":    {sendStatus(http.StatusOK, "<html>"), client.ErrProtocol},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, s := startScript(t, client.Config{}, test.handler)
+			c, s := startScript(t, client.Config{}, sendSessionStatus, test.handler)
 			if _, err := readText(c.StartTurn(t.Context(), "s", client.TurnRequest{After: 5, MaxTokens: 1})); !errors.Is(err, test.expected) {
 				t.Errorf("error is %v, expected %v", err, test.expected)
 			}
-			s.expectRequests(t, `0 POST /v1/sessions/s/turns {"after":5,"input":"","max_tokens":1}`)
+			s.expectRequests(t, "0 GET /v1/sessions/s", `0 POST /v1/sessions/s/turns?uid=7 {"after":5,"input":"","max_tokens":1}`)
 		})
 	}
 }
 
 func TestRetriesHonourRetryAfterAndRetryTimeout(t *testing.T) {
-	c, s := startScript(t, client.Config{RetryTimeout: 1900 * time.Millisecond},
+	c, s := startScript(t, client.Config{RetryTimeout: 1900 * time.Millisecond}, sendSessionStatus,
 		sendStatus(http.StatusServiceUnavailable, formatError(client.CodeNoCapacity, true)))
 	start := time.Now()
 	refusal, ok := errors.AsType[*client.Error](c.CancelTurn(t.Context(), "s", 3))
 	if !ok || refusal.Code != client.CodeNoCapacity || refusal.RetryAfter != time.Second || time.Since(start) < time.Second {
 		t.Errorf("refusal %+v after %v", refusal, time.Since(start))
 	}
-	s.expectRequests(t, "0 POST /v1/sessions/s/cancel?after=3", "1 POST /v1/sessions/s/cancel?after=3")
+	s.expectRequests(t, "0 GET /v1/sessions/s", "0 POST /v1/sessions/s/cancel?after=3&uid=7", "1 POST /v1/sessions/s/cancel?after=3&uid=7")
 }
 
 func TestReadAtLastEventIsEmpty(t *testing.T) {
@@ -192,12 +202,33 @@ func TestReadAtLastEventIsEmpty(t *testing.T) {
 }
 
 func TestDeleteSucceedsAfterLostResponse(t *testing.T) {
-	c, _ := startScript(t, client.Config{}, abortConnection, sendStatus(http.StatusNotFound, formatError("not_found", false)))
+	c, s := startScript(t, client.Config{}, sendSessionStatus, abortConnection, sendStatus(http.StatusNotFound, formatError("not_found", false)))
 	if err := c.DeleteSession(t.Context(), "s"); err != nil {
 		t.Errorf("first delete: %v", err)
 	}
 	if err := c.DeleteSession(t.Context(), "s"); !errors.Is(err, client.ErrNotFound) {
 		t.Errorf("second delete: %v, expected ErrNotFound", err)
+	}
+	s.expectRequests(t, "0 GET /v1/sessions/s", "0 DELETE /v1/sessions/s?uid=7", "1 DELETE /v1/sessions/s?uid=7", "1 GET /v1/sessions/s")
+}
+
+func TestStreamResumesOnlyItsSession(t *testing.T) {
+	c, s := startScript(t, client.Config{}, withUID(sendEvents(formatToken(1))), sendStatus(http.StatusNotFound, formatError("not_found", false)))
+	if _, err := readText(c.ReadEvents(t.Context(), "s", 0)); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("error is %v, expected ErrNotFound", err)
+	}
+	s.expectRequests(t, "0 GET /v1/sessions/s/events?after=0", "1 GET /v1/sessions/s/events?after=1&uid=7")
+}
+
+func TestEncodingErrorIsNotRetried(t *testing.T) {
+	c, s := startScript(t, client.Config{RetryTimeout: time.Second, OnRetry: func(err error) { t.Errorf("retry after %v", err) }})
+	options := client.Options{Tools: []client.Tool{{Name: "list", Parameters: []byte("{,}")}}}
+	if _, err := c.CreateSession(t.Context(), client.CreateRequest{Options: options}); err == nil {
+		t.Error("invalid Parameters were accepted")
+	}
+	s.expectRequests(t)
+	if _, err := client.New(client.Config{Gateways: []string{c.GetGatewayURL()}, APIKey: "a\nb"}); err == nil {
+		t.Error("an APIKey that is no valid header value was accepted")
 	}
 }
 

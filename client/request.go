@@ -4,15 +4,17 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"os"
-	"time"
 )
 
 // maxMessageSize limits an event or a JSON response, in bytes.
 const maxMessageSize = 1 << 20
+
+// errEncoding marks a request that no attempt can send.
+var errEncoding = errors.New("cannot encode the request")
 
 type request struct {
 	method string
@@ -24,19 +26,20 @@ type request struct {
 }
 
 // send makes one attempt. If it returns a response, the status is a success and
-// the caller must close the body.
-func (c *Client) send(ctx context.Context, gateway string, request request) (*http.Response, error) {
+// the caller must close the body. The request applies only to the session with
+// sessionUID. If that is empty, send sets it to that of the session that has answered.
+func (c *Client) send(ctx context.Context, gateway string, sessionUID *string, request request) (*http.Response, error) {
 	var content bytes.Buffer
 	if request.body != nil {
 		encoder := json.NewEncoder(&content)
 		encoder.SetEscapeHTML(false)
 		if err := encoder.Encode(request.body); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%w: %w", errEncoding, err)
 		}
 	}
 	httpRequest, err := http.NewRequestWithContext(ctx, request.method, gateway+request.path, &content)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errEncoding, err)
 	}
 	if request.body != nil {
 		httpRequest.Header.Set("Content-Type", "application/json")
@@ -47,19 +50,18 @@ func (c *Client) send(ctx context.Context, gateway string, request request) (*ht
 	if c.config.APIKey != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+c.config.APIKey)
 	}
-
-	ctx, cancel := context.WithCancelCause(ctx)
-	timeout := c.config.SilenceTimeout
-	timer := time.AfterFunc(timeout, func() {
-		cancel(fmt.Errorf("gateway %s sent nothing for %v: %w", gateway, timeout, os.ErrDeadlineExceeded))
-	})
-	response, err := c.config.HTTPClient.Do(httpRequest.WithContext(ctx))
-	timer.Stop()
+	if *sessionUID != "" {
+		query := httpRequest.URL.Query()
+		query.Set("uid", *sessionUID)
+		httpRequest.URL.RawQuery = query.Encode()
+	}
+	response, err := c.roundTrip(gateway, httpRequest)
 	if err != nil {
-		cancel(nil)
 		return nil, err
 	}
-	response.Body = &timedBody{body: response.Body, timer: timer, timeout: timeout, cancel: cancel}
+	if *sessionUID == "" && response.StatusCode < http.StatusInternalServerError {
+		*sessionUID = response.Header.Get("Tandem-Session-Uid")
+	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		defer response.Body.Close()
 		return nil, readRefusal(response)
@@ -68,8 +70,8 @@ func (c *Client) send(ctx context.Context, gateway string, request request) (*ht
 }
 
 // exchangeJSON makes one attempt and decodes the response into result, unless nil.
-func (c *Client) exchangeJSON(ctx context.Context, gateway string, request request, result any) error {
-	response, err := c.send(ctx, gateway, request)
+func (c *Client) exchangeJSON(ctx context.Context, gateway string, sessionUID *string, request request, result any) error {
+	response, err := c.send(ctx, gateway, sessionUID, request)
 	if err != nil {
 		return err
 	}
@@ -82,24 +84,4 @@ func (c *Client) exchangeJSON(ctx context.Context, gateway string, request reque
 		return fmt.Errorf("%w: %w", ErrProtocol, err)
 	}
 	return nil
-}
-
-// timedBody runs the silence timer only during Read, so a slow consumer is not
-// mistaken for a silent gateway.
-type timedBody struct {
-	body    io.ReadCloser
-	timer   *time.Timer
-	timeout time.Duration
-	cancel  context.CancelCauseFunc
-}
-
-func (b *timedBody) Read(buffer []byte) (int, error) {
-	b.timer.Reset(b.timeout)
-	defer b.timer.Stop()
-	return b.body.Read(buffer)
-}
-
-func (b *timedBody) Close() error {
-	defer b.cancel(nil)
-	return b.body.Close()
 }

@@ -94,5 +94,5 @@ func isRetryable(err error) bool {
 		return refusal.Retryable
 	}
 	var certificateError *tls.CertificateVerificationError
-	return !errors.Is(err, ErrProtocol) && !errors.Is(err, http.ErrSchemeMismatch) && !errors.As(err, &certificateError)
+	return !errors.Is(err, ErrProtocol) && !errors.Is(err, errEncoding) && !errors.Is(err, http.ErrSchemeMismatch) && !errors.As(err, &certificateError)
 }

@@ -23,6 +23,7 @@ type Stream struct {
 	ctx         context.Context
 	retrier     retrier
 	sessionID   string
+	sessionUID  string
 	lastEventID uint64
 	err         error // ends the stream; io.EOF after the done event
 
@@ -31,16 +32,15 @@ type Stream struct {
 	parsed  sse.Event // set by each scanner.Scan
 }
 
-func (c *Client) openStream(ctx context.Context, sessionID string, after uint64, request request) (*Stream, error) {
-	stream := &Stream{ctx: ctx, retrier: retrier{client: c}, sessionID: sessionID, lastEventID: after}
-	if err := stream.connect(request); err != nil {
-		return nil, err
-	}
-	return stream, nil
+func (c *Client) newStream(ctx context.Context, sessionID string, after uint64) *Stream {
+	return &Stream{ctx: ctx, retrier: retrier{client: c}, sessionID: sessionID, sessionUID: c.sessionUID, lastEventID: after}
 }
 
 // SessionID returns the ID of the stream's session.
 func (s *Stream) SessionID() string { return s.sessionID }
+
+// SessionUID returns the argument for [Client.BindSession]. It is empty until a gateway has stated it.
+func (s *Stream) SessionUID() string { return s.sessionUID }
 
 // LastEventID returns the ID of the last event that the stream delivered. After
 // the done event, it is the next turn's TurnRequest.After.
@@ -101,7 +101,7 @@ func (s *Stream) connect(request request) error {
 
 // openResponse makes one attempt to connect.
 func (s *Stream) openResponse(gateway string, request request) error {
-	response, err := s.retrier.client.send(s.ctx, gateway, request)
+	response, err := s.retrier.client.send(s.ctx, gateway, &s.sessionUID, request)
 	if err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ type Call struct {
 	share     *share
 	hasQuota  bool
 	admission *tenant.Admission
+	// absenceError, if set, replaces not_found for a create that has no quota for a new session.
+	absenceError *Error
 	// events is set if events follow Reply.
 	events cellpool.Stream
 	// The lock of its cell guards the next four fields. turn is nil unless the turn runs.
@@ -86,6 +88,8 @@ func (c *Call) start(ctx context.Context, operation wire.Request) (*wire.Reply, 
 		return &wire.Reply{Code: errDisconnected.Code}, errDisconnected
 	case wait.Err() != nil:
 		return &wire.Reply{Code: CodeGatewayDraining}, NewError(CodeGatewayDraining, "")
+	case reply.Code == wire.CodeNotFound && c.absenceError != nil:
+		return reply, c.absenceError
 	default:
 		return reply, NewError(reply.Code, reply.Message)
 	}

@@ -49,21 +49,31 @@ func (c *Call) admitOperation(ctx context.Context, owner tenant.Tenant, operatio
 	if err == nil {
 		c.admission = admission
 		operation.QuotaBytes = admission.GetAllowance()
-	} else if !c.service.hasTurn(ctx, operation) {
-		return NewError(CodeQuotaExceeded, err.Error())
+		return nil
+	}
+	refusal := NewError(CodeQuotaExceeded, err.Error())
+	operation.BoundUID = c.service.findRepeatedTurn(ctx, operation)
+	if operation.BoundUID == 0 {
+		return refusal
+	}
+	if operation.Operation == wire.OperationCreate {
+		c.absenceError = refusal
 	}
 	return nil
 }
 
-// hasTurn reports whether the turn that operation would start exists already.
-// The operation is then a replay or a conflict, and needs no quota: a client at
+// findRepeatedTurn returns the session that already has the turn that operation would start, or 0.
+// In that session the operation is a replay or a conflict, and needs no quota: a client at
 // its limit must be able to repeat a request on another gateway.
-func (s *Service) hasTurn(ctx context.Context, operation *wire.Request) bool {
+func (s *Service) findRepeatedTurn(ctx context.Context, operation *wire.Request) wire.UID {
 	if operation.KeyIsNew {
-		return false
+		return 0
 	}
-	reply, err := s.callRouter(ctx, wire.Request{Operation: wire.OperationStatus, Key: operation.Key})
-	return err == nil && operation.After <= reply.Turn.After
+	reply, err := s.callRouter(ctx, operation.NewStatusRequest())
+	if err != nil || operation.After > reply.Turn.After {
+		return 0
+	}
+	return reply.Record.UID
 }
 
 // releaseQuota reverts admitOperation, except for the charge of a running turn.
@@ -89,10 +99,11 @@ func (s *Service) endTurnAndRefund(ctx context.Context, operation wire.Request) 
 
 // deleteAndRefund is like endTurnAndRefund for a delete, whose reply has no Charge.
 func (s *Service) deleteAndRefund(ctx context.Context, operation wire.Request) (*wire.Reply, *Error) {
-	before, err := s.callRouter(ctx, wire.Request{Operation: wire.OperationStatus, Key: operation.Key})
-	if err != nil && err.Retryable {
+	before, err := s.callRouter(ctx, operation.NewStatusRequest())
+	if err != nil && (err.Retryable || !before.Record.Exists()) {
 		return before, err
 	}
+	operation.BoundUID = before.Record.UID
 	// The running turn's stream may free a charged session before the delete's reply does.
 	isCharged := s.config.Ledger.IsCharged(operation.Key, before.Turn.After)
 	reply, err := s.callRouter(ctx, operation)

@@ -108,9 +108,9 @@ func (r *round) routeRequest(ctx context.Context) *wire.Reply {
 		return &wire.Reply{Code: wire.CodeRetry}
 	case r.request.KeyIsNew:
 		return r.createWithNewKey(ctx)
-	case r.request.IsKeyReplaceable:
+	case r.request.IsKeyReplaceable && r.request.BoundUID == 0:
 		return r.createWithReplaceableKey(ctx)
-	case r.request.Operation == wire.OperationCreate:
+	case r.request.Operation == wire.OperationCreate && r.request.BoundUID == 0:
 		return r.createWithClientKey(ctx)
 	default:
 		r.locateWithoutHome(ctx)

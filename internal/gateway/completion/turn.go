@@ -70,6 +70,7 @@ func (t *Turn) EndRequest(isDisconnected bool) {
 	if t.isUndelivered { // What is not billed must not stay readable.
 		operation.Operation, operation.IsUndelivered = wire.OperationErase, true
 	}
+	operation.BoundUID = t.Call.Reply.Record.UID
 	_, _ = t.service.Call(context.Background(), t.ID.Owner, operation)
 }
 

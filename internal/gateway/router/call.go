@@ -70,7 +70,7 @@ func (c *Call) getOperation() wire.Operation {
 
 // needsPlacement reports whether the call goes to any node while its key has no session.
 func (c *Call) needsPlacement() bool {
-	return c.getOperation() == wire.OperationCreate || c.getOperation() == wire.OperationCount
+	return (c.getOperation() == wire.OperationCreate && c.getBoundUID() == 0) || c.getOperation() == wire.OperationCount
 }
 
 // isUnresolvedCancel reports whether the call must first learn which turn runs.

@@ -157,7 +157,7 @@ func (d *dispatcher) dispatchCall(call *Call) {
 		d.startContinuation(call, candidate)
 	// A delete succeeds when its session ends, so it must not start from a cached
 	// record, which may be that of an earlier session with the same key.
-	case rt.record.Exists() && (call.checked || (operation != wire.OperationDelete && !call.isVerifying)):
+	case rt.record.Exists() && call.acceptsSession(rt.record.UID) && (call.checked || (operation != wire.OperationDelete && !call.isVerifying)):
 		d.sendRequest(call, d.links.GetPeer(rt.record.Owner))
 	case call.needsPlacement() && call.checked:
 		d.placeSession(call)

@@ -16,9 +16,10 @@ import (
 )
 
 // The scripts run a Router, member 9, with one call. Nodes 1 and 2 answer pings, and send
-// messages only on a command. RECORD stands for epoch=N owner=ID. The commands are:
+// messages only on a command. RECORD stands for epoch=N owner=ID [uid=UID]. The commands are:
 //
 //	create | read | close                    the client starts or ends its call
+//	delete [uid=UID] | repeat uid=UID        starts a delete, or a create, with a BoundUID
 //	refuse                                   the gateway ends the call with a refusal
 //	reply node=ID [RECORD] [code=CODE] [unverified] [unconfirmed]   answers the node's last request
 //	events node=ID epoch=N first=EVENT TEXT...        sends tokens
@@ -72,6 +73,9 @@ func (c *cluster) RunCommand(command transcript.Command) {
 		c.call = c.router.Start(now, wire.Request{Operation: wire.OperationCreate, Key: sessionKey, KeyIsNew: true, Model: "model"}, c)
 	case "read":
 		c.call = c.router.Start(now, wire.Request{Operation: wire.OperationRead, Key: sessionKey}, c)
+	case "delete", "repeat":
+		operation := map[string]wire.Operation{"delete": wire.OperationDelete, "repeat": wire.OperationCreate}[command.Name]
+		c.call = c.router.Start(now, wire.Request{Operation: operation, Key: sessionKey, BoundUID: wire.UID(transcript.GetArgument(command, "uid", uint64(0)))}, c)
 	case "close":
 		c.router.Close(now, c.call)
 	case "refuse":
@@ -93,7 +97,8 @@ func (c *cluster) RunCommand(command transcript.Command) {
 
 // parseRecord returns the record in the arguments of command, which has both nodes as members unless it has failed.
 func parseRecord(command transcript.Command) wire.Record {
-	record := wire.Record{UID: sessionUID, Epoch: transcript.GetArgument(command, "epoch", uint64(0)), Owner: command.GetMember("owner")}
+	uid := wire.UID(transcript.GetArgument(command, "uid", uint64(sessionUID)))
+	record := wire.Record{UID: uid, Epoch: transcript.GetArgument(command, "epoch", uint64(0)), Owner: command.GetMember("owner")}
 	switch {
 	case record.Epoch == 0:
 		return wire.Record{}

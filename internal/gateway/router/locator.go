@@ -191,6 +191,7 @@ func (l *locator) applyDirectoryRecord(rt *route, result *wire.DirectoryResult) 
 	} else if rt.record.Exists() && record.Failure != "" {
 		l.calls.endSession(rt, record.Failure)
 	}
+	l.calls.bindCalls(rt, result)
 	if !record.Exists() || record.Failure != "" {
 		l.answerFromDirectory(rt, result)
 		return

@@ -103,6 +103,7 @@ func (r *receiver) acceptReply(call *Call, reply *wire.Reply) {
 		// This answers the status request that was sent instead of the cancel.
 		if call.isUnresolvedCancel() {
 			call.request.After, call.request.HasAfter = reply.Turn.After, true
+			call.request.BoundUID = reply.Record.UID
 			r.calls.dispatchCall(call)
 		}
 		return

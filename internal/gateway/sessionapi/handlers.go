@@ -2,6 +2,7 @@
 package sessionapi
 
 import (
+	"fmt"
 	"net/http"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
@@ -9,6 +10,15 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
+
+// sessionUIDHeader tells a session from the earlier and later ones with its ID.
+const sessionUIDHeader = "Tandem-Session-Uid"
+
+func setSessionUID(writer http.ResponseWriter, reply *wire.Reply) {
+	if reply.Record.Exists() {
+		writer.Header().Set(sessionUIDHeader, fmt.Sprintf("%016x", uint64(reply.Record.UID)))
+	}
+}
 
 type handlers struct {
 	service *api.Service
@@ -46,10 +56,11 @@ func (h handlers) startTurn(writer http.ResponseWriter, request *api.Request) *a
 		return err
 	}
 	if options.DependsOnModel() {
-		reply, err := h.service.Call(request.Context(), request.Tenant, wire.Request{Operation: wire.OperationStatus, Key: operation.Key})
+		reply, err := h.service.Call(request.Context(), request.Tenant, operation.NewStatusRequest())
 		if err != nil {
 			return err
 		}
+		operation.BoundUID = reply.Record.UID
 		if err := h.applyModel(options, reply.Status.Model); err != nil {
 			return err
 		}
@@ -98,16 +109,18 @@ func (h handlers) streamOperation(writer http.ResponseWriter, request *api.Reque
 	if err != nil {
 		return err
 	}
+	setSessionUID(writer, call.Reply)
 	call.Stream(writer, request, encoder{}, nil)
 	return nil
 }
 
 func (h handlers) getStatus(writer http.ResponseWriter, request *api.Request) *api.Error {
-	operation, err := newOperation(wire.OperationStatus, request, request.PathValue("id"))
+	operation, _, err := parseSessionOperation(wire.OperationStatus, request)
 	if err != nil {
 		return err
 	}
 	reply, err := h.service.Call(request.Context(), request.Tenant, operation)
+	setSessionUID(writer, reply)
 	if err != nil && err.Status != http.StatusGone {
 		return err
 	}
@@ -129,7 +142,7 @@ func (h handlers) cancelTurn(writer http.ResponseWriter, request *api.Request) *
 }
 
 func (h handlers) deleteSession(writer http.ResponseWriter, request *api.Request) *api.Error {
-	operation, err := newOperation(wire.OperationDelete, request, request.PathValue("id"))
+	operation, _, err := parseSessionOperation(wire.OperationDelete, request)
 	if err != nil {
 		return err
 	}

@@ -25,6 +25,28 @@ func newOperation(kind wire.Operation, request *api.Request, sessionID string) (
 	return wire.Request{Operation: kind, Key: request.Tenant.MakeKey(sessionID)}, nil
 }
 
+// parseSessionOperation returns an operation on the session that the path and the parameter uid
+// name, and the other parameters.
+func parseSessionOperation(kind wire.Operation, request *api.Request) (wire.Request, url.Values, *api.Error) {
+	operation, refusal := newOperation(kind, request, request.PathValue("id"))
+	if refusal != nil {
+		return operation, nil, refusal
+	}
+	// Ignoring a malformed query would apply the operation to the wrong session or turn.
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return operation, nil, api.NewError(wire.CodeInvalidRequest, "the query string is not valid: "+err.Error())
+	}
+	if query.Has("uid") {
+		uid, err := strconv.ParseUint(query.Get("uid"), 16, 64)
+		if err != nil || uid == 0 {
+			return operation, nil, api.NewFieldError("uid", "must be the value of the header %s, got %.64q", sessionUIDHeader, query.Get("uid"))
+		}
+		operation.BoundUID = wire.UID(uid)
+	}
+	return operation, query, nil
+}
+
 // parseCreate returns an operation that still lacks the options.
 func parseCreate(request *api.Request) (wire.Request, *completion.Options, *api.Error) {
 	body := jsonbody.Parse(request.Content)
@@ -52,7 +74,7 @@ func parseCreate(request *api.Request) (wire.Request, *completion.Options, *api.
 
 // parseTurn returns an operation that still lacks the options.
 func parseTurn(request *api.Request) (wire.Request, *completion.Options, *api.Error) {
-	operation, err := newOperation(wire.OperationTurn, request, request.PathValue("id"))
+	operation, _, err := parseSessionOperation(wire.OperationTurn, request)
 	if err != nil {
 		return operation, nil, err
 	}
@@ -88,17 +110,12 @@ func readTurnFields(body *jsonbody.Object, inputName string, options *completion
 // the Last-Event-ID header in preference to the query, because EventSource
 // repeats its original URL when it reconnects.
 func parseCursorOperation(kind wire.Operation, request *api.Request) (wire.Request, *api.Error) {
-	operation, refusal := newOperation(kind, request, request.PathValue("id"))
+	operation, query, refusal := parseSessionOperation(kind, request)
 	if refusal != nil {
 		return operation, refusal
 	}
 	field, text := "Last-Event-ID", request.Header.Get("Last-Event-ID")
 	if text == "" || kind != wire.OperationRead {
-		// Ignoring a malformed query would make a cancel end the wrong turn.
-		query, err := url.ParseQuery(request.URL.RawQuery)
-		if err != nil {
-			return operation, api.NewError(wire.CodeInvalidRequest, "the query string is not valid: "+err.Error())
-		}
 		if !query.Has("after") {
 			return operation, nil
 		}

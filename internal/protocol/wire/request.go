@@ -107,6 +107,9 @@ type Request struct {
 	Operation Operation `cbor:"4,keyasint,omitempty"`
 	// Key names the session in the directory: tenant, "/", session ID.
 	Key string `cbor:"5,keyasint,omitempty"`
+	// BoundUID, unless 0, makes any other session with Key count as absent. A create can then only
+	// be a repetition.
+	BoundUID UID `cbor:"-"`
 	// After is an event ID. A turn follows it and a read starts after it. With
 	// HasAfter, cancel and status refer to the turn that contains event After+1;
 	// without, to the last turn.
@@ -182,6 +185,11 @@ type Request struct {
 	Trace Trace `cbor:"24,keyasint,omitzero"`
 	// Detached is set by DetachPayload.
 	Detached PayloadSizes `cbor:"40,keyasint,omitzero"`
+}
+
+// NewStatusRequest returns a request for the status of the same session.
+func (r *Request) NewStatusRequest() Request {
+	return Request{Operation: OperationStatus, Key: r.Key, BoundUID: r.BoundUID}
 }
 
 // estimateSize usually exceeds the encoded size, so that the large fields are copied only once.
