@@ -107,7 +107,7 @@ func New(config Config) (*Gateway, error) {
 		return nil, err
 	}
 	config.Self.Kind = wire.KindGateway
-	g := &Gateway{config: config, keys: keys, ledger: tenant.NewLedger(), drainStarted: make(chan struct{})}
+	g := &Gateway{config: config, keys: keys, ledger: tenant.NewLedger(config.Self.ID), drainStarted: make(chan struct{})}
 	g.renamed = make(chan struct{})
 	g.origins, err = newOriginPolicy(config.AllowedOrigins, keys != nil)
 	if err != nil {

@@ -13,7 +13,7 @@ import (
 // usageReport is what one node last published.
 type usageReport struct {
 	encoded []byte
-	tenants map[string]tenant.Usage
+	tenants map[string]tenant.Report
 }
 
 // watchUsage feeds the usage reports of one cell's nodes to the ledger until ctx ends. It

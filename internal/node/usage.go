@@ -21,12 +21,12 @@ const (
 // gateways sum it to enforce quotas.
 func (n *Node) publishUsage(ctx context.Context) {
 	var (
-		published    map[string]tenant.Usage
+		published    map[string]tenant.Report
 		registration wire.Registration
 		repeatUntil  time.Time
 	)
 	for interval := tenant.GetReportInterval(0); waitForInterval(ctx, interval); {
-		var usage map[string]tenant.Usage
+		var usage map[string]tenant.Report
 		n.driver.View(func() {
 			usage = n.collectUsage()
 			interval = tenant.GetReportInterval(n.memberCount)
@@ -37,7 +37,7 @@ func (n *Node) publishUsage(ctx context.Context) {
 		if registration == 0 {
 			continue
 		}
-		if maps.Equal(usage, published) && time.Now().After(repeatUntil) {
+		if maps.EqualFunc(usage, published, tenant.Report.Equal) && time.Now().After(repeatUntil) {
 			continue
 		}
 		if published = usage; n.writeUsage(ctx, registration, usage) != nil {
@@ -46,7 +46,7 @@ func (n *Node) publishUsage(ctx context.Context) {
 	}
 }
 
-func (n *Node) writeUsage(ctx context.Context, registration wire.Registration, usage map[string]tenant.Usage) error {
+func (n *Node) writeUsage(ctx context.Context, registration wire.Registration, usage map[string]tenant.Report) error {
 	encoded, err := json.Marshal(usage)
 	if err != nil {
 		return err
@@ -57,13 +57,13 @@ func (n *Node) writeUsage(ctx context.Context, registration wire.Registration, u
 }
 
 // collectUsage requires the driver's lock.
-func (n *Node) collectUsage() map[string]tenant.Usage {
-	usages := n.host.GetTenantUsage()
-	for name, usage := range usages {
+func (n *Node) collectUsage() map[string]tenant.Report {
+	reports := map[string]tenant.Report{}
+	for name, usage := range n.host.GetTenantUsage() {
 		if expiry, exists := n.host.FindNextExpiry(name); exists {
 			usage.NextExpiry = n.driver.GetWallTime(expiry).Unix() + 1
-			usages[name] = usage
 		}
+		reports[name] = tenant.Report{Usage: usage, Turns: n.host.GetTurnUsage(name)}
 	}
-	return usages
+	return reports
 }

@@ -22,6 +22,7 @@ func GetReportInterval(memberCount int) time.Duration {
 // use. A turn is identified by its session's key and the ID of the event before
 // it.
 type Ledger struct {
+	self        wire.MemberID
 	mutex       sync.Mutex
 	accounts    map[string]*account
 	memberCount int
@@ -42,8 +43,10 @@ type Admission struct {
 	charge  *charge
 }
 
-// NewLedger returns a Ledger without usage.
-func NewLedger() *Ledger { return &Ledger{accounts: map[string]*account{}} }
+// NewLedger returns a Ledger without usage for the gateway self.
+func NewLedger(self wire.MemberID) *Ledger {
+	return &Ledger{self: self, accounts: map[string]*account{}}
+}
 
 // SetMemberCount sets the size of the cluster, on which the age of reports depends.
 func (l *Ledger) SetMemberCount(memberCount int) {
@@ -53,21 +56,27 @@ func (l *Ledger) SetMemberCount(memberCount int) {
 }
 
 // ReplaceReport replaces one node's previous report by its next. Either may be nil.
-func (l *Ledger) ReplaceReport(previous, next map[string]Usage) {
+func (l *Ledger) ReplaceReport(previous, next map[string]Report) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for name, usage := range previous {
+	for name, report := range previous {
 		account := l.getAccount(name)
-		account.reported = account.reported.subtract(usage)
-		if index := slices.Index(account.expiries, usage.NextExpiry); index >= 0 {
+		account.reported = account.reported.subtract(report.Usage)
+		for gateway, usage := range report.listTurns() {
+			ReplaceTurn(account.reportedTurns, gateway, usage, Usage{})
+		}
+		if index := slices.Index(account.expiries, report.NextExpiry); index >= 0 {
 			account.expiries = slices.Delete(account.expiries, index, index+1)
 		}
 	}
-	for name, usage := range next {
+	for name, report := range next {
 		account := l.getAccount(name)
-		account.reported = account.reported.add(usage)
-		if usage.NextExpiry != 0 {
-			account.expiries = append(account.expiries, usage.NextExpiry)
+		account.reported = account.reported.add(report.Usage)
+		for gateway, usage := range report.listTurns() {
+			ReplaceTurn(account.reportedTurns, gateway, Usage{}, usage)
+		}
+		if report.NextExpiry != 0 {
+			account.expiries = append(account.expiries, report.NextExpiry)
 		}
 	}
 }
@@ -85,9 +94,9 @@ func (l *Ledger) AdmitTurn(tenant Tenant, turn Turn) (*Admission, error) {
 			return &Admission{l, account, existing}, nil
 		}
 	}
-	used, quota := account.estimate.add(account.pending), tenant.Quota
+	used, quota := account.computeUsed(tenant.Quota, l.getReportLag()), tenant.Quota
 	if quota.Streams > 0 && used.Streams >= quota.Streams {
-		return nil, fmt.Errorf("tenant %s has %d running turns, and its streams limit is %d",
+		return nil, fmt.Errorf("tenant %s has %d running or starting turns, and its streams limit is %d",
 			tenant.Name, used.Streams, quota.Streams)
 	}
 	if quota.ContextBytes > 0 && used.ContextBytes >= quota.ContextBytes {
@@ -119,6 +128,7 @@ func (a *Admission) Accept(reply *wire.Reply) {
 	charged.lastEventID = reply.Status.LastEventID
 	a.account.charges[charged.Key] = append(a.account.charges[charged.Key], charged)
 	a.account.acceptedCount++
+	a.account.startedTurns = a.account.startedTurns.add(charged.getStartedUsage())
 	a.account.recordIncrease(charged.Key, Usage{Streams: 1, ContextBytes: max(reply.Charge.AddedBytes, 0)})
 }
 
@@ -152,7 +162,7 @@ func (l *Ledger) endTurn(key string, after, lastTokenID uint64, endsSession bool
 		session := charged.session
 		session.IsStored = session.IsStored && !endsSession
 		tokenCount := max(lastTokenID, charged.lastEventID) - charged.lastEventID
-		account.recordDecrease(key, Usage{Streams: 1, ContextBytes: session.ComputeRefund(int64(tokenCount))})
+		account.recordDecrease(key, Usage{Streams: 1, ContextBytes: session.ComputeRefund(int64(tokenCount))}, charged.session.IsStored)
 	}
 }
 
@@ -160,7 +170,7 @@ func (l *Ledger) endTurn(key string, after, lastTokenID uint64, endsSession bool
 func (l *Ledger) RefundBytes(key string, contextBytes int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.reconcileAccount(key).recordDecrease(key, Usage{ContextBytes: max(contextBytes, 0)})
+	l.reconcileAccount(key).recordDecrease(key, Usage{ContextBytes: max(contextBytes, 0)}, true)
 }
 
 // IsCharged reports whether a node has accepted the turn and its end is not known.
@@ -172,7 +182,7 @@ func (l *Ledger) IsCharged(key string, after uint64) bool {
 
 func (l *Ledger) getAccount(name string) *account {
 	if l.accounts[name] == nil {
-		l.accounts[name] = newAccount()
+		l.accounts[name] = newAccount(l.self)
 	}
 	return l.accounts[name]
 }
@@ -181,6 +191,10 @@ func (l *Ledger) getAccount(name string) *account {
 func (l *Ledger) reconcileAccount(key string) *account {
 	name, _ := SplitKey(key)
 	account := l.getAccount(name)
-	account.reconcileEstimate(GetReportInterval(l.memberCount) + reportTransitTime)
+	account.reconcileEstimate(l.getReportLag())
 	return account
+}
+
+func (l *Ledger) getReportLag() time.Duration {
+	return GetReportInterval(l.memberCount) + reportTransitTime
 }

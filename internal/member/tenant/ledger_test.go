@@ -35,6 +35,18 @@ func startTurn(ledger *Ledger, quota Usage, turn Turn) bool {
 	return true
 }
 
+// replaceSums is ReplaceReport for reports that name no gateways.
+func replaceSums(ledger *Ledger, previous, next map[string]Usage) {
+	convertSums := func(sums map[string]Usage) map[string]Report {
+		reports := map[string]Report{}
+		for name, usage := range sums {
+			reports[name] = Report{Usage: usage}
+		}
+		return reports
+	}
+	ledger.ReplaceReport(convertSums(previous), convertSums(next))
+}
+
 // Each simulated node samples its usage once a second, at its own phase, and the
 // report arrives a second later.
 func TestLimitsAreExactThroughOneGateway(t *testing.T) {
@@ -46,7 +58,7 @@ func TestLimitsAreExactThroughOneGateway(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
-			ledger, sessions := NewLedger(), map[string]*session{}
+			ledger, sessions := NewLedger(1), map[string]*session{}
 			sumUsage := func(includes func(*session) bool) (total Usage) {
 				for _, session := range sessions {
 					if includes(session) {
@@ -55,7 +67,8 @@ func TestLimitsAreExactThroughOneGateway(t *testing.T) {
 				}
 				return total
 			}
-			var delivered, sampled [nodeCount]map[string]Usage
+			var delivered, sampled [nodeCount]map[string]Report
+			namesGateway := rapid.Bool().Draw(t, "namesGateway")
 			nextNode := 0
 			for step := range 300 {
 				action := rapid.SampledFrom([]string{"start", "finish", "report", "delete"}).Draw(t, "action")
@@ -73,7 +86,11 @@ func TestLimitsAreExactThroughOneGateway(t *testing.T) {
 					time.Sleep(time.Second / nodeCount)
 					ledger.ReplaceReport(delivered[nextNode], sampled[nextNode])
 					delivered[nextNode] = sampled[nextNode]
-					sampled[nextNode] = map[string]Usage{"acme": sumUsage(func(s *session) bool { return s.node == nextNode })}
+					report := Report{Usage: sumUsage(func(s *session) bool { return s.node == nextNode })}
+					if namesGateway {
+						report.Turns = map[wire.MemberID]Usage{1: {Streams: report.Streams}}
+					}
+					sampled[nextNode] = map[string]Report{"acme": report}
 					nextNode = (nextNode + 1) % nodeCount
 				case len(sessions) > 0:
 					key := rapid.SampledFrom(slices.Sorted(maps.Keys(sessions))).Draw(t, "key")
@@ -95,13 +112,13 @@ func TestLimitsAreExactThroughOneGateway(t *testing.T) {
 }
 
 func TestUsageThroughOtherGatewaysCounts(t *testing.T) {
-	ledger, quota := NewLedger(), Usage{Streams: 2, ContextBytes: 1000}
+	ledger, quota := NewLedger(1), Usage{Streams: 2, ContextBytes: 1000}
 	busy, idle := map[string]Usage{"acme": {Streams: 2, ContextBytes: 500}}, map[string]Usage{"acme": {Streams: 0, ContextBytes: 950}, "other": {Streams: 9, ContextBytes: 9000}}
-	ledger.ReplaceReport(nil, busy)
+	replaceSums(ledger, nil, busy)
 	if startTurn(ledger, quota, newTurn("a")) {
 		t.Fatal("admitted above the streams limit")
 	}
-	ledger.ReplaceReport(busy, idle)
+	replaceSums(ledger, busy, idle)
 	if startTurn(ledger, quota, newTurn("a")) {
 		t.Fatal("admitted above the context-bytes limit")
 	}
@@ -113,7 +130,7 @@ func TestUsageThroughOtherGatewaysCounts(t *testing.T) {
 
 func TestDetachedTurnStaysChargedWithoutReports(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ledger, quota := NewLedger(), Usage{Streams: 1}
+		ledger, quota := NewLedger(1), Usage{Streams: 1}
 		startTurn(ledger, quota, newTurn("a"))
 		time.Sleep(time.Minute)
 		if startTurn(ledger, quota, newTurn("b")) {
@@ -124,12 +141,12 @@ func TestDetachedTurnStaysChargedWithoutReports(t *testing.T) {
 
 func TestExpiredSessionsAreFreedDespiteShortTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ledger, quota := NewLedger(), Usage{ContextBytes: 1000}
+		ledger, quota := NewLedger(1), Usage{ContextBytes: 1000}
 		report := map[string]Usage{"acme": {ContextBytes: 900}}
-		ledger.ReplaceReport(nil, report)
+		replaceSums(ledger, nil, report)
 		for index := range 200 {
 			if index == 100 {
-				ledger.ReplaceReport(report, nil)
+				replaceSums(ledger, report, nil)
 			}
 			turn := newTurn(strconv.Itoa(index))
 			if !startTurn(ledger, quota, turn) {
@@ -145,7 +162,7 @@ func TestExpiredSessionsAreFreedDespiteShortTurns(t *testing.T) {
 }
 
 func TestRepeatedRequestSharesCharge(t *testing.T) {
-	ledger, owner := NewLedger(), Tenant{Name: "acme", Quota: Usage{Streams: 1}}
+	ledger, owner := NewLedger(1), Tenant{Name: "acme", Quota: Usage{Streams: 1}}
 	var admissions []*Admission
 	for range 2 {
 		admission, err := ledger.AdmitTurn(owner, newTurn("a"))
@@ -167,7 +184,7 @@ func TestRepeatedRequestSharesCharge(t *testing.T) {
 
 func TestGrowthOfLongTurnCountsUntilItEnds(t *testing.T) {
 	const outputTokens = 9000
-	ledger, owner := NewLedger(), Tenant{Name: "acme", Quota: Usage{ContextBytes: 10_000}}
+	ledger, owner := NewLedger(1), Tenant{Name: "acme", Quota: Usage{ContextBytes: 10_000}}
 	admission, err := ledger.AdmitTurn(owner, newTurn("requested"))
 	if err != nil {
 		t.Fatal(err)
@@ -176,7 +193,7 @@ func TestGrowthOfLongTurnCountsUntilItEnds(t *testing.T) {
 		Key: "acme/continued", Turn: wire.TurnInfo{After: 7}, Status: wire.Status{LastEventID: 7},
 		Charge: wire.Charge{SessionBytes: wire.ChargeHorizon, AddedBytes: wire.ChargeHorizon, TokenBytes: 1, RemainingTokens: 1 << 20},
 	})
-	ledger.ReplaceReport(nil, map[string]Usage{"acme": {Streams: 1, ContextBytes: outputTokens + wire.ChargeHorizon}})
+	replaceSums(ledger, nil, map[string]Usage{"acme": {Streams: 1, ContextBytes: outputTokens + wire.ChargeHorizon}})
 	if startTurn(ledger, owner.Quota, newTurn("a")) {
 		t.Fatal("the reported growth does not count")
 	}

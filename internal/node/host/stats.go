@@ -97,6 +97,11 @@ func (h *Host) GetTenantUsage() map[string]tenant.Usage {
 	return usages
 }
 
+// GetTurnUsage returns a tenant's tenant.Report.Turns.
+func (h *Host) GetTurnUsage(tenantName string) map[wire.MemberID]tenant.Usage {
+	return h.services.Stats.GetTurnUsage(tenantName)
+}
+
 // GetSession describes the session with key, if the node is its owner or buddy.
 func (h *Host) GetSession(key string) (session.Summary, bool) {
 	if s := h.sessions.findMember(key); s != nil {

@@ -74,7 +74,7 @@ func (o *owner) serveCall(c *call.Call) {
 // queueReply sends reply once the next Append has committed (rule 14).
 func (o *owner) queueReply(c *call.Call, reply wire.Reply) {
 	if reply.Code == wire.CodeOK && reply.Turn.DoneID == 0 && c.Request.Operation.HasEvents() {
-		o.claim.NoteAcceptance(o.session.node.Now.Running, c.Request)
+		o.claim.NoteAcceptance(o.session.node.Now.Running, c.Gateway, c.Request)
 		reply.Turn.NeedsConfirmation = !o.claim.IsClaimed()
 	}
 	o.publisher.QueueReply(c.NewDeferredReply(reply, o.followers.GetNextIndex()))

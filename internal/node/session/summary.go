@@ -159,6 +159,10 @@ func (o *owner) addCounts(counts *sessionstats.Entry) {
 		counts.UnrepairedBlocks += counts.Repairing * buddy.Ack.Blocks.Missing
 	}
 	if counts.Owned > 0 {
-		counts.TenantUsage = tenant.Usage{Streams: int64(counts.Generating), ContextBytes: call.ComputeCharge(o.session.node.Settings, log).SessionBytes}
+		charge := call.ComputeCharge(o.session.node.Settings, log)
+		counts.TenantUsage = tenant.Usage{Streams: int64(counts.Generating), ContextBytes: charge.SessionBytes}
+		if log.IsRunning() {
+			counts.TurnUsage, counts.TurnGateway = tenant.GetTurnUsage(charge), o.claim.GetGateway()
+		}
 	}
 }

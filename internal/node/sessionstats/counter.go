@@ -5,6 +5,7 @@ import (
 	"maps"
 
 	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // Counts counts sessions by their state. See host.Stats for most of its fields.
@@ -37,22 +38,33 @@ func (c *Counts) listFields() [20]*int {
 type Entry struct {
 	Counts
 	TenantUsage tenant.Usage
+	// TurnUsage is the part of TenantUsage that tenant.Report.Turns lists under TurnGateway.
+	TurnUsage   tenant.Usage
+	TurnGateway wire.MemberID
 }
 
 // Counter is not safe for concurrent use.
 type Counter struct {
 	totals  Counts
 	tenants map[string]tenant.Usage
+	turns   map[string]map[wire.MemberID]tenant.Usage
 }
 
 // New returns a Counter without sessions.
-func New() *Counter { return &Counter{tenants: map[string]tenant.Usage{}} }
+func New() *Counter {
+	return &Counter{tenants: map[string]tenant.Usage{}, turns: map[string]map[wire.MemberID]tenant.Usage{}}
+}
 
 // GetTotals returns the sums, which the caller must not change.
 func (c *Counter) GetTotals() *Counts { return &c.totals }
 
 // GetTenantUsage returns the usage of each named tenant.
 func (c *Counter) GetTenantUsage() map[string]tenant.Usage { return maps.Clone(c.tenants) }
+
+// GetTurnUsage returns a tenant's tenant.Report.Turns.
+func (c *Counter) GetTurnUsage(tenantName string) map[wire.MemberID]tenant.Usage {
+	return maps.Clone(c.turns[tenantName])
+}
 
 // UpdateEntry replaces *current, which starts as the zero value, of the session with key.
 func (c *Counter) UpdateEntry(key string, current, next *Entry) {
@@ -65,6 +77,7 @@ func (c *Counter) UpdateEntry(key string, current, next *Entry) {
 	}
 	if name, _ := tenant.SplitKey(key); name != "" {
 		c.replaceTenantUsage(name, current.TenantUsage, next.TenantUsage)
+		c.replaceTurnUsage(name, current, next)
 	}
 	*current = *next
 }
@@ -76,5 +89,19 @@ func (c *Counter) replaceTenantUsage(name string, current, next tenant.Usage) {
 	c.tenants[name] = total
 	if total == (tenant.Usage{}) {
 		delete(c.tenants, name)
+	}
+}
+
+func (c *Counter) replaceTurnUsage(name string, current, next *Entry) {
+	if current.TurnUsage == next.TurnUsage && current.TurnGateway == next.TurnGateway {
+		return
+	}
+	if c.turns[name] == nil {
+		c.turns[name] = map[wire.MemberID]tenant.Usage{}
+	}
+	tenant.ReplaceTurn(c.turns[name], current.TurnGateway, current.TurnUsage, tenant.Usage{})
+	tenant.ReplaceTurn(c.turns[name], next.TurnGateway, tenant.Usage{}, next.TurnUsage)
+	if len(c.turns[name]) == 0 {
+		delete(c.turns, name)
 	}
 }

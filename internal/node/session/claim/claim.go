@@ -41,6 +41,7 @@ type Tracker struct {
 
 	// turnIndex is that of the turn to which the other fields apply.
 	turnIndex   int
+	gateway     wire.MemberID
 	claim       wire.Claim
 	readAt      clock.Running
 	isSuspended bool
@@ -82,6 +83,9 @@ func (t *Tracker) getTimeout() time.Duration {
 	return min(t.abandonTimeout, gatewayTimeout)
 }
 
+// GetGateway returns the gateway that started the last turn, or 0 if another node was the owner then.
+func (t *Tracker) GetGateway() wire.MemberID { return t.gateway }
+
 // IsClaimed reports whether a client has been told of the last turn.
 func (t *Tracker) IsClaimed() bool { return t.claim == wire.ClaimConfirmed }
 
@@ -95,12 +99,15 @@ func (t *Tracker) IsBillable(eventCount uint64) bool {
 func (t *Tracker) MayGenerate() bool { return t.IsClaimed() && !t.isSuspended }
 
 // NoteAcceptance follows a successful request for the events of the running turn.
-func (t *Tracker) NoteAcceptance(now clock.Running, request *wire.Request) {
+func (t *Tracker) NoteAcceptance(now clock.Running, gateway wire.MemberID, request *wire.Request) {
 	t.readAt = now
 	t.isSuspended = false
 	// Only the request that has created the session has a permit.
 	isNewTurn := t.turnIndex != t.log.CountTurns()-1 || request.Permit.Number != 0
 	t.turnIndex = t.log.CountTurns() - 1
+	if isNewTurn {
+		t.gateway = gateway
+	}
 	if request.Operation == wire.OperationRead {
 		t.isClaimedByRead = t.isClaimedByRead || !t.IsClaimed()
 	} else {
