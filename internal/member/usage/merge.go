@@ -68,6 +68,10 @@ func (m *Merger) AddLine(line Line) {
 // ReadLog adds the records in log, and returns the numbers of the lines with a damaged one. It
 // ignores other lines, and the prefixes that log collectors add.
 func (m *Merger) ReadLog(log io.Reader) (damagedLines []int, err error) {
+	return readLog(log, m.AddLine)
+}
+
+func readLog(log io.Reader, addLine func(Line)) (damagedLines []int, err error) {
 	scanner := bufio.NewScanner(log)
 	scanner.Buffer(make([]byte, bufio.MaxScanTokenSize), math.MaxInt32)
 	for lineNumber := 1; scanner.Scan(); lineNumber++ {
@@ -81,7 +85,7 @@ func (m *Merger) ReadLog(log io.Reader) (damagedLines []int, err error) {
 		if json.Unmarshal(text[start:], &line) != nil {
 			damagedLines = append(damagedLines, lineNumber)
 		} else if line.Message == "usage" {
-			m.AddLine(line)
+			addLine(line)
 		}
 	}
 	if err := scanner.Err(); err != nil {

@@ -23,7 +23,7 @@ import (
 
 func newUsageCommand() *cobra.Command {
 	var (
-		since, until  time.Time
+		period        usage.Period
 		printsRecords bool
 	)
 	command := &cobra.Command{
@@ -33,54 +33,50 @@ func newUsageCommand() *cobra.Command {
 
 Give it the logs of all nodes and gateways together, because a turn can have records
 in several. LOG is a file, which may end in .gz, a directory with *.log* files, or - for
-standard input. A turn belongs to the period in which it ended.`,
+standard input. Tokens belong to the period in which a record first has them, so a long
+turn can span two periods. Include the logs from its start, or its earlier tokens count again.`,
 		Example: `  tandem usage .tandem
   journalctl -o cat -u 'tandem-*' | tandem usage - --since 2027-01-01 --until 2027-02-01`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			var merger usage.Merger
 			for _, path := range paths {
-				if err := readUsagePath(command, &merger, path); err != nil {
+				if err := readUsagePath(command, &period, path); err != nil {
 					return err
 				}
 			}
-			lines := merger.ListLines()
-			if len(lines) == 0 {
+			if !period.HasRecords() {
 				return errors.New(`the logs have no usage record; expected the members' JSON lines with "msg":"usage"`)
 			}
-			lines = slices.DeleteFunc(lines, func(line usage.Line) bool {
-				return line.Time.Before(since) || (!until.IsZero() && !line.Time.Before(until))
-			})
 			if printsRecords {
-				return writeUsageRecords(command.OutOrStdout(), lines)
+				return writeUsageRecords(command.OutOrStdout(), period.ListLines())
 			}
-			return writeUsageTotals(command.OutOrStdout(), lines)
+			return writeUsageTotals(command.OutOrStdout(), &period)
 		},
 	}
 	timeFormats := []string{time.RFC3339, time.DateTime, time.DateOnly}
-	command.Flags().TimeVar(&since, "since", time.Time{}, timeFormats, "start of the period: a date in UTC, or an RFC 3339 time")
-	command.Flags().TimeVar(&until, "until", time.Time{}, timeFormats, "end of the period, which is excluded")
+	command.Flags().TimeVar(&period.Since, "since", time.Time{}, timeFormats, "start of the period: a date in UTC, or an RFC 3339 time")
+	command.Flags().TimeVar(&period.Until, "until", time.Time{}, timeFormats, "end of the period, which is excluded")
 	command.Flags().BoolVar(&printsRecords, "json", false, "print each turn's record as a line of JSON, instead of the sums")
 	return command
 }
 
-func readUsagePath(command *cobra.Command, merger *usage.Merger, path string) error {
+func readUsagePath(command *cobra.Command, period *usage.Period, path string) error {
 	entries, err := os.ReadDir(path)
 	if err != nil {
-		return readUsageFile(command, merger, path)
+		return readUsageFile(command, period, path)
 	}
 	for _, entry := range entries {
 		if !strings.Contains(entry.Name(), ".log") {
 			continue
 		}
-		if err := readUsageFile(command, merger, filepath.Join(path, entry.Name())); err != nil {
+		if err := readUsageFile(command, period, filepath.Join(path, entry.Name())); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func readUsageFile(command *cobra.Command, merger *usage.Merger, path string) (err error) {
+func readUsageFile(command *cobra.Command, period *usage.Period, path string) (err error) {
 	log := command.InOrStdin()
 	if path != "-" {
 		file, err := os.Open(path)
@@ -95,7 +91,7 @@ func readUsageFile(command *cobra.Command, merger *usage.Merger, path string) (e
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	damagedLines, err := merger.ReadLog(log)
+	damagedLines, err := period.ReadLog(log)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
@@ -116,13 +112,16 @@ func writeUsageRecords(output io.Writer, lines []usage.Line) error {
 	return buffered.Flush()
 }
 
-func writeUsageTotals(output io.Writer, lines []usage.Line) error {
+func writeUsageTotals(output io.Writer, period *usage.Period) error {
 	type total struct{ turnCount, inputTokens, cachedTokens, outputTokens int }
 	totals := map[string]total{}
-	for _, line := range lines {
+	for _, line := range period.ListLines() {
 		label := cmp.Or(line.Tenant, "-") + "\t" + line.Model
 		sum := totals[label]
-		totals[label] = total{sum.turnCount + 1, sum.inputTokens + line.InputTokens, sum.cachedTokens + line.CachedTokens, sum.outputTokens + line.OutputTokens}
+		if !period.IsContinued(line.ID) {
+			sum.turnCount++
+		}
+		totals[label] = total{sum.turnCount, sum.inputTokens + line.InputTokens, sum.cachedTokens + line.CachedTokens, sum.outputTokens + line.OutputTokens}
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "TENANT\tMODEL\tTURNS\tINPUT\tCACHED\tOUTPUT")

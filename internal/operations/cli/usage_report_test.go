@@ -30,8 +30,8 @@ func TestUsageCountsEachTurnOnce(t *testing.T) {
 	}
 	for range 2 {
 		for flag, expected := range map[string]string{
-			"--until=2027-01-02": "OUTPUT finished fake 1 9 4 30 outage fake 1 9 0 2200",
-			"--since=2027-01-02": "OUTPUT lost fake 1 9 8 2300",
+			"--until=2027-01-02": "OUTPUT finished fake 1 9 4 30 lost fake 1 9 8 2200 outage fake 1 9 0 2200",
+			"--since=2027-01-02": "OUTPUT lost fake 0 0 0 100",
 		} {
 			output, err := runUsageCommand(strings.Join(lines, "\r\n"), "-", flag)
 			requireNoError(t, err)
