@@ -84,8 +84,8 @@ func (o *owner) reconcileClaim() {
 		return
 	}
 	o.cancelTurn(cause)
-	// Only in the session API can a client name such a turn.
-	if turn := s.log.GetLastTurn(); cause != wire.AbandonmentNone && (turn.HasSource || !turn.Lifetime.IsStored()) {
+	// Only in the session API can a client name such a turn. Any other stays for a gateway that returns.
+	if turn := s.log.GetLastTurn(); cause == wire.AbandonmentUnclaimed && (turn.HasSource || !turn.Lifetime.IsStored()) {
 		o.eraseTurn(turn)
 	}
 }
@@ -103,7 +103,7 @@ func (o *owner) observeReaders() claim.Presence {
 	case len(gateways) == 0 || slices.ContainsFunc(gateways, func(id wire.MemberID) bool { return !peers.GetPeer(id).IsRefused() }):
 		return claim.PresenceAbsent
 	default:
-		return claim.PresenceGatewayEnded
+		return claim.PresenceRefused
 	}
 }
 

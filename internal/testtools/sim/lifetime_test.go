@@ -167,3 +167,28 @@ func TestFailoverWaitIsNoAbandonment(t *testing.T) {
 		}
 	})
 }
+
+// TestRefusingGatewayKeepsItsTurn resets and refuses the owner's connections to a live gateway.
+func TestRefusingGatewayKeepsItsTurn(t *testing.T) {
+	runLifetimeScript(t, func(w *world) {
+		call := startTurnOf100(w, wire.LifetimeEphemeral)
+		owner := getOwnerNode(w)
+		call.gateway.pauseFor(300 * time.Millisecond)
+		owner.scheduleInput(50*time.Millisecond, localSource, func(now clock.Monotonic) { owner.machine.HandleRefused(now, call.gateway.member.ID) })
+		w.runFor(5 * time.Second)
+		if call.cursor != 101 {
+			w.failCheck("lost events", "the reader has %d events, expected 101", call.cursor)
+		}
+	})
+}
+
+func TestReturningGatewayReadsCancelledTurn(t *testing.T) {
+	runLifetimeScript(t, func(w *world) {
+		call := startEndlessTurn(w, wire.LifetimeEphemeral)
+		call.gateway.pauseFor(8 * time.Second)
+		w.runFor(10 * time.Second)
+		if done := requireOneRecord(w, telemetry.EventTurnFinished).Turn.Done; int(call.cursor) != done.OutputTokens+1 {
+			w.failCheck("lost events", "the reader has %d events, expected the %d billed tokens and done", call.cursor, done.OutputTokens)
+		}
+	})
+}

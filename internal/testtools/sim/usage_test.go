@@ -142,10 +142,7 @@ func TestTurnEndsWithItsGateway(t *testing.T) {
 		runUsageScript(t, func(w *world) {
 			call := startEndlessTurn(w, wire.LifetimeEphemeral)
 			call.gateway.terminate(isPoweredOff)
-			w.runFor(time.Second)
-			if isPoweredOff {
-				w.runFor(5 * time.Second)
-			}
+			w.runFor(6 * time.Second)
 			record := requireOneRecord(w, telemetry.EventTurnFinished)
 			if record.Cause != telemetry.CauseGatewayLost || record.Turn.Done.OutputTokens > int(call.cursor)+40 {
 				w.failCheck("usage", "a client with %d tokens is billed %+v, with cause %q", call.cursor, record.Turn.Done, record.Cause)

@@ -30,8 +30,9 @@ const (
 	// PresenceUnknown applies while the owner cannot serve any reader. It pauses the timeout.
 	PresenceUnknown
 	PresenceAbsent
-	// PresenceGatewayEnded is PresenceAbsent after the exit of each gateway that had a reader.
-	PresenceGatewayEnded
+	// PresenceRefused is PresenceAbsent while each gateway that had a reader refuses connections.
+	// It has probably crashed, but a firewall has the same effect, so the turn is only suspended.
+	PresenceRefused
 )
 
 // Tracker belongs to one owner in one epoch.
@@ -152,8 +153,8 @@ func (t *Tracker) Reconcile(now clock.Running, presence Presence) (cause wire.Ab
 		isAbandoned = true // A reader would start it, although its request may be billed in another session.
 	}
 	if !t.isResumable() {
-		t.isSuspended = unreadFor >= SilenceLimit
-		isAbandoned = isAbandoned || presence == PresenceGatewayEnded || (t.claim == wire.ClaimDeclined && presence == PresenceAbsent)
+		t.isSuspended = unreadFor >= SilenceLimit || presence == PresenceRefused
+		isAbandoned = isAbandoned || (t.claim == wire.ClaimDeclined && presence == PresenceAbsent)
 		cause = wire.AbandonmentGatewayLost
 	} else if t.claim == wire.ClaimPending && unreadFor >= MinReaderWait {
 		// The gateway may have told its client before it failed.
