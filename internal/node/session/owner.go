@@ -173,7 +173,7 @@ func (o *owner) reconcileGateways() {
 		if gateway.IsSuspected() {
 			o.publisher.RedirectReaders(n.Now.Monotonic, id)
 		}
-		if gateway.IsRefused() {
+		if gateway.IsRefused() && !gateway.Registered { // a refusal alone may come from a firewall
 			o.publisher.MarkFenced(id)
 		}
 	}

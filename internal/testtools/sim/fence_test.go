@@ -11,9 +11,10 @@ import (
 )
 
 // TestFormerOwnerIsFenced builds what random faults rarely do: a former owner
-// whose events reach one gateway late, while its successor serves another.
+// whose events reach one gateway late, while its successor serves another. From seed 100 on,
+// that gateway's other links refuse connections.
 func TestFormerOwnerIsFenced(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range uint64(140) {
 		w := newWorld(seed, nil)
 		w.mode, w.config.TokenRate, w.config.AbandonTimeout, w.workload.isStopped = modeMultiple, 40, time.Minute, true
 		w.config.MemoryBytes = maxMemoryBlocks * nominalBlockSize
@@ -41,9 +42,13 @@ func TestFormerOwnerIsFenced(t *testing.T) {
 
 			f.duration += time.Second
 			f.addDirectoryFault(g.member.Name, false)
-			f.addNetworkFault(networkFault{loss: 1, matches: func(from, to *wire.Member, _ channel) bool {
+			cut := networkFault{loss: 1, matches: func(from, to *wire.Member, _ channel) bool {
 				return from == &g.member && to != &owner.member || seed%3 > 0 && to == &g.member && from != &owner.member
-			}})
+			}}
+			if seed >= 100 {
+				cut.loss, cut.isRefusing = 0, true
+			}
+			f.addNetworkFault(cut)
 			w.runFor(f.duration)
 			w.checkLiveness()
 		})
