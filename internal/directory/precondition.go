@@ -24,7 +24,7 @@ type nodeSnapshot struct {
 func (c *Client) readNodeSnapshot() (nodeSnapshot, error) {
 	const kind = string(wire.KindNode) + "/"
 	// etcd serves a transaction without a quorum only if all its reads are serializable.
-	read := newTransaction(newPrefixGet(memberPrefix+kind, false), newPrefixGet(rosterPrefix+kind, false), newGet(unusedKey, false))
+	read := newTransaction(newPrefixGet(memberPrefix+kind, false), newPrefixGet(rosterPrefix+kind, false), newPrefixGet(replacedPrefix, false), newGet(unusedKey, false))
 	response, err := sendHedged(c.lifetime, c, c.getHedgeDelay(), listTimeout, read)
 	if err != nil {
 		return nodeSnapshot{}, fmt.Errorf("read the nodes for a precondition: %w", err)

@@ -34,6 +34,9 @@ func TestSwapRequiresItsPrecondition(t *testing.T) {
 	deregister()
 	expectConflicts("not dialed", wire.Precondition{Ended: second, Unknown: second}, 2)
 	expectConflicts("ended", wire.Precondition{Ended: second})
+	openClient(t, endpoints...).registerNode(4, "new name")
+	waitUntil(t, "the new name replaces the departed node", func() bool { return len(client.requireRoster().Departed) == 0 })
+	expectConflicts("replaced", wire.Precondition{Ended: second, Unknown: second}, 2)
 	other.registerNode(3, "second")
 	expectConflicts("restarted", wire.Precondition{Ended: second, Unknown: second})
 }

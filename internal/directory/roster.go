@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/caldera-inference/tandem/internal/protocol/membership"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -17,6 +18,9 @@ const (
 	// The roster lists the members that are expected to run. Its keys have no lease,
 	// so a dead member stays visible to operators, and a silent node to a gateway that starts later.
 	rosterPrefix = "/tandem/roster/"
+	// A node that replaceDeadMember has removed from the roster may only be cut off. Its entry stays
+	// below replacedPrefix for membership.ReturnTimeout.
+	replacedPrefix = "/tandem/replaced/"
 	// drainedEntryTTL is how long a drained member stays in the roster.
 	drainedEntryTTL = 10 * time.Minute
 )
@@ -112,18 +116,22 @@ func (c *Client) readRoster(ctx context.Context, keysOnly bool) (registered []*m
 	return registered, departed, nil
 }
 
-// decodeRoster takes the response to a read below memberPrefix and one below rosterPrefix.
+// decodeRoster takes the response to a read below memberPrefix and to reads of entries. Only the first
+// entry of each name counts.
 func decodeRoster(response *pb.TxnResponse) (registered []*mvccpb.KeyValue, departed []RosterEntry) {
 	registered = response.Responses[0].GetResponseRange().GetKvs()
-	isRegistered := map[string]bool{}
+	isListed := map[string]bool{}
 	for _, pair := range registered {
-		isRegistered[string(pair.Key)] = true
+		isListed[string(pair.Key)] = true
 	}
-	for _, pair := range response.Responses[1].GetResponseRange().GetKvs() {
-		var entry RosterEntry
-		err := json.Unmarshal(pair.Value, &entry)
-		if err == nil && !isRegistered[entry.formatKey(memberPrefix)] {
-			departed = append(departed, entry)
+	for _, entries := range response.Responses[1:] {
+		for _, pair := range entries.GetResponseRange().GetKvs() {
+			var entry RosterEntry
+			err := json.Unmarshal(pair.Value, &entry)
+			if key := entry.formatKey(memberPrefix); err == nil && !isListed[key] {
+				isListed[key] = true
+				departed = append(departed, entry)
+			}
 		}
 	}
 	return registered, departed
@@ -180,9 +188,20 @@ func (c *Client) replaceDeadMember(ctx context.Context, self RosterEntry) {
 		if entry.Kind != self.Kind || entry.Rack != self.Rack || entry.IsDrained {
 			continue
 		}
+		if entry.Kind == wire.KindNode && c.storeReplacedEntry(ctx, entry) != nil {
+			return
+		}
 		wasDeleted, err := c.deleteRosterEntry(ctx, entry)
 		if wasDeleted || err != nil {
 			return
 		}
 	}
+}
+
+func (c *Client) storeReplacedEntry(ctx context.Context, entry RosterEntry) error {
+	lease, err := c.grantLease(ctx, membership.ReturnTimeout)
+	if err != nil {
+		return err
+	}
+	return c.commitOperations(ctx, newPut(entry.formatKey(replacedPrefix), entry.encodeValue(), lease.ID))
 }
