@@ -52,6 +52,8 @@ type pendingRequest struct {
 // blockConnection is what the Fetcher knows of the blocks from one source.
 type blockConnection struct {
 	heardAt clock.Running
+	// requestedAt is when the latest request with an answer was sent.
+	requestedAt clock.Running
 	// Requests have timed out from firstTimeoutAt to lastTimeoutAt, with no answer between.
 	firstTimeoutAt, lastTimeoutAt clock.Running
 }
@@ -195,11 +197,16 @@ func (f *Fetcher) IsPending(ticket uint64) bool {
 
 // HandleAnswer notes the arrival of byteCount bytes of the answer to ticket.
 func (f *Fetcher) HandleAnswer(now clock.Running, from wire.MemberID, object wire.Object, ticket uint64, byteCount int, isLast bool) {
-	if object == wire.ObjectBlocks {
-		f.connections[from] = blockConnection{heardAt: now}
-	}
 	index, exists := f.findRequest(ticket)
-	if !exists || f.pending[index].Source != from {
+	exists = exists && f.pending[index].Source == from
+	if object == wire.ObjectBlocks {
+		connection := blockConnection{heardAt: now, requestedAt: f.connections[from].requestedAt}
+		if exists {
+			connection.requestedAt = max(connection.requestedAt, f.pending[index].sentAt)
+		}
+		f.connections[from] = connection
+	}
+	if !exists {
 		return
 	}
 	request := &f.pending[index]
@@ -238,15 +245,17 @@ func (f *Fetcher) CancelSource(source wire.MemberID, objects ...wire.Object) {
 
 // ExpireRequests ends the requests that have timed out, and forgets unused sources.
 func (f *Fetcher) ExpireRequests(now clock.Running) {
-	for len(f.pending) > 0 && now.Sub(f.pending[0].sentAt) >= requestTimeout {
-		request := &f.pending[0]
-		f.pending = f.pending[1:]
-		f.endRequest(request)
+	f.pending = slices.DeleteFunc(f.pending, func(request pendingRequest) bool {
+		if now.Sub(request.sentAt) < requestTimeout || f.mayBeInTransit(now, &request) {
+			return false
+		}
+		f.endRequest(&request)
 		connection := f.connections[request.Source]
 		if request.object == wire.ObjectBlocks && connection.heardAt <= request.sentAt.Add(queueTimeout) {
 			f.connections[request.Source] = blockConnection{firstTimeoutAt: cmp.Or(connection.firstTimeoutAt, now), lastTimeoutAt: now}
 		}
-	}
+		return true
+	})
 	for source, connection := range f.connections {
 		if now.Sub(max(connection.heardAt, connection.lastTimeoutAt)) >= stallDuration {
 			delete(f.connections, source)
@@ -258,6 +267,15 @@ func (f *Fetcher) ExpireRequests(now clock.Running) {
 			return l.outstandingBytes == 0 && (len(l.queue) == 0 || len(f.queued) == 0)
 		})
 	}
+}
+
+// mayBeInTransit reports whether the block connection is still delivering the answers up to that to
+// request. A repetition would then only add duplicates to its backlog. The source sends each answer within
+// queueTimeout, so one to a much later request shows that request was lost.
+func (f *Fetcher) mayBeInTransit(now clock.Running, request *pendingRequest) bool {
+	connection := f.connections[request.Source]
+	isDelivering := connection.heardAt != 0 && now.Sub(connection.heardAt) < requestTimeout
+	return request.object == wire.ObjectBlocks && isDelivering && connection.requestedAt <= request.sentAt.Add(queueTimeout)
 }
 
 // IsStalled reports whether the block connection from source appears to be dead. One

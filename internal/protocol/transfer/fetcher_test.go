@@ -76,6 +76,35 @@ func TestFewLogsAreCopiedAtOnce(t *testing.T) {
 	}
 }
 
+// TestSlowConnectionGetsNoRepetition delivers 1 MB/s, at which two full requests take over requestTimeout.
+func TestSlowConnectionGetsNoRepetition(t *testing.T) {
+	const source, blockInterval, lostTicket = 2, 65 * time.Millisecond, 7
+	budget := NewBudget(125e6, 64<<10)
+	f := NewFetcher(budget, sampleNoDelay)
+	now := clock.Time{Monotonic: clock.Monotonic(time.Hour), Running: clock.Running(time.Hour)}
+	var backlog []uint64 // the ticket of each block in transit
+	for range 200 {
+		f.AddDemand(Demand{UID: 1, Source: source, Priority: wire.TransferInput})
+		f.SendRequests(now, func(_ Demand, ticket uint64, maxBytes int) (wire.Object, int) {
+			if ticket != lostTicket {
+				backlog = append(backlog, slices.Repeat([]uint64{ticket}, maxBytes/budget.BlockBytes)...)
+			}
+			return wire.ObjectBlocks, maxBytes
+		})
+		now = clock.Time{Monotonic: now.Monotonic.Add(blockInterval), Running: now.Running.Add(blockInterval)}
+		f.ExpireRequests(now.Running)
+		ticket := backlog[0]
+		backlog = backlog[1:]
+		if !f.IsPending(ticket) {
+			t.Fatalf("ticket %d has expired with %d blocks in transit", ticket, len(backlog))
+		}
+		f.HandleAnswer(now.Running, source, wire.ObjectBlocks, ticket, budget.BlockBytes, !slices.Contains(backlog, ticket))
+	}
+	if f.IsPending(lostTicket) {
+		t.Error("the lost request has not expired")
+	}
+}
+
 func sampleNoDelay(wire.MemberID) time.Duration { return 0 }
 
 func TestQueueingDelaySlowsOnlyCopiesFromItsSource(t *testing.T) {
