@@ -75,6 +75,7 @@ func (s *Session) acceptRole(follow *wire.Follow) bool {
 		return false
 	}
 	if s.role == follow.Role && !s.follower.isDismissed {
+		s.follower.RaiseUrgency(follow.IsUrgent)
 		return true
 	}
 	s.assignRole(follower.Assignment{Role: follow.Role, Priority: follow.Priority, IsUrgent: follow.IsUrgent}, wire.Checkpoint{})

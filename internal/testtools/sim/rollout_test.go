@@ -11,7 +11,7 @@ import (
 // In modePlanned, a failed session, a long pause or a drain's timeout is a violation.
 func TestEnginesAreReplacedNodeByNode(t *testing.T) {
 	// These seeds once failed: by a declined turn that stalled a drain, or a turn that waited for a log's copy.
-	seeds := []uint64{214, 249, 453, 503, 748}
+	seeds := []uint64{214, 249, 453, 503, 748, 1298, 2467}
 	for seed := range uint64(100) {
 		seeds = append(seeds, seed)
 	}

@@ -23,7 +23,7 @@ type Assignment struct {
 	Role wire.Role
 	// Priority is that with which a learner is admitted.
 	Priority wire.AdmissionPriority
-	// IsUrgent reports that a turn was running at the time.
+	// IsUrgent reports that a turn was running or waiting at the time.
 	IsUrgent bool
 }
 
@@ -59,6 +59,11 @@ func (f *Follower) SetAssignment(assignment Assignment) {
 	f.assignment = assignment
 	f.blocks.RestoreBlocks()
 	f.ResetBase()
+}
+
+// RaiseUrgency takes the IsUrgent of a repeated assignment.
+func (f *Follower) RaiseUrgency(isUrgent bool) {
+	f.assignment.IsUrgent = f.assignment.IsUrgent || isUrgent
 }
 
 // CountOwnerBlocks returns the number of leading blocks that the owner can send.

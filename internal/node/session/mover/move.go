@@ -34,8 +34,15 @@ func (m *Mover) HasFailedRecently() bool { return m.moveRetry.delay > 0 }
 // ResetBackoff lets the next reconcile plan a move at once.
 func (m *Mover) ResetBackoff() { m.moveRetry = backoff{} }
 
-// NoteRefusal names a member that cannot take a turn, which the next move avoids.
-func (m *Mover) NoteRefusal(member wire.MemberID) { m.fullMember = member }
+// NoteRefusal names a member that cannot take a turn, which the next move avoids. If it has another
+// engine, the turn waits for that move, and so for the one in progress.
+func (m *Mover) NoteRefusal(member wire.MemberID) {
+	m.fullMember = member
+	if m.IsMoving() && !m.move.IsAwaited && m.services.Peers.HasOtherEngine(member) {
+		m.move.IsAwaited = true
+		m.needsFollows = true
+	}
+}
 
 // GetLearner returns the node that is about to become a buddy, or 0.
 func (m *Mover) GetLearner() wire.MemberID {
