@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/engine/fake"
@@ -135,24 +134,23 @@ func TestLogMemory(t *testing.T) {
 	})
 }
 
-// TestTurnsOutgrowMemory runs turns that are over three times as long as their reservations. Some
-// must wait until others end, and then recompute their blocks.
-func TestTurnsOutgrowMemory(t *testing.T) {
+// TestAdmittedLongTurnsDoNotPause requests turns whose first tokens fit the memory, but whose max_tokens do not.
+func TestAdmittedLongTurnsDoNotPause(t *testing.T) {
 	config := harness.Config{
 		Topology: harness.Direct, NodeCount: 2, BlockSize: 8 << 10, MemoryBytes: 32 << 20, WorkerCount: -1,
 		NodeArguments: []string{"--token-rate=0", "--prefill-rate=100000"},
-		Limits:        history.Limits{AllowEviction: true, ExtraPause: 30 * time.Second},
 	}
 	runForBuddyCounts(t, []int{1}, config, func(suite *harness.Suite) {
-		suite.Run("all_finish", func(s *harness.Scenario) {
-			expectRebuild(s, func() { runLongTurns(s) })
-		})
+		suite.Run("all_finish", runLongTurns)
 	})
 }
 
 func runLongTurns(s *harness.Scenario) {
-	// Both nodes have every session, and 14 MiB for each, so neither can keep a suspended turn's blocks.
+	// Both nodes have every session, and 14 MiB for each.
 	sessions := startAdmittedStreams(s, 8, shortPrompt, 28000)
+	if len(sessions) == 0 {
+		s.T.Fatal("no turn was admitted")
+	}
 	for _, session := range sessions {
 		session.Turn.ExpectOutcome("length")
 		expectMemoryWithinLimit(s)

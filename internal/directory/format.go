@@ -66,6 +66,7 @@ type memberFields struct {
 	IsExact          bool            `json:"exact,omitempty"`
 	RendersSuffix    bool            `json:"renders_suffix,omitempty"`
 	MaxContextTokens int             `json:"max_context_tokens,omitempty"`
+	MemoryBytes      int64           `json:"memory_bytes,omitempty"`
 	BytesPerToken    int             `json:"bytes_per_token,omitempty"`
 	MinProtocol      uint16          `json:"min_protocol"`
 	MaxProtocol      uint16          `json:"max_protocol"`

@@ -9,6 +9,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 )
 
 // TestContextQuota uses texts that take about 60% of the quota, so one fits and two do not.
@@ -19,7 +20,8 @@ func TestContextQuota(t *testing.T) {
 	for _, name := range []string{"sessions", "chat", "responses", "long", "log", "shared"} {
 		tenants = append(tenants, name+" context-bytes=1M")
 	}
-	member := gatewaytest.StartCluster(t, 3, 200).StartGateway(func(config *gateway.Config) {
+	setMemory := func(config *nodeconfig.Config) { config.MemoryBytes = 1 << 30 } // for the max_tokens of the tenant "long"
+	member := gatewaytest.StartCluster(t, 3, 200, setMemory).StartGateway(func(config *gateway.Config) {
 		config.APIKeysPath = gatewaytest.WriteKeyFile(t, tenants...)
 	})
 	runAsTenant := func(name string, test func(*testing.T, testClient)) {

@@ -11,6 +11,7 @@ import (
 )
 
 // Each turn ends with 21 MB on its owner and its buddy, so together they need 252 MB of 192 MiB.
+// The client repeats a refused create until another turn has ended.
 func TestTurnsThatOutgrowTheMemoryAllFinish(t *testing.T) {
 	if testing.Short() {
 		t.Skip("generates 240,000 tokens")
@@ -43,8 +44,9 @@ func TestTurnsThatOutgrowTheMemoryAllFinish(t *testing.T) {
 			}
 		})
 	}
-	if runningCount := c.sumNodeMetric("sessions_generating"); runningCount != turnCount {
-		t.Errorf("%v turns run together, expected %d", runningCount, turnCount)
+	group.Wait()
+	if rebuiltCount := c.sumNodeMetric("blocks_rebuilt_total"); rebuiltCount != 0 {
+		t.Errorf("%v blocks were recomputed, expected no admitted turn to lose any", rebuiltCount)
 	}
 }
 

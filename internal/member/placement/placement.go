@@ -33,6 +33,9 @@ type PeerSet struct {
 	// SurvivorShare is the fraction of the compatible nodes that remains after
 	// the loss of the largest rack, or of one node if there is only one rack.
 	SurvivorShare float64
+	MemoryShare   MemoryShare
+	// MaxContextTokens is the lowest limit that a compatible node tells, or 0.
+	MaxContextTokens int
 	// NodeCount is the number of compatible nodes, with the node itself.
 	NodeCount int
 }
@@ -48,7 +51,7 @@ func SelectPeerSet(self *wire.Member, members []*wire.Member, scatterWidth int) 
 		if member.Kind != wire.KindNode || member.Name == self.Name {
 			continue
 		}
-		if member.Fingerprint != self.Fingerprint {
+		if !self.CanPairWith(member) {
 			if self.CanShareLogs(member) {
 				otherEngines = append(otherEngines, member)
 			}
@@ -62,7 +65,8 @@ func SelectPeerSet(self *wire.Member, members []*wire.Member, scatterWidth int) 
 			otherRack = append(otherRack, member)
 		}
 	}
-	nodeCount := len(otherRack) + len(sameRack) + 1
+	compatible := slices.Concat(otherRack, sameRack, []*wire.Member{self})
+	nodeCount := len(compatible)
 	if len(otherRack) == 0 {
 		otherRack, sameRack, largestRackSize = sameRack, nil, 1
 	}
@@ -77,7 +81,17 @@ func SelectPeerSet(self *wire.Member, members []*wire.Member, scatterWidth int) 
 		OtherEngines:  sortByKey(otherEngines, getDistance)[:min(fallbackCount, len(otherEngines))],
 		SurvivorShare: max(1-float64(largestRackSize)/float64(nodeCount), 0.5),
 		NodeCount:     nodeCount,
+		MemoryShare:   computeMemoryShare(compatible, self.MemoryBytes), MaxContextTokens: findContextLimit(compatible),
 	}
+}
+
+func findContextLimit(nodes []*wire.Member) (limit int) {
+	for _, node := range nodes {
+		if node.MaxContextTokens > 0 {
+			limit = min(cmp.Or(limit, node.MaxContextTokens), node.MaxContextTokens)
+		}
+	}
+	return limit
 }
 
 // rankByDistance alternates between the successors and the predecessors of self on the ring. Distances

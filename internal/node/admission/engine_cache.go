@@ -19,7 +19,7 @@ type EngineCache struct {
 // that has a resource to itself is admitted, because no other node would serve it better.
 func (l *Ledger) findCacheShortage(claim *Claim) Resource {
 	cache, owned := l.capacity.EngineCache, l.totals.Owned
-	if cache.Blocks == 0 || claim.Priority == wire.AdmissionRepair {
+	if cache.Blocks == 0 || claim.Priority >= wire.AdmissionRepair {
 		return ""
 	}
 	inherited := l.findLargestTakeover()

@@ -36,6 +36,8 @@ type Usage struct {
 	Streams, Blocks int
 	// TurnBlocks is the size that the context of a running turn reaches with its reserved tokens.
 	TurnBlocks int
+	// IsAdmitted reports that all members have accepted the running turn.
+	IsAdmitted bool
 	// Peers are the buddies and the learner of an owner, or the owner of a buddy.
 	Peers [3]Peer
 	// Standby is that of an owner.
@@ -82,6 +84,8 @@ type Ledger struct {
 	domains               map[Domain]Totals
 	// inheritable is the most running turns that the node backs of one Domain.
 	inheritable int
+	// turns counts the running turns by their size, and admittedTurns those with Usage.IsAdmitted.
+	turns, admittedTurns sizeCounts
 }
 
 // NewLedger returns a Ledger without sessions.
@@ -116,6 +120,12 @@ func (l *Ledger) addUsage(usage *Usage, sign int) {
 		return
 	}
 	l.totals.add(usage, sign)
+	if blockCount := l.CountTurnBlocks(usage); blockCount > 0 {
+		l.turns.addSize(blockCount, sign)
+		if usage.IsAdmitted {
+			l.admittedTurns.addSize(blockCount, sign)
+		}
+	}
 	l.idleCount += sign * (1 - usage.Streams)
 	add := func(totals Totals) Totals {
 		totals.add(usage, sign)

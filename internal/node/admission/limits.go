@@ -42,6 +42,13 @@ type Capacity struct {
 	EngineCache EngineCache
 	// SurvivorShare is the fraction of the nodes that remains after the largest single failure.
 	SurvivorShare float64
+	// MemoryShare is the fraction of MemoryBytes up to which the survivors of that failure can replace every lost copy.
+	MemoryShare float64
+	// MaxContextTokens is the lowest limit among the nodes that may have to continue a turn, or 0.
+	MaxContextTokens int
+	// FindLargestPeerTurn returns the highest wire.Load.LargestTurnBlocks of the peers. It is nil if
+	// every survivor of a failure must hold every session, so that their sizes do not matter.
+	FindLargestPeerTurn func() int
 	// CountPinnedBlocks returns the number of distinct blocks of the running turns. All
 	// other blocks can be evicted, and so never cause a refusal.
 	CountPinnedBlocks func() int
@@ -60,14 +67,22 @@ type limits struct {
 
 func (l *Ledger) getLimits(priority wire.AdmissionPriority) limits {
 	c := &l.capacity
+	memoryBytes := int64(float64(c.MemoryBytes) * c.MemoryShare * repairMemoryShare)
 	if priority == wire.AdmissionRepair {
-		return limits{math.MaxInt32, math.MaxInt32, math.MaxInt32, c.MemoryBytes}
+		memoryBytes = c.MemoryBytes
+	}
+	if priority == wire.AdmissionSecondBuddy {
+		// A session needs one new copy to survive the loss of two, so half of the reserve suffices for all such.
+		memoryBytes = int64(float64(c.MemoryBytes) * (1 + c.MemoryShare) / 2 * repairMemoryShare)
+	}
+	if priority >= wire.AdmissionRepair {
+		return limits{math.MaxInt32, math.MaxInt32, math.MaxInt32, memoryBytes}
 	}
 	result := limits{
 		slots:           c.Slots,
 		sentStreams:     c.LinkStreams / c.BuddyCount,
 		receivedStreams: int(math.Ceil(float64(c.LinkStreams) * c.SurvivorShare)),
-		memoryBytes:     int64(float64(c.MemoryBytes) * c.SurvivorShare * repairMemoryShare),
+		memoryBytes:     memoryBytes,
 	}
 	if priority == wire.AdmissionNew && l.idleCount > 0 {
 		for _, limit := range [...]*int{&result.slots, &result.sentStreams, &result.receivedStreams} {
@@ -90,6 +105,12 @@ func (l *Ledger) GetMemoryLimit() int64 { return l.getLimits(wire.AdmissionTurn)
 func (l *Ledger) IsMemoryExhausted() bool {
 	return l.GetReservedBytes() > l.getLimits(wire.AdmissionNew).memoryBytes
 }
+
+// IsMemoryExceeded reports whether the running turns will outgrow the memory within their reserved tokens.
+func (l *Ledger) IsMemoryExceeded() bool { return l.GetReservedBytes() > l.capacity.MemoryBytes }
+
+// GetContextLimit returns Capacity.MaxContextTokens.
+func (l *Ledger) GetContextLimit() int { return l.capacity.MaxContextTokens }
 
 // GetReservedBytes returns the memory that cannot be evicted or is promised to running turns.
 func (l *Ledger) GetReservedBytes() int64 {
@@ -148,6 +169,9 @@ func (l *Ledger) FindShortage(claim *Claim) Resource {
 	if l.GetReservedBytes() > max(claim.ReservedBefore, limit.memoryBytes) {
 		return ResourceMemory
 	}
+	if l.GetReservedBytes() > claim.ReservedBefore && !l.canRepairOtherTurns(claim) {
+		return ResourceMemory
+	}
 	addsLog := claim.Priority == wire.AdmissionNew && l.GetReservedBytes() > claim.ReservedBefore
 	if addsLog && float64(l.logBytes-l.spareLogBytes) > newLogShare*float64(limit.memoryBytes) {
 		return ResourceMemory
@@ -175,6 +199,9 @@ func (l *Ledger) DescribeLoad(domain Domain) wire.Load {
 	}
 	if l.inheritable >= unusedSlots || l.GetReservedBytes() >= limit.memoryBytes {
 		load.Flags |= wire.LoadFull
+	}
+	if l.IsMemoryExceeded() {
+		load.Flags |= wire.LoadMemoryExceeded
 	}
 	return load
 }

@@ -42,7 +42,7 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 		Settings: settings, Now: now, Stats: sessionstats.New(), Pacer: background.NewPacer(),
 		Random:    rand.New(rand.NewPCG(settings.Seed, uint64(self.ID))),
 		Recorder:  &telemetry.Recorder{Report: environment.Report, IsUsageWritten: environment.IsUsageWritten},
-		Ledger:    admission.NewLedger(computeCapacity(settings, blocks, placement.PeerSet{SurvivorShare: 1})),
+		Ledger:    admission.NewLedger(computeCapacity(settings, blocks, placement.PeerSet{SurvivorShare: 1, MemoryShare: placement.MemoryShare{OneBuddy: 1, TwoBuddies: 1}})),
 		Scheduler: generation.NewScheduler(generation.Config{Engine: *info, TokenRate: settings.TokenRate, MaxStreams: settings.MaxStreams}),
 		Health:    health.NewMonitor(settings.BuddyCount, environment.Report),
 	}
@@ -58,13 +58,13 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 	})
 	n.Planner = planner.New(planner.Config{
 		Self: *self, BuddyCount: settings.BuddyCount, Ledger: n.Ledger, Random: n.Random, DescribeNode: n.Peers.DescribeNode,
-		BudgetBlocks: settings.GetLinkBudget() / float64(info.BlockSize), MemoryBlocks: int(settings.MemoryBytes / int64(info.BlockSize)),
+		BlockSize: info.BlockSize, BudgetBlocks: settings.GetLinkBudget() / float64(info.BlockSize), MemoryBlocks: int(settings.MemoryBytes / int64(info.BlockSize)),
 	})
 
 	dispatcher.intake = intake.NewQueue(now, n.Peers, environment)
 	n.Calls = &call.Services{Settings: settings, Sender: n.Peers, Scheduler: n.Scheduler, Ledger: n.Ledger, QueueJob: dispatcher.intake.QueueJob, Random: n.Random, Report: environment.Report}
 	n.Followers = &follower.Services{Settings: settings, Sender: n.Peers}
-	n.Movers = &mover.Services{Now: now, Peers: n.Peers, Planner: n.Planner, Health: n.Health, Totals: n.Stats.GetTotals(), Pacer: n.Pacer, Budget: &settings.Budget}
+	n.Movers = &mover.Services{Now: now, Peers: n.Peers, Planner: n.Planner, Ledger: n.Ledger, Health: n.Health, Totals: n.Stats.GetTotals(), Pacer: n.Pacer, Budget: &settings.Budget}
 	n.Proposers = &proposer.Services{Settings: settings, Now: now, Peers: n.Peers, Planner: n.Planner}
 	n.Runners = &runner.Services{Settings: settings, Now: now, Scheduler: n.Scheduler, Index: blocks, Engine: environment, FindBlocks: sessions.findBlocks}
 	n.Trackers = &tracker.Services{Settings: settings, Now: now, Peers: n.Peers, Pacer: n.Pacer, ProtectionDelay: &n.Recorder.ProtectionDelay}
@@ -72,9 +72,14 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 }
 
 func computeCapacity(settings *nodeconfig.Settings, blocks *blockindex.Index, peerSet placement.PeerSet) admission.Capacity {
+	memoryShare := peerSet.MemoryShare.OneBuddy
+	if settings.BuddyCount > 1 {
+		memoryShare = peerSet.MemoryShare.TwoBuddies
+	}
 	return admission.Capacity{
 		Slots: settings.MaxStreams, MemoryBytes: settings.MemoryBytes, BlockSize: settings.Engine.BlockSize, BuddyCount: settings.BuddyCount,
 		LinkStreams: settings.CountLinkStreams(len(peerSet.Partners)), SurvivorShare: peerSet.SurvivorShare,
+		MemoryShare: memoryShare, MaxContextTokens: peerSet.MaxContextTokens,
 		EngineCache:       admission.EngineCache{Blocks: settings.CountBlocks(settings.Engine.CacheTokens), RestoreBlocks: settings.CountRestoreBlocks()},
 		CountPinnedBlocks: func() int { return blocks.GetTotals().Pinned },
 	}

@@ -181,6 +181,8 @@ func (d *dispatcher) DescribeSelf(p *peers.Peer) wire.Load {
 	load := n.Ledger.DescribeLoad(domain)
 	if p.Member.Kind == wire.KindGateway {
 		d.describeOwnedWork(&load)
+	} else if p.Member.MemoryBytes > 0 {
+		n.Ledger.DescribeMemory(&load, p.Member.MemoryBytes)
 	}
 	load.Flags |= n.Health.GetStatus().Flags | n.Copier.DescribeReception(p)
 	load.MissingBlocks = n.Stats.GetTotals().MissingBlocks

@@ -32,6 +32,8 @@ type Host struct {
 	disk              *diskcache.Cache
 	ticks, rebalances link.Schedule
 	restartEngine     func(cause error)
+	// announced is the result of Ledger.DescribeMemory that announceLargeTurns last sent.
+	announced wire.Load
 }
 
 func (h *Host) setTime(now clock.Monotonic) {
@@ -54,7 +56,11 @@ func (h *Host) SetMembers(now clock.Monotonic, members []*wire.Member) {
 	n.Planner.SetPeers(selected)
 	n.Pacer.SetNodeCount(selected.NodeCount)
 	n.Hints.SetMembers(members)
-	n.Ledger.SetCapacity(computeCapacity(n.Settings, h.blocks, selected))
+	capacity := computeCapacity(n.Settings, h.blocks, selected)
+	if selected.NodeCount > 2+n.Settings.BuddyCount {
+		capacity.FindLargestPeerTurn = h.findLargestPeerTurn
+	}
+	n.Ledger.SetCapacity(capacity)
 }
 
 // SetRegistration records the node's registration and each renewal of it, or with 0 its end.
@@ -187,6 +193,7 @@ func (h *Host) runTick() {
 	n.Peers.WatchPeers()
 	h.updateHealth()
 	n.Memory.ExpireCaches(h.handleEviction)
+	h.announceLargeTurns()
 	n.Hints.PublishHints(n.Now.Running, n.Pacer.IsThrottled())
 	if h.rebalances.Advance(n.Now.Monotonic, planner.RebalanceInterval) && !n.Health.IsEvacuating() {
 		h.startRebalanceMoves()

@@ -125,13 +125,27 @@ func (c *Context) countUnlisted() int {
 	return c.manager.settings.CountBlocks(len(c.log.GetTokens())) - c.list.Len()
 }
 
-// getUnadmittedBytes returns by how much the running turn's reservation has grown.
+// GetGrowthBytes returns the memory to reserve for the further tokens of the running turn.
+func (c *Context) GetGrowthBytes() int64 {
+	return c.manager.settings.GetGrowthBytes(c.log.CountRemainingTokens(), c.log.IsRunning() && c.log.GetLastTurn().IsReserved)
+}
+
+// CountTurnBlocks returns the memory that another node would reserve for the running turn.
+func (c *Context) CountTurnBlocks() int {
+	return c.list.Len() + c.countUnlisted() + int((c.usage.LogBytes+c.GetGrowthBytes())/c.manager.settings.GetBlockBytes(1))
+}
+
+// getUnadmittedBytes returns by how much the running turn's reservation exceeds its input and
+// nodeconfig.GrowthHorizon tokens.
 func (c *Context) getUnadmittedBytes() int64 {
 	if !c.log.IsRunning() || !c.isNeeded() {
 		return 0
 	}
 	settings := c.manager.settings
-	tokenCount := min(c.log.CountOutputTokens(), max(c.log.GetLastTurn().MaxTokens-nodeconfig.GrowthHorizon, 0))
+	tokenCount := max(c.log.GetLastTurn().MaxTokens-nodeconfig.GrowthHorizon, 0)
+	if !c.log.GetLastTurn().IsReserved {
+		tokenCount = min(tokenCount, c.log.CountOutputTokens())
+	}
 	return settings.GetBlockBytes(settings.CountBlocks(tokenCount)) + int64(tokenCount)*nodeconfig.LogBytesPerToken
 }
 
@@ -180,7 +194,7 @@ func (c *Context) Reconcile(now clock.Monotonic, isComputing bool, copiedCount i
 	}
 	missingBytes := settings.GetBlockBytes(c.countUnlisted())
 	if c.isSuspended {
-		fullBytes := settings.GetBlockBytes(c.list.Len()) + missingBytes + settings.GetGrowthBytes(c.log.CountRemainingTokens())
+		fullBytes := settings.GetBlockBytes(c.list.Len()) + missingBytes + c.GetGrowthBytes()
 		c.isSuspended = c.log.IsRunning() && m.getPrecedingBytes(c)+fullBytes > settings.MemoryBytes
 	} else if c.isEvicted && c.log.IsRunning() && missingBytes < m.getFreeBytes() {
 		c.isEvicted = false

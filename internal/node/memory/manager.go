@@ -120,9 +120,8 @@ func (m *Manager) evictBlocks(c *Context) {
 	c.eviction.moveTo(c, m.selectList(c))
 }
 
-// selectTurn returns the running turn to suspend, or nil. Turns reserve memory only for their
-// next tokens, so together they can outgrow the node. All nodes select by UID, which lets the
-// turn with the lowest always continue.
+// selectTurn returns the running turn to suspend, or nil. Turns without wire.Turn.IsReserved can
+// together outgrow the node. All nodes select by UID, which lets the turn with the lowest always continue.
 func (m *Manager) selectTurn() (selected *Context) {
 	for c := range m.active {
 		if c.log.IsRunning() && c.isNeeded() && (selected == nil || c.uid > selected.uid) {
@@ -144,7 +143,8 @@ func (m *Manager) getPrecedingBytes(suspended *Context) int64 {
 }
 
 // FitsAsAdmitted reports whether the node's reservations, with that of c and addedBytes, would
-// fit if no turn's had grown since its admission. That growth suspends turns, and never fails one.
+// fit if each turn had only its input and nodeconfig.GrowthHorizon tokens. Any further growth moves or
+// suspends turns, and never fails one.
 func (m *Manager) FitsAsAdmitted(c *Context, addedBytes int64) bool {
 	excessBytes := m.ledger.GetReservedBytes() + addedBytes - c.getUnadmittedBytes() - m.settings.MemoryBytes
 	for other := range m.active {

@@ -21,7 +21,7 @@ const (
 	SessionOverhead = 1536
 	// LogBytesPerToken estimates what a generated token adds to a log and its indexes.
 	LogBytesPerToken = 24
-	// GrowthHorizon is the number of a turn's next tokens for which memory is reserved.
+	// GrowthHorizon is the number of a turn's next tokens for which memory is reserved, without wire.Turn.IsReserved.
 	GrowthHorizon = 8192
 
 	// restoreDuration is the part of a takeover's 3 s in which the engine imports blocks. The rest
@@ -72,8 +72,11 @@ func (s *Settings) GetBlockBytes(blockCount int) int64 {
 }
 
 // GetGrowthBytes returns the memory to reserve for a turn that may generate tokenCount more tokens.
-func (s *Settings) GetGrowthBytes(tokenCount int) int64 {
-	tokenCount = min(tokenCount, GrowthHorizon)
+// isReserved is its wire.Turn.IsReserved.
+func (s *Settings) GetGrowthBytes(tokenCount int, isReserved bool) int64 {
+	if !isReserved {
+		tokenCount = min(tokenCount, GrowthHorizon)
+	}
 	return s.GetBlockBytes(s.CountBlocks(tokenCount+s.Engine.TokensPerBlock-1)) + int64(tokenCount)*LogBytesPerToken
 }
 

@@ -155,7 +155,7 @@ func (t *Table) DescribeNode(id wire.MemberID) planner.Node {
 	p := t.GetPeer(id)
 	status := getStatus(p)
 	return planner.Node{
-		Peer: admission.Peer{ID: id, Domain: t.GetDomain(p)}, Rack: p.Member.Rack, Load: &p.Load,
+		Peer: admission.Peer{ID: id, Domain: t.GetDomain(p)}, Member: p.Member, Rack: p.Member.Rack, Load: &p.Load,
 		MaxProtocol: cmp.Or(p.Member.MaxProtocol, wire.MaxProtocolVersion),
 		IsUsable:    status.isUsable, IsReliable: status.isReliable, HasEnded: p.IsRefused(), HasOtherEngine: t.HasOtherEngine(id),
 		HasRecovered:  p.IsReachable() && p.IsQuarantined() && !p.IsSlow(),

@@ -16,6 +16,7 @@ const (
 	ReasonUnhealthy    Reason = "unhealthy"    // a member's network is slow, lossy or cut off from the directory
 	ReasonRebalance    Reason = "rebalance"
 	ReasonOverload     Reason = "overload" // the owner has more running turns than slots
+	ReasonMemory       Reason = "memory"   // a member's running turns outgrow its memory
 	ReasonSameRack     Reason = "same_rack"
 	ReasonStandby      Reason = "standby" // the record has to name the standby, which is the target
 	ReasonAddBuddy     Reason = "add_buddy"
@@ -41,9 +42,17 @@ type Move struct {
 // AddsBuddy reports whether Target has to become a learner first.
 func (m Move) AddsBuddy() bool { return !m.IsHandover && m.Reason != ReasonStandby }
 
+// GetAdmissionPriority returns the priority with which Target admits the session.
+func (m Move) GetAdmissionPriority() wire.AdmissionPriority {
+	if m.Reason == ReasonAddBuddy {
+		return wire.AdmissionSecondBuddy
+	}
+	return m.Priority
+}
+
 // EndsDelay reports whether a client of the session is delayed until the move is complete.
 func (m Move) EndsDelay() bool {
-	return m.IsForced || m.IsAwaited || slices.Contains([]Reason{ReasonEngine, ReasonUnhealthy, ReasonOverload, ReasonCompleteCopy}, m.Reason)
+	return m.IsForced || m.IsAwaited || slices.Contains([]Reason{ReasonEngine, ReasonUnhealthy, ReasonOverload, ReasonCompleteCopy, ReasonMemory}, m.Reason)
 }
 
 // Copy is the planner's view of a session's follower.
@@ -52,18 +61,25 @@ type Copy struct {
 	// IsComplete reports that it could continue without a rebuild, and IsRepairing that it
 	// is known to be far from that.
 	IsComplete, IsRepairing bool
+	// IsSuspended reports that it has no memory for the running turn.
+	IsSuspended bool
 }
 
 // Session is the planner's view of an owned session.
 type Session struct {
 	UID             wire.UID
 	Blocks, Streams int
-	Buddies         []Copy
-	Standby         Copy
+	// TurnBlocks is the memory that one copy of the running turn reserves.
+	TurnBlocks  int
+	Requirement wire.Requirement
+	Buddies     []Copy
+	Standby     Copy
 	// IsStandbyUnrecorded reports that the standby could vote if the record named it.
 	IsStandbyUnrecorded bool
 	// IsNodeQuiet reports that none of the owner's sessions is moving or filling a standby.
 	IsNodeQuiet bool
+	// IsNodeMoving reports that one of them is moving, and IsNodeMemoryExceeded is the owner's wire.LoadMemoryExceeded.
+	IsNodeMoving, IsNodeMemoryExceeded bool
 	// IsRebuilding reports that a running turn waits for blocks that the owner lacks.
 	IsRebuilding bool
 	// IsLastAttempt reports that one more failure of an engine ends the session. The owner then
@@ -97,6 +113,11 @@ func (p *Planner) PlanMove(session *Session) (move Move, isNeeded bool) {
 		return move, true
 	}
 	move = p.findNeededReplacement(session)
+	if move.Replaced == 0 && session.Evacuation == "" {
+		if memoryMove := p.planMemoryMove(session); memoryMove.Target != 0 {
+			return memoryMove, true
+		}
+	}
 	if move.Reason == "" {
 		return move, session.Evacuation != ""
 	}
@@ -186,7 +207,7 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 		move.Reason = ReasonSameRack
 		move.Replaced = session.Buddies[0].ID
 		move.Priority = wire.AdmissionTurn
-		search := Search{Blocks: session.Blocks, Streams: session.Streams, Priority: move.Priority, Buddies: []wire.MemberID{move.Replaced}}
+		search := Search{Blocks: session.Blocks, Streams: session.Streams, Requirement: session.Requirement, Priority: move.Priority, Buddies: []wire.MemberID{move.Replaced}}
 		move.Target = p.selectBuddyBelow(penaltyEmpty+penaltyFull, &search)
 		if move.Target == 0 {
 			return Move{}
@@ -199,8 +220,11 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 // node, or one on the owner's rack.
 func (p *Planner) selectReplacement(session *Session, move Move) wire.MemberID {
 	search := Search{
-		Blocks: session.Blocks, Streams: session.Streams, Priority: move.Priority,
+		Blocks: session.Blocks, Streams: session.Streams, Requirement: session.Requirement, Priority: move.Priority,
 		Excluded: []wire.MemberID{move.Replaced}, AllowsOtherEngine: session.Streams == 0 && move.Replaced != 0 && p.config.DescribeNode(move.Replaced).Load.Has(wire.LoadDraining),
+	}
+	if move.Reason == ReasonMemory {
+		search.MinFreeBlocks = session.TurnBlocks
 	}
 	// An idle session's standby is incomplete because its node is short of memory. Preferring it
 	// would collect the sessions of a rolling restart on the fullest nodes.

@@ -14,6 +14,7 @@ import (
 // Node is the planner's view of another node.
 type Node struct {
 	admission.Peer
+	Member      *wire.Member
 	Rack        string
 	MaxProtocol uint16
 	// Load is the node's latest. The planner adds its own choices, until the next frame
@@ -40,6 +41,7 @@ type Config struct {
 	// BudgetBlocks is the number of blocks that the link budget carries in a second.
 	BudgetBlocks float64
 	MemoryBlocks int
+	BlockSize    int
 	Ledger       *admission.Ledger
 	Random       *rand.Rand
 	DescribeNode func(wire.MemberID) Node

@@ -143,6 +143,9 @@ func (r *rebalancePlan) addCopy(target Node, replacesAny bool) {
 		if session.findBuddy(func(buddy Copy) bool { return buddy.ID == target.ID }) != 0 || session.Blocks > target.Load.FreeBlocks {
 			continue
 		}
+		if !session.Requirement.IsMetBy(target.Member) {
+			continue
+		}
 		copiedBlocks := session.Blocks
 		if session.Standby.ID == target.ID {
 			copiedBlocks = 0

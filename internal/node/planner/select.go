@@ -47,6 +47,9 @@ const (
 type Search struct {
 	// Blocks and Streams are those of the session's admission.Usage.
 	Blocks, Streams int
+	// Requirement and MinFreeBlocks exclude the nodes that could not continue the session.
+	Requirement   wire.Requirement
+	MinFreeBlocks int
 	// Priority is that with which the candidate will admit the session.
 	Priority wire.AdmissionPriority
 	// Buddies are the session's other buddies. They and Excluded are not candidates.
@@ -71,7 +74,9 @@ func (p *Planner) ListEligibleNodes(search *Search) (ids []wire.MemberID) {
 		members = append(members, p.peers.OtherEngines...)
 	}
 	for _, member := range members {
-		ids = append(ids, member.ID)
+		if search.Requirement.IsMetBy(member) {
+			ids = append(ids, member.ID)
+		}
 	}
 	return ids
 }
@@ -110,7 +115,7 @@ func (p *Planner) findCheapestNode(maxCost float64, search *Search, computeCost 
 		if !node.IsUsable || slices.Contains(search.Buddies, id) || slices.Contains(search.Excluded, id) {
 			return node.IsUsable
 		}
-		if node.MaxProtocol < search.MinProtocol {
+		if node.MaxProtocol < search.MinProtocol || !search.Requirement.IsMetBy(node.Member) || node.Load.FreeBlocks < search.MinFreeBlocks {
 			return false
 		}
 		if node.HasOtherEngine {

@@ -32,7 +32,12 @@ func (s *Session) claimCapacity(priority wire.AdmissionPriority) admission.Resou
 	s.blocks.FollowLog()
 	s.updateAccounts()
 	claim.After = *s.blocks.GetUsage()
-	return s.node.Ledger.FindShortage(&claim)
+	shortage := s.node.Ledger.FindShortage(&claim)
+	isNewTurn := claim.After.Role == wire.RoleOwner && claim.After.Streams > claim.Before.Streams && priority < wire.AdmissionRepair
+	if shortage == "" && isNewTurn && !s.node.Planner.HasRepairSpace(s.node.Ledger.CountTurnBlocks(&claim.After)) {
+		return admission.ResourceMemory
+	}
+	return shortage
 }
 
 // HasDependentTurn implements memory.Session.
@@ -76,13 +81,14 @@ func (s *Session) computeUsage() (usage admission.Usage) {
 	size := s.getSize()
 	usage.Blocks = size.Blocks
 	usage.Streams = size.Streams
+	usage.IsAdmitted = s.IsMember() && s.log.IsRunning()
 	switch {
 	case s.owner != nil && s.owner.pending != nil:
 		usage.GrowthBytes = s.owner.pending.reserve.GrowthBytes
 	case s.follower != nil && s.follower.reservedUntil != 0:
 		usage.GrowthBytes = s.follower.reservedBytes
 	case !s.blocks.IsSuspended():
-		usage.GrowthBytes = n.Settings.GetGrowthBytes(s.log.CountRemainingTokens())
+		usage.GrowthBytes = s.blocks.GetGrowthBytes()
 	}
 	if s.owner != nil && !s.blocks.IsSuspended() {
 		usage.DuplicateBytes = n.Settings.GetBlockBytes(s.owner.runner.CountDuplicateBlocks())

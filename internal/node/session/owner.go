@@ -38,7 +38,7 @@ type owner struct {
 	pausedAt clock.Monotonic
 	// startLength is that of the log at the start of the epoch.
 	startLength int
-	// blockedSince is the time since which the session has been sealed or without an engine, or 0.
+	// blockedSince is the time since which the session has been sealed, or without an engine or memory, or 0.
 	blockedSince clock.Running
 	pending      *pendingTurn
 	mover        *mover.Mover
@@ -181,7 +181,7 @@ func (o *owner) reconcileGateways() {
 		hasExpired := o.publisher.ExpireGateways(n.Now.Monotonic)
 		o.needsAppend = o.needsAppend || hasExpired
 	}
-	if !s.isSealed() && (!s.log.IsRunning() || n.Scheduler.IsHealthy()) {
+	if !s.isSealed() && (!s.log.IsRunning() || (n.Scheduler.IsHealthy() && !o.followers.LacksMemory())) {
 		o.blockedSince = 0
 		s.isRequested = s.isRequested && o.followers.FindFailedVoter() != 0
 		return

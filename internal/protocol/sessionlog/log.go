@@ -69,6 +69,7 @@ type Turn struct {
 	HasStarted   bool
 	IsErased     bool
 	HasSource    bool
+	IsReserved   bool
 	// The turn's entry is at [offset, End) in the log.
 	offset, End int
 	// settledTokens is the result of Log.countSettledTokens before the first token.
@@ -206,7 +207,7 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 	l.tokens, l.nextTokens = l.nextTokens, nil
 	l.turns = append(l.turns, Turn{
 		Index: len(l.turns), After: l.CountEvents(), Digest: request.Digest, Fingerprint: request.Fingerprint, Lifetime: request.Lifetime,
-		MaxTokens: request.MaxTokens, InputTokens: request.InputTokens, OutputStart: len(l.tokens),
+		MaxTokens: request.MaxTokens, IsReserved: request.IsReserved, InputTokens: request.InputTokens, OutputStart: len(l.tokens),
 		HasSource: request.Source.Keep+len(request.Source.Suffix) > 0,
 		offset:    l.length, End: end, settledTokens: settledTokens,
 		keptSizes: [...]int32{parametersField: int32(request.Parameters.Keep), sourceField: int32(request.Source.Keep)},

@@ -13,6 +13,9 @@ const (
 	AdmissionTurn
 	// AdmissionRepair is limited only by memory.
 	AdmissionRepair
+	// AdmissionSecondBuddy is limited only by memory, of which it leaves the part for repair. A session
+	// that has lost all its buddies needs that part to survive. Earlier releases treat it as AdmissionTurn.
+	AdmissionSecondBuddy
 )
 
 // Role is a node's part in one epoch of a session.

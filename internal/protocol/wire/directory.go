@@ -74,6 +74,8 @@ type Member struct {
 	RendersSuffix bool
 	// MaxContextTokens is the longest context of a session, or 0 if the node does not tell it.
 	MaxContextTokens int
+	// MemoryBytes is the memory for blocks and logs, or 0 if the node does not tell it.
+	MemoryBytes int64 `cbor:",omitempty"`
 	// BytesPerToken is the block memory that one context token takes, rounded up.
 	BytesPerToken int
 	// MinProtocol and MaxProtocol bound the protocol versions that the member speaks.

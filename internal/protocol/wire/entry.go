@@ -90,6 +90,8 @@ type Turn struct {
 	// Fingerprint is a hash of the Member.Fingerprint of the nodes that may run the turn. A change
 	// invalidates all earlier checksums.
 	Fingerprint uint64 `cbor:"11,keyasint,omitempty"`
+	// IsReserved reports that the members keep memory for all of MaxTokens, and not only for the next tokens.
+	IsReserved bool `cbor:"100,keyasint,omitempty"`
 
 	// Context derives the turn's context from the previous one. Its Keep counts
 	// tokens, and its Suffix holds TokenSize bytes for each.

@@ -23,3 +23,25 @@ func (m *Member) CanShareLogs(other *Member) bool {
 	vocabulary, _, hasVocabulary := strings.Cut(m.Fingerprint, ":")
 	return hasVocabulary && strings.HasPrefix(other.Fingerprint, vocabulary+":") && slices.Equal(m.Models, other.Models)
 }
+
+// CanPairWith reports whether the nodes m and other can continue some of each other's running turns.
+func (m *Member) CanPairWith(other *Member) bool {
+	return m.Fingerprint == other.Fingerprint && (len(m.Models) == 0 || slices.ContainsFunc(m.Models, other.mayServe))
+}
+
+// mayServe is true for a member whose models are unknown.
+func (m *Member) mayServe(model string) bool {
+	return len(m.Models) == 0 || slices.Contains(m.Models, model)
+}
+
+// Requirement is what a node needs to continue a session, besides the fingerprint.
+type Requirement struct {
+	Model string
+	// ContextTokens is the length that the context of a running turn can reach, or 0.
+	ContextTokens int
+}
+
+// IsMetBy reports whether node could continue the session. Every node meets the zero value.
+func (r Requirement) IsMetBy(node *Member) bool {
+	return r == (Requirement{}) || (node.mayServe(r.Model) && (node.MaxContextTokens == 0 || node.MaxContextTokens >= r.ContextTokens))
+}

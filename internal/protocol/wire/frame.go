@@ -69,6 +69,9 @@ const (
 	LoadDegraded
 	// LoadUnhealthy accompanies LoadDraining if the node is not shutting down, and so may recover.
 	LoadUnhealthy
+	// LoadMemoryExceeded means that the node's running turns are about to outgrow its memory. It asks
+	// the receiver to choose other buddies.
+	LoadMemoryExceeded
 )
 
 // Load is a node's description of itself. It is a placement hint: the node
@@ -90,6 +93,9 @@ type Load struct {
 	// IdleCount counts the owned sessions without a running turn, and PrefillTokens the tokens that
 	// the engine has yet to prefill. Only a frame to a gateway has them.
 	IdleCount, PrefillTokens int
+	// ReservedBlocks is the memory that the node cannot evict or has promised, and LargestTurnBlocks
+	// that of its largest running turn. Only a frame to a node with Member.MemoryBytes has them.
+	ReservedBlocks, LargestTurnBlocks int
 }
 
 // Has reports whether flag is set.
@@ -105,7 +111,7 @@ const (
 )
 
 // MaxHeaderSize bounds the encoding of a Header.
-const MaxHeaderSize = 2 + 4*binary.MaxVarintLen64 + 9*binary.MaxVarintLen32
+const MaxHeaderSize = 2 + 4*binary.MaxVarintLen64 + 11*binary.MaxVarintLen32
 
 // Encode appends the header to buffer.
 func (h *Header) Encode(buffer []byte) []byte {
@@ -117,8 +123,11 @@ func (h *Header) Encode(buffer []byte) []byte {
 	for _, count := range [...]int{int(load.Flags), load.Generating, load.BuddyCount, load.FreeSlots, load.FreeBlocks, load.MissingBlocks, load.SharedBlocks} {
 		buffer = appendInt(buffer, count)
 	}
-	if load.IdleCount+load.PrefillTokens > 0 {
+	if load.IdleCount+load.PrefillTokens+load.ReservedBlocks+load.LargestTurnBlocks > 0 {
 		buffer = appendInt(appendInt(buffer, load.IdleCount), load.PrefillTokens)
+	}
+	if load.ReservedBlocks+load.LargestTurnBlocks > 0 {
+		buffer = appendInt(appendInt(buffer, load.ReservedBlocks), load.LargestTurnBlocks)
 	}
 	return endElement(buffer, bodyStart)
 }
@@ -137,6 +146,10 @@ func (h *Header) decode(flags byte, d *decoder) {
 	if len(d.data) > 0 {
 		h.Load.IdleCount = d.readInt()
 		h.Load.PrefillTokens = d.readInt()
+	}
+	if len(d.data) > 0 {
+		h.Load.ReservedBlocks = d.readInt()
+		h.Load.LargestTurnBlocks = d.readInt()
 	}
 }
 

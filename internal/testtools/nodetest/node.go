@@ -81,7 +81,7 @@ func NewNode(nodeCount int) *Node {
 	n.Recorder.Report = func(event telemetry.Event) { n.Events = append(n.Events, event) }
 	n.Index = blockindex.New(TokensPerBlock, func(handle blockstore.Handle) { n.Released = append(n.Released, handle) })
 	n.Ledger = admission.NewLedger(admission.Capacity{
-		MemoryBytes: settings.MemoryBytes, BlockSize: BlockSize, BuddyCount: 1, SurvivorShare: 1,
+		MemoryBytes: settings.MemoryBytes, BlockSize: BlockSize, BuddyCount: 1, SurvivorShare: 1, MemoryShare: 1,
 		CountPinnedBlocks: func() int { return n.Index.GetTotals().Pinned },
 	})
 	n.Memory = memory.NewManager(settings, n.Index, diskcache.New(0, BlockSize, n.Index, nil), n.Ledger, n.visitContexts)

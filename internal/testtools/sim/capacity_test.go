@@ -1,14 +1,19 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
+
+var capacitySeedCount = flag.Uint64("capacity-seeds", 2, "seeds for each case of TestAdmittedTurnsSurviveCrash")
 
 // startTurns requests count sessions, one after the other, and returns the calls of the admitted ones.
 func (w *world) startTurns(count, inputTokens int, maxTokens uint64) []*clientCall {
@@ -89,6 +94,192 @@ func TestIdenticalTurnsStayWithinMemory(t *testing.T) {
 			// Each sequence may have a block that no reconcile has counted yet.
 			if count := n.store.CountReferenced(); count > memoryBlocks+turnCount {
 				t.Errorf("%s stores %d blocks, but has memory for %d", n.member.Name, count, memoryBlocks)
+			}
+		}
+	})
+}
+
+func (w *world) getOwner(call *clientCall) *node {
+	return w.processes[w.directory.records[call.request.Key].Owner].node
+}
+
+// addNodes starts count further nodes, with the present w.config and each on a new rack.
+func (w *world) addNodes(count int) {
+	for range count {
+		w.nodes = append(w.nodes, nil)
+		w.rackCount = len(w.nodes)
+		w.startNode(len(w.nodes) - 1)
+	}
+	w.runFor(time.Second)
+}
+
+func newCapacityWorld(seed uint64, nodeCount int, memoryBlocks int64) *world {
+	w := newSpaciousWorld(seed, nodeCount)
+	w.mode, w.allowsRefusals = modeMultiple, true
+	w.config.ScatterWidth, w.config.MemoryBytes = 16, memoryBlocks*nominalBlockSize
+	w.prefillTokenDuration = time.Second / fake.DefaultPrefillRate
+	return w
+}
+
+func TestFollowersCanRunTheirSessions(t *testing.T) {
+	for name, modify := range map[string]func(*nodeconfig.Config){
+		"other model":     func(c *nodeconfig.Config) { c.Engine.Models = []string{"other"} },
+		"fewer models":    func(c *nodeconfig.Config) { c.Engine.Models = []string{fake.Model} },
+		"smaller context": func(c *nodeconfig.Config) { c.Engine.MaxContextTokens = 500 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newCapacityWorld(0, 4, maxMemoryBlocks)
+			requireNoViolation(t, w, func() {
+				w.startCluster()
+				calls := w.startTurns(12, 20, 1000)
+				modify(&w.config)
+				w.addNodes(4)
+				for _, n := range w.nodes[:2] {
+					w.crashNodes(n)
+					w.requireStreaming(calls, 4*time.Second)
+				}
+				for _, call := range calls {
+					record := w.directory.records[call.request.Key]
+					if hasAnyMember(record, w.nodes[4:]) {
+						t.Errorf("%+v has a member that cannot run the session", record)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestTurnFitsTheSmallestContext(t *testing.T) {
+	const inputTokens, contextTokens = 20, 60
+	w := newCapacityWorld(0, 2, maxMemoryBlocks)
+	requireNoViolation(t, w, func() {
+		w.config.Engine.MaxContextTokens = 2 * contextTokens
+		w.startCluster()
+		w.config.Engine.MaxContextTokens = contextTokens
+		w.addNodes(1)
+		calls := w.startTurns(6, inputTokens, 0)
+		w.waitUntil("call hangs", w.findOpenCall)
+		for _, call := range calls {
+			if expected := uint64(contextTokens - inputTokens + 1); call.cursor != expected {
+				t.Errorf("client-%d ended at event %d, expected %d", call.index, call.cursor, expected)
+			}
+		}
+	})
+}
+
+// TestAdmittedTurnsSurviveCrash fills the cluster with turns of each of inputTokens, and crashes its first nodes.
+func TestAdmittedTurnsSurviveCrash(t *testing.T) {
+	for name, test := range map[string]struct {
+		memoryBlocks []int64
+		inputTokens  []int
+		buddyCount   int
+	}{
+		"unequal memory":              {[]int64{800, 800, 400, 400}, []int{100}, 1},
+		"one small node":              {[]int64{800, 800, 250}, []int{100}, 1},
+		"large turns":                 {slices.Repeat([]int64{400}, 6), []int{1450}, 1},
+		"large turns, then small":     {slices.Repeat([]int64{400}, 6), []int{3300, 100}, 1},
+		"two buddies":                 {slices.Repeat([]int64{400}, 5), []int{100}, 2},
+		"two buddies, unequal memory": {[]int64{800, 800, 400, 400}, []int{100}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range *capacitySeedCount {
+				w := newCapacityWorld(seed, 1, test.memoryBlocks[0])
+				w.config.BuddyCount = test.buddyCount
+				w.config.TokenRate = 4
+				requireNoViolation(t, w, func() {
+					w.startCluster()
+					for _, blockCount := range test.memoryBlocks[1:] {
+						w.config.MemoryBytes = blockCount * nominalBlockSize
+						w.addNodes(1)
+					}
+					for _, tokenCount := range test.inputTokens {
+						w.startTurns(60, tokenCount, 200)
+					}
+					w.crashNodes(w.nodes[:test.buddyCount]...)
+					w.requireStreaming(w.listOpenCalls(), 4*time.Second)
+				})
+			}
+		})
+	}
+}
+
+func TestAdmittedTurnsHaveMemoryForMaxTokens(t *testing.T) {
+	const maxTokens = 24_000
+	w := newCapacityWorld(0, 2, 4000)
+	w.config.TokenRate = 0
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		calls := w.startTurns(4, 20, maxTokens)
+		if neededBytes := int64(len(calls)) * maxTokens / fake.TokensPerBlock * nominalBlockSize; neededBytes > w.config.MemoryBytes {
+			t.Errorf("the %d admitted turns need %d of %d bytes", len(calls), neededBytes, w.config.MemoryBytes)
+		}
+	})
+}
+
+// TestTurnsThatOutgrowTheirNodes starts three turns without max_tokens on two nodes.
+func TestTurnsThatOutgrowTheirNodes(t *testing.T) {
+	const contextTokens, memoryBlocks = 24_000, 3400
+	startTurns := func(w *world) []*clientCall {
+		w.config.TokenRate, w.config.MaxContextTokens = 0, contextTokens
+		w.startCluster()
+		return w.startTurns(3, 20, 0)
+	}
+	t.Run("move to new nodes", func(t *testing.T) {
+		t.Parallel()
+		w := newCapacityWorld(0, 2, memoryBlocks)
+		requireNoViolation(t, w, func() {
+			calls := startTurns(w)
+			w.addNodes(2)
+			for calls[0].cursor < contextTokens*9/10 {
+				w.requireStreaming(calls, time.Second)
+			}
+		})
+	})
+	t.Run("report the pause", func(t *testing.T) {
+		t.Parallel()
+		const maxSilence = 12 * time.Second
+		w := newCapacityWorld(0, 2, memoryBlocks)
+		requireNoViolation(t, w, func() {
+			calls := startTurns(w)
+			w.faults.count++ // permits session_unavailable
+			for ; w.findOpenCall() != nil; w.runFor(time.Second) {
+				for _, call := range w.listOpenCalls() {
+					if w.now-call.progressAt > maxSilence {
+						w.failCheck("stopped stream", "client-%d has no event and no error after event %d", call.index, call.cursor)
+					}
+				}
+			}
+			if w.counts["stream error session_unavailable"] == 0 {
+				w.failCheck("test setup", "no turn was suspended")
+			}
+			for _, call := range calls {
+				if record := w.directory.records[call.request.Key]; record.Failure != "" {
+					t.Errorf("a session has ended: %+v", record)
+				}
+			}
+		})
+	})
+}
+
+// TestSecondBuddiesLeaveMemoryForFailovers requires space for a late failover, once a full cluster has
+// added all the second buddies that it admits.
+func TestSecondBuddiesLeaveMemoryForFailovers(t *testing.T) {
+	w := newCapacityWorld(0, 5, 400)
+	w.config.BuddyCount, w.config.TokenRate = 2, 4
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		calls := w.startTurns(60, 100, 200)
+		// Three in ten sessions lose two members with any two nodes, and three nodes share their new copies.
+		var failoverBytes int64
+		for _, n := range w.nodes {
+			failoverBytes += n.host.GetStats().ReservedBytes / 3 / 10
+		}
+		w.crashNodes(w.nodes[0])
+		w.requireStreaming(calls, 10*time.Second)
+		for _, n := range w.nodes[1:] {
+			if freeBytes := w.config.MemoryBytes - n.host.GetStats().ReservedBytes; freeBytes < failoverBytes {
+				t.Errorf("%s has %d free bytes, expected at least %d", n.member.Name, freeBytes, failoverBytes)
 			}
 		}
 	})

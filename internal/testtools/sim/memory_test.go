@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,8 +10,8 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// TestTurnsOutgrowMemory admits turns that reserve only a part of their memory, and together
-// need more than the nodes have. All must run to their ends.
+// TestTurnsOutgrowMemory admits turns without max_tokens, which reserve only a part of their memory, and
+// together need more than the nodes have. All must run to their ends.
 func TestTurnsOutgrowMemory(t *testing.T) {
 	const turnCount, maxTokens = 3, 16_000
 	for name, inject := range map[string]func(*fault){"crash": (*fault).crashNode, "pause": (*fault).pauseNode, "drain": (*fault).drainNode} {
@@ -19,10 +20,11 @@ func TestTurnsOutgrowMemory(t *testing.T) {
 			w := newSlowLinkWorld(0, 0)
 			w.nodeCount, w.isConstrained, w.unreliableShare = 3, true, 0
 			w.config.LinkGbps, w.config.MemoryBytes = 10, 1800*nominalBlockSize
+			w.config.MaxContextTokens = maxTokens
 			result := w.execute(func() {
 				w.startCluster()
 				for index := range turnCount {
-					w.startCall(wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.RandomModel, MaxTokens: maxTokens})
+					w.startCall(wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.RandomModel})
 					w.runFor(time.Second)
 				}
 				calls := w.listOpenCalls()
@@ -35,7 +37,9 @@ func TestTurnsOutgrowMemory(t *testing.T) {
 				w.runFor(time.Minute)
 				w.checkLiveness()
 				for _, call := range calls {
-					if call.cursor != maxTokens+1 {
+					// A client resumes after session_unavailable with a new call.
+					hasFinished := func(other *clientCall) bool { return other.history == call.history && other.cursor == maxTokens+1 }
+					if !slices.ContainsFunc(w.workload.calls, hasFinished) {
 						w.failCheck("lost turn", "client-%d ended at event %d: %v", call.index, call.cursor, w.counts)
 					}
 				}

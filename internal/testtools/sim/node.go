@@ -41,7 +41,7 @@ func (w *world) startNode(index int) {
 	config := w.config
 	p := w.newProcess(wire.Member{
 		Kind: wire.KindNode, Name: fmt.Sprint("node-", index), Rack: fmt.Sprint("rack-", index%w.rackCount), Models: config.Engine.Models,
-		Fingerprint: wire.FormatFingerprint(config.Engine),
+		Fingerprint: wire.FormatFingerprint(config.Engine), MaxContextTokens: config.GetContextLimit(), MemoryBytes: config.MemoryBytes,
 	})
 	config.Self, config.Seed = p.member, w.random.Uint64()
 	requireNoError(config.Validate())

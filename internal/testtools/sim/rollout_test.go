@@ -26,6 +26,7 @@ func TestEnginesAreReplacedNodeByNode(t *testing.T) {
 		// A drain always leaves enough nodes of one engine to protect a turn.
 		w.nodeCount = max(w.nodeCount, 2*w.config.BuddyCount+2)
 		w.activeDuration = 10 * time.Second
+		w.config.MemoryBytes *= 2 // for the logs of twice the usual activeDuration
 		w.config.Engine.Fingerprint = "vocabulary:old"
 		result := w.execute(func() {
 			w.startCluster()

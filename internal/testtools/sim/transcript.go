@@ -102,7 +102,7 @@ func (t *transcript) startTurn(turn *wire.Turn) {
 // hasTurn reports whether request, a create or a turn, is part of the transcript.
 func (t *transcript) hasTurn(request *wire.Request) bool {
 	turn, exists := t.turns[request.After]
-	return exists && turn.inputHash == xxh3.Hash(renderInput(request)) && uint64(turn.MaxTokens) == request.MaxTokens &&
+	return exists && turn.inputHash == xxh3.Hash(renderInput(request)) && (uint64(turn.MaxTokens) == request.MaxTokens || request.MaxTokens == 0) &&
 		slices.Equal(turn.Stop, request.Stop) &&
 		(request.Operation == wire.OperationTurn || turn.Model == request.Model && turn.Seed == request.Seed) &&
 		(request.Operation != wire.OperationTurn || request.After > 0)

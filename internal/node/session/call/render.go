@@ -1,6 +1,7 @@
 package call
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/caldera-inference/tandem/engine"
@@ -16,9 +17,10 @@ type RenderJob struct {
 
 	// call is the job's own copy of the Call, or nil for a probe of the tokenizer.
 	call *Call
-	// randomSeed and memoryLimit are what Call.BuildTurn needs of the node's changing state.
-	randomSeed  uint64
-	memoryLimit int64
+	// randomSeed, memoryLimit and contextLimit are what Call.BuildTurn needs of the node's changing state.
+	randomSeed   uint64
+	memoryLimit  int64
+	contextLimit int
 
 	tokens []uint32
 	err    error
@@ -43,6 +45,7 @@ func (c *Call) RenderNextTurn(log *sessionlog.Log) { c.queueJob(log.GetModel(), 
 
 func (c *Call) queueJob(model string, log *sessionlog.Log) {
 	job := &RenderJob{Model: model, Request: c.Request, call: new(*c), memoryLimit: c.services.Ledger.GetMemoryLimit(), log: log}
+	job.contextLimit = cmp.Or(c.services.Ledger.GetContextLimit(), c.services.Settings.MaxContextTokens)
 	job.call.rendered = job
 	if c.needsRandomSeed() {
 		job.randomSeed = c.services.Random.Uint64()

@@ -89,12 +89,13 @@ func (c *Call) BuildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 // that ends its turns gets a context no longer than fits into the node's memory alone.
 func (c *Call) limitTurn(log *sessionlog.Log, turn *wire.Turn, newTokenCount int) wire.Reply {
 	settings, info := c.services.Settings, &c.services.Settings.Engine
-	contextTokens, limit := turn.Context.Keep+newTokenCount, settings.MaxContextTokens
+	contextTokens, limit := turn.Context.Keep+newTokenCount, c.rendered.contextLimit
 	remainingCount := max(limit-contextTokens, 1)
 	turn.MaxTokens = cmp.Or(int(min(c.Request.MaxTokens, math.MaxInt32)), remainingCount)
 	isEndless := slices.Contains(info.EndlessModels, turn.Model)
-	if c.Request.IsConversation && !isEndless {
-		turn.MaxTokens = min(turn.MaxTokens, remainingCount) // Agents send a fixed, large limit.
+	isUpperBound := c.Request.MaxTokens == 0 || (c.Request.IsConversation && !isEndless) // Agents send a fixed, large limit.
+	if isUpperBound {
+		turn.MaxTokens = min(turn.MaxTokens, remainingCount)
 	}
 	if contextTokens >= limit {
 		return formatRefusal(wire.CodeContextTooLarge, "this model's maximum context length is %d tokens, but the request has %d input tokens", limit, contextTokens)
@@ -116,6 +117,7 @@ func (c *Call) limitTurn(log *sessionlog.Log, turn *wire.Turn, newTokenCount int
 	if fittingCount < 1 || (fittingCount < turn.MaxTokens && isEndless) {
 		return c.RecordRefusal(admission.ResourceMemory)
 	}
+	turn.IsReserved = !isUpperBound && turn.MaxTokens > nodeconfig.GrowthHorizon && turn.MaxTokens <= fittingCount
 	turn.MaxTokens = min(turn.MaxTokens, fittingCount)
 	return wire.Reply{}
 }
@@ -126,5 +128,5 @@ func getEntrySize(turn *wire.Turn) int {
 
 func computeGrowthBytes(settings *nodeconfig.Settings, turn *wire.Turn) int64 {
 	blockBytes := settings.GetBlockBytes(settings.CountBlocks(len(turn.Context.Suffix) / wire.TokenSize))
-	return blockBytes + int64(getEntrySize(turn)+len(turn.Context.Suffix)) + settings.GetGrowthBytes(turn.MaxTokens)
+	return blockBytes + int64(getEntrySize(turn)+len(turn.Context.Suffix)) + settings.GetGrowthBytes(turn.MaxTokens, turn.IsReserved)
 }

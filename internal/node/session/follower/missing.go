@@ -48,7 +48,7 @@ func (f *Follower) getLogPriority(isVoter bool) wire.TransferPriority {
 	case assignment.IsUrgent && assignment.Role == wire.RoleLearner && f.services.Settings.TokenRate == 0:
 		// A higher priority would stop unpaced streams, whose blocks have this one, for the whole copy.
 		return wire.TransferInput
-	case assignment.IsUrgent && assignment.Role == wire.RoleLearner && assignment.Priority == wire.AdmissionRepair:
+	case assignment.IsUrgent && assignment.Role == wire.RoleLearner && assignment.Priority >= wire.AdmissionRepair:
 		return wire.TransferLog
 	}
 	return wire.TransferRepair

@@ -61,6 +61,8 @@ func (m *Mover) DescribeSession(session *Session) planner.Session {
 	}
 	view.IsLastAttempt = m.log.CountFaults() >= generation.MaxFaultCount
 	view.IsNodeQuiet = m.services.Totals.Moves+m.services.Totals.StandbyIncomplete == 0
+	view.IsNodeMoving, view.IsNodeMemoryExceeded = m.services.Totals.Moves > 0, m.services.Ledger.IsMemoryExceeded()
+	view.TurnBlocks, view.Requirement = m.blocks.CountTurnBlocks(), m.log.GetRequirement()
 	if session.HasEngineFailed {
 		view.Evacuation = planner.ReasonEngine
 	}
@@ -68,7 +70,7 @@ func (m *Mover) DescribeSession(session *Session) planner.Session {
 	for _, follower := range m.followers.ListFollowers() {
 		described := planner.Copy{ID: follower.ID, IsRepairing: follower.Ack.Epoch != 0 && m.followers.AwaitsRepair(follower)}
 		if follower.Role == wire.RoleBuddy {
-			described.IsComplete = m.followers.HasAllAvailable(follower)
+			described.IsComplete, described.IsSuspended = m.followers.HasAllAvailable(follower), m.followers.IsSuspended(follower)
 			view.Buddies = append(view.Buddies, described)
 		} else if follower.ID == m.standby.id {
 			described.IsComplete = m.followers.IsComplete(follower)

@@ -26,6 +26,7 @@ type Services struct {
 	Now     *clock.Time
 	Peers   *peers.Table
 	Planner *planner.Planner
+	Ledger  *admission.Ledger
 	Health  *health.Monitor
 	Totals  *sessionstats.Counts
 	Pacer   *background.Pacer
@@ -96,7 +97,7 @@ func (m *Mover) SendFollow(follower *replica.Progress) {
 		LogLength: recency.LogLength, LogAge: m.services.Now.Monotonic.Sub(recency.ChangedAt), MayHoldVote: follower.MayHoldVote(),
 	}
 	if follower.Role == wire.RoleLearner {
-		follow.Priority = m.move.Priority
+		follow.Priority = m.move.GetAdmissionPriority()
 		follow.IsUrgent = follow.IsUrgent || m.move.IsAwaited
 	}
 	m.services.Peers.Send(follower.ID, &follow)

@@ -150,7 +150,7 @@ func (m *Mover) SelectStandby(session *Session) {
 
 func (m *Mover) describeSearch(session *Session) *planner.Search {
 	return &planner.Search{
-		Blocks: session.Size.Blocks, Streams: session.Size.Streams,
+		Blocks: session.Size.Blocks, Streams: session.Size.Streams, Requirement: m.log.GetRequirement(),
 		Buddies: m.record.Buddies, Excluded: append(slices.Clip(m.standby.refusers), m.GetLearner()), Holders: m.standby.holders,
 	}
 }

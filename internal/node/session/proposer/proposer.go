@@ -77,7 +77,8 @@ func newProposer(services *Services, base Base, kind reconfig.Kind, prepare wire
 	prepare.Next.Proposer = self
 	return Proposer{
 		Change: reconfig.NewChange(services.Now.Running, kind, prepare, services.Peers), Cause: telemetry.Cause(prepare.Cause),
-		services: services, others: wire.RemoveMember(base.Record.ListMembers(), self), search: planner.Search{Priority: prepare.Priority, Blocks: base.Size.Blocks, Streams: base.Size.Streams},
+		services: services, others: wire.RemoveMember(base.Record.ListMembers(), self),
+		search: planner.Search{Priority: prepare.Priority, Blocks: base.Size.Blocks, Streams: base.Size.Streams, Requirement: base.Log.GetRequirement()},
 	}
 }
 
@@ -127,7 +128,7 @@ func NewFailover(services *Services, base Base, failover Failover) Proposer {
 	p.Failed = failed.Member
 	p.FailedAt = services.Now.Monotonic.Add(-failed.GetSilence())
 	p.search = planner.Search{
-		Priority: prepare.Priority, Buddies: wire.RemoveMember(base.Record.Buddies, self),
+		Priority: prepare.Priority, Requirement: p.search.Requirement, Buddies: wire.RemoveMember(base.Record.Buddies, self),
 		Excluded: []wire.MemberID{failed.ID}, Holders: []wire.MemberID{failover.Standby}, FailedRack: failed.Member.Rack,
 		IsCopyCostly:      failover.IsUrgent && length > services.Settings.Budget.PushBytes,
 		AllowsOtherEngine: !base.Log.IsRunning() && length == base.Log.GetLength(),
@@ -164,7 +165,7 @@ func NewMove(services *Services, base Base, move planner.Move, standby wire.Memb
 	} else if !move.AddsBuddy() {
 		next.Buddies = buddies
 	}
-	p := newProposer(services, base, reconfig.KindMove, wire.Prepare{Next: next, Priority: move.Priority, Cause: string(move.Reason)})
+	p := newProposer(services, base, reconfig.KindMove, wire.Prepare{Next: next, Priority: move.GetAdmissionPriority(), Cause: string(move.Reason)})
 	p.search.Holders = []wire.MemberID{standby, move.Replaced}
 	if !move.AddsBuddy() {
 		p.fixedStandby = standby
@@ -202,7 +203,7 @@ func (p *Proposer) selectStandby(buddies []wire.MemberID) wire.MemberID {
 		return p.fixedStandby
 	}
 	others := wire.RemoveMember([]wire.MemberID{p.GetNext().Owner, buddies[0]}, p.services.Settings.Self.ID)
-	search := planner.Search{Blocks: p.search.Blocks, Streams: p.search.Streams, Buddies: others, Excluded: p.search.Excluded, Holders: p.search.Holders}
+	search := planner.Search{Blocks: p.search.Blocks, Streams: p.search.Streams, Requirement: p.search.Requirement, Buddies: others, Excluded: p.search.Excluded, Holders: p.search.Holders}
 	return p.services.Planner.SelectStandby(&search)
 }
 

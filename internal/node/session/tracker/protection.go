@@ -66,6 +66,16 @@ func (t *Tracker) lacksOnlyEvicted(follower *replica.Progress) bool {
 	return blocks.IsEvicted || (ownerMissing > t.services.Settings.CountLagBlocks() && blocks.Missing <= ownerMissing)
 }
 
+// IsSuspended reports whether follower has evicted blocks of the running turn.
+func (t *Tracker) IsSuspended(follower *replica.Progress) bool {
+	return t.log.IsRunning() && follower.Ack.Blocks.IsEvicted && follower.Ack.Length >= t.log.GetLastTurn().End
+}
+
+// LacksMemory reports whether the running turn cannot continue until a member has memory for it.
+func (t *Tracker) LacksMemory() bool {
+	return t.blocks.IsSuspended() || slices.ContainsFunc(t.ListBuddies(), t.IsSuspended)
+}
+
 // HasAllAvailable reports whether no copy to follower is in progress.
 func (t *Tracker) HasAllAvailable(follower *replica.Progress) bool {
 	return t.IsComplete(follower) || t.lacksOnlyEvicted(follower)
