@@ -149,6 +149,11 @@ func (p *Planner) planHandover(session *Session) Move {
 	}
 	isUsable := func(buddy Copy) bool {
 		load := p.config.DescribeNode(buddy.ID).Load
+		// During a rollout, the drained node's slots do not return, so the turns would collect on the last old nodes.
+		isRollout := move.Reason == ReasonDrain && len(p.peers.OtherEngines) > 0
+		if isRollout && session.Streams > 0 && !session.IsUrgent && load.Generating >= p.config.Ledger.GetStreamLimit() {
+			return false
+		}
 		return !load.Has(wire.LoadDraining) && (move.Priority == wire.AdmissionRepair || !load.Has(wire.LoadFull))
 	}
 	move.IsForced = session.IsUrgent

@@ -30,7 +30,7 @@ type Node struct {
 	IsLoadCurrent bool
 	// HasEnded reports that the node's process appears to have ended.
 	HasEnded bool
-	// HasOtherEngine reports that its fingerprint differs, so it can follow only idle sessions.
+	// HasOtherEngine reports that its fingerprint differs, so it cannot continue a running turn.
 	HasOtherEngine bool
 }
 

@@ -61,7 +61,8 @@ type Search struct {
 	// IsCopyCostly reports that a stream would stay paused during the copy of a long log. A
 	// reliable holder is then selected on any rack, and a planned move corrects the racks.
 	IsCopyCostly bool
-	// AllowsOtherEngine is set if an idle session must replace a member.
+	// AllowsOtherEngine accepts, as the last choice, a node that can hold only the log. It is set for a failover,
+	// and if an idle session must replace a member.
 	AllowsOtherEngine bool
 	// MinProtocol is the version that a candidate must speak.
 	MinProtocol uint16

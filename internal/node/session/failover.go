@@ -70,6 +70,8 @@ func (s *Session) findFailedMember() wire.MemberID {
 	switch {
 	case s.owner != nil:
 		return s.owner.followers.FindFailedVoter()
+	case s.role == wire.RoleBuddy && s.hasTurnOfOtherEngine() && !n.Peers.GetPeer(s.record.Owner).HasEnded():
+		return 0 // a takeover would end the turn, which a silent owner may yet continue
 	case s.role == wire.RoleBuddy && (n.Peers.IsSuspected(s.record.Owner) || n.Now.Running < s.follower.takeoverUntil),
 		s.hasVote() && !slices.ContainsFunc(s.record.ListMembers(), isWorking):
 		return s.record.Owner
@@ -84,6 +86,10 @@ func (s *Session) reconcileDegradedOwner() {
 	if s.follower.takeoverUntil == 0 && s.isUrgent() && !s.needsRebuild() && !s.node.Health.IsEvacuating() {
 		s.follower.takeoverUntil = s.node.Now.Running.Add(takeoverDuration)
 	}
+}
+
+func (s *Session) hasTurnOfOtherEngine() bool {
+	return s.log.IsRunning() && s.log.HasOtherFingerprint(s.node.Settings.Fingerprint)
 }
 
 // needsRebuild reports whether the running turn would have to wait for blocks on this node.

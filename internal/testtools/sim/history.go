@@ -151,7 +151,8 @@ func (w *world) observeAck(from *process, ack *wire.Ack) {
 func (w *world) checkBlockLag(log *replicatedLog) {
 	const maxLagTokens, grantedTokens = 256, 32
 	isLagging := func(id wire.MemberID) bool {
-		return log.contextLength > log.frontiers[id]*fake.TokensPerBlock+maxLagTokens
+		takesBlocks := w.processes[id].member.Fingerprint == w.processes[log.record.Owner].member.Fingerprint
+		return takesBlocks && log.contextLength > log.frontiers[id]*fake.TokensPerBlock+maxLagTokens
 	}
 	if slices.ContainsFunc(log.record.Buddies, isLagging) {
 		log.excessCount++

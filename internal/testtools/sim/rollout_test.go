@@ -52,3 +52,53 @@ func TestEnginesAreReplacedNodeByNode(t *testing.T) {
 		}
 	}
 }
+
+// startRollout returns the turns of a cluster to which it has then added two nodes with new weights.
+func (w *world) startRollout(turnCount int) []*clientCall {
+	w.config.Engine.Fingerprint = "vocabulary:old"
+	w.startCluster()
+	calls := w.startTurns(turnCount, 20, 600)
+	w.config.Engine.Fingerprint = "vocabulary:new"
+	w.addNodes(2)
+	return calls
+}
+
+func TestTurnsFinishOnTheLastOldNode(t *testing.T) {
+	w := newCapacityWorld(0, 2, maxMemoryBlocks)
+	requireNoViolation(t, w, func() {
+		calls := w.startRollout(6)
+		w.crashNodes(w.nodes[0])
+		w.requireStreaming(calls, 35*time.Second)
+		if stats := w.nodes[1].host.GetStats(); stats.Repairing != len(calls) {
+			t.Errorf("%d sessions report that they lack full protection, expected %d", stats.Repairing, len(calls))
+		}
+		(&fault{world: w, target: w.nodes[1], duration: 4 * time.Second}).pauseNode()
+		w.waitUntil("call hangs", w.findOpenCall)
+		for _, call := range calls {
+			if call.cursor != call.request.MaxTokens+1 {
+				t.Errorf("client-%d ended at event %d", call.index, call.cursor)
+			}
+		}
+	})
+}
+
+func TestRolloutDoesNotOverloadTheOldNodes(t *testing.T) {
+	w := newCapacityWorld(0, 4, maxMemoryBlocks)
+	w.config.MaxStreams = 8
+	requireNoViolation(t, w, func() {
+		calls := w.startRollout(24)
+		w.faults.count++ // a drain uses the takeover reserve
+		for _, n := range w.nodes[:2] {
+			n.startDrain(time.Hour, func() {})
+			w.requireStreaming(calls, 15*time.Second)
+		}
+		if w.nodes[1].isDead {
+			t.Errorf("the second drain has left %d turns to two nodes with %d slots each", len(calls), w.config.MaxStreams)
+		}
+		w.waitUntil("call hangs", w.findOpenCall)
+		w.runFor(10 * time.Second)
+		if !w.nodes[0].isDead || !w.nodes[1].isDead {
+			t.Error("the drains have not ended with the turns")
+		}
+	})
+}

@@ -131,7 +131,7 @@ func NewFailover(services *Services, base Base, failover Failover) Proposer {
 		Priority: prepare.Priority, Requirement: p.search.Requirement, Buddies: wire.RemoveMember(base.Record.Buddies, self),
 		Excluded: []wire.MemberID{failed.ID}, Holders: []wire.MemberID{failover.Standby}, FailedRack: failed.Member.Rack,
 		IsCopyCostly:      failover.IsUrgent && length > services.Settings.Budget.PushBytes,
-		AllowsOtherEngine: !base.Log.IsRunning() && length == base.Log.GetLength(),
+		AllowsOtherEngine: !services.Settings.HoldUntilCopied || (!base.Log.IsRunning() && length == base.Log.GetLength()),
 	}
 	if !base.Record.HasMember(self) {
 		p.search.MinProtocol = wire.VoteVersion

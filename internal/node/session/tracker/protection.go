@@ -68,7 +68,11 @@ func (t *Tracker) lacksOnlyEvicted(follower *replica.Progress) bool {
 
 // IsSuspended reports whether follower has evicted blocks of the running turn.
 func (t *Tracker) IsSuspended(follower *replica.Progress) bool {
-	return t.log.IsRunning() && follower.Ack.Blocks.IsEvicted && follower.Ack.Length >= t.log.GetLastTurn().End
+	return t.log.IsRunning() && follower.Ack.Blocks.IsEvicted && follower.Ack.Length >= t.log.GetLastTurn().End && !t.hasOtherEngine(follower)
+}
+
+func (t *Tracker) hasOtherEngine(follower *replica.Progress) bool {
+	return t.services.Peers.HasOtherEngine(follower.ID)
 }
 
 // LacksMemory reports whether the running turn cannot continue until a member has memory for it.
@@ -91,7 +95,8 @@ func (t *Tracker) AwaitsRepair(buddy *replica.Progress) bool {
 
 // IsRepairing reports whether the session lacks full protection.
 func (t *Tracker) IsRepairing() bool {
-	return len(t.ListBuddies()) < t.services.Settings.BuddyCount || (t.log.IsRunning() && t.blocks.NeedsRebuild()) ||
+	lacksBlocks := t.log.IsRunning() && (t.blocks.NeedsRebuild() || slices.ContainsFunc(t.ListBuddies(), t.hasOtherEngine))
+	return len(t.ListBuddies()) < t.services.Settings.BuddyCount || lacksBlocks ||
 		slices.ContainsFunc(t.ListBuddies(), t.AwaitsRepair) || t.FindFailedBuddy() != 0
 }
 

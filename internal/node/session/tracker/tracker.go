@@ -104,6 +104,9 @@ func (t *Tracker) ComputeCeiling() (ceiling int, isKnown bool) {
 		if follower.Ack.Length < t.log.GetLastTurn().End {
 			return 0, false // its blocks are those of an earlier context
 		}
+		if t.hasOtherEngine(follower) {
+			continue // it takes no blocks
+		}
 		ceiling = min(ceiling, follower.Ack.Blocks.Frontier*t.services.Settings.Engine.TokensPerBlock+nodeconfig.MaxLagTokens) // rule 22
 	}
 	return ceiling, true
