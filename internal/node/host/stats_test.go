@@ -2,6 +2,7 @@ package host
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 	"time"
 
@@ -75,6 +76,20 @@ func TestUnregisteredBuddyHasName(t *testing.T) {
 	summary, _ := newBuddyHost(t, 1, 77).GetSession("acme/0")
 	if len(summary.Buddies) != 2 || summary.Buddies[1] != "unregistered-77" {
 		t.Errorf("the buddies are %q, expected unregistered-77 as the second", summary.Buddies)
+	}
+}
+
+func TestLogBytesCoverTheHeapOfIdleSessions(t *testing.T) {
+	measureHeap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	before := measureHeap()
+	h := newBuddyHost(t, 10_000)
+	if heapBytes, logBytes := measureHeap()-before, h.GetStats().LogBytes; heapBytes > logBytes {
+		t.Errorf("the sessions take %d bytes of heap, but LogBytes is %d", heapBytes, logBytes)
 	}
 }
 

@@ -17,13 +17,17 @@ const (
 	// BatchInterval separates two reconciles of a running turn, and two batches for the standby of a
 	// session that is not streaming.
 	BatchInterval = 250 * time.Millisecond
-	// SessionOverhead estimates the memory of a session's structures.
+	// SessionOverhead is what a session's structures count against its tenant's quota.
 	SessionOverhead = 1536
 	// LogBytesPerToken estimates what a generated token adds to a log and its indexes.
 	LogBytesPerToken = 24
 	// GrowthHorizon is the number of a turn's next tokens for which memory is reserved, without wire.Turn.IsReserved.
 	GrowthHorizon = 8192
 
+	// sessionHeapBytes is the measured heap of a session's structures, averaged over its three roles and with
+	// fragmentation. Its checkpoints also have about stateCopyCount copies of the engine's state.
+	sessionHeapBytes = 3840
+	stateCopyCount   = 3
 	// restoreDuration is the part of a takeover's 3 s in which the engine imports blocks. The rest
 	// covers the detection of the failure and the first step.
 	restoreDuration = 1500 * time.Millisecond
@@ -69,6 +73,11 @@ func (s *Settings) CountLagBlocks() int { return s.CountBlocks(MaxLagTokens) }
 // GetBlockBytes returns the memory of blockCount blocks.
 func (s *Settings) GetBlockBytes(blockCount int) int64 {
 	return int64(blockCount) * int64(s.Engine.BlockSize)
+}
+
+// GetSessionBytes returns the memory of a session besides its log and blocks.
+func (s *Settings) GetSessionBytes() int64 {
+	return sessionHeapBytes + stateCopyCount*int64(s.Engine.StateSize)
 }
 
 // GetGrowthBytes returns the memory to reserve for a turn that may generate tokenCount more tokens.

@@ -2,7 +2,6 @@ package session
 
 import (
 	"github.com/caldera-inference/tandem/internal/node/admission"
-	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/node/peers"
 	"github.com/caldera-inference/tandem/internal/node/sessionstats"
 	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
@@ -72,7 +71,7 @@ func (s *Session) findClaimingRecord() *wire.Record {
 
 func (s *Session) computeUsage() (usage admission.Usage) {
 	n := s.node
-	usage.LogBytes = nodeconfig.SessionOverhead + s.log.GetMemorySize() + int64(s.getAnnouncedLength()-s.log.GetReceivedLength())
+	usage.LogBytes = n.Settings.GetSessionBytes() + s.log.GetMemorySize() + int64(s.getAnnouncedLength()-s.log.GetReceivedLength())
 	record := s.findClaimingRecord()
 	if record == nil {
 		usage.IsSpare = !s.isDependent()

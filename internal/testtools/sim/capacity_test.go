@@ -99,10 +99,6 @@ func TestIdenticalTurnsStayWithinMemory(t *testing.T) {
 	})
 }
 
-func (w *world) getOwner(call *clientCall) *node {
-	return w.processes[w.directory.records[call.request.Key].Owner].node
-}
-
 // addNodes starts count further nodes, with the present w.config and each on a new rack.
 func (w *world) addNodes(count int) {
 	for range count {
