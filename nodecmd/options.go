@@ -3,7 +3,6 @@ package nodecmd
 import (
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/spf13/pflag"
 
@@ -11,8 +10,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/operations/cli/daemon"
 	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
 )
-
-const defaultDrainTimeout = 5 * time.Minute
 
 type options struct {
 	member  daemon.MemberOptions
@@ -25,7 +22,7 @@ type options struct {
 }
 
 func newDefaultOptions() *options {
-	return &options{member: daemon.MemberOptions{DrainTimeout: defaultDrainTimeout}, session: nodeconfig.NewDefaultConfig()}
+	return &options{session: nodeconfig.NewDefaultConfig()}
 }
 
 func (o *options) addFlags(set *pflag.FlagSet) {

@@ -22,3 +22,6 @@ configMapGenerator:
 patches:
   - path: member-patch.yaml
     target: {group: apps}
+  # On the clients' port, /readyz passes without etcd, while existing sessions continue.
+  - patch: '[{"op": "replace", "path": "/spec/template/spec/containers/0/readinessProbe/httpGet/port", "value": 8443}]'
+    target: {kind: Deployment, name: gateway}

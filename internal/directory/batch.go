@@ -13,6 +13,7 @@ import (
 // executeBatch applies calls of one action in one transaction: an operation for
 // each call, followed by a read of the guard of each distinct Registration.
 func (c *Client) executeBatch(batch []*call) ([]wire.DirectoryResult, error) {
+	resetCount := c.resets.getState().resetCount
 	operations := make([]*pb.RequestOp, len(batch))
 	results := make([]wire.DirectoryResult, len(batch))
 	var registrations []wire.Registration
@@ -38,23 +39,28 @@ func (c *Client) executeBatch(batch []*call) ([]wire.DirectoryResult, error) {
 		return results, err
 	}
 
-	resetAge := c.resets.observeCluster(response.Header.GetClusterId())
+	resets := c.resets.getState()
+	if resets.resetCount != resetCount { // The operations lack the conditions of the new generation.
+		return nil, errOutdatedResponse
+	}
 	for index, pending := range batch {
 		result := &results[index]
-		result.ResetAge = resetAge
+		result.ResetAge = resets.getResetAge()
 		if pending.Action == wire.DirectoryReadTableVersion {
 			result.TableVersion, result.Err = decodeTableVersion(response.Responses[index])
 			continue
 		}
-		if !response.Responses[index].GetResponseTxn().GetSucceeded() {
+		if response.Responses[index].GetResponseTxn().GetSucceeded() {
+			result.Record, result.Err = resolveRecord(result.Version, response.Header.GetClusterId())
+		} else {
 			result.Version = getValue(response.Responses[index])
+			result.Record, result.Err = c.resolveStoredRecord(getPair(response.Responses[index]), response.Header.GetClusterId())
 		}
-		result.Record, result.Err = resolveRecord(result.Version, response.Header.GetClusterId())
 		if guardIndex := slices.Index(registrations, pending.Registration); guardIndex >= 0 {
 			result.RegistrationEnded = getValue(response.Responses[len(batch)+guardIndex]) == ""
 		}
 	}
-	return results, nil
+	return results, c.storeLostRecords(batch, results)
 }
 
 // resolveRefusal reads the records of swaps that failed with refusal, an
@@ -125,6 +131,9 @@ func (c *Client) buildOperation(request *wire.DirectoryRequest) (operation *pb.R
 		conditions := []*pb.Compare{requireValue(key, pb.Compare_EQUAL, request.Version)}
 		if request.Version == "" && request.Next.Pointer != nil {
 			conditions[0] = requireAbsent(key)
+		}
+		if revision := c.resets.getState().latest.rollbackRevision; revision != 0 && isLiveSession(&request.Next) {
+			conditions = append(conditions, requireCreatedAfter(key, revision))
 		}
 		if request.Permit.TableVersion != 0 {
 			conditions = append(conditions, requireNoLaterTable(request.Permit.TableVersion))

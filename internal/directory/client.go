@@ -93,6 +93,7 @@ func Open(config Config) (*Client, error) {
 			client.Close()
 			return nil, err
 		}
+		opened.KVClient = monotonicKV{opened.KVClient, client}
 		client.endpoints = append(client.endpoints, opened)
 	}
 	client.assigned = client.endpoints[rand.N(len(client.endpoints))]

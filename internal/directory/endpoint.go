@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/caldera-inference/tandem/internal/member/address"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	windowSize = 1 << 20
 	// pingInterval is below the 30 s after which hosts commonly forget an unused neighbor.
 	pingInterval = 20 * time.Second
+	// maxLag is how long an endpoint may take to apply a committed revision.
+	maxLag = time.Second
 )
 
 // endpoint is the connection to one etcd member. It uses the gRPC stubs rather
@@ -67,12 +70,32 @@ func openEndpoint(text string, tlsConfig *tls.Config) (*endpoint, error) {
 	}, nil
 }
 
-// pingEndpoint returns nil if target answers, with or without a quorum.
-func pingEndpoint(ctx context.Context, target *endpoint) error {
+// pingEndpoint returns the version that target has applied, with or without a quorum.
+func pingEndpoint(ctx context.Context, target *endpoint) (directoryVersion, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	_, err := target.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(unusedKey), Serializable: true})
-	return err
+	response, err := target.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(wire.RollbackKey), Serializable: true})
+	if err != nil {
+		return directoryVersion{}, err
+	}
+	return decodeVersion(response.Header, response.Kvs)
+}
+
+// waitForLag returns when ctx ends, the client has found more than resetCount resets, or
+// target lacks a revision that a quorum had maxLag earlier. A member with a stalled disk or a slow
+// link keeps its leader and answers progress requests, so its watches look like those of an idle cluster.
+func (c *Client) waitForLag(ctx context.Context, target *endpoint, resetCount int) {
+	for {
+		_ = c.probeEndpoints(ctx, c.getHedgeDelay()) // Without a quorum, the known version stays the same.
+		known := c.resets.getState()
+		if known.resetCount != resetCount || !sleepFor(ctx, maxLag) {
+			return
+		}
+		if version, err := pingEndpoint(ctx, target); err == nil && version.isBehind(known.latest) {
+			c.logger.Warn("leaving a coordinator that lags behind the quorum", "endpoint", target.address, "revision", version.revision)
+			return
+		}
+	}
 }
 
 // pingEndpoints keeps all connections and their routes in use until ctx ends. The clients of
@@ -80,7 +103,7 @@ func pingEndpoint(ctx context.Context, target *endpoint) error {
 func (c *Client) pingEndpoints(ctx context.Context) {
 	for delay := rand.N(nameCheckInterval); sleepFor(ctx, delay); delay = pingInterval - rand.N(pingInterval/2) {
 		for _, target := range c.endpoints {
-			_ = pingEndpoint(ctx, target)
+			_, _ = pingEndpoint(ctx, target)
 		}
 	}
 }

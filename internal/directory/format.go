@@ -128,9 +128,14 @@ func decodeRecord(value string) (record wire.Record, clusterID uint64, err error
 func resolveRecord(value string, currentClusterID uint64) (wire.Record, error) {
 	record, clusterID, err := decodeRecord(value)
 	if record.Exists() && record.Pointer == nil && clusterID != currentClusterID {
-		return wire.Record{UID: record.UID, Epoch: restoredEpoch, Failure: wire.CodeSessionLost}, nil
+		return newLostRecord(record.UID), nil
 	}
 	return record, err
+}
+
+// newLostRecord returns the record of a session that a reset of the directory has ended.
+func newLostRecord(uid wire.UID) wire.Record {
+	return wire.Record{UID: uid, Epoch: restoredEpoch, Failure: wire.CodeSessionLost}
 }
 
 func encodeMember(member *wire.Member) string {

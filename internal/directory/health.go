@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
@@ -19,9 +20,12 @@ type CoordinatorStatus struct {
 	Alarms []string
 	// VersionError reports that the member's etcd is older than Tandem supports.
 	VersionError error
+	// IsLagging reports that the member answered, but could not serve a linearizable read, which another did.
+	IsLagging bool
 
-	id      uint64
-	members []*pb.Member
+	id        uint64
+	members   []*pb.Member
+	isCurrent bool
 }
 
 // CheckQuorum returns nil if etcd serves a linearizable read.
@@ -49,6 +53,11 @@ func (c *Client) ProbeCoordinators(ctx context.Context) []CoordinatorStatus {
 		})
 	}
 	group.Wait()
+	if slices.ContainsFunc(statuses, func(status CoordinatorStatus) bool { return status.isCurrent }) {
+		for index, status := range statuses {
+			statuses[index].IsLagging = status.id != 0 && !status.isCurrent
+		}
+	}
 	return statuses
 }
 
@@ -80,6 +89,17 @@ func probeCoordinator(ctx context.Context, target *endpoint) CoordinatorStatus {
 		list, _ := pb.NewClusterClient(target.connection).MemberList(ctx, &pb.MemberListRequest{}) // Another endpoint may supply it.
 		status.members = list.GetMembers()
 		status.VersionError = checkVersion(response.Version)
+		status.isCurrent = waitUntilCurrent(ctx, target)
 	}
 	return status
+}
+
+// waitUntilCurrent reports whether target serves a linearizable read before ctx ends.
+func waitUntilCurrent(ctx context.Context, target *endpoint) bool {
+	for delay := time.Duration(0); sleepFor(ctx, delay); delay = retryDelay {
+		if _, err := target.Range(ctx, &pb.RangeRequest{Key: []byte(unusedKey)}); err == nil {
+			return true
+		}
+	}
+	return false
 }

@@ -26,7 +26,20 @@ func (c *Client) ListMembers(ctx context.Context) ([]*wire.Member, error) {
 // retain the slice but must not modify the members. It runs on the calling
 // goroutine, and not at all while etcd is unreachable.
 func (c *Client) WatchMembers(ctx context.Context, onChange func([]*wire.Member)) {
-	runMirror(ctx, newMirror(c, memberPrefix, decodeCompatibleMember), sortMembers, onChange)
+	c.WatchMembership(ctx, func(current Membership) { onChange(current.Members) })
+}
+
+// Membership is the registered members at one revision.
+type Membership struct {
+	Members []*wire.Member
+	// ResetCount increases with each restore or rollback of etcd, which lists former processes again.
+	ResetCount int
+}
+
+// WatchMembership is WatchMembers for callers that compare one list with an earlier one.
+func (c *Client) WatchMembership(ctx context.Context, onChange func(Membership)) {
+	m := newMirror(c, memberPrefix, decodeCompatibleMember)
+	runMirror(ctx, m, func(values map[string]*wire.Member) Membership { return Membership{sortMembers(values), m.resetCount} }, onChange)
 }
 
 func sortMembers(members map[string]*wire.Member) []*wire.Member {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
@@ -97,12 +98,15 @@ func requireValue(key string, relation pb.Compare_CompareResult, value string) *
 
 // getValue returns the value that a get or a failed conditional write read, or
 // "" if the key is absent.
-func getValue(response *pb.ResponseOp) string {
+func getValue(response *pb.ResponseOp) string { return string(getPair(response).GetValue()) }
+
+// getPair is like getValue, and returns nil if the key is absent.
+func getPair(response *pb.ResponseOp) *mvccpb.KeyValue {
 	if nested := response.GetResponseTxn().GetResponses(); len(nested) > 0 {
 		response = nested[0]
 	}
 	if pairs := response.GetResponseRange().GetKvs(); len(pairs) > 0 {
-		return string(pairs[0].Value)
+		return pairs[0]
 	}
-	return ""
+	return nil
 }

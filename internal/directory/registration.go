@@ -34,6 +34,7 @@ type registrar struct {
 	leaseID       int64     // 0 without a lease
 	validUntil    time.Time // etcd does not expire the lease earlier
 	clusterID     uint64
+	resetCount    int // at the start of the registration
 	isRegistered  bool
 	wasRegistered bool
 	nextNameCheck time.Time
@@ -102,7 +103,7 @@ func (r *registrar) maintainRegistration(ctx context.Context) error {
 	if r.leaseID != 0 {
 		err := r.renewRegistration(ctx)
 		if isLeaseNotFound(err) {
-			r.client.logger.Warn("registration ended by lease expiry or an etcd restore", "key", r.key)
+			r.client.logger.Warn("registration ended by lease expiry, or by a restore or rollback of etcd", "key", r.key)
 			err = r.endRegistration(ctx)
 		}
 		if err != nil {
@@ -128,7 +129,7 @@ func (r *registrar) renewRegistration(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
-	case clusterID != r.clusterID:
+	case clusterID != r.clusterID, r.isRegistered && r.resetCount != r.client.resets.getState().resetCount:
 		return rpctypes.ErrGRPCLeaseNotFound
 	case r.isRegistered && time.Now().After(r.validUntil):
 		if err := r.confirmRegistration(ctx); err != nil {
@@ -161,7 +162,6 @@ func (r *registrar) startRegistration(ctx context.Context) error {
 			return err
 		}
 		r.leaseID, r.clusterID = lease.ID, lease.Header.GetClusterId()
-		r.client.resets.observeCluster(r.clusterID)
 	}
 	// The conditions make a duplicate of this transaction a no-op.
 	guardKey := formatGuardKey(wire.Registration(r.leaseID))
@@ -177,6 +177,7 @@ func (r *registrar) startRegistration(ctx context.Context) error {
 		go r.client.replaceDeadMember(ctx, *r.entry)
 	}
 	r.isRegistered, r.wasRegistered = true, true
+	r.resetCount = r.client.resets.getState().resetCount
 	r.nextNameCheck = time.Now().Add(nameCheckInterval)
 	r.client.isJoining.Store(false)
 	r.client.leaseID.Store(r.leaseID)

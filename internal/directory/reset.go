@@ -1,28 +1,83 @@
 package directory
 
 import (
+	"math"
 	"sync"
 	"time"
 )
 
-// resetDetector notices that another etcd cluster has replaced the previous one, after
-// a restore or a start from empty disks.
-type resetDetector struct {
-	mutex      sync.Mutex
-	clusterID  uint64
+// directoryVersion is a point in the history of the directory.
+type directoryVersion struct {
+	clusterID uint64
+	// generation counts the rollbacks of the cluster, and rollbackRevision is the revision
+	// that recorded the latest. Both are 0 without one.
+	generation       uint64
+	rollbackRevision int64
+	revision         int64
+}
+
+// isBehind reports whether v precedes other in the history of one cluster.
+func (v directoryVersion) isBehind(other directoryVersion) bool {
+	return v.clusterID == other.clusterID && (v.generation < other.generation || v.generation == other.generation && v.revision < other.revision)
+}
+
+// resetState is what a client knows about the resets of the directory.
+type resetState struct {
+	// latest is the highest version of a linearizable response.
+	latest directoryVersion
+	// resetCount counts the resets that the client has found, the last at detectedAt.
+	resetCount int
 	detectedAt time.Time
 }
 
-// observeCluster takes the cluster ID of a response, and returns wire.DirectoryResult.ResetAge.
-func (d *resetDetector) observeCluster(clusterID uint64) time.Duration {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.clusterID != 0 && d.clusterID != clusterID {
-		d.detectedAt = time.Now()
-	}
-	d.clusterID = clusterID
-	if d.detectedAt.IsZero() {
+// getResetAge returns wire.DirectoryResult.ResetAge.
+func (s resetState) getResetAge() time.Duration {
+	if s.resetCount == 0 {
 		return 0
 	}
-	return max(time.Since(d.detectedAt), time.Nanosecond)
+	return max(time.Since(s.detectedAt), time.Nanosecond)
+}
+
+// resetDetector notices that the directory has lost committed writes. After a restore or a
+// start from empty disks it has another cluster ID, and after a rollback another generation.
+type resetDetector struct {
+	mutex sync.Mutex
+	state resetState
+}
+
+func (d *resetDetector) getState() resetState {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.state
+}
+
+// observeVersion takes the version of a linearizable response to a request that was sent in
+// the state atSend. It returns false if the response may predate a reset that was found meanwhile.
+func (d *resetDetector) observeVersion(atSend resetState, version directoryVersion) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	switch latest := &d.state.latest; {
+	case latest.clusterID == 0:
+		*latest = version
+	case latest.clusterID == version.clusterID && latest.generation == version.generation:
+		latest.revision = max(latest.revision, version.revision)
+	case d.state.resetCount != atSend.resetCount:
+		return false
+	default:
+		d.state = resetState{latest: version, resetCount: d.state.resetCount + 1, detectedAt: time.Now()}
+	}
+	return true
+}
+
+// endGeneration puts every revision of the generation of known behind the latest version, so
+// that new writes cannot hide a rollback. It reports whether that changed the state.
+func (d *resetDetector) endGeneration(known directoryVersion) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	known.revision = math.MaxInt64
+	if !d.state.latest.isBehind(known) {
+		return false
+	}
+	d.state.latest = known
+	return true
 }

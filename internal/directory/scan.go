@@ -50,7 +50,7 @@ func (c *Client) scanPrefix(ctx context.Context, prefix, keyPrefix string, visit
 		for _, pair := range page.Kvs {
 			startKey = string(pair.Key) + "\x00"
 			key, value := strings.TrimPrefix(string(pair.Key), prefix), string(pair.Value)
-			record, err := resolveRecord(value, page.Header.GetClusterId())
+			record, err := c.resolveStoredRecord(pair, page.Header.GetClusterId())
 			if err != nil {
 				c.logger.Error("ignoring a directory value", "key", string(pair.Key), "error", err)
 				continue

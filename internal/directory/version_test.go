@@ -23,8 +23,12 @@ func (s *versionServer) Status(context.Context, *pb.StatusRequest) (*pb.StatusRe
 	return &pb.StatusResponse{Header: &pb.ResponseHeader{}, Version: s.version}, nil
 }
 
-func (*versionServer) Range(context.Context, *pb.RangeRequest) (*pb.RangeResponse, error) {
-	return &pb.RangeResponse{Header: &pb.ResponseHeader{}}, nil
+func (*versionServer) Txn(_ context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	response := &pb.TxnResponse{Header: &pb.ResponseHeader{}}
+	for range request.Success {
+		response.Responses = append(response.Responses, &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: &pb.RangeResponse{}}})
+	}
+	return response, nil
 }
 
 func TestUnsupportedVersionIsReported(t *testing.T) {

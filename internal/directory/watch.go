@@ -47,7 +47,8 @@ type mirror[Value any] struct {
 	prefix string
 	decode func([]byte) (Value, error)
 
-	// The copy is complete up to revision of the cluster clusterID.
+	// The copy is complete up to revision of the cluster clusterID, after resetCount resets.
+	resetCount     int
 	clusterID      uint64
 	revision       int64
 	messageLimiter *rate.Limiter
@@ -105,17 +106,14 @@ func (m *mirror[Value]) followChanges(ctx context.Context) {
 			}
 			endpointIndex, remainingAttempts = slices.Index(endpoints, m.client.preferred.Load()), len(endpoints)
 		}
-		wasCreated, err := m.watchEndpoint(ctx, endpoints[endpointIndex])
-		for errors.Is(err, errMessageRate) && sleepFor(ctx, m.getNotifyDelay()) {
-			_, err = m.watchEndpoint(ctx, endpoints[endpointIndex])
-		}
+		wasCreated, err := m.followEndpoint(ctx, endpoints[endpointIndex])
 		m.client.logger.Debug("directory watch ended", "prefix", m.prefix, "error", err)
 		endpointIndex = (endpointIndex + 1) % len(endpoints)
-		if status.Code(err) == codes.Canceled { // after seconds of silence
+		if status.Code(err) == codes.Canceled { // after seconds of silence or lag
 			m.skipUnrelatedChanges(ctx)
 		}
 		switch {
-		case errors.Is(err, errHistoryLost):
+		case errors.Is(err, errHistoryLost), m.resetCount != m.client.resets.getState().resetCount:
 			remainingAttempts = 0
 		case wasCreated:
 			remainingAttempts = len(endpoints) - 1
@@ -125,12 +123,29 @@ func (m *mirror[Value]) followChanges(ctx context.Context) {
 	}
 }
 
+// followEndpoint watches target until the stream fails or target lags.
+func (m *mirror[Value]) followEndpoint(ctx context.Context, target *endpoint) (wasCreated bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	resetCount := m.resetCount
+	go func() {
+		defer cancel()
+		m.client.waitForLag(ctx, target, resetCount)
+	}()
+	wasCreated, err = m.watchEndpoint(ctx, target)
+	for errors.Is(err, errMessageRate) && sleepFor(ctx, m.getNotifyDelay()) {
+		_, err = m.watchEndpoint(ctx, target)
+	}
+	return wasCreated, err
+}
+
 // loadValues replaces the copy with a linearizable list. A list is too large to
 // hedge, so a probe selects a responsive endpoint first.
 func (m *mirror[Value]) loadValues(ctx context.Context) error {
 	if err := m.client.probeEndpoints(ctx, hedgeDelay); err != nil {
 		return fmt.Errorf("list %s: %w", m.prefix, err)
 	}
+	resetCount := m.client.resets.getState().resetCount
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	response, err := m.client.preferred.Load().Range(ctx,
@@ -138,8 +153,12 @@ func (m *mirror[Value]) loadValues(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("list %s: %w", m.prefix, err)
 	}
+	if m.client.resets.getState().resetCount != resetCount {
+		return fmt.Errorf("list %s: %w", m.prefix, errOutdatedResponse)
+	}
 	m.clusterID, m.revision = response.Header.GetClusterId(), response.Header.GetRevision()
 	m.updateValues(func() {
+		m.resetCount = resetCount
 		m.values = make(map[string]Value, len(response.Kvs))
 		for _, pair := range response.Kvs {
 			m.applyEvent(mvccpb.PUT, pair)
@@ -221,7 +240,7 @@ func waitForFailedProbe(ctx context.Context, target *endpoint, ticks <-chan time
 		case <-ctx.Done():
 			return
 		case <-ticks:
-			err = pingEndpoint(ctx, target)
+			_, err = pingEndpoint(ctx, target)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,6 +32,50 @@ func TestSilentWatchEndsOnlyIfItsEndpointIsSilentToo(t *testing.T) {
 			assertEqual(t, expectedLifetime, time.Since(start))
 		})
 	}
+}
+
+// stalledKV serves only serializable reads, like a member whose raft loop is blocked.
+type stalledKV struct{ pb.KVClient }
+
+func (s stalledKV) Range(ctx context.Context, request *pb.RangeRequest, _ ...grpc.CallOption) (*pb.RangeResponse, error) {
+	if !request.Serializable {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	response, err := s.KVClient.Range(ctx, request)
+	if err == nil {
+		response.Header.Revision = 1
+	}
+	return response, err
+}
+
+// openWithStalledEndpoint returns a client whose first endpoint lacks a committed write.
+func openWithStalledEndpoint(t *testing.T) *testClient {
+	members := coordinatortest.NewCluster(t, 3)
+	members.Start()
+	openClient(t, members.ListEndpoints()...).registerNode(1, "a")
+	client := openClient(t, members.ListEndpoints()...)
+	client.endpoints[0].KVClient, client.endpoints[0].WatchClient = stalledKV{client.endpoints[0].KVClient}, silentWatchClient{}
+	return client
+}
+
+func TestWatchLeavesLaggingEndpoint(t *testing.T) {
+	t.Parallel()
+	client := openWithStalledEndpoint(t)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	_, _ = newMirror(client.Client, memberPrefix, decodeMember).followEndpoint(ctx, client.endpoints[0])
+	assertNoError(t, ctx.Err())
+	assertEqual(t, false, client.preferred.Load() == client.endpoints[0])
+}
+
+func TestStatusNamesLaggingCoordinator(t *testing.T) {
+	t.Parallel()
+	client := openWithStalledEndpoint(t)
+	waitUntil(t, "only coordinator-0 lags", func() bool {
+		lagging := slices.DeleteFunc(client.ProbeCoordinators(t.Context()), func(status CoordinatorStatus) bool { return !status.IsLagging })
+		return len(lagging) == 1 && lagging[0].Name == "coordinator-0"
+	})
 }
 
 func TestMirrorSkipsOnlyUnrelatedChanges(t *testing.T) {

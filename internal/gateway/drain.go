@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/directory"
@@ -51,6 +52,14 @@ func (g *Gateway) IsDraining() bool {
 	}
 }
 
+// CheckDrainResult returns an error if the drain has ended running requests.
+func (g *Gateway) CheckDrainResult() error {
+	if g.hasDrainTimedOut.Load() {
+		return fmt.Errorf("drain-timeout %v expired, so the gateway ended its remaining requests with gateway_draining", g.config.DrainTimeout)
+	}
+	return nil
+}
+
 func (g *Gateway) startDrain() {
 	close(g.drainStarted)
 	g.config.Logger.Info("draining", "streams", g.server.CountStreams(), "timeout", g.config.DrainTimeout)
@@ -62,6 +71,7 @@ func (g *Gateway) waitForRequests(ctx context.Context) {
 	// A handler creates its stream before it returns, so this order misses neither.
 	for g.busyCount.Load() > 0 || g.server.CountStreams() > 0 {
 		if ctx.Err() != nil {
+			g.hasDrainTimedOut.Store(true)
 			g.config.Logger.Warn("the drain ends open streams with gateway_draining", "streams", g.server.CountStreams())
 			return
 		}

@@ -87,8 +87,9 @@ type Gateway struct {
 	// sweptLossCount counts the lost sessions that the sweepers have found.
 	sweptLossCount atomic.Uint64
 
-	drainOnce    sync.Once
-	drainStarted chan struct{}
+	drainOnce        sync.Once
+	drainStarted     chan struct{}
+	hasDrainTimedOut atomic.Bool
 	// busyCount counts the running handlers, and a recent handover. A drain waits for both.
 	busyCount atomic.Int64
 	// renamed is closed once HandOver has set renamedSelf.

@@ -96,8 +96,10 @@ func suggestPath(mux *http.ServeMux, target *url.URL) string {
 	return ""
 }
 
+// serveReadiness answers load balancers. It passes without etcd, because existing sessions
+// continue then, and all gateways would fail it at once.
 func (g *Gateway) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	if g.IsReady() {
+	if stats := g.GetStats(); !stats.Draining && (stats.ReadyCells > 0 || stats.IsRegistered && stats.NodesWithoutDirectory > 0) {
 		fmt.Fprintln(writer, "ok")
 	} else {
 		http.Error(writer, "not ready", http.StatusServiceUnavailable)

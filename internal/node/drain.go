@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -22,6 +24,10 @@ const (
 	drainLogInterval  = time.Second
 	// drainStallTimeout is the time without progress after which a drain is reported.
 	drainStallTimeout = 10 * time.Second
+	// drainProgressTimeout is the time without progress that ends a drain without Config.DrainTimeout.
+	// A forced move leaves a session short of a copy of its blocks, so that the next drain
+	// or crash can pause it for a prefill. No fixed duration suits all amounts of blocks.
+	drainProgressTimeout = 5 * time.Minute
 )
 
 // drainState is safe for concurrent use.
@@ -47,7 +53,12 @@ func (n *Node) CheckDrainProgress() error {
 // another process has taken its name, because no operator could see or drain it afterwards.
 func (n *Node) watchMembers(ctx context.Context) {
 	self, wasListed := &n.config.Session.Self, false
-	n.config.Directory.WatchMembers(ctx, func(members []*wire.Member) {
+	var resetCount int
+	n.config.Directory.WatchMembership(ctx, func(current directory.Membership) {
+		members := current.Members
+		if current.ResetCount != resetCount { // Another node under this name may now be a predecessor.
+			resetCount, wasListed = current.ResetCount, false
+		}
 		n.setMembers(members)
 		index := slices.IndexFunc(members, func(member *wire.Member) bool { return member.Kind == self.Kind && member.Name == self.Name })
 		if index < 0 {
@@ -62,11 +73,40 @@ func (n *Node) watchMembers(ctx context.Context) {
 	})
 }
 
+// drainTimer decides when a drain ends.
+type drainTimer struct {
+	timeout time.Duration
+	// isFixed is false if progress restarts the timeout.
+	isFixed                bool
+	deadline, progressTime time.Time
+	minMoveCount           int
+}
+
+// newDrainTimer takes Config.DrainTimeout.
+func newDrainTimer(now time.Time, drainTimeout time.Duration) *drainTimer {
+	timeout := cmp.Or(drainTimeout, drainProgressTimeout)
+	return &drainTimer{timeout: timeout, isFixed: drainTimeout > 0, deadline: now.Add(timeout), progressTime: now, minMoveCount: math.MaxInt}
+}
+
+// observeMoves takes the number of moves that remain, and reports whether it has restarted the timeout.
+func (t *drainTimer) observeMoves(now time.Time, moveCount int) bool {
+	if moveCount >= t.minMoveCount {
+		return false
+	}
+	t.minMoveCount, t.progressTime = moveCount, now
+	if !t.isFixed {
+		t.deadline = now.Add(t.timeout)
+	}
+	return !t.isFixed
+}
+
 func (n *Node) waitUntilDrained(ctx context.Context) error {
-	logger, timeout, start := n.config.Logger, n.config.DrainTimeout, time.Now()
-	n.driver.Update(func(now clock.Monotonic) { n.host.Drain(now, timeout) })
+	logger, start := n.config.Logger, time.Now()
+	timer := newDrainTimer(start, n.config.DrainTimeout)
+	timeout := timer.timeout
+	startTimeout := func(now clock.Monotonic) { n.host.Drain(now, timeout) }
+	n.driver.Update(startTimeout)
 	progress := rate.Sometimes{Interval: drainLogInterval}
-	minRemainingCount, progressTime := math.MaxInt, start
 	for waitForInterval(ctx, drainPollInterval) {
 		var isDrained bool
 		var forcedCount int
@@ -81,13 +121,13 @@ func (n *Node) waitUntilDrained(ctx context.Context) error {
 		}
 		stats := n.GetStats()
 		ownedCount := stats.Owned + stats.Cached
-		if elapsed > timeout+drainGracePeriod {
+		if time.Since(timer.deadline) > drainGracePeriod {
 			return fmt.Errorf("drain-timeout %v expired while the node was owner of %d sessions and buddy of %d; each ends unless its other member finds a new buddy", timeout, ownedCount, stats.BuddyCount)
 		}
-		if remainingCount := 2*ownedCount + stats.BuddyCount; remainingCount < minRemainingCount { // An owner needs two moves.
-			minRemainingCount, progressTime = remainingCount, time.Now()
+		if forcedCount == 0 && timer.observeMoves(time.Now(), 2*ownedCount+stats.BuddyCount) { // An owner needs two moves.
+			n.driver.Update(startTimeout)
 		}
-		n.drain.isStalled.Store(time.Since(progressTime) >= drainStallTimeout)
+		n.drain.isStalled.Store(time.Since(timer.progressTime) >= drainStallTimeout)
 		progress.Do(func() {
 			logger.Info("draining", "owned", stats.Owned, "backed", stats.BuddyCount, "held_bytes", stats.HeldBytes, "elapsed", elapsed, "timeout", timeout)
 		})

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/caldera-inference/tandem/internal/member/history"
+	"github.com/caldera-inference/tandem/internal/member/logging"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/member/usage"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
@@ -110,6 +111,20 @@ func (r *eventRecorder) listRecent() []RecentEvent {
 	return slices.Concat(r.recent[r.oldestIndex:], r.recent[:r.oldestIndex])
 }
 
+// runLogger runs writeLogs. Once ctx has ended, it waits for a stalled log only for logging.ExitTimeout.
+func (r *eventRecorder) runLogger(ctx context.Context) {
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		r.writeLogs(ctx)
+	}()
+	<-ctx.Done()
+	select {
+	case <-finished:
+	case <-time.After(logging.ExitTimeout):
+	}
+}
+
 // writeLogs logs the queued events until ctx has ended and none is left.
 func (r *eventRecorder) writeLogs(ctx context.Context) {
 	for ctx.Err() == nil {
@@ -134,7 +149,7 @@ func (r *eventRecorder) logEvent(event RecentEvent) {
 	addIfSet(&record, "duration", event.Duration)
 	addIfSet(&record, "prepare", event.Prepare)
 	addIfSet(&record, "swap", event.Swap)
-	_ = r.logger.Handler().Handle(context.Background(), record) // slog.Logger ignores this error too.
+	_ = r.logger.Handler().Handle(logging.WithBlocking(context.Background()), record) // slog.Logger ignores this error too.
 }
 
 func addIfSet[T comparable](record *slog.Record, key string, value T) {

@@ -58,7 +58,7 @@ type Config struct {
 	// ServerTLS and ClientTLS are both nil for plaintext.
 	ServerTLS, ClientTLS *tls.Config
 	// DrainTimeout is how long a drain copies blocks before it hands the remaining
-	// sessions over with only their logs.
+	// sessions over with only their logs. With 0, it continues as long as sessions move.
 	DrainTimeout time.Duration
 	Logger       *slog.Logger
 	Registerer   prometheus.Registerer
@@ -142,7 +142,7 @@ func (n *Node) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { n.config.Directory.Register(ctx, n.config.Session.Self, n.setRegistration) })
 	tasks.Go(func() { n.watchMembers(ctx) })
-	tasks.Go(func() { n.events.writeLogs(ctx) })
+	tasks.Go(func() { n.events.runLogger(ctx) })
 	tasks.Go(func() { n.publishUsage(ctx) })
 	tasks.Go(func() { n.trimStore(ctx) })
 

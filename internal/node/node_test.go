@@ -92,7 +92,7 @@ func openListener(t *testing.T) net.Listener {
 	return listener
 }
 
-func startNode(t *testing.T, directoryClient *directory.Client, name string) *testNode {
+func startNode(t *testing.T, directoryClient *directory.Client, name string, options ...func(*Node)) *testNode {
 	t.Helper()
 	backend, err := fake.New(fake.Config{BlockSize: testBlockSize})
 	requireNoError(t, err)
@@ -104,11 +104,14 @@ func startNode(t *testing.T, directoryClient *directory.Client, name string) *te
 		DrainTimeout: time.Minute, Logger: discardLogger, Registerer: n.registry,
 	})
 	requireNoError(t, err)
+	for _, configure := range options {
+		configure(n.Node)
+	}
 	n.cancel, n.exited = startRunner(t, n.Run)
 	return n
 }
 
-func startGateway(t *testing.T, cells *directory.CellSet) *client.Client {
+func startGateway(t *testing.T, cells *directory.CellSet, options ...func(*client.Config)) *client.Client {
 	t.Helper()
 	listener, httpListener, keysPath := openListener(t), openListener(t), filepath.Join(t.TempDir(), "keys")
 	requireNoError(t, os.WriteFile(keysPath, []byte(testAPIKey+" acme\n"), 0o600))
@@ -119,7 +122,11 @@ func startGateway(t *testing.T, cells *directory.CellSet) *client.Client {
 	requireNoError(t, err)
 	startRunner(t, g.Run)
 	waitUntil(t, "the gateway is ready", g.IsReady)
-	sessionClient, err := client.New(client.Config{Gateways: []string{"http://" + httpListener.Addr().String()}, APIKey: testAPIKey})
+	config := client.Config{Gateways: []string{"http://" + httpListener.Addr().String()}, APIKey: testAPIKey}
+	for _, configure := range options {
+		configure(&config)
+	}
+	sessionClient, err := client.New(config)
 	requireNoError(t, err)
 	return sessionClient
 }

@@ -28,6 +28,7 @@ func (n *Node) publishUsage(ctx context.Context) {
 	for interval := tenant.GetReportInterval(0); waitForInterval(ctx, interval); {
 		var usage map[string]tenant.Report
 		n.driver.View(func() {
+			n.host.SetUsageQueueFull(n.events.usage.IsFull())
 			usage = n.collectUsage()
 			interval = tenant.GetReportInterval(n.memberCount)
 			if n.registration != registration {

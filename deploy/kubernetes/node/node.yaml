@@ -16,7 +16,7 @@ spec:
     metadata:
       labels: {app: tandem-node}
     spec:
-      terminationGracePeriodSeconds: 315 # Must exceed --drain-timeout.
+      terminationGracePeriodSeconds: 7230 # A drain continues as long as sessions move.
       affinity:
         podAntiAffinity:
           # --link-gbps assumes one node on each machine.
@@ -33,7 +33,6 @@ spec:
             - --rack=$(RACK)
             - --listen=$(POD_IP):7000
             - --admin-listen=$(POD_IP):7001
-            - --drain-timeout=300s
           env:
             - name: RACK
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['tandem/rack']"}}

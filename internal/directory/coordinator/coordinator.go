@@ -7,12 +7,15 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -42,15 +45,26 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.draining, cancel)()
-	etcd, err := c.startEtcd(ctx)
-	if err == nil {
-		defer stopEtcd(etcd)
-		err = c.serveClients(ctx, etcd)
+	err := c.runEtcd(ctx)
+	for errors.Is(err, errDiverged) {
+		c.config.Logger.Error("discarding the data directory to join as a new member", "error", err)
+		if err = markOutdated(c.config.DataDirectory); err == nil {
+			err = c.runEtcd(ctx)
+		}
 	}
 	if ctx.Err() != nil {
 		return nil
 	}
 	return err
+}
+
+func (c *Coordinator) runEtcd(ctx context.Context) error {
+	etcd, err := c.startEtcd(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopEtcd(etcd)
+	return c.serveClients(ctx, etcd)
 }
 
 // Drain makes Run transfer the leadership, if this member has it, and return.
@@ -59,10 +73,16 @@ func (c *Coordinator) Drain() { c.startDrain() }
 // GetListenAddress returns Config.Listen as host:port.
 func (c *Coordinator) GetListenAddress() string { return c.config.Listen }
 
-// IsReady reports whether the member accepts clients and knows a leader.
+// IsReady reports whether the member accepts clients and keeps up with a leader.
 func (c *Coordinator) IsReady() bool {
 	server := c.server.Load()
-	return server != nil && server.Lead() != 0
+	if server == nil || server.Lead() == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	_, err := server.MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
+	return err == nil
 }
 
 func stopEtcd(etcd *embed.Etcd) {
@@ -88,7 +108,7 @@ func (c *Coordinator) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
-	if err := recordOrigin(c.config.DataDirectory); err != nil {
+	if err := errors.Join(recordOrigin(c.config.DataDirectory), os.RemoveAll(getTokenPath(c.config.DataDirectory))); err != nil {
 		stopEtcd(etcd)
 		return nil, err
 	}
@@ -105,6 +125,7 @@ func (c *Coordinator) serveClients(ctx context.Context, etcd *embed.Etcd) error 
 	defer cancel()
 	tasks.Go(func() { c.replaceCrashedLeaders(ctx, etcd.Server) })
 	tasks.Go(func() { leaseReaper{etcd.Server, c.config.Logger}.expireLeases(ctx) })
+	tasks.Go(func() { c.renewStamps(ctx) })
 	if c.config.LeaderIndex != nil {
 		tasks.Go(func() { c.claimLeadership(ctx, etcd.Server, leadershipInterval) })
 	}
@@ -112,7 +133,12 @@ func (c *Coordinator) serveClients(ctx context.Context, etcd *embed.Etcd) error 
 	server := c.newClientServer(ctx, etcd.Server)
 	defer server.Stop()
 	defer c.server.Store(nil)
-	serveErrors := make(chan error, 1)
+	serveErrors := make(chan error, 2)
+	tasks.Go(func() {
+		if c.waitForDivergence(ctx, etcd.Server) {
+			serveErrors <- errDiverged
+		}
+	})
 	for ready := etcd.Server.ReadyNotify(); ; ready = nil {
 		select {
 		case <-ready:

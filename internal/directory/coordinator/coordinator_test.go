@@ -9,7 +9,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -96,7 +98,7 @@ func copyData(t *testing.T, member *coordinatortest.Member, destination string) 
 // other is down, so a vote for the third member would erase it.
 func TestMemberWithLostDataDoesNotVote(t *testing.T) {
 	t.Parallel()
-	for _, disk := range []string{"empty", "outdated"} {
+	for _, disk := range []string{"empty", "outdated", "overwritten"} {
 		t.Run(disk, func(t *testing.T) {
 			t.Parallel()
 			replacementDirectory := t.TempDir()
@@ -105,15 +107,21 @@ func TestMemberWithLostDataDoesNotVote(t *testing.T) {
 			complete, lagging, damaged := members[0], members[1], members[2]
 			putValue(t, complete, "earlier")
 			previousID, _ := assertValue(t, damaged, "earlier")
-			if disk == "outdated" {
+			if disk != "empty" {
+				damaged.Stop()
 				copyData(t, damaged, replacementDirectory)
+				members[2:].Start()
 			}
 			lagging.Stop()
 			putValue(t, complete, "latest")
 			complete.Stop()
 			damaged.Stop()
 
-			damaged.Config.DataDirectory = replacementDirectory
+			if disk == "overwritten" {
+				assertNoError(t, exec.Command("cp", "-a", replacementDirectory+"/.", damaged.Config.DataDirectory).Run())
+			} else {
+				damaged.Config.DataDirectory = replacementDirectory
+			}
 			damaged.Start()
 			time.Sleep(observationTime / 5) // no peer responds at first
 			lagging.Start()
@@ -332,4 +340,65 @@ func TestInvalidConfig(t *testing.T) {
 		_, err = coordinator.New(config)
 		assertErrorContains(t, err, expected)
 	}
+}
+
+func TestDeletingOnlyMemberDirectoriesChangesClusterID(t *testing.T) {
+	t.Parallel()
+	members := coordinatortest.NewCluster(t, 3)
+	var clusterIDs [2]uint64
+	for index := range clusterIDs {
+		members.Start()
+		putValue(t, members[0], "value")
+		_, clusterIDs[index] = assertValue(t, members[0], "value")
+		for _, member := range members {
+			member.Stop()
+			assertNoError(t, os.RemoveAll(filepath.Join(member.Config.DataDirectory, "member")))
+		}
+	}
+	if clusterIDs[0] == clusterIDs[1] {
+		t.Fatalf("the empty cluster kept its ID %x", clusterIDs[0])
+	}
+}
+
+// Two members with outdated volumes elect a leader. The third has committed later writes.
+func TestMemberAheadOfItsLeaderRejoins(t *testing.T) {
+	t.Parallel()
+	backup := t.TempDir()
+	members := coordinatortest.NewCluster(t, 3)
+	members.Start()
+	complete, lagging, rolledBack := members[0], members[1], members[2]
+	putValue(t, complete, "earlier")
+	assertValue(t, rolledBack, "earlier")
+	rolledBack.Stop()
+	copyData(t, rolledBack, backup)
+	assertNoError(t, os.Remove(filepath.Join(backup, "origin")))
+	members[2:].Start()
+	lagging.Stop()
+	putValue(t, complete, "lost")
+	complete.Stop()
+	rolledBack.Stop()
+
+	rolledBack.Config.DataDirectory = backup
+	members[1:].Start()
+	members[:1].Start()
+	assertValue(t, complete, "earlier")
+}
+
+func TestDefragmentFailsIfMemberStops(t *testing.T) {
+	t.Parallel()
+	members := coordinatortest.NewCluster(t, 3)
+	members.Start()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var finishedNames []string
+	err := coordinator.DefragmentCluster(ctx, members.ListEndpoints(), nil, func(name string, _ int64) {
+		finishedNames = append(finishedNames, name)
+		for _, member := range members {
+			if len(finishedNames) == 2 && !slices.Contains(finishedNames, member.Config.Name) {
+				member.Stop()
+			}
+		}
+	})
+	assertErrorContains(t, err, "has stopped responding")
+	assertNoError(t, ctx.Err())
 }

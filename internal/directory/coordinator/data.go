@@ -28,8 +28,8 @@ const (
 func getOriginPath(dataDirectory string) string { return filepath.Join(dataDirectory, "origin") }
 
 // readCreationTime returns "" on a file system without creation times.
-func readCreationTime(dataDirectory string) (string, error) {
-	fileTimes, err := times.Stat(datadir.ToMemberDir(dataDirectory))
+func readCreationTime(path string) (string, error) {
+	fileTimes, err := times.Stat(path)
 	if err != nil || !fileTimes.HasBirthTime() {
 		return "", err
 	}
@@ -37,7 +37,10 @@ func readCreationTime(dataDirectory string) (string, error) {
 }
 
 func recordOrigin(dataDirectory string) error {
-	creationTime, err := readCreationTime(dataDirectory)
+	if err := renewStamp(dataDirectory); err != nil {
+		return err
+	}
+	creationTime, err := readCreationTime(datadir.ToMemberDir(dataDirectory))
 	if err != nil {
 		return err
 	}
@@ -59,10 +62,10 @@ func inspectData(dataDirectory string) (dataState, error) {
 	if err != nil {
 		return "", err
 	}
-	if creationTime, err := readCreationTime(dataDirectory); err != nil || creationTime != string(origin) {
+	if creationTime, err := readCreationTime(datadir.ToMemberDir(dataDirectory)); err != nil || creationTime != string(origin) {
 		return dataOutdated, err
 	}
-	return dataCurrent, nil
+	return inspectStamp(dataDirectory)
 }
 
 // deleteData removes the origin file last, so that an interrupted call leaves

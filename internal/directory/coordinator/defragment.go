@@ -68,21 +68,26 @@ func defragmentMember(ctx context.Context, config clientv3.Config, revision int6
 		return 0, err
 	}
 	defer client.Close()
-	// A repeated compaction fails, but only once this member has finished the first.
-	if _, err := client.Compact(ctx, revision, clientv3.WithCompactPhysical()); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
-		return 0, err
-	}
-	if _, err := client.Defragment(ctx, config.Endpoints[0]); err != nil {
-		return 0, err
-	}
-	status, err := client.Status(ctx, config.Endpoints[0])
-	if err != nil {
-		return 0, err
-	}
-	return status.DbSize, nil
+	err = runMaintenance(ctx, client, func(ctx context.Context) error {
+		// A repeated compaction fails, but only once this member has finished the first.
+		if _, err := client.Compact(ctx, revision, clientv3.WithCompactPhysical()); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
+			return err
+		}
+		if _, err := client.Defragment(ctx, config.Endpoints[0]); err != nil {
+			return err
+		}
+		status, err := client.Status(ctx, config.Endpoints[0])
+		if err == nil {
+			sizeBytes = status.DbSize
+		}
+		return err
+	})
+	return sizeBytes, err
 }
 
 func clearSpaceAlarms(ctx context.Context, client *clientv3.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
+	defer cancel()
 	list, err := client.AlarmList(ctx)
 	if err != nil {
 		return fmt.Errorf("list alarms: %w", err)

@@ -42,8 +42,10 @@ func downloadSnapshot(ctx context.Context, config clientv3.Config, path string) 
 	if _, err := client.MemberList(probeCtx); err != nil {
 		return fmt.Errorf("unreachable or without a quorum: %w", err)
 	}
-	_, err = snapshot.NewV3(config.Logger).Save(ctx, config, path)
-	return err
+	return runMaintenance(ctx, client, func(ctx context.Context) error {
+		_, err := snapshot.NewV3(config.Logger).Save(ctx, config, path)
+		return err
+	})
 }
 
 // RestoreSnapshot creates config.DataDirectory, which must be empty or absent,

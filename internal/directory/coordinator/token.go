@@ -24,7 +24,7 @@ func (c *Coordinator) getTokenSource() string { return slices.Max(slices.Collect
 
 func getTokenPath(dataDirectory string) string { return filepath.Join(dataDirectory, "token") }
 
-// loadOrCreateToken returns a token that is the same until deleteData, because other
+// loadOrCreateToken returns a token that is the same until etcd has started, because other
 // coordinators may start with it before and after a restart of this one.
 func loadOrCreateToken(dataDirectory string) (string, error) {
 	stored, err := os.ReadFile(getTokenPath(dataDirectory))

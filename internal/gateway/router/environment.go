@@ -56,7 +56,9 @@ type Stats struct {
 	// reachable partner, of PreferredNodes in all.
 	ReadyNodes     int
 	PreferredNodes int
-	IsRegistered   bool
+	// NodesWithoutDirectory counts the preferred nodes that would be ready if they reached the directory.
+	NodesWithoutDirectory int
+	IsRegistered          bool
 }
 
 // Add adds the Stats of another cell's Router.
@@ -73,5 +75,6 @@ func (s *Stats) Add(other Stats) {
 	s.Nodes += other.Nodes
 	s.ReadyNodes += other.ReadyNodes
 	s.PreferredNodes += other.PreferredNodes
+	s.NodesWithoutDirectory += other.NodesWithoutDirectory
 	s.IsRegistered = s.IsRegistered || other.IsRegistered
 }

@@ -58,9 +58,10 @@ func (p *placer) watchPreferredNodes() {
 	}
 }
 
-func (p *placer) countReadyNodes() (readyCount int) {
+// countReadyNodes counts the responsive preferred nodes that report flag.
+func (p *placer) countReadyNodes(flag wire.LoadFlags) (readyCount int) {
 	for _, peer := range p.preferred {
-		if peer.IsReachable() && peer.Load.Has(wire.LoadReady) && peer.GetSilence() < maxReadySilence {
+		if peer.IsReachable() && peer.Load.Has(flag) && peer.GetSilence() < maxReadySilence {
 			readyCount++
 		}
 	}

@@ -200,7 +200,8 @@ func (r *Router) GetStats() Stats {
 	stats.Routes = len(r.routes.list)
 	stats.Peers = len(r.links.ListPeers())
 	stats.Nodes = len(r.placer.nodes)
-	stats.ReadyNodes = r.placer.countReadyNodes()
+	stats.ReadyNodes = r.placer.countReadyNodes(wire.LoadReady)
+	stats.NodesWithoutDirectory = r.placer.countReadyNodes(wire.LoadLacksDirectory)
 	stats.PreferredNodes = len(r.placer.preferred)
 	stats.IsRegistered = r.permits.registration != 0
 	return stats

@@ -9,11 +9,13 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/caldera-inference/tandem/internal/member/logging"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -22,6 +24,8 @@ const (
 	retryInterval = 100 * time.Millisecond
 	// flushTimeout keeps a log that accepts nothing from preventing the member's exit.
 	flushTimeout = 10 * time.Second
+	// MaxUnwrittenCount is the number of queued records, about 35 MB, from which IsFull is true.
+	MaxUnwrittenCount = 50_000
 )
 
 // OutcomeRunning is the Outcome of a record with the usage so far, which any later one replaces.
@@ -43,9 +47,10 @@ type Record struct {
 
 // Recorder logs and counts records. It is safe for concurrent use.
 type Recorder struct {
-	handler       slog.Handler
-	turns, tokens *prometheus.CounterVec
-	backlog       prometheus.Gauge
+	handler        slog.Handler
+	turns, tokens  *prometheus.CounterVec
+	backlog        prometheus.Gauge
+	unwrittenCount atomic.Int64
 
 	mutex sync.Mutex
 	queue []slog.Record
@@ -80,6 +85,7 @@ func (r *Recorder) AddRecord(record Record) {
 		r.tokens.WithLabelValues(tenantName, record.Model, "output").Add(float64(record.OutputTokens))
 	}
 	r.backlog.Inc()
+	r.unwrittenCount.Add(1)
 
 	line := slog.NewRecord(time.Now(), slog.LevelInfo, "usage", 0)
 	line.Add(
@@ -104,6 +110,9 @@ func (r *Recorder) IsWritten() bool {
 	return r.written == nil
 }
 
+// IsFull reports whether the member must start no further turn, because no record may be dropped.
+func (r *Recorder) IsFull() bool { return r.unwrittenCount.Load() >= MaxUnwrittenCount }
+
 // Flush waits until the queued records are written, for at most flushTimeout.
 func (r *Recorder) Flush() error {
 	r.mutex.Lock()
@@ -123,10 +132,11 @@ func (r *Recorder) Flush() error {
 func (r *Recorder) writeQueue() {
 	for lines := r.takeQueue(); len(lines) > 0; lines = r.takeQueue() {
 		for _, line := range lines {
-			for r.handler.Handle(context.Background(), line) != nil {
+			for r.handler.Handle(logging.WithBlocking(context.Background()), line) != nil {
 				time.Sleep(retryInterval)
 			}
 			r.backlog.Dec()
+			r.unwrittenCount.Add(-1)
 		}
 	}
 }

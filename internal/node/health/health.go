@@ -76,7 +76,7 @@ func (m *Monitor) GetStatus() Status { return m.status }
 // IsEvacuating reports whether Status.Evacuation is set.
 func (m *Monitor) IsEvacuating() bool { return m.status.Evacuation != "" }
 
-// StartDrain begins an evacuation that must end within timeout. Update must follow.
+// StartDrain begins an evacuation that must end within timeout, or restarts its timeout. Update must follow.
 func (m *Monitor) StartDrain(now clock.Monotonic, timeout time.Duration) {
 	m.status.IsDraining = true
 	m.leaveAt = now.Add(timeout - min(timeout/2, maxLeaveMargin))
@@ -130,10 +130,13 @@ func (m *Monitor) findEvacuationReason(now clock.Running, o *Observation) planne
 }
 
 func (m *Monitor) computeFlags(o *Observation) (flags wire.LoadFlags) {
-	if m.IsEvacuating() {
+	switch canServe := o.IsEngineHealthy && o.Peers.ReachablePartners >= m.buddyCount; {
+	case m.IsEvacuating():
 		flags |= wire.LoadDraining
-	} else if o.IsEngineHealthy && o.ReachesDirectory && o.Peers.ReachablePartners >= m.buddyCount {
+	case canServe && o.ReachesDirectory:
 		flags |= wire.LoadReady
+	case canServe:
+		flags |= wire.LoadLacksDirectory
 	}
 	if m.IsEvacuating() && o.IsNetworkDegraded {
 		flags |= wire.LoadDegraded

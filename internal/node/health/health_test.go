@@ -50,7 +50,7 @@ func TestEvacuationReasons(t *testing.T) {
 		"one stalled peer":  {func(o *Observation) { o.Peers.Stalled = 1 }, Status{Flags: wire.LoadReady}},
 		"two stalled peers": {func(o *Observation) { o.Peers.Stalled = 2 }, Status{Evacuation: planner.ReasonUnhealthy, Flags: unhealthyFlags}},
 		"cut from etcd":     {func(o *Observation) { o.ReachesDirectory = false }, Status{Evacuation: planner.ReasonUnhealthy, Flags: unhealthyFlags}},
-		"outage of etcd":    {func(o *Observation) { o.ReachesDirectory, o.PartnerReachesDirectory = false, false }, Status{}},
+		"outage of etcd":    {func(o *Observation) { o.ReachesDirectory, o.PartnerReachesDirectory = false, false }, Status{Flags: wire.LoadLacksDirectory}},
 	} {
 		f := newFixture()
 		test.change(&f.observation)

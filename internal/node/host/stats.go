@@ -46,7 +46,7 @@ type Stats struct {
 	Peers         int // members with which the node exchanges frames
 	// Partners counts the reachable nodes that can be chosen as buddies.
 	Partners int
-	// IsReady reports that the node is registered, reaches a partner and takes new sessions.
+	// IsReady reports that the node reaches the directory and a partner, and takes new sessions.
 	// The first node of a rollout needs no partner, or the second would never be started.
 	IsReady  bool
 	Draining bool
@@ -67,7 +67,7 @@ func (h *Host) GetStats() Stats {
 		RepairBacklogBytes: settings.GetBlockBytes(c.UnrepairedBlocks), HeldBytes: settings.GetBlockBytes(h.blocks.GetTotals().Held),
 		LogBytes: n.Ledger.GetLogBytes(), ReservedBytes: n.Ledger.GetReservedBytes(),
 		Peers: len(n.Peers.ListPeers()), Partners: partnerCount,
-		IsReady:  n.Directory.GetRegistration() != 0 && (partnerCount > 0 || n.Planner.HasOnlyOtherEngines()) && n.Scheduler.IsHealthy() && !n.Health.IsEvacuating(),
+		IsReady:  n.Directory.IsConnected(n.Now.Running) && (partnerCount > 0 || n.Planner.HasOnlyOtherEngines()) && n.Scheduler.IsHealthy() && !n.Health.IsEvacuating(),
 		Draining: n.Health.GetStatus().IsDraining, EngineStuck: n.Scheduler.GetFailure() != nil,
 	}
 }
@@ -96,6 +96,9 @@ func (h *Host) GetTenantUsage() map[string]tenant.Usage {
 	}
 	return usages
 }
+
+// SetUsageQueueFull makes the Host refuse new turns while isFull is set.
+func (h *Host) SetUsageQueueFull(isFull bool) { h.services.Calls.IsUsageQueueFull = isFull }
 
 // GetTurnUsage returns a tenant's tenant.Report.Turns.
 func (h *Host) GetTurnUsage(tenantName string) map[wire.MemberID]tenant.Usage {

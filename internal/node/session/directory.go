@@ -38,6 +38,8 @@ func (s *Session) reconcileDirectory() clock.Monotonic {
 		request := wire.DirectoryRequest{Action: wire.DirectoryRead}
 		if !s.record.Exists() {
 			request.Registration = s.proposals[0].Registration
+		} else {
+			request.KnownUID, request.KnownAge = s.uid, n.Now.Monotonic.Sub(s.addedAt)
 		}
 		s.needsRead = false
 		s.callDirectory(request)

@@ -47,6 +47,9 @@ func (s *Session) ObserveRecord(record wire.Record) {
 		event.Peer = n.Peers.GetName(previous.Owner)
 		s.reporter.Report(event)
 	}
+	if record.IsLostByReset() && formerOwner != nil {
+		s.reporter.ReportEvent(telemetry.EventFailed, telemetry.Cause(record.Failure))
+	}
 	if formerChange != nil {
 		formerChange.answerCalls(wire.Reply{Code: wire.CodeRetry, Record: record})
 	}

@@ -41,7 +41,7 @@ func (o *owner) reconcileUsage() {
 func (o *owner) reportFinalUsage() {
 	s, failure := o.session, o.session.record.Failure
 	// The member that has ended the session may know more of it than this one.
-	if s.change == nil || s.change.GetNext().Failure != failure {
+	if hasProposed := s.change != nil && s.change.GetNext().Failure == failure; !hasProposed && !s.record.IsLostByReset() {
 		return
 	}
 	// The former owner may have committed and delivered all that the epoch started with.

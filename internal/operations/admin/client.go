@@ -107,7 +107,11 @@ func (c *Client) Drain(ctx context.Context, member *wire.Member, onProgress func
 
 // send returns the body of a successful response, limited to maxResponseSize.
 func (c *Client) send(ctx context.Context, method, url string) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, method, url, nil)
+	return c.sendBody(ctx, method, url, nil)
+}
+
+func (c *Client) sendBody(ctx context.Context, method, url string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, body)
 	if err != nil {
 		return nil, err
 	}

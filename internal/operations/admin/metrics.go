@@ -39,31 +39,39 @@ func mergeTenants(series []*dto.Metric) (merged []*dto.Metric) {
 	for _, metric := range series {
 		// The collector still owns the slice of labels.
 		metric.Label = slices.DeleteFunc(slices.Clone(metric.Label), func(label *dto.LabelPair) bool { return label.GetName() == tenantLabel })
-		var key strings.Builder
-		for _, label := range metric.Label {
-			key.WriteString(label.GetValue() + "\xff")
-		}
-		if total := totals[key.String()]; total != nil {
-			addSeries(total, metric)
+		key := formatSeriesKey(metric)
+		if total := totals[key]; total != nil {
+			addSeries(total, metric, 1)
 		} else {
-			totals[key.String()] = metric
+			totals[key] = metric
 			merged = append(merged, metric)
 		}
 	}
 	return merged
 }
 
-func addSeries(total, metric *dto.Metric) {
+// formatSeriesKey identifies metric within its family.
+func formatSeriesKey(metric *dto.Metric) string {
+	var key strings.Builder
+	for _, label := range metric.Label {
+		key.WriteString(label.GetValue() + "\xff")
+	}
+	return key.String()
+}
+
+// addSeries adds metric to total, or subtracts it if sign is -1. It ignores a histogram with other buckets.
+func addSeries(total, metric *dto.Metric, sign int) {
+	hasSameBound := func(a, b *dto.Bucket) bool { return a.GetUpperBound() == b.GetUpperBound() }
 	switch {
 	case total.Counter != nil:
-		*total.Counter.Value += metric.Counter.GetValue()
+		*total.Counter.Value += float64(sign) * metric.Counter.GetValue()
 	case total.Gauge != nil:
-		*total.Gauge.Value += metric.Gauge.GetValue()
-	case total.Histogram != nil:
-		*total.Histogram.SampleCount += metric.Histogram.GetSampleCount()
-		*total.Histogram.SampleSum += metric.Histogram.GetSampleSum()
-		for index, bucket := range metric.Histogram.Bucket {
-			*total.Histogram.Bucket[index].CumulativeCount += bucket.GetCumulativeCount()
+		*total.Gauge.Value += float64(sign) * metric.Gauge.GetValue()
+	case total.Histogram != nil && slices.EqualFunc(total.Histogram.Bucket, metric.Histogram.GetBucket(), hasSameBound):
+		*total.Histogram.SampleCount += uint64(sign) * metric.Histogram.GetSampleCount()
+		*total.Histogram.SampleSum += float64(sign) * metric.Histogram.GetSampleSum()
+		for index, bucket := range metric.Histogram.GetBucket() {
+			*total.Histogram.Bucket[index].CumulativeCount += uint64(sign) * bucket.GetCumulativeCount()
 		}
 	}
 }

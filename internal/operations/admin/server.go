@@ -81,7 +81,9 @@ func Listen(config Config) (*Server, error) {
 		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
 
-	s.mux.Handle("GET /metrics", s.newMetricsHandler(config.Gatherer))
+	gatherer := &inheritingGatherer{own: config.Gatherer, increases: familySet{}}
+	s.mux.Handle("GET /metrics", s.newMetricsHandler(gatherer))
+	s.Handle("POST "+increasesPath, gatherer)
 	s.mux.Handle("GET /healthz", newProbeHandler(func() bool { return true }))
 	s.Handle("/debug/pprof/", http.HandlerFunc(pprof.Index))
 	s.Handle("/debug/pprof/cmdline", http.HandlerFunc(pprof.Cmdline))

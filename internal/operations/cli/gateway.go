@@ -115,13 +115,20 @@ func runGateway(ctx context.Context, options *gatewayOptions) error {
 	dashboard.Mount(member.Admin, overview.NewCellSource(member.Cells), admin.NewClient(member.Identity).WithKeepAlive())
 	member.Logger.Info("listening for clients", "address", httpListener.Addr().String(), "https", config.HTTPS != nil)
 	go garbage.AdjustPercent(ctx, gateway.ComputeGCPercent)
-	go waitForSuccessor(ctx, listeners, member, service)
+	stopFunctions := make(chan func(), 1)
+	go waitForSuccessor(ctx, listeners, member, service, stopFunctions)
+	defer func() {
+		if len(stopFunctions) > 0 {
+			(<-stopFunctions)()
+		}
+	}()
 	return member.Run(ctx, service, func() string { return fmt.Sprintf("%d open streams", service.GetStats().Streams) })
 }
 
 // waitForSuccessor drains service, under another name and on the ports to which its
-// listeners have moved, once a successor has taken over.
-func waitForSuccessor(ctx context.Context, listeners *handover.Set, member *daemon.Member, service *gateway.Gateway) {
+// listeners have moved, once a successor has taken over. It then forwards the metrics to the
+// successor, and sends the function that ends this to stopFunctions.
+func waitForSuccessor(ctx context.Context, listeners *handover.Set, member *daemon.Member, service *gateway.Gateway, stopFunctions chan<- func()) {
 	isReplaced, err := listeners.Run(ctx, service, member.Logger)
 	if err != nil {
 		member.Logger.Error("the handover of the listeners to a successor is not working", "error", err)
@@ -134,6 +141,9 @@ func waitForSuccessor(ctx context.Context, listeners *handover.Set, member *daem
 	self.Name = fmt.Sprintf("%s-draining-%d", self.Name, os.Getpid())
 	self.Address = net.JoinHostPort(host, fmt.Sprint(member.Listener.Addr().(*net.TCPAddr).Port))
 	self.AdminURL = member.Admin.FormatURL(host)
+	if self.AdminURL != member.Self.AdminURL { // Only a fixed port passes to the successor.
+		stopFunctions <- admin.NewClient(member.Identity).ForwardMetrics(member.Registry, member.Self.AdminURL)
+	}
 	member.Logger.Info("a successor has taken over", "new_name", self.Name, "address", self.Address, "admin_url", self.AdminURL)
 	service.HandOver(self)
 }

@@ -10,18 +10,25 @@ import (
 	"net/url"
 	"slices"
 	"text/tabwriter"
+	"time"
 
 	"github.com/docker/go-units"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/caldera-inference/tandem/internal/member/tenant"
-	"github.com/caldera-inference/tandem/internal/operations/admin"
 	"github.com/caldera-inference/tandem/internal/operations/overview"
 )
 
 // deleteConcurrency keeps a mass delete from delaying the failovers in etcd.
 const deleteConcurrency = 16
+
+// deleteSilenceTimeout exceeds the time after which a working gateway fails a delete.
+const deleteSilenceTimeout = time.Minute
+
+type requestSender interface {
+	SendRequest(ctx context.Context, method, url string) error
+}
 
 type sessionsOptions struct {
 	target                 targetOptions
@@ -115,8 +122,12 @@ func deleteSessions(ctx context.Context, options *sessionsOptions, ids []string,
 }
 
 // sendDeletes returns the errors of the deletes that failed.
-func sendDeletes(ctx context.Context, client *admin.Client, gatewayURL string, owner tenant.Tenant, ids []string) []error {
+func sendDeletes(ctx context.Context, client requestSender, gatewayURL string, owner tenant.Tenant, ids []string) []error {
 	failures := make([]error, len(ids))
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(deleteSilenceTimeout, func() { cancel(fmt.Errorf("the gateway has answered no delete for %v", deleteSilenceTimeout)) })
+	defer silence.Stop()
 	var group errgroup.Group
 	group.SetLimit(deleteConcurrency)
 	for index, id := range ids {
@@ -124,6 +135,7 @@ func sendDeletes(ctx context.Context, client *admin.Client, gatewayURL string, o
 			if err := client.SendRequest(ctx, http.MethodDelete, gatewayURL+overview.SessionsPath+"?key="+url.QueryEscape(owner.MakeKey(id))); err != nil {
 				failures[index] = fmt.Errorf("session %.200q: %w", id, err)
 			}
+			silence.Reset(deleteSilenceTimeout)
 			return nil
 		})
 	}

@@ -58,12 +58,16 @@ func describeCoordinator(probe directory.CoordinatorStatus, cellName string) Mem
 	if probe.VersionError != nil {
 		member.Problems = []string{probe.VersionError.Error()}
 	}
-	if probe.Err != nil {
+	switch {
+	case probe.Err != nil:
 		member.State = StateUnreachable
 		member.Error = status.Convert(probe.Err).Message()
-	} else if len(probe.Alarms) > 0 {
+	case len(probe.Alarms) > 0:
 		member.State = StateNotReady
 		member.Error = strings.Join(probe.Alarms, "; ")
+	case probe.IsLagging:
+		member.State = StateNotReady
+		member.Error = "it lags behind the other coordinators; check its disk and its links"
 	}
 	return member
 }

@@ -72,6 +72,8 @@ const (
 	// LoadMemoryExceeded means that the node's running turns are about to outgrow its memory. It asks
 	// the receiver to choose other buddies.
 	LoadMemoryExceeded
+	// LoadLacksDirectory replaces LoadReady if the node lacks only the directory, and so still serves its sessions.
+	LoadLacksDirectory
 )
 
 // Load is a node's description of itself. It is a placement hint: the node

@@ -21,6 +21,7 @@ import (
 
 // The resources of a refusal besides those of package admission.
 const (
+	ResourceUsageLog admission.Resource = "usage_log"
 	ResourceBuddy    admission.Resource = "buddy"
 	ResourceDraining admission.Resource = "draining"
 	ResourceEngine   admission.Resource = "engine"
@@ -38,6 +39,8 @@ type Services struct {
 	Report    func(telemetry.Event)
 	// QueueJob runs job in the background, or else refuses c.
 	QueueJob func(c *Call, job *RenderJob)
+	// IsUsageQueueFull reports that the node could not keep the usage record of a further turn.
+	IsUsageQueueFull bool
 
 	replies replyLedger
 }

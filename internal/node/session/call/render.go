@@ -90,6 +90,9 @@ func (c *Call) IsRenderedFor(log *sessionlog.Log) bool {
 
 // CheckRendering returns the refusal for a failed rendering or for its turn, or the zero value.
 func (c *Call) CheckRendering() wire.Reply {
+	if c.services.IsUsageQueueFull && c.Request.Operation != wire.OperationCount {
+		return c.RecordRefusal(ResourceUsageLog)
+	}
 	if c.rendered.err == nil {
 		return c.rendered.refusal
 	}

@@ -55,7 +55,7 @@ func (o *MemberOptions) AddFlags(set *pflag.FlagSet) {
 	flags.AddIdentity(set, &o.Identity.Cell, &o.Identity.ClusterName)
 	o.ProcessOptions.AddFlags(set)
 	set.DurationVar(&o.IdleTimeout, "idle-timeout", nodeconfig.NewDefaultConfig().IdleTimeout, "time for which an idle or failed session is kept")
-	set.DurationVar(&o.DrainTimeout, "drain-timeout", o.DrainTimeout, "longest time between the start of a drain and the exit")
+	set.DurationVar(&o.DrainTimeout, "drain-timeout", o.DrainTimeout, "longest time between the start of a drain and the exit; without it, a node drains until no session has moved for 5 minutes")
 	set.Uint16Var(&o.MaxProtocolVersion, "max-protocol-version", wire.MaxProtocolVersion, "highest `version` of the member protocol to use; 3 holds back the features that need all members, such as cells")
 }
 
@@ -81,7 +81,7 @@ func OpenMember(kind wire.MemberKind, options *MemberOptions) (*Member, error) {
 	if options.IdleTimeout <= 0 {
 		return nil, fmt.Errorf("idle-timeout %v must be positive", options.IdleTimeout)
 	}
-	if options.DrainTimeout <= 0 {
+	if options.DrainTimeout < 0 || options.DrainTimeout == 0 && kind == wire.KindGateway {
 		return nil, fmt.Errorf("drain-timeout %v must be positive", options.DrainTimeout)
 	}
 	if version := options.MaxProtocolVersion; version < wire.MinProtocolVersion || version > wire.MaxProtocolVersion {
@@ -164,6 +164,10 @@ func CheckLabel(flagName, value string) error {
 	return nil
 }
 
+// drainChecker is a Service whose Run succeeds even if its drain had to end work, so that
+// systemd does not start it again.
+type drainChecker interface{ CheckDrainResult() error }
+
 // Run is like Process.Run, and also serves POST /v1/drain, whose progress comes
 // from describeRemaining.
 func (m *Member) Run(ctx context.Context, service Service, describeRemaining func() string) error {
@@ -181,7 +185,11 @@ func (m *Member) Run(ctx context.Context, service Service, describeRemaining fun
 	if err == nil {
 		m.markDrained(ctx)
 	}
-	drainHandler.Finish(err)
+	drainErr := err
+	if checker, isChecker := service.(drainChecker); isChecker && err == nil {
+		drainErr = checker.CheckDrainResult()
+	}
+	drainHandler.Finish(drainErr)
 	return err
 }
 

@@ -11,12 +11,14 @@ import (
 	"os/signal"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/pflag"
 
 	"github.com/caldera-inference/tandem/internal/member/address"
 	"github.com/caldera-inference/tandem/internal/member/certs"
+	"github.com/caldera-inference/tandem/internal/member/logging"
 	"github.com/caldera-inference/tandem/internal/member/processors"
 	"github.com/caldera-inference/tandem/internal/operations/admin"
 	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
@@ -24,6 +26,9 @@ import (
 
 // anyLoopbackPort lets several members run on one machine without any flags.
 const anyLoopbackPort = "127.0.0.1:0"
+
+// logTimeout is how long a log line may delay its caller, far below any timeout of the protocol.
+const logTimeout = 20 * time.Millisecond
 
 // ProcessOptions holds the flags of every node, gateway and coordinator.
 type ProcessOptions struct {
@@ -50,15 +55,18 @@ type Process struct {
 	Identity           *certs.Identity // nil without --tls-dir
 	Admin              *admin.Server
 	hasFixedProcessors bool
+	log                *logging.Writer
 }
 
 // OpenProcess loads the certificates and binds the admin address, which serves the
 // metrics of gatherer. The caller must call Close.
 func OpenProcess(options *ProcessOptions, gatherer prometheus.Gatherer) (_ *Process, err error) {
 	runtime.GOMAXPROCS(int(options.MaxProcs)) // 0 changes nothing.
+	log := logging.NewWriter(os.Stderr, logTimeout)
 	p := &Process{
+		log:                log,
 		hasFixedProcessors: options.MaxProcs > 0,
-		Logger:             slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: options.LogLevel, ReplaceAttr: formatDuration})),
+		Logger:             slog.New(logging.NewHandler(log, &slog.HandlerOptions{Level: options.LogLevel, ReplaceAttr: formatDuration})),
 	}
 	if p.Identity, err = certs.LoadIdentity(options.TLSDirectory, p.Logger); err != nil {
 		return nil, fmt.Errorf("--tls-dir: %w", err)
@@ -144,5 +152,8 @@ func (p *Process) Run(ctx context.Context, service Service) error {
 	}
 }
 
-// Close stops the admin server.
-func (p *Process) Close() { p.Admin.Close() }
+// Close stops the admin server, and flushes the log.
+func (p *Process) Close() {
+	p.Admin.Close()
+	p.log.Flush(logging.ExitTimeout)
+}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/caldera-inference/tandem/internal/member/logging"
 )
 
 // EnvironmentPrefix starts the name of every environment variable that sets a flag.
@@ -18,6 +20,7 @@ const EnvironmentPrefix = "TANDEM_"
 // environment, accept LauncherLock, and report errors without the usage text.
 func ConfigureRoot(root *cobra.Command) {
 	root.SilenceUsage = true
+	root.SetErr(logging.NewWriter(os.Stderr, logging.ExitTimeout))
 	lockPath := root.PersistentFlags().String(LauncherLock, "", "exit when the launcher releases this lock file")
 	root.PersistentFlags().Lookup(LauncherLock).Hidden = true
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
