@@ -36,3 +36,11 @@ func TestWorkEndsWithItsContext(t *testing.T) {
 		t.Errorf("GetError returned %v, expected context.Canceled and no allowed text", constraint.GetError())
 	}
 }
+
+func TestIgnoredPatternsCountAsSteps(t *testing.T) {
+	property := `{"pattern":"\\b` + strings.Repeat(`\\pL`, 1000) + `","anyOf":[{}` + strings.Repeat(",{}", 100) + `]}`
+	tools := []engine.Tool{{Name: "tool", Parameters: []byte(`{"properties":{"a":` + property + `}}`)}}
+	if _, err := NewConstraint(t.Context(), Format{Parameters: engine.Parameters{Tools: tools}}); err == nil {
+		t.Error("error is nil, expected that the schema is too complex")
+	}
+}

@@ -2,6 +2,7 @@ package prompt
 
 import (
 	"encoding/json"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -171,5 +172,12 @@ func TestEffortNoneEndsReasoningWithAnyTemplate(t *testing.T) {
 		if actual := tokens.Decode(renderInput(t, source, input)); actual != expected {
 			t.Errorf("%s: text is %q, expected %q", source, actual, expected)
 		}
+	}
+}
+
+func TestOversizedInputIsTooLargeForTheContext(t *testing.T) {
+	_, err := NewRenderer(tokens, "", 10).Render(engine.Input{Text: strings.Repeat("word ", 1000)})
+	if !errors.Is(err, engine.ErrContextTooLarge) {
+		t.Errorf("error is %v, expected engine.ErrContextTooLarge", err)
 	}
 }

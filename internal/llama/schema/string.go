@@ -5,6 +5,7 @@ import (
 	"regexp"
 	regexpsyntax "regexp/syntax"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/caldera-inference/tandem/internal/llama/grammar"
@@ -43,7 +44,7 @@ type pattern = regexpsyntax.Regexp
 func (c *compiler) compileString(schema object) expression {
 	minLength := c.getCount(schema, "minLength", 0)
 	maxLength := c.getCount(schema, "maxLength", grammar.Unbounded)
-	if source := getKeyword[string](c, schema, "pattern"); source != "" {
+	if source := getKeyword[string](c, schema, "pattern"); source != "" && c.consumeParseSteps(source) {
 		parsed, err := parsePattern(source, minLength, maxLength)
 		if err == nil {
 			return c.quoted(c.compilePattern(parsed))
@@ -58,6 +59,12 @@ func (c *compiler) compileString(schema object) expression {
 		}
 	}
 	return c.quoted(c.Repeat(c.character, minLength, maxLength))
+}
+
+// consumeParseSteps reports whether the budget allows to parse the pattern source.
+func (c *compiler) consumeParseSteps(source string) bool {
+	const stepsPerUnicodeClass = 200
+	return c.ConsumeSteps(len(source) + stepsPerUnicodeClass*strings.Count(strings.ToLower(source), `\p`))
 }
 
 // translatePattern converts ECMAScript's syntax to that of package regexp.

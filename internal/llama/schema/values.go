@@ -111,7 +111,7 @@ func (c *compiler) isValidCount(count int, schema object, minKeyword, maxKeyword
 }
 
 func (c *compiler) isValidString(text string, schema object) bool {
-	if source := getKeyword[string](c, schema, "pattern"); source != "" {
+	if source := getKeyword[string](c, schema, "pattern"); source != "" && c.consumeParseSteps(source) {
 		// A match takes time in proportion to both sizes.
 		c.comparisonCount += len(source) * (1 + len(text)/100)
 		compiled, err := regexp.Compile(translatePattern(source))

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 )
 
 func TestLongLocationsAreRefused(t *testing.T) {
@@ -15,21 +14,16 @@ func TestLongLocationsAreRefused(t *testing.T) {
 }
 
 func TestPropertyPatternsCountAsSteps(t *testing.T) {
-	patterns := make([]string, 1000)
+	patterns := make([]string, 100)
 	for index := range patterns {
 		patterns[index] = fmt.Sprintf(`"^%d[a-z]{8}$":true`, index)
 	}
-	result := make(chan error, 1)
-	go func() {
-		_, err := Compile([]byte(`{"type":"object","minProperties":40000,"patternProperties":{` + strings.Join(patterns, ",") + `}}`))
-		result <- err
-	}()
-	select {
-	case err := <-result:
-		if err == nil {
-			t.Error("Compile found a value with 40,000 properties")
-		}
-	case <-time.After(20 * time.Second):
-		t.Error("Compile has not returned after 20 s")
+	root, err := compileAnyDraft([]byte(`{"patternProperties":{` + strings.Join(patterns, ",") + `}}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	v := validator{remainingSteps: maxSteps}
+	if !v.isValid([]byte(`{"a":1,"b":2}`), constraints{root}) || maxSteps-v.remainingSteps < 2*len(patterns) {
+		t.Errorf("the validation took %d steps, expected success and one for each name and pattern", maxSteps-v.remainingSteps)
 	}
 }
