@@ -220,6 +220,9 @@ func (h *callHandler) HandleError(code wire.Code, message string) {
 	}
 	if h.turn != nil && !err.Retryable {
 		h.service.failTurn((*Call)(h).takeTurn(), err, string(code))
+	} else if h.turn != nil && code == wire.CodeSessionUnavailable {
+		h.turn.observeToken(h.lastTokenID)
+		h.service.recordOutage(h.turn)
 	}
 	if h.isSelfContained {
 		err = err.MakeRetryable()

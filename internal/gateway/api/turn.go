@@ -22,13 +22,16 @@ const (
 type observedTurn struct {
 	// record has the output so far, and no outcome.
 	record   usage.Record
+	cell     wire.CellID
 	hasQuota bool
+	// hasOutageRecord reports that recordOutage has written the output so far.
+	hasOutageRecord bool
 	// isUndelivered reports that the client got an error and nothing else.
 	isUndelivered bool
 }
 
 func newObservedTurn(reply *wire.Reply, hasQuota bool) *observedTurn {
-	turn := &observedTurn{hasQuota: hasQuota, record: usage.Record{
+	turn := &observedTurn{cell: reply.Cell, hasQuota: hasQuota, record: usage.Record{
 		UID: reply.Record.UID, After: reply.Turn.After, Key: reply.Key, Model: reply.Status.Model,
 		RequestID: reply.Turn.Trace.RequestID, InputTokens: reply.Turn.InputTokens,
 	}}
@@ -56,6 +59,16 @@ func (s *Service) failTurn(turn *observedTurn, err *Error, outcome string) {
 	// Only an owner can delete a session, and it then writes the record.
 	if err.Status == http.StatusGone && !turn.isUndelivered {
 		record.Outcome = outcome
+		s.usage.AddRecord(record)
+	}
+}
+
+// recordOutage writes the output so far of a turn that no node answers for. If the directory is
+// lost with the nodes, or the gateway exits first, failTurn never learns of the session's loss.
+func (s *Service) recordOutage(turn *observedTurn) {
+	if !turn.isUndelivered && !turn.hasOutageRecord {
+		record := turn.record
+		record.Outcome, turn.hasOutageRecord = usage.OutcomeRunning, true
 		s.usage.AddRecord(record)
 	}
 }
@@ -115,7 +128,12 @@ func (s *Service) FollowTurns(ctx context.Context) error {
 func (s *Service) pollTurn(ctx context.Context, turn *observedTurn) {
 	reply, err := s.callRouter(ctx, wire.Request{Operation: wire.OperationStatus, Key: turn.record.Key, After: turn.record.After, HasAfter: true})
 	switch {
+	case !s.config.Cells.GetTable().HasCell(turn.cell):
+		s.failTurn(turn, NewError(wire.CodeSessionLost, ""), usage.OutcomeRunning)
 	case err != nil && err.Retryable:
+		if ctx.Err() == nil {
+			s.recordOutage(turn)
+		}
 		s.detached.addTurn(turn)
 	case reply.Record.Exists() && reply.Record.UID != turn.record.UID:
 		s.failTurn(turn, NewError(wire.CodeSessionDeleted, ""), usage.OutcomeRunning)
@@ -125,6 +143,7 @@ func (s *Service) pollTurn(ctx context.Context, turn *observedTurn) {
 		s.finishTurn(turn, reply.Turn.DoneID)
 	default:
 		turn.observeToken(reply.Status.LastEventID)
+		turn.hasOutageRecord = false
 		s.detached.addTurn(turn)
 	}
 }
