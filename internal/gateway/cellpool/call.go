@@ -94,9 +94,12 @@ func (e *callEnvironment) SendAttempt(ctx context.Context, attempt cellrouter.At
 	target := e.pool.cells[attempt.Cell].Load()
 	handler := &attemptHandler{Handler: e.handler, stream: Stream{cell: target}, hasEvents: attempt.Request.Operation.HasEvents(), replies: make(chan *wire.Reply, 1)}
 	target.driver.Update(func(now clock.Monotonic) {
-		if attempt.Search != nil {
+		switch {
+		case target.isRemoved:
+			handler.HandleReply(&wire.Reply{Code: wire.CodeRetry})
+		case attempt.Search != nil:
 			handler.stream.call = target.router.StartAfterSearch(now, attempt.Request, attempt.Search, handler)
-		} else {
+		default:
 			handler.stream.call = target.router.Start(now, attempt.Request, handler)
 		}
 	})
@@ -130,6 +133,10 @@ func (e *callEnvironment) SearchCells(ctx context.Context, ids []wire.CellID, ke
 	for index, id := range ids {
 		target := e.pool.cells[id].Load()
 		target.driver.Update(func(now clock.Monotonic) {
+			if target.isRemoved {
+				results <- result{index, &prefix.Search{}}
+				return
+			}
 			target.router.StartSearch(now, key, signature, func(search *prefix.Search) {
 				if len(search.Candidates) > 0 && !search.HasLastTurn() {
 					target.reportHealth() // Its load decides whether the branch stays with its parent.

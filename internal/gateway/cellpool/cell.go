@@ -33,8 +33,9 @@ type Cell struct {
 
 	driver *driver.Driver // guards the following fields
 	router *router.Router
-	// client is the latest that was not nil.
+	// client is the latest that was not nil, and isRemoved reports that a nil has followed it.
 	client           *directory.Client
+	isRemoved        bool
 	healthReports    link.Schedule
 	hasReportedNodes bool
 }
@@ -68,9 +69,11 @@ func (c *Cell) reportHealth() {
 
 // setDirectory applies a version of the table, in which client is nil if the cell is not listed.
 func (c *Cell) setDirectory(client *directory.Client, tableVersion uint64) {
-	c.driver.Update(func(clock.Monotonic) {
+	c.driver.Update(func(now clock.Monotonic) {
 		c.router.SetTableVersion(tableVersion)
-		if client != nil {
+		if c.isRemoved = client == nil; c.isRemoved {
+			c.router.EndAllCalls(now)
+		} else {
 			c.client = client
 		}
 	})

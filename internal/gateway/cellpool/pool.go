@@ -50,7 +50,7 @@ type Pool struct {
 	members   memberTable
 	// started is closed once transport is set.
 	started chan struct{}
-	// cells keeps a cell after its removal, because it may still have calls.
+	// cells keeps a cell after its removal, because requests may still use an earlier table.
 	cells [wire.MaxCellID + 1]atomic.Pointer[Cell]
 }
 
@@ -79,10 +79,11 @@ func (p *Pool) Run(ctx context.Context) {
 				group.Go(func() { added.run(ctx) })
 			}
 		}
-		p.router.SetTable(table)
+		// The streams of a removed cell end before table lets another cell reuse their keys.
 		for _, current := range known {
 			current.setDirectory(clients[current.ID], table.Version)
 		}
+		p.router.SetTable(table)
 	})
 	group.Wait()
 	p.transport.Close()

@@ -60,6 +60,28 @@ func (r *Router) Refuse(now clock.Monotonic, call *Call) {
 	r.calls.closeCall(call)
 }
 
+// EndAllCalls follows the removal of the cell from the cluster, which frees the keys of its
+// sessions. It ends each stream with wire.CodeSessionLost, and each unanswered request with
+// wire.CodeRetry. No call may start until the cell is added again.
+func (r *Router) EndAllCalls(now clock.Monotonic) {
+	r.links.SetTime(now)
+	r.routes.cache = recordCache{}
+	for _, rt := range r.routes.list {
+		for _, call := range rt.calls {
+			switch {
+			case call.isAccepted() || call.isSearch():
+				r.calls.endCall(call, &wire.Reply{Code: wire.CodeSessionLost, Message: "the session's cell was removed from the cluster"})
+			case call.getOperation() == wire.OperationDelete && call.checked:
+				r.calls.endCall(call, &wire.Reply{})
+			default:
+				r.calls.closeCall(call) // endCall would restart a continuation as a create in this cell.
+				call.handler.HandleReply(&wire.Reply{Code: wire.CodeRetry})
+			}
+		}
+		rt.setRecord(wire.Record{})
+	}
+}
+
 // IssueGrant returns a permit that ends with the gateway's registration or its next revocation.
 func (r *Router) IssueGrant() wire.Grant {
 	return wire.Grant{Registration: r.permits.registration, Number: r.permits.ids.allocateID()}

@@ -1,0 +1,11 @@
+# A removed cell's streams continued
+
+**Symptom.** An independent model-run check of the operator's tools found it. After `tandem cell remove` with `--force` or `--lost`, the streams of that cell went on while their IDs answered 404. A create then gave each ID a second owner.
+
+**Cause.** The gateway only emptied the removed cell's membership. Its router keeps using an unregistered node that answers, as it must during an outage of etcd.
+
+**Fix.** Before a gateway routes by a list without the cell, it ends that cell's streams with `session_lost`, routes its unanswered requests again, and sends it no further request.
+
+**Cost.** None. The nodes still do not learn of the removal, so a turn runs without a reader until they are stopped or `--abandon-timeout` ends it. A gateway that reaches no cell's etcd keeps its streams until it reads the new list.
+
+**Tests.** `TestCellRemovalEndsStreams`.
