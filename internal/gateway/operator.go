@@ -23,6 +23,14 @@ func (g *Gateway) ListTenants() []string {
 	return slices.AppendSeq(g.keys.ListTenants(), maps.Keys(g.GetTenantUsage()))
 }
 
+// ListCellEndpoints returns the etcd endpoints of all cells.
+func (g *Gateway) ListCellEndpoints() (endpoints []string) {
+	for _, entry := range g.cells.GetTable().Entries {
+		endpoints = append(endpoints, entry.Endpoints...)
+	}
+	return endpoints
+}
+
 // ListProblems describes the faults that the gateway's readiness does not show.
 func (g *Gateway) ListProblems() (problems []string) {
 	if g.keys != nil && g.keys.GetError() != "" {

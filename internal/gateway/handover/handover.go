@@ -40,13 +40,14 @@ type Identity struct {
 	EtcdEndpoints []string `json:"etcd_endpoints"`
 }
 
-// checkSuccessor returns the reason why successor may not replace i, or "".
-func (i Identity) checkSuccessor(successor Identity, isDraining bool) string {
-	isShared := func(endpoint string) bool { return slices.Contains(i.EtcdEndpoints, endpoint) }
+// checkSuccessor returns the reason why successor may not replace gateway, which i describes, or "".
+func (i Identity) checkSuccessor(successor Identity, gateway Gateway) string {
+	endpoints := slices.Concat(i.EtcdEndpoints, gateway.ListCellEndpoints())
+	isShared := func(endpoint string) bool { return slices.Contains(endpoints, endpoint) }
 	if !slices.ContainsFunc(successor.EtcdEndpoints, isShared) {
 		return "it belongs to a cluster with other --etcd-endpoints"
 	}
-	if !isDraining && (i.Name == "" || i.Name != successor.Name) {
+	if !gateway.IsDraining() && (i.Name == "" || i.Name != successor.Name) {
 		return "to replace it, give both the same --name, or send it SIGTERM first"
 	}
 	return ""
@@ -56,6 +57,8 @@ func (i Identity) checkSuccessor(successor Identity, isDraining bool) string {
 type Gateway interface {
 	IsReady() bool
 	IsDraining() bool
+	// ListCellEndpoints returns the etcd endpoints of all cells.
+	ListCellEndpoints() []string
 }
 
 // Set holds a gateway's listeners. It is not safe for concurrent use.
@@ -200,7 +203,7 @@ func (s *Set) serveSuccessor(ctx context.Context, conn *net.UnixConn, gateway Ga
 	if err := json.NewDecoder(conn).Decode(&successor); err != nil {
 		return err
 	}
-	if refusal := s.identity.checkSuccessor(successor, gateway.IsDraining()); refusal != "" {
+	if refusal := s.identity.checkSuccessor(successor, gateway); refusal != "" {
 		return errors.Join(errors.New("it is not this gateway's successor"), sendOffer(conn, offer{Refusal: refusal}))
 	}
 	sockets := map[string]net.Listener{}
