@@ -8,10 +8,15 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/cell"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
+
+// tableRepairInterval is how often Watch compares each cell's table with the latest one.
+const tableRepairInterval = 500 * time.Millisecond
 
 // Cell is one cell and the connection to its directory.
 type Cell struct {
@@ -238,9 +243,12 @@ func (s *CellSet) Load(ctx context.Context) error {
 	identity, err := s.first.ReadIdentity(ctx)
 	if err == nil {
 		s.setFirstIdentity(identity)
-		return s.LoadTable(ctx, s.first)
+		if err := s.LoadTable(ctx, s.first); err != nil || s.hasStoredTable() {
+			return err
+		}
+	} else {
+		s.firstCell = wire.MaxCellID + 1 // The table's endpoints apply to every cell.
 	}
-	s.firstCell = wire.MaxCellID + 1 // The table's endpoints apply to every cell.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var group sync.WaitGroup
@@ -256,6 +264,27 @@ func (s *CellSet) Load(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+// LoadLatestTable adopts the latest table of the seeds and of all cells but excluded, because a
+// restored directory has an outdated one. It ignores the directories that fail.
+func (s *CellSet) LoadLatestTable(ctx context.Context, excluded []wire.CellID) {
+	for sources := slices.Clone(s.seeds); ; sources = nil {
+		previous, cells := s.GetTable()
+		for _, current := range cells {
+			if !slices.Contains(excluded, current.ID) {
+				sources = append(sources, current.Client)
+			}
+		}
+		var group sync.WaitGroup
+		for _, source := range sources {
+			group.Go(func() { _ = s.LoadTable(ctx, source) })
+		}
+		group.Wait()
+		if table, _ := s.GetTable(); table == previous {
+			return
+		}
+	}
 }
 
 func (s *CellSet) hasStoredTable() bool {
@@ -277,7 +306,8 @@ func (s *CellSet) LoadTable(ctx context.Context, source *Client) error {
 }
 
 // Watch calls onChange, on the calling goroutine, with the results of GetTable: at once, and
-// whenever any cell has stored a later table, until ctx ends.
+// whenever any cell has stored a later table, until ctx ends. It stores the latest table in each
+// cell that has lost it.
 func (s *CellSet) Watch(ctx context.Context, onChange func(*cell.Table, []Cell)) {
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -296,7 +326,7 @@ func (s *CellSet) Watch(ctx context.Context, onChange func(*cell.Table, []Cell))
 			if watches[current.Client] == nil {
 				ctx, cancel := context.WithCancel(ctx)
 				watches[current.Client] = cancel
-				group.Go(func() { s.watchTable(ctx, current.Client) })
+				group.Go(func() { s.watchTable(ctx, current) })
 			}
 		}
 		for _, cancel := range previous {
@@ -323,12 +353,31 @@ func (s *CellSet) pollSource(ctx context.Context, source *Client) {
 	}
 }
 
-func (s *CellSet) watchTable(ctx context.Context, source *Client) {
-	runMirror(ctx, newMirror(source, tablePrefix, decodeTable), maps.Clone, func(tables map[string]*cell.Table) {
-		for _, table := range tables {
-			if err := s.AdoptTable(table); err != nil {
-				source.logger.Error("ignoring a list of cells", "error", err)
+func (s *CellSet) watchTable(ctx context.Context, source Cell) {
+	var storedVersion atomic.Pointer[uint64] // nil until the first list
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() {
+		runMirror(ctx, newMirror(source.Client, tablePrefix, decodeTable), maps.Clone, func(tables map[string]*cell.Table) {
+			var version uint64
+			for _, table := range tables {
+				version = max(version, table.Version)
+				if err := s.AdoptTable(table); err != nil {
+					source.Client.logger.Error("ignoring a list of cells", "error", err)
+				}
 			}
-		}
+			storedVersion.Store(&version)
+		})
 	})
+	for sleepFor(ctx, tableRepairInterval) {
+		table, _ := s.GetTable()
+		if version := storedVersion.Load(); version == nil || *version >= table.Version {
+			continue
+		}
+		err := source.Client.ClaimIdentity(ctx, Identity{source.ID, table.ClusterName})
+		if err == nil {
+			err = source.Client.StoreTable(ctx, table)
+		}
+		source.Client.logger.Debug("replacing an outdated list of cells", "version", table.Version, "error", err)
+	}
 }

@@ -12,12 +12,13 @@ import (
 )
 
 // sendToSession passes the request to the cell that has its session. At most one cell has a
-// session with the key, so any answer but its absence is final.
+// live session with the key, so its answer is final. A failed record counts only in a home, or
+// under a home's pointer (rule C6).
 func (r *round) sendToSession(ctx context.Context) *wire.Reply {
 	key := r.request.Key
 	homes := r.table.ListHomes(key)
 	if id, isCached := r.router.locations.Get(key); isCached && r.table.HasCell(id) {
-		if reply := r.sendWithGrant(ctx, target{id: id}, wire.Grant{}); !isAbsence(reply) {
+		if reply := r.sendWithGrant(ctx, target{id: id}, wire.Grant{}); !isAbsence(reply) && !isFailedSession(reply.Record) {
 			return reply
 		}
 	}
@@ -44,7 +45,7 @@ func (r *round) sendToSession(ctx context.Context) *wire.Reply {
 	return &wire.Reply{Code: wire.CodeNotFound}
 }
 
-// locateWithoutHome looks in all other cells for a session whose home is unavailable, and
+// locateWithoutHome looks in all other cells for a live session whose home is unavailable, and
 // remembers its cell.
 func (r *round) locateWithoutHome(ctx context.Context) {
 	key, balancer := r.request.Key, r.router.Balancer
@@ -56,19 +57,19 @@ func (r *round) locateWithoutHome(ctx context.Context) {
 		if !balancer.IsAvailable(entry.ID) {
 			continue
 		}
-		if record, _ := r.getPointers().readRecord(ctx, entry.ID, key); isSession(record) {
+		if record, _ := r.getPointers().readRecord(ctx, entry.ID, key); isLiveSession(record) {
 			r.router.locations.Add(key, entry.ID)
 			return
 		}
 	}
 }
 
-// sendWithGrant makes one attempt, and remembers a session that it finds outside its home.
+// sendWithGrant makes one attempt, and remembers a live session that it finds outside its home.
 func (r *round) sendWithGrant(ctx context.Context, to target, grant wire.Grant) *wire.Reply {
 	attempt := r.newAttempt(to.id, grant)
 	attempt.Search = to.search
 	reply := r.environment.SendAttempt(ctx, attempt)
-	if key := r.request.Key; isSession(reply.Record) && r.table.ListHomes(key)[0] != to.id {
+	if key := r.request.Key; isLiveSession(reply.Record) && r.table.ListHomes(key)[0] != to.id {
 		r.router.locations.Add(key, to.id)
 	} else {
 		r.router.locations.Remove(key)
@@ -111,7 +112,7 @@ func (r *round) createWithClientKey(ctx context.Context) (reply *wire.Reply) {
 	if r.router.Balancer.copyState(home).lacksQuorum {
 		r.locateWithoutHome(ctx)
 		if id := r.guessCell(r.request.Key); id != home {
-			if reply := r.sendWithGrant(ctx, target{id: id}, wire.RevokedGrant); isSession(reply.Record) {
+			if reply := r.sendWithGrant(ctx, target{id: id}, wire.RevokedGrant); isLiveSession(reply.Record) {
 				return reply // A replay needs only the cell that runs the session.
 			}
 		}

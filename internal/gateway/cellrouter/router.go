@@ -113,6 +113,9 @@ func (r *round) routeRequest(ctx context.Context) *wire.Reply {
 	case r.request.Operation == wire.OperationCreate && r.request.BoundUID == 0:
 		return r.createWithClientKey(ctx)
 	default:
+		if r.request.Operation == wire.OperationDelete && r.request.BoundUID == 0 {
+			r.router.locations.Remove(r.request.Key) // It would succeed on any failed record there (rule C6).
+		}
 		r.locateWithoutHome(ctx)
 		return r.sendToSession(ctx)
 	}

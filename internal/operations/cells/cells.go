@@ -32,8 +32,9 @@ type Operator struct {
 	Cells *directory.CellSet
 	// Progress receives a line for each step.
 	Progress io.Writer
-	// LostCells lists the cells whose etcd is gone for good. They are neither read nor written.
-	LostCells []wire.CellID
+
+	// lostCells lists the cells whose etcd is gone for good. They are neither read nor written.
+	lostCells []wire.CellID
 }
 
 // Add makes the cells of entries active. An entry without endpoints names a draining cell.
@@ -87,7 +88,7 @@ func (o *Operator) Drain(ctx context.Context, id wire.CellID) error {
 	entry, exists := table.FindEntry(id)
 	switch {
 	case !exists:
-		return fmt.Errorf("the cluster has no %s; 'tandem cell list' shows its cells", id)
+		return newUnlistedError(id)
 	case entry.State == cell.Draining:
 		return nil
 	case len(table.ListCells(cell.Active)) == 1:
@@ -97,10 +98,48 @@ func (o *Operator) Drain(ctx context.Context, id wire.CellID) error {
 	return o.applyTable(ctx, table.WithEntries(entry))
 }
 
-// Remove takes the draining cell id out of the cluster, with any sessions that it still has.
-func (o *Operator) Remove(ctx context.Context, id wire.CellID) error {
+func newUnlistedError(id wire.CellID) error {
+	return fmt.Errorf("the cluster has no %s; 'tandem cell list' shows its cells", id)
+}
+
+// RemoveLost drains and removes the cells ids without their etcds. If no other cell is active,
+// it ends the drain of one.
+func (o *Operator) RemoveLost(ctx context.Context, ids []wire.CellID) error {
+	o.lostCells = ids
+	isLost := func(id wire.CellID) bool { return slices.Contains(ids, id) }
+	table, err := o.completeTable(ctx)
+	if err != nil {
+		return err
+	}
+	for _, id := range ids {
+		if !table.HasCell(id) {
+			return newUnlistedError(id)
+		}
+	}
+	remaining := o.listCells()
+	if len(remaining) == 0 {
+		return errors.New("no cell would remain; restore one instead, or start its coordinators from empty directories")
+	}
+	if len(slices.DeleteFunc(table.ListCells(cell.Active), isLost)) == 0 {
+		entry := remaining[0].Entry
+		entry.State = cell.Joining
+		fmt.Fprintf(o.Progress, "Ending the drain of %s, because no active cell would remain.\n", entry.ID)
+		if err := o.applyTable(ctx, table.WithEntries(entry)); err != nil {
+			return err
+		}
+	}
+	for _, id := range ids {
+		if err := o.Drain(ctx, id); err != nil {
+			return err
+		}
+	}
+	return o.Remove(ctx, ids...)
+}
+
+// Remove takes the draining cells ids out of the cluster, with any sessions that they still have.
+func (o *Operator) Remove(ctx context.Context, ids ...wire.CellID) error {
 	table, _ := o.Cells.GetTable()
-	if err := o.applyTable(ctx, table.WithoutCell(id)); err != nil {
+	if err := o.applyTable(ctx, table.WithoutCell(ids...)); err != nil {
 		return err
 	}
 	return o.visitRecords(ctx, func(pointers cellrouter.Pointers, ctx context.Context, id wire.CellID, key string, record wire.Record) error {
@@ -113,8 +152,13 @@ func (o *Operator) Remove(ctx context.Context, id wire.CellID) error {
 
 // Repair stores the table and the pointers that a restored or emptied etcd has lost.
 func (o *Operator) Repair(ctx context.Context) error {
-	if _, err := o.completeTable(ctx); err != nil {
+	table, err := o.completeTable(ctx)
+	if err != nil {
 		return err
+	}
+	if len(table.Entries) == 1 {
+		// An etcd that has lost the list of cells is indistinguishable from the only cell's.
+		return fmt.Errorf("%s knows of no other cell; pass the --etcd-endpoints of one that has kept its data. A cluster with one cell needs no repair", table.Entries[0].ID)
 	}
 	return o.visitRecords(ctx, cellrouter.Pointers.MoveKey)
 }
@@ -130,11 +174,12 @@ func (o *Operator) CountSessions(ctx context.Context, id wire.CellID) (sessionCo
 }
 
 func (o *Operator) listCells() []directory.Cell {
-	return slices.DeleteFunc(slices.Clone(o.Cells.List()), func(current directory.Cell) bool { return slices.Contains(o.LostCells, current.ID) })
+	return slices.DeleteFunc(slices.Clone(o.Cells.List()), func(current directory.Cell) bool { return slices.Contains(o.lostCells, current.ID) })
 }
 
 // completeTable returns a table that every cell has stored, and in which no keys move.
 func (o *Operator) completeTable(ctx context.Context) (*cell.Table, error) {
+	o.Cells.LoadLatestTable(ctx, o.lostCells)
 	for _, current := range o.listCells() {
 		if err := errors.Join(current.Client.CheckQuorum(ctx), o.Cells.LoadTable(ctx, current.Client)); err != nil {
 			return nil, fmt.Errorf("%s: %w", current.ID, err)
@@ -190,7 +235,7 @@ type visitFunc func(pointers cellrouter.Pointers, ctx context.Context, id wire.C
 // visitRecords scans all cells at once.
 func (o *Operator) visitRecords(ctx context.Context, visit visitFunc) error {
 	table, _ := o.Cells.GetTable()
-	pointers := cellrouter.Pointers{Directories: o.Cells, Table: table, DrawRandom: rand.Uint64}
+	pointers := cellrouter.Pointers{Directories: o.Cells, Table: table, DrawRandom: rand.Uint64, LostCells: o.lostCells}
 	visits, ctx := errgroup.WithContext(ctx)
 	visits.SetLimit(moveConcurrency)
 	var scans errgroup.Group

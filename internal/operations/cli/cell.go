@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"text/tabwriter"
@@ -36,15 +37,18 @@ These commands work under load, and gateways follow them without a restart. Pass
     --etcd-endpoints 10.0.0.1,10.0.1.1,10.0.2.1 --tls-dir tls`,
 	}
 	var isForced, isLost bool
-	remove := newCellSubcommand("remove CELL", "Drain a cell, wait until its sessions have ended, and remove it", cobra.ExactArgs(1),
+	remove := newCellSubcommand("remove CELL...", "Drain a cell, wait until its sessions have ended, and remove it", cobra.MinimumNArgs(1),
 		func(ctx context.Context, operator *cells.Operator, entries []cell.Entry) error {
 			if isLost {
-				operator.LostCells = []wire.CellID{entries[0].ID}
+				return removeLostCells(ctx, operator, entries)
 			}
-			return removeCell(ctx, operator, entries[0].ID, !isForced && !isLost)
+			if len(entries) > 1 {
+				return errors.New("only --lost takes several cells; remove others one at a time")
+			}
+			return removeCell(ctx, operator, entries[0].ID, !isForced)
 		})
 	remove.Flags().BoolVar(&isForced, "force", false, "do not wait; the cell's remaining sessions are lost")
-	remove.Flags().BoolVar(&isLost, "lost", false, "like --force, for a cell whose coordinators have stopped and will not return")
+	remove.Flags().BoolVar(&isLost, "lost", false, "like --force, for cells whose coordinators have stopped and will not return; name all of them")
 	command.AddCommand(
 		newCellSubcommand("list", "Show each cell's state and coordinators", cobra.NoArgs,
 			func(ctx context.Context, operator *cells.Operator, _ []cell.Entry) error {
@@ -156,5 +160,19 @@ func removeCell(ctx context.Context, operator *cells.Operator, id wire.CellID, w
 		return err
 	}
 	fmt.Fprintf(operator.Progress, "Removed %s. Its nodes and coordinators can be stopped.\n", id)
+	return nil
+}
+
+func removeLostCells(ctx context.Context, operator *cells.Operator, entries []cell.Entry) error {
+	var ids []wire.CellID
+	for _, entry := range entries {
+		ids = append(ids, entry.ID)
+	}
+	if err := operator.RemoveLost(ctx, ids); err != nil {
+		return err
+	}
+	for _, id := range ids {
+		fmt.Fprintf(operator.Progress, "Removed %s. Its nodes can be stopped.\n", id)
+	}
 	return nil
 }

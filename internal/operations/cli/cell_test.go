@@ -190,21 +190,17 @@ func TestConversationsAvoidAFailedCell(t *testing.T) {
 	}
 }
 
-func TestRepairAfterRestore(t *testing.T) {
-	f, path := startCells(t), filepath.Join(t.TempDir(), "snapshot")
-	requireContains(t, runTandem(t, 0, "coordinator", "snapshot", path, "--etcd-endpoints", f.EtcdEndpoints[0]), path+".cell-0", path+".cell-2")
-	f.runCellCommand(0, "drain", "2")
-	f.checkNamedSessions(false)
-	f.runCellCommand(0, "add", "2") // It now has only pointers, which the snapshot lacks.
+// restoreLastCell restores cell-2 from the snapshots at path, repairs it, and waits for the named sessions.
+func (f cellFixture) restoreLastCell(path string) {
 	coordinator := f.Coordinators[2]
-	requireNoError(t, f.Signal(coordinator, syscall.SIGKILL))
-	requireNoError(t, f.WaitForExit(t.Context(), coordinator))
-	requireNoError(t, os.RemoveAll(filepath.Join(f.Directory, coordinator.Name+".etcd")))
-	runTandem(t, 0, append([]string{"coordinator", "restore", path + ".cell-2"}, coordinator.Command[2:]...)...)
-	requireNoError(t, f.Restart(t.Context(), coordinator))
-	requireNoError(t, f.WaitUntilReady(t.Context(), coordinator))
+	requireNoError(f.t, f.Signal(coordinator, syscall.SIGKILL))
+	requireNoError(f.t, f.WaitForExit(f.t.Context(), coordinator))
+	requireNoError(f.t, os.RemoveAll(filepath.Join(f.Directory, coordinator.Name+".etcd")))
+	runTandem(f.t, 0, append([]string{"coordinator", "restore", path + ".cell-2"}, coordinator.Command[2:]...)...)
+	requireNoError(f.t, f.Restart(f.t.Context(), coordinator))
+	requireNoError(f.t, f.WaitUntilReady(f.t.Context(), coordinator))
 	f.runCellCommand(0, "repair")
-	waitUntil(t, "every gateway finds every session", func() bool {
+	waitUntil(f.t, "every gateway finds every session", func() bool {
 		for index := range 2 * namedSessionCount {
 			if f.sendRequest(index, "GET", fmt.Sprint("sessions/named-", index/2), "").status != http.StatusOK {
 				return false
@@ -212,9 +208,18 @@ func TestRepairAfterRestore(t *testing.T) {
 		}
 		return true
 	})
+}
+
+func TestRepairAfterRestore(t *testing.T) {
+	f, path := startCells(t), filepath.Join(t.TempDir(), "snapshot")
+	requireContains(t, runTandem(t, 0, "coordinator", "snapshot", path, "--etcd-endpoints", f.EtcdEndpoints[0]), path+".cell-0", path+".cell-2")
+	f.runCellCommand(0, "drain", "2")
+	f.checkNamedSessions(false)
+	f.runCellCommand(0, "add", "2") // It now has only pointers, which the snapshot lacks.
+	f.restoreLastCell(path)
 	f.checkNamedSessions(true)
 
-	requireNoError(t, f.Signal(coordinator, syscall.SIGKILL))
+	requireNoError(t, f.Signal(f.Coordinators[2], syscall.SIGKILL))
 	f.runCellCommand(0, "remove", "2", "--lost")
 	f.checkNamedSessions(true)
 }

@@ -80,10 +80,10 @@ func (t *Table) WithEntries(entries ...Entry) *Table {
 	return &Table{Version: t.Version + 1, ClusterName: t.ClusterName, Entries: merged}
 }
 
-// WithoutCell returns the next version, which lacks the cell id.
-func (t *Table) WithoutCell(id wire.CellID) *Table {
+// WithoutCell returns the next version, which lacks each cell in ids.
+func (t *Table) WithoutCell(ids ...wire.CellID) *Table {
 	next := t.WithEntries()
-	next.Entries = slices.DeleteFunc(next.Entries, func(entry Entry) bool { return entry.ID == id })
+	next.Entries = slices.DeleteFunc(next.Entries, func(entry Entry) bool { return slices.Contains(ids, entry.ID) })
 	return next
 }
 

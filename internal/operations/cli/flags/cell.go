@@ -31,5 +31,5 @@ func AddIdentity(set *pflag.FlagSet, id *wire.CellID, clusterName *string) {
 
 // AddSeedEndpoints adds --seed-endpoints.
 func AddSeedEndpoints(set *pflag.FlagSet, endpoints *Endpoints) {
-	set.Var(endpoints, "seed-endpoints", "coordinators of other cells, which supply the list of cells while --etcd-endpoints do not answer")
+	set.Var(endpoints, "seed-endpoints", "coordinators of other cells, which supply the list of cells if --etcd-endpoints do not answer or have lost it")
 }

@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/caldera-inference/tandem/client"
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
+)
+
+// startStreamInCell returns a long stream whose session is in cellName.
+func (f cellFixture) startStreamInCell(cellName string) (stream *client.Stream) {
+	waitUntil(f.t, "a stream starts in "+cellName, func() bool {
+		var owner *cluster.Member
+		stream, owner = startStream(f.t, f.Cluster, &http.Client{Timeout: commandTimeout}, 100_000)
+		if owner.Cell != cellName {
+			f.expectStatus(http.StatusNoContent, 0, "DELETE", "sessions/"+stream.SessionID(), "")
+		}
+		return owner.Cell == cellName
+	})
+	return stream
+}
+
+// readUntilError returns the number of events before the end of stream, and its error code.
+func readUntilError(t *testing.T, stream *client.Stream) (eventCount int, code string) {
+	t.Helper()
+	for ; ; eventCount++ {
+		_, err := stream.Next()
+		if failure := new(client.Error); errors.As(err, &failure) {
+			return eventCount, failure.Code
+		}
+		requireNoError(t, err)
+	}
+}
+
+func TestCellRemovalEndsStreams(t *testing.T) {
+	f := startCells(t)
+	stream := f.startStreamInCell("cell-1")
+	f.runCellCommand(0, "remove", "1", "--force")
+	if _, code := readUntilError(t, stream); code != "session_lost" {
+		t.Errorf("the stream ends with %s, expected session_lost", code)
+	}
+	f.expectStatus(http.StatusNotFound, 0, "GET", "sessions/"+stream.SessionID(), "")
+}
+
+func TestTurnOfLostCellIsBilled(t *testing.T) {
+	t.Parallel()
+	f := startCells(t)
+	stream := f.startStreamInCell("cell-1")
+	_, err := stream.Next()
+	requireNoError(t, err)
+	f.signalMembers(syscall.SIGKILL, f.Coordinators[1], f.Nodes[2], f.Nodes[3])
+	tokenCount, _ := readUntilError(t, stream)
+	waitUntil(t, "the turn has a usage record", func() bool { return len(readUsage(t, f.Cluster, stream.SessionID())) > 0 })
+	if records := readUsage(t, f.Cluster, stream.SessionID()); len(records) != 1 || records[0].OutputTokens != 1+tokenCount {
+		t.Errorf("the usage records are %+v, expected one turn with %d output tokens", records, 1+tokenCount)
+	}
+}
+
+func TestGatewayReloadsWithEndpointsOfRemainingCell(t *testing.T) {
+	f := startCells(t)
+	gateway := f.Gateways[0]
+	f.runCellCommand(0, "remove", "0")
+	gateway.SetFlag("cell", "1")
+	gateway.SetFlag("etcd-endpoints", f.ListEndpoints("cell-1")[0])
+	successor, err := cluster.StartProcess(gateway.Command, gateway.LogPath)
+	requireNoError(t, err)
+	t.Cleanup(successor.Kill)
+	ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
+	defer cancel()
+	requireNoError(t, f.WaitForExit(ctx, gateway))
+	f.expectStatus(http.StatusOK, 0, "POST", "sessions", `{"model":"fake","prompt":"Hello","max_tokens":1}`)
+}
+
+func TestRepairKeepsSessionsWithReusedIDs(t *testing.T) {
+	f, path := startCells(t), filepath.Join(t.TempDir(), "snapshot")
+	f.runCellCommand(0, "drain", "0")
+	f.runCellCommand(0, "drain", "1")
+	f.checkNamedSessions(false)
+	runTandem(t, 0, "coordinator", "snapshot", path, "--etcd-endpoints", f.EtcdEndpoints[0])
+	for index := range namedSessionCount {
+		f.expectStatus(http.StatusNoContent, index, "DELETE", fmt.Sprint("sessions/named-", index), "")
+	}
+	f.runCellCommand(0, "add", "0")
+	f.runCellCommand(0, "drain", "2")
+	f.checkNamedSessions(false)
+	f.runCellCommand(0, "add", "2")
+	f.restoreLastCell(path)
+	if counts := f.checkNamedSessions(true); counts["cell-0"] != namedSessionCount {
+		t.Errorf("the session counts are %v, expected all in cell-0", counts)
+	}
+}
