@@ -33,8 +33,8 @@ func (o *owner) reconcileFollowers() clock.Monotonic {
 	if hasNewRoles {
 		o.requestAppend()
 	}
-	if s.change == nil && !o.needsAppend {
-		o.mover.OfferVote()
+	if s.change == nil && !o.needsAppend && o.mover.OfferVote() {
+		o.requestAppend()
 	}
 	return min(next, o.mover.SendBatch())
 }

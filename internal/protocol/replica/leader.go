@@ -95,6 +95,8 @@ type Leader struct {
 	isSealed    bool
 	// renewsVote reports that the standby keeps its vote until a turn starts.
 	renewsVote bool
+	// statelessIndex is that of the last Append that a standby got without the engine's state.
+	statelessIndex uint64
 
 	// jointIndex is that of the first Append of a planned move, or 0. successor is the
 	// next owner, if the move is a handover.

@@ -94,10 +94,9 @@ func (m *Mover) canVote(standby *replica.Progress) bool {
 }
 
 // OfferVote lets the recorded standby of an idle session take over if all members fail (rule 23).
-func (m *Mover) OfferVote() {
-	if standby := m.followers.FindFollower(m.record.Standby); standby != nil && m.canVote(standby) {
-		m.followers.OfferVote(standby)
-	}
+func (m *Mover) OfferVote() (needsAppend bool) {
+	standby := m.followers.FindFollower(m.record.Standby)
+	return standby != nil && m.canVote(standby) && m.followers.OfferVote(standby)
 }
 
 // IsCopyingLog reports whether a follower that the background queue has admitted still lacks the log.

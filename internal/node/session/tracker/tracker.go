@@ -68,9 +68,9 @@ func (t *Tracker) AnnounceBatch(standby *replica.Progress) {
 	t.SendBatch(t.services.Now.Running, standby, &t.services.scratch)
 }
 
-// OfferVote grants standby a vote, if the session is idle.
-func (t *Tracker) OfferVote(standby *replica.Progress) {
-	t.GrantVote(t.services.Now.Running, standby, &t.services.scratch)
+// OfferVote grants standby a vote, if the session is idle. See replica.Leader.GrantVote.
+func (t *Tracker) OfferVote(standby *replica.Progress) (needsAppend bool) {
+	return t.GrantVote(t.services.Now.Running, standby, &t.services.scratch)
 }
 
 // RecordAck takes an acknowledgement of follower. CommitAppends must follow.
