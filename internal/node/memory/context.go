@@ -238,8 +238,8 @@ func (c *Context) isCache() bool {
 	if !c.log.HasVisibleTurn() {
 		return true
 	}
-	last := c.log.GetLastTurn()
-	return !c.log.HasStoredTurn() && !c.log.IsRunning() && (last.IsErased || last.Lifetime == wire.LifetimeReplayable)
+	first := c.log.GetTurn(0)
+	return first.Lifetime == wire.LifetimeReplayable && !first.IsErased && c.log.CountVisibleTurns() == 1 && !c.log.IsRunning()
 }
 
 // updateLedger adds the needed blocks that are not listed yet to usage.

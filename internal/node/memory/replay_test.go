@@ -21,4 +21,11 @@ func TestFinishedReplayableTurnExpiresLikeACache(t *testing.T) {
 	nodetest.RequireEqual(t, "the running turn expires", isExpired(), false)
 	s.FinishTurn()
 	nodetest.RequireEqual(t, "the finished turn expires", isExpired(), true)
+
+	for range 2 {
+		s.AppendEntry(wire.Entry{Kind: wire.EntryTurn, Turn: &wire.Turn{MaxTokens: 1, Fingerprint: n.Settings.Fingerprint, Lifetime: wire.LifetimeEphemeral}})
+		s.FinishTurn()
+	}
+	s.AppendEntry(wire.Entry{Kind: wire.EntryErase, TurnIndex: 2})
+	nodetest.RequireEqual(t, "it expires while a later turn may have a reader", isExpired(), false)
 }

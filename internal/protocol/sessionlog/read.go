@@ -71,6 +71,9 @@ func (l *Log) CountTurns() int { return len(l.turns) }
 // HasVisibleTurn reports whether some turn is not erased.
 func (l *Log) HasVisibleTurn() bool { return l.visibleCount > 0 }
 
+// CountVisibleTurns returns the number of turns that are not erased.
+func (l *Log) CountVisibleTurns() int { return l.visibleCount }
+
 // GetRequestsSize returns the total size of the entries that start turns.
 func (l *Log) GetRequestsSize() int { return l.requestsSize }
 
