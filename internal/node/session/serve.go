@@ -59,6 +59,10 @@ func (o *owner) serveCall(c *call.Call) {
 		s.usedAt = s.node.Now.Monotonic
 	}
 	if turn.DoneID == 0 && (operation == wire.OperationCancel || operation == wire.OperationErase) {
+		if o.claim.IsPending() && !c.Request.IsUndelivered {
+			c.SendRetry(s.record) // The done event must state whether the turn is billed.
+			return
+		}
 		cause := wire.AbandonmentNone
 		if c.Request.IsUndelivered || !o.claim.IsClaimed() {
 			cause = wire.AbandonmentUnclaimed

@@ -71,11 +71,16 @@ func checkSlowReader(w *world, lifetime wire.Lifetime, injectFault func(*clientC
 	w.runFor(3 * time.Second)
 	call.HandleBacklog()
 	w.runFor(3 * time.Second)
+	requireWholeTurn(w, call)
+	w.runFor(shortAbandonTimeout)
+	requireSessionExists(w, false)
+}
+
+// requireWholeTurn checks a reader of the turn of startTurnOf100.
+func requireWholeTurn(w *world, call *clientCall) {
 	if call.cursor != 101 {
 		w.failCheck("lost events", "the reader has %d events, expected 101", call.cursor)
 	}
-	w.runFor(shortAbandonTimeout)
-	requireSessionExists(w, false)
 }
 
 func requireSessionExists(w *world, expected bool) {
@@ -162,9 +167,7 @@ func TestFailoverWaitIsNoAbandonment(t *testing.T) {
 		reader := w.startCall(wire.Request{Operation: wire.OperationRead, Key: "key", After: call.cursor})
 		reader.isSlow = false
 		w.runFor(5 * time.Second)
-		if reader.cursor != 101 {
-			w.failCheck("lost events", "the turn has %d events, expected 101", reader.cursor)
-		}
+		requireWholeTurn(w, reader)
 	})
 }
 
@@ -176,19 +179,43 @@ func TestRefusingGatewayKeepsItsTurn(t *testing.T) {
 		call.gateway.pauseFor(300 * time.Millisecond)
 		owner.scheduleInput(50*time.Millisecond, localSource, func(now clock.Monotonic) { owner.machine.HandleRefused(now, call.gateway.member.ID) })
 		w.runFor(5 * time.Second)
-		if call.cursor != 101 {
-			w.failCheck("lost events", "the reader has %d events, expected 101", call.cursor)
-		}
+		requireWholeTurn(w, call)
 	})
 }
 
 func TestReturningGatewayReadsCancelledTurn(t *testing.T) {
 	runLifetimeScript(t, func(w *world) {
 		call := startEndlessTurn(w, wire.LifetimeEphemeral)
-		call.gateway.pauseFor(8 * time.Second)
-		w.runFor(10 * time.Second)
+		call.gateway.pauseFor(shortAbandonTimeout + 3*time.Second)
+		w.runFor(shortAbandonTimeout + 5*time.Second)
 		if done := requireOneRecord(w, telemetry.EventTurnFinished).Turn.Done; int(call.cursor) != done.OutputTokens+1 {
 			w.failCheck("lost events", "the reader has %d events, expected the %d billed tokens and done", call.cursor, done.OutputTokens)
+		}
+	})
+}
+
+func TestPausedGatewayHasAbandonTimeout(t *testing.T) {
+	runLifetimeScript(t, func(w *world) {
+		call := startTurnOf100(w, wire.LifetimeEphemeral)
+		call.gateway.pauseFor(shortAbandonTimeout - time.Second)
+		w.runFor(shortAbandonTimeout + 3*time.Second)
+		requireWholeTurn(w, call)
+	})
+}
+
+// TestEarlyCancelIsBilled lets a cancel arrive while the reply to the turn waits for the buddy.
+func TestEarlyCancelIsBilled(t *testing.T) {
+	runLifetimeScript(t, func(w *world) {
+		gateway := startTurnOf100(w, wire.LifetimeDefault).gateway
+		w.runFor(3 * time.Second)
+		turn := w.startCallAt(gateway, wire.Request{Operation: wire.OperationTurn, Key: "key", After: 101, MaxTokens: 1000})
+		for turn.history == nil {
+			w.startCallAt(gateway, wire.Request{Operation: wire.OperationCancel, Key: "key", After: 101, HasAfter: true})
+			w.runFor(100 * time.Microsecond)
+		}
+		w.runFor(3 * time.Second)
+		if records := w.listUsageRecords(); !turn.hasEnded || len(records) != 2 {
+			w.failCheck("usage", "hasEnded is %t, and 2 turns have the records %+v", turn.hasEnded, records)
 		}
 	})
 }

@@ -142,7 +142,10 @@ func TestTurnEndsWithItsGateway(t *testing.T) {
 		runUsageScript(t, func(w *world) {
 			call := startEndlessTurn(w, wire.LifetimeEphemeral)
 			call.gateway.terminate(isPoweredOff)
-			w.runFor(6 * time.Second)
+			w.runFor(2500 * time.Millisecond)
+			if isPoweredOff {
+				w.runFor(w.config.AbandonTimeout)
+			}
 			record := requireOneRecord(w, telemetry.EventTurnFinished)
 			if record.Cause != telemetry.CauseGatewayLost || record.Turn.Done.OutputTokens > int(call.cursor)+40 {
 				w.failCheck("usage", "a client with %d tokens is billed %+v, with cause %q", call.cursor, record.Turn.Done, record.Cause)

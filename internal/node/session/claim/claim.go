@@ -15,8 +15,11 @@ const (
 	// owner several times within that. After the same time again, a turn that cannot be resumed
 	// is suspended.
 	SilenceLimit = 400 * time.Millisecond
-	// gatewayTimeout cancels a suspended turn. It outlasts a failover and the search for a relay.
-	gatewayTimeout = 5 * time.Second
+	// Two timeouts cancel such a turn before the abandon timeout. refusalTimeout applies once its
+	// gateway has refused a connection, and outlasts the search for a relay. unclaimedTimeout applies
+	// if no client knows of the turn, and outlasts a failover.
+	refusalTimeout   = 2 * time.Second
+	unclaimedTimeout = 5 * time.Second
 	// MinReaderWait is the least that a new owner waits for a reader.
 	MinReaderWait = time.Second
 )
@@ -31,7 +34,7 @@ const (
 	PresenceUnknown
 	PresenceAbsent
 	// PresenceRefused is PresenceAbsent while each gateway that had a reader refuses connections.
-	// It has probably crashed, but a firewall has the same effect, so the turn is only suspended.
+	// It has probably crashed, but a firewall on one link has the same effect.
 	PresenceRefused
 )
 
@@ -46,6 +49,8 @@ type Tracker struct {
 	claim       wire.Claim
 	readAt      clock.Running
 	isSuspended bool
+	// wasRefused reports a PresenceRefused since the last reader.
+	wasRefused bool
 	// pausedAt is the time of the last Reconcile if that had PresenceUnknown, and otherwise 0.
 	pausedAt clock.Running
 	// isContinuation reports that no client can repeat the turn's request. A successor does not know it.
@@ -78,10 +83,14 @@ func (t *Tracker) SaveState(now clock.Running, state *wire.TurnState) {
 func (t *Tracker) isResumable() bool { return t.log.GetLastTurn().Lifetime != wire.LifetimeEphemeral }
 
 func (t *Tracker) getTimeout() time.Duration {
-	if t.isResumable() {
+	switch {
+	case !t.isResumable() && t.wasRefused:
+		return min(t.abandonTimeout, refusalTimeout)
+	case !t.isResumable() && !t.IsClaimed():
+		return min(t.abandonTimeout, unclaimedTimeout)
+	default:
 		return t.abandonTimeout
 	}
-	return min(t.abandonTimeout, gatewayTimeout)
 }
 
 // GetGateway returns the gateway that started the last turn, or 0 if another node was the owner then.
@@ -89,6 +98,9 @@ func (t *Tracker) GetGateway() wire.MemberID { return t.gateway }
 
 // IsClaimed reports whether a client has been told of the last turn.
 func (t *Tracker) IsClaimed() bool { return t.claim == wire.ClaimConfirmed }
+
+// IsPending reports whether a gateway has yet to say if it has told its client of the last turn.
+func (t *Tracker) IsPending() bool { return t.claim == wire.ClaimPending }
 
 // IsBillable reports whether the running turn is billed if its session ends after eventCount events.
 // A read alone does not show that the turn's request was answered, which may then run again.
@@ -102,7 +114,7 @@ func (t *Tracker) MayGenerate() bool { return t.IsClaimed() && !t.isSuspended }
 // NoteAcceptance follows a successful request for the events of the running turn.
 func (t *Tracker) NoteAcceptance(now clock.Running, gateway wire.MemberID, request *wire.Request) {
 	t.readAt = now
-	t.isSuspended = false
+	t.isSuspended, t.wasRefused = false, false
 	// Only the request that has created the session has a permit.
 	isNewTurn := t.turnIndex != t.log.CountTurns()-1 || request.Permit.Number != 0
 	t.turnIndex = t.log.CountTurns() - 1
@@ -147,13 +159,14 @@ func (t *Tracker) Reconcile(now clock.Running, presence Presence) (cause wire.Ab
 	if presence == PresenceReading || (t.IsClaimed() && t.log.GetLastTurn().Lifetime == wire.LifetimeBackground) {
 		t.readAt = now
 	}
+	t.wasRefused = presence == PresenceRefused || (t.wasRefused && presence == PresenceAbsent)
 	unreadFor := now.Sub(t.readAt)
 	isAbandoned = unreadFor >= t.getTimeout()
 	if t.isContinuation && t.claim == wire.ClaimDeclined && presence != PresenceReading {
 		isAbandoned = true // A reader would start it, although its request may be billed in another session.
 	}
 	if !t.isResumable() {
-		t.isSuspended = unreadFor >= SilenceLimit || presence == PresenceRefused
+		t.isSuspended = unreadFor >= SilenceLimit || t.wasRefused
 		isAbandoned = isAbandoned || (t.claim == wire.ClaimDeclined && presence == PresenceAbsent)
 		cause = wire.AbandonmentGatewayLost
 	} else if t.claim == wire.ClaimPending && unreadFor >= MinReaderWait {
