@@ -108,6 +108,9 @@ func (s *Session) HandleEviction(eviction memory.Eviction) {
 	case memory.EvictionTurn:
 		s.updateAccounts()
 	case memory.EvictionCache:
+		if s.log.GetLastTurn().IsErased { // The gateway of an earlier turn may still need its events.
+			s.readerDeadline = max(s.readerDeadline, s.usedAt.Add(getReaderTimeout(s.node.Settings)))
+		}
 		s.usedAt = min(s.usedAt, s.node.Now.Monotonic.Add(-s.node.Settings.CacheTimeout))
 	}
 	s.QueueReconcile()

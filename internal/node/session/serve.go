@@ -90,7 +90,7 @@ func (s *Session) HandleFlow(from wire.MemberID, flow *wire.Flow) (isReader bool
 	if s.owner == nil {
 		return false
 	}
-	s.owner.claim.HandleFlow(flow)
+	s.owner.claim.HandleFlow(s.node.Now.Running, flow)
 	if flow.Action == wire.FlowConfirm {
 		return true
 	}

@@ -17,7 +17,7 @@ const (
 	SilenceLimit = 400 * time.Millisecond
 	// Two timeouts cancel such a turn before the abandon timeout. refusalTimeout applies once its
 	// gateway has refused a connection, and outlasts the search for a relay. unclaimedTimeout applies
-	// if no client knows of the turn, and outlasts a failover.
+	// if no client knows of the turn or its client has left, and outlasts a failover.
 	refusalTimeout   = 2 * time.Second
 	unclaimedTimeout = 5 * time.Second
 	// MinReaderWait is the least that a new owner waits for a reader.
@@ -49,8 +49,6 @@ type Tracker struct {
 	claim       wire.Claim
 	readAt      clock.Running
 	isSuspended bool
-	// wasRefused reports a PresenceRefused since the last reader.
-	wasRefused bool
 	// pausedAt is the time of the last Reconcile if that had PresenceUnknown, and otherwise 0.
 	pausedAt clock.Running
 	// isContinuation reports that no client can repeat the turn's request. A successor does not know it.
@@ -83,13 +81,17 @@ func (t *Tracker) SaveState(now clock.Running, state *wire.TurnState) {
 func (t *Tracker) isResumable() bool { return t.log.GetLastTurn().Lifetime != wire.LifetimeEphemeral }
 
 func (t *Tracker) getTimeout() time.Duration {
-	switch {
-	case !t.isResumable() && t.wasRefused:
-		return min(t.abandonTimeout, refusalTimeout)
-	case !t.isResumable() && !t.IsClaimed():
-		return min(t.abandonTimeout, unclaimedTimeout)
-	default:
+	if t.isResumable() || t.IsClaimed() {
 		return t.abandonTimeout
+	}
+	return min(t.abandonTimeout, unclaimedTimeout)
+}
+
+// shortenTimeout leaves at most remaining to a turn that cannot be resumed. It advances the
+// elapsed time, which the next owner inherits.
+func (t *Tracker) shortenTimeout(now clock.Running, remaining time.Duration) {
+	if !t.isResumable() {
+		t.readAt = min(t.readAt, now.Add(remaining-t.getTimeout()))
 	}
 }
 
@@ -114,7 +116,7 @@ func (t *Tracker) MayGenerate() bool { return t.IsClaimed() && !t.isSuspended }
 // NoteAcceptance follows a successful request for the events of the running turn.
 func (t *Tracker) NoteAcceptance(now clock.Running, gateway wire.MemberID, request *wire.Request) {
 	t.readAt = now
-	t.isSuspended, t.wasRefused = false, false
+	t.isSuspended = false
 	// Only the request that has created the session has a permit.
 	isNewTurn := t.turnIndex != t.log.CountTurns()-1 || request.Permit.Number != 0
 	t.turnIndex = t.log.CountTurns() - 1
@@ -133,9 +135,12 @@ func (t *Tracker) NoteAcceptance(now clock.Running, gateway wire.MemberID, reque
 	}
 }
 
-// HandleFlow takes a gateway's answer to the reply for the turn that follows event flow.After.
-func (t *Tracker) HandleFlow(flow *wire.Flow) {
+// HandleFlow takes a gateway's answer to the reply for the turn that follows event flow.After,
+// or the end of a reader.
+func (t *Tracker) HandleFlow(now clock.Running, flow *wire.Flow) {
 	switch {
+	case flow.Action == wire.FlowClose && flow.After >= t.log.GetLastTurn().After:
+		t.shortenTimeout(now, unclaimedTimeout)
 	case t.IsClaimed() || flow.After != t.log.GetLastTurn().After:
 	case flow.Action == wire.FlowConfirm:
 		t.claim = wire.ClaimConfirmed
@@ -159,14 +164,16 @@ func (t *Tracker) Reconcile(now clock.Running, presence Presence) (cause wire.Ab
 	if presence == PresenceReading || (t.IsClaimed() && t.log.GetLastTurn().Lifetime == wire.LifetimeBackground) {
 		t.readAt = now
 	}
-	t.wasRefused = presence == PresenceRefused || (t.wasRefused && presence == PresenceAbsent)
+	if presence == PresenceRefused {
+		t.shortenTimeout(now, refusalTimeout)
+	}
 	unreadFor := now.Sub(t.readAt)
 	isAbandoned = unreadFor >= t.getTimeout()
 	if t.isContinuation && t.claim == wire.ClaimDeclined && presence != PresenceReading {
 		isAbandoned = true // A reader would start it, although its request may be billed in another session.
 	}
 	if !t.isResumable() {
-		t.isSuspended = unreadFor >= SilenceLimit || t.wasRefused
+		t.isSuspended = unreadFor >= SilenceLimit
 		isAbandoned = isAbandoned || (t.claim == wire.ClaimDeclined && presence == PresenceAbsent)
 		cause = wire.AbandonmentGatewayLost
 	} else if t.claim == wire.ClaimPending && unreadFor >= MinReaderWait {
