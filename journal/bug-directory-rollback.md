@@ -12,12 +12,14 @@
 2. A volume snapshot keeps creation times. So each client compares every linearizable response with the highest revision that it had before the request. If it is behind, the client increments `/tandem/rollback`, which every such request reads. Records created before that write read as `session_lost` on all members, including those that missed the lost writes. Members register again, which makes nodes read their records, and those reads store the missing ones as failed.
 3. A coordinator that is ahead of its leader, or lacks the leader's `/tandem/rollback`, discards its data and joins again. Raft never replaces a committed entry, so it would serve its own history.
 
+A request that a peer forwards to etcd now carries the same evidence. Its answer used to lack it, so after any reset it meant `session_deleted`.
+
 A false alarm would end every session, and etcd has served stale linearizable reads before 3.6.9. So a read that is behind counts only if a write confirms it.
 
 **Rejected.** Waiting for all coordinators at each start keeps two of three from recovering. Mixing the counter into the records' cluster ID would make the previous release read all new records as failed.
 
-**What remains.** After a volume's rollback, detection needs one member that saw a lost write to reach etcd before other writes have made up for the lost revisions. Running members try at least once a second. Members of the previous release ignore the key.
+**What remains.** After a volume's rollback, detection needs one member that saw a lost write to reach etcd before other writes have made up for the lost revisions. Running members try at least once a second. A session whose record is gone gives 404 until one of its nodes has read it. Members of the previous release ignore the key.
 
 **Cost.** One more get in each linearizable request, batches of 60 instead of 61, and one small synchronous write a second on each coordinator.
 
-**Tests.** `TestMemberWithLostDataDoesNotVote/overwritten`, `TestRollbackFailsEveryEarlierSession`, `TestWriteDoesNotHideRollbackOfOneRevision`, `TestStaleReadIsNoRollback`, `TestMemberAheadOfItsLeaderRejoins`, `TestDeletingOnlyMemberDirectoriesChangesClusterID`.
+**Tests.** `TestMemberWithLostDataDoesNotVote/overwritten`, `TestRollbackFailsEveryEarlierSession`, `TestWriteDoesNotHideRollbackOfOneRevision`, `TestStaleReadIsNoRollback`, `TestForwardedReadTellsResetFromDeletion`, `TestMemberAheadOfItsLeaderRejoins`, `TestDeletingOnlyMemberDirectoriesChangesClusterID`.

@@ -81,7 +81,7 @@ func TestRollbackFailsEveryEarlierSession(t *testing.T) {
 
 		assertEqual(t, newLostRecord(1), paused.swapRecord(movedKey, outdated.Version, newRecord(1, 4)).Record)
 		assertEqual(t, newLostRecord(1), witness.scanAllRecords()[movedKey])
-		absent := witness.callUntilSuccess(wire.DirectoryRequest{Key: createdKey, KnownUID: 2, KnownAge: time.Since(start)})[0]
+		absent := witness.callUntilSuccess(wire.DirectoryRequest{Key: createdKey, Known: wire.KnownSession{UID: 2, Age: time.Since(start)}})[0]
 		assertEqual(t, wire.CodeSessionLost, absent.GetAbsenceCause(time.Since(start)))
 		assertEqual(t, newLostRecord(2), paused.readRecord(createdKey).Record)
 

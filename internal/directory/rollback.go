@@ -136,7 +136,7 @@ func isLiveSession(record *wire.Record) bool {
 	return record.Exists() && record.Pointer == nil && record.Failure == wire.CodeOK
 }
 
-// storeLostRecords stores a failed record for each read in batch whose record a rollback has
+// storeLostRecords stores a failed record for each call in batch whose record a rollback has
 // removed. Requests for that session would otherwise get 404.
 func (c *Client) storeLostRecords(batch []*call, results []wire.DirectoryResult) error {
 	latest := c.resets.getState().latest
@@ -146,12 +146,12 @@ func (c *Client) storeLostRecords(batch []*call, results []wire.DirectoryResult)
 	writes := map[string]*pb.RequestOp{}
 	for index, pending := range batch {
 		result := &results[index]
-		if pending.KnownUID == 0 || result.Version != "" || result.GetAbsenceCause(pending.KnownAge) != wire.CodeSessionLost {
+		if pending.Known.UID == 0 || result.Version != "" || result.GetAbsenceCause(pending.Known.Age) != wire.CodeSessionLost {
 			continue
 		}
 		key := formatRecordKey(pending.Key)
 		var err error
-		if writes[key], _, err = c.buildWrite(key, newLostRecord(pending.KnownUID), latest.clusterID, requireAbsent(key)); err != nil {
+		if writes[key], _, err = c.buildWrite(key, newLostRecord(pending.Known.UID), latest.clusterID, requireAbsent(key)); err != nil {
 			return err
 		}
 	}

@@ -38,8 +38,6 @@ func (s *Session) reconcileDirectory() clock.Monotonic {
 		request := wire.DirectoryRequest{Action: wire.DirectoryRead}
 		if !s.record.Exists() {
 			request.Registration = s.proposals[0].Registration
-		} else {
-			request.KnownUID, request.KnownAge = s.uid, n.Now.Monotonic.Sub(s.addedAt)
 		}
 		s.needsRead = false
 		s.callDirectory(request)
@@ -55,6 +53,9 @@ func (s *Session) callDirectory(request wire.DirectoryRequest) {
 		relay = n.Peers.SelectDirectoryRelay(n.Random.IntN(math.MaxInt32))
 	}
 	request.Key = s.key
+	if isDeletion := request.Action == wire.DirectorySwap && !request.Next.Exists(); s.record.Exists() && !isDeletion {
+		request.Known = wire.KnownSession{UID: s.uid, Age: n.Now.Monotonic.Sub(s.addedAt)}
+	}
 	isProbe := request.Action == wire.DirectoryRead && request.Urgent && s.change.Kind == reconfig.KindFailover
 	s.directoryCall = n.Directory.StartCall(n.Now.Running, request, directoryclient.Call{UID: s.uid, KnownEpoch: s.record.Epoch, IsProbe: isProbe}, relay)
 }

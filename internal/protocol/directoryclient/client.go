@@ -112,7 +112,7 @@ func (c *Client) StartCall(now clock.Running, request wire.DirectoryRequest, cal
 	c.sent = append(c.sent, forward{relay, request.ID, now.Add(forwardTimeout)})
 	c.sender.Send(relay, &wire.DirectoryForward{
 		ID: request.ID, Action: request.Action, Key: request.Key, Version: request.Version, Base: request.Base,
-		Next: request.Next, Registration: request.Registration, Urgent: request.Urgent,
+		Next: request.Next, Registration: request.Registration, Urgent: request.Urgent, Known: request.Known,
 	})
 	return request.ID
 }
@@ -132,6 +132,7 @@ func (c *Client) HandleResult(now clock.Running, result *wire.DirectoryResult) b
 	delete(c.served, result.ID)
 	answer := wire.DirectoryAnswer{
 		ID: origin.id, Refused: result.Refused, Record: result.Record, Version: result.Version, RegistrationEnded: result.RegistrationEnded,
+		ResetAge: result.ResetAge,
 	}
 	if result.Err != nil {
 		answer.Error = result.Err.Error()
@@ -165,7 +166,7 @@ func (c *Client) HandleForward(from wire.MemberID, message *wire.DirectoryForwar
 	c.served[c.lastID] = forward{peer: from, id: message.ID}
 	c.directory.CallDirectory(wire.DirectoryRequest{
 		ID: c.lastID, Action: message.Action, Key: message.Key, Version: message.Version, Base: message.Base,
-		Next: message.Next, Registration: message.Registration, Urgent: message.Urgent,
+		Next: message.Next, Registration: message.Registration, Urgent: message.Urgent, Known: message.Known,
 	})
 }
 
@@ -178,6 +179,7 @@ func (c *Client) HandleAnswer(from wire.MemberID, answer *wire.DirectoryAnswer) 
 	c.sent = slices.Delete(c.sent, index, index+1)
 	result := wire.DirectoryResult{
 		ID: answer.ID, Refused: answer.Refused, Record: answer.Record, Version: answer.Version, RegistrationEnded: answer.RegistrationEnded,
+		ResetAge: answer.ResetAge,
 	}
 	if answer.Error != "" {
 		result.Err = errors.New(answer.Error)

@@ -108,16 +108,18 @@ type DirectoryForward struct {
 	Registration Registration    `cbor:"6,keyasint,omitempty"`
 	Urgent       bool            `cbor:"7,keyasint,omitempty"`
 	Base         Record          `cbor:"8,keyasint,omitzero"`
+	Known        KnownSession    `cbor:"70,keyasint,omitzero"`
 }
 
 // DirectoryAnswer carries the DirectoryResult of a DirectoryForward.
 type DirectoryAnswer struct {
-	ID                uint64 `cbor:"1,keyasint,omitempty"`
-	Error             string `cbor:"2,keyasint,omitempty"`
-	Refused           bool   `cbor:"3,keyasint,omitempty"`
-	Record            Record `cbor:"4,keyasint,omitzero"`
-	Version           string `cbor:"5,keyasint,omitempty"`
-	RegistrationEnded bool   `cbor:"6,keyasint,omitempty"`
+	ID                uint64        `cbor:"1,keyasint,omitempty"`
+	Error             string        `cbor:"2,keyasint,omitempty"`
+	Refused           bool          `cbor:"3,keyasint,omitempty"`
+	Record            Record        `cbor:"4,keyasint,omitzero"`
+	Version           string        `cbor:"5,keyasint,omitempty"`
+	RegistrationEnded bool          `cbor:"6,keyasint,omitempty"`
+	ResetAge          time.Duration `cbor:"70,keyasint,omitempty"`
 }
 
 // Reject ends the relation of owner and follower in Epoch. From a follower it answers

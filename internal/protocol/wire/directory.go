@@ -191,10 +191,8 @@ type DirectoryRequest struct {
 	Version string
 	Base    Record
 	Next    Record
-	// KnownUID, in a read, is the session whose record the member has known for KnownAge. If a
-	// rollback of the directory has removed that record, the read stores it again as failed.
-	KnownUID UID
-	KnownAge time.Duration
+	// Known, unless it is zero, is stored again as failed if a rollback has removed its record.
+	Known KnownSession
 	// Registration guards a create. A read that sets it also learns, atomically
 	// with the record, whether that registration has ended.
 	Registration Registration
