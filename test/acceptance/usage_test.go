@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"crypto/rand"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -40,6 +41,9 @@ func (c *cluster) expectUsage(q request, expected usageRecord) {
 // A finish reason is the most final.
 func (expected usageRecord) getRank() []int {
 	outcomeRanks := map[string]int{"running": -2, "session_lost": -1, "protection_lost": -1, "restore_failed": -1, "session_deleted": -1}
+	if expected.Outcome == "undelivered" {
+		return []int{math.MaxInt}
+	}
 	return []int{expected.OutputTokens, outcomeRanks[expected.Outcome]}
 }
 
@@ -68,7 +72,9 @@ func (c *cluster) readUsageRecords() map[string][]usageRecord {
 	}
 	recordsByRequest := map[string][]usageRecord{}
 	for _, r := range recordsByID {
-		recordsByRequest[r.RequestID] = append(recordsByRequest[r.RequestID], r)
+		if r.Outcome != "undelivered" {
+			recordsByRequest[r.RequestID] = append(recordsByRequest[r.RequestID], r)
+		}
 	}
 	return recordsByRequest
 }

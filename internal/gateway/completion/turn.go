@@ -46,12 +46,15 @@ type Turn struct {
 	hasKey bool
 	// isUndelivered reports that CollectOutput has failed while the client was waiting.
 	isUndelivered bool
+	// isUnreachable reports that it has failed for lack of an owner.
+	isUnreachable bool
 }
 
 // CollectOutput returns the whole output, for a request that is not streamed.
 func (t *Turn) CollectOutput(ctx context.Context, stop []string) (Output, *api.Error) {
 	output, err := CollectOutput(ctx, t.Call, stop)
 	t.isUndelivered = err != nil && ctx.Err() == nil
+	t.isUnreachable = t.isUndelivered && err.Code == wire.CodeSessionUnavailable
 	return output, err
 }
 
@@ -71,7 +74,14 @@ func (t *Turn) EndRequest(isDisconnected bool) {
 		operation.Operation, operation.IsUndelivered = wire.OperationErase, true
 	}
 	operation.BoundUID = t.Call.Reply.Record.UID
-	_, _ = t.service.Call(context.Background(), t.ID.Owner, operation)
+	sendOperation := func() { _, _ = t.service.Call(context.Background(), t.ID.Owner, operation) }
+	if !t.isUnreachable {
+		sendOperation()
+		return
+	}
+	// The owner may never get the operation, or may have finished the turn. The client must not wait for it again.
+	t.Call.RetractUsage()
+	go sendOperation()
 }
 
 // EndStream is EndRequest for a streamed turn.

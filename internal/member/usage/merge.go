@@ -55,7 +55,11 @@ func (m *Merger) AddLine(line Line) {
 	if m.linesByID == nil {
 		m.linesByID = map[string]Line{}
 	}
-	if kept, exists := m.linesByID[line.ID]; exists {
+	kept, exists := m.linesByID[line.ID]
+	if kept.Outcome == OutcomeUndelivered {
+		return
+	}
+	if exists && line.Outcome != OutcomeUndelivered {
 		cachedTokens := max(line.CachedTokens, kept.CachedTokens) // only nodes know them
 		line = slices.MaxFunc([]Line{kept, line}, func(a, b Line) int {
 			return cmp.Or(a.OutputTokens-b.OutputTokens, a.getFinality()-b.getFinality(), b.Time.Compare(a.Time))

@@ -40,10 +40,11 @@ func (p *Period) IsContinued(id string) bool {
 }
 
 // ListLines returns one line for each turn, ordered by time, without the tokens of earlier periods.
+// A turn with OutcomeUndelivered has one only to subtract those.
 func (p *Period) ListLines() (lines []Line) {
 	for _, line := range p.atEnd.ListLines() {
 		earlier := p.atStart.linesByID[line.ID]
-		if line == earlier {
+		if line == earlier || (line.Outcome == OutcomeUndelivered && !p.IsContinued(line.ID)) {
 			continue
 		}
 		line.InputTokens -= earlier.InputTokens

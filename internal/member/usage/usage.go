@@ -31,6 +31,10 @@ const (
 // OutcomeRunning is the Outcome of a record with the usage so far, which any later one replaces.
 const OutcomeRunning = "running"
 
+// OutcomeUndelivered is the Outcome of a record without tokens, which replaces all others of its
+// turn: the client received only an error.
+const OutcomeUndelivered = "undelivered"
+
 // Record is the usage of one turn.
 type Record struct {
 	// UID and After identify the turn.

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	collector "go.opentelemetry.io/proto/otlp/collector/trace/v1"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
@@ -188,11 +189,8 @@ func TestUsageMatchesWhatClientsReceived(t *testing.T) {
 	expectExactRecord(replayed, "length")
 }
 
-// TestUndeliveredOutputIsNotBilled ends a completion without a stream with protection_lost, so its
-// client receives an error and no token.
-func TestUndeliveredOutputIsNotBilled(t *testing.T) {
-	t.Parallel()
-	c := launchObservedCluster(t, "--nodes=2")
+// startUnstreamedCompletion returns once the turn has a token. The channel receives the response's body.
+func startUnstreamedCompletion(t *testing.T, c *observedCluster) <-chan string {
 	bodies := make(chan string, 1)
 	go func() {
 		const request = `{"model":"fake","max_tokens":10000,"messages":[{"role":"user","content":"Hello"}]}`
@@ -208,6 +206,35 @@ func TestUndeliveredOutputIsNotBilled(t *testing.T) {
 	waitUntil(t, "the gateway has received a token", func() bool {
 		return !strings.Contains(fetchMetrics(t, c.Gateways[0]), "tandem_gateway_events_total 0\n")
 	})
+	return bodies
+}
+
+// TestUnreachableTurnIsRetracted keeps the gateway from telling the owner that the client got only an error.
+func TestUnreachableTurnIsRetracted(t *testing.T) {
+	t.Parallel()
+	c := launchObservedCluster(t, "--nodes=2")
+	bodies := startUnstreamedCompletion(t, c)
+	for _, node := range c.Nodes {
+		requireNoError(t, c.Signal(node, syscall.SIGSTOP))
+		t.Cleanup(func() { requireNoError(t, c.Signal(node, syscall.SIGKILL)) })
+	}
+	stoppedAt := time.Now()
+	requireContains(t, <-bodies, "session_unavailable")
+	if delay, limit := time.Since(stoppedAt), 2*7500*time.Millisecond; delay >= limit {
+		t.Errorf("the error arrived after %v, expected less than two timeouts of %v together", delay, limit)
+	}
+	waitUntil(t, "the gateway has retracted the turn", func() bool {
+		content, err := os.ReadFile(c.Gateways[0].LogPath)
+		return err == nil && bytes.Contains(content, []byte(`"outcome":"undelivered","input_tokens":0,"cached_tokens":0,"output_tokens":0`))
+	})
+}
+
+// TestUndeliveredOutputIsNotBilled ends a completion without a stream with protection_lost, so its
+// client receives an error and no token.
+func TestUndeliveredOutputIsNotBilled(t *testing.T) {
+	t.Parallel()
+	c := launchObservedCluster(t, "--nodes=2")
+	bodies := startUnstreamedCompletion(t, c)
 	requireNoError(t, c.Signal(c.Nodes[0], syscall.SIGKILL))
 	requireContains(t, <-bodies, "protection_lost")
 	// A member writes all its records before it exits.

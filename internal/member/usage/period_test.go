@@ -1,0 +1,32 @@
+package usage
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestUndeliveredTurnIsNotBilled(t *testing.T) {
+	getDay := func(day int) time.Time { return time.Date(2027, 1, day, 0, 0, 0, 0, time.UTC) }
+	lines := []Line{
+		{Time: getDay(1), ID: "turn", Outcome: OutcomeRunning, InputTokens: 9, OutputTokens: 20},
+		{Time: getDay(2), ID: "turn", Outcome: OutcomeUndelivered},
+		{Time: getDay(3), ID: "turn", Outcome: "length", InputTokens: 9, OutputTokens: 30},
+	}
+	for range 2 {
+		slices.Reverse(lines)
+		for days, expected := range map[[2]int][]int{{1, 4}: nil, {1, 2}: {29}, {2, 4}: {-29}, {3, 4}: nil} {
+			period := Period{Since: getDay(days[0]), Until: getDay(days[1])}
+			for _, line := range lines {
+				period.addLine(line)
+			}
+			var tokenCounts []int
+			for _, line := range period.ListLines() {
+				tokenCounts = append(tokenCounts, line.InputTokens+line.OutputTokens)
+			}
+			if !slices.Equal(tokenCounts, expected) {
+				t.Errorf("the days %v have the token counts %v, expected %v", days, tokenCounts, expected)
+			}
+		}
+	}
+}
