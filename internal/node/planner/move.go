@@ -63,6 +63,8 @@ type Copy struct {
 	IsComplete, IsRepairing bool
 	// IsSuspended reports that it has no memory for the running turn.
 	IsSuspended bool
+	// IsDelayed reports that the running turn waits for the slow path to it.
+	IsDelayed bool
 }
 
 // Session is the planner's view of an owned session.
@@ -184,6 +186,7 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 	// A full owner that could not hand over has only full buddies.
 	full := session.findBuddy(func(buddy Copy) bool { return session.FullMember == buddy.ID || session.FullMember == p.config.Self.ID })
 	repairing := session.findBuddy(func(buddy Copy) bool { return buddy.IsRepairing })
+	delayed := session.findBuddy(func(buddy Copy) bool { return buddy.IsDelayed })
 	otherEngine := session.findBuddy(func(buddy Copy) bool { return p.config.DescribeNode(buddy.ID).HasOtherEngine })
 	switch {
 	case otherEngine != 0:
@@ -196,6 +199,11 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 		move.Reason = ReasonCompleteCopy
 		move.Replaced = repairing
 		move.Target = session.Standby.ID
+	case delayed != 0 && (session.IsStarting || session.Standby.IsComplete):
+		// A stream only slows down, which is not worth the copy of its context.
+		move.Reason = ReasonUnhealthy
+		move.Replaced = delayed
+		move.Priority = wire.AdmissionTurn
 	case isOnOneRack && repairing == 0 && len(p.peers.Partners) > 0 && p.peers.Partners[0].Rack != p.config.Self.Rack:
 		move.Reason = ReasonSameRack
 		move.Replaced = session.Buddies[0].ID

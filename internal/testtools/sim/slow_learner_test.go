@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -49,5 +50,32 @@ func TestSlowLearnerDoesNotStopStream(t *testing.T) {
 		if result.Violation != nil {
 			t.Fatalf("seed %d: %v", seed, result.Violation)
 		}
+	}
+}
+
+// TestFirstTokenDoesNotWaitForSlowPath starts a long input while the path between owner and buddy is too
+// slow for its blocks, but not slow enough for a suspicion.
+func TestFirstTokenDoesNotWaitForSlowPath(t *testing.T) {
+	w := newSpaciousWorld(0, 4)
+	w.prefillTokenDuration = time.Second / fake.DefaultPrefillRate
+	w.config.LinkGbps, w.config.SuspectTimeout = 1, time.Second
+	result := w.execute(func() {
+		w.startCluster()
+		w.startIdleSessions(1)
+		record := w.directory.records[formatIdleKey(0)]
+		f := &fault{world: w, duration: 30 * time.Second}
+		w.faults.count++
+		f.addNetworkFault(networkFault{maxDelay: 150 * time.Millisecond, retransmission: 0.1, matches: func(from, to *wire.Member, _ channel) bool {
+			return record.HasMember(from.ID) && record.HasMember(to.ID)
+		}})
+		input := bytes.Repeat([]byte("text"), 8000)
+		w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationTurn, Key: formatIdleKey(0), After: 2, Input: input, MaxTokens: 1})
+		w.runFor(maxPause)
+		if err := w.findOpenCall(); err != nil {
+			t.Errorf("after %v, %v", maxPause, err)
+		}
+	})
+	if result.Violation != nil {
+		t.Error(result.Violation)
 	}
 }

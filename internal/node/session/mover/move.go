@@ -71,6 +71,7 @@ func (m *Mover) DescribeSession(session *Session) planner.Session {
 		described := planner.Copy{ID: follower.ID, IsRepairing: follower.Ack.Epoch != 0 && m.followers.AwaitsRepair(follower)}
 		if follower.Role == wire.RoleBuddy {
 			described.IsComplete, described.IsSuspended = m.followers.HasAllAvailable(follower), m.followers.IsSuspended(follower)
+			described.IsDelayed = m.followers.IsDelayedByPath(follower)
 			view.Buddies = append(view.Buddies, described)
 		} else if follower.ID == m.standby.id {
 			described.IsComplete = m.followers.IsComplete(follower)

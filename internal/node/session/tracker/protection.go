@@ -93,6 +93,11 @@ func (t *Tracker) AwaitsRepair(buddy *replica.Progress) bool {
 	return buddy.Ack.Blocks.Missing > 0 && !t.lacksOnlyEvicted(buddy)
 }
 
+// IsDelayedByPath reports whether the running turn waits for blocks on a slow path to buddy (rule 22).
+func (t *Tracker) IsDelayedByPath(buddy *replica.Progress) bool {
+	return t.log.IsRunning() && t.HasLog(buddy) && !t.KeepsLagBound(buddy, len(t.log.GetTokens())+1) && t.services.Peers.GetPeer(buddy.ID).IsSlow()
+}
+
 // IsRepairing reports whether the session lacks full protection.
 func (t *Tracker) IsRepairing() bool {
 	lacksBlocks := t.log.IsRunning() && (t.blocks.NeedsRebuild() || slices.ContainsFunc(t.ListBuddies(), t.hasOtherEngine))
