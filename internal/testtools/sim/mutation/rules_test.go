@@ -1,5 +1,7 @@
 package mutation
 
+var outdatedViews = detector{"testtools/sim", "TestOutdatedViewLosesNoSession"}
+
 // The rule numbers are those of docs/architecture.md.
 var mutations = []mutation{
 	{"rule 1: sealed buddy acknowledges", simulator, []edit{
@@ -62,9 +64,17 @@ var mutations = []mutation{
 	}},
 	{"rule 13: gateway fails a silent session", simulator, []edit{
 		{"gateway/router/locator.go", "peer.HasEnded()", "peer.IsSuspected()"},
+		{"gateway/router/locator.go", "NewPrecondition(ended)", "NewPrecondition(ended[:0])"},
 	}},
 	{"rule 13: a silent node without a registration has ended", detector{"testtools/sim", "TestSlowNodesLoseNoSession"}, []edit{
-		{"protocol/link/peer.go", "member == nil) // rule 13", "(member == nil || !p.Registered))"},
+		{"protocol/link/peer.go", "member == nil)) // rule 13", "(member == nil || !p.Registered)))"},
+		{"protocol/link/table.go", "Unknown: unknown", "Unknown: unknown[:0]"},
+	}},
+	{"rule 13: a gateway trusts its view of the membership", outdatedViews, []edit{
+		{"gateway/router/locator.go", "NewPrecondition(ended)", "NewPrecondition(ended[:0])"},
+	}},
+	{"rule 13: a node trusts its view of the membership", outdatedViews, []edit{
+		{"node/session/proposer/proposer.go", "services.Peers.ListRegisteredNodes()", "nil"},
 	}},
 	{"rule 23: commits ignore a standby's vote", detector{"testtools/sim", "TestStandbyCompetesWithMembers"}, []edit{
 		{"protocol/replica/leader.go", " || follower.MayHoldVote() // rule 23", ""},
@@ -80,6 +90,7 @@ var mutations = []mutation{
 	}},
 	{"rule 25: gateway fails a session that has a standby", detector{"testtools/sim", "TestVerdictWaitsForStandby"}, []edit{
 		{"gateway/router/locator.go", "ListReplicas() { // rule 25", "ListMembers() {"},
+		{"gateway/router/locator.go", "DeleteFunc(record.ListReplicas()", "DeleteFunc(record.ListMembers()"},
 	}},
 	{"rule 25: standby with a vote denies the session", detector{"testtools/sim", "TestVerdictWaitsForStandby"}, []edit{
 		{"node/session/serve.go", " && !s.hasVote() { // rule 25", " {"},
