@@ -3,6 +3,7 @@ package session
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/node/session/call"
@@ -10,6 +11,10 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/replica"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
+
+// maxLogCopyDuration is the part of a failover's 3 s in which a node can send the logs that its
+// standbys lack. It may need as long again for the sessions that it takes over.
+const maxLogCopyDuration = time.Second
 
 // Summary describes one session of which a node is owner or buddy.
 type Summary struct {
@@ -53,7 +58,7 @@ func (s *Session) Summarize() Summary {
 	}
 	// No gateway can connect to a buddy that is not registered.
 	isUnregistered := func(id wire.MemberID) bool { return !s.node.Peers.GetPeer(id).Registered }
-	summary.Repairing = s.owner.followers.IsRepairing() || slices.ContainsFunc(s.record.Buddies, isUnregistered)
+	summary.Repairing = s.owner.lacksFullProtection() || slices.ContainsFunc(s.record.Buddies, isUnregistered)
 	summary.SameRack = s.owner.followers.IsOnOneRack()
 	summary.CompleteCopies = s.owner.followers.CountCompleteCopies()
 	return summary
@@ -144,12 +149,35 @@ func (o *owner) isStandbyIncomplete() bool {
 	return !o.followers.IsComplete(standby) || o.followers.HasFailed(standby)
 }
 
+// countStandbyLogBytes implements sessionstats.Counts.StandbyLogBytes. It is 0 if no node can be the standby.
+func (o *owner) countStandbyLogBytes() int {
+	log, standby := &o.session.log, o.followers.FindFollower(o.mover.GetStandby())
+	switch {
+	case !log.IsRunning() || !o.isStandbyIncomplete():
+		return 0
+	case standby == nil || o.followers.HasFailed(standby):
+		return log.GetLength()
+	case o.followers.HasLog(standby):
+		return 0
+	}
+	return log.GetLength() - standby.Ack.Length
+}
+
+// lacksFullProtection extends tracker.Tracker.IsRepairing by a turn whose failover would wait too long
+// for the copy of its log, behind those of the node's other turns.
+func (o *owner) lacksFullProtection() bool {
+	n := o.session.node
+	isCopySlow := float64(n.Stats.GetTotals().StandbyLogBytes) > n.Settings.Budget.Rate*maxLogCopyDuration.Seconds()
+	return o.followers.IsRepairing() || (isCopySlow && o.countStandbyLogBytes() > 0)
+}
+
 func (o *owner) addCounts(counts *sessionstats.Entry) {
 	log := &o.session.log
 	counts.Owned = countIf(log.HasVisibleTurn())
 	counts.Cached = 1 - counts.Owned
 	counts.Generating = countIf(log.IsRunning())
-	counts.Repairing = countIf(o.followers.IsRepairing())
+	counts.Repairing = countIf(o.lacksFullProtection())
+	counts.StandbyLogBytes = o.countStandbyLogBytes()
 	counts.StandbyIncomplete = countIf(o.isStandbyIncomplete())
 	counts.SameRack = countIf(o.followers.IsOnOneRack())
 	counts.Moves = countIf(o.mover.IsMoving())

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/node/host"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -278,5 +279,37 @@ func TestSecondBuddiesLeaveMemoryForFailovers(t *testing.T) {
 				t.Errorf("%s has %d free bytes, expected at least %d", n.member.Name, freeBytes, failoverBytes)
 			}
 		}
+	})
+}
+
+// TestFullProtectionWaitsForStandbyLogs crashes a node as soon as all sessions report full protection
+// after a drain. Their logs take several seconds of each survivor's link budget.
+func TestFullProtectionWaitsForStandbyLogs(t *testing.T) {
+	w := newCapacityWorld(0, 4, 100*maxMemoryBlocks)
+	w.config.LinkGbps, w.config.TokenRate, w.config.Engine.BlockSize = 0.05, 4, storedBlockSize
+	w.minPadding = int(w.config.GetLinkBudget() / 4)
+	requireNoViolation(t, w, func() {
+		waitUntilZero := func(count func(host.Stats) int) {
+			w.waitUntil("no recovery", func() error {
+				for _, n := range w.nodes {
+					if stats := n.host.GetStats(); !n.isDead && count(stats) > 0 {
+						return fmt.Errorf("%s has %+v", n.member.Name, stats)
+					}
+				}
+				return nil
+			})
+		}
+		w.startCluster()
+		for range 20 {
+			w.startTurns(3, 20, 1000)
+		}
+		waitUntilZero(func(stats host.Stats) int { return stats.StandbyIncomplete })
+		w.faults.count++
+		for w.nodes[0].startDrain(time.Minute, func() {}); !w.nodes[0].isDead; {
+			w.runFor(checkInterval)
+		}
+		waitUntilZero(func(stats host.Stats) int { return stats.Repairing })
+		w.crashNodes(w.nodes[1])
+		w.requireStreaming(w.listOpenCalls(), 5*time.Second)
 	})
 }
