@@ -137,7 +137,7 @@ func TestLogMemory(t *testing.T) {
 // TestAdmittedLongTurnsDoNotPause requests turns whose first tokens fit the memory, but whose max_tokens do not.
 func TestAdmittedLongTurnsDoNotPause(t *testing.T) {
 	config := harness.Config{
-		Topology: harness.Direct, NodeCount: 2, BlockSize: 8 << 10, MemoryBytes: 32 << 20, WorkerCount: -1,
+		Topology: harness.Direct, NodeCount: 2, BlockSize: 8 << 10, MemoryBytes: 64 << 20, WorkerCount: -1,
 		NodeArguments: []string{"--token-rate=0", "--prefill-rate=100000"},
 	}
 	runForBuddyCounts(t, []int{1}, config, func(suite *harness.Suite) {
@@ -147,9 +147,13 @@ func TestAdmittedLongTurnsDoNotPause(t *testing.T) {
 
 func runLongTurns(s *harness.Scenario) {
 	// Both nodes have every session, and 14 MiB for each.
-	sessions := startAdmittedStreams(s, 8, shortPrompt, 28000)
-	if len(sessions) == 0 {
-		s.T.Fatal("no turn was admitted")
+	var sessions []*harness.Session
+	for range 2 {
+		sessions = append(sessions, startAdmittedStreams(s, 1, shortPrompt, 28000)...)
+	}
+	sessions = append(sessions, startAdmittedStreams(s, 6, shortPrompt, 28000)...)
+	if len(sessions) != 2 {
+		s.T.Fatalf("%d turns were admitted, expected 2", len(sessions))
 	}
 	for _, session := range sessions {
 		session.Turn.ExpectOutcome("length")
