@@ -183,11 +183,13 @@ func (n *Node) setMembers(members []*wire.Member) {
 
 func (n *Node) trimStore(ctx context.Context) {
 	for waitForInterval(ctx, trimInterval) {
-		maxBytes := math.MaxInt
-		if stats := n.GetStats(); stats.Generating+stats.Inheritable > 0 {
+		maxBytes, stats := math.MaxInt, n.GetStats()
+		if stats.Generating+stats.Inheritable > 0 {
 			maxBytes = maxBusyTrimBytes
 		}
-		if err := n.store.Trim(maxBytes); err != nil {
+		// Logs are on the heap, so the blocks that they displace must leave the store's pages.
+		limitBytes := n.config.Session.MemoryBytes/100*(100+storeSlackPercent) - stats.LogBytes
+		if err := errors.Join(n.store.Trim(maxBytes), n.store.TrimFragments(limitBytes, maxBytes)); err != nil {
 			n.config.Logger.Warn("cannot release free block memory", "error", err)
 		}
 	}

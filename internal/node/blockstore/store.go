@@ -34,6 +34,8 @@ type Store struct {
 	// trimCandidates marks the pages in which a block has become vacant.
 	trimCandidates []bool
 	trimMutex      sync.Mutex
+	// fragmentCursor is the page that TrimFragments visited last.
+	fragmentCursor int
 
 	mutex      sync.Mutex
 	references []int32 // by block index, which is Handle-1
@@ -42,6 +44,7 @@ type Store struct {
 	occupied        []uint64
 	searchStart     int
 	referencedCount int
+	touchedCount    int      // no block from this index on has ever been allocated
 	cached          []Handle // a stack: the most recently freed block is last
 	idleCount       int      // the lowest len(cached) since the last Trim
 	discardCount    int      // pages whose blocks Trim occupies during a system call
@@ -125,6 +128,7 @@ func (s *Store) takeFreeBlock() Handle {
 		bit := bits.TrailingZeros64(^s.occupied[s.searchStart])
 		if index := s.searchStart*64 + bit; bit < 64 && index < s.blockCount {
 			s.toggleOccupied(index)
+			s.touchedCount = max(s.touchedCount, index+1)
 			return Handle(index + 1)
 		}
 	}

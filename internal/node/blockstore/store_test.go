@@ -117,6 +117,11 @@ func TestTrimKeepsContentAndCapacity(t *testing.T) {
 				releaseBlocks(t, store, held[start:end])
 				held = slices.Delete(held, start, end)
 			},
+			"trim fragments": func(t *rapid.T) {
+				if err := store.TrimFragments(0, math.MaxInt); err != nil {
+					t.Fatal(err)
+				}
+			},
 			"trim": func(t *rapid.T) { trimStore(t, store) },
 		})
 		releaseBlocks(t, store, append(held, allocateBlocks(t, store, capacity-len(held))...))

@@ -1,7 +1,10 @@
 package blockstore
 
 import (
+	"errors"
+	"math"
 	"os"
+	"slices"
 	"testing"
 	"unsafe"
 
@@ -40,4 +43,28 @@ func TestTrimReleasesWholeIdlePages(t *testing.T) {
 	releaseBlocks(t, store, handles[100:101])
 	expectResidentPages(1)
 	expectResidentPages(0)
+}
+
+func TestTrimFragmentsReleasesScatteredBlocksAboveTheLimit(t *testing.T) {
+	const blockSize, usedBytes = 64 << 10, 16 * hugePageSize
+	store := newStore(t, blockSize, 1<<14)
+	var kept []Handle
+	for pair := range slices.Chunk(allocateBlocks(t, store, usedBytes/blockSize), 2) {
+		releaseBlocks(t, store, pair[:1])
+		kept = append(kept, pair[1])
+	}
+	trimToLimit := func(limitBytes int64) int {
+		if err := errors.Join(store.Trim(math.MaxInt), store.Trim(math.MaxInt), store.TrimFragments(limitBytes, math.MaxInt)); err != nil {
+			t.Fatal(err)
+		}
+		return countResidentBytes(t, store)
+	}
+	if resident := trimToLimit(usedBytes); resident != usedBytes {
+		t.Errorf("%d bytes are resident within the limit, expected %d", resident, usedBytes)
+	}
+	// The kernel may have made huge pages of some again.
+	if resident := min(trimToLimit(usedBytes-1), trimToLimit(usedBytes-1)); resident > usedBytes*3/4 {
+		t.Errorf("%d bytes are resident above the limit, expected about %d", resident, usedBytes/2)
+	}
+	releaseBlocks(t, store, kept)
 }
