@@ -107,7 +107,7 @@ func TestPopularPromptIsPrefilledOnceAndSpreads(t *testing.T) {
 	sessions, err := client.New(client.Config{Gateways: []string{c.Gateways[0].URL}})
 	c.checkError(err)
 	for index := range streamCount {
-		stream, err := sessions.CreateSession(t.Context(), client.CreateRequest{Model: "fake", Prompt: fmt.Sprint(generateText(0, promptTokens), index), MaxTokens: 100_000})
+		stream, err := sessions.CreateSession(t.Context(), client.CreateRequest{Model: "fake", Prompt: fmt.Sprint(generateText(0, promptTokens), index), MaxTokens: 20_000})
 		c.checkError(err)
 		t.Cleanup(stream.Close)
 		_, err = stream.Next()
