@@ -32,9 +32,16 @@ const (
 
 // TestMain lets the test binary stand in for tandem when it is started as a member.
 func TestMain(m *testing.M) {
-	if len(os.Args) == 1 || strings.HasPrefix(os.Args[1], "-") {
+	var err error
+	switch {
+	case len(os.Args) == 1 || strings.HasPrefix(os.Args[1], "-"):
 		m.Run()
-	} else if cli.NewCommand().Execute() != nil {
+	case os.Args[1] == optionalLimitCommand:
+		err = runOptionalLimitNode(os.Args[2:])
+	default:
+		err = cli.NewCommand().Execute()
+	}
+	if err != nil {
 		os.Exit(1)
 	}
 }

@@ -1,6 +1,7 @@
 package caching_test
 
 import (
+	"fmt"
 	"sync"
 	"syscall"
 	"testing"
@@ -11,23 +12,25 @@ import (
 )
 
 // Each turn ends with 21 MB on its owner and its buddy, so together they need 252 MB of 192 MiB.
-// The client repeats a refused create until another turn has ended.
+// They have no max_tokens, so all are admitted. The client resumes those that get session_unavailable.
 func TestTurnsThatOutgrowTheMemoryAllFinish(t *testing.T) {
 	if testing.Short() {
 		t.Skip("generates 240,000 tokens")
 	}
 	const turnCount, tokenCount, largeBlockSize = 6, 40_000, 8192
+	const promptTokens, seed = 100, 1
 	c := startClusterWith(t, cluster.Options{
-		Directory: t.TempDir(), NodeCount: 3, NodeMemoryBytes: 64 << 20, NodeArguments: []string{"--block-size=8192", "--token-rate=0"},
+		Directory: t.TempDir(), NodeCount: 3, NodeMemoryBytes: 64 << 20, ConfigureMember: useOptionalLimitEngine,
+		NodeArguments: []string{"--block-size=8192", "--token-rate=0", fmt.Sprint("--max-context-tokens=", promptTokens+tokenCount)},
 	})
 	sessions, err := client.New(client.Config{Gateways: []string{c.Gateways[0].URL}})
 	c.checkError(err)
 	var group sync.WaitGroup
 	defer group.Wait()
 	for index := range turnCount {
-		prompt, verifier := generateText(index, 100), fake.NewVerifier(fake.RandomModel, 0, largeBlockSize)
+		prompt, verifier := generateText(index, promptTokens), fake.NewVerifier(fake.RandomModel, seed, largeBlockSize)
 		verifier.AppendInput(prompt)
-		stream, err := sessions.CreateSession(t.Context(), client.CreateRequest{Model: fake.RandomModel, Prompt: prompt, MaxTokens: tokenCount})
+		stream, err := sessions.CreateSession(t.Context(), client.CreateRequest{Model: fake.RandomModel, Prompt: prompt, Seed: seed})
 		c.checkError(err)
 		group.Go(func() {
 			for event, err := range stream.Events() {
@@ -44,9 +47,8 @@ func TestTurnsThatOutgrowTheMemoryAllFinish(t *testing.T) {
 			}
 		})
 	}
-	group.Wait()
-	if rebuiltCount := c.sumNodeMetric("blocks_rebuilt_total"); rebuiltCount != 0 {
-		t.Errorf("%v blocks were recomputed, expected no admitted turn to lose any", rebuiltCount)
+	if runningCount := c.sumNodeMetric("sessions_generating"); runningCount != turnCount {
+		t.Errorf("%v turns run together, expected %d", runningCount, turnCount)
 	}
 }
 
