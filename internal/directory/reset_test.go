@@ -14,6 +14,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 func TestEmptyDisksLoseOnlyEarlierSessions(t *testing.T) {
@@ -128,4 +129,24 @@ func TestStaleReadIsNoRollback(t *testing.T) {
 	reader.endpoints[0].KVClient = monotonicKV{&staleReadKV{KVClient: pb.NewKVClient(reader.endpoints[0].connection)}, reader.Client}
 	assertEqual(t, newRecord(1, 1), reader.readRecord("t/s").Record)
 	assertEqual(t, 0, reader.resets.getState().resetCount)
+}
+
+// A member that missed the lost write makes up for its revision before any other reaches etcd.
+func TestRollbackIsFoundAfterLaterWrites(t *testing.T) {
+	t.Parallel()
+	coordinators := coordinatortest.NewCluster(t, 1)
+	coordinators.Start()
+	witness, paused := openClient(t, coordinators.ListEndpoints()...), openClient(t, coordinators.ListEndpoints()...)
+	deregister := witness.registerNode(1, "a")
+	created := witness.createRecord("t/s", newRecord(1, 1))
+	deregister()
+	rollBack(t, coordinators, func() { witness.swapRecord("t/s", created.Version, newRecord(1, 2)) })
+	forked := newRecord(1, 2)
+	forked.Owner = 3
+	paused.swapRecord("t/s", created.Version, forked)
+	var violations []string
+	if record := witness.readRecord("t/s").Record; record.Failure != wire.CodeSessionLost {
+		violations = append(violations, fmt.Sprintf("epoch %d has the second owner %d", record.Epoch, uint64(record.Owner)))
+	}
+	knownissue.Issue{Violation: "^epoch 2 has the second owner 3$"}.CheckViolations(t, violations...)
 }

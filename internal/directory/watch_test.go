@@ -62,8 +62,9 @@ func openWithStalledEndpoint(t *testing.T) *testClient {
 func TestWatchLeavesLaggingEndpoint(t *testing.T) {
 	t.Parallel()
 	client := openWithStalledEndpoint(t)
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
+	// With a deadline, a failed probe could end the watch just before ctx has ended.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(testTimeout, cancel).Stop()
 	_, _ = newMirror(client.Client, memberPrefix, decodeMember).followEndpoint(ctx, client.endpoints[0])
 	assertNoError(t, ctx.Err())
 	assertEqual(t, false, client.preferred.Load() == client.endpoints[0])
