@@ -18,6 +18,9 @@ import (
 // tableRepairInterval is how often Watch compares each cell's table with the latest one.
 const tableRepairInterval = 500 * time.Millisecond
 
+// noCell is the firstCell of a CellSet that uses the table's endpoints for every cell.
+const noCell = wire.MaxCellID + 1
+
 // Cell is one cell and the connection to its directory.
 type Cell struct {
 	cell.Entry
@@ -201,6 +204,10 @@ func (s *CellSet) AdoptTable(table *cell.Table) error {
 	if expected := cmp.Or(s.table.ClusterName, table.ClusterName); table.ClusterName != expected {
 		return fmt.Errorf("%w: its list of cells is that of the cluster %q, not %q", ErrWrongDirectory, table.ClusterName, expected)
 	}
+	previous, _ := s.table.FindEntry(s.firstCell)
+	if entry, exists := table.FindEntry(s.firstCell); exists && s.table.Version > 0 && !slices.Equal(entry.Endpoints, previous.Endpoints) && !s.hasConfiguredEndpoint(entry) {
+		s.firstCell = noCell // The cell has moved to other coordinators.
+	}
 	var cells []Cell
 	for _, entry := range table.Entries {
 		client, err := s.openClient(entry, table.ClusterName)
@@ -215,6 +222,10 @@ func (s *CellSet) AdoptTable(table *cell.Table) error {
 	default:
 	}
 	return nil
+}
+
+func (s *CellSet) hasConfiguredEndpoint(entry cell.Entry) bool {
+	return slices.ContainsFunc(entry.Endpoints, func(endpoint string) bool { return slices.Contains(s.first.config.Endpoints, endpoint) })
 }
 
 // openClient requires s.mutex.
@@ -247,7 +258,7 @@ func (s *CellSet) Load(ctx context.Context) error {
 			return err
 		}
 	} else {
-		s.firstCell = wire.MaxCellID + 1 // The table's endpoints apply to every cell.
+		s.firstCell = noCell
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -298,8 +309,10 @@ func (s *CellSet) LoadTable(ctx context.Context, source *Client) error {
 	if err != nil {
 		return err
 	}
-	isConfigured := func(endpoint string) bool { return slices.Contains(s.first.config.Endpoints, endpoint) }
-	if entry, exists := table.FindEntry(s.firstCell); exists && slices.Contains(s.seeds, source) && !slices.ContainsFunc(entry.Endpoints, isConfigured) {
+	s.mutex.Lock()
+	entry, exists := table.FindEntry(s.firstCell)
+	s.mutex.Unlock()
+	if exists && slices.Contains(s.seeds, source) && !s.hasConfiguredEndpoint(entry) {
 		return fmt.Errorf("%w: the seed %s is of a cluster whose %s is at %v", ErrWrongDirectory, source.config.Endpoints[0], entry.ID, entry.Endpoints)
 	}
 	return s.AdoptTable(table)

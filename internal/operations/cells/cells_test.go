@@ -95,6 +95,24 @@ func TestWatchStoresTableInEmptyCell(t *testing.T) {
 	waitUntil(t, "cell-0 lists both cells", func() bool { return empty.Load(ctx) == nil && len(empty.List()) == 2 })
 }
 
+func TestConfiguredCellFollowsNewEndpoints(t *testing.T) {
+	table := startCells(t, []cell.State{cell.Active, cell.Active}, 1)
+	storeTable(t, table.Entries[0], table)
+	replacement := startCells(t, []cell.State{cell.Active}, 0).Entries[0]
+	for name, changes := range map[string][]*cell.Table{
+		"changed":     {table.WithEntries(replacement)},
+		"added again": {table.WithoutCell(0), table.WithoutCell(0).WithEntries(replacement)},
+	} {
+		set := openOperator(t, table.Entries[0]).Cells
+		for _, next := range changes {
+			requireNoError(t, set.AdoptTable(next))
+		}
+		if set.GetClient(0) == set.GetFirstClient() {
+			t.Errorf("%s: cell-0 still has the client of its former etcd", name)
+		}
+	}
+}
+
 func TestRemoveLostCells(t *testing.T) {
 	// Only cell 0 survives.
 	for name, states := range map[string][]cell.State{
