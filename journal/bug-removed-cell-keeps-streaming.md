@@ -4,8 +4,8 @@
 
 **Cause.** The gateway only emptied the removed cell's membership. Its router keeps using an unregistered node that answers, as it must during an outage of etcd.
 
-**Fix.** Before a gateway routes by a list without the cell, it ends that cell's streams with `session_lost`, routes its unanswered requests again, and sends it no further request.
+**Fix.** Before a gateway routes by a list without the cell, it ends that cell's streams with `session_lost`, cancels their turns, routes its unanswered requests again, and sends it no further request.
 
-**Cost.** None. The nodes still do not learn of the removal, so a turn runs without a reader until they are stopped or `--abandon-timeout` ends it. A gateway that reaches no cell's etcd keeps its streams until it reads the new list.
+**Cost.** The first version did not cancel, so the nodes billed tokens until `--abandon-timeout`. With the cancel, a second reader of the turn can get `cancelled` if its gateway reads the new list later. A gateway that reaches no cell's etcd keeps its streams until it does.
 
 **Tests.** `TestCellRemovalEndsStreams`.

@@ -69,7 +69,15 @@ func (r *Router) EndAllCalls(now clock.Monotonic) {
 	for _, rt := range r.routes.list {
 		for _, call := range rt.calls {
 			switch {
-			case call.isAccepted() || call.isSearch():
+			case call.isSearch():
+				r.calls.endSearch(call)
+			case call.isAccepted():
+				if call.target != nil { // It does not learn of the removal, and would bill further tokens.
+					call.target.Send(&wire.Request{
+						CallID: r.calls.ids.allocateID(), Operation: wire.OperationCancel,
+						Key: rt.key, UID: rt.record.UID, Epoch: rt.record.Epoch, After: call.cursor, HasAfter: true,
+					})
+				}
 				r.calls.endCall(call, &wire.Reply{Code: wire.CodeSessionLost, Message: "the session's cell was removed from the cluster"})
 			case call.getOperation() == wire.OperationDelete && call.checked:
 				r.calls.endCall(call, &wire.Reply{})

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"testing"
 
@@ -39,13 +41,22 @@ func readUntilError(t *testing.T, stream *client.Stream) (eventCount int, code s
 }
 
 func TestCellRemovalEndsStreams(t *testing.T) {
-	f := startCells(t)
+	f := startCells(t, "--abandon-timeout=1h")
 	stream := f.startStreamInCell("cell-1")
 	f.runCellCommand(0, "remove", "1", "--force")
 	if _, code := readUntilError(t, stream); code != "session_lost" {
 		t.Errorf("the stream ends with %s, expected session_lost", code)
 	}
 	f.expectStatus(http.StatusNotFound, 0, "GET", "sessions/"+stream.SessionID(), "")
+	waitUntil(t, "the owner ends the turn", func() bool {
+		logs := ""
+		for _, node := range f.Nodes[2:4] {
+			content, err := os.ReadFile(node.LogPath)
+			requireNoError(t, err)
+			logs += string(content)
+		}
+		return regexp.MustCompile(stream.SessionID() + `.*"outcome":"cancelled"`).MatchString(logs)
+	})
 }
 
 func TestTurnOfLostCellIsBilled(t *testing.T) {
