@@ -311,7 +311,10 @@ func (d *dispatcher) tickCall(call *Call) bool {
 			target.FindRelay(func() []wire.MemberID { return d.placer.listRelayCandidates(call.route.record.Buddies) })
 		}
 		if call.attached && !target.IsSuspected() {
-			call.waitingSince = 0
+			// An owner that answers only between suspicions does not work, unless it delivers an event.
+			if !target.HasJustRecovered() {
+				call.waitingSince = 0
+			}
 			return false
 		}
 	}

@@ -212,6 +212,7 @@ func (r *receiver) releaseDoneEvents() {
 func (r *receiver) deliverEvent(call *Call, epoch uint64, entry *wire.Entry) {
 	r.reportPause(call, epoch)
 	call.cursor++
+	call.waitingSince = 0
 	call.eventEpoch = epoch
 	call.deliveredAt = r.links.GetTime()
 	r.stats.EventsDelivered++

@@ -76,8 +76,11 @@ func (p *Peer) IsReachable() bool { return p.hasAnswered && !p.IsSuspected() }
 
 // IsQuarantined reports whether the peer was suspected too recently to be given
 // new work while there is an alternative.
-func (p *Peer) IsQuarantined() bool {
-	return p.recoveredAt != 0 && (p.detector.getAge(p.recoveredAt) < quarantineDuration || p.IsFlapping())
+func (p *Peer) IsQuarantined() bool { return p.HasJustRecovered() || p.IsFlapping() }
+
+// HasJustRecovered reports whether a suspicion has ended within quarantineDuration.
+func (p *Peer) HasJustRecovered() bool {
+	return p.recoveredAt != 0 && p.detector.getAge(p.recoveredAt) < quarantineDuration
 }
 
 // IsFlapping reports whether the peer has recovered from two suspicions within historyDuration.

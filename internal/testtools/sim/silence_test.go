@@ -124,3 +124,23 @@ func TestCreateOutlastsElection(t *testing.T) {
 		}
 	}
 }
+
+// TestStarvedOwnerEndsStreams freezes the buddy, and lets the owner answer pings once a second.
+func TestStarvedOwnerEndsStreams(t *testing.T) {
+	const errorDelay = 10 * time.Second
+	w := newSpaciousWorld(0, 2)
+	w.mode = modeMultiple
+	result := w.execute(func() {
+		w.startCluster()
+		record := w.startStreams(1)[0]
+		w.faults.count++
+		w.processes[record.Buddies[0]].pauseFor(2 * errorDelay)
+		for range errorDelay / time.Second {
+			w.processes[record.Owner].pauseFor(997 * time.Millisecond)
+			w.runFor(time.Second)
+		}
+	})
+	if hasEnded := w.workload.calls[0].hasEnded; !hasEnded || result.Violation != nil {
+		t.Errorf("after %v the stream has hasEnded %t, expected true; violation %v", errorDelay, hasEnded, result.Violation)
+	}
+}
