@@ -74,7 +74,7 @@ func (s *Session) computeUsage() (usage admission.Usage) {
 	usage.LogBytes = n.Settings.GetSessionBytes() + s.log.GetMemorySize() + int64(s.getAnnouncedLength()-s.log.GetReceivedLength())
 	record := s.findClaimingRecord()
 	if record == nil {
-		usage.IsSpare = !s.isDependent()
+		usage.IsSpare = !s.isDependent() && !s.mayHoldLastLog()
 		return usage
 	}
 	size := s.getSize()

@@ -96,13 +96,19 @@ func (s *Session) HandlePrepareReply(from wire.MemberID, reply *wire.PrepareRepl
 
 func (s *Session) applyVerdict(verdict proposer.Verdict) {
 	switch {
-	case verdict == proposer.VerdictProtectionLost, verdict == proposer.VerdictLastNode && s.hasClient():
+	case verdict == proposer.VerdictProtectionLost && !s.canWaitForMemory(), verdict == proposer.VerdictLastNode && s.hasClient():
 		s.proposeEnd(wire.CodeProtectionLost)
 	case verdict == proposer.VerdictNoCandidate && s.change.Kind == reconfig.KindCreation:
 		s.abandonChange(s.change.calls[0].RecordRefusal(call.ResourceBuddy))
 	case verdict == proposer.VerdictNoCandidate:
 		s.abandonChange(wire.Reply{})
 	}
+}
+
+// canWaitForMemory reports whether the session is stored, has not expired, and has no client. Running
+// turns may hold the memory for its second copy only for a while.
+func (s *Session) canWaitForMemory() bool {
+	return !s.hasClient() && s.log.HasStoredTurn() && s.node.Now.Monotonic.Sub(s.usedAt) < s.node.Settings.IdleTimeout
 }
 
 // continueChange takes a directory result that did not move the record.

@@ -100,6 +100,10 @@ func (s *Session) reconcileBlocks() {
 func (s *Session) HandleEviction(eviction memory.Eviction) {
 	switch eviction {
 	case memory.EvictionLog:
+		if s.mayHoldLastLog() { // no reconcile has followed the suspicion yet
+			s.updateAccounts()
+			break
+		}
 		if s.follower != nil {
 			s.resignRole()
 		}

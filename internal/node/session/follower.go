@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/node/memory"
@@ -172,7 +173,13 @@ func (s *Session) renewRole(owner *peers.Peer) bool {
 		return false
 	}
 	shortage := s.claimCapacity(s.follower.GetAssignment().Priority)
-	return shortage == "" && (s.role != wire.RoleStandby || s.node.Memory.FitsAllLogs())
+	return shortage == "" && (s.role != wire.RoleStandby || s.mayHoldLastLog() || s.node.Memory.FitsAllLogs())
+}
+
+// mayHoldLastLog reports whether the node is a standby with a vote, and a member appears to have failed.
+func (s *Session) mayHoldLastLog() bool {
+	isSuspected := s.node.Peers.IsSuspected
+	return s.hasVote() && (isSuspected(s.record.Owner) || slices.ContainsFunc(s.record.Buddies, isSuspected))
 }
 
 func isOrphaned(owner *peers.Peer) bool {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/membership"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -196,5 +198,38 @@ func TestNewGatewayReportsLoss(t *testing.T) {
 		if result.Violation != nil || !slices.Equal(failedCounts, expected) {
 			t.Errorf("isPoweredOff %t: %v sessions have failed, expected %v; violation %v", isPoweredOff, failedCounts, expected, result.Violation)
 		}
+	}
+}
+
+// TestIdleSessionsSurviveTwoCrashesInFullCluster lets running turns take all memory that remains.
+func TestIdleSessionsSurviveTwoCrashesInFullCluster(t *testing.T) {
+	const sessionCount = 100
+	w := newSpaciousWorld(0, 5)
+	w.mode, w.isConstrained = modeMultiple, true
+	w.config.MemoryBytes, w.config.DiskBytes, w.minPadding = 600*nominalBlockSize, 0, 3*nominalBlockSize
+	result := w.execute(func() {
+		w.startCluster()
+		w.startIdleSessions(sessionCount)
+		w.minPadding = 0
+		for index := range 100 {
+			input := bytes.Repeat(fmt.Appendf(nil, "%4d", index), 600)
+			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint("key-", index), Model: fake.Model, Input: input, MaxTokens: 120})
+			w.runFor(10 * time.Millisecond)
+		}
+		w.runFor(5 * time.Second)
+		w.faults.count++
+		w.nodes[0].terminate(false)
+		w.nodes[1].terminate(false)
+		w.waitUntil("call hangs", w.findOpenCall)
+		w.runFor(5 * time.Second)
+		w.sweepRecords()
+		w.waitUntil("call hangs", w.findOpenCall)
+	})
+	failures := map[wire.Code]int{}
+	for index := range sessionCount {
+		failures[w.directory.records[formatIdleKey(index)].Failure]++
+	}
+	if result.Violation != nil || failures[wire.CodeOK] != sessionCount {
+		t.Errorf("the idle sessions have the failures %v; violation %v", failures, result.Violation)
 	}
 }

@@ -16,7 +16,7 @@ const (
 	VerdictContinue Verdict = iota
 	// VerdictNoCandidate: abandon the creation or the move.
 	VerdictNoCandidate
-	// VerdictProtectionLost: propose the end of the session instead.
+	// VerdictProtectionLost: propose the end of the session instead, unless it can wait for memory.
 	VerdictProtectionLost
 	// VerdictLastNode is VerdictProtectionLost if a client waits for the session. No other node is
 	// left, so its end would free no memory for another session's copy.
@@ -91,6 +91,7 @@ func (p *Proposer) restartSearch() Verdict {
 	case !isLost:
 		return VerdictContinue
 	case hasRefusers:
+		p.PostponeAttempt(p.services.Now.Running.Add(protectionTimeout)) // many idle sessions may go on waiting
 		return VerdictProtectionLost
 	}
 	return VerdictLastNode
