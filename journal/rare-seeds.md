@@ -24,7 +24,7 @@ The simulator found these in 210,000 seeds after [billing-once.md](billing-once.
 | 503 and 748, earlier 214 | A client disconnected before its reply, and the gateway declined the turn. That waited for the abandon timeout, and a drain with it, because no other node had the old engine. The gateway kept only the highest ID of the calls that must not be confirmed, and every continuation raised it. | The gateway keeps the IDs of closed calls for as long as they could have waited, and confirms only those. |
 | 249 | A turn waited 3 s for a buddy with the new engine. No turn was running, so the 4 MB log was copied behind those of other sessions' standbys. | A move for which a turn waits skips the background queue, and its log has a running turn's priority. |
 
-Three seeds still fail. In 1427 the turn arrives after the copy has started, and a follower keeps the priority of its first `Follow`. In 2253 two buddies are replaced one after the other, which takes 1.4 s each. Both pause for over 3 s, with logs of about 3 MB on 0.3 Gbit/s. In 1460, a turn among 48 sessions is refused for lack of memory; we did not look further.
+Three seeds still failed, of which the first two pass since [a later fix](bug-awaited-move-keeps-low-priority.md). In 1427 the turn arrives after the copy has started, and a follower keeps the priority of its first `Follow`. In 2253 two buddies are replaced one after the other, which takes 1.4 s each. Both pause for over 3 s, with logs of about 3 MB on 0.3 Gbit/s. In 1460, a turn among 48 sessions is refused for lack of memory; we did not look further.
 
 ## One bad engine ended a session
 
@@ -42,7 +42,7 @@ One seed in 100,000, with six faults on a link of 50 Mbit/s, received 1% more th
 
 ## 300,000 seeds at 83c3380
 
-Five seeds from 20,000,000 on fail, none with a wrong or lost token. They are not fixed.
+Five seeds from 20,000,000 on fail, none with a wrong or lost token. The two with a suspicion still fail: a log line names a drained node. The other three pass now, perhaps only because other changes have shifted their runs.
 
 | Seeds | Finding |
 |---|---|
