@@ -36,9 +36,10 @@ func TestKnownIssues(t *testing.T) {
 
 func (r reproduction) runScript(t *testing.T) (violations []string) {
 	fields := strings.Fields(r.command)
-	// After SIGINT, a script stops its cluster.
-	arguments := []string{"--signal=INT", "--kill-after=20", "300", "python3", "-B", filepath.Join("test/knownissues/scripts", fields[0]), *binaryPath}
-	command := exec.Command("timeout", slices.Concat(arguments, fields[1:])...)
+	// Each script has its own ports, and stops its cluster after SIGINT.
+	const launcher = `ip link set lo up && exec timeout --signal=INT --kill-after=20 300 python3 -B "$@" || exit 2`
+	arguments := []string{"--net", "sh", "-c", launcher, "sh", filepath.Join("test/knownissues/scripts", fields[0]), *binaryPath}
+	command := exec.Command("unshare", slices.Concat(arguments, fields[1:])...)
 	command.Dir = "../.."
 	command.Stderr = t.Output()
 	output, err := command.Output()

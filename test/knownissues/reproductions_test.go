@@ -2,6 +2,22 @@ package knownissues
 
 import "github.com/caldera-inference/tandem/internal/testtools/knownissue"
 
+// onlyPauses matches streams of which none has a final error.
+const onlyPauses = `^\{('(open|error session_unavailable)': \d+(, )?)+\}; longest pause [\d.]+ s; \d+ paused over 3 s$`
+
 var reproductions = map[string]reproduction{
-	"two_nginx_hide_truncation": {"clients/proxy_chain_truncation.py", knownissue.Issue{Violation: `^the body ended normally after \d+ of about 1000 chunks`}},
+	"last_old_node_fails": {"faults/weights_rollout.py --variant crash", knownissue.Issue{Violation: `^\{'error restore_failed': 48\};.* 0 paused over 3 s$`}},
+
+	"two_nginx_hide_truncation":      {"clients/proxy_chain_truncation.py", knownissue.Issue{Violation: `^the body ended normally after \d+ of about 1000 chunks`}},
+	"key_reuses_deleted_response_id": {"clients/key_after_deletion.py", knownissue.Issue{Violation: `^GET of the deleted ID has status 200 \(same text: False\)$`}},
+	"key_is_forgotten_after_loss":    {"clients/key_after_loss.py", knownissue.Issue{Violation: `^the retry started \w+ while \w+ of the same key is running$`}},
+	"old_gateway_changes_items":      {"clients/old_gateway_reads_response.py", knownissue.Issue{Violation: `^the item has type function_call, expected custom_tool_call$`}},
+	"branch_misses_cache":            {"clients/branch_misses_cache.py", knownissue.Issue{Violation: `^\d+ of 2000 next turns miss`, IsIntermittent: true}},
+
+	"crash_before_standby_has_blocks": {"faults/fault_during_repair.py", knownissue.Issue{Violation: onlyPauses}},
+	"crash_before_standby_has_log":    {"faults/crash_before_standby_has_log.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
+	"inputs_keep_crashing_engines":    {"faults/input_crashes_engine.py --crash-phase prefill", knownissue.Issue{Violation: onlyPauses}},
+	"etcd_fails_during_swap":          {"faults/sealed_healthy_pair.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
+	"dead_standby_without_quorum":     {"core/dead_standby_without_quorum.py", knownissue.Issue{Violation: `buddy: \{('[^']*(session_unavailable|done:length)': \d+(, )?)+\}$`}},
+	"silent_former_standby":           {"core/silent_former_standby.py", knownissue.Issue{Violation: `^the stream ended with \S+ \S*session_unavailable;`}},
 }
