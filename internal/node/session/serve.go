@@ -143,6 +143,9 @@ func (o *owner) completeReply(reply *wire.Reply) {
 	if reply.Code != wire.CodeOK {
 		return
 	}
+	if reply.Turn.NeedsConfirmation {
+		o.claim.NoteReply()
+	}
 	status, summary := &reply.Status, s.Summarize()
 	status.Owner = summary.Owner
 	status.Buddies = summary.Buddies

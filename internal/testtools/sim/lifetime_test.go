@@ -158,11 +158,7 @@ func TestEpochChangesKeepAbandonTimeout(t *testing.T) {
 func TestFailoverWaitIsNoAbandonment(t *testing.T) {
 	runLifetimeScript(t, func(w *world) {
 		call := startTurnOf100(w, wire.LifetimeDefault)
-		for _, n := range w.nodes {
-			if n != getOwnerNode(w) {
-				n.pauseFor(shortAbandonTimeout + 5*time.Second)
-			}
-		}
+		pauseOtherNodes(w, shortAbandonTimeout+5*time.Second)
 		w.runFor(shortAbandonTimeout + 7*time.Second)
 		reader := w.startCall(wire.Request{Operation: wire.OperationRead, Key: "key", After: call.cursor})
 		reader.isSlow = false
@@ -218,4 +214,27 @@ func TestEarlyCancelIsBilled(t *testing.T) {
 			w.failCheck("usage", "hasEnded is %t, and 2 turns have the records %+v", turn.hasEnded, records)
 		}
 	})
+}
+
+// TestUnansweredTurnIsNotBilled seals the owner with a queued reply, until its gateway has given up.
+func TestUnansweredTurnIsNotBilled(t *testing.T) {
+	runLifetimeScript(t, func(w *world) {
+		gateway := startTurnOf100(w, wire.LifetimeDefault).gateway
+		w.runFor(3 * time.Second)
+		pauseOtherNodes(w, 9*time.Second)
+		turn := w.startCallAt(gateway, wire.Request{Operation: wire.OperationTurn, Key: "key", After: 101, MaxTokens: 10})
+		w.runFor(shortAbandonTimeout + 15*time.Second)
+		if records := w.listUsageRecords(); turn.history != nil || len(records) != 1 {
+			w.failCheck("usage", "the second turn's success is %t, and the records are %+v, expected a refusal and one record", turn.history != nil, records)
+		}
+	})
+}
+
+// pauseOtherNodes pauses all nodes but the owner.
+func pauseOtherNodes(w *world, duration time.Duration) {
+	for _, n := range w.nodes {
+		if n != getOwnerNode(w) {
+			n.pauseFor(duration)
+		}
+	}
 }

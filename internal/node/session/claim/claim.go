@@ -53,6 +53,8 @@ type Tracker struct {
 	pausedAt clock.Running
 	// isContinuation reports that no client can repeat the turn's request. A successor does not know it.
 	isContinuation bool
+	// isUnanswered reports that no gateway has been sent a reply for the turn. A successor does not know it.
+	isUnanswered bool
 	// isClaimedByRead reports that only a read has claimed the turn, perhaps for another client.
 	isClaimedByRead bool
 }
@@ -121,7 +123,7 @@ func (t *Tracker) NoteAcceptance(now clock.Running, gateway wire.MemberID, reque
 	isNewTurn := t.turnIndex != t.log.CountTurns()-1 || request.Permit.Number != 0
 	t.turnIndex = t.log.CountTurns() - 1
 	if isNewTurn {
-		t.gateway = gateway
+		t.gateway, t.isUnanswered = gateway, true
 	}
 	if request.Operation == wire.OperationRead {
 		t.isClaimedByRead = t.isClaimedByRead || !t.IsClaimed()
@@ -134,6 +136,9 @@ func (t *Tracker) NoteAcceptance(now clock.Running, gateway wire.MemberID, reque
 		t.claim = wire.ClaimPending
 	}
 }
+
+// NoteReply follows the release of a reply with TurnInfo.NeedsConfirmation.
+func (t *Tracker) NoteReply() { t.isUnanswered = false }
 
 // HandleFlow takes a gateway's answer to the reply for the turn that follows event flow.After,
 // or the end of a reader.
@@ -169,6 +174,9 @@ func (t *Tracker) Reconcile(now clock.Running, presence Presence) (cause wire.Ab
 	}
 	unreadFor := now.Sub(t.readAt)
 	isAbandoned = unreadFor >= t.getTimeout()
+	if t.isResumable() && t.IsPending() && t.isUnanswered && unreadFor >= MinReaderWait {
+		t.Decline()
+	}
 	if t.isContinuation && t.claim == wire.ClaimDeclined && presence != PresenceReading {
 		isAbandoned = true // A reader would start it, although its request may be billed in another session.
 	}
