@@ -8,7 +8,7 @@
 
 **Fix.** An owner that has never released a reply for the turn treats it as declined. A repetition or a read still starts it.
 
-**Cost.** None.
+**Cost.** Until `--abandon-timeout`, the waiting turn holds a slot and counts against `streams`.
 
 **What remains.** A successor does not know whether its predecessor released the reply. It must run the turn, because a client may be polling for it as a background response.
 

@@ -221,8 +221,11 @@ func TestUnansweredTurnIsNotBilled(t *testing.T) {
 	runLifetimeScript(t, func(w *world) {
 		gateway := startTurnOf100(w, wire.LifetimeDefault).gateway
 		w.runFor(3 * time.Second)
-		pauseOtherNodes(w, 9*time.Second)
 		turn := w.startCallAt(gateway, wire.Request{Operation: wire.OperationTurn, Key: "key", After: 101, MaxTokens: 10})
+		for getOwnerNode(w).host.GetStats().Generating == 0 {
+			w.runFor(10 * time.Microsecond)
+		}
+		pauseOtherNodes(w, 9*time.Second)
 		w.runFor(shortAbandonTimeout + 15*time.Second)
 		if records := w.listUsageRecords(); turn.history != nil || len(records) != 1 {
 			w.failCheck("usage", "the second turn's success is %t, and the records are %+v, expected a refusal and one record", turn.history != nil, records)

@@ -175,9 +175,9 @@ func (t *Tracker) Reconcile(now clock.Running, presence Presence) (cause wire.Ab
 	unreadFor := now.Sub(t.readAt)
 	isAbandoned = unreadFor >= t.getTimeout()
 	if t.isResumable() && t.IsPending() && t.isUnanswered && unreadFor >= MinReaderWait {
-		t.Decline()
+		t.Decline() // Its gateway may still repeat the request.
 	}
-	if t.isContinuation && t.claim == wire.ClaimDeclined && presence != PresenceReading {
+	if t.isContinuation && !t.isUnanswered && t.claim == wire.ClaimDeclined && presence != PresenceReading {
 		isAbandoned = true // A reader would start it, although its request may be billed in another session.
 	}
 	if !t.isResumable() {
