@@ -10,6 +10,6 @@
 
 **Cost.** Until `--abandon-timeout`, the waiting turn holds a slot and counts against `streams`.
 
-**What remains.** A successor does not know whether its predecessor released the reply. It must run the turn, because a client may be polling for it as a background response.
+**What remains.** A successor does not know whether its predecessor released the reply. It must run the turn, because a client may be polling for it as a background response. `TestSuccessorDoesNotBillUnansweredTurn` shows that, as an expected failure.
 
 **Test.** `TestUnansweredTurnIsNotBilled` in the simulator.

@@ -9,6 +9,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 const (
@@ -216,16 +217,22 @@ func TestEarlyCancelIsBilled(t *testing.T) {
 	})
 }
 
+// startUnansweredTurn returns a second turn that is in the log, and whose call times out before a commit.
+func startUnansweredTurn(w *world) *clientCall {
+	gateway := startTurnOf100(w, wire.LifetimeDefault).gateway
+	w.runFor(3 * time.Second)
+	turn := w.startCallAt(gateway, wire.Request{Operation: wire.OperationTurn, Key: "key", After: 101, MaxTokens: 10})
+	for getOwnerNode(w).host.GetStats().Generating == 0 {
+		w.runFor(10 * time.Microsecond)
+	}
+	pauseOtherNodes(w, 9*time.Second)
+	return turn
+}
+
 // TestUnansweredTurnIsNotBilled seals the owner with a queued reply, until its gateway has given up.
 func TestUnansweredTurnIsNotBilled(t *testing.T) {
 	runLifetimeScript(t, func(w *world) {
-		gateway := startTurnOf100(w, wire.LifetimeDefault).gateway
-		w.runFor(3 * time.Second)
-		turn := w.startCallAt(gateway, wire.Request{Operation: wire.OperationTurn, Key: "key", After: 101, MaxTokens: 10})
-		for getOwnerNode(w).host.GetStats().Generating == 0 {
-			w.runFor(10 * time.Microsecond)
-		}
-		pauseOtherNodes(w, 9*time.Second)
+		turn := startUnansweredTurn(w)
 		w.runFor(shortAbandonTimeout + 15*time.Second)
 		if records := w.listUsageRecords(); turn.history != nil || len(records) != 1 {
 			w.failCheck("usage", "the second turn's success is %t, and the records are %+v, expected a refusal and one record", turn.history != nil, records)
@@ -240,4 +247,19 @@ func pauseOtherNodes(w *world, duration time.Duration) {
 			n.pauseFor(duration)
 		}
 	}
+}
+
+// TestSuccessorDoesNotBillUnansweredTurn crashes the owner once it has sent the turn to its buddy.
+func TestSuccessorDoesNotBillUnansweredTurn(t *testing.T) {
+	var violations []string
+	runLifetimeScript(t, func(w *world) {
+		turn := startUnansweredTurn(w)
+		w.runFor(50 * time.Millisecond)
+		crashAndRestart(getOwnerNode(w))
+		w.runFor(shortAbandonTimeout + 15*time.Second)
+		if turn.history == nil && len(w.listUsageRecords()) > 1 {
+			violations = append(violations, "a refused turn is billed")
+		}
+	})
+	knownissue.Issue{Violation: "a refused turn is billed"}.CheckViolations(t, violations...)
 }
