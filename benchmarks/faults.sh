@@ -27,7 +27,7 @@ declare -A scenarios=(
 	[large-rack]="rack-kill $large --nodes 6 --racks 3 --streams 48"
 	[large-rejoin]="kill,pause,drain $large --streams 66 --after-rejoin"
 	# The memory holds two copies of each context, but not three.
-	[scarce-memory]="${all_kinds/group-kill,/} $dense $scarce --streams 2200 --block-size 512 --memory 1550MB"
+	[scarce-memory]="${all_kinds/group-kill,/} $dense $scarce --streams 2200 --block-size 512 --memory 1550MB --max-tokens 8000"
 	# Each fault comes before the standbys have recovered from the previous one.
 	[scarce-budget]="${all_kinds/group-kill,/} $dense $scarce --link-gbps 1 --start-rate 50"
 	# The buddies' new blocks take half of the budget, so the standbys' never fit.
