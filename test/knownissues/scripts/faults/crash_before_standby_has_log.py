@@ -1,7 +1,7 @@
 """A crash pauses streams for over 3 s, because they have no standby with the log.
 
 node-0 drains, and node-1 crashes as soon as it has exited. Blocks have 16
-bytes, so only logs use the link of 1 Gbit/s. Expected: no pause over 3 s. The control waits for complete
+bytes, so only logs use the link of 0.25 Gbit/s. Expected: no pause over 3 s. The control waits for complete
 standbys before the crash.
 """
 
@@ -45,7 +45,7 @@ def check_crash(cluster: Cluster, arguments: argparse.Namespace) -> str:
 if __name__ == "__main__":
     parser = create_parser(__doc__)
     parser.add_argument("--nodes", type=int, default=4)
-    parser.add_argument("--sessions", type=int, default=360)
+    parser.add_argument("--sessions", type=int, default=200)
     parser.add_argument("--context-tokens", type=int, default=100000)
-    parser.add_argument("--link-gbps", type=float, default=1)
+    parser.add_argument("--link-gbps", type=float, default=0.25)
     run_scenario(parser, check_crash)
