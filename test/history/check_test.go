@@ -146,6 +146,22 @@ func shareFirstBlock(h *History, prompt string) {
 	h.Blocks[0].Header.UID = uid + 1
 }
 
+// addUncommittedTokens adds a second Append of epoch 1, with which epoch 2 does not start.
+func addUncommittedTokens(h *History, to wire.MemberID, tokenCount int) *wire.Append {
+	message, first := findMessage[*wire.Append](h, 0)
+	entries := slices.Repeat(findBody[*wire.Append](h, 1).Entries, tokenCount)
+	body := &wire.Append{UID: uid, Epoch: 1, Index: 2, Checkpoint: wire.Checkpoint{Length: first.Checkpoint.Length + len(entries)}, Entries: entries}
+	uncommitted := *message
+	uncommitted.To, uncommitted.Body = to, body
+	h.Messages = slices.Insert(h.Messages, 3, uncommitted)
+	return body
+}
+
+// addLateAck acknowledges the result of addUncommittedTokens after all messages of epoch 2.
+func addLateAck(h *History) {
+	h.Messages = append(h.Messages, Message{From: secondOwner, To: firstOwner, SessionID: sessionID, UID: uid, Body: &wire.Ack{UID: uid, Epoch: 1, Index: 2}})
+}
+
 func failAllMembers(h *History) {
 	h.Faults = append(h.Faults, Fault{Kind: FaultPause, Member: "second-owner"})
 }
@@ -192,13 +208,8 @@ func TestValidHistories(t *testing.T) {
 			h.Messages = slices.Insert(h.Messages, 0, overtaking)
 		},
 		"acknowledgement that a later epoch overtakes": func(h *History, _ *Exchange) {
-			message, first := findMessage[*wire.Append](h, 0)
-			entries := slices.Repeat((&wire.Entry{Kind: wire.EntryToken}).Encode(nil), 20)
-			uncommitted, lateAck := *message, *message
-			uncommitted.Body = &wire.Append{UID: uid, Epoch: 1, Index: 2, Checkpoint: wire.Checkpoint{Length: first.Checkpoint.Length + len(entries)}, Entries: entries}
-			lateAck.From, lateAck.To = secondOwner, firstOwner
-			lateAck.Body = &wire.Ack{UID: uid, Epoch: 1, Index: 2}
-			h.Messages = append(slices.Insert(h.Messages, 3, uncommitted), lateAck)
+			addUncommittedTokens(h, secondOwner, 20)
+			addLateAck(h)
 		},
 		"block of a shared prefix": func(h *History, _ *Exchange) { shareFirstBlock(h, strings.Repeat("abcd", 16)+"efgh") },
 		"joint move": func(h *History, _ *Exchange) {
@@ -254,6 +265,17 @@ func TestViolations(t *testing.T) {
 			findBody[*wire.Append](h, 1).Entries = (&wire.Entry{Kind: wire.EntryToken, Token: 7}).Encode(nil)
 		}},
 		{1, "acknowledgement of a log that did not arrive", "but had received", func(h *History, _ *Exchange) { findBody[*wire.Append](h, 3).Entries = nil }},
+		{1, "acknowledgement of bytes that only a later epoch sent", "but had received", func(h *History, _ *Exchange) {
+			addUncommittedTokens(h, secondOwner, 1).Entries = nil
+			addLateAck(h)
+		}},
+		{1, "acknowledgement of bytes that the epoch's start truncated", "but had received", func(h *History, _ *Exchange) {
+			acknowledged := findBody[*wire.Append](h, 1)
+			committed := &wire.Chunk{UID: uid, Epoch: 1, Data: findBody[*wire.Prepare](h, 1).Entries}
+			addUncommittedTokens(h, secondBuddy, 1)
+			h.Messages = slices.Insert(h.Messages, 3, Message{From: firstOwner, To: secondBuddy, UID: uid, Body: committed})
+			acknowledged.Entries = nil
+		}},
 		{1, "epoch that replaces a released token", "differs from the released", func(h *History, _ *Exchange) {
 			prepare := findBody[*wire.Prepare](h, 1)
 			prepare.Entries = slices.Clone(prepare.Entries)

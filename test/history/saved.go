@@ -15,8 +15,9 @@ type followerKey struct {
 
 // followerState is what one follower was sent, and has acknowledged, in one epoch.
 type followerState struct {
-	// receivedLength is the longest log of the epoch. A later epoch can truncate it while an Ack is in transit.
+	// receivedLength is the length of the follower's log in the epoch, without pendingWrites.
 	receivedLength int
+	pendingWrites  []logWrite
 	// appendLengths maps the index of each append to the length of the log.
 	appendLengths      map[uint64]int
 	acknowledgedLength int
@@ -77,11 +78,30 @@ func (r *logReplay) getFollower(epoch epochKey, node wire.MemberID) *followerSta
 
 // copyBytes notes that both ends of message have data at offset in the log of epoch.
 func (r *logReplay) copyBytes(message *Message, epoch uint64, offset int, data []byte) {
-	r.getLog(message.UID, message.From).writeAt(epoch, offset, data)
-	log := r.getLog(message.UID, message.To)
-	log.writeAt(epoch, offset, data)
-	follower := r.getFollower(epochKey{message.UID, epoch}, message.To)
-	follower.receivedLength = max(follower.receivedLength, len(log.data))
+	for _, node := range []wire.MemberID{message.From, message.To} {
+		r.getLog(message.UID, node).writeAt(epoch, offset, data)
+		follower := r.getFollower(epochKey{message.UID, epoch}, node)
+		follower.pendingWrites = append(follower.pendingWrites, logWrite{epoch, offset, data})
+	}
+}
+
+// countReceivedBytes returns the length of the prefix of the log of key that node has sent or received.
+// Bytes of a later epoch do not count, nor those that the start of an epoch has truncated.
+func (r *logReplay) countReceivedBytes(key epochKey, node wire.MemberID) (length int) {
+	for epoch := range key.epoch + 1 {
+		if prepare := r.prepares[epochKey{key.uid, epoch}]; prepare != nil && !prepare.IsJoint {
+			length = min(length, prepare.Checkpoint.Length)
+		}
+		follower := r.getFollower(epochKey{key.uid, epoch}, node)
+		length = max(length, follower.receivedLength)
+		writes := follower.pendingWrites
+		slices.SortFunc(writes, func(a, b logWrite) int { return a.offset - b.offset })
+		for ; len(writes) > 0 && writes[0].offset <= length; writes = writes[1:] {
+			length = max(length, writes[0].offset+len(writes[0].data))
+		}
+		follower.receivedLength, follower.pendingWrites = length, writes
+	}
+	return length
 }
 
 func (r *logReplay) applyMessage(message *Message) {
@@ -120,7 +140,7 @@ func (r *logReplay) applyAck(message *Message, ack *wire.Ack) {
 	follower := r.getFollower(key, message.From)
 	follower.hasReportedAbsence = follower.hasReportedAbsence || ack.Blocks.Missing > 0 || ack.Blocks.IsEvicted
 	length := follower.appendLengths[ack.Index]
-	heldLength := max(follower.receivedLength, len(r.getLog(ack.UID, message.From).data))
+	heldLength := r.countReceivedBytes(key, message.From)
 	if length > heldLength && r.records[key] != nil {
 		r.reportf(message.SessionID, "%s acknowledged %d bytes of epoch %d at %v, but had received %d", r.getName(message.From), length, ack.Epoch, message.Time, heldLength)
 	}
