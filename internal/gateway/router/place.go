@@ -100,7 +100,10 @@ func (r *pendingRequest) recordRefusal(from *node, refusal *wire.Reply) {
 		return
 	}
 	r.tried = append(r.tried, from.ID)
-	r.refusal = refusal
+	// A node that has just been paused lacks the directory although the others reach it.
+	if r.refusal == nil || refusal.Code != wire.CodeDirectoryUnavailable {
+		r.refusal = refusal
+	}
 }
 
 func (r *pendingRequest) isServedBy(member *wire.Member) bool {
