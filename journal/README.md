@@ -142,3 +142,66 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [Separate machines: what broke at each size](fleet.md) (replaced)
 - [Simulating the fleet](fleet-simulation.md) (replaced)
 - [Measurements of the first release](release-measurements.md) (replaced)
+
+## Bugs
+
+- [A turn waited behind repairs during an engine rollout](bug-awaited-move-keeps-low-priority.md)
+- [A buddy that could not run the session counted as full protection](bug-buddy-cannot-run-session.md)
+- [Background responses and branches missed the cache](bug-cache-misses.md)
+- [Compaction lost history](bug-compaction.md)
+- [`complete_copies` counted a standby without blocks](bug-complete-copies.md)
+- [A directory that went backwards forked streams](bug-directory-rollback.md)
+- [A rolling restart paused streams for minutes](bug-drain-timeout-in-rollouts.md)
+- [A turn that was cancelled early had no usage record](bug-early-cancel-unbilled.md)
+- [A failed turn destroyed earlier stored responses](bug-failed-turn-ends-session.md)
+- [A turn was cancelled because its failover had to wait](bug-failover-counted-as-abandonment.md)
+- [Members ended healthy sessions because of their own view](bug-final-error-without-proof.md)
+- [A cache hit cut an answer short](bug-full-log.md)
+- [A gateway kept the former coordinators of its first cell](bug-gateway-keeps-former-coordinators.md)
+- [The Go client retried in vain](bug-go-client-retries.md)
+- [One input crashed many engines and ended other sessions](bug-input-crashes-engines.md)
+- [A typing error in a quota revoked a key](bug-key-file-typo.md)
+- [Retries with an idempotency key](bug-keyed-retries.md)
+- [A watch stayed on a lagging coordinator](bug-lagging-coordinator.md)
+- [The last reachable node ended all its idle sessions](bug-last-node-ends-idle-sessions.md)
+- [The turns of a live gateway were cancelled](bug-live-gateway-lost-turns.md)
+- [A cell that was lost while it joined could not be removed](bug-lost-cell-cannot-be-removed.md)
+- [A lost cell's turns had no usage record](bug-lost-cell-is-not-billed.md)
+- [A node used up to 1.5 times `--memory`](bug-node-exceeds-memory.md)
+- [Operator commands hung, or reported a false success](bug-operator-commands-hang.md)
+- [Very long input got the wrong error code](bug-oversized-input-code.md)
+- [A paused node made a full cluster report `directory_unavailable`](bug-paused-node-blames-directory.md)
+- [A gateway's crash behind proxies in series](bug-proxy-chain.md)
+- [Short turns on several gateways exceeded a quota](bug-quota-on-several-gateways.md)
+- [Without etcd, nodes were ready and no gateway was](bug-readiness-without-etcd.md)
+- [A second crash during repair pauses streams for 10 s each](bug-rebuilds-after-second-crash.md)
+- [A request that got only 503 was billed beside its retry](bug-refused-request-billed.md)
+- [A gateway that refused connections counted as fenced](bug-refusing-gateway-counted-as-fenced.md)
+- [No alert saw the streams of a reloaded gateway](bug-reload-hides-metrics.md)
+- [A gateway could not be reloaded after its first cell's removal](bug-reload-refused-after-cell-removal.md)
+- [A removed cell's streams continued](bug-removed-cell-keeps-streaming.md)
+- [The repair of an emptied cell 0 did nothing](bug-repair-ignores-other-cells.md)
+- [One crash ended admitted sessions of a full cluster](bug-repair-reserve.md)
+- [A wrong namespace and a lost seed](bug-response-fields.md)
+- [Moves restarted the idle and abandon timeouts](bug-restarted-timeouts.md)
+- [A restore stopped nodes, and its losses were neither counted nor billed](bug-restore-side-effects.md)
+- [A restored record hid a live session of another cell](bug-restored-record-hides-live-session.md)
+- [Requests reached a later session with the same ID](bug-reused-ids.md)
+- [A rollout of weights collected all turns on the last two old nodes](bug-rollout-ends-turns.md)
+- [One schema stalled an engine](bug-schema-stalls-engine.md)
+- [Second buddies took the memory that sole survivors needed](bug-second-buddies-fill-memory.md)
+- [A slow reader lost saved tokens at one crash or drain](bug-slow-reader.md)
+- [A stalled log blocked signals, and filled the memory](bug-stalled-log.md)
+- [Two crashes in a full cluster ended idle sessions](bug-standby-drops-last-log.md)
+- [Sessions reported full protection while no standby had their log](bug-standby-without-log.md)
+- [Streams of a starved owner got no error](bug-starved-owner-hangs-streams.md)
+- [A client that read steadily was disconnected](bug-steady-reader-dropped.md)
+- [Templates told the model a wrong date](bug-template-date.md)
+- [A throttled link to the buddy withheld the first token](bug-throttled-buddy.md)
+- [Turns beyond an engine's slots got no token and no error](bug-turns-beyond-engine-slots.md)
+- [Turns that outgrew the memory stopped silently](bug-turns-outgrow-memory.md)
+- [A turn whose reply was never sent ran and was billed](bug-unanswered-turn-billed.md)
+- [Fields and events that were dropped or changed](bug-unreported-fields.md)
+- [An unstored request stayed in a stored session](bug-unstored-continuation.md)
+- [A turn was billed in two periods](bug-usage-in-two-periods.md)
+- [A standby took over without the sampler's state](bug-vote-without-state.md)
