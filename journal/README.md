@@ -6,6 +6,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 
 ## Replication and repair
 
+- [What the fixes cost on Dense](cost-of-fixes.md)
 - [Rebuilding the node around one review](core-redesign.md)
 - [Splitting the node's state machine](session-split.md)
 - [A voting standby](voting-standby.md)
