@@ -18,7 +18,7 @@ A false alarm would end every session, and etcd has served stale linearizable re
 
 **Rejected.** Waiting for all coordinators at each start keeps two of three from recovering. Mixing the counter into the records' cluster ID would make the previous release read all new records as failed.
 
-**What remains.** After a volume's rollback, detection needs one member that saw a lost write to reach etcd before other writes have made up for the lost revisions. Running members try at least once a second. `TestRollbackIsFoundAfterLaterWrites` shows the gap, and is expected to fail. Each writer could narrow it by reading its last write at that write's revision, which was not tried. A session whose record is gone gives 404 until one of its nodes has read it. Members of the previous release ignore the key.
+**What remains.** After a volume's rollback, detection needs one member that saw a lost write to reach etcd before other writes have made up for the lost revisions. Running members try at least once a second. `TestRollbackIsFoundAfterLaterWrites` shows the gap, and is expected to fail. No check on the members can close it: to a node that missed the lost writes, that directory looks like one in which they never happened, while the other owner may stream without etcd. A writer could end such a fork afterwards by reading its last write at that write's revision, which was not tried. A session whose record is gone gives 404 until one of its nodes has read it. Members of the previous release ignore the key.
 
 **Cost.** One more get in each linearizable request, batches of 60 instead of 61, and one small synchronous write a second on each coordinator.
 
