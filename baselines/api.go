@@ -53,6 +53,7 @@ func runGateway(s *settings) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /v1/sessions", g.serveTurn)
 	mux.HandleFunc("POST /v1/sessions/{id}/turns", g.serveTurn)
+	mux.HandleFunc("GET /v1/sessions/{id}", g.serveStatus)
 	mux.HandleFunc("DELETE /v1/sessions/{id}", g.serveDelete)
 	mux.HandleFunc("/", http.NotFound)
 	return http.Serve(listener, mux)
@@ -103,6 +104,19 @@ func (g *gateway) startTurn(turn *turnRequest) (<-chan []byte, error) {
 	s.events = make(chan []byte, maxQueuedEvents)
 	g.assignTurn(s, func(l *link) int { return l.sessionCount })
 	return s.events, nil
+}
+
+// serveStatus answers the request that the Go client sends before a delete.
+func (g *gateway) serveStatus(writer http.ResponseWriter, request *http.Request) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	sessionID := request.PathValue("id")
+	s := g.sessions[maphash.String(sequenceSeed, sessionID)]
+	if s == nil {
+		http.NotFound(writer, request)
+		return
+	}
+	_ = json.NewEncoder(writer).Encode(map[string]any{"id": sessionID, "model": s.Model, "last_event_id": s.lastEventID})
 }
 
 func (g *gateway) serveDelete(writer http.ResponseWriter, request *http.Request) {
