@@ -6,10 +6,10 @@
 
 **Cause.** To stop billing after a gateway's crash, an owner cancelled unstored turns at the first refused connection, or after 5 s of silence. It also erased them at once, so a gateway that returned never saw their last events.
 
-**Fix.** Such a turn is suspended, which already stops its bill. A silent gateway gets `--abandon-timeout` to return, and one that refuses connections gets 2 s to find a relay. The cancelled turn stays readable.
+**Fix.** Such a turn is suspended, which already stops its bill. A silent gateway gets `--abandon-timeout` to return, and one that refuses connections gets 2 s to find a relay. The cancelled turn stays readable until `--abandon-timeout` after its reader was lost.
 
-**Failed attempts.** 5 s for both cases kept a crashed gateway's quota too long, and still failed the paused gateway's requests. The whole timeout for every turn without a reader stalled a simulated rollout of weights, so a turn whose client has left gets 5 s.
+**Failed attempts.** 5 s for both cases kept a crashed gateway's quota too long, and still failed the paused gateway's requests. The whole timeout for every turn without a reader stalled a simulated rollout of weights, so a turn whose client has left gets 5 s. Counting the time until the erasure from the cancellation kept a dead gateway's turns for two timeouts, which `TestOverlappingFaults` found.
 
 **Cost.** A crashed gateway's turns count against `streams` for 2 s, and those of a gateway that lost power for `--abandon-timeout`. If all links of a gateway refuse connections for over 2 s, its unstored turns end with a retryable error.
 
-**Tests.** `TestRefusingGatewayKeepsItsTurn`, `TestPausedGatewayHasAbandonTimeout` and `TestReturningGatewayReadsCancelledTurn` in the simulator.
+**Tests.** `TestRefusingGatewayKeepsItsTurn`, `TestPausedGatewayHasAbandonTimeout`, `TestLostGatewayHasOneAbandonTimeout` and `TestReturningGatewayReadsCancelledTurn` in the simulator.

@@ -26,7 +26,8 @@ func (o *owner) reconcileLifetime() clock.Monotonic {
 	}
 	if turn.Lifetime == wire.LifetimeEphemeral && !turn.IsErased && !s.isSealed() && !o.hasCalls() {
 		erasesAt := s.usedAt.Add(getReaderTimeout(settings))
-		if now < erasesAt {
+		// The timeout of a lost gateway began while its turn ran, and has ended with readerDeadline.
+		if now < erasesAt && s.log.ReadDone(turn).Abandonment != wire.AbandonmentGatewayLost {
 			return erasesAt
 		}
 		o.eraseTurn(turn) // Its gateway has failed to.

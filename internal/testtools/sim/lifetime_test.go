@@ -168,13 +168,27 @@ func TestFailoverWaitIsNoAbandonment(t *testing.T) {
 	})
 }
 
-// TestRefusingGatewayKeepsItsTurn resets and refuses the owner's connections to a live gateway.
+// refuseConnections makes the live gateway g look crashed to the owner for duration.
+func refuseConnections(w *world, g *gateway, duration time.Duration) {
+	owner := getOwnerNode(w)
+	g.pauseFor(duration)
+	owner.scheduleInput(50*time.Millisecond, localSource, func(now clock.Monotonic) { owner.machine.HandleRefused(now, g.member.ID) })
+}
+
+func TestLostGatewayHasOneAbandonTimeout(t *testing.T) {
+	for _, isPoweredOff := range []bool{false, true} {
+		runLifetimeScript(t, func(w *world) {
+			startEndlessTurn(w, wire.LifetimeEphemeral).gateway.terminate(isPoweredOff)
+			w.runFor(shortAbandonTimeout + 5*time.Second) // The owner needs up to 4 s to suspect a gateway.
+			requireSessionExists(w, false)
+		})
+	}
+}
+
 func TestRefusingGatewayKeepsItsTurn(t *testing.T) {
 	runLifetimeScript(t, func(w *world) {
 		call := startTurnOf100(w, wire.LifetimeEphemeral)
-		owner := getOwnerNode(w)
-		call.gateway.pauseFor(300 * time.Millisecond)
-		owner.scheduleInput(50*time.Millisecond, localSource, func(now clock.Monotonic) { owner.machine.HandleRefused(now, call.gateway.member.ID) })
+		refuseConnections(w, call.gateway, 300*time.Millisecond)
 		w.runFor(5 * time.Second)
 		requireWholeTurn(w, call)
 	})
@@ -183,8 +197,8 @@ func TestRefusingGatewayKeepsItsTurn(t *testing.T) {
 func TestReturningGatewayReadsCancelledTurn(t *testing.T) {
 	runLifetimeScript(t, func(w *world) {
 		call := startEndlessTurn(w, wire.LifetimeEphemeral)
-		call.gateway.pauseFor(shortAbandonTimeout + 3*time.Second)
-		w.runFor(shortAbandonTimeout + 5*time.Second)
+		refuseConnections(w, call.gateway, 5*time.Second)
+		w.runFor(7 * time.Second)
 		if done := requireOneRecord(w, telemetry.EventTurnFinished).Turn.Done; int(call.cursor) != done.OutputTokens+1 {
 			w.failCheck("lost events", "the reader has %d events, expected the %d billed tokens and done", call.cursor, done.OutputTokens)
 		}
