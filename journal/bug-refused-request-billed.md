@@ -6,8 +6,8 @@
 
 **Cause.** Only an erase from the gateway prevented the bill. It took the path that had just failed, and the response waited for its timeout.
 
-**Fix.** The gateway writes a usage record with the outcome `undelivered`, which cancels all others of the turn, and sends the erase in the background. Repeating the erase would not do, because the turn may have finished and been recorded by then.
+**Fix.** The gateway writes a usage record with the outcome `undelivered`, which cancels all others of the turn, and repeats the erase in the background until a node answers. At first it sent only one, and a second check read a whole stored response that was not billed. The erase alone would not do, because the turn may have finished and been recorded by then.
 
-**Cost.** Programs that merge usage records themselves must learn that outcome. The turn may still run until it is abandoned.
+**Cost.** Programs that merge usage records themselves must learn that outcome. If the gateway exits first, a stored response stays readable although it is not billed.
 
-**Tests.** `TestUnreachableTurnIsRetracted` and `TestUndeliveredTurnIsNotBilled`.
+**Tests.** `TestUnreachableTurnIsRetracted`, `TestOnlyRetryableErrorsAreRepeated` and `TestUndeliveredTurnIsNotBilled`.

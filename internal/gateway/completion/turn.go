@@ -74,14 +74,13 @@ func (t *Turn) EndRequest(isDisconnected bool) {
 		operation.Operation, operation.IsUndelivered = wire.OperationErase, true
 	}
 	operation.BoundUID = t.Call.Reply.Record.UID
-	sendOperation := func() { _, _ = t.service.Call(context.Background(), t.ID.Owner, operation) }
 	if !t.isUnreachable {
-		sendOperation()
+		_, _ = t.service.Call(context.Background(), t.ID.Owner, operation)
 		return
 	}
 	// The owner may never get the operation, or may have finished the turn. The client must not wait for it again.
 	t.Call.RetractUsage()
-	go sendOperation()
+	go t.service.CallUntilAnswered(t.ID.Owner, operation)
 }
 
 // EndStream is EndRequest for a streamed turn.
