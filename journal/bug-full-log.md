@@ -8,6 +8,8 @@
 
 **Rejected.** The session's own mean size of an event as the estimate: `done` events hold up to 4 KiB of engine state, so sessions with short turns would never be continued.
 
+**A regression.** A second independent check showed that the first version refused every next turn without `max_tokens` if the context limit was above 2.58 million. Such a turn of the session API now needs no space in advance, and no turn needs more than half of the log.
+
 **Cost.** A conversation moves to a new session up to 24 MiB of log earlier. In the session API, such a turn gets `context_too_large` instead of a short answer. The estimate is not a bound: output that averages over 24 bytes a token up to its limit can still fill a nearly full log.
 
 **Test.** `TestContinuationNeedsLogSpaceForItsOutput`.

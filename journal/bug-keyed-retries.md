@@ -4,7 +4,7 @@ An independent model-run check of the clients found these, all but the last with
 
 **A retry needed the first request's sources.** It got 400 if the previous response had been deleted. With automatic compaction, it got 409 and a second summary's bill once the first summary had expired. A retry was a repeated create, which the owner recognizes by a digest of the whole input, so the gateway had to build that input again. A stored response now saves a hash of its HTTP request, and a retry reads the key's response before it builds anything. A turn without events still goes through the create, which confirms it. This costs each keyed, stored request one read of etcd. The test is `TestRetriesOfStoredResponses`.
 
-**Keyed requests filled the nodes.** 400 keyed chat completions of one conversation got another tenant refused, with no turn running. Each keeps a log with a visible turn, so it counted neither as a cache nor against a quota. Such a session now expires like a cache. The first version looked only at the last turn, and seed 2633 showed it deleting a session whose earlier turn had a reader. Charging it to the quota was rejected: the docs promise that an unstored request counts only while it runs. The cost is that a node short of memory forgets old keys early. The test is `TestFinishedReplayableTurnExpiresLikeACache`.
+**Keyed requests filled the nodes.** 400 keyed chat completions of one conversation got another tenant refused, with no turn running. Each keeps a log with a visible turn, so it counted neither as a cache nor against a quota. Such sessions now expire after the caches, while they take the share of logs by themselves. Treating them as plain caches was wrong: a second independent check showed that another tenant's stored logs then deleted every key at once. The first version looked only at the last turn, and seed 2633 showed it deleting a session whose earlier turn had a reader. Charging it to the quota was rejected: the docs promise that an unstored request counts only while it runs. The cost is that a node short of memory forgets old keys early. The test is `TestFinishedReplayableTurnExpiresLikeACache`.
 
 **A deleted response was replayed** if a later response kept its session. The owner matched the digest of an erased turn, and now answers 404. The test is `TestRetriesOfStoredResponses/after_its_deletion`.
 

@@ -48,6 +48,8 @@ type Context struct {
 	usage            admission.Usage
 	recency          Recency
 	eviction, expiry lruEntry
+	// replayableBytes is the context's part of share.replayableBytes.
+	replayableBytes int64
 }
 
 // NewContext returns the Context of session, whose log it retains. The result must not be
@@ -222,9 +224,15 @@ func (c *Context) SetUsage(usage *admission.Usage) {
 	}
 	c.updateCharge()
 	c.eviction.moveTo(c, m.selectList(c))
+	c.share.replayableBytes -= c.replayableBytes
+	c.replayableBytes = 0
 	switch isOwner := c.session.GetRole() == wire.RoleOwner; {
-	case isOwner && c.isCache():
+	case isOwner && !c.log.HasVisibleTurn():
 		c.expiry.moveTo(c, &c.share.caches)
+	case isOwner && c.isKeptForReplay():
+		c.expiry.moveTo(c, &c.share.replayable)
+		c.replayableBytes = c.usage.LogBytes
+		c.share.replayableBytes += c.replayableBytes
 	case isOwner && c.log.HasStoredTurn() && !c.log.IsRunning():
 		c.expiry.moveTo(c, &c.share.stored)
 	default:
@@ -232,12 +240,8 @@ func (c *Context) SetUsage(usage *admission.Usage) {
 	}
 }
 
-// isCache reports whether the session only saves work for later requests. No quota limits such
-// sessions, so they expire early if memory is short.
-func (c *Context) isCache() bool {
-	if !c.log.HasVisibleTurn() {
-		return true
-	}
+// isKeptForReplay reports whether the only visible turn is a finished wire.LifetimeReplayable.
+func (c *Context) isKeptForReplay() bool {
 	first := c.log.GetTurn(0)
 	return first.Lifetime == wire.LifetimeReplayable && !first.IsErased && c.log.CountVisibleTurns() == 1 && !c.log.IsRunning()
 }

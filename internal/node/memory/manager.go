@@ -18,6 +18,9 @@ const (
 	// Logs cannot be evicted. Once they take maxLogShare of the memory that admission may use,
 	// the sessions that only cache a context are deleted, oldest first.
 	maxLogShare = 0.25
+	// No quota limits the sessions that are kept for a retry. They are deleted next, but only while
+	// their three copies take maxLogShare by themselves.
+	maxReplayableShare = maxLogShare / 3
 	// maxExpiredCaches bounds the work that follows one call of ExpireCaches.
 	maxExpiredCaches = 64
 )
@@ -164,12 +167,26 @@ func (m *Manager) ExpireCaches(handle func(wire.UID, Eviction)) {
 	if excessBytes <= 0 {
 		return
 	}
-	largest := m.selectCacheShare()
-	if largest == nil {
+	if largest := m.selectCacheShare(); largest != nil {
+		expireOldest(&largest.caches, excessBytes, handle)
 		return
 	}
+	excessBytes = -int64(maxReplayableShare * float64(m.ledger.GetMemoryLimit()))
+	largest := &share{}
+	for _, s := range m.shares {
+		excessBytes += s.replayableBytes
+		if s.replayableBytes > largest.replayableBytes {
+			largest = s
+		}
+	}
+	if excessBytes > 0 {
+		expireOldest(&largest.replayable, excessBytes, handle)
+	}
+}
+
+func expireOldest(list *lruList, excessBytes int64, handle func(wire.UID, Eviction)) {
 	expiredCount := 0
-	largest.caches.entries.Ascend(func(entry lruEntry) bool {
+	list.entries.Ascend(func(entry lruEntry) bool {
 		handle(entry.context.uid, EvictionCache)
 		excessBytes -= entry.context.usage.LogBytes
 		expiredCount++

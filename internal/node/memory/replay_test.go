@@ -22,6 +22,10 @@ func TestFinishedReplayableTurnExpiresLikeACache(t *testing.T) {
 	s.FinishTurn()
 	nodetest.RequireEqual(t, "the finished turn expires", isExpired(), true)
 
+	s.Blocks.SetUsage(&admission.Usage{LogBytes: 100})
+	addSession(n, wire.RoleOwner, false).Blocks.SetUsage(&admission.Usage{LogBytes: n.Settings.MemoryBytes / 3})
+	n.Memory.ExpireCaches(func(wire.UID, memory.Eviction) { t.Error("the turn expires for the size of a stored log") })
+
 	for range 2 {
 		s.AppendEntry(wire.Entry{Kind: wire.EntryTurn, Turn: &wire.Turn{MaxTokens: 1, Fingerprint: n.Settings.Fingerprint, Lifetime: wire.LifetimeEphemeral}})
 		s.FinishTurn()

@@ -19,11 +19,14 @@ type share struct {
 	idle, caches lruList
 	// stored lists the owned sessions that count against the quota while idle.
 	stored lruList
+	// replayable lists the owned sessions that are kept for a retry, and replayableBytes sums their logs.
+	replayable      lruList
+	replayableBytes int64
 }
 
 func (m *Manager) ensureShare(tenantName string) *share {
 	if m.sharesByTenant[tenantName] == nil {
-		m.sharesByTenant[tenantName] = &share{idle: newLRUList(), caches: newLRUList(), stored: newLRUList()}
+		m.sharesByTenant[tenantName] = &share{idle: newLRUList(), caches: newLRUList(), stored: newLRUList(), replayable: newLRUList()}
 		m.shares = append(m.shares, m.sharesByTenant[tenantName])
 	}
 	return m.sharesByTenant[tenantName]

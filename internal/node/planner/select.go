@@ -68,6 +68,15 @@ type Search struct {
 	MinProtocol uint16
 }
 
+// isEligible applies Requirement. A node that holds only the log needs no length of context.
+func (s *Search) isEligible(member *wire.Member) bool {
+	requirement := s.Requirement
+	if s.AllowsOtherEngine {
+		requirement.ContextTokens = 0
+	}
+	return requirement.IsMetBy(member)
+}
+
 // ListEligibleNodes returns all nodes that search can select, whatever their present state.
 func (p *Planner) ListEligibleNodes(search *Search) (ids []wire.MemberID) {
 	members := slices.Concat(p.peers.Partners, p.peers.Fallbacks)
@@ -75,7 +84,7 @@ func (p *Planner) ListEligibleNodes(search *Search) (ids []wire.MemberID) {
 		members = append(members, p.peers.OtherEngines...)
 	}
 	for _, member := range members {
-		if search.Requirement.IsMetBy(member) {
+		if search.isEligible(member) {
 			ids = append(ids, member.ID)
 		}
 	}
@@ -116,10 +125,10 @@ func (p *Planner) findCheapestNode(maxCost float64, search *Search, computeCost 
 		if !node.IsUsable || slices.Contains(search.Buddies, id) || slices.Contains(search.Excluded, id) {
 			return node.IsUsable
 		}
-		if node.MaxProtocol < search.MinProtocol || !search.Requirement.IsMetBy(node.Member) || node.Load.FreeBlocks < search.MinFreeBlocks {
+		if node.MaxProtocol < search.MinProtocol || !search.isEligible(node.Member) || node.Load.FreeBlocks < search.MinFreeBlocks {
 			return false
 		}
-		if node.HasOtherEngine {
+		if node.HasOtherEngine || !search.Requirement.IsMetBy(node.Member) {
 			if !search.AllowsOtherEngine {
 				return false
 			}

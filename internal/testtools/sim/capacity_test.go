@@ -146,6 +146,21 @@ func TestFollowersCanRunTheirSessions(t *testing.T) {
 	}
 }
 
+func TestSmallerContextIsTheLastChoiceOfAFailover(t *testing.T) {
+	w := newCapacityWorld(0, 2, maxMemoryBlocks)
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		calls := w.startTurns(6, 20, 1000)
+		w.config.Engine.MaxContextTokens = 500
+		w.addNodes(2)
+		w.crashNodes(w.nodes[0])
+		w.requireStreaming(calls, 10*time.Second)
+		if stats := w.nodes[1].host.GetStats(); stats.Repairing != len(calls) {
+			t.Errorf("%d sessions report that they lack full protection, expected %d", stats.Repairing, len(calls))
+		}
+	})
+}
+
 func TestTurnFitsTheSmallestContext(t *testing.T) {
 	const inputTokens, contextTokens = 20, 60
 	w := newCapacityWorld(0, 2, maxMemoryBlocks)

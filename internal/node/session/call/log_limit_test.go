@@ -21,4 +21,8 @@ func TestContinuationNeedsLogSpaceForItsOutput(t *testing.T) {
 		_, refusal := f.newCall(request).BuildTurn(&f.Log)
 		nodetest.RequireEqual(t, "code", refusal.Code, expected)
 	}
+	unlimited := newRequest(wire.OperationTurn, 3, "again")
+	unlimited.MaxTokens = 0
+	_, refusal := f.newCall(unlimited).BuildTurn(&f.Log)
+	nodetest.RequireEqual(t, "code of a session's turn without max_tokens", refusal.Code, wire.CodeOK)
 }

@@ -105,8 +105,7 @@ func (c *Call) limitTurn(log *sessionlog.Log, turn *wire.Turn, newTokenCount int
 			limit, contextTokens, turn.MaxTokens)
 	}
 	logSize := log.GetLength() + getEntrySize(turn) + newTokenCount*wire.TokenSize + settings.CountBlocks(contextTokens)*wire.ChecksumSize
-	if finalSize := logSize + turn.MaxTokens*nodeconfig.LogBytesPerToken; logSize > sessionlog.SizeLimit || (log.CountTurns() > 0 && finalSize > sessionlog.SizeLimit) {
-		// Earlier turns must not cut this one's output short. A new session does not have them.
+	if finalSize := logSize + c.estimateOutputSize(log, turn); finalSize > sessionlog.SizeLimit {
 		return formatRefusal(wire.CodeContextTooLarge, "with the input and max_tokens %d, the session's log needs %d bytes, and its limit is %d", turn.MaxTokens, finalSize, sessionlog.SizeLimit)
 	}
 	if float64(logSize) > settings.Budget.Rate*maxLogTransfer.Seconds() {
@@ -120,6 +119,15 @@ func (c *Call) limitTurn(log *sessionlog.Log, turn *wire.Turn, newTokenCount int
 	turn.IsReserved = !isUpperBound && turn.MaxTokens > nodeconfig.GrowthHorizon && turn.MaxTokens <= fittingCount
 	turn.MaxTokens = min(turn.MaxTokens, fittingCount)
 	return wire.Reply{}
+}
+
+// estimateOutputSize returns the space that the earlier turns of log must leave for the output of
+// turn. A session's turn without max_tokens asks only for what is left.
+func (c *Call) estimateOutputSize(log *sessionlog.Log, turn *wire.Turn) int {
+	if log.CountTurns() == 0 || (c.Request.MaxTokens == 0 && c.Request.Nonce == 0) {
+		return 0
+	}
+	return min(turn.MaxTokens*nodeconfig.LogBytesPerToken, sessionlog.SizeLimit/2)
 }
 
 func getEntrySize(turn *wire.Turn) int {

@@ -75,6 +75,11 @@ func (t *Tracker) hasOtherEngine(follower *replica.Progress) bool {
 	return t.services.Peers.HasOtherEngine(follower.ID)
 }
 
+func (t *Tracker) cannotFinishTurn(follower *replica.Progress) bool {
+	limit := t.services.Peers.GetPeer(follower.ID).Member.MaxContextTokens
+	return t.hasOtherEngine(follower) || (limit != 0 && limit < t.log.GetRequirement().ContextTokens)
+}
+
 // LacksMemory reports whether the running turn cannot continue until a member has memory for it.
 func (t *Tracker) LacksMemory() bool {
 	return t.blocks.IsSuspended() || slices.ContainsFunc(t.ListBuddies(), t.IsSuspended)
@@ -100,7 +105,7 @@ func (t *Tracker) IsDelayedByPath(buddy *replica.Progress) bool {
 
 // IsRepairing reports whether the session lacks full protection.
 func (t *Tracker) IsRepairing() bool {
-	lacksBlocks := t.log.IsRunning() && (t.blocks.NeedsRebuild() || slices.ContainsFunc(t.ListBuddies(), t.hasOtherEngine))
+	lacksBlocks := t.log.IsRunning() && (t.blocks.NeedsRebuild() || slices.ContainsFunc(t.ListBuddies(), t.cannotFinishTurn))
 	return len(t.ListBuddies()) < t.services.Settings.BuddyCount || lacksBlocks ||
 		slices.ContainsFunc(t.ListBuddies(), t.AwaitsRepair) || t.FindFailedBuddy() != 0
 }
