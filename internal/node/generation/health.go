@@ -93,7 +93,11 @@ func (s *Scheduler) TakeRestartRequest() error {
 
 func (s *Scheduler) startDueProbe(now clock.Running) {
 	h := &s.health
-	if h.isRunning && h.needsProbe && h.probe == nil && now >= h.probeAt && s.hasFreeSequence() {
+	if h.isRunning && h.needsProbe && h.probe == nil && now >= h.probeAt {
+		if !s.hasFreeSequence() {
+			s.preemptSequences(now, s.config.Engine.MaxSequences-1) // No turn requests a slot before the probe.
+			return
+		}
 		tokens := make([]uint32, s.config.Engine.TokensPerBlock+1)
 		h.probe = s.StartSequence(0, &engine.Sequence{Model: s.config.Engine.Models[0], Tokens: tokens, OutputStart: len(tokens)}, nil)
 		s.SetCeiling(h.probe, len(tokens)+1)
