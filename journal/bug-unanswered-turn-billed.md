@@ -6,10 +6,10 @@
 
 **Cause** (inferred from the source, and reproduced in the simulator). A sealed owner drops its queued replies, and the gateway then refuses the request or runs it in a new session. After a second without a reader, the owner still assumed that the gateway had told its client and failed, and ran the turn.
 
-**Fix.** An owner that has never released a reply for the turn treats it as declined. A repetition or a read still starts it.
+**Fix.** An owner that has never released a reply for the turn treats it as declined. A repetition or a read still starts it. A gateway also remembers for 2 minutes the requests that it has passed on to another session, and names them when it confirms a new epoch. The successor then cancels such a turn without billing it.
 
 **Cost.** Until `--abandon-timeout`, the waiting turn holds a slot and counts against `streams`.
 
-**What remains.** A successor does not know whether its predecessor released the reply. It must run the turn, because a client may be polling for it as a background response. `TestSuccessorDoesNotBillUnansweredTurn` shows that, as an expected failure.
+**What remains.** For a request that got 503, a successor does not know whether its predecessor released the reply. It must run the turn, because a client may be polling for it as a background response. `TestSuccessorDoesNotBillUnansweredTurn` shows that, as an expected failure.
 
-**Test.** `TestUnansweredTurnIsNotBilled` in the simulator.
+**Tests.** `TestUnansweredTurnIsNotBilled` and `TestSuccessorDropsAbandonedContinuation` in the simulator.

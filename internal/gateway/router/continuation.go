@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -14,6 +15,9 @@ const (
 	continuationTimeout = 1500 * time.Millisecond
 	// maxContinuationAttempts bounds the sessions that one create tries to continue.
 	maxContinuationAttempts = 2
+	// A session's first maxAbandonedCount unanswered continuations are remembered for abandonedRetention.
+	maxAbandonedCount  = 64
+	abandonedRetention = 2 * time.Minute
 )
 
 // continuation is a create's attempt to run as the next turn of an existing session.
@@ -58,10 +62,24 @@ func (d *dispatcher) startContinuation(call *Call, candidate prefix.Candidate) {
 func (d *dispatcher) abandonContinuation(call *Call, cause wire.Code) {
 	if cause == wire.CodeSessionUnavailable {
 		call.request.continuation.attemptCount = maxContinuationAttempts
+		d.recordAbandonment(call)
 	} else if call.request.PreviousKey != "" && call.route.record.Exists() {
 		call.request.lookup.AddParent(call.route.key, call.route.record)
 	}
 	d.restartCall(call, wire.OperationCreate, call.request.continuation.createKey)
+}
+
+// abandonedRequests is one session's wire.FenceAck.Abandoned.
+type abandonedRequests struct {
+	traces    []wire.Trace
+	expiresAt clock.Running
+}
+
+func (d *dispatcher) recordAbandonment(call *Call) {
+	uid := call.route.record.UID
+	if traces := d.abandoned[uid].traces; uid != 0 && len(traces) < maxAbandonedCount {
+		d.abandoned[uid] = abandonedRequests{append(traces, call.request.Trace), d.links.GetRunTime().Add(abandonedRetention)}
+	}
 }
 
 // restartCall gives call a new ID, so that no late answer to its former request reaches it.

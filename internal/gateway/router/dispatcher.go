@@ -37,6 +37,7 @@ type dispatcher struct {
 	byID                 map[uint64]*Call
 	// closedDeadlines holds the time until which a reply may follow, for each call ID that its client has closed.
 	closedDeadlines map[uint64]clock.Running
+	abandoned       map[wire.UID]abandonedRequests
 }
 
 func (d *dispatcher) addCall(call *Call) {
@@ -91,6 +92,7 @@ func (d *dispatcher) recordClosedCall(call *Call) {
 func (d *dispatcher) expireClosedCalls() {
 	runTime := d.links.GetRunTime()
 	maps.DeleteFunc(d.closedDeadlines, func(_ uint64, deadline clock.Running) bool { return runTime >= deadline })
+	maps.DeleteFunc(d.abandoned, func(_ wire.UID, requests abandonedRequests) bool { return runTime >= requests.expiresAt })
 }
 
 // isSearch reports whether the call is from StartSearch, and so has no handler.

@@ -117,7 +117,7 @@ func (l *locator) locateSession(rt *route) {
 }
 
 func (l *locator) handleFence(from *node, fence *wire.Fence) {
-	from.Send(&wire.FenceAck{UID: fence.Record.UID, Epoch: fence.Record.Epoch})
+	from.Send(&wire.FenceAck{UID: fence.Record.UID, Epoch: fence.Record.Epoch, Abandoned: l.calls.abandoned[fence.Record.UID].traces})
 	l.calls.observeHint(l.routes.getRoute(fence.Key), fence.Record, nil)
 }
 

@@ -79,6 +79,7 @@ func New(self wire.MemberID, seed uint64, environment Environment) *Router {
 	r.calls = &dispatcher{
 		links: links, ids: ids, routes: r.routes, directory: r.directory, permits: r.permits, placer: r.placer, prefixes: r.prefixes,
 		maxInlinePayloadSize: wire.MaxInlinePayloadSize, byID: map[uint64]*Call{}, closedDeadlines: map[uint64]clock.Running{},
+		abandoned: map[wire.UID]abandonedRequests{},
 	}
 	r.locator = &locator{self: self, links: links, routes: r.routes, directory: r.directory, permits: r.permits, placer: r.placer, calls: r.calls}
 	r.receiver = &receiver{environment: environment, links: links, prefixes: r.prefixes, calls: r.calls}

@@ -115,6 +115,7 @@ func (s *Session) RedirectReaders(gateway wire.MemberID) {
 func (s *Session) HandleFenceAck(from wire.MemberID, ack *wire.FenceAck) {
 	if s.owner != nil && s.record.Epoch == ack.Epoch {
 		s.owner.publisher.MarkFenced(from)
+		s.owner.claim.HandleAbandoned(ack.Abandoned)
 	}
 }
 

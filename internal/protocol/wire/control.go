@@ -188,6 +188,9 @@ type Fence struct {
 type FenceAck struct {
 	UID   UID    `cbor:"1,keyasint,omitempty"`
 	Epoch uint64 `cbor:"2,keyasint,omitempty"`
+	// Abandoned identifies the unanswered OperationContinue requests that the gateway has passed
+	// on to another session. An earlier owner may have saved one of them.
+	Abandoned []Trace `cbor:"75,keyasint,omitempty"`
 }
 
 // Locate tells a node that a client waits for a session. A member of the

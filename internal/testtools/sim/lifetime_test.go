@@ -7,6 +7,7 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
@@ -276,4 +277,28 @@ func TestSuccessorDoesNotBillUnansweredTurn(t *testing.T) {
 		}
 	})
 	knownissue.Issue{Violation: "a refused turn is billed"}.CheckViolations(t, violations...)
+}
+
+// TestSuccessorDropsAbandonedContinuation crashes the owner while the paused buddy has yet to read
+// a conversation's second turn, which the gateway then runs in a new session.
+func TestSuccessorDropsAbandonedContinuation(t *testing.T) {
+	runUsageScriptOnNodes(t, 6, func(w *world) {
+		turns := []workload.Turn{{MaxTokens: 20}, {HistoryLength: 1, MaxTokens: 1, ThinkTime: 2 * time.Second}}
+		c := w.newConversation(workload.Session{Turns: turns}, fake.Model)
+		c.lifetime, c.eraseShare = wire.LifetimeDefault, 0
+		c.startTurn()
+		w.runFor(2 * time.Second)
+		record := w.workload.calls[0].history.record
+		owner := w.processes[record.Owner].node
+		for deadline := w.now + 2*time.Second; owner.host.GetStats().Generating == 0 && w.now < deadline; {
+			w.runFor(50 * time.Microsecond)
+		}
+		w.processes[record.Buddies[0]].pauseFor(3 * time.Second)
+		w.runFor(50 * time.Millisecond)
+		owner.terminate(false)
+		w.runFor(10 * time.Second)
+		if records := w.listUsageRecords(); len(records) != 2 {
+			w.failCheck("usage", "2 requests have the records %+v", records)
+		}
+	})
 }

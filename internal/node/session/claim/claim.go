@@ -3,6 +3,7 @@
 package claim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
@@ -150,6 +151,14 @@ func (t *Tracker) HandleFlow(now clock.Running, flow *wire.Flow) {
 	case flow.Action == wire.FlowConfirm:
 		t.claim = wire.ClaimConfirmed
 	case flow.Action == wire.FlowDecline:
+		t.Decline()
+	}
+}
+
+// HandleAbandoned takes a wire.FenceAck.Abandoned.
+func (t *Tracker) HandleAbandoned(traces []wire.Trace) {
+	if len(traces) > 0 && t.log.IsRunning() && !t.IsClaimed() && slices.Contains(traces, t.log.ReadRequest(t.log.GetLastTurn()).Trace) {
+		t.isContinuation, t.isUnanswered = true, false
 		t.Decline()
 	}
 }
