@@ -6,7 +6,7 @@
 
 **Cause.** The owner ended every unconfirmed turn as unclaimed, although its reply was still on the way.
 
-**Fix.** The gateway repeats such a cancel until the turn is confirmed or declined.
+**Fix.** The gateway repeats such a cancel until the turn is confirmed or declined. Waiting for unstored turns too delayed a cancel by 5 s after a gateway's crash. They need no wait, because their client gets an error.
 
 **Cost.** That cancel takes up to 200 ms longer.
 

@@ -59,7 +59,8 @@ func (o *owner) serveCall(c *call.Call) {
 		s.usedAt = s.node.Now.Monotonic
 	}
 	if turn.DoneID == 0 && (operation == wire.OperationCancel || operation == wire.OperationErase) {
-		if o.claim.IsPending() && !c.Request.IsUndelivered {
+		// The client of an ephemeral turn that ends unclaimed gets an error, and so no bill is due.
+		if o.claim.IsPending() && !c.Request.IsUndelivered && turn.Lifetime != wire.LifetimeEphemeral {
 			c.SendRetry(s.record) // The done event must state whether the turn is billed.
 			return
 		}
