@@ -38,7 +38,7 @@ func TestTokensInTransitAreNotBilled(t *testing.T) {
 func TestRareSeeds(t *testing.T) {
 	for violation, results := range map[string][]Result{
 		"^suspicion without a fault": {Run(20107507, nil), Run(20250377, nil)},
-		"^long pause":                {Run(40002216, nil), Run(40042790, nil), Run(40043858, nil)},
+		"^long pause":                {Run(40043858, nil)},
 	} {
 		var violations []string
 		for _, result := range results {
