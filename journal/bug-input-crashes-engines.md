@@ -12,6 +12,8 @@ The first version of the isolation kept the token rate. At 10 tokens a second ea
 
 The cost: an input that crashes an engine during prefill restarts four engines on a busy cluster, where it restarted three. New turns on a node wait for an isolated turn's prefill and 32 steps.
 
-What remains: each request with such an input restarts two to six engines. A client that ignores the final error and sends one each second paused all streams of eight nodes for 47 s, although none ended.
+What remains: each request with such an input restarts two to six engines. A client that ignores the final error and sends one each second paused all streams of eight nodes for 47 s, although none ended. Refusing equal inputs, as for the tokenizer, would not stop a client that varies them. Refusing the whole tenant would, but one user could then lock out all who share its key. Neither was built.
+
+The simulator had accepted any `restore_failed` after three engine faults anywhere. It now also requires that the session itself ran on an engine with an injected fault.
 
 Tests: `TestRepeatedInputCrashesTwoTokenizers`, `TestOnlyInputsThatCrashEnginesFail`, `TestSuspectIsNotBlamedForTheCrashOfAnother` and the example's `test_oversized_prompt_is_refused`.

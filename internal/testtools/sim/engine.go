@@ -33,6 +33,7 @@ type simulatedSequence struct {
 	limit                 int
 	isClosing, isPoisoned bool
 	generatedCount        int
+	seed                  uint64
 }
 
 // simulatedEngine schedules the fake engine's sequences on the simulated clock.
@@ -48,6 +49,8 @@ type simulatedEngine struct {
 
 	// Until stuckUntil the engine emits nothing, and until failingUntil it fails every sequence.
 	stuckUntil, failingUntil time.Duration
+	// faultyUntil is the end of the last injected fault of any kind.
+	faultyUntil time.Duration
 	// Until tokenizerFailingUntil it renders no input.
 	tokenizerFailingUntil time.Duration
 	// With isTokenizerStuck, a create's render job returns only when it is cancelled.
@@ -93,6 +96,14 @@ func (e *simulatedEngine) crashEngine(downtime time.Duration) {
 		e.node.host.HandleEngineFailure(now, errInjected)
 		e.becomeReady(downtime)
 	})
+}
+
+func (e *simulatedEngine) recordAffectedSeeds() {
+	if w := e.node.world; w.now < e.faultyUntil {
+		for _, sequence := range e.sequences {
+			w.faults.affectedSeeds = append(w.faults.affectedSeeds, sequence.seed)
+		}
+	}
 }
 
 // RestartEngine implements host.Environment. The new engine is stuck for as long as the old one would have been.
@@ -158,7 +169,8 @@ func (e *simulatedEngine) applyCommand(command *engine.Command) {
 		if err != nil {
 			e.node.world.failCheck("engine error", "%s: %v", e.node.member.Name, err)
 		}
-		e.sequences = append(e.sequences, &simulatedSequence{opened, command.ID, command.Limit, err != nil, command.Sequence.Seed == poisonSeed, 0})
+		e.sequences = append(e.sequences, &simulatedSequence{opened, command.ID, command.Limit, err != nil, command.Sequence.Seed == poisonSeed, 0, command.Sequence.Seed})
+		e.recordAffectedSeeds()
 	}
 	for _, sequence := range e.sequences {
 		if sequence.id == command.ID {

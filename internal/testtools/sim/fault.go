@@ -89,7 +89,16 @@ func (f *fault) starveNode() {
 
 func (f *fault) countEngineFault() {
 	f.faults.engineFaultCount++
-	f.faults.canFailRestore = f.faults.canFailRestore || f.faults.engineFaultCount > 2
+	f.target.engine.faultyUntil = max(f.target.engine.faultyUntil, f.now+f.duration)
+	f.target.engine.recordAffectedSeeds()
+}
+
+// canFailRestore reports whether the faults justify wire.CodeRestoreFailed for a turn of h. Crashes
+// that another session's input has caused never suffice.
+func (s *faultState) canFailRestore(h *history) bool {
+	return s.hasInexactEngine || slices.ContainsFunc(h.epochs[h.record.Epoch].findStarted().turns, func(turn loggedTurn) bool {
+		return turn.Seed == poisonSeed || (s.engineFaultCount > 2 && slices.Contains(s.affectedSeeds, turn.Seed))
+	})
 }
 
 func (f *fault) blockEngine() {
@@ -110,7 +119,7 @@ func (f *fault) crashEngine() {
 
 func (f *fault) falsifyBlocks() {
 	f.target.engine.isInexact = true
-	f.faults.canFailRestore = true
+	f.faults.hasInexactEngine = true
 }
 
 func (f *fault) advanceClock() {
@@ -133,8 +142,7 @@ func (f *fault) sendPoison() {
 	if f.isTampered() {
 		return // its client would check the replies
 	}
-	f.countEngineFault()
-	f.countEngineFault()
+	f.faults.engineFaultCount += 2
 	request := f.generateTurn(wire.OperationCreate, formatKey(0, fmt.Sprint("poison-", f.faults.count)), 0)
 	request.Seed = poisonSeed
 	f.startCall(request)

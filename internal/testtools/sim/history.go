@@ -269,7 +269,7 @@ func (w *world) checkFailure(from *process, record wire.Record, code wire.Code) 
 	case wire.CodeProtectionLost:
 		isJustified = !hasSurvivor && !hasFreeNode && w.canExceedPause()
 	case wire.CodeRestoreFailed:
-		isJustified = w.faults.canFailRestore || w.histories[record.UID].epochs[0].turns[0].Seed == poisonSeed
+		isJustified = w.faults.canFailRestore(w.histories[record.UID])
 	}
 	if !isJustified {
 		w.failCheck("unjustified "+string(code), "%s fails %+v", from.member.Name, record)

@@ -30,10 +30,11 @@ type faultState struct {
 	end time.Duration
 	// clockJumps is the sum of all members' clock jumps.
 	clockJumps time.Duration
-	// canFailRestore reports that an engine computes wrong blocks, or that engineFaultCount
-	// suffices to make a healthy input look as if it broke every engine.
-	canFailRestore   bool
+	// hasInexactEngine reports that an engine computes wrong blocks.
+	hasInexactEngine bool
 	engineFaultCount int
+	// affectedSeeds holds the seed of each sequence that was open during an engine fault that no input caused.
+	affectedSeeds []uint64
 }
 
 func (w *world) scheduleFaults() {
