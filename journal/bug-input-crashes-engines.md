@@ -10,9 +10,11 @@ Independent model-run checks of the engines and of the documented caveats found 
 
 The first version of the isolation kept the token rate. At 10 tokens a second each isolated turn took 3.2 s, and the simulator reported a long pause. Probations now run at the engine's speed while a turn waits for them. Keeping the suspect on its emptied node until the engine had restarted was rejected: a model can load for minutes, so the client would get a retryable error first.
 
+An independent model-run check of the fix found two regressions with an input that blocks a process. On a busy node some request was always being rendered, so no failure was ever conclusive: one input restarted 24 engines. Renderings now excuse only four failures. And a valid request that moved together with the input was blamed for its second failure. A suspect request now waits for failed turns to pass their probation, and is not blamed if one starts beside it.
+
 The cost: an input that crashes an engine during prefill restarts four engines on a busy cluster, where it restarted three. New turns on a node wait for an isolated turn's prefill and 32 steps.
 
-What remains: each request with such an input restarts two to six engines. A client that ignores the final error and sends one each second paused all streams of eight nodes for 47 s, although none ended. Refusing equal inputs, as for the tokenizer, would not stop a client that varies them. Refusing the whole tenant would, but one user could then lock out all who share its key. Neither was built.
+What remains: each request with such an input restarts two to seven engines. A client that ignores the final error and sends one each second paused all streams of eight nodes for 47 s, although none ended. Refusing equal inputs, as for the tokenizer, would not stop a client that varies them. Refusing the whole tenant would, but one user could then lock out all who share its key. Neither was built.
 
 The simulator had accepted any `restore_failed` after three engine faults anywhere. It now also requires that the session itself ran on an engine with an injected fault.
 

@@ -46,7 +46,7 @@ type Turn struct {
 	hasKey bool
 	// isUndelivered reports that CollectOutput has failed while the client was waiting.
 	isUndelivered bool
-	// isUnreachable reports that it has failed for lack of an owner.
+	// isUnreachable reports that it has failed for lack of an owner or of an engine.
 	isUnreachable bool
 }
 
@@ -54,7 +54,7 @@ type Turn struct {
 func (t *Turn) CollectOutput(ctx context.Context, stop []string) (Output, *api.Error) {
 	output, err := CollectOutput(ctx, t.Call, stop)
 	t.isUndelivered = err != nil && ctx.Err() == nil
-	t.isUnreachable = t.isUndelivered && err.Code == wire.CodeSessionUnavailable
+	t.isUnreachable = t.isUndelivered && (err.Code == wire.CodeSessionUnavailable || err.Code == wire.CodeRestoreFailed)
 	return output, err
 }
 

@@ -25,3 +25,14 @@ func TestFailedTurnKeepsEarlierResponses(t *testing.T) {
 	expectEqual(t, "output tokens of another continuation", client.createResponse(formatPrevious(stored.ID)).readResult(200).getText() != "", true)
 	client.createChat(poison).readResult(410) // The SDKs would repeat it after a 503.
 }
+
+// Only a failed session passes its idempotency key on to a retry.
+func TestFailedOnlyTurnEndsItsSession(t *testing.T) {
+	t.Parallel()
+	client := testClient{t: t, url: gatewaytest.StartCluster(t, 3, 0).StartGateway(nil).URL}
+	response := client.createResponse(fmt.Sprint(`"stream":true,"seed":`, gatewaytest.PoisonSeed))
+	response.readBody()
+	if status := client.sendRequest("GET "+response.getSessionPath(), "").readBody(); !strings.Contains(status, `"failed"`) {
+		t.Errorf("status is %s, expected the state failed", status)
+	}
+}

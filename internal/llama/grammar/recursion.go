@@ -1,33 +1,41 @@
 package grammar
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
-// FindSatisfiable reports for each expression whether it matches some finite string. targets holds
-// the expansions of the recursive results of Lazy. All its other results count as satisfiable.
-func (g *Grammar) FindSatisfiable(targets map[Expression]Expression) []bool {
-	results := make([]bool, len(g.nodes))
-	isSatisfiable := func(expression Expression) bool { return results[expression] }
-	for hasChanged := true; hasChanged && g.ConsumeSteps(g.budget.memorySize/nodeSize); {
+// FindSatisfiable returns a function that reports whether an expression matches some finite string. targets
+// holds the expansions of one or more recursive results of Lazy. All its other results count as satisfiable.
+func (g *Grammar) FindSatisfiable(targets map[Expression]Expression) (isSatisfiable func(Expression) bool) {
+	first := slices.Min(slices.Collect(maps.Keys(targets))) // No earlier expression contains one of targets.
+	results := make([]bool, len(g.nodes)-int(first))
+	isSatisfiable = func(expression Expression) bool {
+		return expression != Nothing && (expression < first || results[expression-first])
+	}
+	for hasChanged := true; hasChanged && g.ConsumeSteps(len(results)); {
 		hasChanged = false
-		for index := range g.nodes {
-			if results[index] {
+		for index := range results {
+			expression := first + Expression(index)
+			current := &g.nodes[expression]
+			if results[index] || !g.ConsumeSteps(len(current.alternatives)) {
 				continue
 			}
-			switch current := &g.nodes[index]; current.kind {
+			switch current.kind {
 			case kindPair:
-				results[index] = results[current.first] && results[current.second]
+				results[index] = isSatisfiable(current.first) && isSatisfiable(current.second)
 			case kindChoice:
 				results[index] = slices.ContainsFunc(current.alternatives, isSatisfiable)
 			case kindRepeat:
-				results[index] = current.low == 0 || results[current.first]
+				results[index] = current.low == 0 || isSatisfiable(current.first)
 			case kindLazy:
-				target, isRecursive := targets[Expression(index)]
-				results[index] = !isRecursive || results[target]
+				target, isRecursive := targets[expression]
+				results[index] = !isRecursive || isSatisfiable(target)
 			default:
-				results[index] = Expression(index) != Nothing
+				results[index] = true
 			}
 			hasChanged = hasChanged || results[index]
 		}
 	}
-	return results
+	return isSatisfiable
 }

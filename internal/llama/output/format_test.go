@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -42,5 +43,16 @@ func TestIgnoredPatternsCountAsSteps(t *testing.T) {
 	tools := []engine.Tool{{Name: "tool", Parameters: []byte(`{"properties":{"a":` + property + `}}`)}}
 	if _, err := NewConstraint(t.Context(), Format{Parameters: engine.Parameters{Tools: tools}}); err == nil {
 		t.Error("error is nil, expected that the schema is too complex")
+	}
+}
+
+func TestManyRecursiveToolsAreAccepted(t *testing.T) {
+	var tools []engine.Tool
+	for index := range 256 {
+		name := strings.Repeat("a", 500) + strconv.Itoa(index)
+		tools = append(tools, engine.Tool{Name: "tool", Parameters: []byte(`{"properties":{"` + name + `":{"$ref":"#"}}}`)})
+	}
+	if _, err := NewConstraint(t.Context(), Format{Parameters: engine.Parameters{Tools: tools}}); err != nil {
+		t.Error(err)
 	}
 }

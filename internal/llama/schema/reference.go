@@ -42,7 +42,7 @@ func (c *compiler) findUnsatisfiableReferences() map[string]expression {
 	}
 	isSatisfiable := c.FindSatisfiable(targets)
 	for reference, placeholder := range c.placeholders {
-		if !isSatisfiable[placeholder] {
+		if !isSatisfiable(placeholder) {
 			unsatisfiable[reference] = grammar.Nothing
 		}
 	}

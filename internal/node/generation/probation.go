@@ -10,6 +10,10 @@ import (
 // isolationRequestTTL exceeds the interval at which a waiting turn repeats RequestProbation.
 const isolationRequestTTL = 100 * time.Millisecond
 
+// maxExcusedFaultCount bounds the failures of a turn that are attributed to concurrent renderings. On
+// a busy node, some request arrives before every blocked engine is noticed.
+const maxExcusedFaultCount = 4
+
 // Probation is the start of a turn, or of its continuation after a failure. An input that fails
 // a whole engine most likely does so then.
 type Probation struct {
@@ -18,6 +22,8 @@ type Probation struct {
 	// IsIsolated marks a turn that has had over MaxFaultCount failures, the last beside another
 	// suspect. It runs beside none, so that its next failure is its own.
 	IsIsolated bool
+	// FaultCount failures have preceded it.
+	FaultCount int
 }
 
 // isSuspect reports whether sequence is on probation, and not a new turn that waits for its reader.
@@ -42,6 +48,14 @@ func (s *Scheduler) RequestProbation(now clock.Running, length int, probation Pr
 	isIsolatedSuspect := func(other *Sequence) bool { return other.Probation.IsIsolated && s.isSuspect(other) }
 	return now >= s.isolationRequestedUntil && !slices.ContainsFunc(s.open, isIsolatedSuspect)
 }
+
+// HasFailedSuspect reports whether a turn that has already seen a failure is on probation.
+func (s *Scheduler) HasFailedSuspect() bool {
+	return slices.ContainsFunc(s.open, func(sequence *Sequence) bool { return sequence.Probation.FaultCount > 0 && s.isSuspect(sequence) })
+}
+
+// IsExcusedByRendering reports whether a concurrent rendering makes the sequence's failure ambiguous.
+func (s *Sequence) IsExcusedByRendering() bool { return s.Probation.FaultCount < maxExcusedFaultCount }
 
 // unpaceProbation lets the sequence end its probation at the engine's speed, because other turns wait for that.
 func (s *Sequence) unpaceProbation() { s.paceLimit = max(s.paceLimit, s.Probation.End) }

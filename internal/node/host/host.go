@@ -141,10 +141,10 @@ func (h *Host) HandleEngineFailure(now clock.Monotonic, err error) {
 	h.updateHealth()
 }
 
-func (h *Host) failSequences(sequences []*generation.Sequence, hasOtherSuspect bool) {
+func (h *Host) failSequences(sequences []*generation.Sequence, isRendering bool) {
 	for _, sequence := range sequences {
 		if s := h.sessions.findUser(sequence); s != nil {
-			s.HandleEngineFailure(hasOtherSuspect || sequence.IsFaultAmbiguous)
+			s.HandleEngineFailure(sequence.IsFaultAmbiguous || (isRendering && sequence.IsExcusedByRendering()))
 		}
 	}
 }
@@ -165,6 +165,7 @@ func (h *Host) Flush(now clock.Monotonic) clock.Monotonic {
 	n.Memory.EnforceLimit(h.handleEviction)
 	h.disk.StartJobs(n.Now.Running, n.Memory.IsScarce())
 	n.FlushOwners()
+	h.dispatcher.intake.ObserveSequences(n.Scheduler.HasFailedSuspect)
 	h.dispatcher.intake.StartWork()
 	next = min(next, n.Scheduler.TakeCommands(*n.Now, n.Runners.Engine.SendCommands), n.Copier.RunTransfers())
 	n.Peers.Flush()

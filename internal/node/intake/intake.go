@@ -54,6 +54,8 @@ type Queue struct {
 	hasChanged bool
 	probe      tokenizerProbe
 	suspect    suspectEntry
+	// hasSuspectSequence is the last result of ObserveSequences.
+	hasSuspectSequence bool
 }
 
 // NewQueue returns an empty Queue. now is the time of the input that is being handled.

@@ -157,3 +157,19 @@ func TestSuspectIsNotBlamedForTheCrashOfAnother(t *testing.T) {
 	}
 	nodetest.RequireEqual(t, "failures", f.failures, []wire.RenderFailure{{CallID: 1, IsConfirmed: true}, {CallID: 2}})
 }
+
+func TestSuspectIsNotBlamedForTheCrashOfASequence(t *testing.T) {
+	f := newFixture()
+	observe := func(hasSuspect bool) {
+		f.ObserveSequences(func() bool { return hasSuspect })
+		f.StartWork()
+	}
+	f.addCalls(2, wire.Request{IsSuspect: true})
+	f.completeJob(f.jobs[0], nil) // the first call's probe
+	observe(true)
+	f.completeJob(f.jobs[1], io.EOF)
+	nodetest.RequireEqual(t, "failures", f.failures, []wire.RenderFailure{{CallID: 1}})
+	nodetest.RequireEqual(t, "jobs beside the sequence", f.total.renderCount, 0)
+	observe(false)
+	nodetest.RequireEqual(t, "jobs after its probation", f.total.renderCount, 1)
+}

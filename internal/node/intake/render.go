@@ -22,7 +22,7 @@ func (q *Queue) QueueJob(c *call.Call, job *call.RenderJob) { q.addEntry(&entry{
 // failure is then neither that of another such request nor that of a broken engine.
 func (q *Queue) startJobs() {
 	canStart := func(e *entry) bool {
-		awaitsSuspect := e.call.Request.IsSuspect && q.suspect.entry != nil
+		awaitsSuspect := e.call.Request.IsSuspect && (q.suspect.entry != nil || q.hasSuspectSequence)
 		return e.job != nil && e.cancelJob == nil && !awaitsSuspect && e.account.renderCount < maxJobCount-q.total.renderCount
 	}
 	for {
@@ -45,12 +45,26 @@ func (q *Queue) startJobs() {
 type suspectEntry struct {
 	entry *entry
 	probe *call.RenderJob
+	// isAmbiguous reports that a suspect sequence has started since.
+	isAmbiguous bool
+}
+
+// ObserveSequences must precede StartWork. hasSuspect reports whether the engine runs a sequence that
+// may have failed another. It moves at the same time as the requests that were rendered beside it.
+func (q *Queue) ObserveSequences(hasSuspect func() bool) {
+	if len(q.entries) == 0 {
+		return
+	}
+	hadSuspect := q.hasSuspectSequence
+	q.hasSuspectSequence = hasSuspect()
+	q.hasChanged = q.hasChanged || hadSuspect != q.hasSuspectSequence
+	q.suspect.isAmbiguous = q.suspect.isAmbiguous || q.hasSuspectSequence
 }
 
 // CompleteJob returns the call that was waiting for job, which must then be served again, or nil.
 func (q *Queue) CompleteJob(job *call.RenderJob) *call.Call {
 	q.probe.observeJob(q.now.Running, job)
-	e := q.findEntry(func(e *entry) bool { return e.job == job || q.suspect == suspectEntry{e, job} })
+	e := q.findEntry(func(e *entry) bool { return e.job == job || (e == q.suspect.entry && job == q.suspect.probe) })
 	if e == nil {
 		return nil // job is that of q.probe
 	}
@@ -58,9 +72,9 @@ func (q *Queue) CompleteJob(job *call.RenderJob) *call.Call {
 		e.cancelJob = q.renderer.Render(e.job)
 		return nil
 	}
-	hasPassedProbe := false
+	isConfirmed := false
 	if e == q.suspect.entry {
-		hasPassedProbe = q.suspect.probe.GetTokenizerFailure() == nil
+		isConfirmed = q.suspect.probe.GetTokenizerFailure() == nil && !q.suspect.isAmbiguous
 		q.suspect = suspectEntry{}
 	}
 	e.account.renderCount--
@@ -70,7 +84,7 @@ func (q *Queue) CompleteJob(job *call.RenderJob) *call.Call {
 		return nil
 	}
 	if job.GetTokenizerFailure() != nil {
-		q.sender.Send(e.call.Gateway, &wire.RenderFailure{CallID: e.call.Request.CallID, IsConfirmed: hasPassedProbe})
+		q.sender.Send(e.call.Gateway, &wire.RenderFailure{CallID: e.call.Request.CallID, IsConfirmed: isConfirmed})
 	}
 	return job.GetCall()
 }

@@ -46,12 +46,12 @@ func (l *Log) IsLastFaultAmbiguous() bool { return l.faults.isLastAmbiguous }
 // GetProbationEnd returns the context length below which the last turn is suspected if its engine fails.
 func (l *Log) GetProbationEnd() int { return l.faults.probationEnd }
 
-// HasIndependentTurns reports whether some turn stands for a whole conversation of its own, as in the
-// compatible APIs. Otherwise each turn extends the last, and none can follow one that fails every engine.
+// HasIndependentTurns reports whether the log has several visible turns, and some turn stands for a whole
+// conversation, as in the compatible APIs. Otherwise nothing can outlast a turn that fails every engine.
 func (l *Log) HasIndependentTurns() bool {
 	for index := range l.turns {
 		if turn := &l.turns[index]; turn.HasSource || !turn.Lifetime.IsStored() {
-			return true
+			return l.visibleCount > 1
 		}
 	}
 	return false

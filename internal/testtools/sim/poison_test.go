@@ -97,3 +97,37 @@ func TestStuckEngineIsRestarted(t *testing.T) {
 		t.Fatal(result.Violation)
 	}
 }
+
+func TestConcurrentRenderingExcusesOnlyFourCrashes(t *testing.T) {
+	w := newSpaciousWorld(0, 3)
+	w.mode, w.poisonCrashesEngine = modeMultiple, true
+	create := func(index int, seed uint64) {
+		w.startCallAt(w.gateways[0], wire.Request{
+			Operation: wire.OperationCreate, Key: formatKey(0, fmt.Sprint(index)), Model: fake.Model, MaxTokens: 600, Seed: seed, HasSeed: true,
+		})
+	}
+	result := w.execute(func() {
+		w.startCluster()
+		w.faults.count++
+		for _, n := range w.nodes {
+			n.engine.poisonDelayTokens = 600
+		}
+		create(0, poisonSeed)
+		w.runFor(time.Second)
+		for index := range 30 {
+			w.nodes[index%len(w.nodes)].engine.isTokenizerStuck = true
+			create(index+1, 0)
+		}
+		w.runFor(200 * time.Millisecond)
+		for _, n := range w.nodes {
+			n.engine.poisonDelayTokens = 0
+		}
+		w.runFor(5 * time.Second)
+		if count := w.counts["engine crashes"]; count != 5 {
+			t.Errorf("the input crashed %d engines, expected 5", count)
+		}
+	})
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+}

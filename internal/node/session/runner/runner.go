@@ -124,7 +124,7 @@ func (r *Runner) Reconcile(awaitsBlocks, mayGenerate bool) Phase {
 		r.CloseSequence() // one of its blocks was evicted or is damaged
 	}
 	faultCount := r.log.CountFaults()
-	probation := generation.Probation{End: r.log.GetProbationEnd(), IsIsolated: faultCount > generation.MaxFaultCount}
+	probation := generation.Probation{End: r.log.GetProbationEnd(), IsIsolated: faultCount > generation.MaxFaultCount, FaultCount: faultCount}
 	isWithheld := faultCount > 0 && !mayGenerate
 	if isWithheld {
 		r.CloseSequence()

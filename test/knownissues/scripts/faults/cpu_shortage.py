@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A cluster that is short of CPU admits more streams than it can serve.
 
 Expected: the excess is refused, and no admitted stream pauses for over 3 s. All members share one
