@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -94,6 +93,20 @@ func copyData(t *testing.T, member *coordinatortest.Member, destination string) 
 	assertNoError(t, os.CopyFS(destination, os.DirFS(member.Config.DataDirectory)))
 }
 
+// overwriteData writes the files of source into member's existing ones. It does not run cp: a
+// forked process holds the listeners of parallel tests until its exec, so they could not be reopened.
+func overwriteData(t *testing.T, member *coordinatortest.Member, source string) {
+	t.Helper()
+	assertNoError(t, filepath.WalkDir(source, func(path string, entry os.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		assertNoError(t, err)
+		return os.WriteFile(filepath.Join(member.Config.DataDirectory, strings.TrimPrefix(path, source)), content, 0o600)
+	}))
+}
+
 // The latest value is committed on two members. One of them loses it while the
 // other is down, so a vote for the third member would erase it.
 func TestMemberWithLostDataDoesNotVote(t *testing.T) {
@@ -118,7 +131,7 @@ func TestMemberWithLostDataDoesNotVote(t *testing.T) {
 			damaged.Stop()
 
 			if disk == "overwritten" {
-				assertNoError(t, exec.Command("cp", "-a", replacementDirectory+"/.", damaged.Config.DataDirectory).Run())
+				overwriteData(t, damaged, replacementDirectory)
 			} else {
 				damaged.Config.DataDirectory = replacementDirectory
 			}
@@ -208,6 +221,31 @@ func TestOnlyMemberRefusesCopiedData(t *testing.T) {
 	assertNoError(t, os.Remove(filepath.Join(copyDirectory, "origin")))
 	members.Start()
 	assertValue(t, member, "value")
+}
+
+func TestOnlyMemberRefusesBackupWithoutStamp(t *testing.T) {
+	t.Parallel()
+	backup := t.TempDir()
+	members := coordinatortest.NewCluster(t, 1)
+	member := members[0]
+	members.Start()
+	member.Stop()
+	copyData(t, member, backup)
+	originPath := filepath.Join(member.Config.DataDirectory, "origin")
+	origin, err := os.Stat(originPath)
+	assertNoError(t, err)
+	assertNoError(t, os.Remove(filepath.Join(backup, "member", "stamp")))
+	members.Start()
+	putValue(t, member, "latest")
+	member.Stop()
+	overwriteData(t, member, backup)
+	assertNoError(t, os.Chtimes(originPath, time.Time{}, origin.ModTime())) // as cp -a does
+
+	copied, err := coordinator.New(member.Config)
+	assertNoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	assertErrorContains(t, copied.Run(ctx), "may be outdated")
 }
 
 func TestRestoreCreatesNewCluster(t *testing.T) {

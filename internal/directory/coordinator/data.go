@@ -65,6 +65,12 @@ func inspectData(dataDirectory string) (dataState, error) {
 	if creationTime, err := readCreationTime(datadir.ToMemberDir(dataDirectory)); err != nil || creationTime != string(origin) {
 		return dataOutdated, err
 	}
+	// A backup of an earlier release has no stamp. If a copy preserves modification times, its
+	// origin was modified before the file that holds it was created.
+	originTimes, err := times.Stat(getOriginPath(dataDirectory))
+	if err != nil || originTimes.HasBirthTime() && originTimes.ModTime().Before(originTimes.BirthTime()) {
+		return dataOutdated, err
+	}
 	return inspectStamp(dataDirectory)
 }
 

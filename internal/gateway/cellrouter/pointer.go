@@ -9,7 +9,10 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-var errNotStored = errors.New("the pointer was not stored: the list of cells has changed, or two cells have a session with the key")
+var errNotStored = errors.New("the pointer was not stored: the list of cells has changed, or the key is being written")
+
+// ErrDuplicateSession reports that two cells have a live session with one key.
+var ErrDuplicateSession = errors.New("two cells have a live session with the same ID")
 
 // Pointers reads and writes the pointers in the cells' directories. A directory with a later
 // table than Table ignores its writes.
@@ -166,6 +169,7 @@ func (p Pointers) ensurePointer(ctx context.Context, home wire.CellID, key strin
 		return nil
 	}
 	pointer := wire.Pointer{Cell: id, Grant: wire.RevokedGrant}
+	isDuplicate := false
 	for range maxRoundCount {
 		current, err := p.insertPointer(ctx, home, key, pointer)
 		if err != nil || current.Pointer != nil && current.Pointer.Cell == id {
@@ -185,6 +189,10 @@ func (p Pointers) ensurePointer(ctx context.Context, home wire.CellID, key strin
 		if err != nil {
 			return err
 		}
+		isDuplicate = isLiveSession(other)
+	}
+	if isDuplicate {
+		return ErrDuplicateSession
 	}
 	return errNotStored
 }

@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -232,23 +233,38 @@ func (o *Operator) storeTable(ctx context.Context, table *cell.Table) error {
 
 type visitFunc func(pointers cellrouter.Pointers, ctx context.Context, id wire.CellID, key string, record wire.Record) error
 
-// visitRecords scans all cells at once.
+// visitRecords scans all cells at once. A key with two live sessions fails it only after the scan.
 func (o *Operator) visitRecords(ctx context.Context, visit visitFunc) error {
 	table, _ := o.Cells.GetTable()
 	pointers := cellrouter.Pointers{Directories: o.Cells, Table: table, DrawRandom: rand.Uint64, LostCells: o.lostCells}
 	visits, ctx := errgroup.WithContext(ctx)
 	visits.SetLimit(moveConcurrency)
 	var scans errgroup.Group
+	var mutex sync.Mutex
+	var duplicateKeys []string
 	for _, current := range o.listCells() {
 		scans.Go(func() error {
 			return current.Client.ScanRecords(ctx, func(key string, record wire.Record) {
-				visits.Go(func() error { return visit(pointers, ctx, current.ID, key, record) })
+				visits.Go(func() error {
+					if err := visit(pointers, ctx, current.ID, key, record); !errors.Is(err, cellrouter.ErrDuplicateSession) {
+						return err
+					}
+					mutex.Lock()
+					defer mutex.Unlock()
+					duplicateKeys = append(duplicateKeys, key)
+					return nil
+				})
 			})
 		})
 	}
 	scanError := scans.Wait()
 	if err := cmp.Or(visits.Wait(), scanError); err != nil {
 		return fmt.Errorf("%w; run the command again to continue", err)
+	}
+	if len(duplicateKeys) > 0 {
+		slices.Sort(duplicateKeys)
+		return fmt.Errorf("%w: %q; delete each of these IDs once, which ends one of its sessions, and run the command again",
+			cellrouter.ErrDuplicateSession, slices.Compact(duplicateKeys))
 	}
 	return nil
 }

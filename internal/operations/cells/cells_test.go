@@ -4,8 +4,10 @@ import (
 	"context"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -79,6 +81,42 @@ func TestRepairIgnoresCellRemovedAfterTheSnapshot(t *testing.T) {
 	requireNoError(t, openOperator(t, latest.Entries[0]).Repair(t.Context()))
 	if stored := readTable(t, latest.Entries[0]); stored.Version != latest.Version {
 		t.Errorf("cell-0 has the table %+v, expected %+v", stored, latest)
+	}
+}
+
+func TestRepairContinuesAfterDuplicateSession(t *testing.T) {
+	table := startCells(t, []cell.State{cell.Active, cell.Active})
+	for _, entry := range table.Entries {
+		storeTable(t, entry, table)
+	}
+	operator := openOperator(t, table.Entries[0])
+	var registrations [2]atomic.Int64
+	for index := range registrations {
+		client, member := operator.Cells.GetClient(wire.CellID(index)), wire.Member{ID: wire.MemberID(index + 1), Kind: wire.KindGateway, Name: "creator"}
+		go client.Register(t.Context(), member, func(registration wire.Registration, _ time.Time) { registrations[index].Store(int64(registration)) })
+		waitUntil(t, "the member is registered", func() bool { return registrations[index].Load() != 0 })
+	}
+	createSession := func(id wire.CellID, key string) {
+		request := wire.DirectoryRequest{Action: wire.DirectoryCreate, Key: key, Next: wire.Record{UID: wire.UID(id) + 1, Epoch: 1}, Registration: wire.Registration(registrations[id].Load())}
+		requireNoError(t, operator.Cells.CallDirectory(t.Context(), id, request).Err)
+	}
+	var keys []string
+	for index := 0; len(keys) < 4*moveConcurrency; index++ {
+		if key := "t/" + strconv.Itoa(index); table.ListHomes(key)[0] == 1 {
+			keys = append(keys, key)
+			createSession(0, key)
+		}
+	}
+	duplicateKey := slices.Min(keys)
+	createSession(1, duplicateKey)
+
+	if err := operator.Repair(t.Context()); err == nil || !strings.Contains(err.Error(), strconv.Quote(duplicateKey)) {
+		t.Errorf("the repair returns %v, expected an error that names %s", err, duplicateKey)
+	}
+	recordCount := 0
+	requireNoError(t, operator.Cells.GetClient(1).ScanRecords(t.Context(), func(string, wire.Record) { recordCount++ }))
+	if recordCount != len(keys) {
+		t.Errorf("cell-1 has %d records, expected %d", recordCount, len(keys))
 	}
 }
 
