@@ -23,6 +23,7 @@ var reproductions = map[string]reproduction{
 	"crash_before_standby_has_blocks": {"faults/fault_during_repair.py", knownissue.Issue{Violation: onlyPauses}},
 	"crash_before_standby_has_log":    {"faults/crash_before_standby_has_log.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
 	"inputs_keep_crashing_engines":    {"faults/input_crashes_engine.py --crash-phase prefill", knownissue.Issue{Violation: onlyPauses}},
+	"cpu_shortage":                    {"faults/cpu_shortage.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
 	"slow_imports_beyond_slots":       {"faults/slow_imports_beyond_slots.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
 	"etcd_fails_during_swap":          {"faults/sealed_healthy_pair.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
 	"dead_standby_without_quorum":     {"core/dead_standby_without_quorum.py", knownissue.Issue{Violation: `buddy: \{('[^']*(session_unavailable|done:length)': \d+(, )?)+\}$`}},
