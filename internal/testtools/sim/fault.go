@@ -143,6 +143,9 @@ func (f *fault) sendPoison() {
 		return // its client would check the replies
 	}
 	f.faults.engineFaultCount += 2
+	for _, n := range f.nodes {
+		f.faults.affectedNames = append(f.faults.affectedNames, n.member.Name)
+	}
 	request := f.generateTurn(wire.OperationCreate, formatKey(0, fmt.Sprint("poison-", f.faults.count)), 0)
 	request.Seed = poisonSeed
 	f.startCall(request)

@@ -103,7 +103,7 @@ func (n *node) Report(event telemetry.Event) {
 	if event.Kind == telemetry.EventSuspected && w.mode == modePlanned && !w.isConstrained {
 		w.failCheck("suspicion without a fault", "%s reports %+v", n.member.Name, event)
 	}
-	if event.IsFailover() && w.mode == modePlanned && !w.isConstrained {
+	if event.IsFailover() && (w.mode == modePlanned && !w.isConstrained || w.mode == modeSingle && w.isUnaffected(n.member.Name) && w.isUnaffected(event.Peer)) {
 		w.failCheck("failover without a fault", "%s reports %+v", n.member.Name, event)
 	}
 }

@@ -26,6 +26,8 @@ type faultState struct {
 	// armed holds the faults that the next step of each kind injects.
 	armed [triggerKindCount][]faultKind
 	count int
+	// affectedNames lists the members at which injectFault has aimed a fault.
+	affectedNames []string
 	// end is the time at which the last fault has ended.
 	end time.Duration
 	// clockJumps is the sum of all members' clock jumps.
@@ -115,7 +117,14 @@ func (w *world) injectFault(kind faultKind, target, other *process) {
 	w.counts["fault "+kind.name]++
 	w.writeTrace("FAULT %s at %s (other: %s) for %v", kind.name, target.member.Name, other.member.Name, duration)
 	w.extendFaults(duration)
+	w.faults.affectedNames = append(w.faults.affectedNames, target.member.Name, other.member.Name)
 	kind.inject(&fault{w, target.node, other, duration})
+}
+
+// isUnaffected reports whether the named node runs, and injectFault has hit only other members.
+func (w *world) isUnaffected(name string) bool {
+	isRunning := slices.ContainsFunc(w.nodes, func(n *node) bool { return n.member.Name == name && !n.isDead })
+	return isRunning && len(w.faults.affectedNames) > 0 && !slices.Contains(w.faults.affectedNames, name)
 }
 
 func (w *world) extendFaults(duration time.Duration) {
