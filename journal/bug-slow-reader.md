@@ -12,4 +12,6 @@
 
 **Cost.** A session can outlast its timeout by `--abandon-timeout` after a fault. An idle session's Append has two more trailing numbers, which the previous release skips.
 
+**What remains.** A later independent check lost the tails of 20 of 80 slow streams. By the source, an owner removes a reader once it has sent the done event, but a gateway drops that batch if its call is paused. `slow_reader_loses_last_batch` shows it, as an expected failure.
+
 **Tests.** `TestSlowReaderSurvivesEpochChange` and `TestSlowReaderSurvivesPausedGateway` in the simulator. The eviction has no test of its own, besides the check "unjustified deletion" of `TestSeeds`.

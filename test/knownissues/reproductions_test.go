@@ -20,6 +20,9 @@ var reproductions = map[string]reproduction{
 	"old_gateway_changes_items":      {"clients/old_gateway_reads_response.py", knownissue.Issue{Violation: `^the item has type function_call, expected custom_tool_call$`}},
 	"branch_misses_cache":            {"clients/branch_misses_cache.py", knownissue.Issue{Violation: `^\d+ of 2000 next turns miss`, IsIntermittent: true}},
 
+	"slow_reader_loses_last_batch": {"clients/slow_reader_loses_last_batch.py", knownissue.Issue{Violation: `^\{('(complete|session_deleted)': \d+(, )?)+\}$`, IsIntermittent: true}},
+	"long_gateway_pause":           {"clients/long_gateway_pause.py", knownissue.Issue{Violation: `^the request got only 404 session_deleted;`}},
+
 	"crash_before_standby_has_blocks": {"faults/fault_during_repair.py", knownissue.Issue{Violation: onlyPauses}},
 	"crash_before_standby_has_log":    {"faults/crash_before_standby_has_log.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
 	"inputs_keep_crashing_engines":    {"faults/input_crashes_engine.py --crash-phase prefill", knownissue.Issue{Violation: onlyPauses}},
