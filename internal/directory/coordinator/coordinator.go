@@ -134,14 +134,20 @@ func (c *Coordinator) serveClients(ctx context.Context, etcd *embed.Etcd) error 
 	defer server.Stop()
 	defer c.server.Store(nil)
 	serveErrors := make(chan error, 2)
+	compared := make(chan struct{})
+	onCompared := sync.OnceFunc(func() { close(compared) })
 	tasks.Go(func() {
-		if c.waitForDivergence(ctx, etcd.Server) {
+		if c.waitForDivergence(ctx, etcd.Server, onCompared) {
 			serveErrors <- errDiverged
 		}
 	})
-	for ready := etcd.Server.ReadyNotify(); ; ready = nil {
+	var ready <-chan struct{}
+	for firstComparison := compared; ; {
 		select {
+		case <-firstComparison:
+			firstComparison, ready = nil, etcd.Server.ReadyNotify()
 		case <-ready:
+			ready = nil
 			listener, err := net.Listen("tcp", c.config.Listen)
 			if err != nil {
 				return fmt.Errorf("--listen: %w", err)

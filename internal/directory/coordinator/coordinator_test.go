@@ -18,11 +18,15 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
 
 	"github.com/caldera-inference/tandem/internal/directory/coordinator"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/member/certs"
+	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
 
 // observationTime is long enough for several elections.
@@ -420,6 +424,31 @@ func TestMemberAheadOfItsLeaderRejoins(t *testing.T) {
 	members[1:].Start()
 	members[:1].Start()
 	assertValue(t, complete, "earlier")
+}
+
+// A member that has skipped an entry has the leader's log index and a lower revision.
+func TestMemberBehindItsLeaderRejoins(t *testing.T) {
+	t.Parallel()
+	members := coordinatortest.NewCluster(t, 3)
+	members.Start()
+	diverged := members[0]
+	putValue(t, diverged, "earlier")
+	putValue(t, diverged, "latest")
+	diverged.Stop()
+	assertValue(t, members[1], "latest") // waits for a leader among the others
+
+	database := backend.NewDefaultBackend(zap.NewNop(), datadir.ToBackendFileName(diverged.Config.DataDirectory))
+	transaction := database.BatchTx()
+	transaction.LockOutsideApply()
+	revisions, _ := transaction.UnsafeRange(schema.Key, []byte{0}, []byte{0xff}, 0)
+	transaction.UnsafeDelete(schema.Key, revisions[len(revisions)-1])
+	transaction.Unlock()
+	assertNoError(t, database.Close())
+
+	diverged.Start()
+	polling.NewWaiter(time.Minute)(t, "the diverged member has the leader's value", func() bool {
+		return diverged.IsReady() && string(applyOperation(t, diverged, clientv3.OpGet("key")).Get().Kvs[0].Value) == "latest"
+	})
 }
 
 func TestDefragmentFailsIfMemberStops(t *testing.T) {
