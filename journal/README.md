@@ -151,13 +151,17 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [Background responses and branches missed the cache](bug-cache-misses.md)
 - [Compaction lost history](bug-compaction.md)
 - [`complete_copies` counted a standby without blocks](bug-complete-copies.md)
+- [The data directory's stamp is wrong across releases](bug-coordinator-stamp-across-releases.md)
 - [A directory that went backwards forked streams](bug-directory-rollback.md)
+- [A diverged coordinator that returned late ended sessions repeatedly](bug-diverged-coordinator.md)
 - [A rolling restart paused streams for minutes](bug-drain-timeout-in-rollouts.md)
+- [A duplicate ID aborted every repair of a cell](bug-duplicate-id-aborts-cell-repair.md)
 - [A turn that was cancelled early had no usage record](bug-early-cancel-unbilled.md)
 - [A failed turn destroyed earlier stored responses](bug-failed-turn-ends-session.md)
 - [A turn was cancelled because its failover had to wait](bug-failover-counted-as-abandonment.md)
 - [Members ended healthy sessions because of their own view](bug-final-error-without-proof.md)
 - [A cache hit cut an answer short](bug-full-log.md)
+- [Three open effects of full memory](bug-full-memory.md)
 - [A gateway kept the former coordinators of its first cell](bug-gateway-keeps-former-coordinators.md)
 - [The Go client retried in vain](bug-go-client-retries.md)
 - [One input crashed many engines and ended other sessions](bug-input-crashes-engines.md)
@@ -168,10 +172,13 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [The turns of a live gateway were cancelled](bug-live-gateway-lost-turns.md)
 - [A cell that was lost while it joined could not be removed](bug-lost-cell-cannot-be-removed.md)
 - [A lost cell's turns had no usage record](bug-lost-cell-is-not-billed.md)
+- [Lowering the context limit ended running turns](bug-lowered-context-limit.md)
 - [A node used up to 1.5 times `--memory`](bug-node-exceeds-memory.md)
 - [Operator commands hung, or reported a false success](bug-operator-commands-hang.md)
 - [Very long input got the wrong error code](bug-oversized-input-code.md)
+- [A member that was paused during a second restore ends later sessions](bug-pause-during-second-restore.md)
 - [A paused node made a full cluster report `directory_unavailable`](bug-paused-node-blames-directory.md)
+- [A probe stopped the time slices](bug-probe-without-slot.md)
 - [A gateway's crash behind proxies in series](bug-proxy-chain.md)
 - [Short turns on several gateways exceeded a quota](bug-quota-on-several-gateways.md)
 - [Without etcd, nodes were ready and no gateway was](bug-readiness-without-etcd.md)

@@ -30,6 +30,7 @@ var reproductions = map[string]reproduction{
 	"slow_imports_beyond_slots":       {"faults/slow_imports_beyond_slots.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
 	"upgrade_with_full_memory":        {"faults/upgrade_with_full_memory.py", knownissue.Issue{Violation: `next turns: \{('(done length|[^']*no_capacity)': \d+(, )?)+\}$`}},
 	"two_crashes_with_full_memory":    {"faults/two_crashes_with_full_memory.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
+	"reserved_turn_is_suspended":      {"faults/reserved_turn_is_suspended.py", knownissue.Issue{Violation: `^\{('(open|done length|error session_unavailable)': \d+(, )?)+\};`, IsIntermittent: true}},
 	"etcd_fails_during_swap":          {"faults/sealed_healthy_pair.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
 	"dead_standby_without_quorum":     {"core/dead_standby_without_quorum.py", knownissue.Issue{Violation: `buddy: \{('[^']*(session_unavailable|done:length)': \d+(, )?)+\}$`}},
 	"silent_former_standby":           {"core/silent_former_standby.py", knownissue.Issue{Violation: `^the stream ended with \S+ \S*session_unavailable;`}},
