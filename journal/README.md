@@ -170,6 +170,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A watch stayed on a lagging coordinator](bug-lagging-coordinator.md)
 - [The last reachable node ended all its idle sessions](bug-last-node-ends-idle-sessions.md)
 - [The turns of a live gateway were cancelled](bug-live-gateway-lost-turns.md)
+- [Two crashes just after a turn lose the session (open)](bug-loss-after-done.md)
 - [A cell that was lost while it joined could not be removed](bug-lost-cell-cannot-be-removed.md)
 - [A lost cell's turns had no usage record](bug-lost-cell-is-not-billed.md)
 - [Lowering the context limit ended running turns](bug-lowered-context-limit.md)
