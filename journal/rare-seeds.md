@@ -52,3 +52,7 @@ Five seeds from 20,000,000 on fail, none with a wrong or lost token. The two wit
 | 20249098 | A first token took 3.04 s, with logs of 375 KB on 0.3 Gbit/s. |
 
 A run of a million seeds at c3f0152 reached its timeout of 22 minutes on 32 cores shortly before its end, and so reported nothing. Use `-v`, which prints failures as they occur.
+
+## 100,000 seeds at 5c2b630
+
+Of the seeds from 70,000,000 on, 70052467 and 70066584 fail: a cancelled turn that no client had claimed is billed. They have not been examined, and are in `TestRareSeeds`.
