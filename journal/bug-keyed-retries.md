@@ -8,11 +8,10 @@ An independent model-run check of the clients found these, all but the last with
 
 **A deleted response was replayed** if a later response kept its session. The owner matched the digest of an erased turn, and now answers 404. The test is `TestRetriesOfStoredResponses/after_its_deletion`.
 
-## Still open
+**A key had no record of its own**, only a sequence of session names. Once a deleted response's session was gone, the same key started a new turn under the deleted ID. After a loss the key moved to its second name, and returned to the first when that failed record expired, so it started a third turn.
 
-Both cases have one cause: a key has no record of its own, only a sequence of session names.
+A key now has one name. A retry that finds a failed session deletes it, bound to its UID, and creates the next under the same name. The ID of each turn in such a session ends with the session's UID, and every request for that ID is bound to it. That includes later turns without a key, whose IDs could return in the same way.
 
-- Once a deleted response's session is gone, the same key starts a new turn under the deleted ID (`TestKnownIssues/key_reuses_deleted_response_id`).
-- After a loss the key moves to its second name, and returns to the first when that failed record expires (`TestKnownIssues/key_is_forgotten_after_loss`).
+Rejected: probing the next name too covers one loss but not two. A pointer from the key to a random name would keep the form of the IDs, but cannot tell a create in flight from a deleted session. The first version put the UID before the turn's number, which broke a script that takes the session from between the underscores.
 
-Probing the next name too would cover one loss but not two, so it was not done. A fix needs response IDs that include the session's incarnation, and a key that keeps one name.
+The costs: the responses of a replaced session get 404 instead of 410, and a gateway of 6a90e0b, which ignores keys anyway, does not find these IDs. The tests are `TestRetriesOfStoredResponses/after_its_session's_deletion`, and `key_reuses_deleted_response_id` and `key_is_forgotten_after_loss` in `TestFixedIssues`.

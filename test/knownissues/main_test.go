@@ -1,6 +1,7 @@
-// Package knownissues shows the open bugs of README.md on real processes. Each script starts its
-// own cluster. It exits with 1 after printing the violation, with 0 if there is none, and with 2 if
-// its set-up fails. With --control, it leaves the trigger out.
+// Package knownissues shows the open bugs of README.md on real processes, and checks that fixed ones
+// stay fixed. Each script starts its own cluster. It exits with 1 after printing the
+// violation, with 0 if there is none, and with 2 if its set-up fails. With --control, it leaves the
+// trigger out.
 package knownissues
 
 import (
@@ -23,19 +24,31 @@ type reproduction struct {
 }
 
 func TestKnownIssues(t *testing.T) {
-	if *binaryPath == "" {
-		t.Skip("needs -binary, Python and root; see .ci/checks/known-issues")
-	}
+	t.Parallel()
 	for name, reproduction := range reproductions {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			reproduction.CheckViolations(t, reproduction.runScript(t)...)
+			reproduction.CheckViolations(t, runScript(t, reproduction.command)...)
 		})
 	}
 }
 
-func (r reproduction) runScript(t *testing.T) (violations []string) {
-	fields := strings.Fields(r.command)
+func TestFixedIssues(t *testing.T) {
+	t.Parallel()
+	for name, command := range regressions {
+		t.Run(name, func(t *testing.T) {
+			for _, violation := range runScript(t, command) {
+				t.Error(violation)
+			}
+		})
+	}
+}
+
+func runScript(t *testing.T, commandLine string) (violations []string) {
+	if *binaryPath == "" {
+		t.Skip("needs -binary, Python and root; see .ci/checks/known-issues")
+	}
+	t.Parallel()
+	fields := strings.Fields(commandLine)
 	// Each script has its own ports, and stops its cluster after SIGINT.
 	const launcher = `ip link set lo up && exec timeout --signal=INT --kill-after=20 300 python3 -B "$@" || exit 2`
 	arguments := []string{"--net", "sh", "-c", launcher, "sh", filepath.Join("test/knownissues/scripts", fields[0]), *binaryPath}
@@ -49,7 +62,7 @@ func (r reproduction) runScript(t *testing.T) (violations []string) {
 	}
 	_, violation, hasViolation := strings.Cut(string(output), "BUG: ")
 	if command.ProcessState.ExitCode() != 1 || !hasViolation {
-		t.Fatalf("%s: %v", r.command, err)
+		t.Fatalf("%s: %v", commandLine, err)
 	}
 	return []string{strings.TrimSpace(violation)}
 }

@@ -14,11 +14,8 @@ var reproductions = map[string]reproduction{
 	"move_after_downgrade":        {"faults/move_after_downgrade.py", knownissue.Issue{Violation: `is a copy and may be outdated`}},
 	"pause_during_second_restore": {"faults/pause_during_second_restore.py", knownissue.Issue{Violation: `^\{('(open|error session_lost)': \d+(, )?)+\};`, IsIntermittent: true}},
 
-	"two_nginx_hide_truncation":      {"clients/proxy_chain_truncation.py", knownissue.Issue{Violation: `^the body ended normally after \d+ of about 1000 chunks`}},
-	"key_reuses_deleted_response_id": {"clients/key_after_deletion.py", knownissue.Issue{Violation: `^GET of the deleted ID has status 200 \(same text: False\)$`}},
-	"key_is_forgotten_after_loss":    {"clients/key_after_loss.py", knownissue.Issue{Violation: `^the retry started \w+ while \w+ of the same key is running$`}},
-	"old_gateway_changes_items":      {"clients/old_gateway_reads_response.py", knownissue.Issue{Violation: `^the item has type function_call, expected custom_tool_call$`}},
-	"branch_misses_cache":            {"clients/branch_misses_cache.py", knownissue.Issue{Violation: `^\d+ of 2000 next turns miss`, IsIntermittent: true}},
+	"two_nginx_hide_truncation": {"clients/proxy_chain_truncation.py", knownissue.Issue{Violation: `^the body ended normally after \d+ of about 1000 chunks`}},
+	"branch_misses_cache":       {"clients/branch_misses_cache.py", knownissue.Issue{Violation: `^\d+ of 2000 next turns miss`, IsIntermittent: true}},
 
 	"slow_reader_loses_last_batch": {"clients/slow_reader_loses_last_batch.py", knownissue.Issue{Violation: `^\{('(complete|session_deleted)': \d+(, )?)+\}$`, IsIntermittent: true}},
 	"long_gateway_pause":           {"clients/long_gateway_pause.py", knownissue.Issue{Violation: `^the request got only 404 session_deleted;`}},

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -17,6 +18,8 @@ const (
 	idempotencyKeyHeader = "Idempotency-Key"
 	// summaryKeySuffix derives the key of a request's summary. No header can contain it.
 	summaryKeySuffix = "\nsummary"
+	// derivedIDLength is less than that of a crypto/rand.Text, from which the other session IDs are made.
+	derivedIDLength = 24
 )
 
 func getIdempotencyKey(request *api.Request) string { return request.Header.Get(idempotencyKeyHeader) }
@@ -34,9 +37,9 @@ func NewKeyConflictError(request *api.Request) *api.Error {
 	return api.NewError(wire.CodeConflict, fmt.Sprintf("%s %.160q was used for a different request", idempotencyKeyHeader, getIdempotencyKey(request)))
 }
 
-// GetKeyedTurnID returns the turn that the idempotency key of request has after failureCount failed sessions.
-func GetKeyedTurnID(request *api.Request, failureCount int) TurnID {
-	return TurnID{Owner: request.Tenant, SessionID: deriveSessionID(getIdempotencyKey(request), failureCount)}
+// GetKeyedTurnID returns the turn that the idempotency key of request has now.
+func GetKeyedTurnID(request *api.Request) TurnID {
+	return TurnID{Owner: request.Tenant, SessionID: deriveSessionID(getIdempotencyKey(request))}
 }
 
 // NewRepeatedTurn returns the Turn of a retry that reads the turn with id through call.
@@ -44,27 +47,43 @@ func NewRepeatedTurn(id TurnID, call *api.Call) *Turn { return &Turn{ID: id, Cal
 
 // openKeyedTurn creates the session that key names, or replays its first turn. The
 // directory admits one session for a name, so requests on different gateways need no other agreement.
-// A failed session keeps its name, and the key then has the next one.
+// A failed session is deleted and replaced under the same name.
 func openKeyedTurn(ctx context.Context, service *api.Service, request *api.Request, operation *wire.Request, key string) (*api.Call, *api.Error) {
 	operation.Operation = wire.OperationCreate
 	operation.Nonce = HashRequest(request)
 	if operation.Lifetime == wire.LifetimeEphemeral {
 		operation.Lifetime = wire.LifetimeReplayable
 	}
-	for failureCount := 0; ; failureCount++ {
-		operation.Key = request.Tenant.MakeKey(deriveSessionID(key, failureCount))
-		call, err := service.Open(ctx, request.Tenant, *operation)
-		if err != nil && err.Code == wire.CodeConflict {
-			return nil, NewKeyConflictError(request)
-		}
-		if err == nil || err.Status != http.StatusGone {
-			return call, err
+	operation.Key = request.Tenant.MakeKey(deriveSessionID(key))
+	call, err := service.Open(ctx, request.Tenant, *operation)
+	if err != nil && err.Status == http.StatusGone {
+		if err = deleteFailedSession(ctx, service, request.Tenant, operation.Key); err == nil {
+			call, err = service.Open(ctx, request.Tenant, *operation)
 		}
 	}
+	if err != nil && err.Code == wire.CodeConflict {
+		return nil, NewKeyConflictError(request)
+	}
+	return call, err
 }
 
-// deriveSessionID returns an ID with the form of a crypto/rand.Text.
-func deriveSessionID(key string, failureCount int) string {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%d %s", failureCount, key))
-	return base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(digest[:16])
+// deleteFailedSession frees sessionKey, unless a concurrent retry has already replaced its session.
+func deleteFailedSession(ctx context.Context, service *api.Service, owner tenant.Tenant, sessionKey string) *api.Error {
+	reply, err := service.Call(ctx, owner, wire.Request{Operation: wire.OperationStatus, Key: sessionKey})
+	if err != nil && err.Status == http.StatusGone && reply.Record.Exists() {
+		_, err = service.Call(ctx, owner, wire.Request{Operation: wire.OperationDelete, Key: sessionKey, BoundUID: reply.Record.UID})
+	}
+	if err != nil && err.Retryable {
+		return err
+	}
+	return nil
 }
+
+// deriveSessionID returns an ID with the alphabet of a crypto/rand.Text.
+func deriveSessionID(key string) string {
+	digest := sha256.Sum256([]byte(key))
+	return base32.StdEncoding.EncodeToString(digest[:])[:derivedIDLength]
+}
+
+// isDerivedSessionID reports whether a repeated key can give sessionID to another session.
+func isDerivedSessionID(sessionID string) bool { return len(sessionID) == derivedIDLength }

@@ -22,14 +22,31 @@ type TurnID struct {
 	SessionID string
 	// After is the ID of the event before the turn's first.
 	After uint64
+	// UID, unless 0, distinguishes the session from others that have had its ID.
+	UID wire.UID
 }
 
-// String returns SESSION_AFTER, which follows a prefix in the IDs that clients see.
-func (t TurnID) String() string { return fmt.Sprintf("%s_%d", t.SessionID, t.After) }
+// NewTurnID returns the ID of the turn that reply describes.
+func NewTurnID(owner tenant.Tenant, reply *wire.Reply) TurnID {
+	_, sessionID := tenant.SplitKey(reply.Key)
+	id := TurnID{Owner: owner, SessionID: sessionID, After: reply.Turn.After}
+	if isDerivedSessionID(sessionID) {
+		id.UID = reply.Record.UID
+	}
+	return id
+}
+
+// String returns SESSION_AFTER or SESSION_AFTER-UID, which follows a prefix in the IDs that clients see.
+func (t TurnID) String() string {
+	if t.UID != 0 {
+		return fmt.Sprintf("%s_%d-%d", t.SessionID, t.After, t.UID)
+	}
+	return fmt.Sprintf("%s_%d", t.SessionID, t.After)
+}
 
 // NewOperation returns an operation on the turn.
 func (t TurnID) NewOperation(kind wire.Operation) wire.Request {
-	return wire.Request{Operation: kind, Key: t.Owner.MakeKey(t.SessionID), After: t.After, HasAfter: true}
+	return wire.Request{Operation: kind, Key: t.Owner.MakeKey(t.SessionID), BoundUID: t.UID, After: t.After, HasAfter: true}
 }
 
 // Turn is a turn whose events are being read.
@@ -137,9 +154,8 @@ func openTurn(service *api.Service, request *api.Request, operation wire.Request
 	if err != nil {
 		return nil, err.MakeRetryable()
 	}
-	_, sessionID := tenant.SplitKey(call.Reply.Key)
 	return &Turn{
-		ID:      TurnID{Owner: request.Tenant, SessionID: sessionID, After: call.Reply.Turn.After},
+		ID:      NewTurnID(request.Tenant, call.Reply),
 		Call:    call,
 		CallIDs: CallIDs{InputHash: HashInput(&operation), Seed: call.Reply.Turn.Seed},
 

@@ -19,6 +19,7 @@ func TestRetriesOfStoredResponses(t *testing.T) {
 	for name, check := range map[string]func(*testing.T, testClient){
 		"without its previous response": checkRetryWithoutPrevious,
 		"without its summary":           checkRetryWithoutSummary,
+		"after its session's deletion":  checkRetryAfterSessionDeletion,
 		"after its deletion":            checkRetryAfterDeletion,
 	} {
 		t.Run(name, func(t *testing.T) { check(t, testClient{t: t, url: url}) })
@@ -46,4 +47,25 @@ func checkRetryAfterDeletion(_ *testing.T, client testClient) {
 	client.sendAgentRequest("responses", `"input":"Go on.",`+formatPrevious(first.ID)).readResult(200)
 	client.sendRequest("DELETE /v1/responses/"+first.ID, "").readResult(200)
 	client.createKeyedResponse(`"input":"Hi"`).readResult(404)
+}
+
+func checkRetryAfterSessionDeletion(t *testing.T, client testClient) {
+	var deleted []result
+	for range 2 {
+		first := client.createKeyedResponse(`"input":"Hi"`)
+		stored := first.readResult(200)
+		next := client.sendAgentRequest("responses", `"input":"Go on.",`+formatPrevious(stored.ID)).readResult(200)
+		for _, old := range deleted {
+			client.sendRequest("GET /v1/responses/"+old.ID, "").readResult(404)
+			client.sendRequest("DELETE /v1/responses/"+old.ID, "").readResult(404)
+			client.sendAgentRequest("responses", `"input":"Go on.",`+formatPrevious(old.ID)).readResult(400)
+			client.sendAgentRequest("responses", `"input":[{"type":"item_reference","id":"`+old.Output[0].ID+`"}]`).readResult(404)
+		}
+		deleted = []result{stored, next}
+		for _, live := range deleted {
+			expectEqual(t, "ID of the stored response", client.sendRequest("GET /v1/responses/"+live.ID, "").readResult(200).ID, live.ID)
+			client.sendAgentRequest("responses", `"input":[{"type":"item_reference","id":"`+live.Output[0].ID+`"}]`).readResult(200)
+		}
+		expectEqual(t, "status of deleting the session", client.sendRequest("DELETE "+first.getSessionPath(), "").StatusCode, 204)
+	}
 }

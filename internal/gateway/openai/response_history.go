@@ -99,7 +99,7 @@ func (h handlers) appendToPrevious(header http.Header, request *api.Request, r r
 		return nil, err
 	}
 	operation.Operation = wire.OperationTurn
-	operation.Key = request.Tenant.MakeKey(previous.turn.SessionID)
+	operation.Key, operation.BoundUID = request.Tenant.MakeKey(previous.turn.SessionID), previous.turn.UID
 	operation.After, operation.HasAfter = previous.doneID, true
 	r.attachSavedResponse(&operation, previous.metadata.ItemsEnd)
 	if r.saved.metadata.OptionsHash != previous.metadata.OptionsHash || r.saved.metadata.ItemsEnd > wire.MaxInputSize {

@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -11,9 +12,9 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// A response's ID is resp_SESSION_AFTER. Its first output item has another prefix,
+// A response's ID is resp_ and a completion.TurnID. Its first output item has another prefix,
 // and each later one also has the suffix _INDEX.
-const turnPattern = `_([A-Z2-7]{1,128})_(0|[1-9][0-9]{0,17})`
+const turnPattern = `_([A-Z2-7]{1,128})_(0|[1-9][0-9]{0,17})(?:-([1-9][0-9]{0,19}))?`
 
 var (
 	responseIDPattern = regexp.MustCompile(`^resp` + turnPattern + `$`)
@@ -42,8 +43,12 @@ func parseID(owner tenant.Tenant, pattern *regexp.Regexp, id string) (completion
 	if match == nil {
 		return completion.TurnID{}, newNotFoundError(id)
 	}
+	uid, err := strconv.ParseUint(cmp.Or(match[3], "0"), 10, 64)
+	if err != nil {
+		return completion.TurnID{}, newNotFoundError(id)
+	}
 	after, _ := strconv.ParseUint(match[2], 10, 64) // turnPattern limits the digits.
-	return completion.TurnID{Owner: owner, SessionID: match[1], After: after}, nil
+	return completion.TurnID{Owner: owner, SessionID: match[1], UID: wire.UID(uid), After: after}, nil
 }
 
 const notFoundCause = "It was not stored, was deleted, or has expired."

@@ -11,15 +11,10 @@ import (
 // repeated create could not: it needs the same input, and the responses or the summary from
 // which that was made may be gone.
 func (h handlers) replayKeyedResponse(writer http.ResponseWriter, request *api.Request, r *responseRequest) (isAnswered bool, err *api.Error) {
-	query := responseQuery{owner: request.Tenant, pattern: responseIDPattern, needsSource: true}
-	var stored *storedResponse
-	var call *api.Call
-	for failureCount := 0; failureCount == 0 || (err != nil && err.Status == http.StatusGone); failureCount++ {
-		query.id = formatResponseID(completion.GetKeyedTurnID(request, failureCount))
-		stored, call, err = h.openResponse(request.Context(), query)
-	}
+	query := responseQuery{owner: request.Tenant, pattern: responseIDPattern, id: formatResponseID(completion.GetKeyedTurnID(request)), needsSource: true}
+	stored, call, err := h.openResponse(request.Context(), query)
 	switch {
-	case err != nil && err.Status == http.StatusNotFound:
+	case err != nil && (err.Status == http.StatusNotFound || err.Status == http.StatusGone):
 		return false, nil
 	case err != nil:
 		return false, err
@@ -30,6 +25,7 @@ func (h handlers) replayKeyedResponse(writer http.ResponseWriter, request *api.R
 		call.Close()
 		return false, nil // The first create may still need its confirmation.
 	}
+	stored.turn = completion.NewTurnID(request.Tenant, call.Reply)
 	request.ReleaseContent()
 	writer.Header().Set(api.SessionIDHeader, stored.turn.SessionID)
 	r.options.ReportIgnored(writer.Header())

@@ -97,6 +97,13 @@ type sourceRecord struct {
 	Item *completion.Item `cbor:"4,keyasint,omitempty"`
 }
 
+// sourceVersion2 is a CBOR integer among the records. It marks content that gateways of version 1,
+// which accept only maps, would present with other item types.
+const sourceVersion2 = 0x02
+
+// needsVersion2 reports whether the output can have a custom tool call, a tool search or a compaction.
+func (m *responseMetadata) needsVersion2() bool { return len(m.ToolTypes) > 0 || m.IsCompaction }
+
 var sourceDecoder, _ = cbor.DecOptions{MaxArrayElements: wire.MaxSourceSize}.DecMode() // The options are valid.
 
 // encodeSource returns a turn's Source, and the offset after its last item. The log stores only
@@ -112,6 +119,9 @@ func encodeSource(options largeOptions, items []completion.Item, isSuffix bool) 
 		appendRecord(sourceRecord{largeOptions: largeOptions{Instructions: options.Instructions}})
 	}
 	for index := range items {
+		if item := &items[index]; item.IsCustom || item.IsSummary || len(item.ToolsJSON) > 0 {
+			buffer.WriteByte(sourceVersion2)
+		}
 		appendRecord(sourceRecord{Item: &items[index]})
 	}
 	itemsEnd = buffer.Len()
@@ -124,6 +134,10 @@ func decodeSource(source []byte) (options largeOptions, items []completion.Item,
 	// The decoder keeps the fields that a record lacks, so record collects the options.
 	var record sourceRecord
 	for len(source) > 0 {
+		if source[0] == sourceVersion2 {
+			source = source[1:]
+			continue
+		}
 		record.Item = nil
 		source, err = sourceDecoder.UnmarshalFirst(source, &record)
 		if err != nil {

@@ -140,7 +140,8 @@ func TestRetryOfLostTurnStartsAnother(t *testing.T) {
 	_, local := launchCluster(t, t.TempDir(), "--nodes=5", "--racks=5", "--block-size=16")
 	gateway := local.Gateways[0]
 	start, rest := startChatStream(t, gateway, 100_000, "lost", true)
-	lost := eventReader{t: t, sessionID: regexp.MustCompile(`chatcmpl-(\w+)_0`).FindStringSubmatch(start)[1]}
+	lostID := regexp.MustCompile(`chatcmpl-(\w+)_0-\d+`).FindStringSubmatch(start)
+	lost := eventReader{t: t, sessionID: lostID[1]}
 	replicas := lost.listReplicas(local)
 	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
 		for _, node := range replicas {
@@ -149,7 +150,7 @@ func TestRetryOfLostTurnStartsAnother(t *testing.T) {
 	}
 	end, _ := io.ReadAll(rest) // The gateway may abort the connection after the error event.
 	requireContains(t, string(end), "session_lost")
-	if retried, _ := startChatStream(t, gateway, 100_000, "lost", true); strings.Contains(retried, lost.sessionID) {
+	if retried, _ := startChatStream(t, gateway, 100_000, "lost", true); strings.Contains(retried, lostID[0]) {
 		t.Errorf("the retry starts with %q, expected another session", retried)
 	}
 }

@@ -210,7 +210,7 @@ func TestCollectSessionAcceptsQuotedIDs(t *testing.T) {
 		cluster.Records = map[string]wire.Record{"/AB27": record, "/msg_1": record, "/1": record}
 		const pastedID = " “resp_AB27_0”,\r\n"
 		for quotedID, expected := range map[string]string{
-			"AB27": "AB27", "resp_AB27_0": "AB27", "msg_AB27": "AB27", "msg_AB27_31": "AB27", "fc_AB27_31_2": "AB27",
+			"AB27": "AB27", "resp_AB27_0": "AB27", "msg_AB27": "AB27", "msg_AB27_31": "AB27", "fc_AB27_31_2": "AB27", "fc_AB27_31-99_2": "AB27",
 			"chatcmpl-AB27": "AB27", "chatcmpl-AB27_9": "AB27", "cmpl-AB27": "AB27", pastedID: "AB27", "msg_1": "msg_1",
 		} {
 			actual, err := collector.CollectSession(t.Context(), "", quotedID)

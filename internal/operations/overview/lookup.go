@@ -28,7 +28,7 @@ const (
 var ErrAmbiguous = errors.New("matches several sessions")
 
 // objectIDPattern matches the IDs of the model APIs, which contain a session ID.
-var objectIDPattern = regexp.MustCompile(`^(?:resp|msg|chatcmpl|cmpl|fc|rs)[_-](.+?)(?:_\d+)*$`)
+var objectIDPattern = regexp.MustCompile(`^(?:resp|msg|chatcmpl|cmpl|fc|rs)[_-](.+?)(?:_\d+(?:-\d+)?)*$`)
 
 // location is what the directory knows of a key.
 type location struct {
