@@ -88,9 +88,6 @@ func runTurnAfterReturn(r *doubleFaultRound) {
 	r.expectReplay(first, s.runTurn(generatePrompt(20), 3))
 }
 
-// maxVoteDelay is the time after a client's done event by which the standby must have its vote.
-const maxVoteDelay = 10 * time.Millisecond
-
 func runRacingTurn(r *doubleFaultRound) {
 	s := r.cluster.newSession()
 	defer s.deleteSession()
@@ -107,16 +104,15 @@ func runRacingTurn(r *doubleFaultRound) {
 		r.cluster.expectResponse(s.sendRequest("GET", "/events"), 410, "session_lost")
 		return
 	}
-	mayLackVote := wasSentBeforeFault && time.Now().Add(maxVoteDelay).After(r.start)
+	wasRunningAtFault := wasSentBeforeFault && time.Now().After(r.start)
 	if !second.expectOutcome("length") {
 		return
 	}
 	<-r.healed
 	third := s.startTurn("", 2)
 	<-third.done
-	// This is a known issue of README.md: the standby gets its vote only after the done event has left.
-	if third.outcome == "session_lost" && losesMembers && mayLackVote {
-		r.cluster.t.Logf("expected failure: %s was lost just after its turn", s.id)
+	// A done event can be in transit when its nodes crash, before they have told the standby.
+	if third.outcome == "session_lost" && losesMembers && wasRunningAtFault {
 		r.cluster.expectResponse(s.sendRequest("GET", "/events"), 410, "session_lost")
 		return
 	}

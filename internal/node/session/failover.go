@@ -115,6 +115,7 @@ func (s *Session) getTakeoverDelay(owner *peers.Peer) time.Duration {
 func (s *Session) proposeFailover(failed *peers.Peer) {
 	failover := proposer.Failover{Failed: failed, Standby: s.getStandby(), IsUrgent: s.isUrgent(), HasResigned: s.wasRejectedBy(failed.ID)}
 	if s.owner != nil {
+		s.owner.releaseEvents() // A done event that has waited for a failed standby must not wait for the directory.
 		checkpoint := s.owner.getCheckpoint()
 		failover.Checkpoint = &checkpoint
 	} else {

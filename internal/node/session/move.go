@@ -1,6 +1,8 @@
 package session
 
 import (
+	"cmp"
+
 	"github.com/caldera-inference/tandem/internal/node/planner"
 	"github.com/caldera-inference/tandem/internal/node/session/mover"
 	"github.com/caldera-inference/tandem/internal/node/session/proposer"
@@ -36,7 +38,8 @@ func (o *owner) reconcileFollowers() clock.Monotonic {
 	if s.change == nil && !o.needsAppend && o.mover.OfferVote() {
 		o.requestAppend()
 	}
-	return min(next, o.mover.SendBatch())
+	voteDeadline := o.getVoteDeadline()
+	return min(next, o.mover.SendBatch(voteDeadline != 0), cmp.Or(voteDeadline, clock.Never))
 }
 
 func (o *owner) reconcileStandby(state *mover.Session) clock.Monotonic {

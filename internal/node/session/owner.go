@@ -36,6 +36,8 @@ type owner struct {
 	hasServedOnlyCreation bool
 	// pausedAt is the start of a pause that still needs its telemetry.EventResumed, or 0.
 	pausedAt clock.Monotonic
+	// turnEndedAt is when the last turn ended. For a turn of an earlier epoch it may be later.
+	turnEndedAt clock.Monotonic
 	// startLength is that of the log at the start of the epoch.
 	startLength int
 	// blockedSince is the time since which the session has been sealed, or without an engine or memory, or 0.
@@ -53,6 +55,7 @@ func (s *Session) startOwner(start *wire.Checkpoint, former *owner) {
 		runner:      runner.New(n.Runners, s.uid, &s.log, &s.blocks, &s.reporter, slices.Clone(start.State)),
 		followers:   tracker.New(n.Trackers, s.record, &s.log, &s.blocks, s.committedLength),
 		publisher:   delivery.NewPublisher(n.Now.Monotonic, s.key, s.record, &s.log, start.Gateways, n.Peers),
+		turnEndedAt: s.usedAt,
 		startLength: start.Length,
 		claim:       claim.NewTracker(n.Now.Running, &s.log, n.Settings.AbandonTimeout, start.Turn),
 		usage:       s.newUsageCursor(start),

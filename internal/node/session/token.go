@@ -47,6 +47,7 @@ func (o *owner) failTurn() {
 func (o *owner) noteTurnEnd() {
 	s := o.session
 	s.usedAt = s.node.Now.Monotonic
+	o.turnEndedAt = s.usedAt
 	o.mover.ResetBackoff() // an idle session has more possible targets
 	s.QueueReconcile()
 }
@@ -96,13 +97,8 @@ func (o *owner) flush() {
 	if o.session.isSealed() { // rule 2
 		return
 	}
-	committedEvents := o.followers.GetCommitted().EventCount
-	if o.publisher.HasUnsentEvents(committedEvents) && o.followers.MayRelease() {
-		if o.followers.HasLease(o.session.node.Now.Monotonic) {
-			o.releaseEvents(committedEvents)
-		} else if !o.followers.HasUncommitted() {
-			o.needsAppend = true // its commit renews the lease
-		}
+	if needsLease := o.releaseEvents(); needsLease && !o.followers.HasUncommitted() {
+		o.needsAppend = true // its commit renews the lease
 	}
 	if o.needsAppend {
 		o.needsAppend = false
@@ -114,13 +110,22 @@ func (o *owner) flush() {
 	}
 }
 
-func (o *owner) releaseEvents(committedEvents uint64) {
-	s, now := o.session, o.session.node.Now.Monotonic
-	o.publisher.ReleaseEvents(now, committedEvents, &s.node.scratch)
+// releaseEvents sends the readers what they may receive, or reports that the owner lacks the lease
+// for that. The session must not be sealed.
+func (o *owner) releaseEvents() (needsLease bool) {
+	s, now, eventCount := o.session, o.session.node.Now.Monotonic, o.countReleasableEvents()
+	if !o.publisher.HasUnsentEvents(eventCount) || !o.followers.MayRelease() {
+		return false
+	}
+	if !o.followers.HasLease(now) {
+		return true
+	}
+	o.publisher.ReleaseEvents(now, eventCount, &s.node.scratch)
 	if o.pausedAt != 0 {
 		s.reporter.ReportTurn(telemetry.EventResumed, s.log.GetLastTurn(), now.Sub(o.pausedAt))
 		o.pausedAt = 0
 	}
+	return false
 }
 
 func (o *owner) grantTokens() {

@@ -6,8 +6,8 @@ import (
 )
 
 // GrantVote lets standby take over if all members fail (rule 23). It does nothing unless the
-// session is idle and its whole log is committed. It reports whether the grant has to wait for
-// another Append. scratch is overwritten.
+// session is idle and its whole log is committed. It reports whether the grant, or its
+// confirmation, has to wait for another Append. scratch is overwritten.
 func (l *Leader) GrantVote(now clock.Running, standby *Progress, scratch *wire.Append) (needsAppend bool) {
 	if standby.MayHoldVote() || l.config.Log.IsRunning() || l.HasUncommitted() || l.lastIndex == 0 ||
 		l.committed.Checkpoint.Length != l.config.Log.GetLength() {
@@ -20,7 +20,11 @@ func (l *Leader) GrantVote(now clock.Running, standby *Progress, scratch *wire.A
 	standby.voteIndex = l.lastIndex
 	standby.grantIndex = l.lastIndex
 	l.sendPosition(now, standby, &l.committed, scratch)
-	return false
+	if standby.Role == wire.RoleStandby {
+		return false
+	}
+	standby.grantIndex++ // A learner has acknowledged that index before the grant.
+	return true
 }
 
 // RevokeVote makes the next Append end the standby's vote, and reports whether one is needed for that.

@@ -86,11 +86,26 @@ func (m *Mover) ReconcileStandby() (needsAppend bool) {
 	return false
 }
 
+// isEligibleForVote reports whether standby lacks at most the log and its name in the record for a
+// vote in the idle session.
+func (m *Mover) isEligibleForVote(standby *replica.Progress) bool {
+	nodes := m.services.Peers
+	return standby.ID == m.standby.id && nodes.IsUsable(standby.ID) && nodes.Speaks(standby.ID, wire.VoteVersion)
+}
+
 // canVote reports whether standby lacks nothing for a vote but its name in the record.
 func (m *Mover) canVote(standby *replica.Progress) bool {
-	nodes := m.services.Peers
-	return !m.log.IsRunning() && standby.Role == wire.RoleStandby && m.followers.HasLog(standby) &&
-		nodes.IsUsable(standby.ID) && nodes.Speaks(standby.ID, wire.VoteVersion)
+	return !m.log.IsRunning() && m.isEligibleForVote(standby) && m.followers.HasLog(standby)
+}
+
+// FindUnconfirmedStandby returns the recorded standby if it is eligible for a vote, has not failed, and
+// has not acknowledged one. Otherwise it returns nil.
+func (m *Mover) FindUnconfirmedStandby() *replica.Progress {
+	standby := m.followers.FindFollower(m.record.Standby)
+	if standby == nil || standby.HasConfirmedVote() || !m.isEligibleForVote(standby) || m.followers.HasFailed(standby) {
+		return nil
+	}
+	return standby
 }
 
 // OfferVote lets the recorded standby of an idle session take over if all members fail (rule 23).
@@ -154,9 +169,9 @@ func (m *Mover) describeSearch(session *Session) *planner.Search {
 	}
 }
 
-// SendBatch sends the standby at most one batch in each nodeconfig.BatchInterval, and returns
-// when to look again. The batches of a stream leave with its Appends instead.
-func (m *Mover) SendBatch() clock.Monotonic {
+// SendBatch sends the standby at most one batch in each nodeconfig.BatchInterval, unless isUrgent is
+// set, and returns when to look again. The batches of a stream leave with its Appends instead.
+func (m *Mover) SendBatch(isUrgent bool) clock.Monotonic {
 	search, now := &m.standby, m.services.Now.Monotonic
 	standby := m.followers.FindFollower(search.id)
 	if standby == nil || standby.Role != wire.RoleStandby {
@@ -168,7 +183,7 @@ func (m *Mover) SendBatch() clock.Monotonic {
 	if !m.followers.IsBatchDue(standby) {
 		return clock.Never
 	}
-	if now < search.nextBatchAt {
+	if now < search.nextBatchAt && !isUrgent {
 		return search.nextBatchAt
 	}
 	search.nextBatchAt = now.GetNextMultiple(nodeconfig.BatchInterval)

@@ -95,6 +95,9 @@ var mutations = []mutation{
 	{"rule 25: standby with a vote denies the session", detector{"testtools/sim", "TestVerdictWaitsForStandby"}, []edit{
 		{"node/session/serve.go", " && !s.hasVote() { // rule 25", " {"},
 	}},
+	{"rule 26: done precedes the standby's vote", detector{"testtools/sim", "TestSessionSurvivesTwoCrashesAfterDone"}, []edit{
+		{"node/session/vote.go", "o.getVoteDeadline() != 0 { // rule 26", "false {"},
+	}},
 	{"rule 14: reply precedes the acknowledgement", simulator, []edit{
 		{"protocol/delivery/delivery.go", " && o.replies[0].Index <= committedIndex", ""},
 	}},
@@ -163,7 +166,7 @@ var mutations = []mutation{
 		{"protocol/sessionlog/log.go", "l.truncateContext(l.ReadRequest(turn).Context.Keep)", ""},
 	}},
 	{"token precedes the acknowledgement", simulator, []edit{
-		{"node/session/token.go", "committedEvents := o.followers.GetCommitted().EventCount", "committedEvents := o.session.log.CountEvents()"},
+		{"node/session/vote.go", "committedEvents := o.followers.GetCommitted().EventCount", "committedEvents := o.session.log.CountEvents()"},
 	}},
 	{"gateway accepts an earlier epoch", fencing, []edit{
 		{"gateway/router/receiver.go", "case events.Epoch < call.route.record.Epoch:\n\t\tr.stats.StaleRejected++\n\t\treturn nil",
