@@ -15,3 +15,9 @@ The cost: until its prefill ends, such a session may be chosen as the source of 
 Of two children of one response, the second replaced the first one's context of 20,000 tokens. The owner takes an input for the next turn if it differs only in the last 16 tokens of the previous input, and a short message fits into those.
 
 The gateway knows which response the request continues, so it now sends that turn's last event ID, and the owner refuses if another turn follows it. An owner of the previous release ignores the field. The cost is a new session for each such branch. The test is `TestContinuations/short_branch`.
+
+## A new session just after its parent's turn
+
+About 1% of branches and of turns with an idempotency key prefilled the parent's last input again. Their owner was a follower of the parent, and had not received that turn's blocks yet. It copied from the parent's owner only if more than 256 tokens were missing, to allow for the error of its estimate.
+
+It now copies if any block is missing. A wrong estimate only costs a request, because each block's key is checked. The cost is that such a turn's first token waits for the copy, which ends 200 ms after the donor's last block. The tests are `TestPrefixCopyEndsWhenAPrefillIsFaster` and `TestFixedIssues/branch_misses_cache`.

@@ -5,4 +5,5 @@ var regressions = map[string]string{
 	"key_reuses_deleted_response_id": "clients/key_after_deletion.py",
 	"key_is_forgotten_after_loss":    "clients/key_after_loss.py",
 	"old_gateway_changes_items":      "clients/old_gateway_reads_response.py",
+	"branch_misses_cache":            "clients/branch_misses_cache.py",
 }

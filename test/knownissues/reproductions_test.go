@@ -15,7 +15,6 @@ var reproductions = map[string]reproduction{
 	"pause_during_second_restore": {"faults/pause_during_second_restore.py", knownissue.Issue{Violation: `^\{('(open|error session_lost)': \d+(, )?)+\};`, IsIntermittent: true}},
 
 	"two_nginx_hide_truncation": {"clients/proxy_chain_truncation.py", knownissue.Issue{Violation: `^the body ended normally after \d+ of about 1000 chunks`}},
-	"branch_misses_cache":       {"clients/branch_misses_cache.py", knownissue.Issue{Violation: `^\d+ of 2000 next turns miss`, IsIntermittent: true}},
 
 	"slow_reader_loses_last_batch": {"clients/slow_reader_loses_last_batch.py", knownissue.Issue{Violation: `^\{('(complete|session_deleted)': \d+(, )?)+\}$`, IsIntermittent: true}},
 	"long_gateway_pause":           {"clients/long_gateway_pause.py", knownissue.Issue{Violation: `^the request got only 404 session_deleted;`}},

@@ -155,9 +155,9 @@ func TestPrefixCopyEndsWhenAPrefillIsFaster(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture()
-			request := &wire.Request{Donor: wire.Record{UID: 9, Epoch: 5, Owner: 2}, DonorBytes: 16, Signature: wire.Signature{Length: 40}}
+			request := &wire.Request{Donor: wire.Record{UID: 9, Epoch: 5, Owner: 2}, Signature: wire.Signature{Length: 40}}
 			f.StartPrefixCopy(&f.copy, request)
-			f.requireFetches(t) // the donor has no more than the lag
+			f.requireFetches(t) // the donor shares no further block
 			request.DonorBytes++
 			f.StartPrefixCopy(&f.copy, request)
 			f.requireFetches(t, "2: Fetch UID=9 Epoch=5 Ticket=1 Object=blocks Priority=input Count=40")

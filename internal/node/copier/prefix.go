@@ -29,12 +29,12 @@ type prefixCopy struct {
 // HasPrefixCopy reports whether the session's turn should wait for a donor's blocks.
 func (c *Copy) HasPrefixCopy() bool { return c.prefixCopy != nil }
 
-// StartPrefixCopy begins a copy from the donor of request, unless target has about all that the
+// StartPrefixCopy begins a copy from the donor of request, unless target has all that the
 // donor is known to share.
 func (c *Copier) StartPrefixCopy(target *Copy, request *wire.Request) {
 	settings, donor, heldCount := c.services.Settings, request.Donor, target.blocks.CountHeld()
 	sharedCount := target.blocks.CountListed() * request.DonorBytes / max(request.Signature.Length, 1)
-	if sharedCount > heldCount+settings.CountLagBlocks() && donor.Exists() && c.selectSource(&donor) != 0 && donor.Owner != settings.Self.ID {
+	if sharedCount > heldCount && donor.Exists() && c.selectSource(&donor) != 0 && donor.Owner != settings.Self.ID {
 		target.prefixCopy = &prefixCopy{donor: donor, deadline: c.services.Now.Running.Add(maxDonorDelay), heldCount: heldCount}
 		c.recipients = append(c.recipients, target)
 	}
