@@ -12,6 +12,6 @@
 
 **Cost.** A crashed gateway's turns count against `streams` for 2 s, and those of a gateway that lost power for `--abandon-timeout`. If all links of a gateway refuse connections for over 2 s, its unstored turns end with a retryable error.
 
-**What remains.** A gateway that returns after the erasure still answers 404, and the turn is billed. `long_gateway_pause` shows it, as an expected failure.
+A gateway that returned after the erasure [still answered 404](bug-expired-turn-reported-as-deleted.md).
 
 **Tests.** `TestRefusingGatewayKeepsItsTurn`, `TestPausedGatewayHasAbandonTimeout`, `TestLostGatewayHasOneAbandonTimeout` and `TestReturningGatewayReadsCancelledTurn` in the simulator.

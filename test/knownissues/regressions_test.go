@@ -6,4 +6,6 @@ var regressions = map[string]string{
 	"key_is_forgotten_after_loss":    "clients/key_after_loss.py",
 	"old_gateway_changes_items":      "clients/old_gateway_reads_response.py",
 	"branch_misses_cache":            "clients/branch_misses_cache.py",
+	"slow_reader_loses_last_batch":   "clients/slow_reader_loses_last_batch.py",
+	"long_gateway_pause":             "clients/long_gateway_pause.py",
 }

@@ -16,9 +16,6 @@ var reproductions = map[string]reproduction{
 
 	"two_nginx_hide_truncation": {"clients/proxy_chain_truncation.py", knownissue.Issue{Violation: `^the body ended normally after \d+ of about 1000 chunks`}},
 
-	"slow_reader_loses_last_batch": {"clients/slow_reader_loses_last_batch.py", knownissue.Issue{Violation: `^\{('(complete|session_deleted)': \d+(, )?)+\}$`, IsIntermittent: true}},
-	"long_gateway_pause":           {"clients/long_gateway_pause.py", knownissue.Issue{Violation: `^the request got only 404 session_deleted;`}},
-
 	"crash_before_standby_has_blocks": {"faults/fault_during_repair.py", knownissue.Issue{Violation: onlyPauses}},
 	"crash_before_standby_has_log":    {"faults/crash_before_standby_has_log.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
 	"inputs_keep_crashing_engines":    {"faults/input_crashes_engine.py --crash-phase prefill", knownissue.Issue{Violation: onlyPauses}},

@@ -37,6 +37,10 @@ type Call struct {
 	// isVerifying reports that the call waits for such a read because of an unverified
 	// reply, and isUnverifiable that the read has failed (rule 17).
 	isVerifying, isUnverifiable bool
+	// isUnstored reports that the call has started a turn that expires without a reader.
+	isUnstored bool
+	// confirmedAt is the latest time at which the owner is known to have had the call as a reader.
+	confirmedAt clock.Monotonic
 	// waitingSince is 0 while the call is attached to a node that answers.
 	waitingSince, retryAt clock.Running
 
@@ -66,6 +70,12 @@ func (c *Call) getOperation() wire.Operation {
 		return wire.OperationRead
 	}
 	return c.request.Operation
+}
+
+// mayHaveExpired reports whether the owner may have removed the call's turn for lack of a reader. Its
+// absence then proves no deletion by a client.
+func (c *Call) mayHaveExpired(now clock.Monotonic) bool {
+	return c.isUnstored && now.Sub(c.confirmedAt) >= wire.MinReaderWait
 }
 
 // needsPlacement reports whether the call goes to any node while its key has no session.

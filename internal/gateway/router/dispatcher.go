@@ -113,6 +113,9 @@ func (d *dispatcher) endCall(call *Call, reply *wire.Reply) {
 		d.abandonContinuation(call, reply.Code)
 		return
 	}
+	if reply.Code == wire.CodeSessionDeleted && call.mayHaveExpired(d.links.GetTime()) {
+		reply = &wire.Reply{Code: wire.CodeSessionUnavailable, Message: "the turn expired while its node could not reach the gateway"}
+	}
 	d.closeCall(call)
 	if reply.Message == "" {
 		reply.Message = messages[reply.Code]
@@ -313,6 +316,7 @@ func (d *dispatcher) tickCall(call *Call) bool {
 			target.FindRelay(func() []wire.MemberID { return d.placer.listRelayCandidates(call.route.record.Buddies) })
 		}
 		if call.attached && !target.IsSuspected() {
+			call.confirmedAt = target.GetEcho()
 			// An owner that answers only between suspicions does not work, unless it delivers an event.
 			if !target.HasJustRecovered() {
 				call.waitingSince = 0

@@ -69,7 +69,6 @@ func TestDoneEventWaitsForTheHint(t *testing.T) {
 
 func TestWaitingDoneEventIsCheckedAgain(t *testing.T) {
 	for name, invalidateEvent := range map[string]func(*hintFixture){
-		"pause": func(f *hintFixture) { f.router.Pause(f.now, f.call) },
 		"close": func(f *hintFixture) { f.router.Close(f.now, f.call) },
 		"fence": func(f *hintFixture) {
 			f.deliverMessage(2, &wire.Fence{Key: "a/old", Record: wire.Record{UID: 9, Epoch: 2, Owner: 2, Buddies: []wire.MemberID{1}}})
@@ -82,6 +81,15 @@ func TestWaitingDoneEventIsCheckedAgain(t *testing.T) {
 			f.requireEvents(wire.EntryToken)
 		})
 	}
+}
+
+// The owner has removed the reader, so it would not repeat the event after the pause.
+func TestPausedCallGetsWaitingDoneEvent(t *testing.T) {
+	f := finishShortTurn(t)
+	f.router.Pause(f.now, f.call)
+	f.requireEvents(wire.EntryToken)
+	f.echoHint()
+	f.requireEvents(wire.EntryToken, wire.EntryDone)
 }
 
 // The request of a polled background response ends before the turn's first event.

@@ -117,6 +117,7 @@ func (r *receiver) acceptReply(call *Call, reply *wire.Reply) {
 		return
 	}
 	call.attached = true
+	call.confirmedAt = call.target.GetEcho()
 	call.waitingSince = 0
 	if call.paused {
 		call.sendFlow(wire.FlowPause)
@@ -124,6 +125,7 @@ func (r *receiver) acceptReply(call *Call, reply *wire.Reply) {
 	if call.isAccepted() {
 		return
 	}
+	call.isUnstored = !call.request.Lifetime.IsStored()
 	call.cursor = reply.Turn.After
 	if call.getOperation() == wire.OperationRead {
 		call.cursor = call.request.After
@@ -157,13 +159,19 @@ func (r *receiver) handleEvents(from *node, echo clock.Monotonic, events *wire.E
 	case events.Epoch < call.route.record.Epoch:
 		r.stats.StaleRejected++
 		return nil
-	case !call.attached || call.paused || call.target != from ||
-		events.Epoch != call.route.record.Epoch || events.FirstID > call.cursor+1:
+	case !call.attached || call.target != from || events.Epoch != call.route.record.Epoch || events.FirstID > call.cursor+1:
+		return nil
+	case call.paused && events.Backlog:
+		// The owner keeps such a reader until FlowResume. Other events in transit must not be dropped,
+		// because it removes a reader with its done event, and may then erase the turn.
 		return nil
 	case r.links.GetTime().Sub(echo) > wire.GatewayLease:
 		// The frame may be old enough for a successor to have stopped waiting for
 		// this gateway. The sender repeats the events only if it is still the owner.
 		call.sendFlow(wire.FlowResume)
+		if call.paused {
+			call.sendFlow(wire.FlowPause)
+		}
 		return nil
 	}
 	id, entry := events.FirstID, &r.entry

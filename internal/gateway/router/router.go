@@ -122,7 +122,7 @@ func (r *Router) startCall(now clock.Monotonic, call *Call, search prefix.Search
 	return call
 }
 
-// Pause stops the delivery of events until Resume.
+// Pause stops the delivery of events until Resume, apart from those in transit.
 func (r *Router) Pause(now clock.Monotonic, call *Call) {
 	r.links.SetTime(now)
 	if !call.paused {

@@ -174,7 +174,7 @@ func (o *owner) reconcileGateways() {
 	for _, id := range o.publisher.ListAttached() {
 		gateway := n.Peers.GetPeer(id)
 		if gateway.IsSuspected() {
-			o.publisher.RedirectReaders(n.Now.Monotonic, id)
+			o.publisher.RedirectSilentReaders(n.Now.Monotonic, id, gateway.GetSilence())
 		}
 		if gateway.IsRefused() && !gateway.Registered { // a refusal alone may come from a firewall
 			o.publisher.MarkFenced(id)

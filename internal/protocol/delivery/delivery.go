@@ -5,6 +5,7 @@ package delivery
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
@@ -27,6 +28,8 @@ type reader struct {
 	// cursor is the ID of the last event sent.
 	cursor   uint64
 	isPaused bool
+	// hasWaited reports that the reader has been paused, so that it may outlast its turn's timeout.
+	hasWaited bool
 }
 
 // Reply is an answer that waits for a commit.
@@ -82,7 +85,7 @@ func NewPublisher(now clock.Monotonic, key string, record wire.Record, log *sess
 	return o
 }
 
-// GetInterruptionTime returns the last time at which a reader that had not finished was dropped,
+// GetInterruptionTime returns the last time at which a reader that may not have finished was lost,
 // or 0. The start of the epoch counts if the previous one may have had a reader.
 func (o *Publisher) GetInterruptionTime() clock.Monotonic { return o.interruptedAt }
 
@@ -160,9 +163,14 @@ func (o *Publisher) ReleaseEvents(now clock.Monotonic, committedEvents uint64, s
 		scratch.Entries = nil
 		r.cursor = endID
 		r.isPaused = endID < lastID
-		if endID == doneID {
-			o.removeReader(now, index)
+		r.hasWaited = r.hasWaited || r.isPaused
+		if endID != doneID {
+			continue
 		}
+		if r.hasWaited {
+			o.interruptedAt = now // Its gateway repeats the read if this message is lost.
+		}
+		o.removeReader(now, index)
 	}
 }
 
@@ -180,7 +188,7 @@ func (o *Publisher) HandleFlow(now clock.Monotonic, from wire.MemberID, flow *wi
 	r := &o.readers[index]
 	switch flow.Action {
 	case wire.FlowPause:
-		r.isPaused = true
+		r.isPaused, r.hasWaited = true, true
 	case wire.FlowResume:
 		r.isPaused = false
 		r.cursor = min(flow.After, o.log.CountEvents())
@@ -223,11 +231,16 @@ func (o *Publisher) ExpireGateways(now clock.Monotonic) bool {
 
 // RedirectReaders asks gateway to repeat the calls that receive events.
 func (o *Publisher) RedirectReaders(now clock.Monotonic, gateway wire.MemberID) {
+	o.RedirectSilentReaders(now, gateway, 0)
+}
+
+// RedirectSilentReaders is RedirectReaders for a gateway whose readers were lost silence ago.
+func (o *Publisher) RedirectSilentReaders(now clock.Monotonic, gateway wire.MemberID, silence time.Duration) {
 	for index, r := range slices.Backward(o.readers) {
 		if r.Gateway == gateway {
 			o.sender.Send(gateway, &wire.Reply{CallID: r.ID, Code: wire.CodeRetry, Record: o.record})
 			o.removeReader(now, index)
-			o.interruptedAt = now
+			o.interruptedAt = max(o.interruptedAt, now.Add(-silence))
 		}
 	}
 }

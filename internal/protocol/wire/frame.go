@@ -24,6 +24,9 @@ const (
 	FenceTimeout = (OwnerLease + GatewayLease) * 21 / 20
 )
 
+// MinReaderWait is the least time for which an owner keeps a turn after it has lost a reader.
+const MinReaderWait = time.Second
+
 // Header starts every frame. Messages follow it.
 type Header struct {
 	// SentAt is the sender's clock. It increases with every frame to one peer,

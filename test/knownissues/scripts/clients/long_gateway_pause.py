@@ -1,4 +1,4 @@
-"""After a gateway's long pause, a chat completion without a stream still gets 404 session_deleted, and is billed.
+"""After a gateway's long pause, a chat completion without a stream must get its result, or an unbilled 503.
 
 --abandon-timeout is 5 s, and the pause 13 s. --control pauses for 3 s.
 """

@@ -1,4 +1,4 @@
-"""After one node's crash, a steady slow reader of a chat stream gets session_deleted instead of its last tokens.
+"""After one node's crash, a steady slow reader of a chat stream must get its last tokens, not session_deleted.
 
 The time is scaled by 20: --abandon-timeout is 3 s, and the clients read 10 KB/s. --control omits the crash.
 """

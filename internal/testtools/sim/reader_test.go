@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// startPausedReader returns a paused reader of an unstored turn, whose remaining events fit into one message.
+func startPausedReader(w *world) *clientCall {
+	call := startTurnOf100(w, wire.LifetimeEphemeral)
+	call.gateway.scheduleInput(0, localSource, func(now clock.Monotonic) { call.gateway.Pause(now, call.routerCall) })
+	w.runFor(shortAbandonTimeout + 5*time.Second)
+	return call
+}
+
+// TestPausedReaderKeepsLastBatch resumes the reader only after the successor's timeout.
+func TestPausedReaderKeepsLastBatch(t *testing.T) {
+	for name, changeEpoch := range epochChanges {
+		t.Run(name, func(t *testing.T) {
+			runLifetimeScript(t, func(w *world) {
+				call := startPausedReader(w)
+				changeEpoch(w)
+				w.runFor(shortAbandonTimeout + 5*time.Second)
+				call.HandleBacklog()
+				w.runFor(3 * time.Second)
+				requireWholeTurn(w, call)
+			})
+		})
+	}
+}
+
+// TestSlowReaderRepeatsLastBatch delays the last batch beyond the gateway's lease, after the turn's timeout.
+func TestSlowReaderRepeatsLastBatch(t *testing.T) {
+	runLifetimeScript(t, func(w *world) {
+		call := startPausedReader(w)
+		f := &fault{world: w, duration: 2 * time.Second}
+		f.addNetworkFault(networkFault{isStalled: true, matches: func(_, to *wire.Member, _ channel) bool { return to.ID == call.gateway.member.ID }})
+		call.gateway.scheduleInput(0, localSource, func(now clock.Monotonic) { call.gateway.Resume(now, call.routerCall) })
+		w.runFor(f.duration + 3*time.Second)
+		requireWholeTurn(w, call)
+	})
+}
+
+// TestExpiredTurnIsRetryable pauses a gateway until its turn's session is deleted.
+func TestExpiredTurnIsRetryable(t *testing.T) {
+	runLifetimeScript(t, func(w *world) {
+		startEndlessTurn(w, wire.LifetimeEphemeral).gateway.pauseFor(shortAbandonTimeout + 6*time.Second)
+		w.runFor(shortAbandonTimeout + 9*time.Second)
+		requireStreamError(w, wire.CodeSessionUnavailable)
+	})
+}
+
+func TestDeletionOfUnstoredTurnIsFinal(t *testing.T) {
+	runLifetimeScript(t, func(w *world) {
+		startEndlessTurn(w, wire.LifetimeEphemeral)
+		w.runFor(2 * time.Second)
+		w.startCall(wire.Request{Operation: wire.OperationDelete, Key: "key"})
+		w.runFor(time.Second)
+		requireStreamError(w, wire.CodeSessionDeleted)
+	})
+}
+
+func requireStreamError(w *world, expected wire.Code) {
+	if w.counts["stream error "+string(expected)] != 1 {
+		w.failCheck("wrong error", "the counts are %v, expected one stream error %s", w.counts, expected)
+	}
+}
+
+// TestReaderTimeoutStartsWithSilence requires that the time to suspect a gateway does not add to the abandon timeout.
+func TestReaderTimeoutStartsWithSilence(t *testing.T) {
+	runLifetimeScript(t, func(w *world) {
+		startEndlessTurn(w, wire.LifetimeEphemeral).gateway.terminate(true)
+		w.runFor(shortAbandonTimeout - 500*time.Millisecond)
+		requireSessionExists(w, true)
+		w.runFor(1500 * time.Millisecond)
+		requireSessionExists(w, false)
+	})
+}
