@@ -15,3 +15,7 @@ A key now has one name. A retry that finds a failed session deletes it, bound to
 Rejected: probing the next name too covers one loss but not two. A pointer from the key to a random name would keep the form of the IDs, but cannot tell a create in flight from a deleted session. The first version put the UID before the turn's number, which broke a script that takes the session from between the underscores.
 
 The costs: the responses of a replaced session get 404 instead of 410, and a gateway of 6a90e0b, which ignores keys anyway, does not find these IDs. The tests are `TestRetriesOfStoredResponses/after_its_session's_deletion`, and `key_reuses_deleted_response_id` and `key_is_forgotten_after_loss` in `TestFixedIssues`.
+
+**An unstored request's retry still needed its sources.** A later independent model-run check of the clients showed that its summary expired `--cache-timeout` after the summary ended, even while the answer ran. The retry was then billed for another summary, and got 409 or a second answer. A deleted previous response gave it 400.
+
+The answer's turn now saves the summary, and a retry looks there first. An unstored response also saves its metadata, and is replayed like a stored one, but no other request finds it. Renewing the summary's session instead would not survive its loss or eviction. The cost is one read of etcd for each keyed response, and for each keyed message that needs a summary. The tests are `TestRetriesOfUnstoredResponses` and `TestRetryOutlivesItsSummary`. `/v1/responses/compact` repeats its input, so its retry still needs the previous response.

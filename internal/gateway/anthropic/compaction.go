@@ -4,9 +4,12 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
 	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // compactionRule is an edit of the type editCompact.
@@ -62,5 +65,37 @@ func (f compactingFormat) StartAnswer(header http.Header, summary *completion.Ou
 	if text := summary.GetSummary(); text != "" {
 		parsed.items = parsed.options.ReplaceWithSummary(parsed.items, text)
 	}
-	return completion.StartEphemeralTurn(f.conversation.Service, header, f.conversation.Request, parsed.options.NewWholeInput(parsed.items), parsed.options)
+	request, operation := f.conversation.Request, parsed.options.NewWholeInput(parsed.items)
+	if completion.HasIdempotencyKey(request) {
+		operation.Source, _ = cbor.Marshal(savedSummary{completion.HashRequest(request), []byte(summary.GetSummary()), summary.Done}) // A savedSummary cannot fail.
+	}
+	return completion.StartEphemeralTurn(f.conversation.Service, header, request, operation, parsed.options)
+}
+
+// savedSummary is the Source of an answer with an idempotency key.
+type savedSummary struct {
+	RequestHash uint64
+	Text        []byte
+	Done        wire.Done
+}
+
+func (f compactingFormat) FindSummary() (*completion.Output, *api.Error) {
+	request := f.conversation.Request
+	if !completion.HasIdempotencyKey(request) {
+		return nil, nil
+	}
+	operation := completion.GetKeyedTurnID(request).NewOperation(wire.OperationStatus)
+	operation.NeedsSource = true
+	reply, err := f.conversation.Service.Call(request.Context(), request.Tenant, operation)
+	if err != nil && err.Retryable {
+		return nil, err
+	}
+	if err != nil {
+		return nil, nil
+	}
+	var saved savedSummary
+	if cbor.Unmarshal(reply.Turn.Source, &saved) != nil || saved.RequestHash != completion.HashRequest(request) {
+		return nil, completion.NewKeyConflictError(request)
+	}
+	return completion.NewSummaryOutput(string(saved.Text), saved.Done), nil
 }

@@ -3,9 +3,11 @@ package anthropic_test
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
+	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 )
@@ -142,4 +144,20 @@ func TestCompaction(t *testing.T) {
 		next := sendEditedMessage(t, url, "", formatEditFields("", history+`,{"role":"assistant","content":[`+string(result.Content[0])+`]}`))
 		expectEqual(t, "the history is whole", next.getInputTokens() > 8*blockTokens, true)
 	})
+}
+
+func TestRetryOutlivesItsSummary(t *testing.T) {
+	url := gatewaytest.StartCluster(t, 3, 0).StartGateway(nil).URL
+	const edit = `{"type":"compact_20260112","trigger":{"type":"input_tokens","value":1000}}`
+	for _, isStreamed := range []bool{false, true} {
+		fields := strings.Replace(formatEditFields(edit, formatHistory()), `"seed":1`, fmt.Sprintf(`"stream":%t`, isStreamed), 1)
+		sendRequest := func(fields string) *http.Response {
+			return gatewaytest.SendRequest(t, url, "POST /v1/messages", "{"+fields+"}", http.Header{"Idempotency-Key": {fmt.Sprint(isStreamed)}})
+		}
+		first := sendRequest(fields)
+		expected := readBody(t, first, 200)
+		readBody(t, gatewaytest.SendRequest(t, url, "DELETE /v1/sessions/"+first.Header.Get(api.SessionIDHeader), "", nil), 204)
+		expectEqual(t, "repeated message", readBody(t, sendRequest(fields), 200), expected)
+		readBody(t, sendRequest(fields+`,"seed":2`), 409)
+	}
 }

@@ -45,6 +45,9 @@ type CompactingFormat interface {
 	Format
 	// AppendErrorEvent appends an error that precedes every other event of a stream.
 	AppendErrorEvent(buffer []byte, err *api.Error) []byte
+	// FindSummary returns the summary that an earlier request with the same idempotency key has
+	// saved with its answer, or nil. The summary's own session can end long before the answer's.
+	FindSummary() (*Output, *api.Error)
 	// StartAnswer starts the turn. If summary is not complete, its input is the whole conversation.
 	StartAnswer(header http.Header, summary *Output) (*Turn, *api.Error)
 }
@@ -57,21 +60,36 @@ func (o *Output) GetSummary() string {
 	return o.JoinText(KindText)
 }
 
+// NewSummaryOutput is the inverse of GetSummary.
+func NewSummaryOutput(text string, done wire.Done) *Output {
+	return &Output{Summary: Summary{Done: done}, Parts: []Part{{Kind: KindText, Text: []byte(text)}}}
+}
+
 // ServeCompactingTurn answers with two turns: a summary of items, and format.StartAnswer.
 func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []Item, format CompactingFormat) *api.Error {
-	summaryTurn, err := c.startSummary(items)
+	summary, err := format.FindSummary()
 	if err != nil {
 		return err
 	}
-	startAnswer := func(ctx context.Context) (*Turn, *api.Error) {
-		summary, err := summaryTurn.CollectOutput(ctx, nil)
-		summaryTurn.EndRequest(ctx.Err() != nil)
-		if err != nil {
-			return nil, err.MakeRetryable()
-		}
-		return format.StartAnswer(http.Header{}, &summary) // The response's header may have been sent.
+	var summaryTurn *Turn
+	if summary != nil {
+		writer.Header().Set(api.SessionIDHeader, GetKeyedTurnID(c.Request).SessionID)
+	} else if summaryTurn, err = c.startSummary(items); err != nil {
+		return err
+	} else {
+		writer.Header().Set(api.SessionIDHeader, summaryTurn.ID.SessionID)
 	}
-	writer.Header().Set(api.SessionIDHeader, summaryTurn.ID.SessionID)
+	startAnswer := func(ctx context.Context) (*Turn, *api.Error) {
+		if summary == nil {
+			output, err := summaryTurn.CollectOutput(ctx, nil)
+			summaryTurn.EndRequest(ctx.Err() != nil)
+			if err != nil {
+				return nil, err.MakeRetryable()
+			}
+			summary = &output
+		}
+		return format.StartAnswer(http.Header{}, summary) // The response's header may have been sent.
+	}
 	c.Options.ReportIgnored(writer.Header())
 	if c.Options.IsStreamed {
 		stream, ctx := c.Service.StartDeferredStream(writer, c.Request)

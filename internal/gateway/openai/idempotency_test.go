@@ -69,3 +69,24 @@ func checkRetryAfterSessionDeletion(t *testing.T, client testClient) {
 		expectEqual(t, "status of deleting the session", client.sendRequest("DELETE "+first.getSessionPath(), "").StatusCode, 204)
 	}
 }
+
+func TestRetriesOfUnstoredResponses(t *testing.T) {
+	t.Parallel()
+	url := gatewaytest.StartCluster(t, 3, 0).StartGateway(nil).URL
+	t.Run("without its previous response", func(t *testing.T) {
+		client := testClient{t: t, url: url}
+		previous := client.sendAgentRequest("responses", `"input":"Hi"`).readResult(200)
+		fields := `"input":"Go on.","store":false,"instructions":"Be brief.",` + formatPrevious(previous.ID)
+		first := client.createKeyedResponse(fields).readBody()
+		client.sendRequest("DELETE /v1/responses/"+previous.ID, "").readResult(200)
+		expectEqual(t, "repeated response", client.createKeyedResponse(fields).readBody(), first)
+		client.sendRequest("GET /v1/responses/"+client.createKeyedResponse(fields).readResult(200).ID, "").readResult(404)
+	})
+	t.Run("without its summary", func(t *testing.T) {
+		client := testClient{t: t, url: url}
+		first := client.createKeyedResponse(compactingFields + `,"store":false`)
+		expected := first.readBody()
+		expectEqual(t, "status of deleting the summary's session", client.sendRequest("DELETE "+first.getSessionPath(), "").StatusCode, 204)
+		expectEqual(t, "repeated response", client.createKeyedResponse(compactingFields+`,"store":false`).readBody(), expected)
+	})
+}

@@ -85,6 +85,9 @@ func (r *responseRequest) attachSavedResponse(operation *wire.Request, sourceKee
 	}
 	if !metadata.Options.Store {
 		operation.Lifetime = wire.LifetimeEphemeral
+		if metadata.RequestHash != 0 {
+			r.attachReplayState(operation)
+		}
 		return
 	}
 	if metadata.Options.Background {
@@ -147,7 +150,7 @@ func (h handlers) createResponse(writer http.ResponseWriter, request *api.Reques
 	if err != nil {
 		return err
 	}
-	if completion.HasIdempotencyKey(request) && r.saved.metadata.Options.Store {
+	if completion.HasIdempotencyKey(request) {
 		r.saved.metadata.RequestHash = completion.HashRequest(request)
 		if isAnswered, err := h.replayKeyedResponse(writer, request, r); isAnswered || err != nil {
 			return err

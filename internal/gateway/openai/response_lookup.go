@@ -21,6 +21,8 @@ type responseQuery struct {
 	needsSource bool
 	// isFromPath is false if a new response refers to the response, which keeps it from expiring.
 	isFromPath bool
+	// isRetry also finds a response that is not stored, but has an idempotency key.
+	isRetry bool
 }
 
 // newPathQuery names the response in the path of request.
@@ -57,7 +59,7 @@ func (q responseQuery) translateError(err *api.Error) *api.Error {
 func (q responseQuery) decodeReply(reply *wire.Reply) (*storedResponse, *api.Error) {
 	turn, _ := parseID(q.owner, q.pattern, q.id) // newOperation has checked the ID.
 	saved := &savedResponse{turn: turn}
-	if reply.Turn.After != turn.After || json.Unmarshal(reply.Turn.Metadata, &saved.metadata) != nil {
+	if reply.Turn.After != turn.After || json.Unmarshal(reply.Turn.Metadata, &saved.metadata) != nil || (!saved.metadata.Options.Store && !q.isRetry) {
 		return nil, newNotFoundError(q.id)
 	}
 	large, items, err := decodeSource(reply.Turn.Source)

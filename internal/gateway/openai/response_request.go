@@ -30,6 +30,8 @@ type responseRequest struct {
 	hasHistory bool
 	// compactionThreshold is nil without automatic compaction, and 0 for the default.
 	compactionThreshold *uint64
+	// savedSummary is that of an earlier request with the same idempotency key, or nil.
+	savedSummary *completion.Output
 }
 
 // itemReference is a placeholder among the items, for an output item of a stored response.

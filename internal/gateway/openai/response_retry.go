@@ -5,13 +5,15 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
+	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// replayKeyedResponse answers request if its idempotency key has a stored response with output. A
+// replayKeyedResponse answers request if its idempotency key has a response with output. A
 // repeated create could not: it needs the same input, and the responses or the summary from
 // which that was made may be gone.
 func (h handlers) replayKeyedResponse(writer http.ResponseWriter, request *api.Request, r *responseRequest) (isAnswered bool, err *api.Error) {
-	query := responseQuery{owner: request.Tenant, pattern: responseIDPattern, id: formatResponseID(completion.GetKeyedTurnID(request)), needsSource: true}
+	query := responseQuery{owner: request.Tenant, pattern: responseIDPattern, id: formatResponseID(completion.GetKeyedTurnID(request)), needsSource: true, isRetry: true}
 	stored, call, err := h.openResponse(request.Context(), query)
 	switch {
 	case err != nil && (err.Status == http.StatusNotFound || err.Status == http.StatusGone):
@@ -23,11 +25,20 @@ func (h handlers) replayKeyedResponse(writer http.ResponseWriter, request *api.R
 		return false, completion.NewKeyConflictError(request)
 	case call.Reply.Status.LastEventID == 0:
 		call.Close()
+		r.savedSummary = completion.NewSummaryOutput(stored.summary, wire.Done{Reason: wire.FinishStop})
 		return false, nil // The first create may still need its confirmation.
 	}
-	stored.turn = completion.NewTurnID(request.Tenant, call.Reply)
+	stored.turn, stored.large = completion.NewTurnID(request.Tenant, call.Reply), r.saved.large
 	request.ReleaseContent()
 	writer.Header().Set(api.SessionIDHeader, stored.turn.SessionID)
 	r.options.ReportIgnored(writer.Header())
 	return true, h.sendNewResponse(writer, request, stored.savedResponse, completion.NewRepeatedTurn(stored.turn, call), r.options.IsStreamed)
+}
+
+// attachReplayState makes the operation of an unstored response save what a retry cannot take from its own body.
+func (r *responseRequest) attachReplayState(operation *wire.Request) {
+	operation.Metadata = jsonbody.Append(nil, &r.saved.metadata)
+	if r.saved.metadata.StartsWithSummary {
+		operation.Source, _ = encodeSource(largeOptions{}, r.items[len(r.items)-1:], true)
+	}
 }
