@@ -55,4 +55,4 @@ A run of a million seeds at c3f0152 reached its timeout of 22 minutes on 32 core
 
 ## 100,000 seeds at 5c2b630
 
-Of the seeds from 70,000,000 on, 70052467 and 70066584 fail: a cancelled turn that no client had claimed is billed. They have not been examined, and are in `TestRareSeeds`.
+Of the seeds from 70,000,000 on, 70052467 and 70066584 fail: a cancelled turn that no client had claimed is billed. [Another client had read it](bug-read-starts-unanswered-turn.md).

@@ -166,6 +166,11 @@ func (s *Service) openCall(ctx context.Context, owner tenant.Tenant, operation w
 	if _, err := call.start(ctx, operation); err != nil {
 		return nil, err
 	}
+	if operation.Lifetime == wire.LifetimeBackground && call.Reply.Turn.NeedsConfirmation {
+		if err := call.commitClaim(ctx, owner, &operation); err != nil {
+			return nil, err
+		}
+	}
 	return call, nil
 }
 

@@ -43,6 +43,14 @@ func (t *observedTurn) observeToken(eventID uint64) {
 	t.record.OutputTokens = max(t.record.OutputTokens, int(eventID-t.record.After))
 }
 
+// newStatusRequest returns a request that also repeats the turn's confirmation, which a failover can lose.
+func (t *observedTurn) newStatusRequest() wire.Request {
+	return wire.Request{
+		Operation: wire.OperationStatus, Key: t.record.Key, BoundUID: t.record.UID,
+		After: t.record.After, HasAfter: true, ClaimsTurn: !t.isUndelivered,
+	}
+}
+
 // finishTurn handles the done event doneID of turn.
 func (s *Service) finishTurn(turn *observedTurn, doneID uint64) {
 	if turn.hasQuota {
@@ -126,7 +134,7 @@ func (s *Service) FollowTurns(ctx context.Context) error {
 }
 
 func (s *Service) pollTurn(ctx context.Context, turn *observedTurn) {
-	reply, err := s.callRouter(ctx, wire.Request{Operation: wire.OperationStatus, Key: turn.record.Key, After: turn.record.After, HasAfter: true})
+	reply, err := s.callRouter(ctx, turn.newStatusRequest())
 	switch {
 	case !s.config.Cells.GetTable().HasCell(turn.cell):
 		s.failTurn(turn, NewError(wire.CodeSessionLost, ""), usage.OutcomeRunning)
@@ -135,8 +143,6 @@ func (s *Service) pollTurn(ctx context.Context, turn *observedTurn) {
 			s.recordOutage(turn)
 		}
 		s.detached.addTurn(turn)
-	case reply.Record.Exists() && reply.Record.UID != turn.record.UID:
-		s.failTurn(turn, NewError(wire.CodeSessionDeleted, ""), usage.OutcomeRunning)
 	case err != nil:
 		s.failTurn(turn, err, usage.OutcomeRunning) // it may have finished on another gateway
 	case reply.Turn.DoneID != 0:

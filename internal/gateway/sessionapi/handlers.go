@@ -89,6 +89,7 @@ func (h handlers) readEvents(writer http.ResponseWriter, request *api.Request) *
 	if err != nil {
 		return err
 	}
+	operation.IsSessionRead = true
 	switch err := h.streamOperation(writer, request, operation); {
 	case err == nil:
 	case err.Code == wire.CodeNoEvents:

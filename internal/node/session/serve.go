@@ -58,6 +58,17 @@ func (o *owner) serveCall(c *call.Call) {
 	if c.Request.RenewsSession {
 		s.usedAt = s.node.Now.Monotonic
 	}
+	if turn.DoneID == 0 && c.Request.ClaimsTurn && turn.After == c.Request.After {
+		o.claim.Confirm()
+	}
+	// Such a read must not start the turn, whose request may yet be refused or run in another session.
+	if turn.DoneID == 0 && c.Request.IsSessionRead && !o.claim.IsClaimed() && s.log.ReadRequest(turn).HasNonce {
+		if !o.claim.IsOverdue(s.node.Now.Running) {
+			c.SendRetry(s.record)
+			return
+		}
+		o.cancelTurn(wire.AbandonmentUnclaimed)
+	}
 	if turn.DoneID == 0 && (operation == wire.OperationCancel || operation == wire.OperationErase) {
 		// The client of an ephemeral turn that ends unclaimed gets an error, and so no bill is due.
 		if o.claim.IsPending() && !c.Request.IsUndelivered && turn.Lifetime != wire.LifetimeEphemeral {
@@ -144,9 +155,6 @@ func (o *owner) completeReply(reply *wire.Reply) {
 	reply.IsUnverified = !n.Directory.IsRegisteredAs(n.Now.Monotonic, s.verifiedIn) // rule 17
 	if reply.Code != wire.CodeOK {
 		return
-	}
-	if reply.Turn.NeedsConfirmation {
-		o.claim.NoteReply()
 	}
 	status, summary := &reply.Status, s.Summarize()
 	status.Owner = summary.Owner

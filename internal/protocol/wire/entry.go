@@ -92,6 +92,8 @@ type Turn struct {
 	Fingerprint uint64 `cbor:"11,keyasint,omitempty"`
 	// IsReserved reports that the members keep memory for all of MaxTokens, and not only for the next tokens.
 	IsReserved bool `cbor:"100,keyasint,omitempty"`
+	// HasNonce reports that the request had a Nonce, which none of the session API has.
+	HasNonce bool `cbor:"130,keyasint,omitempty"`
 
 	// Context derives the turn's context from the previous one. Its Keep counts
 	// tokens, and its Suffix holds TokenSize bytes for each.

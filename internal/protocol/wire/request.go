@@ -103,6 +103,12 @@ type Request struct {
 	IsSuspect bool `cbor:"110,keyasint,omitempty"`
 	// IsUndelivered marks a cancel or erase whose client got an error and nothing else.
 	IsUndelivered bool `cbor:"51,keyasint,omitempty"`
+	// ClaimsTurn makes a status request a FlowConfirm for the turn that follows event After. Unlike a
+	// Flow it is repeated after a failover, and its reply shows that the buddies have the claim.
+	ClaimsTurn bool `cbor:"130,keyasint,omitempty"`
+	// IsSessionRead marks a read of the session API. It does not show that its client knows of a turn
+	// that another API has started.
+	IsSessionRead bool `cbor:"131,keyasint,omitempty"`
 
 	Operation Operation `cbor:"4,keyasint,omitempty"`
 	// Key names the session in the directory: tenant, "/", session ID.

@@ -14,7 +14,7 @@ const (
 	ClaimConfirmed Claim = iota
 	// ClaimPending waits for the gateway's FlowConfirm or FlowDecline.
 	ClaimPending
-	// ClaimDeclined waits for a repetition of the request.
+	// ClaimDeclined waits for a repetition of the request, or for a late confirmation.
 	ClaimDeclined
 )
 

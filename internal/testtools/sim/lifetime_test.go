@@ -10,7 +10,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 const (
@@ -266,17 +265,57 @@ func pauseOtherNodes(w *world, duration time.Duration) {
 
 // TestSuccessorDoesNotBillUnansweredTurn crashes the owner once it has sent the turn to its buddy.
 func TestSuccessorDoesNotBillUnansweredTurn(t *testing.T) {
-	var violations []string
 	runLifetimeScript(t, func(w *world) {
 		turn := startUnansweredTurn(w)
 		w.runFor(50 * time.Millisecond)
 		crashAndRestart(getOwnerNode(w))
 		w.runFor(shortAbandonTimeout + 15*time.Second)
-		if turn.history == nil && len(w.listUsageRecords()) > 1 {
-			violations = append(violations, "a refused turn is billed")
+		if records := w.listUsageRecords(); turn.history != nil || len(records) != 1 {
+			w.failCheck("usage", "the second turn's success is %t, and the records are %+v, expected a refusal and one record", turn.history != nil, records)
 		}
 	})
-	knownissue.Issue{Violation: "a refused turn is billed"}.CheckViolations(t, violations...)
+}
+
+// TestRefusedTurnCanBeRepeated is TestSuccessorDoesNotBillUnansweredTurn with a client that follows Retry-After.
+func TestRefusedTurnCanBeRepeated(t *testing.T) {
+	runLifetimeScript(t, func(w *world) {
+		turn := startUnansweredTurn(w)
+		w.runFor(50 * time.Millisecond)
+		crashAndRestart(getOwnerNode(w))
+		w.runFor(13 * time.Second)
+		repetition := w.startCall(turn.request)
+		w.runFor(3 * time.Second)
+		if records := w.listUsageRecords(); repetition.cursor != 112 || len(records) != 2 {
+			w.failCheck("usage", "the repetition is at event %d, and the records are %+v, expected event 112 and two records", repetition.cursor, records)
+		}
+	})
+}
+
+// TestSessionReadStartsNoUnansweredTurn reads a conversation's session while the reply to its create is lost.
+func TestSessionReadStartsNoUnansweredTurn(t *testing.T) {
+	for _, lifetime := range []wire.Lifetime{wire.LifetimeEphemeral, wire.LifetimeDefault} {
+		runLifetimeScript(t, func(w *world) {
+			c := w.newConversation(workload.Session{Turns: []workload.Turn{{MaxTokens: 5}}}, fake.Model)
+			c.lifetime = lifetime
+			c.startTurn()
+			create := w.workload.calls[0]
+			for w.directory.records[create.request.Key].UID == 0 {
+				w.runFor(10 * time.Microsecond)
+			}
+			w.workload.isStopped = true
+			f := &fault{world: w, duration: 10 * time.Second}
+			f.addNetworkFault(networkFault{loss: 1, matches: func(_, to *wire.Member, _ channel) bool { return to.ID == create.gateway.member.ID }})
+			otherGateway := w.gateways[(create.gateway.index+1)%len(w.gateways)]
+			reader := w.startCallAt(otherGateway, wire.Request{Operation: wire.OperationRead, Key: create.request.Key, IsSessionRead: true})
+			w.runFor(wire.MaxPause)
+			hasReaderEnded := reader.hasEnded
+			w.runFor(2 * shortAbandonTimeout)
+			if records := w.listUsageRecords(); create.history != nil || !hasReaderEnded || len(records) != 0 {
+				w.failCheck("usage", "the create's success is %t, hasReaderEnded is %t, and the records are %+v, expected a refusal, true and none",
+					create.history != nil, hasReaderEnded, records)
+			}
+		})
+	}
 }
 
 // TestSuccessorDropsAbandonedContinuation crashes the owner while the paused buddy has yet to read

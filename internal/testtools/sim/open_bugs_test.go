@@ -38,7 +38,6 @@ func TestTokensInTransitAreNotBilled(t *testing.T) {
 func TestRareSeeds(t *testing.T) {
 	for violation, results := range map[string][]Result{
 		"^suspicion without a fault": {Run(20107507, nil), Run(20250377, nil)},
-		"^unclaimed turn billed":     {Run(70052467, nil), Run(70066584, nil)},
 		"^long pause":                {Run(40043858, nil)},
 	} {
 		var violations []string

@@ -85,7 +85,7 @@ func (w *world) startRandomRequest() {
 	case 3:
 		request = w.generateTurn(wire.OperationTurn, request.Key, request.After)
 	case 4, 5, 6:
-		request.Operation = wire.OperationRead
+		request.Operation, request.IsSessionRead = wire.OperationRead, true
 	case 7, 8:
 		request.Operation = drawElement(w, wire.OperationStatus, wire.OperationCancel)
 		if request.HasAfter = w.drawBool(0.5); !request.HasAfter {

@@ -54,8 +54,8 @@ type Tracker struct {
 	pausedAt clock.Running
 	// isContinuation reports that no client can repeat the turn's request. A successor does not know it.
 	isContinuation bool
-	// isUnanswered reports that no gateway has been sent a reply for the turn. A successor does not know it.
-	isUnanswered bool
+	// isRefused reports that the gateway has declined the turn, as opposed to having stayed silent.
+	isRefused bool
 	// isClaimedByRead reports that only a read has claimed the turn, perhaps for another client.
 	isClaimedByRead bool
 }
@@ -119,12 +119,12 @@ func (t *Tracker) MayGenerate() bool { return t.IsClaimed() && !t.isSuspended }
 // NoteAcceptance follows a successful request for the events of the running turn.
 func (t *Tracker) NoteAcceptance(now clock.Running, gateway wire.MemberID, request *wire.Request) {
 	t.readAt = now
-	t.isSuspended = false
+	t.isSuspended, t.isRefused = false, false
 	// Only the request that has created the session has a permit.
 	isNewTurn := t.turnIndex != t.log.CountTurns()-1 || request.Permit.Number != 0
 	t.turnIndex = t.log.CountTurns() - 1
 	if isNewTurn {
-		t.gateway, t.isUnanswered = gateway, true
+		t.gateway = gateway
 	}
 	if request.Operation == wire.OperationRead {
 		t.isClaimedByRead = t.isClaimedByRead || !t.IsClaimed()
@@ -138,8 +138,13 @@ func (t *Tracker) NoteAcceptance(now clock.Running, gateway wire.MemberID, reque
 	}
 }
 
-// NoteReply follows the release of a reply with TurnInfo.NeedsConfirmation.
-func (t *Tracker) NoteReply() { t.isUnanswered = false }
+// Confirm records that a client has been told of the running turn.
+func (t *Tracker) Confirm() { t.claim, t.isClaimedByRead = wire.ClaimConfirmed, false }
+
+// IsOverdue reports whether the running turn has waited for its gateway for MinReaderWait.
+func (t *Tracker) IsOverdue(now clock.Running) bool {
+	return t.pausedAt == 0 && now.Sub(t.readAt) >= MinReaderWait
+}
 
 // HandleFlow takes a gateway's answer to the reply for the turn that follows event flow.After,
 // or the end of a reader.
@@ -149,7 +154,7 @@ func (t *Tracker) HandleFlow(now clock.Running, flow *wire.Flow) {
 		t.shortenTimeout(now, unclaimedTimeout)
 	case t.IsClaimed() || flow.After != t.log.GetLastTurn().After:
 	case flow.Action == wire.FlowConfirm:
-		t.claim = wire.ClaimConfirmed
+		t.Confirm()
 	case flow.Action == wire.FlowDecline:
 		t.Decline()
 	}
@@ -158,13 +163,13 @@ func (t *Tracker) HandleFlow(now clock.Running, flow *wire.Flow) {
 // HandleAbandoned takes a wire.FenceAck.Abandoned.
 func (t *Tracker) HandleAbandoned(traces []wire.Trace) {
 	if len(traces) > 0 && t.log.IsRunning() && !t.IsClaimed() && slices.Contains(traces, t.log.ReadRequest(t.log.GetLastTurn()).Trace) {
-		t.isContinuation, t.isUnanswered = true, false
+		t.isContinuation = true
 		t.Decline()
 	}
 }
 
 // Decline records that no client has been told of the last turn.
-func (t *Tracker) Decline() { t.claim = wire.ClaimDeclined }
+func (t *Tracker) Decline() { t.claim, t.isRefused = wire.ClaimDeclined, true }
 
 // Reconcile reports whether the running turn must be cancelled, and why.
 func (t *Tracker) Reconcile(now clock.Running, presence Presence) (cause wire.Abandonment, isAbandoned bool) {
@@ -183,20 +188,16 @@ func (t *Tracker) Reconcile(now clock.Running, presence Presence) (cause wire.Ab
 	}
 	unreadFor := now.Sub(t.readAt)
 	isAbandoned = unreadFor >= t.getTimeout()
-	if t.isResumable() && t.IsPending() && t.isUnanswered && unreadFor >= MinReaderWait {
-		t.Decline() // Its gateway may still repeat the request.
+	if t.isResumable() && t.IsPending() && t.IsOverdue(now) {
+		t.claim = wire.ClaimDeclined // Its gateway may still confirm or repeat the request.
 	}
-	if t.isContinuation && !t.isUnanswered && t.claim == wire.ClaimDeclined && presence != PresenceReading {
+	if t.isContinuation && t.isRefused && t.claim == wire.ClaimDeclined && presence != PresenceReading {
 		isAbandoned = true // A reader would start it, although its request may be billed in another session.
 	}
 	if !t.isResumable() {
 		t.isSuspended = unreadFor >= SilenceLimit
 		isAbandoned = isAbandoned || (t.claim == wire.ClaimDeclined && presence == PresenceAbsent)
 		cause = wire.AbandonmentGatewayLost
-	} else if t.claim == wire.ClaimPending && unreadFor >= MinReaderWait {
-		// The gateway may have told its client before it failed.
-		t.claim = wire.ClaimConfirmed
-		isAbandoned = false
 	}
 	if !t.IsClaimed() {
 		cause = wire.AbandonmentUnclaimed
