@@ -3,7 +3,6 @@ package cli
 import (
 	"bufio"
 	"cmp"
-	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,9 +31,11 @@ func newUsageCommand() *cobra.Command {
 		Long: `Sum the tokens of each tenant and model, counting each turn once.
 
 Give it the logs of all nodes and gateways together, because a turn can have records
-in several. LOG is a file, which may end in .gz, a directory with *.log* files, or - for
-standard input. Tokens belong to the period in which a record first has them, so a long
-turn can span two periods. Include the logs from its start, or its earlier tokens count again.`,
+in several. LOG is a file, a directory with *.log* files, or - for standard input. It may
+be compressed with gzip, zstd, xz or bzip2.
+
+Tokens belong to the period in which a record first has them, so a long turn can span two
+periods. Include the logs from its start, or its earlier tokens count again.`,
 		Example: `  tandem usage .tandem
   journalctl -o cat -u 'tandem-*' | tandem usage - --since 2027-01-01 --until 2027-02-01`,
 		Args: cobra.MinimumNArgs(1),
@@ -86,10 +87,8 @@ func readUsageFile(command *cobra.Command, period *usage.Period, path string) (e
 		defer file.Close()
 		log = file
 	}
-	if filepath.Ext(path) == ".gz" {
-		if log, err = gzip.NewReader(log); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
+	if log, err = decompressLog(log); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
 	damagedLines, err := period.ReadLog(log)
 	if err != nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -44,5 +45,17 @@ func TestUsageCountsEachTurnOnce(t *testing.T) {
 	}
 	if _, err := runUsageCommand("text", "-"); err == nil {
 		t.Error("a log without records is accepted")
+	}
+}
+
+// TestUsageReadsCompressedLogs has one record in each file. The files were made by the tools themselves.
+func TestUsageReadsCompressedLogs(t *testing.T) {
+	output, err := runUsageCommand("", "testdata/usage")
+	requireNoError(t, err)
+	requireContains(t, output, "plain", "gzip", "zstd", "xz", "bzip2")
+
+	output, err = runUsageCommand("", "testdata/usage", "testdata/usage/node.lz4")
+	if !errors.Is(err, errBinaryLog) {
+		t.Errorf("with an lz4 file, the error is %v and the output %q, expected errBinaryLog", err, output)
 	}
 }
