@@ -151,6 +151,9 @@ func (s *Service) openCall(ctx context.Context, owner tenant.Tenant, operation w
 	if refusalTime := s.refusalTime.Load(); refusalTime != nil && !getRequest(ctx).arrivalTime.Before(*refusalTime) {
 		return nil, NewError(CodeGatewayDraining, "")
 	}
+	if operation.Operation != wire.OperationRead && s.usage.IsFull() {
+		return nil, NewError(wire.CodeNoCapacity, fmt.Sprintf("the gateway's log has not accepted %d usage records (exhausted: usage_log)", usage.MaxUnwrittenCount))
+	}
 	if len(operation.Input) > wire.MaxInputSize || (operation.MaxTokens > maxContextTokens && !operation.IsConversation) {
 		return nil, NewError(wire.CodeContextTooLarge, fmt.Sprintf(
 			"the maximum context length is %d tokens or less, but the request has %d bytes of input and max_tokens %d",
