@@ -1,9 +1,6 @@
 package gateway_test
 
 import (
-	"log/slog"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -21,17 +18,13 @@ const backgroundRequest = `{"model":"fake","input":"Hello","max_output_tokens":1
 // proxiedCluster has one gateway, and a proxy in front of each member.
 type proxiedCluster struct {
 	*gatewaytest.Cluster
-	network *proxy.Network
-	gateway *gatewaytest.Gateway
-	// logPath is the gateway's log.
-	logPath string
+	network   *proxy.Network
+	gateway   *gatewaytest.Gateway
+	listeners []*proxy.Listener
 }
 
 func startProxiedCluster(t *testing.T, nodeCount int) *proxiedCluster {
-	c := &proxiedCluster{
-		network: proxy.NewNetwork(history.NewRecorder(gatewaytest.BlockSize, 0), gatewaytest.BlockSize),
-		logPath: filepath.Join(t.TempDir(), "gateway.log"),
-	}
+	c := &proxiedCluster{network: proxy.NewNetwork(history.NewRecorder(gatewaytest.BlockSize, 0), gatewaytest.BlockSize)}
 	var ports cluster.PortSet
 	t.Cleanup(ports.ReleaseAll)
 	t.Cleanup(c.network.Close)
@@ -41,17 +34,10 @@ func startProxiedCluster(t *testing.T, nodeCount int) *proxiedCluster {
 			t.Fatal(err)
 		}
 		member.Address = listener.Address
+		c.listeners = append(c.listeners, listener)
 	}
-	log, err := os.Create(c.logPath)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { log.Close() })
 	c.Cluster = gatewaytest.StartCluster(t, nodeCount, 100, func(config *nodeconfig.Config) { addProxy(&config.Self) })
-	c.gateway = c.StartGateway(func(config *gateway.Config) {
-		addProxy(&config.Self)
-		config.Logger = slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: slog.LevelDebug}))
-	})
+	c.gateway = c.StartGateway(func(config *gateway.Config) { addProxy(&config.Self) })
 	return c
 }
 
@@ -68,14 +54,6 @@ func (c *proxiedCluster) cutAtMessage(matches func(wire.Message) bool, getPath f
 		return true
 	})
 	return paths
-}
-
-func (c *proxiedCluster) waitForLog(t *testing.T, text string) {
-	t.Helper()
-	gatewaytest.WaitUntil(t, "the gateway's log has "+text, func() bool {
-		content, err := os.ReadFile(c.logPath)
-		return err == nil && strings.Contains(string(content), text)
-	})
 }
 
 func getSenderPaths(path proxy.Path) proxy.Path { return proxy.Path{From: path.From, To: proxy.Any} }
@@ -106,7 +84,7 @@ func TestBackgroundResponseWaitsForItsClaim(t *testing.T) {
 	c := startProxiedCluster(t, 2)
 	c.cutAtMessage(isConfirmation, getSenderPaths)
 	newClient(t, c.gateway).sendRequest("POST /v1/responses", backgroundRequest).expectStatus(503)
-	c.waitForLog(t, `"outcome":"undelivered"`)
+	c.WaitForLog(`"outcome":"undelivered"`)
 }
 
 func TestTurnWithoutReaderSurvivesLostConfirmation(t *testing.T) {
@@ -115,7 +93,7 @@ func TestTurnWithoutReaderSurvivesLostConfirmation(t *testing.T) {
 	paths := c.cutAtMessage(isConfirmation, getSenderPaths)
 	client := newClient(t, c.gateway)
 	client.createSession("a", 5).Body.Close()
-	c.waitForLog(t, "client disconnected")
+	c.WaitForLog("client disconnected")
 	c.CrashNodes((<-paths).To)
 	c.network.Heal()
 	gatewaytest.WaitUntil(t, "the turn has ended", func() bool { return client.getStatus("a").State == "idle" })

@@ -79,6 +79,12 @@ func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []It
 	} else {
 		writer.Header().Set(api.SessionIDHeader, summaryTurn.ID.SessionID)
 	}
+	// A client that gets only an error has received nothing of the summary. With a key, its retry does.
+	retractSummary := func(ctx context.Context) {
+		if ctx.Err() == nil && !HasIdempotencyKey(c.Request) {
+			summaryTurn.Call.RetractUsage()
+		}
+	}
 	startAnswer := func(ctx context.Context) (*Turn, *api.Error) {
 		if summary == nil {
 			output, err := summaryTurn.CollectOutput(ctx, nil)
@@ -88,7 +94,11 @@ func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []It
 			}
 			summary = &output
 		}
-		return format.StartAnswer(http.Header{}, summary) // The response's header may have been sent.
+		turn, err := format.StartAnswer(http.Header{}, summary) // The response's header may have been sent.
+		if err != nil {
+			retractSummary(ctx)
+		}
+		return turn, err
 	}
 	c.Options.ReportIgnored(writer.Header())
 	if c.Options.IsStreamed {
@@ -105,7 +115,12 @@ func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []It
 		if err != nil {
 			return nil, err
 		}
-		defer func() { turn.EndRequest(c.Request.Context().Err() != nil) }()
+		defer func() {
+			if turn.isUndelivered {
+				retractSummary(c.Request.Context())
+			}
+			turn.EndRequest(c.Request.Context().Err() != nil)
+		}()
 		return collectResult(c.Request.Context(), turn, c.Options, format)
 	})
 }

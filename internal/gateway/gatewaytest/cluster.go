@@ -3,11 +3,14 @@
 package gatewaytest
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -18,6 +21,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/gateway"
+	"github.com/caldera-inference/tandem/internal/member/usage"
 	"github.com/caldera-inference/tandem/internal/node"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -36,6 +40,8 @@ type Cluster struct {
 	endpoints    []string
 	nodeStops    map[string]func()
 	gatewayCount int
+	// log has the lines of all members in JSON.
+	log *os.File
 }
 
 // Gateway is a running gateway.
@@ -51,6 +57,10 @@ type Gateway struct {
 // tokenRate tokens a second for each stream. 0 is unpaced.
 func StartCluster(t testing.TB, nodeCount int, tokenRate float64, options ...func(*nodeconfig.Config)) *Cluster {
 	c := &Cluster{t: t, endpoints: coordinatortest.Start(t), nodeStops: map[string]func(){}}
+	var err error
+	c.log, err = os.Create(filepath.Join(t.TempDir(), "members.log"))
+	c.checkError(err)
+	t.Cleanup(func() { c.log.Close() })
 	c.Directory = c.openDirectory()
 	for index := range nodeCount {
 		listener := c.listenOnLoopback()
@@ -102,6 +112,26 @@ func (c *Cluster) CrashNodes(names ...string) {
 	group.Wait()
 }
 
+// WaitForLog waits until a member has logged a JSON line that contains text.
+func (c *Cluster) WaitForLog(text string) {
+	c.t.Helper()
+	WaitUntil(c.t, "a log line has "+text, func() bool { return bytes.Contains(c.readLog(), []byte(text)) })
+}
+
+// ListBilledTurns returns what "tandem usage --json" would print now.
+func (c *Cluster) ListBilledTurns() []usage.Line {
+	var period usage.Period
+	_, err := period.ReadLog(bytes.NewReader(c.readLog()))
+	c.checkError(err)
+	return period.ListLines()
+}
+
+func (c *Cluster) readLog() []byte {
+	content, err := os.ReadFile(c.log.Name())
+	c.checkError(err)
+	return content
+}
+
 // WaitUntil fails the test unless condition becomes true within 20 seconds.
 var WaitUntil = polling.NewWaiter(20 * time.Second)
 
@@ -138,7 +168,8 @@ func (c *Cluster) listenOnLoopback() net.Listener {
 }
 
 func (c *Cluster) newLogger(name string) *slog.Logger {
-	return slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("member", name)
+	fileHandler := slog.NewJSONHandler(c.log, &slog.HandlerOptions{Level: slog.LevelDebug})
+	return slog.New(slog.NewMultiHandler(slog.NewTextHandler(c.t.Output(), nil), fileHandler)).With("member", name)
 }
 
 func (c *Cluster) checkError(err error) {
