@@ -123,22 +123,36 @@ func (m *Manager) evictBlocks(c *Context) {
 	c.eviction.moveTo(c, m.selectList(c))
 }
 
-// selectTurn returns the running turn to suspend, or nil. Turns without wire.Turn.IsReserved can
-// together outgrow the node. All nodes select by UID, which lets the turn with the lowest always continue.
+// precedes orders running turns: those that have reserved all their tokens come first, and then the
+// lower UID. All nodes have the same order, which lets the first turn always continue.
+func (c *Context) precedes(other *Context) bool {
+	if c.isFullyReserved() != other.isFullyReserved() {
+		return c.isFullyReserved()
+	}
+	return c.uid < other.uid
+}
+
+func (c *Context) isFullyReserved() bool {
+	turn := c.log.GetLastTurn()
+	return turn.IsReserved || turn.MaxTokens <= nodeconfig.GrowthHorizon
+}
+
+// selectTurn returns the running turn to suspend, or nil. Turns that are not fully reserved can
+// together outgrow the node.
 func (m *Manager) selectTurn() (selected *Context) {
 	for c := range m.active {
-		if c.log.IsRunning() && c.isNeeded() && (selected == nil || c.uid > selected.uid) {
+		if c.log.IsRunning() && c.isNeeded() && (selected == nil || selected.precedes(c)) {
 			selected = c
 		}
 	}
 	return selected
 }
 
-// getPrecedingBytes returns the memory that a suspended turn must leave to others. The turn with
-// the lowest UID displaces the rest, or two nodes could each hold the turn that the other suspends.
+// getPrecedingBytes returns the memory that a suspended turn must leave to others. The first
+// turn displaces the rest, or two nodes could each hold the turn that the other suspends.
 func (m *Manager) getPrecedingBytes(suspended *Context) int64 {
 	for c := range m.active {
-		if c.uid < suspended.uid && c.log.IsRunning() && c.isNeeded() {
+		if c.log.IsRunning() && c.isNeeded() && c.precedes(suspended) {
 			return m.ledger.GetReservedBytes()
 		}
 	}

@@ -50,3 +50,30 @@ func TestTurnsOutgrowMemory(t *testing.T) {
 		})
 	}
 }
+
+// TestReservedTurnIsNotSuspended starts one turn with max_tokens, and others without that outgrow both nodes.
+func TestReservedTurnIsNotSuspended(t *testing.T) {
+	const contextTokens, maxTokens, memoryBlocks, otherCount = 36_000, 30_000, 8800, 4
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newCapacityWorld(seed, 2, memoryBlocks)
+			w.config.TokenRate, w.config.MaxContextTokens = 0, contextTokens
+			requireNoViolation(t, w, func() {
+				w.startCluster()
+				w.startTurns(otherCount, 20, 0)
+				calls := w.startTurns(1, 20, maxTokens)
+				w.faults.count++ // permits session_unavailable
+				if len(calls) != otherCount+1 {
+					w.failCheck("test setup", "%d turns were admitted, expected %d", len(calls), otherCount+1)
+				}
+				for calls[otherCount].cursor < maxTokens*98/100 {
+					w.requireStreaming(calls[otherCount:], checkInterval)
+				}
+				if !slices.ContainsFunc(calls, func(call *clientCall) bool { return w.now-call.progressAt > maxPause }) {
+					w.failCheck("test setup", "no turn was suspended")
+				}
+			})
+		})
+	}
+}
