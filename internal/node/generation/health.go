@@ -9,8 +9,12 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 )
 
-// probeInterval separates a failed probe from the next.
-const probeInterval = 500 * time.Millisecond
+const (
+	// probeInterval separates a failed probe from the next.
+	probeInterval = 500 * time.Millisecond
+	// restartTimeoutCount consecutive progress timeouts restart the engine.
+	restartTimeoutCount = 2
+)
 
 // health tells a failing engine from an input that fails on every engine. After any
 // failure the Scheduler runs a probe: a sequence of one block that generates one token.
@@ -65,9 +69,14 @@ func (s *Scheduler) failEngine(err error) (lost []*Sequence) {
 
 // RecordStall follows a period in which the node did not run. The engine shares its processors,
 // and the node could not have read its events, so the engine's timeout starts again.
-func (s *Scheduler) RecordStall(now clock.Running) { s.health.progressAt = now }
+func (s *Scheduler) RecordStall(now clock.Running) {
+	s.health.progressAt = now
+	for _, sequence := range s.open {
+		s.recordProgress(now, sequence)
+	}
+}
 
-// CheckHealth closes and returns the sessions' sequences if the engine is stuck.
+// CheckHealth closes and returns the sessions' sequences that are stuck: all, if the engine is.
 func (s *Scheduler) CheckHealth(now clock.Running) []*Sequence {
 	h := &s.health
 	if !slices.ContainsFunc(s.open, s.hasWork) {
@@ -78,13 +87,13 @@ func (s *Scheduler) CheckHealth(now clock.Running) []*Sequence {
 		h.timeoutCount++
 		return s.failEngine(fmt.Errorf("the engine made no progress for %v", timeout))
 	}
-	return nil
+	return s.checkStalls(now)
 }
 
 // TakeRestartRequest returns a reason to restart the engine, once, if it is still stuck one timeout
 // after its sequences were closed. Otherwise it returns nil.
 func (s *Scheduler) TakeRestartRequest() error {
-	if s.health.timeoutCount < 2 {
+	if s.health.timeoutCount < restartTimeoutCount {
 		return nil
 	}
 	s.health.timeoutCount = 0
@@ -99,7 +108,7 @@ func (s *Scheduler) startDueProbe(now clock.Running) {
 			return
 		}
 		tokens := make([]uint32, s.config.Engine.TokensPerBlock+1)
-		h.probe = s.StartSequence(0, &engine.Sequence{Model: s.config.Engine.Models[0], Tokens: tokens, OutputStart: len(tokens)}, nil)
+		h.probe = s.StartSequence(now, 0, &engine.Sequence{Model: s.config.Engine.Models[0], Tokens: tokens, OutputStart: len(tokens)}, nil)
 		s.SetCeiling(h.probe, len(tokens)+1)
 	}
 }

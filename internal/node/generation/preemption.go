@@ -5,18 +5,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/link"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// timeSlice is how long a sequence keeps its slot while another turn waits for one. With n turns
-// for each slot, a stream pauses for n-1 slices and as many imports of blocks.
+// timeSlice is the least time for which a sequence keeps its slot, and for which a turn waits before it
+// preempts one. With n turns for each slot, a stream pauses for n-1 slices and n imports of blocks.
 const timeSlice = 500 * time.Millisecond
 
 // slotRequest is a turn that waits for one of the engine's MaxSequences slots.
 type slotRequest struct {
-	uid        wire.UID
-	repeatedAt clock.Running
+	uid                 wire.UID
+	firstAt, repeatedAt clock.Running
 }
 
 // RequestSlot reports whether the turn of the session uid may open a sequence now. If not, the caller
@@ -30,18 +32,39 @@ func (s *Scheduler) RequestSlot(now clock.Running, uid wire.UID) bool {
 	index := slices.IndexFunc(s.slotRequests, func(request slotRequest) bool { return request.uid == uid })
 	if index < 0 {
 		index = len(s.slotRequests)
-		s.slotRequests = append(s.slotRequests, slotRequest{uid: uid})
+		s.slotRequests = append(s.slotRequests, slotRequest{uid: uid, firstAt: now})
 	}
 	s.slotRequests[index].repeatedAt = now
 	if len(s.open)+index < s.config.Engine.MaxSequences {
 		s.slotRequests = slices.Delete(s.slotRequests, index, index+1)
 		return true
 	}
-	s.preemptSequences(now, s.config.Engine.MaxSequences-index-1)
+	keptCount := s.config.Engine.MaxSequences
+	if now.Sub(s.slotRequests[index].firstAt) >= timeSlice {
+		keptCount -= index + 1
+	}
+	s.preemptSequences(now, keptCount)
 	return false
 }
 
+func (s *Sequence) hasOutput() bool {
+	return s.length > s.startLength || s.BlockCount > s.startBlockCount
+}
+
+// measureImport takes an event of sequence before recordEvent does.
+func (s *Scheduler) measureImport(now clock.Running, sequence *Sequence, output *Output) {
+	if sequence.hasOutput() || sequence.startBlockCount == 0 {
+		return
+	}
+	sequence.importDuration += now.Sub(sequence.progressAt)
+	if output.Kind == engine.EventToken || len(output.Blocks) > 0 {
+		s.importDuration = sequence.importDuration
+	}
+}
+
 // preemptSequences closes the oldest sequences whose time slice has ended, while over keptCount are unclosed.
+// It spreads the preemptions evenly over one import and one slice. If all slots imported at the same
+// time, the next turn would wait for those imports before its own.
 func (s *Scheduler) preemptSequences(now clock.Running, keptCount int) {
 	excessCount := -keptCount
 	for _, sequence := range s.open {
@@ -51,13 +74,14 @@ func (s *Scheduler) preemptSequences(now clock.Running, keptCount int) {
 	}
 	for _, sequence := range s.open {
 		// The slice starts after the import of the blocks, which may take longer than a slice.
-		isImporting := sequence.length == sequence.startLength && sequence.BlockCount == sequence.startBlockCount && s.hasWork(sequence)
-		if sequence.isClosed || sequence.UID == 0 || isImporting {
+		if sequence.isClosed || sequence.UID == 0 || (!sequence.hasOutput() && s.hasWork(sequence)) {
 			sequence.sliceStart = 0
 			continue
 		}
 		sequence.sliceStart = cmp.Or(sequence.sliceStart, now)
-		if excessCount > 0 && now.Sub(sequence.sliceStart) >= timeSlice {
+		if excessCount > 0 && now.Sub(sequence.sliceStart) >= timeSlice && now >= s.nextPreemptionAt {
+			interval := (s.importDuration + timeSlice) / time.Duration(s.config.Engine.MaxSequences)
+			s.nextPreemptionAt = max(s.nextPreemptionAt, now.Add(-link.TickInterval)).Add(interval)
 			s.CloseSequence(sequence)
 			excessCount--
 		}

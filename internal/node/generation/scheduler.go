@@ -54,6 +54,11 @@ type Sequence struct {
 	// startBlockCount blocks were given. sliceStart is the start of the sequence's timeSlice, or 0.
 	startBlockCount int
 	sliceStart      clock.Running
+	// importDuration is the time with work before the first block or token.
+	importDuration time.Duration
+	// progressAt is the last time at which the sequence had an event or no work.
+	progressAt clock.Running
+	stall      stall
 }
 
 // IsClosed reports whether the sequence's further tokens are discarded.
@@ -84,11 +89,15 @@ type Scheduler struct {
 	// slotRequests is ordered by the time of the first request.
 	slotRequests            []slotRequest
 	isolationRequestedUntil clock.Running
+	// importDuration is that of the last import of blocks. No preemption precedes nextPreemptionAt.
+	importDuration   time.Duration
+	nextPreemptionAt clock.Running
 
 	rounds link.Schedule
 	// nextIndex is the element of open that the next round serves first.
 	nextIndex int
 	health    health
+	stalls    stallMonitor
 }
 
 // NewScheduler returns a Scheduler whose engine is not ready yet.
@@ -123,11 +132,12 @@ func (s *Scheduler) hasFreeSequence() bool {
 
 // StartSequence opens a sequence, which generates nothing before SetCeiling. Its first token
 // does not wait for the next round. CanStart and RequestSlot must have returned true.
-func (s *Scheduler) StartSequence(uid wire.UID, start *engine.Sequence, blocks []blockstore.Handle) *Sequence {
+func (s *Scheduler) StartSequence(now clock.Running, uid wire.UID, start *engine.Sequence, blocks []blockstore.Handle) *Sequence {
 	s.lastID++
 	length := len(start.Tokens)
 	sequence := &Sequence{UID: uid, BlockCount: len(blocks), id: s.lastID, startLength: length, length: length, limit: length, paceLimit: length + 1}
 	sequence.startBlockCount = len(blocks)
+	s.recordProgress(now, sequence)
 	s.byID[sequence.id] = sequence
 	s.open = append(s.open, sequence)
 	s.commands = append(s.commands, Command{engine.Command{Kind: engine.CommandStart, ID: sequence.id, Limit: length, Sequence: start}, blocks})
@@ -158,6 +168,7 @@ func (s *Scheduler) raiseLimit(sequence *Sequence) {
 func (s *Scheduler) CloseSequence(sequence *Sequence) {
 	if !sequence.isClosed {
 		sequence.isClosed = true
+		s.resetStall(sequence)
 		s.commands = append(s.commands, Command{Command: engine.Command{Kind: engine.CommandClose, ID: sequence.id}})
 	}
 }
@@ -177,6 +188,8 @@ func (s *Scheduler) HandleOutput(now clock.Running, output *Output) (*Sequence, 
 		return nil, nil
 	}
 	wasClosed := sequence.isClosed
+	s.measureImport(now, sequence, output)
+	s.recordEvent(now, sequence, output.Kind)
 	err := s.applyOutput(sequence, output)
 	if wasClosed {
 		err = nil

@@ -44,7 +44,7 @@ func (f *fixture) emitEvent(event engine.Event) error {
 
 // startTurn opens a sequence that needs no prefill, and may generate tokenCount tokens.
 func (f *fixture) startTurn(tokenCount int) *Sequence {
-	sequence := f.StartSequence(1, &engine.Sequence{Tokens: []uint32{0}}, nil)
+	sequence := f.StartSequence(f.now.Running, 1, &engine.Sequence{Tokens: []uint32{0}}, nil)
 	f.SetCeiling(sequence, 1+tokenCount)
 	return sequence
 }
@@ -188,9 +188,11 @@ func TestEngineIsUnhealthyUntilProbePasses(t *testing.T) {
 
 func TestStuckEngineLosesItsSequences(t *testing.T) {
 	for name, addWork := range map[string]func(*fixture){
-		"token":   func(f *fixture) { f.startTurn(1) },
-		"prefill": func(f *fixture) { f.StartSequence(2, &engine.Sequence{Tokens: make([]uint32, 100)}, nil) },
-		"close":   func(f *fixture) { f.CloseSequence(f.startTurn(0)) },
+		"token": func(f *fixture) { f.startTurn(1) },
+		"prefill": func(f *fixture) {
+			f.StartSequence(f.now.Running, 2, &engine.Sequence{Tokens: make([]uint32, 100)}, nil)
+		},
+		"close": func(f *fixture) { f.CloseSequence(f.startTurn(0)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(40, 0)

@@ -34,6 +34,9 @@ type simulatedSequence struct {
 	isClosing, isPoisoned bool
 	generatedCount        int
 	seed                  uint64
+	// With isStuck it emits only its EventClosed, and with ignoresClose not even that.
+	isStuck, ignoresClose bool
+	isImporting           bool
 }
 
 // simulatedEngine schedules the fake engine's sequences on the simulated clock.
@@ -59,6 +62,8 @@ type simulatedEngine struct {
 	stuckJobCount    int
 	// poisonDelayTokens is the output of a poisoned sequence before it fails.
 	poisonDelayTokens int
+	// importDuration is the time in which a sequence imports its blocks, in the background.
+	importDuration time.Duration
 	// isInexact makes the engine's blocks differ from those of any other call.
 	isInexact bool
 }
@@ -169,7 +174,12 @@ func (e *simulatedEngine) applyCommand(command *engine.Command) {
 		if err != nil {
 			e.node.world.failCheck("engine error", "%s: %v", e.node.member.Name, err)
 		}
-		e.sequences = append(e.sequences, &simulatedSequence{opened, command.ID, command.Limit, err != nil, command.Sequence.Seed == poisonSeed, 0, command.Sequence.Seed})
+		seed := command.Sequence.Seed
+		sequence := &simulatedSequence{Sequence: opened, id: command.ID, limit: command.Limit, isClosing: err != nil, isPoisoned: seed == poisonSeed, seed: seed}
+		e.sequences = append(e.sequences, sequence)
+		if e.importDuration > 0 && command.Sequence.Blocks.Len() > 0 {
+			e.runAfter(&sequence.isImporting, e.importDuration, func() []engine.Event { return nil })
+		}
 		e.recordAffectedSeeds()
 	}
 	for _, sequence := range e.sequences {
@@ -183,10 +193,14 @@ func (e *simulatedEngine) applyCommand(command *engine.Command) {
 	}
 }
 
-func (s *simulatedSequence) needsPrefill() bool { return !s.isClosing && s.CountPendingTokens() > 0 }
+func (s *simulatedSequence) needsPrefill() bool {
+	return !s.isClosing && s.isActive() && s.CountPendingTokens() > 0
+}
+
+func (s *simulatedSequence) isActive() bool { return !s.isStuck && !s.isImporting }
 
 func (s *simulatedSequence) needsStep() bool {
-	return s.isClosing || (s.CountPendingTokens() == 0 && s.GetLength() < s.limit)
+	return (s.isClosing && !s.ignoresClose) || (s.isActive() && s.CountPendingTokens() == 0 && s.GetLength() < s.limit)
 }
 
 func (e *simulatedEngine) scheduleWork() {

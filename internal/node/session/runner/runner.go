@@ -73,6 +73,9 @@ func (r *Runner) UsesSequence(sequence *generation.Sequence) bool { return r.seq
 // IsOpen reports whether the engine is working on the running turn.
 func (r *Runner) IsOpen() bool { return r.sequence != nil && !r.sequence.IsClosed() }
 
+// IsStarved reports whether the running turn waits for space in the engine's cache.
+func (r *Runner) IsStarved() bool { return r.sequence != nil && r.sequence.IsStarved() }
+
 // CountDuplicateBlocks returns the blocks that only the open sequence refers to. Sessions with equal
 // output share each block, but an engine keeps the copy that it wrote until the sequence closes.
 func (r *Runner) CountDuplicateBlocks() int {
@@ -180,7 +183,7 @@ func (r *Runner) startSequence() {
 	handles := r.blocks.GetList().AppendHandles(make([]blockstore.Handle, 0, heldCount+growthCount), heldCount)
 	r.startedAt = services.Now.Monotonic
 	r.failedAt = 0
-	r.sequence = services.Scheduler.StartSequence(r.uid, &engine.Sequence{
+	r.sequence = services.Scheduler.StartSequence(services.Now.Running, r.uid, &engine.Sequence{
 		Model: log.GetModel(), Seed: log.ReadRequest(turn).Seed, Parameters: log.ReadParameters(turn),
 		Tokens: log.ShareTokens(), OutputStart: turn.OutputStart, State: slices.Clone(r.state),
 		IsRebuild: heldCount < log.CountSettledBlocks(),
