@@ -40,7 +40,9 @@ type Context struct {
 	isListing bool
 	// isSuspended reports that a running turn has given up its memory until others end.
 	isSuspended bool
-	disk        diskcache.Context
+	// isYielding keeps it suspended.
+	isYielding bool
+	disk       diskcache.Context
 
 	session          Session
 	key              string
@@ -88,6 +90,12 @@ func (c *Context) IsEvicted() bool { return c.isEvicted }
 
 // IsSuspended reports whether the running turn has given up its memory until others end.
 func (c *Context) IsSuspended() bool { return c.isSuspended }
+
+// IsYielding returns the argument of the last SetYielding.
+func (c *Context) IsYielding() bool { return c.isYielding }
+
+// SetYielding makes each Reconcile suspend the running turn, so that other turns can have its memory.
+func (c *Context) SetYielding(isYielding bool) { c.isYielding = isYielding }
 
 // NeedsRebuild reports whether more than the permitted lag is absent of the blocks on which
 // output depends.
@@ -195,10 +203,13 @@ func (c *Context) Reconcile(now clock.Monotonic, isComputing bool, copiedCount i
 		c.recency = Recency{c.log.GetLength(), now}
 	}
 	missingBytes := settings.GetBlockBytes(c.countUnlisted())
-	if c.isSuspended {
+	switch {
+	case c.isYielding:
+		c.isSuspended = c.log.IsRunning()
+	case c.isSuspended:
 		fullBytes := settings.GetBlockBytes(c.list.Len()) + missingBytes + c.GetGrowthBytes()
 		c.isSuspended = c.log.IsRunning() && m.getPrecedingBytes(c)+fullBytes > settings.MemoryBytes
-	} else if c.isEvicted && c.log.IsRunning() && missingBytes < m.getFreeBytes() {
+	case c.isEvicted && c.log.IsRunning() && missingBytes < m.getFreeBytes():
 		c.isEvicted = false
 	}
 	c.FollowLog()

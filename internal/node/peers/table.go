@@ -9,6 +9,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/node/admission"
 	"github.com/caldera-inference/tandem/internal/node/planner"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
 	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -171,6 +172,19 @@ func (t *Table) SetPartners(members []*wire.Member) {
 	for _, member := range members {
 		t.partners = append(t.partners, t.GetPeer(member.ID))
 	}
+}
+
+// RefreshLoads reports whether the Load of each usable partner is from after since, and pings the others.
+// It gives up after the suspect timeout.
+func (t *Table) RefreshLoads(since clock.Monotonic) (isComplete bool) {
+	isComplete = true
+	for _, p := range t.partners {
+		if p.GetEcho() < since && getStatus(p).isUsable {
+			p.RequestEcho()
+			isComplete = false
+		}
+	}
+	return isComplete || t.GetTime().Sub(since) >= t.policies[LevelUrgent].Timeout
 }
 
 // SelectDirectoryRelay returns a partner that reaches the directory, or 0. offset varies the choice.

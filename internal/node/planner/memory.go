@@ -1,18 +1,28 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/caldera-inference/tandem/internal/node/admission"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
+// NeedsRepairSpace reports whether a turn of blockCount blocks could exceed the reserve of a full partner.
+func (p *Planner) NeedsRepairSpace(blockCount int) bool {
+	return slices.ContainsFunc(p.peers.Partners, func(member *wire.Member) bool {
+		return member.MemoryBytes > 0 && !p.config.Ledger.CanRepairTurn(blockCount, member.MemoryBytes, member.MemoryBytes)
+	})
+}
+
 // HasRepairSpace reports whether the partners could replace either copy of a new turn of blockCount
 // blocks. The buddy's rack may fail, so the space must exist in two failure domains, if the partners have two.
-func (p *Planner) HasRepairSpace(blockCount int) bool {
+// buddies have already reserved the turn.
+func (p *Planner) HasRepairSpace(blockCount int, buddies ...wire.MemberID) bool {
 	ledger, hasSpaceByDomain := p.config.Ledger, map[admission.Domain]bool{}
 	for _, member := range p.peers.Partners {
 		if node := p.config.DescribeNode(member.ID); node.IsUsable {
 			reservedBytes := int64(node.Load.ReservedBlocks) * int64(p.config.BlockSize)
-			hasSpace := member.MemoryBytes == 0 || ledger.CanRepairTurn(blockCount, reservedBytes, member.MemoryBytes)
+			hasSpace := member.MemoryBytes == 0 || slices.Contains(buddies, member.ID) || ledger.CanRepairTurn(blockCount, reservedBytes, member.MemoryBytes)
 			hasSpaceByDomain[node.Domain] = hasSpaceByDomain[node.Domain] || hasSpace
 		}
 	}

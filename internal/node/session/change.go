@@ -19,6 +19,7 @@ type change struct {
 	proposedAt, swapAt clock.Monotonic
 	// hasTimedOut reports that the directory has left a request of the change unanswered.
 	hasTimedOut bool
+	repairCheck repairCheck
 }
 
 func (c *change) answerCalls(reply wire.Reply) {
@@ -58,7 +59,7 @@ func (s *Session) reconcileChange() {
 	if c.CanAbandon() {
 		s.reconcileAttempt()
 	}
-	if s.change != c || s.directoryCall != 0 {
+	if s.change != c || s.directoryCall != 0 || (c.Kind == reconfig.KindCreation && !s.confirmCreation()) {
 		return
 	}
 	maySwap := c.Kind != reconfig.KindMove || s.owner.followers.IsJointCommitted() // rule 18

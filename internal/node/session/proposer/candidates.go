@@ -29,7 +29,7 @@ func (p *Proposer) ReconcileAttempt(size admission.Share) Verdict {
 	if index := slices.IndexFunc(p.ListUnprepared(), p.services.Peers.IsSuspected); index >= 0 {
 		return p.replaceCandidate(p.ListUnprepared()[index], size)
 	}
-	if p.GetPhase() != reconfig.PhaseSelecting || !p.IsRetryDue(p.services.Now.Running) {
+	if p.GetPhase() != reconfig.PhaseSelecting || !p.IsRetryDue(p.services.Now.Running) || p.awaitsEnd() {
 		return VerdictContinue
 	}
 	return p.selectCandidates(size)
@@ -84,6 +84,7 @@ func (p *Proposer) selectCandidates(size admission.Share) Verdict {
 // restartSearch follows a search that has run out of candidates.
 func (p *Proposer) restartSearch() Verdict {
 	isLost, hasRefusers := p.isProtectionLost(), len(p.refusers) > 0
+	p.isYielding = p.isYielding || (hasRefusers && p.hasTimedOut())
 	p.refusers = nil
 	p.search.Excluded = nil
 	p.PostponeAttempt(p.services.Now.Running)
@@ -95,6 +96,23 @@ func (p *Proposer) restartSearch() Verdict {
 		return VerdictProtectionLost
 	}
 	return VerdictLastNode
+}
+
+// hasTimedOut applies protectionTimeout. It varies by session, because each that gives up frees memory
+// that may save another.
+func (p *Proposer) hasTimedOut() bool {
+	return p.services.Now.Running.Sub(p.StartedAt) >= protectionTimeout+p.GetNext().UID.GetJitter(protectionTimeout/4)
+}
+
+// IsYielding reports whether the failover has found no memory for a copy within protectionTimeout. The
+// session cannot end without the proof of rule 13, but other failovers need its memory before that.
+func (p *Proposer) IsYielding() bool { return p.isYielding }
+
+// awaitsEnd keeps a failover that yields from taking the memory that others have yielded, for as long as
+// a crashed member can stay registered.
+func (p *Proposer) awaitsEnd() bool {
+	isRegistered := func(id wire.MemberID) bool { return p.services.Peers.GetPeer(id).Registered }
+	return p.isYielding && p.services.Now.Running.Sub(p.StartedAt) < wire.RegistrationTTL && slices.ContainsFunc(p.others, isRegistered)
 }
 
 // wouldIsolateSession reports whether a failover to candidate may put all members behind a
@@ -109,16 +127,14 @@ func (p *Proposer) wouldIsolateSession(candidate wire.MemberID) bool {
 }
 
 // isProtectionLost reports whether no other member is left to save the session, and every eligible
-// node has refused it or has ended (rule 13). A silent node has done neither. The timeout varies
-// by session, because each failure frees memory that may save another.
+// node has refused it or has ended (rule 13). A silent node has done neither.
 func (p *Proposer) isProtectionLost() bool {
 	nodes := p.services.Peers
 	mayBeAlive := func(id wire.MemberID) bool { return !nodes.VerifyEnd(id) }
 	mayAccept := func(id wire.MemberID) bool {
 		return !slices.Contains(p.refusers, id) && !nodes.GetPeer(id).Load.IsShuttingDown() && mayBeAlive(id)
 	}
-	timeout := protectionTimeout + p.GetNext().UID.GetJitter(protectionTimeout/4)
-	if p.services.Now.Running.Sub(p.StartedAt) < timeout || slices.ContainsFunc(p.others, mayBeAlive) {
+	if !p.hasTimedOut() || slices.ContainsFunc(p.others, mayBeAlive) {
 		return false
 	}
 	departed := wire.RemoveMember(nodes.ListDeparted(), p.services.Settings.Self.ID)
