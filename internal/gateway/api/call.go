@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -191,6 +192,14 @@ func (h *callHandler) HandleEvent(id uint64, entry *wire.Entry) {
 		}
 		if entry.Done.Abandonment == wire.AbandonmentRestoreFailed {
 			h.HandleError(wire.CodeRestoreFailed, "no engine could continue the turn")
+			return
+		}
+		if entry.Done.Abandonment == wire.AbandonmentEngineRemoved {
+			code := wire.CodeRestoreFailed
+			if h.isSelfContained {
+				code = wire.CodeSessionUnavailable // A repetition runs on the new weights.
+			}
+			h.HandleError(code, fmt.Sprintf("no node has the weights of this turn any more, so it has ended with event %d; later turns use the new weights", id))
 			return
 		}
 		if h.isSelfContained && entry.Done.Abandonment != wire.AbandonmentNone {

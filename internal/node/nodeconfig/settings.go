@@ -5,8 +5,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/caldera-inference/tandem/internal/protocol/transfer"
 )
 
@@ -54,7 +52,7 @@ func NewSettings(config Config) *Settings {
 	config.MaxStreams = min(config.MaxStreams, cmp.Or(info.MaxSequences, math.MaxInt))
 	config.MaxContextTokens = config.GetContextLimit()
 	return &Settings{
-		Config: config, Fingerprint: xxh3.HashString(config.Self.Fingerprint),
+		Config: config, Fingerprint: config.Self.HashFingerprint(),
 		Budget: transfer.NewBudget(config.GetLinkBudget(), info.BlockSize),
 	}
 }

@@ -84,6 +84,8 @@ type Session struct {
 	IsNodeMoving, IsNodeMemoryExceeded bool
 	// IsRebuilding reports that a running turn waits for blocks that the owner lacks.
 	IsRebuilding bool
+	// TurnNodes have the engine of the running turn, if the owner has another.
+	TurnNodes []wire.MemberID
 	// IsLastAttempt reports that one more failure of an engine ends the session. The owner then
 	// completes its rebuild, because the member with the blocks may be the one that has failed.
 	IsLastAttempt bool
@@ -111,6 +113,9 @@ func (s *Session) findBuddy(matches func(Copy) bool) wire.MemberID {
 // An owner that leaves first becomes a buddy, and its successor then replaces it by the
 // standby. With a complete standby, neither step copies a block.
 func (p *Planner) PlanMove(session *Session) (move Move, isNeeded bool) {
+	if move = p.planEngineMove(session); move.Target != 0 {
+		return move, true
+	}
 	if move = p.planHandover(session); move.Target != 0 {
 		return move, true
 	}

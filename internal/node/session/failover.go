@@ -70,8 +70,8 @@ func (s *Session) findFailedMember() wire.MemberID {
 	switch {
 	case s.owner != nil:
 		return s.owner.followers.FindFailedVoter()
-	case s.role == wire.RoleBuddy && s.hasTurnOfOtherEngine() && !n.Peers.GetPeer(s.record.Owner).HasEnded():
-		return 0 // a takeover would end the turn, which a silent owner may yet continue
+	case s.role == wire.RoleBuddy && s.hasTurnOfOtherEngine() && n.Peers.HasOtherEngine(s.record.Owner) && !n.Peers.GetPeer(s.record.Owner).HasEnded():
+		return 0 // only the silent owner can continue the turn
 	case s.role == wire.RoleBuddy && (n.Peers.IsSuspected(s.record.Owner) || n.Now.Running < s.follower.takeoverUntil),
 		s.hasVote() && !slices.ContainsFunc(s.record.ListMembers(), isWorking):
 		return s.record.Owner

@@ -142,7 +142,7 @@ func (o *owner) reconcile() clock.Monotonic {
 		event.Duration = duration
 		s.reporter.Report(event)
 	}
-	next := min(o.reconcileLifetime(), o.reconcileRunner(), o.reconcileFollowers())
+	next := min(o.reconcileLifetime(), o.reconcileRollout(), o.reconcileRunner(), o.reconcileFollowers())
 	o.needsAppend = o.needsAppend || o.followers.IsAppendDue()
 	o.requestFlush()
 	if o.publisher.IsFencing() || o.blockedSince != 0 {
@@ -184,7 +184,7 @@ func (o *owner) reconcileGateways() {
 		hasExpired := o.publisher.ExpireGateways(n.Now.Monotonic)
 		o.needsAppend = o.needsAppend || hasExpired
 	}
-	if !s.isSealed() && (!s.log.IsRunning() || (n.Scheduler.IsHealthy() && !o.followers.LacksMemory())) {
+	if !s.isSealed() && (!s.log.IsRunning() || o.canRunTurn()) {
 		o.blockedSince = 0
 		s.isRequested = s.isRequested && o.followers.FindFailedVoter() != 0
 		return
@@ -193,6 +193,12 @@ func (o *owner) reconcileGateways() {
 	if o.isBlocked() {
 		o.redirectCalls()
 	}
+}
+
+// canRunTurn reports whether the running turn has its engine, and memory there and on the members.
+func (o *owner) canRunTurn() bool {
+	hasEngine := o.session.node.Scheduler.IsHealthy() && !o.followers.HasTurnOfOtherEngine()
+	return hasEngine && !o.runner.IsStarved() && !o.followers.LacksMemory()
 }
 
 // isBlocked reports whether the owner has been unable to continue for blockedReaderTimeout.

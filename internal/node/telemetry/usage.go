@@ -67,7 +67,7 @@ func (r *Reporter) ReportFinishedTurns(cursor *UsageCursor, committedEvents uint
 		if event.Turn.Done.Abandonment == wire.AbandonmentGatewayLost {
 			event.Cause = CauseGatewayLost
 		}
-		if event.Turn.Done.Abandonment == wire.AbandonmentRestoreFailed {
+		if event.Turn.Done.Abandonment.IsEngineFailure() {
 			event.Cause = Cause(wire.CodeRestoreFailed)
 		}
 		if event.Turn.Done.Abandonment != wire.AbandonmentUnclaimed {

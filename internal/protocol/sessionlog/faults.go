@@ -46,6 +46,13 @@ func (l *Log) IsLastFaultAmbiguous() bool { return l.faults.isLastAmbiguous }
 // GetProbationEnd returns the context length below which the last turn is suspected if its engine fails.
 func (l *Log) GetProbationEnd() int { return l.faults.probationEnd }
 
+// HasOnlyRequest reports whether the only visible turn is the last, which stands for a whole
+// conversation and outlasts its request.
+func (l *Log) HasOnlyRequest() bool {
+	turn := l.GetLastTurn()
+	return l.visibleCount == 1 && !turn.IsErased && (turn.Lifetime == wire.LifetimeReplayable || (turn.HasSource && turn.Lifetime.IsStored()))
+}
+
 // HasIndependentTurns reports whether the log has several visible turns, and some turn stands for a whole
 // conversation, as in the compatible APIs. Otherwise nothing can outlast a turn that fails every engine.
 func (l *Log) HasIndependentTurns() bool {

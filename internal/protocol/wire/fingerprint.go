@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/caldera-inference/tandem/engine"
 )
 
@@ -16,6 +18,9 @@ func FormatFingerprint(info engine.Info) string {
 	}
 	return fmt.Sprintf("%s/%d/%d", info.Fingerprint, info.TokensPerBlock, info.BlockSize)
 }
+
+// HashFingerprint returns the Turn.Fingerprint of the turns that the node m can run.
+func (m *Member) HashFingerprint() uint64 { return xxh3.HashString(m.Fingerprint) }
 
 // CanShareLogs reports whether the nodes m and other declare the same vocabulary, tokens per
 // block and models. Each can then recompute the context of the other's sessions.

@@ -30,7 +30,14 @@ const (
 	AbandonmentGatewayLost
 	// AbandonmentRestoreFailed ends a turn that no engine can continue. Its readers get CodeRestoreFailed.
 	AbandonmentRestoreFailed
+	// AbandonmentEngineRemoved ends a turn whose engine no node has any more. Its input is not at fault.
+	AbandonmentEngineRemoved
 )
+
+// IsEngineFailure reports whether no engine could continue the turn.
+func (a Abandonment) IsEngineFailure() bool {
+	return a == AbandonmentRestoreFailed || a == AbandonmentEngineRemoved
+}
 
 // TurnState is what the next owner needs to cancel, bill and expire turns as the previous one would have.
 type TurnState struct {

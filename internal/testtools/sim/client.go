@@ -107,6 +107,9 @@ func (c *clientCall) isReplyValid(reply *wire.Reply) bool {
 		}
 		return !hasPersisted
 	case wire.CodeInvalidRequest:
+		if request.Seed == poisonSeed && !reply.Record.Exists() {
+			return w.counts["final restore_failed"] > 0 // the gateway refuses a repetition of that input
+		}
 		return reply.Record.UID != c.before.uid || request.After > c.before.lastEventID
 	case wire.CodeNoEvents:
 		return c.releaseState(reply, request.After, false)
@@ -222,9 +225,12 @@ func (c *clientCall) finishTurn(done *wire.Done) {
 	if done.Abandonment == wire.AbandonmentUnclaimed && w.faults.count > 0 && isConversationKey(key) {
 		isDeclined = w.findCall(c.history.released.turns[c.turnAfter].Metadata).history != c.history
 	}
-	if done.Abandonment == wire.AbandonmentRestoreFailed {
+	switch {
+	case done.Abandonment == wire.AbandonmentRestoreFailed:
 		w.checkFailure(w.processes[c.history.record.Owner], c.history.record, wire.CodeRestoreFailed)
-	} else if done.Reason == wire.FinishCancelled && !isRequested && !isUnresumable && !isDeclined && w.now+w.faults.clockJumps < w.config.AbandonTimeout {
+	case done.Abandonment == wire.AbandonmentEngineRemoved:
+		w.checkEngineRemoved(c)
+	case done.Reason == wire.FinishCancelled && !isRequested && !isUnresumable && !isDeclined && w.now+w.faults.clockJumps < w.config.AbandonTimeout:
 		w.failCheck("unjustified cancellation", "client-%d, event %d of %s", c.index, c.cursor, key)
 	}
 	c.hasEnded = true

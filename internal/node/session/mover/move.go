@@ -59,6 +59,9 @@ func (m *Mover) DescribeSession(session *Session) planner.Session {
 		UID: m.record.UID, Blocks: session.Size.Blocks, Streams: session.Size.Streams, FullMember: m.fullMember, Evacuation: status.Evacuation,
 		IsRebuilding: m.log.IsRunning() && m.blocks.NeedsRebuild() && !m.blocks.IsLoading(), IsStarting: !m.log.IsStreaming(),
 	}
+	if m.followers.HasTurnOfOtherEngine() {
+		view.IsRebuilding, view.TurnNodes = false, m.followers.ListTurnNodes()
+	}
 	view.IsLastAttempt = m.log.CountFaults() >= generation.MaxFaultCount
 	view.IsNodeQuiet = m.services.Totals.Moves+m.services.Totals.StandbyIncomplete == 0
 	view.IsNodeMoving, view.IsNodeMemoryExceeded = m.services.Totals.Moves > 0, m.services.Ledger.IsMemoryExceeded()
@@ -157,7 +160,8 @@ func (m *Mover) isMoveObsolete(session *Session) bool {
 	if isDraining(move.Target) || (!move.IsHandover && (!nodes.IsUsable(move.Target) || m.sendsNoBlocks())) {
 		return true
 	}
-	if session.Size.Streams > 0 && (nodes.HasOtherEngine(move.Target) || move.Reason == planner.ReasonStandby) {
+	losesEngine := nodes.HasOtherEngine(move.Target) && !m.followers.HasTurnOfOtherEngine()
+	if session.Size.Streams > 0 && (losesEngine || move.Reason == planner.ReasonStandby) {
 		return true
 	}
 	isOptional := move.Priority != wire.AdmissionRepair || move.Reason == planner.ReasonAddBuddy

@@ -137,7 +137,9 @@ func (r *Runner) Reconcile(awaitsBlocks, mayGenerate bool) Phase {
 		return PhaseRunning
 	case !r.log.IsRunning():
 		return PhaseIdle
-	case (probation.IsIsolated && !r.log.IsLastFaultAmbiguous()) || r.log.HasOtherFingerprint(r.services.Settings.Fingerprint):
+	case r.log.HasOtherFingerprint(r.services.Settings.Fingerprint):
+		return PhaseWaiting
+	case probation.IsIsolated && !r.log.IsLastFaultAmbiguous():
 		return PhaseUnrecoverable
 	case r.HasFailed() && r.services.Now.Running.Sub(r.failedAt) < localRetryDelay,
 		isWithheld, awaitsBlocks, r.blocks.IsLoading(), r.blocks.IsSuspended(),

@@ -54,10 +54,26 @@ func (t *Tracker) IsComplete(follower *replica.Progress) bool {
 	return t.HasLog(follower) && blocks.Missing == 0 && blocks.Frontier+t.services.Settings.CountLagBlocks() >= blockCount
 }
 
+// HasTurnOfOtherEngine reports whether the owner cannot continue the running turn, and so has no blocks.
+func (t *Tracker) HasTurnOfOtherEngine() bool {
+	return t.log.IsRunning() && t.log.HasOtherFingerprint(t.services.Settings.Fingerprint)
+}
+
+// ListTurnNodes returns the nodes with the last turn's engine that are registered or may return.
+func (t *Tracker) ListTurnNodes() []wire.MemberID {
+	model, fingerprint := t.log.GetModel(), t.log.GetLastTurn().Fingerprint
+	return t.services.Peers.FindNodes(func(node *wire.Member) bool {
+		return node.HashFingerprint() == fingerprint && wire.Requirement{Model: model}.IsMetBy(node)
+	})
+}
+
+// needsBlocks reports whether a turn is running on the owner's engine.
+func (t *Tracker) needsBlocks() bool { return t.log.IsRunning() && !t.HasTurnOfOtherEngine() }
+
 // lacksOnlyEvicted reports whether a follower of an idle session will get no more blocks,
 // because it or the owner has evicted them. The next turn recomputes them.
 func (t *Tracker) lacksOnlyEvicted(follower *replica.Progress) bool {
-	if t.log.IsRunning() || !t.HasLog(follower) {
+	if t.needsBlocks() || !t.HasLog(follower) {
 		return false
 	}
 	// Another session may have brought shared blocks, of which the follower knows nothing.
@@ -68,7 +84,7 @@ func (t *Tracker) lacksOnlyEvicted(follower *replica.Progress) bool {
 
 // IsSuspended reports whether follower has evicted blocks of the running turn.
 func (t *Tracker) IsSuspended(follower *replica.Progress) bool {
-	return t.log.IsRunning() && follower.Ack.Blocks.IsEvicted && follower.Ack.Length >= t.log.GetLastTurn().End && !t.hasOtherEngine(follower)
+	return t.needsBlocks() && follower.Ack.Blocks.IsEvicted && follower.Ack.Length >= t.log.GetLastTurn().End && !t.hasOtherEngine(follower)
 }
 
 func (t *Tracker) hasOtherEngine(follower *replica.Progress) bool {
@@ -100,12 +116,12 @@ func (t *Tracker) AwaitsRepair(buddy *replica.Progress) bool {
 
 // IsDelayedByPath reports whether the running turn waits for blocks on a slow path to buddy (rule 22).
 func (t *Tracker) IsDelayedByPath(buddy *replica.Progress) bool {
-	return t.log.IsRunning() && t.HasLog(buddy) && !t.KeepsLagBound(buddy, len(t.log.GetTokens())+1) && t.services.Peers.GetPeer(buddy.ID).IsSlow()
+	return t.needsBlocks() && t.HasLog(buddy) && !t.KeepsLagBound(buddy, len(t.log.GetTokens())+1) && t.services.Peers.GetPeer(buddy.ID).IsSlow()
 }
 
 // IsRepairing reports whether the session lacks full protection.
 func (t *Tracker) IsRepairing() bool {
-	lacksBlocks := t.log.IsRunning() && (t.blocks.NeedsRebuild() || slices.ContainsFunc(t.ListBuddies(), t.cannotFinishTurn))
+	lacksBlocks := t.log.IsRunning() && (t.blocks.NeedsRebuild() || t.HasTurnOfOtherEngine() || slices.ContainsFunc(t.ListBuddies(), t.cannotFinishTurn))
 	return len(t.ListBuddies()) < t.services.Settings.BuddyCount || lacksBlocks ||
 		slices.ContainsFunc(t.ListBuddies(), t.AwaitsRepair) || t.FindFailedBuddy() != 0
 }
