@@ -39,6 +39,9 @@ type Call struct {
 	isVerifying, isUnverifiable bool
 	// isUnstored reports that the call has started a turn that expires without a reader.
 	isUnstored bool
+	// turnDigest is the result of computeTurnDigest, and hasFailedEngine reports that it has had a failingTurn.
+	turnDigest      uint64
+	hasFailedEngine bool
 	// confirmedAt is the latest time at which the owner is known to have had the call as a reader.
 	confirmedAt clock.Monotonic
 	// waitingSince is 0 while the call is attached to a node that answers.

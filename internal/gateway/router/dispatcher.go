@@ -33,6 +33,7 @@ type dispatcher struct {
 	prefixes  *prefixFinder
 
 	quarantine           inputQuarantine
+	failingTurns         map[uint64]failingTurn
 	maxInlinePayloadSize int
 	byID                 map[uint64]*Call
 	// closedDeadlines holds the time until which a reply may follow, for each call ID that its client has closed.
@@ -116,6 +117,9 @@ func (d *dispatcher) endCall(call *Call, reply *wire.Reply) {
 	if reply.Code == wire.CodeSessionDeleted && call.mayHaveExpired(d.links.GetTime()) {
 		reply = &wire.Reply{Code: wire.CodeSessionUnavailable, Message: "the turn expired while its node could not reach the gateway"}
 	}
+	if reply.Code == wire.CodeRestoreFailed {
+		d.confirmTurnFailure(call)
+	}
 	d.closeCall(call)
 	if reply.Message == "" {
 		reply.Message = messages[reply.Code]
@@ -159,7 +163,9 @@ func (d *dispatcher) dispatchCall(call *Call) {
 	case call.isSearch():
 		d.endSearch(call)
 	case canContinue:
-		d.startContinuation(call, candidate)
+		if !d.holdRepeatedTurn(call) {
+			d.startContinuation(call, candidate)
+		}
 	// A delete succeeds when its session ends, so it must not start from a cached
 	// record, which may be that of an earlier session with the same key.
 	case rt.record.Exists() && call.acceptsSession(rt.record.UID) && (call.checked || (operation != wire.OperationDelete && !call.isVerifying)):
@@ -180,6 +186,9 @@ func (d *dispatcher) placeSession(call *Call) {
 	if d.permits.registration == 0 || !d.placer.hasMembership {
 		call.checked = false // the next read refuses the call if the directory is unreachable
 		d.scheduleRetry(call)
+		return
+	}
+	if d.holdRepeatedTurn(call) {
 		return
 	}
 	target := d.placer.placeRequest(call.request)

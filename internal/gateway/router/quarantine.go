@@ -64,7 +64,11 @@ func (q *inputQuarantine) recordFailure(now clock.Running, request *wire.Request
 }
 
 func (d *dispatcher) handleRenderFailure(from *node, failure *wire.RenderFailure) {
-	if call := d.byID[failure.CallID]; call != nil && call.target == from && !call.isAccepted() {
+	switch call := d.byID[failure.CallID]; {
+	case call == nil:
+	case failure.ProbationEnd != 0:
+		d.recordTurnFailure(call, failure.ProbationEnd)
+	case call.target == from && !call.isAccepted():
 		d.quarantine.recordFailure(d.links.GetRunTime(), &call.request.Request, failure.IsConfirmed)
 		d.applyQuarantine(call)
 	}

@@ -135,6 +135,7 @@ func (r *receiver) acceptReply(call *Call, reply *wire.Reply) {
 	}
 	r.prefixes.prepareHint(call, reply)
 	r.countAcceptedTurn(&call.request.Request)
+	call.turnDigest = computeTurnDigest(&call.request.Request)
 	call.request = nil
 	call.handler.HandleReply(reply)
 }
@@ -224,5 +225,8 @@ func (r *receiver) deliverEvent(call *Call, epoch uint64, entry *wire.Entry) {
 	call.eventEpoch = epoch
 	call.deliveredAt = r.links.GetTime()
 	r.stats.EventsDelivered++
+	if entry.Kind == wire.EntryDone && entry.Done.Abandonment == wire.AbandonmentRestoreFailed {
+		r.calls.confirmTurnFailure(call)
+	}
 	call.handler.HandleEvent(call.cursor, entry)
 }

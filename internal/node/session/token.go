@@ -30,7 +30,14 @@ func (s *Session) HandleOutput(output *generation.Output, err error) {
 
 // HandleEngineFailure follows the loss of the session's sequence; see runner.Runner.RecordFault.
 func (s *Session) HandleEngineFailure(isAmbiguous bool) {
+	isSuspect := len(s.log.GetTokens()) < s.log.GetProbationEnd()
 	s.owner.runner.RecordFault(isAmbiguous)
+	if isSuspect { // Its gateways hold back requests with the same input.
+		probationEnd := s.log.CountEvents() + uint64(s.log.GetProbationEnd()-len(s.log.GetTokens()))
+		for _, c := range s.owner.publisher.ListCalls() {
+			s.node.Peers.Send(c.Gateway, &wire.RenderFailure{CallID: c.ID, ProbationEnd: probationEnd})
+		}
+	}
 	s.owner.requestAppend()
 	s.QueueReconcile()
 }

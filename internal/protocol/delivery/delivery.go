@@ -95,6 +95,19 @@ func (o *Publisher) ListAttached() []wire.MemberID { return o.attached }
 // HasCalls reports whether a reader or a reply is waiting.
 func (o *Publisher) HasCalls() bool { return len(o.readers)+len(o.replies) > 0 }
 
+// ListCalls returns the calls that receive events, or will after their reply.
+func (o *Publisher) ListCalls() (calls []Call) {
+	for _, r := range o.readers {
+		calls = append(calls, r.Call)
+	}
+	for _, reply := range o.replies {
+		if reply.StartsReader {
+			calls = append(calls, Call{reply.Gateway, reply.Message.CallID})
+		}
+	}
+	return calls
+}
+
 // HasReader reports whether a call of gateway receives events.
 func (o *Publisher) HasReader(gateway wire.MemberID) bool {
 	return slices.ContainsFunc(o.readers, func(r reader) bool { return r.Gateway == gateway })

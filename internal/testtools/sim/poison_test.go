@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 func TestRepeatedInputCrashesTwoTokenizers(t *testing.T) {
@@ -130,4 +132,61 @@ func TestConcurrentRenderingExcusesOnlyFourCrashes(t *testing.T) {
 	if result.Violation != nil {
 		t.Fatal(result.Violation)
 	}
+}
+
+// startBesideStreams starts twelve innocent streams on eight nodes, whose engines a poisonSeed crashes after delayTokens.
+func (w *world) startBesideStreams(delayTokens int) []*clientCall {
+	w.mode, w.poisonCrashesEngine = modeMultiple, true
+	w.startCluster()
+	for _, n := range w.nodes {
+		n.engine.poisonDelayTokens = delayTokens
+	}
+	calls := w.startTurns(12, 20, 2000)
+	w.faults.count++
+	return calls
+}
+
+func (w *world) startPoisonedTurn(index int, input string) {
+	w.startCallAt(w.gateways[0], wire.Request{
+		Operation: wire.OperationCreate, Key: formatKey(0, fmt.Sprint(index)), Model: fake.Model, Input: []byte(input), MaxTokens: 2000, Seed: poisonSeed, HasSeed: true,
+	})
+}
+
+func TestRepeatedTurnCrashesEnginesOnce(t *testing.T) {
+	const requestCount, maxCrashCount = 30, 7
+	for seed := range uint64(4) {
+		w := newCapacityWorld(seed, 8, maxMemoryBlocks)
+		requireNoViolation(t, w, func() {
+			calls := w.startBesideStreams(int(seed%2) * 5)
+			for index := range requestCount {
+				w.startPoisonedTurn(index, "text")
+				w.waitUntil("test setup", func() error {
+					if w.counts["engine crashes"] == 0 {
+						return errors.New("the input has crashed no engine")
+					}
+					return nil
+				})
+				w.requireStreaming(calls, 500*time.Millisecond)
+			}
+			if crashCount, refusalCount := w.counts["engine crashes"], w.counts["reply invalid_request"]; crashCount > maxCrashCount || refusalCount != requestCount-1 {
+				t.Errorf("seed %d: %d engines crashed and %d requests were refused, expected at most %d and %d", seed, crashCount, refusalCount, maxCrashCount, requestCount-1)
+			}
+		})
+	}
+}
+
+// TestInputThatCrashesEnginesLateIsStopped crashes each engine 40 tokens after the turn has started on it.
+func TestInputThatCrashesEnginesLateIsStopped(t *testing.T) {
+	w := newCapacityWorld(0, 8, maxMemoryBlocks)
+	w.config.TokenRate = 40
+	var violations []string
+	requireNoViolation(t, w, func() {
+		calls := w.startBesideStreams(40)
+		w.startPoisonedTurn(0, "text")
+		w.requireStreaming(calls, 30*time.Second)
+		if w.directory.records[formatKey(0, "0")].Failure == "" {
+			violations = append(violations, fmt.Sprintf("the turn has crashed %d engines, and still runs", w.counts["engine crashes"]))
+		}
+	})
+	knownissue.Issue{Violation: `^the turn has crashed \d\d engines, and still runs$`}.CheckViolations(t, violations...)
 }

@@ -26,7 +26,8 @@ def check_other_sessions(cluster: Cluster, arguments: argparse.Namespace) -> str
     require_condition(lambda: all(len(stream.events) > 60 for stream in streams), 20, "all streams deliver tokens")
     triggers = []
     for index in range(arguments.requests):
-        prompt = build_prompt("FINE" if arguments.control else "BOOM", 100)
+        label = "FINE" if arguments.control else "BOOM"
+        prompt = build_prompt(f"{label} {index}" if arguments.vary_input else label, 100)
         triggers.append(cluster.create_session(f"trigger{index}", prompt, 200, "tiny"))
         time.sleep(arguments.request_interval)
     wait_until(lambda: all(trigger.outcome for trigger in triggers), 30)
@@ -49,4 +50,5 @@ if __name__ == "__main__":
     parser.add_argument("--load-seconds", type=float, default=2.5, help="time that an engine process needs to load its model")
     parser.add_argument("--import-seconds", type=float, default=0.5, help="time to import one context's blocks")
     parser.add_argument("--crash-phase", choices=["render", "prefill", "decode"], default="render")
+    parser.add_argument("--vary-input", action="store_true", help="give each request another input with that effect")
     run_scenario(parser, check_other_sessions)
