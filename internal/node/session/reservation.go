@@ -42,8 +42,13 @@ func (o *owner) serveNewTurn(c *call.Call) {
 		return
 	}
 	voters := o.followers.ListVoters()
-	if index := slices.IndexFunc(voters, n.Peers.HasOtherEngine); index >= 0 {
-		o.mover.NoteRefusal(voters[index])
+	followers := voters
+	// The turn would cancel a move to another engine, and keep the draining buddy until it ends.
+	if learner := o.mover.GetLearner(); learner != 0 {
+		followers = append(slices.Clip(voters), learner)
+	}
+	if index := slices.IndexFunc(followers, n.Peers.HasOtherEngine); index >= 0 {
+		o.mover.NoteRefusal(followers[index])
 		o.mover.ResetBackoff()
 		c.SendRetry(s.record)
 		return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // In modePlanned, a failed session, a long pause or a drain's timeout is a violation.
@@ -26,7 +27,6 @@ func TestEnginesAreReplacedNodeByNode(t *testing.T) {
 		// A drain always leaves enough nodes of one engine to protect a turn.
 		w.nodeCount = max(w.nodeCount, 2*w.config.BuddyCount+2)
 		w.activeDuration = 10 * time.Second
-		w.config.MemoryBytes *= 2 // for the logs of twice the usual activeDuration
 		w.config.Engine.Fingerprint = "vocabulary:old"
 		result := w.execute(func() {
 			w.startCluster()
@@ -99,6 +99,32 @@ func TestRolloutDoesNotOverloadTheOldNodes(t *testing.T) {
 		w.runFor(10 * time.Second)
 		if !w.nodes[0].isDead || !w.nodes[1].isDead {
 			t.Error("the drains have not ended with the turns")
+		}
+	})
+}
+
+// TestNextTurnDoesNotStartOnDrainingBuddy requests a turn while the idle session moves from its
+// draining buddy to a node with new weights.
+func TestNextTurnDoesNotStartOnDrainingBuddy(t *testing.T) {
+	const firstTokenCount = 40
+	w := newCapacityWorld(0, 2, maxMemoryBlocks)
+	w.minPadding = 1 << 20 // the copy of the log outlasts the next request's delivery
+	w.config.Engine.Fingerprint = "vocabulary:old"
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		first := w.startTurns(1, 20, firstTokenCount)[0]
+		w.config.Engine.Fingerprint = "vocabulary:new"
+		w.addNodes(2)
+		buddy := w.processes[w.directory.records[first.request.Key].Buddies[0]].node
+		w.faults.count++
+		buddy.startDrain(time.Hour, func() {})
+		for deadline := w.now + maxPause; !first.hasEnded && w.now < deadline; {
+			w.runFor(time.Millisecond)
+		}
+		next := w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationTurn, Key: first.request.Key, After: firstTokenCount + 1, MaxTokens: 1000})
+		w.requireStreaming([]*clientCall{next}, 10*time.Second)
+		if !buddy.isDead {
+			t.Errorf("%s still drains, for a turn that was requested after the start of its drain", buddy.member.Name)
 		}
 	})
 }
