@@ -3,14 +3,18 @@ package sim
 import (
 	"time"
 
+	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/node/host"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 const (
 	// maxPause is the promised bound on a client's wait under a single fault.
-	maxPause      = 3 * time.Second
-	checkInterval = 50 * time.Millisecond
+	maxPause = 3 * time.Second
+	// maxRecoveryPause bounds a client's wait after the last of several faults has ended.
+	maxRecoveryPause = 10 * time.Second
+	checkInterval    = 50 * time.Millisecond
 	// packetOverhead is the transport's and TCP/IP's bytes for one frame or block.
 	packetOverhead = 64
 )
@@ -32,20 +36,33 @@ func (w *world) checkPeriodically() {
 
 func (c *clientCall) checkPause() {
 	w := c.world
-	limit := maxPause
+	limit, pause := maxPause, w.now-c.progressAt
 	switch {
-	// With a small link or memory, a turn also waits for its own input blocks.
-	case w.mode == modeMultiple || w.isConstrained:
+	case w.isOverloaded() || (w.mode == modeMultiple && !w.isRandom):
 		return
-	case w.mode == modePlanned && c.cursor > c.request.After:
+	case w.mode == modeMultiple:
+		limit, pause = maxRecoveryPause, min(pause, w.now-w.faults.end)
+	case w.mode == modePlanned && c.cursor > c.request.After && !w.isConstrained:
 		limit = maxPause / 4
-	case c.history != nil && c.cursor == c.request.After:
-		limit += c.prefillDuration
 	}
-	pause := w.now - c.progressAt
+	if c.history != nil && c.cursor == c.request.After {
+		limit += c.prefillDuration
+		if pause > limit && w.isConstrained {
+			limit += w.computeInputCopyDuration()
+		}
+	}
 	if w.longestPause = max(w.longestPause, pause); pause > limit {
 		w.failCheck("long pause", "client-%d has waited %v after event %d of %s", c.index, pause, c.cursor, c.request.Key)
 	}
+}
+
+// computeInputCopyDuration returns the time in which one node's link budget carries the inputs of all calls to their buddies.
+func (w *world) computeInputCopyDuration() time.Duration {
+	byteCount := 0
+	for _, call := range w.workload.calls {
+		byteCount += len(call.request.Metadata) + len(call.request.Input)/wire.TokenSize*w.config.Engine.BlockSize/fake.TokensPerBlock
+	}
+	return time.Duration(float64(byteCount*w.config.BuddyCount) / w.config.GetLinkBudget() * float64(time.Second))
 }
 
 // checkTotals compares a Host's accounting with the references that it holds and
@@ -58,7 +75,7 @@ func (n *node) checkTotals(stats host.Stats) {
 		w.failCheck("block reference", "%s has %d references: %+v", n.member.Name, n.heldCount, stats)
 	case stats.HeldBytes+stats.LogBytes > w.config.MemoryBytes && n.flushAt > w.now+time.Millisecond:
 		w.failCheck("memory limit", "%s: %+v", n.member.Name, stats)
-	case stats.Repairing > 0 && w.mode == modePlanned && !w.isConstrained && !w.changesEngines:
+	case stats.Repairing > 0 && w.mode == modePlanned && !w.isConstrained && !w.changesEngines: // evicted blocks need a repair
 		w.failCheck("planned move repairs", "%s: %+v", n.member.Name, n.host.GetStats())
 	case stats.Headroom < 0 && w.faults.count == 0:
 		w.failCheck("takeover headroom", "%s: %+v", n.member.Name, stats)

@@ -77,7 +77,7 @@ func (n *node) startDrain(timeout time.Duration, onExit func()) {
 		case !isDrained && !n.isDead && w.now < deadline:
 			w.scheduleEvent(20*time.Millisecond, pollDrain)
 			return
-		case (!isDrained || forcedCount > 0) && w.mode == modePlanned && !w.isConstrained:
+		case (!isDrained || forcedCount > 0) && w.mode == modePlanned && !w.isOverloaded():
 			w.failCheck("drain timeout", "%s: %+v", n.member.Name, n.host.GetStats())
 		}
 		n.terminate(false)
@@ -100,10 +100,10 @@ func (n *node) Report(event telemetry.Event) {
 	if event.Kind == telemetry.EventRebuilding && w.mode != modeMultiple && w.config.MemoryBytes >= maxMemoryBlocks*nominalBlockSize {
 		w.failCheck("unnecessary rebuild", "%s reports %+v", n.member.Name, event)
 	}
-	if event.Kind == telemetry.EventSuspected && w.mode == modePlanned && !w.isConstrained {
+	if event.Kind == telemetry.EventSuspected && w.mode == modePlanned && !w.isOverloaded() {
 		w.failCheck("suspicion without a fault", "%s reports %+v", n.member.Name, event)
 	}
-	if event.IsFailover() && (w.mode == modePlanned && !w.isConstrained || w.mode == modeSingle && w.isUnaffected(n.member.Name) && w.isUnaffected(event.Peer)) {
+	if event.IsFailover() && (w.mode == modePlanned && !w.isOverloaded() || w.mode == modeSingle && w.isUnaffected(n.member.Name) && w.isUnaffected(event.Peer)) {
 		w.failCheck("failover without a fault", "%s reports %+v", n.member.Name, event)
 	}
 }

@@ -43,6 +43,8 @@ type scenario struct {
 	config                             nodeconfig.Config
 	// isConstrained reports that slots, memory or link are too small for the workload.
 	isConstrained bool
+	// isRandom reports a run without a script: its turns reserve all their tokens, and faultState.end is current.
+	isRandom bool
 	// allowsRefusals accepts no_capacity, and keeps the limit on pauses.
 	allowsRefusals bool
 	// changesEngines accepts repairs after planned moves, which cannot copy blocks to another engine.
@@ -157,7 +159,11 @@ func (w *world) startCluster() {
 	w.checkPeriodically()
 }
 
+// isOverloaded reports whether admitted turns may lack resources. A constrained cluster may
+// refuse the turns of the random workload, but must keep every promise for those that it admits.
+func (w *world) isOverloaded() bool { return w.isConstrained && !w.isRandom }
+
 // canExceedPause reports whether a session may find no buddy for a long time.
 func (w *world) canExceedPause() bool {
-	return w.faults.count > 0 && (w.mode == modeMultiple || w.isConstrained)
+	return w.faults.count > 0 && (w.mode == modeMultiple || w.isOverloaded())
 }

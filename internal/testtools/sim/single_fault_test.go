@@ -58,6 +58,7 @@ func TestSingleRackAndLinkFaults(t *testing.T) {
 			t.Parallel()
 			w := newWorld(seed, trace)
 			w.mode, w.nodeCount, w.rackCount = modeSingle, 6, 3
+			w.isRandom = true
 			w.keyCount = min(w.keyCount, 5)     // With more, a first token can wait over maxPause for prefills, without a fault.
 			w.recoveryTimeout = 3 * time.Minute // A retransmission can arrive 102 s after the fault.
 			kind := drawElement(w, rackAndLinkFaultKinds...)

@@ -60,7 +60,7 @@ func (w *world) checkUsage() {
 		requireNoError(err)
 		records := recordsByID[usageID{h.record.UID, call.turnAfter}]
 		// A gateway writes the record of a failed session, outside its Router.
-		isExempt := last.Done.Abandonment == wire.AbandonmentUnclaimed || (w.isConstrained && last.Kind != wire.EntryDone)
+		isExempt := (last.Done.Abandonment == wire.AbandonmentUnclaimed && last.Done.OutputTokens == 0) || (w.isOverloaded() && last.Kind != wire.EntryDone)
 		if len(records) == 0 && !isExempt {
 			w.failCheck("missing usage record", "client-%d has received event %d of %s", call.index, call.cursor, h.key)
 		}

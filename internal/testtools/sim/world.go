@@ -83,6 +83,7 @@ func Run(seed uint64, trace io.Writer) Result {
 }
 
 func (w *world) runScenario() {
+	w.isRandom = true
 	w.startCluster()
 	w.startWorkload()
 	w.scheduleFaults()
