@@ -36,7 +36,7 @@ A successor lacked one block, recomputed it wrongly, and handed the session over
 
 **A check that was wrong.** One abandonment was permitted after several faults and the other was not, although the APIs report both as `session_unavailable`.
 
-**Not fixed.** If owner and buddy die between a turn's usage record and its last events, the finished record outranks the gateway's. One of 25 runs of `TestRequestsRaceDoubleFaults/crashes` thus billed 2 tokens to a client that had received 1 and `session_lost`. The logs cannot tell that from a turn that was read to its end on another gateway.
+**[Fixed later](bug-tokens-in-transit-billed.md).** If owner and buddy die between a turn's usage record and its last events, the finished record outranks the gateway's. One of 25 runs of `TestRequestsRaceDoubleFaults/crashes` thus billed 2 tokens to a client that had received 1 and `session_lost`. The logs cannot tell that from a turn that was read to its end on another gateway.
 
 One seed in 100,000, with six faults on a link of 50 Mbit/s, received 1% more than the budget in one second.
 

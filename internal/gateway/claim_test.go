@@ -36,7 +36,7 @@ func startProxiedCluster(t *testing.T, nodeCount int) *proxiedCluster {
 		member.Address = listener.Address
 		c.listeners = append(c.listeners, listener)
 	}
-	c.Cluster = gatewaytest.StartCluster(t, nodeCount, 100, func(config *nodeconfig.Config) { addProxy(&config.Self) })
+	c.Cluster = gatewaytest.StartCluster(t, nodeCount, 20, func(config *nodeconfig.Config) { addProxy(&config.Self) })
 	c.gateway = c.StartGateway(func(config *gateway.Config) { addProxy(&config.Self) })
 	return c
 }

@@ -25,6 +25,7 @@ func recordTurnEvent(records *usage.Recorder, event RecentEvent) {
 		records.AddRecord(usage.Record{
 			UID: turn.UID, After: turn.After, Key: event.Key, Model: turn.Model, RequestID: turn.Trace.RequestID,
 			Outcome: outcome, InputTokens: turn.Done.InputTokens, CachedTokens: turn.Done.CachedTokens, OutputTokens: turn.Done.OutputTokens,
+			IsShared: turn.IsShared,
 		})
 	}
 	if name := spanNames[event.Kind]; name != "" {

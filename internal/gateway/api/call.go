@@ -226,6 +226,7 @@ func (h *callHandler) HandleError(code wire.Code, message string) {
 	recordStreamError(h.service.config.History, h.Reply.Key, code)
 	if h.turn != nil {
 		h.turn.isUndelivered = !(*Call)(h).isStreamed()
+		h.turn.isInterrupted = !err.Retryable || (code == wire.CodeSessionUnavailable && wire.IsEphemeralKey(h.Reply.Key) && h.isSelfContained)
 	}
 	if h.turn != nil && !err.Retryable {
 		h.service.failTurn((*Call)(h).takeTurn(), err, string(code))

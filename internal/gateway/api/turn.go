@@ -28,6 +28,8 @@ type observedTurn struct {
 	hasOutageRecord bool
 	// isUndelivered reports that the client got an error and nothing else.
 	isUndelivered bool
+	// isInterrupted reports that the client's stream has ended with an error, and cannot be resumed.
+	isInterrupted bool
 }
 
 func newObservedTurn(reply *wire.Reply, hasQuota bool) *observedTurn {
@@ -65,19 +67,30 @@ func (s *Service) failTurn(turn *observedTurn, err *Error, outcome string) {
 		s.config.Ledger.RemoveSession(record.Key, record.After, record.After+uint64(record.OutputTokens))
 	}
 	// Only an owner can delete a session, and it then writes the record.
-	if err.Status == http.StatusGone && !turn.isUndelivered {
-		record.Outcome = outcome
-		s.usage.AddRecord(record)
+	if err.Status == http.StatusGone {
+		s.recordUsage(turn, outcome)
 	}
+}
+
+// recordUsage writes the output that the gateway has seen of turn, unless its client has none of it.
+func (s *Service) recordUsage(turn *observedTurn, outcome string) {
+	// The polls after an interruption count tokens that its client never gets.
+	if turn.isUndelivered || turn.record.IsInterrupted {
+		return
+	}
+	turn.record.IsInterrupted = turn.isInterrupted
+	record := turn.record
+	// This call has ended otherwise, so any interrupted stream of the turn is another.
+	record.Outcome, record.IsShared = outcome, !turn.isInterrupted
+	s.usage.AddRecord(record)
 }
 
 // recordOutage writes the output so far of a turn that no node answers for. If the directory is
 // lost with the nodes, or the gateway exits first, failTurn never learns of the session's loss.
 func (s *Service) recordOutage(turn *observedTurn) {
-	if !turn.isUndelivered && !turn.hasOutageRecord {
-		record := turn.record
-		record.Outcome, turn.hasOutageRecord = usage.OutcomeRunning, true
-		s.usage.AddRecord(record)
+	if !turn.hasOutageRecord {
+		turn.hasOutageRecord = true
+		s.recordUsage(turn, usage.OutcomeRunning)
 	}
 }
 

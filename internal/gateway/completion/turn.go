@@ -72,6 +72,11 @@ func (t *Turn) CollectOutput(ctx context.Context, stop []string) (Output, *api.E
 	output, err := CollectOutput(ctx, t.Call, stop)
 	t.isUndelivered = err != nil && ctx.Err() == nil
 	t.isUnreachable = t.isUndelivered && (err.Code == wire.CodeSessionUnavailable || err.Code == wire.CodeRestoreFailed)
+	// The owner may have recorded the turn before its session ended. A repeated key may replay a delivered one.
+	isLost := t.isUndelivered && (err.Code == wire.CodeSessionLost || err.Code == wire.CodeProtectionLost)
+	if isLost && (!t.hasKey || t.Call.Reply.Turn.NeedsConfirmation) {
+		t.Call.RetractUsage()
+	}
 	return output, err
 }
 

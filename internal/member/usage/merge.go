@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -29,6 +28,9 @@ type Line struct {
 	InputTokens  int       `json:"input_tokens"`
 	CachedTokens int       `json:"cached_tokens"`
 	OutputTokens int       `json:"output_tokens"`
+
+	IsInterrupted bool `json:"interrupted,omitempty"`
+	IsShared      bool `json:"shared,omitempty"`
 }
 
 // getFinality is 0 for a turn that may have continued, 1 for one that ended with its session,
@@ -47,26 +49,56 @@ func (l *Line) getFinality() int {
 // Merger reduces the lines of any number of logs to one for each turn. The result does not depend
 // on their order, or on how often a log is read. The zero value is empty.
 type Merger struct {
-	linesByID map[string]Line
+	turnsByID map[string]mergedTurn
 }
 
-// AddLine keeps line if it describes a later state of its turn than any so far.
-func (m *Merger) AddLine(line Line) {
-	if m.linesByID == nil {
-		m.linesByID = map[string]Line{}
-	}
-	kept, exists := m.linesByID[line.ID]
+// mergedTurn has the latest of a turn's lines, and of those with IsInterrupted.
+type mergedTurn struct {
+	latest      Line
+	interrupted *Line
+	isShared    bool
+}
+
+// selectLaterLine returns the line that describes the later state of their turn.
+func selectLaterLine(kept, line Line) Line {
 	if kept.Outcome == OutcomeUndelivered {
-		return
+		return kept
 	}
-	if exists && line.Outcome != OutcomeUndelivered {
-		cachedTokens := max(line.CachedTokens, kept.CachedTokens) // only nodes know them
-		line = slices.MaxFunc([]Line{kept, line}, func(a, b Line) int {
-			return cmp.Or(a.OutputTokens-b.OutputTokens, a.getFinality()-b.getFinality(), b.Time.Compare(a.Time))
-		})
-		line.CachedTokens = cachedTokens
+	if line.Outcome == OutcomeUndelivered {
+		return line
 	}
-	m.linesByID[line.ID] = line
+	later := slices.MaxFunc([]Line{kept, line}, func(a, b Line) int {
+		return cmp.Or(a.OutputTokens-b.OutputTokens, a.getFinality()-b.getFinality(), b.Time.Compare(a.Time))
+	})
+	later.CachedTokens = max(line.CachedTokens, kept.CachedTokens) // only nodes know them
+	return later
+}
+
+// getBilledLine returns the zero value for a turn without lines.
+func (t mergedTurn) getBilledLine() Line {
+	if t.interrupted == nil || t.isShared || t.interrupted.OutputTokens >= t.latest.OutputTokens {
+		return t.latest
+	}
+	line := *t.interrupted
+	line.CachedTokens = t.latest.CachedTokens
+	return line
+}
+
+// AddLine merges line with the others of its turn.
+func (m *Merger) AddLine(line Line) {
+	if m.turnsByID == nil {
+		m.turnsByID = map[string]mergedTurn{}
+	}
+	turn, exists := m.turnsByID[line.ID]
+	if !exists {
+		turn.latest = line
+	}
+	turn.latest = selectLaterLine(turn.latest, line)
+	if line.IsInterrupted {
+		turn.interrupted = new(selectLaterLine(*cmp.Or(turn.interrupted, &line), line))
+	}
+	turn.isShared = turn.isShared || line.IsShared
+	m.turnsByID[line.ID] = turn
 }
 
 // ReadLog adds the records in log, and returns the numbers of the lines with a damaged one. It
@@ -100,5 +132,10 @@ func readLog(log io.Reader, addLine func(Line)) (damagedLines []int, err error) 
 
 // ListLines returns one line for each turn, ordered by time.
 func (m *Merger) ListLines() []Line {
-	return slices.SortedFunc(maps.Values(m.linesByID), func(a, b Line) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.ID, b.ID)) })
+	lines := make([]Line, 0, len(m.turnsByID))
+	for _, turn := range m.turnsByID {
+		lines = append(lines, turn.getBilledLine())
+	}
+	slices.SortFunc(lines, func(a, b Line) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.ID, b.ID)) })
+	return lines
 }

@@ -35,7 +35,7 @@ func (p *Period) HasRecords() bool { return p.hasRecords }
 
 // IsContinued reports whether an earlier period has counted the turn with id.
 func (p *Period) IsContinued(id string) bool {
-	_, exists := p.atStart.linesByID[id]
+	_, exists := p.atStart.turnsByID[id]
 	return exists
 }
 
@@ -43,7 +43,7 @@ func (p *Period) IsContinued(id string) bool {
 // A turn with OutcomeUndelivered has one only to subtract those.
 func (p *Period) ListLines() (lines []Line) {
 	for _, line := range p.atEnd.ListLines() {
-		earlier := p.atStart.linesByID[line.ID]
+		earlier := p.atStart.turnsByID[line.ID].getBilledLine()
 		if line == earlier || (line.Outcome == OutcomeUndelivered && !p.IsContinued(line.ID)) {
 			continue
 		}

@@ -30,3 +30,31 @@ func TestUndeliveredTurnIsNotBilled(t *testing.T) {
 		}
 	}
 }
+
+func TestInterruptedStreamLimitsTheBill(t *testing.T) {
+	finished := Line{ID: "turn", Outcome: "length", InputTokens: 9, CachedTokens: 4, OutputTokens: 30}
+	interruptedAt := func(outputTokens int) Line {
+		return Line{ID: "turn", Outcome: "session_lost", InputTokens: 9, OutputTokens: outputTokens, IsInterrupted: true}
+	}
+	for name, test := range map[string]struct {
+		other    Line
+		expected int
+	}{
+		"one reader":              {finished, 20},
+		"two interrupted readers": {interruptedAt(25), 25},
+		"another reader":          {Line{ID: "turn", Outcome: OutcomeRunning, OutputTokens: 5, IsShared: true}, 30},
+		"undelivered":             {Line{ID: "turn", Outcome: OutcomeUndelivered}, 0},
+	} {
+		lines := []Line{finished, interruptedAt(20), test.other}
+		for range 2 {
+			slices.Reverse(lines)
+			var merger Merger
+			for _, line := range lines {
+				merger.AddLine(line)
+			}
+			if billed := merger.ListLines()[0]; billed.OutputTokens != test.expected || billed.CachedTokens != min(test.expected, 4) {
+				t.Errorf("%s: the billed line is %+v, expected %d output tokens and the node's cached tokens", name, billed, test.expected)
+			}
+		}
+	}
+}

@@ -47,6 +47,9 @@ type Record struct {
 	// Outcome is the finish reason, the fault that ended the turn, or OutcomeRunning.
 	Outcome                                 string
 	InputTokens, CachedTokens, OutputTokens int
+	// IsInterrupted reports that a fault has ended a stream for good, after OutputTokens. That
+	// count replaces higher ones, unless a record with IsShared shows that the turn had another reader.
+	IsInterrupted, IsShared bool
 }
 
 // Recorder logs and counts records. It is safe for concurrent use.
@@ -98,6 +101,12 @@ func (r *Recorder) AddRecord(record Record) {
 		"model", record.Model, "outcome", record.Outcome,
 		"input_tokens", record.InputTokens, "cached_tokens", record.CachedTokens, "output_tokens", record.OutputTokens,
 	)
+	if record.IsInterrupted {
+		line.Add("interrupted", true)
+	}
+	if record.IsShared {
+		line.Add("shared", true)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.queue = append(r.queue, line)

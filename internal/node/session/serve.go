@@ -91,6 +91,7 @@ func (o *owner) serveCall(c *call.Call) {
 func (o *owner) queueReply(c *call.Call, reply wire.Reply) {
 	if reply.Code == wire.CodeOK && reply.Turn.DoneID == 0 && c.Request.Operation.HasEvents() {
 		o.claim.NoteAcceptance(o.session.node.Now.Running, c.Gateway, c.Request)
+		o.session.reporter.NoteReader(c.Gateway, c.Request.CallID)
 		reply.Turn.NeedsConfirmation = !o.claim.IsClaimed()
 	}
 	o.publisher.QueueReply(c.NewDeferredReply(reply, o.followers.GetNextIndex()))

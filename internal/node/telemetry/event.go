@@ -93,4 +93,6 @@ type TurnReport struct {
 	Trace wire.Trace
 	// Done is set for EventTurnFinished and EventTurnProgressed, without its State.
 	Done wire.Done
+	// IsShared reports that the node has had more than one call for the running turn's events.
+	IsShared bool
 }

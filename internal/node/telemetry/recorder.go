@@ -45,11 +45,29 @@ type Reporter struct {
 	key    string
 	record *wire.Record
 	log    *sessionlog.Log
+	// firstReader is the first call for the last turn that has had one, and isShared reports a second.
+	firstReader turnReader
+	isShared    bool
+}
+
+type turnReader struct {
+	turnIndex int
+	gateway   wire.MemberID
+	callID    uint64
 }
 
 // NewReporter returns the Reporter of the session with key. It retains record and log.
 func NewReporter(recorder *Recorder, key string, record *wire.Record, log *sessionlog.Log) Reporter {
-	return Reporter{recorder, key, record, log}
+	return Reporter{Recorder: recorder, key: key, record: record, log: log}
+}
+
+// NoteReader follows the acceptance of a call for the events of the running turn.
+func (r *Reporter) NoteReader(gateway wire.MemberID, callID uint64) {
+	reader := turnReader{r.log.GetLastTurn().Index, gateway, callID}
+	if r.firstReader.gateway == 0 || r.firstReader.turnIndex != reader.turnIndex {
+		r.firstReader, r.isShared = reader, false
+	}
+	r.isShared = r.isShared || reader != r.firstReader
 }
 
 // NewEvent returns an event of the session's current epoch.
@@ -70,5 +88,6 @@ func (r *Reporter) ReportTurn(kind EventKind, turn *sessionlog.Turn, duration ti
 func (r *Reporter) newTurnEvent(kind EventKind, turn *sessionlog.Turn) Event {
 	event := r.NewEvent(kind, "")
 	event.Turn = &TurnReport{UID: r.record.UID, After: turn.After, Model: r.log.GetModel(), Trace: r.log.ReadRequest(turn).Trace, Done: r.log.ReadDone(turn)}
+	event.Turn.IsShared = r.isShared && r.firstReader.turnIndex == turn.Index
 	return event
 }

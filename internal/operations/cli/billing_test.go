@@ -243,8 +243,9 @@ func TestUndeliveredOutputIsNotBilled(t *testing.T) {
 		waitUntil(t, member.Name+" has exited", func() bool { return syscall.Kill(member.PID, 0) != nil })
 		content, err := os.ReadFile(member.LogPath)
 		requireNoError(t, err)
-		if bytes.Contains(content, []byte(`"msg":"usage"`)) {
-			t.Errorf("%s has written a usage record, expected none", member.Name)
+		retraction := []byte(`"outcome":"undelivered","input_tokens":0,"cached_tokens":0,"output_tokens":0`)
+		if bytes.Count(content, []byte(`"msg":"usage"`)) != bytes.Count(content, retraction) {
+			t.Errorf("%s has written a usage record that is no retraction, expected none", member.Name)
 		}
 	}
 }

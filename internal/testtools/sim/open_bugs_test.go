@@ -3,35 +3,25 @@ package sim
 import (
 	"fmt"
 	"testing"
-	"time"
 
-	"github.com/caldera-inference/tandem/engine/fake"
-	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
-// TestTokensInTransitAreNotBilled loses a turn's last events, and then all nodes.
-func TestTokensInTransitAreNotBilled(t *testing.T) {
-	const maxTokens = 40
+// TestTurnOfLostMembersIsBilled crashes every node and the gateway before the turn's first usage record.
+func TestTurnOfLostMembersIsBilled(t *testing.T) {
 	var violations []string
 	runUsageScript(t, func(w *world) {
-		call := w.startCall(wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: maxTokens})
-		for deadline := w.now + maxPause; call.cursor < maxTokens-3 && w.now < deadline; {
-			w.runFor(time.Millisecond)
-		}
-		f := &fault{world: w, duration: 200 * time.Millisecond}
-		f.addNetworkFault(networkFault{loss: 1, matches: func(_, to *wire.Member, _ channel) bool { return to.Kind == wire.KindGateway }})
-		w.runFor(f.duration)
+		call := startEndlessTurn(w, wire.LifetimeDefault)
+		call.gateway.terminate(false)
 		for _, n := range w.nodes {
 			n.terminate(false)
 		}
-		w.waitUntil("call hangs", w.findOpenCall)
-		if billedCount := requireOneRecord(w, telemetry.EventTurnFinished).Turn.Done.OutputTokens; uint64(billedCount) > call.cursor {
-			violations = append(violations, fmt.Sprintf("%d tokens are billed, and %d were delivered", billedCount, call.cursor))
+		if call.cursor > 0 && len(w.listUsageRecords()) == 0 {
+			violations = append(violations, fmt.Sprintf("%d tokens were delivered, and none is billed", call.cursor))
 		}
 	})
-	knownissue.Issue{Violation: "^40 tokens are billed, and 3[789] were delivered"}.CheckViolations(t, violations...)
+	knownissue.Issue{Violation: "^[0-9]+ tokens were delivered, and none is billed"}.CheckViolations(t, violations...)
 }
 
 // TestRareSeeds lists the seeds that fail. Any change of the protocol can shift their runs.
