@@ -45,8 +45,13 @@ func (c *Call) admitOperation(ctx context.Context, owner tenant.Tenant, operatio
 		return nil
 	}
 	turn := tenant.Turn{Key: operation.Key, After: operation.After, EstimatedBytes: c.service.estimateContextBytes(operation)}
+	reservation := getRequest(ctx).reservation
+	turn.HasStream = reservation != nil
 	admission, err := c.service.config.Ledger.AdmitTurn(owner, turn)
 	if err == nil {
+		if reservation != nil {
+			reservation.Release()
+		}
 		c.admission = admission
 		operation.QuotaBytes = admission.GetAllowance()
 		return nil
@@ -60,6 +65,16 @@ func (c *Call) admitOperation(ctx context.Context, owner tenant.Tenant, operatio
 		c.absenceError = refusal
 	}
 	return nil
+}
+
+// ReserveStream keeps the stream of the call's turn for the next turn of request, which the streams
+// quota therefore does not refuse. The caller must call release.
+func (c *Call) ReserveStream(request *Request) (release func()) {
+	if c.admission == nil {
+		return func() {}
+	}
+	request.reservation = c.admission.ReserveStream()
+	return request.reservation.Release
 }
 
 // findRepeatedTurn returns the session that already has the turn that operation would start, or 0.

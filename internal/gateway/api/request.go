@@ -28,6 +28,8 @@ type Request struct {
 	arrivalTime time.Time
 	charge      bodyCharge
 	slot        processorSlot
+	// reservation is set by Call.ReserveStream.
+	reservation *tenant.Reservation
 }
 
 // requestKey is the context key of a *Request.

@@ -78,6 +78,7 @@ func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []It
 		return err
 	} else {
 		writer.Header().Set(api.SessionIDHeader, summaryTurn.ID.SessionID)
+		defer summaryTurn.Call.ReserveStream(c.Request)()
 	}
 	// A client that gets only an error has received nothing of the summary. With a key, its retry does.
 	retractSummary := func(ctx context.Context) {

@@ -62,6 +62,8 @@ type charge struct {
 	lastEventID uint64
 	// holderCount counts the unreleased Admissions.
 	holderCount int
+	// reservations take the turn's stream when it ends.
+	reservations []*Reservation
 }
 
 func newAccount(self wire.MemberID) *account {

@@ -34,6 +34,8 @@ type Turn struct {
 	After uint64
 	// EstimatedBytes is the context bytes that the turn holds until a node has accepted it.
 	EstimatedBytes int64
+	// HasStream exempts the turn from the streams quota, because its request has a Reservation.
+	HasStream bool
 }
 
 // Admission is one request's hold on the charge for a turn.
@@ -95,7 +97,7 @@ func (l *Ledger) AdmitTurn(tenant Tenant, turn Turn) (*Admission, error) {
 		}
 	}
 	used, quota := account.computeUsed(tenant.Quota, l.getReportLag()), tenant.Quota
-	if quota.Streams > 0 && used.Streams >= quota.Streams {
+	if quota.Streams > 0 && used.Streams >= quota.Streams && !turn.HasStream {
 		return nil, fmt.Errorf("tenant %s has %d running or starting turns, and its streams limit is %d",
 			tenant.Name, used.Streams, quota.Streams)
 	}
@@ -163,6 +165,9 @@ func (l *Ledger) endTurn(key string, after, lastTokenID uint64, endsSession bool
 		session.IsStored = session.IsStored && !endsSession
 		tokenCount := max(lastTokenID, charged.lastEventID) - charged.lastEventID
 		account.recordDecrease(key, Usage{Streams: 1, ContextBytes: session.ComputeRefund(int64(tokenCount))}, charged.session.IsStored)
+		for _, reservation := range charged.reservations {
+			reservation.holdStream()
+		}
 	}
 }
 
