@@ -46,6 +46,28 @@ func TestSurvivorsOfTwoCrashesResume(t *testing.T) {
 	}
 }
 
+// TestYieldingSessionsUseNewNodes adds nodes after the sessions without a second copy have given up their memory.
+func TestYieldingSessionsUseNewNodes(t *testing.T) {
+	w := newCapacityWorld(0, 5, 2000)
+	w.config.TokenRate, w.isConstrained = 10, true
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		calls := w.startTurns(90, 400, 400)
+		w.crashNodes(w.nodes[0])
+		w.runFor(2 * time.Second)
+		w.crashNodes(w.nodes[1])
+		w.runFor(maxPause)
+		w.addNodes(2)
+		for _, call := range calls {
+			if record := w.directory.records[call.request.Key]; record.Failure != "" || hasAnyMember(wire.Record{Owner: record.Owner, Buddies: record.Buddies}, w.nodes[:2]) {
+				t.Errorf("%+v has not got a new copy", record)
+			}
+		}
+		w.runFor(5 * time.Second)
+		w.requireStreaming(calls, 5*time.Second)
+	})
+}
+
 // TestSimultaneousLargeTurnsSurviveCrash starts two turns at the same moment, of which four nodes can repair only one.
 func TestSimultaneousLargeTurnsSurviveCrash(t *testing.T) {
 	const inputTokens, maxTokens = 3400, 200

@@ -84,7 +84,9 @@ func (p *Proposer) selectCandidates(size admission.Share) Verdict {
 // restartSearch follows a search that has run out of candidates.
 func (p *Proposer) restartSearch() Verdict {
 	isLost, hasRefusers := p.isProtectionLost(), len(p.refusers) > 0
-	p.isYielding = p.isYielding || (hasRefusers && p.hasTimedOut())
+	if !p.IsYielding() && p.search.Streams > 0 && p.hasTimedOut() {
+		p.firstRefusers = p.refusers
+	}
 	p.refusers = nil
 	p.search.Excluded = nil
 	p.PostponeAttempt(p.services.Now.Running)
@@ -104,15 +106,20 @@ func (p *Proposer) hasTimedOut() bool {
 	return p.services.Now.Running.Sub(p.StartedAt) >= protectionTimeout+p.GetNext().UID.GetJitter(protectionTimeout/4)
 }
 
-// IsYielding reports whether the failover has found no memory for a copy within protectionTimeout. The
+// IsYielding reports whether the failover of a running turn has found no memory for a copy within protectionTimeout. The
 // session cannot end without the proof of rule 13, but other failovers need its memory before that.
-func (p *Proposer) IsYielding() bool { return p.isYielding }
+func (p *Proposer) IsYielding() bool { return len(p.firstRefusers) > 0 }
 
 // awaitsEnd keeps a failover that yields from taking the memory that others have yielded, for as long as
-// a crashed member can stay registered.
+// a crashed member can stay registered and no further node is available.
 func (p *Proposer) awaitsEnd() bool {
-	isRegistered := func(id wire.MemberID) bool { return p.services.Peers.GetPeer(id).Registered }
-	return p.isYielding && p.services.Now.Running.Sub(p.StartedAt) < wire.RegistrationTTL && slices.ContainsFunc(p.others, isRegistered)
+	if !p.IsYielding() || p.services.Now.Running.Sub(p.StartedAt) >= wire.RegistrationTTL {
+		return false
+	}
+	nodes := p.services.Peers
+	isRegistered := func(id wire.MemberID) bool { return nodes.GetPeer(id).Registered }
+	isNew := func(id wire.MemberID) bool { return nodes.IsUsable(id) && !slices.Contains(p.firstRefusers, id) }
+	return slices.ContainsFunc(p.others, isRegistered) && !slices.ContainsFunc(p.services.Planner.ListEligibleNodes(&p.search), isNew)
 }
 
 // wouldIsolateSession reports whether a failover to candidate may put all members behind a

@@ -66,8 +66,8 @@ type Proposer struct {
 	fixedStandby wire.MemberID
 	// refusers have refused for lack of capacity, since the search last ran out of candidates.
 	refusers []wire.MemberID
-	// isYielding is the result of IsYielding.
-	isYielding bool
+	// firstRefusers are the refusers with which IsYielding became true.
+	firstRefusers []wire.MemberID
 }
 
 func newProposer(services *Services, base Base, kind reconfig.Kind, prepare wire.Prepare) Proposer {
