@@ -70,7 +70,8 @@ type Info struct {
 	// that it can import in time. Zero means no limit.
 	CacheTokens int
 	// ProgressTimeout is the longest time without an event while the engine has
-	// work. Zero selects the node's --engine-timeout.
+	// work. It also applies to each sequence, unless that waits for the prefills of others
+	// or the open sequences exceed CacheTokens. Zero selects the node's --engine-timeout.
 	ProgressTimeout time.Duration
 }
 

@@ -14,8 +14,13 @@ An independent model-run check of the fix found two regressions with an input th
 
 The cost: an input that crashes an engine during prefill restarts four engines on a busy cluster, where it restarted three. New turns on a node wait for an isolated turn's prefill and 32 steps.
 
-What remains: each request with such an input restarts two to seven engines. A client that ignores the final error and sends one each second paused all streams of eight nodes for 47 s, although none ended. Refusing equal inputs, as for the tokenizer, would not stop a client that varies them. Refusing the whole tenant would, but one user could then lock out all who share its key. Neither was built.
+**A client that repeated such a request each second** paused all streams of eight nodes for 47 s, because each request restarted two to seven engines. A node now tells a turn's gateways when an engine fails during its probation. They hold back requests with the same tenant, input and seed until that turn has passed or ended, and refuse them for ten minutes if it gets `restore_failed`. Twenty repetitions then restarted 4 engines, and no stream paused for over 0.7 s. Refusing only after the final error would have let several copies start during the first one's attempts. The cost is one hash of each request's input, and a new optional field in the node's message.
+
+Two cases remain, each with a test that is expected to fail.
+
+- **A client varies the input** (`inputs_keep_crashing_engines`). Twenty requests restarted 70 engines and paused streams for 53 s. An input's first crash cannot be foreseen, so only a limit on the sender helps. Refusing the tenant, or confining its new turns to one node, would let one user lock out all who share its key, and everybody on a cluster without keys.
+- **An input crashes each engine after over 32 tokens** (`TestInputThatCrashesEnginesLateIsStopped`). It runs to its end, at the cost of one restart for each such stretch. Counting all of a turn's failures would end innocent turns, which move together with it. A probation that grows with each failure would make new turns and failovers wait for thousands of isolated tokens. A sound proof needs the turn to run alone on a node that is withheld from the cluster. None of these was built.
 
 The simulator had accepted any `restore_failed` after three engine faults anywhere. It now also requires that the session itself ran on an engine with an injected fault.
 
-Tests: `TestRepeatedInputCrashesTwoTokenizers`, `TestOnlyInputsThatCrashEnginesFail`, `TestSuspectIsNotBlamedForTheCrashOfAnother` and the example's `test_oversized_prompt_is_refused`.
+Tests: `TestRepeatedInputCrashesTwoTokenizers`, `TestOnlyInputsThatCrashEnginesFail`, `TestSuspectIsNotBlamedForTheCrashOfAnother`, `TestRepeatedTurnCrashesEnginesOnce` and the example's `test_oversized_prompt_is_refused`.

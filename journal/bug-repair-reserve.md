@@ -14,6 +14,8 @@
 
 **Cost.** Unequal nodes admit less: 47% instead of 71% of each in the example. A turn of 26% lowers the limit on six racks from 79% to 62%. The registration and the frame header have new optional fields. A node of the previous release counts as equal to the one that asks, and keeps no space for large turns.
 
-**What remains.** Nodes learn of a large turn from a frame. Two turns that each take over a third of a node, and are admitted at the same moment on four different nodes, can miss each other. That follows from the code, and was not reproduced. Removing a large node from a full cluster also leaves it over the new limit until turns end.
+**Simultaneous large turns.** Nodes learn of a large turn from a frame, so two that started within 30 ms on four nodes could each count on the other's nodes. That followed from reading the code, and the simulator then showed a stream without space for its repair in 14 of 60 runs. Once its members have reserved such a turn, the owner now pings its partners and checks their reservations again. The later of two owners therefore sees the other's turn. It costs a large turn one round trip, or the suspect timeout if a partner is silent, and both turns may be refused. The test is `TestSimultaneousLargeTurnsSurviveCrash`.
+
+**What remains.** Removing a large node from a full cluster leaves it over the new limit until turns end.
 
 **Test.** `TestAdmittedTurnsSurviveCrash` in the simulator, which passed 30 seeds of each case.

@@ -10,4 +10,6 @@
 
 **Cost.** Each switch imports a context. With n turns for each slot, a stream pauses for n-1 slices and imports, which exceeds 3 s from about five times the slots.
 
-**Test.** `TestTurnsBeyondEngineSlotsContinue` in the simulator.
+**Slow imports.** An independent model-run check of that fix found that 18 turns on 16 slots, with imports of 1.5 s, made all streams pause for over 3 s again and again. Each preempted turn at once preempted the next, so all slots imported together, and the last turn waited for those imports before its own. A turn now waits one slice before it preempts, and preemptions are spread evenly over the last import's duration and one slice. The same case then paused streams for at most 2.6 s, at 71% of the slots' throughput. The cost is that a failover beyond the slots takes 0.5 s longer. No schedule keeps a pause below one import and its share of the others'.
+
+**Tests.** `TestTurnsBeyondEngineSlotsContinue` and `TestSlowImportsBeyondEngineSlots` in the simulator.

@@ -18,6 +18,6 @@ A failover still needs only the input and 8,192 tokens, so the larger reservatio
 
 **Cost.** Turns with `max_tokens` above 8,192 are refused earlier, also by an engine's cache. A chat completion or message cannot resume, so `session_unavailable` ends it where it used to wait. A turn's log entry has a new optional field, which the previous release ignores.
 
-**What remains.** Turns with only an upper bound can still outgrow an engine's own cache, and then wait inside the engine.
+Turns with only an upper bound can also outgrow [an engine's own cache](bug-stuck-sequence.md).
 
 **Tests.** `TestAdmittedTurnsHaveMemoryForMaxTokens` and `TestTurnsThatOutgrowTheirNodes` in the simulator. `TestAdmittedLongTurnsDoNotPause` replaces the process test that permitted pauses of 33 s.

@@ -36,6 +36,8 @@ type owner struct {
 	hasServedOnlyCreation bool
 	// pausedAt is the start of a pause that still needs its telemetry.EventResumed, or 0.
 	pausedAt clock.Monotonic
+	// hasHadCall reports a call since the end of a turn with wire.AbandonmentEngineRemoved.
+	hasHadCall bool
 	// turnEndedAt is when the last turn ended. For a turn of an earlier epoch it may be later.
 	turnEndedAt clock.Monotonic
 	// startLength is that of the log at the start of the epoch.

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"github.com/caldera-inference/tandem/internal/node/session/claim"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -23,7 +22,8 @@ func (o *owner) reconcileRollout() clock.Monotonic {
 		return clock.Never
 	}
 	// Only a failed session passes its idempotency key on to a retry. Its reader first gets the done event.
-	if s.node.Now.Monotonic.Sub(s.usedAt) >= claim.MinReaderWait && s.change == nil && !o.isBusy() {
+	o.hasHadCall = o.hasHadCall || o.hasCalls()
+	if (o.hasHadCall || s.node.Now.Monotonic.Sub(s.usedAt) >= wire.MinReaderWait) && s.change == nil && !o.isBusy() {
 		s.proposeEnd(wire.CodeRestoreFailed)
 	}
 	return s.getBatchTime()
