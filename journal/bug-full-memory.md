@@ -20,4 +20,4 @@ Of 67 streams, 52 then resumed within 3 s, against 38, and 14 ended instead of 1
 
 ## Next turns are refused after an upgrade
 
-With 5,600 one-token sessions on four nodes of 16 MiB, 40 of 40 next turns got 503 (`upgrade_with_full_memory`). This is open. A session now counts its real heap, so the inherited ones alone reach the limit that leaves the reserve for repair. The refusal is therefore what admission promises. Counting less would exceed `--memory` again, and admitting the turns would let one crash end sessions. The remedy is more memory or a shorter `--idle-timeout` before the upgrade. It takes about 170,000 tiny idle sessions for each GiB of a node.
+With 5,600 one-token sessions on four nodes of 16 MiB, 40 of 40 next turns got 503 (`upgrade_with_full_memory`). This is open. A session now counts its real heap, so the inherited ones alone reach the limit that leaves the reserve for repair. The refusal is therefore what admission promises. Counting less would exceed `--memory` again, and admitting the turns would let one crash end sessions. The remedy is more memory or a shorter `--idle-timeout` before the upgrade. It takes about 180,000 tiny idle sessions for each GiB of a node.

@@ -50,3 +50,20 @@ func (s *Session) confirmCreation() bool {
 	}
 	return isComplete && shortage == ""
 }
+
+// reconcilePendingTurn starts or refuses the turn that all voters have reserved, and returns when to look again.
+func (o *owner) reconcilePendingTurn() clock.Monotonic {
+	s := o.session
+	if o.pending == nil || len(o.pending.unanswered) > 0 {
+		return clock.Never
+	}
+	switch shortage, isComplete := s.checkRepairSpace(&o.pending.repairCheck, s.record.Buddies); {
+	case !isComplete:
+		return s.getRetryTime()
+	case shortage != "":
+		o.refuseTurn(s.node.Settings.Self.ID, shortage)
+	default:
+		o.startPendingTurn()
+	}
+	return clock.Never
+}

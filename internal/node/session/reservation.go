@@ -14,9 +14,10 @@ const reservationDuration = time.Second
 
 // pendingTurn is a turn that waits for the capacity of the voters.
 type pendingTurn struct {
-	call       *call.Call
-	reserve    wire.Reserve
-	unanswered []wire.MemberID
+	call        *call.Call
+	reserve     wire.Reserve
+	unanswered  []wire.MemberID
+	repairCheck repairCheck
 }
 
 // serveNewTurn runs again once the call's input is rendered.
@@ -97,9 +98,7 @@ func (s *Session) HandleReserveReply(from wire.MemberID, reply *wire.ReserveRepl
 		return
 	}
 	o.pending.unanswered = wire.RemoveMember(o.pending.unanswered, from)
-	if len(o.pending.unanswered) == 0 {
-		o.startPendingTurn()
-	}
+	o.reconcilePendingTurn()
 }
 
 func (o *owner) startPendingTurn() {

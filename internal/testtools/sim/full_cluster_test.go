@@ -71,7 +71,7 @@ func TestYieldingSessionsUseNewNodes(t *testing.T) {
 // TestSimultaneousLargeTurnsSurviveCrash starts two turns at the same moment, of which four nodes can repair only one.
 func TestSimultaneousLargeTurnsSurviveCrash(t *testing.T) {
 	const inputTokens, maxTokens = 3400, 200
-	for _, operation := range []wire.Operation{wire.OperationCreate} {
+	for _, operation := range []wire.Operation{wire.OperationCreate, wire.OperationTurn} {
 		t.Run(fmt.Sprint("operation ", operation), func(t *testing.T) {
 			admittedCount := 0
 			for seed := range uint64(30) {
