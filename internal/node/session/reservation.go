@@ -47,6 +47,10 @@ func (o *owner) serveNewTurn(c *call.Call) {
 	// The turn would cancel a move to another engine, and keep the draining buddy until it ends.
 	if learner := o.mover.GetLearner(); learner != 0 {
 		followers = append(slices.Clip(voters), learner)
+		if len(s.record.Buddies) > 1 && !n.Peers.HasOtherEngine(learner) && s.change == nil {
+			// One buddy protects the turn while the other's replacement copies the log.
+			followers = wire.RemoveMember(followers, o.mover.GetMove().Replaced)
+		}
 	}
 	if index := slices.IndexFunc(followers, n.Peers.HasOtherEngine); index >= 0 {
 		o.mover.NoteRefusal(followers[index])
