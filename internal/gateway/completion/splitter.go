@@ -1,6 +1,8 @@
 package completion
 
 import (
+	"slices"
+
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -32,6 +34,9 @@ type Splitter struct {
 	lastKind  Kind
 	partCount int
 	fragments []Fragment
+	// withheld is the text and reasoning that an engine has emitted within the arguments of the open tool call.
+	withheld  []Fragment
+	arguments argumentsScanner
 }
 
 // NewSplitter returns the Splitter of a turn with the stop strings stop.
@@ -42,7 +47,7 @@ func NewSplitter(stop []string) Splitter { return Splitter{filter: newStopFilter
 func (s *Splitter) SplitEvent(entry *wire.Entry) []Fragment {
 	s.fragments = s.fragments[:0]
 	if entry.Kind == wire.EntryDone {
-		s.addText(KindText, s.filter.releaseRemainder())
+		s.endToolCall()
 		s.Done = entry.Done
 		s.StopString = string(s.filter.match)
 		return s.fragments
@@ -60,20 +65,53 @@ func (s *Splitter) SplitEvent(entry *wire.Entry) []Fragment {
 	s.addText(KindText, s.filter.releaseText(entry.Text))
 	for _, delta := range entry.Deltas {
 		if delta.Kind == engine.DeltaToolName {
-			s.addText(KindText, s.filter.releaseRemainder())
+			s.endToolCall()
 			s.addFragment(Fragment{Kind: KindToolCall, StartsPart: true, Name: delta.Text})
+			s.arguments = argumentsScanner{}
 		}
 		if delta.Kind == engine.DeltaToolArguments {
-			s.addText(KindToolCall, delta.Text)
+			s.addArguments(delta.Text)
 		}
 	}
 	return s.fragments
 }
 
 func (s *Splitter) addText(kind Kind, text []byte) {
-	if len(text) > 0 {
-		s.addFragment(Fragment{Kind: kind, StartsPart: kind != s.lastKind, Text: text})
+	switch {
+	case len(text) == 0:
+	case s.lastKind == KindToolCall && !s.arguments.isComplete():
+		s.withheld = append(s.withheld, Fragment{Kind: kind, Text: slices.Clone(text)})
+	default:
+		s.releaseWithheld()
+		s.continuePart(kind, text)
 	}
+}
+
+// addArguments treats arguments without an open tool call as text, because a call needs a name.
+func (s *Splitter) addArguments(text []byte) {
+	if s.lastKind != KindToolCall {
+		s.addText(KindText, text)
+	} else if len(text) > 0 {
+		s.arguments.scanText(text)
+		s.continuePart(KindToolCall, text)
+	}
+}
+
+// endToolCall releases all text that precedes the next tool call or the turn's end.
+func (s *Splitter) endToolCall() {
+	s.addText(KindText, s.filter.releaseRemainder())
+	s.releaseWithheld()
+}
+
+func (s *Splitter) releaseWithheld() {
+	for _, fragment := range s.withheld {
+		s.continuePart(fragment.Kind, fragment.Text)
+	}
+	s.withheld = nil
+}
+
+func (s *Splitter) continuePart(kind Kind, text []byte) {
+	s.addFragment(Fragment{Kind: kind, StartsPart: kind != s.lastKind, Text: text})
 }
 
 func (s *Splitter) addFragment(fragment Fragment) {

@@ -80,3 +80,39 @@ func FuzzStopFilter(f *testing.F) {
 		}
 	})
 }
+
+func TestTextDoesNotSplitToolCall(t *testing.T) {
+	newToken := func(text string, kind engine.DeltaKind, delta string) wire.Entry {
+		return wire.Entry{Kind: wire.EntryToken, Text: []byte(text), Deltas: []engine.Delta{{Kind: kind, Text: []byte(delta)}}}
+	}
+	splitter := NewSplitter(nil)
+	var parts []Part
+	for _, entry := range []wire.Entry{
+		newToken("", engine.DeltaToolArguments, "no call"),
+		newToken("", engine.DeltaToolName, "f"),
+		newToken("a", engine.DeltaToolArguments, `{"a":"\"}`),
+		newToken("b", engine.DeltaToolArguments, `"`),
+		newToken("", engine.DeltaReasoning, "Hm"),
+		newToken("", engine.DeltaToolArguments, "}"),
+		newToken("c", engine.DeltaToolName, "g"),
+		newToken("d", engine.DeltaToolArguments, "{"),
+		{Kind: wire.EntryDone},
+	} {
+		for _, fragment := range splitter.SplitEvent(&entry) {
+			parts = AppendFragment(parts, fragment)
+		}
+		clear(entry.Text) // A fragment is valid only while its entry is.
+	}
+	expected := []Part{
+		{Kind: KindText, Text: []byte("no call")},
+		{Kind: KindToolCall, Name: "f", Text: []byte(`{"a":"\"}"}`)},
+		{Kind: KindText, Text: []byte("ab")},
+		{Kind: KindReasoning, Text: []byte("Hm")},
+		{Kind: KindText, Text: []byte("c")},
+		{Kind: KindToolCall, Name: "g", Text: []byte("{")},
+		{Kind: KindText, Text: []byte("d")},
+	}
+	if difference := cmp.Diff(expected, parts); difference != "" {
+		t.Error(difference)
+	}
+}

@@ -5,7 +5,9 @@ import (
 	"regexp"
 	regexpsyntax "regexp/syntax"
 	"slices"
+	"strconv"
 	"strings"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"github.com/caldera-inference/tandem/internal/llama/grammar"
@@ -36,8 +38,9 @@ var formatPatterns = map[string]string{
 	"uuid":      `[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}`,
 }
 
-// unicodeEscape is ECMAScript's spelling of RE2's \x{1234}.
-var unicodeEscape = regexp.MustCompile(`\\u([0-9a-fA-F]{4})`)
+// unicodeEscape matches ECMAScript's spelling of RE2's \x{1234}, also as a surrogate pair. It matches an
+// escaped backslash too, which starts no escape.
+var unicodeEscape = regexp.MustCompile(`\\u(?i:d[89ab][0-9a-f]{2})\\u(?i:d[c-f][0-9a-f]{2})|\\u[0-9a-fA-F]{4}|\\\\`)
 
 type pattern = regexpsyntax.Regexp
 
@@ -69,7 +72,20 @@ func (c *compiler) consumeParseSteps(source string) bool {
 
 // translatePattern converts ECMAScript's syntax to that of package regexp.
 func translatePattern(source string) string {
-	return unicodeEscape.ReplaceAllString(source, `\x{$1}`)
+	return unicodeEscape.ReplaceAllStringFunc(source, func(escape string) string {
+		if escape == `\\` {
+			return escape
+		}
+		var units []rune
+		for digits := range strings.SplitSeq(escape[len(`\u`):], `\u`) {
+			unit, _ := strconv.ParseUint(digits, 16, 16) // unicodeEscape has matched four digits.
+			units = append(units, rune(unit))
+		}
+		if len(units) == 2 {
+			units[0] = utf16.DecodeRune(units[0], units[1])
+		}
+		return fmt.Sprintf(`\x{%x}`, units[0])
+	})
 }
 
 // parsePattern returns a pattern for whole strings that contain a match of source
