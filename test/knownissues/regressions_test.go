@@ -2,6 +2,8 @@ package knownissues
 
 // regressions holds the scripts of fixed bugs, as in reproduction.command.
 var regressions = map[string]string{
+	"last_old_node_returns":          "faults/last_old_node_restarts.py",
+	"last_old_node_is_replaced":      "faults/last_old_node_restarts.py --weights v2",
 	"key_reuses_deleted_response_id": "clients/key_after_deletion.py",
 	"key_is_forgotten_after_loss":    "clients/key_after_loss.py",
 	"old_gateway_changes_items":      "clients/old_gateway_reads_response.py",

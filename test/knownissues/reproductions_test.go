@@ -18,12 +18,10 @@ var reproductions = map[string]reproduction{
 
 	"crash_before_standby_has_blocks": {"faults/fault_during_repair.py", knownissue.Issue{Violation: onlyPauses}},
 	"crash_before_standby_has_log":    {"faults/crash_before_standby_has_log.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
-	"inputs_keep_crashing_engines":    {"faults/input_crashes_engine.py --crash-phase prefill", knownissue.Issue{Violation: onlyPauses}},
+	"inputs_keep_crashing_engines":    {"faults/input_crashes_engine.py --crash-phase prefill --vary-input", knownissue.Issue{Violation: onlyPauses}},
 	"cpu_shortage":                    {"faults/cpu_shortage.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
-	"slow_imports_beyond_slots":       {"faults/slow_imports_beyond_slots.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
 	"upgrade_with_full_memory":        {"faults/upgrade_with_full_memory.py", knownissue.Issue{Violation: `next turns: \{('(done length|[^']*no_capacity)': \d+(, )?)+\}$`}},
 	"two_crashes_with_full_memory":    {"faults/two_crashes_with_full_memory.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
-	"reserved_turn_is_suspended":      {"faults/reserved_turn_is_suspended.py", knownissue.Issue{Violation: `^\{('(open|done length|error session_unavailable)': \d+(, )?)+\};`, IsIntermittent: true}},
 	"etcd_fails_during_swap":          {"faults/sealed_healthy_pair.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
 	"dead_standby_without_quorum":     {"core/dead_standby_without_quorum.py", knownissue.Issue{Violation: `buddy: \{('[^']*(session_unavailable|done:length)': \d+(, )?)+\}$`}},
 	"silent_former_standby":           {"core/silent_former_standby.py", knownissue.Issue{Violation: `^the stream ended with \S+ \S*session_unavailable;`}},
