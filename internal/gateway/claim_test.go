@@ -23,7 +23,7 @@ type proxiedCluster struct {
 	listeners []*proxy.Listener
 }
 
-func startProxiedCluster(t *testing.T, nodeCount int) *proxiedCluster {
+func startProxiedCluster(t *testing.T, nodeCount int, options ...func(*gateway.Config)) *proxiedCluster {
 	c := &proxiedCluster{network: proxy.NewNetwork(history.NewRecorder(gatewaytest.BlockSize, 0), gatewaytest.BlockSize)}
 	var ports cluster.PortSet
 	t.Cleanup(ports.ReleaseAll)
@@ -37,7 +37,12 @@ func startProxiedCluster(t *testing.T, nodeCount int) *proxiedCluster {
 		c.listeners = append(c.listeners, listener)
 	}
 	c.Cluster = gatewaytest.StartCluster(t, nodeCount, 20, func(config *nodeconfig.Config) { addProxy(&config.Self) })
-	c.gateway = c.StartGateway(func(config *gateway.Config) { addProxy(&config.Self) })
+	c.gateway = c.StartGateway(func(config *gateway.Config) {
+		addProxy(&config.Self)
+		for _, configure := range options {
+			configure(config)
+		}
+	})
 	return c
 }
 
@@ -85,6 +90,9 @@ func TestBackgroundResponseWaitsForItsClaim(t *testing.T) {
 	c.cutAtMessage(isConfirmation, getSenderPaths)
 	newClient(t, c.gateway).sendRequest("POST /v1/responses", backgroundRequest).expectStatus(503)
 	c.WaitForLog(`"outcome":"undelivered"`)
+	if lines := c.ListBilledTurns(); len(lines) != 0 {
+		t.Errorf("the billed turns are %+v, expected none", lines)
+	}
 }
 
 func TestTurnWithoutReaderSurvivesLostConfirmation(t *testing.T) {

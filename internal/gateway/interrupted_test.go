@@ -4,7 +4,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/test/proxy"
@@ -85,4 +87,32 @@ func TestTokensInTransitAreNotBilled(t *testing.T) {
 		response.expectErrorEvent("session_lost", false)
 		c.expectBilledTokens(t, maxTokens)
 	})
+}
+
+// TestDrainRetractsUndeliveredTurn needs the retraction because a long turn has earlier records.
+func TestDrainRetractsUndeliveredTurn(t *testing.T) {
+	t.Parallel()
+	cluster := gatewaytest.StartCluster(t, 2, 20)
+	member := cluster.StartGateway(func(config *gateway.Config) { config.DrainTimeout = 100 * time.Millisecond })
+	var drain sync.WaitGroup
+	drain.Go(func() {
+		gatewaytest.WaitUntil(t, "the turn has a token", func() bool { return member.GetStats().EventsDelivered > 0 })
+		member.Drain()
+	})
+	defer drain.Wait()
+	newClient(t, member).sendRequest("POST /v1/completions", `{"model":"fake","prompt":"Hi","max_tokens":4000}`).expectStatus(503)
+	cluster.WaitForLog(`"outcome":"undelivered"`)
+}
+
+func TestSilentNodesHoldNoStreamQuota(t *testing.T) {
+	t.Parallel()
+	c := startProxiedCluster(t, 2, func(config *gateway.Config) { config.APIKeysPath = gatewaytest.WriteKeyFile(t, "acme streams=1") })
+	client := newClient(t, c.gateway).withHeader("X-Api-Key", gatewaytest.GetAPIKey("acme"))
+	response := client.sendRequest("POST /v1/completions", `{"model":"fake","prompt":"Hi","max_tokens":4000,"stream":true}`).expectStatus(200)
+	c.network.Cut(proxy.Path{From: proxy.Any, To: proxy.Any})
+	c.CrashNodes("node-0", "node-1") // Their proxies still accept connections.
+	if body := response.readBody(); !strings.Contains(body, "session_unavailable") {
+		t.Fatalf("the stream is %s, expected session_unavailable", body)
+	}
+	client.createSession("a", 1).expectRefusal(503, "no_capacity")
 }

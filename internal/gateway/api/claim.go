@@ -15,7 +15,12 @@ func (c *Call) commitClaim(ctx context.Context, owner tenant.Tenant, operation *
 	if _, err := c.service.callRouter(ctx, request); err == nil {
 		return nil
 	}
-	c.Close()
+	c.endEvents(func() {
+		if c.turn != nil {
+			c.turn.isUndelivered = true // Its polls must neither claim nor bill it.
+		}
+		c.unregister()
+	})
 	// The claim may have arrived. Only a create with a key from its client can be repeated, and get this turn.
 	if operation.KeyIsNew || operation.Operation != wire.OperationCreate {
 		c.RetractUsage()

@@ -87,7 +87,9 @@ func (s *Service) recordUsage(turn *observedTurn, outcome string) {
 
 // recordOutage writes the output so far of a turn that no node answers for. If the directory is
 // lost with the nodes, or the gateway exits first, failTurn never learns of the session's loss.
+// It also frees the turn's quota, so that the turn counts only while a node reports it.
 func (s *Service) recordOutage(turn *observedTurn) {
+	s.finishTurn(turn, turn.record.After+uint64(turn.record.OutputTokens)+1)
 	if !turn.hasOutageRecord {
 		turn.hasOutageRecord = true
 		s.recordUsage(turn, usage.OutcomeRunning)

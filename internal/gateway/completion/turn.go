@@ -72,12 +72,19 @@ func (t *Turn) CollectOutput(ctx context.Context, stop []string) (Output, *api.E
 	output, err := CollectOutput(ctx, t.Call, stop)
 	t.isUndelivered = err != nil && ctx.Err() == nil
 	t.isUnreachable = t.isUndelivered && (err.Code == wire.CodeSessionUnavailable || err.Code == wire.CodeRestoreFailed)
-	// The owner may have recorded the turn before its session ended. A repeated key may replay a delivered one.
-	isLost := t.isUndelivered && (err.Code == wire.CodeSessionLost || err.Code == wire.CodeProtectionLost)
-	if isLost && (!t.hasKey || t.Call.Reply.Turn.NeedsConfirmation) {
-		t.Call.RetractUsage()
+	if t.isUndelivered && t.needsRetraction(err.Code) {
+		t.Call.RetractUsage() // The owner may have recorded the turn, or a part of it.
 	}
 	return output, err
+}
+
+// needsRetraction reports whether the turn must not be billed if its client gets only the error code.
+func (t *Turn) needsRetraction(code wire.Code) bool {
+	if !t.hasKey {
+		return code != wire.CodeSessionDeleted // That is the tenant's own doing.
+	}
+	// A retry gets the turn unless it is lost, and only the request that started it knows that none has had it.
+	return (code == wire.CodeSessionLost || code == wire.CodeProtectionLost) && t.Call.Reply.Turn.NeedsConfirmation
 }
 
 // EndRequest cancels or erases a turn that must not outlive its request. If that fails, the
@@ -100,8 +107,7 @@ func (t *Turn) EndRequest(isDisconnected bool) {
 		_, _ = t.service.Call(context.Background(), t.ID.Owner, operation)
 		return
 	}
-	// The owner may never get the operation, or may have finished the turn. The client must not wait for it again.
-	t.Call.RetractUsage()
+	// The owner may never get the operation. The client must not wait for it again.
 	go t.service.CallUntilAnswered(t.ID.Owner, operation)
 }
 

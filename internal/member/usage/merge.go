@@ -34,9 +34,11 @@ type Line struct {
 }
 
 // getFinality is 0 for a turn that may have continued, 1 for one that ended with its session,
-// and 2 for one with a done event.
+// and 2 for one with a done event. It is -1 for a line without counts.
 func (l *Line) getFinality() int {
 	switch wire.Code(l.Outcome) {
+	case OutcomeUndelivered:
+		return -1
 	case OutcomeRunning:
 		return 0
 	case wire.CodeSessionLost, wire.CodeProtectionLost, wire.CodeRestoreFailed, wire.CodeSessionDeleted:
@@ -52,21 +54,15 @@ type Merger struct {
 	turnsByID map[string]mergedTurn
 }
 
-// mergedTurn has the latest of a turn's lines, and of those with IsInterrupted.
+// mergedTurn has the latest of a turn's lines, of those with IsInterrupted, and of those with OutcomeUndelivered.
 type mergedTurn struct {
-	latest      Line
-	interrupted *Line
-	isShared    bool
+	latest                   Line
+	interrupted, undelivered *Line
+	isShared                 bool
 }
 
 // selectLaterLine returns the line that describes the later state of their turn.
 func selectLaterLine(kept, line Line) Line {
-	if kept.Outcome == OutcomeUndelivered {
-		return kept
-	}
-	if line.Outcome == OutcomeUndelivered {
-		return line
-	}
 	later := slices.MaxFunc([]Line{kept, line}, func(a, b Line) int {
 		return cmp.Or(a.OutputTokens-b.OutputTokens, a.getFinality()-b.getFinality(), b.Time.Compare(a.Time))
 	})
@@ -76,6 +72,9 @@ func selectLaterLine(kept, line Line) Line {
 
 // getBilledLine returns the zero value for a turn without lines.
 func (t mergedTurn) getBilledLine() Line {
+	if t.undelivered != nil && !t.isShared {
+		return *t.undelivered
+	}
 	if t.interrupted == nil || t.isShared || t.interrupted.OutputTokens >= t.latest.OutputTokens {
 		return t.latest
 	}
@@ -96,6 +95,9 @@ func (m *Merger) AddLine(line Line) {
 	turn.latest = selectLaterLine(turn.latest, line)
 	if line.IsInterrupted {
 		turn.interrupted = new(selectLaterLine(*cmp.Or(turn.interrupted, &line), line))
+	}
+	if line.Outcome == OutcomeUndelivered {
+		turn.undelivered = new(selectLaterLine(*cmp.Or(turn.undelivered, &line), line))
 	}
 	turn.isShared = turn.isShared || line.IsShared
 	m.turnsByID[line.ID] = turn

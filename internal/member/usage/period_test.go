@@ -58,3 +58,16 @@ func TestInterruptedStreamLimitsTheBill(t *testing.T) {
 		}
 	}
 }
+
+func TestTurnWithAnotherReaderIsNotRetracted(t *testing.T) {
+	lines := []Line{{ID: "turn", Outcome: OutcomeUndelivered}, {ID: "turn", Outcome: "stop", OutputTokens: 30, IsShared: true}}
+	for range 2 {
+		slices.Reverse(lines)
+		var merger Merger
+		merger.AddLine(lines[0])
+		merger.AddLine(lines[1])
+		if billed := merger.ListLines()[0]; billed.OutputTokens != 30 {
+			t.Errorf("the billed line is %+v, expected 30 output tokens", billed)
+		}
+	}
+}

@@ -32,7 +32,7 @@ const (
 const OutcomeRunning = "running"
 
 // OutcomeUndelivered is the Outcome of a record without tokens, which replaces all others of its
-// turn: the client received only an error.
+// turn unless one has IsShared: the client received only an error.
 const OutcomeUndelivered = "undelivered"
 
 // Record is the usage of one turn.
