@@ -18,8 +18,16 @@ A false alarm would end every session, and etcd has served stale linearizable re
 
 **Rejected.** Waiting for all coordinators at each start keeps two of three from recovering. Mixing the counter into the records' cluster ID would make the previous release read all new records as failed.
 
-**What remains.** After a volume's rollback, detection needs one member that saw a lost write to reach etcd before other writes have made up for the lost revisions. Running members try at least once a second. `TestRollbackIsFoundAfterLaterWrites` shows the gap, and is expected to fail. No check on the members can close it: to a node that missed the lost writes, that directory looks like one in which they never happened, while the other owner may stream without etcd. A writer could end such a fork afterwards by reading its last write at that write's revision, which was not tried. A session whose record is gone gives 404 until one of its nodes has read it. Members of the previous release ignore the key.
+**Later writes hid the rollback.** Once they had made up for the lost revisions, no member noticed, and two owners could stream until their sessions ended. Now each transaction with a put also stores a random `/tandem/rollback/head`, and each linearizable request reads it. A client keeps the latest value with its version, which [replaces the revision](bug-damaged-coordinator.md) as the measure of progress. If a response comes from another connection, member or raft term and has a later head, the client first reads the head of its own version. Another value proves another history. So every reader is a witness, also with an external etcd.
 
-**Cost.** One more get in each linearizable request, batches of 60 instead of 61, and one small synchronous write a second on each coordinator.
+- The first version took the head as that of the response's revision. `TestChangesOfEndpointAreNoRollback` got false alarms from it: a coordinator merges transactions into one revision, so a read can precede a put of the same revision. The wrong guess was that only writes are merged; the probes of a write were too. The revision is now only a hint in a search by version.
+- A read at an earlier revision inside each write was rejected, because a compaction would fail the whole merged entry.
+- A marker for each raft term or start was rejected, because a write can get ahead of it.
 
-**Tests.** `TestMemberWithLostDataDoesNotVote/overwritten`, `TestRollbackFailsEveryEarlierSession`, `TestWriteDoesNotHideRollbackOfOneRevision`, `TestStaleReadIsNoRollback`, `TestForwardedReadTellsResetFromDeletion`, `TestMemberAheadOfItsLeaderRejoins`, `TestDeletingOnlyMemberDirectoriesChangesClusterID`.
+**What remains.** Until one witness reaches etcd, a member that missed the lost writes can swap (`TestSwapAfterRollbackWithoutWitness`, expected to fail). Running members try once a second. A client sees the second owner only through a gateway that is no witness either. No fix exists within the other promises: to that member and to etcd, the state equals one in which the lost writes never happened and the witnesses have crashed, where the failover must succeed. The witnesses cannot be fenced by a lease either, because healthy streams must continue without etcd. Waiting for all registered members after each loss of the quorum would narrow the window without closing it, and add up to 5 s to ordinary failovers.
+
+A witness has no evidence if it returns only after its revision was overtaken and compacted, at least 3 minutes later, or if the only lost writes were deletes or those of the previous release. A session whose record is gone gives 404 until one of its nodes has read it. Members of the previous release ignore both keys.
+
+**Cost.** One more get in each linearizable request, one more put in each raft entry, one more read after a change of endpoint or leader, batches of 59 instead of 61, and one small synchronous write a second on each coordinator. A coordinator of 6a90e0b cannot merge transactions that put the head, and runs them one by one.
+
+**Tests.** `TestMemberWithLostDataDoesNotVote/overwritten`, `TestRollbackFailsEveryEarlierSession`, `TestRollbackIsFoundAfterLaterWrites`, `TestReaderFindsRollbackAfterLaterWrites`, `TestWriteDoesNotHideRollbackOfOneRevision`, `TestStaleReadIsNoRollback`, `TestForwardedReadTellsResetFromDeletion`, `TestMemberAheadOfItsLeaderRejoins`, `TestDeletingOnlyMemberDirectoriesChangesClusterID`.

@@ -4,4 +4,10 @@ Found by an independent model-run check of the operator tools. One snapshot was 
 
 **Cause.** Both restores have one cluster ID, so the gateway records a rollback, and every record before that write reads as lost. The detection of rollbacks introduced this; 6a90e0b does not have it.
 
-**Open, no fix tried.** The gateway cannot tell a second restore from rolled-back volumes, after which a session could get two owners. Test: `TestKnownIssues/pause_during_second_restore`.
+**Fix.** A restore leaves the file `member/restored`. Before it serves, a coordinator with that file starts a new generation, unless the cluster has passed the snapshot's revision. Generations are now the time in milliseconds, or the previous one plus 1 if that is higher. So the second restore has a higher one than the first, and the paused member sees a reset that is already recorded. With a clock that went back, it records one as before.
+
+**Rejected.** A random cluster ID for each restore needs an agreement among the restored coordinators before they have a cluster, or all three of them.
+
+**Cost.** One write after a restore. Sessions that are missing from the snapshot now give 410 too, instead of 404. If volumes were rolled back instead, and the only witness returns late, it still ends the sessions that started since: it cannot tell where the histories part.
+
+**Tests.** `TestSecondRestoreEndsOnlyEarlierSessions`, `TestFixedIssues/pause_during_second_restore`.

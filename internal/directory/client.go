@@ -63,7 +63,10 @@ type Client struct {
 	// isJoining is set from the call of Register until its first registration.
 	isJoining atomic.Bool
 	// refusalLogLimiter limits the messages about refused writes and joins.
-	refusalLogLimiter rate.Sometimes
+	refusalLogLimiter  rate.Sometimes
+	rollbackLogLimiter rate.Sometimes
+	// rollbackMutex allows one recordRollback at a time.
+	rollbackMutex sync.Mutex
 
 	// lifetime ends at Close.
 	lifetime context.Context
@@ -80,11 +83,12 @@ func Open(config Config) (*Client, error) {
 		return nil, errors.New("the list of etcd endpoints is empty")
 	}
 	client := &Client{
-		logger:            cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		config:            config,
-		failureLease:      sharedLease{ttl: cmp.Or(config.FailedRecordTTL, defaultFailedRecordTTL)},
-		queues:            make(map[queueKey]*queue),
-		refusalLogLimiter: rate.Sometimes{Interval: refusalLogInterval},
+		logger:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		config:             config,
+		failureLease:       sharedLease{ttl: cmp.Or(config.FailedRecordTTL, defaultFailedRecordTTL)},
+		queues:             make(map[queueKey]*queue),
+		refusalLogLimiter:  rate.Sometimes{Interval: refusalLogInterval},
+		rollbackLogLimiter: rate.Sometimes{Interval: refusalLogInterval},
 	}
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
 	for _, address := range config.Endpoints {

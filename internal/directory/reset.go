@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"math"
 	"sync"
 	"time"
 )
@@ -9,16 +8,21 @@ import (
 // directoryVersion is a point in the history of the directory.
 type directoryVersion struct {
 	clusterID uint64
-	// generation counts the rollbacks of the cluster, and rollbackRevision is the revision
+	// generation rises with each restore or rollback, and rollbackRevision is the revision
 	// that recorded the latest. Both are 0 without one.
 	generation       uint64
 	rollbackRevision int64
 	revision         int64
+	head             historyHead
 }
 
 // isBehind reports whether v precedes other in the history of one cluster.
 func (v directoryVersion) isBehind(other directoryVersion) bool {
 	return v.clusterID == other.clusterID && (v.generation < other.generation || v.generation == other.generation && v.revision < other.revision)
+}
+
+func (v directoryVersion) hasSameGeneration(other directoryVersion) bool {
+	return v.clusterID == other.clusterID && v.generation == other.generation
 }
 
 // resetState is what a client knows about the resets of the directory.
@@ -59,25 +63,15 @@ func (d *resetDetector) observeVersion(atSend resetState, version directoryVersi
 	switch latest := &d.state.latest; {
 	case latest.clusterID == 0:
 		*latest = version
-	case latest.clusterID == version.clusterID && latest.generation == version.generation:
+	case latest.hasSameGeneration(version):
 		latest.revision = max(latest.revision, version.revision)
+		if version.head.writeCount >= latest.head.writeCount {
+			latest.head = version.head
+		}
 	case d.state.resetCount != atSend.resetCount:
 		return false
 	default:
 		d.state = resetState{latest: version, resetCount: d.state.resetCount + 1, detectedAt: time.Now()}
 	}
-	return true
-}
-
-// endGeneration puts every revision of the generation of known behind the latest version, so
-// that new writes cannot hide a rollback. It reports whether that changed the state.
-func (d *resetDetector) endGeneration(known directoryVersion) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	known.revision = math.MaxInt64
-	if !d.state.latest.isBehind(known) {
-		return false
-	}
-	d.state.latest = known
 	return true
 }

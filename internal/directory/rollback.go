@@ -5,20 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
-	"strconv"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
 
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 var errOutdatedResponse = errors.New("etcd was rolled back, restored or answered with an outdated state")
 
-// monotonicKV fails each linearizable response that is behind one that the client received
-// before the request. That happens if a quorum has started from outdated disks, and
+// monotonicKV fails each linearizable response whose history lacks a write that the client had
+// seen before the request. That happens if a quorum has started from outdated disks, and
 // could give a session a second owner. It then starts a new generation, in which every
 // earlier record reads as failed on all members.
 type monotonicKV struct {
@@ -49,16 +51,17 @@ func (k monotonicKV) Txn(ctx context.Context, request *pb.TxnRequest, options ..
 	if err != nil {
 		return nil, err
 	}
-	previous := version
-	isWrite := slices.ContainsFunc(response.Responses, hasChangedKey)
-	if isWrite {
-		previous.revision--
+	// The response replaces the latest head unless it is older, so it must continue that one too.
+	expected := known.latest
+	if latest := k.client.resets.getState().latest; latest.hasSameGeneration(version) && latest.head.writeCount <= version.head.writeCount {
+		expected = latest
 	}
-	if previous.isBehind(known.latest) {
-		// The request has been applied, so its caller must not see the status code of this error.
-		if err := k.recordRollback(ctx, known.latest, previous, isWrite); err != nil {
-			k.client.logger.Debug("recording a rollback of the directory failed", "error", err)
+	if isLacking, err := k.lacksHistory(ctx, expected, version); err != nil || isLacking {
+		if isLacking {
+			err = k.client.recordRollback(expected)
 		}
+		// The request has been applied, so its caller must not see the status code of this error.
+		k.client.logger.Debug("rejecting a response of the directory", "error", err)
 		return nil, errOutdatedResponse
 	}
 	if !k.client.resets.observeVersion(known, version) {
@@ -67,53 +70,119 @@ func (k monotonicKV) Txn(ctx context.Context, request *pb.TxnRequest, options ..
 	return response, nil
 }
 
-func hasChangedKey(response *pb.ResponseOp) bool {
-	return response.GetResponsePut() != nil || response.GetResponseDeleteRange().GetDeleted() > 0 ||
-		slices.ContainsFunc(response.GetResponseTxn().GetResponses(), hasChangedKey)
+func hasPut(operation *pb.RequestOp) bool {
+	return operation.GetRequestPut() != nil || slices.ContainsFunc(operation.GetRequestTxn().GetSuccess(), hasPut)
 }
 
 // commitWithVersion applies operations, and reads the directory's version atomically with them.
+// Only those with a put replace the head, because etcd accepts the others even over its quota.
 func (k monotonicKV) commitWithVersion(ctx context.Context, operations ...*pb.RequestOp) (*pb.TxnResponse, directoryVersion, error) {
-	response, err := k.KVClient.Txn(ctx, &pb.TxnRequest{Success: append(slices.Clip(operations), newGet(wire.RollbackKey, false))})
+	request := &pb.TxnRequest{Success: slices.Clip(operations)}
+	if slices.ContainsFunc(operations, hasPut) {
+		request.Success = append(request.Success, newPut(wire.HeadKey, encodeCounter(rand.Uint64()), 0))
+	}
+	request.Success = append(request.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: newVersionRange()}})
+	var connection peer.Peer
+	response, err := k.KVClient.Txn(ctx, request, grpc.Peer(&connection))
 	if err != nil {
 		return nil, directoryVersion{}, err
 	}
-	if len(response.Responses) != len(operations)+1 {
-		return nil, directoryVersion{}, fmt.Errorf("etcd returned %d responses to %d operations", len(response.Responses), len(operations)+1)
+	if len(response.Responses) != len(request.Success) {
+		return nil, directoryVersion{}, fmt.Errorf("etcd returned %d responses to %d operations", len(response.Responses), len(request.Success))
 	}
-	version, err := decodeVersion(response.Header, response.Responses[len(operations)].GetResponseRange().GetKvs())
+	pairs := response.Responses[len(response.Responses)-1].GetResponseRange().GetKvs()
+	version, err := decodeVersion(response.Header, pairs)
+	version.head = decodeHead(response.Header, pairs, connection.LocalAddr)
 	response.Responses = response.Responses[:len(operations)]
 	return response, version, err
 }
 
-// decodeVersion takes the response to a read of wire.RollbackKey.
-func decodeVersion(header *pb.ResponseHeader, pairs []*mvccpb.KeyValue) (version directoryVersion, err error) {
-	version = directoryVersion{clusterID: header.GetClusterId(), revision: header.GetRevision()}
-	for _, pair := range pairs {
-		version.rollbackRevision = pair.ModRevision
-		if version.generation, err = strconv.ParseUint(string(pair.Value), 16, 64); err != nil {
-			return version, fmt.Errorf("decode %s: %w", wire.RollbackKey, err)
-		}
-	}
-	return version, nil
+func newVersionRange() *pb.RangeRequest {
+	return &pb.RangeRequest{Key: []byte(wire.RollbackKey), RangeEnd: []byte(wire.HistoryRangeEnd)}
 }
 
-// recordRollback replaces the generation of outdated by the one after that of known, unless
-// another member has replaced it. isWrite reports that outdated came through the raft log.
-func (k monotonicKV) recordRollback(ctx context.Context, known, outdated directoryVersion, isWrite bool) (err error) {
-	if !isWrite {
-		// A stale read, which some etcd releases serve after a pause, must not end every session.
-		if _, outdated, err = k.commitWithVersion(ctx, newDelete(unusedKey)); err != nil || !outdated.isBehind(known) {
-			return err
+// decodeVersion takes the response to a read that includes wire.RollbackKey. It leaves the head empty.
+func decodeVersion(header *pb.ResponseHeader, pairs []*mvccpb.KeyValue) (version directoryVersion, err error) {
+	version = directoryVersion{clusterID: header.GetClusterId(), revision: header.GetRevision()}
+	if pair := findPair(pairs, wire.RollbackKey); pair != nil {
+		version.rollbackRevision = pair.ModRevision
+		version.generation, err = wire.ParseGeneration(pair.Value)
+	}
+	return version, err
+}
+
+// findPair returns nil if pairs lacks key.
+func findPair(pairs []*mvccpb.KeyValue, key string) *mvccpb.KeyValue {
+	for _, pair := range pairs {
+		if string(pair.Key) == key {
+			return pair
 		}
 	}
-	if k.client.resets.endGeneration(known) {
-		k.client.logger.Error("etcd has lost committed writes, so every earlier session ends with session_lost",
-			"revision", outdated.revision, "known_revision", known.revision)
+	return nil
+}
+
+// recordRollback starts the generation after that of known, if etcd lacks a write of known and no
+// other member has started one.
+func (c *Client) recordRollback(known directoryVersion) error {
+	if !c.rollbackMutex.TryLock() {
+		return nil
 	}
-	isUnchanged := &pb.Compare{Key: []byte(wire.RollbackKey), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: outdated.rollbackRevision}}
-	_, _, err = k.commitWithVersion(ctx, newConditionalWrite(wire.RollbackKey, newPut(wire.RollbackKey, encodeCounter(known.generation+1), 0), isUnchanged))
+	defer c.rollbackMutex.Unlock()
+	lacking := c.pollEndpoints(known)
+	if lacking == nil {
+		return nil
+	}
+	c.rollbackLogLimiter.Do(func() {
+		c.logger.Error("etcd has lost committed writes, so every earlier session ends with session_lost",
+			"revision", lacking.version.revision, "known_revision", known.revision)
+	})
+	ctx, cancel := context.WithTimeout(c.lifetime, requestTimeout)
+	defer cancel()
+	isUnchanged := &pb.Compare{Key: []byte(wire.RollbackKey), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: lacking.version.rollbackRevision}}
+	next := newPut(wire.RollbackKey, wire.FormatNextGeneration(known.generation, time.Now()), 0)
+	_, _, err := lacking.target.commitWithVersion(ctx, newConditionalWrite(wire.RollbackKey, next, isUnchanged))
 	return err
+}
+
+// historyVote is one endpoint's result of lacksHistory.
+type historyVote struct {
+	target    monotonicKV
+	version   directoryVersion
+	isLacking bool
+	err       error
+}
+
+// pollEndpoints returns an endpoint that lacks a write of known if most of those that answer do,
+// and otherwise nil. One damaged coordinator must not end every session.
+func (c *Client) pollEndpoints(known directoryVersion) (lacking *historyVote) {
+	ctx, cancel := context.WithTimeout(c.lifetime, requestTimeout)
+	defer cancel()
+	votes := make(chan historyVote, len(c.endpoints))
+	for _, target := range c.endpoints {
+		go func() {
+			vote := historyVote{target: target.KVClient.(monotonicKV)}
+			// Unlike a read, which some etcd releases serve from an outdated state after a pause, this passes the raft log.
+			if _, vote.version, vote.err = vote.target.commitWithVersion(ctx, newDelete(unusedKey)); vote.err == nil {
+				vote.isLacking, vote.err = vote.target.lacksHistory(ctx, known, vote.version)
+			}
+			votes <- vote
+		}()
+	}
+	margin := 0
+	for remaining := len(c.endpoints); remaining > 0 && margin <= remaining && margin > -remaining; remaining-- {
+		switch vote := <-votes; {
+		case vote.err != nil:
+		case vote.isLacking:
+			lacking = &vote
+			margin++
+		default:
+			margin--
+		}
+	}
+	if margin <= 0 {
+		return nil
+	}
+	return lacking
 }
 
 // resolveStoredRecord is resolveRecord for pair, which may be nil. A record from before a

@@ -2,6 +2,11 @@ package knownissues
 
 // regressions holds the scripts of fixed bugs, as in reproduction.command.
 var regressions = map[string]string{
+	"backup_before_upgrade":       "faults/backup_before_upgrade.py",
+	"diverged_leader":             "faults/diverged_leader.py",
+	"move_after_downgrade":        "faults/move_after_downgrade.py",
+	"pause_during_second_restore": "faults/pause_during_second_restore.py",
+
 	"last_old_node_returns":          "faults/last_old_node_restarts.py",
 	"last_old_node_is_replaced":      "faults/last_old_node_restarts.py --weights v2",
 	"key_reuses_deleted_response_id": "clients/key_after_deletion.py",

@@ -8,11 +8,7 @@ const onlyPauses = `^\{('(open|error session_unavailable)': \d+(, )?)+\}; longes
 var reproductions = map[string]reproduction{
 	"last_old_node_fails": {"faults/weights_rollout.py --variant crash", knownissue.Issue{Violation: `^\{'error restore_failed': 48\};.* 0 paused over 3 s$`}},
 
-	"backup_before_upgrade":       {"faults/backup_before_upgrade.py", knownissue.Issue{Violation: `^the copy has voted: `, IsIntermittent: true}},
-	"create_before_cell_repair":   {"faults/create_before_cell_repair.py", knownissue.Issue{Violation: `^\d+ IDs had two live sessions$`, IsIntermittent: true}},
-	"diverged_leader":             {"faults/diverged_leader.py", knownissue.Issue{Violation: `^\{('(open|error session_(unavailable|lost))': \d+(, )?)+\};`, IsIntermittent: true}},
-	"move_after_downgrade":        {"faults/move_after_downgrade.py", knownissue.Issue{Violation: `is a copy and may be outdated`}},
-	"pause_during_second_restore": {"faults/pause_during_second_restore.py", knownissue.Issue{Violation: `^\{('(open|error session_lost)': \d+(, )?)+\};`, IsIntermittent: true}},
+	"create_before_cell_repair": {"faults/create_before_cell_repair.py", knownissue.Issue{Violation: `^\d+ IDs had two live sessions$`, IsIntermittent: true}},
 
 	"two_nginx_hide_truncation": {"clients/proxy_chain_truncation.py", knownissue.Issue{Violation: `^the body ended normally after \d+ of about 1000 chunks`}},
 

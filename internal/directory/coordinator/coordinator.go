@@ -37,6 +37,8 @@ type Coordinator struct {
 	startDrain context.CancelFunc
 	// server is set while the member accepts clients.
 	server atomic.Pointer[etcdserver.EtcdServer]
+	// isSuspended is set while the member differs from its leader, and no majority is on its side.
+	isSuspended atomic.Bool
 }
 
 // Run serves until Drain is called or ctx ends, and then returns nil. It accepts
@@ -76,7 +78,7 @@ func (c *Coordinator) GetListenAddress() string { return c.config.Listen }
 // IsReady reports whether the member accepts clients and keeps up with a leader.
 func (c *Coordinator) IsReady() bool {
 	server := c.server.Load()
-	if server == nil || server.Lead() == 0 {
+	if server == nil || server.Lead() == 0 || c.isSuspended.Load() {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
@@ -104,11 +106,17 @@ func (c *Coordinator) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 			return nil, err
 		}
 	}
+	// Only a member that is needed for a quorum can take part in a rollback. Any other must not disturb the leader.
+	isNeededForQuorum := state == dataCurrent && len(c.peers) > 1 && !c.hasQuorumOfPeers(ctx)
+	startTime := time.Now()
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
-	if err := errors.Join(recordOrigin(c.config.DataDirectory), os.RemoveAll(getTokenPath(c.config.DataDirectory))); err != nil {
+	if isNeededForQuorum {
+		err = raiseTerm(ctx, etcd.Server, startTime)
+	}
+	if err := errors.Join(err, recordOrigin(c.config.DataDirectory), os.RemoveAll(getTokenPath(c.config.DataDirectory))); err != nil {
 		stopEtcd(etcd)
 		return nil, err
 	}
@@ -141,13 +149,23 @@ func (c *Coordinator) serveClients(ctx context.Context, etcd *embed.Etcd) error 
 			serveErrors <- errDiverged
 		}
 	})
-	var ready <-chan struct{}
-	for firstComparison := compared; ; {
+	prepared := make(chan error, 1)
+	tasks.Go(func() {
+		for _, signal := range []<-chan struct{}{compared, etcd.Server.ReadyNotify()} {
+			select {
+			case <-ctx.Done():
+				return
+			case <-signal:
+			}
+		}
+		prepared <- completeRestore(ctx, etcd.Server, c.config.DataDirectory)
+	})
+	for {
 		select {
-		case <-firstComparison:
-			firstComparison, ready = nil, etcd.Server.ReadyNotify()
-		case <-ready:
-			ready = nil
+		case err := <-prepared:
+			if err != nil {
+				return err
+			}
 			listener, err := net.Listen("tcp", c.config.Listen)
 			if err != nil {
 				return fmt.Errorf("--listen: %w", err)

@@ -37,14 +37,14 @@ func readCreationTime(path string) (string, error) {
 }
 
 func recordOrigin(dataDirectory string) error {
-	if err := renewStamp(dataDirectory); err != nil {
-		return err
-	}
 	creationTime, err := readCreationTime(datadir.ToMemberDir(dataDirectory))
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(getOriginPath(dataDirectory), []byte(creationTime), 0o600)
+	if err := renameio.WriteFile(getOriginPath(dataDirectory), []byte(creationTime), 0o600); err != nil {
+		return err
+	}
+	return renewStamp(dataDirectory)
 }
 
 func markOutdated(dataDirectory string) error {

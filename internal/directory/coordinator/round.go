@@ -2,11 +2,14 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // scheduledWrite is one client's transaction, of the form that priority.Level describes.
@@ -14,6 +17,8 @@ type scheduledWrite struct {
 	operations []*pb.RequestOp
 	handler    grpc.UnaryHandler
 	results    chan writeResult
+	// responseIndexes has the index of each operation in its round.
+	responseIndexes []int
 }
 
 type writeResult struct {
@@ -46,8 +51,8 @@ func (r *round) conflictsWith(write *scheduledWrite) bool {
 
 func (r *round) addWrite(write *scheduledWrite) {
 	r.writes = append(r.writes, write)
-	r.operations = append(r.operations, write.operations...)
 	for _, operation := range write.operations {
+		write.responseIndexes = append(write.responseIndexes, r.addOperation(operation))
 		for _, nested := range operation.GetRequestTxn().GetSuccess() {
 			key := nested.GetRequestPut().GetKey()
 			if key == nil {
@@ -56,6 +61,22 @@ func (r *round) addWrite(write *scheduledWrite) {
 			r.writtenKeys[string(key)] = true
 		}
 	}
+}
+
+// addOperation returns the index of operation. The writes of a round share one put of wire.HeadKey,
+// because etcd refuses an entry that writes a key twice.
+func (r *round) addOperation(operation *pb.RequestOp) int {
+	if isHeadPut(operation) {
+		if index := slices.IndexFunc(r.operations, isHeadPut); index >= 0 {
+			return index
+		}
+	}
+	r.operations = append(r.operations, operation)
+	return len(r.operations) - 1
+}
+
+func isHeadPut(operation *pb.RequestOp) bool {
+	return string(operation.GetRequestPut().GetKey()) == wire.HeadKey
 }
 
 // commitWrites gives each write its result. It fails them when leaderChanged is closed,
@@ -72,10 +93,12 @@ func (r *round) commitWrites(ctx context.Context, leaderChanged <-chan struct{})
 		return
 	}
 	merged := response.(*pb.TxnResponse)
-	remaining := merged.Responses
 	for _, write := range r.writes {
-		write.results <- writeResult{response: &pb.TxnResponse{Header: merged.Header, Succeeded: true, Responses: remaining[:len(write.operations)]}}
-		remaining = remaining[len(write.operations):]
+		own := &pb.TxnResponse{Header: merged.Header, Succeeded: true}
+		for _, index := range write.responseIndexes {
+			own.Responses = append(own.Responses, merged.Responses[index])
+		}
+		write.results <- writeResult{response: own}
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 func (c *Coordinator) newClientServer(ctx context.Context, etcd *etcdserver.EtcdServer) *grpc.Server {
 	return v3rpc.Server(etcd, c.identity.NewServerConfig(), nil,
 		grpc.ChainUnaryInterceptor(
+			c.refuseWhileSuspended,
 			newWriteScheduler(ctx, highPriorityRounds, etcd.LeaderChangedNotify),
 			newWriteScheduler(ctx, lowPriorityRounds, etcd.LeaderChangedNotify),
 			addLeaseMargin),

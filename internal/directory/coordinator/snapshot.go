@@ -85,5 +85,8 @@ func RestoreSnapshot(config Config, path string) error {
 	}); err != nil {
 		return errors.Join(fmt.Errorf("restore %s, which must be a complete file from 'tandem coordinator snapshot': %w", path, err), deleteData(c.config.DataDirectory))
 	}
+	if err := markRestored(c.config.DataDirectory); err != nil {
+		return errors.Join(err, deleteData(c.config.DataDirectory))
+	}
 	return transferOwnership(c.config.DataDirectory, owner)
 }

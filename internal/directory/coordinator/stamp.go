@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
@@ -9,16 +10,51 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 )
 
 // stampInterval is the age from which a copy of a running member's files is recognized.
 const stampInterval = time.Second
 
-// getStampPath names a file that holds its own creation time, and that a running member keeps
-// replacing. An earlier stamp therefore does not match, even if it is copied over the existing file.
+// stamp describes the files of a running member, which keeps replacing it. A copy of an earlier
+// stamp has another creation time, even if it is written over the existing file. A backup of an
+// earlier release has no stamp, and leaves this one in place, but changes the files that it describes.
+type stamp struct {
+	// Self is the creation time of the stamp's own file, and Directory that of etcd's member directory.
+	Self      string `json:"self"`
+	Directory string `json:"directory"`
+	// Every release replaces the origin file and never modifies it.
+	Origin         string    `json:"origin"`
+	OriginModified time.Time `json:"origin_modified"`
+	// Logs has the creation time of each file of the write-ahead log, by name. etcd never replaces one.
+	Logs map[string]string `json:"logs"`
+}
+
 func getStampPath(dataDirectory string) string {
 	return filepath.Join(datadir.ToMemberDir(dataDirectory), "stamp")
+}
+
+// describeFiles returns the stamp that the file stampPath should hold.
+func describeFiles(dataDirectory, stampPath string) (stamp, error) {
+	origin, err := os.Stat(getOriginPath(dataDirectory))
+	if err != nil {
+		return stamp{}, err
+	}
+	current := stamp{OriginModified: origin.ModTime(), Logs: map[string]string{}}
+	for path, field := range map[string]*string{stampPath: &current.Self, datadir.ToMemberDir(dataDirectory): &current.Directory, getOriginPath(dataDirectory): &current.Origin} {
+		if *field, err = readCreationTime(path); err != nil {
+			return stamp{}, err
+		}
+	}
+	logDirectory := datadir.ToWALDir(dataDirectory)
+	names, err := fileutil.ReadDir(logDirectory, fileutil.WithExt(".wal"))
+	for _, name := range names {
+		if creationTime, err := readCreationTime(filepath.Join(logDirectory, name)); err == nil { // etcd may have purged it.
+			current.Logs[name] = creationTime
+		}
+	}
+	return current, err
 }
 
 func renewStamp(dataDirectory string) error {
@@ -28,28 +64,43 @@ func renewStamp(dataDirectory string) error {
 		return err
 	}
 	defer func() { _ = file.Cleanup() }()
-	creationTime, err := readCreationTime(file.Name())
+	current, err := describeFiles(dataDirectory, file.Name())
 	if err != nil {
 		return err
 	}
-	if _, err := file.WriteString(creationTime); err != nil {
+	if err := json.NewEncoder(file).Encode(current); err != nil {
 		return err
 	}
 	return file.CloseAtomicallyReplace()
 }
 
+// inspectStamp requires an origin file that matches the member directory.
 func inspectStamp(dataDirectory string) (dataState, error) {
-	stamp, err := os.ReadFile(getStampPath(dataDirectory))
+	content, err := os.ReadFile(getStampPath(dataDirectory))
 	if errors.Is(err, fs.ErrNotExist) {
 		return dataCurrent, nil // Earlier releases write none.
 	}
 	if err != nil {
 		return "", err
 	}
-	if creationTime, err := readCreationTime(getStampPath(dataDirectory)); err != nil || creationTime != string(stamp) {
+	current, err := describeFiles(dataDirectory, getStampPath(dataDirectory))
+	var stored stamp
+	if err != nil || json.Unmarshal(content, &stored) != nil || stored.revealsCopy(current) {
 		return dataOutdated, err
 	}
 	return dataCurrent, nil
+}
+
+func (s stamp) revealsCopy(current stamp) bool {
+	if s.Directory != current.Directory || s.Directory == "" {
+		return false // An earlier release has accepted the moved data since, or the file system has no creation times.
+	}
+	for name, creationTime := range current.Logs {
+		if stored, exists := s.Logs[name]; exists && stored != creationTime {
+			return true
+		}
+	}
+	return s.Self != current.Self || s.Origin == current.Origin && !s.OriginModified.Equal(current.OriginModified)
 }
 
 // renewStamps runs until ctx ends.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/caldera-inference/tandem/internal/directory/priority"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // schedulerFixture writes one-letter keys. Its etcd refuses each entry with the key "!".
@@ -154,4 +156,17 @@ func TestElectionFailsTheProposedRound(t *testing.T) {
 		f.assertReceived(proposed, "error")
 		f.assertReceived(f.entries, "a")
 	})
+}
+
+func TestRoundPutsTheHeadOnce(t *testing.T) {
+	newPut := func(key string) *pb.RequestOp {
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key)}}}
+	}
+	var merged round
+	second := &scheduledWrite{operations: []*pb.RequestOp{newPut("b"), newPut(wire.HeadKey), newPut("c")}}
+	merged.addWrite(&scheduledWrite{operations: []*pb.RequestOp{newPut("a"), newPut(wire.HeadKey)}})
+	merged.addWrite(second)
+	if expected := []int{2, 1, 3}; !slices.Equal(second.responseIndexes, expected) {
+		t.Errorf("the operations have the indexes %v, expected %v", second.responseIndexes, expected)
+	}
 }

@@ -1,10 +1,35 @@
 package wire
 
-import "time"
+import (
+	"fmt"
+	"strconv"
+	"time"
+)
 
-// RollbackKey is the etcd key that counts the rollbacks of the directory, in hexadecimal.
-// Nodes and gateways write it, and coordinators compare it with their leader's.
-const RollbackKey = "/tandem/rollback"
+// The etcd keys that identify the directory's history. They are the only ones from RollbackKey to HistoryRangeEnd.
+const (
+	// RollbackKey holds the generation, in hexadecimal. Each restore or rollback starts a higher one.
+	RollbackKey = "/tandem/rollback"
+	// HeadKey gets a random value with each transaction that stores a key. So two histories that
+	// have the same value at one revision are the same up to the write of that value.
+	HeadKey         = RollbackKey + "/head"
+	HistoryRangeEnd = HeadKey + "\x00"
+)
+
+// FormatNextGeneration returns the value of RollbackKey that follows the generation previous. It
+// includes now, so that two restores of one state differ. A wrong clock only loses that difference.
+func FormatNextGeneration(previous uint64, now time.Time) string {
+	return fmt.Sprintf("%016x", max(previous+1, uint64(max(now.UnixMilli(), 0))))
+}
+
+// ParseGeneration takes the value of RollbackKey.
+func ParseGeneration(value []byte) (uint64, error) {
+	generation, err := strconv.ParseUint(string(value), 16, 64)
+	if err != nil {
+		return 0, fmt.Errorf("decode %s: %w", RollbackKey, err)
+	}
+	return generation, nil
+}
 
 // IsLostByReset reports whether a restore or rollback of the directory has ended the session.
 // No member proposes that failure, so the owner reports it.
