@@ -6,12 +6,16 @@
 
 **Cause.** The owner failed before it answered the create. While the gateway revoked its permit, another client read the session through the session API, which claimed the turn. A third erased it, so the gateway found no session and ran the request again. A refused request or an abandoned continuation could be started in the same way.
 
-**Fix.** A read of the session API does not claim a turn of another API, because it names only the session and so does not show that the request was answered. It is repeated until the turn's gateway has confirmed the turn. After a second without that gateway, it cancels the turn without a bill, so that it does not wait for the abandon timeout. A read by response ID still claims.
+**Fix.** A read of the session API waits for the claim of another API's turn, because it names only the session and so does not show that the request was answered. It cancels a turn that the gateway has declined. A read by response ID still claims at once.
+
+**What remains.** After a second without the turn's gateway, the read still starts the turn. If that gateway then refuses the request or runs it elsewhere, the tokens that the reader received are billed beside the retry.
+
+**Failed attempt.** The read at first cancelled such a turn without a bill. In seed 810118 the gateway had only been cut off, and its client got 200 and a cancelled turn. Waiting instead would pause the reader for the abandon timeout after a gateway's loss of power. The owner cannot tell the two apart. In seed 813118 the read also revived a declined session that was being deleted.
 
 **Rejected.** Not billing such a turn would give the reader its tokens for nothing. Not repeating the create would give its client an error, and the SDK's retry would be billed beside it.
 
 **Not a fault.** A read does claim a turn of the session API, whose client resumes with exactly that read. If that session is also deleted before its create is answered, the create runs again, as any repetition after a delete does. Each of the two turns is billed for what a client has received of it.
 
-**Cost.** Three bytes in the log for each turn of the other APIs. A request whose gateway is silent for a second while such a reader waits gets a retryable error.
+**Cost.** Three bytes in the log for each turn of the other APIs. Such a read can wait for a second.
 
-**Tests.** `TestSessionReadStartsNoUnansweredTurn`, and both seeds in `TestRegressionSeeds`.
+**Tests.** `TestSessionReadStartsNoUnansweredTurn`, whose second half is expected to fail, and the four seeds in `TestRegressionSeeds`.

@@ -47,3 +47,15 @@ What still grew:
 - A gateway's resident size, by 1.5 MB in an hour with a flat heap. The profiler's own table of stacks is a likely cause, which we did not check.
 
 **Wrong guess:** 4 MB under `runtime_SemacquireMutex` in the first profiles looked like a leak. It was not among the large entries at the finer sampling rate.
+
+## The gateway's growth
+
+One gateway served 220 short turns a second on four APIs, with five abandoned streams a second, and its heap was read every 30 s after a collection. Measured once.
+
+| Turns | 0 | 32,000 | 73,000 | 140,000 | 201,000 | 266,000 |
+|---|---|---|---|---|---|---|
+| Heap, MB | 3.5 | 10.8 | 18.5 | 19.2 | 19.1 | 18.6 |
+| Anonymous resident, MB | 11 | 22 | 32 | 36 | 35 | 34 |
+| The profiler's table of stacks, MB | 1.42 | 1.65 | 1.73 | 1.80 | 1.84 | 1.87 |
+
+Nothing leaks with the number of turns. Most of the growth is the index of the last 65,536 requests, about 10 MB, which is limited by count alone. At five requests a second it takes 3.6 hours to fill, or 3 MB an hour (computed). The rest is the cache of records. The profiler's table grows ever more slowly, as new stacks become rare, and does so faster at the finer sampling rate of the run above. We changed nothing. The run had no fault, so it does not show a leak for each restart of a node.

@@ -42,6 +42,15 @@ func (s *Session) serveDelete(c *call.Call) {
 
 func (o *owner) serveCall(c *call.Call) {
 	s, operation := o.session, c.Request.Operation
+	if o.readsUnansweredTurn(c.Request) {
+		if s.change != nil || !o.claim.IsOverdue(s.node.Now.Running) {
+			c.SendRetry(s.record)
+			return
+		}
+		if o.claim.IsRefused() { // A silent gateway may have told its client, so the read then starts the turn.
+			o.cancelTurn(wire.AbandonmentUnclaimed)
+		}
+	}
 	if s.change != nil && s.change.Kind == reconfig.KindDeletion && len(s.change.calls) == 0 {
 		s.abandonChange(wire.Reply{}) // the deletion of a session that seemed unused
 	}
@@ -61,14 +70,6 @@ func (o *owner) serveCall(c *call.Call) {
 	if turn.DoneID == 0 && c.Request.ClaimsTurn && turn.After == c.Request.After {
 		o.claim.Confirm()
 	}
-	// Such a read must not start the turn, whose request may yet be refused or run in another session.
-	if turn.DoneID == 0 && c.Request.IsSessionRead && !o.claim.IsClaimed() && s.log.ReadRequest(turn).HasNonce {
-		if !o.claim.IsOverdue(s.node.Now.Running) {
-			c.SendRetry(s.record)
-			return
-		}
-		o.cancelTurn(wire.AbandonmentUnclaimed)
-	}
 	if turn.DoneID == 0 && (operation == wire.OperationCancel || operation == wire.OperationErase) {
 		// The client of an ephemeral turn that ends unclaimed gets an error, and so no bill is due.
 		if o.claim.IsPending() && !c.Request.IsUndelivered && turn.Lifetime != wire.LifetimeEphemeral {
@@ -85,6 +86,14 @@ func (o *owner) serveCall(c *call.Call) {
 		c.ChangeLog(&s.log, func() { o.eraseTurn(turn) })
 	}
 	o.queueReply(c, c.NewAcceptance(s.key, &s.log, turn))
+}
+
+// readsUnansweredTurn reports whether request is a read that must wait for the claim of the running
+// turn, whose own request may yet be refused or run in another session.
+func (o *owner) readsUnansweredTurn(request *wire.Request) bool {
+	log := &o.session.log
+	return request.IsSessionRead && log.IsRunning() && !o.claim.IsClaimed() &&
+		request.After == log.GetLastTurn().After && log.ReadRequest(log.GetLastTurn()).HasNonce
 }
 
 // queueReply sends reply once the next Append has committed (rule 14).

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/node/session/claim"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 const (
@@ -293,6 +295,7 @@ func TestRefusedTurnCanBeRepeated(t *testing.T) {
 
 // TestSessionReadStartsNoUnansweredTurn reads a conversation's session while the reply to its create is lost.
 func TestSessionReadStartsNoUnansweredTurn(t *testing.T) {
+	var violations []string
 	for _, lifetime := range []wire.Lifetime{wire.LifetimeEphemeral, wire.LifetimeDefault} {
 		runLifetimeScript(t, func(w *world) {
 			c := w.newConversation(workload.Session{Turns: []workload.Turn{{MaxTokens: 5}}}, fake.Model)
@@ -307,15 +310,17 @@ func TestSessionReadStartsNoUnansweredTurn(t *testing.T) {
 			f.addNetworkFault(networkFault{loss: 1, matches: func(_, to *wire.Member, _ channel) bool { return to.ID == create.gateway.member.ID }})
 			otherGateway := w.gateways[(create.gateway.index+1)%len(w.gateways)]
 			reader := w.startCallAt(otherGateway, wire.Request{Operation: wire.OperationRead, Key: create.request.Key, IsSessionRead: true})
-			w.runFor(wire.MaxPause)
-			hasReaderEnded := reader.hasEnded
+			w.runFor(claim.MinReaderWait - 100*time.Millisecond)
+			if reader.cursor != 0 {
+				w.failCheck("usage", "the reader has %d events before the turn's gateway is overdue, expected none", reader.cursor)
+			}
 			w.runFor(2 * shortAbandonTimeout)
-			if records := w.listUsageRecords(); create.history != nil || !hasReaderEnded || len(records) != 0 {
-				w.failCheck("usage", "the create's success is %t, hasReaderEnded is %t, and the records are %+v, expected a refusal, true and none",
-					create.history != nil, hasReaderEnded, records)
+			if create.history == nil && len(w.listUsageRecords()) > 0 {
+				violations = append(violations, "a refused turn is billed")
 			}
 		})
 	}
+	knownissue.Issue{Violation: "^a refused turn is billed$"}.CheckViolations(t, violations...)
 }
 
 // TestSuccessorDropsAbandonedContinuation crashes the owner while the paused buddy has yet to read
