@@ -12,6 +12,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/delivery"
+	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -40,6 +41,8 @@ type owner struct {
 	hasHadCall bool
 	// turnEndedAt is when the last turn ended. For a turn of an earlier epoch it may be later.
 	turnEndedAt clock.Monotonic
+	// hintPublishedAt is when the session's hint was last published to all of its index nodes.
+	hintPublishedAt clock.Monotonic
 	// startLength is that of the log at the start of the epoch.
 	startLength int
 	// blockedSince is the time since which the session has been sealed, or without an engine or memory, or 0.
@@ -73,10 +76,23 @@ func (s *Session) startOwner(start *wire.Checkpoint, former *owner) {
 	s.role = wire.RoleOwner
 	s.owner = o
 	s.blocks.FollowLog()
+	o.hintPublishedAt = n.Now.Monotonic
 	if s.record.Epoch > 1 {
 		n.Hints.QueueSession(s.uid)
 	}
 	o.requestAppend()
+}
+
+// renewHint keeps the hint of a session in use from expiring before the session does.
+func (o *owner) renewHint() {
+	s, usedAt := o.session, o.session.usedAt
+	if s.log.IsRunning() {
+		usedAt = s.node.Now.Monotonic
+	}
+	if usedAt.Sub(o.hintPublishedAt) >= prefix.RenewalInterval {
+		o.hintPublishedAt = usedAt
+		s.node.Hints.QueueSession(s.uid)
+	}
 }
 
 // stop ends the role after the record has moved, and returns the followers.
@@ -139,6 +155,7 @@ func (o *owner) reconcile() clock.Monotonic {
 	o.advanceCommit()
 	o.reconcileUsage()
 	o.reconcileGateways()
+	o.renewHint()
 	duration, isRepaired := o.followers.ReconcileRepair()
 	if isRepaired {
 		event := s.reporter.NewEvent(telemetry.EventRepaired, "")

@@ -12,10 +12,12 @@ const (
 	// maxTickHints is the number of sessions whose hints one tick examines.
 	// Each may need a new connection, so a node that is recovering examines only throttledTickHints.
 	maxTickHints, throttledTickHints = 128, 2
-	// turnAllowance is how much longer than an idle session a hint lasts, because it is sent at
-	// the start of a turn. Hints must expire: a withdrawal can be lost, and in a large fleet
+	// turnAllowance is how much longer than an idle session a hint lasts, because it is sent
+	// before the session's last use. Hints must expire: a withdrawal can be lost, and in a large fleet
 	// most of them skip the index nodes of the root; see Ring.ListOwnerTargets.
 	turnAllowance = 10 * time.Minute
+	// RenewalInterval is the longest use of a session after which its owner must call QueueSession.
+	RenewalInterval = turnAllowance / 2
 )
 
 // Sessions are the sessions of a Publisher's node.
@@ -27,7 +29,8 @@ type Sessions interface {
 }
 
 // Publisher keeps the hints of a node's owned sessions current. A gateway sends the hint of each
-// turn that it starts, so the owner acts only if the record or an index node changes.
+// turn that it starts, so the owner acts only if the record or an index node changes, and after
+// each RenewalInterval of use.
 type Publisher struct {
 	self         *wire.Member
 	index        *Index
@@ -35,7 +38,7 @@ type Publisher struct {
 	sessions     Sessions
 	ring         Ring
 	hintLifetime time.Duration
-	// moved lists the sessions with a new record.
+	// moved lists the sessions with a new record, or with a hint to renew.
 	moved []wire.UID
 	// The index nodes of publishedRing have all other hints. A scan brings those of scanRing
 	// up to date, and has yet to visit unscanned.
