@@ -69,7 +69,7 @@ func TestAgents(t *testing.T) {
 		{name: "no_faults", flags: flags, clientCount: 40, workloads: []workload{newAgentWorkload(true)}, warmup: 40 * time.Second},
 		{name: "one_buddy", flags: flags, clientCount: 40, workloads: []workload{newAgentWorkload(true)}, warmup: 15 * time.Second, faults: rackFaults},
 		{name: "two_buddies", flags: flags + "--buddies 2", clientCount: 40, workloads: []workload{newAgentWorkload(true)}, warmup: 15 * time.Second, faults: rackFaults},
-		{name: "full_memory", flags: flags + "--memory 48MiB", clientCount: 24, workloads: []workload{newAgentWorkload(false)}, warmup: 30 * time.Second, faults: rackFaults},
+		{name: "full_memory", flags: flags + "--memory 48MiB", clientCount: 24, workloads: []workload{newAgentWorkload(false)}, warmup: 30 * time.Second, faults: rackFaults, isOverloaded: true},
 	} {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()

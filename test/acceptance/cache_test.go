@@ -112,6 +112,7 @@ func TestSharedContexts(t *testing.T) {
 			scenario{
 				flags: "--nodes 6 --racks 3 --gateways 3 --block-size 1024 " + flags, clientCount: 45,
 				workloads: []workload{runSharedPrompt, runInterruptedConversation, runResponseTree}, faults: slices.Repeat(rackFaults, 2),
+				isOverloaded: name == "full_memory",
 			}.runScenario(t)
 		})
 	}

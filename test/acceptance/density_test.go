@@ -18,7 +18,7 @@ func TestDense(t *testing.T) {
 	} {
 		s.flags += " --racks 8 --gateways 2 --instant-prompts"
 		s.workloads = []workload{newLongContextWorkload(100000, 20*time.Second)}
-		s.isPeak, s.hasQueuedInputs = true, true
+		s.isPeak, s.hasQueuedInputs, s.isOverloaded = true, true, true
 		t.Run(s.name, s.runScenario)
 	}
 }
@@ -28,6 +28,6 @@ func TestLarge(t *testing.T) {
 	requireExclusiveRun(t)
 	scenario{
 		flags: "--nodes 4 --memory 5GiB", clientCount: 12, workloads: []workload{newLongContextWorkload(100000, 20*time.Second)},
-		faults: nodeFaults[:3], isPeak: true, warmup: 20 * time.Second,
+		faults: nodeFaults[:3], isPeak: true, isOverloaded: true, warmup: 20 * time.Second,
 	}.runScenario(t)
 }

@@ -88,8 +88,10 @@ func (c *cluster) checkDisconnects(disconnects []disconnect) {
 			unreadDuration += pauseLimit
 		}
 		tokenRate := c.getNumericFlag("--token-rate", 40)
-		// A client that reads late has received fewer tokens than were generated.
-		generatedCount := max(d.TokenCount, int(d.LastReadTime.Sub(d.Start).Seconds()*tokenRate))
+		generatedCount := d.TokenCount
+		if hostStalls.findLongest(d.Start, d.End) > 0 { // A client that reads late has received fewer tokens than were generated.
+			generatedCount = max(generatedCount, int(d.LastReadTime.Sub(d.Start).Seconds()*tokenRate))
+		}
 		// One token is for rounding. Another is for a move, whose new owner generates at once.
 		tokenLimit := generatedCount + 2 + int(unreadDuration.Seconds()*tokenRate)
 		if len(actual) != 1 || actual[0].Outcome != "cancelled" || actual[0].OutputTokens < d.TokenCount || actual[0].OutputTokens > tokenLimit {

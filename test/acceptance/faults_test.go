@@ -105,6 +105,8 @@ type scenario struct {
 	isPeak bool
 	// hasQueuedInputs lets a body of 64 KiB or more wait a minute for its status.
 	hasQueuedInputs bool
+	// isOverloaded reports a load near or above the slots, the memory, the link or the prefill rate.
+	isOverloaded bool
 	// extraCodes are error codes that the workloads provoke and check themselves.
 	extraCodes []string
 }
@@ -124,6 +126,7 @@ func (s scenario) runScenario(t *testing.T) {
 		allowedCodes = append(allowedCodes, "directory_unavailable")
 	}
 	c.registerChecks(append(allowedCodes, s.extraCodes...)...)
+	c.registerCauseCheck(s.isOverloaded)
 	stopLoad := c.startLoad(s.clientCount, s.workloads)
 	defer stopLoad()
 	if s.isPeak {
@@ -163,21 +166,21 @@ func TestConfigurations(t *testing.T) {
 		{name: "unpaced", flags: "--token-rate 0", clientCount: 10, workloads: mixedWorkloads, faults: nodeFaults},
 		{name: "unpaced_smallest_blocks", flags: "--token-rate 0 --block-size 16", clientCount: 10, workloads: mixedWorkloads, faults: nodeFaults},
 		{name: "large_blocks", flags: "--block-size 1048576", clientCount: 18, workloads: shortInputs, faults: nodeFaults},
-		{name: "small_memory", flags: "--memory 64MiB", clientCount: 18, workloads: shortInputs, faults: nodeFaults},
-		{name: "few_streams", flags: "--max-streams 4", clientCount: 12, workloads: shortInputs[1:], faults: nodeFaults},
-		{name: "slow_link", flags: "--link-gbps 0.2", clientCount: 18, workloads: shortInputs, faults: nodeFaults},
+		{name: "small_memory", flags: "--memory 64MiB", clientCount: 18, workloads: shortInputs, faults: nodeFaults, isOverloaded: true},
+		{name: "few_streams", flags: "--max-streams 4", clientCount: 12, workloads: shortInputs[1:], faults: nodeFaults, isOverloaded: true},
+		{name: "slow_link", flags: "--link-gbps 0.2", clientCount: 18, workloads: shortInputs, faults: nodeFaults, isOverloaded: true},
 		{name: "slow_prefill", flags: "--prefill-rate 300", clientCount: 18, workloads: shortInputs, faults: nodeFaults},
 		{name: "three_nodes_two_buddies", flags: "--nodes 3 --buddies 2", clientCount: 30, workloads: mixedWorkloads, faults: nodeFaults},
 		{name: "two_racks_two_buddies", flags: "--nodes 6 --racks 2 --buddies 2", clientCount: 30, workloads: mixedWorkloads, faults: rackFaults},
-		{name: "two_streams", flags: "--max-streams 2", clientCount: 5, workloads: shortInputs[1:], faults: nodeFaults},
+		{name: "two_streams", flags: "--max-streams 2", clientCount: 5, workloads: shortInputs[1:], faults: nodeFaults, isOverloaded: true},
 		{name: "narrow_scatter", flags: "--nodes 8 --racks 4 --scatter-width 1", clientCount: 30, workloads: mixedWorkloads, faults: rackFaults},
-		{name: "large_blocks_slow_link", flags: "--block-size 1048576 --link-gbps 1", clientCount: 6, workloads: shortInputs, faults: nodeFaults},
+		{name: "large_blocks_slow_link", flags: "--block-size 1048576 --link-gbps 1", clientCount: 6, workloads: shortInputs, faults: nodeFaults, isOverloaded: true},
 		{name: "smallest_blocks_slow_link", flags: "--block-size 16 --link-gbps 0.02", clientCount: 30, workloads: mixedWorkloads, faults: nodeFaults},
-		{name: "prompts_saturate_link", flags: "--block-size 4096 --link-gbps 0.1 --instant-prompts", clientCount: 100, workloads: mixedWorkloads, faults: nodeFaults},
-		{name: "agents", flags: scaled, clientCount: 800, workloads: []workload{runAgentSession}, faults: nodeFaults[:3]},
-		{name: "agents_two_buddies", flags: scaled + " --buddies 2", clientCount: 400, workloads: []workload{runAgentSession}, faults: nodeFaults[:3]},
-		{name: "drain_on_busy_link", flags: "--link-gbps 0.6", clientCount: 80, workloads: []workload{newEmptyPromptWorkload(10000)}, faults: nodeFaults[2:3], isPeak: true},
-		{name: "unpaced_large_blocks", flags: "--token-rate 0 --block-size 1048576 --link-gbps 2", clientCount: 200, workloads: []workload{newEmptyPromptWorkload(100)}, faults: nodeFaults[:2]},
+		{name: "prompts_saturate_link", flags: "--block-size 4096 --link-gbps 0.1 --instant-prompts", clientCount: 100, workloads: mixedWorkloads, faults: nodeFaults, isOverloaded: true},
+		{name: "agents", flags: scaled, clientCount: 800, workloads: []workload{runAgentSession}, faults: nodeFaults[:3], isOverloaded: true},
+		{name: "agents_two_buddies", flags: scaled + " --buddies 2", clientCount: 400, workloads: []workload{runAgentSession}, faults: nodeFaults[:3], isOverloaded: true},
+		{name: "drain_on_busy_link", flags: "--link-gbps 0.6", clientCount: 80, workloads: []workload{newEmptyPromptWorkload(10000)}, faults: nodeFaults[2:3], isPeak: true, isOverloaded: true},
+		{name: "unpaced_large_blocks", flags: "--token-rate 0 --block-size 1048576 --link-gbps 2", clientCount: 200, workloads: []workload{newEmptyPromptWorkload(100)}, faults: nodeFaults[:2], isOverloaded: true},
 		{name: "hold_until_copied", flags: "--hold-until-copied", clientCount: 30, workloads: shortInputs, faults: nodeFaults},
 	} {
 		t.Run(s.name, func(t *testing.T) {

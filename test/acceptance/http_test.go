@@ -22,6 +22,8 @@ const silenceTimeout = 15 * time.Second
 // events before the prefill.
 var outputPattern = regexp.MustCompile(`event: token\n|event: content_block_delta\n|event: response.output_text.delta\n|"delta":\{"content"`)
 
+var sessionPathPattern = regexp.MustCompile(`^/v1/sessions/([^/?]+)`)
+
 type object = map[string]any
 
 type request struct {
@@ -42,6 +44,7 @@ type apiError struct {
 // exchange is the recorded part of one request and its response.
 type exchange struct {
 	Gateway, Request                              string
+	SessionID                                     string `json:",omitzero"`
 	Start, End                                    time.Time
 	BodyBytes, Status, EventCount, KeepAliveCount int
 	HeaderDelay, FirstTokenDelay, LongestGap      time.Duration
@@ -84,7 +87,10 @@ func (c *cluster) sendRequest(q request) *response {
 	if err := c.receiveResponse(q, r); err != nil {
 		r.TransportError = err.Error()
 	}
-	r.End = time.Now()
+	r.End, r.SessionID = time.Now(), r.header.Get("Tandem-Session-Id")
+	if match := sessionPathPattern.FindStringSubmatch(q.path); match != nil {
+		r.SessionID = match[1]
+	}
 	c.addExchange(r.exchange)
 	return r
 }

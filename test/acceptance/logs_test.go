@@ -48,9 +48,9 @@ func TestLargeLogs(t *testing.T) {
 		{name: "long_contexts", flags: flags + "--block-size 16", clientCount: 48, workloads: []workload{newLongContextWorkload(1000000, 3*time.Second)}, isPeak: true, faults: rackFaults[:7], hasQueuedInputs: true},
 		{name: "long_contexts_two_buddies", flags: flags + "--block-size 16 --buddies 2", clientCount: 24, workloads: []workload{newLongContextWorkload(1000000, 3*time.Second)}, isPeak: true, faults: nodeFaults, hasQueuedInputs: true},
 		{name: "large_inputs", flags: flags + "--block-size 16", clientCount: 16, workloads: []workload{newLargeInputWorkload(300000), runLongStream, runShortTurns, runCancels}, faults: rackFaults[:7]},
-		{name: "inputs_saturate_link", flags: flags + "--link-gbps 1", clientCount: 24, workloads: []workload{newLargeInputWorkload(3000), runLongStream}, faults: nodeFaults},
+		{name: "inputs_saturate_link", flags: flags + "--link-gbps 1", clientCount: 24, workloads: []workload{newLargeInputWorkload(3000), runLongStream}, faults: nodeFaults, isOverloaded: true},
 		// The streams take over half of the budget.
-		{name: "busy_link", flags: "--nodes 8 --racks 4 --block-size 1024 --link-gbps 0.03", clientCount: 160, workloads: []workload{runShortLogStream}, warmup: 10 * time.Second, faults: slices.Concat(rackFaults[5:6], nodeFaults[:2])},
+		{name: "busy_link", flags: "--nodes 8 --racks 4 --block-size 1024 --link-gbps 0.03", clientCount: 160, workloads: []workload{runShortLogStream}, warmup: 10 * time.Second, faults: slices.Concat(rackFaults[5:6], nodeFaults[:2]), isOverloaded: true},
 		{name: "idle_sessions", flags: flags + "--block-size 16", clientCount: 200, workloads: append(slices.Repeat([]workload{runMostlyIdleSession}, 9), runLongStream), warmup: 6 * time.Second, faults: nodeFaults[:3]},
 	} {
 		t.Run(s.name, func(t *testing.T) {

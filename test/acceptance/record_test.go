@@ -98,7 +98,7 @@ func (r *record) saveRecord(path string) error {
 
 // checkRecord checks every exchange whose gateway was healthy: the connection
 // did not break, no wait exceeded pauseLimit, and any error is in allowedCodes.
-// The wait for a turn's first token includes prefill, so it is only reported.
+// The wait for a turn's first token includes prefill, so registerCauseCheck limits it.
 func (c *cluster) checkRecord(allowedCodes ...string) {
 	c.t.Helper()
 	c.mutex.Lock()
