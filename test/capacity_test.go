@@ -13,6 +13,7 @@ import (
 // those that were admitted, and requires the code no_capacity of the others.
 func startAdmittedStreams(s *harness.Scenario, count, promptTokens, maxTokens int) (admitted []*harness.Session) {
 	s.T.Helper()
+	s.Limits.AllowFullCluster = true
 	sessions := s.NewSessions(count)
 	for _, session := range sessions {
 		session.DisableRetries()

@@ -79,7 +79,8 @@ func TestDrainWithCompleteStandby(t *testing.T) {
 		for roleIndex, role := range roles {
 			suite.Run(role, func(s *harness.Scenario) {
 				expectNoRepair(s)
-				session, holders := startStreamWithStandby(s)
+				session, _ := startStream(s, longPrompt)
+				holders := session.WaitForThreeCopies()
 				for _, holder := range holders {
 					s.Cut(proxy.Path{To: holder.Name, BlocksOnly: true})
 				}

@@ -43,24 +43,6 @@ func startLongStream(s *harness.Scenario) (*harness.Session, []*cluster.Member) 
 	return session, members
 }
 
-// startStreamWithStandby returns the cluster's only session and its three holders, once the
-// standby has every block of the prompt. It counts as complete up to 16 blocks earlier.
-func startStreamWithStandby(s *harness.Scenario) (*harness.Session, []*cluster.Member) {
-	s.T.Helper()
-	session, _ := startStream(s, longPrompt)
-	promptBytes := longPrompt / fake.TokensPerBlock * s.Config.BlockSize
-	var holders []*cluster.Member
-	s.WaitUntil(func(context.Context) error {
-		holders = session.WaitForThreeCopies()
-		heldBytes := s.SumMetric(heldBytesMetric, holders[2])
-		if heldBytes < promptBytes {
-			return fmt.Errorf("the standby holds %d bytes, expected %d", heldBytes, promptBytes)
-		}
-		return nil
-	})
-	return session, holders
-}
-
 const rebuiltBlocksMetric = "tandem_node_blocks_rebuilt_total"
 
 // startRepair kills a buddy of the result of startLongStream. It returns the owner and the new
@@ -74,7 +56,6 @@ func startRepair(s *harness.Scenario, session *harness.Session, members []*clust
 	})
 	s.Kill(members[1])
 	waitForBlock()
-	s.WaitUntilReplaced(members[1])
 	return pair, s.ListOtherNodes(members[1], pair[0], pair[1])
 }
 
@@ -127,7 +108,8 @@ func TestSuccessorLoss(t *testing.T) {
 	runForBuddyCounts(t, []int{1}, config, func(suite *harness.Suite) {
 		for _, fault := range nodeFaults {
 			suite.Run(fault.name, func(s *harness.Scenario) {
-				session, holders := startStreamWithStandby(s)
+				session, _ := startStream(s, longPrompt)
+				holders := session.WaitForThreeCopies()
 				s.DelayBlocks(blockDelay)
 				fault.inject(s, holders[0])
 				s.WaitForProgress(session.Turn)

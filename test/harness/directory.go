@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"path"
 	"strings"
 	"sync"
@@ -15,7 +14,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/test/history"
 )
@@ -84,28 +82,6 @@ func (w *directoryWatcher) listSessionIDs(ctx context.Context) (sessionIDs []str
 		sessionIDs = append(sessionIDs, path.Base(string(pair.Key)))
 	}
 	return sessionIDs, nil
-}
-
-// WaitUntilReplaced waits until no session's record names node. Idle sessions replace a
-// failed member later than streams do.
-func (s *Scenario) WaitUntilReplaced(node *cluster.Member) {
-	s.T.Helper()
-	s.WaitUntil(func(ctx context.Context) error {
-		response, err := s.directory.client.Get(ctx, sessionPrefix, clientv3.WithPrefix())
-		if err != nil {
-			return err
-		}
-		for _, pair := range response.Kvs {
-			var record wire.Record
-			s.Require(json.Unmarshal(pair.Value, &record))
-			for _, id := range record.ListMembers() {
-				if s.GetMemberByID(id) == node {
-					return fmt.Errorf("the record %s names %s", pair.Key, node.Name)
-				}
-			}
-		}
-		return nil
-	})
 }
 
 // RaiseNoSpaceAlarm makes etcd behave as if it were over its quota, until the

@@ -138,5 +138,6 @@ func (c *checker) isPermittedError(exchange *Exchange, code wire.Code) bool {
 		return sinceFault > 0 && sinceFault <= PromisedPause
 	}
 	// A fault may cause the refusal of a new session, which loses nothing.
-	return exchange.Operation == wire.OperationCreate && code != ""
+	followsFault := len(c.Faults) > 0 && c.Faults[0].Time <= exchange.RespondedAt
+	return exchange.Operation == wire.OperationCreate && (followsFault && code != "" || limits.AllowFullCluster && code == wire.CodeNoCapacity)
 }

@@ -35,6 +35,8 @@ type Limits struct {
 	AllowElection bool
 	// RefusalCodes lists further refusals, which must not end a stream that has begun.
 	RefusalCodes []wire.Code
+	// AllowFullCluster permits no_capacity for a create before any fault.
+	AllowFullCluster bool
 	// AllowAbandonment permits turns that are cancelled without a client's request.
 	AllowAbandonment bool
 	// AllowEviction permits rebuilds without a loss, for contexts that exceed the memory.

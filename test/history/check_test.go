@@ -368,6 +368,10 @@ func TestViolations(t *testing.T) {
 			e.Events[3].Text = "event: error\ndata: " + formatError(wire.CodeSessionLost, "false")
 		}},
 		{5, "turn refused during an election", "unexpected error", func(h *History, _ *Exchange) { addExchange(h, wire.OperationTurn, http.StatusServiceUnavailable) }},
+		{5, "create refused without a fault", "unexpected error", func(h *History, _ *Exchange) {
+			h.Faults = nil
+			addExchange(h, wire.OperationCreate, http.StatusServiceUnavailable)
+		}},
 		{5, "delete refused after an election", "unexpected error", func(h *History, _ *Exchange) {
 			addExchange(h, wire.OperationDelete, http.StatusServiceUnavailable).RespondedAt = h.Faults[0].Time + PromisedPause + 1
 		}},

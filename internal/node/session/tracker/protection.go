@@ -146,15 +146,18 @@ func (t *Tracker) ReconcileRepair() (duration time.Duration, hasEnded bool) {
 }
 
 // CountCompleteCopies includes the owner's copy. Only a running turn's copy may lack blocks, and only
-// those in transit, up to the permitted lag.
+// those of its output that are in transit, up to the permitted lag.
 func (t *Tracker) CountCompleteCopies() (count int) {
+	requiredBlocks := min(t.log.CountSettledBlocks(), t.blocks.CountHeld())
+	if t.log.IsRunning() {
+		requiredBlocks = min(requiredBlocks, t.services.Settings.CountBlocks(t.log.GetLastTurn().OutputStart))
+	}
 	if !t.blocks.NeedsRebuild() && !t.blocks.IsEvicted() {
 		count++
 	}
 	for _, follower := range t.ListFollowers() {
 		blocks := &follower.Ack.Blocks
-		hasAllBlocks := blocks.Frontier >= min(t.log.CountSettledBlocks(), t.blocks.CountHeld())
-		if t.IsComplete(follower) && !t.HasFailed(follower) && !blocks.IsEvicted && (hasAllBlocks || t.log.IsRunning()) {
+		if t.IsComplete(follower) && !t.HasFailed(follower) && !blocks.IsEvicted && blocks.Frontier >= requiredBlocks {
 			count++
 		}
 	}

@@ -68,7 +68,8 @@ func TestProtectionFollowsTheBuddysBlocks(t *testing.T) {
 		blocks   wire.BlockProgress
 		expected protection
 	}{
-		"at the lag bound":       {false, wire.BlockProgress{Frontier: 24}, protection{2, false, true}},
+		"with the whole input":   {false, wire.BlockProgress{Frontier: 40}, protection{2, false, true}},
+		"input in transit":       {false, wire.BlockProgress{Frontier: 39}, protection{1, false, true}},
 		"beyond the lag bound":   {false, wire.BlockProgress{Frontier: 23}, protection{1, false, true}},
 		"older block absent":     {false, wire.BlockProgress{Frontier: 40, Missing: 1}, protection{1, true, false}},
 		"evicted during a turn":  {false, wire.BlockProgress{Missing: 40, IsEvicted: true}, protection{1, true, false}},
@@ -85,6 +86,18 @@ func TestProtectionFollowsTheBuddysBlocks(t *testing.T) {
 		}
 		f.replicateLog(2, test.blocks)
 		nodetest.RequireEqual(t, name, protection{f.CountCompleteCopies(), f.IsRepairing(), f.MayRelease()}, test.expected)
+	}
+}
+
+func TestCompleteCopyMayLackOutputWithinTheLagBound(t *testing.T) {
+	for outputBlocks, expectedCount := range map[int]int{16: 2, 17: 1} {
+		f := newFixture()
+		f.FinishTurn()
+		f.StartTurn(2, 0, 1000)
+		f.GenerateTokens(outputBlocks * nodetest.TokensPerBlock)
+		f.StoreBlocks(40, 40+outputBlocks)
+		f.replicateLog(2, wire.BlockProgress{Frontier: 40})
+		nodetest.RequireEqual(t, "complete copies", f.CountCompleteCopies(), expectedCount)
 	}
 }
 
