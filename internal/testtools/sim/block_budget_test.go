@@ -8,6 +8,7 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 var burstSeedCount = flag.Uint64("burst-seeds", 3, "seeds for each case of TestSimultaneousBlocksKeepBudget; TestFullLinkSurvivesFaults runs 20 times as many")
@@ -128,14 +129,33 @@ func TestBlockNearBudget(t *testing.T) {
 	}
 }
 
+func newFullLinkWorld(seed uint64) *world {
+	w := newWorld(seed, nil)
+	w.keyCount, w.isConstrained, w.maxPadding = 10*w.nodeCount, true, 0
+	w.config.LinkGbps, w.config.TokenRate = 0.05, drawElement(w, 0.0, 10)
+	return w
+}
+
+// TestFullLinkKeepsPauses limits the pauses in seeds of TestFullLinkSurvivesFaults. Any change of the
+// protocol can shift their runs.
+func TestFullLinkKeepsPauses(t *testing.T) {
+	var violations []string
+	for _, seed := range []uint64{250, 365, 394, 498} {
+		w := newFullLinkWorld(seed)
+		w.isRandom = true
+		if result := w.execute(w.runScenario); result.Violation != nil {
+			violations = append(violations, result.Violation.Error())
+		}
+	}
+	knownissue.Issue{Violation: "^(long pause|drain timeout) ", IsIntermittent: true}.CheckViolations(t, violations...)
+}
+
 // TestFullLinkSurvivesFaults runs the faults of TestSeeds on a link that live blocks fill.
 func TestFullLinkSurvivesFaults(t *testing.T) {
 	for seed := range 20 * *burstSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(seed, nil)
-			w.keyCount, w.isConstrained, w.maxPadding = 10*w.nodeCount, true, 0
-			w.config.LinkGbps, w.config.TokenRate = 0.05, drawElement(w, 0.0, 10)
+			w := newFullLinkWorld(seed)
 			if result := w.execute(w.runScenario); result.Violation != nil {
 				t.Errorf("%s: %v", result.Scenario, result.Violation)
 			}

@@ -19,7 +19,7 @@ func TestDiskCacheSurvivesFaults(t *testing.T) {
 		w.keyCount, w.isConstrained, w.maxPadding = 16, true, 0
 		w.config.MemoryBytes = int64(w.drawInt(40, 120)) * nominalBlockSize
 		w.config.DiskBytes = drawElement[int64](w, 30, 1000) * nominalBlockSize
-		w.disk = w.drawDiskBehavior()
+		w.disk, w.isRandom = w.drawDiskBehavior(), true
 		result := w.execute(w.runScenario)
 		if result.Violation != nil {
 			t.Errorf("seed %d (%s): %v", seed, result.Scenario, result.Violation)

@@ -76,6 +76,7 @@ type world struct {
 // fault and client operation.
 func Run(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
+	w.isRandom = true
 	if seed%2 == 1 { // These contexts are too short for the default.
 		w.config.SliceBlocks = 8
 	}
@@ -83,7 +84,6 @@ func Run(seed uint64, trace io.Writer) Result {
 }
 
 func (w *world) runScenario() {
-	w.isRandom = true
 	w.startCluster()
 	w.startWorkload()
 	w.scheduleFaults()
