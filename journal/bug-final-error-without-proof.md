@@ -28,7 +28,7 @@ A live member of a lost session has thus lost its registration. It reads its rec
 
 **Rejected.** A condition on the revision of the member's watch needs no read, but compares every node's key in each swap, and lets any unrelated registration block a verdict. A digest of the view is not monotonic, so a swap that had timed out could have been applied after its repetition was refuted.
 
-**Cost.** `protection_lost` waits for the registrations to expire: about 5 s instead of 2 s. Each batch of failures reads all nodes' entries. The roster entries of 6a90e0b have no address, so a gateway that starts after such nodes have crashed cannot dial them. It answers `session_unavailable` until they restart, or for 10 minutes.
+**Cost.** `protection_lost` waits for the registrations to expire: about 5 s instead of 2 s. Each batch of failures reads all nodes' entries. The roster entries of 6a90e0b have no address, which [delayed `session_lost`](bug-old-nodes-have-no-address.md).
 
 **What remains.** Nodes that refuse connections and cannot reach etcd for over 5 s cannot be told from crashed ones. If another gateway still reaches them, its attached streams continue until they register again. Both statements come from reading the code.
 

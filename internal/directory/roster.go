@@ -92,7 +92,9 @@ func (c *Client) ListDepartedNodes(ctx context.Context) []*wire.Member {
 	for err != nil && sleepFor(ctx, slowHedgeDelay) {
 		_, departed, err = c.readRoster(ctx, true)
 	}
-	return listRecoverableNodes(departed)
+	nodes := listRecoverableNodes(departed)
+	c.restoreAddresses(ctx, nodes)
+	return nodes
 }
 
 // listRecoverableNodes returns the nodes among departed that may return. Those of earlier releases have no Address.

@@ -15,4 +15,5 @@ var regressions = map[string]string{
 	"branch_misses_cache":            "clients/branch_misses_cache.py",
 	"slow_reader_loses_last_batch":   "clients/slow_reader_loses_last_batch.py",
 	"long_gateway_pause":             "clients/long_gateway_pause.py",
+	"old_nodes_have_no_address":      "faults/old_nodes_have_no_address.py",
 }

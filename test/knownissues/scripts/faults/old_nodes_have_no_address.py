@@ -1,4 +1,4 @@
-"""A gateway that starts after the crash of nodes of the previous release reports no session_lost for 10 minutes.
+"""A gateway that starts after the crash of nodes of the previous release must report session_lost within 10 s.
 
 Owner, buddy and gateway of a running turn crash, and the gateway restarts 7 s later. The nodes run TANDEM_RELEASE_PATH.
 In the control they run the binary under test.
