@@ -7,9 +7,13 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// voteTimeout is the longest time after the end of a turn for which its done event waits for the
-// standby's vote.
-const voteTimeout = time.Second
+const (
+	// voteTimeout is the longest time after the end of a turn for which its done event waits for the
+	// standby's vote.
+	voteTimeout = 500 * time.Millisecond
+	// recordTimeout replaces it until the record names the standby, because the directory may have no quorum.
+	recordTimeout = 250 * time.Millisecond
+)
 
 // getVoteDeadline returns the time until which the done event of the last turn waits for the
 // standby's vote (rule 26), or 0 if it does not wait.
@@ -23,7 +27,9 @@ func (o *owner) getVoteDeadline() clock.Monotonic {
 		return 0
 	}
 	deadline := o.turnEndedAt.Add(voteTimeout)
-	if standby.MayHoldVote() {
+	if standby.ID != o.session.record.Standby {
+		deadline = o.turnEndedAt.Add(recordTimeout)
+	} else if standby.MayHoldVote() {
 		// After the grant, a silent standby prevents the renewal of the lease that the event needs.
 		deadline = min(deadline, o.followers.GetCommitted().SentAt.Add(wire.OwnerLease/2))
 	}

@@ -91,3 +91,18 @@ func TestFailedStandbyDoesNotHoldDone(t *testing.T) {
 		}
 	}
 }
+
+// TestDoneWaitsForReplacedStandby replaces the standby during the turn, so that the record does not name the new one.
+func TestDoneWaitsForReplacedStandby(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newSpaciousWorld(seed, 6)
+		requireNoViolation(t, w, func() {
+			turn := startSecondTurn(w, 0, 40)
+			turn.waitForEvent(3, maxPause)
+			w.faults.count++
+			w.processes[turn.record.Standby].node.terminate(false)
+			turn.waitForEvent(turn.doneID, 2*maxPause)
+			turn.requireSurvival()
+		})
+	}
+}

@@ -98,10 +98,10 @@ func (m *Mover) canVote(standby *replica.Progress) bool {
 	return !m.log.IsRunning() && m.isEligibleForVote(standby) && m.followers.HasLog(standby)
 }
 
-// FindUnconfirmedStandby returns the recorded standby if it is eligible for a vote, has not failed, and
+// FindUnconfirmedStandby returns the standby if it is eligible for a vote, has not failed, and
 // has not acknowledged one. Otherwise it returns nil.
 func (m *Mover) FindUnconfirmedStandby() *replica.Progress {
-	standby := m.followers.FindFollower(m.record.Standby)
+	standby := m.followers.FindFollower(m.standby.id)
 	if standby == nil || standby.HasConfirmedVote() || !m.isEligibleForVote(standby) || m.followers.HasFailed(standby) {
 		return nil
 	}
