@@ -11,3 +11,13 @@
 **Cost.** None.
 
 **Test.** `TestReaderTimeoutStartsWithSilence`.
+
+## A client that left before the reply
+
+**Found by** seeds 9 and 214 of `TestEnginesAreReplacedNodeByNode`, in which a drain waited for a suspended turn.
+
+**Cause.** An unstored turn whose client has left is cancelled after 5 s, if its gateway does not erase it first. The owner learned of that only from the close of a reader. A gateway whose client left before the reply confirms and then declines the turn instead, which left it the whole `--abandon-timeout`.
+
+**Fix.** A decline of a claimed turn counts as such a close.
+
+**Test.** `TestTurnOfEarlyDisconnectEndsSoon`.

@@ -79,3 +79,21 @@ func TestReaderTimeoutStartsWithSilence(t *testing.T) {
 		requireSessionExists(w, false)
 	})
 }
+
+// TestTurnOfEarlyDisconnectEndsSoon closes the call of an unstored turn before its reply has arrived.
+func TestTurnOfEarlyDisconnectEndsSoon(t *testing.T) {
+	runLifetimeScript(t, func(w *world) {
+		gateway := startTurnOf100(w, wire.LifetimeEphemeral).gateway
+		w.runFor(3 * time.Second)
+		call := w.startCallAt(gateway, wire.Request{Operation: wire.OperationTurn, Key: "key", After: 101, MaxTokens: 4000, Lifetime: wire.LifetimeEphemeral})
+		for getOwnerNode(w).host.GetStats().Generating == 0 {
+			w.runFor(10 * time.Microsecond)
+		}
+		call.isRetrying, call.hasEnded = true, true
+		call.gateway.scheduleInput(0, localSource, func(now clock.Monotonic) { call.gateway.Close(now, call.routerCall) })
+		w.runFor(6 * time.Second)
+		if stats := getOwnerNode(w).host.GetStats(); call.history != nil || stats.Generating != 0 {
+			w.failCheck("expiry", "the call's success is %t, and %d turns run, expected neither", call.history != nil, stats.Generating)
+		}
+	})
+}

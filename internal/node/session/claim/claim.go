@@ -149,8 +149,10 @@ func (t *Tracker) IsOverdue(now clock.Running) bool {
 // HandleFlow takes a gateway's answer to the reply for the turn that follows event flow.After,
 // or the end of a reader.
 func (t *Tracker) HandleFlow(now clock.Running, flow *wire.Flow) {
+	// A gateway confirms and then declines a turn whose client has left before the reply.
+	hasClientLeft := flow.Action == wire.FlowClose || (flow.Action == wire.FlowDecline && t.IsClaimed())
 	switch {
-	case flow.Action == wire.FlowClose && flow.After >= t.log.GetLastTurn().After:
+	case hasClientLeft && flow.After >= t.log.GetLastTurn().After:
 		t.shortenTimeout(now, unclaimedTimeout)
 	case t.IsClaimed() || flow.After != t.log.GetLastTurn().After:
 	case flow.Action == wire.FlowConfirm:
