@@ -15,7 +15,8 @@ func (s *Session) HandlePrepare(prepare *wire.Prepare) error {
 		// A proposer that has lost the swap, and cannot hear the winner, would try forever.
 		n.Peers.Send(from, &wire.Notice{Record: s.record})
 	}
-	addsWork := !s.IsMember() || prepare.Next.Owner == n.Settings.Self.ID
+	extended := s.findExtendedProposal(prepare)
+	addsWork := extended == nil && (!s.IsMember() || prepare.Next.Owner == n.Settings.Self.ID)
 	s.updateAccounts() // a new session has an overhead
 	missingBytes := int64(prepare.Checkpoint.Length - s.getAnnouncedLength())
 	if s.blocks.GetUsage().IsSpare {
@@ -32,7 +33,11 @@ func (s *Session) HandlePrepare(prepare *wire.Prepare) error {
 		}
 	}
 	prepare.TransferPriority = min(prepare.TransferPriority, wire.TransferRepair)
-	s.proposals.AddPrepare(n.Now.Running, prepare, n.Peers)
+	if extended != nil {
+		extended.AddExtension(prepare)
+	} else {
+		s.proposals.AddPrepare(n.Now.Running, prepare, n.Peers)
+	}
 	s.updateAccounts()
 	return nil
 }
@@ -41,6 +46,9 @@ func (s *Session) HandlePrepare(prepare *wire.Prepare) error {
 func (s *Session) reconcileProposals() clock.Monotonic {
 	n := s.node
 	for _, proposal := range s.proposals {
+		if proposal.ApplyExtension(s.log.GetLength()) {
+			s.proposals.Answer(proposal, true, n.Peers)
+		}
 		hasLog := s.log.GetLength() >= proposal.Checkpoint.Length // rule 3
 		if hasLog && !proposal.IsAccepted {
 			proposal.IsAccepted = true // so that it counts in the claim

@@ -8,6 +8,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
+	"github.com/caldera-inference/tandem/internal/protocol/replica"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -19,6 +20,8 @@ type change struct {
 	proposedAt, swapAt clock.Monotonic
 	// hasTimedOut reports that the directory has left a request of the change unanswered.
 	hasTimedOut bool
+	// isUnsealed reports that a failover lets the current epoch continue (rule 27).
+	isUnsealed bool
 	repairCheck repairCheck
 }
 
@@ -56,6 +59,7 @@ func (s *Session) updateSeal() {
 
 func (s *Session) reconcileChange() {
 	c, now := s.change, s.node.Now
+	s.reconcileExtension()
 	if c.CanAbandon() {
 		s.reconcileAttempt()
 	}
@@ -89,6 +93,7 @@ func (s *Session) reconcileAttempt() {
 
 // HandlePrepareReply takes a candidate's answer.
 func (s *Session) HandlePrepareReply(from wire.MemberID, reply *wire.PrepareReply) {
+	s.handleExtensionReply(from, reply)
 	isRefused := s.change != nil && s.change.HandlePrepareReply(from, reply)
 	if isRefused {
 		s.applyVerdict(s.change.HandleRefusal(from, s.getSize()))
@@ -139,6 +144,7 @@ func (s *Session) abandonChange(reply wire.Reply) {
 	s.change.AbortAttempt()
 	s.change.answerCalls(reply)
 	s.change = nil
+	s.setIndexLimit(replica.NoIndexLimit)
 	s.updateSeal()
 	if s.owner != nil {
 		s.owner.resumeEpoch()

@@ -16,8 +16,8 @@ func (s *Session) GetEpoch() uint64 { return s.record.Epoch }
 func (s *Session) AppendMissingRanges(ranges []copier.Range) []copier.Range {
 	length := s.log.GetReceivedLength()
 	for _, p := range s.proposals {
-		if length < p.Checkpoint.Length {
-			ranges = append(ranges, copier.Range{Source: p.Next.Proposer, Object: wire.ObjectLog, Priority: p.TransferPriority, From: length, To: p.Checkpoint.Length})
+		if length < p.GetRequiredLength() {
+			ranges = append(ranges, copier.Range{Source: p.Next.Proposer, Object: wire.ObjectLog, Priority: p.TransferPriority, From: length, To: p.GetRequiredLength()})
 		}
 	}
 	if s.follower != nil {
@@ -77,7 +77,7 @@ func (s *Session) ReportBlocks() {
 func (s *Session) getAnnouncedLength() int {
 	length := s.log.GetReceivedLength()
 	for _, proposal := range s.proposals {
-		length = max(length, proposal.Checkpoint.Length)
+		length = max(length, proposal.GetRequiredLength())
 	}
 	if s.follower != nil {
 		length = max(length, s.follower.GetOwnerLength())

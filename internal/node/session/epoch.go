@@ -71,7 +71,7 @@ func (s *Session) findStartCheckpoint(record *wire.Record, hasWon bool, winner *
 		start = s.owner.followers.GetCommitted().Checkpoint // rule 19
 	case hasWon:
 		start = s.change.GetCheckpoint()
-		s.committedLength = start.Length
+		s.committedLength = s.change.GetPreparedLength()
 	case winner != nil && winner.IsJoint && s.follower != nil:
 		applied, _ := s.follower.GetApplied()
 		start = *applied

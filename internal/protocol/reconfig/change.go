@@ -84,6 +84,7 @@ type Change struct {
 	// isSwapRepeated reports that the latest swap request follows an unresolved one.
 	isSwapRepeated bool
 	retryAt        clock.Running
+	extension      extension
 }
 
 // NewChange returns a Change in PhaseSelecting. prepare.Next needs all fields but its
@@ -162,7 +163,7 @@ func (c *Change) ReleaseCandidates() {
 
 // RepeatPrepare follows a loss of frames to or from peer.
 func (c *Change) RepeatPrepare(peer wire.MemberID) {
-	if slices.Contains(c.unprepared, peer) {
+	if slices.Contains(c.unprepared, peer) || c.awaitsConfirmation(peer) {
 		c.sender.Send(peer, &c.prepare)
 	}
 }

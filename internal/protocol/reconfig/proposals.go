@@ -24,6 +24,8 @@ type Proposal struct {
 	IsAccepted bool
 
 	receivedAt, checkAt clock.Running
+	// extension, if not nil, replaces Prepare once the candidate has its log.
+	extension *wire.Prepare
 }
 
 // Proposals holds a candidate's proposals for one session. Each stays until a record at
@@ -65,7 +67,7 @@ func (p *Proposals) AddPrepare(now clock.Running, prepare *wire.Prepare, sender 
 // Answer tells the proposer whether the candidate keeps proposal.
 func (p *Proposals) Answer(proposal *Proposal, isAccepted bool, sender wire.Sender) {
 	next := &proposal.Next
-	sender.Send(next.Proposer, &wire.PrepareReply{UID: next.UID, Attempt: next.Attempt, Accepted: isAccepted})
+	sender.Send(next.Proposer, &wire.PrepareReply{UID: next.UID, Attempt: next.Attempt, Accepted: isAccepted, Index: proposal.Index})
 	proposal.IsAccepted = isAccepted
 	if !isAccepted {
 		p.RemoveAttempt(next.Proposer, next.Attempt)

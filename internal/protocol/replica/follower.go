@@ -23,12 +23,13 @@ type Follower struct {
 	// ownerLength is the longest log that the owner has announced.
 	ownerLength int
 	isSealed    bool
+	indexLimit  uint64
 }
 
 // NewFollower returns a Follower that starts from checkpoint, which it retains. The
 // checkpoint of a node that is not a member is empty.
 func NewFollower(log *sessionlog.Log, checkpoint wire.Checkpoint) Follower {
-	return Follower{log: log, applied: checkpoint}
+	return Follower{log: log, applied: checkpoint, indexLimit: NoIndexLimit}
 }
 
 // HandleAppend applies an Append of the follower's epoch as far as possible.
@@ -72,7 +73,15 @@ func (f *Follower) SetSealed(isSealed bool) {
 // IsSealed returns the argument of the last SetSealed.
 func (f *Follower) IsSealed() bool { return f.isSealed }
 
-// GetApplied returns the latest checkpoint that the follower may acknowledge, and its index.
+// SetIndexLimit stops acknowledgements after the Append with index.
+func (f *Follower) SetIndexLimit(index uint64) { f.indexLimit = index }
+
+// GetAckIndex returns the index that the follower may acknowledge.
+func (f *Follower) GetAckIndex() uint64 {
+	return min(f.appliedIndex, f.indexLimit) // rule 27
+}
+
+// GetApplied returns the latest checkpoint from which the follower could continue, and its index.
 func (f *Follower) GetApplied() (*wire.Checkpoint, uint64) { return &f.applied, f.appliedIndex }
 
 // GetOwnerLength returns the length up to which the follower should fetch the log, or 0

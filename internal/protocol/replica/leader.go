@@ -8,6 +8,7 @@ package replica
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -19,6 +20,9 @@ import (
 // MaxUnsentSize is the amount of a stream's committed log above which a standby's batch does not
 // wait for a new block.
 const MaxUnsentSize = 256
+
+// NoIndexLimit reverts SetIndexLimit.
+const NoIndexLimit = math.MaxUint64
 
 // Progress is a Leader's view of one follower.
 type Progress struct {
@@ -93,6 +97,7 @@ type Leader struct {
 	uncommitted []Position
 	committed   Position
 	isSealed    bool
+	indexLimit  uint64
 	// renewsVote reports that the standby keeps its vote until a turn starts.
 	renewsVote bool
 	// statelessIndex is that of the last Append that a standby got without the engine's state.
@@ -106,7 +111,7 @@ type Leader struct {
 
 // NewLeader returns a Leader whose followers are the record's buddies.
 func NewLeader(config LeaderConfig) Leader {
-	l := Leader{config: config}
+	l := Leader{config: config, indexLimit: NoIndexLimit}
 	l.committed.Checkpoint.Length = config.CommittedLength
 	for _, id := range config.Record.Buddies {
 		l.SetRole(id, wire.RoleBuddy)
@@ -164,6 +169,14 @@ func (l *Leader) SetRole(id wire.MemberID, role wire.Role) {
 // GetCommitted returns the latest position that every voter has acknowledged.
 func (l *Leader) GetCommitted() *Position { return &l.committed }
 
+// GetLatest returns the position of the last Append.
+func (l *Leader) GetLatest() *Position {
+	if len(l.uncommitted) == 0 {
+		return &l.committed
+	}
+	return &l.uncommitted[len(l.uncommitted)-1]
+}
+
 // GetNextIndex returns the index that the next Append will have.
 func (l *Leader) GetNextIndex() uint64 { return l.lastIndex + 1 }
 
@@ -183,6 +196,9 @@ func (l *Leader) IsCurrent(follower *Progress) bool {
 
 // SetSealed stops or resumes commits (rule 2).
 func (l *Leader) SetSealed(isSealed bool) { l.isSealed = isSealed }
+
+// SetIndexLimit stops commits after the Append with index (rule 27).
+func (l *Leader) SetIndexLimit(index uint64) { l.indexLimit = index }
 
 // SendAppend sends the log up to checkpoint, its end, to the buddies and learners. During a
 // stream it also sends a standby one batch for each block, which thus shares the step's frames.
@@ -283,6 +299,9 @@ func (l *Leader) HandleAck(now clock.Running, follower *Progress, ack *wire.Ack,
 func (l *Leader) AdvanceCommit() bool {
 	if l.isSealed {
 		return false // rule 2
+	}
+	if l.committed.Index >= l.indexLimit { // rule 27
+		return false
 	}
 	for _, follower := range l.followers {
 		isAwaited := follower.IsVoter || follower.MayHoldVote() // rule 23

@@ -72,6 +72,9 @@ type Prepare struct {
 	TransferPriority TransferPriority `cbor:"9,keyasint,omitempty"`
 	// Cause labels a handover in the next owner's logs and metrics.
 	Cause string `cbor:"10,keyasint,omitempty"`
+	// Index, unless it is 0, is that of the Append with Checkpoint, which replaces the checkpoint of the
+	// attempt's earlier Prepare. The previous release keeps the earlier one, and answers without an Index.
+	Index uint64 `cbor:"120,keyasint,omitempty"`
 }
 
 // PrepareReply answers the Prepare of one attempt.
@@ -79,6 +82,8 @@ type PrepareReply struct {
 	UID      UID    `cbor:"1,keyasint,omitempty"`
 	Attempt  uint64 `cbor:"2,keyasint,omitempty"`
 	Accepted bool   `cbor:"3,keyasint,omitempty"`
+	// Index is that of the Prepare from whose checkpoint the candidate would start.
+	Index uint64 `cbor:"120,keyasint,omitempty"`
 }
 
 // Abort promises that an attempt of the sender is not, and will never be, the

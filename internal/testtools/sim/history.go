@@ -29,11 +29,14 @@ type attemptID struct {
 	attempt  uint64
 }
 
-// attempt is a Prepare, and the nodes that have accepted it.
+// attempt is a Prepare with its extensions, and the nodes that have accepted them.
 type attempt struct {
-	length     int
-	isJoint    bool
-	acceptedBy []wire.MemberID
+	// length is that of the proposer's latest checkpoint.
+	length  int
+	isJoint bool
+	// lengths maps Prepare.Index, and acceptedLengths a node, to the length of a checkpoint.
+	lengths         map[uint64]int
+	acceptedLengths map[wire.MemberID]int
 }
 
 // observeLogBytes fails unless all copies of an epoch's log are prefixes of one another.
@@ -64,7 +67,7 @@ func (w *world) observeMessage(from, to *process, message wire.Message) {
 		w.fireTriggers(triggerPrepare, from, to)
 	case *wire.PrepareReply:
 		if prepared := w.histories[m.UID].attempts[attemptID{to.member.ID, m.Attempt}]; m.Accepted {
-			prepared.acceptedBy = append(prepared.acceptedBy, from.member.ID)
+			prepared.acceptedLengths[from.member.ID] = prepared.lengths[m.Index]
 		}
 		w.fireTriggers(triggerPrepareReply, from, to)
 	case *wire.Append:
@@ -109,8 +112,17 @@ func (w *world) observePrepare(from *process, prepare *wire.Prepare) {
 		w.histories[next.UID] = h
 	}
 	w.observeLogBytes(from, next.UID, prepare.Base.Epoch, prepare.Checkpoint.Length-len(prepare.Entries), prepare.Entries)
-	if id := (attemptID{next.Proposer, next.Attempt}); h.attempts[id] == nil {
-		h.attempts[id] = &attempt{prepare.Checkpoint.Length, prepare.IsJoint, []wire.MemberID{next.Proposer}}
+	id := attemptID{next.Proposer, next.Attempt}
+	if h.attempts[id] == nil {
+		h.attempts[id] = &attempt{isJoint: prepare.IsJoint, lengths: map[uint64]int{}, acceptedLengths: map[wire.MemberID]int{}}
+	}
+	prepared := h.attempts[id]
+	if _, isRepeated := prepared.lengths[prepare.Index]; !isRepeated {
+		prepared.length = prepare.Checkpoint.Length
+		prepared.lengths[prepare.Index], prepared.acceptedLengths[next.Proposer] = prepared.length, prepared.length
+	}
+	if prepare.Index != 0 {
+		w.counts["extensions"]++
 	}
 }
 

@@ -45,15 +45,17 @@ func newReplicatedLog(record wire.Record, started *attempt, previous *replicated
 // getConfirmedLength returns how much of the log the node with id has declared to keep. In
 // a joint change, that includes what it acknowledges in the previous epoch.
 func (l *replicatedLog) getConfirmedLength(id wire.MemberID) int {
-	switch {
-	case !l.record.HasMember(id):
+	if !l.record.HasMember(id) {
 		return l.acknowledged[id]
-	case !slices.Contains(l.attempt.acceptedBy, id):
+	}
+	acceptedLength, hasAccepted := l.attempt.acceptedLengths[id]
+	switch {
+	case !hasAccepted:
 		return -1
 	case l.attempt.isJoint:
 		return max(l.acknowledged[id], min(l.previous.acknowledged[id], l.previous.acknowledged[l.record.Owner]))
 	}
-	return max(l.acknowledged[id], l.attempt.length)
+	return max(l.acknowledged[id], acceptedLength)
 }
 
 // getData returns the bytes of the log, or those with which it would start now.

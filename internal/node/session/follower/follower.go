@@ -126,10 +126,9 @@ func (f *Follower) SendAck() {
 	if f.IsSealed() {
 		return // rule 1
 	}
-	_, index := f.GetApplied()
 	f.acknowledged = f.GetBlockProgress()
 	ack := &f.services.scratch
-	*ack = wire.Ack{UID: f.uid, Epoch: f.epoch, Index: index, Length: f.log.GetLength(), Blocks: f.acknowledged}
+	*ack = wire.Ack{UID: f.uid, Epoch: f.epoch, Index: f.GetAckIndex(), Length: f.log.GetLength(), Blocks: f.acknowledged}
 	f.services.Sender.Send(f.owner, ack)
 }
 

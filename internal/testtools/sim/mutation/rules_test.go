@@ -2,6 +2,8 @@ package mutation
 
 var outdatedViews = detector{"testtools/sim", "TestOutdatedViewLosesNoSession"}
 
+var unresolvedSwaps = detector{"testtools/sim", "TestStreamContinuesDuringUnresolvedSwap"}
+
 // The rule numbers are those of docs/architecture.md.
 var mutations = []mutation{
 	{"rule 1: sealed buddy acknowledges", simulator, []edit{
@@ -97,6 +99,12 @@ var mutations = []mutation{
 	}},
 	{"rule 26: done precedes the standby's vote", detector{"testtools/sim", "TestSessionSurvivesTwoCrashesAfterDone"}, []edit{
 		{"node/session/vote.go", "o.getVoteDeadline() != 0 { // rule 26", "false {"},
+	}},
+	{"rule 27: owner commits beyond its proposal", unresolvedSwaps, []edit{
+		{"protocol/replica/leader.go", "l.committed.Index >= l.indexLimit { // rule 27", "false {"},
+	}},
+	{"rule 27: buddy acknowledges beyond its proposal", unresolvedSwaps, []edit{
+		{"protocol/replica/follower.go", "min(f.appliedIndex, f.indexLimit) // rule 27", "f.appliedIndex"},
 	}},
 	{"rule 14: reply precedes the acknowledgement", simulator, []edit{
 		{"protocol/delivery/delivery.go", " && o.replies[0].Index <= committedIndex", ""},
