@@ -76,7 +76,7 @@ type Session struct {
 	Requirement wire.Requirement
 	Buddies     []Copy
 	Standby     Copy
-	// IsStandbyUnrecorded reports that the standby could vote if the record named it.
+	// IsStandbyUnrecorded reports that the record has to name the standby.
 	IsStandbyUnrecorded bool
 	// IsNodeQuiet reports that none of the owner's sessions is moving or filling a standby.
 	IsNodeQuiet bool

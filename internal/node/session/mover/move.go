@@ -79,7 +79,7 @@ func (m *Mover) DescribeSession(session *Session) planner.Session {
 		} else if follower.ID == m.standby.id {
 			described.IsComplete = m.followers.IsComplete(follower)
 			view.Standby = described
-			view.IsStandbyUnrecorded = follower.ID != m.record.Standby && m.canVote(follower)
+			view.IsStandbyUnrecorded = m.needsRecord(follower)
 		}
 	}
 	return view
@@ -161,7 +161,7 @@ func (m *Mover) isMoveObsolete(session *Session) bool {
 		return true
 	}
 	losesEngine := nodes.HasOtherEngine(move.Target) && !m.followers.HasTurnOfOtherEngine()
-	if session.Size.Streams > 0 && (losesEngine || move.Reason == planner.ReasonStandby) {
+	if session.Size.Streams > 0 && (losesEngine || (move.Reason == planner.ReasonStandby && !m.isRecordedStandbySilent())) {
 		return true
 	}
 	isOptional := move.Priority != wire.AdmissionRepair || move.Reason == planner.ReasonAddBuddy

@@ -98,6 +98,20 @@ func (m *Mover) canVote(standby *replica.Progress) bool {
 	return !m.log.IsRunning() && m.isEligibleForVote(standby) && m.followers.HasLog(standby)
 }
 
+// needsRecord reports whether the record should name standby instead of its predecessor. A running turn
+// needs no vote, but its loss could not be reported while that predecessor is silent (rule 25).
+func (m *Mover) needsRecord(standby *replica.Progress) bool {
+	return standby.ID != m.record.Standby && (m.canVote(standby) || (m.isRecordedStandbySilent() && m.followers.HasLog(standby)))
+}
+
+func (m *Mover) isRecordedStandbySilent() bool {
+	if m.record.Standby == 0 {
+		return false
+	}
+	peer := m.services.Peers.GetPeer(m.record.Standby)
+	return peers.IsDown(peer) && !peer.IsRefused()
+}
+
 // FindUnconfirmedStandby returns the standby if it is eligible for a vote, has not failed, and
 // has not acknowledged one. Otherwise it returns nil.
 func (m *Mover) FindUnconfirmedStandby() *replica.Progress {
