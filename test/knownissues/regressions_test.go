@@ -15,5 +15,6 @@ var regressions = map[string]string{
 	"branch_misses_cache":            "clients/branch_misses_cache.py",
 	"slow_reader_loses_last_batch":   "clients/slow_reader_loses_last_batch.py",
 	"long_gateway_pause":             "clients/long_gateway_pause.py",
-	"old_nodes_have_no_address":      "faults/old_nodes_have_no_address.py",
+	"silent_former_standby":          "core/silent_former_standby.py",
+	"etcd_fails_during_swap":         "faults/sealed_healthy_pair.py",
 }

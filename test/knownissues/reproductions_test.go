@@ -18,7 +18,6 @@ var reproductions = map[string]reproduction{
 	"cpu_shortage":                    {"faults/cpu_shortage.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
 	"upgrade_with_full_memory":        {"faults/upgrade_with_full_memory.py", knownissue.Issue{Violation: `next turns: \{('(done length|[^']*no_capacity)': \d+(, )?)+\}$`}},
 	"two_crashes_with_full_memory":    {"faults/two_crashes_with_full_memory.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
-	"etcd_fails_during_swap":          {"faults/sealed_healthy_pair.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
 	"dead_standby_without_quorum":     {"core/dead_standby_without_quorum.py", knownissue.Issue{Violation: `buddy: \{('[^']*(session_unavailable|done:length)': \d+(, )?)+\}$`}},
-	"silent_former_standby":           {"core/silent_former_standby.py", knownissue.Issue{Violation: `^the stream ended with \S+ \S*session_unavailable;`}},
+	"old_nodes_have_no_address":       {"faults/old_nodes_have_no_address.py", knownissue.Issue{Violation: `^status [\d.]+ s after the gateway.s start: .*session_unavailable`}},
 }

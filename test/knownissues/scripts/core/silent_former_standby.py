@@ -1,4 +1,4 @@
-"""A running turn whose owner and buddy crash gets no `session_lost` while its long-replaced standby is silent.
+"""A running turn whose owner and buddy crash must get `session_lost` while its long-replaced standby is silent.
 
 The standby freezes, and is replaced. 10 s later, owner and buddy crash. The control kills the standby instead.
 """

@@ -1,4 +1,4 @@
-"""After a short freeze of one node, streams stay stopped although all nodes are healthy.
+"""After a short freeze of one node, streams must continue although etcd has failed during their swaps.
 
 --variant quorum: the disks of two of three coordinators fail their next write (RLIMIT_FSIZE, Linux),
 so the quorum ends at the failover's swap. In the control, these two are killed before the freeze.
