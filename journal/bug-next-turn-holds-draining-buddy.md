@@ -10,6 +10,4 @@
 
 **Cost.** Such a turn prefills its context on the new weights, which a later turn would have done. A turn that arrives before the background queue has started the move still runs on the old nodes.
 
-**What remains.** In seed 9, a `done` event now [waits for a new standby](bug-loss-after-done.md), which copies a log of 1.3 MB on 0.3 Gbit/s. That exceeds the 750 ms that the simulator permits during a drain, and is marked as a known issue.
-
 **Test.** `TestNextTurnDoesNotStartOnDrainingBuddy` in the simulator, and that seed.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 // In modePlanned, a failed session, a long pause or a drain's timeout is a violation.
@@ -48,10 +47,7 @@ func TestEnginesAreReplacedNodeByNode(t *testing.T) {
 			w.workload.isStopped = true
 			w.checkLiveness()
 		})
-		if result.Violation != nil && seed == 9 {
-			// Its done event waits for a new standby, which copies the log with the priority of a repair.
-			knownissue.Issue{Violation: `^long pause .* after event 72 of 0/key-0$`, IsIntermittent: true}.CheckViolations(t, result.Violation.Error())
-		} else if result.Violation != nil {
+		if result.Violation != nil {
 			t.Errorf("seed %d (%s): %v", seed, w.describeScenario(), result.Violation)
 		}
 	}
