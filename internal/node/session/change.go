@@ -21,7 +21,7 @@ type change struct {
 	// hasTimedOut reports that the directory has left a request of the change unanswered.
 	hasTimedOut bool
 	// isUnsealed reports that a failover lets the current epoch continue (rule 27).
-	isUnsealed bool
+	isUnsealed  bool
 	repairCheck repairCheck
 }
 

@@ -141,7 +141,9 @@ func (s *Session) hasClient() bool {
 }
 
 // isSealed reports whether the node has stopped acknowledging and releasing (rules 1 and 2).
-func (s *Session) isSealed() bool { return s.change != nil && s.change.IsSealing() && !s.change.isUnsealed }
+func (s *Session) isSealed() bool {
+	return s.change != nil && s.change.IsSealing() && !s.change.isUnsealed
+}
 
 // getStandby returns the standby that a member knows of, or 0.
 func (s *Session) getStandby() wire.MemberID {
