@@ -321,7 +321,7 @@ func (d *dispatcher) tickCall(call *Call) bool {
 	runTime, target := d.links.GetRunTime(), call.target
 	if target != nil {
 		target.Watch(activePolicy)
-		if target.IsSuspected() {
+		if target.IsSuspected() || (call.attached && target.IsLate()) {
 			target.FindRelay(func() []wire.MemberID { return d.placer.listRelayCandidates(call.route.record.Buddies) })
 		}
 		if call.attached && !target.IsSuspected() {

@@ -10,6 +10,9 @@ import (
 const (
 	// pathTimeout is the age at which a frame no longer shows that its path works.
 	pathTimeout = 400 * time.Millisecond
+	// maxDirectLag is the delay behind its relayed copy at which a frame no longer shows that the direct
+	// path works. With a ping interval, twice that is within wire.GatewayLease.
+	maxDirectLag = 200 * time.Millisecond
 	// relayDuration is how long a relay is used after the last sign that it is needed.
 	relayDuration = time.Second
 	// relaySearchInterval spaces the probes of FindRelay. A candidate pings the peer
@@ -26,6 +29,8 @@ type relayState[State any] struct {
 	until clock.Running
 	// directAt and relayedAt are when a frame last arrived on each path.
 	directAt, relayedAt clock.Running
+	// relayedSentAt is wire.Header.SentAt of the frame that arrived at relayedAt.
+	relayedSentAt clock.Monotonic
 	// searchAt is when FindRelay last sent probes. The first offer ends isSearching.
 	searchAt    clock.Running
 	isSearching bool
@@ -33,12 +38,12 @@ type relayState[State any] struct {
 
 // FindRelay looks for a node that exchanges frames with both this member and the peer,
 // and then sends a copy of every frame through it. The peer answers along both paths for
-// as long as a direction of the direct one is cut. Call it before every Tick while the
-// peer is suspected.
+// as long as a direction of the direct one is cut or slow. Call it before every Tick while the
+// peer is suspected or late.
 func (p *Peer[State]) FindRelay(listCandidates func() []wire.MemberID) {
 	now := p.table.GetRunTime()
 	// After a crash the peer is suspected at once, and replaced before pathTimeout.
-	if p.GetSilence() < pathTimeout || now.Sub(p.relay.searchAt) < relaySearchInterval {
+	if (p.GetSilence() < pathTimeout && !p.IsLate()) || now.Sub(p.relay.searchAt) < relaySearchInterval {
 		return
 	}
 	p.relay.searchAt = now
@@ -78,13 +83,33 @@ func (p *Peer[State]) isRecent(instant clock.Running) bool {
 // recordArrival notes the path of a frame. relay is nil for the direct one.
 func (p *Peer[State]) recordArrival(header *wire.Header, relay *Peer[State]) {
 	if relay == nil {
-		p.relay.directAt = p.table.GetRunTime()
+		if p.getDirectLag(header) < maxDirectLag {
+			p.relay.directAt = p.table.GetRunTime()
+		}
 		return
 	}
-	p.relay.relayedAt = p.table.GetRunTime()
+	p.relay.relayedAt, p.relay.relayedSentAt = p.table.GetRunTime(), header.SentAt
 	if !header.HasDirectPath || !p.isRecent(p.relay.directAt) {
 		p.useRelay(relay)
 	}
+}
+
+// getDirectLag returns by how much a frame that has just arrived directly is slower than the relay, or 0.
+func (p *Peer[State]) getDirectLag(header *wire.Header) time.Duration {
+	if header.SentAt > p.relay.relayedSentAt {
+		return 0
+	}
+	return p.relay.relayedSentAt.Sub(header.SentAt) + p.table.GetRunTime().Sub(p.relay.relayedAt)
+}
+
+// IsLate reports whether the peer's latest echo is too old for wire.GatewayLease, as on a slow path.
+func (p *Peer[State]) IsLate() bool {
+	return p.echo != 0 && p.table.GetTime().Sub(p.echo) > wire.GatewayLease
+}
+
+// hasDirectPath implements wire.Header.HasDirectPath.
+func (p *Peer[State]) hasDirectPath() bool {
+	return p.isRecent(p.relay.directAt) && !p.IsSuspected() && !p.IsLate()
 }
 
 // relayFrame sends a copy of frame through the peer's relay, if it has one.

@@ -258,7 +258,7 @@ func (t *Table[State]) Flush() {
 func (t *Table[State]) sendFrame(peer *Peer[State]) {
 	header := wire.Header{
 		SentAt: max(t.detector.GetTime().Monotonic, peer.sentAt+1), Previous: peer.sentAt, Echo: peer.receivedAt, LossAt: peer.lossAt,
-		Ping: peer.pingDue, HasDirectPath: peer.isRecent(peer.relay.directAt),
+		Ping: peer.pingDue, HasDirectPath: peer.hasDirectPath(),
 	}
 	header.Load = t.handler.DescribeSelf(peer)
 	// The header goes in front of the messages, which can be too large to copy.
