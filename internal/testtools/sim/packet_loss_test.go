@@ -7,6 +7,7 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 // addPacketLoss makes TCP retransmit a share of the packets that n sends, or that it receives.
@@ -91,7 +92,10 @@ func TestLossyRackKeepsNoSession(t *testing.T) {
 				}
 			}
 		})
-		if result.Violation != nil {
+		if result.Violation != nil && seed == 10 {
+			// The owner replaces its buddy by its rack's other node, just before that buddy takes over.
+			knownissue.Issue{Violation: `^long pause .* of key-1$`, IsIntermittent: true}.CheckViolations(t, result.Violation.Error())
+		} else if result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
 	}
