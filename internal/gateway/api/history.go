@@ -24,12 +24,12 @@ func recordRefusal(recorder *history.Recorder, requestID string, owner tenant.Te
 	recorder.Record(event)
 }
 
-// recordStreamError records the error that ends a stream of the session with key, unless it is
-// intended or the member that failed the session records it.
+// recordStreamError records the error that ends a stream of the session with key, unless a client
+// caused it or the member that failed the session records it.
 func recordStreamError(recorder *history.Recorder, key string, code wire.Code) {
 	event := history.Event{Cause: string(code), Key: key}
 	switch code {
-	case wire.CodeSessionUnavailable, wire.CodeDirectoryUnavailable:
+	case wire.CodeSessionUnavailable, wire.CodeDirectoryUnavailable, CodeGatewayDraining:
 		event.Kind = history.Interruption
 	case wire.CodeSessionLost, wire.CodeProtectionLost, wire.CodeRestoreFailed:
 		if history.GetLossKind(key) == history.Failure {

@@ -15,6 +15,7 @@ func TestStreamErrorIsRecordedUnlessAnotherMemberDoes(t *testing.T) {
 		expected history.Kind
 	}{
 		{wire.LifetimeDefault, wire.CodeSessionUnavailable, history.Interruption},
+		{wire.LifetimeEphemeral, CodeGatewayDraining, history.Interruption},
 		{wire.LifetimeDefault, wire.CodeSessionLost, ""},
 		{wire.LifetimeEphemeral, wire.CodeSessionLost, history.Failure},
 		{wire.LifetimeEphemeral, wire.CodeSessionDeleted, ""},
