@@ -2,7 +2,6 @@
 # Installs host a under the container's systemd, with the commands of the manual. The other
 # hosts are copies of its units with other paths.
 source deploy/test/common.sh
-journalctl --follow --lines=all >"$work_directory/journal.log" &
 
 # run_documented_commands PAGE PATTERN runs the lines of PAGE that match PATTERN.
 run_documented_commands() {
@@ -39,6 +38,16 @@ cp bin/tandem deploy/systemd/* "$work_directory/etc"
 echo 'TANDEM_ENGINE_COMMAND="SERVE_FAKE_ENGINE=1 /source/bin/cli.test"' >>"$work_directory/etc/tandem.env"
 run_documented_commands docs/deploying.md '^   (useradd|install) '
 problems=$(systemd-analyze verify /etc/systemd/system/tandem-* 2>&1) && [[ -z "$problems" ]] || { echo "$problems" >&2 && exit 1; }
+
+echo "The journal keeps a burst of usage records. By default, it drops those beyond 10,000 to 60,000."
+for kind in node gateway; do
+	sed 's/^ExecStart=.*/ExecStart=sh -c "seq 70000; exec sleep infinity"/' "deploy/systemd/tandem-$kind.service" >"/etc/systemd/system/burst-$kind.service"
+	systemctl start "burst-$kind"
+	timeout_seconds=30 wait_until journalctl --unit="burst-$kind" --lines=1 --grep='^70000$'
+	systemctl stop "burst-$kind"
+done
+journalctl --follow --lines=0 >"$work_directory/journal.log" &
+
 ip address add 10.0.0.1 dev lo
 copy_host b 10.0.1.1 0
 copy_host c 10.0.2.1 0
