@@ -129,6 +129,17 @@ func checkItemReference(t *testing.T, client, peer testClient) {
 	first := client.createResponse(`"store":true`).readResult(200)
 	second := peer.createResponse(formatReference(first.Output[0].ID)).readResult(200)
 	expectEqual(t, "text", second.getText(), predictText(t, newVerifier(0), "\n<|assistant|>\n"+first.getText()+userInput, 20))
+
+	var page struct {
+		FirstID string `json:"first_id"`
+	}
+	if err := json.Unmarshal([]byte(peer.sendRequest("GET /v1/responses/"+first.ID+"/input_items", "").readBody()), &page); err != nil {
+		t.Fatal(err)
+	}
+	third := peer.createResponse(formatReference(page.FirstID)).readResult(200)
+	expected := peer.createResponse(`"input":[{"role":"user","content":"Hi"},{"role":"user","content":"Hi"}]`).readResult(200)
+	expectEqual(t, "text after an input item", third.getText(), expected.getText())
+	peer.createResponse(formatReference(page.FirstID+"1")).expectRefusal(404, "input[0].id")
 }
 
 func checkBackground(t *testing.T, client, peer testClient) {

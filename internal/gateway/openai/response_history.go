@@ -122,14 +122,9 @@ func (h handlers) resolveReferences(ctx context.Context, owner tenant.Tenant, r 
 			if responseCount > maxReferencedResponses {
 				return api.NewFieldError("input", "must refer to the items of at most %d responses", maxReferencedResponses)
 			}
-			query := responseQuery{owner: owner, pattern: itemIDPattern, id: reference.id, needsSource: strings.HasPrefix(reference.id, summaryIDPrefix)}
-			stored, output, err := h.readFinishedResponse(ctx, query)
+			items, err := h.readReferableItems(ctx, owner, reference.id)
 			if err != nil {
 				return attributeError(err, reference.path)
-			}
-			items := stored.listOutputItems(&output)
-			if query.needsSource {
-				items = append(items, stored.listLeadingItems()...)
 			}
 			for _, item := range items {
 				itemsByID[item.ID] = item
@@ -149,9 +144,38 @@ func (h handlers) resolveReferences(ctx context.Context, owner tenant.Tenant, r 
 	return nil
 }
 
-// measureItem returns the size of an output item, whose last text is its content.
+// readReferableItems returns the input or the output items of the response that the item ID id names.
+func (h handlers) readReferableItems(ctx context.Context, owner tenant.Tenant, id string) ([]completion.Item, *api.Error) {
+	if inputIDPattern.MatchString(id) {
+		stored, err := h.findResponse(ctx, responseQuery{owner: owner, pattern: inputIDPattern, id: id, needsSource: true})
+		if err != nil {
+			return nil, err
+		}
+		items := assignUniqueIDs(stored.turn, stored.items)
+		for index := range items {
+			items[index].Tokens, items[index].IsContinuation = nil, false // They describe a whole output.
+		}
+		return items, nil
+	}
+	query := responseQuery{owner: owner, pattern: itemIDPattern, id: id, needsSource: strings.HasPrefix(id, summaryIDPrefix)}
+	stored, output, err := h.readFinishedResponse(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	items := stored.listOutputItems(&output)
+	if query.needsSource {
+		items = append(items, stored.listLeadingItems()...)
+	}
+	return items, nil
+}
+
+// measureItem returns the size of an item's content.
 func measureItem(item completion.Item) int {
-	return len(item.Name) + len(item.Texts[len(item.Texts)-1])
+	size := len(item.Name) + len(item.CallID) + len(item.ToolsJSON)
+	for _, text := range item.Texts {
+		size += 1 + len(text)
+	}
+	return size
 }
 
 // readFinishedResponse returns a response and its output, and refuses one that still runs.

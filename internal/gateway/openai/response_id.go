@@ -19,6 +19,8 @@ const turnPattern = `_([A-Z2-7]{1,128})_(0|[1-9][0-9]{0,17})(?:-([1-9][0-9]{0,19
 var (
 	responseIDPattern = regexp.MustCompile(`^resp` + turnPattern + `$`)
 	itemIDPattern     = regexp.MustCompile(`^(?:msg|rs|fc|cmp)` + turnPattern + `(?:_[0-9]+)?$`)
+	// inputIDPattern matches the IDs of assignUniqueIDs.
+	inputIDPattern = regexp.MustCompile(`^(?:msg|rs|fc|fco)` + turnPattern + `_input[0-9]+$`)
 )
 
 var itemPrefixes = map[completion.Kind]string{
@@ -55,7 +57,7 @@ const notFoundCause = "It was not stored, was deleted, or has expired."
 
 func newNotFoundError(id string) *api.Error {
 	noun := "Response"
-	if itemIDPattern.MatchString(id) {
+	if itemIDPattern.MatchString(id) || inputIDPattern.MatchString(id) {
 		noun = "Item"
 	}
 	return api.NewError(wire.CodeNotFound, fmt.Sprintf("%s with id '%.160s' not found. %s", noun, id, notFoundCause))

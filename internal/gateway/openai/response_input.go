@@ -50,14 +50,16 @@ func (h handlers) listInputItems(writer http.ResponseWriter, request *api.Reques
 	return nil
 }
 
-// assignUniqueIDs replaces each missing or repeated ID, which could not be a cursor.
-func assignUniqueIDs(turn completion.TurnID, items []completion.Item) {
+// assignUniqueIDs replaces each missing or repeated ID, which could not be a cursor, and returns those items.
+func assignUniqueIDs(turn completion.TurnID, items []completion.Item) (changed []completion.Item) {
 	isUsed := map[string]bool{"": true}
 	for index := range items {
 		item := &items[index]
 		if isUsed[item.ID] {
 			item.ID = fmt.Sprintf("%s_%s_input%d", itemPrefixes[item.Kind], turn, index)
+			changed = append(changed, *item)
 		}
 		isUsed[item.ID] = true
 	}
+	return changed
 }
