@@ -11,24 +11,62 @@ import (
 )
 
 func (c *compiler) compileReference(reference string, siblings object) expression {
-	if len(siblings.Keys) > 0 {
-		return c.compileSchema(c.mergeSchemas(siblings, c.resolveReference(reference)))
+	if len(siblings.Keys) == 0 {
+		return c.compileOnce(reference, func() any { return c.resolveReference(reference) })
 	}
-	if _, isKnown := c.references[reference]; !isKnown {
+	getSchema := func() any { return c.mergeSchemas(siblings, c.resolveReference(reference)) }
+	c.mergeDepths[reference]++
+	defer func() { c.mergeDepths[reference]-- }()
+	if c.mergeDepths[reference] == 1 {
+		return c.compileSchema(getSchema())
+	}
+	// The recursion ends when reference recurs with the same siblings.
+	return c.compileOnce(string(c.appendValueKey(nil, []any{reference, siblings})), getSchema)
+}
+
+// compileOnce compiles the result of getSchema at the first call with key.
+func (c *compiler) compileOnce(key string, getSchema func() any) expression {
+	if _, isKnown := c.references[key]; !isKnown {
 		// Recursive uses get this placeholder.
-		c.references[reference] = c.Lazy(func() expression { return c.references[reference] })
-		c.openReferences[reference] = c.valueDepth
-		c.references[reference] = c.compileSchema(c.resolveReference(reference))
-		delete(c.openReferences, reference)
+		c.references[key] = c.Lazy(func() expression { return c.references[key] })
+		c.openReferences[key] = c.valueDepth
+		c.references[key] = c.compileSchema(getSchema())
+		delete(c.openReferences, key)
 	}
-	if depth, isOpen := c.openReferences[reference]; isOpen {
+	if depth, isOpen := c.openReferences[key]; isOpen {
 		if depth == c.valueDepth {
 			// A cycle that enters no object or array adds no value.
 			return grammar.Nothing
 		}
-		c.placeholders[reference] = c.references[reference]
+		c.placeholders[key] = c.references[key]
 	}
-	return c.references[reference]
+	return c.references[key]
+}
+
+// appendValueKey appends bytes that identify value. Unlike encodeValue it stops at the limit on
+// steps, because a merged schema can repeat a large subschema for each property.
+func (c *compiler) appendValueKey(key []byte, value any) []byte {
+	if !c.ConsumeSteps(1) {
+		return key
+	}
+	switch value := value.(type) {
+	case object:
+		key = append(key, '{')
+		for _, name := range value.Keys {
+			key = c.appendValueKey(c.appendValueKey(key, name), value.Values[name])
+		}
+		return append(key, '}')
+	case []any:
+		key = append(key, '[')
+		for _, item := range value {
+			key = c.appendValueKey(key, item)
+		}
+		return append(key, ']')
+	default:
+		encoded := encodeValue(value)
+		c.ConsumeSteps(len(encoded))
+		return append(append(key, encoded...), ',')
+	}
 }
 
 // findUnsatisfiableReferences maps each recursive $ref without a finite value to grammar.Nothing.

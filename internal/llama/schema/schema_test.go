@@ -46,7 +46,12 @@ var examples = map[string][]string{
 	`{"additionalProperties":{"type":"integer"},"propertyNames":{"maxLength":1}}`: {`{"a":1,"b":2}`},
 	`{"properties":{"z":{"type":"null"},"b":{"const":1},"c":false,"d":{"const":2}},"required":["b","e"]}`: {
 		`{"b":1,"e":0}`, `{"z":null,"b":1,"d":2,"e":""}`},
-	`{"properties":{"next":{"anyOf":[{"$ref":"#","description":"x"},{"type":"null"}]}},"required":["next"]}`: {`{"next":{"next":null}}`},
+	`{"properties":{"next":{"anyOf":[{"$ref":"#","description":"x"},{"type":"null"}]}},"required":["next"]}`:    {`{"next":{"next":null}}`},
+	`{"properties":{"next":{"$ref":"#","type":"object"}}}`:                                                      {`{"next":{"next":{}}}`},
+	`{"properties":{"id":{"const":1},"nodes":{"items":{"$ref":"#","required":["id"]}}}}`:                        {`{"nodes":[{"id":1,"nodes":[{"id":1}]}]}`},
+	`{"properties":{"next":{"allOf":[{"$ref":"#"},{"properties":{"id":{"const":1}}}]}}}`:                        {`{"next":{"id":1,"next":{"id":1}}}`},
+	`{"properties":{"next":{"type":["object","null"],"anyOf":[{"$ref":"#"},{"type":"null"}]}}}`:                 {`{"next":{"next":null}}`},
+	`{"properties":{"next":{"$ref":"#","properties":{"next":{"required":["next"],"type":["object","null"]}}}}}`: {`{"next":{"next":null}}`},
 	`{"$defs":{"a/b":{"properties":{"a":{"type":"number"}},"required":["a"]},"c":{"properties":{"a":{"type":"integer"}}}},` +
 		`"allOf":[{"$ref":"#/$defs/a~1b"},{"$ref":"#/$defs/c"},{"required":["b"]}]}`: {`{"a":1,"b":2}`},
 	`{"properties":{"a":{"const":1},"b":{"const":2}},"anyOf":[{"required":["a"]},{"required":["b"]}]}`: {`{"a":1}`, `{"b":2}`},
@@ -174,7 +179,7 @@ func TestInvalidSchemaIsRefused(t *testing.T) {
 		`{"items":3}`:       "not a schema",
 		`{"pattern":"` + strings.Repeat(".{0,999}", 400) + `"}`: "repetitions",
 		`{"$ref":"#"}`:                 "no value",
-		`{"$ref":"#","type":"object"}`: "too large",
+		`{"$ref":"#","type":"object"}`: "no value",
 		`{"$ref":"#/$defs/0","$defs":{` + exponential + `}}`: "too large",
 	} {
 		_, err := Compile(grammar.New(), []byte(source), Options{IsStrict: true})
