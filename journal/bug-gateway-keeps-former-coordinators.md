@@ -4,8 +4,8 @@
 
 **Cause.** The flag's endpoints always took precedence over the list's.
 
-**Fix.** They lose it when the cell's listed endpoints change and include none of them.
+**Fix.** They lose it when the cell's listed endpoints change and include one that the flag lacks. The first fix required that they include none of the flag's. A review of the operator's tools then found that a gateway ignored each replacement but the last, and so depended on a single coordinator in between.
 
-**Cost.** None.
+**Cost.** Such a gateway registers again, through the new endpoints. One that starts later still uses its flag.
 
-**Test.** `TestConfiguredCellFollowsNewEndpoints`.
+**Tests.** `TestConfiguredCellFollowsNewEndpoints`. `TestStreamSurvivesChangeOfEndpoints` shows that the new registration ends no stream.

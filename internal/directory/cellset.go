@@ -147,13 +147,18 @@ func (s *CellSet) CallDirectory(ctx context.Context, id wire.CellID, request wir
 }
 
 // CompleteEndpoints returns endpoints, followed by the other members of their etcd that answer.
+// It fails if two of endpoints answer for different etcd clusters.
 func (s *CellSet) CompleteEndpoints(ctx context.Context, endpoints []string) ([]string, error) {
 	client, err := Open(Config{Endpoints: endpoints, TLS: s.first.config.TLS})
 	if err != nil {
 		return nil, err
 	}
 	defer client.Close()
-	for _, status := range client.ProbeCoordinators(ctx) {
+	configured := client.probeConfiguredCoordinators(ctx)
+	if err := checkSameCluster(configured); err != nil {
+		return nil, err
+	}
+	for _, status := range client.probeRemainingCoordinators(ctx, configured) {
 		if status.Err == nil && status.Address != "" && !slices.Contains(endpoints, status.Address) {
 			endpoints = append(slices.Clip(endpoints), status.Address)
 		}
@@ -205,8 +210,8 @@ func (s *CellSet) AdoptTable(table *cell.Table) error {
 		return fmt.Errorf("%w: its list of cells is that of the cluster %q, not %q", ErrWrongDirectory, table.ClusterName, expected)
 	}
 	previous, _ := s.table.FindEntry(s.firstCell)
-	if entry, exists := table.FindEntry(s.firstCell); exists && s.table.Version > 0 && !slices.Equal(entry.Endpoints, previous.Endpoints) && !s.hasConfiguredEndpoint(entry) {
-		s.firstCell = noCell // The cell has moved to other coordinators.
+	if entry, exists := table.FindEntry(s.firstCell); exists && s.table.Version > 0 && !slices.Equal(entry.Endpoints, previous.Endpoints) && s.hasUnconfiguredEndpoint(entry) {
+		s.firstCell = noCell // The cell has a new coordinator.
 	}
 	var cells []Cell
 	for _, entry := range table.Entries {
@@ -226,6 +231,10 @@ func (s *CellSet) AdoptTable(table *cell.Table) error {
 
 func (s *CellSet) hasConfiguredEndpoint(entry cell.Entry) bool {
 	return slices.ContainsFunc(entry.Endpoints, func(endpoint string) bool { return slices.Contains(s.first.config.Endpoints, endpoint) })
+}
+
+func (s *CellSet) hasUnconfiguredEndpoint(entry cell.Entry) bool {
+	return slices.ContainsFunc(entry.Endpoints, func(endpoint string) bool { return !slices.Contains(s.first.config.Endpoints, endpoint) })
 }
 
 // openClient requires s.mutex.

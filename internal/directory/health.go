@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -23,9 +24,9 @@ type CoordinatorStatus struct {
 	// IsLagging reports that the member answered, but could not serve a linearizable read, which another did.
 	IsLagging bool
 
-	id        uint64
-	members   []*pb.Member
-	isCurrent bool
+	id, clusterID uint64
+	members       []*pb.Member
+	isCurrent     bool
 }
 
 // CheckQuorum returns nil if etcd serves a linearizable read.
@@ -34,12 +35,34 @@ func (c *Client) CheckQuorum(ctx context.Context) error { return c.probeEndpoint
 // ProbeCoordinators queries every etcd member, including those that are missing from
 // Config.Endpoints. It needs no quorum.
 func (c *Client) ProbeCoordinators(ctx context.Context) []CoordinatorStatus {
+	return c.probeRemainingCoordinators(ctx, c.probeConfiguredCoordinators(ctx))
+}
+
+// probeConfiguredCoordinators returns a status for each of Config.Endpoints.
+func (c *Client) probeConfiguredCoordinators(ctx context.Context) []CoordinatorStatus {
 	var group sync.WaitGroup
 	configured := make([]CoordinatorStatus, len(c.endpoints))
 	for index, target := range c.endpoints {
 		group.Go(func() { configured[index] = probeCoordinator(ctx, target) })
 	}
 	group.Wait()
+	return configured
+}
+
+// checkSameCluster ignores the statuses of members that did not answer.
+func checkSameCluster(statuses []CoordinatorStatus) error {
+	answered := slices.DeleteFunc(slices.Clone(statuses), func(status CoordinatorStatus) bool { return status.Err != nil })
+	for _, status := range answered {
+		if status.clusterID != answered[0].clusterID {
+			return fmt.Errorf("%w: %s and %s belong to different etcd clusters; check the endpoints", ErrWrongDirectory, answered[0].Address, status.Address)
+		}
+	}
+	return nil
+}
+
+// probeRemainingCoordinators returns a status for each member of the etcd that configured describes.
+func (c *Client) probeRemainingCoordinators(ctx context.Context, configured []CoordinatorStatus) []CoordinatorStatus {
+	var group sync.WaitGroup
 	sourceIndex := slices.IndexFunc(configured, func(status CoordinatorStatus) bool { return len(status.members) > 0 })
 	if sourceIndex < 0 {
 		return configured
@@ -87,6 +110,7 @@ func probeCoordinator(ctx context.Context, target *endpoint) CoordinatorStatus {
 	status := CoordinatorStatus{Name: target.address, Address: target.address, Err: err, Alarms: response.GetErrors(), id: response.GetHeader().GetMemberId()}
 	if err == nil {
 		list, _ := pb.NewClusterClient(target.connection).MemberList(ctx, &pb.MemberListRequest{}) // Another endpoint may supply it.
+		status.clusterID = response.GetHeader().GetClusterId()
 		status.members = list.GetMembers()
 		status.VersionError = checkVersion(response.Version)
 		status.isCurrent = waitUntilCurrent(ctx, target)

@@ -139,6 +139,7 @@ func TestConfiguredCellFollowsNewEndpoints(t *testing.T) {
 	replacement := startCells(t, []cell.State{cell.Active}, 0).Entries[0]
 	for name, changes := range map[string][]*cell.Table{
 		"changed":     {table.WithEntries(replacement)},
+		"extended":    {table.WithEntries(cell.Entry{State: cell.Active, Endpoints: slices.Concat(table.Entries[0].Endpoints, replacement.Endpoints)})},
 		"added again": {table.WithoutCell(0), table.WithoutCell(0).WithEntries(replacement)},
 	} {
 		set := openOperator(t, table.Entries[0]).Cells
@@ -149,6 +150,16 @@ func TestConfiguredCellFollowsNewEndpoints(t *testing.T) {
 			t.Errorf("%s: cell-0 still has the client of its former etcd", name)
 		}
 	}
+}
+
+func TestAddRefusesEndpointOfAnotherCell(t *testing.T) {
+	entries := startCells(t, []cell.State{cell.Active, cell.Active, cell.Active}).Entries
+	operator := openOperator(t, entries[0])
+	mixed := cell.Entry{ID: 1, Endpoints: slices.Concat(entries[1].Endpoints, entries[2].Endpoints)}
+	if err := operator.Add(t.Context(), []cell.Entry{mixed}); err == nil || !strings.Contains(err.Error(), "different etcd clusters") {
+		t.Fatalf("adding %v returns %v, expected an error about different etcd clusters", mixed.Endpoints, err)
+	}
+	requireNoError(t, operator.Add(t.Context(), entries[1:]))
 }
 
 func TestRemoveLostCells(t *testing.T) {

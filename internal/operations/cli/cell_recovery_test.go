@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -71,6 +73,20 @@ func TestTurnOfLostCellIsBilled(t *testing.T) {
 	if records := readUsage(t, f.Cluster, stream.SessionID()); len(records) != 1 || records[0].OutputTokens != 1+tokenCount {
 		t.Errorf("the usage records are %+v, expected one turn with %d output tokens", records, 1+tokenCount)
 	}
+}
+
+func TestStreamSurvivesChangeOfEndpoints(t *testing.T) {
+	t.Parallel()
+	_, local := launchCluster(t, t.TempDir(), "--cells=2", "--nodes=4", "--racks=2", "--block-size=16")
+	f := cellFixture{local, t}
+	f.runCellCommand(0, "drain", "1")
+	_, rest := startChatStream(t, f.Gateways[0], 160, "running", false)
+	endpoint := f.ListEndpoints("cell-0")[0]
+	f.runCellCommand(0, "add", "0="+endpoint+","+strings.Replace(endpoint, "127.0.0.1", "localhost", 1))
+	f.expectStatus(http.StatusOK, 0, "POST", "sessions", formatCreate("next", "Hello"))
+	end, err := io.ReadAll(rest)
+	requireNoError(t, err)
+	requireContains(t, string(end), `"finish_reason":"length"`)
 }
 
 func TestGatewayReloadsWithEndpointsOfRemainingCell(t *testing.T) {
