@@ -24,6 +24,8 @@ type Request struct {
 	Content []byte
 
 	traceParent string
+	// admissionCount is the next wire.Trace.Sequence.
+	admissionCount int
 	// arrivalTime is when the body was complete.
 	arrivalTime time.Time
 	charge      bodyCharge

@@ -211,6 +211,8 @@ type Trace struct {
 	Parent string `cbor:"2,keyasint,omitempty"`
 	// ArrivalTime is in seconds since the Unix epoch.
 	ArrivalTime int64 `cbor:"3,keyasint,omitempty"`
+	// Sequence counts the request's earlier attempts to start a turn, such as that for a summary.
+	Sequence int `cbor:"170,keyasint,omitempty"`
 }
 
 // Reply answers a Request. It describes committed state only.

@@ -29,7 +29,7 @@ var equateAbsent = cmp.Options{
 var exampleEntries = []Entry{
 	{Kind: EntryTurn, Turn: &Turn{
 		Digest: 1, Model: "model", Seed: 2, MaxTokens: 3, Lifetime: LifetimeEphemeral, Stop: []string{"a", "\xff"}, Metadata: []byte{4},
-		Trace: Trace{"request", "parent", 7}, InputTokens: 5, Fingerprint: 12, Signature: Signature{Hashes: []uint64{6}},
+		Trace: Trace{RequestID: "request", Parent: "parent", ArrivalTime: 7}, InputTokens: 5, Fingerprint: 12, Signature: Signature{Hashes: []uint64{6}},
 		Context: Patch{7, EncodeTokens([]uint32{8, 9})}, Parameters: Patch{10, []byte("{}")}, Source: Patch{11, []byte("source")},
 	}},
 	{Kind: EntryToken, Token: math.MaxUint32, Text: []byte(" 漢字"), Deltas: []engine.Delta{{Kind: 1, Text: []byte("a")}, {Kind: 2, Text: []byte("b")}}},
