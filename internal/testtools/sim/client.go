@@ -19,7 +19,9 @@ type clientCall struct {
 	gateway    *gateway
 	request    wire.Request
 	routerCall *router.Call
-	before     snapshot
+	// routerID is the latest wire.Request.CallID of routerCall.
+	routerID uint64
+	before   snapshot
 	// conversation, if any, waits for the call's turn.
 	conversation *conversation
 	// prefillDuration is what an idle engine needs for the turn's new input.

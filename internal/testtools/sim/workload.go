@@ -138,7 +138,10 @@ func (w *world) startCallAt(g *gateway, request wire.Request) *clientCall {
 
 // observeRequest learns the ID that the Router has given a call.
 func (w *world) observeRequest(from *gateway, request *wire.Request) {
-	if call := w.findCall(request.Metadata); call != nil {
+	if call := w.findCall(request.Metadata); call != nil && call.routerID != request.CallID {
+		// A new ID can refer to another session, whose epochs are unrelated.
+		delete(from.calls, call.routerID)
+		call.routerID, call.frameEpoch = request.CallID, 0
 		from.calls[request.CallID] = call
 	}
 }
