@@ -42,7 +42,7 @@ One seed in 100,000, with six faults on a link of 50 Mbit/s, received 1% more th
 
 ## 300,000 seeds at 83c3380
 
-Five seeds from 20,000,000 on fail, none with a wrong or lost token. The two with a suspicion still fail: a log line names a drained node. The other three pass now, perhaps only because other changes have shifted their runs.
+Five seeds from 20,000,000 on fail, none with a wrong or lost token. The two with a suspicion [were fixed later](bug-unannounced-drain.md). The other three pass now, perhaps only because other changes have shifted their runs.
 
 | Seeds | Finding |
 |---|---|
@@ -56,3 +56,7 @@ A run of a million seeds at c3f0152 reached its timeout of 22 minutes on 32 core
 ## 100,000 seeds at 5c2b630
 
 Of the seeds from 70,000,000 on, 70052467 and 70066584 fail: a cancelled turn that no client had claimed is billed. [Another client had read it](bug-read-starts-unanswered-turn.md).
+
+## Seed 40043858
+
+At 4672027, the owner's outbound block connections were dead while its other traffic passed. A new turn's input exceeded the buddy's permitted lag, so generation waited. The fetches were repeated every 0.6 s, and the owner handed the session over only 2.6 s after the fault began. A second move replaced it as the buddy, and the first token took 3.04 s. We did not try a fix. Other changes have shifted the run, which now passes.

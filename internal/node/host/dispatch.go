@@ -166,7 +166,7 @@ func (d *dispatcher) HandleSuspicion(p *peers.Peer) {
 	if p.IsRefused() {
 		d.intake.RedirectCalls(p.ID) // a crashed gateway cannot withdraw its calls
 	}
-	isExpected := p.Load.Has(wire.LoadDraining) || (p.IsRefused() && p.GetEcho() == 0)
+	isExpected := p.Load.Has(wire.LoadDraining) || ((p.IsRefused() || !p.Registered) && p.GetEcho() == 0)
 	if !isExpected || n.Ledger.GetPeerTotals(p.ID).CountSharedBlocks() > 0 {
 		n.Recorder.Report(telemetry.Event{Kind: telemetry.EventSuspected, Peer: p.Member.Name, Duration: p.GetSilence()})
 	}

@@ -27,8 +27,7 @@ func TestTurnOfLostMembersIsBilled(t *testing.T) {
 // TestRareSeeds lists the seeds that fail. Any change of the protocol can shift their runs.
 func TestRareSeeds(t *testing.T) {
 	for violation, results := range map[string][]Result{
-		"^suspicion without a fault": {Run(20107507, nil), Run(20250377, nil)},
-		"^long pause":                {Run(40043858, nil)},
+		"^long pause": {Run(40043858, nil)},
 	} {
 		var violations []string
 		for _, result := range results {
