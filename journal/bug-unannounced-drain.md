@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**Tests.** Both seeds in `TestRegressionSeeds`.
+**What remains.** In seed 20250377 the exited node had been selected as a standby, so it is still reported. That run has since shifted, and stays in `TestRareSeeds`.
+
+**Test.** Seed 20107507 in `TestRegressionSeeds`.

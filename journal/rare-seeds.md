@@ -42,7 +42,7 @@ One seed in 100,000, with six faults on a link of 50 Mbit/s, received 1% more th
 
 ## 300,000 seeds at 83c3380
 
-Five seeds from 20,000,000 on fail, none with a wrong or lost token. The two with a suspicion [were fixed later](bug-unannounced-drain.md). The other three pass now, perhaps only because other changes have shifted their runs.
+Five seeds from 20,000,000 on fail, none with a wrong or lost token. The two with a suspicion [were examined later](bug-unannounced-drain.md). The other three pass now, perhaps only because other changes have shifted their runs.
 
 | Seeds | Finding |
 |---|---|

@@ -27,7 +27,8 @@ func TestTurnOfLostMembersIsBilled(t *testing.T) {
 // TestRareSeeds lists the seeds that fail. Any change of the protocol can shift their runs.
 func TestRareSeeds(t *testing.T) {
 	for violation, results := range map[string][]Result{
-		"^long pause": {Run(40043858, nil)},
+		"^suspicion without a fault": {Run(20250377, nil)},
+		"^long pause":                {Run(40043858, nil)},
 	} {
 		var violations []string
 		for _, result := range results {
