@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 )
 
@@ -53,11 +54,14 @@ type Client struct {
 	// slowUntil is when the latest evidence of a slow but working etcd expires.
 	slowUntil atomic.Pointer[time.Time]
 	// leaseID and clusterID, etcd's, are those of the latest registration.
-	leaseID      atomic.Int64
-	clusterID    atomic.Uint64
-	resets       resetDetector
-	failureLease sharedLease
-	guard        createGuard
+	leaseID   atomic.Int64
+	clusterID atomic.Uint64
+	// acceptedClusterID is the only one whose responses are used, or 0 before the first.
+	acceptedClusterID atomic.Uint64
+	clusterPolls      singleflight.Group
+	resets            resetDetector
+	failureLease      sharedLease
+	guard             createGuard
 	// lastMemberID is that of the latest Register call.
 	lastMemberID atomic.Uint64
 	// isJoining is set from the call of Register until its first registration.
@@ -92,7 +96,7 @@ func Open(config Config) (*Client, error) {
 	}
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
 	for _, address := range config.Endpoints {
-		opened, err := openEndpoint(address, config.TLS)
+		opened, err := openEndpoint(address, config.TLS, client.rejectForeignCluster)
 		if err != nil {
 			client.Close()
 			return nil, err

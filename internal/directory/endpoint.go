@@ -38,7 +38,7 @@ type endpoint struct {
 	etcdserverpb.WatchClient
 }
 
-func openEndpoint(text string, tlsConfig *tls.Config) (*endpoint, error) {
+func openEndpoint(text string, tlsConfig *tls.Config, interceptors ...grpc.UnaryClientInterceptor) (*endpoint, error) {
 	hostPort, err := address.Normalize(text, "")
 	if err != nil {
 		return nil, fmt.Errorf("etcd endpoint: %w", err)
@@ -50,6 +50,7 @@ func openEndpoint(text string, tlsConfig *tls.Config) (*endpoint, error) {
 	connection, err := grpc.NewClient("passthrough:///"+hostPort,
 		grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithNoProxy(),
+		grpc.WithChainUnaryInterceptor(interceptors...),
 		// A dynamic window costs a ping and its acknowledgement for each response.
 		grpc.WithStaticStreamWindowSize(windowSize), grpc.WithStaticConnWindowSize(windowSize),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),

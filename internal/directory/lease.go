@@ -35,7 +35,11 @@ func (c *Client) renewLease(ctx context.Context, leaseID int64) (clusterID uint6
 		if err := stream.CloseSend(); err != nil {
 			return nil, err
 		}
-		return stream.Recv()
+		response, err := stream.Recv()
+		if err != nil {
+			return nil, err
+		}
+		return response, c.checkCluster(target.connection, response.Header.GetClusterId())
 	})
 	if err == nil && response.TTL <= 0 {
 		err = rpctypes.ErrGRPCLeaseNotFound
