@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -31,7 +32,7 @@ func (c *Client) checkCluster(connection *grpc.ClientConn, clusterID uint64) err
 	}
 	_, err, _ := c.clusterPolls.Do(strconv.FormatUint(clusterID, 16), func() (any, error) { return nil, c.acceptCluster(connection, clusterID) })
 	if err != nil {
-		err = fmt.Errorf("%s: %w", connection.Target(), err)
+		err = fmt.Errorf("%s: %w", strings.TrimPrefix(connection.Target(), "passthrough:///"), err)
 		c.refusalLogLimiter.Do(func() { c.logger.Warn("ignoring an etcd endpoint", "error", err) })
 	}
 	return err
@@ -73,15 +74,4 @@ func (c *Client) acceptCluster(source *grpc.ClientConn, clusterID uint64) error 
 		return errForeignCluster
 	}
 	return nil
-}
-
-// checkEndpoints returns an error for each endpoint that answers for another cluster than the rest.
-func (c *Client) checkEndpoints(ctx context.Context) error {
-	var failures []error
-	for _, target := range c.endpoints {
-		if _, err := pingEndpoint(ctx, target); errors.Is(err, errForeignCluster) {
-			failures = append(failures, err)
-		}
-	}
-	return errors.Join(failures...)
 }

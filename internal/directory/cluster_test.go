@@ -24,7 +24,7 @@ func TestForeignCoordinatorEndsNoSession(t *testing.T) {
 	assertNoError(t, os.RemoveAll(foreign.Config.DataDirectory))
 	foreign.Config.InitialCluster = nil
 	coordinators[:1].Start()
-	waitUntil(t, "the foreign endpoint is connected", func() bool { return client.checkEndpoints(t.Context()) != nil })
+	waitUntil(t, "the foreign endpoint is connected", func() bool { return checkSameCluster(client.probeConfiguredCoordinators(t.Context())) != nil })
 
 	client.preferred.Store(client.endpoints[0])
 	_, err := client.renewLease(t.Context(), int64(client.getRegistration()))

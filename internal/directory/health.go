@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -24,9 +25,9 @@ type CoordinatorStatus struct {
 	// IsLagging reports that the member answered, but could not serve a linearizable read, which another did.
 	IsLagging bool
 
-	id, clusterID uint64
-	members       []*pb.Member
-	isCurrent     bool
+	id        uint64
+	members   []*pb.Member
+	isCurrent bool
 }
 
 // CheckQuorum returns nil if etcd serves a linearizable read.
@@ -51,10 +52,9 @@ func (c *Client) probeConfiguredCoordinators(ctx context.Context) []CoordinatorS
 
 // checkSameCluster ignores the statuses of members that did not answer.
 func checkSameCluster(statuses []CoordinatorStatus) error {
-	answered := slices.DeleteFunc(slices.Clone(statuses), func(status CoordinatorStatus) bool { return status.Err != nil })
-	for _, status := range answered {
-		if status.clusterID != answered[0].clusterID {
-			return fmt.Errorf("%w: %s and %s belong to different etcd clusters; check the endpoints", ErrWrongDirectory, answered[0].Address, status.Address)
+	for _, status := range statuses {
+		if errors.Is(status.Err, errForeignCluster) {
+			return fmt.Errorf("%w: %s and the other endpoints belong to different etcd clusters; check the endpoints", ErrWrongDirectory, status.Address)
 		}
 	}
 	return nil
@@ -110,7 +110,6 @@ func probeCoordinator(ctx context.Context, target *endpoint) CoordinatorStatus {
 	status := CoordinatorStatus{Name: target.address, Address: target.address, Err: err, Alarms: response.GetErrors(), id: response.GetHeader().GetMemberId()}
 	if err == nil {
 		list, _ := pb.NewClusterClient(target.connection).MemberList(ctx, &pb.MemberListRequest{}) // Another endpoint may supply it.
-		status.clusterID = response.GetHeader().GetClusterId()
 		status.members = list.GetMembers()
 		status.VersionError = checkVersion(response.Version)
 		status.isCurrent = waitUntilCurrent(ctx, target)
