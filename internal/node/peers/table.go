@@ -36,6 +36,8 @@ type State struct {
 	// changeSerial and lossSerial are Table.serial as of the last change of status or
 	// loss of frames, and as of the last loss.
 	changeSerial, lossSerial uint64
+
+	window eventWindow
 }
 
 // Peer is another node or a gateway.

@@ -127,7 +127,7 @@ func (o *owner) releaseEvents() (needsLease bool) {
 	if !o.followers.HasLease(now) {
 		return true
 	}
-	o.publisher.ReleaseEvents(now, eventCount, &s.node.scratch)
+	o.publisher.ReleaseEvents(now, eventCount, s.node.Peers, &s.node.scratch)
 	if o.pausedAt != 0 {
 		s.reporter.ReportTurn(telemetry.EventResumed, s.log.GetLastTurn(), now.Sub(o.pausedAt))
 		o.pausedAt = 0

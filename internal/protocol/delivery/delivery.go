@@ -22,11 +22,19 @@ type Call struct {
 	ID      uint64
 }
 
+// Window is the flow control of the events for each gateway.
+type Window interface {
+	// AdmitEvents reports whether a reader may get a message now. previousSentAt is the time of
+	// its previous one, or 0.
+	AdmitEvents(gateway wire.MemberID, previousSentAt clock.Monotonic) bool
+}
+
 // reader is a call that receives events.
 type reader struct {
 	Call
-	// cursor is the ID of the last event sent.
+	// cursor is the ID of the last event sent, at sentAt.
 	cursor   uint64
+	sentAt   clock.Monotonic
 	isPaused bool
 	// hasWaited reports that the reader has been paused, so that it may outlast its turn's timeout.
 	hasWaited bool
@@ -155,9 +163,10 @@ func (o *Publisher) HasUnsentEvents(committedEvents uint64) bool {
 	return slices.ContainsFunc(o.readers, func(r reader) bool { return !r.isPaused && r.cursor < committedEvents })
 }
 
-// ReleaseEvents sends the readers the events up to committedEvents. HasUnsentEvents must
-// be true, and the owner must have its lease. scratch is overwritten.
-func (o *Publisher) ReleaseEvents(now clock.Monotonic, committedEvents uint64, scratch *wire.Events) {
+// ReleaseEvents sends the readers the events up to committedEvents, if window admits them or
+// their turn has ended. HasUnsentEvents must be true, and the owner must have its lease. scratch
+// is overwritten.
+func (o *Publisher) ReleaseEvents(now clock.Monotonic, committedEvents uint64, window Window, scratch *wire.Events) {
 	if committedEvents > o.log.CountEvents() {
 		panic(fmt.Sprintf("committedEvents %d exceeds the log's %d events", committedEvents, o.log.CountEvents()))
 	}
@@ -170,11 +179,14 @@ func (o *Publisher) ReleaseEvents(now clock.Monotonic, committedEvents uint64, s
 		if doneID != 0 {
 			lastID = min(lastID, doneID)
 		}
+		if lastID != doneID && !window.AdmitEvents(r.Gateway, r.sentAt) {
+			continue
+		}
 		entries, endID := o.log.ReadEvents(r.cursor, lastID, maxEventsSize)
 		*scratch = wire.Events{CallID: r.ID, Epoch: o.record.Epoch, FirstID: r.cursor + 1, Backlog: endID < lastID, Entries: entries}
 		o.sender.Send(r.Gateway, scratch)
 		scratch.Entries = nil
-		r.cursor = endID
+		r.cursor, r.sentAt = endID, now
 		r.isPaused = endID < lastID
 		r.hasWaited = r.hasWaited || r.isPaused
 		if endID != doneID {

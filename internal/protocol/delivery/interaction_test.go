@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/transcript"
@@ -24,6 +25,8 @@ func TestInteractions(t *testing.T) {
 	})
 }
 
+func (*owner) AdmitEvents(wire.MemberID, clock.Monotonic) bool { return true }
+
 func (o *owner) RunCommand(command transcript.Command) {
 	now := o.Now.Monotonic
 	gateway := command.GetMember("gateway")
@@ -41,7 +44,7 @@ func (o *owner) RunCommand(command transcript.Command) {
 	case "commit":
 		o.publisher.ReleaseReplies(getNumber("index"), func(reply *wire.Reply) { reply.Key = "t/s" })
 		if o.publisher.HasUnsentEvents(getNumber("events")) {
-			o.publisher.ReleaseEvents(now, getNumber("events"), new(wire.Events))
+			o.publisher.ReleaseEvents(now, getNumber("events"), o, new(wire.Events))
 		}
 	case "pause", "resume", "close", "decline":
 		isReader := o.publisher.HandleFlow(now, gateway, &wire.Flow{CallID: getNumber("call"), Action: flowActions[command.Name], After: getNumber("after")})

@@ -173,9 +173,18 @@ func (p *process) SendFrame(id wire.MemberID, frame []byte) {
 		w.observer.recordFrame(p.member.ID, id, frame)
 	}
 	p.sendPacket(id, controlChannel, len(frame), func(now clock.Monotonic, peer *process, _ bool) {
-		if err := peer.machine.HandleFrame(now, p.member.ID, frame); err != nil {
-			w.failCheck("malformed frame", "%s to %s: %v", p.member.Name, peer.member.Name, err)
+		handleFrame := func(now clock.Monotonic) {
+			if err := peer.machine.HandleFrame(now, p.member.ID, frame); err != nil {
+				w.failCheck("malformed frame", "%s to %s: %v", p.member.Name, peer.member.Name, err)
+			}
 		}
+		if peer.messageDuration == 0 {
+			handleFrame(now)
+			return
+		}
+		peer.busyUntil = max(peer.busyUntil, w.now) + peer.messageDuration
+		w.visitMessages(&w.network.reader, frame, func(wire.Message) { peer.busyUntil += peer.messageDuration })
+		peer.scheduleInput(peer.busyUntil-w.now, localSource, handleFrame)
 	})
 }
 

@@ -46,6 +46,9 @@ type process struct {
 	// Packets wait in one queue, which is empty from queueEnd on.
 	byteRate float64
 	queueEnd time.Duration
+	// messageDuration, unless 0, is the CPU time for each received message, and for each frame.
+	// Frames wait in one queue, which is empty from busyUntil on.
+	messageDuration, busyUntil time.Duration
 }
 
 // input is a call into the state machine. Inputs from one source stay in order.
