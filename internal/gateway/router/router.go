@@ -27,6 +27,7 @@ type nodeState struct {
 	permits []uint64
 	// createTimes holds the times at which the latest creates were sent, in order.
 	createTimes []clock.Monotonic
+	backlog     backlogMeter
 }
 
 type (
@@ -154,7 +155,13 @@ func (r *Router) Close(now clock.Monotonic, call *Call) {
 // HandleFrame processes a frame from a node. An error means that it was malformed.
 func (r *Router) HandleFrame(now clock.Monotonic, from wire.MemberID, frame []byte) error {
 	r.links.SetTime(now)
-	return r.links.HandleFrame(from, frame)
+	peer := r.links.GetPeer(from)
+	previousEcho := peer.GetEcho()
+	err := r.links.HandleFrame(from, frame)
+	if peer.GetEcho() > previousEcho {
+		peer.State.backlog.recordEcho(now, peer.GetEcho())
+	}
+	return err
 }
 
 // HandleRefused reports that peer's address refused a connection, or that
