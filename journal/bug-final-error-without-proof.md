@@ -16,7 +16,7 @@
 
 | Write | Proof |
 |---|---|
-| `session_lost` by a gateway | Each member and the standby has answered that it lacks the session, or has no registration (checked by etcd) and also refuses connections, has drained, has lost its name, was forgotten by an operator or has been absent for 10 minutes. |
+| `session_lost` by a gateway | Each member and the standby has answered that it lacks the session, or has no registration (checked by etcd) and also [keeps refusing connections](bug-stale-refusal.md), has drained, has lost its name, was forgotten by an operator or has been absent for 10 minutes. |
 | `session_lost` after a restore | The record has another cluster ID, or an epoch below one that the node has seen. |
 | `protection_lost` | The other members have ended in the same sense. Each candidate has refused for lack of memory, is shutting down or has ended. etcd checks that no other node is registered. |
 | `restore_failed` | The failures of engines that the turn's log counts. No membership is involved. |

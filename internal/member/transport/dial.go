@@ -33,7 +33,15 @@ var errUnknownAddress = errors.New("peer's address is unknown")
 // caller holds t.mutex.
 func (t *Transport) startDial(p *peer, kind channelKind) {
 	channel := &p.channels[kind]
-	if channel.current != nil || channel.dialing || t.hasEnded(p) || !t.isActive(p) {
+	if channel.current != nil || channel.dialing || !t.isActive(p) {
+		return
+	}
+	if t.hasEnded(p) {
+		// Another incarnation has the address, so the result of a dial is known.
+		if kind == controlChannel && time.Now().After(channel.nextDial) {
+			channel.nextDial = time.Now().Add(redialInterval)
+			t.goroutines.Go(func() { t.config.Handler.HandleRefused(p.id) })
+		}
 		return
 	}
 	channel.dialing = true

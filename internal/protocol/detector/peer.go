@@ -54,6 +54,7 @@ type Peer struct {
 
 	suspectedAt, recoveredAt, previousRecoveryAt clock.Running
 	isRefused                                    bool
+	refusals                                     refusalSeries
 
 	// firstProbeAt is 0 unless a ping on behalf of another member is unanswered.
 	firstProbeAt, lastProbeAt clock.Running
@@ -68,7 +69,8 @@ func (d *Detector) NewPeer(isSending func(period time.Duration) bool) Peer {
 // IsSuspected reports whether the peer has timed out or refuses connections.
 func (p *Peer) IsSuspected() bool { return p.suspectedAt != 0 }
 
-// IsRefused reports whether the peer's process appears to have ended.
+// IsRefused reports whether the peer has refused a connection since its last progress. That is only a
+// hint that its process has ended; see KeepsRefusing.
 func (p *Peer) IsRefused() bool { return p.isRefused }
 
 // IsReachable reports whether the peer has answered and is not suspected.
@@ -120,6 +122,7 @@ func (p *Peer) RecordEcho(age time.Duration) {
 		p.isRefused = false
 	}
 	p.hasAnswered = true
+	p.refusals.interrupt()
 	p.progressAt = now
 	p.firstPingAt, p.firstProbeAt = 0, 0
 }
@@ -127,6 +130,7 @@ func (p *Peer) RecordEcho(age time.Duration) {
 // RecordRefusal suspects the peer at once, and reports whether that is new.
 func (p *Peer) RecordRefusal() bool {
 	p.isRefused = true
+	p.refusals.recordRefusal(p.detector.now.Running)
 	return p.startSuspicion()
 }
 
@@ -145,6 +149,7 @@ func (p *Peer) Tick(policy Policy) Actions {
 		p.policy = policy
 		p.policyAt = now
 	}
+	p.refusals.expirePing(now)
 	var actions Actions
 	// The first ping leaves at the tick that is nearest to PingInterval.
 	if policy.Timeout == 0 || p.GetSilence() < policy.PingInterval-TickInterval/2 && p.IsReachable() {
@@ -154,6 +159,7 @@ func (p *Peer) Tick(policy Policy) Actions {
 	actions.Ping = p.firstPingAt == 0 || now.Sub(p.lastPingAt) >= min(policy.PingInterval, maxPingInterval)
 	if actions.Ping {
 		p.lastPingAt = now
+		p.refusals.recordPing(now)
 	}
 	if p.firstPingAt == 0 {
 		p.firstPingAt = now

@@ -35,6 +35,9 @@ type Peer[State any] struct {
 	// sampledAt is receivedAt as of the last sample of path.
 	sampledAt clock.Monotonic
 
+	// departedAt is when Registered last became false, or 0.
+	departedAt clock.Running
+
 	nextPolicy Policy
 	usedAt     clock.Running
 	// observer is the second observer of the current silence, or nil.
@@ -48,16 +51,22 @@ type Peer[State any] struct {
 func (p *Peer[State]) resolveMember() {
 	member, isRegistered := p.table.members.FindMember(p.table.GetTime(), p.ID)
 	p.Member = cmp.Or(member, p.Member)
+	if p.Registered && !isRegistered {
+		p.departedAt = p.table.GetRunTime()
+	}
 	p.Registered = isRegistered
 }
 
+// HasCrashed reports whether the peer has no registration, and keeps refusing connections since then.
+func (p *Peer[State]) HasCrashed() bool { return !p.Registered && p.KeepsRefusing(p.departedAt) }
+
 // HasEnded reports whether the peer's process appears to be gone, and its sessions with it: it has
-// no registration, and refuses connections. Silence shows that only once another node has taken the
+// crashed, or has no registration and is silent. Silence counts only once another node has taken the
 // peer's name, or after membership.ReturnTimeout. The membership may be outdated, so a final error
 // also needs Table.NewPrecondition.
 func (p *Peer[State]) HasEnded() bool {
 	member, _ := p.table.members.FindMember(p.table.GetTime(), p.ID)
-	return !p.Registered && (p.IsRefused() || (p.IsSuspected() && member == nil)) // rule 13
+	return !p.Registered && (p.HasCrashed() || (p.IsSuspected() && member == nil)) // rule 13
 }
 
 // Send adds message to the next frame. It does not retain message.

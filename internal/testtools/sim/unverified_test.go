@@ -28,11 +28,13 @@ func TestLostSessionStaysLost(t *testing.T) {
 		f.addNetworkFault(networkFault{loss: 1, matches: func(from, to *wire.Member, _ channel) bool {
 			return record.HasMember(from.ID) != record.HasMember(to.ID)
 		}})
-		w.runFor(6 * time.Second)
 		for _, id := range record.ListMembers() {
 			w.processes[id].hasRefused = true
-			w.gateways[1].scheduleInput(200*time.Millisecond, localSource, func(now clock.Monotonic) { w.gateways[1].HandleRefused(now, id) })
+			for delay := time.Duration(0); delay <= 6200*time.Millisecond; delay += 200 * time.Millisecond {
+				w.gateways[1].scheduleInput(delay, localSource, func(now clock.Monotonic) { w.gateways[1].HandleRefused(now, id) })
+			}
 		}
+		w.runFor(6 * time.Second)
 		for _, g := range []*gateway{w.gateways[1], w.gateways[0]} {
 			w.startCallAt(g, wire.Request{Operation: wire.OperationStatus, Key: "key"})
 			w.runFor(maxPause)

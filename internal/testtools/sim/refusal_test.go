@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// TestShortRefusalLosesNoSession lets two of three nodes lose their registrations. Their ports refuse
+// connections for only a second, and they return.
+func TestShortRefusalLosesNoSession(t *testing.T) {
+	for _, test := range []struct {
+		name         string
+		isSilent     bool
+		refusalDelay time.Duration
+	}{
+		{"at the start of a cut", true, 0},
+		{"late in a cut", true, 6 * time.Second},
+		{"while only the directory is cut off", false, 6 * time.Second},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			w := newSpaciousWorld(0, 3)
+			w.mode = modeMultiple
+			result := w.execute(func() {
+				w.startCluster()
+				f := &fault{world: w, duration: 12 * time.Second}
+				f.startStreams(6)
+				w.faults.count++
+				isAffected := func(member *wire.Member) bool {
+					return member.Kind == wire.KindNode && member.ID != w.nodes[0].member.ID
+				}
+				for _, n := range w.nodes[1:] {
+					f.addDirectoryFault(n.member.Name, false)
+				}
+				cutLinks := func(duration time.Duration) {
+					(&fault{world: w, duration: duration}).addNetworkFault(networkFault{loss: 1, matches: func(from, to *wire.Member, _ channel) bool {
+						return test.isSilent && (isAffected(from) || isAffected(to))
+					}})
+					w.runFor(duration)
+				}
+				cutLinks(test.refusalDelay)
+				(&fault{world: w, duration: time.Second}).refuseLinks(func(from, _ *wire.Member) bool { return isAffected(from) })
+				w.runFor(time.Second)
+				cutLinks(f.duration - test.refusalDelay - time.Second)
+				w.waitUntil("call hangs", w.findOpenCall)
+				w.waitUntil("no recovery", w.findUnprotectedSession)
+			})
+			if count := w.countFailedSessions(); result.Violation != nil || count > 0 {
+				t.Errorf("%d sessions have failed; violation %v", count, result.Violation)
+			}
+		})
+	}
+}
