@@ -8,6 +8,20 @@
 
 **Fix.** A standby with a vote keeps its log while it suspects a member. A stored session without a client waits for memory until its idle timeout, and tries again every 2 s.
 
-**What remains.** A client that asks during the shortage still gets `protection_lost`: 21 of 300 in the check's script, and none got `session_lost`. A standby can still evict its log in the time that it needs to suspect a silent member.
+**What remains.** A client that asks during the shortage still gets `protection_lost`: 21 of 300 in the check's script, and none got `session_lost`.
 
 **Test.** `TestIdleSessionsSurviveTwoCrashesInFullCluster` showed `protection_lost` before. Only the check's script has shown the eviction.
+
+## Eviction before the suspicion
+
+**Found by** a later independent model-run check of the core. With ten nodes, 400 idle sessions and full memory, two crashes ended 1 to 3 idle sessions in 6 of 7 runs.
+
+**Cause.** Other nodes noticed the crashes first, and their failovers filled the standby's memory while it suspected nobody. Two more paths dropped a vote at once: `renewRole` when the logs did not fit, and when its claim failed.
+
+**Fix.** Rule 28: a standby pings all members, and gives up its vote only when each has answered. If it suspects one first, it keeps the log. So that no turn is suspended for that round trip, the standbys' logs give way at 31/32 of the memory, and blocks that have not arrived yet may wait for the answers.
+
+**Rejected.** Reserving the logs would cut the capacity for idle sessions by a third, and new standbys would take the memory that repair needs. Waiting for the epoch that ends the vote needs etcd and the background queue. Counting the logs as freed during the wait would exceed `--memory`.
+
+**Cost.** Standbys lose their logs at 97% of the memory instead of 100%. If members are silent and the arriving blocks do not fit, a running turn is suspended instead of an idle session being lost.
+
+**Test.** `TestFailoversEvictNoLastLog` lost sessions in 2 of its 4 seeds before.

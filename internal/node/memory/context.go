@@ -50,6 +50,7 @@ type Context struct {
 	usage            admission.Usage
 	recency          Recency
 	eviction, expiry lruEntry
+	resignation      lruEntry
 	// replayableBytes is the context's part of share.replayableBytes.
 	replayableBytes int64
 }
@@ -229,6 +230,7 @@ func (c *Context) GetUsage() *admission.Usage { return &c.usage }
 func (c *Context) SetUsage(usage *admission.Usage) {
 	m := c.manager
 	m.index.SetPinned(&c.list, c.isNeeded())
+	m.votes.updateUsage(c, usage)
 	c.updateLedger(*usage)
 	if len(m.backlog.listing) > 0 && m.ledger.IsMemoryExhausted() {
 		m.completeNeededLists()

@@ -38,6 +38,8 @@ const (
 	EvictionTurn
 	// EvictionCache asks the caller to delete an owned session that only caches a context.
 	EvictionCache
+	// EvictionVote asks a standby with a vote to resign, and then to drop its log. Context.SetUsage must follow.
+	EvictionVote
 )
 
 // Manager is not safe for concurrent use.
@@ -51,8 +53,9 @@ type Manager struct {
 	shares         []*share // in a deterministic order
 	// spare lists the sessions with blocks of which the node is no member.
 	spare lruList
-	// spareLogs lists the sessions without blocks that do not depend on the node.
+	// spareLogs lists the sessions without blocks that do not depend on the node, and have no vote there.
 	spareLogs lruList
+	votes     votingLogs
 	backlog   backlog
 }
 
@@ -60,7 +63,7 @@ type Manager struct {
 func NewManager(settings *nodeconfig.Settings, index *blockindex.Index, disk *diskcache.Cache, ledger *admission.Ledger, active iter.Seq[*Context]) *Manager {
 	return &Manager{
 		settings: settings, index: index, disk: disk, ledger: ledger, active: active,
-		spare: newLRUList(), sharesByTenant: map[string]*share{}, spareLogs: newLRUList(),
+		spare: newLRUList(), sharesByTenant: map[string]*share{}, spareLogs: newLRUList(), votes: votingLogs{candidates: newLRUList()},
 	}
 }
 
@@ -72,15 +75,10 @@ func (m *Manager) getFreeBytes() int64 {
 // IsScarce reports whether evictions are likely enough to write blocks to the disk.
 func (m *Manager) IsScarce() bool { return m.getFreeBytes() < m.settings.MemoryBytes/2 }
 
-// FitsAllLogs reports whether the logs, those of standbys too, fit beside the blocks of the running turns.
-func (m *Manager) FitsAllLogs() bool {
-	return m.settings.GetBlockBytes(m.index.GetTotals().Pinned)+m.ledger.GetLogBytes()+m.ledger.GetDuplicateBytes() <= m.settings.MemoryBytes
-}
-
 // selectList returns the list from which c may be evicted, or nil.
 func (m *Manager) selectList(c *Context) *lruList {
 	switch {
-	case c.list.Len() == 0 && c.usage.IsSpare:
+	case c.list.Len() == 0 && c.usage.IsSpare && !c.usage.HasVote:
 		return &m.spareLogs
 	case c.list.Len() == 0 || c.isNeeded():
 		return nil
@@ -92,6 +90,7 @@ func (m *Manager) selectList(c *Context) *lruList {
 
 // EnforceLimit evicts until everything fits, and passes each eviction to handle before the next.
 func (m *Manager) EnforceLimit(handle func(wire.UID, Eviction)) {
+	defer m.requestResignations(handle)
 	for m.getFreeBytes() < 0 {
 		if len(m.backlog.discarded) > 0 {
 			m.freeDiscardedBlocks(m.countExcessBlocks())
@@ -100,6 +99,8 @@ func (m *Manager) EnforceLimit(handle func(wire.UID, Eviction)) {
 			handle(c.uid, EvictionBlocks)
 		} else if c := m.spareLogs.getOldest(); c != nil {
 			handle(c.uid, EvictionLog)
+		} else if m.canAwaitResignations() {
+			return
 		} else if c := m.selectTurn(); c != nil {
 			c.isSuspended = true
 			handle(c.uid, EvictionTurn)

@@ -75,6 +75,8 @@ func (s *Session) computeUsage() (usage admission.Usage) {
 	record := s.findClaimingRecord()
 	if record == nil {
 		usage.IsSpare = !s.isDependent() && !s.mayHoldLastLog()
+		usage.HasVote = s.hasVote()
+		usage.IsResigning = s.isResigning()
 		return usage
 	}
 	size := s.getSize()

@@ -101,7 +101,7 @@ func (s *Session) reconcileBlocks() {
 func (s *Session) HandleEviction(eviction memory.Eviction) {
 	switch eviction {
 	case memory.EvictionLog:
-		if s.mayHoldLastLog() { // no reconcile has followed the suspicion yet
+		if s.hasVote() { // no reconcile has followed the grant yet
 			s.updateAccounts()
 			break
 		}
@@ -110,6 +110,9 @@ func (s *Session) HandleEviction(eviction memory.Eviction) {
 		}
 		s.remove()
 		return
+	case memory.EvictionVote:
+		s.startResignation()
+		s.updateAccounts()
 	case memory.EvictionTurn:
 		s.updateAccounts()
 	case memory.EvictionCache:

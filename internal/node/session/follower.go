@@ -8,6 +8,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/peers"
 	"github.com/caldera-inference/tandem/internal/node/session/follower"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/link"
 	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -28,6 +29,8 @@ type followerRole struct {
 	// reservedBytes are kept until reservedUntil, for a turn that is not in the log yet.
 	reservedBytes int64
 	reservedUntil clock.Running
+	// resignation has an entry for each member while the follower waits to give up its vote.
+	resignation []echoRequest
 }
 
 // assignRole makes the node a follower. start is ignored if it is one already.
@@ -134,7 +137,16 @@ func (s *Session) reconcileFollower() clock.Monotonic {
 	owner := s.node.Peers.GetPeer(s.record.Owner)
 	s.followLog()
 	if !s.isDependent() && !s.renewRole(owner) {
-		s.resignRole()
+		if f.isDismissed || !s.hasVote() {
+			s.resignRole()
+			return clock.Never
+		}
+		if !s.mayHoldLastLog() { // The owner must not complete a move to this learner meanwhile.
+			s.node.Peers.Send(s.record.Owner, &wire.Reject{UID: s.uid, Epoch: s.record.Epoch})
+			s.startResignation()
+		}
+	}
+	if s.reconcileResignation() {
 		return clock.Never
 	}
 	f.ReportBlocks()
@@ -157,6 +169,9 @@ func (s *Session) reconcileFollower() clock.Monotonic {
 		f.checkAt = now.Running.Add(owner.GetSuspicionAge())
 		s.needsRead = true
 	}
+	if s.isResigning() {
+		return now.Monotonic.GetNextMultiple(link.TickInterval)
+	}
 	if !hasAppend || f.reservedUntil != 0 || s.isRequested {
 		return s.getRetryTime()
 	}
@@ -173,7 +188,7 @@ func (s *Session) renewRole(owner *peers.Peer) bool {
 		return false
 	}
 	shortage := s.claimCapacity(s.follower.GetAssignment().Priority)
-	return shortage == "" && (s.role != wire.RoleStandby || s.mayHoldLastLog() || s.node.Memory.FitsAllLogs())
+	return shortage == "" && (s.role != wire.RoleStandby || s.hasVote() || s.node.Memory.FitsAllLogs())
 }
 
 // mayHoldLastLog reports whether the node is a standby with a vote, and a member appears to have failed.

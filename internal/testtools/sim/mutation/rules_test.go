@@ -106,6 +106,9 @@ var mutations = []mutation{
 	{"rule 27: buddy acknowledges beyond its proposal", unresolvedSwaps, []edit{
 		{"protocol/replica/follower.go", "min(f.appliedIndex, f.indexLimit) // rule 27", "f.appliedIndex"},
 	}},
+	{"rule 28: a standby gives up its vote without an answer", detector{"testtools/sim", "TestFailoversEvictNoLastLog"}, []edit{
+		{"node/session/resignation.go", "GetEcho() < r.echo }) { // rule 28", "GetEcho() < 0 }) {"},
+	}},
 	{"rule 14: reply precedes the acknowledgement", simulator, []edit{
 		{"protocol/delivery/delivery.go", " && o.replies[0].Index <= committedIndex", ""},
 	}},
