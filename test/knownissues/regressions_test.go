@@ -17,4 +17,5 @@ var regressions = map[string]string{
 	"long_gateway_pause":             "clients/long_gateway_pause.py",
 	"silent_former_standby":          "core/silent_former_standby.py",
 	"etcd_fails_during_swap":         "faults/sealed_healthy_pair.py",
+	"shared_prompts_after_rack_loss": "core/shared_prompts_after_rack_loss.py",
 }

@@ -51,7 +51,7 @@ func (s *sizeCounts) findLargestWithout(size int) (largest int) {
 // that is still being admitted, which its own buddy would take for a second one. Reservations
 // that together are no large turn, here or for a receiver with peerBytes of memory, are not worth sending.
 func (l *Ledger) DescribeMemory(load *wire.Load, peerBytes int64) {
-	if reservedCount := int(l.GetReservedBytes() / int64(l.capacity.BlockSize)); l.IsLargeTurn(reservedCount, min(peerBytes, l.capacity.MemoryBytes)) {
+	if reservedCount := int(l.getCommittedBytes() / int64(l.capacity.BlockSize)); l.IsLargeTurn(reservedCount, min(peerBytes, l.capacity.MemoryBytes)) {
 		load.ReservedBlocks, load.LargestTurnBlocks = reservedCount, l.admittedTurns.largest
 	}
 }

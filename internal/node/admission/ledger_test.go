@@ -10,7 +10,10 @@ import (
 
 // newCapacity has 10 slots, and 4,750 bytes of memory for admitted turns.
 func newCapacity() Capacity {
-	return Capacity{Slots: 10, MemoryBytes: 10000, BlockSize: 10, BuddyCount: 1, LinkStreams: 1000, SurvivorShare: 0.5, MemoryShare: 0.5, CountPinnedBlocks: func() int { return 0 }}
+	return Capacity{
+		Slots: 10, MemoryBytes: 10000, BlockSize: 10, BuddyCount: 1, LinkStreams: 1000, SurvivorShare: 0.5, MemoryShare: 0.5,
+		CountPinnedBlocks: func() int { return 0 }, CountRepeatedBlocks: func() int { return 0 }, ListPartners: func() []PartnerMemory { return nil },
+	}
 }
 
 // newPeer returns a node on one of three racks.

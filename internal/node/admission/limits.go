@@ -52,6 +52,11 @@ type Capacity struct {
 	// CountPinnedBlocks returns the number of distinct blocks of the running turns. All
 	// other blocks can be evicted, and so never cause a refusal.
 	CountPinnedBlocks func() int
+	// CountRepeatedBlocks returns the further copies of those blocks that the node's sessions need
+	// once repairs and moves have put them on different nodes.
+	CountRepeatedBlocks func() int
+	// ListPartners returns a new slice of the usable partners that tell their memory.
+	ListPartners func() []PartnerMemory
 }
 
 // SetCapacity follows a change of the membership.
@@ -117,6 +122,13 @@ func (l *Ledger) GetReservedBytes() int64 {
 	return int64(l.capacity.CountPinnedBlocks())*int64(l.capacity.BlockSize) + l.logBytes - l.spareLogBytes + l.growthBytes + l.duplicateBytes
 }
 
+// getCommittedBytes returns what counts against the limit of admitted turns.
+func (l *Ledger) getCommittedBytes() int64 { return l.GetReservedBytes() + l.getRepeatedBytes() }
+
+func (l *Ledger) getRepeatedBytes() int64 {
+	return int64(l.capacity.CountRepeatedBlocks()) * int64(l.capacity.BlockSize)
+}
+
 // CountFreeSlots returns the number of further turns that the node would accept as owner
 // at priority. It is negative if the node lacks its takeover reserve.
 func (l *Ledger) CountFreeSlots(priority wire.AdmissionPriority) int {
@@ -166,14 +178,21 @@ func (l *Ledger) FindShortage(claim *Claim) Resource {
 			return shortage
 		}
 	}
+	isNewTurn := after.Role == wire.RoleOwner && after.Streams > before.Streams && claim.Priority < wire.AdmissionRepair
+	if isNewTurn || claim.Priority == wire.AdmissionNew { // A move only makes the copies that were reserved here.
+		limit.memoryBytes -= l.getRepeatedBytes()
+	}
 	if l.GetReservedBytes() > max(claim.ReservedBefore, limit.memoryBytes) {
+		return ResourceMemory
+	}
+	if isNewTurn && l.GetReservedBytes() > claim.ReservedBefore && !l.canPartnersRepair(l.CountTurnBlocks(after)) {
 		return ResourceMemory
 	}
 	if l.GetReservedBytes() > claim.ReservedBefore && !l.canRepairOtherTurns(claim) {
 		return ResourceMemory
 	}
 	addsLog := claim.Priority == wire.AdmissionNew && l.GetReservedBytes() > claim.ReservedBefore
-	if addsLog && float64(l.logBytes-l.spareLogBytes) > newLogShare*float64(limit.memoryBytes) {
+	if addsLog && float64(l.logBytes-l.spareLogBytes) > newLogShare*float64(l.getLimits(claim.Priority).memoryBytes) {
 		return ResourceMemory
 	}
 	return ""
@@ -194,10 +213,10 @@ func (l *Ledger) DescribeLoad(domain Domain) wire.Load {
 	load.FreeSlots = min(min(limit.slots, limit.sentStreams)-load.Generating-shared.BuddyCount.Streams, limit.receivedStreams-load.BuddyCount)
 	load.SharedBlocks = shared.CountSharedBlocks()
 	unusedSlots := l.GetStreamLimit() - load.Generating
-	if shared.BuddyCount.Streams > unusedSlots {
+	if shared.BuddyCount.Streams > unusedSlots || l.GetReservedBytes() > l.GetMemoryLimit() {
 		load.Flags |= wire.LoadOvercommitted
 	}
-	if l.inheritable >= unusedSlots || l.GetReservedBytes() >= limit.memoryBytes {
+	if l.inheritable >= unusedSlots || l.getCommittedBytes() >= limit.memoryBytes {
 		load.Flags |= wire.LoadFull
 	}
 	if l.IsMemoryExceeded() {

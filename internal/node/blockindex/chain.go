@@ -2,6 +2,7 @@ package blockindex
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -13,8 +14,8 @@ type entry struct {
 	checksum uint64
 	// ticket is that of the latest request for the block.
 	ticket uint64
-	// endCount counts the spans that end with the entry, and pinnedEndCount those of pinned lists.
-	endCount, pinnedEndCount int32
+	// endCount counts the spans that end with the entry.
+	endCount int32
 }
 
 // chain is a run of consecutive blocks. A List that has one of them has all earlier ones, so only
@@ -25,8 +26,8 @@ type chain struct {
 	entries []entry
 	// handles parallels entries, with 0 for an absent block.
 	handles []blockstore.Handle
-	// pinnedCount spans are pinned, of which the longest has pinnedLength entries.
-	pinnedCount, pinnedLength int
+	// pinnedLengths holds the sorted lengths of the spans of pinned lists.
+	pinnedLengths []int
 	// groupCount is that of the chain's lists.
 	groupCount *int
 	// chargedEnds holds the sorted ends of the spans of all Charges.
@@ -67,8 +68,8 @@ func (x *Index) removeSpan(s span, isPinned bool) {
 		x.totals.Listed--
 		*s.groupCount--
 	}
-	if length < s.pinnedLength {
-		panic(fmt.Sprintf("chain of %d blocks has pinnedLength %d", length, s.pinnedLength))
+	if pinnedLength := s.sumLongestPinned(1); length < pinnedLength {
+		panic(fmt.Sprintf("chain of %d blocks has pinnedLength %d", length, pinnedLength))
 	}
 	if length == 0 {
 		delete(x.chains, s.entries[0].key)
@@ -88,28 +89,30 @@ func shortenSlice[T any](elements []T, length int) []T {
 }
 
 func (x *Index) pinSpan(s span) {
-	s.getLastEntry().pinnedEndCount++
-	s.pinnedCount++
-	x.setPinnedLength(s.chain, max(s.pinnedLength, s.end-s.start))
+	x.addPinned(s.chain, -1)
+	index, _ := slices.BinarySearch(s.pinnedLengths, s.end-s.start)
+	s.pinnedLengths = slices.Insert(s.pinnedLengths, index, s.end-s.start)
+	x.addPinned(s.chain, 1)
 }
 
 func (x *Index) unpinSpan(s span) {
-	s.getLastEntry().pinnedEndCount--
-	s.pinnedCount--
-	if s.pinnedCount == 0 {
-		x.setPinnedLength(s.chain, 0)
-		return
-	}
-	length := s.pinnedLength
-	for s.entries[length-1].pinnedEndCount == 0 {
-		length--
-	}
-	x.setPinnedLength(s.chain, length)
+	x.addPinned(s.chain, -1)
+	index, _ := slices.BinarySearch(s.pinnedLengths, s.end-s.start)
+	s.pinnedLengths = slices.Delete(s.pinnedLengths, index, index+1)
+	x.addPinned(s.chain, 1)
 }
 
-func (x *Index) setPinnedLength(c *chain, length int) {
-	x.totals.Pinned += length - c.pinnedLength
-	c.pinnedLength = length
+func (x *Index) addPinned(c *chain, sign int) {
+	distinctCount := c.sumLongestPinned(1)
+	x.totals.Pinned += sign * distinctCount
+	x.totals.Repeated += sign * (c.sumLongestPinned(1+x.maxRepeatCount) - distinctCount)
+}
+
+func (c *chain) sumLongestPinned(spanCount int) (sum int) {
+	for _, length := range c.pinnedLengths[max(len(c.pinnedLengths)-spanCount, 0):] {
+		sum += length
+	}
+	return sum
 }
 
 func (x *Index) releaseBlock(handle *blockstore.Handle) {

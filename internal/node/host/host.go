@@ -60,6 +60,9 @@ func (h *Host) SetMembers(now clock.Monotonic, members []*wire.Member) {
 	if selected.NodeCount > 2+n.Settings.BuddyCount {
 		capacity.FindLargestPeerTurn = h.findLargestPeerTurn
 	}
+	capacity.ListPartners = n.Planner.ListPartnerMemory
+	// A shared block can end up on every survivor, and the members of its sessions divide those copies.
+	h.blocks.SetMaxRepeatCount(max(selected.NodeCount-2, 0) / (1 + n.Settings.BuddyCount))
 	n.Ledger.SetCapacity(capacity)
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/node/admission"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -25,8 +26,8 @@ type Activity struct {
 	IsBusy bool
 }
 
-// PlanRebalance returns moves that shed overload, or restore the takeover reserve of the node or of
-// its buddies. An uneven load alone causes none: new sessions fill a new node without a copy.
+// PlanRebalance returns moves that shed overload, or restore the takeover reserve of the node, or that or the repair
+// reserve of its buddies. An uneven load alone causes none: new sessions fill a new node without a copy.
 // listSessions returns the running sessions that may move. No optional move takes its target's
 // reserve, so the moves end.
 func (p *Planner) PlanRebalance(activity Activity, listSessions func() []Session) []Move {
@@ -61,13 +62,25 @@ func (p *Planner) PlanRebalance(activity Activity, listSessions func() []Session
 	}
 	if activity.Copies == 0 || own > limit {
 		target := selectEmptiestNode(partners, func(node Node) bool {
-			return (hasOvercommittedBuddy || shouldOwn(node)) && (own > limit || !p.hasFullShare(node.ID))
+			hasMemory := own > limit || ledger.HasSpaceBelowLimit(node.Member, node.Load, 0)
+			return hasMemory && (hasOvercommittedBuddy || shouldOwn(node)) && (own > limit || !p.hasFullShare(node.ID))
 		})
 		if target.ID != 0 {
 			plan.addCopy(target, shouldOwn(target))
 		}
 	}
 	return plan.moves
+}
+
+// ListPartnerMemory implements admission.Capacity.ListPartners.
+func (p *Planner) ListPartnerMemory() (partners []admission.PartnerMemory) {
+	for _, member := range p.peers.Partners {
+		if node := p.config.DescribeNode(member.ID); node.IsUsable && member.MemoryBytes > 0 {
+			reservedBytes := int64(node.Load.ReservedBlocks) * int64(p.config.BlockSize)
+			partners = append(partners, admission.PartnerMemory{Domain: node.Domain, ReservedBytes: reservedBytes, MemoryBytes: member.MemoryBytes})
+		}
+	}
+	return partners
 }
 
 func (p *Planner) listReliablePartners() (partners []Node) {
@@ -143,7 +156,8 @@ func (r *rebalancePlan) addCopy(target Node, replacesAny bool) {
 		if session.findBuddy(func(buddy Copy) bool { return buddy.ID == target.ID }) != 0 || session.Blocks > target.Load.FreeBlocks {
 			continue
 		}
-		if !session.Requirement.IsMetBy(target.Member) {
+		hasMemory := replacesAny || r.planner.config.Ledger.HasSpaceBelowLimit(target.Member, target.Load, session.TurnBlocks)
+		if !hasMemory || !session.Requirement.IsMetBy(target.Member) {
 			continue
 		}
 		copiedBlocks := session.Blocks

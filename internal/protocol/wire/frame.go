@@ -63,7 +63,7 @@ const (
 	// LoadFull means that another owned turn would take the node's reserve of slots or memory.
 	LoadFull
 	// LoadOvercommitted means that the node lacks the slots to take over from the
-	// receiver's rack. It asks the receiver to choose other buddies.
+	// receiver's rack, or the memory for its share of a repair. It asks the receiver to choose other buddies.
 	LoadOvercommitted
 	// LoadBlocksStalled means that the receiver's blocks do not reach the node.
 	LoadBlocksStalled
@@ -98,7 +98,7 @@ type Load struct {
 	// IdleCount counts the owned sessions without a running turn, and PrefillTokens the tokens that
 	// the engine has yet to prefill. Only a frame to a gateway has them.
 	IdleCount, PrefillTokens int
-	// ReservedBlocks is the memory that the node cannot evict or has promised, and LargestTurnBlocks
+	// ReservedBlocks is the memory that the node cannot evict or has promised, with the copies that shared blocks may need, and LargestTurnBlocks
 	// that of its largest running turn. Only a frame to a node with Member.MemoryBytes has them.
 	ReservedBlocks, LargestTurnBlocks int
 }
