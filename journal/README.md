@@ -149,41 +149,62 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A turn waited behind repairs during an engine rollout](bug-awaited-move-keeps-low-priority.md)
 - [A buddy that could not run the session counted as full protection](bug-buddy-cannot-run-session.md)
 - [Background responses and branches missed the cache](bug-cache-misses.md)
+- [`tandem cell add` accepted another cell's endpoint](bug-cell-with-foreign-endpoint.md)
 - [Compaction lost history](bug-compaction.md)
 - [`complete_copies` counted a standby without blocks](bug-complete-copies.md)
+- [`tandem usage` ignored logs that were not compressed with gzip](bug-compressed-logs-ignored.md)
 - [The data directory's stamp is wrong across releases](bug-coordinator-stamp-across-releases.md)
+- [One damaged coordinator ended every session](bug-damaged-coordinator.md)
+- [An idle session waits for etcd if its standby has failed (open)](bug-dead-standby-without-quorum.md)
 - [A directory that went backwards forked streams](bug-directory-rollback.md)
 - [A diverged coordinator that returned late ended sessions repeatedly](bug-diverged-coordinator.md)
 - [A rolling restart paused streams for minutes](bug-drain-timeout-in-rollouts.md)
+- [The status stayed healthy after a gateway's drain had cut streams](bug-drain-timeout-leaves-status-healthy.md)
 - [A duplicate ID aborted every repair of a cell](bug-duplicate-id-aborts-cell-repair.md)
 - [A turn that was cancelled early had no usage record](bug-early-cancel-unbilled.md)
+- [An expired turn was reported as deleted](bug-expired-turn-reported-as-deleted.md)
 - [A failed turn destroyed earlier stored responses](bug-failed-turn-ends-session.md)
 - [A turn was cancelled because its failover had to wait](bug-failover-counted-as-abandonment.md)
 - [Members ended healthy sessions because of their own view](bug-final-error-without-proof.md)
+- [One coordinator of another cluster ended sessions](bug-foreign-coordinator.md)
 - [A cache hit cut an answer short](bug-full-log.md)
-- [Three open effects of full memory](bug-full-memory.md)
+- [Three effects of full memory](bug-full-memory.md)
 - [A gateway kept the former coordinators of its first cell](bug-gateway-keeps-former-coordinators.md)
+- [A gateway's queue of usage records had no bound](bug-gateway-usage-queue.md)
 - [The Go client retried in vain](bug-go-client-retries.md)
+- [A cache hint expired while its session was in use](bug-hint-expires-in-use.md)
 - [One input crashed many engines and ended other sessions](bug-input-crashes-engines.md)
+- [journald dropped usage records](bug-journald-drops-usage-records.md)
 - [A typing error in a quota revoked a key](bug-key-file-typo.md)
 - [Retries with an idempotency key](bug-keyed-retries.md)
 - [A watch stayed on a lagging coordinator](bug-lagging-coordinator.md)
+- [Up to 55 s of a turn is not billed if all its members are lost](bug-last-minute-of-lost-turn.md)
 - [The last reachable node ended all its idle sessions](bug-last-node-ends-idle-sessions.md)
 - [The turns of a live gateway were cancelled](bug-live-gateway-lost-turns.md)
-- [Two crashes just after a turn lose the session (open)](bug-loss-after-done.md)
+- [A long request that got only an error was billed](bug-long-undelivered-turn-billed.md)
+- [Two crashes just after a turn lost the session](bug-loss-after-done.md)
+- [A lossy rack can keep a session (open)](bug-lossy-rack-keeps-session.md)
 - [A cell that was lost while it joined could not be removed](bug-lost-cell-cannot-be-removed.md)
 - [A lost cell's turns had no usage record](bug-lost-cell-is-not-billed.md)
 - [Lowering the context limit ended running turns](bug-lowered-context-limit.md)
+- [In a rollout of weights, a next turn kept a draining node running](bug-next-turn-holds-draining-buddy.md)
 - [A node used up to 1.5 times `--memory`](bug-node-exceeds-memory.md)
+- [An older gateway changed the types of stored items](bug-old-gateway-item-types.md)
+- [A new gateway could not report the loss of old nodes](bug-old-nodes-have-no-address.md)
 - [Operator commands hung, or reported a false success](bug-operator-commands-hang.md)
 - [Very long input got the wrong error code](bug-oversized-input-code.md)
+- [An escaped backslash before `u` changed a strict pattern](bug-pattern-escapes.md)
 - [A member that was paused during a second restore ends later sessions](bug-pause-during-second-restore.md)
 - [A paused node made a full cluster report `directory_unavailable`](bug-paused-node-blames-directory.md)
 - [A probe stopped the time slices](bug-probe-without-slot.md)
 - [A gateway's crash behind proxies in series](bug-proxy-chain.md)
 - [Short turns on several gateways exceeded a quota](bug-quota-on-several-gateways.md)
+- [Another client's read started a turn that was then billed twice](bug-read-starts-unanswered-turn.md)
+- [A silent gateway's turns outlasted their timeout by 4 s](bug-reader-timeout-starts-late.md)
 - [Without etcd, nodes were ready and no gateway was](bug-readiness-without-etcd.md)
 - [A second crash during repair pauses streams for 10 s each](bug-rebuilds-after-second-crash.md)
+- [A recursive `$ref` with sibling keywords got 400](bug-recursive-reference-with-siblings.md)
+- [A reference to an input item got 404](bug-reference-to-input-item.md)
 - [A request that got only 503 was billed beside its retry](bug-refused-request-billed.md)
 - [A gateway that refused connections counted as fenced](bug-refusing-gateway-counted-as-fenced.md)
 - [No alert saw the streams of a reloaded gateway](bug-reload-hides-metrics.md)
@@ -197,20 +218,34 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A restored record hid a live session of another cell](bug-restored-record-hides-live-session.md)
 - [Requests reached a later session with the same ID](bug-reused-ids.md)
 - [A rollout of weights collected all turns on the last two old nodes](bug-rollout-ends-turns.md)
+- [A saturated gateway stopped all of its streams](bug-saturated-gateway.md)
 - [One schema stalled an engine](bug-schema-stalls-engine.md)
 - [Second buddies took the memory that sole survivors needed](bug-second-buddies-fill-memory.md)
+- [Sessions with shared prompts did not survive a second rack's loss](bug-shared-prompts-outgrow-reserve.md)
+- [A silent former standby delayed `session_lost`](bug-silent-former-standby.md)
+- [Turns on silent nodes kept their tenant's quota](bug-silent-nodes-hold-quota.md)
+- [A slow link to the gateway stopped an owner's streams](bug-slow-gateway-link.md)
 - [A slow reader lost saved tokens at one crash or drain](bug-slow-reader.md)
+- [Text within a tool call's arguments split the call](bug-split-tool-call.md)
+- [One refused connection counted as a crash](bug-stale-refusal.md)
 - [A stalled log blocked signals, and filled the memory](bug-stalled-log.md)
 - [Two crashes in a full cluster ended idle sessions](bug-standby-drops-last-log.md)
 - [Sessions reported full protection while no standby had their log](bug-standby-without-log.md)
 - [Streams of a starved owner got no error](bug-starved-owner-hangs-streams.md)
 - [A client that read steadily was disconnected](bug-steady-reader-dropped.md)
+- [A single sequence stopped without an error](bug-stuck-sequence.md)
+- [An abandoned summary could cancel its request's answer](bug-summary-and-answer-share-trace.md)
+- [A summary was billed although its request got only an error](bug-summary-of-refused-answer-billed.md)
 - [Templates told the model a wrong date](bug-template-date.md)
 - [A throttled link to the buddy withheld the first token](bug-throttled-buddy.md)
+- [Tokens that never reached the client were billed](bug-tokens-in-transit-billed.md)
 - [Turns beyond an engine's slots got no token and no error](bug-turns-beyond-engine-slots.md)
 - [Turns that outgrew the memory stopped silently](bug-turns-outgrow-memory.md)
+- [A drained node was logged as suspected](bug-unannounced-drain.md)
 - [A turn whose reply was never sent ran and was billed](bug-unanswered-turn-billed.md)
+- [Sessions admitted beside overfull nodes did not survive a crash](bug-uneven-memory.md)
 - [Fields and events that were dropped or changed](bug-unreported-fields.md)
+- [An unresolved swap stopped a healthy pair](bug-unresolved-swap-stops-stream.md)
 - [An unstored request stayed in a stored session](bug-unstored-continuation.md)
 - [A turn was billed in two periods](bug-usage-in-two-periods.md)
 - [A standby took over without the sampler's state](bug-vote-without-state.md)
