@@ -109,7 +109,8 @@ const (
 
 // Values of Status.Protection.
 const (
-	// ProtectionFull means that every buddy has the log and all blocks.
+	// ProtectionFull means that every buddy has the log, and the blocks of all but the last 256 tokens.
+	// An idle session also reports it if blocks were evicted, which lowers Status.CompleteCopies.
 	ProtectionFull = "full"
 	// ProtectionRepairing means that a buddy has the log but still lacks blocks.
 	ProtectionRepairing = "repairing"

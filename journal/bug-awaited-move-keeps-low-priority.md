@@ -6,6 +6,8 @@
 
 **Fix.** The waiting turn raises the priority of the move in progress, and the learner accepts that from a repeated `Follow`.
 
+**Cost.** That copy takes link budget from repairs while the turn waits. It was not measured.
+
 **What remains.** Seed 1517 has unpaced streams, whose blocks share the copy's priority. Seed 1460 refuses a turn for lack of memory. Both passed after later changes, which may only have shifted their runs.
 
 **Test.** `TestEnginesAreReplacedNodeByNode`, with seeds 249, 1298 and 2467.

@@ -6,4 +6,4 @@
 
 **Fix.** The probe preempts a sequence, as a turn does. That costs one stream of a full engine an import for each probe. The test is `TestProbeGetsASlotOfAFullEngine`.
 
-**Still open.** The same check showed that a preempted turn at once preempts the next, so two excess turns make every slot alternate between an import and a slice. With imports of 1.5 s, pauses reached 3.2 s, and the node delivered a quarter of its tokens. No fix was tried. `TestKnownIssues/slow_imports_beyond_slots` shows it.
+The same check found that [slow imports](bug-turns-beyond-engine-slots.md) paused all streams of such a node.

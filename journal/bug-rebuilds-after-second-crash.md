@@ -17,3 +17,5 @@
 | End the stream with `session_unavailable` | A chat completion cannot resume, so it would lose a turn that now continues. |
 
 Meanwhile the client gets keep-alives, and the session reports `protection: repairing` and `complete_copies: 0`. The node logs each rebuild, and the cluster's health is `critical` after a pause of over 3 s.
+
+**Test.** `TestKnownIssues/crash_before_standby_has_blocks`, which is expected to fail.

@@ -6,4 +6,6 @@
 
 **Fix.** Once a gateway has not echoed an owner's events for 250 ms, each reader has only one message in transit, and the next carries all tokens since. A gateway also refuses new sessions while consecutive round trips to most of its nodes queue for over 200 ms.
 
+**Cost.** Behind such a gateway, a stream's tokens arrive in batches, and new sessions are refused. Neither was measured on a large cluster.
+
 **Tests.** `TestSaturatedGateway`, `TestSaturatedGatewayRefusesSessions` and `TestBacklogMeter`.

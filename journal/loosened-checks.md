@@ -1,0 +1,53 @@
+# Checks that had been loosened
+
+An independent model-run review took each check that was changed after it failed, restored it where it could, and asked whether the failure had been real.
+
+## Real failures
+
+| Change | What it hid | Now |
+|---|---|---|
+| bcd99b6: two fault tests waited for the standby's last prompt blocks | [`complete_copies` counted a copy without them](bug-complete-copies.md). The first fix of that covered only idle sessions. | Fixed and restored. 20 of 20 runs pass. |
+| 15b8768: the simulated rollout got twice the memory | [A next turn kept a draining node running](bug-next-turn-holds-draining-buddy.md). That commit itself passes with the original memory, so the first failure is unknown. | Fixed and restored |
+| 2dc74bb: the second fault of a repair waited for idle sessions | Two crashes 132 ms apart lost an idle session. The [voting standby](voting-standby.md) has fixed that. | Restored. `TestInexactRebuild` passes 20 of 20 runs. |
+| 080d60c: long turns were repeated until one was rebuilt, with pauses of 33 s allowed | [Admitted turns outgrew the memory](bug-turns-outgrow-memory.md). | The test now allows no pause. |
+| 5180a78 and 0e9a4d5: the record of a crashed gateway's turn may take 2.5 s instead of 1 s, and that of a silent one's a minute instead of 6 s | Nothing. The earlier cancel was itself [a loss](bug-live-gateway-lost-turns.md). | Kept. The turn pauses as early as before, and the limit of 40 billed tokens is unchanged. |
+
+## Wrong tests
+
+| Change | Verdict |
+|---|---|
+| 798cdeb and a5b5c8b: the check of acknowledgements accepts reordered frames, and an acknowledgement that a later epoch overtakes | Both histories were correct. The second change also let a later epoch's bytes justify an acknowledgement, which 9863f24 ended. Three violating histories cover it. |
+| 240eab8: members are sampled while no move is prepared | The fault had missed the session's buddy. No limit changed. |
+| 448e3c3: a first token may take its input's prefill | 35,464 tokens take 3.5 s without any fault. |
+| 3124f6a: a disconnected turn may have run since its request | Too wide, because it covered every prefill. It now applies only if the test process stalled during that request. |
+| f6ca36f: a drain with 22 streams a node may take 2 minutes instead of 45 s | No promise limits a drain, and 45 s came from the case with 20 streams. One receiver has [a tenth of its budget left](repair-times.md#a-drain-on-a-busy-link). Kept. |
+| e3e5bce: the bound of a repair includes the receivers | Each copy must also be received. That commit shrank three workloads too, whose original sizes were not run again. |
+| 083f084: the largest context is skipped with `-short` | It runs in every CI, only not under the race detector. |
+| `TestContextQuota` got more memory, and `TestPopularPromptIsPrefilledOnceAndSpreads` shorter turns | A turn now reserves its `max_tokens`. Their assertions are unchanged. |
+| c9769a5: three mutants also disable etcd's precondition | That second guard stops them by itself, and has mutants of its own. |
+
+The seven surviving mutants of the [package tests](package-tests.md) change weights and limits of the planner and the fetcher. They were not examined again.
+
+## The simulator's exemptions
+
+A fifth of the seeds have too few slots, too little memory or a small link. They had no limit on pauses, and accepted forced drains, failovers without a fault, `protection_lost` and sessions that never regained protection. With a counter at each exemption, 19,000 seeds used only one: first tokens waited for the small link.
+
+Those seeds now keep all of these checks, and a first token gets the time in which the link carries the inputs. One exemption stays: a drain may need a repair of evicted blocks. After overlapping faults, no client may wait over 10 s from the end of the last.
+
+The same checks fail 11 of 500 seeds of `TestFullLinkSurvivesFaults`, which overloads the link on purpose. Seven force a drain, which is documented. In four, a client waits over 3 s with at most one fault. Their cause was not traced, and no fix was tried. `TestFullLinkKeepsPauses` shows them as an expected failure.
+
+Another seed reported an event of an unrecorded epoch. That was the check's fault: it had kept the epoch of a session that the request had tried before.
+
+## Refusals and first tokens
+
+The load scenarios accepted every `no_capacity`, `directory_unavailable` and `session_deleted`, and the fault suite every 503 for a create. Each now needs its fault, overload or delete. No scenario had a refusal without one, except `directory_unavailable` while several clusters shared four cores. The scenarios with network namespaces have the same check, but were not run with it.
+
+No load scenario limited a first token. It may now take 10 s, or 3 s and the prefill of all inputs that wait with it. A fixed 10 s failed `TestAgents`, where 40 agents start cold with 20,000 tokens each.
+
+In an overload the limit is 2 minutes, like that of a repair. `TestLargeLogs/busy_link` took 19, 32 and 61 s in three runs. Streams may take 75% of the budget there, and inputs share the rest with the repair after a rack's loss. Admission does not bound inputs, so that wait remains.
+
+## Not changed
+
+- The suites with real processes excuse a healthy node's failover after a stall of 60 ms on any CPU. Such a stall is a real fault of that node or its proxy, and shared machines have them. The simulator forbids these failovers without an excuse, but does not model CPU time.
+- CI keeps etcd's data on tmpfs, so it never sees a slow fsync.
+- `TestDiskKeepsFiveTimesTheMemory` passed 20 of 20 runs, and the acceptance test `TestSlowNode` 14 of 14. The cause of the former's one failure is still unconfirmed. `TestDrainWithCompleteStandby` can still fail if a stall gets its standby suspected.
