@@ -2,6 +2,9 @@ package mutation
 
 var outdatedViews = detector{"testtools/sim", "TestOutdatedViewLosesNoSession"}
 
+// The simulator needs thousands of seeds for the mutants of this detector.
+var copiedEpochs = detector{"node/copier", "TestOnlyBlocksPassBetweenEpochs"}
+
 var unresolvedSwaps = detector{"testtools/sim", "TestStreamContinuesDuringUnresolvedSwap"}
 
 // The rule numbers are those of docs/architecture.md.
@@ -149,10 +152,10 @@ var mutations = []mutation{
 	{"rule 20: non-member keeps its uncommitted entries", simulator, []edit{
 		{"node/session/epoch.go", "s.log.Truncate(s.committedLength) // rule 20", ""},
 	}},
-	{"rule 20: log bytes are served across epochs", simulator, []edit{
+	{"rule 20: log bytes are served across epochs", copiedEpochs, []edit{
 		{"node/copier/serve.go", "source.session.GetEpoch() != request.Epoch", "false"},
 	}},
-	{"rule 20: log bytes are accepted across epochs", simulator, []edit{
+	{"rule 20: log bytes are accepted across epochs", copiedEpochs, []edit{
 		{"node/copier/copier.go", "target.session.GetEpoch() != chunk.Epoch", "false"},
 	}},
 	{"rule 21: a block is accepted by its index", detector{"testtools/sim", "TestLateBlockOfReplacedAnswer"}, []edit{
