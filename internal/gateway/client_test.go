@@ -114,7 +114,7 @@ func (r *testResponse) expectEvents(expected string) {
 // expectErrorEvent reads the rest of the stream, and returns what precedes its error event.
 func (r *testResponse) expectErrorEvent(code string, retryable bool) string {
 	r.t.Helper()
-	events, data, _ := strings.Cut(r.expectStatus(200).readBody(), "event: error\ndata: ")
+	events, data, _ := strings.Cut(strings.ReplaceAll(r.expectStatus(200).readBody(), ": keep-alive\n", ""), "event: error\ndata: ")
 	if !strings.HasPrefix(data, fmt.Sprintf(`{"error":{"code":%q,"message":"`, code)) ||
 		!strings.HasSuffix(data, fmt.Sprintf("\"retryable\":%t}}\n\n", retryable)) || events != "" && !strings.HasSuffix(events, "\n\n") {
 		r.t.Fatalf("error event is %q, expected code %s and retryable %t, without an ID", data, code, retryable)
