@@ -35,7 +35,7 @@ func (r *record) computePrefillBacklog(e exchange, prefillRate float64) time.Dur
 
 // findUncausedOutcomes returns the exchanges, by violation, whose refusal, deletion or late first
 // token no fault or request explains. isOverloaded explains no_capacity and queued inputs.
-func (r *record) findUncausedOutcomes(isOverloaded bool, prefillRate float64) map[string][]exchange {
+func (r *record) findUncausedOutcomes(stalls *stallLog, isOverloaded bool, prefillRate float64) map[string][]exchange {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	violations, limit := map[string][]exchange{}, firstTokenLimit
@@ -46,12 +46,13 @@ func (r *record) findUncausedOutcomes(isOverloaded bool, prefillRate float64) ma
 		if r.hasOutageNear(e, func(o *outage) bool { return o.Member == e.Gateway }) {
 			continue
 		}
-		hasCause := true
+		// A stall of the host is an overload, for which gateways refuse new sessions.
+		hasCause, hasStall := true, stalls.findLongest(e.Start.Add(-pauseLimit), e.End) > 0
 		switch e.Error.Code {
 		case "no_capacity":
-			hasCause = isOverloaded || r.hasOutageNear(e, func(o *outage) bool { return strings.HasPrefix(o.Member, "node") })
+			hasCause = isOverloaded || hasStall || r.hasOutageNear(e, func(o *outage) bool { return strings.HasPrefix(o.Member, "node") })
 		case "directory_unavailable":
-			hasCause = r.hasOutageNear(e, func(o *outage) bool { return strings.HasPrefix(o.Member, "coordinator") || o.Signal == "network" })
+			hasCause = hasStall || r.hasOutageNear(e, func(o *outage) bool { return strings.HasPrefix(o.Member, "coordinator") || o.Signal == "network" })
 		case "session_deleted":
 			hasCause = slices.ContainsFunc(r.exchanges, func(other exchange) bool {
 				return other.SessionID == e.SessionID && strings.HasPrefix(other.Request, "DELETE /v1/sessions/") && other.Start.Before(e.End)
@@ -71,7 +72,7 @@ func (r *record) findUncausedOutcomes(isOverloaded bool, prefillRate float64) ma
 // registerCauseCheck reports the results of findUncausedOutcomes when the test ends.
 func (c *cluster) registerCauseCheck(isOverloaded bool) {
 	c.t.Cleanup(func() {
-		for violation, exchanges := range c.findUncausedOutcomes(isOverloaded, c.getNumericFlag("--prefill-rate", 10000)) {
+		for violation, exchanges := range c.findUncausedOutcomes(&hostStalls, isOverloaded, c.getNumericFlag("--prefill-rate", 10000)) {
 			c.t.Errorf("%s in %d exchanges, such as %s", violation, len(exchanges), encodeJSON(exchanges[0]))
 		}
 	})
@@ -97,5 +98,5 @@ func TestOutcomesNeedCauses(t *testing.T) {
 		"session_deleted without a cause": r.exchanges[2:3], "no_capacity without a cause": r.exchanges[4:5],
 		"directory_unavailable without a cause": r.exchanges[5:6], "late first token": r.exchanges[8:],
 	}
-	expectEqual(t, "violations", encodeJSON(r.findUncausedOutcomes(false, 10000)), encodeJSON(expected))
+	expectEqual(t, "violations", encodeJSON(r.findUncausedOutcomes(&stallLog{}, false, 10000)), encodeJSON(expected))
 }
