@@ -52,3 +52,55 @@ func TestShortRefusalLosesNoSession(t *testing.T) {
 		})
 	}
 }
+
+// TestShortRefusalToIdleGatewayLosesNoSession cuts all nodes off for longer than a gateway keeps an unused
+// peer. Their ports refuse connections for less than 5 s in total, while a client waits.
+func TestShortRefusalToIdleGatewayLosesNoSession(t *testing.T) {
+	const cutDuration, refusalDuration = 20 * time.Second, 2 * time.Second
+	for _, test := range []struct {
+		name         string
+		isNewGateway bool
+		refusalCount int
+	}{
+		{"the gateway has forgotten the nodes", false, 1},
+		{"the gateway is new", true, 1},
+		{"no call waits between two refusals", false, 2},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			w := newSpaciousWorld(0, 3)
+			w.mode = modeMultiple
+			result := w.execute(func() {
+				w.startCluster()
+				w.startIdleSessions(idleSessionCount)
+				w.faults.count++
+				(&fault{world: w, duration: cutDuration + 20*time.Second}).cutNodesFromDirectory()
+				hasNode := func(from, to *wire.Member) bool { return from.Kind == wire.KindNode || to.Kind == wire.KindNode }
+				cutLinks := func(duration time.Duration) {
+					(&fault{world: w, duration: duration}).addNetworkFault(networkFault{loss: 1, matches: func(from, to *wire.Member, _ channel) bool { return hasNode(from, to) }})
+				}
+				cutLinks(cutDuration)
+				end := w.now + cutDuration
+				if w.runFor(cutDuration / 2); test.isNewGateway {
+					w.restartGateways()
+				}
+				w.runFor(end - w.now)
+				for range test.refusalCount {
+					(&fault{world: w, duration: refusalDuration}).refuseLinks(hasNode)
+					g := w.gateways[0]
+					call := w.startCallAt(g, wire.Request{Operation: wire.OperationStatus, Key: formatIdleKey(0)})
+					w.runFor(refusalDuration - 100*time.Millisecond)
+					g.Close(g.readClock(), call.routerCall)
+					call.hasEnded = true
+					w.runFor(100 * time.Millisecond)
+					cutLinks(6 * time.Second)
+					w.runFor(6 * time.Second)
+				}
+				w.waitUntil("call hangs", w.findOpenCall)
+				w.waitUntil("no recovery", w.findUnprotectedSession)
+			})
+			if count := w.countFailedSessions(); result.Violation != nil || count > 0 {
+				t.Errorf("%d sessions have failed; violation %v", count, result.Violation)
+			}
+		})
+	}
+}
