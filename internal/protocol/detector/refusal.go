@@ -2,6 +2,7 @@ package detector
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -17,16 +18,19 @@ const (
 
 // refusalSeries describes a peer's latest uninterrupted refusals.
 type refusalSeries struct {
-	// firstAt and lastAt are 0 unless the series continues.
-	firstAt, lastAt clock.Running
+	// lastAt is 0 unless the series continues.
+	lastAt clock.Running
+	// duration omits the intervals in which this member did not dial the peer.
+	duration time.Duration
 	// pingAt is 0, or the time of the first ping since lastAt.
 	pingAt clock.Running
-	// wasInterrupted reports that the peer has ever answered or been silent, instead of refusing.
-	wasInterrupted bool
 }
 
 func (r *refusalSeries) recordRefusal(now clock.Running) {
-	r.firstAt, r.lastAt, r.pingAt = cmp.Or(r.firstAt, now), now, 0
+	if interval := now.Sub(r.lastAt); r.lastAt != 0 && interval < refusalTimeout {
+		r.duration += interval
+	}
+	r.lastAt, r.pingAt = now, 0
 }
 
 func (r *refusalSeries) recordPing(now clock.Running) { r.pingAt = cmp.Or(r.pingAt, now) }
@@ -37,11 +41,14 @@ func (r *refusalSeries) expirePing(now clock.Running) {
 	}
 }
 
-func (r *refusalSeries) interrupt() { *r = refusalSeries{wasInterrupted: true} }
+func (r *refusalSeries) interrupt() { *r = refusalSeries{} }
+
+// IsRefusing reports whether the peer has refused a connection, and has neither answered nor
+// left a ping without a refusal since then.
+func (p *Peer) IsRefusing() bool { return p.refusals.lastAt != 0 }
 
 // KeepsRefusing reports whether the peer has refused a connection at or after since, and before
-// that all connections for minRefusalDuration, or all that this member has tried.
+// that all connections for minRefusalDuration.
 func (p *Peer) KeepsRefusing(since clock.Running) bool {
-	r := &p.refusals
-	return r.lastAt != 0 && r.lastAt >= since && (!r.wasInterrupted || r.lastAt.Sub(r.firstAt) >= minRefusalDuration)
+	return p.refusals.lastAt >= since && p.refusals.duration >= minRefusalDuration
 }

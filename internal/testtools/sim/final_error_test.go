@@ -167,7 +167,8 @@ func TestOutdatedViewLosesNoSession(t *testing.T) {
 	}
 }
 
-// TestNewGatewayReportsLoss asks a gateway that has never seen the nodes registered.
+// TestNewGatewayReportsLoss asks a gateway that has never seen the nodes registered. It may
+// report a crash only after 5 s of refusals, and must do so before its calls time out.
 func TestNewGatewayReportsLoss(t *testing.T) {
 	for _, isPoweredOff := range []bool{false, true} {
 		w := newSpaciousWorld(0, 3)
@@ -186,14 +187,16 @@ func TestNewGatewayReportsLoss(t *testing.T) {
 				w.requestIdleStatuses(w.gateways[0])
 				w.runFor(maxPause)
 				failedCounts = append(failedCounts, w.countFailedSessions())
+				w.runFor(wire.RegistrationTTL + 2*time.Second - maxPause)
+				failedCounts = append(failedCounts, w.countFailedSessions())
 				w.runFor(membership.ReturnTimeout)
 				w.gateways[1].crashGateway(false, 0) // a change of the membership removes expired entries
 				w.runFor(startupDuration)
 			}
 		})
-		expected := []int{idleSessionCount, idleSessionCount}
+		expected := []int{0, idleSessionCount, idleSessionCount, idleSessionCount}
 		if isPoweredOff {
-			expected[0] = 0
+			expected[1] = 0
 		}
 		if result.Violation != nil || !slices.Equal(failedCounts, expected) {
 			t.Errorf("isPoweredOff %t: %v sessions have failed, expected %v; violation %v", isPoweredOff, failedCounts, expected, result.Violation)

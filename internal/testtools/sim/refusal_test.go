@@ -104,3 +104,19 @@ func TestShortRefusalToIdleGatewayLosesNoSession(t *testing.T) {
 		})
 	}
 }
+
+// TestEarlierCrashDoesNotDelayProtectionLost crashes two of three nodes, the first so early that
+// the survivor has forgotten its refusals.
+func TestEarlierCrashDoesNotDelayProtectionLost(t *testing.T) {
+	w := newSpaciousWorld(0, 3)
+	w.mode = modeMultiple
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		w.crashNodes(w.nodes[0])
+		w.runFor(30 * time.Second)
+		w.startTurns(1, 20, 1000)
+		w.crashNodes(w.nodes[1])
+		w.runFor(8 * time.Second)
+		requireStreamError(w, wire.CodeProtectionLost)
+	})
+}

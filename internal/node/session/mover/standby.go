@@ -108,8 +108,9 @@ func (m *Mover) isRecordedStandbySilent() bool {
 	if m.record.Standby == 0 {
 		return false
 	}
+	m.services.Peers.VerifyEnd(m.record.Standby) // a crashed standby's machine may stop refusing connections
 	peer := m.services.Peers.GetPeer(m.record.Standby)
-	return peers.IsDown(peer) && !peer.IsRefused()
+	return peers.IsDown(peer) && !peer.IsRefusing()
 }
 
 // FindUnconfirmedStandby returns the standby if it is eligible for a vote, has not failed, and
