@@ -14,6 +14,22 @@
 
 **Tests.** `TestSilentFormerStandbyDoesNotDelayLoss` and the script `silent_former_standby`.
 
+## A standby that crashed and then went silent stayed in the record
+
+**Found by** an independent model-run review of this fix and that of [stale refusals](bug-stale-refusal.md).
+
+**How it showed.** A standby's process crashed, and its machine then left the network. A later crash of owner and buddy got `session_unavailable` for 10 minutes.
+
+**Cause.** The owner left a crashed standby in the record, because a gateway can verify its end. It tested that with `IsRefused`, which stays set, while the gateway needs refusals that continue.
+
+**Fix.** The owner keeps dialing the recorded standby, and records the new one once the refusals stop.
+
+**Rejected.** Recording a new standby after every crash needs no dials, but adds a swap for each running turn to the most common fault.
+
+**Cost.** An owner dials a crashed standby about four times a second, until the turns that record it end.
+
+**Test.** `TestCrashedThenSilentStandbyDoesNotDelayLoss`.
+
 ## Silent members cannot be reported as lost
 
 6a90e0b promised `session_lost` within 10 s for an owner and buddy that are silent for 5 s. No final error may rest on a timeout while a copy lives, and the two cannot both hold. Take two runs in which both nodes stop answering at the same moment, one by a power loss and one by a partition that heals after a minute. Until then every other member, and etcd, receives exactly the same messages in both. Whatever ends the first session within 10 s therefore ends the second, whose copies live. The kernel's acknowledgements and ARP tell a frozen process from a dead machine, but not a dead machine from a pulled cable.
