@@ -25,3 +25,19 @@
 **Cost.** Standbys lose their logs at 97% of the memory instead of 100%. If members are silent and the arriving blocks do not fit, a running turn is suspended instead of an idle session being lost.
 
 **Test.** `TestFailoversEvictNoLastLog` lost sessions in 2 of its 4 seeds before.
+
+## A proposed log exceeded the memory during that round trip
+
+**Found by** the simulator, in 10 of 358,000 seeds. All had single logs far above 1/32 of `--memory`.
+
+**Cause.** A candidate accepted a log because spare logs could make room for it. Since rule 28, one with a vote stays for a round trip, and the 1/32 of the memory that is free for that was too little.
+
+**Fix.** A candidate refuses a log that does not fit beside the voting logs, and starts the resignations that let the next attempt succeed.
+
+**Rejected.** Evicting the voting log at once, as a last resort, would risk an idle session to avoid some milliseconds over the limit.
+
+**Cost.** Such a proposal goes to another node, or is repeated after 100 ms. A create can get the retryable `no_capacity`.
+
+**What remains.** A next turn whose log takes over 1/32 of the memory can still exceed the limit for that round trip, as in seed 86690 of `TestRareSeeds`. Its reservation does not separate the log from the blocks, and refusing for blocks would refuse turns on every node whose memory standbys have filled.
+
+**Test.** The other nine seeds pass, and `TestRegressionSeeds` has five of them.

@@ -15,6 +15,8 @@ type votingLogs struct {
 	candidates lruList
 	// resigningBytes is a part of totalBytes.
 	totalBytes, resigningBytes int64
+	// requestedBytes is the largest log that RequestLogSpace has refused since the last requestResignations.
+	requestedBytes int64
 }
 
 // updateUsage replaces the part of c.usage with that of next.
@@ -46,10 +48,28 @@ func (m *Manager) getStandbyExcess() int64 {
 // FitsAllLogs reports whether the logs, those of standbys too, fit beside the blocks of the running turns.
 func (m *Manager) FitsAllLogs() bool { return m.getStandbyExcess() <= 0 }
 
+// RequestLogSpace reports whether addedBytes of log, which for a spare c include its present log, fit before
+// any voting log is evicted. Otherwise it starts the resignations that let a later request succeed.
+func (m *Manager) RequestLogSpace(c *Context, addedBytes int64) bool {
+	v, totals := &m.votes, m.index.GetTotals()
+	votingBytes := v.totalBytes
+	if c.usage.IsSpare && c.usage.HasVote {
+		votingBytes -= c.usage.LogBytes
+	}
+	keptBytes := m.settings.GetBlockBytes(min(totals.Pinned, totals.Held)) + m.ledger.GetLogBytes() - m.ledger.GetSpareLogBytes() + votingBytes
+	if votingBytes == 0 || keptBytes+addedBytes <= m.settings.MemoryBytes {
+		return true
+	}
+	v.requestedBytes = max(v.requestedBytes, addedBytes)
+	return false
+}
+
 // requestResignations starts as many as are needed once all other spare logs are evicted.
 func (m *Manager) requestResignations(handle func(wire.UID, Eviction)) {
 	v := &m.votes
-	for m.getStandbyExcess() > m.ledger.GetSpareLogBytes()-v.totalBytes+v.resigningBytes {
+	requestedBytes := v.requestedBytes
+	v.requestedBytes = 0
+	for m.getStandbyExcess()+requestedBytes > m.ledger.GetSpareLogBytes()-v.totalBytes+v.resigningBytes {
 		c := v.candidates.getOldest()
 		if c == nil {
 			return

@@ -22,7 +22,7 @@ func (s *Session) HandlePrepare(prepare *wire.Prepare) error {
 	if s.blocks.GetUsage().IsSpare {
 		missingBytes += s.blocks.GetUsage().LogBytes // from now on it cannot be evicted
 	}
-	lacksMemory := missingBytes > 0 && !n.Memory.FitsAsAdmitted(&s.blocks, missingBytes) && !s.IsMember()
+	lacksMemory := missingBytes > 0 && !s.IsMember() && (!n.Memory.FitsAsAdmitted(&s.blocks, missingBytes) || !n.Memory.RequestLogSpace(&s.blocks, missingBytes))
 	if isOutdated || lacksMemory || (addsWork && n.Health.IsEvacuating()) || (prepare.IsJoint && s.follower == nil) {
 		n.Peers.Send(from, &wire.PrepareReply{UID: s.uid, Attempt: prepare.Next.Attempt})
 		return nil

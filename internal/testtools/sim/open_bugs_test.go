@@ -28,6 +28,7 @@ func TestTurnOfLostMembersIsBilled(t *testing.T) {
 func TestRareSeeds(t *testing.T) {
 	for violation, results := range map[string][]Result{
 		"^suspicion without a fault": {Run(20250377, nil)},
+		"^memory limit":              {Run(86690, nil)},
 		"^long pause":                {Run(40043858, nil)},
 	} {
 		var violations []string
