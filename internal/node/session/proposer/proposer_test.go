@@ -9,6 +9,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/admission"
 	"github.com/caldera-inference/tandem/internal/node/planner"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/protocol/link"
 	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/nodetest"
@@ -73,11 +74,19 @@ func TestFailoverTriesTheOtherBuddyThenTheStandbyThenAnyNode(t *testing.T) {
 	requireAttempt(t, &p, p.ReconcileAttempt(size), 4, 1, 5)
 }
 
+// repeatRefusals lets the peer id refuse connections for as long as a crash requires. Only the clock of n.Peers advances.
+func repeatRefusals(n *nodetest.Node, id wire.MemberID) {
+	for range wire.RegistrationTTL/link.TickInterval + 1 {
+		n.Peers.SetTime(n.Peers.GetTime().Add(link.TickInterval))
+		n.Peers.HandleRefused(id)
+	}
+}
+
 func TestProtectionIsLostOnlyOnceTheOtherMemberIsGone(t *testing.T) {
 	for hasCrashed, expected := range map[bool]Verdict{false: VerdictContinue, true: VerdictLastNode} {
 		n, services, base := newFixture(2, wire.Record{Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2}})
 		p := NewFailover(services, base, Failover{Failed: n.Peers.GetPeer(2), Checkpoint: &wire.Checkpoint{}})
-		n.Peers.HandleRefused(2)
+		repeatRefusals(n, 2)
 		if hasCrashed {
 			n.Peers.SetMembers(n.Members[:1])
 		}
@@ -91,7 +100,7 @@ func TestProtectionIsLostOnlyOnceTheOtherMemberIsGone(t *testing.T) {
 func TestProtectionIsLostOnceAllOtherNodesHaveRefused(t *testing.T) {
 	n, services, base := newFixture(4, wire.Record{Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2}})
 	p := NewFailover(services, base, Failover{Failed: n.Peers.GetPeer(2), Checkpoint: &wire.Checkpoint{}})
-	n.Peers.HandleRefused(2)
+	repeatRefusals(n, 2)
 	n.Peers.SetMembers([]*wire.Member{n.Members[0], n.Members[2], n.Members[3]})
 	n.AdvanceClocks(protectionTimeout)
 	nodetest.RequireEqual(t, "verdict before any refusal", p.ReconcileAttempt(size), VerdictContinue)
