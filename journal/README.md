@@ -121,6 +121,8 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [One simulator for seeds and for the fleet](one-simulator.md)
 - [Rare faults of billing and liveness](rare-seeds.md)
 - [The fault suite](fault-suite.md)
+- [Checks that had been loosened](loosened-checks.md)
+- [Where Tandem does less than its brief](exceptions-to-the-brief.md)
 - [Tests of the core's packages](package-tests.md)
 - [Tests of the node's modules](module-tests.md)
 - [Independent check](independent-check.md) (replaced)
