@@ -19,3 +19,5 @@ The costs: the responses of a replaced session get 404 instead of 410, and a gat
 **An unstored request's retry still needed its sources.** A later independent model-run check of the clients showed that its summary expired `--cache-timeout` after the summary ended, even while the answer ran. The retry was then billed for another summary, and got 409 or a second answer. A deleted previous response gave it 400.
 
 The answer's turn now saves the summary, and a retry looks there first. An unstored response also saves its metadata, and is replayed like a stored one, but no other request finds it. Renewing the summary's session instead would not survive its loss or eviction. The cost is one read of etcd for each keyed response, and for each keyed message that needs a summary. The tests are `TestRetriesOfUnstoredResponses` and `TestRetryOutlivesItsSummary`. `/v1/responses/compact` repeats its input, so its retry still needs the previous response.
+
+**A key that was repeated within milliseconds of its response's deletion** still got that response, in 6% of the tries of an independent model-run check of these fixes. The owner refused an erased turn only while another stored turn kept the session. It now also refuses one that was stored itself, so the retry gets 404 until the session has ended. That has no cost. The test is `TestRetryJustAfterDeletion`.

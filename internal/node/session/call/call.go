@@ -141,7 +141,7 @@ func (c *Call) findRepeatedTurn(log *sessionlog.Log) (*sessionlog.Turn, wire.Rep
 	}
 	switch {
 	case existing != nil && existing.Digest == c.getDigest():
-		if request.Operation == wire.OperationCreate && existing.IsErased && log.HasStoredTurn() {
+		if request.Operation == wire.OperationCreate && existing.IsErased && (log.HasStoredTurn() || (existing.Lifetime.IsStored() && request.Nonce != 0)) {
 			return nil, formatRefusal(wire.CodeNotFound, "the response to this request was deleted")
 		}
 		return existing, wire.Reply{}
