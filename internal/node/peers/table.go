@@ -78,6 +78,9 @@ func NewTable(self *wire.Member, suspectTimeout time.Duration, network link.Netw
 // Send queues message for the peer to.
 func (t *Table) Send(to wire.MemberID, message wire.Message) { t.GetPeer(to).Send(message) }
 
+// CountPeers returns the number of peers in use.
+func (t *Table) CountPeers() int { return len(t.ListPeers()) }
+
 // GetCounts describes the peers at the last tick.
 func (t *Table) GetCounts() Counts { return t.counts }
 

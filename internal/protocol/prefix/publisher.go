@@ -10,8 +10,11 @@ import (
 
 const (
 	// maxTickHints is the number of sessions whose hints one tick examines.
-	// Each may need a new connection, so a node that is recovering examines only throttledTickHints.
+	// A node that is recovering examines only throttledTickHints.
 	maxTickHints, throttledTickHints = 128, 2
+	// maxTickDials is the number of new connections after which a tick examines no further session.
+	// Index nodes are arbitrary, so a successor would otherwise dial most of its cell at once.
+	maxTickDials = 2
 	// turnAllowance is how much longer than an idle session a hint lasts, because it is sent
 	// before the session's last use. Hints must expire: a withdrawal can be lost, and in a large fleet
 	// most of them skip the index nodes of the root; see Ring.ListOwnerTargets.
@@ -28,13 +31,20 @@ type Sessions interface {
 	DescribeHint(uid wire.UID) *wire.Hint
 }
 
+// Peers are the connections of a Publisher's node.
+type Peers interface {
+	wire.Sender
+	// CountPeers returns the number of peers in use. The first message to another one adds it.
+	CountPeers() int
+}
+
 // Publisher keeps the hints of a node's owned sessions current. A gateway sends the hint of each
 // turn that it starts, so the owner acts only if the record or an index node changes, and after
 // each RenewalInterval of use.
 type Publisher struct {
 	self         *wire.Member
 	index        *Index
-	sender       wire.Sender
+	peers        Peers
 	sessions     Sessions
 	ring         Ring
 	hintLifetime time.Duration
@@ -49,8 +59,8 @@ type Publisher struct {
 
 // NewPublisher returns the Publisher of the node self, whose own part of the hints is index.
 // idleTimeout is the longest time for which a session is kept after a turn.
-func NewPublisher(self *wire.Member, index *Index, sender wire.Sender, sessions Sessions, idleTimeout time.Duration) *Publisher {
-	return &Publisher{self: self, index: index, sender: sender, sessions: sessions, hintLifetime: idleTimeout + turnAllowance}
+func NewPublisher(self *wire.Member, index *Index, peers Peers, sessions Sessions, idleTimeout time.Duration) *Publisher {
+	return &Publisher{self: self, index: index, peers: peers, sessions: sessions, hintLifetime: idleTimeout + turnAllowance}
 }
 
 // SetMembers replaces the membership.
@@ -75,16 +85,18 @@ func (p *Publisher) PublishHints(now clock.Running, isThrottled bool) {
 	if isThrottled {
 		limit = throttledTickHints
 	}
-	count := min(len(p.moved), limit)
-	for _, uid := range p.moved[:count] {
-		p.publishHint(uid, Ring{})
+	for peerLimit := p.peers.CountPeers() + maxTickDials; limit > 0 && p.peers.CountPeers() < peerLimit; limit-- {
+		switch {
+		case len(p.moved) > 0:
+			p.publishHint(p.moved[0], Ring{})
+			p.moved = p.moved[1:]
+		case len(p.unscanned) > 0:
+			p.publishHint(p.unscanned[0], p.publishedRing)
+			p.unscanned = p.unscanned[1:]
+		default:
+			return
+		}
 	}
-	p.moved = p.moved[count:]
-	remainingCount := max(len(p.unscanned)-(limit-count), 0)
-	for _, uid := range p.unscanned[remainingCount:] {
-		p.publishHint(uid, p.publishedRing)
-	}
-	p.unscanned = p.unscanned[:remainingCount]
 }
 
 // isIndexNode reports whether lookups and the withdrawal of hint still come to this node.
@@ -118,6 +130,6 @@ func (p *Publisher) sendHint(to wire.MemberID, hint *wire.Hint) {
 	if to == p.self.ID {
 		_ = p.index.ApplyHint(hint) // a gateway's invalid signature is not indexed
 	} else {
-		p.sender.Send(to, hint)
+		p.peers.Send(to, hint)
 	}
 }

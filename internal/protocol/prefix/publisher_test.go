@@ -33,6 +33,8 @@ func newPublisherFixture(sessionCount wire.UID) *publisherFixture {
 
 func (f *publisherFixture) Send(to wire.MemberID, _ wire.Message) { f.hintCounts[to]++ }
 
+func (f *publisherFixture) CountPeers() int { return len(f.hintCounts) }
+
 func (f *publisherFixture) ListUIDs() (uids []wire.UID) {
 	for uid := range f.sessionCount {
 		uids = append(uids, uid+1)
@@ -83,6 +85,39 @@ func TestRecoveringNodePublishesFewHints(t *testing.T) {
 		t.Errorf("%d hints in a throttled tick, expected %d", count, throttledTickHints)
 	}
 	f.requireTick(t, 2, map[wire.MemberID]int{2: maxTickHints})
+}
+
+// distinctSessions is a publisherFixture whose sessions have different signatures.
+type distinctSessions struct{ *publisherFixture }
+
+func (distinctSessions) DescribeHint(uid wire.UID) *wire.Hint {
+	hint := newHint(uid, publishedRequest)
+	hint.Signature.ConversationAnchor, hint.Signature.RootAnchor = uint64(uid), 0
+	return hint
+}
+
+func TestSuccessorDialsIndexNodesGradually(t *testing.T) {
+	const sessionCount = 300
+	f := newPublisherFixture(0)
+	f.sessions = distinctSessions{f}
+	f.SetMembers(generateNodes(2000, 50))
+	for uid := range wire.UID(sessionCount) {
+		f.QueueSession(uid + 1)
+	}
+	for range sessionCount {
+		peerCount := f.CountPeers()
+		f.PublishHints(1, false)
+		if dialCount := f.CountPeers() - peerCount; dialCount > maxTickDials+1 { // a hint has two index nodes
+			t.Fatalf("one tick dialed %d nodes, expected at most %d", dialCount, maxTickDials+1)
+		}
+	}
+	hintCount := f.index.CountHints()
+	for _, count := range f.hintCounts {
+		hintCount += count
+	}
+	if hintCount != 2*sessionCount {
+		t.Errorf("%d hints were published, expected %d", hintCount, 2*sessionCount)
+	}
 }
 
 func TestOnlyANewIndexNodeGetsAllHintsInSlices(t *testing.T) {
