@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/operations/workload"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 // TestRackLossOnSlowHosts gives a third of the hosts much less capacity than the link budget. The
@@ -22,29 +24,48 @@ func TestRackLossOnSlowHosts(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newFleet(0, 18, 6)
-			f.networkDelay = time.Millisecond
-			f.recoveryTimeout = 2 * time.Minute
-			f.config.ScatterWidth, f.config.LinkGbps, f.config.TokenRate, f.config.Engine.BlockSize = 16, 1, 4, test.blockSize
-			result := f.execute(func() {
-				f.startCluster()
-				f.startSessions(workload.Spec{PromptTokens: 10_000, MaxTokens: 2000, TurnCount: 1, TenantCount: 1}, test.streamsPerNode*f.nodeCount, 3)
-				for _, n := range f.nodes[:f.nodeCount/3] {
-					n.byteRate = test.budgetShare * f.config.GetLinkBudget()
-				}
-				clear(f.counts)
-				f.longestGap = 0
-				f.faults.count++
-				victims, start := f.listRackNodes("rack-0"), f.now
-				for _, n := range victims {
-					n.terminate(false)
-				}
-				f.waitForCopies(slices.Collect(maps.Keys(f.directory.records)), 3, victims)
-				t.Logf("three copies after %v, and a longest gap of %v", f.now-start, f.longestGap)
-			})
-			if count := f.counts["event reconfigured owner_silent"] + f.counts["event reconfigured buddy_silent"]; count > 0 || result.Violation != nil {
-				t.Errorf("%d failovers from healthy nodes, expected none; violation %v", count, result.Violation)
+			if count, violation := loseRackOnSlowHosts(t, test.streamsPerNode, test.blockSize, test.budgetShare); count > 0 || violation != nil {
+				t.Errorf("%d failovers from healthy nodes, expected none; violation %v", count, violation)
 			}
 		})
 	}
+}
+
+// TestRackLossOnSlowerHosts shows the chain of failovers on hosts whose queues cannot take one request for a log.
+func TestRackLossOnSlowerHosts(t *testing.T) {
+	t.Parallel()
+	count, violation := loseRackOnSlowHosts(t, 60, 16, 0.05)
+	var violations []string
+	if count > 0 {
+		violations = append(violations, fmt.Sprint(count, " failovers from healthy nodes"))
+	}
+	if violation != nil {
+		violations = append(violations, violation.Error())
+	}
+	knownissue.Issue{Violation: `^(\d+ failovers from healthy nodes$|long pause )`}.CheckViolations(t, violations...)
+}
+
+// loseRackOnSlowHosts returns the number of failovers from healthy nodes.
+func loseRackOnSlowHosts(t *testing.T, streamsPerNode, blockSize int, budgetShare float64) (failoverCount int, violation *Violation) {
+	f := newFleet(0, 18, 6)
+	f.networkDelay = time.Millisecond
+	f.recoveryTimeout = 2 * time.Minute
+	f.config.ScatterWidth, f.config.LinkGbps, f.config.TokenRate, f.config.Engine.BlockSize = 16, 1, 4, blockSize
+	result := f.execute(func() {
+		f.startCluster()
+		f.startSessions(workload.Spec{PromptTokens: 10_000, MaxTokens: 2000, TurnCount: 1, TenantCount: 1}, streamsPerNode*f.nodeCount, 3)
+		for _, n := range f.nodes[:f.nodeCount/3] {
+			n.byteRate = budgetShare * f.config.GetLinkBudget()
+		}
+		clear(f.counts)
+		f.longestGap = 0
+		f.faults.count++
+		victims, start := f.listRackNodes("rack-0"), f.now
+		for _, n := range victims {
+			n.terminate(false)
+		}
+		f.waitForCopies(slices.Collect(maps.Keys(f.directory.records)), 3, victims)
+		t.Logf("three copies after %v, and a longest gap of %v", f.now-start, f.longestGap)
+	})
+	return f.counts["event reconfigured owner_silent"] + f.counts["event reconfigured buddy_silent"], result.Violation
 }

@@ -7,31 +7,44 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
-// TestSaturatedGateway slows a gateway until its streams need more than its CPU. No stream
-// may end or pause for wire.MaxPause, and no session may leave its node.
-func TestSaturatedGateway(t *testing.T) {
+// saturateGateway slows a gateway at once, so that its streams need overloadFactor times its CPU.
+func saturateGateway(overloadFactor float64) *Violation {
 	const streamCount = 120
+	f := newFleet(0, 12, 6)
+	f.gatewayCount, f.mode = 1, modeSingle
+	result := f.execute(func() {
+		f.startCluster()
+		for index := range streamCount {
+			f.startCall(wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.Model, MaxTokens: 10_000})
+		}
+		f.runFor(time.Second)
+		f.gateways[0].messageDuration = time.Duration(overloadFactor * float64(time.Second) / streamCount / f.config.TokenRate)
+		if f.runFor(7 * time.Second); f.longestGap >= wire.MaxPause {
+			f.failCheck("long pause", "longest gap %v", f.longestGap)
+		}
+	})
+	return result.Violation
+}
+
+// TestSaturatedGateway requires that no stream ends or pauses for wire.MaxPause.
+func TestSaturatedGateway(t *testing.T) {
 	for _, overloadFactor := range []float64{1.2, 2} {
-		t.Run(fmt.Sprint(overloadFactor), func(t *testing.T) {
-			t.Parallel()
-			f := newFleet(0, 12, 6)
-			f.gatewayCount, f.mode = 1, modeSingle
-			result := f.execute(func() {
-				f.startCluster()
-				for index := range streamCount {
-					f.startCall(wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.Model, MaxTokens: 10_000})
-				}
-				f.runFor(time.Second)
-				f.gateways[0].messageDuration = time.Duration(overloadFactor * float64(time.Second) / streamCount / f.config.TokenRate)
-				f.runFor(7 * time.Second)
-			})
-			if result.Violation != nil || f.longestGap >= wire.MaxPause {
-				t.Errorf("longest gap %v; violation %v", f.longestGap, result.Violation)
-			}
-		})
+		if violation := saturateGateway(overloadFactor); violation != nil {
+			t.Errorf("overloadFactor %v: %v", overloadFactor, violation)
+		}
 	}
+}
+
+// TestGatewaySlowsFivefold shows that the events sent before flow control starts can take over wire.MaxPause.
+func TestGatewaySlowsFivefold(t *testing.T) {
+	var violations []string
+	if violation := saturateGateway(5); violation != nil {
+		violations = append(violations, violation.Error())
+	}
+	knownissue.Issue{Violation: `^long pause `}.CheckViolations(t, violations...)
 }
 
 // TestSaturatedGatewayRefusesSessions offers a gateway more streams than it can serve even with
