@@ -10,6 +10,8 @@ var reproductions = map[string]reproduction{
 
 	"create_before_cell_repair": {"faults/create_before_cell_repair.py", knownissue.Issue{Violation: `^\d+ IDs had two live sessions$`, IsIntermittent: true}},
 
+	"standbys_fill_survivors": {"core/standbys_fill_survivors.py", knownissue.Issue{Violation: `protected sessions: \[('(protection_lost|session_unavailable)'(, )?)+\]$`, IsIntermittent: true}},
+
 	"two_nginx_hide_truncation": {"clients/proxy_chain_truncation.py", knownissue.Issue{Violation: `^the body ended normally after \d+ of about 1000 chunks`}},
 
 	"crash_before_standby_has_blocks": {"faults/fault_during_repair.py", knownissue.Issue{Violation: onlyPauses}},

@@ -4,6 +4,7 @@
 """
 
 import collections
+import functools
 import random
 import signal
 import string
@@ -24,12 +25,16 @@ def fill_cluster(gateway: Member, group_size: int) -> dict[str, Response]:
             session_id, response = f"s{len(streams) + refusal_count}", Response()
             body = {"id": session_id, "model": "fake", "prompt": f"{prefix} {session_id}", "max_tokens": 400, "seed": len(streams)}
             threading.Thread(target=gateway.send_request, args=("POST", "/v1/sessions", body, 300, response), daemon=True).start()
-            wait_until(lambda: response.status, 20, "the create is answered")
+            wait_until(functools.partial(getattr, response, "status"), 20, "the create is answered")
             if response.status == 200:
                 streams[session_id] = response
             else:
                 refusal_count += 1
     return streams
+
+
+def have_exited(nodes: list[Member]) -> bool:
+    return not any(node.is_running() for node in nodes)
 
 
 def run_faults(cluster: Cluster, is_control: bool) -> str:
@@ -46,7 +51,7 @@ def run_faults(cluster: Cluster, is_control: bool) -> str:
         rack = list(cluster.nodes.values())[round_index % RACK_COUNT::RACK_COUNT]
         for node in rack:
             node.send_signal(signal.SIGKILL)
-        wait_until(lambda: not any(node.is_running() for node in rack), 60, "the nodes have exited")
+        wait_until(functools.partial(have_exited, rack), 60, "the nodes have exited")
         time.sleep(8)
         outcomes = collections.Counter(response.describe_outcome() for response in streams.values())
         print(f"fault {round_index + 1}, of {[node.name for node in rack]}: {dict(outcomes)}", flush=True)
