@@ -21,5 +21,4 @@ var reproductions = map[string]reproduction{
 	"upgrade_with_full_memory":        {"faults/upgrade_with_full_memory.py", knownissue.Issue{Violation: `next turns: \{('(done length|[^']*no_capacity)': \d+(, )?)+\}$`}},
 	"two_crashes_with_full_memory":    {"faults/two_crashes_with_full_memory.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
 	"dead_standby_without_quorum":     {"core/dead_standby_without_quorum.py", knownissue.Issue{Violation: `buddy: \{('[^']*(session_unavailable|done:length)': \d+(, )?)+\}$`}},
-	"old_nodes_have_no_address":       {"faults/old_nodes_have_no_address.py", knownissue.Issue{Violation: `^status [\d.]+ s after the gateway.s start: .*session_unavailable`}},
 }
