@@ -12,6 +12,8 @@ Found by an independent model-run check of the operator tools. One bit of one re
 
 **Failed attempts.** A majority of revisions is not enough: a damaged member can also be ahead, and then the intact majority looks rolled back. A follower that refused all reads deadlocked with the returning third member, which needed its answers.
 
+A review found the same fault in the new keys: etcd recounts a key's version at each start, so a damaged earlier head changes it. Clients now accept the head's value at its revision whatever the count, and coordinators compare the value and version of both keys (`TestFirstResponseOfMiscountingCoordinatorEndsNoSession`, `TestMemberWithDamagedGenerationRejoins`). A member with a damaged generation that becomes the leader at its start is still believed until its first comparison ends.
+
 **Cost.** A few small reads between coordinators every 5 s. A rollback that loses only deletes, lease expiries or writes of 6a90e0b is no longer recorded. The damaged member can answer wrongly about the damaged record until its revision differs, because etcd's database has no checksums.
 
 **Tests.** `TestOneDamagedCoordinatorEndsNoSession`, `TestOnlyTheDamagedMemberRejoins`, `TestTwoDifferentMembersKeepTheirQuorum`.

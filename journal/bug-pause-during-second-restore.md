@@ -8,6 +8,6 @@ Found by an independent model-run check of the operator tools. One snapshot was 
 
 **Rejected.** A random cluster ID for each restore needs an agreement among the restored coordinators before they have a cluster, or all three of them.
 
-**Cost.** One write after a restore. Sessions that are missing from the snapshot now give 410 too, instead of 404. If volumes were rolled back instead, and the only witness returns late, it still ends the sessions that started since: it cannot tell where the histories part.
+**Cost.** One write after a restore. At first, nodes also stored every session that the snapshot lacks as failed, which let a slow node block a deleted ID again. Now they do that only if the cluster ID has stayed, as before. If volumes were rolled back instead, and the only witness returns late, it still ends the sessions that started since: it cannot tell where the histories part.
 
 **Tests.** `TestSecondRestoreEndsOnlyEarlierSessions`, `TestFixedIssues/pause_during_second_restore`.

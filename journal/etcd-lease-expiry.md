@@ -24,3 +24,5 @@ etcd blocks the renewal of an expired lease, and this design cannot: a renewal m
 ## Result
 
 No registration ended in nine freezes with 1,000 and 2,000 clients (measured). With 1,000, the longest session start after the resume fell from 870 to 1,163 ms to 42 to 71 ms. An existing etcd keeps the fault. An earlier coordinator does not expire leases that have the margin.
+
+`TestKnownIssues/frozen_external_leader` shows the fault on a plain etcd. An attempt to show the stall of [consecutive cuts](relays.md) there too, on loopback, did not reproduce it.

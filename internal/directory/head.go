@@ -48,12 +48,11 @@ func (k monotonicKV) lacksHistory(ctx context.Context, known, current directoryV
 	switch {
 	case !known.hasSameGeneration(current):
 		return current.isBehind(known), nil
-	case current.head.writeCount <= known.head.writeCount:
-		return current.head.value != known.head.value, nil
-	case known.head.writeCount == 0, known.head.source == current.head.source:
+	case known.head.writeCount == 0, current.head.value == known.head.value,
+		known.head.source == current.head.source && current.head.writeCount > known.head.writeCount:
 		return false, nil
 	}
-	// The search by writeCount normally ends at the hint.
+	// The search by writeCount normally ends at the hint, even if a damaged member has miscounted.
 	low, high := int64(1), current.revision
 	for revision := min(known.head.revisionHint, high); low <= high; revision = low + (high-low)/2 {
 		response, err := k.KVClient.Range(ctx, &pb.RangeRequest{Key: []byte(wire.HeadKey), Revision: revision, Serializable: true})
@@ -63,13 +62,16 @@ func (k monotonicKV) lacksHistory(ctx context.Context, known, current directoryV
 		switch pair := findPair(response.GetKvs(), wire.HeadKey); {
 		case err != nil && !errors.Is(err, rpctypes.ErrGRPCCompacted):
 			return false, err
+		case string(pair.GetValue()) == known.head.value:
+			return false, nil
 		case pair.GetVersion() < known.head.writeCount:
 			low = revision + 1
 		case pair.GetVersion() > known.head.writeCount:
 			high = revision - 1
 		default:
-			return string(pair.GetValue()) != known.head.value, nil
+			return true, nil
 		}
 	}
-	return false, nil // A compaction has removed the evidence.
+	// With a later head, a compaction has removed the evidence.
+	return current.head.writeCount <= known.head.writeCount, nil
 }

@@ -32,6 +32,8 @@ type resetState struct {
 	// resetCount counts the resets that the client has found, the last at detectedAt.
 	resetCount int
 	detectedAt time.Time
+	// hasKeptClusterID reports that the last was a rollback or the repeated restore of a snapshot.
+	hasKeptClusterID bool
 }
 
 // getResetAge returns wire.DirectoryResult.ResetAge.
@@ -65,13 +67,13 @@ func (d *resetDetector) observeVersion(atSend resetState, version directoryVersi
 		*latest = version
 	case latest.hasSameGeneration(version):
 		latest.revision = max(latest.revision, version.revision)
-		if version.head.writeCount >= latest.head.writeCount {
+		if version.head.writeCount > latest.head.writeCount || version.head.value == latest.head.value {
 			latest.head = version.head
 		}
 	case d.state.resetCount != atSend.resetCount:
 		return false
 	default:
-		d.state = resetState{latest: version, resetCount: d.state.resetCount + 1, detectedAt: time.Now()}
+		d.state = resetState{latest: version, resetCount: d.state.resetCount + 1, detectedAt: time.Now(), hasKeptClusterID: latest.clusterID == version.clusterID}
 	}
 	return true
 }

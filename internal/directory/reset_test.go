@@ -341,3 +341,34 @@ func TestOneDamagedCoordinatorEndsNoSession(t *testing.T) {
 		})
 	}
 }
+
+// miscountingKV answers like a coordinator that has lost an earlier revision of the head, or has a damaged count.
+type miscountingKV struct {
+	pb.KVClient
+	offset int64
+}
+
+func (m miscountingKV) Txn(ctx context.Context, request *pb.TxnRequest, options ...grpc.CallOption) (*pb.TxnResponse, error) {
+	response, err := m.KVClient.Txn(ctx, request, options...)
+	if err == nil {
+		findPair(response.Responses[len(response.Responses)-1].GetResponseRange().GetKvs(), wire.HeadKey).Version += m.offset
+	}
+	return response, err
+}
+
+func TestFirstResponseOfMiscountingCoordinatorEndsNoSession(t *testing.T) {
+	t.Parallel()
+	coordinators := coordinatortest.NewCluster(t, 3)
+	coordinators.Start()
+	writer := openClient(t, coordinators.ListEndpoints()...)
+	writer.registerNode(1, "a")
+	writer.createRecord("t/s", newRecord(1, 1))
+	for _, offset := range []int64{-1, 64} {
+		reader := openClient(t, coordinators.ListEndpoints()...)
+		reader.endpoints[0].KVClient = monotonicKV{miscountingKV{pb.NewKVClient(reader.endpoints[0].connection), offset}, reader.Client}
+		reader.readRecord("t/s")
+		writer.createRecord(fmt.Sprint("t/", offset), newRecord(2, 1))
+		reader.preferred.Store(reader.endpoints[1])
+		assertEqual(t, newRecord(1, 1), reader.readRecord("t/s").Record)
+	}
+}

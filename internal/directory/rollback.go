@@ -208,8 +208,8 @@ func isLiveSession(record *wire.Record) bool {
 // storeLostRecords stores a failed record for each call in batch whose record a rollback has
 // removed. Requests for that session would otherwise get 404.
 func (c *Client) storeLostRecords(batch []*call, results []wire.DirectoryResult) error {
-	latest := c.resets.getState().latest
-	if latest.generation == 0 {
+	state := c.resets.getState()
+	if !state.hasKeptClusterID {
 		return nil
 	}
 	writes := map[string]*pb.RequestOp{}
@@ -220,7 +220,7 @@ func (c *Client) storeLostRecords(batch []*call, results []wire.DirectoryResult)
 		}
 		key := formatRecordKey(pending.Key)
 		var err error
-		if writes[key], _, err = c.buildWrite(key, newLostRecord(pending.Known.UID), latest.clusterID, requireAbsent(key)); err != nil {
+		if writes[key], _, err = c.buildWrite(key, newLostRecord(pending.Known.UID), state.latest.clusterID, requireAbsent(key)); err != nil {
 			return err
 		}
 	}

@@ -68,10 +68,10 @@ func TestSnapshotRestore(t *testing.T) {
 	c.restartMembers(coordinator)
 
 	earlier.expectOutcome("session_lost")
-	later.expectOutcome("session_lost")
+	later.expectOutcome("session_lost", "session_deleted")
 	c.expectResponse(earlier.session.sendRequest("GET", "/events"), 410, "session_lost")
+	c.expectResponse(later.session.sendRequest("GET", "/events"), 404, "not_found")
 	c.waitForEmptyNodes()
-	c.expectResponse(later.session.sendRequest("GET", "/events"), 410, "session_lost")
 	c.newSession().runTurn("", 1)
 }
 

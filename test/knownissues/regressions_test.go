@@ -3,6 +3,7 @@ package knownissues
 // regressions holds the scripts of fixed bugs, as in reproduction.command.
 var regressions = map[string]string{
 	"backup_before_upgrade":       "faults/backup_before_upgrade.py",
+	"create_before_cell_repair":   "faults/create_before_cell_repair.py",
 	"diverged_leader":             "faults/diverged_leader.py",
 	"move_after_downgrade":        "faults/move_after_downgrade.py",
 	"pause_during_second_restore": "faults/pause_during_second_restore.py",

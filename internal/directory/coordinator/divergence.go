@@ -165,7 +165,7 @@ func compareStates(ctx context.Context, readFirst, readSecond readFunc) error {
 			return err
 		}
 		rollbackRevision := cmp.Or(second.Kvs...).GetModRevision()
-		lacksRollback := rollbackRevision <= first.Header.Revision && cmp.Or(first.Kvs...).GetModRevision() != rollbackRevision
+		lacksRollback := rollbackRevision <= first.Header.Revision && !hasSamePair(first, second)
 		if lacksRollback || first.Header.Revision < minRevision || second.Header.Revision < first.Header.Revision {
 			return errDifferent
 		}
@@ -185,9 +185,15 @@ func compareHeads(ctx context.Context, readFirst, readSecond readFunc, revision 
 	switch err := cmp.Or(firstErr, secondErr); {
 	case errors.Is(err, rpctypes.ErrGRPCCompacted):
 		return nil
-	case err == nil && !bytes.Equal(cmp.Or(first.Kvs...).GetValue(), cmp.Or(second.Kvs...).GetValue()):
+	case err == nil && !hasSamePair(first, second):
 		return errDifferent
 	default:
 		return err
 	}
+}
+
+// hasSamePair takes two responses to the read of one key.
+func hasSamePair(first, second *pb.RangeResponse) bool {
+	a, b := cmp.Or(first.Kvs...), cmp.Or(second.Kvs...)
+	return bytes.Equal(a.GetValue(), b.GetValue()) && a.GetVersion() == b.GetVersion() && a.GetModRevision() == b.GetModRevision()
 }

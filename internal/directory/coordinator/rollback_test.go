@@ -181,3 +181,14 @@ func TestTwoDifferentMembersKeepTheirQuorum(t *testing.T) {
 	members[2].Start()
 	waitUntilRecordIsDeleted(t, members[0])
 }
+
+func TestMemberWithDamagedGenerationRejoins(t *testing.T) {
+	t.Parallel()
+	members := coordinatortest.NewCluster(t, 3)
+	members.Start()
+	applyOperation(t, members[0], clientv3.OpPut(wire.RollbackKey, "intact value"))
+	damageRecord(t, members)
+	polling.NewWaiter(20*time.Second)(t, "the damaged member has the majority's generation", func() bool {
+		return members[0].IsReady() && string(applyOperation(t, members[0], clientv3.OpGet(wire.RollbackKey)).Get().Kvs[0].Value) == "intact value"
+	})
+}

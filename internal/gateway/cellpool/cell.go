@@ -45,6 +45,7 @@ func newCell(pool *Pool, entry directory.Cell) *Cell {
 	c.router = router.New(pool.config.Transport.Self.ID, rand.Uint64(), environment{c})
 	c.driver = driver.New(c.flushRouter)
 	c.observer = pool.config.NewObserver(c)
+	pool.router.Balancer.SetNeedsRepair(c.ID, true) // until the first probe
 	return c
 }
 
@@ -140,11 +141,19 @@ func (c *Cell) setMembers(members []*wire.Member) {
 	c.observer.SetMembers(members)
 }
 
-// probeQuorum sends no probe while there is no other cell to prefer.
+// probeQuorum also learns whether the cell needs a repair. It sends no probe while there is no other cell.
 func (c *Cell) probeQuorum(ctx context.Context, client *directory.Client) {
+	balancer := c.pool.router.Balancer
 	for ticks := time.Tick(quorumProbeInterval); ctx.Err() == nil; {
 		probe, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
-		c.pool.router.Balancer.SetQuorum(c.ID, len(c.pool.GetTable().Entries) == 1 || client.CheckQuorum(probe) == nil)
+		state, err := directory.RepairState{NeedsRepair: true}, error(nil)
+		if len(c.pool.GetTable().Entries) != 1 {
+			state, err = client.ReadRepairState(probe)
+		}
+		if err == nil {
+			balancer.SetNeedsRepair(c.ID, state.NeedsRepair)
+		}
+		balancer.SetQuorum(c.ID, err == nil)
 		cancel()
 		select {
 		case <-ctx.Done():

@@ -35,6 +35,8 @@ const (
 type cellState struct {
 	router.Health
 	lacksQuorum bool
+	// needsRepair reports that the directory may lack pointers.
+	needsRepair bool
 	// unseenCount counts the sessions sent to the cell since Health was taken.
 	unseenCount int
 	// refusalTime is what remains of refusalPeriod.
@@ -113,6 +115,11 @@ func (b *Balancer) AgeRefusal(id wire.CellID) {
 // SetQuorum records whether the directory of the cell id has answered the latest probe.
 func (b *Balancer) SetQuorum(id wire.CellID, hasQuorum bool) {
 	b.updateState(id, func(state *cellState) { state.lacksQuorum = !hasQuorum })
+}
+
+// SetNeedsRepair records whether the directory of the cell id may lack pointers.
+func (b *Balancer) SetNeedsRepair(id wire.CellID, needsRepair bool) {
+	b.updateState(id, func(state *cellState) { state.needsRepair = needsRepair })
 }
 
 // IsAvailable reports whether both nodes and the directory of the cell id answer.

@@ -108,6 +108,11 @@ func (r *round) routeRequest(ctx context.Context) *wire.Reply {
 		return &wire.Reply{Code: wire.CodeRetry}
 	case r.request.KeyIsNew:
 		return r.createWithNewKey(ctx)
+	}
+	if reply := r.sendWithoutPointer(ctx); reply != nil {
+		return reply
+	}
+	switch {
 	case r.request.IsKeyReplaceable && r.request.BoundUID == 0:
 		return r.createWithReplaceableKey(ctx)
 	case r.request.Operation == wire.OperationCreate && r.request.BoundUID == 0:

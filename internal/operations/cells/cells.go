@@ -161,7 +161,28 @@ func (o *Operator) Repair(ctx context.Context) error {
 		// An etcd that has lost the list of cells is indistinguishable from the only cell's.
 		return fmt.Errorf("%s knows of no other cell; pass the --etcd-endpoints of one that has kept its data. A cluster with one cell needs no repair", table.Entries[0].ID)
 	}
-	return o.visitRecords(ctx, cellrouter.Pointers.MoveKey)
+	return o.storePointers(ctx)
+}
+
+// storePointers gives each home the pointers that it lacks, and records that it has them (rule C7).
+func (o *Operator) storePointers(ctx context.Context) error {
+	cells := o.listCells()
+	states := make([]directory.RepairState, len(cells))
+	for index, current := range cells {
+		var err error
+		if states[index], err = current.Client.ReadRepairState(ctx); err != nil {
+			return fmt.Errorf("%s: %w", current.ID, err)
+		}
+	}
+	if err := o.visitRecords(ctx, cellrouter.Pointers.MoveKey); err != nil {
+		return err
+	}
+	for index, current := range cells {
+		if err := current.Client.MarkRepaired(ctx, states[index]); err != nil {
+			return fmt.Errorf("%s: %w", current.ID, err)
+		}
+	}
+	return nil
 }
 
 // CountSessions returns the number of live sessions in the cell id.
@@ -204,7 +225,7 @@ func (o *Operator) applyTable(ctx context.Context, table *cell.Table) error {
 		return err
 	}
 	fmt.Fprintln(o.Progress, "Moving session IDs to their new home cells.")
-	if err := o.visitRecords(ctx, cellrouter.Pointers.MoveKey); err != nil {
+	if err := o.storePointers(ctx); err != nil {
 		return err
 	}
 	return o.storeTable(ctx, table.WithKeysMoved())

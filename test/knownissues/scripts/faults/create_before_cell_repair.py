@@ -1,8 +1,8 @@
-"""A repeated create between a cell's restore and 'tandem cell repair' makes a second live session.
+"""A repeated create between a cell's restore and 'tandem cell repair' must find its session.
 
-The repair names such IDs, and fails until they have been deleted. The control omits the create.
+The restore has removed the pointers of about half of the IDs. The control omits the creates.
 
-Expected (A1): an ID has one session.
+Expected (A1): an ID has one session, and no live session gives 404.
 """
 
 import argparse
@@ -11,10 +11,9 @@ import shutil
 import subprocess
 import time
 
-from local_cluster import Cluster, Member, SetupError, allocate_port, create_parser, require_condition, run_scenario, send_request
+from local_cluster import Cluster, Member, SetupError, allocate_port, create_parser, run_scenario, send_request
 
 SESSION_COUNT = 200
-REPEATED_COUNT = 50
 
 
 def start_cell(cluster: Cluster, cell: int) -> list[str]:
@@ -69,19 +68,18 @@ def check_repair(cluster: Cluster, arguments: argparse.Namespace) -> str:
     cluster.wait_until_ready()
     time.sleep(10)
     hidden_ids = list_hidden_ids()
-    if not hidden_ids:
-        raise SetupError("the restore has removed no pointer")
     if not arguments.control:
-        for session_id in hidden_ids[:REPEATED_COUNT]:
+        for session_id in session_ids:
             create_session(session_id)
     result = run_command("cell", "repair", check=False)
     print(result.stderr)
     duplicate_ids = re.findall(r'"/(s\d+)"', result.stderr)
-    for session_id in duplicate_ids:
-        send_request(gateway.port, "DELETE", f"/v1/sessions/{session_id}")
-    require_condition(lambda: run_command("cell", "repair", check=False).returncode == 0, 30, "a repair succeeds after the deletions")
-    print(f"{len(list_hidden_ids())} sessions give 404 after the last repair")
-    return f"{len(duplicate_ids)} IDs had two live sessions" if duplicate_ids else ""
+    if duplicate_ids or hidden_ids:
+        return f"{len(duplicate_ids)} IDs had two live sessions, and {len(hidden_ids)} gave 404 before the repair"
+    result.check_returncode()
+    time.sleep(1)
+    hidden_ids = list_hidden_ids()
+    return f"{len(hidden_ids)} sessions give 404 after the repair" if hidden_ids else ""
 
 
 if __name__ == "__main__":

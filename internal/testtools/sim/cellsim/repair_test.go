@@ -1,0 +1,22 @@
+package cellsim
+
+import (
+	"testing"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+func TestRequestsFindSessionBeforeRepair(t *testing.T) {
+	for _, operation := range []wire.Operation{wire.OperationStatus, wire.OperationCreate, wire.OperationDelete} {
+		for _, homeRecord := range []wire.Record{{}, restoredRecord, newPointer(1)} {
+			runWithoutFaults(func(s *scenario, p *process) {
+				s.setRecords(homeRecord, wire.Record{}, liveRecord)
+				gateway := s.newGateway()
+				gateway.Balancer.SetNeedsRepair(0, true)
+				if reply := gateway.Route(t.Context(), p, wire.Request{Operation: operation, Key: reusedKey, Model: "common"}); reply.Record.UID != liveRecord.UID {
+					t.Errorf("operation %v gets %+v with %+v in the home, expected the live session", operation, reply.Record, homeRecord)
+				}
+			})
+		}
+	}
+}
