@@ -38,7 +38,8 @@ def check_foreign_coordinator(cluster: Cluster, arguments: argparse.Namespace) -
     time.sleep(1)
     for member in intact:
         member.send_signal(signal.SIGCONT)
-    resumed_at, wrong_times = time.monotonic(), []
+    resumed_at = time.monotonic()
+    wrong_times: list[float] = []
     while (elapsed := time.monotonic() - resumed_at) < 25:
         status, _ = send_request(gateway.port, "GET", "/v1/sessions/live-session")
         if status == 200:
