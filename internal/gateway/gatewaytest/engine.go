@@ -1,7 +1,9 @@
 package gatewaytest
 
 import (
+	"context"
 	"slices"
+	"time"
 
 	"github.com/caldera-inference/tandem/engine"
 )
@@ -9,7 +11,24 @@ import (
 // PoisonSeed is the seed of a turn that fails on every engine of a Cluster.
 const PoisonSeed = 0xbad5eed
 
+// SlowPrompt is a prompt for whose rendering every engine of a Cluster needs slowRenderDuration.
+const (
+	SlowPrompt         = "Render this slowly."
+	slowRenderDuration = 9 * time.Second
+)
+
 type poisonableEngine struct{ engine.Engine }
+
+func (e poisonableEngine) Render(ctx context.Context, input engine.Input) ([]uint32, error) {
+	if input.Text == SlowPrompt {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(slowRenderDuration):
+		}
+	}
+	return e.Engine.Render(ctx, input)
+}
 
 func (e poisonableEngine) Send(commands []engine.Command) {
 	for index, command := range commands {
