@@ -2,6 +2,7 @@ package completion
 
 import (
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 )
 
@@ -74,9 +75,12 @@ func (o *Options) allowFunction(tool *jsonbody.Object) {
 
 // RequireToolCall makes the model call a tool, as field demands.
 func (o *Options) RequireToolCall(field jsonbody.Value) {
-	if len(o.Parameters.Tools) == 0 {
-		field.RecordRefusal("requires a tool call, but tools has no function")
-	}
+	o.checkTools(func() *api.Error {
+		if len(o.Parameters.Tools) == 0 {
+			field.RecordRefusal("requires a tool call, but tools has no function")
+		}
+		return field.GetError()
+	})
 	o.Parameters.ToolChoice = engine.ToolChoiceRequired
 	o.structuredPath = field.GetPath()
 }
@@ -84,8 +88,40 @@ func (o *Options) RequireToolCall(field jsonbody.Value) {
 // AllowTool adds the function that nameField names to the only ones that may be called.
 func (o *Options) AllowTool(namespace string, nameField jsonbody.Value) {
 	name := QualifyToolName(namespace, nameField.Require().GetString())
-	if !o.selectNamedTool(name) {
-		nameField.RecordRefusal("must be the name of a function in tools, got %s", nameField)
-	}
+	o.selectNamedTool(name)
+	o.checkTools(func() *api.Error {
+		if !o.selectNamedTool(name) {
+			nameField.RecordRefusal("must be the name of a function in tools, got %s", nameField)
+		}
+		return nameField.GetError()
+	})
 	o.Parameters.AllowedTools = append(o.Parameters.AllowedTools, name)
+}
+
+// DeferToolChecks makes ReadToolChoice leave its checks to CompleteTools, because stored items may load further tools.
+func (o *Options) DeferToolChecks() { o.tools.isIncomplete = true }
+
+// checkTools runs check now, or after DeferToolChecks in CompleteTools. check records its refusal in the body.
+func (o *Options) checkTools(check func() *api.Error) {
+	if o.tools.isIncomplete {
+		o.tools.pendingChecks = append(o.tools.pendingChecks, check)
+	} else {
+		_ = check()
+	}
+}
+
+// CompleteTools ends DeferToolChecks, if that applies. items must be the whole conversation.
+func (o *Options) CompleteTools(items []Item) *api.Error {
+	if !o.tools.isIncomplete {
+		return nil
+	}
+	o.SelectTools(items)
+	checks := o.tools.pendingChecks
+	o.tools.isIncomplete, o.tools.pendingChecks = false, nil
+	for _, check := range checks {
+		if err := check(); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -28,6 +28,10 @@ type toolSet struct {
 	// hasHostedSearch reports that the server is to search the deferred tools. The model
 	// gets all of them instead.
 	hasHostedSearch bool
+	// isIncomplete reports that items are missing which may load further tools. pendingChecks then
+	// holds the checks of the tool choice.
+	isIncomplete  bool
+	pendingChecks []func() *api.Error
 }
 
 // CallForms tells how to present a model's calls to the client. It is saved with stored responses.

@@ -28,7 +28,9 @@ func (h handlers) completeItems(request *api.Request, r *responseRequest) *api.E
 		if _, err := h.prependHistory(request, r, true); err != nil {
 			return err
 		}
-		r.options.SelectTools(r.items)
+	}
+	if err := r.options.CompleteTools(r.items); err != nil {
+		return err
 	}
 	r.hasHistory = true
 	r.items = completion.RemoveSummarizedItems(r.items)

@@ -141,6 +141,9 @@ func (h handlers) resolveReferences(ctx context.Context, owner tenant.Tenant, r 
 		}
 		r.items[reference.itemIndex] = item
 	}
+	if len(r.references) > 0 {
+		r.options.SelectTools(r.items)
+	}
 	return nil
 }
 

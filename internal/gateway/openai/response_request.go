@@ -58,6 +58,9 @@ func parseResponseRequest(content []byte) (*responseRequest, *api.Error) {
 		}
 	}
 	r.options.SelectTools(r.items)
+	if len(r.references) > 0 || !body.GetField(previousIDField).IsEmpty() {
+		r.options.DeferToolChecks()
+	}
 	r.options.ReadToolChoice(body)
 	readOutputOptions(body, r.options)
 	if r.options.IsCompaction {
