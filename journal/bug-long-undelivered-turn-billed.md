@@ -6,7 +6,7 @@
 
 **Cause.** For those errors the gateway and the owner merely omitted the final record, which had sufficed before turns had periodic ones.
 
-**Fix.** The gateway retracts the turn after any error but `session_deleted`, which the tenant has caused. With an idempotency key it does so only if the session is lost.
+**Fix.** The gateway retracts the turn after any error but `session_deleted`, which the tenant has caused. With an idempotency key it at first did so only if the session was lost, which [was not enough](bug-keyed-error-billed.md).
 
 A retraction no longer applies to a turn with a `shared` record. Otherwise a tenant could read a summary through the session API, have its answer refused, and pay for neither.
 

@@ -10,7 +10,7 @@
 
 **Rejected.** A record from each gateway that delivers a done event would be exact with any number of readers, but doubles the lines of every turn. Letting the interrupted count always win would not bill a reader that has finished.
 
-**Limits.** Two readers that both lose the tail are billed for it. A replay that starts after the turn has ended leaves no record, so it does not raise the count of a slower reader that is then interrupted.
+**Limits.** Two readers that both lose the tail are billed for it. A replay that starts after the turn has ended leaves no record, so it does not raise the count of a slower reader that is then interrupted, unless the turn has an idempotency key. `TestTwoReadersAreBilledWhatTheyReceived` shows both limits, and is expected to fail. Only the rejected record of each delivery would remove them.
 
 **Cost.** Programs that merge records themselves must learn the two fields, or they bill as before.
 

@@ -28,6 +28,7 @@ type Call struct {
 	// requestedKey differs from Reply.Key if a create has continued another session.
 	requestedKey string
 	hasEvents    bool
+	trace        wire.Trace
 	// indexedRequest is set once the call of the request with requestID has a session.
 	requestID      string
 	indexedRequest *history.Request
@@ -63,7 +64,10 @@ type Call struct {
 }
 
 func (s *Service) newCall(operation wire.Request) *Call {
-	return &Call{service: s, requestedKey: operation.Key, hasEvents: operation.Operation.HasEvents(), isSelfContained: operation.Nonce != 0, changed: make(chan struct{}, 1)}
+	return &Call{
+		service: s, requestedKey: operation.Key, hasEvents: operation.Operation.HasEvents(), trace: operation.Trace,
+		isSelfContained: operation.Nonce != 0, changed: make(chan struct{}, 1),
+	}
 }
 
 // start passes operation to the router and waits for the reply.
@@ -206,6 +210,7 @@ func (h *callHandler) HandleEvent(id uint64, entry *wire.Entry) {
 			h.HandleError(wire.CodeSessionUnavailable, "the turn was cancelled while its node could not reach the gateway")
 			return
 		}
+		(*Call)(h).recordReplay()
 		(*Call)(h).unregister()
 	} else {
 		h.lastTokenID = id

@@ -9,10 +9,23 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// RetractUsage records that the call's turn must not be billed, whatever its owner records.
-func (c *Call) RetractUsage() {
+// RetractUsage records that the call's turn must not be billed, unless it has another reader.
+func (c *Call) RetractUsage() { c.recordOutcome(usage.OutcomeUndelivered, false) }
+
+// recordReplay follows the done event. It revokes any retraction by the request that started a
+// turn with an idempotency key, because that turn stays readable.
+func (c *Call) recordReplay() {
+	turn := &c.Reply.Turn
+	hasStartedTurn := turn.NeedsConfirmation && turn.Trace == c.trace
+	if !hasStartedTurn && turn.After == 0 && wire.IsDerivedKey(c.Reply.Key) {
+		c.recordOutcome(usage.OutcomeReplayed, true)
+	}
+}
+
+// recordOutcome writes a record without tokens.
+func (c *Call) recordOutcome(outcome string, isShared bool) {
 	record := newObservedTurn(c.Reply, false).record
-	record.Outcome, record.InputTokens, record.OutputTokens = usage.OutcomeUndelivered, 0, 0
+	record.Outcome, record.IsShared, record.InputTokens, record.OutputTokens = outcome, isShared, 0, 0
 	c.service.usage.AddRecord(record)
 }
 

@@ -158,6 +158,9 @@ func (s *Service) pollTurn(ctx context.Context, turn *observedTurn) {
 			s.recordOutage(turn)
 		}
 		s.detached.addTurn(turn)
+	case err != nil && wire.IsDerivedKey(turn.record.Key):
+		// A retry may have deleted the failed session. After any other deletion, the owner's record replaces this one.
+		s.failTurn(turn, NewError(wire.CodeSessionLost, ""), usage.OutcomeRunning)
 	case err != nil:
 		s.failTurn(turn, err, usage.OutcomeRunning) // it may have finished on another gateway
 	case reply.Turn.DoneID != 0:

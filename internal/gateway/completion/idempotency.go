@@ -18,8 +18,6 @@ const (
 	idempotencyKeyHeader = "Idempotency-Key"
 	// summaryKeySuffix derives the key of a request's summary. No header can contain it.
 	summaryKeySuffix = "\nsummary"
-	// derivedIDLength is less than that of a crypto/rand.Text, from which the other session IDs are made.
-	derivedIDLength = 24
 )
 
 func getIdempotencyKey(request *api.Request) string { return request.Header.Get(idempotencyKeyHeader) }
@@ -82,8 +80,5 @@ func deleteFailedSession(ctx context.Context, service *api.Service, owner tenant
 // deriveSessionID returns an ID with the alphabet of a crypto/rand.Text.
 func deriveSessionID(key string) string {
 	digest := sha256.Sum256([]byte(key))
-	return base32.StdEncoding.EncodeToString(digest[:])[:derivedIDLength]
+	return base32.StdEncoding.EncodeToString(digest[:])[:wire.DerivedIDLength]
 }
-
-// isDerivedSessionID reports whether a repeated key can give sessionID to another session.
-func isDerivedSessionID(sessionID string) bool { return len(sessionID) == derivedIDLength }

@@ -30,7 +30,7 @@ type TurnID struct {
 func NewTurnID(owner tenant.Tenant, reply *wire.Reply) TurnID {
 	_, sessionID := tenant.SplitKey(reply.Key)
 	id := TurnID{Owner: owner, SessionID: sessionID, After: reply.Turn.After}
-	if isDerivedSessionID(sessionID) {
+	if wire.IsDerivedKey(reply.Key) {
 		id.UID = reply.Record.UID
 	}
 	return id
@@ -80,11 +80,9 @@ func (t *Turn) CollectOutput(ctx context.Context, stop []string) (Output, *api.E
 
 // needsRetraction reports whether the turn must not be billed if its client gets only the error code.
 func (t *Turn) needsRetraction(code wire.Code) bool {
-	if !t.hasKey {
-		return code != wire.CodeSessionDeleted // That is the tenant's own doing.
-	}
-	// A retry gets the turn unless it is lost, and only the request that started it knows that none has had it.
-	return (code == wire.CodeSessionLost || code == wire.CodeProtectionLost) && t.Call.Reply.Turn.NeedsConfirmation
+	// Only the request that started a turn knows that none has had it. A retry that gets it revokes the retraction.
+	isFirstReader := !t.hasKey || t.Call.Reply.Turn.NeedsConfirmation
+	return isFirstReader && code != wire.CodeSessionDeleted // That is the tenant's own doing.
 }
 
 // EndRequest cancels or erases a turn that must not outlive its request. If that fails, the

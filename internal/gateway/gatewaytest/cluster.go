@@ -63,23 +63,28 @@ func StartCluster(t testing.TB, nodeCount int, tokenRate float64, options ...fun
 	t.Cleanup(func() { c.log.Close() })
 	c.Directory = c.openDirectory()
 	for index := range nodeCount {
-		listener := c.listenOnLoopback()
-		config := nodeconfig.NewDefaultConfig()
-		config.Self = wire.Member{Name: fmt.Sprint("node-", index), Rack: fmt.Sprint("rack-", index), Address: listener.Addr().String()}
-		config.MemoryBytes, config.TokenRate = 64<<20, tokenRate
-		for _, configure := range options {
-			configure(&config)
-		}
-		engine, err := fake.New(fake.Config{BlockSize: BlockSize})
-		c.checkError(err)
-		member, err := node.New(node.Config{
-			Session: config, Engine: poisonableEngine{engine}, Directory: c.openDirectory(), Listener: listener,
-			Logger: c.newLogger(config.Self.Name), Registerer: prometheus.NewRegistry(),
-		})
-		c.checkError(err)
-		c.nodeStops[config.Self.Name], _ = c.runMember(member.Run)
+		c.StartNode(index, tokenRate, options...)
 	}
 	return c
+}
+
+// StartNode starts the node with index. If options set Self.Fingerprint, its engine has those weights.
+func (c *Cluster) StartNode(index int, tokenRate float64, options ...func(*nodeconfig.Config)) {
+	listener := c.listenOnLoopback()
+	config := nodeconfig.NewDefaultConfig()
+	config.Self = wire.Member{Name: fmt.Sprint("node-", index), Rack: fmt.Sprint("rack-", index), Address: listener.Addr().String()}
+	config.MemoryBytes, config.TokenRate = 64<<20, tokenRate
+	for _, configure := range options {
+		configure(&config)
+	}
+	engine, err := fake.New(fake.Config{BlockSize: BlockSize})
+	c.checkError(err)
+	member, err := node.New(node.Config{
+		Session: config, Engine: fingerprintEngine{poisonableEngine{engine}, config.Self.Fingerprint}, Directory: c.openDirectory(), Listener: listener,
+		Logger: c.newLogger(config.Self.Name), Registerer: prometheus.NewRegistry(),
+	})
+	c.checkError(err)
+	c.nodeStops[config.Self.Name], _ = c.runMember(member.Run)
 }
 
 // StartGateway starts a gateway and waits until it can use every node.

@@ -187,7 +187,7 @@ func (l *locator) refuseCalls(rt *route, requestID uint64, dependsOnDirectory fu
 func (l *locator) applyDirectoryRecord(rt *route, result *wire.DirectoryResult) {
 	record := result.Record
 	if rt.record.Exists() && record.UID != rt.record.UID {
-		l.calls.endSession(rt, result.GetAbsenceCause(l.links.GetTime().Sub(rt.adoptedAt)))
+		l.calls.endSession(rt, l.getAbsenceCause(rt, result))
 	} else if rt.record.Exists() && record.Failure != "" {
 		l.calls.endSession(rt, record.Failure)
 	}
@@ -217,6 +217,15 @@ func (l *locator) applyDirectoryRecord(rt *route, result *wire.DirectoryResult) 
 			l.calls.dispatchCall(call)
 		}
 	}
+}
+
+// getAbsenceCause returns the error for the route's session, which result no longer has.
+func (l *locator) getAbsenceCause(rt *route, result *wire.DirectoryResult) wire.Code {
+	// A working owner announces a deletion. A retry deletes a failed record at once, and announces nothing.
+	if wire.IsDerivedKey(rt.key) && isFailing(l.links.GetPeer(rt.record.Owner)) {
+		return wire.CodeSessionLost
+	}
+	return result.GetAbsenceCause(l.links.GetTime().Sub(rt.adoptedAt))
 }
 
 // answerFromDirectory completes the calls of a session that is absent or failed.

@@ -37,7 +37,7 @@ type Line struct {
 // and 2 for one with a done event. It is -1 for a line without counts.
 func (l *Line) getFinality() int {
 	switch wire.Code(l.Outcome) {
-	case OutcomeUndelivered:
+	case OutcomeUndelivered, OutcomeReplayed:
 		return -1
 	case OutcomeRunning:
 		return 0

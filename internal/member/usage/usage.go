@@ -35,6 +35,10 @@ const OutcomeRunning = "running"
 // turn unless one has IsShared: the client received only an error.
 const OutcomeUndelivered = "undelivered"
 
+// OutcomeReplayed is the Outcome of a record with IsShared and without tokens: a later request has
+// received the whole of a turn with an idempotency key.
+const OutcomeReplayed = "replayed"
+
 // Record is the usage of one turn.
 type Record struct {
 	// UID and After identify the turn.
@@ -85,7 +89,7 @@ func NewRecorder(logger *slog.Logger, registerer prometheus.Registerer) *Recorde
 // AddRecord queues record. It does not block.
 func (r *Recorder) AddRecord(record Record) {
 	tenantName, sessionID := tenant.SplitKey(record.Key)
-	if record.Outcome != OutcomeRunning {
+	if record.Outcome != OutcomeRunning && record.Outcome != OutcomeReplayed {
 		r.turns.WithLabelValues(tenantName, record.Model, record.Outcome).Inc()
 		r.tokens.WithLabelValues(tenantName, record.Model, "input").Add(float64(record.InputTokens))
 		r.tokens.WithLabelValues(tenantName, record.Model, "cached").Add(float64(record.CachedTokens))

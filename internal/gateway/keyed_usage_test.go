@@ -1,0 +1,182 @@
+package gateway_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
+	"github.com/caldera-inference/tandem/test/proxy"
+)
+
+const (
+	shortCompletion = `{"model":"fake","prompt":"Hi","max_tokens":40}`
+	endlessResponse = `{"model":"fake","input":"Hi","max_output_tokens":10000,"stream":true}`
+)
+
+func newKeyedClient(t *testing.T, member *gatewaytest.Gateway) testClient {
+	return newClient(t, member).withHeader("Idempotency-Key", "key")
+}
+
+func waitForBill(t *testing.T, cluster *gatewaytest.Cluster, expectedTurns, expectedTokens int) {
+	t.Helper()
+	gatewaytest.WaitUntil(t, fmt.Sprintf("%d turns with %d output tokens are billed", expectedTurns, expectedTokens), func() bool {
+		lines, tokenCount := cluster.ListBilledTurns(), 0
+		for _, line := range lines {
+			tokenCount += line.OutputTokens
+		}
+		return len(lines) == expectedTurns && tokenCount == expectedTokens
+	})
+}
+
+// TestKeyedTurnIsBilledOnlyIfReceived gives a request only session_unavailable, after its owner has written its record.
+func TestKeyedTurnIsBilledOnlyIfReceived(t *testing.T) {
+	t.Parallel()
+	failRequest := func(t *testing.T) (c *proxiedCluster, other *gatewaytest.Gateway, sessionID string) {
+		t.Parallel()
+		c = startProxiedCluster(t, 2)
+		other = c.StartGateway(nil)
+		c.cutLastEvents()
+		response := newKeyedClient(t, c.gateway).sendRequest("POST /v1/completions", shortCompletion)
+		if body := response.expectStatus(503).readBody(); !strings.Contains(body, "session_unavailable") {
+			t.Fatalf("the response is %s, expected session_unavailable", body)
+		}
+		c.WaitForLog(`"outcome":"length"`)
+		return c, other, response.Header.Get("Tandem-Session-Id")
+	}
+	t.Run("lost session", func(t *testing.T) {
+		c, _, _ := failRequest(t)
+		c.crashAllNodes()
+		waitForBill(t, c.Cluster, 0, 0)
+	})
+	t.Run("retry", func(t *testing.T) {
+		c, other, _ := failRequest(t)
+		waitForBill(t, c.Cluster, 0, 0)
+		newKeyedClient(t, other).sendRequest("POST /v1/completions", shortCompletion).expectStatus(200).readBody()
+		waitForBill(t, c.Cluster, 1, 40)
+	})
+	t.Run("read of the session", func(t *testing.T) {
+		c, other, sessionID := failRequest(t)
+		waitForBill(t, c.Cluster, 0, 0)
+		newClient(t, other).sendRequest("GET /v1/sessions/"+sessionID+"/events", "").expectStatus(200).readBody()
+		waitForBill(t, c.Cluster, 1, 40)
+	})
+}
+
+// TestKeyedTurnThatFailsEnginesIsRetracted needs the retraction because a long turn has earlier records.
+func TestKeyedTurnThatFailsEnginesIsRetracted(t *testing.T) {
+	t.Parallel()
+	cluster := gatewaytest.StartCluster(t, 3, 0)
+	body := fmt.Sprintf(`{"model":"fake","prompt":"Hi","seed":%d}`, gatewaytest.PoisonSeed)
+	newKeyedClient(t, cluster.StartGateway(nil)).sendRequest("POST /v1/completions", body).expectStatus(http.StatusGone)
+	cluster.WaitForLog(`"outcome":"undelivered"`)
+}
+
+func TestKeyedTurnOfRemovedEngineIsNotBilled(t *testing.T) {
+	t.Parallel()
+	cluster := gatewaytest.StartCluster(t, 2, 20, func(config *nodeconfig.Config) { config.Self.Fingerprint = "vocabulary:old" })
+	member := cluster.StartGateway(nil)
+	startNewNode := func(index int) {
+		cluster.StartNode(index, 20, func(config *nodeconfig.Config) { config.Self.Fingerprint = "vocabulary:new" })
+	}
+	var rollout sync.WaitGroup
+	rollout.Go(func() {
+		gatewaytest.WaitUntil(t, "the turn has a token", func() bool { return member.GetStats().EventsDelivered > 0 })
+		startNewNode(2)
+		startNewNode(3)
+		gatewaytest.WaitUntil(t, "the new nodes are ready", func() bool { return member.GetStats().ReadyNodes == 4 })
+		cluster.CrashNodes("node-0")
+		cluster.WaitForLog("session reconfigured")
+		eventCount := member.GetStats().EventsDelivered
+		gatewaytest.WaitUntil(t, "the turn continues", func() bool { return member.GetStats().EventsDelivered > eventCount+10 })
+		cluster.CrashNodes("node-1")
+		startNewNode(0)
+		startNewNode(1)
+	})
+	defer rollout.Wait()
+	body := newKeyedClient(t, member).sendRequest("POST /v1/completions", `{"model":"fake","prompt":"Hi","max_tokens":4000}`).readBody()
+	if !strings.Contains(body, "session_unavailable") {
+		t.Errorf("the response is %s, expected session_unavailable", body)
+	}
+	cluster.WaitForLog(`"outcome":"restore_failed"`)
+	waitForBill(t, cluster, 0, 0)
+}
+
+// failSilentSession crashes both nodes behind open connections, and then stores the failure that a
+// gateway with proof of their exit would. The first gateway has none.
+func (c *proxiedCluster) failSilentSession(t *testing.T) {
+	c.network.Cut(proxy.Path{From: proxy.Any, To: proxy.Any})
+	c.CrashNodes("node-0", "node-1")
+	time.Sleep(2 * time.Second) // The first gateway suspects them.
+	var key string
+	if err := c.Directory.ScanRecords(t.Context(), func(recordKey string, _ wire.Record) { key = recordKey }); err != nil {
+		t.Fatal(err)
+	}
+	callDirectory := func(request wire.DirectoryRequest) wire.DirectoryResult {
+		results := make(chan wire.DirectoryResult, 1)
+		c.Directory.Call(request, func(result wire.DirectoryResult) { results <- result })
+		result := <-results
+		if result.Err != nil {
+			t.Fatal(result.Err)
+		}
+		return result
+	}
+	current := callDirectory(wire.DirectoryRequest{Action: wire.DirectoryRead, Key: key})
+	failed := wire.Record{UID: current.Record.UID, Epoch: current.Record.Epoch + 1, Proposer: 1, Failure: wire.CodeSessionLost}
+	callDirectory(wire.DirectoryRequest{Action: wire.DirectorySwap, Key: key, Version: current.Version, Next: failed})
+}
+
+// TestRetryDoesNotHideLossFromOtherGateway lets a retry delete the failed record before the turn's gateway reads it.
+func TestRetryDoesNotHideLossFromOtherGateway(t *testing.T) {
+	t.Parallel()
+	for _, isDisconnected := range []bool{false, true} {
+		t.Run(fmt.Sprint("disconnected=", isDisconnected), func(t *testing.T) {
+			t.Parallel()
+			c := startProxiedCluster(t, 2)
+			other := c.StartGateway(nil)
+			response := newKeyedClient(t, c.gateway).sendRequest("POST /v1/responses", endlessResponse)
+			for !strings.Contains(response.readEvent(), "output_text.delta") {
+				continue
+			}
+			if isDisconnected {
+				response.Body.Close()
+				c.WaitForLog("client disconnected")
+			}
+			c.failSilentSession(t)
+			newKeyedClient(t, other).sendRequest("POST /v1/responses", endlessResponse).expectStatus(503) // No node is left.
+			if !isDisconnected {
+				if body := response.readBody(); !strings.Contains(body, "session_lost") {
+					t.Errorf("the stream ends with %s, expected session_lost", body[max(len(body)-600, 0):])
+				}
+			}
+			gatewaytest.WaitUntil(t, "the lost turn is billed", func() bool {
+				lines := c.ListBilledTurns()
+				return len(lines) == 1 && lines[0].OutputTokens > 0
+			})
+		})
+	}
+}
+
+// TestDeletionDoesNotHideLossFromOtherGateway is intermittent, because the turn's gateway may read the failed record in time.
+func TestDeletionDoesNotHideLossFromOtherGateway(t *testing.T) {
+	t.Parallel()
+	c := startProxiedCluster(t, 2)
+	other := c.StartGateway(nil)
+	response := newClient(t, c.gateway).createSession("a", 10_000)
+	response.readEvent()
+	c.failSilentSession(t)
+	newClient(t, other).sendRequest("DELETE /v1/sessions/a", "").expectStatus(http.StatusNoContent)
+	response.readBody()
+	time.Sleep(time.Second) // A record may follow its turn's last event.
+	var violations []string
+	if len(c.ListBilledTurns()) == 0 {
+		violations = append(violations, "tokens were delivered, and none is billed")
+	}
+	knownissue.Issue{Violation: "none is billed$", IsIntermittent: true}.CheckViolations(t, violations...)
+}
