@@ -29,3 +29,9 @@
 **Cost.** On a gateway that has not dialed the crashed nodes yet, the first requests for their sessions wait about 5 s for `session_lost`, instead of under 1 s. If that gateway is the sweeper, it marks sessions without a client about 12 s after the crash instead of 7 s.
 
 **Tests.** `TestShortRefusalToIdleGatewayLosesNoSession` and `TestEarlierCrashDoesNotDelayProtectionLost`. `TestNewGatewayReportsLoss` required the verdict after 3 s of refusals, which a gateway cannot tell from a firewall's 3 s. It now forbids the verdict at 3 s and requires it at 7 s, before the request times out.
+
+## The wait also delayed handovers
+
+`TestRollForwardAndBack` paused a stream for 3.5 s in one of two runs. The fix had made a new owner require the same 5 s before it counted a departed gateway as fenced. After a gateway's restart, each handover therefore waited 1.1 s for its lease, and three drains a second apart added up.
+
+That part is undone: a gateway that has no registration and has refused a connection is fenced at once. If it lives after all, it could deliver the former owner's saved events until its lease ends. The test is `TestDepartedGatewayDelaysNoHandover`.

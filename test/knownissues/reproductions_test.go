@@ -14,6 +14,8 @@ var reproductions = map[string]reproduction{
 
 	"standbys_fill_survivors": {"core/standbys_fill_survivors.py", knownissue.Issue{Violation: `protected sessions: \[('(protection_lost|session_unavailable)'(, )?)+\]$`, IsIntermittent: true}},
 
+	"waiting_turn_blocks_responses": {"faults/waiting_turn_blocks_responses.py", knownissue.Issue{Violation: `an unrelated request get \[503, 503, 200\]$`, IsIntermittent: true}},
+
 	"two_nginx_hide_truncation": {"clients/proxy_chain_truncation.py", knownissue.Issue{Violation: `^the body ended normally after \d+ of about 1000 chunks`}},
 
 	"crash_before_standby_has_blocks": {"faults/fault_during_repair.py", knownissue.Issue{Violation: onlyPauses}},

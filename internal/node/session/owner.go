@@ -196,7 +196,7 @@ func (o *owner) reconcileGateways() {
 		if gateway.IsSuspected() {
 			o.publisher.RedirectSilentReaders(n.Now.Monotonic, id, gateway.GetSilence())
 		}
-		if gateway.HasCrashed() { // a refusal alone may come from a firewall
+		if gateway.IsRefused() && !gateway.Registered { // a refusal alone may come from a firewall
 			o.publisher.MarkFenced(id)
 		}
 	}
