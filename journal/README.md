@@ -194,6 +194,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [An older gateway changed the types of stored items](bug-old-gateway-item-types.md)
 - [A new gateway could not report the loss of old nodes](bug-old-nodes-have-no-address.md)
 - [Operator commands hung, or reported a false success](bug-operator-commands-hang.md)
+- [Faults and overloads that caused other failovers](bug-overload-causes-failovers.md)
 - [Very long input got the wrong error code](bug-oversized-input-code.md)
 - [An escaped backslash before `u` changed a strict pattern](bug-pattern-escapes.md)
 - [A member that was paused during a second restore ends later sessions](bug-pause-during-second-restore.md)
@@ -207,6 +208,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A second crash during repair pauses streams for 10 s each](bug-rebuilds-after-second-crash.md)
 - [A recursive `$ref` with sibling keywords got 400](bug-recursive-reference-with-siblings.md)
 - [A reference to an input item got 404](bug-reference-to-input-item.md)
+- [Next turns got 503 after a rolling restart, beside empty nodes](bug-refusals-after-rolling-restart.md)
 - [A request that got only 503 was billed beside its retry](bug-refused-request-billed.md)
 - [A gateway that refused connections counted as fenced](bug-refusing-gateway-counted-as-fenced.md)
 - [No alert saw the streams of a reloaded gateway](bug-reload-hides-metrics.md)
@@ -228,14 +230,17 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [Turns on silent nodes kept their tenant's quota](bug-silent-nodes-hold-quota.md)
 - [A slow link to the gateway stopped an owner's streams](bug-slow-gateway-link.md)
 - [A slow reader lost saved tokens at one crash or drain](bug-slow-reader.md)
+- [A small input that renders slowly never succeeds](bug-slow-render.md)
 - [Text within a tool call's arguments split the call](bug-split-tool-call.md)
 - [One refused connection counted as a crash](bug-stale-refusal.md)
 - [A stalled log blocked signals, and filled the memory](bug-stalled-log.md)
 - [Two crashes in a full cluster ended idle sessions](bug-standby-drops-last-log.md)
 - [Sessions reported full protection while no standby had their log](bug-standby-without-log.md)
+- [Failovers fill the only nodes that other sessions can use](bug-standbys-fill-survivors.md)
 - [Streams of a starved owner got no error](bug-starved-owner-hangs-streams.md)
 - [A client that read steadily was disconnected](bug-steady-reader-dropped.md)
 - [A single sequence stopped without an error](bug-stuck-sequence.md)
+- [A successor dialed much of the fleet at once](bug-successor-dials-index-nodes.md)
 - [An abandoned summary could cancel its request's answer](bug-summary-and-answer-share-trace.md)
 - [A summary was billed although its request got only an error](bug-summary-of-refused-answer-billed.md)
 - [Templates told the model a wrong date](bug-template-date.md)
@@ -251,3 +256,4 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [An unstored request stayed in a stored session](bug-unstored-continuation.md)
 - [A turn was billed in two periods](bug-usage-in-two-periods.md)
 - [A standby took over without the sampler's state](bug-vote-without-state.md)
+- [A turn that waits for the last old node blocks its session's earlier responses](bug-waiting-turn-blocks-responses.md)
