@@ -11,3 +11,5 @@ Found by an independent model-run check of the operator tools. A replaced coordi
 **Cost.** One round of pings at a client's start. Running members ignore a cluster that is restored on a minority of their endpoints, until they restart. A member that starts while only the foreign coordinator answers joins it.
 
 **Tests.** `TestForeignCoordinatorEndsNoSession`.
+
+**Open, no fix tried.** A second check found that such a gateway answers 404 for live sessions (`TestKnownIssues/gateway_joins_foreign_etcd`), and that `tandem coordinator snapshot` has its own client, which saves the foreign cluster if that is listed first (`TestKnownIssues/snapshot_of_foreign_etcd`). Members could require a majority of all endpoints for their first ID.
