@@ -128,6 +128,9 @@ func (p *Planner) PlanMove(session *Session) (move Move, isNeeded bool) {
 	if move.Reason == "" {
 		return move, session.Evacuation != ""
 	}
+	if move.Reason == ReasonRebalance {
+		return p.planRefusalMove(session, move), true
+	}
 	if move.Target == 0 {
 		move.Target = p.selectReplacement(session, move)
 	}
@@ -234,10 +237,9 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 	return move
 }
 
-// selectReplacement returns the target of move, or 0. Only a repair accepts an unreliable
-// node, or one on the owner's rack.
-func (p *Planner) selectReplacement(session *Session, move Move) wire.MemberID {
-	search := Search{
+// describeReplacement returns the search for the target of move.
+func (p *Planner) describeReplacement(session *Session, move Move) *Search {
+	search := &Search{
 		Blocks: session.Blocks, Streams: session.Streams, Requirement: session.Requirement, Priority: move.Priority,
 		Excluded: []wire.MemberID{move.Replaced}, AllowsOtherEngine: session.Streams == 0 && move.Replaced != 0 && p.config.DescribeNode(move.Replaced).Load.Has(wire.LoadDraining),
 	}
@@ -254,15 +256,22 @@ func (p *Planner) selectReplacement(session *Session, move Move) wire.MemberID {
 			search.Buddies = append(search.Buddies, buddy.ID)
 		}
 	}
+	return search
+}
+
+// selectReplacement returns the target of move, or 0. Only a repair accepts an unreliable
+// node, or one on the owner's rack.
+func (p *Planner) selectReplacement(session *Session, move Move) wire.MemberID {
+	search := p.describeReplacement(session, move)
 	// A node that has returned from a false suspicion is not reliable yet, but needs no copy.
 	standby := session.Standby
-	if move.Reason == ReasonAddBuddy && standby.IsComplete && p.countCopiesOnRack(&search, p.config.DescribeNode(standby.ID).Rack) == 0 {
+	if move.Reason == ReasonAddBuddy && standby.IsComplete && p.countCopiesOnRack(search, p.config.DescribeNode(standby.ID).Rack) == 0 {
 		return standby.ID
 	}
 	if move.Priority == wire.AdmissionRepair {
-		return p.selectBuddyBelow(penaltyLimit, &search)
+		return p.selectBuddyBelow(penaltyLimit, search)
 	}
-	return p.selectBuddyBelow(penaltyUnreliable, &search)
+	return p.selectBuddyBelow(penaltyUnreliable, search)
 }
 
 // hasRackWithoutCopy reports whether the standby shares a member's rack, although a third rack exists.

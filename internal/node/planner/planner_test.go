@@ -222,6 +222,18 @@ func TestPlanMove(t *testing.T) {
 			racks: "bc", conditions: conditions{1: "full"}, session: Session{Buddies: complete, FullMember: 100},
 			expected: Move{Reason: ReasonRebalance, Target: 2, Replaced: 1, Priority: wire.AdmissionTurn},
 		},
+		"a refused turn avoids a full standby": {
+			racks: "bcd", conditions: conditions{1: "full", 2: "full"}, session: Session{Buddies: complete, Standby: standby, FullMember: 100},
+			expected: Move{Reason: ReasonRebalance, Target: 3, Replaced: 1, Priority: turn},
+		},
+		"all partners of a full owner are full": {
+			racks: "bca", conditions: conditions{1: "full", 2: "full"}, session: Session{Buddies: complete, Standby: standby, FullMember: 100},
+			expected: Move{Reason: ReasonRebalance, Target: 1, IsHandover: true, Priority: turn},
+		},
+		"a full node can still back a turn": {
+			racks: "bcd", conditions: conditions{2: "overcommitted", 3: "full"}, session: Session{Buddies: complete, Standby: standby, FullMember: 1},
+			expected: Move{Reason: ReasonRebalance, Target: 3, Replaced: 1, Priority: turn},
+		},
 		"no optional unreliable target": {racks: "ab", conditions: conditions{2: "unreliable"}, session: Session{Buddies: complete}, isNeeded: true},
 		"a repair precedes the racks":   {racks: "ab", session: Session{Buddies: repairing}},
 		"the owner drains": {

@@ -36,7 +36,7 @@ func (p *Planner) PlanRebalance(activity Activity, listSessions func() []Session
 	partners := p.listReliablePartners()
 	lacksReserve := own+ledger.CountInheritable() > limit
 	hasOvercommittedBuddy := slices.ContainsFunc(partners, func(node Node) bool {
-		return node.Load.Has(wire.LoadOvercommitted) && ledger.GetPeerTotals(node.ID).Owned.Streams > 0
+		return p.isOvercommitted(node) && ledger.GetPeerTotals(node.ID).Owned.Streams > 0
 	})
 	if !lacksReserve && !hasOvercommittedBuddy {
 		return nil
@@ -81,6 +81,12 @@ func (p *Planner) ListPartnerMemory() (partners []admission.PartnerMemory) {
 		}
 	}
 	return partners
+}
+
+// isOvercommitted reports whether buddy should back fewer of the node's turns. It does so too if it is
+// full and backs over twice an even share of the slots, because their reserve keeps it from owning turns.
+func (p *Planner) isOvercommitted(buddy Node) bool {
+	return buddy.Load.Has(wire.LoadOvercommitted) || (buddy.Load.Has(wire.LoadFull) && p.computeShare(buddy.ID) > 2)
 }
 
 func (p *Planner) listReliablePartners() (partners []Node) {
@@ -141,9 +147,9 @@ func (r *rebalancePlan) addHandover(reason Reason, priority wire.AdmissionPriori
 // addCopy makes target a buddy in the session for which that copies the least. It replaces an
 // overcommitted buddy, or with replacesAny another one, so that it can become the owner.
 func (r *rebalancePlan) addCopy(target Node, replacesAny bool) {
-	rankBuddy := func(buddy *wire.Load) int {
+	rankBuddy := func(buddy Node) int {
 		switch {
-		case buddy.Has(wire.LoadOvercommitted):
+		case r.planner.isOvercommitted(buddy):
 			return 2
 		case replacesAny:
 			return 1
@@ -165,7 +171,7 @@ func (r *rebalancePlan) addCopy(target Node, replacesAny bool) {
 			copiedBlocks = 0
 		}
 		for _, buddy := range session.Buddies {
-			rank := rankBuddy(r.planner.config.DescribeNode(buddy.ID).Load)
+			rank := rankBuddy(r.planner.config.DescribeNode(buddy.ID))
 			if rank > bestRank || (rank == bestRank && copiedBlocks < bestBlocks) {
 				best = Move{UID: session.UID, Reason: ReasonRebalance, Target: target.ID, Replaced: buddy.ID, Priority: wire.AdmissionTurn}
 				bestRank = rank

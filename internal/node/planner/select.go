@@ -50,6 +50,8 @@ type Search struct {
 	// Requirement and MinFreeBlocks exclude the nodes that could not continue the session.
 	Requirement   wire.Requirement
 	MinFreeBlocks int
+	// ExcludesFull excludes the nodes that report wire.LoadFull.
+	ExcludesFull bool
 	// Priority is that with which the candidate will admit the session.
 	Priority wire.AdmissionPriority
 	// Buddies are the session's other buddies. They and Excluded are not candidates.
@@ -128,6 +130,9 @@ func (p *Planner) findCheapestNode(maxCost float64, search *Search, computeCost 
 		if node.MaxProtocol < search.MinProtocol || !search.isEligible(node.Member) || node.Load.FreeBlocks < search.MinFreeBlocks {
 			return false
 		}
+		if search.ExcludesFull && node.Load.Has(wire.LoadFull) {
+			return false
+		}
 		if node.HasOtherEngine || !search.Requirement.IsMetBy(node.Member) {
 			if !search.AllowsOtherEngine {
 				return false
@@ -185,19 +190,18 @@ func (p *Planner) getActiveWidth() int {
 	return max(minActiveWidth, int(float64(ownedBlocks)/p.config.BudgetBlocks))
 }
 
-// hasFullShare reports whether id backs as many of the node's turns as an even spread of
+// computeShare returns the node's turns that id backs, as a multiple of what an even spread of
 // all slots would give it.
-func (p *Planner) hasFullShare(id wire.MemberID) bool {
+func (p *Planner) computeShare(id wire.MemberID) float64 {
 	ledger, width := p.config.Ledger, min(p.getActiveWidth(), len(p.peers.Partners))
-	return ledger.GetPeerTotals(id).Owned.Streams*width >= ledger.GetStreamLimit()*p.config.BuddyCount
+	return float64(ledger.GetPeerTotals(id).Owned.Streams*width) / float64(ledger.GetStreamLimit()*p.config.BuddyCount)
 }
 
+func (p *Planner) hasFullShare(id wire.MemberID) bool { return p.computeShare(id) >= 1 }
+
 // AcceptsAffinity reports whether id backs so few of the node's turns that it may be preferred
-// for the blocks that it has: less than half of what hasFullShare allows.
-func (p *Planner) AcceptsAffinity(id wire.MemberID) bool {
-	ledger, width := p.config.Ledger, min(p.getActiveWidth(), len(p.peers.Partners))
-	return 2*ledger.GetPeerTotals(id).Owned.Streams*width < ledger.GetStreamLimit()*p.config.BuddyCount
-}
+// for the blocks that it has.
+func (p *Planner) AcceptsAffinity(id wire.MemberID) bool { return p.computeShare(id) < 0.5 }
 
 // backsExcessOfRack reports whether a node backs so many turns of this node's rack that their
 // takeover reserve takes slots which an even spread would leave to its own turns.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -55,8 +56,21 @@ func startTurnsAfterRestart(seed uint64, nodeCount, rackCount, maxAttempts int) 
 }
 
 func TestNextTurnsAreAdmittedAfterRollingRestart(t *testing.T) {
+	for _, size := range []struct{ nodeCount, rackCount int }{{6, 3}, {6, 2}, {4, 4}, {12, 4}} {
+		t.Run(fmt.Sprintf("%d nodes on %d racks", size.nodeCount, size.rackCount), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(5) {
+				if err := startTurnsAfterRestart(seed, size.nodeCount, size.rackCount, 12); err != nil {
+					t.Errorf("seed %d: %v", seed, err)
+				}
+			}
+		})
+	}
+}
+
+func TestFirstAttemptIsAdmittedAfterRollingRestart(t *testing.T) {
 	var violations []string
-	if err := startTurnsAfterRestart(0, 6, 3, 12); err != nil {
+	if err := startTurnsAfterRestart(0, 6, 3, 1); err != nil {
 		violations = append(violations, err.Error())
 	}
 	knownissue.Issue{Violation: `^refused turn `}.CheckViolations(t, violations...)
