@@ -178,6 +178,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [One input crashed many engines and ended other sessions](bug-input-crashes-engines.md)
 - [journald dropped usage records](bug-journald-drops-usage-records.md)
 - [A typing error in a quota revoked a key](bug-key-file-typo.md)
+- [A request with an idempotency key was billed for an error](bug-keyed-error-billed.md)
 - [Retries with an idempotency key](bug-keyed-retries.md)
 - [A watch stayed on a lagging coordinator](bug-lagging-coordinator.md)
 - [Up to 55 s of a turn is not billed if all its members are lost](bug-last-minute-of-lost-turn.md)
@@ -220,12 +221,14 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [Moves restarted the idle and abandon timeouts](bug-restarted-timeouts.md)
 - [A restore stopped nodes, and its losses were neither counted nor billed](bug-restore-side-effects.md)
 - [A restored record hid a live session of another cell](bug-restored-record-hides-live-session.md)
+- [A retry hid a session's loss from another gateway](bug-retry-hides-loss.md)
 - [Requests reached a later session with the same ID](bug-reused-ids.md)
 - [A rollout of weights collected all turns on the last two old nodes](bug-rollout-ends-turns.md)
 - [A saturated gateway stopped all of its streams](bug-saturated-gateway.md)
 - [One schema stalled an engine](bug-schema-stalls-engine.md)
 - [Second buddies took the memory that sole survivors needed](bug-second-buddies-fill-memory.md)
 - [Sessions with shared prompts did not survive a second rack's loss](bug-shared-prompts-outgrow-reserve.md)
+- [References to short input items are refused as too long](bug-short-references-refused.md)
 - [A silent former standby delayed `session_lost`](bug-silent-former-standby.md)
 - [Turns on silent nodes kept their tenant's quota](bug-silent-nodes-hold-quota.md)
 - [A slow link to the gateway stopped an owner's streams](bug-slow-gateway-link.md)
@@ -239,6 +242,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [Failovers fill the only nodes that other sessions can use](bug-standbys-fill-survivors.md)
 - [Streams of a starved owner got no error](bug-starved-owner-hangs-streams.md)
 - [A client that read steadily was disconnected](bug-steady-reader-dropped.md)
+- [A referenced item did not load its tools](bug-stored-item-loads-no-tools.md)
 - [A single sequence stopped without an error](bug-stuck-sequence.md)
 - [A successor dialed much of the fleet at once](bug-successor-dials-index-nodes.md)
 - [An abandoned summary could cancel its request's answer](bug-summary-and-answer-share-trace.md)
