@@ -156,6 +156,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [`complete_copies` counted a standby without blocks](bug-complete-copies.md)
 - [`tandem usage` ignored logs that were not compressed with gzip](bug-compressed-logs-ignored.md)
 - [The data directory's stamp is wrong across releases](bug-coordinator-stamp-across-releases.md)
+- [A create just after a restore gets session_lost](bug-create-during-restore.md)
 - [One damaged coordinator ended every session](bug-damaged-coordinator.md)
 - [An idle session waits for etcd if its standby has failed (open)](bug-dead-standby-without-quorum.md)
 - [A directory that went backwards forked streams](bug-directory-rollback.md)
