@@ -3,7 +3,10 @@
 from __future__ import annotations
 
 import argparse
+import asyncio
+import contextlib
 import http.client
+import io
 import json
 import os
 import random
@@ -17,12 +20,16 @@ import threading
 import time
 import traceback
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
 _allocated_ports: set[int] = set()
+# One thread reads all streams. Hundreds of threads would contend for the interpreter's lock, which
+# delays the scenario by minutes and adds pauses that the cluster did not cause.
+_event_loop = asyncio.new_event_loop()
+threading.Thread(target=_event_loop.run_forever, daemon=True).start()
 
 
 class SetupError(Exception):
@@ -176,8 +183,14 @@ class Cluster:
         return sum(node.read_metric(name) for node in self.nodes.values() if node.is_running())
 
 
+async def read_chunks(reader: asyncio.StreamReader) -> AsyncIterator[bytes]:
+    """Decode a body with chunked transfer coding."""
+    while size := int(await reader.readuntil(b"\r\n"), 16):
+        yield (await reader.readexactly(size + 2))[:-2]
+
+
 class Stream:
-    """Reads one event stream in a thread. outcome is empty until the stream has ended."""
+    """Reads one event stream in the background. outcome is empty until the stream has ended."""
 
     def __init__(self, session_id: str, port: int, method: str, path: str, body: Json | None = None, key: str = "") -> None:
         self.session_id = session_id
@@ -190,7 +203,7 @@ class Stream:
         self.last_token_at = 0.0
         self.ended_at = 0.0
         self._longest_pause = 0.0
-        threading.Thread(target=self._run_request, args=(port, method, path, body, key), daemon=True).start()
+        self._request = asyncio.run_coroutine_threadsafe(self._run_request(port, method, path, body, key), _event_loop)
 
     def get_current_pause(self) -> float:
         return time.monotonic() - self.last_token_at if self.events and not self.outcome else 0.0
@@ -202,27 +215,31 @@ class Stream:
     def reset_longest_pause(self) -> None:
         self._longest_pause = 0.0
 
-    def _run_request(self, port: int, method: str, path: str, body: Json | None, key: str) -> None:
-        connection = http.client.HTTPConnection("127.0.0.1", port, timeout=120)
+    async def _run_request(self, port: int, method: str, path: str, body: Json | None, key: str) -> None:
+        content = json.dumps(body) if body else ""
+        authorization = f"Authorization: Bearer {key}\r\n" if key else ""
+        request = f"{method} {path} HTTP/1.1\r\nHost: 127.0.0.1:{port}\r\n{authorization}Content-Length: {len(content)}\r\n\r\n{content}"
         try:
-            headers = {"Authorization": f"Bearer {key}"} if key else {}
-            connection.request(method, path, json.dumps(body) if body else None, headers)
-            outcome = self._read_response(connection.getresponse())
-        except (OSError, http.client.HTTPException) as error:
+            reader, writer = await asyncio.open_connection("127.0.0.1", port)
+            with contextlib.closing(writer):
+                writer.write(request.encode())
+                outcome = await self._read_response(reader)
+        except (OSError, EOFError) as error:
             outcome = f"connection error: {type(error).__name__}"
-        finally:
-            connection.close()
+        except (ValueError, KeyError) as error:
+            outcome = f"malformed response: {error!r}"
         self.ended_at = time.monotonic()
         self._longest_pause = self.get_longest_pause()
         self.outcome = outcome
 
-    def _read_response(self, response: http.client.HTTPResponse) -> str:
-        self.http_status = response.status
-        if response.status != 200:
-            text = response.read()
-            return f"{response.status} {json.loads(text)['error']['code'] if text else ''}"
+    async def _read_response(self, reader: asyncio.StreamReader) -> str:
+        head = io.BytesIO(await reader.readuntil(b"\r\n\r\n"))
+        self.http_status = int(head.readline().split()[1])
+        if self.http_status != 200:
+            text = await reader.readexactly(int(http.client.parse_headers(head).get("Content-Length", 0)))
+            return f"{self.http_status} {json.loads(text)['error']['code'] if text else ''}"
         pending = b""
-        while chunk := response.read1(1 << 16):
+        async for chunk in read_chunks(reader):
             *events, pending = (pending + chunk).replace(b": keep-alive\n", b"").split(b"\n\n")
             now = time.monotonic()
             for event in map(bytes.lstrip, events):
