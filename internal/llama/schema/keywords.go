@@ -67,19 +67,33 @@ func countChildren(value any) int {
 	return len(items) + len(members.Keys)
 }
 
-// replaceUnevaluated adds keyword of source to constraints, under the name replacement.
-// The two mean the same once $ref and allOf are merged.
+// replaceUnevaluated adds keyword of source to constraints, under the name replacement. The two
+// mean the same once constraints lists the properties and items that its $ref and allOf evaluate.
+// The $ref remains, since compileOnce ends a recursion only there.
 func (c *compiler) replaceUnevaluated(constraints, source object, keyword, replacement string) object {
 	if source.Values[keyword] == nil || source.Values[keyword] == true {
 		return constraints
 	}
 	merged := c.inlineSchemas(constraints)
-	switch {
-	case merged.Has(replacement):
-	case merged.Has("anyOf") || merged.Has("oneOf"):
-		c.reportUnenforceable(fmt.Sprintf(`%q together with "anyOf" or "oneOf"`, keyword))
-	default:
-		merged.Set(replacement, source.Values[keyword])
+	if merged.Has(replacement) {
+		return constraints
 	}
-	return merged
+	if merged.Has("anyOf") || merged.Has("oneOf") {
+		c.reportUnenforceable(fmt.Sprintf(`%q together with "anyOf" or "oneOf"`, keyword))
+		return constraints
+	}
+	if replacement == "items" && merged.Has("prefixItems") {
+		constraints.Set("prefixItems", merged.Values["prefixItems"])
+	}
+	if replacement == "additionalProperties" && merged.Has("properties") {
+		properties := getKeyword[object](c, constraints, "properties").CopyWithout()
+		for _, name := range getKeyword[object](c, merged, "properties").Keys {
+			if !properties.Has(name) {
+				properties.Set(name, true)
+			}
+		}
+		constraints.Set("properties", properties)
+	}
+	constraints.Set(replacement, source.Values[keyword])
+	return constraints
 }

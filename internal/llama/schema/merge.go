@@ -13,7 +13,8 @@ func (c *compiler) mergeSchemas(first object, other any) object {
 		return first
 	}
 	second := c.getConstraints(other)
-	if first.Has("items") && second.Has("prefixItems") || first.Has("prefixItems") && second.Has("items") {
+	mixesItems := first.Has("items") && second.Has("prefixItems") || first.Has("prefixItems") && second.Has("items")
+	if mixesItems && !reflect.DeepEqual(first.Values["prefixItems"], second.Values["prefixItems"]) {
 		c.reportUnenforceable(`"items" and "prefixItems" of two schemas at once`)
 	}
 	result := first.CopyWithout()

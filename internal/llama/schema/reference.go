@@ -14,14 +14,8 @@ func (c *compiler) compileReference(reference string, siblings object) expressio
 	if len(siblings.Keys) == 0 {
 		return c.compileOnce(reference, func() any { return c.resolveReference(reference) })
 	}
-	getSchema := func() any { return c.mergeSchemas(siblings, c.resolveReference(reference)) }
-	c.mergeDepths[reference]++
-	defer func() { c.mergeDepths[reference]-- }()
-	if c.mergeDepths[reference] == 1 {
-		return c.compileSchema(getSchema())
-	}
-	// The recursion ends when reference recurs with the same siblings.
-	return c.compileOnce(string(c.appendValueKey(nil, []any{reference, siblings})), getSchema)
+	key := string(c.appendValueKey(nil, []any{reference, siblings}))
+	return c.compileOnce(key, func() any { return c.mergeSchemas(siblings, c.resolveReference(reference)) })
 }
 
 // compileOnce compiles the result of getSchema at the first call with key.

@@ -41,7 +41,7 @@ type compiler struct {
 	*syntax
 	isStrict bool
 	root     any
-	// references holds the compiled target of each $ref, and of each recursive one with its sibling keywords.
+	// references holds the compiled target of each $ref for each distinct set of sibling keywords.
 	references map[string]expression
 	// placeholders holds the expression that stood for each $ref inside its own target.
 	placeholders map[string]expression
@@ -49,8 +49,6 @@ type compiler struct {
 	alternatives map[string][]object
 	// openReferences holds the valueDepth of each $ref whose target is being compiled.
 	openReferences map[string]int
-	// mergeDepths counts the enclosing uses of each $ref that have sibling keywords.
-	mergeDepths map[string]int
 	// depth counts the enclosing subschemas, and valueDepth the objects and arrays.
 	depth, valueDepth int
 	subschemaCount    int
@@ -67,7 +65,7 @@ func Compile(rules *grammar.Grammar, encoded []byte, options Options) (grammar.E
 	}
 	c := compiler{
 		syntax: newSyntax(rules), isStrict: options.IsStrict, root: root, placeholders: map[string]expression{},
-		references: map[string]expression{}, alternatives: map[string][]object{}, openReferences: map[string]int{}, mergeDepths: map[string]int{},
+		references: map[string]expression{}, alternatives: map[string][]object{}, openReferences: map[string]int{},
 	}
 	if hasRebasedReference(root, true, false) {
 		c.reportUnenforceable(`a "$ref" in a subschema with its own "$id"`)

@@ -52,6 +52,8 @@ var examples = map[string][]string{
 	`{"properties":{"next":{"allOf":[{"$ref":"#"},{"properties":{"id":{"const":1}}}]}}}`:                        {`{"next":{"id":1,"next":{"id":1}}}`},
 	`{"properties":{"next":{"type":["object","null"],"anyOf":[{"$ref":"#"},{"type":"null"}]}}}`:                 {`{"next":{"next":null}}`},
 	`{"properties":{"next":{"$ref":"#","properties":{"next":{"required":["next"],"type":["object","null"]}}}}}`: {`{"next":{"next":null}}`},
+	`{"properties":{"next":{"anyOf":[{"$ref":"#","unevaluatedProperties":false},{"type":"null"}]}}}`:            {`{"next":{"next":null}}`},
+	`{"prefixItems":[{"const":1},{"$ref":"#","unevaluatedItems":{"const":2}}]}`:                                 {`[1,[1,[1],2]]`},
 	`{"$defs":{"a/b":{"properties":{"a":{"type":"number"}},"required":["a"]},"c":{"properties":{"a":{"type":"integer"}}}},` +
 		`"allOf":[{"$ref":"#/$defs/a~1b"},{"$ref":"#/$defs/c"},{"required":["b"]}]}`: {`{"a":1,"b":2}`},
 	`{"properties":{"a":{"const":1},"b":{"const":2}},"anyOf":[{"required":["a"]},{"required":["b"]}]}`: {`{"a":1}`, `{"b":2}`},
@@ -168,10 +170,31 @@ func TestPatternsUseECMAScriptWhiteSpace(t *testing.T) {
 	}
 }
 
+func TestMutualRecursionWithSiblingsIsCompiled(t *testing.T) {
+	var options, definitions []string
+	for index := range 12 {
+		options = append(options, fmt.Sprintf(`{"$ref":"#/$defs/%d","type":"object"}`, index))
+	}
+	for index := range options {
+		definitions = append(definitions, fmt.Sprintf(`"%d":{"properties":{"kind":{"const":%[1]d},"child":{"anyOf":[{"type":"null"},%s]}},"required":["kind","child"]}`,
+			index, strings.Join(options, ",")))
+	}
+	source, rules := `{"$ref":"#/$defs/0","$defs":{`+strings.Join(definitions, ",")+`}}`, grammar.New()
+	root, err := Compile(rules, []byte(source), Options{IsStrict: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const document = `{"kind":0,"child":{"kind":11,"child":{"kind":3,"child":null}}}`
+	if !rules.MatchesEmpty(rules.Consume(root, document)) {
+		t.Errorf("the grammar lacks %s", document)
+	}
+	checkDocuments(t, source, rules, root, 10)
+}
+
 func TestInvalidSchemaIsRefused(t *testing.T) {
 	exponential := `"40":{}`
 	for level := range 40 {
-		exponential += fmt.Sprintf(`,"%d":{"anyOf":[{"$ref":"#/$defs/%[2]d","minItems":1},{"$ref":"#/$defs/%[2]d","minItems":1}]}`, level, level+1)
+		exponential += fmt.Sprintf(`,"%d":{"anyOf":[{"$ref":"#/$defs/%[2]d","required":["a%[1]d"]},{"$ref":"#/$defs/%[2]d","required":["b%[1]d"]}]}`, level, level+1)
 	}
 	for source, expected := range map[string]string{
 		`{"type":"integer","minimum":0.2,"maximum":0.8}`: "no value",
