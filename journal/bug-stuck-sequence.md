@@ -8,7 +8,7 @@
 
 **Fix.** Each sequence has its own timeout. One that expires counts as a failure of that turn, which continues on another node. If the engine does not close the sequence either, it is restarted. While the open sequences exceed the cache that the engine reports, a waiting one has not failed. Its owner counts as blocked instead, so its readers get `session_unavailable`.
 
-Three rules keep a slow engine from counting as stuck. The others must have got two tokens each meanwhile. A sequence without a token does not count the time of other prefills. And the timeout is multiplied by the number of such sequences, which may share the bandwidth for their imports.
+Three rules keep a slow engine from counting as stuck. The others must have been [served twice](bug-slow-step-fails-engine.md) each meanwhile. A sequence without a token does not count the time of other prefills. And the timeout is multiplied by the number of such sequences, which may share the bandwidth for their imports.
 
 **Rejected.** Time slices for the cache, as for slots, would import contexts of gigabytes although shared prefixes might fit.
 

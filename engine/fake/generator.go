@@ -104,19 +104,30 @@ func (g *generator) scheduleTask(t *task) {
 	}
 }
 
+// generateBatch serves the scheduled tasks in round-robin order. The blocks of all tasks together can
+// take longer than the node's progress timeout, so a batch ends at maxChunkBytes, as a chunk of prefill does.
 func (g *generator) generateBatch() {
 	g.events = g.events[:0]
+	servedCount, blockCount := 0, 0
 	for _, t := range g.scheduled {
+		if blockCount*g.config.BlockSize >= maxChunkBytes {
+			break
+		}
+		servedCount++
+		t.isScheduled = false
 		if t.isClosing.Load() || t.err != nil {
 			g.events = append(g.events, engine.Event{Kind: engine.EventClosed, ID: t.id, Err: t.err})
 			delete(g.tasks, t.id)
-			t.isScheduled = false
 			continue
 		}
+		previousCount := t.sequence.blockCount
 		g.generateTokens(t)
-		t.isScheduled = t.err != nil || t.canGenerate()
+		blockCount += t.sequence.blockCount - previousCount
+		if t.err != nil || t.canGenerate() {
+			g.scheduleTask(t)
+		}
 	}
-	g.scheduled = slices.DeleteFunc(g.scheduled, func(t *task) bool { return !t.isScheduled })
+	g.scheduled = slices.Delete(g.scheduled, 0, servedCount)
 	if len(g.events) > 0 {
 		g.emit(g.events)
 	}

@@ -58,7 +58,9 @@ type Sequence struct {
 	importDuration time.Duration
 	// progressAt is the last time at which the sequence had an event or no work.
 	progressAt clock.Running
-	stall      stall
+	// tokenAt is the time of the last token.
+	tokenAt clock.Running
+	stall   stall
 }
 
 // IsClosed reports whether the sequence's further tokens are discarded.

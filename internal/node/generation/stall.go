@@ -15,7 +15,8 @@ type stallMonitor struct {
 	// The last has ended at prefillAt.
 	prefillDuration time.Duration
 	prefillAt       clock.Running
-	// tokenCount counts the engine's tokens, apart from each sequence's first.
+	// tokenCount counts the engine's tokens, apart from each sequence's first. The tokens of a sequence
+	// in one batch of events count as one, because a single step may generate several.
 	tokenCount int
 }
 
@@ -47,8 +48,11 @@ func (s *Scheduler) recordEvent(now clock.Running, sequence *Sequence, kind engi
 	if sequence.length == sequence.startLength && kind != engine.EventClosed {
 		m.prefillDuration += now.Sub(max(m.prefillAt, sequence.progressAt))
 		m.prefillAt = now
-	} else if kind == engine.EventToken {
+	} else if kind == engine.EventToken && now != sequence.tokenAt {
 		m.tokenCount++
+	}
+	if kind == engine.EventToken {
+		sequence.tokenAt = now
 	}
 	s.recordProgress(now, sequence)
 }
