@@ -65,7 +65,7 @@ class Frontend:
         core_request.reasoning_ended = request.resolve_reasoning_ended(parser, prompt)
         core_request.reasoning_parser_kwargs = {"chat_template_kwargs": variables}
         detokenizer = IncrementalDetokenizer.from_new_request(self._tokenizer, core_request)
-        return Turn(request, core_request, detokenizer, parser, self._end_tokens)
+        return Turn(request, core_request, detokenizer, parser, self._end_tokens, "schema" in parameters)
 
     def create_request(self, sequence_id: int, turn: Turn, tokens: list[int]) -> Request:
         """Return the request as vLLM would hold it after generating up to the end of tokens and preempting it."""

@@ -31,12 +31,14 @@ class Turn:
         detokenizer: IncrementalDetokenizer,
         parser: Parser | None,
         end_tokens: set[int],
+        has_schema: bool,
     ) -> None:
         self.core_request = core_request
         self._chat_request = chat_request
         self._detokenizer = detokenizer
         self._parser = parser
         self._end_tokens = end_tokens
+        self._has_schema = has_schema
         self._call_count = 0
 
     def decode_token(self, token: int) -> Message:
@@ -58,6 +60,10 @@ class Turn:
                         break
                     self._call_count += bool(function.name)
                     deltas += [(DeltaKind.TOOL_NAME, function.name), (DeltaKind.TOOL_ARGUMENTS, function.arguments)]
+            if self._has_schema and text.strip() and not self._call_count:
+                # The answer is a document, whose strings can contain the parser's tags. Release what it holds back.
+                text += self._detokenizer.output_text.rpartition(text)[2]
+                self._parser = None
         fields: Message = {"token": token, "text": text}
         fields["deltas"] = [{"kind": kind.value, "text": content} for kind, content in deltas if content]
         if is_last:

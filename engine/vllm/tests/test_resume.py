@@ -109,6 +109,16 @@ def test_optional_tool_call_resumes_before_its_name_ends(node: MockNode) -> None
     assert json.loads("".join(sequence.list_deltas(DeltaKind.TOOL_ARGUMENTS))) == ANSWER
 
 
+def test_call_tag_inside_document_is_text(node: MockNode) -> None:
+    document = {"tag": "a <tool_call> b"}
+    schema = SCHEMA | {"properties": {"tag": {"enum": [document["tag"]]}}, "required": ["tag"]}
+    reference = node.create_sequence(QUESTION, temperature=0, reasoning="none", tools=TOOLS, schema=schema)
+    append_output(node, reference, '{"')
+    node.run_sequences(60, reference)
+    assert json.loads('{"' + reference.join_text()) == document
+    assert reference.outputs[-1]["finish"] == Finish.STOP
+
+
 def test_schema_applies_only_after_reasoning(node: MockNode) -> None:
     start_token, end_token = 3, 4
     reasoning = node.create_sequence(QUESTION, temperature=0, reasoning="low", schema=SCHEMA)

@@ -24,7 +24,9 @@ const (
 // bytes so far, so replaying a turn's tokens restores it.
 type Parser struct {
 	allowsCalls bool
-	section     section
+	// hasSchema reports that the answer is either a document or calls.
+	hasSchema bool
+	section   section
 	// partialCharacter is the start of a UTF-8 sequence.
 	partialCharacter []byte
 	// pending is text that may turn out to belong to a tag.
@@ -38,7 +40,7 @@ type Parser struct {
 // NewParser returns a parser at the start of a turn.
 func NewParser(format Format) *Parser {
 	sections := [...]section{ReasoningAbsent: sectionText, ReasoningOptional: sectionStart, ReasoningStarted: sectionReasoning}
-	return &Parser{allowsCalls: format.allowsCalls(), section: sections[format.Reasoning]}
+	return &Parser{allowsCalls: format.allowsCalls(), hasSchema: len(format.Parameters.Schema) > 0, section: sections[format.Reasoning]}
 }
 
 // ParseText adds what text completes to the Text and Deltas of event. Invalid UTF-8
@@ -109,6 +111,10 @@ func (p *Parser) enterSection(next section) {
 }
 
 func (p *Parser) scanText(event *engine.Event) {
+	if p.hasSchema && p.section == sectionText && !isStartOfTag(p.pending, vocabulary.CallStart) {
+		// A string in the document can contain the tag.
+		p.allowsCalls = false
+	}
 	if !p.allowsCalls {
 		p.releasePending(len(p.pending), event)
 		return
