@@ -11,3 +11,5 @@
 **Cost.** A request with a wrong `tool_choice` is refused only after its stored items were read.
 
 **Test.** `TestStoredItemsLoadTools`.
+
+**A remaining case,** from an independent model-run check of the clients: a hosted tool beside a function of the history got 400 for "no other tool". The attempt to append to the previous session checked the tools without the history. A refusal there now leads to the path with the whole history, which repeats the check. A refused request therefore costs one more read. The test is `TestHostedToolBesideStoredFunction`.

@@ -72,7 +72,11 @@ func (r *messageRequest) readContent(item *completion.Item, block *jsonbody.Obje
 	case "tool_addition":
 		r.readAddedTool(item, block.GetField("tool").Require().GetObject())
 	case "tool_removal":
-		texts = []string{"You can no longer call this tool: " + string(block.GetField("tool").Require().GetObjectJSON()) + "\n"}
+		tool := block.GetField("tool").Require()
+		texts = []string{"You can no longer call this tool: " + string(tool.GetObjectJSON()) + "\n"}
+		if reference := tool.GetObject(); reference.GetField("type").GetString() == "tool_reference" {
+			r.removedTools[reference.GetField("name").GetString()] = true
+		}
 	default:
 		item.Texts = append(item.Texts, r.options.ReadTextPart(block))
 		return
@@ -94,10 +98,13 @@ func (r *messageRequest) readDocument(block *jsonbody.Object) []string {
 func (r *messageRequest) readAddedTool(item *completion.Item, addition *jsonbody.Object) {
 	switch addition.GetField("type").GetString() {
 	case "tool_reference":
-		r.loadNamedTool(item, addition.GetField("name").Require().GetString())
+		name := addition.GetField("name").Require().GetString()
+		r.loadNamedTool(item, name)
+		delete(r.removedTools, name)
 	case "tool_definition":
 		if tool, isSupported := readTool(addition.GetField("definition").Require().GetObject(), r.options); isSupported {
 			item.LoadTool(tool)
+			delete(r.removedTools, tool.Function.Name)
 		}
 	default:
 		r.options.OmitTool(addition)

@@ -23,6 +23,8 @@ type messageRequest struct {
 	clearingEdits     []clearingEdit
 	// unreadSummaryCount counts the compaction blocks after the block that is being read.
 	unreadSummaryCount int
+	// removedTools holds the names that a tool_removal has named, and no later tool_addition.
+	removedTools map[string]bool
 	// compactionRule is nil unless the request has one.
 	compactionRule *compactionRule
 }
@@ -36,7 +38,7 @@ func parseRequest(content []byte) (*messageRequest, *api.Error) {
 	body.GetField("model").Require()
 	options := &completion.Options{IsStreamed: body.GetField("stream").GetBool()}
 	options.ReadModel(body)
-	r := &messageRequest{options: options, format: &messageFormat{}}
+	r := &messageRequest{removedTools: map[string]bool{}, options: options, format: &messageFormat{}}
 	r.format.hidesOutput = body.GetField("max_tokens").Equals("0")
 	if r.format.hidesOutput {
 		options.MaxTokens = 1 // the shortest turn
@@ -77,6 +79,7 @@ func parseRequest(content []byte) (*messageRequest, *api.Error) {
 	}
 	options.SelectTools(r.items)
 	readToolChoice(body.GetField("tool_choice"), options)
+	options.ExcludeTools(r.removedTools, body.GetField("tool_choice"))
 	r.readContextManagement(body.GetField("context_management"))
 	r.readCompaction(body.GetField("compaction"))
 	options.CheckUnreadOptions(body)

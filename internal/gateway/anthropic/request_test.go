@@ -130,3 +130,28 @@ func FuzzParseRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestRemovedToolIsNotCallable(t *testing.T) {
+	const fields = `"tools":[{"name":"ls","input_schema":{}},{"name":"rm","input_schema":{}}],"tool_choice":%s,` +
+		`"messages":[{"role":"user","content":"Hi"},{"role":"system","content":[%s]}]`
+	const removeLs, removeRm = `{"type":"tool_removal","tool":{"type":"tool_reference","name":"ls"}}`, `{"type":"tool_removal","tool":{"type":"tool_reference","name":"rm"}}`
+	const addRm = `{"type":"tool_addition","tool":{"type":"tool_reference","name":"rm"}}`
+	for _, test := range []struct{ choice, blocks, expected string }{
+		{`null`, removeRm, `"" ["ls"]`},
+		{`{"type":"any"}`, removeRm, `"required" ["ls"]`},
+		{`{"type":"tool","name":"ls"}`, removeRm, `"required" ["ls"]`},
+		{`null`, removeRm + "," + addRm, `"" []`},
+		{`null`, removeRm + "," + removeLs, `"none" []`},
+		{`{"type":"tool","name":"rm"}`, removeRm, "refusal of tool_choice"},
+	} {
+		var actual string
+		if request, err := parseFields(fmt.Sprintf(fields, test.choice, test.blocks)); err != nil {
+			actual = "refusal of " + err.Param
+		} else {
+			actual = fmt.Sprintf("%q %q", request.options.Parameters.ToolChoice, request.options.Parameters.AllowedTools)
+		}
+		if actual != test.expected {
+			t.Errorf("%+v gives %s", test, actual)
+		}
+	}
+}

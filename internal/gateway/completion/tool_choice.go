@@ -1,6 +1,8 @@
 package completion
 
 import (
+	"slices"
+
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
@@ -34,10 +36,7 @@ func (o *Options) ReadToolChoice(body *jsonbody.Object) {
 		allowed := GetNested(choice, "allowed_tools")
 		o.readToolMode(allowed.GetField("mode"))
 		for element := range allowed.GetField("tools").Require().ListElements("an array") {
-			tool := element.GetObject()
-			if isNamedTool(tool) {
-				o.allowFunction(tool)
-			}
+			o.readAllowedTool(element.GetObject())
 		}
 		if o.Parameters.AllowedTools != nil {
 			return
@@ -49,6 +48,55 @@ func (o *Options) ReadToolChoice(body *jsonbody.Object) {
 	default:
 		field.RecordRefusal("can force only a function or a custom tool, got the type %s", choice.GetField("type"))
 	}
+}
+
+// readAllowedTool skips a hosted tool, which the model never gets.
+func (o *Options) readAllowedTool(tool *jsonbody.Object) {
+	switch toolType := readToolType(tool); {
+	case isNamedTool(tool):
+		o.allowFunction(tool)
+	case toolType == ToolSearch && o.selectNamedTool(string(ToolSearch)):
+		o.Parameters.AllowedTools = append(o.Parameters.AllowedTools, string(ToolSearch))
+	case toolType == "namespace":
+		o.allowNamespace(tool.GetField("name").Require())
+	}
+}
+
+// allowNamespace allows the declared tools of the namespace that nameField names.
+func (o *Options) allowNamespace(nameField jsonbody.Value) {
+	names, isDeclared := o.tools.namesByNamespace[nameField.GetString()]
+	if !isDeclared {
+		nameField.RecordRefusal("must be the name of a namespace in tools, got %s", nameField)
+		return
+	}
+	for _, name := range names {
+		o.selectNamedTool(name)
+	}
+	o.Parameters.AllowedTools = append(o.Parameters.AllowedTools, names...)
+	// Repetitions of the namespace must not multiply its names.
+	o.tools.namesByNamespace[nameField.GetString()] = nil
+}
+
+// ExcludeTools keeps the model from calling the tools in isExcluded. They stay in the prompt,
+// which keeps its cache. It must follow the reading of choiceField.
+func (o *Options) ExcludeTools(isExcluded map[string]bool, choiceField jsonbody.Value) {
+	if len(isExcluded) == 0 {
+		return
+	}
+	names := o.Parameters.AllowedTools
+	if names == nil {
+		for _, tool := range o.Parameters.Tools {
+			names = append(names, tool.Name)
+		}
+	}
+	o.Parameters.AllowedTools = slices.DeleteFunc(names, func(name string) bool { return isExcluded[name] })
+	if len(o.Parameters.AllowedTools) > 0 {
+		return
+	}
+	if o.Parameters.ToolChoice == engine.ToolChoiceRequired {
+		choiceField.RecordRefusal("requires a call of a tool that the conversation has removed")
+	}
+	o.Parameters.ToolChoice = engine.ToolChoiceNone
 }
 
 func isNamedTool(tool *jsonbody.Object) bool {

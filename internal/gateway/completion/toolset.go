@@ -3,6 +3,7 @@ package completion
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/caldera-inference/tandem/engine"
@@ -17,6 +18,11 @@ type toolSet struct {
 	isLoaded []bool
 	// indexes maps the name of each declared tool to its index.
 	indexes map[string]int
+	// namesByNamespace lists the declared tools of each namespace that the tool choice has yet to allow.
+	namesByNamespace map[string][]string
+	// summarized holds the tools of the items that a summary has replaced. They stay callable if the
+	// tool choice names them, or if no other tool remains.
+	summarized []Tool
 	// selected maps each name in Parameters.Tools to its namespace, and conflictError refuses
 	// tools of two namespaces that have one such name.
 	selected      map[string]string
@@ -64,8 +70,12 @@ func (o *Options) DeclareTools(tools []Tool) {
 	o.tools.declared = tools
 	o.tools.isLoaded = make([]bool, len(tools))
 	o.tools.indexes = make(map[string]int, len(tools))
-	for index := range tools {
-		o.tools.indexes[tools[index].Function.Name] = index
+	o.tools.namesByNamespace = map[string][]string{}
+	for index, tool := range tools {
+		o.tools.indexes[tool.Function.Name] = index
+		if tool.Namespace != "" {
+			o.tools.namesByNamespace[tool.Namespace] = append(o.tools.namesByNamespace[tool.Namespace], tool.Function.Name)
+		}
 	}
 }
 
@@ -138,23 +148,45 @@ func (o *Options) SelectTools(items []Item) {
 			o.selectTool(tool)
 		}
 	}
-	for index := range items {
-		for _, tool := range items[index].Tools {
-			// A template explains how to call tools only if it has one.
-			tool.Function.IsInMessages = len(o.Parameters.Tools) > 0
+	for _, tool := range listLoadedTools(items) {
+		// A template explains how to call tools only if it has one.
+		tool.Function.IsInMessages = len(o.Parameters.Tools) > 0
+		o.selectTool(tool)
+	}
+	isAllowed := make(map[string]bool, len(o.Parameters.AllowedTools))
+	for _, name := range o.Parameters.AllowedTools {
+		o.selectNamedTool(name)
+		isAllowed[name] = true
+	}
+	for _, tool := range o.tools.summarized {
+		if isAllowed[tool.Function.Name] {
 			o.selectTool(tool)
 		}
 	}
-	for _, name := range o.Parameters.AllowedTools {
-		o.selectNamedTool(name)
-	}
 	if len(o.Parameters.Tools) == 0 {
 		// No call could load the deferred tools.
-		for _, tool := range o.tools.declared {
+		for _, tool := range slices.Concat(o.tools.declared, o.tools.summarized) {
 			o.selectTool(tool)
 		}
 	}
 	o.recordAmbiguousNames()
+}
+
+// listLoadedTools returns the last definition of each tool that items load, in the order of their first ones.
+func listLoadedTools(items []Item) (tools []Tool) {
+	indexes := map[[2]string]int{}
+	for index := range items {
+		for _, tool := range items[index].Tools {
+			key := [2]string{tool.Namespace, tool.Function.Name}
+			if toolIndex, isLoaded := indexes[key]; isLoaded {
+				tools[toolIndex] = tool
+				continue
+			}
+			indexes[key] = len(tools)
+			tools = append(tools, tool)
+		}
+	}
+	return tools
 }
 
 func (o *Options) recordAmbiguousNames() {

@@ -2,6 +2,7 @@ package openai_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
@@ -35,4 +36,58 @@ func TestStoredItemsLoadTools(t *testing.T) {
 	client := testClient{t: t, url: url}
 	previous := client.sendAgentRequest("responses", `"input":"Hi"`).readResult(200)
 	client.sendAgentRequest("responses", `"input":"Go on.","tool_choice":"required",`+formatPrevious(previous.ID)).expectRefusal(400, "tool_choice")
+}
+
+func TestHostedToolBesideStoredFunction(t *testing.T) {
+	t.Parallel()
+	client := testClient{t: t, url: gatewaytest.StartCluster(t, 3, 0).StartGateway(nil).URL}
+	const hostedTool = `"tools":[{"type":"web_search"}],`
+	const loadingItem = `{"type":"additional_tools","role":"developer","tools":[{"type":"function","name":"find"}]}`
+	first := client.sendAgentRequest("responses", hostedTool+`"input":[`+loadingItem+`,`+riverQuestion+`]`).readResult(200)
+	client.sendAgentRequest("responses", hostedTool+`"input":"Go on.",`+formatPrevious(first.ID)).readResult(200)
+	plain := client.sendAgentRequest("responses", `"input":"Hi"`).readResult(200)
+	client.sendAgentRequest("responses", hostedTool+`"input":"Go on.",`+formatPrevious(plain.ID)).expectRefusal(400, "tools[0]")
+}
+
+func TestCompactionKeepsNeededTools(t *testing.T) {
+	t.Parallel()
+	client := testClient{t: t, url: gatewaytest.StartCluster(t, 3, 0).StartGateway(nil).URL}
+	const function, search = `{"type":"function","name":"find"}`, `"tools":[{"type":"tool_search","execution":"client","parameters":{"type":"object"}}]`
+	input := fmt.Sprintf(`"context_management":[{"type":"compaction","compact_threshold":100}],"input":[{"role":"user","content":%q},`+
+		`{"type":"tool_search_call","call_id":"c1","arguments":{}},{"type":"tool_search_output","call_id":"c1","tools":[%s]}],`, strings.Repeat("Hello. ", 200), function)
+	for _, fields := range []string{
+		search + `,"tool_choice":` + function,
+		search + `,"tool_choice":{"type":"allowed_tools","mode":"auto","tools":[` + function + `]}`,
+		`"tool_choice":"required"`,
+		`"tools":[{"type":"web_search"}]`,
+	} {
+		output := client.sendAgentRequest("responses", input+fields).readResult(200).Output
+		expectEqual(t, "type of the first item with "+fields, output[0].Type, "compaction")
+		expectEqual(t, "type of the last item with "+fields, output[len(output)-1].Type, "function_call")
+	}
+}
+
+func TestLaterDefinitionOfLoadedToolApplies(t *testing.T) {
+	t.Parallel()
+	client := testClient{t: t, url: gatewaytest.StartCluster(t, 3, 0).StartGateway(nil).URL}
+	const input = `"input":[{"type":"additional_tools","role":"developer","tools":[{"type":"function","name":"find","strict":true,` +
+		`"parameters":{"properties":{"version":{"const":%d}},"required":["version"]}}]},` + riverQuestion + `]`
+	first := client.sendAgentRequest("responses", `"tool_choice":"none",`+fmt.Sprintf(input, 1)).readResult(200)
+	output := client.sendAgentRequest("responses", fmt.Sprintf(input, 2)+","+formatPrevious(first.ID)).readResult(200).Output
+	expectEqual(t, "arguments", output[len(output)-1].Arguments, `{"version":2}`)
+}
+
+func TestAllowedToolsNameSearchAndNamespace(t *testing.T) {
+	t.Parallel()
+	client := testClient{t: t, url: gatewaytest.StartCluster(t, 3, 0).StartGateway(nil).URL}
+	const fields = `"input":"Hi","tools":[{"type":"tool_search","execution":"client","parameters":{"type":"object"}},` +
+		`{"type":"namespace","name":"files","tools":[{"type":"custom","name":"read"}]}],"tool_choice":{"type":"allowed_tools","mode":"auto","tools":[%s]}`
+	for allowed, expectedType := range map[string]string{
+		`{"type":"tool_search"}`: "tool_search_call", `{"type":"namespace","name":"files"}`: "custom_tool_call", `{"type":"web_search"}`: "message",
+	} {
+		if body := client.sendAgentRequest("responses", fmt.Sprintf(fields, allowed)).readBody(); !strings.Contains(body, `"type":"`+expectedType+`"`) {
+			t.Errorf("%s gives no item of the type %s: %s", allowed, expectedType, body)
+		}
+	}
+	client.sendAgentRequest("responses", fmt.Sprintf(fields, `{"type":"namespace","name":"other"}`)).expectRefusal(400, "tool_choice.tools[0].name")
 }

@@ -91,8 +91,8 @@ func (h handlers) appendToPrevious(header http.Header, request *api.Request, r r
 	if !model.RendersSuffix || !isSameSampler || !hasOutput {
 		return nil, nil
 	}
-	if err := r.options.ApplyModel(model); err != nil {
-		return nil, err
+	if r.options.ApplyModel(model) != nil {
+		return nil, nil // The history may load the tool that the request lacks.
 	}
 	operation := completion.NewConversationInput(ownItems)
 	if err := r.options.FillOperation(&operation); err != nil {
