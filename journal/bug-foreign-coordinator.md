@@ -8,8 +8,18 @@ Found by an independent model-run check of the operator tools. A replaced coordi
 
 **Rejected.** Keeping the ID only while it has a quorum fails as soon as a second coordinator restarts.
 
-**Cost.** One round of pings at a client's start. Running members ignore a cluster that is restored on a minority of their endpoints, until they restart. A member that starts while only the foreign coordinator answers joins it.
+**Cost.** One round of pings at a client's start. Running members ignore a cluster that is restored on a minority of their endpoints, until they restart.
 
 **Tests.** `TestForeignCoordinatorEndsNoSession`.
 
-**Open, no fix tried.** A second check found that such a gateway answers 404 for live sessions (`TestKnownIssues/gateway_joins_foreign_etcd`), and that `tandem coordinator snapshot` has its own client, which saves the foreign cluster if that is listed first (`TestKnownIssues/snapshot_of_foreign_etcd`). Members could require a majority of all endpoints for their first ID.
+## Starting members and commands still used it
+
+A second check found that a gateway that started while the real coordinators were silent joined the foreign one, and answered 404 for live sessions. `tandem coordinator snapshot` and `defragment` had their own etcd clients, so the snapshot was that of the first endpoint.
+
+**Fix.** If only a minority of the endpoints answers, their cluster must have enough members to be a majority of the endpoints. A coordinator without `--initial-cluster` is a cluster of one. Both commands use only the endpoints that answer with the accepted ID.
+
+**Rejected.** Requiring a majority of all endpoints would keep `tandem status` and a starting gateway from reading anything during an outage.
+
+**Cost.** A client does not start with a single coordinator if half of its endpoints or more are wrong addresses. Both commands wait 1 s for a silent endpoint. A client whose only endpoint is the foreign coordinator has no evidence against it.
+
+**Tests.** `TestFirstClusterIDNeedsMoreThanOneForeignCoordinator`, `TestFixedIssues/gateway_joins_foreign_etcd`, `TestFixedIssues/snapshot_of_foreign_etcd`.

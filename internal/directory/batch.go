@@ -34,7 +34,7 @@ func (c *Client) executeBatch(batch []*call) ([]wire.DirectoryResult, error) {
 		}
 	}
 
-	response, err := c.sendBatch(batch[0], operations)
+	response, err := c.sendBatch(batch[0], operations, resetCount)
 	if err != nil || batch[0].Action == wire.DirectoryRevoke {
 		return results, err
 	}
@@ -79,7 +79,8 @@ func (c *Client) resolveRefusal(swaps []*call, refusal error) ([]wire.DirectoryR
 	return results, err
 }
 
-func (c *Client) sendBatch(first *call, operations []*pb.RequestOp) (*pb.TxnResponse, error) {
+// sendBatch takes operations that were built after resetCount resets.
+func (c *Client) sendBatch(first *call, operations []*pb.RequestOp, resetCount int) (*pb.TxnResponse, error) {
 	delay := c.getHedgeDelay()
 	// The first request of a paused stream must leave a frozen endpoint even if etcd is slow.
 	if first.Urgent && (!isWrite(first.Action) || first.Base.Exists()) {
@@ -88,15 +89,18 @@ func (c *Client) sendBatch(first *call, operations []*pb.RequestOp) (*pb.TxnResp
 	if !isWrite(first.Action) {
 		return sendHedged(c.lifetime, c, delay, first.getTimeout(), newTransaction(operations...))
 	}
+	send := newTransaction(operations...)
 	if first.Action == wire.DirectoryCreate {
 		// Every earlier registration of this client has ended and needs no fence.
 		operations = append(operations, c.guard.advanceCounter(wire.Registration(c.leaseID.Load())))
+		// After a reset that the client has not found yet, the new records would read as failed.
+		send = c.requireNoReset(resetCount, newTransaction(operations...))
 	}
 	level := priority.Low
 	if first.Urgent {
 		level = priority.High
 	}
-	response, err := sendWrite(priority.WithLevel(c.lifetime, level), c, delay, newTransaction(operations...))
+	response, err := sendWrite(priority.WithLevel(c.lifetime, level), c, delay, send)
 	if isLeaseNotFound(err) {
 		c.failureLease.invalidate()
 	}
@@ -120,7 +124,7 @@ func (c *Client) buildOperation(request *wire.DirectoryRequest) (operation *pb.R
 		if grant := request.Permit.Grant; grant != (wire.Grant{}) {
 			conditions = append(conditions, requirePermit(grant.GetPermit()))
 		}
-		return c.buildWrite(key, request.Next, c.clusterID.Load(), conditions...)
+		return c.buildWrite(key, request.Next, c.resets.getState().latest.clusterID, conditions...)
 	case wire.DirectoryRevoke:
 		return revokePermit(request.Permit), "", nil
 	case wire.DirectorySwap:

@@ -53,9 +53,8 @@ type Client struct {
 	preferred atomic.Pointer[endpoint]
 	// slowUntil is when the latest evidence of a slow but working etcd expires.
 	slowUntil atomic.Pointer[time.Time]
-	// leaseID and clusterID, etcd's, are those of the latest registration.
-	leaseID   atomic.Int64
-	clusterID atomic.Uint64
+	// leaseID is that of the latest registration.
+	leaseID atomic.Int64
 	// acceptedClusterID is the only one whose responses are used, or 0 before the first.
 	acceptedClusterID atomic.Uint64
 	clusterPolls      singleflight.Group

@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 )
 
-var errForeignCluster = errors.New("the endpoint belongs to another etcd cluster than the rest; check the address and its --initial-cluster")
+var (
+	errForeignCluster     = errors.New("the endpoint belongs to another etcd cluster than the rest; check the address and its --initial-cluster")
+	errUnconfirmedCluster = errors.New("the other endpoints do not answer, and this one's etcd cluster is too small to include them; check --etcd-endpoints and its --initial-cluster")
+)
 
 // skipClusterCheck is the context key of the requests that acceptCluster sends.
 type skipClusterCheck struct{}
@@ -39,7 +43,8 @@ func (c *Client) checkCluster(connection *grpc.ClientConn, clusterID uint64) err
 }
 
 // acceptCluster requires a majority of all endpoints to replace a cluster ID. For the first ID,
-// a majority of those that answer suffices, because commands must work without a quorum.
+// a majority of those that answer suffices if checkClusterSize passes, because commands must
+// work without a quorum.
 func (c *Client) acceptCluster(source *grpc.ClientConn, clusterID uint64) error {
 	previous, timeout := c.acceptedClusterID.Load(), requestTimeout
 	if previous == 0 {
@@ -66,6 +71,11 @@ func (c *Client) acceptCluster(source *grpc.ClientConn, clusterID uint64) error 
 			voterCount--
 		}
 		if matchCount > voterCount/2 {
+			if matchCount <= len(c.endpoints)/2 {
+				if err := c.checkClusterSize(source, clusterID); err != nil {
+					return err
+				}
+			}
 			c.acceptedClusterID.CompareAndSwap(previous, clusterID)
 			break
 		}
@@ -74,4 +84,36 @@ func (c *Client) acceptCluster(source *grpc.ClientConn, clusterID uint64) error 
 		return errForeignCluster
 	}
 	return nil
+}
+
+// checkClusterSize returns nil if the cluster clusterID, at source, has enough members to be a
+// majority of the endpoints. A coordinator without --initial-cluster is a cluster of one.
+func (c *Client) checkClusterSize(source *grpc.ClientConn, clusterID uint64) error {
+	ctx, cancel := context.WithTimeout(context.WithValue(c.lifetime, skipClusterCheck{}, true), requestTimeout)
+	defer cancel()
+	list, err := pb.NewClusterClient(source).MemberList(ctx, &pb.MemberListRequest{})
+	if err == nil && (list.Header.GetClusterId() != clusterID || len(list.Members) <= len(c.endpoints)/2) {
+		return errUnconfirmedCluster
+	}
+	return err
+}
+
+// ListVerifiedEndpoints returns those of Config.Endpoints that answer for the directory's etcd
+// cluster, for use by another etcd client. It fails if there is none.
+func (c *Client) ListVerifiedEndpoints(ctx context.Context) (endpoints []string, err error) {
+	failures := make([]error, len(c.endpoints))
+	var pings sync.WaitGroup
+	for index, target := range c.endpoints {
+		pings.Go(func() { _, failures[index] = pingEndpoint(ctx, target) })
+	}
+	pings.Wait()
+	for index, failure := range failures {
+		if failure == nil {
+			endpoints = append(endpoints, c.config.Endpoints[index])
+		}
+	}
+	if len(endpoints) == 0 {
+		return nil, fmt.Errorf("etcd is unreachable at %s: %w", strings.Join(c.config.Endpoints, ","), errors.Join(failures...))
+	}
+	return endpoints, nil
 }

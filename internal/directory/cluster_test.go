@@ -44,3 +44,34 @@ func TestForeignCoordinatorEndsNoSession(t *testing.T) {
 	assertEqual(t, newRecord(1, 1), client.readRecord("t/s").Record)
 	assertEqual(t, 0, client.resets.getState().resetCount)
 }
+
+// Of three endpoints, only a coordinator that was started without its list of peers answers.
+func TestFirstClusterIDNeedsMoreThanOneForeignCoordinator(t *testing.T) {
+	t.Parallel()
+	coordinators := coordinatortest.NewCluster(t, 3)
+	coordinators.Start()
+	links := []*proxy{startProxy(t, coordinators[1].Config.Listen), startProxy(t, coordinators[2].Config.Listen)}
+	writer := openClient(t, coordinators.ListEndpoints()...)
+	writer.registerNode(1, "a")
+	writer.createRecord("t/s", newRecord(1, 1))
+	for _, link := range links {
+		link.isFrozen.Store(true)
+	}
+	client := openClient(t, coordinatortest.Start(t)[0], links[0].address, links[1].address)
+	waitUntil(t, "the foreign coordinator is refused", func() bool {
+		_, err := pingEndpoint(t.Context(), client.endpoints[0])
+		assertEqual(t, true, err != nil)
+		return errors.Is(err, errUnconfirmedCluster)
+	})
+	// One member of the real cluster suffices, as in an outage.
+	assertEqual(t, newRecord(1, 1), openClient(t, coordinators[0].Config.Listen, links[0].address, links[1].address).readRecord("t/s").Record)
+
+	for _, link := range links {
+		link.isFrozen.Store(false)
+	}
+	assertEqual(t, newRecord(1, 1), client.readRecord("t/s").Record)
+	waitUntil(t, "only the real cluster's endpoints are listed", func() bool {
+		endpoints, _ := client.ListVerifiedEndpoints(t.Context())
+		return slices.Equal([]string{links[0].address, links[1].address}, endpoints)
+	})
+}

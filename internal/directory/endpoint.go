@@ -33,6 +33,7 @@ const (
 type endpoint struct {
 	address    string
 	connection *grpc.ClientConn
+	dials      *dialCounter
 	etcdserverpb.KVClient
 	etcdserverpb.LeaseClient
 	etcdserverpb.WatchClient
@@ -47,8 +48,10 @@ func openEndpoint(text string, tlsConfig *tls.Config, interceptors ...grpc.Unary
 	if tlsConfig != nil {
 		transportCredentials = credentials.NewTLS(tlsConfig)
 	}
+	dials := new(dialCounter)
 	connection, err := grpc.NewClient("passthrough:///"+hostPort,
 		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithContextDialer(dials.dialAddress), grpc.WithPerRPCCredentials(dials),
 		grpc.WithNoProxy(),
 		grpc.WithChainUnaryInterceptor(interceptors...),
 		// A dynamic window costs a ping and its acknowledgement for each response.
@@ -65,6 +68,7 @@ func openEndpoint(text string, tlsConfig *tls.Config, interceptors ...grpc.Unary
 	return &endpoint{
 		address:     hostPort,
 		connection:  connection,
+		dials:       dials,
 		KVClient:    etcdserverpb.NewKVClient(connection),
 		LeaseClient: etcdserverpb.NewLeaseClient(connection),
 		WatchClient: etcdserverpb.NewWatchClient(connection),

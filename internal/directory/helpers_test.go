@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -70,10 +71,14 @@ func (c *testClient) getRegistration() wire.Registration {
 	return wire.Registration(c.registration.Load())
 }
 
+func (c *testClient) storeRegistration(registration wire.Registration, _ time.Time) {
+	c.registration.Store(int64(registration))
+}
+
 func (c *testClient) registerNode(id wire.MemberID, name string) (deregister func()) {
 	c.t.Helper()
 	deregister = runInBackground(c.t, func(ctx context.Context) {
-		c.Register(ctx, wire.Member{ID: id, Kind: wire.KindNode, Name: name}, func(r wire.Registration, _ time.Time) { c.registration.Store(int64(r)) })
+		c.Register(ctx, wire.Member{ID: id, Kind: wire.KindNode, Name: name}, c.storeRegistration)
 	})
 	c.waitForNewRegistration(0)
 	return deregister
@@ -137,7 +142,7 @@ func (c *testClient) callUntilSuccess(requests ...wire.DirectoryRequest) []wire.
 	results := c.callOnce(requests...)
 	for index := range results {
 		waitUntil(c.t, "the request succeeds", func() bool {
-			if err := results[index].Err; !isRetryable(err) {
+			if err := results[index].Err; !isRetryable(err) && !errors.Is(err, errResetBeforeAttempt) {
 				c.t.Fatal(err)
 			} else if err != nil {
 				results[index] = c.callOnce(requests[index])[0]

@@ -104,7 +104,7 @@ type queue struct {
 // this Client.
 func (c *Client) Call(request wire.DirectoryRequest, done func(wire.DirectoryResult)) {
 	if request.Version == "" {
-		request.Version = encodeRecord(request.Base, c.clusterID.Load())
+		request.Version = encodeRecord(request.Base, c.resets.getState().latest.clusterID)
 	}
 	pending := &call{DirectoryRequest: request, done: done}
 	if err := c.enqueueCall(pending); err != nil {

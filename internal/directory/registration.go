@@ -181,7 +181,6 @@ func (r *registrar) startRegistration(ctx context.Context) error {
 	r.nextNameCheck = time.Now().Add(nameCheckInterval)
 	r.client.isJoining.Store(false)
 	r.client.leaseID.Store(r.leaseID)
-	r.client.clusterID.Store(r.clusterID)
 	r.onRenewal(wire.Registration(r.leaseID), r.validUntil)
 	return nil
 }

@@ -194,6 +194,6 @@ func isRetryable(err error) bool {
 	case codes.InvalidArgument, codes.NotFound, codes.PermissionDenied, codes.Unauthenticated, codes.ResourceExhausted:
 		return false
 	default:
-		return true
+		return !errors.Is(err, errResetBeforeAttempt)
 	}
 }

@@ -5,6 +5,8 @@ var regressions = map[string]string{
 	"backup_before_upgrade":       "faults/backup_before_upgrade.py",
 	"create_before_cell_repair":   "faults/create_before_cell_repair.py",
 	"diverged_leader":             "faults/diverged_leader.py",
+	"gateway_joins_foreign_etcd":  "faults/foreign_coordinator.py",
+	"snapshot_of_foreign_etcd":    "faults/foreign_coordinator.py --snapshot",
 	"move_after_downgrade":        "faults/move_after_downgrade.py",
 	"pause_during_second_restore": "faults/pause_during_second_restore.py",
 

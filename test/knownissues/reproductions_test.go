@@ -8,11 +8,9 @@ const onlyPauses = `^\{('(open|error session_unavailable)': \d+(, )?)+\}; longes
 var reproductions = map[string]reproduction{
 	"last_old_node_fails": {"faults/weights_rollout.py --variant crash", knownissue.Issue{Violation: `^\{'error restore_failed': 48\};.* 0 paused over 3 s$`}},
 
-	"removed_cell_without_etcd":  {"faults/removed_cell_without_etcd.py", knownissue.Issue{Violation: `^two sessions with one ID are streaming$`}},
-	"gateway_joins_foreign_etcd": {"faults/foreign_coordinator.py", knownissue.Issue{Violation: `^\d+ answers 404, until`, IsIntermittent: true}},
-	"snapshot_of_foreign_etcd":   {"faults/foreign_coordinator.py --snapshot", knownissue.Issue{Violation: `its snapshot lacks the session$`}},
-	"lossy_etcd_leader":          {"faults/lossy_etcd_leader.py", knownissue.Issue{Violation: `^\d+ of 50 creates took over 3 s or got 503$`, IsIntermittent: true}},
-	"frozen_external_leader":     {"faults/frozen_external_leader.py", knownissue.Issue{Violation: `^\d+ registrations ended$`, IsIntermittent: true}},
+	"removed_cell_without_etcd": {"faults/removed_cell_without_etcd.py", knownissue.Issue{Violation: `^two sessions with one ID are streaming$`}},
+	"lossy_etcd_leader":         {"faults/lossy_etcd_leader.py", knownissue.Issue{Violation: `^\d+ of 50 creates took over 3 s or got 503$`, IsIntermittent: true}},
+	"frozen_external_leader":    {"faults/frozen_external_leader.py", knownissue.Issue{Violation: `^\d+ registrations ended$`, IsIntermittent: true}},
 
 	"standbys_fill_survivors": {"core/standbys_fill_survivors.py", knownissue.Issue{Violation: `protected sessions: \[('(protection_lost|session_unavailable)'(, )?)+\]$`, IsIntermittent: true}},
 

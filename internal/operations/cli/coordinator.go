@@ -161,7 +161,11 @@ func saveSnapshots(ctx context.Context, target *targetOptions, basePath string) 
 		if len(cells.List()) > 1 {
 			path += "." + cell.ID.String()
 		}
-		if err := coordinator.SaveSnapshot(ctx, cell.Endpoints, identity, path); err != nil {
+		endpoints, err := cell.Client.ListVerifiedEndpoints(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if err := coordinator.SaveSnapshot(ctx, endpoints, identity, path); err != nil {
 			return nil, err
 		}
 		return []string{path}, nil
@@ -211,7 +215,16 @@ All coordinators must run. One at a time stops answering while its database is r
 			if err != nil {
 				return err
 			}
-			return coordinator.DefragmentCluster(command.Context(), endpoints, identity, func(name string, sizeBytes int64) {
+			cells, err := daemon.OpenCells(identity, directory.Config{Endpoints: endpoints}, nil)
+			if err != nil {
+				return err
+			}
+			defer cells.Close()
+			verified, err := cells.GetFirstClient().ListVerifiedEndpoints(command.Context())
+			if err != nil {
+				return err
+			}
+			return coordinator.DefragmentCluster(command.Context(), verified, identity, func(name string, sizeBytes int64) {
 				fmt.Fprintf(command.OutOrStdout(), "Defragmented %s to %s.\n", name, units.BytesSize(float64(sizeBytes)))
 			})
 		},

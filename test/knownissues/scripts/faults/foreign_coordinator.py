@@ -1,4 +1,4 @@
-"""A starting gateway, and `tandem coordinator snapshot`, still use a coordinator of another etcd cluster.
+"""A starting gateway, and `tandem coordinator snapshot`, must not use a coordinator of another etcd cluster.
 
 The first coordinator is replaced without --initial-cluster. The other two are then paused for 1 s
 while a gateway starts; the control does not pause them. With --snapshot, the operator only takes
@@ -31,7 +31,9 @@ def check_foreign_coordinator(cluster: Cluster, arguments: argparse.Namespace) -
     if arguments.snapshot:
         path = cluster.directory / "backup.db"
         result = subprocess.run([cluster.binary, "coordinator", "snapshot", path, "--etcd-endpoints", cluster.endpoints], capture_output=True, check=False)
-        return "the command succeeded, but its snapshot lacks the session" if result.returncode == 0 and b"live-session" not in path.read_bytes() else ""
+        if result.returncode != 0:
+            return f"the command failed: {result.stderr!r}"
+        return "" if b"live-session" in path.read_bytes() else "the command succeeded, but its snapshot lacks the session"
     for member in [] if arguments.control else intact:
         member.send_signal(signal.SIGSTOP)
     gateway = cluster.start_gateway()
@@ -50,6 +52,8 @@ def check_foreign_coordinator(cluster: Cluster, arguments: argparse.Namespace) -
             wrong_times.append(elapsed)
         time.sleep(0.2)
     print(f"last status {status} after {elapsed:.1f} s")
+    if not wrong_times and status != 200:
+        return f"the last status is {status}"
     return f"{len(wrong_times)} answers 404, until {wrong_times[-1]:.1f} s after the pause" if wrong_times else ""
 
 
