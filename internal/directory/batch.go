@@ -28,13 +28,16 @@ func (c *Client) executeBatch(batch []*call) ([]wire.DirectoryResult, error) {
 			operations = append(operations, newGet(formatGuardKey(pending.Registration), pending.Action == wire.DirectoryReadStale))
 		}
 	}
+	if batch[0].Action == wire.DirectoryReadTableVersion {
+		operations = append(operations, newGet(repairKey, false))
+	}
 	if batch[0].Precondition != nil {
 		if err := c.applyPreconditions(batch, operations, results); err != nil {
 			return nil, err
 		}
 	}
 
-	response, err := c.sendBatch(batch[0], operations, resetCount)
+	response, err := c.sendBatch(batch, operations, resetCount)
 	if err != nil || batch[0].Action == wire.DirectoryRevoke {
 		return results, err
 	}
@@ -48,6 +51,7 @@ func (c *Client) executeBatch(batch []*call) ([]wire.DirectoryResult, error) {
 		result.ResetAge = resets.getResetAge()
 		if pending.Action == wire.DirectoryReadTableVersion {
 			result.TableVersion, result.Err = decodeTableVersion(response.Responses[index])
+			result.NeedsRepair = getValue(response.Responses[len(operations)-1]) != c.formatRepairMark()
 			continue
 		}
 		if response.Responses[index].GetResponseTxn().GetSucceeded() {
@@ -80,8 +84,8 @@ func (c *Client) resolveRefusal(swaps []*call, refusal error) ([]wire.DirectoryR
 }
 
 // sendBatch takes operations that were built after resetCount resets.
-func (c *Client) sendBatch(first *call, operations []*pb.RequestOp, resetCount int) (*pb.TxnResponse, error) {
-	delay := c.getHedgeDelay()
+func (c *Client) sendBatch(batch []*call, operations []*pb.RequestOp, resetCount int) (*pb.TxnResponse, error) {
+	first, delay := batch[0], c.getHedgeDelay()
 	// The first request of a paused stream must leave a frozen endpoint even if etcd is slow.
 	if first.Urgent && (!isWrite(first.Action) || first.Base.Exists()) {
 		delay = hedgeDelay
@@ -89,12 +93,14 @@ func (c *Client) sendBatch(first *call, operations []*pb.RequestOp, resetCount i
 	if !isWrite(first.Action) {
 		return sendHedged(c.lifetime, c, delay, first.getTimeout(), newTransaction(operations...))
 	}
-	send := newTransaction(operations...)
 	if first.Action == wire.DirectoryCreate {
 		// Every earlier registration of this client has ended and needs no fence.
 		operations = append(operations, c.guard.advanceCounter(wire.Registration(c.leaseID.Load())))
-		// After a reset that the client has not found yet, the new records would read as failed.
-		send = c.requireNoReset(resetCount, newTransaction(operations...))
+	}
+	send := newTransaction(operations...)
+	// After a reset that the client has not found yet, new records would read as failed, and an outdated repairKey would match.
+	if first.Action == wire.DirectoryCreate || slices.ContainsFunc(batch, func(pending *call) bool { return pending.Permit.RequiresRepair }) {
+		send = c.requireNoReset(resetCount, send)
 	}
 	level := priority.Low
 	if first.Urgent {
@@ -124,7 +130,7 @@ func (c *Client) buildOperation(request *wire.DirectoryRequest) (operation *pb.R
 		if grant := request.Permit.Grant; grant != (wire.Grant{}) {
 			conditions = append(conditions, requirePermit(grant.GetPermit()))
 		}
-		return c.buildWrite(key, request.Next, c.resets.getState().latest.clusterID, conditions...)
+		return c.buildWrite(key, request.Next, c.resets.getState().latest.clusterID, c.appendRepairCondition(conditions, request.Permit)...)
 	case wire.DirectoryRevoke:
 		return revokePermit(request.Permit), "", nil
 	case wire.DirectorySwap:
@@ -142,7 +148,7 @@ func (c *Client) buildOperation(request *wire.DirectoryRequest) (operation *pb.R
 		if request.Permit.TableVersion != 0 {
 			conditions = append(conditions, requireNoLaterTable(request.Permit.TableVersion))
 		}
-		return c.buildWrite(key, request.Next, clusterID, conditions...)
+		return c.buildWrite(key, request.Next, clusterID, c.appendRepairCondition(conditions, request.Permit)...)
 	default:
 		return nil, "", fmt.Errorf("unknown directory action %d", request.Action)
 	}

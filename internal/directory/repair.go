@@ -3,6 +3,10 @@ package directory
 import (
 	"context"
 	"fmt"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // repairKey names the cluster ID and generation in which this directory has all of its pointers.
@@ -16,14 +20,27 @@ type RepairState struct {
 	history string
 }
 
+// formatRepairMark returns the value of repairKey for the latest known history.
+func (c *Client) formatRepairMark() string {
+	latest := c.resets.getState().latest
+	return fmt.Sprintf("%016x/%016x", latest.clusterID, latest.generation)
+}
+
+// appendRepairCondition adds the condition of permit.RequiresRepair. The write needs requireNoReset.
+func (c *Client) appendRepairCondition(conditions []*pb.Compare, permit wire.Permit) []*pb.Compare {
+	if !permit.RequiresRepair {
+		return conditions
+	}
+	return append(conditions, requireValue(repairKey, pb.Compare_EQUAL, c.formatRepairMark()))
+}
+
 // ReadRepairState needs a quorum.
 func (c *Client) ReadRepairState(ctx context.Context) (RepairState, error) {
 	response, err := sendHedged(ctx, c, hedgeDelay, requestTimeout, newTransaction(newGet(repairKey, false)))
 	if err != nil {
 		return RepairState{}, err
 	}
-	latest := c.resets.getState().latest
-	history := fmt.Sprintf("%016x/%016x", latest.clusterID, latest.generation)
+	history := c.formatRepairMark()
 	return RepairState{NeedsRepair: getValue(response.Responses[0]) != history, history: history}, nil
 }
 

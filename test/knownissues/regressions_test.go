@@ -2,13 +2,15 @@ package knownissues
 
 // regressions holds the scripts of fixed bugs, as in reproduction.command.
 var regressions = map[string]string{
-	"backup_before_upgrade":       "faults/backup_before_upgrade.py",
-	"create_before_cell_repair":   "faults/create_before_cell_repair.py",
-	"diverged_leader":             "faults/diverged_leader.py",
-	"gateway_joins_foreign_etcd":  "faults/foreign_coordinator.py",
-	"snapshot_of_foreign_etcd":    "faults/foreign_coordinator.py --snapshot",
-	"move_after_downgrade":        "faults/move_after_downgrade.py",
-	"pause_during_second_restore": "faults/pause_during_second_restore.py",
+	"backup_before_upgrade":        "faults/backup_before_upgrade.py",
+	"create_before_cell_repair":    "faults/create_before_cell_repair.py",
+	"diverged_leader":              "faults/diverged_leader.py",
+	"gateway_joins_foreign_etcd":   "faults/foreign_coordinator.py",
+	"snapshot_of_foreign_etcd":     "faults/foreign_coordinator.py --snapshot",
+	"restore_with_other_cell_down": "faults/restore_with_other_cell_down.py",
+	"stale_uid_before_repair":      "faults/stale_uid_before_repair.py",
+	"move_after_downgrade":         "faults/move_after_downgrade.py",
+	"pause_during_second_restore":  "faults/pause_during_second_restore.py",
 
 	"last_old_node_returns":          "faults/last_old_node_restarts.py",
 	"last_old_node_is_replaced":      "faults/last_old_node_restarts.py --weights v2",

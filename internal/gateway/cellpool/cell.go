@@ -152,6 +152,7 @@ func (c *Cell) probeQuorum(ctx context.Context, client *directory.Client) {
 		}
 		if err == nil {
 			balancer.SetNeedsRepair(c.ID, state.NeedsRepair)
+			c.driver.Update(func(clock.Monotonic) { c.router.SetNeedsRepair(state.NeedsRepair) })
 		}
 		balancer.SetQuorum(c.ID, err == nil)
 		cancel()

@@ -155,7 +155,7 @@ func (r *round) checkFormerHome(ctx context.Context, former wire.CellID) *wire.R
 	case record.Exists():
 		return r.replayCreate(ctx, former)
 	default:
-		return nil
+		return r.verifyAbsence(ctx, former)
 	}
 }
 

@@ -23,6 +23,8 @@ type Pointers struct {
 	// LostCells lists the cells of Table whose directory is gone. They have no session, and get
 	// no pointer: their keys are unavailable until they have left.
 	LostCells []wire.CellID
+	// requiresRepair is the Permit.RequiresRepair of swapRecord.
+	requiresRepair bool
 }
 
 // isSession reports whether record is that of a live or failed session.
@@ -51,7 +53,7 @@ func (p Pointers) readTableVersion(ctx context.Context, id wire.CellID) (uint64,
 // swapRecord returns the record after the swap, whether or not that was applied.
 func (p Pointers) swapRecord(ctx context.Context, id wire.CellID, key string, base, next wire.Record) (wire.Record, error) {
 	result := p.Directories.CallDirectory(ctx, id, wire.DirectoryRequest{
-		Action: wire.DirectorySwap, Key: key, Base: base, Next: next, Permit: wire.Permit{TableVersion: p.Table.Version},
+		Action: wire.DirectorySwap, Key: key, Base: base, Next: next, Permit: wire.Permit{TableVersion: p.Table.Version, RequiresRepair: p.requiresRepair},
 	})
 	return result.Record, result.Err
 }

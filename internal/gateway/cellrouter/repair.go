@@ -8,37 +8,79 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// sendWithoutPointer looks in all cells for a live session whose home may have lost its pointer
-// (rule C7). It returns nil if the homes can be believed.
+// reliesOnPointers reports whether the round is only right if the homes need no repair (rule C7).
+// The Balancer knows that with a delay, so the directories must confirm it.
+func (r *round) reliesOnPointers() bool {
+	return len(r.table.Entries) > 1 && !r.request.KeyIsNew && !r.hasSearchedAllCells
+}
+
+// sendWithoutPointer looks in all cells for a live session whose home is known to need a repair.
+// It returns nil if the homes should be asked.
 func (r *round) sendWithoutPointer(ctx context.Context) *wire.Reply {
-	if len(r.table.Entries) == 1 {
-		return nil
-	}
-	key := r.request.Key
-	homes := r.table.ListHomes(key)
+	homes := r.table.ListHomes(r.request.Key)
 	needsRepair := func(id wire.CellID) bool {
 		state := r.router.Balancer.copyState(id)
 		return state.needsRepair && !state.lacksQuorum // locateWithoutHome covers an outage.
 	}
-	if !slices.ContainsFunc(homes, needsRepair) {
+	if !r.reliesOnPointers() || !slices.ContainsFunc(homes, needsRepair) {
 		return nil
 	}
+	reply, err := r.searchAllCells(ctx)
+	if err != nil && slices.ContainsFunc(homes, needsRepair) {
+		return describeRetry(err)
+	}
+	return reply
+}
+
+// deniesLiveSession reports whether reply would be wrong if another cell had a live session with the key.
+func (r *round) deniesLiveSession(reply *wire.Reply) bool {
+	if reply.Code == wire.CodeOK {
+		return r.request.Operation == wire.OperationDelete && r.request.BoundUID == 0 && !isLiveSession(reply.Record)
+	}
+	return isAbsence(reply) || isFailedSession(reply.Record)
+}
+
+// verifyAbsence follows answers of homes that show no live session. It returns nil if they are right.
+func (r *round) verifyAbsence(ctx context.Context, homes ...wire.CellID) *wire.Reply {
+	for _, home := range homes {
+		if !r.reliesOnPointers() {
+			break
+		}
+		result := r.environment.CallDirectory(ctx, home, wire.DirectoryRequest{Action: wire.DirectoryReadTableVersion})
+		reply, err := (*wire.Reply)(nil), result.Err
+		if result.NeedsRepair {
+			reply, err = r.searchAllCells(ctx)
+		}
+		if err != nil {
+			return describeRetry(err)
+		}
+		if reply != nil {
+			return reply
+		}
+	}
+	return nil
+}
+
+// searchAllCells passes the request to the cell with a live session. It returns two nils if there is none.
+func (r *round) searchAllCells(ctx context.Context) (reply *wire.Reply, failure error) {
+	key := r.request.Key
 	ids := []wire.CellID{r.guessCell(key)}
 	for _, entry := range r.table.Entries {
 		if entry.ID != ids[0] {
 			ids = append(ids, entry.ID)
 		}
 	}
-	var failure error
 	for _, id := range ids {
 		record, err := r.getPointers().readRecord(ctx, id, key)
-		if err == nil && isLiveSession(record) {
-			return r.replayCreate(ctx, id)
+		switch {
+		case err != nil || !isLiveSession(record):
+			failure = cmp.Or(failure, err)
+		case r.request.BoundUID != 0 && r.request.BoundUID != record.UID:
+			return &wire.Reply{Code: wire.CodeNotFound}, nil
+		default:
+			return r.replayCreate(ctx, id), nil
 		}
-		failure = cmp.Or(failure, err)
 	}
-	if failure != nil && slices.ContainsFunc(homes, needsRepair) {
-		return describeRetry(failure)
-	}
-	return nil
+	r.hasSearchedAllCells = failure == nil
+	return nil, failure
 }

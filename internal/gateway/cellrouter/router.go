@@ -6,6 +6,7 @@
 package cellrouter
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -86,6 +87,8 @@ type round struct {
 	environment Environment
 	table       *cell.Table
 	request     *wire.Request
+	// hasSearchedAllCells reports that no cell had a live session with the key.
+	hasSearchedAllCells bool
 }
 
 // Route passes request to the cell that has its session or can start it, and returns the reply.
@@ -112,6 +115,14 @@ func (r *round) routeRequest(ctx context.Context) *wire.Reply {
 	if reply := r.sendWithoutPointer(ctx); reply != nil {
 		return reply
 	}
+	reply := r.sendThroughHomes(ctx)
+	if r.deniesLiveSession(reply) {
+		return cmp.Or(r.verifyAbsence(ctx, r.table.ListHomes(r.request.Key)...), reply)
+	}
+	return reply
+}
+
+func (r *round) sendThroughHomes(ctx context.Context) *wire.Reply {
 	switch {
 	case r.request.IsKeyReplaceable && r.request.BoundUID == 0:
 		return r.createWithReplaceableKey(ctx)
@@ -129,7 +140,7 @@ func (r *round) routeRequest(ctx context.Context) *wire.Reply {
 func (r *round) newAttempt(id wire.CellID, grant wire.Grant) Attempt {
 	attempt := Attempt{Cell: id, Request: *r.request, IsReplaceable: r.request.IsKeyReplaceable}
 	if r.request.Operation == wire.OperationCreate || r.request.KeyIsNew {
-		attempt.Request.Permit = wire.Permit{TableVersion: r.table.Version, Grant: grant}
+		attempt.Request.Permit = wire.Permit{TableVersion: r.table.Version, Grant: grant, RequiresRepair: grant == (wire.Grant{}) && r.reliesOnPointers()}
 	}
 	return attempt
 }
@@ -143,5 +154,5 @@ func (r *round) guessCell(key string) wire.CellID {
 }
 
 func (r *round) getPointers() Pointers {
-	return Pointers{Directories: r.environment, Table: r.table, DrawRandom: r.environment.DrawRandom}
+	return Pointers{Directories: r.environment, Table: r.table, DrawRandom: r.environment.DrawRandom, requiresRepair: r.reliesOnPointers()}
 }

@@ -47,10 +47,13 @@ func listModels(members []*wire.Member) (models []string) {
 // Permit.TableVersion.
 func (r *Router) SetTableVersion(version uint64) { r.permits.tableVersion = version }
 
+// SetNeedsRepair(true) ends with wire.CodeRetry each create that would be placed with Permit.RequiresRepair.
+func (r *Router) SetNeedsRepair(needsRepair bool) { r.permits.needsRepair = needsRepair }
+
 // isPlacementForbidden reports whether the directory is certain to refuse the call's create.
 func (d *dispatcher) isPlacementForbidden(call *Call) bool {
 	permit := &call.request.Permit
-	return permit.TableVersion < d.permits.tableVersion || permit.Grant == wire.RevokedGrant
+	return permit.TableVersion < d.permits.tableVersion || permit.Grant == wire.RevokedGrant || permit.RequiresRepair && d.permits.needsRepair
 }
 
 // Refuse is like Close for a call whose client gets a refusal, or a turn in another cell. If a

@@ -20,6 +20,8 @@ type permitTable struct {
 	registration wire.Registration
 	// tableVersion is the lowest Permit.TableVersion that may still be valid.
 	tableVersion uint64
+	// needsRepair reports that no permit with RequiresRepair is valid.
+	needsRepair bool
 	// The permits up to withdrawn must be revoked, and those up to revoked are.
 	withdrawn, revoked uint64
 	// requestID is that of the revocation in progress, or 0, and revoking its number.

@@ -45,6 +45,8 @@ type Permit struct {
 	TableVersion uint64 `cbor:"3,keyasint,omitempty"`
 	// Grant, unless it is zero, must be valid too.
 	Grant Grant `cbor:"4,keyasint,omitzero"`
+	// RequiresRepair makes the permit invalid while the directory may lack pointers (rule C7).
+	RequiresRepair bool `cbor:"210,keyasint,omitempty"`
 }
 
 // MemberKind distinguishes nodes from gateways.
@@ -172,7 +174,7 @@ const (
 	DirectoryCreate
 	// DirectorySwap replaces the record with Next, or deletes it if Next does
 	// not exist, provided that the record still has Version. A pointer may also replace the
-	// absence of a record. Permit.TableVersion applies unless it is 0.
+	// absence of a record. Permit.TableVersion applies unless it is 0, and so does Permit.RequiresRepair.
 	DirectorySwap
 	// DirectoryRevoke invalidates Permit and its registration's earlier permits.
 	// It concerns no record.
@@ -216,8 +218,9 @@ type DirectoryResult struct {
 	Record Record
 	// Version is an opaque token that identifies Record in a later swap.
 	Version string
-	// TableVersion answers DirectoryReadTableVersion.
+	// TableVersion and NeedsRepair, as in Permit.RequiresRepair, answer DirectoryReadTableVersion.
 	TableVersion uint64
+	NeedsRepair  bool
 	// RegistrationEnded reports that the request's Registration is not valid.
 	RegistrationEnded bool
 	// Conflicts are the nodes that violate the request's Precondition. If there are any, neither this

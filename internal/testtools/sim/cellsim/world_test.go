@@ -28,6 +28,7 @@ type event struct {
 
 type cellModel struct {
 	tableVersion uint64
+	needsRepair  bool
 	records      map[string]wire.Record
 	revoked      map[wire.Registration]uint64
 }
@@ -107,13 +108,13 @@ func (p *process) CallDirectory(_ context.Context, id wire.CellID, request wire.
 	target := &p.cells[id]
 	apply := func() {
 		isCurrent := target.records[request.Key].UID == request.Base.UID && target.tableVersion <= request.Permit.TableVersion
-		if request.Action == wire.DirectorySwap && isCurrent {
+		if request.Action == wire.DirectorySwap && isCurrent && (!request.Permit.RequiresRepair || !target.needsRepair) {
 			target.records[request.Key] = request.Next
 		}
 		if permit := request.Permit; request.Action == wire.DirectoryRevoke {
 			target.revoked[permit.Registration] = max(target.revoked[permit.Registration], permit.Number)
 		}
-		result = wire.DirectoryResult{Record: target.records[request.Key], TableVersion: target.tableVersion}
+		result = wire.DirectoryResult{Record: target.records[request.Key], TableVersion: target.tableVersion, NeedsRepair: target.needsRepair}
 	}
 	if !p.sendRequest(apply) {
 		return wire.DirectoryResult{Err: errTimeout}
@@ -145,7 +146,7 @@ func (w *world) serveRequest(id wire.CellID, request *wire.Request) wire.Reply {
 		return wire.Reply{Code: record.Failure, Record: record}
 	case request.Operation != wire.OperationCreate:
 		return wire.Reply{Code: wire.CodeNotFound}
-	case isRevoked || request.Permit.TableVersion < target.tableVersion:
+	case isRevoked || request.Permit.TableVersion < target.tableVersion || request.Permit.RequiresRepair && target.needsRepair:
 		return wire.Reply{Code: wire.CodeRetry}
 	case !slices.Contains(listModels(id), request.Model):
 		return wire.Reply{Code: wire.CodeModelNotFound}
