@@ -6,7 +6,7 @@
 
 **Cause.** The harness read each stream in a thread of its own. 600 threads that wake 40 times a second contend for Python's interpreter lock, so the main thread rarely ran. The delay could also count as a stream's pause.
 
-**Fix.** One thread reads all streams with `asyncio`. The script takes 26 s on two cores and still shows its bug. Its workload, limits and tolerated violation are unchanged.
+**Fix.** One thread reads all streams with `asyncio`. In 20 runs on two cores, the script took 27-32 s and showed only its bug. Its workload, limits and tolerated violation are unchanged.
 
 **Cost.** None for the product.
 

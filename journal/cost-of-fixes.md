@@ -15,3 +15,12 @@
 | Longest time until two copies, ms | 193, 190, 189 | 184, 195, 1,192 |
 
 The ranges of CPU time and of the pauses overlap. The one repair of 1.2 s followed the successor's crash, and was not examined. Each bug's entry has the costs that this workload does not show.
+
+The same method compared two later commits. All tokens were right in each run.
+
+| | 4672027 | 3767f36 |
+|---|---|---|
+| CPU time of a run, s | 1,364, 1,180, 1,229 | 1,284, 1,225, 1,219 |
+| Longest pause, ms | 171, 171, 172 | 167, 165, 170 |
+
+On 3767f36, one repair after the successor's crash took 2.3 s.

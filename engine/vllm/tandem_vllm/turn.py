@@ -62,7 +62,7 @@ class Turn:
                     deltas += [(DeltaKind.TOOL_NAME, function.name), (DeltaKind.TOOL_ARGUMENTS, function.arguments)]
             if self._has_schema and text.strip() and not self._call_count:
                 # The answer is a document, whose strings can contain the parser's tags. Release what it holds back.
-                text += self._detokenizer.output_text.rpartition(text)[2]
+                text += self._detokenizer.get_next_output_text(finished=is_last, delta=False).rpartition(text)[2]
                 self._parser = None
         fields: Message = {"token": token, "text": text}
         fields["deltas"] = [{"kind": kind.value, "text": content} for kind, content in deltas if content]

@@ -43,6 +43,16 @@ func NewParser(format Format) *Parser {
 	return &Parser{allowsCalls: format.allowsCalls(), hasSchema: len(format.Parameters.Schema) > 0, section: sections[format.Reasoning]}
 }
 
+// ContinueCharacter lets the output complete the character inside which promptSuffix ends, if any.
+// max_tokens can end the previous turn there.
+func (p *Parser) ContinueCharacter(promptSuffix string) {
+	for utf8.FullRuneInString(promptSuffix) {
+		_, size := utf8.DecodeRuneInString(promptSuffix)
+		promptSuffix = promptSuffix[size:]
+	}
+	p.partialCharacter = []byte(promptSuffix)
+}
+
 // ParseText adds what text completes to the Text and Deltas of event. Invalid UTF-8
 // becomes U+FFFD.
 func (p *Parser) ParseText(text string, event *engine.Event) {

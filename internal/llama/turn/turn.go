@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/llama/output"
@@ -70,6 +71,9 @@ func (f *Factory) NewTurn(ctx context.Context, parameters engine.Parameters, see
 		return nil, err
 	}
 	turn := &Turn{factory: f, sampler: sampler, constraint: constraint, parser: output.NewParser(format), position: len(prompt)}
+	if len(parameters.Schema) == 0 && parameters.ToolChoice != engine.ToolChoiceRequired {
+		turn.parser.ContinueCharacter(f.vocabulary.Decode(prompt[max(len(prompt)-utf8.UTFMax, 0):]))
+	}
 	for _, token := range generated {
 		constraint.StartToken(ctx)
 		if _, err := turn.addToken(token); err != nil {

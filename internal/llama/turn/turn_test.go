@@ -150,3 +150,21 @@ func TestForcedCallIsValidForRandomLogits(t *testing.T) {
 		}
 	}
 }
+
+func TestCharacterSpansTurns(t *testing.T) {
+	const character = "😀"
+	for size := range len(character) {
+		turn, err := factory.NewTurn(t.Context(), engine.Parameters{}, 0, tokens.Tokenize("é"+character[:size]), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var events []*engine.Event
+		for _, token := range tokens.Tokenize(character[size:]) {
+			event, _ := turn.addToken(token)
+			events = append(events, event)
+		}
+		if text := joinEvents(t, events).Text; text != character {
+			t.Errorf("the text is %q after a prompt with %d bytes of %q", text, size, character)
+		}
+	}
+}
