@@ -176,6 +176,17 @@ func (m *Manager) FitsAsAdmitted(c *Context, addedBytes int64) bool {
 	return excessBytes <= 0
 }
 
+// CountUnclaimedBlocks returns the memory that is neither reserved nor needed to resume the suspended turns.
+func (m *Manager) CountUnclaimedBlocks() int {
+	blockCount := int((m.settings.MemoryBytes - m.ledger.GetReservedBytes()) / m.settings.GetBlockBytes(1))
+	for c := range m.active {
+		if c.isSuspended && c.session.HasDependentTurn() {
+			blockCount -= c.CountTurnBlocks()
+		}
+	}
+	return max(blockCount, 0)
+}
+
 // ExpireCaches must run at each tick. handle must not call Context.SetUsage.
 func (m *Manager) ExpireCaches(handle func(wire.UID, Eviction)) {
 	excessBytes := m.ledger.GetLogBytes() - int64(maxLogShare*float64(m.ledger.GetMemoryLimit()))

@@ -16,7 +16,7 @@ const (
 	ReasonUnhealthy    Reason = "unhealthy"    // a member's network is slow, lossy or cut off from the directory
 	ReasonRebalance    Reason = "rebalance"
 	ReasonOverload     Reason = "overload" // the owner has more running turns than slots
-	ReasonMemory       Reason = "memory"   // a member's running turns outgrow its memory
+	ReasonMemory       Reason = "memory"   // a member's running turns outgrow its memory, or a failover needs that
 	ReasonSameRack     Reason = "same_rack"
 	ReasonStandby      Reason = "standby" // the record has to name the standby, which is the target
 	ReasonAddBuddy     Reason = "add_buddy"
@@ -37,6 +37,8 @@ type Move struct {
 	// IsAwaited reports that a requested turn cannot start before the move.
 	IsAwaited bool
 	Priority  wire.AdmissionPriority
+	// DisplacedBy is the session whose failover waits for the memory of Replaced, or 0.
+	DisplacedBy wire.UID
 }
 
 // AddsBuddy reports whether Target has to become a learner first.
@@ -78,6 +80,8 @@ type Session struct {
 	Standby     Copy
 	// IsStandbyUnrecorded reports that the record has to name the standby.
 	IsStandbyUnrecorded bool
+	// IsDisplaced reports that the previous buddy was replaced because a failover needed its memory.
+	IsDisplaced bool
 	// IsNodeQuiet reports that none of the owner's sessions is moving or filling a standby.
 	IsNodeQuiet bool
 	// IsNodeMoving reports that one of them is moving, and IsNodeMemoryExceeded is the owner's wire.LoadMemoryExceeded.
@@ -196,6 +200,7 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 	repairing := session.findBuddy(func(buddy Copy) bool { return buddy.IsRepairing })
 	delayed := session.findBuddy(func(buddy Copy) bool { return buddy.IsDelayed })
 	otherEngine := session.findBuddy(func(buddy Copy) bool { return p.config.DescribeNode(buddy.ID).HasOtherEngine })
+	prefersCompleteCopy := !session.IsDisplaced && session.Standby.IsComplete && p.config.DescribeNode(session.Standby.ID).Rack != p.config.Self.Rack
 	switch {
 	case otherEngine != 0:
 		move.Reason = ReasonEngineChange
@@ -203,7 +208,7 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 		move.IsAwaited = session.FullMember != 0
 	case len(session.Buddies) < p.config.BuddyCount:
 		move.Reason = ReasonAddBuddy
-	case repairing != 0 && session.Standby.IsComplete && (session.IsRebuilding || p.config.DescribeNode(session.Standby.ID).Rack != p.config.Self.Rack):
+	case repairing != 0 && (prefersCompleteCopy || (session.IsRebuilding && session.Standby.IsComplete)):
 		move.Reason = ReasonCompleteCopy
 		move.Replaced = repairing
 		move.Target = session.Standby.ID

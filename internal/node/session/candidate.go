@@ -24,7 +24,7 @@ func (s *Session) HandlePrepare(prepare *wire.Prepare) error {
 	}
 	lacksMemory := missingBytes > 0 && !s.IsMember() && (!n.Memory.FitsAsAdmitted(&s.blocks, missingBytes) || !n.Memory.RequestLogSpace(&s.blocks, missingBytes))
 	if isOutdated || lacksMemory || (addsWork && n.Health.IsEvacuating()) || (prepare.IsJoint && s.follower == nil) {
-		n.Peers.Send(from, &wire.PrepareReply{UID: s.uid, Attempt: prepare.Next.Attempt})
+		n.Peers.Send(from, &wire.PrepareReply{UID: s.uid, Attempt: prepare.Next.Attempt, IsFreeingMemory: !isOutdated && n.displaceBuddies(prepare)})
 		return nil
 	}
 	if s.owner == nil {
@@ -54,7 +54,9 @@ func (s *Session) reconcileProposals() clock.Monotonic {
 			proposal.IsAccepted = true // so that it counts in the claim
 			hasCapacity := s.claimCapacity(proposal.Priority) == ""
 			isFailover := proposal.Priority == wire.AdmissionRepair && !proposal.IsJoint
-			s.proposals.Answer(proposal, hasCapacity || (isFailover && n.Memory.FitsAsAdmitted(&s.blocks, 0)), n.Peers)
+			isAccepted := hasCapacity || (isFailover && n.Memory.FitsAsAdmitted(&s.blocks, 0))
+			proposal.IsFreeingMemory = !isAccepted && n.displaceBuddies(proposal.Prepare)
+			s.proposals.Answer(proposal, isAccepted, n.Peers)
 		}
 	}
 	if len(s.proposals) == 0 {

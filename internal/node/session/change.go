@@ -88,6 +88,9 @@ func (s *Session) reconcileAttempt() {
 	if isNewRound && !s.requestFailover() {
 		return
 	}
+	if isNewRound && s.hasClient() && s.change.CanOfferMemory() {
+		s.change.OfferMemory(s.countCopyBlocks(), s.node.Memory.CountUnclaimedBlocks())
+	}
 	s.applyVerdict(s.change.ReconcileAttempt(s.getSize()))
 }
 
@@ -96,6 +99,9 @@ func (s *Session) HandlePrepareReply(from wire.MemberID, reply *wire.PrepareRepl
 	s.handleExtensionReply(from, reply)
 	isRefused := s.change != nil && s.change.HandlePrepareReply(from, reply)
 	if isRefused {
+		if reply.IsFreeingMemory {
+			s.change.AwaitFreedMemory()
+		}
 		s.applyVerdict(s.change.HandleRefusal(from, s.getSize()))
 	}
 }

@@ -75,6 +75,18 @@ type Prepare struct {
 	// Index, unless it is 0, is that of the Append with Checkpoint, which replaces the checkpoint of the
 	// attempt's earlier Prepare. The previous release keeps the earlier one, and answers without an Index.
 	Index uint64 `cbor:"120,keyasint,omitempty"`
+	// Offer is set once all candidates of a failover have refused it. The previous release ignores it.
+	Offer MemoryOffer `cbor:"180,keyasint,omitzero"`
+}
+
+// MemoryOffer asks a candidate that refuses a failover to replace buddies of its own turns by the proposer. The
+// proposer cannot hold the session's second copy, but it can free the memory for that on another node.
+type MemoryOffer struct {
+	// NeededBlocks is the memory that the second copy needs on one of Refusers.
+	NeededBlocks int        `cbor:"1,keyasint,omitempty"`
+	Refusers     []MemberID `cbor:"2,keyasint,omitempty"`
+	// FreeBlocks is the memory that the proposer has for other sessions.
+	FreeBlocks int `cbor:"3,keyasint,omitempty"`
 }
 
 // PrepareReply answers the Prepare of one attempt.
@@ -84,6 +96,9 @@ type PrepareReply struct {
 	Accepted bool   `cbor:"3,keyasint,omitempty"`
 	// Index is that of the Prepare from whose checkpoint the candidate would start.
 	Index uint64 `cbor:"120,keyasint,omitempty"`
+	// IsFreeingMemory accompanies a refusal while the candidate has moves for a Prepare.Offer, in progress
+	// or waiting for the swap of a failover.
+	IsFreeingMemory bool `cbor:"180,keyasint,omitempty"`
 }
 
 // Abort promises that an attempt of the sender is not, and will never be, the

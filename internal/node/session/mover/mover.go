@@ -59,6 +59,8 @@ type Mover struct {
 	moveRetry backoff
 	// fullMember has just refused a turn for lack of capacity or of the owner's engine.
 	fullMember wire.MemberID
+	// isDisplaced is planner.Session.IsDisplaced.
+	isDisplaced bool
 
 	standby standbySearch
 }

@@ -87,7 +87,9 @@ func (p *Proposer) restartSearch() Verdict {
 	if !p.IsYielding() && p.search.Streams > 0 && p.hasTimedOut() {
 		p.firstRefusers = p.refusers
 	}
-	p.refusers = nil
+	p.lastRefusers, p.refusers = p.refusers, nil
+	p.SetOffer(wire.MemoryOffer{})
+	p.pendingSearchCount = max(p.pendingSearchCount-1, 0)
 	p.search.Excluded = nil
 	p.PostponeAttempt(p.services.Now.Running)
 	switch {
@@ -103,8 +105,22 @@ func (p *Proposer) restartSearch() Verdict {
 // hasTimedOut applies protectionTimeout. It varies by session, because each that gives up frees memory
 // that may save another.
 func (p *Proposer) hasTimedOut() bool {
-	return p.services.Now.Running.Sub(p.StartedAt) >= protectionTimeout+p.GetNext().UID.GetJitter(protectionTimeout/4)
+	return p.pendingSearchCount == 0 && p.services.Now.Running.Sub(p.StartedAt) >= protectionTimeout+p.GetNext().UID.GetJitter(protectionTimeout/4)
 }
+
+// CanOfferMemory reports whether the next search is due, and follows one that candidates have refused.
+func (p *Proposer) CanOfferMemory() bool {
+	return len(p.lastRefusers) > 0 && p.IsRetryDue(p.services.Now.Running) && !p.awaitsEnd()
+}
+
+// OfferMemory adds a wire.MemoryOffer to the attempts of the next search.
+func (p *Proposer) OfferMemory(neededBlocks, freeBlocks int) {
+	p.SetOffer(wire.MemoryOffer{NeededBlocks: neededBlocks, Refusers: p.lastRefusers, FreeBlocks: freeBlocks})
+}
+
+// AwaitFreedMemory follows a refusal with IsFreeingMemory. The moves may end during the next search, after their
+// source has refused again, so only the search after that one shows whether they have sufficed.
+func (p *Proposer) AwaitFreedMemory() { p.pendingSearchCount = 2 }
 
 // IsYielding reports whether the failover of a running turn has found no memory for a copy within protectionTimeout. The
 // session cannot end without the proof of rule 13, but other failovers need its memory before that.

@@ -68,6 +68,10 @@ type Proposer struct {
 	refusers []wire.MemberID
 	// firstRefusers are the refusers with which IsYielding became true.
 	firstRefusers []wire.MemberID
+	// lastRefusers are those of the last search that ran out of candidates.
+	lastRefusers []wire.MemberID
+	// pendingSearchCount searches have yet to run out of candidates before the failover may time out.
+	pendingSearchCount int
 }
 
 func newProposer(services *Services, base Base, kind reconfig.Kind, prepare wire.Prepare) Proposer {

@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// TestFullClusterSurvivesCrashAfterReturn crashes a node of a full cluster after another has returned. That one
+// is the standby of few sessions, so the first failovers fill the only nodes that its own sessions can use.
+func TestFullClusterSurvivesCrashAfterReturn(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstNodeBlocks int64
+		linkGbps        float64
+		directoryOutage time.Duration
+	}{
+		"fast links":       {firstNodeBlocks: 2000, linkGbps: 10},
+		"slow links":       {firstNodeBlocks: 1000, linkGbps: 0.5},
+		"directory outage": {firstNodeBlocks: 2000, linkGbps: 10, directoryOutage: 4 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range 3 * *capacitySeedCount {
+				w := newCapacityWorld(seed, 1, test.firstNodeBlocks)
+				w.config.TokenRate, w.config.LinkGbps = 1, test.linkGbps
+				requireNoViolation(t, w, func() {
+					w.startCluster()
+					w.config.MemoryBytes = 1000 * nominalBlockSize
+					w.addNodes(3)
+					w.startTurns(70, 200, 150)
+					w.crashNodes(w.nodes[1])
+					w.nodes[1].restartAfter(1500 * time.Millisecond)
+					w.runFor(4 * time.Second)
+					calls := w.startTurns(40, 200, 150)
+					w.crashNodes(w.nodes[0])
+					if test.directoryOutage > 0 {
+						(&fault{world: w, duration: test.directoryOutage}).addDirectoryFault("", false)
+						w.runFor(test.directoryOutage + maxPause)
+					}
+					w.requireStreaming(calls, wire.RegistrationTTL+maxPause)
+				})
+			}
+		})
+	}
+}
