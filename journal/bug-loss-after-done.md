@@ -15,11 +15,13 @@ The wait must not turn a standby's fault into a stalled stream, above all withou
 | 250 ms have passed since the turn's end, and the record does not name the standby. | The swap may never be answered. |
 | 500 ms have passed since the turn's end. | The standby may be copying a long log behind a repair. The first version waited a second, which is more than the 750 ms that the simulator allows a stream during a drain. |
 
-So a session can still be lost if owner and buddy crash while its standby is absent, failed or over 500 ms behind, or is new and etcd takes over 250 ms to record it. It then has only two copies, for which the brief permits the error.
+So a session can still be lost if owner and buddy crash while its standby is absent, failed or over 500 ms behind, or is new and etcd takes over 250 ms to record it. It then has only two copies, for which the brief permits the error, as did 6a90e0b for every session.
+
+That remainder has no fix. To survive, the turn must be on a third node that the record names. If no third node gets packets, or etcd has no quorum to name one, `done` could only wait until that fault ends. But one failed node or link may pause a stream for at most 3 s, and healthy streams must continue without a quorum. Any bounded wait leaves the same case behind its bound. `TestIdleSessionSurvivesWithLateStandby` shows both forms, and is expected to fail.
 
 **Rejected.** A grant within the `Append` that has the `done` event saves a round trip. But that `Append` could not commit without the standby, so its crash would hold the event until etcd has a quorum.
 
-**The changed check.** The acceptance test had excused this loss for 10 ms after `done`. That allowance is removed.
+**The changed check.** The acceptance test had excused this loss for 10 ms after `done`. That allowance is removed. Another excused every turn that ended after the crash had begun, however short. It now applies only to a turn that took 100 ms, because no wait for a vote ends sooner.
 
 **Cost.** The `done` event of a stored or keyed turn takes two or three more round trips between nodes, and at most 500 ms while its standby lags. Tokens do not wait.
 

@@ -43,3 +43,5 @@ So each report comes as early as its evidence does:
 | No registration for 10 minutes | `session_lost`. This is a timeout, kept so that records do not stay forever. |
 
 The same applies if owner and buddy crash while their present standby is silent, since it may have got a vote that no one else knows of. Only a witness of the power loss, such as a fencing device, could shorten the wait.
+
+`TestSilentMembersAreReportedAsLost` requires the former promise, and is expected to fail.

@@ -97,7 +97,7 @@ func runRacingTurn(r *doubleFaultRound) {
 	losesMembers := r.fault.losesMemory && !slices.ContainsFunc(r.pair, func(m *member) bool {
 		return m.Name != status.Owner && !slices.Contains(status.Buddies, m.Name)
 	})
-	wasSentBeforeFault := !r.isInjected.Load()
+	wasSentBeforeFault, sentAt := !r.isInjected.Load(), time.Now()
 	second := s.startTurn(generatePrompt(20), 1+rand.IntN(3))
 	if <-second.done; second.outcome == "session_lost" && r.fault.losesMemory {
 		<-r.healed
@@ -105,14 +105,15 @@ func runRacingTurn(r *doubleFaultRound) {
 		return
 	}
 	wasRunningAtFault := wasSentBeforeFault && time.Now().After(r.start)
+	// The done event stops waiting for the standby's vote only after a suspicion or a timeout, and neither is shorter.
+	mayLackVote := time.Since(sentAt) >= 100*time.Millisecond
 	if !second.expectOutcome("length") {
 		return
 	}
 	<-r.healed
 	third := s.startTurn("", 2)
 	<-third.done
-	// A done event can be in transit when its nodes crash, before they have told the standby.
-	if third.outcome == "session_lost" && losesMembers && wasRunningAtFault {
+	if third.outcome == "session_lost" && losesMembers && wasRunningAtFault && mayLackVote {
 		r.cluster.expectResponse(s.sendRequest("GET", "/events"), 410, "session_lost")
 		return
 	}

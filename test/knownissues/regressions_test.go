@@ -20,6 +20,7 @@ var regressions = map[string]string{
 	"branch_misses_cache":            "clients/branch_misses_cache.py",
 	"slow_reader_loses_last_batch":   "clients/slow_reader_loses_last_batch.py",
 	"long_gateway_pause":             "clients/long_gateway_pause.py",
+	"standbys_fill_survivors":        "core/standbys_fill_survivors.py",
 	"silent_former_standby":          "core/silent_former_standby.py",
 	"etcd_fails_during_swap":         "faults/sealed_healthy_pair.py",
 	"shared_prompts_after_rack_loss": "core/shared_prompts_after_rack_loss.py",

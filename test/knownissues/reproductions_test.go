@@ -12,8 +12,6 @@ var reproductions = map[string]reproduction{
 	"lossy_etcd_leader":         {"faults/lossy_etcd_leader.py", knownissue.Issue{Violation: `^\d+ of 50 creates took over 3 s or got 503$`, IsIntermittent: true}},
 	"frozen_external_leader":    {"faults/frozen_external_leader.py", knownissue.Issue{Violation: `^\d+ registrations ended$`, IsIntermittent: true}},
 
-	"standbys_fill_survivors": {"core/standbys_fill_survivors.py", knownissue.Issue{Violation: `protected sessions: \[('(protection_lost|session_unavailable)'(, )?)+\]$`, IsIntermittent: true}},
-
 	"waiting_turn_blocks_responses": {"faults/waiting_turn_blocks_responses.py", knownissue.Issue{Violation: `an unrelated request get \[503, 503, 200\]$`, IsIntermittent: true}},
 
 	"two_nginx_hide_truncation": {"clients/proxy_chain_truncation.py", knownissue.Issue{Violation: `^the body ended normally after \d+ of about 1000 chunks`}},
