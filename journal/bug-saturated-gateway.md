@@ -21,7 +21,7 @@ Each cell is one run of real processes on a busy machine, and gives the admitted
 | Its tokens a second, of those due | 33% | 94% | All | 79% |
 | `cpu_shortage` | 315; 17.6 s | 278; 7.1 s, and 186; 10.0 s | 141; 3.8 s | 141; 2.0 s |
 
-**Cost.** While flow control lasts, each frame with events is answered, and a token can wait for a round trip and the next token, or 250 ms if none follows. Refusals last for 2 s after the last slow round trip. A path that becomes over 200 ms longer to all nodes counts as an overload until the baseline has followed, at 1 ms a second.
+**Cost.** While flow control lasts, each frame with events is answered, and a token can wait for a round trip and the next token, or 250 ms if none follows. Refusals last for 2 s after the last slow round trip. A path that became over 200 ms longer [counted as an overload](bug-longer-path-refuses-sessions.md).
 
 **Tests.** `TestSaturatedGateway`, `TestSaturatedGatewayRefusesSessions` and `TestBacklogMeter`.
 

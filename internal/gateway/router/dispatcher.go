@@ -191,7 +191,7 @@ func (d *dispatcher) placeSession(call *Call) {
 	if d.holdRepeatedTurn(call) {
 		return
 	}
-	target := d.placer.placeRequest(call.request)
+	target := d.placer.placeRequest(call.request, len(d.byID))
 	if target == nil {
 		d.endCall(call, d.placer.describeRefusal(call.request))
 		return

@@ -159,7 +159,10 @@ func (r *Router) HandleFrame(now clock.Monotonic, from wire.MemberID, frame []by
 	previousEcho := peer.GetEcho()
 	err := r.links.HandleFrame(from, frame)
 	if peer.GetEcho() > previousEcho {
-		peer.State.backlog.recordEcho(now, peer.GetEcho())
+		peer.State.backlog.recordEcho(now, peer.GetEcho(), len(r.calls.byID))
+		if peer.State.backlog.needsPing(now) {
+			peer.RequestEcho()
+		}
 	}
 	return err
 }

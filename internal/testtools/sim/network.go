@@ -43,7 +43,8 @@ type networkFault struct {
 	isStalled bool
 	// isRefusing resets the connections and refuses new ones, as a firewall can.
 	isRefusing bool
-	maxDelay   time.Duration
+	// Each packet is delayed by fixedDelay, and by a random duration of up to maxDelay.
+	fixedDelay, maxDelay time.Duration
 	// The remaining fields are probabilities for each packet. A retransmission is a loss that TCP repairs.
 	loss, retransmission, duplication, reordering, corruption float64
 }
@@ -73,7 +74,7 @@ func (w *world) drawTransmission(from, to *process, kind channel) transmission {
 		if w.now >= fault.end || !fault.matches(&from.member, &to.member, kind) {
 			continue
 		}
-		if t.delay += w.drawOffset(fault.maxDelay + 1); fault.isStalled {
+		if t.delay += fault.fixedDelay + w.drawOffset(fault.maxDelay+1); fault.isStalled {
 			t.delay = max(t.delay, fault.end-w.now+w.drawOffset(200*time.Millisecond))
 		}
 		for timeout := retransmissionTimeout; fault.retransmission > 0 && timeout < time.Minute && w.drawBool(fault.retransmission); timeout *= 2 {
@@ -211,7 +212,7 @@ func (p *process) SamplePath(id wire.MemberID) (sample detector.PathSample) {
 			sample.LostPackets += int(100 * fault.retransmission)
 		}
 		if isOutgoing || fault.matches(&c.peer.member, &p.member, controlChannel) {
-			sample.Delay += fault.maxDelay / 2
+			sample.Delay += fault.fixedDelay + fault.maxDelay/2
 		}
 	}
 	return sample

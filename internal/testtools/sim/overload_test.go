@@ -67,3 +67,34 @@ func TestSaturatedGatewayRefusesSessions(t *testing.T) {
 		t.Errorf("%d admitted streams, expected at least %d; violation %v", len(f.firstTokenWaits), requestCount/10, result.Violation)
 	}
 }
+
+// TestLongerPathAdmitsSessions adds a constant 280 ms to the round trips of an idle and of a busy gateway.
+func TestLongerPathAdmitsSessions(t *testing.T) {
+	const requestCount = 10
+	for _, streamCount := range []int{0, 12} {
+		f := newFleet(0, 3, 3)
+		f.gatewayCount, f.mode, f.isScripted = 1, modeSingle, true
+		startStream := func(index int) {
+			f.startCall(wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.Model, MaxTokens: 10_000})
+		}
+		requireNoViolation(t, f.world, func() {
+			f.startCluster()
+			for index := range streamCount {
+				startStream(index)
+			}
+			f.runFor(time.Second)
+			gateway := &f.gateways[0].member
+			f.network.faults = append(f.network.faults, networkFault{
+				matches: func(from, to *wire.Member, _ channel) bool { return from == gateway || to == gateway }, end: time.Hour, fixedDelay: 140 * time.Millisecond,
+			})
+			f.runFor(5 * time.Second)
+			for index := range requestCount {
+				startStream(streamCount + index)
+				f.runFor(time.Second)
+			}
+		})
+		if admittedCount := len(f.firstTokenWaits) - streamCount; admittedCount != requestCount {
+			t.Errorf("beside %d streams, %d sessions were admitted, expected %d", streamCount, admittedCount, requestCount)
+		}
+	}
+}
