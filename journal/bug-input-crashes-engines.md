@@ -2,7 +2,7 @@
 
 Independent model-run checks of the engines and of the documented caveats found three variants.
 
-**A crash in the tokenizer.** The node answered `no_capacity`, so the gateway tried eight nodes and then asked the client to retry. An 8 MB prompt did this to the Python example, whose heartbeats stopped. The node now tells the gateway of the failure. The next node renders the input directly after a trivial one, and beside no other suspect. A second failure gives a 400, which the gateway repeats for ten minutes. One failure is not enough: the engine may have been killed for another reason. The example checks the size first.
+**A crash in the tokenizer.** The node answered `no_capacity`, so the gateway tried eight nodes and then asked the client to retry. An 8 MB prompt did this to the Python example, whose heartbeats stopped. The node now tells the gateway of the failure. The next node renders the input directly after a trivial one, and beside no other suspect. A second failure gives a 400, which the gateway repeats for ten minutes. One failure is not enough: the engine may have been killed for another reason. [Nor were two](bug-coincident-tokenizer-failures.md). The example checks the size first.
 
 **A crash counted against every open sequence.** Under repeated crashes, up to 33 of 80 innocent sessions ended with `restore_failed`. A turn is now on probation for 32 tokens after its start and after each failure. A crash ends it only if no other turn was on probation and no input was being rendered. Otherwise it runs once more, beside no other turn on probation.
 
@@ -23,4 +23,4 @@ Two cases remain, each with a test that is expected to fail.
 
 The simulator had accepted any `restore_failed` after three engine faults anywhere. It now also requires that the session itself ran on an engine with an injected fault.
 
-Tests: `TestRepeatedInputCrashesTwoTokenizers`, `TestOnlyInputsThatCrashEnginesFail`, `TestSuspectIsNotBlamedForTheCrashOfAnother`, `TestRepeatedTurnCrashesEnginesOnce` and the example's `test_oversized_prompt_is_refused`.
+Tests: `TestRepeatedInputCrashesThreeTokenizers`, `TestOnlyInputsThatCrashEnginesFail`, `TestSuspectIsNotBlamedForTheCrashOfAnother`, `TestRepeatedTurnCrashesEnginesOnce` and the example's `test_oversized_prompt_is_refused`.

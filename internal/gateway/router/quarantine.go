@@ -17,6 +17,9 @@ const (
 	// repeating an input cannot fail engines faster than they restart.
 	quarantineDuration  = 10 * time.Minute
 	maxQuarantinedCount = 1024
+	// maxConfirmedCount failures with wire.RenderFailure.IsConfirmed refuse an input. With the failure that made
+	// it a suspect, they are as many as end a turn. One can be that of an engine that has just been killed.
+	maxConfirmedCount = 2
 )
 
 // inputQuarantine holds the inputs during whose rendering an engine has failed.
@@ -29,8 +32,8 @@ type quarantinedInput struct {
 	size      int
 	digest    uint64
 	expiresAt clock.Running
-	// isConfirmed is that of wire.RenderFailure.
-	isConfirmed bool
+	// confirmedCount counts the failures with wire.RenderFailure.IsConfirmed.
+	confirmedCount int
 }
 
 func computeInputDigest(request *wire.Request) uint64 {
@@ -55,12 +58,15 @@ func (q *inputQuarantine) findInput(now clock.Running, request *wire.Request) *q
 }
 
 func (q *inputQuarantine) recordFailure(now clock.Running, request *wire.Request, isConfirmed bool) {
-	if input := q.findInput(now, request); input != nil {
-		input.isConfirmed = input.isConfirmed || isConfirmed
-		return
+	input := q.findInput(now, request)
+	if input == nil {
+		q.inputs = append(q.inputs, quarantinedInput{size: len(request.Input), digest: computeInputDigest(request), expiresAt: now.Add(quarantineDuration)})
+		q.inputs = q.inputs[max(len(q.inputs)-maxQuarantinedCount, 0):]
+		input = &q.inputs[len(q.inputs)-1]
 	}
-	q.inputs = append(q.inputs, quarantinedInput{len(request.Input), computeInputDigest(request), now.Add(quarantineDuration), isConfirmed})
-	q.inputs = q.inputs[max(len(q.inputs)-maxQuarantinedCount, 0):]
+	if isConfirmed {
+		input.confirmedCount++
+	}
 }
 
 func (d *dispatcher) handleRenderFailure(from *node, failure *wire.RenderFailure) {
@@ -81,9 +87,9 @@ func (d *dispatcher) applyQuarantine(call *Call) (isRefused bool) {
 	}
 	input := d.quarantine.findInput(d.links.GetRunTime(), &call.request.Request)
 	call.request.IsSuspect = input != nil
-	if input == nil || !input.isConfirmed {
+	if input == nil || input.confirmedCount < maxConfirmedCount {
 		return false
 	}
-	d.endCall(call, &wire.Reply{Code: wire.CodeInvalidRequest, Message: "the model's engine has failed twice while it tokenized this input"})
+	d.endCall(call, &wire.Reply{Code: wire.CodeInvalidRequest, Message: "the model's engine has failed repeatedly while it tokenized this input"})
 	return true
 }

@@ -24,6 +24,12 @@ const (
 // tokenizerPoison is an input whose rendering crashes the engine.
 const tokenizerPoison = "tokenizer poison"
 
+// coincidentInput is a valid input, during whose rendering the first coincidentCrashCount crashes of a run happen.
+const (
+	coincidentInput      = "coincident input"
+	coincidentCrashCount = 2
+)
+
 var errInjected = errors.New("injected engine error")
 
 // simulatedSequence is a sequence that a simulatedEngine has not closed.
@@ -124,7 +130,8 @@ func (n *node) Render(job *call.RenderJob) (cancel func()) {
 			n.scheduleInput(0, localSource, func(now clock.Monotonic) { n.host.HandleRendered(now, job) })
 		}
 	}
-	isPoisoned := string(job.Request.Input) == tokenizerPoison
+	input := string(job.Request.Input)
+	isPoisoned := input == tokenizerPoison || (input == coincidentInput && n.world.counts["engine crashes"] < coincidentCrashCount)
 	if isPoisoned {
 		n.engine.crashEngine(time.Second)
 	}

@@ -29,10 +29,9 @@ func TestRareSeeds(t *testing.T) {
 	for violation, results := range map[string][]Result{
 		"^suspicion without a fault": {Run(20250377, nil)},
 		"^memory limit":              {Run(86690, nil)},
-		"^long pause":                {Run(40043858, nil), Run(79942, nil)},
+		"^long pause":                {Run(40043858, nil), Run(79942, nil), Run(500010155, nil)},
 		"^drain timeout":             {Run(103635, nil)},
 		"^no recovery":               {Run(137349, nil)},
-		"^wrong reply invalid_request .* failed twice while it tokenized": {Run(11631, nil)},
 	} {
 		var violations []string
 		for _, result := range results {

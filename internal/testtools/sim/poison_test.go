@@ -11,7 +11,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
-func TestRepeatedInputCrashesTwoTokenizers(t *testing.T) {
+func TestRepeatedInputCrashesThreeTokenizers(t *testing.T) {
 	for _, operation := range []wire.Operation{wire.OperationCreate, wire.OperationTurn} {
 		w := newSpaciousWorld(0, 8)
 		w.mode = modeMultiple
@@ -20,7 +20,7 @@ func TestRepeatedInputCrashesTwoTokenizers(t *testing.T) {
 			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 1})
 			w.runFor(time.Second)
 			w.faults.count++
-			for index := range 5 {
+			for index := range 6 {
 				request := wire.Request{Operation: operation, Key: "key", After: 2, Input: []byte(tokenizerPoison), MaxTokens: 1}
 				if operation == wire.OperationCreate {
 					request.Key, request.Model = formatKey(0, fmt.Sprint(index)), fake.Model
@@ -28,14 +28,28 @@ func TestRepeatedInputCrashesTwoTokenizers(t *testing.T) {
 				w.startCallAt(w.gateways[0], request)
 				w.runFor(2 * time.Second)
 			}
-			if crashCount, refusalCount := w.counts["engine crashes"], w.counts["reply invalid_request"]; crashCount != 2 || refusalCount < 4 {
-				t.Errorf("operation %d crashed %d engines and got %d final refusals, expected 2 and at least 4", operation, crashCount, refusalCount)
+			if crashCount, refusalCount := w.counts["engine crashes"], w.counts["reply invalid_request"]; crashCount != 3 || refusalCount < 4 {
+				t.Errorf("operation %d crashed %d engines and got %d final refusals, expected 3 and at least 4", operation, crashCount, refusalCount)
 			}
 		})
 		if result.Violation != nil {
 			t.Fatal(result.Violation)
 		}
 	}
+}
+
+func TestTwoCoincidentCrashesRefuseNoInput(t *testing.T) {
+	w := newSpaciousWorld(0, 8)
+	w.mode = modeMultiple
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		w.faults.count++
+		call := w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, Input: []byte(coincidentInput), MaxTokens: 1})
+		w.runFor(2 * time.Second)
+		if crashCount := w.counts["engine crashes"]; crashCount != coincidentCrashCount || call.cursor != 2 {
+			t.Errorf("%d engines crashed and %d events arrived, expected %d and 2", crashCount, call.cursor, coincidentCrashCount)
+		}
+	})
 }
 
 func TestOnlyInputsThatCrashEnginesFail(t *testing.T) {

@@ -1,0 +1,20 @@
+# Two unrelated engine faults gave a valid input a 400
+
+**Found by** the simulator, in seed 11631.
+
+**How it showed.** A request reached an engine that was already failing. The next engine to render it passed the trivial input, and began to fail in the millisecond before the request's own. The request got `invalid_request`, and its gateway refused that input for ten minutes.
+
+**Cause.** Only one of the two failures was evidence. The first is that of any request that meets a broken engine, so a single coincidence decided.
+
+**Fix.** An input is refused after two failures that each followed a successful trivial input. With the first, those are three, as for `restore_failed`.
+
+**No count is a proof.** An engine that is killed during a call looks exactly like one that the call has crashed. Three separate faults, two of them within one rendering each, still give the 400.
+
+**Rejected.**
+
+- A retryable error is never wrong. But each gateway has its own list of such inputs, so every retry through a load balancer would crash more engines, and the Go client retries for a minute.
+- A second trivial input after the failure would have cleared this seed. It also fails after a crash that the input has caused.
+
+**Cost.** An input that crashes tokenizers restarts three engines instead of two. In a cluster of three nodes, that is all of them.
+
+**Test.** `TestTwoCoincidentCrashesRefuseNoInput`. `TestRepeatedInputCrashesThreeTokenizers` bounds the cost.
