@@ -315,6 +315,13 @@ func (d *dispatcher) dispatchWaitingCalls(rt *route) {
 	}
 }
 
+// handleRenderProgress restarts the call's timeout. The node limits the duration of a rendering.
+func (d *dispatcher) handleRenderProgress(from *node, progress *wire.RenderProgress) {
+	if call := d.byID[progress.CallID]; call != nil && call.target == from && !call.isAccepted() {
+		call.waitingSince = d.links.GetRunTime()
+	}
+}
+
 // tickCall runs the call's timers and reports whether its owner is in doubt.
 func (d *dispatcher) tickCall(call *Call) bool {
 	d.prefixes.tickLookup(call)

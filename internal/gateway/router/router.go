@@ -229,6 +229,8 @@ func (l *linkHandler) HandleMessage(from *node, message wire.Message) error {
 		l.receiver.handleReply(from, message)
 	case *wire.RenderFailure:
 		l.calls.handleRenderFailure(from, message)
+	case *wire.RenderProgress:
+		l.calls.handleRenderProgress(from, message)
 	case *wire.PayloadFetch:
 		l.calls.sendPayload(from, message)
 	case *wire.Fence:

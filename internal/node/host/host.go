@@ -193,6 +193,7 @@ func (h *Host) runTick() {
 	}
 	n.Copier.ExpireRequests()
 	h.dispatcher.intake.ExpireFetches()
+	h.dispatcher.intake.ProbeSlowJobs()
 	h.dispatcher.measurePrefill()
 	n.Peers.WatchPeers()
 	h.updateHealth()

@@ -29,8 +29,9 @@ type entry struct {
 	requestedAt   clock.Running
 
 	job *call.RenderJob
-	// cancelJob is set once job has started.
+	// cancelJob and startedAt are set once job has started.
 	cancelJob func()
+	startedAt clock.Running
 	// isCancelled marks an entry that stays only until its job has returned.
 	isCancelled bool
 }
@@ -53,6 +54,7 @@ type Queue struct {
 	// hasChanged reports that StartWork may find something to start.
 	hasChanged bool
 	probe      tokenizerProbe
+	progress   progressProbe
 	suspect    suspectEntry
 	// hasSuspectSequence is the last result of ObserveSequences.
 	hasSuspectSequence bool

@@ -24,6 +24,7 @@ type fixture struct {
 	fetches         []wire.PayloadFetch
 	codes           []wire.Code
 	failures        []wire.RenderFailure
+	progress        []wire.RenderProgress
 	jobs, cancelled []*call.RenderJob
 }
 
@@ -40,6 +41,8 @@ func (f *fixture) Send(_ wire.MemberID, message wire.Message) {
 		f.fetches = append(f.fetches, *message)
 	case *wire.RenderFailure:
 		f.failures = append(f.failures, *message)
+	case *wire.RenderProgress:
+		f.progress = append(f.progress, *message)
 	case *wire.Reply:
 		f.codes = append(f.codes, message.Code)
 	}
@@ -172,4 +175,21 @@ func TestSuspectIsNotBlamedForTheCrashOfASequence(t *testing.T) {
 	nodetest.RequireEqual(t, "jobs beside the sequence", f.total.renderCount, 0)
 	observe(false)
 	nodetest.RequireEqual(t, "jobs after its probation", f.total.renderCount, 1)
+}
+
+func TestOnlyWorkingTokenizerReportsProgress(t *testing.T) {
+	f := newFixture()
+	f.addCalls(1, wire.Request{})
+	f.ProbeSlowJobs()
+	nodetest.RequireEqual(t, "jobs before progressInterval", len(f.jobs), 1)
+	for index, err := range []error{context.DeadlineExceeded, nil} {
+		for range 2 { // A probe that hangs is not repeated.
+			f.AdvanceClocks(progressInterval)
+			f.ProbeSlowJobs()
+		}
+		nodetest.RequireEqual(t, "jobs and reports during the probe", []int{len(f.jobs), len(f.progress)}, []int{index + 2, 0})
+		f.completeJob(f.jobs[index+1], err)
+		nodetest.RequireEqual(t, "tokenizer failure", f.GetTokenizerFailure(), nil)
+	}
+	nodetest.RequireEqual(t, "reports", f.progress, []wire.RenderProgress{{CallID: 1}})
 }

@@ -37,7 +37,7 @@ func (q *Queue) startJobs() {
 			job = newProbeJob(e.job)
 			q.suspect = suspectEntry{entry: e, probe: job}
 		}
-		e.cancelJob = q.renderer.Render(job)
+		e.cancelJob, e.startedAt = q.renderer.Render(job), q.now.Running
 	}
 }
 
@@ -63,6 +63,10 @@ func (q *Queue) ObserveSequences(hasSuspect func() bool) {
 
 // CompleteJob returns the call that was waiting for job, which must then be served again, or nil.
 func (q *Queue) CompleteJob(job *call.RenderJob) *call.Call {
+	if job == q.progress.running {
+		q.completeProgressProbe()
+		return nil
+	}
 	q.probe.observeJob(q.now.Running, job)
 	e := q.findEntry(func(e *entry) bool { return e.job == job || (e == q.suspect.entry && job == q.suspect.probe) })
 	if e == nil {

@@ -56,6 +56,7 @@ func (*LookupReply) getKind() kind      { return 30 }
 func (*PayloadFetch) getKind() kind     { return 31 }
 func (*PayloadChunk) getKind() kind     { return 32 }
 func (*RenderFailure) getKind() kind    { return 33 }
+func (*RenderProgress) getKind() kind   { return 34 }
 
 var messageTypes = [...]Message{
 	new(Append), new(Ack), new(Events), new(Fetch), new(Chunk), new(Relay),
@@ -66,7 +67,7 @@ var messageTypes = [...]Message{
 	new(Probe), new(ProbeReply), new(PathReport),
 	new(Hint), new(Lookup), new(LookupReply),
 	new(PayloadFetch), new(PayloadChunk),
-	new(RenderFailure),
+	new(RenderFailure), new(RenderProgress),
 }
 
 func newMessage(messageKind kind) Message {

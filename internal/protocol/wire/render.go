@@ -10,3 +10,9 @@ type RenderFailure struct {
 	// ProbationEnd is the ID of the event from which on that turn is no longer a suspect.
 	ProbationEnd uint64 `cbor:"140,keyasint,omitempty"`
 }
+
+// RenderProgress reports that the call's input is still being rendered, by a tokenizer that has just
+// rendered a trivial one.
+type RenderProgress struct {
+	CallID uint64 `cbor:"1,keyasint,omitempty"`
+}
