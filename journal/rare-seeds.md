@@ -60,3 +60,22 @@ Of the seeds from 70,000,000 on, 70052467 and 70066584 fail: a cancelled turn th
 ## Seed 40043858
 
 At 4672027, the owner's outbound block connections were dead while its other traffic passed. A new turn's input exceeded the buddy's permitted lag, so generation waited. The fetches were repeated every 0.6 s, and the owner handed the session over only 2.6 s after the fault began. A second move replaced it as the buddy, and the first token took 3.04 s. We did not try a fix. Other changes have shifted the run, which now passes.
+
+## Seeds at 3767f36
+
+| Seed | Finding |
+|---|---|
+| 11631 | [Two unrelated faults of tokenizers](bug-coincident-tokenizer-failures.md). |
+| 103635 | [A drain waited for a backoff](bug-drain-waits-for-backoff.md). |
+| 500010155 | With `--hold-until-copied`, a failover's stream waited for 38 blocks, which take a second of the whole budget of a 50 Mbit/s link. Three more sessions were being repaired from the same node. That is the documented price of the option, which the simulator does not exempt. |
+| 137349 | An idle session's members shared a rack. The other rack had one node that refused the session and one that had just been unhealthy. When the second had recovered, the move's backoff had reached its 30 s, and the check allows 40 s in all. Ending the backoff for each new standby would copy the log every second in a full cluster. |
+| 79942, 20250377, 40043858 | They pass, perhaps only because their runs have shifted. |
+
+Of the rollouts, seeds 133, 155, 359, 408, 417 and 467 had failed at an earlier commit, and pass. Five of seeds 100 to 3,099 fail. None has the pause of 0.75 s that three of those six had.
+
+| Seeds | Finding |
+|---|---|
+| 1460, 3012 | A turn among 48 sessions with two buddies is refused for memory. In 3012 only three nodes had the new engine, so each of those held every session that had moved. |
+| 1640 | A buddy refuses the next turn of a session with a log of 5 MB, on nodes of 32 MiB. |
+| 1795 | A turn waits 3 s for a handover and then for a buddy with the new engine, with a log of 2.4 MB on 0.3 Gbit/s. |
+| 1875 | A client left before its reply. The gateway's confirmation reached the owner as that completed a handover, and no `Append` carried it to the successor. The turn waited for the abandon timeout, and so did the drain of the only other node with its engine. An immediate `Append` would only narrow that window. Closing it needs the gateway to repeat the confirmation to a successor, which we did not build. |

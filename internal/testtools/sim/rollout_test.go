@@ -17,40 +17,45 @@ func TestEnginesAreReplacedNodeByNode(t *testing.T) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
-		w := newWorld(seed, nil)
-		if w.isConstrained {
-			continue
-		}
-		w.mode = modePlanned
-		w.changesEngines = true
-		w.prefillTokenDuration = time.Second / fake.DefaultPrefillRate // as in every scenario of that mode
-		// A drain always leaves enough nodes of one engine to protect a turn.
-		w.nodeCount = max(w.nodeCount, 2*w.config.BuddyCount+2)
-		w.activeDuration = 10 * time.Second
-		w.config.Engine.Fingerprint = "vocabulary:old"
-		result := w.execute(func() {
-			w.startCluster()
-			w.startWorkload()
-			w.config.Engine.Fingerprint = "vocabulary:new"
-			for index := range w.nodes {
-				w.runFor(w.drawOffset(2 * time.Second))
-				old := w.nodes[index]
-				old.startDrain(time.Minute, func() { old.restartAfter(0) })
-				w.waitUntil("rollout stalls", func() error {
-					if stats := w.nodes[index].host.GetStats(); w.nodes[index] == old || !stats.IsReady {
-						return fmt.Errorf("%s has %+v", old.member.Name, stats)
-					}
-					return nil
-				})
-			}
-			w.runFor(w.activeDuration)
-			w.workload.isStopped = true
-			w.checkLiveness()
-		})
+		result := runRollout(seed)
 		if result.Violation != nil {
-			t.Errorf("seed %d (%s): %v", seed, w.describeScenario(), result.Violation)
+			t.Errorf("seed %d (%s): %v", seed, result.Scenario, result.Violation)
 		}
 	}
+}
+
+// runRollout restarts each node with new weights. It skips a constrained scenario.
+func runRollout(seed uint64) Result {
+	w := newWorld(seed, nil)
+	if w.isConstrained {
+		return Result{}
+	}
+	w.mode = modePlanned
+	w.changesEngines = true
+	w.prefillTokenDuration = time.Second / fake.DefaultPrefillRate // as in every scenario of that mode
+	// A drain always leaves enough nodes of one engine to protect a turn.
+	w.nodeCount = max(w.nodeCount, 2*w.config.BuddyCount+2)
+	w.activeDuration = 10 * time.Second
+	w.config.Engine.Fingerprint = "vocabulary:old"
+	return w.execute(func() {
+		w.startCluster()
+		w.startWorkload()
+		w.config.Engine.Fingerprint = "vocabulary:new"
+		for index := range w.nodes {
+			w.runFor(w.drawOffset(2 * time.Second))
+			old := w.nodes[index]
+			old.startDrain(time.Minute, func() { old.restartAfter(0) })
+			w.waitUntil("rollout stalls", func() error {
+				if stats := w.nodes[index].host.GetStats(); w.nodes[index] == old || !stats.IsReady {
+					return fmt.Errorf("%s has %+v", old.member.Name, stats)
+				}
+				return nil
+			})
+		}
+		w.runFor(w.activeDuration)
+		w.workload.isStopped = true
+		w.checkLiveness()
+	})
 }
 
 // startRollout returns the turns of a cluster to which it has then added two nodes with new weights.

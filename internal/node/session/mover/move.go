@@ -116,7 +116,8 @@ func (m *Mover) planMove(session *Session, requestStart func(planner.Move) bool)
 		return StepNone, clock.Never
 	}
 	services := m.services
-	isUrgent := session.IsUrgent || services.Health.GetStatus().IsDraining
+	isShuttingDown := func(id wire.MemberID) bool { return services.Peers.GetPeer(id).Load.IsShuttingDown() }
+	isUrgent := session.IsUrgent || services.Health.GetStatus().IsDraining || slices.ContainsFunc(m.record.Buddies, isShuttingDown)
 	if retryAt := m.moveRetry.getRetryTime(services, isUrgent); services.Now.Monotonic < retryAt {
 		return StepNone, retryAt
 	}
