@@ -64,9 +64,9 @@ func (o *owner) serveNewTurn(c *call.Call) {
 func (o *owner) reserveTurn(pending *pendingTurn) {
 	s, n := o.session, o.session.node
 	n.lastReserveID++
-	pending.reserve = wire.Reserve{UID: s.uid, ID: n.lastReserveID, GrowthBytes: pending.call.GetGrowthBytes()}
+	pending.reserve = wire.Reserve{UID: s.uid, ID: n.lastReserveID, GrowthBytes: pending.call.GetGrowthBytes(), LogBytes: pending.call.GetLogGrowth(&s.log)}
 	o.pending = pending
-	shortage := s.claimCapacity(wire.AdmissionTurn)
+	shortage := s.claimTurnCapacity(&pending.reserve)
 	if shortage != "" {
 		o.refuseTurn(n.Settings.Self.ID, shortage)
 		return
@@ -74,6 +74,15 @@ func (o *owner) reserveTurn(pending *pendingTurn) {
 	for _, voter := range pending.unanswered {
 		n.Peers.Send(voter, &pending.reserve)
 	}
+}
+
+// claimTurnCapacity is claimCapacity for a next turn. Its log cannot wait for memory as its blocks do.
+func (s *Session) claimTurnCapacity(reserve *wire.Reserve) admission.Resource {
+	shortage := s.claimCapacity(wire.AdmissionTurn)
+	if shortage == "" && reserve.LogBytes > 0 && !s.node.Memory.RequestLogSpace(&s.blocks, min(reserve.LogBytes, s.node.Settings.MemoryBytes)) {
+		return admission.ResourceMemory
+	}
+	return shortage
 }
 
 func (o *owner) refuseTurn(fullMember wire.MemberID, resource admission.Resource) {
@@ -134,7 +143,7 @@ func (s *Session) HandleReserve(from wire.MemberID, reserve *wire.Reserve) (isAc
 		return true
 	}
 	s.keepCapacity(min(max(reserve.GrowthBytes, 0), s.node.Settings.MemoryBytes))
-	shortage := s.claimCapacity(wire.AdmissionTurn)
+	shortage := s.claimTurnCapacity(reserve)
 	if shortage != "" {
 		s.follower.reservedUntil = 0
 		s.updateAccounts()

@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// TestLongTurnLogsStayWithinMemory fills the nodes and their voting standbys with next turns whose logs
+// each take a tenth of a node's memory. The round trips outlast checkInterval.
+func TestLongTurnLogsStayWithinMemory(t *testing.T) {
+	const memoryBlocks, sessionCount = 100, 40
+	for seed := range uint64(3) {
+		w := newCapacityWorld(seed, 8, memoryBlocks)
+		w.config.DiskBytes = 0
+		requireNoViolation(t, w, func() {
+			w.startCluster()
+			w.startIdleSessions(sessionCount)
+			w.networkDelay, w.minPadding = 20*time.Millisecond, memoryBlocks/10*nominalBlockSize
+			for index := range sessionCount {
+				w.startCall(wire.Request{Operation: wire.OperationTurn, Key: formatIdleKey(index), After: 2, Input: []byte("next"), MaxTokens: 1})
+				w.runFor(time.Second)
+			}
+			if refusalCount := w.counts["reply no_capacity"]; refusalCount == 0 || refusalCount > sessionCount*3/4 {
+				w.failCheck("test setup", "%d turns were refused, expected 1 to %d", refusalCount, sessionCount*3/4)
+			}
+		})
+	}
+}
