@@ -24,4 +24,4 @@ Followers also compare `/tandem/rollback/head` with the leader, which tells equa
 
 **Tests.** `TestMemberOfLostHistoryCannotLead`, `TestRestartBesideQuorumKeepsTheTerm`, `TestCoordinatorOfEarlierGenerationEndsNoSession`, `TestFixedIssues/diverged_leader`.
 
-**What remains.** A member whose first comparison times out serves clients until a later one succeeds. In a cluster with under 100 raft entries, etcd has no snapshot yet, and its leader panics when a follower is ahead of it.
+**What remains.** A member whose first comparison times out serves clients until a later one succeeds.

@@ -10,4 +10,14 @@
 
 **Tests.** `TestCellRemovalEndsStreams`.
 
-**Open, no fix tried.** A gateway that reaches no cell's etcd keeps its streams until it does (`TestKnownIssues/removed_cell_without_etcd`). Their content is right, but their IDs can be in use again. After `--lost`, neither it nor the nodes can tell the removal from an outage, through which streams must continue. After `--force`, a new [generation](bug-directory-rollback.md) in the removed cell would make its nodes end the sessions.
+## A gateway without etcd kept them
+
+A gateway that reached no cell's etcd kept its streams, while their IDs were in use again. After `--force`, the status also counted none of the failed sessions, because it no longer queries the removed cell.
+
+**Fix.** `--force` first starts a new [generation](bug-directory-rollback.md) in the cell, and waits until each node has registered again or expired. The sessions then end, and are billed, as after a restore. The command stores the number of those sessions in the other cells, as a member stores its history.
+
+**Cost.** The command takes 1 to 2 s longer, or 5 s with a silent node. Until it ends, the IDs answer 410. If it is interrupted between the two steps, the count is lost.
+
+**Tests.** `TestCellRemovalEndsStreams`, `TestFixedIssues/removed_cell_without_etcd`.
+
+**Open.** After `--lost`, a gateway that reaches no etcd keeps the streams of nodes that still run (`TestKnownIssues/lost_cell_without_etcd`). Their content is right, but their IDs can be in use again. No fix exists within the other promises: if that gateway and those nodes are cut off from the rest, their state equals that in an outage of etcd, through which healthy streams must continue without a time limit. The command cannot wait for them either, because it exists for cells that never answer. A notice from the other gateways to the nodes would only cover some cuts.

@@ -25,4 +25,4 @@ etcd blocks the renewal of an expired lease, and this design cannot: a renewal m
 
 No registration ended in nine freezes with 1,000 and 2,000 clients (measured). With 1,000, the longest session start after the resume fell from 870 to 1,163 ms to 42 to 71 ms. An existing etcd keeps the fault. An earlier coordinator does not expire leases that have the margin.
 
-`TestKnownIssues/frozen_external_leader` shows the fault on a plain etcd. An attempt to show the stall of [consecutive cuts](relays.md) there too, on loopback, did not reproduce it.
+`TestKnownIssues/frozen_external_leader` shows the fault on a plain etcd. `TestKnownIssues/external_etcd_cuts` shows the stall of [consecutive cuts](relays.md) there. A first attempt on loopback did not; this one keeps the old connections silent and fills their buffers with large values. No client can fix that stall: no write commits until the leader's stream writer returns, and etcd's command refuses a write timeout below 5 s. Moving the leadership needs the same stream.

@@ -221,12 +221,17 @@ func (s *CellSet) AdoptTable(table *cell.Table) error {
 		}
 		cells = append(cells, Cell{entry, client})
 	}
+	s.setTable(table, cells)
+	return nil
+}
+
+// setTable requires s.mutex.
+func (s *CellSet) setTable(table *cell.Table, cells []Cell) {
 	s.table, s.cells = table, cells
 	select {
 	case s.changed <- struct{}{}:
 	default:
 	}
-	return nil
 }
 
 func (s *CellSet) hasConfiguredEndpoint(entry cell.Entry) bool {
@@ -333,9 +338,16 @@ func (s *CellSet) LoadTable(ctx context.Context, source *Client) error {
 func (s *CellSet) Watch(ctx context.Context, onChange func(*cell.Table, []Cell)) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	for _, source := range append([]*Client{s.first}, s.seeds...) {
-		group.Go(func() { s.pollSource(ctx, source) })
-	}
+	s.setUnconfirmed(len(s.seeds) > 0)
+	group.Go(func() { s.pollSource(ctx, s.first) })
+	group.Go(func() {
+		var polls sync.WaitGroup
+		for _, seed := range s.seeds {
+			polls.Go(func() { s.pollSource(ctx, seed) })
+		}
+		polls.Wait()
+		s.setUnconfirmed(ctx.Err() != nil)
+	})
 	watches := map[*Client]context.CancelFunc{}
 	for ctx.Err() == nil {
 		table, cells := s.GetTable()
@@ -361,9 +373,21 @@ func (s *CellSet) Watch(ctx context.Context, onChange func(*cell.Table, []Cell))
 	}
 }
 
-// pollSource reads the first table without a quorum, which a watch needs.
+// setUnconfirmed does nothing once a stored table is known.
+func (s *CellSet) setUnconfirmed(isUnconfirmed bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.table.Version == 0 && s.table.IsUnconfirmed != isUnconfirmed {
+		table := *s.table
+		table.IsUnconfirmed = isUnconfirmed
+		s.setTable(&table, s.cells)
+	}
+}
+
+// pollSource reads the table of source once, without a quorum, which a watch needs. Even a stored
+// table may be an outdated one from a snapshot.
 func (s *CellSet) pollSource(ctx context.Context, source *Client) {
-	for !s.hasStoredTable() {
+	for {
 		err := s.LoadTable(ctx, source)
 		if errors.Is(err, ErrWrongDirectory) {
 			s.first.logger.Error("ignoring a list of cells", "error", err)
@@ -371,6 +395,12 @@ func (s *CellSet) pollSource(ctx context.Context, source *Client) {
 		}
 		if err == nil || !sleepFor(ctx, hedgeDelay) {
 			return
+		}
+		if table, _ := s.GetTable(); table.IsUnconfirmed {
+			source.refusalLogLimiter.Do(func() {
+				s.first.logger.Warn("refusing new and unknown session IDs until an etcd has a list of cells, or all --seed-endpoints have answered",
+					"endpoints", source.config.Endpoints, "error", err)
+			})
 		}
 	}
 }

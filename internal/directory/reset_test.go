@@ -372,3 +372,26 @@ func TestFirstResponseOfMiscountingCoordinatorEndsNoSession(t *testing.T) {
 		assertEqual(t, newRecord(1, 1), reader.readRecord("t/s").Record)
 	}
 }
+
+// A slow node reads sessions that a rollback has ended, and that a client has deleted since.
+func TestSessionDeletedAfterRollbackStaysDeleted(t *testing.T) {
+	t.Parallel()
+	coordinators := coordinatortest.NewCluster(t, 1)
+	coordinators.Start()
+	client, start := openClient(t, coordinators.ListEndpoints()...), time.Now()
+	client.failureLease.ttl = time.Hour
+	client.registerNode(1, "a")
+	client.createRecord("t/kept", newRecord(1, 1))
+	rollBack(t, coordinators, func() { client.createRecord("t/removed", newRecord(1, 1)) })
+	for _, key := range []string{"t/kept", "t/removed"} {
+		readAsNode := func() {
+			client.callUntilSuccess(wire.DirectoryRequest{Key: key, Known: wire.KnownSession{UID: 1, Age: time.Since(start)}})
+		}
+		readAsNode()
+		failed := client.readRecord(key)
+		assertEqual(t, newLostRecord(1), failed.Record)
+		client.swapRecord(key, failed.Version, wire.Record{})
+		readAsNode()
+		assertEqual(t, wire.Record{}, client.readRecord(key).Record)
+	}
+}

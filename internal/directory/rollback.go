@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -138,9 +136,7 @@ func (c *Client) recordRollback(known directoryVersion) error {
 	})
 	ctx, cancel := context.WithTimeout(c.lifetime, requestTimeout)
 	defer cancel()
-	isUnchanged := &pb.Compare{Key: []byte(wire.RollbackKey), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: lacking.version.rollbackRevision}}
-	next := newPut(wire.RollbackKey, wire.FormatNextGeneration(known.generation, time.Now()), 0)
-	_, _, err := lacking.target.commitWithVersion(ctx, newConditionalWrite(wire.RollbackKey, next, isUnchanged))
+	_, _, err := lacking.target.commitWithVersion(ctx, newGenerationWrite(known.generation, lacking.version.rollbackRevision))
 	return err
 }
 
@@ -203,33 +199,4 @@ func requireCreatedAfter(key string, revision int64) *pb.Compare {
 
 func isLiveSession(record *wire.Record) bool {
 	return record.Exists() && record.Pointer == nil && record.Failure == wire.CodeOK
-}
-
-// storeLostRecords stores a failed record for each call in batch whose record a rollback has
-// removed. Requests for that session would otherwise get 404.
-func (c *Client) storeLostRecords(batch []*call, results []wire.DirectoryResult) error {
-	state := c.resets.getState()
-	if !state.hasKeptClusterID {
-		return nil
-	}
-	writes := map[string]*pb.RequestOp{}
-	for index, pending := range batch {
-		result := &results[index]
-		if pending.Known.UID == 0 || result.Version != "" || result.GetAbsenceCause(pending.Known.Age) != wire.CodeSessionLost {
-			continue
-		}
-		key := formatRecordKey(pending.Key)
-		var err error
-		if writes[key], _, err = c.buildWrite(key, newLostRecord(pending.Known.UID), state.latest.clusterID, requireAbsent(key)); err != nil {
-			return err
-		}
-	}
-	if len(writes) == 0 {
-		return nil
-	}
-	err := c.commitOperations(c.lifetime, slices.Collect(maps.Values(writes))...)
-	if isLeaseNotFound(err) {
-		c.failureLease.invalidate()
-	}
-	return err
 }

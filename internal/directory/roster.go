@@ -18,7 +18,7 @@ const (
 	// The roster lists the members that are expected to run. Its keys have no lease,
 	// so a dead member stays visible to operators, and a silent node to a gateway that starts later.
 	rosterPrefix = "/tandem/roster/"
-	// A node that replaceDeadMember has removed from the roster may only be cut off. Its entry stays
+	// A node that deleteRosterEntry has removed from the roster may only be cut off. Its entry stays
 	// below replacedPrefix for membership.ReturnTimeout.
 	replacedPrefix = "/tandem/replaced/"
 	// drainedEntryTTL is how long a drained member stays in the roster.
@@ -161,6 +161,11 @@ func (c *Client) ForgetMember(ctx context.Context, entry RosterEntry) error {
 }
 
 func (c *Client) deleteRosterEntry(ctx context.Context, entry RosterEntry) (wasDeleted bool, err error) {
+	if entry.Kind == wire.KindNode && !entry.IsDrained {
+		if err := c.storeReplacedEntry(ctx, entry); err != nil {
+			return false, err
+		}
+	}
 	key := entry.formatKey(rosterPrefix)
 	response, err := sendWrite(ctx, c, c.getHedgeDelay(), newTransaction(newConditionalWrite(key, newDelete(key), requireAbsent(entry.formatKey(memberPrefix)))))
 	if err != nil {
@@ -189,9 +194,6 @@ func (c *Client) replaceDeadMember(ctx context.Context, self RosterEntry) {
 	for _, entry := range departed {
 		if entry.Kind != self.Kind || entry.Rack != self.Rack || entry.IsDrained {
 			continue
-		}
-		if entry.Kind == wire.KindNode && c.storeReplacedEntry(ctx, entry) != nil {
-			return
 		}
 		wasDeleted, err := c.deleteRosterEntry(ctx, entry)
 		if wasDeleted || err != nil {

@@ -9,6 +9,9 @@ var regressions = map[string]string{
 	"snapshot_of_foreign_etcd":     "faults/foreign_coordinator.py --snapshot",
 	"restore_with_other_cell_down": "faults/restore_with_other_cell_down.py",
 	"stale_uid_before_repair":      "faults/stale_uid_before_repair.py",
+	"gateway_starts_before_seeds":  "faults/gateway_starts_before_seeds.py",
+	"removed_cell_without_etcd":    "faults/removed_cell_without_etcd.py",
+	"forget_silent_nodes":          "faults/forget_silent_nodes.py",
 	"move_after_downgrade":         "faults/move_after_downgrade.py",
 	"pause_during_second_restore":  "faults/pause_during_second_restore.py",
 

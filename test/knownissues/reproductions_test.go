@@ -8,9 +8,10 @@ const onlyPauses = `^\{('(open|error session_unavailable)': \d+(, )?)+\}; longes
 var reproductions = map[string]reproduction{
 	"last_old_node_fails": {"faults/weights_rollout.py --variant crash", knownissue.Issue{Violation: `^\{'error restore_failed': 48\};.* 0 paused over 3 s$`}},
 
-	"removed_cell_without_etcd": {"faults/removed_cell_without_etcd.py", knownissue.Issue{Violation: `^two sessions with one ID are streaming$`}},
-	"lossy_etcd_leader":         {"faults/lossy_etcd_leader.py", knownissue.Issue{Violation: `^\d+ of 50 creates took over 3 s or got 503$`, IsIntermittent: true}},
-	"frozen_external_leader":    {"faults/frozen_external_leader.py", knownissue.Issue{Violation: `^\d+ registrations ended$`, IsIntermittent: true}},
+	"lost_cell_without_etcd": {"faults/removed_cell_without_etcd.py --lost", knownissue.Issue{Violation: `^two sessions with one ID are streaming$`}},
+	"lossy_etcd_leader":      {"faults/lossy_etcd_leader.py", knownissue.Issue{Violation: `^\d+ of 50 creates took over 3 s or got 503$`, IsIntermittent: true}},
+	"external_etcd_cuts":     {"faults/external_etcd_cuts.py", knownissue.Issue{Violation: `^a write took [\d.]+ s$`, IsIntermittent: true}},
+	"frozen_external_leader": {"faults/frozen_external_leader.py", knownissue.Issue{Violation: `^\d+ registrations ended$`, IsIntermittent: true}},
 
 	"waiting_turn_blocks_responses": {"faults/waiting_turn_blocks_responses.py", knownissue.Issue{Violation: `an unrelated request get \[503, 503, 200\]$`, IsIntermittent: true}},
 

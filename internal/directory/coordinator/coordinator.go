@@ -99,7 +99,7 @@ func (c *Coordinator) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 	case err != nil:
 		return nil, err
 	case state == dataOutdated && len(c.peers) == 1:
-		return nil, fmt.Errorf("--data-dir %s is a copy and may be outdated: use 'tandem coordinator restore' or an empty directory; "+
+		return nil, fmt.Errorf("--data-dir %s is a copy or truncated, and may be outdated: use 'tandem coordinator restore' or an empty directory; "+
 			"if it is the latest data, delete %s", c.config.DataDirectory, getOriginPath(c.config.DataDirectory))
 	case state != dataCurrent && len(c.peers) > 1:
 		if err := c.prepareJoin(ctx, state, config); err != nil {
@@ -158,6 +158,7 @@ func (c *Coordinator) serveClients(ctx context.Context, etcd *embed.Etcd) error 
 			case <-signal:
 			}
 		}
+		padLog(ctx, etcd.Server)
 		prepared <- completeRestore(ctx, etcd.Server, c.config.DataDirectory)
 	})
 	for {

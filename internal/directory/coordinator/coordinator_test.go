@@ -115,7 +115,7 @@ func overwriteData(t *testing.T, member *coordinatortest.Member, source string) 
 // other is down, so a vote for the third member would erase it.
 func TestMemberWithLostDataDoesNotVote(t *testing.T) {
 	t.Parallel()
-	for _, disk := range []string{"empty", "outdated", "overwritten"} {
+	for _, disk := range []string{"empty", "outdated", "overwritten", "without origin", "truncated log"} {
 		t.Run(disk, func(t *testing.T) {
 			t.Parallel()
 			replacementDirectory := t.TempDir()
@@ -134,9 +134,15 @@ func TestMemberWithLostDataDoesNotVote(t *testing.T) {
 			complete.Stop()
 			damaged.Stop()
 
-			if disk == "overwritten" {
+			switch disk {
+			case "overwritten":
 				overwriteData(t, damaged, replacementDirectory)
-			} else {
+			case "without origin":
+				damaged.Config.DataDirectory = t.TempDir()
+				assertNoError(t, os.Rename(filepath.Join(replacementDirectory, "member"), filepath.Join(damaged.Config.DataDirectory, "member")))
+			case "truncated log":
+				truncateLog(t, damaged, "latest")
+			default:
 				damaged.Config.DataDirectory = replacementDirectory
 			}
 			damaged.Start()

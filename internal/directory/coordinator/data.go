@@ -9,6 +9,7 @@ import (
 
 	"github.com/djherbis/times"
 	"github.com/google/renameio/v2"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 )
@@ -27,6 +28,17 @@ const (
 // directory. A copy has the same file but another creation time.
 func getOriginPath(dataDirectory string) string { return filepath.Join(dataDirectory, "origin") }
 
+// getStartMarkerPath names an empty file that exists beside every origin file. It tells a deleted
+// origin file from a copy of only the member directory.
+func getStartMarkerPath(dataDirectory string) string { return filepath.Join(dataDirectory, "started") }
+
+func writeOrigin(dataDirectory, content string) error {
+	if err := renameio.WriteFile(getOriginPath(dataDirectory), []byte(content), 0o600); err != nil {
+		return err
+	}
+	return renameio.WriteFile(getStartMarkerPath(dataDirectory), nil, 0o600)
+}
+
 // readCreationTime returns "" on a file system without creation times.
 func readCreationTime(path string) (string, error) {
 	fileTimes, err := times.Stat(path)
@@ -41,14 +53,14 @@ func recordOrigin(dataDirectory string) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(getOriginPath(dataDirectory), []byte(creationTime), 0o600); err != nil {
+	if err := writeOrigin(dataDirectory, creationTime); err != nil {
 		return err
 	}
 	return renewStamp(dataDirectory)
 }
 
 func markOutdated(dataDirectory string) error {
-	return renameio.WriteFile(getOriginPath(dataDirectory), []byte(dataOutdated), 0o600)
+	return writeOrigin(dataDirectory, string(dataOutdated))
 }
 
 func inspectData(dataDirectory string) (dataState, error) {
@@ -57,6 +69,9 @@ func inspectData(dataDirectory string) (dataState, error) {
 	}
 	origin, err := os.ReadFile(getOriginPath(dataDirectory))
 	if errors.Is(err, fs.ErrNotExist) {
+		if fileutil.Exist(getStampPath(dataDirectory)) && !fileutil.Exist(getStartMarkerPath(dataDirectory)) {
+			return dataOutdated, markOutdated(dataDirectory) // The operator can then delete the origin file.
+		}
 		return dataCurrent, nil // just restored, or declared current by the operator
 	}
 	if err != nil {

@@ -22,18 +22,12 @@ func readTerm(t *testing.T, member *coordinatortest.Member) uint64 {
 	return applyOperation(t, member, clientv3.OpPut("term", "")).Put().Header.RaftTerm
 }
 
-// Two members return to earlier volumes. The third has seen more elections, and as many writes.
+// Two members return to earlier volumes. The third has seen more elections and writes.
 func TestMemberOfLostHistoryCannotLead(t *testing.T) {
 	t.Parallel()
 	backups := []string{t.TempDir(), t.TempDir()}
 	members := coordinatortest.NewCluster(t, 3)
 	members.Start()
-	// Before its first snapshot, after 100 entries, etcd's leader panics if a follower is ahead of it.
-	client := openClient(t, members[0])
-	for range 110 {
-		_, err := client.Put(t.Context(), "key", "")
-		assertNoError(t, err)
-	}
 	for index, backup := range backups {
 		members[index].Stop()
 		copyData(t, members[index], backup)
@@ -46,7 +40,9 @@ func TestMemberOfLostHistoryCannotLead(t *testing.T) {
 			members[index : index+1].Start()
 		}
 	}
-	applyOperation(t, members[2], clientv3.OpPut(wire.HeadKey, "lost"))
+	for range 20 { // The third member will be ahead of its leader, in a cluster that has had few writes.
+		applyOperation(t, members[2], clientv3.OpPut(wire.HeadKey, "lost"))
+	}
 	lostTerm := readTerm(t, members[2])
 	for _, member := range members {
 		member.Stop()
@@ -191,4 +187,33 @@ func TestMemberWithDamagedGenerationRejoins(t *testing.T) {
 	polling.NewWaiter(20*time.Second)(t, "the damaged member has the majority's generation", func() bool {
 		return members[0].IsReady() && string(applyOperation(t, members[0], clientv3.OpGet(wire.RollbackKey)).Get().Kvs[0].Value) == "intact value"
 	})
+}
+
+// truncateLog cuts the member's write-ahead log within the entry that has value.
+func truncateLog(t *testing.T, member *coordinatortest.Member, value string) {
+	paths, err := filepath.Glob(filepath.Join(datadir.ToWALDir(member.Config.DataDirectory), "*.wal"))
+	assertNoError(t, err)
+	content, err := os.ReadFile(paths[0])
+	assertNoError(t, err)
+	assertNoError(t, os.Truncate(paths[0], int64(bytes.Index(content, []byte(value)))))
+}
+
+func TestDeletingOriginAcceptsMovedMemberDirectory(t *testing.T) {
+	t.Parallel()
+	target := t.TempDir()
+	members := coordinatortest.NewCluster(t, 1)
+	member := members[0]
+	members.Start()
+	putValue(t, member, "value")
+	member.Stop()
+	assertNoError(t, os.CopyFS(datadir.ToMemberDir(target), os.DirFS(datadir.ToMemberDir(member.Config.DataDirectory))))
+	member.Config.DataDirectory = target
+	copied, err := coordinator.New(member.Config)
+	assertNoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	assertErrorContains(t, copied.Run(ctx), "may be outdated")
+	assertNoError(t, os.Remove(filepath.Join(target, "origin")))
+	members.Start()
+	assertValue(t, member, "value")
 }

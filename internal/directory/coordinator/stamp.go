@@ -12,6 +12,7 @@ import (
 	"github.com/google/renameio/v2"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 )
 
 // stampInterval is the age from which a copy of a running member's files is recognized.
@@ -29,6 +30,9 @@ type stamp struct {
 	OriginModified time.Time `json:"origin_modified"`
 	// Logs has the creation time of each file of the write-ahead log, by name. etcd never replaces one.
 	Logs map[string]string `json:"logs"`
+	// LastLog is the name of the newest of these files, and LastLogSize its size, which etcd allocates in advance.
+	LastLog     string `json:"last_log"`
+	LastLogSize int64  `json:"last_log_size"`
 }
 
 func getStampPath(dataDirectory string) string {
@@ -53,6 +57,14 @@ func describeFiles(dataDirectory, stampPath string) (stamp, error) {
 		if creationTime, err := readCreationTime(filepath.Join(logDirectory, name)); err == nil { // etcd may have purged it.
 			current.Logs[name] = creationTime
 		}
+	}
+	if err != nil || len(names) == 0 {
+		return current, err
+	}
+	current.LastLog = names[len(names)-1]
+	lastLog, err := os.Stat(filepath.Join(logDirectory, current.LastLog))
+	if err == nil {
+		current.LastLogSize = min(lastLog.Size(), wal.SegmentSizeBytes) // etcd trims a file only after it has exceeded that.
 	}
 	return current, err
 }
@@ -85,7 +97,7 @@ func inspectStamp(dataDirectory string) (dataState, error) {
 	}
 	current, err := describeFiles(dataDirectory, getStampPath(dataDirectory))
 	var stored stamp
-	if err != nil || json.Unmarshal(content, &stored) != nil || stored.revealsCopy(current) {
+	if err != nil || json.Unmarshal(content, &stored) != nil || stored.revealsCopy(current) || stored.revealsTruncation(current) {
 		return dataOutdated, err
 	}
 	return dataCurrent, nil
@@ -101,6 +113,13 @@ func (s stamp) revealsCopy(current stamp) bool {
 		}
 	}
 	return s.Self != current.Self || s.Origin == current.Origin && !s.OriginModified.Equal(current.OriginModified)
+}
+
+func (s stamp) revealsTruncation(current stamp) bool {
+	if !s.OriginModified.Equal(current.OriginModified) {
+		return false // An earlier release has run since, and etcd may have trimmed a torn write at its start.
+	}
+	return current.LastLog < s.LastLog || current.LastLog == s.LastLog && current.LastLogSize < s.LastLogSize
 }
 
 // renewStamps runs until ctx ends.

@@ -32,6 +32,23 @@ func (r *round) sendWithoutPointer(ctx context.Context) *wire.Reply {
 	return reply
 }
 
+// sendWithoutTable serves only the live sessions of the known cell, whose directory may have lost
+// the list of the others.
+func (r *round) sendWithoutTable(ctx context.Context) *wire.Reply {
+	id := r.table.Entries[0].ID
+	if r.request.Operation == wire.OperationDelete {
+		record, err := r.getPointers().readRecord(ctx, id, r.request.Key)
+		if err != nil || !isLiveSession(record) {
+			return describeRetry(err)
+		}
+	}
+	reply := r.replayCreate(ctx, id)
+	if isFailedSession(reply.Record) {
+		return describeRetry(nil)
+	}
+	return reply
+}
+
 // deniesLiveSession reports whether reply would be wrong if another cell had a live session with the key.
 func (r *round) deniesLiveSession(reply *wire.Reply) bool {
 	if reply.Code == wire.CodeOK {

@@ -111,6 +111,8 @@ func (r *round) routeRequest(ctx context.Context) *wire.Reply {
 		return &wire.Reply{Code: wire.CodeRetry}
 	case r.request.KeyIsNew:
 		return r.createWithNewKey(ctx)
+	case r.table.IsUnconfirmed:
+		return r.sendWithoutTable(ctx)
 	}
 	if reply := r.sendWithoutPointer(ctx); reply != nil {
 		return reply

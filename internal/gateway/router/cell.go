@@ -47,7 +47,8 @@ func listModels(members []*wire.Member) (models []string) {
 // Permit.TableVersion.
 func (r *Router) SetTableVersion(version uint64) { r.permits.tableVersion = version }
 
-// SetNeedsRepair(true) ends with wire.CodeRetry each create that would be placed with Permit.RequiresRepair.
+// SetNeedsRepair ends with wire.CodeRetry, while needsRepair is true, each create that would be
+// placed with Permit.RequiresRepair.
 func (r *Router) SetNeedsRepair(needsRepair bool) { r.permits.needsRepair = needsRepair }
 
 // isPlacementForbidden reports whether the directory is certain to refuse the call's create.

@@ -20,6 +20,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/gateway/cellrouter"
+	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/protocol/cell"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -180,6 +181,33 @@ func (o *Operator) storePointers(ctx context.Context) error {
 	for index, current := range cells {
 		if err := current.Client.MarkRepaired(ctx, states[index]); err != nil {
 			return fmt.Errorf("%s: %w", current.ID, err)
+		}
+	}
+	return nil
+}
+
+// EndSessions makes the nodes of the draining cell id end all its sessions, so that their streams
+// end even at a gateway that cannot read the list of cells. The status no longer queries a
+// removed cell, so the other cells store the count of these failures.
+func (o *Operator) EndSessions(ctx context.Context, id wire.CellID) error {
+	client := o.Cells.GetClient(id)
+	var failures history.Recorder
+	err := client.ScanRecords(ctx, func(key string, record wire.Record) {
+		if record.Failure == wire.CodeOK {
+			failures.Record(history.Event{Kind: history.GetLossKind(key), Cause: string(wire.CodeSessionLost), Key: key})
+		}
+	})
+	if err == nil {
+		err = client.EndAllSessions(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", id, err)
+	}
+	historyID := wire.MemberID(rand.Uint64() | 1)
+	for _, current := range o.listCells() {
+		if current.ID != id {
+			stopPublisher := failures.StartPublisher(current.Client.NewHistoryWriter(historyID, history.Window))
+			stopPublisher()
 		}
 	}
 	return nil

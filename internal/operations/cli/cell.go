@@ -156,6 +156,11 @@ func removeCell(ctx context.Context, operator *cells.Operator, id wire.CellID, w
 		previousCount = sessionCount
 		time.Sleep(max(countDelayFactor*time.Since(startTime), minCountDelay))
 	}
+	if !waitsForSessions {
+		if err := operator.EndSessions(ctx, id); err != nil {
+			return err
+		}
+	}
 	if err := operator.Remove(ctx, id); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/caldera-inference/tandem/client"
+	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 )
 
@@ -43,22 +44,41 @@ func readUntilError(t *testing.T, stream *client.Stream) (eventCount int, code s
 }
 
 func TestCellRemovalEndsStreams(t *testing.T) {
-	f := startCells(t, "--abandon-timeout=1h")
-	stream := f.startStreamInCell("cell-1")
-	f.runCellCommand(0, "remove", "1", "--force")
-	if _, code := readUntilError(t, stream); code != "session_lost" {
-		t.Errorf("the stream ends with %s, expected session_lost", code)
+	for option, logField := range map[string]string{"--force": `"cause":"session_lost"`, "--lost": `"outcome":"cancelled"`} {
+		t.Run(option, func(t *testing.T) {
+			f := startCells(t, "--abandon-timeout=1h")
+			stream := f.startStreamInCell("cell-1")
+			if option == "--lost" {
+				f.signalMembers(syscall.SIGKILL, f.Coordinators[1])
+			}
+			f.runCellCommand(0, "remove", "1", option)
+			if _, code := readUntilError(t, stream); code != "session_lost" {
+				t.Errorf("the stream ends with %s, expected session_lost", code)
+			}
+			waitUntil(t, "the ID is free", func() bool {
+				return f.sendRequest(0, "GET", "sessions/"+stream.SessionID(), "").status == http.StatusNotFound
+			})
+			waitUntil(t, "the owner ends the turn", func() bool {
+				logs := ""
+				for _, node := range f.Nodes[2:4] {
+					content, err := os.ReadFile(node.LogPath)
+					requireNoError(t, err)
+					logs += string(content)
+				}
+				return regexp.MustCompile(stream.SessionID() + ".*" + logField).MatchString(logs)
+			})
+			if option == "--force" {
+				f.expectFailureCount(1)
+			}
+		})
 	}
-	f.expectStatus(http.StatusNotFound, 0, "GET", "sessions/"+stream.SessionID(), "")
-	waitUntil(t, "the owner ends the turn", func() bool {
-		logs := ""
-		for _, node := range f.Nodes[2:4] {
-			content, err := os.ReadFile(node.LogPath)
-			requireNoError(t, err)
-			logs += string(content)
-		}
-		return regexp.MustCompile(stream.SessionID() + `.*"outcome":"cancelled"`).MatchString(logs)
-	})
+}
+
+func (f cellFixture) expectFailureCount(expected int) {
+	f.t.Helper()
+	if count := f.fetchOverview().EventTotals[history.Failure].Count; count != expected {
+		f.t.Errorf("the status counts %d failed sessions, expected %d", count, expected)
+	}
 }
 
 func TestTurnOfLostCellIsBilled(t *testing.T) {

@@ -6,10 +6,12 @@ Expected (K5): no registration ends.
 """
 
 import argparse
+import contextlib
 import json
 import signal
 import subprocess
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from local_cluster import Cluster, allocate_port, create_parser, run_scenario, send_request
@@ -34,6 +36,7 @@ class EtcdMember:
             "initial-cluster": initial_cluster,
             "peer-transport-security": {"auto-tls": True},
             "self-signed-cert-validity": 1,
+            "enable-grpc-gateway": True,
             "heartbeat-interval": 30,
             "election-timeout": 300,
             "log-outputs": [str(directory / f"{self.name}.log")],
@@ -55,7 +58,9 @@ def freeze_leader(cluster: Cluster, leader: EtcdMember) -> str:
     return f"{ended_count} registrations ended" if ended_count else ""
 
 
-def check_etcd(cluster: Cluster, arguments: argparse.Namespace) -> str:
+@contextlib.contextmanager
+def run_external_etcd(cluster: Cluster) -> Iterator[list[EtcdMember]]:
+    """Run three etcd members, and nodes and a gateway that use them."""
     subprocess.run(["go", "build", "-o", cluster.directory, "./test/knownissues/plainetcd"], check=True)
     members = [EtcdMember(index) for index in range(3)]
     for member in members:
@@ -67,12 +72,16 @@ def check_etcd(cluster: Cluster, arguments: argparse.Namespace) -> str:
         cluster.start_gateway()
         cluster.wait_until_ready()
         time.sleep(1)
-        leader = max(members, key=EtcdMember.is_leader)
-        return "" if arguments.control else freeze_leader(cluster, leader)
+        yield members
     finally:
         for member in members:
             member.process.kill()
             member.process.wait()
+
+
+def check_etcd(cluster: Cluster, arguments: argparse.Namespace) -> str:
+    with run_external_etcd(cluster) as members:
+        return "" if arguments.control else freeze_leader(cluster, max(members, key=EtcdMember.is_leader))
 
 
 if __name__ == "__main__":

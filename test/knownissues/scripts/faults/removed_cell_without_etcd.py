@@ -1,5 +1,6 @@
-"""A gateway that reaches no etcd keeps streaming a removed cell's session, whose ID is in use again.
+"""A gateway that reaches no etcd streams a session of a cell that is removed. Its ID is then used again.
 
+With --lost, the cell's coordinator has stopped, but its nodes run.
 Needs root, nft and its own network namespace. In the control, the gateway reaches etcd.
 
 Expected (A1; docs/cells.md, Add, drain and remove): the stream ends with session_lost.
@@ -40,7 +41,9 @@ def check_stream(cluster: Cluster, arguments: argparse.Namespace) -> str:
     if not arguments.control:
         drop_packets([f"meta skgid {GROUP_ID} tcp dport {member.port}" for member in cluster.coordinators], hook="output")
     time.sleep(4)  # Its watches still receive until it has closed them.
-    run_command("remove", "1", "--force")
+    if arguments.lost:
+        cluster.coordinators[1].kill_process()
+    run_command("remove", "1", "--lost" if arguments.lost else "--force")
     time.sleep(1)
     second = cluster.create_session("s", "Another prompt", 10000, gateway_index=1)
     require_condition(lambda: second.events, 10, "the ID has a second session")
@@ -50,4 +53,6 @@ def check_stream(cluster: Cluster, arguments: argparse.Namespace) -> str:
 
 
 if __name__ == "__main__":
-    run_scenario(create_parser(__doc__), check_stream)
+    parser = create_parser(__doc__)
+    parser.add_argument("--lost", action="store_true", help="stop the cell's coordinator, and remove it with --lost")
+    run_scenario(parser, check_stream)
