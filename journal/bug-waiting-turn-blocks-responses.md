@@ -1,11 +1,13 @@
-# A turn that waits for the last old node blocks its session's earlier responses
+# A turn that waited for the last old node blocked its session's earlier responses
 
-**Found by** an independent model-run check of the [fix for rollouts](bug-rollout-ends-turns.md), which caused it. It is open.
+**Found by** an independent model-run check of the [fix for rollouts](bug-rollout-ends-turns.md), which caused it.
 
-**How it shows.** The last node with the old weights crashes and stays away. Completed responses in the sessions of its turns get 503 for up to 10 minutes, and so does each request that continues one.
+**How it showed.** The last node with the old weights crashed and stayed away. Completed responses in the sessions of its turns got 503 for up to 10 minutes, and so did each request that continued one.
 
-**Cause.** An owner whose turn cannot run answers every request for events with a retry, whichever turn it names.
+**Cause.** An owner whose turn cannot run answered every request for events with a retry, whichever turn it named. A turn that lacked memory or an engine had the same effect.
 
-**No fix has been tried.** A read of a finished turn could pass. The earlier fix stays, because the session used to be lost.
+**Fix.** Such an owner still commits, so it now redirects only the calls for the running turn. It sends the events of finished turns, and refuses a turn that conflicts with the running one. The gateway then runs that continuation in a new session. An owner that is sealed, or may release nothing under `--hold-until-copied`, still redirects every call.
 
-**Test.** `TestKnownIssues/waiting_turn_blocks_responses`, which is expected to fail.
+**Cost.** None.
+
+**Tests.** `TestWaitingTurnDoesNotBlockFinishedTurns` in the simulator, and the script `waiting_turn_blocks_responses`.

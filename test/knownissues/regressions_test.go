@@ -17,6 +17,7 @@ var regressions = map[string]string{
 
 	"last_old_node_returns":          "faults/last_old_node_restarts.py",
 	"last_old_node_is_replaced":      "faults/last_old_node_restarts.py --weights v2",
+	"waiting_turn_blocks_responses":  "faults/waiting_turn_blocks_responses.py",
 	"key_reuses_deleted_response_id": "clients/key_after_deletion.py",
 	"key_is_forgotten_after_loss":    "clients/key_after_loss.py",
 	"old_gateway_changes_items":      "clients/old_gateway_reads_response.py",

@@ -13,8 +13,6 @@ var reproductions = map[string]reproduction{
 	"external_etcd_cuts":     {"faults/external_etcd_cuts.py", knownissue.Issue{Violation: `^a write took [\d.]+ s$`, IsIntermittent: true}},
 	"frozen_external_leader": {"faults/frozen_external_leader.py", knownissue.Issue{Violation: `^\d+ registrations ended$`, IsIntermittent: true}},
 
-	"waiting_turn_blocks_responses": {"faults/waiting_turn_blocks_responses.py", knownissue.Issue{Violation: `an unrelated request get \[503, 503, 200\]$`, IsIntermittent: true}},
-
 	"two_nginx_hide_truncation": {"clients/proxy_chain_truncation.py", knownissue.Issue{Violation: `^the body ended normally after \d+ of about 1000 chunks`}},
 
 	"crash_before_standby_has_blocks": {"faults/fault_during_repair.py", knownissue.Issue{Violation: onlyPauses}},

@@ -210,8 +210,12 @@ func (o *owner) reconcileGateways() {
 		return
 	}
 	o.blockedSince = cmp.Or(o.blockedSince, n.Now.Running)
-	if o.isBlocked() {
+	switch {
+	case !o.isBlocked():
+	case s.isSealed() || !o.followers.MayRelease():
 		o.redirectCalls()
+	default:
+		o.publisher.RedirectTurnCalls(n.Now.Monotonic, s.log.GetLastTurn().After)
 	}
 }
 

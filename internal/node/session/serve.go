@@ -12,7 +12,7 @@ func (s *Session) ServeCall(c *call.Call) {
 	switch {
 	case !s.isDependent():
 		c.SendAbsence(s.record)
-	case s.owner == nil || s.isSealed() || request.Epoch > s.record.Epoch || (request.Operation.HasEvents() && s.owner.isBlocked()):
+	case s.owner == nil || s.isSealed() || request.Epoch > s.record.Epoch || s.owner.blocksCall(c):
 		s.isRequested = true
 		s.needsRead = s.needsRead || request.Epoch > s.record.Epoch
 		c.SendRetry(s.record)
@@ -21,6 +21,16 @@ func (s *Session) ServeCall(c *call.Call) {
 	default:
 		s.owner.serveCall(c)
 	}
+}
+
+// blocksCall reports whether c needs events that a blocked owner cannot send. It can still send those
+// of a finished turn, and refuse a turn that conflicts with the running one.
+func (o *owner) blocksCall(c *call.Call) bool {
+	if !c.Request.Operation.HasEvents() || !o.isBlocked() {
+		return false
+	}
+	turn, refusal := c.FindTurn(&o.session.log)
+	return refusal.Code == wire.CodeOK && (turn == nil || turn.DoneID == 0 || !o.followers.MayRelease())
 }
 
 func (s *Session) serveDelete(c *call.Call) {

@@ -272,15 +272,34 @@ func (o *Publisher) RedirectSilentReaders(now clock.Monotonic, gateway wire.Memb
 
 // RedirectCalls asks every gateway to repeat its calls at the owner in record.
 func (o *Publisher) RedirectCalls(now clock.Monotonic, record wire.Record) {
-	for _, r := range o.readers {
+	o.redirectSelectedCalls(now, record, 0, true)
+	o.readers = nil
+	o.replies = nil
+}
+
+// RedirectTurnCalls asks the gateways to repeat the calls for the events of the last turn, which follows event after.
+func (o *Publisher) RedirectTurnCalls(now clock.Monotonic, after uint64) {
+	o.redirectSelectedCalls(now, o.record, after, false)
+}
+
+// redirectSelectedCalls redirects the readers from event minCursor on, and the replies that would
+// start one. With includesAllReplies, it also redirects the other replies.
+func (o *Publisher) redirectSelectedCalls(now clock.Monotonic, record wire.Record, minCursor uint64, includesAllReplies bool) {
+	o.readers = slices.DeleteFunc(o.readers, func(r reader) bool {
+		if r.cursor < minCursor {
+			return false
+		}
 		o.sender.Send(r.Gateway, &wire.Reply{CallID: r.ID, Code: wire.CodeRetry, Record: record})
 		o.usedAt, o.interruptedAt = now, now
-	}
-	for _, reply := range o.replies {
+		return true
+	})
+	o.replies = slices.DeleteFunc(o.replies, func(reply Reply) bool {
+		if !includesAllReplies && (!reply.StartsReader || reply.After < minCursor) {
+			return false
+		}
 		o.sender.Send(reply.Gateway, &wire.Reply{CallID: reply.Message.CallID, PermitNumber: reply.Message.PermitNumber, Code: wire.CodeRetry, Record: record})
 		reply.notifyRemoval()
 		o.usedAt = now
-	}
-	o.readers = nil
-	o.replies = nil
+		return true
+	})
 }

@@ -82,3 +82,38 @@ func TestSessionsOutlastTheLastOldNode(t *testing.T) {
 		}
 	})
 }
+
+// TestWaitingTurnDoesNotBlockFinishedTurns reads the first turn of sessions whose second waits for the last old node.
+func TestWaitingTurnDoesNotBlockFinishedTurns(t *testing.T) {
+	const firstDoneID = 101
+	w := newCapacityWorld(0, 2, maxMemoryBlocks)
+	w.config.TokenRate = 30
+	requireNoViolation(t, w, func() {
+		w.config.Engine.Fingerprint = "vocabulary:old"
+		w.startCluster()
+		firstTurns := w.startTurns(6, 20, firstDoneID-1)
+		w.waitUntil("call hangs", w.findOpenCall)
+		var calls []*clientCall
+		for _, first := range firstTurns {
+			calls = append(calls, w.startCall(wire.Request{Operation: wire.OperationTurn, Key: first.request.Key, After: firstDoneID, MaxTokens: 600}))
+		}
+		w.runFor(time.Second)
+		w.config.Engine.Fingerprint = "vocabulary:new"
+		w.addNodes(4)
+		w.crashNodes(w.nodes[0])
+		w.requireStreaming(calls, 3*time.Second)
+		w.crashNodes(w.nodes[1])
+		w.waitUntil("call hangs", w.findOpenCall) // The waiting turns' readers still get their error.
+		for _, call := range calls {
+			reader := w.startCall(wire.Request{Operation: wire.OperationRead, Key: call.request.Key})
+			branch := w.startCall(wire.Request{Operation: wire.OperationTurn, Key: call.request.Key, After: firstDoneID, MaxTokens: 5})
+			w.runFor(time.Second)
+			if reader.cursor != firstDoneID || !branch.hasEnded {
+				w.failCheck("call hangs", "the reader of %s is at event %d, expected %d, and the conflicting turn's hasEnded is %t", call.request.Key, reader.cursor, firstDoneID, branch.hasEnded)
+			}
+		}
+		w.config.Engine.Fingerprint = "vocabulary:old"
+		w.startNode(1)
+		w.readTurnsAgain(calls)
+	})
+}

@@ -1,7 +1,7 @@
-"""While a turn waits for the last old node of a rollout, the completed responses of its session get 503.
+"""While a turn waits for the last old node of a rollout, the completed responses of its session must be readable.
 
-So does every request that continues one of them, including the retry of the interrupted request. That lasts
-until the node returns or has been absent for 10 minutes. --control restarts it at once with the new weights.
+They must also be continued, as by the retry of the interrupted request.
+--control restarts that node at once with the new weights.
 """
 
 import argparse
