@@ -70,6 +70,15 @@ func (c *bodyCharge) addBytes(size int) *Error {
 	return nil
 }
 
+// limitBytes releases what the charge has beyond size.
+func (c *bodyCharge) limitBytes(size int64) {
+	c.usedBytes = min(c.usedBytes, size)
+	if amount := c.chargedBytes - max(c.usedBytes-unchargedBodySize, 0); amount > 0 {
+		c.account.release(amount)
+		c.chargedBytes -= amount
+	}
+}
+
 func (c *bodyCharge) release() {
 	c.account.release(c.chargedBytes)
 	*c = bodyCharge{account: c.account}

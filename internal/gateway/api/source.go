@@ -55,6 +55,12 @@ func (s *Service) completeSource(ctx context.Context, reply *wire.Reply) *Error 
 	return err
 }
 
+// GetChargedSize returns the bytes that r holds for its body and the sources that it has read.
+func (r *Request) GetChargedSize() int { return int(r.charge.usedBytes) }
+
+// LimitChargedSize lowers GetChargedSize to at most size, once r has dropped a source.
+func (r *Request) LimitChargedSize(size int) { r.charge.limitBytes(int64(size)) }
+
 // fetchSourcePart returns the part at offset of the source that starts in first, or an *Error.
 func (s *Service) fetchSourcePart(ctx context.Context, first *wire.Reply, offset int) ([]byte, error) {
 	window := getRequest(ctx).slot.share.sourceWindow

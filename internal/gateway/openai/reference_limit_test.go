@@ -2,12 +2,12 @@ package openai_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 // TestShortItemsOfLongConversationCanBeReferenced refers to the last input item of each response in a chain.
@@ -22,9 +22,12 @@ func TestShortItemsOfLongConversationCanBeReferenced(t *testing.T) {
 		page := client.sendRequest("GET /v1/responses/"+previous.ID+"/input_items?limit=1", "").readResult(200)
 		references = append(references, fmt.Sprintf(`{"type":"item_reference","id":%q}`, page.Data[0].ID))
 	}
-	var violations []string
-	if reply := client.createResponse(`"input":[` + strings.Join(references, ",") + `]`); reply.StatusCode != 200 {
-		violations = append(violations, reply.readBody())
-	}
-	knownissue.Issue{Violation: "the referenced items exceed the maximum context length"}.CheckViolations(t, violations...)
+	result := client.createResponse(`"input":[` + strings.Join(references, ",") + `]`).readResult(200)
+	page := client.sendRequest("GET /v1/responses/"+result.ID+"/input_items?limit=100", "").readResult(200)
+	expectEqual(t, "number of input items", len(page.Data), len(references))
+
+	// The referenced items themselves still count.
+	longItem := client.sendRequest("GET /v1/responses/"+previous.ID+"/input_items?limit=1&order=asc", "").readResult(200).Data[0]
+	references = slices.Repeat([]string{fmt.Sprintf(`{"type":"item_reference","id":%q}`, longItem.ID)}, 45)
+	expectEqual(t, "code for long items", client.createResponse(`"input":[`+strings.Join(references, ",")+`]`).readResult(400).Error.Code, "context_length_exceeded")
 }

@@ -360,8 +360,8 @@ func FuzzParseRequest(f *testing.F) {
 			return
 		}
 		source, _ := encodeSource(request.saved.large, request.items, false)
-		options, items, err := decodeSource(source)
-		if difference := cmp.Diff(request.saved.large, options) + cmp.Diff(request.items, items, cmpopts.EquateEmpty()); err != nil || difference != "" {
+		record, items, err := decodeSource(source)
+		if difference := cmp.Diff(request.saved.large, record.largeOptions) + cmp.Diff(request.items, items, cmpopts.EquateEmpty()); err != nil || difference != "" {
 			t.Fatalf("source: error %v, difference %s", err, difference)
 		}
 	})

@@ -34,7 +34,7 @@ func (h handlers) needsSummary(conversation completion.Conversation, r *response
 	if err := h.completeItems(conversation.Request, r); err != nil {
 		return false, err
 	}
-	if r.saved.metadata.Options.Store || r.saved.metadata.RequestHash != 0 { // A refusal must precede the summary's bill.
+	if r.saved.metadata.Options.Store { // A refusal must precede the summary's bill.
 		if err := completion.CheckMetadataSize(jsonbody.Append(nil, &r.saved.metadata)); err != nil {
 			return false, err
 		}

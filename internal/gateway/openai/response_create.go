@@ -9,7 +9,6 @@ import (
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
-	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -19,7 +18,7 @@ func (h handlers) resolveResponseRequest(request *api.Request) (*responseRequest
 	if err != nil {
 		return nil, err
 	}
-	return r, h.resolveReferences(request.Context(), request.Tenant, r)
+	return r, h.resolveReferences(request, r)
 }
 
 // completeItems adds the whole history to the items of r, and removes what a summary replaces.
@@ -102,7 +101,7 @@ func (r *responseRequest) attachSavedResponse(operation *wire.Request, sourceKee
 	metadata.ItemsEnd = sourceKeep + itemsEnd
 	operation.Source = source
 	operation.SourceKeep = sourceKeep
-	operation.Metadata = jsonbody.Append(nil, metadata)
+	metadata.attachMetadata(operation)
 }
 
 func (h handlers) countInputTokens(writer http.ResponseWriter, request *api.Request) *api.Error {
@@ -158,7 +157,7 @@ func (h handlers) createResponse(writer http.ResponseWriter, request *api.Reques
 			return err
 		}
 	}
-	if err := h.resolveReferences(request.Context(), request.Tenant, r); err != nil {
+	if err := h.resolveReferences(request, r); err != nil {
 		return err
 	}
 	conversation := completion.Conversation{Service: h.service, Request: request, Options: r.options}

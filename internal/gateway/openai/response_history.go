@@ -112,31 +112,41 @@ func (h handlers) appendToPrevious(header http.Header, request *api.Request, r r
 	return turn, err
 }
 
-// resolveReferences replaces each placeholder among the items of r.
-func (h handlers) resolveReferences(ctx context.Context, owner tenant.Tenant, r *responseRequest) *api.Error {
-	itemsByID := map[string]completion.Item{}
-	responseCount, readSize, insertedSize := 0, 0, 0
+// resolveReferences replaces each placeholder among the items of r. It reads one response at a
+// time and keeps only the referenced items, so only those count towards the context's limit.
+func (h handlers) resolveReferences(request *api.Request, r *responseRequest) *api.Error {
+	isReferenced := map[string]bool{}
+	for _, reference := range r.references {
+		isReferenced[reference.id] = true
+	}
+	itemsByID, readTurns := map[string]completion.Item{}, map[string]bool{}
+	keptSize, insertedSize := 0, 0
 	for _, reference := range r.references {
 		if _, isRead := itemsByID[reference.id]; !isRead {
-			responseCount++
-			if responseCount > maxReferencedResponses {
+			readTurns[turnIDPattern.FindString(reference.id)] = true
+			if len(readTurns) > maxReferencedResponses {
 				return api.NewFieldError("input", "must refer to the items of at most %d responses", maxReferencedResponses)
 			}
-			items, err := h.readReferableItems(ctx, owner, reference.id)
+			chargedSize := request.GetChargedSize()
+			items, err := h.readReferableItems(request.Context(), request.Tenant, reference.id)
 			if err != nil {
 				return attributeError(err, reference.path)
 			}
 			for _, item := range items {
-				itemsByID[item.ID] = item
-				readSize += measureItem(item)
+				if _, isKept := itemsByID[item.ID]; isReferenced[item.ID] && !isKept {
+					itemsByID[item.ID] = item
+					keptSize += measureItem(item)
+					chargedSize += measureItem(item)
+				}
 			}
+			request.LimitChargedSize(chargedSize)
 		}
 		item, exists := itemsByID[reference.id]
 		if !exists {
 			return attributeError(newNotFoundError(reference.id), reference.path)
 		}
 		insertedSize += measureItem(item)
-		if max(readSize, insertedSize) > wire.MaxInputSize {
+		if max(keptSize, insertedSize) > wire.MaxInputSize {
 			return api.NewError(wire.CodeContextTooLarge, fmt.Sprintf("the referenced items exceed the maximum context length of %d bytes", wire.MaxInputSize))
 		}
 		r.items[reference.itemIndex] = item

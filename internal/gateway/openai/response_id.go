@@ -17,6 +17,7 @@ import (
 const turnPattern = `_([A-Z2-7]{1,128})_(0|[1-9][0-9]{0,17})(?:-([1-9][0-9]{0,19}))?`
 
 var (
+	turnIDPattern     = regexp.MustCompile(turnPattern)
 	responseIDPattern = regexp.MustCompile(`^resp` + turnPattern + `$`)
 	itemIDPattern     = regexp.MustCompile(`^(?:msg|rs|fc|cmp)` + turnPattern + `(?:_[0-9]+)?$`)
 	// inputIDPattern matches the IDs of assignUniqueIDs.

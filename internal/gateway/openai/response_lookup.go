@@ -62,11 +62,15 @@ func (q responseQuery) decodeReply(reply *wire.Reply) (*storedResponse, *api.Err
 	if reply.Turn.After != turn.After || json.Unmarshal(reply.Turn.Metadata, &saved.metadata) != nil || (!saved.metadata.Options.Store && !q.isRetry) {
 		return nil, newNotFoundError(q.id)
 	}
-	large, items, err := decodeSource(reply.Turn.Source)
+	record, items, err := decodeSource(reply.Turn.Source)
+	if err == nil && record.Metadata != nil {
+		saved.metadata = responseMetadata{}
+		err = json.Unmarshal(record.Metadata, &saved.metadata)
+	}
 	if err != nil {
 		return nil, &api.Error{Code: "server_error", Message: "decode the response's input: " + err.Error(), Status: http.StatusInternalServerError}
 	}
-	saved.large = large
+	saved.large = record.largeOptions
 	if saved.metadata.StartsWithSummary && len(items) > 0 {
 		saved.summary = items[len(items)-1].GetSummary()
 	}
@@ -98,9 +102,22 @@ func (h handlers) openResponse(ctx context.Context, query responseQuery) (*store
 		return nil, nil, query.translateError(err)
 	}
 	stored, err := query.decodeReply(call.Reply)
+	if err == nil && stored.metadata.IsPartial && !query.needsSource {
+		err = h.completeMetadata(ctx, query, stored)
+	}
 	if err != nil {
 		call.Close()
 		return nil, nil, err
 	}
 	return stored, call, nil
+}
+
+// completeMetadata replaces the partial metadata of stored, which its output's items depend on.
+func (h handlers) completeMetadata(ctx context.Context, query responseQuery, stored *storedResponse) *api.Error {
+	query.needsSource = true
+	whole, err := h.findResponse(ctx, query)
+	if err == nil {
+		stored.metadata = whole.metadata
+	}
+	return err
 }

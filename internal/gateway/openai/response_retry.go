@@ -5,7 +5,6 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
-	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -37,8 +36,8 @@ func (h handlers) replayKeyedResponse(writer http.ResponseWriter, request *api.R
 
 // attachReplayState makes the operation of an unstored response save what a retry cannot take from its own body.
 func (r *responseRequest) attachReplayState(operation *wire.Request) {
-	operation.Metadata = jsonbody.Append(nil, &r.saved.metadata)
 	if r.saved.metadata.StartsWithSummary {
 		operation.Source, _ = encodeSource(largeOptions{}, r.items[len(r.items)-1:], true)
 	}
+	r.saved.metadata.attachMetadata(operation)
 }

@@ -3,12 +3,14 @@ package openai
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
+	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -41,6 +43,25 @@ type responseMetadata struct {
 	RequestHash uint64 `json:"request_hash,omitempty"`
 	// ItemsEnd is the offset after the last item in the turn's Source.
 	ItemsEnd int `json:"items_end"`
+	// IsPartial reports that the whole exceeds wire.MaxMetadataSize, and so ends the turn's Source.
+	IsPartial bool `json:"is_partial,omitempty"`
+}
+
+// attachMetadata sets the Metadata of operation, whose Source must be complete. If m is too large
+// for that, Metadata lacks the CallForms, and also the options of a response that is not stored.
+func (m *responseMetadata) attachMetadata(operation *wire.Request) {
+	operation.Metadata = jsonbody.Append(nil, m)
+	if len(operation.Metadata) <= wire.MaxMetadataSize {
+		return
+	}
+	record, _ := cbor.Marshal(&sourceRecord{Metadata: operation.Metadata}) // A sourceRecord cannot fail.
+	operation.Source = slices.Concat(operation.Source, []byte{sourceVersion2}, record)
+	partial := *m
+	partial.IsPartial, partial.CallForms = true, completion.CallForms{}
+	if !m.Options.Store {
+		partial.Options = smallOptions{}
+	}
+	operation.Metadata = jsonbody.Append(nil, &partial)
 }
 
 // smallOptions and largeOptions hold the options that a response repeats.
@@ -95,6 +116,8 @@ func (o *largeOptions) hashPrompt() uint64 {
 type sourceRecord struct {
 	largeOptions
 	Item *completion.Item `cbor:"4,keyasint,omitempty"`
+	// Metadata is the whole responseMetadata of a turn whose own has IsPartial.
+	Metadata []byte `cbor:"5,keyasint,omitempty"`
 }
 
 // sourceVersion2 is a CBOR integer among the records. It marks content that gateways of version 1,
@@ -129,10 +152,9 @@ func encodeSource(options largeOptions, items []completion.Item, isSuffix bool) 
 	return buffer.Bytes(), itemsEnd
 }
 
-// decodeSource is the inverse of encodeSource.
-func decodeSource(source []byte) (options largeOptions, items []completion.Item, err error) {
-	// The decoder keeps the fields that a record lacks, so record collects the options.
-	var record sourceRecord
+// decodeSource is the inverse of encodeSource. record collects the fields other than the items,
+// because the decoder keeps those that an element lacks.
+func decodeSource(source []byte) (record sourceRecord, items []completion.Item, err error) {
 	for len(source) > 0 {
 		if source[0] == sourceVersion2 {
 			source = source[1:]
@@ -141,11 +163,11 @@ func decodeSource(source []byte) (options largeOptions, items []completion.Item,
 		record.Item = nil
 		source, err = sourceDecoder.UnmarshalFirst(source, &record)
 		if err != nil {
-			return largeOptions{}, nil, err
+			return sourceRecord{}, nil, err
 		}
 		if record.Item != nil {
 			items = append(items, *record.Item)
 		}
 	}
-	return record.largeOptions, items, nil
+	return record, items, nil
 }
