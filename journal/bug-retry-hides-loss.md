@@ -8,10 +8,10 @@
 
 **Fix.** For a session whose ID is derived from a key, an absent record means `session_lost` if the owner appears to have failed, because a working owner announces a deletion. A gateway that polls such a turn writes a `running` record whenever the session has gone. After a real deletion the owner's record replaces it.
 
-**Rejected.** A delay before the deletion only narrows the race. A `running` record after every 404 would add a line for most clients that disconnect.
+**Rejected.** A delay before the deletion only narrows the race.
 
-**Still open.** A client of the session API can delete a lost session before the turn's gateway has read the failure. Up to 55 s of that turn is then not billed. `TestDeletionDoesNotHideLossFromOtherGateway` is expected to fail.
+**The same after a client's deletion.** A client of the session API could delete a lost session before the turn's gateway had read the failure, and up to 55 s of the turn was not billed. Now a gateway that has seen tokens of a running turn writes their count whenever its session is gone, unless the turn's request got only an error. The count is never above the owner's, so it matters only if no owner wrote one. The metrics omit it. Writing it only if the owner appears to have failed would miss an owner that has ended the session itself, or has thawed and found no record.
 
-**Cost.** If a tenant deletes such a session while a gateway cannot reach its owner, that gateway's stream gets `session_lost`.
+**Cost.** If a tenant deletes such a session while a gateway cannot reach its owner, that gateway's stream gets `session_lost`. A running turn whose session is deleted has one more log line, and so can an unstored one with a short context whose client disconnects.
 
-**Test.** `TestRetryDoesNotHideLossFromOtherGateway`.
+**Tests.** `TestRetryDoesNotHideLossFromOtherGateway` and `TestDeletionDoesNotHideLossFromOtherGateway`.

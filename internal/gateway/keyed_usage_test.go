@@ -11,7 +11,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 	"github.com/caldera-inference/tandem/test/proxy"
 )
 
@@ -163,20 +162,69 @@ func TestRetryDoesNotHideLossFromOtherGateway(t *testing.T) {
 	}
 }
 
-// TestDeletionDoesNotHideLossFromOtherGateway is intermittent, because the turn's gateway may read the failed record in time.
+// TestDeletionDoesNotHideLossFromOtherGateway lets a client delete the failed record before the turn's gateway reads it.
 func TestDeletionDoesNotHideLossFromOtherGateway(t *testing.T) {
+	t.Parallel()
+	for _, isDisconnected := range []bool{false, true} {
+		t.Run(fmt.Sprint("disconnected=", isDisconnected), func(t *testing.T) {
+			t.Parallel()
+			c := startProxiedCluster(t, 2)
+			other := c.StartGateway(nil)
+			response := newClient(t, c.gateway).createSession("a", 10_000)
+			response.readEvent()
+			if isDisconnected {
+				response.Body.Close()
+				c.WaitForLog("client disconnected")
+			}
+			c.failSilentSession(t)
+			newClient(t, other).sendRequest("DELETE /v1/sessions/a", "").expectStatus(http.StatusNoContent)
+			gatewaytest.WaitUntil(t, "the lost turn is billed", func() bool {
+				lines := c.ListBilledTurns()
+				return len(lines) == 1 && lines[0].OutputTokens > 0
+			})
+			if !isDisconnected {
+				c.expectBilledTokens(t, 1+strings.Count(response.readBody(), "event: token"))
+			}
+		})
+	}
+}
+
+// TestRetryOfCancelledTurnBillsWhatItReceives retries a request that got only an error, after its turn was cancelled.
+func TestRetryOfCancelledTurnBillsWhatItReceives(t *testing.T) {
+	t.Parallel()
+	const body = `{"model":"fake","prompt":"Hi","max_tokens":10000}`
+	c := startProxiedCluster(t, 2)
+	other := c.StartGateway(nil)
+	c.cutLastEvents()
+	first := newKeyedClient(t, c.gateway).sendRequest("POST /v1/completions", body).expectStatus(503)
+	sessionPath := "/v1/sessions/" + first.Header.Get("Tandem-Session-Id")
+	newClient(t, other).sendRequest("POST "+sessionPath+"/cancel", "").readBody()
+	c.WaitForLog(`"outcome":"cancelled"`)
+	newKeyedClient(t, other).sendRequest("POST /v1/completions", body).expectStatus(http.StatusGone)
+	// The gateway writes its records in order, so this one follows any of the retry.
+	newClient(t, other).createSession("b", 1).readBody()
+	newClient(t, other).sendRequest("GET /v1/sessions/b/events", "").readBody()
+	c.WaitForLog(`"msg":"delivery"`)
+	waitForBill(t, c.Cluster, 1, 1)
+
+	events := newClient(t, other).sendRequest("GET "+sessionPath+"/events", "").readBody()
+	waitForBill(t, c.Cluster, 2, 1+strings.Count(events, "event: token"))
+}
+
+func TestJoinedRetryOfLostResponseIsRetryable(t *testing.T) {
 	t.Parallel()
 	c := startProxiedCluster(t, 2)
 	other := c.StartGateway(nil)
-	response := newClient(t, c.gateway).createSession("a", 10_000)
-	response.readEvent()
-	c.failSilentSession(t)
-	newClient(t, other).sendRequest("DELETE /v1/sessions/a", "").expectStatus(http.StatusNoContent)
-	response.readBody()
-	time.Sleep(time.Second) // A record may follow its turn's last event.
-	var violations []string
-	if len(c.ListBilledTurns()) == 0 {
-		violations = append(violations, "tokens were delivered, and none is billed")
+	const body = `{"model":"fake","input":"Hi","max_output_tokens":10000}`
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	for _, member := range []*gatewaytest.Gateway{c.gateway, other} {
+		requests.Go(func() {
+			if response := newKeyedClient(t, member).sendRequest("POST /v1/responses", body); response.StatusCode == http.StatusGone {
+				t.Errorf("the response is 410 %s, expected a retryable error", response.readBody())
+			}
+		})
+		gatewaytest.WaitUntil(t, "the request has a token", func() bool { return member.GetStats().EventsDelivered > 0 })
 	}
-	knownissue.Issue{Violation: "none is billed$", IsIntermittent: true}.CheckViolations(t, violations...)
+	c.crashAllNodes()
 }

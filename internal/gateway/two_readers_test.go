@@ -1,11 +1,8 @@
 package gateway_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 // TestTwoReadersAreBilledWhatTheyReceived loses a session after its owner has written the turn's record.
@@ -13,19 +10,6 @@ func TestTwoReadersAreBilledWhatTheyReceived(t *testing.T) {
 	t.Parallel()
 	const maxTokens, eventsRoute = 40, "GET /v1/sessions/a/events"
 	countTokens := func(events string) int { return strings.Count(events, "event: token") }
-	checkBill := func(t *testing.T, c *proxiedCluster, receivedCount int, expectedViolation string) {
-		c.WaitForLog(`"msg":"usage","member":"gateway-0"`)
-		var violations []string
-		switch lines := c.ListBilledTurns(); {
-		case len(lines) != 1:
-			t.Fatalf("the billed turns are %+v, expected one", lines)
-		case lines[0].OutputTokens > receivedCount:
-			violations = append(violations, fmt.Sprintf("too many: %d tokens are billed, and %d were received", lines[0].OutputTokens, receivedCount))
-		case lines[0].OutputTokens < receivedCount:
-			violations = append(violations, fmt.Sprintf("too few: %d tokens are billed, and %d were received", lines[0].OutputTokens, receivedCount))
-		}
-		knownissue.Issue{Violation: expectedViolation}.CheckViolations(t, violations...)
-	}
 	startTurn := func(t *testing.T) (*proxiedCluster, *testResponse) {
 		t.Parallel()
 		c := startProxiedCluster(t, 2)
@@ -38,7 +22,9 @@ func TestTwoReadersAreBilledWhatTheyReceived(t *testing.T) {
 		c.WaitForLog(`"outcome":"length"`)
 		c.crashAllNodes()
 		receivedCount := max(countTokens(first.expectErrorEvent("session_lost", false)), countTokens(second.expectErrorEvent("session_lost", false)))
-		checkBill(t, c, receivedCount, "^too many: 40 ")
+		c.WaitForLog(`"interrupted":true`)
+		c.WaitForLog(`"msg":"delivery"`)
+		c.expectBilledTokens(t, receivedCount)
 	})
 	t.Run("one replays the finished turn", func(t *testing.T) {
 		c, first := startTurn(t)
@@ -47,6 +33,20 @@ func TestTwoReadersAreBilledWhatTheyReceived(t *testing.T) {
 		receivedCount := countTokens(other.sendRequest(eventsRoute, "").expectStatus(200).readBody())
 		c.crashAllNodes()
 		first.expectErrorEvent("session_lost", false)
-		checkBill(t, c, receivedCount, "^too few: .* 40 were received")
+		c.WaitForLog(`"interrupted":true`)
+		c.WaitForLog(`"msg":"delivery"`)
+		c.expectBilledTokens(t, receivedCount)
+	})
+	t.Run("one gets the finished response", func(t *testing.T) {
+		t.Parallel()
+		c := startProxiedCluster(t, 2)
+		c.cutLastEvents()
+		other := newClient(t, c.StartGateway(nil))
+		first := newClient(t, c.gateway).sendRequest("POST /v1/responses", `{"model":"fake","input":"Hi","max_output_tokens":40,"stream":true}`)
+		c.WaitForLog(`"outcome":"length"`)
+		other.sendRequest("GET /v1/responses/resp_"+first.Header.Get("Tandem-Session-Id")+"_0", "").expectStatus(200).readBody()
+		c.crashAllNodes()
+		c.WaitForLog(`"interrupted":true`)
+		c.expectBilledTokens(t, maxTokens)
 	})
 }

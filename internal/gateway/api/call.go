@@ -23,6 +23,8 @@ var errDisconnected = NewError(wire.CodeSessionUnavailable, "the client closed t
 type Call struct {
 	// Reply is the node's answer to the operation. It must not be modified.
 	Reply *wire.Reply
+	// DropsCancelledOutput reports that the client gets none of what Collect returns of a cancelled turn.
+	DropsCancelledOutput bool
 
 	service *Service
 	// requestedKey differs from Reply.Key if a create has continued another session.
@@ -210,7 +212,6 @@ func (h *callHandler) HandleEvent(id uint64, entry *wire.Entry) {
 			h.HandleError(wire.CodeSessionUnavailable, "the turn was cancelled while its node could not reach the gateway")
 			return
 		}
-		(*Call)(h).recordReplay()
 		(*Call)(h).unregister()
 	} else {
 		h.lastTokenID = id
@@ -231,7 +232,8 @@ func (h *callHandler) HandleError(code wire.Code, message string) {
 	recordStreamError(h.service.config.History, h.Reply.Key, code)
 	if h.turn != nil {
 		h.turn.isUndelivered = !(*Call)(h).isStreamed()
-		h.turn.isInterrupted = !err.Retryable || (code == wire.CodeSessionUnavailable && wire.IsEphemeralKey(h.Reply.Key) && h.isSelfContained)
+		isFinal := !err.Retryable || (code == wire.CodeSessionUnavailable && wire.IsEphemeralKey(h.Reply.Key) && h.isSelfContained)
+		h.turn.isInterrupted = isFinal && (*Call)(h).hasStartedTurn()
 	}
 	if h.turn != nil && !err.Retryable {
 		h.service.failTurn((*Call)(h).takeTurn(), err, string(code))

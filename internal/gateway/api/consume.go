@@ -140,6 +140,9 @@ func (c *Call) Collect(ctx context.Context, visit func(id uint64, entry *wire.En
 			}
 		}
 	}
+	if !c.DropsCancelledOutput || entry.Done.Reason != wire.FinishCancelled {
+		c.recordReplay()
+	}
 	return nil
 }
 
@@ -168,6 +171,8 @@ type streamSource struct {
 	onEnd   func(Outcome)
 	begun   bool
 	outcome Outcome
+	// lastTokenID is that of the last token that the client has, or 0 before its first event.
+	lastTokenID uint64
 	// entry is a field because a local variable would escape to the heap.
 	entry wire.Entry
 }
@@ -188,9 +193,11 @@ func (s *streamSource) AppendOutput(buffer []byte) (output []byte, finished bool
 		}
 		buffer = s.encoder.AppendEvent(buffer, id, &s.entry)
 		if s.entry.Kind == wire.EntryDone {
-			s.outcome = OutcomeDone
+			s.outcome, s.lastTokenID = OutcomeDone, id-1
+			s.call.recordReplay()
 			return buffer, true
 		}
+		s.lastTokenID = id
 	}
 	s.call.stream.Notify()
 	return buffer, false
@@ -212,6 +219,7 @@ func (s *streamSource) HandleBlocked() {
 }
 
 func (s *streamSource) HandleEnd() {
+	s.call.RecordDelivery(s.lastTokenID)
 	if s.outcome == OutcomeDisconnected {
 		s.call.Close()
 		s.call.service.config.Logger.Debug("client disconnected or stalled", tenant.DescribeKey(s.call.Reply.Key))

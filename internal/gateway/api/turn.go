@@ -28,8 +28,11 @@ type observedTurn struct {
 	hasOutageRecord bool
 	// isUndelivered reports that the client got an error and nothing else.
 	isUndelivered bool
-	// isInterrupted reports that the client's stream has ended with an error, and cannot be resumed.
+	// isInterrupted reports that the stream of the request that started the turn has ended with an
+	// error, and cannot be resumed.
 	isInterrupted bool
+	// isErased reports that the turn is gone but its session is not, whose owner therefore writes the record.
+	isErased bool
 }
 
 func newObservedTurn(reply *wire.Reply, hasQuota bool) *observedTurn {
@@ -66,9 +69,13 @@ func (s *Service) failTurn(turn *observedTurn, err *Error, outcome string) {
 	if turn.hasQuota {
 		s.config.Ledger.RemoveSession(record.Key, record.After, record.After+uint64(record.OutputTokens))
 	}
-	// Only an owner can delete a session, and it then writes the record.
 	if err.Status == http.StatusGone {
 		s.recordUsage(turn, outcome)
+	} else if record.OutputTokens > 0 && !turn.isUndelivered && !turn.isErased && !record.IsInterrupted {
+		// The owner of a deleted session writes the record. But the session may have been lost
+		// first, of which its deletion leaves no trace.
+		record.Outcome, record.IsFallback = outcome, true
+		s.usage.AddRecord(record)
 	}
 }
 
@@ -80,7 +87,7 @@ func (s *Service) recordUsage(turn *observedTurn, outcome string) {
 	}
 	turn.record.IsInterrupted = turn.isInterrupted
 	record := turn.record
-	// This call has ended otherwise, so any interrupted stream of the turn is another.
+	// This call has ended otherwise, so any undelivered request of the turn is another.
 	record.Outcome, record.IsShared = outcome, !turn.isInterrupted
 	s.usage.AddRecord(record)
 }
@@ -162,6 +169,7 @@ func (s *Service) pollTurn(ctx context.Context, turn *observedTurn) {
 		// A retry may have deleted the failed session. After any other deletion, the owner's record replaces this one.
 		s.failTurn(turn, NewError(wire.CodeSessionLost, ""), usage.OutcomeRunning)
 	case err != nil:
+		turn.isErased = reply.Record.UID == turn.record.UID && reply.Record.Failure == ""
 		s.failTurn(turn, err, usage.OutcomeRunning) // it may have finished on another gateway
 	case reply.Turn.DoneID != 0:
 		s.finishTurn(turn, reply.Turn.DoneID)

@@ -88,6 +88,7 @@ func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []It
 	}
 	startAnswer := func(ctx context.Context) (*Turn, *api.Error) {
 		if summary == nil {
+			summaryTurn.Call.DropsCancelledOutput = true
 			output, err := summaryTurn.CollectOutput(ctx, nil)
 			summaryTurn.EndRequest(ctx.Err() != nil)
 			if err != nil {

@@ -53,6 +53,7 @@ func ServeEphemeralTurn(service *api.Service, writer http.ResponseWriter, reques
 }
 
 func collectResult(ctx context.Context, turn *Turn, options *Options, format Format) (any, *api.Error) {
+	turn.Call.DropsCancelledOutput = true
 	output, err := turn.CollectOutput(ctx, options.Stop)
 	if err != nil {
 		return nil, err

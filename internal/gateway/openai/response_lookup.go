@@ -43,6 +43,9 @@ func (q responseQuery) newOperation(kind wire.Operation) (wire.Request, *api.Err
 	operation := turn.NewOperation(kind)
 	operation.NeedsSource = q.needsSource
 	operation.RenewsSession = !q.isFromPath
+	if q.isRetry {
+		operation.Nonce = 1 // As for a create, the failure of the session is then retryable.
+	}
 	return operation, err
 }
 

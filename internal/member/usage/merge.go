@@ -31,6 +31,9 @@ type Line struct {
 
 	IsInterrupted bool `json:"interrupted,omitempty"`
 	IsShared      bool `json:"shared,omitempty"`
+
+	// DeliveredTokens is set only in a line of Recorder.AddDelivery.
+	DeliveredTokens int `json:"delivered_tokens,omitempty"`
 }
 
 // getFinality is 0 for a turn that may have continued, 1 for one that ended with its session,
@@ -52,6 +55,8 @@ func (l *Line) getFinality() int {
 // on their order, or on how often a log is read. The zero value is empty.
 type Merger struct {
 	turnsByID map[string]mergedTurn
+	// deliveredTokensByID has the most tokens that another request than a turn's own has received.
+	deliveredTokensByID map[string]int
 }
 
 // mergedTurn has the latest of a turn's lines, of those with IsInterrupted, and of those with OutcomeUndelivered.
@@ -71,22 +76,34 @@ func selectLaterLine(kept, line Line) Line {
 }
 
 // getBilledLine returns the zero value for a turn without lines.
-func (t mergedTurn) getBilledLine() Line {
+func (m *Merger) getBilledLine(id string) Line {
+	t, deliveredTokens := m.turnsByID[id], m.deliveredTokensByID[id]
 	if t.undelivered != nil && !t.isShared {
-		return *t.undelivered
+		if deliveredTokens == 0 {
+			return *t.undelivered
+		}
+		t.latest.OutputTokens = min(t.latest.OutputTokens, deliveredTokens)
+		return t.latest
 	}
-	if t.interrupted == nil || t.isShared || t.interrupted.OutputTokens >= t.latest.OutputTokens {
+	if t.interrupted == nil || max(t.interrupted.OutputTokens, deliveredTokens) >= t.latest.OutputTokens {
 		return t.latest
 	}
 	line := *t.interrupted
-	line.CachedTokens = t.latest.CachedTokens
+	line.CachedTokens, line.OutputTokens = t.latest.CachedTokens, max(line.OutputTokens, deliveredTokens)
 	return line
 }
 
 // AddLine merges line with the others of its turn.
 func (m *Merger) AddLine(line Line) {
 	if m.turnsByID == nil {
-		m.turnsByID = map[string]mergedTurn{}
+		m.turnsByID, m.deliveredTokensByID = map[string]mergedTurn{}, map[string]int{}
+	}
+	if line.Message == deliveryMessage {
+		m.deliveredTokensByID[line.ID] = max(m.deliveredTokensByID[line.ID], line.DeliveredTokens)
+		return
+	}
+	if line.Outcome == OutcomeReplayed {
+		m.deliveredTokensByID[line.ID] = math.MaxInt
 	}
 	turn, exists := m.turnsByID[line.ID]
 	if !exists {
@@ -114,7 +131,7 @@ func readLog(log io.Reader, addLine func(Line)) (damagedLines []int, err error) 
 	scanner.Buffer(make([]byte, bufio.MaxScanTokenSize), math.MaxInt32)
 	for lineNumber := 1; scanner.Scan(); lineNumber++ {
 		text := scanner.Bytes()
-		if !bytes.Contains(text, []byte(`"usage"`)) {
+		if !bytes.Contains(text, []byte(`"usage"`)) && !bytes.Contains(text, []byte(`"`+deliveryMessage+`"`)) {
 			continue
 		}
 		// After a crash, a log may continue behind an incomplete line.
@@ -122,7 +139,7 @@ func readLog(log io.Reader, addLine func(Line)) (damagedLines []int, err error) 
 		var line Line
 		if json.Unmarshal(text[start:], &line) != nil {
 			damagedLines = append(damagedLines, lineNumber)
-		} else if line.Message == "usage" {
+		} else if line.Message == "usage" || line.Message == deliveryMessage {
 			addLine(line)
 		}
 	}
@@ -135,8 +152,8 @@ func readLog(log io.Reader, addLine func(Line)) (damagedLines []int, err error) 
 // ListLines returns one line for each turn, ordered by time.
 func (m *Merger) ListLines() []Line {
 	lines := make([]Line, 0, len(m.turnsByID))
-	for _, turn := range m.turnsByID {
-		lines = append(lines, turn.getBilledLine())
+	for id := range m.turnsByID {
+		lines = append(lines, m.getBilledLine(id))
 	}
 	slices.SortFunc(lines, func(a, b Line) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.ID, b.ID)) })
 	return lines

@@ -20,7 +20,7 @@ func (p *Period) ReadLog(log io.Reader) (damagedLines []int, err error) {
 }
 
 func (p *Period) addLine(line Line) {
-	p.hasRecords = true
+	p.hasRecords = p.hasRecords || line.Message != deliveryMessage
 	if !p.Until.IsZero() && !line.Time.Before(p.Until) {
 		return
 	}
@@ -43,7 +43,7 @@ func (p *Period) IsContinued(id string) bool {
 // A turn with OutcomeUndelivered has one only to subtract those.
 func (p *Period) ListLines() (lines []Line) {
 	for _, line := range p.atEnd.ListLines() {
-		earlier := p.atStart.turnsByID[line.ID].getBilledLine()
+		earlier := p.atStart.getBilledLine(line.ID)
 		if line == earlier || (line.Outcome == OutcomeUndelivered && !p.IsContinued(line.ID)) {
 			continue
 		}

@@ -42,7 +42,10 @@ func TestInterruptedStreamLimitsTheBill(t *testing.T) {
 	}{
 		"one reader":              {finished, 20},
 		"two interrupted readers": {interruptedAt(25), 25},
-		"another reader":          {Line{ID: "turn", Outcome: OutcomeRunning, OutputTokens: 5, IsShared: true}, 30},
+		"a slower reader":         {Line{ID: "turn", Message: deliveryMessage, DeliveredTokens: 5}, 20},
+		"a faster reader":         {Line{ID: "turn", Message: deliveryMessage, DeliveredTokens: 25}, 25},
+		"a finished reader":       {Line{ID: "turn", Message: deliveryMessage, DeliveredTokens: 30}, 30},
+		"a finished retry":        {Line{ID: "turn", Outcome: OutcomeReplayed, IsShared: true}, 30},
 		"undelivered":             {Line{ID: "turn", Outcome: OutcomeUndelivered}, 0},
 	} {
 		lines := []Line{finished, interruptedAt(20), test.other}
@@ -69,5 +72,23 @@ func TestTurnWithAnotherReaderIsNotRetracted(t *testing.T) {
 		if billed := merger.ListLines()[0]; billed.OutputTokens != 30 {
 			t.Errorf("the billed line is %+v, expected 30 output tokens", billed)
 		}
+	}
+}
+
+func TestDeliveryAloneBillsNothing(t *testing.T) {
+	var period Period
+	period.addLine(Line{ID: "turn", Message: deliveryMessage, DeliveredTokens: 5})
+	if lines := period.ListLines(); len(lines) != 0 || period.HasRecords() {
+		t.Errorf("the lines are %+v and HasRecords is %t, expected no record", lines, period.HasRecords())
+	}
+}
+
+func TestPartialReadOfRetractedTurnIsBilled(t *testing.T) {
+	var merger Merger
+	merger.AddLine(Line{ID: "turn", Outcome: "length", InputTokens: 9, OutputTokens: 30})
+	merger.AddLine(Line{ID: "turn", Outcome: OutcomeUndelivered})
+	merger.AddLine(Line{ID: "turn", Message: deliveryMessage, DeliveredTokens: 5})
+	if billed := merger.ListLines()[0]; billed.InputTokens != 9 || billed.OutputTokens != 5 || billed.Outcome != "length" {
+		t.Errorf("the billed line is %+v, expected the owner's with 5 output tokens", billed)
 	}
 }

@@ -39,6 +39,9 @@ const OutcomeUndelivered = "undelivered"
 // received the whole of a turn with an idempotency key.
 const OutcomeReplayed = "replayed"
 
+// deliveryMessage is the message of the lines of Recorder.AddDelivery.
+const deliveryMessage = "delivery"
+
 // Record is the usage of one turn.
 type Record struct {
 	// UID and After identify the turn.
@@ -51,9 +54,13 @@ type Record struct {
 	// Outcome is the finish reason, the fault that ended the turn, or OutcomeRunning.
 	Outcome                                 string
 	InputTokens, CachedTokens, OutputTokens int
-	// IsInterrupted reports that a fault has ended a stream for good, after OutputTokens. That
-	// count replaces higher ones, unless a record with IsShared shows that the turn had another reader.
-	IsInterrupted, IsShared bool
+	// IsInterrupted reports that a fault has ended the stream of the turn's own request for good,
+	// after OutputTokens. That count replaces higher ones, except those of Recorder.AddDelivery.
+	IsInterrupted bool
+	// IsShared reports that the turn had another reader than one whose request was undelivered.
+	IsShared bool
+	// IsFallback reports that the owner normally writes the turn's record, so the metrics omit this one.
+	IsFallback bool
 }
 
 // Recorder logs and counts records. It is safe for concurrent use.
@@ -89,18 +96,15 @@ func NewRecorder(logger *slog.Logger, registerer prometheus.Registerer) *Recorde
 // AddRecord queues record. It does not block.
 func (r *Recorder) AddRecord(record Record) {
 	tenantName, sessionID := tenant.SplitKey(record.Key)
-	if record.Outcome != OutcomeRunning && record.Outcome != OutcomeReplayed {
+	if record.Outcome != OutcomeRunning && record.Outcome != OutcomeReplayed && !record.IsFallback {
 		r.turns.WithLabelValues(tenantName, record.Model, record.Outcome).Inc()
 		r.tokens.WithLabelValues(tenantName, record.Model, "input").Add(float64(record.InputTokens))
 		r.tokens.WithLabelValues(tenantName, record.Model, "cached").Add(float64(record.CachedTokens))
 		r.tokens.WithLabelValues(tenantName, record.Model, "output").Add(float64(record.OutputTokens))
 	}
-	r.backlog.Inc()
-	r.unwrittenCount.Add(1)
-
 	line := slog.NewRecord(time.Now(), slog.LevelInfo, "usage", 0)
 	line.Add(
-		"id", fmt.Sprintf("%016x-%d", uint64(record.UID), record.After),
+		"id", formatTurnID(record.UID, record.After),
 		"tenant", tenantName, "session", sessionID, "request_id", record.RequestID,
 		"model", record.Model, "outcome", record.Outcome,
 		"input_tokens", record.InputTokens, "cached_tokens", record.CachedTokens, "output_tokens", record.OutputTokens,
@@ -111,6 +115,27 @@ func (r *Recorder) AddRecord(record Record) {
 	if record.IsShared {
 		line.Add("shared", true)
 	}
+	r.queueLine(line)
+}
+
+// AddDelivery queues a line that states the tokenCount which another request than a turn's own has
+// received of it. The line bills nothing by itself. Reads are never refused, so a full queue drops it.
+func (r *Recorder) AddDelivery(uid wire.UID, after uint64, tokenCount int) {
+	if r.IsFull() {
+		return
+	}
+	line := slog.NewRecord(time.Now(), slog.LevelInfo, deliveryMessage, 0)
+	line.Add("id", formatTurnID(uid, after), "delivered_tokens", tokenCount)
+	r.queueLine(line)
+}
+
+func formatTurnID(uid wire.UID, after uint64) string {
+	return fmt.Sprintf("%016x-%d", uint64(uid), after)
+}
+
+func (r *Recorder) queueLine(line slog.Record) {
+	r.backlog.Inc()
+	r.unwrittenCount.Add(1)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.queue = append(r.queue, line)
