@@ -24,6 +24,10 @@ type proxiedCluster struct {
 }
 
 func startProxiedCluster(t *testing.T, nodeCount int, options ...func(*gateway.Config)) *proxiedCluster {
+	return startConfiguredProxiedCluster(t, nodeCount, func(*nodeconfig.Config) {}, options...)
+}
+
+func startConfiguredProxiedCluster(t *testing.T, nodeCount int, configureNode func(*nodeconfig.Config), options ...func(*gateway.Config)) *proxiedCluster {
 	c := &proxiedCluster{network: proxy.NewNetwork(history.NewRecorder(gatewaytest.BlockSize, 0), gatewaytest.BlockSize)}
 	var ports cluster.PortSet
 	t.Cleanup(ports.ReleaseAll)
@@ -36,7 +40,7 @@ func startProxiedCluster(t *testing.T, nodeCount int, options ...func(*gateway.C
 		member.Address = listener.Address
 		c.listeners = append(c.listeners, listener)
 	}
-	c.Cluster = gatewaytest.StartCluster(t, nodeCount, 20, func(config *nodeconfig.Config) { addProxy(&config.Self) })
+	c.Cluster = gatewaytest.StartCluster(t, nodeCount, 20, configureNode, func(config *nodeconfig.Config) { addProxy(&config.Self) })
 	c.gateway = c.StartGateway(func(config *gateway.Config) {
 		addProxy(&config.Self)
 		for _, configure := range options {

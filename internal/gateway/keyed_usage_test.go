@@ -228,3 +228,22 @@ func TestJoinedRetryOfLostResponseIsRetryable(t *testing.T) {
 	}
 	c.crashAllNodes()
 }
+
+// TestAbandonedTurnOfWaitingClientIsRetried cuts a gateway off until the owner has cancelled its turn for lack of a reader.
+func TestAbandonedTurnOfWaitingClientIsRetried(t *testing.T) {
+	t.Parallel()
+	const body = `{"model":"fake","prompt":"Hi","max_tokens":100}`
+	c := startConfiguredProxiedCluster(t, 2, func(config *nodeconfig.Config) { config.AbandonTimeout = 2 * time.Second })
+	var fault sync.WaitGroup
+	fault.Go(func() {
+		gatewaytest.WaitUntil(t, "the turn has a token", func() bool { return c.gateway.GetStats().EventsDelivered > 0 })
+		c.network.Cut(proxy.Path{From: "gateway-0", To: proxy.Any}, proxy.Path{From: proxy.Any, To: "gateway-0"})
+		c.WaitForLog(`"outcome":"cancelled"`)
+		c.network.Heal()
+	})
+	defer fault.Wait()
+	newKeyedClient(t, c.gateway).sendRequest("POST /v1/completions", body).expectStatus(http.StatusServiceUnavailable)
+	waitForBill(t, c.Cluster, 0, 0)
+	newKeyedClient(t, c.gateway).sendRequest("POST /v1/completions", body).expectStatus(http.StatusOK).readBody()
+	waitForBill(t, c.Cluster, 1, 100)
+}

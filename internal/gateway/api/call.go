@@ -143,6 +143,9 @@ func (c *Call) observeReply() {
 		c.service.config.History.Requests.AddRunning(c.indexedRequest)
 	}
 	if c.Reply.Turn.DoneID != 0 {
+		if c.hasQuota {
+			c.service.refundFinishedTurn(c.Reply)
+		}
 		return
 	}
 	c.turn = newObservedTurn(c.Reply, c.hasQuota)
@@ -208,7 +211,7 @@ func (h *callHandler) HandleEvent(id uint64, entry *wire.Entry) {
 			h.HandleError(code, fmt.Sprintf("no node has the weights of this turn any more, so it has ended with event %d; later turns use the new weights", id))
 			return
 		}
-		if h.isSelfContained && entry.Done.Abandonment != wire.AbandonmentNone {
+		if h.isSelfContained && entry.Done.Abandonment != wire.AbandonmentNone && entry.Done.Abandonment != wire.AbandonmentUnread {
 			h.HandleError(wire.CodeSessionUnavailable, "the turn was cancelled while its node could not reach the gateway")
 			return
 		}
@@ -233,7 +236,7 @@ func (h *callHandler) HandleError(code wire.Code, message string) {
 	if h.turn != nil {
 		h.turn.isUndelivered = !(*Call)(h).isStreamed()
 		isFinal := !err.Retryable || (code == wire.CodeSessionUnavailable && wire.IsEphemeralKey(h.Reply.Key) && h.isSelfContained)
-		h.turn.isInterrupted = isFinal && (*Call)(h).hasStartedTurn()
+		h.turn.isInterrupted = isFinal && (*Call)(h).HasStartedTurn()
 	}
 	if h.turn != nil && !err.Retryable {
 		h.service.failTurn((*Call)(h).takeTurn(), err, string(code))

@@ -15,20 +15,20 @@ func (c *Call) RetractUsage() { c.recordOutcome(usage.OutcomeUndelivered, false)
 // recordReplay follows the delivery of the whole turn. It revokes any retraction by the request that started a
 // turn with an idempotency key, because that turn stays readable.
 func (c *Call) recordReplay() {
-	if !c.hasStartedTurn() && c.Reply.Turn.After == 0 && wire.IsDerivedKey(c.Reply.Key) {
+	if !c.HasStartedTurn() && c.Reply.Turn.After == 0 && wire.IsDerivedKey(c.Reply.Key) {
 		c.recordOutcome(usage.OutcomeReplayed, true)
 	}
 }
 
-// hasStartedTurn reports whether the call is that of the request that started its turn.
-func (c *Call) hasStartedTurn() bool {
+// HasStartedTurn reports whether the call is that of the request that started its turn.
+func (c *Call) HasStartedTurn() bool {
 	return c.Reply.Turn.NeedsConfirmation && c.Reply.Turn.Trace == c.trace
 }
 
 // RecordDelivery records that the client has the turn's tokens up to event lastTokenID. An
 // interruption of the request that started the turn then lowers the bill no further than that.
 func (c *Call) RecordDelivery(lastTokenID uint64) {
-	if after := c.Reply.Turn.After; lastTokenID > after && !c.hasStartedTurn() {
+	if after := c.Reply.Turn.After; lastTokenID > after && !c.HasStartedTurn() {
 		c.service.usage.AddDelivery(c.Reply.Record.UID, after, int(lastTokenID-after))
 	}
 }

@@ -119,6 +119,12 @@ func (s *Service) Call(ctx context.Context, owner tenant.Tenant, operation wire.
 			return s.endTurnAndRefund(ctx, operation)
 		case wire.OperationDelete:
 			return s.deleteAndRefund(ctx, operation)
+		case wire.OperationStatus:
+			reply, err := s.callRouter(ctx, operation)
+			if err == nil && reply.Turn.DoneID != 0 {
+				s.refundFinishedTurn(reply)
+			}
+			return reply, err
 		}
 	}
 	return s.callRouter(ctx, operation)
@@ -126,6 +132,12 @@ func (s *Service) Call(ctx context.Context, owner tenant.Tenant, operation wire.
 
 func (s *Service) callRouter(ctx context.Context, operation wire.Request) (*wire.Reply, *Error) {
 	return s.newCall(operation).start(ctx, operation)
+}
+
+// refundFinishedTurn frees the quota of the finished turn that reply describes, so that its client
+// can start the next one before a poll has seen that end.
+func (s *Service) refundFinishedTurn(reply *wire.Reply) {
+	s.config.Ledger.FinishTurn(reply.Key, reply.Turn.After, reply.Turn.DoneID-1)
 }
 
 // Open starts a create, turn or read operation on a session of owner, within

@@ -65,6 +65,15 @@ func openKeyedTurn(ctx context.Context, service *api.Service, request *api.Reque
 	return call, err
 }
 
+// discardAbandonedTurn follows a fault that has made the owner cancel the turn while its client was
+// waiting. It frees the idempotency key, so that the client's retry starts a new turn.
+func (t *Turn) discardAbandonedTurn() *api.Error {
+	t.Call.RetractUsage()
+	// After an error, the retry gets the cancelled turn.
+	_, _ = t.service.Call(context.Background(), t.ID.Owner, t.ID.NewOperation(wire.OperationDelete))
+	return api.NewError(wire.CodeSessionUnavailable, "the turn was cancelled while its node could not reach the gateway")
+}
+
 // deleteFailedSession frees sessionKey, unless a concurrent retry has already replaced its session.
 func deleteFailedSession(ctx context.Context, service *api.Service, owner tenant.Tenant, sessionKey string) *api.Error {
 	reply, err := service.Call(ctx, owner, wire.Request{Operation: wire.OperationStatus, Key: sessionKey})

@@ -70,6 +70,9 @@ type Turn struct {
 // CollectOutput returns the whole output, for a request that is not streamed.
 func (t *Turn) CollectOutput(ctx context.Context, stop []string) (Output, *api.Error) {
 	output, err := CollectOutput(ctx, t.Call, stop)
+	if err == nil && output.Abandonment == wire.AbandonmentUnread && t.Call.HasStartedTurn() && ctx.Err() == nil {
+		return Output{}, t.discardAbandonedTurn()
+	}
 	t.isUndelivered = err != nil && ctx.Err() == nil
 	t.isUnreachable = t.isUndelivered && (err.Code == wire.CodeSessionUnavailable || err.Code == wire.CodeRestoreFailed)
 	if t.isUndelivered && t.needsRetraction(err.Code) {

@@ -32,6 +32,8 @@ const (
 	AbandonmentRestoreFailed
 	// AbandonmentEngineRemoved ends a turn whose engine no node has any more. Its input is not at fault.
 	AbandonmentEngineRemoved
+	// AbandonmentUnread ends a turn with LifetimeReplayable that has had no reader for the abandon timeout.
+	AbandonmentUnread
 )
 
 // IsEngineFailure reports whether no engine could continue the turn.

@@ -200,6 +200,8 @@ func (t *Tracker) Reconcile(now clock.Running, presence Presence) (cause wire.Ab
 		t.isSuspended = unreadFor >= SilenceLimit
 		isAbandoned = isAbandoned || (t.claim == wire.ClaimDeclined && presence == PresenceAbsent)
 		cause = wire.AbandonmentGatewayLost
+	} else if t.log.GetLastTurn().Lifetime == wire.LifetimeReplayable {
+		cause = wire.AbandonmentUnread
 	}
 	if !t.IsClaimed() {
 		cause = wire.AbandonmentUnclaimed
