@@ -12,6 +12,10 @@
 
 **Failed attempt.** The read at first cancelled such a turn without a bill. In seed 810118 the gateway had only been cut off, and its client got 200 and a cancelled turn. Waiting instead would pause the reader for the abandon timeout after a gateway's loss of power. The owner cannot tell the two apart. In seed 813118 the read also revived a declined session that was being deleted.
 
+**Second failed attempt.** The read then did wait until the gateway had confirmed or declined the turn, or the turn was abandoned. That passed the test, but paused the reader for over 3 s after a gateway's crash, in seed 1117, one of 4,000. Starting the turn only for a gateway that refuses connections would leave the same pause after a freeze or a cut.
+
+**Why no fix keeps every check.** To the owner, a silent gateway that has told its client looks the same as one that has refused the request. In the first case the turn must not be cancelled or hidden, and its reader must get tokens within 3 s. So the reader gets them in the second case too, and they are either billed beside the retry or free. Tandem bills them: each turn is billed for what some client of the tenant has received.
+
 **Rejected.** Not billing such a turn would give the reader its tokens for nothing. Not repeating the create would give its client an error, and the SDK's retry would be billed beside it.
 
 **Not a fault.** A read does claim a turn of the session API, whose client resumes with exactly that read. If that session is also deleted before its create is answered, the create runs again, as any repetition after a delete does. Each of the two turns is billed for what a client has received of it.
