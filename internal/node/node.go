@@ -33,9 +33,6 @@ const (
 	// trimInterval is the period of blockstore.Store.Trim. Free memory returns to
 	// the operating system after one to two periods.
 	trimInterval = 4 * time.Second
-	// maxBusyTrimBytes limits each period while a turn runs. A hypervisor that takes
-	// gigabytes back stalls the network for longer than the suspect timeout.
-	maxBusyTrimBytes = 32 << 20
 	// The store exceeds the Host's limit by these amounts, for blocks that the
 	// Host has not yet received or has already released.
 	storeSlackPercent = 5
@@ -182,14 +179,9 @@ func (n *Node) setMembers(members []*wire.Member) {
 }
 
 func (n *Node) trimStore(ctx context.Context) {
+	trimmer := storeTrimmer{store: n.store, memoryBytes: n.config.Session.MemoryBytes}
 	for waitForInterval(ctx, trimInterval) {
-		maxBytes, stats := math.MaxInt, n.GetStats()
-		if stats.Generating+stats.Inheritable > 0 {
-			maxBytes = maxBusyTrimBytes
-		}
-		// Logs are on the heap, so the blocks that they displace must leave the store's pages.
-		limitBytes := n.config.Session.MemoryBytes/100*(100+storeSlackPercent) - stats.LogBytes
-		if err := errors.Join(n.store.Trim(maxBytes), n.store.TrimFragments(limitBytes, maxBytes)); err != nil {
+		if err := trimmer.releasePages(n.GetStats()); err != nil {
 			n.config.Logger.Warn("cannot release free block memory", "error", err)
 		}
 	}

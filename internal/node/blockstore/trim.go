@@ -60,9 +60,7 @@ func (s *Store) vacateIdleBlocks() {
 func (s *Store) TrimFragments(limitBytes int64, maxBytes int) error {
 	s.trimMutex.Lock()
 	defer s.trimMutex.Unlock()
-	s.mutex.Lock()
-	touchedBytes := s.touchedCount * s.blockSize
-	s.mutex.Unlock()
+	touchedBytes := s.GetTouchedBytes()
 	if int64(touchedBytes) <= limitBytes {
 		return nil
 	}
@@ -76,6 +74,13 @@ func (s *Store) TrimFragments(limitBytes int64, maxBytes int) error {
 		maxBytes -= discardedBytes
 	}
 	return nil
+}
+
+// GetTouchedBytes returns the size of the blocks that have ever been allocated, which bounds the resident memory.
+func (s *Store) GetTouchedBytes() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.touchedCount * s.blockSize
 }
 
 // findPageBlocks returns the range of the blocks that overlap a huge page.
