@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 )
 
@@ -54,9 +55,28 @@ func (o *Options) AllowMedia() { o.allowsMedia = true }
 // OmitMedia is OmitContent after AllowMedia. Before, it refuses typeField.
 func (o *Options) OmitMedia(part, typeField jsonbody.Value, subject string) string {
 	if !o.allowsMedia {
-		typeField.RecordRefusal("supports only text, got %s", typeField)
+		refuseMedia := func() *api.Error {
+			typeField.RecordRefusal("supports only text, got %s", typeField)
+			return typeField.GetError()
+		}
+		if !o.HasStoredHistory {
+			_ = refuseMedia()
+		} else if o.refuseMedia == nil {
+			o.refuseMedia = refuseMedia
+		}
 	}
 	return o.OmitContent(part, subject)
+}
+
+// NeedsMediaCheck reports whether OmitMedia has left a refusal to CheckMedia.
+func (o *Options) NeedsMediaCheck() bool { return o.refuseMedia != nil }
+
+// CheckMedia refuses the media before the request's first tool result, unless its stored history has one.
+func (o *Options) CheckMedia(history []Item) *api.Error {
+	if o.refuseMedia == nil || slices.ContainsFunc(history, func(item Item) bool { return item.Kind == KindToolResult }) {
+		return nil
+	}
+	return o.refuseMedia()
 }
 
 // OmitContent reports field to the client as ignored, and returns the note that tells the

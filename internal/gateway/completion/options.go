@@ -47,9 +47,13 @@ type Options struct {
 	unknownNames []string
 	// SummaryPrompt, unless it is empty, replaces DefaultSummaryPrompt.
 	SummaryPrompt string
+	// HasStoredHistory reports that stored items precede those of the request.
+	HasStoredHistory bool
 
 	tools       toolSet
 	allowsMedia bool
+	// refuseMedia is the refusal that OmitMedia has left to CheckMedia, or nil.
+	refuseMedia func() *api.Error
 	// ignoredPaths holds the values of IgnoredOptionsHeader.
 	ignoredPaths []string
 	// samplingPaths names the sampling options that differ from their default.

@@ -24,7 +24,11 @@ func (h handlers) resolveResponseRequest(request *api.Request) (*responseRequest
 // completeItems adds the whole history to the items of r, and removes what a summary replaces.
 func (h handlers) completeItems(request *api.Request, r *responseRequest) *api.Error {
 	if r.saved.metadata.Options.PreviousResponseID != nil && !r.hasHistory {
+		ownItemCount := len(r.items)
 		if _, err := h.prependHistory(request, r, true); err != nil {
+			return err
+		}
+		if err := r.options.CheckMedia(r.items[:len(r.items)-ownItemCount]); err != nil {
 			return err
 		}
 	}
@@ -124,6 +128,11 @@ func (h handlers) countInputTokens(writer http.ResponseWriter, request *api.Requ
 // startResponse starts the turn of r, and completes r.saved.
 func (h handlers) startResponse(header http.Header, request *api.Request, r *responseRequest) (*completion.Turn, *api.Error) {
 	r.saved.metadata.Options.CreatedAt = request.GetArrivalTime().Unix()
+	if r.options.NeedsMediaCheck() {
+		if err := h.completeItems(request, r); err != nil {
+			return nil, err
+		}
+	}
 	turn, err := h.appendToPrevious(header, request, *r)
 	if turn == nil && err == nil {
 		turn, err = h.startWholeTurn(header, request, r)

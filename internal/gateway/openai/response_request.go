@@ -48,6 +48,7 @@ func parseResponseRequest(content []byte) (*responseRequest, *api.Error) {
 		input.Require()
 	}
 	r := &responseRequest{options: readOptions(body, "max_output_tokens")}
+	r.options.HasStoredHistory = !body.GetField(previousIDField).IsEmpty()
 	r.options.DeclareTools(r.options.ReadTools(body.GetField("tools")))
 	if input.IsString() {
 		r.items = append(r.items, completion.NewTextItem(engine.RoleUser, input.GetString()))
@@ -58,7 +59,7 @@ func parseResponseRequest(content []byte) (*responseRequest, *api.Error) {
 		}
 	}
 	r.options.SelectTools(r.items)
-	if len(r.references) > 0 || !body.GetField(previousIDField).IsEmpty() {
+	if len(r.references) > 0 || r.options.HasStoredHistory {
 		r.options.DeferToolChecks()
 	}
 	r.options.ReadToolChoice(body)
