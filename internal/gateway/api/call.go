@@ -44,7 +44,7 @@ type Call struct {
 	// absenceError, if set, replaces not_found for a create that has no quota for a new session.
 	absenceError *Error
 	// events is set if events follow Reply.
-	events cellpool.Stream
+	events eventStream
 	// The lock of its cell guards the next four fields. turn is nil unless the turn runs.
 	cancelAbort func() bool // nil once the call has ended
 	turn        *observedTurn

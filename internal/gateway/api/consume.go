@@ -56,6 +56,13 @@ const (
 	OutcomeError                       // an error event was encoded
 )
 
+// eventStream is a cellpool.Stream.
+type eventStream interface {
+	Pause()
+	Resume(isOutdated func() bool)
+	Close(onClose func())
+}
+
 // eventBatch is a sequence of consecutive events.
 type eventBatch struct {
 	// entries[offset:] holds the unread events, of which the first has nextID.
@@ -109,15 +116,21 @@ func (c *Call) takeBatch() {
 	}
 }
 
-// fetchBacklog resumes the call within its tenant's backlog window.
+// fetchBacklog resumes the call within its tenant's backlog window, unless it has been paused again meanwhile.
 func (c *Call) fetchBacklog(fetched <-chan struct{}) {
 	c.share.backlogWindow <- struct{}{}
 	defer func() { <-c.share.backlogWindow }()
-	c.events.Resume()
+	c.events.Resume(c.isPaused)
 	select {
 	case <-fetched:
 	case <-time.After(backlogFetchTimeout):
 	}
+}
+
+func (c *Call) isPaused() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.paused
 }
 
 // Collect passes each event to visit, on the calling goroutine, and returns nil
@@ -212,10 +225,10 @@ func (s *streamSource) AppendKeepAlive(buffer []byte) []byte {
 
 func (s *streamSource) HandleBlocked() {
 	call := s.call
-	call.events.Pause()
 	call.mutex.Lock()
-	defer call.mutex.Unlock()
-	call.paused = true
+	call.paused = true // before Pause, which a pending fetchBacklog would otherwise undo
+	call.mutex.Unlock()
+	call.events.Pause()
 }
 
 func (s *streamSource) HandleEnd() {

@@ -31,9 +31,14 @@ func (s Stream) Pause() {
 	s.cell.driver.Update(func(now clock.Monotonic) { s.cell.router.Pause(now, s.call) })
 }
 
-// Resume continues after the last delivered event.
-func (s Stream) Resume() {
-	s.cell.driver.Update(func(now clock.Monotonic) { s.cell.router.Resume(now, s.call) })
+// Resume continues after the last delivered event, unless isOutdated. That is called under the
+// cell's lock, so no Pause can come between it and the resumption.
+func (s Stream) Resume(isOutdated func() bool) {
+	s.cell.driver.Update(func(now clock.Monotonic) {
+		if !isOutdated() {
+			s.cell.router.Resume(now, s.call)
+		}
+	})
 }
 
 // Close ends the call, unless it has ended, and then calls onClose under the cell's lock.
