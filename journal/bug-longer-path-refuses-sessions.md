@@ -25,4 +25,6 @@ Each row is one simulated run, in which a gateway that needs 1 ms for a message 
 
 **Cost.** A gateway that suddenly loses CPU, and whose round trips are then constant within 25 ms, admits one more step and replaces the calls that end. After a path has become longer, creates are refused for about 3 s, and bursts beyond one step until the baseline has followed. If the calls grew by over a step while it became longer, the refusal lasts until they have fallen again.
 
-**Tests.** `TestLongerPathAdmitsSessions` and `TestBacklogMeterFollowsOnlyPath`.
+**The opposite error.** The experiments showed that the baseline also followed a real queue. A gateway that was offered one more stream each second kept admitting some, and its streams paused for over 3 s after 90 s. The baseline no longer rises while all sessions are refused.
+
+**Tests.** `TestLongerPathAdmitsSessions`, `TestGraduallySaturatedGatewayRefusesSessions` and `TestBacklogMeterFollowsOnlyPath`.

@@ -46,6 +46,13 @@ func (f *delayFilter) recordEcho(now, sentAt clock.Monotonic, maxDelay time.Dura
 	return f.slowSince != 0 && sentAt >= f.slowSince
 }
 
+// holdBaseline keeps the time until now from raising the baseline.
+func (f *delayFilter) holdBaseline(now clock.Monotonic) {
+	if f.sampledAt != 0 {
+		f.sampledAt = now
+	}
+}
+
 // backlogMeter detects a standing queue on the path to one node, or in either process. A queue grows
 // with the gateway's calls and a longer path does not. So a slow round trip that more calls have not caused
 // is a plateau, on which they may increase by one step in each overloadDuration. See
@@ -63,6 +70,10 @@ func addStep(callCount int) int { return callCount + max(callCount/stepDivisor, 
 
 // recordEcho takes the send time of a frame that the node has newly echoed, and the gateway's number of calls.
 func (m *backlogMeter) recordEcho(now, sentAt clock.Monotonic, callCount int) {
+	if m.isBacklogged(now, 1) { // The baselines would follow the queue, and admit more and more.
+		m.path.holdBaseline(now)
+		m.plateau.holdBaseline(now)
+	}
 	exceedsPlateau := m.plateau.recordEcho(now, sentAt, maxPlateauDelay)
 	if m.plateau.slowSince == 0 {
 		m.plateauCallCount = callCount

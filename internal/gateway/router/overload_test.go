@@ -43,8 +43,7 @@ func TestBacklogMeterFollowsOnlyPath(t *testing.T) {
 				return 1 + int(min(elapsed, 10*time.Second)/(25*time.Millisecond))
 			}, time.Second, 400, 400,
 		},
-		// The baseline rises by 10 ms in 10 s.
-		"queue":             {func(_ time.Duration, callCount int) int { return 1 + callCount }, time.Hour, 0, 25},
+		"queue":             {func(_ time.Duration, callCount int) int { return 1 + callCount }, time.Hour, 0, 0},
 		"path beyond lease": {func(elapsed time.Duration, _ int) int { return 1 + 700*min(int(elapsed/time.Second), 1) }, time.Second, 0, 0},
 	} {
 		const start, offerInterval, pingInterval = clock.Monotonic(time.Hour), 25 * time.Millisecond, 150 * time.Millisecond

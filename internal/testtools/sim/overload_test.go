@@ -98,3 +98,20 @@ func TestLongerPathAdmitsSessions(t *testing.T) {
 		}
 	}
 }
+
+// TestGraduallySaturatedGatewayRefusesSessions offers a slow gateway one more stream in each second.
+func TestGraduallySaturatedGatewayRefusesSessions(t *testing.T) {
+	f := newFleet(0, 12, 6)
+	f.gatewayCount, f.mode, f.allowsRefusals, f.isScripted = 1, modeSingle, true, true
+	result := f.execute(func() {
+		f.startCluster()
+		f.gateways[0].messageDuration = 4 * time.Millisecond
+		for index := range 100 {
+			f.startCall(wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.Model, MaxTokens: 100_000})
+			f.runFor(time.Second)
+		}
+	})
+	if admittedCount := len(f.firstTokenWaits); result.Violation != nil || admittedCount < 20 {
+		t.Errorf("%d admitted streams, expected at least 20; violation %v", admittedCount, result.Violation)
+	}
+}
