@@ -247,3 +247,17 @@ func TestAbandonedTurnOfWaitingClientIsRetried(t *testing.T) {
 	newKeyedClient(t, c.gateway).sendRequest("POST /v1/completions", body).expectStatus(http.StatusOK).readBody()
 	waitForBill(t, c.Cluster, 1, 100)
 }
+
+// TestKeyedBackgroundResponseIsBilledOnlyIfAccepted cuts the gateway off between the reply and the claim.
+func TestKeyedBackgroundResponseIsBilledOnlyIfAccepted(t *testing.T) {
+	t.Parallel()
+	const body = `{"model":"fake","input":"Hi","max_output_tokens":5,"background":true}`
+	c := startProxiedCluster(t, 2)
+	other := c.StartGateway(nil)
+	c.cutAtMessage(isConfirmation, getSenderPaths)
+	newKeyedClient(t, c.gateway).sendRequest("POST /v1/responses", body).expectStatus(http.StatusServiceUnavailable)
+	c.WaitForLog(`"outcome":"undelivered"`)
+	newKeyedClient(t, other).sendRequest("POST /v1/responses", body).expectStatus(http.StatusOK)
+	c.WaitForLog(`"outcome":"replayed"`)
+	waitForBill(t, c.Cluster, 1, 5)
+}

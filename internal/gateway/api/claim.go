@@ -21,9 +21,9 @@ func (c *Call) commitClaim(ctx context.Context, owner tenant.Tenant, operation *
 		}
 		c.unregister()
 	})
-	// The claim may have arrived. Only a create with a key from its client can be repeated, and get this turn.
+	c.RetractUsage() // The claim may have arrived.
+	// Only a create with a key from its client can be repeated, and get this turn.
 	if operation.KeyIsNew || operation.Operation != wire.OperationCreate {
-		c.RetractUsage()
 		request.Operation, request.ClaimsTurn, request.IsUndelivered = wire.OperationErase, false, true
 		go c.service.CallUntilAnswered(owner, request)
 	}

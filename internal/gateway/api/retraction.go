@@ -20,6 +20,10 @@ func (c *Call) recordReplay() {
 	}
 }
 
+// RecordBackgroundAcceptance is recordReplay for a client that gets the ID of a background turn, which
+// is billed whether or not it is read.
+func (c *Call) RecordBackgroundAcceptance() { c.recordReplay() }
+
 // HasStartedTurn reports whether the call is that of the request that started its turn.
 func (c *Call) HasStartedTurn() bool {
 	return c.Reply.Turn.NeedsConfirmation && c.Reply.Turn.Trace == c.trace
