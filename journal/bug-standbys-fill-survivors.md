@@ -21,6 +21,6 @@
 
 **Cost.** None without such a refusal, and no capacity. A displaced turn reports `repairing` until its new buddy has the blocks. Each refuser acts by itself, so more turns move than are needed. `Prepare` and `PrepareReply` have a new optional field. A node of 6a90e0b neither offers memory nor moves its turns.
 
-**What remains.** Only a session with a client makes an offer. Another waits for memory, as before. After [two crashes](bug-full-memory.md) the memory is really exhausted, so their pauses remain.
+**What remains.** Only a session with a client makes an offer. Another waits for memory, as before. A planned move makes none either, so a drain in the same state can time out (`TestFullClusterDrainsAfterReturn`, expected to fail). Its failovers then save the streams. After [two crashes](bug-full-memory.md) the memory is really exhausted, so their pauses remain.
 
 **Tests.** `TestFullClusterSurvivesCrashAfterReturn` in the simulator, and the script `standbys_fill_survivors`. Of 100 random clusters of four to six nodes, with unequal memory, racks and turns, 12 lost sessions before. None of 400 did afterwards, and no stream paused for over 3 s.

@@ -16,3 +16,15 @@
 **Cost.** With 42 sessions from before the drains, four nodes admit 63 in all, where an even cluster admits about 74. The moves use the background budget.
 
 **Test.** `TestTurnsAdmittedAfterDrainsSurviveCrash`, which passed 30 seeds of each case.
+
+## A full node of the owner's rack was not counted
+
+**Found by** an independent model-run review of this fix, by reading the code. The simulator then showed it in 6 of 20 runs: with one node drained and restarted in each of two racks, the cluster admitted more turns than one rack can hold, and a rack's loss stopped a stream for lack of memory.
+
+**Cause.** The nodes of the own rack are no partners, so the level counted them as being like the owner.
+
+**Fix.** While a partner is full, a node pings the others of its rack, and counts those that are fuller than itself. It does so only if every node of the other racks is a partner. In a larger cluster, the partners are a sample anyway.
+
+**Cost.** Up to eight more idle connections for each node of a small, full cluster.
+
+**Test.** `TestTurnsAdmittedBesideFullRackSurviveRackLoss`, which passed 100 seeds.

@@ -57,6 +57,8 @@ type Capacity struct {
 	CountRepeatedBlocks func() int
 	// ListPartners returns a new slice of the usable partners that tell their memory.
 	ListPartners func() []PartnerMemory
+	// ListOwnRack returns the other nodes of the node's rack whose memory is known. It is called only if there are partners.
+	ListOwnRack func() []PartnerMemory
 }
 
 // SetCapacity follows a change of the membership.

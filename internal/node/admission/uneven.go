@@ -45,9 +45,17 @@ func (l *Ledger) canPartnersRepair(blockCount int) bool {
 	if !hasFullPartner {
 		return true
 	}
-	// The nodes of the own rack are no partners. They count as being like this one.
+	// The nodes of the own rack are no partners. They count as being like this one, unless they are known to be fuller.
 	ownBytes, committedBytes := float64(l.capacity.MemoryBytes), float64(l.getCommittedBytes())
-	rackBytes := max(ownBytes, partnerBytes*(1-l.capacity.SurvivorShare)/l.capacity.SurvivorShare)
+	ownFill, fullerBytes := committedBytes/ownBytes, 0.0
+	for _, node := range l.capacity.ListOwnRack() {
+		if node.getFill() > ownFill {
+			partners = append(partners, node)
+			fullerBytes += float64(node.MemoryBytes)
+			freeBytes += float64(node.MemoryBytes) * max(repairMemoryShare-node.getFill(), 0)
+		}
+	}
+	rackBytes := max(ownBytes+fullerBytes, partnerBytes*(1-l.capacity.SurvivorShare)/l.capacity.SurvivorShare)
 	if committedBytes > ownBytes*computeFillLevel(partners, partnerBytes+rackBytes, l.getMaxFill()) {
 		return false
 	}
@@ -56,7 +64,7 @@ func (l *Ledger) canPartnersRepair(blockCount int) bool {
 	}
 	// New sessions collect on the partners that are not full, so all may be shared with one domain.
 	// The node's own free memory cannot take their second copies.
-	freeBytes += (rackBytes - ownBytes) * (repairMemoryShare - committedBytes/ownBytes)
+	freeBytes += (rackBytes - ownBytes - fullerBytes) * (repairMemoryShare - ownFill)
 	return committedBytes <= freeBytes-slices.Max(slices.Collect(maps.Values(freeBytesByDomain)))
 }
 

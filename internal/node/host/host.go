@@ -34,6 +34,7 @@ type Host struct {
 	restartEngine     func(cause error)
 	// announced is the result of Ledger.DescribeMemory that announceLargeTurns last sent.
 	announced wire.Load
+	ownRack   ownRack
 }
 
 func (h *Host) setTime(now clock.Monotonic) {
@@ -60,7 +61,8 @@ func (h *Host) SetMembers(now clock.Monotonic, members []*wire.Member) {
 	if selected.NodeCount > 2+n.Settings.BuddyCount {
 		capacity.FindLargestPeerTurn = h.findLargestPeerTurn
 	}
-	capacity.ListPartners = n.Planner.ListPartnerMemory
+	h.ownRack = newOwnRack(&n.Settings.Self, selected)
+	capacity.ListPartners, capacity.ListOwnRack = n.Planner.ListPartnerMemory, h.listOwnRackMemory
 	// A shared block can end up on every survivor, and the members of its sessions divide those copies.
 	h.blocks.SetMaxRepeatCount(max(selected.NodeCount-2, 0) / (1 + n.Settings.BuddyCount))
 	n.Ledger.SetCapacity(capacity)
@@ -195,6 +197,7 @@ func (h *Host) runTick() {
 	h.dispatcher.intake.ExpireFetches()
 	h.dispatcher.intake.ProbeSlowJobs()
 	h.dispatcher.measurePrefill()
+	h.watchOwnRack()
 	n.Peers.WatchPeers()
 	h.updateHealth()
 	n.Memory.ExpireCaches(h.handleEviction)

@@ -101,6 +101,9 @@ func (t *Table) VerifyEnd(id wire.MemberID) bool {
 	return p.HasEnded()
 }
 
+// WatchLoad keeps the Load of the peer id current until the next tick.
+func (t *Table) WatchLoad(id wire.MemberID) { t.GetPeer(id).Watch(t.policies[LevelIdle]) }
+
 // IsUsable returns planner.Node.IsUsable.
 func (t *Table) IsUsable(id wire.MemberID) bool { return getStatus(t.GetPeer(id)).isUsable }
 

@@ -1,11 +1,25 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
+
+// fillClusterAroundRestart adds three nodes to the first, and fills them before and after the restart of one.
+func (w *world) fillClusterAroundRestart() []*clientCall {
+	w.startCluster()
+	w.config.MemoryBytes = 1000 * nominalBlockSize
+	w.addNodes(3)
+	w.startTurns(70, 200, 150)
+	w.crashNodes(w.nodes[1])
+	w.nodes[1].restartAfter(1500 * time.Millisecond)
+	w.runFor(4 * time.Second)
+	return w.startTurns(40, 200, 150)
+}
 
 // TestFullClusterSurvivesCrashAfterReturn crashes a node of a full cluster after another has returned. That one
 // is the standby of few sessions, so the first failovers fill the only nodes that its own sessions can use.
@@ -25,14 +39,7 @@ func TestFullClusterSurvivesCrashAfterReturn(t *testing.T) {
 				w := newCapacityWorld(seed, 1, test.firstNodeBlocks)
 				w.config.TokenRate, w.config.LinkGbps = 1, test.linkGbps
 				requireNoViolation(t, w, func() {
-					w.startCluster()
-					w.config.MemoryBytes = 1000 * nominalBlockSize
-					w.addNodes(3)
-					w.startTurns(70, 200, 150)
-					w.crashNodes(w.nodes[1])
-					w.nodes[1].restartAfter(1500 * time.Millisecond)
-					w.runFor(4 * time.Second)
-					calls := w.startTurns(40, 200, 150)
+					calls := w.fillClusterAroundRestart()
 					w.crashNodes(w.nodes[0])
 					if test.directoryOutage > 0 {
 						(&fault{world: w, duration: test.directoryOutage}).addDirectoryFault("", false)
@@ -43,4 +50,24 @@ func TestFullClusterSurvivesCrashAfterReturn(t *testing.T) {
 			}
 		})
 	}
+}
+
+// TestFullClusterDrainsAfterReturn drains that node instead. Its streams must continue even if the drain times out.
+func TestFullClusterDrainsAfterReturn(t *testing.T) {
+	const drainTimeout = 20 * time.Second
+	var violations []string
+	for seed := range 4 * *capacitySeedCount {
+		w := newCapacityWorld(seed, 1, 2000)
+		w.config.TokenRate = 1
+		requireNoViolation(t, w, func() {
+			calls := w.fillClusterAroundRestart()
+			w.nodes[0].startDrain(drainTimeout, func() {})
+			w.requireStreaming(calls, drainTimeout-time.Second)
+			if !w.nodes[0].isDead {
+				violations = append(violations, fmt.Sprintf("the drain of seed %d is incomplete", seed))
+			}
+			w.requireStreaming(calls, 2*wire.RegistrationTTL)
+		})
+	}
+	knownissue.Issue{Violation: "^the drain of seed [0-9]+ is incomplete$", IsIntermittent: true}.CheckViolations(t, violations...)
 }

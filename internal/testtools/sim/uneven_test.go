@@ -39,3 +39,27 @@ func TestTurnsAdmittedAfterDrainsSurviveCrash(t *testing.T) {
 		})
 	}
 }
+
+// TestTurnsAdmittedBesideFullRackSurviveRackLoss drains one node in each of two racks, which fills the other two.
+func TestTurnsAdmittedBesideFullRackSurviveRackLoss(t *testing.T) {
+	for seed := range 10 * *capacitySeedCount {
+		w := newCapacityWorld(seed, 4, 600)
+		w.rackCount, w.config.TokenRate = 2, 1
+		requireNoViolation(t, w, func() {
+			w.startCluster()
+			w.startTurns(24, 200, 150)
+			w.faults.count++
+			for _, n := range w.nodes[:2] {
+				for n.startDrain(time.Minute, func() {}); !n.isDead; {
+					w.runFor(checkInterval)
+				}
+			}
+			w.startNode(0)
+			w.startNode(1)
+			w.runFor(time.Second)
+			calls := w.startTurns(24, 200, 150)
+			w.crashNodes(w.nodes[0], w.nodes[2])
+			w.requireStreaming(calls, 4*time.Second)
+		})
+	}
+}
