@@ -50,13 +50,16 @@ func (s *Session) endRole() {
 	s.usedAt = s.node.Now.Monotonic
 }
 
-// resignRole is endRole, for a follower whose owner may not expect it.
+// resignRole is endRole, for a follower whose owner may not expect it. The node then retains nothing of the
+// session, because repeated offers would keep it indefinitely, in memory that other standbys need.
 func (s *Session) resignRole() {
-	if !s.follower.isDismissed {
-		s.node.Peers.Send(s.record.Owner, &wire.Reject{UID: s.uid, Epoch: s.record.Epoch})
-		s.blocks.TruncateBlocks(0) // repeated offers would retain them indefinitely
-	}
+	isDismissed := s.follower.isDismissed
 	s.endRole()
+	if !isDismissed {
+		s.node.Peers.Send(s.record.Owner, &wire.Reject{UID: s.uid, Epoch: s.record.Epoch})
+		s.blocks.TruncateBlocks(0)
+		s.usedAt = s.usedAt.Add(-retentionDuration)
+	}
 }
 
 // HandleFollow takes a valid assignment of a role from the owner in follow.Record.

@@ -62,3 +62,42 @@ func TestFailoversEvictNoLastLog(t *testing.T) {
 		})
 	}
 }
+
+// TestStandbysThatFitRemain grows the logs of idle sessions until not all their third copies fit.
+func TestStandbysThatFitRemain(t *testing.T) {
+	const sessionCount, nodeCount = 60, 4
+	w := newSpaciousWorld(0, nodeCount)
+	w.mode, w.isConstrained = modeMultiple, true
+	w.config.MemoryBytes, w.config.DiskBytes = 300*nominalBlockSize, 0
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		w.startIdleSessions(sessionCount)
+		w.minPadding = nominalBlockSize / 4
+		getMemberShare := func() (share float64) {
+			for _, n := range w.nodes {
+				share += float64(n.host.GetStats().ReservedBytes) / float64(nodeCount*w.config.MemoryBytes)
+			}
+			return share
+		}
+		for round := 0; getMemberShare() < 0.65; round++ {
+			if round == 100 {
+				w.failCheck("test setup", "the members' logs take only %.2f of the memory", getMemberShare())
+			}
+			for index := range sessionCount {
+				key := formatIdleKey(index)
+				summary, _ := w.processes[w.directory.records[key].Owner].node.host.GetSession(key)
+				w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationTurn, Key: key, After: summary.LastEventID, MaxTokens: 1})
+				w.runFor(10 * time.Millisecond)
+			}
+			w.runFor(time.Second)
+		}
+		w.runFor(15 * time.Second)
+		standbyCount, memberShare := 0, getMemberShare()
+		for _, n := range w.nodes {
+			standbyCount += n.host.GetStats().StandbyCount
+		}
+		if fittingCount := int(sessionCount * (31.0/32 - memberShare) / (memberShare / 2)); standbyCount < fittingCount*9/10 {
+			t.Errorf("%d sessions have a standby, expected nine tenths of the %d that fit", standbyCount, fittingCount)
+		}
+	})
+}
