@@ -196,7 +196,7 @@ func TestKeepAliveIsAWholeEvent(t *testing.T) {
 func newEncoders() map[string]api.Encoder {
 	stop := []string{"\nObservation:", "</answer>", " mikx", "END"}
 	return map[string]api.Encoder{
-		"text":               &textEncoder{newChatEncoder().chunkEncoder},
+		"text":               &textEncoder{chunkEncoder: newChatEncoder().chunkEncoder},
 		"chat":               newChatEncoder(),
 		"chat with stop":     newChatEncoder(stop...),
 		"response":           newResponseEncoder(newSaved(), 2, fromFirstEvent),
@@ -230,5 +230,25 @@ func TestLostSessionFailsItsResponseEvenIfTheRequestIsRetryable(t *testing.T) {
 	events := string(newResponseEncoder(newSaved(), 2, fromFirstEvent).AppendError(nil, api.NewError(wire.CodeSessionLost, "").MakeRetryable()))
 	if !strings.Contains(events, "event: response.failed") {
 		t.Errorf("events are %q, expected response.failed", events)
+	}
+}
+
+func TestTextCompletionKeepsReasoning(t *testing.T) {
+	reasoning := &wire.Entry{Kind: wire.EntryToken, Deltas: []engine.Delta{{Kind: engine.DeltaReasoning, Text: []byte("a")}}}
+	output := completion.Output{Parts: []completion.Part{{Kind: completion.KindReasoning, Text: []byte("aa")}, {Kind: completion.KindText, Text: []byte("b")}}}
+	for prompt, expected := range map[string]string{"Hi": "<think>\naa\n</think>\n\nb", "Hi<think>\n": "aa\n</think>\n\nb"} {
+		format, turn := textFormat{tags: newReasoningTags([]byte(prompt))}, &completion.Turn{Call: &api.Call{Reply: &wire.Reply{}}}
+		encoder, streamed := format.NewEncoder(turn, &completion.Options{}), ""
+		for _, entry := range []*wire.Entry{reasoning, reasoning, newToken("b")} {
+			var chunk struct{ Choices []struct{ Text string } }
+			if err := json.Unmarshal(encoder.AppendEvent(nil, 0, entry)[len("data: "):], &chunk); err != nil {
+				t.Fatal(err)
+			}
+			streamed += chunk.Choices[0].Text
+		}
+		whole := *format.NewResult(turn, &completion.Options{}, output).(completionResult).Choices[0].Text
+		if streamed != expected || whole != expected {
+			t.Errorf("%q is continued with %q in a stream and %q otherwise, expected %q", prompt, streamed, whole, expected)
+		}
 	}
 }
