@@ -5,21 +5,23 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 // exhaustQuotaDuringSummary returns the response to a request with a compaction. While its summary
 // runs, a gateway without quota starts a turn of the same tenant with a prompt of 100,000 tokens.
-func exhaustQuotaDuringSummary(t *testing.T, quota string, isStreamed bool) (cluster *gatewaytest.Cluster, responseBody string) {
+func exhaustQuotaDuringSummary(t *testing.T, quota string, isStreamed bool, idempotencyKeys ...string) (cluster *gatewaytest.Cluster, responseBody string) {
 	t.Parallel()
 	cluster = gatewaytest.StartCluster(t, 3, 10)
 	startGateway := func(tenant string) *gatewaytest.Gateway {
 		return cluster.StartGateway(func(config *gateway.Config) { config.APIKeysPath = gatewaytest.WriteKeyFile(t, tenant) })
 	}
 	limited, unlimited := startGateway("acme "+quota), startGateway("acme")
-	header := http.Header{"X-Api-Key": {gatewaytest.GetAPIKey("acme")}}
+	header := http.Header{"X-Api-Key": {gatewaytest.GetAPIKey("acme")}, "Idempotency-Key": idempotencyKeys}
 	bodies := make(chan string, 1)
 	go func() {
 		defer close(bodies)
@@ -45,6 +47,17 @@ func TestSummaryOfRefusedAnswerIsNotBilled(t *testing.T) {
 			gatewaytest.WaitUntil(t, "no turn is billed", func() bool { return len(cluster.ListBilledTurns()) == 0 })
 		})
 	}
+}
+
+func TestKeyedSummaryOfRefusedAnswerIsNotBilled(t *testing.T) {
+	cluster, body := exhaustQuotaDuringSummary(t, "context-bytes=400K", false, "key")
+	cluster.WaitForLog(`"outcome":"stop"`)
+	time.Sleep(time.Second) // A retraction may follow the response.
+	var violations []string
+	if strings.Contains(body, "quota_exceeded") && len(cluster.ListBilledTurns()) > 0 {
+		violations = append(violations, "the summary is billed")
+	}
+	knownissue.Issue{Violation: "^the summary is billed$", IsIntermittent: true}.CheckViolations(t, violations...)
 }
 
 func TestAnswerKeepsTheStreamOfItsSummary(t *testing.T) {
