@@ -51,7 +51,7 @@ type Backlog uint8
 const (
 	BacklogNone Backlog = iota
 	BacklogOther
-	// BacklogRepair starts with an idle session that lacks a member, which other load must not starve.
+	// BacklogRepair starts with an idle session that lacks a member or a standby, which other load must not starve.
 	BacklogRepair
 )
 

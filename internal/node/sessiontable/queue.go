@@ -43,7 +43,7 @@ func (t *Table[S]) describeBacklog() background.Backlog {
 	switch t.findFirstWork() {
 	case workCount:
 		return background.BacklogNone
-	case WorkRepair:
+	case WorkRepair, WorkStandby:
 		return background.BacklogRepair
 	}
 	return background.BacklogOther
