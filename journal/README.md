@@ -148,44 +148,61 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 
 ## Bugs
 
+- [A request with a key was billed for a final error after its gateway froze](bug-abandoned-keyed-turn-billed.md)
 - [A turn waited behind repairs during an engine rollout](bug-awaited-move-keeps-low-priority.md)
 - [A buddy that could not run the session counted as full protection](bug-buddy-cannot-run-session.md)
 - [Background responses and branches missed the cache](bug-cache-misses.md)
+- [A JSON answer was cut at `<tool_call>` inside a string](bug-call-tag-in-document.md)
+- [A retry that got only an error made its turn billed](bug-cancelled-keyed-turn-billed.md)
 - [`tandem cell add` accepted another cell's endpoint](bug-cell-with-foreign-endpoint.md)
+- [A character whose tokens span two turns was garbled](bug-character-spans-turns.md)
+- [Two unrelated engine faults gave a valid input a 400](bug-coincident-tokenizer-failures.md)
+- [An automatic compaction removed the tool that the request needs](bug-compaction-drops-needed-tool.md)
 - [Compaction lost history](bug-compaction.md)
 - [`complete_copies` counted a standby without blocks](bug-complete-copies.md)
 - [`tandem usage` ignored logs that were not compressed with gzip](bug-compressed-logs-ignored.md)
 - [The data directory's stamp is wrong across releases](bug-coordinator-stamp-across-releases.md)
-- [A create just after a restore gets session_lost](bug-create-during-restore.md)
+- [A create just after a restore got session_lost](bug-create-during-restore.md)
 - [One damaged coordinator ended every session](bug-damaged-coordinator.md)
 - [An idle session waits for etcd if its standby has failed (open)](bug-dead-standby-without-quorum.md)
+- [After a rollback, a deleted session returned as failed](bug-deleted-session-returns-after-rollback.md)
 - [A directory that went backwards forked streams](bug-directory-rollback.md)
 - [A diverged coordinator that returned late ended sessions repeatedly](bug-diverged-coordinator.md)
 - [A rolling restart paused streams for minutes](bug-drain-timeout-in-rollouts.md)
 - [The status stayed healthy after a gateway's drain had cut streams](bug-drain-timeout-leaves-status-healthy.md)
+- [A drain timed out beside free memory](bug-drain-waits-for-backoff.md)
 - [A duplicate ID aborted every repair of a cell](bug-duplicate-id-aborts-cell-repair.md)
 - [A turn that was cancelled early had no usage record](bug-early-cancel-unbilled.md)
 - [An expired turn was reported as deleted](bug-expired-turn-reported-as-deleted.md)
 - [A failed turn destroyed earlier stored responses](bug-failed-turn-ends-session.md)
 - [A turn was cancelled because its failover had to wait](bug-failover-counted-as-abandonment.md)
 - [Members ended healthy sessions because of their own view](bug-final-error-without-proof.md)
+- [A finished background response still held the streams quota](bug-finished-turn-holds-quota.md)
 - [One coordinator of another cluster ended sessions](bug-foreign-coordinator.md)
+- [`tandem forget` let a later gateway end the sessions of silent nodes](bug-forget-ends-silent-sessions.md)
 - [A cache hit cut an answer short](bug-full-log.md)
 - [Three effects of full memory](bug-full-memory.md)
 - [A gateway kept the former coordinators of its first cell](bug-gateway-keeps-former-coordinators.md)
+- [A gateway took an emptied cell-0 for the whole cluster](bug-gateway-starts-before-seeds.md)
 - [A gateway's queue of usage records had no bound](bug-gateway-usage-queue.md)
 - [The Go client retried in vain](bug-go-client-retries.md)
 - [A cache hint expired while its session was in use](bug-hint-expires-in-use.md)
 - [One input crashed many engines and ended other sessions](bug-input-crashes-engines.md)
+- [The retry of a response got a final error for a lost session](bug-joined-retry-gets-final-error.md)
 - [journald dropped usage records](bug-journald-drops-usage-records.md)
 - [A typing error in a quota revoked a key](bug-key-file-typo.md)
+- [A background response with a key was billed for an error](bug-keyed-background-error-billed.md)
 - [A request with an idempotency key was billed for an error](bug-keyed-error-billed.md)
 - [Retries with an idempotency key](bug-keyed-retries.md)
 - [A watch stayed on a lagging coordinator](bug-lagging-coordinator.md)
 - [Up to 55 s of a turn is not billed if all its members are lost](bug-last-minute-of-lost-turn.md)
 - [The last reachable node ended all its idle sessions](bug-last-node-ends-idle-sessions.md)
+- [A gateway buffered a whole stream for a client that read nothing](bug-late-resume-undoes-pause.md)
+- [etcd's leader panicked on a diverged follower in a new cluster](bug-leader-panics-in-new-cluster.md)
 - [The turns of a live gateway were cancelled](bug-live-gateway-lost-turns.md)
+- [Logs that displaced blocks added to a node's resident memory](bug-logs-displace-resident-blocks.md)
 - [A long request that got only an error was billed](bug-long-undelivered-turn-billed.md)
+- [A longer path counted as an overload](bug-longer-path-refuses-sessions.md)
 - [Two crashes just after a turn lost the session](bug-loss-after-done.md)
 - [A lossy rack can keep a session (open)](bug-lossy-rack-keeps-session.md)
 - [A cell that was lost while it joined could not be removed](bug-lost-cell-cannot-be-removed.md)
@@ -198,6 +215,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [Operator commands hung, or reported a false success](bug-operator-commands-hang.md)
 - [Faults and overloads that caused other failovers](bug-overload-causes-failovers.md)
 - [Very long input got the wrong error code](bug-oversized-input-code.md)
+- [A copy of `member/` or a truncated log still voted](bug-partial-copy-votes.md)
 - [An escaped backslash before `u` changed a strict pattern](bug-pattern-escapes.md)
 - [A member that was paused during a second restore ends later sessions](bug-pause-during-second-restore.md)
 - [A paused node made a full cluster report `directory_unavailable`](bug-paused-node-blames-directory.md)
@@ -211,6 +229,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A recursive `$ref` with sibling keywords got 400](bug-recursive-reference-with-siblings.md)
 - [A reference to an input item got 404](bug-reference-to-input-item.md)
 - [Next turns got 503 after a rolling restart, beside empty nodes](bug-refusals-after-rolling-restart.md)
+- [Each refused turn of a full cluster writes to etcd](bug-refusals-write-etcd.md)
 - [A request that got only 503 was billed beside its retry](bug-refused-request-billed.md)
 - [A gateway that refused connections counted as fenced](bug-refusing-gateway-counted-as-fenced.md)
 - [No alert saw the streams of a reloaded gateway](bug-reload-hides-metrics.md)
@@ -218,6 +237,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A removed cell's streams continued](bug-removed-cell-keeps-streaming.md)
 - [The repair of an emptied cell 0 did nothing](bug-repair-ignores-other-cells.md)
 - [One crash ended admitted sessions of a full cluster](bug-repair-reserve.md)
+- [The logs of resigned standbys kept all others out](bug-resigned-logs-block-standbys.md)
 - [A wrong namespace and a lost seed](bug-response-fields.md)
 - [Moves restarted the idle and abandon timeouts](bug-restarted-timeouts.md)
 - [A restore stopped nodes, and its losses were neither counted nor billed](bug-restore-side-effects.md)
@@ -227,38 +247,48 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A rollout of weights collected all turns on the last two old nodes](bug-rollout-ends-turns.md)
 - [A saturated gateway stopped all of its streams](bug-saturated-gateway.md)
 - [One schema stalled an engine](bug-schema-stalls-engine.md)
+- [A known issue's script starved its own scenario](bug-script-starves-itself.md)
 - [Second buddies took the memory that sole survivors needed](bug-second-buddies-fill-memory.md)
 - [Sessions with shared prompts did not survive a second rack's loss](bug-shared-prompts-outgrow-reserve.md)
-- [References to short input items are refused as too long](bug-short-references-refused.md)
+- [References to short input items were refused as too long](bug-short-references-refused.md)
 - [A silent former standby delayed `session_lost`](bug-silent-former-standby.md)
 - [Turns on silent nodes kept their tenant's quota](bug-silent-nodes-hold-quota.md)
 - [A slow link to the gateway stopped an owner's streams](bug-slow-gateway-link.md)
 - [A slow reader lost saved tokens at one crash or drain](bug-slow-reader.md)
-- [A small input that renders slowly never succeeds](bug-slow-render.md)
+- [A small input that rendered slowly never succeeded](bug-slow-render.md)
+- [A working engine counted as stuck during a slow step](bug-slow-step-fails-engine.md)
+- [A rollout of weights stops all turns of a small cluster with two buddies](bug-small-rollout-stops-turns.md)
 - [Text within a tool call's arguments split the call](bug-split-tool-call.md)
 - [One refused connection counted as a crash](bug-stale-refusal.md)
+- [Before a repair, a deleted session's UID got 503](bug-stale-uid-before-repair.md)
 - [A stalled log blocked signals, and filled the memory](bug-stalled-log.md)
 - [Two crashes in a full cluster ended idle sessions](bug-standby-drops-last-log.md)
 - [Sessions reported full protection while no standby had their log](bug-standby-without-log.md)
 - [Failovers fill the only nodes that other sessions can use](bug-standbys-fill-survivors.md)
+- [Idle sessions stayed without a standby on busy nodes](bug-standbys-starve-under-load.md)
 - [Streams of a starved owner got no error](bug-starved-owner-hangs-streams.md)
 - [A client that read steadily was disconnected](bug-steady-reader-dropped.md)
+- [Three valid requests that depend on a stored response were refused](bug-stored-history-refusals.md)
 - [A referenced item did not load its tools](bug-stored-item-loads-no-tools.md)
 - [A single sequence stopped without an error](bug-stuck-sequence.md)
 - [A successor dialed much of the fleet at once](bug-successor-dials-index-nodes.md)
 - [An abandoned summary could cancel its request's answer](bug-summary-and-answer-share-trace.md)
 - [A summary was billed although its request got only an error](bug-summary-of-refused-answer-billed.md)
 - [Templates told the model a wrong date](bug-template-date.md)
+- [A text completion dropped a model's reasoning](bug-text-completion-drops-reasoning.md)
 - [A throttled link to the buddy withheld the first token](bug-throttled-buddy.md)
 - [Tokens that never reached the client were billed](bug-tokens-in-transit-billed.md)
+- [Three ways to change the callable tools had no effect](bug-tool-changes-are-ignored.md)
+- [Many custom tools exceeded the limit for metadata](bug-tools-count-as-metadata.md)
 - [Turns beyond an engine's slots got no token and no error](bug-turns-beyond-engine-slots.md)
 - [Turns that outgrew the memory stopped silently](bug-turns-outgrow-memory.md)
 - [A drained node was logged as suspected](bug-unannounced-drain.md)
 - [A turn whose reply was never sent ran and was billed](bug-unanswered-turn-billed.md)
 - [Sessions admitted beside overfull nodes did not survive a crash](bug-uneven-memory.md)
+- [Requests believed a home whose restore the gateway had not noticed](bug-unnoticed-restore-of-home.md)
 - [Fields and events that were dropped or changed](bug-unreported-fields.md)
 - [An unresolved swap stopped a healthy pair](bug-unresolved-swap-stops-stream.md)
 - [An unstored request stayed in a stored session](bug-unstored-continuation.md)
 - [A turn was billed in two periods](bug-usage-in-two-periods.md)
 - [A standby took over without the sampler's state](bug-vote-without-state.md)
-- [A turn that waits for the last old node blocks its session's earlier responses](bug-waiting-turn-blocks-responses.md)
+- [A turn that waited for the last old node blocked its session's earlier responses](bug-waiting-turn-blocks-responses.md)
