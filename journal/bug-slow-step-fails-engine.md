@@ -15,8 +15,29 @@
 
 **Failed attempts.** Smaller batches alone made it worse: 4 of 4 runs failed, with gaps of 4.4 to 6.4 s, because the check for single sequences fired instead. Serving resumed sequences first gained nothing in 7 runs.
 
+**Measurements.** The runs on two cores were interleaved, four at a time, on a busy machine. CI gives a scenario about three cores.
+
+| Version | Cores for each cluster | Failed runs | Runs with a false engine failure | Longest gap: least, median, most, s |
+|---|---|---|---|---|
+| Before | 2 | 4 of 14 | 8 | 1.5, 2.3, 8.4 |
+| After | 2 | 1 of 21 | 0 | 1.1, 1.8, 3.9 |
+| After | 8 for three clusters | 0 of 21 | 0 | 0.9, 1.2, 1.5 |
+
 **Cost.** A step of over 64 default blocks has several batches. An engine that skips one sequence while it gives the others several tokens in a batch is noticed some steps later.
 
 **What remains.** A gap cannot be shorter than a step and a rebuild, so an engine that gets too little CPU still pauses its streams. An engine process's events behind a block copy reach the node one at a time, and so still count singly.
 
 **Tests.** `TestSlowStepEmitsEvents` and `TestOnlySkippedSequenceIsStuck`. Both failed without their part of the fix.
+
+## Other scenarios under contention
+
+Most of the long acceptance suite ran once with five scenarios on eight cores, at times beside other tests. Four failed. None is fixed.
+
+| Test | Failure | With three on eight cores |
+|---|---|---|
+| `TestPopularPrefix` | A conversation missed all or part of the cached prefix. | 4 of 34 runs failed |
+| `TestConfigurations/agents` | Gaps of 4.7 s during a drain. Its gateway averaged a fifth of a core. | 4 of 4 passed, with gaps of up to 1.8 s |
+| `TestConfigurations/two_buddies` | A status took 3.3 s, and 10 creates got `directory_unavailable`. | 1 of 1 passed |
+| `TestPartitions/complete` | A status took 3.2 s, during a host stall of 1 s. | 1 of 1 passed |
+
+The misses of `TestPopularPrefix` fit two fixed timeouts: 250 ms for a lookup, and 200 ms for a donor's blocks. We tried adding the adaptive timeout to the second. Both versions then passed 14 of 14 runs, which showed no gain, so we dropped it.
