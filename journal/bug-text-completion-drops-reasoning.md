@@ -10,6 +10,8 @@
 
 **Fix.** The gateway puts the reasoning into the text, between `<think>` tags.
 
-**Cost.** The engine drops the line breaks around the tags, so the gateway writes those of Qwen3's template. Stop strings do not apply inside the reasoning.
+**Cost.** The engine drops the line breaks around the tags, so the gateway writes those of Qwen3's template.
+
+**Still open.** Stop strings do not apply inside the reasoning, because nodes match them only against text (`TestTextCompletionStopsInsideReasoning`). The failed attempt would fix that, if engines declared the parameters that they know.
 
 **Test.** `TestTextCompletionKeepsReasoning`.

@@ -10,8 +10,10 @@
 
 **Cause.** `allowed_tools` skipped every entry but a function, as suits a hosted tool. The first definition of a name won. A removal only added a sentence to the prompt.
 
-**Fix.** A search and a declared namespace are allowed, and another namespace gets 400. Among loaded tools, the last definition wins; a tool in the request's `tools` still precedes them. A removal leaves the tool in the prompt, and takes it out of the allowed names.
+**Fix.** A search and a declared or loaded namespace are allowed, and another namespace gets 400. The last loaded definition wins. In the Responses API, a tool in the request's `tools` still precedes it, since the history is older. A removal leaves the tool in the prompt, and takes it out of the allowed names.
 
-**Cost.** A new definition of a conversation's first tool changes the system prompt, so that turn misses the cache.
+**Regressions of the first fix,** which an independent model-run check found: a loaded namespace got 400, a `tool_reference` did not undo a removal, and any removal hid that a request has only hosted tools.
 
-**Tests.** `TestAllowedToolsNameSearchAndNamespace`, `TestLaterDefinitionOfLoadedToolApplies` and `TestRemovedToolIsNotCallable`.
+**Cost.** A request that allows a namespace reads its whole stored history. A new definition of a conversation's first tool changes the system prompt, so that turn misses the cache.
+
+**Tests.** `TestAllowedToolsNameSearchAndNamespace`, `TestAllowedToolsNameLoadedNamespace`, `TestLaterDefinitionOfLoadedToolApplies`, `TestRemovedToolIsNotCallable` and `TestRemovedToolGetsNewDefinition`.

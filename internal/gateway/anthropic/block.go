@@ -98,12 +98,11 @@ func (r *messageRequest) readDocument(block *jsonbody.Object) []string {
 func (r *messageRequest) readAddedTool(item *completion.Item, addition *jsonbody.Object) {
 	switch addition.GetField("type").GetString() {
 	case "tool_reference":
-		name := addition.GetField("name").Require().GetString()
-		r.loadNamedTool(item, name)
-		delete(r.removedTools, name)
+		r.loadNamedTool(item, addition.GetField("name").Require().GetString())
 	case "tool_definition":
 		if tool, isSupported := readTool(addition.GetField("definition").Require().GetObject(), r.options); isSupported {
 			item.LoadTool(tool)
+			r.options.RedefineTool(tool)
 			delete(r.removedTools, tool.Function.Name)
 		}
 	default:
@@ -113,6 +112,7 @@ func (r *messageRequest) readAddedTool(item *completion.Item, addition *jsonbody
 
 // loadNamedTool adds only the name of a tool that the model already knows.
 func (r *messageRequest) loadNamedTool(item *completion.Item, name string) {
+	delete(r.removedTools, name)
 	if !r.options.LoadDeferredTool(item, name) {
 		item.Texts = append(item.Texts, name+"\n")
 	}

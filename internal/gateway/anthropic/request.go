@@ -23,7 +23,7 @@ type messageRequest struct {
 	clearingEdits     []clearingEdit
 	// unreadSummaryCount counts the compaction blocks after the block that is being read.
 	unreadSummaryCount int
-	// removedTools holds the names that a tool_removal has named, and no later tool_addition.
+	// removedTools holds the names that a tool_removal has named, and no later block has loaded.
 	removedTools map[string]bool
 	// compactionRule is nil unless the request has one.
 	compactionRule *compactionRule

@@ -141,6 +141,7 @@ func TestRemovedToolIsNotCallable(t *testing.T) {
 		{`{"type":"any"}`, removeRm, `"required" ["ls"]`},
 		{`{"type":"tool","name":"ls"}`, removeRm, `"required" ["ls"]`},
 		{`null`, removeRm + "," + addRm, `"" []`},
+		{`null`, removeRm + `,{"type":"tool_reference","tool_name":"rm"}`, `"" []`},
 		{`null`, removeRm + "," + removeLs, `"none" []`},
 		{`{"type":"tool","name":"rm"}`, removeRm, "refusal of tool_choice"},
 	} {
@@ -153,5 +154,18 @@ func TestRemovedToolIsNotCallable(t *testing.T) {
 		if actual != test.expected {
 			t.Errorf("%+v gives %s", test, actual)
 		}
+	}
+}
+
+func TestRemovedToolGetsNewDefinition(t *testing.T) {
+	const removal = `"messages":[{"role":"user","content":[{"type":"tool_removal","tool":{"type":"tool_reference","name":"ls"}}%s]}]`
+	const addition = `,{"type":"tool_addition","tool":{"type":"tool_definition","definition":{"name":"ls","description":"new","input_schema":{}}}}`
+	request, err := parseFields(`"tools":[{"name":"ls","description":"old","input_schema":{}}],` + fmt.Sprintf(removal, addition))
+	if err != nil || request.options.Parameters.Tools[0].Description != "new" {
+		t.Errorf("error is %v, expected the tool's new definition", err)
+	}
+	request, _ = parseFields(`"tools":[{"type":"web_search_20250305","name":"web_search"}],` + fmt.Sprintf(removal, ""))
+	if request.options.ApplyModel(api.Model{}) == nil {
+		t.Error("a removal hides that the request has only a hosted tool")
 	}
 }

@@ -68,9 +68,6 @@ func (o *Options) OmitMedia(part, typeField jsonbody.Value, subject string) stri
 	return o.OmitContent(part, subject)
 }
 
-// NeedsMediaCheck reports whether OmitMedia has left a refusal to CheckMedia.
-func (o *Options) NeedsMediaCheck() bool { return o.refuseMedia != nil }
-
 // CheckMedia refuses the media before the request's first tool result, unless its stored history has one.
 func (o *Options) CheckMedia(history []Item) *api.Error {
 	if o.refuseMedia == nil || slices.ContainsFunc(history, func(item Item) bool { return item.Kind == KindToolResult }) {

@@ -201,6 +201,9 @@ func (o *Options) addIgnoredPath(field jsonbody.Value) {
 	}
 }
 
+// DependsOnHistory reports whether CheckMedia or CompleteTools must run even for a turn that is appended to its history.
+func (o *Options) DependsOnHistory() bool { return o.refuseMedia != nil || o.tools.allowsNamespaces }
+
 // DependsOnModel reports whether ApplyModel could change the turn or refuse it.
 func (o *Options) DependsOnModel() bool {
 	return o.MaxTokens == 0 || o.structuredPath != "" || o.endlessPath != ""

@@ -35,8 +35,22 @@ func (o *Options) ReadToolChoice(body *jsonbody.Object) {
 	case choice.GetField("type").GetString() == "allowed_tools":
 		allowed := GetNested(choice, "allowed_tools")
 		o.readToolMode(allowed.GetField("mode"))
+		var namespaceFields []jsonbody.Value
 		for element := range allowed.GetField("tools").Require().ListElements("an array") {
-			o.readAllowedTool(element.GetObject())
+			// The model never gets a hosted tool.
+			switch tool := element.GetObject(); {
+			case isNamedTool(tool):
+				o.allowFunction(tool)
+			case readToolType(tool) == ToolSearch && o.selectNamedTool(string(ToolSearch)):
+				o.Parameters.AllowedTools = append(o.Parameters.AllowedTools, string(ToolSearch))
+			case readToolType(tool) == "namespace":
+				namespaceFields = append(namespaceFields, tool.GetField("name").Require())
+			}
+		}
+		if namespaceFields != nil {
+			o.tools.allowsNamespaces = true
+			o.checkTools(func() *api.Error { return o.allowNamespaces(namespaceFields) })
+			return
 		}
 		if o.Parameters.AllowedTools != nil {
 			return
@@ -50,37 +64,39 @@ func (o *Options) ReadToolChoice(body *jsonbody.Object) {
 	}
 }
 
-// readAllowedTool skips a hosted tool, which the model never gets.
-func (o *Options) readAllowedTool(tool *jsonbody.Object) {
-	switch toolType := readToolType(tool); {
-	case isNamedTool(tool):
-		o.allowFunction(tool)
-	case toolType == ToolSearch && o.selectNamedTool(string(ToolSearch)):
-		o.Parameters.AllowedTools = append(o.Parameters.AllowedTools, string(ToolSearch))
-	case toolType == "namespace":
-		o.allowNamespace(tool.GetField("name").Require())
+// allowNamespaces allows the declared and the loaded tools of the namespaces that nameFields name.
+func (o *Options) allowNamespaces(nameFields []jsonbody.Value) *api.Error {
+	hasTool := map[string]bool{}
+	for _, field := range nameFields {
+		hasTool[field.GetString()] = false
 	}
-}
-
-// allowNamespace allows the declared tools of the namespace that nameField names.
-func (o *Options) allowNamespace(nameField jsonbody.Value) {
-	names, isDeclared := o.tools.namesByNamespace[nameField.GetString()]
-	if !isDeclared {
-		nameField.RecordRefusal("must be the name of a namespace in tools, got %s", nameField)
-		return
+	delete(hasTool, "")
+	for _, tool := range o.tools.declared {
+		if _, isAllowed := hasTool[tool.Namespace]; isAllowed {
+			o.selectTool(tool)
+		}
 	}
-	for _, name := range names {
-		o.selectNamedTool(name)
+	for _, tool := range o.Parameters.Tools {
+		namespace := o.tools.selected[tool.Name]
+		if _, isAllowed := hasTool[namespace]; isAllowed {
+			hasTool[namespace] = true
+			o.Parameters.AllowedTools = append(o.Parameters.AllowedTools, tool.Name)
+		}
 	}
-	o.Parameters.AllowedTools = append(o.Parameters.AllowedTools, names...)
-	// Repetitions of the namespace must not multiply its names.
-	o.tools.namesByNamespace[nameField.GetString()] = nil
+	o.recordAmbiguousNames()
+	for _, field := range nameFields {
+		if !hasTool[field.GetString()] {
+			field.RecordRefusal("must be the name of a declared or loaded namespace, got %s", field)
+			return field.GetError()
+		}
+	}
+	return nil
 }
 
 // ExcludeTools keeps the model from calling the tools in isExcluded. They stay in the prompt,
 // which keeps its cache. It must follow the reading of choiceField.
 func (o *Options) ExcludeTools(isExcluded map[string]bool, choiceField jsonbody.Value) {
-	if len(isExcluded) == 0 {
+	if len(isExcluded) == 0 || len(o.Parameters.Tools) == 0 {
 		return
 	}
 	names := o.Parameters.AllowedTools

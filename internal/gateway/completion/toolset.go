@@ -18,8 +18,8 @@ type toolSet struct {
 	isLoaded []bool
 	// indexes maps the name of each declared tool to its index.
 	indexes map[string]int
-	// namesByNamespace lists the declared tools of each namespace that the tool choice has yet to allow.
-	namesByNamespace map[string][]string
+	// allowsNamespaces reports that the tool choice names a namespace.
+	allowsNamespaces bool
 	// summarized holds the tools of the items that a summary has replaced. They stay callable if the
 	// tool choice names them, or if no other tool remains.
 	summarized []Tool
@@ -70,12 +70,15 @@ func (o *Options) DeclareTools(tools []Tool) {
 	o.tools.declared = tools
 	o.tools.isLoaded = make([]bool, len(tools))
 	o.tools.indexes = make(map[string]int, len(tools))
-	o.tools.namesByNamespace = map[string][]string{}
-	for index, tool := range tools {
-		o.tools.indexes[tool.Function.Name] = index
-		if tool.Namespace != "" {
-			o.tools.namesByNamespace[tool.Namespace] = append(o.tools.namesByNamespace[tool.Namespace], tool.Function.Name)
-		}
+	for index := range tools {
+		o.tools.indexes[tools[index].Function.Name] = index
+	}
+}
+
+// RedefineTool replaces the declared tool with the name of tool, if there is one.
+func (o *Options) RedefineTool(tool Tool) {
+	if index, isDeclared := o.tools.indexes[tool.Function.Name]; isDeclared {
+		o.tools.declared[index].Function = tool.Function
 	}
 }
 

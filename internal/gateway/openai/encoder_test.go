@@ -12,6 +12,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
 	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 func newToken(text string) *wire.Entry { return &wire.Entry{Kind: wire.EntryToken, Text: []byte(text)} }
@@ -251,4 +252,14 @@ func TestTextCompletionKeepsReasoning(t *testing.T) {
 			t.Errorf("%q is continued with %q in a stream and %q otherwise, expected %q", prompt, streamed, whole, expected)
 		}
 	}
+}
+
+func TestTextCompletionStopsInsideReasoning(t *testing.T) {
+	encoder := textFormat{}.NewEncoder(&completion.Turn{}, &completion.Options{Stop: []string{"END"}})
+	reasoning := &wire.Entry{Kind: wire.EntryToken, Deltas: []engine.Delta{{Kind: engine.DeltaReasoning, Text: []byte("a END b")}}}
+	var violations []string
+	if strings.Contains(string(encoder.AppendEvent(nil, 0, reasoning)), "END") {
+		violations = append(violations, "the text contains its stop string")
+	}
+	knownissue.Issue{Violation: "^the text contains its stop string$"}.CheckViolations(t, violations...)
 }

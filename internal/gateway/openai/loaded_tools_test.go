@@ -91,3 +91,17 @@ func TestAllowedToolsNameSearchAndNamespace(t *testing.T) {
 	}
 	client.sendAgentRequest("responses", fmt.Sprintf(fields, `{"type":"namespace","name":"other"}`)).expectRefusal(400, "tool_choice.tools[0].name")
 }
+
+func TestAllowedToolsNameLoadedNamespace(t *testing.T) {
+	t.Parallel()
+	client := testClient{t: t, url: gatewaytest.StartCluster(t, 3, 0).StartGateway(nil).URL}
+	const input = `"input":[{"type":"tool_search_output","call_id":"c1","tools":[{"type":"namespace","name":"files","tools":[{"type":"custom","name":"read"}]}]},` + riverQuestion + `]`
+	const choice = `,"tools":[{"type":"function","name":"find"}],"tool_choice":{"type":"allowed_tools","mode":"required","tools":[{"type":"namespace","name":"files"}]}`
+	loaded := client.sendAgentRequest("responses", input+`,"tool_choice":"none"`).readResult(200)
+	for _, fields := range []string{input, `"input":"Go on.",` + formatPrevious(loaded.ID)} {
+		output := client.sendAgentRequest("responses", fields+choice).readResult(200).Output
+		expectEqual(t, "type of the last item with "+fields, output[len(output)-1].Type, "custom_tool_call")
+	}
+	plain := client.sendAgentRequest("responses", `"input":"Hi","tools":[{"type":"function","name":"find"}],"tool_choice":"required"`).readResult(200)
+	client.sendAgentRequest("responses", `"input":"Go on.",`+formatPrevious(plain.ID)+choice).expectRefusal(400, "tool_choice.tools[0].name")
+}

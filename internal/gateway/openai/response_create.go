@@ -128,7 +128,7 @@ func (h handlers) countInputTokens(writer http.ResponseWriter, request *api.Requ
 // startResponse starts the turn of r, and completes r.saved.
 func (h handlers) startResponse(header http.Header, request *api.Request, r *responseRequest) (*completion.Turn, *api.Error) {
 	r.saved.metadata.Options.CreatedAt = request.GetArrivalTime().Unix()
-	if r.options.NeedsMediaCheck() {
+	if r.options.DependsOnHistory() {
 		if err := h.completeItems(request, r); err != nil {
 			return nil, err
 		}
