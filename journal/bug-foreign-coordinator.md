@@ -16,9 +16,9 @@ Found by an independent model-run check of the operator tools. A replaced coordi
 
 A second check found that a gateway that started while the real coordinators were silent joined the foreign one, and answered 404 for live sessions. `tandem coordinator snapshot` and `defragment` had their own etcd clients, so the snapshot was that of the first endpoint.
 
-**Fix.** If only a minority of the endpoints answers, their cluster must have enough members to be a majority of the endpoints. A coordinator without `--initial-cluster` is a cluster of one. Both commands use only the endpoints that answer with the accepted ID.
+**Fix.** If only a minority of the endpoints answers, their cluster must have several members. A coordinator without `--initial-cluster` is a cluster of one. Both commands use only the endpoints that answer with the accepted ID.
 
-**Rejected.** Requiring a majority of all endpoints would keep `tandem status` and a starting gateway from reading anything during an outage.
+**Rejected.** The first version required enough members for a majority of the endpoints, which refused three coordinators beside three former addresses (`TestFixedIssues/stale_endpoints`). Requiring a majority of all endpoints would keep `tandem status` and a starting gateway from reading anything during an outage.
 
 **Cost.** A client does not start with a single coordinator if half of its endpoints or more are wrong addresses. Both commands wait 1 s for a silent endpoint. A client whose only endpoint is the foreign coordinator has no evidence against it.
 

@@ -8,6 +8,8 @@
 
 **Rejected.** The raft index in the stamp would also reveal a zeroed end. But a leader can apply an entry before its own disk has it, so a power failure could make intact members refuse their data.
 
-**Cost.** A coordinator that is killed while etcd trims a torn write at its start joins as a new member. A copy of 6a90e0b's `member/` has no stamp, and equals the result of its restore. A log whose end was zeroed counts as a [rolled-back volume](bug-directory-rollback.md).
+**Regression.** etcd shortens and extends that file at each start, so a SIGKILL at that moment made intact data look truncated. We had judged the window negligible; a second check hit it at the first attempt. The size is now cleared before etcd starts (`TestInterruptedStartIsNoTruncation`).
+
+**Cost.** A copy of 6a90e0b's `member/` has no stamp, and equals the result of its restore. A log whose end was zeroed counts as a [rolled-back volume](bug-directory-rollback.md).
 
 **Tests.** `TestMemberWithLostDataDoesNotVote/{without_origin,truncated_log}`, `TestDeletingOriginAcceptsMovedMemberDirectory`.

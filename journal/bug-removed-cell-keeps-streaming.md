@@ -18,6 +18,8 @@ A gateway that reached no cell's etcd kept its streams, while their IDs were in 
 
 **Cost.** The command takes 1 to 2 s longer, or 5 s with a silent node. Until it ends, the IDs answer 410. If it is interrupted between the two steps, the count is lost.
 
+**Regression.** The failed records passed the check that a new cell is empty, and returned when it was added again. That check now counts them (`TestFixedIssues/readded_cell`).
+
 **Tests.** `TestCellRemovalEndsStreams`, `TestFixedIssues/removed_cell_without_etcd`.
 
 **Open.** After `--lost`, a gateway that reaches no etcd keeps the streams of nodes that still run (`TestKnownIssues/lost_cell_without_etcd`). Their content is right, but their IDs can be in use again. No fix exists within the other promises: if that gateway and those nodes are cut off from the rest, their state equals that in an outage of etcd, through which healthy streams must continue without a time limit. The command cannot wait for them either, because it exists for cells that never answer. A notice from the other gateways to the nodes would only cover some cuts.

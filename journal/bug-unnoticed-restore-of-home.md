@@ -8,6 +8,6 @@
 
 **Rejected.** Refusing only while the probe fails would miss a gateway that was paused. A read before each create would leave the time between the two.
 
-**Cost.** With several cells, one more etcd read for a 404, a failed session or a delete. While the home has no quorum, these answer 503. Nodes get a new field in the permit.
+**Cost.** With several cells, one more etcd read for a 404, a failed session or a delete. While the home has no quorum, these answer 503. At first, so did the successful delete of a live session in another cell (`TestFixedIssues/delete_with_home_down`). Nodes get a new field in the permit.
 
-**Tests.** `TestRequestsFindSessionAfterUnnoticedRestore`, `TestFixedIssues/restore_with_other_cell_down`.
+**Tests.** `TestRequestsFindSessionAfterUnnoticedRestore`, `TestFixedIssues/{restore_with_other_cell_down,restore_during_gateway_pause,restore_within_probe_interval}`.

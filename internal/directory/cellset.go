@@ -189,12 +189,12 @@ func (s *CellSet) ClaimCell(ctx context.Context, entry cell.Entry, next *cell.Ta
 	// The IDs of sessions that were removed with their cell may be in use again.
 	var sessionCount int
 	err = client.ScanRecords(ctx, func(_ string, record wire.Record) {
-		if record.Failure == wire.CodeOK {
+		if record.Pointer == nil {
 			sessionCount++
 		}
 	})
 	if sessionCount > 0 {
-		return fmt.Errorf("a new cell must be empty, but its etcd has %d sessions", sessionCount)
+		return fmt.Errorf("a new cell must be empty, but its etcd has %d live or failed sessions; start its coordinators from empty directories", sessionCount)
 	}
 	return err
 }

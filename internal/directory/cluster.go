@@ -14,7 +14,7 @@ import (
 
 var (
 	errForeignCluster     = errors.New("the endpoint belongs to another etcd cluster than the rest; check the address and its --initial-cluster")
-	errUnconfirmedCluster = errors.New("the other endpoints do not answer, and this one's etcd cluster is too small to include them; check --etcd-endpoints and its --initial-cluster")
+	errUnconfirmedCluster = errors.New("the other endpoints do not answer, and this one is an etcd cluster by itself; check --etcd-endpoints and its --initial-cluster")
 )
 
 // skipClusterCheck is the context key of the requests that acceptCluster sends.
@@ -86,13 +86,13 @@ func (c *Client) acceptCluster(source *grpc.ClientConn, clusterID uint64) error 
 	return nil
 }
 
-// checkClusterSize returns nil if the cluster clusterID, at source, has enough members to be a
-// majority of the endpoints. A coordinator without --initial-cluster is a cluster of one.
+// checkClusterSize returns nil if the cluster clusterID, at source, has several members.
+// A coordinator without --initial-cluster is a cluster of one.
 func (c *Client) checkClusterSize(source *grpc.ClientConn, clusterID uint64) error {
 	ctx, cancel := context.WithTimeout(context.WithValue(c.lifetime, skipClusterCheck{}, true), requestTimeout)
 	defer cancel()
 	list, err := pb.NewClusterClient(source).MemberList(ctx, &pb.MemberListRequest{})
-	if err == nil && (list.Header.GetClusterId() != clusterID || len(list.Members) <= len(c.endpoints)/2) {
+	if err == nil && (list.Header.GetClusterId() != clusterID || len(list.Members) == 1) {
 		return errUnconfirmedCluster
 	}
 	return err

@@ -8,10 +8,11 @@ const onlyPauses = `^\{('(open|error session_unavailable)': \d+(, )?)+\}; longes
 var reproductions = map[string]reproduction{
 	"last_old_node_fails": {"faults/weights_rollout.py --variant crash", knownissue.Issue{Violation: `^\{'error restore_failed': 48\};.* 0 paused over 3 s$`}},
 
-	"lost_cell_without_etcd": {"faults/removed_cell_without_etcd.py --lost", knownissue.Issue{Violation: `^two sessions with one ID are streaming$`}},
-	"lossy_etcd_leader":      {"faults/lossy_etcd_leader.py", knownissue.Issue{Violation: `^\d+ of 50 creates took over 3 s or got 503$`, IsIntermittent: true}},
-	"external_etcd_cuts":     {"faults/external_etcd_cuts.py", knownissue.Issue{Violation: `^a write took [\d.]+ s$`, IsIntermittent: true}},
-	"frozen_external_leader": {"faults/frozen_external_leader.py", knownissue.Issue{Violation: `^\d+ registrations ended$`, IsIntermittent: true}},
+	"lost_cell_without_etcd":   {"faults/removed_cell_without_etcd.py --lost", knownissue.Issue{Violation: `^two sessions with one ID are streaming$`}},
+	"lossy_etcd_leader":        {"faults/lossy_etcd_leader.py", knownissue.Issue{Violation: `^\d+ of 50 creates took over 3 s or got 503$`, IsIntermittent: true}},
+	"external_etcd_cuts":       {"faults/external_etcd_cuts.py", knownissue.Issue{Violation: `^a write took [\d.]+ s$`, IsIntermittent: true}},
+	"replace_two_coordinators": {"faults/replace_two_coordinators.py", knownissue.Issue{Violation: `exited: .*(member count is unequal|to join again)$`, IsIntermittent: true}},
+	"frozen_external_leader":   {"faults/frozen_external_leader.py", knownissue.Issue{Violation: `^\d+ registrations ended$`, IsIntermittent: true}},
 
 	"two_nginx_hide_truncation": {"clients/proxy_chain_truncation.py", knownissue.Issue{Violation: `^the body ended normally after \d+ of about 1000 chunks`}},
 

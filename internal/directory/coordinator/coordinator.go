@@ -106,6 +106,11 @@ func (c *Coordinator) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 			return nil, err
 		}
 	}
+	if state == dataCurrent {
+		if err := clearLogSize(c.config.DataDirectory); err != nil {
+			return nil, fmt.Errorf("--data-dir: %w", err)
+		}
+	}
 	// Only a member that is needed for a quorum can take part in a rollback. Any other must not disturb the leader.
 	isNeededForQuorum := state == dataCurrent && len(c.peers) > 1 && !c.hasQuorumOfPeers(ctx)
 	startTime := time.Now()

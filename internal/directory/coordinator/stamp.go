@@ -69,7 +69,18 @@ func describeFiles(dataDirectory, stampPath string) (stamp, error) {
 	return current, err
 }
 
-func renewStamp(dataDirectory string) error {
+func renewStamp(dataDirectory string) error { return writeStamp(dataDirectory, true) }
+
+// clearLogSize precedes a start with accepted data. etcd then shortens its last log file for a
+// moment, which must not look like a truncation after a crash.
+func clearLogSize(dataDirectory string) error {
+	if !fileutil.Exist(getOriginPath(dataDirectory)) {
+		return nil // No stamp is inspected without it.
+	}
+	return writeStamp(dataDirectory, false)
+}
+
+func writeStamp(dataDirectory string, includesLogSize bool) error {
 	path := getStampPath(dataDirectory)
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
 	if err != nil {
@@ -79,6 +90,9 @@ func renewStamp(dataDirectory string) error {
 	current, err := describeFiles(dataDirectory, file.Name())
 	if err != nil {
 		return err
+	}
+	if !includesLogSize {
+		current.LastLogSize = 0
 	}
 	if err := json.NewEncoder(file).Encode(current); err != nil {
 		return err

@@ -59,6 +59,7 @@ func (r *round) locateWithoutHome(ctx context.Context) {
 		}
 		if record, _ := r.getPointers().readRecord(ctx, entry.ID, key); isLiveSession(record) {
 			r.router.locations.Add(key, entry.ID)
+			r.hasLocatedSession = true
 			return
 		}
 	}

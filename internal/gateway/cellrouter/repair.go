@@ -52,7 +52,7 @@ func (r *round) sendWithoutTable(ctx context.Context) *wire.Reply {
 // deniesLiveSession reports whether reply would be wrong if another cell had a live session with the key.
 func (r *round) deniesLiveSession(reply *wire.Reply) bool {
 	if reply.Code == wire.CodeOK {
-		return r.request.Operation == wire.OperationDelete && r.request.BoundUID == 0 && !isLiveSession(reply.Record)
+		return r.request.Operation == wire.OperationDelete && r.request.BoundUID == 0 && !isLiveSession(reply.Record) && !r.hasLocatedSession
 	}
 	return isAbsence(reply) || isFailedSession(reply.Record)
 }

@@ -89,6 +89,8 @@ type round struct {
 	request     *wire.Request
 	// hasSearchedAllCells reports that no cell had a live session with the key.
 	hasSearchedAllCells bool
+	// hasLocatedSession reports that locateWithoutHome has found a live session.
+	hasLocatedSession bool
 }
 
 // Route passes request to the cell that has its session or can start it, and returns the reply.

@@ -1,8 +1,9 @@
 """Retried requests that are in flight when a restored home returns get 404 or a second session.
 
-Both cells' coordinators stop, as when their shared machines do. cell-1 is restored, and both start again.
-Meanwhile clients repeat GETs and creates of live sessions of cell-0, whose pointers the restore has removed.
-In the control, cell-0's coordinator keeps running.
+Clients repeat GETs and creates of live sessions of cell-0, whose pointers cell-1 loses.
+--variant short: cell-1 starts from an empty directory at once. --variant frozen: the gateway is frozen during
+the restore. --variant both: cell-0's coordinator is down during the restore too, as when their shared machines are.
+The control is a restore of 4 s without any of these.
 
 Expected (A1; docs/cells.md, rule C7): an ID has one session, and no live session gives 404.
 """
@@ -10,6 +11,7 @@ Expected (A1; docs/cells.md, rule C7): an ID has one session, and no live sessio
 import argparse
 import re
 import shutil
+import signal
 import subprocess
 import threading
 import time
@@ -21,6 +23,7 @@ SESSION_COUNT = 80
 
 
 def check_restore(cluster: Cluster, arguments: argparse.Namespace) -> str:
+    variant = "both" if arguments.control else arguments.variant
     start_cell(cluster, 0)
     first_endpoint = cluster.endpoints
     gateway = cluster.start_gateway()
@@ -50,7 +53,7 @@ def check_restore(cluster: Cluster, arguments: argparse.Namespace) -> str:
 
     def repeat_request(index: int) -> None:
         session_id = session_ids[index]
-        time.sleep(index / 40)
+        time.sleep(index / 40 if variant == "both" else 0)
         for _ in range(20):
             status = create_session(session_id) if index % 2 else send_request(gateway.port, "GET", f"/v1/sessions/{session_id}")[0]
             if status == 404:
@@ -60,20 +63,27 @@ def check_restore(cluster: Cluster, arguments: argparse.Namespace) -> str:
             time.sleep(1)  # Retry-After
 
     intact, restored = cluster.coordinators
-    stops_both = not arguments.control
+    stops_both = variant == "both" and not arguments.control
+    if variant == "frozen":
+        gateway.send_signal(signal.SIGSTOP)
     restored.kill_process()
     if stops_both:
         intact.kill_process()
-    time.sleep(2)
+    if variant == "both":
+        time.sleep(2)
     clients = [threading.Thread(target=repeat_request, args=(index,)) for index in range(SESSION_COUNT)]
     for client in clients:
         client.start()
     shutil.rmtree(cluster.directory / restored.name)
-    subprocess.run([cluster.binary, "coordinator", "restore", snapshot_path + ".cell-1", *restore_flags], check=True, capture_output=True)
-    time.sleep(2)
+    if variant != "short":
+        subprocess.run([cluster.binary, "coordinator", "restore", snapshot_path + ".cell-1", *restore_flags], check=True, capture_output=True)
+        time.sleep(2)
     restored.start_process()
     if stops_both:
         intact.start_process()
+    if variant == "frozen":
+        time.sleep(2)
+        gateway.send_signal(signal.SIGCONT)
     for client in clients:
         client.join()
     cluster.wait_until_ready()
@@ -86,4 +96,6 @@ def check_restore(cluster: Cluster, arguments: argparse.Namespace) -> str:
 
 
 if __name__ == "__main__":
-    run_scenario(create_parser(__doc__), check_restore)
+    parser = create_parser(__doc__)
+    parser.add_argument("--variant", choices=["both", "short", "frozen"], default="short")
+    run_scenario(parser, check_restore)
