@@ -161,6 +161,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [Compaction lost history](bug-compaction.md)
 - [`complete_copies` counted a standby without blocks](bug-complete-copies.md)
 - [`tandem usage` ignored logs that were not compressed with gzip](bug-compressed-logs-ignored.md)
+- [A coordinator that is restored alone can vote without its log](bug-coordinator-restored-alone.md)
 - [The data directory's stamp is wrong across releases](bug-coordinator-stamp-across-releases.md)
 - [A create just after a restore got session_lost](bug-create-during-restore.md)
 - [One damaged coordinator ended every session](bug-damaged-coordinator.md)
@@ -282,6 +283,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [Many custom tools exceeded the limit for metadata](bug-tools-count-as-metadata.md)
 - [Turns beyond an engine's slots got no token and no error](bug-turns-beyond-engine-slots.md)
 - [Turns that outgrew the memory stopped silently](bug-turns-outgrow-memory.md)
+- [One of two simultaneous replacements exits](bug-two-replacements-at-once.md)
 - [A drained node was logged as suspected](bug-unannounced-drain.md)
 - [A turn whose reply was never sent ran and was billed](bug-unanswered-turn-billed.md)
 - [Sessions admitted beside overfull nodes did not survive a crash](bug-uneven-memory.md)
