@@ -11,7 +11,7 @@ With four of nine nodes frozen for 12 s and four running for 3 ms a second, 36 t
 | Require a refusal from every registered node | Not enough: silent nodes lose their registration after 5 s, and an empty set has refused. |
 | Ask whether the kernel still acknowledges | Separates a freeze from a power loss, but not from a partition. Not built. |
 | Keep `session_lost` after 5 s for a waiting client | That is still a timeout while a copy lives. |
-| **Remember nodes that have lost their registration** | Chosen. Such a node has ended once its address refuses connections, its name is taken, or 10 minutes have passed. |
+| **Remember nodes that have lost their registration** | Chosen. Such a node has ended once its address refuses connections, its name is taken, or it [has been silent](bug-long-etcd-partition.md) for 10 minutes. |
 
 The cost: after a power loss of both members, clients retry for up to 10 minutes. At first, a gateway that started after the registrations had expired knew nothing of those nodes, and still failed their sessions. Since 62a2fb3 it reads them from the roster, whose keys have no lease.
 

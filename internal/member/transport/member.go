@@ -9,6 +9,6 @@ func (t *Transport) GetMember(id wire.MemberID) *wire.Member {
 	if p := t.peers[id]; p != nil && p.member != nil {
 		return p.member
 	}
-	member, _ := t.members.FindMember(t.readClock(), id)
+	member, _ := t.members.FindMember(id)
 	return member
 }

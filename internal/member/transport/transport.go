@@ -140,8 +140,8 @@ func (t *Transport) AddDeparted(nodes []*wire.Member) {
 	t.members.AddDeparted(t.readClock(), nodes)
 }
 
-func (t *Transport) readClock() clock.Monotonic {
-	return clock.Monotonic(1).Add(time.Since(t.startTime))
+func (t *Transport) readClock() clock.Running {
+	return clock.Running(1).Add(time.Since(t.startTime))
 }
 
 // SendFrame implements link.Network.
@@ -248,14 +248,14 @@ func (t *Transport) ensurePeer(id wire.MemberID) *peer {
 // resolveMember sets p.member, if it is unknown and the directory has listed it.
 func (t *Transport) resolveMember(p *peer) {
 	if p.member == nil {
-		p.member, _ = t.members.FindMember(t.readClock(), p.id)
+		p.member, _ = t.members.FindMember(p.id)
 	}
 }
 
 // hasEnded reports whether p can never answer again. Neither condition suffices: a live member
 // can lose its registration, and a stale DNS record can lead to its predecessor.
 func (t *Transport) hasEnded(p *peer) bool {
-	_, isRegistered := t.members.FindMember(t.readClock(), p.id)
+	_, isRegistered := t.members.FindMember(p.id)
 	return p.isReplaced && !isRegistered
 }
 

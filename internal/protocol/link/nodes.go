@@ -1,12 +1,33 @@
 package link
 
-import "github.com/caldera-inference/tandem/internal/protocol/wire"
+import (
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// departedPingInterval spaces the pings to a node that has no registration and sends no frames.
+const departedPingInterval = 30 * time.Second
+
+// pingDeparted lets the nodes that have only lost the directory restart their
+// membership.ReturnTimeout, even if this member has no other use for them.
+func (t *Table[State]) pingDeparted() {
+	now := t.GetRunTime()
+	for _, id := range t.members.ListDeparted() {
+		if id != t.self && t.members.IsExpected(now, id) && t.members.GetSilence(now, id) >= departedPingInterval {
+			isNew := t.byID[id] == nil
+			peer := t.GetPeer(id)
+			peer.isOnlyPinged = isNew
+			peer.schedulePing()
+		}
+	}
+}
 
 // FindNodes returns the nodes that match, among those that are registered or may return.
 func (t *Table[State]) FindNodes(matches func(*wire.Member) bool) (ids []wire.MemberID) {
 	for _, group := range [...][]wire.MemberID{t.members.ListRegisteredNodes(), t.members.ListDeparted()} {
 		for _, id := range group {
-			if member, _ := t.members.FindMember(t.GetTime(), id); member != nil && matches(member) {
+			if member, _ := t.members.FindMember(id); t.members.IsExpected(t.GetRunTime(), id) && matches(member) {
 				ids = append(ids, id)
 			}
 		}

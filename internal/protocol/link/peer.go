@@ -37,6 +37,8 @@ type Peer[State any] struct {
 
 	// departedAt is when Registered last became false, or 0.
 	departedAt clock.Running
+	// isOnlyPinged is set while only Table.pingDeparted has used the peer. Its refusal is then no new failure.
+	isOnlyPinged bool
 
 	nextPolicy Policy
 	usedAt     clock.Running
@@ -49,7 +51,7 @@ type Peer[State any] struct {
 }
 
 func (p *Peer[State]) resolveMember() {
-	member, isRegistered := p.table.members.FindMember(p.table.GetTime(), p.ID)
+	member, isRegistered := p.table.members.FindMember(p.ID)
 	p.Member = cmp.Or(member, p.Member)
 	if p.Registered && !isRegistered {
 		p.departedAt = p.table.GetRunTime()
@@ -62,11 +64,11 @@ func (p *Peer[State]) HasCrashed() bool { return !p.Registered && p.KeepsRefusin
 
 // HasEnded reports whether the peer's process appears to be gone, and its sessions with it: it has
 // crashed, or has no registration and is silent. Silence counts only once another node has taken the
-// peer's name, or after membership.ReturnTimeout. The membership may be outdated, so a final error
-// also needs Table.NewPrecondition.
+// peer's name, or once it has lasted for membership.ReturnTimeout. The membership may be outdated,
+// so a final error also needs Table.NewPrecondition.
 func (p *Peer[State]) HasEnded() bool {
-	member, _ := p.table.members.FindMember(p.table.GetTime(), p.ID)
-	return !p.Registered && (p.HasCrashed() || (p.IsSuspected() && member == nil)) // rule 13
+	mayReturn := p.table.members.IsExpected(p.table.GetRunTime(), p.ID)
+	return !p.Registered && (p.HasCrashed() || (p.IsSuspected() && !mayReturn)) // rule 13
 }
 
 // Send adds message to the next frame. It does not retain message.

@@ -54,6 +54,8 @@ type Table[State any] struct {
 	backlogged []*Peer[State]
 	// observed holds the peers that have a second observer.
 	observed []*Peer[State]
+	// departedPings is the schedule of pingDeparted.
+	departedPings Schedule
 
 	detector    detector.Detector
 	health      detector.Health
@@ -82,7 +84,7 @@ func (t *Table[State]) GetRunTime() clock.Running { return t.detector.GetTime().
 
 // SetMembers replaces the membership.
 func (t *Table[State]) SetMembers(members []*wire.Member) {
-	t.members.SetMembers(t.GetTime(), members)
+	t.members.SetMembers(t.GetRunTime(), members)
 	t.resolveMembers()
 }
 
@@ -95,7 +97,7 @@ func (t *Table[State]) resolveMembers() {
 // AddDeparted is membership.Index.AddDeparted.
 func (t *Table[State]) AddDeparted(nodes []*wire.Member) {
 	if len(nodes) > 0 {
-		t.members.AddDeparted(t.GetTime(), nodes)
+		t.members.AddDeparted(t.GetRunTime(), nodes)
 		t.resolveMembers()
 	}
 }
@@ -106,7 +108,7 @@ func (t *Table[State]) ListRegisteredNodes() []wire.MemberID { return t.members.
 // NewPrecondition returns what the directory must verify of the nodes in ended, for which Peer.HasEnded holds.
 func (t *Table[State]) NewPrecondition(ended []wire.MemberID) *wire.Precondition {
 	unknown := slices.DeleteFunc(slices.Clone(ended), func(id wire.MemberID) bool {
-		return t.GetPeer(id).HasCrashed() || t.members.HasExpired(t.GetTime(), id)
+		return t.GetPeer(id).HasCrashed() || t.members.HasExpired(t.GetRunTime(), id)
 	})
 	return &wire.Precondition{Ended: ended, Unknown: unknown}
 }
@@ -118,7 +120,7 @@ func (t *Table[State]) ListDeparted() []wire.MemberID { return t.members.ListDep
 // valid for as long as the peer is watched before every Tick.
 func (t *Table[State]) GetPeer(id wire.MemberID) *Peer[State] {
 	if peer := t.byID[id]; peer != nil {
-		peer.usedAt = t.GetRunTime()
+		peer.usedAt, peer.isOnlyPinged = t.GetRunTime(), false
 		return peer
 	}
 	peer := &Peer[State]{ID: id, Member: &wire.Member{ID: id}, table: t, usedAt: t.GetRunTime()}
@@ -135,7 +137,7 @@ func (t *Table[State]) ListPeers() []*Peer[State] { return t.peers }
 // HandleRefused suspects the peer with id at once, unless a relay reaches it.
 func (t *Table[State]) HandleRefused(id wire.MemberID) {
 	peer := t.byID[id]
-	if peer == nil || peer.isRecent(peer.relay.relayedAt) {
+	if peer == nil || peer.isOnlyPinged || peer.isRecent(peer.relay.relayedAt) {
 		return
 	}
 	isNew := peer.RecordRefusal()
@@ -202,6 +204,9 @@ func (t *Table[State]) applyHeader(peer *Peer[State], header *wire.Header) {
 	lostIncoming, lostOutgoing := header.Previous != peer.receivedAt, header.LossAt > peer.handledLossAt
 	peer.receivedAt, peer.handledLossAt = header.SentAt, max(peer.handledLossAt, header.LossAt)
 	peer.Load = header.Load
+	if !peer.Registered {
+		t.members.RecordFrame(t.GetRunTime(), peer.ID)
+	}
 	if header.Echo > peer.echo {
 		peer.echo = header.Echo
 		peer.delays.recordEcho(t.GetTime(), header.Echo)
@@ -227,6 +232,9 @@ func (p *Peer[State]) recordLoss(before clock.Monotonic) {
 // forgets unused ones.
 func (t *Table[State]) Tick() {
 	t.observed = nil
+	if t.departedPings.Advance(t.GetTime(), departedPingInterval) {
+		t.pingDeparted()
+	}
 	for _, peer := range t.peers {
 		peer.applyPolicy()
 	}

@@ -119,7 +119,7 @@ func (p *process) CallDirectory(request wire.DirectoryRequest) {
 		p.scheduleInput(delay, localSource, func(now clock.Monotonic) {
 			w.writeTrace("directory>%s %+v", p.member.Name, result)
 			if p.node == nil {
-				p.members.AddDeparted(now, result.Conflicts)
+				p.members.AddDeparted(clock.Running(now), result.Conflicts)
 			}
 			p.machine.HandleDirectoryResult(now, result)
 		})
@@ -288,7 +288,7 @@ func (w *world) sendMembers() {
 		}
 		p.lease.membersAt = max(p.lease.membersAt, w.now+max(delay, w.getWatchLag(p.member.Name))+w.drawDirectoryDelay())
 		p.scheduleInput(p.lease.membersAt-w.now, localSource, func(now clock.Monotonic) {
-			p.members.SetMembers(now, members)
+			p.members.SetMembers(clock.Running(now), members)
 			p.machine.SetMembers(now, members)
 		})
 	}

@@ -104,7 +104,7 @@ func (p *process) connectPeer(id wire.MemberID) *connection {
 
 // sendPacket calls receive as an input of the peer with id, unless the packet is lost.
 func (p *process) sendPacket(id wire.MemberID, kind channel, size int, receive func(now clock.Monotonic, peer *process, isCorrupt bool)) {
-	if member, _ := p.members.FindMember(p.readClock(), id); p.connections[id] == nil && member == nil {
+	if member, _ := p.members.FindMember(id); p.connections[id] == nil && member == nil {
 		return // the address is unknown
 	}
 	w, c := p.world, p.connectPeer(id)

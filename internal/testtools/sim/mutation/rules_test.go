@@ -72,7 +72,7 @@ var mutations = []mutation{
 		{"gateway/router/locator.go", "NewPrecondition(ended)", "NewPrecondition(ended[:0])"},
 	}},
 	{"rule 13: a silent node without a registration has ended", detector{"testtools/sim", "TestSlowNodesLoseNoSession"}, []edit{
-		{"protocol/link/peer.go", "member == nil)) // rule 13", "(member == nil || !p.Registered)))"},
+		{"protocol/link/peer.go", "!mayReturn)) // rule 13", "(!mayReturn || !p.Registered)))"},
 		{"protocol/link/table.go", "Unknown: unknown", "Unknown: unknown[:0]"},
 	}},
 	{"rule 13: a gateway trusts its view of the membership", outdatedViews, []edit{

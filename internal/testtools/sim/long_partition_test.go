@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/membership"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// cutAllLinks drops all packets between members for duration.
+func (w *world) cutAllLinks(duration time.Duration) {
+	(&fault{world: w, duration: duration}).addNetworkFault(networkFault{loss: 1, matches: func(_, _ *wire.Member, _ channel) bool { return true }})
+}
+
+// TestLongDirectoryPartitionLosesNoSession cuts all nodes off from the directory for longer than
+// membership.ReturnTimeout, in which no client sends a request.
+func TestLongDirectoryPartitionLosesNoSession(t *testing.T) {
+	const duration = membership.ReturnTimeout + 30*time.Second
+	for _, test := range []struct {
+		name string
+		run  func(w *world)
+	}{
+		{"no other fault", func(w *world) { w.runFor(duration) }},
+		{"gateways start during the partition", func(w *world) {
+			w.restartGateways()
+			w.requestIdleStatuses(w.gateways[0]) // The refuted swaps supply the nodes' addresses.
+			w.runFor(duration)
+		}},
+		{"nodes are briefly silent at the end", func(w *world) {
+			w.runFor(duration)
+			w.cutAllLinks(3 * time.Second)
+		}},
+		{"nodes are silent until the end", func(w *world) {
+			w.cutAllLinks(duration)
+			w.runFor(duration + 15*time.Second)
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			w := newSpaciousWorld(0, 3)
+			w.mode = modeMultiple
+			requireNoViolation(t, w, func() {
+				w.startCluster()
+				w.startIdleSessions(idleSessionCount)
+				w.faults.count++
+				f := &fault{world: w, duration: duration + time.Minute}
+				endsAt := w.now + f.duration
+				f.cutNodesFromDirectory()
+				w.runFor(8 * time.Second)
+				test.run(w)
+				w.requestIdleStatuses(w.gateways[0])
+				w.sweepRecords()
+				w.runFor(endsAt - w.now)
+				w.waitUntil("no recovery", w.findUnprotectedSession)
+			})
+			if count := w.countFailedSessions(); count > 0 {
+				t.Errorf("%d sessions have failed, expected 0", count)
+			}
+		})
+	}
+}
+
+// TestLongDirectoryPartitionLosesNoProtection leaves one node with the directory, and then silences its peers briefly.
+func TestLongDirectoryPartitionLosesNoProtection(t *testing.T) {
+	t.Parallel()
+	w := newSpaciousWorld(0, 2)
+	w.mode = modeMultiple
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		w.startIdleSessions(idleSessionCount)
+		w.faults.count++
+		f := &fault{world: w, duration: membership.ReturnTimeout + time.Minute}
+		f.addDirectoryFault(w.nodes[1].member.Name, false)
+		w.runFor(membership.ReturnTimeout + 30*time.Second)
+		(&fault{world: w, duration: 10 * time.Second}).addNetworkFault(networkFault{loss: 1, matches: func(from, to *wire.Member, _ channel) bool { return isBetweenNodes(from, to) }})
+		for index := range idleSessionCount {
+			w.startCall(wire.Request{Operation: wire.OperationTurn, Key: formatIdleKey(index), After: 2, MaxTokens: 5})
+		}
+		w.runFor(30 * time.Second)
+		w.waitUntil("no recovery", w.findUnprotectedSession)
+	})
+	if count := w.countFailedSessions(); count > 0 {
+		t.Errorf("%d sessions have failed, expected 0", count)
+	}
+}
+
+// TestPowerLossDuringDirectoryPartitionIsReported counts membership.ReturnTimeout from the nodes' last answers.
+func TestPowerLossDuringDirectoryPartitionIsReported(t *testing.T) {
+	t.Parallel()
+	w := newSpaciousWorld(0, 3)
+	w.mode = modeMultiple
+	var earlyCount int
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		w.startIdleSessions(idleSessionCount)
+		w.faults.count++
+		(&fault{world: w, duration: time.Hour}).cutNodesFromDirectory()
+		w.runFor(3 * time.Minute)
+		for _, n := range w.nodes {
+			n.terminate(true)
+		}
+		w.runFor(membership.ReturnTimeout - 90*time.Second)
+		w.requestIdleStatuses(w.gateways[0])
+		w.runFor(90 * time.Second)
+		earlyCount = w.countFailedSessions()
+		w.requestIdleStatuses(w.gateways[0])
+		w.runFor(maxPause)
+	})
+	if count := w.countFailedSessions(); earlyCount != 0 || count != idleSessionCount {
+		t.Errorf("%d sessions have failed before ReturnTimeout and %d after it, expected 0 and %d", earlyCount, count, idleSessionCount)
+	}
+}
