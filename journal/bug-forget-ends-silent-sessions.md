@@ -4,7 +4,7 @@
 
 **Cause.** The roster entry was that gateway's only evidence that the nodes might return. The automatic replacement of an entry kept a copy for that purpose, but the command did not.
 
-**Fix.** Both use one function, which keeps the copy for 10 minutes.
+**Fix.** Both use one function, which keeps the copy [while a record lists the node](bug-long-etcd-partition.md#replaced-nodes).
 
 **Cost.** Sessions of forgotten nodes that never return get `session_unavailable` for up to 10 minutes, as without the command. It fails while etcd is over its quota.
 

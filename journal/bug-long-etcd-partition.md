@@ -13,3 +13,15 @@
 **Cost.** Each member dials each departed node up to 19 times, and logs a warning if the dial times out. It keeps the description of every node whose name was never reused, instead of only its ID. Nodes that lose power during such a partition are reported 9 to 10 minutes later.
 
 **Tests.** `TestLongDirectoryPartitionLosesNoSession` (four cases), `TestLongDirectoryPartitionLosesNoProtection` and `TestPowerLossDuringDirectoryPartitionIsReported` all failed before. `TestNewGatewayReportsLoss` still requires the report of dead nodes.
+
+## Replaced nodes
+
+**Found by** reading the code for the same mistake.
+
+**Cause.** A node with a new name in the same rack, or `tandem forget`, moves a cut-off node's roster entry to a copy, which expired after 10 minutes. A gateway that started after the move and got its first request after that expiry had no address, and nothing refuted its verdict.
+
+**Fix.** The copy has no lease. A sweep gives it one of 10 minutes once no record lists the node.
+
+**Cost.** One more read for each sweep. A new gateway waits for its own 10 minutes of silence for such nodes too, unless another has already reported the loss.
+
+**Test.** `TestReplacedEntryExpiresOnlyOnceNoRecordListsItsNode` failed before. The case was not run on real processes.

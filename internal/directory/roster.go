@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/caldera-inference/tandem/internal/protocol/membership"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -19,7 +18,7 @@ const (
 	// so a dead member stays visible to operators, and a silent node to a gateway that starts later.
 	rosterPrefix = "/tandem/roster/"
 	// A node that deleteRosterEntry has removed from the roster may only be cut off. Its entry stays
-	// below replacedPrefix for membership.ReturnTimeout.
+	// below replacedPrefix until SweepRecords finds no record that lists it.
 	replacedPrefix = "/tandem/replaced/"
 	// drainedEntryTTL is how long a drained member stays in the roster.
 	drainedEntryTTL = 10 * time.Minute
@@ -162,7 +161,7 @@ func (c *Client) ForgetMember(ctx context.Context, entry RosterEntry) error {
 
 func (c *Client) deleteRosterEntry(ctx context.Context, entry RosterEntry) (wasDeleted bool, err error) {
 	if entry.Kind == wire.KindNode && !entry.IsDrained {
-		if err := c.storeReplacedEntry(ctx, entry); err != nil {
+		if err := c.commitOperations(ctx, newPut(entry.formatKey(replacedPrefix), entry.encodeValue(), 0)); err != nil {
 			return false, err
 		}
 	}
@@ -200,12 +199,4 @@ func (c *Client) replaceDeadMember(ctx context.Context, self RosterEntry) {
 			return
 		}
 	}
-}
-
-func (c *Client) storeReplacedEntry(ctx context.Context, entry RosterEntry) error {
-	lease, err := c.grantLease(ctx, membership.ReturnTimeout)
-	if err != nil {
-		return err
-	}
-	return c.commitOperations(ctx, newPut(entry.formatKey(replacedPrefix), entry.encodeValue(), lease.ID))
 }

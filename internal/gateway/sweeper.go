@@ -110,7 +110,7 @@ func (s *sweeper) sweepRecords(ctx context.Context, client *directory.Client) {
 	isRegistered := func(id wire.MemberID) bool { return s.view.Load().nodes[id] }
 	table, _ := s.directories.GetTable()
 	pointers := cellrouter.Pointers{Directories: s.directories, Table: table}
-	scanError := client.ScanRecords(ctx, func(key string, record wire.Record) {
+	scanError := client.SweepRecords(ctx, func(key string, record wire.Record) {
 		if record.Pointer != nil {
 			calls.Go(func() error { return pointers.CollectPointer(ctx, s.cell.ID, key, record) })
 		} else if record.Failure == wire.CodeOK && !slices.ContainsFunc(record.ListMembers(), isRegistered) {
