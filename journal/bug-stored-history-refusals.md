@@ -2,7 +2,7 @@
 
 **Found by** an independent model-run check of the clients.
 
-**An image after a stored tool result got 400,** though the same conversation in one request gets a note. Only the request's own items were considered. With `previous_response_id`, the check now waits for the history. Such a request always reads the whole history. The test is `TestImageAfterStoredToolResult`.
+**An image after a stored tool result got 400,** though the same conversation in one request gets a note. Only the request's own items were considered. With `previous_response_id`, the check now waits for the history. The cost is that such a request always reads the whole history. The test is `TestImageAfterStoredToolResult`.
 
 Two cases are open, each with an expected failure:
 

@@ -46,6 +46,23 @@ No load scenario limited a first token. It may now take 10 s, or 3 s and the pre
 
 In an overload the limit is 2 minutes, like that of a repair. `TestLargeLogs/busy_link` took 19, 32 and 61 s in three runs. Streams may take 75% of the budget there, and inputs share the rest with the repair after a rack's loss. Admission does not bound inputs, so that wait remains.
 
+## A second review
+
+Another independent model-run review read each check that had changed since 4672027.
+
+| Change | Verdict |
+|---|---|
+| 48f7c53: `TestSaturatedGateway` watched for 7 s instead of 12 s | Looser, and restored |
+| `TestLossyRackKeepsNoSession` tolerated a pause in seed 10 | Looser, and restored. [That bug](bug-lossy-rack-keeps-session.md) has its own seeds. |
+| A stall of the host excuses a refusal | Almost any refusal passes on a busy host. Kept, since the earlier suite had no such check. |
+| CI runs 8 acceptance scenarios at once instead of 11 | It shows fewer failures that need contention. [One scenario](bug-slow-step-fails-engine.md) needs three cores on average and six at its start, and `TestPopularPrefix` missed its cache in 4 of 34 runs with fewer. Limits and workloads are unchanged. |
+| Two mutants of rule 20 have a unit test as their detector | It asserts both guards, but CI no longer shows that the simulator detects them. |
+| Two scripts about engines' slots became simulator tests | A regression that only real processes show would pass. |
+| `TestCellRemovalEndsStreams` polls for its 404 | An ID may become free some time after the command returns. The rest of the test is stricter. |
+| `TestNewGatewayReportsLoss` allows 7 s instead of 3 s | The old test demanded a final error without proof. |
+
+It also found that `cutLastEvents` missed its message in 2 of 120 runs under load, when a delay had merged the last events. It now cuts at any message that contains one of them.
+
 ## Not changed
 
 - The suites with real processes excuse a healthy node's failover after a stall of 60 ms on any CPU. Such a stall is a real fault of that node or its proxy, and shared machines have them. The simulator forbids these failovers without an excuse, but does not model CPU time.

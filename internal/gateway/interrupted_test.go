@@ -16,7 +16,18 @@ import (
 func (c *proxiedCluster) cutLastEvents() {
 	isLate := func(message wire.Message) bool {
 		events, isEvents := message.(*wire.Events)
-		return isEvents && events.FirstID >= 38
+		if !isEvents {
+			return false
+		}
+		// After a stall, one message with an earlier FirstID can have all remaining events.
+		var entry wire.Entry
+		nextID := events.FirstID
+		for data, err := events.Entries, error(nil); len(data) > 0 && err == nil; {
+			if data, err = entry.Decode(data); entry.IsEvent() {
+				nextID++
+			}
+		}
+		return nextID > 38
 	}
 	c.cutAtMessage(isLate, func(proxy.Path) proxy.Path { return proxy.Path{From: proxy.Any, To: "gateway-0"} })
 }

@@ -220,8 +220,8 @@ func TestJoinedRetryOfLostResponseIsRetryable(t *testing.T) {
 	defer requests.Wait()
 	for _, member := range []*gatewaytest.Gateway{c.gateway, other} {
 		requests.Go(func() {
-			if response := newKeyedClient(t, member).sendRequest("POST /v1/responses", body); response.StatusCode == http.StatusGone {
-				t.Errorf("the response is 410 %s, expected a retryable error", response.readBody())
+			if response := newKeyedClient(t, member).sendRequest("POST /v1/responses", body); response.StatusCode != http.StatusServiceUnavailable {
+				t.Errorf("the response is %d %s, expected 503", response.StatusCode, response.readBody())
 			}
 		})
 		gatewaytest.WaitUntil(t, "the request has a token", func() bool { return member.GetStats().EventsDelivered > 0 })

@@ -105,8 +105,9 @@ func runRacingTurn(r *doubleFaultRound) {
 		return
 	}
 	wasRunningAtFault := wasSentBeforeFault && time.Now().After(r.start)
-	// The done event stops waiting for the standby's vote only after a suspicion or a timeout, and neither is shorter.
-	mayLackVote := time.Since(sentAt) >= 100*time.Millisecond
+	// The done event stops waiting for the standby's vote after a suspicion or a timeout, and neither is shorter.
+	// A stall of the host can have caused a suspicion before the turn.
+	mayLackVote := time.Since(sentAt) >= 100*time.Millisecond || hostStalls.findLongest(sentAt.Add(-time.Second), time.Now()) > 0
 	if !second.expectOutcome("length") {
 		return
 	}
@@ -114,6 +115,7 @@ func runRacingTurn(r *doubleFaultRound) {
 	third := s.startTurn("", 2)
 	<-third.done
 	if third.outcome == "session_lost" && losesMembers && wasRunningAtFault && mayLackVote {
+		r.cluster.t.Logf("expected failure: %s was lost after a done event that did not wait for its standby", s.id)
 		r.cluster.expectResponse(s.sendRequest("GET", "/events"), 410, "session_lost")
 		return
 	}

@@ -28,7 +28,7 @@ func TestTurnOfLostMembersIsBilled(t *testing.T) {
 func TestRareSeeds(t *testing.T) {
 	for violation, results := range map[string][]Result{
 		"^suspicion without a fault": {Run(20250377, nil)},
-		"^long pause":                {Run(40043858, nil), Run(79942, nil), Run(500010155, nil), runRollout(1795)},
+		"^long pause":                {Run(40043858, nil), Run(79942, nil), Run(500010155, nil), Run(600067937, nil), runRollout(1795)},
 		"^rollout stalls":            {runRollout(1875)},
 		"^wrong reply no_capacity":   {runRollout(1460), runRollout(1640), runRollout(3012)},
 		"^no recovery":               {Run(137349, nil)},

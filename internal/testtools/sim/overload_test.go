@@ -22,7 +22,7 @@ func saturateGateway(overloadFactor float64) *Violation {
 		}
 		f.runFor(time.Second)
 		f.gateways[0].messageDuration = time.Duration(overloadFactor * float64(time.Second) / streamCount / f.config.TokenRate)
-		if f.runFor(7 * time.Second); f.longestGap >= wire.MaxPause {
+		if f.runFor(12 * time.Second); f.longestGap >= wire.MaxPause {
 			f.failCheck("long pause", "longest gap %v", f.longestGap)
 		}
 	})

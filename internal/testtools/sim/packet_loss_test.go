@@ -70,33 +70,33 @@ func TestLossyOwnerContinuesWithoutDirectory(t *testing.T) {
 	}
 }
 
-// TestLossyRackKeepsNoSession loses no packets between the two nodes of the rack, so they
-// are each other's best candidates.
+// runLossyRack loses no packets between the two nodes of the rack, so they are each other's
+// best candidates.
+func runLossyRack(seed uint64) Result {
+	w := newSlowLinkWorld(seed, 10)
+	w.nodeCount = 6
+	w.rackCount = 3
+	w.config.ScatterWidth = 4
+	return w.execute(func() {
+		w.startCluster()
+		w.startStreams(20)
+		rack := w.nodes[0].member.Rack
+		crossesUplink := func(from, to *wire.Member, _ channel) bool { return (from.Rack == rack) != (to.Rack == rack) }
+		w.faults.count++
+		w.network.faults = append(w.network.faults, networkFault{matches: crossesUplink, end: w.now + time.Minute, retransmission: 0.5})
+		w.runFor(2 * maxPause)
+		for key, record := range w.directory.records {
+			if w.processes[record.Owner].member.Rack == rack {
+				w.failCheck("lossy owner", "the owner of %s is in the lossy rack", key)
+			}
+		}
+	})
+}
+
 func TestLossyRackKeepsNoSession(t *testing.T) {
 	for seed := range uint64(20) {
-		w := newSlowLinkWorld(seed, 10)
-		w.nodeCount = 6
-		w.rackCount = 3
-		w.config.ScatterWidth = 4
-		result := w.execute(func() {
-			w.startCluster()
-			w.startStreams(20)
-			rack := w.nodes[0].member.Rack
-			crossesUplink := func(from, to *wire.Member, _ channel) bool { return (from.Rack == rack) != (to.Rack == rack) }
-			w.faults.count++
-			w.network.faults = append(w.network.faults, networkFault{matches: crossesUplink, end: w.now + time.Minute, retransmission: 0.5})
-			w.runFor(2 * maxPause)
-			for key, record := range w.directory.records {
-				if w.processes[record.Owner].member.Rack == rack {
-					t.Errorf("seed %d: the owner of %s is in the lossy rack", seed, key)
-				}
-			}
-		})
-		if result.Violation != nil && seed == 10 {
-			// The owner replaces its buddy by its rack's other node, just before that buddy takes over.
-			knownissue.Issue{Violation: `^long pause .* of key-1$`, IsIntermittent: true}.CheckViolations(t, result.Violation.Error())
-		} else if result.Violation != nil {
-			t.Errorf("seed %d: %v", seed, result.Violation)
+		if violation := runLossyRack(seed).Violation; violation != nil {
+			t.Errorf("seed %d: %v", seed, violation)
 		}
 	}
 }

@@ -34,6 +34,8 @@ def check_delete(cluster: Cluster, arguments: argparse.Namespace) -> str:
         statuses = list(pool.map(lambda stream: send_request(gateway.port, "DELETE", f"/v1/sessions/{stream.session_id}")[0], streams))
     time.sleep(1)
     refused_count = sum(status != 204 and stream.outcome == "error session_deleted" for status, stream in zip(statuses, streams))
+    if not refused_count and 204 not in statuses:
+        return f"no delete took effect: {sorted(set(statuses))}"
     return f"{refused_count} of {len(streams)} deletes took effect without 204: {sorted(set(statuses))}" if refused_count else ""
 
 

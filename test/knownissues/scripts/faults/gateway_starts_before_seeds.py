@@ -13,7 +13,7 @@ import subprocess
 import time
 
 from create_before_cell_repair import start_cell
-from local_cluster import Cluster, SetupError, create_parser, run_scenario, send_request, wait_until
+from local_cluster import Cluster, SetupError, create_parser, require_condition, run_scenario, send_request, wait_until
 
 SESSION_COUNT = 10
 
@@ -62,6 +62,7 @@ def check_start(cluster: Cluster, arguments: argparse.Namespace) -> str:
     if duplicate_ids or hidden_count:
         return f"{len(duplicate_ids)} IDs have two live sessions, and {hidden_count} live sessions gave 404"
     result.check_returncode()
+    require_condition(lambda: all(send_request(gateway.port, "GET", f"/v1/sessions/{session_id}")[0] == 200 for session_id in session_ids), 30, "all sessions are found")
     return ""
 
 

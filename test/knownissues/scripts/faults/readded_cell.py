@@ -21,8 +21,8 @@ def check_add(cluster: Cluster, arguments: argparse.Namespace) -> str:
     gateway = cluster.start_gateway()
     start_cell(cluster, 1)
 
-    def run_command(*words: str, check: bool = True) -> int:
-        return subprocess.run([cluster.binary, "cell", *words, "--etcd-endpoints", first_endpoint], timeout=40, check=check).returncode
+    def run_command(*words: str, check: bool = True) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([cluster.binary, "cell", *words, "--etcd-endpoints", first_endpoint], timeout=40, check=check, capture_output=True, text=True)
 
     def create_session(session_id: str) -> int:
         return send_request(gateway.port, "POST", "/v1/sessions", {"id": session_id, "model": "fake", "prompt": "Hello", "max_tokens": 1})[0]
@@ -47,8 +47,10 @@ def check_add(cluster: Cluster, arguments: argparse.Namespace) -> str:
         coordinator.start_process()
         time.sleep(3)
         cluster.wait_until_ready()
-    if run_command("add", f"1={cluster.endpoints}", check=False) != 0:
+    result = run_command("add", f"1={cluster.endpoints}", check=False)
+    if "a new cell must be empty" in result.stderr:
         return ""
+    result.check_returncode()
     time.sleep(2)
     statuses = Counter((send_to_session("GET", free_id), create_session(free_id)) for free_id in free_ids)
     return "" if set(statuses) == {(404, 200)} else f"statuses of (GET, create) for deleted IDs: {dict(statuses)}"

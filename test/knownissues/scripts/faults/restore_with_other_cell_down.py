@@ -17,7 +17,7 @@ import threading
 import time
 
 from create_before_cell_repair import start_cell
-from local_cluster import Cluster, SetupError, create_parser, run_scenario, send_request
+from local_cluster import Cluster, SetupError, create_parser, require_condition, run_scenario, send_request
 
 SESSION_COUNT = 80
 
@@ -92,6 +92,7 @@ def check_restore(cluster: Cluster, arguments: argparse.Namespace) -> str:
     if duplicate_ids or hidden_ids:
         return f"{len(duplicate_ids)} IDs have two live sessions, and {len(hidden_ids)} live sessions gave 404"
     result.check_returncode()
+    require_condition(lambda: all(send_request(gateway.port, "GET", f"/v1/sessions/{session_id}")[0] == 200 for session_id in session_ids), 30, "all sessions are found")
     return ""
 
 
