@@ -66,6 +66,7 @@ func (c *Client) Register(ctx context.Context, member wire.Member, onRenewal fun
 	go c.pingEndpoints(ctx)
 	var previousErr error
 	for delay := time.Duration(0); sleepFor(ctx, delay); {
+		startTime := time.Now()
 		err := r.maintainRegistration(ctx)
 		switch {
 		case errors.Is(err, errIncompatible):
@@ -86,7 +87,8 @@ func (c *Client) Register(ctx context.Context, member wire.Member, onRenewal fun
 		}
 		previousErr, delay = err, rand.N(hedgeDelay)
 		if err == nil {
-			delay = wire.RenewalInterval - delay
+			// The lease has been running since the grant or renewal, however long the writes after it took.
+			delay = wire.RenewalInterval - delay - time.Since(startTime)
 		}
 	}
 	if r.leaseID != 0 {

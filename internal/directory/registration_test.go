@@ -68,3 +68,21 @@ func TestLateRenewalCountsOnlyIfTheLeaseSurvives(t *testing.T) {
 	assertNoError(t, client.revokeLease(t.Context(), r.leaseID))
 	assertEqual(t, true, isLeaseNotFound(r.renewRegistration(t.Context())))
 }
+
+func TestSlowRenewalIsFollowedAtOnce(t *testing.T) {
+	t.Parallel()
+	client := openClient(t, coordinatortest.Start(t)...)
+	// The next renewal is due when onRenewal returns, as after a slow write.
+	var previousEnd time.Time
+	var isPrompt atomic.Bool
+	runInBackground(t, func(ctx context.Context) {
+		client.Register(ctx, wire.Member{ID: 1, Kind: wire.KindNode, Name: "a"}, func(registration wire.Registration, _ time.Time) {
+			if registration != 0 && time.Since(previousEnd) < wire.RenewalInterval-hedgeDelay {
+				isPrompt.Store(true)
+			}
+			sleepFor(ctx, wire.RenewalInterval)
+			previousEnd = time.Now()
+		})
+	})
+	waitUntil(t, "a renewal follows a slow one without the interval", isPrompt.Load)
+}
