@@ -202,6 +202,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [etcd's leader panicked on a diverged follower in a new cluster](bug-leader-panics-in-new-cluster.md)
 - [The turns of a live gateway were cancelled](bug-live-gateway-lost-turns.md)
 - [Logs that displaced blocks added to a node's resident memory](bug-logs-displace-resident-blocks.md)
+- [A long partition from etcd destroyed healthy sessions](bug-long-etcd-partition.md)
 - [A long request that got only an error was billed](bug-long-undelivered-turn-billed.md)
 - [A longer path counted as an overload](bug-longer-path-refuses-sessions.md)
 - [Two crashes just after a turn lost the session](bug-loss-after-done.md)
@@ -236,6 +237,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [No alert saw the streams of a reloaded gateway](bug-reload-hides-metrics.md)
 - [A gateway could not be reloaded after its first cell's removal](bug-reload-refused-after-cell-removal.md)
 - [A removed cell's streams continued](bug-removed-cell-keeps-streaming.md)
+- [A registration could expire just after a slow write](bug-renewal-after-slow-write.md)
 - [The repair of an emptied cell 0 did nothing](bug-repair-ignores-other-cells.md)
 - [One crash ended admitted sessions of a full cluster](bug-repair-reserve.md)
 - [The logs of resigned standbys kept all others out](bug-resigned-logs-block-standbys.md)

@@ -8,4 +8,4 @@
 
 **Not fixed.** A longer wait only makes the race rarer. Waiting until the buddy has been silent for 5 s would stop both sides of a cluster with two racks, each of which sees half of its peers as lossy. Neither was built.
 
-**Test.** That seed, as an expected failure.
+**Test.** `TestLossyRackKeepsPauses`, expected to fail. Later changes shifted seed 10, so it has the four of 800 seeds that now pause. Their causes were not traced.

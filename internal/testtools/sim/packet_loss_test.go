@@ -101,6 +101,17 @@ func TestLossyRackKeepsNoSession(t *testing.T) {
 	}
 }
 
+// TestLossyRackKeepsPauses lists the seeds below 800 that fail. Any change of the protocol can shift their runs.
+func TestLossyRackKeepsPauses(t *testing.T) {
+	var violations []string
+	for _, seed := range []uint64{155, 412, 454, 525} {
+		if violation := runLossyRack(seed).Violation; violation != nil {
+			violations = append(violations, violation.Error())
+		}
+	}
+	knownissue.Issue{Violation: "^long pause ", IsIntermittent: true}.CheckViolations(t, violations...)
+}
+
 // TestDeleteAvoidsLossyDirectoryPath lets half of the owner's directory requests time out.
 func TestDeleteAvoidsLossyDirectoryPath(t *testing.T) {
 	for seed := range uint64(20) {
