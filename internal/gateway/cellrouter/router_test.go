@@ -2,11 +2,14 @@ package cellrouter
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/gateway/router"
 	"github.com/caldera-inference/tandem/internal/protocol/cell"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 // removalEnvironment has lost the client of cell 1. The router learns of that while it sleeps.
@@ -65,4 +68,38 @@ func TestStartingGatewayKeepsPointerToUnknownCell(t *testing.T) {
 	if reply.Code != wire.CodeDirectoryUnavailable || environment.swapCount > 0 {
 		t.Errorf("the create gets %s after %d swaps, expected %s after none", reply.Code, environment.swapCount, wire.CodeDirectoryUnavailable)
 	}
+}
+
+// absentModelEnvironment answers as the routers do while the model's only nodes, in cell 1, have no registration.
+type absentModelEnvironment struct {
+	Environment
+	drawCount uint64
+}
+
+func (*absentModelEnvironment) SendAttempt(_ context.Context, attempt Attempt) *wire.Reply {
+	if attempt.Cell == 1 {
+		return &wire.Reply{Code: wire.CodeNoCapacity}
+	}
+	return &wire.Reply{Code: wire.CodeModelNotFound}
+}
+
+func (e *absentModelEnvironment) DrawRandom() uint64 {
+	e.drawCount++
+	return e.drawCount
+}
+
+func TestModelOfUnregisteredNodesIsKnownInAllCells(t *testing.T) {
+	cells, environment := New(), &absentModelEnvironment{}
+	cells.SetTable(new(cell.Table).WithEntries(cell.Entry{ID: 0, State: cell.Active}, cell.Entry{ID: 1, State: cell.Active}))
+	for id := range wire.CellID(2) {
+		cells.Balancer.SetHealth(id, router.Health{Models: []string{"other"}, NodeCount: 2, HasFreeCapacity: true})
+	}
+	var violations []string
+	for range 8 {
+		request := wire.Request{Operation: wire.OperationCreate, Key: "t/ABCDEFGHIJKLMNOPQRSTUVWXYZ", KeyIsNew: true, Model: "absent"}
+		if reply := cells.Route(t.Context(), environment, request); reply.Code != wire.CodeNoCapacity {
+			violations = append(violations, fmt.Sprint("a create gets ", reply.Code))
+		}
+	}
+	knownissue.Issue{Violation: "^a create gets model_not_found$"}.CheckViolations(t, violations...)
 }

@@ -1,10 +1,12 @@
 package router
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 func TestBacklogMeter(t *testing.T) {
@@ -68,4 +70,23 @@ func TestBacklogMeterFollowsOnlyPath(t *testing.T) {
 			t.Errorf("%s: %d calls were admitted, expected %d to %d", name, admittedCount, test.minAdmitted, test.maxAdmitted)
 		}
 	}
+}
+
+// TestLongerPathWithMoreCallsIsNoBacklog lengthens the path of 100 calls for a minute, with and without 20 further calls.
+func TestLongerPathWithMoreCallsIsNoBacklog(t *testing.T) {
+	const roundTrip = 280 * time.Millisecond
+	var violations []string
+	for _, callCount := range []int{100, 120} {
+		var meter backlogMeter
+		now := clock.Monotonic(time.Hour)
+		meter.recordEcho(now, now.Add(-time.Millisecond), 100)
+		for range time.Minute / roundTrip {
+			now = now.Add(roundTrip)
+			meter.recordEcho(now, now.Add(-roundTrip), callCount)
+		}
+		if meter.isBacklogged(now, callCount+1) {
+			violations = append(violations, fmt.Sprintf("a session is refused beside %d calls", callCount))
+		}
+	}
+	knownissue.Issue{Violation: "^a session is refused beside 120 calls$"}.CheckViolations(t, violations...)
 }

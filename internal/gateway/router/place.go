@@ -90,9 +90,10 @@ func (p *placer) placeRequest(request *pendingRequest, callCount int) *node {
 	return target
 }
 
-// describeRefusal returns the reply to a create for which no node is left.
+// describeRefusal returns the reply to a create for which no node is left. A model is unknown only if no
+// node that may register again serves it either.
 func (p *placer) describeRefusal(request *pendingRequest) *wire.Reply {
-	if len(p.nodes) > 0 && !slices.ContainsFunc(p.nodes, request.isServedBy) {
+	if len(p.nodes) > 0 && len(p.links.FindNodes(request.isServedBy)) == 0 {
 		return &wire.Reply{Code: wire.CodeModelNotFound, Message: fmt.Sprintf("no node serves model %q", request.Model)}
 	}
 	return cmp.Or(request.refusal, &wire.Reply{Code: wire.CodeNoCapacity})

@@ -25,9 +25,12 @@ const (
 const tokenizerPoison = "tokenizer poison"
 
 // coincidentInput is a valid input, during whose rendering the first coincidentCrashCount crashes of a run happen.
+const coincidentInput = "coincident input"
+
+// slowInput is a valid input that occupies a tokenizer for slowRenderDuration, during which other inputs wait.
 const (
-	coincidentInput      = "coincident input"
-	coincidentCrashCount = 2
+	slowInput          = "a slow input"
+	slowRenderDuration = 9 * time.Second
 )
 
 var errInjected = errors.New("injected engine error")
@@ -60,8 +63,8 @@ type simulatedEngine struct {
 	stuckUntil, failingUntil time.Duration
 	// faultyUntil is the end of the last injected fault of any kind.
 	faultyUntil time.Duration
-	// Until tokenizerFailingUntil it renders no input.
-	tokenizerFailingUntil time.Duration
+	// Until tokenizerFailingUntil it renders no input, and until tokenizerBusyUntil it renders slowInput.
+	tokenizerFailingUntil, tokenizerBusyUntil time.Duration
 	// With isTokenizerStuck, a create's render job returns only when it is cancelled.
 	// stuckJobCount counts those that have not returned.
 	isTokenizerStuck bool
@@ -131,7 +134,7 @@ func (n *node) Render(job *call.RenderJob) (cancel func()) {
 		}
 	}
 	input := string(job.Request.Input)
-	isPoisoned := input == tokenizerPoison || (input == coincidentInput && n.world.counts["engine crashes"] < coincidentCrashCount)
+	isPoisoned := input == tokenizerPoison || (input == coincidentInput && n.world.counts["engine crashes"] < n.world.coincidentCrashCount)
 	if isPoisoned {
 		n.engine.crashEngine(time.Second)
 	}
@@ -140,8 +143,11 @@ func (n *node) Render(job *call.RenderJob) (cancel func()) {
 	} else {
 		job.SetResult(executor.RenderRequest(context.Background(), n.engine.renderer, job.Model, job.Request))
 	}
-	n.scheduleInput(n.world.drawOffset(maxRenderDuration), localSource, func(now clock.Monotonic) { n.host.HandleRendered(now, job) })
-	return func() {} // the job returns within maxRenderDuration anyway
+	if input == slowInput {
+		n.engine.tokenizerBusyUntil = n.world.now + slowRenderDuration
+	}
+	n.scheduleInput(max(n.engine.tokenizerBusyUntil-n.world.now, 0)+n.world.drawOffset(maxRenderDuration), localSource, func(now clock.Monotonic) { n.host.HandleRendered(now, job) })
+	return func() {} // the job returns anyway
 }
 
 // SendCommands implements host.Environment.

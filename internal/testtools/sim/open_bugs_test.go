@@ -3,7 +3,10 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
@@ -41,4 +44,117 @@ func TestRareSeeds(t *testing.T) {
 		}
 		knownissue.Issue{Violation: violation, IsIntermittent: true}.CheckViolations(t, violations...)
 	}
+}
+
+// requireKnownViolation requires that run ends with a violation that matches pattern.
+func requireKnownViolation(t *testing.T, w *world, pattern string, run func()) {
+	t.Helper()
+	var violations []string
+	if result := w.execute(run); result.Violation != nil {
+		violations = append(violations, result.Violation.Error())
+	}
+	knownissue.Issue{Violation: pattern}.CheckViolations(t, violations...)
+}
+
+// requireAnswer creates a session with input, which must generate its token.
+func (w *world) requireAnswer(input string) {
+	w.faults.count++
+	call := w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, Input: []byte(input), MaxTokens: 1})
+	if w.waitUntil("call hangs", w.findOpenCall); call.cursor != 2 {
+		w.failCheck("refused input", "session_unavailable: %d", w.counts["reply session_unavailable"])
+	}
+}
+
+func TestThreeCoincidentCrashesRefuseNoInput(t *testing.T) {
+	w := newSpaciousWorld(0, 8)
+	w.mode, w.coincidentCrashCount = modeMultiple, 3
+	requireKnownViolation(t, w, "^wrong reply invalid_request .* while it tokenized this input", func() {
+		w.startCluster()
+		w.requireAnswer(coincidentInput)
+	})
+}
+
+func TestSlowRenderOfSerialTokenizerSucceeds(t *testing.T) {
+	w := newSpaciousWorld(0, 3)
+	w.mode = modeMultiple
+	requireKnownViolation(t, w, "^refused input .*session_unavailable: 1$", func() {
+		w.startCluster()
+		w.requireAnswer(slowInput)
+	})
+}
+
+// TestSlowNodesKeepCacheHits starts conversations with a cached system prompt while all nodes stall.
+func TestSlowNodesKeepCacheHits(t *testing.T) {
+	const conversationCount = 8
+	var violations []string
+	for _, stallDuration := range []time.Duration{time.Millisecond, 350 * time.Millisecond} {
+		f := newFleet(0, 12, 6)
+		spec := workload.Spec{SystemTokens: 2000, PromptTokens: 20, MaxTokens: 1, TurnCount: 1, TenantCount: 1}
+		requireNoViolation(t, f.world, func() {
+			f.startCluster()
+			f.newConversation(spec.PlanSession(f.random), fake.Model).startTurn()
+			f.runFor(time.Second)
+			f.faults.count++
+			for _, n := range f.nodes {
+				n.pauseFor(stallDuration)
+			}
+			for range conversationCount {
+				f.newConversation(spec.PlanSession(f.random), fake.Model).startTurn()
+			}
+			f.waitUntil("call hangs", f.findOpenCall)
+		})
+		if cachedCount := f.counts["tokens cached"]; cachedCount <= (conversationCount-1)*spec.SystemTokens {
+			violations = append(violations, fmt.Sprintf("only %d tokens are cached after a stall of %v", cachedCount, stallDuration))
+		}
+	}
+	knownissue.Issue{Violation: "after a stall of 350ms$"}.CheckViolations(t, violations...)
+}
+
+// TestConcurrentLongTurnLogsStayWithinMemory is TestLongTurnLogsStayWithinMemory with several turns in one round trip.
+func TestConcurrentLongTurnLogsStayWithinMemory(t *testing.T) {
+	const memoryBlocks, sessionCount, concurrentCount = 100, 40, 8
+	var violations []string
+	for seed := uint64(0); seed < 30 && len(violations) == 0; seed++ {
+		w := newCapacityWorld(seed, 8, memoryBlocks)
+		w.config.DiskBytes = 0
+		result := w.execute(func() {
+			w.startCluster()
+			w.startIdleSessions(sessionCount)
+			w.networkDelay, w.minPadding = 20*time.Millisecond, memoryBlocks/10*nominalBlockSize
+			for index := range sessionCount {
+				w.startCall(wire.Request{Operation: wire.OperationTurn, Key: formatIdleKey(index), After: 2, Input: []byte("next"), MaxTokens: 1})
+				if (index+1)%concurrentCount == 0 {
+					w.runFor(time.Second)
+				}
+			}
+		})
+		if result.Violation != nil {
+			violations = append(violations, result.Violation.Error())
+		}
+	}
+	knownissue.Issue{Violation: "^memory limit "}.CheckViolations(t, violations...)
+}
+
+// TestOutdatedRouteNeedsNoDirectory sends a next turn during an outage of etcd, with and without a rolling
+// restart since the gateway last served the session.
+func TestOutdatedRouteNeedsNoDirectory(t *testing.T) {
+	var violations []string
+	for _, isRestarted := range []bool{false, true} {
+		w := newSpaciousWorld(0, 5)
+		w.mode, w.config.IdleTimeout = modeMultiple, time.Hour
+		requireNoViolation(t, w, func() {
+			w.startCluster()
+			w.startIdleSessions(1)
+			if isRestarted {
+				w.restartNodes()
+			}
+			w.faults.count++
+			(&fault{world: w, duration: time.Minute}).addDirectoryFault("", false)
+			call := w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationTurn, Key: formatIdleKey(0), After: 2, MaxTokens: 1})
+			if w.waitUntil("call hangs", w.findOpenCall); call.cursor != 4 {
+				violations = append(violations, fmt.Sprintf("the turn is refused with isRestarted %t", isRestarted))
+			}
+		})
+	}
+	knownissue.Issue{Violation: "^the turn is refused with isRestarted true$"}.CheckViolations(t, violations...)
 }

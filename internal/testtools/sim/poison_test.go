@@ -40,14 +40,14 @@ func TestRepeatedInputCrashesThreeTokenizers(t *testing.T) {
 
 func TestTwoCoincidentCrashesRefuseNoInput(t *testing.T) {
 	w := newSpaciousWorld(0, 8)
-	w.mode = modeMultiple
+	w.mode, w.coincidentCrashCount = modeMultiple, 2
 	requireNoViolation(t, w, func() {
 		w.startCluster()
 		w.faults.count++
 		call := w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, Input: []byte(coincidentInput), MaxTokens: 1})
 		w.runFor(2 * time.Second)
-		if crashCount := w.counts["engine crashes"]; crashCount != coincidentCrashCount || call.cursor != 2 {
-			t.Errorf("%d engines crashed and %d events arrived, expected %d and 2", crashCount, call.cursor, coincidentCrashCount)
+		if crashCount := w.counts["engine crashes"]; crashCount != w.coincidentCrashCount || call.cursor != 2 {
+			t.Errorf("%d engines crashed and %d events arrived, expected %d and 2", crashCount, call.cursor, w.coincidentCrashCount)
 		}
 	})
 }

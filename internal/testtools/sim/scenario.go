@@ -75,6 +75,8 @@ type scenario struct {
 	unreliableShare float64
 	// poisonCrashesEngine makes a poisoned input stop the whole engine, not only its sequence.
 	poisonCrashesEngine bool
+	// coincidentCrashCount is the number of engines that crash while they render coincidentInput.
+	coincidentCrashCount int
 	// maxEventCount detects a livelock.
 	maxEventCount int
 	disk          diskBehavior

@@ -1,0 +1,118 @@
+package gateway_test
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/gateway"
+	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
+	"github.com/caldera-inference/tandem/test/proxy"
+)
+
+const endlessCompletion = `{"model":"fake","prompt":"Hi","max_tokens":10000}`
+
+// abandonKeyedTurn sends one request to each of gatewayCount gateways, all with the same key. It cuts
+// those gateways off, and returns once each request has got 503 and the owner has cancelled the turn.
+func abandonKeyedTurn(t *testing.T, gatewayCount int) *proxiedCluster {
+	c := startConfiguredProxiedCluster(t, 2, func(config *nodeconfig.Config) { config.AbandonTimeout = 5 * time.Second })
+	members := []*gatewaytest.Gateway{c.gateway}
+	for len(members) < gatewayCount {
+		members = append(members, c.StartGateway(nil))
+	}
+	var requests sync.WaitGroup
+	var paths []proxy.Path
+	for index, member := range members {
+		requests.Go(func() {
+			newKeyedClient(t, member).sendRequest("POST /v1/completions", endlessCompletion).expectStatus(http.StatusServiceUnavailable)
+		})
+		gatewaytest.WaitUntil(t, "the request has a token", func() bool { return member.GetStats().EventsDelivered > 0 })
+		name := fmt.Sprint("gateway-", index)
+		paths = append(paths, proxy.Path{From: name, To: proxy.Any}, proxy.Path{From: proxy.Any, To: name})
+	}
+	c.network.Cut(paths...)
+	requests.Wait()
+	c.WaitForLog(`"outcome":"cancelled"`)
+	c.WaitForLog(`"outcome":"undelivered"`)
+	return c
+}
+
+func TestJoinedRequestsWithOnlyErrorsAreNotBilled(t *testing.T) {
+	t.Parallel()
+	var violations []string
+	for _, line := range abandonKeyedTurn(t, 2).ListBilledTurns() {
+		violations = append(violations, fmt.Sprintf("a turn with the outcome %s is billed", line.Outcome))
+	}
+	knownissue.Issue{Violation: "^a turn with the outcome cancelled is billed$"}.CheckViolations(t, violations...)
+}
+
+func TestKeyOfAbandonedTurnStartsNewTurn(t *testing.T) {
+	t.Parallel()
+	other := abandonKeyedTurn(t, 1).StartGateway(nil)
+	var violations []string
+	if response := newKeyedClient(t, other).sendRequest("POST /v1/completions", endlessCompletion); response.StatusCode != http.StatusOK {
+		violations = append(violations, fmt.Sprintf("the retry gets %d %s", response.StatusCode, response.readBody()))
+	}
+	knownissue.Issue{Violation: `^the retry gets 410 .*"cancelled"`}.CheckViolations(t, violations...)
+}
+
+// cancelAfterCut cancels the turn of session a through other, once it has tokens that the first gateway cannot receive.
+func (c *proxiedCluster) cancelAfterCut(t *testing.T, other testClient) {
+	c.network.Cut(proxy.Path{From: proxy.Any, To: "gateway-0"})
+	lastEventID := other.getStatus("a").LastEventID
+	gatewaytest.WaitUntil(t, "the turn has further tokens", func() bool { return other.getStatus("a").LastEventID > lastEventID+2 })
+	other.sendRequest("POST /v1/sessions/a/cancel", "").readBody()
+	c.WaitForLog(`"outcome":"cancelled"`)
+}
+
+// listBillViolations compares the bill of the only turn with the most tokens that a reader has received.
+func (c *proxiedCluster) listBillViolations(receivedCount int) []string {
+	switch lines := c.ListBilledTurns(); {
+	case len(lines) != 1:
+		return []string{fmt.Sprintf("the billed turns are %+v, expected one", lines)}
+	case lines[0].OutputTokens < receivedCount:
+		return []string{fmt.Sprintf("too few tokens are billed: %d, expected %d", lines[0].OutputTokens, receivedCount)}
+	case lines[0].OutputTokens > receivedCount:
+		return []string{fmt.Sprintf("too many tokens are billed: %d, expected %d", lines[0].OutputTokens, receivedCount)}
+	}
+	return nil
+}
+
+// TestReaderWithoutDeliveryLineIsBilled discards the log of the second reader's gateway. One that is
+// killed during the read, or runs 6a90e0b, writes no delivery line either.
+func TestReaderWithoutDeliveryLineIsBilled(t *testing.T) {
+	t.Parallel()
+	c := startProxiedCluster(t, 2)
+	other := newClient(t, c.StartGateway(func(config *gateway.Config) { config.Logger = slog.New(slog.DiscardHandler) }))
+	first := newClient(t, c.gateway).createSession("a", 10_000)
+	first.readEvent()
+	c.cancelAfterCut(t, other)
+	receivedCount := strings.Count(other.sendRequest("GET /v1/sessions/a/events", "").readBody(), "event: token")
+	c.failSilentSession(t)
+	first.readBody()
+	c.WaitForLog(`"interrupted":true`)
+	knownissue.Issue{Violation: "^too few tokens are billed"}.CheckViolations(t, c.listBillViolations(receivedCount)...)
+}
+
+func TestTokensLostByResumedStreamAreNotBilled(t *testing.T) {
+	t.Parallel()
+	c := startProxiedCluster(t, 2)
+	client, other := newClient(t, c.gateway), newClient(t, c.StartGateway(nil))
+	first := client.createSession("a", 10_000)
+	first.readEvent()
+	first.Body.Close()
+	c.WaitForLog("client disconnected")
+	resumed := client.withHeader("Last-Event-ID", "1").sendRequest("GET /v1/sessions/a/events", "")
+	resumed.readEvent()
+	c.cancelAfterCut(t, other)
+	c.failSilentSession(t)
+	receivedCount := 2 + strings.Count(resumed.readBody(), "event: token")
+	c.WaitForLog(`"msg":"delivery"`)
+	knownissue.Issue{Violation: "^too many tokens are billed"}.CheckViolations(t, c.listBillViolations(receivedCount)...)
+}
