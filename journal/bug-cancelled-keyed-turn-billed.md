@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestRetryOfCancelledTurnBillsWhatItReceives` and `TestPartialReadOfRetractedTurnIsBilled`.
+**Tests.** `TestRetryOfCancelledTurnBillsWhatItReceives` and `TestPartialReadOfRetractedTurnIsBilled`. `TestKeyOfAbandonedTurnStartsNewTurn` shows the 410, and is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** One read before the first create on each connection. A proxy that keeps its clients' connections through a restart of etcd, such as `etcd grpc-proxy`, hides that restart. A node that has missed a rollback's lost writes still creates sessions that end when a witness records it.
 
-**Test.** `TestCreateAfterResetIsNotLost`, which failed in all three variants without the fix.
+**Test.** `TestCreateAfterResetIsNotLost`, which failed in all three variants without the fix. `TestCreateThroughProxyAfterRestoreIsNotLost` is expected to fail.

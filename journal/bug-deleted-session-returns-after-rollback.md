@@ -10,4 +10,4 @@
 
 **Cost.** One more read and one more key for such a session. A node that reads it after that revision's compaction, at least 3 minutes later, leaves it at 404. An ID that is created and deleted again before any node has read its lost session still returns once as failed.
 
-**Test.** `TestSessionDeletedAfterRollbackStaysDeleted`.
+**Test.** `TestSessionDeletedAfterRollbackStaysDeleted`. `TestIDReusedAfterRollbackStaysDeleted` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** In a cluster that has never had a second cell, a gateway that starts with a silent seed answers 503 for new client IDs and unknown sessions, and logs why. A gateway without seeds has no evidence of other cells. Neither has one whose cell was restored to a list with only that cell, until a seed answers.
 
-**Test.** `TestFixedIssues/gateway_starts_before_seeds`.
+**Test.** `TestFixedIssues/gateway_starts_before_seeds`. `TestRestoredTableOfOneCellIsUnconfirmed` is expected to fail.

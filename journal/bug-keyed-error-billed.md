@@ -14,4 +14,4 @@
 
 **Cost.** One log line for each later read of a turn with a key, including one through `previous_response_id`.
 
-**Tests.** `TestKeyedTurnIsBilledOnlyIfReceived`, `TestKeyedTurnThatFailsEnginesIsRetracted` and `TestKeyedTurnOfRemovedEngineIsNotBilled`.
+**Tests.** `TestKeyedTurnIsBilledOnlyIfReceived`, `TestKeyedTurnThatFailsEnginesIsRetracted` and `TestKeyedTurnOfRemovedEngineIsNotBilled`. `TestJoinedRequestsWithOnlyErrorsAreNotBilled` shows the limit, and is expected to fail.

@@ -14,4 +14,4 @@
 
 **Cost.** At most a second at a gateway's start, and only while the roster lists such nodes.
 
-**Tests.** `TestDepartedNodeHasAddressOfItsRegistration` and the script `old_nodes_have_no_address`.
+**Tests.** `TestDepartedNodeHasAddressOfItsRegistration` and the script `old_nodes_have_no_address`. `TestDepartedNodeHasAddressAfterCompaction` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** A copy of 6a90e0b's `member/` has no stamp, and equals the result of its restore. A log whose end was zeroed counts as a [rolled-back volume](bug-directory-rollback.md).
 
-**Tests.** `TestMemberWithLostDataDoesNotVote/{without_origin,truncated_log}`, `TestDeletingOriginAcceptsMovedMemberDirectory`.
+**Tests.** `TestMemberWithLostDataDoesNotVote/{without_origin,truncated_log}`, `TestDeletingOriginAcceptsMovedMemberDirectory`. `TestCopyWithoutStampDoesNotVote` is expected to fail.

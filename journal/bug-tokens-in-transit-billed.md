@@ -16,4 +16,4 @@
 
 **Cost.** Programs that merge records themselves must learn the two fields and the `delivery` lines, or they bill as before. Each resumed stream, replay and retrieval of a response adds one short line.
 
-**Tests.** `TestTokensInTransitAreNotBilled` and `TestTwoReadersAreBilledWhatTheyReceived` in the gateway, and `TestInterruptedStreamLimitsTheBill`, whose case of a `shared` record became four with the other reader's count. The first replaces a test in the simulator, which has no gateway's records.
+**Tests.** `TestTokensInTransitAreNotBilled` and `TestTwoReadersAreBilledWhatTheyReceived` in the gateway, and `TestInterruptedStreamLimitsTheBill`, whose case of a `shared` record became four with the other reader's count. The first replaces a test in the simulator, which has no gateway's records. `TestReaderWithoutDeliveryLineIsBilled` and `TestTokensLostByResumedStreamAreNotBilled` show the limits, and are expected to fail.
