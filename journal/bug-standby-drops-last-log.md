@@ -38,6 +38,6 @@
 
 **Cost.** Such a proposal goes to another node, or is repeated after 100 ms. A create can get the retryable `no_capacity`.
 
-**Next turns.** One whose log took over 1/32 of the memory still exceeded the limit for that round trip, as in seed 86690. Its `Reserve` now states the log's part of the growth, and owner and buddies apply the same rule to that part. Refusing for blocks too would refuse turns on every node whose memory standbys have filled. The cost is a retryable `no_capacity` for such a turn. `TestLongTurnLogsStayWithinMemory` shows it. Space is not held from the `Reserve` to the `Append`, so two such turns within one round trip, or an owner of 6a90e0b, can still exceed the limit.
+**What remains.** A next turn whose log takes over 1/32 of the memory can still exceed the limit for that round trip, as in seed 86690. The same rule [refused such turns indefinitely](bug-standby-logs-refuse-turn.md). `TestLongTurnLogsStayWithinMemory` shows it, and is expected to fail.
 
 **Test.** The other nine seeds pass, and `TestRegressionSeeds` has five of them.

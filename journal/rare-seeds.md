@@ -66,7 +66,7 @@ At 4672027, the owner's outbound block connections were dead while its other tra
 | Seed | Finding |
 |---|---|
 | 11631 | [Two unrelated faults of tokenizers](bug-coincident-tokenizer-failures.md). |
-| 86690 | [A next turn's log beside voting standbys](bug-standby-drops-last-log.md). |
+| 86690 | [A next turn's log beside voting standbys](bug-standby-drops-last-log.md), which is open. |
 | 103635 | [A drain waited for a backoff](bug-drain-waits-for-backoff.md). |
 | 500010155 | With `--hold-until-copied`, a failover's stream waited for 38 blocks, which take a second of the whole budget of a 50 Mbit/s link. Three more sessions were being repaired from the same node. That is the documented price of the option, which the simulator does not exempt. |
 | 137349 | An idle session's members shared a rack. The other rack had one node that refused the session and one that had just been unhealthy. When the second had recovered, the move's backoff had reached its 30 s, and the check allows 40 s in all. Ending the backoff for each new standby would copy the log every second in a full cluster. |

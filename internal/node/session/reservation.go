@@ -64,9 +64,9 @@ func (o *owner) serveNewTurn(c *call.Call) {
 func (o *owner) reserveTurn(pending *pendingTurn) {
 	s, n := o.session, o.session.node
 	n.lastReserveID++
-	pending.reserve = wire.Reserve{UID: s.uid, ID: n.lastReserveID, GrowthBytes: pending.call.GetGrowthBytes(), LogBytes: pending.call.GetLogGrowth(&s.log)}
+	pending.reserve = wire.Reserve{UID: s.uid, ID: n.lastReserveID, GrowthBytes: pending.call.GetGrowthBytes()}
 	o.pending = pending
-	shortage := s.claimTurnCapacity(&pending.reserve)
+	shortage := s.claimCapacity(wire.AdmissionTurn)
 	if shortage != "" {
 		o.refuseTurn(n.Settings.Self.ID, shortage)
 		return
@@ -74,15 +74,6 @@ func (o *owner) reserveTurn(pending *pendingTurn) {
 	for _, voter := range pending.unanswered {
 		n.Peers.Send(voter, &pending.reserve)
 	}
-}
-
-// claimTurnCapacity is claimCapacity for a next turn. Its log cannot wait for memory as its blocks do.
-func (s *Session) claimTurnCapacity(reserve *wire.Reserve) admission.Resource {
-	shortage := s.claimCapacity(wire.AdmissionTurn)
-	if shortage == "" && reserve.LogBytes > 0 && !s.node.Memory.RequestLogSpace(&s.blocks, min(reserve.LogBytes, s.node.Settings.MemoryBytes)) {
-		return admission.ResourceMemory
-	}
-	return shortage
 }
 
 func (o *owner) refuseTurn(fullMember wire.MemberID, resource admission.Resource) {
@@ -143,7 +134,7 @@ func (s *Session) HandleReserve(from wire.MemberID, reserve *wire.Reserve) (isAc
 		return true
 	}
 	s.keepCapacity(min(max(reserve.GrowthBytes, 0), s.node.Settings.MemoryBytes))
-	shortage := s.claimTurnCapacity(reserve)
+	shortage := s.claimCapacity(wire.AdmissionTurn)
 	if shortage != "" {
 		s.follower.reservedUntil = 0
 		s.updateAccounts()

@@ -155,8 +155,6 @@ type Reserve struct {
 	ID  uint64 `cbor:"2,keyasint,omitempty"`
 	// GrowthBytes is the memory that the turn needs beyond the session's present size.
 	GrowthBytes int64 `cbor:"3,keyasint,omitempty"`
-	// LogBytes is the part of GrowthBytes that the log needs at once. The previous release omits it.
-	LogBytes int64 `cbor:"200,keyasint,omitempty"`
 }
 
 // ReserveReply answers the Reserve with ID.
