@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,4 +71,35 @@ func TestFullClusterDrainsAfterReturn(t *testing.T) {
 		})
 	}
 	knownissue.Issue{Violation: "^the drain of seed [0-9]+ is incomplete$", IsIntermittent: true}.CheckViolations(t, violations...)
+}
+
+// TestDisplacementKeepsRacks crashes a rack of a full cluster after a node of another shared rack has returned.
+// It shows that a turn without a member on the crashed rack can end up with both members on one rack.
+func TestDisplacementKeepsRacks(t *testing.T) {
+	var violations []string
+	for seed := range uint64(4) {
+		w := newCapacityWorld(seed, 5, 600)
+		w.config.TokenRate, w.config.LinkGbps, w.rackCount = 1, 10, 3
+		requireNoViolation(t, w, func() {
+			w.startCluster()
+			calls := w.startTurns(55, 200, 150)
+			w.crashNodes(w.nodes[3])
+			w.nodes[3].restartAfter(1500 * time.Millisecond)
+			w.runFor(5 * time.Second)
+			victims := w.listRackNodes("rack-1")
+			isOnOneRack := func(call *clientCall) bool {
+				record := w.directory.records[call.request.Key]
+				return w.processes[record.Owner].member.Rack == w.processes[record.Buddies[0]].member.Rack
+			}
+			unaffected := slices.DeleteFunc(slices.Clone(calls), func(call *clientCall) bool {
+				return isOnOneRack(call) || hasAnyMember(w.directory.records[call.request.Key], victims)
+			})
+			w.crashNodes(victims...)
+			w.requireStreaming(calls, maxPause)
+			if index := slices.IndexFunc(unaffected, isOnOneRack); index >= 0 {
+				violations = append(violations, fmt.Sprintf("seed %d: owner and buddy of %s share a rack", seed, unaffected[index].request.Key))
+			}
+		})
+	}
+	knownissue.Issue{Violation: "^seed [0-9]+: owner and buddy of .* share a rack$"}.CheckViolations(t, violations...)
 }
