@@ -23,8 +23,8 @@ Each row is one simulated run, in which a gateway that needs 1 ms for a message 
 
 **Wrong guess:** that each echo is a round trip. A node echoes a frame without a ping only with its next frame, which made an idle path of 280 ms look like 430 ms. The gateway now confirms such a sample with a ping.
 
-**Cost.** A gateway that suddenly loses CPU, and whose round trips are then constant within 25 ms, admits one more step and replaces the calls that end. After a path has become longer, creates are refused for about 3 s, and bursts beyond one step until the baseline has followed. If the calls grew by over a step while it became longer, the refusal lasts until they have fallen again.
+**Cost.** A gateway that suddenly loses CPU, and whose round trips are then constant within 25 ms, admits one more step and replaces the calls that end. After a path has become longer, creates are refused for about 3 s, and bursts beyond one step until the baseline has followed. If the calls grew by over a step while it became longer, the refusal [lasts longer](bug-held-baseline-refuses-sessions.md).
 
-**The opposite error.** The experiments showed that the baseline also followed a real queue. A gateway that was offered one more stream each second kept admitting some, and its streams paused for over 3 s after 90 s. The baseline no longer rises while all sessions are refused.
+**The opposite error.** The experiments showed that the baseline also followed a real queue. A gateway that was offered one more stream each second kept admitting some, and its streams paused for over 3 s after 90 s. The baseline no longer rises in the first 30 s in which all sessions are refused.
 
 **Tests.** `TestLongerPathAdmitsSessions`, `TestGraduallySaturatedGatewayRefusesSessions` and `TestBacklogMeterFollowsOnlyPath`.

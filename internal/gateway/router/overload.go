@@ -19,6 +19,9 @@ const (
 	baselineDivisor = 1000
 	// overloadDuration is how long a slow round trip counts.
 	overloadDuration = 2 * time.Second
+	// maxHoldDuration is how long the baselines stay constant while all sessions are refused. A queue shrinks
+	// meanwhile as calls end. A delay that remains may be a longer path, so the baselines have to follow it.
+	maxHoldDuration = 30 * time.Second
 )
 
 // delayFilter tells a lasting increase of the round trip from a single stall.
@@ -64,13 +67,17 @@ type backlogMeter struct {
 	// callLimit applies until limitedUntil, and does not increase before nextStepAt.
 	callLimit                int
 	limitedUntil, nextStepAt clock.Monotonic
+	// holdUntil is maxHoldDuration after the latest echo at which a call could be admitted.
+	holdUntil clock.Monotonic
 }
 
 func addStep(callCount int) int { return callCount + max(callCount/stepDivisor, minStepCallCount) }
 
 // recordEcho takes the send time of a frame that the node has newly echoed, and the gateway's number of calls.
 func (m *backlogMeter) recordEcho(now, sentAt clock.Monotonic, callCount int) {
-	if m.isBacklogged(now, 1) { // The baselines would follow the queue, and admit more and more.
+	if !m.isBacklogged(now, 1) {
+		m.holdUntil = now.Add(maxHoldDuration)
+	} else if now < m.holdUntil { // The baselines would follow the queue, and admit more and more.
 		m.path.holdBaseline(now)
 		m.plateau.holdBaseline(now)
 	}

@@ -68,6 +68,14 @@ func TestSaturatedGatewayRefusesSessions(t *testing.T) {
 	}
 }
 
+// delayGateway adds oneWayDelay to each packet from or to the first gateway.
+func (w *world) delayGateway(oneWayDelay time.Duration) {
+	gateway := &w.gateways[0].member
+	w.network.faults = append(w.network.faults, networkFault{
+		matches: func(from, to *wire.Member, _ channel) bool { return from == gateway || to == gateway }, end: time.Hour, fixedDelay: oneWayDelay,
+	})
+}
+
 // TestLongerPathAdmitsSessions adds a constant 280 ms to the round trips of an idle and of a busy gateway.
 func TestLongerPathAdmitsSessions(t *testing.T) {
 	const requestCount = 10
@@ -83,10 +91,7 @@ func TestLongerPathAdmitsSessions(t *testing.T) {
 				startStream(index)
 			}
 			f.runFor(time.Second)
-			gateway := &f.gateways[0].member
-			f.network.faults = append(f.network.faults, networkFault{
-				matches: func(from, to *wire.Member, _ channel) bool { return from == gateway || to == gateway }, end: time.Hour, fixedDelay: 140 * time.Millisecond,
-			})
+			f.delayGateway(140 * time.Millisecond)
 			f.runFor(5 * time.Second)
 			for index := range requestCount {
 				startStream(streamCount + index)
@@ -99,19 +104,75 @@ func TestLongerPathAdmitsSessions(t *testing.T) {
 	}
 }
 
+// measureRefusalAfterBurst adds a constant 230 ms to the round trips of an idle gateway just as 30 endless
+// streams start. It returns the time until the next session is admitted, or timeout.
+func measureRefusalAfterBurst(t *testing.T, timeout time.Duration) (refusalDuration time.Duration) {
+	const streamCount = 30
+	f := newFleet(0, 3, 3)
+	f.gatewayCount, f.mode, f.allowsRefusals, f.isScripted, f.config.TokenRate = 1, modeSingle, true, true, 2
+	startStream := func() *clientCall {
+		return f.startCall(wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(len(f.workload.calls)), Model: fake.Model, MaxTokens: 10_000})
+	}
+	requireNoViolation(t, f.world, func() {
+		f.startCluster()
+		f.runFor(time.Second)
+		f.delayGateway(115 * time.Millisecond)
+		for range streamCount {
+			startStream()
+			f.runFor(5 * time.Millisecond)
+		}
+		f.runFor(2 * time.Second)
+		for refusalDuration = 2 * time.Second; refusalDuration < timeout; refusalDuration += time.Second {
+			call := startStream()
+			if f.runFor(time.Second); !call.hasEnded {
+				return
+			}
+		}
+	})
+	return refusalDuration
+}
+
+// TestLongerPathDuringBurst requires that the refusal ends although no stream does. It shows that this takes
+// a minute, because the delay has grown with the calls, as that of a queue does.
+func TestLongerPathDuringBurst(t *testing.T) {
+	const timeout, expectedDuration = 70 * time.Second, 5 * time.Second
+	refusalDuration := measureRefusalAfterBurst(t, timeout)
+	if refusalDuration >= timeout {
+		t.Errorf("no session was admitted within %v", timeout)
+	}
+	var violations []string
+	if refusalDuration > expectedDuration {
+		violations = append(violations, fmt.Sprintf("sessions were refused for %v", refusalDuration))
+	}
+	knownissue.Issue{Violation: "^sessions were refused for "}.CheckViolations(t, violations...)
+}
+
 // TestGraduallySaturatedGatewayRefusesSessions offers a slow gateway one more stream in each second.
 func TestGraduallySaturatedGatewayRefusesSessions(t *testing.T) {
+	if admittedCount, violation := saturateGatewayGradually(100); violation != nil || admittedCount < 20 {
+		t.Errorf("%d admitted streams, expected at least 20; violation %v", admittedCount, violation)
+	}
+}
+
+// TestGatewayStaysSaturatedForMinutes shows that the baseline follows a queue of streams that never end.
+func TestGatewayStaysSaturatedForMinutes(t *testing.T) {
+	var violations []string
+	if _, violation := saturateGatewayGradually(600); violation != nil {
+		violations = append(violations, violation.Error())
+	}
+	knownissue.Issue{Violation: `^long pause `}.CheckViolations(t, violations...)
+}
+
+func saturateGatewayGradually(requestCount int) (admittedCount int, violation *Violation) {
 	f := newFleet(0, 12, 6)
 	f.gatewayCount, f.mode, f.allowsRefusals, f.isScripted = 1, modeSingle, true, true
 	result := f.execute(func() {
 		f.startCluster()
 		f.gateways[0].messageDuration = 4 * time.Millisecond
-		for index := range 100 {
+		for index := range requestCount {
 			f.startCall(wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.Model, MaxTokens: 100_000})
 			f.runFor(time.Second)
 		}
 	})
-	if admittedCount := len(f.firstTokenWaits); result.Violation != nil || admittedCount < 20 {
-		t.Errorf("%d admitted streams, expected at least 20; violation %v", admittedCount, result.Violation)
-	}
+	return len(f.firstTokenWaits), result.Violation
 }
