@@ -27,4 +27,4 @@ Each row is one simulated run, in which a gateway that needs 1 ms for a message 
 
 **The opposite error.** The experiments showed that the baseline also followed a real queue. A gateway that was offered one more stream each second kept admitting some, and its streams paused for over 3 s after 90 s. The baseline no longer rises in the first 30 s in which all sessions are refused.
 
-**Tests.** `TestLongerPathAdmitsSessions`, `TestGraduallySaturatedGatewayRefusesSessions` and `TestBacklogMeterFollowsOnlyPath`.
+**Tests.** `TestLongerPathAdmitsSessions`, `TestGraduallySaturatedGatewayRefusesSessions` and `TestBacklogMeterFollowsOnlyPath`. `TestLongerPathWithMoreCallsIsNoBacklog` is expected to fail.

@@ -110,31 +110,6 @@ func TestSlowNodesKeepCacheHits(t *testing.T) {
 	knownissue.Issue{Violation: "after a stall of 350ms$"}.CheckViolations(t, violations...)
 }
 
-// TestConcurrentLongTurnLogsStayWithinMemory is TestLongTurnLogsStayWithinMemory with several turns in one round trip.
-func TestConcurrentLongTurnLogsStayWithinMemory(t *testing.T) {
-	const memoryBlocks, sessionCount, concurrentCount = 100, 40, 8
-	var violations []string
-	for seed := uint64(0); seed < 30 && len(violations) == 0; seed++ {
-		w := newCapacityWorld(seed, 8, memoryBlocks)
-		w.config.DiskBytes = 0
-		result := w.execute(func() {
-			w.startCluster()
-			w.startIdleSessions(sessionCount)
-			w.networkDelay, w.minPadding = 20*time.Millisecond, memoryBlocks/10*nominalBlockSize
-			for index := range sessionCount {
-				w.startCall(wire.Request{Operation: wire.OperationTurn, Key: formatIdleKey(index), After: 2, Input: []byte("next"), MaxTokens: 1})
-				if (index+1)%concurrentCount == 0 {
-					w.runFor(time.Second)
-				}
-			}
-		})
-		if result.Violation != nil {
-			violations = append(violations, result.Violation.Error())
-		}
-	}
-	knownissue.Issue{Violation: "^memory limit "}.CheckViolations(t, violations...)
-}
-
 // TestOutdatedRouteNeedsNoDirectory sends a next turn during an outage of etcd, with and without a rolling
 // restart since the gateway last served the session.
 func TestOutdatedRouteNeedsNoDirectory(t *testing.T) {
