@@ -15,6 +15,6 @@
 - A retryable error is never wrong. But each gateway has its own list of such inputs, so every retry through a load balancer would crash more engines, and the Go client retries for a minute.
 - A second trivial input after the failure would have cleared this seed. It also fails after a crash that the input has caused.
 
-**Cost.** An input that crashes tokenizers restarts three engines instead of two. In a cluster of three nodes, that is all of them. Beside 80 streams on eight nodes, three runs restarted 3, 5 and 6 engines, and two earlier ones 4. We infer that the further failures did not count because a turn had just failed over to that engine.
+**Cost.** An input that crashes tokenizers restarts three engines instead of two. In a cluster of three nodes, that [was all of them](bug-suspect-input-stops-last-engine.md). Beside 80 streams on eight nodes, three runs restarted 3, 5 and 6 engines, and two earlier ones 4. We infer that the further failures did not count because a turn had just failed over to that engine.
 
 **Test.** `TestTwoCoincidentCrashesRefuseNoInput`. `TestRepeatedInputCrashesThreeTokenizers` bounds the cost.

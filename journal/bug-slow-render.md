@@ -10,7 +10,7 @@
 
 **Rejected.** A longer timeout for all requests would delay every refusal of a session without a working owner.
 
-**Cost.** An input on which a working tokenizer hangs holds one of its tenant's render slots for 30 s, on up to three nodes, and then gets a 400.
+**Cost.** An input on which a working tokenizer hangs holds one of its tenant's render slots for 30 s, on up to three nodes, and then gets a 400, [after two retries](bug-hanging-input-outlasts-proxy.md).
 
 **What remains.** A tokenizer that runs one call at a time cannot be told from a hung one, and keeps the 7.5 s. The Go client abandons a silent attempt after its `SilenceTimeout`, 10 s by default.
 

@@ -2,13 +2,16 @@ package gateway_test
 
 import (
 	"fmt"
+	"log/slog"
 	"net/http"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/member/usage"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/test/proxy"
@@ -260,4 +263,17 @@ func TestKeyedBackgroundResponseIsBilledOnlyIfAccepted(t *testing.T) {
 	newKeyedClient(t, other).sendRequest("POST /v1/responses", body).expectStatus(http.StatusOK)
 	c.WaitForLog(`"outcome":"replayed"`)
 	waitForBill(t, c.Cluster, 1, 5)
+}
+
+// TestDuplicateDoesNotRetractAcceptedBackgroundResponse adds the record of a duplicate whose claim has
+// failed. The owner has not seen that duplicate, as after a failover.
+func TestDuplicateDoesNotRetractAcceptedBackgroundResponse(t *testing.T) {
+	t.Parallel()
+	cluster := gatewaytest.StartCluster(t, 2, 0)
+	var logger *slog.Logger
+	member := cluster.StartGateway(func(config *gateway.Config) { logger = config.Logger })
+	newKeyedClient(t, member).sendRequest("POST /v1/responses", backgroundRequest).expectStatus(http.StatusOK)
+	waitForBill(t, cluster, 1, 16)
+	logger.Info("usage", "id", cluster.ListBilledTurns()[0].ID, "outcome", usage.OutcomeUndelivered)
+	waitForBill(t, cluster, 1, 16)
 }

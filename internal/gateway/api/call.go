@@ -205,7 +205,9 @@ func (h *callHandler) HandleEvent(id uint64, entry *wire.Entry) {
 		}
 		if entry.Done.Abandonment == wire.AbandonmentEngineRemoved {
 			code := wire.CodeRestoreFailed
-			if h.isSelfContained {
+			// A session with a later turn does not fail, so its idempotency key keeps this turn.
+			isKeptByKey := wire.IsDerivedKey(h.Reply.Key) && h.Reply.Status.LastEventID > id
+			if h.isSelfContained && !isKeptByKey {
 				code = wire.CodeSessionUnavailable // A repetition runs on the new weights.
 			}
 			h.HandleError(code, fmt.Sprintf("no node has the weights of this turn any more, so it has ended with event %d; later turns use the new weights", id))

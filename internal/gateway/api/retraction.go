@@ -20,9 +20,18 @@ func (c *Call) recordReplay() {
 	}
 }
 
-// RecordBackgroundAcceptance is recordReplay for a client that gets the ID of a background turn, which
-// is billed whether or not it is read.
-func (c *Call) RecordBackgroundAcceptance() { c.recordReplay() }
+// RecordBackgroundAcceptance follows the delivery of the ID of a background turn, which is billed
+// whether or not it is read. It revokes any retraction by another request with the same idempotency key.
+func (c *Call) RecordBackgroundAcceptance() {
+	if !c.HasStartedTurn() {
+		c.recordReplay()
+	} else if c.Reply.Turn.After == 0 && wire.IsDerivedKey(c.Reply.Key) {
+		// Unlike usage.OutcomeReplayed, this lets an interruption of the call's stream lower the bill.
+		record := newObservedTurn(c.Reply, false).record
+		record.Outcome, record.IsShared = usage.OutcomeRunning, true
+		c.service.usage.AddRecord(record)
+	}
+}
 
 // HasStartedTurn reports whether the call is that of the request that started its turn.
 func (c *Call) HasStartedTurn() bool {

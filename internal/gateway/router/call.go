@@ -62,6 +62,7 @@ type pendingRequest struct {
 	busyHolderCount int
 	lookup          lookup
 	continuation    continuation
+	rendering       rendering
 	// onSearchEnd is set if the call only looks up prefixes.
 	onSearchEnd func(*prefix.Search)
 }

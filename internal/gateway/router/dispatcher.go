@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -169,7 +170,9 @@ func (d *dispatcher) dispatchCall(call *Call) {
 	// A delete succeeds when its session ends, so it must not start from a cached
 	// record, which may be that of an earlier session with the same key.
 	case rt.record.Exists() && call.acceptsSession(rt.record.UID) && (call.checked || (operation != wire.OperationDelete && !call.isVerifying)):
-		d.sendRequest(call, d.links.GetPeer(rt.record.Owner))
+		if owner := d.links.GetPeer(rt.record.Owner); !d.protectLastEngine(call, owner) {
+			d.sendRequest(call, owner)
+		}
 	case call.needsPlacement() && call.checked:
 		d.placeSession(call)
 	default:
@@ -194,6 +197,9 @@ func (d *dispatcher) placeSession(call *Call) {
 	target := d.placer.placeRequest(call.request, len(d.byID))
 	if target == nil {
 		d.endCall(call, d.placer.describeRefusal(call.request))
+		return
+	}
+	if d.protectLastEngine(call, target) {
 		return
 	}
 	call.permit = d.permits.issuePermit(target)
@@ -319,6 +325,7 @@ func (d *dispatcher) dispatchWaitingCalls(rt *route) {
 func (d *dispatcher) handleRenderProgress(from *node, progress *wire.RenderProgress) {
 	if call := d.byID[progress.CallID]; call != nil && call.target == from && !call.isAccepted() {
 		call.waitingSince = d.links.GetRunTime()
+		call.request.rendering.firstProgressAt = cmp.Or(call.request.rendering.firstProgressAt, call.waitingSince)
 	}
 }
 

@@ -36,6 +36,22 @@ type quarantinedInput struct {
 	confirmedCount int
 }
 
+// rendering is the state of one call's attempts to have its input rendered.
+type rendering struct {
+	// failedNodes have sent a wire.RenderFailure. Their wire.Load may not show it yet.
+	failedNodes []wire.MemberID
+	// firstProgressAt is the time of the first wire.RenderProgress, or 0.
+	firstProgressAt clock.Running
+	// hasFailedLate reports a failure at least unavailableTimeout after firstProgressAt. With
+	// further attempts, the client would wait for a response header until a proxy times out.
+	hasFailedLate bool
+}
+
+func (r *rendering) recordFailure(now clock.Running, from wire.MemberID) {
+	r.failedNodes = append(r.failedNodes, from)
+	r.hasFailedLate = r.firstProgressAt != 0 && now.Sub(r.firstProgressAt) >= unavailableTimeout
+}
+
 func computeInputDigest(request *wire.Request) uint64 {
 	tenantName, _ := tenant.SplitKey(request.Key)
 	return xxh3.HashSeed(request.Input, xxh3.Hash(fmt.Appendf(nil, "%q %q %d", tenantName, request.Model, xxh3.Hash(request.Parameters))))
@@ -76,20 +92,53 @@ func (d *dispatcher) handleRenderFailure(from *node, failure *wire.RenderFailure
 		d.recordTurnFailure(call, failure.ProbationEnd)
 	case call.target == from && !call.isAccepted():
 		d.quarantine.recordFailure(d.links.GetRunTime(), &call.request.Request, failure.IsConfirmed)
+		call.request.rendering.recordFailure(d.links.GetRunTime(), from.ID)
 		d.applyQuarantine(call)
 	}
 }
 
-// applyQuarantine marks the request of call if its input may have failed an engine, and ends call if it has.
+// applyQuarantine marks the request of call if its input may have failed an engine. It ends call
+// if the input has, or with rendering.hasFailedLate.
 func (d *dispatcher) applyQuarantine(call *Call) (isRefused bool) {
 	if call.isAccepted() || call.isSearch() {
 		return false
 	}
 	input := d.quarantine.findInput(d.links.GetRunTime(), &call.request.Request)
 	call.request.IsSuspect = input != nil
-	if input == nil || input.confirmedCount < maxConfirmedCount {
+	switch {
+	case input != nil && input.confirmedCount >= maxConfirmedCount:
+		d.endCall(call, &wire.Reply{Code: wire.CodeInvalidRequest, Message: "the model's engine has failed repeatedly while it tokenized this input"})
+	case call.request.rendering.hasFailedLate:
+		d.endCall(call, &wire.Reply{Code: wire.CodeSessionUnavailable, Message: "the model's engine has failed or timed out while it tokenized this input"})
+	default:
 		return false
 	}
-	d.endCall(call, &wire.Reply{Code: wire.CodeInvalidRequest, Message: "the model's engine has failed repeatedly while it tokenized this input"})
 	return true
+}
+
+// protectLastEngine ends call if its input may fail the engine of target, and no other engine of its models works.
+func (d *dispatcher) protectLastEngine(call *Call, target *node) (isRefused bool) {
+	if call.isAccepted() || !call.request.IsSuspect || !d.placer.isLastWorkingEngine(target, call.request.rendering.failedNodes) {
+		return false
+	}
+	d.endCall(call, &wire.Reply{Code: wire.CodeSessionUnavailable, Message: "an engine has failed while it tokenized this input, which is not tried again until two engines of the model work"})
+	return true
+}
+
+// isLastWorkingEngine reports whether other nodes serve the models of target, and each of them is in
+// failedNodes or is known not to work.
+func (p *placer) isLastWorkingEngine(target *node, failedNodes []wire.MemberID) (isLast bool) {
+	for _, member := range p.nodes {
+		if member.ID == target.ID || (!target.Member.CanPairWith(member) && !target.Member.CanShareLogs(member)) {
+			continue
+		}
+		peer := p.links.GetPeer(member.ID)
+		// A node that is not reachable has reported no load yet.
+		mayServe := !peer.IsReachable() || peer.Load.Has(wire.LoadReady) || peer.Load.Has(wire.LoadLacksDirectory)
+		if mayServe && !isFailing(peer) && !slices.Contains(failedNodes, member.ID) {
+			return false
+		}
+		isLast = true
+	}
+	return isLast
 }

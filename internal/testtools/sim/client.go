@@ -109,6 +109,9 @@ func (c *clientCall) isReplyValid(reply *wire.Reply) bool {
 		}
 		return !hasPersisted
 	case wire.CodeInvalidRequest:
+		if input := string(request.Input); input == tokenizerPoison || input == hangingInput {
+			return true
+		}
 		if request.Seed == poisonSeed && !reply.Record.Exists() {
 			return w.counts["final restore_failed"] > 0 // the gateway refuses a repetition of that input
 		}

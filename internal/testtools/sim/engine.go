@@ -125,6 +125,9 @@ func (n *node) RestartEngine(error) { n.engine.crashEngine(0) }
 
 // Render implements host.Environment.
 func (n *node) Render(job *call.RenderJob) (cancel func()) {
+	if string(job.Request.Input) == hangingInput {
+		return n.startHangingJob(job)
+	}
 	if n.engine.isTokenizerStuck && job.Request.Operation == wire.OperationCreate {
 		n.engine.stuckJobCount++
 		return func() {

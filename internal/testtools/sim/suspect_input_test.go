@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+func TestSuspectInputSparesLastEngine(t *testing.T) {
+	for _, request := range []wire.Request{
+		{Operation: wire.OperationCreate, Key: "other", Model: fake.Model},
+		{Operation: wire.OperationTurn, Key: "key", After: 2},
+	} {
+		request.Input, request.MaxTokens = []byte(tokenizerPoison), 1
+		for _, nodeCount := range []int{2, 3} {
+			w := newSpaciousWorld(0, nodeCount)
+			w.mode = modeMultiple
+			requireNoViolation(t, w, func() {
+				w.startCluster()
+				w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 1})
+				w.runFor(time.Second)
+				w.faults.count++
+				for range 50 {
+					w.startCallAt(w.gateways[0], request)
+					w.runFor(200 * time.Millisecond)
+					if !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.engine.isRunning }) {
+						w.failCheck("no engine", "operation %d has crashed all %d engines", request.Operation, nodeCount)
+					}
+				}
+				if crashCount, refusalCount := w.counts["engine crashes"], w.counts["reply invalid_request"]; crashCount != 3 || refusalCount == 0 {
+					t.Errorf("operation %d crashed %d of %d engines and got %d final refusals, expected 3 crashes and a refusal", request.Operation, crashCount, nodeCount, refusalCount)
+				}
+			})
+		}
+	}
+}
+
+func TestHangingInputIsAnsweredAfterOneTimeout(t *testing.T) {
+	w := newSpaciousWorld(0, 4)
+	w.mode = modeMultiple
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		w.faults.count++
+		for index, expected := range []wire.Code{wire.CodeSessionUnavailable, wire.CodeSessionUnavailable, wire.CodeInvalidRequest} {
+			counterName := "reply " + string(expected)
+			previousCount := w.counts[counterName]
+			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, Input: []byte(hangingInput), MaxTokens: 1})
+			w.runFor(hangDuration + time.Second)
+			if w.counts[counterName] != previousCount+1 {
+				w.failCheck("call hangs", "attempt %d has no reply %s after %v", index, expected, hangDuration+time.Second)
+			}
+		}
+	})
+}
