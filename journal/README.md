@@ -168,11 +168,13 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [An idle session waits for etcd if its standby has failed (open)](bug-dead-standby-without-quorum.md)
 - [After a rollback, a deleted session returned as failed](bug-deleted-session-returns-after-rollback.md)
 - [A directory that went backwards forked streams](bug-directory-rollback.md)
+- [Freeing memory for a failover puts other turns on one rack](bug-displacement-shares-rack.md)
 - [A diverged coordinator that returned late ended sessions repeatedly](bug-diverged-coordinator.md)
 - [A rolling restart paused streams for minutes](bug-drain-timeout-in-rollouts.md)
 - [The status stayed healthy after a gateway's drain had cut streams](bug-drain-timeout-leaves-status-healthy.md)
 - [A drain timed out beside free memory](bug-drain-waits-for-backoff.md)
 - [A duplicate ID aborted every repair of a cell](bug-duplicate-id-aborts-cell-repair.md)
+- [A duplicate could cancel the bill of an accepted background response](bug-duplicate-retracts-background-response.md)
 - [A turn that was cancelled early had no usage record](bug-early-cancel-unbilled.md)
 - [An expired turn was reported as deleted](bug-expired-turn-reported-as-deleted.md)
 - [A failed turn destroyed earlier stored responses](bug-failed-turn-ends-session.md)
@@ -187,6 +189,8 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A gateway took an emptied cell-0 for the whole cluster](bug-gateway-starts-before-seeds.md)
 - [A gateway's queue of usage records had no bound](bug-gateway-usage-queue.md)
 - [The Go client retried in vain](bug-go-client-retries.md)
+- [An input that hung tokenizers got no header for 90 s](bug-hanging-input-outlasts-proxy.md)
+- [A gateway refused sessions indefinitely after its path became longer](bug-held-baseline-refuses-sessions.md)
 - [A cache hint expired while its session was in use](bug-hint-expires-in-use.md)
 - [One input crashed many engines and ended other sessions](bug-input-crashes-engines.md)
 - [The retry of a response got a final error for a lost session](bug-joined-retry-gets-final-error.md)
@@ -210,11 +214,13 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A cell that was lost while it joined could not be removed](bug-lost-cell-cannot-be-removed.md)
 - [A lost cell's turns had no usage record](bug-lost-cell-is-not-billed.md)
 - [Lowering the context limit ended running turns](bug-lowered-context-limit.md)
+- [A model got a final error while its nodes had no registration](bug-model-of-unregistered-nodes.md)
 - [In a rollout of weights, a next turn kept a draining node running](bug-next-turn-holds-draining-buddy.md)
 - [A node used up to 1.5 times `--memory`](bug-node-exceeds-memory.md)
 - [An older gateway changed the types of stored items](bug-old-gateway-item-types.md)
 - [A new gateway could not report the loss of old nodes](bug-old-nodes-have-no-address.md)
 - [Operator commands hung, or reported a false success](bug-operator-commands-hang.md)
+- [A next turn waits for etcd after a rolling restart](bug-outdated-route-needs-etcd.md)
 - [Faults and overloads that caused other failovers](bug-overload-causes-failovers.md)
 - [Very long input got the wrong error code](bug-oversized-input-code.md)
 - [A copy of `member/` or a truncated log still voted](bug-partial-copy-votes.md)
@@ -246,6 +252,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A restore stopped nodes, and its losses were neither counted nor billed](bug-restore-side-effects.md)
 - [A restored record hid a live session of another cell](bug-restored-record-hides-live-session.md)
 - [A retry hid a session's loss from another gateway](bug-retry-hides-loss.md)
+- [The retry of a response could get 503 for as long as its session lasted](bug-retry-of-removed-weights-never-ends.md)
 - [Requests reached a later session with the same ID](bug-reused-ids.md)
 - [A rollout of weights collected all turns on the last two old nodes](bug-rollout-ends-turns.md)
 - [A saturated gateway stopped all of its streams](bug-saturated-gateway.md)
@@ -266,6 +273,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [Before a repair, a deleted session's UID got 503](bug-stale-uid-before-repair.md)
 - [A stalled log blocked signals, and filled the memory](bug-stalled-log.md)
 - [Two crashes in a full cluster ended idle sessions](bug-standby-drops-last-log.md)
+- [Standbys' logs refused a large next turn at every retry](bug-standby-logs-refuse-turn.md)
 - [Sessions reported full protection while no standby had their log](bug-standby-without-log.md)
 - [Failovers fill the only nodes that other sessions can use](bug-standbys-fill-survivors.md)
 - [Idle sessions stayed without a standby on busy nodes](bug-standbys-starve-under-load.md)
@@ -277,6 +285,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A successor dialed much of the fleet at once](bug-successor-dials-index-nodes.md)
 - [An abandoned summary could cancel its request's answer](bug-summary-and-answer-share-trace.md)
 - [A summary was billed although its request got only an error](bug-summary-of-refused-answer-billed.md)
+- [One input stopped all engines of three nodes](bug-suspect-input-stops-last-engine.md)
 - [Templates told the model a wrong date](bug-template-date.md)
 - [A text completion dropped a model's reasoning](bug-text-completion-drops-reasoning.md)
 - [A throttled link to the buddy withheld the first token](bug-throttled-buddy.md)

@@ -56,7 +56,7 @@ Another independent model-run review read each check that had changed since 4672
 | `TestLossyRackKeepsNoSession` tolerated a pause in seed 10 | Looser, and restored. [That bug](bug-lossy-rack-keeps-session.md) has its own seeds. |
 | A stall of the host excuses a refusal | Almost any refusal passes on a busy host. Kept, since the earlier suite had no such check. |
 | CI runs 8 acceptance scenarios at once instead of 11 | It shows fewer failures that need contention. [One scenario](bug-slow-step-fails-engine.md) needs three cores on average and six at its start, and `TestPopularPrefix` missed its cache in 4 of 34 runs with fewer. Limits and workloads are unchanged. |
-| The race detector runs the coordinator's package alone | Added after this review; see [its failure](bug-renewal-after-slow-write.md). |
+| The race detector runs the coordinator's package alone, six tests at a time | Added after this review; see [its failure](bug-renewal-after-slow-write.md). |
 | Two mutants of rule 20 have a unit test as their detector | It asserts both guards, but CI no longer shows that the simulator detects them. |
 | Two scripts about engines' slots became simulator tests | A regression that only real processes show would pass. |
 | `TestCellRemovalEndsStreams` polls for its 404 | An ID may become free some time after the command returns. The rest of the test is stricter. |
