@@ -147,7 +147,7 @@ func TestFullLinkKeepsPauses(t *testing.T) {
 			violations = append(violations, result.Violation.Error())
 		}
 	}
-	knownissue.Issue{Violation: "^(long pause|drain timeout) ", IsIntermittent: true}.CheckViolations(t, violations...)
+	knownissue.Issue{Violation: "^long pause ", IsIntermittent: true}.CheckViolations(t, violations...)
 }
 
 // TestFullLinkSurvivesFaults runs the faults of TestSeeds on a link that live blocks fill.
