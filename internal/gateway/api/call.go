@@ -98,7 +98,9 @@ func (c *Call) start(ctx context.Context, operation wire.Request) (*wire.Reply, 
 	case reply.Code == wire.CodeNotFound && c.absenceError != nil:
 		return reply, c.absenceError
 	default:
-		return reply, NewError(reply.Code, reply.Message)
+		err := NewError(reply.Code, reply.Message)
+		err.IsInputRefused = reply.IsInputRefused
+		return reply, err
 	}
 }
 

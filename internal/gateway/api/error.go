@@ -59,6 +59,8 @@ type Error struct {
 	Param string `json:"param,omitempty"`
 	// Status is the HTTP status of a refusal.
 	Status int `json:"-"`
+	// IsInputRefused is wire.Reply.IsInputRefused.
+	IsInputRefused bool `json:"-"`
 }
 
 // NewError returns the error for code. An empty message selects the default.

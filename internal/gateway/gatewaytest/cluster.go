@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,6 +41,8 @@ type Cluster struct {
 	endpoints    []string
 	nodeStops    map[string]func()
 	gatewayCount int
+	// FailedRenderCount counts the renderings of FailingMessage.
+	FailedRenderCount atomic.Int64
 	// log has the lines of all members in JSON.
 	log *os.File
 }
@@ -80,7 +83,7 @@ func (c *Cluster) StartNode(index int, tokenRate float64, options ...func(*nodec
 	engine, err := fake.New(fake.Config{BlockSize: BlockSize})
 	c.checkError(err)
 	member, err := node.New(node.Config{
-		Session: config, Engine: fingerprintEngine{poisonableEngine{engine}, config.Self.Fingerprint}, Directory: c.openDirectory(), Listener: listener,
+		Session: config, Engine: fingerprintEngine{poisonableEngine{engine, &c.FailedRenderCount}, config.Self.Fingerprint}, Directory: c.openDirectory(), Listener: listener,
 		Logger: c.newLogger(config.Self.Name), Registerer: prometheus.NewRegistry(),
 	})
 	c.checkError(err)

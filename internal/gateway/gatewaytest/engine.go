@@ -2,7 +2,9 @@ package gatewaytest
 
 import (
 	"context"
+	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/caldera-inference/tandem/engine"
@@ -17,9 +19,19 @@ const (
 	slowRenderDuration = 9 * time.Second
 )
 
-type poisonableEngine struct{ engine.Engine }
+// FailingMessage is the text of a last message whose rendering fails on every engine of a Cluster.
+const FailingMessage = "Fail to render this."
+
+type poisonableEngine struct {
+	engine.Engine
+	failedRenderCount *atomic.Int64
+}
 
 func (e poisonableEngine) Render(ctx context.Context, input engine.Input) ([]uint32, error) {
+	if count := len(input.Messages); count > 0 && input.Messages[count-1].Text == FailingMessage {
+		e.failedRenderCount.Add(1)
+		return nil, io.ErrUnexpectedEOF
+	}
 	if input.Text == SlowPrompt {
 		select {
 		case <-ctx.Done():

@@ -106,7 +106,7 @@ func (h handlers) appendToPrevious(header http.Header, request *api.Request, r r
 		return nil, nil
 	}
 	turn, err := completion.StartTurn(h.service, header, request, operation)
-	if err != nil && err.Code != wire.CodeSessionUnavailable {
+	if err != nil && err.Code != wire.CodeSessionUnavailable && !err.IsInputRefused {
 		return nil, nil // A new session need not share this refusal.
 	}
 	return turn, err

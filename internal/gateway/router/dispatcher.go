@@ -118,6 +118,9 @@ func (d *dispatcher) endCall(call *Call, reply *wire.Reply) {
 	if reply.Code == wire.CodeSessionDeleted && call.mayHaveExpired(d.links.GetTime()) {
 		reply = &wire.Reply{Code: wire.CodeSessionUnavailable, Message: "the turn expired while its node could not reach the gateway"}
 	}
+	if reply.Code == wire.CodeNoCapacity && !call.isAccepted() {
+		reply.IsInputRefused = call.request.rendering.hasFailed
+	}
 	if reply.Code == wire.CodeRestoreFailed {
 		d.confirmTurnFailure(call)
 	}

@@ -38,17 +38,19 @@ type quarantinedInput struct {
 
 // rendering is the state of one call's attempts to have its input rendered.
 type rendering struct {
-	// failedNodes have sent a wire.RenderFailure. Their wire.Load may not show it yet.
+	// failedNodes have sent a wire.RenderFailure since the call's start. Their wire.Load may not show it yet.
 	failedNodes []wire.MemberID
 	// firstProgressAt is the time of the first wire.RenderProgress, or 0.
 	firstProgressAt clock.Running
+	// hasFailed reports a wire.RenderFailure for this call itself.
+	hasFailed bool
 	// hasFailedLate reports a failure at least unavailableTimeout after firstProgressAt. With
 	// further attempts, the client would wait for a response header until a proxy times out.
 	hasFailedLate bool
 }
 
-func (r *rendering) recordFailure(now clock.Running, from wire.MemberID) {
-	r.failedNodes = append(r.failedNodes, from)
+func (r *rendering) recordFailure(now clock.Running) {
+	r.hasFailed = true
 	r.hasFailedLate = r.firstProgressAt != 0 && now.Sub(r.firstProgressAt) >= unavailableTimeout
 }
 
@@ -92,8 +94,23 @@ func (d *dispatcher) handleRenderFailure(from *node, failure *wire.RenderFailure
 		d.recordTurnFailure(call, failure.ProbationEnd)
 	case call.target == from && !call.isAccepted():
 		d.quarantine.recordFailure(d.links.GetRunTime(), &call.request.Request, failure.IsConfirmed)
-		call.request.rendering.recordFailure(d.links.GetRunTime(), from.ID)
+		call.request.rendering.recordFailure(d.links.GetRunTime())
+		d.updateSuspectCalls(from.ID)
 		d.applyQuarantine(call)
+	}
+}
+
+// updateSuspectCalls marks each waiting call whose input is in the quarantine, and records failedNode for it.
+func (d *dispatcher) updateSuspectCalls(failedNode wire.MemberID) {
+	for _, call := range d.byID {
+		if call.isAccepted() || call.isSearch() {
+			continue
+		}
+		request := call.request
+		request.IsSuspect = request.IsSuspect || d.quarantine.findInput(d.links.GetRunTime(), &request.Request) != nil
+		if request.IsSuspect && !slices.Contains(request.rendering.failedNodes, failedNode) {
+			request.rendering.failedNodes = append(request.rendering.failedNodes, failedNode)
+		}
 	}
 }
 
@@ -107,7 +124,7 @@ func (d *dispatcher) applyQuarantine(call *Call) (isRefused bool) {
 	call.request.IsSuspect = input != nil
 	switch {
 	case input != nil && input.confirmedCount >= maxConfirmedCount:
-		d.endCall(call, &wire.Reply{Code: wire.CodeInvalidRequest, Message: "the model's engine has failed repeatedly while it tokenized this input"})
+		d.endCall(call, &wire.Reply{Code: wire.CodeInvalidRequest, Message: "the model's engine has failed repeatedly while it tokenized this input", IsInputRefused: true})
 	case call.request.rendering.hasFailedLate:
 		d.endCall(call, &wire.Reply{Code: wire.CodeSessionUnavailable, Message: "the model's engine has failed or timed out while it tokenized this input"})
 	default:
@@ -116,13 +133,32 @@ func (d *dispatcher) applyQuarantine(call *Call) (isRefused bool) {
 	return true
 }
 
-// protectLastEngine ends call if its input may fail the engine of target, and no other engine of its models works.
-func (d *dispatcher) protectLastEngine(call *Call, target *node) (isRefused bool) {
-	if call.isAccepted() || !call.request.IsSuspect || !d.placer.isLastWorkingEngine(target, call.request.rendering.failedNodes) {
+// protectLastEngine ends call if its input may fail the engine of target, and no other engine of its models
+// works. It defers call while each other engine has a suspect input.
+func (d *dispatcher) protectLastEngine(call *Call, target *node) (isWithheld bool) {
+	if call.isAccepted() || !call.request.IsSuspect {
 		return false
 	}
-	d.endCall(call, &wire.Reply{Code: wire.CodeSessionUnavailable, Message: "an engine has failed while it tokenized this input, which is not tried again until two engines of the model work"})
+	failedNodes := call.request.rendering.failedNodes
+	switch {
+	case d.placer.isLastWorkingEngine(target, failedNodes):
+		d.endCall(call, &wire.Reply{Code: wire.CodeSessionUnavailable, Message: "an engine has failed while it tokenized this input, which is not tried again until two engines of the model work"})
+	case d.placer.isLastWorkingEngine(target, slices.Concat(failedNodes, d.listSuspectTargets())):
+		d.scheduleRetry(call)
+	default:
+		return false
+	}
 	return true
+}
+
+// listSuspectTargets returns the nodes that have not answered a call with a suspect input, in no order.
+func (d *dispatcher) listSuspectTargets() (targets []wire.MemberID) {
+	for _, call := range d.byID {
+		if !call.isAccepted() && call.request.IsSuspect && call.target != nil {
+			targets = append(targets, call.target.ID)
+		}
+	}
+	return targets
 }
 
 // isLastWorkingEngine reports whether other nodes serve the models of target, and each of them is in

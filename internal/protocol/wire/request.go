@@ -234,6 +234,8 @@ type Reply struct {
 	IsUnverified bool `cbor:"9,keyasint,omitempty"`
 	// Cell is set by the gateway to the cell that has answered.
 	Cell CellID `cbor:"-"`
+	// IsInputRefused is set by the gateway if the refusal follows an engine's failure on the request's input.
+	IsInputRefused bool `cbor:"-"`
 }
 
 // Status is the state of a live session.

@@ -38,6 +38,31 @@ func TestSuspectInputSparesLastEngine(t *testing.T) {
 	}
 }
 
+func TestConcurrentSuspectInputsSpareLastEngine(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newSpaciousWorld(seed, 3)
+		w.mode = modeMultiple
+		requireNoViolation(t, w, func() {
+			w.startCluster()
+			w.faults.count++
+			for range 5 {
+				for _, key := range []string{"tenant/first", "tenant/second"} {
+					w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: key, Model: fake.Model, Input: []byte(tokenizerPoison), MaxTokens: 1})
+				}
+				for range 10 {
+					w.runFor(200 * time.Millisecond)
+					if !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.engine.isRunning }) {
+						w.failCheck("no engine", "two creates have crashed all engines with seed %d", seed)
+					}
+				}
+			}
+			if w.counts["reply invalid_request"] == 0 {
+				t.Errorf("seed %d has no final refusal", seed)
+			}
+		})
+	}
+}
+
 func TestHangingInputIsAnsweredAfterOneTimeout(t *testing.T) {
 	w := newSpaciousWorld(0, 4)
 	w.mode = modeMultiple
