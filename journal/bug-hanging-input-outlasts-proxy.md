@@ -12,6 +12,6 @@
 
 **Cost.** A valid input whose engine fails after 10 s of rendering needs a retry by its client.
 
-**What remains.** A request without a session ID or an idempotency key tries up to three cells, each for 30 s.
+**The same mistake in cells.** A request without a session ID or an idempotency key took that 503 for an outage, and tried up to three cells, each for 30 s. The refusal now names the input as its cause, and goes to the client.
 
-**Test.** `TestHangingInputIsAnsweredAfterOneTimeout` in the simulator.
+**Tests.** `TestHangingInputIsAnsweredAfterOneTimeout` in the simulator, and `TestInputThatHangsTokenizerTriesNoOtherCell`.

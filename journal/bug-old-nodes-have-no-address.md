@@ -12,6 +12,8 @@
 
 **What remains.** Coordinators keep 3 to 6 minutes of history. A gateway that starts later than that after the crash, while the nodes are still down, waits for their restart or for 10 minutes. The address then exists nowhere.
 
+If those nodes live and have only been cut off from etcd for all that time, that gateway wrongly ends their sessions after its 10 minutes. It cannot tell the two cases apart. Without the timeout, the sessions of old nodes that are gone for good would get 503 for as long as that gateway runs, since it does not see `tandem forget`. We judged that case far more common, and kept the timeout. Both end with the upgrade.
+
 **Cost.** At most a second at a gateway's start, and only while the roster lists such nodes.
 
-**Tests.** `TestDepartedNodeHasAddressOfItsRegistration` and the script `old_nodes_have_no_address`. `TestDepartedNodeHasAddressAfterCompaction` is expected to fail.
+**Tests.** `TestDepartedNodeHasAddressOfItsRegistration` and the script `old_nodes_have_no_address`. `TestDepartedNodeHasAddressAfterCompaction` and `TestNodeWithoutAddressDoesNotExpire` are expected to fail.

@@ -14,4 +14,4 @@
 
 **What remains.** Each gateway has its own list of suspects. A retry on another gateway, or another such input, can still reach the last engine.
 
-**Test.** `TestSuspectInputSparesLastEngine` in the simulator.
+**Test.** `TestSuspectInputSparesLastEngine` in the simulator. `TestRetryOnAnotherGatewaySparesLastEngine` is expected to fail.

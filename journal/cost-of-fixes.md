@@ -24,3 +24,10 @@ The same method compared two later commits. All tokens were right in each run.
 | Longest pause, ms | 171, 171, 172 | 167, 165, 170 |
 
 On 3767f36, one repair after the successor's crash took 2.3 s.
+
+A third comparison, again with all tokens right:
+
+| | 3767f36 | 5fe5bdb |
+|---|---|---|
+| CPU time of a run, s | 1,336, 1,197, 1,150 | 1,222, 1,200, 1,148 |
+| Longest pause, ms | 164, 166, 162 | 174, 181, 167 |

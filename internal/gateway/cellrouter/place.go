@@ -57,7 +57,7 @@ func isRefusal(reply *wire.Reply) bool {
 
 // isOutage reports whether a cell's directory or nodes have not answered.
 func isOutage(reply *wire.Reply) bool {
-	return reply.Code == wire.CodeDirectoryUnavailable || reply.Code == wire.CodeSessionUnavailable
+	return reply.Code == wire.CodeDirectoryUnavailable || reply.Code == wire.CodeSessionUnavailable && !reply.IsInputRefused
 }
 
 // hashInput returns a hash that is equal in all turns of a conversation.

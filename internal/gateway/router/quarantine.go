@@ -126,7 +126,7 @@ func (d *dispatcher) applyQuarantine(call *Call) (isRefused bool) {
 	case input != nil && input.confirmedCount >= maxConfirmedCount:
 		d.endCall(call, &wire.Reply{Code: wire.CodeInvalidRequest, Message: "the model's engine has failed repeatedly while it tokenized this input", IsInputRefused: true})
 	case call.request.rendering.hasFailedLate:
-		d.endCall(call, &wire.Reply{Code: wire.CodeSessionUnavailable, Message: "the model's engine has failed or timed out while it tokenized this input"})
+		d.endCall(call, &wire.Reply{Code: wire.CodeSessionUnavailable, Message: "the model's engine has failed or timed out while it tokenized this input", IsInputRefused: true})
 	default:
 		return false
 	}

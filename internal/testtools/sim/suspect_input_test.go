@@ -63,6 +63,23 @@ func TestConcurrentSuspectInputsSpareLastEngine(t *testing.T) {
 	}
 }
 
+// Each gateway has its own list of suspect inputs.
+func TestRetryOnAnotherGatewaySparesLastEngine(t *testing.T) {
+	w := newSpaciousWorld(0, 3)
+	w.mode, w.gatewayCount = modeMultiple, 2
+	requireKnownViolation(t, w, "^no engine ", func() {
+		w.startCluster()
+		w.faults.count++
+		for _, g := range w.gateways {
+			w.startCallAt(g, wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, Input: []byte(tokenizerPoison), MaxTokens: 1})
+			w.runFor(300 * time.Millisecond)
+		}
+		if !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.engine.isRunning }) {
+			w.failCheck("no engine", "the retry has crashed the last engine")
+		}
+	})
+}
+
 func TestHangingInputIsAnsweredAfterOneTimeout(t *testing.T) {
 	w := newSpaciousWorld(0, 4)
 	w.mode = modeMultiple
