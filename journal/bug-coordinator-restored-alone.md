@@ -1,11 +1,17 @@
 # A coordinator that is restored alone can vote without its log
 
-**Found by** an independent model-run check of the operator's tools, as a lead. It is open, and no fix has been built.
+**Found by** an independent model-run check of the operator's tools, as a lead.
 
 **How it shows.** A cluster has started from a snapshot. Later, one coordinator alone is restored from the same file, although the documented procedure restores all. With a lagging peer, it forms a quorum that lacks a committed write. Members then end every session, as after a [rollback](bug-directory-rollback.md).
 
 **Cause.** The IDs derive from the snapshot's hash, so the member gets its earlier ID with an empty log.
 
-**Options.** While no peer answers, its state equals that of the first member of a complete second restore, which must be able to vote. It could wait until enough peers for a quorum have answered, and join as a new member if one lists its ID as having run. That would also block a second restore beside a coordinator that was left running.
+**Fix.** While no peer answers, its state equals that of the first member of a complete second restore, which must be able to vote. So before its first start, a restored member asks its peers, and counts those with its cluster ID. It starts once a majority, including itself, knows no earlier run of it: they wait after a restore too, or list it without client URLs. It joins as a new member once a majority lists it as having run. Otherwise it waits, and logs both counts. The raft term in the log identifies restored data, so this also holds for a restore by 6a90e0b.
 
-**Test.** `TestMemberRestoredAloneDoesNotVote`, expected to fail.
+**Rejected.** Joining as soon as one peer knows an earlier run would block a second restore beside a coordinator that was left running. Waiting for all peers would keep two of three from recovering. A waiting member does not answer with an empty member list, because peers with empty directories would then bootstrap a cluster.
+
+**Cost.** One round of probes before the first start, up to 1 s with a silent peer. A restored member could not serve without a majority before either.
+
+**What remains.** A peer that has been down since before this member's very first start cannot know of its run. To both, that equals the late start of the last member of a restore, which must succeed. It counts as a [rolled-back volume](bug-directory-rollback.md).
+
+**Tests.** `TestMemberRestoredAloneDoesNotVote`, which failed without the fix, and `TestRestoredMajorityStarts`.

@@ -10,6 +10,8 @@
 
 **Regression.** etcd shortens and extends that file at each start, so a SIGKILL at that moment made intact data look truncated. We had judged the window negligible; a second check hit it at the first attempt. The size is now cleared before etcd starts (`TestInterruptedStartIsNoTruncation`).
 
-**Cost.** A copy of 6a90e0b's `member/` has no stamp, and equals the result of its restore. A log whose end was zeroed counts as a [rolled-back volume](bug-directory-rollback.md).
+**A copy from 6a90e0b** has no stamp, and we first took it for equal to the result of a restore. But a restore writes raft term 1, and every election a higher one. So a `member/` with a higher term and none of `origin`, `started` and `token` beside it is a copy too. 6a90e0b keeps its `token`, so its whole directory is still accepted after a move and the deletion of `origin`. A coordinator that waits to join writes an `origin`, so that its own token accepts no copy. An upgrade in place has `origin`, and takes none of these paths. A cluster's only coordinator has no vote to misuse, and accepts such a copy as before.
 
-**Tests.** `TestMemberWithLostDataDoesNotVote/{without_origin,truncated_log}`, `TestDeletingOriginAcceptsMovedMemberDirectory`. `TestCopyWithoutStampDoesNotVote` is expected to fail.
+**Cost.** 6a90e0b has no `token` in a cluster that was restored or that 4db5984 started. If such a directory is moved and upgraded in one step, it counts as a copy. If that is so for a majority, they wait and log that `origin` must be deleted again. A log whose end was zeroed counts as a [rolled-back volume](bug-directory-rollback.md).
+
+**Tests.** `TestMemberWithLostDataDoesNotVote/{without_origin,truncated_log}`, `TestDeletingOriginAcceptsMovedMemberDirectory`. `TestCopyWithoutStampDoesNotVote` failed without the fix, and `TestDataOfEarlierReleaseVotes` guards the upgrade.

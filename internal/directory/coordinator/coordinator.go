@@ -95,6 +95,9 @@ func stopEtcd(etcd *embed.Etcd) {
 func (c *Coordinator) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 	config := c.newEtcdConfig(ctx)
 	state, err := inspectData(c.config.DataDirectory)
+	if err == nil && state == dataUnconfirmed {
+		state, err = c.confirmData(ctx)
+	}
 	switch {
 	case err != nil:
 		return nil, err

@@ -22,6 +22,9 @@ const (
 	dataCurrent dataState = "current"
 	// dataOutdated may lack entries that the member has acknowledged.
 	dataOutdated dataState = "outdated"
+	// dataUnconfirmed has no record of a start in this directory. It is restored, copied, or moved
+	// from an earlier release.
+	dataUnconfirmed dataState = "unconfirmed"
 )
 
 // getOriginPath names the file that holds the creation time of etcd's member
@@ -36,6 +39,10 @@ func writeOrigin(dataDirectory, content string) error {
 	if err := renameio.WriteFile(getOriginPath(dataDirectory), []byte(content), 0o600); err != nil {
 		return err
 	}
+	return markStarted(dataDirectory)
+}
+
+func markStarted(dataDirectory string) error {
 	return renameio.WriteFile(getStartMarkerPath(dataDirectory), nil, 0o600)
 }
 
@@ -69,10 +76,15 @@ func inspectData(dataDirectory string) (dataState, error) {
 	}
 	origin, err := os.ReadFile(getOriginPath(dataDirectory))
 	if errors.Is(err, fs.ErrNotExist) {
-		if fileutil.Exist(getStampPath(dataDirectory)) && !fileutil.Exist(getStartMarkerPath(dataDirectory)) {
+		switch {
+		case fileutil.Exist(getStartMarkerPath(dataDirectory)):
+			return dataCurrent, nil // The operator has deleted the origin file.
+		case fileutil.Exist(getStampPath(dataDirectory)):
 			return dataOutdated, markOutdated(dataDirectory) // The operator can then delete the origin file.
+		case fileutil.Exist(getTokenPath(dataDirectory)):
+			return dataCurrent, nil // 6a90e0b writes no start marker, but keeps its token.
 		}
-		return dataCurrent, nil // just restored, or declared current by the operator
+		return dataUnconfirmed, nil
 	}
 	if err != nil {
 		return "", err

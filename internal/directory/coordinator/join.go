@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -35,16 +36,21 @@ const (
 // member has confirmed that it knows no earlier run of this one.
 func (c *Coordinator) prepareJoin(ctx context.Context, state dataState, config *embed.Config) error {
 	ownToken, err := loadOrCreateToken(c.config.DataDirectory)
+	if err == nil && !fileutil.Exist(getOriginPath(c.config.DataDirectory)) {
+		err = markOutdated(c.config.DataDirectory) // for a member directory that is copied here during the wait
+	}
 	if err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
 	// Members that wait for each other must be able to confirm.
-	listener, err := net.Listen("tcp", c.config.PeerListen)
+	stopServing, err := c.serveMembersPath(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set(tokenHeader, ownToken)
+		_, _ = io.WriteString(writer, "[]")
+	})
 	if err != nil {
-		return fmt.Errorf("--peer-listen: %w", err)
+		return err
 	}
-	defer listener.Close()
-	defer c.serveEmptyMemberList(listener, ownToken).Close()
+	defer stopServing()
 
 	start, logLimiter := time.Now(), rate.Sometimes{Interval: joinLogInterval}
 	for {
@@ -90,18 +96,20 @@ func (c *Coordinator) isSelf(name string, peerURLs []string) bool {
 	return name == c.config.Name || slices.Contains(peerURLs, c.getPeerURL())
 }
 
-func (c *Coordinator) serveEmptyMemberList(listener net.Listener, token string) *http.Server {
+// serveMembersPath answers the peers' probes before etcd starts. stopServing frees the peer port.
+func (c *Coordinator) serveMembersPath(handler http.HandlerFunc) (stopServing func(), err error) {
+	listener, err := net.Listen("tcp", c.config.PeerListen)
+	if err != nil {
+		return nil, fmt.Errorf("--peer-listen: %w", err)
+	}
 	mux := http.NewServeMux()
-	mux.HandleFunc(membersPath, func(writer http.ResponseWriter, _ *http.Request) {
-		writer.Header().Set(tokenHeader, token)
-		_, _ = io.WriteString(writer, "[]")
-	})
+	mux.HandleFunc(membersPath, handler)
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: probeTimeout, ErrorLog: slog.NewLogLogger(c.config.Logger.Handler(), slog.LevelDebug)}
 	if c.identity != nil {
 		listener = tls.NewListener(listener, c.identity.NewServerConfig())
 	}
 	go func() { _ = server.Serve(listener) }() // ends at Close
-	return server
+	return func() { _, _ = server.Close(), listener.Close() }, nil
 }
 
 // probePeers concatenates the member lists of the peers that respond, and returns the
@@ -111,8 +119,8 @@ func (c *Coordinator) probePeers(ctx context.Context, ownToken string) (known []
 	var failures []error
 	for name, urls := range c.peers {
 		if name != c.config.Name {
-			members, peerToken, err := c.fetchMemberList(ctx, urls.String())
-			tokens[name] = peerToken
+			members, header, err := c.fetchMemberList(ctx, urls.String())
+			tokens[name] = header.Get(tokenHeader)
 			if err == nil && len(members) == 0 && name < c.config.Name {
 				// Two etcd members that bootstrap at once block each other for a second.
 				err = fmt.Errorf("%s has not started yet", name)
@@ -123,10 +131,11 @@ func (c *Coordinator) probePeers(ctx context.Context, ownToken string) (known []
 	return known, tokens[c.getTokenSource()], errors.Join(failures...)
 }
 
-func (c *Coordinator) fetchMemberList(ctx context.Context, peerURL string) (members []membership.Member, token string, err error) {
+// fetchMemberList also returns the header, with an error, of a peer that waits in confirmData.
+func (c *Coordinator) fetchMemberList(ctx context.Context, peerURL string) (members []membership.Member, header http.Header, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, peerURL+membersPath, nil)
 	if err != nil {
-		return nil, "", err
+		return nil, nil, err
 	}
 	client := http.Client{
 		Timeout:   probeTimeout,
@@ -134,13 +143,16 @@ func (c *Coordinator) fetchMemberList(ctx context.Context, peerURL string) (memb
 	}
 	response, err := client.Do(request)
 	if err != nil {
-		return nil, "", err
+		return nil, nil, err
 	}
 	defer response.Body.Close()
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxMemberListSize)).Decode(&members); err != nil {
-		return nil, "", fmt.Errorf("%s is not the peer address of a coordinator: %w", peerURL, err)
+	if response.StatusCode == http.StatusServiceUnavailable && response.Header.Get(clusterIDHeader) != "" {
+		return nil, response.Header, fmt.Errorf("the coordinator at %s has restored a snapshot, and waits for a majority that has", peerURL)
 	}
-	return members, response.Header.Get(tokenHeader), nil
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxMemberListSize)).Decode(&members); err != nil {
+		return nil, nil, fmt.Errorf("%s is not the peer address of a coordinator: %w", peerURL, err)
+	}
+	return members, response.Header, nil
 }
 
 // replaceSelf removes this member's previous ID from the cluster, adds a new

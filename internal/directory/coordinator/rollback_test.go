@@ -16,7 +16,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory/coordinator"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
 
@@ -218,33 +217,6 @@ func TestDeletingOriginAcceptsMovedMemberDirectory(t *testing.T) {
 	assertNoError(t, os.Remove(filepath.Join(target, "origin")))
 	members.Start()
 	assertValue(t, member, "value")
-}
-
-// One member alone is restored again from the snapshot that its cluster started from, and so keeps its ID.
-func TestMemberRestoredAloneDoesNotVote(t *testing.T) {
-	t.Parallel()
-	path := filepath.Join(t.TempDir(), "snapshot")
-	assertNoError(t, coordinator.SaveSnapshot(t.Context(), coordinatortest.Start(t), nil, path))
-	members := coordinatortest.NewCluster(t, 3)
-	for _, member := range members {
-		assertNoError(t, coordinator.RestoreSnapshot(member.Config, path))
-	}
-	members.Start()
-	complete, lagging, restored := members[0], members[1], members[2]
-	lagging.Stop()
-	putValue(t, complete, "latest")
-	complete.Stop()
-	restored.Stop()
-	assertNoError(t, os.RemoveAll(restored.Config.DataDirectory))
-	assertNoError(t, coordinator.RestoreSnapshot(restored.Config, path))
-	restored.Start()
-	lagging.Start()
-	time.Sleep(observationTime)
-	var violations []string
-	if lagging.IsReady() {
-		violations = append(violations, "two members without the latest value formed a quorum")
-	}
-	knownissue.Issue{Violation: "formed a quorum$", IsIntermittent: true}.CheckViolations(t, violations...)
 }
 
 // A start ends within etcd, which has removed the unused end of its log and not yet allocated it again.

@@ -1,0 +1,131 @@
+package coordinator_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"github.com/caldera-inference/tandem/internal/directory/coordinator"
+	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
+	"github.com/caldera-inference/tandem/internal/testtools/polling"
+)
+
+// saveSnapshot returns the path of a snapshot with the value "saved".
+func saveSnapshot(t *testing.T) string {
+	path, source := filepath.Join(t.TempDir(), "snapshot"), coordinatortest.NewCluster(t, 1)
+	source.Start()
+	defer source[0].Stop()
+	putValue(t, source[0], "saved")
+	assertNoError(t, coordinator.SaveSnapshot(t.Context(), source.ListEndpoints(), nil, path))
+	return path
+}
+
+func restoreMembers(t *testing.T, members coordinatortest.Cluster, path string) {
+	for _, member := range members {
+		member.Stop()
+		assertNoError(t, os.RemoveAll(member.Config.DataDirectory))
+		assertNoError(t, coordinator.RestoreSnapshot(member.Config, path))
+	}
+}
+
+// assertLastMemberDoesNotVote commits a value on members 0 and 2, and then calls replaceData for member 2.
+func assertLastMemberDoesNotVote(t *testing.T, members coordinatortest.Cluster, replaceData func()) {
+	complete, lagging, damaged := members[0], members[1], members[2]
+	putValue(t, complete, "earlier")
+	assertValue(t, lagging, "earlier")
+	previousID, _ := assertValue(t, damaged, "earlier")
+	lagging.Stop()
+	putValue(t, complete, "latest")
+	complete.Stop()
+	damaged.Stop()
+	replaceData()
+	damaged.Start()
+	time.Sleep(observationTime / 5) // no peer responds at first
+	lagging.Start()
+	time.Sleep(observationTime)
+	if damaged.IsReady() || lagging.IsReady() {
+		t.Fatal("two members without the latest value formed a quorum")
+	}
+	complete.Start()
+	damaged.WaitUntilReady()
+	if memberID, _ := assertValue(t, damaged, "latest"); memberID == previousID {
+		t.Fatalf("the member kept its ID %x", memberID)
+	}
+}
+
+// One member alone is restored again from the snapshot that its cluster started from, and so gets its earlier ID.
+func TestMemberRestoredAloneDoesNotVote(t *testing.T) {
+	t.Parallel()
+	path, members := saveSnapshot(t), coordinatortest.NewCluster(t, 3)
+	restoreMembers(t, members, path)
+	members.Start()
+	assertLastMemberDoesNotVote(t, members, func() { restoreMembers(t, members[2:], path) })
+}
+
+// Two members suffice for a restore, and the third can replace either of them in the quorum.
+func TestRestoredMajorityStarts(t *testing.T) {
+	t.Parallel()
+	path, members := saveSnapshot(t), coordinatortest.NewCluster(t, 3)
+	for range 2 {
+		restoreMembers(t, members, path)
+		assertNoError(t, os.Remove(filepath.Join(datadir.ToMemberDir(members[0].Config.DataDirectory), "restored"))) // as by 6a90e0b
+		members[:2].Start()
+		assertValue(t, members[1], "saved")
+		putValue(t, members[1], "later")
+		members[0].Stop()
+		members[2:].Start()
+		assertValue(t, members[2], "later")
+	}
+}
+
+// This is TestMemberWithLostDataDoesNotVote for a copy of the member directory of 6a90e0b, which has no stamp.
+func TestCopyWithoutStampDoesNotVote(t *testing.T) {
+	t.Parallel()
+	for _, target := range []string{"new directory", "directory of a waiting member"} {
+		t.Run(target, func(t *testing.T) {
+			t.Parallel()
+			backupDirectory, targetDirectory := t.TempDir(), t.TempDir()
+			members := coordinatortest.NewCluster(t, 3)
+			members.Start()
+			damaged := members[2]
+			damaged.Stop()
+			copyData(t, damaged, backupDirectory)
+			assertNoError(t, os.Remove(filepath.Join(backupDirectory, "member", "stamp")))
+			members[2:].Start()
+			assertLastMemberDoesNotVote(t, members, func() {
+				damaged.Config.DataDirectory = targetDirectory
+				if target != "new directory" {
+					damaged.Start()
+					polling.NewWaiter(time.Minute)(t, "the member has a token", func() bool { return fileutil.Exist(filepath.Join(targetDirectory, "token")) })
+					damaged.Stop()
+				}
+				assertNoError(t, os.Rename(datadir.ToMemberDir(backupDirectory), datadir.ToMemberDir(targetDirectory)))
+			})
+		})
+	}
+}
+
+// All members stop at once, and start with the files that 6a90e0b leaves.
+func TestDataOfEarlierReleaseVotes(t *testing.T) {
+	t.Parallel()
+	members := coordinatortest.NewCluster(t, 3)
+	members.Start()
+	putValue(t, members[0], "value")
+	for _, isMoved := range []bool{false, true} {
+		for _, member := range members {
+			member.Stop()
+			assertNoError(t, os.Remove(filepath.Join(member.Config.DataDirectory, "started")))
+			assertNoError(t, os.Remove(filepath.Join(member.Config.DataDirectory, "member", "stamp")))
+			if isMoved {
+				assertNoError(t, os.WriteFile(filepath.Join(member.Config.DataDirectory, "token"), []byte("token"), 0o600))
+				assertNoError(t, os.Remove(filepath.Join(member.Config.DataDirectory, "origin")))
+			}
+		}
+		members.Start()
+		assertValue(t, members[2], "value")
+	}
+}
