@@ -98,6 +98,8 @@ type Session struct {
 	// FullMember is the member that has just refused a turn for lack of capacity or of the
 	// owner's engine, or 0.
 	FullMember wire.MemberID
+	// Refusers have refused to become a buddy. A replacement tries the other nodes first.
+	Refusers []wire.MemberID
 	// Evacuation, if set, is the reason for which the session must leave its owner. With
 	// IsUrgent it cannot wait for blocks.
 	Evacuation Reason
@@ -272,6 +274,13 @@ func (p *Planner) selectReplacement(session *Session, move Move) wire.MemberID {
 	standby := session.Standby
 	if move.Reason == ReasonAddBuddy && standby.IsComplete && p.countCopiesOnRack(search, p.config.DescribeNode(standby.ID).Rack) == 0 {
 		return standby.ID
+	}
+	if len(session.Refusers) > 0 {
+		untried := *search
+		untried.Excluded = slices.Concat(search.Excluded, session.Refusers)
+		if target := p.selectBuddyBelow(penaltyUnreliable, &untried); target != 0 {
+			return target
+		}
 	}
 	if move.Priority == wire.AdmissionRepair {
 		return p.selectBuddyBelow(penaltyLimit, search)

@@ -62,7 +62,7 @@ func (m *Mover) DescribeSession(session *Session) planner.Session {
 	if m.followers.HasTurnOfOtherEngine() {
 		view.IsRebuilding, view.TurnNodes = false, m.followers.ListTurnNodes()
 	}
-	view.IsDisplaced = m.isDisplaced
+	view.IsDisplaced, view.Refusers = m.isDisplaced, m.moveRefusers
 	view.IsLastAttempt = m.log.CountFaults() >= generation.MaxFaultCount
 	view.IsNodeQuiet = m.services.Totals.Moves+m.services.Totals.StandbyIncomplete == 0
 	view.IsNodeMoving, view.IsNodeMemoryExceeded = m.services.Totals.Moves > 0, m.services.Ledger.IsMemoryExceeded()
@@ -142,6 +142,9 @@ func (m *Mover) planMove(session *Session, requestStart func(planner.Move) bool)
 // StartMove begins move. No other may be in progress.
 func (m *Mover) StartMove(move planner.Move) {
 	m.move = move
+	if slices.Contains(m.moveRefusers, move.Target) { // no other node is left to try
+		m.moveRefusers = nil
+	}
 	if move.AddsBuddy() {
 		m.startCopy(move.Target, wire.RoleLearner)
 	}
@@ -197,6 +200,9 @@ func (m *Mover) CancelMove() {
 		return
 	}
 	learner := m.GetLearner()
+	if follower := m.followers.FindFollower(learner); follower != nil && follower.HasRejected {
+		m.moveRefusers = append(m.moveRefusers, learner)
+	}
 	if learner == m.standby.id && learner != 0 {
 		m.setRole(learner, wire.RoleStandby)
 	} else if learner != 0 {

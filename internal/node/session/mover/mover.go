@@ -57,6 +57,8 @@ type Mover struct {
 
 	move      planner.Move
 	moveRetry backoff
+	// moveRefusers is planner.Session.Refusers.
+	moveRefusers []wire.MemberID
 	// fullMember has just refused a turn for lack of capacity or of the owner's engine.
 	fullMember wire.MemberID
 	// isDisplaced is planner.Session.IsDisplaced.
