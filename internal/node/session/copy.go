@@ -29,6 +29,7 @@ func (s *Session) AppendMissingRanges(ranges []copier.Range) []copier.Range {
 
 // appendDrainingSources lets a draining buddy supply the blocks of its replacement too. It
 // sends nothing else, whereas the owner's link also carries the streams that it handed over.
+// An unhealthy buddy is no source: each request that its network loses stalls the copy.
 func (s *Session) appendDrainingSources(ranges []copier.Range) []copier.Range {
 	for _, missing := range ranges {
 		if missing.Object != wire.ObjectBlocks || missing.Priority != wire.TransferRepair {
@@ -38,7 +39,7 @@ func (s *Session) appendDrainingSources(ranges []copier.Range) []copier.Range {
 			if id == s.node.Settings.Self.ID {
 				continue
 			}
-			if load := &s.node.Peers.GetPeer(id).Load; load.Has(wire.LoadDraining) && !load.Has(wire.LoadLeaving) {
+			if load := &s.node.Peers.GetPeer(id).Load; load.IsShuttingDown() && !load.Has(wire.LoadLeaving) {
 				missing.Source = id
 				ranges = append(ranges, missing)
 			}
