@@ -96,9 +96,10 @@ func (s *Session) HandleDirectoryResult(result *wire.DirectoryResult, request *d
 	s.QueueReconcile()
 	if previous := s.record; result.Err == nil {
 		s.applyDirectoryRecord(result, request)
-		// The proposer of the new record may be unable to reach the directory.
+		// The proposer of the new record may be unable to reach the directory. A standby that
+		// is proposing reaches it only once a candidate has accepted, which this node no longer does.
 		if requester == nil && s.record.Epoch > previous.Epoch {
-			s.announceRecord(previous.ListMembers())
+			s.announceRecord(previous.ListReplicas())
 		}
 	}
 	if requester != nil && s.change == requester {
