@@ -50,8 +50,20 @@ func (s *Scheduler) RequestProbation(now clock.Running, length int, probation Pr
 }
 
 // HasFailedSuspect reports whether a turn that has already seen a failure is on probation.
-func (s *Scheduler) HasFailedSuspect() bool {
-	return slices.ContainsFunc(s.open, func(sequence *Sequence) bool { return sequence.Probation.FaultCount > 0 && s.isSuspect(sequence) })
+func (s *Scheduler) HasFailedSuspect() bool { return slices.ContainsFunc(s.open, s.isFailedSuspect) }
+
+func (s *Scheduler) isFailedSuspect(sequence *Sequence) bool {
+	return sequence.Probation.FaultCount > 0 && s.isSuspect(sequence)
+}
+
+// UnpaceFailedSuspects lets the turns of HasFailedSuspect end their probation at the engine's speed.
+func (s *Scheduler) UnpaceFailedSuspects() {
+	for _, sequence := range s.open {
+		if s.isFailedSuspect(sequence) {
+			sequence.unpaceProbation()
+			s.raiseLimit(sequence)
+		}
+	}
 }
 
 // IsExcusedByRendering reports whether a concurrent rendering makes the sequence's failure ambiguous.

@@ -171,6 +171,9 @@ func (h *Host) Flush(now clock.Monotonic) clock.Monotonic {
 	h.disk.StartJobs(n.Now.Running, n.Memory.IsScarce())
 	n.FlushOwners()
 	h.dispatcher.intake.ObserveSequences(n.Scheduler.HasFailedSuspect)
+	if h.dispatcher.intake.AwaitsSuspectSequence() {
+		n.Scheduler.UnpaceFailedSuspects()
+	}
 	h.dispatcher.intake.StartWork()
 	next = min(next, n.Scheduler.TakeCommands(*n.Now, n.Runners.Engine.SendCommands), n.Copier.RunTransfers())
 	n.Peers.Flush()

@@ -61,6 +61,11 @@ func (q *Queue) ObserveSequences(hasSuspect func() bool) {
 	q.suspect.isAmbiguous = q.suspect.isAmbiguous || q.hasSuspectSequence
 }
 
+// AwaitsSuspectSequence reports whether a job cannot start before the suspect sequences have passed their probation.
+func (q *Queue) AwaitsSuspectSequence() bool {
+	return q.hasSuspectSequence && q.findEntry(func(e *entry) bool { return e.job != nil && e.cancelJob == nil && e.call.Request.IsSuspect }) != nil
+}
+
 // CompleteJob returns the call that was waiting for job, which must then be served again, or nil.
 func (q *Queue) CompleteJob(job *call.RenderJob) *call.Call {
 	if job == q.progress.running {
