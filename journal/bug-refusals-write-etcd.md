@@ -9,3 +9,5 @@
 **No fix has been tried.** Omitting the handover where both nodes have the same partners would help only clusters with one node in each rack. A backoff that outlasts the epoch would help all, but must not delay the moves that spread sessions after a rolling restart.
 
 **Test.** `TestRefusedTurnsStartFewEpochs`, which is expected to fail.
+
+**Why the backoff was not built.** To halve the writes of a client that retries every second, a node would have to keep a session for several seconds after it has come back. In a cluster of two racks, a slot that becomes free on that node's rack is reachable only through the handover. The turn would then get 503 although a node has room, which is worse than one write in the background queue.

@@ -80,3 +80,17 @@ Of the rollouts, seeds 133, 155, 359, 408, 417 and 467 had failed at an earlier 
 | 1640 | A buddy refuses the next turn of a session with a log of 5 MB, on nodes of 32 MiB. |
 | 1795 | A turn waits 3 s for a handover and then for a buddy with the new engine, with a log of 2.4 MB on 0.3 Gbit/s. |
 | 1875 | A client left before its reply. The gateway's confirmation reached the owner as that completed a handover, and no `Append` carried it to the successor. The turn waited for the abandon timeout, and so did the drain of the only other node with its engine. An immediate `Append` would only narrow that window. Closing it needs the gateway to repeat the confirmation to a successor, which we did not build. |
+
+## 200,000 seeds at 5fe5bdb
+
+Thirteen seeds from 700,000,000 on failed, none with a wrong or lost token. Five are fixed.
+
+| Seeds | Finding |
+|---|---|
+| 700057059, 700177403 | [A new buddy fetched blocks from the unhealthy one](bug-repair-from-unhealthy-buddy.md). Fixed. |
+| 700051827, 700126819 | [A retried input waited for another turn's token rate](bug-suspect-input-waits-for-paced-turn.md). Fixed. |
+| 700106097 | [A standby kept proposing a session that had ended](bug-standby-proposes-ended-session.md). Fixed. |
+| 700065852 | A partition left a session's members on one rack, with a turn that no client read. Both nodes of the other rack refused its reservation, a third of a node's memory. The turn keeps that for the abandon timeout of 60 s, and the check allows 40 s. The owner [asked only one of them](bug-move-repeats-refusing-node.md), but with that fixed alone the seed still fails. It passes now, as 137349 does, only because its run has shifted. |
+| 700157395 | A buddy reserved a next turn with 159 KB of log, and then accepted two new sessions with 205 KB, on a node of 1.1 MB that held a standby's log of 384 KB. The test for a new log counts the logs that are announced, but not one that is only reserved. The accounts then exceeded the limit by 2%, before the bytes had arrived. It is [the known case](bug-standby-drops-last-log.md) of a turn's log over 1/32 of the memory. Counting all reservations there would also delay failovers, so we did not try it. |
+| 700138098, 700164638 | A drain on 50 Mbit/s needed more than the simulator's 12 s for its copies. One node was the source of most blocks in the first seed, and the receiver of all in the second, and it used its whole link budget. The last moves were then forced. No stream paused for 3 s. |
+| 700117402, 700139863, 700157088, 700189672 | As in 500010155, `--hold-until-copied` held a stream until its new buddy had all blocks, on 50 Mbit/s. All four pass without the option. |

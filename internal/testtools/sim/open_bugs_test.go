@@ -32,12 +32,10 @@ func TestRareSeeds(t *testing.T) {
 	for violation, results := range map[string][]Result{
 		"^suspicion without a fault": {Run(20250377, nil)},
 		"^long pause": {
-			Run(40043858, nil), Run(79942, nil), Run(500010155, nil), Run(600067937, nil), runRollout(1795),
-			Run(700051827, nil), Run(700057059, nil), Run(700117402, nil), Run(700126819, nil),
-			Run(700139863, nil), Run(700157088, nil), Run(700177403, nil), Run(700189672, nil),
+			Run(40043858, nil), Run(79942, nil), Run(500010155, nil), runRollout(1795),
+			Run(700117402, nil), Run(700139863, nil), Run(700157088, nil), Run(700189672, nil),
 		},
 		"^drain timeout":           {Run(700138098, nil), Run(700164638, nil)},
-		"^leak":                    {Run(700106097, nil)},
 		"^memory limit":            {Run(700157395, nil)},
 		"^rollout stalls":          {runRollout(1875)},
 		"^wrong reply no_capacity": {runRollout(1460), runRollout(1640), runRollout(3012)},
