@@ -6,9 +6,9 @@
 
 **Cause.** The done event of a resumable turn did not say whether a tenant or the timeout had cancelled it, so the gateway took it for the tenant's own doing.
 
-**Fix.** The done event of an unstored turn with a key states that it was abandoned. If the request that started it is still waiting for a result, the gateway retracts the turn, deletes its session and answers 503. The retry then starts a new turn.
+**Fix.** The done event of an unstored turn with a key states that it was abandoned. If the request that started it is still waiting for a result, the gateway retracts the turn and answers 503. The retry then [starts a new turn](bug-key-keeps-abandoned-turn.md).
 
-**Not changed.** A stream or a stored response ends as cancelled, and is billed, because its client has the tokens. So is a turn whose client had [left](bug-cancelled-keyed-turn-billed.md).
+**Not changed.** A stream or a stored response ends as cancelled, and is billed, because its client has the tokens.
 
 **Cost.** One byte in such a done event.
 

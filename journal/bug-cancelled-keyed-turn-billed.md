@@ -8,8 +8,8 @@
 
 **Fix.** The consumer of the events writes that record: a stream when it encodes the done event, and any other request unless it drops a cancelled output, as a summary does too. A stream that ends earlier is billed for its [delivered tokens](bug-tokens-in-transit-billed.md), which before were free.
 
-**Not changed.** The key keeps its cancelled turn, so further retries get 410 too. A new turn would be billed beside the first if its client had disconnected instead of getting an error, and the retry's gateway cannot tell.
+**Not changed.** The key keeps a turn that its tenant has cancelled, so further retries get 410 too. An abandoned turn is [replaced](bug-key-keeps-abandoned-turn.md).
 
 **Cost.** None.
 
-**Tests.** `TestRetryOfCancelledTurnBillsWhatItReceives` and `TestPartialReadOfRetractedTurnIsBilled`. `TestKeyOfAbandonedTurnStartsNewTurn` shows the 410, and is expected to fail.
+**Tests.** `TestRetryOfCancelledTurnBillsWhatItReceives` and `TestPartialReadOfRetractedTurnIsBilled`.

@@ -3,63 +3,22 @@ package gateway_test
 import (
 	"fmt"
 	"log/slog"
-	"net/http"
 	"strings"
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
-	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 	"github.com/caldera-inference/tandem/test/proxy"
 )
 
-const endlessCompletion = `{"model":"fake","prompt":"Hi","max_tokens":10000}`
-
-// abandonKeyedTurn sends one request to each of gatewayCount gateways, all with the same key. It cuts
-// those gateways off, and returns once each request has got 503 and the owner has cancelled the turn.
-func abandonKeyedTurn(t *testing.T, gatewayCount int) *proxiedCluster {
-	c := startConfiguredProxiedCluster(t, 2, func(config *nodeconfig.Config) { config.AbandonTimeout = 5 * time.Second })
-	members := []*gatewaytest.Gateway{c.gateway}
-	for len(members) < gatewayCount {
-		members = append(members, c.StartGateway(nil))
-	}
-	var requests sync.WaitGroup
-	var paths []proxy.Path
-	for index, member := range members {
-		requests.Go(func() {
-			newKeyedClient(t, member).sendRequest("POST /v1/completions", endlessCompletion).expectStatus(http.StatusServiceUnavailable)
-		})
-		gatewaytest.WaitUntil(t, "the request has a token", func() bool { return member.GetStats().EventsDelivered > 0 })
-		name := fmt.Sprint("gateway-", index)
-		paths = append(paths, proxy.Path{From: name, To: proxy.Any}, proxy.Path{From: proxy.Any, To: name})
-	}
-	c.network.Cut(paths...)
-	requests.Wait()
-	c.WaitForLog(`"outcome":"cancelled"`)
-	c.WaitForLog(`"outcome":"undelivered"`)
-	return c
-}
-
 func TestJoinedRequestsWithOnlyErrorsAreNotBilled(t *testing.T) {
 	t.Parallel()
 	var violations []string
-	for _, line := range abandonKeyedTurn(t, 2).ListBilledTurns() {
+	for _, line := range abandonKeyedTurn(t, 2, "POST /v1/completions", longCompletion).ListBilledTurns() {
 		violations = append(violations, fmt.Sprintf("a turn with the outcome %s is billed", line.Outcome))
 	}
 	knownissue.Issue{Violation: "^a turn with the outcome cancelled is billed$"}.CheckViolations(t, violations...)
-}
-
-func TestKeyOfAbandonedTurnStartsNewTurn(t *testing.T) {
-	t.Parallel()
-	other := abandonKeyedTurn(t, 1).StartGateway(nil)
-	var violations []string
-	if response := newKeyedClient(t, other).sendRequest("POST /v1/completions", endlessCompletion); response.StatusCode != http.StatusOK {
-		violations = append(violations, fmt.Sprintf("the retry gets %d %s", response.StatusCode, response.readBody()))
-	}
-	knownissue.Issue{Violation: `^the retry gets 410 .*"cancelled"`}.CheckViolations(t, violations...)
 }
 
 // cancelAfterCut cancels the turn of session a through other, once it has tokens that the first gateway cannot receive.

@@ -23,8 +23,6 @@ var errDisconnected = NewError(wire.CodeSessionUnavailable, "the client closed t
 type Call struct {
 	// Reply is the node's answer to the operation. It must not be modified.
 	Reply *wire.Reply
-	// DropsCancelledOutput reports that the client gets none of what Collect returns of a cancelled turn.
-	DropsCancelledOutput bool
 
 	service *Service
 	// requestedKey differs from Reply.Key if a create has continued another session.

@@ -135,7 +135,8 @@ func (c *Call) isPaused() bool {
 
 // Collect passes each event to visit, on the calling goroutine, and returns nil
 // after the done event. entry is valid only during that call of visit. If ctx
-// ends first, Collect closes the call and returns an Error.
+// ends first, Collect closes the call and returns an Error. If the client
+// gets the output, the caller must use RecordOutput.
 func (c *Call) Collect(ctx context.Context, visit func(id uint64, entry *wire.Entry)) *Error {
 	var entry wire.Entry
 	for entry.Kind != wire.EntryDone {
@@ -152,9 +153,6 @@ func (c *Call) Collect(ctx context.Context, visit func(id uint64, entry *wire.En
 				return errDisconnected
 			}
 		}
-	}
-	if !c.DropsCancelledOutput || entry.Done.Reason != wire.FinishCancelled {
-		c.recordReplay()
 	}
 	return nil
 }

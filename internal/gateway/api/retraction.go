@@ -10,13 +10,21 @@ import (
 )
 
 // RetractUsage records that the call's turn must not be billed, unless it has another reader.
-func (c *Call) RetractUsage() { c.recordOutcome(usage.OutcomeUndelivered, false) }
+func (c *Call) RetractUsage() { c.service.RetractUsage(c.Reply) }
+
+// RetractUsage is Call.RetractUsage for the turn that reply describes.
+func (s *Service) RetractUsage(reply *wire.Reply) {
+	s.recordOutcome(reply, usage.OutcomeUndelivered, false)
+}
+
+// RecordOutput follows the delivery of the whole result of Collect, which has tokenCount tokens.
+func (c *Call) RecordOutput(tokenCount int) { c.recordReplay() }
 
 // recordReplay follows the delivery of the whole turn. It revokes any retraction by the request that started a
 // turn with an idempotency key, because that turn stays readable.
 func (c *Call) recordReplay() {
 	if !c.HasStartedTurn() && c.Reply.Turn.After == 0 && wire.IsDerivedKey(c.Reply.Key) {
-		c.recordOutcome(usage.OutcomeReplayed, true)
+		c.service.recordOutcome(c.Reply, usage.OutcomeReplayed, true)
 	}
 }
 
@@ -47,10 +55,10 @@ func (c *Call) RecordDelivery(lastTokenID uint64) {
 }
 
 // recordOutcome writes a record without tokens.
-func (c *Call) recordOutcome(outcome string, isShared bool) {
-	record := newObservedTurn(c.Reply, false).record
+func (s *Service) recordOutcome(reply *wire.Reply, outcome string, isShared bool) {
+	record := newObservedTurn(reply, false).record
 	record.Outcome, record.IsShared, record.InputTokens, record.OutputTokens = outcome, isShared, 0, 0
-	c.service.usage.AddRecord(record)
+	s.usage.AddRecord(record)
 }
 
 // CallUntilAnswered repeats Call after each retryable error, until AbortOpenCalls.

@@ -88,11 +88,13 @@ func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []It
 	}
 	startAnswer := func(ctx context.Context) (*Turn, *api.Error) {
 		if summary == nil {
-			summaryTurn.Call.DropsCancelledOutput = true
-			output, err := summaryTurn.CollectOutput(ctx, nil)
+			output, err := summaryTurn.readOutput(ctx, nil)
 			summaryTurn.EndRequest(ctx.Err() != nil)
 			if err != nil {
 				return nil, err.MakeRetryable()
+			}
+			if output.Reason != wire.FinishCancelled {
+				summaryTurn.Call.RecordOutput(output.OutputTokens)
 			}
 			summary = &output
 		}
@@ -142,5 +144,5 @@ func (c Conversation) startSummary(items []Item) (*Turn, *api.Error) {
 	if key != "" {
 		key += summaryKeySuffix
 	}
-	return openTurn(c.Service, c.Request, operation, key)
+	return openUnstreamedTurn(c.Service, c.Request, operation, key)
 }

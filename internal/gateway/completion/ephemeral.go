@@ -32,7 +32,10 @@ func StartEphemeralTurn(service *api.Service, header http.Header, request *api.R
 	if err := options.fillEphemeralOperation(service, &operation); err != nil {
 		return nil, err
 	}
-	return StartTurn(service, header, request, operation)
+	if options.IsStreamed {
+		return StartTurn(service, header, request, operation)
+	}
+	return startTurn(service, header, request, operation, openUnstreamedTurn)
 }
 
 // ServeEphemeralTurn answers request with the result of StartEphemeralTurn.
@@ -53,14 +56,14 @@ func ServeEphemeralTurn(service *api.Service, writer http.ResponseWriter, reques
 }
 
 func collectResult(ctx context.Context, turn *Turn, options *Options, format Format) (any, *api.Error) {
-	turn.Call.DropsCancelledOutput = true
-	output, err := turn.CollectOutput(ctx, options.Stop)
+	output, err := turn.readOutput(ctx, options.Stop)
 	if err != nil {
 		return nil, err
 	}
 	if output.Reason == wire.FinishCancelled {
 		return nil, ErrCancelled
 	}
+	turn.Call.RecordOutput(output.OutputTokens)
 	if options.RequiresSummary && output.GetSummary() == "" {
 		return nil, api.NewError(wire.CodeContextTooLarge, fmt.Sprintf(
 			"the model did not complete a summary in %d tokens; shorten the input or raise max_output_tokens", output.OutputTokens))

@@ -41,7 +41,9 @@ func GetKeyedTurnID(request *api.Request) TurnID {
 }
 
 // NewRepeatedTurn returns the Turn of a retry that reads the turn with id through call.
-func NewRepeatedTurn(id TurnID, call *api.Call) *Turn { return &Turn{ID: id, Call: call, hasKey: true} }
+func NewRepeatedTurn(service *api.Service, id TurnID, call *api.Call) *Turn {
+	return &Turn{ID: id, Call: call, service: service, hasKey: true}
+}
 
 // openKeyedTurn creates the session that key names, or replays its first turn. The
 // directory admits one session for a name, so requests on different gateways need no other agreement.
@@ -65,13 +67,29 @@ func openKeyedTurn(ctx context.Context, service *api.Service, request *api.Reque
 	return call, err
 }
 
-// discardAbandonedTurn follows a fault that has made the owner cancel the turn while its client was
-// waiting. It frees the idempotency key, so that the client's retry starts a new turn.
-func (t *Turn) discardAbandonedTurn() *api.Error {
-	t.Call.RetractUsage()
-	// After an error, the retry gets the cancelled turn.
-	_, _ = t.service.Call(context.Background(), t.ID.Owner, t.ID.NewOperation(wire.OperationDelete))
-	return api.NewError(wire.CodeSessionUnavailable, "the turn was cancelled while its node could not reach the gateway")
+// DiscardAbandonedTurn frees the idempotency key of a turn that its owner has cancelled for lack of a
+// reader, so that the key starts a new turn. It must not follow a request with a stream, which has
+// received the turn's tokens.
+func DiscardAbandonedTurn(service *api.Service, owner tenant.Tenant, reply *wire.Reply) *api.Error {
+	service.RetractUsage(reply)
+	_, err := service.Call(context.Background(), owner, NewTurnID(owner, reply).NewOperation(wire.OperationDelete))
+	if err != nil && err.Retryable {
+		return err
+	}
+	return nil // A concurrent retry may have deleted the session.
+}
+
+// openUnstreamedTurn is openTurn for a turn whose client gets only its whole output.
+func openUnstreamedTurn(service *api.Service, request *api.Request, operation wire.Request, idempotencyKey string) (*Turn, *api.Error) {
+	turn, err := openTurn(service, request, operation, idempotencyKey)
+	if err != nil || !turn.Call.Reply.Turn.IsUnread {
+		return turn, err
+	}
+	turn.Call.Close()
+	if err := DiscardAbandonedTurn(service, request.Tenant, turn.Call.Reply); err != nil {
+		return nil, err
+	}
+	return openTurn(service, request, operation, idempotencyKey)
 }
 
 // deleteFailedSession frees sessionKey, unless a concurrent retry has already replaced its session.

@@ -32,8 +32,17 @@ type Output struct {
 	Tokens []uint32
 }
 
-// CollectOutput consumes call, which must deliver a turn from its first event.
+// CollectOutput consumes call, which must deliver a turn from its first event, and records that
+// the client has its output.
 func CollectOutput(ctx context.Context, call *api.Call, stop []string) (Output, *api.Error) {
+	output, err := readOutput(ctx, call, stop)
+	if err == nil {
+		call.RecordOutput(output.OutputTokens)
+	}
+	return output, err
+}
+
+func readOutput(ctx context.Context, call *api.Call, stop []string) (Output, *api.Error) {
 	var output Output
 	splitter := NewSplitter(stop)
 	err := call.Collect(ctx, func(_ uint64, entry *wire.Entry) {

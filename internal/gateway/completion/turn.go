@@ -67,11 +67,21 @@ type Turn struct {
 	isUnreachable bool
 }
 
-// CollectOutput returns the whole output, for a request that is not streamed.
+// CollectOutput returns the whole output, for a request that is not streamed and delivers it.
 func (t *Turn) CollectOutput(ctx context.Context, stop []string) (Output, *api.Error) {
-	output, err := CollectOutput(ctx, t.Call, stop)
-	if err == nil && output.Abandonment == wire.AbandonmentUnread && t.Call.HasStartedTurn() && ctx.Err() == nil {
-		return Output{}, t.discardAbandonedTurn()
+	output, err := t.readOutput(ctx, stop)
+	if err == nil {
+		t.Call.RecordOutput(output.OutputTokens)
+	}
+	return output, err
+}
+
+// readOutput is CollectOutput for a caller that uses api.Call.RecordOutput only if it delivers the output.
+func (t *Turn) readOutput(ctx context.Context, stop []string) (Output, *api.Error) {
+	output, err := readOutput(ctx, t.Call, stop)
+	if err == nil && output.Abandonment == wire.AbandonmentUnread && t.Call.Reply.Turn.DoneID == 0 {
+		// The retry discards the turn, and starts a new one.
+		err = api.NewError(wire.CodeSessionUnavailable, "the turn was cancelled while its node could not reach the gateway")
 	}
 	t.isUndelivered = err != nil && ctx.Err() == nil
 	t.isUnreachable = t.isUndelivered && (err.Code == wire.CodeSessionUnavailable || err.Code == wire.CodeRestoreFailed)
@@ -138,7 +148,13 @@ func (c CallIDs) FormatID(prefix string, partIndex int) string {
 // has a Key, the router selects the session, which may already hold a prefix of the input.
 // If request has an idempotency key, the operation must have no Key, and the turn may not be new.
 func StartTurn(service *api.Service, header http.Header, request *api.Request, operation wire.Request) (*Turn, *api.Error) {
-	turn, err := openTurn(service, request, operation, getIdempotencyKey(request))
+	return startTurn(service, header, request, operation, openTurn)
+}
+
+type turnOpener func(service *api.Service, request *api.Request, operation wire.Request, idempotencyKey string) (*Turn, *api.Error)
+
+func startTurn(service *api.Service, header http.Header, request *api.Request, operation wire.Request, open turnOpener) (*Turn, *api.Error) {
+	turn, err := open(service, request, operation, getIdempotencyKey(request))
 	if err != nil {
 		return nil, err
 	}

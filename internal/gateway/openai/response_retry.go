@@ -22,6 +22,10 @@ func (h handlers) replayKeyedResponse(writer http.ResponseWriter, request *api.R
 	case stored.metadata.RequestHash != r.saved.metadata.RequestHash:
 		call.Close()
 		return false, completion.NewKeyConflictError(request)
+	case !r.options.IsStreamed && call.Reply.Turn.IsUnread:
+		call.Close()
+		r.savedSummary = completion.NewSummaryOutput(stored.summary, wire.Done{Reason: wire.FinishStop})
+		return false, completion.DiscardAbandonedTurn(h.service, request.Tenant, call.Reply)
 	case call.Reply.Status.LastEventID == 0:
 		call.Close()
 		r.savedSummary = completion.NewSummaryOutput(stored.summary, wire.Done{Reason: wire.FinishStop})
@@ -31,7 +35,7 @@ func (h handlers) replayKeyedResponse(writer http.ResponseWriter, request *api.R
 	request.ReleaseContent()
 	writer.Header().Set(api.SessionIDHeader, stored.turn.SessionID)
 	r.options.ReportIgnored(writer.Header())
-	return true, h.sendNewResponse(writer, request, stored.savedResponse, completion.NewRepeatedTurn(stored.turn, call), r.options.IsStreamed)
+	return true, h.sendNewResponse(writer, request, stored.savedResponse, completion.NewRepeatedTurn(h.service, stored.turn, call), r.options.IsStreamed)
 }
 
 // attachReplayState makes the operation of an unstored response save what a retry cannot take from its own body.

@@ -270,4 +270,6 @@ type TurnInfo struct {
 	SourceSize int `cbor:"20,keyasint,omitempty"`
 	// NeedsConfirmation reports that the turn waits for a FlowConfirm; see Claim.
 	NeedsConfirmation bool `cbor:"21,keyasint,omitempty"`
+	// IsUnread reports that the turn has ended with AbandonmentUnread.
+	IsUnread bool `cbor:"250,keyasint,omitempty"`
 }

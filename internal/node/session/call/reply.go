@@ -31,6 +31,7 @@ func (c *Call) NewAcceptance(key string, log *sessionlog.Log, turn *sessionlog.T
 		Turn:   wire.TurnInfo{After: turn.After, DoneID: turn.DoneID, Metadata: saved.Metadata, Seed: saved.Seed, InputTokens: turn.InputTokens, Trace: saved.Trace},
 		Charge: ComputeCharge(c.services.Settings, log),
 	}
+	reply.Turn.IsUnread = log.ReadDone(turn).Abandonment == wire.AbandonmentUnread
 	reply.Charge.AddedBytes = c.addedBytes
 	if c.Request.NeedsSource && !turn.IsErased {
 		offset, limit := int(c.Request.SourceOffset), cmp.Or(int(c.Request.SourceLimit), wire.MaxLogSize)

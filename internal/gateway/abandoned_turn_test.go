@@ -1,0 +1,74 @@
+package gateway_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/test/proxy"
+)
+
+// These turns take 15 s, which is three times the abandon timeout of abandonKeyedTurn.
+const (
+	longCompletion       = `{"model":"fake","prompt":"Hi","max_tokens":300}`
+	longUnstoredResponse = `{"model":"fake","input":"Hi","max_output_tokens":300,"store":false}`
+)
+
+var longBodiesByRoute = map[string]string{"POST /v1/completions": longCompletion, "POST /v1/responses": longUnstoredResponse}
+
+// abandonKeyedTurn sends one request to each of gatewayCount gateways, all with the same key. It cuts
+// those gateways off, and returns once each request has got 503 and the owner has cancelled the turn.
+func abandonKeyedTurn(t *testing.T, gatewayCount int, route, body string) *proxiedCluster {
+	c := startConfiguredProxiedCluster(t, 2, func(config *nodeconfig.Config) { config.AbandonTimeout = 5 * time.Second })
+	members := []*gatewaytest.Gateway{c.gateway}
+	for len(members) < gatewayCount {
+		members = append(members, c.StartGateway(nil))
+	}
+	var requests sync.WaitGroup
+	var paths []proxy.Path
+	for index, member := range members {
+		requests.Go(func() { newKeyedClient(t, member).sendRequest(route, body).expectStatus(http.StatusServiceUnavailable) })
+		gatewaytest.WaitUntil(t, "the request has a token", func() bool { return member.GetStats().EventsDelivered > 0 })
+		name := fmt.Sprint("gateway-", index)
+		paths = append(paths, proxy.Path{From: name, To: proxy.Any}, proxy.Path{From: proxy.Any, To: name})
+	}
+	c.network.Cut(paths...)
+	requests.Wait()
+	c.WaitForLog(`"outcome":"cancelled"`)
+	c.WaitForLog(`"outcome":"undelivered"`)
+	return c
+}
+
+func TestKeyOfAbandonedTurnStartsNewTurn(t *testing.T) {
+	t.Parallel()
+	for route, body := range longBodiesByRoute {
+		t.Run(route, func(t *testing.T) {
+			t.Parallel()
+			c := abandonKeyedTurn(t, 1, route, body)
+			newKeyedClient(t, c.StartGateway(nil)).sendRequest(route, body).expectStatus(http.StatusOK).readBody()
+			waitForBill(t, c.Cluster, 1, 300)
+		})
+	}
+}
+
+// TestKeyKeepsAbandonedStream retries a request whose client has received tokens of the turn.
+func TestKeyKeepsAbandonedStream(t *testing.T) {
+	t.Parallel()
+	const body = `{"model":"fake","prompt":"Hi","max_tokens":300,"stream":true}`
+	cluster := gatewaytest.StartCluster(t, 2, 20, func(config *nodeconfig.Config) { config.AbandonTimeout = 2 * time.Second })
+	client := newKeyedClient(t, cluster.StartGateway(nil))
+	first := client.sendRequest("POST /v1/completions", body)
+	first.readEvent()
+	first.Body.Close()
+	cluster.WaitForLog(`"outcome":"cancelled"`)
+	tokenCount := cluster.ListBilledTurns()[0].OutputTokens
+	if events := client.sendRequest("POST /v1/completions", body).readBody(); !strings.Contains(events, `"cancelled"`) {
+		t.Errorf("the retry gets %s, expected the cancelled turn", events)
+	}
+	waitForBill(t, cluster, 1, tokenCount)
+}
