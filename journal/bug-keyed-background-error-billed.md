@@ -8,7 +8,7 @@
 
 **Fix.** It always retracts the turn. A retry that gets the response's ID writes the `replayed` record at once, because a background response is billed whether or not it is read.
 
-**Not fixed.** The [summary](bug-summary-of-refused-answer-billed.md) of a request with a key rests on the same assumption. A retry can get it from the answer's session, and then knows no turn for which to revoke a retraction. No fix has been tried. `TestKeyedSummaryOfRefusedAnswerIsNotBilled` is expected to fail.
+**Elsewhere.** The [summary](bug-keyed-summary-billed.md) of a request with a key rested on the same assumption.
 
 **Cost.** One log line for each retry of a background response.
 

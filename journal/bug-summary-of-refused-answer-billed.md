@@ -6,7 +6,7 @@
 
 **Cause.** The summary is a turn of its own, and was billed at its end. It reaches the client only as a part of the answer. Its stream was freed at that end too, so any other request of the tenant could take it.
 
-**Fix.** The request keeps its stream between the two turns, so `streams` no longer refuses an answer. For other errors, the gateway retracts the summary with an `undelivered` record if the answer does not start, or if an answer without a stream fails. It does not if the client has disconnected, or has sent an idempotency key, with which the retry gets the same summary.
+**Fix.** The request keeps its stream between the two turns, so `streams` no longer refuses an answer. For other errors, the gateway retracts the summary with an `undelivered` record if the answer does not start, or if an answer without a stream fails. It does not if the client has disconnected. A request with an idempotency key needed [another fix](bug-keyed-summary-billed.md).
 
 **Cost.** The operator pays for that summary.
 

@@ -67,7 +67,7 @@ func (f compactingFormat) StartAnswer(header http.Header, summary *completion.Ou
 	}
 	request, operation := f.conversation.Request, parsed.options.NewWholeInput(parsed.items)
 	if completion.HasIdempotencyKey(request) {
-		operation.Source, _ = cbor.Marshal(savedSummary{completion.HashRequest(request), []byte(summary.GetSummary()), summary.Done}) // A savedSummary cannot fail.
+		operation.Source, _ = cbor.Marshal(savedSummary{completion.HashRequest(request), []byte(summary.GetSummary()), summary.Done, summary.SummaryTurn}) // A savedSummary cannot fail.
 	}
 	return completion.StartEphemeralTurn(f.conversation.Service, header, request, operation, parsed.options)
 }
@@ -77,6 +77,7 @@ type savedSummary struct {
 	RequestHash uint64
 	Text        []byte
 	Done        wire.Done
+	Turn        api.SummaryTurn
 }
 
 func (f compactingFormat) FindSummary() (*completion.Output, *api.Error) {
@@ -97,5 +98,5 @@ func (f compactingFormat) FindSummary() (*completion.Output, *api.Error) {
 	if cbor.Unmarshal(reply.Turn.Source, &saved) != nil || saved.RequestHash != completion.HashRequest(request) {
 		return nil, completion.NewKeyConflictError(request)
 	}
-	return completion.NewSummaryOutput(string(saved.Text), saved.Done), nil
+	return completion.NewSummaryOutput(string(saved.Text), saved.Done, saved.Turn), nil
 }

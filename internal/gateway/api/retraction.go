@@ -54,6 +54,21 @@ func (c *Call) RecordDelivery(lastTokenID uint64) {
 	}
 }
 
+// SummaryTurn identifies the turn that has generated the summary for a request with an idempotency
+// key. The answer's turn saves it with the summary's text. The zero value stands for no such turn.
+type SummaryTurn struct {
+	UID        wire.UID `json:"uid"`
+	TokenCount int      `json:"token_count"`
+}
+
+// RecordSummaryDelivery records that a client has the output of turn. It revokes the retraction by
+// a request that got only an error.
+func (s *Service) RecordSummaryDelivery(turn SummaryTurn) {
+	if turn.UID != 0 {
+		s.usage.AddDelivery(turn.UID, 0, turn.TokenCount)
+	}
+}
+
 // recordOutcome writes a record without tokens.
 func (s *Service) recordOutcome(reply *wire.Reply, outcome string, isShared bool) {
 	record := newObservedTurn(reply, false).record

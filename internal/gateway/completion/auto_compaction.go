@@ -61,8 +61,8 @@ func (o *Output) GetSummary() string {
 }
 
 // NewSummaryOutput is the inverse of GetSummary.
-func NewSummaryOutput(text string, done wire.Done) *Output {
-	return &Output{Summary: Summary{Done: done}, Parts: []Part{{Kind: KindText, Text: []byte(text)}}}
+func NewSummaryOutput(text string, done wire.Done, turn api.SummaryTurn) *Output {
+	return &Output{Summary: Summary{Done: done}, Parts: []Part{{Kind: KindText, Text: []byte(text)}}, SummaryTurn: turn}
 }
 
 // ServeCompactingTurn answers with two turns: a summary of items, and format.StartAnswer.
@@ -80,9 +80,9 @@ func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []It
 		writer.Header().Set(api.SessionIDHeader, summaryTurn.ID.SessionID)
 		defer summaryTurn.Call.ReserveStream(c.Request)()
 	}
-	// A client that gets only an error has received nothing of the summary. With a key, its retry does.
+	// A client that gets only an error has received nothing of the summary.
 	retractSummary := func(ctx context.Context) {
-		if ctx.Err() == nil && !HasIdempotencyKey(c.Request) {
+		if ctx.Err() == nil && summaryTurn != nil && summaryTurn.isFirstReader() {
 			summaryTurn.Call.RetractUsage()
 		}
 	}
@@ -93,8 +93,8 @@ func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []It
 			if err != nil {
 				return nil, err.MakeRetryable()
 			}
-			if output.Reason != wire.FinishCancelled {
-				summaryTurn.Call.RecordOutput(output.OutputTokens)
+			if summaryTurn.hasKey && output.Reason != wire.FinishCancelled {
+				output.SummaryTurn = api.SummaryTurn{UID: summaryTurn.ID.UID, TokenCount: output.OutputTokens}
 			}
 			summary = &output
 		}
@@ -110,6 +110,7 @@ func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []It
 		if turn, err := startAnswer(ctx); err != nil {
 			stream.Fail(format.AppendErrorEvent(nil, err))
 		} else {
+			c.Service.RecordSummaryDelivery(summary.SummaryTurn)
 			stream.AttachCall(turn.Call, format.NewEncoder(turn, c.Options), turn.EndStream)
 		}
 		return nil
@@ -125,7 +126,11 @@ func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []It
 			}
 			turn.EndRequest(c.Request.Context().Err() != nil)
 		}()
-		return collectResult(c.Request.Context(), turn, c.Options, format)
+		result, err := collectResult(c.Request.Context(), turn, c.Options, format)
+		if err == nil {
+			c.Service.RecordSummaryDelivery(summary.SummaryTurn)
+		}
+		return result, err
 	})
 }
 

@@ -30,6 +30,8 @@ type Output struct {
 	Summary
 	Parts  []Part
 	Tokens []uint32
+	// SummaryTurn is set only in the summary that precedes an answer.
+	SummaryTurn api.SummaryTurn
 }
 
 // CollectOutput consumes call, which must deliver a turn from its first event, and records that

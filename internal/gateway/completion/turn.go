@@ -93,10 +93,11 @@ func (t *Turn) readOutput(ctx context.Context, stop []string) (Output, *api.Erro
 
 // needsRetraction reports whether the turn must not be billed if its client gets only the error code.
 func (t *Turn) needsRetraction(code wire.Code) bool {
-	// Only the request that started a turn knows that none has had it. A retry that gets it revokes the retraction.
-	isFirstReader := !t.hasKey || t.Call.Reply.Turn.NeedsConfirmation
-	return isFirstReader && code != wire.CodeSessionDeleted // That is the tenant's own doing.
+	return t.isFirstReader() && code != wire.CodeSessionDeleted // That is the tenant's own doing.
 }
+
+// isFirstReader reports whether no earlier request has had the turn. A retry that gets it revokes the retraction.
+func (t *Turn) isFirstReader() bool { return !t.hasKey || t.Call.Reply.Turn.NeedsConfirmation }
 
 // EndRequest cancels or erases a turn that must not outlive its request. If that fails, the
 // owner does the same after a timeout.

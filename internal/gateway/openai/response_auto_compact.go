@@ -58,6 +58,7 @@ func (f compactingFormat) StartAnswer(header http.Header, summary *completion.Ou
 		r := f.parsed
 		r.items = r.options.ReplaceWithSummary(r.items, text)
 		r.saved.metadata.StartsWithSummary, r.saved.summary = true, text
+		r.saved.metadata.SummaryTurn = summary.SummaryTurn
 	}
 	return f.handlers.startResponse(header, f.request, f.parsed)
 }

@@ -24,18 +24,26 @@ func (h handlers) replayKeyedResponse(writer http.ResponseWriter, request *api.R
 		return false, completion.NewKeyConflictError(request)
 	case !r.options.IsStreamed && call.Reply.Turn.IsUnread:
 		call.Close()
-		r.savedSummary = completion.NewSummaryOutput(stored.summary, wire.Done{Reason: wire.FinishStop})
+		r.savedSummary = stored.newSummaryOutput()
 		return false, completion.DiscardAbandonedTurn(h.service, request.Tenant, call.Reply)
 	case call.Reply.Status.LastEventID == 0:
 		call.Close()
-		r.savedSummary = completion.NewSummaryOutput(stored.summary, wire.Done{Reason: wire.FinishStop})
+		r.savedSummary = stored.newSummaryOutput()
 		return false, nil // The first create may still need its confirmation.
 	}
 	stored.turn, stored.large = completion.NewTurnID(request.Tenant, call.Reply), r.saved.large
 	request.ReleaseContent()
 	writer.Header().Set(api.SessionIDHeader, stored.turn.SessionID)
 	r.options.ReportIgnored(writer.Header())
-	return true, h.sendNewResponse(writer, request, stored.savedResponse, completion.NewRepeatedTurn(h.service, stored.turn, call), r.options.IsStreamed)
+	err = h.sendNewResponse(writer, request, stored.savedResponse, completion.NewRepeatedTurn(h.service, stored.turn, call), r.options.IsStreamed)
+	if err == nil {
+		h.service.RecordSummaryDelivery(stored.metadata.SummaryTurn)
+	}
+	return true, err
+}
+
+func (r *savedResponse) newSummaryOutput() *completion.Output {
+	return completion.NewSummaryOutput(r.summary, wire.Done{Reason: wire.FinishStop}, r.metadata.SummaryTurn)
 }
 
 // attachReplayState makes the operation of an unstored response save what a retry cannot take from its own body.

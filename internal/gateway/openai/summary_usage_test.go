@@ -2,62 +2,144 @@ package openai_test
 
 import (
 	"fmt"
+	"log/slog"
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway"
+	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
+	"github.com/caldera-inference/tandem/internal/member/usage"
 )
+
+// compactedRequest is a request with a compaction, and the gateways of its tenant.
+type compactedRequest struct {
+	cluster            *gatewaytest.Cluster
+	limited, unlimited *gatewaytest.Gateway
+	header             http.Header
+	body               string
+}
+
+func (r compactedRequest) sendRequest(t *testing.T, member *gatewaytest.Gateway) string {
+	return newTestReply(t, gatewaytest.SendRequest(t, member.URL, "POST /v1/responses", r.body, r.header.Clone())).readBody()
+}
 
 // exhaustQuotaDuringSummary returns the response to a request with a compaction. While its summary
 // runs, a gateway without quota starts a turn of the same tenant with a prompt of 100,000 tokens.
-func exhaustQuotaDuringSummary(t *testing.T, quota string, isStreamed bool, idempotencyKeys ...string) (cluster *gatewaytest.Cluster, responseBody string) {
+func exhaustQuotaDuringSummary(t *testing.T, quota string, isStreamed bool, idempotencyKeys ...string) (request compactedRequest, responseBody string) {
 	t.Parallel()
-	cluster = gatewaytest.StartCluster(t, 3, 10)
+	cluster := gatewaytest.StartCluster(t, 3, 10)
 	startGateway := func(tenant string) *gatewaytest.Gateway {
 		return cluster.StartGateway(func(config *gateway.Config) { config.APIKeysPath = gatewaytest.WriteKeyFile(t, tenant) })
 	}
-	limited, unlimited := startGateway("acme "+quota), startGateway("acme")
-	header := http.Header{"X-Api-Key": {gatewaytest.GetAPIKey("acme")}, "Idempotency-Key": idempotencyKeys}
+	request = compactedRequest{
+		cluster: cluster, limited: startGateway("acme " + quota), unlimited: startGateway("acme"),
+		header: http.Header{"X-Api-Key": {gatewaytest.GetAPIKey("acme")}, "Idempotency-Key": idempotencyKeys},
+		body:   fmt.Sprintf(`{"model":"fake-agent","seed":1,"max_output_tokens":2,"stream":%t,%s}`, isStreamed, strings.ReplaceAll(compactingFields, "LONG", longText)),
+	}
 	bodies := make(chan string, 1)
 	go func() {
 		defer close(bodies)
-		body := fmt.Sprintf(`{"model":"fake-agent","seed":1,"max_output_tokens":2,"stream":%t,%s}`, isStreamed, strings.ReplaceAll(compactingFields, "LONG", longText))
-		bodies <- newTestReply(t, gatewaytest.SendRequest(t, limited.URL, "POST /v1/responses", body, header)).readBody()
+		bodies <- request.sendRequest(t, request.limited)
 	}()
-	gatewaytest.WaitUntil(t, "the summary has a token", func() bool { return limited.GetStats().EventsDelivered > 0 })
+	gatewaytest.WaitUntil(t, "the summary has a token", func() bool { return request.limited.GetStats().EventsDelivered > 0 })
 	body := fmt.Sprintf(`{"model":"fake","prompt":%q,"max_tokens":1000}`, strings.Repeat("word", 100_000))
-	other := newTestReply(t, gatewaytest.SendRequest(t, unlimited.URL, "POST /v1/sessions", body, header))
+	other := newTestReply(t, gatewaytest.SendRequest(t, request.unlimited.URL, "POST /v1/sessions", body, request.header.Clone()))
 	expectEqual(t, "status of the other stream", other.StatusCode, http.StatusOK)
-	return cluster, <-bodies
+	return request, <-bodies
+}
+
+func expectQuotaRefusal(t *testing.T, body string) {
+	t.Helper()
+	if !strings.Contains(body, "quota_exceeded") {
+		t.Fatalf("the response is %s, expected quota_exceeded", body)
+	}
+}
+
+func waitForBilledTurns(t *testing.T, cluster *gatewaytest.Cluster, expectedCount int) {
+	t.Helper()
+	gatewaytest.WaitUntil(t, fmt.Sprintf("%d turns are billed", expectedCount), func() bool { return len(cluster.ListBilledTurns()) == expectedCount })
 }
 
 func TestSummaryOfRefusedAnswerIsNotBilled(t *testing.T) {
 	t.Parallel()
 	for _, isStreamed := range []bool{false, true} {
 		t.Run(fmt.Sprint("stream=", isStreamed), func(t *testing.T) {
-			cluster, body := exhaustQuotaDuringSummary(t, "context-bytes=400K", isStreamed)
-			if !strings.Contains(body, "quota_exceeded") {
-				t.Fatalf("the response is %s, expected quota_exceeded", body)
-			}
-			cluster.WaitForLog(`"outcome":"stop"`)
-			gatewaytest.WaitUntil(t, "no turn is billed", func() bool { return len(cluster.ListBilledTurns()) == 0 })
+			request, body := exhaustQuotaDuringSummary(t, "context-bytes=400K", isStreamed)
+			expectQuotaRefusal(t, body)
+			request.cluster.WaitForLog(`"outcome":"stop"`)
+			waitForBilledTurns(t, request.cluster, 0)
 		})
 	}
 }
 
 func TestKeyedSummaryOfRefusedAnswerIsNotBilled(t *testing.T) {
-	cluster, body := exhaustQuotaDuringSummary(t, "context-bytes=400K", false, "key")
-	cluster.WaitForLog(`"outcome":"stop"`)
-	time.Sleep(time.Second) // A retraction may follow the response.
-	var violations []string
-	if strings.Contains(body, "quota_exceeded") && len(cluster.ListBilledTurns()) > 0 {
-		violations = append(violations, "the summary is billed")
+	t.Parallel()
+	for _, isStreamed := range []bool{false, true} {
+		t.Run(fmt.Sprint("stream=", isStreamed), func(t *testing.T) {
+			request, body := exhaustQuotaDuringSummary(t, "context-bytes=400K", isStreamed, "key")
+			expectQuotaRefusal(t, body)
+			request.cluster.WaitForLog(`"outcome":"stop"`)
+			waitForBilledTurns(t, request.cluster, 0)
+
+			expectQuotaRefusal(t, request.sendRequest(t, request.limited))
+			waitForBilledTurns(t, request.cluster, 0)
+
+			if body := request.sendRequest(t, request.unlimited); !strings.Contains(body, `"compaction"`) {
+				t.Fatalf("the response is %s, expected a summary", body)
+			}
+			waitForBilledTurns(t, request.cluster, 2)
+		})
 	}
-	knownissue.Issue{Violation: "^the summary is billed$", IsIntermittent: true}.CheckViolations(t, violations...)
+}
+
+// TestSavedSummaryIsBilledWhenDelivered replaces the log of a first request with the retraction that it
+// writes if its answer fails. Later requests get the summary from the answer's session.
+func TestSavedSummaryIsBilledWhenDelivered(t *testing.T) {
+	t.Parallel()
+	const messageFields = `"max_tokens":2,"messages":[` + longQuestion + `],` +
+		`"context_management":{"edits":[{"type":"compact_20260112","trigger":{"type":"input_tokens","value":1000}}]}`
+	for name, test := range map[string]struct {
+		route, fields string
+		isRetrieved   bool
+	}{
+		"retry of a message":            {route: "POST /v1/messages", fields: messageFields},
+		"retry of a streamed message":   {route: "POST /v1/messages", fields: messageFields + `,"stream":true`},
+		"retry of a response":           {route: "POST /v1/responses", fields: compactingFields},
+		"retry of an unstored response": {route: "POST /v1/responses", fields: compactingFields + `,"store":false`},
+		"retrieval of a response":       {route: "POST /v1/responses", fields: compactingFields, isRetrieved: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := gatewaytest.StartCluster(t, 2, 0)
+			var logger *slog.Logger
+			first := cluster.StartGateway(func(config *gateway.Config) { logger, config.Logger = config.Logger, slog.New(slog.DiscardHandler) })
+			second := cluster.StartGateway(nil)
+			sendRequest := func(member *gatewaytest.Gateway, route, body string) *testReply {
+				return newTestReply(t, gatewaytest.SendRequest(t, member.URL, route, body, http.Header{"Idempotency-Key": {"key"}}))
+			}
+			body := `{"model":"fake-agent",` + strings.ReplaceAll(test.fields, "LONG", longText) + `}`
+			reply := sendRequest(first, test.route, body)
+			route := test.route
+			if test.isRetrieved {
+				route, body = "GET /v1/responses/"+reply.readResult(http.StatusOK).ID, ""
+			} else {
+				reply.readBody()
+			}
+			waitForBilledTurns(t, cluster, 2)
+			for _, line := range cluster.ListBilledTurns() {
+				if line.Session == reply.Header.Get(api.SessionIDHeader) { // It names the summary's session.
+					logger.Info("usage", "id", line.ID, "outcome", usage.OutcomeUndelivered)
+				}
+			}
+			waitForBilledTurns(t, cluster, 1)
+			reply = sendRequest(second, route, body)
+			expectEqual(t, "status of the second request", reply.StatusCode, http.StatusOK)
+			reply.readBody()
+			waitForBilledTurns(t, cluster, 2)
+		})
+	}
 }
 
 func TestAnswerKeepsTheStreamOfItsSummary(t *testing.T) {
