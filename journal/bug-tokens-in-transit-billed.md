@@ -12,8 +12,8 @@
 
 **Two readers.** With that rule, two readers that both lost the tail were billed for it, and a replay of the finished turn did not raise the count of a slower reader. Now only the request that started the turn can be `interrupted`, and every other reader leaves a `delivery` line with the tokens that it received. The bill of an interrupted turn is the highest of those counts, whether or not it is `shared`. A turn with one reader still has one line. The line has a message of its own, so that a program that counts usage records sees no more of them after a replay.
 
-**Limits.** If the first request is interrupted, another reader's further tokens are not billed if its gateway is killed during the read, runs 6a90e0b, or has a full log queue. If the first request had disconnected instead, all generated tokens are billed, also those that a resumed stream then lost.
+**Limits.** If the first request is interrupted, another reader's further tokens are not billed if its gateway is killed during the read, runs 6a90e0b, or has a full log queue. A [resumed stream](bug-resumed-stream-loses-billed-tokens.md) needed another fix.
 
 **Cost.** Programs that merge records themselves must learn the two fields and the `delivery` lines, or they bill as before. Each resumed stream, replay and retrieval of a response adds one short line.
 
-**Tests.** `TestTokensInTransitAreNotBilled` and `TestTwoReadersAreBilledWhatTheyReceived` in the gateway, and `TestInterruptedStreamLimitsTheBill`, whose case of a `shared` record became four with the other reader's count. The first replaces a test in the simulator, which has no gateway's records. `TestReaderWithoutDeliveryLineIsBilled` and `TestTokensLostByResumedStreamAreNotBilled` show the limits, and are expected to fail.
+**Tests.** `TestTokensInTransitAreNotBilled` and `TestTwoReadersAreBilledWhatTheyReceived` in the gateway, and `TestInterruptedStreamLimitsTheBill`, whose case of a `shared` record became four with the other reader's count. The first replaces a test in the simulator, which has no gateway's records. `TestReaderWithoutDeliveryLineIsBilled` shows the limit, and is expected to fail.

@@ -58,20 +58,3 @@ func TestReaderWithoutDeliveryLineIsBilled(t *testing.T) {
 	c.WaitForLog(`"interrupted":true`)
 	knownissue.Issue{Violation: "^too few tokens are billed"}.CheckViolations(t, c.listBillViolations(receivedCount)...)
 }
-
-func TestTokensLostByResumedStreamAreNotBilled(t *testing.T) {
-	t.Parallel()
-	c := startProxiedCluster(t, 2)
-	client, other := newClient(t, c.gateway), newClient(t, c.StartGateway(nil))
-	first := client.createSession("a", 10_000)
-	first.readEvent()
-	first.Body.Close()
-	c.WaitForLog("client disconnected")
-	resumed := client.withHeader("Last-Event-ID", "1").sendRequest("GET /v1/sessions/a/events", "")
-	resumed.readEvent()
-	c.cancelAfterCut(t, other)
-	c.failSilentSession(t)
-	receivedCount := 2 + strings.Count(resumed.readBody(), "event: token")
-	c.WaitForLog(`"msg":"delivery"`)
-	knownissue.Issue{Violation: "^too many tokens are billed"}.CheckViolations(t, c.listBillViolations(receivedCount)...)
-}

@@ -50,3 +50,23 @@ func TestTwoReadersAreBilledWhatTheyReceived(t *testing.T) {
 		c.expectBilledTokens(t, maxTokens)
 	})
 }
+
+func TestTokensLostByResumedStreamAreNotBilled(t *testing.T) {
+	t.Parallel()
+	c := startProxiedCluster(t, 2)
+	client, other := newClient(t, c.gateway), newClient(t, c.StartGateway(nil))
+	first := client.createSession("a", 10_000)
+	first.readEvent()
+	first.Body.Close()
+	c.WaitForLog("client disconnected")
+	resumed := client.withHeader("Last-Event-ID", "1").sendRequest("GET /v1/sessions/a/events", "")
+	// Tokens from before the resumption are billed in any case, so the stream must have those.
+	receivedCount, resumedID := 1, other.getStatus("a").LastEventID
+	for ; receivedCount <= resumedID; receivedCount++ {
+		resumed.readEvent()
+	}
+	c.cancelAfterCut(t, other)
+	c.failSilentSession(t)
+	receivedCount += strings.Count(resumed.readBody(), "event: token")
+	waitForBill(t, c.Cluster, 1, receivedCount)
+}

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"sync"
 	"time"
 
@@ -239,6 +240,9 @@ func (h *callHandler) HandleError(code wire.Code, message string) {
 		h.turn.isUndelivered = !(*Call)(h).isStreamed()
 		isFinal := !err.Retryable || (code == wire.CodeSessionUnavailable && wire.IsEphemeralKey(h.Reply.Key) && h.isSelfContained)
 		h.turn.isInterrupted = isFinal && (*Call)(h).HasStartedTurn()
+		if err.Status == http.StatusGone && !h.turn.isUndelivered && !h.turn.isInterrupted {
+			(*Call)(h).recordStreamFailure()
+		}
 	}
 	if h.turn != nil && !err.Retryable {
 		h.service.failTurn((*Call)(h).takeTurn(), err, string(code))

@@ -231,6 +231,9 @@ func (s *streamSource) HandleBlocked() {
 
 func (s *streamSource) HandleEnd() {
 	s.call.RecordDelivery(s.lastTokenID)
+	if s.outcome == OutcomeDisconnected || (s.outcome == OutcomeError && s.call.batch.err.Retryable) {
+		s.call.recordDetachment(s.lastTokenID)
+	}
 	if s.outcome == OutcomeDisconnected {
 		s.call.Close()
 		s.call.service.config.Logger.Debug("client disconnected or stalled", tenant.DescribeKey(s.call.Reply.Key))

@@ -49,9 +49,30 @@ func (c *Call) HasStartedTurn() bool {
 // RecordDelivery records that the client has the turn's tokens up to event lastTokenID. An
 // interruption of the request that started the turn then lowers the bill no further than that.
 func (c *Call) RecordDelivery(lastTokenID uint64) {
-	if after := c.Reply.Turn.After; lastTokenID > after && !c.HasStartedTurn() {
-		c.service.usage.AddDelivery(c.Reply.Record.UID, after, int(lastTokenID-after))
+	if lastTokenID > c.Reply.Turn.After && !c.HasStartedTurn() {
+		c.service.usage.AddDelivery(c.newDelivery(lastTokenID))
 	}
+}
+
+// recordDetachment follows the end of a stream that its client may resume after event lastTokenID.
+func (c *Call) recordDetachment(lastTokenID uint64) {
+	if c.HasStartedTurn() && (!c.isSelfContained || !wire.IsEphemeralKey(c.Reply.Key)) {
+		delivery := c.newDelivery(lastTokenID)
+		delivery.IsDetached = true
+		c.service.usage.AddDelivery(delivery)
+	}
+}
+
+// recordStreamFailure follows the failure of the session during a stream that has not started its turn.
+func (c *Call) recordStreamFailure() {
+	delivery := c.newDelivery(max(c.lastTokenID, c.Reply.Status.LastEventID))
+	delivery.IsFailed = true
+	c.service.usage.AddDelivery(delivery)
+}
+
+func (c *Call) newDelivery(lastTokenID uint64) usage.Delivery {
+	after := c.Reply.Turn.After
+	return usage.Delivery{UID: c.Reply.Record.UID, After: after, TokenCount: int(max(lastTokenID, after) - after)}
 }
 
 // SummaryTurn identifies the turn that has generated the summary for a request with an idempotency
@@ -65,7 +86,7 @@ type SummaryTurn struct {
 // a request that got only an error.
 func (s *Service) RecordSummaryDelivery(turn SummaryTurn) {
 	if turn.UID != 0 {
-		s.usage.AddDelivery(turn.UID, 0, turn.TokenCount)
+		s.usage.AddDelivery(usage.Delivery{UID: turn.UID, TokenCount: turn.TokenCount})
 	}
 }
 

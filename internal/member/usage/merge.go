@@ -32,8 +32,10 @@ type Line struct {
 	IsInterrupted bool `json:"interrupted,omitempty"`
 	IsShared      bool `json:"shared,omitempty"`
 
-	// DeliveredTokens is set only in a line of Recorder.AddDelivery.
-	DeliveredTokens int `json:"delivered_tokens,omitempty"`
+	// DeliveredTokens, IsDetached and IsFailed are set only in a line of Recorder.AddDelivery.
+	DeliveredTokens int  `json:"delivered_tokens,omitempty"`
+	IsDetached      bool `json:"detached,omitempty"`
+	IsFailed        bool `json:"failed,omitempty"`
 }
 
 // getFinality is 0 for a turn that may have continued, 1 for one that ended with its session,
@@ -54,9 +56,8 @@ func (l *Line) getFinality() int {
 // Merger reduces the lines of any number of logs to one for each turn. The result does not depend
 // on their order, or on how often a log is read. The zero value is empty.
 type Merger struct {
-	turnsByID map[string]mergedTurn
-	// deliveredTokensByID has the most tokens that another request than a turn's own has received.
-	deliveredTokensByID map[string]int
+	turnsByID      map[string]mergedTurn
+	deliveriesByID map[string]Delivery // Each has the highest TokenCount of its turn, and all flags.
 }
 
 // mergedTurn has the latest of a turn's lines, of those with IsInterrupted, and of those with OutcomeUndelivered.
@@ -77,13 +78,17 @@ func selectLaterLine(kept, line Line) Line {
 
 // getBilledLine returns the zero value for a turn without lines.
 func (m *Merger) getBilledLine(id string) Line {
-	t, deliveredTokens := m.turnsByID[id], m.deliveredTokensByID[id]
+	t, delivery := m.turnsByID[id], m.deliveriesByID[id]
+	deliveredTokens := delivery.TokenCount
 	if t.undelivered != nil && !t.isShared {
 		if deliveredTokens == 0 {
 			return *t.undelivered
 		}
 		t.latest.OutputTokens = min(t.latest.OutputTokens, deliveredTokens)
 		return t.latest
+	}
+	if t.interrupted == nil && delivery.IsDetached && delivery.IsFailed {
+		t.latest.OutputTokens = min(t.latest.OutputTokens, deliveredTokens)
 	}
 	if t.interrupted == nil || max(t.interrupted.OutputTokens, deliveredTokens) >= t.latest.OutputTokens {
 		return t.latest
@@ -96,14 +101,14 @@ func (m *Merger) getBilledLine(id string) Line {
 // AddLine merges line with the others of its turn.
 func (m *Merger) AddLine(line Line) {
 	if m.turnsByID == nil {
-		m.turnsByID, m.deliveredTokensByID = map[string]mergedTurn{}, map[string]int{}
+		m.turnsByID, m.deliveriesByID = map[string]mergedTurn{}, map[string]Delivery{}
 	}
 	if line.Message == deliveryMessage {
-		m.deliveredTokensByID[line.ID] = max(m.deliveredTokensByID[line.ID], line.DeliveredTokens)
+		m.addDelivery(line.ID, Delivery{TokenCount: line.DeliveredTokens, IsDetached: line.IsDetached, IsFailed: line.IsFailed})
 		return
 	}
 	if line.Outcome == OutcomeReplayed {
-		m.deliveredTokensByID[line.ID] = math.MaxInt
+		m.addDelivery(line.ID, Delivery{TokenCount: math.MaxInt})
 	}
 	turn, exists := m.turnsByID[line.ID]
 	if !exists {
@@ -118,6 +123,15 @@ func (m *Merger) AddLine(line Line) {
 	}
 	turn.isShared = turn.isShared || line.IsShared
 	m.turnsByID[line.ID] = turn
+}
+
+func (m *Merger) addDelivery(id string, delivery Delivery) {
+	kept := m.deliveriesByID[id]
+	m.deliveriesByID[id] = Delivery{
+		TokenCount: max(kept.TokenCount, delivery.TokenCount),
+		IsDetached: kept.IsDetached || delivery.IsDetached,
+		IsFailed:   kept.IsFailed || delivery.IsFailed,
+	}
 }
 
 // ReadLog adds the records in log, and returns the numbers of the lines with a damaged one. It

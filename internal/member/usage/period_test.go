@@ -62,6 +62,33 @@ func TestInterruptedStreamLimitsTheBill(t *testing.T) {
 	}
 }
 
+func TestFailedResumedStreamLimitsTheBill(t *testing.T) {
+	detached := Line{ID: "turn", Message: deliveryMessage, DeliveredTokens: 5, IsDetached: true}
+	failed := Line{ID: "turn", Message: deliveryMessage, DeliveredTokens: 20, IsFailed: true}
+	for name, test := range map[string]struct {
+		lines    []Line
+		expected int
+	}{
+		"a resumed stream":           {[]Line{detached, failed}, 20},
+		"no resumed stream":          {[]Line{detached}, 30},
+		"an own stream without line": {[]Line{failed}, 30},
+		"a faster reader":            {[]Line{detached, failed, {ID: "turn", Message: deliveryMessage, DeliveredTokens: 25}}, 25},
+		"a finished retry":           {[]Line{detached, failed, {ID: "turn", Outcome: OutcomeReplayed, IsShared: true}}, 30},
+	} {
+		lines := slices.Concat(test.lines, []Line{{ID: "turn", Outcome: "length", OutputTokens: 30}})
+		for range 2 {
+			slices.Reverse(lines)
+			var merger Merger
+			for _, line := range lines {
+				merger.AddLine(line)
+			}
+			if billed := merger.ListLines()[0]; billed.OutputTokens != test.expected {
+				t.Errorf("%s: the billed line is %+v, expected %d output tokens", name, billed, test.expected)
+			}
+		}
+	}
+}
+
 func TestTurnWithAnotherReaderIsNotRetracted(t *testing.T) {
 	lines := []Line{{ID: "turn", Outcome: OutcomeUndelivered}, {ID: "turn", Outcome: "stop", OutputTokens: 30, IsShared: true}}
 	for range 2 {

@@ -118,14 +118,34 @@ func (r *Recorder) AddRecord(record Record) {
 	r.queueLine(line)
 }
 
-// AddDelivery queues a line that states the tokenCount which another request than a turn's own has
-// received of it. The line bills nothing by itself. Reads are never refused, so a full queue drops it.
-func (r *Recorder) AddDelivery(uid wire.UID, after uint64, tokenCount int) {
+// Delivery states how many tokens of a turn one request has received. It bills nothing by itself,
+// but no interruption or retraction lowers the bill below it.
+type Delivery struct {
+	// UID and After identify the turn.
+	UID        wire.UID
+	After      uint64
+	TokenCount int
+	// IsDetached marks the stream of the turn's own request, which has ended while the turn could be resumed.
+	IsDetached bool
+	// IsFailed reports that the session's failure has ended another stream of the running turn.
+	// TokenCount then includes the tokens that preceded that stream. If the turn also has a Delivery with
+	// IsDetached, all its readers are known, and the highest TokenCount replaces higher counts.
+	IsFailed bool
+}
+
+// AddDelivery queues a line for delivery. Reads are never refused, so a full queue drops it.
+func (r *Recorder) AddDelivery(delivery Delivery) {
 	if r.IsFull() {
 		return
 	}
 	line := slog.NewRecord(time.Now(), slog.LevelInfo, deliveryMessage, 0)
-	line.Add("id", formatTurnID(uid, after), "delivered_tokens", tokenCount)
+	line.Add("id", formatTurnID(delivery.UID, delivery.After), "delivered_tokens", delivery.TokenCount)
+	if delivery.IsDetached {
+		line.Add("detached", true)
+	}
+	if delivery.IsFailed {
+		line.Add("failed", true)
+	}
 	r.queueLine(line)
 }
 
