@@ -10,8 +10,8 @@
 
 **Rejected.** The gateway could poll the turn and retract it once the session fails. It may exit first, and a retry [deletes the failed record](bug-retry-hides-loss.md).
 
-**Limits.** If a retry joins the running turn and gets an error too, the turn has had [two readers](bug-tokens-in-transit-billed.md), and is billed.
+**Elsewhere.** A retry that [joined the turn](bug-joined-requests-billed.md) and got an error too needed another fix.
 
 **Cost.** One log line for each later read of a turn with a key, including one through `previous_response_id`.
 
-**Tests.** `TestKeyedTurnIsBilledOnlyIfReceived`, `TestKeyedTurnThatFailsEnginesIsRetracted` and `TestKeyedTurnOfRemovedEngineIsNotBilled`. `TestJoinedRequestsWithOnlyErrorsAreNotBilled` shows the limit, and is expected to fail.
+**Tests.** `TestKeyedTurnIsBilledOnlyIfReceived`, `TestKeyedTurnThatFailsEnginesIsRetracted` and `TestKeyedTurnOfRemovedEngineIsNotBilled`.

@@ -44,6 +44,18 @@ func abandonKeyedTurn(t *testing.T, gatewayCount int, route, body string) *proxi
 	return c
 }
 
+func TestJoinedRequestsWithOnlyErrorsAreNotBilled(t *testing.T) {
+	t.Parallel()
+	for route, body := range longBodiesByRoute {
+		t.Run(route, func(t *testing.T) {
+			t.Parallel()
+			if lines := abandonKeyedTurn(t, 2, route, body).ListBilledTurns(); len(lines) > 0 {
+				t.Errorf("the billed turns are %+v, expected none", lines)
+			}
+		})
+	}
+}
+
 func TestKeyOfAbandonedTurnStartsNewTurn(t *testing.T) {
 	t.Parallel()
 	for route, body := range longBodiesByRoute {

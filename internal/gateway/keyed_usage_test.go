@@ -11,6 +11,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/member/usage"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -276,4 +277,42 @@ func TestDuplicateDoesNotRetractAcceptedBackgroundResponse(t *testing.T) {
 	waitForBill(t, cluster, 1, 16)
 	logger.Info("usage", "id", cluster.ListBilledTurns()[0].ID, "outcome", usage.OutcomeUndelivered)
 	waitForBill(t, cluster, 1, 16)
+}
+
+// TestDuplicateDoesNotRetractDeliveredTurn adds the record of a duplicate that joined the turn before its
+// confirmation, and got only an error.
+func TestDuplicateDoesNotRetractDeliveredTurn(t *testing.T) {
+	t.Parallel()
+	cluster := gatewaytest.StartCluster(t, 2, 0)
+	var logger *slog.Logger
+	member := cluster.StartGateway(func(config *gateway.Config) { logger = config.Logger })
+	newKeyedClient(t, member).sendRequest("POST /v1/completions", shortCompletion).expectStatus(http.StatusOK)
+	waitForBill(t, cluster, 1, 40)
+	logger.Info("usage", "id", cluster.ListBilledTurns()[0].ID, "outcome", usage.OutcomeUndelivered)
+	waitForBill(t, cluster, 1, 40)
+}
+
+// TestKeyedTurnOfNewOwnerIsNotShared repeats the calls of two joined requests at the turn's next owner.
+func TestKeyedTurnOfNewOwnerIsNotShared(t *testing.T) {
+	t.Parallel()
+	const body = `{"model":"fake","prompt":"Hi","max_tokens":100}`
+	cluster := gatewaytest.StartCluster(t, 3, 20)
+	var requests sync.WaitGroup
+	var member *gatewaytest.Gateway
+	for range 2 {
+		member = cluster.StartGateway(nil)
+		client := newKeyedClient(t, member)
+		requests.Go(func() { client.sendRequest("POST /v1/completions", body).expectStatus(http.StatusOK) })
+		gatewaytest.WaitUntil(t, "the request has a token", func() bool { return member.GetStats().EventsDelivered > 0 })
+	}
+	var sessionID string
+	if err := cluster.Directory.ScanRecords(t.Context(), func(key string, _ wire.Record) { _, sessionID = tenant.SplitKey(key) }); err != nil {
+		t.Fatal(err)
+	}
+	cluster.CrashNodes(newClient(t, member).getStatus(sessionID).Owner)
+	requests.Wait()
+	waitForBill(t, cluster, 1, 100)
+	if line := cluster.ListBilledTurns()[0]; line.IsShared {
+		t.Errorf("the billed line is %+v, expected none that prevents a retraction", line)
+	}
 }

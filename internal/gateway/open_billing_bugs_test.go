@@ -12,15 +12,6 @@ import (
 	"github.com/caldera-inference/tandem/test/proxy"
 )
 
-func TestJoinedRequestsWithOnlyErrorsAreNotBilled(t *testing.T) {
-	t.Parallel()
-	var violations []string
-	for _, line := range abandonKeyedTurn(t, 2, "POST /v1/completions", longCompletion).ListBilledTurns() {
-		violations = append(violations, fmt.Sprintf("a turn with the outcome %s is billed", line.Outcome))
-	}
-	knownissue.Issue{Violation: "^a turn with the outcome cancelled is billed$"}.CheckViolations(t, violations...)
-}
-
 // cancelAfterCut cancels the turn of session a through other, once it has tokens that the first gateway cannot receive.
 func (c *proxiedCluster) cancelAfterCut(t *testing.T, other testClient) {
 	c.network.Cut(proxy.Path{From: proxy.Any, To: "gateway-0"})

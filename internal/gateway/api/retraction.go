@@ -18,7 +18,13 @@ func (s *Service) RetractUsage(reply *wire.Reply) {
 }
 
 // RecordOutput follows the delivery of the whole result of Collect, which has tokenCount tokens.
-func (c *Call) RecordOutput(tokenCount int) { c.recordReplay() }
+// It revokes any retraction by another request with the same idempotency key.
+func (c *Call) RecordOutput(tokenCount int) {
+	c.recordReplay()
+	if c.HasStartedTurn() && c.Reply.Turn.After == 0 && wire.IsDerivedKey(c.Reply.Key) {
+		c.service.usage.AddDelivery(c.newDelivery(uint64(tokenCount)))
+	}
+}
 
 // recordReplay follows the delivery of the whole turn. It revokes any retraction by the request that started a
 // turn with an idempotency key, because that turn stays readable.

@@ -39,6 +39,9 @@ type Call struct {
 	isVerifying, isUnverifiable bool
 	// isUnstored reports that the call has started a turn that expires without a reader.
 	isUnstored bool
+	// keyedNonce is the Nonce of an accepted request for a session with a derived key. The reads that repeat
+	// the call have it too, so that the owner does not count them as another reader.
+	keyedNonce uint64
 	// turnDigest is the result of computeTurnDigest, and hasFailedEngine reports that it has had a failingTurn.
 	turnDigest      uint64
 	hasFailedEngine bool

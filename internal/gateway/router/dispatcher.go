@@ -211,7 +211,7 @@ func (d *dispatcher) placeSession(call *Call) {
 
 func (d *dispatcher) sendRequest(call *Call, target *node) {
 	call.target = target
-	request := wire.Request{Operation: wire.OperationRead, Key: call.route.key, After: call.cursor}
+	request := wire.Request{Operation: wire.OperationRead, Key: call.route.key, After: call.cursor, Nonce: call.keyedNonce}
 	if !call.isAccepted() {
 		request = call.request.Request
 	}

@@ -126,6 +126,9 @@ func (r *receiver) acceptReply(call *Call, reply *wire.Reply) {
 		return
 	}
 	call.isUnstored = !call.request.Lifetime.IsStored()
+	if wire.IsDerivedKey(call.route.key) {
+		call.keyedNonce = call.request.Nonce
+	}
 	call.cursor = reply.Turn.After
 	if call.getOperation() == wire.OperationRead {
 		call.cursor = call.request.After

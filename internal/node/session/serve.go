@@ -110,7 +110,7 @@ func (o *owner) readsUnansweredTurn(request *wire.Request) bool {
 func (o *owner) queueReply(c *call.Call, reply wire.Reply) {
 	if reply.Code == wire.CodeOK && reply.Turn.DoneID == 0 && c.Request.Operation.HasEvents() {
 		o.claim.NoteAcceptance(o.session.node.Now.Running, c.Gateway, c.Request)
-		o.session.reporter.NoteReader(c.Gateway, c.Request.CallID)
+		o.session.reporter.NoteReader(c.Gateway, c.Request)
 		reply.Turn.NeedsConfirmation = !o.claim.IsClaimed()
 	}
 	o.publisher.QueueReply(c.NewDeferredReply(reply, o.followers.GetNextIndex()))

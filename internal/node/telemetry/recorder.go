@@ -54,6 +54,8 @@ type turnReader struct {
 	turnIndex int
 	gateway   wire.MemberID
 	callID    uint64
+	// hasKey stands for all requests with the turn's idempotency key, instead of gateway and callID.
+	hasKey bool
 }
 
 // NewReporter returns the Reporter of the session with key. It retains record and log.
@@ -61,10 +63,14 @@ func NewReporter(recorder *Recorder, key string, record *wire.Record, log *sessi
 	return Reporter{Recorder: recorder, key: key, record: record, log: log}
 }
 
-// NoteReader follows the acceptance of a call for the events of the running turn.
-func (r *Reporter) NoteReader(gateway wire.MemberID, callID uint64) {
-	reader := turnReader{r.log.GetLastTurn().Index, gateway, callID}
-	if r.firstReader.gateway == 0 || r.firstReader.turnIndex != reader.turnIndex {
+// NoteReader follows the acceptance of a request for the events of the running turn. The requests with
+// one idempotency key count as one reader, because each that gets the turn revokes its retraction itself.
+func (r *Reporter) NoteReader(gateway wire.MemberID, request *wire.Request) {
+	reader := turnReader{turnIndex: r.log.GetLastTurn().Index, hasKey: request.Nonce != 0 && wire.IsDerivedKey(r.key)}
+	if !reader.hasKey {
+		reader.gateway, reader.callID = gateway, request.CallID
+	}
+	if r.firstReader == (turnReader{}) || r.firstReader.turnIndex != reader.turnIndex {
 		r.firstReader, r.isShared = reader, false
 	}
 	r.isShared = r.isShared || reader != r.firstReader
