@@ -6,8 +6,8 @@
 
 **Cause.** Each turn's parser started without the incomplete UTF-8 sequence at the end of its prompt.
 
-**Fix.** The parser starts with those bytes, unless a grammar dictates the start of the answer. The example in `examples/python-engine` still decodes each turn alone.
+**Fix.** The parser starts with those bytes, unless a grammar dictates the start of the answer. The example in `examples/python-engine` had the same bug. It now decodes the output together with the last four tokens of the prompt, and removes the characters that those had completed. Removing their text without trailing U+FFFD was rejected: it repeats a prompt's own last U+FFFD.
 
 **Cost.** None.
 
-**Test.** `TestCharacterSpansTurns`.
+**Tests.** `TestCharacterSpansTurns`, and the example's `test_character_spans_turns`.

@@ -1,11 +1,13 @@
 """A causal language model, and its attention cache as blocks."""
 
 import hashlib
+import os
 
 import torch
 from transformers import AutoModelForCausalLM, AutoTokenizer, DynamicCache
 
 TOKENS_PER_BLOCK = 16
+MAX_CHARACTER_BYTES = 4
 
 
 class Model:
@@ -39,10 +41,14 @@ class Model:
                 cache.update(keys, values, layer_index)
         return cache
 
-    def decode_text(self, tokens: list[int]) -> str:
-        """Return the text of tokens, without an incomplete last character."""
-        text = self._tokenizer.decode(tokens, skip_special_tokens=True, clean_up_tokenization_spaces=False)
-        return str(text).rstrip("\ufffd")
+    def decode_text(self, tokens: list[int], output_start: int) -> str:
+        """Return the characters that the tokens from output_start on complete. The first can start before that."""
+        start = max(output_start - MAX_CHARACTER_BYTES, 0)
+        prompt_end, text = (
+            str(self._tokenizer.decode(tokens[start:end], skip_special_tokens=True, clean_up_tokenization_spaces=False))
+            for end in (output_start, len(tokens))
+        )
+        return text.removeprefix(os.path.commonprefix([prompt_end, text])).rstrip("\ufffd")
 
 
 def slice_block(cache: DynamicCache, block_index: int) -> torch.Tensor:

@@ -22,7 +22,7 @@ class Sequence:
         self._parameters: Message = json.loads(start.get("parameters", b"{}"))
         self._tokens = decode_tokens(start["tokens"])
         self._output_start: int = start.get("output_start", 0)
-        self._text = model.decode_text(self._tokens[self._output_start :])
+        self._text = model.decode_text(self._tokens, self._output_start)
         self._is_finished = False
         self._block_count: int = start.get("block_count", 0)
         # The last token is always computed, for its logits.
@@ -52,7 +52,7 @@ class Sequence:
         token = self._sample_token()
         self._tokens.append(token)
         self._is_finished = token == self._model.end_token
-        text = self._model.decode_text(self._tokens[self._output_start :])[len(self._text) :]
+        text = self._model.decode_text(self._tokens, self._output_start)[len(self._text) :]
         self._text += text
         finish = FINISH_STOP if self._is_finished else 0
         self._node.send_message("token", id=self._id, token=token, text=text, finish=finish)

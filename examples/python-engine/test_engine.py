@@ -97,6 +97,18 @@ def test_stream_survives_kill(manifest_path: Path, expected_text: str, pid_field
         wait_until(lambda: find_node(manifest_path, status["owner"])["engine_pid"] != killed_pid)
 
 
+def test_character_spans_turns(manifest_path: Path) -> None:
+    """The model repeats the emoji, which has three tokens."""
+    create = {"id": "emoji", "model": REQUEST["model"], "prompt": "\U0001f600" * 8, "max_tokens": 1}
+    next_turn = {"after": 2, "input": "", "max_tokens": 2}
+    texts = []
+    for path, body in [("/v1/sessions", create), ("/v1/sessions/emoji/turns", next_turn)]:
+        with send_request(manifest_path, path, body | {"temperature": 0}) as response:
+            events = [json.loads(line.removeprefix(b"data: ")) for line in response if line.startswith(b"data: ")]
+        texts.append("".join(event.get("text", "") for event in events))
+    assert texts == ["", "\U0001f600"]
+
+
 def test_unsupported_parameter_is_refused(manifest_path: Path) -> None:
     with pytest.raises(urllib.error.HTTPError, match="400") as refusal:
         send_request(manifest_path, "/v1/chat/completions", REQUEST | {"presence_penalty": 1})
