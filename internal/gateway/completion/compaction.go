@@ -37,10 +37,26 @@ func NewSummaryItem(summary string, replacesUserMessages bool) Item {
 
 // ReplaceWithSummary returns the instructions among items and then summary, and selects their tools.
 func (o *Options) ReplaceWithSummary(items []Item, summary string) []Item {
-	o.tools.summarized = listLoadedTools(items)
-	items = RemoveSummarizedItems(append(items, NewSummaryItem(summary, true)))
+	items = append(items, NewSummaryItem(summary, true))
+	RecordSummarizedTools(items)
+	items = RemoveSummarizedItems(items)
 	o.SelectTools(items)
 	return items
+}
+
+// RecordSummarizedTools sets the SummarizedTools of the last summary among items that is not empty.
+func RecordSummarizedTools(items []Item) {
+	for index := len(items) - 1; index > 0; index-- {
+		if items[index].IsSummary && items[index].GetSummary() != "" {
+			items[index].SummarizedTools = ListConversationTools(items[:index+1])
+			return
+		}
+	}
+}
+
+// ListConversationTools returns the SummarizedTools of a summary of items.
+func ListConversationTools(items []Item) []Tool {
+	return listLastDefinitions(items, func(item *Item) []Tool { return slices.Concat(item.SummarizedTools, item.Tools) })
 }
 
 // GetSummary returns the argument of NewSummaryItem.

@@ -46,6 +46,8 @@ type Item struct {
 	ReplacesUserMessages bool `cbor:"12,keyasint,omitempty"`
 	// IsCustom marks the call or the result of a ToolCustom.
 	IsCustom bool `cbor:"13,keyasint,omitempty"`
+	// SummarizedTools holds the tools that the items before a summary have loaded.
+	SummarizedTools []Tool `cbor:"290,keyasint,omitempty"`
 }
 
 // NewTextItem returns a message with one content part.

@@ -65,13 +65,14 @@ func (o *Options) ReadToolChoice(body *jsonbody.Object) {
 }
 
 // allowNamespaces allows the declared and the loaded tools of the namespaces that nameFields name.
+// A namespace without tools is ignored, because a search may load it, unless nothing else is allowed.
 func (o *Options) allowNamespaces(nameFields []jsonbody.Value) *api.Error {
 	hasTool := map[string]bool{}
 	for _, field := range nameFields {
 		hasTool[field.GetString()] = false
 	}
 	delete(hasTool, "")
-	for _, tool := range o.tools.declared {
+	for _, tool := range slices.Concat(o.tools.declared, o.tools.summarized) {
 		if _, isAllowed := hasTool[tool.Namespace]; isAllowed {
 			o.selectTool(tool)
 		}
@@ -84,10 +85,16 @@ func (o *Options) allowNamespaces(nameFields []jsonbody.Value) *api.Error {
 		}
 	}
 	o.recordAmbiguousNames()
-	for _, field := range nameFields {
-		if !hasTool[field.GetString()] {
+	if len(o.Parameters.AllowedTools) == 0 {
+		if field := nameFields[0]; !o.tools.hasSummary || o.Parameters.ToolChoice == engine.ToolChoiceRequired {
 			field.RecordRefusal("must be the name of a declared or loaded namespace, got %s", field)
 			return field.GetError()
+		}
+		o.Parameters.ToolChoice = engine.ToolChoiceNone
+	}
+	for _, field := range nameFields {
+		if !hasTool[field.GetString()] {
+			o.addIgnoredPath(field)
 		}
 	}
 	return nil

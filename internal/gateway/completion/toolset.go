@@ -23,6 +23,8 @@ type toolSet struct {
 	// summarized holds the tools of the items that a summary has replaced. They stay callable if the
 	// tool choice names them, or if no other tool remains.
 	summarized []Tool
+	// hasSummary reports that the conversation may have loaded tools which no item holds.
+	hasSummary bool
 	// selected maps each name in Parameters.Tools to its namespace, and conflictError refuses
 	// tools of two namespaces that have one such name.
 	selected      map[string]string
@@ -151,7 +153,9 @@ func (o *Options) SelectTools(items []Item) {
 			o.selectTool(tool)
 		}
 	}
-	for _, tool := range listLoadedTools(items) {
+	o.tools.summarized = listLastDefinitions(items, func(item *Item) []Tool { return item.SummarizedTools })
+	o.tools.hasSummary = slices.ContainsFunc(items, func(item Item) bool { return item.IsSummary })
+	for _, tool := range listLastDefinitions(items, func(item *Item) []Tool { return item.Tools }) {
 		// A template explains how to call tools only if it has one.
 		tool.Function.IsInMessages = len(o.Parameters.Tools) > 0
 		o.selectTool(tool)
@@ -175,11 +179,11 @@ func (o *Options) SelectTools(items []Item) {
 	o.recordAmbiguousNames()
 }
 
-// listLoadedTools returns the last definition of each tool that items load, in the order of their first ones.
-func listLoadedTools(items []Item) (tools []Tool) {
+// listLastDefinitions returns the last definition of each tool that getTools finds in items, in the order of their first ones.
+func listLastDefinitions(items []Item, getTools func(*Item) []Tool) (tools []Tool) {
 	indexes := map[[2]string]int{}
 	for index := range items {
-		for _, tool := range items[index].Tools {
+		for _, tool := range getTools(&items[index]) {
 			key := [2]string{tool.Namespace, tool.Function.Name}
 			if toolIndex, isLoaded := indexes[key]; isLoaded {
 				tools[toolIndex] = tool

@@ -105,3 +105,47 @@ func TestAllowedToolsNameLoadedNamespace(t *testing.T) {
 	plain := client.sendAgentRequest("responses", `"input":"Hi","tools":[{"type":"function","name":"find"}],"tool_choice":"required"`).readResult(200)
 	client.sendAgentRequest("responses", `"input":"Go on.",`+formatPrevious(plain.ID)+choice).expectRefusal(400, "tool_choice.tools[0].name")
 }
+
+const (
+	allowedChoice = `,"tools":[` + searchTool + `],"tool_choice":{"type":"allowed_tools","mode":%q,"tools":[%s]}`
+	filesEntry    = `{"type":"namespace","name":"files"}`
+)
+
+func TestSummarizedToolsCanBeChosenInLaterResponses(t *testing.T) {
+	t.Parallel()
+	client := testClient{t: t, url: gatewaytest.StartCluster(t, 3, 0).StartGateway(nil).URL}
+	const compaction = `,"context_management":[{"type":"compaction","compact_threshold":1}]`
+	const items = `{"type":"tool_search_output","call_id":"c1","tools":[{"type":"namespace","name":"files","tools":[{"type":"custom","name":"read"}]}]},` + riverQuestion
+	const summary = `{"type":"compaction","encrypted_content":"tandem-summary:SGk="}`
+	for name, firstFields := range map[string]string{
+		"automatic": `"input":[` + items + `]` + compaction,
+		"trigger":   `"input":[` + items + `,{"type":"compaction_trigger"}]`,
+		"resent":    `"input":[` + items + `,` + summary + `,` + riverQuestion + `]`,
+	} {
+		for _, entry := range []string{filesEntry, `{"type":"custom","namespace":"files","name":"read"}`} {
+			choice := fmt.Sprintf(allowedChoice, "required", entry)
+			response := client.sendAgentRequest("responses", firstFields+choice).readResult(200)
+			for _, option := range []string{"", compaction, ""} {
+				response = client.sendAgentRequest("responses", `"input":"Go on.",`+formatPrevious(response.ID)+choice+option).readResult(200)
+				expectEqual(t, "type of the last item after "+name+" with "+entry, response.Output[len(response.Output)-1].Type, "custom_tool_call")
+			}
+		}
+	}
+}
+
+func TestAllowedNamespaceThatIsNotLoadedIsIgnored(t *testing.T) {
+	t.Parallel()
+	client := testClient{t: t, url: gatewaytest.StartCluster(t, 3, 0).StartGateway(nil).URL}
+	const compactedInput = `"input":[{"type":"compaction","encrypted_content":"tandem-full-summary:SGk="},` + riverQuestion + `]`
+	for fields, expectedType := range map[string]string{
+		`"input":"Hi"` + fmt.Sprintf(allowedChoice, "required", filesEntry+","+searchTool): "tool_search_call",
+		compactedInput + fmt.Sprintf(allowedChoice, "auto", filesEntry):                    "message",
+	} {
+		reply := client.sendAgentRequest("responses", fields)
+		if body := reply.readBody(); reply.StatusCode != 200 || !strings.Contains(body, `"type":"`+expectedType+`"`) {
+			t.Errorf("%s gives no item of the type %s: %s", fields, expectedType, body)
+		}
+		expectEqual(t, "ignored options", reply.Header.Get("Tandem-Ignored-Options"), "tool_choice.tools[0].name")
+	}
+	client.sendAgentRequest("responses", compactedInput+fmt.Sprintf(allowedChoice, "required", filesEntry)).expectRefusal(400, "tool_choice.tools[0].name")
+}

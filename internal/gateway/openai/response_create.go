@@ -36,6 +36,7 @@ func (h handlers) completeItems(request *api.Request, r *responseRequest) *api.E
 		return err
 	}
 	r.hasHistory = true
+	completion.RecordSummarizedTools(r.items)
 	r.items = completion.RemoveSummarizedItems(r.items)
 	return nil
 }

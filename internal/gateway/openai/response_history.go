@@ -41,6 +41,7 @@ func (h handlers) prependHistory(request *api.Request, r *responseRequest, needs
 	r.chainHash = xxh3.HashSeed(ownInput, previous.callIDs.InputHash) | 1
 	outputItems := previous.listOutputItems(&output)
 	if previous.metadata.IsCompaction {
+		outputItems[0].SummarizedTools = completion.ListConversationTools(previous.items)
 		previous.items = completion.ListRetainedItems(previous.items, output.GetSummary())
 	} else {
 		outputItems[0].Tokens = output.Tokens
@@ -187,6 +188,9 @@ func measureItem(item completion.Item) int {
 	size := len(item.Name) + len(item.CallID) + len(item.ToolsJSON)
 	for _, text := range item.Texts {
 		size += 1 + len(text)
+	}
+	for _, tool := range item.SummarizedTools {
+		size += 1 + len(tool.Function.Name) + len(tool.Function.Description) + len(tool.Function.Parameters)
 	}
 	return size
 }
