@@ -156,6 +156,9 @@ type Sequence struct {
 	// and the engine replays them into its sampler, grammar and parser.
 	Tokens      []uint32
 	OutputStart int
+	// MaxTokens, unless 0, is the number of generated tokens at which the node ends the turn. The
+	// last of them must carry the complete characters that the engine's parser has withheld.
+	MaxTokens int
 	// State is the Event.State of the last generated token, or empty if there is
 	// none. At the start of a turn it is that of an earlier turn, whose context may
 	// have been different.

@@ -64,6 +64,7 @@ type message struct {
 	Seed        uint64 `cbor:"seed,omitempty"`
 	Tokens      []byte `cbor:"tokens,omitempty"`
 	OutputStart int    `cbor:"output_start,omitempty"`
+	MaxTokens   int    `cbor:"max_tokens,omitempty"`
 	State       []byte `cbor:"state,omitempty"`
 	IsRebuild   bool   `cbor:"is_rebuild,omitempty"`
 	Limit       int    `cbor:"limit,omitempty"`
@@ -171,6 +172,7 @@ func encodeCommand(command engine.Command) *message {
 		m.Parameters = sequence.Parameters
 		m.Tokens = encodeTokens(sequence.Tokens)
 		m.OutputStart = sequence.OutputStart
+		m.MaxTokens = sequence.MaxTokens
 		m.State = sequence.State
 		m.BlockCount = sequence.Blocks.Len()
 		m.IsRebuild = sequence.IsRebuild
@@ -181,7 +183,7 @@ func encodeCommand(command engine.Command) *message {
 func decodeSequence(m *message, blocks engine.Blocks) *engine.Sequence {
 	return &engine.Sequence{
 		Model: m.Model, Seed: m.Seed, Parameters: m.Parameters, Tokens: decodeTokens(m.Tokens),
-		OutputStart: m.OutputStart, State: m.State, Blocks: blocks, IsRebuild: m.IsRebuild,
+		OutputStart: m.OutputStart, MaxTokens: m.MaxTokens, State: m.State, Blocks: blocks, IsRebuild: m.IsRebuild,
 	}
 }
 

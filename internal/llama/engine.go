@@ -98,7 +98,7 @@ func (e *Engine) Info() engine.Info {
 func (e *Engine) Render(ctx context.Context, input engine.Input) ([]uint32, error) {
 	tokens, err := e.renderer.Render(input)
 	if err == nil {
-		_, err = e.turns.NewTurn(ctx, input.Parameters, 0, tokens, nil)
+		_, err = e.turns.NewTurn(ctx, input.Parameters, 0, 0, tokens, nil)
 	}
 	if err != nil && !errors.Is(err, engine.ErrInvalidInput) {
 		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", engine.ErrInvalidInput, err))

@@ -90,7 +90,7 @@ func (s *scheduler) openSequence(ctx context.Context, command engine.Command) er
 	}
 	opened.ctx, opened.cancel = context.WithCancel(ctx)
 	opened.getTurn = sync.OnceValues(func() (*turn.Turn, error) {
-		return s.turns.NewTurn(opened.ctx, parameters, request.Seed, request.Tokens[:request.OutputStart], request.Tokens[request.OutputStart:])
+		return s.turns.NewTurn(opened.ctx, parameters, request.Seed, request.MaxTokens, request.Tokens[:request.OutputStart], request.Tokens[request.OutputStart:])
 	})
 	s.slots[slot] = opened
 	return nil

@@ -26,7 +26,9 @@ type Parser struct {
 	allowsCalls bool
 	// hasSchema reports that the answer is either a document or calls.
 	hasSchema bool
-	section   section
+	// requiresCall reports that the answer consists of calls.
+	requiresCall bool
+	section      section
 	// partialCharacter is the start of a UTF-8 sequence.
 	partialCharacter []byte
 	// pending is text that may turn out to belong to a tag.
@@ -40,7 +42,10 @@ type Parser struct {
 // NewParser returns a parser at the start of a turn.
 func NewParser(format Format) *Parser {
 	sections := [...]section{ReasoningAbsent: sectionText, ReasoningOptional: sectionStart, ReasoningStarted: sectionReasoning}
-	return &Parser{allowsCalls: format.allowsCalls(), hasSchema: len(format.Parameters.Schema) > 0, section: sections[format.Reasoning]}
+	return &Parser{
+		allowsCalls: format.allowsCalls(), hasSchema: len(format.Parameters.Schema) > 0,
+		requiresCall: format.Parameters.ToolChoice == engine.ToolChoiceRequired, section: sections[format.Reasoning],
+	}
 }
 
 // ContinueCharacter lets the output complete the character inside which promptSuffix ends, if any.
@@ -73,6 +78,15 @@ func (p *Parser) EndTurn(event *engine.Event) {
 	event.Finish = engine.FinishStop
 	if p.hasCall {
 		event.Finish = engine.FinishToolCalls
+	}
+}
+
+// ReleaseWithheld adds the pending text to event, which is the last of a turn that the model has not
+// ended, unless the constraint makes that text a part of a tag. It keeps a partial character, which the
+// next turn can complete.
+func (p *Parser) ReleaseWithheld(event *engine.Event) {
+	if p.section == sectionReasoning || !p.hasSchema && !p.requiresCall {
+		p.releasePending(len(p.pending), event)
 	}
 }
 

@@ -46,8 +46,10 @@ type Turn struct {
 	constraint *output.Constraint
 	parser     *output.Parser
 	// position is the length of the context.
-	position   int
-	isFinished bool
+	position int
+	// endPosition is the position at which the node ends the turn, unless the model has.
+	endPosition int
+	isFinished  bool
 }
 
 // CheckTokens returns an error unless the model has all of tokens.
@@ -59,8 +61,8 @@ func (f *Factory) CheckTokens(tokens []uint32) error {
 }
 
 // NewTurn returns the turn after prompt, in the state that it had when it had drawn generated. Both
-// must pass CheckTokens.
-func (f *Factory) NewTurn(ctx context.Context, parameters engine.Parameters, seed uint64, prompt, generated []uint32) (*Turn, error) {
+// must pass CheckTokens. maxTokens is that of engine.Sequence.
+func (f *Factory) NewTurn(ctx context.Context, parameters engine.Parameters, seed uint64, maxTokens int, prompt, generated []uint32) (*Turn, error) {
 	sampler, err := sampling.New(parameters, seed, prompt)
 	if err != nil {
 		return nil, err
@@ -70,7 +72,7 @@ func (f *Factory) NewTurn(ctx context.Context, parameters engine.Parameters, see
 	if err != nil {
 		return nil, err
 	}
-	turn := &Turn{factory: f, sampler: sampler, constraint: constraint, parser: output.NewParser(format), position: len(prompt)}
+	turn := &Turn{factory: f, sampler: sampler, constraint: constraint, parser: output.NewParser(format), position: len(prompt), endPosition: len(prompt) + maxTokens}
 	if len(parameters.Schema) == 0 && parameters.ToolChoice != engine.ToolChoiceRequired {
 		turn.parser.ContinueCharacter(f.vocabulary.Decode(prompt[max(len(prompt)-utf8.UTFMax, 0):]))
 	}
@@ -144,6 +146,8 @@ func (t *Turn) addToken(token uint32) (*engine.Event, error) {
 	if t.factory.vocabulary.Tokens[token].IsEnd {
 		t.isFinished = true
 		t.parser.EndTurn(event)
+	} else if t.position == t.endPosition {
+		t.parser.ReleaseWithheld(event)
 	}
 	return event, t.constraint.GetError()
 }

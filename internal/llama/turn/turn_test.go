@@ -56,7 +56,7 @@ func joinEvents(t *testing.T, events []*engine.Event) answer {
 func generateEvents(t *testing.T, parameters engine.Parameters, prompt string, getLogits func(written string) []float32) []*engine.Event {
 	var generated []uint32
 	newTurn := func() *Turn {
-		turn, err := factory.NewTurn(t.Context(), parameters, 7, tokens.Tokenize(prompt), generated)
+		turn, err := factory.NewTurn(t.Context(), parameters, 7, 0, tokens.Tokenize(prompt), generated)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -154,7 +154,7 @@ func TestForcedCallIsValidForRandomLogits(t *testing.T) {
 func TestCharacterSpansTurns(t *testing.T) {
 	const character = "😀"
 	for size := range len(character) {
-		turn, err := factory.NewTurn(t.Context(), engine.Parameters{}, 0, tokens.Tokenize("é"+character[:size]), nil)
+		turn, err := factory.NewTurn(t.Context(), engine.Parameters{}, 0, 0, tokens.Tokenize("é"+character[:size]), nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -165,6 +165,36 @@ func TestCharacterSpansTurns(t *testing.T) {
 		}
 		if text := joinEvents(t, events).Text; text != character {
 			t.Errorf("the text is %q after a prompt with %d bytes of %q", text, size, character)
+		}
+	}
+}
+
+func TestTokenLimitReleasesWithheldText(t *testing.T) {
+	for _, test := range []struct {
+		parameters engine.Parameters
+		output     string
+		expected   answer
+	}{
+		{engine.Parameters{}, "<thi", answer{Text: "<thi"}},
+		{engine.Parameters{}, "a\xe6", answer{Text: "a"}},
+		{engine.Parameters{Tools: tools}, "a\n", answer{Text: "a\n"}},
+		{engine.Parameters{Tools: tools}, "a <", answer{Text: "a <"}},
+		{engine.Parameters{Tools: tools}, "a\n<tool_call>\n{\"name\": \"fi", answer{Text: "a"}},
+		{engine.Parameters{Tools: tools, ToolChoice: engine.ToolChoiceRequired}, "<tool", answer{}},
+		{engine.Parameters{Schema: tools[0].Parameters}, "<think>a\n", answer{Reasoning: "a\n"}},
+	} {
+		generated := tokens.Tokenize(test.output)
+		var events []*engine.Event
+		for index, token := range generated { // Each token is the first after a failover.
+			turn, err := factory.NewTurn(t.Context(), test.parameters, 0, len(generated), tokens.Tokenize("Hi"), generated[:index])
+			if err != nil {
+				t.Fatal(err)
+			}
+			event, _ := turn.addToken(token)
+			events = append(events, event)
+		}
+		if actual := joinEvents(t, events); !reflect.DeepEqual(actual, test.expected) {
+			t.Errorf("%q became %#v, expected %#v", test.output, actual, test.expected)
 		}
 	}
 }

@@ -187,7 +187,7 @@ func (r *Runner) startSequence() {
 	r.failedAt = 0
 	r.sequence = services.Scheduler.StartSequence(services.Now.Running, r.uid, &engine.Sequence{
 		Model: log.GetModel(), Seed: log.ReadRequest(turn).Seed, Parameters: log.ReadParameters(turn),
-		Tokens: log.ShareTokens(), OutputStart: turn.OutputStart, State: slices.Clone(r.state),
+		Tokens: log.ShareTokens(), OutputStart: turn.OutputStart, MaxTokens: turn.MaxTokens, State: slices.Clone(r.state),
 		IsRebuild: heldCount < log.CountSettledBlocks(),
 	}, handles)
 	services.Scheduler.SendCommands(services.Engine.SendCommands) // before anything can release the blocks
