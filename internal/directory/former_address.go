@@ -10,7 +10,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// restoreAddresses sets the Address of the departed nodes whose roster entries have none, as far as
+// restoreAddresses sets Address and Models of the departed nodes whose roster entries lack them, as far as
 // etcd's history has their registrations. Only a refused connection shows at once that a node has ended.
 func (c *Client) restoreAddresses(ctx context.Context, nodes []*wire.Member) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -25,7 +25,7 @@ func (c *Client) restoreAddresses(ctx context.Context, nodes []*wire.Member) {
 		if err != nil {
 			c.logger.Warn("a departed node's address is unknown", "node", node.Name, "error", err)
 		} else if former != nil && former.ID == node.ID {
-			node.Address = former.Address
+			node.Address, node.Models = former.Address, former.Models
 		}
 	}
 }

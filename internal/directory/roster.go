@@ -31,6 +31,7 @@ type RosterEntry struct {
 	Name      string          `json:"name"`
 	Rack      string          `json:"rack,omitempty"`
 	Address   string          `json:"address,omitempty"`
+	Models    []string        `json:"models,omitempty"`
 	IsDrained bool            `json:"drained,omitempty"`
 }
 
@@ -44,7 +45,7 @@ type Roster struct {
 }
 
 func newRosterEntry(member *wire.Member) RosterEntry {
-	return RosterEntry{ID: member.ID, Kind: member.Kind, Name: member.Name, Rack: member.Rack, Address: member.Address}
+	return RosterEntry{ID: member.ID, Kind: member.Kind, Name: member.Name, Rack: member.Rack, Address: member.Address, Models: member.Models}
 }
 
 func (e RosterEntry) formatKey(prefix string) string { return prefix + string(e.Kind) + "/" + e.Name }
@@ -96,11 +97,11 @@ func (c *Client) ListDepartedNodes(ctx context.Context) []*wire.Member {
 	return nodes
 }
 
-// listRecoverableNodes returns the nodes among departed that may return. Those of earlier releases have no Address.
+// listRecoverableNodes returns the nodes among departed that may return. Those of earlier releases have no Address and no Models.
 func listRecoverableNodes(departed []RosterEntry) (nodes []*wire.Member) {
 	for _, entry := range departed {
 		if entry.Kind == wire.KindNode && !entry.IsDrained {
-			nodes = append(nodes, &wire.Member{ID: entry.ID, Kind: entry.Kind, Name: entry.Name, Rack: entry.Rack, Address: entry.Address})
+			nodes = append(nodes, &wire.Member{ID: entry.ID, Kind: entry.Kind, Name: entry.Name, Rack: entry.Rack, Address: entry.Address, Models: entry.Models})
 		}
 	}
 	return nodes

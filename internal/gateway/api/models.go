@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 
@@ -39,3 +40,11 @@ func collectModels(members []*wire.Member) *map[string]Model {
 
 // GetModel returns the zero Model if no node serves name.
 func (s *Service) GetModel(name string) Model { return (*s.models.Load())[name] }
+
+// DescribeAbsentModel returns the error for a model that no registered node serves.
+func (s *Service) DescribeAbsentModel(name string) *Error {
+	if s.config.Cells.IsModelUnknown(name) {
+		return NewError(wire.CodeModelNotFound, fmt.Sprintf("no node serves model %.128q", name))
+	}
+	return NewError(wire.CodeNoCapacity, fmt.Sprintf("no available node serves model %.128q", name))
+}

@@ -95,6 +95,9 @@ func (p *Pool) Run(ctx context.Context) {
 // GetTable returns the list of cells by which the pool routes.
 func (p *Pool) GetTable() *cell.Table { return p.router.GetTable() }
 
+// IsModelUnknown is cellrouter.Router.IsModelUnknown.
+func (p *Pool) IsModelUnknown(model string) bool { return p.router.IsModelUnknown(model) }
+
 // ListCells returns the cells of the current table.
 func (p *Pool) ListCells() (cells []*Cell) {
 	for _, entry := range p.GetTable().Entries {

@@ -53,6 +53,9 @@ func (s *cellState) getLoad() float64 {
 func (s *cellState) getFitness(model string) fitness {
 	switch {
 	case len(s.Models) > 0 && !slices.Contains(s.Models, model):
+		if slices.ContainsFunc(s.Departed, func(node *wire.Member) bool { return node.MayServe(model) }) {
+			return isUnavailable
+		}
 		return lacksModel
 	case !s.isAvailable():
 		return isUnavailable

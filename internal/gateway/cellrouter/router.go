@@ -8,6 +8,7 @@ package cellrouter
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -80,6 +81,16 @@ func (r *Router) SetTable(table *cell.Table) { r.table.Store(table) }
 // GetTable returns the argument of the last SetTable.
 func (r *Router) GetTable() *cell.Table { return r.table.Load() }
 
+// IsModelUnknown reports whether no node of an active or joining cell serves model, or may return
+// with it. It skips excludedCells, whose own answers are more recent than their Health.
+func (r *Router) IsModelUnknown(model string, excludedCells ...wire.CellID) bool {
+	table := r.GetTable()
+	return !table.IsUnconfirmed && !slices.ContainsFunc(table.ListCells(cell.Active, cell.Joining), func(id wire.CellID) bool {
+		state := r.Balancer.copyState(id)
+		return !slices.Contains(excludedCells, id) && state.getFitness(model) != lacksModel
+	})
+}
+
 // round is one try to route a request, by one version of the table. Its procedures return
 // wire.CodeRetry to ask for another.
 type round struct {
@@ -99,6 +110,9 @@ func (r *Router) Route(ctx context.Context, environment Environment, request wir
 	for roundCount := 1; roundCount <= maxRoundCount && ctx.Err() == nil; roundCount++ {
 		current := round{router: r, environment: environment, table: r.GetTable(), request: &request}
 		reply := current.routeRequest(ctx)
+		if reply.Code == wire.CodeModelNotFound && !r.IsModelUnknown(request.Model, reply.Cell) {
+			return &wire.Reply{Code: wire.CodeNoCapacity, Cell: reply.Cell}
+		}
 		if reply.Code != wire.CodeRetry {
 			return reply
 		}

@@ -2,14 +2,12 @@ package cellrouter
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway/router"
 	"github.com/caldera-inference/tandem/internal/protocol/cell"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 // removalEnvironment has lost the client of cell 1. The router learns of that while it sleeps.
@@ -89,17 +87,29 @@ func (e *absentModelEnvironment) DrawRandom() uint64 {
 }
 
 func TestModelOfUnregisteredNodesIsKnownInAllCells(t *testing.T) {
-	cells, environment := New(), &absentModelEnvironment{}
-	cells.SetTable(new(cell.Table).WithEntries(cell.Entry{ID: 0, State: cell.Active}, cell.Entry{ID: 1, State: cell.Active}))
-	for id := range wire.CellID(2) {
-		cells.Balancer.SetHealth(id, router.Health{Models: []string{"other"}, NodeCount: 2, HasFreeCapacity: true})
-	}
-	var violations []string
-	for range 8 {
-		request := wire.Request{Operation: wire.OperationCreate, Key: "t/ABCDEFGHIJKLMNOPQRSTUVWXYZ", KeyIsNew: true, Model: "absent"}
-		if reply := cells.Route(t.Context(), environment, request); reply.Code != wire.CodeNoCapacity {
-			violations = append(violations, fmt.Sprint("a create gets ", reply.Code))
+	otherModel := router.Health{Models: []string{"other"}, NodeCount: 2, HasFreeCapacity: true}
+	withDeparted := otherModel
+	withDeparted.Departed = []*wire.Member{{Models: []string{"absent"}}}
+	first := cell.Entry{ID: 0, State: cell.Active}
+	for name, test := range map[string]struct {
+		table    cell.Table
+		model    string
+		expected wire.Code
+	}{
+		"active cell":       {cell.Table{Entries: []cell.Entry{first, {ID: 1, State: cell.Active}}}, "absent", wire.CodeNoCapacity},
+		"joining cell":      {cell.Table{Entries: []cell.Entry{first, {ID: 1, State: cell.Joining}}}, "absent", wire.CodeNoCapacity},
+		"unconfirmed table": {cell.Table{Entries: []cell.Entry{first}, IsUnconfirmed: true}, "absent", wire.CodeNoCapacity},
+		"unknown model":     {cell.Table{Entries: []cell.Entry{first, {ID: 1, State: cell.Joining}}}, "unknown", wire.CodeModelNotFound},
+	} {
+		cells, environment := New(), &absentModelEnvironment{}
+		cells.SetTable(&test.table)
+		cells.Balancer.SetHealth(0, otherModel)
+		cells.Balancer.SetHealth(1, withDeparted)
+		for range 8 {
+			request := wire.Request{Operation: wire.OperationCreate, Key: "t/ABCDEFGHIJKLMNOPQRSTUVWXYZ", KeyIsNew: true, Model: test.model}
+			if reply := cells.Route(t.Context(), environment, request); reply.Code != test.expected {
+				t.Errorf("%s: a create gets %s, expected %s", name, reply.Code, test.expected)
+			}
 		}
 	}
-	knownissue.Issue{Violation: "^a create gets model_not_found$"}.CheckViolations(t, violations...)
 }

@@ -1,12 +1,10 @@
 package openai
 
 import (
-	"fmt"
 	"net/http"
 	"slices"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
-	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // model has the fields of both OpenAI's and Anthropic's API, which share the path.
@@ -72,7 +70,7 @@ func (h handlers) listModels(writer http.ResponseWriter, _ *api.Request) *api.Er
 func (h handlers) getModel(writer http.ResponseWriter, request *api.Request) *api.Error {
 	name := request.PathValue("model")
 	if !slices.Contains(h.service.ListModels(), name) {
-		return api.NewError(wire.CodeModelNotFound, fmt.Sprintf("no node serves model %.128q", name))
+		return h.service.DescribeAbsentModel(name)
 	}
 	api.WriteJSON(writer, h.newModel(name))
 	return nil

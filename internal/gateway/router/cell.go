@@ -15,8 +15,10 @@ const maxEchoAge = 750 * time.Millisecond
 
 // Health is what the preferred nodes show of their cell.
 type Health struct {
-	// Models lists what any node of the cell serves.
+	// Models lists what any registered node of the cell serves.
 	Models []string
+	// Departed lists the nodes that have no registration, but may return.
+	Departed []*wire.Member
 	// NodeCount counts the preferred nodes that answer, and TurnCount their running turns.
 	NodeCount, TurnCount int
 	HasFreeCapacity      bool
@@ -24,7 +26,7 @@ type Health struct {
 
 // GetHealth returns the current Health.
 func (r *Router) GetHealth() Health {
-	health := Health{Models: r.models}
+	health := Health{Models: r.models, Departed: r.links.ListExpectedDeparted()}
 	for _, peer := range r.placer.preferred {
 		if peer.IsReachable() && r.links.GetTime().Sub(peer.GetEcho()) <= maxEchoAge {
 			health.NodeCount++

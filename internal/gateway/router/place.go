@@ -93,7 +93,8 @@ func (p *placer) placeRequest(request *pendingRequest, callCount int) *node {
 // describeRefusal returns the reply to a create for which no node is left. A model is unknown only if no
 // node that may register again serves it either.
 func (p *placer) describeRefusal(request *pendingRequest) *wire.Reply {
-	if len(p.nodes) > 0 && len(p.links.FindNodes(request.isServedBy)) == 0 {
+	mayServe := func(member *wire.Member) bool { return member.MayServe(request.Model) }
+	if len(p.nodes) > 0 && len(p.links.FindNodes(mayServe)) == 0 {
 		return &wire.Reply{Code: wire.CodeModelNotFound, Message: fmt.Sprintf("no node serves model %q", request.Model)}
 	}
 	return cmp.Or(request.refusal, &wire.Reply{Code: wire.CodeNoCapacity})

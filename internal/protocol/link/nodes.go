@@ -34,3 +34,13 @@ func (t *Table[State]) FindNodes(matches func(*wire.Member) bool) (ids []wire.Me
 	}
 	return ids
 }
+
+// ListExpectedDeparted returns the nodes without a registration whose membership.ReturnTimeout has not expired.
+func (t *Table[State]) ListExpectedDeparted() (nodes []*wire.Member) {
+	for _, id := range t.members.ListDeparted() {
+		if member, _ := t.members.FindMember(id); t.members.IsExpected(t.GetRunTime(), id) {
+			nodes = append(nodes, member)
+		}
+	}
+	return nodes
+}

@@ -31,11 +31,11 @@ func (m *Member) CanShareLogs(other *Member) bool {
 
 // CanPairWith reports whether the nodes m and other can continue some of each other's running turns.
 func (m *Member) CanPairWith(other *Member) bool {
-	return m.Fingerprint == other.Fingerprint && (len(m.Models) == 0 || slices.ContainsFunc(m.Models, other.mayServe))
+	return m.Fingerprint == other.Fingerprint && (len(m.Models) == 0 || slices.ContainsFunc(m.Models, other.MayServe))
 }
 
-// mayServe is true for a member whose models are unknown.
-func (m *Member) mayServe(model string) bool {
+// MayServe is true for a member whose models are unknown.
+func (m *Member) MayServe(model string) bool {
 	return len(m.Models) == 0 || slices.Contains(m.Models, model)
 }
 
@@ -48,5 +48,5 @@ type Requirement struct {
 
 // IsMetBy reports whether node could continue the session. Every node meets the zero value.
 func (r Requirement) IsMetBy(node *Member) bool {
-	return r == (Requirement{}) || (node.mayServe(r.Model) && (node.MaxContextTokens == 0 || node.MaxContextTokens >= r.ContextTokens))
+	return r == (Requirement{}) || (node.MayServe(r.Model) && (node.MaxContextTokens == 0 || node.MaxContextTokens >= r.ContextTokens))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -43,10 +44,13 @@ func TestModelOfUnregisteredNodesIsKnown(t *testing.T) {
 
 func TestNewGatewayKnowsModelOfUnregisteredNodes(t *testing.T) {
 	w := newSpaciousWorld(0, 2)
-	requireKnownViolation(t, w, "^wrong reply model_not_found ", func() {
+	requireNoViolation(t, w, func() {
 		w.unregisterModel()
 		w.gateways[0].crashGateway(false, 0)
 		w.runFor(500 * time.Millisecond)
+		// The simulated gateways read no roster at their start, unlike cellpool.Cell.
+		gateway := w.gateways[0]
+		gateway.scheduleInput(0, localSource, func(now clock.Monotonic) { gateway.AddDeparted(now, w.directory.roster) })
 		w.requireRetryableRefusal()
 	})
 }
