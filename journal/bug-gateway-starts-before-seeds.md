@@ -8,6 +8,18 @@
 
 **Rejected.** One answer without a list is not enough, because that cell may have been emptied too. Refusing all requests would make a silent seed an outage.
 
-**Cost.** In a cluster that has never had a second cell, a gateway that starts with a silent seed answers 503 for new client IDs and unknown sessions, and logs why. A gateway without seeds has no evidence of other cells. Neither has one whose cell was restored to a list with only that cell, until a seed answers.
+**Cost.** In a cluster that has never had a second cell, a gateway that starts with a silent seed answers 503 for new client IDs and unknown sessions, and logs why. A gateway without seeds has no evidence of other cells.
 
-**Test.** `TestFixedIssues/gateway_starts_before_seeds`. `TestRestoredTableOfOneCellIsUnconfirmed` is expected to fail.
+**Test.** `TestFixedIssues/gateway_starts_before_seeds`.
+
+## A restored list of one cell was believed
+
+A review of that fix found the same wrong answers after a restore to a snapshot whose list had only that cell. With several cells in the list, rule C7 makes the gateway ask the others.
+
+**Fix.** A stored list of one cell is also unconfirmed until all seeds have answered, or that cell's repair mark shows that it has not been restored or rolled back.
+
+**Rejected.** Waiting for the seeds in any case would refuse client IDs for good in a cluster that has shrunk to one cell, and whose gateways still name the removed one.
+
+**Cost.** If such a cluster is restored, new gateways refuse new client IDs until the seeds are taken out of their flags, or `tandem cell repair --only-cell` has run.
+
+**Tests.** `TestRestoredTableOfOneCellIsUnconfirmed` failed without the fix. `TestIntactTableOfOneCellNeedsNoSeed` covers the shrunken cluster.

@@ -221,7 +221,9 @@ func (s *CellSet) AdoptTable(table *cell.Table) error {
 		}
 		cells = append(cells, Cell{entry, client})
 	}
-	s.setTable(table, cells)
+	adopted := *table
+	adopted.IsUnconfirmed = s.table.IsUnconfirmed && len(table.Entries) == 1
+	s.setTable(&adopted, cells)
 	return nil
 }
 
@@ -340,13 +342,15 @@ func (s *CellSet) Watch(ctx context.Context, onChange func(*cell.Table, []Cell))
 	defer group.Wait()
 	s.setUnconfirmed(len(s.seeds) > 0)
 	group.Go(func() { s.pollSource(ctx, s.first) })
+	group.Go(func() { s.confirmStoredTable(ctx) })
 	group.Go(func() {
 		var polls sync.WaitGroup
 		for _, seed := range s.seeds {
 			polls.Go(func() { s.pollSource(ctx, seed) })
 		}
-		polls.Wait()
-		s.setUnconfirmed(ctx.Err() != nil)
+		if polls.Wait(); ctx.Err() == nil {
+			s.setUnconfirmed(false)
+		}
 	})
 	watches := map[*Client]context.CancelFunc{}
 	for ctx.Err() == nil {
@@ -373,14 +377,34 @@ func (s *CellSet) Watch(ctx context.Context, onChange func(*cell.Table, []Cell))
 	}
 }
 
-// setUnconfirmed does nothing once a stored table is known.
+// setUnconfirmed does nothing to a table of several cells, which rule C7 protects.
 func (s *CellSet) setUnconfirmed(isUnconfirmed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.table.Version == 0 && s.table.IsUnconfirmed != isUnconfirmed {
+	if len(s.table.Entries) == 1 && s.table.IsUnconfirmed != isUnconfirmed {
 		table := *s.table
 		table.IsUnconfirmed = isUnconfirmed
 		s.setTable(&table, s.cells)
+	}
+}
+
+// confirmStoredTable confirms a stored table of one cell whose directory has not been restored or
+// rolled back. So the seeds of removed cells may stay silent.
+func (s *CellSet) confirmStoredTable(ctx context.Context) {
+	for sleepFor(ctx, retryDelay) {
+		table, _ := s.GetTable()
+		if !table.IsUnconfirmed {
+			return
+		}
+		if table.Version == 0 {
+			continue
+		}
+		result := s.CallDirectory(ctx, table.Entries[0].ID, wire.DirectoryRequest{Action: wire.DirectoryReadTableVersion})
+		if result.Err == nil && !result.NeedsRepair && result.TableVersion == table.Version {
+			s.setUnconfirmed(false)
+			return
+		}
+		sleepFor(ctx, tableRepairInterval)
 	}
 }
 
@@ -398,7 +422,7 @@ func (s *CellSet) pollSource(ctx context.Context, source *Client) {
 		}
 		if table, _ := s.GetTable(); table.IsUnconfirmed {
 			source.refusalLogLimiter.Do(func() {
-				s.first.logger.Warn("refusing new and unknown session IDs until an etcd has a list of cells, or all --seed-endpoints have answered",
+				s.first.logger.Warn("refusing new and unknown session IDs until an etcd has the current list of cells, or all --seed-endpoints have answered",
 					"endpoints", source.config.Endpoints, "error", err)
 			})
 		}

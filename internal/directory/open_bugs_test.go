@@ -1,11 +1,9 @@
 package directory
 
 import (
-	"context"
 	"fmt"
 	"net"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,7 +15,6 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/directory/coordinator"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
-	"github.com/caldera-inference/tandem/internal/protocol/cell"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
@@ -43,32 +40,6 @@ func TestIDReusedAfterRollbackStaysDeleted(t *testing.T) {
 		violations = append(violations, fmt.Sprintf("the deleted ID has UID %d with the failure %q", uint64(record.UID), record.Failure))
 	}
 	knownissue.Issue{Violation: `^the deleted ID has UID 1 with the failure "session_lost"$`}.CheckViolations(t, violations...)
-}
-
-// The first cell has a snapshot's table from before the second, whose etcd is the silent seed.
-func TestRestoredTableOfOneCellIsUnconfirmed(t *testing.T) {
-	t.Parallel()
-	firstEndpoints, seedEndpoints := coordinatortest.Start(t), coordinatortest.Start(t)
-	seed := startProxy(t, seedEndpoints[0])
-	seed.isFrozen.Store(true)
-	restored := &cell.Table{Version: 1, Entries: []cell.Entry{{ID: 0, State: cell.Active, Endpoints: firstEndpoints}}}
-	latest := restored.WithEntries(cell.Entry{ID: 1, State: cell.Active, Endpoints: seedEndpoints})
-	assertNoError(t, openClient(t, firstEndpoints...).StoreTable(t.Context(), restored))
-	assertNoError(t, openClient(t, seedEndpoints...).StoreTable(t.Context(), latest))
-	cells, err := OpenCellSet(Config{Endpoints: firstEndpoints}, seed.address)
-	assertNoError(t, err)
-	t.Cleanup(cells.Close)
-	var table atomic.Pointer[cell.Table]
-	table.Store(&cell.Table{})
-	runInBackground(t, func(ctx context.Context) { cells.Watch(ctx, func(next *cell.Table, _ []Cell) { table.Store(next) }) })
-	waitUntil(t, "the restored table is known", func() bool { return table.Load().Version == restored.Version })
-	var violations []string
-	if !table.Load().IsUnconfirmed {
-		violations = append(violations, "the restored table is confirmed while the seed is silent")
-	}
-	seed.isFrozen.Store(false)
-	waitUntil(t, "the seed's table is known", func() bool { return table.Load().Version == latest.Version })
-	knownissue.Issue{Violation: "^the restored table is confirmed"}.CheckViolations(t, violations...)
 }
 
 // startGRPCProxy serves the KV API as "etcd grpc-proxy" does, through backend.

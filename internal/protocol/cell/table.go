@@ -45,7 +45,7 @@ type Table struct {
 	ClusterName string `json:"cluster_name"`
 	// Entries is ordered by ID.
 	Entries []Entry `json:"cells"`
-	// IsUnconfirmed marks a gateway's table of version 0 while a seed that may have a later one is silent.
+	// IsUnconfirmed marks a gateway's table of one cell while a seed that may have a later one is silent.
 	IsUnconfirmed bool `json:"-"`
 }
 
