@@ -16,10 +16,12 @@ A gateway that reached no cell's etcd kept its streams, while their IDs were in 
 
 **Fix.** `--force` first starts a new [generation](bug-directory-rollback.md) in the cell, and waits until each node has registered again or expired. The sessions then end, and are billed, as after a restore. The command stores the number of those sessions in the other cells, as a member stores its history.
 
-**Cost.** The command takes 1 to 2 s longer, or 5 s with a silent node. Until it ends, the IDs answer 410. If it is interrupted between the two steps, the count is lost.
+**Cost.** The command takes 1 to 2 s longer, or 5 s with a silent node. Until it ends, the IDs answer 410.
 
 **Regression.** The failed records passed the check that a new cell is empty, and returned when it was added again. That check now counts them (`TestFixedIssues/readded_cell`).
 
-**Tests.** `TestCellRemovalEndsStreams`, `TestFixedIssues/removed_cell_without_etcd`.
+**An interrupted command lost the count**, as a review found, because its repetition saw only failed sessions. It now stores the count first, under an ID that a repetition replaces. If it is interrupted just after that and never repeated, the status counts sessions that still run.
+
+**Tests.** `TestCellRemovalEndsStreams`, `TestFixedIssues/removed_cell_without_etcd`, `TestInterruptedRemovalCountsLostSessionOnce`.
 
 **Open.** After `--lost`, a gateway that reaches no etcd keeps the streams of nodes that still run (`TestKnownIssues/lost_cell_without_etcd`). Their content is right, but their IDs can be in use again. No fix exists within the other promises: if that gateway and those nodes are cut off from the rest, their state equals that in an outage of etcd, through which healthy streams must continue without a time limit. The command cannot wait for them either, because it exists for cells that never answer. A notice from the other gateways to the nodes would only cover some cuts.

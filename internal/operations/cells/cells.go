@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/caldera-inference/tandem/internal/directory"
@@ -188,7 +189,7 @@ func (o *Operator) storePointers(ctx context.Context) error {
 
 // EndSessions makes the nodes of the draining cell id end all its sessions, so that their streams
 // end even at a gateway that cannot read the list of cells. The status no longer queries a
-// removed cell, so the other cells store the count of these failures.
+// removed cell, so the other cells first store the count of these failures.
 func (o *Operator) EndSessions(ctx context.Context, id wire.CellID) error {
 	client := o.Cells.GetClient(id)
 	var failures history.Recorder
@@ -197,18 +198,20 @@ func (o *Operator) EndSessions(ctx context.Context, id wire.CellID) error {
 			failures.Record(history.Event{Kind: history.GetLossKind(key), Cause: string(wire.CodeSessionLost), Key: key})
 		}
 	})
-	if err == nil {
-		err = client.EndAllSessions(ctx)
-	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", id, err)
 	}
-	historyID := wire.MemberID(rand.Uint64() | 1)
+	// A repeated command replaces the count, unless the sessions have already ended.
+	table, _ := o.Cells.GetTable()
+	historyID := wire.MemberID(xxh3.HashString(fmt.Sprintf("%s/%d", id, table.Version)) | 1)
 	for _, current := range o.listCells() {
 		if current.ID != id {
 			stopPublisher := failures.StartPublisher(current.Client.NewHistoryWriter(historyID, history.Window))
 			stopPublisher()
 		}
+	}
+	if err := client.EndAllSessions(ctx); err != nil {
+		return fmt.Errorf("%s: %w", id, err)
 	}
 	return nil
 }
