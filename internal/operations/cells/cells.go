@@ -72,7 +72,11 @@ func (o *Operator) Add(ctx context.Context, entries []cell.Entry) error {
 	if len(changed) == 0 {
 		return nil
 	}
-	next := table.WithEntries(changed...)
+	return o.claimCells(ctx, table.WithEntries(changed...))
+}
+
+// claimCells names the cluster if next has no name, prepares each etcd of next, and applies it.
+func (o *Operator) claimCells(ctx context.Context, next *cell.Table) error {
 	next.ClusterName = cmp.Or(next.ClusterName, "tandem-"+strings.ToLower(cryptorand.Text()[:8]))
 	for _, entry := range next.Entries {
 		if err := o.Cells.ClaimCell(ctx, entry, next); err != nil {
@@ -166,6 +170,29 @@ func (o *Operator) Repair(ctx context.Context) error {
 	return o.storePointers(ctx)
 }
 
+// RepairOnlyCell declares that the configured cell is the cluster's only one. After a start from
+// empty directories, its etcd is indistinguishable from that of a cell that has yet to be added.
+func (o *Operator) RepairOnlyCell(ctx context.Context) (err error) {
+	o.Cells.LoadLatestTable(ctx, nil)
+	table, _ := o.Cells.GetTable()
+	if len(table.Entries) > 1 {
+		return fmt.Errorf("the cluster has %d cells; run the repair without --only-cell", len(table.Entries))
+	}
+	if table.Version == 0 && table.HasCell(0) {
+		return errors.New("cell-0 needs no repair as the only cell; if this etcd is another cell's, start its nodes first")
+	}
+	if entry := table.Entries[0]; entry.State != cell.Active {
+		entry.State = cell.Active
+		if entry.Endpoints, err = o.Cells.CompleteEndpoints(ctx, entry.Endpoints); err != nil {
+			return fmt.Errorf("%s: %w", entry.ID, err)
+		}
+		if err := o.claimCells(ctx, table.WithEntries(entry)); err != nil {
+			return err
+		}
+	}
+	return o.storePointers(ctx)
+}
+
 // storePointers gives each home the pointers that it lacks, and records that it has them (rule C7).
 func (o *Operator) storePointers(ctx context.Context) error {
 	cells := o.listCells()
@@ -240,7 +267,8 @@ func (o *Operator) completeTable(ctx context.Context) (*cell.Table, error) {
 	}
 	table, _ := o.Cells.GetTable()
 	if table.Version == 0 && !table.HasCell(0) {
-		return nil, fmt.Errorf("%s is not part of a cluster yet; pass the --etcd-endpoints of a cell that is, such as cell-0", table.Entries[0].ID)
+		return nil, fmt.Errorf("%s is not part of a cluster yet; pass the --etcd-endpoints of a cell that is, such as cell-0. "+
+			"If it was the cluster's only cell and has started from empty directories, run 'tandem cell repair --only-cell'", table.Entries[0].ID)
 	}
 	if table.Version == 0 {
 		return table, nil

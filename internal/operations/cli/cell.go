@@ -36,7 +36,7 @@ These commands work under load, and gateways follow them without a restart. Pass
 		Example: `  tandem cell add 1=10.0.0.1:2389,10.0.1.1:2389,10.0.2.1:2389 \
     --etcd-endpoints 10.0.0.1,10.0.1.1,10.0.2.1 --tls-dir tls`,
 	}
-	var isForced, isLost bool
+	var isForced, isLost, isOnlyCell bool
 	remove := newCellSubcommand("remove CELL...", "Drain a cell, wait until its sessions have ended, and remove it", cobra.MinimumNArgs(1),
 		func(ctx context.Context, operator *cells.Operator, entries []cell.Entry) error {
 			if isLost {
@@ -49,6 +49,14 @@ These commands work under load, and gateways follow them without a restart. Pass
 		})
 	remove.Flags().BoolVar(&isForced, "force", false, "do not wait; the cell's remaining sessions are lost")
 	remove.Flags().BoolVar(&isLost, "lost", false, "like --force, for cells whose coordinators have stopped and will not return; name all of them")
+	repair := newCellSubcommand("repair", "Rebuild what a restored or emptied etcd knew about the other cells", cobra.NoArgs,
+		func(ctx context.Context, operator *cells.Operator, _ []cell.Entry) error {
+			if isOnlyCell {
+				return operator.RepairOnlyCell(ctx)
+			}
+			return operator.Repair(ctx)
+		})
+	repair.Flags().BoolVar(&isOnlyCell, "only-cell", false, "declare that the cell of --etcd-endpoints is the cluster's only one")
 	command.AddCommand(
 		newCellSubcommand("list", "Show each cell's state and coordinators", cobra.NoArgs,
 			func(ctx context.Context, operator *cells.Operator, _ []cell.Entry) error {
@@ -63,8 +71,7 @@ These commands work under load, and gateways follow them without a restart. Pass
 				return operator.Drain(ctx, entries[0].ID)
 			}),
 		remove,
-		newCellSubcommand("repair", "Rebuild what a restored or emptied etcd knew about the other cells", cobra.NoArgs,
-			func(ctx context.Context, operator *cells.Operator, _ []cell.Entry) error { return operator.Repair(ctx) }),
+		repair,
 	)
 	return command
 }

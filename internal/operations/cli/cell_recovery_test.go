@@ -142,3 +142,30 @@ func TestRepairKeepsSessionsWithReusedIDs(t *testing.T) {
 		t.Errorf("the session counts are %v, expected all in cell-0", counts)
 	}
 }
+
+func TestOnlyCellStartsFromEmptyDirectories(t *testing.T) {
+	t.Parallel()
+	_, local := launchCluster(t, t.TempDir(), "--cells=2", "--nodes=4", "--racks=2", "--block-size=16")
+	f := cellFixture{local, t}
+	gateway, coordinator, endpoint := f.Gateways[0], f.Coordinators[1], f.ListEndpoints("cell-1")[0]
+	requireContains(t, f.runCellCommand(1, "repair", "--only-cell"), "the cluster has 2 cells")
+	f.runCellCommand(0, "remove", "0")
+	for _, member := range []*cluster.Member{gateway, f.Coordinators[0], coordinator} {
+		f.signalMembers(syscall.SIGKILL, member)
+		requireNoError(t, f.WaitForExit(t.Context(), member))
+	}
+	requireNoError(t, os.RemoveAll(filepath.Join(f.Directory, coordinator.Name+".etcd")))
+	gateway.SetFlag("cell", "1")
+	gateway.SetFlag("etcd-endpoints", endpoint)
+	requireNoError(t, f.Restart(t.Context(), coordinator))
+	requireNoError(t, f.WaitUntilReady(t.Context(), coordinator))
+	requireNoError(t, f.Restart(t.Context(), gateway))
+	waitUntil(t, "a member has stored the cell's ID", func() bool {
+		return strings.Contains(runTandem(t, 0, "cell", "list", "--etcd-endpoints", endpoint), "cell-1")
+	})
+	requireContains(t, runTandem(t, 1, "cell", "repair", "--etcd-endpoints", endpoint), "--only-cell")
+	requireContains(t, runTandem(t, 0, "cell", "repair", "--only-cell", "--etcd-endpoints", endpoint), "cell-1  active")
+	waitUntil(t, "a create with a client's ID succeeds", func() bool {
+		return f.sendRequest(0, "POST", "sessions", formatCreate("named", "Hello")).status == http.StatusOK
+	})
+}
