@@ -236,10 +236,6 @@ func (s *CellSet) setTable(table *cell.Table, cells []Cell) {
 	}
 }
 
-func (s *CellSet) hasConfiguredEndpoint(entry cell.Entry) bool {
-	return slices.ContainsFunc(entry.Endpoints, func(endpoint string) bool { return slices.Contains(s.first.config.Endpoints, endpoint) })
-}
-
 func (s *CellSet) hasUnconfiguredEndpoint(entry cell.Entry) bool {
 	return slices.ContainsFunc(entry.Endpoints, func(endpoint string) bool { return !slices.Contains(s.first.config.Endpoints, endpoint) })
 }
@@ -325,11 +321,10 @@ func (s *CellSet) LoadTable(ctx context.Context, source *Client) error {
 	if err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	entry, exists := table.FindEntry(s.firstCell)
-	s.mutex.Unlock()
-	if exists && slices.Contains(s.seeds, source) && !s.hasConfiguredEndpoint(entry) {
-		return fmt.Errorf("%w: the seed %s is of a cluster whose %s is at %v", ErrWrongDirectory, source.config.Endpoints[0], entry.ID, entry.Endpoints)
+	if slices.Contains(s.seeds, source) {
+		if err := s.verifySeedTable(ctx, source, table); err != nil {
+			return err
+		}
 	}
 	return s.AdoptTable(table)
 }
@@ -413,7 +408,7 @@ func (s *CellSet) confirmStoredTable(ctx context.Context) {
 func (s *CellSet) pollSource(ctx context.Context, source *Client) {
 	for {
 		err := s.LoadTable(ctx, source)
-		if errors.Is(err, ErrWrongDirectory) {
+		if table, _ := s.GetTable(); errors.Is(err, ErrWrongDirectory) || errors.Is(err, errUnverifiedSeed) && !table.IsUnconfirmed {
 			s.first.logger.Error("ignoring a list of cells", "error", err)
 			return
 		}

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -52,4 +53,31 @@ func TestIntactTableOfOneCellNeedsNoSeed(t *testing.T) {
 	assertNoError(t, client.MarkRepaired(t.Context(), state))
 	table := watchTables(t, endpoints, seed.address)
 	waitUntil(t, "the table is confirmed", func() bool { return table.Load().Version == 1 && !table.Load().IsUnconfirmed })
+}
+
+// startSeedWithTable returns the endpoint of a cell 1 whose table lists cell 0 at firstEndpoint.
+func startSeedWithTable(t *testing.T, firstEndpoint string) string {
+	endpoints := coordinatortest.Start(t)
+	entries := []cell.Entry{{ID: 0, State: cell.Active, Endpoints: []string{firstEndpoint}}, {ID: 1, State: cell.Active, Endpoints: endpoints}}
+	assertNoError(t, openClient(t, endpoints...).StoreTable(t.Context(), &cell.Table{Version: 1, Entries: entries}))
+	return endpoints[0]
+}
+
+func TestSeedMayListAddressOfConfiguredName(t *testing.T) {
+	t.Parallel()
+	stoppedEndpoint := coordinatortest.NewCluster(t, 1).ListEndpoints()[0]
+	table := watchTables(t, []string{strings.Replace(stoppedEndpoint, "127.0.0.1", "localhost", 1)}, startSeedWithTable(t, stoppedEndpoint))
+	waitUntil(t, "the seed's table is known", func() bool { return table.Load().Version == 1 })
+}
+
+// The first cell has lost its table, and is configured through a proxy that the seed does not list.
+func TestUnverifiedSeedConfirmsNoTable(t *testing.T) {
+	t.Parallel()
+	firstEndpoint := coordinatortest.Start(t)[0]
+	table := watchTables(t, []string{startProxy(t, firstEndpoint).address}, startSeedWithTable(t, firstEndpoint))
+	waitUntil(t, "a table is known", func() bool { return len(table.Load().Entries) > 0 })
+	time.Sleep(2 * tableRepairInterval) // The seed answers meanwhile.
+	if latest := table.Load(); latest.Version != 0 || !latest.IsUnconfirmed {
+		t.Errorf("the table is %+v, expected an unconfirmed one of version 0", latest)
+	}
 }
