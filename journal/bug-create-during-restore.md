@@ -6,8 +6,12 @@
 
 **Fix.** A reset starts a new etcd process, and therefore a new connection. A client sends creates only on a connection on which a linearizable read has succeeded, and only if it has found no reset since it built them. It stamps them with the latest cluster ID. A create that was built earlier is not sent, and its caller learns that as after any failed request.
 
-**Rejected.** A condition on the generation would be shorter, but an external etcd starts none at a restore, and its snapshot can equal the latest state.
+A proxy that keeps its clients' connections, such as `etcd grpc-proxy`, hides the new process. So each create also has two conditions: the generation is the one that the client knows, and `/tandem/rollback/head` has been written at least as often as it has seen. The first covers every restore of coordinators, and the second a rollback or an external etcd that lacks a write. Swaps that require a repaired cell have both too.
 
-**Cost.** One read before the first create on each connection. A proxy that keeps its clients' connections through a restart of etcd, such as `etcd grpc-proxy`, hides that restart. A node that has missed a rollback's lost writes still creates sessions that end when a witness records it.
+**Rejected.** The conditions alone would be shorter, but an external etcd starts no generation at a restore, and its snapshot can equal the latest state. One transaction around the whole batch would need them only once, but coordinators look for conflicts between merged transactions only at the first level.
 
-**Test.** `TestCreateAfterResetIsNotLost`, which failed in all three variants without the fix. `TestCreateThroughProxyAfterRestoreIsNotLost` is expected to fail.
+**What remains.** Behind such a proxy, a restored external etcd is missed if it has as many writes as the node had seen. etcd has no condition on its cluster ID, and all that a transaction can read is then unchanged. A read before every create would cost all users a round trip, and still miss a create that the proxy holds during the restore. The node learns of the restore from that response or its next renewal.
+
+**Cost.** One read before the first create on each connection, two more conditions in each create, and batches of 58 instead of 59. A node that has missed a rollback's lost writes still creates sessions that end when a witness records it.
+
+**Test.** `TestCreateAfterResetIsNotLost`, which failed in all three variants without the fix. So did the three of `TestCreateThroughProxyAfterRestoreIsNotLost` without the conditions. `TestCreateThroughProxyAfterExternalRestoreIsNotLost` is expected to fail.

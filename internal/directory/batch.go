@@ -13,7 +13,7 @@ import (
 // executeBatch applies calls of one action in one transaction: an operation for
 // each call, followed by a read of the guard of each distinct Registration.
 func (c *Client) executeBatch(batch []*call) ([]wire.DirectoryResult, error) {
-	resetCount := c.resets.getState().resetCount
+	atBuild := c.resets.getState()
 	operations := make([]*pb.RequestOp, len(batch))
 	results := make([]wire.DirectoryResult, len(batch))
 	var registrations []wire.Registration
@@ -37,13 +37,13 @@ func (c *Client) executeBatch(batch []*call) ([]wire.DirectoryResult, error) {
 		}
 	}
 
-	response, err := c.sendBatch(batch, operations, resetCount)
+	response, err := c.sendBatch(batch, operations, atBuild)
 	if err != nil || batch[0].Action == wire.DirectoryRevoke {
 		return results, err
 	}
 
 	resets := c.resets.getState()
-	if resets.resetCount != resetCount { // The operations lack the conditions of the new generation.
+	if resets.resetCount != atBuild.resetCount { // The operations lack the conditions of the new generation.
 		return nil, errOutdatedResponse
 	}
 	for index, pending := range batch {
@@ -83,8 +83,8 @@ func (c *Client) resolveRefusal(swaps []*call, refusal error) ([]wire.DirectoryR
 	return results, err
 }
 
-// sendBatch takes operations that were built after resetCount resets.
-func (c *Client) sendBatch(batch []*call, operations []*pb.RequestOp, resetCount int) (*pb.TxnResponse, error) {
+// sendBatch takes operations that were built in the state atBuild.
+func (c *Client) sendBatch(batch []*call, operations []*pb.RequestOp, atBuild resetState) (*pb.TxnResponse, error) {
 	first, delay := batch[0], c.getHedgeDelay()
 	// The first request of a paused stream must leave a frozen endpoint even if etcd is slow.
 	if first.Urgent && (!isWrite(first.Action) || first.Base.Exists()) {
@@ -100,7 +100,12 @@ func (c *Client) sendBatch(batch []*call, operations []*pb.RequestOp, resetCount
 	send := newTransaction(operations...)
 	// After a reset that the client has not found yet, new records would read as failed, and an outdated repairKey would match.
 	if first.Action == wire.DirectoryCreate || slices.ContainsFunc(batch, func(pending *call) bool { return pending.Permit.RequiresRepair }) {
-		send = c.requireNoReset(resetCount, send)
+		send = c.requireNoReset(atBuild.resetCount, send)
+		for _, operation := range operations[:len(batch)] {
+			if write := operation.GetRequestTxn(); write != nil {
+				write.Compare = append(write.Compare, requireHistory(atBuild.latest)...)
+			}
+		}
 	}
 	level := priority.Low
 	if first.Urgent {

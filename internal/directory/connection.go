@@ -9,6 +9,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 var (
@@ -59,4 +61,17 @@ func (c *Client) requireNoReset(resetCount int, send sendFunc[pb.TxnResponse]) s
 		}
 		return send(context.WithValue(ctx, requiredDialCount{}, dialCount), target)
 	}
+}
+
+// requireHistory returns the conditions that etcd has the generation of known and at least its number
+// of writes. They find a reset behind a proxy that keeps its clients' connections. If one is false,
+// monotonicKV rejects the response or counts a reset, so no caller takes it for a conflict.
+func requireHistory(known directoryVersion) []*pb.Compare {
+	hasGeneration := requireAbsent(wire.RollbackKey)
+	if known.rollbackRevision != 0 {
+		hasGeneration = requireValue(wire.RollbackKey, pb.Compare_EQUAL, encodeCounter(known.generation))
+	}
+	return []*pb.Compare{hasGeneration, {
+		Key: []byte(wire.HeadKey), Result: pb.Compare_GREATER, Target: pb.Compare_VERSION, TargetUnion: &pb.Compare_Version{Version: known.head.writeCount - 1},
+	}}
 }

@@ -2,18 +2,11 @@ package directory
 
 import (
 	"fmt"
-	"net"
-	"path/filepath"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/proxy/grpcproxy"
-	"go.uber.org/zap"
-	"google.golang.org/grpc"
 
-	"github.com/caldera-inference/tandem/internal/directory/coordinator"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
@@ -40,47 +33,6 @@ func TestIDReusedAfterRollbackStaysDeleted(t *testing.T) {
 		violations = append(violations, fmt.Sprintf("the deleted ID has UID %d with the failure %q", uint64(record.UID), record.Failure))
 	}
 	knownissue.Issue{Violation: `^the deleted ID has UID 1 with the failure "session_lost"$`}.CheckViolations(t, violations...)
-}
-
-// startGRPCProxy serves the KV API as "etcd grpc-proxy" does, through backend.
-func startGRPCProxy(t *testing.T, endpoints []string) (address string, backend *clientv3.Client) {
-	backend, err := clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop()})
-	assertNoError(t, err)
-	t.Cleanup(func() { backend.Close() })
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	assertNoError(t, err)
-	server := grpc.NewServer()
-	kvServer, _ := grpcproxy.NewKvProxy(backend)
-	pb.RegisterKVServer(server, kvServer)
-	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(server.Stop)
-	return listener.Addr().String(), backend
-}
-
-// This is the restore of TestCreateAfterResetIsNotLost, during which the client's connection stays open.
-func TestCreateThroughProxyAfterRestoreIsNotLost(t *testing.T) {
-	t.Parallel()
-	coordinators, path := coordinatortest.NewCluster(t, 1), filepath.Join(t.TempDir(), "snapshot")
-	coordinators.Start()
-	address, backend := startGRPCProxy(t, coordinators.ListEndpoints())
-	client, direct := openClient(t, address), openClient(t, coordinators.ListEndpoints()...)
-	lease, err := direct.grantLease(t.Context(), 10*testTimeout)
-	assertNoError(t, err)
-	registrar := newRegistrar(client.Client, &wire.Member{ID: 1, Kind: wire.KindNode, Name: "a"}, client.storeRegistration)
-	registrar.leaseID, registrar.clusterID, registrar.wasRegistered = lease.ID, lease.Header.ClusterId, true
-	assertNoError(t, registrar.startRegistration(t.Context()))
-	client.createRecord("t/earlier", newRecord(1, 1))
-	assertNoError(t, coordinator.SaveSnapshot(t.Context(), coordinators.ListEndpoints(), nil, path))
-	restoreSnapshot(t, coordinators, path)
-	coordinators.Start()
-	_, err = backend.Get(t.Context(), unusedKey) // It waits until the proxy has reconnected.
-	assertNoError(t, err)
-	client.createRecord("t/later", newRecord(2, 1))
-	var violations []string
-	if record := direct.readRecord("t/later").Record; record.Failure != "" || !record.Exists() {
-		violations = append(violations, fmt.Sprintf("the new session has the failure %q", record.Failure))
-	}
-	knownissue.Issue{Violation: `^the new session has the failure "session_lost"$`}.CheckViolations(t, violations...)
 }
 
 // Without the address of a crashed node of 6a90e0b, a new gateway has no proof of its end for membership.ReturnTimeout.

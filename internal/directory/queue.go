@@ -15,9 +15,9 @@ const (
 	// maxBatchSize keeps a transaction within etcd's default --max-txn-ops of
 	// 128, which bounds the top-level operations plus those of any one nested
 	// transaction. A request adds at most two of the first (its own and a guard
-	// read), the guard counter one, monotonicKV two, and a nested transaction counts at most six.
+	// read), the guard counter one, monotonicKV two, and a nested transaction counts at most eight.
 	// With wire.MaxKeySize, a batch is far below the default --max-request-bytes.
-	maxBatchSize = 59
+	maxBatchSize = 58
 	// maxUrgentWorkerCount bounds the concurrent transactions of an urgent queue.
 	// Every other queue has one at a time.
 	maxUrgentWorkerCount = 5

@@ -145,7 +145,8 @@ type interceptedKV struct {
 
 func (i interceptedKV) Txn(ctx context.Context, request *pb.TxnRequest, _ ...grpc.CallOption) (*pb.TxnResponse, error) {
 	conditions := request.Success[0].GetRequestTxn().GetCompare()
-	if isCreate := len(conditions) == 2 && strings.HasPrefix(string(conditions[0].Key), recordPrefix); isCreate {
+	if isCreate := len(conditions) >= 2 && strings.HasPrefix(string(conditions[0].Key), recordPrefix) &&
+		strings.HasPrefix(string(conditions[1].Key), guardPrefix); isCreate {
 		if err := i.intercept(ctx, request); err != nil {
 			return nil, err
 		}
