@@ -6,8 +6,10 @@
 
 **Fix.** It stores one only if the key was absent at the revision that recorded the rollback, and only once for each key and generation, which a key below `/tandem/lost/` records.
 
-**Rejected.** A delete that leaves a marker would fail while etcd is over its quota.
+An ID that was created and deleted again before any node had read its lost session still returned. So each create now stores that key too, in its own transaction, until the revision that recorded the rollback is compacted. After that, no node stores a failed record. A create [succeeds only in the generation that its node knows](bug-create-during-restore.md), so it cannot miss the mark.
 
-**Cost.** One more read and one more key for such a session. A node that reads it after that revision's compaction, at least 3 minutes later, leaves it at 404. An ID that is created and deleted again before any node has read its lost session still returns once as failed.
+**Rejected.** A delete that leaves a marker would fail while etcd is over its quota. A watch from the rollback's revision would show the deletion without any mark, but etcd blocks all writes while it replays its history, and every node would ask for that at once.
 
-**Test.** `TestSessionDeletedAfterRollbackStaysDeleted`. `TestIDReusedAfterRollbackStaysDeleted` is expected to fail.
+**Cost.** One more read and one more key for such a session. A node that reads it after that revision's compaction, at least 3 minutes later, leaves it at 404. For 3 to 6 minutes after a restore or rollback, each create stores a second, empty key, and each node makes one more read every 10 s. Nodes of 6a90e0b store no mark.
+
+**Test.** `TestSessionDeletedAfterRollbackStaysDeleted`. `TestIDReusedAfterRollbackStaysDeleted` failed without the creates' marks, and `TestCreatesStoreMarksOnlyUntilCompaction` bounds their cost.

@@ -94,6 +94,9 @@ func (c *Client) sendBatch(batch []*call, operations []*pb.RequestOp, atBuild re
 		return sendHedged(c.lifetime, c, delay, first.getTimeout(), newTransaction(operations...))
 	}
 	if first.Action == wire.DirectoryCreate {
+		if err := c.reuseMarker.addMarks(c, atBuild.latest, batch, operations); err != nil {
+			return nil, err
+		}
 		// Every earlier registration of this client has ended and needs no fence.
 		operations = append(operations, c.guard.advanceCounter(wire.Registration(c.leaseID.Load())))
 	}

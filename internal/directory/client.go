@@ -61,6 +61,7 @@ type Client struct {
 	resets            resetDetector
 	failureLease      sharedLease
 	guard             createGuard
+	reuseMarker       reuseMarker
 	// lastMemberID is that of the latest Register call.
 	lastMemberID atomic.Uint64
 	// isJoining is set from the call of Register until its first registration.

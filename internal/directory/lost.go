@@ -11,8 +11,12 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// lostPrefix marks the keys for which storeLostRecords has stored a record in a generation.
+// lostPrefix marks the keys for which storeLostRecords or a create has stored a record in a generation.
 const lostPrefix = "/tandem/lost/"
+
+func formatLostKey(generation uint64, key string) string {
+	return lostPrefix + encodeCounter(generation) + "/" + key
+}
 
 // storeLostRecords stores a failed record for each call in batch whose record a rollback has
 // removed. Requests for that session would otherwise get 404. A record that has existed in the
@@ -35,7 +39,7 @@ func (c *Client) storeLostRecords(batch []*call, results []wire.DirectoryResult)
 	}
 	var writes []*pb.RequestOp
 	for _, pending := range lost {
-		key, mark := formatRecordKey(pending.Key), lostPrefix+encodeCounter(state.latest.generation)+"/"+pending.Key
+		key, mark := formatRecordKey(pending.Key), formatLostKey(state.latest.generation, pending.Key)
 		write, _, err := c.buildWrite(key, newLostRecord(pending.Known.UID), state.latest.clusterID, requireAbsent(key), requireAbsent(mark))
 		if err != nil {
 			return err
