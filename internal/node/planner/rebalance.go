@@ -85,8 +85,10 @@ func (p *Planner) ListPartnerMemory() (partners []admission.PartnerMemory) {
 
 // isOvercommitted reports whether buddy should back fewer of the node's turns. It does so too if it is
 // full and backs over twice an even share of the slots, because their reserve keeps it from owning turns.
+// A single turn would be the same share of any other buddy.
 func (p *Planner) isOvercommitted(buddy Node) bool {
-	return buddy.Load.Has(wire.LoadOvercommitted) || (buddy.Load.Has(wire.LoadFull) && p.computeShare(buddy.ID) > 2)
+	backsExcess := p.computeShare(buddy.ID) > 2 && p.config.Ledger.GetPeerTotals(buddy.ID).Owned.Streams > 1
+	return buddy.Load.Has(wire.LoadOvercommitted) || (buddy.Load.Has(wire.LoadFull) && backsExcess)
 }
 
 func (p *Planner) listReliablePartners() (partners []Node) {

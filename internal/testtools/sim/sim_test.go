@@ -79,9 +79,9 @@ func TestSeeds(t *testing.T) {
 // connections, a tiny memory limit, large relayed requests, an erasure during a handover,
 // a turn beside an input that breaks every engine, a read of an unanswered turn, an unannounced drain,
 // a proposed log that needed the memory of a log with a vote, a repair from an unhealthy buddy,
-// a suspect input behind a paced turn, and a standby's proposals for an ended session.
+// a suspect input behind a paced turn, a standby's proposals for an ended session, and endless moves.
 func TestRegressionSeeds(t *testing.T) {
-	for _, seed := range []uint64{40002216, 40042790, 6378, 50126, 353061, 490132, 573142, 629420, 691567, 696678, 938805, 89845, 250649, 333373, 337771, 508244, 743119, 660897, 809568, 321762, 355788, 471135, 13807, 161241, 45114, 220394, 631968, 672758, 774925, 70052467, 70066584, 810118, 813118, 20107507, 8298, 42792, 49568, 76218, 125021, 11631, 103635, 600067937, 700057059, 700177403, 700051827, 700126819, 700106097} {
+	for _, seed := range []uint64{40002216, 40042790, 6378, 50126, 353061, 490132, 573142, 629420, 691567, 696678, 938805, 89845, 250649, 333373, 337771, 508244, 743119, 660897, 809568, 321762, 355788, 471135, 13807, 161241, 45114, 220394, 631968, 672758, 774925, 70052467, 70066584, 810118, 813118, 20107507, 8298, 42792, 49568, 76218, 125021, 11631, 103635, 600067937, 700057059, 700177403, 700051827, 700126819, 700106097, 810013275} {
 		result := Run(seed, nil)
 		if result.Violation != nil {
 			t.Errorf("-trace-seed %d (%s): %v", seed, result.Scenario, result.Violation)
