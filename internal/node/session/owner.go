@@ -70,6 +70,7 @@ func (s *Session) startOwner(start *wire.Checkpoint, former *owner) {
 		o.runner = former.runner
 		o.claim = former.claim
 		o.usage = former.usage
+		o.publisher.ContinueFence(&former.publisher)
 		o.followers.ContinueRepair(&former.followers)
 		o.mover.ContinueFrom(former.mover)
 	}

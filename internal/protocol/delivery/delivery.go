@@ -93,6 +93,14 @@ func NewPublisher(now clock.Monotonic, key string, record wire.Record, log *sess
 	return o
 }
 
+// ContinueFence takes the Publisher of the node's last epoch as the owner. If that is the preceding epoch and
+// was still fencing, it has released no event, so the leases of all released events end by its deadline.
+func (o *Publisher) ContinueFence(previous *Publisher) {
+	if previous.record.Epoch+1 == o.record.Epoch && previous.IsFencing() {
+		o.fenceUntil = previous.fenceUntil
+	}
+}
+
 // GetInterruptionTime returns the last time at which a reader that may not have finished was lost,
 // or 0. The start of the epoch counts if the previous one may have had a reader.
 func (o *Publisher) GetInterruptionTime() clock.Monotonic { return o.interruptedAt }
