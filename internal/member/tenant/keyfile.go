@@ -79,7 +79,7 @@ func (f *KeyFile) pollFile() {
 	f.lastApplied = f.lastRead
 	keys, err := f.parseVersion(f.lastRead)
 	switch {
-	case keys == nil:
+	case keys == nil || err != nil && !keys.hasKeyLine:
 		f.reloadError.Store(fmt.Sprintf("%v; the previous keys stay valid", err))
 		f.logger.Error("API keys not reloaded", "error", f.GetError())
 		return

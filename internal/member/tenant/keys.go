@@ -42,8 +42,16 @@ type Keys struct {
 	// isUnchecked marks the keys that the file gave as digests. FindTenant is the first
 	// to see them, and refuses the guessable ones.
 	isUnchecked map[digest]bool
-	// listedKeys holds the first field of each line, even of an invalid one.
-	listedKeys []digest
+	// listedKeys holds what may be a key on each line, even on an invalid one.
+	listedKeys []listedKey
+	// hasKeyLine reports that some line starts with a valid key and tenant name.
+	hasKeyLine bool
+}
+
+type listedKey struct {
+	digest digest
+	// precedingField is set for a second field, which is a key only after the name of its tenant.
+	precedingField string
 }
 
 // ParseKeys reads lines of the form
@@ -68,9 +76,19 @@ func ParseKeys(content []byte) (keys *Keys, firstError error) {
 
 // inheritKeys gives each key on an invalid line its tenant from previous.
 func (k *Keys) inheritKeys(previous *Keys) {
-	for _, keyDigest := range k.listedKeys {
-		if earlier := previous.tenants[keyDigest]; earlier != nil && k.tenants[keyDigest] == nil {
-			k.addKey(keyDigest, cmp.Or(k.tenantsByName[earlier.Name], &Tenant{Name: earlier.Name}), previous.isUnchecked[keyDigest])
+	for _, listed := range k.listedKeys {
+		earlier := previous.tenants[listed.digest]
+		if earlier != nil && k.tenants[listed.digest] == nil && cmp.Or(listed.precedingField, earlier.Name) == earlier.Name {
+			k.addKey(listed.digest, cmp.Or(k.tenantsByName[earlier.Name], &Tenant{Name: earlier.Name}), previous.isUnchecked[listed.digest])
+		}
+	}
+}
+
+// recordListedKey adds field to listedKeys, as it is and without the punctuation of punctuatedPattern.
+func (k *Keys) recordListedKey(field, precedingField string) {
+	for _, text := range []string{field, strings.Trim(strings.TrimRight(field, ",;:"), `"'`)} {
+		if keyDigest, err := parseKey(text); err == nil {
+			k.listedKeys = append(k.listedKeys, listedKey{keyDigest, precedingField})
 		}
 	}
 }
@@ -112,13 +130,12 @@ func (k *Keys) parseLine(line string) error {
 	if len(fields) == 0 {
 		return nil
 	}
-	keyDigest, err := parseKey(fields[0])
-	if err == nil {
-		k.listedKeys = append(k.listedKeys, keyDigest)
-	}
+	k.recordListedKey(fields[0], "")
 	if len(fields) == 1 {
 		return errors.New("expected a key and a tenant name, separated by white space; a comment starts with #")
 	}
+	k.recordListedKey(fields[1], fields[0])
+	keyDigest, err := parseKey(fields[0])
 	if err != nil {
 		return err
 	}
@@ -134,6 +151,7 @@ func (k *Keys) parseLine(line string) error {
 	if wordsPattern.MatchString(fields[0]) && !wordsPattern.MatchString(name) && !isGuessable(name) {
 		return errors.New("field 1 looks like a tenant name and field 2 like a key, but the order is KEY TENANT")
 	}
+	k.hasKeyLine = true
 	if earlier := k.tenants[keyDigest]; earlier != nil && earlier.Name != name {
 		return errors.New("an earlier line gives the same key to another tenant")
 	}

@@ -128,16 +128,30 @@ func TestKeyFileReload(t *testing.T) {
 }
 
 func TestKeyOnInvalidLineStaysValid(t *testing.T) {
-	const key = "secret-7f3a9c1e5b82d4"
-	file := &KeyFile{path: filepath.Join(t.TempDir(), "keys"), logger: slog.New(slog.DiscardHandler)}
-	for _, fields := range []string{" acme streams=200", " acme streams=1,000", ""} {
-		if err := os.WriteFile(file.path, []byte(key+fields), 0o600); err != nil {
-			t.Fatal(err)
+	const key, otherLine = "secret-7f3a9c1e5b82d4", "other-7f3a9c1e5b82d4 other\n"
+	for content, isValid := range map[string]bool{
+		key + " acme streams=1,000":                   true,
+		key:                                           true,
+		otherLine + key + ", acme":                    true,
+		otherLine + `"` + key + `" acme`:              true,
+		otherLine + "acme " + key:                     true,
+		"<html>502 Bad Gateway</html>":                true,
+		"\x00\x00\x00":                                true,
+		otherLine + "// " + key + " acme":             false,
+		otherLine + "revoked " + key:                  false,
+		"rotated-7f3a9c1e5b82d4 acme streams=1,000\n": false,
+	} {
+		file := &KeyFile{path: filepath.Join(t.TempDir(), "keys"), logger: slog.New(slog.DiscardHandler)}
+		for _, version := range []string{key + " acme streams=200", content} {
+			if err := os.WriteFile(file.path, []byte(version), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			file.pollFile()
+			file.pollFile()
 		}
-		file.pollFile()
-		file.pollFile()
-		if tenant, _ := file.FindTenant(key); tenant.Name != "acme" || tenant.Quota.Streams != 200 {
-			t.Errorf("with the fields %q, the tenant is %+v, expected acme with 200 streams", fields, tenant)
+		tenant, isFound := file.FindTenant(key)
+		if isFound != isValid || file.GetError() == "" || isFound && (tenant.Name != "acme" || tenant.Quota.Streams != 200) {
+			t.Errorf("with %q, the tenant is %+v and the error %q, expected an error and validity %t", content, tenant, file.GetError(), isValid)
 		}
 	}
 }
