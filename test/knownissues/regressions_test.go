@@ -34,4 +34,5 @@ var regressions = map[string]string{
 	"etcd_fails_during_swap":         "faults/sealed_healthy_pair.py",
 	"shared_prompts_after_rack_loss": "core/shared_prompts_after_rack_loss.py",
 	"old_nodes_have_no_address":      "faults/old_nodes_have_no_address.py",
+	"old_gateway_after_cells":        "faults/old_gateway_after_cells.py",
 }

@@ -18,6 +18,10 @@ func Create(n *Services, c *call.Call) {
 	holders := s.listRelatedHolders(n.Sessions.FindSession(request.Related))
 	s.startChange(proposer.NewCreation(n.Proposers, s.getBase(), n.Directory.GetRegistration(), request, holders))
 	s.change.Permit = request.Permit
+	if !n.Peers.GetPeer(c.Gateway).Member.Speaks(wire.CellsVersion) {
+		// This gateway's registration, which the permit requires, excludes every other cell.
+		s.change.Permit.TableVersion = wire.AnyTableVersion
+	}
 	s.change.calls = []*call.Call{c}
 	shortage := s.claimCapacity(wire.AdmissionNew)
 	if shortage != "" {

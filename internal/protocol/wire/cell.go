@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 )
@@ -9,6 +10,9 @@ import (
 // CellsVersion is the protocol version that added this file's types. A cluster with a cell
 // other than cell 0 admits no member that lacks it.
 const CellsVersion = 4
+
+// AnyTableVersion is a Permit.TableVersion that no list of cells exceeds.
+const AnyTableVersion = math.MaxInt64
 
 // MaxCellID is the highest CellID.
 const MaxCellID = 1<<10 - 1
