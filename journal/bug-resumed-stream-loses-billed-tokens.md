@@ -12,4 +12,4 @@
 
 **Cost.** One short line for each such end of a stream. A program that merges records itself bills as before until it learns the two fields.
 
-**Tests.** `TestTokensLostByResumedStreamAreNotBilled` and `TestFailedResumedStreamLimitsTheBill`.
+**Tests.** `TestTokensLostByResumedStreamAreNotBilled` and `TestFailedResumedStreamLimitsTheBill`. `TestTokensLostAfterGatewayCrashAreNotBilled` shows the limit, and is expected to fail.

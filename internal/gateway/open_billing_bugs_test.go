@@ -49,3 +49,17 @@ func TestReaderWithoutDeliveryLineIsBilled(t *testing.T) {
 	c.WaitForLog(`"interrupted":true`)
 	knownissue.Issue{Violation: "^too few tokens are billed"}.CheckViolations(t, c.listBillViolations(receivedCount)...)
 }
+
+// TestTokensLostAfterGatewayCrashAreNotBilled discards the log of the first stream's gateway, which
+// also writes no delivery line if it is killed.
+func TestTokensLostAfterGatewayCrashAreNotBilled(t *testing.T) {
+	t.Parallel()
+	c := startProxiedCluster(t, 2)
+	other := newClient(t, c.StartGateway(func(config *gateway.Config) { config.Logger = slog.New(slog.DiscardHandler) }))
+	first := other.createSession("a", 10_000)
+	first.readEvent()
+	first.Body.Close()
+	receivedCount := c.failResumedStream(t, other)
+	c.WaitForLog(`"failed":true`)
+	knownissue.Issue{Violation: "^too many tokens are billed"}.CheckViolations(t, c.listBillViolations(receivedCount)...)
+}

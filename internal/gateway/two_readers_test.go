@@ -51,22 +51,27 @@ func TestTwoReadersAreBilledWhatTheyReceived(t *testing.T) {
 	})
 }
 
-func TestTokensLostByResumedStreamAreNotBilled(t *testing.T) {
-	t.Parallel()
-	c := startProxiedCluster(t, 2)
-	client, other := newClient(t, c.gateway), newClient(t, c.StartGateway(nil))
-	first := client.createSession("a", 10_000)
-	first.readEvent()
-	first.Body.Close()
-	c.WaitForLog("client disconnected")
-	resumed := client.withHeader("Last-Event-ID", "1").sendRequest("GET /v1/sessions/a/events", "")
+// failResumedStream resumes session a after its first token, and loses the session with further tokens
+// in transit. It returns the number of tokens that the client has received.
+func (c *proxiedCluster) failResumedStream(t *testing.T, other testClient) (receivedCount int) {
+	resumed := newClient(t, c.gateway).withHeader("Last-Event-ID", "1").sendRequest("GET /v1/sessions/a/events", "")
 	// Tokens from before the resumption are billed in any case, so the stream must have those.
-	receivedCount, resumedID := 1, other.getStatus("a").LastEventID
-	for ; receivedCount <= resumedID; receivedCount++ {
+	resumedID := other.getStatus("a").LastEventID
+	for receivedCount = 1; receivedCount <= resumedID; receivedCount++ {
 		resumed.readEvent()
 	}
 	c.cancelAfterCut(t, other)
 	c.failSilentSession(t)
-	receivedCount += strings.Count(resumed.readBody(), "event: token")
-	waitForBill(t, c.Cluster, 1, receivedCount)
+	return receivedCount + strings.Count(resumed.readBody(), "event: token")
+}
+
+func TestTokensLostByResumedStreamAreNotBilled(t *testing.T) {
+	t.Parallel()
+	c := startProxiedCluster(t, 2)
+	other := newClient(t, c.StartGateway(nil))
+	first := newClient(t, c.gateway).createSession("a", 10_000)
+	first.readEvent()
+	first.Body.Close()
+	c.WaitForLog("client disconnected")
+	waitForBill(t, c.Cluster, 1, c.failResumedStream(t, other))
 }
