@@ -12,6 +12,8 @@
 
 **Cost.** The engine drops the line breaks around the tags, so the gateway writes those of Qwen3's template.
 
-**Still open.** Stop strings do not apply inside the reasoning, because nodes match them only against text (`TestTextCompletionStopsInsideReasoning`). The failed attempt would fix that, if engines declared the parameters that they know.
+**Regression.** A check of that fix found that stop strings did not apply inside the reasoning or its tags, because nodes and gateways matched them only against text. The turn's entry now says which tags its text completion restores, and both match the joined text. Cancelling the turn from the gateway was rejected: it would have billed a varying number of tokens after the stop string.
 
-**Test.** `TestTextCompletionKeepsReasoning`.
+This costs a new field in the request and in the log. An older owner skips it and runs to the limit, so the client gets the right text, but is billed for more. An engine emits nothing for `</think>`, so that stop string ends the turn with the first text after it.
+
+**Tests.** `TestTextCompletionKeepsReasoning`, `TestTextCompletionStopsInsideReasoning`, `TestStopStringsCoverReasoningOnlyWithTags`, and `TestTextCompletionEndsInsideReasoning` with the trained model.

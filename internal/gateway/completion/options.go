@@ -241,7 +241,9 @@ func (o *Options) FillOperation(operation *wire.Request) *api.Error {
 	operation.Model = o.Model
 	operation.Seed, operation.HasSeed = o.Seed, o.HasSeed
 	operation.MaxTokens = o.MaxTokens
-	operation.Stop = o.Stop
+	if operation.ReasoningTags == wire.TagsNone { // A text completion has its own.
+		operation.Stop = o.Stop
+	}
 	operation.Tools = o.Parameters.ListTemplateTools()
 	if !reflect.ValueOf(o.Parameters).IsZero() {
 		operation.Parameters = jsonbody.Append(nil, &o.Parameters)

@@ -12,7 +12,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
 	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 func newToken(text string) *wire.Entry { return &wire.Entry{Kind: wire.EntryToken, Text: []byte(text)} }
@@ -238,7 +237,7 @@ func TestTextCompletionKeepsReasoning(t *testing.T) {
 	reasoning := &wire.Entry{Kind: wire.EntryToken, Deltas: []engine.Delta{{Kind: engine.DeltaReasoning, Text: []byte("a")}}}
 	output := completion.Output{Parts: []completion.Part{{Kind: completion.KindReasoning, Text: []byte("aa")}, {Kind: completion.KindText, Text: []byte("b")}}}
 	for prompt, expected := range map[string]string{"Hi": "<think>\naa\n</think>\n\nb", "Hi<think>\n": "aa\n</think>\n\nb"} {
-		format, turn := textFormat{tags: newReasoningTags([]byte(prompt))}, &completion.Turn{Call: &api.Call{Reply: &wire.Reply{}}}
+		format, turn := textFormat{joiner: completion.NewJoiner(&wire.Request{ReasoningTags: wire.NewReasoningTags([]byte(prompt))})}, &completion.Turn{Call: &api.Call{Reply: &wire.Reply{}}}
 		encoder, streamed := format.NewEncoder(turn, &completion.Options{}), ""
 		for _, entry := range []*wire.Entry{reasoning, reasoning, newToken("b")} {
 			var chunk struct{ Choices []struct{ Text string } }
@@ -254,12 +253,39 @@ func TestTextCompletionKeepsReasoning(t *testing.T) {
 	}
 }
 
+// TestTextCompletionStopsInsideReasoning also sends the tokens after the stop string, as an old owner does.
 func TestTextCompletionStopsInsideReasoning(t *testing.T) {
-	encoder := textFormat{}.NewEncoder(&completion.Turn{}, &completion.Options{Stop: []string{"END"}})
-	reasoning := &wire.Entry{Kind: wire.EntryToken, Deltas: []engine.Delta{{Kind: engine.DeltaReasoning, Text: []byte("a END b")}}}
-	var violations []string
-	if strings.Contains(string(encoder.AppendEvent(nil, 0, reasoning)), "END") {
-		violations = append(violations, "the text contains its stop string")
+	const whole = "<think>\na END b\n</think>\n\nc"
+	newReasoning := func(text string) *wire.Entry {
+		return &wire.Entry{Kind: wire.EntryToken, Deltas: []engine.Delta{{Kind: engine.DeltaReasoning, Text: []byte(text)}}}
 	}
-	knownissue.Issue{Violation: "^the text contains its stop string$"}.CheckViolations(t, violations...)
+	done := wire.Done{Reason: wire.FinishLength}
+	entries := []*wire.Entry{newReasoning("a E"), newReasoning("ND b"), newToken("c"), {Kind: wire.EntryDone, Done: done}}
+	output := completion.Output{
+		Summary: completion.Summary{Done: done},
+		Parts:   []completion.Part{{Kind: completion.KindReasoning, Text: []byte("a END b")}, {Kind: completion.KindText, Text: []byte("c")}},
+	}
+	for _, stop := range []string{"END", "\n", "</think>", "b\n", "c", "c!"} {
+		parsed, err := parseTextRequest(jsonbody.Append(nil, map[string]any{"model": "fake", "prompt": "Hi", "stop": stop}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		format, turn := textFormat{joiner: completion.NewJoiner(&parsed.input)}, &completion.Turn{Call: &api.Call{Reply: &wire.Reply{}}}
+		encoder := format.NewEncoder(turn, parsed.options)
+		var streamed [2]string
+		for _, entry := range entries {
+			for line := range strings.Lines(string(encoder.AppendEvent(nil, 0, entry))) {
+				var chunk struct{ Choices []choice }
+				if json.Unmarshal([]byte(strings.TrimPrefix(line, "data: ")), &chunk) == nil {
+					streamed = [2]string{streamed[0] + *chunk.Choices[0].Text, chunk.Choices[0].FinishReason}
+				}
+			}
+		}
+		text, isStopped := strings.Split(whole, stop)[0], strings.Contains(whole, stop)
+		expected := [2]string{text, map[bool]string{true: "stop", false: "length"}[isStopped]}
+		result := format.NewResult(turn, parsed.options, output).(completionResult).Choices[0]
+		if unstreamed := [2]string{*result.Text, result.FinishReason}; streamed != expected || unstreamed != expected {
+			t.Errorf("stop %q gives %q in a stream and %q otherwise, expected %q", stop, streamed, unstreamed, expected)
+		}
+	}
 }

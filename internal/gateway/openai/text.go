@@ -1,7 +1,6 @@
 package openai
 
 import (
-	"bytes"
 	"net/http"
 	"slices"
 
@@ -24,6 +23,9 @@ func parseTextRequest(content []byte) (completionRequest, *api.Error) {
 		}
 	}
 	request.input.Input = []byte(prompt.GetString())
+	request.input.ReasoningTags = wire.NewReasoningTags(request.input.Input)
+	// The completion.Joiner applies the stop strings, in place of the completion.Splitter.
+	request.input.Stop, request.options.Stop = request.options.Stop, nil
 	request.options.CheckUnreadOptions(body)
 	return request, body.GetError()
 }
@@ -33,41 +35,14 @@ func (h handlers) createTextCompletion(writer http.ResponseWriter, request *api.
 	if err != nil {
 		return err
 	}
-	format := textFormat{includeUsage: parsed.includeUsage, tags: newReasoningTags(parsed.input.Input)}
+	format := textFormat{includeUsage: parsed.includeUsage, joiner: completion.NewJoiner(&parsed.input)}
 	return completion.ServeEphemeralTurn(h.service, writer, request, parsed.input, parsed.options, format)
-}
-
-const reasoningStart, reasoningEnd = "<think>", "</think>"
-
-// reasoningTags restores the tags that an engine removes when it separates reasoning from text.
-// A text completion has no field for reasoning, and continues its prompt.
-type reasoningTags struct {
-	// isInPrompt reports that the prompt ends with reasoningStart.
-	isInPrompt, isOpen bool
-}
-
-func newReasoningTags(prompt []byte) reasoningTags {
-	return reasoningTags{isInPrompt: bytes.HasSuffix(bytes.TrimSpace(prompt), []byte(reasoningStart))}
-}
-
-// formatText returns the next text of the output, after the tag that precedes it, if any.
-func (t *reasoningTags) formatText(kind completion.Kind, text []byte) []byte {
-	wasOpen := t.isOpen
-	t.isOpen = kind == completion.KindReasoning
-	switch {
-	case wasOpen && !t.isOpen:
-		return append([]byte("\n"+reasoningEnd+"\n\n"), text...)
-	case t.isOpen && !wasOpen && !t.isInPrompt:
-		return append([]byte(reasoningStart+"\n"), text...)
-	default:
-		return text
-	}
 }
 
 // textFormat is the completion.Format of text completions.
 type textFormat struct {
 	includeUsage bool
-	tags         reasoningTags
+	joiner       completion.Joiner
 }
 
 func (textFormat) AppendErrorBody(err *api.Error, buffer []byte) []byte {
@@ -75,17 +50,17 @@ func (textFormat) AppendErrorBody(err *api.Error, buffer []byte) []byte {
 }
 
 func (f textFormat) NewEncoder(turn *completion.Turn, options *completion.Options) api.Encoder {
-	return &textEncoder{newChunkEncoder(newIdentity("cmpl", "text_completion", turn, options), options.Stop, f.includeUsage), f.tags}
+	return &textEncoder{newChunkEncoder(newIdentity("cmpl", "text_completion", turn, options), nil, f.includeUsage), f.joiner}
 }
 
 func (f textFormat) NewResult(turn *completion.Turn, options *completion.Options, output completion.Output) any {
-	var text []byte
 	for _, part := range output.Parts {
-		text = append(text, f.tags.formatText(part.Kind, part.Text)...)
+		f.joiner.AddText(part.Kind, part.Text)
 	}
+	text := f.joiner.ReleaseText(true)
 	return completionResult{
 		identity: newIdentity("cmpl", "text_completion", turn, options),
-		Choices:  []choice{{Text: new(string(text)), FinishReason: output.Reason.String()}},
+		Choices:  []choice{{Text: new(string(text)), FinishReason: f.joiner.GetReason(output.Reason).String()}},
 		Usage:    newCompletionUsage(output.Summary),
 	}
 }
@@ -93,7 +68,7 @@ func (f textFormat) NewResult(turn *completion.Turn, options *completion.Options
 // textEncoder is the api.Encoder of a streamed text completion.
 type textEncoder struct {
 	chunkEncoder
-	tags reasoningTags
+	joiner completion.Joiner
 }
 
 const textPrefix = `"logprobs":null,"text":`
@@ -106,10 +81,13 @@ func (e *textEncoder) AppendKeepAlive(buffer []byte) []byte {
 
 func (e *textEncoder) AppendEvent(buffer []byte, _ uint64, entry *wire.Entry) []byte {
 	for _, fragment := range e.splitter.SplitEvent(entry) {
-		text := e.tags.formatText(fragment.Kind, fragment.Text)
+		e.joiner.AddText(fragment.Kind, fragment.Text)
+	}
+	if text := e.joiner.ReleaseText(entry.Kind == wire.EntryDone); len(text) > 0 {
 		buffer = append(api.AppendJSONString(e.appendChoice(buffer, textPrefix), text), unfinishedSuffix...)
 	}
 	if entry.Kind == wire.EntryDone {
+		e.splitter.Reason = e.joiner.GetReason(e.splitter.Reason)
 		return e.appendEnd(buffer, textPrefix+`""`)
 	}
 	return buffer

@@ -45,7 +45,8 @@ type Log struct {
 	tokensPerBlock int
 
 	model string
-	stop  []string // of the last turn
+	stop  []string           // of the last turn
+	tags  wire.ReasoningTags // of the last turn
 	// visibleCount counts the turns that are not erased, and storedCount those among
 	// them that are stored.
 	visibleCount, storedCount int
@@ -214,7 +215,7 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 	})
 	l.faults = faultIndex{probationEnd: len(l.tokens) + probationTokens}
 	l.model = request.Model
-	l.stop = request.Stop
+	l.stop, l.tags = request.Stop, request.ReasoningTags
 	l.requestsSize += end - l.length
 	l.visibleCount++
 	if request.Lifetime.IsStored() {

@@ -1,7 +1,6 @@
 package sessionlog
 
 import (
-	"bytes"
 	"slices"
 	"sort"
 	"unsafe"
@@ -150,29 +149,6 @@ func (l *Log) ReadEvents(after, lastID uint64, maxBytes int) (entries []byte, en
 	}
 	var entry wire.Entry
 	return l.ReadRange(start, l.decodeEntry(&entry, int(l.eventOffsets[endID-1]))), endID
-}
-
-// HasStopString reports whether the last token of the running turn completes one of its
-// stop strings.
-func (l *Log) HasStopString() bool {
-	if len(l.stop) == 0 {
-		return false
-	}
-	longest := len(slices.MaxFunc(l.stop, func(a, b string) int { return len(a) - len(b) }))
-	var entry wire.Entry
-	var text []byte
-	neededSize := 1
-	for id := l.CountEvents(); id > l.GetLastTurn().After && len(text) < neededSize; id-- {
-		l.decodeEntry(&entry, int(l.eventOffsets[id-1]))
-		if id == l.CountEvents() {
-			if len(entry.Text) == 0 {
-				return false
-			}
-			neededSize = len(entry.Text) + longest - 1
-		}
-		text = slices.Insert(text, 0, entry.Text...)
-	}
-	return slices.ContainsFunc(l.stop, func(stop string) bool { return bytes.Contains(text, []byte(stop)) })
 }
 
 // ReadRequest decodes the entry of turn.

@@ -94,6 +94,8 @@ type Turn struct {
 	IsReserved bool `cbor:"100,keyasint,omitempty"`
 	// HasNonce reports that the request had a Nonce, which none of the session API has.
 	HasNonce bool `cbor:"130,keyasint,omitempty"`
+	// ReasoningTags is that of the Request.
+	ReasoningTags ReasoningTags `cbor:"290,keyasint,omitempty"`
 
 	// Context derives the turn's context from the previous one. Its Keep counts
 	// tokens, and its Suffix holds TokenSize bytes for each.
