@@ -6,7 +6,7 @@
 
 **Cause.** Each turn's parser started without the incomplete UTF-8 sequence at the end of its prompt.
 
-**Fix.** The parser starts with those bytes, unless a grammar dictates the start of the answer. The example in `examples/python-engine` had the same bug. It now decodes the output together with the last four tokens of the prompt, and removes the characters that those had completed. Removing their text without trailing U+FFFD was rejected: it repeats a prompt's own last U+FFFD.
+**Fix.** The parser starts with those bytes, unless a grammar dictates the start of the answer. The example in `examples/python-engine` had the same bug. Its [detokenizer](bug-python-engine-repeats-text.md) now starts with those bytes too.
 
 **Cost.** None.
 

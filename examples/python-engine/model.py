@@ -1,20 +1,18 @@
 """A causal language model, and its attention cache as blocks."""
 
 import hashlib
-import os
 
 import torch
 from transformers import AutoModelForCausalLM, AutoTokenizer, DynamicCache
 
 TOKENS_PER_BLOCK = 16
-MAX_CHARACTER_BYTES = 4
 
 
 class Model:
     def __init__(self, model_path: str) -> None:
         self._network = AutoModelForCausalLM.from_pretrained(model_path, dtype=torch.float32).requires_grad_(False)
-        self._tokenizer = AutoTokenizer.from_pretrained(model_path)
-        self.end_token = self._tokenizer.eos_token_id
+        self.tokenizer = AutoTokenizer.from_pretrained(model_path)
+        self.end_token = self.tokenizer.eos_token_id
         self.max_context_tokens: int = self._network.config.max_position_embeddings
         cache = DynamicCache()
         self.compute_logits([0] * TOKENS_PER_BLOCK, cache)
@@ -40,15 +38,6 @@ class Model:
             for layer_index, (keys, values) in enumerate(layers):
                 cache.update(keys, values, layer_index)
         return cache
-
-    def decode_text(self, tokens: list[int], output_start: int) -> str:
-        """Return the characters that the tokens from output_start on complete. The first can start before that."""
-        start = max(output_start - MAX_CHARACTER_BYTES, 0)
-        prompt_end, text = (
-            str(self._tokenizer.decode(tokens[start:end], skip_special_tokens=True, clean_up_tokenization_spaces=False))
-            for end in (output_start, len(tokens))
-        )
-        return text.removeprefix(os.path.commonprefix([prompt_end, text])).rstrip("\ufffd")
 
 
 def slice_block(cache: DynamicCache, block_index: int) -> torch.Tensor:

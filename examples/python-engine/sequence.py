@@ -5,6 +5,7 @@ import random
 
 import torch
 
+from detokenizer import Detokenizer
 from model import TOKENS_PER_BLOCK, Model, export_block
 from protocol import Message, Node, decode_tokens
 
@@ -21,8 +22,7 @@ class Sequence:
         self._seed: int = start.get("seed", 0)
         self._parameters: Message = json.loads(start.get("parameters", b"{}"))
         self._tokens = decode_tokens(start["tokens"])
-        self._output_start: int = start.get("output_start", 0)
-        self._text = model.decode_text(self._tokens, self._output_start)
+        self._detokenizer = Detokenizer(model.tokenizer, self._tokens)
         self._is_finished = False
         self._block_count: int = start.get("block_count", 0)
         # The last token is always computed, for its logits.
@@ -52,8 +52,7 @@ class Sequence:
         token = self._sample_token()
         self._tokens.append(token)
         self._is_finished = token == self._model.end_token
-        text = self._model.decode_text(self._tokens, self._output_start)[len(self._text) :]
-        self._text += text
+        text = self._detokenizer.decode_token(token)
         finish = FINISH_STOP if self._is_finished else 0
         self._node.send_message("token", id=self._id, token=token, text=text, finish=finish)
 

@@ -15,8 +15,9 @@ from pathlib import Path
 
 import pytest
 import torch
-from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer, pipeline
+from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer, LlamaTokenizer, pipeline
 
+from detokenizer import Detokenizer
 from protocol import Message
 from renderer import Renderer
 
@@ -107,6 +108,21 @@ def test_character_spans_turns(manifest_path: Path) -> None:
             events = [json.loads(line.removeprefix(b"data: ")) for line in response if line.startswith(b"data: ")]
         texts.append("".join(event.get("text", "") for event in events))
     assert texts == ["", "\U0001f600"]
+
+
+@pytest.mark.parametrize("has_byte_fallback", [False, True])
+def test_text_continues_after_restore_at_every_token(has_byte_fallback: bool) -> None:
+    pieces = ["<unk>", "<s>", "</s>", *(f"<0x{value:02X}>" for value in range(256)), "\u2581", "a"]
+    fallback_tokenizer = LlamaTokenizer(vocab={piece: index for index, piece in enumerate(pieces)}, merges=[])
+    tokenizer = fallback_tokenizer if has_byte_fallback else AutoTokenizer.from_pretrained(MODEL_PATH)
+    prompt, output = "\ufffd", "\U0001f600\U0001f389 a  \u6f22\u5b57\ufffd\n\u00e9a"
+    prompt_length = len(tokenizer.encode(prompt))
+    tokens = [*tokenizer.encode(prompt + output), tokenizer.eos_token_id]
+    texts = (
+        Detokenizer(tokenizer, tokens[:index]).decode_token(tokens[index])
+        for index in range(prompt_length, len(tokens))
+    )
+    assert "".join(texts) == output
 
 
 def test_unsupported_parameter_is_refused(manifest_path: Path) -> None:
