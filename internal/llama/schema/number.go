@@ -32,6 +32,10 @@ func getUnits(schema object, keyword string) *big.Rat {
 	if !isNumber {
 		return nil
 	}
+	return convertToUnits(number)
+}
+
+func convertToUnits(number json.Number) *big.Rat {
 	value := parseNumber(number)
 	return value.Mul(value, new(big.Rat).SetInt(getPowerOfTen(maxFractionDigits)))
 }
@@ -54,6 +58,22 @@ func getBound(schema object, inclusiveKeyword, exclusiveKeyword string, sign int
 	return bound
 }
 
+// getFloatBound is getBound for a number that clients parse as a float64, which must not round to an excluded value.
+func getFloatBound(schema object, inclusiveKeyword, exclusiveKeyword string, sign int64) *big.Int {
+	bound := getBound(schema, inclusiveKeyword, exclusiveKeyword, sign)
+	if schema.Values[exclusiveKeyword] == true {
+		exclusiveKeyword = inclusiveKeyword
+	}
+	number, isNumber := schema.Values[exclusiveKeyword].(json.Number)
+	if !isNumber {
+		return bound
+	}
+	excluded, _ := parseNumber(number).Float64()
+	largest := math.Nextafter(float64(sign)*excluded, -math.MaxFloat64)
+	units := convertToUnits(json.Number(strconv.FormatFloat(largest, 'g', -1, 64)))
+	return getSmaller(bound, new(big.Int).Div(units.Num(), units.Denom()))
+}
+
 func getSmaller(first, second *big.Int) *big.Int {
 	if first.Cmp(second) < 0 {
 		return first
@@ -62,14 +82,16 @@ func getSmaller(first, second *big.Int) *big.Int {
 }
 
 func (c *compiler) compileNumber(schema object, isInteger bool) expression {
-	high := getBound(schema, "maximum", "exclusiveMaximum", 1)
-	negatedLow := getBound(schema, "minimum", "exclusiveMinimum", -1)
+	getLimit := getFloatBound
 	step := big.NewInt(1)
 	lastExponent := 0
 	if isInteger {
+		getLimit = getBound
 		step = getPowerOfTen(maxFractionDigits)
 		lastExponent = maxFractionDigits
 	}
+	high := getLimit(schema, "maximum", "exclusiveMaximum", 1)
+	negatedLow := getLimit(schema, "minimum", "exclusiveMinimum", -1)
 	if multiple := getUnits(schema, "multipleOf"); multiple != nil && multiple.Sign() > 0 {
 		divisor := new(big.Int).GCD(nil, nil, step, multiple.Num())
 		step.Mul(step, multiple.Num()).Div(step, divisor)
