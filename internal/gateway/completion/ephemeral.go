@@ -44,6 +44,11 @@ func ServeEphemeralTurn(service *api.Service, writer http.ResponseWriter, reques
 	if err != nil {
 		return err
 	}
+	return SendEphemeralTurn(writer, request, turn, options, format)
+}
+
+// SendEphemeralTurn answers request with the output of turn.
+func SendEphemeralTurn(writer http.ResponseWriter, request *api.Request, turn *Turn, options *Options, format Format) *api.Error {
 	options.ReportIgnored(writer.Header())
 	if options.IsStreamed {
 		turn.Call.Stream(writer, request, format.NewEncoder(turn, options), turn.EndStream)

@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"cmp"
 	"encoding/base64"
 	"net/http"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 const summaryIDPrefix = "cmp_"
@@ -38,7 +40,7 @@ type compactedResponse struct {
 
 // compactConversation sends the items that replace the request's conversation.
 func (h handlers) compactConversation(writer http.ResponseWriter, request *api.Request) *api.Error {
-	r, err := h.resolveResponseRequest(request)
+	r, err := parseResponseRequest(request.Content)
 	if err != nil {
 		return err
 	}
@@ -47,19 +49,58 @@ func (h handlers) compactConversation(writer http.ResponseWriter, request *api.R
 	}
 	r.options.RequestSummary()
 	r.options.RequiresSummary = true
-	operation, err := h.newWholeOperation(request, r)
+	r.saved.metadata.IsCompaction = true
+	needsReplayState := completion.HasIdempotencyKey(request) && (r.options.HasStoredHistory || len(r.references) > 0)
+	var operation wire.Request
+	if err = h.resolveReferences(request, r); err == nil {
+		operation, err = h.newWholeOperation(request, r)
+	}
+	if err != nil && !err.Retryable && needsReplayState {
+		return h.replayCompaction(writer, request, r, err)
+	}
 	if err != nil {
 		return err
 	}
-	r.saved.metadata.IsCompaction = true
-	format := compactionFormat{saved: r.saved, items: r.items}
+	// The result exists only if the summary is not empty.
+	format := compactionFormat{saved: r.saved, retained: completion.ListRetainedItems(r.items, "summary")}
+	if needsReplayState {
+		operation.Source, _ = encodeSource(largeOptions{}, format.retained, true)
+		metadata := responseMetadata{RequestHash: completion.HashRequest(request)}
+		metadata.attachMetadata(&operation)
+	}
 	return completion.ServeEphemeralTurn(h.service, writer, request, operation, r.options, format)
+}
+
+// replayCompaction answers the retry of a compaction whose stored input is gone. It returns refusal
+// unless the request's idempotency key has a summary.
+func (h handlers) replayCompaction(writer http.ResponseWriter, request *api.Request, r *responseRequest, refusal *api.Error) *api.Error {
+	stored, call, err := h.openResponse(request.Context(), newRetryQuery(request))
+	switch {
+	case err != nil && (err.Status == http.StatusNotFound || err.Status == http.StatusGone):
+		return refusal
+	case err != nil:
+		return err
+	case stored.metadata.RequestHash != completion.HashRequest(request):
+		call.Close()
+		return completion.NewKeyConflictError(request)
+	case call.Reply.Turn.IsUnread:
+		call.Close()
+		return cmp.Or(completion.DiscardAbandonedTurn(h.service, request.Tenant, call.Reply), refusal)
+	case call.Reply.Status.LastEventID == 0: // Only a repeated create could confirm the turn.
+		call.Close()
+		return api.NewError(wire.CodeSessionUnavailable, "the summary of the first request with this key has not started")
+	}
+	turn := completion.NewRepeatedTurn(h.service, completion.NewTurnID(request.Tenant, call.Reply), call)
+	request.ReleaseContent()
+	writer.Header().Set(api.SessionIDHeader, turn.ID.SessionID)
+	return completion.SendEphemeralTurn(writer, request, turn, r.options, compactionFormat{saved: r.saved, retained: stored.items})
 }
 
 // compactionFormat is the completion.Format of compactConversation.
 type compactionFormat struct {
 	saved *savedResponse
-	items []completion.Item
+	// retained holds the items that precede the summary in the result.
+	retained []completion.Item
 }
 
 func (compactionFormat) AppendErrorBody(err *api.Error, buffer []byte) []byte {
@@ -74,9 +115,8 @@ func (f compactionFormat) NewResult(turn *completion.Turn, _ *completion.Options
 	f.saved.turn = turn.ID
 	finished := f.saved.formatFinished(output)
 	result := compactedResponse{ID: finished.ID, Object: "response.compaction", CreatedAt: finished.CreatedAt, Usage: finished.Usage}
-	retained := completion.ListRetainedItems(f.items, output.GetSummary())
-	assignUniqueIDs(turn.ID, retained)
-	for _, item := range retained {
+	assignUniqueIDs(turn.ID, f.retained)
+	for _, item := range f.retained {
 		result.Output = append(result.Output, f.saved.formatItem(item, statusCompleted))
 	}
 	result.Output = append(result.Output, finished.Output...)

@@ -171,6 +171,10 @@ func (h handlers) readReferableItems(ctx context.Context, owner tenant.Tenant, i
 		}
 		return items, nil
 	}
+	if !itemIDPattern.MatchString(id) {
+		return nil, api.NewError(wire.CodeNotFound, fmt.Sprintf(
+			"Item with id '%.160s' not found. A reference cannot name an ID that a client chose; send the item itself.", id))
+	}
 	query := responseQuery{owner: owner, pattern: itemIDPattern, id: id, needsSource: strings.HasPrefix(id, summaryIDPrefix)}
 	stored, output, err := h.readFinishedResponse(ctx, query)
 	if err != nil {

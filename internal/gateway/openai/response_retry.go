@@ -8,12 +8,16 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
+// newRetryQuery names the turn of the idempotency key of request.
+func newRetryQuery(request *api.Request) responseQuery {
+	return responseQuery{owner: request.Tenant, pattern: responseIDPattern, id: formatResponseID(completion.GetKeyedTurnID(request)), needsSource: true, isRetry: true}
+}
+
 // replayKeyedResponse answers request if its idempotency key has a response with output. A
 // repeated create could not: it needs the same input, and the responses or the summary from
 // which that was made may be gone.
 func (h handlers) replayKeyedResponse(writer http.ResponseWriter, request *api.Request, r *responseRequest) (isAnswered bool, err *api.Error) {
-	query := responseQuery{owner: request.Tenant, pattern: responseIDPattern, id: formatResponseID(completion.GetKeyedTurnID(request)), needsSource: true, isRetry: true}
-	stored, call, err := h.openResponse(request.Context(), query)
+	stored, call, err := h.openResponse(request.Context(), newRetryQuery(request))
 	switch {
 	case err != nil && (err.Status == http.StatusNotFound || err.Status == http.StatusGone):
 		return false, nil
