@@ -127,6 +127,17 @@ func (o *Options) CheckUnreadContent(object *jsonbody.Object, hasContent bool) {
 	}
 }
 
+// ignoreUnreadFields reports the unread fields of objects, except for annotations.
+func (o *Options) ignoreUnreadFields(objects ...*jsonbody.Object) {
+	for _, object := range objects {
+		for name, field := range object.ListUnreadFields() {
+			if !field.IsEmpty() && !slices.Contains(annotationFields, name) {
+				o.ignoreUnknownField(name, field)
+			}
+		}
+	}
+}
+
 // ignoreUnknownField reports only the first field with each name, so that a field on every message
 // leaves space in the header for other omissions.
 func (o *Options) ignoreUnknownField(name string, field jsonbody.Value) {

@@ -158,6 +158,13 @@ func (o *Options) ReadFormat(field jsonbody.Value) {
 	}
 	format := field.GetObject()
 	formatType := format.GetField("type").Require()
+	definition := format
+	defer func() {
+		// The name is a label, and every schema is enforced.
+		definition.GetField("name")
+		definition.GetField("strict")
+		o.ignoreUnreadFields(format, definition)
+	}()
 	switch formatType.GetString() {
 	case "text":
 		return
@@ -167,7 +174,8 @@ func (o *Options) ReadFormat(field jsonbody.Value) {
 			o.Parameters.Schema = []byte(`{"type":"object"}`)
 		}
 	case "json_schema":
-		o.Parameters.Schema = GetNested(format, "json_schema").GetField("schema").Require().GetObjectJSON()
+		definition = GetNested(format, "json_schema")
+		o.Parameters.Schema = definition.GetField("schema").Require().GetObjectJSON()
 	default:
 		formatType.RecordRefusal("must be text, json_object or json_schema, got %s", formatType)
 	}

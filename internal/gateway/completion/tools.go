@@ -61,6 +61,7 @@ func (o *Options) ReadTools(field jsonbody.Value) (tools []Tool) {
 		for member := range tool.GetField("tools").ListElements("an array") {
 			tools = o.appendTool(tools, namespace, member.GetObject())
 		}
+		o.ignoreUnreadFields(tool)
 	}
 	return tools
 }
@@ -68,11 +69,11 @@ func (o *Options) ReadTools(field jsonbody.Value) (tools []Tool) {
 func (o *Options) appendTool(tools []Tool, namespace string, tool *jsonbody.Object) []Tool {
 	switch toolType := readToolType(tool); {
 	case toolType == ToolFunction:
-		return append(tools, o.ReadFunction(namespace, GetNested(tool, "function"), "parameters"))
+		tools = append(tools, o.ReadFunction(namespace, GetNested(tool, "function"), "parameters"))
 	case toolType == ToolCustom:
-		return append(tools, o.readCustomTool(namespace, GetNested(tool, "custom")))
+		tools = append(tools, o.readCustomTool(namespace, GetNested(tool, "custom")))
 	case toolType == ToolSearch && tool.GetField("execution").GetString() == "client":
-		return append(tools, Tool{Type: ToolSearch, Function: engine.Tool{
+		tools = append(tools, Tool{Type: ToolSearch, Function: engine.Tool{
 			Name:        string(ToolSearch),
 			Description: tool.GetField("description").GetString(),
 			Parameters:  tool.GetField("parameters").GetObjectJSON(),
@@ -81,6 +82,8 @@ func (o *Options) appendTool(tools []Tool, namespace string, tool *jsonbody.Obje
 		o.OmitTool(tool)
 		return tools
 	}
+	o.ignoreUnreadFields(tool)
+	return tools
 }
 
 func readToolType(tool *jsonbody.Object) ToolType {
