@@ -166,7 +166,7 @@ func (s *Service) openCall(ctx context.Context, owner tenant.Tenant, operation w
 	if operation.Operation != wire.OperationRead && s.usage.IsFull() {
 		return nil, NewError(wire.CodeNoCapacity, fmt.Sprintf("the gateway's log has not accepted %d usage records (exhausted: usage_log)", usage.MaxUnwrittenCount))
 	}
-	if len(operation.Input) > wire.MaxInputSize || (operation.MaxTokens > maxContextTokens && !operation.IsConversation) {
+	if len(operation.Input) > wire.MaxInputSize || (operation.MaxTokens > maxContextTokens && !operation.AllowsLargeTokenLimit()) {
 		return nil, NewError(wire.CodeContextTooLarge, fmt.Sprintf(
 			"the maximum context length is %d tokens or less, but the request has %d bytes of input and max_tokens %d",
 			maxContextTokens, len(operation.Input), operation.MaxTokens))

@@ -37,3 +37,9 @@ func (t ReasoningTags) GetSeparator(wasReasoning, isReasoning bool) string {
 		return ""
 	}
 }
+
+// AllowsLargeTokenLimit reports whether MaxTokens may exceed the context of a model that ends its
+// turns. That holds for a conversation and a text completion, whose clients send a fixed, large limit.
+func (r *Request) AllowsLargeTokenLimit() bool {
+	return r.IsConversation || r.ReasoningTags != TagsNone
+}

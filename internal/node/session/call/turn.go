@@ -93,7 +93,7 @@ func (c *Call) limitTurn(log *sessionlog.Log, turn *wire.Turn, newTokenCount int
 	remainingCount := max(limit-contextTokens, 1)
 	turn.MaxTokens = cmp.Or(int(min(c.Request.MaxTokens, math.MaxInt32)), remainingCount)
 	isEndless := slices.Contains(info.EndlessModels, turn.Model)
-	isUpperBound := c.Request.MaxTokens == 0 || (c.Request.IsConversation && !isEndless) // Agents send a fixed, large limit.
+	isUpperBound := c.Request.MaxTokens == 0 || (c.Request.AllowsLargeTokenLimit() && !isEndless)
 	if isUpperBound {
 		turn.MaxTokens = min(turn.MaxTokens, remainingCount)
 	}
