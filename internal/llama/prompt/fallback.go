@@ -85,3 +85,21 @@ func inlineSystemMessages(messages []message, firstIndex int) []message {
 	}
 	return result
 }
+
+// joinUserMessages joins adjacent messages of the user, such as a summary and a question, for a
+// template whose roles must alternate.
+func joinUserMessages(messages []message) (result []message) {
+	for len(messages) > 0 {
+		current := messages[0]
+		var texts []string
+		for len(texts) < len(messages) && messages[len(texts)].Role == engine.RoleUser {
+			texts = append(texts, messages[len(texts)].Text)
+		}
+		if len(texts) > 1 {
+			current = message{Role: engine.RoleUser, Text: strings.Join(texts, "\n\n")}
+		}
+		result = append(result, current)
+		messages = messages[max(len(texts), 1):]
+	}
+	return result
+}

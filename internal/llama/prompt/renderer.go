@@ -21,7 +21,7 @@ type Renderer struct {
 	// templateError is the reason why the model accepts no messages.
 	templateError error
 	// These report what the template can render.
-	hasTools, hasReasoning, hasFirstSystemMessage, hasLaterSystemMessages bool
+	hasTools, hasReasoning, hasFirstSystemMessage, hasLaterSystemMessages, hasAdjacentUserMessages bool
 }
 
 // NewRenderer returns a renderer for the Jinja source of a chat template. If the
@@ -48,6 +48,7 @@ func (r *Renderer) probeTemplate() {
 	assistant := message{Role: engine.RoleAssistant, Text: "probe answer"}
 	r.hasFirstSystemMessage = r.template.rendersText([]message{system, user}, engine.Parameters{}, system.Text)
 	r.hasLaterSystemMessages = r.template.rendersText([]message{user, assistant, system, user}, engine.Parameters{}, system.Text)
+	r.hasAdjacentUserMessages = r.template.rendersText([]message{user, user}, engine.Parameters{})
 
 	tool := engine.Tool{Name: "probe", Description: "probe description"}
 	call := engine.ToolCall{ID: "probecall", Name: tool.Name, Arguments: `{"a": 1}`}
@@ -111,6 +112,9 @@ func (r *Renderer) renderConversation(input engine.Input) (string, error) {
 		messages = inlineSystemMessages(messages, 0)
 	} else if !r.hasLaterSystemMessages {
 		messages = inlineSystemMessages(messages, 1)
+	}
+	if !r.hasAdjacentUserMessages {
+		messages = joinUserMessages(messages)
 	}
 	rendered, err := r.template.renderMessages(messages, parameters, input.Date)
 	if err != nil {

@@ -181,3 +181,21 @@ func TestOversizedInputIsTooLargeForTheContext(t *testing.T) {
 		t.Errorf("error is %v, expected engine.ErrContextTooLarge", err)
 	}
 }
+
+func TestUserMessagesAreJoinedOnlyIfRolesMustAlternate(t *testing.T) {
+	const check = `{% for m in messages %}{% if (m.role == 'user') != (loop.index0 % 2 == 0) %}{{ raise_exception('roles must alternate') }}{% endif %}{% endfor %}`
+	const body = `{% for m in messages %}[{{ m.content }}]{% endfor %}`
+	const result = "<tool_response>\nd\n</tool_response>"
+	input := engine.Input{Messages: []engine.Message{
+		{Role: engine.RoleUser, Text: "a"}, {Role: engine.RoleUser, Text: "b"}, {Role: engine.RoleAssistant, Text: "c"},
+		{Role: engine.RoleTool, Text: "d"}, {Role: engine.RoleUser, Text: "e"}, {Role: engine.RoleUser, Text: "f"},
+	}}
+	for source, expected := range map[string]string{
+		check + body: "[a\n\nb][c][" + result + "\n\ne\n\nf]",
+		body:         "[a][b][c][" + result + "][e][f]",
+	} {
+		if actual := tokens.Decode(renderInput(t, source, input)); actual != expected {
+			t.Errorf("text is %q, expected %q", actual, expected)
+		}
+	}
+}
