@@ -10,6 +10,9 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
+// MaxTimeout is the longest timeout of a setting, 114 years. Deadlines overflow at 292.
+const MaxTimeout = 1_000_000 * time.Hour
+
 // Config holds what an operator can set.
 type Config struct {
 	Self   wire.Member
@@ -101,13 +104,13 @@ func (c *Config) Validate() error {
 	require(c.RestoreRate > 0, "restore-rate %d must be positive", c.RestoreRate)
 	require(c.BuddyCount == 1 || c.BuddyCount == 2, "buddies %d must be 1 or 2", c.BuddyCount)
 	require(c.LinkShare > 0 && c.LinkShare <= 1, "link-share %v must be above 0 and at most 1", c.LinkShare)
-	require(c.CacheTimeout >= 0, "cache-timeout %v must not be negative", c.CacheTimeout)
+	require(c.CacheTimeout >= 0 && c.CacheTimeout <= MaxTimeout, "cache-timeout %v must be from 0 to %v", c.CacheTimeout, MaxTimeout)
 	require(c.ScatterWidth >= c.BuddyCount, "scatter-width %d must be at least buddies %d", c.ScatterWidth, c.BuddyCount)
 	require(c.MaxContextTokens > 0 && c.MaxContextTokens <= maxContextTokens, "max-context-tokens %d must be from 1 to %d", c.MaxContextTokens, maxContextTokens)
 	require(c.SuspectTimeout >= 100*time.Millisecond && c.SuspectTimeout <= 2*time.Second, "suspect-timeout %v must be from 100ms to 2s", c.SuspectTimeout)
-	require(c.EngineTimeout > 0, "engine-timeout %v must be positive", c.EngineTimeout)
-	require(c.AbandonTimeout > 0, "abandon-timeout %v must be positive", c.AbandonTimeout)
-	require(c.IdleTimeout > 0, "idle-timeout %v must be positive", c.IdleTimeout)
+	require(c.EngineTimeout > 0 && c.EngineTimeout <= MaxTimeout, "engine-timeout %v must be positive and at most %v", c.EngineTimeout, MaxTimeout)
+	require(c.AbandonTimeout > 0 && c.AbandonTimeout <= MaxTimeout, "abandon-timeout %v must be positive and at most %v", c.AbandonTimeout, MaxTimeout)
+	require(c.IdleTimeout > 0 && c.IdleTimeout <= MaxTimeout, "idle-timeout %v must be positive and at most %v", c.IdleTimeout, MaxTimeout)
 	return errors.Join(problems...)
 }
 

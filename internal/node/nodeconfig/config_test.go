@@ -29,6 +29,20 @@ func TestValidateNamesEveryInvalidSetting(t *testing.T) {
 	}
 }
 
+func TestValidateRefusesTimeoutsThatOverflow(t *testing.T) {
+	config := nodetest.NewConfig(&wire.Member{})
+	for name, timeout := range map[string]*time.Duration{
+		"idle-timeout": &config.IdleTimeout, "abandon-timeout": &config.AbandonTimeout, "cache-timeout": &config.CacheTimeout, "engine-timeout": &config.EngineTimeout,
+	} {
+		*timeout = 2562047 * time.Hour
+		if message := fmt.Sprint(config.Validate()); !strings.Contains(message, name) {
+			t.Errorf("error %q lacks %q", message, name)
+		}
+		*timeout = 1_000_000 * time.Hour
+		nodetest.RequireEqual(t, "error of the longest "+name, config.Validate(), nil)
+	}
+}
+
 func TestEngineLimitsOnlyLowerTheSettings(t *testing.T) {
 	for limit, expected := range map[int][2]int{0: {192, 1 << 20}, 8: {8, 8}, 4096: {192, 4096}} {
 		config := nodetest.NewConfig(&wire.Member{})

@@ -78,11 +78,14 @@ type Member struct {
 // OpenMember binds the listeners and opens the directory, which need not be up.
 // The caller must call Close.
 func OpenMember(kind wire.MemberKind, options *MemberOptions) (*Member, error) {
-	if options.IdleTimeout <= 0 {
-		return nil, fmt.Errorf("idle-timeout %v must be positive", options.IdleTimeout)
+	if options.IdleTimeout <= 0 || options.IdleTimeout > nodeconfig.MaxTimeout {
+		return nil, fmt.Errorf("idle-timeout %v must be positive and at most %v", options.IdleTimeout, nodeconfig.MaxTimeout)
 	}
 	if options.DrainTimeout < 0 || options.DrainTimeout == 0 && kind == wire.KindGateway {
 		return nil, fmt.Errorf("drain-timeout %v must be positive", options.DrainTimeout)
+	}
+	if options.DrainTimeout > nodeconfig.MaxTimeout {
+		return nil, fmt.Errorf("drain-timeout %v must be at most %v", options.DrainTimeout, nodeconfig.MaxTimeout)
 	}
 	if version := options.MaxProtocolVersion; version < wire.MinProtocolVersion || version > wire.MaxProtocolVersion {
 		return nil, fmt.Errorf("max-protocol-version %d must be from %d to %d", version, wire.MinProtocolVersion, wire.MaxProtocolVersion)
