@@ -94,3 +94,10 @@ Thirteen seeds from 700,000,000 on failed, none with a wrong or lost token. Five
 | 700157395 | A buddy reserved a next turn with 159 KB of log, and then accepted two new sessions with 205 KB, on a node of 1.1 MB that held a standby's log of 384 KB. The test for a new log counts the logs that are announced, but not one that is only reserved. The accounts then exceeded the limit by 2%, before the bytes had arrived. It is [the known case](bug-standby-drops-last-log.md) of a turn's log over 1/32 of the memory. Counting all reservations there would also delay failovers, so we did not try it. |
 | 700138098, 700164638 | A drain on 50 Mbit/s needed more than the simulator's 12 s for its copies. One node was the source of most blocks in the first seed, and the receiver of all in the second, and it used its whole link budget. The last moves were then forced. No stream paused for 3 s. |
 | 700117402, 700139863, 700157088, 700189672 | As in 500010155, `--hold-until-copied` held a stream until its new buddy had all blocks, on 50 Mbit/s. All four pass without the option. |
+
+## 100,000 seeds after those fixes
+
+| Seeds | Finding |
+|---|---|
+| 810013275 | [Endless moves](bug-single-turn-moves-forever.md), each of which [restarted a fence](bug-each-move-restarts-fence.md). Fixed. |
+| 840014626 | A conversation's client left before its reply, so the owner began to delete the new session. Another client's request for that session through the session API stopped the deletion, and a third client then read the turn as cancelled. The check accepts that only after a fault. No client had been told of the turn. The seed fails at 5fe5bdb too, and we changed neither the code nor the check. |
