@@ -6,12 +6,14 @@
 
 **Cause.** Only a request that was still waiting freed the key of an [abandoned turn](bug-abandoned-keyed-turn-billed.md). A later retry replayed it.
 
-**Fix.** The owner's reply states that the turn was cancelled for lack of a reader. A retry without a stream then retracts that turn, deletes its session, bound to its UID, and starts a new turn. A waiting request only answers 503, so that this logic exists once.
+**Fix.** The owner's reply states that the turn was cancelled for lack of a reader. A retry without a stream then deletes its session, bound to its UID, and starts a new turn. A waiting request only answers 503, so that this logic exists once.
 
-**Wrong guess.** This stayed open because the retry cannot tell whether the first client got an error or disconnected, and a new turn would be billed beside the first. It need not tell: the same key has the same body, so no request with it had a stream or received a token. The retry therefore always retracts. A read through the session API keeps the turn billed, as after any retraction. So does the record that a gateway writes if it loses contact with the turn after its client has disconnected.
+**Wrong guess.** This stayed open because the retry cannot tell whether the first client got an error or disconnected. It need not tell: a request that gets an error retracts its turn itself, and tokens that follow a disconnect are billed.
+
+**Regression.** In the first version the retry also retracted the old turn, so that a key would be billed once. An independent model-run check of this fix showed that a client could then disconnect and retry without end, and pay only for its last turn. The retry now leaves the bill alone.
 
 **Not changed.** A stream's client has the tokens, and a stored response stays readable, so their keys keep the cancelled turn.
 
-**Cost.** The operator pays for the abandoned turn of a client that disconnected and then retried. Replies about such a turn have one more field, which older members ignore.
+**Cost.** A client that disconnects, or whose gateway crashes, and that retries only after the timeout pays for both turns. Replies about such a turn have one more field, which older members ignore.
 
-**Tests.** `TestKeyOfAbandonedTurnStartsNewTurn` and `TestKeyKeepsAbandonedStream`.
+**Tests.** `TestKeyOfAbandonedTurnStartsNewTurn`, `TestRetryKeepsBillOfDisconnectedRequest` and `TestKeyKeepsAbandonedStream`.

@@ -2,12 +2,15 @@ package gateway_test
 
 import (
 	"fmt"
+	"log/slog"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/test/proxy"
@@ -83,4 +86,25 @@ func TestKeyKeepsAbandonedStream(t *testing.T) {
 		t.Errorf("the retry gets %s, expected the cancelled turn", events)
 	}
 	waitForBill(t, cluster, 1, tokenCount)
+}
+
+// TestRetryKeepsBillOfDisconnectedRequest abandons a turn without a fault.
+func TestRetryKeepsBillOfDisconnectedRequest(t *testing.T) {
+	t.Parallel()
+	const body = `{"model":"fake","prompt":"Hi","max_tokens":150}`
+	cluster := gatewaytest.StartCluster(t, 2, 20, func(config *nodeconfig.Config) { config.AbandonTimeout = 2 * time.Second })
+	// If the retry precedes its poll of the turn, this gateway writes a record that would hide a retraction.
+	member := cluster.StartGateway(func(config *gateway.Config) { config.Logger = slog.New(slog.DiscardHandler) })
+	connection, err := net.Dial("tcp", strings.TrimPrefix(member.URL, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	fmt.Fprintf(connection, "POST /v1/completions HTTP/1.1\r\nHost: gateway\r\nIdempotency-Key: key\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+	gatewaytest.WaitUntil(t, "the turn has a token", func() bool { return member.GetStats().EventsDelivered > 0 })
+	connection.Close()
+	cluster.WaitForLog(`"outcome":"cancelled"`)
+	tokenCount := cluster.ListBilledTurns()[0].OutputTokens
+	newKeyedClient(t, cluster.StartGateway(nil)).sendRequest("POST /v1/completions", body).expectStatus(http.StatusOK).readBody()
+	waitForBill(t, cluster, 2, tokenCount+150)
 }

@@ -10,12 +10,7 @@ import (
 )
 
 // RetractUsage records that the call's turn must not be billed, unless it has another reader.
-func (c *Call) RetractUsage() { c.service.RetractUsage(c.Reply) }
-
-// RetractUsage is Call.RetractUsage for the turn that reply describes.
-func (s *Service) RetractUsage(reply *wire.Reply) {
-	s.recordOutcome(reply, usage.OutcomeUndelivered, false)
-}
+func (c *Call) RetractUsage() { c.recordOutcome(usage.OutcomeUndelivered, false) }
 
 // RecordOutput follows the delivery of the whole result of Collect, which has tokenCount tokens.
 // It revokes any retraction by another request with the same idempotency key.
@@ -30,7 +25,7 @@ func (c *Call) RecordOutput(tokenCount int) {
 // turn with an idempotency key, because that turn stays readable.
 func (c *Call) recordReplay() {
 	if !c.HasStartedTurn() && c.Reply.Turn.After == 0 && wire.IsDerivedKey(c.Reply.Key) {
-		c.service.recordOutcome(c.Reply, usage.OutcomeReplayed, true)
+		c.recordOutcome(usage.OutcomeReplayed, true)
 	}
 }
 
@@ -97,10 +92,10 @@ func (s *Service) RecordSummaryDelivery(turn SummaryTurn) {
 }
 
 // recordOutcome writes a record without tokens.
-func (s *Service) recordOutcome(reply *wire.Reply, outcome string, isShared bool) {
-	record := newObservedTurn(reply, false).record
+func (c *Call) recordOutcome(outcome string, isShared bool) {
+	record := newObservedTurn(c.Reply, false).record
 	record.Outcome, record.IsShared, record.InputTokens, record.OutputTokens = outcome, isShared, 0, 0
-	s.usage.AddRecord(record)
+	c.service.usage.AddRecord(record)
 }
 
 // CallUntilAnswered repeats Call after each retryable error, until AbortOpenCalls.
