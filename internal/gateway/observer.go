@@ -48,6 +48,10 @@ func (o *cellObserver) ReportStall(key string) {
 	o.gateway.history.Record(history.Event{Kind: history.Stall, Key: key})
 }
 
+func (o *cellObserver) ReportLoss(key string) {
+	o.gateway.history.Record(history.Event{Kind: history.GetLossKind(key), Cause: string(wire.CodeSessionLost), Key: key})
+}
+
 func (o *cellObserver) ObserveResult(request *wire.DirectoryRequest, result *wire.DirectoryResult) {
 	isLoss := o.losses.observeResult(o.gateway.config.Self.ID, request, result)
 	if isLoss {

@@ -3,6 +3,7 @@ package cellpool
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/cellrouter"
 	"github.com/caldera-inference/tandem/internal/gateway/router"
 	"github.com/caldera-inference/tandem/internal/member/driver"
+	"github.com/caldera-inference/tandem/internal/protocol/cell"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -68,12 +70,16 @@ func (c *Cell) reportHealth() {
 	c.pool.router.Balancer.SetHealth(c.ID, health)
 }
 
-// setDirectory applies a version of the table, in which client is nil if the cell is not listed.
-func (c *Cell) setDirectory(client *directory.Client, tableVersion uint64) {
+// setDirectory applies table. client is nil if that does not list the cell.
+func (c *Cell) setDirectory(client *directory.Client, table *cell.Table) {
 	c.driver.Update(func(now clock.Monotonic) {
-		c.router.SetTableVersion(tableVersion)
+		c.router.SetTableVersion(table.Version)
 		if c.isRemoved = client == nil; c.isRemoved {
-			c.router.EndAllCalls(now)
+			for _, key := range c.router.EndAllCalls(now) {
+				if slices.Contains(table.LostCells, c.ID) {
+					c.observer.ReportLoss(key)
+				}
+			}
 		} else {
 			c.client = client
 		}

@@ -27,6 +27,8 @@ type Observer interface {
 	// The remaining methods run under the cell's lock, and must not block.
 	ReportPause(key string, epoch uint64, pause time.Duration)
 	ReportStall(key string)
+	// ReportLoss names a session whose stream has ended with the removal of its lost cell.
+	ReportLoss(key string)
 	ObserveResult(request *wire.DirectoryRequest, result *wire.DirectoryResult)
 }
 
@@ -81,7 +83,7 @@ func (p *Pool) Run(ctx context.Context) {
 		}
 		// The streams of a removed cell end before table lets another cell reuse their keys.
 		for _, current := range known {
-			current.setDirectory(clients[current.ID], table.Version)
+			current.setDirectory(clients[current.ID], table)
 		}
 		p.router.SetTable(table)
 	})

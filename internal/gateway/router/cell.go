@@ -68,8 +68,8 @@ func (r *Router) Refuse(now clock.Monotonic, call *Call) {
 
 // EndAllCalls follows the removal of the cell from the cluster, which frees the keys of its
 // sessions. It ends each stream with wire.CodeSessionLost, and each unanswered request with
-// wire.CodeRetry. No call may start until the cell is added again.
-func (r *Router) EndAllCalls(now clock.Monotonic) {
+// wire.CodeRetry. No call may start until the cell is added again. It returns the keys of the streams.
+func (r *Router) EndAllCalls(now clock.Monotonic) (streamKeys []string) {
 	r.links.SetTime(now)
 	r.routes.cache = recordCache{}
 	for _, rt := range r.routes.list {
@@ -78,6 +78,7 @@ func (r *Router) EndAllCalls(now clock.Monotonic) {
 			case call.isSearch():
 				r.calls.endSearch(call)
 			case call.isAccepted():
+				streamKeys = append(streamKeys, rt.key)
 				if call.target != nil { // It does not learn of the removal, and would bill further tokens.
 					call.target.Send(&wire.Request{
 						CallID: r.calls.ids.allocateID(), Operation: wire.OperationCancel,
@@ -94,6 +95,7 @@ func (r *Router) EndAllCalls(now clock.Monotonic) {
 		}
 		rt.setRecord(wire.Record{})
 	}
+	return slices.Compact(streamKeys)
 }
 
 // IssueGrant returns a permit that ends with the gateway's registration or its next revocation.

@@ -146,7 +146,9 @@ func (o *Operator) RemoveLost(ctx context.Context, ids []wire.CellID) error {
 // Remove takes the draining cells ids out of the cluster, with any sessions that they still have.
 func (o *Operator) Remove(ctx context.Context, ids ...wire.CellID) error {
 	table, _ := o.Cells.GetTable()
-	if err := o.applyTable(ctx, table.WithoutCell(ids...)); err != nil {
+	next := table.WithoutCell(ids...)
+	next.LostCells = o.lostCells
+	if err := o.applyTable(ctx, next); err != nil {
 		return err
 	}
 	return o.visitRecords(ctx, func(pointers cellrouter.Pointers, ctx context.Context, id wire.CellID, key string, record wire.Record) error {

@@ -67,9 +67,7 @@ func TestCellRemovalEndsStreams(t *testing.T) {
 				}
 				return regexp.MustCompile(stream.SessionID() + ".*" + logField).MatchString(logs)
 			})
-			if option == "--force" {
-				f.expectFailureCount(1)
-			}
+			f.expectFailureCount(1)
 		})
 	}
 }

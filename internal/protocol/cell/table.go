@@ -45,6 +45,9 @@ type Table struct {
 	ClusterName string `json:"cluster_name"`
 	// Entries is ordered by ID.
 	Entries []Entry `json:"cells"`
+	// LostCells lists the cells that this version has removed without their directories. No command
+	// has counted their sessions.
+	LostCells []wire.CellID `json:"lost_cells,omitempty"`
 	// IsUnconfirmed marks a gateway's table of one cell while a seed that may have a later one is silent.
 	IsUnconfirmed bool `json:"-"`
 }
