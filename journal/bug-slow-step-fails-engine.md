@@ -31,7 +31,7 @@
 
 ## Other scenarios under contention
 
-Most of the long acceptance suite ran once with five scenarios on eight cores, at times beside other tests. Four failed. None is fixed.
+Most of the long acceptance suite ran once with five scenarios on eight cores, at times beside other tests. Four failed. Only the first is fixed.
 
 | Test | Failure | With three on eight cores |
 |---|---|---|
@@ -40,4 +40,4 @@ Most of the long acceptance suite ran once with five scenarios on eight cores, a
 | `TestConfigurations/two_buddies` | A status took 3.3 s, and 10 creates got `directory_unavailable`. | 1 of 1 passed |
 | `TestPartitions/complete` | A status took 3.2 s, during a host stall of 1 s. | 1 of 1 passed |
 
-The misses of `TestPopularPrefix` fit two fixed timeouts: 250 ms for a lookup, and 200 ms for a donor's blocks. We tried adding the adaptive timeout to the second. Both versions then passed 14 of 14 runs, which showed no gain, so we dropped it. `TestSlowNodesKeepCacheHits` shows such misses in the simulator, and is expected to fail.
+The misses of `TestPopularPrefix` came from [a fixed timeout](bug-prefix-copy-under-contention.md).

@@ -187,3 +187,18 @@ func TestPrefixCopyOfSmallBlocksContinues(t *testing.T) {
 	}
 	nodetest.RequireEqual(t, "HasPrefixCopy", f.copy.HasPrefixCopy(), true)
 }
+
+// The node's own stall shows CPU contention.
+func TestPrefixCopyWaitsLongerUnderContention(t *testing.T) {
+	f := newFixture()
+	f.Peers.SetTime(f.Now.Monotonic)
+	f.AdvanceClocks(maxDonorDelay)
+	f.Peers.SetTime(f.Now.Monotonic)
+	f.StartPrefixCopy(&f.copy, &wire.Request{Donor: wire.Record{UID: 9, Epoch: 5, Owner: 2}, DonorBytes: 40, Signature: wire.Signature{Length: 40}})
+	f.AdvanceClocks(maxDonorDelay)
+	f.ReconcilePrefixCopy(&f.copy)
+	nodetest.RequireEqual(t, "HasPrefixCopy after maxDonorDelay", f.copy.HasPrefixCopy(), true)
+	f.AdvanceClocks(time.Second)
+	f.ReconcilePrefixCopy(&f.copy)
+	nodetest.RequireEqual(t, "HasPrefixCopy after the longest adaptive timeout", f.copy.HasPrefixCopy(), false)
+}

@@ -70,7 +70,9 @@ func (c *Copier) ReconcilePrefixCopy(target *Copy) {
 	earnedSeconds := float64(heldCount-d.heldCount) / minBlockRate
 	d.deadline = min(d.deadline.Add(time.Duration(earnedSeconds*float64(time.Second))), now.Add(maxDonorDelay))
 	d.heldCount = heldCount
-	isSlow := now >= d.deadline || c.selectSource(&d.donor) == 0
+	// A lack of CPU would slow a prefill too, unlike a full link.
+	source := c.selectSource(&d.donor)
+	isSlow := source == 0 || now >= d.deadline.Add(c.services.Peers.GetPeer(source).GetContentionDelay())
 	if isSlow || heldCount == target.blocks.CountListed() || !target.log.IsRunning() {
 		c.StopPrefixCopy(target)
 	}

@@ -24,6 +24,8 @@ type Detector struct {
 	now clock.Time
 
 	delays delayHistory
+	// stalledAt is the end of this member's latest stall, or 0.
+	stalledAt clock.Monotonic
 	// stallDuration is the part of the current sample in which this member did not run.
 	stallDuration time.Duration
 }
@@ -37,6 +39,7 @@ func (d *Detector) SetTime(now clock.Monotonic) {
 	d.now = clock.Time{Monotonic: now, Running: d.now.Running.Add(min(elapsed, maxClockStep))}
 	if elapsed > maxClockStep {
 		d.delays.recordDelay(now, elapsed-TickInterval, nil)
+		d.stalledAt = now
 		d.stallDuration += elapsed
 	}
 }
