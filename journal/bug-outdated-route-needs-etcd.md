@@ -1,11 +1,15 @@
-# A next turn waits for etcd after a rolling restart
+# A next turn waited for etcd after a rolling restart
 
-**Found by** an independent model-run check, as a turn that waited for a whole outage of etcd, and confirmed in the simulator. It is open.
+**Found by** an independent model-run check, as a turn that waited for a whole outage of etcd, and confirmed in the simulator.
 
-**How it shows.** A gateway serves a session, all nodes restart one after another, and then etcd loses its quorum. That gateway refuses the next turn with a retryable error, although the session's owner is healthy.
+**How it showed.** A gateway served a session, all nodes restarted one after another, and then etcd lost its quorum. That gateway refused the next turn with a retryable error, although the session's owner was healthy.
 
-**Cause.** The gateway has cached the record from before the restarts. `locateSession` asks the preferred nodes only without any record, and otherwise that record's replicas, which no longer exist.
+**Cause.** The gateway had cached the record from before the restarts. `locateSession` asked the preferred nodes only without any record, and otherwise that record's replicas, which no longer existed.
 
-**A possible fix**, which we have not tried, is to ask the preferred nodes by key once a read has failed and no replica is registered. Each such route would then send a message to each of them every 250 ms, just when many nodes and etcd have failed together. That needs a test at scale.
+**Fix.** It also asks them once a client's request has waited for longer than an election, and each replica is unregistered or has denied the session.
 
-**Test.** `TestOutdatedRouteNeedsNoDirectory` is expected to fail. The same turn succeeds without the restarts.
+**Cost.** That first turn starts after 1.4 s. Each such request sends a message to every preferred node every 250 ms, as on a gateway without the record. Running streams and sweeps send none, so the loss of a rack causes no burst. We have not measured it at scale.
+
+**What remains.** As without a record, a session that has no member among the preferred nodes needs etcd. A request is also refused after a failed read if the recorded owner still runs but has denied the session, and no recorded buddy names a later one.
+
+**Test.** `TestOutdatedRouteNeedsNoDirectory` failed without the fix.

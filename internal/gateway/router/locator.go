@@ -96,7 +96,7 @@ func (l *locator) awaitsFailover(rt *route) bool {
 }
 
 // locateSession asks the directory and the buddies for a newer record. Without
-// any record it asks the preferred nodes, which works while etcd is down.
+// a usable record it asks the preferred nodes, which works while etcd is down.
 func (l *locator) locateSession(rt *route) {
 	if !l.awaitsFailover(rt) {
 		l.directory.readRecord(rt, wire.DirectoryRead)
@@ -109,11 +109,24 @@ func (l *locator) locateSession(rt *route) {
 	if l.dependsOnStandby(rt) {
 		l.links.GetPeer(rt.record.Standby).Send(locate)
 	}
-	if !rt.record.Exists() {
+	if !rt.record.Exists() || l.isRecordUnusable(rt) {
+		byKey := &wire.Locate{Key: rt.key, IsSweep: locate.IsSweep}
 		for _, peer := range l.placer.preferred {
-			peer.Send(locate)
+			peer.Send(byKey)
 		}
 	}
+}
+
+// isRecordUnusable reports whether no replica of the route's record can name a later one, and a
+// client's request has waited for the directory for longer than an election takes.
+func (l *locator) isRecordUnusable(rt *route) bool {
+	isOverdue := func(call *Call) bool {
+		return !call.isAccepted() && !call.request.IsSweep && call.waitingSince != 0 && l.links.GetRunTime().Sub(call.waitingSince) > wire.MaxElectionDuration
+	}
+	mayKnowSession := func(id wire.MemberID) bool {
+		return l.links.GetPeer(id).Registered && !slices.Contains(rt.absentReplicas, id)
+	}
+	return slices.ContainsFunc(rt.calls, isOverdue) && !slices.ContainsFunc(rt.record.ListReplicas(), mayKnowSession)
 }
 
 func (l *locator) handleFence(from *node, fence *wire.Fence) {

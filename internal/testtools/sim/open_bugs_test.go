@@ -114,27 +114,3 @@ func TestSlowNodesKeepCacheHits(t *testing.T) {
 	}
 	knownissue.Issue{Violation: "after a stall of 350ms$"}.CheckViolations(t, violations...)
 }
-
-// TestOutdatedRouteNeedsNoDirectory sends a next turn during an outage of etcd, with and without a rolling
-// restart since the gateway last served the session.
-func TestOutdatedRouteNeedsNoDirectory(t *testing.T) {
-	var violations []string
-	for _, isRestarted := range []bool{false, true} {
-		w := newSpaciousWorld(0, 5)
-		w.mode, w.config.IdleTimeout = modeMultiple, time.Hour
-		requireNoViolation(t, w, func() {
-			w.startCluster()
-			w.startIdleSessions(1)
-			if isRestarted {
-				w.restartNodes()
-			}
-			w.faults.count++
-			(&fault{world: w, duration: time.Minute}).addDirectoryFault("", false)
-			call := w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationTurn, Key: formatIdleKey(0), After: 2, MaxTokens: 1})
-			if w.waitUntil("call hangs", w.findOpenCall); call.cursor != 4 {
-				violations = append(violations, fmt.Sprintf("the turn is refused with isRestarted %t", isRestarted))
-			}
-		})
-	}
-	knownissue.Issue{Violation: "^the turn is refused with isRestarted true$"}.CheckViolations(t, violations...)
-}
