@@ -174,14 +174,8 @@ func (s *CellSet) ClaimCell(ctx context.Context, entry cell.Entry, next *cell.Ta
 		return err
 	}
 	defer client.Close()
-	members, err := client.ListMembers(ctx)
-	if err != nil {
+	if err := client.checkCellsVersion(ctx); err != nil {
 		return err
-	}
-	for _, member := range members {
-		if !member.Speaks(wire.CellsVersion) {
-			return newCellsVersionError(describeProtocols(member))
-		}
 	}
 	if err := client.ClaimIdentity(ctx, Identity{entry.ID, next.ClusterName}); err != nil || s.GetClient(entry.ID) != nil {
 		return err

@@ -98,3 +98,25 @@ func (c *Client) StoreTable(ctx context.Context, table *cell.Table) error {
 func newCellsVersionError(memberDescription string) error {
 	return fmt.Errorf("cells need protocol version %d, but %s; upgrade it first", wire.CellsVersion, memberDescription)
 }
+
+// checkCellsVersion fails if a member without wire.CellsVersion is registered or may return. A
+// process checks the protocols only at its first registration.
+func (c *Client) checkCellsVersion(ctx context.Context) error {
+	members, err := c.ListMembers(ctx)
+	if err != nil {
+		return err
+	}
+	for _, member := range members {
+		if !member.Speaks(wire.CellsVersion) {
+			return newCellsVersionError(describeProtocols(member))
+		}
+	}
+	_, departed, err := c.readRoster(ctx, true)
+	for _, entry := range departed {
+		if entry.Address == "" && !entry.IsDrained { // Every release with cells stores the address.
+			return fmt.Errorf("cells need protocol version %d, but %s %s of an earlier release is gone without a drain, and may return; "+
+				"upgrade it, or stop it and run 'tandem forget %[3]s'", wire.CellsVersion, entry.Kind, entry.Name)
+		}
+	}
+	return err
+}
