@@ -36,10 +36,12 @@ func (d *Detector) SetTime(now clock.Monotonic) {
 	if elapsed <= 0 {
 		return
 	}
+	if elapsed > maxClockStep && d.now.Monotonic != 0 {
+		d.stalledAt = now
+	}
 	d.now = clock.Time{Monotonic: now, Running: d.now.Running.Add(min(elapsed, maxClockStep))}
 	if elapsed > maxClockStep {
 		d.delays.recordDelay(now, elapsed-TickInterval, nil)
-		d.stalledAt = now
 		d.stallDuration += elapsed
 	}
 }
