@@ -81,13 +81,13 @@ func (r *Router) SetTable(table *cell.Table) { r.table.Store(table) }
 // GetTable returns the argument of the last SetTable.
 func (r *Router) GetTable() *cell.Table { return r.table.Load() }
 
-// IsModelUnknown reports whether no node of an active or joining cell serves model, or may return
+// IsModelUnknown reports whether no node of any cell serves model, or may return
 // with it. It skips excludedCells, whose own answers are more recent than their Health.
 func (r *Router) IsModelUnknown(model string, excludedCells ...wire.CellID) bool {
 	table := r.GetTable()
-	return !table.IsUnconfirmed && !slices.ContainsFunc(table.ListCells(cell.Active, cell.Joining), func(id wire.CellID) bool {
-		state := r.Balancer.copyState(id)
-		return !slices.Contains(excludedCells, id) && state.getFitness(model) != lacksModel
+	return !table.IsUnconfirmed && !slices.ContainsFunc(table.Entries, func(entry cell.Entry) bool {
+		state := r.Balancer.copyState(entry.ID)
+		return !slices.Contains(excludedCells, entry.ID) && state.getFitness(model) != lacksModel
 	})
 }
 

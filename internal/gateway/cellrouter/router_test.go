@@ -98,6 +98,7 @@ func TestModelOfUnregisteredNodesIsKnownInAllCells(t *testing.T) {
 	}{
 		"active cell":       {cell.Table{Entries: []cell.Entry{first, {ID: 1, State: cell.Active}}}, "absent", wire.CodeNoCapacity},
 		"joining cell":      {cell.Table{Entries: []cell.Entry{first, {ID: 1, State: cell.Joining}}}, "absent", wire.CodeNoCapacity},
+		"draining cell":     {cell.Table{Entries: []cell.Entry{first, {ID: 1, State: cell.Draining}}}, "absent", wire.CodeNoCapacity},
 		"unconfirmed table": {cell.Table{Entries: []cell.Entry{first}, IsUnconfirmed: true}, "absent", wire.CodeNoCapacity},
 		"unknown model":     {cell.Table{Entries: []cell.Entry{first, {ID: 1, State: cell.Joining}}}, "unknown", wire.CodeModelNotFound},
 	} {
