@@ -40,7 +40,7 @@ type Operator struct {
 	lostCells []wire.CellID
 }
 
-// Add makes the cells of entries active. An entry without endpoints names a draining cell.
+// Add adds the cells of entries, or changes their endpoints. An entry without endpoints ends a drain.
 func (o *Operator) Add(ctx context.Context, entries []cell.Entry) error {
 	table, err := o.completeTable(ctx)
 	if err != nil {
@@ -53,6 +53,9 @@ func (o *Operator) Add(ctx context.Context, entries []cell.Entry) error {
 	for _, entry := range entries {
 		current, exists := table.FindEntry(entry.ID)
 		entry.State = cell.Joining
+		if current.State == cell.Active || current.State == cell.Draining && entry.Endpoints != nil {
+			entry.State = current.State
+		}
 		switch {
 		case !exists && entry.Endpoints == nil:
 			return fmt.Errorf("%s is new, so it needs its endpoints, as in %d=HOST:PORT,HOST:PORT", entry.ID, entry.ID)
@@ -61,9 +64,6 @@ func (o *Operator) Add(ctx context.Context, entries []cell.Entry) error {
 		}
 		if entry.Endpoints, err = o.Cells.CompleteEndpoints(ctx, entry.Endpoints); err != nil {
 			return fmt.Errorf("%s: %w", entry.ID, err)
-		}
-		if current.State == cell.Active {
-			entry.State = cell.Active
 		}
 		if entry.State != current.State || !slices.Equal(entry.Endpoints, current.Endpoints) {
 			changed = append(changed, entry)
