@@ -10,4 +10,6 @@
 
 **Rejected.** No member can decide this, because the etcd looks exactly like that of a new cell of a running cluster. If such a cell served by itself, IDs would have two sessions.
 
-**Test.** `TestOnlyCellStartsFromEmptyDirectories`.
+**Regression.** An independent model-run check froze a gateway during the repair. It kept its lost list, whose version was higher, missed a later cell, and gave that cell's IDs second sessions. The new list's version is now the time in milliseconds, so etcd refuses the creates of such a gateway. Unless `--cluster-name` has kept the cluster's name, it answers 503 and logs an error until it is restarted.
+
+**Tests.** `TestOnlyCellStartsFromEmptyDirectories`, `TestOnlyCellRefusesCreatesByItsLostTable`.

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -188,7 +189,10 @@ func (o *Operator) RepairOnlyCell(ctx context.Context) (err error) {
 		if entry.Endpoints, err = o.Cells.CompleteEndpoints(ctx, entry.Endpoints); err != nil {
 			return fmt.Errorf("%s: %w", entry.ID, err)
 		}
-		if err := o.claimCells(ctx, table.WithEntries(entry)); err != nil {
+		// The version exceeds that of the lost table, by which a paused gateway may still route (rules C1 and C4).
+		next := table.WithEntries(entry)
+		next.Version = uint64(time.Now().UnixMilli())
+		if err := o.claimCells(ctx, next); err != nil {
 			return err
 		}
 	}
