@@ -35,11 +35,12 @@ func TestRareSeeds(t *testing.T) {
 			Run(40043858, nil), Run(79942, nil), Run(500010155, nil), runRollout(1795),
 			Run(700117402, nil), Run(700139863, nil), Run(700157088, nil), Run(700189672, nil),
 		},
-		"^drain timeout":           {Run(700138098, nil), Run(700164638, nil)},
-		"^memory limit":            {Run(700157395, nil)},
-		"^rollout stalls":          {runRollout(1875)},
-		"^wrong reply no_capacity": {runRollout(1460), runRollout(1640), runRollout(3012)},
-		"^no recovery":             {Run(137349, nil), Run(700065852, nil)},
+		"^drain timeout":            {Run(700138098, nil), Run(700164638, nil)},
+		"^memory limit":             {Run(700157395, nil)},
+		"^rollout stalls":           {runRollout(1875)},
+		"^unjustified cancellation": {Run(840014626, nil)},
+		"^wrong reply no_capacity":  {runRollout(1460), runRollout(1640), runRollout(3012)},
+		"^no recovery":              {Run(137349, nil), Run(700065852, nil)},
 	} {
 		var violations []string
 		for _, result := range results {
