@@ -74,7 +74,7 @@ func (h handlers) compactConversation(writer http.ResponseWriter, request *api.R
 // replayCompaction answers the retry of a compaction whose stored input is gone. It returns refusal
 // unless the request's idempotency key has a summary.
 func (h handlers) replayCompaction(writer http.ResponseWriter, request *api.Request, r *responseRequest, refusal *api.Error) *api.Error {
-	stored, call, err := h.openResponse(request.Context(), newRetryQuery(request))
+	stored, call, err := h.openResponse(request.Context(), newRetryQuery(request, true))
 	switch {
 	case err != nil && (err.Status == http.StatusNotFound || err.Status == http.StatusGone):
 		return refusal

@@ -23,6 +23,8 @@ type responseQuery struct {
 	isFromPath bool
 	// isRetry also finds a response that is not stored, but has an idempotency key.
 	isRetry bool
+	// isUnstored reports that the retried request stores nothing, so its turn can end for lack of a reader.
+	isUnstored bool
 }
 
 // newPathQuery names the response in the path of request.
@@ -45,6 +47,9 @@ func (q responseQuery) newOperation(kind wire.Operation) (wire.Request, *api.Err
 	operation.RenewsSession = !q.isFromPath
 	if q.isRetry {
 		operation.Nonce = 1 // As for a create, the failure of the session is then retryable.
+	}
+	if q.isUnstored {
+		operation.Lifetime = wire.LifetimeReplayable // The turn's absence then proves no deletion by a client.
 	}
 	return operation, err
 }

@@ -9,15 +9,15 @@ import (
 )
 
 // newRetryQuery names the turn of the idempotency key of request.
-func newRetryQuery(request *api.Request) responseQuery {
-	return responseQuery{owner: request.Tenant, pattern: responseIDPattern, id: formatResponseID(completion.GetKeyedTurnID(request)), needsSource: true, isRetry: true}
+func newRetryQuery(request *api.Request, isUnstored bool) responseQuery {
+	return responseQuery{owner: request.Tenant, pattern: responseIDPattern, id: formatResponseID(completion.GetKeyedTurnID(request)), needsSource: true, isRetry: true, isUnstored: isUnstored}
 }
 
 // replayKeyedResponse answers request if its idempotency key has a response with output. A
 // repeated create could not: it needs the same input, and the responses or the summary from
 // which that was made may be gone.
 func (h handlers) replayKeyedResponse(writer http.ResponseWriter, request *api.Request, r *responseRequest) (isAnswered bool, err *api.Error) {
-	stored, call, err := h.openResponse(request.Context(), newRetryQuery(request))
+	stored, call, err := h.openResponse(request.Context(), newRetryQuery(request, !r.saved.metadata.Options.Store))
 	switch {
 	case err != nil && (err.Status == http.StatusNotFound || err.Status == http.StatusGone):
 		return false, nil
