@@ -50,6 +50,7 @@ func TestLossAndRestoreOfDirectory(t *testing.T) {
 	})
 	runTandem(t, 0, slices.Concat([]string{"coordinator", "restore", snapshotPath}, c.Coordinators[0].Command[2:], []string{"--data-dir", dataDirectory})...)
 	c.restartMember(c.Coordinators[0], "--data-dir", dataDirectory)
+	waitUntil(t, "the restored coordinator is ready", func() bool { return isURLReady(t, c.Coordinators[0].AdminURL) })
 	// The snapshot lists the first process of node-0, which is no successor of the second.
 	c.waitForOutput(`(?s)node-0 +rack-0 +ready.*sessions failed in the last 10 minutes: 1 \(session_lost\)`, "status")
 	waitUntil(t, "the turn has a usage record", func() bool {
