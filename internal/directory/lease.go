@@ -60,20 +60,26 @@ func (c *Client) revokeLease(ctx context.Context, leaseID int64) error {
 
 func isLeaseNotFound(err error) bool { return status.Code(err) == codes.NotFound }
 
+// maxWritesPerLease bounds the time for which the expiry of a sharedLease blocks other writes.
+// etcd deletes all keys of a lease in one step, and 16 leases can be revoked concurrently.
+const maxWritesPerLease = 256
+
 // sharedLease gives keys a lifetime of at least ttl without a lease for each:
-// one lease takes all the keys of a tenth of ttl.
+// one lease takes the writes of a tenth of ttl, up to maxWritesPerLease.
 type sharedLease struct {
 	ttl     time.Duration
 	current atomic.Pointer[leasePeriod]
 }
 
 type leasePeriod struct {
-	leaseID int64
-	end     time.Time // when the lease stops taking keys
+	leaseID    int64
+	end        time.Time // when the lease stops taking keys
+	writeCount atomic.Int64
 }
 
+// acquire returns the lease for one write.
 func (s *sharedLease) acquire(client *Client) (leaseID int64, err error) {
-	if period := s.current.Load(); period != nil && time.Now().Before(period.end) {
+	if period := s.current.Load(); period != nil && time.Now().Before(period.end) && period.writeCount.Add(1) <= maxWritesPerLease {
 		return period.leaseID, nil
 	}
 	periodLength := s.ttl / 10
@@ -81,7 +87,9 @@ func (s *sharedLease) acquire(client *Client) (leaseID int64, err error) {
 	if err != nil {
 		return 0, fmt.Errorf("grant a lease for failed records: %w", err)
 	}
-	s.current.Store(&leasePeriod{leaseID: lease.ID, end: time.Now().Add(periodLength)})
+	period := &leasePeriod{leaseID: lease.ID, end: time.Now().Add(periodLength)}
+	period.writeCount.Store(1)
+	s.current.Store(period)
 	return lease.ID, nil
 }
 

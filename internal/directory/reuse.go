@@ -37,11 +37,11 @@ func (m *reuseMarker) addMarks(client *Client, current directoryVersion, batch [
 	if m.isCompacted {
 		return nil
 	}
-	leaseID, err := client.failureLease.acquire(client)
-	if err != nil {
-		return err
-	}
 	for index, pending := range batch {
+		leaseID, err := client.failureLease.acquire(client)
+		if err != nil {
+			return err
+		}
 		create := creates[index].GetRequestTxn()
 		create.Success = append(create.Success, newPut(formatLostKey(current.generation, pending.Key), "", leaseID))
 	}

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -56,4 +57,36 @@ func TestCreatesStoreMarksOnlyUntilCompaction(t *testing.T) {
 	assertNoError(t, err)
 	client.reuseMarker.nextProbe = time.Time{}
 	assertEqual(t, int64(1), createAndCountMarks("t/second"))
+}
+
+// etcd deletes all keys of an expired lease in one step, which blocks every other write.
+func TestLeasesOfMarksAndFailedRecordsAreBounded(t *testing.T) {
+	t.Parallel()
+	const recordCount = 2*maxWritesPerLease + 1
+	client := openClient(t, coordinatortest.Start(t)...)
+	client.failureLease.ttl = time.Hour
+	assertNoError(t, client.commitOperations(t.Context(), newGenerationWrite(0, 0)))
+	client.registerNode(1, "a")
+	var creates, failures []wire.DirectoryRequest
+	for index := range recordCount {
+		creates = append(creates, client.newCreate(fmt.Sprint("t/", index), newRecord(1, 1)))
+	}
+	for index, created := range client.callUntilSuccess(creates...) {
+		failures = append(failures, wire.DirectoryRequest{Action: wire.DirectorySwap, Key: creates[index].Key, Version: created.Version, Next: newLostRecord(1)})
+	}
+	client.callUntilSuccess(failures...)
+	for _, prefix := range []string{lostPrefix, recordPrefix} {
+		response, err := client.readRange(t.Context(), hedgeDelay, &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix))})
+		assertNoError(t, err)
+		assertEqual(t, recordCount, len(response.Kvs))
+		keyCounts := map[int64]int{}
+		for _, pair := range response.Kvs {
+			keyCounts[pair.Lease]++
+		}
+		for leaseID, keyCount := range keyCounts {
+			if leaseID == 0 || keyCount > maxWritesPerLease {
+				t.Errorf("lease %x has %d keys below %s, expected a lease with at most %d", leaseID, keyCount, prefix, maxWritesPerLease)
+			}
+		}
+	}
 }
