@@ -12,6 +12,6 @@
 
 **Cost.** One round of probes before the first start, up to 1 s with a silent peer. A restored member could not serve without a majority before either.
 
-**What remains.** A peer that has been down since before this member's very first start cannot know of its run. To both, that equals the late start of the last member of a restore, which must succeed. It counts as a [rolled-back volume](bug-directory-rollback.md).
+**What remained.** A peer that has been down since before this member's very first start cannot know of its run. A [second fix](bug-restored-alone-with-early-peer.md) covers that.
 
 **Tests.** `TestMemberRestoredAloneDoesNotVote`, which failed without the fix, and `TestRestoredMajorityStarts`.

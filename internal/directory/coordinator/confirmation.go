@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
@@ -70,9 +72,10 @@ func readLogState(dataDirectory string) (clusterID types.ID, term uint64, err er
 	return types.ID(metadata.GetClusterID()), state.GetTerm(), err
 }
 
-// waitForRestoredMajority returns true once a majority of the cluster, including this member, knows
-// no earlier run of it, and false once a majority does. Each restore of one snapshot yields the
-// same IDs, so a member that is restored alone would otherwise vote without its log.
+// waitForRestoredMajority returns true once a majority, including this member, has not run since a
+// restore, or once a majority without it knows no earlier run of it. It returns false once a majority
+// knows one. Each restore of one snapshot yields the same IDs, so a member that is restored alone
+// would otherwise vote without its log.
 func (c *Coordinator) waitForRestoredMajority(ctx context.Context, clusterID types.ID) (isFirstRun bool, err error) {
 	// This is no member list, so that peers with empty directories do not bootstrap a cluster.
 	stopServing, err := c.serveMembersPath(func(writer http.ResponseWriter, _ *http.Request) {
@@ -85,14 +88,20 @@ func (c *Coordinator) waitForRestoredMajority(ctx context.Context, clusterID typ
 	defer stopServing()
 	start, logLimiter := time.Now(), rate.Sometimes{Interval: joinLogInterval}
 	for {
-		firstRunCount, earlierRunCount := c.countRunReports(ctx, clusterID)
-		if isFirstRun = firstRunCount+1 > len(c.peers)/2; isFirstRun || earlierRunCount > len(c.peers)/2 {
+		restoredCount, firstRunCount, earlierRunCount := c.countRunReports(ctx, clusterID)
+		// A minority that has run may have missed this member's run.
+		isFirstRun = restoredCount+1 > len(c.peers)/2 || restoredCount+firstRunCount > len(c.peers)/2
+		if isFirstRun || earlierRunCount > len(c.peers)/2 {
 			return isFirstRun, nil
 		}
 		if time.Since(start) > probeTimeout {
 			logLimiter.Do(func() {
 				c.config.Logger.Warn("waiting for the other coordinators: a majority must restore the same snapshot, or have a quorum without this one",
-					"restored_peers", firstRunCount, "peers_with_earlier_data", earlierRunCount)
+					"restored_peers", restoredCount, "peers_that_ran_without_this_one", firstRunCount, "peers_with_earlier_data", earlierRunCount)
+				if firstRunCount > 0 && earlierRunCount == 0 {
+					c.config.Logger.Warn("if this coordinator has never run since the cluster's restore, create this empty file and restart it",
+						"path", getStartMarkerPath(c.config.DataDirectory))
+				}
 			})
 		}
 		select {
@@ -103,23 +112,26 @@ func (c *Coordinator) waitForRestoredMajority(ctx context.Context, clusterID typ
 	}
 }
 
-// countRunReports counts the responding peers of clusterID by whether they know an earlier run of this member.
-func (c *Coordinator) countRunReports(ctx context.Context, clusterID types.ID) (firstRunCount, earlierRunCount int) {
+// countRunReports counts the responding peers of clusterID that know a run of no member, only runs
+// of other members, and a run of this member.
+func (c *Coordinator) countRunReports(ctx context.Context, clusterID types.ID) (restoredCount, firstRunCount, earlierRunCount int) {
 	var probes sync.WaitGroup
-	var firstRuns, earlierRuns atomic.Int64
+	var restores, firstRuns, earlierRuns atomic.Int64
 	for name, urls := range c.peers {
 		if name != c.config.Name {
 			probes.Go(func() {
 				switch members, header, _ := c.fetchMemberList(ctx, urls.String()); {
 				case header.Get(clusterIDHeader) != clusterID.String():
-				case c.isFirstStart(members):
+				case !c.isFirstStart(members):
+					earlierRuns.Add(1)
+				case slices.ContainsFunc(members, func(other membership.Member) bool { return len(other.ClientURLs) > 0 }):
 					firstRuns.Add(1)
 				default:
-					earlierRuns.Add(1)
+					restores.Add(1)
 				}
 			})
 		}
 	}
 	probes.Wait()
-	return int(firstRuns.Load()), int(earlierRuns.Load())
+	return int(restores.Load()), int(firstRuns.Load()), int(earlierRuns.Load())
 }

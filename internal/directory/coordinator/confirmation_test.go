@@ -66,18 +66,55 @@ func TestMemberRestoredAloneDoesNotVote(t *testing.T) {
 	assertLastMemberDoesNotVote(t, members, func() { restoreMembers(t, members[2:], path) })
 }
 
-// Two members suffice for a restore, and the third can replace either of them in the quorum.
+// The only running peer stopped before the member's first start, so its list shows no run of that member.
+func TestMemberRestoredAloneDoesNotVoteWithEarlyPeer(t *testing.T) {
+	t.Parallel()
+	path, members := saveSnapshot(t), coordinatortest.NewCluster(t, 3)
+	complete, lagging, damaged := members[0], members[1], members[2]
+	restoreMembers(t, members, path)
+	members[:2].Start()
+	lagging.Stop()
+	acceptRestoredData(t, damaged)
+	members[2:].Start()
+	putValue(t, complete, "latest")
+	complete.Stop()
+	restoreMembers(t, members[2:], path)
+	damaged.Start()
+	lagging.Start()
+	time.Sleep(observationTime)
+	if damaged.IsReady() || lagging.IsReady() {
+		t.Fatal("two members without the latest value formed a quorum")
+	}
+	complete.Start()
+	damaged.WaitUntilReady()
+	assertValue(t, damaged, "latest")
+}
+
+// acceptRestoredData is the operator's confirmation that member has not run since the cluster's restore.
+func acceptRestoredData(t *testing.T, member *coordinatortest.Member) {
+	assertNoError(t, os.WriteFile(filepath.Join(member.Config.DataDirectory, "started"), nil, 0o600))
+}
+
+// Two members suffice for a restore, and the third can replace either of them in the quorum. If one
+// of them is down at its first start, it needs the operator's confirmation.
 func TestRestoredMajorityStarts(t *testing.T) {
 	t.Parallel()
 	path, members := saveSnapshot(t), coordinatortest.NewCluster(t, 3)
-	for range 2 {
+	for _, hasQuorumAtLateStart := range []bool{true, false} {
 		restoreMembers(t, members, path)
 		assertNoError(t, os.Remove(filepath.Join(datadir.ToMemberDir(members[0].Config.DataDirectory), "restored"))) // as by 6a90e0b
 		members[:2].Start()
 		assertValue(t, members[1], "saved")
 		putValue(t, members[1], "later")
-		members[0].Stop()
-		members[2:].Start()
+		if hasQuorumAtLateStart {
+			members[2:].Start()
+			members[0].Stop()
+		} else {
+			members[0].Stop()
+			acceptRestoredData(t, members[2])
+			members[2:].Start()
+		}
+		members[2].WaitUntilReady()
 		assertValue(t, members[2], "later")
 	}
 }
