@@ -11,6 +11,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/directory/coordinator"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
 
@@ -165,4 +166,35 @@ func TestDataOfEarlierReleaseVotes(t *testing.T) {
 		members.Start()
 		assertValue(t, members[2], "value")
 	}
+}
+
+// A restored cluster of 6a90e0b has no token file, so without the origin file its directory equals a copy of the member directory.
+func TestMovedDataWithoutTokenIsAccepted(t *testing.T) {
+	t.Parallel()
+	members := coordinatortest.NewCluster(t, 3)
+	members.Start()
+	putValue(t, members[0], "value")
+	moved := members[0]
+	for _, member := range members {
+		member.Stop()
+	}
+	for _, name := range []string{"started", "member/stamp", "origin"} {
+		assertNoError(t, os.Remove(filepath.Join(moved.Config.DataDirectory, name)))
+	}
+	moved.Start()
+	members[1].Start()
+	originPath := filepath.Join(moved.Config.DataDirectory, "origin")
+	polling.NewWaiter(time.Minute)(t, "the member has an origin file", func() bool { return fileutil.Exist(originPath) })
+	moved.Stop()
+	origin, err := os.ReadFile(originPath)
+	assertNoError(t, err)
+	var violations []string
+	if string(origin) == "outdated" {
+		violations = append(violations, "the moved data counts as outdated")
+	}
+	knownissue.Issue{Violation: `^the moved data counts as outdated$`}.CheckViolations(t, violations...)
+
+	assertNoError(t, os.Remove(originPath)) // A second deletion accepts the data.
+	members[:1].Start()
+	assertValue(t, moved, "value")
 }
