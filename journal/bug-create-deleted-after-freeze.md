@@ -1,13 +1,18 @@
-# A create gets a final 404 after its gateway was frozen
+# A create got a final 404 after its gateway was frozen
 
-**Found by** an independent model-run check of the billing fixes. Still open. 6a90e0b does not have it.
+**Found by** an independent model-run check of the billing fixes. 6a90e0b does not have it.
 
-**How it shows.** A gateway is frozen for longer than `--abandon-timeout` between the acceptance of a create and its confirmation. After the thaw the create gets 404 `session_deleted`, although no client has deleted anything.
+**How it showed.** A gateway was frozen for longer than `--abandon-timeout` between the acceptance of a create and its confirmation. After the thaw the create got 404 `session_deleted`, although no client had deleted anything. Some unstored requests got it too.
 
-**Likely cause.** The owner cancels and erases the unconfirmed turn, and its session expires. The router turns that absence into 503 only for an unstored turn whose reader was last confirmed over a second ago.
+**Cause.** The owner cancels and erases the turn, and its session expires. The router turned that absence into 503 only for an unstored turn whose reader was last confirmed over a second ago. That rule had two gaps:
 
-**Failed attempts.** Applying that rule also to a stored turn without events whose reply needed a confirmation left the 404. So did adding every unanswered create of a session whose ID the gateway has chosen. Neither was kept.
+- A stored response expires too while it is unconfirmed. A log in the router showed such calls: a reply that had waited 3.5 s and needed a confirmation, then a refused read, then an empty directory record.
+- Every echo of the owner counted as a confirmation of the reader. After a thaw, a fresh echo can arrive before the news that the turn is gone, and it then hid the freeze. This was found by reading, and shown by a unit test.
 
-**Not tried.** The time of that confirmation comes from the link's latest echo, which may be newer than a reply that waited through the freeze. A request without a stream and without a key could also treat any absence before its first event as retryable, because no client has its ID.
+**Fix.** The rule also covers a turn with a source whose reply needed a confirmation, until its first event. An echo that follows a gap of a second no longer confirms a reader: only a reply or an event does then.
 
-**Test.** `create_after_frozen_gateway` in `TestKnownIssues`, which is expected to fail.
+**Failed attempts.** Extending the rule to stored turns alone left the 404, as did adding every unanswered create of a session whose ID the gateway has chosen. Neither closed the second gap.
+
+**Cost.** If a gateway has had no working owner for a second, and a client then deletes the session before the next reply or event, the request gets 503 instead of 404. This applies to unstored requests, and to stored responses before their first token. The session API's stored turns are unchanged.
+
+**Tests.** `TestExpiredUnconfirmedResponseIsRetryable` and `TestDeletionOfConfirmedResponseIsFinal` in the simulator, `TestAbsenceIsFinalUnlessTurnMayHaveExpired`, and `create_after_frozen_gateway` in `TestFixedIssues`.

@@ -26,6 +26,7 @@ var regressions = map[string]string{
 	"key_reuses_deleted_response_id": "clients/key_after_deletion.py",
 	"key_is_forgotten_after_loss":    "clients/key_after_loss.py",
 	"joined_retry_gets_404":          "clients/joined_retry_after_discard.py",
+	"create_after_frozen_gateway":    "clients/create_after_frozen_gateway.py",
 	"old_gateway_changes_items":      "clients/old_gateway_reads_response.py",
 	"branch_misses_cache":            "clients/branch_misses_cache.py",
 	"slow_reader_loses_last_batch":   "clients/slow_reader_loses_last_batch.py",

@@ -6,8 +6,7 @@ import "github.com/caldera-inference/tandem/internal/testtools/knownissue"
 const onlyPauses = `^\{('(open|error session_unavailable)': \d+(, )?)+\}; longest pause [\d.]+ s; \d+ paused over 3 s$`
 
 var reproductions = map[string]reproduction{
-	"create_after_frozen_gateway": {"clients/create_after_frozen_gateway.py", knownissue.Issue{Violation: `^[0-9]+ creates have status 404, expected 200 or 503$`, IsIntermittent: true}},
-	"last_old_node_fails":         {"faults/weights_rollout.py --variant crash", knownissue.Issue{Violation: `^\{'error restore_failed': 48\};.* 0 paused over 3 s$`}},
+	"last_old_node_fails": {"faults/weights_rollout.py --variant crash", knownissue.Issue{Violation: `^\{'error restore_failed': 48\};.* 0 paused over 3 s$`}},
 
 	"lost_cell_without_etcd":   {"faults/removed_cell_without_etcd.py --lost", knownissue.Issue{Violation: `^two sessions with one ID are streaming$`}},
 	"lossy_etcd_leader":        {"faults/lossy_etcd_leader.py", knownissue.Issue{Violation: `^\d+ of 50 creates took over 3 s or got 503$`, IsIntermittent: true}},

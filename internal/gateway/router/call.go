@@ -39,13 +39,17 @@ type Call struct {
 	isVerifying, isUnverifiable bool
 	// isUnstored reports that the call has started a turn that expires without a reader.
 	isUnstored bool
+	// isUnconfirmed reports that the call's turn has a source, and that its owner is not known to have
+	// the confirmation. Without that the turn expires even if it is stored.
+	isUnconfirmed bool
 	// keyedNonce is the Nonce of an accepted request for a session with a derived key. The reads that repeat
 	// the call have it too, so that the owner does not count them as another reader.
 	keyedNonce uint64
 	// turnDigest is the result of computeTurnDigest, and hasFailedEngine reports that it has had a failingTurn.
 	turnDigest      uint64
 	hasFailedEngine bool
-	// confirmedAt is the latest time at which the owner is known to have had the call as a reader.
+	// confirmedAt is the latest time at which the owner is known to have had the call as a reader,
+	// or a lower bound of that.
 	confirmedAt clock.Monotonic
 	// waitingSince is 0 while the call is attached to a node that answers.
 	waitingSince, retryAt clock.Running
@@ -82,7 +86,15 @@ func (c *Call) getOperation() wire.Operation {
 // mayHaveExpired reports whether the owner may have removed the call's turn for lack of a reader. Its
 // absence then proves no deletion by a client.
 func (c *Call) mayHaveExpired(now clock.Monotonic) bool {
-	return c.isUnstored && now.Sub(c.confirmedAt) >= wire.MinReaderWait
+	return (c.isUnstored || c.isUnconfirmed) && now.Sub(c.confirmedAt) >= wire.MinReaderWait
+}
+
+// recordOwnerEcho advances confirmedAt to echo unless the turn may have expired before that. Only a reply
+// or an event then proves that the owner still has the call.
+func (c *Call) recordOwnerEcho(echo clock.Monotonic) {
+	if !c.mayHaveExpired(echo) {
+		c.confirmedAt = max(c.confirmedAt, echo)
+	}
 }
 
 // needsPlacement reports whether the call goes to any node while its key has no session.

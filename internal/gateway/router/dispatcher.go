@@ -47,6 +47,7 @@ func (d *dispatcher) addCall(call *Call) {
 	call.route = d.routes.getRoute(call.request.Key)
 	call.checked = call.request.KeyIsNew || call.getOperation() == wire.OperationCount
 	call.waitingSince = d.links.GetRunTime()
+	call.confirmedAt = d.links.GetTime()
 	d.byID[call.id] = call
 	call.route.calls = append(call.route.calls, call)
 }
@@ -342,7 +343,7 @@ func (d *dispatcher) tickCall(call *Call) bool {
 			target.FindRelay(func() []wire.MemberID { return d.placer.listRelayCandidates(call.route.record.Buddies) })
 		}
 		if call.attached && !target.IsSuspected() {
-			call.confirmedAt = target.GetEcho()
+			call.recordOwnerEcho(target.GetEcho())
 			// An owner that answers only between suspicions does not work, unless it delivers an event.
 			if !target.HasJustRecovered() {
 				call.waitingSince = 0

@@ -117,7 +117,7 @@ func (r *receiver) acceptReply(call *Call, reply *wire.Reply) {
 		return
 	}
 	call.attached = true
-	call.confirmedAt = call.target.GetEcho()
+	call.confirmedAt = max(call.confirmedAt, call.target.GetEcho())
 	call.waitingSince = 0
 	if call.paused {
 		call.sendFlow(wire.FlowPause)
@@ -126,6 +126,7 @@ func (r *receiver) acceptReply(call *Call, reply *wire.Reply) {
 		return
 	}
 	call.isUnstored = !call.request.Lifetime.IsStored()
+	call.isUnconfirmed = reply.Turn.NeedsConfirmation && (call.request.SourceKeep > 0 || len(call.request.Source) > 0)
 	if wire.IsDerivedKey(call.route.key) {
 		call.keyedNonce = call.request.Nonce
 	}
@@ -194,6 +195,8 @@ func (r *receiver) handleEvents(from *node, echo clock.Monotonic, events *wire.E
 				r.deferred = append(r.deferred, deferredDone{call, from, echo, done})
 				return nil
 			}
+			call.confirmedAt = max(call.confirmedAt, echo)
+			call.isUnconfirmed = false // Only a confirmed turn gets tokens.
 			r.deliverEvent(call, events.Epoch, entry)
 			if entry.Kind == wire.EntryDone {
 				r.calls.removeCall(call)

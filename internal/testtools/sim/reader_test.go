@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -95,5 +96,39 @@ func TestTurnOfEarlyDisconnectEndsSoon(t *testing.T) {
 		if stats := getOwnerNode(w).host.GetStats(); call.history != nil || stats.Generating != 0 {
 			w.failCheck("expiry", "the call's success is %t, and %d turns run, expected neither", call.history != nil, stats.Generating)
 		}
+	})
+}
+
+// startUnconfirmedResponse returns the call of a stored turn with a source, which its owner has accepted.
+// The reply has yet to reach the gateway.
+func startUnconfirmedResponse(w *world) *clientCall {
+	call := w.startCall(wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 4000, Source: []byte("source")})
+	call.isSlow, call.isRetrying = false, true
+	for w.directory.records["key"].UID == 0 || getOwnerNode(w).host.GetStats().Generating == 0 {
+		w.runFor(10 * time.Microsecond)
+	}
+	return call
+}
+
+// TestExpiredUnconfirmedResponseIsRetryable pauses the gateway until the owner has erased the turn.
+func TestExpiredUnconfirmedResponseIsRetryable(t *testing.T) {
+	runLifetimeScript(t, func(w *world) {
+		startUnconfirmedResponse(w).gateway.pauseFor(shortAbandonTimeout + 6*time.Second)
+		w.runFor(shortAbandonTimeout + 5*time.Second)
+		requireSessionExists(w, false)
+		w.runFor(4 * time.Second)
+		requireStreamError(w, wire.CodeSessionUnavailable)
+	})
+}
+
+// TestDeletionOfConfirmedResponseIsFinal deletes the session while the gateway of its stream is paused.
+func TestDeletionOfConfirmedResponseIsFinal(t *testing.T) {
+	runLifetimeScript(t, func(w *world) {
+		gateway := startUnconfirmedResponse(w).gateway
+		w.runFor(time.Second)
+		gateway.pauseFor(5 * time.Second)
+		w.startCallAt(w.gateways[(gateway.index+1)%len(w.gateways)], wire.Request{Operation: wire.OperationDelete, Key: "key"})
+		w.runFor(8 * time.Second)
+		requireStreamError(w, wire.CodeSessionDeleted)
 	})
 }
