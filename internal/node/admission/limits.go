@@ -59,6 +59,9 @@ type Capacity struct {
 	ListPartners func() []PartnerMemory
 	// ListOwnRack returns the other nodes of the node's rack whose memory is known. It is called only if there are partners.
 	ListOwnRack func() []PartnerMemory
+	// ListPeerSet returns a new slice of the partners and fallbacks whose memory is known. It is nil if
+	// all nodes of the other racks are partners.
+	ListPeerSet func() []PartnerMemory
 }
 
 // SetCapacity follows a change of the membership.
@@ -187,7 +190,7 @@ func (l *Ledger) FindShortage(claim *Claim) Resource {
 	if l.GetReservedBytes() > max(claim.ReservedBefore, limit.memoryBytes) {
 		return ResourceMemory
 	}
-	if isNewTurn && l.GetReservedBytes() > claim.ReservedBefore && !l.canPartnersRepair(l.CountTurnBlocks(after)) {
+	if isNewTurn && l.GetReservedBytes() > claim.ReservedBefore && (!l.canPartnersRepair(l.CountTurnBlocks(after)) || !l.canPeerSetRepair()) {
 		return ResourceMemory
 	}
 	if l.GetReservedBytes() > claim.ReservedBefore && !l.canRepairOtherTurns(claim) {

@@ -68,6 +68,24 @@ func (l *Ledger) canPartnersRepair(blockCount int) bool {
 	return committedBytes <= freeBytes-slices.Max(slices.Collect(maps.Values(freeBytesByDomain)))
 }
 
+// IsOverfull reports whether the node has reserved more than admitted turns may, as after a drain or failover.
+func (l *Ledger) IsOverfull() bool { return l.getCommittedBytes() > l.GetMemoryLimit() }
+
+// canPeerSetRepair reports whether the node leaves free its part of the reserve that overfull partners and
+// fallbacks lack. It is true if none is overfull.
+func (l *Ledger) canPeerSetRepair() bool {
+	if l.capacity.ListPeerSet == nil {
+		return true
+	}
+	nodes, ownBytes := l.capacity.ListPeerSet(), float64(l.capacity.MemoryBytes)
+	totalBytes := ownBytes
+	for _, node := range nodes {
+		totalBytes += float64(node.MemoryBytes)
+	}
+	level := computeFillLevel(nodes, totalBytes, l.getMaxFill())
+	return level >= l.getMaxFill() || float64(l.getCommittedBytes()) <= ownBytes*level
+}
+
 // computeFillLevel returns the fraction up to which the emptier nodes may fill, so that the mean of
 // all totalBytes is meanFill. It sorts partners.
 func computeFillLevel(partners []PartnerMemory, totalBytes, meanFill float64) float64 {

@@ -5,6 +5,7 @@ package host
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/member/placement"
@@ -35,6 +36,8 @@ type Host struct {
 	// announced is the result of Ledger.DescribeMemory that announceLargeTurns last sent.
 	announced wire.Load
 	ownRack   ownRack
+	// peerSet has the partners and fallbacks if hasOtherRackFallback is true, and is empty otherwise.
+	peerSet []*wire.Member
 }
 
 func (h *Host) setTime(now clock.Monotonic) {
@@ -63,6 +66,10 @@ func (h *Host) SetMembers(now clock.Monotonic, members []*wire.Member) {
 	}
 	h.ownRack = newOwnRack(&n.Settings.Self, selected)
 	capacity.ListPartners, capacity.ListOwnRack = n.Planner.ListPartnerMemory, h.listOwnRackMemory
+	h.peerSet = nil
+	if hasOtherRackFallback(&n.Settings.Self, selected) {
+		h.peerSet, capacity.ListPeerSet = slices.Concat(selected.Partners, selected.Fallbacks), h.listPeerSetMemory
+	}
 	// A shared block can end up on every survivor, and the members of its sessions divide those copies.
 	h.blocks.SetMaxRepeatCount(max(selected.NodeCount-2, 0) / (1 + n.Settings.BuddyCount))
 	n.Ledger.SetCapacity(capacity)
@@ -201,6 +208,7 @@ func (h *Host) runTick() {
 	h.dispatcher.intake.ProbeSlowJobs()
 	h.dispatcher.measurePrefill()
 	h.watchOwnRack()
+	h.watchPeerSet()
 	n.Peers.WatchPeers()
 	h.updateHealth()
 	n.Memory.ExpireCaches(h.handleEviction)

@@ -14,9 +14,9 @@ type ownRack struct {
 	partners, members []*wire.Member
 }
 
-// newOwnRack lists no members in a cluster with more nodes than partners, where a few nodes hardly change the sum.
+// newOwnRack lists no members in a cluster with more nodes than partners, where Host.watchPeerSet follows them.
 func newOwnRack(self *wire.Member, peerSet placement.PeerSet) ownRack {
-	if slices.ContainsFunc(peerSet.Fallbacks, func(member *wire.Member) bool { return member.Rack != self.Rack }) {
+	if hasOtherRackFallback(self, peerSet) {
 		return ownRack{}
 	}
 	return ownRack{peerSet.Partners, peerSet.Fallbacks}
@@ -34,13 +34,4 @@ func (h *Host) watchOwnRack() {
 }
 
 // listOwnRackMemory implements admission.Capacity.ListOwnRack.
-func (h *Host) listOwnRackMemory() (nodes []admission.PartnerMemory) {
-	n := h.services
-	for _, p := range n.Peers.ListPeers() {
-		isListed := slices.ContainsFunc(h.ownRack.members, func(member *wire.Member) bool { return member.ID == p.ID })
-		if isListed && p.IsReachable() && p.GetSilence() < wire.RenewalInterval && n.Peers.IsUsable(p.ID) && p.Member.MemoryBytes > 0 {
-			nodes = append(nodes, admission.PartnerMemory{ReservedBytes: n.Settings.GetBlockBytes(p.Load.ReservedBlocks), MemoryBytes: p.Member.MemoryBytes})
-		}
-	}
-	return nodes
-}
+func (h *Host) listOwnRackMemory() []admission.PartnerMemory { return h.listMemory(h.ownRack.members) }

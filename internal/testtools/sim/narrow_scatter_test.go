@@ -7,14 +7,14 @@ import (
 	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
-// runRackLossAfterRestarts refills four nodes on two racks after each of two planned restarts, and crashes a rack.
-func runRackLossAfterRestarts(seed uint64, scatterWidth int) *Violation {
-	w := newCapacityWorld(seed, 4, 600)
+// runRackLossAfterRestarts refills nodeCount nodes on two racks after each planned restart, and crashes a rack.
+func runRackLossAfterRestarts(seed uint64, nodeCount, scatterWidth, restartCount int) *Violation {
+	w := newCapacityWorld(seed, nodeCount, 600)
 	w.rackCount, w.config.ScatterWidth, w.config.TokenRate = 2, scatterWidth, 1
 	return w.execute(func() {
 		w.startCluster()
-		calls := w.startTurns(50, 200, 150)
-		for index := range 2 {
+		calls := w.startTurns(25*nodeCount/2, 200, 150)
+		for index := range restartCount {
 			w.faults.count++
 			w.nodes[index].startDrain(time.Minute, func() { w.startNode(index) })
 			w.runFor(5 * time.Second)
@@ -26,16 +26,22 @@ func runRackLossAfterRestarts(seed uint64, scatterWidth int) *Violation {
 	}).Violation
 }
 
-// TestNarrowScatterWidthKeepsReserve shows that admission ignores the overfull nodes that are no partners.
+// TestNarrowScatterWidthKeepsReserve requires admission to count the overfull nodes that are no partners.
 func TestNarrowScatterWidthKeepsReserve(t *testing.T) {
-	var violations []string
 	for seed := range uint64(3) {
-		if violation := runRackLossAfterRestarts(seed, 16); violation != nil {
-			t.Errorf("seed %d with the default width: %v", seed, violation)
-		}
-		if violation := runRackLossAfterRestarts(seed, 1); violation != nil {
-			violations = append(violations, violation.Error())
+		for _, scatterWidth := range []int{1, 16} {
+			if violation := runRackLossAfterRestarts(seed, 4, scatterWidth, 2); violation != nil {
+				t.Errorf("seed %d with a scatter width of %d: %v", seed, scatterWidth, violation)
+			}
 		}
 	}
-	knownissue.Issue{Violation: "^stopped stream "}.CheckViolations(t, violations...)
+}
+
+// TestNarrowScatterWidthInLargeCluster shows that admission ignores the overfull nodes that are neither partners nor fallbacks.
+func TestNarrowScatterWidthInLargeCluster(t *testing.T) {
+	var violations []string
+	if violation := runRackLossAfterRestarts(0, 24, 1, 6); violation != nil {
+		violations = append(violations, violation.Error())
+	}
+	knownissue.Issue{Violation: "^stopped stream ", IsIntermittent: true}.CheckViolations(t, violations...)
 }
