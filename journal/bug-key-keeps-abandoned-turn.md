@@ -12,7 +12,7 @@
 
 **Regression.** In the first version the retry also retracted the old turn, so that a key would be billed once. An independent model-run check of this fix showed that a client could then disconnect and retry without end, and pay only for its last turn. The retry now leaves the bill alone.
 
-**Second regression.** The same check froze the gateway of a retry that had joined an unstored response. After a further retry had deleted the session, it got 404 `session_deleted`, because its read did not state that the turn is unstored. It now does, and gets 503 like the first request. The test is `joined_retry_gets_404` in `TestFixedIssues`.
+**Second regression.** The same check froze the gateway of a retry that had joined an unstored response. After a further retry had deleted the session, it got 404 `session_deleted`, because its read did not state that the turn is unstored. It now does, and gets 503 like the first request. The test is `joined_retry_gets_404` in `TestFixedIssues`. It failed once in 20 runs on starved cores, with an aborted body. Its request lasted 17 s, and after 20 s a gateway sends the status 200 and can report an error only in that way. The script now waits for each step, takes half as long, and reads the error from such a body too.
 
 **Not changed.** A stream's client has the tokens, and a stored response stays readable, so their keys keep the cancelled turn.
 

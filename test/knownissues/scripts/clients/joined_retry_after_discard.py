@@ -3,6 +3,8 @@
 --control sends no further retry during the freeze.
 """
 
+import http.client
+import json
 import os
 import signal
 import time
@@ -16,7 +18,12 @@ EVENT_METRIC = "tandem_gateway_events_total"
 
 def send_request(url: str, timeout: float) -> tuple[int, Any]:
     body = {"model": "fake", "input": "Hello", "max_output_tokens": 2000, "store": False}
-    return request_json(url, "POST", "/v1/responses", body, {"Idempotency-Key": "key-1"}, timeout=timeout)
+    try:
+        return request_json(url, "POST", "/v1/responses", body, {"Idempotency-Key": "key-1"}, timeout=timeout)
+    except http.client.IncompleteRead as error:
+        # After 20 s the gateway sends the status 200. A later error lacks its last brace, and aborts the connection.
+        result = json.loads(error.partial + b"}")
+        return (503 if result["error"]["code"] == "session_unavailable" else 200), result
 
 
 def read_metric(member: dict[str, Any], name: str) -> float:
@@ -39,16 +46,16 @@ def send_until_token(pool: ThreadPoolExecutor, gateway: dict[str, Any], timeout:
 
 def wait_until_cancelled(cluster: Cluster) -> None:
     # A single sample could miss a turn that is changing its owner, so the wait first outlasts the abandon timeout.
-    time.sleep(16)
+    time.sleep(7)
     for _ in range(200):
         if not any(read_metric(node, "tandem_node_sessions_generating") for node in cluster.members["nodes"]):
             return
         time.sleep(0.1)
-    raise SetupError("the turn still runs 36 s after its gateway was frozen")
+    raise SetupError("the turn still runs 27 s after its gateway was frozen")
 
 
 def reproduce(binary: str, is_control: bool) -> str | None:
-    with ThreadPoolExecutor() as pool, Cluster(binary, "--block-size", "1024", "--gateways", "2", "--abandon-timeout", "12s") as cluster:
+    with ThreadPoolExecutor() as pool, Cluster(binary, "--block-size", "1024", "--gateways", "2", "--abandon-timeout", "5s") as cluster:
         first_gateway, second_gateway = cluster.members["gateways"]
         wait([send_until_token(pool, first_gateway, timeout=1)])
         joined = send_until_token(pool, second_gateway, timeout=120)
