@@ -6,10 +6,12 @@
 
 **Cause.** The list of cells stays in etcd with only `cell-0`. A node refuses a create that was routed by an earlier list, and a gateway of 6a90e0b names none.
 
-**Fix.** The node omits that check for a gateway without protocol version 4. No other cell can be added while such a gateway is registered, and its permit ends with its registration.
+**Fix.** For a gateway without protocol version 4, the create instead requires that the list has only `cell-0`.
+
+**Failed attempt.** We first omitted the check, because no cell can be added while such a gateway is registered. But 6a90e0b checks the protocol only at its first registration. An independent model-run check paused a gateway during `tandem cell add`, and it then created second sessions for the other cell's IDs.
 
 **Rejected.** Deleting the list when only `cell-0` remains would reset its version, on which the other gateways rely.
 
 **Cost.** None.
 
-**Test.** `TestFixedIssues/old_gateway_after_cells`.
+**Tests.** `TestFixedIssues/old_gateway_after_cells` and `TestTableAndGrantFenceWrites`.

@@ -12,6 +12,8 @@
 
 **Rejected.** A 503 instead of the wait would refuse a burst of equal, valid prompts for ten minutes after one engine's crash.
 
+**Regression.** A further check found that the wait starved the turns of one node when 60 sessions kept sending one harmless input that had met a crash: the other nodes always had one. The wait now ends once an engine has rendered the input (`TestRenderedSuspectInputWaitsForNoOtherNode`). The input keeps its count of failures, since it may crash only some engines.
+
 **Cost.** A valid request with `previous_response_id` gets a retryable 503 if its owner's engine fails during its rendering. Before, it started a new session.
 
 **Tests.** `TestRefusedInputIsNotSentAgainWithItsHistory` and `TestConcurrentSuspectInputsSpareLastEngine`. Both fail without the fix. The check's script passed nine of nine runs.

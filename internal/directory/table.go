@@ -24,8 +24,14 @@ var ErrTableChanged = errors.New("another command has changed the list of cells"
 
 func formatTableKey(version uint64) string { return fmt.Sprintf("%s%020d", tablePrefix, version) }
 
+// cellsBoundKey exists while the stored table has a cell other than cell 0.
+var cellsBoundKey = formatVersionPrefix(minProtocolPrefix, wire.CellsVersion) + "cells"
+
 // requireNoLaterTable returns the condition that the stored table has at most version.
 func requireNoLaterTable(version uint64) *pb.Compare {
+	if version == wire.FirstCellTableVersion {
+		return requireAbsent(cellsBoundKey)
+	}
 	return requireEmptyRange(formatTableKey(version+1), tablePrefix)
 }
 
@@ -76,10 +82,9 @@ func (c *Client) StoreTable(ctx context.Context, table *cell.Table) error {
 	key := formatTableKey(table.Version)
 	deleteEarlier := newDelete(tablePrefix)
 	deleteEarlier.GetRequestDeleteRange().RangeEnd = []byte(key)
-	boundKey := formatVersionPrefix(minProtocolPrefix, wire.CellsVersion) + "cells"
-	writeBound := newPut(boundKey, fmt.Sprint("list of cells needs version ", wire.CellsVersion), 0)
+	writeBound := newPut(cellsBoundKey, fmt.Sprint("list of cells needs version ", wire.CellsVersion), 0)
 	if len(table.Entries) == 1 && table.HasCell(0) {
-		writeBound = newDelete(boundKey)
+		writeBound = newDelete(cellsBoundKey)
 	}
 	transaction := &pb.TxnRequest{Success: []*pb.RequestOp{deleteEarlier, newPut(key, string(value), 0), writeBound}}
 	addRangeCondition(transaction, requireEmptyRange(key, tablePrefix))

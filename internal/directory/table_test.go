@@ -28,6 +28,7 @@ func TestTableAndGrantFenceWrites(t *testing.T) {
 	}
 	grant := wire.Grant{Registration: gateway.getRegistration(), Number: 5}
 	assertEqual(t, false, isCreated("t/a", 0, wire.Grant{}))
+	assertEqual(t, false, isCreated("t/a", wire.FirstCellTableVersion, wire.Grant{}))
 	assertEqual(t, true, isCreated("t/a", 2, grant))
 	gateway.callUntilSuccess(wire.DirectoryRequest{Action: wire.DirectoryRevoke, Permit: grant.GetPermit()})
 	assertEqual(t, false, isCreated("t/b", 2, grant))
@@ -38,6 +39,9 @@ func TestTableAndGrantFenceWrites(t *testing.T) {
 	swap.Permit.TableVersion = 2
 	assertEqual(t, pointer, gateway.callUntilSuccess(swap)[0].Record)
 	assertEqual(t, false, isCreated("t/b", 2, wire.Grant{}))
+
+	assertNoError(t, gateway.StoreTable(t.Context(), &cell.Table{Version: 3, Entries: []cell.Entry{{ID: 0, State: cell.Active}}}))
+	assertEqual(t, true, isCreated("t/c", wire.FirstCellTableVersion, wire.Grant{}))
 }
 
 func TestDirectoryOfTheLastReleaseIsCellZero(t *testing.T) {

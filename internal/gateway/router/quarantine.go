@@ -34,6 +34,8 @@ type quarantinedInput struct {
 	expiresAt clock.Running
 	// confirmedCount counts the failures with wire.RenderFailure.IsConfirmed.
 	confirmedCount int
+	// hasSucceeded reports that an engine has rendered the input since its last failure.
+	hasSucceeded bool
 }
 
 // rendering is the state of one call's attempts to have its input rendered.
@@ -42,6 +44,8 @@ type rendering struct {
 	failedNodes []wire.MemberID
 	// firstProgressAt is the time of the first wire.RenderProgress, or 0.
 	firstProgressAt clock.Running
+	// isInputUntested reports that the input is a suspect without quarantinedInput.hasSucceeded.
+	isInputUntested bool
 	// hasFailed reports a wire.RenderFailure for this call itself.
 	hasFailed bool
 	// hasFailedLate reports a failure at least unavailableTimeout after firstProgressAt. With
@@ -82,8 +86,15 @@ func (q *inputQuarantine) recordFailure(now clock.Running, request *wire.Request
 		q.inputs = q.inputs[max(len(q.inputs)-maxQuarantinedCount, 0):]
 		input = &q.inputs[len(q.inputs)-1]
 	}
+	input.hasSucceeded = false
 	if isConfirmed {
 		input.confirmedCount++
+	}
+}
+
+func (q *inputQuarantine) recordSuccess(now clock.Running, request *wire.Request) {
+	if input := q.findInput(now, request); input != nil {
+		input.hasSucceeded = true
 	}
 }
 
@@ -122,6 +133,7 @@ func (d *dispatcher) applyQuarantine(call *Call) (isRefused bool) {
 	}
 	input := d.quarantine.findInput(d.links.GetRunTime(), &call.request.Request)
 	call.request.IsSuspect = input != nil
+	call.request.rendering.isInputUntested = input != nil && !input.hasSucceeded
 	switch {
 	case input != nil && input.confirmedCount >= maxConfirmedCount:
 		d.endCall(call, &wire.Reply{Code: wire.CodeInvalidRequest, Message: "the model's engine has failed repeatedly while it tokenized this input", IsInputRefused: true})
@@ -134,7 +146,7 @@ func (d *dispatcher) applyQuarantine(call *Call) (isRefused bool) {
 }
 
 // protectLastEngine ends call if its input may fail the engine of target, and no other engine of its models
-// works. It defers call while each other engine has a suspect input.
+// works. Until an engine has rendered the input, it defers call while each other engine has a suspect input.
 func (d *dispatcher) protectLastEngine(call *Call, target *node) (isWithheld bool) {
 	if call.isAccepted() || !call.request.IsSuspect {
 		return false
@@ -143,7 +155,7 @@ func (d *dispatcher) protectLastEngine(call *Call, target *node) (isWithheld boo
 	switch {
 	case d.placer.isLastWorkingEngine(target, failedNodes):
 		d.endCall(call, &wire.Reply{Code: wire.CodeSessionUnavailable, Message: "an engine has failed while it tokenized this input, which is not tried again until two engines of the model work"})
-	case d.placer.isLastWorkingEngine(target, slices.Concat(failedNodes, d.listSuspectTargets())):
+	case call.request.rendering.isInputUntested && d.placer.isLastWorkingEngine(target, slices.Concat(failedNodes, d.listSuspectTargets())):
 		d.scheduleRetry(call)
 	default:
 		return false

@@ -44,6 +44,9 @@ func (r *receiver) handleReply(from *node, reply *wire.Reply) {
 	if reply.PermitNumber != call.permit {
 		return // it answers an earlier request of the call
 	}
+	if reply.Code == wire.CodeOK && !call.isAccepted() && call.request.IsSuspect {
+		r.calls.quarantine.recordSuccess(r.links.GetRunTime(), &call.request.Request)
+	}
 	rt, isPlacement := call.route, call.permit != 0
 	call.permit = 0
 	switch {

@@ -78,15 +78,17 @@ func (f *KeyFile) pollFile() {
 	}
 	f.lastApplied = f.lastRead
 	keys, err := f.parseVersion(f.lastRead)
+	if keys != nil && err != nil {
+		// An invalid line must not keep a removed key valid, revoke its own key, or lift a quota.
+		keys.inheritKeys(f.keys.Load())
+		keys.inheritQuotas(f.keys.Load())
+	}
 	switch {
-	case keys == nil || err != nil && !keys.hasKeyLine:
+	case keys == nil || err != nil && !keys.hasKeyLine && len(keys.tenants) == 0: // The content is no key file.
 		f.reloadError.Store(fmt.Sprintf("%v; the previous keys stay valid", err))
 		f.logger.Error("API keys not reloaded", "error", f.GetError())
 		return
 	case err != nil:
-		// An invalid line must not keep a removed key valid, revoke its own key, or lift a quota.
-		keys.inheritKeys(f.keys.Load())
-		keys.inheritQuotas(f.keys.Load())
 		f.reloadError.Store(fmt.Sprintf("%v; only the valid lines apply", err))
 		f.logger.Error("API key file has invalid lines", "error", f.GetError())
 	default:

@@ -131,6 +131,8 @@ func TestKeyOnInvalidLineStaysValid(t *testing.T) {
 	const key, otherLine = "secret-7f3a9c1e5b82d4", "other-7f3a9c1e5b82d4 other\n"
 	for content, isValid := range map[string]bool{
 		key + " acme streams=1,000":                   true,
+		otherLine + key:                               true,
+		"other-7f3a9c1e5b82d4, other":                 false,
 		key:                                           true,
 		otherLine + key + ", acme":                    true,
 		otherLine + `"` + key + `" acme`:              true,
@@ -142,7 +144,7 @@ func TestKeyOnInvalidLineStaysValid(t *testing.T) {
 		"rotated-7f3a9c1e5b82d4 acme streams=1,000\n": false,
 	} {
 		file := &KeyFile{path: filepath.Join(t.TempDir(), "keys"), logger: slog.New(slog.DiscardHandler)}
-		for _, version := range []string{key + " acme streams=200", content} {
+		for _, version := range []string{otherLine + key + " acme streams=200", content, content + "\n"} {
 			if err := os.WriteFile(file.path, []byte(version), 0o600); err != nil {
 				t.Fatal(err)
 			}

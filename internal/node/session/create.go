@@ -19,8 +19,7 @@ func Create(n *Services, c *call.Call) {
 	s.startChange(proposer.NewCreation(n.Proposers, s.getBase(), n.Directory.GetRegistration(), request, holders))
 	s.change.Permit = request.Permit
 	if !n.Peers.GetPeer(c.Gateway).Member.Speaks(wire.CellsVersion) {
-		// This gateway's registration, which the permit requires, excludes every other cell.
-		s.change.Permit.TableVersion = wire.AnyTableVersion
+		s.change.Permit.TableVersion = wire.FirstCellTableVersion
 	}
 	s.change.calls = []*call.Call{c}
 	shortage := s.claimCapacity(wire.AdmissionNew)

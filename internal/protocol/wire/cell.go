@@ -11,8 +11,8 @@ import (
 // other than cell 0 admits no member that lacks it.
 const CellsVersion = 4
 
-// AnyTableVersion is a Permit.TableVersion that no list of cells exceeds.
-const AnyTableVersion = math.MaxInt64
+// FirstCellTableVersion is the Permit.TableVersion that stands for every list with only cell 0.
+const FirstCellTableVersion = math.MaxInt64
 
 // MaxCellID is the highest CellID.
 const MaxCellID = 1<<10 - 1

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -61,6 +62,38 @@ func TestConcurrentSuspectInputsSpareLastEngine(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRenderedSuspectInputWaitsForNoOtherNode(t *testing.T) {
+	w := newSpaciousWorld(0, 2)
+	w.mode, w.coincidentCrashCount = modeMultiple, 1
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		startCreate := func(key, input string) {
+			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: key, Model: fake.Model, Input: []byte(input), MaxTokens: 1})
+			w.runFor(3 * time.Second)
+		}
+		startTurn := func(key string) *clientCall {
+			return w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationTurn, Key: key, Model: fake.Model, After: 2, HasAfter: true, Input: []byte(coincidentInput), MaxTokens: 1})
+		}
+		w.faults.count++
+		startCreate("tenant/crashing", coincidentInput)
+		startCreate("tenant/rendered", coincidentInput)
+		keysByOwner := map[wire.MemberID]string{}
+		for index := range 8 {
+			key := fmt.Sprint("tenant/", index)
+			startCreate(key, key)
+			keysByOwner[w.directory.records[key].Owner] = key
+		}
+		busyNode, idleNode := w.nodes[0], w.nodes[1]
+		busyNode.engine.tokenizerBusyUntil = w.now + 2*time.Second
+		startTurn(keysByOwner[busyNode.member.ID])
+		w.runFor(100 * time.Millisecond)
+		call := startTurn(keysByOwner[idleNode.member.ID])
+		if w.runFor(time.Second); call.cursor != 4 {
+			w.failCheck("deferred turn", "the turn on the idle node is at event %d after 1 s, expected 4", call.cursor)
+		}
+	})
 }
 
 // Each gateway has its own list of suspect inputs.
