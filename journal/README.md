@@ -157,16 +157,20 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [`tandem cell add` accepted another cell's endpoint](bug-cell-with-foreign-endpoint.md)
 - [A character whose tokens span two turns was garbled](bug-character-spans-turns.md)
 - [Two unrelated engine faults gave a valid input a 400](bug-coincident-tokenizer-failures.md)
+- [A compaction was refused by a template whose roles must alternate](bug-compaction-breaks-alternation.md)
 - [An automatic compaction removed the tool that the request needs](bug-compaction-drops-needed-tool.md)
+- [After a compaction, `allowed_tools` with a loaded namespace got 400](bug-compaction-refuses-allowed-namespace.md)
 - [Compaction lost history](bug-compaction.md)
 - [`complete_copies` counted a standby without blocks](bug-complete-copies.md)
 - [`tandem usage` ignored logs that were not compressed with gzip](bug-compressed-logs-ignored.md)
 - [A coordinator that is restored alone can vote without its log](bug-coordinator-restored-alone.md)
 - [The data directory's stamp is wrong across releases](bug-coordinator-stamp-across-releases.md)
+- [A create got a final 404 after its gateway was frozen](bug-create-deleted-after-freeze.md)
 - [A create just after a restore got session_lost](bug-create-during-restore.md)
 - [One damaged coordinator ended every session](bug-damaged-coordinator.md)
 - [An idle session waits for etcd if its standby has failed (open)](bug-dead-standby-without-quorum.md)
 - [After a rollback, a deleted session returned as failed](bug-deleted-session-returns-after-rollback.md)
+- [A developer message still breaks a compaction's alternating roles](bug-developer-message-breaks-alternation.md)
 - [A directory that went backwards forked streams](bug-directory-rollback.md)
 - [Freeing memory for a failover puts other turns on one rack](bug-displacement-shares-rack.md)
 - [A diverged coordinator that returned late ended sessions repeatedly](bug-diverged-coordinator.md)
@@ -175,8 +179,11 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A drain timed out beside free memory](bug-drain-waits-for-backoff.md)
 - [A duplicate ID aborted every repair of a cell](bug-duplicate-id-aborts-cell-repair.md)
 - [A duplicate could cancel the bill of an accepted background response](bug-duplicate-retracts-background-response.md)
+- [Each move restarted the wait for a crashed gateway](bug-each-move-restarts-fence.md)
 - [A turn that was cancelled early had no usage record](bug-early-cancel-unbilled.md)
+- [A text completion drops the tags of an empty reasoning](bug-empty-reasoning-skips-stop.md)
 - [An expired turn was reported as deleted](bug-expired-turn-reported-as-deleted.md)
+- [A change of etcd's leader restarts a failed session's timeout](bug-failed-record-outlives-timeout.md)
 - [A failed turn destroyed earlier stored responses](bug-failed-turn-ends-session.md)
 - [A turn was cancelled because its failover had to wait](bug-failover-counted-as-abandonment.md)
 - [Members ended healthy sessions because of their own view](bug-final-error-without-proof.md)
@@ -193,12 +200,15 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A gateway refused sessions indefinitely after its path became longer](bug-held-baseline-refuses-sessions.md)
 - [A cache hint expired while its session was in use](bug-hint-expires-in-use.md)
 - [One input crashed many engines and ended other sessions](bug-input-crashes-engines.md)
+- [Two requests with one key were billed for errors](bug-joined-requests-billed.md)
 - [The retry of a response got a final error for a lost session](bug-joined-retry-gets-final-error.md)
 - [journald dropped usage records](bug-journald-drops-usage-records.md)
 - [A typing error in a quota revoked a key](bug-key-file-typo.md)
+- [The key of an abandoned turn got a final error until it expired](bug-key-keeps-abandoned-turn.md)
 - [A background response with a key was billed for an error](bug-keyed-background-error-billed.md)
 - [A request with an idempotency key was billed for an error](bug-keyed-error-billed.md)
 - [Retries with an idempotency key](bug-keyed-retries.md)
+- [The summary of a request with a key was billed for an error](bug-keyed-summary-billed.md)
 - [A watch stayed on a lagging coordinator](bug-lagging-coordinator.md)
 - [Up to 55 s of a turn is not billed if all its members are lost](bug-last-minute-of-lost-turn.md)
 - [The last reachable node ended all its idle sessions](bug-last-node-ends-idle-sessions.md)
@@ -213,25 +223,38 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A lossy rack can keep a session (open)](bug-lossy-rack-keeps-session.md)
 - [A cell that was lost while it joined could not be removed](bug-lost-cell-cannot-be-removed.md)
 - [A lost cell's turns had no usage record](bug-lost-cell-is-not-billed.md)
+- [The status was healthy after a lost cell's streams had failed](bug-lost-cell-reports-healthy.md)
 - [Lowering the context limit ended running turns](bug-lowered-context-limit.md)
+- [Misplaced fields of tools and formats were dropped without a report](bug-misplaced-fields-are-not-reported.md)
 - [A model got a final error while its nodes had no registration](bug-model-of-unregistered-nodes.md)
+- [A move asked the same node forever](bug-move-repeats-refusing-node.md)
+- [Moved data of a restored cluster of 6a90e0b is refused once](bug-moved-data-without-token.md)
+- [A narrow scatter width admitted too many turns after drains](bug-narrow-scatter-width-overadmits.md)
+- [New endpoints ended a cell's drain](bug-new-endpoints-end-drain.md)
 - [In a rollout of weights, a next turn kept a draining node running](bug-next-turn-holds-draining-buddy.md)
 - [A node used up to 1.5 times `--memory`](bug-node-exceeds-memory.md)
+- [A number rounded to the bound that its schema excludes](bug-number-rounds-to-exclusive-bound.md)
+- [Upgraded nodes refused an old gateway's creates after a cell's removal](bug-old-gateway-after-cells.md)
 - [An older gateway changed the types of stored items](bug-old-gateway-item-types.md)
 - [A new gateway could not report the loss of old nodes](bug-old-nodes-have-no-address.md)
+- [A cluster without cell-0 could not start from empty disks](bug-only-cell-starts-empty.md)
 - [Operator commands hung, or reported a false success](bug-operator-commands-hang.md)
-- [A next turn waits for etcd after a rolling restart](bug-outdated-route-needs-etcd.md)
+- [A next turn waited for etcd after a rolling restart](bug-outdated-route-needs-etcd.md)
 - [Faults and overloads that caused other failovers](bug-overload-causes-failovers.md)
 - [Very long input got the wrong error code](bug-oversized-input-code.md)
 - [A copy of `member/` or a truncated log still voted](bug-partial-copy-votes.md)
 - [An escaped backslash before `u` changed a strict pattern](bug-pattern-escapes.md)
 - [A member that was paused during a second restore ends later sessions](bug-pause-during-second-restore.md)
 - [A paused node made a full cluster report `directory_unavailable`](bug-paused-node-blames-directory.md)
+- [A paused member of 6a90e0b joined a cluster with several cells](bug-paused-old-member-joins-cells.md)
+- [Copies of a cached prefix ended early under CPU contention](bug-prefix-copy-under-contention.md)
 - [A probe stopped the time slices](bug-probe-without-slot.md)
 - [A gateway's crash behind proxies in series](bug-proxy-chain.md)
+- [The Python example engine repeated text after a failover](bug-python-engine-repeats-text.md)
 - [Short turns on several gateways exceeded a quota](bug-quota-on-several-gateways.md)
 - [Another client's read started a turn that was then billed twice](bug-read-starts-unanswered-turn.md)
 - [A silent gateway's turns outlasted their timeout by 4 s](bug-reader-timeout-starts-late.md)
+- [A second reader's tokens are not billed if its gateway leaves no line](bug-reader-without-delivery-line.md)
 - [Without etcd, nodes were ready and no gateway was](bug-readiness-without-etcd.md)
 - [A second crash during repair pauses streams for 10 s each](bug-rebuilds-after-second-crash.md)
 - [A recursive `$ref` with sibling keywords got 400](bug-recursive-reference-with-siblings.md)
@@ -244,13 +267,17 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A gateway could not be reloaded after its first cell's removal](bug-reload-refused-after-cell-removal.md)
 - [A removed cell's streams continued](bug-removed-cell-keeps-streaming.md)
 - [A registration could expire just after a slow write](bug-renewal-after-slow-write.md)
+- [A new buddy fetched blocks from the unhealthy one](bug-repair-from-unhealthy-buddy.md)
 - [The repair of an emptied cell 0 did nothing](bug-repair-ignores-other-cells.md)
 - [One crash ended admitted sessions of a full cluster](bug-repair-reserve.md)
 - [The logs of resigned standbys kept all others out](bug-resigned-logs-block-standbys.md)
 - [A wrong namespace and a lost seed](bug-response-fields.md)
 - [Moves restarted the idle and abandon timeouts](bug-restarted-timeouts.md)
 - [A restore stopped nodes, and its losses were neither counted nor billed](bug-restore-side-effects.md)
+- [A test asked for the status before its restored coordinator had started](bug-restore-test-precedes-coordinator.md)
+- [A coordinator that is restored alone votes with a peer that missed its first start](bug-restored-alone-with-early-peer.md)
 - [A restored record hid a live session of another cell](bug-restored-record-hides-live-session.md)
+- [Tokens that a resumed stream lost were billed](bug-resumed-stream-loses-billed-tokens.md)
 - [A retry hid a session's loss from another gateway](bug-retry-hides-loss.md)
 - [The retry of a response could get 503 for as long as its session lasted](bug-retry-of-removed-weights-never-ends.md)
 - [Requests reached a later session with the same ID](bug-reused-ids.md)
@@ -259,10 +286,13 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [One schema stalled an engine](bug-schema-stalls-engine.md)
 - [A known issue's script starved its own scenario](bug-script-starves-itself.md)
 - [Second buddies took the memory that sole survivors needed](bug-second-buddies-fill-memory.md)
+- [A gateway ignored its seeds if it spelled its endpoints differently](bug-seed-with-other-spelling.md)
+- [The expiry of one shared lease stalls etcd](bug-shared-lease-expiry-stalls-etcd.md)
 - [Sessions with shared prompts did not survive a second rack's loss](bug-shared-prompts-outgrow-reserve.md)
 - [References to short input items were refused as too long](bug-short-references-refused.md)
 - [A silent former standby delayed `session_lost`](bug-silent-former-standby.md)
 - [Turns on silent nodes kept their tenant's quota](bug-silent-nodes-hold-quota.md)
+- [Nodes with few slots moved a turn without end](bug-single-turn-moves-forever.md)
 - [A slow link to the gateway stopped an owner's streams](bug-slow-gateway-link.md)
 - [A slow reader lost saved tokens at one crash or drain](bug-slow-reader.md)
 - [A small input that rendered slowly never succeeded](bug-slow-render.md)
@@ -274,6 +304,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A stalled log blocked signals, and filled the memory](bug-stalled-log.md)
 - [Two crashes in a full cluster ended idle sessions](bug-standby-drops-last-log.md)
 - [Standbys' logs refused a large next turn at every retry](bug-standby-logs-refuse-turn.md)
+- [A standby kept proposing a session that had ended](bug-standby-proposes-ended-session.md)
 - [Sessions reported full protection while no standby had their log](bug-standby-without-log.md)
 - [Failovers fill the only nodes that other sessions can use](bug-standbys-fill-survivors.md)
 - [Idle sessions stayed without a standby on busy nodes](bug-standbys-starve-under-load.md)
@@ -283,12 +314,18 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A referenced item did not load its tools](bug-stored-item-loads-no-tools.md)
 - [A single sequence stopped without an error](bug-stuck-sequence.md)
 - [A successor dialed much of the fleet at once](bug-successor-dials-index-nodes.md)
+- [Summarized tools returned in a request without tools](bug-summarized-tools-return.md)
 - [An abandoned summary could cancel its request's answer](bug-summary-and-answer-share-trace.md)
 - [A summary was billed although its request got only an error](bug-summary-of-refused-answer-billed.md)
+- [A suspect input still reached the last engine](bug-suspect-input-bypasses-protection.md)
 - [One input stopped all engines of three nodes](bug-suspect-input-stops-last-engine.md)
+- [A retried input waited for another turn's token rate](bug-suspect-input-waits-for-paced-turn.md)
 - [Templates told the model a wrong date](bug-template-date.md)
 - [A text completion dropped a model's reasoning](bug-text-completion-drops-reasoning.md)
+- [A text completion refused a token limit beyond the context](bug-text-completion-refuses-large-limit.md)
 - [A throttled link to the buddy withheld the first token](bug-throttled-buddy.md)
+- [A very long idle timeout deleted sessions at once](bug-timeout-overflows.md)
+- [llama.cpp's engine dropped text at the token limit](bug-token-limit-drops-withheld-text.md)
 - [Tokens that never reached the client were billed](bug-tokens-in-transit-billed.md)
 - [Three ways to change the callable tools had no effect](bug-tool-changes-are-ignored.md)
 - [Many custom tools exceeded the limit for metadata](bug-tools-count-as-metadata.md)
@@ -301,6 +338,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [Requests believed a home whose restore the gateway had not noticed](bug-unnoticed-restore-of-home.md)
 - [Fields and events that were dropped or changed](bug-unreported-fields.md)
 - [An unresolved swap stopped a healthy pair](bug-unresolved-swap-stops-stream.md)
+- [A schema that the vocabulary cannot spell fails its turn](bug-unspellable-schema-fails-engines.md)
 - [An unstored request stayed in a stored session](bug-unstored-continuation.md)
 - [A turn was billed in two periods](bug-usage-in-two-periods.md)
 - [A standby took over without the sampler's state](bug-vote-without-state.md)

@@ -69,3 +69,15 @@ It also found that `cutLastEvents` missed its message in 2 of 120 runs under loa
 - The suites with real processes excuse a healthy node's failover after a stall of 60 ms on any CPU. Such a stall is a real fault of that node or its proxy, and shared machines have them. The simulator forbids these failovers without an excuse, but does not model CPU time.
 - CI keeps etcd's data on tmpfs, so it never sees a slow fsync.
 - `TestDiskKeepsFiveTimesTheMemory` passed 20 of 20 runs, and the acceptance test `TestSlowNode` 14 of 14. The cause of the former's one failure is still unconfirmed. `TestDrainWithCompleteStandby` can still fail if a stall gets its standby suspected.
+
+## Later changes
+
+Independent model-run checks read these:
+
+- `TestRareSeeds` tolerates nine more seeds, each with its own violation.
+- `TestIDReusedAfterRollbackStaysDeleted` waits until the rollback is found. Its earlier scenario also passed five of five runs.
+- `TestTokensLostByResumedStreamAreNotBilled` first reads the tokens from before the resumption, which are billed in any case.
+- Two tests of `model_not_found` supply the roster themselves. `TestNewGatewayReadsModelsFromRoster` covers the real read.
+- `TestLossAndRestoreOfDirectory` waits for the restored coordinator, with the same assertions.
+
+These had no such check: `TestRestoredMajorityStarts` uses the file `started` for a late start beside one peer, and the script `joined_retry_gets_404` waits on metrics, with a shorter abandon timeout.

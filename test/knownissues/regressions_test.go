@@ -37,4 +37,5 @@ var regressions = map[string]string{
 	"shared_prompts_after_rack_loss": "core/shared_prompts_after_rack_loss.py",
 	"old_nodes_have_no_address":      "faults/old_nodes_have_no_address.py",
 	"old_gateway_after_cells":        "faults/old_gateway_after_cells.py",
+	"summarized_tools_return":        "clients/summarized_tools_return.py",
 }

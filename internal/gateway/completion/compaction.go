@@ -37,6 +37,7 @@ func NewSummaryItem(summary string, replacesUserMessages bool) Item {
 
 // ReplaceWithSummary returns the instructions among items and then summary, and selects their tools.
 func (o *Options) ReplaceWithSummary(items []Item, summary string) []Item {
+	o.tools.compacted = listLastDefinitions(items, func(item *Item) []Tool { return item.Tools })
 	items = append(items, NewSummaryItem(summary, true))
 	RecordSummarizedTools(items)
 	items = RemoveSummarizedItems(items)

@@ -21,8 +21,11 @@ type toolSet struct {
 	// allowsNamespaces reports that the tool choice names a namespace.
 	allowsNamespaces bool
 	// summarized holds the tools of the items that a summary has replaced. They stay callable if the
-	// tool choice names them, or if no other tool remains.
+	// tool choice names them.
 	summarized []Tool
+	// compacted holds the tools of the items that this request's own compaction has replaced. They
+	// stay callable if no other tool remains.
+	compacted []Tool
 	// hasSummary reports that the conversation may have loaded tools which no item holds.
 	hasSummary bool
 	// selected maps each name in Parameters.Tools to its namespace, and conflictError refuses
@@ -172,7 +175,7 @@ func (o *Options) SelectTools(items []Item) {
 	}
 	if len(o.Parameters.Tools) == 0 {
 		// No call could load the deferred tools.
-		for _, tool := range slices.Concat(o.tools.declared, o.tools.summarized) {
+		for _, tool := range slices.Concat(o.tools.declared, o.tools.compacted) {
 			o.selectTool(tool)
 		}
 	}
