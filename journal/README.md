@@ -167,6 +167,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [The data directory's stamp is wrong across releases](bug-coordinator-stamp-across-releases.md)
 - [A create got a final 404 after its gateway was frozen](bug-create-deleted-after-freeze.md)
 - [A create just after a restore got session_lost](bug-create-during-restore.md)
+- [Creates timed out on a busy link](bug-create-times-out-on-busy-link.md)
 - [One damaged coordinator ended every session](bug-damaged-coordinator.md)
 - [An idle session waits for etcd if its standby has failed (open)](bug-dead-standby-without-quorum.md)
 - [After a rollback, a deleted session returned as failed](bug-deleted-session-returns-after-rollback.md)

@@ -6,4 +6,4 @@
 
 **Cause.** Only adjacent user messages are joined.
 
-**State.** Open. No fix was tried, and it has no test.
+**State.** Open. No fix was tried. `TestUserMessagesAreJoinedAroundDeveloperMessage` is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause.** The tags are inferred from a change between parts that are not empty.
 
-**State.** Open. No fix was tried, and it has no test.
+**State.** Open. No fix was tried. `TestTextCompletionStopsInEmptyReasoning` is expected to fail.

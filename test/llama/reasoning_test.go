@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/caldera-inference/tandem/internal/llama/llamatest"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 // writeReasoningModel returns the path of the trained model with </think> in its chat template.
@@ -52,4 +54,21 @@ func TestTextCompletionEndsInsideReasoning(t *testing.T) {
 			t.Errorf("the result is %+v, expected %+v", result, test)
 		}
 	}
+}
+
+func TestTextCompletionStopsInEmptyReasoning(t *testing.T) {
+	path := writeReasoningModel(t)
+	c := startCluster(t, []string{path, path}, "--llama-threads=1", "--llama-context=1024")
+	response, err := postJSON(t.Context(), c.url+"/v1/completions", object{
+		"model": "reasoning", "prompt": strings.Repeat("<think>\n\n</think>\n\nHello you\n", 3), "temperature": 0, "max_tokens": 14, "stop": "</think>",
+	})
+	mustSucceed(t, err)
+	var result struct{ Choices [1]struct{ Text string } }
+	mustSucceed(t, json.NewDecoder(response.Body).Decode(&result))
+	mustSucceed(t, response.Body.Close())
+	var violations []string
+	if text := result.Choices[0].Text; !strings.HasPrefix(text, "<think>") || strings.Contains(text, "Hello") {
+		violations = append(violations, "the text is "+strings.TrimSpace(text))
+	}
+	knownissue.Issue{Violation: "^the text is Hello"}.CheckViolations(t, violations...)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/llama/llamatest"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 const (
@@ -198,4 +199,14 @@ func TestUserMessagesAreJoinedOnlyIfRolesMustAlternate(t *testing.T) {
 			t.Errorf("text is %q, expected %q", actual, expected)
 		}
 	}
+}
+
+func TestUserMessagesAreJoinedAroundDeveloperMessage(t *testing.T) {
+	const check = `{% for m in messages if m.role != 'system' %}{% if (m.role == 'user') != (loop.index0 % 2 == 0) %}{{ raise_exception('roles must alternate') }}{% endif %}{% endfor %}`
+	input := engine.Input{Messages: []engine.Message{{Role: engine.RoleUser, Text: "a"}, {Role: engine.RoleDeveloper, Text: "b"}, {Role: engine.RoleUser, Text: "c"}}}
+	var violations []string
+	if _, err := NewRenderer(tokens, check+plainTemplate, 10_000).Render(input); err != nil {
+		violations = append(violations, err.Error())
+	}
+	knownissue.Issue{Violation: "roles must alternate"}.CheckViolations(t, violations...)
 }
