@@ -35,7 +35,7 @@ install_golangci_lint() {
 }
 
 # build_last_release builds $last_release_path, and tandem-llama beside it, from git history.
-last_release=6a90e0b
+last_release=369a5d5
 last_release_path=$PWD/bin/$last_release/tandem
 build_last_release() {
 	local source_directory

@@ -167,16 +167,13 @@ func (s *CellSet) CompleteEndpoints(ctx context.Context, endpoints []string) ([]
 }
 
 // ClaimCell prepares the etcd of entry for the table next. It fails if that etcd serves another
-// cell or cluster, or has a member that lacks wire.CellsVersion.
+// cell or cluster.
 func (s *CellSet) ClaimCell(ctx context.Context, entry cell.Entry, next *cell.Table) error {
 	client, err := Open(Config{Endpoints: entry.Endpoints, TLS: s.first.config.TLS})
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	if err := client.checkCellsVersion(ctx); err != nil {
-		return err
-	}
 	if err := client.ClaimIdentity(ctx, Identity{entry.ID, next.ClusterName}); err != nil || s.GetClient(entry.ID) != nil {
 		return err
 	}

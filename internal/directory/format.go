@@ -143,7 +143,7 @@ func encodeMember(member *wire.Member) string {
 }
 
 func decodeMember(value []byte) (*wire.Member, error) {
-	stored := storedMember{memberFields: memberFields{MinProtocol: 1, MaxProtocol: 1}} // protocol 1 stores no range
+	var stored storedMember
 	if err := decodeJSON(value, &stored, &stored.Format); err != nil {
 		return nil, fmt.Errorf("decode member: %w", err)
 	}

@@ -30,7 +30,7 @@ func describeProtocols(member *wire.Member) string {
 }
 
 func newIncompatibilityError(self *wire.Member, otherDescription string) error {
-	return fmt.Errorf("%w: %s, but the registered %s", errIncompatible, describeProtocols(self), otherDescription)
+	return fmt.Errorf("%w: %s, but the registered %s; %s", errIncompatible, describeProtocols(self), otherDescription, wire.UpgradeAdvice)
 }
 
 func listProtocolWrites(self *wire.Member, leaseID int64) []*pb.RequestOp {

@@ -31,7 +31,7 @@ func TestMemberJoinsOnlyIfItOverlapsEveryOther(t *testing.T) {
 	oldest, newest := client.newRangeRegistrar(2, 2), client.newRangeRegistrar(3, 4)
 	assertNoError(t, oldest.startRegistration(t.Context()))
 	assertNoError(t, client.newRangeRegistrar(2, 3).startRegistration(t.Context()))
-	assertRefusal(t, newest.startRegistration(t.Context()), "registered node 2-2 speaks versions 2 to 2")
+	assertRefusal(t, newest.startRegistration(t.Context()), "registered node 2-2 speaks versions 2 to 2; "+wire.UpgradeAdvice)
 	assertEqual(t, 2, len(client.listMemberIDs()))
 
 	assertNoError(t, oldest.endRegistration(t.Context()))

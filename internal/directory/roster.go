@@ -92,12 +92,10 @@ func (c *Client) ListDepartedNodes(ctx context.Context) []*wire.Member {
 	for err != nil && sleepFor(ctx, slowHedgeDelay) {
 		_, departed, err = c.readRoster(ctx, true)
 	}
-	nodes := listRecoverableNodes(departed)
-	c.restoreAddresses(ctx, nodes)
-	return nodes
+	return listRecoverableNodes(departed)
 }
 
-// listRecoverableNodes returns the nodes among departed that may return. Those of earlier releases have no Address and no Models.
+// listRecoverableNodes returns the nodes among departed that may return.
 func listRecoverableNodes(departed []RosterEntry) (nodes []*wire.Member) {
 	for _, entry := range departed {
 		if entry.Kind == wire.KindNode && !entry.IsDrained {

@@ -4,10 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
-	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 func (c *testClient) requireRoster() Roster {
@@ -68,37 +65,4 @@ func TestSecondNameOfAProcessIsNotExpectedToRun(t *testing.T) {
 	client.registerNode(1, "first")()
 	client.registerNode(1, "first-draining")()
 	assertEqual(t, []RosterEntry{{ID: 1, Kind: "node", Name: "first"}}, client.requireRoster().Departed)
-}
-
-// The roster entries of 6a90e0b have no address.
-func TestDepartedNodeHasAddressOfItsRegistration(t *testing.T) {
-	t.Parallel()
-	client := openClient(t, coordinatortest.Start(t)...)
-	etcd := client.preferred.Load()
-	putValue := func(key, value string) (revision int64) {
-		response, err := etcd.Put(t.Context(), &pb.PutRequest{Key: []byte(key), Value: []byte(value)})
-		assertNoError(t, err)
-		return response.Header.Revision
-	}
-	requireAddress := func(compactedRevision int64, expected string) {
-		t.Helper()
-		_, err := etcd.Compact(t.Context(), &pb.CompactionRequest{Revision: compactedRevision})
-		assertNoError(t, err)
-		assertEqual(t, expected, client.ListDepartedNodes(t.Context())[0].Address)
-	}
-	node := &wire.Member{ID: 1, Kind: wire.KindNode, Name: "old", Address: "127.0.0.1:7000"}
-	entry := RosterEntry{ID: node.ID, Kind: node.Kind, Name: node.Name}
-	putValue(formatMemberKey(node), encodeMember(node))
-	registeredAt := putValue(entry.formatKey(rosterPrefix), entry.encodeValue())
-	const writeCount = 20
-	for index := range 3 * writeCount {
-		putValue("/tandem/other", "")
-		if index == writeCount-1 {
-			_, err := etcd.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: []byte(formatMemberKey(node))})
-			assertNoError(t, err)
-		}
-	}
-	requireAddress(registeredAt, node.Address)
-	requireAddress(registeredAt+writeCount, node.Address)
-	requireAddress(registeredAt+writeCount+1, "")
 }

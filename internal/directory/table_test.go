@@ -18,7 +18,6 @@ func TestTableAndGrantFenceWrites(t *testing.T) {
 	assertNoError(t, gateway.StoreTable(t.Context(), table))
 	assertNoError(t, gateway.StoreTable(t.Context(), table))
 	assertEqual(t, true, errors.Is(gateway.StoreTable(t.Context(), &cell.Table{Version: 2}), ErrTableChanged))
-	assertEqual(t, true, errors.Is(node.joinCluster(t.Context(), &wire.Member{MinProtocol: 2, MaxProtocol: 3}, nil), errIncompatible))
 
 	isCreated := func(key string, tableVersion uint64, grant wire.Grant) bool {
 		return node.callUntilSuccess(wire.DirectoryRequest{
@@ -28,7 +27,6 @@ func TestTableAndGrantFenceWrites(t *testing.T) {
 	}
 	grant := wire.Grant{Registration: gateway.getRegistration(), Number: 5}
 	assertEqual(t, false, isCreated("t/a", 0, wire.Grant{}))
-	assertEqual(t, false, isCreated("t/a", wire.FirstCellTableVersion, wire.Grant{}))
 	assertEqual(t, true, isCreated("t/a", 2, grant))
 	gateway.callUntilSuccess(wire.DirectoryRequest{Action: wire.DirectoryRevoke, Permit: grant.GetPermit()})
 	assertEqual(t, false, isCreated("t/b", 2, grant))
@@ -39,15 +37,4 @@ func TestTableAndGrantFenceWrites(t *testing.T) {
 	swap.Permit.TableVersion = 2
 	assertEqual(t, pointer, gateway.callUntilSuccess(swap)[0].Record)
 	assertEqual(t, false, isCreated("t/b", 2, wire.Grant{}))
-
-	assertNoError(t, gateway.StoreTable(t.Context(), &cell.Table{Version: 3, Entries: []cell.Entry{{ID: 0, State: cell.Active}}}))
-	assertEqual(t, true, isCreated("t/c", wire.FirstCellTableVersion, wire.Grant{}))
-}
-
-func TestDirectoryOfTheLastReleaseIsCellZero(t *testing.T) {
-	client := openClient(t, coordinatortest.Start(t)...)
-	client.registerNode(1, "a")
-	assertNoError(t, client.commitOperations(t.Context(), newDelete(cellIdentityKey)))
-	assertEqual(t, true, errors.Is(client.ClaimIdentity(t.Context(), Identity{Cell: 1}), ErrWrongDirectory))
-	assertNoError(t, client.ClaimIdentity(t.Context(), Identity{ClusterName: "first"}))
 }

@@ -19,7 +19,7 @@ func TestNewGatewayReadsModelsFromRoster(t *testing.T) {
 		unknownStatus int
 	}{
 		{"listed models", []string{"absent"}, 404},
-		{"entry of 6a90e0b", nil, 503},
+		{"entry without models", nil, 503},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()

@@ -28,9 +28,6 @@ type member struct {
 
 // cluster is a running `tandem cluster` and the record of its clients.
 type cluster struct {
-	// hasMixedVersions reports that some members may run the last release.
-	hasMixedVersions bool
-
 	Gateways, Nodes, Coordinators []*member
 
 	record

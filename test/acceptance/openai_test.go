@@ -73,7 +73,7 @@ func runResponseChain(w *worker) {
 		expectEqual(c.t, "response text", text.String(), s.verifier.generateText(renderUserMessage(input), 20))
 		after := w.random.IntN(len(events) - 1)
 		replay := c.retryRequest(request{method: "GET", path: fmt.Sprintf("/v1/responses/%s?stream=true&starting_after=%d", responseID, after), apiKey: w.apiKey})
-		if expected := strings.Join(events[after+1:], ""); !c.isSameStream(replay.body, expected) {
+		if expected := strings.Join(events[after+1:], ""); replay.body != expected {
 			c.t.Errorf("%s is\n%s\nexpected\n%s", replay.Request, replay.body, expected)
 		}
 	}

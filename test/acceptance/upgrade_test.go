@@ -21,20 +21,6 @@ func (c *cluster) replaceGateway(gateway *member) {
 	waitUntil(c.t, 30*time.Second, gateway.Name+" takes over", func() bool { return countTakeovers() > previousCount })
 }
 
-// addedFieldRemover removes the fields of the Open Responses schema that the last release omits
-// from a response object, if they have their default values.
-var addedFieldRemover = strings.NewReplacer(
-	`,"completed_at":null,"truncation":"disabled","service_tier":"default","top_logprobs":0`, "",
-	`,"reasoning":null`, "",
-	`,"presence_penalty":0,"frequency_penalty":0,"max_tool_calls":null,"safety_identifier":null,"prompt_cache_key":null`, "",
-)
-
-// isSameStream compares two Responses streams byte for byte. With mixed versions, either may lack
-// the fields of addedFieldRemover.
-func (c *cluster) isSameStream(first, second string) bool {
-	return first == second || c.hasMixedVersions && addedFieldRemover.Replace(first) == addedFieldRemover.Replace(second)
-}
-
 // TestRollingUpgrade rolls the nodes and gateways back to the last release and forward again, with
 // a fault after each step.
 func TestRollingUpgrade(t *testing.T) {
@@ -49,7 +35,6 @@ func TestRollingUpgrade(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCheckedCluster(t, "--nodes 5 --gateways 2 --block-size 256 --instant-prompts --cache-timeout 20s", "no_capacity", "session_deleted")
-			c.hasMixedVersions = true
 			stopLoad := c.startLoad(30, slices.Concat(mixedWorkloads, slices.Repeat([]workload{newAgentWorkload(false)}, 5)))
 			defer stopLoad()
 			for _, executable := range []string{*releasePath, *binaryPath} {

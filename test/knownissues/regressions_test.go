@@ -2,7 +2,6 @@ package knownissues
 
 // regressions holds the scripts of fixed bugs, as in reproduction.command.
 var regressions = map[string]string{
-	"backup_before_upgrade":         "faults/backup_before_upgrade.py",
 	"create_before_cell_repair":     "faults/create_before_cell_repair.py",
 	"diverged_leader":               "faults/diverged_leader.py",
 	"gateway_joins_foreign_etcd":    "faults/foreign_coordinator.py",
@@ -17,7 +16,6 @@ var regressions = map[string]string{
 	"delete_with_home_down":         "faults/delete_with_home_down.py",
 	"restore_during_gateway_pause":  "faults/restore_with_other_cell_down.py --variant frozen",
 	"restore_within_probe_interval": "faults/restore_with_other_cell_down.py --variant short",
-	"move_after_downgrade":          "faults/move_after_downgrade.py",
 	"pause_during_second_restore":   "faults/pause_during_second_restore.py",
 
 	"last_old_node_returns":          "faults/last_old_node_restarts.py",
@@ -27,7 +25,6 @@ var regressions = map[string]string{
 	"key_is_forgotten_after_loss":    "clients/key_after_loss.py",
 	"joined_retry_gets_404":          "clients/joined_retry_after_discard.py",
 	"create_after_frozen_gateway":    "clients/create_after_frozen_gateway.py",
-	"old_gateway_changes_items":      "clients/old_gateway_reads_response.py",
 	"branch_misses_cache":            "clients/branch_misses_cache.py",
 	"slow_reader_loses_last_batch":   "clients/slow_reader_loses_last_batch.py",
 	"long_gateway_pause":             "clients/long_gateway_pause.py",
@@ -35,7 +32,5 @@ var regressions = map[string]string{
 	"silent_former_standby":          "core/silent_former_standby.py",
 	"etcd_fails_during_swap":         "faults/sealed_healthy_pair.py",
 	"shared_prompts_after_rack_loss": "core/shared_prompts_after_rack_loss.py",
-	"old_nodes_have_no_address":      "faults/old_nodes_have_no_address.py",
-	"old_gateway_after_cells":        "faults/old_gateway_after_cells.py",
 	"summarized_tools_return":        "clients/summarized_tools_return.py",
 }

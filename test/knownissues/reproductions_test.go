@@ -21,7 +21,6 @@ var reproductions = map[string]reproduction{
 	"inputs_keep_crashing_engines":    {"faults/input_crashes_engine.py --crash-phase prefill --vary-input", knownissue.Issue{Violation: onlyPauses}},
 	"cpu_shortage":                    {"faults/cpu_shortage.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
 	"drain_under_cpu_shortage":        {"faults/drain_under_cpu_shortage.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
-	"upgrade_with_full_memory":        {"faults/upgrade_with_full_memory.py", knownissue.Issue{Violation: `next turns: \{('(done length|[^']*no_capacity)': \d+(, )?)+\}$`}},
 	"two_crashes_with_full_memory":    {"faults/two_crashes_with_full_memory.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
 	"dead_standby_without_quorum":     {"core/dead_standby_without_quorum.py", knownissue.Issue{Violation: `buddy: \{('[^']*(session_unavailable|done:length)': \d+(, )?)+\}$`}},
 }

@@ -22,7 +22,6 @@ func TestWeightsAreReplacedNodeByNode(t *testing.T) {
 	checkNodeReplacement(t, c, newPath, func(node *cluster.Member) { node.SetFlag("model", newPath) })
 }
 
-// The engines of the two releases have different fingerprints.
 func TestRollFromLastReleaseAndBack(t *testing.T) {
 	if *releasePath == "" {
 		t.Skip("needs -release")

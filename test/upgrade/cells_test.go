@@ -70,9 +70,6 @@ func TestReleaseBecomesTheFirstCell(t *testing.T) {
 	newCell := "1=" + r.startSecondCell(currentPath)
 	r.startLoad()
 	r.advanceIdleClients()
-	if output, err := runCellCommand("add", newCell); err == nil || !strings.Contains(output, "upgrade it first") {
-		t.Fatalf("before the upgrade, tandem cell add returns %v, expected a refusal:\n%s", err, output)
-	}
 
 	for _, member := range slices.Concat(r.Nodes, r.Gateways) {
 		r.restartMember(member, syscall.SIGTERM, currentPath)

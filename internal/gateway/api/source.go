@@ -78,8 +78,5 @@ func (s *Service) fetchSourcePart(ctx context.Context, first *wire.Reply, offset
 	if reply.Record.UID != first.Record.UID {
 		return nil, NewError(wire.CodeSessionDeleted, "")
 	}
-	if part := reply.Turn.Source; reply.Turn.SourceSize == 0 { // A node of protocol 3 has taken over, and ignores the range.
-		return part[min(offset, len(part)):min(offset+sourcePartSize, len(part))], nil
-	}
 	return reply.Turn.Source, nil
 }

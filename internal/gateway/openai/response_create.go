@@ -100,9 +100,6 @@ func (r *responseRequest) attachSavedResponse(operation *wire.Request, sourceKee
 		operation.Lifetime = wire.LifetimeBackground
 	}
 	source, itemsEnd := encodeSource(r.saved.large, r.items, sourceKeep > 0)
-	if metadata.needsVersion2() {
-		source = append(source, sourceVersion2)
-	}
 	metadata.ItemsEnd = sourceKeep + itemsEnd
 	operation.Source = source
 	operation.SourceKeep = sourceKeep

@@ -57,7 +57,7 @@ func (m *responseMetadata) attachMetadata(operation *wire.Request) {
 		return
 	}
 	record, _ := cbor.Marshal(&sourceRecord{Metadata: operation.Metadata}) // A sourceRecord cannot fail.
-	operation.Source = slices.Concat(operation.Source, []byte{sourceVersion2}, record)
+	operation.Source = slices.Concat(operation.Source, record)
 	partial := *m
 	partial.IsPartial, partial.CallForms = true, completion.CallForms{}
 	if !m.Options.Store {
@@ -122,12 +122,8 @@ type sourceRecord struct {
 	Metadata []byte `cbor:"5,keyasint,omitempty"`
 }
 
-// sourceVersion2 is a CBOR integer among the records. It marks content that gateways of version 1,
-// which accept only maps, would present with other item types.
+// sourceVersion2 is a CBOR integer without meaning, which release 369a5d5 writes among the records.
 const sourceVersion2 = 0x02
-
-// needsVersion2 reports whether the output can have a custom tool call, a tool search or a compaction.
-func (m *responseMetadata) needsVersion2() bool { return len(m.ToolTypes) > 0 || m.IsCompaction }
 
 var sourceDecoder, _ = cbor.DecOptions{MaxArrayElements: wire.MaxSourceSize}.DecMode() // The options are valid.
 
@@ -144,9 +140,6 @@ func encodeSource(options largeOptions, items []completion.Item, isSuffix bool) 
 		appendRecord(sourceRecord{largeOptions: largeOptions{Instructions: options.Instructions}})
 	}
 	for index := range items {
-		if item := &items[index]; item.IsCustom || item.IsSummary || len(item.ToolsJSON) > 0 {
-			buffer.WriteByte(sourceVersion2)
-		}
 		appendRecord(sourceRecord{Item: &items[index]})
 	}
 	itemsEnd = buffer.Len()

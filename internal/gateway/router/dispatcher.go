@@ -228,7 +228,7 @@ func (d *dispatcher) sendRequest(call *Call, target *node) {
 	if call.isUnresolvedCancel() {
 		request.Operation = wire.OperationStatus
 	}
-	if request.GetPayloadSize() > d.maxInlinePayloadSize && target.Member.Speaks(wire.PayloadVersion) {
+	if request.GetPayloadSize() > d.maxInlinePayloadSize {
 		request.DetachPayload()
 	}
 	target.Send(&request)

@@ -64,7 +64,7 @@ func (l *Ledger) ReplaceReport(previous, next map[string]Report) {
 	for name, report := range previous {
 		account := l.getAccount(name)
 		account.reported = account.reported.subtract(report.Usage)
-		for gateway, usage := range report.listTurns() {
+		for gateway, usage := range report.Turns {
 			ReplaceTurn(account.reportedTurns, gateway, usage, Usage{})
 		}
 		if index := slices.Index(account.expiries, report.NextExpiry); index >= 0 {
@@ -74,7 +74,7 @@ func (l *Ledger) ReplaceReport(previous, next map[string]Report) {
 	for name, report := range next {
 		account := l.getAccount(name)
 		account.reported = account.reported.add(report.Usage)
-		for gateway, usage := range report.listTurns() {
+		for gateway, usage := range report.Turns {
 			ReplaceTurn(account.reportedTurns, gateway, Usage{}, usage)
 		}
 		if report.NextExpiry != 0 {

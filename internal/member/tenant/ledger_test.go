@@ -35,12 +35,15 @@ func startTurn(ledger *Ledger, quota Usage, turn Turn) bool {
 	return true
 }
 
-// replaceSums is ReplaceReport for reports that name no gateways.
+// replaceSums is ReplaceReport for reports whose turns all belong to an unknown gateway.
 func replaceSums(ledger *Ledger, previous, next map[string]Usage) {
 	convertSums := func(sums map[string]Usage) map[string]Report {
 		reports := map[string]Report{}
 		for name, usage := range sums {
 			reports[name] = Report{Usage: usage}
+			if usage.Streams > 0 {
+				reports[name] = Report{Usage: usage, Turns: map[wire.MemberID]Usage{0: usage}}
+			}
 		}
 		return reports
 	}
@@ -68,7 +71,6 @@ func TestLimitsAreExactThroughOneGateway(t *testing.T) {
 				return total
 			}
 			var delivered, sampled [nodeCount]map[string]Report
-			namesGateway := rapid.Bool().Draw(t, "namesGateway")
 			nextNode := 0
 			for step := range 300 {
 				action := rapid.SampledFrom([]string{"start", "finish", "report", "delete"}).Draw(t, "action")
@@ -87,9 +89,7 @@ func TestLimitsAreExactThroughOneGateway(t *testing.T) {
 					ledger.ReplaceReport(delivered[nextNode], sampled[nextNode])
 					delivered[nextNode] = sampled[nextNode]
 					report := Report{Usage: sumUsage(func(s *session) bool { return s.node == nextNode })}
-					if namesGateway {
-						report.Turns = map[wire.MemberID]Usage{1: {Streams: report.Streams}}
-					}
+					report.Turns = map[wire.MemberID]Usage{1: {Streams: report.Streams}}
 					sampled[nextNode] = map[string]Report{"acme": report}
 					nextNode = (nextNode + 1) % nodeCount
 				case len(sessions) > 0:

@@ -35,13 +35,6 @@ func (r Report) Equal(other Report) bool {
 	return r.Usage == other.Usage && maps.Equal(r.Turns, other.Turns)
 }
 
-func (r Report) listTurns() map[wire.MemberID]Usage {
-	if r.Streams > 0 && len(r.Turns) == 0 { // A node of protocol 3 sends only the sums.
-		return map[wire.MemberID]Usage{0: r.Usage}
-	}
-	return r.Turns
-}
-
 // contention divides a tenant's free quota among its gateways once they have exceeded it together.
 // Otherwise each would take all of it again whenever the reports showed some.
 type contention struct {

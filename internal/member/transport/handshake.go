@@ -70,7 +70,7 @@ func readHello(reader io.Reader) (hello, error) {
 	case string(prefix[:len(helloMagic)]) != helloMagic:
 		return hello{}, errors.New("peer is not a Tandem member, or only one side uses TLS")
 	case version < wire.MinProtocolVersion:
-		return hello{}, fmt.Errorf("peer has protocol version %d, this member needs at least %d", version, wire.MinProtocolVersion)
+		return hello{}, fmt.Errorf("peer has protocol version %d, this member needs at least %d; %s", version, wire.MinProtocolVersion, wire.UpgradeAdvice)
 	case size > maxHelloSize:
 		return hello{}, fmt.Errorf("hello of %d bytes exceeds %d: %w", size, maxHelloSize, wire.ErrMalformed)
 	}

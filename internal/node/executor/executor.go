@@ -49,7 +49,7 @@ func RenderRequest(ctx context.Context, renderer engine.Engine, model string, re
 		return nil, err
 	}
 	input := engine.Input{Model: model, Parameters: parameters, IsContinuation: request.Operation == wire.OperationTurn}
-	// A count has no ArrivalTime, nor has any request of an earlier release's gateway.
+	// A count has no ArrivalTime.
 	input.Date = time.Unix(cmp.Or(request.Trace.ArrivalTime, time.Now().Unix()), 0).UTC().Truncate(24 * time.Hour)
 	if !request.IsConversation {
 		input.Text = string(request.Input)

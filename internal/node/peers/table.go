@@ -3,7 +3,6 @@
 package peers
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -165,8 +164,7 @@ func (t *Table) DescribeNode(id wire.MemberID) planner.Node {
 	status := getStatus(p)
 	return planner.Node{
 		Peer: admission.Peer{ID: id, Domain: t.GetDomain(p)}, Member: p.Member, Rack: p.Member.Rack, Load: &p.Load,
-		MaxProtocol: cmp.Or(p.Member.MaxProtocol, wire.MaxProtocolVersion),
-		IsUsable:    status.isUsable, IsReliable: status.isReliable, HasEnded: p.IsRefused(), HasOtherEngine: t.HasOtherEngine(id),
+		IsUsable: status.isUsable, IsReliable: status.isReliable, HasEnded: p.IsRefused(), HasOtherEngine: t.HasOtherEngine(id),
 		HasRecovered:  p.IsReachable() && p.IsQuarantined() && !p.IsSlow(),
 		IsLoadCurrent: p.IsReachable() && p.GetSilence() < reconfig.RetryInterval,
 	}

@@ -14,9 +14,8 @@ import (
 // Node is the planner's view of another node.
 type Node struct {
 	admission.Peer
-	Member      *wire.Member
-	Rack        string
-	MaxProtocol uint16
+	Member *wire.Member
+	Rack   string
 	// Load is the node's latest. The planner adds its own choices, until the next frame
 	// replaces it.
 	Load *wire.Load

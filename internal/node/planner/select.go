@@ -66,8 +66,6 @@ type Search struct {
 	// AllowsOtherEngine accepts, as the last choice, a node that can hold only the log. It is set for a failover,
 	// and if an idle session must replace a member.
 	AllowsOtherEngine bool
-	// MinProtocol is the version that a candidate must speak.
-	MinProtocol uint16
 }
 
 // isEligible applies Requirement. A node that holds only the log needs no length of context.
@@ -127,7 +125,7 @@ func (p *Planner) findCheapestNode(maxCost float64, search *Search, computeCost 
 		if !node.IsUsable || slices.Contains(search.Buddies, id) || slices.Contains(search.Excluded, id) {
 			return node.IsUsable
 		}
-		if node.MaxProtocol < search.MinProtocol || !search.isEligible(node.Member) || node.Load.FreeBlocks < search.MinFreeBlocks {
+		if !search.isEligible(node.Member) || node.Load.FreeBlocks < search.MinFreeBlocks {
 			return false
 		}
 		if search.ExcludesFull && node.Load.Has(wire.LoadFull) {

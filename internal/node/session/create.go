@@ -18,9 +18,6 @@ func Create(n *Services, c *call.Call) {
 	holders := s.listRelatedHolders(n.Sessions.FindSession(request.Related))
 	s.startChange(proposer.NewCreation(n.Proposers, s.getBase(), n.Directory.GetRegistration(), request, holders))
 	s.change.Permit = request.Permit
-	if !n.Peers.GetPeer(c.Gateway).Member.Speaks(wire.CellsVersion) {
-		s.change.Permit.TableVersion = wire.FirstCellTableVersion
-	}
 	s.change.calls = []*call.Call{c}
 	shortage := s.claimCapacity(wire.AdmissionNew)
 	if shortage != "" {

@@ -2,17 +2,9 @@ package wire
 
 import (
 	"fmt"
-	"math"
 	"strconv"
 	"strings"
 )
-
-// CellsVersion is the protocol version that added this file's types. A cluster with a cell
-// other than cell 0 admits no member that lacks it.
-const CellsVersion = 4
-
-// FirstCellTableVersion is the Permit.TableVersion that stands for every list with only cell 0.
-const FirstCellTableVersion = math.MaxInt64
 
 // MaxCellID is the highest CellID.
 const MaxCellID = 1<<10 - 1

@@ -14,7 +14,7 @@ const (
 	// AdmissionRepair is limited only by memory.
 	AdmissionRepair
 	// AdmissionSecondBuddy is limited only by memory, of which it leaves the part for repair. A session
-	// that has lost all its buddies needs that part to survive. Earlier releases treat it as AdmissionTurn.
+	// that has lost all its buddies needs that part to survive.
 	AdmissionSecondBuddy
 )
 
@@ -73,9 +73,9 @@ type Prepare struct {
 	// Cause labels a handover in the next owner's logs and metrics.
 	Cause string `cbor:"10,keyasint,omitempty"`
 	// Index, unless it is 0, is that of the Append with Checkpoint, which replaces the checkpoint of the
-	// attempt's earlier Prepare. The previous release keeps the earlier one, and answers without an Index.
+	// attempt's earlier Prepare.
 	Index uint64 `cbor:"120,keyasint,omitempty"`
-	// Offer is set once all candidates of a failover have refused it. The previous release ignores it.
+	// Offer is set once all candidates of a failover have refused it.
 	Offer MemoryOffer `cbor:"180,keyasint,omitzero"`
 }
 

@@ -22,9 +22,6 @@ func (c *Checkpoint) CopyFrom(source *Checkpoint) {
 	c.Turn = source.Turn
 }
 
-// VoteVersion is the protocol version that added Append.GrantsVote and Record.Standby.
-const VoteVersion = 4
-
 // Append tells a follower how far the log extends.
 type Append struct {
 	UID   UID

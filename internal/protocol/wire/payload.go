@@ -2,13 +2,9 @@ package wire
 
 import "encoding/binary"
 
-const (
-	// PayloadVersion is the first protocol version in which a node fetches payloads.
-	PayloadVersion = 4
-	// MaxInlinePayloadSize is the largest payload that costs a node less than a round trip. The
-	// payload of a Request is the concatenation of its Input, Parameters and Source.
-	MaxInlinePayloadSize = 32 << 10
-)
+// MaxInlinePayloadSize is the largest payload that costs a node less than a round trip. The
+// payload of a Request is the concatenation of its Input, Parameters and Source.
+const MaxInlinePayloadSize = 32 << 10
 
 // PayloadSizes describes a payload that the receiver of its Request has yet to fetch.
 type PayloadSizes struct {

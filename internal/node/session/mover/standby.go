@@ -90,8 +90,7 @@ func (m *Mover) ReconcileStandby() (needsAppend bool) {
 // isEligibleForVote reports whether standby lacks at most the log and its name in the record for a
 // vote in the idle session.
 func (m *Mover) isEligibleForVote(standby *replica.Progress) bool {
-	nodes := m.services.Peers
-	return standby.ID == m.standby.id && nodes.IsUsable(standby.ID) && nodes.Speaks(standby.ID, wire.VoteVersion)
+	return standby.ID == m.standby.id && m.services.Peers.IsUsable(standby.ID)
 }
 
 // canVote reports whether standby lacks nothing for a vote but its name in the record.

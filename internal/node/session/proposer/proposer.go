@@ -139,9 +139,6 @@ func NewFailover(services *Services, base Base, failover Failover) Proposer {
 		IsCopyCostly:      failover.IsUrgent && length > services.Settings.Budget.PushBytes,
 		AllowsOtherEngine: !services.Settings.HoldUntilCopied || (!base.Log.IsRunning() && length == base.Log.GetLength()),
 	}
-	if !base.Record.HasMember(self) {
-		p.search.MinProtocol = wire.VoteVersion
-	}
 	return p
 }
 

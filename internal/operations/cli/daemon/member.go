@@ -56,7 +56,7 @@ func (o *MemberOptions) AddFlags(set *pflag.FlagSet) {
 	o.ProcessOptions.AddFlags(set)
 	set.DurationVar(&o.IdleTimeout, "idle-timeout", nodeconfig.NewDefaultConfig().IdleTimeout, "time for which an idle or failed session is kept")
 	set.DurationVar(&o.DrainTimeout, "drain-timeout", o.DrainTimeout, "longest time between the start of a drain and the exit; without it, a node drains until no session has moved for 5 minutes")
-	set.Uint16Var(&o.MaxProtocolVersion, "max-protocol-version", wire.MaxProtocolVersion, "highest `version` of the member protocol to use; 3 holds back the features that need all members, such as cells")
+	set.Uint16Var(&o.MaxProtocolVersion, "max-protocol-version", wire.MaxProtocolVersion, "highest `version` of the member protocol to use; the last release's holds back newer features")
 }
 
 // Member holds the resources of every node and gateway.

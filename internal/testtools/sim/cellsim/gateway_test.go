@@ -94,7 +94,7 @@ func newRoutedCell(t *testing.T, now clock.Monotonic, gatewayCount int) *routedC
 	c := &routedCell{t: t, nodes: map[wire.MemberID]*nodeModel{}, records: map[string]wire.Record{}}
 	var members []*wire.Member
 	for id := wire.MemberID(1); id < simulatedGatewayID+wire.MemberID(gatewayCount); id++ {
-		member := &wire.Member{ID: id, Kind: wire.KindGateway, Name: fmt.Sprint("member-", id), MinProtocol: wire.CellsVersion, MaxProtocol: wire.CellsVersion}
+		member := &wire.Member{ID: id, Kind: wire.KindGateway, Name: fmt.Sprint("member-", id), MinProtocol: wire.MinProtocolVersion, MaxProtocol: wire.MaxProtocolVersion}
 		if id <= fullCellNodeCount {
 			member.Kind = wire.KindNode
 		}

@@ -1,6 +1,6 @@
 """A node does not start on three healthy coordinators if --etcd-endpoints also lists their three former addresses.
 
-The control lists two former addresses. Expected (D5): a configuration that works with 6a90e0b works after the upgrade.
+The control lists two former addresses. Expected: both configurations work.
 """
 
 import argparse
