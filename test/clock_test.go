@@ -10,8 +10,8 @@ import (
 // TestClockJumps moves the wall clock of every member by more than any timeout, in
 // different directions. No session may expire, and failure detection must still work.
 func TestClockJumps(t *testing.T) {
-	if !*longMode {
-		t.Skip("needs -long, because it compiles everything again")
+	if !*isExhaustive {
+		t.Skip("needs -exhaustive, because it compiles everything again")
 	}
 	runSuites(t, harness.Config{CoordinatorCount: 3, AdjustableClocks: true}, func(suite *harness.Suite) {
 		suite.Run("all_members", func(s *harness.Scenario) {

@@ -48,7 +48,7 @@ func pauseReceiverOf[Body wire.Message](s *harness.Scenario, packet proxy.Packet
 }
 
 // TestDelayedCreate delays a create while the session is placed elsewhere, used and
-// deleted. The history check requires that it never exists again. Without -long, the
+// deleted. The history check requires that it never exists again. Without -exhaustive, the
 // durations rotate.
 func TestDelayedCreate(t *testing.T) {
 	t.Parallel()

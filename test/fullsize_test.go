@@ -26,8 +26,8 @@ func findBusiestNode(s *harness.Scenario) *cluster.Member {
 
 // runBusiestNodeLoss loses the busiest of 8 nodes that have the default sizes.
 func runBusiestNodeLoss(t *testing.T, streamCount, promptTokens, maxTokens int) {
-	if !*longMode {
-		t.Skip("needs -long, 8 cores and 30 GiB of memory")
+	if !*isExhaustive {
+		t.Skip("needs -exhaustive, 8 cores and 30 GiB of memory")
 	}
 	suite := harness.NewSuite(t, harness.Config{
 		Topology: harness.Direct, NodeCount: 8, BlockSize: fake.DefaultBlockSize, MemoryBytes: 8 << 30,

@@ -14,10 +14,10 @@ import (
 	"github.com/caldera-inference/tandem/test/harness"
 )
 
-// TestIdleSessions crashes nodes that hold many idle sessions. With -long there are 100,000,
+// TestIdleSessions crashes nodes that hold many idle sessions. With -exhaustive there are 100,000,
 // and each node also runs 150 streams with 100,000 tokens of context.
 func TestIdleSessions(t *testing.T) {
-	if !*longMode {
+	if !*isExhaustive {
 		t.Parallel()
 	}
 	suite := harness.NewSuite(t, harness.Config{

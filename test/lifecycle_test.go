@@ -130,7 +130,7 @@ func expectNotFound(s *harness.Scenario, session *harness.Session) {
 }
 
 // TestNodeLoss loses the owner or a buddy at each stage of a session. The fault
-// lasts until the session has continued. Without -long, it rotates the models, and
+// lasts until the session has continued. Without -exhaustive, it rotates the models, and
 // with two buddies also the roles.
 func TestNodeLoss(t *testing.T) {
 	t.Parallel()
@@ -139,7 +139,7 @@ func TestNodeLoss(t *testing.T) {
 			runSuites(t, harness.Config{}, func(suite *harness.Suite) {
 				for stageIndex, stage := range lifecycleStages {
 					for roleIndex, role := range roles {
-						if !*longMode && suite.GetBuddyCount() == 2 && (faultIndex+stageIndex+roleIndex)%2 == 0 {
+						if !*isExhaustive && suite.GetBuddyCount() == 2 && (faultIndex+stageIndex+roleIndex)%2 == 0 {
 							continue
 						}
 						modelIndex := (faultIndex + roleIndex + suite.GetBuddyCount()) % 2

@@ -8,7 +8,7 @@
 //
 // The default run needs 2 idle cores. These flags need -timeout 1h:
 //
-//	-long          every combination of faults, and full sizes; needs 8 idle cores and 30 GiB
+//	-exhaustive    every combination of faults, and full sizes; needs 8 idle cores and 30 GiB
 //	-namespaces    packet loss and slow links; needs Linux, root, ip, tc, nft and unshare
 //	-race-members  members with the race detector; needs 8 idle cores
 //
@@ -29,7 +29,7 @@ import (
 )
 
 var (
-	longMode      = flag.Bool("long", false, "run every combination of faults, the long durations and the full sizes")
+	isExhaustive  = flag.Bool("exhaustive", false, "run every combination of faults, the long durations and the full sizes")
 	namespaceMode = flag.Bool("namespaces", false, "run the tests in network namespaces; requires Linux, root, ip, tc, nft and unshare")
 	raceMembers   = flag.Bool("race-members", false, "build the members with the race detector")
 )
@@ -59,12 +59,12 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// selectByMode returns long with the flag -long, and otherwise short.
-func selectByMode[T any](short, long T) T {
-	if *longMode {
-		return long
+// selectByMode returns exhaustive with the flag -exhaustive, and otherwise sampled.
+func selectByMode[T any](sampled, exhaustive T) T {
+	if *isExhaustive {
+		return exhaustive
 	}
-	return short
+	return sampled
 }
 
 // runSuites calls addScenarios for a cluster with one buddy and one with two.
@@ -72,7 +72,7 @@ func runSuites(t *testing.T, config harness.Config, addScenarios func(*harness.S
 	runForBuddyCounts(t, []int{1, 2}, config, addScenarios)
 }
 
-// runSuite is like runSuites, but uses two buddies only with -long.
+// runSuite is like runSuites, but uses two buddies only with -exhaustive.
 func runSuite(t *testing.T, config harness.Config, addScenarios func(*harness.Suite)) {
 	runForBuddyCounts(t, selectByMode([]int{1}, []int{1, 2}), config, addScenarios)
 }

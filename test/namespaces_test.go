@@ -34,7 +34,7 @@ func TestPacketDrops(t *testing.T) {
 }
 
 // TestInterfaceBudget measures all bytes on each node's interface, with the headers of
-// 1,500-byte packets and TLS, at the default block size and link. With -long, each node has
+// 1,500-byte packets and TLS, at the default block size and link. With -exhaustive, each node has
 // 150 streams, and their gaps are compared with those under steady load.
 func TestInterfaceBudget(t *testing.T) {
 	requireNamespaces(t)
@@ -97,7 +97,7 @@ func runBudgetPhases(s *harness.Scenario) {
 			gaps := recorded.ListGaps(interval[0], interval[1])
 			percentiles = append(percentiles, gaps[len(gaps)*999/1000])
 			s.T.Logf("%s: %v, token gap p99 %v and p99.9 %v", phases[index].name, (interval[1] - interval[0]).Round(time.Millisecond), gaps[len(gaps)*99/100], percentiles[index])
-			if *longMode && percentiles[index] > percentiles[0]+maxGapIncrease {
+			if *isExhaustive && percentiles[index] > percentiles[0]+maxGapIncrease {
 				s.T.Errorf("%s: the p99.9 token gap exceeds that under steady load by more than %v", phases[index].name, maxGapIncrease)
 			}
 		}

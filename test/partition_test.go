@@ -74,7 +74,7 @@ func TestPartition(t *testing.T) {
 	runSuites(t, harness.Config{}, func(suite *harness.Suite) {
 		eventCount := selectByMode(blockEventCount, leaseEventCount)
 		for index, partition := range partitions {
-			if *longMode || suite.GetBuddyCount() == 1 || index%2 == 0 {
+			if *isExhaustive || suite.GetBuddyCount() == 1 || index%2 == 0 {
 				suite.Run(partition, func(s *harness.Scenario) { runPartition(s, partition, eventCount) })
 			}
 		}

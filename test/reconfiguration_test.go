@@ -76,7 +76,7 @@ func interceptStep(s *harness.Scenario, session *harness.Session, stepIndex int,
 }
 
 // TestReconfiguration injects a second fault at each step of the reconfiguration
-// that a first fault has caused. Without -long, it rotates the causes and roles.
+// that a first fault has caused. Without -exhaustive, it rotates the causes and roles.
 func TestReconfiguration(t *testing.T) {
 	t.Parallel()
 	for faultIndex, fault := range nodeFaults {
@@ -85,7 +85,7 @@ func TestReconfiguration(t *testing.T) {
 				for stepIndex, step := range reconfigurationSteps {
 					for roleIndex, role := range []string{"proposer", "candidate"} {
 						for causeIndex, cause := range reconfigurationCauses {
-							if *longMode || causeIndex == (faultIndex+stepIndex+roleIndex)%len(reconfigurationCauses) && (stepIndex+roleIndex+suite.GetBuddyCount())%2 == 1 {
+							if *isExhaustive || causeIndex == (faultIndex+stepIndex+roleIndex)%len(reconfigurationCauses) && (stepIndex+roleIndex+suite.GetBuddyCount())%2 == 1 {
 								suite.Run(fmt.Sprintf("%s/%s/%s", step.name, role, cause.name), func(s *harness.Scenario) {
 									runReconfiguration(s, causeIndex, stepIndex, roleIndex, fault)
 								})

@@ -74,7 +74,7 @@ func TestLossDuringRepair(t *testing.T) {
 	runSuites(t, newRepairConfig(), func(suite *harness.Suite) {
 		for faultIndex, fault := range nodeFaults {
 			for roleIndex, role := range roles {
-				if !*longMode && (faultIndex+roleIndex+suite.GetBuddyCount())%2 == 0 {
+				if !*isExhaustive && (faultIndex+roleIndex+suite.GetBuddyCount())%2 == 0 {
 					continue
 				}
 				suite.Run(fmt.Sprintf("%s/%s", fault.name, role), func(s *harness.Scenario) {

@@ -165,8 +165,8 @@ func TestConnectionTimeouts(t *testing.T) {
 
 // TestIdleConnection measures in the background while the serial tests run.
 func TestIdleConnection(t *testing.T) {
-	if !*isLongRun {
-		t.Skip("needs -long")
+	if !isLongRun {
+		t.Skip("needs -tags long")
 	}
 	c := startCluster(t, "--nodes 2")
 	connection, err := net.Dial("tcp", strings.TrimPrefix(c.Gateways[0].URL, "http://"))

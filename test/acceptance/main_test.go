@@ -17,12 +17,14 @@ import (
 )
 
 var (
-	isLongRun   = flag.Bool("long", false, "run the long scenarios; needs about 2 cores for each of -parallel")
 	isFullSize  = flag.Bool("full-size", false, "run the dense, large and idle workloads; needs 16 idle cores and 25 GB")
 	binaryPath  = flag.String("binary", "", "absolute path of the tandem binary (default: build it)")
 	releasePath = flag.String("release", "", "absolute path of the last release's binary")
 	randomSeed  = flag.Uint64("seed", 1, "seed of the workloads and of the choice of faulty members")
 )
+
+// isLongRun reports the build tag "long". This module cannot import the product's package longtest.
+var isLongRun bool
 
 const (
 	pauseLimit   = 3 * time.Second
@@ -58,10 +60,10 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// requireLongRun skips the test without -long, and otherwise makes it parallel.
+// requireLongRun skips the test without -tags long, and otherwise makes it parallel.
 func requireLongRun(t *testing.T) {
-	if !*isLongRun {
-		t.Skip("needs -long")
+	if !isLongRun {
+		t.Skip("needs -tags long")
 	}
 	t.Parallel()
 }

@@ -20,14 +20,23 @@ var binaryPath = flag.String("binary", "", "absolute path of the tandem binary")
 type reproduction struct {
 	// command is a path below scripts/, and its arguments.
 	command string
-	knownissue.Issue
+	issue
+}
+
+// issue is a knownissue.Issue that can depend on the timing of real processes.
+type issue struct {
+	Violation string
+	// IsIntermittent reports that the bug does not show in every run.
+	IsIntermittent bool
 }
 
 func TestKnownIssues(t *testing.T) {
 	t.Parallel()
 	for name, reproduction := range reproductions {
 		t.Run(name, func(t *testing.T) {
-			reproduction.CheckViolations(t, runScript(t, reproduction.command)...)
+			if violations := runScript(t, reproduction.command); len(violations) > 0 || !reproduction.IsIntermittent {
+				knownissue.Issue{Violation: reproduction.Violation}.CheckViolations(t, violations...)
+			}
 		})
 	}
 }

@@ -1,26 +1,24 @@
 package knownissues
 
-import "github.com/caldera-inference/tandem/internal/testtools/knownissue"
-
 // onlyPauses matches streams of which none has a final error.
 const onlyPauses = `^\{('(open|error session_unavailable)': \d+(, )?)+\}; longest pause [\d.]+ s; \d+ paused over 3 s$`
 
 var reproductions = map[string]reproduction{
-	"last_old_node_fails": {"faults/weights_rollout.py --variant crash", knownissue.Issue{Violation: `^\{'error restore_failed': 48\};.* 0 paused over 3 s$`}},
+	"last_old_node_fails": {"faults/weights_rollout.py --variant crash", issue{Violation: `^\{'error restore_failed': 48\};.* 0 paused over 3 s$`}},
 
-	"lost_cell_without_etcd":   {"faults/removed_cell_without_etcd.py --lost", knownissue.Issue{Violation: `^two sessions with one ID are streaming$`}},
-	"lossy_etcd_leader":        {"faults/lossy_etcd_leader.py", knownissue.Issue{Violation: `^\d+ of 50 creates took over 3 s or got 503$`, IsIntermittent: true}},
-	"external_etcd_cuts":       {"faults/external_etcd_cuts.py", knownissue.Issue{Violation: `^a write took [\d.]+ s$`, IsIntermittent: true}},
-	"replace_two_coordinators": {"faults/replace_two_coordinators.py", knownissue.Issue{Violation: `exited: .*(member count is unequal|to join again)$`, IsIntermittent: true}},
-	"frozen_external_leader":   {"faults/frozen_external_leader.py", knownissue.Issue{Violation: `^\d+ registrations ended$`, IsIntermittent: true}},
+	"lost_cell_without_etcd":   {"faults/removed_cell_without_etcd.py --lost", issue{Violation: `^two sessions with one ID are streaming$`}},
+	"lossy_etcd_leader":        {"faults/lossy_etcd_leader.py", issue{Violation: `^\d+ of 50 creates took over 3 s or got 503$`, IsIntermittent: true}},
+	"external_etcd_cuts":       {"faults/external_etcd_cuts.py", issue{Violation: `^a write took [\d.]+ s$`, IsIntermittent: true}},
+	"replace_two_coordinators": {"faults/replace_two_coordinators.py", issue{Violation: `exited: .*(member count is unequal|to join again)$`, IsIntermittent: true}},
+	"frozen_external_leader":   {"faults/frozen_external_leader.py", issue{Violation: `^\d+ registrations ended$`, IsIntermittent: true}},
 
-	"two_nginx_hide_truncation": {"clients/proxy_chain_truncation.py", knownissue.Issue{Violation: `^the body ended normally after \d+ of about 1000 chunks`}},
+	"two_nginx_hide_truncation": {"clients/proxy_chain_truncation.py", issue{Violation: `^the body ended normally after \d+ of about 1000 chunks`}},
 
-	"crash_before_standby_has_blocks": {"faults/fault_during_repair.py", knownissue.Issue{Violation: onlyPauses}},
-	"crash_before_standby_has_log":    {"faults/crash_before_standby_has_log.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
-	"inputs_keep_crashing_engines":    {"faults/input_crashes_engine.py --crash-phase prefill --vary-input", knownissue.Issue{Violation: onlyPauses}},
-	"cpu_shortage":                    {"faults/cpu_shortage.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
-	"drain_under_cpu_shortage":        {"faults/drain_under_cpu_shortage.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
-	"two_crashes_with_full_memory":    {"faults/two_crashes_with_full_memory.py", knownissue.Issue{Violation: onlyPauses, IsIntermittent: true}},
-	"dead_standby_without_quorum":     {"core/dead_standby_without_quorum.py", knownissue.Issue{Violation: `buddy: \{('[^']*(session_unavailable|done:length)': \d+(, )?)+\}$`}},
+	"crash_before_standby_has_blocks": {"faults/fault_during_repair.py", issue{Violation: onlyPauses}},
+	"crash_before_standby_has_log":    {"faults/crash_before_standby_has_log.py", issue{Violation: onlyPauses, IsIntermittent: true}},
+	"inputs_keep_crashing_engines":    {"faults/input_crashes_engine.py --crash-phase prefill --vary-input", issue{Violation: onlyPauses}},
+	"cpu_shortage":                    {"faults/cpu_shortage.py", issue{Violation: onlyPauses, IsIntermittent: true}},
+	"drain_under_cpu_shortage":        {"faults/drain_under_cpu_shortage.py", issue{Violation: onlyPauses, IsIntermittent: true}},
+	"two_crashes_with_full_memory":    {"faults/two_crashes_with_full_memory.py", issue{Violation: onlyPauses, IsIntermittent: true}},
+	"dead_standby_without_quorum":     {"core/dead_standby_without_quorum.py", issue{Violation: `buddy: \{('[^']*(session_unavailable|done:length)': \d+(, )?)+\}$`}},
 }

@@ -11,15 +11,13 @@ import (
 type Issue struct {
 	// Violation is a regular expression for the message of the bug's own violation.
 	Violation string
-	// IsIntermittent reports that the bug does not show in every run.
-	IsIntermittent bool
 }
 
 // CheckViolations takes all violations that a test has found. It fails t for each one that is not
-// the issue's, and for the absence of an issue that is not intermittent.
+// the issue's, and for the issue's absence.
 func (i Issue) CheckViolations(t testing.TB, violations ...string) {
 	t.Helper()
-	if len(violations) == 0 && !i.IsIntermittent {
+	if len(violations) == 0 {
 		t.Errorf("no violation matches %q; if the bug is fixed, require that in this test, and remove it from README.md", i.Violation)
 	}
 	pattern := regexp.MustCompile(i.Violation)

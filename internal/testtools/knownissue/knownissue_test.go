@@ -11,16 +11,15 @@ func (r *failureRecorder) Errorf(string, ...any) { r.hasFailed = true }
 
 func TestOnlyTheKnownViolationIsTolerated(t *testing.T) {
 	for _, test := range []struct {
-		violations                     []string
-		isIntermittent, expectsFailure bool
+		violations     []string
+		expectsFailure bool
 	}{
 		{violations: []string{"pause of 4 s"}},
-		{isIntermittent: true},
 		{expectsFailure: true},
-		{violations: []string{"pause of 4 s", "wrong token"}, isIntermittent: true, expectsFailure: true},
+		{violations: []string{"pause of 4 s", "wrong token"}, expectsFailure: true},
 	} {
 		recorder := &failureRecorder{TB: t}
-		Issue{Violation: "^pause", IsIntermittent: test.isIntermittent}.CheckViolations(recorder, test.violations...)
+		Issue{Violation: "^pause"}.CheckViolations(recorder, test.violations...)
 		if recorder.hasFailed != test.expectsFailure {
 			t.Errorf("hasFailed is %t for %+v", recorder.hasFailed, test)
 		}

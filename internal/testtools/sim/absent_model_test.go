@@ -35,6 +35,7 @@ func (w *world) requireRetryableRefusal() {
 }
 
 func TestModelOfUnregisteredNodesIsKnown(t *testing.T) {
+	t.Parallel()
 	w := newSpaciousWorld(0, 2)
 	requireNoViolation(t, w, func() {
 		w.unregisterModel()
@@ -43,6 +44,7 @@ func TestModelOfUnregisteredNodesIsKnown(t *testing.T) {
 }
 
 func TestNewGatewayKnowsModelOfUnregisteredNodes(t *testing.T) {
+	t.Parallel()
 	w := newSpaciousWorld(0, 2)
 	requireNoViolation(t, w, func() {
 		w.unregisterModel()

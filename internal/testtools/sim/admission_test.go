@@ -10,6 +10,7 @@ import (
 )
 
 func TestFailingTokenizerHandsSessionsOver(t *testing.T) {
+	t.Parallel()
 	w := newSlowLinkWorld(0, 10)
 	result := w.execute(func() {
 		w.startCluster()
@@ -38,6 +39,7 @@ func TestFailingTokenizerHandsSessionsOver(t *testing.T) {
 }
 
 func TestRenderingEndsWithItsGateway(t *testing.T) {
+	t.Parallel()
 	const requestCount = 200
 	w := newSpaciousWorld(0, 2)
 	w.mode = modeMultiple
@@ -68,6 +70,7 @@ func TestRenderingEndsWithItsGateway(t *testing.T) {
 
 // TestRampWithSmallBlocks needs a tenth of the link budget, but has the round trips of busy hosts.
 func TestRampWithSmallBlocks(t *testing.T) {
+	t.Parallel()
 	const createCount, createInterval, maxDelay = 100, 50 * time.Millisecond, time.Second
 	w := newSlowLinkWorld(0, 10)
 	w.config.LinkGbps, w.config.Engine.BlockSize = 10, storedBlockSize

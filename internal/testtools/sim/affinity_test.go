@@ -11,6 +11,7 @@ import (
 // TestSimultaneousGatewaysDoNotOverloadAHolder starts one conversation with the same system
 // prompt on every gateway, so that none of them knows of the others' creates.
 func TestSimultaneousGatewaysDoNotOverloadAHolder(t *testing.T) {
+	t.Parallel()
 	const nodeCount, maxTurnCount = 24, 6
 	f := newFleet(0, nodeCount, 6)
 	f.gatewayCount = nodeCount

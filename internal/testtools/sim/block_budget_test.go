@@ -8,7 +8,7 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 var burstSeedCount = flag.Uint64("burst-seeds", 3, "seeds for each case of TestSimultaneousBlocksKeepBudget; TestFullLinkSurvivesFaults runs 20 times as many")
@@ -23,6 +23,8 @@ type burstCase struct {
 }
 
 func TestSimultaneousBlocksKeepBudget(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	// With lastToken input tokens, every first token completes a block.
 	const lastToken = fake.TokensPerBlock - 1
 	for _, c := range []burstCase{
@@ -84,6 +86,7 @@ func (c burstCase) runTurns(w *world) {
 
 // TestInputDoesNotStarveLogs starts sessions while live blocks and input fill the link.
 func TestInputDoesNotStarveLogs(t *testing.T) {
+	t.Parallel()
 	for seed := range *burstSeedCount {
 		w := newSlowLinkWorld(seed, 10)
 		w.mode, w.nodeCount, w.config.LinkGbps = modeMultiple, 4, 0.1
@@ -115,6 +118,7 @@ func TestInputDoesNotStarveLogs(t *testing.T) {
 
 // TestBlockNearBudget expects a stream to finish or be refused, never to wait for ever.
 func TestBlockNearBudget(t *testing.T) {
+	t.Parallel()
 	for blockShare, isAdmitted := range map[float64]bool{0.2: true, 0.33: false, 0.5: false, 1.2: false} {
 		w := newSlowLinkWorld(0, 2)
 		w.config.LinkGbps, w.allowsRefusals = w.config.LinkGbps*nominalBlockSize/blockShare/w.config.GetLinkBudget(), true
@@ -139,19 +143,24 @@ func newFullLinkWorld(seed uint64) *world {
 // TestFullLinkKeepsPauses limits the pauses in seeds of TestFullLinkSurvivesFaults. Any change of the
 // protocol can shift their runs.
 func TestFullLinkKeepsPauses(t *testing.T) {
-	var violations []string
-	for _, seed := range []uint64{250, 365, 394, 498} {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	checkKnownSeeds(t, map[uint64]knownSeed{
+		250: {},
+		365: {toleratedPause: 5 * time.Second},
+		394: {},
+		498: {toleratedPause: 4 * time.Second, violation: "^drain timeout "},
+	}, func(seed uint64, toleratedPause time.Duration) Result {
 		w := newFullLinkWorld(seed)
-		w.isRandom = true
-		if result := w.execute(w.runScenario); result.Violation != nil {
-			violations = append(violations, result.Violation.Error())
-		}
-	}
-	knownissue.Issue{Violation: "^long pause ", IsIntermittent: true}.CheckViolations(t, violations...)
+		w.isRandom, w.toleratedPause = true, toleratedPause
+		return w.execute(w.runScenario)
+	})
 }
 
 // TestFullLinkSurvivesFaults runs the faults of TestSeeds on a link that live blocks fill.
 func TestFullLinkSurvivesFaults(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for seed := range 20 * *burstSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

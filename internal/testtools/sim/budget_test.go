@@ -7,6 +7,7 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // newSlowLinkWorld returns a world without a workload in which no second may exceed
@@ -27,6 +28,7 @@ func newSlowLinkWorld(seed uint64, tokenRate float64) *world {
 // TestShortCreateDuringFailover starts sessions while a failover's log fills the
 // budget between the two remaining nodes.
 func TestShortCreateDuringFailover(t *testing.T) {
+	t.Parallel()
 	w := newSlowLinkWorld(0, 10)
 	w.nodeCount, w.rackCount, w.minPadding = 3, 3, int(2*w.config.GetLinkBudget())
 	result := w.execute(func() {
@@ -50,6 +52,8 @@ func TestShortCreateDuringFailover(t *testing.T) {
 }
 
 func TestLargeLogsKeepBudget(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	// Each log is larger than a second's budget, or all of them together are.
 	for _, logs := range []struct {
 		count int
@@ -87,6 +91,7 @@ func TestLargeLogsKeepBudget(t *testing.T) {
 // TestQueuedLogsUseBudget queues 20 fragmented logs in each direction between two
 // nodes. Grants for the logs that wait behind the first must not use up the budget.
 func TestQueuedLogsUseBudget(t *testing.T) {
+	t.Parallel()
 	const logCount, logShare = 40, 0.1
 	for seed := range uint64(5) {
 		w := newSlowLinkWorld(seed, 1)
@@ -109,6 +114,7 @@ func TestQueuedLogsUseBudget(t *testing.T) {
 // TestLogsPassSlowNetwork has a round trip that exceeds the suspect timeout. Echoes
 // still advance, so no node is suspected, and a failover must not wait for ever.
 func TestLogsPassSlowNetwork(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		w := newSlowLinkWorld(seed, 10)
 		w.mode, w.nodeCount, w.minPadding = modeMultiple, 3, int(0.01*w.config.GetLinkBudget())
@@ -138,6 +144,8 @@ func TestLogsPassSlowNetwork(t *testing.T) {
 // TestStalledRelayKeepsBudget relays large requests to a node whose own copies fill its link, and
 // stalls the relay's connection. The node cannot count what it has not received.
 func TestStalledRelayKeepsBudget(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for seed := range uint64(60) {
 		w := newSlowLinkWorld(seed, 10)
 		w.mode = modeMultiple

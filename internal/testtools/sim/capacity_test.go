@@ -12,6 +12,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 var capacitySeedCount = flag.Uint64("capacity-seeds", 2, "seeds for each case of TestAdmittedTurnsSurviveCrash")
@@ -61,6 +62,7 @@ func requireNoViolation(t *testing.T, w *world, run func()) {
 }
 
 func TestTurnsBeyondEngineSlotsContinue(t *testing.T) {
+	t.Parallel()
 	w := newSpaciousWorld(0, 4)
 	w.mode, w.allowsRefusals, w.config.Engine.MaxSequences = modeMultiple, true, 4
 	requireNoViolation(t, w, func() {
@@ -78,6 +80,7 @@ func TestTurnsBeyondEngineSlotsContinue(t *testing.T) {
 
 // TestIdenticalTurnsStayWithinMemory generates equal blocks in many sequences, beside idle contexts that fill the memory.
 func TestIdenticalTurnsStayWithinMemory(t *testing.T) {
+	t.Parallel()
 	const memoryBlocks, turnCount = 600, 6
 	w := newSpaciousWorld(0, 2)
 	w.config.MemoryBytes = memoryBlocks * nominalBlockSize
@@ -119,6 +122,7 @@ func newCapacityWorld(seed uint64, nodeCount int, memoryBlocks int64) *world {
 }
 
 func TestFollowersCanRunTheirSessions(t *testing.T) {
+	t.Parallel()
 	for name, modify := range map[string]func(*nodeconfig.Config){
 		"other model":     func(c *nodeconfig.Config) { c.Engine.Models = []string{"other"} },
 		"fewer models":    func(c *nodeconfig.Config) { c.Engine.Models = []string{fake.Model} },
@@ -147,6 +151,7 @@ func TestFollowersCanRunTheirSessions(t *testing.T) {
 }
 
 func TestSmallerContextIsTheLastChoiceOfAFailover(t *testing.T) {
+	t.Parallel()
 	w := newCapacityWorld(0, 2, maxMemoryBlocks)
 	requireNoViolation(t, w, func() {
 		w.startCluster()
@@ -162,6 +167,7 @@ func TestSmallerContextIsTheLastChoiceOfAFailover(t *testing.T) {
 }
 
 func TestTurnFitsTheSmallestContext(t *testing.T) {
+	t.Parallel()
 	const inputTokens, contextTokens = 20, 60
 	w := newCapacityWorld(0, 2, maxMemoryBlocks)
 	requireNoViolation(t, w, func() {
@@ -181,6 +187,8 @@ func TestTurnFitsTheSmallestContext(t *testing.T) {
 
 // TestAdmittedTurnsSurviveCrash fills the cluster with turns of each of inputTokens, and crashes its first nodes.
 func TestAdmittedTurnsSurviveCrash(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for name, test := range map[string]struct {
 		memoryBlocks []int64
 		inputTokens  []int
@@ -217,6 +225,7 @@ func TestAdmittedTurnsSurviveCrash(t *testing.T) {
 }
 
 func TestAdmittedTurnsHaveMemoryForMaxTokens(t *testing.T) {
+	t.Parallel()
 	const maxTokens = 24_000
 	w := newCapacityWorld(0, 2, 4000)
 	w.config.TokenRate = 0
@@ -231,6 +240,8 @@ func TestAdmittedTurnsHaveMemoryForMaxTokens(t *testing.T) {
 
 // TestTurnsThatOutgrowTheirNodes starts three turns without max_tokens on two nodes.
 func TestTurnsThatOutgrowTheirNodes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	const contextTokens, memoryBlocks = 24_000, 3400
 	startTurns := func(w *world) []*clientCall {
 		w.config.TokenRate, w.config.MaxContextTokens = 0, contextTokens
@@ -277,6 +288,7 @@ func TestTurnsThatOutgrowTheirNodes(t *testing.T) {
 // TestSecondBuddiesLeaveMemoryForFailovers requires space for a late failover, once a full cluster has
 // added all the second buddies that it admits.
 func TestSecondBuddiesLeaveMemoryForFailovers(t *testing.T) {
+	t.Parallel()
 	w := newCapacityWorld(0, 5, 400)
 	w.config.BuddyCount, w.config.TokenRate = 2, 4
 	requireNoViolation(t, w, func() {
@@ -300,6 +312,7 @@ func TestSecondBuddiesLeaveMemoryForFailovers(t *testing.T) {
 // TestFullProtectionWaitsForStandbyLogs crashes a node as soon as all sessions report full protection
 // after a drain. Their logs take several seconds of each survivor's link budget.
 func TestFullProtectionWaitsForStandbyLogs(t *testing.T) {
+	t.Parallel()
 	w := newCapacityWorld(0, 4, 100*maxMemoryBlocks)
 	w.config.LinkGbps, w.config.TokenRate, w.config.Engine.BlockSize = 0.05, 4, storedBlockSize
 	w.minPadding = int(w.config.GetLinkBudget() / 4)

@@ -12,6 +12,7 @@ import (
 // TestLateBlockOfReplacedAnswer delays the blocks of an answer until the next turn has replaced
 // its tokens by those of its text. The buddy then takes over.
 func TestLateBlockOfReplacedAnswer(t *testing.T) {
+	t.Parallel()
 	w := newSlowLinkWorld(0, 0)
 	w.config.LinkGbps, w.unreliableShare, w.workload.isStopped = 10, 0, false
 	result := w.execute(func() {

@@ -10,6 +10,7 @@ import (
 // TestDepartedGatewayDelaysNoHandover drains an owner just after the restart of one of two gateways
 // that read its session. Each handover of a rolling restart would otherwise wait for both leases.
 func TestDepartedGatewayDelaysNoHandover(t *testing.T) {
+	t.Parallel()
 	w := newCapacityWorld(0, 4, maxMemoryBlocks)
 	w.gatewayCount = 2
 	requireNoViolation(t, w, func() {

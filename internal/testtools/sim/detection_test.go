@@ -7,6 +7,7 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // startStreams creates count sessions and returns their records.
@@ -25,6 +26,8 @@ func (w *world) startStreams(count int) (records []wire.Record) {
 // TestSplitWithBridge divides the members into two sides, which only one node joins.
 // No client may wait for 3 s.
 func TestSplitWithBridge(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for seed := range uint64(20) {
 		w := newSlowLinkWorld(seed, 10)
 		w.nodeCount, w.rackCount, w.gatewayCount = 9, 9, 2
@@ -50,6 +53,7 @@ func TestSplitWithBridge(t *testing.T) {
 // TestSlowPathIsAvoided delays only the path between the gateway and one node, which
 // therefore stays ready.
 func TestSlowPathIsAvoided(t *testing.T) {
+	t.Parallel()
 	w := newSlowLinkWorld(0, 10)
 	w.gatewayCount = 1
 	result := w.execute(func() {
@@ -73,6 +77,7 @@ func TestSlowPathIsAvoided(t *testing.T) {
 
 // TestReplacedOwnerReportsNoUsage deletes sessions while their former owner is cut off.
 func TestReplacedOwnerReportsNoUsage(t *testing.T) {
+	t.Parallel()
 	w := newSlowLinkWorld(0, 10)
 	result := w.execute(func() {
 		w.startCluster()
@@ -94,6 +99,7 @@ func TestReplacedOwnerReportsNoUsage(t *testing.T) {
 
 // TestDeletedTurnIsBilledDespiteCrash crashes an owner before it learns that its deletion has succeeded.
 func TestDeletedTurnIsBilledDespiteCrash(t *testing.T) {
+	t.Parallel()
 	w := newSlowLinkWorld(0, 10)
 	result := w.execute(func() {
 		w.startCluster()

@@ -11,6 +11,7 @@ import (
 // TestOutdatedRecordWithoutDirectory asks a gateway that is cut off from the
 // directory about a session that was deleted through another gateway.
 func TestOutdatedRecordWithoutDirectory(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		w := newSlowLinkWorld(seed, 10)
 		result := w.execute(func() {
@@ -35,6 +36,7 @@ func TestOutdatedRecordWithoutDirectory(t *testing.T) {
 // TestDeleteOutlastsElection cuts off the gateway or the owner from the directory for
 // longer than one request's timeout.
 func TestDeleteOutlastsElection(t *testing.T) {
+	t.Parallel()
 	for _, cutsOwner := range []bool{false, true} {
 		w := newSlowLinkWorld(0, 10)
 		result := w.execute(func() {
@@ -58,6 +60,7 @@ func TestDeleteOutlastsElection(t *testing.T) {
 // TestProposerLosesDirectory cuts a node off from the directory at each moment of
 // its own reconfiguration. No client may wait for 3 s.
 func TestProposerLosesDirectory(t *testing.T) {
+	t.Parallel()
 	create := wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 100}
 	for name, startChange := range map[string]func(w *world, owner *node){
 		"handover": func(_ *world, owner *node) { owner.requestDrain() },

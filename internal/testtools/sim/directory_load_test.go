@@ -8,6 +8,7 @@ import (
 // TestFailoversShareOneRead powers a node off during an election. Each survivor then waits
 // with one read, and each session needs only its swap.
 func TestFailoversShareOneRead(t *testing.T) {
+	t.Parallel()
 	cluster := scaledCluster{nodeCount: 4, rackCount: 4, streamsPerNode: 12, contextTokens: 32, tokenScale: 1, tokenRate: 40, linkGbps: 10, copyCount: 3}
 	cluster.runScript(t, func(f *fleet) {
 		victims := f.nodes[:1]

@@ -7,6 +7,7 @@ import (
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // runOverQuota runs script on a stream whose directory then refuses swaps.
@@ -32,6 +33,8 @@ func (n *node) requestDrain() {
 
 // TestRefusedSwapUnseals relies on the check that no client waits for 3 s.
 func TestRefusedSwapUnseals(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for name, startChange := range map[string]func(owner, buddy *node){
 		"owner drains":       func(owner, _ *node) { owner.requestDrain() },
 		"buddy drains":       func(_, buddy *node) { buddy.requestDrain() },
@@ -52,6 +55,7 @@ func TestRefusedSwapUnseals(t *testing.T) {
 // TestRefusedRepetitionStaysSealed delays a takeover's first swap until its
 // repetitions have been refused, the owner has returned and the quota is raised.
 func TestRefusedRepetitionStaysSealed(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(50) {
 		if violation := runOverQuota(seed, func(w *world, owner, buddy *node) {
 			w.mode = modeMultiple

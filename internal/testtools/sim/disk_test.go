@@ -8,10 +8,12 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // TestDiskCacheSurvivesFaults runs the faults of TestSeeds on nodes that depend on their disks.
 func TestDiskCacheSurvivesFaults(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	readCount := 0
 	for seed := range getSeedCount() / 20 {
@@ -61,6 +63,7 @@ func (w *world) runDiskTurns(operation wire.Operation, after uint64, inputTokens
 
 // TestResumeFromDisk fills the disks with five times the memory, and then changes their behavior.
 func TestResumeFromDisk(t *testing.T) {
+	t.Parallel()
 	for name, behavior := range map[string]diskBehavior{
 		"healthy":    healthyDisk,
 		"slow":       {maxDelay: 20 * time.Second},
@@ -94,6 +97,8 @@ func TestResumeFromDisk(t *testing.T) {
 
 // TestIdleBuddyPrefersItsDisk starts new epochs, in which buddies complete their copies again.
 func TestIdleBuddyPrefersItsDisk(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for seed := range uint64(10) {
 		w := newDiskWorld(seed)
 		result := w.execute(func() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // fillClusterAroundRestart adds three nodes to the first, and fills them before and after the restart of one.
@@ -25,6 +26,8 @@ func (w *world) fillClusterAroundRestart() []*clientCall {
 // TestFullClusterSurvivesCrashAfterReturn crashes a node of a full cluster after another has returned. That one
 // is the standby of few sessions, so the first failovers fill the only nodes that its own sessions can use.
 func TestFullClusterSurvivesCrashAfterReturn(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for name, test := range map[string]struct {
 		firstNodeBlocks int64
 		linkGbps        float64
@@ -55,6 +58,8 @@ func TestFullClusterSurvivesCrashAfterReturn(t *testing.T) {
 
 // TestFullClusterDrainsAfterReturn drains that node instead. Its streams must continue even if the drain times out.
 func TestFullClusterDrainsAfterReturn(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	const drainTimeout = 20 * time.Second
 	var violations []string
 	for seed := range 4 * *capacitySeedCount {
@@ -70,12 +75,13 @@ func TestFullClusterDrainsAfterReturn(t *testing.T) {
 			w.requireStreaming(calls, 2*wire.RegistrationTTL)
 		})
 	}
-	knownissue.Issue{Violation: "^the drain of seed [0-9]+ is incomplete$", IsIntermittent: true}.CheckViolations(t, violations...)
+	knownissue.Issue{Violation: "^the drain of seed [0-9]+ is incomplete$"}.CheckViolations(t, violations...)
 }
 
 // TestDisplacementKeepsRacks crashes a rack of a full cluster after a node of another shared rack has returned.
 // It shows that a turn without a member on the crashed rack can end up with both members on one rack.
 func TestDisplacementKeepsRacks(t *testing.T) {
+	t.Parallel()
 	var violations []string
 	for seed := range uint64(4) {
 		w := newCapacityWorld(seed, 5, 600)

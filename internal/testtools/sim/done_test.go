@@ -52,6 +52,7 @@ func (s *secondTurn) requireSurvival() {
 // half of the seeds, the standby loses its packets for 60 ms at the end of the turn. In a quarter, it has
 // to fetch the turn's input.
 func TestSessionSurvivesTwoCrashesAfterDone(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(60) {
 		w := newSpaciousWorld(seed, 5)
 		requireNoViolation(t, w, func() {
@@ -73,6 +74,7 @@ func TestSessionSurvivesTwoCrashesAfterDone(t *testing.T) {
 
 // TestFailedStandbyDoesNotHoldDone fails the standby at each phase of a turn's end, while no failover is possible.
 func TestFailedStandbyDoesNotHoldDone(t *testing.T) {
+	t.Parallel()
 	for _, inject := range []func(*fault){(*fault).crashNode, (*fault).powerOffNode, (*fault).pauseNode} {
 		for seed := range uint64(40) {
 			w := newSpaciousWorld(seed, 5)
@@ -94,6 +96,7 @@ func TestFailedStandbyDoesNotHoldDone(t *testing.T) {
 
 // TestDoneWaitsForReplacedStandby replaces the standby during the turn, so that the record does not name the new one.
 func TestDoneWaitsForReplacedStandby(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		w := newSpaciousWorld(seed, 6)
 		requireNoViolation(t, w, func() {

@@ -10,6 +10,7 @@ import (
 // TestDrainUsesMemoryThatBecomesFree drains a node whose only replacement has memory for one of two
 // sessions, and deletes that one once the other's move has failed for 9 s.
 func TestDrainUsesMemoryThatBecomesFree(t *testing.T) {
+	t.Parallel()
 	w := newCapacityWorld(0, 2, maxMemoryBlocks)
 	w.minPadding = 30 * nominalBlockSize
 	requireNoViolation(t, w, func() {

@@ -10,6 +10,7 @@ import (
 // TestStandbyStopsProposingEndedSession lets a standby take over a session that the directory has lost.
 // After lost frames, each candidate reads the record before it has the log, and so refuses.
 func TestStandbyStopsProposingEndedSession(t *testing.T) {
+	t.Parallel()
 	w := newCapacityWorld(0, 5, maxMemoryBlocks)
 	w.config.LinkGbps, w.directoryDelay, w.minPadding = 0.05, time.Millisecond, 10*nominalBlockSize
 	requireNoViolation(t, w, func() {

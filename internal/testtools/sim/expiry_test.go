@@ -12,6 +12,7 @@ import (
 // the idle timeout. The session is idle only on its owner, and checkDeletion fails if it
 // expires before its last event is committed.
 func TestUncommittedTurnDoesNotExpire(t *testing.T) {
+	t.Parallel()
 	w := newSlowLinkWorld(0, 10)
 	w.config.IdleTimeout = 50 * time.Millisecond
 	w.config.SuspectTimeout = time.Second

@@ -9,6 +9,7 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 const (
@@ -58,6 +59,8 @@ func requireProgress(w *world, call *clientCall, duration time.Duration) {
 }
 
 func TestStreamContinuesDuringUnresolvedSwap(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for seed := range uint64(60) {
 		w := newSpaciousWorld(seed, 5)
 		requireNoViolation(t, w, func() {
@@ -71,6 +74,7 @@ func TestStreamContinuesDuringUnresolvedSwap(t *testing.T) {
 
 // TestNextTurnStartsDuringUnresolvedSwap has an input that the candidate must fetch.
 func TestNextTurnStartsDuringUnresolvedSwap(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		w := newSpaciousWorld(seed, 5)
 		w.prefillTokenDuration = time.Second / fake.DefaultPrefillRate
@@ -90,6 +94,8 @@ func TestNextTurnStartsDuringUnresolvedSwap(t *testing.T) {
 // TestFaultDuringUnresolvedSwapLosesNoToken fails each node at a random time up to the swap's resolution.
 // It relies on the checks that each recorded member has all released tokens.
 func TestFaultDuringUnresolvedSwapLosesNoToken(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for seed := range uint64(300) {
 		w := newSpaciousWorld(seed, 4)
 		requireNoViolation(t, w, func() {
@@ -120,6 +126,8 @@ func (f *fault) interruptSwap() {
 
 // TestInterruptedSwaps takes the flags of TestSeeds, and runs a tenth as many seeds.
 func TestInterruptedSwaps(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	first, count := *firstSeed, getSeedCount()/10
 	var trace io.Writer
 	if *traceSeed >= 0 {

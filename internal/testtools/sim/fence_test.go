@@ -14,6 +14,7 @@ import (
 // whose events reach one gateway late, while its successor serves another. From seed 100 on,
 // that gateway's other links refuse connections.
 func TestFormerOwnerIsFenced(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(140) {
 		w := newWorld(seed, nil)
 		w.mode, w.config.TokenRate, w.config.AbandonTimeout, w.workload.isStopped = modeMultiple, 40, time.Minute, true
@@ -60,6 +61,7 @@ func TestFormerOwnerIsFenced(t *testing.T) {
 
 // TestGatewayIsConnectedToBuddies has more nodes than one gateway prefers.
 func TestGatewayIsConnectedToBuddies(t *testing.T) {
+	t.Parallel()
 	f := newFleet(0, 32, 8)
 	f.gatewayCount = 8
 	result := f.execute(func() {

@@ -7,6 +7,7 @@ import (
 
 // TestSingleTurnKeepsItsBuddy runs one turn on nodes with one slot, which its takeover reserve fills.
 func TestSingleTurnKeepsItsBuddy(t *testing.T) {
+	t.Parallel()
 	w := newSpaciousWorld(0, 6)
 	w.config.Engine.MaxSequences = 1
 	requireNoViolation(t, w, func() {

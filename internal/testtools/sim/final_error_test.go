@@ -12,6 +12,7 @@ import (
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/membership"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // misleadingFaultKinds make a running node look as if it had ended.
@@ -59,6 +60,8 @@ func (f *fault) delayRandomWatches() {
 
 // TestMisleadingFaults takes the flags of TestSeeds, and runs a tenth as many seeds.
 func TestMisleadingFaults(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	first, count := *firstSeed, getSeedCount()/10
 	var trace io.Writer
 	if *traceSeed >= 0 {
@@ -93,6 +96,7 @@ func (w *world) restartGateways() {
 
 // TestOutdatedViewLosesNoSession has a live copy of every session throughout, and a node that could take another.
 func TestOutdatedViewLosesNoSession(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name      string
 		nodeCount int
@@ -170,6 +174,7 @@ func TestOutdatedViewLosesNoSession(t *testing.T) {
 // TestNewGatewayReportsLoss asks a gateway that has never seen the nodes registered. It may
 // report a crash only after 5 s of refusals, and must do so before its calls time out.
 func TestNewGatewayReportsLoss(t *testing.T) {
+	t.Parallel()
 	for _, isPoweredOff := range []bool{false, true} {
 		w := newSpaciousWorld(0, 3)
 		w.mode = modeMultiple
@@ -206,6 +211,7 @@ func TestNewGatewayReportsLoss(t *testing.T) {
 
 // TestIdleSessionsSurviveTwoCrashesInFullCluster lets running turns take all memory that remains.
 func TestIdleSessionsSurviveTwoCrashesInFullCluster(t *testing.T) {
+	t.Parallel()
 	const sessionCount = 100
 	w := newSpaciousWorld(0, 5)
 	w.mode, w.isConstrained = modeMultiple, true

@@ -16,6 +16,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 var (
@@ -268,6 +269,8 @@ func (f *fleet) measureSteadyState() string {
 
 // TestFleet runs full-size logs through each kind of failure. With -v it prints the measurements.
 func TestFleet(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for _, name := range []string{workload.Dense, workload.Agent} {
 		if *fleetWorkload != "" && *fleetWorkload != name {
 			continue

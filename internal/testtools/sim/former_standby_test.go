@@ -9,6 +9,7 @@ import (
 
 // TestSilentFormerStandbyDoesNotDelayLoss crashes the members of a running turn once its standby has been replaced.
 func TestSilentFormerStandbyDoesNotDelayLoss(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		w := newSpaciousWorld(seed, 6)
 		requireNoViolation(t, w, func() {
@@ -29,6 +30,7 @@ func TestSilentFormerStandbyDoesNotDelayLoss(t *testing.T) {
 // TestCrashedThenSilentStandbyDoesNotDelayLoss powers off the machine of a crashed standby, before
 // or long after the expiry of its registration.
 func TestCrashedThenSilentStandbyDoesNotDelayLoss(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		for _, powerOffDelay := range []time.Duration{time.Second, 20 * time.Second} {
 			w := newSpaciousWorld(seed, 6)

@@ -9,11 +9,14 @@ import (
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // TestSurvivorsOfTwoCrashesResume crashes two nodes of a full cluster. The others have memory for only
 // some sessions, which need that of the rest before the crashed nodes' registrations expire.
 func TestSurvivorsOfTwoCrashesResume(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w := newCapacityWorld(seed, 5, 2000)
@@ -48,6 +51,7 @@ func TestSurvivorsOfTwoCrashesResume(t *testing.T) {
 
 // TestYieldingSessionsUseNewNodes adds nodes after the sessions without a second copy have given up their memory.
 func TestYieldingSessionsUseNewNodes(t *testing.T) {
+	t.Parallel()
 	w := newCapacityWorld(0, 5, 2000)
 	w.config.TokenRate, w.isConstrained = 10, true
 	requireNoViolation(t, w, func() {
@@ -70,6 +74,7 @@ func TestYieldingSessionsUseNewNodes(t *testing.T) {
 
 // TestSimultaneousLargeTurnsSurviveCrash starts two turns at the same moment, of which four nodes can repair only one.
 func TestSimultaneousLargeTurnsSurviveCrash(t *testing.T) {
+	t.Parallel()
 	const inputTokens, maxTokens = 3400, 200
 	for _, operation := range []wire.Operation{wire.OperationCreate, wire.OperationTurn} {
 		t.Run(fmt.Sprint("operation ", operation), func(t *testing.T) {

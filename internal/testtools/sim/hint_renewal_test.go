@@ -6,12 +6,15 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // TestHintsOutlastLongUse keeps conversations in use for longer than the lifetime of a hint,
 // with one turn or with many. Their next turns, and new conversations with their system
 // prompts, must then find the cache.
 func TestHintsOutlastLongUse(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	const conversationCount, useSeconds = 4, 656
 	for name, turnCount := range map[string]int{"one turn": 1, "many turns": 16} {
 		t.Run(name, func(t *testing.T) {

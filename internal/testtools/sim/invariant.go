@@ -52,7 +52,16 @@ func (c *clientCall) checkPause() {
 		}
 	}
 	if w.longestPause = max(w.longestPause, pause); pause > limit {
-		w.failCheck("long pause", "client-%d has waited %v after event %d of %s", c.index, pause, c.cursor, c.request.Key)
+		w.reportLongPause(pause, formatText("client-%d has waited %v after event %d of %s", c.index, pause, c.cursor, c.request.Key))
+	}
+}
+
+// reportLongPause takes a pause above its promised limit. It ends the run if pause exceeds toleratedPause.
+func (w *world) reportLongPause(pause time.Duration, detail string) {
+	if pause > w.toleratedPause {
+		w.failCheck("long pause", "%s", detail)
+	} else if pause > w.longPauseDuration {
+		w.longPause, w.longPauseDuration = &Violation{"tolerated pause", w.now, detail}, pause
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // runWithoutLastOldNode calls run once the last node with the weights of calls has crashed. Three nodes have new weights.
@@ -35,6 +36,8 @@ func runWithoutLastOldNode(t *testing.T, run func(w *world, calls []*clientCall,
 }
 
 func TestTurnsContinueWhenTheLastOldNodeReturns(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	runWithoutLastOldNode(t, func(w *world, calls []*clientCall, seed uint64) {
 		if seed%2 == 1 { // The waiting turns must not delay a drain, and must survive another crash.
 			w.nodes[2].startDrain(time.Hour, func() {})
@@ -66,6 +69,7 @@ func (w *world) readTurnsAgain(calls []*clientCall) (readers []*clientCall) {
 }
 
 func TestSessionsOutlastTheLastOldNode(t *testing.T) {
+	t.Parallel()
 	runWithoutLastOldNode(t, func(w *world, calls []*clientCall, _ uint64) {
 		w.startNode(1)
 		w.runFor(wire.RegistrationTTL)
@@ -85,6 +89,7 @@ func TestSessionsOutlastTheLastOldNode(t *testing.T) {
 
 // TestWaitingTurnDoesNotBlockFinishedTurns reads the first turn of sessions whose second waits for the last old node.
 func TestWaitingTurnDoesNotBlockFinishedTurns(t *testing.T) {
+	t.Parallel()
 	const firstDoneID = 101
 	w := newCapacityWorld(0, 2, maxMemoryBlocks)
 	w.config.TokenRate = 30

@@ -93,6 +93,7 @@ func requireSessionExists(w *world, expected bool) {
 }
 
 func TestSlowReaderSurvivesEpochChange(t *testing.T) {
+	t.Parallel()
 	for name, changeEpoch := range epochChanges {
 		for _, lifetime := range []wire.Lifetime{wire.LifetimeEphemeral, wire.LifetimeReplayable, wire.LifetimeDefault} {
 			t.Run(fmt.Sprintf("%s/lifetime=%d", name, lifetime), func(t *testing.T) {
@@ -104,6 +105,7 @@ func TestSlowReaderSurvivesEpochChange(t *testing.T) {
 
 // TestSlowReaderSurvivesPausedGateway changes the epoch after the owner has detached the gateway.
 func TestSlowReaderSurvivesPausedGateway(t *testing.T) {
+	t.Parallel()
 	for name, changeEpoch := range epochChanges {
 		t.Run(name, func(t *testing.T) {
 			runLifetimeScript(t, func(w *world) {
@@ -120,6 +122,7 @@ func TestSlowReaderSurvivesPausedGateway(t *testing.T) {
 }
 
 func TestEpochChangesKeepIdleTimeout(t *testing.T) {
+	t.Parallel()
 	for name, changeEpoch := range epochChanges {
 		t.Run(name, func(t *testing.T) {
 			runLifetimeScript(t, func(w *world) {
@@ -140,6 +143,7 @@ func TestEpochChangesKeepIdleTimeout(t *testing.T) {
 }
 
 func TestEpochChangesKeepAbandonTimeout(t *testing.T) {
+	t.Parallel()
 	for name, changeEpoch := range epochChanges {
 		t.Run(name, func(t *testing.T) {
 			runLifetimeScript(t, func(w *world) {
@@ -159,6 +163,7 @@ func TestEpochChangesKeepAbandonTimeout(t *testing.T) {
 
 // TestFailoverWaitIsNoAbandonment seals the owner for longer than the abandon timeout.
 func TestFailoverWaitIsNoAbandonment(t *testing.T) {
+	t.Parallel()
 	runLifetimeScript(t, func(w *world) {
 		call := startTurnOf100(w, wire.LifetimeDefault)
 		pauseOtherNodes(w, shortAbandonTimeout+5*time.Second)
@@ -178,6 +183,7 @@ func refuseConnections(w *world, g *gateway, duration time.Duration) {
 }
 
 func TestLostGatewayHasOneAbandonTimeout(t *testing.T) {
+	t.Parallel()
 	for _, isPoweredOff := range []bool{false, true} {
 		runLifetimeScript(t, func(w *world) {
 			startEndlessTurn(w, wire.LifetimeEphemeral).gateway.terminate(isPoweredOff)
@@ -188,6 +194,7 @@ func TestLostGatewayHasOneAbandonTimeout(t *testing.T) {
 }
 
 func TestRefusingGatewayKeepsItsTurn(t *testing.T) {
+	t.Parallel()
 	runLifetimeScript(t, func(w *world) {
 		call := startTurnOf100(w, wire.LifetimeEphemeral)
 		refuseConnections(w, call.gateway, 300*time.Millisecond)
@@ -197,6 +204,7 @@ func TestRefusingGatewayKeepsItsTurn(t *testing.T) {
 }
 
 func TestReturningGatewayReadsCancelledTurn(t *testing.T) {
+	t.Parallel()
 	runLifetimeScript(t, func(w *world) {
 		call := startEndlessTurn(w, wire.LifetimeEphemeral)
 		refuseConnections(w, call.gateway, 5*time.Second)
@@ -208,6 +216,7 @@ func TestReturningGatewayReadsCancelledTurn(t *testing.T) {
 }
 
 func TestPausedGatewayHasAbandonTimeout(t *testing.T) {
+	t.Parallel()
 	runLifetimeScript(t, func(w *world) {
 		call := startTurnOf100(w, wire.LifetimeEphemeral)
 		call.gateway.pauseFor(shortAbandonTimeout - time.Second)
@@ -218,6 +227,7 @@ func TestPausedGatewayHasAbandonTimeout(t *testing.T) {
 
 // TestEarlyCancelIsBilled lets a cancel arrive while the reply to the turn waits for the buddy.
 func TestEarlyCancelIsBilled(t *testing.T) {
+	t.Parallel()
 	runLifetimeScript(t, func(w *world) {
 		gateway := startTurnOf100(w, wire.LifetimeDefault).gateway
 		w.runFor(3 * time.Second)
@@ -247,6 +257,7 @@ func startUnansweredTurn(w *world) *clientCall {
 
 // TestUnansweredTurnIsNotBilled seals the owner with a queued reply, until its gateway has given up.
 func TestUnansweredTurnIsNotBilled(t *testing.T) {
+	t.Parallel()
 	runLifetimeScript(t, func(w *world) {
 		turn := startUnansweredTurn(w)
 		w.runFor(shortAbandonTimeout + 15*time.Second)
@@ -267,6 +278,7 @@ func pauseOtherNodes(w *world, duration time.Duration) {
 
 // TestSuccessorDoesNotBillUnansweredTurn crashes the owner once it has sent the turn to its buddy.
 func TestSuccessorDoesNotBillUnansweredTurn(t *testing.T) {
+	t.Parallel()
 	runLifetimeScript(t, func(w *world) {
 		turn := startUnansweredTurn(w)
 		w.runFor(50 * time.Millisecond)
@@ -280,6 +292,7 @@ func TestSuccessorDoesNotBillUnansweredTurn(t *testing.T) {
 
 // TestRefusedTurnCanBeRepeated is TestSuccessorDoesNotBillUnansweredTurn with a client that follows Retry-After.
 func TestRefusedTurnCanBeRepeated(t *testing.T) {
+	t.Parallel()
 	runLifetimeScript(t, func(w *world) {
 		turn := startUnansweredTurn(w)
 		w.runFor(50 * time.Millisecond)
@@ -295,6 +308,7 @@ func TestRefusedTurnCanBeRepeated(t *testing.T) {
 
 // TestSessionReadStartsNoUnansweredTurn reads a conversation's session while the reply to its create is lost.
 func TestSessionReadStartsNoUnansweredTurn(t *testing.T) {
+	t.Parallel()
 	var violations []string
 	for _, lifetime := range []wire.Lifetime{wire.LifetimeEphemeral, wire.LifetimeDefault} {
 		runLifetimeScript(t, func(w *world) {
@@ -326,6 +340,7 @@ func TestSessionReadStartsNoUnansweredTurn(t *testing.T) {
 // TestSuccessorDropsAbandonedContinuation crashes the owner while the paused buddy has yet to read
 // a conversation's second turn, which the gateway then runs in a new session.
 func TestSuccessorDropsAbandonedContinuation(t *testing.T) {
+	t.Parallel()
 	runUsageScriptOnNodes(t, 6, func(w *world) {
 		turns := []workload.Turn{{MaxTokens: 20}, {HistoryLength: 1, MaxTokens: 1, ThinkTime: 2 * time.Second}}
 		c := w.newConversation(workload.Session{Turns: turns}, fake.Model)

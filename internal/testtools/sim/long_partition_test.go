@@ -6,6 +6,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/protocol/membership"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // cutAllLinks drops all packets between members for duration.
@@ -16,6 +17,8 @@ func (w *world) cutAllLinks(duration time.Duration) {
 // TestLongDirectoryPartitionLosesNoSession cuts all nodes off from the directory for longer than
 // membership.ReturnTimeout, in which no client sends a request.
 func TestLongDirectoryPartitionLosesNoSession(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	const duration = membership.ReturnTimeout + 30*time.Second
 	for _, test := range []struct {
 		name string

@@ -8,11 +8,14 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // TestTurnsOutgrowMemory admits turns without max_tokens, which reserve only a part of their memory, and
 // together need more than the nodes have. All must run to their ends.
 func TestTurnsOutgrowMemory(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	const turnCount, maxTokens = 3, 16_000
 	for name, inject := range map[string]func(*fault){"crash": (*fault).crashNode, "pause": (*fault).pauseNode, "drain": (*fault).drainNode} {
 		t.Run(name, func(t *testing.T) {
@@ -53,6 +56,8 @@ func TestTurnsOutgrowMemory(t *testing.T) {
 
 // TestReservedTurnIsNotSuspended starts one turn with max_tokens, and others without that outgrow both nodes.
 func TestReservedTurnIsNotSuspended(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	const contextTokens, maxTokens, memoryBlocks, otherCount = 36_000, 30_000, 8800, 4
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 // TestDrainTriesNodeAfterRefusal drains a buddy. The only node on an unused rack lacks the memory for the log.
 func TestDrainTriesNodeAfterRefusal(t *testing.T) {
+	t.Parallel()
 	w := newCapacityWorld(0, 3, maxMemoryBlocks)
 	w.config.BuddyCount, w.minPadding = 2, 60*nominalBlockSize
 	requireNoViolation(t, w, func() {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestDrainWithoutDirectoryPausesNoStream(t *testing.T) {
+	t.Parallel()
 	const maxTokenGap = 200 * time.Millisecond
 	for seed := range uint64(40) {
 		w := newWorld(seed, nil)
@@ -42,6 +43,7 @@ func TestDrainWithoutDirectoryPausesNoStream(t *testing.T) {
 // TestHandoverLosesLastAppends drains an owner whose last frames miss the successor, but reach the
 // other buddy. That buddy must not keep a longer log, which would show when it takes over.
 func TestHandoverLosesLastAppends(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		w := newSlowLinkWorld(seed, 40)
 		w.config.BuddyCount, w.config.LinkGbps, w.directoryDelay = 2, 10, 20*time.Millisecond

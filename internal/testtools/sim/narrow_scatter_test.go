@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // runRackLossAfterRestarts refills nodeCount nodes on two racks after each planned restart, and crashes a rack.
@@ -28,6 +29,8 @@ func runRackLossAfterRestarts(seed uint64, nodeCount, scatterWidth, restartCount
 
 // TestNarrowScatterWidthKeepsReserve requires admission to count the overfull nodes that are no partners.
 func TestNarrowScatterWidthKeepsReserve(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for seed := range uint64(3) {
 		for _, scatterWidth := range []int{1, 16} {
 			if violation := runRackLossAfterRestarts(seed, 4, scatterWidth, 2); violation != nil {
@@ -39,9 +42,11 @@ func TestNarrowScatterWidthKeepsReserve(t *testing.T) {
 
 // TestNarrowScatterWidthInLargeCluster shows that admission ignores the overfull nodes that are neither partners nor fallbacks.
 func TestNarrowScatterWidthInLargeCluster(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	var violations []string
 	if violation := runRackLossAfterRestarts(0, 24, 1, 6); violation != nil {
 		violations = append(violations, violation.Error())
 	}
-	knownissue.Issue{Violation: "^stopped stream ", IsIntermittent: true}.CheckViolations(t, violations...)
+	knownissue.Issue{Violation: "^stopped stream "}.CheckViolations(t, violations...)
 }

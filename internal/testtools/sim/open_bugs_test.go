@@ -9,10 +9,12 @@ import (
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // TestTurnOfLostMembersIsBilled crashes every node and the gateway before the turn's first usage record.
 func TestTurnOfLostMembersIsBilled(t *testing.T) {
+	t.Parallel()
 	var violations []string
 	runUsageScript(t, func(w *world) {
 		call := startEndlessTurn(w, wire.LifetimeDefault)
@@ -27,39 +29,41 @@ func TestTurnOfLostMembersIsBilled(t *testing.T) {
 	knownissue.Issue{Violation: "^[0-9]+ tokens were delivered, and none is billed"}.CheckViolations(t, violations...)
 }
 
-// TestRareSeeds lists the seeds that fail. Any change of the protocol can shift their runs.
+// TestRareSeeds lists seeds of TestSeeds that fail. Any change of the protocol can shift their runs.
+// A seed that passes again belongs in TestRegressionSeeds.
 func TestRareSeeds(t *testing.T) {
-	for violation, results := range map[string][]Result{
-		"^suspicion without a fault": {Run(20250377, nil)},
-		"^long pause": {
-			Run(40043858, nil), Run(79942, nil), Run(500010155, nil), runRollout(1795),
-			Run(700117402, nil), Run(700139863, nil), Run(700157088, nil), Run(700189672, nil),
-		},
-		"^drain timeout":            {Run(700138098, nil), Run(700164638, nil)},
-		"^memory limit":             {Run(700157395, nil)},
-		"^rollout stalls":           {runRollout(1875)},
-		"^unjustified cancellation": {Run(840014626, nil)},
-		"^wrong reply no_capacity":  {runRollout(1460), runRollout(1640), runRollout(3012)},
-		"^no recovery":              {Run(137349, nil), Run(700065852, nil)},
-	} {
-		var violations []string
-		for _, result := range results {
-			if result.Violation != nil {
-				violations = append(violations, result.Violation.Error())
-			}
-		}
-		knownissue.Issue{Violation: violation, IsIntermittent: true}.CheckViolations(t, violations...)
-	}
+	t.Parallel()
+	checkKnownSeeds(t, map[uint64]knownSeed{
+		500010155: {toleratedPause: 5 * time.Second},
+		700117402: {toleratedPause: 4 * time.Second},
+		700139863: {toleratedPause: 4 * time.Second},
+		700157088: {toleratedPause: 5 * time.Second},
+		700189672: {toleratedPause: 5 * time.Second},
+		700138098: {violation: "^drain timeout"},
+		700164638: {violation: "^drain timeout"},
+		840014626: {violation: "^unjustified cancellation"},
+	}, func(seed uint64, toleratedPause time.Duration) Result {
+		w := newRandomWorld(seed, nil)
+		w.toleratedPause = toleratedPause
+		return w.execute(w.runScenario)
+	})
 }
 
-// requireKnownViolation requires that run ends with a violation that matches pattern.
-func requireKnownViolation(t *testing.T, w *world, pattern string, run func()) {
-	t.Helper()
-	var violations []string
-	if result := w.execute(run); result.Violation != nil {
-		violations = append(violations, result.Violation.Error())
-	}
-	knownissue.Issue{Violation: pattern}.CheckViolations(t, violations...)
+// TestRareRolloutSeeds lists seeds of runRollout.
+func TestRareRolloutSeeds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	checkKnownSeeds(t, map[uint64]knownSeed{
+		1795: {toleratedPause: 4 * time.Second},
+		1875: {violation: "^rollout stalls"},
+		1460: {violation: "^wrong reply no_capacity"},
+		1640: {},
+		3012: {violation: "^wrong reply no_capacity"},
+	}, func(seed uint64, toleratedPause time.Duration) Result {
+		w := newWorld(seed, nil)
+		w.toleratedPause = toleratedPause
+		return w.runRollout()
+	})
 }
 
 // requireAnswer creates a session with input, which must generate its token.
@@ -72,6 +76,7 @@ func (w *world) requireAnswer(input string) {
 }
 
 func TestThreeCoincidentCrashesRefuseNoInput(t *testing.T) {
+	t.Parallel()
 	w := newSpaciousWorld(0, 8)
 	w.mode, w.coincidentCrashCount = modeMultiple, 3
 	requireKnownViolation(t, w, "^wrong reply invalid_request .* while it tokenized this input", func() {
@@ -81,6 +86,7 @@ func TestThreeCoincidentCrashesRefuseNoInput(t *testing.T) {
 }
 
 func TestSlowRenderOfSerialTokenizerSucceeds(t *testing.T) {
+	t.Parallel()
 	w := newSpaciousWorld(0, 3)
 	w.mode = modeMultiple
 	requireKnownViolation(t, w, "^refused input .*session_unavailable: 1$", func() {
@@ -91,6 +97,7 @@ func TestSlowRenderOfSerialTokenizerSucceeds(t *testing.T) {
 
 // TestSlowNodesKeepCacheHits starts conversations with a cached system prompt while all nodes stall.
 func TestSlowNodesKeepCacheHits(t *testing.T) {
+	t.Parallel()
 	const conversationCount = 8
 	var violations []string
 	for _, stallDuration := range []time.Duration{time.Millisecond, 350 * time.Millisecond} {

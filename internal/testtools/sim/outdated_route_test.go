@@ -10,6 +10,7 @@ import (
 // TestOutdatedRouteNeedsNoDirectory sends a next turn during an outage of etcd, with and without a rolling
 // restart since the gateway last served the session.
 func TestOutdatedRouteNeedsNoDirectory(t *testing.T) {
+	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
 		w := newSpaciousWorld(0, 5)
 		w.mode, w.config.IdleTimeout = modeMultiple, time.Hour

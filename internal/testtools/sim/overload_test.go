@@ -8,14 +8,15 @@ import (
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // saturateGateway slows a gateway at once, so that its streams need overloadFactor times its CPU.
-func saturateGateway(overloadFactor float64) *Violation {
+func saturateGateway(overloadFactor float64, toleratedPause time.Duration) Result {
 	const streamCount = 120
 	f := newFleet(0, 12, 6)
-	f.gatewayCount, f.mode = 1, modeSingle
-	result := f.execute(func() {
+	f.gatewayCount, f.mode, f.toleratedPause = 1, modeSingle, toleratedPause
+	return f.execute(func() {
 		f.startCluster()
 		for index := range streamCount {
 			f.startCall(wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.Model, MaxTokens: 10_000})
@@ -23,33 +24,35 @@ func saturateGateway(overloadFactor float64) *Violation {
 		f.runFor(time.Second)
 		f.gateways[0].messageDuration = time.Duration(overloadFactor * float64(time.Second) / streamCount / f.config.TokenRate)
 		if f.runFor(12 * time.Second); f.longestGap >= wire.MaxPause {
-			f.failCheck("long pause", "longest gap %v", f.longestGap)
+			f.reportLongPause(f.longestGap, fmt.Sprint("longest gap ", f.longestGap))
 		}
 	})
-	return result.Violation
 }
 
 // TestSaturatedGateway requires that no stream ends or pauses for wire.MaxPause.
 func TestSaturatedGateway(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for _, overloadFactor := range []float64{1.2, 2} {
-		if violation := saturateGateway(overloadFactor); violation != nil {
+		if violation := saturateGateway(overloadFactor, 0).Violation; violation != nil {
 			t.Errorf("overloadFactor %v: %v", overloadFactor, violation)
 		}
 	}
 }
 
-// TestGatewaySlowsFivefold shows that the events sent before flow control starts can take over wire.MaxPause.
+// TestGatewaySlowsFivefold shows that the events sent before flow control starts can take so long that a stream ends.
 func TestGatewaySlowsFivefold(t *testing.T) {
-	var violations []string
-	if violation := saturateGateway(5); violation != nil {
-		violations = append(violations, violation.Error())
-	}
-	knownissue.Issue{Violation: `^long pause `}.CheckViolations(t, violations...)
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	expected := knownSeed{toleratedPause: 9 * time.Second, violation: "^wrong error session_unavailable "}
+	expected.checkResult(t, saturateGateway(5, expected.toleratedPause))
 }
 
 // TestSaturatedGatewayRefusesSessions offers a gateway more streams than it can serve even with
 // flow control. It must refuse the excess, and serve the admitted ones.
 func TestSaturatedGatewayRefusesSessions(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	const requestCount = 500
 	f := newFleet(0, 12, 6)
 	f.gatewayCount, f.mode, f.allowsRefusals = 1, modeSingle, true
@@ -78,6 +81,7 @@ func (w *world) delayGateway(oneWayDelay time.Duration) {
 
 // TestLongerPathAdmitsSessions adds a constant 280 ms to the round trips of an idle and of a busy gateway.
 func TestLongerPathAdmitsSessions(t *testing.T) {
+	t.Parallel()
 	const requestCount = 10
 	for _, streamCount := range []int{0, 12} {
 		f := newFleet(0, 3, 3)
@@ -135,6 +139,7 @@ func measureRefusalAfterBurst(t *testing.T, timeout time.Duration) (refusalDurat
 // TestLongerPathDuringBurst requires that the refusal ends although no stream does. It shows that this takes
 // a minute, because the delay has grown with the calls, as that of a queue does.
 func TestLongerPathDuringBurst(t *testing.T) {
+	t.Parallel()
 	const timeout, expectedDuration = 70 * time.Second, 5 * time.Second
 	refusalDuration := measureRefusalAfterBurst(t, timeout)
 	if refusalDuration >= timeout {
@@ -149,24 +154,27 @@ func TestLongerPathDuringBurst(t *testing.T) {
 
 // TestGraduallySaturatedGatewayRefusesSessions offers a slow gateway one more stream in each second.
 func TestGraduallySaturatedGatewayRefusesSessions(t *testing.T) {
-	if admittedCount, violation := saturateGatewayGradually(100); violation != nil || admittedCount < 20 {
-		t.Errorf("%d admitted streams, expected at least 20; violation %v", admittedCount, violation)
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	if admittedCount, result := saturateGatewayGradually(100, 0); result.Violation != nil || admittedCount < 20 {
+		t.Errorf("%d admitted streams, expected at least 20; violation %v", admittedCount, result.Violation)
 	}
 }
 
 // TestGatewayStaysSaturatedForMinutes shows that the baseline follows a queue of streams that never end.
 func TestGatewayStaysSaturatedForMinutes(t *testing.T) {
-	var violations []string
-	if _, violation := saturateGatewayGradually(600); violation != nil {
-		violations = append(violations, violation.Error())
-	}
-	knownissue.Issue{Violation: `^long pause `}.CheckViolations(t, violations...)
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	expected := knownSeed{toleratedPause: 9 * time.Second, violation: "^wrong error session_unavailable "}
+	_, result := saturateGatewayGradually(600, expected.toleratedPause)
+	expected.checkResult(t, result)
 }
 
-func saturateGatewayGradually(requestCount int) (admittedCount int, violation *Violation) {
+func saturateGatewayGradually(requestCount int, toleratedPause time.Duration) (admittedCount int, result Result) {
 	f := newFleet(0, 12, 6)
 	f.gatewayCount, f.mode, f.allowsRefusals, f.isScripted = 1, modeSingle, true, true
-	result := f.execute(func() {
+	f.toleratedPause = toleratedPause
+	result = f.execute(func() {
 		f.startCluster()
 		f.gateways[0].messageDuration = 4 * time.Millisecond
 		for index := range requestCount {
@@ -174,5 +182,5 @@ func saturateGatewayGradually(requestCount int) (admittedCount int, violation *V
 			f.runFor(time.Second)
 		}
 	})
-	return len(f.firstTokenWaits), result.Violation
+	return len(f.firstTokenWaits), result
 }

@@ -2,12 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // addPacketLoss makes TCP retransmit a share of the packets that n sends, or that it receives.
@@ -25,6 +26,8 @@ func (w *world) addPacketLoss(n *node, share float64, isOutgoing bool) {
 // TestLossyNodeIsReplaced also stalls the node's connection to the directory, so that
 // it can complete no handover, create or delete.
 func TestLossyNodeIsReplaced(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for _, share := range []float64{0.05, 0.1, 0.2, 0.3, 0.5, 0.8} {
 		for seed := range uint64(10) {
 			w := newSlowLinkWorld(seed, 10)
@@ -55,6 +58,8 @@ func TestLossyNodeIsReplaced(t *testing.T) {
 
 // TestLossyOwnerContinuesWithoutDirectory expects the buddies to abandon their takeovers.
 func TestLossyOwnerContinuesWithoutDirectory(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for seed := range uint64(10) {
 		w := newSlowLinkWorld(seed, 10)
 		result := w.execute(func() {
@@ -72,8 +77,9 @@ func TestLossyOwnerContinuesWithoutDirectory(t *testing.T) {
 
 // runLossyRack loses no packets between the two nodes of the rack, so they are each other's
 // best candidates.
-func runLossyRack(seed uint64) Result {
+func runLossyRack(seed uint64, toleratedPause time.Duration) Result {
 	w := newSlowLinkWorld(seed, 10)
+	w.toleratedPause = toleratedPause
 	w.nodeCount = 6
 	w.rackCount = 3
 	w.config.ScatterWidth = 4
@@ -85,17 +91,21 @@ func runLossyRack(seed uint64) Result {
 		w.faults.count++
 		w.network.faults = append(w.network.faults, networkFault{matches: crossesUplink, end: w.now + time.Minute, retransmission: 0.5})
 		w.runFor(2 * maxPause)
-		for key, record := range w.directory.records {
+		records := maps.Clone(w.directory.records)
+		w.waitUntil("call hangs", w.findOpenCall)
+		for key, record := range records {
 			if w.processes[record.Owner].member.Rack == rack {
-				w.failCheck("lossy owner", "the owner of %s is in the lossy rack", key)
+				w.failCheck("lossy owner", "the owner of %s was in the lossy rack after %v", key, 2*maxPause)
 			}
 		}
 	})
 }
 
 func TestLossyRackKeepsNoSession(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for seed := range uint64(20) {
-		if violation := runLossyRack(seed).Violation; violation != nil {
+		if violation := runLossyRack(seed, 0).Violation; violation != nil {
 			t.Errorf("seed %d: %v", seed, violation)
 		}
 	}
@@ -103,17 +113,14 @@ func TestLossyRackKeepsNoSession(t *testing.T) {
 
 // TestLossyRackKeepsPauses lists the seeds below 800 that fail. Any change of the protocol can shift their runs.
 func TestLossyRackKeepsPauses(t *testing.T) {
-	var violations []string
-	for _, seed := range []uint64{155, 412, 454, 525} {
-		if violation := runLossyRack(seed).Violation; violation != nil {
-			violations = append(violations, violation.Error())
-		}
-	}
-	knownissue.Issue{Violation: "^long pause ", IsIntermittent: true}.CheckViolations(t, violations...)
+	t.Parallel()
+	endedStream := knownSeed{toleratedPause: 13 * time.Second, violation: "^wrong error session_unavailable "}
+	checkKnownSeeds(t, map[uint64]knownSeed{155: endedStream, 412: endedStream, 454: endedStream, 525: endedStream}, runLossyRack)
 }
 
 // TestDeleteAvoidsLossyDirectoryPath lets half of the owner's directory requests time out.
 func TestDeleteAvoidsLossyDirectoryPath(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		w := newSlowLinkWorld(seed, 10)
 		result := w.execute(func() {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestRepeatedInputCrashesThreeTokenizers(t *testing.T) {
+	t.Parallel()
 	for _, operation := range []wire.Operation{wire.OperationCreate, wire.OperationTurn} {
 		w := newSpaciousWorld(0, 8)
 		w.mode = modeMultiple
@@ -39,6 +40,7 @@ func TestRepeatedInputCrashesThreeTokenizers(t *testing.T) {
 }
 
 func TestTwoCoincidentCrashesRefuseNoInput(t *testing.T) {
+	t.Parallel()
 	w := newSpaciousWorld(0, 8)
 	w.mode, w.coincidentCrashCount = modeMultiple, 2
 	requireNoViolation(t, w, func() {
@@ -53,6 +55,7 @@ func TestTwoCoincidentCrashesRefuseNoInput(t *testing.T) {
 }
 
 func TestOnlyInputsThatCrashEnginesFail(t *testing.T) {
+	t.Parallel()
 	const streamCount, poisonCount = 12, 6
 	for seed := range uint64(4) {
 		w := newSpaciousWorld(seed, 3)
@@ -93,6 +96,7 @@ func TestOnlyInputsThatCrashEnginesFail(t *testing.T) {
 }
 
 func TestStuckEngineIsRestarted(t *testing.T) {
+	t.Parallel()
 	w := newSpaciousWorld(0, 3)
 	w.mode = modeMultiple
 	result := w.execute(func() {
@@ -115,6 +119,7 @@ func TestStuckEngineIsRestarted(t *testing.T) {
 }
 
 func TestConcurrentRenderingExcusesOnlyFourCrashes(t *testing.T) {
+	t.Parallel()
 	w := newSpaciousWorld(0, 3)
 	w.mode, w.poisonCrashesEngine = modeMultiple, true
 	create := func(index int, seed uint64) {
@@ -167,6 +172,7 @@ func (w *world) startPoisonedTurn(index int, input string) {
 }
 
 func TestRepeatedTurnCrashesEnginesOnce(t *testing.T) {
+	t.Parallel()
 	const requestCount, maxCrashCount = 30, 7
 	for seed := range uint64(4) {
 		w := newCapacityWorld(seed, 8, maxMemoryBlocks)
@@ -191,6 +197,7 @@ func TestRepeatedTurnCrashesEnginesOnce(t *testing.T) {
 
 // TestInputThatCrashesEnginesLateIsStopped crashes each engine 40 tokens after the turn has started on it.
 func TestInputThatCrashesEnginesLateIsStopped(t *testing.T) {
+	t.Parallel()
 	w := newCapacityWorld(0, 8, maxMemoryBlocks)
 	w.config.TokenRate = 40
 	var violations []string

@@ -19,6 +19,7 @@ func startPausedReader(w *world) *clientCall {
 
 // TestPausedReaderKeepsLastBatch resumes the reader only after the successor's timeout.
 func TestPausedReaderKeepsLastBatch(t *testing.T) {
+	t.Parallel()
 	for name, changeEpoch := range epochChanges {
 		t.Run(name, func(t *testing.T) {
 			runLifetimeScript(t, func(w *world) {
@@ -35,6 +36,7 @@ func TestPausedReaderKeepsLastBatch(t *testing.T) {
 
 // TestSlowReaderRepeatsLastBatch delays the last batch beyond the gateway's lease, after the turn's timeout.
 func TestSlowReaderRepeatsLastBatch(t *testing.T) {
+	t.Parallel()
 	runLifetimeScript(t, func(w *world) {
 		call := startPausedReader(w)
 		f := &fault{world: w, duration: 2 * time.Second}
@@ -47,6 +49,7 @@ func TestSlowReaderRepeatsLastBatch(t *testing.T) {
 
 // TestExpiredTurnIsRetryable pauses a gateway until its turn's session is deleted.
 func TestExpiredTurnIsRetryable(t *testing.T) {
+	t.Parallel()
 	runLifetimeScript(t, func(w *world) {
 		startEndlessTurn(w, wire.LifetimeEphemeral).gateway.pauseFor(shortAbandonTimeout + 6*time.Second)
 		w.runFor(shortAbandonTimeout + 9*time.Second)
@@ -55,6 +58,7 @@ func TestExpiredTurnIsRetryable(t *testing.T) {
 }
 
 func TestDeletionOfUnstoredTurnIsFinal(t *testing.T) {
+	t.Parallel()
 	runLifetimeScript(t, func(w *world) {
 		startEndlessTurn(w, wire.LifetimeEphemeral)
 		w.runFor(2 * time.Second)
@@ -72,6 +76,7 @@ func requireStreamError(w *world, expected wire.Code) {
 
 // TestReaderTimeoutStartsWithSilence requires that the time to suspect a gateway does not add to the abandon timeout.
 func TestReaderTimeoutStartsWithSilence(t *testing.T) {
+	t.Parallel()
 	runLifetimeScript(t, func(w *world) {
 		startEndlessTurn(w, wire.LifetimeEphemeral).gateway.terminate(true)
 		w.runFor(shortAbandonTimeout - 500*time.Millisecond)
@@ -83,6 +88,7 @@ func TestReaderTimeoutStartsWithSilence(t *testing.T) {
 
 // TestTurnOfEarlyDisconnectEndsSoon closes the call of an unstored turn before its reply has arrived.
 func TestTurnOfEarlyDisconnectEndsSoon(t *testing.T) {
+	t.Parallel()
 	runLifetimeScript(t, func(w *world) {
 		gateway := startTurnOf100(w, wire.LifetimeEphemeral).gateway
 		w.runFor(3 * time.Second)
@@ -112,6 +118,7 @@ func startUnconfirmedResponse(w *world) *clientCall {
 
 // TestExpiredUnconfirmedResponseIsRetryable pauses the gateway until the owner has erased the turn.
 func TestExpiredUnconfirmedResponseIsRetryable(t *testing.T) {
+	t.Parallel()
 	runLifetimeScript(t, func(w *world) {
 		startUnconfirmedResponse(w).gateway.pauseFor(shortAbandonTimeout + 6*time.Second)
 		w.runFor(shortAbandonTimeout + 5*time.Second)
@@ -123,6 +130,7 @@ func TestExpiredUnconfirmedResponseIsRetryable(t *testing.T) {
 
 // TestDeletionOfConfirmedResponseIsFinal deletes the session while the gateway of its stream is paused.
 func TestDeletionOfConfirmedResponseIsFinal(t *testing.T) {
+	t.Parallel()
 	runLifetimeScript(t, func(w *world) {
 		gateway := startUnconfirmedResponse(w).gateway
 		w.runFor(time.Second)

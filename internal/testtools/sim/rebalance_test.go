@@ -10,6 +10,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 var loadedFleetSpec = workload.Spec{PromptTokens: 500, MaxTokens: 2000, TurnCount: 1, TenantCount: 1}
@@ -17,7 +18,6 @@ var loadedFleetSpec = workload.Spec{PromptTokens: 500, MaxTokens: 2000, TurnCoun
 // runLoadedFleet runs script on a fleet whose nodes generate streamCount short streams each,
 // in 48 slots.
 func runLoadedFleet(t *testing.T, f *fleet, streamCount int, script func()) {
-	t.Parallel()
 	f.config.MaxStreams = 48
 	f.config.TokenRate = 2
 	result := f.execute(func() {
@@ -48,6 +48,7 @@ func (w *world) findNode(matches func(host.Stats) bool) error {
 }
 
 func TestReturningRackRestoresTakeoverReserve(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { checkReturningRack(t, seed) })
@@ -70,6 +71,8 @@ func checkReturningRack(t *testing.T, seed uint64) {
 }
 
 func TestOverloadedSuccessorsHandOverAtOnce(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	f := newFleet(0, 16, 8)
 	// With two partners, a successor inherits more than its reserve while others have free slots.
 	f.config.ScatterWidth = 2
@@ -94,6 +97,8 @@ func TestOverloadedSuccessorsHandOverAtOnce(t *testing.T) {
 }
 
 func TestRestartedNodeFillsWithNewSessions(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	const streamCount = 25
 	f := newFleet(0, 30, 10)
 	// As in a large fleet, most of a node's partners do not have it as a partner.
@@ -119,6 +124,7 @@ func TestRestartedNodeFillsWithNewSessions(t *testing.T) {
 }
 
 func TestStandbysMoveToReturningRack(t *testing.T) {
+	t.Parallel()
 	f := newFleet(0, 6, 3)
 	findSharedRack := func() error {
 		racks := map[string]string{}

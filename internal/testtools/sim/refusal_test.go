@@ -10,6 +10,7 @@ import (
 // TestShortRefusalLosesNoSession lets two of three nodes lose their registrations. Their ports refuse
 // connections for only a second, and they return.
 func TestShortRefusalLosesNoSession(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name         string
 		isSilent     bool
@@ -56,6 +57,7 @@ func TestShortRefusalLosesNoSession(t *testing.T) {
 // TestShortRefusalToIdleGatewayLosesNoSession cuts all nodes off for longer than a gateway keeps an unused
 // peer. Their ports refuse connections for less than 5 s in total, while a client waits.
 func TestShortRefusalToIdleGatewayLosesNoSession(t *testing.T) {
+	t.Parallel()
 	const cutDuration, refusalDuration = 20 * time.Second, 2 * time.Second
 	for _, test := range []struct {
 		name         string
@@ -108,6 +110,7 @@ func TestShortRefusalToIdleGatewayLosesNoSession(t *testing.T) {
 // TestEarlierCrashDoesNotDelayProtectionLost crashes two of three nodes, the first so early that
 // the survivor has forgotten its refusals.
 func TestEarlierCrashDoesNotDelayProtectionLost(t *testing.T) {
+	t.Parallel()
 	w := newSpaciousWorld(0, 3)
 	w.mode = modeMultiple
 	requireNoViolation(t, w, func() {

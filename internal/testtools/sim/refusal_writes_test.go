@@ -12,6 +12,7 @@ import (
 
 // TestRefusedTurnsStartFewEpochs repeats the next turn of an idle session while no node has a free slot.
 func TestRefusedTurnsStartFewEpochs(t *testing.T) {
+	t.Parallel()
 	const sessionCount, retryCount = 60, 10
 	var violations []string
 	w := newCapacityWorld(0, 4, maxMemoryBlocks)
@@ -40,5 +41,5 @@ func TestRefusedTurnsStartFewEpochs(t *testing.T) {
 			violations = append(violations, fmt.Sprintf("%d refusals started %d epochs", retryCount, count))
 		}
 	})
-	knownissue.Issue{Violation: "^[0-9]+ refusals started [0-9]+ epochs$", IsIntermittent: true}.CheckViolations(t, violations...)
+	knownissue.Issue{Violation: "^[0-9]+ refusals started [0-9]+ epochs$"}.CheckViolations(t, violations...)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/transfer"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // scaledCluster has the real bytes of blocks in each context and each second. To save
@@ -28,10 +29,7 @@ type scaledCluster struct {
 }
 
 func (c scaledCluster) runScript(t *testing.T, script func(*fleet)) {
-	if testing.Short() {
-		t.Skip("simulates up to two minutes")
-	}
-	t.Parallel()
+	longtest.SkipUnlessEnabled(t)
 	f := newFleet(0, c.nodeCount, c.rackCount)
 	f.config.Engine.BlockSize = fake.DefaultBlockSize * c.tokenScale
 	f.config.TokenRate = c.tokenRate / float64(c.tokenScale)
@@ -114,6 +112,7 @@ func (f *fleet) computeRepairBound(failed []*node) (bound time.Duration) {
 func runOnRackOfLargeFleet(t *testing.T, script func(t *testing.T, f *fleet, rack []*node)) {
 	for _, copyCount := range []int{2, 3} {
 		t.Run(fmt.Sprint(copyCount, " copies"), func(t *testing.T) {
+			t.Parallel()
 			scaledCluster{
 				nodeCount: 12, rackCount: 4, streamsPerNode: 9, contextTokens: 20_000, tokenScale: 8, tokenRate: 40, linkGbps: 10,
 				logOnlyStandbys: copyCount == 2, copyCount: copyCount,
@@ -123,6 +122,7 @@ func runOnRackOfLargeFleet(t *testing.T, script func(t *testing.T, f *fleet, rac
 }
 
 func TestRackRepairIsCloseToItsBound(t *testing.T) {
+	t.Parallel()
 	runOnRackOfLargeFleet(t, func(t *testing.T, f *fleet, rack []*node) {
 		limit := time.Second
 		if f.config.LogOnlyStandbys {
@@ -143,6 +143,7 @@ func TestRackRepairIsCloseToItsBound(t *testing.T) {
 }
 
 func TestRackDrainIsCloseToItsBound(t *testing.T) {
+	t.Parallel()
 	runOnRackOfLargeFleet(t, func(t *testing.T, f *fleet, rack []*node) {
 		limit := 5 * time.Second
 		if f.config.LogOnlyStandbys {
@@ -153,6 +154,7 @@ func TestRackDrainIsCloseToItsBound(t *testing.T) {
 }
 
 func TestDrainDoesNotWaitForOptionalCopies(t *testing.T) {
+	t.Parallel()
 	// Three nodes have slots for all streams, but no takeover reserve.
 	c := scaledCluster{nodeCount: 4, rackCount: 4, streamsPerNode: 12, slotCount: 22, contextTokens: 100_000, tokenScale: 16, tokenRate: 40, linkGbps: 10, copyCount: 3}
 	c.runScript(t, func(f *fleet) {
@@ -177,6 +179,7 @@ func TestDrainDoesNotWaitForOptionalCopies(t *testing.T) {
 // Each restarted node is chosen by many owners at once while it is already receiving. The
 // simulator checks the link budget at every packet.
 func TestRollingRestartStaysWithinBudget(t *testing.T) {
+	t.Parallel()
 	c := scaledCluster{nodeCount: 32, rackCount: 8, streamsPerNode: 12, contextTokens: 3000, tokenScale: 16, tokenRate: 40, linkGbps: 10, copyCount: 3}
 	c.runScript(t, func(f *fleet) {
 		for index := range c.rackCount {
@@ -189,11 +192,13 @@ func TestRollingRestartStaysWithinBudget(t *testing.T) {
 // The standbys have had no budget yet, and the contexts grow during the copies, so a drain's
 // duration is proportional to the contexts at its start, and exponential in the load.
 func TestDrainOnBusyLink(t *testing.T) {
+	t.Parallel()
 	const referenceTokens = 740
 	// After the drain, new blocks take 58% or 64% of each node's budget. The cluster does not
 	// admit 23 streams a node.
 	for streamsPerNode, referenceLimit := range map[int]time.Duration{20: 45 * time.Second, 22: 2 * time.Minute} {
 		t.Run(fmt.Sprint(streamsPerNode, " streams"), func(t *testing.T) {
+			t.Parallel()
 			c := scaledCluster{nodeCount: 4, rackCount: 4, streamsPerNode: streamsPerNode, contextTokens: 700, tokenScale: 1, tokenRate: 40, linkGbps: 0.6, copyCount: 2}
 			c.runScript(t, func(f *fleet) {
 				meanTokens := c.contextTokens + f.counts["events delivered"]/len(f.directory.records)

@@ -10,6 +10,7 @@ import (
 
 // TestRepeatedMovesShareFence drains one buddy after another, just after the crash of a gateway that read the session.
 func TestRepeatedMovesShareFence(t *testing.T) {
+	t.Parallel()
 	w := newSpaciousWorld(0, 10)
 	w.mode = modeMultiple
 	requireNoViolation(t, w, func() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // restartNodes drains and restarts one node after another.
@@ -56,6 +57,8 @@ func startTurnsAfterRestart(seed uint64, nodeCount, rackCount, maxAttempts int) 
 }
 
 func TestNextTurnsAreAdmittedAfterRollingRestart(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for _, size := range []struct{ nodeCount, rackCount int }{{6, 3}, {6, 2}, {4, 4}, {12, 4}} {
 		t.Run(fmt.Sprintf("%d nodes on %d racks", size.nodeCount, size.rackCount), func(t *testing.T) {
 			t.Parallel()
@@ -69,6 +72,7 @@ func TestNextTurnsAreAdmittedAfterRollingRestart(t *testing.T) {
 }
 
 func TestFirstAttemptIsAdmittedAfterRollingRestart(t *testing.T) {
+	t.Parallel()
 	var violations []string
 	if err := startTurnsAfterRestart(0, 6, 3, 1); err != nil {
 		violations = append(violations, err.Error())

@@ -7,10 +7,13 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // In modePlanned, a failed session, a long pause or a drain's timeout is a violation.
 func TestEnginesAreReplacedNodeByNode(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	// These seeds once failed: by a declined turn that stalled a drain, or a turn that waited for a log's copy.
 	seeds := []uint64{214, 249, 453, 503, 748, 1298, 2467}
 	for seed := range uint64(100) {
@@ -25,8 +28,9 @@ func TestEnginesAreReplacedNodeByNode(t *testing.T) {
 }
 
 // runRollout restarts each node with new weights. It skips a constrained scenario.
-func runRollout(seed uint64) Result {
-	w := newWorld(seed, nil)
+func runRollout(seed uint64) Result { return newWorld(seed, nil).runRollout() }
+
+func (w *world) runRollout() Result {
 	if w.isConstrained {
 		return Result{}
 	}
@@ -69,6 +73,7 @@ func (w *world) startRollout(turnCount int) []*clientCall {
 }
 
 func TestTurnsFinishOnTheLastOldNode(t *testing.T) {
+	t.Parallel()
 	w := newCapacityWorld(0, 2, maxMemoryBlocks)
 	requireNoViolation(t, w, func() {
 		calls := w.startRollout(6)
@@ -88,6 +93,7 @@ func TestTurnsFinishOnTheLastOldNode(t *testing.T) {
 }
 
 func TestRolloutDoesNotOverloadTheOldNodes(t *testing.T) {
+	t.Parallel()
 	w := newCapacityWorld(0, 4, maxMemoryBlocks)
 	w.config.MaxStreams = 8
 	requireNoViolation(t, w, func() {
@@ -111,6 +117,7 @@ func TestRolloutDoesNotOverloadTheOldNodes(t *testing.T) {
 // TestNextTurnDoesNotStartOnDrainingBuddy requests a turn while the idle session moves from its
 // draining buddy to a node with new weights.
 func TestNextTurnDoesNotStartOnDrainingBuddy(t *testing.T) {
+	t.Parallel()
 	const firstTokenCount = 40
 	w := newCapacityWorld(0, 2, maxMemoryBlocks)
 	w.minPadding = 1 << 20 // the copy of the log outlasts the next request's delivery

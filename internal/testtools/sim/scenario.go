@@ -57,6 +57,9 @@ type scenario struct {
 	directoryServiceTime time.Duration
 	// recoveryTimeout limits each wait for a condition.
 	recoveryTimeout time.Duration
+	// toleratedPause bounds the pauses of an open bug. Up to it, a pause above the promised limit is
+	// recorded and the run continues, so that it cannot hide a later violation.
+	toleratedPause time.Duration
 	// minPadding and maxPadding bound the bytes added to each turn's metadata, which make logs
 	// large enough to be fetched.
 	minPadding, maxPadding int

@@ -13,6 +13,7 @@ func (w *world) findOwnerEngine(call *clientCall) *simulatedEngine {
 
 // TestStuckSequenceContinuesElsewhere stops one sequence of an engine that goes on serving others.
 func TestStuckSequenceContinuesElsewhere(t *testing.T) {
+	t.Parallel()
 	for expectedRestarts, ignoresClose := range []bool{false, true} {
 		w := newCapacityWorld(0, 3, maxMemoryBlocks)
 		requireNoViolation(t, w, func() {
@@ -31,6 +32,7 @@ func TestStuckSequenceContinuesElsewhere(t *testing.T) {
 
 // TestTurnBeyondEngineCacheIsReported lets two turns of each engine outgrow its cache, so that one waits.
 func TestTurnBeyondEngineCacheIsReported(t *testing.T) {
+	t.Parallel()
 	const cacheTokens, maxSilence = 40_000, 12 * time.Second
 	w := newCapacityWorld(0, 2, 4*maxMemoryBlocks)
 	w.config.Engine.CacheTokens, w.config.MaxContextTokens, w.config.TokenRate = cacheTokens, cacheTokens-100, 0
@@ -59,6 +61,7 @@ func TestTurnBeyondEngineCacheIsReported(t *testing.T) {
 
 // TestSlowImportsBeyondEngineSlots leaves 16 slots to more turns, each of whose imports takes half of maxPause.
 func TestSlowImportsBeyondEngineSlots(t *testing.T) {
+	t.Parallel()
 	for _, turnCount := range []int{17, 18, 20} {
 		t.Run(fmt.Sprint(turnCount), func(t *testing.T) {
 			w := newCapacityWorld(0, 4, 4*maxMemoryBlocks)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // newSpaciousWorld has a rack for each of its nodes, and no shortage of link capacity.
@@ -46,6 +47,8 @@ func (w *world) countFailedSessions() (count int) {
 // last, and lets four others run for 3 ms in each second. In half of the runs, one of the frozen
 // nodes crashes instead.
 func TestSlowNodesLoseNoSession(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	const faultDuration = 12 * time.Second
 	for seed := range uint64(6) {
 		w := newSpaciousWorld(seed, 9)
@@ -81,6 +84,7 @@ func TestSlowNodesLoseNoSession(t *testing.T) {
 
 // TestStalledNodeDoesNotBlameItsEngine stops the engine for as long as its node hardly runs.
 func TestStalledNodeDoesNotBlameItsEngine(t *testing.T) {
+	t.Parallel()
 	const stallCount = 20
 	w := newSpaciousWorld(0, 3)
 	w.mode = modeMultiple
@@ -107,6 +111,7 @@ func TestStalledNodeDoesNotBlameItsEngine(t *testing.T) {
 // TestCreateOutlastsElection sends a create at the end of an election, at each phase of the
 // renewals. A node's refusal would make the gateway revoke its permits.
 func TestCreateOutlastsElection(t *testing.T) {
+	t.Parallel()
 	const phaseCount = 20
 	for phase := range time.Duration(phaseCount) {
 		w := newSpaciousWorld(uint64(phase), 4)
@@ -127,6 +132,7 @@ func TestCreateOutlastsElection(t *testing.T) {
 
 // TestStarvedOwnerEndsStreams freezes the buddy, and lets the owner answer pings once a second.
 func TestStarvedOwnerEndsStreams(t *testing.T) {
+	t.Parallel()
 	const errorDelay = 10 * time.Second
 	w := newSpaciousWorld(0, 2)
 	w.mode = modeMultiple

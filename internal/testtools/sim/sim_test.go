@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"maps"
 	"os"
@@ -11,23 +12,18 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 	"golang.org/x/sync/errgroup"
 )
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestSeeds")
-	seedCount = flag.Uint64("seeds", 0, "number of seeds of TestSeeds (default 3000, or 100 with -short)")
+	seedCount = flag.Uint64("seeds", 0, "number of seeds of TestSeeds (default 100, or 3000 with -tags long)")
 	traceSeed = flag.Int64("trace-seed", -1, "make TestSeeds run only this seed and print its trace")
 )
 
 func getSeedCount() uint64 {
-	switch {
-	case *seedCount > 0:
-		return *seedCount
-	case testing.Short():
-		return 100
-	}
-	return 3000
+	return cmp.Or(*seedCount, longtest.Choose[uint64](100, 3000))
 }
 
 func TestSeeds(t *testing.T) {
@@ -81,7 +77,9 @@ func TestSeeds(t *testing.T) {
 // a proposed log that needed the memory of a log with a vote, a repair from an unhealthy buddy,
 // a suspect input behind a paced turn, a standby's proposals for an ended session, and endless moves.
 func TestRegressionSeeds(t *testing.T) {
-	for _, seed := range []uint64{40002216, 40042790, 6378, 50126, 353061, 490132, 573142, 629420, 691567, 696678, 938805, 89845, 250649, 333373, 337771, 508244, 743119, 660897, 809568, 321762, 355788, 471135, 13807, 161241, 45114, 220394, 631968, 672758, 774925, 70052467, 70066584, 810118, 813118, 20107507, 8298, 42792, 49568, 76218, 125021, 11631, 103635, 600067937, 700057059, 700177403, 700051827, 700126819, 700106097, 810013275} {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	for _, seed := range []uint64{40002216, 40042790, 6378, 50126, 353061, 490132, 573142, 629420, 691567, 696678, 938805, 89845, 250649, 333373, 337771, 508244, 743119, 660897, 809568, 321762, 355788, 471135, 13807, 161241, 45114, 220394, 631968, 672758, 774925, 70052467, 70066584, 810118, 813118, 20107507, 8298, 42792, 49568, 76218, 125021, 11631, 103635, 600067937, 700057059, 700177403, 700051827, 700126819, 700106097, 810013275, 20250377, 40043858, 79942, 700157395, 137349, 700065852} {
 		result := Run(seed, nil)
 		if result.Violation != nil {
 			t.Errorf("-trace-seed %d (%s): %v", seed, result.Scenario, result.Violation)
@@ -90,6 +88,7 @@ func TestRegressionSeeds(t *testing.T) {
 }
 
 func TestSeedReproducesRun(t *testing.T) {
+	t.Parallel()
 	for seed := range 2 + getSeedCount()/500 {
 		var first, second bytes.Buffer
 		traced, untraced := Run(seed, &first), Run(seed, nil)

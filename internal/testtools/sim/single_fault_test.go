@@ -48,6 +48,7 @@ func (f *fault) dropLinkPackets() {
 
 // TestSingleRackAndLinkFaults takes the flags of TestSeeds, and runs a tenth as many seeds.
 func TestSingleRackAndLinkFaults(t *testing.T) {
+	t.Parallel()
 	first, count := *firstSeed, getSeedCount()/10
 	var trace io.Writer
 	if *traceSeed >= 0 {

@@ -10,6 +10,7 @@ import (
 // TestSlowGatewayLinkIsRelayed delays one or both directions between a gateway and an owner. It relies
 // on the checks that no client waits for 3 s or gets an error.
 func TestSlowGatewayLinkIsRelayed(t *testing.T) {
+	t.Parallel()
 	for _, maxDelay := range []time.Duration{450 * time.Millisecond, 500 * time.Millisecond, time.Second, 3 * time.Second} {
 		for seed := range uint64(12) {
 			w := newSpaciousWorld(seed, 4)

@@ -13,6 +13,7 @@ import (
 // TestSlowLearnerDoesNotStopStream drains a buddy while blocks reach every other
 // node so late that a learner always lacks the newest.
 func TestSlowLearnerDoesNotStopStream(t *testing.T) {
+	t.Parallel()
 	const maxGap = 300 * time.Millisecond
 	for seed := range uint64(30) {
 		w := newWorld(seed, nil)
@@ -56,6 +57,7 @@ func TestSlowLearnerDoesNotStopStream(t *testing.T) {
 // TestFirstTokenDoesNotWaitForSlowPath starts a long input while the path between owner and buddy is too
 // slow for its blocks, but not slow enough for a suspicion.
 func TestFirstTokenDoesNotWaitForSlowPath(t *testing.T) {
+	t.Parallel()
 	w := newSpaciousWorld(0, 4)
 	w.prefillTokenDuration = time.Second / fake.DefaultPrefillRate
 	w.config.LinkGbps, w.config.SuspectTimeout = 1, time.Second

@@ -12,6 +12,7 @@ import (
 
 // TestRolloutWithTwoBuddiesServesTurns stops a rollout of four nodes when each engine has two of them.
 func TestRolloutWithTwoBuddiesServesTurns(t *testing.T) {
+	t.Parallel()
 	w := newCapacityWorld(0, 4, maxMemoryBlocks)
 	w.config.BuddyCount, w.config.Engine.Fingerprint = 2, "vocabulary:old"
 	var violations []string

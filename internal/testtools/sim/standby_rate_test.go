@@ -10,6 +10,7 @@ import (
 // TestOtherLoadStarvesNoStandby crashes a node while a delay that no background rate lowers slows every
 // commit. Two more nodes crash after repairDuration, by when each idle session needs a new standby.
 func TestOtherLoadStarvesNoStandby(t *testing.T) {
+	t.Parallel()
 	const sessionCount, repairDuration = 1000, 5 * time.Second
 	w := newSpaciousWorld(0, 5)
 	w.mode = modeMultiple

@@ -8,6 +8,7 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // startLargeSessions starts sessions until count are streaming or one is refused.
@@ -92,6 +93,8 @@ func runFaultSeries(t *testing.T, minRackCount int, startSessions, prepareFault 
 
 // TestDenseLogsKeepPauseAndBudget does not wait for the standbys.
 func TestDenseLogsKeepPauseAndBudget(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	runFaultSeries(t, 2, func(w *world) {
 		w.minPadding = int(denseLogShare * w.config.GetLinkBudget())
 		streamCount := denseStreamCount * w.nodeCount / w.config.BuddyCount
@@ -105,6 +108,8 @@ func TestDenseLogsKeepPauseAndBudget(t *testing.T) {
 // TestFailoverSendsOnlyTail has logs of which each takes longer than the longest pause to send.
 // With two racks, the loss of one can include the standby.
 func TestFailoverSendsOnlyTail(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	runFaultSeries(t, 3, func(w *world) {
 		w.minPadding = int(2.8 * w.config.GetLinkBudget())
 		w.startLargeSessions(3, 4000)
@@ -121,6 +126,7 @@ func (w *world) checkRelease() {
 // TestDrainReplacesStandby drains every node in turn. No session may report repair, and
 // a crash just after each drain must keep the limit on pauses.
 func TestDrainReplacesStandby(t *testing.T) {
+	t.Parallel()
 	w := newSlowLinkWorld(0, 5)
 	w.nodeCount, w.rackCount, w.minPadding = 5, 5, int(denseLogShare*w.config.GetLinkBudget())
 	result := w.execute(func() {
@@ -148,6 +154,8 @@ func TestDrainReplacesStandby(t *testing.T) {
 // TestDrainTimeoutKeepsPause has drains that time out before the learner has the log,
 // and before it has the blocks.
 func TestDrainTimeoutKeepsPause(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for _, buddyCount := range []int{1, 2} {
 		for timeout := time.Second; timeout < 15*time.Second; timeout += 2 * time.Second {
 			for memberIndex := range 2 {
@@ -180,6 +188,8 @@ func TestDrainTimeoutKeepsPause(t *testing.T) {
 // TestRackLossOnFullLink admits as many streams as the budget carries, so a rack's loss
 // leaves the least room for their logs.
 func TestRackLossOnFullLink(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for seed := range 2 + getSeedCount()/1000 {
 		w := newSlowLinkWorld(seed, 20)
 		w.nodeCount, w.rackCount, w.config.ScatterWidth = 8, 4, 96
@@ -205,6 +215,8 @@ func TestRackLossOnFullLink(t *testing.T) {
 // TestTailsPassBusyLinks loses a node while input fills every link in both directions.
 // Sender and receiver must make room for a tail at the same time.
 func TestTailsPassBusyLinks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for seed := range uint64(3) {
 		w := newSlowLinkWorld(seed, 20)
 		w.nodeCount, w.rackCount, w.config.ScatterWidth, w.config.LinkGbps = 6, 6, 96, 0.1
@@ -241,6 +253,7 @@ func TestTailsPassBusyLinks(t *testing.T) {
 
 // TestBuddyConnectsToStandby has so few partners that a buddy rarely shares its owner's.
 func TestBuddyConnectsToStandby(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		w := newSlowLinkWorld(seed, 5)
 		w.nodeCount, w.rackCount, w.config.ScatterWidth, w.minPadding = 12, 12, 2, int(w.config.GetLinkBudget())

@@ -27,6 +27,7 @@ func (w *world) sumRepairCounts() (sum repairCounts) {
 // TestIdleSessionCountsSilentReplicas reads the statistics while an idle session still waits for
 // its silent replicas, and again after its repair.
 func TestIdleSessionCountsSilentReplicas(t *testing.T) {
+	t.Parallel()
 	const owner, buddy, standby = 0, 1, 2 // indexes into wire.Record.ListReplicas
 	for name, c := range map[string]struct {
 		silentIndexes []int

@@ -11,6 +11,7 @@ import (
 )
 
 func TestSuspectInputSparesLastEngine(t *testing.T) {
+	t.Parallel()
 	for _, request := range []wire.Request{
 		{Operation: wire.OperationCreate, Key: "other", Model: fake.Model},
 		{Operation: wire.OperationTurn, Key: "key", After: 2},
@@ -40,6 +41,7 @@ func TestSuspectInputSparesLastEngine(t *testing.T) {
 }
 
 func TestConcurrentSuspectInputsSpareLastEngine(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		w := newSpaciousWorld(seed, 3)
 		w.mode = modeMultiple
@@ -65,6 +67,7 @@ func TestConcurrentSuspectInputsSpareLastEngine(t *testing.T) {
 }
 
 func TestRenderedSuspectInputWaitsForNoOtherNode(t *testing.T) {
+	t.Parallel()
 	w := newSpaciousWorld(0, 2)
 	w.mode, w.coincidentCrashCount = modeMultiple, 1
 	requireNoViolation(t, w, func() {
@@ -98,6 +101,7 @@ func TestRenderedSuspectInputWaitsForNoOtherNode(t *testing.T) {
 
 // Each gateway has its own list of suspect inputs.
 func TestRetryOnAnotherGatewaySparesLastEngine(t *testing.T) {
+	t.Parallel()
 	w := newSpaciousWorld(0, 3)
 	w.mode, w.gatewayCount = modeMultiple, 2
 	requireKnownViolation(t, w, "^no engine ", func() {
@@ -114,6 +118,7 @@ func TestRetryOnAnotherGatewaySparesLastEngine(t *testing.T) {
 }
 
 func TestHangingInputIsAnsweredAfterOneTimeout(t *testing.T) {
+	t.Parallel()
 	w := newSpaciousWorld(0, 4)
 	w.mode = modeMultiple
 	requireNoViolation(t, w, func() {

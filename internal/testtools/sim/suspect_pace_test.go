@@ -12,6 +12,7 @@ import (
 // TestSuspectInputDoesNotWaitForPacedTurn repeats an input during whose rendering an engine has crashed.
 // The only other engine continues that engine's turns, whose probation takes 32 s at their token rate.
 func TestSuspectInputDoesNotWaitForPacedTurn(t *testing.T) {
+	t.Parallel()
 	w := newSpaciousWorld(0, 2)
 	w.mode, w.coincidentCrashCount, w.config.TokenRate = modeMultiple, 1, 1
 	requireNoViolation(t, w, func() {

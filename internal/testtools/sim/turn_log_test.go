@@ -6,6 +6,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 func startNextTurn(w *world, index int) *clientCall {
@@ -16,6 +17,8 @@ func startNextTurn(w *world, index int) *clientCall {
 // each take a tenth of a node's memory. The round trips outlast checkInterval. It shows that a node exceeds
 // its memory until the standbys have resigned, as in seed 86690.
 func TestLongTurnLogsStayWithinMemory(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	const memoryBlocks, sessionCount = 100, 40
 	results := []Result{Run(86690, nil)}
 	for seed := range uint64(3) {
@@ -46,6 +49,8 @@ func TestLongTurnLogsStayWithinMemory(t *testing.T) {
 // TestStandbyLogsRefuseNoTurn fills the nodes with the logs of idle sessions, of which the standbys have a third.
 // A next turn whose log takes over 1/32 of a node's memory must then be admitted at its first attempt.
 func TestStandbyLogsRefuseNoTurn(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	const nodeCount, memoryBlocks, logBlocks = 8, 400, 4
 	const turnBytes = memoryBlocks / 21 * nominalBlockSize
 	for seed := range uint64(3) {

@@ -12,6 +12,7 @@ import (
 // TestIdleSessionSurvivesWithLateStandby crashes owner and buddy as the client gets the done event. No other
 // node of the record has the turn, because the standby gets no packets or the directory cannot record its successor.
 func TestIdleSessionSurvivesWithLateStandby(t *testing.T) {
+	t.Parallel()
 	for name, inject := range map[string]func(*secondTurn){
 		"unreachable standby": func(turn *secondTurn) {
 			turn.waitForEvent(turn.doneID-2, maxPause)
@@ -46,6 +47,7 @@ func TestIdleSessionSurvivesWithLateStandby(t *testing.T) {
 
 // TestSilentMembersAreReportedAsLost powers off the owner and buddy of a running turn.
 func TestSilentMembersAreReportedAsLost(t *testing.T) {
+	t.Parallel()
 	var violations []string
 	w := newSpaciousWorld(0, 5)
 	requireNoViolation(t, w, func() {

@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // TestTurnsAdmittedAfterDrainsSurviveCrash fills a cluster whose sessions two drains have collected on
 // the other two nodes, at once or after they have had the time to move.
 func TestTurnsAdmittedAfterDrainsSurviveCrash(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{0, 20 * time.Second} {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			t.Parallel()
@@ -42,6 +45,8 @@ func TestTurnsAdmittedAfterDrainsSurviveCrash(t *testing.T) {
 
 // TestTurnsAdmittedBesideFullRackSurviveRackLoss drains one node in each of two racks, which fills the other two.
 func TestTurnsAdmittedBesideFullRackSurviveRackLoss(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for seed := range 10 * *capacitySeedCount {
 		w := newCapacityWorld(seed, 4, 600)
 		w.rackCount, w.config.TokenRate = 2, 1

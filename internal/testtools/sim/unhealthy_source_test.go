@@ -10,6 +10,7 @@ import (
 // TestRepairAvoidsUnhealthyBuddy cuts the block connections of one node. Its replacements
 // must get their blocks from the owners, because each lost block stalls a copy.
 func TestRepairAvoidsUnhealthyBuddy(t *testing.T) {
+	t.Parallel()
 	w := newCapacityWorld(0, 4, maxMemoryBlocks)
 	w.config.LinkGbps, w.config.TokenRate, w.config.LogOnlyStandbys = 0.3, 40, true
 	requireNoViolation(t, w, func() {

@@ -12,6 +12,7 @@ import (
 // TestLostSessionStaysLost cuts a pair off until one gateway, whose connections a firewall refuses,
 // has declared its session lost. The pair then reaches another gateway, which remembers the record, but not the directory.
 func TestLostSessionStaysLost(t *testing.T) {
+	t.Parallel()
 	w := newSlowLinkWorld(0, 10)
 	w.mode = modeMultiple
 	w.nodeCount = 2 // a standby would take over

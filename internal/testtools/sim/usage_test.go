@@ -9,6 +9,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // runUsageScript runs script in clusters with 40 tokens a second and the default timeouts.
@@ -80,6 +81,8 @@ func stallContinuation(w *world, lifetime wire.Lifetime, stallsStandby bool) *cl
 }
 
 func TestStalledContinuationIsBilledOnce(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for _, test := range []struct {
 		// outcome must occur with some seed. With others, the gateway does not find the stalled session.
 		outcome       string
@@ -118,6 +121,7 @@ func TestStalledContinuationIsBilledOnce(t *testing.T) {
 }
 
 func TestReadStartsNoDeclinedContinuation(t *testing.T) {
+	t.Parallel()
 	for _, lifetime := range []wire.Lifetime{wire.LifetimeDefault, wire.LifetimeBackground} {
 		hasReadTurn := false
 		runUsageScriptOnNodes(t, 6, func(w *world) {
@@ -138,6 +142,7 @@ func TestReadStartsNoDeclinedContinuation(t *testing.T) {
 }
 
 func TestTurnEndsWithItsGateway(t *testing.T) {
+	t.Parallel()
 	for _, isPoweredOff := range []bool{false, true} {
 		runUsageScript(t, func(w *world) {
 			call := startEndlessTurn(w, wire.LifetimeEphemeral)
@@ -155,6 +160,7 @@ func TestTurnEndsWithItsGateway(t *testing.T) {
 }
 
 func TestTurnOutlastsPausedGateway(t *testing.T) {
+	t.Parallel()
 	runUsageScript(t, func(w *world) {
 		call := startEndlessTurn(w, wire.LifetimeEphemeral)
 		call.gateway.pauseFor(3500 * time.Millisecond)
@@ -166,6 +172,7 @@ func TestTurnOutlastsPausedGateway(t *testing.T) {
 }
 
 func TestMovesRestartNoTimer(t *testing.T) {
+	t.Parallel()
 	runUsageScript(t, func(w *world) {
 		startEndlessTurn(w, wire.LifetimeDefault).gateway.terminate(false)
 		for range 3 {
@@ -183,6 +190,7 @@ func TestMovesRestartNoTimer(t *testing.T) {
 }
 
 func TestSuccessorWritesOnlyUnwrittenRecords(t *testing.T) {
+	t.Parallel()
 	for _, isLogStalled := range []bool{false, true} {
 		runUsageScript(t, func(w *world) {
 			w.startCall(wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 39}).isSlow = false
@@ -205,6 +213,7 @@ func TestSuccessorWritesOnlyUnwrittenRecords(t *testing.T) {
 // TestReplacedBuddyBillsNothing lets a buddy miss its replacement, the end of the turn and the
 // deletion. On its return it still suspects the owner, and finds no record.
 func TestReplacedBuddyBillsNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		w := newSpaciousWorld(seed, 4)
 		result := w.execute(func() {

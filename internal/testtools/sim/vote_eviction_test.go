@@ -9,11 +9,14 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // TestFailoversEvictNoLastLog cuts the power of two nodes whose running turns then fill the
 // standbys' memory, before those suspect the members of their idle sessions.
 func TestFailoversEvictNoLastLog(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	const sessionCount = 300
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -65,6 +68,7 @@ func TestFailoversEvictNoLastLog(t *testing.T) {
 
 // TestStandbysThatFitRemain grows the logs of idle sessions until not all their third copies fit.
 func TestStandbysThatFitRemain(t *testing.T) {
+	t.Parallel()
 	const sessionCount, nodeCount = 60, 4
 	w := newSpaciousWorld(0, nodeCount)
 	w.mode, w.isConstrained = modeMultiple, true

@@ -8,6 +8,7 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // continueIdleSessions starts the second turn of the sessions of startIdleSessions, at g.
@@ -20,6 +21,7 @@ func (w *world) continueIdleSessions(g *gateway, count int) {
 // TestIdleSessionsSurviveTwoFailures requests half of the sessions at once, and leaves the others
 // to the background queue.
 func TestIdleSessionsSurviveTwoFailures(t *testing.T) {
+	t.Parallel()
 	const sessionCount = 120
 	for seed, inject := range []func(*fault){(*fault).crashNode, (*fault).powerOffNode, (*fault).pauseNode} {
 		w := newSpaciousWorld(uint64(seed), 6)
@@ -42,6 +44,7 @@ func TestIdleSessionsSurviveTwoFailures(t *testing.T) {
 }
 
 func TestShortSilenceMovesNoIdleSession(t *testing.T) {
+	t.Parallel()
 	w := newSpaciousWorld(0, 6)
 	result := w.execute(func() {
 		w.startCluster()
@@ -59,6 +62,8 @@ func TestShortSilenceMovesNoIdleSession(t *testing.T) {
 // partition, and lets both sides start a turn. The members cannot reach the directory. The
 // partition starts before or during their turn, and heals at any phase of the standby's takeover.
 func TestStandbyCompetesWithMembers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	takeoverCount := 0
 	for seed := range uint64(200) {
 		w := newSpaciousWorld(seed, 5)
@@ -98,6 +103,7 @@ func TestStandbyCompetesWithMembers(t *testing.T) {
 // TestReplacedMembersCannotRecruitTheirStandbyAgain lets the standby take over and delete a session, of
 // which it then knows nothing. The members return with a gateway that still has their record.
 func TestReplacedMembersCannotRecruitTheirStandbyAgain(t *testing.T) {
+	t.Parallel()
 	w := newSpaciousWorld(0, 5)
 	w.mode = modeMultiple
 	result := w.execute(func() {
@@ -136,6 +142,7 @@ func TestReplacedMembersCannotRecruitTheirStandbyAgain(t *testing.T) {
 
 // TestVerdictWaitsForStandby keeps the standby from taking over until the members' registrations have expired.
 func TestVerdictWaitsForStandby(t *testing.T) {
+	t.Parallel()
 	w := newSpaciousWorld(0, 5)
 	w.mode = modeMultiple
 	result := w.execute(func() {
@@ -163,6 +170,7 @@ func TestVerdictWaitsForStandby(t *testing.T) {
 // TestDrainWaitsForBlocksOfVotingStandby replaces the buddy of an idle session by a standby that has
 // only the log. In modePlanned, a swap before the blocks have arrived is a violation.
 func TestDrainWaitsForBlocksOfVotingStandby(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		w := newSpaciousWorld(seed, 3)
 		w.config.LinkGbps = 0.1

@@ -34,6 +34,8 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s at %v: %s", v.Check,
 type Result struct {
 	// Violation is the first failed check, which ended the run, or nil.
 	Violation *Violation
+	// LongPause is the longest of the pauses that only scenario.toleratedPause allowed, or nil.
+	LongPause *Violation
 	Scenario  string
 	// Counts holds the number of faults, replies and node events by kind.
 	Counts map[string]int
@@ -61,6 +63,9 @@ type world struct {
 	eventCount int
 	// longestPause is the longest wait of a client that checkPause has seen.
 	longestPause time.Duration
+	// longPause becomes Result.LongPause, and longPauseDuration is its duration.
+	longPause         *Violation
+	longPauseDuration time.Duration
 
 	nodes     []*node // the latest incarnation of each name
 	gateways  []*gateway
@@ -75,12 +80,17 @@ type world struct {
 // Run simulates seed. If trace is not nil, it receives a line for every message,
 // fault and client operation.
 func Run(seed uint64, trace io.Writer) Result {
+	w := newRandomWorld(seed, trace)
+	return w.execute(w.runScenario)
+}
+
+func newRandomWorld(seed uint64, trace io.Writer) *world {
 	w := newWorld(seed, trace)
 	w.isRandom = true
 	if seed%2 == 1 { // These contexts are too short for the default.
 		w.config.SliceBlocks = 8
 	}
-	return w.execute(w.runScenario)
+	return w
 }
 
 func (w *world) runScenario() {
@@ -118,7 +128,7 @@ func (w *world) execute(script func()) (result Result) {
 			}
 		}
 		w.counts["simulator events"], w.counts["simulated seconds"] = w.eventCount, int(w.now.Round(time.Second).Seconds())
-		result.Scenario, result.Counts = w.describeScenario(), w.counts
+		result.Scenario, result.Counts, result.LongPause = w.describeScenario(), w.counts, w.longPause
 	}()
 	script()
 	return result

@@ -12,6 +12,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/detector"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 const (
@@ -151,6 +152,8 @@ func (c *routedCell) requireNoError(err error) {
 
 // The log has the figures of journal/cells.md.
 func TestOneGatewayServesManyCells(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	for _, cellCount := range []int{1, 16, 80} {
 		for _, streamCount := range []int{0, gatewayStreamCount} {
 			t.Run(fmt.Sprintf("%d cells, %d streams", cellCount, streamCount), func(t *testing.T) { runGateway(t, cellCount, streamCount) })

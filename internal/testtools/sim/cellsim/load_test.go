@@ -16,6 +16,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/cell"
 	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 const nodesPerCell, conversationsPerCell, turnsPerConversation = 2, 300, 4
@@ -55,6 +56,8 @@ func (f *fleet) SendAttempt(_ context.Context, attempt cellrouter.Attempt) *wire
 }
 
 func TestOneTenantFillsAllCellsEvenly(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	system := engine.Message{Role: engine.RoleSystem, Text: strings.Repeat("system ", 100)}
 	examples := []engine.Message{system, {Role: engine.RoleUser, Text: "example"}, {Role: engine.RoleAssistant, Text: "answer"}}
 	t.Run("3 cells", func(t *testing.T) { runConversations(t, 3, examples[:1]) })

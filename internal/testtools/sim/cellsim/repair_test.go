@@ -7,6 +7,7 @@ import (
 )
 
 func TestRequestsFindSessionBeforeRepair(t *testing.T) {
+	t.Parallel()
 	for _, operation := range []wire.Operation{wire.OperationStatus, wire.OperationCreate, wire.OperationDelete} {
 		for _, homeRecord := range []wire.Record{{}, restoredRecord, newPointer(1)} {
 			runWithoutFaults(func(s *scenario, p *process) {
@@ -23,6 +24,7 @@ func TestRequestsFindSessionBeforeRepair(t *testing.T) {
 
 // The gateway has not learned that the home was restored, with or without an outage.
 func TestRequestsFindSessionAfterUnnoticedRestore(t *testing.T) {
+	t.Parallel()
 	for _, operation := range []wire.Operation{wire.OperationStatus, wire.OperationCreate, wire.OperationDelete} {
 		for _, homeRecord := range []wire.Record{{}, restoredRecord, newPointer(1)} {
 			for _, hasQuorum := range []bool{true, false} {

@@ -40,6 +40,7 @@ func (s *scenario) setRecords(records ...wire.Record) {
 }
 
 func TestRepairPrefersLiveSessionToRestoredRecord(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		firstCellState cell.State
 		records        []wire.Record
@@ -70,6 +71,7 @@ func TestRepairPrefersLiveSessionToRestoredRecord(t *testing.T) {
 }
 
 func TestRequestsSkipRestoredRecordOutsideTheHome(t *testing.T) {
+	t.Parallel()
 	for _, operation := range []wire.Operation{wire.OperationStatus, wire.OperationCreate, wire.OperationDelete} {
 		for _, homeHasQuorum := range []bool{true, false} {
 			runWithoutFaults(func(s *scenario, p *process) {

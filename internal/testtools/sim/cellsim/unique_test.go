@@ -28,6 +28,7 @@ type scenario struct {
 }
 
 func TestKeysAreUniqueAndFound(t *testing.T) {
+	t.Parallel()
 	for seed := range *seedCount {
 		if err := runScenario(t.Context(), seed); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)

@@ -105,7 +105,7 @@ func TestMutantsAreDetected(t *testing.T) {
 }
 
 func runDetector(t *testing.T, d detector, edits []edit, testArguments []string) ([]byte, error) {
-	arguments := []string{"test", "-overlay", writeOverlay(t, edits), "-vet=off", "-failfast",
+	arguments := []string{"test", "-overlay", writeOverlay(t, edits), "-tags=long", "-vet=off", "-failfast",
 		"-run", "^" + d.test + "$", filepath.Join(internalDirectory, d.directory)}
 	return exec.CommandContext(t.Context(), "go", append(arguments, testArguments...)...).CombinedOutput()
 }

@@ -1,0 +1,5 @@
+//go:build long
+
+package acceptance
+
+func init() { isLongRun = true }
