@@ -168,6 +168,9 @@ type Sequence struct {
 	Blocks Blocks
 	// IsRebuild reports that blocks of generated tokens were lost.
 	IsRebuild bool
+	// CacheScope identifies the tenant and the request's cache_salt. An engine with a prefix cache of its own
+	// must share it only among sequences with equal scopes, or a prefill's duration reveals another's prompt.
+	CacheScope string
 }
 
 // Blocks is the block memory of one sequence. The node owns it, and it is valid

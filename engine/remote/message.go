@@ -67,6 +67,7 @@ type message struct {
 	MaxTokens   int    `cbor:"max_tokens,omitempty"`
 	State       []byte `cbor:"state,omitempty"`
 	IsRebuild   bool   `cbor:"is_rebuild,omitempty"`
+	CacheScope  string `cbor:"cache_scope,omitempty"`
 	Limit       int    `cbor:"limit,omitempty"`
 
 	BlockIndex int `cbor:"block_index,omitempty"`
@@ -176,6 +177,7 @@ func encodeCommand(command engine.Command) *message {
 		m.State = sequence.State
 		m.BlockCount = sequence.Blocks.Len()
 		m.IsRebuild = sequence.IsRebuild
+		m.CacheScope = sequence.CacheScope
 	}
 	return m
 }
@@ -184,6 +186,7 @@ func decodeSequence(m *message, blocks engine.Blocks) *engine.Sequence {
 	return &engine.Sequence{
 		Model: m.Model, Seed: m.Seed, Parameters: m.Parameters, Tokens: decodeTokens(m.Tokens),
 		OutputStart: m.OutputStart, MaxTokens: m.MaxTokens, State: m.State, Blocks: blocks, IsRebuild: m.IsRebuild,
+		CacheScope: m.CacheScope,
 	}
 }
 

@@ -123,6 +123,7 @@ func completeSessionConfig(config *nodeconfig.Config, info engine.Info) {
 	self.EndlessModels = info.EndlessModels
 	self.IsExact = info.IsExact
 	self.RendersSuffix = info.RendersSuffix
+	self.AppliesCacheSalt = true
 	self.MaxContextTokens, self.MemoryBytes = config.GetContextLimit(), config.MemoryBytes
 	self.Models, self.BytesPerToken = info.Models, (info.BlockSize-1)/max(info.TokensPerBlock, 1)+1
 }

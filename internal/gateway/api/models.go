@@ -15,8 +15,8 @@ type Model struct {
 	IsEndless bool
 	// IsExact reports that every node that serves the model has an exact engine.
 	IsExact bool
-	// RendersSuffix is likewise true of every such node.
-	RendersSuffix bool
+	// RendersSuffix and AppliesCacheSalt are likewise true of every such node.
+	RendersSuffix, AppliesCacheSalt bool
 	// MaxContextTokens is the lowest limit that such a node tells, or 0.
 	MaxContextTokens int
 }
@@ -31,6 +31,7 @@ func collectModels(members []*wire.Member) *map[string]Model {
 				IsEndless:        slices.Contains(member.EndlessModels, name),
 				IsExact:          member.IsExact && (previous.IsExact || !isKnown),
 				RendersSuffix:    member.RendersSuffix && (previous.RendersSuffix || !isKnown),
+				AppliesCacheSalt: member.AppliesCacheSalt && (previous.AppliesCacheSalt || !isKnown),
 				MaxContextTokens: min(cmp.Or(previous.MaxContextTokens, member.MaxContextTokens), cmp.Or(member.MaxContextTokens, math.MaxInt)),
 			}
 		}
@@ -40,6 +41,15 @@ func collectModels(members []*wire.Member) *map[string]Model {
 
 // GetModel returns the zero Model if no node serves name.
 func (s *Service) GetModel(name string) Model { return (*s.models.Load())[name] }
+
+// checkNodeFeatures refuses an operation that a node of its model would misinterpret.
+func (s *Service) checkNodeFeatures(operation *wire.Request) *Error {
+	model := s.GetModel(operation.Model)
+	if model.Name != "" && operation.CacheSalt != 0 && !model.AppliesCacheSalt {
+		return NewFieldError("cache_salt", "is not supported until all nodes of model %q are upgraded", model.Name)
+	}
+	return nil
+}
 
 // DescribeAbsentModel returns the error for a model that no registered node serves.
 func (s *Service) DescribeAbsentModel(name string) *Error {

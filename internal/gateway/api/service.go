@@ -171,6 +171,9 @@ func (s *Service) openCall(ctx context.Context, owner tenant.Tenant, operation w
 			"the maximum context length is %d tokens or less, but the request has %d bytes of input and max_tokens %d",
 			maxContextTokens, len(operation.Input), operation.MaxTokens))
 	}
+	if err := s.checkNodeFeatures(&operation); err != nil {
+		return nil, err
+	}
 	call := s.newCall(operation)
 	call.meter = meter
 	call.requestID = getRequest(ctx).ID

@@ -33,6 +33,8 @@ type Options struct {
 	Model   string
 	Seed    uint64
 	HasSeed bool
+	// CacheSalt is the hash of cache_salt.
+	CacheSalt wire.CacheSalt
 	// MaxTokens is 0 if the request has no token limit.
 	MaxTokens  uint64
 	Stop       []string
@@ -71,6 +73,7 @@ func (o *Options) ReadModel(body *jsonbody.Object) {
 	if len(o.Model) > maxModelSize {
 		model.RecordRefusal("must be at most %d bytes, got %d", maxModelSize, len(o.Model))
 	}
+	o.CacheSalt = wire.HashCacheSalt(body.GetField("cache_salt").GetString())
 	seed := body.GetField("seed")
 	o.HasSeed = !seed.IsNull()
 	if seed.IsNegative() {
@@ -248,7 +251,7 @@ func (o *Options) ReportIgnored(header http.Header) {
 func (o *Options) FillOperation(operation *wire.Request) *api.Error {
 	operation.Model = o.Model
 	operation.Seed, operation.HasSeed = o.Seed, o.HasSeed
-	operation.MaxTokens = o.MaxTokens
+	operation.MaxTokens, operation.CacheSalt = o.MaxTokens, o.CacheSalt
 	if operation.ReasoningTags == wire.TagsNone { // A text completion has its own.
 		operation.Stop = o.Stop
 	}

@@ -25,7 +25,11 @@ type List struct {
 	prefix, frontier cursor
 	// groupCount is the argument of NewList, or nil.
 	groupCount *int
+	salt       wire.CacheSalt
 }
+
+// SetSalt makes the empty list l share blocks only with lists that have the same salt.
+func (l *List) SetSalt(salt wire.CacheSalt) { l.salt = salt }
 
 // NewList returns an empty List whose distinct blocks are counted in *groupCount. Lists that can
 // share blocks must have the same groupCount.
@@ -118,12 +122,12 @@ func (x *Index) GetTotals() Totals { return x.totals }
 func (x *Index) ExtendList(list *List, root wire.BlockKey, tokens []uint32) {
 	key := root
 	if list.length > 0 {
-		key = x.GetKey(list, list.length-1)
+		key = x.GetHeaderKey(list, list.length-1)
 	}
 	for blockCount := len(tokens) / x.tokensPerBlock; list.length < blockCount; {
 		listedCount := x.totals.Listed
 		key = x.computeKey(key, tokens, list.length)
-		x.AppendKey(list, key)
+		x.AppendKey(list, list.salt.ToggleKey(key))
 		if x.totals.Listed > listedCount && list.length < blockCount {
 			x.extendUnshared(list, key, tokens)
 		}
@@ -142,7 +146,7 @@ func (x *Index) extendUnshared(list *List, key wire.BlockKey, tokens []uint32) {
 	}
 	for range addedCount {
 		key = x.computeKey(key, tokens, list.length)
-		x.appendEntry(c, key)
+		x.appendEntry(c, list.salt.ToggleKey(key))
 		list.length++
 	}
 	x.moveEnd(list)
@@ -242,15 +246,20 @@ func (x *Index) SetPinned(list *List, isPinned bool) {
 	}
 }
 
-// GetKey returns the key of the block at index.
+// GetKey returns the key under which the block at index is stored.
 func (x *Index) GetKey(list *List, index int) wire.BlockKey {
 	c, offset := list.findBlock(index)
 	return c.entries[offset].key
 }
 
-// HasKey reports whether list has a block with key at index.
+// GetHeaderKey returns the wire.BlockHeader.Key of the block at index.
+func (x *Index) GetHeaderKey(list *List, index int) wire.BlockKey {
+	return list.salt.ToggleKey(x.GetKey(list, index))
+}
+
+// HasKey reports whether list has a block with the wire.BlockHeader.Key key at index.
 func (x *Index) HasKey(list *List, index int, key wire.BlockKey) bool {
-	return index < list.length && x.GetKey(list, index) == key
+	return index < list.length && x.GetHeaderKey(list, index) == key
 }
 
 // GetBlock returns the block at index. Its handle is 0 if it is absent or beyond the list.

@@ -212,3 +212,22 @@ func TestSharedBlockIsRequestedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestSaltSeparatesBlocksButKeepsHeaderKeys(t *testing.T) {
+	index := New(1, func(blockstore.Handle) {})
+	var lists [3]List
+	for listIndex, salt := range []wire.CacheSalt{0, 7, 7} {
+		lists[listIndex].SetSalt(salt)
+		for _, tokenCount := range []int{3, 5} {
+			index.ExtendList(&lists[listIndex], ComputeRootKey("tenant", "model", "fingerprint"), make([]uint32, tokenCount))
+		}
+	}
+	for blockIndex := range 5 {
+		if lists[0].SharesBlock(&lists[1], blockIndex) || !lists[1].SharesBlock(&lists[2], blockIndex) {
+			t.Errorf("block %d is not shared by exactly the lists with equal salts", blockIndex)
+		}
+		if !index.HasKey(&lists[1], blockIndex, index.GetKey(&lists[0], blockIndex)) {
+			t.Errorf("the salted list refuses the header key that a node without salts sends for block %d", blockIndex)
+		}
+	}
+}

@@ -61,7 +61,7 @@ func (c *Copier) sendBlocks(source *Copy, target *peers.Peer, request *transfer.
 	for index := request.First; index < end; index++ {
 		block := blocks.GetBlock(source.blocks.GetList(), index)
 		c.sendBlock(target.ID, wire.BlockHeader{
-			UID: request.UID, Key: blocks.GetKey(source.blocks.GetList(), index), Checksum: block.Checksum,
+			UID: request.UID, Key: blocks.GetHeaderKey(source.blocks.GetList(), index), Checksum: block.Checksum,
 			Ticket: request.Ticket, Index: uint32(index), IsLast: index == end-1,
 		}, block.Handle)
 	}

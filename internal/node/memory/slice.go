@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -85,14 +86,20 @@ func (c *Context) discardList() {
 func (c *Context) extendList() {
 	m := c.manager
 	blockCount := c.list.Len() + max(m.takeFromSlice(c.countUnlisted()), 1)
-	m.index.ExtendList(&c.list, c.getRootKey(), c.log.GetTokens()[:blockCount*m.settings.Engine.TokensPerBlock])
+	var root wire.BlockKey
+	if c.list.Len() == 0 {
+		root = c.computeRootKey()
+		c.list.SetSalt(c.log.GetCacheSalt())
+	}
+	m.index.ExtendList(&c.list, root, c.log.GetTokens()[:blockCount*m.settings.Engine.TokensPerBlock])
 }
 
-// getRootKey returns the zero value if the list has a key to continue from.
-func (c *Context) getRootKey() wire.BlockKey {
-	if c.list.Len() > 0 {
-		return wire.BlockKey{}
-	}
+// ComputeCacheScope returns the session's engine.Sequence.CacheScope.
+func (c *Context) ComputeCacheScope() string {
+	return fmt.Sprintf("%x", c.log.GetCacheSalt().ToggleKey(c.computeRootKey()))
+}
+
+func (c *Context) computeRootKey() wire.BlockKey {
 	tenantName, _ := tenant.SplitKey(c.key)
 	return blockindex.ComputeRootKey(tenantName, c.log.GetModel(), c.manager.settings.Self.Fingerprint)
 }

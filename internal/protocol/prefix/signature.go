@@ -7,6 +7,7 @@
 package prefix
 
 import (
+	"fmt"
 	"math/bits"
 	"slices"
 	"strings"
@@ -136,7 +137,11 @@ func ComputeSignature(request *wire.Request) wire.Signature {
 		return wire.Signature{}
 	}
 	signature := wire.Signature{Length: c.length, Offsets: c.listOffsets(), IsContinuable: request.KeyIsNew && request.Nonce != 0}
-	signature.Hashes = c.hashPrefixes(GetTenant(request.Key)+"/"+request.Model, signature.Offsets)
+	scope := GetTenant(request.Key) + "/" + request.Model
+	if request.CacheSalt != 0 {
+		scope = fmt.Sprint(request.CacheSalt, "/", scope)
+	}
+	signature.Hashes = c.hashPrefixes(scope, signature.Offsets)
 	if index := slices.Index(signature.Offsets, rootLength); index >= 0 {
 		signature.RootAnchor = signature.Hashes[index]
 	}

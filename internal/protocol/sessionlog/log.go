@@ -44,9 +44,10 @@ type Log struct {
 	checksums      []uint64
 	tokensPerBlock int
 
-	model string
-	stop  []string           // of the last turn
-	tags  wire.ReasoningTags // of the last turn
+	model     string
+	cacheSalt wire.CacheSalt
+	stop      []string           // of the last turn
+	tags      wire.ReasoningTags // of the last turn
 	// visibleCount counts the turns that are not erased, and storedCount those among
 	// them that are stored.
 	visibleCount, storedCount int
@@ -215,6 +216,9 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 	})
 	l.faults = faultIndex{probationEnd: len(l.tokens) + probationTokens}
 	l.model = request.Model
+	if len(l.turns) == 1 {
+		l.cacheSalt = request.CacheSalt
+	}
 	l.stop, l.tags = request.Stop, request.ReasoningTags
 	l.requestsSize += end - l.length
 	l.visibleCount++
@@ -222,6 +226,9 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 		l.storedCount++
 	}
 }
+
+// GetCacheSalt returns the wire.Turn.CacheSalt of the first turn.
+func (l *Log) GetCacheSalt() wire.CacheSalt { return l.cacheSalt }
 
 // HasOtherFingerprint reports whether the last turn's wire.Turn.Fingerprint differs from fingerprint.
 func (l *Log) HasOtherFingerprint(fingerprint uint64) bool {

@@ -74,6 +74,8 @@ type Member struct {
 	EndlessModels []string
 	IsExact       bool
 	RendersSuffix bool
+	// AppliesCacheSalt is false for a node of a release that ignores Request.CacheSalt.
+	AppliesCacheSalt bool `cbor:",omitempty"`
 	// MaxContextTokens is the longest context of a session, or 0 if the node does not tell it.
 	MaxContextTokens int
 	// MemoryBytes is the memory for blocks and logs, or 0 if the node does not tell it.

@@ -94,6 +94,8 @@ type Turn struct {
 	IsReserved bool `cbor:"100,keyasint,omitempty"`
 	// HasNonce reports that the request had a Nonce, which none of the session API has.
 	HasNonce bool `cbor:"130,keyasint,omitempty"`
+	// CacheSalt is set only in a session's first turn.
+	CacheSalt CacheSalt `cbor:"450,keyasint,omitempty"`
 	// ReasoningTags is that of the Request.
 	ReasoningTags ReasoningTags `cbor:"290,keyasint,omitempty"`
 

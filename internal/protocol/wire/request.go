@@ -129,6 +129,8 @@ type Request struct {
 	Seed    uint64 `cbor:"9,keyasint,omitempty"`
 	HasSeed bool   `cbor:"16,keyasint,omitempty"`
 	State   []byte `cbor:"17,keyasint,omitempty"`
+	// CacheSalt is that of all turns of a session. The session API's later turns inherit it.
+	CacheSalt CacheSalt `cbor:"450,keyasint,omitempty"`
 	// Nonce is a random number that distinguishes the request from an equal one.
 	Nonce uint64 `cbor:"18,keyasint,omitempty"`
 	// Related is a session that shares a prefix with a create, or 0.

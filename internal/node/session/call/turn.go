@@ -55,6 +55,11 @@ func (c *Call) BuildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 		Stop: request.Stop, Metadata: request.Metadata, Trace: request.Trace, InputTokens: len(input), Signature: request.Signature,
 		Fingerprint: settings.Fingerprint, HasNonce: request.Nonce != 0, ReasoningTags: request.ReasoningTags,
 	}
+	if log.CountTurns() == 0 {
+		turn.CacheSalt = request.CacheSalt
+	} else if request.Nonce != 0 && request.CacheSalt != log.GetCacheSalt() {
+		return nil, formatRefusal(wire.CodeConflict, "the session has another cache_salt")
+	}
 	if request.Operation == wire.OperationTurn {
 		if request.IsConversation && log.GetLastTurn().IsErased {
 			return nil, formatRefusal(wire.CodeConflict, "the turn that the messages follow was erased")

@@ -188,7 +188,7 @@ func (r *Runner) startSequence() {
 	r.sequence = services.Scheduler.StartSequence(services.Now.Running, r.uid, &engine.Sequence{
 		Model: log.GetModel(), Seed: log.ReadRequest(turn).Seed, Parameters: log.ReadParameters(turn),
 		Tokens: log.ShareTokens(), OutputStart: turn.OutputStart, MaxTokens: turn.MaxTokens, State: slices.Clone(r.state),
-		IsRebuild: heldCount < log.CountSettledBlocks(),
+		IsRebuild: heldCount < log.CountSettledBlocks(), CacheScope: r.blocks.ComputeCacheScope(),
 	}, handles)
 	services.Scheduler.SendCommands(services.Engine.SendCommands) // before anything can release the blocks
 }

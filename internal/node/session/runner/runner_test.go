@@ -3,6 +3,8 @@ package runner
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/caldera-inference/tandem/engine"
@@ -108,7 +110,8 @@ func TestSequenceRestartsBeforeADamagedBlock(t *testing.T) {
 	f.Index.DropBlock(f.Blocks.GetList(), 2)
 	f.requirePhase(t, PhaseRunning)
 	nodetest.RequireEqual(t, "blocks at the start", len(f.start.Blocks), 2)
-	nodetest.RequireEqual(t, "sequence", *f.start.Sequence, engine.Sequence{Model: "model", Tokens: f.Log.GetTokens(), OutputStart: 320, MaxTokens: 3, State: token.State, IsRebuild: true})
+	nodetest.RequireEqual(t, "sequence", *f.start.Sequence, engine.Sequence{Model: "model", Tokens: f.Log.GetTokens(), OutputStart: 320, MaxTokens: 3, State: token.State, IsRebuild: true,
+		CacheScope: f.Blocks.ComputeCacheScope()})
 	nodetest.RequireEqual(t, "outcome", f.emitEvent(token, 2, 20), OutcomeToken)
 	nodetest.RequireEqual(t, "BlocksRebuilt", f.Recorder.BlocksRebuilt, 18)
 }
@@ -142,4 +145,16 @@ func TestThirdFailureWithoutProgressEndsTheSession(t *testing.T) {
 		f.requirePhase(t, expected)
 		f.AdvanceClocks(localRetryDelay)
 	}
+}
+
+func TestCacheScopeIdentifiesTenantAndSalt(t *testing.T) {
+	n, scopes := nodetest.NewNode(1), map[string]int{}
+	for _, key := range []string{"a/1", "a/2", "b/1"} {
+		for _, salt := range []wire.CacheSalt{0, 1} {
+			s := n.AddSession(key, wire.RoleOwner)
+			s.Log.AppendEntry(&wire.Entry{Kind: wire.EntryTurn, Turn: &wire.Turn{MaxTokens: 1, CacheSalt: salt}})
+			scopes[s.Blocks.ComputeCacheScope()]++
+		}
+	}
+	nodetest.RequireEqual(t, "sessions of each scope", slices.Sorted(maps.Values(scopes)), []int{1, 1, 2, 2})
 }
