@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/directory"
@@ -18,6 +19,8 @@ type cellObserver struct {
 	cell    *cellpool.Cell
 	sweeper *sweeper
 	losses  lossTracker // guarded by the cell's lock
+	// nodeNames holds the nodes of the last call of SetMembers.
+	nodeNames map[wire.MemberID]string
 }
 
 func (g *Gateway) newCellObserver(cell *cellpool.Cell) cellpool.Observer {
@@ -26,7 +29,14 @@ func (g *Gateway) newCellObserver(cell *cellpool.Cell) cellpool.Observer {
 
 func (o *cellObserver) Run(ctx context.Context, client *directory.Client) {
 	var group sync.WaitGroup
-	group.Go(func() { o.gateway.maintainRegistration(ctx, client, o.cell.SetRegistration) })
+	var validUntil atomic.Pointer[time.Time]
+	group.Go(func() {
+		o.gateway.maintainRegistration(ctx, client, func(registration wire.Registration, expiryTime time.Time) {
+			validUntil.Store(&expiryTime)
+			o.cell.SetRegistration(registration, expiryTime)
+		})
+	})
+	group.Go(func() { o.recordOutages(ctx, client, &validUntil) })
 	group.Go(func() { o.sweeper.run(ctx, client) })
 	if o.gateway.keys != nil {
 		group.Go(func() { o.gateway.watchUsage(ctx, client) })
@@ -34,13 +44,47 @@ func (o *cellObserver) Run(ctx context.Context, client *directory.Client) {
 	group.Wait()
 }
 
-func (o *cellObserver) SetMembers(members []*wire.Member) { o.sweeper.setMembers(members) }
+// recordOutages asks etcd for its quorum only while the renewal of the registration that expires at validUntil is overdue.
+func (o *cellObserver) recordOutages(ctx context.Context, client *directory.Client, validUntil *atomic.Pointer[time.Time]) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(wire.RenewalInterval):
+		}
+		expiryTime := validUntil.Load()
+		if expiryTime == nil {
+			continue
+		}
+		renewalTime := expiryTime.Add(-wire.RegistrationTTL)
+		if time.Since(renewalTime) > 2*wire.RenewalInterval && client.CheckQuorum(ctx) != nil && ctx.Err() == nil {
+			o.gateway.history.Record(history.Event{Kind: history.Outage, Cause: "no_quorum", Peer: o.cell.ID.String(), Seconds: time.Since(renewalTime).Seconds()})
+		}
+	}
+}
+
+func (o *cellObserver) SetMembers(members []*wire.Member) {
+	o.sweeper.setMembers(members)
+	nodeNames := map[wire.MemberID]string{}
+	for _, member := range members {
+		if member.Kind == wire.KindNode {
+			nodeNames[member.ID] = member.Name
+		}
+	}
+	for id, name := range o.nodeNames {
+		if _, isRegistered := nodeNames[id]; !isRegistered {
+			o.gateway.history.Record(history.Event{Kind: history.Departure, Peer: name})
+		}
+	}
+	o.nodeNames = nodeNames
+}
 
 func (o *cellObserver) ReportPause(key string, epoch uint64, pause time.Duration) {
 	o.gateway.pauses.Observe(pause.Seconds())
 	o.gateway.history.Record(history.Event{Kind: history.Pause, Seconds: pause.Seconds(), Key: key, Epoch: epoch})
-	// Logging can block, and the cell's lock is held.
-	go o.gateway.config.Logger.Info("stream resumed", tenant.DescribeKey(key), "epoch", epoch, "pause", pause)
+	if epoch != 0 { // Logging can block, and the cell's lock is held.
+		go o.gateway.config.Logger.Info("stream resumed", tenant.DescribeKey(key), "epoch", epoch, "pause", pause)
+	}
 }
 
 func (o *cellObserver) ReportStall(key string) {

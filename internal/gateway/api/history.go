@@ -10,9 +10,14 @@ import (
 )
 
 // recordRefusal makes err visible to operators. Only a limit or a fault of the cluster is an event.
-func recordRefusal(recorder *history.Recorder, requestID string, owner tenant.Tenant, err *Error) {
+func recordRefusal(recorder *history.Recorder, requestID string, owner tenant.Tenant, isAuthenticated bool, err *Error) {
 	event := history.Event{Cause: string(err.Code), Key: owner.MakeKey("")}
-	recorder.Requests.AddEnded(&history.Request{ID: requestID, Time: time.Now(), Key: event.Key, Refusal: event.Cause})
+	request := &history.Request{ID: requestID, Time: time.Now(), Key: event.Key, Refusal: event.Cause}
+	if !isAuthenticated {
+		recorder.Requests.AddUnauthenticated(request)
+		return
+	}
+	recorder.Requests.AddEnded(request)
 	switch {
 	case err.Status == http.StatusTooManyRequests:
 		event.Kind = history.Throttle

@@ -114,9 +114,7 @@ func (s *Service) CountRefusal(request *http.Request, err *Error) {
 	if err != errDisconnected {
 		s.refusals.WithLabelValues(string(err.Code)).Inc()
 		owner, authenticationError := s.authenticateRequest(request)
-		if authenticationError == nil { // Strangers must not displace the tenants' requests.
-			recordRefusal(s.config.History, request.Header.Get(RequestIDHeader), owner, err)
-		}
+		recordRefusal(s.config.History, request.Header.Get(RequestIDHeader), owner, authenticationError == nil, err)
 		s.config.Logger.Debug("request refused", "route", request.Pattern, tenant.DescribeKey(owner.MakeKey(request.PathValue("id"))), "code", err.Code)
 	}
 }

@@ -25,6 +25,8 @@ const (
 // dispatcher owns the calls. It sends each one to the owner that its route names, or to
 // a node for a new session, and repeats it until it ends.
 type dispatcher struct {
+	environment Environment
+
 	links     *linkTable
 	ids       *idSequence
 	routes    *routeTable
@@ -74,6 +76,7 @@ func (d *dispatcher) removeCall(call *Call) {
 
 func (d *dispatcher) closeCall(call *Call) {
 	if call.route != nil {
+		d.reportLastPause(call)
 		call.sendFlow(wire.FlowClose)
 		call.withdrawInput()
 		d.removeCall(call)

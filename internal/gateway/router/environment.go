@@ -16,7 +16,7 @@ type Environment interface {
 	// ReportStall publishes that a stream has had no event for wire.MaxPause.
 	ReportStall(key string)
 	// ReportPause publishes the gap between two events of one stream, if it is unusually long
-	// or they are of different epochs.
+	// or they are of different epochs. epoch is 0 for a stall that lasted until the stream ended.
 	ReportPause(key string, epoch uint64, pause time.Duration)
 }
 

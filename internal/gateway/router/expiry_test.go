@@ -12,6 +12,7 @@ type expiryFixture struct {
 	*lookupFixture
 	callID    uint64
 	errorCode wire.Code
+	pauses    []time.Duration
 }
 
 func startAcceptedCall(t *testing.T, lifetime wire.Lifetime, source string) *expiryFixture {
@@ -31,6 +32,10 @@ func (*expiryFixture) HandleReply(*wire.Reply) {}
 func (*expiryFixture) HandleEvent(uint64, *wire.Entry) {}
 
 func (*expiryFixture) ReportStall(string) {}
+
+func (f *expiryFixture) ReportPause(_ string, _ uint64, pause time.Duration) {
+	f.pauses = append(f.pauses, pause)
+}
 
 func (f *expiryFixture) HandleError(code wire.Code, _ string) { f.errorCode = code }
 
@@ -75,5 +80,15 @@ func TestAbsenceIsFinalUnlessTurnMayHaveExpired(t *testing.T) {
 				t.Errorf("the call's error is %q, expected %q", f.errorCode, test.expected)
 			}
 		})
+	}
+}
+
+func TestStallThatEndsWithAnErrorIsAPause(t *testing.T) {
+	f := startAcceptedCall(t, wire.LifetimeDefault, "")
+	f.deliverToken()
+	f.deliverEchoes(50, 100*time.Millisecond)
+	f.deliverMessage(1, &wire.Reply{CallID: f.callID, Code: wire.CodeNotFound, Record: wire.Record{UID: 9, Epoch: 1, Owner: 1}})
+	if len(f.pauses) != 1 || f.pauses[0] < 5*time.Second {
+		t.Errorf("the reported pauses are %v, expected one of at least 5s", f.pauses)
 	}
 }

@@ -34,3 +34,10 @@ func (r *receiver) reportStalls(rt *route) {
 		}
 	}
 }
+
+// reportLastPause precedes the end of call.
+func (d *dispatcher) reportLastPause(call *Call) {
+	if call.isStalled {
+		d.environment.ReportPause(call.route.key, 0, d.links.GetTime().Sub(call.deliveredAt))
+	}
+}

@@ -78,7 +78,7 @@ func New(self wire.MemberID, seed uint64, environment Environment) *Router {
 	r.placer = &placer{self: self, links: links, random: rand.New(rand.NewPCG(seed, uint64(self)))}
 	r.prefixes = &prefixFinder{links: links, ids: ids, lookups: map[uint64]*Call{}}
 	r.calls = &dispatcher{
-		links: links, ids: ids, routes: r.routes, directory: r.directory, permits: r.permits, placer: r.placer, prefixes: r.prefixes,
+		environment: environment, links: links, ids: ids, routes: r.routes, directory: r.directory, permits: r.permits, placer: r.placer, prefixes: r.prefixes,
 		maxInlinePayloadSize: wire.MaxInlinePayloadSize, byID: map[uint64]*Call{}, closedDeadlines: map[uint64]clock.Running{},
 		abandoned: map[wire.UID]abandonedRequests{},
 	}

@@ -23,7 +23,12 @@ const (
 	Rebuild      Kind = "rebuild"      // the start of a recomputation of blocks
 	Repair       Kind = "repair"       // a return to full protection
 	Shortage     Kind = "shortage"     // one node's refusal, after which the gateway may try another
+	Departure    Kind = "departure"    // the end of a node's registration
+	Outage       Kind = "outage"       // a time in which a gateway found no quorum of a cell's etcd
 )
+
+// isObservation reports whether every gateway records the same event, which then counts once.
+func (k Kind) isObservation() bool { return k == Departure || k == Outage }
 
 // GetLossKind returns the kind of the final error of the session with key. An ephemeral
 // session matters to a client only while its request runs, and then that request's gateway
@@ -41,7 +46,7 @@ type Event struct {
 	Time  time.Time `json:"time"`
 	Kind  Kind      `json:"kind"`
 	Cause string    `json:"cause,omitempty"`
-	// Peer is the name of the replaced node.
+	// Peer is the name of the replaced or departed node, or of the cell with an Outage.
 	Peer    string  `json:"peer,omitempty"`
 	Seconds float64 `json:"seconds"`
 	// Key is the session's key. An event whose key lacks a session ID is only summarized.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/caldera-inference/tandem/internal/member/tenant"
 )
 
 // maxEndedRequestCount limits the ended requests that a RequestIndex keeps.
@@ -24,7 +26,8 @@ type Request struct {
 type RequestIndex struct {
 	mutex   sync.Mutex
 	running map[string]*Request
-	ended   []*Request // oldest first; stored elements are never modified
+	// Both lists are ordered oldest first, and stored elements are never modified.
+	ended, unauthenticated []*Request
 }
 
 // AddRunning keeps request at least until AddEnded.
@@ -47,17 +50,29 @@ func (i *RequestIndex) AddEnded(request *Request) {
 	i.ended = appendBounded(i.ended, request, maxEndedRequestCount)
 }
 
-// FindRequests returns the latest request with id for each key. Clients may reuse an ID.
+// AddUnauthenticated is AddEnded for a request without a valid API key, which displaces no request of a tenant.
+func (i *RequestIndex) AddUnauthenticated(request *Request) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.unauthenticated = appendBounded(i.unauthenticated, request, maxEndedRequestCount)
+}
+
+// FindRequests returns, for each key, the latest request whose ID or session ID is id. Clients may reuse an ID.
 func (i *RequestIndex) FindRequests(id string) (found []*Request) {
 	i.mutex.Lock()
-	running, ended := i.running[id], i.ended
+	running, ended, unauthenticated := i.running[id], i.ended, i.unauthenticated
 	i.mutex.Unlock()
 	isFound := map[string]bool{}
-	for _, request := range slices.Backward(append(slices.Clip(ended), running)) {
-		if request != nil && request.ID == id && !isFound[request.Key] {
+	for _, request := range slices.Backward(slices.Concat(unauthenticated, ended, []*Request{running})) {
+		if request != nil && request.hasID(id) && !isFound[request.Key] {
 			isFound[request.Key] = true
 			found = append(found, request)
 		}
 	}
 	return found
+}
+
+func (r *Request) hasID(id string) bool {
+	_, sessionID := tenant.SplitKey(r.Key)
+	return id != "" && (r.ID == id || sessionID == id)
 }

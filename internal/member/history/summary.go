@@ -24,7 +24,9 @@ type Summary struct {
 
 // AddSummary adds the events of other to s.
 func (s *Summary) AddSummary(other *Summary) {
-	s.Count += other.Count
+	if !s.Kind.isObservation() {
+		s.Count += other.Count
+	}
 	if other.MaxSeconds > s.MaxSeconds {
 		s.MaxSeconds, s.MaxTime = other.MaxSeconds, other.MaxTime
 	}

@@ -95,6 +95,10 @@ func printCells(table io.Writer, snapshot *overview.Snapshot) {
 		if !cell.HasQuorum {
 			state = "no_quorum"
 		}
+		if slices.Contains(snapshot.OmittedCells, cell.Name) {
+			fmt.Fprintf(table, "%s\t%s\t-\t%s\n", cell.Name, state, formatLoadColumns(nil))
+			continue
+		}
 		fmt.Fprintf(table, "%s\t%s\t%d/%d\t%s\n", cell.Name, state, cell.ReadyNodeCount, cell.NodeCount, formatLoadColumns(&cell.Total))
 	}
 	fmt.Fprintf(table, "total\t\t\t%s\n\n", formatLoadColumns(&snapshot.Total))
@@ -118,12 +122,12 @@ func printTenants(table io.Writer, view clusterView) {
 		tenants = tenants[:min(len(tenants), maxAbridgedRowCount)]
 	}
 	if len(tenants) > 0 {
-		fmt.Fprintln(table, "\nTENANT\tSTREAMS\tMEMORY\tREFUSED 429\tREFUSED 503\tFAILED")
+		fmt.Fprintln(table, "\nTENANT\tSTREAMS\tMEMORY\tREFUSED 429\tREFUSED 503\tFAILED\tINTERRUPTED")
 	}
 	for _, tenant := range tenants {
 		counts := tenant.Errors
-		fmt.Fprintf(table, "%s\t%d\t%s\t%d\t%d\t%d\n", tenant.Name, tenant.Streams, units.BytesSize(float64(tenant.ContextBytes)),
-			counts[history.Throttle], counts[history.Refusal], counts[history.Failure]+counts[history.Interruption])
+		fmt.Fprintf(table, "%s\t%d\t%s\t%d\t%d\t%d\t%d\n", tenant.Name, tenant.Streams, units.BytesSize(float64(tenant.ContextBytes)),
+			counts[history.Throttle], counts[history.Refusal], counts[history.Failure], counts[history.Interruption])
 	}
 	printOmittedCount(table, len(view.Tenants)-len(tenants))
 }

@@ -142,7 +142,32 @@ func TestStatusReportsStallAfterQuorumReturns(t *testing.T) {
 	for _, member := range frozen {
 		requireNoError(t, c.Signal(member, syscall.SIGCONT))
 	}
-	requireContains(t, c.waitForOutput(`(?s)(node-\d +rack-\d +ready.*){3}streams stalled for over 3 s`, "status"), "Health: critical")
+	output := c.waitForOutput(`(?s)(node-\d +rack-\d +ready.*){3}streams stalled for over 3 s`, "status")
+	requireContains(t, output, "Health: critical", "a stream paused for")
+	c.waitForOutput(`outage +no_quorum +cell-0 +1 +\d\d`, "status")
+}
+
+func TestStatusReportsCrashOfNodeWithoutSessionsOnce(t *testing.T) {
+	t.Parallel()
+	c := launchObservedCluster(t, "--nodes=3", "--gateways=2")
+	requireNoError(t, c.Signal(c.Nodes[1], syscall.SIGKILL))
+	c.waitForOutput(`departure +- +node-1 +1 `, "status")
+}
+
+func TestStatusFindsEndedAndUnauthorizedRequests(t *testing.T) {
+	t.Parallel()
+	keysPath := filepath.Join(t.TempDir(), "keys.txt")
+	requireNoError(t, os.WriteFile(keysPath, []byte(testAPIKey+" acme\n"), 0o600))
+	c := launchObservedCluster(t, "--nodes=2", "--api-keys", keysPath)
+	const route, body = "POST /v1/chat/completions", `{"model":"fake","max_tokens":1,"messages":[{"role":"user","content":"Hello"}]}`
+	var completion struct{ ID string }
+	requireNoError(t, json.NewDecoder(c.sendRequest(route, "chat", body, http.StatusOK)).Decode(&completion))
+	c.runCommand(0, "sessions", "delete", "--tenant=acme", "--all-sessions")
+	c.waitForOutput(`(?s)State: +ended.*Request: +chat at`, "status", completion.ID)
+
+	response := gatewaytest.SendRequest(t, c.Gateways[0].URL, route, body, http.Header{"X-Request-Id": {"without-key"}})
+	requireNoError(t, response.Body.Close())
+	c.waitForOutput(`Refusal: +unauthorized`, "status", "without-key")
 }
 
 func TestMemoryUseIncludesLogs(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -126,9 +127,10 @@ func printField(table io.Writer, label string, value any) {
 
 func printEventsAndWarnings(table io.Writer, events []history.Summary, warnings []string) {
 	if len(events) > 0 {
-		fmt.Fprintln(table, "\nLATEST\tEVENT\tCAUSE\tREPLACED\tCOUNT\tLONGEST")
+		fmt.Fprintln(table, "\nLATEST\tEVENT\tCAUSE\tNODE OR CELL\tCOUNT\tLONGEST")
 	}
-	for _, event := range events[:min(len(events), maxPrintedEventCount)] {
+	mostSevere := slices.Values(events[:min(len(events), maxPrintedEventCount)])
+	for _, event := range slices.SortedStableFunc(mostSevere, func(a, b history.Summary) int { return b.Time.Compare(a.Time) }) {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%v\n", event.Time.Local().Format(eventTimeLayout), event.Kind, cmp.Or(event.Cause, "-"),
 			cmp.Or(event.Peer, "-"), event.Count, formatEventDuration(event.MaxSeconds))
 	}

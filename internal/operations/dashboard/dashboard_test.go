@@ -129,7 +129,8 @@ func newFaultyFleet() *overviewtest.Cluster {
 	return cluster
 }
 
-// newFleetOfCells returns 2,000 nodes in 16 cells, of which cell-5 is frozen, and 300 tenants.
+// newFleetOfCells returns 2,000 nodes in 16 cells, and 300 tenants. cell-3 has lost its part of
+// rack-25, cell-5 is frozen, and cell-7 has lost a coordinator.
 func newFleetOfCells() *overviewtest.Cluster {
 	cluster := overviewtest.NewCluster(2000, 50)
 	cluster.AddGateway()
@@ -140,7 +141,16 @@ func newFleetOfCells() *overviewtest.Cluster {
 	}
 	report.Events = []history.Summary{{Time: time.Now(), Kind: history.Throttle, Cause: "quota_exceeded", Count: 40}}
 	report.TenantEvents = []history.Summary{{Time: time.Now(), Kind: history.Throttle, Tenant: "tenant-250", Count: 40}}
-	cluster.DivideIntoCells(16)[5].DirectoryError = errors.New("no quorum")
+	for index := range 14 {
+		report.TenantEvents = append(report.TenantEvents, history.Summary{Time: time.Now(), Kind: history.Interruption, Tenant: fmt.Sprint("tenant-", 200+index), Count: 11})
+	}
+	report.Events = append(report.Events, history.Summary{Time: time.Now().Add(-time.Minute), Kind: history.Stall, Count: 1})
+	cells := cluster.DivideIntoCells(16)
+	cells[5].DirectoryError = errors.New("no quorum")
+	cells[7].Coordinators[0].Err = errors.New("connection refused")
+	for index := 375; index < 500; index += 50 {
+		cluster.SilenceMember(index)
+	}
 	return cluster
 }
 

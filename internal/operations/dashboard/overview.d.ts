@@ -7,6 +7,7 @@ interface Snapshot {
   warnings: string[];
   notes: string[];
   cells: Cell[];
+  omitted_cells?: string[];
   tenants: Tenant[];
   nodes: Member[];
   gateways: Member[];
@@ -23,6 +24,9 @@ interface Cell {
   has_quorum: boolean;
   node_count: number;
   ready_node_count: number;
+  coordinator_count: number;
+  ready_coordinator_count: number;
+  down_racks: string[];
   total: Load;
 }
 
@@ -68,7 +72,7 @@ interface Load {
   memory_bytes: number;
 }
 
-type EventKind = "failure" | "interruption" | "stall" | "refusal" | "throttle" | "cache_loss" | "failover" | "pause" | "rebuild" | "move" | "repair";
+type EventKind = "failure" | "interruption" | "stall" | "refusal" | "throttle" | "cache_loss" | "failover" | "pause" | "rebuild" | "move" | "repair" | "departure" | "outage";
 
 interface ClusterEvent {
   time: string;

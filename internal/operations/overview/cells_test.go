@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/operations/overview"
+	"github.com/caldera-inference/tandem/internal/protocol/cell"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -33,6 +34,24 @@ func TestFrozenCellDelaysNoOther(t *testing.T) {
 		requireEqual(t, "streams", snapshot.Total.Streams, healthy.Total.Streams-healthy.Cells[1].Total.Streams)
 		requireEqual(t, "headroom", snapshot.Total.Headroom, healthy.Total.Headroom-healthy.Cells[1].Total.Headroom)
 	})
+}
+
+func TestOnlyCellsThatTakeSessionsHaveHeadroom(t *testing.T) {
+	cluster, collector := newCollector(12, 4)
+	cells := cluster.DivideIntoCells(3)
+	healthy := collectSnapshot(t, collector)
+	requireEqual(t, "a healthy cell has headroom", healthy.Cells[0].Total.Headroom > 0, true)
+	cells[1].State, cells[2].DirectoryError = cell.Draining, context.DeadlineExceeded
+	snapshot := collectSnapshot(t, collector)
+	requireEqual(t, "headroom of cell-1 and cell-2", snapshot.Cells[1].Total.Headroom+snapshot.Cells[2].Total.Headroom, 0)
+	requireEqual(t, "total headroom", snapshot.Total.Headroom, healthy.Cells[0].Total.Headroom)
+	requireEqual(t, "omitted cells with a previous membership", snapshot.OmittedCells, nil)
+}
+
+func TestCellWithUnknownNodesIsNamed(t *testing.T) {
+	cluster, collector := newCollector(4, 2)
+	cluster.DivideIntoCells(2)[1].DirectoryError = context.DeadlineExceeded
+	requireEqual(t, "second warning", collectSnapshot(t, collector).Warnings[1], "no coordinator answers, so the totals omit the nodes of: cell-1")
 }
 
 func TestCellBeyondMeasuredSizeIsReported(t *testing.T) {

@@ -21,8 +21,8 @@ const (
 
 // kindsBySeverity starts with the most severe kind.
 var kindsBySeverity = []history.Kind{
-	history.Failure, history.Interruption, history.Stall, history.Refusal, history.Failover, history.Pause,
-	history.Throttle, history.CacheLoss, history.Rebuild, history.Move, history.Repair,
+	history.Failure, history.Interruption, history.Stall, history.Refusal, history.Outage, history.Failover, history.Pause,
+	history.Departure, history.Throttle, history.CacheLoss, history.Rebuild, history.Move, history.Repair,
 }
 
 // EventTotal sums the events of one kind.

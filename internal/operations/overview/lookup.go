@@ -175,7 +175,7 @@ func (c *Collector) resolveLookup(ctx context.Context, l *lookup, cluster *topol
 		found, err = l.findSessions(cluster)
 	}
 	if len(found) == 0 {
-		return location{}, cmp.Or(err, fmt.Errorf("session or request %q: %w; it never existed, or has ended without a recorded pause", l.ids[0], ErrNotFound))
+		return location{}, cmp.Or(err, fmt.Errorf("session or request %q: %w; it never existed, or has ended and no member remembers it", l.ids[0], ErrNotFound))
 	}
 	var tenantNames []string
 	for _, candidate := range found {

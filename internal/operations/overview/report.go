@@ -82,9 +82,8 @@ type Load struct {
 	MaxLogBytes      int64 `json:"max_log_bytes,omitempty"`
 }
 
-// sumLoads returns the total of the nodes that responded.
-func sumLoads(nodes []Member) Load {
-	total := Load{Headroom: estimateHeadroom(nodes)}
+// sumLoads returns the total of the nodes that responded, without its Headroom.
+func sumLoads(nodes []Member) (total Load) {
 	for _, node := range nodes {
 		if node.Load != nil {
 			total.addLoad(node.Load)

@@ -19,11 +19,13 @@ type Snapshot struct {
 	// Total covers the nodes that responded.
 	Total Load   `json:"total"`
 	Cells []Cell `json:"cells"`
+	// OmittedCells names the cells whose nodes are unknown, because none of their coordinators has answered.
+	OmittedCells []string `json:"omitted_cells,omitempty"`
 	// Each list of members is ordered by rack and name.
 	Nodes        []Member `json:"nodes"`
 	Gateways     []Member `json:"gateways"`
 	Coordinators []Member `json:"coordinators"`
-	// Tenants starts with those that had the most errors, and then the most streams.
+	// Tenants is ordered by rankTenants.
 	Tenants []Tenant `json:"tenants"`
 	// DownRacks names the racks that have a dead node and none that responds.
 	DownRacks []string `json:"down_racks"`
@@ -42,16 +44,27 @@ type Cell struct {
 	State     cell.State `json:"state"`
 	HasQuorum bool       `json:"has_quorum"`
 	// NodeCount omits the drained nodes.
-	NodeCount      int  `json:"node_count"`
-	ReadyNodeCount int  `json:"ready_node_count"`
-	Total          Load `json:"total"`
+	NodeCount             int `json:"node_count"`
+	ReadyNodeCount        int `json:"ready_node_count"`
+	CoordinatorCount      int `json:"coordinator_count"`
+	ReadyCoordinatorCount int `json:"ready_coordinator_count"`
+	// Total has no Headroom unless the cell takes new sessions.
+	Total Load `json:"total"`
+	// DownRacks is that of a Snapshot, for the nodes of this cell.
+	DownRacks []string `json:"down_racks"`
 
 	// rackNodeCounts divides NodeCount by rack.
 	rackNodeCounts map[string]int
 }
 
-func describeCell(roster *cellRoster, nodes []Member) Cell {
-	result := Cell{Name: roster.ID.String(), State: roster.State, HasQuorum: roster.hasQuorum, Total: sumLoads(nodes), rackNodeCounts: map[string]int{}}
+func describeCell(roster *cellRoster, nodes, coordinators []Member) Cell {
+	result := Cell{
+		Name: roster.ID.String(), State: roster.State, HasQuorum: roster.hasQuorum, Total: sumLoads(nodes), DownRacks: listDownRacks(nodes),
+		CoordinatorCount: len(coordinators), ReadyCoordinatorCount: len(groupMembers(coordinators, isReady)[true]), rackNodeCounts: map[string]int{},
+	}
+	if roster.State == cell.Active && roster.hasQuorum {
+		result.Total.Headroom = estimateHeadroom(nodes)
+	}
 	for _, node := range nodes {
 		if node.State != StateDrained {
 			result.NodeCount++
@@ -77,10 +90,16 @@ func newSnapshot(cells []*cellRoster, members []Member, reports map[wire.MemberI
 		Tenants: listTenants(reports, summaries.TenantEvents), DownRacks: listDownRacks(nodes),
 		Events: limitEvents(events), Digest: DigestEvents(events), EventTotals: map[history.Kind]EventTotal{},
 	}
-	byCell := groupMembers(nodes, func(node Member) string { return node.Cell })
+	getCell := func(member Member) string { return member.Cell }
+	cellNodes, cellCoordinators := groupMembers(nodes, getCell), groupMembers(snapshot.Coordinators, getCell)
 	for _, roster := range cells {
 		snapshot.HasQuorum = snapshot.HasQuorum && roster.hasQuorum
-		snapshot.Cells = append(snapshot.Cells, describeCell(roster, byCell[roster.ID.String()]))
+		current := describeCell(roster, cellNodes[roster.ID.String()], cellCoordinators[roster.ID.String()])
+		snapshot.Cells = append(snapshot.Cells, current)
+		snapshot.Total.Headroom += current.Total.Headroom
+		if !roster.isReachable && roster.Members == nil {
+			snapshot.OmittedCells = append(snapshot.OmittedCells, current.Name)
+		}
 		for _, member := range roster.Incompatible {
 			snapshot.Incompatible = append(snapshot.Incompatible, member.Name)
 		}

@@ -47,8 +47,31 @@ func listTenants(reports map[wire.MemberID]*Report, events []history.Summary) []
 	for current := range maps.Values(byName) {
 		tenants = append(tenants, *current)
 	}
-	slices.SortFunc(tenants, func(a, b Tenant) int {
-		return cmp.Or(cmp.Compare(b.errorCount, a.errorCount), cmp.Compare(b.Streams, a.Streams), cmp.Compare(b.ContextBytes, a.ContextBytes), cmp.Compare(a.Name, b.Name))
-	})
+	rankTenants(tenants)
 	return tenants
+}
+
+// rankTenants orders tenants by their best rank in errors, streams or memory, so that the first rows
+// show both who is refused and who causes the load.
+func rankTenants(tenants []Tenant) {
+	getFigures := func(current Tenant) []int64 {
+		return []int64{int64(current.errorCount), current.Streams, current.ContextBytes}
+	}
+	compareFigures := func(a, b Tenant) int {
+		return cmp.Or(slices.Compare(getFigures(b), getFigures(a)), cmp.Compare(a.Name, b.Name))
+	}
+	bestRanks := map[string]int{}
+	for column := range getFigures(Tenant{}) {
+		slices.SortFunc(tenants, func(a, b Tenant) int {
+			return cmp.Or(cmp.Compare(getFigures(b)[column], getFigures(a)[column]), compareFigures(a, b))
+		})
+		for rank, current := range tenants {
+			if bestRank, isRanked := bestRanks[current.Name]; !isRanked || rank < bestRank {
+				bestRanks[current.Name] = rank
+			}
+		}
+	}
+	slices.SortFunc(tenants, func(a, b Tenant) int {
+		return cmp.Or(cmp.Compare(bestRanks[a.Name], bestRanks[b.Name]), compareFigures(a, b))
+	})
 }

@@ -59,6 +59,7 @@ func listOutageWarnings(snapshot *Snapshot) (warnings []string) {
 		return []string{"the coordinators have no quorum, or it is unreachable: new sessions are refused and failovers wait"}
 	}
 	warnings = appendWarning(warnings, "the coordinators have no quorum, or it is unreachable, so failovers wait in", withoutQuorum)
+	warnings = appendWarning(warnings, "no coordinator answers, so the totals omit the nodes of", snapshot.OmittedCells)
 	switch {
 	case !slices.ContainsFunc(snapshot.Nodes, isReady):
 		return append(warnings, "no node is ready")
@@ -90,7 +91,7 @@ func listDegradedWarnings(snapshot *Snapshot) (warnings []string) {
 	if count := total.Repairing - total.Deferred; count > 0 {
 		warnings = append(warnings, fmt.Sprintf("sessions without full protection: %d", count))
 	}
-	if total.Headroom == 0 && total.Streams > 0 {
+	if total.Headroom == 0 && total.Streams > 0 && snapshot.HasQuorum {
 		warnings = append(warnings, "no headroom for new streams")
 	}
 	return warnings

@@ -3,7 +3,8 @@ import { pollSnapshots } from "./connection.js";
 import { getElement } from "./dom.js";
 import { formatTime } from "./format.js";
 import { renderDetail, renderMembers } from "./members.js";
-import { lookUpSession } from "./session.js";
+import { closeLookup, lookUpSession } from "./session.js";
+import { toggleSorting } from "./sorting.js";
 import { renderSummary, renderVerdict } from "./summary.js";
 import { renderCells, renderTenants } from "./tables.js";
 import { renderEvents, renderTimeline } from "./timeline.js";
@@ -21,12 +22,14 @@ function renderPage() {
   renderTimeline(snapshot);
   renderSummary(snapshot);
   renderEvents(snapshot.digest);
-  if (!snapshot.cells.some((cell) => cell.name === selectedCell)) selectedCell = "";
-  renderCells(snapshot.cells, selectedCell);
+  const cell = snapshot.cells.find(({ name }) => name === selectedCell);
+  if (!cell) selectedCell = "";
+  renderCells(snapshot, selectedCell);
   renderTenants(snapshot.tenants);
   /** @param {Member} member */
   const isSelected = (member) => selectedCell === "" || member.cell === selectedCell;
-  renderMembers({ ...snapshot, nodes: snapshot.nodes.filter(isSelected), coordinators: snapshot.coordinators.filter(isSelected) }, filterInput.value, selectedKey);
+  const selection = { nodes: snapshot.nodes.filter(isSelected), coordinators: snapshot.coordinators.filter(isSelected), down_racks: (cell ?? snapshot).down_racks };
+  renderMembers({ ...snapshot, ...selection }, filterInput.value, selectedKey);
   renderDetail(snapshot, selectedKey);
   getElement("updated").textContent = `Updated ${formatTime(Date.parse(snapshot.time))}`;
 }
@@ -41,8 +44,10 @@ function handleSnapshot(received) {
 
 /** @param {string} key */
 function selectMember(key) {
+  const focusedId = key ? "detail" : selectedKey;
   selectedKey = key;
   renderPage();
+  document.getElementById(focusedId)?.focus();
 }
 
 /** @param {string} name */
@@ -56,6 +61,16 @@ document.addEventListener("click", ({ target }) => {
   if (!button) return;
   if (button.closest("#cells")) selectCell(button.id === selectedCell ? "" : button.id);
   else selectMember(button.id);
+});
+for (const heading of document.querySelectorAll("th")) {
+  heading.addEventListener("click", () => {
+    toggleSorting(heading);
+    renderPage();
+  });
+}
+getElement("session-close").addEventListener("click", () => {
+  closeLookup();
+  lookupForm.querySelector("input")?.focus();
 });
 document.addEventListener("keydown", ({ key }) => key === "Escape" && selectMember(""));
 getElement("detail-close").addEventListener("click", () => selectMember(""));

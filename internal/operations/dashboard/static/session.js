@@ -60,6 +60,11 @@ async function fetchView(query, signal) {
   }
 }
 
+export function closeLookup() {
+  lookup.abort();
+  getElement("session-panel").hidden = true;
+}
+
 /**
  * Shows the session that form names, and refreshes it until the next lookup.
  * @param {HTMLFormElement} form
@@ -70,6 +75,7 @@ export async function lookUpSession(form) {
   const { signal } = lookup;
   const result = getElement("session");
   result.replaceChildren("Searching…");
+  getElement("session-panel").hidden = false;
   const query = new URLSearchParams(Array.from(form.querySelectorAll("input"), (input) => [input.name, input.value]));
   while (!signal.aborted) {
     if (!document.hidden) {

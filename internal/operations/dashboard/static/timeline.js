@@ -1,12 +1,13 @@
 // The chart and the table of recent events.
 import { createElement, createShape, getElement, updateChildren } from "./dom.js";
 import { formatCause, formatCount, formatDuration, formatIdentifier, formatTime } from "./format.js";
+import { renderRows } from "./sorting.js";
 
 const minuteMilliseconds = 60_000;
 // Coordinates in pixels. Pauses are plotted above one row for each other kind.
 const plot = { left: 56, right: 8, top: 8, bottom: 108, axis: 176 };
 const minWidthOfThreeTicks = 450;
-const rowPositions = { failover: 122, move: 122, repair: 138, rebuild: 138, cache_loss: 138, failure: 154, interruption: 154, stall: 154, refusal: 154, throttle: 154 };
+const rowPositions = { failover: 122, move: 122, departure: 122, outage: 154, repair: 138, rebuild: 138, cache_loss: 138, failure: 154, interruption: 154, stall: 154, refusal: 154, throttle: 154 };
 
 /**
  * Maps 10 ms to 10 s onto the plot's height logarithmically, and clamps the rest.
@@ -72,8 +73,10 @@ export function renderEvents(digest) {
     const cells = [formatTime(Date.parse(event.time)), formatIdentifier(event.kind), formatCause(event), formatCount(event.session_count), duration];
     const row = createElement("tr", event.kind, ...cells.map((text) => createElement("td", "", text)));
     row.id = ["event", index, event.kind, event.cause, event.peer].join("/");
-    return row;
+    return { element: row, keys: [Date.parse(event.time), -index, formatCause(event), event.session_count, event.max_seconds] };
   });
-  if (rows.length === 0) rows.push(createElement("tr", "", Object.assign(createElement("td", "", "No events in the last 10 minutes"), { colSpan: 5 })));
-  updateChildren(getElement("events"), rows);
+  if (rows.length === 0) {
+    rows.push({ element: createElement("tr", "", Object.assign(createElement("td", "", "No events in the last 10 minutes"), { colSpan: 5 })), keys: [] });
+  }
+  renderRows("events", rows);
 }

@@ -7,11 +7,14 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/directory"
+	"github.com/caldera-inference/tandem/internal/protocol/cell"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // Cell implements overview.Directory.
 type Cell struct {
+	// State is cell.Active by default.
+	State          cell.State
 	Members        []*wire.Member
 	Departed       []directory.RosterEntry
 	Coordinators   []directory.CoordinatorStatus

@@ -2,6 +2,7 @@
 package overviewtest
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -83,7 +84,7 @@ func (c *Cluster) DivideIntoCells(count int) []*Cell {
 func (c *Cluster) ListCells() (table *cell.Table, directories []overview.Directory) {
 	table = &cell.Table{}
 	for index, current := range c.cells {
-		table.Entries = append(table.Entries, cell.Entry{ID: wire.CellID(index), State: cell.Active})
+		table.Entries = append(table.Entries, cell.Entry{ID: wire.CellID(index), State: cmp.Or(current.State, cell.Active)})
 		directories = append(directories, current)
 	}
 	return table, directories
