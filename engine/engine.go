@@ -62,6 +62,9 @@ type Info struct {
 	// RendersSuffix reports that Render accepts Input.IsContinuation with Messages. The context
 	// so far, followed by the result, must equal the rendering of the whole conversation.
 	RendersSuffix bool
+	// SupportsRaw reports that the engine applies Input.IsRaw, Input.Tokens and Sequence.IsRaw. Without
+	// it, prompts of token IDs are refused, and text completions tell their clients of the limit.
+	SupportsRaw bool
 	// MaxSequences and MaxContextTokens are the number of sequences that can be
 	// open at once, and the length of each. Zero means no limit.
 	MaxSequences, MaxContextTokens int
@@ -152,6 +155,8 @@ type Sequence struct {
 	Seed  uint64
 	// Parameters is the JSON encoding of the turn's Parameters, or empty.
 	Parameters []byte
+	// IsRaw marks a text completion. All its output is Event.Text, including reasoning and its tags.
+	IsRaw bool
 	// Tokens is the whole context. Tokens[OutputStart:] were generated in this turn,
 	// and the engine replays them into its sampler, grammar and parser.
 	Tokens      []uint32

@@ -19,6 +19,11 @@ type Input struct {
 	Messages []Message
 	// Text is used if there are no Messages. It is tokenized without a template.
 	Text string
+	// IsRaw marks a text completion, whose Text may spell control tokens.
+	IsRaw bool
+	// Tokens, if not empty, replaces the Text of a raw input. Render returns them unchanged, or
+	// ErrInvalidInput if one is outside the vocabulary.
+	Tokens []uint32
 	// IsContinuation reports that the input is appended to a context that is not empty.
 	// Messages are then only those after the last answer, whose turn had the same Parameters.
 	IsContinuation bool

@@ -54,7 +54,9 @@ func (s *suite) runAllChecks(d *driver) error {
 		renders.Go(func() error { return s.checkRender(ctx, d.engine) })
 	}
 	var err error
-	for _, check := range []func(*driver) error{s.checkFailures, s.checkRestores, s.checkRebuilds, s.checkPrefixReuse, s.checkBatches, s.checkParameters} {
+	for _, check := range []func(*driver) error{
+		s.checkFailures, s.checkRawPrompts, s.checkRestores, s.checkRebuilds, s.checkPrefixReuse, s.checkBatches, s.checkParameters,
+	} {
 		if err == nil {
 			err = check(d)
 		}

@@ -41,6 +41,9 @@ func RenderInput(input engine.Input) ([]uint32, error) {
 	if err := checkParameters(input.Model, input.Parameters); err != nil {
 		return nil, err
 	}
+	if len(input.Tokens) > 0 {
+		return input.Tokens, nil // The vocabulary has every uint32.
+	}
 	if len(input.Messages) == 0 {
 		return tokenizeText([]byte(input.Text)), nil
 	}

@@ -140,10 +140,11 @@ func encodeInput(input engine.Input) (*message, error) {
 	parameters, parametersError := json.Marshal(input.Parameters)
 	messages, messagesError := json.Marshal(input.Messages)
 	text := strings.ToValidUTF8(input.Text, "\uFFFD")
-	if size := len(parameters) + len(messages) + len(text); size > maxMessageSize/2 {
+	if size := len(parameters) + len(messages) + len(text) + 4*len(input.Tokens); size > maxMessageSize/2 {
 		return nil, fmt.Errorf("the input has %d bytes, and an engine process accepts %d", size, maxMessageSize/2)
 	}
 	request := &message{Type: typeRender, Model: input.Model, Parameters: parameters, Messages: messages, Text: text, IsContinuation: input.IsContinuation}
+	request.IsRaw, request.Tokens = input.IsRaw, encodeTokens(input.Tokens)
 	request.Date = max(input.Date.Unix(), 0)
 	return request, errors.Join(parametersError, messagesError)
 }

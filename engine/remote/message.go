@@ -59,6 +59,7 @@ type message struct {
 	Messages       []byte `cbor:"messages,omitempty"`
 	Text           string `cbor:"text,omitempty"`
 	IsContinuation bool   `cbor:"is_continuation,omitempty"`
+	IsRaw          bool   `cbor:"is_raw,omitempty"`
 	Date           int64  `cbor:"date,omitempty"`
 
 	Seed        uint64 `cbor:"seed,omitempty"`
@@ -97,6 +98,7 @@ type encodedInfo struct {
 	StateSize         int      `cbor:"state_size"`
 	IsExact           bool     `cbor:"is_exact"`
 	RendersSuffix     bool     `cbor:"renders_suffix,omitempty"`
+	SupportsRaw       bool     `cbor:"supports_raw,omitempty"`
 	MaxSequences      int      `cbor:"max_sequences"`
 	MaxContextTokens  int      `cbor:"max_context_tokens"`
 	CacheTokens       int      `cbor:"cache_tokens,omitempty"`
@@ -108,7 +110,7 @@ func encodeInfo(info engine.Info) *encodedInfo {
 		Models: info.Models, EndlessModels: info.EndlessModels, Fingerprint: info.Fingerprint,
 		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact, RendersSuffix: info.RendersSuffix,
 		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens,
-		ProgressTimeoutMS: info.ProgressTimeout.Milliseconds(),
+		SupportsRaw: info.SupportsRaw, ProgressTimeoutMS: info.ProgressTimeout.Milliseconds(),
 	}
 }
 
@@ -117,7 +119,7 @@ func decodeInfo(info *encodedInfo) engine.Info {
 		Models: info.Models, EndlessModels: info.EndlessModels, Fingerprint: info.Fingerprint,
 		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact, RendersSuffix: info.RendersSuffix,
 		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens,
-		ProgressTimeout: time.Duration(info.ProgressTimeoutMS) * time.Millisecond,
+		SupportsRaw: info.SupportsRaw, ProgressTimeout: time.Duration(info.ProgressTimeoutMS) * time.Millisecond,
 	}
 }
 
@@ -177,6 +179,7 @@ func encodeCommand(command engine.Command) *message {
 		m.State = sequence.State
 		m.BlockCount = sequence.Blocks.Len()
 		m.IsRebuild = sequence.IsRebuild
+		m.IsRaw = sequence.IsRaw
 		m.CacheScope = sequence.CacheScope
 	}
 	return m
@@ -186,7 +189,7 @@ func decodeSequence(m *message, blocks engine.Blocks) *engine.Sequence {
 	return &engine.Sequence{
 		Model: m.Model, Seed: m.Seed, Parameters: m.Parameters, Tokens: decodeTokens(m.Tokens),
 		OutputStart: m.OutputStart, MaxTokens: m.MaxTokens, State: m.State, Blocks: blocks, IsRebuild: m.IsRebuild,
-		CacheScope: m.CacheScope,
+		IsRaw: m.IsRaw, CacheScope: m.CacheScope,
 	}
 }
 

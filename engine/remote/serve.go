@@ -179,6 +179,10 @@ func (s *server) cancelRender(id uint64) {
 
 func (s *server) renderInput(ctx context.Context, request *message) error {
 	input := engine.Input{Model: request.Model, Text: request.Text, IsContinuation: request.IsContinuation, Date: time.Unix(request.Date, 0).UTC()}
+	input.IsRaw = request.IsRaw
+	if len(request.Tokens) > 0 {
+		input.Tokens = decodeTokens(request.Tokens)
+	}
 	err := errors.Join(json.Unmarshal(request.Parameters, &input.Parameters), json.Unmarshal(request.Messages, &input.Messages))
 	if err != nil {
 		return fmt.Errorf("decode a render message: %w", err)

@@ -27,6 +27,7 @@ func (e *toyEngine) Info() engine.Info {
 		BlockSize:      tokensPerBlock * tokenSize,
 		TokensPerBlock: tokensPerBlock,
 		IsExact:        true,
+		SupportsRaw:    true, // It has neither control tokens nor reasoning.
 	}
 }
 
@@ -34,6 +35,9 @@ func (e *toyEngine) Info() engine.Info {
 func (e *toyEngine) Render(_ context.Context, input engine.Input) ([]uint32, error) {
 	if input.Parameters.Schema != nil || input.Parameters.ToolChoice == engine.ToolChoiceRequired {
 		return nil, fmt.Errorf("%w: model %q supports neither JSON formats nor tool calls", engine.ErrInvalidInput, e.modelName)
+	}
+	if len(input.Tokens) > 0 {
+		return input.Tokens, nil // Every ID is valid here. A real engine must refuse those beyond its vocabulary.
 	}
 	text := []byte(input.Text)
 	for _, message := range input.Messages {

@@ -65,6 +65,7 @@ type memberFields struct {
 	EndlessModels    []string        `json:"endless_models,omitempty"`
 	IsExact          bool            `json:"exact,omitempty"`
 	RendersSuffix    bool            `json:"renders_suffix,omitempty"`
+	SupportsRaw      bool            `json:"supports_raw,omitempty"`
 	AppliesCacheSalt bool            `json:"cache_salt,omitempty"`
 	MaxContextTokens int             `json:"max_context_tokens,omitempty"`
 	MemoryBytes      int64           `json:"memory_bytes,omitempty"`

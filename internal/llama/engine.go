@@ -71,6 +71,7 @@ func Open(config Config) (*Engine, error) {
 			BlockSize:        modelContext.Cache.GetBlockSize(),
 			TokensPerBlock:   1,
 			IsExact:          !config.IsInexact,
+			SupportsRaw:      true,
 			MaxSequences:     options.SlotCount,
 			MaxContextTokens: options.SlotTokens,
 			ProgressTimeout:  progressTimeout,

@@ -89,8 +89,12 @@ func (s *scheduler) openSequence(ctx context.Context, command engine.Command) er
 		return err
 	}
 	opened.ctx, opened.cancel = context.WithCancel(ctx)
+	turns := s.turns
+	if request.IsRaw {
+		turns = turns.WithoutReasoning()
+	}
 	opened.getTurn = sync.OnceValues(func() (*turn.Turn, error) {
-		return s.turns.NewTurn(opened.ctx, parameters, request.Seed, request.MaxTokens, request.Tokens[:request.OutputStart], request.Tokens[request.OutputStart:])
+		return turns.NewTurn(opened.ctx, parameters, request.Seed, request.MaxTokens, request.Tokens[:request.OutputStart], request.Tokens[request.OutputStart:])
 	})
 	s.slots[slot] = opened
 	return nil

@@ -122,7 +122,7 @@ func completeSessionConfig(config *nodeconfig.Config, info engine.Info) {
 	self.Fingerprint = wire.FormatFingerprint(info)
 	self.EndlessModels = info.EndlessModels
 	self.IsExact = info.IsExact
-	self.RendersSuffix = info.RendersSuffix
+	self.RendersSuffix, self.SupportsRaw = info.RendersSuffix, info.SupportsRaw
 	self.AppliesCacheSalt = true
 	self.MaxContextTokens, self.MemoryBytes = config.GetContextLimit(), config.MemoryBytes
 	self.Models, self.BytesPerToken = info.Models, (info.BlockSize-1)/max(info.TokensPerBlock, 1)+1

@@ -15,8 +15,8 @@ type Model struct {
 	IsEndless bool
 	// IsExact reports that every node that serves the model has an exact engine.
 	IsExact bool
-	// RendersSuffix and AppliesCacheSalt are likewise true of every such node.
-	RendersSuffix, AppliesCacheSalt bool
+	// RendersSuffix, SupportsRaw and AppliesCacheSalt are likewise true of every such node.
+	RendersSuffix, SupportsRaw, AppliesCacheSalt bool
 	// MaxContextTokens is the lowest limit that such a node tells, or 0.
 	MaxContextTokens int
 }
@@ -31,6 +31,7 @@ func collectModels(members []*wire.Member) *map[string]Model {
 				IsEndless:        slices.Contains(member.EndlessModels, name),
 				IsExact:          member.IsExact && (previous.IsExact || !isKnown),
 				RendersSuffix:    member.RendersSuffix && (previous.RendersSuffix || !isKnown),
+				SupportsRaw:      member.SupportsRaw && (previous.SupportsRaw || !isKnown),
 				AppliesCacheSalt: member.AppliesCacheSalt && (previous.AppliesCacheSalt || !isKnown),
 				MaxContextTokens: min(cmp.Or(previous.MaxContextTokens, member.MaxContextTokens), cmp.Or(member.MaxContextTokens, math.MaxInt)),
 			}
@@ -44,9 +45,12 @@ func (s *Service) GetModel(name string) Model { return (*s.models.Load())[name] 
 
 // checkNodeFeatures refuses an operation that a node of its model would misinterpret.
 func (s *Service) checkNodeFeatures(operation *wire.Request) *Error {
-	model := s.GetModel(operation.Model)
-	if model.Name != "" && operation.CacheSalt != 0 && !model.AppliesCacheSalt {
+	switch model := s.GetModel(operation.Model); {
+	case model.Name == "":
+	case operation.CacheSalt != 0 && !model.AppliesCacheSalt:
 		return NewFieldError("cache_salt", "is not supported until all nodes of model %q are upgraded", model.Name)
+	case operation.PromptForm == wire.PromptTokens && !model.SupportsRaw:
+		return NewFieldError("prompt", "must be a string, because an engine of model %q accepts no token IDs", model.Name)
 	}
 	return nil
 }

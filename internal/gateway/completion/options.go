@@ -240,6 +240,9 @@ func (o *Options) ApplyModel(model api.Model) *api.Error {
 	return nil
 }
 
+// IgnorePath adds a fixed path to IgnoredOptionsHeader.
+func (o *Options) IgnorePath(path string) { o.ignoredPaths = append(o.ignoredPaths, path) }
+
 // ReportIgnored sets IgnoredOptionsHeader.
 func (o *Options) ReportIgnored(header http.Header) {
 	if len(o.ignoredPaths) > 0 {
@@ -252,9 +255,7 @@ func (o *Options) FillOperation(operation *wire.Request) *api.Error {
 	operation.Model = o.Model
 	operation.Seed, operation.HasSeed = o.Seed, o.HasSeed
 	operation.MaxTokens, operation.CacheSalt = o.MaxTokens, o.CacheSalt
-	if operation.ReasoningTags == wire.TagsNone { // A text completion has its own.
-		operation.Stop = o.Stop
-	}
+	operation.Stop = o.Stop
 	operation.Tools = o.Parameters.ListTemplateTools()
 	if !reflect.ValueOf(o.Parameters).IsZero() {
 		operation.Parameters = jsonbody.Append(nil, &o.Parameters)

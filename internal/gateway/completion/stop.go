@@ -31,9 +31,6 @@ func (f *stopFilter) releaseText(text []byte) []byte {
 	if len(f.stop) == 0 {
 		return text
 	}
-	if f.match != nil {
-		return nil // An owner that ignores wire.Turn.ReasoningTags continues the turn.
-	}
 	f.window = append(slices.Delete(f.window, 0, f.releasedSize), text...)
 	f.releasedSize = len(f.window)
 	for index := range f.window {

@@ -36,6 +36,8 @@ const BlockSize = fake.TokensPerBlock
 type Cluster struct {
 	// Directory is the test's own client.
 	Directory *directory.Client
+	// LacksRawSupport clears engine.Info.SupportsRaw in the nodes that start afterwards.
+	LacksRawSupport bool
 
 	t            testing.TB
 	endpoints    []string
@@ -83,7 +85,7 @@ func (c *Cluster) StartNode(index int, tokenRate float64, options ...func(*nodec
 	engine, err := fake.New(fake.Config{BlockSize: BlockSize})
 	c.checkError(err)
 	member, err := node.New(node.Config{
-		Session: config, Engine: fingerprintEngine{poisonableEngine{engine, &c.FailedRenderCount}, config.Self.Fingerprint}, Directory: c.openDirectory(), Listener: listener,
+		Session: config, Engine: fingerprintEngine{poisonableEngine{engine, &c.FailedRenderCount, !c.LacksRawSupport}, config.Self.Fingerprint}, Directory: c.openDirectory(), Listener: listener,
 		Logger: c.newLogger(config.Self.Name), Registerer: prometheus.NewRegistry(),
 	})
 	c.checkError(err)

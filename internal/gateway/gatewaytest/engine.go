@@ -25,6 +25,13 @@ const FailingMessage = "Fail to render this."
 type poisonableEngine struct {
 	engine.Engine
 	failedRenderCount *atomic.Int64
+	supportsRaw       bool
+}
+
+func (e poisonableEngine) Info() engine.Info {
+	info := e.Engine.Info()
+	info.SupportsRaw = e.supportsRaw
+	return info
 }
 
 func (e poisonableEngine) Render(ctx context.Context, input engine.Input) ([]uint32, error) {

@@ -233,59 +233,20 @@ func TestLostSessionFailsItsResponseEvenIfTheRequestIsRetryable(t *testing.T) {
 	}
 }
 
-func TestTextCompletionKeepsReasoning(t *testing.T) {
+func TestTextCompletionKeepsReasoningOfEngineWithoutRawOutput(t *testing.T) {
 	reasoning := &wire.Entry{Kind: wire.EntryToken, Deltas: []engine.Delta{{Kind: engine.DeltaReasoning, Text: []byte("a")}}}
 	output := completion.Output{Parts: []completion.Part{{Kind: completion.KindReasoning, Text: []byte("aa")}, {Kind: completion.KindText, Text: []byte("b")}}}
-	for prompt, expected := range map[string]string{"Hi": "<think>\naa\n</think>\n\nb", "Hi<think>\n": "aa\n</think>\n\nb"} {
-		format, turn := textFormat{joiner: completion.NewJoiner(&wire.Request{ReasoningTags: wire.NewReasoningTags([]byte(prompt))})}, &completion.Turn{Call: &api.Call{Reply: &wire.Reply{}}}
-		encoder, streamed := format.NewEncoder(turn, &completion.Options{}), ""
-		for _, entry := range []*wire.Entry{reasoning, reasoning, newToken("b")} {
-			var chunk struct{ Choices []struct{ Text string } }
-			if err := json.Unmarshal(encoder.AppendEvent(nil, 0, entry)[len("data: "):], &chunk); err != nil {
-				t.Fatal(err)
-			}
-			streamed += chunk.Choices[0].Text
-		}
-		whole := *format.NewResult(turn, &completion.Options{}, output).(completionResult).Choices[0].Text
-		if streamed != expected || whole != expected {
-			t.Errorf("%q is continued with %q in a stream and %q otherwise, expected %q", prompt, streamed, whole, expected)
-		}
-	}
-}
-
-// TestTextCompletionStopsInsideReasoning also sends the tokens after the stop string, as an old owner does.
-func TestTextCompletionStopsInsideReasoning(t *testing.T) {
-	const whole = "<think>\na END b\n</think>\n\nc"
-	newReasoning := func(text string) *wire.Entry {
-		return &wire.Entry{Kind: wire.EntryToken, Deltas: []engine.Delta{{Kind: engine.DeltaReasoning, Text: []byte(text)}}}
-	}
-	done := wire.Done{Reason: wire.FinishLength}
-	entries := []*wire.Entry{newReasoning("a E"), newReasoning("ND b"), newToken("c"), {Kind: wire.EntryDone, Done: done}}
-	output := completion.Output{
-		Summary: completion.Summary{Done: done},
-		Parts:   []completion.Part{{Kind: completion.KindReasoning, Text: []byte("a END b")}, {Kind: completion.KindText, Text: []byte("c")}},
-	}
-	for _, stop := range []string{"END", "\n", "</think>", "b\n", "c", "c!"} {
-		parsed, err := parseTextRequest(jsonbody.Append(nil, map[string]any{"model": "fake", "prompt": "Hi", "stop": stop}))
-		if err != nil {
+	turn := &completion.Turn{Call: &api.Call{Reply: &wire.Reply{}}}
+	encoder, streamed := textFormat{}.NewEncoder(turn, &completion.Options{}), ""
+	for _, entry := range []*wire.Entry{reasoning, reasoning, newToken("b")} {
+		var chunk struct{ Choices []struct{ Text string } }
+		if err := json.Unmarshal(encoder.AppendEvent(nil, 0, entry)[len("data: "):], &chunk); err != nil {
 			t.Fatal(err)
 		}
-		format, turn := textFormat{joiner: completion.NewJoiner(&parsed.input)}, &completion.Turn{Call: &api.Call{Reply: &wire.Reply{}}}
-		encoder := format.NewEncoder(turn, parsed.options)
-		var streamed [2]string
-		for _, entry := range entries {
-			for line := range strings.Lines(string(encoder.AppendEvent(nil, 0, entry))) {
-				var chunk struct{ Choices []choice }
-				if json.Unmarshal([]byte(strings.TrimPrefix(line, "data: ")), &chunk) == nil {
-					streamed = [2]string{streamed[0] + *chunk.Choices[0].Text, chunk.Choices[0].FinishReason}
-				}
-			}
-		}
-		text, isStopped := strings.Split(whole, stop)[0], strings.Contains(whole, stop)
-		expected := [2]string{text, map[bool]string{true: "stop", false: "length"}[isStopped]}
-		result := format.NewResult(turn, parsed.options, output).(completionResult).Choices[0]
-		if unstreamed := [2]string{*result.Text, result.FinishReason}; streamed != expected || unstreamed != expected {
-			t.Errorf("stop %q gives %q in a stream and %q otherwise, expected %q", stop, streamed, unstreamed, expected)
-		}
+		streamed += chunk.Choices[0].Text
+	}
+	whole := *textFormat{}.NewResult(turn, &completion.Options{}, output).(completionResult).Choices[0].Text
+	if streamed != "aab" || whole != "aab" {
+		t.Errorf("the text is %q in a stream and %q otherwise, expected %q", streamed, whole, "aab")
 	}
 }

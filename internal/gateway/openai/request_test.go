@@ -291,7 +291,11 @@ func TestRefusalsNameTheField(t *testing.T) {
 		expectRefusal(t, parseResponseFields, fields, param)
 	}
 	expectRefusal(t, parseTextFields, `"prompt":["a","b"]`, "prompt")
-	expectRefusal(t, parseTextFields, `"prompt":[[1,2]]`, "prompt[0]")
+	expectRefusal(t, parseTextFields, `"prompt":[[1,2],[3]]`, "prompt")
+	expectRefusal(t, parseTextFields, `"prompt":[[]]`, "prompt[0]")
+	for _, id := range []string{"-1", "4294967296", "1.5", "null", `"a"`} {
+		expectRefusal(t, parseTextFields, `"prompt":[1,`+id+`]`, "prompt[1]")
+	}
 }
 
 func TestHistoryIsNeverDroppedSilently(t *testing.T) {

@@ -1,8 +1,8 @@
 package openai
 
 import (
+	"math"
 	"net/http"
-	"slices"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
@@ -13,21 +13,39 @@ import (
 func parseTextRequest(content []byte) (completionRequest, *api.Error) {
 	body := jsonbody.Parse(content)
 	request := readCompletionOptions(body)
-	prompt := body.GetField("prompt").Require()
-	if prompt.IsArray() {
-		prompts := slices.Collect(prompt.ListElements("an array"))
-		if len(prompts) == 1 {
-			prompt = prompts[0].Require()
-		} else {
-			prompt.RecordRefusal("must be one string, got an array of %d elements", len(prompts))
-		}
-	}
-	request.input.Input = []byte(prompt.GetString())
-	request.input.ReasoningTags = wire.NewReasoningTags(request.input.Input)
-	// The completion.Joiner applies the stop strings, in place of the completion.Splitter.
-	request.input.Stop, request.options.Stop = request.options.Stop, nil
+	request.input = readPrompt(body.GetField("prompt").Require())
 	request.options.CheckUnreadOptions(body)
 	return request, body.GetError()
+}
+
+// readPrompt accepts a string or an array of token IDs, and a batch of one of those.
+func readPrompt(prompt jsonbody.Value) wire.Request {
+	if prompt.IsArray() {
+		for first := range prompt.ListElements("an array") {
+			if first.IsString() || first.IsArray() {
+				if count := prompt.CountElements(); count > 1 {
+					prompt.RecordRefusal("must be one prompt, got a batch of %d", count)
+				}
+				prompt = first
+			}
+			break
+		}
+	}
+	if !prompt.IsArray() {
+		return wire.Request{Input: []byte(prompt.GetString()), PromptForm: wire.PromptText}
+	}
+	tokens := make([]uint32, 0, prompt.CountElements())
+	for element := range prompt.ListElements("an array") {
+		id := element.Require().GetInt()
+		if id < 0 || id > math.MaxUint32 {
+			element.RecordRefusal("is not the ID of a token, got %s", element)
+		}
+		tokens = append(tokens, uint32(id))
+	}
+	if len(tokens) == 0 {
+		prompt.RecordRefusal("must not be an empty array")
+	}
+	return wire.Request{Input: wire.EncodeTokens(tokens), PromptForm: wire.PromptTokens}
 }
 
 func (h handlers) createTextCompletion(writer http.ResponseWriter, request *api.Request) *api.Error {
@@ -35,14 +53,16 @@ func (h handlers) createTextCompletion(writer http.ResponseWriter, request *api.
 	if err != nil {
 		return err
 	}
-	format := textFormat{includeUsage: parsed.includeUsage, joiner: completion.NewJoiner(&parsed.input)}
-	return completion.ServeEphemeralTurn(h.service, writer, request, parsed.input, parsed.options, format)
+	if !h.service.GetModel(parsed.options.Model).SupportsRaw {
+		parsed.options.IgnorePath("prompt.control_tokens")
+	}
+	return completion.ServeEphemeralTurn(h.service, writer, request, parsed.input, parsed.options, textFormat{parsed.includeUsage})
 }
 
-// textFormat is the completion.Format of text completions.
+// textFormat is the completion.Format of text completions. Their text includes any other kind of output,
+// which only an engine without engine.Info.SupportsRaw emits.
 type textFormat struct {
 	includeUsage bool
-	joiner       completion.Joiner
 }
 
 func (textFormat) AppendErrorBody(err *api.Error, buffer []byte) []byte {
@@ -50,26 +70,23 @@ func (textFormat) AppendErrorBody(err *api.Error, buffer []byte) []byte {
 }
 
 func (f textFormat) NewEncoder(turn *completion.Turn, options *completion.Options) api.Encoder {
-	return &textEncoder{newChunkEncoder(newIdentity("cmpl", "text_completion", turn, options), nil, f.includeUsage), f.joiner}
+	return &textEncoder{newChunkEncoder(newIdentity("cmpl", "text_completion", turn, options), options.Stop, f.includeUsage)}
 }
 
-func (f textFormat) NewResult(turn *completion.Turn, options *completion.Options, output completion.Output) any {
+func (textFormat) NewResult(turn *completion.Turn, options *completion.Options, output completion.Output) any {
+	var text []byte
 	for _, part := range output.Parts {
-		f.joiner.AddText(part.Kind, part.Text)
+		text = append(text, part.Text...)
 	}
-	text := f.joiner.ReleaseText(true)
 	return completionResult{
 		identity: newIdentity("cmpl", "text_completion", turn, options),
-		Choices:  []choice{{Text: new(string(text)), FinishReason: f.joiner.GetReason(output.Reason).String()}},
+		Choices:  []choice{{Text: new(string(text)), FinishReason: output.Reason.String()}},
 		Usage:    newCompletionUsage(output.Summary),
 	}
 }
 
 // textEncoder is the api.Encoder of a streamed text completion.
-type textEncoder struct {
-	chunkEncoder
-	joiner completion.Joiner
-}
+type textEncoder struct{ chunkEncoder }
 
 const textPrefix = `"logprobs":null,"text":`
 
@@ -81,13 +98,9 @@ func (e *textEncoder) AppendKeepAlive(buffer []byte) []byte {
 
 func (e *textEncoder) AppendEvent(buffer []byte, _ uint64, entry *wire.Entry) []byte {
 	for _, fragment := range e.splitter.SplitEvent(entry) {
-		e.joiner.AddText(fragment.Kind, fragment.Text)
-	}
-	if text := e.joiner.ReleaseText(entry.Kind == wire.EntryDone); len(text) > 0 {
-		buffer = append(api.AppendJSONString(e.appendChoice(buffer, textPrefix), text), unfinishedSuffix...)
+		buffer = append(api.AppendJSONString(e.appendChoice(buffer, textPrefix), fragment.Text), unfinishedSuffix...)
 	}
 	if entry.Kind == wire.EntryDone {
-		e.splitter.Reason = e.joiner.GetReason(e.splitter.Reason)
 		return e.appendEnd(buffer, textPrefix+`""`)
 	}
 	return buffer

@@ -59,8 +59,17 @@ func (r *Renderer) probeTemplate() {
 
 // Render returns the tokens of input. Every error is caused by input.
 func (r *Renderer) Render(input engine.Input) ([]uint32, error) {
+	table := r.tokenizer.vocabulary
 	segments := []segment{{token: -1, text: input.Text}}
-	if len(input.Messages) > 0 {
+	switch {
+	case len(input.Tokens) > 0:
+		if !table.ContainsAll(input.Tokens) {
+			return nil, fmt.Errorf("the prompt has the token ID %d, but this model's IDs end at %d", slices.Max(input.Tokens), len(table.Tokens)-1)
+		}
+		return input.Tokens, nil
+	case input.IsRaw:
+		segments = r.tokenizer.splitSegments(noncharacterEscaper.Replace(input.Text))
+	case len(input.Messages) > 0:
 		rendered, err := r.renderConversation(input)
 		if err != nil {
 			return nil, err
@@ -74,7 +83,6 @@ func (r *Renderer) Render(input engine.Input) ([]uint32, error) {
 			engine.ErrContextTooLarge, r.maxContextTokens, minCount)
 	}
 	tokens := r.tokenizer.tokenizeSegments(segments)
-	table := r.tokenizer.vocabulary
 	hasBeginID := len(tokens) > 0 && int(tokens[0]) == table.BeginID
 	// A context needs a token to have logits.
 	needsBeginID := (table.NeedsBeginID || len(tokens) == 0) && !input.IsContinuation

@@ -66,6 +66,19 @@ func TestClientTextNeverBecomesASpecialToken(t *testing.T) {
 	}
 }
 
+func TestRawPromptKeepsItsSpecialTokens(t *testing.T) {
+	const text = "hello\ufdd0\ufdd10"
+	expected := renderInput(t, plainTemplate, engine.Input{Messages: []engine.Message{{Role: engine.RoleUser, Text: text}}})
+	for _, input := range []engine.Input{{IsRaw: true, Text: tokens.Decode(expected)}, {IsRaw: true, Tokens: expected}} {
+		if actual := renderInput(t, "", input); !slices.Equal(actual, expected) {
+			t.Errorf("%+v became %v, expected %v", input, actual, expected)
+		}
+	}
+	if ids, err := NewRenderer(tokens, "", 10).Render(engine.Input{IsRaw: true, Tokens: []uint32{uint32(len(tokens.Tokens))}}); err == nil {
+		t.Errorf("an ID beyond the vocabulary became %v, expected an error", ids)
+	}
+}
+
 func TestToolsAreRenderedWithAnyTemplate(t *testing.T) {
 	for source, expectedParts := range map[string][]string{
 		toolTemplate:  {`"parameters": {"z": [""], "a": 1}`, "system\nrules<|im_end|>", findCall, "tool\nresult"},

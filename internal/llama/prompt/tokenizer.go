@@ -22,7 +22,12 @@ const (
 // llama.cpp's pre-tokenizers use std::regex, which recurses for every character.
 const maxRunSize = 2048
 
-var unescaper = strings.NewReplacer(separator, "", escapePrefix+"0", separator, escapePrefix+"1", escapePrefix)
+var (
+	noncharacterEscapes = []string{separator, escapePrefix + "0", escapePrefix, escapePrefix + "1"}
+	// noncharacterEscaper is the inverse of unescaper for a text whose special tokens are intended.
+	noncharacterEscaper = strings.NewReplacer(noncharacterEscapes...)
+	unescaper           = strings.NewReplacer(separator, "", escapePrefix+"0", separator, escapePrefix+"1", escapePrefix)
+)
 
 // tokenizer lets only a template's own text become special tokens: control tokens,
 // and added tokens that look like tags, such as <tool_response>.
@@ -49,7 +54,7 @@ type segment struct {
 
 func newTokenizer(tokens *vocabulary.Vocabulary) *tokenizer {
 	t := &tokenizer{vocabulary: tokens}
-	replacements := []string{separator, escapePrefix + "0", escapePrefix, escapePrefix + "1"}
+	replacements := slices.Clone(noncharacterEscapes)
 	for id, token := range tokens.Tokens {
 		t.maxTokenSize = max(t.maxTokenSize, len(token.Text))
 		first, size := utf8.DecodeRuneInString(token.Text)

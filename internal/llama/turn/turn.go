@@ -39,6 +39,11 @@ func NewFactory(tokens *vocabulary.Vocabulary, source string) *Factory {
 	return &Factory{vocabulary: tokens, visibleTexts: texts, hasReasoning: strings.Contains(source, vocabulary.ReasoningEnd)}
 }
 
+// WithoutReasoning returns a factory whose turns leave reasoning and its tags in the text.
+func (f *Factory) WithoutReasoning() *Factory {
+	return &Factory{vocabulary: f.vocabulary, visibleTexts: f.visibleTexts}
+}
+
 // Turn generates the tokens that follow one prompt.
 type Turn struct {
 	factory    *Factory

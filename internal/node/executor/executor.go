@@ -51,6 +51,14 @@ func RenderRequest(ctx context.Context, renderer engine.Engine, model string, re
 	input := engine.Input{Model: model, Parameters: parameters, IsContinuation: request.Operation == wire.OperationTurn}
 	// A count has no ArrivalTime.
 	input.Date = time.Unix(cmp.Or(request.Trace.ArrivalTime, time.Now().Unix()), 0).UTC().Truncate(24 * time.Hour)
+	input.IsRaw = request.PromptForm.IsRaw()
+	if request.PromptForm == wire.PromptTokens {
+		if !renderer.Info().SupportsRaw {
+			return nil, fmt.Errorf("%w: the engine accepts no token IDs", engine.ErrInvalidInput)
+		}
+		input.Tokens = wire.DecodeTokens(nil, request.Input)
+		return renderer.Render(ctx, input)
+	}
 	if !request.IsConversation {
 		input.Text = string(request.Input)
 		return renderer.Render(ctx, input)

@@ -46,8 +46,7 @@ type Log struct {
 
 	model     string
 	cacheSalt wire.CacheSalt
-	stop      []string           // of the last turn
-	tags      wire.ReasoningTags // of the last turn
+	stop      []string // of the last turn
 	// visibleCount counts the turns that are not erased, and storedCount those among
 	// them that are stored.
 	visibleCount, storedCount int
@@ -219,7 +218,7 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 	if len(l.turns) == 1 {
 		l.cacheSalt = request.CacheSalt
 	}
-	l.stop, l.tags = request.Stop, request.ReasoningTags
+	l.stop = request.Stop
 	l.requestsSize += end - l.length
 	l.visibleCount++
 	if request.Lifetime.IsStored() {

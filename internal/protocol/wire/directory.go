@@ -70,10 +70,11 @@ type Member struct {
 	// only if theirs are equal.
 	Fingerprint string
 	Models      []string
-	// EndlessModels, IsExact and RendersSuffix are those of the node's engine.Info.
+	// EndlessModels, IsExact, RendersSuffix and SupportsRaw are those of the node's engine.Info.
 	EndlessModels []string
 	IsExact       bool
 	RendersSuffix bool
+	SupportsRaw   bool `cbor:",omitempty"`
 	// AppliesCacheSalt is false for a node of a release that ignores Request.CacheSalt.
 	AppliesCacheSalt bool `cbor:",omitempty"`
 	// MaxContextTokens is the longest context of a session, or 0 if the node does not tell it.

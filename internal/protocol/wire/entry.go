@@ -96,8 +96,8 @@ type Turn struct {
 	HasNonce bool `cbor:"130,keyasint,omitempty"`
 	// CacheSalt is set only in a session's first turn.
 	CacheSalt CacheSalt `cbor:"450,keyasint,omitempty"`
-	// ReasoningTags is that of the Request.
-	ReasoningTags ReasoningTags `cbor:"290,keyasint,omitempty"`
+	// PromptForm is that of the Request.
+	PromptForm PromptForm `cbor:"290,keyasint,omitempty"`
 
 	// Context derives the turn's context from the previous one. Its Keep counts
 	// tokens, and its Suffix holds TokenSize bytes for each.

@@ -171,8 +171,8 @@ type Request struct {
 	// Stop ends the turn, with FinishStop, at the token that completes one of
 	// these strings in the turn's text. That token is delivered whole.
 	Stop []string `cbor:"12,keyasint,omitempty"`
-	// ReasoningTags, unless TagsNone, makes the reasoning and its tags a part of that text.
-	ReasoningTags ReasoningTags `cbor:"290,keyasint,omitempty"`
+	// PromptForm marks a text completion.
+	PromptForm PromptForm `cbor:"290,keyasint,omitempty"`
 	// Metadata is saved with the turn and returned in Reply.Turn. It is ignored
 	// when a repeated request is compared with the original.
 	Metadata []byte `cbor:"13,keyasint,omitempty"`

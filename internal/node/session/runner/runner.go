@@ -185,8 +185,9 @@ func (r *Runner) startSequence() {
 	handles := r.blocks.GetList().AppendHandles(make([]blockstore.Handle, 0, heldCount+growthCount), heldCount)
 	r.startedAt = services.Now.Monotonic
 	r.failedAt = 0
+	request := log.ReadRequest(turn)
 	r.sequence = services.Scheduler.StartSequence(services.Now.Running, r.uid, &engine.Sequence{
-		Model: log.GetModel(), Seed: log.ReadRequest(turn).Seed, Parameters: log.ReadParameters(turn),
+		Model: log.GetModel(), Seed: request.Seed, Parameters: log.ReadParameters(turn), IsRaw: request.PromptForm.IsRaw(),
 		Tokens: log.ShareTokens(), OutputStart: turn.OutputStart, MaxTokens: turn.MaxTokens, State: slices.Clone(r.state),
 		IsRebuild: heldCount < log.CountSettledBlocks(), CacheScope: r.blocks.ComputeCacheScope(),
 	}, handles)

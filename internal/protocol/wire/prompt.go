@@ -1,0 +1,19 @@
+package wire
+
+// PromptForm is the form of a text completion's Request.Input, and 0 in any other request.
+type PromptForm uint8
+
+// The forms. The values 1 and 2 are those of a gateway of the last release, whose prompts are plain text.
+const (
+	// PromptText is a text that may spell control tokens.
+	PromptText PromptForm = iota + 3
+	// PromptTokens is the result of EncodeTokens.
+	PromptTokens
+)
+
+// IsRaw returns the engine.Input.IsRaw and engine.Sequence.IsRaw of a turn with the form.
+func (f PromptForm) IsRaw() bool { return f >= PromptText }
+
+// AllowsLargeTokenLimit reports whether MaxTokens may exceed the context of a model that ends its
+// turns. That holds for a conversation and a text completion, whose clients send a fixed, large limit.
+func (r *Request) AllowsLargeTokenLimit() bool { return r.IsConversation || r.PromptForm != 0 }
