@@ -65,6 +65,9 @@ type Info struct {
 	// SupportsRaw reports that the engine applies Input.IsRaw, Input.Tokens and Sequence.IsRaw. Without
 	// it, prompts of token IDs are refused, and text completions tell their clients of the limit.
 	SupportsRaw bool
+	// NeedsPacing marks a test engine whose tokens take no time. The node paces only such an
+	// engine, at its --token-rate.
+	NeedsPacing bool
 	// MaxSequences and MaxContextTokens are the number of sequences that can be
 	// open at once, and the length of each. Zero means no limit.
 	MaxSequences, MaxContextTokens int

@@ -24,7 +24,7 @@ import (
 // New returns a command with the flags, environment variables, admin endpoints
 // and signal handling of "tandem node", except the fake engine's flags. The
 // caller may add flags: newEngine is called once, after all are parsed and before
-// the node joins the cluster. The command's Execute method prints any error.
+// the node joins the cluster. /healthz passes meanwhile. The command's Execute method prints any error.
 func New(newEngine func(ctx context.Context) (engine.Engine, error)) *cobra.Command {
 	options := newDefaultOptions()
 	command := &cobra.Command{
@@ -36,11 +36,7 @@ SIGTERM drains it: it copies its sessions to other nodes, hands them over and
 exits. A second signal exits at once.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			modelEngine, err := newEngine(command.Context())
-			if err != nil {
-				return err
-			}
-			return runNode(command.Context(), options, modelEngine)
+			return runNode(command.Context(), options, newEngine)
 		},
 	}
 	command.Flags().SortFlags = false

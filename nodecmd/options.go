@@ -36,7 +36,7 @@ func (o *options) addFlags(set *pflag.FlagSet) {
 	set.Float64Var(&config.LinkGbps, "link-gbps", config.LinkGbps, "link capacity in Gbit/s")
 	set.Float64Var(&config.LinkShare, "link-share", config.LinkShare, "part of the link that replication may use, in each direction")
 	set.Var((*flags.Size)(&config.RestoreRate), "restore-rate", "bytes a second that vLLM, or another engine with a cache of its own, imports in a takeover")
-	set.Float64Var(&config.TokenRate, "token-rate", config.TokenRate, "tokens a second for each stream; 0 is unpaced")
+	set.Float64Var(&config.TokenRate, "token-rate", config.TokenRate, "tokens a second for each stream of the fake engine; 0 is unpaced")
 	set.IntVar(&config.BuddyCount, "buddies", config.BuddyCount, "buddies for each session, 1 or 2")
 	set.IntVar(&config.ScatterWidth, "scatter-width", config.ScatterWidth, "largest number of nodes among which one node spreads its buddies")
 	set.IntVar(&config.MaxContextTokens, "max-context-tokens", config.MaxContextTokens, "largest context of a session, input and output together")

@@ -9,17 +9,23 @@ import (
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/member/garbage"
 	"github.com/caldera-inference/tandem/internal/node"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/operations/admin"
 	"github.com/caldera-inference/tandem/internal/operations/cli/daemon"
 	"github.com/caldera-inference/tandem/internal/operations/overview"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-func runNode(ctx context.Context, options *options, modelEngine engine.Engine) error {
+func runNode(ctx context.Context, options *options, newEngine func(context.Context) (engine.Engine, error)) error {
 	if err := options.applyMachineDefaults(); err != nil {
 		return err
 	}
 	if err := daemon.CheckLabel("rack", options.rack); err != nil {
+		return err
+	}
+	var modelEngine engine.Engine
+	options.member.Load = func() (err error) {
+		modelEngine, err = newEngine(ctx)
 		return err
 	}
 	member, err := daemon.OpenMember(wire.KindNode, &options.member)
@@ -31,6 +37,10 @@ func runNode(ctx context.Context, options *options, modelEngine engine.Engine) e
 	config := options.session
 	config.Self, config.MemoryBytes = member.Self, int64(options.memory)
 	config.Self.Rack, config.IdleTimeout = options.rack, options.member.IdleTimeout
+	if defaultRate := nodeconfig.NewDefaultConfig().TokenRate; config.TokenRate != defaultRate && !modelEngine.Info().NeedsPacing {
+		member.Logger.Warn("--token-rate is ignored, because it paces only the fake engine")
+		config.TokenRate = defaultRate
+	}
 	config.DiskBytes = int64(options.cacheSize)
 	service, err := node.New(node.Config{
 		Session:        config,

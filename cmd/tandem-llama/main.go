@@ -15,9 +15,7 @@ import (
 
 func main() {
 	var config llama.Config
-	pflag.StringVar(&config.ModelPath, "model", "", "GGUF file to serve")
-	pflag.StringVar(&config.LibraryDirectory, "llama-library", "", "directory of llama.cpp's shared libraries")
-	config.AddFlags(pflag.CommandLine)
+	config.AddAllFlags(pflag.CommandLine)
 	pflag.Parse()
 	if err := serveModel(context.Background(), config); err != nil {
 		fmt.Fprintln(os.Stderr, "tandem-llama:", err)

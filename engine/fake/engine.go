@@ -83,6 +83,7 @@ func (e *Engine) Info() engine.Info {
 		StateSize:      stateSize,
 		IsExact:        true,
 		RendersSuffix:  true,
+		NeedsPacing:    true,
 		SupportsRaw:    true,
 	}
 }

@@ -99,6 +99,7 @@ type encodedInfo struct {
 	IsExact           bool     `cbor:"is_exact"`
 	RendersSuffix     bool     `cbor:"renders_suffix,omitempty"`
 	SupportsRaw       bool     `cbor:"supports_raw,omitempty"`
+	NeedsPacing       bool     `cbor:"needs_pacing,omitempty"`
 	MaxSequences      int      `cbor:"max_sequences"`
 	MaxContextTokens  int      `cbor:"max_context_tokens"`
 	CacheTokens       int      `cbor:"cache_tokens,omitempty"`
@@ -110,7 +111,7 @@ func encodeInfo(info engine.Info) *encodedInfo {
 		Models: info.Models, EndlessModels: info.EndlessModels, Fingerprint: info.Fingerprint,
 		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact, RendersSuffix: info.RendersSuffix,
 		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens,
-		SupportsRaw: info.SupportsRaw, ProgressTimeoutMS: info.ProgressTimeout.Milliseconds(),
+		SupportsRaw: info.SupportsRaw, NeedsPacing: info.NeedsPacing, ProgressTimeoutMS: info.ProgressTimeout.Milliseconds(),
 	}
 }
 
@@ -119,7 +120,7 @@ func decodeInfo(info *encodedInfo) engine.Info {
 		Models: info.Models, EndlessModels: info.EndlessModels, Fingerprint: info.Fingerprint,
 		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact, RendersSuffix: info.RendersSuffix,
 		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens,
-		SupportsRaw: info.SupportsRaw, ProgressTimeout: time.Duration(info.ProgressTimeoutMS) * time.Millisecond,
+		SupportsRaw: info.SupportsRaw, NeedsPacing: info.NeedsPacing, ProgressTimeout: time.Duration(info.ProgressTimeoutMS) * time.Millisecond,
 	}
 }
 

@@ -20,6 +20,7 @@ func TestConformance(t *testing.T) {
 }
 
 func TestStreamSurvivesKill(t *testing.T) {
+	const tokenCount = 20_000 // The toy engine needs about a second for these.
 	directory := t.TempDir()
 	tandem := buildBinary(t, "../../cmd/tandem", filepath.Join(directory, "tandem"))
 	toyNode := buildBinary(t, ".", filepath.Join(directory, "toy-node"))
@@ -46,7 +47,7 @@ func TestStreamSurvivesKill(t *testing.T) {
 	generateText := func(killEventID uint64) string {
 		var stream *client.Stream
 		retryUntilSuccess(t, func() (err error) {
-			stream, err = api.CreateSession(t.Context(), client.CreateRequest{Model: "toy", Prompt: strings.Repeat("A prompt. ", 100), MaxTokens: 80})
+			stream, err = api.CreateSession(t.Context(), client.CreateRequest{Model: "toy", Prompt: strings.Repeat("A prompt. ", 100), MaxTokens: tokenCount})
 			return err
 		})
 		var text strings.Builder
@@ -56,13 +57,16 @@ func TestStreamSurvivesKill(t *testing.T) {
 			if event.ID == killEventID {
 				status, err := api.GetStatus(t.Context(), stream.SessionID())
 				requireNoError(t, err)
+				if status.LastEventID > tokenCount {
+					t.Fatal("the turn has ended before the kill")
+				}
 				requireNoError(t, nodes[status.Owner].Kill())
 			}
 		}
 		return text.String()
 	}
 	if expected, actual := generateText(0), generateText(40); expected == "" || actual != expected {
-		t.Errorf("text after the kill is %q, expected %q", actual, expected)
+		t.Errorf("the text with a kill differs from that without: it has %d bytes, expected %d", len(actual), len(expected))
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"path/filepath"
 
+	"github.com/spf13/pflag"
+
 	"github.com/caldera-inference/tandem/internal/llama/llamacpp"
 	"github.com/caldera-inference/tandem/internal/llama/tuning"
 )
@@ -71,4 +73,11 @@ func listDefaultDirectories() []string {
 		directories = append(directories, filepath.Join(server, "../../lib"), filepath.Dir(server))
 	}
 	return directories
+}
+
+// AddAllFlags binds c to the flags that a node passes to its engine process.
+func (c *Config) AddAllFlags(set *pflag.FlagSet) {
+	set.StringVar(&c.ModelPath, "model", "", "GGUF file to serve")
+	set.StringVar(&c.LibraryDirectory, "llama-library", "", "directory of llama.cpp's shared libraries")
+	c.AddFlags(set)
 }

@@ -46,7 +46,7 @@ func startServer(b *testing.B, arguments ...string) string {
 }
 
 func startBenchmarkCluster(b *testing.B, arguments ...string) *testCluster {
-	return startCluster(b, repeatModel(b, llamatest.TrainedModel, 3), append(arguments, "--token-rate=0", fmt.Sprint("--llama-threads=", *threadCount))...)
+	return startCluster(b, repeatModel(b, llamatest.TrainedModel, 3), append(arguments, fmt.Sprint("--llama-threads=", *threadCount))...)
 }
 
 func getMedian[T time.Duration | float64](values []T) T {

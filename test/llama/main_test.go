@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -35,10 +36,14 @@ func mustSucceed(t testing.TB, err error) {
 	}
 }
 
-// startCluster starts a node for each of modelPaths.
+// startCluster starts a node for each of modelPaths. It paces the random models.
 func startCluster(t testing.TB, modelPaths []string, nodeArguments ...string) *testCluster {
 	t.Helper()
-	return startClusterWithExecutable(t, getExecutablePath(t), modelPaths, nodeArguments...)
+	executable := getExecutablePath(t)
+	if strings.HasPrefix(filepath.Base(modelPaths[0]), "random") {
+		executable = installPacedExecutable(t)
+	}
+	return startClusterWithExecutable(t, executable, modelPaths, nodeArguments...)
 }
 
 func getExecutablePath(t testing.TB) string { return llamatest.GetInstalledPath(t, "../tandem") }
@@ -51,7 +56,7 @@ func startClusterWithExecutable(t testing.TB, executable string, modelPaths []st
 		Executable:    executable,
 		Directory:     directory,
 		NodeCount:     len(modelPaths),
-		NodeArguments: append(nodeArguments, "--model="+modelPaths[0]),
+		NodeArguments: append(nodeArguments, "--model="+modelPaths[0], "--llama-library="+llamatest.GetInstalledPath(t, "lib")),
 		ConfigureMember: func(manifest *cluster.Manifest, member *cluster.Member) error {
 			if index := slices.Index(manifest.Nodes, member); index >= 0 {
 				member.SetFlag("model", modelPaths[index])

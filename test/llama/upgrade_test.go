@@ -28,8 +28,8 @@ func TestRollFromLastReleaseAndBack(t *testing.T) {
 	}
 	t.Parallel()
 	modelPaths := repeatModel(t, llamatest.RandomModel, 4)
-	c := startClusterWithExecutable(t, *releasePath, modelPaths, "--llama-threads=1", "--llama-library="+llamatest.GetInstalledPath(t, "lib"))
-	for _, executable := range []string{getExecutablePath(t), *releasePath} {
+	c := startClusterWithExecutable(t, *releasePath, modelPaths, "--llama-threads=1")
+	for _, executable := range []string{installPacedExecutable(t), *releasePath} {
 		checkNodeReplacement(t, c, modelPaths[0], func(node *cluster.Member) { node.Command[0] = executable })
 	}
 }

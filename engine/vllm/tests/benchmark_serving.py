@@ -136,7 +136,7 @@ def prepare_turns(cluster: Cluster, count: int) -> list[tuple[str, dict[str, Any
 def compare_throughput(directory: Path, plain_url: str) -> None:
     plain_body = {"model": "smollm2", "max_tokens": OUTPUT_TOKENS, "stream": True, "seed": 1}
     (server,) = psutil.Process().children()
-    with start_cluster(directory, ["--nodes=2", "--token-rate=0"], ENGINE_ARGUMENTS) as cluster:
+    with start_cluster(directory, ["--nodes=2"], ENGINE_ARGUMENTS) as cluster:
         # The launcher's descendants are both nodes with their engines, the gateway and the coordinator.
         roots = [server, psutil.Process(psutil.Process(cluster.nodes[0]["pid"]).ppid())]
         # The first round is a warm-up.

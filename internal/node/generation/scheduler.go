@@ -1,5 +1,5 @@
 // Package generation is a node's side of the engine interface. It tracks the open
-// sequences, grants them tokens at the token rate, and judges the engine's health. It
+// sequences, grants them tokens, and judges the engine's speed and health. It
 // knows sessions only by their UIDs.
 package generation
 
@@ -75,7 +75,7 @@ func (s *Sequence) GetCeiling() int { return s.ceiling }
 // Config holds a Scheduler's settings.
 type Config struct {
 	Engine engine.Info
-	// TokenRate is the number of tokens a second for each sequence; 0 is unpaced.
+	// TokenRate is the number of tokens a second for each sequence of an engine with NeedsPacing; 0 is unpaced.
 	TokenRate float64
 	// MaxStreams sequences get a token in each interval. Further ones take turns with them.
 	MaxStreams int
@@ -100,10 +100,14 @@ type Scheduler struct {
 	nextIndex int
 	health    health
 	stalls    stallMonitor
+	meter     rateMeter
 }
 
 // NewScheduler returns a Scheduler whose engine is not ready yet.
 func NewScheduler(config Config) *Scheduler {
+	if !config.Engine.NeedsPacing {
+		config.TokenRate = 0
+	}
 	return &Scheduler{config: config, byID: map[engine.SequenceID]*Sequence{}}
 }
 
@@ -191,6 +195,7 @@ func (s *Scheduler) HandleOutput(now clock.Running, output *Output) (*Sequence, 
 	}
 	wasClosed := sequence.isClosed
 	s.measureImport(now, sequence, output)
+	s.meter.recordEvent(now, sequence, output.Kind)
 	s.recordEvent(now, sequence, output.Kind)
 	err := s.applyOutput(sequence, output)
 	if wasClosed {

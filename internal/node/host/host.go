@@ -31,6 +31,7 @@ type Host struct {
 	dispatcher        *dispatcher
 	blocks            *blockindex.Index
 	disk              *diskcache.Cache
+	tokenRate         tokenRate
 	ticks, rebalances link.Schedule
 	restartEngine     func(cause error)
 	// announced is the result of Ledger.DescribeMemory that announceLargeTurns last sent.
@@ -203,6 +204,7 @@ func (h *Host) runTick() {
 	for _, result := range n.Directory.ExpireForwards(n.Now.Running) {
 		h.dispatcher.completeDirectoryCall(&result)
 	}
+	h.followTokenRate()
 	n.Copier.ExpireRequests()
 	h.dispatcher.intake.ExpireFetches()
 	h.dispatcher.intake.ProbeSlowJobs()

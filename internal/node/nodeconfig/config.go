@@ -31,7 +31,8 @@ type Config struct {
 	LinkGbps, LinkShare float64
 	// RestoreRate is the number of bytes a second that an engine with Engine.CacheTokens imports.
 	RestoreRate int64
-	// TokenRate is the number of tokens a second for each stream; 0 is unpaced.
+	// TokenRate is the number of tokens a second for each stream of an engine with NeedsPacing; 0 is
+	// unpaced. For any other engine, it is the rate by which the link is sized while that engine is idle.
 	TokenRate float64
 	// BuddyCount is the number of buddies of each session, 1 or 2.
 	BuddyCount int

@@ -16,6 +16,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -50,9 +52,13 @@ type Server struct {
 	identity *certs.Identity // nil on loopback
 	mux      *http.ServeMux
 	server   *http.Server
+	// isStarting is true until Serve. result is that of the http.Server.
+	isStarting atomic.Bool
+	startOnce  sync.Once
+	result     chan error
 }
 
-// Listen binds config.Address. Connections wait until Serve is called.
+// Listen binds config.Address. Connections wait until Start or Serve is called.
 func Listen(config Config) (*Server, error) {
 	if config.OpenListener == nil {
 		config.OpenListener = address.Listen
@@ -61,7 +67,8 @@ func Listen(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{listener: listener, mux: http.NewServeMux()}
+	s := &Server{listener: listener, mux: http.NewServeMux(), result: make(chan error, 1)}
+	s.isStarting.Store(true)
 	if !s.Addr().IP.IsLoopback() {
 		if config.Identity == nil {
 			listener.Close()
@@ -74,7 +81,7 @@ func Listen(config Config) (*Server, error) {
 		s.listener = tls.NewListener(listener, tlsConfig)
 	}
 	s.server = &http.Server{
-		Handler:        s.mux,
+		Handler:        http.HandlerFunc(s.routeRequest),
 		ReadTimeout:    readTimeout,
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxHeaderSize,
@@ -134,10 +141,25 @@ func (s *Server) HandleQuery(pattern string, getValue func(*http.Request) any) {
 	}))
 }
 
+// Start accepts connections before Serve. Until then, every path but /healthz gets status 503.
+func (s *Server) Start() {
+	s.startOnce.Do(func() { go func() { s.result <- s.server.Serve(s.listener) }() })
+}
+
+func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request) {
+	if s.isStarting.Load() && request.URL.Path != "/healthz" {
+		http.Error(writer, "not ready: the member is starting", http.StatusServiceUnavailable)
+		return
+	}
+	s.mux.ServeHTTP(writer, request)
+}
+
 // Serve blocks until Close. isReady answers /readyz.
 func (s *Server) Serve(isReady func() bool) error {
 	s.mux.Handle("GET /readyz", newProbeHandler(isReady))
-	if err := s.server.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {
+	s.isStarting.Store(false)
+	s.Start()
+	if err := <-s.result; !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

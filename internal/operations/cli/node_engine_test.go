@@ -2,36 +2,77 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"net"
+	"net/http"
 	"os"
+	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/caldera-inference/tandem/client"
+	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/engine/remote"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 const (
-	// engineVariable makes the test binary act as an engine process.
+	// engineVariable makes the test binary act as an engine process. Its value is a stepDuration.
 	engineVariable  = "SERVE_FAKE_ENGINE"
 	engineBlockSize = 4096
 )
+
+// timedEngine is the fake engine with the behavior of a real one: it needs no pacing, because
+// each step takes stepDuration for a token.
+type timedEngine struct {
+	engine.Engine
+	stepDuration time.Duration
+}
+
+func (e timedEngine) Info() engine.Info {
+	info := e.Engine.Info()
+	info.NeedsPacing = false
+	return info
+}
+
+func (e timedEngine) Run(ctx context.Context, emit func([]engine.Event)) error {
+	return e.Engine.Run(ctx, func(events []engine.Event) {
+		tokenCounts := map[engine.SequenceID]int{0: 0}
+		for _, event := range events {
+			tokenCounts[event.ID]++
+		}
+		time.Sleep(e.stepDuration * time.Duration(slices.Max(slices.Collect(maps.Values(tokenCounts)))))
+		emit(events)
+	})
+}
 
 func serveFakeEngine() error {
 	instance, err := fake.New(fake.Config{BlockSize: engineBlockSize})
 	if err != nil {
 		return err
 	}
+	stepDuration, err := time.ParseDuration(os.Getenv(engineVariable))
+	if err != nil {
+		return err
+	}
+	if stepDuration > 0 {
+		return remote.Serve(context.Background(), timedEngine{instance, stepDuration})
+	}
 	return remote.Serve(context.Background(), instance)
 }
 
-func formatEngineFlag(t *testing.T) string {
+// formatEngineFlag selects a timedEngine, or with a stepDuration of 0 the fake engine.
+func formatEngineFlag(t *testing.T, stepDuration time.Duration) string {
 	t.Helper()
 	executable, err := os.Executable()
 	requireNoError(t, err)
-	return fmt.Sprintf("--engine-command=%s=1 %q", engineVariable, executable)
+	return fmt.Sprintf("--engine-command=%s=%v %q", engineVariable, stepDuration, executable)
 }
 
 func readEnginePID(t *testing.T, directory, nodeName string) int {
@@ -49,7 +90,7 @@ func readEnginePID(t *testing.T, directory, nodeName string) int {
 func TestStreamSurvivesEngineProcessFailure(t *testing.T) {
 	t.Parallel()
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
-		_, local := launchCluster(t, t.TempDir(), "--nodes=3", formatEngineFlag(t))
+		_, local := launchCluster(t, t.TempDir(), "--nodes=3", formatEngineFlag(t, 0))
 		stream, owner := startStream(t, local, nil, 80)
 		enginePID := readEnginePID(t, local.Directory, owner.Name)
 		verifier := fake.NewVerifier(fake.RandomModel, 0, engineBlockSize)
@@ -77,7 +118,72 @@ func TestStreamSurvivesEngineProcessFailure(t *testing.T) {
 
 func TestCheckEngine(t *testing.T) {
 	t.Parallel()
-	requireContains(t, runTandem(t, 0, "check-engine", formatEngineFlag(t)), "Passed as an exact engine")
+	requireContains(t, runTandem(t, 0, "check-engine", formatEngineFlag(t, 0)), "Passed as an exact engine")
 	requireContains(t, runTandem(t, 1, "check-engine", "--engine-command=echo no weights"), "no weights", "before it was ready")
 	requireContains(t, runTandem(t, 1, "check-engine", "--engine-command=true", "--model=a.gguf"), "pass only one")
+}
+
+// TestLinkIsSizedByTheEnginesRate has a link for over 20 streams at 40 tokens a second, and for 2 at the engine's 400.
+func TestLinkIsSizedByTheEnginesRate(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	const tokenCount, maxStreamCount = 400, 8
+	_, local := launchCluster(t, t.TempDir(), "--nodes=2", "--link-gbps=0.06", formatEngineFlag(t, 2500*time.Microsecond))
+	api, err := client.New(client.Config{Gateways: []string{local.Gateways[0].URL}, RetryTimeout: -1})
+	requireNoError(t, err)
+	for range maxStreamCount {
+		start := time.Now()
+		stream, err := api.CreateSession(t.Context(), client.CreateRequest{Model: fake.Model, MaxTokens: 100_000})
+		if err != nil {
+			requireContains(t, err.Error(), "no_capacity", "link")
+			return
+		}
+		hasTokens := make(chan bool)
+		go func() {
+			defer close(hasTokens)
+			for event := range stream.Events() {
+				if event.ID == tokenCount {
+					hasTokens <- true
+				}
+			}
+		}()
+		if !<-hasTokens || time.Since(start) > tokenCount*time.Second/80 {
+			t.Fatalf("%d tokens took %v, expected over 80 a second", tokenCount, time.Since(start))
+		}
+	}
+	t.Errorf("%d streams were admitted, which exceed the link budget", maxStreamCount)
+}
+
+func TestNodeIsLiveButNotReadyWhileItsEngineLoads(t *testing.T) {
+	t.Parallel()
+	var addresses [2]string
+	for index := range addresses { // No other test takes a port of these hosts before the node does.
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.77.%d:0", index+1))
+		requireNoError(t, err)
+		addresses[index] = listener.Addr().String()
+		listener.Close()
+	}
+	node, err := cluster.StartProcess([]string{
+		os.Args[0], "node", "--admin-listen", addresses[0], "--listen", addresses[1], "--engine-command=sleep 600",
+	}, filepath.Join(t.TempDir(), "node.log"))
+	requireNoError(t, err)
+	defer func() {
+		requireNoError(t, node.Signal(syscall.SIGTERM))
+		<-node.Exited()
+	}()
+	getStatus := func(url string) int {
+		response, err := http.Get(url)
+		if err != nil {
+			return 0
+		}
+		response.Body.Close()
+		return response.StatusCode
+	}
+	waitUntil(t, "/healthz passes", func() bool { return getStatus("http://"+addresses[0]+"/healthz") == http.StatusOK })
+	if status := getStatus("http://" + addresses[0] + "/readyz"); status != http.StatusServiceUnavailable {
+		t.Errorf("/readyz has status %d, expected 503", status)
+	}
+	if _, err := net.Dial("tcp", addresses[1]); !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Errorf("a peer's connection gives %v, expected a refusal", err)
+	}
 }

@@ -71,7 +71,7 @@ func (c *Cluster) canPair() bool { return len(c.Nodes) > max(c.options.BuddyCoun
 
 func (c *Cluster) checkReadiness(ctx context.Context, member *Member) error {
 	if !c.canPair() {
-		return adminClient.Probe(ctx, member.AdminURL+"/healthz")
+		return adminClient.Probe(ctx, member.AdminURL+"/metrics") // /healthz passes while an engine loads.
 	}
 	return adminClient.Probe(ctx, member.AdminURL+"/readyz")
 }

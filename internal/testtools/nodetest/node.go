@@ -39,7 +39,8 @@ func NewConfig(member *wire.Member) nodeconfig.Config {
 	config.Self = *member
 	config.MemoryBytes = 1000 * BlockSize
 	config.Engine = engine.Info{
-		Models: []string{"model", "endless"}, EndlessModels: []string{"endless"}, Fingerprint: "test",
+		NeedsPacing: true,
+		Models:      []string{"model", "endless"}, EndlessModels: []string{"endless"}, Fingerprint: "test",
 		BlockSize: BlockSize, TokensPerBlock: TokensPerBlock, StateSize: 8, IsExact: true,
 	}
 	return config

@@ -90,7 +90,8 @@ type scenario struct {
 func (w *world) generateScenario() scenario {
 	config := nodeconfig.NewDefaultConfig()
 	config.Engine = engine.Info{
-		Models: []string{fake.Model, fake.RandomModel}, BlockSize: nominalBlockSize, TokensPerBlock: fake.TokensPerBlock,
+		NeedsPacing: true,
+		Models:      []string{fake.Model, fake.RandomModel}, BlockSize: nominalBlockSize, TokensPerBlock: fake.TokensPerBlock,
 		EndlessModels: []string{fake.Model, fake.RandomModel}, StateSize: 64, Fingerprint: "fake",
 	}
 	config.BuddyCount = drawElement(w, 1, 1, 2)

@@ -14,6 +14,8 @@ import (
 type Services struct {
 	Settings *nodeconfig.Settings
 	Sender   wire.Sender
+	// IsLinkSaturated reports that the node's streams are together faster than the link budget.
+	IsLinkSaturated bool
 
 	scratch wire.Ack // keeps the token path free of allocations
 }

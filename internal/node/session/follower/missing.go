@@ -58,7 +58,7 @@ func (f *Follower) getLogPriority(isVoter bool) wire.TransferPriority {
 func (f *Follower) getBlockPriorities(isVoter bool) (newPriority, basePriority wire.TransferPriority) {
 	isStandby := f.assignment.Role == wire.RoleStandby
 	switch {
-	case f.services.Settings.TokenRate == 0 && !isStandby:
+	case (f.services.Settings.TokenRate == 0 || f.services.IsLinkSaturated) && !isStandby:
 		// Unpaced streams take whatever budget they get, so they cannot have priority.
 		return wire.TransferInput, wire.TransferInput
 	case isVoter && f.log.IsStreaming():

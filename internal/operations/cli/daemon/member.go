@@ -34,6 +34,9 @@ var labelPattern = regexp.MustCompile(`^[^\pC\pZ]+$`)
 // MemberOptions holds the flags of every node and gateway.
 type MemberOptions struct {
 	ProcessOptions
+	// Load, if not nil, may take minutes, during which the admin address passes /healthz. It precedes
+	// the binding of Listen, because refused connections tell peers that a predecessor has ended.
+	Load               func() error
 	Name               string
 	Listen             string
 	Advertise          string
@@ -110,6 +113,12 @@ func (m *Member) open(options *MemberOptions) error {
 	listenAddress, err := m.ParseAddress("listen", options.Listen)
 	if err != nil {
 		return err
+	}
+	if options.Load != nil {
+		m.Admin.Start()
+		if err := options.Load(); err != nil {
+			return err
+		}
 	}
 	if m.Listener, err = options.OpenListener(listenAddress); err != nil {
 		return fmt.Errorf("--listen: %w", err)
