@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -194,7 +195,7 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{gauge, "tandem_node_memory_limit_bytes", float64(config.MemoryBytes), "Configured memory for blocks and logs."},
 		{gauge, "tandem_node_disk_limit_bytes", float64(config.DiskBytes), "Configured size of the disk cache."},
 		{gauge, "tandem_node_block_size_bytes", float64(config.Engine.BlockSize), "Size of a block."},
-		{gauge, "tandem_node_token_rate", stats.TokenRate, "Tokens a second of one stream: as measured, or --token-rate for the fake engine."},
+		{gauge, "tandem_node_token_rate", cmp.Or(stats.MeasuredTokenRate, config.TokenRate), "Tokens a second of one stream: as measured, or --token-rate for the fake engine."},
 		{gauge, "tandem_node_link_capacity_bytes_per_second", config.LinkGbps * 1e9 / 8, "Configured link capacity."},
 		{gauge, "tandem_node_link_budget_bytes_per_second", config.GetLinkBudget(), "Replication budget of each direction."},
 	} {

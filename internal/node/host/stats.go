@@ -52,8 +52,8 @@ type Stats struct {
 	Draining bool
 	// EngineStuck reports that the engine is stuck or has failed.
 	EngineStuck bool
-	// TokenRate is the tokens a second of one stream, by which the link budget is divided.
-	TokenRate float64
+	// MeasuredTokenRate is the tokens a second of one stream, or 0 for an engine that is paced.
+	MeasuredTokenRate float64
 }
 
 // GetStats returns a summary of the Host's state. Its cost does not depend on the number of sessions.
@@ -70,7 +70,7 @@ func (h *Host) GetStats() Stats {
 		LogBytes: n.Ledger.GetLogBytes(), ReservedBytes: n.Ledger.GetReservedBytes(),
 		Peers: len(n.Peers.ListPeers()), Partners: partnerCount,
 		IsReady:  n.Directory.IsConnected(n.Now.Running) && (partnerCount > 0 || n.Planner.HasOnlyOtherEngines()) && n.Scheduler.IsHealthy() && !n.Health.IsEvacuating(),
-		Draining: n.Health.GetStatus().IsDraining, EngineStuck: n.Scheduler.GetFailure() != nil, TokenRate: h.getTokenRate(),
+		Draining: n.Health.GetStatus().IsDraining, EngineStuck: n.Scheduler.GetFailure() != nil, MeasuredTokenRate: h.tokenRate.estimate,
 	}
 }
 

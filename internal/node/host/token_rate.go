@@ -15,14 +15,6 @@ type tokenRate struct {
 	saturationChecks link.Schedule
 }
 
-// getTokenRate returns the tokens a second of one stream, or 0 for a test engine that is not paced.
-func (h *Host) getTokenRate() float64 {
-	if settings := h.services.Settings; settings.Engine.NeedsPacing {
-		return settings.TokenRate
-	}
-	return h.tokenRate.estimate
-}
-
 // followTokenRate sizes the link budget by the rate that an engine without pacing shows.
 func (h *Host) followTokenRate() {
 	n := h.services
