@@ -50,7 +50,7 @@ func (l *Log) GetProbationEnd() int { return l.faults.probationEnd }
 // conversation and outlasts its request.
 func (l *Log) HasOnlyRequest() bool {
 	turn := l.GetLastTurn()
-	return l.visibleCount == 1 && !turn.IsErased && (turn.Lifetime == wire.LifetimeReplayable || (turn.HasSource && turn.Lifetime.IsStored()))
+	return l.CountVisibleTurns() == 1 && !turn.IsErased && (turn.Lifetime == wire.LifetimeReplayable || (turn.HasSource && turn.Lifetime.IsStored()))
 }
 
 // HasIndependentTurns reports whether the log has several visible turns, and some turn stands for a whole
@@ -58,7 +58,7 @@ func (l *Log) HasOnlyRequest() bool {
 func (l *Log) HasIndependentTurns() bool {
 	for index := range l.turns {
 		if turn := &l.turns[index]; turn.HasSource || !turn.Lifetime.IsStored() {
-			return l.visibleCount > 1
+			return l.CountVisibleTurns() > 1
 		}
 	}
 	return false

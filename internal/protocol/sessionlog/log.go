@@ -28,10 +28,18 @@ type Log struct {
 	// revision identifies the entries from a Fork until their next change, and is otherwise nil.
 	// baseRevision is that from which the log was forked.
 	revision, baseRevision *byte
+	// sharesIndexes reports that a fork, or its base, may be reading segments, turns, erasures and restartPoints.
+	sharesIndexes bool
 
 	// eventOffsets[i] is the offset of the event with ID i+1.
 	eventOffsets []uint32
 	turns        []Turn
+	// The context has nothing of the turns from usedCount on, which are erased.
+	usedCount int
+	// erasures holds the Index of each erased turn, in the order of the log.
+	erasures []int32
+	// restartPoints is sorted by each of its fields.
+	restartPoints []restartPoint
 	// tokens is the context of the last turn. The first sharedTokens elements of its array
 	// are never overwritten, because an engine or a fork may be reading them.
 	tokens       []uint32
@@ -47,11 +55,10 @@ type Log struct {
 	model     string
 	cacheSalt wire.CacheSalt
 	stop      []string // of the last turn
-	// visibleCount counts the turns that are not erased, and storedCount those among
-	// them that are stored.
-	visibleCount, storedCount int
-	requestsSize              int
-	faults                    faultIndex
+	// storedCount counts the stored turns that are not erased.
+	storedCount  int
+	requestsSize int
+	faults       faultIndex
 }
 
 // Turn is the index of one turn.
@@ -60,7 +67,6 @@ type Turn struct {
 	After, DoneID uint64 // see wire.TurnInfo
 	Digest        uint64
 	Fingerprint   uint64
-	Lifetime      wire.Lifetime
 	MaxTokens     int
 	InputTokens   int
 	// OutputStart is the length of the context before the turn's first token.
@@ -71,12 +77,15 @@ type Turn struct {
 	IsErased     bool
 	HasSource    bool
 	IsReserved   bool
+	Lifetime     wire.Lifetime
 	// The turn's entry is at [offset, End) in the log.
 	offset, End int
 	// settledTokens is the result of Log.countSettledTokens before the first token.
 	settledTokens int
-	// keptSizes holds the wire.Patch.Keep of each patchedField.
-	keptSizes [2]int32
+	// keptTokens is the Keep of wire.Turn.Context, and formerUsedCount the Log.usedCount before the turn.
+	keptTokens, formerUsedCount int32
+	// patches has an element for each patchedField.
+	patches [2]patchIndex
 }
 
 // New returns an empty log for an engine with tokensPerBlock.
@@ -87,6 +96,7 @@ func (l *Log) AppendEntry(entry *wire.Entry) {
 	if l.length != l.GetReceivedLength() {
 		panic(fmt.Sprintf("append to a log of %d bytes whose last whole entry ends at %d", l.GetReceivedLength(), l.length))
 	}
+	l.unshareIndexes()
 	l.appendBytes(entry.Encode(l.readSegment(l.length)), 0) // It is encoded in place if it fits.
 	if err := l.indexEntry(entry, l.GetReceivedLength()); err != nil {
 		panic(err)
@@ -103,6 +113,7 @@ func (l *Log) WriteAt(offset int, data []byte) error {
 	if offset+len(data) > wire.MaxLogSize {
 		return fmt.Errorf("log of %d bytes exceeds %d: %w", offset+len(data), wire.MaxLogSize, wire.ErrMalformed)
 	}
+	l.unshareIndexes()
 	data = data[overlap:]
 	partialEntry := l.readSegment(l.length)
 	entrySize := min(wire.PeekEntrySize(partialEntry), wire.MaxLogSize)
@@ -203,7 +214,9 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 	l.truncateContext(request.Context.Keep)
 	if l.HasOtherFingerprint(request.Fingerprint) {
 		l.checksums = nil
+		l.removeRestartPoints(0)
 	}
+	l.addRestartPoint()
 	l.decodeNextTokens(request.Context, len(request.Context.Suffix)/wire.TokenSize)
 	l.tokens, l.nextTokens = l.nextTokens, nil
 	l.turns = append(l.turns, Turn{
@@ -211,8 +224,9 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 		MaxTokens: request.MaxTokens, IsReserved: request.IsReserved, InputTokens: request.InputTokens, OutputStart: len(l.tokens),
 		HasSource: request.Source.Keep+len(request.Source.Suffix) > 0,
 		offset:    l.length, End: end, settledTokens: settledTokens,
-		keptSizes: [...]int32{parametersField: int32(request.Parameters.Keep), sourceField: int32(request.Source.Keep)},
+		keptTokens: int32(request.Context.Keep), formerUsedCount: int32(l.usedCount), patches: l.indexPatches(request),
 	})
+	l.usedCount = len(l.turns)
 	l.faults = faultIndex{probationEnd: len(l.tokens) + probationTokens}
 	l.model = request.Model
 	if len(l.turns) == 1 {
@@ -220,9 +234,12 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 	}
 	l.stop = request.Stop
 	l.requestsSize += end - l.length
-	l.visibleCount++
-	if request.Lifetime.IsStored() {
-		l.storedCount++
+	l.addStoredCount(l.GetLastTurn(), 1)
+}
+
+func (l *Log) addStoredCount(turn *Turn, change int) {
+	if turn.Lifetime.IsStored() {
+		l.storedCount += change
 	}
 }
 
@@ -238,19 +255,15 @@ func (l *Log) HasOtherFingerprint(fingerprint uint64) bool {
 // context of an ephemeral turn stays, as a cache.
 func (l *Log) indexErasure(erased *Turn) {
 	erased.IsErased = true
-	l.visibleCount--
-	if erased.Lifetime == wire.LifetimeEphemeral {
-		return
-	}
-	if erased.Lifetime.IsStored() {
-		l.storedCount--
-	}
-	for index := len(l.turns) - 1; index >= 0; index-- {
-		turn := &l.turns[index]
+	l.erasures = append(l.erasures, int32(erased.Index))
+	l.addStoredCount(erased, -1)
+	for l.usedCount > 0 { // All erasures together visit each turn once.
+		turn := &l.turns[l.usedCount-1]
 		if !turn.IsErased || turn.Lifetime == wire.LifetimeEphemeral {
 			return
 		}
-		l.truncateContext(l.ReadRequest(turn).Context.Keep)
+		l.truncateContext(int(turn.keptTokens))
+		l.usedCount = int(turn.formerUsedCount)
 	}
 }
 
@@ -263,28 +276,9 @@ func (l *Log) truncateContext(tokenCount int) {
 		l.tokens = slices.Clone(l.tokens)
 		l.sharedTokens = 0
 	}
+	l.removeRestartPoints(tokenCount)
 	l.unchangedTokens = min(l.unchangedTokens, tokenCount)
 	l.checksums = l.checksums[:min(len(l.checksums), tokenCount/l.tokensPerBlock)]
-}
-
-// Truncate removes every entry that ends after length. Its cost is that of the removed
-// entries if they are only tokens, and that of the whole log otherwise.
-func (l *Log) Truncate(length int) {
-	if length >= l.length {
-		l.truncateBytes(length)
-		return
-	}
-	if l.removeTokensFrom(length) {
-		return
-	}
-	unchanged := l.tokens[:l.unchangedTokens]
-	l.truncateBytes(length)
-	*l = Log{segments: l.segments, tail: l.tail, tokensPerBlock: l.tokensPerBlock}
-	if err := l.indexNewEntries(); err != nil {
-		panic(fmt.Sprintf("prefix of %d bytes of a valid log: %v", length, err))
-	}
-	l.truncateBytes(l.length)
-	l.unchangedTokens = CountCommonPrefix(unchanged, l.tokens)
 }
 
 // TakeUnchangedTokens returns how many tokens of the context are the same as at the last call.
@@ -292,41 +286,6 @@ func (l *Log) TakeUnchangedTokens() int {
 	count := l.unchangedTokens
 	l.unchangedTokens = len(l.tokens)
 	return count
-}
-
-// removeTokensFrom truncates the log if only tokens and checksums of the running turn
-// follow length, and reports whether it did.
-func (l *Log) removeTokensFrom(length int) bool {
-	if !l.IsRunning() || length < l.GetLastTurn().End {
-		return false
-	}
-	eventCount := int(l.CountEventsBefore(length))
-	offset := l.GetLastTurn().End
-	if eventCount > 0 {
-		offset = max(offset, int(l.eventOffsets[eventCount-1]))
-	}
-	var entry wire.Entry
-	for offset < length {
-		offset = l.decodeEntry(&entry, offset)
-	}
-	if offset != length {
-		return false
-	}
-	checksumCount := len(l.checksums)
-	for offset < l.length {
-		offset = l.decodeEntry(&entry, offset)
-		if entry.Kind == wire.EntryChecksums {
-			checksumCount -= len(entry.Checksums) / wire.ChecksumSize
-		} else if entry.Kind != wire.EntryToken {
-			return false
-		}
-	}
-	l.checksums = l.checksums[:checksumCount]
-	l.truncateContext(len(l.tokens) - (len(l.eventOffsets) - eventCount))
-	l.eventOffsets = l.eventOffsets[:eventCount]
-	l.truncateBytes(length)
-	l.length = length
-	return true
 }
 
 // decodeEntry decodes the indexed entry at offset, and returns its end.

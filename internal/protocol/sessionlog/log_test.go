@@ -59,8 +59,8 @@ func requireFreshIndex(t *testing.T, l *Log, data []byte) {
 	t.Helper()
 	expected := New(l.tokensPerBlock)
 	err := expected.WriteAt(0, data)
-	historyFields := cmpopts.IgnoreFields(Log{}, "segments", "tail", "revision", "baseRevision", "nextTokens", "sharedTokens", "unchangedTokens")
-	difference := cmp.Diff(&expected, l, cmp.AllowUnexported(Log{}, Turn{}, faultIndex{}), cmpopts.EquateEmpty(), historyFields)
+	historyFields := cmpopts.IgnoreFields(Log{}, "segments", "tail", "revision", "baseRevision", "sharesIndexes", "nextTokens", "sharedTokens", "unchangedTokens")
+	difference := cmp.Diff(&expected, l, cmp.AllowUnexported(Log{}, Turn{}, faultIndex{}, patchIndex{}, restartPoint{}), cmpopts.EquateEmpty(), historyFields)
 	if err != nil || difference != "" || l.CountFaults() != expected.CountFaults() || !bytes.HasPrefix(data, readAllBytes(l)) {
 		t.Fatalf("log %x with %d faults differs from a fresh index of %x (error %v): %s", readAllBytes(l), l.CountFaults(), data, err, difference)
 	}

@@ -43,12 +43,32 @@ func listPatches(request *wire.Turn) [2]wire.Patch {
 	return [...]wire.Patch{parametersField: request.Parameters, sourceField: request.Source}
 }
 
+// patchIndex describes the patch of one field of a turn.
+type patchIndex struct {
+	// keptSize is the wire.Patch.Keep. The last of those bytes are from the turn with baseIndex, which is the
+	// latest earlier one with a smaller keptSize, or -1.
+	keptSize, baseIndex int32
+}
+
+// indexPatches returns the Turn.patches for request, the log's next turn.
+func (l *Log) indexPatches(request *wire.Turn) (indexes [2]patchIndex) {
+	for field, patch := range listPatches(request) {
+		next := patchIndex{int32(patch.Keep), int32(len(l.turns) - 1)}
+		for next.baseIndex >= 0 && l.turns[next.baseIndex].patches[field].keptSize >= next.keptSize {
+			next.baseIndex = l.turns[next.baseIndex].patches[field].baseIndex
+		}
+		indexes[field] = next
+	}
+	return indexes
+}
+
 // resolvePatches returns the consecutive parts of the range [from, to) in a field of the turn at
-// index. They alias the log. It decodes only the turns that supply a part.
+// index. They alias the log. It visits only the turns that supply a part of the field, and decodes
+// only those that supply a part of the range.
 func (l *Log) resolvePatches(index int, field patchedField, from, to int) (parts [][]byte) {
-	for ; to > from && index >= 0; index-- {
+	for ; to > from && index >= 0; index = int(l.turns[index].patches[field].baseIndex) {
 		turn := &l.turns[index]
-		if int(turn.keptSizes[field]) < to {
+		if int(turn.patches[field].keptSize) < to {
 			patch := listPatches(l.ReadRequest(turn))[field]
 			part := patch.Suffix[:min(to-patch.Keep, len(patch.Suffix))]
 			skippedSize := min(max(from-patch.Keep, 0), len(part))

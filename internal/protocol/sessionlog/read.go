@@ -21,7 +21,8 @@ func (l *Log) GetReceivedLength() int { return l.tail.start + len(l.tail.data) }
 // GetMemorySize returns the bytes that the log and its indexes occupy, without the
 // spare capacity of their slices.
 func (l *Log) GetMemorySize() int64 {
-	return int64(l.GetReceivedLength() + 4*len(l.eventOffsets) + 4*len(l.tokens) + 8*len(l.checksums) + int(unsafe.Sizeof(Turn{}))*len(l.turns))
+	const turnSize = int(unsafe.Sizeof(Turn{}) + unsafe.Sizeof(restartPoint{}))
+	return int64(l.GetReceivedLength() + 4*(len(l.eventOffsets)+len(l.tokens)+len(l.erasures)) + 8*len(l.checksums) + turnSize*len(l.turns))
 }
 
 // ReadRange returns the bytes of [from, to) that the log has. They are valid until it changes.
@@ -68,10 +69,10 @@ func (l *Log) CountEventsBefore(length int) uint64 {
 func (l *Log) CountTurns() int { return len(l.turns) }
 
 // HasVisibleTurn reports whether some turn is not erased.
-func (l *Log) HasVisibleTurn() bool { return l.visibleCount > 0 }
+func (l *Log) HasVisibleTurn() bool { return l.CountVisibleTurns() > 0 }
 
 // CountVisibleTurns returns the number of turns that are not erased.
-func (l *Log) CountVisibleTurns() int { return l.visibleCount }
+func (l *Log) CountVisibleTurns() int { return len(l.turns) - len(l.erasures) }
 
 // GetRequestsSize returns the total size of the entries that start turns.
 func (l *Log) GetRequestsSize() int { return l.requestsSize }

@@ -177,7 +177,7 @@ var mutations = []mutation{
 		{"node/session/failover.go", "Standby: s.getStandby(), ", ""},
 	}},
 	{"an erased turn keeps its blocks", simulator, []edit{
-		{"protocol/sessionlog/log.go", "l.truncateContext(l.ReadRequest(turn).Context.Keep)", ""},
+		{"protocol/sessionlog/log.go", "l.truncateContext(int(turn.keptTokens))", ""},
 	}},
 	{"token precedes the acknowledgement", simulator, []edit{
 		{"node/session/vote.go", "committedEvents := o.followers.GetCommitted().EventCount", "committedEvents := o.session.log.CountEvents()"},
