@@ -9,6 +9,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/gateway/cellpool"
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
+	"github.com/caldera-inference/tandem/internal/gateway/router"
 	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -221,7 +222,7 @@ func (h *callHandler) HandleEvent(id uint64, entry *wire.Entry) {
 		(*Call)(h).unregister()
 	} else {
 		h.lastTokenID = id
-		h.meter.countToken()
+		h.meter.countTokens(1)
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -260,9 +261,17 @@ func (h *callHandler) HandleError(code wire.Code, message string) {
 	(*Call)(h).notifyConsumer()
 }
 
-func (h *callHandler) HandleBacklog() {
+func (h *callHandler) HandleBacklog(backlog router.Backlog) {
+	if backlog.TokenCount > 0 {
+		h.lastTokenID = backlog.FirstID + backlog.TokenCount - 1
+		h.meter.countTokens(backlog.TokenCount)
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if len(h.queue.entries) == 0 {
+		h.queue.nextID = backlog.FirstID
+	}
+	h.queue.entries = append(h.queue.entries, backlog.Entries...)
 	h.paused = true
 	(*Call)(h).notifyConsumer()
 }

@@ -59,7 +59,7 @@ const (
 // eventStream is a cellpool.Stream.
 type eventStream interface {
 	Pause()
-	Resume(isOutdated func() bool)
+	Resume(isBulk bool, isOutdated func() bool)
 	Close(onClose func())
 }
 
@@ -69,6 +69,8 @@ type eventBatch struct {
 	entries []byte
 	offset  int
 	nextID  uint64
+	// previousOffset is that of the event before.
+	previousOffset int
 	// err, if set, follows the events.
 	err *Error
 }
@@ -86,8 +88,11 @@ func (c *Call) readEvent(entry *wire.Entry) (uint64, *Error) {
 		}
 		return 0, batch.err
 	}
-	remainder, _ := entry.Decode(batch.entries[batch.offset:]) // HandleEvent encoded it.
-	batch.offset = len(batch.entries) - len(remainder)
+	remainder, _ := entry.Decode(batch.entries[batch.offset:]) // The router has decoded it.
+	for !entry.IsEvent() {
+		remainder, _ = entry.Decode(remainder) // An event is always last.
+	}
+	batch.previousOffset, batch.offset = batch.offset, len(batch.entries)-len(remainder)
 	batch.nextID++
 	return batch.nextID - 1, nil
 }
@@ -101,7 +106,7 @@ func (c *Call) takeBatch() {
 	}
 	c.mutex.Lock()
 	c.batch, c.queue = c.queue, eventBatch{entries: spare}
-	resume := c.paused && len(c.batch.entries) == 0
+	resume, isBulk := c.paused && len(c.batch.entries) == 0, c.stream == nil
 	if resume {
 		c.paused = false
 	}
@@ -112,15 +117,15 @@ func (c *Call) takeBatch() {
 	}
 	if resume {
 		c.fetched = make(chan struct{})
-		go c.fetchBacklog(c.fetched)
+		go c.fetchBacklog(isBulk, c.fetched)
 	}
 }
 
 // fetchBacklog resumes the call within its tenant's backlog window, unless it has been paused again meanwhile.
-func (c *Call) fetchBacklog(fetched <-chan struct{}) {
+func (c *Call) fetchBacklog(isBulk bool, fetched <-chan struct{}) {
 	c.share.backlogWindow <- struct{}{}
 	defer func() { <-c.share.backlogWindow }()
-	c.events.Resume(c.isPaused)
+	c.events.Resume(isBulk, c.isPaused)
 	select {
 	case <-fetched:
 	case <-time.After(backlogFetchTimeout):
@@ -138,23 +143,32 @@ func (c *Call) isPaused() bool {
 // ends first, Collect closes the call and returns an Error. If the client
 // gets the output, the caller must use RecordOutput.
 func (c *Call) Collect(ctx context.Context, visit func(id uint64, entry *wire.Entry)) *Error {
+	return c.ReadUntil(ctx, func(id uint64, entry *wire.Entry) bool {
+		visit(id, entry)
+		return false
+	})
+}
+
+// ReadUntil is Collect, but also ends at the first event for which isLast returns true. Stream may
+// follow, and starts with the last event that isLast has had.
+func (c *Call) ReadUntil(ctx context.Context, isLast func(id uint64, entry *wire.Entry) bool) *Error {
 	var entry wire.Entry
-	for entry.Kind != wire.EntryDone {
+	for {
 		switch id, err := c.readEvent(&entry); {
 		case err != nil:
 			return err
-		case id != 0:
-			visit(id, &entry)
-		default:
+		case id == 0:
 			select {
 			case <-c.changed:
 			case <-ctx.Done():
 				c.Close()
 				return errDisconnected
 			}
+		case isLast(id, &entry) || entry.Kind == wire.EntryDone:
+			c.batch.offset, c.batch.nextID = c.batch.previousOffset, id
+			return nil
 		}
 	}
-	return nil
 }
 
 // Stream sends the call's events as a 200 response, with the headers already set

@@ -14,7 +14,9 @@ type flowRecorder struct {
 
 func (r *flowRecorder) Pause() { r.isPaused = true }
 
-func (r *flowRecorder) Resume(isOutdated func() bool) { r.isPaused = r.isPaused && isOutdated() }
+func (r *flowRecorder) Resume(_ bool, isOutdated func() bool) {
+	r.isPaused = r.isPaused && isOutdated()
+}
 
 func TestLateResumeKeepsBlockedStreamPaused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

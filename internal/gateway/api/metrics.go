@@ -47,8 +47,8 @@ func (m *tokenMeter) selectSeries(metrics tokenMetrics, reply *wire.Reply) {
 	}
 }
 
-func (m *tokenMeter) countToken() {
-	m.deliveredTokens.Inc()
+func (m *tokenMeter) countTokens(count uint64) {
+	m.deliveredTokens.Add(float64(count))
 	if m.firstTokenTime != nil {
 		m.firstTokenTime.Observe(time.Since(m.arrivalTime).Seconds())
 		m.firstTokenTime = nil

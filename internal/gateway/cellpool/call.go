@@ -33,10 +33,10 @@ func (s Stream) Pause() {
 
 // Resume continues after the last delivered event, unless isOutdated. That is called under the
 // cell's lock, so no Pause can come between it and the resumption.
-func (s Stream) Resume(isOutdated func() bool) {
+func (s Stream) Resume(isBulk bool, isOutdated func() bool) {
 	s.cell.driver.Update(func(now clock.Monotonic) {
 		if !isOutdated() {
-			s.cell.router.Resume(now, s.call)
+			s.cell.router.Resume(now, s.call, isBulk)
 		}
 	})
 }

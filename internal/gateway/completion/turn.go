@@ -108,6 +108,7 @@ func (t *Turn) EndRequest(isDisconnected bool) {
 		operation = t.ID.NewOperation(wire.OperationErase)
 	case t.lifetime == wire.LifetimeDefault && !t.hasKey && (isDisconnected || t.isUndelivered):
 		operation = t.ID.NewOperation(wire.OperationCancel)
+		operation.IsDisconnect = !t.isUndelivered
 	default:
 		return
 	}

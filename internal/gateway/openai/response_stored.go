@@ -2,7 +2,6 @@ package openai
 
 import (
 	"context"
-	"math"
 	"net/http"
 	"strconv"
 
@@ -89,47 +88,57 @@ func (h handlers) writeResponse(writer http.ResponseWriter, request *api.Request
 }
 
 func (h handlers) replayResponse(writer http.ResponseWriter, request *api.Request, startingAfter int64) *api.Error {
-	if startingAfter > fromFirstEvent {
-		if err := h.checkCursor(request, startingAfter); err != nil {
-			return err
-		}
-	}
 	stored, call, err := h.openResponse(request.Context(), newPathQuery(request, true))
 	if err != nil {
 		return err
 	}
-	call.Stream(writer, request, newResponseEncoder(stored.savedResponse, call.Reply.Turn.InputTokens, startingAfter), nil)
+	encoder := &resumedEncoder{responseEncoder: newResponseEncoder(stored.savedResponse, call.Reply.Turn.InputTokens, startingAfter)}
+	if err := encoder.seekCursor(request.Context(), call); err != nil {
+		call.Close()
+		return err
+	}
+	call.Stream(writer, request, encoder, nil)
 	return nil
 }
 
-// checkCursor refuses a startingAfter beyond the events that the response has so far.
-// Sequence numbers depend on the text, so it has to read those events.
-func (h handlers) checkCursor(request *api.Request, startingAfter int64) *api.Error {
-	stored, call, err := h.openResponse(request.Context(), newPathQuery(request, false))
-	if err != nil {
-		return err
-	}
-	defer call.Close()
-	counter := newResponseEncoder(stored.savedResponse, 0, math.MaxInt64)
-	counter.AppendBegin(nil)
+// resumedEncoder is a responseEncoder that has had the events through lastID before its stream starts.
+type resumedEncoder struct {
+	*responseEncoder
+	lastID uint64
+	// output is the part of those events that follows startingAfter.
+	output []byte
+}
+
+// seekCursor reads the events up to startingAfter, which it refuses if the response has fewer so far.
+// Sequence numbers depend on all earlier text.
+func (e *resumedEncoder) seekCursor(ctx context.Context, call *api.Call) *api.Error {
+	e.output = e.responseEncoder.AppendBegin(nil)
 	lastEventID := call.Reply.Status.LastEventID
-	if lastEventID > stored.turn.After {
-		ctx, stopReading := context.WithCancel(request.Context())
-		defer stopReading()
-		err := call.Collect(ctx, func(id uint64, entry *wire.Entry) {
-			counter.AppendEvent(nil, id, entry)
-			if id == lastEventID || counter.sequenceNumber >= startingAfter {
-				stopReading()
-			}
+	if e.sequenceNumber < e.startingAfter && lastEventID > call.Reply.Turn.After {
+		err := call.ReadUntil(ctx, func(id uint64, entry *wire.Entry) bool {
+			e.output, e.lastID = e.responseEncoder.AppendEvent(e.output, id, entry), id
+			return id == lastEventID || e.sequenceNumber >= e.startingAfter
 		})
-		if err != nil && ctx.Err() == nil {
+		if err != nil {
 			return err
 		}
 	}
-	if startingAfter > counter.sequenceNumber {
-		return api.NewFieldError("starting_after", "%d is past the last event, whose sequence number is %d", startingAfter, counter.sequenceNumber)
+	if e.startingAfter > e.sequenceNumber {
+		return api.NewFieldError("starting_after", "%d is past the last event, whose sequence number is %d", e.startingAfter, e.sequenceNumber)
 	}
 	return nil
+}
+
+func (e *resumedEncoder) AppendBegin(buffer []byte) []byte {
+	buffer, e.output = append(buffer, e.output...), nil
+	return buffer
+}
+
+func (e *resumedEncoder) AppendEvent(buffer []byte, id uint64, entry *wire.Entry) []byte {
+	if id == e.lastID {
+		return buffer
+	}
+	return e.responseEncoder.AppendEvent(buffer, id, entry)
 }
 
 func (h handlers) cancelResponse(writer http.ResponseWriter, request *api.Request) *api.Error {

@@ -32,6 +32,8 @@ type Call struct {
 
 	// attached reports that target has sent a successful reply.
 	attached, paused bool
+	// isBulk is the argument of the last Router.Resume.
+	isBulk bool
 	// checked reports that a directory read issued after the start has answered.
 	checked bool
 	// isVerifying reports that the call waits for such a read because of an unverified
@@ -110,6 +112,6 @@ func (c *Call) isUnresolvedCancel() bool {
 
 func (c *Call) sendFlow(action wire.FlowAction) {
 	if c.attached {
-		c.target.Send(&wire.Flow{CallID: c.id, Action: action, After: c.cursor, UID: c.route.record.UID})
+		c.target.Send(&wire.Flow{CallID: c.id, Action: action, After: c.cursor, UID: c.route.record.UID, IsBulk: c.isBulk})
 	}
 }

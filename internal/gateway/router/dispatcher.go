@@ -170,6 +170,8 @@ func (d *dispatcher) dispatchCall(call *Call) {
 	switch {
 	case call.isSearch():
 		d.endSearch(call)
+	case !call.isAccepted() && call.request.IsDisconnect && rt.hasReader(call.request.After):
+		d.endCall(call, &wire.Reply{Code: wire.CodeConflict})
 	case canContinue:
 		if !d.holdRepeatedTurn(call) {
 			d.startContinuation(call, candidate)

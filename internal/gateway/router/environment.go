@@ -32,10 +32,18 @@ type Handler interface {
 	HandleEvent(id uint64, entry *wire.Entry)
 	// HandleError ends a call after a successful reply.
 	HandleError(code wire.Code, message string)
-	// HandleBacklog reports that the owner has more saved events than one message
-	// carries. The call is paused: use Router.Resume once the client has taken
-	// the delivered events.
-	HandleBacklog()
+	// HandleBacklog delivers the next tokens if the owner has more saved events than
+	// one message carries. The call is paused: use Router.Resume once the client has
+	// taken them.
+	HandleBacklog(backlog Backlog)
+}
+
+// Backlog holds TokenCount consecutive tokens, from the event with FirstID on.
+type Backlog struct {
+	FirstID, TokenCount uint64
+	// Entries are their log entries, each of which may follow entries that are no events. All can be
+	// decoded. The slice is valid only during Handler.HandleBacklog.
+	Entries []byte
 }
 
 // Stats is a summary of a Router's state.

@@ -171,7 +171,7 @@ func (c *cluster) HandleEvent(id uint64, entry *wire.Entry) {
 }
 
 func (c *cluster) HandleError(code wire.Code, _ string)    { c.script.Printf("client: error %s", code) }
-func (*cluster) HandleBacklog()                            {}
+func (*cluster) HandleBacklog(Backlog)                     {}
 func (*cluster) ReportStall(string)                        {}
 func (*cluster) ReportPause(string, uint64, time.Duration) {}
 

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
@@ -182,6 +183,9 @@ func (r *receiver) handleEvents(from *node, echo clock.Monotonic, events *wire.E
 		}
 		return nil
 	}
+	if events.Backlog {
+		return r.deliverBacklog(call, echo, events)
+	}
 	id, entry := events.FirstID, &r.entry
 	for data := events.Entries; len(data) > 0; {
 		var err error
@@ -198,9 +202,8 @@ func (r *receiver) handleEvents(from *node, echo clock.Monotonic, events *wire.E
 				r.deferred = append(r.deferred, deferredDone{call, from, echo, done})
 				return nil
 			}
-			call.confirmedAt = max(call.confirmedAt, echo)
-			call.isUnconfirmed = false // Only a confirmed turn gets tokens.
-			r.deliverEvent(call, events.Epoch, entry)
+			r.advanceCursor(call, echo, events.Epoch, 1)
+			r.deliverEvent(call, entry)
 			if entry.Kind == wire.EntryDone {
 				r.calls.removeCall(call)
 				return nil
@@ -208,10 +211,32 @@ func (r *receiver) handleEvents(from *node, echo clock.Monotonic, events *wire.E
 		}
 		id++
 	}
-	if events.Backlog {
-		call.paused = true
-		call.handler.HandleBacklog()
+	return nil
+}
+
+// deliverBacklog passes the new tokens of events on together, because a resumed response has up to a million.
+func (r *receiver) deliverBacklog(call *Call, echo clock.Monotonic, events *wire.Events) (err error) {
+	backlog, start := Backlog{FirstID: call.cursor + 1}, 0
+	for id, data := events.FirstID, events.Entries; len(data) > 0; {
+		if data, err = r.entry.Decode(data); err != nil || r.entry.Kind == wire.EntryDone {
+			return fmt.Errorf("event %d of a backlog: %w", id, wire.ErrMalformed)
+		}
+		if r.entry.Kind != wire.EntryToken {
+			continue
+		}
+		if end := len(events.Entries) - len(data); id > call.cursor {
+			backlog.TokenCount, backlog.Entries = backlog.TokenCount+1, events.Entries[start:end]
+		} else {
+			start = end
+		}
+		id++
 	}
+	if backlog.TokenCount > 0 {
+		r.prefixes.publishHint(call)
+		r.advanceCursor(call, echo, events.Epoch, backlog.TokenCount)
+	}
+	call.paused = true
+	call.handler.HandleBacklog(backlog)
 	return nil
 }
 
@@ -227,13 +252,19 @@ func (r *receiver) releaseDoneEvents() {
 	})
 }
 
-func (r *receiver) deliverEvent(call *Call, epoch uint64, entry *wire.Entry) {
+// advanceCursor precedes the delivery of eventCount events of epoch.
+func (r *receiver) advanceCursor(call *Call, echo clock.Monotonic, epoch, eventCount uint64) {
 	r.reportPause(call, epoch)
-	call.cursor++
+	call.confirmedAt = max(call.confirmedAt, echo)
+	call.isUnconfirmed = false // Only a confirmed turn gets tokens.
+	call.cursor += eventCount
 	call.waitingSince = 0
 	call.eventEpoch = epoch
 	call.deliveredAt = r.links.GetTime()
-	r.stats.EventsDelivered++
+	r.stats.EventsDelivered += eventCount
+}
+
+func (r *receiver) deliverEvent(call *Call, entry *wire.Entry) {
 	if entry.Kind == wire.EntryDone && entry.Done.Abandonment == wire.AbandonmentRestoreFailed {
 		r.calls.confirmTurnFailure(call)
 	}

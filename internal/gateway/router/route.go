@@ -28,6 +28,16 @@ func (rt *route) setRecord(record wire.Record) {
 	rt.absentReplicas = nil
 }
 
+// hasReader reports whether a call reads, or has asked for, the events from after+1 on or later ones.
+func (rt *route) hasReader(after uint64) bool {
+	return slices.ContainsFunc(rt.calls, func(call *Call) bool {
+		if call.isAccepted() {
+			return call.cursor >= after
+		}
+		return call.request.Operation == wire.OperationRead && call.request.After >= after
+	})
+}
+
 // routeTable owns the routes, and the records of the sessions that recently had one.
 type routeTable struct {
 	links *linkTable

@@ -132,11 +132,11 @@ func (r *Router) Pause(now clock.Monotonic, call *Call) {
 	}
 }
 
-// Resume continues after the last delivered event.
-func (r *Router) Resume(now clock.Monotonic, call *Call) {
+// Resume continues after the last delivered event. isBulk is that of wire.Flow.
+func (r *Router) Resume(now clock.Monotonic, call *Call, isBulk bool) {
 	r.links.SetTime(now)
 	if call.paused {
-		call.paused = false
+		call.paused, call.isBulk = false, isBulk
 		call.deliveredAt = now
 		call.sendFlow(wire.FlowResume)
 	}

@@ -1,7 +1,11 @@
 package session
 
 import (
+	"slices"
+
 	"github.com/caldera-inference/tandem/internal/node/session/call"
+	"github.com/caldera-inference/tandem/internal/node/session/claim"
+	"github.com/caldera-inference/tandem/internal/protocol/delivery"
 	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -80,6 +84,9 @@ func (o *owner) serveCall(c *call.Call) {
 	if turn.DoneID == 0 && c.Request.ClaimsTurn && turn.After == c.Request.After {
 		o.claim.Confirm()
 	}
+	if turn.DoneID == 0 && c.Request.IsDisconnect && o.keepsTurnForReader(c) {
+		return
+	}
 	if turn.DoneID == 0 && (operation == wire.OperationCancel || operation == wire.OperationErase) {
 		// The client of an ephemeral turn that ends unclaimed gets an error, and so no bill is due.
 		if o.claim.IsPending() && !c.Request.IsUndelivered && turn.Lifetime != wire.LifetimeEphemeral {
@@ -96,6 +103,22 @@ func (o *owner) serveCall(c *call.Call) {
 		c.ChangeLog(&s.log, func() { o.eraseTurn(turn) })
 	}
 	o.queueReply(c, c.NewAcceptance(s.key, &s.log, turn))
+}
+
+// keepsTurnForReader answers c, which has wire.Request.IsDisconnect, and reports true if another gateway
+// reads the running turn, or may be about to repeat its read. The router of c checks its own readers.
+func (o *owner) keepsTurnForReader(c *call.Call) bool {
+	isOther := func(id wire.MemberID) bool { return id != c.Gateway }
+	interruptedAt := o.publisher.GetInterruptionTime()
+	switch {
+	case slices.ContainsFunc(o.publisher.ListCalls(), func(other delivery.Call) bool { return isOther(other.Gateway) }):
+		o.queueReply(c, wire.Reply{Code: wire.CodeConflict})
+	case interruptedAt != 0 && o.session.node.Now.Monotonic.Sub(interruptedAt) < claim.MinReaderWait && slices.ContainsFunc(o.publisher.ListAttached(), isOther):
+		c.SendRetry(o.session.record)
+	default:
+		return false
+	}
+	return true
 }
 
 // readsUnansweredTurn reports whether request is a read that must wait for the claim of the running

@@ -13,8 +13,8 @@ import (
 )
 
 // maxEventsSize bounds the entries of one Events message, and so a gateway's buffer
-// for a client that reads a backlog.
-const maxEventsSize = 4 << 10
+// for a client that reads a backlog. maxBulkEventsSize applies after wire.Flow.IsBulk.
+const maxEventsSize, maxBulkEventsSize = 4 << 10, 48 << 10
 
 // Call identifies a gateway's request.
 type Call struct {
@@ -36,6 +36,8 @@ type reader struct {
 	cursor   uint64
 	sentAt   clock.Monotonic
 	isPaused bool
+	// batchSize bounds the entries of its next message.
+	batchSize int
 	// hasWaited reports that the reader has been paused, so that it may outlast its turn's timeout.
 	hasWaited bool
 }
@@ -111,13 +113,16 @@ func (o *Publisher) ListAttached() []wire.MemberID { return o.attached }
 // HasCalls reports whether a reader or a reply is waiting.
 func (o *Publisher) HasCalls() bool { return len(o.readers)+len(o.replies) > 0 }
 
-// ListCalls returns the calls that receive events, or will after their reply.
+// ListCalls returns the calls that receive the events of the last turn, or will after their reply.
 func (o *Publisher) ListCalls() (calls []Call) {
+	after := o.log.GetLastTurn().After
 	for _, r := range o.readers {
-		calls = append(calls, r.Call)
+		if r.cursor >= after {
+			calls = append(calls, r.Call)
+		}
 	}
 	for _, reply := range o.replies {
-		if reply.StartsReader {
+		if reply.StartsReader && reply.After >= after {
 			calls = append(calls, Call{reply.Gateway, reply.Message.CallID})
 		}
 	}
@@ -154,7 +159,7 @@ func (o *Publisher) ReleaseReplies(committedIndex uint64, complete func(*wire.Re
 		if reply.StartsReader {
 			call := Call{reply.Gateway, reply.Message.CallID}
 			o.readers = slices.DeleteFunc(o.readers, func(other reader) bool { return other.Call == call })
-			o.readers = append(o.readers, reader{Call: call, cursor: reply.After})
+			o.readers = append(o.readers, reader{Call: call, cursor: reply.After, batchSize: maxEventsSize})
 		}
 		*reply = Reply{} // later replies keep the array alive
 	}
@@ -190,7 +195,7 @@ func (o *Publisher) ReleaseEvents(now clock.Monotonic, committedEvents uint64, w
 		if lastID != doneID && !window.AdmitEvents(r.Gateway, r.sentAt) {
 			continue
 		}
-		entries, endID := o.log.ReadEvents(r.cursor, lastID, maxEventsSize)
+		entries, endID := o.log.ReadEvents(r.cursor, lastID, r.batchSize)
 		*scratch = wire.Events{CallID: r.ID, Epoch: o.record.Epoch, FirstID: r.cursor + 1, Backlog: endID < lastID, Entries: entries}
 		o.sender.Send(r.Gateway, scratch)
 		scratch.Entries = nil
@@ -223,7 +228,10 @@ func (o *Publisher) HandleFlow(now clock.Monotonic, from wire.MemberID, flow *wi
 	case wire.FlowPause:
 		r.isPaused, r.hasWaited = true, true
 	case wire.FlowResume:
-		r.isPaused = false
+		r.isPaused, r.batchSize = false, maxEventsSize
+		if flow.IsBulk {
+			r.batchSize = maxBulkEventsSize
+		}
 		r.cursor = min(flow.After, o.log.CountEvents())
 	default:
 		o.removeReader(now, index)

@@ -195,6 +195,8 @@ type Flow struct {
 	// the reply that a FlowConfirm or FlowDecline answers.
 	After uint64 `cbor:"3,keyasint,omitempty"`
 	UID   UID    `cbor:"4,keyasint,omitempty"`
+	// IsBulk makes a FlowResume ask for a larger batch, because no client has to read it first.
+	IsBulk bool `cbor:"420,keyasint,omitempty"`
 }
 
 // Fence tells a gateway of a record. From its FenceAck on, the gateway accepts

@@ -227,6 +227,18 @@ func PeekContext(data []byte) (context Patch, tokenCount int) {
 // Decode reads the first entry of data into e and returns the remainder. It reuses
 // the memory of e.Deltas.
 func (e *Entry) Decode(data []byte) ([]byte, error) {
+	// Almost all entries are tokens with a short text and no deltas: kind, body size, token, text size, text.
+	const textOffset = 3 + TokenSize
+	if len(data) >= textOffset && EntryKind(data[0]) == EntryToken && data[1] < 0x80 {
+		if end := textOffset + int(data[textOffset-1]); end == 2+int(data[1]) && end <= len(data) {
+			e.Kind, e.Token, e.Text, e.Deltas = EntryToken, binary.LittleEndian.Uint32(data[2:]), data[textOffset:end:end], e.Deltas[:0]
+			return data[end:], nil
+		}
+	}
+	return e.decodeAnyKind(data)
+}
+
+func (e *Entry) decodeAnyKind(data []byte) ([]byte, error) {
 	outer := decoder{data: data}
 	e.Kind = EntryKind(outer.readByte())
 	d := decoder{data: outer.readBytes()}

@@ -103,6 +103,9 @@ type Request struct {
 	IsSuspect bool `cbor:"110,keyasint,omitempty"`
 	// IsUndelivered marks a cancel or erase whose client got an error and nothing else.
 	IsUndelivered bool `cbor:"51,keyasint,omitempty"`
+	// IsDisconnect marks a cancel whose client has only closed its connection. That client may have resumed
+	// the turn on another, so the answer is CodeConflict if the turn has a reader.
+	IsDisconnect bool `cbor:"420,keyasint,omitempty"`
 	// ClaimsTurn makes a status request a FlowConfirm for the turn that follows event After. Unlike a
 	// Flow it is repeated after a failover, and its reply shows that the buddies have the claim.
 	ClaimsTurn bool `cbor:"130,keyasint,omitempty"`

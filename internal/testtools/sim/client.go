@@ -213,7 +213,7 @@ func (c *clientCall) HandleEvent(id uint64, entry *wire.Entry) {
 		c.finishTurn(&entry.Done)
 	} else if c.isSlow && w.drawBool(0.1) {
 		c.gateway.scheduleInput(0, localSource, func(now clock.Monotonic) { c.gateway.Pause(now, c.routerCall) })
-		c.HandleBacklog()
+		c.scheduleResume()
 	}
 }
 
@@ -247,10 +247,21 @@ func (c *clientCall) finishTurn(done *wire.Done) {
 }
 
 // HandleBacklog implements router.Handler.
-func (c *clientCall) HandleBacklog() {
+func (c *clientCall) HandleBacklog(backlog router.Backlog) {
+	for id, data := backlog.FirstID, backlog.Entries; len(data) > 0; {
+		var entry wire.Entry
+		if data, _ = entry.Decode(data); entry.IsEvent() {
+			c.HandleEvent(id, &entry)
+			id++
+		}
+	}
+	c.scheduleResume()
+}
+
+func (c *clientCall) scheduleResume() {
 	delay := c.world.drawDuration(time.Millisecond, 500*time.Millisecond)
 	c.progressAt = max(c.progressAt, c.world.now+delay)
-	c.gateway.scheduleInput(delay, localSource, func(now clock.Monotonic) { c.gateway.Resume(now, c.routerCall) })
+	c.gateway.scheduleInput(delay, localSource, func(now clock.Monotonic) { c.gateway.Resume(now, c.routerCall, c.index%2 == 1) })
 }
 
 // HandleError implements router.Handler.

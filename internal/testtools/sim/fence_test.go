@@ -36,7 +36,7 @@ func TestFormerOwnerIsFenced(t *testing.T) {
 			} else {
 				// The events wait at the owner for a slow client.
 				g.scheduleInput(0, localSource, func(now clock.Monotonic) { g.Pause(now, call.routerCall) })
-				g.scheduleInput(f.duration, localSource, func(now clock.Monotonic) { g.Resume(now, call.routerCall) })
+				g.scheduleInput(f.duration, localSource, func(now clock.Monotonic) { g.Resume(now, call.routerCall, false) })
 			}
 			w.runFor(50 * time.Millisecond)
 			owner.pauseFor(f.duration)

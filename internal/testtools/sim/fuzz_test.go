@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/gateway/router"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -36,7 +37,7 @@ func (c uncheckedClient) HandleEvent(id uint64, entry *wire.Entry) {
 }
 func (uncheckedClient) HandleReply(*wire.Reply)       {}
 func (uncheckedClient) HandleError(wire.Code, string) {}
-func (uncheckedClient) HandleBacklog()                {}
+func (uncheckedClient) HandleBacklog(router.Backlog)  {}
 
 // runTampered runs a cluster with faults, in which alter replaces some frames and
 // some block headers get an extreme value.

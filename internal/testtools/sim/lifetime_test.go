@@ -72,7 +72,7 @@ func checkSlowReader(w *world, lifetime wire.Lifetime, injectFault func(*clientC
 	w.runFor(shortIdleTimeout + 5*time.Second)
 	injectFault(call)
 	w.runFor(3 * time.Second)
-	call.HandleBacklog()
+	call.scheduleResume()
 	w.runFor(3 * time.Second)
 	requireWholeTurn(w, call)
 	w.runFor(shortAbandonTimeout)

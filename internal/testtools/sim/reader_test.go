@@ -26,7 +26,7 @@ func TestPausedReaderKeepsLastBatch(t *testing.T) {
 				call := startPausedReader(w)
 				changeEpoch(w)
 				w.runFor(shortAbandonTimeout + 5*time.Second)
-				call.HandleBacklog()
+				call.scheduleResume()
 				w.runFor(3 * time.Second)
 				requireWholeTurn(w, call)
 			})
@@ -41,7 +41,7 @@ func TestSlowReaderRepeatsLastBatch(t *testing.T) {
 		call := startPausedReader(w)
 		f := &fault{world: w, duration: 2 * time.Second}
 		f.addNetworkFault(networkFault{isStalled: true, matches: func(_, to *wire.Member, _ channel) bool { return to.ID == call.gateway.member.ID }})
-		call.gateway.scheduleInput(0, localSource, func(now clock.Monotonic) { call.gateway.Resume(now, call.routerCall) })
+		call.gateway.scheduleInput(0, localSource, func(now clock.Monotonic) { call.gateway.Resume(now, call.routerCall, false) })
 		w.runFor(f.duration + 3*time.Second)
 		requireWholeTurn(w, call)
 	})
@@ -138,5 +138,23 @@ func TestDeletionOfConfirmedResponseIsFinal(t *testing.T) {
 		w.startCallAt(w.gateways[(gateway.index+1)%len(w.gateways)], wire.Request{Operation: wire.OperationDelete, Key: "key"})
 		w.runFor(8 * time.Second)
 		requireStreamError(w, wire.CodeSessionDeleted)
+	})
+}
+
+// TestDisconnectDuringFailoverAwaitsOtherReader makes the cancel reach the new owner before the repeated read.
+func TestDisconnectDuringFailoverAwaitsOtherReader(t *testing.T) {
+	t.Parallel()
+	w := newSlowLinkWorld(0, 40)
+	w.gatewayCount, w.unreliableShare = 2, 0
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		resumed := w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 100})
+		w.runFor(time.Second)
+		w.faults.count++
+		resumed.gateway.pauseFor(300 * time.Millisecond)
+		getOwnerNode(w).terminate(false)
+		w.startCallAt(w.gateways[1], wire.Request{Operation: wire.OperationCancel, Key: "key", HasAfter: true, IsDisconnect: true})
+		w.waitUntil("call hangs", w.findOpenCall)
+		requireWholeTurn(w, resumed)
 	})
 }

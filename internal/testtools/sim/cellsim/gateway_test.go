@@ -89,7 +89,7 @@ func (c *routedCell) ReportPause(key string, _ uint64, pause time.Duration) {
 func (c *routedCell) HandleError(code wire.Code, _ string) { c.t.Errorf("a stream ends with %s", code) }
 func (*routedCell) HandleReply(*wire.Reply)                {}
 func (*routedCell) HandleEvent(uint64, *wire.Entry)        {}
-func (*routedCell) HandleBacklog()                         {}
+func (*routedCell) HandleBacklog(router.Backlog)           {}
 
 func newRoutedCell(t *testing.T, now clock.Monotonic, gatewayCount int) *routedCell {
 	c := &routedCell{t: t, nodes: map[wire.MemberID]*nodeModel{}, records: map[string]wire.Record{}}

@@ -1,0 +1,83 @@
+package openai_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+)
+
+func formatResumeRoute(responseID string, sequenceNumber int) string {
+	return fmt.Sprintf("GET /v1/responses/%s?stream=true&starting_after=%d", responseID, sequenceNumber)
+}
+
+// TestLateDisconnectSparesResumedResponse closes the first connection after the client has resumed, as
+// it appears to a gateway that was frozen.
+func TestLateDisconnectSparesResumedResponse(t *testing.T) {
+	t.Parallel()
+	cluster := gatewaytest.StartCluster(t, 3, 200)
+	firstURL := cluster.StartGateway(nil).URL
+	for name, url := range map[string]string{"same gateway": firstURL, "other gateway": cluster.StartGateway(nil).URL} {
+		t.Run(name, func(t *testing.T) {
+			first := testClient{t: t, url: firstURL}.createResponse(`"stream":true,"max_output_tokens":100`)
+			resumed := testClient{t: t, url: url}.sendRequest(formatResumeRoute(first.readEvent().Response.ID, 0), "")
+			first.Body.Close()
+			_, last := resumed.readStream()
+			expectEqual(t, "output tokens", last.Response.Usage.OutputTokens, 100)
+		})
+	}
+}
+
+func TestResumptionReadsEachEventOnce(t *testing.T) {
+	t.Parallel()
+	const tokenCount = 3000
+	gateway := gatewaytest.StartCluster(t, 3, 0).StartGateway(nil)
+	client := testClient{t: t, url: gateway.URL}
+	reply := client.createResponse(fmt.Sprint(`"stream":true,"max_output_tokens":`, tokenCount))
+	_, last := reply.readStream()
+	events := strings.SplitAfter(reply.readBody(), "}\n\n")
+	for _, cursor := range []int{0, 1, 2, 3, 4, tokenCount / 2, last.SequenceNumber - 5, last.SequenceNumber - 4, last.SequenceNumber - 1, last.SequenceNumber} {
+		formerCount := gateway.GetStats().EventsDelivered
+		if client.sendRequest(formatResumeRoute(last.Response.ID, cursor), "").readBody() != strings.Join(events[cursor+1:], "") {
+			t.Errorf("the events after sequence number %d differ from those of the first stream", cursor)
+		}
+		expectEqual(t, fmt.Sprint("events read for sequence number ", cursor), gateway.GetStats().EventsDelivered-formerCount, tokenCount+1)
+	}
+}
+
+// BenchmarkResumption resumes long responses together, as after a gateway's crash.
+func BenchmarkResumption(b *testing.B) {
+	const responseCount, tokenCount = 32, 75_000
+	url := gatewaytest.StartCluster(b, 3, 0, func(config *nodeconfig.Config) { config.MemoryBytes = 1 << 30 }).StartGateway(nil).URL
+	ids := make([]string, responseCount)
+	runForEach := func(action func(id *string)) {
+		var group sync.WaitGroup
+		for index := range ids {
+			group.Go(func() { action(&ids[index]) })
+		}
+		group.Wait()
+	}
+	runForEach(func(id *string) {
+		response := gatewaytest.SendRequest(b, url, "POST /v1/responses", formatResponseBody(fmt.Sprint(`"max_output_tokens":`, tokenCount)), nil)
+		defer response.Body.Close()
+		var created result
+		if err := json.NewDecoder(response.Body).Decode(&created); err != nil {
+			b.Error(err)
+		}
+		*id = created.ID
+	})
+	for b.Loop() {
+		runForEach(func(id *string) {
+			response := gatewaytest.SendRequest(b, url, formatResumeRoute(*id, tokenCount*99/100), "", nil)
+			response.Body.Close()
+			if response.StatusCode != 200 {
+				b.Errorf("status is %d, expected 200", response.StatusCode)
+			}
+		})
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*responseCount*tokenCount), "ns/token")
+}
