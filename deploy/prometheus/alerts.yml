@@ -56,6 +56,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has had a repair backlog for 5 minutes."
 
+      - alert: TandemBlocksAwaitMemory
+        expr: tandem_node_sessions_awaiting_memory > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no memory for the blocks of {{ $value }} running turns."
+
       - alert: TandemLinkBudgetExhausted
         expr: |
           rate(tandem_node_replication_sent_bytes_total[5m]) / tandem_node_link_budget_bytes_per_second > 0.8

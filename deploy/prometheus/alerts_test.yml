@@ -117,6 +117,18 @@ tests:
             exp_annotations: {summary: a uses more than 80% of its replication budget.}
       - {alertname: TandemLinkBudgetExhausted, eval_time: 60m, exp_alerts: *link_budget}
 
+  - name: blocks that await memory alert unless a move ends the wait
+    interval: 30s
+    input_series:
+      - {series: 'tandem_node_sessions_awaiting_memory{instance="a"}', values: 0 2 0x4 7x10}
+    alert_rule_test:
+      - {alertname: TandemBlocksAwaitMemory, eval_time: 2m}
+      - alertname: TandemBlocksAwaitMemory
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: a has no memory for the blocks of 7 running turns.}
+
   - name: headroom matters unless the node drains
     interval: 1m
     input_series:

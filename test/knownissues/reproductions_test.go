@@ -19,6 +19,5 @@ var reproductions = map[string]reproduction{
 	"inputs_keep_crashing_engines":    {"faults/input_crashes_engine.py --crash-phase prefill --vary-input", issue{Violation: onlyPauses}},
 	"cpu_shortage":                    {"faults/cpu_shortage.py", issue{Violation: onlyPauses, IsIntermittent: true}},
 	"drain_under_cpu_shortage":        {"faults/drain_under_cpu_shortage.py", issue{Violation: onlyPauses, IsIntermittent: true}},
-	"two_crashes_with_full_memory":    {"faults/two_crashes_with_full_memory.py", issue{Violation: onlyPauses, IsIntermittent: true}},
 	"dead_standby_without_quorum":     {"core/dead_standby_without_quorum.py", issue{Violation: `buddy: \{('[^']*(session_unavailable|done:length)': \d+(, )?)+\}$`}},
 }

@@ -57,6 +57,8 @@ type Error struct {
 	Retryable bool `json:"retryable"`
 	// Param names the field of the request that is at fault, if any.
 	Param string `json:"param,omitempty"`
+	// Resource may accompany wire.CodeNoCapacity.
+	Resource wire.Resource `json:"resource,omitempty"`
 	// Status is the HTTP status of a refusal.
 	Status int `json:"-"`
 	// IsInputRefused is wire.Reply.IsInputRefused.

@@ -7,19 +7,15 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// MemoryShare is the fraction of each node's memory up to which two copies of every session fit on the
-// survivors: after the loss of any node or rack, and with two buddies also after that of any two nodes.
-type MemoryShare struct{ OneBuddy, TwoBuddies float64 }
-
 // nodeMemory is the part of a wire.Member from which computeMemoryShare decides.
 type nodeMemory struct {
 	rack  string
 	bytes float64
 }
 
-// computeMemoryShare returns the MemoryShare of members. A node that does not tell its memory
-// counts as having defaultBytes.
-func computeMemoryShare(members []*wire.Member, defaultBytes int64) (share MemoryShare) {
+// computeMemoryShare returns the fraction of each node's memory up to which the survivors of the loss of any
+// node or rack can replace its copies. A node that does not tell its memory counts as having defaultBytes.
+func computeMemoryShare(members []*wire.Member, defaultBytes int64) (share float64) {
 	var nodes []nodeMemory
 	var totalBytes float64
 	rackBytes := map[string]float64{}
@@ -30,7 +26,7 @@ func computeMemoryShare(members []*wire.Member, defaultBytes int64) (share Memor
 		rackBytes[node.rack] += node.bytes
 	}
 	if len(nodes) < 3 {
-		return MemoryShare{0.5, 0.5}
+		return 0.5
 	}
 	slices.SortFunc(nodes, func(a, b nodeMemory) int { return cmp.Compare(b.bytes, a.bytes) })
 	computeShare := func(lostBytes float64, largest, second nodeMemory) float64 {
@@ -38,21 +34,13 @@ func computeMemoryShare(members []*wire.Member, defaultBytes int64) (share Memor
 		repairBytes := computeRepairBytes(survivorBytes, largest, second)
 		return repairBytes / (repairBytes + min(lostBytes, survivorBytes)) // each lost copy has another on a survivor
 	}
-	share.OneBuddy = min(computeShare(nodes[0].bytes, nodes[1], nodes[2]), computeShare(nodes[1].bytes, nodes[0], nodes[2]))
+	share = min(computeShare(nodes[0].bytes, nodes[1], nodes[2]), computeShare(nodes[1].bytes, nodes[0], nodes[2]))
 	for rack, lostBytes := range rackBytes {
 		switch survivors := findLargestSurvivors(nodes, rack); len(survivors) {
 		case 1: // it can repair nothing
-			share.OneBuddy = min(share.OneBuddy, 0.5)
+			share = min(share, 0.5)
 		case 2:
-			share.OneBuddy = min(share.OneBuddy, computeShare(lostBytes, survivors[0], survivors[1]))
-		}
-	}
-	share.TwoBuddies = share.OneBuddy
-	if len(nodes) > 3 {
-		// Two of each session's three copies must fit after the loss of any two of the three largest nodes.
-		smallerBytes := totalBytes - nodes[0].bytes - nodes[1].bytes - nodes[2].bytes
-		for _, largest := range nodes[:3] {
-			share.TwoBuddies = min(share.TwoBuddies, 1.5*computeRepairBytes(smallerBytes+largest.bytes, largest, nodes[3])/totalBytes)
+			share = min(share, computeShare(lostBytes, survivors[0], survivors[1]))
 		}
 	}
 	return share

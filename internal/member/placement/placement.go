@@ -33,7 +33,8 @@ type PeerSet struct {
 	// SurvivorShare is the fraction of the compatible nodes that remains after
 	// the loss of the largest rack, or of one node if there is only one rack.
 	SurvivorShare float64
-	MemoryShare   MemoryShare
+	// MemoryShare is the result of computeMemoryShare.
+	MemoryShare float64
 	// MaxContextTokens is the lowest limit that a compatible node tells, or 0.
 	MaxContextTokens int
 	// NodeCount is the number of compatible nodes, with the node itself.

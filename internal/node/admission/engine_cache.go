@@ -17,7 +17,7 @@ type EngineCache struct {
 
 // findCacheShortage returns the resource that the running turn of claim exhausts, or "". A turn
 // that has a resource to itself is admitted, because no other node would serve it better.
-func (l *Ledger) findCacheShortage(claim *Claim) Resource {
+func (l *Ledger) findCacheShortage(claim *Claim) wire.Resource {
 	cache, owned := l.capacity.EngineCache, l.totals.Owned
 	if cache.Blocks == 0 || claim.Priority >= wire.AdmissionRepair {
 		return ""
@@ -26,11 +26,11 @@ func (l *Ledger) findCacheShortage(claim *Claim) Resource {
 	if claim.After.Role == wire.RoleBuddy {
 		inherited = l.domains[claim.After.Peers[0].Domain].BuddyCount
 		if inherited.Streams > 1 && inherited.TurnBlocks > cache.RestoreBlocks {
-			return ResourceRestore
+			return wire.ResourceRestore
 		}
 	}
 	if owned.Streams+inherited.Streams > 1 && owned.TurnBlocks+inherited.TurnBlocks > cache.Blocks {
-		return ResourceEngineCache
+		return wire.ResourceEngineCache
 	}
 	return ""
 }
@@ -57,4 +57,25 @@ func (l *Ledger) findLargestTakeover() (largest Share) {
 		}
 	}
 	return largest
+}
+
+// EstimateHeadroom returns the number of further turns that the node would admit apart from memory, and the
+// resource that limits it. It takes them to be as large as the present ones, and is negative only if the node lacks
+// its takeover reserve of slots.
+func (l *Ledger) EstimateHeadroom() (count int, resource wire.Resource) {
+	count, resource = l.CountFreeSlots(wire.AdmissionTurn), l.GetStreamResource()
+	cache, owned, backed := l.capacity.EngineCache, l.totals.Owned, l.totals.BuddyCount
+	if cache.Blocks == 0 || owned.Streams+backed.Streams == 0 {
+		return count, resource
+	}
+	turnBlocks := max((owned.TurnBlocks+backed.TurnBlocks)/(owned.Streams+backed.Streams), 1)
+	if cachedCount := max(l.countFreeCacheBlocks(Domain{}), 0) / turnBlocks; cachedCount < count {
+		count, resource = cachedCount, wire.ResourceEngineCache
+	}
+	// Each turn needs a buddy, so the nodes together admit as many as they can back.
+	backedLimit := l.capacity.DomainCount * max(cache.RestoreBlocks/turnBlocks, 1)
+	if restoredCount := max(backedLimit-backed.Streams, 0) / l.capacity.BuddyCount; restoredCount < count {
+		count, resource = restoredCount, wire.ResourceRestore
+	}
+	return count, resource
 }

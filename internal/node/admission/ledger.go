@@ -1,6 +1,7 @@
 // Package admission accounts for what a node's sessions have reserved, and decides
 // whether one more fits: stream slots, memory, link rate and the engine's cache, each with
-// enough left to take over from and repair the loss of any one rack.
+// enough left to take over from and repair the loss of any one rack. It decides from the node's own
+// sessions alone. If the reserve for a repair proves too small, only blocks wait, and never a log.
 package admission
 
 import "github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -10,6 +11,14 @@ import "github.com/caldera-inference/tandem/internal/protocol/wire"
 type Domain struct {
 	Rack string
 	Node wire.MemberID
+}
+
+// GetDomain returns the Domain of member, as the node self sees it.
+func GetDomain(self, member *wire.Member) Domain {
+	if member.Rack == self.Rack || member.Rack == "" {
+		return Domain{Node: member.ID}
+	}
+	return Domain{Rack: member.Rack}
 }
 
 // Peer is another node that has a copy of a session.
@@ -25,6 +34,8 @@ type Usage struct {
 	LogBytes, GrowthBytes int64
 	// UnlistedBytes is reserved for the blocks that Capacity.CountPinnedBlocks does not count yet.
 	UnlistedBytes int64
+	// WaitingBytes is the memory that a suspended turn needs, besides its log. No other turn is admitted to it.
+	WaitingBytes int64
 	// DuplicateBytes is the memory of the engine's own copies of listed blocks.
 	DuplicateBytes int64
 	// IsSpare reports that no session depends on the log, which can therefore be evicted.
@@ -40,8 +51,6 @@ type Usage struct {
 	Streams, Blocks int
 	// TurnBlocks is the size that the context of a running turn reaches with its reserved tokens.
 	TurnBlocks int
-	// IsAdmitted reports that all members have accepted the running turn.
-	IsAdmitted bool
 	// Peers are the buddies and the learner of an owner, or the owner of a buddy.
 	Peers [3]Peer
 	// Standby is that of an owner.
@@ -83,13 +92,12 @@ type Ledger struct {
 	logBytes, growthBytes int64
 	spareLogBytes         int64 // a part of logBytes
 	duplicateBytes        int64
+	waitingBytes          int64
 	idleCount             int
 	peers                 map[wire.MemberID]Totals
 	domains               map[Domain]Totals
 	// inheritable is the most running turns that the node backs of one Domain.
 	inheritable int
-	// turns counts the running turns by their size, and admittedTurns those with Usage.IsAdmitted.
-	turns, admittedTurns sizeCounts
 }
 
 // NewLedger returns a Ledger without sessions.
@@ -117,6 +125,7 @@ func (l *Ledger) addUsage(usage *Usage, sign int) {
 	l.logBytes += int64(sign) * usage.LogBytes
 	l.growthBytes += int64(sign) * (usage.GrowthBytes + usage.UnlistedBytes)
 	l.duplicateBytes += int64(sign) * usage.DuplicateBytes
+	l.waitingBytes += int64(sign) * usage.WaitingBytes
 	if usage.IsSpare {
 		l.spareLogBytes += int64(sign) * usage.LogBytes
 	}
@@ -124,12 +133,6 @@ func (l *Ledger) addUsage(usage *Usage, sign int) {
 		return
 	}
 	l.totals.add(usage, sign)
-	if blockCount := l.CountTurnBlocks(usage); blockCount > 0 {
-		l.turns.addSize(blockCount, sign)
-		if usage.IsAdmitted {
-			l.admittedTurns.addSize(blockCount, sign)
-		}
-	}
 	l.idleCount += sign * (1 - usage.Streams)
 	add := func(totals Totals) Totals {
 		totals.add(usage, sign)

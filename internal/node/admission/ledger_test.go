@@ -12,7 +12,7 @@ import (
 func newCapacity() Capacity {
 	return Capacity{
 		Slots: 10, MemoryBytes: 10000, BlockSize: 10, BuddyCount: 1, LinkStreams: 1000, SurvivorShare: 0.5, MemoryShare: 0.5,
-		CountPinnedBlocks: func() int { return 0 }, CountRepeatedBlocks: func() int { return 0 }, ListPartners: func() []PartnerMemory { return nil },
+		CountPinnedBlocks: func() int { return 0 },
 	}
 }
 
@@ -24,7 +24,7 @@ func newTurn(role wire.Role, peerID int) Usage {
 }
 
 // claimUsage changes *current to next, and reverts that if it exhausts a resource.
-func claimUsage(l *Ledger, current *Usage, next Usage, priority wire.AdmissionPriority) Resource {
+func claimUsage(l *Ledger, current *Usage, next Usage, priority wire.AdmissionPriority) wire.Resource {
 	claim := Claim{Priority: priority, Before: *current, After: next, ReservedBefore: l.GetReservedBytes()}
 	l.UpdateUsage(current, &next)
 	shortage := l.FindShortage(&claim)
@@ -47,14 +47,14 @@ func newLoadedLedger(capacity Capacity, sessionCounts map[Usage]int) *Ledger {
 func TestFindShortage(t *testing.T) {
 	type counts = map[Usage]int
 	// shortages has a result for each of AdmissionNew, AdmissionTurn and AdmissionRepair.
-	type shortages = [3]Resource
+	type shortages = [3]wire.Resource
 	owned := newTurn(wire.RoleOwner, 1)
 	backed := newTurn(wire.RoleBuddy, 1)
 	backedOfOtherRack := newTurn(wire.RoleBuddy, 2)
 	idle := Usage{Role: wire.RoleOwner, Blocks: 1}
-	noSlots := shortages{ResourceSlots, ResourceSlots, ""}
-	noLink := shortages{ResourceLink, ResourceLink, ""}
-	noMemory := shortages{ResourceMemory, ResourceMemory, ""}
+	noSlots := shortages{wire.ResourceSlots, wire.ResourceSlots, ""}
+	noLink := shortages{wire.ResourceLink, wire.ResourceLink, ""}
+	noMemory := shortages{wire.ResourceMemory, wire.ResourceMemory, ""}
 	for name, test := range map[string]struct {
 		modify        func(*Capacity)
 		others        counts
@@ -73,16 +73,17 @@ func TestFindShortage(t *testing.T) {
 		"the owner moves to the fullest rack":      {others: counts{owned: 6, backed: 4}, before: backedOfOtherRack, after: backed, expected: noSlots},
 		"a handover uses its own reserve":          {others: counts{owned: 6, backed: 3}, before: backed, after: owned},
 		"a handover takes another rack's reserve":  {others: counts{owned: 6, backed: 4}, before: backedOfOtherRack, after: owned, expected: noSlots},
-		"idle sessions reserve a slot":             {others: counts{owned: 9, idle: 5}, after: owned, expected: shortages{ResourceSlots}},
-		"idle sessions reserve memory":             {others: counts{idle: 1}, after: Usage{LogBytes: 4750}, expected: shortages{ResourceMemory}},
+		"idle sessions reserve a slot":             {others: counts{owned: 9, idle: 5}, after: owned, expected: shortages{wire.ResourceSlots}},
+		"idle sessions reserve memory":             {others: counts{idle: 1}, after: Usage{LogBytes: 4750}, expected: shortages{wire.ResourceMemory}},
 		"the link for sending":                     {modify: func(c *Capacity) { c.LinkStreams = 4 }, others: counts{owned: 4}, after: owned, expected: noLink},
 		"two buddies halve the link":               {modify: func(c *Capacity) { c.LinkStreams, c.BuddyCount = 8, 2 }, others: counts{owned: 4}, after: owned, expected: noLink},
 		"the link for receiving":                   {modify: func(c *Capacity) { c.LinkStreams = 8 }, others: counts{backed: 4}, after: backedOfOtherRack, expected: noLink},
 		"the last byte":                            {after: Usage{LogBytes: 2375, GrowthBytes: 2375}},
-		"new sessions leave half to blocks":        {after: Usage{LogBytes: 2376}, expected: shortages{ResourceMemory}},
+		"new sessions leave half to blocks":        {after: Usage{LogBytes: 2376}, expected: shortages{wire.ResourceLogMemory}},
 		"the repair reserve":                       {after: Usage{LogBytes: 4000, GrowthBytes: 751}, expected: noMemory},
 		"pinned blocks":                            {modify: func(c *Capacity) { c.CountPinnedBlocks = func() int { return 475 } }, after: Usage{LogBytes: 1}, expected: noMemory},
-		"no memory":                                {after: Usage{LogBytes: 10001}, expected: shortages{ResourceMemory, ResourceMemory, ResourceMemory}},
+		"a suspended turn goes first":              {others: counts{{WaitingBytes: 10000}: 1}, after: Usage{GrowthBytes: 1}, expected: shortages{wire.ResourceMemory, wire.ResourceMemory, wire.ResourceMemory}},
+		"no memory":                                {after: Usage{LogBytes: 10001}, expected: shortages{wire.ResourceMemory, wire.ResourceMemory, wire.ResourceMemory}},
 		"a claim that frees memory is not refused": {before: Usage{LogBytes: 12000}, after: Usage{LogBytes: 11000}},
 	} {
 		capacity := newCapacity()
@@ -102,6 +103,19 @@ func TestFindShortage(t *testing.T) {
 	}
 }
 
+func TestRepairedLogCompetesOnlyWithLogs(t *testing.T) {
+	l := newLoadedLedger(newCapacity(), map[Usage]int{{LogBytes: 4000, GrowthBytes: 6000}: 1, {LogBytes: 1000, IsSpare: true}: 1})
+	for _, test := range []struct {
+		addedBytes int64
+		priority   wire.AdmissionPriority
+		expected   wire.Resource
+	}{{6000, wire.AdmissionRepair, ""}, {6001, wire.AdmissionRepair, wire.ResourceLogMemory}, {1, wire.AdmissionNew, wire.ResourceMemory}} {
+		if actual := l.FindLogShortage(test.addedBytes, test.priority); actual != test.expected {
+			t.Errorf("FindLogShortage(%d, %d) is %q, expected %q", test.addedBytes, test.priority, actual, test.expected)
+		}
+	}
+}
+
 func TestDescribeLoad(t *testing.T) {
 	for _, test := range []struct {
 		domain   Domain
@@ -117,6 +131,9 @@ func TestDescribeLoad(t *testing.T) {
 		l := newLoadedLedger(newCapacity(), map[Usage]int{newTurn(wire.RoleOwner, 2): test.expected.Generating, newTurn(wire.RoleBuddy, 1): 4, {LogBytes: 1000}: 1})
 		test.expected.BuddyCount = 4
 		test.expected.FreeBlocks = 900
+		if test.domain != (Domain{}) {
+			test.expected.ReservedBlocks = 100
+		}
 		if actual := l.DescribeLoad(test.domain); actual != test.expected {
 			t.Errorf("the load for %+v is %+v, expected %+v", test.domain, actual, test.expected)
 		}

@@ -42,7 +42,7 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 		Settings: settings, Now: now, Stats: sessionstats.New(), Pacer: background.NewPacer(),
 		Random:    rand.New(rand.NewPCG(settings.Seed, uint64(self.ID))),
 		Recorder:  &telemetry.Recorder{Report: environment.Report, IsUsageWritten: environment.IsUsageWritten},
-		Ledger:    admission.NewLedger(computeCapacity(settings, blocks, placement.PeerSet{SurvivorShare: 1, MemoryShare: placement.MemoryShare{OneBuddy: 1, TwoBuddies: 1}})),
+		Ledger:    admission.NewLedger(computeCapacity(settings, blocks, placement.PeerSet{SurvivorShare: 1, MemoryShare: 1})),
 		Scheduler: generation.NewScheduler(generation.Config{Engine: *info, TokenRate: settings.TokenRate, MaxStreams: settings.MaxStreams}),
 		Health:    health.NewMonitor(settings.BuddyCount, environment.Report),
 	}
@@ -58,7 +58,7 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 	})
 	n.Planner = planner.New(planner.Config{
 		Self: *self, BuddyCount: settings.BuddyCount, Ledger: n.Ledger, Random: n.Random, DescribeNode: n.Peers.DescribeNode,
-		BlockSize: info.BlockSize, BudgetBlocks: settings.GetLinkBudget() / float64(info.BlockSize), MemoryBlocks: int(settings.MemoryBytes / int64(info.BlockSize)),
+		BudgetBlocks: settings.GetLinkBudget() / float64(info.BlockSize), MemoryBlocks: int(settings.MemoryBytes / int64(info.BlockSize)),
 	})
 
 	dispatcher.intake = intake.NewQueue(now, n.Peers, environment)
@@ -72,17 +72,15 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 }
 
 func computeCapacity(settings *nodeconfig.Settings, blocks *blockindex.Index, peerSet placement.PeerSet) admission.Capacity {
-	memoryShare := peerSet.MemoryShare.OneBuddy
-	if settings.BuddyCount > 1 {
-		memoryShare = peerSet.MemoryShare.TwoBuddies
+	domains := map[admission.Domain]bool{}
+	for _, partner := range peerSet.Partners {
+		domains[admission.GetDomain(&settings.Self, partner)] = true
 	}
 	return admission.Capacity{
 		Slots: settings.MaxStreams, MemoryBytes: settings.MemoryBytes, BlockSize: settings.Engine.BlockSize, BuddyCount: settings.BuddyCount,
 		LinkStreams: settings.CountLinkStreams(len(peerSet.Partners)), SurvivorShare: peerSet.SurvivorShare,
-		MemoryShare: memoryShare, MaxContextTokens: peerSet.MaxContextTokens,
-		EngineCache:         admission.EngineCache{Blocks: settings.CountBlocks(settings.Engine.CacheTokens), RestoreBlocks: settings.CountRestoreBlocks()},
-		CountPinnedBlocks:   func() int { return blocks.GetTotals().Pinned },
-		CountRepeatedBlocks: func() int { return blocks.GetTotals().Repeated },
-		ListPartners:        func() []admission.PartnerMemory { return nil },
+		MemoryShare: peerSet.MemoryShare, DomainCount: len(domains), MaxContextTokens: peerSet.MaxContextTokens,
+		EngineCache:       admission.EngineCache{Blocks: settings.CountBlocks(settings.Engine.CacheTokens), RestoreBlocks: settings.CountRestoreBlocks()},
+		CountPinnedBlocks: func() int { return blocks.GetTotals().Pinned },
 	}
 }

@@ -94,9 +94,11 @@ func (d *dispatcher) handleRoleMessage(from *peers.Peer, message wire.Message) e
 			s.HandleReject(from.ID, m)
 		}
 	case *wire.Reserve:
-		s := d.sessions.TouchSession(m.UID)
-		isAccepted := s == nil || s.HandleReserve(from.ID, m)
-		from.Send(&wire.ReserveReply{UID: m.UID, ID: m.ID, Accepted: isAccepted})
+		var shortage wire.Resource
+		if s := d.sessions.TouchSession(m.UID); s != nil {
+			shortage = s.HandleReserve(from.ID, m)
+		}
+		from.Send(&wire.ReserveReply{UID: m.UID, ID: m.ID, Accepted: shortage == "", Resource: shortage})
 	case *wire.ReserveReply:
 		if s := d.sessions.TouchSession(m.UID); s != nil {
 			s.HandleReserveReply(from.ID, m)
@@ -181,8 +183,6 @@ func (d *dispatcher) DescribeSelf(p *peers.Peer) wire.Load {
 	load := n.Ledger.DescribeLoad(domain)
 	if p.Member.Kind == wire.KindGateway {
 		d.describeOwnedWork(&load)
-	} else if p.Member.MemoryBytes > 0 {
-		n.Ledger.DescribeMemory(&load, p.Member.MemoryBytes)
 	}
 	load.Flags |= n.Health.GetStatus().Flags | n.Copier.DescribeReception(p)
 	load.MissingBlocks = n.Stats.GetTotals().MissingBlocks

@@ -5,7 +5,6 @@ package host
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/member/placement"
@@ -34,11 +33,6 @@ type Host struct {
 	tokenRate         tokenRate
 	ticks, rebalances link.Schedule
 	restartEngine     func(cause error)
-	// announced is the result of Ledger.DescribeMemory that announceLargeTurns last sent.
-	announced wire.Load
-	ownRack   ownRack
-	// peerSet has the partners and fallbacks if hasOtherRackFallback is true, and is empty otherwise.
-	peerSet []*wire.Member
 }
 
 func (h *Host) setTime(now clock.Monotonic) {
@@ -61,19 +55,7 @@ func (h *Host) SetMembers(now clock.Monotonic, members []*wire.Member) {
 	n.Planner.SetPeers(selected)
 	n.Pacer.SetNodeCount(selected.NodeCount)
 	n.Hints.SetMembers(members)
-	capacity := computeCapacity(n.Settings, h.blocks, selected)
-	if selected.NodeCount > 2+n.Settings.BuddyCount {
-		capacity.FindLargestPeerTurn = h.findLargestPeerTurn
-	}
-	h.ownRack = newOwnRack(&n.Settings.Self, selected)
-	capacity.ListPartners, capacity.ListOwnRack = n.Planner.ListPartnerMemory, h.listOwnRackMemory
-	h.peerSet = nil
-	if hasOtherRackFallback(&n.Settings.Self, selected) {
-		h.peerSet, capacity.ListPeerSet = slices.Concat(selected.Partners, selected.Fallbacks), h.listPeerSetMemory
-	}
-	// A shared block can end up on every survivor, and the members of its sessions divide those copies.
-	h.blocks.SetMaxRepeatCount(max(selected.NodeCount-2, 0) / (1 + n.Settings.BuddyCount))
-	n.Ledger.SetCapacity(capacity)
+	n.Ledger.SetCapacity(computeCapacity(n.Settings, h.blocks, selected))
 }
 
 // SetRegistration records the node's registration and each renewal of it, or with 0 its end.
@@ -209,12 +191,9 @@ func (h *Host) runTick() {
 	h.dispatcher.intake.ExpireFetches()
 	h.dispatcher.intake.ProbeSlowJobs()
 	h.dispatcher.measurePrefill()
-	h.watchOwnRack()
-	h.watchPeerSet()
 	n.Peers.WatchPeers()
 	h.updateHealth()
 	n.Memory.ExpireCaches(h.handleEviction)
-	h.announceLargeTurns()
 	n.Hints.PublishHints(n.Now.Running, n.Pacer.IsThrottled())
 	if h.rebalances.Advance(n.Now.Monotonic, planner.RebalanceInterval) && !n.Health.IsEvacuating() {
 		h.startRebalanceMoves()

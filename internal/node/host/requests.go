@@ -84,9 +84,9 @@ func (d *dispatcher) serveWithoutSession(c *call.Call) {
 	case request.Operation == wire.OperationCreate && !n.Directory.IsConnected(n.Now.Running):
 		c.SendReply(wire.Reply{Code: wire.CodeDirectoryUnavailable})
 	case !n.Scheduler.IsHealthy():
-		c.SendReply(c.RecordRefusal(call.ResourceEngine))
+		c.SendReply(c.RecordRefusal(wire.ResourceEngine))
 	case n.Health.IsEvacuating():
-		c.SendReply(c.RecordRefusal(call.ResourceDraining))
+		c.SendReply(c.RecordRefusal(wire.ResourceDraining))
 	case c.IsRendered():
 		d.serveRendered(c)
 	case request.LoadLimit > 0 && d.countTurns() >= request.LoadLimit:

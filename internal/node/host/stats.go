@@ -31,10 +31,14 @@ type Stats struct {
 	StandbyIncomplete int // owned sessions whose standby is due, silent or lacks a part of the log or the blocks
 	SameRack          int // owned sessions with no buddy on another rack
 	Sealed            int // sessions that a reconfiguration has stopped
+	// AwaitingMemory counts the running turns, owned or backed, for whose blocks the node has no memory.
+	AwaitingMemory int
 	// Inheritable is the largest number of running turns that the loss of one node or rack
-	// would add, and Headroom the number of new streams that leave slots for those.
+	// would add.
 	Inheritable int
-	Headroom    int
+	// Headroom and HeadroomResource are the results of admission.Ledger.EstimateHeadroom.
+	Headroom         int
+	HeadroomResource wire.Resource
 	// RepairBacklogBytes is what the buddies of owned sessions still lack.
 	RepairBacklogBytes int64
 	// HeldBytes is the size of the stored blocks, and LogBytes that of the logs.
@@ -61,11 +65,13 @@ func (h *Host) GetStats() Stats {
 	n, c, settings := h.services, h.services.Stats.GetTotals(), h.services.Settings
 	counters, partnerCount := n.Recorder.Counters, n.Peers.GetCounts().ReachablePartners
 	counters.Disk = h.disk.GetCounters()
+	headroom, headroomResource := n.Ledger.EstimateHeadroom()
 	return Stats{
 		Counters: counters, DiskBytes: settings.GetBlockBytes(h.disk.CountOccupiedSlots()),
 		Owned: c.Owned, Cached: c.Cached, Generating: c.Generating, BuddyCount: c.BuddyCount, StandbyCount: c.StandbyCount, Transient: c.Transient,
 		Repairing: c.Repairing + n.Peers.CountExposedSessions(), RepairingIdle: c.RepairingIdle, StandbyIncomplete: c.StandbyIncomplete, SameRack: c.SameRack, Sealed: c.Sealed,
-		Deferred: c.Deferred, Ownerless: c.Ownerless, Inheritable: n.Ledger.CountInheritable(), Headroom: n.Ledger.CountFreeSlots(wire.AdmissionTurn),
+		Deferred: c.Deferred, Ownerless: c.Ownerless, Inheritable: n.Ledger.CountInheritable(),
+		Headroom: headroom, HeadroomResource: headroomResource, AwaitingMemory: c.AwaitingMemory,
 		RepairBacklogBytes: settings.GetBlockBytes(c.UnrepairedBlocks), HeldBytes: settings.GetBlockBytes(h.blocks.GetTotals().Held),
 		LogBytes: n.Ledger.GetLogBytes(), ReservedBytes: n.Ledger.GetReservedBytes(),
 		Peers: len(n.Peers.ListPeers()), Partners: partnerCount,

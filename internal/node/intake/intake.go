@@ -79,7 +79,7 @@ func (q *Queue) addEntry(e *entry) {
 		e.account = &account{}
 	}
 	if e.account.byteCount+size > memorySize-q.total.byteCount-size {
-		e.call.SendReply(e.call.RecordRefusal(call.ResourceRequests))
+		e.call.SendReply(e.call.RecordRefusal(wire.ResourceRequests))
 		return
 	}
 	q.tenants[tenantName] = e.account

@@ -5,7 +5,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/admission"
 	"github.com/caldera-inference/tandem/internal/node/blockindex"
 	"github.com/caldera-inference/tandem/internal/node/diskcache"
-	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -40,9 +39,7 @@ type Context struct {
 	isListing bool
 	// isSuspended reports that a running turn has given up its memory until others end.
 	isSuspended bool
-	// isYielding keeps it suspended.
-	isYielding bool
-	disk       diskcache.Context
+	disk        diskcache.Context
 
 	session          Session
 	key              string
@@ -92,12 +89,6 @@ func (c *Context) IsEvicted() bool { return c.isEvicted }
 // IsSuspended reports whether the running turn has given up its memory until others end.
 func (c *Context) IsSuspended() bool { return c.isSuspended }
 
-// IsYielding returns the argument of the last SetYielding.
-func (c *Context) IsYielding() bool { return c.isYielding }
-
-// SetYielding makes each Reconcile suspend the running turn, so that other turns can have its memory.
-func (c *Context) SetYielding(isYielding bool) { c.isYielding = isYielding }
-
 // NeedsRebuild reports whether more than the permitted lag is absent of the blocks on which
 // output depends.
 func (c *Context) NeedsRebuild() bool {
@@ -141,23 +132,14 @@ func (c *Context) GetGrowthBytes() int64 {
 	return c.manager.settings.GetGrowthBytes(c.log.CountRemainingTokens(), c.log.IsRunning() && c.log.GetLastTurn().IsReserved)
 }
 
-// CountTurnBlocks returns the memory that another node would reserve for the running turn.
-func (c *Context) CountTurnBlocks() int {
-	return c.list.Len() + c.countUnlisted() + int((c.usage.LogBytes+c.GetGrowthBytes())/c.manager.settings.GetBlockBytes(1))
+// getTurnBytes returns the memory of the running turn besides its log, as if it shared no block.
+func (c *Context) getTurnBytes() int64 {
+	return c.manager.settings.GetBlockBytes(c.list.Len()+c.countUnlisted()) + c.GetGrowthBytes()
 }
 
-// getUnadmittedBytes returns by how much the running turn's reservation exceeds its input and
-// nodeconfig.GrowthHorizon tokens.
-func (c *Context) getUnadmittedBytes() int64 {
-	if !c.log.IsRunning() || !c.isNeeded() {
-		return 0
-	}
-	settings := c.manager.settings
-	tokenCount := max(c.log.GetLastTurn().MaxTokens-nodeconfig.GrowthHorizon, 0)
-	if !c.log.GetLastTurn().IsReserved {
-		tokenCount = min(tokenCount, c.log.CountOutputTokens())
-	}
-	return settings.GetBlockBytes(settings.CountBlocks(tokenCount)) + int64(tokenCount)*nodeconfig.LogBytesPerToken
+// CountTurnBlocks returns the memory that another node would reserve for the running turn.
+func (c *Context) CountTurnBlocks() int {
+	return int((c.getTurnBytes() + c.usage.LogBytes) / c.manager.settings.GetBlockBytes(1))
 }
 
 // FollowLog must follow each change of the log. The blocks of a standby are listed only if
@@ -203,14 +185,10 @@ func (c *Context) Reconcile(now clock.Monotonic, isComputing bool, copiedCount i
 	if c.log.GetLength() > c.recency.LogLength {
 		c.recency = Recency{c.log.GetLength(), now}
 	}
-	missingBytes := settings.GetBlockBytes(c.countUnlisted())
 	switch {
-	case c.isYielding:
-		c.isSuspended = c.log.IsRunning()
 	case c.isSuspended:
-		fullBytes := settings.GetBlockBytes(c.list.Len()) + missingBytes + c.GetGrowthBytes()
-		c.isSuspended = c.log.IsRunning() && m.getPrecedingBytes(c)+fullBytes > settings.MemoryBytes
-	case c.isEvicted && c.log.IsRunning() && missingBytes < m.getFreeBytes():
+		c.isSuspended = c.log.IsRunning() && c.session.HasDependentTurn() && !m.canResume(c)
+	case c.isEvicted && c.log.IsRunning() && settings.GetBlockBytes(c.countUnlisted()) < m.getFreeBytes():
 		c.isEvicted = false
 	}
 	c.FollowLog()
@@ -259,9 +237,12 @@ func (c *Context) isKeptForReplay() bool {
 	return first.Lifetime == wire.LifetimeReplayable && !first.IsErased && c.log.CountVisibleTurns() == 1 && !c.log.IsRunning()
 }
 
-// updateLedger adds the needed blocks that are not listed yet to usage.
+// updateLedger adds the needed blocks that are not pinned to usage.
 func (c *Context) updateLedger(usage admission.Usage) {
-	usage.UnlistedBytes = 0
+	usage.UnlistedBytes, usage.WaitingBytes = 0, 0
+	if c.isSuspended {
+		usage.WaitingBytes = c.getTurnBytes()
+	}
 	if c.isListing && c.isNeeded() {
 		usage.UnlistedBytes = c.manager.settings.GetBlockBytes(c.countUnlisted())
 	}

@@ -1,6 +1,7 @@
 // Package memory keeps a node's blocks and logs within its memory. Each session has a Context,
 // whose blocks follow its log. The Manager decides what is evicted, in this order: the
-// blocks of standbys, those of idle sessions, the logs of standbys, and running turns.
+// blocks of standbys, those of idle sessions, the logs of standbys, the blocks of backed turns, and
+// those of owned turns. The log of an owner or buddy is never evicted.
 package memory
 
 import (
@@ -122,69 +123,6 @@ func (m *Manager) evictBlocks(c *Context) {
 	c.isEvicted = true
 	c.setListing(false)
 	c.eviction.moveTo(c, m.selectList(c))
-}
-
-// precedes orders running turns: those that have reserved all their tokens come first, and then the
-// lower UID. All nodes have the same order, which lets the first turn always continue.
-func (c *Context) precedes(other *Context) bool {
-	if c.isFullyReserved() != other.isFullyReserved() {
-		return c.isFullyReserved()
-	}
-	return c.uid < other.uid
-}
-
-func (c *Context) isFullyReserved() bool {
-	turn := c.log.GetLastTurn()
-	return turn.IsReserved || turn.MaxTokens <= nodeconfig.GrowthHorizon
-}
-
-// selectTurn returns the running turn to suspend, or nil. Turns that are not fully reserved can
-// together outgrow the node.
-func (m *Manager) selectTurn() (selected *Context) {
-	for c := range m.active {
-		if c.log.IsRunning() && c.isNeeded() && (selected == nil || selected.precedes(c)) {
-			selected = c
-		}
-	}
-	return selected
-}
-
-// getPrecedingBytes returns the memory that a suspended turn must leave to others. The first
-// turn displaces the rest, or two nodes could each hold the turn that the other suspends.
-func (m *Manager) getPrecedingBytes(suspended *Context) int64 {
-	for c := range m.active {
-		if c.log.IsRunning() && c.isNeeded() && c.precedes(suspended) {
-			return m.ledger.GetReservedBytes()
-		}
-	}
-	return m.ledger.GetLogBytes() - m.ledger.GetSpareLogBytes()
-}
-
-// FitsAsAdmitted reports whether the node's reservations, with that of c and addedBytes, would
-// fit if each turn had only its input and nodeconfig.GrowthHorizon tokens. Any further growth moves or
-// suspends turns, and never fails one.
-func (m *Manager) FitsAsAdmitted(c *Context, addedBytes int64) bool {
-	excessBytes := m.ledger.GetReservedBytes() + addedBytes - c.getUnadmittedBytes() - m.settings.MemoryBytes
-	for other := range m.active {
-		if excessBytes <= 0 {
-			break
-		}
-		if other != c {
-			excessBytes -= other.getUnadmittedBytes()
-		}
-	}
-	return excessBytes <= 0
-}
-
-// CountUnclaimedBlocks returns the memory that is neither reserved nor needed to resume the suspended turns.
-func (m *Manager) CountUnclaimedBlocks() int {
-	blockCount := int((m.settings.MemoryBytes - m.ledger.GetReservedBytes()) / m.settings.GetBlockBytes(1))
-	for c := range m.active {
-		if c.isSuspended && c.session.HasDependentTurn() {
-			blockCount -= c.CountTurnBlocks()
-		}
-	}
-	return max(blockCount, 0)
 }
 
 // ExpireCaches must run at each tick. handle must not call Context.SetUsage.

@@ -8,6 +8,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/admission"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
 	"github.com/caldera-inference/tandem/internal/node/memory"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/nodetest"
 )
@@ -52,7 +53,7 @@ func shrinkMemory(n *nodetest.Node, blockCount int64) (evictions []eviction) {
 
 func TestEvictionOrder(t *testing.T) {
 	n := nodetest.NewNode(1)
-	lowerTurn, higherTurn := addSession(n, wire.RoleBuddy, true), addSession(n, wire.RoleOwner, true)
+	backedTurn, ownedTurn := addSession(n, wire.RoleBuddy, true), addSession(n, wire.RoleOwner, true)
 	recent, old := addSession(n, wire.RoleOwner, true), addSession(n, wire.RoleBuddy, false)
 	recent.FinishTurn()
 	reconcile(n, recent)
@@ -67,9 +68,9 @@ func TestEvictionOrder(t *testing.T) {
 		{standby.UID, memory.EvictionBlocks},
 		{moved.UID, memory.EvictionBlocks}, {old.UID, memory.EvictionBlocks}, {recent.UID, memory.EvictionBlocks},
 		{standby.UID, memory.EvictionLog},
-		{higherTurn.UID, memory.EvictionTurn}, {higherTurn.UID, memory.EvictionBlocks},
+		{backedTurn.UID, memory.EvictionTurn}, {backedTurn.UID, memory.EvictionBlocks},
 	})
-	nodetest.RequireEqual(t, "blocks of the turn with the lowest UID", lowerTurn.Blocks.CountListed(), 4)
+	nodetest.RequireEqual(t, "blocks of the owned turn", ownedTurn.Blocks.CountListed(), 4)
 }
 
 func TestIdleSessionLosesOnlyTheExcessUntilItsNextTurn(t *testing.T) {
@@ -95,6 +96,38 @@ func TestSuspendedTurnResumesOnceItFits(t *testing.T) {
 	reconcile(n, second)
 	nodetest.RequireEqual(t, "IsSuspended", second.Blocks.IsSuspended(), false)
 	nodetest.RequireEqual(t, "evictions", shrinkMemory(n, 9), []eviction{{first.UID, memory.EvictionBlocks}})
+}
+
+func TestOrderOfSuspension(t *testing.T) {
+	n := nodetest.NewNode(1)
+	addTurn := func(role wire.Role, maxTokens int, isComplete bool) eviction {
+		s := n.AddSession("tenant/id", role)
+		s.StartTurn(uint32(s.UID), 40, maxTokens)
+		s.GenerateTokens(1)
+		if isComplete {
+			s.StoreBlocks(0, 40)
+		}
+		reconcile(n, s)
+		return eviction{s.UID, memory.EvictionTurn}
+	}
+	const reserved, unreserved = 2, nodeconfig.GrowthHorizon + 1
+	expected := []eviction{
+		addTurn(wire.RoleBuddy, reserved, false), addTurn(wire.RoleBuddy, unreserved, true), addTurn(wire.RoleBuddy, reserved, true),
+		addTurn(wire.RoleOwner, unreserved, true), addTurn(wire.RoleOwner, reserved, false),
+	}
+	actual := slices.DeleteFunc(shrinkMemory(n, 5), func(e eviction) bool { return e.Kind != memory.EvictionTurn })
+	nodetest.RequireEqual(t, "suspensions", actual, expected)
+}
+
+func TestOwnedTurnTakesTheMemoryOfABackedOne(t *testing.T) {
+	n := nodetest.NewNode(1)
+	first, second := addSession(n, wire.RoleBuddy, true), addSession(n, wire.RoleBuddy, true)
+	shrinkMemory(n, 9)
+	reconcile(n, second)
+	nodetest.RequireEqual(t, "IsSuspended as a buddy", second.Blocks.IsSuspended(), true)
+	second.Role = wire.RoleOwner
+	reconcile(n, second)
+	nodetest.RequireEqual(t, "evictions", shrinkMemory(n, 9), []eviction{{first.UID, memory.EvictionTurn}, {first.UID, memory.EvictionBlocks}})
 }
 
 func TestStandbyBlocksTakeOnlyFreeMemory(t *testing.T) {

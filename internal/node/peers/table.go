@@ -8,7 +8,6 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/node/admission"
 	"github.com/caldera-inference/tandem/internal/node/planner"
-	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
 	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -100,9 +99,6 @@ func (t *Table) VerifyEnd(id wire.MemberID) bool {
 	return p.HasEnded()
 }
 
-// WatchLoad keeps the Load of the peer id current until the next tick.
-func (t *Table) WatchLoad(id wire.MemberID) { t.GetPeer(id).Watch(t.policies[LevelIdle]) }
-
 // IsUsable returns planner.Node.IsUsable.
 func (t *Table) IsUsable(id wire.MemberID) bool { return getStatus(t.GetPeer(id)).isUsable }
 
@@ -129,12 +125,7 @@ func (t *Table) GetName(id wire.MemberID) string {
 }
 
 // GetDomain returns the failure domain of the node p.
-func (t *Table) GetDomain(p *Peer) admission.Domain {
-	if p.Member.Rack == t.self.Rack || p.Member.Rack == "" {
-		return admission.Domain{Node: p.ID}
-	}
-	return admission.Domain{Rack: p.Member.Rack}
-}
+func (t *Table) GetDomain(p *Peer) admission.Domain { return admission.GetDomain(t.self, p.Member) }
 
 // IsDown reports whether p is worth replacing in idle sessions. That costs thousands of copies,
 // so a silent peer gets as long to return as its registration lasts.
@@ -178,19 +169,6 @@ func (t *Table) SetPartners(members []*wire.Member) {
 	for _, member := range members {
 		t.partners = append(t.partners, t.GetPeer(member.ID))
 	}
-}
-
-// RefreshLoads reports whether the Load of each usable partner is from after since, and pings the others.
-// It gives up after the suspect timeout.
-func (t *Table) RefreshLoads(since clock.Monotonic) (isComplete bool) {
-	isComplete = true
-	for _, p := range t.partners {
-		if p.GetEcho() < since && getStatus(p).isUsable {
-			p.RequestEcho()
-			isComplete = false
-		}
-	}
-	return isComplete || t.GetTime().Sub(since) >= t.policies[LevelUrgent].Timeout
 }
 
 // SelectDirectoryRelay returns a partner that reaches the directory, or 0. offset varies the choice.

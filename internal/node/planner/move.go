@@ -16,7 +16,7 @@ const (
 	ReasonUnhealthy    Reason = "unhealthy"    // a member's network is slow, lossy or cut off from the directory
 	ReasonRebalance    Reason = "rebalance"
 	ReasonOverload     Reason = "overload" // the owner has more running turns than slots
-	ReasonMemory       Reason = "memory"   // a member's running turns outgrow its memory, or a failover needs that
+	ReasonMemory       Reason = "memory"   // a member's running turns exceed its memory
 	ReasonSameRack     Reason = "same_rack"
 	ReasonStandby      Reason = "standby" // the record has to name the standby, which is the target
 	ReasonAddBuddy     Reason = "add_buddy"
@@ -37,20 +37,10 @@ type Move struct {
 	// IsAwaited reports that a requested turn cannot start before the move.
 	IsAwaited bool
 	Priority  wire.AdmissionPriority
-	// DisplacedBy is the session whose failover waits for the memory of Replaced, or 0.
-	DisplacedBy wire.UID
 }
 
 // AddsBuddy reports whether Target has to become a learner first.
 func (m Move) AddsBuddy() bool { return !m.IsHandover && m.Reason != ReasonStandby }
-
-// GetAdmissionPriority returns the priority with which Target admits the session.
-func (m Move) GetAdmissionPriority() wire.AdmissionPriority {
-	if m.Reason == ReasonAddBuddy {
-		return wire.AdmissionSecondBuddy
-	}
-	return m.Priority
-}
 
 // EndsDelay reports whether a client of the session is delayed until the move is complete.
 func (m Move) EndsDelay() bool {
@@ -63,7 +53,7 @@ type Copy struct {
 	// IsComplete reports that it could continue without a rebuild, and IsRepairing that it
 	// is known to be far from that.
 	IsComplete, IsRepairing bool
-	// IsSuspended reports that it has no memory for the running turn.
+	// IsSuspended reports that the running turn waits until it has memory.
 	IsSuspended bool
 	// IsDelayed reports that the running turn waits for the slow path to it.
 	IsDelayed bool
@@ -80,8 +70,6 @@ type Session struct {
 	Standby     Copy
 	// IsStandbyUnrecorded reports that the record has to name the standby.
 	IsStandbyUnrecorded bool
-	// IsDisplaced reports that the previous buddy was replaced because a failover needed its memory.
-	IsDisplaced bool
 	// IsNodeQuiet reports that none of the owner's sessions is moving or filling a standby.
 	IsNodeQuiet bool
 	// IsNodeMoving reports that one of them is moving, and IsNodeMemoryExceeded is the owner's wire.LoadMemoryExceeded.
@@ -202,7 +190,7 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 	repairing := session.findBuddy(func(buddy Copy) bool { return buddy.IsRepairing })
 	delayed := session.findBuddy(func(buddy Copy) bool { return buddy.IsDelayed })
 	otherEngine := session.findBuddy(func(buddy Copy) bool { return p.config.DescribeNode(buddy.ID).HasOtherEngine })
-	prefersCompleteCopy := !session.IsDisplaced && session.Standby.IsComplete && p.config.DescribeNode(session.Standby.ID).Rack != p.config.Self.Rack
+	prefersCompleteCopy := session.Standby.IsComplete && p.config.DescribeNode(session.Standby.ID).Rack != p.config.Self.Rack
 	switch {
 	case otherEngine != 0:
 		move.Reason = ReasonEngineChange
@@ -275,17 +263,20 @@ func (p *Planner) selectReplacement(session *Session, move Move) wire.MemberID {
 	if move.Reason == ReasonAddBuddy && standby.IsComplete && p.countCopiesOnRack(search, p.config.DescribeNode(standby.ID).Rack) == 0 {
 		return standby.ID
 	}
+	maxCost := float64(penaltyUnreliable)
+	if move.Reason == ReasonMemory && p.config.DescribeNode(move.Replaced).Rack != p.config.Self.Rack {
+		maxCost = penaltyOneRack // a copy of the blocks is not worth the log's second rack
+	} else if move.Priority == wire.AdmissionRepair {
+		maxCost = penaltyLimit
+	}
 	if len(session.Refusers) > 0 {
 		untried := *search
 		untried.Excluded = slices.Concat(search.Excluded, session.Refusers)
-		if target := p.selectBuddyBelow(penaltyUnreliable, &untried); target != 0 {
+		if target := p.selectBuddyBelow(maxCost, &untried); target != 0 {
 			return target
 		}
 	}
-	if move.Priority == wire.AdmissionRepair {
-		return p.selectBuddyBelow(penaltyLimit, search)
-	}
-	return p.selectBuddyBelow(penaltyUnreliable, search)
+	return p.selectBuddyBelow(maxCost, search)
 }
 
 // hasRackWithoutCopy reports whether the standby shares a member's rack, although a third rack exists.

@@ -40,7 +40,6 @@ type Config struct {
 	// BudgetBlocks is the number of blocks that the link budget carries in a second.
 	BudgetBlocks float64
 	MemoryBlocks int
-	BlockSize    int
 	Ledger       *admission.Ledger
 	Random       *rand.Rand
 	DescribeNode func(wire.MemberID) Node

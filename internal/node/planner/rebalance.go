@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/node/admission"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -70,17 +69,6 @@ func (p *Planner) PlanRebalance(activity Activity, listSessions func() []Session
 		}
 	}
 	return plan.moves
-}
-
-// ListPartnerMemory implements admission.Capacity.ListPartners.
-func (p *Planner) ListPartnerMemory() (partners []admission.PartnerMemory) {
-	for _, member := range p.peers.Partners {
-		if node := p.config.DescribeNode(member.ID); node.IsUsable && member.MemoryBytes > 0 {
-			reservedBytes := int64(node.Load.ReservedBlocks) * int64(p.config.BlockSize)
-			partners = append(partners, admission.PartnerMemory{Domain: node.Domain, ReservedBytes: reservedBytes, MemoryBytes: member.MemoryBytes})
-		}
-	}
-	return partners
 }
 
 // isOvercommitted reports whether buddy should back fewer of the node's turns. It does so too if it is

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -66,6 +67,8 @@ type Search struct {
 	// AllowsOtherEngine accepts, as the last choice, a node that can hold only the log. It is set for a failover,
 	// and if an idle session must replace a member.
 	AllowsOtherEngine bool
+	// Shortage is the resource for which a candidate has last refused, or else was passed over.
+	Shortage wire.Resource
 }
 
 // isEligible applies Requirement. A node that holds only the log needs no length of context.
@@ -231,6 +234,7 @@ func (p *Planner) computeBuddyCost(search *Search, node Node) float64 {
 	isRepair := search.Priority == wire.AdmissionRepair
 	lacksSlot := load.FreeSlots < search.Streams
 	if lacksSlot && !isRepair && node.IsLoadCurrent {
+		search.Shortage = cmp.Or(search.Shortage, ledger.GetStreamResource())
 		return math.Inf(1)
 	}
 	owned, shared := ledger.GetTotals().Owned, ledger.GetPeerTotals(node.ID)

@@ -26,17 +26,12 @@ func (s *Session) updateAccounts() {
 
 // claimCapacity updates the accounts after a change of s, and returns the resource, if any,
 // that the change exhausts. The caller then reverts it.
-func (s *Session) claimCapacity(priority wire.AdmissionPriority) admission.Resource {
+func (s *Session) claimCapacity(priority wire.AdmissionPriority) wire.Resource {
 	claim := admission.Claim{Priority: priority, Before: *s.blocks.GetUsage(), ReservedBefore: s.node.Ledger.GetReservedBytes()}
 	s.blocks.FollowLog()
 	s.updateAccounts()
 	claim.After = *s.blocks.GetUsage()
-	shortage := s.node.Ledger.FindShortage(&claim)
-	isNewTurn := claim.After.Role == wire.RoleOwner && claim.After.Streams > claim.Before.Streams && priority < wire.AdmissionRepair
-	if shortage == "" && isNewTurn && !s.node.Planner.HasRepairSpace(s.node.Ledger.CountTurnBlocks(&claim.After)) {
-		return admission.ResourceMemory
-	}
-	return shortage
+	return s.node.Ledger.FindShortage(&claim)
 }
 
 // HasDependentTurn implements memory.Session.
@@ -82,7 +77,6 @@ func (s *Session) computeUsage() (usage admission.Usage) {
 	size := s.getSize()
 	usage.Blocks = size.Blocks
 	usage.Streams = size.Streams
-	usage.IsAdmitted = s.IsMember() && s.log.IsRunning()
 	switch {
 	case s.owner != nil && s.owner.pending != nil:
 		usage.GrowthBytes = s.owner.pending.reserve.GrowthBytes

@@ -22,9 +22,15 @@ func (s *Session) HandlePrepare(prepare *wire.Prepare) error {
 	if s.blocks.GetUsage().IsSpare {
 		missingBytes += s.blocks.GetUsage().LogBytes // from now on it cannot be evicted
 	}
-	lacksMemory := missingBytes > 0 && !s.IsMember() && (!n.Memory.FitsAsAdmitted(&s.blocks, missingBytes) || !n.Memory.RequestLogSpace(&s.blocks, missingBytes))
-	if isOutdated || lacksMemory || (addsWork && n.Health.IsEvacuating()) || (prepare.IsJoint && s.follower == nil) {
-		n.Peers.Send(from, &wire.PrepareReply{UID: s.uid, Attempt: prepare.Next.Attempt, IsFreeingMemory: !isOutdated && n.displaceBuddies(prepare)})
+	var shortage wire.Resource
+	if missingBytes > 0 && !s.IsMember() {
+		shortage = n.Ledger.FindLogShortage(missingBytes, prepare.Priority)
+		if shortage == "" && !n.Memory.RequestLogSpace(&s.blocks, missingBytes) {
+			shortage = wire.ResourceMemory
+		}
+	}
+	if isOutdated || shortage != "" || (addsWork && n.Health.IsEvacuating()) || (prepare.IsJoint && s.follower == nil) {
+		n.Peers.Send(from, &wire.PrepareReply{UID: s.uid, Attempt: prepare.Next.Attempt, Resource: shortage})
 		return nil
 	}
 	if s.owner == nil {
@@ -52,11 +58,11 @@ func (s *Session) reconcileProposals() clock.Monotonic {
 		hasLog := s.log.GetLength() >= proposal.Checkpoint.Length // rule 3
 		if hasLog && !proposal.IsAccepted {
 			proposal.IsAccepted = true // so that it counts in the claim
-			hasCapacity := s.claimCapacity(proposal.Priority) == ""
-			isFailover := proposal.Priority == wire.AdmissionRepair && !proposal.IsJoint
-			isAccepted := hasCapacity || (isFailover && n.Memory.FitsAsAdmitted(&s.blocks, 0))
-			proposal.IsFreeingMemory = !isAccepted && n.displaceBuddies(proposal.Prepare)
-			s.proposals.Answer(proposal, isAccepted, n.Peers)
+			// A failover needs only the log. If its blocks exceed the memory, a backed turn is suspended.
+			if isFailover := proposal.Priority == wire.AdmissionRepair && !proposal.IsJoint; !isFailover {
+				proposal.Shortage = s.claimCapacity(proposal.Priority)
+			}
+			s.proposals.Answer(proposal, proposal.Shortage == "", n.Peers)
 		}
 	}
 	if len(s.proposals) == 0 {

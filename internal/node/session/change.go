@@ -21,8 +21,7 @@ type change struct {
 	// hasTimedOut reports that the directory has left a request of the change unanswered.
 	hasTimedOut bool
 	// isUnsealed reports that a failover lets the current epoch continue (rule 27).
-	isUnsealed  bool
-	repairCheck repairCheck
+	isUnsealed bool
 }
 
 func (c *change) answerCalls(reply wire.Reply) {
@@ -63,7 +62,7 @@ func (s *Session) reconcileChange() {
 	if c.CanAbandon() {
 		s.reconcileAttempt()
 	}
-	if s.change != c || s.directoryCall != 0 || (c.Kind == reconfig.KindCreation && !s.confirmCreation()) {
+	if s.change != c || s.directoryCall != 0 {
 		return
 	}
 	maySwap := c.Kind != reconfig.KindMove || s.owner.followers.IsJointCommitted() // rule 18
@@ -88,9 +87,6 @@ func (s *Session) reconcileAttempt() {
 	if isNewRound && !s.requestFailover() {
 		return
 	}
-	if isNewRound && s.hasClient() && s.change.CanOfferMemory() {
-		s.change.OfferMemory(s.countCopyBlocks(), s.node.Memory.CountUnclaimedBlocks())
-	}
 	s.applyVerdict(s.change.ReconcileAttempt(s.getSize()))
 }
 
@@ -99,10 +95,7 @@ func (s *Session) HandlePrepareReply(from wire.MemberID, reply *wire.PrepareRepl
 	s.handleExtensionReply(from, reply)
 	isRefused := s.change != nil && s.change.HandlePrepareReply(from, reply)
 	if isRefused {
-		if reply.IsFreeingMemory {
-			s.change.AwaitFreedMemory()
-		}
-		s.applyVerdict(s.change.HandleRefusal(from, s.getSize()))
+		s.applyVerdict(s.change.HandleRefusal(from, reply.Resource, s.getSize()))
 	}
 }
 
@@ -111,14 +104,14 @@ func (s *Session) applyVerdict(verdict proposer.Verdict) {
 	case verdict == proposer.VerdictProtectionLost && !s.canWaitForMemory(), verdict == proposer.VerdictLastNode && s.hasClient():
 		s.proposeEnd(wire.CodeProtectionLost)
 	case verdict == proposer.VerdictNoCandidate && s.change.Kind == reconfig.KindCreation:
-		s.abandonChange(s.change.calls[0].RecordRefusal(call.ResourceBuddy))
+		s.abandonChange(s.change.calls[0].RecordRefusal(s.change.GetShortage()))
 	case verdict == proposer.VerdictNoCandidate:
 		s.abandonChange(wire.Reply{})
 	}
 }
 
-// canWaitForMemory reports whether the session is stored, has not expired, and has no client. Running
-// turns may hold the memory for its second copy only for a while.
+// canWaitForMemory reports whether the session is stored, has not expired, and has no client. The
+// logs that fill the other nodes may expire first.
 func (s *Session) canWaitForMemory() bool {
 	return !s.hasClient() && s.log.HasStoredTurn() && s.node.Now.Monotonic.Sub(s.usedAt) < s.node.Settings.IdleTimeout
 }

@@ -88,7 +88,6 @@ func (s *Session) getAnnouncedLength() int {
 
 func (s *Session) reconcileBlocks() {
 	n := s.node
-	s.blocks.SetYielding(s.change != nil && (s.change.IsYielding() || s.blocks.IsYielding())) // also during the session's end
 	if s.follower != nil {
 		s.blocks.Reconcile(n.Now.Monotonic, false, s.follower.CountOwnerBlocks())
 		n.Copier.StopPrefixCopy(&s.copy)

@@ -187,10 +187,13 @@ func (s *Session) reconcileFollower() clock.Monotonic {
 // renewRole reports whether a standby or learner still has an owner and can claim the
 // capacity. Unlike a buddy, it has not reserved the memory for a new turn.
 func (s *Session) renewRole(owner *peers.Peer) bool {
-	if s.follower.isDismissed || (isOrphaned(owner) && !s.hasVote()) {
+	if s.follower.isDismissed || s.blocks.IsSuspended() || (isOrphaned(owner) && !s.hasVote()) {
 		return false
 	}
 	shortage := s.claimCapacity(s.follower.GetAssignment().Priority)
+	if s.role == wire.RoleLearner && !s.follower.IsLogComplete() && !s.node.Memory.RequestLogSpace(&s.blocks, 0) {
+		return false
+	}
 	return shortage == "" && (s.role != wire.RoleStandby || s.hasVote() || s.node.Memory.FitsAllLogs())
 }
 

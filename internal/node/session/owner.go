@@ -152,7 +152,6 @@ func (o *owner) isSteady() bool {
 // reconcile returns when to look again.
 func (o *owner) reconcile() clock.Monotonic {
 	s := o.session
-	pendingNext := o.reconcilePendingTurn()
 	o.advanceCommit()
 	o.reconcileUsage()
 	o.reconcileGateways()
@@ -163,7 +162,7 @@ func (o *owner) reconcile() clock.Monotonic {
 		event.Duration = duration
 		s.reporter.Report(event)
 	}
-	next := min(pendingNext, o.reconcileLifetime(), o.reconcileRollout(), o.reconcileRunner(), o.reconcileFollowers())
+	next := min(o.reconcileLifetime(), o.reconcileRollout(), o.reconcileRunner(), o.reconcileFollowers())
 	o.needsAppend = o.needsAppend || o.followers.IsAppendDue()
 	o.requestFlush()
 	if o.publisher.IsFencing() || o.blockedSince != 0 {

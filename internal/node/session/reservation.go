@@ -1,10 +1,10 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/node/admission"
 	"github.com/caldera-inference/tandem/internal/node/session/call"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -14,10 +14,9 @@ const reservationDuration = time.Second
 
 // pendingTurn is a turn that waits for the capacity of the voters.
 type pendingTurn struct {
-	call        *call.Call
-	reserve     wire.Reserve
-	unanswered  []wire.MemberID
-	repairCheck repairCheck
+	call       *call.Call
+	reserve    wire.Reserve
+	unanswered []wire.MemberID
 }
 
 // serveNewTurn runs again once the call's input is rendered.
@@ -76,7 +75,7 @@ func (o *owner) reserveTurn(pending *pendingTurn) {
 	}
 }
 
-func (o *owner) refuseTurn(fullMember wire.MemberID, resource admission.Resource) {
+func (o *owner) refuseTurn(fullMember wire.MemberID, resource wire.Resource) {
 	c := o.pending.call
 	o.pending = nil
 	o.mover.NoteRefusal(fullMember)
@@ -98,11 +97,13 @@ func (s *Session) HandleReserveReply(from wire.MemberID, reply *wire.ReserveRepl
 		return
 	}
 	if !reply.Accepted {
-		o.refuseTurn(from, call.ResourceBuddy)
+		o.refuseTurn(from, cmp.Or(reply.Resource, wire.ResourceBuddy))
 		return
 	}
 	o.pending.unanswered = wire.RemoveMember(o.pending.unanswered, from)
-	o.reconcilePendingTurn()
+	if len(o.pending.unanswered) == 0 {
+		o.startPendingTurn()
+	}
 }
 
 func (o *owner) startPendingTurn() {
@@ -126,12 +127,12 @@ func (s *Session) keepCapacity(growthBytes int64) {
 	s.follower.reservedUntil = s.node.Now.Running.Add(reservationDuration)
 }
 
-// HandleReserve keeps a follower's capacity for an announced turn, and reports whether the turn
-// may start. A node that does not follow this owner will reject the turn's Append, which tells
+// HandleReserve keeps a follower's capacity for an announced turn, or returns the resource
+// that it lacks. A node that does not follow this owner will reject the turn's Append, which tells
 // the owner more than a refusal.
-func (s *Session) HandleReserve(from wire.MemberID, reserve *wire.Reserve) (isAccepted bool) {
+func (s *Session) HandleReserve(from wire.MemberID, reserve *wire.Reserve) wire.Resource {
 	if s.follower == nil || s.record.Owner != from {
-		return true
+		return ""
 	}
 	s.keepCapacity(min(max(reserve.GrowthBytes, 0), s.node.Settings.MemoryBytes))
 	shortage := s.claimCapacity(wire.AdmissionTurn)
@@ -139,5 +140,5 @@ func (s *Session) HandleReserve(from wire.MemberID, reserve *wire.Reserve) (isAc
 		s.follower.reservedUntil = 0
 		s.updateAccounts()
 	}
-	return shortage == ""
+	return shortage
 }

@@ -97,6 +97,7 @@ func (s *Session) computeCounts() (counts sessionstats.Entry) {
 	counts.StandbyCount = countIf(s.role == wire.RoleStandby)
 	counts.Transient = countIf(s.role == wire.RoleNone || s.role == wire.RoleLearner)
 	counts.Sealed = countIf(s.IsMember() && s.isSealed())
+	counts.AwaitingMemory = countIf(s.blocks.IsSuspended())
 	counts.Dependents = countIf(s.isAuthoritative())
 	counts.BackgroundJobs = countIf(s.hasBackgroundJob())
 	if s.follower != nil {

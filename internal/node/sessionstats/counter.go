@@ -15,6 +15,7 @@ type Counts struct {
 	// RepairingIdle is the part of Repairing that has no running turn.
 	RepairingIdle       int
 	Deferred, Ownerless int
+	AwaitingMemory      int
 	// Dependents need the node, now or in a proposed epoch.
 	Dependents int
 	// BackgroundJobs have been admitted by the queue, and wait for the directory or for the copy of a log.
@@ -28,10 +29,10 @@ type Counts struct {
 	StandbyLogBytes int
 }
 
-func (c *Counts) listFields() [21]*int {
+func (c *Counts) listFields() [22]*int {
 	return [...]*int{
 		&c.Owned, &c.Cached, &c.Generating, &c.BuddyCount, &c.StandbyCount, &c.Transient, &c.Repairing, &c.StandbyIncomplete, &c.SameRack, &c.Sealed,
-		&c.RepairingIdle, &c.Deferred, &c.Ownerless,
+		&c.RepairingIdle, &c.Deferred, &c.Ownerless, &c.AwaitingMemory,
 		&c.Dependents, &c.BackgroundJobs, &c.Moves, &c.Handovers, &c.Copies, &c.MissingBlocks, &c.UnrepairedBlocks, &c.StandbyLogBytes,
 	}
 }

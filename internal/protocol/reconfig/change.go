@@ -120,9 +120,6 @@ func (c *Change) CanAbandon() bool {
 // IsRetryDue reports whether RetryInterval has passed since the last failure.
 func (c *Change) IsRetryDue(now clock.Running) bool { return now >= c.retryAt }
 
-// SetOffer sets the wire.Prepare.Offer of the next attempts.
-func (c *Change) SetOffer(offer wire.MemoryOffer) { c.prepare.Offer = offer }
-
 // StartAttempt proposes buddies and standby under a number that exceeds all earlier ones of the node.
 func (c *Change) StartAttempt(attempt uint64, buddies []wire.MemberID, standby wire.MemberID) {
 	c.AbortAttempt()

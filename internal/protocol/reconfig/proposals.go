@@ -22,8 +22,8 @@ type Proposal struct {
 	*wire.Prepare
 	// IsAccepted is set once the candidate has the log and has said so.
 	IsAccepted bool
-	// IsFreeingMemory is that of the wire.PrepareReply that Answer sends.
-	IsFreeingMemory bool
+	// Shortage is the wire.PrepareReply.Resource that Answer sends.
+	Shortage wire.Resource
 
 	receivedAt, checkAt clock.Running
 	// extension, if not nil, replaces Prepare once the candidate has its log.
@@ -69,7 +69,7 @@ func (p *Proposals) AddPrepare(now clock.Running, prepare *wire.Prepare, sender 
 // Answer tells the proposer whether the candidate keeps proposal.
 func (p *Proposals) Answer(proposal *Proposal, isAccepted bool, sender wire.Sender) {
 	next := &proposal.Next
-	sender.Send(next.Proposer, &wire.PrepareReply{UID: next.UID, Attempt: next.Attempt, Accepted: isAccepted, Index: proposal.Index, IsFreeingMemory: proposal.IsFreeingMemory})
+	sender.Send(next.Proposer, &wire.PrepareReply{UID: next.UID, Attempt: next.Attempt, Accepted: isAccepted, Index: proposal.Index, Resource: proposal.Shortage})
 	proposal.IsAccepted = isAccepted
 	if !isAccepted {
 		p.RemoveAttempt(next.Proposer, next.Attempt)

@@ -11,11 +11,8 @@ const (
 	AdmissionNew AdmissionPriority = iota
 	// AdmissionTurn leaves capacity for takeovers and repair.
 	AdmissionTurn
-	// AdmissionRepair is limited only by memory.
+	// AdmissionRepair is limited only by memory, and in a failover only by that for the log. It stands for any higher value.
 	AdmissionRepair
-	// AdmissionSecondBuddy is limited only by memory, of which it leaves the part for repair. A session
-	// that has lost all its buddies needs that part to survive.
-	AdmissionSecondBuddy
 )
 
 // Role is a node's part in one epoch of a session.
@@ -75,18 +72,6 @@ type Prepare struct {
 	// Index, unless it is 0, is that of the Append with Checkpoint, which replaces the checkpoint of the
 	// attempt's earlier Prepare.
 	Index uint64 `cbor:"120,keyasint,omitempty"`
-	// Offer is set once all candidates of a failover have refused it.
-	Offer MemoryOffer `cbor:"180,keyasint,omitzero"`
-}
-
-// MemoryOffer asks a candidate that refuses a failover to replace buddies of its own turns by the proposer. The
-// proposer cannot hold the session's second copy, but it can free the memory for that on another node.
-type MemoryOffer struct {
-	// NeededBlocks is the memory that the second copy needs on one of Refusers.
-	NeededBlocks int        `cbor:"1,keyasint,omitempty"`
-	Refusers     []MemberID `cbor:"2,keyasint,omitempty"`
-	// FreeBlocks is the memory that the proposer has for other sessions.
-	FreeBlocks int `cbor:"3,keyasint,omitempty"`
 }
 
 // PrepareReply answers the Prepare of one attempt.
@@ -96,9 +81,8 @@ type PrepareReply struct {
 	Accepted bool   `cbor:"3,keyasint,omitempty"`
 	// Index is that of the Prepare from whose checkpoint the candidate would start.
 	Index uint64 `cbor:"120,keyasint,omitempty"`
-	// IsFreeingMemory accompanies a refusal while the candidate has moves for a Prepare.Offer, in progress
-	// or waiting for the swap of a failover.
-	IsFreeingMemory bool `cbor:"180,keyasint,omitempty"`
+	// Resource is the cause of a refusal for lack of capacity. The previous release names none.
+	Resource Resource `cbor:"410,keyasint,omitempty"`
 }
 
 // Abort promises that an attempt of the sender is not, and will never be, the
@@ -162,6 +146,8 @@ type ReserveReply struct {
 	UID      UID    `cbor:"1,keyasint,omitempty"`
 	ID       uint64 `cbor:"2,keyasint,omitempty"`
 	Accepted bool   `cbor:"3,keyasint,omitempty"`
+	// Resource is the cause of a refusal. The previous release names none.
+	Resource Resource `cbor:"410,keyasint,omitempty"`
 }
 
 // CorruptBlock tells an owner that a block arrived twice with the same wrong

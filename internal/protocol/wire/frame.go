@@ -72,7 +72,7 @@ const (
 	LoadDegraded
 	// LoadUnhealthy accompanies LoadDraining if the node is not shutting down, and so may recover.
 	LoadUnhealthy
-	// LoadMemoryExceeded means that the node's running turns are about to outgrow its memory. It asks
+	// LoadMemoryExceeded means that the node's running turns exceed its memory, or are about to. It asks
 	// the receiver to choose other buddies.
 	LoadMemoryExceeded
 	// LoadLacksDirectory replaces LoadReady if the node lacks only the directory, and so still serves its sessions.
@@ -98,9 +98,9 @@ type Load struct {
 	// IdleCount counts the owned sessions without a running turn, and PrefillTokens the tokens that
 	// the engine has yet to prefill. Only a frame to a gateway has them.
 	IdleCount, PrefillTokens int
-	// ReservedBlocks is the memory that the node cannot evict or has promised, with the copies that shared blocks may need, and LargestTurnBlocks
-	// that of its largest running turn. Only a frame to a node with Member.MemoryBytes has them.
-	ReservedBlocks, LargestTurnBlocks int
+	// ReservedBlocks is the memory that the node cannot evict or has promised. Only a frame to a node has
+	// it, and only above 5% of the memory, which keeps the frames of a lightly loaded node short.
+	ReservedBlocks int
 }
 
 // Has reports whether flag is set.
@@ -128,11 +128,11 @@ func (h *Header) Encode(buffer []byte) []byte {
 	for _, count := range [...]int{int(load.Flags), load.Generating, load.BuddyCount, load.FreeSlots, load.FreeBlocks, load.MissingBlocks, load.SharedBlocks} {
 		buffer = appendInt(buffer, count)
 	}
-	if load.IdleCount+load.PrefillTokens+load.ReservedBlocks+load.LargestTurnBlocks > 0 {
+	if load.IdleCount+load.PrefillTokens+load.ReservedBlocks > 0 {
 		buffer = appendInt(appendInt(buffer, load.IdleCount), load.PrefillTokens)
 	}
-	if load.ReservedBlocks+load.LargestTurnBlocks > 0 {
-		buffer = appendInt(appendInt(buffer, load.ReservedBlocks), load.LargestTurnBlocks)
+	if load.ReservedBlocks > 0 {
+		buffer = appendInt(appendInt(buffer, load.ReservedBlocks), 0) // the previous release reads two numbers
 	}
 	return endElement(buffer, bodyStart)
 }
@@ -154,7 +154,6 @@ func (h *Header) decode(flags byte, d *decoder) {
 	}
 	if len(d.data) > 0 {
 		h.Load.ReservedBlocks = d.readInt()
-		h.Load.LargestTurnBlocks = d.readInt()
 	}
 }
 

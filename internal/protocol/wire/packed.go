@@ -96,7 +96,8 @@ type BlockProgress struct {
 	Missing int
 	// Frontier is the index of the first absent block besides those.
 	Frontier int
-	// IsEvicted reports that the follower has no memory for its absent blocks.
+	// IsEvicted reports that the follower has given up its absent blocks. A buddy that waits for the memory
+	// of a running turn counts them as Missing instead, unless it runs the previous release.
 	IsEvicted bool
 }
 

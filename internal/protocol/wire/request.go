@@ -227,6 +227,8 @@ type Reply struct {
 	CallID  uint64 `cbor:"1,keyasint,omitempty"`
 	Code    Code   `cbor:"2,keyasint,omitempty"`
 	Message string `cbor:"3,keyasint,omitempty"`
+	// Resource may accompany CodeNoCapacity.
+	Resource Resource `cbor:"410,keyasint,omitempty"`
 	// Record is the newest record that the sender knows, if any.
 	Record Record `cbor:"4,keyasint,omitzero"`
 	// Key, Status, Turn and Charge are set with CodeOK, except for a delete.

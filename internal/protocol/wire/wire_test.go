@@ -17,7 +17,7 @@ import (
 	"github.com/caldera-inference/tandem/engine"
 )
 
-var exampleHeader = Header{SentAt: 900, Previous: 800, Echo: 7, LossAt: 6, Ping: true, HasDirectPath: true, Load: Load{LoadReady | LoadFull, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10}}
+var exampleHeader = Header{SentAt: 900, Previous: 800, Echo: 7, LossAt: 6, Ping: true, HasDirectPath: true, Load: Load{LoadReady | LoadFull, 1, 2, 3, 4, 5, 6, 7, 8, 9}}
 
 // equateAbsent equates nil and empty slices, and all signatures without hashes.
 var equateAbsent = cmp.Options{

@@ -149,7 +149,7 @@ func TestFullLinkKeepsPauses(t *testing.T) {
 		250: {},
 		365: {toleratedPause: 5 * time.Second},
 		394: {},
-		498: {toleratedPause: 4 * time.Second, violation: "^drain timeout "},
+		498: {violation: "^drain timeout "},
 	}, func(seed uint64, toleratedPause time.Duration) Result {
 		w := newFullLinkWorld(seed)
 		w.isRandom, w.toleratedPause = true, toleratedPause

@@ -238,21 +238,21 @@ func TestAdmittedTurnsHaveMemoryForMaxTokens(t *testing.T) {
 	})
 }
 
-// TestTurnsThatOutgrowTheirNodes starts three turns without max_tokens on two nodes.
+// TestTurnsThatOutgrowTheirNodes starts turns without max_tokens on two nodes. They pause only once an owner lacks the memory for its own.
 func TestTurnsThatOutgrowTheirNodes(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	const contextTokens, memoryBlocks = 24_000, 3400
-	startTurns := func(w *world) []*clientCall {
+	startTurns := func(w *world, turnCount, contextTokens int) []*clientCall {
 		w.config.TokenRate, w.config.MaxContextTokens = 0, contextTokens
 		w.startCluster()
-		return w.startTurns(3, 20, 0)
+		return w.startTurns(turnCount, 20, 0)
 	}
 	t.Run("move to new nodes", func(t *testing.T) {
 		t.Parallel()
-		w := newCapacityWorld(0, 2, memoryBlocks)
+		const contextTokens = 24_000
+		w := newCapacityWorld(0, 2, 3400)
 		requireNoViolation(t, w, func() {
-			calls := startTurns(w)
+			calls := startTurns(w, 3, contextTokens)
 			w.addNodes(2)
 			for calls[0].cursor < contextTokens*9/10 {
 				w.requireStreaming(calls, time.Second)
@@ -262,9 +262,9 @@ func TestTurnsThatOutgrowTheirNodes(t *testing.T) {
 	t.Run("report the pause", func(t *testing.T) {
 		t.Parallel()
 		const maxSilence = 12 * time.Second
-		w := newCapacityWorld(0, 2, memoryBlocks)
+		w := newCapacityWorld(0, 2, 5700)
 		requireNoViolation(t, w, func() {
-			calls := startTurns(w)
+			calls := startTurns(w, 5, 34_000)
 			w.faults.count++ // permits session_unavailable
 			for ; w.findOpenCall() != nil; w.runFor(time.Second) {
 				for _, call := range w.listOpenCalls() {
@@ -282,30 +282,6 @@ func TestTurnsThatOutgrowTheirNodes(t *testing.T) {
 				}
 			}
 		})
-	})
-}
-
-// TestSecondBuddiesLeaveMemoryForFailovers requires space for a late failover, once a full cluster has
-// added all the second buddies that it admits.
-func TestSecondBuddiesLeaveMemoryForFailovers(t *testing.T) {
-	t.Parallel()
-	w := newCapacityWorld(0, 5, 400)
-	w.config.BuddyCount, w.config.TokenRate = 2, 4
-	requireNoViolation(t, w, func() {
-		w.startCluster()
-		calls := w.startTurns(60, 100, 200)
-		// Three in ten sessions lose two members with any two nodes, and three nodes share their new copies.
-		var failoverBytes int64
-		for _, n := range w.nodes {
-			failoverBytes += n.host.GetStats().ReservedBytes / 3 / 10
-		}
-		w.crashNodes(w.nodes[0])
-		w.requireStreaming(calls, 10*time.Second)
-		for _, n := range w.nodes[1:] {
-			if freeBytes := w.config.MemoryBytes - n.host.GetStats().ReservedBytes; freeBytes < failoverBytes {
-				t.Errorf("%s has %d free bytes, expected at least %d", n.member.Name, freeBytes, failoverBytes)
-			}
-		}
 	})
 }
 

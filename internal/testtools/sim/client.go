@@ -60,6 +60,9 @@ func (c *clientCall) HandleReply(reply *wire.Reply) {
 	w := c.world
 	w.writeTrace("client-%d gets %+v", c.index, reply)
 	w.counts["reply "+string(reply.Code)]++
+	if reply.Resource != "" {
+		w.counts["refusal "+string(reply.Resource)]++
+	}
 	if c.hasEnded || c.history != nil {
 		w.failCheck("call order", "client-%d gets a second reply", c.index)
 	}

@@ -2,74 +2,60 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/node/host"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
-// TestSurvivorsOfTwoCrashesResume crashes two nodes of a full cluster. The others have memory for only
-// some sessions, which need that of the rest before the crashed nodes' registrations expire.
-func TestSurvivorsOfTwoCrashesResume(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	for seed := range uint64(4) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w := newCapacityWorld(seed, 5, 2000)
-			w.config.TokenRate, w.isConstrained = 10, true
-			requireNoViolation(t, w, func() {
-				w.startCluster()
-				calls := w.startTurns(90, 400, 400)
-				var reservedBytes int64
-				for _, n := range w.nodes {
-					reservedBytes += n.host.GetStats().ReservedBytes
-				}
-				copyBytes := reservedBytes / int64(2*len(calls))
-				fittingCount := 3 * int(w.config.MemoryBytes/copyBytes) / 2
-				if fittingCount >= len(calls) {
-					w.failCheck("test setup", "all %d sessions fit on three nodes", len(calls))
-				}
-				w.crashNodes(w.nodes[0])
-				w.runFor(2 * time.Second)
-				w.crashNodes(w.nodes[1])
-				hasStopped := func(call *clientCall) bool { return call.hasEnded || w.now-call.progressAt > maxPause }
-				for deadline := w.now + 2*wire.RegistrationTTL; w.now < deadline; w.runFor(checkInterval) {
-					calls = slices.DeleteFunc(calls, hasStopped)
-				}
-				// Sessions give up in a random order, which can leave memory unused on the last node.
-				if len(calls) < fittingCount*9/10 {
-					t.Errorf("%d streams have resumed within %v, expected nine tenths of the %d that fit", len(calls), maxPause, fittingCount)
-				}
-			})
-		})
+// sumStats adds up one figure of the running nodes.
+func (w *world) sumStats(getCount func(host.Stats) int) (sum int) {
+	for _, n := range w.nodes {
+		if !n.isDead {
+			sum += getCount(n.host.GetStats())
+		}
 	}
+	return sum
 }
 
-// TestYieldingSessionsUseNewNodes adds nodes after the sessions without a second copy have given up their memory.
-func TestYieldingSessionsUseNewNodes(t *testing.T) {
+func (w *world) countAwaitingMemory() int {
+	return w.sumStats(func(stats host.Stats) int { return stats.AwaitingMemory })
+}
+
+// TestFullClusterSurvivesTwoCrashes leaves memory for one copy of each turn's blocks, but not for two. All streams
+// must continue, those without a second copy as repairing, and no turn may be admitted before new nodes hold their blocks.
+func TestFullClusterSurvivesTwoCrashes(t *testing.T) {
 	t.Parallel()
-	w := newCapacityWorld(0, 5, 2000)
-	w.config.TokenRate, w.isConstrained = 10, true
-	requireNoViolation(t, w, func() {
-		w.startCluster()
-		calls := w.startTurns(90, 400, 400)
-		w.crashNodes(w.nodes[0])
-		w.runFor(2 * time.Second)
-		w.crashNodes(w.nodes[1])
-		w.runFor(maxPause)
-		w.addNodes(2)
-		for _, call := range calls {
-			if record := w.directory.records[call.request.Key]; record.Failure != "" || hasAnyMember(wire.Record{Owner: record.Owner, Buddies: record.Buddies}, w.nodes[:2]) {
-				t.Errorf("%+v has not got a new copy", record)
+	for seed := range longtest.Choose[uint64](1, 4) {
+		w := newCapacityWorld(seed, 5, 2000)
+		w.config.TokenRate = 4
+		requireNoViolation(t, w, func() {
+			w.startCluster()
+			calls := w.startTurns(90, 700, 150)
+			w.crashNodes(w.nodes[0])
+			w.requireStreaming(calls, 2*time.Second)
+			w.crashNodes(w.nodes[1])
+			w.requireStreaming(calls, 2*wire.RegistrationTTL)
+			awaitingCount := w.countAwaitingMemory()
+			w.requireStreaming(calls, time.Second)
+			repairingCount := w.sumStats(func(stats host.Stats) int { return stats.Repairing })
+			if awaitingCount == 0 || repairingCount < awaitingCount || repairingCount > len(calls)/2 {
+				t.Errorf("seed %d: of %d turns, %d await memory and %d are repairing", seed, len(calls), awaitingCount, repairingCount)
 			}
-		}
-		w.runFor(5 * time.Second)
-		w.requireStreaming(calls, 5*time.Second)
-	})
+			if openCount := len(w.startTurns(3, 1, 100)); openCount != len(calls) {
+				t.Errorf("seed %d: %d turns were admitted ahead of the repairs", seed, openCount-len(calls))
+			}
+			w.addNodes(2)
+			w.requireStreaming(calls, 3*time.Second)
+			if count := w.sumStats(func(stats host.Stats) int { return stats.AwaitingMemory + stats.Repairing }); count > 0 {
+				t.Errorf("seed %d: %d turns await memory or are repairing beside two new nodes", seed, count)
+			}
+		})
+	}
 }
 
 // TestSimultaneousLargeTurnsSurviveCrash starts two turns at the same moment, of which four nodes can repair only one.

@@ -75,7 +75,7 @@ func TestReservedTurnIsNotSuspended(t *testing.T) {
 				for calls[otherCount].cursor < maxTokens*98/100 {
 					w.requireStreaming(calls[otherCount:], checkInterval)
 				}
-				if !slices.ContainsFunc(calls, func(call *clientCall) bool { return w.now-call.progressAt > maxPause }) {
+				if w.countAwaitingMemory() == 0 {
 					w.failCheck("test setup", "no turn was suspended")
 				}
 			})

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
@@ -27,8 +26,8 @@ func runRackLossAfterRestarts(seed uint64, nodeCount, scatterWidth, restartCount
 	}).Violation
 }
 
-// TestNarrowScatterWidthKeepsReserve requires admission to count the overfull nodes that are no partners.
-func TestNarrowScatterWidthKeepsReserve(t *testing.T) {
+// TestNarrowScatterWidthSurvivesRackLoss admits turns beside overfull nodes that are no partners.
+func TestNarrowScatterWidthSurvivesRackLoss(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for seed := range uint64(3) {
@@ -40,13 +39,11 @@ func TestNarrowScatterWidthKeepsReserve(t *testing.T) {
 	}
 }
 
-// TestNarrowScatterWidthInLargeCluster shows that admission ignores the overfull nodes that are neither partners nor fallbacks.
+// TestNarrowScatterWidthInLargeCluster does so beside overfull nodes that are neither partners nor fallbacks.
 func TestNarrowScatterWidthInLargeCluster(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	var violations []string
 	if violation := runRackLossAfterRestarts(0, 24, 1, 6); violation != nil {
-		violations = append(violations, violation.Error())
+		t.Error(violation)
 	}
-	knownissue.Issue{Violation: "^stopped stream "}.CheckViolations(t, violations...)
 }

@@ -36,11 +36,11 @@ func TestRareSeeds(t *testing.T) {
 	checkKnownSeeds(t, map[uint64]knownSeed{
 		500010155: {toleratedPause: 5 * time.Second},
 		700117402: {toleratedPause: 4 * time.Second},
-		700139863: {toleratedPause: 4 * time.Second},
-		700157088: {toleratedPause: 5 * time.Second},
-		700189672: {toleratedPause: 5 * time.Second},
-		700138098: {violation: "^drain timeout"},
-		700164638: {violation: "^drain timeout"},
+		700139863: {},
+		700157088: {},
+		700189672: {},
+		700138098: {},
+		700164638: {},
 		840014626: {violation: "^unjustified cancellation"},
 	}, func(seed uint64, toleratedPause time.Duration) Result {
 		w := newRandomWorld(seed, nil)
@@ -55,8 +55,8 @@ func TestRareRolloutSeeds(t *testing.T) {
 	t.Parallel()
 	checkKnownSeeds(t, map[uint64]knownSeed{
 		1795: {toleratedPause: 4 * time.Second},
-		1875: {violation: "^rollout stalls"},
-		1460: {violation: "^wrong reply no_capacity"},
+		1875: {},
+		1460: {},
 		1640: {},
 		3012: {violation: "^wrong reply no_capacity"},
 	}, func(seed uint64, toleratedPause time.Duration) Result {

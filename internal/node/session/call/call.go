@@ -19,16 +19,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// The resources of a refusal besides those of package admission.
-const (
-	ResourceUsageLog admission.Resource = "usage_log"
-	ResourceBuddy    admission.Resource = "buddy"
-	ResourceDraining admission.Resource = "draining"
-	ResourceEngine   admission.Resource = "engine"
-	// ResourceRequests is the tenant's share of the memory for calls that are not rendered yet.
-	ResourceRequests admission.Resource = "requests"
-)
-
 // Services are the modules of the node that its calls use.
 type Services struct {
 	Settings  *nodeconfig.Settings
@@ -55,7 +45,7 @@ type Call struct {
 	digest   uint64
 	rendered *RenderJob
 	// shortage is the argument of RecordRefusal.
-	shortage admission.Resource
+	shortage wire.Resource
 	// addedBytes is the call's change to its session's wire.Charge.
 	addedBytes int64
 }

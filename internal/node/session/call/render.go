@@ -91,7 +91,7 @@ func (c *Call) IsRenderedFor(log *sessionlog.Log) bool {
 // CheckRendering returns the refusal for a failed rendering or for its turn, or the zero value.
 func (c *Call) CheckRendering() wire.Reply {
 	if c.services.IsUsageQueueFull && c.Request.Operation != wire.OperationCount {
-		return c.RecordRefusal(ResourceUsageLog)
+		return c.RecordRefusal(wire.ResourceUsageLog)
 	}
 	if c.rendered.err == nil {
 		return c.rendered.refusal
@@ -99,7 +99,7 @@ func (c *Call) CheckRendering() wire.Reply {
 	if err := c.rendered.GetTokenizerFailure(); err != nil {
 		c.services.Scheduler.RequestProbe()
 		c.services.Report(telemetry.Event{Kind: telemetry.EventEngineFailed, Cause: telemetry.Cause(err.Error()), Key: c.Request.Key})
-		return c.RecordRefusal(ResourceEngine)
+		return c.RecordRefusal(wire.ResourceEngine)
 	}
 	code := wire.CodeInvalidRequest
 	if errors.Is(c.rendered.err, engine.ErrContextTooLarge) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/caldera-inference/tandem/internal/node/admission"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/delivery"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
@@ -16,10 +15,12 @@ func formatRefusal(code wire.Code, format string, arguments ...any) wire.Reply {
 }
 
 // RecordRefusal returns the reply for a lack of resource. The refusal is counted with the reply.
-func (c *Call) RecordRefusal(resource admission.Resource) wire.Reply {
+func (c *Call) RecordRefusal(resource wire.Resource) wire.Reply {
 	c.shortage = resource
-	return formatRefusal(wire.CodeNoCapacity, "no capacity to protect a turn with an input of %d bytes and max_tokens %d (exhausted: %s)",
+	refusal := formatRefusal(wire.CodeNoCapacity, "no capacity to protect a turn with an input of %d bytes and max_tokens %d (exhausted: %s)",
 		c.Request.GetInputSize(), c.Request.MaxTokens, resource)
+	refusal.Resource = resource
+	return refusal
 }
 
 // NewAcceptance returns the successful reply for turn of the session with key and log.

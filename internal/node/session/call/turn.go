@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/node/admission"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -114,12 +113,12 @@ func (c *Call) limitTurn(log *sessionlog.Log, turn *wire.Turn, newTokenCount int
 		return formatRefusal(wire.CodeContextTooLarge, "with the input and max_tokens %d, the session's log needs %d bytes, and its limit is %d", turn.MaxTokens, finalSize, sessionlog.SizeLimit)
 	}
 	if float64(logSize) > settings.Budget.Rate*maxLogTransfer.Seconds() {
-		return c.RecordRefusal(admission.ResourceLink)
+		return c.RecordRefusal(wire.ResourceLink)
 	}
 	tokenBytes := float64(info.BlockSize)/float64(info.TokensPerBlock) + nodeconfig.LogBytesPerToken
 	fittingCount := int(float64(c.rendered.memoryLimit)/tokenBytes) - contextTokens
 	if fittingCount < 1 || (fittingCount < turn.MaxTokens && isEndless) {
-		return c.RecordRefusal(admission.ResourceMemory)
+		return c.RecordRefusal(wire.ResourceMemory)
 	}
 	turn.IsReserved = !isUpperBound && turn.MaxTokens > nodeconfig.GrowthHorizon && turn.MaxTokens <= fittingCount
 	turn.MaxTokens = min(turn.MaxTokens, fittingCount)

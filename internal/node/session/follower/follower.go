@@ -95,6 +95,9 @@ func (f *Follower) FollowLog() {
 	if f.HasNewTurn() {
 		f.ResetBase()
 	}
+	if f.blocks.IsSuspended() {
+		f.ExtendBase()
+	}
 }
 
 // ResetBase leaves the absent blocks of earlier output to repair, unless they are within the lag.
@@ -116,6 +119,10 @@ func (f *Follower) ExtendBase() {
 
 // GetBlockProgress returns what the next Ack will report.
 func (f *Follower) GetBlockProgress() wire.BlockProgress {
+	if f.blocks.IsSuspended() { // All blocks are left to repair, so no token waits for the node's memory.
+		blockCount := f.services.Settings.CountBlocks(len(f.log.GetTokens()))
+		return wire.BlockProgress{Missing: blockCount - f.blocks.CountHeld(), Frontier: blockCount}
+	}
 	base := min(f.baseBlocks, f.log.CountSettledBlocks())
 	if f.ownerBlocks+f.services.Settings.CountLagBlocks() >= base {
 		base = min(base, f.ownerBlocks) // an idle successor does not recompute its own lag

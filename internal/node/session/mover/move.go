@@ -62,7 +62,7 @@ func (m *Mover) DescribeSession(session *Session) planner.Session {
 	if m.followers.HasTurnOfOtherEngine() {
 		view.IsRebuilding, view.TurnNodes = false, m.followers.ListTurnNodes()
 	}
-	view.IsDisplaced, view.Refusers = m.isDisplaced, m.moveRefusers
+	view.Refusers = m.moveRefusers
 	view.IsLastAttempt = m.log.CountFaults() >= generation.MaxFaultCount
 	view.IsNodeQuiet = m.services.Totals.Moves+m.services.Totals.StandbyIncomplete == 0
 	view.IsNodeMoving, view.IsNodeMemoryExceeded = m.services.Totals.Moves > 0, m.services.Ledger.IsMemoryExceeded()

@@ -61,8 +61,6 @@ type Mover struct {
 	moveRefusers []wire.MemberID
 	// fullMember has just refused a turn for lack of capacity or of the owner's engine.
 	fullMember wire.MemberID
-	// isDisplaced is planner.Session.IsDisplaced.
-	isDisplaced bool
 
 	standby standbySearch
 }
@@ -101,7 +99,7 @@ func (m *Mover) SendFollow(follower *replica.Progress) {
 		LogLength: recency.LogLength, LogAge: m.services.Now.Monotonic.Sub(recency.ChangedAt), MayHoldVote: follower.MayHoldVote(),
 	}
 	if follower.Role == wire.RoleLearner {
-		follow.Priority = m.move.GetAdmissionPriority()
+		follow.Priority = m.move.Priority
 		follow.IsUrgent = follow.IsUrgent || m.move.IsAwaited
 	}
 	m.services.Peers.Send(follower.ID, &follow)

@@ -33,7 +33,6 @@ func (m *Mover) GetStandby() wire.MemberID { return m.standby.id }
 // ContinueFrom takes what the Mover of the previous epoch knew about candidates for standby.
 func (m *Mover) ContinueFrom(previous *Mover) {
 	m.standby.former = previous.standby.former
-	m.isDisplaced = previous.move.DisplacedBy != 0 && !m.record.HasMember(previous.move.Replaced)
 	m.standby.holders = append(m.standby.holders, previous.move.Replaced)
 	if m.record.Standby == previous.move.Replaced {
 		m.startRecordedStandby()

@@ -1,6 +1,7 @@
 package proposer
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/caldera-inference/tandem/internal/node/admission"
@@ -29,15 +30,16 @@ func (p *Proposer) ReconcileAttempt(size admission.Share) Verdict {
 	if index := slices.IndexFunc(p.ListUnprepared(), p.services.Peers.IsSuspected); index >= 0 {
 		return p.replaceCandidate(p.ListUnprepared()[index], size)
 	}
-	if p.GetPhase() != reconfig.PhaseSelecting || !p.IsRetryDue(p.services.Now.Running) || p.awaitsEnd() {
+	if p.GetPhase() != reconfig.PhaseSelecting || !p.IsRetryDue(p.services.Now.Running) {
 		return VerdictContinue
 	}
 	return p.selectCandidates(size)
 }
 
-// HandleRefusal replaces a candidate that has refused a session of size.
-func (p *Proposer) HandleRefusal(candidate wire.MemberID, size admission.Share) Verdict {
-	if !p.services.Peers.GetPeer(candidate).Load.Has(wire.LoadUnhealthy) {
+// HandleRefusal replaces a candidate that has refused a session of size. shortage is its wire.PrepareReply.Resource.
+func (p *Proposer) HandleRefusal(candidate wire.MemberID, shortage wire.Resource, size admission.Share) Verdict {
+	p.search.Shortage = cmp.Or(shortage, p.search.Shortage)
+	if shortage == wire.ResourceLogMemory { // any other cause passes, so it must not end the session
 		p.refusers = append(p.refusers, candidate)
 	}
 	return p.replaceCandidate(candidate, size)
@@ -84,12 +86,7 @@ func (p *Proposer) selectCandidates(size admission.Share) Verdict {
 // restartSearch follows a search that has run out of candidates.
 func (p *Proposer) restartSearch() Verdict {
 	isLost, hasRefusers := p.isProtectionLost(), len(p.refusers) > 0
-	if !p.IsYielding() && p.search.Streams > 0 && p.hasTimedOut() {
-		p.firstRefusers = p.refusers
-	}
-	p.lastRefusers, p.refusers = p.refusers, nil
-	p.SetOffer(wire.MemoryOffer{})
-	p.pendingSearchCount = max(p.pendingSearchCount-1, 0)
+	p.refusers = nil
 	p.search.Excluded = nil
 	p.PostponeAttempt(p.services.Now.Running)
 	switch {
@@ -105,37 +102,7 @@ func (p *Proposer) restartSearch() Verdict {
 // hasTimedOut applies protectionTimeout. It varies by session, because each that gives up frees memory
 // that may save another.
 func (p *Proposer) hasTimedOut() bool {
-	return p.pendingSearchCount == 0 && p.services.Now.Running.Sub(p.StartedAt) >= protectionTimeout+p.GetNext().UID.GetJitter(protectionTimeout/4)
-}
-
-// CanOfferMemory reports whether the next search is due, and follows one that candidates have refused.
-func (p *Proposer) CanOfferMemory() bool {
-	return len(p.lastRefusers) > 0 && p.IsRetryDue(p.services.Now.Running) && !p.awaitsEnd()
-}
-
-// OfferMemory adds a wire.MemoryOffer to the attempts of the next search.
-func (p *Proposer) OfferMemory(neededBlocks, freeBlocks int) {
-	p.SetOffer(wire.MemoryOffer{NeededBlocks: neededBlocks, Refusers: p.lastRefusers, FreeBlocks: freeBlocks})
-}
-
-// AwaitFreedMemory follows a refusal with IsFreeingMemory. The moves may end during the next search, after their
-// source has refused again, so only the search after that one shows whether they have sufficed.
-func (p *Proposer) AwaitFreedMemory() { p.pendingSearchCount = 2 }
-
-// IsYielding reports whether the failover of a running turn has found no memory for a copy within protectionTimeout. The
-// session cannot end without the proof of rule 13, but other failovers need its memory before that.
-func (p *Proposer) IsYielding() bool { return len(p.firstRefusers) > 0 }
-
-// awaitsEnd keeps a failover that yields from taking the memory that others have yielded, for as long as
-// a crashed member can stay registered and no further node is available.
-func (p *Proposer) awaitsEnd() bool {
-	if !p.IsYielding() || p.services.Now.Running.Sub(p.StartedAt) >= wire.RegistrationTTL {
-		return false
-	}
-	nodes := p.services.Peers
-	isRegistered := func(id wire.MemberID) bool { return nodes.GetPeer(id).Registered }
-	isNew := func(id wire.MemberID) bool { return nodes.IsUsable(id) && !slices.Contains(p.firstRefusers, id) }
-	return slices.ContainsFunc(p.others, isRegistered) && !slices.ContainsFunc(p.services.Planner.ListEligibleNodes(&p.search), isNew)
+	return p.services.Now.Running.Sub(p.StartedAt) >= protectionTimeout+p.GetNext().UID.GetJitter(protectionTimeout/4)
 }
 
 // wouldIsolateSession reports whether a failover to candidate may put all members behind a
@@ -150,7 +117,7 @@ func (p *Proposer) wouldIsolateSession(candidate wire.MemberID) bool {
 }
 
 // isProtectionLost reports whether no other member is left to save the session, and every eligible
-// node has refused it or has ended (rule 13). A silent node has done neither.
+// node has refused its log or has ended (rule 13). A silent node has done neither.
 func (p *Proposer) isProtectionLost() bool {
 	nodes := p.services.Peers
 	mayBeAlive := func(id wire.MemberID) bool { return !nodes.VerifyEnd(id) }

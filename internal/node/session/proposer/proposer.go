@@ -3,6 +3,7 @@
 package proposer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/node/admission"
@@ -64,14 +65,8 @@ type Proposer struct {
 	search planner.Search
 	// fixedStandby, unless 0, is the standby of each attempt.
 	fixedStandby wire.MemberID
-	// refusers have refused for lack of capacity, since the search last ran out of candidates.
+	// refusers have refused for lack of memory for the log, since the search last ran out of candidates.
 	refusers []wire.MemberID
-	// firstRefusers are the refusers with which IsYielding became true.
-	firstRefusers []wire.MemberID
-	// lastRefusers are those of the last search that ran out of candidates.
-	lastRefusers []wire.MemberID
-	// pendingSearchCount searches have yet to run out of candidates before the failover may time out.
-	pendingSearchCount int
 }
 
 func newProposer(services *Services, base Base, kind reconfig.Kind, prepare wire.Prepare) Proposer {
@@ -168,7 +163,7 @@ func NewMove(services *Services, base Base, move planner.Move, standby wire.Memb
 	} else if !move.AddsBuddy() {
 		next.Buddies = buddies
 	}
-	p := newProposer(services, base, reconfig.KindMove, wire.Prepare{Next: next, Priority: move.GetAdmissionPriority(), Cause: string(move.Reason)})
+	p := newProposer(services, base, reconfig.KindMove, wire.Prepare{Next: next, Priority: move.Priority, Cause: string(move.Reason)})
 	p.search.Holders = []wire.MemberID{standby, move.Replaced}
 	if !move.AddsBuddy() {
 		p.fixedStandby = standby
@@ -218,3 +213,6 @@ func (p *Proposer) IsSealing() bool {
 
 // ListHolders returns the candidates that the Proposer prefers.
 func (p *Proposer) ListHolders() []wire.MemberID { return p.search.Holders }
+
+// GetShortage returns the resource for whose lack the Proposer has found no candidate.
+func (p *Proposer) GetShortage() wire.Resource { return cmp.Or(p.search.Shortage, wire.ResourceBuddy) }

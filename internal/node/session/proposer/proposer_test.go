@@ -43,11 +43,11 @@ func TestCreationReplacesABoundedNumberOfCandidates(t *testing.T) {
 	p := NewCreation(services, base, 1, &wire.Request{}, []wire.MemberID{7})
 	requireAttempt(t, &p, p.ReconcileAttempt(size), 1, 1, 7, 2)
 	requireAttempt(t, &p, p.ReconcileAttempt(size), 1, 1, 7, 2)
-	requireAttempt(t, &p, p.HandleRefusal(2, size), 2, 1, 7, 3)
+	requireAttempt(t, &p, p.HandleRefusal(2, "", size), 2, 1, 7, 3)
 	n.Peers.HandleRefused(7)
 	requireAttempt(t, &p, p.ReconcileAttempt(size), 3, 1, 3, 4)
-	requireAttempt(t, &p, p.HandleRefusal(4, size), 4, 1, 3, 5)
-	nodetest.RequireEqual(t, "verdict of the fourth rejection", p.HandleRefusal(5, size), VerdictNoCandidate)
+	requireAttempt(t, &p, p.HandleRefusal(4, "", size), 4, 1, 3, 5)
+	nodetest.RequireEqual(t, "verdict of the fourth rejection", p.HandleRefusal(5, "", size), VerdictNoCandidate)
 }
 
 func TestCreationNeedsAllBuddies(t *testing.T) {
@@ -65,9 +65,9 @@ func TestFailoverTriesTheOtherBuddyThenTheStandbyThenAnyNode(t *testing.T) {
 	p := NewFailover(services, base, Failover{Failed: n.Peers.GetPeer(2), Standby: 5, Checkpoint: &wire.Checkpoint{}})
 	nodetest.RequireEqual(t, "Cause", p.Cause, telemetry.CauseOwnerCrashed)
 	requireAttempt(t, &p, p.ReconcileAttempt(size), 1, 1, 4)
-	requireAttempt(t, &p, p.HandleRefusal(4, size), 2, 1, 5)
-	requireAttempt(t, &p, p.HandleRefusal(5, size), 3, 1, 3)
-	p.HandleRefusal(3, size)
+	requireAttempt(t, &p, p.HandleRefusal(4, "", size), 2, 1, 5)
+	requireAttempt(t, &p, p.HandleRefusal(5, "", size), 3, 1, 3)
+	p.HandleRefusal(3, "", size)
 	p.ReconcileAttempt(size)
 	nodetest.RequireEqual(t, "phase after all have refused", p.GetPhase(), reconfig.PhaseSelecting)
 	n.AdvanceClocks(reconfig.RetryInterval)
@@ -97,15 +97,17 @@ func TestProtectionIsLostOnlyOnceTheOtherMemberIsGone(t *testing.T) {
 	}
 }
 
-func TestProtectionIsLostOnceAllOtherNodesHaveRefused(t *testing.T) {
-	n, services, base := newFixture(4, wire.Record{Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2}})
-	p := NewFailover(services, base, Failover{Failed: n.Peers.GetPeer(2), Checkpoint: &wire.Checkpoint{}})
-	repeatRefusals(n, 2)
-	n.Peers.SetMembers([]*wire.Member{n.Members[0], n.Members[2], n.Members[3]})
-	n.AdvanceClocks(protectionTimeout)
-	nodetest.RequireEqual(t, "verdict before any refusal", p.ReconcileAttempt(size), VerdictContinue)
-	for _, expected := range []Verdict{VerdictContinue, VerdictProtectionLost} {
-		nodetest.RequireEqual(t, "verdict of a refusal", p.HandleRefusal(p.GetNext().Buddies[0], size), expected)
+// A node of the previous release also refuses for lack of memory for blocks, and names no resource.
+func TestProtectionIsLostOnceAllOtherNodesHaveRefusedTheLog(t *testing.T) {
+	for lastShortage, expected := range map[wire.Resource]Verdict{wire.ResourceLogMemory: VerdictProtectionLost, "": VerdictContinue} {
+		n, services, base := newFixture(4, wire.Record{Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2}})
+		p := NewFailover(services, base, Failover{Failed: n.Peers.GetPeer(2), Checkpoint: &wire.Checkpoint{}})
+		repeatRefusals(n, 2)
+		n.Peers.SetMembers([]*wire.Member{n.Members[0], n.Members[2], n.Members[3]})
+		n.AdvanceClocks(protectionTimeout)
+		nodetest.RequireEqual(t, "verdict before any refusal", p.ReconcileAttempt(size), VerdictContinue)
+		nodetest.RequireEqual(t, "verdict of the first refusal", p.HandleRefusal(p.GetNext().Buddies[0], wire.ResourceLogMemory, size), VerdictContinue)
+		nodetest.RequireEqual(t, "verdict of the last refusal", p.HandleRefusal(p.GetNext().Buddies[0], lastShortage, size), expected)
 	}
 }
 
@@ -114,6 +116,6 @@ func TestMoveProposesOnlyItsTarget(t *testing.T) {
 		_, services, base := newFixture(5, wire.Record{Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2, 3}})
 		p := NewMove(services, base, move, 0)
 		requireAttempt(t, &p, p.ReconcileAttempt(size), 1, expected...)
-		nodetest.RequireEqual(t, "verdict of a rejection", p.HandleRefusal(move.Target, size), VerdictNoCandidate)
+		nodetest.RequireEqual(t, "verdict of a rejection", p.HandleRefusal(move.Target, "", size), VerdictNoCandidate)
 	}
 }

@@ -82,7 +82,7 @@ func (t *Tracker) lacksOnlyEvicted(follower *replica.Progress) bool {
 	return blocks.IsEvicted || (ownerMissing > t.services.Settings.CountLagBlocks() && blocks.Missing <= ownerMissing)
 }
 
-// IsSuspended reports whether follower has evicted blocks of the running turn.
+// IsSuspended reports whether follower has given up blocks of the running turn, as a buddy of the previous release can.
 func (t *Tracker) IsSuspended(follower *replica.Progress) bool {
 	return t.needsBlocks() && follower.Ack.Blocks.IsEvicted && follower.Ack.Length >= t.log.GetLastTurn().End && !t.hasOtherEngine(follower)
 }

@@ -1,7 +1,7 @@
-"""After two crashes in a full cluster, the streams that survive pause until the registrations expire.
+"""Five nodes are filled with running turns, and two crash 2 s apart.
 
-Five nodes are filled with running turns, and two crash 2 s apart. Some sessions must end with protection_lost,
-which frees the memory for the others. Expected: those resume within 3 s. The control omits the second crash.
+The others have memory for one copy of each turn's blocks, but not for two. Expected: every stream
+resumes within 3 s. The control omits the second crash.
 """
 
 import argparse
@@ -22,9 +22,9 @@ def check_survivors(cluster: Cluster, arguments: argparse.Namespace) -> str:
     if not arguments.control:
         cluster.nodes["node-4"].kill_process()
     time.sleep(10)
-    print(summarize_streams([stream for stream in streams if stream.events]))
-    survivors = [stream for stream in streams if not stream.outcome]
-    return summarize_streams(survivors) if any(stream.get_longest_pause() > 3 for stream in survivors) else ""
+    admitted = [stream for stream in streams if stream.events]
+    print(summarize_streams(admitted))
+    return summarize_streams(admitted) if any(stream.outcome or stream.get_longest_pause() > 3 for stream in admitted) else ""
 
 
 if __name__ == "__main__":

@@ -78,11 +78,10 @@ func TestFullClusterDrainsAfterReturn(t *testing.T) {
 	knownissue.Issue{Violation: "^the drain of seed [0-9]+ is incomplete$"}.CheckViolations(t, violations...)
 }
 
-// TestDisplacementKeepsRacks crashes a rack of a full cluster after a node of another shared rack has returned.
-// It shows that a turn without a member on the crashed rack can end up with both members on one rack.
-func TestDisplacementKeepsRacks(t *testing.T) {
+// TestRackLossLeavesOtherTurnsOnTwoRacks crashes a rack of a full cluster after a node of another shared rack
+// has returned. The moves that free memory must not put both members of an unaffected turn on one rack.
+func TestRackLossLeavesOtherTurnsOnTwoRacks(t *testing.T) {
 	t.Parallel()
-	var violations []string
 	for seed := range uint64(4) {
 		w := newCapacityWorld(seed, 5, 600)
 		w.config.TokenRate, w.config.LinkGbps, w.rackCount = 1, 10, 3
@@ -103,9 +102,8 @@ func TestDisplacementKeepsRacks(t *testing.T) {
 			w.crashNodes(victims...)
 			w.requireStreaming(calls, maxPause)
 			if index := slices.IndexFunc(unaffected, isOnOneRack); index >= 0 {
-				violations = append(violations, fmt.Sprintf("seed %d: owner and buddy of %s share a rack", seed, unaffected[index].request.Key))
+				t.Errorf("seed %d: owner and buddy of %s share a rack", seed, unaffected[index].request.Key)
 			}
 		})
 	}
-	knownissue.Issue{Violation: "^seed [0-9]+: owner and buddy of .* share a rack$"}.CheckViolations(t, violations...)
 }
