@@ -99,7 +99,7 @@ func (c *Call) start(ctx context.Context, operation wire.Request) (*wire.Reply, 
 		return reply, c.absenceError
 	default:
 		err := NewError(reply.Code, reply.Message)
-		err.IsInputRefused, err.Resource = reply.IsInputRefused, reply.Resource
+		err.IsInputRefused, err.RetryAfter, err.Resource = reply.IsInputRefused, reply.RetryAfter, reply.Resource
 		return reply, err
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -63,6 +64,8 @@ type Error struct {
 	Status int `json:"-"`
 	// IsInputRefused is wire.Reply.IsInputRefused.
 	IsInputRefused bool `json:"-"`
+	// RetryAfter is wire.Reply.RetryAfter.
+	RetryAfter time.Duration `json:"-"`
 }
 
 // NewError returns the error for code. An empty message selects the default.

@@ -153,7 +153,7 @@ func (s *Service) setRateLimitHeaders(header http.Header, owner tenant.Tenant) {
 // getRetrySeconds returns the Retry-After of a refusal. A GET can exceed only a limit on readers.
 func (s *Service) getRetrySeconds(request *http.Request, refusal *Error) int {
 	if refusal.Code != CodeQuotaExceeded || request.Method == http.MethodGet {
-		return 1
+		return max(int(refusal.RetryAfter.Seconds()), 1)
 	}
 	owner, _ := s.authenticateRequest(request) // A key that was just removed gives no usage.
 	return int(s.config.Ledger.GetRetryDelay(owner).Seconds()) + 1

@@ -22,8 +22,9 @@ func TranslateErrors(handle api.HandlerFunc) api.HandlerFunc {
 			err.Status, err.Param = http.StatusNotFound, "model"
 		case err.Code == wire.CodeContextTooLarge:
 			err.Status = http.StatusBadRequest
-		case err.Code == wire.CodeConflict:
-			writer.Header().Set("X-Should-Retry", "false") // The SDKs retry 409 by default.
+		case err.Code == wire.CodeConflict || err.RetryAfter > 0:
+			// The SDKs retry 409 by default, and may ignore a long Retry-After.
+			writer.Header().Set("X-Should-Retry", "false")
 		}
 		return err
 	}

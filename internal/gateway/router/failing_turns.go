@@ -63,7 +63,7 @@ func (d *dispatcher) holdRepeatedTurn(call *Call) bool {
 	}
 	switch turn := d.failingTurns[computeTurnDigest(&call.request.Request)]; {
 	case d.links.GetRunTime() < turn.refusedUntil:
-		d.endCall(call, &wire.Reply{Code: wire.CodeInvalidRequest, Message: "the model's engine has failed repeatedly while it ran this input"})
+		d.refuseInput(call, "ran", turn.refusedUntil)
 	case turn.isPending() && turn.call != call:
 		d.scheduleRetry(call)
 	default:

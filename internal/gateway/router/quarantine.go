@@ -136,13 +136,23 @@ func (d *dispatcher) applyQuarantine(call *Call) (isRefused bool) {
 	call.request.rendering.isInputUntested = input != nil && !input.hasSucceeded
 	switch {
 	case input != nil && input.confirmedCount >= maxConfirmedCount:
-		d.endCall(call, &wire.Reply{Code: wire.CodeInvalidRequest, Message: "the model's engine has failed repeatedly while it tokenized this input", IsInputRefused: true})
+		d.refuseInput(call, "tokenized", input.expiresAt)
 	case call.request.rendering.hasFailedLate:
 		d.endCall(call, &wire.Reply{Code: wire.CodeSessionUnavailable, Message: "the model's engine has failed or timed out while it tokenized this input", IsInputRefused: true})
 	default:
 		return false
 	}
 	return true
+}
+
+// refuseInput ends call, whose input is refused until the time until because engines have failed while they
+// did action with it. No count of failures proves the input invalid, so the refusal is retryable.
+func (d *dispatcher) refuseInput(call *Call, action string, until clock.Running) {
+	retryAfter := until.Sub(d.links.GetRunTime()).Truncate(time.Second) + time.Second
+	d.endCall(call, &wire.Reply{
+		Code: wire.CodeSessionUnavailable, IsInputRefused: true, RetryAfter: retryAfter,
+		Message: fmt.Sprintf("the model's engine has failed repeatedly while it %s this input, which is not tried again for %v", action, retryAfter),
+	})
 }
 
 // protectLastEngine ends call if its input may fail the engine of target, and no other engine of its models

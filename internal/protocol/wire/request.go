@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/caldera-inference/tandem/engine"
+import (
+	"time"
+
+	"github.com/caldera-inference/tandem/engine"
+)
 
 // Code is the outcome of a request or the cause of a stream's end.
 type Code string
@@ -245,6 +249,8 @@ type Reply struct {
 	Cell CellID `cbor:"-"`
 	// IsInputRefused is set by the gateway if the refusal follows an engine's failure on the request's input.
 	IsInputRefused bool `cbor:"-"`
+	// RetryAfter, unless 0, is how long the gateway will refuse that input without trying it.
+	RetryAfter time.Duration `cbor:"-"`
 }
 
 // Status is the state of a live session.

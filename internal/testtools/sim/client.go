@@ -71,6 +71,11 @@ func (c *clientCall) HandleReply(reply *wire.Reply) {
 			c.index, c.request.Operation, c.request.After, c.before, reply)
 	}
 	c.recordProgress()
+	if reply.RetryAfter > 0 { // No client waits that long.
+		w.counts["refused inputs"]++
+		c.hasEnded, c.isDecided = true, true
+		return
+	}
 	c.isDecided = reply.Code != wire.CodeSessionUnavailable && reply.Code != wire.CodeDirectoryUnavailable
 	switch reply.Code {
 	case wire.CodeOK:
@@ -112,12 +117,6 @@ func (c *clientCall) isReplyValid(reply *wire.Reply) bool {
 		}
 		return !hasPersisted
 	case wire.CodeInvalidRequest:
-		if input := string(request.Input); input == tokenizerPoison || input == hangingInput {
-			return true
-		}
-		if request.Seed == poisonSeed && !reply.Record.Exists() {
-			return w.counts["final restore_failed"] > 0 // the gateway refuses a repetition of that input
-		}
 		return reply.Record.UID != c.before.uid || request.After > c.before.lastEventID
 	case wire.CodeNoEvents:
 		return c.releaseState(reply, request.After, false)
@@ -128,6 +127,10 @@ func (c *clientCall) isReplyValid(reply *wire.Reply) bool {
 	case wire.CodeDirectoryUnavailable:
 		return w.faults.count > 0
 	case wire.CodeSessionUnavailable:
+		if reply.RetryAfter > 0 {
+			failsTokenizer := slices.Contains([]string{tokenizerPoison, hangingInput, coincidentInput}, string(request.Input))
+			return failsTokenizer || (request.Seed == poisonSeed && w.counts["final restore_failed"] > 0)
+		}
 		return w.canExceedPause()
 	}
 	return reply.Code == reply.Record.Failure && !w.isLive(reply.Record.UID)

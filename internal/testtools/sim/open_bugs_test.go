@@ -75,16 +75,6 @@ func (w *world) requireAnswer(input string) {
 	}
 }
 
-func TestThreeCoincidentCrashesRefuseNoInput(t *testing.T) {
-	t.Parallel()
-	w := newSpaciousWorld(0, 8)
-	w.mode, w.coincidentCrashCount = modeMultiple, 3
-	requireKnownViolation(t, w, "^wrong reply invalid_request .* while it tokenized this input", func() {
-		w.startCluster()
-		w.requireAnswer(coincidentInput)
-	})
-}
-
 func TestSlowRenderOfSerialTokenizerSucceeds(t *testing.T) {
 	t.Parallel()
 	w := newSpaciousWorld(0, 3)

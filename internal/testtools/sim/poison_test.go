@@ -29,8 +29,8 @@ func TestRepeatedInputCrashesThreeTokenizers(t *testing.T) {
 				w.startCallAt(w.gateways[0], request)
 				w.runFor(2 * time.Second)
 			}
-			if crashCount, refusalCount := w.counts["engine crashes"], w.counts["reply invalid_request"]; crashCount != 3 || refusalCount < 4 {
-				t.Errorf("operation %d crashed %d engines and got %d final refusals, expected 3 and at least 4", operation, crashCount, refusalCount)
+			if crashCount, refusalCount := w.counts["engine crashes"], w.counts["refused inputs"]; crashCount != 3 || refusalCount < 4 {
+				t.Errorf("operation %d crashed %d engines and got %d lasting refusals, expected 3 and at least 4", operation, crashCount, refusalCount)
 			}
 		})
 		if result.Violation != nil {
@@ -51,6 +51,22 @@ func TestTwoCoincidentCrashesRefuseNoInput(t *testing.T) {
 		if crashCount := w.counts["engine crashes"]; crashCount != w.coincidentCrashCount || call.cursor != 2 {
 			t.Errorf("%d engines crashed and %d events arrived, expected %d and 2", crashCount, call.cursor, w.coincidentCrashCount)
 		}
+	})
+}
+
+func TestInputSucceedsAfterThreeCoincidentCrashes(t *testing.T) {
+	t.Parallel()
+	w := newSpaciousWorld(0, 4)
+	w.mode, w.coincidentCrashCount = modeMultiple, 3
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		w.faults.count++
+		w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, Input: []byte(coincidentInput), MaxTokens: 1})
+		w.runFor(10*time.Minute + time.Second)
+		if count := w.counts["refused inputs"]; count != 1 {
+			t.Errorf("%d refusals have a RetryAfter, expected 1", count)
+		}
+		w.requireAnswer(coincidentInput)
 	})
 }
 
@@ -188,7 +204,7 @@ func TestRepeatedTurnCrashesEnginesOnce(t *testing.T) {
 				})
 				w.requireStreaming(calls, 500*time.Millisecond)
 			}
-			if crashCount, refusalCount := w.counts["engine crashes"], w.counts["reply invalid_request"]; crashCount > maxCrashCount || refusalCount != requestCount-1 {
+			if crashCount, refusalCount := w.counts["engine crashes"], w.counts["refused inputs"]; crashCount > maxCrashCount || refusalCount != requestCount-1 {
 				t.Errorf("seed %d: %d engines crashed and %d requests were refused, expected at most %d and %d", seed, crashCount, refusalCount, maxCrashCount, requestCount-1)
 			}
 		})

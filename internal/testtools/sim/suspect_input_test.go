@@ -32,8 +32,8 @@ func TestSuspectInputSparesLastEngine(t *testing.T) {
 						w.failCheck("no engine", "operation %d has crashed all %d engines", request.Operation, nodeCount)
 					}
 				}
-				if crashCount, refusalCount := w.counts["engine crashes"], w.counts["reply invalid_request"]; crashCount != 3 || refusalCount == 0 {
-					t.Errorf("operation %d crashed %d of %d engines and got %d final refusals, expected 3 crashes and a refusal", request.Operation, crashCount, nodeCount, refusalCount)
+				if crashCount, refusalCount := w.counts["engine crashes"], w.counts["refused inputs"]; crashCount != 3 || refusalCount == 0 {
+					t.Errorf("operation %d crashed %d of %d engines and got %d lasting refusals, expected 3 crashes and a refusal", request.Operation, crashCount, nodeCount, refusalCount)
 				}
 			})
 		}
@@ -59,8 +59,8 @@ func TestConcurrentSuspectInputsSpareLastEngine(t *testing.T) {
 					}
 				}
 			}
-			if w.counts["reply invalid_request"] == 0 {
-				t.Errorf("seed %d has no final refusal", seed)
+			if w.counts["refused inputs"] == 0 {
+				t.Errorf("seed %d has no lasting refusal", seed)
 			}
 		})
 	}
@@ -124,13 +124,12 @@ func TestHangingInputIsAnsweredAfterOneTimeout(t *testing.T) {
 	requireNoViolation(t, w, func() {
 		w.startCluster()
 		w.faults.count++
-		for index, expected := range []wire.Code{wire.CodeSessionUnavailable, wire.CodeSessionUnavailable, wire.CodeInvalidRequest} {
-			counterName := "reply " + string(expected)
+		for index, counterName := range []string{"reply session_unavailable", "reply session_unavailable", "refused inputs"} {
 			previousCount := w.counts[counterName]
 			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, Input: []byte(hangingInput), MaxTokens: 1})
 			w.runFor(hangDuration + time.Second)
 			if w.counts[counterName] != previousCount+1 {
-				w.failCheck("call hangs", "attempt %d has no reply %s after %v", index, expected, hangDuration+time.Second)
+				w.failCheck("call hangs", "attempt %d has not added to %q after %v", index, counterName, hangDuration+time.Second)
 			}
 		}
 	})
