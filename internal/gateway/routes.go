@@ -113,6 +113,12 @@ func describeUnknownRoute(mux *http.ServeMux, header http.Header, request *http.
 	if len(allowed) == 0 {
 		return api.NewError(wire.CodeNotFound, fmt.Sprintf("the API has no path %.200q%s", request.URL.Path, suggestPath(mux, request.URL)))
 	}
+	if request.Header.Get("Sec-WebSocket-Key") != "" || strings.EqualFold(request.Header.Get("Upgrade"), "websocket") {
+		// Codex CLI falls back to HTTP at once on this status, and retries any other.
+		err := api.NewError(api.CodeMethodNotAllowed, "WebSockets are not supported; use "+strings.Join(allowed, " or "))
+		err.Status = http.StatusUpgradeRequired
+		return err
+	}
 	header.Set("Allow", strings.Join(allowed, ", "))
 	return api.NewError(api.CodeMethodNotAllowed, fmt.Sprintf("the path supports %s, not %.16s", header.Get("Allow"), request.Method))
 }

@@ -47,8 +47,11 @@ func (h handlers) createMessage(writer http.ResponseWriter, request *api.Request
 			return conversation.ServeCompactingTurn(writer, parsed.items, compactingFormat{parsed.format, parsed, conversation})
 		}
 	}
-	input := parsed.options.NewWholeInput(parsed.items)
-	return completion.ServeEphemeralTurn(h.service, writer, request, input, parsed.options, parsed.format)
+	plan, operation, err := conversation.PlanTurn(parsed.items)
+	if err != nil {
+		return err
+	}
+	return completion.ServeEphemeralTurn(h.service, writer, request, operation, plan, parsed.format)
 }
 
 func (h handlers) countTokens(writer http.ResponseWriter, request *api.Request) *api.Error {
@@ -69,6 +72,7 @@ func (h handlers) countTokens(writer http.ResponseWriter, request *api.Request) 
 	if parsed.format.contextReport != nil {
 		result["context_management"] = map[string]uint64{"original_input_tokens": tokenCount + clearedCount}
 	}
+	parsed.options.ReportIgnored(writer.Header())
 	api.WriteJSON(writer, result)
 	return nil
 }

@@ -9,9 +9,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 )
 
-// errorPrefix marks the result of a failed tool call, for which templates have no field.
-const errorPrefix = "Error: "
-
 // readBlock returns a content block of a message by role. The model sees the steps of a
 // hosted tool as a call of a function and its result.
 func (r *messageRequest) readBlock(role engine.Role, blockType string, block *jsonbody.Object) (item completion.Item) {
@@ -42,9 +39,6 @@ func (r *messageRequest) readBlock(role engine.Role, blockType string, block *js
 // readResult adds the content of a tool's result to item.
 func (r *messageRequest) readResult(item *completion.Item, blockType string, result *jsonbody.Object) {
 	r.options.AllowMedia()
-	if result.GetField("is_error").GetBool() || result.GetField("status").GetString() == "failed" {
-		item.Texts = append(item.Texts, errorPrefix)
-	}
 	content := result.GetField("content")
 	switch {
 	case content.IsString():
@@ -57,6 +51,11 @@ func (r *messageRequest) readResult(item *completion.Item, blockType string, res
 		// The results of hosted tools are encrypted, or refer to files on Anthropic's servers.
 		item.Texts = append(item.Texts, r.options.OmitContent(result.Value, "The result"))
 	}
+	status := result.GetField("status").GetString()
+	if result.GetField("is_error").GetBool() {
+		status = "failed"
+	}
+	item.AddStatus(status)
 }
 
 // readContent adds the text of block to item, and any tool that it loads.
@@ -68,15 +67,9 @@ func (r *messageRequest) readContent(item *completion.Item, block *jsonbody.Obje
 	case "document":
 		texts = r.readDocument(block)
 	case "tool_reference":
-		r.loadNamedTool(item, block.GetField("tool_name").Require().GetString())
-	case "tool_addition":
-		r.readAddedTool(item, block.GetField("tool").Require().GetObject())
-	case "tool_removal":
-		tool := block.GetField("tool").Require()
-		texts = []string{"You can no longer call this tool: " + string(tool.GetObjectJSON()) + "\n"}
-		if reference := tool.GetObject(); reference.GetField("type").GetString() == "tool_reference" {
-			r.removedTools[reference.GetField("name").GetString()] = true
-		}
+		r.loadNamedTool(item, block.GetField("tool_name"))
+	case "tool_addition", "tool_removal":
+		r.readToolChange(item, block)
 	default:
 		item.Texts = append(item.Texts, r.options.ReadTextPart(block))
 		return
@@ -93,29 +86,6 @@ func (r *messageRequest) readDocument(block *jsonbody.Object) []string {
 		return append(heading, r.options.OmitMedia(block.Value, sourceType, "A file"))
 	}
 	return slices.Concat(heading, readLines(source, "data"), r.options.ReadTexts(source.GetField("content")))
-}
-
-func (r *messageRequest) readAddedTool(item *completion.Item, addition *jsonbody.Object) {
-	switch addition.GetField("type").GetString() {
-	case "tool_reference":
-		r.loadNamedTool(item, addition.GetField("name").Require().GetString())
-	case "tool_definition":
-		if tool, isSupported := readTool(addition.GetField("definition").Require().GetObject(), r.options); isSupported {
-			item.LoadTool(tool)
-			r.options.RedefineTool(tool)
-			delete(r.removedTools, tool.Function.Name)
-		}
-	default:
-		r.options.OmitTool(addition)
-	}
-}
-
-// loadNamedTool adds only the name of a tool that the model already knows.
-func (r *messageRequest) loadNamedTool(item *completion.Item, name string) {
-	delete(r.removedTools, name)
-	if !r.options.LoadDeferredTool(item, name) {
-		item.Texts = append(item.Texts, name+"\n")
-	}
 }
 
 // readLines returns one line for each of the named fields that is not empty.

@@ -29,7 +29,7 @@ func (r *messageRequest) readCompactEdit(edit *jsonbody.Object) {
 	}
 }
 
-// readCompaction reads the option that requests only a summary. It must follow the other options.
+// readCompaction reads the option that requests only a summary.
 func (r *messageRequest) readCompaction(field jsonbody.Value) {
 	if field.IsEmpty() {
 		return
@@ -40,12 +40,33 @@ func (r *messageRequest) readCompaction(field jsonbody.Value) {
 	}
 	r.options.SummaryPrompt = strings.TrimSpace(compaction.GetField("instructions").GetString())
 	r.options.CheckUnreadOptions(compaction)
-	r.options.RequestSummary()
+	r.options.IsCompaction = true
+}
+
+// readCompactionBlock adds the items of block, and reports whether it has a summary.
+func (r *messageRequest) readCompactionBlock(block *jsonbody.Object) (hasSummary bool) {
+	summary := block.GetField("content").GetString()
+	if summary == "" {
+		r.options.IgnoreUnreadFields(block)
+		return false
+	}
+	if r.unreadSummaryCount--; r.unreadSummaryCount == 0 {
+		r.options.UnloadDeferredTools()
+	}
+	r.readSummarizedToolChanges(block.GetField("tool_changes"))
+	r.items = append(r.items, completion.NewSummaryItem(summary, true))
+	r.options.IgnoreUnreadFields(block)
+	return true
 }
 
 // newCompactionBlock returns a block whose content is null unless summary is complete.
-func newCompactionBlock(summary *completion.Output) contentBlock {
-	return contentBlock{Type: "compaction", Content: jsonbody.Append(nil, jsonbody.MakeNullable(summary.GetSummary()))}
+func (f messageFormat) newCompactionBlock(summary *completion.Output) contentBlock {
+	text := summary.GetSummary()
+	block := contentBlock{Type: "compaction", Content: jsonbody.Append(nil, jsonbody.MakeNullable(text))}
+	if text != "" {
+		block.ToolChanges = f.toolChanges
+	}
+	return block
 }
 
 // compactingFormat is the completion.CompactingFormat of messages.
@@ -59,17 +80,22 @@ func (compactingFormat) AppendErrorEvent(buffer []byte, err *api.Error) []byte {
 	return appendErrorEvent(buffer, err)
 }
 
-func (f compactingFormat) StartAnswer(header http.Header, summary *completion.Output) (*completion.Turn, *api.Error) {
+func (f compactingFormat) StartAnswer(header http.Header, summary *completion.Output) (*completion.Turn, *completion.Plan, *api.Error) {
 	f.summary = summary
 	parsed := f.parsed
 	if text := summary.GetSummary(); text != "" {
-		parsed.items = parsed.options.ReplaceWithSummary(parsed.items, text)
+		parsed.items = completion.ReplaceWithSummary(parsed.items, text)
 	}
-	request, operation := f.conversation.Request, parsed.options.NewWholeInput(parsed.items)
+	plan, operation, err := f.conversation.PlanTurn(parsed.items)
+	if err != nil {
+		return nil, nil, err
+	}
+	request := f.conversation.Request
 	if completion.HasIdempotencyKey(request) {
 		operation.Source, _ = cbor.Marshal(savedSummary{completion.HashRequest(request), []byte(summary.GetSummary()), summary.Done, summary.SummaryTurn}) // A savedSummary cannot fail.
 	}
-	return completion.StartEphemeralTurn(f.conversation.Service, header, request, operation, parsed.options)
+	turn, err := completion.StartEphemeralTurn(f.conversation.Service, header, request, operation, plan)
+	return turn, plan, err
 }
 
 // savedSummary is the Source of an answer with an idempotency key.

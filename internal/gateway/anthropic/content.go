@@ -53,11 +53,16 @@ func (r *messageRequest) readMessage(message *jsonbody.Object, precedesUser bool
 	if !slices.Contains(messageRoles, role) {
 		roleField.RecordRefusal("must be user, assistant or system, got %s", roleField)
 	}
-	content := message.GetField("content")
+	content, outputConfig := message.GetField("content"), message.GetField("output_config").GetObject()
+	r.readEffort(outputConfig.GetField("effort"))
+	r.options.CheckUnreadOptions(outputConfig)
 	if isClearedByUser(message.GetField("clear_at"), role) && precedesUser {
 		return
 	}
 	r.options.CheckUnreadContent(message, !content.IsEmpty())
+	if content.IsEmpty() && !outputConfig.IsEmpty() {
+		return
+	}
 	r.endsWithAssistant = false
 	if content.Require().IsString() {
 		r.endsWithAssistant = role == engine.RoleAssistant && !content.IsEmpty()
@@ -73,12 +78,8 @@ func (r *messageRequest) readMessage(message *jsonbody.Object, precedesUser bool
 			continue
 		}
 		if blockType == "compaction" {
-			if summary := block.GetField("content").GetString(); summary != "" {
-				r.items = append(r.items, completion.NewSummaryItem(summary, true))
+			if r.readCompactionBlock(block) {
 				r.endsWithAssistant, lastKind = false, 0
-				if r.unreadSummaryCount--; r.unreadSummaryCount == 0 {
-					r.options.UnloadDeferredTools()
-				}
 			}
 			continue
 		}
@@ -88,6 +89,7 @@ func (r *messageRequest) readMessage(message *jsonbody.Object, precedesUser bool
 			last := &r.items[len(r.items)-1]
 			last.Texts = append(last.Texts, item.Texts...)
 			last.Tools = append(last.Tools, item.Tools...)
+			last.ToolChanges = append(last.ToolChanges, item.ToolChanges...)
 		} else {
 			r.items = append(r.items, item)
 		}

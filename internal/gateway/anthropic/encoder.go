@@ -102,9 +102,13 @@ func (e *messageEncoder) appendBlockStart(buffer []byte, fragment completion.Fra
 // appendCompactionBlock appends a whole block, whose only delta has its content.
 func (e *messageEncoder) appendCompactionBlock(buffer []byte, summary *completion.Output) []byte {
 	e.openKind = completion.KindText
-	buffer = append(e.appendBlockHead(buffer, "content_block_start"), `,"content_block":{"type":"compaction","content":null}`+eventEnd...)
+	block := e.format.newCompactionBlock(summary)
+	content := block.Content
+	block.Content = []byte("null")
+	buffer = append(e.appendBlockHead(buffer, "content_block_start"), `,"content_block":`...)
+	buffer = append(jsonbody.Append(buffer, block), eventEnd...)
 	buffer = append(e.appendBlockHead(buffer, "content_block_delta"), `,"delta":{"type":"compaction_delta","content":`...)
-	return e.appendBlockStop(append(append(buffer, newCompactionBlock(summary).Content...), "}"+eventEnd...))
+	return e.appendBlockStop(append(append(buffer, content...), "}"+eventEnd...))
 }
 
 // appendBlockStop ends the open block, if any.

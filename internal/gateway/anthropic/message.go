@@ -25,15 +25,16 @@ type message struct {
 }
 
 type contentBlock struct {
-	Type      string          `json:"type"`
-	Text      *string         `json:"text,omitempty"`
-	Thinking  *string         `json:"thinking,omitempty"`
-	Signature *string         `json:"signature,omitempty"`
-	ID        string          `json:"id,omitempty"`
-	Name      string          `json:"name,omitempty"`
-	Input     json.RawMessage `json:"input,omitempty"`
-	Caller    json.RawMessage `json:"caller,omitempty"`
-	Content   json.RawMessage `json:"content,omitempty"`
+	Type        string            `json:"type"`
+	Text        *string           `json:"text,omitempty"`
+	Thinking    *string           `json:"thinking,omitempty"`
+	Signature   *string           `json:"signature,omitempty"`
+	ID          string            `json:"id,omitempty"`
+	Name        string            `json:"name,omitempty"`
+	Input       json.RawMessage   `json:"input,omitempty"`
+	Caller      json.RawMessage   `json:"caller,omitempty"`
+	Content     json.RawMessage   `json:"content,omitempty"`
+	ToolChanges []json.RawMessage `json:"tool_changes,omitempty"`
 }
 
 type stopCause struct {
@@ -105,6 +106,8 @@ type messageFormat struct {
 	hidesOutput bool
 	// contextReport is nil unless the request has context_management.
 	contextReport *contextReport
+	// toolChanges holds the tool_changes of a compaction block.
+	toolChanges []json.RawMessage
 	// summary is the turn that preceded the message's own, if any.
 	summary *completion.Output
 }
@@ -125,24 +128,24 @@ func (messageFormat) AppendErrorBody(err *api.Error, buffer []byte) []byte {
 	return appendErrorBody(err, buffer)
 }
 
-func (f messageFormat) NewEncoder(turn *completion.Turn, options *completion.Options) api.Encoder {
+func (f messageFormat) NewEncoder(turn *completion.Turn, plan *completion.Plan) api.Encoder {
 	return &messageEncoder{
-		format: f, turn: turn, model: options.Model, maxTokens: options.MaxTokens,
-		isCompaction: options.IsCompaction, splitter: completion.NewSplitter(options.Stop),
+		format: f, turn: turn, model: plan.Model, maxTokens: plan.MaxTokens,
+		isCompaction: plan.IsCompaction, splitter: completion.NewSplitter(plan.Stop),
 	}
 }
 
-func (f messageFormat) NewResult(turn *completion.Turn, options *completion.Options, output completion.Output) any {
-	result := newEmptyMessage(turn, options.Model)
-	result.stopCause = newStopCause(output.Summary, options.MaxTokens, options.IsCompaction)
+func (f messageFormat) NewResult(turn *completion.Turn, plan *completion.Plan, output completion.Output) any {
+	result := newEmptyMessage(turn, plan.Model)
+	result.stopCause = newStopCause(output.Summary, plan.MaxTokens, plan.IsCompaction)
 	result.Usage = f.newUsage(output.Done)
 	result.ContextReport = f.contextReport
-	if options.IsCompaction {
-		result.Content = append(result.Content, newCompactionBlock(&output))
+	if plan.IsCompaction {
+		result.Content = append(result.Content, f.newCompactionBlock(&output))
 		return result
 	}
 	if f.summary != nil {
-		result.Content = append(result.Content, newCompactionBlock(f.summary))
+		result.Content = append(result.Content, f.newCompactionBlock(f.summary))
 	}
 	for index, part := range output.Parts {
 		if f.isShown(part.Kind) {

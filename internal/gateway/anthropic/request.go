@@ -11,7 +11,7 @@ import (
 
 // ignoredOptions select services that do not change the output.
 var ignoredOptions = []string{
-	"billing_policy", "diagnostics", "fallbacks", "inference_geo", "resumption", "server_timeout_minutes", "thread",
+	"billing_policy", "diagnostics", "fallback_credit_token", "fallbacks", "inference_geo", "resumption", "server_timeout_minutes", "thread",
 }
 
 // messageRequest is a request to create a message or to count its input.
@@ -23,8 +23,7 @@ type messageRequest struct {
 	clearingEdits     []clearingEdit
 	// unreadSummaryCount counts the compaction blocks after the block that is being read.
 	unreadSummaryCount int
-	// removedTools holds the names that a tool_removal has named, and no later block has loaded.
-	removedTools map[string]bool
+	toolChanges        toolChanges
 	// compactionRule is nil unless the request has one.
 	compactionRule *compactionRule
 }
@@ -38,7 +37,7 @@ func parseRequest(content []byte) (*messageRequest, *api.Error) {
 	body.GetField("model").Require()
 	options := &completion.Options{IsStreamed: body.GetField("stream").GetBool()}
 	options.ReadModel(body)
-	r := &messageRequest{removedTools: map[string]bool{}, options: options, format: &messageFormat{}}
+	r := &messageRequest{toolChanges: toolChanges{isInSystemMessage: map[string]bool{}}, options: options, format: &messageFormat{}}
 	r.format.hidesOutput = body.GetField("max_tokens").Equals("0")
 	if r.format.hidesOutput {
 		options.MaxTokens = 1 // the shortest turn
@@ -59,11 +58,7 @@ func parseRequest(content []byte) (*messageRequest, *api.Error) {
 	r.format.showsThinking = options.Parameters.Reasoning != completion.EffortNone
 	outputConfig := body.GetField("output_config").GetObject()
 	options.ReadFormat(outputConfig.GetField("format"))
-	if r.format.showsThinking {
-		options.ReadEffort(outputConfig.GetField("effort"))
-	} else {
-		options.IgnoreField(outputConfig.GetField("effort"))
-	}
+	r.readEffort(outputConfig.GetField("effort"))
 	options.IgnoreField(outputConfig.GetField("task_budget"))
 	options.CheckUnreadOptions(outputConfig)
 
@@ -77,63 +72,21 @@ func parseRequest(content []byte) (*messageRequest, *api.Error) {
 	if messages.IsEmpty() || len(r.items) == 0 {
 		messages.RecordRefusal("must have at least one message")
 	}
-	options.SelectTools(r.items)
+	r.format.toolChanges = r.toolChanges.listBlocks()
 	readToolChoice(body.GetField("tool_choice"), options)
-	options.ExcludeTools(r.removedTools, body.GetField("tool_choice"))
 	r.readContextManagement(body.GetField("context_management"))
 	r.readCompaction(body.GetField("compaction"))
 	options.CheckUnreadOptions(body)
 	return r, body.GetError()
 }
 
-func readTools(body *jsonbody.Object, options *completion.Options) {
-	var tools []completion.Tool
-	for element := range body.GetField("tools").ListElements("an array") {
-		if tool, isSupported := readTool(element.GetObject(), options); isSupported {
-			tools = append(tools, tool)
-		}
+// readEffort applies an effort only to a request that asks for reasoning.
+func (r *messageRequest) readEffort(field jsonbody.Value) {
+	if r.format.showsThinking {
+		r.options.ReadEffort(field)
+	} else {
+		r.options.IgnoreField(field)
 	}
-	options.DeclareTools(tools)
-	for server := range body.GetField("mcp_servers").ListElements("an array") {
-		options.OmitTool(server.GetObject())
-	}
-}
-
-// readTool omits Anthropic's own tools, which have a versioned type and no schema.
-func readTool(object *jsonbody.Object, options *completion.Options) (tool completion.Tool, isSupported bool) {
-	toolType := object.GetField("type")
-	switch toolType.GetString() {
-	case "", "custom":
-		return options.ReadFunction("", object, "input_schema"), true
-	case "function":
-		toolType.RecordRefusal("must be custom, with name and input_schema; function is OpenAI's notation")
-	default:
-		options.OmitTool(object)
-	}
-	return completion.Tool{}, false
-}
-
-func readToolChoice(field jsonbody.Value, options *completion.Options) {
-	if field.IsNull() {
-		return
-	}
-	choice := field.GetObject()
-	choiceType := choice.GetField("type").Require()
-	switch choiceType.GetString() {
-	case "auto":
-		options.Parameters.ToolChoice = engine.ToolChoiceAuto
-	case "none":
-		options.Parameters.ToolChoice = engine.ToolChoiceNone
-	case "any":
-		options.RequireToolCall(field)
-	case "tool":
-		options.RequireToolCall(field)
-		options.AllowTool("", choice.GetField("name"))
-	default:
-		choiceType.RecordRefusal("must be auto, none, any or tool, got %s", choiceType)
-	}
-	options.Parameters.SingleToolCall = choice.GetField("disable_parallel_tool_use").GetBool()
-	options.CheckUnreadOptions(choice)
 }
 
 func readThinking(field jsonbody.Value, options *completion.Options) {

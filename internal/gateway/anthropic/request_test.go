@@ -14,9 +14,26 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
 )
 
-// parseFields parses a valid request in which fields are added or replaced.
-func parseFields(fields string) (*messageRequest, *api.Error) {
-	return parseRequest(fmt.Appendf(nil, `{"model":"m","max_tokens":4.0,"messages":[{"role":"user","content":"Hi"}],%s}`, fields))
+// parseFields validates a request in which fields are added or replaced.
+func parseFields(fields string) (*completion.Plan, *api.Error) {
+	request, err := parseRequest(fmt.Appendf(nil, `{"model":"m","max_tokens":4.0,"messages":[{"role":"user","content":"Hi"}],%s}`, fields))
+	if err != nil {
+		return nil, err
+	}
+	return request.options.Validate(request.items, api.Model{})
+}
+
+func listMessages(t *testing.T, fields string) []engine.Message {
+	t.Helper()
+	plan, err := parseFields(fields)
+	if err != nil {
+		t.Fatal(err)
+	}
+	operation, err := plan.NewOperation()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return operation.Messages
 }
 
 const conversation = `"system":[{"type":"text","text":"Be brief.","cache_control":{"type":"ephemeral"}}],"metadata":{"user_id":"u"},
@@ -30,7 +47,7 @@ const conversation = `"system":[{"type":"text","text":"Be brief.","cache_control
 	{"role":"user","content":[{"type":"tool_result","tool_use_id":"1","is_error":true,"content":[{"type":"text","text":"no"}]},{"type":"text","text":"Go on."}]}]`
 
 func TestConversation(t *testing.T) {
-	request, err := parseFields(conversation)
+	plan, err := parseFields(conversation)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -43,55 +60,65 @@ func TestConversation(t *testing.T) {
 		{Role: engine.RoleTool, ToolCallID: "1", Text: "Error: no"},
 		{Role: engine.RoleUser, Text: "Go on."},
 	}
-	if difference := cmp.Diff(expectedMessages, request.options.NewWholeInput(request.items).Messages); difference != "" {
+	if difference := cmp.Diff(expectedMessages, listMessages(t, conversation)); difference != "" {
 		t.Error(difference)
 	}
 	expectedParameters := engine.Parameters{
 		Tools: []engine.Tool{{Name: "ls", Parameters: []byte(`{"type":"object"}`)}}, Schema: []byte(`{"type":"string"}`),
 		ToolChoice: engine.ToolChoiceRequired, AllowedTools: []string{"ls"}, SingleToolCall: true, Reasoning: "high",
 	}
-	if difference := cmp.Diff(expectedParameters, request.options.Parameters); difference != "" {
+	if difference := cmp.Diff(expectedParameters, plan.Parameters); difference != "" {
 		t.Error(difference)
 	}
 }
 
 func TestToolResultStatus(t *testing.T) {
-	for status, expected := range map[string]string{"failed": "Error: no", "completed": "no"} {
-		request, err := parseFields(`"messages":[{"role":"user","content":[{"type":"tool_result","tool_use_id":"1","status":"` + status + `","content":"no"}]}]`)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if actual := completion.BuildMessages(request.items)[0].Text; actual != expected {
+	for status, expected := range map[string]string{"failed": "Error: no\nway", "running": "Still running: no\nway", "completed": "no\nway"} {
+		messages := listMessages(t, `"messages":[{"role":"assistant","content":[{"type":"tool_use","id":"1","name":"ls","input":{}}]},`+
+			`{"role":"user","content":[{"type":"tool_result","tool_use_id":"1","status":"`+status+`","content":[{"type":"text","text":"no"},{"type":"text","text":"way"}]}]}]`)
+		if actual := messages[1].Text; actual != expected {
 			t.Errorf("status %s: text is %q, expected %q", status, actual, expected)
 		}
 	}
 }
 
+func TestSystemBlocksAreSeparated(t *testing.T) {
+	messages := listMessages(t, `"system":[{"type":"text","text":"x-anthropic-billing-header: 1"},{"type":"text","text":"12"},{"type":"text","text":"34"}]`)
+	if actual := messages[0].Text; actual != "12\n34" {
+		t.Errorf("the system message is %q, expected two lines", actual)
+	}
+}
+
+func TestSystemMessageChangesEffort(t *testing.T) {
+	const messages = `"messages":[{"role":"user","content":"Hi"},{"role":"system","output_config":{"effort":"low"}}]`
+	plan, err := parseFields(`"thinking":{"type":"adaptive"},"output_config":{"effort":"high"},` + messages)
+	if err != nil || plan.Parameters.Reasoning != "low" {
+		t.Errorf("error is %v and the plan %+v, expected the effort low", err, plan)
+	}
+	if difference := cmp.Diff([]engine.Message{{Role: engine.RoleUser, Text: "Hi"}}, listMessages(t, messages)); difference != "" {
+		t.Error(difference)
+	}
+}
+
 func TestUserMessageClearsSystemMessage(t *testing.T) {
-	request, err := parseFields(`"messages":[{"role":"user","content":"a"},{"role":"system","content":"b","clear_at":"next_user_message"},
+	messages := listMessages(t, `"messages":[{"role":"user","content":"a"},{"role":"system","content":"b","clear_at":"next_user_message"},
 		{"role":"system","content":"c","clear_at":"never"},{"role":"user","content":"d"},{"role":"system","content":"e","clear_at":"next_user_message"}]`)
-	if err != nil {
-		t.Fatal(err)
-	}
-	var texts string
-	for _, message := range completion.BuildMessages(request.items) {
-		texts += message.Text
-	}
-	if texts != "acde" {
-		t.Errorf("the texts are %q, expected acde", texts)
+	expected := []engine.Message{{Role: engine.RoleUser, Text: "a\n\n<system>\nc\n</system>\n\nd\n\n<system>\ne\n</system>"}}
+	if difference := cmp.Diff(expected, messages); difference != "" {
+		t.Error(difference)
 	}
 }
 
 func TestThinkingBetweenToolsIsIgnored(t *testing.T) {
-	request, err := parseFields(`"thinking":{"type":"between_tools"}`)
+	plan, err := parseFields(`"thinking":{"type":"between_tools"}`)
 	if err != nil {
 		t.Fatal(err)
 	}
 	header := http.Header{}
-	request.options.ReportIgnored(header)
+	plan.ReportIgnored(header)
 	ignored := header.Get(completion.IgnoredOptionsHeader)
-	if ignored != "thinking" || request.options.Parameters.Reasoning != "none" {
-		t.Errorf("ignored options are %q and the effort is %q, expected thinking and none", ignored, request.options.Parameters.Reasoning)
+	if ignored != "thinking" || plan.Parameters.Reasoning != "none" {
+		t.Errorf("ignored options are %q and the effort is %q, expected thinking and none", ignored, plan.Parameters.Reasoning)
 	}
 }
 
@@ -146,10 +173,10 @@ func TestRemovedToolIsNotCallable(t *testing.T) {
 		{`{"type":"tool","name":"rm"}`, removeRm, "refusal of tool_choice"},
 	} {
 		var actual string
-		if request, err := parseFields(fmt.Sprintf(fields, test.choice, test.blocks)); err != nil {
+		if plan, err := parseFields(fmt.Sprintf(fields, test.choice, test.blocks)); err != nil {
 			actual = "refusal of " + err.Param
 		} else {
-			actual = fmt.Sprintf("%q %q", request.options.Parameters.ToolChoice, request.options.Parameters.AllowedTools)
+			actual = fmt.Sprintf("%q %q", plan.Parameters.ToolChoice, plan.Parameters.AllowedTools)
 		}
 		if actual != test.expected {
 			t.Errorf("%+v gives %s", test, actual)
@@ -160,12 +187,12 @@ func TestRemovedToolIsNotCallable(t *testing.T) {
 func TestRemovedToolGetsNewDefinition(t *testing.T) {
 	const removal = `"messages":[{"role":"user","content":[{"type":"tool_removal","tool":{"type":"tool_reference","name":"ls"}}%s]}]`
 	const addition = `,{"type":"tool_addition","tool":{"type":"tool_definition","definition":{"name":"ls","description":"new","input_schema":{}}}}`
-	request, err := parseFields(`"tools":[{"name":"ls","description":"old","input_schema":{}}],` + fmt.Sprintf(removal, addition))
-	if err != nil || request.options.Parameters.Tools[0].Description != "new" {
+	plan, err := parseFields(`"tools":[{"name":"ls","description":"old","input_schema":{}}],` + fmt.Sprintf(removal, addition))
+	if err != nil || plan.Parameters.Tools[0].Description != "new" {
 		t.Errorf("error is %v, expected the tool's new definition", err)
 	}
-	request, _ = parseFields(`"tools":[{"type":"web_search_20250305","name":"web_search"}],` + fmt.Sprintf(removal, ""))
-	if request.options.ApplyModel(api.Model{}) == nil {
+	_, err = parseFields(`"tools":[{"type":"web_search_20250305","name":"web_search"}],` + fmt.Sprintf(removal, ""))
+	if err == nil {
 		t.Error("a removal hides that the request has only a hosted tool")
 	}
 }

@@ -19,10 +19,20 @@ type Conversation struct {
 	Options *Options
 }
 
+// PlanTurn validates the turn that follows items, and returns it with its operation.
+func (c Conversation) PlanTurn(items []Item) (*Plan, wire.Request, *api.Error) {
+	plan, err := c.Options.Validate(items, c.Service.GetModel(c.Options.Model))
+	if err != nil {
+		return nil, wire.Request{}, err
+	}
+	operation, err := plan.NewOperation()
+	return plan, operation, err
+}
+
 // CountTokens returns the length of the input that items make.
 func (c Conversation) CountTokens(items []Item) (uint64, *api.Error) {
-	operation := c.Options.NewWholeInput(items)
-	if err := c.Options.FillOperation(&operation); err != nil {
+	_, operation, err := c.PlanTurn(items)
+	if err != nil {
 		return 0, err
 	}
 	return CountTokens(c.Service, c.Request, operation)
@@ -49,10 +59,10 @@ type CompactingFormat interface {
 	// saved with its answer, or nil. The summary's own session can end long before the answer's.
 	FindSummary() (*Output, *api.Error)
 	// StartAnswer starts the turn. If summary is not complete, its input is the whole conversation.
-	StartAnswer(header http.Header, summary *Output) (*Turn, *api.Error)
+	StartAnswer(header http.Header, summary *Output) (*Turn, *Plan, *api.Error)
 }
 
-// GetSummary returns the text of a turn with Options.RequestSummary, or "" unless it is complete.
+// GetSummary returns the text of a turn with Options.IsCompaction, or "" unless it is complete.
 func (o *Output) GetSummary() string {
 	if o.Reason != wire.FinishStop {
 		return ""
@@ -67,6 +77,11 @@ func NewSummaryOutput(text string, done wire.Done, turn api.SummaryTurn) *Output
 
 // ServeCompactingTurn answers with two turns: a summary of items, and format.StartAnswer.
 func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []Item, format CompactingFormat) *api.Error {
+	// The options of the answer must be refused before the summary is billed.
+	plan, err := c.Options.Validate(items, c.Service.GetModel(c.Options.Model))
+	if err != nil {
+		return err
+	}
 	summary, err := format.FindSummary()
 	if err != nil {
 		return err
@@ -98,20 +113,21 @@ func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []It
 			}
 			summary = &output
 		}
-		turn, err := format.StartAnswer(http.Header{}, summary) // The response's header may have been sent.
+		turn, answerPlan, err := format.StartAnswer(http.Header{}, summary) // The response's header may have been sent.
+		plan = answerPlan
 		if err != nil {
 			retractSummary(ctx)
 		}
 		return turn, err
 	}
-	c.Options.ReportIgnored(writer.Header())
+	plan.ReportIgnored(writer.Header())
 	if c.Options.IsStreamed {
 		stream, ctx := c.Service.StartDeferredStream(writer, c.Request)
 		if turn, err := startAnswer(ctx); err != nil {
 			stream.Fail(format.AppendErrorEvent(nil, err))
 		} else {
 			c.Service.RecordSummaryDelivery(summary.SummaryTurn)
-			stream.AttachCall(turn.Call, format.NewEncoder(turn, c.Options), turn.EndStream)
+			stream.AttachCall(turn.Call, format.NewEncoder(turn, plan), turn.EndStream)
 		}
 		return nil
 	}
@@ -126,7 +142,7 @@ func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []It
 			}
 			turn.EndRequest(c.Request.Context().Err() != nil)
 		}()
-		result, err := collectResult(c.Request.Context(), turn, c.Options, format)
+		result, err := collectResult(c.Request.Context(), turn, plan, format)
 		if err == nil {
 			c.Service.RecordSummaryDelivery(summary.SummaryTurn)
 		}
@@ -135,16 +151,14 @@ func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []It
 }
 
 func (c Conversation) startSummary(items []Item) (*Turn, *api.Error) {
-	// The options of the answer must be refused before the summary is billed.
-	if err := c.Options.ApplyModel(c.Service.GetModel(c.Options.Model)); err != nil {
-		return nil, err
-	}
 	options := *c.Options
 	options.RequestAutomaticSummary()
-	operation := options.NewWholeInput(items)
-	if err := options.fillEphemeralOperation(c.Service, &operation); err != nil {
+	c.Options = &options
+	_, operation, err := c.PlanTurn(items)
+	if err != nil {
 		return nil, err
 	}
+	operation.Lifetime = wire.LifetimeEphemeral
 	key := getIdempotencyKey(c.Request)
 	if key != "" {
 		key += summaryKeySuffix

@@ -14,20 +14,9 @@ const (
 	summaryHeading = "The earlier conversation was replaced by this summary. Continue from it.\n\n"
 )
 
-// RequestSummary makes the turn's text a summary of its conversation. It must follow the other options.
-func (o *Options) RequestSummary() {
-	o.IsCompaction = true
-	o.Parameters.ToolChoice = engine.ToolChoiceNone
-	o.Parameters.AllowedTools = nil
-	o.Parameters.Schema = nil
-	o.Stop = nil
-	o.structuredPath = ""
-}
-
-// RequestAutomaticSummary is RequestSummary for a request whose token limit is meant for an answer.
+// RequestAutomaticSummary sets IsCompaction in a request whose token limit is meant for an answer.
 func (o *Options) RequestAutomaticSummary() {
-	o.RequestSummary()
-	o.MaxTokens = 0
+	o.IsCompaction, o.MaxTokens = true, 0
 }
 
 // NewSummaryItem returns the message that stands for a compacted conversation.
@@ -35,29 +24,15 @@ func NewSummaryItem(summary string, replacesUserMessages bool) Item {
 	return Item{Kind: KindText, Role: engine.RoleUser, Texts: []string{summaryHeading, summary}, IsSummary: true, ReplacesUserMessages: replacesUserMessages}
 }
 
-// ReplaceWithSummary returns the instructions among items and then summary, and selects their tools.
-func (o *Options) ReplaceWithSummary(items []Item, summary string) []Item {
-	o.tools.compacted = listLastDefinitions(items, func(item *Item) []Tool { return item.Tools })
-	items = append(items, NewSummaryItem(summary, true))
-	RecordSummarizedTools(items)
-	items = RemoveSummarizedItems(items)
-	o.SelectTools(items)
-	return items
+// ReplaceWithSummary returns the instructions among items, and then summary.
+func ReplaceWithSummary(items []Item, summary string) []Item {
+	return RemoveSummarizedItems(append(items, NewSummaryItem(summary, true)))
 }
 
-// RecordSummarizedTools sets the SummarizedTools of the last summary among items that is not empty.
-func RecordSummarizedTools(items []Item) {
-	for index := len(items) - 1; index > 0; index-- {
-		if items[index].IsSummary && items[index].GetSummary() != "" {
-			items[index].SummarizedTools = ListConversationTools(items[:index+1])
-			return
-		}
-	}
-}
-
-// ListConversationTools returns the SummarizedTools of a summary of items.
-func ListConversationTools(items []Item) []Tool {
-	return listLastDefinitions(items, func(item *Item) []Tool { return slices.Concat(item.SummarizedTools, item.Tools) })
+// RecordSummarizedTools makes a summary keep the tools that items, which end with it or precede it, have loaded or removed.
+func (i *Item) RecordSummarizedTools(items []Item) {
+	i.SummarizedTools = listLastDefinitions(items, func(item *Item) []Tool { return slices.Concat(item.SummarizedTools, item.Tools) })
+	i.ToolChanges = newToolStates(items).listChanges()
 }
 
 // GetSummary returns the argument of NewSummaryItem.
@@ -93,6 +68,7 @@ func RemoveSummarizedItems(items []Item) []Item {
 	items = slices.DeleteFunc(items, func(item Item) bool { return item.IsSummary && item.GetSummary() == "" })
 	for index := len(items) - 1; index > 0; index-- {
 		if items[index].IsSummary {
+			items[index].RecordSummarizedTools(items[:index+1])
 			retained := slices.DeleteFunc(slices.Clone(items[:index]), func(item Item) bool {
 				return item.isReplacedBySummary() || items[index].ReplacesUserMessages && !item.isInstruction()
 			})

@@ -13,7 +13,7 @@ var mediaNames = map[string]string{
 	"image": "An image", "image_url": "An image", "input_image": "An image", "computer_screenshot": "A screenshot",
 	"file": "A file", "input_file": "A file", "container_upload": "A file",
 	"audio": "A recording", "audio_url": "A recording", "input_audio": "A recording",
-	"video": "A video", "video_url": "A video", "input_video": "A video",
+	"video": "A video", "video_url": "A video", "input_video": "A video", "input_video_reference": "A video",
 	"browser_state": "The browser's state", "encrypted_content": "Encrypted content",
 }
 
@@ -47,33 +47,30 @@ func (o *Options) ReadTextPart(part *jsonbody.Object) (text string) {
 	return text
 }
 
+// statusPrefixes start the result of a call that has not succeeded, because templates have no field for that.
+var statusPrefixes = map[string]string{"failed": "Error: ", "incomplete": "Incomplete: ", "in_progress": "Still running: ", "running": "Still running: "}
+
+// AddStatus tells the model the status of a tool's result, unless that is a success.
+func (i *Item) AddStatus(status string) {
+	if prefix := statusPrefixes[status]; prefix != "" {
+		if len(i.Texts) == 0 {
+			i.Texts = []string{""}
+		}
+		i.Texts[0] = prefix + i.Texts[0]
+	}
+}
+
 // AllowMedia must be called at each tool result. From the first one on, a program adds the
 // media to the conversation, in results or in messages after them. It cannot take them
 // back, so a refusal would fail all of its later requests.
 func (o *Options) AllowMedia() { o.allowsMedia = true }
 
-// OmitMedia is OmitContent after AllowMedia. Before, it refuses typeField.
+// OmitMedia is OmitContent after AllowMedia. Before, it also sets MediaRefusal to a refusal of typeField.
 func (o *Options) OmitMedia(part, typeField jsonbody.Value, subject string) string {
-	if !o.allowsMedia {
-		refuseMedia := func() *api.Error {
-			typeField.RecordRefusal("supports only text, got %s", typeField)
-			return typeField.GetError()
-		}
-		if !o.HasStoredHistory {
-			_ = refuseMedia()
-		} else if o.refuseMedia == nil {
-			o.refuseMedia = refuseMedia
-		}
+	if !o.allowsMedia && o.MediaRefusal == nil {
+		o.MediaRefusal = api.NewFieldError(typeField.GetPath(), "supports only text, got %s", typeField)
 	}
 	return o.OmitContent(part, subject)
-}
-
-// CheckMedia refuses the media before the request's first tool result, unless its stored history has one.
-func (o *Options) CheckMedia(history []Item) *api.Error {
-	if o.refuseMedia == nil || slices.ContainsFunc(history, func(item Item) bool { return item.Kind == KindToolResult }) {
-		return nil
-	}
-	return o.refuseMedia()
 }
 
 // OmitContent reports field to the client as ignored, and returns the note that tells the
@@ -83,8 +80,7 @@ func (o *Options) OmitContent(field jsonbody.Value, subject string) string {
 	return "[" + subject + " was omitted here, because this model cannot read it.]\n"
 }
 
-// contentFields are the names under which some API keeps a part of a conversation, in
-// lower case and without separators.
+// contentFields are the names under which some API keeps a part of a conversation; see foldName.
 var contentFields = []string{
 	"args", "arguments", "attachments", "audio", "content", "contents", "description", "files", "functioncall",
 	"functioncalls", "image", "images", "imageurl", "input", "inputschema", "message", "name", "output", "parameters",
@@ -94,11 +90,9 @@ var contentFields = []string{
 
 // annotationFields are the fields that SDKs add to a message, even to one without content.
 var annotationFields = []string{
-	"annotations", "cache_control", "caller", "id", "index", "metadata", "phase", "provider_specific_fields",
+	"annotations", "cache_control", "caller", "execution", "id", "index", "metadata", "phase", "provider_specific_fields",
 	"reasoning_details", "signature", "status", "type",
 }
-
-var separatorRemover = strings.NewReplacer("_", "", "-", "", " ", "")
 
 // CheckUnreadContent refuses an unread field of a message, a part or a tool that the
 // model would have to see, unless it only repeats the fields that were read. Other unknown
@@ -112,7 +106,7 @@ func (o *Options) CheckUnreadContent(object *jsonbody.Object, hasContent bool) {
 		if field.IsEmpty() || slices.Contains(annotationFields, name) {
 			continue
 		}
-		if hasContent && !slices.Contains(contentFields, separatorRemover.Replace(strings.ToLower(name))) {
+		if hasContent && !slices.Contains(contentFields, foldName(name)) {
 			o.ignoreUnknownField(name, field)
 			continue
 		}
@@ -127,8 +121,8 @@ func (o *Options) CheckUnreadContent(object *jsonbody.Object, hasContent bool) {
 	}
 }
 
-// ignoreUnreadFields reports the unread fields of objects, except for annotations.
-func (o *Options) ignoreUnreadFields(objects ...*jsonbody.Object) {
+// IgnoreUnreadFields reports the unread fields of objects, except for annotations.
+func (o *Options) IgnoreUnreadFields(objects ...*jsonbody.Object) {
 	for _, object := range objects {
 		for name, field := range object.ListUnreadFields() {
 			if !field.IsEmpty() && !slices.Contains(annotationFields, name) {

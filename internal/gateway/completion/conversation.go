@@ -1,12 +1,9 @@
 package completion
 
 import (
-	"cmp"
-	"slices"
 	"strings"
 
 	"github.com/caldera-inference/tandem/engine"
-	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // Kind is the type of an Item or of a Part.
@@ -28,7 +25,7 @@ type Item struct {
 	Role engine.Role `cbor:"2,keyasint,omitempty"`
 	// Texts holds the content parts, or a tool call's arguments.
 	Texts []string `cbor:"3,keyasint,omitempty"`
-	// Name is that of the author or of the called function.
+	// Name is that of the author, of the called function, or of the tool whose result has no CallID.
 	Name   string `cbor:"4,keyasint,omitempty"`
 	CallID string `cbor:"5,keyasint,omitempty"`
 	// ID is the item's ID in the Responses API, if it has one.
@@ -48,6 +45,10 @@ type Item struct {
 	IsCustom bool `cbor:"13,keyasint,omitempty"`
 	// SummarizedTools holds the tools that the items before a summary have loaded.
 	SummarizedTools []Tool `cbor:"290,keyasint,omitempty"`
+	// ToolChanges holds the item's changes in their order. A summary repeats those before it.
+	ToolChanges []ToolChange `cbor:"440,keyasint,omitempty"`
+	// Update is set only in an instruction, which outlasts a summary.
+	Update *Update `cbor:"441,keyasint,omitempty"`
 }
 
 // NewTextItem returns a message with one content part.
@@ -66,21 +67,35 @@ func (i *Item) getRole() engine.Role {
 	}
 }
 
-func (i *Item) isInstruction() bool {
-	return i.Role == engine.RoleSystem || i.Role == engine.RoleDeveloper
-}
+func (i *Item) isInstruction() bool { return isInstructionRole(i.Role) }
 
 // attributionPrefix starts a line that Claude Code puts in front of its system prompt. The line
 // addresses the server and changes between requests, so in a prompt it would defeat the cache.
 const attributionPrefix = "x-anthropic-billing-header:"
 
 // joinTexts returns the text that the model sees.
-func (i *Item) joinTexts() string {
-	if i.isInstruction() && len(i.Texts) > 0 && strings.HasPrefix(i.Texts[0], attributionPrefix) {
-		_, remainder, _ := strings.Cut(i.Texts[0], "\n")
-		return remainder + strings.Join(i.Texts[1:], "")
+func (i *Item) joinTexts(separator string) string {
+	texts := i.Texts
+	if i.isInstruction() && len(texts) > 0 && strings.HasPrefix(texts[0], attributionPrefix) {
+		_, remainder, _ := strings.Cut(texts[0], "\n")
+		texts = append([]string{remainder}, texts[1:]...)
 	}
-	return strings.Join(i.Texts, "")
+	return JoinParts(texts, separator)
+}
+
+// JoinParts puts separator between content parts that no line feed separates already.
+func JoinParts(texts []string, separator string) string {
+	if len(texts) == 1 {
+		return texts[0]
+	}
+	var joined strings.Builder
+	for _, text := range texts {
+		if joined.Len() > 0 && text != "" && text[0] != '\n' && !strings.HasSuffix(joined.String(), "\n") {
+			joined.WriteString(separator)
+		}
+		joined.WriteString(text)
+	}
+	return joined.String()
 }
 
 // belongsTo reports whether the item is a further part of message. An assistant's
@@ -100,16 +115,21 @@ func (i *Item) belongsTo(message *engine.Message) bool {
 	}
 }
 
-// BuildMessages groups items into the messages that an engine renders.
-func BuildMessages(items []Item) []engine.Message {
+// GroupItems returns items as messages, in their order and without a separator between text parts.
+func GroupItems(items []Item) []engine.Message { return groupItems(items, "") }
+
+func groupItems(items []Item, separator string) []engine.Message {
 	messages := make([]engine.Message, 0, len(items))
 	for index := range items {
 		item := &items[index]
-		if index == 0 || !item.belongsTo(&messages[len(messages)-1]) {
+		if item.Update != nil && len(item.Texts) == 0 {
+			continue
+		}
+		if len(messages) == 0 || !item.belongsTo(&messages[len(messages)-1]) {
 			messages = append(messages, engine.Message{Role: item.getRole(), Tokens: item.Tokens})
 		}
 		message := &messages[len(messages)-1]
-		text := item.joinTexts()
+		text := item.joinTexts(separator)
 		switch item.Kind {
 		case KindText:
 			message.Name = item.Name
@@ -119,7 +139,7 @@ func BuildMessages(items []Item) []engine.Message {
 		case KindToolCall:
 			message.ToolCalls = append(message.ToolCalls, engine.ToolCall{ID: item.CallID, Name: item.Name, Arguments: text})
 		case KindToolResult:
-			message.ToolCallID = item.CallID
+			message.ToolCallID, message.Name = item.CallID, item.Name
 			message.Text = text
 		}
 	}
@@ -136,30 +156,4 @@ func EstimateSize(items []Item) (size int) {
 		}
 	}
 	return size
-}
-
-// NewConversationInput returns an operation whose input is items.
-func NewConversationInput(items []Item) wire.Request {
-	messages := BuildMessages(items)
-	input := wire.AppendMessages(make([]byte, 0, EstimateSize(items)), messages...)
-	return wire.Request{Input: input, IsConversation: true, Messages: messages}
-}
-
-// NewWholeInput is NewConversationInput for items that start at the beginning of the
-// conversation. It adds what the options tell the model: the request for a summary, and which tools it lacks.
-func (o *Options) NewWholeInput(items []Item) wire.Request {
-	if o.IsCompaction {
-		items = append(slices.Clip(items), NewTextItem(engine.RoleUser, cmp.Or(o.SummaryPrompt, DefaultSummaryPrompt)))
-	}
-	note := o.tools.describeOmittedTools()
-	if note == "" {
-		return NewConversationInput(items)
-	}
-	first := NewTextItem(engine.RoleSystem, note)
-	if len(items) > 0 && items[0].isInstruction() {
-		first = items[0]
-		first.Texts = slices.Concat(first.Texts, []string{"\n\n", note})
-		items = items[1:]
-	}
-	return NewConversationInput(slices.Concat([]Item{first}, items))
 }

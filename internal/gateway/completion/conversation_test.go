@@ -11,7 +11,7 @@ import (
 // An engine renders Tokens instead of a message's other fields, so the message must
 // hold all items of that output and no other.
 func TestGeneratedTokensCoverExactlyOneMessage(t *testing.T) {
-	actual := BuildMessages([]Item{
+	actual := GroupItems([]Item{
 		{Kind: KindReasoning, Texts: []string{"earlier"}},
 		{Kind: KindToolCall, CallID: "1", Tokens: []uint32{7}},
 		{Kind: KindText, Role: engine.RoleAssistant, Texts: []string{"a", "b"}, IsContinuation: true},

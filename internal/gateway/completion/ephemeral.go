@@ -12,56 +12,46 @@ import (
 // Format is an API's representation of an ephemeral turn.
 type Format interface {
 	// NewEncoder returns the encoder of a streamed turn.
-	NewEncoder(turn *Turn, options *Options) api.Encoder
+	NewEncoder(turn *Turn, plan *Plan) api.Encoder
 	// NewResult returns the JSON body of a turn that is not streamed.
-	NewResult(turn *Turn, options *Options, output Output) any
+	NewResult(turn *Turn, plan *Plan, output Output) any
 	// AppendErrorBody is the API's api.ErrorFormat.
 	AppendErrorBody(err *api.Error, buffer []byte) []byte
 }
 
-func (o *Options) fillEphemeralOperation(service *api.Service, operation *wire.Request) *api.Error {
-	if err := o.ApplyModel(service.GetModel(o.Model)); err != nil {
-		return err
-	}
+// StartEphemeralTurn starts a turn that is not stored. operation holds its input and its options.
+func StartEphemeralTurn(service *api.Service, header http.Header, request *api.Request, operation wire.Request, plan *Plan) (*Turn, *api.Error) {
 	operation.Lifetime = wire.LifetimeEphemeral
-	return o.FillOperation(operation)
-}
-
-// StartEphemeralTurn starts a turn that is not stored. operation holds its input.
-func StartEphemeralTurn(service *api.Service, header http.Header, request *api.Request, operation wire.Request, options *Options) (*Turn, *api.Error) {
-	if err := options.fillEphemeralOperation(service, &operation); err != nil {
-		return nil, err
-	}
-	if options.IsStreamed {
+	if plan.IsStreamed {
 		return StartTurn(service, header, request, operation)
 	}
 	return startTurn(service, header, request, operation, openUnstreamedTurn)
 }
 
 // ServeEphemeralTurn answers request with the result of StartEphemeralTurn.
-func ServeEphemeralTurn(service *api.Service, writer http.ResponseWriter, request *api.Request, operation wire.Request, options *Options, format Format) *api.Error {
-	turn, err := StartEphemeralTurn(service, writer.Header(), request, operation, options)
+func ServeEphemeralTurn(service *api.Service, writer http.ResponseWriter, request *api.Request, operation wire.Request, plan *Plan, format Format) *api.Error {
+	turn, err := StartEphemeralTurn(service, writer.Header(), request, operation, plan)
 	if err != nil {
 		return err
 	}
-	return SendEphemeralTurn(writer, request, turn, options, format)
+	return SendEphemeralTurn(writer, request, turn, plan, format)
 }
 
 // SendEphemeralTurn answers request with the output of turn.
-func SendEphemeralTurn(writer http.ResponseWriter, request *api.Request, turn *Turn, options *Options, format Format) *api.Error {
-	options.ReportIgnored(writer.Header())
-	if options.IsStreamed {
-		turn.Call.Stream(writer, request, format.NewEncoder(turn, options), turn.EndStream)
+func SendEphemeralTurn(writer http.ResponseWriter, request *api.Request, turn *Turn, plan *Plan, format Format) *api.Error {
+	plan.ReportIgnored(writer.Header())
+	if plan.IsStreamed {
+		turn.Call.Stream(writer, request, format.NewEncoder(turn, plan), turn.EndStream)
 		return nil
 	}
 	defer func() { turn.EndRequest(request.Context().Err() != nil) }()
 	return WriteWhenReady(writer, format.AppendErrorBody, func() (any, *api.Error) {
-		return collectResult(request.Context(), turn, options, format)
+		return collectResult(request.Context(), turn, plan, format)
 	})
 }
 
-func collectResult(ctx context.Context, turn *Turn, options *Options, format Format) (any, *api.Error) {
-	output, err := turn.readOutput(ctx, options.Stop)
+func collectResult(ctx context.Context, turn *Turn, plan *Plan, format Format) (any, *api.Error) {
+	output, err := turn.readOutput(ctx, plan.Stop)
 	if err != nil {
 		return nil, err
 	}
@@ -69,9 +59,9 @@ func collectResult(ctx context.Context, turn *Turn, options *Options, format For
 		return nil, ErrCancelled
 	}
 	turn.Call.RecordOutput(output.OutputTokens)
-	if options.RequiresSummary && output.GetSummary() == "" {
+	if plan.RequiresSummary && output.GetSummary() == "" {
 		return nil, api.NewError(wire.CodeContextTooLarge, fmt.Sprintf(
 			"the model did not complete a summary in %d tokens; shorten the input or raise max_output_tokens", output.OutputTokens))
 	}
-	return format.NewResult(turn, options, output), nil
+	return format.NewResult(turn, plan, output), nil
 }

@@ -6,11 +6,8 @@ package completion
 import (
 	"cmp"
 	"fmt"
-	"net/http"
-	"reflect"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/gateway/api"
@@ -28,7 +25,8 @@ const (
 	maxModelSize    = 256
 )
 
-// Options holds the settings of one turn.
+// Options holds the settings of one turn as its request states them. The methods that read fields check
+// only their syntax, and leave all else to Validate.
 type Options struct {
 	Model   string
 	Seed    uint64
@@ -39,9 +37,8 @@ type Options struct {
 	MaxTokens  uint64
 	Stop       []string
 	Parameters engine.Parameters
-	CallForms  CallForms
 	IsStreamed bool
-	// IsCompaction reports that the turn summarizes its conversation; see RequestSummary.
+	// IsCompaction reports that the turn summarizes its conversation, and so has no calls, format or stop strings.
 	IsCompaction bool
 	// RequiresSummary makes an incomplete summary an error, where the result has no status to report it.
 	RequiresSummary bool
@@ -49,20 +46,22 @@ type Options struct {
 	unknownNames []string
 	// SummaryPrompt, unless it is empty, replaces DefaultSummaryPrompt.
 	SummaryPrompt string
-	// HasStoredHistory reports that stored items precede those of the request.
-	HasStoredHistory bool
+	// BuiltInTools holds the tools that the API defines and its clients run, by their types.
+	BuiltInTools map[ToolType]engine.Tool
+	// MediaRefusal refuses the media before the request's first tool result. It must be cleared if the
+	// stored history has a result; see AllowMedia.
+	MediaRefusal *api.Error
 
 	tools       toolSet
 	allowsMedia bool
-	// refuseMedia is the refusal that OmitMedia has left to CheckMedia, or nil.
-	refuseMedia func() *api.Error
 	// ignoredPaths holds the values of IgnoredOptionsHeader.
 	ignoredPaths []string
 	// samplingPaths names the sampling options that differ from their default.
 	samplingPaths []string
-	// structuredPath names an option that demands a tool call or JSON, and
-	// endlessPath one that forbids the model to end its turn.
-	structuredPath, endlessPath string
+	// formatPath names the option that has set Parameters.Schema.
+	formatPath string
+	// ignoresEnd reports that the model must not end its turn.
+	ignoresEnd bool
 }
 
 // ReadModel reads the fields model and seed. A negative seed, which OpenAI's API
@@ -149,40 +148,41 @@ func (o *Options) ReadSampling(body *jsonbody.Object) {
 		parameters.TopK = int(min(topK, 1<<30))
 		o.samplingPaths = append(o.samplingPaths, "top_k")
 	}
-	if body.GetField("ignore_eos").GetBool() {
-		o.endlessPath = "ignore_eos"
+	o.ignoresEnd = body.GetField("ignore_eos").GetBool()
+}
+
+// ReadFormat reads the request's output format.
+func (o *Options) ReadFormat(field jsonbody.Value) {
+	if schema := o.ReadSchema(field); schema != nil {
+		o.Parameters.Schema, o.formatPath = schema, field.GetPath()
 	}
 }
 
-// ReadFormat reads an output format in the notation of any of the APIs.
-func (o *Options) ReadFormat(field jsonbody.Value) {
+// ReadSchema returns the schema of an output format in the notation of any of the APIs, or nil for plain text.
+func (o *Options) ReadSchema(field jsonbody.Value) (schema []byte) {
 	if field.IsEmpty() {
-		return
+		return nil
 	}
 	format := field.GetObject()
 	formatType := format.GetField("type").Require()
 	definition := format
-	defer func() {
-		// The name is a label, and every schema is enforced.
-		definition.GetField("name")
-		definition.GetField("strict")
-		o.ignoreUnreadFields(format, definition)
-	}()
 	switch formatType.GetString() {
 	case "text":
-		return
 	case "json_object":
-		o.Parameters.Schema = format.GetField("schema").GetObjectJSON()
-		if o.Parameters.Schema == nil {
-			o.Parameters.Schema = []byte(`{"type":"object"}`)
+		if schema = format.GetField("schema").GetObjectJSON(); schema == nil {
+			schema = []byte(`{"type":"object"}`)
 		}
 	case "json_schema":
 		definition = GetNested(format, "json_schema")
-		o.Parameters.Schema = definition.GetField("schema").Require().GetObjectJSON()
+		schema = definition.GetField("schema").Require().GetObjectJSON()
 	default:
 		formatType.RecordRefusal("must be text, json_object or json_schema, got %s", formatType)
 	}
-	o.structuredPath = field.GetPath()
+	// The name is a label, and every schema is enforced.
+	definition.GetField("name")
+	definition.GetField("strict")
+	o.IgnoreUnreadFields(format, definition)
+	return schema
 }
 
 // GetNested returns the object in the field called name, or object itself if it
@@ -198,67 +198,16 @@ func GetNested(object *jsonbody.Object, name string) *jsonbody.Object {
 // IgnoreField reports field in IgnoredOptionsHeader, unless it is empty.
 func (o *Options) IgnoreField(field jsonbody.Value) {
 	if !field.IsEmpty() {
-		o.addIgnoredPath(field)
+		o.IgnorePath(field.GetPath())
 	}
 }
 
 // unsafePathCharacters matches what a client's field name must not put into the header.
 var unsafePathCharacters = regexp.MustCompile(`[^\w.\[\]-]`)
 
-func (o *Options) addIgnoredPath(field jsonbody.Value) {
+// IgnorePath adds path to IgnoredOptionsHeader.
+func (o *Options) IgnorePath(path string) {
 	if len(o.ignoredPaths) < maxIgnoredCount {
-		path := fmt.Sprintf("%.128s", field.GetPath())
-		o.ignoredPaths = append(o.ignoredPaths, unsafePathCharacters.ReplaceAllString(path, "?"))
+		o.ignoredPaths = append(o.ignoredPaths, unsafePathCharacters.ReplaceAllString(fmt.Sprintf("%.128s", path), "?"))
 	}
-}
-
-// DependsOnHistory reports whether CheckMedia or CompleteTools must run even for a turn that is appended to its history.
-func (o *Options) DependsOnHistory() bool { return o.refuseMedia != nil || o.tools.allowsNamespaces }
-
-// DependsOnModel reports whether ApplyModel could change the turn or refuse it.
-func (o *Options) DependsOnModel() bool {
-	return o.MaxTokens == 0 || o.structuredPath != "" || o.endlessPath != ""
-}
-
-// ApplyModel sets the defaults of model, and refuses the options that it cannot honour.
-func (o *Options) ApplyModel(model api.Model) *api.Error {
-	if err := cmp.Or(o.tools.conflictError, o.checkOmittedTools()); err != nil {
-		return err
-	}
-	if !model.IsEndless {
-		if o.endlessPath != "" && model.Name != "" {
-			return api.NewFieldError(o.endlessPath, "is not supported by model %q, which ends its turns itself", model.Name)
-		}
-		return nil
-	}
-	if o.structuredPath != "" {
-		return api.NewFieldError(o.structuredPath, "is not supported by the test model %q, which generates only plain text; use fake-agent", model.Name)
-	}
-	o.MaxTokens = cmp.Or(o.MaxTokens, EndlessMaxTokens)
-	o.ignoredPaths = append(o.ignoredPaths, o.samplingPaths...)
-	o.samplingPaths = nil
-	return nil
-}
-
-// IgnorePath adds a fixed path to IgnoredOptionsHeader.
-func (o *Options) IgnorePath(path string) { o.ignoredPaths = append(o.ignoredPaths, path) }
-
-// ReportIgnored sets IgnoredOptionsHeader.
-func (o *Options) ReportIgnored(header http.Header) {
-	if len(o.ignoredPaths) > 0 {
-		header.Set(IgnoredOptionsHeader, strings.Join(o.ignoredPaths, ", "))
-	}
-}
-
-// FillOperation copies the options to an operation that starts a turn.
-func (o *Options) FillOperation(operation *wire.Request) *api.Error {
-	operation.Model = o.Model
-	operation.Seed, operation.HasSeed = o.Seed, o.HasSeed
-	operation.MaxTokens, operation.CacheSalt = o.MaxTokens, o.CacheSalt
-	operation.Stop = o.Stop
-	operation.Tools = o.Parameters.ListTemplateTools()
-	if !reflect.ValueOf(o.Parameters).IsZero() {
-		operation.Parameters = jsonbody.Append(nil, &o.Parameters)
-	}
-	return CheckSize("the tools and the output format", len(operation.Parameters), wire.MaxParametersSize)
 }

@@ -14,14 +14,19 @@ const (
 	EffortDefault = "medium"
 )
 
-// ReadEffort reads a reasoning effort.
+// ReadEffort reads the request's reasoning effort.
 func (o *Options) ReadEffort(field jsonbody.Value) {
+	o.Parameters.Reasoning = cmp.Or(GetEffort(field), o.Parameters.Reasoning)
+}
+
+// GetEffort returns a reasoning effort, or "".
+func GetEffort(field jsonbody.Value) string {
 	efforts := []string{EffortNone, "minimal", "low", EffortDefault, "high", "xhigh", "max"}
 	effort := strings.ToLower(field.GetString())
 	if effort != "" && !slices.Contains(efforts, effort) {
 		field.RecordRefusal("must be one of %s, got %s", strings.Join(efforts, ", "), field)
 	}
-	o.Parameters.Reasoning = cmp.Or(effort, o.Parameters.Reasoning)
+	return effort
 }
 
 // ReadReasoningSwitch reads a boolean, or an object with the type enabled or disabled. Turning

@@ -4,9 +4,17 @@ import (
 	"slices"
 
 	"github.com/caldera-inference/tandem/engine"
-	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 )
+
+// allowedTool is an entry of a tool choice.
+type allowedTool struct {
+	ToolReference
+	// path is that of the field with the name.
+	path string
+	// isOptional reports that the entry is no error if the tool is hosted, and so unknown to the model.
+	isOptional bool
+}
 
 // ReadToolOptions reads the tools and their choice, in an API whose conversations load no tools.
 func (o *Options) ReadToolOptions(body *jsonbody.Object) {
@@ -15,11 +23,10 @@ func (o *Options) ReadToolOptions(body *jsonbody.Object) {
 		tools[index].IsDeferred = false
 	}
 	o.DeclareTools(tools)
-	o.SelectTools(nil)
 	o.ReadToolChoice(body)
 }
 
-// ReadToolChoice reads tool_choice and parallel_tool_calls, after SelectTools.
+// ReadToolChoice reads tool_choice and parallel_tool_calls in either of OpenAI's notations.
 func (o *Options) ReadToolChoice(body *jsonbody.Object) {
 	o.Parameters.SingleToolCall = !body.GetField("parallel_tool_calls").GetBoolOrTrue()
 	field := body.GetField("tool_choice")
@@ -28,98 +35,62 @@ func (o *Options) ReadToolChoice(body *jsonbody.Object) {
 		return
 	}
 	choice := field.GetObject()
-	switch {
-	case isNamedTool(choice):
+	if choice.GetField("type").GetString() != "allowed_tools" {
 		o.RequireToolCall(field)
-		o.allowFunction(choice)
-	case choice.GetField("type").GetString() == "allowed_tools":
-		allowed := GetNested(choice, "allowed_tools")
-		o.readToolMode(allowed.GetField("mode"))
-		var namespaceFields []jsonbody.Value
-		for element := range allowed.GetField("tools").Require().ListElements("an array") {
-			// The model never gets a hosted tool.
-			switch tool := element.GetObject(); {
-			case isNamedTool(tool):
-				o.allowFunction(tool)
-			case readToolType(tool) == ToolSearch && o.selectNamedTool(string(ToolSearch)):
-				o.Parameters.AllowedTools = append(o.Parameters.AllowedTools, string(ToolSearch))
-			case readToolType(tool) == "namespace":
-				namespaceFields = append(namespaceFields, tool.GetField("name").Require())
-			}
+		reference, nameField := o.ReadToolReference(choice)
+		if reference == (ToolReference{}) {
+			field.RecordRefusal("can force only a tool that the client runs, got the type %s", choice.GetField("type"))
 		}
-		if namespaceFields != nil {
-			o.tools.allowsNamespaces = true
-			o.checkTools(func() *api.Error { return o.allowNamespaces(namespaceFields) })
-			return
+		o.AllowTool(reference, nameField)
+		return
+	}
+	allowed := GetNested(choice, "allowed_tools")
+	o.readToolMode(allowed.GetField("mode"))
+	o.tools.isRestricted = true
+	for element := range allowed.GetField("tools").Require().ListElements("an array") {
+		tool := element.GetObject()
+		reference, nameField := o.ReadToolReference(tool)
+		if reference != (ToolReference{}) {
+			o.tools.allowed = append(o.tools.allowed, allowedTool{reference, nameField.GetPath(), !isNamedTool(tool)})
 		}
-		if o.Parameters.AllowedTools != nil {
-			return
-		}
-		if o.Parameters.ToolChoice == engine.ToolChoiceRequired {
-			field.RecordRefusal("requires a tool call, but allows no function")
-		}
-		o.Parameters.ToolChoice = engine.ToolChoiceNone
+	}
+	o.IgnoreUnreadFields(choice, allowed)
+}
+
+// ReadToolReference returns the tool or the namespace that object names, and the field with that
+// name. The reference is empty for a hosted tool, which the model never gets.
+func (o *Options) ReadToolReference(object *jsonbody.Object) (reference ToolReference, nameField jsonbody.Value) {
+	nameField = object.GetField("type")
+	// Clients repeat the definition here.
+	object.GetField("description")
+	object.GetField("parameters")
+	switch toolType := readToolType(object); {
+	case isNamedTool(object):
+		function := GetNested(GetNested(object, "function"), "custom")
+		nameField = function.GetField("name")
+		reference.Name = QualifyToolName(function.GetField("namespace").GetString(), readName(nameField))
+		o.IgnoreUnreadFields(function)
+	case toolType == "namespace":
+		nameField = object.GetField("name")
+		reference.Namespace = readName(nameField)
+	case toolType == ToolSearch:
+		reference.Name = string(ToolSearch)
 	default:
-		field.RecordRefusal("can force only a function or a custom tool, got the type %s", choice.GetField("type"))
+		reference.Name = o.BuiltInTools[toolType].Name
 	}
+	o.IgnoreUnreadFields(object)
+	return reference, nameField
 }
 
-// allowNamespaces allows the declared and the loaded tools of the namespaces that nameFields name.
-// A namespace without tools is ignored, because a search may load it, unless nothing else is allowed.
-func (o *Options) allowNamespaces(nameFields []jsonbody.Value) *api.Error {
-	hasTool := map[string]bool{}
-	for _, field := range nameFields {
-		hasTool[field.GetString()] = false
-	}
-	delete(hasTool, "")
-	for _, tool := range slices.Concat(o.tools.declared, o.tools.summarized) {
-		if _, isAllowed := hasTool[tool.Namespace]; isAllowed {
-			o.selectTool(tool)
-		}
-	}
-	for _, tool := range o.Parameters.Tools {
-		namespace := o.tools.selected[tool.Name]
-		if _, isAllowed := hasTool[namespace]; isAllowed {
-			hasTool[namespace] = true
-			o.Parameters.AllowedTools = append(o.Parameters.AllowedTools, tool.Name)
-		}
-	}
-	o.recordAmbiguousNames()
-	if len(o.Parameters.AllowedTools) == 0 {
-		if field := nameFields[0]; !o.tools.hasSummary || o.Parameters.ToolChoice == engine.ToolChoiceRequired {
-			field.RecordRefusal("must be the name of a declared or loaded namespace, got %s", field)
-			return field.GetError()
-		}
-		o.Parameters.ToolChoice = engine.ToolChoiceNone
-	}
-	for _, field := range nameFields {
-		if !hasTool[field.GetString()] {
-			o.addIgnoredPath(field)
-		}
-	}
-	return nil
-}
+// ReadToolName returns the reference to a tool without a namespace.
+func ReadToolName(field jsonbody.Value) ToolReference { return ToolReference{Name: readName(field)} }
 
-// ExcludeTools keeps the model from calling the tools in isExcluded. They stay in the prompt,
-// which keeps its cache. It must follow the reading of choiceField.
-func (o *Options) ExcludeTools(isExcluded map[string]bool, choiceField jsonbody.Value) {
-	if len(isExcluded) == 0 || len(o.Parameters.Tools) == 0 {
-		return
+func readName(field jsonbody.Value) string {
+	name := field.Require().GetString()
+	if name == "" {
+		field.RecordRefusal("must not be empty")
 	}
-	names := o.Parameters.AllowedTools
-	if names == nil {
-		for _, tool := range o.Parameters.Tools {
-			names = append(names, tool.Name)
-		}
-	}
-	o.Parameters.AllowedTools = slices.DeleteFunc(names, func(name string) bool { return isExcluded[name] })
-	if len(o.Parameters.AllowedTools) > 0 {
-		return
-	}
-	if o.Parameters.ToolChoice == engine.ToolChoiceRequired {
-		choiceField.RecordRefusal("requires a call of a tool that the conversation has removed")
-	}
-	o.Parameters.ToolChoice = engine.ToolChoiceNone
+	return name
 }
 
 func isNamedTool(tool *jsonbody.Object) bool {
@@ -139,60 +110,18 @@ func (o *Options) readToolMode(field jsonbody.Value) {
 	}
 }
 
-func (o *Options) allowFunction(tool *jsonbody.Object) {
-	function := GetNested(GetNested(tool, "function"), "custom")
-	o.AllowTool(function.GetField("namespace").GetString(), function.GetField("name"))
-}
-
 // RequireToolCall makes the model call a tool, as field demands.
 func (o *Options) RequireToolCall(field jsonbody.Value) {
-	o.checkTools(func() *api.Error {
-		if len(o.Parameters.Tools) == 0 {
-			field.RecordRefusal("requires a tool call, but tools has no function")
-		}
-		return field.GetError()
-	})
-	o.Parameters.ToolChoice = engine.ToolChoiceRequired
-	o.structuredPath = field.GetPath()
+	o.Parameters.ToolChoice, o.tools.modePath = engine.ToolChoiceRequired, field.GetPath()
 }
 
-// AllowTool adds the function that nameField names to the only ones that may be called.
-func (o *Options) AllowTool(namespace string, nameField jsonbody.Value) {
-	name := QualifyToolName(namespace, nameField.Require().GetString())
-	o.selectNamedTool(name)
-	o.checkTools(func() *api.Error {
-		if !o.selectNamedTool(name) {
-			nameField.RecordRefusal("must be the name of a function in tools, got %s", nameField)
-		}
-		return nameField.GetError()
-	})
-	o.Parameters.AllowedTools = append(o.Parameters.AllowedTools, name)
+// AllowTool adds the tools of reference, which nameField names, to the only ones that may be called.
+func (o *Options) AllowTool(reference ToolReference, nameField jsonbody.Value) {
+	o.tools.isRestricted = true
+	o.tools.allowed = append(o.tools.allowed, allowedTool{ToolReference: reference, path: nameField.GetPath()})
 }
 
-// DeferToolChecks makes ReadToolChoice leave its checks to CompleteTools, because stored items may load further tools.
-func (o *Options) DeferToolChecks() { o.tools.isIncomplete = true }
-
-// checkTools runs check now, or after DeferToolChecks in CompleteTools. check records its refusal in the body.
-func (o *Options) checkTools(check func() *api.Error) {
-	if o.tools.isIncomplete {
-		o.tools.pendingChecks = append(o.tools.pendingChecks, check)
-	} else {
-		_ = check()
-	}
-}
-
-// CompleteTools ends DeferToolChecks, if that applies. items must be the whole conversation.
-func (o *Options) CompleteTools(items []Item) *api.Error {
-	if !o.tools.isIncomplete {
-		return nil
-	}
-	o.SelectTools(items)
-	checks := o.tools.pendingChecks
-	o.tools.isIncomplete, o.tools.pendingChecks = false, nil
-	for _, check := range checks {
-		if err := check(); err != nil {
-			return err
-		}
-	}
-	return nil
+// AllowsNamespace reports whether the tool choice names a namespace, to which any earlier item may add tools.
+func (o *Options) AllowsNamespace() bool {
+	return slices.ContainsFunc(o.tools.allowed, func(tool allowedTool) bool { return tool.Namespace != "" })
 }

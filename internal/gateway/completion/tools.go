@@ -33,6 +33,10 @@ type Tool struct {
 	Type      ToolType `cbor:"3,keyasint,omitempty"`
 	// IsDeferred hides the tool from the model until the conversation loads it.
 	IsDeferred bool `cbor:"4,keyasint,omitempty"`
+	// BuiltInType is the tool's key in Options.BuiltInTools, if it is one of those.
+	BuiltInType ToolType `cbor:"440,keyasint,omitempty"`
+	// IsRedefinition reports that the loaded tool replaces a declared one with its name.
+	IsRedefinition bool `cbor:"441,keyasint,omitempty"`
 }
 
 // QualifyToolName returns the name by which a model calls a function of namespace,
@@ -47,22 +51,26 @@ func QualifyToolName(namespace, name string) string {
 // ReadTools returns the tools in an array in either of OpenAI's notations.
 func (o *Options) ReadTools(field jsonbody.Value) (tools []Tool) {
 	for element := range field.ListElements("an array") {
-		tool := element.GetObject()
-		if tool.GetField("type").GetString() != "namespace" {
-			tools = o.appendTool(tools, "", tool)
-			continue
-		}
-		nameField := tool.GetField("name").Require()
-		namespace := nameField.GetString()
-		if namespace == "" || len(namespace) > maxNamespaceSize {
-			nameField.RecordRefusal("must have 1 to %d bytes, got %d", maxNamespaceSize, len(namespace))
-		}
-		o.IgnoreField(tool.GetField("description"))
-		for member := range tool.GetField("tools").ListElements("an array") {
-			tools = o.appendTool(tools, namespace, member.GetObject())
-		}
-		o.ignoreUnreadFields(tool)
+		tools = append(tools, o.ReadToolOrNamespace(element.GetObject())...)
 	}
+	return tools
+}
+
+// ReadToolOrNamespace is ReadTools for one element.
+func (o *Options) ReadToolOrNamespace(tool *jsonbody.Object) (tools []Tool) {
+	if tool.GetField("type").GetString() != "namespace" {
+		return o.appendTool(nil, "", tool)
+	}
+	nameField := tool.GetField("name").Require()
+	namespace := nameField.GetString()
+	if namespace == "" || len(namespace) > maxNamespaceSize {
+		nameField.RecordRefusal("must have 1 to %d bytes, got %d", maxNamespaceSize, len(namespace))
+	}
+	o.IgnoreField(tool.GetField("description"))
+	for member := range tool.GetField("tools").ListElements("an array") {
+		tools = o.appendTool(tools, namespace, member.GetObject())
+	}
+	o.IgnoreUnreadFields(tool)
 	return tools
 }
 
@@ -78,12 +86,24 @@ func (o *Options) appendTool(tools []Tool, namespace string, tool *jsonbody.Obje
 			Description: tool.GetField("description").GetString(),
 			Parameters:  tool.GetField("parameters").GetObjectJSON(),
 		}})
+	case o.BuiltInTools[toolType].Name != "" && o.readIsLocal(tool):
+		tools = append(tools, Tool{BuiltInType: toolType, Function: o.BuiltInTools[toolType]})
 	default:
 		o.OmitTool(tool)
 		return tools
 	}
-	o.ignoreUnreadFields(tool)
+	o.IgnoreUnreadFields(tool)
 	return tools
+}
+
+// readIsLocal reports whether the client runs a built-in tool, rather than a container of the server.
+func (o *Options) readIsLocal(tool *jsonbody.Object) bool {
+	environment := tool.GetField("environment").GetObject()
+	if !environment.IsNull() && environment.GetField("type").GetString() != "local" {
+		return false
+	}
+	o.IgnoreUnreadFields(environment)
+	return true
 }
 
 func readToolType(tool *jsonbody.Object) ToolType {
@@ -115,11 +135,13 @@ func (o *Options) readCustomTool(namespace string, custom *jsonbody.Object) Tool
 	tool.Function.Parameters = json.RawMessage(customToolSchema)
 	tool.Function.Strict = true
 
-	grammar := GetNested(format.GetObject(), "grammar")
+	formatObject := format.GetObject()
+	grammar := GetNested(formatObject, "grammar")
+	syntax := cmp.Or(grammar.GetField("syntax").GetString(), "lark")
 	if definition := grammar.GetField("definition").GetString(); definition != "" {
-		syntax := cmp.Or(grammar.GetField("syntax").GetString(), "lark")
 		tool.Function.Description += fmt.Sprintf("\nThe string in \"input\" must match this %s grammar:\n%s", syntax, definition)
 		o.IgnoreField(format)
 	}
+	o.IgnoreUnreadFields(formatObject, grammar)
 	return tool
 }

@@ -8,18 +8,31 @@ import (
 )
 
 // labelOptions cannot change the output, so any value is accepted. They identify a
-// request, or tune the caching, scheduling or statistics of another server.
-var labelOptions = []string{
-	"anthropic_beta", "anthropic_version", "background_options", "betas", "cache_control", "cache_prompt",
-	"client_metadata", "comparison_response_id", "id_slot", "include_obfuscation", "keep_alive", "max_tool_calls",
-	"metadata", "prediction", "priority", "prompt_cache_key", "request_id", "safety_identifier", "service_tier",
-	"session_id", "speed", "stream_options", "tags", "timings_per_token", "usage", "user", "user_id",
-}
+// request, or tune the caching or statistics of another server. Their names are folded; see foldName.
+var labelOptions = foldNames(
+	"anthropic_beta", "anthropic_version", "betas", "cache_control", "cache_prompt", "client_metadata",
+	"comparison_response_id", "id_slot", "include_obfuscation", "keep_alive", "metadata", "prompt_cache_key", "request_id",
+	"safety_identifier", "session_id", "stream_options", "tags", "timings_per_token", "usage", "user", "user_id",
+	"user_profile_id", "workspace_id",
+)
 
 // hintOptions promise no particular output. They are accepted and reported as ignored.
-var hintOptions = []string{
-	"access_programs", "budget_tokens", "context_management", "prompt_cache_retention", "store", "thinking_budget",
-	"truncation", "ttl", "verbosity",
+var hintOptions = foldNames(
+	"access_programs", "background_options", "budget_tokens", "context_compression", "context_management", "max_tool_calls",
+	"prediction", "priority", "prompt_cache_retention", "reasoning_summary", "service_tier", "speed", "storage_routing",
+	"store", "text_verbosity", "thinking_budget", "truncation", "ttl", "verbosity",
+)
+
+var separatorRemover = strings.NewReplacer("_", "", "-", "", " ", "")
+
+// foldName returns what all spellings of name share.
+func foldName(name string) string { return separatorRemover.Replace(strings.ToLower(name)) }
+
+func foldNames(names ...string) []string {
+	for index, name := range names {
+		names[index] = foldName(name)
+	}
+	return names
 }
 
 // neutralOptions holds, for each option that is not implemented, the JSON values that
@@ -43,10 +56,13 @@ var neutralOptions = map[string][]string{
 	"n_predict":                     {`-1`},
 	"n_probs":                       {`0`},
 	"no_repeat_ngram_size":          {`0`},
+	"priority":                      {`0`},
 	"prompt_cache_retention":        {`"in_memory"`, `"in-memory"`},
 	"separate_reasoning":            {`true`},
+	"service_tier":                  {`"auto"`, `"default"`, `"standard_only"`},
 	"skip_special_tokens":           {`true`},
 	"spaces_between_special_tokens": {`true`},
+	"speed":                         {`"standard"`},
 	"tfs_z":                         {`1`},
 	"top_a":                         {`0`},
 	"top_logprobs":                  {`0`},
@@ -65,11 +81,11 @@ func (o *Options) CheckUnreadOptions(object *jsonbody.Object) {
 		neutralValues := neutralOptions[name]
 		// Languages with one type for lists and maps send [] for any unset option.
 		isUnset := field.IsNull() || field.IsArray() && field.IsEmpty()
-		if isUnset || slices.Contains(labelOptions, name) || slices.ContainsFunc(neutralValues, field.Equals) {
+		if isUnset || slices.Contains(labelOptions, foldName(name)) || slices.ContainsFunc(neutralValues, field.Equals) {
 			continue
 		}
 		switch {
-		case slices.Contains(hintOptions, name):
+		case slices.Contains(hintOptions, foldName(name)):
 			o.IgnoreField(field)
 		case neutralValues != nil:
 			field.RecordRefusal("supports only %s, got %s", strings.Join(neutralValues, " or "), field)
@@ -79,7 +95,7 @@ func (o *Options) CheckUnreadOptions(object *jsonbody.Object) {
 		case !field.IsEmpty():
 			field.RecordRefusal("is an unknown field or an unsupported option")
 		case field.Equals("false"):
-			o.addIgnoredPath(field) // It may turn off something that stays on.
+			o.IgnorePath(field.GetPath()) // It may turn off something that stays on.
 		}
 	}
 }

@@ -42,6 +42,13 @@ func (o *Object) GetField(name string) Value {
 // HasField reports whether the object has a field called name, even if that is null.
 func (o *Object) HasField(name string) bool { return o.GetField(name).spanIndex != absentIndex }
 
+// SkipUnreadFields marks all fields as read.
+func (o *Object) SkipUnreadFields() {
+	for index := range o.fields {
+		o.fields[index].isRead = true
+	}
+}
+
 // ListUnreadFields iterates over the fields that GetField has not returned, until a
 // refusal is recorded.
 func (o *Object) ListUnreadFields() iter.Seq2[string, Value] { return o.listFields(false) }

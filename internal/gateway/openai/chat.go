@@ -11,6 +11,8 @@ import (
 
 // completionRequest is a request for a chat completion or a text completion.
 type completionRequest struct {
+	// A chat completion has items, and a text completion has input.
+	items        []completion.Item
 	input        wire.Request
 	options      *completion.Options
 	includeUsage bool
@@ -18,8 +20,10 @@ type completionRequest struct {
 
 func readCompletionOptions(body *jsonbody.Object) completionRequest {
 	body.GetField("model").Require()
+	options := readOptions(body, "max_completion_tokens", "max_tokens")
+	readCacheOptions(body.GetField("prompt_cache_options").GetObject(), options)
 	return completionRequest{
-		options:      readOptions(body, "max_completion_tokens", "max_tokens"),
+		options:      options,
 		includeUsage: body.GetField("stream_options").GetObject().GetField("include_usage").GetBool(),
 	}
 }
@@ -40,7 +44,7 @@ func parseChatRequest(content []byte) (completionRequest, *api.Error) {
 		messages.RecordRefusal("must have at least one message")
 	}
 	request.options.CheckUnreadOptions(body)
-	request.input = request.options.NewWholeInput(items)
+	request.items = items
 	return request, body.GetError()
 }
 
@@ -49,7 +53,11 @@ func (h handlers) createChatCompletion(writer http.ResponseWriter, request *api.
 	if err != nil {
 		return err
 	}
-	return completion.ServeEphemeralTurn(h.service, writer, request, parsed.input, parsed.options, chatFormat{parsed.includeUsage})
+	plan, operation, err := completion.Conversation{Service: h.service, Request: request, Options: parsed.options}.PlanTurn(parsed.items)
+	if err != nil {
+		return err
+	}
+	return completion.ServeEphemeralTurn(h.service, writer, request, operation, plan, chatFormat{parsed.includeUsage})
 }
 
 // chatFormat is the completion.Format of chat completions.
@@ -61,16 +69,16 @@ func (chatFormat) AppendErrorBody(err *api.Error, buffer []byte) []byte {
 	return appendErrorBody(err, buffer)
 }
 
-func (f chatFormat) NewEncoder(turn *completion.Turn, options *completion.Options) api.Encoder {
-	identity := newIdentity("chatcmpl", "chat.completion.chunk", turn, options)
+func (f chatFormat) NewEncoder(turn *completion.Turn, plan *completion.Plan) api.Encoder {
+	identity := newIdentity("chatcmpl", "chat.completion.chunk", turn, plan)
 	return &chatEncoder{
-		chunkEncoder: newChunkEncoder(identity, options.Stop, f.includeUsage),
+		chunkEncoder: newChunkEncoder(identity, plan.Stop, f.includeUsage),
 		callIDs:      turn.CallIDs,
-		toolTypes:    options.CallForms.ToolTypes,
+		toolTypes:    plan.CallForms.ToolTypes,
 	}
 }
 
-func (chatFormat) NewResult(turn *completion.Turn, options *completion.Options, output completion.Output) any {
+func (chatFormat) NewResult(turn *completion.Turn, plan *completion.Plan, output completion.Output) any {
 	message := chatMessage{
 		Role:      "assistant",
 		Content:   new(output.JoinText(completion.KindText)),
@@ -81,7 +89,7 @@ func (chatFormat) NewResult(turn *completion.Turn, options *completion.Options, 
 			continue
 		}
 		call := chatToolCall{ID: turn.CallIDs.FormatID(callPrefix, index), Type: "function"}
-		if options.CallForms.ToolTypes[part.Name] == completion.ToolCustom {
+		if plan.CallForms.ToolTypes[part.Name] == completion.ToolCustom {
 			call.Type = "custom"
 			call.Custom = &chatCustomCall{Name: part.Name, Input: completion.DecodeCustomInput(string(part.Text))}
 		} else {
@@ -93,7 +101,7 @@ func (chatFormat) NewResult(turn *completion.Turn, options *completion.Options, 
 		message.Content = jsonbody.MakeNullable(*message.Content)
 	}
 	return completionResult{
-		identity: newIdentity("chatcmpl", "chat.completion", turn, options),
+		identity: newIdentity("chatcmpl", "chat.completion", turn, plan),
 		Choices:  []choice{{Message: &message, FinishReason: output.Reason.String()}},
 		Usage:    newCompletionUsage(output.Summary),
 	}
@@ -107,8 +115,8 @@ type identity struct {
 	Model   string `json:"model"`
 }
 
-func newIdentity(prefix, object string, turn *completion.Turn, options *completion.Options) identity {
-	return identity{ID: prefix + "-" + turn.ID.String(), Object: object, Created: turn.CreatedAt, Model: options.Model}
+func newIdentity(prefix, object string, turn *completion.Turn, plan *completion.Plan) identity {
+	return identity{ID: prefix + "-" + turn.ID.String(), Object: object, Created: turn.CreatedAt, Model: plan.Model}
 }
 
 type completionResult struct {

@@ -237,7 +237,7 @@ func TestTextCompletionKeepsReasoningOfEngineWithoutRawOutput(t *testing.T) {
 	reasoning := &wire.Entry{Kind: wire.EntryToken, Deltas: []engine.Delta{{Kind: engine.DeltaReasoning, Text: []byte("a")}}}
 	output := completion.Output{Parts: []completion.Part{{Kind: completion.KindReasoning, Text: []byte("aa")}, {Kind: completion.KindText, Text: []byte("b")}}}
 	turn := &completion.Turn{Call: &api.Call{Reply: &wire.Reply{}}}
-	encoder, streamed := textFormat{}.NewEncoder(turn, &completion.Options{}), ""
+	encoder, streamed := textFormat{}.NewEncoder(turn, &completion.Plan{}), ""
 	for _, entry := range []*wire.Entry{reasoning, reasoning, newToken("b")} {
 		var chunk struct{ Choices []struct{ Text string } }
 		if err := json.Unmarshal(encoder.AppendEvent(nil, 0, entry)[len("data: "):], &chunk); err != nil {
@@ -245,7 +245,7 @@ func TestTextCompletionKeepsReasoningOfEngineWithoutRawOutput(t *testing.T) {
 		}
 		streamed += chunk.Choices[0].Text
 	}
-	whole := *textFormat{}.NewResult(turn, &completion.Options{}, output).(completionResult).Choices[0].Text
+	whole := *textFormat{}.NewResult(turn, &completion.Plan{}, output).(completionResult).Choices[0].Text
 	if streamed != "aab" || whole != "aab" {
 		t.Errorf("the text is %q in a stream and %q otherwise, expected %q", streamed, whole, "aab")
 	}

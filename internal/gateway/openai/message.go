@@ -40,7 +40,7 @@ func hasText(item completion.Item) bool {
 // appendChatMessage appends the items of an element of a chat completion's messages.
 func appendChatMessage(items []completion.Item, options *completion.Options, message *jsonbody.Object) []completion.Item {
 	if strings.EqualFold(message.GetField("role").GetString(), "tool") {
-		return append(items, readToolResult(options, message, "tool_call_id", "content"))
+		return append(items, readToolResult(options, message, message.GetField("tool_call_id").Require(), "content"))
 	}
 	text := readMessageText(options, message)
 	if text.Role != engine.RoleAssistant {
@@ -91,18 +91,24 @@ func hasCustomType(call *jsonbody.Object) bool {
 	return strings.HasPrefix(call.GetField("type").GetString(), "custom")
 }
 
-// readToolResult returns a tool's result, given the names of its two fields.
-func readToolResult(options *completion.Options, result *jsonbody.Object, idName, outputName string) completion.Item {
+// readToolResult returns a tool's result, given the name of the field with its output.
+func readToolResult(options *completion.Options, result *jsonbody.Object, idField jsonbody.Value, outputName string) completion.Item {
 	options.AllowMedia()
 	output := result.GetField(outputName)
 	item := completion.Item{
 		Kind:   completion.KindToolResult,
-		CallID: result.GetField(idName).Require().GetString(),
+		CallID: idField.GetString(),
 		Texts:  options.ReadTexts(output),
 
 		IsCustom: result.GetField("type").Equals(`"custom_tool_call_output"`),
 	}
-	result.GetField("name") // It repeats the name in the call.
+	namespace, name := result.GetField("namespace"), result.GetField("name")
+	if item.CallID == "" { // Otherwise they repeat the call's.
+		item.Name = completion.QualifyToolName(namespace.GetString(), name.GetString())
+	}
+	if status := result.GetField("status"); status.IsString() {
+		item.AddStatus(status.GetString())
+	}
 	options.CheckUnreadContent(result, !output.IsNull())
 	return item
 }

@@ -50,11 +50,13 @@ func readOptions(body *jsonbody.Object, limitNames ...string) *completion.Option
 	options.ReadStop(body.GetField("stop"))
 	options.ReadSampling(body)
 	body.GetField("stream_options").GetObject() // Any object is accepted.
+	return options
+}
 
-	cacheOptions := body.GetField("prompt_cache_options").GetObject()
+// readCacheOptions reads the fields of prompt_cache_options that all endpoints share.
+func readCacheOptions(cacheOptions *jsonbody.Object, options *completion.Options) {
 	cacheOptions.GetField("mode") // Every prefix is cached, with or without breakpoints.
 	options.CheckUnreadOptions(cacheOptions)
-	return options
 }
 
 // readReasoning reads the reasoning options, and reports whether they request a summary.

@@ -30,9 +30,17 @@ func parseTextFields(fields string) (wire.Request, *api.Error) {
 }
 
 func fillOperation(request completionRequest, err *api.Error) (wire.Request, *api.Error) {
-	if err == nil {
-		err = request.options.FillOperation(&request.input)
+	if err != nil {
+		return wire.Request{}, err
 	}
+	plan, err := request.options.Validate(request.items, api.Model{})
+	if err != nil {
+		return wire.Request{}, err
+	}
+	if request.items != nil {
+		return plan.NewOperation()
+	}
+	err = plan.FillOperation(&request.input)
 	return request.input, err
 }
 
@@ -45,7 +53,7 @@ func parseResponseFields(fields string) (wire.Request, *api.Error) {
 	if err != nil {
 		return wire.Request{}, err
 	}
-	return request.newOperation()
+	return request.newOperation(api.Model{})
 }
 
 var conversationParsers = map[string]func(string) (wire.Request, *api.Error){"chat": parseChatFields, "response": parseResponseFields}
@@ -74,7 +82,7 @@ const (
 		{"role":"assistant","content":"Done.","parsed":{"a":1},"annotations":[]}]`
 	responseConversation = `"tools":[{"type":"function","name":"ls","parameters":{"type":"object","maximum":9007199254740993}}],
 		"instructions":"Be brief.",
-		"input":[{"role":"user","name":"Ada","content":"ab"},
+		"input":[{"role":"user","name":"Ada","content":"a\nb"},
 		{"type":"reasoning","id":"rs_1","summary":[{"type":"summary_text","text":"Hm."}]},
 		{"type":"function_call","call_id":"1","name":"ls","arguments":"{}"},
 		{"type":"function_call","call_id":"2","name":"ls","arguments":"{\"a\":1}"},
@@ -88,11 +96,12 @@ func TestBothEndpointsSendTheSameConversation(t *testing.T) {
 	for endpoint, fields := range map[string]string{"chat": chatConversation, "response": responseConversation} {
 		operation := expectMessages(t, endpoint, fields,
 			engine.Message{Role: engine.RoleSystem, Text: "Be brief."},
-			engine.Message{Role: engine.RoleUser, Name: "Ada", Text: "ab"},
+			engine.Message{Role: engine.RoleUser, Name: "Ada", Text: "a\nb"},
 			engine.Message{Role: engine.RoleAssistant, Reasoning: "Hm.", ToolCalls: []engine.ToolCall{
 				{ID: "1", Name: "ls", Arguments: "{}"}, {ID: "2", Name: "ls", Arguments: `{"a":1}`},
 			}},
 			engine.Message{Role: engine.RoleTool, ToolCallID: "1", Text: "etc"},
+			engine.Message{Role: engine.RoleTool, ToolCallID: "2", Text: "[This call has no result.]"},
 			engine.Message{Role: engine.RoleAssistant, Text: "Done."})
 		const expected = `{"tools":[{"name":"ls","parameters":{"type":"object","maximum":9007199254740993}}]}`
 		if string(operation.Parameters) != expected {
@@ -134,8 +143,7 @@ func TestOmittedInputIsReportedToClientAndModel(t *testing.T) {
 		engine.Message{Role: engine.RoleTool, ToolCallID: "1", Text: "[The result" + cause},
 		engine.Message{Role: engine.RoleAssistant, ToolCalls: []engine.ToolCall{{ID: "3", Name: "computer", Arguments: `{"type":"screenshot"}`}}},
 		engine.Message{Role: engine.RoleTool, ToolCallID: "3", Text: "[An image" + cause},
-		engine.Message{Role: engine.RoleUser, Text: "[A file" + cause},
-		engine.Message{Role: engine.RoleUser, Text: "[A summary of the earlier conversation" + cause})
+		engine.Message{Role: engine.RoleUser, Text: "[A file" + cause + "\n\n[A summary of the earlier conversation" + cause})
 	if string(operation.Parameters) != `{"tools":[{"name":"maps.b"}]}` {
 		t.Errorf("parameters are %s, expected only the tool maps.b", operation.Parameters)
 	}
@@ -256,7 +264,7 @@ func expectRefusal(t *testing.T, parse func(string) (wire.Request, *api.Error), 
 func TestRefusalsNameTheField(t *testing.T) {
 	for _, fields := range []string{
 		`"n":2`, `"logprobs":true`, `"top_logprobs":3`, `"logit_bias":{"1":5}`, `"presence_penalty":3`, `"echo":true`, `"suffix":"a"`,
-		`"tool_choice":"required"`, `"tool_choice":{"type":"function"}`, `"tool_choice":{"type":"web_search"}`, `"modalities":["text","audio"]`,
+		`"tool_choice":"required"`, `"tool_choice":{"type":"function","name":"a"}`, `"tool_choice":{"type":"web_search"}`, `"modalities":["text","audio"]`,
 		`"web_search_options":{}`, `"conversation":"c"`, `"parallelToolCalls":false`,
 		`"include":["message.output_text.logprobs"]`, `"max_token":5`, `"temperature":2.5`, `"top_p":"1"`, `"top_k":-2`, `"min_tokens":9`,
 		`"seed":1.5`, `"seed":"1"`, `"stream":"true"`, `"stream_options":true`, `"model":null`, `"stop":5`, `"add_generation_prompt":false`,
@@ -279,14 +287,14 @@ func TestRefusalsNameTheField(t *testing.T) {
 		expectRefusal(t, parseChatFields, fields, param)
 	}
 	for fields, param := range map[string]string{
-		`"input":null`:                              "input",
-		`"input":[]`:                                "input",
-		`"max_output_tokens":-2`:                    "max_output_tokens",
-		`"store":false,"background":true`:           "store",
-		`"metadata":{"a":1}`:                        "metadata.a",
-		`"reasoning":{"effort":"extreme"}`:          "reasoning.effort",
-		`"input":[{"type":"note"}]`:                 "input[0].type",
-		`"input":[{"type":"function_call_output"}]`: "input[0].call_id",
+		`"input":null`:                       "input",
+		`"input":[]`:                         "input",
+		`"max_output_tokens":-2`:             "max_output_tokens",
+		`"store":false,"background":true`:    "store",
+		`"metadata":{"a":1}`:                 "metadata.a",
+		`"reasoning":{"effort":"extreme"}`:   "reasoning.effort",
+		`"input":[{"type":"note"}]`:          "input[0].type",
+		`"input":[{"type":"function_call"}]`: "input[0].call_id",
 	} {
 		expectRefusal(t, parseResponseFields, fields, param)
 	}
@@ -416,7 +424,7 @@ func BenchmarkParseRequest(b *testing.B) {
 				if err != nil {
 					b.Fatal(err)
 				}
-				operation, _ := request.newOperation()
+				operation, _ := request.newOperation(api.Model{})
 				request.attachSavedResponse(&operation, 0)
 			}
 		})

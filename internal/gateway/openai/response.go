@@ -59,18 +59,18 @@ func (r *savedResponse) formatFinished(output completion.Output) response {
 	for _, item := range append(r.listLeadingItems(), r.listOutputItems(&output)...) {
 		result.Output = append(result.Output, r.formatItem(item, statusCompleted))
 	}
-	switch output.Reason {
-	case wire.FinishLength:
+	switch {
+	case output.Reason == wire.FinishLength && !r.metadata.IsPrewarm:
 		result.Status = statusIncomplete
 		result.IncompleteDetails = map[string]string{"reason": "max_output_tokens"}
-	case wire.FinishCancelled:
+	case output.Reason == wire.FinishCancelled:
 		result.Status = statusCancelled
 		// Without a reason, the Vercel AI SDK reports the finish reason "stop".
 		result.IncompleteDetails = map[string]string{"reason": statusCancelled}
 	default:
 		result.Status = statusCompleted
 	}
-	if result.Status != statusCompleted {
+	if result.Status != statusCompleted && len(result.Output) > 0 {
 		result.Output[len(result.Output)-1].Status = statusIncomplete
 	}
 	return result

@@ -53,21 +53,22 @@ func (f compactingFormat) FindSummary() (*completion.Output, *api.Error) {
 	return f.parsed.savedSummary, nil
 }
 
-func (f compactingFormat) StartAnswer(header http.Header, summary *completion.Output) (*completion.Turn, *api.Error) {
+func (f compactingFormat) StartAnswer(header http.Header, summary *completion.Output) (*completion.Turn, *completion.Plan, *api.Error) {
 	if text := summary.GetSummary(); text != "" {
 		r := f.parsed
-		r.items = r.options.ReplaceWithSummary(r.items, text)
+		r.items = completion.ReplaceWithSummary(r.items, text)
 		r.saved.metadata.StartsWithSummary, r.saved.summary = true, text
 		r.saved.metadata.SummaryTurn = summary.SummaryTurn
 	}
-	return f.handlers.startResponse(header, f.request, f.parsed)
+	turn, err := f.handlers.startResponse(header, f.request, f.parsed)
+	return turn, f.parsed.plan, err
 }
 
-func (f compactingFormat) NewEncoder(turn *completion.Turn, _ *completion.Options) api.Encoder {
+func (f compactingFormat) NewEncoder(turn *completion.Turn, _ *completion.Plan) api.Encoder {
 	return newResponseEncoder(f.parsed.saved, turn.Call.Reply.Turn.InputTokens, fromFirstEvent)
 }
 
-func (f compactingFormat) NewResult(_ *completion.Turn, _ *completion.Options, output completion.Output) any {
+func (f compactingFormat) NewResult(_ *completion.Turn, _ *completion.Plan, output completion.Output) any {
 	return f.parsed.saved.formatFinished(output)
 }
 

@@ -47,10 +47,12 @@ func (h handlers) compactConversation(writer http.ResponseWriter, request *api.R
 	if r.options.IsStreamed {
 		return api.NewFieldError("stream", "is not supported here; create a response whose input ends with a compaction_trigger")
 	}
-	r.options.RequestSummary()
-	r.options.RequiresSummary = true
+	if r.saved.metadata.IsPrewarm {
+		return api.NewFieldError("prompt_cache_options.prewarm", "is not supported in a compaction")
+	}
+	r.options.IsCompaction, r.options.RequiresSummary = true, true
 	r.saved.metadata.IsCompaction = true
-	needsReplayState := completion.HasIdempotencyKey(request) && (r.options.HasStoredHistory || len(r.references) > 0)
+	needsReplayState := completion.HasIdempotencyKey(request) && (r.saved.metadata.Options.PreviousResponseID != nil || len(r.references) > 0)
 	var operation wire.Request
 	if err = h.resolveReferences(request, r); err == nil {
 		operation, err = h.newWholeOperation(request, r)
@@ -68,7 +70,7 @@ func (h handlers) compactConversation(writer http.ResponseWriter, request *api.R
 		metadata := responseMetadata{RequestHash: completion.HashRequest(request)}
 		metadata.attachMetadata(&operation)
 	}
-	return completion.ServeEphemeralTurn(h.service, writer, request, operation, r.options, format)
+	return completion.ServeEphemeralTurn(h.service, writer, request, operation, r.plan, format)
 }
 
 // replayCompaction answers the retry of a compaction whose stored input is gone. It returns refusal
@@ -93,7 +95,8 @@ func (h handlers) replayCompaction(writer http.ResponseWriter, request *api.Requ
 	turn := completion.NewRepeatedTurn(h.service, completion.NewTurnID(request.Tenant, call.Reply), call)
 	request.ReleaseContent()
 	writer.Header().Set(api.SessionIDHeader, turn.ID.SessionID)
-	return completion.SendEphemeralTurn(writer, request, turn, r.options, compactionFormat{saved: r.saved, retained: stored.items})
+	r.options.Stop = nil // The first request was valid, and its summary had no stop strings.
+	return completion.SendEphemeralTurn(writer, request, turn, &completion.Plan{Options: *r.options}, compactionFormat{saved: r.saved, retained: stored.items})
 }
 
 // compactionFormat is the completion.Format of compactConversation.
@@ -107,11 +110,11 @@ func (compactionFormat) AppendErrorBody(err *api.Error, buffer []byte) []byte {
 	return appendErrorBody(err, buffer)
 }
 
-func (compactionFormat) NewEncoder(*completion.Turn, *completion.Options) api.Encoder {
+func (compactionFormat) NewEncoder(*completion.Turn, *completion.Plan) api.Encoder {
 	panic("compactConversation refuses streams")
 }
 
-func (f compactionFormat) NewResult(turn *completion.Turn, _ *completion.Options, output completion.Output) any {
+func (f compactionFormat) NewResult(turn *completion.Turn, _ *completion.Plan, output completion.Output) any {
 	f.saved.turn = turn.ID
 	finished := f.saved.formatFinished(output)
 	result := compactedResponse{ID: finished.ID, Object: "response.compaction", CreatedAt: finished.CreatedAt, Usage: finished.Usage}

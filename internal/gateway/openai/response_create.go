@@ -28,15 +28,11 @@ func (h handlers) completeItems(request *api.Request, r *responseRequest) *api.E
 		if _, err := h.prependHistory(request, r, true); err != nil {
 			return err
 		}
-		if err := r.options.CheckMedia(r.items[:len(r.items)-ownItemCount]); err != nil {
-			return err
+		if slices.ContainsFunc(r.items[:len(r.items)-ownItemCount], func(item completion.Item) bool { return item.Kind == completion.KindToolResult }) {
+			r.options.MediaRefusal = nil
 		}
 	}
-	if err := r.options.CompleteTools(r.items); err != nil {
-		return err
-	}
 	r.hasHistory = true
-	completion.RecordSummarizedTools(r.items)
 	r.items = completion.RemoveSummarizedItems(r.items)
 	return nil
 }
@@ -54,22 +50,21 @@ func (h handlers) newWholeOperation(request *api.Request, r *responseRequest) (w
 	if err := h.completeItems(request, r); err != nil {
 		return wire.Request{}, err
 	}
-	if err := r.options.ApplyModel(h.service.GetModel(r.options.Model)); err != nil {
-		return wire.Request{}, err
-	}
-	return r.newOperation()
+	return r.newOperation(h.service.GetModel(r.options.Model))
 }
 
-// newOperation returns an operation with the items and the options of r.
-func (r *responseRequest) newOperation() (wire.Request, *api.Error) {
+// newOperation validates r, and returns an operation with its items and its options.
+func (r *responseRequest) newOperation(model api.Model) (operation wire.Request, err *api.Error) {
 	items := r.listPromptItems()
 	if len(items) == 0 {
 		return wire.Request{}, api.NewFieldError("input", "must have at least one message")
 	}
-	operation := r.options.NewWholeInput(items)
+	if r.plan, err = r.options.Validate(items, model); err != nil {
+		return wire.Request{}, err
+	}
+	operation, err = r.plan.NewOperation()
 	operation.State = r.state
 	operation.PreviousKey, operation.PreviousDoneID = r.previousKey, r.previousDoneID
-	err := r.options.FillOperation(&operation)
 	return operation, err
 }
 
@@ -83,8 +78,9 @@ func (r *responseRequest) attachSavedResponse(operation *wire.Request, sourceKee
 	} else {
 		metadata.InputHash = completion.HashInput(operation)
 	}
-	metadata.CallForms = r.options.CallForms
+	metadata.CallForms = r.plan.CallForms
 	metadata.IsCompaction = r.options.IsCompaction
+	metadata.Options.Stop = r.plan.Stop
 	metadata.Options.Model = operation.Model
 	if operation.MaxTokens > 0 {
 		metadata.Options.MaxOutputTokens = new(operation.MaxTokens)
@@ -119,6 +115,7 @@ func (h handlers) countInputTokens(writer http.ResponseWriter, request *api.Requ
 	if err != nil {
 		return err
 	}
+	r.plan.ReportIgnored(writer.Header())
 	api.WriteJSON(writer, map[string]any{"object": "response.input_tokens", "input_tokens": tokenCount})
 	return nil
 }
@@ -126,12 +123,7 @@ func (h handlers) countInputTokens(writer http.ResponseWriter, request *api.Requ
 // startResponse starts the turn of r, and completes r.saved.
 func (h handlers) startResponse(header http.Header, request *api.Request, r *responseRequest) (*completion.Turn, *api.Error) {
 	r.saved.metadata.Options.CreatedAt = request.GetArrivalTime().Unix()
-	if r.options.DependsOnHistory() {
-		if err := h.completeItems(request, r); err != nil {
-			return nil, err
-		}
-	}
-	turn, err := h.appendToPrevious(header, request, *r)
+	turn, err := h.appendToPrevious(header, request, r)
 	if turn == nil && err == nil {
 		turn, err = h.startWholeTurn(header, request, r)
 	}
@@ -179,7 +171,7 @@ func (h handlers) createResponse(writer http.ResponseWriter, request *api.Reques
 	if err != nil {
 		return err
 	}
-	r.options.ReportIgnored(writer.Header())
+	r.plan.ReportIgnored(writer.Header())
 	return h.sendNewResponse(writer, request, r.saved, turn, r.options.IsStreamed)
 }
 

@@ -77,7 +77,9 @@ func readSavedOptions(body *jsonbody.Object, options *completion.Options) *saved
 		small.Reasoning = addDefaults(reasoning, reasoningDefaults)
 	}
 	for key, value := range body.GetField("metadata").GetObject().ListUnreadFields() {
-		small.Metadata[key] = value.GetString()
+		if !value.IsNull() {
+			small.Metadata[key] = value.GetString()
+		}
 	}
 	if small.Background && !small.Store {
 		body.GetField("store").RecordRefusal("must be true with background")

@@ -44,8 +44,10 @@ var (
 	customCallEvents = itemEvents{
 		delta: "response.custom_tool_call_input.delta", done: "response.custom_tool_call_input.done", doneKey: `"input":`,
 	}
-	// searchCallEvents is empty, because the item is only sent whole.
+	// searchCallEvents is empty, because the item has no deltas.
 	searchCallEvents = itemEvents{}
+	// builtInCallEvents marks an item that is added only at its end, because it is not valid without its arguments.
+	builtInCallEvents = itemEvents{}
 
 	eventsByToolType = map[completion.ToolType]*itemEvents{
 		completion.ToolFunction: &callEvents, completion.ToolCustom: &customCallEvents, completion.ToolSearch: &searchCallEvents,
@@ -106,19 +108,22 @@ func (e *responseEncoder) AppendEvent(buffer []byte, _ uint64, entry *wire.Entry
 		buffer = e.appendFragment(buffer, completion.Fragment{Kind: completion.KindText, StartsPart: true})
 	}
 	finished := e.saved.formatFinished(completion.Output{Summary: e.splitter.Summary, Parts: e.parts})
-	lastItem := finished.Output[len(finished.Output)-1]
-	if e.saved.metadata.IsCompaction {
-		buffer = e.appendWholeItem(buffer, lastItem)
-	} else {
-		buffer = e.appendItemEnd(buffer, lastItem.Status)
+	status := statusCompleted
+	if finished.Status != statusCompleted {
+		status = statusIncomplete
 	}
-	return e.appendValueEvent(buffer, "response."+lastItem.Status, `"response":`, finished)
+	if e.saved.metadata.IsCompaction {
+		buffer = e.appendWholeItem(buffer, finished.Output[len(finished.Output)-1])
+	} else if !e.saved.metadata.IsPrewarm {
+		buffer = e.appendItemEnd(buffer, status)
+	}
+	return e.appendValueEvent(buffer, "response."+status, `"response":`, finished)
 }
 
 func (e *responseEncoder) appendFragment(buffer []byte, fragment completion.Fragment) []byte {
-	if e.saved.metadata.IsCompaction {
+	if e.saved.metadata.IsCompaction || e.saved.metadata.IsPrewarm {
 		e.parts = completion.AppendFragment(e.parts, fragment)
-		return buffer // Its only item is sent whole.
+		return buffer // It has one item, which is sent whole, or none.
 	}
 	if fragment.StartsPart && len(e.parts) > 0 {
 		buffer = e.appendItemEnd(buffer, statusCompleted)
@@ -146,6 +151,9 @@ func (e *responseEncoder) appendItemStart(buffer []byte) []byte {
 	switch {
 	case item.Kind == completion.KindText:
 		e.events = &messageEvents
+	case item.Kind == completion.KindToolCall && e.saved.metadata.BuiltInTypes[item.Name] != "":
+		e.events = &builtInCallEvents
+		return buffer
 	case item.Kind == completion.KindToolCall:
 		e.events = eventsByToolType[e.saved.metadata.ToolTypes[item.Name]]
 		e.customInput = completion.CustomInputDecoder{}
@@ -169,6 +177,8 @@ func (e *responseEncoder) appendItemEnd(buffer []byte, status string) []byte {
 	formatted := e.saved.formatItem(item, status)
 	fields, text := e.itemFields+e.events.textFields, item.Texts[0]
 	switch e.events {
+	case &builtInCallEvents:
+		return e.appendWholeItem(buffer, formatted)
 	case &callEvents:
 		fields += fmt.Sprintf(`"name":%s,`, jsonbody.Append(nil, formatted.Name))
 	case &customCallEvents:

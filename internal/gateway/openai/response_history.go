@@ -37,13 +37,13 @@ func (h handlers) prependHistory(request *api.Request, r *responseRequest, needs
 		return nil, attributeError(err, previousIDField)
 	}
 	ownInput := wire.AppendMessages(nil, engine.Message{Tokens: output.Tokens})
-	ownInput = wire.AppendMessages(ownInput, completion.BuildMessages(r.items)...)
+	ownInput = wire.AppendMessages(ownInput, completion.GroupItems(r.items)...)
 	r.chainHash = xxh3.HashSeed(ownInput, previous.callIDs.InputHash) | 1
 	outputItems := previous.listOutputItems(&output)
 	if previous.metadata.IsCompaction {
-		outputItems[0].SummarizedTools = completion.ListConversationTools(previous.items)
+		outputItems[0].RecordSummarizedTools(previous.items)
 		previous.items = completion.ListRetainedItems(previous.items, output.GetSummary())
-	} else {
+	} else if len(outputItems) > 0 {
 		outputItems[0].Tokens = output.Tokens
 	}
 	for index := 1; index < len(outputItems); index++ {
@@ -63,20 +63,20 @@ func (h handlers) prependHistory(request *api.Request, r *responseRequest, needs
 		for index := range r.items {
 			r.items[index].Tokens = nil
 		}
-	} else if r.options.Seed == previous.callIDs.Seed {
+	} else if r.options.Seed == previous.callIDs.Seed && !previous.metadata.IsPrewarm {
 		r.state = output.State
 	}
 	return previous, nil
 }
 
-// appendToPrevious starts r as the next turn of the previous response's session, without reading
-// or sending the history. It returns neither a turn nor an error if r needs its whole history.
-func (h handlers) appendToPrevious(header http.Header, request *api.Request, r responseRequest) (*completion.Turn, *api.Error) {
-	ownItems := r.items
+// appendToPrevious starts a request as the next turn of the previous response's session, without reading
+// or sending the history. It returns neither a turn nor an error if that needs its whole history.
+func (h handlers) appendToPrevious(header http.Header, request *api.Request, original *responseRequest) (*completion.Turn, *api.Error) {
+	r, ownItems := *original, original.items
 	if r.saved.metadata.Options.PreviousResponseID == nil || r.hasHistory || len(ownItems) == 0 || completion.HasIdempotencyKey(request) {
 		return nil, nil
 	}
-	if r.options.IsCompaction || slices.ContainsFunc(ownItems, func(item completion.Item) bool { return item.IsSummary }) {
+	if r.options.IsCompaction || r.options.AllowsNamespace() || slices.ContainsFunc(ownItems, func(item completion.Item) bool { return item.IsSummary }) {
 		return nil, nil
 	}
 	if r.options.Model != "" && !h.service.GetModel(r.options.Model).RendersSuffix {
@@ -88,16 +88,15 @@ func (h handlers) appendToPrevious(header http.Header, request *api.Request, r r
 	}
 	model := h.service.GetModel(r.options.Model)
 	isSameSampler := model.Name == previous.metadata.Options.Model && r.options.Seed == previous.callIDs.Seed
-	hasOutput := len(r.items[0].Tokens) > 0
-	if !model.RendersSuffix || !isSameSampler || !hasOutput {
+	if !model.RendersSuffix || !isSameSampler {
 		return nil, nil
 	}
-	if r.options.ApplyModel(model) != nil {
-		return nil, nil // The history may load the tool that the request lacks.
+	if r.plan, err = r.options.Validate(r.items, model); err != nil {
+		return nil, nil // The history may have what the request lacks, such as a tool.
 	}
-	operation := completion.NewConversationInput(ownItems)
-	if err := r.options.FillOperation(&operation); err != nil {
-		return nil, err
+	operation, isValid := r.plan.NewSuffixOperation()
+	if !isValid {
+		return nil, nil
 	}
 	operation.Operation = wire.OperationTurn
 	operation.Key, operation.BoundUID = request.Tenant.MakeKey(previous.turn.SessionID), previous.turn.UID
@@ -106,6 +105,7 @@ func (h handlers) appendToPrevious(header http.Header, request *api.Request, r r
 	if r.saved.metadata.OptionsHash != previous.metadata.OptionsHash || r.saved.metadata.ItemsEnd > wire.MaxInputSize {
 		return nil, nil
 	}
+	original.plan = r.plan
 	turn, err := completion.StartTurn(h.service, header, request, operation)
 	if err != nil && err.Code != wire.CodeSessionUnavailable && !err.IsInputRefused {
 		return nil, nil // A new session need not share this refusal.
@@ -152,9 +152,6 @@ func (h handlers) resolveReferences(request *api.Request, r *responseRequest) *a
 		}
 		r.items[reference.itemIndex] = item
 	}
-	if len(r.references) > 0 {
-		r.options.SelectTools(r.items)
-	}
 	return nil
 }
 
@@ -190,6 +187,12 @@ func (h handlers) readReferableItems(ctx context.Context, owner tenant.Tenant, i
 // measureItem returns the size of an item's content.
 func measureItem(item completion.Item) int {
 	size := len(item.Name) + len(item.CallID) + len(item.ToolsJSON)
+	if item.Update != nil {
+		size += len(item.Update.JSON)
+	}
+	for _, change := range item.ToolChanges {
+		size += 1 + len(change.Tools.Name) + len(change.Tools.Namespace)
+	}
 	for _, text := range item.Texts {
 		size += 1 + len(text)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
+	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 )
 
 // responseItem is the JSON representation of an input or output item.
@@ -29,6 +30,12 @@ type responseItem struct {
 	Execution        string          `json:"execution,omitempty"`
 	Tools            json.RawMessage `json:"tools,omitempty"`
 	EncryptedContent *string         `json:"encrypted_content,omitempty"`
+
+	// A built-in tool's call has Action or Operation, and a configuration_update Reasoning, Text or Tools.
+	Action    json.RawMessage `json:"action,omitempty"`
+	Operation json.RawMessage `json:"operation,omitempty"`
+	Reasoning json.RawMessage `json:"reasoning,omitempty"`
+	Text      json.RawMessage `json:"text,omitempty"`
 }
 
 type contentPart struct {
@@ -61,6 +68,11 @@ func (r *savedResponse) formatItem(item completion.Item, status string) response
 	case item.IsSummary:
 		result.Type = "compaction"
 		result.EncryptedContent = new(encodeSummary(item))
+	case item.Update != nil:
+		result.Type = "configuration_update"
+		update := jsonbody.Parse(item.Update.JSON)
+		result.Reasoning, result.Text = update.GetField("reasoning").GetJSON(), update.GetField("text").GetJSON()
+		result.Tools = update.GetField("tools").GetJSON()
 	case item.ToolsJSON != nil && item.Kind == completion.KindText:
 		result.Type = "additional_tools"
 		result.Role = item.Role
@@ -92,7 +104,7 @@ func (r *savedResponse) formatItem(item completion.Item, status string) response
 		if item.IsCustom {
 			result.Type = "custom_tool_call_output"
 		}
-		result.Output = new(strings.Join(item.Texts, ""))
+		result.Name, result.Output = item.Name, new(completion.JoinParts(item.Texts, "\n"))
 	}
 	return result
 }
@@ -100,7 +112,15 @@ func (r *savedResponse) formatItem(item completion.Item, status string) response
 func (r *savedResponse) formatToolCall(result *responseItem, item completion.Item) {
 	arguments := strings.Join(item.Texts, "")
 	result.Namespace, result.Name = r.metadata.SplitToolName(item.Name)
-	switch toolType := r.metadata.ToolTypes[item.Name]; {
+	switch toolType, builtInType := r.metadata.ToolTypes[item.Name], r.metadata.BuiltInTypes[item.Name]; {
+	// A call that was cut off stays a function's, because a built-in tool's item needs all arguments.
+	case builtInType != "" && strings.HasPrefix(strings.TrimSpace(arguments), "{") && json.Valid([]byte(arguments)):
+		result.Type, result.Name = string(builtInType)+"_call", ""
+		if builtInType == "apply_patch" {
+			result.Operation = json.RawMessage(arguments)
+		} else {
+			result.Action = json.RawMessage(arguments)
+		}
 	case item.IsCustom || toolType == completion.ToolCustom:
 		result.Type = "custom_tool_call"
 		result.Input = new(completion.DecodeCustomInput(arguments))
@@ -131,8 +151,11 @@ func (r *savedResponse) newOutputItem(index int, part completion.Part) completio
 	return item
 }
 
-// listOutputItems returns the items of a finished response, which has at least one.
+// listOutputItems returns the items of a finished response, which has at least one unless it is a prewarm.
 func (r *savedResponse) listOutputItems(output *completion.Output) []completion.Item {
+	if r.metadata.IsPrewarm {
+		return nil
+	}
 	if r.metadata.IsCompaction {
 		item := completion.NewSummaryItem(output.GetSummary(), false)
 		item.ID = summaryIDPrefix + r.turn.String()

@@ -15,6 +15,8 @@ const previousIDField = "previous_response_id"
 // responseRequest is a request to create a response.
 type responseRequest struct {
 	options *completion.Options
+	// plan is set once the request has been validated.
+	plan *completion.Plan
 	// saved lacks its turn and its callIDs until the turn has started.
 	saved      *savedResponse
 	items      []completion.Item
@@ -48,7 +50,10 @@ func parseResponseRequest(content []byte) (*responseRequest, *api.Error) {
 		input.Require()
 	}
 	r := &responseRequest{options: readOptions(body, "max_output_tokens")}
-	r.options.HasStoredHistory = !body.GetField(previousIDField).IsEmpty()
+	cacheOptions := body.GetField("prompt_cache_options").GetObject()
+	isPrewarm := cacheOptions.GetField("prewarm").GetBool()
+	readCacheOptions(cacheOptions, r.options)
+	r.options.BuiltInTools = clientTools
 	r.options.DeclareTools(r.options.ReadTools(body.GetField("tools")))
 	if input.IsString() {
 		r.items = append(r.items, completion.NewTextItem(engine.RoleUser, input.GetString()))
@@ -58,17 +63,19 @@ func parseResponseRequest(content []byte) (*responseRequest, *api.Error) {
 			r.readItem(element.GetObject())
 		}
 	}
-	r.options.SelectTools(r.items)
-	if len(r.references) > 0 || r.options.HasStoredHistory {
-		r.options.DeferToolChecks()
-	}
 	r.options.ReadToolChoice(body)
 	readOutputOptions(body, r.options)
-	if r.options.IsCompaction {
-		r.options.RequestSummary()
-	}
 	r.saved = readSavedOptions(body, r.options)
 	r.readContextManagement(body.GetField("context_management"))
+	if isPrewarm {
+		r.saved.metadata.IsPrewarm = true
+		r.options.MaxTokens = 1 // the shortest turn
+		r.options.IsCompaction, r.compactionThreshold = false, nil
+	}
+	r.options.CheckUnreadOptions(body.GetField("image").GetObject())
+	if multiAgent := body.GetField("multi_agent").GetObject(); multiAgent.GetField("enabled").GetBool() {
+		multiAgent.RecordRefusal("is not supported: the server runs no subagents")
+	}
 	r.options.CheckUnreadOptions(body)
 	return r, cmp.Or(body.GetError(), r.saved.large.checkSize())
 }

@@ -33,6 +33,8 @@ type responseMetadata struct {
 	completion.CallForms
 	// IsCompaction reports that the output is presented as one compaction item.
 	IsCompaction bool `json:"is_compaction,omitempty"`
+	// IsPrewarm reports that the turn only fills the cache, so the response has no output.
+	IsPrewarm bool `json:"is_prewarm,omitempty"`
 	// StartsWithSummary reports that the last input item, a summary, is also the first output item.
 	StartsWithSummary bool `json:"starts_with_summary,omitempty"`
 	// SummaryTurn is the turn that has generated that summary, if the request had an idempotency key.

@@ -53,10 +53,18 @@ func (h handlers) createTextCompletion(writer http.ResponseWriter, request *api.
 	if err != nil {
 		return err
 	}
-	if !h.service.GetModel(parsed.options.Model).SupportsRaw {
+	model := h.service.GetModel(parsed.options.Model)
+	if !model.SupportsRaw {
 		parsed.options.IgnorePath("prompt.control_tokens")
 	}
-	return completion.ServeEphemeralTurn(h.service, writer, request, parsed.input, parsed.options, textFormat{parsed.includeUsage})
+	plan, err := parsed.options.Validate(nil, model)
+	if err != nil {
+		return err
+	}
+	if err := plan.FillOperation(&parsed.input); err != nil {
+		return err
+	}
+	return completion.ServeEphemeralTurn(h.service, writer, request, parsed.input, plan, textFormat{parsed.includeUsage})
 }
 
 // textFormat is the completion.Format of text completions. Their text includes any other kind of output,
@@ -69,17 +77,17 @@ func (textFormat) AppendErrorBody(err *api.Error, buffer []byte) []byte {
 	return appendErrorBody(err, buffer)
 }
 
-func (f textFormat) NewEncoder(turn *completion.Turn, options *completion.Options) api.Encoder {
-	return &textEncoder{newChunkEncoder(newIdentity("cmpl", "text_completion", turn, options), options.Stop, f.includeUsage)}
+func (f textFormat) NewEncoder(turn *completion.Turn, plan *completion.Plan) api.Encoder {
+	return &textEncoder{newChunkEncoder(newIdentity("cmpl", "text_completion", turn, plan), plan.Stop, f.includeUsage)}
 }
 
-func (textFormat) NewResult(turn *completion.Turn, options *completion.Options, output completion.Output) any {
+func (textFormat) NewResult(turn *completion.Turn, plan *completion.Plan, output completion.Output) any {
 	var text []byte
 	for _, part := range output.Parts {
 		text = append(text, part.Text...)
 	}
 	return completionResult{
-		identity: newIdentity("cmpl", "text_completion", turn, options),
+		identity: newIdentity("cmpl", "text_completion", turn, plan),
 		Choices:  []choice{{Text: new(string(text)), FinishReason: output.Reason.String()}},
 		Usage:    newCompletionUsage(output.Summary),
 	}

@@ -44,10 +44,7 @@ func (h handlers) createSession(writer http.ResponseWriter, request *api.Request
 	if err != nil {
 		return err
 	}
-	if err := h.applyModel(options, options.Model); err != nil {
-		return err
-	}
-	return h.streamTurn(writer, request, operation, options)
+	return h.streamTurn(writer, request, operation, options, h.service.GetModel(options.Model))
 }
 
 func (h handlers) startTurn(writer http.ResponseWriter, request *api.Request) *api.Error {
@@ -55,32 +52,30 @@ func (h handlers) startTurn(writer http.ResponseWriter, request *api.Request) *a
 	if err != nil {
 		return err
 	}
+	var model api.Model
 	if options.DependsOnModel() {
 		reply, err := h.service.Call(request.Context(), request.Tenant, operation.NewStatusRequest())
 		if err != nil {
 			return err
 		}
 		operation.BoundUID = reply.Record.UID
-		if err := h.applyModel(options, reply.Status.Model); err != nil {
-			return err
-		}
+		model = h.service.GetModel(reply.Status.Model)
 	}
-	return h.streamTurn(writer, request, operation, options)
+	return h.streamTurn(writer, request, operation, options, model)
 }
 
-func (h handlers) applyModel(options *completion.Options, name string) *api.Error {
-	model := h.service.GetModel(name)
+func (h handlers) streamTurn(writer http.ResponseWriter, request *api.Request, operation wire.Request, options *completion.Options, model api.Model) *api.Error {
 	if model.IsEndless && options.MaxTokens == 0 {
-		return api.NewFieldError("max_tokens", "is required and must be positive, because model %q never ends a turn", name)
+		return api.NewFieldError("max_tokens", "is required and must be positive, because model %q never ends a turn", model.Name)
 	}
-	return options.ApplyModel(model)
-}
-
-func (h handlers) streamTurn(writer http.ResponseWriter, request *api.Request, operation wire.Request, options *completion.Options) *api.Error {
-	if err := options.FillOperation(&operation); err != nil {
+	plan, err := options.Validate(nil, model)
+	if err != nil {
 		return err
 	}
-	options.ReportIgnored(writer.Header())
+	if err := plan.FillOperation(&operation); err != nil {
+		return err
+	}
+	plan.ReportIgnored(writer.Header())
 	return h.streamOperation(writer, request, operation)
 }
 

@@ -26,8 +26,12 @@ func newRequest(query, body string) *api.Request {
 }
 
 func fillOperation(operation wire.Request, options *completion.Options, err *api.Error) (wire.Request, *api.Error) {
+	var plan *completion.Plan
 	if err == nil {
-		err = options.FillOperation(&operation)
+		plan, err = options.Validate(nil, api.Model{})
+	}
+	if err == nil {
+		err = plan.FillOperation(&operation)
 	}
 	return operation, err
 }
