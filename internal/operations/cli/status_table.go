@@ -54,6 +54,7 @@ func printMemberStatus(table io.Writer, member *overview.Member) {
 	if member.Kind == wire.KindNode {
 		printField(table, "Max streams", load.MaxStreams)
 		printField(table, "Headroom", load.Headroom)
+		printField(table, "Limited by", load.HeadroomResource)
 		printField(table, "Owned sessions", load.Owned)
 		printField(table, "Backed sessions", load.Backed)
 		printField(table, "Standby sessions", load.Standing)

@@ -57,7 +57,7 @@ interface Load {
   streams: number;
   max_streams: number;
   headroom: number;
-  memory_bound?: boolean;
+  headroom_resource?: string;
   owned: number;
   backed: number;
   standing: number;

@@ -85,6 +85,7 @@ func TestVerdict(t *testing.T) {
 		{addDeparted(false), "degraded [racks down: rack-9 gone without a drain: node-9]"},
 		{func(c cluster) { c.GetReport(0).State = overview.StateDraining }, "healthy []"},
 		{func(c cluster) { c.GetReport(3).State = overview.StateNotReady }, "critical [no gateway is ready not ready: gateway-0]"},
+		{func(c cluster) { c.GetReport(0).Load.AwaitingMemory = 1 }, "degraded [no memory for the blocks of running turns, so new turns are refused: node-0]"},
 		{func(c cluster) { c.GetReport(0).Load.Repairing = 2 }, "degraded [sessions without full protection: 2]"},
 		{func(c cluster) {
 			c.Coordinators = []directory.CoordinatorStatus{{Name: "a", Alarms: []string{"alarm:NOSPACE"}}}

@@ -94,7 +94,8 @@ func newNodeReport(service *node.Node) Report {
 		ID:    config.Self.ID,
 		State: getState(stats.IsReady, stats.Draining),
 		Load: Load{
-			Streams: stats.Generating, MaxStreams: config.MaxStreams, Headroom: stats.Headroom, BuddyCount: config.BuddyCount,
+			Streams: stats.Generating, MaxStreams: config.MaxStreams, BuddyCount: config.BuddyCount,
+			Headroom: stats.Headroom, HeadroomResource: stats.HeadroomResource, AwaitingMemory: stats.AwaitingMemory,
 			Owned: stats.Owned, Cached: stats.Cached, Backed: stats.BuddyCount, Standing: stats.StandbyCount, SameRack: stats.SameRack,
 			Repairing: stats.Repairing, Deferred: stats.Deferred, Ownerless: stats.Ownerless, RepairBacklogBytes: stats.RepairBacklogBytes,
 			HeldBytes: stats.HeldBytes, LogBytes: stats.LogBytes, ReservedBytes: stats.ReservedBytes, MemoryBytes: config.MemoryBytes,

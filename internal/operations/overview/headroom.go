@@ -3,6 +3,8 @@ package overview
 import (
 	"maps"
 	"slices"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // groupPools divides the ready nodes into the groups that can pair: those of one cell and fingerprint.
@@ -19,7 +21,7 @@ func applyMemoryLimits(nodes []Member) {
 		}
 		for index, node := range pool {
 			node.Load.Headroom = min(node.Load.Headroom, counts[index])
-			node.Load.IsMemoryBound = true
+			node.Load.HeadroomResource = wire.ResourceMemory
 		}
 	}
 }
@@ -60,23 +62,42 @@ func estimateMemoryHeadroom(pool []Member) (counts []int, total int) {
 // applyMemoryLimits.
 func estimateHeadroom(nodes []Member) (headroom int) {
 	for _, pool := range groupPools(nodes) {
-		if !pool[0].Load.IsMemoryBound {
-			headroom += estimatePoolHeadroom(pool)
-			continue
-		}
-		for _, node := range pool { // The limits of memory already allow for a takeover.
-			headroom += max(node.Load.Headroom, 0)
-		}
+		headroom += estimatePoolHeadroom(pool)
 	}
 	return headroom
 }
 
-// estimatePoolHeadroom allows for the takeover reserve. A buddy reserves slots for
+// findCommonResource returns the HeadroomResource of the most ready nodes, or "" if none is ready.
+func findCommonResource(nodes []Member) (common wire.Resource) {
+	counts := map[wire.Resource]int{}
+	for _, node := range groupMembers(nodes, isReady)[true] {
+		resource := node.Load.HeadroomResource
+		if counts[resource]++; counts[resource] > counts[common] {
+			common = resource
+		}
+	}
+	return common
+}
+
+// estimatePoolHeadroom returns the number of new streams that the nodes of one pool would admit.
+func estimatePoolHeadroom(pool []Member) (headroom int) {
+	switch findCommonResource(pool) {
+	case wire.ResourceMemory, wire.ResourceEngineCache, wire.ResourceRestore: // These limits already allow for a takeover.
+		for _, node := range pool {
+			headroom += max(node.Load.Headroom, 0)
+		}
+		return headroom
+	default:
+		return estimateSlotHeadroom(pool)
+	}
+}
+
+// estimateSlotHeadroom allows for the takeover reserve. A buddy reserves slots for
 // the streams that it backs for one rack, so on R equal racks a stream costs one
 // slot on its owner and 1/(R-1) on each buddy. On unequal racks, R-1 becomes the
 // ratio of the other racks' free slots to those of the largest. In a single rack,
 // each node counts as a rack.
-func estimatePoolHeadroom(nodes []Member) int {
+func estimateSlotHeadroom(nodes []Member) int {
 	var slotCount, largestCount int
 	buddyCount := 1
 	rackSlotCounts := map[string]int{}

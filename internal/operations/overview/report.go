@@ -52,11 +52,11 @@ type Load struct {
 	// Streams counts running turns on a node and open event streams on a gateway.
 	Streams    int `json:"streams"`
 	MaxStreams int `json:"max_streams"`
-	// Headroom is the number of new streams that would be admitted. In a Report it follows only
-	// from the slots. A total is less than the sum of its nodes; see estimateHeadroom.
+	// Headroom is the number of new streams that would be admitted. In a Report it does not
+	// allow for memory. A total is less than the sum of its nodes; see estimateHeadroom.
 	Headroom int `json:"headroom"`
-	// IsMemoryBound reports that memory, and not the slots, limits Headroom.
-	IsMemoryBound bool `json:"memory_bound,omitempty"`
+	// HeadroomResource limits Headroom. In a total it is that of the most ready nodes.
+	HeadroomResource wire.Resource `json:"headroom_resource,omitempty"`
 	// BuddyCount is the node's number of buddies for each session. A total has none.
 	BuddyCount int `json:"buddies,omitempty"`
 	Owned      int `json:"owned"`
@@ -68,6 +68,8 @@ type Load struct {
 	Repairing int `json:"repairing"`
 	Deferred  int `json:"deferred"`
 	Ownerless int `json:"ownerless,omitempty"`
+	// AwaitingMemory counts the running turns, owned or backed, for whose blocks the node has no memory.
+	AwaitingMemory int `json:"awaiting_memory,omitempty"`
 	// Protected counts the sessions with full protection. Only a total has it.
 	Protected          int   `json:"protected,omitempty"`
 	SameRack           int   `json:"same_rack"`
@@ -84,6 +86,7 @@ type Load struct {
 
 // sumLoads returns the total of the nodes that responded, without its Headroom.
 func sumLoads(nodes []Member) (total Load) {
+	total.HeadroomResource = findCommonResource(nodes)
 	for _, node := range nodes {
 		if node.Load != nil {
 			total.addLoad(node.Load)
@@ -95,7 +98,7 @@ func sumLoads(nodes []Member) (total Load) {
 func (l *Load) addLoad(node *Load) {
 	l.Streams += node.Streams
 	l.MaxStreams += node.MaxStreams
-	l.IsMemoryBound = l.IsMemoryBound || node.IsMemoryBound
+	l.AwaitingMemory += node.AwaitingMemory
 	l.Owned += node.Owned
 	l.Cached += node.Cached
 	l.Backed += node.Backed

@@ -59,20 +59,29 @@ func TestIdleSessionsWithTwoLogsAreOnlyNoted(t *testing.T) {
 
 func TestHeadroomFollowsMemory(t *testing.T) {
 	for _, test := range []struct {
-		name                  string
-		reservedMiB, logMiB   int64
-		expectedHeadroom      int
-		expectedIsMemoryBound bool
-	}{{"slots", 0, 0, 374, false}, {"blocks", 30, 0, 4, true}, {"logs", 20, 20, 0, true}} {
+		name                string
+		reservedMiB, logMiB int64
+		expectedHeadroom    int
+		expectedResource    wire.Resource
+	}{{"slots", 0, 0, 374, wire.ResourceSlots}, {"blocks", 30, 0, 4, wire.ResourceMemory}, {"logs", 20, 20, 0, wire.ResourceMemory}} {
 		cluster, collector := newCollector(3, 3)
 		for index := range 3 {
 			cluster.GetReport(index).Load = overview.Load{
-				Streams: 5, Owned: 5, Backed: 5, Standing: 5, BuddyCount: 1, Headroom: 187,
+				Streams: 5, Owned: 5, Backed: 5, Standing: 5, BuddyCount: 1, Headroom: 187, HeadroomResource: wire.ResourceSlots,
 				ReservedBytes: test.reservedMiB << 20, LogBytes: test.logMiB << 20, MaxReservedBytes: 40 << 20, MaxLogBytes: 20 << 20,
 			}
 		}
 		total := collectSnapshot(t, collector).Total
 		requireEqual(t, "headroom limited by "+test.name, total.Headroom, test.expectedHeadroom)
-		requireEqual(t, "IsMemoryBound", total.IsMemoryBound, test.expectedIsMemoryBound)
+		requireEqual(t, "HeadroomResource", total.HeadroomResource, test.expectedResource)
 	}
+}
+
+func TestHeadroomNamesTheRestoreLimit(t *testing.T) {
+	cluster, collector := newCollector(3, 3)
+	for index := range 3 {
+		cluster.GetReport(index).Load = overview.Load{Streams: 2, Headroom: 1, HeadroomResource: wire.ResourceRestore}
+	}
+	total := collectSnapshot(t, collector).Total
+	requireEqual(t, "headroom", fmt.Sprint(total.Headroom, " ", total.HeadroomResource), "3 restore")
 }

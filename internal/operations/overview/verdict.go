@@ -146,6 +146,9 @@ func listMemberProblems(member Member) (problems []string) {
 	if member.Load.Headroom < 0 {
 		problems = append(problems, "too few stream slots for a takeover")
 	}
+	if member.Load.AwaitingMemory > 0 {
+		problems = append(problems, "no memory for the blocks of running turns, so new turns are refused")
+	}
 	if member.Load.SameRack > 0 {
 		problems = append(problems, "sessions without a buddy on another rack")
 	}

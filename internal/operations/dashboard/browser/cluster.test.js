@@ -95,7 +95,7 @@ for (const flags of ["--nodes=3", "--nodes=8 --racks=4", "--nodes=5 --racks=3", 
     const tolerance = 2 * (await page.locator("#racks .card").count());
     assert.ok(Math.abs(admittedCount - headroom) <= tolerance, `headroom is ${headroom}, but ${admittedCount} sessions were admitted`);
     await waitForText(page, "#warnings", "requests refused in the last minute: 10 (no_capacity)");
-    await waitForText(page, "#summary small", /^headroom \d$/);
+    await waitForText(page, "#summary small", /^headroom \d, limited by slots$/);
     await waitForText(page, "#health", "Critical");
   });
 }

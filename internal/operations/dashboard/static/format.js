@@ -40,3 +40,8 @@ export function formatIdentifier(identifier) {
 export function formatCause({ peer, cause }) {
   return [peer, formatIdentifier(cause ?? "")].filter(Boolean).join(": ");
 }
+
+/** @param {Load} load */
+export function formatHeadroom({ headroom, headroom_resource }) {
+  return formatCount(headroom) + (headroom_resource ? `, limited by ${formatIdentifier(headroom_resource)}` : "");
+}

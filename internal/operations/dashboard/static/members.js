@@ -1,6 +1,6 @@
 // Racks, nodes, gateways, coordinators and the details of the selected member.
 import { createElement, createFields, getElement, updateChildren } from "./dom.js";
-import { formatBytes, formatIdentifier, formatPercent, formatQuantity } from "./format.js";
+import { formatBytes, formatHeadroom, formatIdentifier, formatPercent, formatQuantity } from "./format.js";
 
 // With more matching nodes than this, each is a small tile instead of a card.
 const maxCardCount = 48;
@@ -117,7 +117,7 @@ export function renderDetail(snapshot, selectedKey) {
     Rack: member.rack,
     Streams: load?.streams,
     ...(load && member.kind === "node" && {
-      Headroom: load.memory_bound ? `${load.headroom}, limited by memory` : `${load.headroom} of ${load.max_streams} slots`,
+      Headroom: formatHeadroom(load),
       Sessions: `owner of ${load.owned}, buddy of ${load.backed}, standby of ${load.standing}`,
       Repairing: `${load.repairing}, ${formatBytes(load.repair_backlog_bytes)} to copy`,
       "On one rack": load.same_rack,

@@ -1,6 +1,6 @@
 // The verdict and the figures at the top.
 import { createElement, getElement, updateChildren } from "./dom.js";
-import { formatBytes, formatCount, formatDuration, formatPercent, formatQuantity } from "./format.js";
+import { formatBytes, formatCount, formatDuration, formatHeadroom, formatPercent, formatQuantity } from "./format.js";
 
 /**
  * @param {Snapshot["health"] | "unknown"} health
@@ -62,7 +62,7 @@ export function renderSummary(snapshot) {
   if (refusal.count > 0) refusalClass = "down";
   updateChildren(getElement("summary"), [
     createFigure(`Ready nodes${scope}`, formatCount(readyCount), `of ${formatCount(nodes.length)} in ${formatQuantity(rackCount, "rack")}`),
-    createFigure(`Streams${scope}`, formatCount(total.streams), `headroom ${formatCount(total.headroom)}${total.memory_bound ? ", limited by memory" : ""}`),
+    createFigure(`Streams${scope}`, formatCount(total.streams), `headroom ${formatHeadroom(total)}`),
     createFigure(`Sessions${scope}`, formatCount(total.owned), `${formatPercent(total.reserved_bytes, total.memory_bytes)} of ${formatBytes(total.memory_bytes)} reserved`),
     createProtectionFigure(snapshot),
     createFigure("Refused requests", formatCount(refusal.count + throttle.count), `in 10 minutes, ${formatCount(throttle.count)} with 429`, refusalClass),
