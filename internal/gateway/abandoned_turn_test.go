@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/test/proxy"
@@ -43,20 +41,7 @@ func abandonKeyedTurn(t *testing.T, gatewayCount int, route, body string) *proxi
 	c.network.Cut(paths...)
 	requests.Wait()
 	c.WaitForLog(`"outcome":"cancelled"`)
-	c.WaitForLog(`"outcome":"undelivered"`)
 	return c
-}
-
-func TestJoinedRequestsWithOnlyErrorsAreNotBilled(t *testing.T) {
-	t.Parallel()
-	for route, body := range longBodiesByRoute {
-		t.Run(route, func(t *testing.T) {
-			t.Parallel()
-			if lines := abandonKeyedTurn(t, 2, route, body).ListBilledTurns(); len(lines) > 0 {
-				t.Errorf("the billed turns are %+v, expected none", lines)
-			}
-		})
-	}
 }
 
 func TestKeyOfAbandonedTurnStartsNewTurn(t *testing.T) {
@@ -64,9 +49,10 @@ func TestKeyOfAbandonedTurnStartsNewTurn(t *testing.T) {
 	for route, body := range longBodiesByRoute {
 		t.Run(route, func(t *testing.T) {
 			t.Parallel()
-			c := abandonKeyedTurn(t, 1, route, body)
+			c := abandonKeyedTurn(t, 2, route, body)
+			abandonedCount := c.ListBilledTurns()[0].OutputTokens
 			newKeyedClient(t, c.StartGateway(nil)).sendRequest(route, body).expectStatus(http.StatusOK).readBody()
-			waitForBill(t, c.Cluster, 1, 300)
+			waitForBill(t, c.Cluster, 2, abandonedCount+300)
 		})
 	}
 }
@@ -93,8 +79,7 @@ func TestRetryKeepsBillOfDisconnectedRequest(t *testing.T) {
 	t.Parallel()
 	const body = `{"model":"fake","prompt":"Hi","max_tokens":150}`
 	cluster := gatewaytest.StartCluster(t, 2, 20, func(config *nodeconfig.Config) { config.AbandonTimeout = 2 * time.Second })
-	// If the retry precedes its poll of the turn, this gateway writes a record that would hide a retraction.
-	member := cluster.StartGateway(func(config *gateway.Config) { config.Logger = slog.New(slog.DiscardHandler) })
+	member := cluster.StartGateway(nil)
 	connection, err := net.Dial("tcp", strings.TrimPrefix(member.URL, "http://"))
 	if err != nil {
 		t.Fatal(err)

@@ -93,10 +93,8 @@ func TestBackgroundResponseWaitsForItsClaim(t *testing.T) {
 	c := startProxiedCluster(t, 2)
 	c.cutAtMessage(isConfirmation, getSenderPaths)
 	newClient(t, c.gateway).sendRequest("POST /v1/responses", backgroundRequest).expectStatus(503)
-	c.WaitForLog(`"outcome":"undelivered"`)
-	if lines := c.ListBilledTurns(); len(lines) != 0 {
-		t.Errorf("the billed turns are %+v, expected none", lines)
-	}
+	c.network.Heal()
+	expectFinalBill(t, c.Cluster, 0, 0)
 }
 
 func TestTurnWithoutReaderSurvivesLostConfirmation(t *testing.T) {

@@ -9,7 +9,6 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -150,8 +149,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	background, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
 	var group sync.WaitGroup
 	group.Go(func() { g.cells.Run(background) })
-	var usageError error
-	group.Go(func() { usageError = g.service.FollowTurns(background) })
+	group.Go(func() { g.service.FollowTurns(background) })
 	if g.keys != nil {
 		group.Go(func() { g.keys.Watch(background) })
 	}
@@ -177,7 +175,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	g.server.Shutdown(shutdown)
 	stopBackground()
 	group.Wait()
-	return errors.Join(serveError, usageError)
+	return serveError
 }
 
 // IsReady reports whether the gateway can start sessions.

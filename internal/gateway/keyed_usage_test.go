@@ -2,17 +2,14 @@ package gateway_test
 
 import (
 	"fmt"
-	"log/slog"
 	"net/http"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
-	"github.com/caldera-inference/tandem/internal/member/usage"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/test/proxy"
@@ -27,58 +24,27 @@ func newKeyedClient(t *testing.T, member *gatewaytest.Gateway) testClient {
 	return newClient(t, member).withHeader("Idempotency-Key", "key")
 }
 
-func waitForBill(t *testing.T, cluster *gatewaytest.Cluster, expectedTurns, expectedTokens int) {
-	t.Helper()
-	gatewaytest.WaitUntil(t, fmt.Sprintf("%d turns with %d output tokens are billed", expectedTurns, expectedTokens), func() bool {
-		lines, tokenCount := cluster.ListBilledTurns(), 0
-		for _, line := range lines {
-			tokenCount += line.OutputTokens
-		}
-		return len(lines) == expectedTurns && tokenCount == expectedTokens
-	})
-}
-
-// TestKeyedTurnIsBilledOnlyIfReceived gives a request only session_unavailable, after its owner has written its record.
-func TestKeyedTurnIsBilledOnlyIfReceived(t *testing.T) {
+// TestRetryOfUnreceivedTurnIsBilledOnce gives a request only session_unavailable, after its turn has ended.
+func TestRetryOfUnreceivedTurnIsBilledOnce(t *testing.T) {
 	t.Parallel()
-	failRequest := func(t *testing.T) (c *proxiedCluster, other *gatewaytest.Gateway, sessionID string) {
-		t.Parallel()
-		c = startProxiedCluster(t, 2)
-		other = c.StartGateway(nil)
-		c.cutLastEvents()
-		response := newKeyedClient(t, c.gateway).sendRequest("POST /v1/completions", shortCompletion)
-		if body := response.expectStatus(503).readBody(); !strings.Contains(body, "session_unavailable") {
-			t.Fatalf("the response is %s, expected session_unavailable", body)
-		}
-		c.WaitForLog(`"outcome":"length"`)
-		return c, other, response.Header.Get("Tandem-Session-Id")
+	c := startProxiedCluster(t, 2)
+	other := c.StartGateway(nil)
+	c.cutLastEvents()
+	response := newKeyedClient(t, c.gateway).sendRequest("POST /v1/completions", shortCompletion)
+	if body := response.expectStatus(503).readBody(); !strings.Contains(body, "session_unavailable") {
+		t.Fatalf("the response is %s, expected session_unavailable", body)
 	}
-	t.Run("lost session", func(t *testing.T) {
-		c, _, _ := failRequest(t)
-		c.crashAllNodes()
-		waitForBill(t, c.Cluster, 0, 0)
-	})
-	t.Run("retry", func(t *testing.T) {
-		c, other, _ := failRequest(t)
-		waitForBill(t, c.Cluster, 0, 0)
-		newKeyedClient(t, other).sendRequest("POST /v1/completions", shortCompletion).expectStatus(200).readBody()
-		waitForBill(t, c.Cluster, 1, 40)
-	})
-	t.Run("read of the session", func(t *testing.T) {
-		c, other, sessionID := failRequest(t)
-		waitForBill(t, c.Cluster, 0, 0)
-		newClient(t, other).sendRequest("GET /v1/sessions/"+sessionID+"/events", "").expectStatus(200).readBody()
-		waitForBill(t, c.Cluster, 1, 40)
-	})
+	waitForBill(t, c.Cluster, 1, 40)
+	newKeyedClient(t, other).sendRequest("POST /v1/completions", shortCompletion).expectStatus(200).readBody()
+	waitForBill(t, c.Cluster, 1, 40)
 }
 
-// TestKeyedTurnThatFailsEnginesIsRetracted needs the retraction because a long turn has earlier records.
-func TestKeyedTurnThatFailsEnginesIsRetracted(t *testing.T) {
+func TestTurnThatFailsEnginesAtOnceIsFree(t *testing.T) {
 	t.Parallel()
 	cluster := gatewaytest.StartCluster(t, 3, 0)
 	body := fmt.Sprintf(`{"model":"fake","prompt":"Hi","seed":%d}`, gatewaytest.PoisonSeed)
 	newKeyedClient(t, cluster.StartGateway(nil)).sendRequest("POST /v1/completions", body).expectStatus(http.StatusGone)
-	cluster.WaitForLog(`"outcome":"undelivered"`)
+	expectFinalBill(t, cluster, 0, 0)
 }
 
 func TestKeyedTurnOfRemovedEngineIsNotBilled(t *testing.T) {
@@ -107,8 +73,7 @@ func TestKeyedTurnOfRemovedEngineIsNotBilled(t *testing.T) {
 	if !strings.Contains(body, "session_unavailable") {
 		t.Errorf("the response is %s, expected session_unavailable", body)
 	}
-	cluster.WaitForLog(`"outcome":"restore_failed"`)
-	waitForBill(t, cluster, 0, 0)
+	expectFinalBill(t, cluster, 0, 0)
 }
 
 // failSilentSession crashes both nodes behind open connections, and then stores the failure that a
@@ -138,63 +103,21 @@ func (c *proxiedCluster) failSilentSession(t *testing.T) {
 // TestRetryDoesNotHideLossFromOtherGateway lets a retry delete the failed record before the turn's gateway reads it.
 func TestRetryDoesNotHideLossFromOtherGateway(t *testing.T) {
 	t.Parallel()
-	for _, isDisconnected := range []bool{false, true} {
-		t.Run(fmt.Sprint("disconnected=", isDisconnected), func(t *testing.T) {
-			t.Parallel()
-			c := startProxiedCluster(t, 2)
-			other := c.StartGateway(nil)
-			response := newKeyedClient(t, c.gateway).sendRequest("POST /v1/responses", endlessResponse)
-			for !strings.Contains(response.readEvent(), "output_text.delta") {
-				continue
-			}
-			if isDisconnected {
-				response.Body.Close()
-				c.WaitForLog("client disconnected")
-			}
-			c.failSilentSession(t)
-			newKeyedClient(t, other).sendRequest("POST /v1/responses", endlessResponse).expectStatus(503) // No node is left.
-			if !isDisconnected {
-				if body := response.readBody(); !strings.Contains(body, "session_lost") {
-					t.Errorf("the stream ends with %s, expected session_lost", body[max(len(body)-600, 0):])
-				}
-			}
-			gatewaytest.WaitUntil(t, "the lost turn is billed", func() bool {
-				lines := c.ListBilledTurns()
-				return len(lines) == 1 && lines[0].OutputTokens > 0
-			})
-		})
+	c := startProxiedCluster(t, 2)
+	other := c.StartGateway(nil)
+	response := newKeyedClient(t, c.gateway).sendRequest("POST /v1/responses", endlessResponse)
+	for !strings.Contains(response.readEvent(), "output_text.delta") {
+		continue
 	}
+	c.failSilentSession(t)
+	newKeyedClient(t, other).sendRequest("POST /v1/responses", endlessResponse).expectStatus(503) // No node is left.
+	if body := response.readBody(); !strings.Contains(body, "session_lost") {
+		t.Errorf("the stream ends with %s, expected session_lost", body[max(len(body)-600, 0):])
+	}
+	expectFinalBill(t, c.Cluster, 0, 0)
 }
 
-// TestDeletionDoesNotHideLossFromOtherGateway lets a client delete the failed record before the turn's gateway reads it.
-func TestDeletionDoesNotHideLossFromOtherGateway(t *testing.T) {
-	t.Parallel()
-	for _, isDisconnected := range []bool{false, true} {
-		t.Run(fmt.Sprint("disconnected=", isDisconnected), func(t *testing.T) {
-			t.Parallel()
-			c := startProxiedCluster(t, 2)
-			other := c.StartGateway(nil)
-			response := newClient(t, c.gateway).createSession("a", 10_000)
-			response.readEvent()
-			if isDisconnected {
-				response.Body.Close()
-				c.WaitForLog("client disconnected")
-			}
-			c.failSilentSession(t)
-			newClient(t, other).sendRequest("DELETE /v1/sessions/a", "").expectStatus(http.StatusNoContent)
-			gatewaytest.WaitUntil(t, "the lost turn is billed", func() bool {
-				lines := c.ListBilledTurns()
-				return len(lines) == 1 && lines[0].OutputTokens > 0
-			})
-			if !isDisconnected {
-				c.expectBilledTokens(t, 1+strings.Count(response.readBody(), "event: token"))
-			}
-		})
-	}
-}
-
-// TestRetryOfCancelledTurnBillsWhatItReceives retries a request that got only an error, after its turn was cancelled.
-func TestRetryOfCancelledTurnBillsWhatItReceives(t *testing.T) {
+func TestRetryOfCancelledTurnAddsNoBill(t *testing.T) {
 	t.Parallel()
 	const body = `{"model":"fake","prompt":"Hi","max_tokens":10000}`
 	c := startProxiedCluster(t, 2)
@@ -203,16 +126,8 @@ func TestRetryOfCancelledTurnBillsWhatItReceives(t *testing.T) {
 	first := newKeyedClient(t, c.gateway).sendRequest("POST /v1/completions", body).expectStatus(503)
 	sessionPath := "/v1/sessions/" + first.Header.Get("Tandem-Session-Id")
 	newClient(t, other).sendRequest("POST "+sessionPath+"/cancel", "").readBody()
-	c.WaitForLog(`"outcome":"cancelled"`)
 	newKeyedClient(t, other).sendRequest("POST /v1/completions", body).expectStatus(http.StatusGone)
-	// The gateway writes its records in order, so this one follows any of the retry.
-	newClient(t, other).createSession("b", 1).readBody()
-	newClient(t, other).sendRequest("GET /v1/sessions/b/events", "").readBody()
-	c.WaitForLog(`"msg":"delivery"`)
-	waitForBill(t, c.Cluster, 1, 1)
-
-	events := newClient(t, other).sendRequest("GET "+sessionPath+"/events", "").readBody()
-	waitForBill(t, c.Cluster, 2, 1+strings.Count(events, "event: token"))
+	waitForBill(t, c.Cluster, 1, countTokenEvents(newClient(t, other).sendRequest("GET "+sessionPath+"/events", "").readBody()))
 }
 
 func TestJoinedRetryOfLostResponseIsRetryable(t *testing.T) {
@@ -247,9 +162,9 @@ func TestAbandonedTurnOfWaitingClientIsRetried(t *testing.T) {
 	})
 	defer fault.Wait()
 	newKeyedClient(t, c.gateway).sendRequest("POST /v1/completions", body).expectStatus(http.StatusServiceUnavailable)
-	waitForBill(t, c.Cluster, 0, 0)
+	abandonedCount := c.ListBilledTurns()[0].OutputTokens
 	newKeyedClient(t, c.gateway).sendRequest("POST /v1/completions", body).expectStatus(http.StatusOK).readBody()
-	waitForBill(t, c.Cluster, 1, 100)
+	waitForBill(t, c.Cluster, 2, abandonedCount+100)
 }
 
 // TestKeyedBackgroundResponseIsBilledOnlyIfAccepted cuts the gateway off between the reply and the claim.
@@ -260,40 +175,13 @@ func TestKeyedBackgroundResponseIsBilledOnlyIfAccepted(t *testing.T) {
 	other := c.StartGateway(nil)
 	c.cutAtMessage(isConfirmation, getSenderPaths)
 	newKeyedClient(t, c.gateway).sendRequest("POST /v1/responses", body).expectStatus(http.StatusServiceUnavailable)
-	c.WaitForLog(`"outcome":"undelivered"`)
+	waitForBill(t, c.Cluster, 0, 0)
 	newKeyedClient(t, other).sendRequest("POST /v1/responses", body).expectStatus(http.StatusOK)
-	c.WaitForLog(`"outcome":"replayed"`)
 	waitForBill(t, c.Cluster, 1, 5)
 }
 
-// TestDuplicateDoesNotRetractAcceptedBackgroundResponse adds the record of a duplicate whose claim has
-// failed. The owner has not seen that duplicate, as after a failover.
-func TestDuplicateDoesNotRetractAcceptedBackgroundResponse(t *testing.T) {
-	t.Parallel()
-	cluster := gatewaytest.StartCluster(t, 2, 0)
-	var logger *slog.Logger
-	member := cluster.StartGateway(func(config *gateway.Config) { logger = config.Logger })
-	newKeyedClient(t, member).sendRequest("POST /v1/responses", backgroundRequest).expectStatus(http.StatusOK)
-	waitForBill(t, cluster, 1, 16)
-	logger.Info("usage", "id", cluster.ListBilledTurns()[0].ID, "outcome", usage.OutcomeUndelivered)
-	waitForBill(t, cluster, 1, 16)
-}
-
-// TestDuplicateDoesNotRetractDeliveredTurn adds the record of a duplicate that joined the turn before its
-// confirmation, and got only an error.
-func TestDuplicateDoesNotRetractDeliveredTurn(t *testing.T) {
-	t.Parallel()
-	cluster := gatewaytest.StartCluster(t, 2, 0)
-	var logger *slog.Logger
-	member := cluster.StartGateway(func(config *gateway.Config) { logger = config.Logger })
-	newKeyedClient(t, member).sendRequest("POST /v1/completions", shortCompletion).expectStatus(http.StatusOK)
-	waitForBill(t, cluster, 1, 40)
-	logger.Info("usage", "id", cluster.ListBilledTurns()[0].ID, "outcome", usage.OutcomeUndelivered)
-	waitForBill(t, cluster, 1, 40)
-}
-
-// TestKeyedTurnOfNewOwnerIsNotShared repeats the calls of two joined requests at the turn's next owner.
-func TestKeyedTurnOfNewOwnerIsNotShared(t *testing.T) {
+// TestJoinedRequestsAreBilledOnceThroughFailover repeats the calls of two joined requests at the turn's next owner.
+func TestJoinedRequestsAreBilledOnceThroughFailover(t *testing.T) {
 	t.Parallel()
 	const body = `{"model":"fake","prompt":"Hi","max_tokens":100}`
 	cluster := gatewaytest.StartCluster(t, 3, 20)
@@ -312,7 +200,4 @@ func TestKeyedTurnOfNewOwnerIsNotShared(t *testing.T) {
 	cluster.CrashNodes(newClient(t, member).getStatus(sessionID).Owner)
 	requests.Wait()
 	waitForBill(t, cluster, 1, 100)
-	if line := cluster.ListBilledTurns()[0]; line.IsShared {
-		t.Errorf("the billed line is %+v, expected none that prevents a retraction", line)
-	}
 }

@@ -196,8 +196,6 @@ func (e *environment) flushReleases() {
 
 func (e *environment) Report(event telemetry.Event) { e.node.events.recordEvent(event) }
 
-func (e *environment) IsUsageWritten() bool { return e.node.events.usage.IsWritten() }
-
 func (e *environment) CallDirectory(request wire.DirectoryRequest) {
 	// The directory's callback must not block.
 	e.node.config.Directory.Call(request, func(result wire.DirectoryResult) { e.results.Push(result) })

@@ -48,7 +48,7 @@ var eventFormats = map[telemetry.EventKind]struct {
 	telemetry.EventFailed:       {slog.LevelError, "session failed", true},
 	telemetry.EventSuspected:    {slog.LevelWarn, "peer suspected", true},
 
-	telemetry.EventTurnProgressed: {slog.LevelDebug, "turn progressed", false},
+	telemetry.EventTurnReplicated: {slog.LevelDebug, "turn replicated", false},
 }
 
 // eventRecorder turns a Host's events into metrics, log lines and a history.

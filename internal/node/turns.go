@@ -17,15 +17,12 @@ var spanNames = map[telemetry.EventKind]string{telemetry.EventPrefilled: "prefil
 // not block.
 func recordTurnEvent(records *usage.Recorder, event RecentEvent) {
 	turn := event.Turn
-	if event.Kind == telemetry.EventTurnFinished || event.Kind == telemetry.EventTurnProgressed {
-		outcome := usage.OutcomeRunning
-		if event.Kind == telemetry.EventTurnFinished {
-			outcome = cmp.Or(string(event.Cause), turn.Done.Reason.String())
-		}
+	if event.Kind == telemetry.EventTurnFinished || event.Kind == telemetry.EventTurnReplicated {
+		outcome := cmp.Or(string(event.Cause), turn.Done.Reason.String())
 		records.AddRecord(usage.Record{
 			UID: turn.UID, After: turn.After, Key: event.Key, Model: turn.Model, RequestID: turn.Trace.RequestID,
 			Outcome: outcome, InputTokens: turn.Done.InputTokens, CachedTokens: turn.Done.CachedTokens, OutputTokens: turn.Done.OutputTokens,
-			IsShared: turn.IsShared,
+			IsCopy: event.Kind == telemetry.EventTurnReplicated,
 		})
 	}
 	if name := spanNames[event.Kind]; name != "" {

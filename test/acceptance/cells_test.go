@@ -108,7 +108,7 @@ func TestCellChanges(t *testing.T) {
 		time.Sleep(time.Second)
 	}
 	stopLoad()
-	c.checkUsageCommand()
+	c.checkUsage()
 	c.checkRecord("conflict", "not_found", "session_deleted", "no_capacity", "directory_unavailable")
 }
 
@@ -140,7 +140,7 @@ func TestCellWithoutQuorum(t *testing.T) {
 		time.Sleep(2 * time.Second)
 	}
 	stopLoad()
-	c.checkUsageCommand()
+	c.checkUsage()
 }
 
 // TestCacheAcrossCells expects cache hits for later turns through every gateway, also in a drained cell.
@@ -155,7 +155,7 @@ func TestCacheAcrossCells(t *testing.T) {
 		time.Sleep(3 * time.Second)
 	}
 	stopLoad()
-	c.checkUsageCommand()
+	c.checkUsage()
 }
 
 // TestCellChangesWithStaleGateway freezes a gateway while the list of cells changes, so that it
@@ -175,5 +175,5 @@ func TestCellChangesWithStaleGateway(t *testing.T) {
 		c.sendSignal(syscall.SIGCONT, c.Gateways[1])
 	}
 	stopLoad()
-	c.checkUsageCommand()
+	c.checkUsage()
 }

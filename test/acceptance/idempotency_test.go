@@ -57,22 +57,6 @@ func runKeyedConversation(w *worker) {
 	}
 }
 
-// checkUsageCommand expects `tandem usage` to list each turn once, with the counts that its client saw.
-func (c *cluster) checkUsageCommand() {
-	time.Sleep(300 * time.Millisecond) // A record may follow its turn's last event.
-	records := map[string][]usageRecord{}
-	for line := range strings.Lines(runCommand(c.t, 0, "usage", "--json", c.directory)) {
-		r := decodeJSON[usageRecord](c, line)
-		records[r.RequestID] = append(records[r.RequestID], r)
-	}
-	for _, expected := range c.expectedUsage {
-		if actual := records[expected.RequestID]; len(actual) != 1 || !expected.matchesRecord(actual[0]) {
-			c.t.Errorf("tandem usage lists %+v, expected %+v", actual, expected)
-		}
-	}
-	c.t.Logf("tandem usage: %d turns", len(c.expectedUsage))
-}
-
 // TestIdempotencyKeys repeats keyed requests through each kind of single fault.
 func TestIdempotencyKeys(t *testing.T) {
 	requireLongRun(t)
@@ -89,7 +73,7 @@ func TestIdempotencyKeys(t *testing.T) {
 				{selectNode, syscall.SIGTERM, 0},
 			})
 			stopLoad()
-			c.checkUsageCommand()
+			c.checkUsage()
 		})
 	}
 }

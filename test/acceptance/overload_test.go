@@ -46,7 +46,7 @@ func TestOverloadWithLongPrompts(t *testing.T) {
 			}
 			stopLoad()
 			c.checkRecord("no_capacity")
-			c.checkUsageCommand()
+			c.checkUsage()
 		})
 	}
 }

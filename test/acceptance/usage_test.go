@@ -2,24 +2,20 @@ package acceptance
 
 import (
 	"crypto/rand"
-	"math"
-	"os"
-	"slices"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 )
 
-// usageRecord is a "usage" line of a member's log, or what a client expects of one.
+// usageRecord is a line of "tandem usage --json", or what a client expects of one.
 type usageRecord struct {
 	ID, Member, Session, Tenant, Outcome string
 	RequestID                            string `json:"request_id"`
 	InputTokens                          int    `json:"input_tokens"`
 	CachedTokens                         int    `json:"cached_tokens"`
 	OutputTokens                         int    `json:"output_tokens"`
-	// loss is the turn's record with the outcome session_lost, if it has one.
-	loss *usageRecord
 	// maxTokens is that of the client's request.
 	maxTokens int
 }
@@ -37,46 +33,19 @@ func (c *cluster) expectUsage(q request, expected usageRecord) {
 	c.expectedUsage = append(c.expectedUsage, expected)
 }
 
-// getRank orders the records of one turn by their output, and then by how final their outcome is.
-// A finish reason is the most final.
-func (expected usageRecord) getRank() []int {
-	outcomeRanks := map[string]int{"running": -2, "session_lost": -1, "protection_lost": -1, "restore_failed": -1, "session_deleted": -1}
-	if expected.Outcome == "undelivered" {
-		return []int{math.MaxInt}
-	}
-	return []int{expected.OutputTokens, outcomeRanks[expected.Outcome]}
-}
-
-// readUsageRecords removes duplicates as "tandem usage" does, and groups by request ID.
+// readUsageRecords groups the output of "tandem usage" by request ID.
 func (c *cluster) readUsageRecords() map[string][]usageRecord {
-	recordsByID := map[string]usageRecord{}
-	for _, m := range slices.Concat(c.Nodes, c.Gateways) {
-		content, err := os.ReadFile(m.Log)
-		requireNoError(c.t, err)
-		for line := range strings.Lines(string(content)) {
-			if !strings.Contains(line, `"msg":"usage"`) {
-				continue
-			}
-			r := decodeJSON[usageRecord](c, line)
-			kept, isDuplicate := recordsByID[r.ID]
-			cachedTokens, loss := max(r.CachedTokens, kept.CachedTokens), kept.loss
-			if r.Outcome == "session_lost" && (loss == nil || r.OutputTokens > loss.OutputTokens) {
-				loss = &r
-			}
-			if !isDuplicate || slices.Compare(r.getRank(), kept.getRank()) > 0 {
-				kept = r
-			}
-			kept.CachedTokens, kept.loss = cachedTokens, loss
-			recordsByID[r.ID] = kept
-		}
+	output, err := exec.Command(*binaryPath, "usage", "--json", c.directory).CombinedOutput()
+	if err != nil && strings.Contains(string(output), "the logs have no usage record") {
+		return nil
 	}
-	recordsByRequest := map[string][]usageRecord{}
-	for _, r := range recordsByID {
-		if r.Outcome != "undelivered" {
-			recordsByRequest[r.RequestID] = append(recordsByRequest[r.RequestID], r)
-		}
+	requireNoError(c.t, err)
+	records := map[string][]usageRecord{}
+	for line := range strings.Lines(string(output)) {
+		r := decodeJSON[usageRecord](c, line)
+		records[r.RequestID] = append(records[r.RequestID], r)
 	}
-	return recordsByRequest
+	return records
 }
 
 // findLastOwner returns the node that ended the only turn of a session. A session that
@@ -93,32 +62,37 @@ func (c *cluster) findLastOwner(sessionID string) (owner string) {
 	return owner
 }
 
-func (expected usageRecord) matchesRecord(actual usageRecord) bool {
-	// An owner can die between a turn's record and its last events. The gateway's record must still be exact.
-	if expected.Outcome == "session_lost" && actual.Outcome == "length" && actual.loss != nil {
-		if actual.Tenant != expected.Tenant || actual.InputTokens != expected.InputTokens || actual.OutputTokens != expected.maxTokens {
-			return false
-		}
-		actual = *actual.loss
+// matchesRecords reports whether records are the bill of a request whose client has seen expected.
+func (expected usageRecord) matchesRecords(records []usageRecord) bool {
+	isFault := expected.Outcome == "session_lost" || expected.Outcome == "protection_lost"
+	if len(records) != 1 {
+		return isFault && len(records) == 0
 	}
-	expected.ID, expected.Member, expected.Session, expected.loss = actual.ID, actual.Member, actual.Session, actual.loss
-	expected.maxTokens = 0
+	actual := records[0]
+	switch {
+	case isFault: // It has followed the commit of the done event, and so of all tokens.
+		expected.Outcome, expected.OutputTokens = "length", expected.maxTokens
+	case expected.Outcome == "session_deleted": // A delete can overtake the last events.
+		expected.Outcome, expected.OutputTokens = "cancelled", max(actual.OutputTokens, expected.OutputTokens)
+		if actual.OutputTokens == expected.maxTokens {
+			expected.Outcome = "length"
+		}
+	}
+	expected.ID, expected.Member, expected.Session, expected.maxTokens = actual.ID, actual.Member, actual.Session, 0
 	if expected.CachedTokens == unknownCount {
 		expected.CachedTokens = min(actual.CachedTokens, actual.InputTokens)
-	}
-	if expected.Outcome == "session_deleted" { // A delete can overtake the last events.
-		expected.Outcome, expected.OutputTokens = actual.Outcome, max(actual.OutputTokens, expected.OutputTokens)
 	}
 	return actual == expected
 }
 
-// checkUsage expects exactly one record of each turn, with the counts that its client saw.
+// checkUsage expects "tandem usage" to list each finished turn once, with the counts that its client
+// saw, and no turn that a fault has ended.
 func (c *cluster) checkUsage() {
 	time.Sleep(300 * time.Millisecond) // A record may follow its turn's last event.
 	records, mismatchCount := c.readUsageRecords(), 0
 	for _, expected := range c.expectedUsage {
 		actual := records[expected.RequestID]
-		if len(actual) == 1 && expected.matchesRecord(actual[0]) {
+		if expected.matchesRecords(actual) {
 			continue
 		}
 		mismatchCount++

@@ -92,7 +92,7 @@ func (f compactingFormat) StartAnswer(header http.Header, summary *completion.Ou
 	}
 	request := f.conversation.Request
 	if completion.HasIdempotencyKey(request) {
-		operation.Source, _ = cbor.Marshal(savedSummary{completion.HashRequest(request), []byte(summary.GetSummary()), summary.Done, summary.SummaryTurn}) // A savedSummary cannot fail.
+		operation.Source, _ = cbor.Marshal(savedSummary{completion.HashRequest(request), []byte(summary.GetSummary()), summary.Done}) // A savedSummary cannot fail.
 	}
 	turn, err := completion.StartEphemeralTurn(f.conversation.Service, header, request, operation, plan)
 	return turn, plan, err
@@ -103,7 +103,6 @@ type savedSummary struct {
 	RequestHash uint64
 	Text        []byte
 	Done        wire.Done
-	Turn        api.SummaryTurn
 }
 
 func (f compactingFormat) FindSummary() (*completion.Output, *api.Error) {
@@ -124,5 +123,5 @@ func (f compactingFormat) FindSummary() (*completion.Output, *api.Error) {
 	if cbor.Unmarshal(reply.Turn.Source, &saved) != nil || saved.RequestHash != completion.HashRequest(request) {
 		return nil, completion.NewKeyConflictError(request)
 	}
-	return completion.NewSummaryOutput(string(saved.Text), saved.Done, saved.Turn), nil
+	return completion.NewSummaryOutput(string(saved.Text), saved.Done), nil
 }

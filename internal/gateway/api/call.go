@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"sync"
 	"time"
 
@@ -30,7 +29,6 @@ type Call struct {
 	// requestedKey differs from Reply.Key if a create has continued another session.
 	requestedKey string
 	hasEvents    bool
-	trace        wire.Trace
 	// indexedRequest is set once the call of the request with requestID has a session.
 	requestID      string
 	indexedRequest *history.Request
@@ -67,7 +65,7 @@ type Call struct {
 
 func (s *Service) newCall(operation wire.Request) *Call {
 	return &Call{
-		service: s, requestedKey: operation.Key, hasEvents: operation.Operation.HasEvents(), trace: operation.Trace,
+		service: s, requestedKey: operation.Key, hasEvents: operation.Operation.HasEvents(),
 		isSelfContained: operation.Nonce != 0, changed: make(chan struct{}, 1),
 	}
 }
@@ -238,18 +236,13 @@ func (h *callHandler) HandleError(code wire.Code, message string) {
 	h.service.streamErrors.WithLabelValues(string(code)).Inc()
 	recordStreamError(h.service.config.History, h.Reply.Key, code)
 	if h.turn != nil {
-		h.turn.isUndelivered = !(*Call)(h).isStreamed()
-		isFinal := !err.Retryable || (code == wire.CodeSessionUnavailable && wire.IsEphemeralKey(h.Reply.Key) && h.isSelfContained)
-		h.turn.isInterrupted = isFinal && (*Call)(h).HasStartedTurn()
-		if err.Status == http.StatusGone && !h.turn.isUndelivered && !h.turn.isInterrupted {
-			(*Call)(h).recordStreamFailure()
-		}
+		h.turn.isUnanswered = !(*Call)(h).isStreamed()
 	}
 	if h.turn != nil && !err.Retryable {
-		h.service.failTurn((*Call)(h).takeTurn(), err, string(code))
+		h.service.failTurn((*Call)(h).takeTurn())
 	} else if h.turn != nil && code == wire.CodeSessionUnavailable {
 		h.turn.observeToken(h.lastTokenID)
-		h.service.recordOutage(h.turn)
+		h.service.releaseUnreachableTurn(h.turn)
 	}
 	if h.isSelfContained {
 		err = err.MakeRetryable()

@@ -17,14 +17,13 @@ func (c *Call) commitClaim(ctx context.Context, owner tenant.Tenant, operation *
 	}
 	c.endEvents(func() {
 		if c.turn != nil {
-			c.turn.isUndelivered = true // Its polls must neither claim nor bill it.
+			c.turn.isUnanswered = true // Its polls must not claim it.
 		}
 		c.unregister()
 	})
-	c.RetractUsage() // The claim may have arrived.
 	// Only a create with a key from its client can be repeated, and get this turn.
 	if operation.KeyIsNew || operation.Operation != wire.OperationCreate {
-		request.Operation, request.ClaimsTurn, request.IsUndelivered = wire.OperationErase, false, true
+		request.Operation, request.ClaimsTurn, request.FollowsFault = wire.OperationErase, false, true
 		go c.service.CallUntilAnswered(owner, request)
 	}
 	return NewError(wire.CodeSessionUnavailable, "no node has confirmed the start of the turn")

@@ -140,8 +140,7 @@ func (c *Call) isPaused() bool {
 
 // Collect passes each event to visit, on the calling goroutine, and returns nil
 // after the done event. entry is valid only during that call of visit. If ctx
-// ends first, Collect closes the call and returns an Error. If the client
-// gets the output, the caller must use RecordOutput.
+// ends first, Collect closes the call and returns an Error.
 func (c *Call) Collect(ctx context.Context, visit func(id uint64, entry *wire.Entry)) *Error {
 	return c.ReadUntil(ctx, func(id uint64, entry *wire.Entry) bool {
 		visit(id, entry)
@@ -196,8 +195,6 @@ type streamSource struct {
 	onEnd   func(Outcome)
 	begun   bool
 	outcome Outcome
-	// lastTokenID is that of the last token that the client has, or 0 before its first event.
-	lastTokenID uint64
 	// entry is a field because a local variable would escape to the heap.
 	entry wire.Entry
 }
@@ -218,11 +215,9 @@ func (s *streamSource) AppendOutput(buffer []byte) (output []byte, finished bool
 		}
 		buffer = s.encoder.AppendEvent(buffer, id, &s.entry)
 		if s.entry.Kind == wire.EntryDone {
-			s.outcome, s.lastTokenID = OutcomeDone, id-1
-			s.call.recordReplay()
+			s.outcome = OutcomeDone
 			return buffer, true
 		}
-		s.lastTokenID = id
 	}
 	s.call.stream.Notify()
 	return buffer, false
@@ -244,10 +239,6 @@ func (s *streamSource) HandleBlocked() {
 }
 
 func (s *streamSource) HandleEnd() {
-	s.call.RecordDelivery(s.lastTokenID)
-	if s.outcome == OutcomeDisconnected || (s.outcome == OutcomeError && s.call.batch.err.Retryable) {
-		s.call.recordDetachment(s.lastTokenID)
-	}
 	if s.outcome == OutcomeDisconnected {
 		s.call.Close()
 		s.call.service.config.Logger.Debug("client disconnected or stalled", tenant.DescribeKey(s.call.Reply.Key))

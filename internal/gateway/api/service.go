@@ -24,7 +24,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
 	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
-	"github.com/caldera-inference/tandem/internal/member/usage"
 	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -57,7 +56,6 @@ type Service struct {
 
 	refusals, streamErrors *prometheus.CounterVec
 	tokens                 tokenMetrics
-	usage                  *usage.Recorder
 	detached               turnQueue
 
 	// serving ends at AbortOpenCalls.
@@ -73,7 +71,6 @@ func NewService(config Config) *Service {
 		config: config,
 		shares: newShareTable(),
 		tokens: newTokenMetrics(factory),
-		usage:  usage.NewRecorder(config.Logger, config.Registerer),
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "tandem_gateway_refusals_total", Help: "Requests refused before any event, by error code.",
 		}, []string{"code"}),
@@ -162,9 +159,6 @@ func (s *Service) Open(ctx context.Context, owner tenant.Tenant, operation wire.
 func (s *Service) openCall(ctx context.Context, owner tenant.Tenant, operation wire.Request, meter tokenMeter) (*Call, *Error) {
 	if refusalTime := s.refusalTime.Load(); refusalTime != nil && !getRequest(ctx).arrivalTime.Before(*refusalTime) {
 		return nil, NewError(CodeGatewayDraining, "")
-	}
-	if operation.Operation != wire.OperationRead && s.usage.IsFull() {
-		return nil, NewError(wire.CodeNoCapacity, fmt.Sprintf("the gateway's log has not accepted %d usage records (exhausted: usage_log)", usage.MaxUnwrittenCount))
 	}
 	if len(operation.Input) > wire.MaxInputSize || (operation.MaxTokens > maxContextTokens && !operation.AllowsLargeTokenLimit()) {
 		return nil, NewError(wire.CodeContextTooLarge, fmt.Sprintf(

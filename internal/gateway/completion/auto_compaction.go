@@ -71,8 +71,8 @@ func (o *Output) GetSummary() string {
 }
 
 // NewSummaryOutput is the inverse of GetSummary.
-func NewSummaryOutput(text string, done wire.Done, turn api.SummaryTurn) *Output {
-	return &Output{Summary: Summary{Done: done}, Parts: []Part{{Kind: KindText, Text: []byte(text)}}, SummaryTurn: turn}
+func NewSummaryOutput(text string, done wire.Done) *Output {
+	return &Output{Summary: Summary{Done: done}, Parts: []Part{{Kind: KindText, Text: []byte(text)}}}
 }
 
 // ServeCompactingTurn answers with two turns: a summary of items, and format.StartAnswer.
@@ -95,29 +95,17 @@ func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []It
 		writer.Header().Set(api.SessionIDHeader, summaryTurn.ID.SessionID)
 		defer summaryTurn.Call.ReserveStream(c.Request)()
 	}
-	// A client that gets only an error has received nothing of the summary.
-	retractSummary := func(ctx context.Context) {
-		if ctx.Err() == nil && summaryTurn != nil && summaryTurn.isFirstReader() {
-			summaryTurn.Call.RetractUsage()
-		}
-	}
 	startAnswer := func(ctx context.Context) (*Turn, *api.Error) {
 		if summary == nil {
-			output, err := summaryTurn.readOutput(ctx, nil)
+			output, err := summaryTurn.CollectOutput(ctx, nil)
 			summaryTurn.EndRequest(ctx.Err() != nil)
 			if err != nil {
 				return nil, err.MakeRetryable()
-			}
-			if summaryTurn.hasKey && output.Reason != wire.FinishCancelled {
-				output.SummaryTurn = api.SummaryTurn{UID: summaryTurn.ID.UID, TokenCount: output.OutputTokens}
 			}
 			summary = &output
 		}
 		turn, answerPlan, err := format.StartAnswer(http.Header{}, summary) // The response's header may have been sent.
 		plan = answerPlan
-		if err != nil {
-			retractSummary(ctx)
-		}
 		return turn, err
 	}
 	plan.ReportIgnored(writer.Header())
@@ -126,7 +114,6 @@ func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []It
 		if turn, err := startAnswer(ctx); err != nil {
 			stream.Fail(format.AppendErrorEvent(nil, err))
 		} else {
-			c.Service.RecordSummaryDelivery(summary.SummaryTurn)
 			stream.AttachCall(turn.Call, format.NewEncoder(turn, plan), turn.EndStream)
 		}
 		return nil
@@ -136,17 +123,8 @@ func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []It
 		if err != nil {
 			return nil, err
 		}
-		defer func() {
-			if turn.isUndelivered {
-				retractSummary(c.Request.Context())
-			}
-			turn.EndRequest(c.Request.Context().Err() != nil)
-		}()
-		result, err := collectResult(c.Request.Context(), turn, plan, format)
-		if err == nil {
-			c.Service.RecordSummaryDelivery(summary.SummaryTurn)
-		}
-		return result, err
+		defer func() { turn.EndRequest(c.Request.Context().Err() != nil) }()
+		return collectResult(c.Request.Context(), turn, plan, format)
 	})
 }
 

@@ -51,14 +51,13 @@ func SendEphemeralTurn(writer http.ResponseWriter, request *api.Request, turn *T
 }
 
 func collectResult(ctx context.Context, turn *Turn, plan *Plan, format Format) (any, *api.Error) {
-	output, err := turn.readOutput(ctx, plan.Stop)
+	output, err := turn.CollectOutput(ctx, plan.Stop)
 	if err != nil {
 		return nil, err
 	}
 	if output.Reason == wire.FinishCancelled {
 		return nil, ErrCancelled
 	}
-	turn.Call.RecordOutput(output.OutputTokens)
 	if plan.RequiresSummary && output.GetSummary() == "" {
 		return nil, api.NewError(wire.CodeContextTooLarge, fmt.Sprintf(
 			"the model did not complete a summary in %d tokens; shorten the input or raise max_output_tokens", output.OutputTokens))

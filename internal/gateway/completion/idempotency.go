@@ -69,7 +69,7 @@ func openKeyedTurn(ctx context.Context, service *api.Service, request *api.Reque
 
 // DiscardAbandonedTurn frees the idempotency key of a turn that its owner has cancelled for lack of a
 // reader, so that the key starts a new turn. It must not follow a request with a stream, which has
-// received the turn's tokens. The turn stays billed, unless its own request has got an error and retracted it.
+// received the turn's tokens. The turn stays billed.
 func DiscardAbandonedTurn(service *api.Service, owner tenant.Tenant, reply *wire.Reply) *api.Error {
 	_, err := service.Call(context.Background(), owner, NewTurnID(owner, reply).NewOperation(wire.OperationDelete))
 	if err != nil && err.Retryable {

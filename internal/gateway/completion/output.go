@@ -30,21 +30,10 @@ type Output struct {
 	Summary
 	Parts  []Part
 	Tokens []uint32
-	// SummaryTurn is set only in the summary that precedes an answer.
-	SummaryTurn api.SummaryTurn
 }
 
-// CollectOutput consumes call, which must deliver a turn from its first event, and records that
-// the client has its output.
+// CollectOutput consumes call, which must deliver a turn from its first event.
 func CollectOutput(ctx context.Context, call *api.Call, stop []string) (Output, *api.Error) {
-	output, err := readOutput(ctx, call, stop)
-	if err == nil {
-		call.RecordOutput(output.OutputTokens)
-	}
-	return output, err
-}
-
-func readOutput(ctx context.Context, call *api.Call, stop []string) (Output, *api.Error) {
 	var output Output
 	splitter := NewSplitter(stop)
 	err := call.Collect(ctx, func(_ uint64, entry *wire.Entry) {

@@ -61,43 +61,23 @@ type Turn struct {
 	lifetime wire.Lifetime
 	// hasKey reports that the request had an idempotency key, so that it may be repeated.
 	hasKey bool
-	// isUndelivered reports that CollectOutput has failed while the client was waiting.
-	isUndelivered bool
-	// isUnreachable reports that it has failed for lack of an owner or of an engine.
+	// hasFailed reports that the request has got an error while its client was waiting.
+	hasFailed bool
+	// isUnreachable reports that CollectOutput has failed for lack of an owner or of an engine.
 	isUnreachable bool
 }
 
-// CollectOutput returns the whole output, for a request that is not streamed and delivers it.
+// CollectOutput returns the whole output, for a request that is not streamed.
 func (t *Turn) CollectOutput(ctx context.Context, stop []string) (Output, *api.Error) {
-	output, err := t.readOutput(ctx, stop)
-	if err == nil {
-		t.Call.RecordOutput(output.OutputTokens)
-	}
-	return output, err
-}
-
-// readOutput is CollectOutput for a caller that uses api.Call.RecordOutput only if it delivers the output.
-func (t *Turn) readOutput(ctx context.Context, stop []string) (Output, *api.Error) {
-	output, err := readOutput(ctx, t.Call, stop)
+	output, err := CollectOutput(ctx, t.Call, stop)
 	if err == nil && output.Abandonment == wire.AbandonmentUnread && t.Call.Reply.Turn.DoneID == 0 {
 		// The retry discards the turn, and starts a new one.
 		err = api.NewError(wire.CodeSessionUnavailable, "the turn was cancelled while its node could not reach the gateway")
 	}
-	t.isUndelivered = err != nil && ctx.Err() == nil
-	t.isUnreachable = t.isUndelivered && (err.Code == wire.CodeSessionUnavailable || err.Code == wire.CodeRestoreFailed)
-	if t.isUndelivered && t.needsRetraction(err.Code) {
-		t.Call.RetractUsage() // The owner may have recorded the turn, or a part of it.
-	}
+	t.hasFailed = err != nil && ctx.Err() == nil
+	t.isUnreachable = t.hasFailed && (err.Code == wire.CodeSessionUnavailable || err.Code == wire.CodeRestoreFailed)
 	return output, err
 }
-
-// needsRetraction reports whether the turn must not be billed if its client gets only the error code.
-func (t *Turn) needsRetraction(code wire.Code) bool {
-	return t.isFirstReader() && code != wire.CodeSessionDeleted // That is the tenant's own doing.
-}
-
-// isFirstReader reports whether no earlier request has had the turn. A retry that gets it revokes the retraction.
-func (t *Turn) isFirstReader() bool { return !t.hasKey || t.Call.Reply.Turn.NeedsConfirmation }
 
 // EndRequest cancels or erases a turn that must not outlive its request. If that fails, the
 // owner does the same after a timeout.
@@ -106,14 +86,14 @@ func (t *Turn) EndRequest(isDisconnected bool) {
 	switch {
 	case t.lifetime == wire.LifetimeEphemeral:
 		operation = t.ID.NewOperation(wire.OperationErase)
-	case t.lifetime == wire.LifetimeDefault && !t.hasKey && (isDisconnected || t.isUndelivered):
+	case t.lifetime == wire.LifetimeDefault && !t.hasKey && (isDisconnected || t.hasFailed):
 		operation = t.ID.NewOperation(wire.OperationCancel)
-		operation.IsDisconnect = !t.isUndelivered
+		operation.IsDisconnect = !t.hasFailed
 	default:
 		return
 	}
-	if t.isUndelivered { // What is not billed must not stay readable.
-		operation.Operation, operation.IsUndelivered = wire.OperationErase, true
+	if t.hasFailed { // What is not billed must not stay readable.
+		operation.Operation, operation.FollowsFault = wire.OperationErase, true
 	}
 	operation.BoundUID = t.Call.Reply.Record.UID
 	if !t.isUnreachable {
@@ -125,7 +105,10 @@ func (t *Turn) EndRequest(isDisconnected bool) {
 }
 
 // EndStream is EndRequest for a streamed turn.
-func (t *Turn) EndStream(outcome api.Outcome) { t.EndRequest(outcome == api.OutcomeDisconnected) }
+func (t *Turn) EndStream(outcome api.Outcome) {
+	t.hasFailed = outcome == api.OutcomeError && t.lifetime == wire.LifetimeEphemeral // Any other can be resumed.
+	t.EndRequest(outcome == api.OutcomeDisconnected)
+}
 
 // CallIDs derives the IDs of a turn's tool calls. They enter the next turn's prompt,
 // so they depend on the input and the seed, but not on the session: a whole tool

@@ -58,7 +58,6 @@ func (f compactingFormat) StartAnswer(header http.Header, summary *completion.Ou
 		r := f.parsed
 		r.items = completion.ReplaceWithSummary(r.items, text)
 		r.saved.metadata.StartsWithSummary, r.saved.summary = true, text
-		r.saved.metadata.SummaryTurn = summary.SummaryTurn
 	}
 	turn, err := f.handlers.startResponse(header, f.request, f.parsed)
 	return turn, f.parsed.plan, err

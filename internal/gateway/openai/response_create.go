@@ -178,9 +178,6 @@ func (h handlers) createResponse(writer http.ResponseWriter, request *api.Reques
 // sendNewResponse answers the request that started turn.
 func (h handlers) sendNewResponse(writer http.ResponseWriter, request *api.Request, saved *savedResponse, turn *completion.Turn, isStreamed bool) *api.Error {
 	call, options := turn.Call, &saved.metadata.Options
-	if options.Background {
-		call.RecordBackgroundAcceptance()
-	}
 	if isStreamed {
 		call.Stream(writer, request, newResponseEncoder(saved, call.Reply.Turn.InputTokens, fromFirstEvent), turn.EndStream)
 		return nil

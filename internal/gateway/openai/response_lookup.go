@@ -86,16 +86,6 @@ func (q responseQuery) decodeReply(reply *wire.Reply) (*storedResponse, *api.Err
 	return &storedResponse{savedResponse: saved, items: items, doneID: reply.Turn.DoneID}, nil
 }
 
-// decodeResponse is query.decodeReply, and bills the summary that the response's source gives the
-// client. A retry may yet get only an error, so replayKeyedResponse does that itself.
-func (h handlers) decodeResponse(query responseQuery, reply *wire.Reply) (*storedResponse, *api.Error) {
-	stored, err := query.decodeReply(reply)
-	if err == nil && query.needsSource && !query.isRetry {
-		h.service.RecordSummaryDelivery(stored.metadata.SummaryTurn)
-	}
-	return stored, err
-}
-
 // findResponse returns a response without reading its events.
 func (h handlers) findResponse(ctx context.Context, query responseQuery) (*storedResponse, *api.Error) {
 	operation, err := query.newOperation(wire.OperationStatus)
@@ -106,7 +96,7 @@ func (h handlers) findResponse(ctx context.Context, query responseQuery) (*store
 	if err != nil {
 		return nil, query.translateError(err)
 	}
-	return h.decodeResponse(query, reply)
+	return query.decodeReply(reply)
 }
 
 // openResponse returns a response and a call that delivers its events from the first.
@@ -119,7 +109,7 @@ func (h handlers) openResponse(ctx context.Context, query responseQuery) (*store
 	if err != nil {
 		return nil, nil, query.translateError(err)
 	}
-	stored, err := h.decodeResponse(query, call.Reply)
+	stored, err := query.decodeReply(call.Reply)
 	if err == nil && stored.metadata.IsPartial && !query.needsSource {
 		err = h.completeMetadata(ctx, query, stored)
 	}

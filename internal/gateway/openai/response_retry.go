@@ -39,15 +39,11 @@ func (h handlers) replayKeyedResponse(writer http.ResponseWriter, request *api.R
 	request.ReleaseContent()
 	writer.Header().Set(api.SessionIDHeader, stored.turn.SessionID)
 	r.options.ReportIgnored(writer.Header())
-	err = h.sendNewResponse(writer, request, stored.savedResponse, completion.NewRepeatedTurn(h.service, stored.turn, call), r.options.IsStreamed)
-	if err == nil {
-		h.service.RecordSummaryDelivery(stored.metadata.SummaryTurn)
-	}
-	return true, err
+	return true, h.sendNewResponse(writer, request, stored.savedResponse, completion.NewRepeatedTurn(h.service, stored.turn, call), r.options.IsStreamed)
 }
 
 func (r *savedResponse) newSummaryOutput() *completion.Output {
-	return completion.NewSummaryOutput(r.summary, wire.Done{Reason: wire.FinishStop}, r.metadata.SummaryTurn)
+	return completion.NewSummaryOutput(r.summary, wire.Done{Reason: wire.FinishStop})
 }
 
 // attachReplayState makes the operation of an unstored response save what a retry cannot take from its own body.

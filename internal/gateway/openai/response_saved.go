@@ -37,8 +37,6 @@ type responseMetadata struct {
 	IsPrewarm bool `json:"is_prewarm,omitempty"`
 	// StartsWithSummary reports that the last input item, a summary, is also the first output item.
 	StartsWithSummary bool `json:"starts_with_summary,omitempty"`
-	// SummaryTurn is the turn that has generated that summary, if the request had an idempotency key.
-	SummaryTurn api.SummaryTurn `json:"summary_turn,omitzero"`
 	// HasSummary reports that the reasoning is presented as its own summary.
 	HasSummary bool `json:"has_summary,omitempty"`
 	// OptionsHash covers the instructions, the tools and the engine's parameters.

@@ -82,7 +82,6 @@ func (h handlers) writeResponse(writer http.ResponseWriter, request *api.Request
 	if err != nil {
 		return err
 	}
-	call.RecordDelivery(stored.doneID - 1)
 	api.WriteJSON(writer, stored.formatFinished(output))
 	return nil
 }

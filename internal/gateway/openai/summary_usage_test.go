@@ -2,15 +2,12 @@ package openai_test
 
 import (
 	"fmt"
-	"log/slog"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/caldera-inference/tandem/internal/gateway"
-	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
-	"github.com/caldera-inference/tandem/internal/member/usage"
 )
 
 // compactedRequest is a request with a compaction, and the gateways of its tenant.
@@ -62,29 +59,17 @@ func waitForBilledTurns(t *testing.T, cluster *gatewaytest.Cluster, expectedCoun
 	gatewaytest.WaitUntil(t, fmt.Sprintf("%d turns are billed", expectedCount), func() bool { return len(cluster.ListBilledTurns()) == expectedCount })
 }
 
-func TestSummaryOfRefusedAnswerIsNotBilled(t *testing.T) {
-	t.Parallel()
-	for _, isStreamed := range []bool{false, true} {
-		t.Run(fmt.Sprint("stream=", isStreamed), func(t *testing.T) {
-			request, body := exhaustQuotaDuringSummary(t, "context-bytes=400K", isStreamed)
-			expectQuotaRefusal(t, body)
-			request.cluster.WaitForLog(`"outcome":"stop"`)
-			waitForBilledTurns(t, request.cluster, 0)
-		})
-	}
-}
-
-func TestKeyedSummaryOfRefusedAnswerIsNotBilled(t *testing.T) {
+func TestKeyedSummaryOfRefusedAnswerIsBilledOnce(t *testing.T) {
 	t.Parallel()
 	for _, isStreamed := range []bool{false, true} {
 		t.Run(fmt.Sprint("stream=", isStreamed), func(t *testing.T) {
 			request, body := exhaustQuotaDuringSummary(t, "context-bytes=400K", isStreamed, "key")
 			expectQuotaRefusal(t, body)
 			request.cluster.WaitForLog(`"outcome":"stop"`)
-			waitForBilledTurns(t, request.cluster, 0)
+			waitForBilledTurns(t, request.cluster, 1)
 
 			expectQuotaRefusal(t, request.sendRequest(t, request.limited))
-			waitForBilledTurns(t, request.cluster, 0)
+			waitForBilledTurns(t, request.cluster, 1)
 
 			if body := request.sendRequest(t, request.unlimited); !strings.Contains(body, `"compaction"`) {
 				t.Fatalf("the response is %s, expected a summary", body)
@@ -94,9 +79,8 @@ func TestKeyedSummaryOfRefusedAnswerIsNotBilled(t *testing.T) {
 	}
 }
 
-// TestSavedSummaryIsBilledWhenDelivered replaces the log of a first request with the retraction that it
-// writes if its answer fails. Later requests get the summary from the answer's session.
-func TestSavedSummaryIsBilledWhenDelivered(t *testing.T) {
+// TestSavedSummaryIsBilledOnce lets later requests get the summary from the answer's session.
+func TestSavedSummaryIsBilledOnce(t *testing.T) {
 	t.Parallel()
 	const messageFields = `"max_tokens":2,"messages":[` + longQuestion + `],` +
 		`"context_management":{"edits":[{"type":"compact_20260112","trigger":{"type":"input_tokens","value":1000}}]}`
@@ -113,8 +97,7 @@ func TestSavedSummaryIsBilledWhenDelivered(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := gatewaytest.StartCluster(t, 2, 0)
-			var logger *slog.Logger
-			first := cluster.StartGateway(func(config *gateway.Config) { logger, config.Logger = config.Logger, slog.New(slog.DiscardHandler) })
+			first := cluster.StartGateway(nil)
 			second := cluster.StartGateway(nil)
 			sendRequest := func(member *gatewaytest.Gateway, route, body string) *testReply {
 				return newTestReply(t, gatewaytest.SendRequest(t, member.URL, route, body, http.Header{"Idempotency-Key": {"key"}}))
@@ -128,12 +111,6 @@ func TestSavedSummaryIsBilledWhenDelivered(t *testing.T) {
 				reply.readBody()
 			}
 			waitForBilledTurns(t, cluster, 2)
-			for _, line := range cluster.ListBilledTurns() {
-				if line.Session == reply.Header.Get(api.SessionIDHeader) { // It names the summary's session.
-					logger.Info("usage", "id", line.ID, "outcome", usage.OutcomeUndelivered)
-				}
-			}
-			waitForBilledTurns(t, cluster, 1)
 			reply = sendRequest(second, route, body)
 			expectEqual(t, "status of the second request", reply.StatusCode, http.StatusOK)
 			reply.readBody()

@@ -41,7 +41,7 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 	n := &session.Services{
 		Settings: settings, Now: now, Stats: sessionstats.New(), Pacer: background.NewPacer(),
 		Random:    rand.New(rand.NewPCG(settings.Seed, uint64(self.ID))),
-		Recorder:  &telemetry.Recorder{Report: environment.Report, IsUsageWritten: environment.IsUsageWritten},
+		Recorder:  &telemetry.Recorder{Report: environment.Report},
 		Ledger:    admission.NewLedger(computeCapacity(settings, blocks, placement.PeerSet{SurvivorShare: 1, MemoryShare: 1})),
 		Scheduler: generation.NewScheduler(generation.Config{Engine: *info, TokenRate: settings.TokenRate, MaxStreams: settings.MaxStreams}),
 		Health:    health.NewMonitor(settings.BuddyCount, environment.Report),

@@ -29,8 +29,6 @@ type Environment interface {
 	RestartEngine(cause error)
 	// Report publishes an event for logs and metrics.
 	Report(event telemetry.Event)
-	// IsUsageWritten reports whether the log has the usage records of all reported events.
-	IsUsageWritten() bool
 }
 
 // meteredNetwork charges the frames to other nodes to the link budget.

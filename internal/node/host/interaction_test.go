@@ -246,5 +246,3 @@ func (*node) StartDiskJob(*diskcache.Job)                  {}
 func (*node) ReleaseBlock(blockstore.Handle)               {}
 
 func (*node) RestartEngine(error) {}
-
-func (*node) IsUsageWritten() bool { return true }

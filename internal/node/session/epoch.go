@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/caldera-inference/tandem/internal/node/session/follower"
@@ -31,9 +32,6 @@ func (s *Session) ObserveRecord(record wire.Record) {
 	}
 	if formerOwner != nil {
 		notified = append(notified, formerOwner.stop(hasWon && record.Owner == n.Settings.Self.ID)...)
-	}
-	if s.role == wire.RoleBuddy && record.Failure == wire.CodeSessionDeleted && n.Peers.IsSuspected(previous.Owner) {
-		s.reportUsageForOwner(n.Peers.GetPeer(previous.Owner))
 	}
 	// A swap of the node may have started an epoch that record has already replaced.
 	if formerOwner != nil || formerChange != nil || record.Owner == n.Settings.Self.ID {
@@ -107,6 +105,7 @@ func (s *Session) startEpoch(start *wire.Checkpoint, formerOwner *owner) {
 		s.blocks.FollowLog()
 		return
 	}
+	s.firstUnbilledTurn = cmp.Or(s.firstUnbilledTurn, start.Turn.FirstUnbilledTurn, uint32(s.log.CountTurns()))
 	if s.record.Owner == s.node.Settings.Self.ID {
 		s.startOwner(start, formerOwner)
 		return

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -105,6 +106,8 @@ func (s *Session) HandleAppend(from wire.MemberID, message *wire.Append) error {
 	}
 	err := f.ApplyAppend(message)
 	s.committedLength = max(s.committedLength, message.CommittedLength)
+	s.firstUnbilledTurn = cmp.Or(s.firstUnbilledTurn, message.Checkpoint.Turn.FirstUnbilledTurn)
+	s.reportUsage()
 	if !s.isSteady || !s.log.IsRunning() || f.HasNewTurn() || !f.IsLogComplete() {
 		s.QueueReconcile()
 	}

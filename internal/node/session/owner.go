@@ -28,7 +28,6 @@ type owner struct {
 	followers tracker.Tracker
 	publisher delivery.Publisher
 	claim     claim.Tracker
-	usage     telemetry.UsageCursor
 
 	// needsAppend reports that the next flush sends an Append, and isUnflushed that the
 	// owner is queued for one.
@@ -43,11 +42,12 @@ type owner struct {
 	turnEndedAt clock.Monotonic
 	// hintPublishedAt is when the session's hint was last published to all of its index nodes.
 	hintPublishedAt clock.Monotonic
-	// startLength is that of the log at the start of the epoch.
-	startLength int
+	// usageAppendIndex is that of the Append that tells the followers of the last committed done entry, or 0.
+	usageAppendIndex uint64
 	// blockedSince is the time since which the session has been sealed, or without an engine or memory, or 0.
 	blockedSince clock.Running
 	pending      *pendingTurn
+	ending       *ending
 	mover        *mover.Mover
 }
 
@@ -61,15 +61,12 @@ func (s *Session) startOwner(start *wire.Checkpoint, former *owner) {
 		followers:   tracker.New(n.Trackers, s.record, &s.log, &s.blocks, s.committedLength),
 		publisher:   delivery.NewPublisher(n.Now.Monotonic, s.key, s.record, &s.log, start.Gateways, n.Peers),
 		turnEndedAt: s.usedAt,
-		startLength: start.Length,
 		claim:       claim.NewTracker(n.Now.Running, &s.log, n.Settings.AbandonTimeout, start.Turn),
-		usage:       s.newUsageCursor(start),
 	}
 	o.mover = mover.New(n.Movers, s.key, s.record, s.lastStandby, &s.log, &s.blocks, &o.followers)
 	if former != nil {
 		o.runner = former.runner
 		o.claim = former.claim
-		o.usage = former.usage
 		o.publisher.ContinueFence(&former.publisher)
 		o.followers.ContinueRepair(&former.followers)
 		o.mover.ContinueFrom(former.mover)
@@ -101,7 +98,6 @@ func (o *owner) stop(staysOwner bool) (followers []wire.MemberID) {
 	s := o.session
 	o.redirectCalls()
 	if s.record.Failure != "" {
-		o.reportFinalUsage()
 		s.node.Hints.WithdrawHint(s.DescribeHint())
 	}
 	if !staysOwner {
@@ -131,11 +127,12 @@ func (o *owner) noteFailover(failed wire.MemberID, failedAt clock.Monotonic) {
 	}
 }
 
-func (o *owner) hasCalls() bool { return o.publisher.HasCalls() || o.pending != nil }
+func (o *owner) hasCalls() bool { return o.publisher.HasCalls() || o.pending != nil || o.ending != nil }
 
 func (o *owner) redirectCalls() {
 	o.publisher.RedirectCalls(o.session.node.Now.Monotonic, o.session.record)
 	o.redirectPendingTurn()
+	o.redirectEnding()
 }
 
 // getCheckpoint returns the end of the log. It aliases the owner's state.
@@ -153,7 +150,7 @@ func (o *owner) isSteady() bool {
 func (o *owner) reconcile() clock.Monotonic {
 	s := o.session
 	o.advanceCommit()
-	o.reconcileUsage()
+	o.reconcileEnding()
 	o.reconcileGateways()
 	o.renewHint()
 	duration, isRepaired := o.followers.ReconcileRepair()
@@ -168,7 +165,7 @@ func (o *owner) reconcile() clock.Monotonic {
 	if o.publisher.IsFencing() || o.blockedSince != 0 {
 		next = min(next, s.getRetryTime())
 	}
-	if o.isBusy() || len(o.publisher.ListAttached()) > 0 || s.isRequested || o.usage.HasUnwrittenRecord() {
+	if o.isBusy() || len(o.publisher.ListAttached()) > 0 || s.isRequested {
 		next = min(next, s.getBatchTime())
 	}
 	return next

@@ -22,6 +22,8 @@ func (s *Session) ServeCall(c *call.Call) {
 		c.SendRetry(s.record)
 	case request.Operation == wire.OperationDelete:
 		s.serveDelete(c)
+	case s.owner.ending != nil:
+		c.SendRetry(s.record)
 	default:
 		s.owner.serveCall(c)
 	}
@@ -37,33 +39,11 @@ func (o *owner) blocksCall(c *call.Call) bool {
 	return refusal.Code == wire.CodeOK && (turn == nil || turn.DoneID == 0 || !o.followers.MayRelease())
 }
 
-func (s *Session) serveDelete(c *call.Call) {
-	s.owner.hasServedOnlyCreation = false
-	if s.change != nil && s.change.Kind != reconfig.KindDeletion {
-		if !s.change.CanAbandon() {
-			c.SendRetry(s.record)
-			return
-		}
-		s.abandonChange(wire.Reply{})
-	}
-	if s.change == nil {
-		s.proposeEnd(wire.CodeSessionDeleted)
-		// The gateway has just read the record.
-		s.change.SkipsRead = !s.log.IsRunning() && s.node.Directory.IsConnected(s.node.Now.Running)
-	}
-	s.change.calls = append(s.change.calls, c)
-}
-
 func (o *owner) serveCall(c *call.Call) {
 	s, operation := o.session, c.Request.Operation
 	if o.readsUnansweredTurn(c.Request) {
-		if s.change != nil || !o.claim.IsOverdue(s.node.Now.Running) {
-			c.SendRetry(s.record)
-			return
-		}
-		if o.claim.IsRefused() { // A silent gateway may have told its client, so the read then starts the turn.
-			o.cancelTurn(wire.AbandonmentUnclaimed)
-		}
+		o.queueReply(c, wire.Reply{Code: wire.CodeSessionUnavailable, Message: "the request that started the turn through another API has not been answered"})
+		return
 	}
 	if s.change != nil && s.change.Kind == reconfig.KindDeletion && len(s.change.calls) == 0 {
 		s.abandonChange(wire.Reply{}) // the deletion of a session that seemed unused
@@ -89,15 +69,11 @@ func (o *owner) serveCall(c *call.Call) {
 	}
 	if turn.DoneID == 0 && (operation == wire.OperationCancel || operation == wire.OperationErase) {
 		// The client of an ephemeral turn that ends unclaimed gets an error, and so no bill is due.
-		if o.claim.IsPending() && !c.Request.IsUndelivered && turn.Lifetime != wire.LifetimeEphemeral {
+		if o.claim.IsPending() && !c.Request.FollowsFault && turn.Lifetime != wire.LifetimeEphemeral {
 			c.SendRetry(s.record) // The done event must state whether the turn is billed.
 			return
 		}
-		cause := wire.AbandonmentNone
-		if c.Request.IsUndelivered || !o.claim.IsClaimed() {
-			cause = wire.AbandonmentUnclaimed
-		}
-		o.cancelTurn(cause)
+		o.cancelForClient(c.Request)
 	}
 	if operation == wire.OperationErase && !turn.IsErased {
 		c.ChangeLog(&s.log, func() { o.eraseTurn(turn) })
@@ -121,7 +97,7 @@ func (o *owner) keepsTurnForReader(c *call.Call) bool {
 	return true
 }
 
-// readsUnansweredTurn reports whether request is a read that must wait for the claim of the running
+// readsUnansweredTurn reports whether request is a read that must not start the running
 // turn, whose own request may yet be refused or run in another session.
 func (o *owner) readsUnansweredTurn(request *wire.Request) bool {
 	log := &o.session.log
@@ -133,7 +109,6 @@ func (o *owner) readsUnansweredTurn(request *wire.Request) bool {
 func (o *owner) queueReply(c *call.Call, reply wire.Reply) {
 	if reply.Code == wire.CodeOK && reply.Turn.DoneID == 0 && c.Request.Operation.HasEvents() {
 		o.claim.NoteAcceptance(o.session.node.Now.Running, c.Gateway, c.Request)
-		o.session.reporter.NoteReader(c.Gateway, c.Request)
 		reply.Turn.NeedsConfirmation = !o.claim.IsClaimed()
 	}
 	o.publisher.QueueReply(c.NewDeferredReply(reply, o.followers.GetNextIndex()))

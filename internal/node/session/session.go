@@ -44,9 +44,11 @@ type Session struct {
 	log    sessionlog.Log
 	// committedLength is a length of the log that every later epoch keeps.
 	committedLength int
-	blocks          memory.Context
-	copy            copier.Copy
-	reporter        telemetry.Reporter
+	// firstUnbilledTurn is the node's own wire.TurnState.FirstUnbilledTurn.
+	firstUnbilledTurn uint32
+	blocks            memory.Context
+	copy              copier.Copy
+	reporter          telemetry.Reporter
 
 	// owner is set with wire.RoleOwner, and follower with any other role but wire.RoleNone.
 	role     wire.Role

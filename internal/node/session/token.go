@@ -42,15 +42,6 @@ func (s *Session) HandleEngineFailure(isAmbiguous bool) {
 	s.QueueReconcile()
 }
 
-// failTurn ends the running turn, which no engine can continue.
-func (o *owner) failTurn() {
-	if s := o.session; !s.log.HasIndependentTurns() {
-		s.proposeEnd(wire.CodeRestoreFailed)
-	} else if !s.isSealed() {
-		o.cancelTurn(wire.AbandonmentRestoreFailed)
-	}
-}
-
 func (o *owner) noteTurnEnd() {
 	s := o.session
 	s.usedAt = s.node.Now.Monotonic
@@ -81,7 +72,7 @@ func (s *Session) HandleAck(from wire.MemberID, ack *wire.Ack) {
 func (o *owner) advanceCommit() {
 	s, committed := o.session, o.followers.CommitAppends()
 	s.committedLength = committed.Checkpoint.Length
-	s.reporter.ReportFinishedTurns(&o.usage, committed.EventCount)
+	o.reportCommittedUsage()
 	o.publisher.ReleaseReplies(committed.Index, o.completeReply)
 }
 
@@ -121,7 +112,7 @@ func (o *owner) flush() {
 // for that. The session must not be sealed.
 func (o *owner) releaseEvents() (needsLease bool) {
 	s, now, eventCount := o.session, o.session.node.Now.Monotonic, o.countReleasableEvents()
-	if !o.publisher.HasUnsentEvents(eventCount) || !o.followers.MayRelease() {
+	if o.ending != nil || !o.publisher.HasUnsentEvents(eventCount) || !o.followers.MayRelease() {
 		return false
 	}
 	if !o.followers.HasLease(now) {

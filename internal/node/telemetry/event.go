@@ -27,8 +27,8 @@ const (
 	EventEngineFailed EventKind = "engine_failed"
 	EventEvacuating   EventKind = "evacuating" // the node takes no work and hands its sessions over
 
-	// EventTurnProgressed has the usage so far of a turn that has run for long.
-	EventTurnProgressed EventKind = "turn_progressed"
+	// EventTurnReplicated is EventTurnFinished on a follower. Only billed turns have either.
+	EventTurnReplicated EventKind = "turn_replicated"
 )
 
 // Cause explains an Event.
@@ -59,10 +59,8 @@ const (
 type Event struct {
 	Kind EventKind
 	// Cause is one of the constants for EventReconfigured and EventEvacuating, the error
-	// code for EventFailed and for an EventTurnFinished that the end of its session caused,
-	// or else CauseGatewayLost or empty,
-	// the exhausted resource for EventRefused, and the engine's
-	// error for EventEngineFailed.
+	// code for EventFailed and for the end of a turn that has failed its engines, the exhausted
+	// resource for EventRefused, and the engine's error for EventEngineFailed.
 	Cause Cause
 	Key   string
 	Epoch uint64
@@ -74,7 +72,7 @@ type Event struct {
 	Duration time.Duration
 	// Prepare and Swap are the parts of an EventReconfigured's Duration.
 	Prepare, Swap time.Duration
-	// Turn describes the turn of an EventPrefilled, EventResumed or EventTurnFinished.
+	// Turn describes the turn of an EventPrefilled, EventResumed, EventTurnFinished or EventTurnReplicated.
 	Turn *TurnReport `json:"-"`
 }
 
@@ -91,8 +89,6 @@ type TurnReport struct {
 	After uint64
 	Model string
 	Trace wire.Trace
-	// Done is set for EventTurnFinished and EventTurnProgressed, without its State.
+	// Done is set for EventTurnFinished and EventTurnReplicated, without its State.
 	Done wire.Done
-	// IsShared reports that the node has had more than one call for the running turn's events.
-	IsShared bool
 }

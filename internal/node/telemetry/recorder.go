@@ -35,8 +35,6 @@ type Recorder struct {
 	Counters
 	// Report publishes an event for logs and metrics.
 	Report func(Event)
-	// IsUsageWritten reports whether the log has the usage records of all reported events.
-	IsUsageWritten func() bool
 }
 
 // Reporter reports the events of one session.
@@ -45,35 +43,11 @@ type Reporter struct {
 	key    string
 	record *wire.Record
 	log    *sessionlog.Log
-	// firstReader is the first call for the last turn that has had one, and isShared reports a second.
-	firstReader turnReader
-	isShared    bool
-}
-
-type turnReader struct {
-	turnIndex int
-	gateway   wire.MemberID
-	callID    uint64
-	// hasKey stands for all requests with the turn's idempotency key, instead of gateway and callID.
-	hasKey bool
 }
 
 // NewReporter returns the Reporter of the session with key. It retains record and log.
 func NewReporter(recorder *Recorder, key string, record *wire.Record, log *sessionlog.Log) Reporter {
 	return Reporter{Recorder: recorder, key: key, record: record, log: log}
-}
-
-// NoteReader follows the acceptance of a request for the events of the running turn. The requests with
-// one idempotency key count as one reader, because each that gets the turn revokes its retraction itself.
-func (r *Reporter) NoteReader(gateway wire.MemberID, request *wire.Request) {
-	reader := turnReader{turnIndex: r.log.GetLastTurn().Index, hasKey: request.Nonce != 0 && wire.IsDerivedKey(r.key)}
-	if !reader.hasKey {
-		reader.gateway, reader.callID = gateway, request.CallID
-	}
-	if r.firstReader == (turnReader{}) || r.firstReader.turnIndex != reader.turnIndex {
-		r.firstReader, r.isShared = reader, false
-	}
-	r.isShared = r.isShared || reader != r.firstReader
 }
 
 // NewEvent returns an event of the session's current epoch.
@@ -94,6 +68,5 @@ func (r *Reporter) ReportTurn(kind EventKind, turn *sessionlog.Turn, duration ti
 func (r *Reporter) newTurnEvent(kind EventKind, turn *sessionlog.Turn) Event {
 	event := r.NewEvent(kind, "")
 	event.Turn = &TurnReport{UID: r.record.UID, After: turn.After, Model: r.log.GetModel(), Trace: r.log.ReadRequest(turn).Trace, Done: r.log.ReadDone(turn)}
-	event.Turn.IsShared = r.isShared && r.firstReader.turnIndex == turn.Index
 	return event
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/testtools/nodetest"
 )
 
-func TestUsageCoversExactlyTheCommittedTokens(t *testing.T) {
+func TestOnlyCommittedTurnsAreReported(t *testing.T) {
 	n := nodetest.NewNode(1)
 	s := n.AddSession("tenant/id", wire.RoleOwner)
 	// Two turns have the events 1 to 3 and 4 to 6.
@@ -19,32 +19,17 @@ func TestUsageCoversExactlyTheCommittedTokens(t *testing.T) {
 		s.GenerateTokens(2)
 		s.FinishTurn()
 	}
-	type usage struct {
-		After        uint64
-		OutputTokens int
-		Cause        telemetry.Cause
-	}
 	reporter := telemetry.NewReporter(&n.Recorder, "tenant/id", &wire.Record{}, &s.Log)
 	for _, test := range []struct {
-		cursor          telemetry.UsageCursor
+		firstTurn       int
 		committedEvents uint64
-		expected        []usage
-	}{
-		{telemetry.UsageCursor{}, 0, []usage{{0, 0, "protection_lost"}}},
-		{telemetry.UsageCursor{}, 2, []usage{{0, 2, "protection_lost"}}},
-		{telemetry.UsageCursor{}, 4, []usage{{0, 2, ""}, {3, 1, "protection_lost"}}},
-		{telemetry.UsageCursor{}, 6, []usage{{0, 2, ""}, {3, 2, ""}}},
-		{telemetry.NewUsageCursor(0, 1, 0), 6, []usage{{3, 2, ""}}},
-	} {
-		var actual []usage
-		reporter.Report = func(event telemetry.Event) {
-			actual = append(actual, usage{event.Turn.After, event.Turn.Done.OutputTokens, event.Cause})
-		}
-		cursor := test.cursor
-		reporter.ReportFinishedTurns(&cursor, test.committedEvents)
-		reporter.ReportFinishedTurns(&cursor, test.committedEvents)
-		reporter.ReportUnfinishedTurn(&cursor, test.committedEvents, wire.CodeProtectionLost)
-		nodetest.RequireEqual(t, fmt.Sprintf("usage of %d events from %+v", test.committedEvents, test.cursor), actual, test.expected)
+		expectedAfters  []uint64
+	}{{0, 2, nil}, {0, 3, []uint64{0}}, {0, 5, []uint64{0}}, {0, 6, []uint64{0, 3}}, {1, 6, []uint64{3}}} {
+		var afters []uint64
+		reporter.Report = func(event telemetry.Event) { afters = append(afters, event.Turn.After) }
+		nextTurn := reporter.ReportBilledTurns(telemetry.EventTurnFinished, test.firstTurn, test.committedEvents)
+		nodetest.RequireEqual(t, fmt.Sprintf("turns of %+v", test), afters, test.expectedAfters)
+		nodetest.RequireEqual(t, fmt.Sprintf("nextTurn of %+v", test), nextTurn, test.firstTurn+len(afters))
 	}
 }
 

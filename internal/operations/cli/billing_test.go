@@ -87,29 +87,6 @@ func (r *eventReader) listReplicas(local *cluster.Cluster) (members []*cluster.M
 	return members
 }
 
-type usageRecord struct {
-	Msg, ID, Tenant, Session, Model, Outcome string
-	RequestID                                string `json:"request_id"`
-	InputTokens                              int    `json:"input_tokens"`
-	OutputTokens                             int    `json:"output_tokens"`
-}
-
-// readUsage returns the records of sessionID in all logs, without duplicates.
-func readUsage(t *testing.T, local *cluster.Cluster, sessionID string) (records []usageRecord) {
-	for _, member := range local.ListMembers() {
-		content, err := os.ReadFile(member.LogPath)
-		requireNoError(t, err)
-		for line := range bytes.Lines(content) {
-			var record usageRecord
-			if json.Unmarshal(line, &record) == nil && record.Msg == "usage" && record.Session == sessionID {
-				records = append(records, record)
-			}
-		}
-	}
-	slices.SortFunc(records, func(a, b usageRecord) int { return b.OutputTokens - a.OutputTokens })
-	return slices.CompactFunc(records, func(a, b usageRecord) bool { return a.ID == b.ID })
-}
-
 func fetchMetrics(t *testing.T, members ...*cluster.Member) (text string) {
 	for _, member := range members {
 		response, err := http.Get(member.AdminURL + "/metrics")
@@ -121,26 +98,22 @@ func fetchMetrics(t *testing.T, members ...*cluster.Member) (text string) {
 	return text
 }
 
-func TestUsageMatchesWhatClientsReceived(t *testing.T) {
+func TestUsageMatchesDoneEvents(t *testing.T) {
 	t.Parallel()
 	const endless = 100_000
 	keysPath := t.TempDir() + "/keys.txt"
 	requireNoError(t, os.WriteFile(keysPath, []byte(testAPIKey+" acme\n"), 0o600))
-	_, local := launchCluster(t, t.TempDir(), "--nodes=4", "--gateways=2", "--block-size=16", "--log-level=error", "--api-keys", keysPath)
+	directory := t.TempDir()
+	_, local := launchCluster(t, directory, "--nodes=4", "--gateways=2", "--block-size=16", "--log-level=error", "--api-keys", keysPath)
 	gateway := local.Gateways[0]
 	sessionsURL := gateway.URL + "/v1/sessions/"
 	waitForRecord := func(reader *eventReader, outcome string) (outputTokens int) {
 		t.Helper()
-		var records []usageRecord
-		waitUntil(t, reader.sessionID+" has a usage record", func() bool {
-			records = readUsage(t, local, reader.sessionID)
-			return len(records) > 0
-		})
-		expected := usageRecord{"usage", records[0].ID, "acme", reader.sessionID, "fake-random", outcome, "request-" + reader.sessionID, 2, records[0].OutputTokens}
-		if !slices.Equal(records, []usageRecord{expected}) {
-			t.Errorf("the records are %+v, expected only %+v", records, expected)
+		line := waitForOnlyLine(t, directory, "request-"+reader.sessionID)
+		if line.Tenant != "acme" || line.Session != reader.sessionID || line.Model != "fake-random" || line.Outcome != outcome || line.InputTokens != 2 {
+			t.Errorf("the record of %s is %+v, expected the outcome %s and 2 input tokens of acme and fake-random", reader.sessionID, line, outcome)
 		}
-		return records[0].OutputTokens
+		return line.OutputTokens
 	}
 	expectExactRecord := func(reader *eventReader, outcome string) {
 		t.Helper()
@@ -163,7 +136,10 @@ func TestUsageMatchesWhatClientsReceived(t *testing.T) {
 
 	deleted := startReader(t, gateway, "deleted", endless)
 	deleted.sendRequest(http.MethodDelete, sessionsURL+"deleted", "")
-	expectExactRecord(deleted, "session_deleted")
+	deleted.readUntil(endless)
+	if outputTokens := waitForRecord(deleted, "cancelled"); outputTokens < deleted.tokenCount {
+		t.Errorf("the deleted turn's record has %d output tokens, and its client received %d", outputTokens, deleted.tokenCount)
+	}
 
 	resumed := startReader(t, local.Gateways[1], "resumed", 80)
 	requireNoError(t, local.Signal(local.Gateways[1], syscall.SIGKILL))
@@ -182,9 +158,11 @@ func TestUsageMatchesWhatClientsReceived(t *testing.T) {
 			_ = local.Signal(node, signal) // One is dead already.
 		}
 	}
-	expectExactRecord(lost, "session_lost")
-	if outputTokens := waitForRecord(abandoned, "running"); outputTokens < abandoned.tokenCount {
-		t.Errorf("the abandoned turn's record has %d output tokens, and its client received %d", outputTokens, abandoned.tokenCount)
+	lost.readUntil(endless)
+	for _, requestID := range []string{"request-lost", "request-abandoned"} {
+		if lines := listBilledLines(t, directory, requestID); len(lines) > 0 {
+			t.Errorf("%s is billed as %+v, expected a lost turn to be free", requestID, lines)
+		}
 	}
 	expectExactRecord(replayed, "length")
 }
@@ -209,24 +187,40 @@ func startUnstreamedCompletion(t *testing.T, c *observedCluster) <-chan string {
 	return bodies
 }
 
-// TestUnreachableTurnIsRetracted keeps the gateway from telling the owner that the client got only an error.
-func TestUnreachableTurnIsRetracted(t *testing.T) {
+// expectNoUsage drains the running members, which write all their records before they exit.
+func expectNoUsage(t *testing.T, c *observedCluster) {
+	for _, member := range slices.Concat(c.Gateways, c.Nodes) {
+		_ = c.Signal(member, syscall.SIGTERM) // It may be dead already.
+		waitUntil(t, member.Name+" has exited", func() bool { return !c.IsRunning(member) })
+		content, err := os.ReadFile(member.LogPath)
+		requireNoError(t, err)
+		if bytes.Contains(content, []byte(`"msg":"usage"`)) {
+			t.Errorf("%s has written a usage record, expected none", member.Name)
+		}
+	}
+}
+
+// TestUnreachableTurnIsFree freezes the nodes until the client has got an error.
+func TestUnreachableTurnIsFree(t *testing.T) {
 	t.Parallel()
 	c := launchObservedCluster(t, "--nodes=2")
 	bodies := startUnstreamedCompletion(t, c)
 	for _, node := range c.Nodes {
 		requireNoError(t, c.Signal(node, syscall.SIGSTOP))
-		t.Cleanup(func() { requireNoError(t, c.Signal(node, syscall.SIGKILL)) })
+		t.Cleanup(func() { _ = c.Signal(node, syscall.SIGKILL) }) // It has exited unless the test failed.
 	}
 	stoppedAt := time.Now()
 	requireContains(t, <-bodies, "session_unavailable")
 	if delay, limit := time.Since(stoppedAt), 2*7500*time.Millisecond; delay >= limit {
 		t.Errorf("the error arrived after %v, expected less than two timeouts of %v together", delay, limit)
 	}
-	waitUntil(t, "the gateway has retracted the turn", func() bool {
-		content, err := os.ReadFile(c.Gateways[0].LogPath)
-		return err == nil && bytes.Contains(content, []byte(`"outcome":"undelivered","input_tokens":0,"cached_tokens":0,"output_tokens":0`))
+	for _, node := range c.Nodes {
+		requireNoError(t, c.Signal(node, syscall.SIGCONT))
+	}
+	waitUntil(t, "the turn has ended", func() bool {
+		return strings.Count(fetchMetrics(t, c.Nodes...), "tandem_node_sessions_generating 0\n") == 2
 	})
+	expectNoUsage(t, c)
 }
 
 // TestUndeliveredOutputIsNotBilled ends a completion without a stream with protection_lost, so its
@@ -237,17 +231,7 @@ func TestUndeliveredOutputIsNotBilled(t *testing.T) {
 	bodies := startUnstreamedCompletion(t, c)
 	requireNoError(t, c.Signal(c.Nodes[0], syscall.SIGKILL))
 	requireContains(t, <-bodies, "protection_lost")
-	// A member writes all its records before it exits.
-	for _, member := range []*cluster.Member{c.Nodes[1], c.Gateways[0]} {
-		requireNoError(t, c.Signal(member, syscall.SIGTERM))
-		waitUntil(t, member.Name+" has exited", func() bool { return syscall.Kill(member.PID, 0) != nil })
-		content, err := os.ReadFile(member.LogPath)
-		requireNoError(t, err)
-		retraction := []byte(`"outcome":"undelivered","input_tokens":0,"cached_tokens":0,"output_tokens":0`)
-		if bytes.Count(content, []byte(`"msg":"usage"`)) != bytes.Count(content, retraction) {
-			t.Errorf("%s has written a usage record that is no retraction, expected none", member.Name)
-		}
-	}
+	expectNoUsage(t, c)
 }
 
 func TestFailoverIsTracedAndCounted(t *testing.T) {

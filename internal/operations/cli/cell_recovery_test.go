@@ -79,20 +79,6 @@ func (f cellFixture) expectFailureCount(expected int) {
 	}
 }
 
-func TestTurnOfLostCellIsBilled(t *testing.T) {
-	t.Parallel()
-	f := startCells(t)
-	stream := f.startStreamInCell("cell-1")
-	_, err := stream.Next()
-	requireNoError(t, err)
-	f.signalMembers(syscall.SIGKILL, f.Coordinators[1], f.Nodes[2], f.Nodes[3])
-	tokenCount, _ := readUntilError(t, stream)
-	waitUntil(t, "the turn has a usage record", func() bool { return len(readUsage(t, f.Cluster, stream.SessionID())) > 0 })
-	if records := readUsage(t, f.Cluster, stream.SessionID()); len(records) != 1 || records[0].OutputTokens != 1+tokenCount {
-		t.Errorf("the usage records are %+v, expected one turn with %d output tokens", records, 1+tokenCount)
-	}
-}
-
 func TestStreamSurvivesChangeOfEndpoints(t *testing.T) {
 	t.Parallel()
 	_, local := launchCluster(t, t.TempDir(), "--cells=2", "--nodes=4", "--racks=2", "--block-size=16")

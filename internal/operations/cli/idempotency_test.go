@@ -46,10 +46,10 @@ func fetchKeyedTurn(t *testing.T, gateway *cluster.Member, path, body, key strin
 // listBilledLines returns the output of tandem usage --json for requestID.
 func listBilledLines(t *testing.T, directory, requestID string) []usage.Line {
 	output, _ := runUsageCommand("", directory, "--json") // It fails until there is a record.
-	var merger usage.Merger
-	_, err := merger.ReadLog(strings.NewReader(output))
+	var period usage.Period
+	_, err := period.ReadLog(strings.NewReader(output))
 	requireNoError(t, err)
-	return slices.DeleteFunc(merger.ListLines(), func(line usage.Line) bool { return line.RequestID != requestID })
+	return slices.DeleteFunc(period.ListLines(), func(line usage.Line) bool { return line.RequestID != requestID })
 }
 
 func waitForOnlyLine(t *testing.T, directory, requestID string) usage.Line {
@@ -126,12 +126,15 @@ func TestGatewayCrashCostsOnlyARetry(t *testing.T) {
 	startChatStream(t, local.Gateways[0], 100_000, "unkeyed", false)
 	requireNoError(t, local.Signal(local.Gateways[0], syscall.SIGKILL))
 
-	if line := waitForOnlyLine(t, directory, "unkeyed"); line.Outcome != "gateway_lost" {
-		t.Errorf("the turn without a key is billed as %+v, expected the outcome gateway_lost", line)
-	}
 	requireContains(t, fetchKeyedTurn(t, local.Gateways[1], chatPath, formatChatBody(100, true), "keyed"), "200 OK "+start, `"finish_reason":"length"`)
 	if line := waitForOnlyLine(t, directory, "keyed"); line.OutputTokens != 100 {
 		t.Errorf("the turn with a key is billed as %+v, expected 100 output tokens", line)
+	}
+	waitUntil(t, "the turn without a key has ended", func() bool {
+		return strings.Count(fetchMetrics(t, local.Nodes...), "tandem_node_sessions_generating 0\n") == len(local.Nodes)
+	})
+	if lines := listBilledLines(t, directory, "unkeyed"); len(lines) > 0 {
+		t.Errorf("the turn without a key is billed as %+v, expected it to be free", lines)
 	}
 }
 

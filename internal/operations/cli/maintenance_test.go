@@ -53,12 +53,6 @@ func TestLossAndRestoreOfDirectory(t *testing.T) {
 	waitUntil(t, "the restored coordinator is ready", func() bool { return isURLReady(t, c.Coordinators[0].AdminURL) })
 	// The snapshot lists the first process of node-0, which is no successor of the second.
 	c.waitForOutput(`(?s)node-0 +rack-0 +ready.*sessions failed in the last 10 minutes: 1 \(session_lost\)`, "status")
-	waitUntil(t, "the turn has a usage record", func() bool {
-		return slices.ContainsFunc(c.ListMembers(), func(member *cluster.Member) bool {
-			log, _ := os.ReadFile(member.LogPath)
-			return strings.Contains(string(log), `"outcome":"session_lost"`)
-		})
-	})
 }
 
 func TestSuccessorExportsErrorsOfExitedPredecessor(t *testing.T) {

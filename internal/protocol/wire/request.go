@@ -105,16 +105,16 @@ type Request struct {
 	Confirms bool `cbor:"50,keyasint,omitempty"`
 	// IsSuspect reports that the gateway has received a RenderFailure for the same input.
 	IsSuspect bool `cbor:"110,keyasint,omitempty"`
-	// IsUndelivered marks a cancel or erase whose client got an error and nothing else.
-	IsUndelivered bool `cbor:"51,keyasint,omitempty"`
+	// FollowsFault marks the erase of a turn whose request a fault has ended. If it still runs, it is free.
+	FollowsFault bool `cbor:"51,keyasint,omitempty"`
 	// IsDisconnect marks a cancel whose client has only closed its connection. That client may have resumed
 	// the turn on another, so the answer is CodeConflict if the turn has a reader.
 	IsDisconnect bool `cbor:"420,keyasint,omitempty"`
 	// ClaimsTurn makes a status request a FlowConfirm for the turn that follows event After. Unlike a
 	// Flow it is repeated after a failover, and its reply shows that the buddies have the claim.
 	ClaimsTurn bool `cbor:"130,keyasint,omitempty"`
-	// IsSessionRead marks a read of the session API. It does not show that its client knows of a turn
-	// that another API has started.
+	// IsSessionRead marks a read of the session API. Unlike any other read, it cannot claim a turn
+	// that another API has started, and is refused until that API's gateway has.
 	IsSessionRead bool `cbor:"131,keyasint,omitempty"`
 
 	Operation Operation `cbor:"4,keyasint,omitempty"`

@@ -24,7 +24,8 @@ type Abandonment uint8
 // The abandonments.
 const (
 	AbandonmentNone Abandonment = iota
-	// AbandonmentUnclaimed ends a turn of which no client has received anything. It is not billed.
+	// AbandonmentUnclaimed ends a turn for which no client waits: none was told of it, or a fault
+	// has ended its request.
 	AbandonmentUnclaimed
 	// AbandonmentGatewayLost ends a turn that no other gateway can resume.
 	AbandonmentGatewayLost
@@ -36,20 +37,26 @@ const (
 	AbandonmentUnread
 )
 
-// IsEngineFailure reports whether no engine could continue the turn.
-func (a Abandonment) IsEngineFailure() bool {
-	return a == AbandonmentRestoreFailed || a == AbandonmentEngineRemoved
+// IsBilled reports whether the turn that d ends is billed, which it is unless a fault has ended it.
+// An input can be made to fail the engines late, so the output before such a failure is not free.
+func (d *Done) IsBilled() bool {
+	switch d.Abandonment {
+	case AbandonmentUnclaimed, AbandonmentGatewayLost, AbandonmentEngineRemoved:
+		return false
+	case AbandonmentRestoreFailed:
+		return d.OutputTokens > 0
+	default:
+		return true
+	}
 }
 
 // TurnState is what the next owner needs to cancel, bill and expire turns as the previous one would have.
 type TurnState struct {
 	Claim Claim `cbor:"1,keyasint,omitempty"`
-	// UnreadFor is the time since the running turn had a reader, and UnbilledFor the time since its
-	// start or its last usage record.
-	UnreadFor   CoarseDuration `cbor:"2,keyasint,omitempty"`
-	UnbilledFor CoarseDuration `cbor:"3,keyasint,omitempty"`
-	// FirstUnbilledTurn is the number, from 1, of the first turn whose final usage record may be
-	// unwritten. It is 0 if that is unknown.
+	// UnreadFor is the time since the running turn had a reader.
+	UnreadFor CoarseDuration `cbor:"2,keyasint,omitempty"`
+	// FirstUnbilledTurn is the number, from 1, of the first turn whose end the owner has not seen
+	// committed. It is 0 before the owner's first Append.
 	FirstUnbilledTurn uint32 `cbor:"4,keyasint,omitempty"`
 	// IdleFor is the elapsed part of the idle timeout, and ReaderWait the time that an interrupted
 	// reader has left to return. Both are 0 while a turn runs.
@@ -74,7 +81,7 @@ func (s *TurnState) encode(buffer []byte) []byte {
 	if *s == (TurnState{}) {
 		return buffer
 	}
-	for _, value := range [...]uint64{uint64(s.Claim), uint64(s.UnreadFor), uint64(s.UnbilledFor), uint64(s.FirstUnbilledTurn)} {
+	for _, value := range [...]uint64{uint64(s.Claim), uint64(s.UnreadFor), 0, uint64(s.FirstUnbilledTurn)} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
 	if s.IdleFor == 0 && s.ReaderWait == 0 {
@@ -87,7 +94,9 @@ func (s *TurnState) encode(buffer []byte) []byte {
 func (s *TurnState) decode(d *decoder) {
 	*s = TurnState{}
 	if len(d.data) > 0 {
-		*s = TurnState{Claim(d.readInt()), CoarseDuration(d.readUvarint()), CoarseDuration(d.readUvarint()), uint32(d.readUvarint()), 0, 0}
+		s.Claim, s.UnreadFor = Claim(d.readInt()), CoarseDuration(d.readUvarint())
+		d.readUvarint() // unused, like the CBOR key 3
+		s.FirstUnbilledTurn = uint32(d.readUvarint())
 	}
 	if len(d.data) > 0 {
 		s.IdleFor = time.Duration(d.readInstant())

@@ -78,7 +78,6 @@ func NewNode(nodeCount int) *Node {
 	n := &Node{Members: NewMembers(nodeCount)}
 	settings := nodeconfig.NewSettings(NewConfig(n.Members[0]))
 	n.Settings = settings
-	n.Recorder.IsUsageWritten = func() bool { return true }
 	n.Recorder.Report = func(event telemetry.Event) { n.Events = append(n.Events, event) }
 	n.Index = blockindex.New(TokensPerBlock, func(handle blockstore.Handle) { n.Released = append(n.Released, handle) })
 	n.Ledger = admission.NewLedger(admission.Capacity{

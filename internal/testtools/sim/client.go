@@ -131,7 +131,9 @@ func (c *clientCall) isReplyValid(reply *wire.Reply) bool {
 			failsTokenizer := slices.Contains([]string{tokenizerPoison, hangingInput, coincidentInput}, string(request.Input))
 			return failsTokenizer || (request.Seed == poisonSeed && w.counts["final restore_failed"] > 0)
 		}
-		return w.canExceedPause()
+		// The session API cannot read a conversation's turn that waits for its claim, and so has no event.
+		isUnansweredTurn := request.IsSessionRead && isConversationKey(request.Key) && reply.Record.Exists() && request.After >= c.before.lastEventID
+		return isUnansweredTurn || w.canExceedPause()
 	}
 	return reply.Code == reply.Record.Failure && !w.isLive(reply.Record.UID)
 }
@@ -226,6 +228,8 @@ func (c *clientCall) HandleEvent(id uint64, entry *wire.Entry) {
 func (c *clientCall) finishTurn(done *wire.Done) {
 	w, key := c.world, c.request.Key
 	isRequested := w.hasRequested(key, wire.OperationCancel) || w.hasRequested(key, wire.OperationErase)
+	// A fault can come between the done event of a deletion and its swap.
+	isRequested = isRequested || (w.hasRequested(key, wire.OperationDelete) && w.faults.count > 0)
 	// Only a client that has lost its first call may find that its turn was not resumable.
 	// The APIs report each abandonment as session_unavailable.
 	isUnresumable := done.Abandonment == wire.AbandonmentGatewayLost && c.request.Operation == wire.OperationRead

@@ -22,6 +22,8 @@ type history struct {
 	releasedData []byte
 	// deliveredEpoch is the highest epoch of an event that reached a client.
 	deliveredEpoch uint64
+	// wasDeleted reports that the session has ended without a failure.
+	wasDeleted bool
 }
 
 type attemptID struct {
@@ -244,6 +246,7 @@ func (w *world) checkCreation(h *history) {
 // checkDeletion fails if a session that a client knows is deleted without cause.
 func (w *world) checkDeletion(key string, record wire.Record) {
 	h := w.histories[record.UID]
+	h.wasDeleted = true
 	if len(h.released.entries) == 0 || w.hasRequested(key, wire.OperationDelete) {
 		return
 	}

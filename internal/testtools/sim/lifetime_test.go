@@ -7,11 +7,9 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/node/session/claim"
-	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 const (
@@ -153,7 +151,7 @@ func TestEpochChangesKeepAbandonTimeout(t *testing.T) {
 					changeEpoch(w)
 				}
 				w.runFor(5 * time.Second)
-				if done := requireOneRecord(w, telemetry.EventTurnFinished).Turn.Done; done.OutputTokens < 380 {
+				if done := requireOneRecord(w).Turn.Done; done.OutputTokens < 380 {
 					w.failCheck("expiry", "the turn has ended after %d tokens, expected at least 380", done.OutputTokens)
 				}
 			})
@@ -209,8 +207,8 @@ func TestReturningGatewayReadsCancelledTurn(t *testing.T) {
 		call := startEndlessTurn(w, wire.LifetimeEphemeral)
 		refuseConnections(w, call.gateway, 5*time.Second)
 		w.runFor(7 * time.Second)
-		if done := requireOneRecord(w, telemetry.EventTurnFinished).Turn.Done; int(call.cursor) != done.OutputTokens+1 {
-			w.failCheck("lost events", "the reader has %d events, expected the %d billed tokens and done", call.cursor, done.OutputTokens)
+		if done := findLastDone(w, call); int(call.cursor) != done.OutputTokens+1 || done.Abandonment != wire.AbandonmentGatewayLost {
+			w.failCheck("lost events", "the reader has %d events, expected all of the turn that ends with %+v", call.cursor, done)
 		}
 	})
 }
@@ -309,7 +307,6 @@ func TestRefusedTurnCanBeRepeated(t *testing.T) {
 // TestSessionReadStartsNoUnansweredTurn reads a conversation's session while the reply to its create is lost.
 func TestSessionReadStartsNoUnansweredTurn(t *testing.T) {
 	t.Parallel()
-	var violations []string
 	for _, lifetime := range []wire.Lifetime{wire.LifetimeEphemeral, wire.LifetimeDefault} {
 		runLifetimeScript(t, func(w *world) {
 			c := w.newConversation(workload.Session{Turns: []workload.Turn{{MaxTokens: 5}}}, fake.Model)
@@ -323,18 +320,19 @@ func TestSessionReadStartsNoUnansweredTurn(t *testing.T) {
 			f := &fault{world: w, duration: 10 * time.Second}
 			f.addNetworkFault(networkFault{loss: 1, matches: func(_, to *wire.Member, _ channel) bool { return to.ID == create.gateway.member.ID }})
 			otherGateway := w.gateways[(create.gateway.index+1)%len(w.gateways)]
-			reader := w.startCallAt(otherGateway, wire.Request{Operation: wire.OperationRead, Key: create.request.Key, IsSessionRead: true})
-			w.runFor(claim.MinReaderWait - 100*time.Millisecond)
-			if reader.cursor != 0 {
-				w.failCheck("usage", "the reader has %d events before the turn's gateway is overdue, expected none", reader.cursor)
+			for range 4 { // before and after the turn's gateway is overdue
+				reader := w.startCallAt(otherGateway, wire.Request{Operation: wire.OperationRead, Key: create.request.Key, IsSessionRead: true})
+				w.runFor(claim.MinReaderWait)
+				if reader.history != nil || !reader.hasEnded {
+					w.failCheck("usage", "the reader has %d events and hasEnded is %t, expected a refusal", reader.cursor, reader.hasEnded)
+				}
 			}
 			w.runFor(2 * shortAbandonTimeout)
-			if create.history == nil && len(w.listUsageRecords()) > 0 {
-				violations = append(violations, "a refused turn is billed")
+			if records := w.listUsageRecords(); create.history != nil || len(records) > 0 {
+				w.failCheck("usage", "the turn has the records %+v, expected its refusal and none", records)
 			}
 		})
 	}
-	knownissue.Issue{Violation: "^a refused turn is billed$"}.CheckViolations(t, violations...)
 }
 
 // TestSuccessorDropsAbandonedContinuation crashes the owner while the paused buddy has yet to read

@@ -12,23 +12,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
-// TestTurnOfLostMembersIsBilled crashes every node and the gateway before the turn's first usage record.
-func TestTurnOfLostMembersIsBilled(t *testing.T) {
-	t.Parallel()
-	var violations []string
-	runUsageScript(t, func(w *world) {
-		call := startEndlessTurn(w, wire.LifetimeDefault)
-		call.gateway.terminate(false)
-		for _, n := range w.nodes {
-			n.terminate(false)
-		}
-		if call.cursor > 0 && len(w.listUsageRecords()) == 0 {
-			violations = append(violations, fmt.Sprintf("%d tokens were delivered, and none is billed", call.cursor))
-		}
-	})
-	knownissue.Issue{Violation: "^[0-9]+ tokens were delivered, and none is billed"}.CheckViolations(t, violations...)
-}
-
 // TestRareSeeds lists seeds of TestSeeds that fail. Any change of the protocol can shift their runs.
 // A seed that passes again belongs in TestRegressionSeeds.
 func TestRareSeeds(t *testing.T) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -15,66 +16,94 @@ type usageID struct {
 	after uint64
 }
 
-// IsUsageWritten implements host.Environment.
-func (n *node) IsUsageWritten() bool { return !n.isLogStalled }
-
 // recordUsage keeps the usage record of event, if it has one. A stalled log loses it.
 func (n *node) recordUsage(event telemetry.Event) {
-	if (event.Kind == telemetry.EventTurnFinished || event.Kind == telemetry.EventTurnProgressed) && !n.isLogStalled {
+	if (event.Kind == telemetry.EventTurnFinished || event.Kind == telemetry.EventTurnReplicated) && !n.isLogStalled {
 		n.usageRecords = append(n.usageRecords, event)
 	}
 }
 
-// listUsageRecords returns the records of all nodes that ever ran.
-func (w *world) listUsageRecords() (records []telemetry.Event) {
-	for _, id := range slices.Sorted(maps.Keys(w.processes)) {
-		if n := w.processes[id].node; n != nil {
-			records = append(records, n.usageRecords...)
+// groupUsageRecords returns the records of all nodes that ever ran. It fails unless those of one turn agree.
+func (w *world) groupUsageRecords() map[usageID][]telemetry.Event {
+	recordsByID := map[usageID][]telemetry.Event{}
+	for _, processID := range slices.Sorted(maps.Keys(w.processes)) {
+		n := w.processes[processID].node
+		if n == nil {
+			continue
+		}
+		for _, record := range n.usageRecords {
+			id := usageID{record.Turn.UID, record.Turn.After}
+			if others := recordsByID[id]; len(others) > 0 && !reflect.DeepEqual(others[0].Turn, record.Turn) {
+				w.failCheck("wrong usage record", "a turn of %s is billed as %+v and as %+v", record.Key, *others[0].Turn, *record.Turn)
+			}
+			recordsByID[id] = append(recordsByID[id], record)
 		}
 	}
+	return recordsByID
+}
+
+// listUsageRecords returns one record for each billed turn.
+func (w *world) listUsageRecords() (records []telemetry.Event) {
+	for _, copies := range w.groupUsageRecords() {
+		records = append(records, copies[0])
+	}
+	slices.SortFunc(records, func(a, b telemetry.Event) int {
+		return cmp.Or(cmp.Compare(a.Turn.UID, b.Turn.UID), cmp.Compare(a.Turn.After, b.Turn.After))
+	})
 	return records
 }
 
-// checkUsage follows the deletion of all sessions. Through a single fault, each turn of which a
-// client has received an event needs a final record, all records of a turn that was read to its end
-// must have the counts of its done event, and no output of a refused or superseded attempt is billed.
+// checkUsage follows the deletion of all sessions. The bills must match the done events that clients have
+// received, and all those of a deleted session. Through a single fault, no refused or superseded attempt is billed.
 func (w *world) checkUsage() {
-	if w.mode == modeMultiple {
-		return
+	recordsByID := w.groupUsageRecords()
+	for _, uid := range slices.Sorted(maps.Keys(w.histories)) {
+		h := w.histories[uid]
+		if !h.wasDeleted {
+			w.checkBills(h, h.released.entries, recordsByID)
+			continue
+		}
+		log := w.observeLogBytes(nil, uid, h.record.Epoch, 0, nil)
+		if doneID := w.checkBills(h, log.entries, recordsByID); h.released.getLastEventID() > doneID {
+			w.failCheck("missing usage record", "%s was deleted during a turn with delivered tokens", h.key)
+		}
 	}
-	recordsByID := map[usageID][]telemetry.Event{}
 	for _, record := range w.listUsageRecords() {
-		if record.Kind == telemetry.EventTurnFinished {
-			id := usageID{record.Turn.UID, record.Turn.After}
-			recordsByID[id] = append(recordsByID[id], record)
+		w.counts["turns billed"]++
+		if w.mode != modeMultiple {
 			w.checkBilledTurn(record)
 		}
 	}
-	for _, call := range w.workload.calls {
-		h := call.history
-		if h == nil || !call.request.Operation.HasEvents() || call.cursor <= call.request.After {
+}
+
+// checkBills fails unless exactly the billed done events among entries have records. Without a fault, a
+// follower must have written one too. It returns the ID of the last done event.
+func (w *world) checkBills(h *history, entries [][]byte, recordsByID map[usageID][]telemetry.Event) (after uint64) {
+	var eventID uint64
+	for _, encoded := range entries {
+		var entry wire.Entry
+		_, err := entry.Decode(encoded)
+		requireNoError(err)
+		if entry.IsEvent() {
+			eventID++
+		}
+		if entry.Kind != wire.EntryDone {
 			continue
 		}
-		var last wire.Entry
-		_, err := last.Decode(h.released.events[call.cursor-1])
-		requireNoError(err)
-		records := recordsByID[usageID{h.record.UID, call.turnAfter}]
-		// A gateway writes the record of a failed session, outside its Router.
-		isExempt := (last.Done.Abandonment == wire.AbandonmentUnclaimed && last.Done.OutputTokens == 0) || (w.isOverloaded() && last.Kind != wire.EntryDone)
-		if len(records) == 0 && !isExempt {
-			w.failCheck("missing usage record", "client-%d has received event %d of %s", call.index, call.cursor, h.key)
+		done, records := entry.Done, recordsByID[usageID{h.record.UID, after}]
+		done.State = nil
+		switch {
+		case done.IsBilled() && (len(records) == 0 || (len(records) == 1 && w.faults.count == 0)):
+			w.failCheck("missing usage record", "the turn after event %d of %s has %d records", after, h.key, len(records))
+		case len(records) > 0 && (!done.IsBilled() || !reflect.DeepEqual(records[0].Turn.Done, done)):
+			w.failCheck("wrong usage record", "a turn of %s ends with %+v, and is billed %+v", h.key, done, records[0].Turn.Done)
+		// Unlike the APIs, a simulated client does not erase an ephemeral turn that it leaves.
+		case !done.IsBilled() && done.OutputTokens > 0 && w.faults.count == 0 && done.Abandonment != wire.AbandonmentGatewayLost:
+			w.failCheck("missing usage record", "a turn of %s ends with %+v without a fault", h.key, done)
 		}
-		last.Done.State = nil
-		for _, record := range records {
-			if last.Kind == wire.EntryDone && !reflect.DeepEqual(record.Turn.Done, last.Done) {
-				w.failCheck("wrong usage record", "client-%d has received %+v of %s, and is billed %+v", call.index, last.Done, h.key, record.Turn.Done)
-			}
-		}
+		after = eventID
 	}
-	for _, records := range recordsByID {
-		w.counts["turns billed"]++
-		w.counts["usage records repeated"] += len(records) - 1
-	}
+	return after
 }
 
 // checkBilledTurn fails if the request that started the turn of record has had another answer.

@@ -44,17 +44,26 @@ func startEndlessTurn(w *world, lifetime wire.Lifetime) *clientCall {
 	return call
 }
 
-func requireOneRecord(w *world, kind telemetry.EventKind) telemetry.Event {
-	var records []telemetry.Event
-	for _, record := range w.listUsageRecords() {
-		if record.Kind == kind {
-			records = append(records, record)
-		}
-	}
+func requireOneRecord(w *world) telemetry.Event {
+	records := w.listUsageRecords()
 	if len(records) != 1 {
-		w.failCheck("usage", "the records of kind %s are %+v, expected one", kind, records)
+		w.failCheck("usage", "the records are %+v, expected one", records)
 	}
 	return records[0]
+}
+
+// findLastDone returns the done event that ends the log of the session of call.
+func findLastDone(w *world, call *clientCall) wire.Done {
+	var entry wire.Entry
+	for _, encoded := range slices.Backward(call.history.epochs[call.history.record.Epoch].entries) {
+		if _, err := entry.Decode(encoded); err == nil && entry.IsEvent() {
+			break
+		}
+	}
+	if entry.Kind != wire.EntryDone {
+		w.failCheck("usage", "the last event is %+v, expected done", entry)
+	}
+	return entry.Done
 }
 
 // stallContinuation pauses the owner and buddy of a conversation's session, and with stallsStandby
@@ -151,9 +160,9 @@ func TestTurnEndsWithItsGateway(t *testing.T) {
 			if isPoweredOff {
 				w.runFor(w.config.AbandonTimeout)
 			}
-			record := requireOneRecord(w, telemetry.EventTurnFinished)
-			if record.Cause != telemetry.CauseGatewayLost || record.Turn.Done.OutputTokens > int(call.cursor)+40 {
-				w.failCheck("usage", "a client with %d tokens is billed %+v, with cause %q", call.cursor, record.Turn.Done, record.Cause)
+			done, records := findLastDone(w, call), w.listUsageRecords()
+			if done.Abandonment != wire.AbandonmentGatewayLost || done.OutputTokens > int(call.cursor)+40 || len(records) > 0 {
+				w.failCheck("usage", "the turn of a client with %d tokens ends with %+v, and has the records %+v", call.cursor, done, records)
 			}
 		})
 	}
@@ -181,33 +190,68 @@ func TestMovesRestartNoTimer(t *testing.T) {
 			owner.startDrain(10*time.Second, func() { owner.restartAfter(0) })
 		}
 		w.runFor(13 * time.Second)
-		if done := requireOneRecord(w, telemetry.EventTurnProgressed).Turn.Done; done.OutputTokens < 2000 {
-			w.failCheck("usage", "the record of the first minute is %+v", done)
+		if records := w.listUsageRecords(); len(records) > 0 {
+			w.failCheck("usage", "the records before the abandon timeout are %+v, expected none", records)
 		}
 		w.runFor(6 * time.Second)
-		requireOneRecord(w, telemetry.EventTurnFinished)
+		requireOneRecord(w)
 	})
 }
 
-func TestSuccessorWritesOnlyUnwrittenRecords(t *testing.T) {
+// TestTurnOfLostMembersIsFree crashes every node and the gateway during a long turn.
+func TestTurnOfLostMembersIsFree(t *testing.T) {
 	t.Parallel()
-	for _, isLogStalled := range []bool{false, true} {
-		runUsageScript(t, func(w *world) {
-			w.startCall(wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 39}).isSlow = false
-			w.runFor(500 * time.Millisecond)
-			owner := w.processes[w.directory.records["key"].Owner].node
-			owner.isLogStalled = isLogStalled
-			w.runFor(time.Second)
-			w.startCall(wire.Request{Operation: wire.OperationTurn, Key: "key", After: 40, MaxTokens: 1})
-			w.runFor(time.Second)
-			owner.terminate(false)
-			w.startCall(wire.Request{Operation: wire.OperationStatus, Key: "key"})
-			w.runFor(3 * time.Second)
-			if records := w.listUsageRecords(); len(records) != 2 {
-				w.failCheck("usage", "with isLogStalled %t, 2 turns have the records %+v", isLogStalled, records)
-			}
-		})
+	runUsageScript(t, func(w *world) {
+		call := startEndlessTurn(w, wire.LifetimeDefault)
+		w.runFor(time.Minute)
+		call.gateway.terminate(false)
+		for _, n := range w.nodes {
+			n.terminate(false)
+		}
+		if records := w.listUsageRecords(); call.cursor == 0 || len(records) > 0 {
+			w.failCheck("usage", "a lost turn with %d tokens has the records %+v, expected none", call.cursor, records)
+		}
+	})
+}
+
+// TestBillSurvivesItsOwner loses the owner's log, and crashes the owner at each step of a turn's end.
+func TestBillSurvivesItsOwner(t *testing.T) {
+	t.Parallel()
+	for _, operation := range []wire.Operation{wire.OperationCancel, wire.OperationErase, wire.OperationDelete} {
+		for delay := time.Duration(0); delay < 20*time.Millisecond; delay = delay*3/2 + 100*time.Microsecond {
+			runUsageScript(t, func(w *world) {
+				call := startEndlessTurn(w, wire.LifetimeDefault)
+				owner := getOwnerNode(w)
+				owner.isLogStalled = true
+				w.startCall(wire.Request{Operation: operation, Key: "key", HasAfter: true})
+				w.runFor(delay)
+				owner.terminate(false)
+				w.runFor(3 * time.Second)
+				if done := requireOneRecord(w).Turn.Done; done.OutputTokens+1 < int(call.cursor) {
+					w.failCheck("usage", "after operation %d, a client with %d events is billed %+v", operation, call.cursor, done)
+				}
+			})
+		}
 	}
+}
+
+// TestNewMembersRepeatNoRecord moves a session with a finished turn to nodes that have not held it.
+func TestNewMembersRepeatNoRecord(t *testing.T) {
+	t.Parallel()
+	runUsageScript(t, func(w *world) {
+		call := w.startCall(wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 20})
+		w.runFor(3 * time.Second)
+		countCopies := func() int { return len(w.groupUsageRecords()[usageID{uid: call.history.record.UID}]) }
+		copyCount := countCopies()
+		for range 4 {
+			owner := getOwnerNode(w)
+			owner.startDrain(10*time.Second, func() { owner.restartAfter(0) })
+			w.runFor(12 * time.Second)
+		}
+		if copyCount < 2 || countCopies() != copyCount {
+			w.failCheck("usage", "the turn has %d records before the moves and %d after, expected the same and at least 2", copyCount, countCopies())
+		}
+	})
 }
 
 // TestReplacedBuddyBillsNothing lets a buddy miss its replacement, the end of the turn and the

@@ -39,31 +39,49 @@ const (
 	PresenceRefused
 )
 
+// state is what an owner knows of the client of its running turn.
+type state uint8
+
+const (
+	// stateClaimed applies once a client has been told of the turn.
+	stateClaimed state = iota
+	// stateSuspended is stateClaimed for a turn that cannot be resumed, while it has no reader.
+	stateSuspended
+	// statePending waits for the gateway to say whether it has told its client.
+	statePending
+	// stateUnanswered waits for a repetition of the request, or for a late confirmation.
+	stateUnanswered
+	// stateWithdrawn applies once the gateway has declined a request that no client can repeat.
+	stateWithdrawn
+)
+
+// wireClaims holds what the next owner learns of each state.
+var wireClaims = [...]wire.Claim{
+	stateClaimed: wire.ClaimConfirmed, stateSuspended: wire.ClaimConfirmed, statePending: wire.ClaimPending,
+	stateUnanswered: wire.ClaimDeclined, stateWithdrawn: wire.ClaimDeclined,
+}
+
 // Tracker belongs to one owner in one epoch.
 type Tracker struct {
 	log            *sessionlog.Log
 	abandonTimeout time.Duration
 
 	// turnIndex is that of the turn to which the other fields apply.
-	turnIndex   int
-	gateway     wire.MemberID
-	claim       wire.Claim
-	readAt      clock.Running
-	isSuspended bool
+	turnIndex int
+	gateway   wire.MemberID
+	state     state
+	readAt    clock.Running
 	// pausedAt is the time of the last Reconcile if that had PresenceUnknown, and otherwise 0.
 	pausedAt clock.Running
-	// isContinuation reports that no client can repeat the turn's request. A successor does not know it.
-	isContinuation bool
-	// isRefused reports that the gateway has declined the turn, as opposed to having stayed silent.
-	isRefused bool
-	// isClaimedByRead reports that only a read has claimed the turn, perhaps for another client.
-	isClaimedByRead bool
 }
 
 // NewTracker continues from the state of the previous epoch. It retains log.
-func NewTracker(now clock.Running, log *sessionlog.Log, abandonTimeout time.Duration, state wire.TurnState) Tracker {
-	t := Tracker{log: log, abandonTimeout: abandonTimeout, turnIndex: log.CountTurns() - 1, claim: state.Claim}
-	t.resumeTimeout(now, state.UnreadFor.ToDuration())
+func NewTracker(now clock.Running, log *sessionlog.Log, abandonTimeout time.Duration, previous wire.TurnState) Tracker {
+	t := Tracker{log: log, abandonTimeout: abandonTimeout, turnIndex: log.CountTurns() - 1, state: stateUnanswered}
+	if index := slices.Index(wireClaims[:], previous.Claim); index >= 0 {
+		t.state = state(index)
+	}
+	t.resumeTimeout(now, previous.UnreadFor.ToDuration())
 	return t
 }
 
@@ -73,11 +91,11 @@ func (t *Tracker) resumeTimeout(now clock.Running, unreadFor time.Duration) {
 	t.pausedAt = 0
 }
 
-// SaveState sets the fields of state that NewTracker reads.
-func (t *Tracker) SaveState(now clock.Running, state *wire.TurnState) {
+// SaveState sets the fields of saved that NewTracker reads.
+func (t *Tracker) SaveState(now clock.Running, saved *wire.TurnState) {
 	if t.log.IsRunning() {
-		state.Claim = t.claim
-		state.UnreadFor = wire.RoundDuration(now.Sub(t.readAt))
+		saved.Claim = wireClaims[t.state]
+		saved.UnreadFor = wire.RoundDuration(now.Sub(t.readAt))
 	}
 }
 
@@ -102,48 +120,35 @@ func (t *Tracker) shortenTimeout(now clock.Running, remaining time.Duration) {
 func (t *Tracker) GetGateway() wire.MemberID { return t.gateway }
 
 // IsClaimed reports whether a client has been told of the last turn.
-func (t *Tracker) IsClaimed() bool { return t.claim == wire.ClaimConfirmed }
+func (t *Tracker) IsClaimed() bool { return t.state == stateClaimed || t.state == stateSuspended }
 
 // IsPending reports whether a gateway has yet to say if it has told its client of the last turn.
-func (t *Tracker) IsPending() bool { return t.claim == wire.ClaimPending }
-
-// IsBillable reports whether the running turn is billed if its session ends after eventCount events.
-// A read alone does not show that the turn's request was answered, which may then run again.
-func (t *Tracker) IsBillable(eventCount uint64) bool {
-	return t.IsClaimed() && (!t.isClaimedByRead || eventCount > t.log.GetLastTurn().After)
-}
+func (t *Tracker) IsPending() bool { return t.state == statePending }
 
 // MayGenerate reports whether the running turn may get further tokens.
-func (t *Tracker) MayGenerate() bool { return t.IsClaimed() && !t.isSuspended }
+func (t *Tracker) MayGenerate() bool { return t.state == stateClaimed }
 
 // NoteAcceptance follows a successful request for the events of the running turn.
 func (t *Tracker) NoteAcceptance(now clock.Running, gateway wire.MemberID, request *wire.Request) {
 	t.readAt = now
-	t.isSuspended, t.isRefused = false, false
 	// Only the request that has created the session has a permit.
 	isNewTurn := t.turnIndex != t.log.CountTurns()-1 || request.Permit.Number != 0
 	t.turnIndex = t.log.CountTurns() - 1
 	if isNewTurn {
 		t.gateway = gateway
 	}
-	if request.Operation == wire.OperationRead {
-		t.isClaimedByRead = t.isClaimedByRead || !t.IsClaimed()
+	if !request.Confirms || (t.IsClaimed() && !isNewTurn) {
+		t.state = stateClaimed
 	} else {
-		t.isContinuation, t.isClaimedByRead = request.Operation == wire.OperationContinue, false
-	}
-	if !request.Confirms {
-		t.claim = wire.ClaimConfirmed
-	} else if isNewTurn || !t.IsClaimed() {
-		t.claim = wire.ClaimPending
+		t.state = statePending
 	}
 }
 
 // Confirm records that a client has been told of the running turn.
-func (t *Tracker) Confirm() { t.claim, t.isClaimedByRead = wire.ClaimConfirmed, false }
-
-// IsOverdue reports whether the running turn has waited for its gateway for MinReaderWait.
-func (t *Tracker) IsOverdue(now clock.Running) bool {
-	return t.pausedAt == 0 && now.Sub(t.readAt) >= MinReaderWait
+func (t *Tracker) Confirm() {
+	if !t.IsClaimed() {
+		t.state = stateClaimed
+	}
 }
 
 // HandleFlow takes a gateway's answer to the reply for the turn that follows event flow.After,
@@ -165,13 +170,18 @@ func (t *Tracker) HandleFlow(now clock.Running, flow *wire.Flow) {
 // HandleAbandoned takes a wire.FenceAck.Abandoned.
 func (t *Tracker) HandleAbandoned(traces []wire.Trace) {
 	if len(traces) > 0 && t.log.IsRunning() && !t.IsClaimed() && slices.Contains(traces, t.log.ReadRequest(t.log.GetLastTurn()).Trace) {
-		t.isContinuation = true
 		t.Decline()
 	}
 }
 
 // Decline records that no client has been told of the last turn.
-func (t *Tracker) Decline() { t.claim, t.isRefused = wire.ClaimDeclined, true }
+func (t *Tracker) Decline() {
+	t.state = stateUnanswered
+	// A nonce is random, except for an idempotency key, which always creates a session.
+	if turn := t.log.GetLastTurn(); turn.Index > 0 && t.log.ReadRequest(turn).HasNonce {
+		t.state = stateWithdrawn
+	}
+}
 
 // Reconcile reports whether the running turn must be cancelled, and why.
 func (t *Tracker) Reconcile(now clock.Running, presence Presence) (cause wire.Abandonment, isAbandoned bool) {
@@ -189,22 +199,28 @@ func (t *Tracker) Reconcile(now clock.Running, presence Presence) (cause wire.Ab
 		t.shortenTimeout(now, refusalTimeout)
 	}
 	unreadFor := now.Sub(t.readAt)
-	isAbandoned = unreadFor >= t.getTimeout()
-	if t.isResumable() && t.IsPending() && t.IsOverdue(now) {
-		t.claim = wire.ClaimDeclined // Its gateway may still confirm or repeat the request.
+	switch {
+	case t.IsPending() && t.isResumable() && unreadFor >= MinReaderWait:
+		t.state = stateUnanswered
+	case t.IsClaimed() && !t.isResumable() && unreadFor >= SilenceLimit:
+		t.state = stateSuspended
+	case t.IsClaimed():
+		t.state = stateClaimed
 	}
-	if t.isContinuation && t.isRefused && t.claim == wire.ClaimDeclined && presence != PresenceReading {
-		isAbandoned = true // A reader would start it, although its request may be billed in another session.
+	// A reader would start a withdrawn turn, although its request may be billed in another session.
+	hasNoClient := t.state == stateWithdrawn || (t.state == stateUnanswered && !t.isResumable() && presence == PresenceAbsent)
+	return t.getAbandonment(), unreadFor >= t.getTimeout() || (hasNoClient && presence != PresenceReading)
+}
+
+func (t *Tracker) getAbandonment() wire.Abandonment {
+	switch {
+	case !t.IsClaimed():
+		return wire.AbandonmentUnclaimed
+	case !t.isResumable():
+		return wire.AbandonmentGatewayLost
+	case t.log.GetLastTurn().Lifetime == wire.LifetimeReplayable:
+		return wire.AbandonmentUnread
+	default:
+		return wire.AbandonmentNone
 	}
-	if !t.isResumable() {
-		t.isSuspended = unreadFor >= SilenceLimit
-		isAbandoned = isAbandoned || (t.claim == wire.ClaimDeclined && presence == PresenceAbsent)
-		cause = wire.AbandonmentGatewayLost
-	} else if t.log.GetLastTurn().Lifetime == wire.LifetimeReplayable {
-		cause = wire.AbandonmentUnread
-	}
-	if !t.IsClaimed() {
-		cause = wire.AbandonmentUnclaimed
-	}
-	return cause, isAbandoned
 }

@@ -1,0 +1,86 @@
+package session
+
+import (
+	"github.com/caldera-inference/tandem/internal/node/session/call"
+	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// ending is an end of the session that its tenant has caused. Only a committed done entry bills a
+// turn, so the swap waits for that of the last. Meanwhile readers get no events, and other calls a retry.
+type ending struct {
+	code wire.Code
+	// calls are the deletes that wait for the swap.
+	calls []*call.Call
+}
+
+func (s *Session) serveDelete(c *call.Call) {
+	o := s.owner
+	o.hasServedOnlyCreation = false
+	if s.change != nil && s.change.Kind == reconfig.KindDeletion {
+		s.change.calls = append(s.change.calls, c)
+		return
+	}
+	if s.change != nil && s.change.CanAbandon() {
+		s.abandonChange(wire.Reply{})
+	}
+	if s.change != nil {
+		c.SendRetry(s.record)
+		return
+	}
+	if s.log.IsRunning() {
+		o.cancelForClient(c.Request)
+	}
+	if o.ending == nil {
+		o.ending = &ending{}
+	}
+	o.ending.code, o.ending.calls = wire.CodeSessionDeleted, append(o.ending.calls, c)
+	s.QueueReconcile()
+}
+
+// cancelForClient ends the running turn, as request asks.
+func (o *owner) cancelForClient(request *wire.Request) {
+	if request.FollowsFault || !o.claim.IsClaimed() {
+		o.cancelTurn(wire.AbandonmentUnclaimed)
+	} else {
+		o.cancelTurn(wire.AbandonmentNone)
+	}
+}
+
+// failTurn ends the running turn, which no engine can continue.
+func (o *owner) failTurn() {
+	o.cancelTurn(wire.AbandonmentRestoreFailed)
+	if !o.session.log.HasIndependentTurns() {
+		o.ending = &ending{code: wire.CodeRestoreFailed}
+	}
+}
+
+// reconcileEnding proposes the end of the session once no bill depends on its log.
+func (o *owner) reconcileEnding() {
+	s := o.session
+	if o.ending == nil || !o.isUsageReplicated() {
+		return
+	}
+	if s.canAbandonMove() {
+		s.abandonChange(wire.Reply{})
+	}
+	if s.change != nil {
+		return
+	}
+	s.proposeEnd(o.ending.code)
+	s.change.calls = o.ending.calls
+	// The gateway of a delete has just read the record.
+	s.change.SkipsRead = len(o.ending.calls) > 0 && s.node.Directory.IsConnected(s.node.Now.Running)
+	o.ending = nil
+}
+
+// redirectEnding makes the gateways repeat their deletes. The last turn stays ended.
+func (o *owner) redirectEnding() {
+	if o.ending == nil {
+		return
+	}
+	for _, c := range o.ending.calls {
+		c.SendRetry(o.session.record)
+	}
+	o.ending = nil
+}
