@@ -47,17 +47,18 @@ func (o *owner) cancelForClient(request *wire.Request) {
 	}
 }
 
-// failTurn ends the running turn, which no engine can continue.
-func (o *owner) failTurn() {
-	o.cancelTurn(wire.AbandonmentRestoreFailed)
-	if !o.session.log.HasIndependentTurns() {
-		o.ending = &ending{code: wire.CodeRestoreFailed}
-	}
+// hasUnrecoverableTurn reports whether no engine could continue the last turn, and nothing can outlast it.
+func (s *Session) hasUnrecoverableTurn() bool {
+	turn := s.log.GetLastTurn()
+	return !turn.IsErased && s.log.ReadDone(turn).Abandonment == wire.AbandonmentRestoreFailed && !s.log.HasIndependentTurns()
 }
 
 // reconcileEnding proposes the end of the session once no bill depends on its log.
 func (o *owner) reconcileEnding() {
 	s := o.session
+	if o.ending == nil && s.change == nil && s.hasUnrecoverableTurn() {
+		o.ending = &ending{code: wire.CodeRestoreFailed}
+	}
 	if o.ending == nil || !o.isUsageReplicated() {
 		return
 	}

@@ -181,7 +181,7 @@ func (o *owner) reconcileRunner() clock.Monotonic {
 		return clock.Never
 	}
 	if phase == runner.PhaseUnrecoverable && s.change == nil {
-		o.failTurn()
+		o.cancelTurn(wire.AbandonmentRestoreFailed)
 	}
 	return s.getRetryTime()
 }

@@ -91,7 +91,7 @@ func TestReplacedOwnerReportsNoUsage(t *testing.T) {
 		}
 		w.runFor(10 * time.Second)
 	})
-	recordCount := w.counts["event turn_finished session_deleted"]
+	recordCount := w.counts["event turn_finished "]
 	if result.Violation != nil || recordCount != 20 {
 		t.Errorf("%d usage records, expected 20; violation %v", recordCount, result.Violation)
 	}
@@ -112,7 +112,7 @@ func TestDeletedTurnIsBilledDespiteCrash(t *testing.T) {
 		owner.terminate(false)
 		w.runFor(10 * time.Second)
 	})
-	recordCount := w.counts["event turn_finished session_deleted"]
+	recordCount := w.counts["event turn_finished "]
 	if result.Violation != nil || recordCount != 1 {
 		t.Errorf("%d usage records, expected 1; violation %v", recordCount, result.Violation)
 	}

@@ -246,7 +246,7 @@ func (w *world) checkCreation(h *history) {
 // checkDeletion fails if a session that a client knows is deleted without cause.
 func (w *world) checkDeletion(key string, record wire.Record) {
 	h := w.histories[record.UID]
-	h.wasDeleted = true
+	h.wasDeleted = record.Failure == ""
 	if len(h.released.entries) == 0 || w.hasRequested(key, wire.OperationDelete) {
 		return
 	}
