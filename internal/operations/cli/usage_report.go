@@ -30,12 +30,14 @@ func newUsageCommand() *cobra.Command {
 		Short: "Sum the usage records in the members' logs",
 		Long: `Sum the tokens of each tenant and model, counting each turn once.
 
-Give it the logs of all nodes and gateways together, because a turn can have records
-in several. LOG is a file, a directory with *.log* files, or - for standard input. It may
-be compressed with gzip, zstd, xz or bzip2.
+Give it the logs of all nodes together. LOG is a file, a directory with *.log* files, or -
+for standard input. It may be compressed with gzip, zstd, xz or bzip2.
 
-Tokens belong to the period in which a record first has them, so a long turn can span two
-periods. Include the logs from its start, or its earlier tokens count again.`,
+Several nodes log each turn, which belongs to the period of its first record. Include the
+logs of the day before the period, or a late copy counts again.
+
+For a period in which release 369a5d5 ran, also include the gateways' logs, and all logs
+from the start of each turn.`,
 		Example: `  tandem usage .tandem
   journalctl -o cat -u 'tandem-*' | tandem usage - --since 2027-01-01 --until 2027-02-01`,
 		Args: cobra.MinimumNArgs(1),
