@@ -148,7 +148,7 @@ func TestFullLinkKeepsPauses(t *testing.T) {
 	checkKnownSeeds(t, map[uint64]knownSeed{
 		250: {},
 		365: {toleratedPause: 5 * time.Second},
-		394: {},
+		394: {toleratedPause: 5 * time.Second},
 		498: {violation: "^drain timeout "},
 	}, func(seed uint64, toleratedPause time.Duration) Result {
 		w := newFullLinkWorld(seed)

@@ -18,13 +18,13 @@ func TestRareSeeds(t *testing.T) {
 	t.Parallel()
 	checkKnownSeeds(t, map[uint64]knownSeed{
 		500010155: {toleratedPause: 5 * time.Second},
-		700117402: {toleratedPause: 4 * time.Second},
+		700117402: {},
 		700139863: {},
 		700157088: {},
 		700189672: {},
 		700138098: {},
 		700164638: {},
-		840014626: {violation: "^unjustified cancellation"},
+		840014626: {},
 	}, func(seed uint64, toleratedPause time.Duration) Result {
 		w := newRandomWorld(seed, nil)
 		w.toleratedPause = toleratedPause
