@@ -4,12 +4,16 @@ PATH="$PWD/bin/nodejs/bin:$PWD/bin/lint/bin:$PATH:/usr/sbin"
 # the files of a deleted checkout, whose nolint directives it can no longer read.
 export GOLANGCI_LINT_CACHE="$PWD/bin/lint-cache"
 
+# run_exclusively NAME COMMAND... keeps concurrent checks from installing NAME at the same time.
+run_exclusively() {
+	mkdir -p bin
+	{ flock 9 && "${@:2}"; } 9>"bin/$1.lock"
+}
+
 # install_debian_package PROGRAM PACKAGE installs PACKAGE unless PROGRAM exists.
 install_debian_package() {
-	if ! hash "$1" 2>/dev/null; then
-		apt-get update -qq
-		DEBIAN_FRONTEND=noninteractive apt-get install -y -qq "$2" >/dev/null
-	fi
+	hash "$1" 2>/dev/null ||
+		DEBIAN_FRONTEND=noninteractive run_exclusively apt sh -c 'apt-get update -qq && apt-get install -y -qq "$0" >/dev/null' "$2"
 }
 
 # The tests need a newer Node.js than Debian's.
@@ -45,4 +49,19 @@ build_last_release() {
 		go build -C "$source_directory" -o "$PWD/bin/$last_release/" ./cmd/tandem ./cmd/tandem-llama
 		rm -r "$source_directory"
 	fi
+}
+
+# install_vllm keeps the build, which takes 30 CPU-minutes, in the user's cache. That environment
+# imports the adapter from the last checkout that installed it, so the caller keeps a lock until it exits.
+install_vllm() {
+	local cache=${XDG_CACHE_HOME:-$HOME/.cache}/tandem-ci key
+	key=$(find tools/vllm/{install,onednn} -type f | sort | xargs cat | sha256sum | cut -c 1-16)
+	mkdir -p bin "$cache"
+	exec 8>"$cache/vllm.lock"
+	flock 8
+	if [[ -L bin/vllm || ! -e bin/vllm ]]; then
+		find "$cache" -maxdepth 1 -name 'vllm-*' ! -name "vllm-$key" -exec rm -rf {} +
+		ln -sfn "$cache/vllm-$key" bin/vllm
+	fi
+	tools/vllm/install
 }

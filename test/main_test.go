@@ -4,7 +4,7 @@
 // Each scenario starts clients, injects faults, ends them and deletes its sessions. It passes
 // if every session regains full protection, nothing is left in etcd or on a node, and its
 // history satisfies docs/guarantees.md. A failover between two healthy nodes fails it, unless
-// the test process had just waited 60 ms for a CPU.
+// the test process had just waited 60 ms for a CPU. That excuse counts once in each scenario.
 //
 // The default run needs 2 idle cores. These flags need -timeout 1h:
 //

@@ -163,25 +163,18 @@ func TestConnectionTimeouts(t *testing.T) {
 	}
 }
 
-// TestIdleConnection measures in the background while the serial tests run.
 func TestIdleConnection(t *testing.T) {
-	if !isLongRun {
-		t.Skip("needs -tags long")
-	}
+	requireLongRun(t)
 	c := startCluster(t, "--nodes 2")
 	connection, err := net.Dial("tcp", strings.TrimPrefix(c.Gateways[0].URL, "http://"))
 	requireNoError(t, err)
 	defer connection.Close()
-	start, lifetime := time.Now(), make(chan time.Duration, 1)
+	start := time.Now()
 	requireNoError(t, connection.SetDeadline(start.Add(130*time.Second)))
 	_, err = io.WriteString(connection, "GET /readyz HTTP/1.1\r\nHost: localhost\r\n\r\n")
 	requireNoError(t, err)
-	go func() {
-		_, _ = io.Copy(io.Discard, connection)
-		lifetime <- time.Since(start)
-	}()
-	t.Parallel()
-	expectEqual(t, "lifetime of an idle connection", (<-lifetime).Round(5*time.Second), 2*time.Minute)
+	_, _ = io.Copy(io.Discard, connection)
+	expectEqual(t, "lifetime of an idle connection", time.Since(start).Round(5*time.Second), 2*time.Minute)
 }
 
 // TestNextTurnPriority fills the stream slots with new sessions. An idle session's

@@ -35,7 +35,8 @@ func (r *record) computePrefillBacklog(e exchange, prefillRate float64) time.Dur
 
 // findUncausedOutcomes returns the exchanges, by violation, whose refusal, deletion or late first
 // token no fault or request explains. isOverloaded explains no_capacity and queued inputs.
-func (r *record) findUncausedOutcomes(stalls *stallLog, isOverloaded bool, prefillRate float64) map[string][]exchange {
+// excusedTimes are those of the refusals that only one of stalls explains.
+func (r *record) findUncausedOutcomes(stalls *stallLog, isOverloaded bool, prefillRate float64) (violations map[string][]exchange, excusedTimes []time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	violations, limit := map[string][]exchange{}, firstTokenLimit
@@ -46,19 +47,21 @@ func (r *record) findUncausedOutcomes(stalls *stallLog, isOverloaded bool, prefi
 		if r.hasOutageNear(e, func(o *outage) bool { return o.Member == e.Gateway }) {
 			continue
 		}
-		// A stall of the host is an overload, for which gateways refuse new sessions.
-		hasCause, hasStall := true, stalls.findLongest(e.Start.Add(-pauseLimit), e.End) > 0
+		hasCause := true
 		switch e.Error.Code {
 		case "no_capacity":
-			hasCause = isOverloaded || hasStall || r.hasOutageNear(e, func(o *outage) bool { return strings.HasPrefix(o.Member, "node") })
+			hasCause = isOverloaded || r.hasOutageNear(e, func(o *outage) bool { return strings.HasPrefix(o.Member, "node") })
 		case "directory_unavailable":
-			hasCause = hasStall || r.hasOutageNear(e, func(o *outage) bool { return strings.HasPrefix(o.Member, "coordinator") || o.Signal == "network" })
+			hasCause = r.hasOutageNear(e, func(o *outage) bool { return strings.HasPrefix(o.Member, "coordinator") || o.Signal == "network" })
 		case "session_deleted":
 			hasCause = slices.ContainsFunc(r.exchanges, func(other exchange) bool {
 				return other.SessionID == e.SessionID && strings.HasPrefix(other.Request, "DELETE /v1/sessions/") && other.Start.Before(e.End)
 			})
 		}
-		if !hasCause {
+		// A stall of the host is an overload, for which gateways refuse new sessions.
+		if !hasCause && e.Error.Code != "session_deleted" && stalls.findLongest(e.Start.Add(-pauseLimit), e.End) > 0 {
+			excusedTimes = append(excusedTimes, e.End)
+		} else if !hasCause {
 			violation := e.Error.Code + " without a cause"
 			violations[violation] = append(violations[violation], e)
 		}
@@ -66,13 +69,15 @@ func (r *record) findUncausedOutcomes(stalls *stallLog, isOverloaded bool, prefi
 			violations["late first token"] = append(violations["late first token"], e)
 		}
 	}
-	return violations
+	return violations, excusedTimes
 }
 
 // registerCauseCheck reports the results of findUncausedOutcomes when the test ends.
 func (c *cluster) registerCauseCheck(isOverloaded bool) {
 	c.t.Cleanup(func() {
-		for violation, exchanges := range c.findUncausedOutcomes(&hostStalls, isOverloaded, c.getNumericFlag("--prefill-rate", 10000)) {
+		violations, excusedTimes := c.findUncausedOutcomes(&hostStalls, isOverloaded, c.getNumericFlag("--prefill-rate", 10000))
+		c.excusedTimes = append(c.excusedTimes, excusedTimes...)
+		for violation, exchanges := range violations {
 			c.t.Errorf("%s in %d exchanges, such as %s", violation, len(exchanges), encodeJSON(exchanges[0]))
 		}
 	})
@@ -98,5 +103,8 @@ func TestOutcomesNeedCauses(t *testing.T) {
 		"session_deleted without a cause": r.exchanges[2:3], "no_capacity without a cause": r.exchanges[4:5],
 		"directory_unavailable without a cause": r.exchanges[5:6], "late first token": r.exchanges[8:],
 	}
-	expectEqual(t, "violations", encodeJSON(r.findUncausedOutcomes(&stallLog{}, false, 10000)), encodeJSON(expected))
+	violations, _ := r.findUncausedOutcomes(&stallLog{}, false, 10000)
+	expectEqual(t, "violations", encodeJSON(violations), encodeJSON(expected))
+	_, excusedTimes := r.findUncausedOutcomes(&stallLog{stalls: []stall{{origin, origin.Add(time.Minute), time.Minute}}}, false, 10000)
+	expectEqual(t, "refusals that need the stall", len(excusedTimes), 2)
 }

@@ -39,6 +39,8 @@ type cluster struct {
 	bridge    *bridge // nil on loopback.
 
 	defaultAPIKey string
+	// excusedTimes are those of the violations that only a host stall explains.
+	excusedTimes []time.Time
 
 	// largeInputTimeout is the longest wait for the status of a body of 64 KiB or more.
 	largeInputTimeout time.Duration
@@ -47,12 +49,14 @@ type cluster struct {
 // newCluster creates the directory of a cluster. A failed test keeps it, with the
 // members' logs and record.jsonl.
 func newCluster(t *testing.T, flags string) *cluster {
+	reserveCores(t)
 	directory, err := os.MkdirTemp("", "tandem-acceptance-")
 	requireNoError(t, err)
 	c := &cluster{t: t, directory: directory, flags: strings.Fields(flags), largeInputTimeout: pauseLimit}
 	// Without connection reuse, a transport error concerns only its own request.
 	c.client = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	t.Cleanup(func() {
+		c.checkStallExcuses()
 		if t.Failed() {
 			t.Logf("tandem cluster %s: logs and record are in %s", flags, directory)
 			requireNoError(t, c.saveRecord(filepath.Join(directory, "record.jsonl")))

@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"sync"
 	"testing"
 	"time"
 )
@@ -34,6 +33,10 @@ const (
 )
 
 func TestMain(m *testing.M) {
+	// reserveCores limits the number of scenarios.
+	if err := flag.Set("test.parallel", "1000"); err != nil {
+		log.Panic(err)
+	}
 	flag.Parse()
 	if *useNamespaces {
 		enterNamespace()
@@ -75,16 +78,15 @@ func requireExclusiveRun(t *testing.T) {
 	}
 }
 
-// runConcurrently runs all subtests at once in one slot of -parallel. It is for
-// tests that mostly wait for a slow link.
+// runConcurrently runs each of subtests as a parallel scenario.
 func runConcurrently(t *testing.T, subtests map[string]func(*testing.T)) {
 	requireLongRun(t)
-	var group sync.WaitGroup
 	for name, subtest := range subtests {
-		group.Go(func() { t.Run(name, subtest) })
-		time.Sleep(300 * time.Millisecond)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			subtest(t)
+		})
 	}
-	group.Wait()
 }
 
 func requireNoError(t *testing.T, err error) {

@@ -157,10 +157,13 @@ func (c *cluster) checkFailovers(nodeSamples [][]sample) {
 			for _, peer := range c.findNodes(f.peer) {
 				stallDuration = max(stallDuration, peer.stalls.findLongest(start, f.sampleTime))
 			}
-			report := c.t.Errorf
-			// The ends of a faulty link cannot tell which of them is at fault.
-			if stallDuration > 0 || c.hasNetworkFault(c.Nodes[index].Name, f.sampleTime) {
-				report = c.t.Logf
+			report := c.t.Logf
+			switch {
+			case c.hasNetworkFault(c.Nodes[index].Name, f.sampleTime): // The ends of a faulty link cannot tell which of them is at fault.
+			case stallDuration > 0:
+				c.excusedTimes = append(c.excusedTimes, f.sampleTime)
+			default:
+				report = c.t.Errorf
 			}
 			report("%s replaced the healthy %s in %v sessions at %s; host stall: %v", c.Nodes[index].Name, f.peer, count, f.sampleTime.Format(time.StampMilli), stallDuration)
 		}

@@ -4,12 +4,17 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"testing"
 	"time"
 )
 
 // stallThreshold is half of the silence after which two observers replace a node.
 const stallThreshold = 60 * time.Millisecond
+
+// stallExcuseDuration is the time within which one stall's refusals and failovers end.
+const stallExcuseDuration = pauseLimit + 2*time.Second
 
 // stall is a wait for a CPU at some time between start and end.
 type stall struct {
@@ -73,4 +78,33 @@ func (waits runQueueWaits) measureLongestWait(pid int) (longest time.Duration) {
 		waits[path] = waitTime
 	}
 	return longest
+}
+
+// countStallExcuses returns the number of stalls that it takes to explain outcomes at the given times.
+func countStallExcuses(times []time.Time) (count int) {
+	var end time.Time
+	for _, outcomeTime := range slices.SortedFunc(slices.Values(times), time.Time.Compare) {
+		if outcomeTime.After(end) {
+			count, end = count+1, outcomeTime.Add(stallExcuseDuration)
+		}
+	}
+	return count
+}
+
+// checkStallExcuses lets one stall excuse violations. A host that stalls more often would hide any bug.
+func (c *cluster) checkStallExcuses() {
+	count := countStallExcuses(c.excusedTimes)
+	if count > 1 {
+		c.t.Errorf("%d violations need %d host stalls as their cause, expected at most 1", len(c.excusedTimes), count)
+	} else if count == 1 {
+		c.t.Logf("a host stall excuses %d violations", len(c.excusedTimes))
+	}
+}
+
+func TestStallExcusesAreCounted(t *testing.T) {
+	origin := time.Now()
+	times := []time.Time{origin.Add(stallExcuseDuration), origin, origin.Add(stallExcuseDuration + 1)}
+	expectEqual(t, "excuses without an outcome", countStallExcuses(nil), 0)
+	expectEqual(t, "excuses within one duration", countStallExcuses(times[:2]), 1)
+	expectEqual(t, "excuses beyond one duration", countStallExcuses(times), 2)
 }

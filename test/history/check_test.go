@@ -71,7 +71,7 @@ func buildHistory() *History {
 	h.Blocks = []Block{{Time: now, From: firstOwner, To: secondOwner, Header: wire.BlockHeader{UID: uid}, Size: 64}}
 	addToken(1)
 	h.Faults = []Fault{{now, FaultKill, "first-owner"}}
-	h.Failovers = []Failover{{sessionID, "second-owner", "first-owner", "owner_crashed", false}}
+	h.Failovers = []Failover{{sessionID, "second-owner", "first-owner", "owner_crashed", time.Time{}, false}}
 	startEpoch(secondOwner, secondBuddy)
 	addToken(2)
 	addToken(3)
@@ -226,7 +226,7 @@ func TestValidHistories(t *testing.T) {
 			}
 		},
 		"silence during a stall of the machine": func(h *History, _ *Exchange) {
-			h.Failovers[0] = Failover{sessionID, "second-owner", "second-buddy", "buddy_silent", true}
+			h.Failovers[0] = Failover{sessionID, "second-owner", "second-buddy", "buddy_silent", time.Now(), true}
 		},
 		"explicit loss": func(h *History, e *Exchange) {
 			failAllMembers(h)
@@ -396,7 +396,13 @@ func TestViolations(t *testing.T) {
 		{6, "link budget exceeded", "second-owner received", func(h *History, _ *Exchange) { h.Blocks[0].Size = h.LinkBudget }},
 		{6, "chain of failovers", "neither had a fault", func(h *History, _ *Exchange) { h.Failovers[0].Peer = "second-buddy" }},
 		{6, "silence without a stall", "neither had a fault", func(h *History, _ *Exchange) {
-			h.Failovers[0] = Failover{sessionID, "second-owner", "second-buddy", "buddy_silent", false}
+			h.Failovers[0] = Failover{sessionID, "second-owner", "second-buddy", "buddy_silent", time.Now(), false}
+		}},
+		{6, "silence during two stalls", "second host stall", func(h *History, _ *Exchange) {
+			h.Failovers = nil
+			for _, delay := range []time.Duration{0, 2 * stallExcuseDuration} {
+				h.Failovers = append(h.Failovers, Failover{sessionID, "second-owner", "second-buddy", "buddy_silent", time.Now().Add(delay), true})
+			}
 		}},
 		{6, "flapping", "reached epoch 3", func(h *History, _ *Exchange) {
 			h.Records = append(h.Records, h.Records[1])

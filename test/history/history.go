@@ -143,6 +143,7 @@ type Failover struct {
 	SessionID  string
 	Node, Peer string
 	Cause      string
+	Time       time.Time
 	// FollowsStall reports that the machine had just stalled the test process itself.
 	FollowsStall bool
 }

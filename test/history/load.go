@@ -20,15 +20,24 @@ func (h *History) ListGaps(start, end time.Duration) (gaps []time.Duration) {
 	return gaps
 }
 
+// stallExcuseDuration is the time within which the failovers of one host stall end.
+const stallExcuseDuration = 3 * time.Second
+
 // checkReplicationLoad checks promise 6: replication stays within the link budget,
 // and no failover causes another.
 func (c *checker) checkReplicationLoad() {
-	for _, failover := range c.Failovers {
-		if failover.FollowsStall && strings.HasSuffix(failover.Cause, "_silent") {
+	var excuseEnd time.Time
+	for _, failover := range slices.SortedFunc(slices.Values(c.Failovers), func(a, b Failover) int { return a.Time.Compare(b.Time) }) {
+		if c.hasFault(failover.Node) || c.hasFault(failover.Peer) || c.hasFault(failover.SessionID, FaultPoison) {
 			continue
 		}
-		if !c.hasFault(failover.Node) && !c.hasFault(failover.Peer) && !c.hasFault(failover.SessionID, FaultPoison) {
+		if excuseEnd.IsZero() {
+			excuseEnd = failover.Time.Add(stallExcuseDuration)
+		}
+		if !failover.FollowsStall || !strings.HasSuffix(failover.Cause, "_silent") {
 			c.reportf(failover.SessionID, "%s replaced %s (%s), although neither had a fault", failover.Node, failover.Peer, failover.Cause)
+		} else if failover.Time.After(excuseEnd) {
+			c.reportf(failover.SessionID, "%s replaced the healthy %s after a second host stall, but only one is an excuse", failover.Node, failover.Peer)
 		}
 	}
 	for _, record := range c.records {

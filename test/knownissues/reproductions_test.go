@@ -1,7 +1,7 @@
 package knownissues
 
-// onlyPauses matches streams of which none has a final error.
-const onlyPauses = `^\{('(open|error session_unavailable)': \d+(, )?)+\}; longest pause [\d.]+ s; \d+ paused over 3 s$`
+// streamSummary matches the result of summarize_streams if no stream has a final error.
+const streamSummary = `^\{(?:(?:'open': \d+|'error session_unavailable': (?P<unavailable>\d+))(?:, )?)+\}; longest pause (?P<seconds>[\d.]+) s; (?P<paused>\d+) paused over 3 s$`
 
 var reproductions = map[string]reproduction{
 	"last_old_node_fails": {"faults/weights_rollout.py --variant crash", issue{Violation: `^\{'error restore_failed': 48\};.* 0 paused over 3 s$`}},
@@ -14,10 +14,13 @@ var reproductions = map[string]reproduction{
 
 	"two_nginx_hide_truncation": {"clients/proxy_chain_truncation.py", issue{Violation: `^the body ended normally after \d+ of about 1000 chunks`}},
 
-	"crash_before_standby_has_blocks": {"faults/fault_during_repair.py", issue{Violation: onlyPauses}},
-	"crash_before_standby_has_log":    {"faults/crash_before_standby_has_log.py", issue{Violation: onlyPauses, IsIntermittent: true}},
-	"inputs_keep_crashing_engines":    {"faults/input_crashes_engine.py --crash-phase prefill --vary-input", issue{Violation: onlyPauses}},
-	"cpu_shortage":                    {"faults/cpu_shortage.py", issue{Violation: onlyPauses, IsIntermittent: true}},
-	"drain_under_cpu_shortage":        {"faults/drain_under_cpu_shortage.py", issue{Violation: onlyPauses, IsIntermittent: true}},
-	"dead_standby_without_quorum":     {"core/dead_standby_without_quorum.py", issue{Violation: `buddy: \{('[^']*(session_unavailable|done:length)': \d+(, )?)+\}$`}},
+	// Each stream that has lost its blocks waits for the prefills before its own, of 10 s each.
+	"crash_before_standby_has_blocks": {"faults/fault_during_repair.py", issue{Violation: streamSummary, Limits: limits{"seconds": 70, "paused": 14}}},
+	"crash_before_standby_has_log":    {"faults/crash_before_standby_has_log.py", issue{Violation: streamSummary, Limits: limits{"seconds": 12, "paused": 100}, IsIntermittent: true}},
+	// These three can stop every stream for as long as the trigger lasts, but must end none.
+	"inputs_keep_crashing_engines": {"faults/input_crashes_engine.py --crash-phase prefill --vary-input", issue{Violation: streamSummary, Limits: limits{"seconds": 65, "paused": 80}}},
+	"cpu_shortage":                 {"faults/cpu_shortage.py", issue{Violation: streamSummary, Limits: limits{"seconds": 25, "paused": 900}, IsIntermittent: true}},
+	"drain_under_cpu_shortage":     {"faults/drain_under_cpu_shortage.py", issue{Violation: streamSummary, Limits: limits{"seconds": 15, "paused": 600}, IsIntermittent: true}},
+
+	"dead_standby_without_quorum": {"core/dead_standby_without_quorum.py", issue{Violation: `buddy: \{('[^']*(session_unavailable|done length)': \d+(, )?)+\}$`}},
 }

@@ -1,0 +1,54 @@
+package acceptance
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// scenarioCores holds the mean number of busy cores, rounded up, of the scenarios that need more than one.
+// An entry also applies to the subtests that have none.
+var scenarioCores = map[string]int{
+	"TestAgents": 2, "TestBodyEncodings": 2, "TestCacheCausesNoRefusal": 3, "TestCellChanges": 2, "TestCellChangesWithStaleGateway": 2,
+	"TestCellWithoutQuorum": 2, "TestCompetingTenants": 2, "TestConflictingRequests": 3, "TestDisconnects": 2, "TestEviction": 2,
+	"TestIdempotencyKeys": 2, "TestIdleSessionsSurviveSimultaneousCrashes": 2, "TestLargeLogs": 2, "TestLateRequests": 4,
+	"TestOverlappingFaults": 2, "TestPartitions": 2, "TestRepeatedRackLosses": 2, "TestResponseChains": 3,
+	"TestRollingRestartWithFullMemory": 2, "TestRollingUpgrade": 2, "TestSharedContexts": 3, "TestSingleFaults": 2,
+	"TestStarvedNodesLoseNoSession": 2, "TestStandbyLifecycle/many_idle_sessions": 2, "TestStorms": 3, "TestTwoCrashesAmongIdleSessions": 3,
+
+	"TestConfigurations":                      2,
+	"TestConfigurations/agents":               4,
+	"TestConfigurations/agents_two_buddies":   3,
+	"TestConfigurations/defaults":             3,
+	"TestConfigurations/one_buddy":            5,
+	"TestConfigurations/tls_and_tenants":      5,
+	"TestConfigurations/two_buddies":          6,
+	"TestConfigurations/unpaced_large_blocks": 5,
+
+	// These run only with -namespaces or -model.
+	"TestNetworkFaults": 4, "TestRandomSplits": 4, "TestRealModel": 4, "TestRequestsOnFaultyLinks": 4, "TestRequestsRaceDoubleCutoffs": 4,
+}
+
+var (
+	coreCount = runtime.NumCPU()
+	freeCores = semaphore.NewWeighted(int64(coreCount))
+)
+
+func getScenarioCores(testName string) int {
+	if count, isListed := scenarioCores[testName]; isListed {
+		return count
+	}
+	if index := strings.LastIndexByte(testName, '/'); index >= 0 {
+		return getScenarioCores(testName[:index])
+	}
+	return 1
+}
+
+// reserveCores waits until the cores of t's scenario are free, and keeps them until t ends.
+func reserveCores(t *testing.T) {
+	count := int64(min(getScenarioCores(t.Name()), coreCount))
+	requireNoError(t, freeCores.Acquire(t.Context(), count))
+	t.Cleanup(func() { freeCores.Release(count) })
+}
