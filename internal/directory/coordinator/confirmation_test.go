@@ -11,7 +11,6 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/directory/coordinator"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
 
@@ -103,7 +102,6 @@ func TestRestoredMajorityStarts(t *testing.T) {
 	path, members := saveSnapshot(t), coordinatortest.NewCluster(t, 3)
 	for _, hasQuorumAtLateStart := range []bool{true, false} {
 		restoreMembers(t, members, path)
-		assertNoError(t, os.Remove(filepath.Join(datadir.ToMemberDir(members[0].Config.DataDirectory), "restored"))) // as by 6a90e0b
 		members[:2].Start()
 		assertValue(t, members[1], "saved")
 		putValue(t, members[1], "later")
@@ -120,7 +118,7 @@ func TestRestoredMajorityStarts(t *testing.T) {
 	}
 }
 
-// This is TestMemberWithLostDataDoesNotVote for a copy of the member directory of 6a90e0b, which has no stamp.
+// This is TestMemberWithLostDataDoesNotVote for a copy of the member directory without its stamp.
 func TestCopyWithoutStampDoesNotVote(t *testing.T) {
 	t.Parallel()
 	for _, target := range []string{"new directory", "directory of a waiting member"} {
@@ -145,56 +143,4 @@ func TestCopyWithoutStampDoesNotVote(t *testing.T) {
 			})
 		})
 	}
-}
-
-// All members stop at once, and start with the files that 6a90e0b leaves.
-func TestDataOfEarlierReleaseVotes(t *testing.T) {
-	t.Parallel()
-	members := coordinatortest.NewCluster(t, 3)
-	members.Start()
-	putValue(t, members[0], "value")
-	for _, isMoved := range []bool{false, true} {
-		for _, member := range members {
-			member.Stop()
-			assertNoError(t, os.Remove(filepath.Join(member.Config.DataDirectory, "started")))
-			assertNoError(t, os.Remove(filepath.Join(member.Config.DataDirectory, "member", "stamp")))
-			if isMoved {
-				assertNoError(t, os.WriteFile(filepath.Join(member.Config.DataDirectory, "token"), []byte("token"), 0o600))
-				assertNoError(t, os.Remove(filepath.Join(member.Config.DataDirectory, "origin")))
-			}
-		}
-		members.Start()
-		assertValue(t, members[2], "value")
-	}
-}
-
-// A restored cluster of 6a90e0b has no token file, so without the origin file its directory equals a copy of the member directory.
-func TestMovedDataWithoutTokenIsAccepted(t *testing.T) {
-	t.Parallel()
-	members := coordinatortest.NewCluster(t, 3)
-	members.Start()
-	putValue(t, members[0], "value")
-	moved := members[0]
-	for _, member := range members {
-		member.Stop()
-	}
-	for _, name := range []string{"started", "member/stamp", "origin"} {
-		assertNoError(t, os.Remove(filepath.Join(moved.Config.DataDirectory, name)))
-	}
-	moved.Start()
-	members[1].Start()
-	originPath := filepath.Join(moved.Config.DataDirectory, "origin")
-	polling.NewWaiter(time.Minute)(t, "the member has an origin file", func() bool { return fileutil.Exist(originPath) })
-	moved.Stop()
-	origin, err := os.ReadFile(originPath)
-	assertNoError(t, err)
-	var violations []string
-	if string(origin) == "outdated" {
-		violations = append(violations, "the moved data counts as outdated")
-	}
-	knownissue.Issue{Violation: `^the moved data counts as outdated$`}.CheckViolations(t, violations...)
-
-	assertNoError(t, os.Remove(originPath)) // A second deletion accepts the data.
-	members[:1].Start()
-	assertValue(t, moved, "value")
 }

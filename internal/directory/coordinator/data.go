@@ -22,8 +22,7 @@ const (
 	dataCurrent dataState = "current"
 	// dataOutdated may lack entries that the member has acknowledged.
 	dataOutdated dataState = "outdated"
-	// dataUnconfirmed has no record of a start in this directory. It is restored, copied, or moved
-	// from an earlier release.
+	// dataUnconfirmed has no record of a start in this directory. It is restored or copied.
 	dataUnconfirmed dataState = "unconfirmed"
 )
 
@@ -81,8 +80,6 @@ func inspectData(dataDirectory string) (dataState, error) {
 			return dataCurrent, nil // The operator has deleted the origin file.
 		case fileutil.Exist(getStampPath(dataDirectory)):
 			return dataOutdated, markOutdated(dataDirectory) // The operator can then delete the origin file.
-		case fileutil.Exist(getTokenPath(dataDirectory)):
-			return dataCurrent, nil // 6a90e0b writes no start marker, but keeps its token.
 		}
 		return dataUnconfirmed, nil
 	}
@@ -90,12 +87,6 @@ func inspectData(dataDirectory string) (dataState, error) {
 		return "", err
 	}
 	if creationTime, err := readCreationTime(datadir.ToMemberDir(dataDirectory)); err != nil || creationTime != string(origin) {
-		return dataOutdated, err
-	}
-	// A backup of an earlier release has no stamp. If a copy preserves modification times, its
-	// origin was modified before the file that holds it was created.
-	originTimes, err := times.Stat(getOriginPath(dataDirectory))
-	if err != nil || originTimes.HasBirthTime() && originTimes.ModTime().Before(originTimes.BirthTime()) {
 		return dataOutdated, err
 	}
 	return inspectStamp(dataDirectory)

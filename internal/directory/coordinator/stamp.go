@@ -19,13 +19,12 @@ import (
 const stampInterval = time.Second
 
 // stamp describes the files of a running member, which keeps replacing it. A copy of an earlier
-// stamp has another creation time, even if it is written over the existing file. A backup of an
-// earlier release has no stamp, and leaves this one in place, but changes the files that it describes.
+// stamp has another creation time, even if it is written over the existing file.
 type stamp struct {
 	// Self is the creation time of the stamp's own file, and Directory that of etcd's member directory.
 	Self      string `json:"self"`
 	Directory string `json:"directory"`
-	// Every release replaces the origin file and never modifies it.
+	// The origin file is only replaced, never modified.
 	Origin         string    `json:"origin"`
 	OriginModified time.Time `json:"origin_modified"`
 	// Logs has the creation time of each file of the write-ahead log, by name. etcd never replaces one.
@@ -104,7 +103,7 @@ func writeStamp(dataDirectory string, includesLogSize bool) error {
 func inspectStamp(dataDirectory string) (dataState, error) {
 	content, err := os.ReadFile(getStampPath(dataDirectory))
 	if errors.Is(err, fs.ErrNotExist) {
-		return dataCurrent, nil // Earlier releases write none.
+		return dataCurrent, nil // The first stamp follows the origin file.
 	}
 	if err != nil {
 		return "", err
@@ -118,8 +117,8 @@ func inspectStamp(dataDirectory string) (dataState, error) {
 }
 
 func (s stamp) revealsCopy(current stamp) bool {
-	if s.Directory != current.Directory || s.Directory == "" {
-		return false // An earlier release has accepted the moved data since, or the file system has no creation times.
+	if s.Directory == "" {
+		return false // The file system has no creation times.
 	}
 	for name, creationTime := range current.Logs {
 		if stored, exists := s.Logs[name]; exists && stored != creationTime {
@@ -130,9 +129,6 @@ func (s stamp) revealsCopy(current stamp) bool {
 }
 
 func (s stamp) revealsTruncation(current stamp) bool {
-	if !s.OriginModified.Equal(current.OriginModified) {
-		return false // An earlier release has run since, and etcd may have trimmed a torn write at its start.
-	}
 	return current.LastLog < s.LastLog || current.LastLog == s.LastLog && current.LastLogSize < s.LastLogSize
 }
 
