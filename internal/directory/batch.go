@@ -31,6 +31,10 @@ func (c *Client) executeBatch(batch []*call) ([]wire.DirectoryResult, error) {
 	if batch[0].Action == wire.DirectoryReadTableVersion {
 		operations = append(operations, newGet(repairKey, false))
 	}
+	heldIndexes, err := c.holdSwaps(atBuild.latest.restart, batch, operations)
+	if err != nil {
+		return nil, err
+	}
 	if batch[0].Precondition != nil {
 		if err := c.applyPreconditions(batch, operations, results); err != nil {
 			return nil, err
@@ -62,6 +66,10 @@ func (c *Client) executeBatch(batch []*call) ([]wire.DirectoryResult, error) {
 		}
 		if guardIndex := slices.Index(registrations, pending.Registration); guardIndex >= 0 {
 			result.RegistrationEnded = getValue(response.Responses[len(batch)+guardIndex]) == ""
+		}
+		// After a restart that atBuild lacks, even an applied swap counts only once the members have checked it.
+		if isHeld := slices.Contains(heldIndexes, index); isHeld || startsEpoch(pending) && resets.latest.restart != atBuild.latest.restart {
+			*result = wire.DirectoryResult{Err: errRestartUnchecked, Refused: isHeld}
 		}
 	}
 	return results, c.storeLostRecords(batch, results)

@@ -69,6 +69,8 @@ type Client struct {
 	// refusalLogLimiter limits the messages about refused writes and joins.
 	refusalLogLimiter  rate.Sometimes
 	rollbackLogLimiter rate.Sometimes
+	// checkedRestart holds the latest restartMark for which isRestartChecked was true.
+	checkedRestart atomic.Value
 	// rollbackMutex allows one recordRollback at a time.
 	rollbackMutex sync.Mutex
 

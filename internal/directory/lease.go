@@ -22,8 +22,8 @@ func (c *Client) grantLease(ctx context.Context, ttl time.Duration) (*pb.LeaseGr
 	})
 }
 
-// renewLease returns the ID of the cluster that renewed the lease.
-func (c *Client) renewLease(ctx context.Context, leaseID int64) (clusterID uint64, err error) {
+// renewLease returns the header of the renewal's response.
+func (c *Client) renewLease(ctx context.Context, leaseID int64) (*pb.ResponseHeader, error) {
 	response, err := sendHedged(ctx, c, renewalHedgeDelay, renewalTimeout, func(ctx context.Context, target *endpoint) (*pb.LeaseKeepAliveResponse, error) {
 		stream, err := target.LeaseKeepAlive(ctx)
 		if err != nil {
@@ -44,7 +44,7 @@ func (c *Client) renewLease(ctx context.Context, leaseID int64) (clusterID uint6
 	if err == nil && response.TTL <= 0 {
 		err = rpctypes.ErrGRPCLeaseNotFound
 	}
-	return response.GetHeader().GetClusterId(), err
+	return response.GetHeader(), err
 }
 
 // revokeLease succeeds if the lease has ended, now or earlier.

@@ -31,13 +31,15 @@ type registrar struct {
 	entry     *RosterEntry
 	onRenewal func(wire.Registration, time.Time)
 
-	leaseID       int64     // 0 without a lease
-	validUntil    time.Time // etcd does not expire the lease earlier
-	clusterID     uint64
-	resetCount    int // at the start of the registration
-	isRegistered  bool
-	wasRegistered bool
-	nextNameCheck time.Time
+	leaseID         int64     // 0 without a lease
+	validUntil      time.Time // etcd does not expire the lease earlier
+	clusterID       uint64
+	resetCount      int // at the start of the registration
+	isRegistered    bool
+	wasRegistered   bool
+	nextNameCheck   time.Time
+	raftTerm        uint64 // of the latest renewal
+	reportedRestart restartMark
 }
 
 func newRegistrar(client *Client, member *wire.Member, onRenewal func(wire.Registration, time.Time)) *registrar {
@@ -116,27 +118,32 @@ func (r *registrar) maintainRegistration(ctx context.Context) error {
 		return r.startRegistration(ctx)
 	}
 	r.onRenewal(wire.Registration(r.leaseID), r.validUntil)
-	if time.Now().Before(r.nextNameCheck) {
-		return nil
+	if !time.Now().Before(r.nextNameCheck) {
+		go r.client.restoreAssignedEndpoint(ctx)
+		if err := r.reclaimName(ctx); err != nil {
+			return err
+		}
 	}
-	go r.client.restoreAssignedEndpoint(ctx)
-	return r.reclaimName(ctx)
+	return r.reportRestartCheck(ctx)
 }
 
 // renewRegistration advances validUntil, or returns an error for isLeaseNotFound if
 // the registration has ended.
 func (r *registrar) renewRegistration(ctx context.Context) error {
 	sendTime := time.Now()
-	clusterID, err := r.client.renewLease(ctx, r.leaseID)
+	header, err := r.client.renewLease(ctx, r.leaseID)
 	switch {
 	case err != nil:
 		return err
-	case clusterID != r.clusterID, r.isRegistered && r.resetCount != r.client.resets.getState().resetCount:
+	case header.GetClusterId() != r.clusterID, r.isRegistered && r.resetCount != r.client.resets.getState().resetCount:
 		return rpctypes.ErrGRPCLeaseNotFound
 	case r.isRegistered && time.Now().After(r.validUntil):
 		if err := r.confirmRegistration(ctx); err != nil {
 			return err
 		}
+	}
+	if header.GetRaftTerm() != r.raftTerm { // The name check's read finds a restart of the quorum.
+		r.raftTerm, r.nextNameCheck = header.GetRaftTerm(), time.Time{}
 	}
 	r.validUntil = sendTime.Add(wire.RegistrationTTL)
 	return nil
@@ -163,7 +170,7 @@ func (r *registrar) startRegistration(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.leaseID, r.clusterID = lease.ID, lease.Header.GetClusterId()
+		r.leaseID, r.clusterID, r.raftTerm = lease.ID, lease.Header.GetClusterId(), lease.Header.GetRaftTerm()
 	}
 	// The conditions make a duplicate of this transaction a no-op.
 	guardKey := formatGuardKey(wire.Registration(r.leaseID))
@@ -172,13 +179,13 @@ func (r *registrar) startRegistration(ctx context.Context) error {
 		memberCondition = requireAbsent(r.key)
 	}
 	guardWrite := newConditionalWrite(guardKey, newPut(guardKey, encodeCounter(0), r.leaseID), requireAbsent(guardKey))
-	if err := r.commitRegistration(ctx, append(r.listMemberWrites(memberCondition), guardWrite)); err != nil {
+	if err := r.commitRegistration(ctx, append(r.listMemberWrites(memberCondition), guardWrite, newCheckedKeyWrite(r.leaseID))); err != nil {
 		return err
 	}
 	if !r.wasRegistered && r.entry != nil {
 		go r.client.replaceDeadMember(ctx, *r.entry)
 	}
-	r.isRegistered, r.wasRegistered = true, true
+	r.isRegistered, r.wasRegistered, r.reportedRestart = true, true, restartMark{}
 	r.resetCount = r.client.resets.getState().resetCount
 	r.nextNameCheck = time.Now().Add(nameCheckInterval)
 	r.client.isJoining.Store(false)
@@ -222,11 +229,11 @@ func (r *registrar) endRegistration(ctx context.Context) error {
 // reclaimName lists the member again after another process with the same name
 // has replaced it and exited.
 func (r *registrar) reclaimName(ctx context.Context) error {
-	r.nextNameCheck = time.Now().Add(nameCheckInterval)
-	response, err := sendHedged(ctx, r.client, hedgeDelay, requestTimeout, newTransaction(newGet(r.key, true)))
+	response, err := sendHedged(ctx, r.client, hedgeDelay, requestTimeout, newTransaction(newGet(r.key, false)))
 	if err != nil {
 		return err
 	}
+	r.nextNameCheck = time.Now().Add(nameCheckInterval)
 	switch getValue(response.Responses[0]) {
 	case r.value:
 	case "":

@@ -14,6 +14,7 @@ type directoryVersion struct {
 	rollbackRevision int64
 	revision         int64
 	head             historyHead
+	restart          restartMark
 }
 
 // isBehind reports whether v precedes other in the history of one cluster.
@@ -66,7 +67,7 @@ func (d *resetDetector) observeVersion(atSend resetState, version directoryVersi
 	case latest.clusterID == 0:
 		*latest = version
 	case latest.hasSameGeneration(version):
-		latest.revision = max(latest.revision, version.revision)
+		latest.revision, latest.restart = max(latest.revision, version.revision), version.restart
 		if version.head.writeCount > latest.head.writeCount || version.head.value == latest.head.value {
 			latest.head = version.head
 		}

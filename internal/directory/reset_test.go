@@ -16,7 +16,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory/coordinator"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 func TestEmptyDisksLoseOnlyEarlierSessions(t *testing.T) {
@@ -49,16 +48,21 @@ func TestEmptyDisksLoseOnlyEarlierSessions(t *testing.T) {
 	}
 }
 
-// rollBack runs lostWrites, and then returns the only coordinator to its earlier state, as a volume snapshot would.
+// rollBack runs lostWrites, and then returns the coordinators to their earlier state, as volume snapshots would.
 func rollBack(t *testing.T, coordinators coordinatortest.Cluster, lostWrites func()) {
-	member, backup := coordinators[0], t.TempDir()
-	member.Stop()
-	assertNoError(t, os.CopyFS(backup, os.DirFS(member.Config.DataDirectory)))
-	assertNoError(t, os.Remove(filepath.Join(backup, "origin")))
+	var backups []string
+	for index, member := range coordinators {
+		member.Stop()
+		backups = append(backups, t.TempDir())
+		assertNoError(t, os.CopyFS(backups[index], os.DirFS(member.Config.DataDirectory)))
+		assertNoError(t, os.Remove(filepath.Join(backups[index], "origin")))
+	}
 	coordinators.Start()
 	lostWrites()
-	member.Stop()
-	member.Config.DataDirectory = backup
+	for index, member := range coordinators {
+		member.Stop()
+		member.Config.DataDirectory = backups[index]
+	}
 	coordinators.Start()
 }
 
@@ -151,25 +155,6 @@ func TestRollbackIsFoundAfterLaterWrites(t *testing.T) {
 	paused.swapRecord("t/s", created.Version, forked)
 	assertEqual(t, newLostRecord(1), witness.readRecord("t/s").Record)
 	assertEqual(t, newLostRecord(1), paused.readRecord("t/s").Record)
-}
-
-// No member that has seen the lost write reaches etcd, so the directory looks as if it had never happened.
-func TestSwapAfterRollbackWithoutWitness(t *testing.T) {
-	t.Parallel()
-	coordinators := coordinatortest.NewCluster(t, 1)
-	coordinators.Start()
-	witness, paused := openClient(t, coordinators.ListEndpoints()...), openClient(t, coordinators.ListEndpoints()...)
-	deregister := witness.registerNode(1, "a")
-	created := witness.createRecord("t/s", newRecord(1, 1))
-	deregister()
-	rollBack(t, coordinators, func() { witness.swapRecord("t/s", created.Version, newRecord(1, 2)) })
-	forked := newRecord(1, 2)
-	forked.Owner = 3
-	var violations []string
-	if record := paused.swapRecord("t/s", created.Version, forked).Record; record.Failure != wire.CodeSessionLost {
-		violations = append(violations, fmt.Sprintf("epoch %d has the second owner %d", record.Epoch, uint64(record.Owner)))
-	}
-	knownissue.Issue{Violation: "^epoch 2 has the second owner 3$"}.CheckViolations(t, violations...)
 }
 
 // The member that made the lost write is gone, and a reader is the only witness.

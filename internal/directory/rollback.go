@@ -91,6 +91,8 @@ func (k monotonicKV) commitWithVersion(ctx context.Context, operations ...*pb.Re
 	pairs := response.Responses[len(response.Responses)-1].GetResponseRange().GetKvs()
 	version, err := decodeVersion(response.Header, pairs)
 	version.head = decodeHead(response.Header, pairs, connection.LocalAddr)
+	restart := findPair(pairs, wire.RestartKey)
+	version.restart = restartMark{string(restart.GetValue()), restart.GetModRevision()}
 	response.Responses = response.Responses[:len(operations)]
 	return response, version, err
 }
@@ -99,7 +101,7 @@ func newVersionRange() *pb.RangeRequest {
 	return &pb.RangeRequest{Key: []byte(wire.RollbackKey), RangeEnd: []byte(wire.HistoryRangeEnd)}
 }
 
-// decodeVersion takes the response to a read that includes wire.RollbackKey. It leaves the head empty.
+// decodeVersion takes the response to a read that includes wire.RollbackKey. It leaves head and restart empty.
 func decodeVersion(header *pb.ResponseHeader, pairs []*mvccpb.KeyValue) (version directoryVersion, err error) {
 	version = directoryVersion{clusterID: header.GetClusterId(), revision: header.GetRevision()}
 	if pair := findPair(pairs, wire.RollbackKey); pair != nil {

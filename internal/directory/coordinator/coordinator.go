@@ -39,6 +39,9 @@ type Coordinator struct {
 	server atomic.Pointer[etcdserver.EtcdServer]
 	// isSuspended is set while the member differs from its leader, and no majority is on its side.
 	isSuspended atomic.Bool
+	// isNeededForQuorum reports that etcd last started from existing data while the others had no quorum.
+	// Only such a member can take part in a rollback.
+	isNeededForQuorum bool
 }
 
 // Run serves until Drain is called or ctx ends, and then returns nil. It accepts
@@ -114,14 +117,13 @@ func (c *Coordinator) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 			return nil, fmt.Errorf("--data-dir: %w", err)
 		}
 	}
-	// Only a member that is needed for a quorum can take part in a rollback. Any other must not disturb the leader.
-	isNeededForQuorum := state == dataCurrent && len(c.peers) > 1 && !c.hasQuorumOfPeers(ctx)
+	c.isNeededForQuorum = state == dataCurrent && !c.hasQuorumOfPeers(ctx)
 	startTime := time.Now()
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
-	if isNeededForQuorum {
+	if c.isNeededForQuorum && len(c.peers) > 1 { // Any other member must not disturb the leader.
 		err = raiseTerm(ctx, etcd.Server, startTime)
 	}
 	if err := errors.Join(err, recordOrigin(c.config.DataDirectory), os.RemoveAll(getTokenPath(c.config.DataDirectory))); err != nil {
@@ -167,7 +169,11 @@ func (c *Coordinator) serveClients(ctx context.Context, etcd *embed.Etcd) error 
 			}
 		}
 		padLog(ctx, etcd.Server)
-		prepared <- completeRestore(ctx, etcd.Server, c.config.DataDirectory)
+		err := completeRestore(ctx, etcd.Server, c.config.DataDirectory)
+		if err == nil {
+			err = repeatWrite(ctx, func(ctx context.Context) error { return markRestart(ctx, etcd.Server, c.isNeededForQuorum) })
+		}
+		prepared <- err
 	})
 	for {
 		select {

@@ -49,9 +49,20 @@ func completeRestore(ctx context.Context, etcd *etcdserver.EtcdServer, dataDirec
 	if err := cmp.Or(err, parseErr); err != nil {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
+	if err := repeatWrite(ctx, func(ctx context.Context) error { return startGeneration(ctx, etcd, revision) }); err != nil {
+		return err
+	}
+	return os.Remove(path)
+}
+
+// repeatWrite calls write until it succeeds, etcd is over its quota or ctx ends.
+func repeatWrite(ctx context.Context, write func(context.Context) error) error {
 	for {
-		if err := startGeneration(ctx, etcd, revision); err == nil || errors.Is(err, etcderrors.ErrNoSpace) {
-			return os.Remove(path)
+		attempt, cancel := context.WithTimeout(ctx, probeTimeout)
+		err := write(attempt)
+		cancel()
+		if err == nil || errors.Is(err, etcderrors.ErrNoSpace) {
+			return nil
 		}
 		select {
 		case <-ctx.Done():
@@ -63,8 +74,6 @@ func completeRestore(ctx context.Context, etcd *etcdserver.EtcdServer, dataDirec
 
 // startGeneration does nothing if the cluster has passed snapshotRevision.
 func startGeneration(ctx context.Context, etcd *etcdserver.EtcdServer, snapshotRevision int64) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
 	key := []byte(wire.RollbackKey)
 	stored, err := etcd.Range(ctx, &pb.RangeRequest{Key: key})
 	if err != nil || stored.Header.Revision > snapshotRevision {

@@ -10,6 +10,9 @@ import (
 const (
 	// RollbackKey holds the generation, in hexadecimal. Each restore or rollback starts a higher one.
 	RollbackKey = "/tandem/rollback"
+	// RestartKey gets a new value, before the coordinators serve clients, whenever their quorum has
+	// restarted from its disks. An external etcd lacks it.
+	RestartKey = RollbackKey + "/boot"
 	// HeadKey gets a random value with each transaction that stores a key. So two histories that
 	// have the same value at one revision are the same up to the write of that value.
 	HeadKey         = RollbackKey + "/head"
