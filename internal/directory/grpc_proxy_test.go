@@ -1,10 +1,11 @@
 package directory
 
 import (
-	"fmt"
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,11 +18,11 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory/coordinator"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
-// startGRPCProxy serves the KV and lease APIs as "etcd grpc-proxy" does, through backend.
-func startGRPCProxy(t *testing.T, endpoints []string) (address string, backend *clientv3.Client) {
+// startGRPCProxy serves the KV and lease APIs as "etcd grpc-proxy" does, through backend. Without
+// advertisedAddress it passes etcd's member list on, like a proxy that does not know etcd.
+func startGRPCProxy(t *testing.T, endpoints []string, advertisedAddress string) (address string, backend *clientv3.Client) {
 	backend, err := clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop()})
 	assertNoError(t, err)
 	t.Cleanup(func() { backend.Close() })
@@ -32,6 +33,8 @@ func startGRPCProxy(t *testing.T, endpoints []string) (address string, backend *
 	pb.RegisterKVServer(server, kvServer)
 	leaseServer, _ := grpcproxy.NewLeaseProxy(t.Context(), backend)
 	pb.RegisterLeaseServer(server, leaseServer)
+	clusterServer, _ := grpcproxy.NewClusterProxy(zap.NewNop(), backend, advertisedAddress, "")
+	pb.RegisterClusterServer(server, clusterServer)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	return listener.Addr().String(), backend
@@ -42,7 +45,7 @@ func startGRPCProxy(t *testing.T, endpoints []string) (address string, backend *
 func createThroughProxy(t *testing.T, reset func(coordinators coordinatortest.Cluster, lostWrites func())) wire.Record {
 	coordinators := coordinatortest.NewCluster(t, 1)
 	coordinators.Start()
-	address, backend := startGRPCProxy(t, coordinators.ListEndpoints())
+	address, backend := startGRPCProxy(t, coordinators.ListEndpoints(), "")
 	client, direct := openClient(t, address), openClient(t, coordinators.ListEndpoints()...)
 	lease, err := direct.grantLease(t.Context(), 10*testTimeout)
 	assertNoError(t, err)
@@ -89,13 +92,10 @@ func TestCreateThroughProxyAfterRestoreIsNotLost(t *testing.T) {
 	}
 }
 
-// The snapshot has every write that the node has seen.
-func TestCreateThroughProxyAfterExternalRestoreIsNotLost(t *testing.T) {
+func TestGRPCProxyIsRefused(t *testing.T) {
 	t.Parallel()
-	record := createThroughProxy(t, func(coordinators coordinatortest.Cluster, _ func()) { restoreEtcd(t, coordinators, true, func() {}) })
-	var violations []string
-	if record.Failure != "" || !record.Exists() {
-		violations = append(violations, fmt.Sprintf("the new session has the failure %q", record.Failure))
+	address, _ := startGRPCProxy(t, coordinatortest.Start(t), "127.0.0.1:23790") // the default of --advertise-client-url
+	if err := openClient(t, address).ClaimIdentity(t.Context(), Identity{}); !errors.Is(err, ErrWrongDirectory) || !strings.Contains(err.Error(), "grpc-proxy") {
+		t.Fatalf("ClaimIdentity returns %v, expected a refusal that names grpc-proxy", err)
 	}
-	knownissue.Issue{Violation: `^the new session has the failure "session_lost"$`}.CheckViolations(t, violations...)
 }

@@ -17,7 +17,7 @@ const (
 	clusterIdentityKey = "/tandem/identity/cluster"
 )
 
-// ErrWrongDirectory reports an etcd that belongs to another cell or cluster.
+// ErrWrongDirectory reports an etcd that belongs to another cell or cluster, or an unsupported proxy.
 var ErrWrongDirectory = errors.New("wrong etcd")
 
 // Identity names the cell that an etcd serves.
@@ -34,6 +34,9 @@ func (c *Client) ClaimIdentity(ctx context.Context, expected Identity) error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkNoProxy(ctx); err != nil {
+		return err
+	}
 	endpoints := strings.Join(c.config.Endpoints, ",")
 	if stored = cmp.Or(stored, wire.CellID(0).String()); stored != expected.Cell.String() {
 		return fmt.Errorf("%w: %s serves %s, not %s; check --cell and the endpoints", ErrWrongDirectory, endpoints, stored, expected.Cell)
@@ -46,6 +49,19 @@ func (c *Client) ClaimIdentity(ctx context.Context, expected Identity) error {
 		return fmt.Errorf("%w: %s serves the cluster %q, not %q; check --cluster-name and the endpoints", ErrWrongDirectory, endpoints, stored, expected.ClusterName)
 	}
 	return err
+}
+
+// checkNoProxy returns ErrWrongDirectory if the endpoint that last answered is "etcd grpc-proxy", which lists
+// itself as a member without an ID. That proxy caches reads, and hides a restore from requireNoReset.
+func (c *Client) checkNoProxy(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	target := c.preferred.Load()
+	list, _ := pb.NewClusterClient(target.connection).MemberList(ctx, &pb.MemberListRequest{}) // An error shows no proxy.
+	if members := list.GetMembers(); len(members) > 0 && members[0].ID == 0 {
+		return fmt.Errorf("%w: %s is an etcd grpc-proxy, which is not supported; list etcd's own members as the endpoints", ErrWrongDirectory, target.address)
+	}
+	return nil
 }
 
 // claimValue stores value if key is absent and conditions hold. It returns the resulting value.

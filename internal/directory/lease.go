@@ -87,6 +87,10 @@ func (s *sharedLease) acquire(client *Client) (leaseID int64, err error) {
 	if err != nil {
 		return 0, fmt.Errorf("grant a lease for failed records: %w", err)
 	}
+	deadline := formatDeadline(time.Now().Add(s.ttl + periodLength))
+	if err := client.commitOperations(client.lifetime, newPut(fmt.Sprintf("%s/%016x", deadline, lease.ID), "", lease.ID)); err != nil {
+		return 0, fmt.Errorf("store the deadline of a lease for failed records: %w", err)
+	}
 	period := &leasePeriod{leaseID: lease.ID, end: time.Now().Add(periodLength)}
 	period.writeCount.Store(1)
 	s.current.Store(period)
@@ -95,3 +99,26 @@ func (s *sharedLease) acquire(client *Client) (leaseID int64, err error) {
 
 // invalidate forgets a lease that etcd no longer has, as after a restore.
 func (s *sharedLease) invalidate() { s.current.Store(nil) }
+
+// deadlinePrefix has one key for each lease of a sharedLease, in the order of their deadlines.
+const deadlinePrefix = "/tandem/deadlines/"
+
+func formatDeadline(deadline time.Time) string {
+	return deadlinePrefix + encodeCounter(uint64(deadline.Unix()))
+}
+
+// RevokeOverdueLeases ends the leases of failed records and histories that have outlived their TTL
+// by this host's clock. etcd gives every lease its whole TTL again at each election.
+func (c *Client) RevokeOverdueLeases(ctx context.Context) error {
+	request := &pb.RangeRequest{Key: []byte(deadlinePrefix), RangeEnd: []byte(formatDeadline(time.Now())), Limit: scanPageSize, Serializable: true}
+	overdue, err := c.readRange(ctx, hedgeDelay, request)
+	if err != nil {
+		return err
+	}
+	for _, pair := range overdue.Kvs {
+		if err := c.revokeLease(ctx, pair.Lease); err != nil {
+			return err
+		}
+	}
+	return nil
+}

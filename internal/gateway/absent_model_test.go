@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,6 +34,10 @@ func TestNewGatewayReadsModelsFromRoster(t *testing.T) {
 				body := fmt.Sprintf(`{"model":%q,"messages":[{"role":"user","content":"a"}]}`, model)
 				sender.sendRequest("POST /v1/chat/completions", body).expectStatus(status).readBody()
 				sender.sendRequest("GET /v1/models/"+model, "").expectStatus(status).readBody()
+			}
+			list := sender.sendRequest("GET /v1/models", "").expectStatus(200).readBody()
+			if isListed := strings.Contains(list, `"id":"absent"`); isListed != (test.models != nil) || !strings.Contains(list, `"id":"fake"`) {
+				t.Errorf("the list of models is %s", list)
 			}
 		})
 	}

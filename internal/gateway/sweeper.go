@@ -24,6 +24,8 @@ const (
 	// and lets one scan cover a whole rack.
 	sweepDelay    = 2 * time.Second
 	sweepInterval = 15 * time.Minute
+	// leaseCheckInterval is how long an election of etcd can postpone the expiry of a failed record.
+	leaseCheckInterval = 5 * time.Second
 	// sweepConcurrency limits the status calls in progress.
 	sweepConcurrency = 64
 )
@@ -88,11 +90,15 @@ func (s *sweeper) requestSweep() {
 }
 
 func (s *sweeper) run(ctx context.Context, client *directory.Client) {
-	nextSweep := time.Now().Add(sweepInterval)
+	nextSweep, leaseChecks := time.Now().Add(sweepInterval), time.Tick(leaseCheckInterval)
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-leaseChecks:
+			if s.view.Load().isElected {
+				_ = client.RevokeOverdueLeases(ctx) // The next check repeats it.
+			}
 		case <-s.requested:
 			nextSweep = time.Now().Add(min(time.Until(nextSweep), sweepDelay))
 		case <-time.After(time.Until(nextSweep)):

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -53,6 +54,13 @@ func (s *Service) checkNodeFeatures(operation *wire.Request) *Error {
 		return NewFieldError("prompt", "must be a string, because an engine of model %q accepts no token IDs", model.Name)
 	}
 	return nil
+}
+
+// ListModels returns, by name, the models that a registered node serves, or a node that may return.
+func (s *Service) ListModels() []Model {
+	models := *collectModels(s.config.Cells.ListDepartedNodes())
+	maps.Copy(models, *s.models.Load())
+	return slices.SortedFunc(maps.Values(models), func(a, b Model) int { return cmp.Compare(a.Name, b.Name) })
 }
 
 // DescribeAbsentModel returns the error for a model that no registered node serves.

@@ -12,8 +12,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -99,9 +97,6 @@ func (s *Service) SetMembers(members []*wire.Member) {
 	s.bytesPerToken.Store(&bytesPerToken)
 	s.models.Store(collectModels(members))
 }
-
-// ListModels returns the sorted names of the models that some node serves.
-func (s *Service) ListModels() []string { return slices.Sorted(maps.Keys(*s.bytesPerToken.Load())) }
 
 // Call performs an operation without events on a session of owner.
 // operation.Key must come from owner.MakeKey. The reply is never nil; with an

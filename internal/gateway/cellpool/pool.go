@@ -100,6 +100,9 @@ func (p *Pool) GetTable() *cell.Table { return p.router.GetTable() }
 // IsModelUnknown is cellrouter.Router.IsModelUnknown.
 func (p *Pool) IsModelUnknown(model string) bool { return p.router.IsModelUnknown(model) }
 
+// ListDepartedNodes is cellrouter.Router.ListDepartedNodes.
+func (p *Pool) ListDepartedNodes() []*wire.Member { return p.router.ListDepartedNodes() }
+
 // ListCells returns the cells of the current table.
 func (p *Pool) ListCells() (cells []*Cell) {
 	for _, entry := range p.GetTable().Entries {

@@ -91,6 +91,14 @@ func (r *Router) IsModelUnknown(model string, excludedCells ...wire.CellID) bool
 	})
 }
 
+// ListDepartedNodes returns the nodes of all cells that have no registration, but may return.
+func (r *Router) ListDepartedNodes() (nodes []*wire.Member) {
+	for _, entry := range r.GetTable().Entries {
+		nodes = append(nodes, r.Balancer.copyState(entry.ID).Departed...)
+	}
+	return nodes
+}
+
 // round is one try to route a request, by one version of the table. Its procedures return
 // wire.CodeRetry to ask for another.
 type round struct {

@@ -2,7 +2,6 @@ package openai
 
 import (
 	"net/http"
-	"slices"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 )
@@ -28,9 +27,8 @@ type model struct {
 	IsExact        bool `json:"exact"`
 }
 
-func (h handlers) newModel(name string) model {
-	served := h.service.GetModel(name)
-	limit := served.MaxContextTokens
+func newModel(served api.Model) model {
+	name, limit := served.Name, served.MaxContextTokens
 	return model{
 		ID: name, Object: "model", OwnedBy: "tandem",
 		Type: "model", DisplayName: name, CreatedAt: "1970-01-01T00:00:00Z", Lifecycle: "active",
@@ -60,8 +58,8 @@ func (p *page) addElement(id string, element any) {
 
 func (h handlers) listModels(writer http.ResponseWriter, _ *api.Request) *api.Error {
 	models := newPage()
-	for _, name := range h.service.ListModels() {
-		models.addElement(name, h.newModel(name))
+	for _, served := range h.service.ListModels() {
+		models.addElement(served.Name, newModel(served))
 	}
 	api.WriteJSON(writer, models)
 	return nil
@@ -69,9 +67,10 @@ func (h handlers) listModels(writer http.ResponseWriter, _ *api.Request) *api.Er
 
 func (h handlers) getModel(writer http.ResponseWriter, request *api.Request) *api.Error {
 	name := request.PathValue("model")
-	if !slices.Contains(h.service.ListModels(), name) {
+	served := h.service.GetModel(name)
+	if served.Name == "" {
 		return h.service.DescribeAbsentModel(name)
 	}
-	api.WriteJSON(writer, h.newModel(name))
+	api.WriteJSON(writer, newModel(served))
 	return nil
 }
