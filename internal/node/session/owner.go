@@ -194,7 +194,7 @@ func (o *owner) reconcileGateways() {
 			o.publisher.RedirectSilentReaders(n.Now.Monotonic, id, gateway.GetSilence())
 		}
 		if gateway.IsRefused() && !gateway.Registered { // a refusal alone may come from a firewall
-			o.publisher.MarkFenced(id)
+			o.publisher.MarkEnded(id)
 		}
 	}
 	if !s.isSealed() {

@@ -76,8 +76,8 @@ type Publisher struct {
 	// unfenced lists those that may accept an earlier epoch's, until fenceUntil at the latest.
 	unfenced   []wire.MemberID
 	fenceUntil clock.Monotonic
-	// usedAt is the time at which a reader last left, or the epoch began.
-	usedAt clock.Monotonic
+	// usedAt has, for each of attached, the time at which one of its calls last left, or the epoch began.
+	usedAt []clock.Monotonic
 	// interruptedAt is the result of GetInterruptionTime.
 	interruptedAt clock.Monotonic
 }
@@ -85,7 +85,7 @@ type Publisher struct {
 // NewPublisher fences the gateways that the previous epoch had attached.
 func NewPublisher(now clock.Monotonic, key string, record wire.Record, log *sessionlog.Log, gateways []wire.MemberID, sender wire.Sender) Publisher {
 	o := Publisher{
-		key: key, record: record, log: log, sender: sender, usedAt: now,
+		key: key, record: record, log: log, sender: sender, usedAt: slices.Repeat([]clock.Monotonic{now}, len(gateways)),
 		attached: slices.Clone(gateways), unfenced: slices.Clone(gateways), fenceUntil: now.Add(wire.FenceTimeout),
 	}
 	for _, gateway := range gateways {
@@ -144,7 +144,7 @@ func (o *Publisher) QueueReply(reply Reply) {
 	reply.Message.Record = o.record
 	o.replies = append(o.replies, reply)
 	if reply.StartsReader && !slices.Contains(o.attached, reply.Gateway) {
-		o.attached = append(o.attached, reply.Gateway)
+		o.attached, o.usedAt = append(o.attached, reply.Gateway), append(o.usedAt, 0)
 	}
 }
 
@@ -213,8 +213,14 @@ func (o *Publisher) ReleaseEvents(now clock.Monotonic, committedEvents uint64, w
 }
 
 func (o *Publisher) removeReader(now clock.Monotonic, index int) {
+	o.recordUse(now, o.readers[index].Gateway)
 	o.readers = slices.Delete(o.readers, index, index+1)
-	o.usedAt = now
+}
+
+func (o *Publisher) recordUse(now clock.Monotonic, gateway wire.MemberID) {
+	if index := slices.Index(o.attached, gateway); index >= 0 {
+		o.usedAt[index] = now
+	}
 }
 
 // HandleFlow applies flow and reports whether its call is a reader.
@@ -246,9 +252,26 @@ func (o *Publisher) RepeatFence(gateway wire.MemberID) {
 	}
 }
 
-// MarkFenced notes that gateway has acknowledged the epoch, or has ended.
+// MarkFenced notes that gateway has acknowledged the epoch.
 func (o *Publisher) MarkFenced(gateway wire.MemberID) {
 	o.unfenced = slices.DeleteFunc(o.unfenced, func(id wire.MemberID) bool { return id == gateway })
+}
+
+// MarkEnded fences a gateway whose process has ended, and detaches it unless it is the last one.
+// A node that starts later has no proof of that end, and would wait for the leases as the owner.
+func (o *Publisher) MarkEnded(gateway wire.MemberID) {
+	o.MarkFenced(gateway)
+	if index := slices.Index(o.attached, gateway); index >= 0 && len(o.attached) > 1 {
+		o.detachGateway(index)
+	}
+}
+
+// detachGateway removes attached[index] unless it has a call. It replaces that slice, so a loop over it may continue.
+func (o *Publisher) detachGateway(index int) {
+	if gateway := o.attached[index]; !o.HasReader(gateway) && !o.AwaitsReader(gateway) {
+		o.attached = slices.Concat(o.attached[:index], o.attached[index+1:])
+		o.usedAt = slices.Delete(o.usedAt, index, index+1)
+	}
 }
 
 // IsFencing reports whether a gateway may still accept an earlier epoch's events.
@@ -260,13 +283,12 @@ func (o *Publisher) ExpireGateways(now clock.Monotonic) bool {
 	if now >= o.fenceUntil {
 		o.unfenced = nil
 	}
-	if o.IsFencing() || len(o.replies) > 0 || now.Sub(o.usedAt) <= wire.FenceTimeout {
-		return false
-	}
 	count := len(o.attached)
-	o.attached = slices.DeleteFunc(o.attached, func(id wire.MemberID) bool {
-		return !slices.ContainsFunc(o.readers, func(r reader) bool { return r.Gateway == id })
-	})
+	for index := count - 1; index >= 0 && !o.IsFencing(); index-- {
+		if now.Sub(o.usedAt[index]) > wire.FenceTimeout {
+			o.detachGateway(index)
+		}
+	}
 	return len(o.attached) < count
 }
 
@@ -306,7 +328,8 @@ func (o *Publisher) redirectSelectedCalls(now clock.Monotonic, record wire.Recor
 			return false
 		}
 		o.sender.Send(r.Gateway, &wire.Reply{CallID: r.ID, Code: wire.CodeRetry, Record: record})
-		o.usedAt, o.interruptedAt = now, now
+		o.recordUse(now, r.Gateway)
+		o.interruptedAt = now
 		return true
 	})
 	o.replies = slices.DeleteFunc(o.replies, func(reply Reply) bool {
@@ -315,7 +338,7 @@ func (o *Publisher) redirectSelectedCalls(now clock.Monotonic, record wire.Recor
 		}
 		o.sender.Send(reply.Gateway, &wire.Reply{CallID: reply.Message.CallID, PermitNumber: reply.Message.PermitNumber, Code: wire.CodeRetry, Record: record})
 		reply.notifyRemoval()
-		o.usedAt = now
+		o.recordUse(now, reply.Gateway)
 		return true
 	})
 }

@@ -53,6 +53,8 @@ func (o *owner) RunCommand(command transcript.Command) {
 		}
 	case "repeat-fence":
 		o.publisher.RepeatFence(gateway)
+	case "mark-ended":
+		o.publisher.MarkEnded(gateway)
 	case "expire-gateways":
 		o.Printf("1: hasDetached=%t", o.publisher.ExpireGateways(now))
 	case "redirect-readers":
