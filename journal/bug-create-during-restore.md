@@ -14,4 +14,6 @@ A proxy that keeps its clients' connections, such as `etcd grpc-proxy`, hides th
 
 **Cost.** One read before the first create on each connection, two more conditions in each create, and batches of 58 instead of 59. A node that has missed a rollback's lost writes still creates sessions that end when a witness records it.
 
-**Test.** `TestCreateAfterResetIsNotLost`, which failed in all three variants without the fix. So did the three of `TestCreateThroughProxyAfterRestoreIsNotLost` without the conditions. `TestCreateThroughProxyAfterExternalRestoreIsNotLost` is expected to fail.
+**Test.** `TestCreateAfterResetIsNotLost`, which failed in all three variants without the fix. So did the three of `TestCreateThroughProxyAfterRestoreIsNotLost` without the conditions.
+
+**Later.** Members now refuse to start behind `etcd grpc-proxy`, which also caches serializable reads. In etcd 3.7.5's source it lists itself as a member without an ID, unless its `--advertise-client-url` is set to nothing. A real member always has one, so the check refuses no etcd (`TestGRPCProxyIsRefused`). The conditions stay for proxies that cannot be recognized, such as a service mesh's sidecar.

@@ -24,7 +24,7 @@ A false alarm would end every session, and etcd has served stale linearizable re
 - A read at an earlier revision inside each write was rejected, because a compaction would fail the whole merged entry.
 - A marker for each raft term or start was rejected, because a write can get ahead of it.
 
-**What remains.** Until one witness reaches etcd, a member that missed the lost writes can swap (`TestSwapAfterRollbackWithoutWitness`, expected to fail). Running members try once a second. A client sees the second owner only through a gateway that is no witness either. No fix exists within the other promises: to that member and to etcd, the state equals one in which the lost writes never happened and the witnesses have crashed, where the failover must succeed. The witnesses cannot be fenced by a lease either, because healthy streams must continue without etcd. Waiting for all registered members after each loss of the quorum would narrow the window without closing it, and add up to 5 s to ordinary failovers.
+**What remains.** Until one witness reaches etcd, a member that missed the lost writes could swap. Such swaps [now wait](hold-swaps-after-restart.md) for all registered members.
 
 A witness has no evidence if it returns only after its revision was overtaken and compacted, at least 3 minutes later, or if the only lost writes were deletes or those of the previous release. A session whose record is gone gives 404 until one of its nodes has read it. Members of the previous release ignore both keys.
 

@@ -23,6 +23,6 @@
 
 **Rejected.** Without models in the roster, any dead node would turn each misspelled model into a 503 after each start of a gateway.
 
-**Cost.** That does happen, for 10 minutes, while the roster has a dead node of 6a90e0b whose registration etcd has compacted. `tandem forget` removes it. Earlier releases ignore the entries' new field. `GET /v1/models` still lists only the models that are served at present, and omits those of a cell whose members the gateway has yet to read: an error would let one cell's outage hide all other models.
+**Cost.** That does happen, for 10 minutes, while the roster has a dead node of 6a90e0b whose registration etcd has compacted. `tandem forget` removes it. Earlier releases ignore the entries' new field. `GET /v1/models` lists the models of nodes that may return too, but omits those of a cell whose members the gateway has yet to read: an error would let one cell's outage hide all other models.
 
 **Tests.** `TestNewGatewayReadsModelsFromRoster`, with a real etcd and gateway, and `TestModelOfUnregisteredNodesIsKnownInAllCells` fail without the fix. `TestNewGatewayKnowsModelOfUnregisteredNodes` covers the router in the simulator.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // registerSilentNode registers a node that renews and reports only in calls of maintainRegistration.
@@ -40,6 +41,7 @@ func (c *testClient) requireHeldSwap(key string, base wire.DirectoryResult) {
 
 // A member that has missed the lost write reaches etcd before the only one that has seen it.
 func TestSwapAfterRollbackWaitsForWitness(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, coordinatorCount := range []int{1, 3} {
 		t.Run(fmt.Sprint(coordinatorCount), func(t *testing.T) {
@@ -94,6 +96,7 @@ func TestRestartHoldsSwapsOnlyForSilentMembers(t *testing.T) {
 
 // The leader is among the coordinators that restart, one at a time. One of them has missed the restart of the quorum.
 func TestRestartBesideQuorumHoldsNoSwap(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	coordinators := coordinatortest.NewCluster(t, 3)
 	coordinators.Start()
