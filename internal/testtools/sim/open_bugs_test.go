@@ -37,7 +37,7 @@ func TestRareRolloutSeeds(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	checkKnownSeeds(t, map[uint64]knownSeed{
-		1795: {toleratedPause: 4 * time.Second},
+		1795: {},
 		1875: {},
 		1460: {},
 		1640: {},
