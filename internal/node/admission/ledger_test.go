@@ -12,7 +12,7 @@ import (
 func newCapacity() Capacity {
 	return Capacity{
 		Slots: 10, MemoryBytes: 10000, BlockSize: 10, BuddyCount: 1, LinkStreams: 1000, SurvivorShare: 0.5, MemoryShare: 0.5,
-		CountPinnedBlocks: func() int { return 0 },
+		CountPinnedBlocks: func() int { return 0 }, CountRepeatedBlocks: func() int { return 0 },
 	}
 }
 

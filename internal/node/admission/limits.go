@@ -29,6 +29,9 @@ type Capacity struct {
 	// CountPinnedBlocks returns the number of distinct blocks of the running turns. All
 	// other blocks can be evicted, and so never cause a refusal.
 	CountPinnedBlocks func() int
+	// CountRepeatedBlocks returns the further copies of those blocks that the node's sessions need
+	// once repairs and moves have put them on different nodes.
+	CountRepeatedBlocks func() int
 }
 
 // SetCapacity follows a change of the membership.
@@ -130,6 +133,10 @@ func (l *Ledger) FindShortage(claim *Claim) wire.Resource {
 	if l.GetReservedBytes() <= claim.ReservedBefore {
 		return ""
 	}
+	isNewTurn := after.Role == wire.RoleOwner && after.Streams > before.Streams && claim.Priority < wire.AdmissionRepair
+	if isNewTurn || claim.Priority == wire.AdmissionNew { // A move only makes the copies that were reserved here.
+		limit.memoryBytes -= l.getRepeatedBytes()
+	}
 	if l.getCommittedBytes() > limit.memoryBytes {
 		return wire.ResourceMemory
 	}
@@ -160,7 +167,7 @@ func (l *Ledger) DescribeLoad(domain Domain) wire.Load {
 	if shared.BuddyCount.Streams > unusedSlots || l.getCommittedBytes() > l.GetMemoryLimit() {
 		load.Flags |= wire.LoadOvercommitted
 	}
-	if l.inheritable >= unusedSlots || l.getCommittedBytes() >= limit.memoryBytes {
+	if l.inheritable >= unusedSlots || l.getCommittedBytes()+l.getRepeatedBytes() >= limit.memoryBytes {
 		load.Flags |= wire.LoadFull
 	}
 	if l.IsMemoryExceeded() {

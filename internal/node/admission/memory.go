@@ -25,7 +25,7 @@ func (l *Ledger) getNewLogLimit() int64 {
 
 // GetNewSessionLimits returns the values that new sessions may give GetReservedBytes and GetLogBytes.
 func (l *Ledger) GetNewSessionLimits() (reservedBytes, logBytes int64) {
-	return l.getLimits(wire.AdmissionNew).memoryBytes - l.waitingBytes, l.getNewLogLimit() + l.spareLogBytes
+	return l.getLimits(wire.AdmissionNew).memoryBytes - l.waitingBytes - l.getRepeatedBytes(), l.getNewLogLimit() + l.spareLogBytes
 }
 
 // GetKeptLogBytes returns the memory of the logs that cannot be evicted.
@@ -38,6 +38,10 @@ func (l *Ledger) GetReservedBytes() int64 {
 
 // getCommittedBytes adds the turns that wait for memory to GetReservedBytes.
 func (l *Ledger) getCommittedBytes() int64 { return l.GetReservedBytes() + l.waitingBytes }
+
+func (l *Ledger) getRepeatedBytes() int64 {
+	return int64(l.capacity.CountRepeatedBlocks()) * int64(l.capacity.BlockSize)
+}
 
 // IsMemoryExhausted reports whether the node refuses some claims for lack of memory.
 func (l *Ledger) IsMemoryExhausted() bool {

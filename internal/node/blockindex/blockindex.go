@@ -71,6 +71,8 @@ func (l *List) AppendHandles(handles []blockstore.Handle, count int) []blockstor
 type Totals struct {
 	// Listed blocks are in some List, Pinned ones in a pinned List, and Held ones are stored.
 	Listed, Pinned, Held int
+	// Repeated counts a block once for each pinned List beyond its first, up to the limit of SetMaxRepeatCount.
+	Repeated int
 }
 
 // Index is not safe for concurrent use.
@@ -80,6 +82,8 @@ type Index struct {
 	// chains finds each chain by its first key.
 	chains map[wire.BlockKey]*chain
 	totals Totals
+	// maxRepeatCount limits one block's part of Totals.Repeated.
+	maxRepeatCount int
 	// ungroupedCount is the groupCount of the lists without one.
 	ungroupedCount int
 	// dropCount counts the calls of DropBlock, each of which invalidates all cursors.
@@ -97,6 +101,17 @@ func New(tokensPerBlock int, release func(blockstore.Handle)) *Index {
 func ComputeRootKey(tenant, model, fingerprint string) wire.BlockKey {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", tenant, model, fingerprint))
 	return wire.BlockKey(digest[:])
+}
+
+// SetMaxRepeatCount limits how often one block counts in Totals.Repeated. The default is 0.
+func (x *Index) SetMaxRepeatCount(count int) {
+	if count == x.maxRepeatCount {
+		return
+	}
+	x.maxRepeatCount, x.totals.Pinned, x.totals.Repeated = count, 0, 0
+	for _, c := range x.chains {
+		x.addPinned(c, 1)
+	}
 }
 
 // GetTotals returns the numbers of distinct blocks.

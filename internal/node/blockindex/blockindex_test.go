@@ -110,6 +110,9 @@ func (m *model) requireEqualState() {
 	}
 	maps.DeleteFunc(m.held, func(content string, _ blockstore.Block) bool { return !listed[content] })
 	expected := Totals{Listed: len(listed), Pinned: len(pinned), Held: len(m.held)}
+	for _, listCount := range pinned {
+		expected.Repeated += min(listCount-1, m.index.maxRepeatCount)
+	}
 	if actual := m.index.GetTotals(); actual != expected || len(contents) != expected.Listed || len(m.referenced) != expected.Held {
 		m.t.Fatalf("totals are %+v with %d keys and %d references, expected %+v", actual, len(contents), len(m.referenced), expected)
 	}
@@ -145,7 +148,8 @@ func FuzzIndex(f *testing.F) {
 		for _, tenant := range []string{"a", "a", "a", "a", "b"} {
 			m.sessions = append(m.sessions, &modelSession{tenant: tenant})
 		}
-		for range 500 {
+		for step := range 500 {
+			m.index.SetMaxRepeatCount(step / 50 % 4)
 			m.applyRandomOperation()
 			m.requireEqualState()
 		}

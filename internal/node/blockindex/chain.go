@@ -68,7 +68,7 @@ func (x *Index) removeSpan(s span, isPinned bool) {
 		x.totals.Listed--
 		*s.groupCount--
 	}
-	if pinnedLength := s.countPinned(); length < pinnedLength {
+	if pinnedLength := s.sumLongestPinned(1); length < pinnedLength {
 		panic(fmt.Sprintf("chain of %d blocks has pinnedLength %d", length, pinnedLength))
 	}
 	if length == 0 {
@@ -89,25 +89,30 @@ func shortenSlice[T any](elements []T, length int) []T {
 }
 
 func (x *Index) pinSpan(s span) {
-	x.totals.Pinned -= s.countPinned()
+	x.addPinned(s.chain, -1)
 	index, _ := slices.BinarySearch(s.pinnedLengths, s.end-s.start)
 	s.pinnedLengths = slices.Insert(s.pinnedLengths, index, s.end-s.start)
-	x.totals.Pinned += s.countPinned()
+	x.addPinned(s.chain, 1)
 }
 
 func (x *Index) unpinSpan(s span) {
-	x.totals.Pinned -= s.countPinned()
+	x.addPinned(s.chain, -1)
 	index, _ := slices.BinarySearch(s.pinnedLengths, s.end-s.start)
 	s.pinnedLengths = slices.Delete(s.pinnedLengths, index, index+1)
-	x.totals.Pinned += s.countPinned()
+	x.addPinned(s.chain, 1)
 }
 
-// countPinned returns the number of the chain's blocks that some pinned list has.
-func (c *chain) countPinned() int {
-	if len(c.pinnedLengths) == 0 {
-		return 0
+func (x *Index) addPinned(c *chain, sign int) {
+	distinctCount := c.sumLongestPinned(1)
+	x.totals.Pinned += sign * distinctCount
+	x.totals.Repeated += sign * (c.sumLongestPinned(1+x.maxRepeatCount) - distinctCount)
+}
+
+func (c *chain) sumLongestPinned(spanCount int) (sum int) {
+	for _, length := range c.pinnedLengths[max(len(c.pinnedLengths)-spanCount, 0):] {
+		sum += length
 	}
-	return c.pinnedLengths[len(c.pinnedLengths)-1]
+	return sum
 }
 
 func (x *Index) releaseBlock(handle *blockstore.Handle) {

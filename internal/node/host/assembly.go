@@ -80,7 +80,8 @@ func computeCapacity(settings *nodeconfig.Settings, blocks *blockindex.Index, pe
 		Slots: settings.MaxStreams, MemoryBytes: settings.MemoryBytes, BlockSize: settings.Engine.BlockSize, BuddyCount: settings.BuddyCount,
 		LinkStreams: settings.CountLinkStreams(len(peerSet.Partners)), SurvivorShare: peerSet.SurvivorShare,
 		MemoryShare: peerSet.MemoryShare, DomainCount: len(domains), MaxContextTokens: peerSet.MaxContextTokens,
-		EngineCache:       admission.EngineCache{Blocks: settings.CountBlocks(settings.Engine.CacheTokens), RestoreBlocks: settings.CountRestoreBlocks()},
-		CountPinnedBlocks: func() int { return blocks.GetTotals().Pinned },
+		EngineCache:         admission.EngineCache{Blocks: settings.CountBlocks(settings.Engine.CacheTokens), RestoreBlocks: settings.CountRestoreBlocks()},
+		CountPinnedBlocks:   func() int { return blocks.GetTotals().Pinned },
+		CountRepeatedBlocks: func() int { return blocks.GetTotals().Repeated },
 	}
 }

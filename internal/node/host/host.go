@@ -55,6 +55,8 @@ func (h *Host) SetMembers(now clock.Monotonic, members []*wire.Member) {
 	n.Planner.SetPeers(selected)
 	n.Pacer.SetNodeCount(selected.NodeCount)
 	n.Hints.SetMembers(members)
+	// A shared block can end up on every survivor, and the members of its sessions divide those copies.
+	h.blocks.SetMaxRepeatCount(max(selected.NodeCount-2, 0) / (1 + n.Settings.BuddyCount))
 	n.Ledger.SetCapacity(computeCapacity(n.Settings, h.blocks, selected))
 }
 

@@ -82,7 +82,8 @@ func NewNode(nodeCount int) *Node {
 	n.Index = blockindex.New(TokensPerBlock, func(handle blockstore.Handle) { n.Released = append(n.Released, handle) })
 	n.Ledger = admission.NewLedger(admission.Capacity{
 		MemoryBytes: settings.MemoryBytes, BlockSize: BlockSize, BuddyCount: 1, SurvivorShare: 1, MemoryShare: 1,
-		CountPinnedBlocks: func() int { return n.Index.GetTotals().Pinned },
+		CountPinnedBlocks:   func() int { return n.Index.GetTotals().Pinned },
+		CountRepeatedBlocks: func() int { return n.Index.GetTotals().Repeated },
 	})
 	n.Memory = memory.NewManager(settings, n.Index, diskcache.New(0, BlockSize, n.Index, nil), n.Ledger, n.visitContexts)
 	n.Peers = peers.NewTable(&settings.Self, settings.SuspectTimeout, &n.network, &n.network)
