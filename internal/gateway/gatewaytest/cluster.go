@@ -38,6 +38,8 @@ type Cluster struct {
 	Directory *directory.Client
 	// LacksRawSupport clears engine.Info.SupportsRaw in the nodes that start afterwards.
 	LacksRawSupport bool
+	// PrefillRate is the fake.Config.PrefillRate of the nodes that start later.
+	PrefillRate float64
 
 	t            testing.TB
 	endpoints    []string
@@ -82,7 +84,7 @@ func (c *Cluster) StartNode(index int, tokenRate float64, options ...func(*nodec
 	for _, configure := range options {
 		configure(&config)
 	}
-	engine, err := fake.New(fake.Config{BlockSize: BlockSize})
+	engine, err := fake.New(fake.Config{BlockSize: BlockSize, PrefillRate: c.PrefillRate})
 	c.checkError(err)
 	member, err := node.New(node.Config{
 		Session: config, Engine: fingerprintEngine{poisonableEngine{engine, &c.FailedRenderCount, !c.LacksRawSupport}, config.Self.Fingerprint}, Directory: c.openDirectory(), Listener: listener,

@@ -88,9 +88,6 @@ func (h handlers) replayCompaction(writer http.ResponseWriter, request *api.Requ
 	case call.Reply.Turn.IsUnread:
 		call.Close()
 		return cmp.Or(completion.DiscardAbandonedTurn(h.service, request.Tenant, call.Reply), refusal)
-	case call.Reply.Status.LastEventID == 0: // Only a repeated create could confirm the turn.
-		call.Close()
-		return api.NewError(wire.CodeSessionUnavailable, "the summary of the first request with this key has not started")
 	}
 	turn := completion.NewRepeatedTurn(h.service, completion.NewTurnID(request.Tenant, call.Reply), call)
 	request.ReleaseContent()

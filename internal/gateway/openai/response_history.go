@@ -204,6 +204,7 @@ func measureItem(item completion.Item) int {
 
 // readFinishedResponse returns a response and its output, and refuses one that still runs.
 func (h handlers) readFinishedResponse(ctx context.Context, query responseQuery) (*storedResponse, completion.Output, *api.Error) {
+	query.isPoll = true
 	stored, call, err := h.openResponse(ctx, query)
 	if err != nil {
 		return nil, completion.Output{}, err

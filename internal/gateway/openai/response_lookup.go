@@ -21,6 +21,8 @@ type responseQuery struct {
 	needsSource bool
 	// isFromPath is false if a new response refers to the response, which keeps it from expiring.
 	isFromPath bool
+	// isPoll is wire.Request.IsPoll.
+	isPoll bool
 	// isRetry also finds a response that is not stored, but has an idempotency key.
 	isRetry bool
 	// isUnstored reports that the retried request stores nothing, so its turn can end for lack of a reader.
@@ -43,7 +45,7 @@ type storedResponse struct {
 func (q responseQuery) newOperation(kind wire.Operation) (wire.Request, *api.Error) {
 	turn, err := parseID(q.owner, q.pattern, q.id)
 	operation := turn.NewOperation(kind)
-	operation.NeedsSource = q.needsSource
+	operation.NeedsSource, operation.IsPoll = q.needsSource, q.isPoll
 	operation.RenewsSession = !q.isFromPath
 	if q.isRetry {
 		operation.Nonce = 1 // As for a create, the failure of the session is then retryable.

@@ -13,7 +13,7 @@ func newRetryQuery(request *api.Request, isUnstored bool) responseQuery {
 	return responseQuery{owner: request.Tenant, pattern: responseIDPattern, id: formatResponseID(completion.GetKeyedTurnID(request)), needsSource: true, isRetry: true, isUnstored: isUnstored}
 }
 
-// replayKeyedResponse answers request if its idempotency key has a response with output. A
+// replayKeyedResponse answers request if its idempotency key has a response. A
 // repeated create could not: it needs the same input, and the responses or the summary from
 // which that was made may be gone.
 func (h handlers) replayKeyedResponse(writer http.ResponseWriter, request *api.Request, r *responseRequest) (isAnswered bool, err *api.Error) {
@@ -30,10 +30,6 @@ func (h handlers) replayKeyedResponse(writer http.ResponseWriter, request *api.R
 		call.Close()
 		r.savedSummary = stored.newSummaryOutput()
 		return false, completion.DiscardAbandonedTurn(h.service, request.Tenant, call.Reply)
-	case call.Reply.Status.LastEventID == 0:
-		call.Close()
-		r.savedSummary = stored.newSummaryOutput()
-		return false, nil // The first create may still need its confirmation.
 	}
 	stored.turn, stored.large = completion.NewTurnID(request.Tenant, call.Reply), r.saved.large
 	request.ReleaseContent()

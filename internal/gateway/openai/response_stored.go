@@ -62,7 +62,9 @@ func (h handlers) getResponse(writer http.ResponseWriter, request *api.Request) 
 
 // writeResponse sends the current state of the response in the path of request.
 func (h handlers) writeResponse(writer http.ResponseWriter, request *api.Request) *api.Error {
-	stored, call, err := h.openResponse(request.Context(), newPathQuery(request, true))
+	query := newPathQuery(request, true)
+	query.isPoll = true
+	stored, call, err := h.openResponse(request.Context(), query)
 	if err != nil {
 		return err
 	}

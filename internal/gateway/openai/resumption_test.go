@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
@@ -30,6 +31,50 @@ func TestLateDisconnectSparesResumedResponse(t *testing.T) {
 			expectEqual(t, "output tokens", last.Response.Usage.OutputTokens, 100)
 		})
 	}
+}
+
+func TestPollsDoNotSpareDisconnectedResponse(t *testing.T) {
+	t.Parallel()
+	cluster := gatewaytest.StartCluster(t, 3, 100)
+	clients := []testClient{{t: t, url: cluster.StartGateway(nil).URL}, {t: t, url: cluster.StartGateway(nil).URL}}
+	for round := range 10 {
+		reply := clients[0].createResponse(`"stream":true,"max_output_tokens":100000`)
+		id := reply.readEvent().Response.ID
+		var pollers sync.WaitGroup
+		for range 4 {
+			pollers.Go(func() {
+				for start := time.Now(); clients[round%2].sendRequest("GET /v1/responses/"+id, "").readResult(200).Status != "cancelled"; {
+					if time.Since(start) > 10*time.Second {
+						t.Errorf("round %d: the response is not cancelled after 10 s", round)
+						return
+					}
+				}
+			})
+		}
+		time.Sleep(20 * time.Millisecond)
+		reply.Body.Close()
+		if pollers.Wait(); t.Failed() {
+			return
+		}
+	}
+}
+
+// TestRetryBeforeFirstTokenNeedsNoPreviousResponse deletes that response during a prefill of a second.
+func TestRetryBeforeFirstTokenNeedsNoPreviousResponse(t *testing.T) {
+	t.Parallel()
+	cluster := gatewaytest.StartCluster(t, 0, 0)
+	cluster.PrefillRate = 1000
+	for index := range 3 {
+		cluster.StartNode(index, 0)
+	}
+	client := testClient{t: t, url: cluster.StartGateway(nil).URL}
+	previous := client.sendAgentRequest("responses", `"input":"Hi"`).readResult(200)
+	fields := `"input":"` + strings.Repeat("word", 1000) + `","stream":true,` + formatPrevious(previous.ID)
+	first := client.createKeyedResponse(fields)
+	client.sendRequest("DELETE /v1/responses/"+previous.ID, "").readResult(200)
+	retry := client.createKeyedResponse(fields)
+	expectEqual(t, "status of the retry", retry.StatusCode, 200)
+	expectEqual(t, "repeated response", retry.readBody(), first.readBody())
 }
 
 func TestResumptionReadsEachEventOnce(t *testing.T) {

@@ -32,6 +32,8 @@ type Call struct {
 
 	// attached reports that target has sent a successful reply.
 	attached, paused bool
+	// isPoll is the request's wire.Request.IsPoll.
+	isPoll bool
 	// isBulk is the argument of the last Router.Resume.
 	isBulk bool
 	// checked reports that a directory read issued after the start has answered.

@@ -47,6 +47,7 @@ type dispatcher struct {
 func (d *dispatcher) addCall(call *Call) {
 	call.id = d.ids.allocateID()
 	call.route = d.routes.getRoute(call.request.Key)
+	call.isPoll = call.request.IsPoll
 	call.checked = call.request.KeyIsNew || call.getOperation() == wire.OperationCount
 	call.waitingSince = d.links.GetRunTime()
 	call.confirmedAt = d.links.GetTime()

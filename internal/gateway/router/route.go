@@ -31,6 +31,9 @@ func (rt *route) setRecord(record wire.Record) {
 // hasReader reports whether a call reads, or has asked for, the events from after+1 on or later ones.
 func (rt *route) hasReader(after uint64) bool {
 	return slices.ContainsFunc(rt.calls, func(call *Call) bool {
+		if call.isPoll {
+			return false
+		}
 		if call.isAccepted() {
 			return call.cursor >= after
 		}

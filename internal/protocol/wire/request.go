@@ -110,6 +110,8 @@ type Request struct {
 	// IsDisconnect marks a cancel whose client has only closed its connection. That client may have resumed
 	// the turn on another, so the answer is CodeConflict if the turn has a reader.
 	IsDisconnect bool `cbor:"420,keyasint,omitempty"`
+	// IsPoll marks a read that needs the turn's events only if that has ended. It is no reader of a running one.
+	IsPoll bool `cbor:"421,keyasint,omitempty"`
 	// ClaimsTurn makes a status request a FlowConfirm for the turn that follows event After. Unlike a
 	// Flow it is repeated after a failover, and its reply shows that the buddies have the claim.
 	ClaimsTurn bool `cbor:"130,keyasint,omitempty"`

@@ -77,7 +77,7 @@ func (c *Call) NewDeferredReply(reply wire.Reply, index uint64) delivery.Reply {
 	}
 	return delivery.Reply{
 		Gateway: c.Gateway, Message: reply, Index: index, After: after,
-		StartsReader: reply.Code == wire.CodeOK && c.Request.Operation.HasEvents(),
+		StartsReader: reply.Code == wire.CodeOK && c.Request.Operation.HasEvents() && (!c.Request.IsPoll || reply.Turn.DoneID != 0),
 		OnRemove:     c.services.replies.chargeReply(c.GetTenant(), &reply),
 	}
 }
