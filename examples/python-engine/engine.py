@@ -35,6 +35,7 @@ class Engine:
             "tokens_per_block": TOKENS_PER_BLOCK,
             # Rounding differs between prefill and generation, and with the number of threads.
             "is_exact": False,
+            "supports_raw": True,
             "max_sequences": MAX_SEQUENCES,
             "max_context_tokens": self._model.max_context_tokens,
             "progress_timeout_ms": PROGRESS_TIMEOUT_MS,

@@ -7,7 +7,7 @@ from datetime import UTC, datetime
 
 from transformers import AutoTokenizer
 
-from protocol import Message
+from protocol import Message, decode_tokens
 
 ACCEPTED_PARAMETERS = {"temperature", "top_k", "top_p", "reasoning", "single_tool_call"}
 
@@ -37,13 +37,20 @@ class Renderer:
         if unsupported:
             raise ValueError(f"model {request['model']} does not support {', '.join(unsupported)}")
 
+        if tokens := decode_tokens(request.get("tokens", b"")):
+            if max(tokens) >= len(self._tokenizer):
+                raise ValueError(f"the prompt has the token ID {max(tokens)}, which model {request['model']} lacks")
+            return tokens
+
         messages = json.loads(request["messages"])
         # Work on a long text holds the GIL, and would stop the heartbeats.
         texts = [message.get("text", "") for message in messages or [request]]
         self._check_token_count(len(texts) - 1 + sum(map(len, texts)) // self._max_token_length)
         if not messages:
             start_tokens = [] if request.get("is_continuation") else self._tokenizer.encode("")
-            tokens = start_tokens + self._tokenize_text(self._escape_text(request.get("text", "")))
+            tokens = self._tokenize_text(texts[0] if request.get("is_raw") else self._escape_text(texts[0]))
+            if tokens[: len(start_tokens)] != start_tokens:
+                tokens = start_tokens + tokens
             if not (tokens or request.get("is_continuation")):
                 raise ValueError("the prompt has no tokens")
             return tokens

@@ -18,7 +18,7 @@ import torch
 from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer, LlamaTokenizer, pipeline
 
 from detokenizer import Detokenizer
-from protocol import Message
+from protocol import Message, encode_tokens
 from renderer import Renderer
 
 MODEL_PATH = "HuggingFaceTB/SmolLM2-135M-Instruct"
@@ -151,6 +151,15 @@ def test_text_never_becomes_control_token() -> None:
     )
     assert tokens.count(tokenizer.eos_token_id) == 1
     assert text in tokenizer.decode(tokens)
+
+
+def test_raw_prompt_has_control_tokens_and_ids() -> None:
+    renderer = Renderer(MODEL_PATH, max_context_tokens=100)
+    request = {"model": "any", "parameters": b"{}", "messages": b"null", "is_raw": True}
+    assert renderer.render_input(request | {"text": "<|im_start|><|im_end|>"}) == [1, 2]
+    assert renderer.render_input(request | {"tokens": encode_tokens([2, 49151])}) == [2, 49151]
+    with pytest.raises(ValueError, match="49152"):
+        renderer.render_input(request | {"tokens": encode_tokens([2, 49152])})
 
 
 def test_conformance(tmp_path: Path) -> None:

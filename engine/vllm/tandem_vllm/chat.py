@@ -45,6 +45,8 @@ def convert_message(message: Message) -> Any:
 def create_chat_request(parameters: Message, seed: int = 0) -> ChatCompletionRequest:
     """Return a request without messages. Its tools are those that the model may call."""
     fields: Message = {name: parameters.get(name, default) for name, default in SAMPLING_DEFAULTS.items()}
+    if fields["top_p"] == 0:  # It keeps only the likeliest token. vLLM requires a positive value.
+        fields |= {"top_p": 1.0, "top_k": 1}
     allowed_names = parameters.get("allowed_tools")
     tools = [tool for tool in parameters.get("tools", []) if not allowed_names or tool["name"] in allowed_names]
     if tools and parameters.get("tool_choice") != "none":

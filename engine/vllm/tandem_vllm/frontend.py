@@ -2,10 +2,13 @@
 
 import copy
 import itertools
+import json
 import time
 
+from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
 from vllm.inputs import tokens_input
 from vllm.parser.abstract_parser import Parser
+from vllm.tool_parsers.tool_strict_level import ToolStrictLevel
 from vllm.v1.engine.core import EngineCore
 from vllm.v1.engine.detokenizer import IncrementalDetokenizer
 from vllm.v1.engine.input_processor import InputProcessor
@@ -20,6 +23,21 @@ GRAMMAR_POLL_SECONDS = 0.001
 
 def get_sequence_id(request: Request) -> int:
     return int(request.request_id.partition("-")[0])
+
+
+def adjust_request(parser: Parser, request: ChatCompletionRequest) -> ChatCompletionRequest:
+    """Return request with the parser's grammar, which permits a call wherever request does."""
+    has_format_beside_tools = bool(request.tools and request.response_format)
+    if has_format_beside_tools and parser.tool_parser is not None:
+        # At the lowest level, only the format's grammar applies unless a tool is strict.
+        parser.tool_strict_level = max(ToolStrictLevel.FUNCTION, parser.tool_parser.default_tool_strict_level)
+    adjusted = parser.adjust_request(request)
+    assert isinstance(adjusted, ChatCompletionRequest)
+    if has_format_beside_tools and not (adjusted.structured_outputs and adjusted.structured_outputs.structural_tag):
+        raise ValueError(
+            "this model's --tool-call-parser cannot combine tools with this response format; omit one of them"
+        )
+    return adjusted
 
 
 class Frontend:
@@ -39,15 +57,21 @@ class Frontend:
         }
         self._request_numbers = itertools.count()
 
-    def create_turn(self, model: str, parameters: Message, seed: int, prompt: list[int]) -> Turn:
+    def create_turn(self, start: Message, prompt: list[int]) -> Turn:
+        """Return the turn of a start message. A render message has enough fields to validate its parameters."""
+        model, parameters = start["model"], json.loads(start.get("parameters", b"{}"))
         if model not in self._models:
             raise ValueError(f"model is {model!r}, expected one of {self._models}")
-        request = create_chat_request(parameters, seed)
+        request = create_chat_request(parameters, start.get("seed", 0))
         if request.tools and (self._parser_class is None or self._parser_class.tool_parser_cls is None):
             raise ValueError(f"model {model} does not support tools, because its engine has no --tool-call-parser")
         variables = self._processor.renderer.resolve_chat_params(request.build_chat_params()).chat_template_kwargs
         parser = None
-        if self._parser_class is not None and (request.tools or self._parser_class.reasoning_parser_cls):
+        if (
+            self._parser_class is not None
+            and not start.get("is_raw")
+            and (request.tools or self._parser_class.reasoning_parser_cls)
+        ):
             parser = self._parser_class(
                 self._tokenizer,
                 list(request.tools or []),
@@ -55,17 +79,24 @@ class Frontend:
                 chat_template_kwargs=variables,
             )
             parser.set_prompt_token_ids(prompt)
-            adjusted = parser.adjust_request(request)
-            assert isinstance(adjusted, type(request))
-            request = adjusted
+            request = adjust_request(parser, request)
         sampling = request.to_sampling_params(self._model_config.max_model_len - len(prompt), {})
         # A finished request would lose its blocks before their export.
         sampling.ignore_eos = True
-        core_request = self._processor.process_inputs("turn", tokens_input(prompt), sampling, ("generate",))
+        inputs = tokens_input(prompt, cache_salt=start.get("cache_scope"))
+        core_request = self._processor.process_inputs("turn", inputs, sampling, ("generate",))
         core_request.reasoning_ended = request.resolve_reasoning_ended(parser, prompt)
         core_request.reasoning_parser_kwargs = {"chat_template_kwargs": variables}
         detokenizer = IncrementalDetokenizer.from_new_request(self._tokenizer, core_request)
-        return Turn(request, core_request, detokenizer, parser, self._end_tokens, "schema" in parameters)
+        return Turn(
+            request,
+            core_request,
+            detokenizer,
+            parser,
+            self._end_tokens,
+            "schema" in parameters,
+            start.get("max_tokens", 0),
+        )
 
     def create_request(self, sequence_id: int, turn: Turn, tokens: list[int]) -> Request:
         """Return the request as vLLM would hold it after generating up to the end of tokens and preempting it."""

@@ -42,6 +42,12 @@ def hash_weights(model: ModelConfig) -> list[str]:
         return list(threads.map(hash_file, paths))
 
 
+def list_rope_settings(model: ModelConfig) -> list[int]:
+    """Return the engine's settings that change how keys are rotated. LongRoPE selects its factors by max_model_len."""
+    rope_parameters = getattr(model.hf_text_config, "rope_parameters", None)
+    return [model.max_model_len] if "longrope" in str(rope_parameters) else []
+
+
 def hash_json(value: object) -> str:
     return hashlib.sha256(json.dumps(value, sort_keys=True, default=str).encode()).hexdigest()[:24]
 
@@ -68,6 +74,7 @@ def describe_engine(
         # vLLM's CPU kernels pack pages for the instruction set.
         cpu_features if config.device_config.device_type == "cpu" else None,
     ]
+    block_format += list_rope_settings(config.model_config)
     assert config.cache_config.num_gpu_blocks is not None
     return {
         "models": models,
@@ -75,6 +82,7 @@ def describe_engine(
         "block_size": connector.layout.block_size,
         "tokens_per_block": connector.tokens_per_block,
         "is_exact": is_exact,
+        "supports_raw": True,
         "max_sequences": config.scheduler_config.max_num_seqs,
         # vLLM frees a request's blocks at max_model_len, and can be one token ahead of the node.
         "max_context_tokens": config.model_config.max_model_len - 2,

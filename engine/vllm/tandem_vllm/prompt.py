@@ -9,26 +9,34 @@ from typing import Any
 from vllm.renderers import BaseRenderer
 
 from .chat import convert_message, convert_tool, create_chat_request
-from .node import Message
+from .node import Message, decode_tokens
 
 
 class PromptRenderer:
-    """Applies vLLM's chat template. Only the template's own text becomes control tokens."""
+    """Applies vLLM's chat template. Only the template's own text and a raw prompt become control tokens."""
 
-    def __init__(self, renderer: BaseRenderer[Any]) -> None:
+    def __init__(self, renderer: BaseRenderer[Any], embedding_count: int) -> None:
         self._renderer = renderer
         self._tokenizer = renderer.get_tokenizer()
+        self._vocabulary_size = min(embedding_count, len(self._tokenizer))
         names = [token.content for token in self._tokenizer.added_tokens_decoder.values() if token.special]
         self._control_pattern = re.compile("|".join(map(re.escape, names)))
         # The separator splits each control token in a client's text. The parts are tokenized separately.
         self._separator = str(uuid.uuid4().int)
 
-    def render_prompt(self, request: Message, parameters: Message) -> list[int]:
+    def render_prompt(self, request: Message) -> list[int]:
+        if tokens := decode_tokens(request.get("tokens", b"")):
+            if max(tokens) >= self._vocabulary_size:
+                last_id = self._vocabulary_size - 1
+                raise ValueError(f"the prompt has the token ID {max(tokens)}, but this model's IDs end at {last_id}")
+            return tokens
         if messages := json.loads(request["messages"]):
             date = datetime.fromtimestamp(request.get("date", 0), UTC)
-            return self._tokenize_text(self._apply_template(messages, parameters, date))
+            return self._tokenize_text(self._apply_template(messages, json.loads(request["parameters"]), date))
         start_tokens: list[int] = [] if request.get("is_continuation") else self._tokenizer.encode("")
-        return start_tokens + self._tokenize_text(self._escape_strings(request.get("text", "")))
+        text = request.get("text", "")
+        tokens = self._tokenize_text(text if request.get("is_raw") else self._escape_strings(text))
+        return tokens if tokens[: len(start_tokens)] == start_tokens else start_tokens + tokens
 
     def _apply_template(self, messages: list[Message], parameters: Message, date: datetime) -> str:
         tools = [convert_tool(tool) for tool in parameters.get("tools", []) if not tool.get("in_messages")]

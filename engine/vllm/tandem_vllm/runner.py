@@ -1,6 +1,5 @@
 """Executes the node's commands, and steps vLLM."""
 
-import json
 import sys
 import time
 from collections.abc import Callable
@@ -80,8 +79,7 @@ class Runner:
 
     def _replay_turn(self, start: Message, tokens: list[int]) -> Turn:
         output_start = start.get("output_start", 0)
-        parameters = json.loads(start.get("parameters", b"{}"))
-        turn = self._frontend.create_turn(start["model"], parameters, start.get("seed", 0), tokens[:output_start])
+        turn = self._frontend.create_turn(start, tokens[:output_start])
         for token in tokens[output_start:]:
             turn.decode_token(token)
         return turn

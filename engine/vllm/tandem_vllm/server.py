@@ -60,12 +60,13 @@ def serve_node(node: Node, arguments: Namespace) -> NoReturn:
         threading.Thread(target=exit_with_worker, args=(core.model_executor,), daemon=True).start()
     frontend = Frontend(core, InputProcessor(config, renderer), parser_class, models)
     runner = Runner(node, core, frontend, windows)
-    prompts = PromptRenderer(renderer)
+    prompts = PromptRenderer(renderer, config.model_config.get_vocab_size())
     connector = core.scheduler.get_kv_connector()
     assert isinstance(connector, TandemConnector)
 
     # The first grammar indexes the vocabulary, which would otherwise delay a takeover and the heartbeats.
-    frontend.create_request(0, frontend.create_turn(models[0], {"schema": {"type": "object"}}, 0, [0]), [0])
+    warmup = {"model": models[0], "parameters": json.dumps({"schema": {"type": "object"}})}
+    frontend.create_request(0, frontend.create_turn(warmup, [0]), [0])
     # A full collection of vLLM's objects would also delay the heartbeats.
     gc.freeze()
     node.send_hello(describe_engine(core, connector, models, renderer.get_tokenizer().get_vocab(), arguments.exact))
@@ -96,10 +97,9 @@ def route_requests(node: Node, runner: Runner, prompts: PromptRenderer, frontend
 
 def answer_render(node: Node, prompts: PromptRenderer, frontend: Frontend, request: Message) -> None:
     try:
-        parameters = json.loads(request["parameters"])
         # Invalid parameters must fail here: at a start, they would count as a failure of the engine.
-        frontend.create_turn(request["model"], parameters, 0, [0])
-        tokens = prompts.render_prompt(request, parameters)
+        frontend.create_turn(request, [0])
+        tokens = prompts.render_prompt(request)
         if not tokens and not request.get("is_continuation"):
             raise ValueError("the prompt is empty")
     except Exception as error:

@@ -4,6 +4,7 @@ from enum import IntEnum
 
 from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
 from vllm.parser.abstract_parser import Parser
+from vllm.tool_parsers.utils import partial_tag_overlap
 from vllm.v1.engine import EngineCoreRequest
 from vllm.v1.engine.detokenizer import IncrementalDetokenizer
 
@@ -32,6 +33,7 @@ class Turn:
         parser: Parser | None,
         end_tokens: set[int],
         has_schema: bool,
+        max_tokens: int,
     ) -> None:
         self.core_request = core_request
         self._chat_request = chat_request
@@ -40,19 +42,25 @@ class Turn:
         self._end_tokens = end_tokens
         self._has_schema = has_schema
         self._call_count = 0
+        self._remaining_count = max_tokens
+        self._released_text = ""
+        self._is_reasoning = False
 
     def decode_token(self, token: int) -> Message:
         """Return the fields of the token message."""
         is_last = token in self._end_tokens
+        self._remaining_count -= 1
+        releases_all = is_last or self._remaining_count == 0
         self._detokenizer.update([token], stop_terminated=is_last)
         text = self._detokenizer.get_next_output_text(finished=is_last, delta=True)
         deltas: list[tuple[DeltaKind, str | None]] = []
         if self._parser is not None:
             prompt = self.core_request.prompt_token_ids
-            parsed = self._parser.parse_delta(text, [token], self._chat_request, prompt, finished=is_last)
+            parsed = self._parser.parse_delta(text, [token], self._chat_request, prompt, finished=releases_all)
             text = ""
             if parsed is not None:
                 text = parsed.content or ""
+                self._is_reasoning = bool(parsed.reasoning)
                 deltas.append((DeltaKind.REASONING, parsed.reasoning))
                 for function in (call.function for call in parsed.tool_calls if call.function):
                     if function.name and self._call_count and not self._chat_request.parallel_tool_calls:
@@ -60,6 +68,9 @@ class Turn:
                         break
                     self._call_count += bool(function.name)
                     deltas += [(DeltaKind.TOOL_NAME, function.name), (DeltaKind.TOOL_ARGUMENTS, function.arguments)]
+            self._released_text += text
+            if releases_all:
+                text += self._find_withheld_text(self._parser)
             if self._has_schema and text.strip() and not self._call_count:
                 # The answer is a document, whose strings can contain the parser's tags. Release what it holds back.
                 text += self._detokenizer.get_next_output_text(finished=is_last, delta=False).rpartition(text)[2]
@@ -69,3 +80,13 @@ class Turn:
         if is_last:
             fields["finish"] = (Finish.TOOL_CALLS if self._call_count else Finish.STOP).value
         return fields
+
+    def _find_withheld_text(self, parser: Parser) -> str:
+        """Return the end of the answer that resembles the start of a call. Some parsers never release it."""
+        tag = getattr(parser.tool_parser, "tool_call_start_token", None)
+        is_constrained = self._has_schema or self._chat_request.tool_choice != "auto"
+        if not tag or is_constrained or self._call_count or self._is_reasoning:
+            return ""
+        output = self._detokenizer.get_next_output_text(finished=True, delta=False)
+        suffix = output[len(output) - partial_tag_overlap(output, tag) :]
+        return "" if self._released_text.endswith(suffix) else suffix

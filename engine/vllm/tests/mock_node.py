@@ -22,6 +22,8 @@ STAGING_SIZE = 32 << 20
 class MockSequence:
     prompt: list[int]
     parameters: Message
+    # Further fields of the start message.
+    start_fields: Message = field(default_factory=dict)
     # The token messages of the turn.
     outputs: list[Message] = field(default_factory=list)
     blocks: list[bytes] = field(default_factory=list)
@@ -86,9 +88,9 @@ class MockNode:
             if (message := self._receive_message())["type"] != "heartbeat":
                 self._handle_message(message)
 
-    def render_input(self, parameters: Message, messages: list[Message] | None = None, text: str = "") -> Message:
+    def render_input(self, parameters: Message, messages: list[Message] | None = None, **fields: object) -> Message:
         encoded = {"parameters": json.dumps(parameters).encode(), "messages": json.dumps(messages).encode()}
-        self._send_message("render", id=1, model="smollm2", text=text, **encoded)
+        self._send_message("render", id=1, model="smollm2", **encoded, **fields)
         while (reply := self._receive_message())["type"] != "rendered":
             assert reply["type"] == "heartbeat"
         return reply | {"tokens": decode_tokens(reply.get("tokens", b""))}
@@ -115,6 +117,7 @@ class MockNode:
             tokens=encode_tokens(sequence.list_tokens()),
             output_start=len(sequence.prompt),
             block_count=len(sequence.blocks),
+            **sequence.start_fields,
         )
 
     def generate_tokens(self, output_count: int, *sequences: MockSequence) -> None:

@@ -9,7 +9,7 @@ import pytest
 from common import ANSWER, MODEL_DIRECTORY, QUESTION, SCHEMA
 from mock_node import MockNode, MockSequence, start_engine
 
-from tandem_vllm.node import Message
+from tandem_vllm.node import Message, encode_tokens
 from tandem_vllm.turn import DeltaKind, Finish
 
 CACHE_TOKENS = 768
@@ -117,6 +117,41 @@ def test_call_tag_inside_document_is_text(node: MockNode) -> None:
     node.run_sequences(60, reference)
     assert json.loads('{"' + reference.join_text()) == document
     assert reference.outputs[-1]["finish"] == Finish.STOP
+
+
+@pytest.mark.parametrize("is_strict", [False, True])
+def test_format_beside_tools_permits_a_call(node: MockNode, is_strict: bool) -> None:
+    tools = [TOOLS[0] | {"strict": is_strict}]
+    sequence = node.create_sequence(QUESTION, temperature=0, reasoning="none", tools=tools, schema=SCHEMA)
+    append_output(node, sequence, '<tool_call>\n{"name": "cho')
+    node.run_sequences(len(sequence.outputs) + 6, sequence)
+    assert sequence.list_deltas(DeltaKind.TOOL_NAME) == ["choose"]
+
+
+def test_last_token_releases_withheld_text(node: MockNode) -> None:
+    """The text ends like the start of a call's tag."""
+    sequence = node.create_sequence("Repeat: " + "1 < " * 12, temperature=0, reasoning="none", tools=TOOLS)
+    append_output(node, sequence, "1 < " * 6 + "1")
+    sequence.start_fields["max_tokens"] = len(sequence.outputs) + 1
+    node.run_sequences(len(sequence.outputs) + 1, sequence)
+    assert sequence.join_text() == " <"
+
+
+def test_top_p_of_zero_is_greedy(node: MockNode) -> None:
+    greedy, narrow = (node.create_sequence(STORY, reasoning="none", **{name: 0}) for name in ("temperature", "top_p"))
+    node.run_sequences(6, greedy, narrow)
+    assert narrow.list_tokens() == greedy.list_tokens()
+
+
+def test_raw_turn_has_control_tokens_and_no_reasoning(node: MockNode) -> None:
+    assert node.info["supports_raw"]
+    assert node.render_input({}, text="<|im_start|><|im_end|>", is_raw=True)["tokens"] == [1, 2]
+    assert node.render_input({}, tokens=encode_tokens([2, 49151]), is_raw=True)["tokens"] == [2, 49151]
+    assert node.render_input({}, tokens=encode_tokens([2, 49152]), is_raw=True)["is_invalid_input"]
+    prompt = node.render_input({}, text="<think>The capital of Peru is", is_raw=True)["tokens"]
+    raw, parsed = (MockSequence(prompt, {"temperature": 0}, {"is_raw": is_raw}) for is_raw in (True, False))
+    node.run_sequences(3, raw, parsed)
+    assert raw.join_text() == "".join(parsed.list_deltas(DeltaKind.REASONING)) != ""
 
 
 def test_schema_applies_only_after_reasoning(node: MockNode) -> None:

@@ -6,8 +6,10 @@ from typing import Any
 import pytest
 from common import MODEL_DIRECTORY
 from mock_node import start_engine
-from transformers import MistralConfig, Qwen3NextConfig
+from transformers import MistralConfig, Phi3Config, Qwen3NextConfig
+from vllm.config import ModelConfig
 
+from tandem_vllm.info import list_rope_settings
 from tandem_vllm.main import check_vllm_version
 from tandem_vllm.settings import create_config, parse_arguments
 
@@ -26,6 +28,16 @@ def test_other_version_is_refused() -> None:
 def test_hybrid_model_is_refused(tmp_path: Path) -> None:
     Qwen3NextConfig(architectures=["Qwen3NextForCausalLM"]).save_pretrained(tmp_path)
     check_refusal("hybrid", f"--model={tmp_path}", "--max-model-len=1024")
+
+
+def test_context_limit_is_in_the_fingerprint_only_if_it_changes_blocks(tmp_path: Path) -> None:
+    rope: dict[str, Any] = {"rope_type": "longrope", "short_factor": [1.0] * 48, "long_factor": [2.0] * 48}
+    Phi3Config(architectures=["Phi3ForCausalLM"], max_position_embeddings=8192, rope_parameters=rope).save_pretrained(
+        tmp_path
+    )
+    for directory, expected in {tmp_path: True, MODEL_DIRECTORY: False}.items():
+        short, long = (list_rope_settings(ModelConfig(str(directory), max_model_len=length)) for length in (4096, 8192))
+        assert (short != long) == expected
 
 
 def test_sliding_window_is_refused(tmp_path: Path, capfd: pytest.CaptureFixture[str]) -> None:
