@@ -28,8 +28,8 @@ const (
 // lag by 256 tokens, so a block must be complete and published well before that.
 const MaxTokensPerBlock = 128
 
-// ErrInvalidInput marks an error of Render that the client's request caused. The
-// client receives the error's text with status 400.
+// ErrInvalidInput marks an error of Render or an Event.Err that the client's request caused. The
+// client receives the error's text, with status 400 unless its stream has started.
 var ErrInvalidInput = errors.New("invalid input")
 
 // ErrContextTooLarge is the ErrInvalidInput of an input that Render has not tokenized, because it
@@ -245,7 +245,8 @@ type Event struct {
 	State []byte
 
 	// Err is set with an EventClosed that no CommandClose asked for. The session
-	// then continues on another node, and ends if it keeps failing.
+	// then continues on another node, and ends if it keeps failing. With ErrInvalidInput,
+	// the turn ends at once and the engine counts as healthy.
 	Err error
 }
 

@@ -7,8 +7,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-
-	"github.com/caldera-inference/tandem/engine"
 )
 
 // The model names.
@@ -27,7 +25,7 @@ var models = []string{Model, RandomModel, AgentModel}
 
 func checkModel(model string) error {
 	if !slices.Contains(models, model) {
-		return fmt.Errorf("%w: model %q is not one of %q", engine.ErrInvalidInput, model, models)
+		return fmt.Errorf("model %q is not one of %q", model, models)
 	}
 	return nil
 }

@@ -36,7 +36,7 @@ var promptPool = sync.Pool{New: func() any { return new(prompt) }}
 // RenderInput is Engine.Render, which depends on no setting.
 func RenderInput(input engine.Input) ([]uint32, error) {
 	if err := checkModel(input.Model); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", engine.ErrInvalidInput, err)
 	}
 	if err := checkParameters(input.Model, input.Parameters); err != nil {
 		return nil, err

@@ -203,6 +203,10 @@ func (h *callHandler) HandleEvent(id uint64, entry *wire.Entry) {
 			h.HandleError(wire.CodeRestoreFailed, "no engine could continue the turn")
 			return
 		}
+		if entry.Done.Abandonment == wire.AbandonmentInvalidInput {
+			h.HandleError(wire.CodeInvalidRequest, fmt.Sprintf("%s; the turn has ended with event %d", entry.Done.Refusal, id))
+			return
+		}
 		if entry.Done.Abandonment == wire.AbandonmentEngineRemoved {
 			code := wire.CodeRestoreFailed
 			// A session with a later turn does not fail, so its idempotency key keeps this turn.

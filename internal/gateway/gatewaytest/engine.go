@@ -8,10 +8,14 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/engine/fake"
 )
 
 // PoisonSeed is the seed of a turn that fails on every engine of a Cluster.
 const PoisonSeed = 0xbad5eed
+
+// InvalidSeed is the seed of a turn that every engine of a Cluster refuses only at its start.
+const InvalidSeed = 0xbad1
 
 // SlowPrompt is a prompt for whose rendering every engine of a Cluster needs slowRenderDuration.
 const (
@@ -51,11 +55,16 @@ func (e poisonableEngine) Render(ctx context.Context, input engine.Input) ([]uin
 
 func (e poisonableEngine) Send(commands []engine.Command) {
 	for index, command := range commands {
-		if command.Kind == engine.CommandStart && command.Sequence.Seed == PoisonSeed {
-			commands = slices.Clone(commands)
-			commands[index].Sequence = new(*command.Sequence)
-			commands[index].Sequence.Model = "unknown"
+		if command.Kind != engine.CommandStart || (command.Sequence.Seed != PoisonSeed && command.Sequence.Seed != InvalidSeed) {
+			continue
 		}
+		changed := *command.Sequence
+		changed.Model = "unknown"
+		if changed.Seed == InvalidSeed {
+			changed.Model, changed.Parameters = fake.AgentModel, []byte("{")
+		}
+		commands = slices.Clone(commands)
+		commands[index].Sequence = &changed
 	}
 	e.Engine.Send(commands)
 }

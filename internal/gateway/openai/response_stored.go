@@ -75,7 +75,7 @@ func (h handlers) writeResponse(writer http.ResponseWriter, request *api.Request
 		return nil
 	}
 	output, err := completion.CollectOutput(request.Context(), call, stored.metadata.Options.Stop)
-	if err != nil && err.Code == wire.CodeRestoreFailed {
+	if err != nil && (err.Code == wire.CodeRestoreFailed || err.Code == wire.CodeInvalidRequest) {
 		failed := stored.formatFailed(output, err)
 		failed.Usage = nil // Only a done event states it.
 		api.WriteJSON(writer, failed)

@@ -77,10 +77,11 @@ func (c *Constraint) StartToken(ctx context.Context) { c.rules.SetBudget(ctx, ma
 
 // GetError returns nil unless the work for a token has ended early. No result is valid after that.
 func (c *Constraint) GetError() error {
-	if err := c.rules.GetError(); err != nil {
-		return fmt.Errorf("apply the JSON schemas to a token: %w", err)
+	err := c.rules.GetError()
+	if err == nil || errors.Is(err, context.Canceled) {
+		return err
 	}
-	return nil
+	return fmt.Errorf("%w: apply the JSON schemas to a token: %w", engine.ErrInvalidInput, err)
 }
 
 // AllowsText reports whether the output may continue with text.

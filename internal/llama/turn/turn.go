@@ -20,6 +20,8 @@ import (
 
 var tags = []string{vocabulary.ReasoningStart, vocabulary.ReasoningEnd, vocabulary.CallStart, vocabulary.CallEnd}
 
+var errUnspellable = fmt.Errorf("%w: no token of the model's vocabulary continues the JSON schema", engine.ErrInvalidInput)
+
 // Factory makes the turns of one model. It is safe for concurrent use.
 type Factory struct {
 	vocabulary *vocabulary.Vocabulary
@@ -128,7 +130,7 @@ func (t *Turn) DrawToken(ctx context.Context, logits []float32) (*engine.Event, 
 	}
 	token, isFound = t.sampler.DrawToken(logits, t.position, 1)
 	if !isFound {
-		return nil, cmp.Or(t.constraint.GetError(), errors.New("no token of the model's vocabulary continues the JSON schema"))
+		return nil, cmp.Or(t.constraint.GetError(), errUnspellable)
 	}
 	return t.addToken(token)
 }

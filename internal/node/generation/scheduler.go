@@ -203,7 +203,7 @@ func (s *Scheduler) HandleOutput(now clock.Running, output *Output) (*Sequence, 
 	}
 	if err != nil {
 		s.CloseSequence(sequence)
-		s.health.needsProbe = true
+		s.health.needsProbe = s.health.needsProbe || !errors.Is(err, engine.ErrInvalidInput)
 	}
 	if sequence.UID == 0 {
 		s.handleProbeOutput(now, output, err)

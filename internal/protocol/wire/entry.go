@@ -71,6 +71,8 @@ type Done struct {
 	// State is the engine's state, if the turn has a Source; see Request.State.
 	State       []byte
 	Abandonment Abandonment
+	// Refusal is the engine's message for AbandonmentInvalidInput.
+	Refusal string
 }
 
 // Turn is the request that starts a turn. See Request for most of its fields.
@@ -180,6 +182,9 @@ func (e *Entry) Encode(buffer []byte) []byte {
 		if done.Abandonment != AbandonmentNone {
 			buffer = append(buffer, byte(done.Abandonment))
 		}
+		if done.Abandonment == AbandonmentInvalidInput {
+			buffer = appendBytes(buffer, done.Refusal)
+		}
 	case EntryTurn:
 		buffer = append(buffer, appendCBOR(nil, e.Turn)...)
 		for _, patch := range [...]Patch{e.Turn.Context, e.Turn.Parameters, e.Turn.Source} {
@@ -262,9 +267,12 @@ func (e *Entry) decodeAnyKind(data []byte) ([]byte, error) {
 	case EntryErase:
 		e.TurnIndex = d.readInt()
 	case EntryDone:
-		e.Done = Done{FinishReason(d.readByte()), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readBytes(), AbandonmentNone}
+		e.Done = Done{FinishReason(d.readByte()), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readBytes(), AbandonmentNone, ""}
 		if len(d.data) > 0 {
 			e.Done.Abandonment = Abandonment(d.readByte())
+		}
+		if e.Done.Abandonment == AbandonmentInvalidInput {
+			e.Done.Refusal = string(d.readBytes())
 		}
 		if e.Done.Reason > FinishToolCalls {
 			e.Done.Reason = FinishStop // a reason of a later protocol version

@@ -35,6 +35,8 @@ const (
 	AbandonmentEngineRemoved
 	// AbandonmentUnread ends a turn with LifetimeReplayable that has had no reader for the abandon timeout.
 	AbandonmentUnread
+	// AbandonmentInvalidInput ends a turn whose request the engine has refused while it ran; see Done.Refusal.
+	AbandonmentInvalidInput
 )
 
 // IsBilled reports whether the turn that d ends is billed, which it is unless a fault has ended it.

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -20,7 +21,7 @@ const (
 	// OutcomePrefill has added at most blocks and their checksums.
 	OutcomePrefill Outcome = iota
 	OutcomeToken
-	// OutcomeFinished has added the turn's last token and its done event.
+	// OutcomeFinished has added the turn's last token, if any, and its done event.
 	OutcomeFinished
 	OutcomeFailed
 )
@@ -41,6 +42,10 @@ func (r *Runner) HandleOutput(output *generation.Output, err error) Outcome {
 	}
 	if len(output.Blocks) > 0 && mismatch == nil {
 		r.storeBlocks(output.Blocks)
+	}
+	if errors.Is(err, engine.ErrInvalidInput) && r.log.IsRunning() {
+		r.appendDone(wire.Done{Reason: wire.FinishCancelled, Abandonment: wire.AbandonmentInvalidInput, Refusal: engine.TruncateError(err).Error()})
+		return OutcomeFinished
 	}
 	if err != nil && r.log.IsRunning() {
 		r.reporter.ReportEvent(telemetry.EventEngineFailed, telemetry.Cause(err.Error()))

@@ -201,17 +201,18 @@ func (r *Runner) StartTurn(state []byte) {
 }
 
 // FinishTurn appends the done event of the running turn.
-func (r *Runner) FinishTurn(reason wire.FinishReason) { r.appendDone(reason, wire.AbandonmentNone) }
+func (r *Runner) FinishTurn(reason wire.FinishReason) { r.appendDone(wire.Done{Reason: reason}) }
 
 // CancelTurn is FinishTurn with wire.FinishCancelled.
-func (r *Runner) CancelTurn(cause wire.Abandonment) { r.appendDone(wire.FinishCancelled, cause) }
+func (r *Runner) CancelTurn(cause wire.Abandonment) {
+	r.appendDone(wire.Done{Reason: wire.FinishCancelled, Abandonment: cause})
+}
 
-func (r *Runner) appendDone(reason wire.FinishReason, cause wire.Abandonment) {
+// appendDone completes done with the turn's token counts and state.
+func (r *Runner) appendDone(done wire.Done) {
 	turn := r.log.GetLastTurn()
-	done := wire.Done{
-		Reason: reason, Abandonment: cause, InputTokens: turn.InputTokens, CachedTokens: turn.CachedTokens,
-		OutputTokens: r.log.CountOutputTokens(), ContextTokens: len(r.log.GetTokens()),
-	}
+	done.InputTokens, done.CachedTokens = turn.InputTokens, turn.CachedTokens
+	done.OutputTokens, done.ContextTokens = r.log.CountOutputTokens(), len(r.log.GetTokens())
 	if turn.HasSource {
 		done.State = r.state
 	}
