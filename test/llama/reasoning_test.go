@@ -1,24 +1,13 @@
 package llama
 
 import (
-	"bytes"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/caldera-inference/tandem/internal/llama/llamatest"
 )
 
 // writeReasoningModel returns the path of the trained model with </think> in its chat template.
 func writeReasoningModel(t *testing.T) string {
-	content, err := os.ReadFile(llamatest.GetModelPath(t, llamatest.TrainedModel))
-	mustSucceed(t, err)
-	// Both texts have the same length.
-	content = bytes.Replace(content, []byte("trained by Hugging Face"), []byte("</think>               "), 1)
-	path := filepath.Join(t.TempDir(), "reasoning.gguf")
-	mustSucceed(t, os.WriteFile(path, content, 0o600))
-	return path
+	return writeModelWithTemplate(t, "reasoning", "{# </think> #}")
 }
 
 // TestTextCompletionEndsInsideReasoning relies on the greedy tokens "\n", "The" and " answer".

@@ -6,13 +6,14 @@ import signal
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
+from functools import partial
 from typing import Any
 
 import anthropic
 import openai
 import pytest
 from cluster import Cluster, get_engine_pid, start_cluster, wait_until
-from common import QUESTION, SCHEMA
+from common import MODEL_DIRECTORY, QUESTION, SCHEMA
 
 ANSWER = {"animal": "the émeu, the okapi, the ibis and " * 4}
 LONG_SCHEMA = SCHEMA | {"properties": {"animal": {"enum": [ANSWER["animal"]]}}}
@@ -24,6 +25,14 @@ REQUEST: dict[str, Any] = {
 }
 CLUSTER_SIZE = 5
 PROMISED_PAUSE_SECONDS = 3
+BLOCK_TOKENS = 32
+# Many templates require alternating roles, and refuse any system message but the first.
+ROLE_CHECK = (
+    "{% for m in messages[1:] if m.role != 'tool' %}"
+    "{% if m.role == 'system' %}{{ raise_exception('late system message') }}{% endif %}{% endfor %}"
+    "{% for a in messages[:-1] %}{% if a.role != 'tool' and a.role == messages[loop.index].role %}"
+    "{{ raise_exception('roles must alternate') }}{% endif %}{% endfor %}"
+)
 
 # It returns the ID of the session, and the parts of the answer.
 type StreamStarter = Callable[[str], tuple[str, Iterator[str | None]]]
@@ -33,6 +42,8 @@ type StreamStarter = Callable[[str], tuple[str, Iterator[str | None]]]
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     # The cache holds one turn of the longest context.
     arguments = ["--tool-call-parser=hermes", "--max-model-len=2048", "--num-gpu-blocks-override=65"]
+    template = json.loads((MODEL_DIRECTORY / "tokenizer_config.json").read_text())["chat_template"]
+    arguments.append(f"--chat-template={ROLE_CHECK}{template}")
     with start_cluster(tmp_path_factory.mktemp("cluster"), [f"--nodes={CLUSTER_SIZE}"], arguments) as started:
         yield started
 
@@ -77,6 +88,37 @@ def check_stream_survives(
     assert max(gaps) < PROMISED_PAUSE_SECONDS
     assert cluster.sum_metric("tandem_node_tokens_generated_total") > generated_count
     return owner
+
+
+def test_conversations_reach_a_strict_template(cluster: Cluster) -> None:
+    client = create_openai_client(cluster.url)
+
+    def check_cache_hit(first: list[Any], second: list[Any]) -> None:
+        """Require the prompt of second to start with that of first."""
+        create = partial(client.chat.completions.create, model="smollm2", max_tokens=1)
+        earlier, later = (create(messages=messages).usage for messages in (first, second))
+        assert earlier and later and later.prompt_tokens_details
+        assert (later.prompt_tokens_details.cached_tokens or 0) >= earlier.prompt_tokens - BLOCK_TOKENS
+
+    padding = " and so on" * BLOCK_TOKENS
+    question, answer = {"role": "user", "content": "Name a river."}, {"role": "assistant", "content": "The Nile."}
+    calls = [{"id": name, "type": "function", "function": {"name": "get", "arguments": "{}"}} for name in "ab"]
+    results = [{"role": "tool", "tool_call_id": name, "content": name + padding} for name in "ab"]
+    start: list[Any] = [question, {"role": "assistant", "tool_calls": calls}]
+    check_cache_hit(start + results, start + results[::-1])
+
+    parts = [{"type": "text", "text": "12"}, {"type": "text", "text": padding}]
+    check_cache_hit([{"role": "user", "content": "12\n" + padding}], [{"role": "user", "content": parts}])
+
+    for role in ("developer", "system"):
+        start = [{"role": role, "content": "Be brief."}, {"role": "user", "content": role + padding}]
+        check_cache_hit(start, [*start, answer, question, {"role": role, "content": "Be long."}, question])
+
+    # A compaction asks for its summary in a further message of the user.
+    start = [question, answer, {"role": "developer", "content": "Be brief."}, question]
+    compaction = client.responses.compact(model="smollm2", input=start, extra_body={"temperature": 0})
+    start = [item.to_dict() for item in compaction.output]
+    client.responses.create(model="smollm2", input=[*start, question], max_output_tokens=1)
 
 
 def test_cache_is_reserved_for_takeovers(cluster: Cluster) -> None:

@@ -24,7 +24,9 @@ func inlineTools(messages []message, tools []engine.Tool, escapeText func(string
 			messages = messages[1:]
 		}
 		if len(lines) > 0 {
-			result = append(result, message{Role: engine.RoleUser, Text: strings.Join(lines, "\n")})
+			current = message{Role: engine.RoleUser}
+			current.Text, messages = appendUserText(strings.Join(lines, "\n"), messages)
+			result = append(result, current)
 			continue
 		}
 		if current.Text != "" {
@@ -61,45 +63,19 @@ func describeTools(tools []engine.Tool, escapeText func(string) string) string {
 	return text.String()
 }
 
-// inlineSystemMessages joins each system message from firstIndex on with the user's
-// adjacent text, for a template that would reject or omit it.
-func inlineSystemMessages(messages []message, firstIndex int) []message {
-	result := slices.Clone(messages[:firstIndex])
-	for rest := messages[firstIndex:]; len(rest) > 0; {
-		var texts []string
-		hasSystem := false
-		for _, current := range rest {
-			if current.Role != engine.RoleSystem && current.Role != engine.RoleUser {
-				break
-			}
-			texts = append(texts, current.Text)
-			hasSystem = hasSystem || current.Role == engine.RoleSystem
-		}
-		count := max(len(texts), 1)
-		if hasSystem {
-			result = append(result, message{Role: engine.RoleUser, Text: strings.Join(texts, "\n\n")})
-		} else {
-			result = append(result, rest[:count]...)
-		}
-		rest = rest[count:]
+// inlineSystemMessage makes a leading system message a part of the user's first, for a template without that role.
+func inlineSystemMessage(messages []message) []message {
+	if messages[0].Role != engine.RoleSystem {
+		return messages
 	}
-	return result
+	text, rest := appendUserText(messages[0].Text, messages[1:])
+	return append([]message{{Role: engine.RoleUser, Text: text}}, rest...)
 }
 
-// joinUserMessages joins adjacent messages of the user, such as a summary and a question, for a
-// template whose roles must alternate.
-func joinUserMessages(messages []message) (result []message) {
-	for len(messages) > 0 {
-		current := messages[0]
-		var texts []string
-		for len(texts) < len(messages) && messages[len(texts)].Role == engine.RoleUser {
-			texts = append(texts, messages[len(texts)].Text)
-		}
-		if len(texts) > 1 {
-			current = message{Role: engine.RoleUser, Text: strings.Join(texts, "\n\n")}
-		}
-		result = append(result, current)
-		messages = messages[max(len(texts), 1):]
+// appendUserText moves the first of messages to the end of text if it is the user's, so that the roles still alternate.
+func appendUserText(text string, messages []message) (string, []message) {
+	if len(messages) == 0 || messages[0].Role != engine.RoleUser {
+		return text, messages
 	}
-	return result
+	return text + "\n\n" + messages[0].Text, messages[1:]
 }

@@ -21,7 +21,7 @@ type Renderer struct {
 	// templateError is the reason why the model accepts no messages.
 	templateError error
 	// These report what the template can render.
-	hasTools, hasReasoning, hasFirstSystemMessage, hasLaterSystemMessages, hasAdjacentUserMessages bool
+	hasTools, hasReasoning, hasSystemRole bool
 }
 
 // NewRenderer returns a renderer for the Jinja source of a chat template. If the
@@ -45,10 +45,7 @@ func NewRenderer(tokens *vocabulary.Vocabulary, source string, maxContextTokens 
 func (r *Renderer) probeTemplate() {
 	system := message{Role: engine.RoleSystem, Text: "probe instruction"}
 	user := message{Role: engine.RoleUser, Text: "probe question"}
-	assistant := message{Role: engine.RoleAssistant, Text: "probe answer"}
-	r.hasFirstSystemMessage = r.template.rendersText([]message{system, user}, engine.Parameters{}, system.Text)
-	r.hasLaterSystemMessages = r.template.rendersText([]message{user, assistant, system, user}, engine.Parameters{}, system.Text)
-	r.hasAdjacentUserMessages = r.template.rendersText([]message{user, user}, engine.Parameters{})
+	r.hasSystemRole = r.template.rendersText([]message{system, user}, engine.Parameters{}, system.Text)
 
 	tool := engine.Tool{Name: "probe", Description: "probe description"}
 	call := engine.ToolCall{ID: "probecall", Name: tool.Name, Arguments: `{"a": 1}`}
@@ -105,7 +102,7 @@ func (r *Renderer) renderConversation(input engine.Input) (string, error) {
 			source = extractReasoning(source)
 		}
 		source.Text = r.tokenizer.escapeText(source.Text)
-		if source.Role == engine.RoleDeveloper {
+		if source.Role == engine.RoleDeveloper { // A gateway of the last release sends it, and many templates would omit it.
 			source.Role = engine.RoleSystem
 		}
 		messages[index] = message(source)
@@ -116,13 +113,8 @@ func (r *Renderer) renderConversation(input engine.Input) (string, error) {
 		messages = inlineTools(messages, parameters.Tools, r.tokenizer.escapeText)
 		parameters.Tools = nil
 	}
-	if !r.hasFirstSystemMessage {
-		messages = inlineSystemMessages(messages, 0)
-	} else if !r.hasLaterSystemMessages {
-		messages = inlineSystemMessages(messages, 1)
-	}
-	if !r.hasAdjacentUserMessages {
-		messages = joinUserMessages(messages)
+	if !r.hasSystemRole {
+		messages = inlineSystemMessage(messages)
 	}
 	rendered, err := r.template.renderMessages(messages, parameters, input.Date)
 	if err != nil {

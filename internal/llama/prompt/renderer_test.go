@@ -10,7 +10,6 @@ import (
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/llama/llamatest"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 const (
@@ -196,30 +195,14 @@ func TestOversizedInputIsTooLargeForTheContext(t *testing.T) {
 	}
 }
 
-func TestUserMessagesAreJoinedOnlyIfRolesMustAlternate(t *testing.T) {
-	const check = `{% for m in messages %}{% if (m.role == 'user') != (loop.index0 % 2 == 0) %}{{ raise_exception('roles must alternate') }}{% endif %}{% endfor %}`
-	const body = `{% for m in messages %}[{{ m.content }}]{% endfor %}`
-	const result = "<tool_response>\nd\n</tool_response>"
+func TestInlinedMessagesKeepRolesAlternating(t *testing.T) {
+	const source = `{% for m in messages %}{% if m.role != ['user', 'assistant'][loop.index0 % 2] %}{{ raise_exception('roles must alternate') }}{% endif %}` +
+		`[{{ m.content }}]{% endfor %}`
 	input := engine.Input{Messages: []engine.Message{
-		{Role: engine.RoleUser, Text: "a"}, {Role: engine.RoleUser, Text: "b"}, {Role: engine.RoleAssistant, Text: "c"},
-		{Role: engine.RoleTool, Text: "d"}, {Role: engine.RoleUser, Text: "e"}, {Role: engine.RoleUser, Text: "f"},
+		{Role: engine.RoleSystem, Text: "a"}, {Role: engine.RoleUser, Text: "b"}, {Role: engine.RoleAssistant, Text: "c"},
+		{Role: engine.RoleTool, Text: "d"}, {Role: engine.RoleUser, Text: "e"},
 	}}
-	for source, expected := range map[string]string{
-		check + body: "[a\n\nb][c][" + result + "\n\ne\n\nf]",
-		body:         "[a][b][c][" + result + "][e][f]",
-	} {
-		if actual := tokens.Decode(renderInput(t, source, input)); actual != expected {
-			t.Errorf("text is %q, expected %q", actual, expected)
-		}
+	if actual, expected := tokens.Decode(renderInput(t, source, input)), "[a\n\nb][c][<tool_response>\nd\n</tool_response>\n\ne]"; actual != expected {
+		t.Errorf("text is %q, expected %q", actual, expected)
 	}
-}
-
-func TestUserMessagesAreJoinedAroundDeveloperMessage(t *testing.T) {
-	const check = `{% for m in messages if m.role != 'system' %}{% if (m.role == 'user') != (loop.index0 % 2 == 0) %}{{ raise_exception('roles must alternate') }}{% endif %}{% endfor %}`
-	input := engine.Input{Messages: []engine.Message{{Role: engine.RoleUser, Text: "a"}, {Role: engine.RoleDeveloper, Text: "b"}, {Role: engine.RoleUser, Text: "c"}}}
-	var violations []string
-	if _, err := NewRenderer(tokens, check+plainTemplate, 10_000).Render(input); err != nil {
-		violations = append(violations, err.Error())
-	}
-	knownissue.Issue{Violation: "roles must alternate"}.CheckViolations(t, violations...)
 }
