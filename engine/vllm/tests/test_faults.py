@@ -6,7 +6,6 @@ import signal
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
-from functools import partial
 from typing import Any
 
 import anthropic
@@ -14,6 +13,7 @@ import openai
 import pytest
 from cluster import Cluster, get_engine_pid, start_cluster, wait_until
 from common import MODEL_DIRECTORY, QUESTION, SCHEMA
+from openai.types import CompletionUsage
 
 ANSWER = {"animal": "the émeu, the okapi, the ibis and " * 4}
 LONG_SCHEMA = SCHEMA | {"properties": {"animal": {"enum": [ANSWER["animal"]]}}}
@@ -26,8 +26,10 @@ REQUEST: dict[str, Any] = {
 CLUSTER_SIZE = 5
 PROMISED_PAUSE_SECONDS = 3
 BLOCK_TOKENS = 32
-# Many templates require alternating roles, and refuse any system message but the first.
+# Many templates require alternating roles, refuse any system message but the first, and pair results by position.
 ROLE_CHECK = (
+    "{% if messages | selectattr('role', 'eq', 'tool') | map(attribute='content') | join not in ['', 'ab'] %}"
+    "{{ raise_exception('results are out of order') }}{% endif %}"
     "{% for m in messages[1:] if m.role != 'tool' %}"
     "{% if m.role == 'system' %}{{ raise_exception('late system message') }}{% endif %}{% endfor %}"
     "{% for a in messages[:-1] %}{% if a.role != 'tool' and a.role == messages[loop.index].role %}"
@@ -93,32 +95,32 @@ def check_stream_survives(
 def test_conversations_reach_a_strict_template(cluster: Cluster) -> None:
     client = create_openai_client(cluster.url)
 
-    def check_cache_hit(first: list[Any], second: list[Any]) -> None:
-        """Require the prompt of second to start with that of first."""
-        create = partial(client.chat.completions.create, model="smollm2", max_tokens=1)
-        earlier, later = (create(messages=messages).usage for messages in (first, second))
-        assert earlier and later and later.prompt_tokens_details
-        assert (later.prompt_tokens_details.cached_tokens or 0) >= earlier.prompt_tokens - BLOCK_TOKENS
+    def measure_usage(*messages: Any) -> CompletionUsage:
+        usage = client.chat.completions.create(model="smollm2", messages=messages, max_tokens=4, temperature=0).usage
+        assert usage
+        return usage
 
-    padding = " and so on" * BLOCK_TOKENS
     question, answer = {"role": "user", "content": "Name a river."}, {"role": "assistant", "content": "The Nile."}
     calls = [{"id": name, "type": "function", "function": {"name": "get", "arguments": "{}"}} for name in "ab"]
-    results = [{"role": "tool", "tool_call_id": name, "content": name + padding} for name in "ab"]
-    start: list[Any] = [question, {"role": "assistant", "tool_calls": calls}]
-    check_cache_hit(start + results, start + results[::-1])
+    results = [{"role": "tool", "tool_call_id": name, "content": name} for name in "ba"]
+    measure_usage(question, {"role": "assistant", "tool_calls": calls}, *results)
 
-    parts = [{"type": "text", "text": "12"}, {"type": "text", "text": padding}]
-    check_cache_hit([{"role": "user", "content": "12\n" + padding}], [{"role": "user", "content": parts}])
+    parts = [{"type": "text", "text": "12"}, {"type": "text", "text": "34"}]
+    joined, separate = (measure_usage({"role": "user", "content": content}) for content in ("12\n34", parts))
+    assert joined.prompt_tokens == separate.prompt_tokens
 
     for role in ("developer", "system"):
-        start = [{"role": role, "content": "Be brief."}, {"role": "user", "content": role + padding}]
-        check_cache_hit(start, [*start, answer, question, {"role": role, "content": "Be long."}, question])
+        start: list[Any] = [{"role": role, "content": "Be brief."}, {"role": "user", "content": f"{role} " * 100}]
+        earlier = measure_usage(*start)
+        later = measure_usage(*start, answer, question, {"role": role, "content": "Be long."}, question)
+        assert later.prompt_tokens_details
+        assert (later.prompt_tokens_details.cached_tokens or 0) >= earlier.prompt_tokens - BLOCK_TOKENS
 
     # A compaction asks for its summary in a further message of the user.
     start = [question, answer, {"role": "developer", "content": "Be brief."}, question]
     compaction = client.responses.compact(model="smollm2", input=start, extra_body={"temperature": 0})
-    start = [item.to_dict() for item in compaction.output]
-    client.responses.create(model="smollm2", input=[*start, question], max_output_tokens=1)
+    start = [*(item.to_dict(warnings=False) for item in compaction.output), question]
+    client.responses.create(model="smollm2", input=start, max_output_tokens=1)
 
 
 def test_cache_is_reserved_for_takeovers(cluster: Cluster) -> None:
