@@ -1,5 +1,7 @@
 # One turn and one bill for each request
 
+> **Partly replaced** by [billing-the-log.md](billing-the-log.md): there are no periodic records, and a turn without its gateway is free.
+
 ## Problem
 
 Outside checks of 6a90e0b found three kinds of wrong bill. A continuation whose owner and buddy stalled

@@ -1,6 +1,6 @@
 # Who writes a turn's usage record
 
-> **Partly replaced** by [billing-once.md](billing-once.md): a long turn also has periodic records.
+> **Replaced** by [billing-the-log.md](billing-the-log.md).
 
 ## Problem
 

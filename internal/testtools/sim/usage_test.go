@@ -235,6 +235,31 @@ func TestBillSurvivesItsOwner(t *testing.T) {
 	}
 }
 
+// TestInputThatFailsEnginesLateIsBilled keeps a tenant from ending its turn by a fault of its own.
+func TestInputThatFailsEnginesLateIsBilled(t *testing.T) {
+	t.Parallel()
+	for delayTokens, expectedCount := range map[int]int{0: 0, 5: 1} {
+		w := newSpaciousWorld(0, 4)
+		w.mode, w.poisonCrashesEngine = modeMultiple, true
+		requireNoViolation(t, w, func() {
+			w.startCluster()
+			w.faults.count++
+			for _, n := range w.nodes {
+				n.engine.poisonDelayTokens = delayTokens
+			}
+			call := w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 600, Seed: poisonSeed, HasSeed: true})
+			w.runFor(25 * time.Second)
+			records := w.listUsageRecords()
+			if failure := w.directory.records["key"].Failure; failure != wire.CodeRestoreFailed || len(records) != expectedCount {
+				w.failCheck("usage", "the failure is %q and the records are %+v, expected restore_failed and %d", failure, records, expectedCount)
+			}
+			if len(records) > 0 && (records[0].Cause != telemetry.Cause(wire.CodeRestoreFailed) || records[0].Turn.Done.OutputTokens < int(call.cursor)) {
+				w.failCheck("usage", "a client with %d tokens is billed %+v, with cause %q", call.cursor, records[0].Turn.Done, records[0].Cause)
+			}
+		})
+	}
+}
+
 // TestNewMembersRepeatNoRecord moves a session with a finished turn to nodes that have not held it.
 func TestNewMembersRepeatNoRecord(t *testing.T) {
 	t.Parallel()
