@@ -91,11 +91,7 @@ func startFaultyCluster(t *testing.T, steps *stepServer) (string, *faultSchedule
 	schedule := &faultSchedule{cluster: cluster, steps: steps}
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 	proxy.ModifyResponse = schedule.observeResponse
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !refuseOtherHost(t, writer, request) {
-			proxy.ServeHTTP(writer, request)
-		}
-	}))
+	server := httptest.NewServer(refuseOtherHosts(t, proxy))
 	t.Cleanup(server.Close)
 	return server.URL, schedule
 }

@@ -33,28 +33,27 @@ type killingProxy struct {
 
 func startKillingProxy(cluster *testCluster) *killingProxy {
 	proxy := &killingProxy{cluster: cluster}
-	server := httptest.NewServer(proxy)
+	server := httptest.NewServer(refuseOtherHosts(cluster.t, proxy))
 	cluster.t.Cleanup(server.Close)
 	proxy.URL = server.URL
 	return proxy
 }
 
-// refuseOtherHost fails the test if request is for another host. Clients have the test's server
+// refuseOtherHosts fails the test if a request is for another host. Clients have the test's server
 // as their HTTP proxy.
-func refuseOtherHost(t *testing.T, writer http.ResponseWriter, request *http.Request) (isRefused bool) {
-	if request.URL.Host == "" {
-		return false
+func refuseOtherHosts(t *testing.T, handler http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Host == "" {
+			handler.ServeHTTP(writer, request)
+			return
+		}
+		t.Errorf("the client tried to reach %s", request.URL.Host)
+		writer.WriteHeader(http.StatusForbidden)
 	}
-	t.Errorf("the client tried to reach %s", request.URL.Host)
-	writer.WriteHeader(http.StatusForbidden)
-	return true
 }
 
 func (p *killingProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	t := p.cluster.t
-	if refuseOtherHost(t, writer, request) {
-		return
-	}
 	response, err := p.forwardRequest(request)
 	if err != nil {
 		t.Error(err)

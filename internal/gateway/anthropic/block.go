@@ -48,14 +48,31 @@ func (r *messageRequest) readResult(item *completion.Item, blockType string, res
 			r.readContent(item, element.GetObject())
 		}
 	default:
-		// The results of hosted tools are encrypted, or refer to files on Anthropic's servers.
-		item.Texts = append(item.Texts, r.options.OmitContent(result.Value, "The result"))
+		item.Texts = r.readHostedResult(result, content)
 	}
 	status := result.GetField("status").GetString()
 	if result.GetField("is_error").GetBool() {
 		status = "failed"
 	}
 	item.AddStatus(status)
+}
+
+// readHostedResult omits content that is encrypted, as the array of a web search is, or that is not text.
+func (r *messageRequest) readHostedResult(result *jsonbody.Object, content jsonbody.Value) []string {
+	if content.IsObject() {
+		object := content.GetObject()
+		fileType := object.GetField("file_type").GetString()
+		switch contentType := object.GetField("type").GetString(); {
+		case contentType == "web_fetch_result":
+			document := object.GetField("content").Require().GetObject()
+			texts := append(readLines(object, "url", "retrieved_at"), r.readDocument(document)...)
+			r.options.IgnoreUnreadFields(object, document)
+			return texts
+		case !strings.Contains(contentType, "encrypted") && !strings.Contains(contentType, "redacted") && (fileType == "" || fileType == "text"):
+			return []string{string(content.GetJSON())}
+		}
+	}
+	return []string{r.options.OmitContent(result.Value, "The result")}
 }
 
 // readContent adds the text of block to item, and any tool that it loads.

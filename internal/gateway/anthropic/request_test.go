@@ -82,6 +82,20 @@ func TestToolResultStatus(t *testing.T) {
 	}
 }
 
+func TestModelReadsPlainResultsOfHostedTools(t *testing.T) {
+	for content, expected := range map[string]string{
+		`{"type":"bash_code_execution_result","stdout":"7"}`:                                                      `{"type":"bash_code_execution_result","stdout":"7"}`,
+		`{"type":"web_fetch_result","url":"u","content":{"type":"document","source":{"type":"text","data":"a"}}}`: "u\na\n",
+		`{"type":"advisor_redacted_result","encrypted_content":"x"}`:                                              "[The result was omitted here, because this model cannot read it.]\n",
+	} {
+		messages := listMessages(t, `"messages":[{"role":"assistant","content":[{"type":"server_tool_use","id":"1","name":"n","input":{}},`+
+			`{"type":"hosted_tool_result","tool_use_id":"1","content":`+content+`},{"type":"tool_result","tool_use_id":"2","toolset_name":"s"}]}]`)
+		if actual := messages[1].Text; actual != expected {
+			t.Errorf("%s: text is %q, expected %q", content, actual, expected)
+		}
+	}
+}
+
 func TestSystemBlocksAreSeparated(t *testing.T) {
 	messages := listMessages(t, `"system":[{"type":"text","text":"x-anthropic-billing-header: 1"},{"type":"text","text":"12"},{"type":"text","text":"34"}]`)
 	if actual := messages[0].Text; actual != "12\n34" {

@@ -14,8 +14,11 @@ var mediaNames = map[string]string{
 	"file": "A file", "input_file": "A file", "container_upload": "A file",
 	"audio": "A recording", "audio_url": "A recording", "input_audio": "A recording",
 	"video": "A video", "video_url": "A video", "input_video": "A video", "input_video_reference": "A video",
-	"browser_state": "The browser's state", "encrypted_content": "Encrypted content",
+	"browser_state": "The browser's state",
 }
+
+// ciphertextPrefix starts what OpenAI's servers have encrypted, which is a Fernet token.
+const ciphertextPrefix = "gAAAA"
 
 // ReadTexts returns a string, or the texts in an array of content parts.
 func (o *Options) ReadTexts(content jsonbody.Value) (texts []string) {
@@ -36,6 +39,11 @@ func (o *Options) ReadTextPart(part *jsonbody.Object) (text string) {
 		text = part.GetField("text").Require().AliasString()
 	case "refusal":
 		text = part.GetField("refusal").Require().GetString()
+	case "encrypted_content":
+		// Codex expects the server to encrypt the messages of its agents, and returns the model's own text here.
+		if text = part.GetField("encrypted_content").Require().AliasString(); strings.HasPrefix(text, ciphertextPrefix) {
+			return o.OmitMedia(part.Value, partType, "Encrypted content")
+		}
 	default:
 		mediaName, isMedia := mediaNames[partType.AliasString()]
 		if isMedia {
@@ -94,6 +102,9 @@ var annotationFields = []string{
 	"reasoning_details", "signature", "status", "type",
 }
 
+// routingFields are the fields of the APIs that never hold content, and are reported as ignored.
+var routingFields = []string{"agent", "async", "server_name", "toolset_name"}
+
 // CheckUnreadContent refuses an unread field of a message, a part or a tool that the
 // model would have to see, unless it only repeats the fields that were read. Other unknown
 // fields are reported as ignored, because clients send earlier output back as their SDK has annotated
@@ -106,7 +117,7 @@ func (o *Options) CheckUnreadContent(object *jsonbody.Object, hasContent bool) {
 		if field.IsEmpty() || slices.Contains(annotationFields, name) {
 			continue
 		}
-		if hasContent && !slices.Contains(contentFields, foldName(name)) {
+		if hasContent && !slices.Contains(contentFields, foldName(name)) || slices.Contains(routingFields, name) {
 			o.ignoreUnknownField(name, field)
 			continue
 		}

@@ -11,14 +11,14 @@ import (
 // request, or tune the caching or statistics of another server. Their names are folded; see foldName.
 var labelOptions = foldNames(
 	"anthropic_beta", "anthropic_version", "betas", "cache_control", "cache_prompt", "client_metadata",
-	"comparison_response_id", "id_slot", "include_obfuscation", "keep_alive", "metadata", "prompt_cache_key", "request_id",
+	"comparison_response_id", "id_slot", "include_obfuscation", "keep_alive", "max_tool_calls", "metadata", "prompt_cache_key", "request_id",
 	"safety_identifier", "session_id", "stream_options", "tags", "timings_per_token", "usage", "user", "user_id",
 	"user_profile_id", "workspace_id",
 )
 
 // hintOptions promise no particular output. They are accepted and reported as ignored.
 var hintOptions = foldNames(
-	"access_programs", "background_options", "budget_tokens", "context_compression", "context_management", "max_tool_calls",
+	"access_programs", "background_options", "budget_tokens", "context_compression", "context_management",
 	"prediction", "priority", "prompt_cache_retention", "reasoning_summary", "service_tier", "speed", "storage_routing",
 	"store", "text_verbosity", "thinking_budget", "truncation", "ttl", "verbosity",
 )

@@ -46,10 +46,13 @@ func TestModelReadsItemsOfAgents(t *testing.T) {
 	const unreadableSummary = "[A summary of the earlier conversation was omitted here, because this model cannot read it.]\n"
 	for item, expected := range map[string]string{
 		`{"type":"agent_message","author":"/a","recipient":"/a/b","content":[{"type":"input_text","text":"Measure it."}]}`: `[Message from the agent "/a" to the agent "/a/b"]` + "\nMeasure it.",
-		`{"type":"function_call_output","name":"timer","namespace":"app","output":"It is noon."}`:                          `<tool_result name="app.timer" call_id="">` + "\nIt is noon.\n</tool_result>",
-		`{"type":"current_time_reminder","id":"t1","current_time":"2027-01-10T00:00:00Z"}`:                                 "[The current time is 2027-01-10T00:00:00Z.]",
-		`{"type":"context_compaction","encrypted_content":"abcd"}`:                                                         unreadableSummary,
-		`{"type":"context_compaction"}`: unreadableSummary,
+		`{"type":"agent_message","content":[{"type":"encrypted_content","encrypted_content":"Go."},{"type":"encrypted_content","encrypted_content":"gAAAAAB"}]}`: `[Message from the agent "" to the agent ""]` +
+			"\nGo.\n[Encrypted content was omitted here, because this model cannot read it.]\n",
+
+		`{"type":"function_call_output","name":"timer","namespace":"app","output":"It is noon."}`: `<tool_result name="app.timer" call_id="">` + "\nIt is noon.\n</tool_result>",
+		`{"type":"current_time_reminder","id":"t1","current_time":"2027-01-10T00:00:00Z"}`:        "[The current time is 2027-01-10T00:00:00Z.]",
+		`{"type":"context_compaction","encrypted_content":"abcd"}`:                                unreadableSummary,
+		`{"type":"context_compaction"}`:                                                           unreadableSummary,
 	} {
 		expectMessages(t, "response", `"input":[`+item+`]`, engine.Message{Role: engine.RoleUser, Text: expected})
 	}
