@@ -6,4 +6,4 @@
 
 **Cause.** Only adjacent user messages are joined.
 
-**State.** Open. No fix was tried. `TestUserMessagesAreJoinedAroundDeveloperMessage` is expected to fail.
+**State.** Fixed: the gateway [normalizes every conversation](normalized-conversations.md). The test is `TestConversationsAreNormalized`.

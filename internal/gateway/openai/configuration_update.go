@@ -22,7 +22,7 @@ func (r *responseRequest) readConfigurationUpdate(object *jsonbody.Object) {
 	}
 	for element := range tools.GetField("remove").ListElements("an array") {
 		if reference := r.readChangedTool(element); reference != (completion.ToolReference{}) {
-			item.RemoveTools(reference, "this tool: "+string(element.GetJSON()))
+			item.RemoveTools(reference, describeTools(reference))
 		}
 	}
 	for _, entries := range []jsonbody.Value{replacement, tools.GetField("add")} {
@@ -39,7 +39,7 @@ func (r *responseRequest) readConfigurationUpdate(object *jsonbody.Object) {
 func (r *responseRequest) readAddedTool(item *completion.Item, entry *jsonbody.Object) {
 	if field := entry.GetField("reference"); !field.IsNull() {
 		if reference := r.readChangedTool(field); reference != (completion.ToolReference{}) && !r.options.RestoreTools(item, reference) {
-			item.Texts = append(item.Texts, "You can call this tool: "+string(field.GetJSON())+"\n")
+			item.Texts = append(item.Texts, "You can call "+describeTools(reference)+"\n")
 		}
 	} else {
 		for _, tool := range r.options.ReadToolOrNamespace(entry.GetField("definition").Require().GetObject()) {
@@ -47,6 +47,13 @@ func (r *responseRequest) readAddedTool(item *completion.Item, entry *jsonbody.O
 		}
 	}
 	r.options.IgnoreUnreadFields(entry)
+}
+
+func describeTools(reference completion.ToolReference) string {
+	if reference.Namespace != "" {
+		return "the tools of this namespace: " + reference.Namespace
+	}
+	return "this tool: " + reference.Name
 }
 
 // readChangedTool reports the change of a hosted tool as ignored, and returns an empty reference for it.

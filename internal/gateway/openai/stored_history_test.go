@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 func TestImageAfterStoredToolResult(t *testing.T) {
@@ -22,22 +21,6 @@ func TestImageAfterStoredToolResult(t *testing.T) {
 	expectEqual(t, "ignored options", reply.Header.Get("Tandem-Ignored-Options"), "input[0].content[0]")
 	withoutResult := client.sendAgentRequest("responses", `"input":"Hi"`).readResult(200)
 	client.sendAgentRequest("responses", image+formatPrevious(withoutResult.ID)).expectRefusal(400, "input[0].content[0].type")
-}
-
-// listRefusals returns a violation if reply is no success.
-func listRefusals(reply *testReply) []string {
-	if reply.StatusCode == http.StatusOK {
-		return nil
-	}
-	return []string{fmt.Sprintf("%d %s", reply.StatusCode, reply.readResult(reply.StatusCode).Error.Code)}
-}
-
-func TestItemWithClientIDCanBeReferenced(t *testing.T) {
-	t.Parallel()
-	client := testClient{t: t, url: gatewaytest.StartCluster(t, 3, 0).StartGateway(nil).URL}
-	client.sendAgentRequest("responses", `"input":[{"id":"msg_client","role":"user","content":"Hi"}]`).readResult(200)
-	reply := client.sendAgentRequest("responses", `"input":[{"type":"item_reference","id":"msg_client"}]`)
-	knownissue.Issue{Violation: `^404 not_found$`}.CheckViolations(t, listRefusals(reply)...)
 }
 
 func TestReferenceToClientIDNamesItsCause(t *testing.T) {
