@@ -18,6 +18,7 @@ type Plan struct {
 	Options
 	CallForms CallForms
 
+	// items is released with the first operation, because it keeps the request's body in memory.
 	items []Item
 	// isVerbatim keeps the client's order of roles and results, and joins text parts without a separator.
 	// The outputs of the endless test models are fixed, and their template renders any conversation.
@@ -95,7 +96,7 @@ func (o *Options) ReportIgnored(header http.Header) {
 }
 
 // NewOperation returns an operation with the options and the whole conversation. It adds what the
-// options tell the model: the request for a summary, and which tools it lacks.
+// options tell the model: the request for a summary, and which tools it lacks. A plan makes only one operation.
 func (p *Plan) NewOperation() (wire.Request, *api.Error) {
 	items := p.items
 	if p.IsCompaction {
@@ -146,6 +147,7 @@ func (p *Plan) buildMessages(items []Item) []engine.Message {
 
 func (p *Plan) newConversationOperation(messages []engine.Message) (wire.Request, *api.Error) {
 	input := wire.AppendMessages(make([]byte, 0, EstimateSize(p.items)), messages...)
+	p.items = nil
 	operation := wire.Request{Input: input, IsConversation: true, Messages: messages}
 	err := p.FillOperation(&operation)
 	return operation, err
