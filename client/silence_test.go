@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/client"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 func newClient(t *testing.T, config client.Config) *client.Client {
@@ -110,6 +111,7 @@ func TestSilentRequestKeepsWorkingHTTP2Connection(t *testing.T) {
 
 // TestUploadIsNoSilence sends a body that takes 4 s or more, of which the kernel accepts much at once.
 func TestUploadIsNoSilence(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const partSize, partCount = 8 << 10, 400
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -11,12 +11,14 @@ import (
 
 	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 	"github.com/caldera-inference/tandem/test/harness"
 )
 
 // TestIdleSessions crashes nodes that hold many idle sessions. With -exhaustive there are 100,000,
 // and each node also runs 150 streams with 100,000 tokens of context.
 func TestIdleSessions(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	if !*isExhaustive {
 		t.Parallel()
 	}

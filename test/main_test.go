@@ -6,7 +6,8 @@
 // history satisfies docs/guarantees.md. A failover between two healthy nodes fails it, unless
 // the test process had just waited 60 ms for a CPU. That excuse counts once in each scenario.
 //
-// The default run needs 2 idle cores. These flags need -timeout 1h:
+// Without -tags long, it only kills a node at each stage of a session. With it, it needs 2 idle
+// cores. These flags also need -timeout 1h:
 //
 //	-exhaustive    every combination of faults, and full sizes; needs 8 idle cores and 30 GiB
 //	-namespaces    packet loss and slow links; needs Linux, root, ip, tc, nft and unshare
@@ -25,6 +26,7 @@ import (
 
 	_ "github.com/caldera-inference/tandem/internal/operations/cli" // A change of the binary's code invalidates cached results.
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 	"github.com/caldera-inference/tandem/test/harness"
 )
 
@@ -33,6 +35,9 @@ var (
 	namespaceMode = flag.Bool("namespaces", false, "run the tests in network namespaces; requires Linux, root, ip, tc, nft and unshare")
 	raceMembers   = flag.Bool("race-members", false, "build the members with the race detector")
 )
+
+// defaultSuiteName names the only suite that runs without -tags long.
+const defaultSuiteName = "TestNodeLoss/kill/buddies=1"
 
 func TestMain(m *testing.M) {
 	// A scenario mostly waits for timeouts, so a core can run two.
@@ -81,6 +86,9 @@ func runForBuddyCounts(t *testing.T, buddyCounts []int, config harness.Config, a
 	t.Parallel()
 	for _, buddyCount := range buddyCounts {
 		t.Run(fmt.Sprint("buddies=", buddyCount), func(t *testing.T) {
+			if t.Name() != defaultSuiteName {
+				longtest.SkipUnlessEnabled(t)
+			}
 			t.Parallel()
 			config := config
 			config.BuddyCount = buddyCount

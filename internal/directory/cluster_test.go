@@ -9,10 +9,12 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // One of three coordinators is replaced without its list of peers, and starts a cluster of its own.
 func TestForeignCoordinatorEndsNoSession(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	coordinators := coordinatortest.NewCluster(t, 3)
 	coordinators.Start()
@@ -47,6 +49,7 @@ func TestForeignCoordinatorEndsNoSession(t *testing.T) {
 
 // Of three endpoints, only a coordinator that was started without its list of peers answers.
 func TestFirstClusterIDNeedsMoreThanOneForeignCoordinator(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	coordinators := coordinatortest.NewCluster(t, 3)
 	coordinators.Start()

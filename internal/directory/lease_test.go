@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // A new leader gives each lease its whole TTL again.
 func TestElectionKeepsExpiryOfFailedRecord(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	coordinators := coordinatortest.NewCluster(t, 1)
 	coordinators.Start()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 func TestWatchSharesUnchangedMembers(t *testing.T) {
@@ -49,6 +50,7 @@ func TestPreviousIncarnationCannotDisplaceSuccessor(t *testing.T) {
 }
 
 func TestMemberReclaimsNameFromExitedDuplicate(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	endpoints := coordinatortest.Start(t)
 	original := openClient(t, endpoints...)
@@ -61,6 +63,7 @@ func TestMemberReclaimsNameFromExitedDuplicate(t *testing.T) {
 }
 
 func TestWatchSurvivesCompaction(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	endpoints := coordinatortest.Start(t)
 	link := startProxy(t, endpoints[0])
@@ -97,6 +100,7 @@ func TestWatchLosesNoChangeInBurst(t *testing.T) {
 }
 
 func TestIdleWatchStaysOpen(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	client := openClient(t, coordinatortest.Start(t)...)
 	members := newMirror(client.Client, memberPrefix, decodeMember)

@@ -15,6 +15,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory/coordinator"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 const failoverLimit = 3 * time.Second
@@ -28,6 +29,7 @@ func assertWithinFailoverLimit(t *testing.T, operation func()) {
 }
 
 func TestFrozenEndpoint(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	endpoints := coordinatortest.Start(t)
 	link := startProxy(t, endpoints[0])
@@ -56,6 +58,7 @@ func TestFrozenEndpoint(t *testing.T) {
 }
 
 func TestLeaderAndQuorumLoss(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	members := coordinatortest.NewCluster(t, 3)
 	members.Start()
@@ -103,6 +106,7 @@ func TestLeaderAndQuorumLoss(t *testing.T) {
 }
 
 func TestRestoredRecordsReadAsFailedAndExpire(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	members := coordinatortest.NewCluster(t, 1)
 	members.Start()
@@ -174,6 +178,7 @@ func TestUrgentReadOutlastsTheRequestTimeout(t *testing.T) {
 
 // etcd raises this alarm itself when its database exceeds the quota.
 func TestNoSpaceAlarmRefusesOnlyRequestsThatAddData(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	client := openClient(t, coordinatortest.Start(t)...)
 	client.registerNode(1, "a")
@@ -207,6 +212,7 @@ func TestNoSpaceAlarmRefusesOnlyRequestsThatAddData(t *testing.T) {
 
 // After a long partition, TCP retransmits so rarely that only new connections work.
 func TestCoordinatorsReplaceSilentPeerConnections(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	members := coordinatortest.NewCluster(t, 3)
 	var links []*proxy
@@ -227,6 +233,7 @@ func TestCoordinatorsReplaceSilentPeerConnections(t *testing.T) {
 
 // A member cannot install a snapshot from the leader while its compaction is pending.
 func TestNoCoordinatorDelaysItsCompaction(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	members := coordinatortest.NewCluster(t, 3)
 	members.Start()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 func openRegisteredClient(t *testing.T) *testClient {
@@ -155,6 +156,7 @@ func (i interceptedKV) Txn(ctx context.Context, request *pb.TxnRequest, _ ...grp
 }
 
 func TestDelayedCreateCannotRestoreDeletedRecord(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	endpoints := coordinatortest.Start(t)
 	for name, isDelayed := range map[string]func(attempt int32, hasTimedOut bool) bool{
@@ -249,6 +251,7 @@ func TestAmbiguousCreateIsFencedByUnregisteredCreate(t *testing.T) {
 }
 
 func TestWriteCompletesWhenEtcdIsSlowerThanTheTimeout(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	client := openClient(t, coordinatortest.Start(t)...)
 	client.endpoints[0].KVClient = interceptedKV{client.endpoints[0].KVClient, func(ctx context.Context, _ *pb.TxnRequest) error {
@@ -260,6 +263,7 @@ func TestWriteCompletesWhenEtcdIsSlowerThanTheTimeout(t *testing.T) {
 }
 
 func TestOnlyFailedRecordsExpire(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	client := openRegisteredClient(t)
 	failure := wire.Record{UID: 1, Epoch: 2, Failure: wire.CodeProtectionLost}

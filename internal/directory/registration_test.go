@@ -11,9 +11,11 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 func TestRegistrationOutlastsReportedValidity(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	endpoints := coordinatortest.Start(t)
 	link := startProxy(t, endpoints[0])

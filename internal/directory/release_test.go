@@ -9,6 +9,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory/coordinator"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // extractReleasedFiles returns a directory with the output of testdata/generate.sh.
@@ -22,6 +23,7 @@ func extractReleasedFiles(t *testing.T) string {
 }
 
 func TestReleasedDataOpensWhole(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	dataDirectory := filepath.Join(extractReleasedFiles(t), "data")
 	assertNoError(t, os.Remove(filepath.Join(dataDirectory, "origin"))) // as documented for moved data

@@ -16,9 +16,11 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory/coordinator"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 func TestEmptyDisksLoseOnlyEarlierSessions(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, coordinatorCount := range []int{1, 3} {
 		t.Run(fmt.Sprint(coordinatorCount), func(t *testing.T) {
@@ -67,6 +69,7 @@ func rollBack(t *testing.T, coordinators coordinatortest.Cluster, lostWrites fun
 }
 
 func TestRollbackFailsEveryEarlierSession(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	coordinators := coordinatortest.NewCluster(t, 1)
 	coordinators.Start()
@@ -180,6 +183,7 @@ func TestReaderFindsRollbackAfterLaterWrites(t *testing.T) {
 
 // Each response comes from another endpoint than the last, while the coordinators merge writes and restart.
 func TestChangesOfEndpointAreNoRollback(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	coordinators := coordinatortest.NewCluster(t, 3)
 	coordinators.Start()
@@ -221,6 +225,7 @@ func restoreSnapshot(t *testing.T, coordinators coordinatortest.Cluster, path st
 
 // Neither a client nor a coordinator that is late for a second restore ends the sessions that started after it.
 func TestSecondRestoreEndsOnlyEarlierSessions(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	coordinators, path := coordinatortest.NewCluster(t, 3), filepath.Join(t.TempDir(), "snapshot")
 	coordinators.Start()
@@ -303,6 +308,7 @@ func (d damagedKV) Range(ctx context.Context, request *pb.RangeRequest, options 
 }
 
 func TestOneDamagedCoordinatorEndsNoSession(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for name, damaged := range map[string]damagedKV{
 		"missed a delete": {revisionOffset: -1}, "applied another delete": {revisionOffset: 1}, "missed a put": {revisionOffset: -1, writeCountOffset: -1},
@@ -342,6 +348,7 @@ func (m miscountingKV) Txn(ctx context.Context, request *pb.TxnRequest, options 
 }
 
 func TestFirstResponseOfMiscountingCoordinatorEndsNoSession(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	coordinators := coordinatortest.NewCluster(t, 3)
 	coordinators.Start()

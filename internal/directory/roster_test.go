@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 func (c *testClient) requireRoster() Roster {
@@ -41,6 +42,7 @@ func TestRosterKeepsDepartedMembers(t *testing.T) {
 }
 
 func TestProbeFindsCoordinatorsBeyondTheEndpoints(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := coordinatortest.NewCluster(t, 3)
 	cluster.Start()

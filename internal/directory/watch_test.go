@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 type silentWatchClient struct{}
@@ -60,6 +61,7 @@ func openWithStalledEndpoint(t *testing.T) *testClient {
 }
 
 func TestWatchLeavesLaggingEndpoint(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	client := openWithStalledEndpoint(t)
 	// With a deadline, a failed probe could end the watch just before ctx has ended.
@@ -71,6 +73,7 @@ func TestWatchLeavesLaggingEndpoint(t *testing.T) {
 }
 
 func TestStatusNamesLaggingCoordinator(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	client := openWithStalledEndpoint(t)
 	waitUntil(t, "only coordinator-0 lags", func() bool {

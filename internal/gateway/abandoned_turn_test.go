@@ -11,6 +11,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 	"github.com/caldera-inference/tandem/test/proxy"
 )
 
@@ -45,6 +46,7 @@ func abandonKeyedTurn(t *testing.T, gatewayCount int, route, body string) *proxi
 }
 
 func TestKeyOfAbandonedTurnStartsNewTurn(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for route, body := range longBodiesByRoute {
 		t.Run(route, func(t *testing.T) {
@@ -59,6 +61,7 @@ func TestKeyOfAbandonedTurnStartsNewTurn(t *testing.T) {
 
 // TestKeyKeepsAbandonedStream retries a request whose client has received tokens of the turn.
 func TestKeyKeepsAbandonedStream(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const body = `{"model":"fake","prompt":"Hi","max_tokens":300,"stream":true}`
 	cluster := gatewaytest.StartCluster(t, 2, 20, func(config *nodeconfig.Config) { config.AbandonTimeout = 2 * time.Second })
@@ -76,6 +79,7 @@ func TestKeyKeepsAbandonedStream(t *testing.T) {
 
 // TestRetryKeepsBillOfDisconnectedRequest abandons a turn without a fault.
 func TestRetryKeepsBillOfDisconnectedRequest(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const body = `{"model":"fake","prompt":"Hi","max_tokens":150}`
 	cluster := gatewaytest.StartCluster(t, 2, 20, func(config *nodeconfig.Config) { config.AbandonTimeout = 2 * time.Second })

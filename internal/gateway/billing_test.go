@@ -14,6 +14,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/member/usage"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 	"github.com/caldera-inference/tandem/test/proxy"
 )
 
@@ -71,6 +72,7 @@ func countTokenEvents(events string) int { return strings.Count(events, "event: 
 
 // TestLostSessionIsBilledByItsDoneEntry loses a session while its last events are in transit.
 func TestLostSessionIsBilledByItsDoneEntry(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for maxTokens, expectedTurns := range map[int]int{40: 1, 10_000: 0} {
 		t.Run(fmt.Sprint("max_tokens=", maxTokens), func(t *testing.T) {
@@ -151,6 +153,7 @@ func TestTurnThatDrainEndsIsFree(t *testing.T) {
 }
 
 func TestSilentNodesHoldNoStreamQuota(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	c := startProxiedCluster(t, 2, func(config *gateway.Config) { config.APIKeysPath = gatewaytest.WriteKeyFile(t, "acme streams=1") })
 	client := newClient(t, c.gateway).withHeader("X-Api-Key", gatewaytest.GetAPIKey("acme"))

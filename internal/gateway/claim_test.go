@@ -9,6 +9,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 	"github.com/caldera-inference/tandem/test/history"
 	"github.com/caldera-inference/tandem/test/proxy"
 )
@@ -73,6 +74,7 @@ func isConfirmation(message wire.Message) bool {
 }
 
 func TestTurnWithLostReplyGeneratesNothing(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	c := startProxiedCluster(t, 2)
 	isAcceptance := func(message wire.Message) bool {
@@ -89,6 +91,7 @@ func TestTurnWithLostReplyGeneratesNothing(t *testing.T) {
 }
 
 func TestBackgroundResponseWaitsForItsClaim(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	c := startProxiedCluster(t, 2)
 	c.cutAtMessage(isConfirmation, getSenderPaths)

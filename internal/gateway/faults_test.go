@@ -9,6 +9,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // sumMetric returns the sum of a counter's series, or a histogram's sample count.
@@ -28,6 +29,7 @@ func sumMetric(t *testing.T, member *gatewaytest.Gateway, name string) (sum floa
 }
 
 func TestStreamSurvivesOwnerCrash(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := gatewaytest.StartCluster(t, 3, 100)
 	member := cluster.StartGateway(nil)
@@ -43,6 +45,7 @@ func TestStreamSurvivesOwnerCrash(t *testing.T) {
 }
 
 func TestLostSessions(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := gatewaytest.StartCluster(t, 2, 100)
 	client := newClient(t, cluster.StartGateway(nil))
@@ -69,6 +72,7 @@ func TestLostSessions(t *testing.T) {
 }
 
 func TestDrainWaitsForStreams(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	member := gatewaytest.StartCluster(t, 2, 100).StartGateway(nil)
 	client := newClient(t, member)
@@ -90,6 +94,7 @@ func TestDrainWaitsForStreams(t *testing.T) {
 }
 
 func TestDrainTimeoutEndsStreamsResumably(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := gatewaytest.StartCluster(t, 2, 100)
 	draining := cluster.StartGateway(func(config *gateway.Config) { config.DrainTimeout = 100 * time.Millisecond })

@@ -6,10 +6,12 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // TestRetryAtQuotaFindsReplacementOfFailedSession repeats a key whose second session takes the tenant's only stream.
 func TestRetryAtQuotaFindsReplacementOfFailedSession(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const route, body = "POST /v1/completions", `{"model":"fake","prompt":"Hi","max_tokens":10000,"stream":true}`
 	cluster, keysPath := gatewaytest.StartCluster(t, 5, 40), gatewaytest.WriteKeyFile(t, "acme streams=1")

@@ -12,6 +12,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 	"github.com/caldera-inference/tandem/test/proxy"
 )
 
@@ -26,6 +27,7 @@ func newKeyedClient(t *testing.T, member *gatewaytest.Gateway) testClient {
 
 // TestRetryOfUnreceivedTurnIsBilledOnce gives a request only session_unavailable, after its turn has ended.
 func TestRetryOfUnreceivedTurnIsBilledOnce(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	c := startProxiedCluster(t, 2)
 	other := c.StartGateway(nil)
@@ -102,6 +104,7 @@ func (c *proxiedCluster) failSilentSession(t *testing.T) {
 
 // TestRetryDoesNotHideLossFromOtherGateway lets a retry delete the failed record before the turn's gateway reads it.
 func TestRetryDoesNotHideLossFromOtherGateway(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	c := startProxiedCluster(t, 2)
 	other := c.StartGateway(nil)
@@ -118,6 +121,7 @@ func TestRetryDoesNotHideLossFromOtherGateway(t *testing.T) {
 }
 
 func TestRetryOfCancelledTurnAddsNoBill(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const body = `{"model":"fake","prompt":"Hi","max_tokens":10000}`
 	c := startProxiedCluster(t, 2)
@@ -131,6 +135,7 @@ func TestRetryOfCancelledTurnAddsNoBill(t *testing.T) {
 }
 
 func TestJoinedRetryOfLostResponseIsRetryable(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	c := startProxiedCluster(t, 2)
 	other := c.StartGateway(nil)
@@ -150,6 +155,7 @@ func TestJoinedRetryOfLostResponseIsRetryable(t *testing.T) {
 
 // TestAbandonedTurnOfWaitingClientIsRetried cuts a gateway off until the owner has cancelled its turn for lack of a reader.
 func TestAbandonedTurnOfWaitingClientIsRetried(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const body = `{"model":"fake","prompt":"Hi","max_tokens":100}`
 	c := startConfiguredProxiedCluster(t, 2, func(config *nodeconfig.Config) { config.AbandonTimeout = 2 * time.Second })
@@ -169,6 +175,7 @@ func TestAbandonedTurnOfWaitingClientIsRetried(t *testing.T) {
 
 // TestKeyedBackgroundResponseIsBilledOnlyIfAccepted cuts the gateway off between the reply and the claim.
 func TestKeyedBackgroundResponseIsBilledOnlyIfAccepted(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const body = `{"model":"fake","input":"Hi","max_output_tokens":5,"background":true}`
 	c := startProxiedCluster(t, 2)
@@ -182,6 +189,7 @@ func TestKeyedBackgroundResponseIsBilledOnlyIfAccepted(t *testing.T) {
 
 // TestJoinedRequestsAreBilledOnceThroughFailover repeats the calls of two joined requests at the turn's next owner.
 func TestJoinedRequestsAreBilledOnceThroughFailover(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const body = `{"model":"fake","prompt":"Hi","max_tokens":100}`
 	cluster := gatewaytest.StartCluster(t, 3, 20)

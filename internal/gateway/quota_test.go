@@ -10,10 +10,12 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // TestContextQuota uses texts that take about 60% of the quota, so one fits and two do not.
 func TestContextQuota(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	text := strings.Repeat("word", 20_000)
 	var tenants []string

@@ -10,10 +10,12 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // TestUnreadInputItemsAreCharged uses an input that exceeds the buffers of a socket.
 func TestUnreadInputItemsAreCharged(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const inputSize, shareSize = 12 << 20, 256 << 20
 	var text strings.Builder
 	for text.Len() < inputSize {

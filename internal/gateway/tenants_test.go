@@ -9,9 +9,11 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 func TestTenants(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	keysPath := gatewaytest.WriteKeyFile(t, "a", "b", "c streams=2", "e streams=1")
 	cluster := gatewaytest.StartCluster(t, 3, 200)

@@ -28,6 +28,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
 
@@ -151,6 +152,7 @@ func waitForIdleUsage(t *testing.T, directoryClient *directory.Client, id wire.M
 }
 
 func TestStreamSurvivesLossOfOwner(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, removeOwner := range map[string]func(*testNode){
 		"stop":         func(n *testNode) { n.cancel(); <-n.exited },
 		"drain":        func(n *testNode) { n.Drain(); <-n.exited },

@@ -20,6 +20,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/operations/cli"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 const (
@@ -67,6 +68,9 @@ func startCluster(t *testing.T, tenants ...string) *testCluster {
 }
 
 func startClusterWith(t testing.TB, options cluster.Options) *testCluster {
+	if _, isTest := t.(*testing.T); isTest {
+		longtest.SkipUnlessEnabled(t)
+	}
 	started, err := cluster.Start(t.Context(), options)
 	c := &testCluster{Cluster: started, t: t}
 	c.checkError(err)

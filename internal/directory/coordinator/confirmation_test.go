@@ -11,6 +11,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/directory/coordinator"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
 
@@ -59,6 +60,7 @@ func assertLastMemberDoesNotVote(t *testing.T, members coordinatortest.Cluster, 
 
 // One member alone is restored again from the snapshot that its cluster started from, and so gets its earlier ID.
 func TestMemberRestoredAloneDoesNotVote(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	path, members := saveSnapshot(t), coordinatortest.NewCluster(t, 3)
 	restoreMembers(t, members, path)
@@ -68,6 +70,7 @@ func TestMemberRestoredAloneDoesNotVote(t *testing.T) {
 
 // The only running peer stopped before the member's first start, so its list shows no run of that member.
 func TestMemberRestoredAloneDoesNotVoteWithEarlyPeer(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	path, members := saveSnapshot(t), coordinatortest.NewCluster(t, 3)
 	complete, lagging, damaged := members[0], members[1], members[2]
@@ -98,6 +101,7 @@ func acceptRestoredData(t *testing.T, member *coordinatortest.Member) {
 // Two members suffice for a restore, and the third can replace either of them in the quorum. If one
 // of them is down at its first start, it needs the operator's confirmation.
 func TestRestoredMajorityStarts(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	path, members := saveSnapshot(t), coordinatortest.NewCluster(t, 3)
 	for _, hasQuorumAtLateStart := range []bool{true, false} {
@@ -120,6 +124,7 @@ func TestRestoredMajorityStarts(t *testing.T) {
 
 // This is TestMemberWithLostDataDoesNotVote for a copy of the member directory without its stamp.
 func TestCopyWithoutStampDoesNotVote(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, target := range []string{"new directory", "directory of a waiting member"} {
 		t.Run(target, func(t *testing.T) {

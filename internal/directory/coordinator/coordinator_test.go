@@ -26,6 +26,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory/coordinator"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/member/certs"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
 
@@ -114,6 +115,7 @@ func overwriteData(t *testing.T, member *coordinatortest.Member, source string) 
 // The latest value is committed on two members. One of them loses it while the
 // other is down, so a vote for the third member would erase it.
 func TestMemberWithLostDataDoesNotVote(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, disk := range []string{"empty", "outdated", "overwritten", "without origin", "truncated log"} {
 		t.Run(disk, func(t *testing.T) {
@@ -164,6 +166,7 @@ func TestMemberWithLostDataDoesNotVote(t *testing.T) {
 }
 
 func TestReplaceMemberAtNewAddressWithTLS(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	tlsDirectory := t.TempDir()
 	assertNoError(t, certs.Issue(tlsDirectory, nil))
@@ -259,6 +262,7 @@ func TestOnlyMemberRefusesBackupWithoutStamp(t *testing.T) {
 }
 
 func TestRestoreCreatesNewCluster(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	members := coordinatortest.NewCluster(t, 3)
 	members.Start()
@@ -305,6 +309,7 @@ func TestRestoreByRootKeepsTheDirectoryOwner(t *testing.T) {
 }
 
 func TestDefragmentShrinksEveryMemberAndClearsTheAlarm(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const valueSize = 1 << 20
 	tlsDirectory := t.TempDir()
@@ -341,6 +346,7 @@ func TestDefragmentShrinksEveryMemberAndClearsTheAlarm(t *testing.T) {
 
 // The first member starts with the token of the last, which restarts before the second starts.
 func TestBootstrapSurvivesRestartOfTheLastMember(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	members := coordinatortest.NewCluster(t, 3)
 	listener, err := net.Listen("tcp", members[1].Config.PeerListen)
@@ -391,6 +397,7 @@ func TestInvalidConfig(t *testing.T) {
 }
 
 func TestDeletingOnlyMemberDirectoriesChangesClusterID(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	members := coordinatortest.NewCluster(t, 3)
 	var clusterIDs [2]uint64
@@ -410,6 +417,7 @@ func TestDeletingOnlyMemberDirectoriesChangesClusterID(t *testing.T) {
 
 // Two members with outdated volumes elect a leader. The third has committed later writes.
 func TestMemberAheadOfItsLeaderRejoins(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	backup := t.TempDir()
 	members := coordinatortest.NewCluster(t, 3)
@@ -434,6 +442,7 @@ func TestMemberAheadOfItsLeaderRejoins(t *testing.T) {
 
 // A member that has skipped an entry has the leader's log index and a lower revision.
 func TestMemberBehindItsLeaderRejoins(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	members := coordinatortest.NewCluster(t, 3)
 	members.Start()
@@ -458,6 +467,7 @@ func TestMemberBehindItsLeaderRejoins(t *testing.T) {
 }
 
 func TestDefragmentFailsIfMemberStops(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	members := coordinatortest.NewCluster(t, 3)
 	members.Start()

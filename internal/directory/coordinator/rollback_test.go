@@ -16,6 +16,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory/coordinator"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
 
@@ -25,6 +26,7 @@ func readTerm(t *testing.T, member *coordinatortest.Member) uint64 {
 
 // Two members return to earlier volumes. The third has seen more elections and writes.
 func TestMemberOfLostHistoryCannotLead(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	backups := []string{t.TempDir(), t.TempDir()}
 	members := coordinatortest.NewCluster(t, 3)
@@ -64,6 +66,7 @@ func TestMemberOfLostHistoryCannotLead(t *testing.T) {
 }
 
 func TestRestartBesideQuorumKeepsTheTerm(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	members := coordinatortest.NewCluster(t, 3)
 	members.Start()
@@ -144,6 +147,7 @@ func waitUntilRecordIsDeleted(t *testing.T, member *coordinatortest.Member) {
 }
 
 func TestOnlyTheDamagedMemberRejoins(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for leaderIndex, role := range []string{"leader", "follower"} {
 		t.Run(role, func(t *testing.T) {
@@ -164,6 +168,7 @@ func TestOnlyTheDamagedMemberRejoins(t *testing.T) {
 }
 
 func TestTwoDifferentMembersKeepTheirQuorum(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	members := coordinatortest.NewCluster(t, 3)
 	members.Start()
@@ -180,6 +185,7 @@ func TestTwoDifferentMembersKeepTheirQuorum(t *testing.T) {
 }
 
 func TestMemberWithDamagedGenerationRejoins(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	members := coordinatortest.NewCluster(t, 3)
 	members.Start()

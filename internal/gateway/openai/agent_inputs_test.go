@@ -12,6 +12,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // longText takes longTextTokens tokens. It replaces LONG in the fields of sendAgentRequest.
@@ -221,6 +222,7 @@ func checkCompactEndpoint(t *testing.T, client testClient) {
 }
 
 func TestResponsesOfLostSessionAreGone(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := gatewaytest.StartCluster(t, 3, 0)
 	client := testClient{t: t, url: cluster.StartGateway(nil).URL}
@@ -248,6 +250,7 @@ func checkContextLength(t *testing.T, client testClient) {
 }
 
 func TestReferencesKeepItemAlive(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const idleTimeout = 4 * time.Second
 	cluster := gatewaytest.StartCluster(t, 4, 0, func(config *nodeconfig.Config) { config.IdleTimeout = idleTimeout })

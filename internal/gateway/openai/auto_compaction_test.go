@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 const (
@@ -65,6 +66,7 @@ func TestRetryGetsTheSameSummary(t *testing.T) {
 
 // TestFaultsDuringSummary relies on the header, which is sent before the summary ends and names its session.
 func TestFaultsDuringSummary(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	startSummary := func(t *testing.T) (*gatewaytest.Cluster, *gatewaytest.Gateway, testClient, *testReply) {
 		t.Parallel()

@@ -15,6 +15,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 func formatPrevious(responseID string) string {
@@ -189,6 +190,7 @@ func checkDisconnect(_ *testing.T, client, peer testClient) {
 // An SDK's timeout closes the connection of a request that is not streamed, and the SDK
 // then sends that request again.
 func TestRetryAfterTimeoutIsANewResponse(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := gatewaytest.StartCluster(t, 3, 100)
 	client := testClient{t: t, url: cluster.StartGateway(nil).URL}
@@ -255,6 +257,7 @@ func listReplicas(client testClient, reply *testReply) []string {
 }
 
 func TestStopStringSpansFailover(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := gatewaytest.StartCluster(t, 4, 50)
 	client := testClient{t: t, url: cluster.StartGateway(nil).URL}

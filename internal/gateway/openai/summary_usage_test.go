@@ -8,6 +8,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // compactedRequest is a request with a compaction, and the gateways of its tenant.
@@ -60,6 +61,7 @@ func waitForBilledTurns(t *testing.T, cluster *gatewaytest.Cluster, expectedCoun
 }
 
 func TestKeyedSummaryOfRefusedAnswerIsBilledOnce(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, isStreamed := range []bool{false, true} {
 		t.Run(fmt.Sprint("stream=", isStreamed), func(t *testing.T) {
@@ -120,6 +122,7 @@ func TestSavedSummaryIsBilledOnce(t *testing.T) {
 }
 
 func TestAnswerKeepsTheStreamOfItsSummary(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	if _, body := exhaustQuotaDuringSummary(t, "streams=1", true); !strings.Contains(body, "response.incomplete") {
 		t.Errorf("the response is %s, expected an answer", body)
 	}

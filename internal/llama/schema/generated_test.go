@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/caldera-inference/tandem/internal/llama/grammar"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 var schemaCount = flag.Int("schemas", 600, "number of schemas that TestGeneratedSchemas generates")
@@ -98,6 +99,7 @@ func (g schemaGenerator) drawKeywordValue(keyword string, depth int, references 
 }
 
 func TestGeneratedSchemas(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	acceptedCount := 0
 	for seed := range *schemaCount {
 		generator := schemaGenerator{rand.New(rand.NewPCG(uint64(seed), 0))}

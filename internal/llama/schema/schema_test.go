@@ -9,6 +9,7 @@ import (
 	"github.com/santhosh-tekuri/jsonschema/v6"
 
 	"github.com/caldera-inference/tandem/internal/llama/grammar"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // examples maps schemas to documents that their grammars must have.
@@ -99,6 +100,7 @@ func decodeDocument(t *testing.T, text string) any {
 }
 
 func TestGrammarAgreesWithValidator(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for source, documents := range examples {
 		rules := grammar.New()
 		root, err := Compile(rules, []byte(source), Options{IsStrict: true})

@@ -11,6 +11,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/operations/bench/report"
 	"github.com/caldera-inference/tandem/internal/operations/cli"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // TestMain lets the test binary stand in for tandem when it is started as a member.
@@ -48,6 +49,7 @@ func runBench(t *testing.T, flags string, paths ...string) *report.Report {
 const smallCluster = "--json --nodes 3 --memory 256MiB --block-size 1024 --streams 9 --warmup 0s "
 
 func TestFaultsAreMeasuredAndReportsMerge(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "report.json")
 	result := runBench(t, smallCluster+"--fault kill,pause --faults 2 --baseline 2s --max-pause 3s --idle-sessions 3 --replay 1 --output", path)
@@ -71,6 +73,7 @@ func TestFaultsAreMeasuredAndReportsMerge(t *testing.T) {
 }
 
 func TestOpenAIStreamsVerify(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, api := range []string{"--api chat", "--api responses --turns 3"} {
 		result := runBench(t, smallCluster+"--token-rate 100 --max-tokens 10 --duration 2s "+api)
@@ -81,6 +84,7 @@ func TestOpenAIStreamsVerify(t *testing.T) {
 }
 
 func TestAgentsThatResendTheirHistoryVerify(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	result := runBench(t, smallCluster+"--workload agent --api chat,responses-history,responses-stored --gateways 2 --branch-share 0.4 "+
 		"--system-tokens 300 --prompt-tokens 50 --input-tokens 30 --max-tokens 5 --time-scale 0.01 --token-rate 100 --duration 3s")

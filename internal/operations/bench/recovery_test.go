@@ -7,9 +7,12 @@ import (
 	"net/http/httptest"
 	"testing"
 	"time"
+
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 func TestRecoveryIncludesStandbysIfConfigured(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, waitForStandbys := range []bool{false, true} {
 		// The standbys take twice as many scrapes as fit in settleTime.
 		repairingCount, incompleteCount := 3, 45
@@ -36,6 +39,7 @@ func TestRecoveryIncludesStandbysIfConfigured(t *testing.T) {
 }
 
 func TestFaultWindowLastsUntilMovesEnd(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	// The moves last for more scrapes than fit in quietTime.
 	const moveCount = 45
 	streams := newRecorder(40, 0)

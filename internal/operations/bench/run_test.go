@@ -19,6 +19,7 @@ import (
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/operations/bench/report"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 const testBlockSize = 256
@@ -176,6 +177,7 @@ func TestEveryDefectFailsTheRun(t *testing.T) {
 }
 
 func TestResumptionIsCountedAndReplayIsVerified(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	config := newTestConfig()
 	config.AllowResume, config.Workload.MaxTokens, config.ReplayCount = true, 5000, 1
 	result := runOnMock(t, &mockGateway{rewriteEvent: func(string) string { panic(http.ErrAbortHandler) }}, config)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
 
@@ -75,6 +76,7 @@ var waitUntil = polling.NewWaiter(commandTimeout)
 // launchCluster runs "tandem cluster" in directory until the end of the test.
 func launchCluster(t *testing.T, directory string, arguments ...string) (*cluster.Process, *cluster.Cluster) {
 	t.Helper()
+	longtest.SkipUnlessEnabled(t)
 	logPath := filepath.Join(t.TempDir(), "launcher.log")
 	launcher, err := cluster.StartProcess(slices.Concat([]string{os.Args[0], "cluster", "--port=0", "--dir", directory}, arguments), logPath)
 	requireNoError(t, err)
