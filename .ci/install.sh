@@ -5,10 +5,12 @@ PATH="$PWD/bin/nodejs/bin:$PWD/bin/lint/bin:$PATH:/usr/sbin"
 export GOLANGCI_LINT_CACHE="$PWD/bin/lint-cache"
 
 # run_exclusively NAME COMMAND... keeps concurrent checks from installing NAME at the same time.
-run_exclusively() {
+run_exclusively() (
 	mkdir -p bin
-	{ flock 9 && "${@:2}"; } 9>"bin/$1.lock"
-}
+	exec 9>"bin/$1.lock"
+	flock 9
+	"${@:2}"
+)
 
 # install_debian_package PROGRAM PACKAGE installs PACKAGE unless PROGRAM exists.
 install_debian_package() {
@@ -16,12 +18,25 @@ install_debian_package() {
 		DEBIAN_FRONTEND=noninteractive run_exclusively apt sh -c 'apt-get update -qq && apt-get install -y -qq "$0" >/dev/null' "$2"
 }
 
-# The tests need a newer Node.js than Debian's.
-install_nodejs() {
+# install_node_modules DIRECTORY installs the packages of DIRECTORY, and a newer Node.js than Debian's.
+install_node_modules() {
+	run_exclusively nodejs install_missing_node_modules "$1"
+	hash -r
+}
+
+install_missing_node_modules() {
 	if ! node -e 'process.exit(parseInt(process.versions.node) >= 24 ? 0 : 1)'; then
 		micromamba create --quiet --yes --prefix "$PWD/bin/nodejs" --channel conda-forge nodejs=24
 		hash -r
 	fi
+	[[ $1/node_modules/.package-lock.json -nt $1/package-lock.json ]] || npm ci --prefix "$1" --ignore-scripts
+}
+
+# install_python_linters installs ruff and mypy into $python_linters.
+python_linters=$PWD/bin/python-lint/bin
+install_python_linters() {
+	run_exclusively python-lint sh -ec '[ -x "$0/pip" ] || python3 -m venv "${0%/bin}"
+		"$0/pip" install --quiet --disable-pip-version-check --no-compile mypy==2.5.0 ruff==0.17.9' "$python_linters"
 }
 
 install_golangci_lint() {

@@ -35,7 +35,7 @@ is_leader() {
 }
 
 cp bin/tandem deploy/systemd/* "$work_directory/etc"
-echo 'TANDEM_ENGINE_COMMAND="SERVE_FAKE_ENGINE=1 /source/bin/cli.test"' >>"$work_directory/etc/tandem.env"
+echo 'TANDEM_ENGINE_COMMAND="SERVE_FAKE_ENGINE=0s /source/bin/cli.test"' >>"$work_directory/etc/tandem.env"
 run_documented_commands docs/deploying.md '^   (useradd|install) '
 problems=$(systemd-analyze verify /etc/systemd/system/tandem-* 2>&1) && [[ -z "$problems" ]] || { echo "$problems" >&2 && exit 1; }
 

@@ -1,0 +1,133 @@
+# The checks that need little besides Go. Source it from the repository's root.
+source .ci/install.sh
+
+# list_cores prints the number of each core that this process may use.
+list_cores() {
+	python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")'
+}
+
+run_in_each_module() {
+	local module_file
+	for module_file in go.mod */go.mod */*/go.mod; do
+		(cd "$(dirname "$module_file")" && "$@")
+	done
+}
+
+# compile_packages ARGUMENT... fills the build cache, so that concurrent checks do not
+# compile the same package. No test runs here, so garbage collection can be rare.
+compile_packages() {
+	GOGC=400 go list -export -deps -test "$@" >/dev/null
+}
+
+# list_real_time_packages omits the simulator, which has a virtual clock and keeps every core busy.
+list_real_time_packages() {
+	go list ./... | grep -Ev '/internal/testtools/sim(/|$)'
+}
+
+# list_packages omits the fault suite, which is a check of its own.
+list_packages() {
+	list_real_time_packages | grep -v '/test$'
+}
+
+# The tests of one package can run whole clusters, but most of them wait.
+test_packages() {
+	go test -count=1 -p $((($(nproc) + 1) / 2)) "$@"
+}
+
+test_module() {
+	[[ $PWD == */test/acceptance ]] || test_packages $(list_packages)
+}
+
+check_build() {
+	go build -o bin/tandem ./cmd/tandem
+	run_in_each_module compile_packages ./...
+	build_last_release
+}
+
+check_race_build() {
+	CGO_ENABLED=1 compile_packages -race $(list_packages)
+}
+
+check_vllm_build() {
+	install_vllm
+}
+
+# This is the test command of README.md, which must stay quick on two cores.
+check_quick() {
+	GOFLAGS="${GOFLAGS/ -tags=long/} -count=1" taskset --cpu-list "$(list_cores | head -n 2 | paste -s -d ,)" go test ./...
+}
+
+check_test() {
+	run_in_each_module test_module
+}
+
+check_faults() {
+	go test ./test -count=1
+}
+
+check_simulator() {
+	go test -count=1 ./internal/testtools/sim/...
+}
+
+check_namespaces() {
+	install_debian_package tc iproute2
+	install_debian_package nft nftables
+	# A process has one cluster in namespaces at a time.
+	printf '%s\n' PacketDrops 'SlowNode|InterfaceBudget' 'SplitWithBridge|ConsecutiveEtcdCuts' |
+		xargs -n 1 -P $((($(nproc) + 1) / 2)) go test ./test -count=1 -namespaces -run
+}
+
+run_acceptance_tests() {
+	build_last_release
+	go test -C test/acceptance -count=1 -release "$last_release_path" "$@"
+}
+
+check_acceptance() {
+	run_acceptance_tests -v
+}
+
+# This check runs only by name. It needs root, 16 idle cores and 30 GB.
+check_extended() {
+	install_debian_package tc iproute2
+	install_debian_package nft nftables
+	run_acceptance_tests -full-size -run '^Test(Dense|Large|ManyIdleSessions|OverloadWithLongPrompts|TwoCrashesAmongIdleSessions)$'
+	run_acceptance_tests -namespaces -run '^Test(NetworkFaults|RequestsOnFaultyLinks|RequestsRaceDoubleCutoffs|RandomSplits)$'
+	tools/llama/install
+	run_acceptance_tests -model "$PWD/bin/llama/models/smollm2.gguf" -llama-library "$PWD/bin/llama/lib" -run '^TestRealModel$'
+	go test ./test -count=1 -exhaustive
+}
+
+check_race() {
+	# This package runs dozens of etcd members in one process. Under the detector, they starve each other
+	# if all of its tests start at once.
+	local coordinator=internal/directory/coordinator
+	CGO_ENABLED=1 test_packages -race -short $(list_packages | grep -v "/$coordinator$")
+	CGO_ENABLED=1 go test -count=1 -race -short -parallel 6 "./$coordinator"
+}
+
+check_mutation() {
+	go test ./internal/testtools/sim/mutation -count=1 -parallel $((($(nproc) + 3) / 4)) -v -mutants
+}
+
+check_vet() {
+	GOGC=400 run_in_each_module go vet ./...
+}
+
+check_darwin() {
+	GOOS=darwin GOARCH=arm64 go list -deps -json ./... | go run .ci/typecheck/main.go
+}
+
+check_lint() {
+	install_golangci_lint
+	GOGC=200 run_in_each_module golangci-lint run ./...
+	install_python_linters
+	git ls-files '*.py' | xargs "$python_linters/ruff" check --no-cache
+}
+
+run_check() {
+	if declare -F "check_${1//-/_}" >/dev/null; then
+		"check_${1//-/_}"
+	else
+		".ci/checks/$1"
+	fi
+}
