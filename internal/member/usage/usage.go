@@ -40,7 +40,7 @@ type Record struct {
 	Key       string
 	Model     string
 	RequestID string
-	// Outcome is the finish reason, or wire.CodeRestoreFailed.
+	// Outcome is the finish reason, or the error code of a turn that its input has ended.
 	Outcome                                 string
 	InputTokens, CachedTokens, OutputTokens int
 	// IsCopy marks the record of a follower. The metrics omit it, and a full queue drops it.

@@ -59,7 +59,7 @@ const (
 type Event struct {
 	Kind EventKind
 	// Cause is one of the constants for EventReconfigured and EventEvacuating, the error
-	// code for EventFailed and for the end of a turn that has failed its engines, the exhausted
+	// code for EventFailed and for a turn that its input has ended, the exhausted
 	// resource for EventRefused, and the engine's error for EventEngineFailed.
 	Cause Cause
 	Key   string

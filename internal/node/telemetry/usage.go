@@ -2,6 +2,11 @@ package telemetry
 
 import "github.com/caldera-inference/tandem/internal/protocol/wire"
 
+// errorCodes holds what the readers of a billed turn get instead of its done event.
+var errorCodes = map[wire.Abandonment]wire.Code{
+	wire.AbandonmentRestoreFailed: wire.CodeRestoreFailed, wire.AbandonmentInvalidInput: wire.CodeInvalidRequest,
+}
+
 // ReportBilledTurns reports an event of kind for each billed turn from index firstTurn on that ends
 // within the first committedEvents. It returns the index of the first turn that does not end there.
 func (r *Reporter) ReportBilledTurns(kind EventKind, firstTurn int, committedEvents uint64) (nextTurn int) {
@@ -11,9 +16,7 @@ func (r *Reporter) ReportBilledTurns(kind EventKind, firstTurn int, committedEve
 			break
 		}
 		event := r.newTurnEvent(kind, turn)
-		if event.Turn.Done.Abandonment == wire.AbandonmentRestoreFailed {
-			event.Cause = Cause(wire.CodeRestoreFailed)
-		}
+		event.Cause = Cause(errorCodes[event.Turn.Done.Abandonment])
 		if event.Turn.Done.IsBilled() {
 			r.Report(event)
 		}

@@ -33,6 +33,29 @@ func TestOnlyCommittedTurnsAreReported(t *testing.T) {
 	}
 }
 
+func TestOutcomeOfEachAbandonment(t *testing.T) {
+	const free = "free"
+	// The causes apply without output and with one token.
+	for abandonment, expected := range map[wire.Abandonment][2]telemetry.Cause{
+		wire.AbandonmentNone: {}, wire.AbandonmentUnread: {},
+		wire.AbandonmentUnclaimed: {free, free}, wire.AbandonmentGatewayLost: {free, free}, wire.AbandonmentEngineRemoved: {free, free},
+		wire.AbandonmentRestoreFailed: {free, "restore_failed"}, wire.AbandonmentInvalidInput: {free, "invalid_request"},
+	} {
+		causes := [2]telemetry.Cause{free, free}
+		for tokenCount := range causes {
+			n := nodetest.NewNode(1)
+			s := n.AddSession("tenant/id", wire.RoleOwner)
+			s.StartTurn(0, 0, 2)
+			s.GenerateTokens(tokenCount)
+			s.Log.AppendEntry(&wire.Entry{Kind: wire.EntryDone, Done: wire.Done{Reason: wire.FinishCancelled, OutputTokens: tokenCount, Abandonment: abandonment}})
+			reporter := telemetry.NewReporter(&n.Recorder, "tenant/id", &wire.Record{}, &s.Log)
+			reporter.Report = func(event telemetry.Event) { causes[tokenCount] = event.Cause }
+			reporter.ReportBilledTurns(telemetry.EventTurnFinished, 0, s.Log.CountEvents())
+		}
+		nodetest.RequireEqual(t, fmt.Sprint("causes of abandonment ", abandonment), causes, expected)
+	}
+}
+
 func TestDelayBoundsAreInclusive(t *testing.T) {
 	var histogram telemetry.DelayHistogram
 	histogram.AddEvents(250*time.Microsecond, 2)

@@ -40,12 +40,12 @@ const (
 )
 
 // IsBilled reports whether the turn that d ends is billed, which it is unless a fault has ended it.
-// An input can be made to fail the engines late, so the output before such a failure is not free.
+// An input can be made to fail or be refused late, so the output before that is not free.
 func (d *Done) IsBilled() bool {
 	switch d.Abandonment {
 	case AbandonmentUnclaimed, AbandonmentGatewayLost, AbandonmentEngineRemoved:
 		return false
-	case AbandonmentRestoreFailed:
+	case AbandonmentRestoreFailed, AbandonmentInvalidInput:
 		return d.OutputTokens > 0
 	default:
 		return true
