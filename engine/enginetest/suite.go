@@ -2,9 +2,11 @@ package enginetest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -15,6 +17,9 @@ import (
 
 // maxOtherSequences is the number of sequences that share a batch with the one under test.
 const maxOtherSequences = 5
+
+// maxRestoreBatchSize is the number of restores that an inexact engine runs at once.
+const maxRestoreBatchSize = 16
 
 // suite holds the checks of one model. They compare sequences with reference, which was
 // generated alone and without interruption.
@@ -102,13 +107,35 @@ func (s *suite) runAndCompare(d *driver, description string, actual, expected *s
 }
 
 // checkRestores continues the reference after each of its tokens, with up to two blocks missing.
+// An exact engine runs one restore at a time, so that a difference is not that of a batch.
 func (s *suite) checkRestores(d *driver) error {
-	for position := range s.reference.outputs {
-		blockCount := max((len(s.reference.getPrompt())+position)/d.info.TokensPerBlock-position%3, 0)
-		description := fmt.Sprintf("a restore after %d generated tokens with %d blocks", position, blockCount)
-		tokenCount := min(len(s.reference.outputs)-position, d.info.TokensPerBlock+2)
-		if err := s.runAndCompare(d, description, s.reference.restoreAt(position, blockCount), s.reference, tokenCount); err != nil {
-			return err
+	batchSize := 1
+	if !s.comparesBlocks {
+		batchSize = min(maxRestoreBatchSize, cmp.Or(d.info.MaxSequences, math.MaxInt))
+		batchSize = max(min(batchSize, cmp.Or(d.info.CacheTokens, math.MaxInt)/(len(s.reference.tokens)+d.info.TokensPerBlock)), 1)
+	}
+	outputCount := len(s.reference.outputs)
+	for start := 0; start < outputCount; start += batchSize {
+		var batch []*sequence
+		var descriptions []string
+		for position := start; position < min(start+batchSize, outputCount); position++ {
+			blockCount := max((len(s.reference.getPrompt())+position)/d.info.TokensPerBlock-position%3, 0)
+			restored := s.reference.restoreAt(position, blockCount)
+			d.allowTokens(min(outputCount-position, d.info.TokensPerBlock+2), restored)
+			batch = append(batch, restored)
+			descriptions = append(descriptions, fmt.Sprintf("a restore after %d generated tokens with %d blocks", position, blockCount))
+		}
+		err := d.waitUntilIdle(batch)
+		if err == nil {
+			err = d.closeSequences(batch...)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", strings.Join(descriptions, ", or "), err)
+		}
+		for index, restored := range batch {
+			if err := s.compareSequences(descriptions[index], restored, s.reference); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
