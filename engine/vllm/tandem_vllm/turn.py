@@ -50,13 +50,12 @@ class Turn:
         """Return the fields of the token message."""
         is_last = token in self._end_tokens
         self._remaining_count -= 1
-        releases_all = is_last or self._remaining_count == 0
         self._detokenizer.update([token], stop_terminated=is_last)
         text = self._detokenizer.get_next_output_text(finished=is_last, delta=True)
         deltas: list[tuple[DeltaKind, str | None]] = []
         if self._parser is not None:
             prompt = self.core_request.prompt_token_ids
-            parsed = self._parser.parse_delta(text, [token], self._chat_request, prompt, finished=releases_all)
+            parsed = self._parser.parse_delta(text, [token], self._chat_request, prompt, finished=is_last)
             text = ""
             if parsed is not None:
                 text = parsed.content or ""
@@ -69,7 +68,13 @@ class Turn:
                     self._call_count += bool(function.name)
                     deltas += [(DeltaKind.TOOL_NAME, function.name), (DeltaKind.TOOL_ARGUMENTS, function.arguments)]
             self._released_text += text
-            if releases_all:
+            if self._remaining_count == 0 and not is_last and not self._call_count:
+                # A parser may complete a call that is cut off, so only its text and reasoning are taken.
+                if flushed := self._parser.parse_delta("", [], self._chat_request, prompt, finished=True):
+                    text += flushed.content or ""
+                    self._released_text += flushed.content or ""
+                    deltas.append((DeltaKind.REASONING, flushed.reasoning))
+            if is_last or self._remaining_count == 0:
                 text += self._find_withheld_text(self._parser)
             if self._has_schema and text.strip() and not self._call_count:
                 # The answer is a document, whose strings can contain the parser's tags. Release what it holds back.
