@@ -6,4 +6,4 @@
 
 **Cause.** The tags are inferred from a change between parts that are not empty.
 
-**State.** Open. No fix was tried. `TestTextCompletionStopsInEmptyReasoning` is expected to fail.
+**Fix.** Engines now emit [raw text](raw-text-completions.md) for a text completion. `TestTextCompletionStopsInEmptyReasoning` passes.

@@ -16,4 +16,4 @@
 
 This costs a new field in the request and in the log. An older owner skips it and runs to the limit, so the client gets the right text, but is billed for more. An engine emits nothing for `</think>`, so that stop string ends the turn with the first text after it.
 
-**Tests.** `TestTextCompletionKeepsReasoning`, `TestTextCompletionStopsInsideReasoning`, `TestStopStringsCoverReasoningOnlyWithTags`, and `TestTextCompletionEndsInsideReasoning` with the trained model.
+[Raw text](raw-text-completions.md) has since replaced this fix.

@@ -10,6 +10,6 @@
 
 **Fix.** `start` tells the engine the turn's `max_tokens`, and the token with that number releases the text. The number is in the log, so a failover changes nothing. Text that a grammar makes a part of a tag stays hidden. So does an incomplete character, which [the next turn can complete](bug-character-spans-turns.md).
 
-**Cost.** The engine protocol has a new field, which other engines ignore. vLLM's engine does not use it yet: its parsers may complete a cut-off tool call when told that the turn has ended, which was not tested.
+**Cost.** The engine protocol has a new field, which other engines ignore. vLLM's parsers may complete a cut-off tool call when told that the turn has ended, so its engine tells them only if no call has started, and takes only their text and reasoning. `hermes` ignores that signal, so the engine itself releases a suffix that resembles the parser's start tag. A parser that neither flushes nor has a `tool_call_start_token` still drops such a suffix.
 
 **Tests.** `TestTokenLimitReleasesWithheldText`, and `TestTextCompletionEndsInsideReasoning` with the trained model.

@@ -6,6 +6,8 @@
 
 **Cause.** That vocabulary has no token for the character's first byte. The grammar allows no token there, and a running sequence can report only a failure of the engine.
 
-**Not fixed.** The client gets an explicit error, and no wrong output. Refusing each schema that contains such a byte was considered and rejected, because it would refuse schemas that work, such as an `enum` with other values. An exact check needs a search of the lazily built grammar. No fix was implemented.
+**Rejected.** Refusing each schema that contains such a byte would refuse schemas that work, such as an `enum` with other values. An exact check needs a search of the lazily built grammar.
 
-**Test.** `TestUnspellableSchemaIsRefused`, an expected failure.
+**Fix.** A running sequence can now close with `ErrInvalidInput`. Its turn ends with a `done` entry that holds the engine's message, and the client gets `invalid_request`. The turn is billed, because a schema can be made to fail after any number of tokens.
+
+**Tests.** `TestUnspellableSchemaIsRefused` and `TestRunningTurnThatTheEngineRefusesIsInvalid`.
