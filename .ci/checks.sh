@@ -98,6 +98,8 @@ check_extended() {
 }
 
 check_race() {
+	# By default, each process sleeps for a second before it exits.
+	export GORACE=atexit_sleep_ms=0
 	# This package runs dozens of etcd members in one process. Under the detector, they starve each other
 	# if all of its tests start at once.
 	local coordinator=internal/directory/coordinator
