@@ -9,11 +9,13 @@ import (
 	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 const sessionUIDHeader = "Tandem-Session-Uid"
 
 func TestRequestsDoNotReachLaterSession(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := gatewaytest.StartCluster(t, 3, 200)
 	configure := func(config *gateway.Config) {
@@ -82,6 +84,7 @@ func TestBoundClientDoesNotReachLaterSession(t *testing.T) {
 }
 
 func TestCreateDuringDeleteNeedsQuota(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const sessionCount = 60
 	member := gatewaytest.StartCluster(t, 3, 200).StartGateway(func(config *gateway.Config) {

@@ -191,6 +191,7 @@ func TestReplaceMemberAtNewAddressWithTLS(t *testing.T) {
 }
 
 func TestTLSRequiresMemberCertificateAndReloads(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	tlsDirectory := t.TempDir()
 	assertNoError(t, certs.Issue(tlsDirectory, nil))

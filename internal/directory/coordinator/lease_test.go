@@ -18,6 +18,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // TestMain makes the test binary run a coordinator when startProcess starts it.
@@ -76,6 +77,7 @@ func TestResumedLeaderEndsNoRegistration(t *testing.T) { assertRegistrationsSurv
 func TestResumedOnlyMemberEndsNoRegistration(t *testing.T) { assertRegistrationsSurviveFreeze(t, 1) }
 
 func assertRegistrationsSurviveFreeze(t *testing.T, memberCount int) {
+	longtest.SkipUnlessEnabled(t)
 	// Both exceed the TTL of a registration and the timeout of a lost proposal.
 	const freezeDuration, recoveryDuration = 7 * time.Second, 8 * time.Second
 	members := coordinatortest.NewCluster(t, memberCount)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 const (
@@ -21,6 +22,7 @@ const (
 )
 
 func TestAgents(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	url := gatewaytest.StartCluster(t, 3, 0).StartGateway(nil).URL
 	for name, check := range map[string]func(t *testing.T, client testClient){

@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // TestRetryJustAfterDeletion repeats a key before the session of its deleted response has ended.
 func TestRetryJustAfterDeletion(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	client := testClient{t: t, url: gatewaytest.StartCluster(t, 3, 0).StartGateway(nil).URL}
 	deletedIDs := map[string]bool{}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 func formatResumeRoute(responseID string, sequenceNumber int) string {
@@ -78,6 +79,7 @@ func TestRetryBeforeFirstTokenNeedsNoPreviousResponse(t *testing.T) {
 }
 
 func TestResumptionReadsEachEventOnce(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const tokenCount = 3000
 	gateway := gatewaytest.StartCluster(t, 3, 0).StartGateway(nil)

@@ -15,6 +15,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/protocol/cell"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
 
@@ -163,6 +164,7 @@ func TestAddRefusesEndpointOfAnotherCell(t *testing.T) {
 }
 
 func TestRemoveLostCells(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	// Only cell 0 survives.
 	for name, states := range map[string][]cell.State{
 		"joining":                     {cell.Active, cell.Joining},

@@ -63,6 +63,7 @@ func (w *world) runDiskTurns(operation wire.Operation, after uint64, inputTokens
 
 // TestResumeFromDisk fills the disks with five times the memory, and then changes their behavior.
 func TestResumeFromDisk(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for name, behavior := range map[string]diskBehavior{
 		"healthy":    healthyDisk,

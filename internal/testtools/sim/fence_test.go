@@ -8,12 +8,14 @@ import (
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // TestFormerOwnerIsFenced builds what random faults rarely do: a former owner
 // whose events reach one gateway late, while its successor serves another. From seed 100 on,
 // that gateway's other links refuse connections.
 func TestFormerOwnerIsFenced(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for seed := range uint64(140) {
 		w := newWorld(seed, nil)

@@ -29,6 +29,7 @@ func (w *world) countAwaitingMemory() int {
 // TestFullClusterSurvivesTwoCrashes leaves memory for one copy of each turn's blocks, but not for two. All streams
 // must continue, those without a second copy as repairing, and no turn may be admitted before new nodes hold their blocks.
 func TestFullClusterSurvivesTwoCrashes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for seed := range longtest.Choose[uint64](1, 4) {
 		w := newCapacityWorld(seed, 5, 2000)
@@ -60,6 +61,7 @@ func TestFullClusterSurvivesTwoCrashes(t *testing.T) {
 
 // TestSimultaneousLargeTurnsSurviveCrash starts two turns at the same moment, of which four nodes can repair only one.
 func TestSimultaneousLargeTurnsSurviveCrash(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const inputTokens, maxTokens = 3400, 200
 	for _, operation := range []wire.Operation{wire.OperationCreate, wire.OperationTurn} {

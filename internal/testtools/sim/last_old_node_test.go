@@ -69,6 +69,7 @@ func (w *world) readTurnsAgain(calls []*clientCall) (readers []*clientCall) {
 }
 
 func TestSessionsOutlastTheLastOldNode(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	runWithoutLastOldNode(t, func(w *world, calls []*clientCall, _ uint64) {
 		w.startNode(1)

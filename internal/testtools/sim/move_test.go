@@ -6,9 +6,11 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 func TestDrainWithoutDirectoryPausesNoStream(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const maxTokenGap = 200 * time.Millisecond
 	for seed := range uint64(40) {
