@@ -18,7 +18,7 @@ A coordinator that starts just after two others sees a quorum, and could serve b
 
 **What remains.** No fix exists for these within the other promises.
 
-- Every witness stays cut off from etcd until its lease has ended. To etcd and the others, that equals a cluster in which the writes never happened and the witnesses have crashed, where the failover must succeed. A lease cannot fence them, because healthy streams must continue without etcd.
+- Every witness stays cut off from etcd until its lease has ended. To etcd and the others, that equals a cluster in which the writes never happened and the witnesses have crashed, where the failover must succeed. A lease cannot fence them, because healthy streams must continue without etcd. `TestSwapAfterRollbackWithoutWitness` is expected to fail.
 - An external etcd does not tell a restart from an election, so nothing waits there. Members of 369a5d5 neither wait nor are waited for.
 - A coordinator that has kept running can forward a swap between the election and the write of the key. Its proposer gets no result until the check has ended, but a read would show the record.
 
