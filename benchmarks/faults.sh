@@ -12,7 +12,7 @@
 set -euo pipefail
 shopt -s nullglob
 
-all_kinds=kill,group-kill,pause,rack-kill,successor-kill,drain
+all_kinds=kill,group-kill,pause,rack-kill,pair-kill,successor-kill,drain
 dense="--workload dense --start-rate 300"
 # A tenfold link makes each repair take seconds, not minutes. The nodes need about 100 GB in all.
 large="--workload large --memory 28GiB --link-gbps 100 --max-tokens 36000"

@@ -128,7 +128,7 @@ type Status struct {
 	SameRack      bool     `json:"same_rack"`
 	LastEventID   uint64   `json:"last_event_id"`
 	ContextTokens int      `json:"context_tokens"`
-	// Standby is empty until a third node has the session's log.
+	// Standby is empty while the session has no third voter, or has two buddies.
 	Standby string `json:"standby"`
 	// CompleteCopies counts the nodes that could continue without recomputing the context.
 	CompleteCopies int `json:"complete_copies"`

@@ -32,7 +32,7 @@ func TestIdleSessions(t *testing.T) {
 		s.RunTurns(s.NewSessions(500), concurrency, shortPrompt, 1)
 		s.WaitForRepair()
 		node := s.Nodes[0]
-		expected := s.SumMetric("tandem_node_sessions_owned", node) + s.SumMetric("tandem_node_sessions_backed", node)
+		expected := s.SumMetric("tandem_node_sessions_owned", node) + s.SumMetric("tandem_node_sessions_backed", node) + s.SumMetric("tandem_node_sessions_standing", node)
 		s.Pause(s.Coordinators[0])
 		s.Kill(node)
 		waitForMetrics(s, s.ListOtherNodes(node), map[string]int{"tandem_node_sessions_repairing": expected}, time.Now(), time.Second)

@@ -36,14 +36,46 @@ func expectFailed(s *harness.Scenario, session *harness.Session, code string) {
 	session.StartReader(getOtherGateway(s, session), 0).ExpectOutcome(code)
 }
 
-// TestAllReplicasLost loses the owner and all buddies of a session at once. It ends
+// startStreamOnThreeNodes is startStream, and also returns the standby.
+func startStreamOnThreeNodes(s *harness.Scenario) (*harness.Session, []*cluster.Member) {
+	s.T.Helper()
+	session, _ := startStream(s, shortPrompt)
+	return session, session.WaitForThreeCopies()
+}
+
+// TestTwoVotersLost fails two of a running turn's three nodes at once. The turn continues on its connection.
+func TestTwoVotersLost(t *testing.T) {
+	runSuites(t, harness.Config{NodeCount: 6}, func(suite *harness.Suite) {
+		for index, survivor := range []string{"owner", "buddy", "standby"} {
+			for _, fault := range selectByMode([]nodeFault{kill}, nodeFaults) {
+				suite.Run(fault.name+"_all_but_"+survivor, func(s *harness.Scenario) {
+					session, members := startStreamOnThreeNodes(s)
+					victims := slices.Delete(members, index, index+1)
+					for _, member := range victims {
+						s.Pause(member) // so that neither reacts to the other's fault
+					}
+					for _, member := range victims {
+						if fault.name != pause.name {
+							fault.inject(s, member)
+						}
+					}
+					s.WaitForProgress(session.Turn)
+					s.Require(session.Cancel())
+					session.Turn.ExpectOutcome("cancelled")
+				})
+			}
+		}
+	})
+}
+
+// TestAllReplicasLost loses all three voters of a session at once. It ends
 // if they have crashed, and continues if they were only silent.
 func TestAllReplicasLost(t *testing.T) {
 	runSuites(t, harness.Config{NodeCount: 6}, func(suite *harness.Suite) {
 		for _, name := range []string{"kill", "kill_and_restart"} {
 			suite.Run(name, func(s *harness.Scenario) {
 				allowSessionLoss(s, wire.CodeSessionLost)
-				session, members := startStream(s, shortPrompt)
+				session, members := startStreamOnThreeNodes(s)
 				for _, member := range members {
 					s.Pause(member) // so that none reacts to the death of the first
 				}
@@ -61,7 +93,7 @@ func TestAllReplicasLost(t *testing.T) {
 		for _, fault := range selectByMode([]nodeFault{fault}, []nodeFault{pause, cutoff}) {
 			suite.Run(fault.name, func(s *harness.Scenario) {
 				allowSilentMembers(s)
-				session, members := startStream(s, shortPrompt)
+				session, members := startStreamOnThreeNodes(s)
 				for _, member := range members {
 					fault.inject(s, member)
 				}
@@ -82,7 +114,7 @@ func TestNewGatewayWaitsForSilentMembers(t *testing.T) {
 	runSuites(t, harness.Config{NodeCount: 6}, func(suite *harness.Suite) {
 		suite.Run("pause", func(s *harness.Scenario) {
 			allowSilentMembers(s)
-			session, members := startStream(s, shortPrompt)
+			session, members := startStreamOnThreeNodes(s)
 			for _, member := range members {
 				s.Pause(member)
 			}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/test/harness"
@@ -38,19 +37,18 @@ var reconfigurationSteps = []struct {
 	}},
 }
 
-// swapStepIndex is the first step at which the loss of the proposer loses nothing.
+// swapStepIndex is the first step at which the directory may have the next record.
 const swapStepIndex = 2
 
 // reconfigurationCauses lists first faults, which make a member propose an epoch.
 var reconfigurationCauses = []struct {
-	name      string
-	killsNode bool
-	inject    func(s *harness.Scenario, owner, buddy *cluster.Member)
+	name   string
+	inject func(s *harness.Scenario, owner, buddy *cluster.Member)
 }{
-	{"owner_killed", true, func(s *harness.Scenario, owner, _ *cluster.Member) { s.Kill(owner) }},
-	{"pair_partitioned", false, func(s *harness.Scenario, owner, buddy *cluster.Member) { s.Cut(listPaths(owner.Name, buddy.Name)...) }},
-	{"buddy_killed", true, func(s *harness.Scenario, _, buddy *cluster.Member) { s.Kill(buddy) }},
-	{"owner_drained", false, func(s *harness.Scenario, owner, _ *cluster.Member) { s.Drain(owner) }},
+	{"owner_killed", func(s *harness.Scenario, owner, _ *cluster.Member) { s.Kill(owner) }},
+	{"pair_partitioned", func(s *harness.Scenario, owner, buddy *cluster.Member) { s.Cut(listPaths(owner.Name, buddy.Name)...) }},
+	{"buddy_killed", func(s *harness.Scenario, _, buddy *cluster.Member) { s.Kill(buddy) }},
+	{"owner_drained", func(s *harness.Scenario, owner, _ *cluster.Member) { s.Drain(owner) }},
 }
 
 // interceptStep calls inject when any proposal for session reaches stepIndex.
@@ -102,14 +100,7 @@ func runReconfiguration(s *harness.Scenario, causeIndex, stepIndex, roleIndex in
 	// A session whose only living replica is paused or cut off waits for it.
 	const faultDuration = 700 * time.Millisecond
 	s.Limits.ExtraPause, s.Limits.OnlyIfAllMembersFail = history.PromisedPause, true
-	cause, outcome := reconfigurationCauses[causeIndex], "cancelled"
-	if cause.killsNode && fault.name == kill.name && s.Config.BuddyCount == 1 {
-		s.Limits.ErrorCodes = []wire.Code{wire.CodeSessionLost}
-		s.Limits.ExtraResponseTime = history.PromisedErrorDelay - 2*history.PromisedPause
-		if roleIndex == 0 && stepIndex < swapStepIndex {
-			outcome = client.CodeSessionLost
-		}
-	}
+	cause := reconfigurationCauses[causeIndex]
 
 	session, members := startStream(s, shortPrompt)
 	waitUntilInjected := interceptStep(s, session, stepIndex, func(proposer, candidate *cluster.Member) {
@@ -122,5 +113,5 @@ func runReconfiguration(s *harness.Scenario, causeIndex, stepIndex, roleIndex in
 	if s.WaitForProgress(session.Turn); !session.Turn.HasEnded() {
 		s.Require(session.Cancel())
 	}
-	session.Turn.ExpectOutcome(outcome)
+	session.Turn.ExpectOutcome("cancelled")
 }

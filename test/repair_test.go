@@ -113,7 +113,7 @@ func TestSuccessorLoss(t *testing.T) {
 				s.DelayBlocks(blockDelay)
 				fault.inject(s, holders[0])
 				s.WaitForProgress(session.Turn)
-				if status := session.GetStatus(); status.CompleteCopies < 2 || status.Protection != client.ProtectionFull {
+				if status := session.GetStatus(); status.CompleteCopies < 2 {
 					s.T.Errorf("status %+v after the failover, expected two complete copies", status)
 				}
 				fault.inject(s, holders[1])

@@ -30,7 +30,6 @@ var isFailover = map[telemetry.Cause]bool{
 	telemetry.CauseDrain:          false,
 	telemetry.CauseRebalance:      false,
 	telemetry.CauseSameRack:       false,
-	telemetry.CauseAddBuddy:       false,
 	telemetry.CauseCompleteCopy:   false,
 	telemetry.CauseEngineChange:   false,
 }

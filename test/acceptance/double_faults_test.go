@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -15,15 +14,12 @@ import (
 type doubleFault struct {
 	name     string
 	duration time.Duration
-	// losesMemory reports that both nodes restart, so that a running turn on them may be lost.
-	losesMemory bool
-	inject      func(c *cluster, pair []*member) (undo func())
+	inject   func(c *cluster, pair []*member) (undo func())
 }
 
 func newSignalPair(first, second syscall.Signal, duration time.Duration) doubleFault {
 	return doubleFault{
 		name: fmt.Sprint(first, " and ", second, " for ", duration), duration: duration,
-		losesMemory: first == syscall.SIGKILL && second == syscall.SIGKILL,
 		inject: func(c *cluster, pair []*member) func() {
 			c.sendSignal(syscall.SIGSTOP, pair...) // Neither node may react to the other's crash.
 			c.sendSignal(first, pair[0])
@@ -40,11 +36,9 @@ func newSignalPair(first, second syscall.Signal, duration time.Duration) doubleF
 type doubleFaultRound struct {
 	cluster           *cluster
 	fault             doubleFault
-	pair              []*member
 	prepared          sync.WaitGroup
 	start             time.Time // Valid once scheduled closes.
 	scheduled, healed chan struct{}
-	isInjected        atomic.Bool
 }
 
 func (r *doubleFaultRound) waitForOffset(offset time.Duration) {
@@ -92,35 +86,21 @@ func runRacingTurn(r *doubleFaultRound) {
 	s := r.cluster.newSession()
 	defer s.deleteSession()
 	first := s.runTurn(generatePrompt(200), 3)
-	status := s.getStatus()
 	r.waitForRace()
-	losesMembers := r.fault.losesMemory && !slices.ContainsFunc(r.pair, func(m *member) bool {
-		return m.Name != status.Owner && !slices.Contains(status.Buddies, m.Name)
-	})
-	wasSentBeforeFault, sentAt := !r.isInjected.Load(), time.Now()
-	second := s.startTurn(generatePrompt(20), 1+rand.IntN(3))
-	if <-second.done; second.outcome == "session_lost" && r.fault.losesMemory {
-		<-r.healed
-		r.cluster.expectResponse(s.sendRequest("GET", "/events"), 410, "session_lost")
-		return
-	}
-	wasRunningAtFault := wasSentBeforeFault && time.Now().After(r.start)
-	// The done event stops waiting for the standby's vote after a suspicion or a timeout, and neither is shorter.
-	// A stall of the host can have caused a suspicion before the turn.
-	mayLackVote := time.Since(sentAt) >= 100*time.Millisecond || hostStalls.findLongest(sentAt.Add(-time.Second), time.Now()) > 0
-	if !second.expectOutcome("length") {
-		return
-	}
+	second := s.runTurn(generatePrompt(20), 1+rand.IntN(3))
 	<-r.healed
-	third := s.startTurn("", 2)
-	<-third.done
-	if third.outcome == "session_lost" && losesMembers && wasRunningAtFault && mayLackVote {
-		r.cluster.t.Logf("expected failure: %s was lost after a done event that did not wait for its standby", s.id)
-		r.cluster.expectResponse(s.sendRequest("GET", "/events"), 410, "session_lost")
-		return
-	}
-	third.expectOutcome("length")
-	r.expectReplay(first, second, third)
+	r.expectReplay(first, second, s.runTurn("", 2))
+}
+
+// runStreamingTurn starts a turn before the fault that ends after it, on the same connection.
+func runStreamingTurn(r *doubleFaultRound) {
+	s := r.cluster.newSession()
+	defer s.deleteSession()
+	first := s.runTurn(generatePrompt(200), 3)
+	r.waitForOffset(-100 * time.Millisecond)
+	second := s.runTurn(generatePrompt(20), 40)
+	<-r.healed
+	r.expectReplay(first, second)
 }
 
 // runRacingDelete reuses the ID for every second session.
@@ -184,8 +164,8 @@ func runRacingErasure(r *doubleFaultRound) {
 func (c *cluster) runDoubleFault(f doubleFault, clientCount int) {
 	pair := slices.Clone(c.Nodes)
 	rand.Shuffle(len(pair), func(i, j int) { pair[i], pair[j] = pair[j], pair[i] })
-	r := &doubleFaultRound{cluster: c, fault: f, pair: pair[:2], scheduled: make(chan struct{}), healed: make(chan struct{})}
-	clients := []func(*doubleFaultRound){runLaterTurn, runTurnAfterReturn, runRacingTurn, runRacingDelete, runRacingErasure}
+	r := &doubleFaultRound{cluster: c, fault: f, scheduled: make(chan struct{}), healed: make(chan struct{})}
+	clients := []func(*doubleFaultRound){runLaterTurn, runTurnAfterReturn, runStreamingTurn, runRacingTurn, runRacingDelete, runRacingErasure}
 	var group sync.WaitGroup
 	r.prepared.Add(clientCount)
 	for index := range clientCount {
@@ -198,8 +178,7 @@ func (c *cluster) runDoubleFault(f doubleFault, clientCount int) {
 	close(r.scheduled)
 	time.Sleep(time.Until(r.start))
 	c.t.Logf("%s: %s and %s at %s", f.name, pair[0].Name, pair[1].Name, r.start.Format(time.StampMilli))
-	undo := f.inject(c, r.pair)
-	r.isInjected.Store(true)
+	undo := f.inject(c, pair[:2])
 	time.Sleep(f.duration)
 	undo()
 	c.waitForReadiness(c.Nodes...)
@@ -208,7 +187,7 @@ func (c *cluster) runDoubleFault(f doubleFault, clientCount int) {
 	group.Wait()
 }
 
-// TestRequestsRaceDoubleFaults sends turns, deletes and erasures to idle sessions as two nodes fail.
+// TestRequestsRaceDoubleFaults sends turns, deletes and erasures as two nodes fail, and streams through the fault.
 func TestRequestsRaceDoubleFaults(t *testing.T) {
 	requireLongRun(t)
 	for name, f := range map[string]doubleFault{

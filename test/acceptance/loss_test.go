@@ -50,8 +50,8 @@ func (c *cluster) expectWaitForReturn(turns []*turn, frozen ...*member) {
 func TestAllReplicasLost(t *testing.T) {
 	runWithKillAndFreeze(t, "--idle-timeout 8s", func(c *cluster, signal syscall.Signal) {
 		u := c.startStreams(1, 4000)[0]
-		s, status := u.session, u.session.getStatus()
-		replicas, start := c.findNodes(status.Owner, status.Buddies[0]), time.Now()
+		s, status := u.session, u.session.waitForStandby()
+		replicas, start := c.findNodes(status.Owner, status.Buddies[0], status.Standby), time.Now()
 		c.sendSignal(signal, replicas...)
 		if signal == syscall.SIGSTOP {
 			c.expectWaitForReturn([]*turn{u}, replicas...)

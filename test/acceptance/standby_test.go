@@ -157,7 +157,7 @@ func TestFailoverSendsTail(t *testing.T) {
 			s.waitForProgress()
 			after := s.getStatus()
 			expectEqual(c.t, "membership of the former standby", after.Owner == standby.Name || after.Buddies[0] == standby.Name, true)
-			expectEqual(c.t, "protection after the failover", after.Protection, "full")
+			expectEqual(c.t, "two complete copies after the failover", after.CompleteCopies >= 2, true)
 			if received := standby.getMetric("replication_received_bytes_total") - receivedBefore; received > largePromptTokens*logBytesPerInputToken/20 {
 				c.t.Errorf("the standby received %v bytes in the failover, expected under 5%% of the log", received)
 			}

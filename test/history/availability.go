@@ -65,7 +65,7 @@ func (c *checker) checkRebuilds() {
 			ack, isAck := message.Body.(*wire.Ack)
 			return isAck && ack.Blocks.Missing == 0 && ack.Epoch == rebuild.Epoch-1 && message.SessionID == rebuild.SessionID && c.getName(message.From) == rebuild.Node
 		})
-		if wasComplete || !c.allMembersFailed[rebuild.SessionID] {
+		if wasComplete || !c.allBuddiesFailed[rebuild.SessionID] {
 			c.reportf(rebuild.SessionID, "%s rebuilt blocks in epoch %d although a complete copy existed (its own: %t)", rebuild.Node, rebuild.Epoch, wasComplete)
 		}
 	}

@@ -64,8 +64,11 @@ type checker struct {
 	records map[epochKey]*Record
 	// sessionExchanges holds the exchanges of each session ID.
 	sessionExchanges map[string][]*Exchange
-	// allMembersFailed holds the IDs of the sessions with such an epoch.
-	allMembersFailed map[string]bool
+	// allMembersFailed holds the IDs of the sessions with such an epoch, and allBuddiesFailed those with one
+	// in which only the standby, which may lack blocks, need not have failed.
+	allMembersFailed, allBuddiesFailed map[string]bool
+	// buddyRoles holds the followers to which an owner has assigned wire.RoleBuddy.
+	buddyRoles map[followerKey]bool
 
 	promise    int
 	violations []Violation
@@ -78,7 +81,15 @@ type epochKey struct {
 
 // Check returns the violations of all promises.
 func (h *History) Check(limits Limits) []Violation {
-	c := &checker{History: h, limits: limits, records: map[epochKey]*Record{}, sessionExchanges: map[string][]*Exchange{}, allMembersFailed: map[string]bool{}}
+	c := &checker{
+		History: h, limits: limits, records: map[epochKey]*Record{}, sessionExchanges: map[string][]*Exchange{},
+		allMembersFailed: map[string]bool{}, allBuddiesFailed: map[string]bool{}, buddyRoles: map[followerKey]bool{},
+	}
+	for _, message := range h.Messages {
+		if follow, isFollow := message.Body.(*wire.Follow); isFollow && follow.Role == wire.RoleBuddy {
+			c.buddyRoles[followerKey{epochKey{message.UID, follow.Record.Epoch}, message.To}] = true
+		}
+	}
 	for _, exchange := range h.Exchanges {
 		c.sessionExchanges[exchange.Request.SessionID] = append(c.sessionExchanges[exchange.Request.SessionID], exchange)
 	}
@@ -90,6 +101,8 @@ func (h *History) Check(limits Limits) []Violation {
 		if record.Failure == "" {
 			c.records[epochKey{record.UID, record.Epoch}] = &h.Records[index]
 			c.allMembersFailed[record.SessionID] = c.allMembersFailed[record.SessionID] || h.haveAllMembersFailed(&record, replacedNames[record.SessionID])
+			record.Buddies = c.listBuddies(&record)
+			c.allBuddiesFailed[record.SessionID] = c.allBuddiesFailed[record.SessionID] || h.haveAllMembersFailed(&record, replacedNames[record.SessionID])
 		}
 	}
 	for index, checks := range [][]func(){
@@ -108,11 +121,22 @@ func (h *History) Check(limits Limits) []Violation {
 	return c.violations
 }
 
+// listBuddies returns the followers in record without the standby.
+func (c *checker) listBuddies(record *Record) []wire.MemberID {
+	if len(record.Buddies) > 1 && !c.buddyRoles[followerKey{epochKey{record.UID, record.Epoch}, record.Buddies[1]}] {
+		return record.Buddies[:1]
+	}
+	return record.Buddies
+}
+
 // getLimits returns the limits that apply to one session.
 func (c *checker) getLimits(sessionID string) Limits {
 	limits := c.limits
 	if limits.OnlyIfAllMembersFail && !c.allMembersFailed[sessionID] {
-		limits.ExtraPause, limits.ExtraResponseTime, limits.ErrorCodes = 0, 0, nil
+		limits.ErrorCodes = nil
+	}
+	if limits.OnlyIfAllMembersFail && !c.allBuddiesFailed[sessionID] {
+		limits.ExtraPause, limits.ExtraResponseTime = 0, 0
 	}
 	return limits
 }

@@ -44,7 +44,7 @@ type logReplay struct {
 }
 
 // checkSavedBeforeDelivery checks promise 1: an event leaves its owner only after
-// every recorded buddy has acknowledged it, and every later epoch starts with it.
+// every recorded voter has acknowledged it, and every later epoch starts with it.
 func (c *checker) checkSavedBeforeDelivery() {
 	r := logReplay{
 		checker: c, logs: map[memberKey]*replicaLog{}, followers: map[followerKey]*followerState{}, blockTimes: c.indexBlockTimes(),
@@ -165,6 +165,9 @@ func (r *logReplay) checkRelease(message *Message, events *wire.Events) {
 		}
 		r.releasedLengths[key] = max(r.releasedLengths[key], log.events[end-1].end)
 		r.checkEarlierEvents(message, buddy, end)
+		if !slices.Contains(r.listBuddies(r.records[key]), buddy) {
+			continue
+		}
 		for _, event := range log.events[first:end] {
 			r.checkBlockLag(message, followerKey{key, buddy}, event)
 		}

@@ -30,7 +30,6 @@ var regressions = map[string]string{
 	"long_gateway_pause":             "clients/long_gateway_pause.py",
 	"standbys_fill_survivors":        "core/standbys_fill_survivors.py",
 	"two_crashes_with_full_memory":   "faults/two_crashes_with_full_memory.py",
-	"silent_former_standby":          "core/silent_former_standby.py",
 	"etcd_fails_during_swap":         "faults/sealed_healthy_pair.py",
 	"shared_prompts_after_rack_loss": "core/shared_prompts_after_rack_loss.py",
 	"summarized_tools_return":        "clients/summarized_tools_return.py",

@@ -44,7 +44,7 @@ func (l *locator) tickRoute(rt *route) {
 		}
 	}
 	if !needsLookup {
-		// The standby may get a vote while the owner works.
+		// An owner of protocol 4 may give its standby a vote.
 		rt.absentReplicas = slices.DeleteFunc(rt.absentReplicas, func(id wire.MemberID) bool { return id == rt.record.Standby })
 		l.watchBuddies(rt, idlePolicy) // so that a takeover needs no handshake
 		return

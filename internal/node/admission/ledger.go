@@ -40,10 +40,6 @@ type Usage struct {
 	DuplicateBytes int64
 	// IsSpare reports that no session depends on the log, which can therefore be evicted.
 	IsSpare bool
-	// HasVote reports that the log may become the last one, so that the session has to resign before its eviction.
-	HasVote bool
-	// IsResigning reports that the session has started to do so.
-	IsResigning bool
 	// Role is wire.RoleOwner or wire.RoleBuddy if the node has or is about to have that
 	// role. With any other, the remaining fields are zero.
 	Role wire.Role

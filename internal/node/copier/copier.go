@@ -5,7 +5,6 @@ package copier
 
 import (
 	"slices"
-	"time"
 
 	"github.com/caldera-inference/tandem/internal/node/blockindex"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
@@ -57,8 +56,7 @@ type Copier struct {
 // New returns a Copier with the whole link budget available.
 func New(services Services) *Copier {
 	budget := services.Settings.Budget
-	sampleDelay := func(source wire.MemberID) time.Duration { return services.Peers.GetPeer(source).SampleQueueingDelay() }
-	return &Copier{services: services, fetcher: transfer.NewFetcher(budget, sampleDelay), server: transfer.NewServer(budget)}
+	return &Copier{services: services, fetcher: transfer.NewFetcher(budget), server: transfer.NewServer(budget)}
 }
 
 // ChargeSent counts a frame or block to another node against the link budget.

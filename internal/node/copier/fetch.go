@@ -15,6 +15,10 @@ type Range struct {
 	From, To int
 }
 
+func (r Range) toDemand(uid wire.UID) transfer.Demand {
+	return transfer.Demand{UID: uid, Source: r.Source, Priority: r.Priority, IsLogCopy: r.Object == wire.ObjectLog && r.Priority == wire.TransferRepair}
+}
+
 // Session is what a Copier needs of a session.
 type Session interface {
 	// GetEpoch returns the latest epoch that the node knows.
@@ -59,7 +63,7 @@ func (c *Copier) listMissingRanges(target *Copy) []Range {
 func (c *Copier) RequestMissingData(target *Copy) (isMissing bool) {
 	for _, missing := range c.listMissingRanges(target) {
 		if !c.services.Peers.IsSuspected(missing.Source) {
-			c.fetcher.AddDemand(transfer.Demand{UID: target.uid, Source: missing.Source, Priority: missing.Priority})
+			c.fetcher.AddDemand(missing.toDemand(target.uid))
 			isMissing = true
 		}
 	}
@@ -73,7 +77,7 @@ func (c *Copier) sendFetch(demand transfer.Demand, ticket uint64, maxBytes int) 
 		return wire.ObjectLog, 0
 	}
 	for _, missing := range c.listMissingRanges(target) {
-		if missing.Source != demand.Source || missing.Priority != demand.Priority {
+		if missing.toDemand(target.uid) != demand {
 			continue
 		}
 		c.fetch = wire.Fetch{UID: target.uid, Epoch: target.session.GetEpoch(), Ticket: ticket, Object: missing.Object, Priority: missing.Priority}

@@ -37,6 +37,8 @@ type Observation struct {
 	ReachesDirectory, PartnerReachesDirectory bool
 	// IsNetworkDegraded reports that the paths to many peers are slow or lossy.
 	IsNetworkDegraded bool
+	// HasOtherEngines reports nodes with other weights, of which one can be a second buddy.
+	HasOtherEngines bool
 }
 
 // Status is a Monitor's decision.
@@ -130,7 +132,8 @@ func (m *Monitor) findEvacuationReason(now clock.Running, o *Observation) planne
 }
 
 func (m *Monitor) computeFlags(o *Observation) (flags wire.LoadFlags) {
-	switch canServe := o.IsEngineHealthy && o.Peers.ReachablePartners >= m.buddyCount; {
+	hasBuddies := o.Peers.ReachablePartners >= m.buddyCount || (o.Peers.ReachablePartners > 0 && o.HasOtherEngines)
+	switch canServe := o.IsEngineHealthy && hasBuddies; {
 	case m.IsEvacuating():
 		flags |= wire.LoadDraining
 	case canServe && o.ReachesDirectory:

@@ -121,7 +121,7 @@ func (d *dispatcher) ensureSession(key string, uid wire.UID) *session.Session {
 func (d *dispatcher) handleFollow(from wire.MemberID, follow *wire.Follow) error {
 	record := &follow.Record
 	isMember := record.HasMember(d.services.Settings.Self.ID)
-	isRoleValid := follow.Role > wire.RoleNone && follow.Role < wire.RoleOwner && (follow.Role == wire.RoleBuddy) == isMember
+	isRoleValid := follow.Role > wire.RoleNone && follow.Role < wire.RoleOwner && (follow.Role != wire.RoleBuddy || isMember)
 	if !record.Exists() || !record.IsValid() || record.Owner != from || !isRoleValid || len(follow.Key) > wire.MaxKeySize {
 		return fmt.Errorf("role %d in record %+v: %w", follow.Role, record, wire.ErrMalformed)
 	}

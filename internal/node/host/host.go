@@ -5,6 +5,7 @@ package host
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/member/placement"
@@ -51,7 +52,7 @@ func (h *Host) SetMembers(now clock.Monotonic, members []*wire.Member) {
 	n := h.services
 	n.Peers.SetMembers(members)
 	selected := placement.SelectPeerSet(&n.Settings.Self, members, n.Settings.ScatterWidth)
-	n.Peers.SetPartners(selected.Partners)
+	n.Peers.SetPartners(selected.Partners, slices.Concat(selected.Fallbacks, selected.OtherEngines))
 	n.Planner.SetPeers(selected)
 	n.Pacer.SetNodeCount(selected.NodeCount)
 	n.Hints.SetMembers(members)
@@ -216,7 +217,7 @@ func (h *Host) updateHealth() {
 	n := h.services
 	before := n.Health.GetStatus()
 	n.Health.Update(*n.Now, &health.Observation{
-		Sessions: *n.Stats.GetTotals(), Peers: n.Peers.GetCounts(), IsNetworkDegraded: n.Peers.IsDegraded(),
+		Sessions: *n.Stats.GetTotals(), Peers: n.Peers.GetCounts(), IsNetworkDegraded: n.Peers.IsDegraded(), HasOtherEngines: n.Planner.HasOtherEngines(),
 		EngineErr: cmp.Or(n.Scheduler.GetFailure(), h.dispatcher.intake.GetTokenizerFailure()), IsEngineHealthy: n.Scheduler.IsHealthy(),
 		ReachesDirectory: n.Directory.IsConnected(n.Now.Running), PartnerReachesDirectory: n.Peers.SelectDirectoryRelay(0) != 0,
 	})

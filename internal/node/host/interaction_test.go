@@ -153,7 +153,7 @@ func (c *cluster) transmitFrame(from, to wire.MemberID, frame []byte) {
 // shownFields keeps sizes, loads and identifiers out of the transcripts, which they would tie to
 // the encoding. hiddenFields would show a second record in one message.
 var (
-	shownFields  = regexp.MustCompile(`^\w+|\b(Kind|Cause|Action|Code|Epoch|Owner|Buddies|Standby|Role|Accepted|Index|Entries|FirstID|After|Object)=(\[.*?]|\w+)`)
+	shownFields  = regexp.MustCompile(`^\w+|\b(Kind|Cause|Action|Code|Epoch|Owner|Buddies|Spare|Role|Accepted|Index|Entries|FirstID|After|Object)=(\[.*?]|\w+)`)
 	hiddenFields = regexp.MustCompile(`(Base|Status)=\{.*?}`)
 )
 

@@ -27,7 +27,7 @@ type Stats struct {
 	Repairing         int
 	RepairingIdle     int // the part of Repairing that is known to have no running turn
 	Deferred          int // the part of RepairingIdle that would survive the loss of a further node
-	Ownerless         int // the part of Repairing that the node counts as a buddy or a voting standby
+	Ownerless         int // the part of Repairing that the node counts as a follower
 	StandbyIncomplete int // owned sessions whose standby is due, silent or lacks a part of the log or the blocks
 	SameRack          int // owned sessions with no buddy on another rack
 	Sealed            int // sessions that a reconfiguration has stopped
@@ -113,7 +113,7 @@ func (h *Host) GetTurnUsage(tenantName string) map[wire.MemberID]tenant.Usage {
 	return h.services.Stats.GetTurnUsage(tenantName)
 }
 
-// GetSession describes the session with key, if the node is its owner or buddy.
+// GetSession describes the session with key, if the node is one of its members.
 func (h *Host) GetSession(key string) (session.Summary, bool) {
 	if s := h.sessions.findMember(key); s != nil {
 		return s.Summarize(), true
@@ -128,7 +128,7 @@ const (
 	pageSize = 128
 )
 
-// ListSessionPage describes some of the sessions of which the node is owner or buddy, and whose
+// ListSessionPage describes some of the sessions of which the node is a member, and whose
 // key starts with keyPrefix. next is 0 after the last page. The table moves a session only to
 // a lower index, so a listing may repeat a session but misses none.
 func (h *Host) ListSessionPage(keyPrefix string, cursor int) (summaries []session.Summary, next int) {

@@ -72,10 +72,10 @@ func TestListingIsPagedAndSurvivesRemovals(t *testing.T) {
 	}
 }
 
-func TestUnregisteredBuddyHasName(t *testing.T) {
+func TestUnregisteredStandbyHasName(t *testing.T) {
 	summary, _ := newBuddyHost(t, 1, 77).GetSession("acme/0")
-	if len(summary.Buddies) != 2 || summary.Buddies[1] != "unregistered-77" {
-		t.Errorf("the buddies are %q, expected unregistered-77 as the second", summary.Buddies)
+	if summary.Standby != "unregistered-77" {
+		t.Errorf("the standby is %q, expected unregistered-77", summary.Standby)
 	}
 }
 

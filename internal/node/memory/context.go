@@ -14,6 +14,8 @@ import (
 type Session interface {
 	// GetRole returns the node's role in the session.
 	GetRole() wire.Role
+	// GetBlockPolicy returns the policy of that role.
+	GetBlockPolicy() wire.BlockPolicy
 	// HasDependentTurn reports whether a running or announced turn depends on the node.
 	HasDependentTurn() bool
 }
@@ -47,7 +49,6 @@ type Context struct {
 	usage            admission.Usage
 	recency          Recency
 	eviction, expiry lruEntry
-	resignation      lruEntry
 	// replayableBytes is the context's part of share.replayableBytes.
 	replayableBytes int64
 }
@@ -164,11 +165,8 @@ func (c *Context) FollowLog() {
 
 // mayListSpareBlocks reports whether the node's role lets it list blocks that no turn needs.
 func (c *Context) mayListSpareBlocks() bool {
-	m, role := c.manager, c.session.GetRole()
-	if role == wire.RoleStandby {
-		return !m.settings.LogOnlyStandbys && m.settings.GetBlockBytes(c.countUnlisted()) <= m.getFreeBytes()
-	}
-	return role != wire.RoleNone
+	m, policy := c.manager, c.session.GetBlockPolicy()
+	return policy == wire.BlocksWithinLag || (policy == wire.BlocksBestEffort && m.settings.GetBlockBytes(c.countUnlisted()) <= m.getFreeBytes())
 }
 
 // RestoreBlocks is FollowLog for a node with a new role, which may list evicted blocks again.
@@ -208,7 +206,6 @@ func (c *Context) GetUsage() *admission.Usage { return &c.usage }
 func (c *Context) SetUsage(usage *admission.Usage) {
 	m := c.manager
 	m.index.SetPinned(&c.list, c.isNeeded())
-	m.votes.updateUsage(c, usage)
 	c.updateLedger(*usage)
 	if len(m.backlog.listing) > 0 && m.ledger.IsMemoryExhausted() {
 		m.completeNeededLists()

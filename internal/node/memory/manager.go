@@ -1,7 +1,7 @@
 // Package memory keeps a node's blocks and logs within its memory. Each session has a Context,
 // whose blocks follow its log. The Manager decides what is evicted, in this order: the
-// blocks of standbys, those of idle sessions, the logs of standbys, the blocks of backed turns, and
-// those of owned turns. The log of an owner or buddy is never evicted.
+// blocks of standbys, those of idle sessions, the logs without a vote, the blocks of backed turns, and
+// those of owned turns. The log of a voter is never evicted.
 package memory
 
 import (
@@ -39,8 +39,6 @@ const (
 	EvictionTurn
 	// EvictionCache asks the caller to delete an owned session that only caches a context.
 	EvictionCache
-	// EvictionVote asks a standby with a vote to resign, and then to drop its log. Context.SetUsage must follow.
-	EvictionVote
 )
 
 // Manager is not safe for concurrent use.
@@ -54,9 +52,8 @@ type Manager struct {
 	shares         []*share // in a deterministic order
 	// spare lists the sessions with blocks of which the node is no member.
 	spare lruList
-	// spareLogs lists the sessions without blocks that do not depend on the node, and have no vote there.
+	// spareLogs lists the sessions without blocks that do not depend on the node.
 	spareLogs lruList
-	votes     votingLogs
 	backlog   backlog
 }
 
@@ -64,7 +61,7 @@ type Manager struct {
 func NewManager(settings *nodeconfig.Settings, index *blockindex.Index, disk *diskcache.Cache, ledger *admission.Ledger, active iter.Seq[*Context]) *Manager {
 	return &Manager{
 		settings: settings, index: index, disk: disk, ledger: ledger, active: active,
-		spare: newLRUList(), sharesByTenant: map[string]*share{}, spareLogs: newLRUList(), votes: votingLogs{candidates: newLRUList()},
+		spare: newLRUList(), sharesByTenant: map[string]*share{}, spareLogs: newLRUList(),
 	}
 }
 
@@ -76,10 +73,15 @@ func (m *Manager) getFreeBytes() int64 {
 // IsScarce reports whether evictions are likely enough to write blocks to the disk.
 func (m *Manager) IsScarce() bool { return m.getFreeBytes() < m.settings.MemoryBytes/2 }
 
+// FitsAllLogs reports whether the logs, the spare ones too, fit beside the blocks of the running turns.
+func (m *Manager) FitsAllLogs() bool {
+	return m.settings.GetBlockBytes(m.index.GetTotals().Pinned)+m.ledger.GetLogBytes()+m.ledger.GetDuplicateBytes() <= m.settings.MemoryBytes
+}
+
 // selectList returns the list from which c may be evicted, or nil.
 func (m *Manager) selectList(c *Context) *lruList {
 	switch {
-	case c.list.Len() == 0 && c.usage.IsSpare && !c.usage.HasVote:
+	case c.list.Len() == 0 && c.usage.IsSpare:
 		return &m.spareLogs
 	case c.list.Len() == 0 || c.isNeeded():
 		return nil
@@ -91,7 +93,6 @@ func (m *Manager) selectList(c *Context) *lruList {
 
 // EnforceLimit evicts until everything fits, and passes each eviction to handle before the next.
 func (m *Manager) EnforceLimit(handle func(wire.UID, Eviction)) {
-	defer m.requestResignations(handle)
 	for m.getFreeBytes() < 0 {
 		if len(m.backlog.discarded) > 0 {
 			m.freeDiscardedBlocks(m.countExcessBlocks())
@@ -100,8 +101,6 @@ func (m *Manager) EnforceLimit(handle func(wire.UID, Eviction)) {
 			handle(c.uid, EvictionBlocks)
 		} else if c := m.spareLogs.getOldest(); c != nil {
 			handle(c.uid, EvictionLog)
-		} else if m.canAwaitResignations() {
-			return
 		} else if c := m.selectTurn(); c != nil {
 			c.isSuspended = true
 			handle(c.uid, EvictionTurn)

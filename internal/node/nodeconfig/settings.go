@@ -12,8 +12,7 @@ const (
 	// MaxLagTokens bounds the end of the context whose blocks a buddy may lack. A successor
 	// recomputes it, and generation waits at this bound.
 	MaxLagTokens = 256
-	// BatchInterval separates two reconciles of a running turn, and two batches for the standby of a
-	// session that is not streaming.
+	// BatchInterval separates two reconciles of a running turn.
 	BatchInterval = 250 * time.Millisecond
 	// SessionOverhead is what a session's structures count against its tenant's quota.
 	SessionOverhead = 1536
@@ -102,6 +101,7 @@ func (s *Settings) CountLinkStreams(partnerCount int) int {
 		return math.MaxInt32
 	}
 	stepBytes := int(min(s.Budget.Rate*streamShare/s.TokenRate, math.MaxInt32))
-	tokenBytes := s.Budget.BlockBytes/s.Engine.TokensPerBlock + s.Engine.StateSize + tokenOverhead
-	return max((stepBytes-partnerCount*partnerBytes)/tokenBytes, stepBytes/(tokenBytes+partnerBytes))
+	appendCount := 2 / s.BuddyCount // for each buddy, because a standby gets them too
+	tokenBytes := s.Budget.BlockBytes/s.Engine.TokensPerBlock + appendCount*(s.Engine.StateSize+tokenOverhead)
+	return max((stepBytes-partnerCount*partnerBytes)/tokenBytes, stepBytes/(tokenBytes+appendCount*partnerBytes))
 }

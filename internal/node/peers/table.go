@@ -17,6 +17,8 @@ const (
 	// UrgentPingInterval is that of a peer with a watch of LevelUrgent.
 	UrgentPingInterval = 2 * link.TickInterval
 	idlePingInterval   = 750 * time.Millisecond
+	// fewPartners or fewer usable partners may not suffice for the followers of every session.
+	fewPartners = 3
 )
 
 // status is what the sessions that watch a peer react to.
@@ -56,6 +58,8 @@ type Table struct {
 	policies [levelCount]link.Policy
 	// partners are always connected, so that a failover needs no handshake.
 	partners []*Peer
+	// fallbacks are connected while the node has fewPartners, or it would not learn of their recovery.
+	fallbacks []wire.MemberID
 	// serial increases with each change that sessions must reconcile.
 	serial, takenSerial uint64
 	// arrivalSerial is serial as of the last time that a node became available.
@@ -113,6 +117,20 @@ func (t *Table) HasOtherEngine(id wire.MemberID) bool {
 	return member.Fingerprint != t.self.Fingerprint && t.self.CanShareLogs(member)
 }
 
+// CountBuddies returns how many of record.Buddies have wire.RoleBuddy, if sessions have buddyCount buddies.
+func (t *Table) CountBuddies(record *wire.Record, buddyCount int) int {
+	isSupported := func(id wire.MemberID) bool {
+		if id == t.self.ID {
+			return t.self.SupportsVotingStandby()
+		}
+		return t.GetPeer(id).Member.SupportsVotingStandby()
+	}
+	if len(record.Buddies) > buddyCount && isSupported(record.Owner) && isSupported(record.Buddies[buddyCount]) {
+		return buddyCount
+	}
+	return len(record.Buddies)
+}
+
 // GetName returns the name of the member id, which may be the node itself or 0.
 func (t *Table) GetName(id wire.MemberID) string {
 	switch id {
@@ -155,19 +173,23 @@ func (t *Table) DescribeNode(id wire.MemberID) planner.Node {
 	status := getStatus(p)
 	return planner.Node{
 		Peer: admission.Peer{ID: id, Domain: t.GetDomain(p)}, Member: p.Member, Rack: p.Member.Rack, Load: &p.Load,
-		IsUsable: status.isUsable, IsReliable: status.isReliable, HasEnded: p.IsRefused(), HasOtherEngine: t.HasOtherEngine(id),
+		IsUsable: status.isUsable, IsReliable: status.isReliable, IsDegraded: status.isDegraded, HasEnded: p.IsRefused(), HasOtherEngine: t.HasOtherEngine(id),
 		HasRecovered:  p.IsReachable() && p.IsQuarantined() && !p.IsSlow(),
 		IsLoadCurrent: p.IsReachable() && p.GetSilence() < reconfig.RetryInterval,
 	}
 }
 
 // SetPartners replaces the nodes that are pinged even if no session watches them.
-func (t *Table) SetPartners(members []*wire.Member) {
+func (t *Table) SetPartners(members, fallbacks []*wire.Member) {
 	t.serial++ // a session may be waiting for a new node
 	t.arrivalSerial = t.serial
 	t.partners = t.partners[:0]
 	for _, member := range members {
 		t.partners = append(t.partners, t.GetPeer(member.ID))
+	}
+	t.fallbacks = t.fallbacks[:0]
+	for _, member := range fallbacks {
+		t.fallbacks = append(t.fallbacks, member.ID)
 	}
 }
 
@@ -215,6 +237,11 @@ func (t *Table) WatchPeers() {
 			t.counts.DrainingPartners++
 		}
 	}
+	if t.counts.ReachablePartners-t.counts.DrainingPartners <= fewPartners {
+		for _, id := range t.fallbacks {
+			t.GetPeer(id).Watch(t.policies[LevelIdle])
+		}
+	}
 	for _, p := range t.ListPeers() {
 		for level, count := range p.State.watchCounts {
 			if count > 0 {
@@ -236,7 +263,7 @@ func (t *Table) publishChanges(p *Peer) {
 	if status == state.status && !state.hasLostFrames {
 		return
 	}
-	isArrival := status.isUsable && status.isReliable && status != state.status && slices.Contains(t.partners, p)
+	isArrival := status.isUsable && status.isReliable && status != state.status && (slices.Contains(t.partners, p) || slices.Contains(t.fallbacks, p.ID))
 	state.status = status
 	if state.watchCounts == [levelCount]int{} && !isArrival {
 		state.hasLostFrames = false

@@ -18,8 +18,7 @@ const (
 	ReasonOverload     Reason = "overload" // the owner has more running turns than slots
 	ReasonMemory       Reason = "memory"   // a member's running turns exceed its memory
 	ReasonSameRack     Reason = "same_rack"
-	ReasonStandby      Reason = "standby" // the record has to name the standby, which is the target
-	ReasonAddBuddy     Reason = "add_buddy"
+	ReasonStandby      Reason = "standby"       // only the third voter changes
 	ReasonCompleteCopy Reason = "complete_copy" // a node that has the blocks is available
 	ReasonEngineChange Reason = "engine_change" // the members have different fingerprints
 )
@@ -29,7 +28,8 @@ type Move struct {
 	UID    wire.UID
 	Reason Reason
 	// With IsHandover, the buddy Target and the owner exchange their roles. Otherwise
-	// Target becomes a buddy, in place of Replaced unless that is 0.
+	// Target becomes a buddy in place of Replaced, which may stay as the standby. A move for
+	// ReasonStandby keeps its buddy, the Target.
 	Target, Replaced wire.MemberID
 	IsHandover       bool
 	// IsForced reports that the move waits only until Target has the log.
@@ -67,12 +67,11 @@ type Session struct {
 	TurnBlocks  int
 	Requirement wire.Requirement
 	Buddies     []Copy
-	Standby     Copy
-	// IsStandbyUnrecorded reports that the record has to name the standby.
-	IsStandbyUnrecorded bool
-	// IsNodeQuiet reports that none of the owner's sessions is moving or filling a standby.
-	IsNodeQuiet bool
-	// IsNodeMoving reports that one of them is moving, and IsNodeMemoryExceeded is the owner's wire.LoadMemoryExceeded.
+	// Standby is the voter that is no buddy, and Spare a follower without a vote. Either may be the zero value.
+	Standby, Spare Copy
+	// IsSpareReady reports that Spare could become a voter, and HasNoSpare that the search for one has failed.
+	IsSpareReady, HasNoSpare bool
+	// IsNodeMoving reports that one of the owner's sessions is moving, and IsNodeMemoryExceeded is the owner's wire.LoadMemoryExceeded.
 	IsNodeMoving, IsNodeMemoryExceeded bool
 	// IsRebuilding reports that a running turn waits for blocks that the owner lacks.
 	IsRebuilding bool
@@ -128,7 +127,7 @@ func (p *Planner) PlanMove(session *Session) (move Move, isNeeded bool) {
 	if move.Target == 0 {
 		move.Target = p.selectReplacement(session, move)
 	}
-	if move.Reason == ReasonEngineChange && move.Target == 0 && session.FullMember != 0 && len(p.peers.OtherEngines) > p.config.BuddyCount {
+	if move.Reason == ReasonEngineChange && move.Target == 0 && session.FullMember != 0 && len(p.peers.OtherEngines) > 1 {
 		// A turn is waiting, and only the buddy's engine has enough nodes to protect it.
 		return Move{UID: session.UID, Reason: move.Reason, Target: move.Replaced, IsHandover: true, Priority: move.Priority}, true
 	}
@@ -196,12 +195,12 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 		move.Reason = ReasonEngineChange
 		move.Replaced = otherEngine
 		move.IsAwaited = session.FullMember != 0
-	case len(session.Buddies) < p.config.BuddyCount:
-		move.Reason = ReasonAddBuddy
 	case repairing != 0 && (prefersCompleteCopy || (session.IsRebuilding && session.Standby.IsComplete)):
 		move.Reason = ReasonCompleteCopy
 		move.Replaced = repairing
 		move.Target = session.Standby.ID
+	case len(session.Buddies) == 1 && session.Standby.ID == 0 && session.Spare.ID != 0:
+		// The third voter would have to wait for the blocks of any further move.
 	case delayed != 0 && (session.IsStarting || session.Standby.IsComplete):
 		// A stream only slows down, which is not worth the copy of its context.
 		move.Reason = ReasonUnhealthy
@@ -215,19 +214,6 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 		move.Reason = ReasonRebalance
 		move.Replaced = full
 		move.Priority = wire.AdmissionTurn
-	case session.IsStandbyUnrecorded:
-		move.Reason = ReasonStandby
-		move.Target = session.Standby.ID
-	case session.IsNodeQuiet && session.Standby.IsComplete && session.Streams > 0 && p.hasRackWithoutCopy(session):
-		// The replaced buddy or the present standby then stays as the standby, so no copy is lost.
-		move.Reason = ReasonSameRack
-		move.Replaced = session.Buddies[0].ID
-		move.Priority = wire.AdmissionTurn
-		search := Search{Blocks: session.Blocks, Streams: session.Streams, Requirement: session.Requirement, Priority: move.Priority, Buddies: []wire.MemberID{move.Replaced}}
-		move.Target = p.selectBuddyBelow(penaltyEmpty+penaltyFull, &search)
-		if move.Target == 0 {
-			return Move{}
-		}
 	}
 	return move
 }
@@ -244,7 +230,7 @@ func (p *Planner) describeReplacement(session *Session, move Move) *Search {
 	// An idle session's standby is incomplete because its node is short of memory. Preferring it
 	// would collect the sessions of a rolling restart on the fullest nodes.
 	if session.Streams > 0 || session.Standby.IsComplete {
-		search.Holders = []wire.MemberID{session.Standby.ID}
+		search.Holders = []wire.MemberID{session.Standby.ID, session.Spare.ID}
 	}
 	for _, buddy := range session.Buddies {
 		if buddy.ID != move.Replaced {
@@ -258,11 +244,6 @@ func (p *Planner) describeReplacement(session *Session, move Move) *Search {
 // node, or one on the owner's rack.
 func (p *Planner) selectReplacement(session *Session, move Move) wire.MemberID {
 	search := p.describeReplacement(session, move)
-	// A node that has returned from a false suspicion is not reliable yet, but needs no copy.
-	standby := session.Standby
-	if move.Reason == ReasonAddBuddy && standby.IsComplete && p.countCopiesOnRack(search, p.config.DescribeNode(standby.ID).Rack) == 0 {
-		return standby.ID
-	}
 	maxCost := float64(penaltyUnreliable)
 	if move.Reason == ReasonMemory && p.config.DescribeNode(move.Replaced).Rack != p.config.Self.Rack {
 		maxCost = penaltyOneRack // a copy of the blocks is not worth the log's second rack
@@ -277,11 +258,4 @@ func (p *Planner) selectReplacement(session *Session, move Move) wire.MemberID {
 		}
 	}
 	return p.selectBuddyBelow(maxCost, search)
-}
-
-// hasRackWithoutCopy reports whether the standby shares a member's rack, although a third rack exists.
-func (p *Planner) hasRackWithoutCopy(session *Session) bool {
-	racks := [...]string{p.config.Self.Rack, p.config.DescribeNode(session.Buddies[0].ID).Rack}
-	return slices.Contains(racks[:], p.config.DescribeNode(session.Standby.ID).Rack) &&
-		slices.ContainsFunc(p.peers.Partners, func(member *wire.Member) bool { return !slices.Contains(racks[:], member.Rack) })
 }

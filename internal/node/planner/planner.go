@@ -23,6 +23,8 @@ type Node struct {
 	IsUsable bool
 	// IsReliable reports that it answers, and has lately been neither suspected nor slow.
 	IsReliable bool
+	// IsDegraded reports that its network is slow or lossy.
+	IsDegraded bool
 	// HasRecovered reports that only a past suspicion keeps it from being reliable.
 	HasRecovered bool
 	// IsLoadCurrent reports that Load has only just arrived.
@@ -58,6 +60,9 @@ func New(config Config) *Planner { return &Planner{config: config} }
 func (p *Planner) HasOnlyOtherEngines() bool {
 	return len(p.peers.Partners) == 0 && len(p.peers.OtherEngines) > 0
 }
+
+// HasOtherEngines reports whether a rollout has nodes with other weights.
+func (p *Planner) HasOtherEngines() bool { return len(p.peers.OtherEngines) > 0 }
 
 // SetPeers replaces the nodes among which the Planner selects.
 func (p *Planner) SetPeers(peers placement.PeerSet) { p.peers = peers }

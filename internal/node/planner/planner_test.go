@@ -35,7 +35,7 @@ func newFixture(seed uint64, racks string) *fixture {
 		member := &wire.Member{ID: wire.MemberID(index + 1), Kind: wire.KindNode, Name: fmt.Sprint("node-", seed, "-", index), Rack: string(letter)}
 		members = append(members, member)
 		f.nodes[member.ID] = &Node{
-			Peer: admission.Peer{ID: member.ID, Domain: admission.Domain{Rack: member.Rack}}, Rack: member.Rack,
+			Peer: admission.Peer{ID: member.ID, Domain: admission.Domain{Rack: member.Rack}}, Member: member, Rack: member.Rack,
 			Load: &wire.Load{FreeSlots: slotCount, FreeBlocks: memoryBlocks}, IsUsable: true, IsReliable: true, IsLoadCurrent: true,
 		}
 	}
@@ -87,6 +87,8 @@ var conditionSetters = map[string]func(*Node){
 	"overcommitted": func(n *Node) {
 		*n.Load = wire.Load{Flags: wire.LoadFull | wire.LoadOvercommitted, Generating: n.Load.Generating, FreeSlots: -1}
 	},
+	"degraded":     func(n *Node) { n.IsDegraded = true },
+	"protocol 4":   func(n *Node) { n.Member.MaxProtocol = 4 },
 	"no slots":     func(n *Node) { n.Load.FreeSlots = 0 },
 	"no memory":    func(n *Node) { n.Load.FreeBlocks = 0 },
 	"other engine": func(n *Node) { n.HasOtherEngine = true },
@@ -130,6 +132,8 @@ func TestSelectFollower(t *testing.T) {
 		"a standby on a third rack":              {racks: "abbc", search: Search{Buddies: ids{2}}, isStandby: true, expected: 4},
 		"a standby with memory":                  {racks: "bcc", conditions: conditions{2: "no memory"}, search: Search{Buddies: ids{1}}, isStandby: true, expected: 3},
 		"a standby in a cluster of two racks":    {racks: "ab", search: Search{Buddies: ids{2}}, isStandby: true, expected: 1},
+		"a standby that knows the role":          {racks: "bcd", conditions: conditions{2: "protocol 4"}, search: Search{Buddies: ids{1}}, isStandby: true, expected: 3},
+		"a standby with another engine":          {racks: "bc", conditions: conditions{2: "other engine"}, search: Search{Buddies: ids{1}}, isStandby: true, expected: 2},
 		"no standby in a cluster of two nodes":   {racks: "b", search: Search{Buddies: ids{1}}, isStandby: true},
 		"a former follower stays as the standby": {racks: "bcde", search: Search{Buddies: ids{1}, Holders: ids{0, 3}}, isStandby: true, expected: 3},
 	} {
@@ -144,7 +148,7 @@ func TestSelectFollower(t *testing.T) {
 			}
 			selectFollower := f.SelectBuddy
 			if test.isStandby {
-				selectFollower = f.SelectStandby
+				selectFollower = func(search *Search) wire.MemberID { return f.SelectStandby(*search) }
 			}
 			actual := selectFollower(&test.search)
 			if actual != test.expected {
@@ -164,7 +168,7 @@ func TestSessionsAreSpreadOverNodesAndRacks(t *testing.T) {
 		pairCounts := map[[2]wire.MemberID]int{}
 		for range sessionCount {
 			buddy := f.SelectBuddy(&Search{Blocks: sessionBlocks, Streams: 1})
-			standby := f.SelectStandby(&Search{Blocks: sessionBlocks, Streams: 1, Buddies: []wire.MemberID{buddy}})
+			standby := f.SelectStandby(Search{Blocks: sessionBlocks, Streams: 1, Buddies: []wire.MemberID{buddy}})
 			if buddyRack, standbyRack := f.nodes[buddy].Rack, f.nodes[standby].Rack; buddyRack == "a" || standbyRack == "a" || buddyRack == standbyRack {
 				t.Fatalf("seed %d: a session is on the racks a, %s and %s", seed, buddyRack, standbyRack)
 			}
@@ -209,7 +213,6 @@ func TestPlanMove(t *testing.T) {
 	for name, test := range map[string]struct {
 		racks      string
 		conditions conditions
-		buddyCount int
 		session    Session
 		// expected is zero if the move has no target.
 		expected Move
@@ -291,14 +294,8 @@ func TestPlanMove(t *testing.T) {
 			racks: "aba", session: Session{Buddies: complete},
 			expected: Move{Reason: ReasonSameRack, Target: 2, Replaced: 1, Priority: turn},
 		},
-		"no node for the second buddy": {racks: "b", buddyCount: 2, session: Session{Buddies: complete}, isNeeded: true},
-		"the second buddy is missing": {
-			racks: "bcde", buddyCount: 2, session: Session{Buddies: complete, Standby: standby},
-			expected: Move{Reason: ReasonAddBuddy, Target: 2, Priority: repair},
-		},
 	} {
 		f := newFixture(1, test.racks)
-		f.config.BuddyCount = max(test.buddyCount, 1)
 		f.setConditions(test.conditions)
 		actual, isNeeded := f.PlanMove(&test.session)
 		if actual.Target == 0 {

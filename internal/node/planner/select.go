@@ -57,6 +57,8 @@ type Search struct {
 	Priority wire.AdmissionPriority
 	// Buddies are the session's other buddies. They and Excluded are not candidates.
 	Buddies, Excluded []wire.MemberID
+	// ExcludedRacks have no candidates.
+	ExcludedRacks []string
 	// Holders have much of the session already, such as its standby. The first is preferred.
 	Holders []wire.MemberID
 	// FailedRack is the rack of a member that has failed, which may have failed with it.
@@ -115,11 +117,6 @@ func (p *Planner) selectBuddyBelow(maxCost float64, search *Search) wire.MemberI
 	return best.ID
 }
 
-// SelectStandby returns the best candidate for standby, or 0.
-func (p *Planner) SelectStandby(search *Search) wire.MemberID {
-	return p.findCheapestNode(penaltyLimit, search, p.computeStandbyCost).ID
-}
-
 func (p *Planner) findCheapestNode(maxCost float64, search *Search, computeCost func(*Search, Node) float64) Node {
 	var best Node
 	bestCost := maxCost
@@ -131,7 +128,7 @@ func (p *Planner) findCheapestNode(maxCost float64, search *Search, computeCost 
 		if !search.isEligible(node.Member) || node.Load.FreeBlocks < search.MinFreeBlocks {
 			return false
 		}
-		if search.ExcludesFull && node.Load.Has(wire.LoadFull) {
+		if (search.ExcludesFull && node.Load.Has(wire.LoadFull)) || slices.Contains(search.ExcludedRacks, node.Rack) {
 			return false
 		}
 		if node.HasOtherEngine || !search.Requirement.IsMetBy(node.Member) {
@@ -282,7 +279,7 @@ func (p *Planner) computeStandbyCost(search *Search, node Node) float64 {
 	// The random part spans two sessions. Without it, the standby would follow from the
 	// buddy, and one node would inherit all sessions of each pair.
 	cost += 4 * p.config.Random.Float64() * computeFraction(search.Blocks, owned.Blocks)
-	if node.Load.FreeBlocks < search.Blocks {
+	if node.Load.FreeBlocks < search.Blocks || !node.Member.SupportsVotingStandby() {
 		cost += penaltyFull
 	}
 	if p.countCopiesOnRack(search, node.Rack) > 0 {

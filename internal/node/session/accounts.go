@@ -47,14 +47,14 @@ func (s *Session) getSize() admission.Share {
 	return admission.Share{Streams: countIf(s.hasTurn()), Blocks: max(s.node.Settings.CountBlocks(len(s.log.GetTokens())), 1)}
 }
 
-// findClaimingRecord returns the record for whose epoch the node keeps capacity, or nil. An
-// owner keeps its claim until its handover has succeeded.
+// findClaimingRecord returns the record for whose epoch the node keeps the capacity for blocks, or
+// nil. An owner keeps its claim until its handover has succeeded.
 func (s *Session) findClaimingRecord() *wire.Record {
 	if s.change != nil && s.change.GetNext().Owner == s.node.Settings.Self.ID && s.change.Kind != reconfig.KindMove {
 		return s.change.GetNext()
 	}
 	for _, proposal := range s.proposals {
-		if proposal.IsAccepted && s.owner == nil {
+		if proposal.IsAccepted && s.owner == nil && !s.isStandbyOf(&proposal.Next) {
 			return &proposal.Next
 		}
 	}
@@ -69,9 +69,7 @@ func (s *Session) computeUsage() (usage admission.Usage) {
 	usage.LogBytes = n.Settings.GetSessionBytes() + s.log.GetMemorySize() + int64(s.getAnnouncedLength()-s.log.GetReceivedLength())
 	record := s.findClaimingRecord()
 	if record == nil {
-		usage.IsSpare = !s.isDependent() && !s.mayHoldLastLog()
-		usage.HasVote = s.hasVote()
-		usage.IsResigning = s.isResigning()
+		usage.IsSpare = !s.isDependent() // rule 24
 		return usage
 	}
 	size := s.getSize()
@@ -98,21 +96,21 @@ func (s *Session) computeUsage() (usage admission.Usage) {
 		return usage
 	}
 	usage.Role = wire.RoleOwner
-	usage.Standby = record.Standby
-	if s.owner != nil && s.getStandby() != 0 {
-		usage.Standby = s.getStandby()
-	}
-	for index, buddy := range record.Buddies {
+	buddies := record.Buddies[:s.countBuddies(record)]
+	for index, buddy := range buddies {
 		setPeer(index, buddy)
 	}
 	if s.owner != nil && s.owner.mover.GetLearner() != 0 {
-		setPeer(len(record.Buddies), s.owner.mover.GetLearner())
+		setPeer(len(buddies), s.owner.mover.GetLearner())
+	}
+	if usage.Standby = s.getSpare(); len(buddies) < len(record.Buddies) {
+		usage.Standby = record.Buddies[len(buddies)]
 	}
 	return usage
 }
 
-// appendWatches appends the peers on which the session depends. A buddy watches the standby
-// too, so that their connection exists before a failover needs it.
+// appendWatches appends the peers on which the session depends. A member watches the other
+// followers too, so that their connection exists before a failover needs it.
 func (s *Session) appendWatches(watches []peers.Watch) []peers.Watch {
 	level := peers.LevelIdle
 	if s.isUrgent() {
@@ -122,24 +120,24 @@ func (s *Session) appendWatches(watches []peers.Watch) []peers.Watch {
 	switch {
 	case s.owner != nil:
 		for _, progress := range s.owner.followers.ListFollowers() {
-			if !progress.TakesBatches() {
-				watches = append(watches, peers.Watch{Peer: progress.ID, Level: level, IsProtecting: isProtected && progress.Role == wire.RoleBuddy})
+			watch := peers.Watch{Peer: progress.ID, Level: level, IsProtecting: isProtected && s.record.HasMember(progress.ID)}
+			if !progress.IsVoter && progress.Role == wire.RoleStandby {
+				watch.Level = peers.LevelIdle
 			}
+			watches = append(watches, watch)
 		}
 		for _, gateway := range s.owner.publisher.ListAttached() {
 			watches = append(watches, peers.Watch{Peer: gateway, Level: peers.LevelGateway})
 		}
-	case s.role == wire.RoleBuddy:
+	case s.IsMember():
 		watches = append(watches, peers.Watch{Peer: s.record.Owner, Level: level, IsProtecting: isProtected && s.record.Buddies[0] == s.node.Settings.Self.ID})
-	case s.hasVote():
-		for _, member := range s.record.ListMembers() {
-			watches = append(watches, peers.Watch{Peer: member, Level: level})
+		for _, id := range [...]wire.MemberID{s.getOtherVoter(), s.lastSpare} {
+			if id != 0 && id != s.node.Settings.Self.ID {
+				watches = append(watches, peers.Watch{Peer: id, Level: peers.LevelIdle})
+			}
 		}
 	case s.follower != nil:
 		watches = append(watches, peers.Watch{Peer: s.record.Owner, Level: peers.LevelIdle})
-	}
-	if standby := s.getStandby(); s.IsMember() && standby != 0 && standby != s.node.Settings.Self.ID {
-		watches = append(watches, peers.Watch{Peer: standby, Level: peers.LevelIdle})
 	}
 	if s.change != nil {
 		for _, candidate := range s.change.ListUnprepared() {

@@ -25,9 +25,6 @@ func (s *Session) HandlePrepare(prepare *wire.Prepare) error {
 	var shortage wire.Resource
 	if missingBytes > 0 && !s.IsMember() {
 		shortage = n.Ledger.FindLogShortage(missingBytes, prepare.Priority)
-		if shortage == "" && !n.Memory.RequestLogSpace(&s.blocks, missingBytes) {
-			shortage = wire.ResourceMemory
-		}
 	}
 	if isOutdated || shortage != "" || (addsWork && n.Health.IsEvacuating()) || (prepare.IsJoint && s.follower == nil) {
 		n.Peers.Send(from, &wire.PrepareReply{UID: s.uid, Attempt: prepare.Next.Attempt, Resource: shortage})
@@ -58,8 +55,8 @@ func (s *Session) reconcileProposals() clock.Monotonic {
 		hasLog := s.log.GetLength() >= proposal.Checkpoint.Length // rule 3
 		if hasLog && !proposal.IsAccepted {
 			proposal.IsAccepted = true // so that it counts in the claim
-			// A failover needs only the log. If its blocks exceed the memory, a backed turn is suspended.
-			if isFailover := proposal.Priority == wire.AdmissionRepair && !proposal.IsJoint; !isFailover {
+			// A standby and a failover need only the log. If the blocks exceed the memory, a backed turn is suspended.
+			if isFailover := proposal.Priority == wire.AdmissionRepair && !proposal.IsJoint; !isFailover && !s.isStandbyOf(&proposal.Next) {
 				proposal.Shortage = s.claimCapacity(proposal.Priority)
 			}
 			s.proposals.Answer(proposal, proposal.Shortage == "", n.Peers)

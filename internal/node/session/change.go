@@ -20,7 +20,7 @@ type change struct {
 	proposedAt, swapAt clock.Monotonic
 	// hasTimedOut reports that the directory has left a request of the change unanswered.
 	hasTimedOut bool
-	// isUnsealed reports that a failover lets the current epoch continue (rule 27).
+	// isUnsealed reports that a failover lets the current epoch continue (rule 26).
 	isUnsealed bool
 }
 
@@ -79,7 +79,7 @@ func (s *Session) reconcileChange() {
 }
 
 func (s *Session) reconcileAttempt() {
-	if s.change.Kind == reconfig.KindFailover && s.findFailedMember() == 0 {
+	if s.change.Kind == reconfig.KindFailover && (s.findFailedMember() == 0 || s.yieldsTakeover()) {
 		s.abandonChange(wire.Reply{})
 		return
 	}
@@ -95,6 +95,9 @@ func (s *Session) HandlePrepareReply(from wire.MemberID, reply *wire.PrepareRepl
 	s.handleExtensionReply(from, reply)
 	isRefused := s.change != nil && s.change.HandlePrepareReply(from, reply)
 	if isRefused {
+		if s.change.Kind == reconfig.KindMove && from == s.getSpare() {
+			s.owner.followers.FindFollower(from).HasRejected = true
+		}
 		s.applyVerdict(s.change.HandleRefusal(from, reply.Resource, s.getSize()))
 	}
 }

@@ -21,10 +21,15 @@ func (s *Session) AppendMissingRanges(ranges []copier.Range) []copier.Range {
 		}
 	}
 	if s.follower != nil {
-		ranges = s.follower.AppendMissingRanges(ranges, s.isDependent())
+		ranges = s.follower.AppendMissingRanges(ranges, s.isDependent(), s.isBuddy())
 		ranges = s.appendDrainingSources(ranges)
 	}
 	return ranges
+}
+
+// isBuddy reports whether generation waits for a follower's blocks, now or in a proposed epoch.
+func (s *Session) isBuddy() bool {
+	return s.role == wire.RoleBuddy || (s.isChanging() && (s.role == wire.RoleLearner || s.findClaimingRecord() != nil))
 }
 
 // appendDrainingSources lets a draining buddy supply the blocks of its replacement too. It
@@ -35,7 +40,7 @@ func (s *Session) appendDrainingSources(ranges []copier.Range) []copier.Range {
 		if missing.Object != wire.ObjectBlocks || missing.Priority != wire.TransferRepair {
 			continue
 		}
-		for _, id := range s.record.Buddies {
+		for _, id := range s.record.Buddies[:s.countBuddies(&s.record)] {
 			if id == s.node.Settings.Self.ID {
 				continue
 			}
@@ -59,7 +64,7 @@ func (s *Session) ExtendLog(offset int, data []byte) error {
 	err := s.log.WriteAt(offset, data)
 	if s.follower != nil {
 		s.followLog()
-		if !s.isDependent() {
+		if !s.isBuddy() {
 			s.follower.ResetBase()
 		}
 		s.follower.SendAck()
@@ -101,18 +106,11 @@ func (s *Session) reconcileBlocks() {
 func (s *Session) HandleEviction(eviction memory.Eviction) {
 	switch eviction {
 	case memory.EvictionLog:
-		if s.hasVote() { // no reconcile has followed the grant yet
-			s.updateAccounts()
-			break
-		}
 		if s.follower != nil {
 			s.resignRole()
 		}
 		s.remove()
 		return
-	case memory.EvictionVote:
-		s.startResignation()
-		s.updateAccounts()
 	case memory.EvictionTurn:
 		s.updateAccounts()
 	case memory.EvictionCache:

@@ -35,7 +35,7 @@ func (s *Session) listRelatedHolders(related *Session) []wire.MemberID {
 	if related == nil || 2*sessionlog.CountCommonPrefix(tokens, related.log.GetTokens()) < len(tokens) {
 		return nil
 	}
-	return slices.DeleteFunc(append(related.record.ListMembers(), related.getStandby()), func(id wire.MemberID) bool {
+	return slices.DeleteFunc(related.record.ListMembers(), func(id wire.MemberID) bool {
 		return id == n.Settings.Self.ID || !n.Planner.AcceptsAffinity(id)
 	})
 }
@@ -51,7 +51,6 @@ func (s *Session) completeCreation(c *change) {
 	s.ServeCall(c.calls[0])
 	c.calls = nil
 	s.owner.hasServedOnlyCreation = true
-	s.owner.mover.SetHolders(c.ListHolders())
 }
 
 // deleteUnclaimed ends an owned session of which no client knows, so that none would delete it.

@@ -20,7 +20,7 @@ func (s *Session) reconcileDirectory() clock.Monotonic {
 	}
 	registration := n.Directory.GetRegistration()
 	if !s.isDependent() {
-		s.needsRead = s.needsRead && s.hasVote()
+		s.needsRead = false
 		s.verifiedIn = registration
 	}
 	isUnverified := registration != 0 && s.verifiedIn != registration // rule 10
@@ -28,11 +28,7 @@ func (s *Session) reconcileDirectory() clock.Monotonic {
 		return clock.Never
 	}
 	if s.directoryCall == 0 {
-		work := sessiontable.WorkRepair
-		if !s.isDependent() {
-			work = sessiontable.WorkOptional
-		}
-		if !s.requestWork(work) {
+		if !s.requestWork(sessiontable.WorkRepair) {
 			return clock.Never
 		}
 		request := wire.DirectoryRequest{Action: wire.DirectoryRead}
@@ -96,8 +92,8 @@ func (s *Session) HandleDirectoryResult(result *wire.DirectoryResult, request *d
 	s.QueueReconcile()
 	if previous := s.record; result.Err == nil {
 		s.applyDirectoryRecord(result, request)
-		// The proposer of the new record may be unable to reach the directory. A standby that
-		// is proposing reaches it only once a candidate has accepted, which this node no longer does.
+		// The proposer of the new record may be unable to reach the directory. Another follower
+		// that is proposing reaches it only once a candidate has accepted, which this node no longer does.
 		if requester == nil && s.record.Epoch > previous.Epoch {
 			s.announceRecord(previous.ListReplicas())
 		}

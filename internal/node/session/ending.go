@@ -56,7 +56,7 @@ func (s *Session) hasUnrecoverableTurn() bool {
 // reconcileEnding proposes the end of the session once no bill depends on its log.
 func (o *owner) reconcileEnding() {
 	s := o.session
-	if o.ending == nil && s.change == nil && s.hasUnrecoverableTurn() {
+	if o.ending == nil && (s.change == nil || s.change.Kind == reconfig.KindMove) && s.hasUnrecoverableTurn() {
 		o.ending = &ending{code: wire.CodeRestoreFailed}
 	}
 	if o.ending == nil || !o.isUsageReplicated() {

@@ -35,9 +35,9 @@ func (s *Session) ObserveRecord(record wire.Record) {
 	}
 	// A swap of the node may have started an epoch that record has already replaced.
 	if formerOwner != nil || formerChange != nil || record.Owner == n.Settings.Self.ID {
-		s.announceRecord(append(notified, s.lastStandby))
+		s.announceRecord(append(notified, s.lastSpare))
 	}
-	s.startEpoch(start, formerOwner)
+	s.startEpoch(start, formerOwner, append([]wire.MemberID{s.lastSpare}, notified...))
 	if hasWon {
 		s.completeChange(formerChange)
 	} else if winner != nil && s.owner != nil {
@@ -82,8 +82,8 @@ func (s *Session) findStartCheckpoint(record *wire.Record, hasWon bool, winner *
 	return &start
 }
 
-// startEpoch takes the node's role in s.record.
-func (s *Session) startEpoch(start *wire.Checkpoint, formerOwner *owner) {
+// startEpoch takes the node's role in s.record. holders had the session in the previous epoch.
+func (s *Session) startEpoch(start *wire.Checkpoint, formerOwner *owner, holders []wire.MemberID) {
 	formerRole := s.role
 	hadTurn := s.hasTurn()
 	s.role = wire.RoleNone
@@ -92,6 +92,7 @@ func (s *Session) startEpoch(start *wire.Checkpoint, formerOwner *owner) {
 	s.change = nil
 	s.isRequested = false
 	s.isSwept = false
+	s.lastSpare = 0
 	if start == nil {
 		s.log.Truncate(s.committedLength) // rule 20
 	} else {
@@ -107,15 +108,18 @@ func (s *Session) startEpoch(start *wire.Checkpoint, formerOwner *owner) {
 	}
 	s.firstUnbilledTurn = cmp.Or(s.firstUnbilledTurn, start.Turn.FirstUnbilledTurn, uint32(s.log.CountTurns()))
 	if s.record.Owner == s.node.Settings.Self.ID {
-		s.startOwner(start, formerOwner)
+		s.startOwner(start, formerOwner, holders)
 		return
 	}
-	s.assignRole(follower.Assignment{Role: wire.RoleBuddy, Priority: wire.AdmissionRepair}, *start)
-	if formerRole < wire.RoleLearner {
-		s.follower.ExtendBase()
+	role := wire.RoleBuddy
+	if s.isStandbyOf(&s.record) {
+		role = wire.RoleStandby
+	}
+	s.assignRole(follower.Assignment{Role: role, Priority: wire.AdmissionRepair}, *start, formerRole)
+	if formerRole == wire.RoleNone {
 		s.usedAt = s.node.Now.Monotonic // It may have missed a turn. The first Append has the exact time.
 	}
-	if hadTurn && !s.log.IsRunning() { // the new owner may have that turn
+	if hadTurn && role == wire.RoleBuddy && !s.log.IsRunning() { // the new owner may have that turn
 		s.keepCapacity(s.blocks.GetUsage().GrowthBytes)
 	}
 }

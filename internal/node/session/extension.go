@@ -16,7 +16,7 @@ const (
 
 // reconcileExtension lets the epoch continue while the swap of a failover is unresolved, if the
 // suspected member has returned. The swap may still be applied, so the node lets an Append commit
-// only once its candidate would start the next epoch with it (rule 27).
+// only once its candidate would start the next epoch with it (rule 26).
 func (s *Session) reconcileExtension() {
 	c, now := s.change, s.node.Now
 	isPossible := c.CanExtend() && now.Monotonic.Sub(c.swapAt) >= extensionDelay && s.IsMember() && s.findFailedMember() == 0

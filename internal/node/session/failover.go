@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// incompleteTakeoverDelay holds back a buddy that would have to rebuild.
+	// incompleteTakeoverDelay holds back a follower that would have to rebuild, or that knows of the other's proposal.
 	incompleteTakeoverDelay = 1300 * time.Millisecond
-	// secondTakeoverDelay lets the first of two buddies take over uncontested.
+	// secondTakeoverDelay lets the better of two followers take over uncontested.
 	secondTakeoverDelay = 100 * time.Millisecond
 	// takeoverDuration is the time that a buddy gets to take over from an owner with a bad network.
 	takeoverDuration = 500 * time.Millisecond
@@ -37,8 +37,11 @@ func (s *Session) reconcileMembers() clock.Monotonic {
 	if !s.isUrgent() && !peers.IsDown(failed) && !s.wasRejectedBy(id) {
 		return clock.Never
 	}
-	if failed.IsSuspected() && (failed.GetSuspicionAge() < s.getTakeoverDelay(failed) || failed.AwaitsConfirmation()) {
-		return s.getRetryTime()
+	if remaining := s.getTakeoverDelay(failed) - failed.GetSuspicionAge(); failed.IsSuspected() && (remaining > 0 || failed.AwaitsConfirmation()) {
+		if s.isUrgent() {
+			return s.getRetryTime()
+		}
+		return max(s.getRetryTime(), s.node.Now.Monotonic.Add(remaining))
 	}
 	if !s.requestFailover() {
 		return clock.Never
@@ -50,7 +53,7 @@ func (s *Session) reconcileMembers() clock.Monotonic {
 // requestFailover is requestWork for the replacement of the failed member. A session that has lost
 // only its standby waits for those that have lost their owner or buddy.
 func (s *Session) requestFailover() bool {
-	if s.owner != nil && s.owner.followers.FindFailedBuddy() == 0 {
+	if s.owner != nil && !slices.ContainsFunc(s.owner.followers.ListBuddies(), s.owner.followers.HasFailed) {
 		return s.requestWork(sessiontable.WorkStandby)
 	}
 	return s.requestWork(sessiontable.WorkRepair)
@@ -63,17 +66,14 @@ func (s *Session) wasRejectedBy(follower wire.MemberID) bool {
 // findFailedMember returns the peer that the node has to replace, or 0.
 func (s *Session) findFailedMember() wire.MemberID {
 	n := s.node
-	isWorking := func(id wire.MemberID) bool {
-		member := n.Peers.GetPeer(id)
-		return !peers.IsDown(member) && (!member.IsSuspected() || !s.isUrgent())
-	}
 	switch {
 	case s.owner != nil:
-		return s.owner.followers.FindFailedVoter()
-	case s.role == wire.RoleBuddy && s.hasTurnOfOtherEngine() && n.Peers.HasOtherEngine(s.record.Owner) && !n.Peers.GetPeer(s.record.Owner).HasEnded():
+		return s.owner.followers.FindFailedMember()
+	case !s.IsMember(): // rule 23
+		return 0
+	case s.hasTurnOfOtherEngine() && n.Peers.HasOtherEngine(s.record.Owner) && !n.Peers.GetPeer(s.record.Owner).HasEnded():
 		return 0 // only the silent owner can continue the turn
-	case s.role == wire.RoleBuddy && (n.Peers.IsSuspected(s.record.Owner) || n.Now.Running < s.follower.takeoverUntil),
-		s.hasVote() && !slices.ContainsFunc(s.record.ListMembers(), isWorking):
+	case n.Peers.IsSuspected(s.record.Owner) || n.Now.Running < s.follower.takeoverUntil:
 		return s.record.Owner
 	}
 	return 0
@@ -83,7 +83,7 @@ func (s *Session) findFailedMember() wire.MemberID {
 // would need several round trips on that owner's link. The buddy tries once, for
 // takeoverDuration, so the stream continues if no candidate or directory is available.
 func (s *Session) reconcileDegradedOwner() {
-	if s.follower.takeoverUntil == 0 && s.isUrgent() && !s.needsRebuild() && !s.node.Health.IsEvacuating() {
+	if s.role == wire.RoleBuddy && s.follower.takeoverUntil == 0 && s.isUrgent() && !s.needsRebuild() && !s.node.Health.IsEvacuating() {
 		s.follower.takeoverUntil = s.node.Now.Running.Add(takeoverDuration)
 	}
 }
@@ -95,27 +95,51 @@ func (s *Session) hasTurnOfOtherEngine() bool {
 // needsRebuild reports whether the running turn would have to wait for blocks on this node.
 func (s *Session) needsRebuild() bool { return s.log.IsRunning() && s.blocks.NeedsRebuild() }
 
-// getTakeoverDelay lets a better successor, or a silent owner that returns, go first.
-func (s *Session) getTakeoverDelay(owner *peers.Peer) time.Duration {
-	if s.role != wire.RoleBuddy {
-		return 0
-	}
-	if s.needsRebuild() && (!owner.IsRefused() || len(s.record.Buddies) > 1) {
-		return incompleteTakeoverDelay
-	}
-	isBuddyProposal := func(proposal *reconfig.Proposal) bool { return proposal.Next.Proposer != owner.ID }
-	first := s.record.Buddies[0]
-	if (first != s.node.Settings.Self.ID && !s.node.Peers.IsSuspected(first)) || slices.ContainsFunc(s.proposals, isBuddyProposal) {
-		return secondTakeoverDelay
+// getOtherVoter returns the other of a member's two followers, or 0.
+func (s *Session) getOtherVoter() wire.MemberID {
+	for _, id := range s.record.Buddies {
+		if id != s.node.Settings.Self.ID {
+			return id
+		}
 	}
 	return 0
 }
 
-// proposeFailover makes the node the owner, with a replacement for failed.
-func (s *Session) proposeFailover(failed *peers.Peer) {
-	failover := proposer.Failover{Failed: failed, Standby: s.getStandby(), IsUrgent: s.isUrgent(), HasResigned: s.wasRejectedBy(failed.ID)}
+// getTakeoverDelay lets a silent owner that returns, or a better successor, go first. That is the
+// follower with the blocks, and otherwise the first.
+func (s *Session) getTakeoverDelay(owner *peers.Peer) (delay time.Duration) {
 	if s.owner != nil {
-		s.owner.releaseEvents() // A done event that has waited for a failed standby must not wait for the directory.
+		return 0
+	}
+	if s.needsRebuild() && !owner.IsRefused() {
+		delay = incompleteTakeoverDelay
+	}
+	other := s.getOtherVoter()
+	isSecond, isOthers := other == s.record.Buddies[0], func(proposal *reconfig.Proposal) bool { return proposal.Next.Proposer == other }
+	switch {
+	case other == 0 || s.node.Peers.IsSuspected(other):
+		return delay
+	case isSecond && !s.isUrgent(): // The first waits for its background queue.
+		return orphanTimeout
+	case slices.ContainsFunc(s.proposals, isOthers):
+		return delay + incompleteTakeoverDelay
+	}
+	return delay + time.Duration(2*countIf(s.blocks.NeedsRebuild())+countIf(isSecond))*secondTakeoverDelay
+}
+
+// yieldsTakeover reports whether the node is the second follower, and should abandon its failover for that of the first.
+func (s *Session) yieldsTakeover() bool {
+	if s.owner != nil || s.record.Buddies[0] == s.node.Settings.Self.ID {
+		return false
+	}
+	owner := s.node.Peers.GetPeer(s.record.Owner)
+	return owner.IsSuspected() && owner.GetSuspicionAge() < s.getTakeoverDelay(owner)
+}
+
+// proposeFailover makes the node the owner, without failed.
+func (s *Session) proposeFailover(failed *peers.Peer) {
+	failover := proposer.Failover{Failed: failed, Spare: s.getSpare(), IsUrgent: s.isUrgent()}
+	if s.owner != nil {
 		checkpoint := s.owner.getCheckpoint()
 		failover.Checkpoint = &checkpoint
 	} else {

@@ -2,20 +2,17 @@ package session
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/node/memory"
 	"github.com/caldera-inference/tandem/internal/node/peers"
 	"github.com/caldera-inference/tandem/internal/node/session/follower"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
-	"github.com/caldera-inference/tandem/internal/protocol/link"
 	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// orphanTimeout is how long a standby waits for the successor of a failed owner. One with a
-// vote then reads the record instead, because it may hold the last log.
+// orphanTimeout is how long a follower waits for another to take over from a failed owner.
 const orphanTimeout = 10 * time.Second
 
 // followerRole is the role of a buddy, learner or standby in one epoch.
@@ -30,18 +27,22 @@ type followerRole struct {
 	// reservedBytes are kept until reservedUntil, for a turn that is not in the log yet.
 	reservedBytes int64
 	reservedUntil clock.Running
-	// resignation has an entry for each member while the follower waits to give up its vote.
-	resignation []echoRequest
 }
 
 // assignRole makes the node a follower. start is ignored if it is one already.
-func (s *Session) assignRole(assignment follower.Assignment, start wire.Checkpoint) {
+func (s *Session) assignRole(assignment follower.Assignment, start wire.Checkpoint, formerRole wire.Role) {
 	if n := s.node; s.follower == nil {
 		s.follower = &followerRole{Follower: follower.New(n.Followers, &s.record, &s.log, &s.blocks, start), checkAt: n.Now.Running.Add(reconfig.MaxCheckInterval)}
 	}
 	s.role = assignment.Role
 	s.follower.isDismissed = false
+	if assignment.IsLogOnly {
+		s.blocks.TruncateBlocks(0)
+	}
 	s.follower.SetAssignment(assignment)
+	if s.role == wire.RoleBuddy && formerRole < wire.RoleLearner {
+		s.follower.ExtendBase()
+	}
 }
 
 // endRole ends the role of a follower on which the session does not depend.
@@ -52,7 +53,7 @@ func (s *Session) endRole() {
 }
 
 // resignRole is endRole, for a follower whose owner may not expect it. The node then retains nothing of the
-// session, because repeated offers would keep it indefinitely, in memory that other standbys need.
+// session, because repeated offers would keep it indefinitely, in memory that other spares need.
 func (s *Session) resignRole() {
 	isDismissed := s.follower.isDismissed
 	s.endRole()
@@ -75,18 +76,17 @@ func (s *Session) HandleFollow(follow *wire.Follow) {
 }
 
 func (s *Session) acceptRole(follow *wire.Follow) bool {
-	if follow.Role == wire.RoleBuddy || s.IsMember() {
-		s.lastStandby = follow.Standby
-		return s.role == follow.Role
+	isNamed := follow.Role == wire.RoleBuddy || s.record.HasMember(s.node.Settings.Self.ID)
+	if s.owner != nil || (isNamed && !s.IsMember()) {
+		return false // only a prepared log makes a voter
 	}
-	if follow.MayHoldVote && s.follower == nil { // rule 24
-		return false
-	}
-	if s.role == follow.Role && !s.follower.isDismissed {
+	s.lastSpare = follow.Spare
+	if s.role == follow.Role && !s.follower.isDismissed && s.follower.GetAssignment().IsLogOnly == follow.IsLogOnly {
 		s.follower.RaiseUrgency(follow.IsUrgent)
 		return true
 	}
-	s.assignRole(follower.Assignment{Role: follow.Role, Priority: follow.Priority, IsUrgent: follow.IsUrgent}, wire.Checkpoint{})
+	assignment := follower.Assignment{Role: follow.Role, Priority: follow.Priority, IsUrgent: follow.IsUrgent, IsLogOnly: follow.IsLogOnly}
+	s.assignRole(assignment, wire.Checkpoint{}, s.role)
 	if s.node.Health.IsEvacuating() && !s.isDependent() {
 		s.endRole()
 		return false
@@ -101,7 +101,7 @@ func (s *Session) HandleAppend(from wire.MemberID, message *wire.Append) error {
 		s.rejectAppend(from, message.Epoch)
 		return nil
 	}
-	if _, appliedIndex := f.GetApplied(); message.Index == 0 || message.Index >= appliedIndex {
+	if _, appliedIndex := f.GetApplied(); message.Index >= appliedIndex {
 		s.restoreTimers(&message.Checkpoint.Turn)
 	}
 	err := f.ApplyAppend(message)
@@ -142,18 +142,13 @@ func (s *Session) reconcileFollower() clock.Monotonic {
 	f, now := s.follower, s.node.Now
 	owner := s.node.Peers.GetPeer(s.record.Owner)
 	s.followLog()
-	if !s.isDependent() && !s.renewRole(owner) {
-		if f.isDismissed || !s.hasVote() {
-			s.resignRole()
-			return clock.Never
-		}
-		if !s.mayHoldLastLog() { // The owner must not complete a move to this learner meanwhile.
-			s.node.Peers.Send(s.record.Owner, &wire.Reject{UID: s.uid, Epoch: s.record.Epoch})
-			s.startResignation()
-		}
-	}
-	if s.reconcileResignation() {
+	if !s.isDependent() && !s.renewRole(owner) { // rule 24
+		s.resignRole()
 		return clock.Never
+	}
+	if s.role == wire.RoleLearner && s.IsMember() && !s.isChanging() && !s.renewRole(owner) {
+		s.assignRole(follower.Assignment{Role: wire.RoleStandby}, wire.Checkpoint{}, s.role)
+		s.node.Peers.Send(s.record.Owner, &wire.Reject{UID: s.uid, Epoch: s.record.Epoch, IsStillStandby: true})
 	}
 	f.ReportBlocks()
 	if now.Running >= f.reservedUntil && f.IsLogComplete() {
@@ -171,13 +166,6 @@ func (s *Session) reconcileFollower() clock.Monotonic {
 	} else if s.change == nil && owner.GetSilence() < peers.UrgentPingInterval {
 		s.isRequested = false
 	}
-	if s.hasVote() && isOrphaned(owner) && now.Running >= f.checkAt {
-		f.checkAt = now.Running.Add(owner.GetSuspicionAge())
-		s.needsRead = true
-	}
-	if s.isResigning() {
-		return now.Monotonic.GetNextMultiple(link.TickInterval)
-	}
 	if !hasAppend || f.reservedUntil != 0 || s.isRequested {
 		return s.getRetryTime()
 	}
@@ -187,25 +175,12 @@ func (s *Session) reconcileFollower() clock.Monotonic {
 	return clock.Never
 }
 
-// renewRole reports whether a standby or learner still has an owner and can claim the
+// renewRole reports whether a follower that is no buddy still has an owner and can claim the
 // capacity. Unlike a buddy, it has not reserved the memory for a new turn.
 func (s *Session) renewRole(owner *peers.Peer) bool {
-	if s.follower.isDismissed || s.blocks.IsSuspended() || (isOrphaned(owner) && !s.hasVote()) {
+	if s.follower.isDismissed || s.blocks.IsSuspended() || (owner.IsSuspected() && owner.GetSuspicionAge() >= orphanTimeout) {
 		return false
 	}
 	shortage := s.claimCapacity(s.follower.GetAssignment().Priority)
-	if s.role == wire.RoleLearner && !s.follower.IsLogComplete() && !s.node.Memory.RequestLogSpace(&s.blocks, 0) {
-		return false
-	}
-	return shortage == "" && (s.role != wire.RoleStandby || s.hasVote() || s.node.Memory.FitsAllLogs())
-}
-
-// mayHoldLastLog reports whether the node is a standby with a vote, and a member appears to have failed.
-func (s *Session) mayHoldLastLog() bool {
-	isSuspected := s.node.Peers.IsSuspected
-	return s.hasVote() && (isSuspected(s.record.Owner) || slices.ContainsFunc(s.record.Buddies, isSuspected))
-}
-
-func isOrphaned(owner *peers.Peer) bool {
-	return owner.IsSuspected() && owner.GetSuspicionAge() >= orphanTimeout
+	return shortage == "" && (s.role != wire.RoleStandby || s.node.Memory.FitsAllLogs())
 }

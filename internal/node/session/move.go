@@ -1,8 +1,6 @@
 package session
 
 import (
-	"cmp"
-
 	"github.com/caldera-inference/tandem/internal/node/planner"
 	"github.com/caldera-inference/tandem/internal/node/session/mover"
 	"github.com/caldera-inference/tandem/internal/node/session/proposer"
@@ -24,7 +22,7 @@ func (o *owner) reconcileFollowers() clock.Monotonic {
 	s, next := o.session, clock.Monotonic(clock.Never)
 	if s.change == nil {
 		state := o.describeSession()
-		next = min(o.reconcileStandby(&state), o.reconcileMove(&state))
+		next = min(o.mover.ReconcileSpare(&state, s.requestSpare), o.reconcileMove(&state))
 	} else if o.mover.IsMoving() {
 		if s.canAbandonMove() && o.mover.HasTargetFailed() {
 			s.abandonChange(wire.Reply{})
@@ -35,30 +33,20 @@ func (o *owner) reconcileFollowers() clock.Monotonic {
 	if hasNewRoles {
 		o.requestAppend()
 	}
-	if s.change == nil && !o.needsAppend && o.mover.OfferVote() {
-		o.requestAppend()
-	}
-	voteDeadline := o.getVoteDeadline()
-	return min(next, o.mover.SendBatch(voteDeadline != 0), cmp.Or(voteDeadline, clock.Never))
+	return next
 }
 
-func (o *owner) reconcileStandby(state *mover.Session) clock.Monotonic {
-	s := o.session
-	needsAppend := o.mover.ReconcileStandby()
-	if needsAppend {
-		o.requestAppend()
+// requestSpare is requestMove for the copy to a spare.
+func (s *Session) requestSpare(need mover.SpareNeed) bool {
+	work := sessiontable.WorkStandby
+	if need == mover.SpareForRack {
+		work = sessiontable.WorkOptional
+	} else if s.log.IsRunning() {
+		work = sessiontable.WorkTurn
+	} else if s.owner.mover.IsMoving() {
+		work = sessiontable.WorkRepair // the move waits for it
 	}
-	if s.node.Now.Monotonic >= o.mover.GetSearchTime() {
-		work := sessiontable.WorkStandby
-		if s.log.IsRunning() {
-			work = sessiontable.WorkTurn
-		}
-		if !s.node.Sessions.RequestWork(s, work) {
-			return clock.Never
-		}
-		o.mover.SelectStandby(state)
-	}
-	return o.mover.GetSearchTime()
+	return s.node.Sessions.RequestWork(s, work)
 }
 
 // requestMove reports whether a step of move may start. If not, the session is reconciled again once it may.
@@ -94,7 +82,9 @@ func (o *owner) reconcileMove(state *mover.Session) clock.Monotonic {
 		if !s.requestMove(o.mover.GetMove()) {
 			return clock.Never
 		}
-		s.startChange(proposer.NewMove(s.node.Proposers, s.getBase(), o.mover.GetMove(), s.getStandby()))
+		s.startChange(proposer.NewMove(s.node.Proposers, s.getBase(), o.mover.GetMove(), o.mover.ListNextBuddies(state)))
+		// An unresolved swap makes the stream depend on no node that it should not depend on anyway.
+		s.change.SkipsRead = o.mover.GetMove().Reason == planner.ReasonStandby && len(s.record.Buddies) == 1 && s.node.Directory.IsConnected(s.node.Now.Running)
 		o.followers.BeginJoint(s.change.GetNext())
 		o.requestAppend()
 	}
@@ -104,7 +94,7 @@ func (o *owner) reconcileMove(state *mover.Session) clock.Monotonic {
 // DescribeIfMovable returns the planner's view of an owned stream that rebalancing may move.
 func (s *Session) DescribeIfMovable() (view planner.Session, isMovable bool) {
 	o := s.owner
-	if o == nil || !s.isSteady || s.change != nil || !s.log.IsStreaming() || o.mover.IsMoving() || o.mover.HasFailedRecently() || o.followers.IsRepairing() {
+	if o == nil || !s.isSteady || s.change != nil || !s.log.IsStreaming() || o.mover.IsMoving() || o.mover.HasFailedRecently() || o.followers.HasIncompleteMember() {
 		return view, false
 	}
 	state := o.describeSession()

@@ -38,8 +38,6 @@ type owner struct {
 	pausedAt clock.Monotonic
 	// hasHadCall reports a call since the end of a turn with wire.AbandonmentEngineRemoved.
 	hasHadCall bool
-	// turnEndedAt is when the last turn ended. For a turn of an earlier epoch it may be later.
-	turnEndedAt clock.Monotonic
 	// hintPublishedAt is when the session's hint was last published to all of its index nodes.
 	hintPublishedAt clock.Monotonic
 	// usageAppendIndex is that of the Append that tells the followers of the last committed done entry, or 0.
@@ -52,18 +50,17 @@ type owner struct {
 }
 
 // startOwner begins the epoch of s.record at start. former is the node's role in the
-// previous epoch, if it was the owner.
-func (s *Session) startOwner(start *wire.Checkpoint, former *owner) {
+// previous epoch, if it was the owner, and holders had the session then.
+func (s *Session) startOwner(start *wire.Checkpoint, former *owner, holders []wire.MemberID) {
 	n := s.node
 	o := &owner{
-		session:     s,
-		runner:      runner.New(n.Runners, s.uid, &s.log, &s.blocks, &s.reporter, slices.Clone(start.State)),
-		followers:   tracker.New(n.Trackers, s.record, &s.log, &s.blocks, s.committedLength),
-		publisher:   delivery.NewPublisher(n.Now.Monotonic, s.key, s.record, &s.log, start.Gateways, n.Peers),
-		turnEndedAt: s.usedAt,
-		claim:       claim.NewTracker(n.Now.Running, &s.log, n.Settings.AbandonTimeout, start.Turn),
+		session:   s,
+		runner:    runner.New(n.Runners, s.uid, &s.log, &s.blocks, &s.reporter, slices.Clone(start.State)),
+		followers: tracker.New(n.Trackers, s.record, &s.log, &s.blocks, s.committedLength),
+		publisher: delivery.NewPublisher(n.Now.Monotonic, s.key, s.record, &s.log, start.Gateways, n.Peers),
+		claim:     claim.NewTracker(n.Now.Running, &s.log, n.Settings.AbandonTimeout, start.Turn),
 	}
-	o.mover = mover.New(n.Movers, s.key, s.record, s.lastStandby, &s.log, &s.blocks, &o.followers)
+	o.mover = mover.New(n.Movers, s.key, s.record, holders, &s.log, &s.blocks, &o.followers)
 	if former != nil {
 		o.runner = former.runner
 		o.claim = former.claim
@@ -103,7 +100,7 @@ func (o *owner) stop(staysOwner bool) (followers []wire.MemberID) {
 	if !staysOwner {
 		o.runner.CloseSequence()
 	}
-	s.lastStandby = o.mover.GetStandby()
+	s.lastSpare = o.mover.GetSpare()
 	for _, progress := range o.followers.ListFollowers() {
 		followers = append(followers, progress.ID)
 	}
@@ -118,7 +115,7 @@ func (o *owner) resumeEpoch() {
 	o.requestAppend()
 }
 
-// noteFailover follows the start of an epoch that has replaced failed, last heard at failedAt.
+// noteFailover follows the start of an epoch that has dropped failed, last heard at failedAt.
 func (o *owner) noteFailover(failed wire.MemberID, failedAt clock.Monotonic) {
 	o.mover.NoteFailover(failed)
 	o.followers.StartRepair()
@@ -203,7 +200,7 @@ func (o *owner) reconcileGateways() {
 	}
 	if !s.isSealed() && (!s.log.IsRunning() || o.canRunTurn()) {
 		o.blockedSince = 0
-		s.isRequested = s.isRequested && o.followers.FindFailedVoter() != 0
+		s.isRequested = s.isRequested && o.followers.FindFailedMember() != 0
 		return
 	}
 	o.blockedSince = cmp.Or(o.blockedSince, n.Now.Running)
@@ -237,10 +234,7 @@ func (o *owner) repeatMessages(peer wire.MemberID) {
 	if s.isUrgent() || o.mover.IsMoving() || !o.followers.IsCurrent(progress) {
 		o.mover.SendFollow(progress)
 		o.requestAppend()
-		if progress.TakesBatches() {
-			o.followers.AnnounceBatch(progress)
-		}
-	} else if progress.Role == wire.RoleBuddy || progress.MayHoldVote() {
+	} else if progress.IsVoter {
 		o.mover.SendFollow(progress) // a voter that has replaced the node says so again
 	}
 	if o.pending != nil && slices.Contains(o.pending.unanswered, peer) {

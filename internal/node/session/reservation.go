@@ -2,7 +2,6 @@ package session
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/node/session/call"
@@ -12,7 +11,7 @@ import (
 // reservationDuration is how long a buddy keeps capacity for an announced turn.
 const reservationDuration = time.Second
 
-// pendingTurn is a turn that waits for the capacity of the voters.
+// pendingTurn is a turn that waits for the capacity of the buddies.
 type pendingTurn struct {
 	call       *call.Call
 	reserve    wire.Reserve
@@ -41,23 +40,38 @@ func (o *owner) serveNewTurn(c *call.Call) {
 		o.queueReply(c, refusal)
 		return
 	}
-	voters := o.followers.ListVoters()
-	followers := voters
-	// The turn would cancel a move to another engine, and keep the draining buddy until it ends.
-	if learner := o.mover.GetLearner(); learner != 0 {
-		followers = append(slices.Clip(voters), learner)
-		if len(s.record.Buddies) > 1 && !n.Peers.HasOtherEngine(learner) && s.change == nil {
-			// One buddy protects the turn while the other's replacement copies the log.
-			followers = wire.RemoveMember(followers, o.mover.GetMove().Replaced)
-		}
-	}
-	if index := slices.IndexFunc(followers, n.Peers.HasOtherEngine); index >= 0 {
-		o.mover.NoteRefusal(followers[index])
+	if other := o.findBlockingEngine(); other != 0 {
+		o.mover.NoteRefusal(other)
 		o.mover.ResetBackoff()
 		c.SendRetry(s.record)
 		return
 	}
-	o.reserveTurn(&pendingTurn{call: c, unanswered: voters})
+	pending := &pendingTurn{call: c}
+	for _, follower := range o.followers.ListFollowers() {
+		if o.followers.IsBuddy(follower) {
+			pending.unanswered = append(pending.unanswered, follower.ID)
+		}
+	}
+	o.reserveTurn(pending)
+}
+
+// findBlockingEngine returns a follower for whose other weights a new turn has to wait, or 0. One
+// usable buddy must be able to continue the turn.
+func (o *owner) findBlockingEngine() wire.MemberID {
+	nodes, buddies := o.session.node.Peers, o.followers.ListBuddies()
+	// The turn would cancel a move to another engine, and keep the draining buddy until it ends.
+	if learner := o.mover.GetLearner(); learner != 0 && nodes.HasOtherEngine(learner) {
+		return learner
+	}
+	var other wire.MemberID
+	for _, buddy := range buddies {
+		if nodes.HasOtherEngine(buddy.ID) {
+			other = buddy.ID
+		} else if nodes.IsUsable(buddy.ID) {
+			return 0
+		}
+	}
+	return other
 }
 
 func (o *owner) reserveTurn(pending *pendingTurn) {
@@ -90,7 +104,7 @@ func (o *owner) redirectPendingTurn() {
 	}
 }
 
-// HandleReserveReply starts the pending turn once every voter has the capacity.
+// HandleReserveReply starts the pending turn once every buddy has the capacity.
 func (s *Session) HandleReserveReply(from wire.MemberID, reply *wire.ReserveReply) {
 	o := s.owner
 	if o == nil || o.pending == nil || reply.ID != o.pending.reserve.ID {

@@ -54,6 +54,10 @@ func (o *owner) serveCall(c *call.Call) {
 		o.queueReply(c, refusal) // rule 14
 		return
 	}
+	if turn == nil && s.change != nil && s.change.Kind == reconfig.KindDeletion {
+		c.SendRetry(s.record) // the swap would end the turn without its bill
+		return
+	}
 	if turn == nil {
 		o.serveNewTurn(c)
 		return
@@ -155,7 +159,7 @@ func (s *Session) HandleLocate(from wire.MemberID, locate *wire.Locate) {
 		s.node.Peers.Send(from, &wire.Fence{Key: s.key, Record: s.record})
 	}
 	mayBeMember := s.IsMember() || (s.isChanging() && locate.Epoch > s.record.Epoch)
-	if !mayBeMember && !s.hasVote() { // rule 25
+	if !mayBeMember {
 		s.node.Peers.Send(from, (*wire.Absent)(locate))
 		return
 	}

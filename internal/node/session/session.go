@@ -4,7 +4,7 @@
 //
 // Inputs only record facts and queue a reconcile. Session.Reconcile then derives from the state what
 // to do next, what the session claims of the node and when to look again. A token takes a
-// shorter path: HandleOutput, FlushOwners, the buddy's HandleAppend, HandleAck and FlushOwners.
+// shorter path: HandleOutput, FlushOwners, each follower's HandleAppend, HandleAck and FlushOwners.
 //
 // "Rule N" in a comment refers to the list in docs/architecture.md.
 package session
@@ -54,8 +54,8 @@ type Session struct {
 	role     wire.Role
 	owner    *owner
 	follower *followerRole
-	// lastStandby is the last that the node knew of, as a buddy or in an earlier epoch.
-	lastStandby wire.MemberID
+	// lastSpare is the last wire.Follow.Spare that the node knew of, as a follower or in an earlier epoch.
+	lastSpare wire.MemberID
 	// change is the node's own effort to start the next epoch, and proposals are others'.
 	change    *change
 	proposals reconfig.Proposals
@@ -118,19 +118,24 @@ func (s *Session) GetBlocks() *memory.Context { return &s.blocks }
 // GetPosition implements sessiontable.Session.
 func (s *Session) GetPosition() *sessiontable.Position { return &s.position }
 
-// IsMember reports whether the node is the owner or a buddy.
-func (s *Session) IsMember() bool { return s.role >= wire.RoleBuddy }
+// GetBlockPolicy implements memory.Session.
+func (s *Session) GetBlockPolicy() wire.BlockPolicy {
+	switch {
+	case s.role >= wire.RoleLearner:
+		return wire.BlocksWithinLag
+	case s.role == wire.RoleNone || s.node.Settings.LogOnlyStandbys || s.follower.GetAssignment().IsLogOnly:
+		return wire.BlocksNone
+	}
+	return wire.BlocksBestEffort
+}
+
+// IsMember reports whether the node is one of the session's voters, any of which can continue it (rule 23).
+func (s *Session) IsMember() bool {
+	return s.role != wire.RoleNone && s.record.HasMember(s.node.Settings.Self.ID)
+}
 
 // isDependent reports whether the session needs the node, now or in a proposed epoch.
 func (s *Session) isDependent() bool { return s.IsMember() || s.isChanging() }
-
-// hasVote reports whether the node is a standby that may take over (rule 23).
-func (s *Session) hasVote() bool {
-	return s.follower != nil && s.follower.HasVote() && s.record.Standby == s.node.Settings.Self.ID
-}
-
-// isAuthoritative reports whether the session can continue from the node's log.
-func (s *Session) isAuthoritative() bool { return s.isDependent() || s.hasVote() }
 
 func (s *Session) isChanging() bool { return s.change != nil || len(s.proposals) > 0 }
 
@@ -147,12 +152,22 @@ func (s *Session) isSealed() bool {
 	return s.change != nil && s.change.IsSealing() && !s.change.isUnsealed
 }
 
-// getStandby returns the standby that a member knows of, or 0.
-func (s *Session) getStandby() wire.MemberID {
+// getSpare returns the spare that a member knows of, or 0.
+func (s *Session) getSpare() wire.MemberID {
 	if s.owner != nil {
-		return s.owner.mover.GetStandby()
+		return s.owner.mover.GetSpare()
 	}
-	return s.lastStandby
+	return s.lastSpare
+}
+
+// countBuddies returns how many of record.Buddies precede the standby.
+func (s *Session) countBuddies(record *wire.Record) int {
+	return s.node.Peers.CountBuddies(record, s.node.Settings.BuddyCount)
+}
+
+// isStandbyOf reports whether record names the node as its standby.
+func (s *Session) isStandbyOf(record *wire.Record) bool {
+	return len(record.Buddies) > 1 && record.Buddies[1] == s.node.Settings.Self.ID && s.countBuddies(record) == 1
 }
 
 // QueueReconcile makes the node's next flush call Reconcile.
@@ -214,7 +229,7 @@ func (s *Session) reconcileRole() clock.Monotonic {
 
 func (s *Session) checkInvariants() {
 	isOwner, isFollower := s.role == wire.RoleOwner, s.role != wire.RoleOwner && s.role != wire.RoleNone
-	if isOwner != (s.owner != nil) || isFollower != (s.follower != nil) || (s.IsMember() && !s.record.HasMember(s.node.Settings.Self.ID)) {
+	if isOwner != (s.owner != nil) || isFollower != (s.follower != nil) || (s.role >= wire.RoleBuddy && !s.IsMember()) {
 		panic(fmt.Sprintf("role %d with owner %p and follower %p in record %+v", s.role, s.owner, s.follower, s.record))
 	}
 	if isFollower && s.follower.IsSealed() != s.isSealed() {
@@ -228,7 +243,7 @@ func (s *Session) getBatchTime() clock.Monotonic {
 
 // getRetryTime returns when to look again at something for which the session waits.
 func (s *Session) getRetryTime() clock.Monotonic {
-	if s.isUrgent() && s.role != wire.RoleStandby {
+	if s.isUrgent() && (s.role != wire.RoleStandby || s.isDependent()) {
 		return s.node.Now.Monotonic.GetNextMultiple(link.TickInterval)
 	}
 	return s.getBatchTime()
@@ -265,11 +280,15 @@ func (s *Session) HandleReject(from wire.MemberID, reject *wire.Reject) {
 		return
 	}
 	switch {
+	case s.owner != nil && reject.IsStillStandby:
+		if s.change == nil {
+			s.owner.mover.CancelLearner(from)
+		}
 	case s.owner != nil:
 		if progress := s.owner.followers.FindFollower(from); progress != nil {
 			progress.HasRejected = true
 		}
-	case s.role == wire.RoleBuddy && from == s.record.Owner:
+	case s.IsMember() && from == s.record.Owner:
 		s.needsRead = true
 	case s.follower != nil && from == s.record.Owner:
 		s.follower.isDismissed = true

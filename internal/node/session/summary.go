@@ -3,7 +3,6 @@ package session
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/node/session/call"
@@ -12,11 +11,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// maxLogCopyDuration is the part of a failover's 3 s in which a node can send the logs that its
-// standbys lack. It may need as long again for the sessions that it takes over.
-const maxLogCopyDuration = time.Second
-
-// Summary describes one session of which a node is owner or buddy.
+// Summary describes one session of which a node is a member.
 type Summary struct {
 	Key        string
 	IsOwner    bool
@@ -45,18 +40,22 @@ func (s *Session) Summarize() Summary {
 	settings, usage := s.node.Settings, s.blocks.GetUsage()
 	summary := Summary{
 		Key: s.key, IsOwner: s.owner != nil, Epoch: s.record.Epoch,
-		Owner: s.formatName(s.record.Owner), Standby: s.formatName(s.getStandby()),
+		Owner:      s.formatName(s.record.Owner),
 		Generating: s.log.IsRunning(), IsCache: !s.log.HasVisibleTurn(), LastEventID: s.log.CountEvents(), ContextTokens: len(s.log.GetTokens()),
 		ReservedBytes: settings.GetBlockBytes(settings.CountBlocks(len(s.log.GetTokens()))) + usage.LogBytes + usage.GrowthBytes,
 	}
-	for _, buddy := range s.record.Buddies {
-		summary.Buddies = append(summary.Buddies, s.formatName(buddy))
+	for index, id := range s.record.Buddies {
+		if index < s.countBuddies(&s.record) {
+			summary.Buddies = append(summary.Buddies, s.formatName(id))
+		} else {
+			summary.Standby = s.formatName(id)
+		}
 	}
 	if s.owner == nil {
-		summary.Repairing = s.follower.GetBlockProgress().Missing > 0 && s.log.IsRunning()
+		summary.Repairing = s.role == wire.RoleBuddy && s.follower.GetBlockProgress().Missing > 0 && s.log.IsRunning()
 		return summary
 	}
-	// No gateway can connect to a buddy that is not registered.
+	// No gateway can connect to a follower that is not registered.
 	isUnregistered := func(id wire.MemberID) bool { return !s.node.Peers.GetPeer(id).Registered }
 	summary.Repairing = s.owner.lacksFullProtection() || slices.ContainsFunc(s.record.Buddies, isUnregistered)
 	summary.SameRack = s.owner.followers.IsOnOneRack()
@@ -94,11 +93,11 @@ func countIf(condition bool) int {
 
 func (s *Session) computeCounts() (counts sessionstats.Entry) {
 	counts.BuddyCount = countIf(s.role == wire.RoleBuddy)
-	counts.StandbyCount = countIf(s.role == wire.RoleStandby)
-	counts.Transient = countIf(s.role == wire.RoleNone || s.role == wire.RoleLearner)
+	counts.StandbyCount = countIf(s.role < wire.RoleBuddy && s.IsMember())
+	counts.Transient = countIf(!s.IsMember())
 	counts.Sealed = countIf(s.IsMember() && s.isSealed())
 	counts.AwaitingMemory = countIf(s.blocks.IsSuspended())
-	counts.Dependents = countIf(s.isAuthoritative())
+	counts.Dependents = countIf(s.isDependent())
 	counts.BackgroundJobs = countIf(s.hasBackgroundJob())
 	if s.follower != nil {
 		counts.Repairing = countIf(s.isNextOwner())
@@ -117,59 +116,33 @@ func (s *Session) computeCounts() (counts sessionstats.Entry) {
 // isNextOwner reports whether a follower is the first that can take over from a failed owner. An
 // idle session may wait for that owner's return instead.
 func (s *Session) isNextOwner() bool {
-	if s.hasVote() {
-		return !slices.ContainsFunc(s.record.ListMembers(), s.isWorkingPeer)
+	if s.findFailedMember() == 0 {
+		return false
 	}
-	return s.record.Buddies[0] == s.node.Settings.Self.ID && s.findFailedMember() != 0
+	first := s.record.Buddies[0]
+	return first == s.node.Settings.Self.ID || s.node.Peers.IsSuspected(first)
 }
 
-func (s *Session) isWorkingPeer(id wire.MemberID) bool {
-	return id != s.node.Settings.Self.ID && !s.node.Peers.IsSuspected(id)
-}
-
-// hasSuccessor reports whether the session would survive the loss of this node too. A standby
-// without a vote has the log, but cannot take over. Only the owner knows of the vote, so a buddy
-// relies on the record.
+// hasSuccessor reports whether the session would survive the loss of this node too.
 func (s *Session) hasSuccessor() bool {
 	if s.owner == nil {
-		return slices.ContainsFunc(s.record.ListReplicas()[1:], s.isWorkingPeer)
+		other := s.getOtherVoter()
+		return other != 0 && !s.node.Peers.IsSuspected(other)
 	}
 	followers := &s.owner.followers
-	return slices.ContainsFunc(followers.ListFollowers(), func(follower *replica.Progress) bool {
-		return (follower.Role == wire.RoleBuddy || follower.MayHoldVote()) && followers.HasLog(follower) && !followers.HasFailed(follower)
-	})
+	return slices.ContainsFunc(followers.ListMembers(), func(follower *replica.Progress) bool { return !followers.HasFailed(follower) })
 }
 
-// isStandbyIncomplete is false if no node can be the standby, and true while the search waits in
-// the background queue.
+// isStandbyIncomplete is false if no node can be the standby.
 func (o *owner) isStandbyIncomplete() bool {
-	standby := o.followers.FindFollower(o.mover.GetStandby())
-	if standby == nil {
-		return o.session.node.Now.Monotonic >= o.mover.GetSearchTime()
+	if standby := o.mover.FindStandby(); standby != nil {
+		return !o.followers.IsComplete(standby) || o.followers.HasFailed(standby)
 	}
-	return !o.followers.IsComplete(standby) || o.followers.HasFailed(standby)
+	return o.session.node.Settings.BuddyCount == 1 && o.followers.LacksVoter()
 }
 
-// countStandbyLogBytes implements sessionstats.Counts.StandbyLogBytes. It is 0 if no node can be the standby.
-func (o *owner) countStandbyLogBytes() int {
-	log, standby := &o.session.log, o.followers.FindFollower(o.mover.GetStandby())
-	switch {
-	case !log.IsRunning() || !o.isStandbyIncomplete():
-		return 0
-	case standby == nil || o.followers.HasFailed(standby):
-		return log.GetLength()
-	case o.followers.HasLog(standby):
-		return 0
-	}
-	return log.GetLength() - standby.Ack.Length
-}
-
-// lacksFullProtection extends tracker.Tracker.IsRepairing by a turn whose failover would wait too long
-// for the copy of its log, behind those of the node's other turns.
 func (o *owner) lacksFullProtection() bool {
-	n := o.session.node
-	isCopySlow := float64(n.Stats.GetTotals().StandbyLogBytes) > n.Settings.Budget.Rate*maxLogCopyDuration.Seconds()
-	return o.followers.IsRepairing() || (isCopySlow && o.countStandbyLogBytes() > 0)
+	return o.followers.IsRepairing() || o.mover.IsFailoverSlow()
 }
 
 func (o *owner) addCounts(counts *sessionstats.Entry) {
@@ -178,7 +151,7 @@ func (o *owner) addCounts(counts *sessionstats.Entry) {
 	counts.Cached = 1 - counts.Owned
 	counts.Generating = countIf(log.IsRunning())
 	counts.Repairing = countIf(o.lacksFullProtection())
-	counts.StandbyLogBytes = o.countStandbyLogBytes()
+	counts.ExposedLogBytes = o.mover.CountExposedLogBytes()
 	counts.StandbyIncomplete = countIf(o.isStandbyIncomplete())
 	counts.SameRack = countIf(o.followers.IsOnOneRack())
 	counts.Moves = countIf(o.mover.IsMoving())

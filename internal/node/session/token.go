@@ -45,7 +45,6 @@ func (s *Session) HandleEngineFailure(isAmbiguous bool) {
 func (o *owner) noteTurnEnd() {
 	s := o.session
 	s.usedAt = s.node.Now.Monotonic
-	o.turnEndedAt = s.usedAt
 	o.mover.ResetBackoff() // an idle session has more possible targets
 	s.QueueReconcile()
 }
@@ -111,7 +110,7 @@ func (o *owner) flush() {
 // releaseEvents sends the readers what they may receive, or reports that the owner lacks the lease
 // for that. The session must not be sealed.
 func (o *owner) releaseEvents() (needsLease bool) {
-	s, now, eventCount := o.session, o.session.node.Now.Monotonic, o.countReleasableEvents()
+	s, now, eventCount := o.session, o.session.node.Now.Monotonic, o.followers.GetCommitted().EventCount
 	if o.ending != nil || !o.publisher.HasUnsentEvents(eventCount) || !o.followers.MayRelease() {
 		return false
 	}

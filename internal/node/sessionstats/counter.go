@@ -25,15 +25,15 @@ type Counts struct {
 	// MissingBlocks are what the node lacks as a buddy or learner, and UnrepairedBlocks what its
 	// buddies lack. A standby's blocks are sent last, so they delay no new buddy.
 	MissingBlocks, UnrepairedBlocks int
-	// StandbyLogBytes is what the standbys lack of the logs of the owned running turns.
-	StandbyLogBytes int
+	// ExposedLogBytes sums the logs of the owned running turns that a single fault could leave on one node.
+	ExposedLogBytes int
 }
 
 func (c *Counts) listFields() [22]*int {
 	return [...]*int{
 		&c.Owned, &c.Cached, &c.Generating, &c.BuddyCount, &c.StandbyCount, &c.Transient, &c.Repairing, &c.StandbyIncomplete, &c.SameRack, &c.Sealed,
 		&c.RepairingIdle, &c.Deferred, &c.Ownerless, &c.AwaitingMemory,
-		&c.Dependents, &c.BackgroundJobs, &c.Moves, &c.Handovers, &c.Copies, &c.MissingBlocks, &c.UnrepairedBlocks, &c.StandbyLogBytes,
+		&c.Dependents, &c.BackgroundJobs, &c.Moves, &c.Handovers, &c.Copies, &c.MissingBlocks, &c.UnrepairedBlocks, &c.ExposedLogBytes,
 	}
 }
 

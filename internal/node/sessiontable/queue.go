@@ -14,7 +14,7 @@ const (
 	WorkTurn Work = iota
 	// WorkRepair is a failover, a necessary move or a read of the record of an idle session.
 	WorkRepair
-	// WorkStandby is a new standby of an idle session, or the failover that ends a failed one's vote.
+	// WorkStandby is a new standby of an idle session, or the failover that drops a failed one.
 	WorkStandby
 	// WorkOptional protects nothing: a move for balance, or an expiry.
 	WorkOptional

@@ -50,7 +50,6 @@ const (
 	CauseRebalance            = Cause(planner.ReasonRebalance)
 	CauseOverload             = Cause(planner.ReasonOverload)
 	CauseSameRack             = Cause(planner.ReasonSameRack)
-	CauseAddBuddy             = Cause(planner.ReasonAddBuddy)
 	CauseCompleteCopy         = Cause(planner.ReasonCompleteCopy)
 	CauseEngineChange         = Cause(planner.ReasonEngineChange)
 )

@@ -34,6 +34,7 @@ var faultTypes = map[string]faultType{
 	"rack-kill":       {report.RoleNode, syscall.SIGKILL, (*fault).signalRack},
 	"rack-pause":      {report.RoleNode, syscall.SIGSTOP, (*fault).signalRack},
 	"successor-kill":  {report.RoleNode, syscall.SIGKILL, (*fault).signalOwnerAndSuccessor},
+	"pair-kill":       {report.RoleNode, syscall.SIGKILL, (*fault).signalPair},
 	"double-kill":     {report.RoleNode, syscall.SIGKILL, (*fault).signalTwoNodes},
 	"drain":           {report.RoleNode, syscall.SIGTERM, (*fault).drainNode},
 	"rolling-restart": {report.RoleNode, syscall.SIGTERM, (*fault).restartAllNodes},
@@ -94,6 +95,20 @@ func (f *fault) signalOwnerAndSuccessor(ctx context.Context, owner *member) erro
 // signalTwoNodes ends with the node that owns the most sessions under repair.
 func (f *fault) signalTwoNodes(ctx context.Context, first *member) error {
 	return f.signalTwice(ctx, first, func(node *member) float64 { return node.latest.values[metricRepairing] })
+}
+
+// signalPair also signals the busiest node of another rack, which is the buddy of some of the owner's streams.
+func (f *fault) signalPair(ctx context.Context, owner *member) error {
+	buddy, err := f.monitor.selectMember(f.role, func(node *member) float64 {
+		if node.Rack == owner.Rack {
+			return -1
+		}
+		return node.countStreams()
+	})
+	if err != nil {
+		return err
+	}
+	return cmp.Or(f.signalProcess(ctx, owner), f.signalProcess(ctx, buddy))
 }
 
 // signalTwice signals first and, after Config.FaultDelay, the node with the highest score.

@@ -45,7 +45,6 @@ type Peer[State any] struct {
 	// observer is the second observer of the current silence, or nil.
 	observer  *Peer[State]
 	path      detector.Path
-	delays    delayMeter
 	relay     relayState[State]
 	fragments fragmentState
 }

@@ -209,7 +209,6 @@ func (t *Table[State]) applyHeader(peer *Peer[State], header *wire.Header) {
 	}
 	if header.Echo > peer.echo {
 		peer.echo = header.Echo
-		peer.delays.recordEcho(t.GetTime(), header.Echo)
 		peer.RecordEcho(t.detector.GetTime().Monotonic.Sub(header.Echo))
 	}
 	if lostIncoming {
@@ -274,7 +273,6 @@ func (t *Table[State]) sendFrame(peer *Peer[State]) {
 	frame := outbox[wire.MaxHeaderSize-len(encodedHeader):]
 	copy(frame, encodedHeader)
 	peer.sentAt = header.SentAt
-	peer.delays.recordFrame(header.SentAt)
 	peer.usedAt = t.GetRunTime()
 	peer.pingDue = false
 	peer.outbox = outbox[:0]

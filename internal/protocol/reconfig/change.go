@@ -120,13 +120,12 @@ func (c *Change) CanAbandon() bool {
 // IsRetryDue reports whether RetryInterval has passed since the last failure.
 func (c *Change) IsRetryDue(now clock.Running) bool { return now >= c.retryAt }
 
-// StartAttempt proposes buddies and standby under a number that exceeds all earlier ones of the node.
-func (c *Change) StartAttempt(attempt uint64, buddies []wire.MemberID, standby wire.MemberID) {
+// StartAttempt proposes buddies, the next wire.Record.Buddies, under a number that exceeds all earlier ones of the node.
+func (c *Change) StartAttempt(attempt uint64, buddies []wire.MemberID) {
 	c.AbortAttempt()
 	next := &c.prepare.Next
 	next.Attempt = attempt
 	next.Buddies = buddies
-	next.Standby = standby
 	c.phase = PhasePreparing
 	c.unprepared = wire.RemoveMember(next.ListMembers(), next.Proposer)
 	for _, candidate := range c.unprepared {

@@ -8,7 +8,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// extension is the progress of a failover whose checkpoint follows the current epoch's log (rule 27).
+// extension is the progress of a failover whose checkpoint follows the current epoch's log (rule 26).
 type extension struct {
 	isStarted bool
 	// The candidate would start the next epoch with at least confirmedLength bytes, which

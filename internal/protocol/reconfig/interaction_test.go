@@ -39,7 +39,7 @@ func (c *cluster) RunCommand(command transcript.Command) {
 		change.Permit = wire.Permit{Registration: 8, Number: 1}
 		change.SkipsRead = command.HasFlag("skips-read")
 	case "start-attempt":
-		change.StartAttempt(transcript.GetArgument(command, "attempt", uint64(1)), command.ListMembers("buddies"), 0)
+		change.StartAttempt(transcript.GetArgument(command, "attempt", uint64(1)), command.ListMembers("buddies"))
 	case "postpone-attempt":
 		change.PostponeAttempt(c.Now.Running)
 	case "abort-attempt":

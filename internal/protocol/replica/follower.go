@@ -18,8 +18,6 @@ type Follower struct {
 	// pending is the latest checkpoint, if it waits for the log or for the end of a seal.
 	pending      wire.Checkpoint
 	pendingIndex uint64
-	// hasVote and isVotePending are the wire.Append.GrantsVote of applied and of pending.
-	hasVote, isVotePending bool
 	// ownerLength is the longest log that the owner has announced.
 	ownerLength int
 	isSealed    bool
@@ -42,9 +40,6 @@ func (f *Follower) HandleAppend(message *wire.Append) error {
 		f.pendingIndex = message.Index
 		f.pending.CopyFrom(&message.Checkpoint)
 	}
-	if message.Index == f.pendingIndex {
-		f.isVotePending = message.GrantsVote
-	}
 	err := f.log.WriteAt(message.Checkpoint.Length-len(message.Entries), message.Entries)
 	f.ApplyPending()
 	return err
@@ -58,9 +53,6 @@ func (f *Follower) ApplyPending() {
 	if f.pendingIndex > f.appliedIndex && f.log.GetLength() >= f.pending.Length && f.pending.Length >= f.applied.Length {
 		f.appliedIndex = f.pendingIndex
 		f.applied, f.pending = f.pending, f.applied
-	}
-	if f.appliedIndex == f.pendingIndex {
-		f.hasVote = f.isVotePending // rule 24
 	}
 }
 
@@ -78,7 +70,7 @@ func (f *Follower) SetIndexLimit(index uint64) { f.indexLimit = index }
 
 // GetAckIndex returns the index that the follower may acknowledge.
 func (f *Follower) GetAckIndex() uint64 {
-	return min(f.appliedIndex, f.indexLimit) // rule 27
+	return min(f.appliedIndex, f.indexLimit) // rule 26
 }
 
 // GetApplied returns the latest checkpoint from which the follower could continue, and its index.
@@ -87,9 +79,3 @@ func (f *Follower) GetApplied() (*wire.Checkpoint, uint64) { return &f.applied, 
 // GetOwnerLength returns the length up to which the follower should fetch the log, or 0
 // before the first Append.
 func (f *Follower) GetOwnerLength() int { return f.ownerLength }
-
-// HasPendingAppend reports whether an Append with an index waits for the log or for the end of a seal.
-func (f *Follower) HasPendingAppend() bool { return f.pendingIndex > f.appliedIndex }
-
-// HasVote reports whether a standby may take over from the result of GetApplied (rule 23).
-func (f *Follower) HasVote() bool { return f.hasVote }

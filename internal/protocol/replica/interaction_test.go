@@ -37,14 +37,12 @@ func (g *group) RunCommand(command transcript.Command) {
 	switch command.Name {
 	case "start":
 		record := wire.Record{UID: transcript.UID, Epoch: 1, Owner: ownerID, Buddies: command.ListMembers("buddies")}
-		g.leader = NewLeader(LeaderConfig{Record: record, Log: &g.log, Sender: g.NewSender(ownerID), MaxPushSize: 64})
+		g.leader = NewLeader(LeaderConfig{Record: record, BuddyCount: 1, Log: &g.log, Sender: g.NewSender(ownerID), MaxPushSize: 64})
 	case "append":
 		g.heldBlocks = transcript.GetArgument(command, "blocks", g.heldBlocks)
 		g.appendEntries(command.ListEntries())
 	case "set-role":
 		g.leader.SetRole(id, roles[transcript.GetArgument(command, "role", "")])
-	case "send-batch":
-		g.sendBatch(g.leader.FindFollower(id))
 	case "fetch":
 		f := g.followers[id]
 		offset := f.log.GetReceivedLength()
@@ -75,14 +73,6 @@ func (g *group) appendEntries(entries []*wire.Entry) {
 		g.state = append(g.state[:0], entry.Text...)
 	}
 	g.leader.SendAppend(g.Now, &wire.Checkpoint{Length: g.log.GetLength(), State: g.state}, g.heldBlocks, new(wire.Append))
-}
-
-func (g *group) sendBatch(standby *Progress) {
-	if g.leader.IsBatchDue(standby) {
-		g.leader.SendBatch(g.Now.Running, standby, new(wire.Append))
-	} else {
-		g.Printf("1: no batch is due")
-	}
 }
 
 func (g *group) setSealed(id wire.MemberID, isSealed bool) {

@@ -1,5 +1,5 @@
 // Package replica replicates one session's log within one epoch. A Leader runs on the
-// owner and decides what is committed; a Follower runs on each buddy, learner and standby.
+// owner and decides what is committed; a Follower runs on each other node with a role.
 //
 // The owner only appends, so every follower's log is a prefix of the owner's. Small
 // additions are pushed in an Append. A follower fetches everything else itself, which
@@ -17,10 +17,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// MaxUnsentSize is the amount of a stream's committed log above which a standby's batch does not
-// wait for a new block.
-const MaxUnsentSize = 256
-
 // NoIndexLimit reverts SetIndexLimit.
 const NoIndexLimit = math.MaxUint64
 
@@ -35,30 +31,16 @@ type Progress struct {
 	// HasRejected reports that the node does not follow this epoch.
 	HasRejected bool
 
-	// voteIndex is that of the last Append that granted a vote, or 0 once the vote has ended.
-	// grantIndex is that of the first.
-	voteIndex, grantIndex uint64
 	// roleIndex is that of the last Append before Role changed.
 	roleIndex uint64
-	// sentLength and sentBlocks are those of the last Append, if hasSent.
-	sentLength, sentBlocks int
-	hasSent                bool
+	// sentLength is that of the last Append.
+	sentLength int
 	// unansweredSince is the time of the first Append after the latest Ack, or 0.
 	unansweredSince clock.Running
 }
 
-// MayHoldVote reports whether the follower may take over as the standby, so that commits
-// wait for it (rule 23). Only its acknowledgement or a new epoch ends that (rule 24).
-func (p *Progress) MayHoldVote() bool { return p.voteIndex != 0 }
-
 // HasAckedInRole reports whether Ack answers an Append that was sent after the last change of Role.
 func (p *Progress) HasAckedInRole() bool { return p.Ack.Index > p.roleIndex }
-
-// TakesBatches reports whether the follower gets batches instead of every Append.
-func (p *Progress) TakesBatches() bool { return p.Role == wire.RoleStandby && !p.MayHoldVote() }
-
-// HasConfirmedVote reports whether the standby is known to be able to take over.
-func (p *Progress) HasConfirmedVote() bool { return p.MayHoldVote() && p.Ack.Index >= p.grantIndex }
 
 // GetAckDelay returns for how long an Append has had no answer.
 func (p *Progress) GetAckDelay(now clock.Running) time.Duration {
@@ -82,6 +64,8 @@ type LeaderConfig struct {
 	Record wire.Record
 	Log    *sessionlog.Log
 	Sender wire.Sender
+	// BuddyCount of Record.Buddies have wire.RoleBuddy. A further one is the standby.
+	BuddyCount int
 	// CommittedLength is a length of Log that earlier epochs have committed.
 	CommittedLength int
 	// MaxPushSize is the most that an Append carries.
@@ -98,10 +82,6 @@ type Leader struct {
 	committed   Position
 	isSealed    bool
 	indexLimit  uint64
-	// renewsVote reports that the standby keeps its vote until a turn starts.
-	renewsVote bool
-	// statelessIndex is that of the last Append that a standby got without the engine's state.
-	statelessIndex uint64
 
 	// jointIndex is that of the first Append of a planned move, or 0. successor is the
 	// next owner, if the move is a handover.
@@ -109,31 +89,27 @@ type Leader struct {
 	successor  *Progress
 }
 
-// NewLeader returns a Leader whose followers are the record's buddies.
+// NewLeader returns a Leader whose followers are those that the record names.
 func NewLeader(config LeaderConfig) Leader {
 	l := Leader{config: config, indexLimit: NoIndexLimit}
 	l.committed.Checkpoint.Length = config.CommittedLength
 	for _, id := range config.Record.Buddies {
-		l.SetRole(id, wire.RoleBuddy)
+		l.SetRole(id, wire.RoleStandby)
+	}
+	for _, buddy := range l.ListBuddies() {
+		buddy.Role = wire.RoleBuddy
 	}
 	return l
 }
 
-// ListFollowers returns the buddies, in the record's order, and then the others.
+// ListFollowers returns the members, in the record's order, and then the others.
 func (l *Leader) ListFollowers() []*Progress { return l.followers }
 
-// ListBuddies returns the followers that the record names.
-func (l *Leader) ListBuddies() []*Progress { return l.followers[:len(l.config.Record.Buddies)] }
+// ListMembers returns the followers that the record names.
+func (l *Leader) ListMembers() []*Progress { return l.followers[:len(l.config.Record.Buddies)] }
 
-// ListVoters returns the followers for which commits wait.
-func (l *Leader) ListVoters() (ids []wire.MemberID) {
-	for _, follower := range l.followers {
-		if follower.IsVoter {
-			ids = append(ids, follower.ID)
-		}
-	}
-	return ids
-}
+// ListBuddies returns the members without the standby.
+func (l *Leader) ListBuddies() []*Progress { return l.followers[:l.config.BuddyCount] }
 
 // FindFollower returns the follower with id, or nil.
 func (l *Leader) FindFollower(id wire.MemberID) *Progress {
@@ -149,17 +125,16 @@ func (l *Leader) FindFollower(id wire.MemberID) *Progress {
 func (l *Leader) SetRole(id wire.MemberID, role wire.Role) {
 	follower := l.FindFollower(id)
 	if follower == nil {
-		follower = &Progress{ID: id, sentLength: l.committed.Checkpoint.Length}
+		follower = &Progress{ID: id, IsVoter: l.config.Record.HasMember(id), sentLength: l.committed.Checkpoint.Length}
 		l.followers = append(l.followers, follower)
 	}
-	if follower.IsVoter || (follower.MayHoldVote() && role == wire.RoleNone) {
+	if follower.Role == wire.RoleBuddy || (follower.IsVoter && role == wire.RoleNone) {
 		panic(fmt.Sprintf("voter %x changes from role %d to role %d", id, follower.Role, role))
 	}
 	if follower.Role != role {
 		follower.roleIndex = l.lastIndex
 	}
 	follower.Role = role
-	follower.IsVoter = role == wire.RoleBuddy
 	if role == wire.RoleNone {
 		l.config.Sender.Send(id, &wire.Reject{UID: l.config.Record.UID, Epoch: l.config.Record.Epoch})
 		l.followers = slices.DeleteFunc(slices.Clone(l.followers), func(other *Progress) bool { return other == follower })
@@ -191,18 +166,16 @@ func (l *Leader) HasLease(now clock.Monotonic) bool {
 // IsCurrent reports whether follower has acknowledged all that it was sent.
 func (l *Leader) IsCurrent(follower *Progress) bool {
 	hasLog := follower.Ack.Epoch != 0 && follower.Ack.Length >= follower.sentLength && follower.unansweredSince == 0
-	return hasLog && (follower.TakesBatches() || follower.Ack.Index == l.lastIndex)
+	return hasLog && follower.Ack.Index == l.lastIndex
 }
 
 // SetSealed stops or resumes commits (rule 2).
 func (l *Leader) SetSealed(isSealed bool) { l.isSealed = isSealed }
 
-// SetIndexLimit stops commits after the Append with index (rule 27).
+// SetIndexLimit stops commits after the Append with index (rule 26).
 func (l *Leader) SetIndexLimit(index uint64) { l.indexLimit = index }
 
-// SendAppend sends the log up to checkpoint, its end, to the buddies and learners. During a
-// stream it also sends a standby one batch for each block, which thus shares the step's frames.
-// scratch is overwritten.
+// SendAppend sends the log up to checkpoint, its end, to the followers. scratch is overwritten.
 func (l *Leader) SendAppend(now clock.Time, checkpoint *wire.Checkpoint, heldBlocks int, scratch *wire.Append) {
 	l.lastIndex++
 	l.uncommitted = slices.Grow(l.uncommitted, 1)[:len(l.uncommitted)+1]
@@ -212,44 +185,11 @@ func (l *Leader) SendAppend(now clock.Time, checkpoint *wire.Checkpoint, heldBlo
 	position.Checkpoint.CopyFrom(checkpoint)
 	position.SentAt = now.Monotonic
 	position.heldBlocks = heldBlocks
-	l.renewsVote = l.renewsVote && !l.config.Log.IsRunning()
 	for _, follower := range l.followers {
-		if follower.MayHoldVote() {
-			l.sendToVoteHolder(now.Running, follower, position, scratch)
-			continue
-		}
-		waitsForSuccessor := l.successor != nil && follower != l.successor // rule 19
-		if follower.Role != wire.RoleStandby && !waitsForSuccessor {
+		if l.successor == nil || follower == l.successor { // rule 19
 			l.sendPosition(now.Running, follower, position, scratch)
 		}
-		if follower.Role == wire.RoleStandby && l.followsStream(follower) && l.isBehind(follower, MaxUnsentSize) {
-			l.SendBatch(now.Running, follower, scratch)
-		}
 	}
-}
-
-// followsStream reports whether a turn is streaming whose request standby has been sent. Short
-// turns thus still share their batches.
-func (l *Leader) followsStream(standby *Progress) bool {
-	log := l.config.Log
-	return standby.hasSent && log.IsStreaming() && standby.sentLength >= log.GetLastTurn().End
-}
-
-// isBehind reports whether the committed position has other blocks than the last batch for
-// standby, or more than maxSize further bytes.
-func (l *Leader) isBehind(standby *Progress, maxSize int) bool {
-	return standby.sentBlocks != l.committed.heldBlocks || l.committed.Checkpoint.Length-standby.sentLength > maxSize
-}
-
-// IsBatchDue reports whether a standby needs a batch that SendAppend will not send.
-func (l *Leader) IsBatchDue(standby *Progress) bool {
-	return standby.TakesBatches() && (!standby.hasSent || (!l.followsStream(standby) && l.isBehind(standby, 0)))
-}
-
-// SendBatch sends the committed log to a standby. scratch is overwritten.
-func (l *Leader) SendBatch(now clock.Running, standby *Progress, scratch *wire.Append) {
-	batch := Position{Checkpoint: wire.Checkpoint{Length: l.committed.Checkpoint.Length}, heldBlocks: l.committed.heldBlocks}
-	l.sendPosition(now, standby, &batch, scratch)
 }
 
 func (l *Leader) sendPosition(now clock.Running, follower *Progress, position *Position, message *wire.Append) {
@@ -257,7 +197,6 @@ func (l *Leader) sendPosition(now clock.Running, follower *Progress, position *P
 	*message = wire.Append{
 		UID: l.config.Record.UID, Epoch: l.config.Record.Epoch, Index: position.Index, Checkpoint: position.Checkpoint,
 		CommittedLength: l.committed.Checkpoint.Length, HeldBlocks: position.heldBlocks,
-		GrantsVote: follower.MayHoldVote() && follower.voteIndex == position.Index,
 	}
 	if length-follower.sentLength <= l.config.MaxPushSize {
 		message.Entries = l.config.Log.ReadRange(follower.sentLength, length)
@@ -265,8 +204,6 @@ func (l *Leader) sendPosition(now clock.Running, follower *Progress, position *P
 	l.config.Sender.Send(follower.ID, message)
 	*message = wire.Append{}
 	follower.sentLength = length
-	follower.sentBlocks = position.heldBlocks
-	follower.hasSent = true
 	if follower.unansweredSince == 0 {
 		follower.unansweredSince = now
 	}
@@ -281,13 +218,10 @@ func (l *Leader) HandleAck(now clock.Running, follower *Progress, ack *wire.Ack,
 	isNew := ack.Index > follower.Ack.Index
 	follower.Ack = *ack
 	follower.unansweredSince = 0
-	if ack.Index > follower.voteIndex { // rule 24
-		follower.voteIndex = 0
-	}
 	if follower != l.successor || !isNew || ack.Index < l.jointIndex {
 		return
 	}
-	for _, other := range l.ListBuddies() {
+	for _, other := range l.followers {
 		if other != follower && ack.Index > l.committed.Index {
 			l.sendPosition(now, other, &l.uncommitted[ack.Index-l.committed.Index-1], scratch)
 		}
@@ -300,12 +234,11 @@ func (l *Leader) AdvanceCommit() bool {
 	if l.isSealed {
 		return false // rule 2
 	}
-	if l.committed.Index >= l.indexLimit { // rule 27
+	if l.committed.Index >= l.indexLimit { // rule 26
 		return false
 	}
 	for _, follower := range l.followers {
-		isAwaited := follower.IsVoter || follower.MayHoldVote() // rule 23
-		if isAwaited && follower.Ack.Index <= l.committed.Index {
+		if follower.IsVoter && follower.Ack.Index <= l.committed.Index { // rule 23
 			return false
 		}
 	}
@@ -321,7 +254,7 @@ func (l *Leader) AdvanceCommit() bool {
 }
 
 // BeginJoint makes commits also wait for the members of next, which must be followers
-// (rule 18). If next has another owner, the other buddies get each Append only once that
+// (rule 18). If next has another owner, the other followers get each Append only once that
 // successor has it, so that their logs stay prefixes of its own (rule 19).
 func (l *Leader) BeginJoint(next *wire.Record) {
 	l.jointIndex = l.GetNextIndex()
@@ -331,6 +264,9 @@ func (l *Leader) BeginJoint(next *wire.Record) {
 	}
 }
 
+// IsJoint reports whether BeginJoint is in effect.
+func (l *Leader) IsJoint() bool { return l.jointIndex != 0 }
+
 // IsJointCommitted reports whether the members of both epochs have all that is committed.
 func (l *Leader) IsJointCommitted() bool { return l.committed.Index >= l.jointIndex }
 
@@ -339,6 +275,6 @@ func (l *Leader) EndJoint() {
 	l.jointIndex = 0
 	l.successor = nil
 	for _, follower := range l.followers {
-		follower.IsVoter = follower.Role == wire.RoleBuddy
+		follower.IsVoter = l.config.Record.HasMember(follower.ID)
 	}
 }

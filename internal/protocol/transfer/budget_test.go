@@ -79,7 +79,7 @@ func runOnEachLink(t *testing.T, test func(*testing.T, *network)) {
 	for _, link := range links {
 		n := &network{limit: link.limit, budget: NewBudget(link.limit, link.blockSize), random: rand.New(rand.NewPCG(1, 0)), maxDelaySteps: 1, arrivals: map[int][]func(){}}
 		for id := range n.nodes {
-			n.nodes[id] = simulatedNode{fetcher: NewFetcher(n.budget, sampleNoDelay), server: NewServer(n.budget), sent: direction{}, received: direction{}}
+			n.nodes[id] = simulatedNode{fetcher: NewFetcher(n.budget), server: NewServer(n.budget), sent: direction{}, received: direction{}}
 		}
 		t.Run(fmt.Sprintf("limit=%.0f,blockSize=%d", link.limit, link.blockSize), func(t *testing.T) { test(t, n) })
 	}
@@ -88,7 +88,7 @@ func runOnEachLink(t *testing.T, test func(*testing.T, *network)) {
 // addCopy adds the blocks that the whole budget would carry in duration.
 func (n *network) addCopy(source, target wire.MemberID, priority wire.TransferPriority, duration time.Duration) *blockCopy {
 	c := &blockCopy{
-		Demand: Demand{wire.UID(len(n.copies)), source, priority}, target: target,
+		Demand: Demand{wire.UID(len(n.copies)), source, priority, false}, target: target,
 		missingCount: max(int(duration.Seconds()*n.limit)/n.budget.BlockBytes, 1), requestedCounts: map[uint64]int{},
 	}
 	n.copies = append(n.copies, c)

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"math"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
@@ -10,45 +9,37 @@ import (
 const (
 	// targetDelay is the queueing delay that copies may cause for the frames of streams.
 	targetDelay = 25 * time.Millisecond
-	// Each longer delay multiplies the spacing by its ratio to targetDelay, plus one. The spacing
-	// then halves in each recoveryHalfLife.
-	maxSpacing       = time.Second
-	recoveryHalfLife = 500 * time.Millisecond
+	// minWindowDivisor divides the size of a full request into the smallest window.
+	minWindowDivisor = 32
+	// windowIdleTimeout without an answer restarts a window, as in TCP.
+	windowIdleTimeout = time.Second
 )
 
-// congestionControl paces the copies from one source where the network or a processor carries less
-// than the budget. Like LEDBAT (RFC 6817), it reacts to delay, which precedes the silence that
-// peers would take for a failure. The zero value does not limit. See journal/copy-congestion.md.
-type congestionControl struct {
-	// spacing was the time between two full requests at increasedAt.
-	spacing     time.Duration
-	increasedAt clock.Running
-	// nextAt is the earliest time of the next request.
-	nextAt clock.Running
+// copyWindow bounds the bytes of the copies in transit from one source, where the network or a processor
+// may carry less than the budget. It starts small, doubles with each timely answer and halves with each late one.
+// Like LEDBAT (RFC 6817), it reacts to delay, which precedes
+// the silence that peers would take for a failure. See journal/copy-congestion.md.
+type copyWindow struct {
+	doublingCount int
+	// baseline is the shortest time that an answer has taken.
+	baseline   time.Duration
+	answeredAt clock.Running
 }
 
-func (c *congestionControl) getSpacing(now clock.Running) time.Duration {
-	return time.Duration(float64(c.spacing) * math.Exp2(-float64(now.Sub(c.increasedAt))/float64(recoveryHalfLife)))
+func (w copyWindow) getBytes(budget *Budget) int {
+	return min(max(budget.fullRequestBytes/minWindowDivisor, budget.BlockBytes)<<w.doublingCount, laneRequests*budget.RequestBytes)
 }
 
-// recordDelay takes a sample of the path's queueing delay.
-func (c *congestionControl) recordDelay(now clock.Running, delay time.Duration) {
-	if delay <= targetDelay {
-		return
+// recordAnswer follows the end of the answer to a request for size bytes, which was sent at sentAt.
+func (w *copyWindow) recordAnswer(now, sentAt clock.Running, size int, budget *Budget) {
+	duration, windowBytes := now.Sub(sentAt), w.getBytes(budget)
+	if w.answeredAt == 0 || duration < w.baseline {
+		w.baseline = duration
 	}
-	spacing := max(c.getSpacing(now), targetDelay/2)
-	c.spacing = min(time.Duration(float64(spacing)*(1+float64(delay)/float64(targetDelay))), maxSpacing)
-	c.increasedAt = now
-}
-
-// recordRequest follows a request for fraction of the largest size.
-func (c *congestionControl) recordRequest(now clock.Running, fraction float64) {
-	if gap := time.Duration(fraction * float64(c.getSpacing(now))); gap >= minPacingDelay {
-		c.nextAt = now.Add(gap)
+	w.answeredAt = now
+	if duration > w.baseline+targetDelay {
+		w.doublingCount = max(w.doublingCount-1, 0)
+	} else if windowBytes < laneRequests*budget.RequestBytes && 2*size > min(windowBytes, budget.RequestBytes) {
+		w.doublingCount++
 	}
-}
-
-// isIdle reports whether c has become equivalent to the zero value.
-func (c *congestionControl) isIdle(now clock.Running) bool {
-	return now >= c.nextAt && c.getSpacing(now) < minPacingDelay
 }

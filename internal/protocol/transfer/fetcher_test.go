@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -26,7 +27,7 @@ func TestOnlyDataFromSourceContinuesDemand(t *testing.T) {
 			tickets = append(tickets, ticket)
 			return wire.ObjectLog, maxBytes
 		}
-		f := NewFetcher(NewBudget(125e6, 64<<10), sampleNoDelay)
+		f := NewFetcher(NewBudget(125e6, 64<<10))
 		f.AddDemand(Demand{UID: 1, Source: source, Priority: wire.TransferRepair})
 		f.SendRequests(now, sendFetch)
 		firstTicket := tickets[0]
@@ -46,7 +47,7 @@ func TestPausedStreamGetsLogInOneRoundTrip(t *testing.T) {
 	now := clock.Time{Monotonic: clock.Monotonic(time.Hour), Running: clock.Running(time.Hour)}
 	for _, blockSize := range []int{16, 64 << 10} {
 		requestedBytes := 0
-		f := NewFetcher(NewBudget(125e6, blockSize), sampleNoDelay)
+		f := NewFetcher(NewBudget(125e6, blockSize))
 		f.AddDemand(Demand{UID: 1, Source: 2, Priority: wire.TransferTail})
 		f.SendRequests(now, func(_ Demand, _ uint64, maxBytes int) (wire.Object, int) {
 			requestedBytes += maxBytes
@@ -61,8 +62,9 @@ func TestPausedStreamGetsLogInOneRoundTrip(t *testing.T) {
 func TestFewLogsAreCopiedAtOnce(t *testing.T) {
 	now := clock.Time{Monotonic: clock.Monotonic(time.Hour), Running: clock.Running(time.Hour)}
 	for priority, expected := range map[wire.TransferPriority][]wire.MemberID{wire.TransferLog: {0, 1, 2, 3}, wire.TransferRepair: {0, 0, 1, 1}} {
-		f := NewFetcher(NewBudget(125e6, 256), sampleNoDelay)
+		f := NewFetcher(NewBudget(125e6, 256))
 		for source := range wire.MemberID(8) {
+			f.windows[source] = copyWindow{doublingCount: 8}
 			f.AddDemand(Demand{UID: wire.UID(source), Source: source, Priority: priority})
 		}
 		var sources []wire.MemberID
@@ -76,11 +78,26 @@ func TestFewLogsAreCopiedAtOnce(t *testing.T) {
 	}
 }
 
+func TestLogCopyDoesNotWaitForBlocksFromItsSource(t *testing.T) {
+	now := clock.Time{Monotonic: clock.Monotonic(time.Hour), Running: clock.Running(time.Hour)}
+	f := NewFetcher(NewBudget(125e6, 256))
+	f.AddDemand(Demand{UID: 1, Source: 2, Priority: wire.TransferRepair})
+	f.AddDemand(Demand{UID: 2, Source: 2, Priority: wire.TransferRepair, IsLogCopy: true})
+	var uids []wire.UID
+	f.SendRequests(now, func(demand Demand, _ uint64, maxBytes int) (wire.Object, int) {
+		uids = append(uids, demand.UID)
+		return wire.ObjectBlocks, maxBytes
+	})
+	if !slices.Contains(uids, 2) {
+		t.Errorf("the requests are for the sessions %v, expected 2 among them", uids)
+	}
+}
+
 // TestSlowConnectionGetsNoRepetition delivers 1 MB/s, at which two full requests take over requestTimeout.
 func TestSlowConnectionGetsNoRepetition(t *testing.T) {
 	const source, blockInterval, lostTicket = 2, 65 * time.Millisecond, 7
 	budget := NewBudget(125e6, 64<<10)
-	f := NewFetcher(budget, sampleNoDelay)
+	f := NewFetcher(budget)
 	now := clock.Time{Monotonic: clock.Monotonic(time.Hour), Running: clock.Running(time.Hour)}
 	var backlog []uint64 // the ticket of each block in transit
 	for range 200 {
@@ -105,48 +122,53 @@ func TestSlowConnectionGetsNoRepetition(t *testing.T) {
 	}
 }
 
-func sampleNoDelay(wire.MemberID) time.Duration { return 0 }
-
-func TestQueueingDelaySlowsOnlyCopiesFromItsSource(t *testing.T) {
-	const congestedSource, otherSource = 2, 3
-	delay := 4 * targetDelay
-	f := NewFetcher(NewBudget(125e6, 64<<10), func(source wire.MemberID) time.Duration {
-		if source == congestedSource {
-			return delay
-		}
-		return 0
-	})
-	copied, urgent, other := Demand{1, congestedSource, wire.TransferStandby}, Demand{2, congestedSource, wire.TransferLive}, Demand{3, otherSource, wire.TransferStandby}
+// TestCopiesFollowTheDelayOfTheirSource has a round trip above targetDelay, which alone must not limit a copy.
+func TestCopiesFollowTheDelayOfTheirSource(t *testing.T) {
+	const congestedSource, otherSource, roundTrip = 2, 3, 2 * targetDelay
+	budget := NewBudget(125e6, 16<<10)
+	f := NewFetcher(budget)
+	copied, urgent, other := Demand{1, congestedSource, wire.TransferStandby, false}, Demand{2, congestedSource, wire.TransferLive, false}, Demand{3, otherSource, wire.TransferStandby, false}
 	now := clock.Time{Monotonic: clock.Monotonic(time.Hour), Running: clock.Running(time.Hour)}
-	countRequests := func(duration time.Duration) map[Demand]int {
-		counts := map[Demand]int{}
-		for range duration / (100 * time.Millisecond) {
-			now = clock.Time{Monotonic: now.Monotonic.Add(100 * time.Millisecond), Running: now.Running.Add(100 * time.Millisecond)}
-			answered := map[Demand]uint64{}
+	// requestSizes makes one request for each demand in each of roundCount rounds, and returns the sizes of the last.
+	requestSizes := func(roundCount int, queueingDelay time.Duration) map[Demand]int {
+		sizes := map[Demand]int{}
+		for range roundCount {
+			tickets := map[Demand]uint64{}
 			for _, demand := range []Demand{copied, urgent, other} {
 				f.AddDemand(demand)
 			}
 			f.SendRequests(now, func(demand Demand, ticket uint64, maxBytes int) (wire.Object, int) {
-				if answered[demand] != 0 {
+				if tickets[demand] != 0 {
 					return wire.ObjectBlocks, 0
 				}
-				answered[demand] = ticket
+				tickets[demand], sizes[demand] = ticket, maxBytes
 				return wire.ObjectBlocks, maxBytes
 			})
-			for demand, ticket := range answered {
-				counts[demand]++
-				f.HandleAnswer(now.Running, demand.Source, wire.ObjectBlocks, ticket, 1, true)
+			for demand, ticket := range tickets {
+				answeredAt := now.Running.Add(roundTrip)
+				if demand.Source == congestedSource {
+					answeredAt = answeredAt.Add(queueingDelay)
+				}
+				f.HandleAnswer(answeredAt, demand.Source, wire.ObjectBlocks, ticket, sizes[demand], true)
 			}
+			now = clock.Time{Monotonic: now.Monotonic.Add(4 * roundTrip), Running: now.Running.Add(4 * roundTrip)}
 			f.ExpireRequests(now.Running)
 		}
-		return counts
+		return sizes
 	}
-	if counts := countRequests(5 * time.Second); counts[copied] > 10 || counts[urgent] != 50 || counts[other] != 50 {
-		t.Errorf("with a delay of %v the requests are %v, expected at most 10 for %v and 50 for the others", delay, counts, copied)
+	small, full := budget.BlockBytes, budget.RequestBytes
+	for _, step := range []struct {
+		name                  string
+		roundCount            int
+		queueingDelay         time.Duration
+		copiedSize, otherSize int
+	}{{"start", 1, 0, small, small}, {"timely answers", 8, 0, full, full}, {"late answers", 8, 2 * targetDelay, small, full}, {"recovery", 8, 0, full, full}} {
+		expected := map[Demand]int{copied: step.copiedSize, urgent: full, other: step.otherSize}
+		if actual := requestSizes(step.roundCount, step.queueingDelay); !maps.Equal(actual, expected) {
+			t.Errorf("%s: the sizes are %v, expected %v", step.name, actual, expected)
+		}
 	}
-	delay = 0
-	countRequests(8 * time.Second)
-	if counts := countRequests(time.Second); counts[copied] != 10 || len(f.controls) > 0 {
-		t.Errorf("after the congestion there are %d requests and %d controls, expected 10 and 0", counts[copied], len(f.controls))
+	if f.ExpireRequests(now.Running.Add(windowIdleTimeout)); len(f.windows) > 0 {
+		t.Errorf("the windows %v outlast windowIdleTimeout", f.windows)
 	}
 }

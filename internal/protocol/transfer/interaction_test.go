@@ -25,7 +25,7 @@ type pair struct {
 func TestInteractions(t *testing.T) {
 	transcript.Run(t, func(script *transcript.Script) transcript.System {
 		budget := NewBudget(125e6, 64<<10)
-		return &pair{Script: script, fetcher: NewFetcher(budget, sampleNoDelay), server: NewServer(budget), missing: map[wire.UID]*wire.Fetch{}}
+		return &pair{Script: script, fetcher: NewFetcher(budget), server: NewServer(budget), missing: map[wire.UID]*wire.Fetch{}}
 	})
 }
 
@@ -41,7 +41,7 @@ func (p *pair) RunCommand(command transcript.Command) {
 		if p.missing[uid] == nil {
 			p.missing[uid] = &wire.Fetch{UID: uid, Object: object, Priority: priority, Count: transcript.GetArgument(command, "count", 1)}
 		}
-		p.fetcher.AddDemand(Demand{uid, 2, priority})
+		p.fetcher.AddDemand(Demand{UID: uid, Source: 2, Priority: priority})
 	case "send-requests":
 		p.printWait(1, p.fetcher.SendRequests(p.Now, p.sendFetch))
 	case "serve-requests":

@@ -22,7 +22,7 @@ import (
 // if their ranges overlap.
 const (
 	MinProtocolVersion = 4
-	MaxProtocolVersion = 4
+	MaxProtocolVersion = 5
 )
 
 // UpgradeAdvice completes an error about a member that lacks MinProtocolVersion.

@@ -18,18 +18,31 @@ const (
 // Role is a node's part in one epoch of a session.
 type Role uint8
 
-// The roles. Standby, learner and buddy are followers: they differ only in their
-// priority, and in whether commits wait for them.
+// The roles. Standby, learner and buddy are followers. Each gets every Append, and they differ only in
+// their blocks. Commits wait for those that the record names, whatever their role (rule 23).
 const (
 	RoleNone Role = iota
-	// RoleStandby gets the committed log in batches, and blocks from spare capacity.
+	// RoleStandby keeps blocks only in spare capacity.
 	RoleStandby
-	// RoleLearner gets every Append, and is about to become a buddy.
+	// RoleLearner copies the blocks, because it is about to become a buddy.
 	RoleLearner
-	// RoleBuddy acknowledges every token before a client receives it.
+	// RoleBuddy reserves the capacity to continue a running turn.
 	RoleBuddy
 	// RoleOwner generates the tokens.
 	RoleOwner
+)
+
+// BlockPolicy states which blocks of a session a follower keeps.
+type BlockPolicy uint8
+
+// The block policies.
+const (
+	// BlocksWithinLag keeps all of a running turn but the permitted lag, at which generation waits (rule 22).
+	BlocksWithinLag BlockPolicy = iota
+	// BlocksBestEffort keeps those for which link and memory have spare capacity.
+	BlocksBestEffort
+	// BlocksNone keeps only the log.
+	BlocksNone
 )
 
 // Follow is an owner's assignment of a role in the epoch of Record.
@@ -38,16 +51,15 @@ type Follow struct {
 	Record   Record            `cbor:"2,keyasint,omitzero"`
 	Role     Role              `cbor:"3,keyasint,omitempty"`
 	Priority AdmissionPriority `cbor:"4,keyasint,omitempty"`
-	// Standby is the session's standby, which a buddy needs for a failover.
-	Standby MemberID `cbor:"5,keyasint,omitempty"`
+	// Spare is a follower that has the log but no vote, which a failover prefers as a new member.
+	Spare MemberID `cbor:"5,keyasint,omitempty"`
 	// IsUrgent reports that a turn is running or waits for this copy, which a new follower cannot know yet.
 	IsUrgent bool `cbor:"6,keyasint,omitempty"`
 	// The log has had LogLength for LogAge, which orders the sessions for eviction.
 	LogLength int           `cbor:"10,keyasint,omitempty"`
 	LogAge    time.Duration `cbor:"11,keyasint,omitempty"`
-	// MayHoldVote reports that the receiver has been granted a vote. One that no longer follows this
-	// epoch may have used it, and must not follow again (rule 24).
-	MayHoldVote bool `cbor:"12,keyasint,omitempty"`
+	// IsLogOnly asks a RoleStandby for BlocksNone.
+	IsLogOnly bool `cbor:"400,keyasint,omitempty"`
 }
 
 // Prepare asks a member of a proposed epoch to hold the log that it starts from.
@@ -131,6 +143,8 @@ type DirectoryAnswer struct {
 type Reject struct {
 	UID   UID    `cbor:"1,keyasint,omitempty"`
 	Epoch uint64 `cbor:"2,keyasint,omitempty"`
+	// IsStillStandby reports that a member refuses only to become a learner.
+	IsStillStandby bool `cbor:"401,keyasint,omitempty"`
 }
 
 // Reserve asks a buddy for the capacity to back a session's next turn.

@@ -100,19 +100,24 @@ func (m *Member) Speaks(version uint16) bool {
 	return cmp.Or(m.MaxProtocol, MaxProtocolVersion) >= version
 }
 
+// SupportsVotingStandby reports whether the node m tells a standby in Record.Buddies from a buddy.
+// Protocol 4 treats it as a second buddy. A MaxProtocol of 0 is unknown.
+func (m *Member) SupportsVotingStandby() bool { return m.MaxProtocol == 0 || m.MaxProtocol >= 5 }
+
 // Record is the directory's entry for one session. Buddies is never modified
 // in place, so copies of a Record may share it.
 type Record struct {
-	UID     UID        `cbor:"1,keyasint,omitempty"`
-	Epoch   uint64     `cbor:"2,keyasint,omitempty"`
-	Owner   MemberID   `cbor:"3,keyasint,omitempty"`
+	UID   UID      `cbor:"1,keyasint,omitempty"`
+	Epoch uint64   `cbor:"2,keyasint,omitempty"`
+	Owner MemberID `cbor:"3,keyasint,omitempty"`
+	// Buddies are the followers that vote: the buddies, and then the standby.
 	Buddies []MemberID `cbor:"4,keyasint,omitempty"`
 	// Proposer and Attempt name the prepared log that this epoch starts from.
 	Proposer MemberID `cbor:"5,keyasint,omitempty"`
 	Attempt  uint64   `cbor:"6,keyasint,omitempty"`
 	// Failure is the final error of a failed session, which has no members.
 	Failure Code `cbor:"7,keyasint,omitempty"`
-	// Standby is the only other node that can be granted a vote (rule 23), or 0.
+	// Standby is set only by protocol 4, whose owners let that node take over an idle session (rule 25).
 	Standby MemberID `cbor:"12,keyasint,omitempty"`
 	// Pointer is set if Failure is CodeOtherCell. Nodes do not pass it on.
 	Pointer *Pointer `cbor:"-"`
@@ -121,12 +126,12 @@ type Record struct {
 // Exists reports whether r is a record rather than the absence of one.
 func (r *Record) Exists() bool { return r.Epoch != 0 }
 
-// HasMember reports whether id is the owner or a buddy.
+// HasMember reports whether id is the owner or one of Buddies.
 func (r *Record) HasMember(id MemberID) bool {
 	return r.Owner == id || slices.Contains(r.Buddies, id)
 }
 
-// ListMembers returns the owner followed by the buddies.
+// ListMembers returns the owner followed by Buddies.
 func (r *Record) ListMembers() []MemberID {
 	if r.Owner == 0 {
 		return nil
@@ -134,7 +139,7 @@ func (r *Record) ListMembers() []MemberID {
 	return append([]MemberID{r.Owner}, r.Buddies...)
 }
 
-// ListReplicas returns the members, followed by the standby if there is one.
+// ListReplicas returns the members, followed by Standby if that is set.
 func (r *Record) ListReplicas() []MemberID {
 	if r.Standby == 0 {
 		return r.ListMembers()

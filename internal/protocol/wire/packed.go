@@ -26,8 +26,8 @@ func (c *Checkpoint) CopyFrom(source *Checkpoint) {
 type Append struct {
 	UID   UID
 	Epoch uint64
-	// Index counts the appends of the epoch from 1. It is 0 in a batch for a standby,
-	// whose Checkpoint has only a Length.
+	// Index counts the appends of the epoch from 1. Protocol 4 sends a standby batches
+	// with 0, whose Checkpoint has only a Length.
 	Index      uint64
 	Checkpoint Checkpoint
 	// Entries are the last bytes before Checkpoint.Length. The follower fetches any
@@ -37,8 +37,6 @@ type Append struct {
 	CommittedLength int
 	// HeldBlocks is the number of leading blocks that the owner can send.
 	HeldBlocks int
-	// GrantsVote lets a standby take over from Checkpoint, until it applies an Append without it (rule 23).
-	GrantsVote bool
 }
 
 func (m *Append) encode(buffer []byte) []byte {
@@ -54,7 +52,7 @@ func (m *Append) encode(buffer []byte) []byte {
 	for _, gateway := range m.Checkpoint.Gateways {
 		buffer = appendUint64(buffer, gateway)
 	}
-	return m.Checkpoint.Turn.encode(appendBool(buffer, m.GrantsVote))
+	return m.Checkpoint.Turn.encode(append(buffer, 0)) // the flag with which protocol 4 grants a vote
 }
 
 func (m *Append) decode(d *decoder) {
@@ -75,7 +73,7 @@ func (m *Append) decode(d *decoder) {
 	for range gatewayCount {
 		m.Checkpoint.Gateways = append(m.Checkpoint.Gateways, MemberID(d.readUint64()))
 	}
-	m.GrantsVote = len(d.data) > 0 && d.readBool()
+	d.readByte()
 	m.Checkpoint.Turn.decode(d)
 }
 

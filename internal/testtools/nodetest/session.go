@@ -31,6 +31,17 @@ func (n *Node) AddSession(key string, role wire.Role) *Session {
 // GetRole returns s.Role.
 func (s *Session) GetRole() wire.Role { return s.Role }
 
+// GetBlockPolicy implements memory.Session.
+func (s *Session) GetBlockPolicy() wire.BlockPolicy {
+	switch s.Role {
+	case wire.RoleNone:
+		return wire.BlocksNone
+	case wire.RoleStandby:
+		return wire.BlocksBestEffort
+	}
+	return wire.BlocksWithinLag
+}
+
 // HasDependentTurn reports whether a member or learner has a running turn.
 func (s *Session) HasDependentTurn() bool { return s.Log.IsRunning() && s.Role >= wire.RoleLearner }
 

@@ -89,7 +89,7 @@ func TestInputDoesNotStarveLogs(t *testing.T) {
 	t.Parallel()
 	for seed := range *burstSeedCount {
 		w := newSlowLinkWorld(seed, 10)
-		w.mode, w.nodeCount, w.config.LinkGbps = modeMultiple, 4, 0.1
+		w.mode, w.nodeCount, w.config.LinkGbps = modeMultiple, 4, 0.1*thirdVoterLinkFactor
 		result := w.execute(func() {
 			w.startCluster()
 			startSessions := func(count, inputTokens int) {
@@ -147,8 +147,8 @@ func TestFullLinkKeepsPauses(t *testing.T) {
 	t.Parallel()
 	checkKnownSeeds(t, map[uint64]knownSeed{
 		250: {},
-		365: {toleratedPause: 5 * time.Second},
-		394: {toleratedPause: 5 * time.Second},
+		365: {},
+		394: {},
 		498: {violation: "^drain timeout "},
 	}, func(seed uint64, toleratedPause time.Duration) Result {
 		w := newFullLinkWorld(seed)

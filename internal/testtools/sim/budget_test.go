@@ -30,11 +30,12 @@ func newSlowLinkWorld(seed uint64, tokenRate float64) *world {
 func TestShortCreateDuringFailover(t *testing.T) {
 	t.Parallel()
 	w := newSlowLinkWorld(0, 10)
-	w.nodeCount, w.rackCount, w.minPadding = 3, 3, int(2*w.config.GetLinkBudget())
+	w.nodeCount, w.rackCount, w.minPadding = 2, 2, int(2*w.config.GetLinkBudget())
 	result := w.execute(func() {
 		w.startCluster()
 		w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "long", Model: fake.Model, MaxTokens: 200})
-		w.runFor(2600 * time.Millisecond) // no standby has the log yet
+		w.runFor(2600 * time.Millisecond)
+		w.addNodes(1) // it does not have the log yet
 		w.faults.count++
 		w.processes[w.directory.records["long"].Owner].terminate(false)
 		w.runFor(200 * time.Millisecond)
@@ -64,13 +65,15 @@ func TestLargeLogsKeepBudget(t *testing.T) {
 			w.minPadding = int(logs.share * w.config.GetLinkBudget())
 			result := w.execute(func() {
 				w.startCluster()
+				w.mode = modeMultiple // a first token waits for two copies of its log
 				for index := range logs.count {
 					w.startCallAt(w.gateways[0], wire.Request{
 						Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.RandomModel, MaxTokens: 250,
 					})
 					w.runFor(time.Second)
 				}
-				w.runFor(2 * time.Second)
+				w.runFor(3 * time.Second)
+				w.mode = modeSingle
 				owner := w.processes[w.directory.records["0"].Owner].node
 				w.faults.count++
 				owner.terminate(false)

@@ -19,10 +19,10 @@ func TestStandbyStopsProposingEndedSession(t *testing.T) {
 		w.minPadding = 0
 		w.startTurns(20, 1, 50) // so that all nodes notice the losses
 		record := w.directory.records[formatIdleKey(0)]
-		standby := w.processes[record.Standby].node
+		standby := w.processes[record.Buddies[1]].node
 		w.faults.count++
 		(&fault{world: w, duration: time.Second}).addNetworkFault(networkFault{loss: 0.3, matches: func(from, to *wire.Member, _ channel) bool {
-			return !record.HasMember(from.ID) && !record.HasMember(to.ID)
+			return !hasOwnerOrBuddy(&record, from.ID) && !hasOwnerOrBuddy(&record, to.ID)
 		}})
 		w.runFor(6 * time.Second)
 		w.crashNodes(w.processes[record.Owner].node, w.processes[record.Buddies[0]].node)

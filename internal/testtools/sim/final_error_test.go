@@ -109,7 +109,7 @@ func TestOutdatedViewLosesNoSession(t *testing.T) {
 		{"all other nodes look crashed, but no client waits", 4, func(f *fault) {
 			survivor := f.nodes[0].member.ID
 			for index := range idleSessionCount {
-				if record := f.directory.records[formatIdleKey(index)]; !slices.Contains(record.ListReplicas(), survivor) {
+				if record := f.directory.records[formatIdleKey(index)]; !slices.Contains(record.ListMembers(), survivor) {
 					f.startCall(wire.Request{Operation: wire.OperationDelete, Key: formatIdleKey(index)})
 				}
 			}

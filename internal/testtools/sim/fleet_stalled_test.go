@@ -43,13 +43,12 @@ func (f *fleet) listSessionsByRole(keys []string, nodes []*node) (owned, backed,
 	for _, key := range keys {
 		record := f.directory.records[key]
 		owner := f.processes[record.Owner].node
-		summary, _ := owner.host.GetSession(key)
 		switch {
 		case slices.Contains(nodes, owner):
 			owned = append(owned, key)
-		case hasAnyMember(record, nodes):
+		case slices.Contains(nodes, f.processes[record.Buddies[0]].node):
 			backed = append(backed, key)
-		case slices.ContainsFunc(nodes, func(n *node) bool { return n.member.Name == summary.Standby }):
+		case hasAnyMember(record, nodes):
 			standing = append(standing, key)
 		}
 	}

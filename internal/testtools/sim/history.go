@@ -82,7 +82,7 @@ func (w *world) observeMessage(from, to *process, message wire.Message) {
 	case *wire.Ack:
 		w.observeAck(from, m)
 	case *wire.Reject:
-		if h := w.histories[m.UID]; h != nil && h.record.Owner == to.member.ID {
+		if h := w.histories[m.UID]; h != nil && h.record.Owner == to.member.ID && !m.IsStillStandby {
 			w.checkDenial(from, m.UID, m.Epoch)
 		}
 	case *wire.Absent:
@@ -128,24 +128,18 @@ func (w *world) observePrepare(from *process, prepare *wire.Prepare) {
 	}
 }
 
-// observeAppend fails unless all members have what m declares as committed, and a standby gets no more.
+// observeAppend fails unless all members have what m declares as committed.
 func (w *world) observeAppend(from *process, m *wire.Append) {
 	length, entryCount := m.Checkpoint.Length, len(w.observeLogBytes(from, m.UID, m.Epoch, 0, nil).entries)
 	log := w.observeLogBytes(from, m.UID, m.Epoch, length-len(m.Entries), m.Entries)
 	if last := len(log.entries) - 1; last >= entryCount && wire.EntryKind(log.entries[last][0]) == wire.EntryToken {
 		w.checkBlockLag(log)
 	}
-	committedLength := m.CommittedLength
-	if m.Index == 0 {
-		w.counts["standby batches"]++
-		committedLength = length
-	} else {
-		log.appendLengths[m.Index] = max(log.appendLengths[m.Index], length) // the end of a vote has no entries
-		log.acknowledged[from.member.ID] = max(log.acknowledged[from.member.ID], length)
-	}
+	log.appendLengths[m.Index] = length
+	log.acknowledged[from.member.ID] = max(log.acknowledged[from.member.ID], length)
 	for _, id := range log.record.ListMembers() {
-		if log.getConfirmedLength(id) < committedLength {
-			w.failCheck("uncommitted log", "%s declares %d bytes of %s as committed", from.member.Name, committedLength, w.histories[m.UID].key)
+		if log.getConfirmedLength(id) < m.CommittedLength {
+			w.failCheck("uncommitted log", "%s declares %d bytes of %s as committed", from.member.Name, m.CommittedLength, w.histories[m.UID].key)
 		}
 	}
 }
@@ -168,7 +162,7 @@ func (w *world) checkBlockLag(log *replicatedLog) {
 		takesBlocks := w.processes[id].member.Fingerprint == w.processes[log.record.Owner].member.Fingerprint
 		return takesBlocks && log.contextLength > log.frontiers[id]*fake.TokensPerBlock+maxLagTokens
 	}
-	if slices.ContainsFunc(log.record.Buddies, isLagging) {
+	if slices.ContainsFunc(log.record.Buddies[:min(len(log.record.Buddies), w.config.BuddyCount)], isLagging) {
 		log.excessCount++
 	}
 	if log.excessCount > grantedTokens {

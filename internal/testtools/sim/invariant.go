@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
@@ -84,11 +86,17 @@ func (n *node) checkTotals(stats host.Stats) {
 		w.failCheck("block reference", "%s has %d references: %+v", n.member.Name, n.heldCount, stats)
 	case stats.HeldBytes+stats.LogBytes > w.config.MemoryBytes && n.flushAt > w.now+time.Millisecond:
 		w.failCheck("memory limit", "%s: %+v", n.member.Name, stats)
-	case stats.Repairing > 0 && w.mode == modePlanned && !w.isConstrained && !w.changesEngines: // evicted blocks need a repair
+	case stats.Repairing > 0 && w.mode == modePlanned && !w.isConstrained && !w.changesEngines && !w.hasRegainedThirdNode(): // evicted blocks need a repair
 		w.failCheck("planned move repairs", "%s: %+v", n.member.Name, n.host.GetStats())
 	case stats.Headroom < 0 && w.faults.count == 0:
 		w.failCheck("takeover headroom", "%s: %+v", n.member.Name, stats)
 	}
+}
+
+// hasRegainedThirdNode reports whether a node has restarted in a cluster of three. Its drain has left
+// sessions with two voters, which report their repair once it has returned.
+func (w *world) hasRegainedThirdNode() bool {
+	return len(w.nodes) == 3 && slices.ContainsFunc(slices.Collect(maps.Values(w.processes)), func(p *process) bool { return p.node != nil && !slices.Contains(w.nodes, p.node) })
 }
 
 type sentPacket struct {

@@ -74,7 +74,7 @@ func (w *world) findUnprotectedSession() error {
 		for _, id := range record.ListMembers() {
 			n := w.processes[id].node
 			summary, _ := n.host.GetSession(key)
-			isProtected := !summary.Repairing && (!summary.SameRack || w.rackCount == 1)
+			isProtected := !summary.Repairing && len(record.Buddies) == min(len(w.nodes)-1, 2) && (!summary.SameRack || w.rackCount == 1)
 			if n.isDead || summary.Epoch != record.Epoch || (!isProtected && !w.isOverloaded()) {
 				return fmt.Errorf("%s is %+v, and %s (dead: %t) has %+v", key, record, n.member.Name, n.isDead, summary)
 			}

@@ -17,7 +17,7 @@ import (
 func TestRareSeeds(t *testing.T) {
 	t.Parallel()
 	checkKnownSeeds(t, map[uint64]knownSeed{
-		500010155: {toleratedPause: 5 * time.Second},
+		500010155: {},
 		700117402: {},
 		700139863: {},
 		700157088: {},
@@ -39,9 +39,9 @@ func TestRareRolloutSeeds(t *testing.T) {
 	checkKnownSeeds(t, map[uint64]knownSeed{
 		1795: {},
 		1875: {},
-		1460: {},
+		1460: {violation: "^wrong reply no_capacity"},
 		1640: {},
-		3012: {violation: "^wrong reply no_capacity"},
+		3012: {},
 	}, func(seed uint64, toleratedPause time.Duration) Result {
 		w := newWorld(seed, nil)
 		w.toleratedPause = toleratedPause

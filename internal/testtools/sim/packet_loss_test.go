@@ -114,8 +114,7 @@ func TestLossyRackKeepsNoSession(t *testing.T) {
 // TestLossyRackKeepsPauses lists the seeds below 800 that fail. Any change of the protocol can shift their runs.
 func TestLossyRackKeepsPauses(t *testing.T) {
 	t.Parallel()
-	endedStream := knownSeed{toleratedPause: 13 * time.Second, violation: "^wrong error session_unavailable "}
-	checkKnownSeeds(t, map[uint64]knownSeed{155: endedStream, 412: endedStream, 454: endedStream, 525: endedStream}, runLossyRack)
+	checkKnownSeeds(t, map[uint64]knownSeed{155: {}, 412: {}, 454: {}, 525: {}}, runLossyRack)
 }
 
 // TestDeleteAvoidsLossyDirectoryPath lets half of the owner's directory requests time out.

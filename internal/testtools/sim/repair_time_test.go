@@ -90,7 +90,7 @@ func (f *fleet) computeRepairBound(failed []*node) (bound time.Duration) {
 		if slices.Contains(failed, owner) {
 			sender = receiver
 		}
-		if hasAnyMember(record, failed) {
+		if slices.ContainsFunc(failed, func(n *node) bool { return hasOwnerOrBuddy(&record, n.member.ID) }) {
 			receiver = summary.Standby
 			tokenCount = summary.ContextTokens
 		}

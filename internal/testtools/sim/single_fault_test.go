@@ -46,9 +46,9 @@ func (f *fault) dropLinkPackets() {
 	})
 }
 
-// TestSingleRackAndLinkFaults takes the flags of TestSeeds, and runs a tenth as many seeds.
-func TestSingleRackAndLinkFaults(t *testing.T) {
-	t.Parallel()
+// runEachSeed takes the flags of TestSeeds, and runs a tenth as many seeds. prepare configures a seed's
+// world, and returns the name of its fault and its script.
+func runEachSeed(t *testing.T, prepare func(*world) (faultName string, script func())) {
 	first, count := *firstSeed, getSeedCount()/10
 	var trace io.Writer
 	if *traceSeed >= 0 {
@@ -58,22 +58,32 @@ func TestSingleRackAndLinkFaults(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(seed, trace)
-			w.mode, w.nodeCount, w.rackCount = modeSingle, 6, 3
 			w.isRandom = true
-			w.keyCount = min(w.keyCount, 5)     // With more, a first token can wait over maxPause for prefills, without a fault.
-			w.recoveryTimeout = 3 * time.Minute // A retransmission can arrive 102 s after the fault.
-			kind := drawElement(w, rackAndLinkFaultKinds...)
-			result := w.execute(func() {
-				w.startCluster()
-				w.startWorkload()
-				w.scheduleFault(w.drawOffset(w.activeDuration), kind)
-				w.runFor(w.activeDuration)
-				w.stopFaults()
-				w.checkLiveness()
-			})
-			if result.Violation != nil {
-				t.Errorf("-trace-seed %d (%s, %s): %v", seed, kind.name, result.Scenario, result.Violation)
+			faultName, script := prepare(w)
+			if result := w.execute(script); result.Violation != nil {
+				t.Errorf("-trace-seed %d (%s, %s): %v", seed, faultName, result.Scenario, result.Violation)
 			}
 		})
 	}
+}
+
+// runWithFault is runScenario with one fault of kind.
+func (w *world) runWithFault(kind faultKind) {
+	w.startCluster()
+	w.startWorkload()
+	w.scheduleFault(w.drawOffset(w.activeDuration), kind)
+	w.runFor(w.activeDuration)
+	w.stopFaults()
+	w.checkLiveness()
+}
+
+func TestSingleRackAndLinkFaults(t *testing.T) {
+	t.Parallel()
+	runEachSeed(t, func(w *world) (string, func()) {
+		w.mode, w.nodeCount, w.rackCount = modeSingle, 6, 3
+		w.keyCount = min(w.keyCount, 5)     // With more, a first token can wait over maxPause for prefills, without a fault.
+		w.recoveryTimeout = 3 * time.Minute // A retransmission can arrive 102 s after the fault.
+		kind := drawElement(w, rackAndLinkFaultKinds...)
+		return kind.name, func() { w.runWithFault(kind) }
+	})
 }

@@ -68,7 +68,7 @@ func TestFirstTokenDoesNotWaitForSlowPath(t *testing.T) {
 		f := &fault{world: w, duration: 30 * time.Second}
 		w.faults.count++
 		f.addNetworkFault(networkFault{maxDelay: 150 * time.Millisecond, retransmission: 0.1, matches: func(from, to *wire.Member, _ channel) bool {
-			return record.HasMember(from.ID) && record.HasMember(to.ID)
+			return hasOwnerOrBuddy(&record, from.ID) && hasOwnerOrBuddy(&record, to.ID)
 		}})
 		input := bytes.Repeat([]byte("text"), 8000)
 		w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationTurn, Key: formatIdleKey(0), After: 2, Input: input, MaxTokens: 1})

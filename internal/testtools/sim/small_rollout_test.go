@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 // TestRolloutWithTwoBuddiesServesTurns stops a rollout of four nodes when each engine has two of them.
@@ -15,7 +13,6 @@ func TestRolloutWithTwoBuddiesServesTurns(t *testing.T) {
 	t.Parallel()
 	w := newCapacityWorld(0, 4, maxMemoryBlocks)
 	w.config.BuddyCount, w.config.Engine.Fingerprint = 2, "vocabulary:old"
-	var violations []string
 	requireNoViolation(t, w, func() {
 		w.startCluster()
 		w.startIdleSessions(1)
@@ -35,9 +32,8 @@ func TestRolloutWithTwoBuddiesServesTurns(t *testing.T) {
 		w.waitUntil("call hangs", w.findOpenCall)
 		for name, call := range calls {
 			if call.cursor <= call.request.After {
-				violations = append(violations, fmt.Sprintf("the %s got no token", name))
+				t.Errorf("the %s got no token", name)
 			}
 		}
 	})
-	knownissue.Issue{Violation: "^the (create|next turn) got no token$"}.CheckViolations(t, violations...)
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
+// thirdVoterLinkFactor is the traffic of a simulated stream, relative to one without its standby's appends.
+const thirdVoterLinkFactor = 1.15
+
 // startLargeSessions starts sessions until count are streaming or one is refused.
 // Their inputs may wait for the budget, and their later tokens may not.
 func (w *world) startLargeSessions(count, maxTokens int) {
@@ -57,18 +60,19 @@ func (w *world) waitForFullProtection() {
 
 // runFaultSeries injects one fault of each kind into the streams of startSessions, in several
 // cluster layouts. Every fault follows the previous one's repair, and then prepareFault. Layouts
-// with at least minRackCount racks first lose one.
-func runFaultSeries(t *testing.T, minRackCount int, startSessions, prepareFault func(*world)) {
+// with several racks first lose one.
+func runFaultSeries(t *testing.T, startSessions, prepareFault func(*world)) {
 	for _, layout := range []struct{ nodeCount, rackCount, buddyCount int }{{3, 1, 1}, {4, 2, 1}, {4, 4, 1}, {6, 3, 1}, {4, 4, 2}, {6, 2, 2}} {
 		t.Run(fmt.Sprintf("%+v", layout), func(t *testing.T) {
 			t.Parallel()
 			w := newSlowLinkWorld(0, 5)
+			w.config.LinkGbps *= thirdVoterLinkFactor
 			w.nodeCount, w.rackCount, w.config.BuddyCount = layout.nodeCount, layout.rackCount, layout.buddyCount
 			result := w.execute(func() {
 				w.startCluster()
 				startSessions(w)
 				faults := []func(*fault){(*fault).crashNode, (*fault).pauseNode, (*fault).crashNode, (*fault).isolateNode}
-				if layout.rackCount >= minRackCount {
+				if layout.rackCount > 1 {
 					faults = slices.Insert(faults, 0, (*fault).powerOffRack)
 				}
 				for index, inject := range faults {
@@ -95,7 +99,7 @@ func runFaultSeries(t *testing.T, minRackCount int, startSessions, prepareFault 
 func TestDenseLogsKeepPauseAndBudget(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	runFaultSeries(t, 2, func(w *world) {
+	runFaultSeries(t, func(w *world) {
 		w.minPadding = int(denseLogShare * w.config.GetLinkBudget())
 		streamCount := denseStreamCount * w.nodeCount / w.config.BuddyCount
 		if w.rackCount == 2 {
@@ -106,14 +110,16 @@ func TestDenseLogsKeepPauseAndBudget(t *testing.T) {
 }
 
 // TestFailoverSendsOnlyTail has logs of which each takes longer than the longest pause to send.
-// With two racks, the loss of one can include the standby.
 func TestFailoverSendsOnlyTail(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	runFaultSeries(t, 3, func(w *world) {
+	runFaultSeries(t, func(w *world) {
 		w.minPadding = int(2.8 * w.config.GetLinkBudget())
 		w.startLargeSessions(3, 4000)
-	}, (*world).waitForStandbys)
+	}, func(w *world) {
+		w.waitForStandbys()
+		w.waitForFullProtection()
+	})
 }
 
 func (w *world) checkRelease() {
@@ -192,7 +198,7 @@ func TestRackLossOnFullLink(t *testing.T) {
 	t.Parallel()
 	for seed := range 2 + getSeedCount()/1000 {
 		w := newSlowLinkWorld(seed, 20)
-		w.nodeCount, w.rackCount, w.config.ScatterWidth = 8, 4, 96
+		w.nodeCount, w.rackCount, w.config.ScatterWidth, w.config.LinkGbps = 8, 4, 96, w.config.LinkGbps*thirdVoterLinkFactor
 		w.isConstrained, w.minPadding = true, int(0.1*w.config.GetLinkBudget())
 		result := w.execute(func() {
 			w.startCluster()

@@ -28,14 +28,14 @@ func (w *world) sumRepairCounts() (sum repairCounts) {
 // its silent replicas, and again after its repair.
 func TestIdleSessionCountsSilentReplicas(t *testing.T) {
 	t.Parallel()
-	const owner, buddy, standby = 0, 1, 2 // indexes into wire.Record.ListReplicas
+	const owner, buddy, standby = 0, 1, 2 // indexes into wire.Record.ListMembers
 	for name, c := range map[string]struct {
 		silentIndexes []int
 		expected      repairCounts
 	}{
 		"owner":             {[]int{owner}, repairCounts{Repairing: 1, RepairingIdle: 1, Deferred: 1, Ownerless: 1}},
 		"buddy":             {[]int{buddy}, repairCounts{Repairing: 1, RepairingIdle: 1, Deferred: 1}},
-		"standby":           {[]int{standby}, repairCounts{StandbyIncomplete: 1}},
+		"standby":           {[]int{standby}, repairCounts{Repairing: 1, RepairingIdle: 1, Deferred: 1, StandbyIncomplete: 1}},
 		"owner_and_buddy":   {[]int{owner, buddy}, repairCounts{Repairing: 1, RepairingIdle: 1, Ownerless: 1}},
 		"owner_and_standby": {[]int{owner, standby}, repairCounts{Repairing: 1, RepairingIdle: 1, Ownerless: 1}},
 		"buddy_and_standby": {[]int{buddy, standby}, repairCounts{Repairing: 1, RepairingIdle: 1, StandbyIncomplete: 1}},
@@ -47,7 +47,7 @@ func TestIdleSessionCountsSilentReplicas(t *testing.T) {
 			record := w.directory.records[formatIdleKey(0)]
 			w.faults.count++
 			for _, index := range c.silentIndexes {
-				(&fault{world: w, target: w.processes[record.ListReplicas()[index]].node, duration: time.Hour}).powerOffNode()
+				(&fault{world: w, target: w.processes[record.ListMembers()[index]].node, duration: time.Hour}).powerOffNode()
 			}
 			w.runFor(3 * time.Second)
 			if actual := w.sumRepairCounts(); actual != c.expected {

@@ -78,9 +78,8 @@ func stallContinuation(w *world, lifetime wire.Lifetime, stallsStandby bool) *cl
 		w.failCheck("test setup", "the second turn has started before the pause")
 	}
 	first := w.workload.calls[0].history
-	summary, _ := w.processes[first.record.Owner].node.host.GetSession(first.key)
 	for _, n := range w.nodes {
-		if slices.Contains(first.record.ListMembers(), n.member.ID) || (stallsStandby && n.member.Name == summary.Standby) {
+		if hasOwnerOrBuddy(&first.record, n.member.ID) || (stallsStandby && first.record.HasMember(n.member.ID)) {
 			n.pauseFor(3500 * time.Millisecond)
 		}
 	}

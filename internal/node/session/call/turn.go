@@ -76,7 +76,7 @@ func (c *Call) BuildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 			turn.Seed = c.rendered.randomSeed
 		}
 	}
-	turn.Source.Keep = request.SourceKeep
+	turn.Source.Keep = min(request.SourceKeep, wire.MaxLogSize)
 	log.SetPatches(turn, request.Parameters, request.Source)
 	refusal := c.limitTurn(log, turn, len(input))
 	if refusal.Code != wire.CodeOK {

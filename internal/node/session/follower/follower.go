@@ -27,6 +27,8 @@ type Assignment struct {
 	Priority wire.AdmissionPriority
 	// IsUrgent reports that a turn was running or waiting at the time.
 	IsUrgent bool
+	// IsLogOnly is that of wire.Follow.
+	IsLogOnly bool
 }
 
 // Follower extends a replica.Follower by the session's blocks.

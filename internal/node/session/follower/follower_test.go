@@ -44,7 +44,7 @@ func (f *fixture) receiveTokens(t *testing.T, count int) {
 func (f *fixture) requireRanges(t *testing.T, isVoter bool, expected ...string) {
 	t.Helper()
 	var actual []string
-	for _, missing := range f.AppendMissingRanges(nil, isVoter) {
+	for _, missing := range f.AppendMissingRanges(nil, isVoter, isVoter) {
 		actual = append(actual, fmt.Sprintf("%s %d-%d", transcript.PriorityNames[missing.Priority], missing.From, missing.To))
 	}
 	nodetest.RequireEqual(t, "missing ranges", actual, expected)
@@ -63,7 +63,7 @@ func TestBlocksForWhichTokensWaitAreFetchedFirst(t *testing.T) {
 
 	length := f.Log.GetLength()
 	nodetest.RequireEqual(t, "error", f.ApplyAppend(&wire.Append{Checkpoint: wire.Checkpoint{Length: length + 100}, HeldBlocks: 54}), nil)
-	nodetest.RequireEqual(t, "ranges of an incomplete log", f.AppendMissingRanges(nil, true),
+	nodetest.RequireEqual(t, "ranges of an incomplete log", f.AppendMissingRanges(nil, true, true),
 		[]copier.Range{{Source: 2, Object: wire.ObjectLog, Priority: wire.TransferTail, From: length, To: length + 100}})
 }
 
@@ -76,25 +76,12 @@ func TestOnlyVotersGetTheLivePriority(t *testing.T) {
 	}
 }
 
-func TestLogForAVoteDoesNotWaitBehindRepairs(t *testing.T) {
-	f := newFixture(t, Assignment{Role: wire.RoleStandby, Priority: wire.AdmissionRepair})
-	length := f.Log.GetLength()
-	message := wire.Append{Checkpoint: wire.Checkpoint{Length: length + 32}}
-	nodetest.RequireEqual(t, "error of the batch", f.ApplyAppend(&message), nil)
-	f.requireRanges(t, false, fmt.Sprintf("repair %d-%d", length, length+32))
-	message.Index, message.GrantsVote = 2, true
-	nodetest.RequireEqual(t, "error of the grant", f.ApplyAppend(&message), nil)
-	f.requireRanges(t, false, fmt.Sprintf("log %d-%d", length, length+32))
-}
-
-func TestLogOfALearnerWithAVoteDoesNotWaitBehindRepairs(t *testing.T) {
-	for hasVote, priority := range map[bool]string{false: "repair", true: "log"} {
-		f := newFixture(t, Assignment{Role: wire.RoleStandby})
-		length := f.Log.GetLength()
-		nodetest.RequireEqual(t, "error of the grant", f.ApplyAppend(&wire.Append{Index: 2, Checkpoint: wire.Checkpoint{Length: length}, GrantsVote: hasVote}), nil)
-		f.SetAssignment(Assignment{Role: wire.RoleLearner, Priority: wire.AdmissionTurn})
-		nodetest.RequireEqual(t, "error of the turn", f.ApplyAppend(&wire.Append{Index: 3, Checkpoint: wire.Checkpoint{Length: length + 32}}), nil)
-		f.requireRanges(t, false, fmt.Sprintf("%s %d-%d", priority, length, length+32))
+func TestOnlyTheLogOfAStandbyIsUrgent(t *testing.T) {
+	f := newFixture(t, Assignment{Role: wire.RoleStandby, Priority: wire.AdmissionRepair, IsUrgent: true})
+	nodetest.RequireEqual(t, "priority of the blocks", f.AppendMissingRanges(nil, true, false)[0].Priority, wire.TransferStandby)
+	nodetest.RequireEqual(t, "error", f.ApplyAppend(&wire.Append{Index: 2, Checkpoint: wire.Checkpoint{Length: f.Log.GetLength() + 32}}), nil)
+	for isVoter, expected := range map[bool]wire.TransferPriority{false: wire.TransferRepair, true: wire.TransferTail} {
+		nodetest.RequireEqual(t, "priority of the log", f.AppendMissingRanges(nil, isVoter, false)[0].Priority, expected)
 	}
 }
 

@@ -7,8 +7,8 @@ import (
 )
 
 // AppendMissingRanges appends what the node should fetch from the owner, most urgent first.
-// isVoter reports that commits wait for the node, now or in a proposed epoch.
-func (f *Follower) AppendMissingRanges(ranges []copier.Range, isVoter bool) []copier.Range {
+// isVoter reports that commits wait for the node, now or in a proposed epoch, and isBuddy that generation does.
+func (f *Follower) AppendMissingRanges(ranges []copier.Range, isVoter, isBuddy bool) []copier.Range {
 	addRange := func(object wire.Object, priority wire.TransferPriority, from, to int) {
 		if from < to {
 			ranges = append(ranges, copier.Range{Source: f.owner, Object: object, Priority: priority, From: from, To: to})
@@ -21,7 +21,7 @@ func (f *Follower) AppendMissingRanges(ranges []copier.Range, isVoter bool) []co
 	if f.CountMissingBlocks() == 0 {
 		return ranges
 	}
-	newPriority, basePriority := f.getBlockPriorities(isVoter)
+	newPriority, basePriority := f.getBlockPriorities(isBuddy)
 	frontier, end := f.GetBlockProgress().Frontier, min(f.ownerBlocks, f.blocks.CountListed())
 	if newPriority == wire.TransferLive {
 		// Streams that are about to stop at the lag bound go before those that only catch up.
@@ -43,27 +43,27 @@ func (f *Follower) getLogPriority(isVoter bool) wire.TransferPriority {
 		return wire.TransferTail
 	case isVoter:
 		return wire.TransferLog
-	case (assignment.Role == wire.RoleStandby || f.HasVote()) && f.HasPendingAppend(): // commits wait for its vote (rule 23)
-		return wire.TransferLog
-	case assignment.IsUrgent && assignment.Role == wire.RoleLearner && f.services.Settings.TokenRate == 0:
+	case !assignment.IsUrgent || assignment.Role == wire.RoleStandby:
+		return wire.TransferRepair
+	case f.services.Settings.TokenRate == 0:
 		// A higher priority would stop unpaced streams, whose blocks have this one, for the whole copy.
 		return wire.TransferInput
-	case assignment.IsUrgent && assignment.Role == wire.RoleLearner && assignment.Priority >= wire.AdmissionRepair:
+	case assignment.Priority >= wire.AdmissionRepair:
 		return wire.TransferLog
 	}
 	return wire.TransferRepair
 }
 
 // getBlockPriorities returns the priorities of the blocks from baseBlocks on, and before it.
-func (f *Follower) getBlockPriorities(isVoter bool) (newPriority, basePriority wire.TransferPriority) {
+func (f *Follower) getBlockPriorities(isBuddy bool) (newPriority, basePriority wire.TransferPriority) {
 	isStandby := f.assignment.Role == wire.RoleStandby
 	switch {
 	case (f.services.Settings.TokenRate == 0 || f.services.IsLinkSaturated) && !isStandby:
 		// Unpaced streams take whatever budget they get, so they cannot have priority.
 		return wire.TransferInput, wire.TransferInput
-	case isVoter && f.log.IsStreaming():
+	case isBuddy && f.log.IsStreaming():
 		return wire.TransferLive, wire.TransferRepair
-	case isVoter && f.log.IsRunning():
+	case isBuddy && f.log.IsRunning():
 		return wire.TransferInput, wire.TransferRepair
 	case !isStandby && f.assignment.Priority != wire.AdmissionNew:
 		return wire.TransferRepair, wire.TransferRepair

@@ -6,7 +6,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 )
 
-// A failed move or search for a standby is repeated after a delay that doubles within these bounds.
+// A failed move or search for a spare is repeated after a delay that doubles within these bounds.
 const (
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 30 * time.Second

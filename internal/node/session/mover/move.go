@@ -6,6 +6,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/generation"
 	"github.com/caldera-inference/tandem/internal/node/planner"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/replica"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -64,7 +65,7 @@ func (m *Mover) DescribeSession(session *Session) planner.Session {
 	}
 	view.Refusers = m.moveRefusers
 	view.IsLastAttempt = m.log.CountFaults() >= generation.MaxFaultCount
-	view.IsNodeQuiet = m.services.Totals.Moves+m.services.Totals.StandbyIncomplete == 0
+	view.HasNoSpare = m.spare.id == 0 && m.spare.retry.delay > 0
 	view.IsNodeMoving, view.IsNodeMemoryExceeded = m.services.Totals.Moves > 0, m.services.Ledger.IsMemoryExceeded()
 	view.TurnBlocks, view.Requirement = m.blocks.CountTurnBlocks(), m.log.GetRequirement()
 	if session.HasEngineFailed {
@@ -77,13 +78,22 @@ func (m *Mover) DescribeSession(session *Session) planner.Session {
 			described.IsComplete, described.IsSuspended = m.followers.HasAllAvailable(follower), m.followers.IsSuspended(follower)
 			described.IsDelayed = m.followers.IsDelayedByPath(follower)
 			view.Buddies = append(view.Buddies, described)
-		} else if follower.ID == m.standby.id {
-			described.IsComplete = m.followers.IsComplete(follower)
+			continue
+		}
+		described.IsComplete = m.followers.IsComplete(follower)
+		if follower.IsVoter {
 			view.Standby = described
-			view.IsStandbyUnrecorded = m.needsRecord(follower)
+		} else if follower.ID == m.spare.id {
+			view.Spare, view.IsSpareReady = described, m.isSpareReady(follower)
 		}
 	}
 	return view
+}
+
+// ListNextBuddies returns the wire.Record.Buddies that complete the move in progress.
+func (m *Mover) ListNextBuddies(session *Session) []wire.MemberID {
+	view := m.DescribeSession(session)
+	return m.services.Planner.ListNextBuddies(&view, m.move)
 }
 
 // sendsNoBlocks reports whether a running turn is stopped by the node's own block connections, so
@@ -97,9 +107,8 @@ func (m *Mover) sendsNoBlocks() bool {
 // requestStart reports whether a move may start now, and otherwise causes another call later.
 func (m *Mover) ReconcileMove(session *Session, requestStart func(planner.Move) bool) (Step, clock.Monotonic) {
 	if !m.IsMoving() {
-		step, next := m.planMove(session, requestStart)
-		if !m.IsMoving() {
-			return step, next
+		if next := m.planMove(session, requestStart); !m.IsMoving() {
+			return StepNone, next
 		}
 	}
 	if m.HasTargetFailed() || m.isMoveObsolete(session) {
@@ -110,33 +119,46 @@ func (m *Mover) ReconcileMove(session *Session, requestStart func(planner.Move) 
 	return StepWait, clock.Never
 }
 
-// planMove starts the move that the session needs, if any.
-func (m *Mover) planMove(session *Session, requestStart func(planner.Move) bool) (Step, clock.Monotonic) {
-	if m.followers.FindFailedVoter() != 0 {
-		return StepNone, clock.Never
+// planMove starts the move that the session needs, if any, and otherwise returns when to look again.
+func (m *Mover) planMove(session *Session, requestStart func(planner.Move) bool) clock.Monotonic {
+	if m.followers.FindFailedMember() != 0 {
+		return clock.Never
 	}
+	services, view := m.services, m.DescribeSession(session)
+	move, next := m.planBuddyMove(session, &view)
+	if move.Target == 0 {
+		move = services.Planner.PlanStandbyMove(&view)
+		if retryAt := m.standbyRetry.getRetryTime(services, session.IsUrgent || move.IsForced); move.Target != 0 && services.Now.Monotonic < retryAt {
+			return min(next, retryAt)
+		}
+	}
+	if move.Target != 0 && requestStart(move) {
+		m.StartMove(move)
+	} else if move.Target != 0 {
+		m.fullMember = view.FullMember
+	}
+	return next
+}
+
+// planBuddyMove returns a move of the owner or a buddy, or one without a target and when to look again.
+func (m *Mover) planBuddyMove(session *Session, view *planner.Session) (planner.Move, clock.Monotonic) {
 	services := m.services
 	isShuttingDown := func(id wire.MemberID) bool { return services.Peers.GetPeer(id).Load.IsShuttingDown() }
 	isUrgent := session.IsUrgent || services.Health.GetStatus().IsDraining || slices.ContainsFunc(m.record.Buddies, isShuttingDown)
 	if retryAt := m.moveRetry.getRetryTime(services, isUrgent); services.Now.Monotonic < retryAt {
-		return StepNone, retryAt
+		return planner.Move{}, retryAt
 	}
-	view := m.DescribeSession(session)
 	m.fullMember = 0
-	move, isNeeded := services.Planner.PlanMove(&view)
+	move, isNeeded := services.Planner.PlanMove(view)
 	switch {
 	case !isNeeded:
 		m.ResetBackoff()
-		return StepNone, clock.Never
+		return planner.Move{}, clock.Never
 	case move.Target == 0:
 		m.moveRetry.recordFailure(services)
-		return StepNone, m.moveRetry.getRetryTime(services, isUrgent)
-	case !requestStart(move):
-		m.fullMember = view.FullMember
-		return StepNone, clock.Never
+		return move, m.moveRetry.getRetryTime(services, isUrgent)
 	}
-	m.StartMove(move)
-	return StepWait, clock.Never
+	return move, clock.Never
 }
 
 // StartMove begins move. No other may be in progress.
@@ -152,13 +174,27 @@ func (m *Mover) StartMove(move planner.Move) {
 
 // HasTargetFailed reports whether the move in progress cannot succeed.
 func (m *Mover) HasTargetFailed() bool {
-	return m.followers.HasFailed(m.followers.FindFollower(m.move.Target))
+	return slices.ContainsFunc(m.followers.ListFollowers(), func(follower *replica.Progress) bool {
+		return (follower.IsVoter || follower.ID == m.move.Target) && m.followers.HasFailed(follower)
+	})
+}
+
+// CancelLearner follows the refusal of the standby id to become a buddy. No change of the record may be in progress.
+func (m *Mover) CancelLearner(id wire.MemberID) {
+	if m.GetLearner() == id {
+		m.moveRefusers = append(m.moveRefusers, id)
+		m.CancelMove()
+	}
 }
 
 // isMoveObsolete reports whether the target has become unusable, or an optional move keeps a
 // necessary one waiting.
 func (m *Mover) isMoveObsolete(session *Session) bool {
 	nodes, move := m.services.Peers, &m.move
+	if move.Reason == planner.ReasonStandby {
+		view := m.DescribeSession(session)
+		return m.services.Planner.PlanStandbyMove(&view).Target == 0
+	}
 	isDraining := func(id wire.MemberID) bool {
 		return id != move.Replaced && nodes.GetPeer(id).Load.Has(wire.LoadDraining)
 	}
@@ -166,11 +202,10 @@ func (m *Mover) isMoveObsolete(session *Session) bool {
 		return true
 	}
 	losesEngine := nodes.HasOtherEngine(move.Target) && !m.followers.HasTurnOfOtherEngine()
-	if session.Size.Streams > 0 && (losesEngine || (move.Reason == planner.ReasonStandby && !m.isRecordedStandbySilent())) {
+	if session.Size.Streams > 0 && losesEngine {
 		return true
 	}
-	isOptional := move.Priority != wire.AdmissionRepair || move.Reason == planner.ReasonAddBuddy
-	return isOptional && (m.services.Health.IsEvacuating() || session.HasEngineFailed || slices.ContainsFunc(m.record.Buddies, isDraining))
+	return move.Priority != wire.AdmissionRepair && (m.services.Health.IsEvacuating() || session.HasEngineFailed || slices.ContainsFunc(m.record.Buddies, isDraining))
 }
 
 func (m *Mover) isTargetReady(session *Session) bool {
@@ -191,7 +226,9 @@ func (m *Mover) isTargetReady(session *Session) bool {
 		// As a voter, the target gets the rest of an input with priority.
 		hasBlocks = !m.followers.AwaitsRepair(target)
 	}
-	return isForced || (hasBlocks && m.followers.KeepsLagBound(target, session.Ceiling))
+	// One swap can replace both a draining buddy and the standby that takes its role.
+	sharesSwap := move.Reason == planner.ReasonDrain && !move.IsHandover && m.awaitsSpare()
+	return isForced || (hasBlocks && m.followers.KeepsLagBound(target, session.Ceiling) && !sharesSwap)
 }
 
 // CancelMove ends the move in progress, if any, and postpones the next. Its swap must not be unresolved.
@@ -203,14 +240,18 @@ func (m *Mover) CancelMove() {
 	if follower := m.followers.FindFollower(learner); follower != nil && follower.HasRejected {
 		m.moveRefusers = append(m.moveRefusers, learner)
 	}
-	if learner == m.standby.id && learner != 0 {
+	if learner != 0 && (learner == m.spare.id || m.record.HasMember(learner)) {
 		m.setRole(learner, wire.RoleStandby)
 	} else if learner != 0 {
 		m.setRole(learner, wire.RoleNone)
+	}
+	retry := &m.moveRetry
+	if m.move.Reason == planner.ReasonStandby {
+		retry = &m.standbyRetry
 	}
 	m.move = planner.Move{}
 	if learner != 0 && m.sendsNoBlocks() {
 		return // the stream has waited for two stall reports, so its handover must not be postponed
 	}
-	m.moveRetry.recordFailure(m.services)
+	retry.recordFailure(m.services)
 }

@@ -1,5 +1,5 @@
-// Package mover keeps an owned session's followers as the planner wants them. It selects and
-// feeds the standby, and prepares planned moves until their swap can be proposed. It changes
+// Package mover keeps an owned session's followers as the planner wants them. It selects the
+// spare, and prepares planned moves until their swap can be proposed. It changes
 // no record, so no mistake here can lose a token.
 package mover
 
@@ -10,6 +10,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/background"
 	"github.com/caldera-inference/tandem/internal/node/health"
 	"github.com/caldera-inference/tandem/internal/node/memory"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/node/peers"
 	"github.com/caldera-inference/tandem/internal/node/planner"
 	"github.com/caldera-inference/tandem/internal/node/session/tracker"
@@ -17,20 +18,19 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/replica"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
-	"github.com/caldera-inference/tandem/internal/protocol/transfer"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // Services are the modules of the node that its movers use.
 type Services struct {
-	Now     *clock.Time
-	Peers   *peers.Table
-	Planner *planner.Planner
-	Ledger  *admission.Ledger
-	Health  *health.Monitor
-	Totals  *sessionstats.Counts
-	Pacer   *background.Pacer
-	Budget  *transfer.Budget
+	Settings *nodeconfig.Settings
+	Now      *clock.Time
+	Peers    *peers.Table
+	Planner  *planner.Planner
+	Ledger   *admission.Ledger
+	Health   *health.Monitor
+	Totals   *sessionstats.Counts
+	Pacer    *background.Pacer
 }
 
 // Session is the state of a Mover's session, besides its log, blocks and followers.
@@ -55,28 +55,24 @@ type Mover struct {
 	// needsFollows reports that the followers do not know their current roles.
 	needsFollows bool
 
-	move      planner.Move
-	moveRetry backoff
+	move planner.Move
+	// standbyRetry applies to the moves for planner.ReasonStandby, and moveRetry to all others.
+	moveRetry, standbyRetry backoff
 	// moveRefusers is planner.Session.Refusers.
 	moveRefusers []wire.MemberID
 	// fullMember has just refused a turn for lack of capacity or of the owner's engine.
 	fullMember wire.MemberID
 
-	standby standbySearch
+	spare spareSearch
 }
 
-// New returns the Mover for the epoch of record. lastStandby is that of the previous epoch, or 0.
-func New(services *Services, key string, record wire.Record, lastStandby wire.MemberID, log *sessionlog.Log, blocks *memory.Context, followers *tracker.Tracker) *Mover {
-	m := &Mover{services: services, key: key, record: record, log: log, blocks: blocks, followers: followers, needsFollows: true}
-	m.standby.holders = []wire.MemberID{record.Standby, lastStandby}
-	if record.Epoch == 1 || record.Standby == lastStandby {
-		m.startRecordedStandby()
-	}
-	return m
+// New returns the Mover for the epoch of record. holders are likely to have much of the session.
+func New(services *Services, key string, record wire.Record, holders []wire.MemberID, log *sessionlog.Log, blocks *memory.Context, followers *tracker.Tracker) *Mover {
+	return &Mover{services: services, key: key, record: record, log: log, blocks: blocks, followers: followers, needsFollows: true, spare: spareSearch{holders: holders}}
 }
 
-// IsWaitingForNode reports whether the last search for a standby or a target failed.
-func (m *Mover) IsWaitingForNode() bool { return m.moveRetry.delay+m.standby.retry.delay > 0 }
+// IsWaitingForNode reports whether the last search for a spare or a target failed.
+func (m *Mover) IsWaitingForNode() bool { return m.moveRetry.delay+m.spare.retry.delay > 0 }
 
 // AnnounceRoles tells the followers of changed roles, and reports whether there were any. An
 // Append must then follow.
@@ -95,8 +91,9 @@ func (m *Mover) AnnounceRoles() bool {
 func (m *Mover) SendFollow(follower *replica.Progress) {
 	recency := m.blocks.GetRecency()
 	follow := wire.Follow{
-		Key: m.key, Record: m.record, Role: follower.Role, Priority: wire.AdmissionRepair, Standby: m.standby.id, IsUrgent: m.log.IsRunning(),
-		LogLength: recency.LogLength, LogAge: m.services.Now.Monotonic.Sub(recency.ChangedAt), MayHoldVote: follower.MayHoldVote(),
+		Key: m.key, Record: m.record, Role: follower.Role, Priority: wire.AdmissionRepair, Spare: m.spare.id, IsUrgent: m.log.IsRunning(),
+		LogLength: recency.LogLength, LogAge: m.services.Now.Monotonic.Sub(recency.ChangedAt),
+		IsLogOnly: follower.Role == wire.RoleStandby && follower.ID == m.spare.id && m.spare.isLogOnly,
 	}
 	if follower.Role == wire.RoleLearner {
 		follow.Priority = m.move.Priority
@@ -108,7 +105,7 @@ func (m *Mover) SendFollow(follower *replica.Progress) {
 // startCopy is setRole for a job of the background queue, to which it charges the log's copy.
 func (m *Mover) startCopy(id wire.MemberID, role wire.Role) {
 	if m.followers.FindFollower(id) == nil {
-		m.services.Pacer.RecordCopy(time.Duration(float64(m.log.GetLength()) / m.services.Budget.Rate * float64(time.Second)))
+		m.services.Pacer.RecordCopy(time.Duration(float64(m.log.GetLength()) / m.services.Settings.Budget.Rate * float64(time.Second)))
 	}
 	m.setRole(id, role)
 }

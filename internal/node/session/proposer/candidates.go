@@ -53,8 +53,8 @@ func (p *Proposer) replaceCandidate(candidate wire.MemberID, size admission.Shar
 	return p.selectCandidates(size)
 }
 
-// selectCandidates keeps the usable buddies and adds others. One is enough for a failover:
-// a planned move adds the second later.
+// selectCandidates keeps the followers that have not failed, and otherwise selects a buddy. A third
+// voter is optional unless it is a new session's second buddy, because a planned move can add it later.
 func (p *Proposer) selectCandidates(size admission.Share) Verdict {
 	search := &p.search
 	search.Blocks = size.Blocks
@@ -62,24 +62,24 @@ func (p *Proposer) selectCandidates(size admission.Share) Verdict {
 	search.Buddies = slices.DeleteFunc(slices.Clone(search.Buddies), func(id wire.MemberID) bool {
 		return slices.Contains(search.Excluded, id) || p.services.Peers.IsSuspected(id)
 	})
-	buddyCount := 1
-	if p.Kind == reconfig.KindCreation {
-		buddyCount = p.services.Settings.BuddyCount
-	}
-	for len(search.Buddies) < buddyCount {
-		candidate := p.services.Planner.SelectBuddy(search)
-		if candidate == 0 || p.wouldIsolateSession(candidate) {
-			break
+	hasFollower := len(search.Buddies) > 0
+	if !hasFollower {
+		if candidate := p.services.Planner.SelectBuddy(search); candidate != 0 && !p.wouldIsolateSession(candidate) {
+			search.Buddies = []wire.MemberID{candidate}
 		}
-		search.Buddies = append(search.Buddies, candidate)
+	}
+	buddies, isCreation := search.Buddies, p.Kind == reconfig.KindCreation
+	mayRetry := len(search.Excluded) < maxRejections
+	if p.addsStandby && len(buddies) == 1 && mayRetry && (hasFollower || isCreation) {
+		buddies = wire.RemoveMember([]wire.MemberID{buddies[0], p.services.Planner.SelectStandby(*search)}, 0)
 	}
 	switch {
-	case p.Kind == reconfig.KindCreation && (len(search.Buddies) < buddyCount || len(search.Excluded) >= maxCreateRejections):
+	case isCreation && (len(buddies) < p.services.Settings.BuddyCount || (!mayRetry && !hasFollower)):
 		return VerdictNoCandidate
-	case len(search.Buddies) == 0:
+	case len(buddies) == 0:
 		return p.restartSearch()
 	}
-	p.proposeBuddies(search.Buddies)
+	p.proposeBuddies(buddies)
 	return VerdictContinue
 }
 

@@ -4,6 +4,7 @@ package proposer
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/node/admission"
@@ -13,7 +14,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
-	"github.com/caldera-inference/tandem/internal/protocol/replica"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -23,11 +23,11 @@ const (
 	protectionTimeout = 2 * time.Second
 	// sameRackDelay lets a member outside a rack with a lossy uplink take over first.
 	sameRackDelay = time.Second
-	// maxCreateRejections bounds the round trips before a creation is refused.
-	maxCreateRejections = 4
+	// maxRejections bounds the round trips before a creation is refused, or a third voter is omitted.
+	maxRejections = 4
 	// tailSize is the end of a running turn's log that its failover's Prepare carries. A
-	// standby that lacks more than that costs another round trip.
-	tailSize = 2 * replica.MaxUnsentSize
+	// candidate that lacks more than that costs another round trip.
+	tailSize = 512
 )
 
 // Services are the modules of the node that its proposers use.
@@ -63,8 +63,8 @@ type Proposer struct {
 	others []wire.MemberID
 	// search selects the buddies of a creation or a failover.
 	search planner.Search
-	// fixedStandby, unless 0, is the standby of each attempt.
-	fixedStandby wire.MemberID
+	// addsStandby reports that each attempt includes a third voter, if there is one.
+	addsStandby bool
 	// refusers have refused for lack of memory for the log, since the search last ran out of candidates.
 	refusers []wire.MemberID
 }
@@ -99,22 +99,23 @@ func NewCreation(services *Services, base Base, registration wire.Registration, 
 	}
 	p := newProposer(services, base, reconfig.KindCreation, prepare)
 	p.search.Holders = holders
+	p.addsStandby = true
 	return p
 }
 
 // Failover describes the loss of a member.
 type Failover struct {
-	// HasResigned reports that Failed has given up its role, as a standby without memory does.
-	HasResigned bool
-	Failed      *peers.Peer
-	Standby     wire.MemberID
+	Failed *peers.Peer
+	// Spare is that of wire.Follow.
+	Spare wire.MemberID
 	// Checkpoint covers every committed entry.
 	Checkpoint *wire.Checkpoint
 	// IsUrgent reports that a client is waiting.
 	IsUrgent bool
 }
 
-// NewFailover proposes the node as the owner, with a replacement for the failed member.
+// NewFailover proposes the node as the owner, without the failed member. A client waits for a new
+// member only if no other is left. If none waits, a third voter joins at once, which saves a swap.
 func NewFailover(services *Services, base Base, failover Failover) Proposer {
 	self, failed, length := services.Settings.Self.ID, failover.Failed, failover.Checkpoint.Length
 	prepare := wire.Prepare{Next: wire.Record{Owner: self}, Priority: wire.AdmissionRepair, TransferPriority: wire.TransferLog}
@@ -124,28 +125,25 @@ func NewFailover(services *Services, base Base, failover Failover) Proposer {
 		prepare.TransferPriority = wire.TransferTail
 	}
 	p := newProposer(services, base, reconfig.KindFailover, prepare)
-	p.Cause = getFailoverCause(&base.Record, &failover)
+	p.Cause = getFailoverCause(services, &base.Record, failed)
+	p.addsStandby = !failover.IsUrgent
 	p.SkipsRead = failed.IsRefused()
 	p.Failed = failed.Member
 	p.FailedAt = services.Now.Monotonic.Add(-failed.GetSilence())
 	p.search = planner.Search{
 		Priority: prepare.Priority, Requirement: p.search.Requirement, Buddies: wire.RemoveMember(base.Record.Buddies, self),
-		Excluded: []wire.MemberID{failed.ID}, Holders: []wire.MemberID{failover.Standby}, FailedRack: failed.Member.Rack,
+		Excluded: []wire.MemberID{failed.ID}, Holders: []wire.MemberID{failover.Spare, base.Record.Standby}, FailedRack: failed.Member.Rack,
 		IsCopyCostly:      failover.IsUrgent && length > services.Settings.Budget.PushBytes,
 		AllowsOtherEngine: !services.Settings.HoldUntilCopied || (!base.Log.IsRunning() && length == base.Log.GetLength()),
 	}
 	return p
 }
 
-func getFailoverCause(record *wire.Record, failover *Failover) telemetry.Cause {
-	failed := failover.Failed
-	if failover.HasResigned && !record.HasMember(failed.ID) {
-		return telemetry.CauseStandby // only a new epoch ends its vote, but it has not failed
-	}
+func getFailoverCause(services *Services, record *wire.Record, failed *peers.Peer) telemetry.Cause {
 	crashed, silent := telemetry.CauseStandbyCrashed, telemetry.CauseStandbySilent
 	if failed.ID == record.Owner {
 		crashed, silent = telemetry.CauseOwnerCrashed, telemetry.CauseOwnerSilent
-	} else if record.HasMember(failed.ID) {
+	} else if slices.Index(record.Buddies, failed.ID) < services.Peers.CountBuddies(record, services.Settings.BuddyCount) {
 		crashed, silent = telemetry.CauseBuddyCrashed, telemetry.CauseBuddySilent
 	}
 	if failed.IsRefused() {
@@ -154,21 +152,14 @@ func getFailoverCause(record *wire.Record, failover *Failover) telemetry.Cause {
 	return silent
 }
 
-// NewMove proposes the target of move, and sends the prepares.
-func NewMove(services *Services, base Base, move planner.Move, standby wire.MemberID) Proposer {
-	self, buddies := services.Settings.Self.ID, base.Record.Buddies
-	next := wire.Record{Owner: self, Buddies: append(wire.RemoveMember(buddies, move.Replaced), move.Target)}
+// NewMove proposes the record that completes move, with buddies, and sends the prepares.
+func NewMove(services *Services, base Base, move planner.Move, buddies []wire.MemberID) Proposer {
+	next := wire.Record{Owner: services.Settings.Self.ID}
 	if move.IsHandover {
-		next = wire.Record{Owner: move.Target, Buddies: append(wire.RemoveMember(buddies, move.Target), self)}
-	} else if !move.AddsBuddy() {
-		next.Buddies = buddies
+		next.Owner = move.Target
 	}
 	p := newProposer(services, base, reconfig.KindMove, wire.Prepare{Next: next, Priority: move.Priority, Cause: string(move.Reason)})
-	p.search.Holders = []wire.MemberID{standby, move.Replaced}
-	if !move.AddsBuddy() {
-		p.fixedStandby = standby
-	}
-	p.proposeBuddies(next.Buddies)
+	p.proposeBuddies(buddies)
 	return p
 }
 
@@ -189,20 +180,7 @@ func NewEnd(services *Services, base Base, code wire.Code) Proposer {
 
 func (p *Proposer) proposeBuddies(buddies []wire.MemberID) {
 	p.services.lastAttempt++
-	p.StartAttempt(p.services.lastAttempt, buddies, p.selectStandby(buddies))
-}
-
-// selectStandby names the next epoch's standby in advance, which saves a swap once the session is idle.
-func (p *Proposer) selectStandby(buddies []wire.MemberID) wire.MemberID {
-	if len(buddies) != 1 {
-		return 0
-	}
-	if p.fixedStandby != 0 {
-		return p.fixedStandby
-	}
-	others := wire.RemoveMember([]wire.MemberID{p.GetNext().Owner, buddies[0]}, p.services.Settings.Self.ID)
-	search := planner.Search{Blocks: p.search.Blocks, Streams: p.search.Streams, Requirement: p.search.Requirement, Buddies: others, Excluded: p.search.Excluded, Holders: p.search.Holders}
-	return p.services.Planner.SelectStandby(&search)
+	p.StartAttempt(p.services.lastAttempt, buddies)
 }
 
 // IsSealing reports whether the change stops the session. A deletion lets it continue until
@@ -210,9 +188,6 @@ func (p *Proposer) selectStandby(buddies []wire.MemberID) wire.MemberID {
 func (p *Proposer) IsSealing() bool {
 	return p.Kind != reconfig.KindMove && (p.Kind != reconfig.KindDeletion || !p.CanAbandon())
 }
-
-// ListHolders returns the candidates that the Proposer prefers.
-func (p *Proposer) ListHolders() []wire.MemberID { return p.search.Holders }
 
 // GetShortage returns the resource for whose lack the Proposer has found no candidate.
 func (p *Proposer) GetShortage() wire.Resource { return cmp.Or(p.search.Shortage, wire.ResourceBuddy) }

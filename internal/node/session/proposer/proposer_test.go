@@ -58,11 +58,11 @@ func TestCreationNeedsAllBuddies(t *testing.T) {
 	n.RequireMessages(t)
 }
 
-func TestFailoverTriesTheOtherBuddyThenTheStandbyThenAnyNode(t *testing.T) {
+func TestFailoverTriesTheOtherVoterThenTheSpareThenAnyNode(t *testing.T) {
 	n, services, base := newFixture(5, wire.Record{Epoch: 1, Owner: 2, Buddies: []wire.MemberID{1, 4}})
 	n.Peers.GetPeer(2)
 	n.Peers.HandleRefused(2)
-	p := NewFailover(services, base, Failover{Failed: n.Peers.GetPeer(2), Standby: 5, Checkpoint: &wire.Checkpoint{}})
+	p := NewFailover(services, base, Failover{Failed: n.Peers.GetPeer(2), Spare: 5, Checkpoint: &wire.Checkpoint{}, IsUrgent: true})
 	nodetest.RequireEqual(t, "Cause", p.Cause, telemetry.CauseOwnerCrashed)
 	requireAttempt(t, &p, p.ReconcileAttempt(size), 1, 1, 4)
 	requireAttempt(t, &p, p.HandleRefusal(4, "", size), 2, 1, 5)
@@ -111,10 +111,22 @@ func TestProtectionIsLostOnceAllOtherNodesHaveRefusedTheLog(t *testing.T) {
 	}
 }
 
+func TestIdleFailoverAndCreationAddAnOptionalStandby(t *testing.T) {
+	n, services, base := newFixture(4, wire.Record{Epoch: 1, Owner: 2, Buddies: []wire.MemberID{1, 4}})
+	p := NewFailover(services, base, Failover{Failed: n.Peers.GetPeer(2), Checkpoint: &wire.Checkpoint{}})
+	requireAttempt(t, &p, p.ReconcileAttempt(size), 1, 1, 4, 3)
+	requireAttempt(t, &p, p.HandleRefusal(3, "", size), 2, 1, 4)
+
+	_, services, base = newFixture(3, wire.Record{})
+	p = NewCreation(services, base, 1, &wire.Request{}, []wire.MemberID{3})
+	requireAttempt(t, &p, p.ReconcileAttempt(size), 1, 1, 3, 2)
+	requireAttempt(t, &p, p.HandleRefusal(2, "", size), 2, 1, 3)
+}
+
 func TestMoveProposesOnlyItsTarget(t *testing.T) {
 	for move, expected := range map[planner.Move][]wire.MemberID{{Target: 3, IsHandover: true}: {3, 2, 1}, {Target: 4, Replaced: 2}: {1, 3, 4}} {
 		_, services, base := newFixture(5, wire.Record{Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2, 3}})
-		p := NewMove(services, base, move, 0)
+		p := NewMove(services, base, move, expected[1:])
 		requireAttempt(t, &p, p.ReconcileAttempt(size), 1, expected...)
 		nodetest.RequireEqual(t, "verdict of a rejection", p.HandleRefusal(move.Target, "", size), VerdictNoCandidate)
 	}

@@ -21,22 +21,10 @@ func (t *Tracker) HasFailed(follower *replica.Progress) bool {
 		follower.GetAckDelay(services.Now.Running) > max(ackTimeoutFactor*services.Settings.SuspectTimeout, peer.GetAdaptiveTimeout())
 }
 
-// FindFailedBuddy returns the first buddy that has failed, or 0.
-func (t *Tracker) FindFailedBuddy() wire.MemberID {
-	for _, buddy := range t.ListBuddies() {
-		if t.HasFailed(buddy) {
-			return buddy.ID
-		}
-	}
-	return 0
-}
-
-// FindFailedVoter is FindFailedBuddy, and also returns a failed standby that may hold a vote.
-func (t *Tracker) FindFailedVoter() wire.MemberID {
-	for _, follower := range t.ListFollowers() {
-		if (follower.Role == wire.RoleBuddy || follower.MayHoldVote()) && t.HasFailed(follower) {
-			return follower.ID
-		}
+// FindFailedMember returns the first follower in the record that has failed, or 0.
+func (t *Tracker) FindFailedMember() wire.MemberID {
+	if index := slices.IndexFunc(t.ListMembers(), t.HasFailed); index >= 0 {
+		return t.ListMembers()[index].ID
 	}
 	return 0
 }
@@ -120,10 +108,18 @@ func (t *Tracker) IsDelayedByPath(buddy *replica.Progress) bool {
 }
 
 // IsRepairing reports whether the session lacks full protection.
-func (t *Tracker) IsRepairing() bool {
+func (t *Tracker) IsRepairing() bool { return t.LacksVoter() || t.HasIncompleteMember() }
+
+// HasIncompleteMember reports whether a member has failed, or the owner or a buddy lacks blocks.
+func (t *Tracker) HasIncompleteMember() bool {
 	lacksBlocks := t.log.IsRunning() && (t.blocks.NeedsRebuild() || t.HasTurnOfOtherEngine() || slices.ContainsFunc(t.ListBuddies(), t.cannotFinishTurn))
-	return len(t.ListBuddies()) < t.services.Settings.BuddyCount || lacksBlocks ||
-		slices.ContainsFunc(t.ListBuddies(), t.AwaitsRepair) || t.FindFailedBuddy() != 0
+	return lacksBlocks || slices.ContainsFunc(t.ListBuddies(), t.AwaitsRepair) || t.FindFailedMember() != 0
+}
+
+// LacksVoter reports whether the session has only two voters, unless one buddy is all that it needs and can get.
+func (t *Tracker) LacksVoter() bool {
+	members := t.ListMembers()
+	return len(members) == 1 && (t.services.Settings.BuddyCount > 1 || t.services.Planner.HasThirdNode(members[0].ID, t.log.GetRequirement()))
 }
 
 // StartRepair makes the buddies count as incomplete until they report otherwise.
@@ -155,7 +151,7 @@ func (t *Tracker) CountCompleteCopies() (count int) {
 	if !t.blocks.NeedsRebuild() && !t.blocks.IsEvicted() {
 		count++
 	}
-	for _, follower := range t.ListFollowers() {
+	for _, follower := range t.ListMembers() {
 		blocks := &follower.Ack.Blocks
 		if t.IsComplete(follower) && !t.HasFailed(follower) && !blocks.IsEvicted && blocks.Frontier >= requiredBlocks {
 			count++

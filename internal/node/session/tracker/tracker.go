@@ -10,6 +10,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/memory"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/node/peers"
+	"github.com/caldera-inference/tandem/internal/node/planner"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/replica"
@@ -17,7 +18,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// maxUncommittedTokens stops generation while a buddy's log lags.
+// maxUncommittedTokens stops generation while a voter's log lags.
 const maxUncommittedTokens = 32
 
 // Services are the modules of the node that its trackers use.
@@ -25,6 +26,7 @@ type Services struct {
 	Settings *nodeconfig.Settings
 	Now      *clock.Time
 	Peers    *peers.Table
+	Planner  *planner.Planner
 	Pacer    *background.Pacer
 	// ProtectionDelay counts each committed event.
 	ProtectionDelay *telemetry.DelayHistogram
@@ -47,7 +49,10 @@ type Tracker struct {
 // New returns the Tracker for the epoch of record. Earlier epochs have committed log up to
 // committedLength.
 func New(services *Services, record wire.Record, log *sessionlog.Log, blocks *memory.Context, committedLength int) Tracker {
-	config := replica.LeaderConfig{Record: record, Log: log, Sender: services.Peers, CommittedLength: committedLength, MaxPushSize: services.Settings.Budget.PushBytes}
+	config := replica.LeaderConfig{
+		Record: record, BuddyCount: services.Peers.CountBuddies(&record, services.Settings.BuddyCount),
+		Log: log, Sender: services.Peers, CommittedLength: committedLength, MaxPushSize: services.Settings.Budget.PushBytes,
+	}
 	return Tracker{Leader: replica.NewLeader(config), services: services, log: log, blocks: blocks}
 }
 
@@ -56,21 +61,11 @@ func (t *Tracker) IsAppendDue() bool {
 	return t.announcedLength != t.log.GetLength() || t.announcedBlocks != t.blocks.CountHeld()
 }
 
-// AnnounceCheckpoint sends the log up to checkpoint, its end, to the buddies and learners.
+// AnnounceCheckpoint sends the log up to checkpoint, its end, to the followers.
 func (t *Tracker) AnnounceCheckpoint(checkpoint *wire.Checkpoint) {
 	t.announcedLength = checkpoint.Length
 	t.announcedBlocks = t.blocks.CountHeld()
 	t.SendAppend(*t.services.Now, checkpoint, t.announcedBlocks, &t.services.scratch)
-}
-
-// AnnounceBatch sends the committed log to standby.
-func (t *Tracker) AnnounceBatch(standby *replica.Progress) {
-	t.SendBatch(t.services.Now.Running, standby, &t.services.scratch)
-}
-
-// OfferVote grants standby a vote, if the session is idle. See replica.Leader.GrantVote.
-func (t *Tracker) OfferVote(standby *replica.Progress) (needsAppend bool) {
-	return t.GrantVote(t.services.Now.Running, standby, &t.services.scratch)
 }
 
 // RecordAck takes an acknowledgement of follower. CommitAppends must follow.
@@ -91,21 +86,37 @@ func (t *Tracker) CommitAppends() *replica.Position {
 	return committed
 }
 
+// IsBuddy reports whether follower is a buddy of this epoch, or of the next one during its move.
+func (t *Tracker) IsBuddy(follower *replica.Progress) bool {
+	return follower.Role == wire.RoleBuddy || (follower.Role == wire.RoleLearner && t.IsJoint())
+}
+
+// GetBlockPolicy returns the blocks that the owner expects of follower.
+func (t *Tracker) GetBlockPolicy(follower *replica.Progress) wire.BlockPolicy {
+	switch {
+	case !t.IsBuddy(follower):
+		return wire.BlocksBestEffort
+	case t.hasOtherEngine(follower):
+		return wire.BlocksNone
+	}
+	return wire.BlocksWithinLag
+}
+
 // ComputeCeiling returns the length up to which the running turn may extend the context. It is
 // ahead of the voters by maxUncommittedTokens in the log, or by nodeconfig.MaxLagTokens in
-// the blocks. isKnown is false while a voter has not acknowledged the turn.
+// the blocks of those with wire.BlocksWithinLag. isKnown is false while a buddy has not acknowledged the turn.
 func (t *Tracker) ComputeCeiling() (ceiling int, isKnown bool) {
 	uncommittedCount := int(t.log.CountEvents() - t.GetCommitted().EventCount)
 	ceiling = len(t.log.GetTokens()) + min(t.log.CountRemainingTokens(), maxUncommittedTokens-uncommittedCount)
 	for _, follower := range t.ListFollowers() {
-		if !follower.IsVoter {
+		if !t.IsBuddy(follower) {
 			continue
 		}
 		if follower.Ack.Length < t.log.GetLastTurn().End {
 			return 0, false // its blocks are those of an earlier context
 		}
-		if t.hasOtherEngine(follower) {
-			continue // it takes no blocks
+		if t.GetBlockPolicy(follower) != wire.BlocksWithinLag {
+			continue
 		}
 		ceiling = min(ceiling, follower.Ack.Blocks.Frontier*t.services.Settings.Engine.TokensPerBlock+nodeconfig.MaxLagTokens) // rule 22
 	}

@@ -23,20 +23,20 @@ func newFixture() *fixture {
 	f.GenerateTokens(1)
 	f.StoreBlocks(0, 40)
 	services := &Services{Settings: f.Settings, Now: &f.Now, Peers: f.Peers, Pacer: background.NewPacer(), ProtectionDelay: &f.Recorder.ProtectionDelay}
-	f.Tracker = New(services, wire.Record{Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2}}, &f.Log, &f.Blocks, 0)
-	f.SetRole(3, wire.RoleStandby)
+	f.Tracker = New(services, wire.Record{Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2, 3}}, &f.Log, &f.Blocks, 0)
 	return f
 }
 
-// replicateLog sends an Append, which the follower id acknowledges with blocks.
+// replicateLog sends an Append, which the follower id acknowledges with blocks. The standby acknowledges the log too.
 func (f *fixture) replicateLog(id wire.MemberID, blocks wire.BlockProgress) {
 	ack := &wire.Ack{Epoch: 1, Index: f.GetNextIndex(), Length: f.Log.GetLength(), Blocks: blocks}
 	f.AnnounceCheckpoint(&wire.Checkpoint{Length: ack.Length})
+	f.RecordAck(f.FindFollower(3), &wire.Ack{Epoch: 1, Index: ack.Index, Length: ack.Length, Blocks: f.FindFollower(3).Ack.Blocks})
 	f.RecordAck(f.FindFollower(id), ack)
 	f.CommitAppends()
 }
 
-func TestGenerationWaitsOnlyForVoters(t *testing.T) {
+func TestGenerationWaitsOnlyForTheBuddysBlocks(t *testing.T) {
 	f := newFixture()
 	requireCeiling := func(expected int) {
 		t.Helper()
@@ -111,10 +111,11 @@ func TestFailedBuddyIsNoCopy(t *testing.T) {
 		f.replicateLog(3, wire.BlockProgress{Frontier: 40})
 		f.replicateLog(2, wire.BlockProgress{Frontier: 40})
 		f.AnnounceCheckpoint(&wire.Checkpoint{Length: f.Log.GetLength()})
+		f.RecordAck(f.FindFollower(3), &f.FindFollower(3).Ack)
 		f.AdvanceClocks(3 * f.Settings.SuspectTimeout)
 		nodetest.RequireEqual(t, "copies before the "+name, f.CountCompleteCopies(), 3)
 		fail(f)
-		nodetest.RequireEqual(t, "failed buddy after the "+name, f.FindFailedBuddy(), 2)
+		nodetest.RequireEqual(t, "failed buddy after the "+name, f.FindFailedMember(), 2)
 		nodetest.RequireEqual(t, "copies after the "+name, f.CountCompleteCopies(), 2)
 	}
 }

@@ -7,6 +7,8 @@ var copiedEpochs = detector{"node/copier", "TestOnlyBlocksPassBetweenEpochs"}
 
 var unresolvedSwaps = detector{"testtools/sim", "TestStreamContinuesDuringUnresolvedSwap"}
 
+var twoFailures = detector{"testtools/sim", "TestSessionSurvivesAnyTwoFailures"}
+
 // The rule numbers are those of docs/architecture.md.
 var mutations = []mutation{
 	{"rule 1: sealed buddy acknowledges", simulator, []edit{
@@ -81,36 +83,34 @@ var mutations = []mutation{
 	{"rule 13: a node trusts its view of the membership", outdatedViews, []edit{
 		{"node/session/proposer/proposer.go", "services.Peers.ListRegisteredNodes()", "nil"},
 	}},
-	{"rule 23: commits ignore a standby's vote", detector{"testtools/sim", "TestStandbyCompetesWithMembers"}, []edit{
-		{"protocol/replica/leader.go", " || follower.MayHoldVote() // rule 23", ""},
+	{"rule 23: commits ignore the standby", simulator, []edit{
+		{"protocol/replica/leader.go", "follower.Ack.Index <= l.committed.Index { // rule 23", "follower.Role != wire.RoleStandby && follower.Ack.Index <= l.committed.Index {"},
 	}},
-	{"rule 24: standby keeps its vote in a turn", detector{"testtools/sim", "TestStandbyCompetesWithMembers"}, []edit{
-		{"protocol/replica/follower.go", "= f.isVotePending // rule 24", "= f.isVotePending || f.hasVote"},
+	{"rule 23: the standby never takes over", twoFailures, []edit{
+		{"node/session/failover.go", "case !s.IsMember(): // rule 23", "case s.role != wire.RoleBuddy:"},
 	}},
-	{"rule 24: any acknowledgement ends a vote", detector{"testtools/sim", "TestStandbyCompetesWithMembers"}, []edit{
-		{"protocol/replica/leader.go", "ack.Index > follower.voteIndex { // rule 24", "true {"},
+	{"rule 23: a spare takes over", simulator, []edit{
+		{"node/session/failover.go", "case !s.IsMember(): // rule 23", "case s.follower == nil:"},
 	}},
-	{"rule 24: a standby that has used its vote follows again", detector{"testtools/sim", "TestReplacedMembersCannotRecruitTheirStandbyAgain"}, []edit{
-		{"node/session/follower.go", "follow.MayHoldVote && s.follower == nil { // rule 24", "false {"},
+	{"rule 23: a new session has no standby", twoFailures, []edit{
+		{"node/session/proposer/proposer.go", "p.addsStandby = true", ""},
+		{"node/session/mover/spare.go", "len(m.record.Buddies) == 1 || ", ""},
 	}},
-	{"rule 25: gateway fails a session that has a standby", detector{"testtools/sim", "TestVerdictWaitsForStandby"}, []edit{
+	{"rule 24: a standby's log is evicted", detector{"testtools/sim", "TestFailoversEvictNoLastLog"}, []edit{
+		{"node/session/accounts.go", "!s.isDependent() // rule 24", "!s.isChanging()"},
+	}},
+	{"rule 24: a standby resigns like a spare", detector{"testtools/sim", "TestFailoversEvictNoLastLog"}, []edit{
+		{"node/session/follower.go", "if !s.isDependent() && !s.renewRole(owner) { // rule 24", "if s.role != wire.RoleBuddy && !s.isChanging() && !s.renewRole(owner) {"},
+	}},
+	{"rule 25: gateway ignores a standby of protocol 4", detector{"testtools/sim", "TestVerdictWaitsForFormerStandby"}, []edit{
 		{"gateway/router/locator.go", "ListReplicas() { // rule 25", "ListMembers() {"},
 		{"gateway/router/locator.go", "DeleteFunc(record.ListReplicas()", "DeleteFunc(record.ListMembers()"},
 	}},
-	{"rule 25: standby with a vote denies the session", detector{"testtools/sim", "TestVerdictWaitsForStandby"}, []edit{
-		{"node/session/serve.go", " && !s.hasVote() { // rule 25", " {"},
+	{"rule 26: owner commits beyond its proposal", unresolvedSwaps, []edit{
+		{"protocol/replica/leader.go", "l.committed.Index >= l.indexLimit { // rule 26", "false {"},
 	}},
-	{"rule 26: done precedes the standby's vote", detector{"testtools/sim", "TestSessionSurvivesTwoCrashesAfterDone"}, []edit{
-		{"node/session/vote.go", "o.getVoteDeadline() != 0 { // rule 26", "false {"},
-	}},
-	{"rule 27: owner commits beyond its proposal", unresolvedSwaps, []edit{
-		{"protocol/replica/leader.go", "l.committed.Index >= l.indexLimit { // rule 27", "false {"},
-	}},
-	{"rule 27: buddy acknowledges beyond its proposal", unresolvedSwaps, []edit{
-		{"protocol/replica/follower.go", "min(f.appliedIndex, f.indexLimit) // rule 27", "f.appliedIndex"},
-	}},
-	{"rule 28: a standby gives up its vote without an answer", detector{"testtools/sim", "TestFailoversEvictNoLastLog"}, []edit{
-		{"node/session/resignation.go", "GetEcho() < r.echo }) { // rule 28", "GetEcho() < 0 }) {"},
+	{"rule 26: buddy acknowledges beyond its proposal", unresolvedSwaps, []edit{
+		{"protocol/replica/follower.go", "min(f.appliedIndex, f.indexLimit) // rule 26", "f.appliedIndex"},
 	}},
 	{"rule 14: reply precedes the acknowledgement", simulator, []edit{
 		{"protocol/delivery/delivery.go", " && o.replies[0].Index <= committedIndex", ""},
@@ -170,17 +170,14 @@ var mutations = []mutation{
 	{"rule 22: the block lag is unbounded", simulator, []edit{
 		{"node/session/tracker/tracker.go", "+nodeconfig.MaxLagTokens) // rule 22", "+1<<30)"},
 	}},
-	{"standby receives uncommitted entries", simulator, []edit{
-		{"protocol/replica/leader.go", "wire.Checkpoint{Length: l.committed.Checkpoint.Length}", "wire.Checkpoint{Length: l.config.Log.GetLength()}"},
-	}},
-	{"failover ignores the standby", detector{"testtools/sim", "TestFailoverSendsOnlyTail"}, []edit{
-		{"node/session/failover.go", "Standby: s.getStandby(), ", ""},
+	{"failover ignores the spare", detector{"testtools/sim", "TestFailoverSendsOnlyTail"}, []edit{
+		{"node/session/failover.go", "Spare: s.getSpare(), ", ""},
 	}},
 	{"an erased turn keeps its blocks", simulator, []edit{
 		{"protocol/sessionlog/log.go", "l.truncateContext(int(turn.keptTokens))", ""},
 	}},
 	{"token precedes the acknowledgement", simulator, []edit{
-		{"node/session/vote.go", "committedEvents := o.followers.GetCommitted().EventCount", "committedEvents := o.session.log.CountEvents()"},
+		{"node/session/token.go", "Monotonic, o.followers.GetCommitted().EventCount", "Monotonic, o.session.log.CountEvents()"},
 	}},
 	{"gateway accepts an earlier epoch", fencing, []edit{
 		{"gateway/router/receiver.go", "case events.Epoch < call.route.record.Epoch:\n\t\tr.stats.StaleRejected++\n\t\treturn nil",

@@ -1,6 +1,6 @@
 """After 'tandem forget' of silent nodes, a gateway that starts later ends their sessions for good.
 
-A running turn's owner and buddy are frozen until status shows them as gone. The operator forgets them,
+A running turn's three voters are frozen until status shows them as gone. The operator forgets them,
 a gateway starts and is asked for the session, and the nodes return. The control omits 'tandem forget'.
 
 Expected (docs/guarantees.md, 5; 'tandem forget --help'): session_unavailable, and the session continues.
@@ -19,7 +19,7 @@ def check_forget(cluster: Cluster, arguments: argparse.Namespace) -> str:
     stream = cluster.create_session("s", "Hello", 10000)
     require_condition(lambda: stream.events and cluster.get_status("s").get("standby"), 10, "the session has a standby")
     status = cluster.get_status("s")
-    silent = [cluster.nodes[name] for name in (status["owner"], *status["buddies"])]
+    silent = [cluster.nodes[name] for name in (status["owner"], *status["buddies"], status["standby"])]
     for node in silent:
         node.send_signal(signal.SIGSTOP)
     time.sleep(8)

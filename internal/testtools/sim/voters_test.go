@@ -18,6 +18,10 @@ func (w *world) continueIdleSessions(g *gateway, count int) {
 	}
 }
 
+func hasOwnerOrBuddy(record *wire.Record, id wire.MemberID) bool {
+	return id == record.Owner || id == record.Buddies[0]
+}
+
 // TestIdleSessionsSurviveTwoFailures requests half of the sessions at once, and leaves the others
 // to the background queue.
 func TestIdleSessionsSurviveTwoFailures(t *testing.T) {
@@ -58,8 +62,8 @@ func TestShortSilenceMovesNoIdleSession(t *testing.T) {
 	}
 }
 
-// TestStandbyCompetesWithMembers puts a session's members and one gateway on one side of a
-// partition, and lets both sides start a turn. The members cannot reach the directory. The
+// TestStandbyCompetesWithMembers puts a session's owner and buddy and one gateway on one side of a
+// partition, and lets both sides start a turn. Those two cannot reach the directory. The
 // partition starts before or during their turn, and heals at any phase of the standby's takeover.
 func TestStandbyCompetesWithMembers(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
@@ -74,11 +78,11 @@ func TestStandbyCompetesWithMembers(t *testing.T) {
 			w.directoryDelay = 50 * time.Millisecond
 			record := w.directory.records[formatIdleKey(0)]
 			isInside := func(member *wire.Member) bool {
-				return record.HasMember(member.ID) || member.ID == w.gateways[0].member.ID
+				return hasOwnerOrBuddy(&record, member.ID) || member.ID == w.gateways[0].member.ID
 			}
 			w.faults.count++
 			f := &fault{world: w, duration: 4 * time.Second}
-			for _, id := range record.ListMembers() {
+			for _, id := range record.ListMembers()[:2] {
 				f.addDirectoryFault(w.processes[id].member.Name, false)
 			}
 			w.continueIdleSessions(w.gateways[0], 1)
@@ -87,7 +91,7 @@ func TestStandbyCompetesWithMembers(t *testing.T) {
 			f.addNetworkFault(networkFault{isStalled: true, matches: func(from, to *wire.Member, _ channel) bool { return isInside(from) != isInside(to) }})
 			w.startCallAt(w.gateways[1], wire.Request{Operation: wire.OperationStatus, Key: formatIdleKey(0)})
 			w.waitUntil("call hangs", w.findOpenCall)
-			if w.directory.records[formatIdleKey(0)].Proposer == record.Standby {
+			if w.directory.records[formatIdleKey(0)].Proposer == record.Buddies[1] {
 				takeoverCount++
 			}
 		})
@@ -101,7 +105,7 @@ func TestStandbyCompetesWithMembers(t *testing.T) {
 }
 
 // TestReplacedMembersCannotRecruitTheirStandbyAgain lets the standby take over and delete a session, of
-// which it then knows nothing. The members return with a gateway that still has their record.
+// which it then knows nothing. Owner and buddy return with a gateway that still has their record.
 func TestReplacedMembersCannotRecruitTheirStandbyAgain(t *testing.T) {
 	t.Parallel()
 	w := newSpaciousWorld(0, 5)
@@ -115,13 +119,13 @@ func TestReplacedMembersCannotRecruitTheirStandbyAgain(t *testing.T) {
 		w.waitUntil("call hangs", w.findOpenCall)
 		w.faults.count++
 		f := &fault{world: w, duration: 3500 * time.Millisecond}
-		for _, id := range record.ListMembers() {
+		for _, id := range record.ListMembers()[:2] {
 			f.addDirectoryFault(w.processes[id].member.Name, false)
 		}
 		f.addDirectoryFault(w.gateways[0].member.Name, false)
 		f.duration = 2 * time.Second
 		f.addNetworkFault(networkFault{loss: 1, matches: func(from, to *wire.Member, _ channel) bool {
-			return record.HasMember(from.ID) != record.HasMember(to.ID)
+			return hasOwnerOrBuddy(&record, from.ID) != hasOwnerOrBuddy(&record, to.ID)
 		}})
 		w.startCallAt(w.gateways[1], wire.Request{Operation: wire.OperationDelete, Key: key})
 		w.runFor(f.duration)
@@ -140,7 +144,7 @@ func TestReplacedMembersCannotRecruitTheirStandbyAgain(t *testing.T) {
 	}
 }
 
-// TestVerdictWaitsForStandby keeps the standby from taking over until the members' registrations have expired.
+// TestVerdictWaitsForStandby keeps the standby from taking over until the other voters' registrations have expired.
 func TestVerdictWaitsForStandby(t *testing.T) {
 	t.Parallel()
 	w := newSpaciousWorld(0, 5)
@@ -152,9 +156,9 @@ func TestVerdictWaitsForStandby(t *testing.T) {
 		w.faults.count++
 		f := &fault{world: w, duration: 3 * wire.RegistrationTTL}
 		f.addNetworkFault(networkFault{loss: 1, matches: func(from, to *wire.Member, _ channel) bool {
-			return from.ID == record.Standby && to.Kind == wire.KindNode
+			return from.ID == record.Buddies[1] && to.Kind == wire.KindNode
 		}})
-		for _, id := range record.ListMembers() {
+		for _, id := range record.ListMembers()[:2] {
 			f.target = w.processes[id].node
 			f.crashNode()
 		}
@@ -167,9 +171,37 @@ func TestVerdictWaitsForStandby(t *testing.T) {
 	}
 }
 
-// TestDrainWaitsForBlocksOfVotingStandby replaces the buddy of an idle session by a standby that has
+// TestVerdictWaitsForFormerStandby names a silent node in the field that protocol 4 uses for a standby with a vote.
+func TestVerdictWaitsForFormerStandby(t *testing.T) {
+	t.Parallel()
+	w := newSpaciousWorld(0, 4)
+	w.mode = modeMultiple
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		w.startIdleSessions(1)
+		record := w.directory.records[formatIdleKey(0)]
+		w.faults.count++
+		for _, n := range w.nodes {
+			if record.HasMember(n.member.ID) {
+				n.terminate(false)
+			} else {
+				record.Standby = n.member.ID
+				n.pauseFor(time.Hour)
+			}
+		}
+		w.directory.records[formatIdleKey(0)] = record
+		w.runFor(wire.RegistrationTTL + 2*wire.RenewalInterval)
+		w.sweepRecords()
+		w.runFor(10 * time.Second)
+	})
+	if w.countFailedSessions() > 0 {
+		t.Errorf("the record is %+v, expected no failure", w.directory.records[formatIdleKey(0)])
+	}
+}
+
+// TestDrainWaitsForBlocksOfStandby replaces the buddy of an idle session by a standby that has
 // only the log. In modePlanned, a swap before the blocks have arrived is a violation.
-func TestDrainWaitsForBlocksOfVotingStandby(t *testing.T) {
+func TestDrainWaitsForBlocksOfStandby(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20) {
 		w := newSpaciousWorld(seed, 3)
