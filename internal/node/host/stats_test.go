@@ -23,17 +23,23 @@ func (silentEnvironment) SamplePath(wire.MemberID) detector.PathSample {
 	return detector.PathSample{}
 }
 
-// newBuddyHost returns the buddy of sessionCount idle sessions.
-func newBuddyHost(t testing.TB, sessionCount int, otherBuddies ...wire.MemberID) *Host {
-	members, now := nodetest.NewMembers(4), clock.Monotonic(time.Hour)
+// newIdleHost returns node 1 of four, and the log of an idle session that it could continue.
+func newIdleHost(environment Environment, now clock.Monotonic) (h *Host, entries []byte) {
+	members := nodetest.NewMembers(4)
 	config := nodetest.NewConfig(members[0])
 	config.MemoryBytes = 4 << 30
-	h := New(config, silentEnvironment{})
+	h = New(config, environment)
 	h.SetMembers(now, members)
 	h.SetRegistration(now, 1, clock.Never)
 	h.HandleOutputs(now, []generation.Output{{Event: engine.Event{Kind: engine.EventReady}}})
 	turn := wire.Entry{Kind: wire.EntryTurn, Turn: &wire.Turn{Model: "model", MaxTokens: 1, Fingerprint: h.services.Settings.Fingerprint}}
-	entries := (&wire.Entry{Kind: wire.EntryDone}).Encode(turn.Encode(nil))
+	return h, (&wire.Entry{Kind: wire.EntryDone}).Encode(turn.Encode(nil))
+}
+
+// newBuddyHost returns the buddy of sessionCount idle sessions.
+func newBuddyHost(t testing.TB, sessionCount int, otherBuddies ...wire.MemberID) *Host {
+	now := clock.Monotonic(time.Hour)
+	h, entries := newIdleHost(silentEnvironment{}, now)
 	for index := range sessionCount {
 		record := wire.Record{UID: wire.UID(index + 1), Epoch: 1, Owner: 2, Buddies: append([]wire.MemberID{1}, otherBuddies...), Proposer: 2, Attempt: 1}
 		prepare := wire.Prepare{Key: fmt.Sprint("acme/", index), Next: record, Checkpoint: wire.Checkpoint{Length: len(entries)}, Entries: entries}

@@ -27,6 +27,7 @@ type followerRole struct {
 	// reservedBytes are kept until reservedUntil, for a turn that is not in the log yet.
 	reservedBytes int64
 	reservedUntil clock.Running
+	vote          grantedVote
 }
 
 // assignRole makes the node a follower. start is ignored if it is one already.
@@ -80,6 +81,9 @@ func (s *Session) acceptRole(follow *wire.Follow) bool {
 	if s.owner != nil || (isNamed && !s.IsMember()) {
 		return false // only a prepared log makes a voter
 	}
+	if follow.MayHoldVote && s.follower == nil {
+		return false // the node may have used that vote (rule 25)
+	}
 	s.lastSpare = follow.Spare
 	if s.role == follow.Role && !s.follower.isDismissed && s.follower.GetAssignment().IsLogOnly == follow.IsLogOnly {
 		s.follower.RaiseUrgency(follow.IsUrgent)
@@ -104,6 +108,7 @@ func (s *Session) HandleAppend(from wire.MemberID, message *wire.Append) error {
 	if _, appliedIndex := f.GetApplied(); message.Index >= appliedIndex {
 		s.restoreTimers(&message.Checkpoint.Turn)
 	}
+	s.noteVote(message)
 	err := f.ApplyAppend(message)
 	s.committedLength = max(s.committedLength, message.CommittedLength)
 	s.firstUnbilledTurn = cmp.Or(s.firstUnbilledTurn, message.Checkpoint.Turn.FirstUnbilledTurn)

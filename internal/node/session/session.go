@@ -135,7 +135,7 @@ func (s *Session) IsMember() bool {
 }
 
 // isDependent reports whether the session needs the node, now or in a proposed epoch.
-func (s *Session) isDependent() bool { return s.IsMember() || s.isChanging() }
+func (s *Session) isDependent() bool { return s.isVoter() || s.isChanging() }
 
 func (s *Session) isChanging() bool { return s.change != nil || len(s.proposals) > 0 }
 

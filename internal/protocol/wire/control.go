@@ -58,6 +58,8 @@ type Follow struct {
 	// The log has had LogLength for LogAge, which orders the sessions for eviction.
 	LogLength int           `cbor:"10,keyasint,omitempty"`
 	LogAge    time.Duration `cbor:"11,keyasint,omitempty"`
+	// MayHoldVote is set only by protocol 4, once it has sent the receiver an Append with GrantsVote.
+	MayHoldVote bool `cbor:"12,keyasint,omitempty"`
 	// IsLogOnly asks a RoleStandby for BlocksNone.
 	IsLogOnly bool `cbor:"400,keyasint,omitempty"`
 }

@@ -37,6 +37,8 @@ type Append struct {
 	CommittedLength int
 	// HeldBlocks is the number of leading blocks that the owner can send.
 	HeldBlocks int
+	// GrantsVote is set only by protocol 4. It lets Record.Standby take over, until that applies an Append without it.
+	GrantsVote bool
 }
 
 func (m *Append) encode(buffer []byte) []byte {
@@ -52,7 +54,7 @@ func (m *Append) encode(buffer []byte) []byte {
 	for _, gateway := range m.Checkpoint.Gateways {
 		buffer = appendUint64(buffer, gateway)
 	}
-	return m.Checkpoint.Turn.encode(append(buffer, 0)) // the flag with which protocol 4 grants a vote
+	return m.Checkpoint.Turn.encode(appendBool(buffer, m.GrantsVote))
 }
 
 func (m *Append) decode(d *decoder) {
@@ -73,7 +75,7 @@ func (m *Append) decode(d *decoder) {
 	for range gatewayCount {
 		m.Checkpoint.Gateways = append(m.Checkpoint.Gateways, MemberID(d.readUint64()))
 	}
-	d.readByte()
+	m.GrantsVote = d.readBool()
 	m.Checkpoint.Turn.decode(d)
 }
 
