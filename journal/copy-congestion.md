@@ -47,6 +47,25 @@ On slow hosts, three copies of large contexts take longer: 34 s instead of 24 s 
 
 [recovery-on-separate-machines.md](recovery-on-separate-machines.md) has the runs on separate machines.
 
+## A window replaces the spacing
+
+With [three voters](three-voters.md), each session of a lost rack needs its new follower at once, and the spacing no longer sufficed. It learns of congestion from pings, after the first full-size requests have filled the queues. The receiver now keeps a window for each source. The window starts at 1/32 of a request, doubles with each timely answer and halves with each late one. The ping's delay is no longer measured.
+
+Each row is six simulated seeds of `TestRackLossOnSlowHosts` with large blocks.
+
+| Control | Longest gap, ms | Seeds with false failovers |
+|---|---|---|
+| 369a5d5 | 536 to 657 | 1 |
+| Three voters, with the spacing | 575 to 957 | 3 |
+| The spacing with a slow start | 526 to 662 | 1 |
+| A window, late by the answer's absolute time | 310 to 340 | 0 |
+| A window, late relative to the fastest answer, halved after two late answers | 439 to 474 | 1 |
+| The same, halved after each late answer (chosen) | 390 to 474 | 0 |
+
+The absolute time was rejected because every answer on a long path would be late. Three copies are complete after 20 to 25 s, against 30 to 37 s on 369a5d5.
+
+With hosts at 5% of the budget (`TestRackLossOnSlowerHosts`, one seed), the window cut the false failovers from about 600 to 66. The rest ended when a spare's log no longer waited behind blocks, and the longest gap is 588 ms.
+
 ## Overloaded gateways
 
 On 2,000 nodes (2cd604e), the ramp collapsed in another way. The first symptom was that nodes suspected gateways after 4.4 s. Within 20 s, nodes declared themselves unhealthy and moved 350,000 sessions, mostly idle ones, and only then did they suspect each other in large numbers.

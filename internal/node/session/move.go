@@ -39,11 +39,12 @@ func (o *owner) reconcileFollowers() clock.Monotonic {
 // requestSpare is requestMove for the copy to a spare.
 func (s *Session) requestSpare(need mover.SpareNeed) bool {
 	work := sessiontable.WorkStandby
-	if need == mover.SpareForRack {
+	switch {
+	case need == mover.SpareForRack:
 		work = sessiontable.WorkOptional
-	} else if s.log.IsRunning() {
+	case s.log.IsRunning():
 		work = sessiontable.WorkTurn
-	} else if s.owner.mover.IsMoving() {
+	case s.owner.mover.IsMoving():
 		work = sessiontable.WorkRepair // the move waits for it
 	}
 	return s.node.Sessions.RequestWork(s, work)

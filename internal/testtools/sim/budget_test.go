@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,6 +74,9 @@ func TestLargeLogsKeepBudget(t *testing.T) {
 					w.runFor(time.Second)
 				}
 				w.runFor(3 * time.Second)
+				if slices.ContainsFunc(w.workload.calls, func(call *clientCall) bool { return call.cursor == 0 }) {
+					w.failCheck("long pause", "a session has no token 4 s after the last create")
+				}
 				w.mode = modeSingle
 				owner := w.processes[w.directory.records["0"].Owner].node
 				w.faults.count++

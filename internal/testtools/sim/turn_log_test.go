@@ -8,8 +8,8 @@ import (
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
-func startNextTurn(w *world, index int) *clientCall {
-	return w.startCall(wire.Request{Operation: wire.OperationTurn, Key: formatIdleKey(index), After: 2, Input: []byte("next"), MaxTokens: 1})
+func startNextTurn(w *world, index int) {
+	w.startCall(wire.Request{Operation: wire.OperationTurn, Key: formatIdleKey(index), After: 2, Input: []byte("next"), MaxTokens: 1})
 }
 
 // TestLongTurnLogsStayWithinMemory fills the nodes and their standbys with next turns whose logs

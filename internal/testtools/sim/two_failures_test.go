@@ -30,10 +30,10 @@ func startSecondTurn(w *world, inputTokenCount int, outputTokenCount uint64) *se
 	return &secondTurn{world: w, record: w.directory.records["key"], call: w.startCallAt(w.gateways[0], request), doneID: 2 + outputTokenCount + 1}
 }
 
-func (s *secondTurn) waitForEvent(eventID uint64, timeout time.Duration) {
-	for deadline := s.now + timeout; s.call.cursor < eventID; s.runFor(100 * time.Microsecond) {
+func (s *secondTurn) waitForEvent(eventID uint64) {
+	for deadline := s.now + maxPause; s.call.cursor < eventID; s.runFor(100 * time.Microsecond) {
 		if s.now >= deadline {
-			s.failCheck("long pause", "the last event is %d after %v, expected %d", s.call.cursor, timeout, eventID)
+			s.failCheck("long pause", "the last event is %d after %v, expected %d", s.call.cursor, maxPause, eventID)
 		}
 	}
 }
@@ -53,7 +53,7 @@ func (s *secondTurn) failVoters(inject func(*fault), indexes ...int) {
 // requireSurvival requires the end of the turn on its connection, and runs a third.
 func (s *secondTurn) requireSurvival() {
 	for s.call.cursor < s.doneID {
-		s.waitForEvent(s.call.cursor+1, maxPause)
+		s.waitForEvent(s.call.cursor + 1)
 	}
 	next := s.startCallAt(s.gateways[0], wire.Request{Operation: wire.OperationTurn, Key: "key", After: s.doneID, MaxTokens: 1})
 	s.waitUntil("call hangs", s.findOpenCall)
@@ -74,12 +74,12 @@ func TestSessionSurvivesAnyTwoFailures(t *testing.T) {
 			result := w.execute(func() {
 				turn := startSecondTurn(w, drawElement(w, 0, 0, 2000), 8)
 				eventID := uint64(w.drawInt(3, int(turn.doneID)))
-				if turn.waitForEvent(eventID-1, maxPause); w.drawBool(0.5) {
+				if turn.waitForEvent(eventID - 1); w.drawBool(0.5) {
 					survivor := turn.record.ListMembers()[3-pair[0]-pair[1]]
 					f := &fault{world: w, duration: 60 * time.Millisecond}
 					f.addNetworkFault(networkFault{loss: 1, matches: func(_, to *wire.Member, _ channel) bool { return to.ID == survivor }})
 				}
-				turn.waitForEvent(eventID, maxPause)
+				turn.waitForEvent(eventID)
 				turn.failVoters(injections[seed%4], pair[:]...)
 				turn.requireSurvival()
 			})
@@ -98,7 +98,7 @@ func TestSessionSurvivesTwoFailuresAfterRepair(t *testing.T) {
 			w := newSpaciousWorld(uint64(index), 6)
 			requireNoViolation(t, w, func() {
 				turn := startSecondTurn(w, 2000, 60)
-				turn.waitForEvent(3, maxPause)
+				turn.waitForEvent(3)
 				turn.failVoters((*fault).crashNode, index)
 				for deadline := w.now + maxPause; w.directory.records["key"].Epoch < turn.record.Epoch+2; w.runFor(100 * time.Microsecond) {
 					if w.now > deadline {
@@ -119,12 +119,12 @@ func TestDoneWaitsForLateStandby(t *testing.T) {
 	w := newSpaciousWorld(0, 5)
 	requireNoViolation(t, w, func() {
 		turn := startSecondTurn(w, 0, 20)
-		turn.waitForEvent(turn.doneID-2, maxPause)
+		turn.waitForEvent(turn.doneID - 2)
 		w.faults.count++
 		(&fault{world: w, duration: maxPause}).addDirectoryFault("", false)
 		f := &fault{world: w, duration: time.Second}
 		f.addNetworkFault(networkFault{loss: 1, matches: func(_, to *wire.Member, _ channel) bool { return to.ID == turn.record.Buddies[1] }})
-		turn.waitForEvent(turn.doneID, maxPause)
+		turn.waitForEvent(turn.doneID)
 		turn.failVoters((*fault).crashNode, 0, 1)
 		turn.requireSurvival()
 	})
@@ -135,11 +135,35 @@ func TestLossOfAllVotersIsReported(t *testing.T) {
 	w := newSpaciousWorld(0, 6)
 	requireNoViolation(t, w, func() {
 		turn := startSecondTurn(w, 0, 1000)
-		turn.waitForEvent(3, maxPause)
+		turn.waitForEvent(3)
 		turn.failVoters((*fault).crashNode, 0, 1, 2)
 		w.runFor(10 * time.Second)
 		requireStreamError(w, wire.CodeSessionLost)
 	})
+}
+
+// TestFormerVoterDoesNotDelayLoss crashes all voters after an earlier standby has fallen silent: by a
+// freeze, or by a power loss before or long after the expiry of its crashed process's registration.
+func TestFormerVoterDoesNotDelayLoss(t *testing.T) {
+	t.Parallel()
+	for _, powerOffDelay := range []time.Duration{0, time.Second, 20 * time.Second} {
+		w := newSpaciousWorld(0, 6)
+		requireNoViolation(t, w, func() {
+			turn := startSecondTurn(w, 0, 2000)
+			turn.waitForEvent(3)
+			if powerOffDelay == 0 {
+				turn.failVoters((*fault).pauseNode, 2)
+			} else {
+				turn.failVoters((*fault).crashNode, 2)
+				requireProgress(w, turn.call, powerOffDelay)
+				w.processes[turn.record.Buddies[1]].isPoweredOff = true
+			}
+			requireProgress(w, turn.call, wire.RegistrationTTL+2*time.Second)
+			turn.failVoters((*fault).crashNode, 0, 1, 2)
+			w.runFor(10 * time.Second)
+			requireStreamError(w, wire.CodeSessionLost)
+		})
+	}
 }
 
 // TestSilentMembersAreReportedAsLost powers off all voters of a running turn.
@@ -149,7 +173,7 @@ func TestSilentMembersAreReportedAsLost(t *testing.T) {
 	w := newSpaciousWorld(0, 5)
 	requireNoViolation(t, w, func() {
 		turn := startSecondTurn(w, 0, 1000)
-		turn.waitForEvent(3, maxPause)
+		turn.waitForEvent(3)
 		turn.failVoters((*fault).powerOffNode, 0, 1, 2)
 		w.runFor(10 * time.Second)
 		if w.directory.records["key"].Failure != wire.CodeSessionLost {
