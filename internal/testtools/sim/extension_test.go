@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -142,6 +143,27 @@ func TestInterruptedSwaps(t *testing.T) {
 			if result := w.execute(w.runScenario); result.Violation != nil {
 				t.Errorf("-trace-seed %d (%s): %v", seed, result.Scenario, result.Violation)
 			}
+		})
+	}
+}
+
+// TestSwapResolvesDuringUnconfirmedExtension separates the two followers shortly before the swap of one of them
+// resolves. The owner reaches both, so only rule 26 keeps it from releasing tokens that the next epoch lacks.
+func TestSwapResolvesDuringUnconfirmedExtension(t *testing.T) {
+	t.Parallel()
+	for index := range uint64(12) {
+		seed := index * uint64(len(falseSuspicions)) // pauses the owner
+		w := newSpaciousWorld(seed, 5)
+		requireNoViolation(t, w, func() {
+			startStreamWithUnresolvedSwap(w, seed)
+			w.runFor(swapOutage - 2*time.Second - w.drawOffset(300*time.Millisecond))
+			followers := w.directory.records["key"].Buddies
+			f := &fault{world: w, duration: time.Second}
+			f.addNetworkFault(networkFault{loss: 1, matches: func(from, to *wire.Member, _ channel) bool {
+				return slices.Contains(followers, from.ID) && slices.Contains(followers, to.ID)
+			}})
+			w.waitUntil("call hangs", w.findOpenCall)
+			w.checkLiveness()
 		})
 	}
 }

@@ -112,7 +112,7 @@ var mutations = []mutation{
 	{"rule 26: owner commits beyond its proposal", unresolvedSwaps, []edit{
 		{"protocol/replica/leader.go", "l.committed.Index >= l.indexLimit { // rule 26", "false {"},
 	}},
-	{"rule 26: buddy acknowledges beyond its proposal", unresolvedSwaps, []edit{
+	{"rule 26: buddy acknowledges beyond its proposal", detector{"testtools/sim", "TestSwapResolvesDuringUnconfirmedExtension"}, []edit{
 		{"protocol/replica/follower.go", "min(f.appliedIndex, f.indexLimit) // rule 26", "f.appliedIndex"},
 	}},
 	{"rule 14: reply precedes the acknowledgement", simulator, []edit{
