@@ -18,3 +18,7 @@
 **Cost.** An input that crashes tokenizers restarts three engines instead of two. In a cluster of three nodes, that [was all of them](bug-suspect-input-stops-last-engine.md). Beside 80 streams on eight nodes, three runs restarted 3, 5 and 6 engines, and two earlier ones 4. We infer that the further failures did not count because a turn had just failed over to that engine.
 
 **Test.** `TestTwoCoincidentCrashesRefuseNoInput`. `TestRepeatedInputCrashesThreeTokenizers` bounds the cost.
+
+## Later: a retryable error after all
+
+A 400 after three coincidences was still a wrong answer. The refusal is now 503 `session_unavailable`, also for an input whose turn has failed engines. The objection above is met by headers. `Retry-After` is the rest of the ten minutes, beyond which Tandem's client does not wait, and `X-Should-Retry: false` stops OpenAI's and Anthropic's SDKs. A client that ignores both can restart three engines through each gateway, as it could by repeating a request after a 400. `TestInputSucceedsAfterThreeCoincidentCrashes` replaces the expected failure.

@@ -10,6 +10,8 @@
 
 **Cost.** That first turn starts after 1.4 s. Each such request sends a message to every preferred node every 250 ms, as on a gateway without the record. Running streams and sweeps send none, so the loss of a rack causes no burst. We have not measured it at scale.
 
-**What remains.** As without a record, a session that has no member among the preferred nodes needs etcd. A request is also refused after a failed read if the recorded owner still runs but has denied the session, and no recorded buddy names a later one.
+**A second fix.** A request was still refused after a failed read if the recorded owner had denied the session. The gateway now first asks one member of etcd, which needs no quorum, as it does without any record. No swap succeeds without a quorum, so that answer is normally current. The transcript `outdated-routes` covers it.
+
+**What remains.** If no member of etcd answers at all, the request can be refused with 503.
 
 **Test.** `TestOutdatedRouteNeedsNoDirectory` failed without the fix.

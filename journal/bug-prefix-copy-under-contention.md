@@ -23,4 +23,15 @@
 
 **Test.** `TestPrefixCopyWaitsLongerUnderContention` fails without the fix.
 
-**Open.** With one core for each cluster, the test still fails at times. A lookup still misses if both of its index nodes stall for over 250 ms (`TestSlowNodesKeepCacheHits`). Such a stall has no history from which a timeout could adapt, and looks like a dead node. A fixed wait of a second would apply to each of up to two anchors in two groups of cells, and so could exceed 3 s. We did not build it.
+## Second attempt
+
+**The donor** now always gets the adaptive timeout. A used-up link budget does not delay pings, so the reason for the rejection above did not hold. A fixed allowance that grows with the prefix was rejected, because a donor that has evicted its blocks would then cost up to 1.2 s instead of 0.2 s.
+
+**The lookup** missed if both index nodes stalled for over 250 ms. Its first round now also waits for as long as the input's prefill would take, up to 750 ms, even for nodes that have just become suspected. One answer still ends the wait, so only the silence of both costs anything. `TestSlowNodesKeepCacheHits` now passes.
+
+| Three clusters on three cores, of which the hypervisor took up to 62% | Runs that missed a part of the prefix | That missed all of it |
+|---|---|---|
+| Before | 5 of 9 | 1 of 9 |
+| After | 0 of 9 | 2 of 9 |
+
+**Open.** At that contention, nodes were silent for about a second, and other checks failed too. We did not trace the whole misses. Each bounded wait for a cache has some contention that exceeds it.

@@ -69,6 +69,8 @@ type pendingRequest struct {
 	// tried lists the nodes that have refused the create, and refusal is the last one's answer.
 	tried   []wire.MemberID
 	refusal *wire.Reply
+	// firstShortageAt is the time of the first refusal for lack of capacity, or 0.
+	firstShortageAt clock.Running
 	// busyHolderCount further nodes have refused it only for its LoadLimit.
 	busyHolderCount int
 	lookup          lookup

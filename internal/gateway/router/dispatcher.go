@@ -190,6 +190,21 @@ func (d *dispatcher) dispatchCall(call *Call) {
 	}
 }
 
+// repeatPlacement follows a node's refusal of a create for lack of capacity.
+func (d *dispatcher) repeatPlacement(call *Call) {
+	request, runTime := call.request, d.links.GetRunTime()
+	if request.refusal == nil || call.isSavingLargeInput() || request.rendering.hasFailed {
+		d.dispatchCall(call) // Only a holder has refused, or a single attempt can take longer than the limit.
+		return
+	}
+	request.firstShortageAt = cmp.Or(request.firstShortageAt, runTime)
+	if runTime.Sub(request.firstShortageAt) >= maxPlacementDuration {
+		d.endCall(call, request.refusal)
+		return
+	}
+	d.dispatchCall(call)
+}
+
 // placeSession sends a create to a node that has not refused it yet.
 func (d *dispatcher) placeSession(call *Call) {
 	if d.isPlacementForbidden(call) {

@@ -24,6 +24,7 @@ import (
 //	reply node=ID [RECORD] [code=CODE] [unverified] [unconfirmed]   answers the node's last request
 //	events node=ID epoch=N first=EVENT TEXT...        sends tokens
 //	fence node=ID RECORD                     announces an epoch
+//	absent node=ID                           answers that the node lacks the session
 //	result [RECORD] [code=CODE] [timeout]    completes the oldest directory request
 //	stall node=ID | resume node=ID           delays the node's frames, or delivers them
 //	run for=DURATION                         time passes
@@ -210,6 +211,8 @@ func (n *scriptedNode) runCommand(command transcript.Command) {
 		gateway.Send(&events)
 	case "fence":
 		gateway.Send(&wire.Fence{Key: sessionKey, Record: parseRecord(command)})
+	case "absent":
+		gateway.Send(&wire.Absent{Key: sessionKey, UID: request.UID, Epoch: request.Epoch})
 	case "stall":
 		n.isStalled = true
 	case "resume":

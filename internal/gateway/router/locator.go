@@ -162,24 +162,21 @@ func (l *locator) handleResult(result *wire.DirectoryResult) {
 	rt := request.route
 	switch {
 	case request.action == wire.DirectoryReadStale:
-		if result.Err == nil && !rt.record.Exists() && result.Record.Failure == "" {
+		if result.Err == nil && (!rt.record.Exists() || rt.record.UID == result.Record.UID) && result.Record.Failure == "" {
 			l.calls.observeHint(rt, result.Record, nil)
 		}
-		l.refuseCalls(rt, result.ID, func(*Call) bool { return !rt.record.Exists() })
+		l.refuseCalls(rt, result.ID, func(call *Call) bool { return !rt.record.Exists() || rt.isOutdated() && !call.isAccepted() })
 	case result.Err != nil:
 		l.refuseCalls(rt, result.ID, func(call *Call) bool {
-			// An owner without the session shows that the record is outdated.
-			operation, isOutdated := call.getOperation(), slices.Contains(rt.absentReplicas, rt.record.Owner)
-			return isOutdated && !call.isAccepted() ||
-				call.needsPlacement() && !rt.record.Exists() ||
-				operation == wire.OperationDelete && !call.checked && l.links.GetRunTime().Sub(call.waitingSince) > wire.MaxElectionDuration
+			return call.needsPlacement() && !rt.record.Exists() ||
+				call.getOperation() == wire.OperationDelete && !call.checked && l.links.GetRunTime().Sub(call.waitingSince) > wire.MaxElectionDuration
 		})
 		for _, call := range rt.calls {
 			if call.isVerifying && call.id < result.ID {
 				call.isVerifying, call.isUnverifiable = false, true
 			}
 		}
-		if len(rt.calls) > 0 && !rt.record.Exists() {
+		if len(rt.calls) > 0 && (!rt.record.Exists() || rt.isOutdated()) {
 			l.directory.readRecord(rt, wire.DirectoryReadStale)
 		}
 	case rt.record.UID == request.knownUID || rt.record.Exists() && rt.record.UID == result.Record.UID:

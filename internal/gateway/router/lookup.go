@@ -15,6 +15,10 @@ const (
 	// secondAnswerTimeout for the other, which matters if the first has just started.
 	firstAnswerTimeout  = 250 * time.Millisecond
 	secondAnswerTimeout = link.TickInterval
+	// The first round also waits for as long as a miss would cost at typicalPrefillRate, in bytes
+	// a second, up to maxExtraWait.
+	typicalPrefillRate = 32 << 10
+	maxExtraWait       = 750 * time.Millisecond
 )
 
 // prefixFinder owns the exchange with index nodes: the lookups before a create, and the hints after it.
@@ -34,11 +38,18 @@ type lookup struct {
 	// unanswered lists the index nodes for which the call waits, until deadline.
 	unanswered []*node
 	deadline   clock.Running
+	// extraWait is the part of the round's time that depends on the input's length. It also applies to
+	// an index node that has just become suspected, because both may only lack CPU.
+	extraWait time.Duration
 	// id is that of the latest wire.Lookup.
 	id uint64
 }
 
 func (l *lookup) isWaiting() bool { return len(l.unanswered) > 0 }
+
+func (l *lookup) mayAnswer(peer *node) bool {
+	return !peer.IsSuspected() || (!peer.IsRefused() && peer.GetSuspicionAge() < l.extraWait)
+}
 
 func (c *Call) awaitsLookup() bool { return !c.isAccepted() && c.request.lookup.isWaiting() }
 
@@ -56,12 +67,15 @@ func (f *prefixFinder) askIndexNodes(call *Call) {
 	delete(f.lookups, l.id)
 	l.unanswered = nil
 	for anchor := l.TakeAnchor(); anchor != 0; anchor = l.TakeAnchor() {
+		if l.extraWait = 0; l.id == 0 {
+			l.extraWait = min(time.Duration(l.GetInputSize())*time.Second/typicalPrefillRate, maxExtraWait)
+		}
 		l.id = f.ids.allocateID()
-		l.deadline = f.links.GetRunTime().Add(firstAnswerTimeout)
+		l.deadline = f.links.GetRunTime().Add(firstAnswerTimeout + l.extraWait)
 		for _, id := range f.ring.ListIndexNodes(anchor) {
 			peer := f.links.GetPeer(id)
 			peer.Send(l.NewLookup(l.id)) // the answer of a suspected node ends the suspicion
-			if !peer.IsSuspected() {
+			if l.mayAnswer(peer) {
 				l.unanswered = append(l.unanswered, peer)
 			}
 		}
@@ -95,7 +109,7 @@ func (f *prefixFinder) tickLookup(call *Call) {
 		return
 	}
 	l := &call.request.lookup
-	l.unanswered = slices.DeleteFunc(l.unanswered, (*node).IsSuspected)
+	l.unanswered = slices.DeleteFunc(l.unanswered, func(peer *node) bool { return !l.mayAnswer(peer) })
 	if !l.isWaiting() || f.links.GetRunTime() >= l.deadline {
 		f.timeoutCount++
 		f.askIndexNodes(call)

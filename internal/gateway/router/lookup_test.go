@@ -15,9 +15,9 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// lookupFixture is a Router with one create and two nodes, which answer only when told to.
+// lookupFixture is a Router with one create, and nodes that answer only when told to.
 type lookupFixture struct {
-	// The embedded interfaces are nil, so a directory call or a reply to the client panics.
+	// The embedded interfaces are nil, so a directory call or an event panics.
 	Environment
 	Handler
 	t        *testing.T
@@ -28,19 +28,26 @@ type lookupFixture struct {
 	hints    []*wire.Hint
 	headers  map[wire.MemberID]wire.Header
 	load     wire.Load
+	// target has got the last request, and reply is that for the client.
+	target wire.MemberID
+	reply  *wire.Reply
 }
 
-func startLookup(t *testing.T) *lookupFixture {
+const lookupInputSize = 4000
+
+func startLookup(t *testing.T) *lookupFixture { return startLookupAmong(t, 2) }
+
+func startLookupAmong(t *testing.T, nodeCount wire.MemberID) *lookupFixture {
 	f := &lookupFixture{t: t, now: clock.Monotonic(time.Second), headers: map[wire.MemberID]wire.Header{}}
 	f.router = New(100, 1, f)
 	f.router.SetRegistration(1)
 	var members []*wire.Member
-	for id := wire.MemberID(1); id <= 2; id++ {
+	for id := wire.MemberID(1); id <= nodeCount; id++ {
 		members = append(members, &wire.Member{ID: id, Kind: wire.KindNode, Name: fmt.Sprint(id), Models: []string{"model"}})
 	}
 	f.router.SetMembers(f.now, members)
 	request := wire.Request{
-		Operation: wire.OperationCreate, Key: "a/new", KeyIsNew: true, Nonce: 1, Model: "model", QuotaBytes: 7, Input: bytes.Repeat([]byte("text"), 1000),
+		Operation: wire.OperationCreate, Key: "a/new", KeyIsNew: true, Nonce: 1, Model: "model", QuotaBytes: 7, Input: bytes.Repeat([]byte("text"), lookupInputSize/4),
 	}
 	request.Signature = prefix.ComputeSignature(&request)
 	f.router.Start(f.now, request, f)
@@ -48,7 +55,7 @@ func startLookup(t *testing.T) *lookupFixture {
 	return f
 }
 
-func (f *lookupFixture) SendFrame(_ wire.MemberID, frame []byte) {
+func (f *lookupFixture) SendFrame(to wire.MemberID, frame []byte) {
 	var reader wire.FrameReader
 	if _, err := reader.ReadHeader(frame); err != nil {
 		f.t.Fatal(err)
@@ -60,10 +67,12 @@ func (f *lookupFixture) SendFrame(_ wire.MemberID, frame []byte) {
 		case *wire.Hint:
 			f.hints = append(f.hints, message)
 		case *wire.Request:
-			f.requests = append(f.requests, message)
+			f.requests, f.target = append(f.requests, message), to
 		}
 	}
 }
+
+func (f *lookupFixture) HandleReply(reply *wire.Reply) { f.reply = reply }
 
 func (*lookupFixture) IsSending(wire.MemberID, time.Duration) bool { return false }
 
@@ -97,11 +106,30 @@ func (f *lookupFixture) takeRequest(operation wire.Operation, key string, timeou
 }
 
 func TestSilentIndexNodesOnlyDelayACreate(t *testing.T) {
-	startLookup(t).takeRequest(wire.OperationCreate, "a/new", firstAnswerTimeout+link.TickInterval)
+	startLookup(t).takeRequest(wire.OperationCreate, "a/new", firstAnswerTimeout+lookupInputSize*time.Second/typicalPrefillRate+link.TickInterval)
 
 	f := startLookup(t)
 	f.deliverMessage(1, &wire.LookupReply{ID: f.lookups[0].ID})
 	f.takeRequest(wire.OperationCreate, "a/new", secondAnswerTimeout+link.TickInterval)
+}
+
+func TestSlowRefusalsEndPlacement(t *testing.T) {
+	const nodeCount, refusalDelay = maxPlacementAttempts, maxPlacementDuration * 6 / 10
+	f := startLookupAmong(t, nodeCount)
+	f.load = wire.Load{Flags: wire.LoadReady, FreeSlots: 10}
+	attemptCount := 0
+	for ; f.reply == nil; attemptCount++ {
+		for end := f.now.Add(refusalDelay); f.now < end; f.now = f.now.Add(link.TickInterval) {
+			for id := range wire.MemberID(nodeCount) {
+				f.deliverMessage(id+1, &wire.LookupReply{})
+			}
+		}
+		request := f.takeRequest(wire.OperationCreate, "a/new", 0)
+		f.deliverMessage(f.target, &wire.Reply{CallID: request.CallID, PermitNumber: request.Permit.Number, Code: wire.CodeNoCapacity})
+	}
+	if f.reply.Code != wire.CodeNoCapacity || attemptCount != 3 {
+		t.Errorf("the reply is %s after %d attempts, expected no_capacity after 3", f.reply.Code, attemptCount)
+	}
 }
 
 func TestRefusedContinuationBecomesARelatedCreate(t *testing.T) {

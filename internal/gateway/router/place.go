@@ -17,6 +17,9 @@ const (
 	maxPlacementAttempts = 8
 	// maxFallbackAttempts is the bound while no node reports free capacity.
 	maxFallbackAttempts = 3
+	// maxPlacementDuration bounds the time in which further attempts start after a refusal. Each
+	// takes several round trips, and all share the call's timeout.
+	maxPlacementDuration = time.Second
 	// maxRelayCandidates bounds the connections that the search for a relay opens.
 	maxRelayCandidates = 64
 	// maxReadySilence makes a gateway that reaches no node unready within a second, long before

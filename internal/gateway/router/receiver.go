@@ -61,7 +61,7 @@ func (r *receiver) handleReply(from *node, reply *wire.Reply) {
 		r.calls.observeHint(rt, reply.Record, nil)
 	case reply.Code == wire.CodeNoCapacity && isPlacement:
 		call.request.recordRefusal(from, reply)
-		r.calls.dispatchCall(call)
+		r.calls.repeatPlacement(call)
 	case reply.Code == wire.CodeDirectoryUnavailable && isPlacement:
 		// Another node may reach the directory, but this one's create may still be applied.
 		call.request.recordRefusal(from, reply)

@@ -28,6 +28,9 @@ func (rt *route) setRecord(record wire.Record) {
 	rt.absentReplicas = nil
 }
 
+// isOutdated reports whether the owner in the route's record has answered that it lacks the session.
+func (rt *route) isOutdated() bool { return slices.Contains(rt.absentReplicas, rt.record.Owner) }
+
 // hasReader reports whether a call reads, or has asked for, the events from after+1 on or later ones.
 func (rt *route) hasReader(after uint64) bool {
 	return slices.ContainsFunc(rt.calls, func(call *Call) bool {

@@ -70,9 +70,9 @@ func (c *Copier) ReconcilePrefixCopy(target *Copy) {
 	earnedSeconds := float64(heldCount-d.heldCount) / minBlockRate
 	d.deadline = min(d.deadline.Add(time.Duration(earnedSeconds*float64(time.Second))), now.Add(maxDonorDelay))
 	d.heldCount = heldCount
-	// A lack of CPU would slow a prefill too, unlike a full link.
+	// A lack of CPU delays the pings, and would slow a prefill too. A used-up link budget does neither.
 	source := c.selectSource(&d.donor)
-	isSlow := source == 0 || now >= d.deadline.Add(c.services.Peers.GetPeer(source).GetContentionDelay())
+	isSlow := source == 0 || now >= d.deadline.Add(c.services.Peers.GetPeer(source).GetAdaptiveTimeout())
 	if isSlow || heldCount == target.blocks.CountListed() || !target.log.IsRunning() {
 		c.StopPrefixCopy(target)
 	}

@@ -66,15 +66,6 @@ func (p *Peer) GetAdaptiveTimeout() time.Duration {
 	return max(estimateDelay(now, p.delays[:]), estimateDelay(now, shared))
 }
 
-// GetContentionDelay returns the adaptive timeout if this member has stalled within historyDuration,
-// and otherwise 0: the delays then come from the link or the peer, and not from a shared lack of CPU.
-func (p *Peer) GetContentionDelay() time.Duration {
-	if d := p.detector; d.stalledAt == 0 || d.now.Monotonic.Sub(d.stalledAt) >= historyDuration {
-		return 0
-	}
-	return p.GetAdaptiveTimeout()
-}
-
 // recordRoundTrip takes the age of the ping that the peer has answered.
 func (p *Peer) recordRoundTrip(duration time.Duration) {
 	now := p.detector.now.Monotonic

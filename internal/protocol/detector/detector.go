@@ -24,8 +24,6 @@ type Detector struct {
 	now clock.Time
 
 	delays delayHistory
-	// stalledAt is the end of this member's latest stall, or 0.
-	stalledAt clock.Monotonic
 	// stallDuration is the part of the current sample in which this member did not run.
 	stallDuration time.Duration
 }
@@ -35,9 +33,6 @@ func (d *Detector) SetTime(now clock.Monotonic) {
 	elapsed := now.Sub(d.now.Monotonic)
 	if elapsed <= 0 {
 		return
-	}
-	if elapsed > maxClockStep && d.now.Monotonic != 0 {
-		d.stalledAt = now
 	}
 	d.now = clock.Time{Monotonic: now, Running: d.now.Running.Add(min(elapsed, maxClockStep))}
 	if elapsed > maxClockStep {

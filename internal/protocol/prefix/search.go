@@ -56,6 +56,9 @@ func (s *Search) TakeAnchor() uint64 {
 	return anchor
 }
 
+// GetInputSize returns the wire.Signature.Length of the input.
+func (s *Search) GetInputSize() int { return s.signature.Length }
+
 // NewLookup returns the message for an index node.
 func (s *Search) NewLookup(id uint64) *wire.Lookup {
 	return &wire.Lookup{ID: id, Tenant: s.tenant, Hashes: s.signature.Hashes}
