@@ -48,7 +48,7 @@ func (h *Health) RecordStall(stallPercent int) (isStarved bool) {
 func (h *Health) Assess(now clock.Running, paths []*Path) {
 	minPathCount := max(minFaultyPaths, len(paths)/faultyPathRatio)
 	h.slowPathCount = countPaths(paths, (*Path).IsSlow)
-	h.impairedPathCount = countPaths(paths, (*Path).hasLossOrDelay)
+	h.impairedPathCount = countPaths(paths, (*Path).HasLossOrDelay)
 	h.isLocallyDegraded = h.impairedPathCount >= minPathCount
 	if countPaths(paths, h.isCauseOf) >= max(minPathCount, h.slowPathCount/2) {
 		h.assessmentCount++

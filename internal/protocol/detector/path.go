@@ -79,8 +79,8 @@ func (p *Path) NeedsTraffic() bool { return p.hasLoss }
 // IsSlow reports whether either end has measured the path as slow or lossy.
 func (p *Path) IsSlow() bool { return p.isSlow || p.report.IsSlow }
 
-// hasLossOrDelay reports whether the path is slow, or may be about to become so.
-func (p *Path) hasLossOrDelay() bool { return p.score > 0 || p.IsSlow() }
+// HasLossOrDelay reports whether the path is slow, or may be about to become so.
+func (p *Path) HasLossOrDelay() bool { return p.score > 0 || p.IsSlow() }
 
 // IsPeerAtFault reports whether the other end attributes its slow paths to itself.
 func (p *Path) IsPeerAtFault() bool { return p.report.IsAtFault }

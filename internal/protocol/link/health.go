@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/detector"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -21,6 +22,9 @@ const (
 // IsSlow reports whether the peer or the path to it is slow or lossy, so that the peer
 // should get no new work while there is an alternative. All peers can be slow at once.
 func (p *Peer[State]) IsSlow() bool { return p.table.health.IsPeerSlow(&p.path) }
+
+// GetHealthyEcho returns GetEcho as of the last sample at which the path had no loss or delay.
+func (p *Peer[State]) GetHealthyEcho() clock.Monotonic { return p.healthyEcho }
 
 // IsDegraded reports whether no client should wait for the peer, although it may answer. Either it
 // says so, or it has just timed out on a slow path while this member's other paths work.
@@ -47,6 +51,9 @@ func (t *Table[State]) assessPaths() {
 	paths := make([]*detector.Path, 0, len(t.peers))
 	for _, peer := range t.peers {
 		peer.path.RecordSample(peer.takeSample(), isStarved)
+		if !peer.path.HasLossOrDelay() {
+			peer.healthyEcho = peer.echo
+		}
 		// Overloaded gateways slow the paths of all nodes, and a move would only add to their load.
 		if peer.isAlive() && peer.Member.Kind != wire.KindGateway {
 			paths = append(paths, &peer.path)

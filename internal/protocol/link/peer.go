@@ -34,6 +34,8 @@ type Peer[State any] struct {
 	sentAt, receivedAt, echo, lossAt, handledLossAt clock.Monotonic
 	// sampledAt is receivedAt as of the last sample of path.
 	sampledAt clock.Monotonic
+	// healthyEcho is the result of GetHealthyEcho.
+	healthyEcho clock.Monotonic
 
 	// departedAt is when Registered last became false, or 0.
 	departedAt clock.Running

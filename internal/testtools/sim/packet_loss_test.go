@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"maps"
 	"testing"
 	"time"
 
@@ -75,46 +74,64 @@ func TestLossyOwnerContinuesWithoutDirectory(t *testing.T) {
 	}
 }
 
-// runLossyRack loses no packets between the two nodes of the rack, so they are each other's
-// best candidates.
-func runLossyRack(seed uint64, toleratedPause time.Duration) Result {
+func newLossyRackWorld(seed uint64, rackCount int) *world {
 	w := newSlowLinkWorld(seed, 10)
-	w.toleratedPause = toleratedPause
-	w.nodeCount = 6
-	w.rackCount = 3
-	w.config.ScatterWidth = 4
-	return w.execute(func() {
-		w.startCluster()
-		w.startStreams(20)
-		rack := w.nodes[0].member.Rack
-		crossesUplink := func(from, to *wire.Member, _ channel) bool { return (from.Rack == rack) != (to.Rack == rack) }
-		w.faults.count++
-		w.network.faults = append(w.network.faults, networkFault{matches: crossesUplink, end: w.now + time.Minute, retransmission: 0.5})
-		w.runFor(2 * maxPause)
-		records := maps.Clone(w.directory.records)
-		w.waitUntil("call hangs", w.findOpenCall)
-		for key, record := range records {
-			if w.processes[record.Owner].member.Rack == rack {
-				w.failCheck("lossy owner", "the owner of %s was in the lossy rack after %v", key, 2*maxPause)
-			}
-		}
-	})
+	w.nodeCount, w.rackCount, w.config.ScatterWidth = 6, rackCount, 4
+	return w
 }
 
+// startLossyRack starts streams, and then loses packets on the uplink of the rack that it returns. It loses
+// none between the nodes of that rack, so they are each other's best candidates.
+func (w *world) startLossyRack() (rack string) {
+	w.startCluster()
+	w.startStreams(20)
+	rack = w.nodes[0].member.Rack
+	crossesUplink := func(from, to *wire.Member, _ channel) bool { return (from.Rack == rack) != (to.Rack == rack) }
+	w.faults.count++
+	w.network.faults = append(w.network.faults, networkFault{matches: crossesUplink, end: w.now + time.Minute, retransmission: 0.5})
+	return rack
+}
+
+// requireRackLosesSessions expects no owner in rack after 2*maxPause, and then waits for the streams' ends.
+func (w *world) requireRackLosesSessions(rack string) {
+	w.runFor(2 * maxPause)
+	for key, record := range w.directory.records {
+		if w.processes[record.Owner].member.Rack == rack {
+			w.failCheck("lossy owner", "the owner of %s is in the lossy rack", key)
+		}
+	}
+	w.waitUntil("call hangs", w.findOpenCall)
+}
+
+// TestLossyRackKeepsNoSession includes two racks, whose nodes differ only in their paths to the gateways.
 func TestLossyRackKeepsNoSession(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	for seed := range uint64(20) {
-		if violation := runLossyRack(seed, 0).Violation; violation != nil {
-			t.Errorf("seed %d: %v", seed, violation)
+	for seed := range longtest.Choose[uint64](2, 20) {
+		for _, rackCount := range []int{2, 3} {
+			w := newLossyRackWorld(seed, rackCount)
+			if result := w.execute(func() { w.requireRackLosesSessions(w.startLossyRack()) }); result.Violation != nil {
+				t.Errorf("seed %d, %d racks: %v", seed, rackCount, result.Violation)
+			}
 		}
 	}
 }
 
-// TestLossyRackKeepsPauses lists the seeds below 800 that fail. Any change of the protocol can shift their runs.
-func TestLossyRackKeepsPauses(t *testing.T) {
+// TestLossyRackAwaitsSlowerMembers stalls the other nodes, so that those of the lossy rack propose first.
+func TestLossyRackAwaitsSlowerMembers(t *testing.T) {
 	t.Parallel()
-	checkKnownSeeds(t, map[uint64]knownSeed{155: {}, 412: {}, 454: {}, 525: {}}, runLossyRack)
+	for seed := range uint64(3) {
+		w := newLossyRackWorld(seed, 3)
+		requireNoViolation(t, w, func() {
+			rack := w.startLossyRack()
+			for _, n := range w.nodes {
+				if n.member.Rack != rack {
+					n.pauseFor(2 * time.Second)
+				}
+			}
+			w.mode = modeMultiple
+			w.requireRackLosesSessions(rack)
+		})
+	}
 }
 
 // TestDeleteAvoidsLossyDirectoryPath lets half of the owner's directory requests time out.

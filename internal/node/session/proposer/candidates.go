@@ -76,7 +76,7 @@ func (p *Proposer) selectCandidates(size admission.Share) Verdict {
 	switch {
 	case isCreation && (len(buddies) < p.services.Settings.BuddyCount || (!mayRetry && !hasFollower)):
 		return VerdictNoCandidate
-	case len(buddies) == 0:
+	case len(buddies) == 0 || (hasFollower && p.wouldIsolateSession(buddies...)):
 		return p.restartSearch()
 	}
 	p.proposeBuddies(buddies)
@@ -103,17 +103,6 @@ func (p *Proposer) restartSearch() Verdict {
 // that may save another.
 func (p *Proposer) hasTimedOut() bool {
 	return p.services.Now.Running.Sub(p.StartedAt) >= protectionTimeout+p.GetNext().UID.GetJitter(protectionTimeout/4)
-}
-
-// wouldIsolateSession reports whether a failover to candidate may put all members behind a
-// lossy uplink of the node's rack, and remove the one that clients can reach.
-func (p *Proposer) wouldIsolateSession(candidate wire.MemberID) bool {
-	nodes, rack := p.services.Peers, p.services.Settings.Self.Rack
-	if p.Kind != reconfig.KindFailover || !nodes.IsLocallyDegraded() || nodes.GetPeer(candidate).Member.Rack != rack {
-		return false
-	}
-	failed := nodes.GetPeer(p.Failed.ID)
-	return failed.Member.Rack != rack && !failed.IsRefused() && p.services.Now.Running.Sub(p.StartedAt) < sameRackDelay
 }
 
 // isProtectionLost reports whether no other member is left to save the session, and every eligible

@@ -21,8 +21,6 @@ import (
 const (
 	// protectionTimeout is how long a session waits for a buddy before it fails.
 	protectionTimeout = 2 * time.Second
-	// sameRackDelay lets a member outside a rack with a lossy uplink take over first.
-	sameRackDelay = time.Second
 	// maxRejections bounds the round trips before a creation is refused, or a third voter is omitted.
 	maxRejections = 4
 	// tailSize is the end of a running turn's log that its failover's Prepare carries. A
@@ -64,7 +62,8 @@ type Proposer struct {
 	// search selects the buddies of a creation or a failover.
 	search planner.Search
 	// addsStandby reports that each attempt includes a third voter, if there is one.
-	addsStandby bool
+	addsStandby    bool
+	isolationCheck isolationCheck
 	// refusers have refused for lack of memory for the log, since the search last ran out of candidates.
 	refusers []wire.MemberID
 }
