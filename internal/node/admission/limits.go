@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -91,11 +92,21 @@ func (l *Ledger) CountFreeSlots(priority wire.AdmissionPriority) int {
 // FindSlotShortage returns the resource that one more owned turn would exhaust, or "", if
 // reservedCount others are about to start.
 func (l *Ledger) FindSlotShortage(priority wire.AdmissionPriority, reservedCount int) wire.Resource {
-	limit, afterTakeover := l.getLimits(priority), l.totals.Owned.Streams+l.inheritable+reservedCount+1
+	return l.findStreamShortage(priority, l.inheritable+reservedCount+1, 0)
+}
+
+// FindBuddyShortage returns the resource that addedCount further turns of an owner in domain would exhaust, or "".
+func (l *Ledger) FindBuddyShortage(priority wire.AdmissionPriority, domain Domain, addedCount int) wire.Resource {
+	return l.findStreamShortage(priority, l.domains[domain].BuddyCount.Streams+addedCount, l.totals.BuddyCount.Streams+addedCount)
+}
+
+// findStreamShortage checks the owned turns with addedCount more, and receivedCount turns of other owners.
+func (l *Ledger) findStreamShortage(priority wire.AdmissionPriority, addedCount, receivedCount int) wire.Resource {
+	limit, afterTakeover := l.getLimits(priority), l.totals.Owned.Streams+addedCount
 	switch {
 	case afterTakeover > limit.slots:
 		return wire.ResourceSlots
-	case afterTakeover > limit.sentStreams:
+	case afterTakeover > limit.sentStreams || receivedCount > max(limit.receivedStreams, 0):
 		return wire.ResourceLink
 	}
 	return ""
@@ -115,18 +126,11 @@ func (l *Ledger) FindShortage(claim *Claim) wire.Resource {
 	isBacked := after.Role == wire.RoleBuddy
 	hasMoved := after.Role != before.Role || (isBacked && after.Peers[0].Domain != before.Peers[0].Domain)
 	if after.Streams > 0 && (before.Streams == 0 || hasMoved) {
-		inherited := l.inheritable
+		shortage := l.findStreamShortage(claim.Priority, l.inheritable, 0)
 		if isBacked {
-			inherited = l.domains[after.Peers[0].Domain].BuddyCount.Streams
+			shortage = l.FindBuddyShortage(claim.Priority, after.Peers[0].Domain, 0)
 		}
-		afterTakeover := l.totals.Owned.Streams + inherited
-		if afterTakeover > limit.slots {
-			return wire.ResourceSlots
-		}
-		if afterTakeover > limit.sentStreams || (isBacked && l.totals.BuddyCount.Streams > limit.receivedStreams) {
-			return wire.ResourceLink
-		}
-		if shortage := l.findCacheShortage(claim); shortage != "" {
+		if shortage = cmp.Or(shortage, l.findCacheShortage(claim)); shortage != "" {
 			return shortage
 		}
 	}

@@ -26,6 +26,10 @@ func (s *Session) HandlePrepare(prepare *wire.Prepare) error {
 	if missingBytes > 0 && !s.IsMember() {
 		shortage = n.Ledger.FindLogShortage(missingBytes, prepare.Priority)
 	}
+	// A create tries several buddies in turn, so each refusal must not cost a copy of its log.
+	if shortage == "" && !prepare.Base.Exists() && s.log.GetLength()+len(prepare.Entries) < prepare.Checkpoint.Length && !s.isStandbyOf(&prepare.Next) {
+		shortage = n.Ledger.FindBuddyShortage(prepare.Priority, n.Peers.GetDomain(n.Peers.GetPeer(from)), 1)
+	}
 	if isOutdated || shortage != "" || (addsWork && n.Health.IsEvacuating()) || (prepare.IsJoint && s.follower == nil) {
 		n.Peers.Send(from, &wire.PrepareReply{UID: s.uid, Attempt: prepare.Next.Attempt, Resource: shortage})
 		return nil
