@@ -18,9 +18,11 @@ Seeds 155 and 412 had the same cause. Afterwards no change can leave the rack, b
 | Three voters | 4 of 1,200 | 300 of 300 |
 | The gateway's echo, required only after loss on many paths | 0 of 1,500 | about a fifth |
 | Always required | 0 of 2,000 | 2 of 400 |
-| The echo counts only once the path has been sampled (kept) | RESULT3 | RESULT2 |
+| The echo counts only once the path has been sampled (kept) | 0 of 300 | 0 of 300 |
 
 With two racks, the first failovers come 120 ms into the fault, before any path counts as lossy. In the last two seeds, we infer that a lucky echo arrived between two samples.
+
+The last row has unused seeds. A further sweep of up to 1,900, which a time limit cut short, ended no stream. One of its seeds, with two racks, paused for 3.07 s, and `TestLossyRackKeepsPauses` expects that. Apart from the two figures of 1,200, the sweeps cover the first 6 s of the fault, and fail if the rack still owns a session then.
 
 **Cost.** Such a failover from a silent node takes 100 to 200 ms longer (computed). It occurs with two racks, or after an earlier fault. A crash is not affected.
 
