@@ -2,7 +2,6 @@ package upgrade_test
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -57,22 +56,17 @@ func (r *rollout) countNewSessionsByCell() map[string]int {
 }
 
 func TestReleaseBecomesTheFirstCell(t *testing.T) {
-	if *releasePath == "" {
-		t.Skip("needs -release")
-	}
-	currentPath, err := os.Executable()
-	checkError(t, err)
 	r := startRelease(t)
 	runCellCommand := func(arguments ...string) (string, error) {
-		output, err := exec.CommandContext(t.Context(), currentPath, slices.Concat([]string{"cell"}, arguments, []string{"--etcd-endpoints", r.EtcdEndpoints[0]})...).CombinedOutput()
+		output, err := exec.CommandContext(t.Context(), r.currentPath, slices.Concat([]string{"cell"}, arguments, []string{"--etcd-endpoints", r.EtcdEndpoints[0]})...).CombinedOutput()
 		return string(output), err
 	}
-	newCell := "1=" + r.startSecondCell(currentPath)
+	newCell := "1=" + r.startSecondCell(r.currentPath)
 	r.startLoad()
 	r.advanceIdleClients()
 
 	for _, member := range slices.Concat(r.Nodes, r.Gateways) {
-		r.restartMember(member, syscall.SIGTERM, currentPath)
+		r.restartMember(member, syscall.SIGTERM, r.currentPath)
 	}
 	output, err := runCellCommand("add", newCell)
 	if err != nil || slices.ContainsFunc(r.EtcdEndpoints, func(endpoint string) bool { return !strings.Contains(output, endpoint) }) {
@@ -83,7 +77,7 @@ func TestReleaseBecomesTheFirstCell(t *testing.T) {
 		t.Errorf("the counts of new sessions are %v", counts)
 	}
 	r.continueIdleClients()
-	r.rollCoordinators(currentPath) // A large cluster upgrades them last.
+	r.rollCoordinators(r.currentPath) // A large cluster upgrades them last.
 
 	// No session ID of the release names its cell, and now none has its home there.
 	if output, err := runCellCommand("drain", "0"); err != nil {

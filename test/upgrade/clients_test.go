@@ -27,9 +27,11 @@ var sharedPrompt = strings.Repeat("All sessions start with this text. ", 100)
 
 // sessionClient verifies every token of one session of the model fake-random.
 type sessionClient struct {
-	client      *client.Client
-	verifier    *fake.Verifier
-	maxTokens   int
+	client    *client.Client
+	verifier  *fake.Verifier
+	maxTokens int
+	// name, if set, is the session's ID. It also starts the prompt, so that no cache decides the placement.
+	name        string
 	id          string
 	lastEventID uint64
 }
@@ -37,8 +39,8 @@ type sessionClient struct {
 func (s *sessionClient) openTurn(ctx context.Context) (*client.Stream, error) {
 	if s.id == "" {
 		s.verifier = fake.NewVerifier(fake.RandomModel, 0, blockSize)
-		s.verifier.AppendInput(sharedPrompt)
-		return s.client.CreateSession(ctx, client.CreateRequest{Model: fake.RandomModel, Prompt: sharedPrompt, MaxTokens: s.maxTokens})
+		s.verifier.AppendInput(s.name + sharedPrompt)
+		return s.client.CreateSession(ctx, client.CreateRequest{ID: s.name, Model: fake.RandomModel, Prompt: s.name + sharedPrompt, MaxTokens: s.maxTokens})
 	}
 	s.verifier.AppendInput("next")
 	return s.client.StartTurn(ctx, s.id, client.TurnRequest{After: s.lastEventID, Input: "next", MaxTokens: s.maxTokens})

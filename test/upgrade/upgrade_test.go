@@ -51,7 +51,9 @@ type turnRunner interface {
 // rollout is a cluster and its clients.
 type rollout struct {
 	*cluster.Cluster
-	t           *testing.T
+	t *testing.T
+	// currentPath is the executable of this checkout.
+	currentPath string
 	gatewayURLs []string
 	client      *client.Client
 	chats       []*chatClient
@@ -60,6 +62,11 @@ type rollout struct {
 }
 
 func startRelease(t *testing.T) *rollout {
+	if *releasePath == "" {
+		t.Skip("needs -release")
+	}
+	currentPath, err := os.Executable()
+	checkError(t, err)
 	directory, err := os.MkdirTemp("", "tandem-upgrade-")
 	checkError(t, err)
 	t.Cleanup(func() {
@@ -75,7 +82,7 @@ func startRelease(t *testing.T) *rollout {
 	})
 	checkError(t, err)
 	t.Cleanup(local.Stop)
-	r := &rollout{Cluster: local, t: t, gatewayURLs: []string{local.Gateways[0].URL, local.Gateways[1].URL}}
+	r := &rollout{Cluster: local, t: t, currentPath: currentPath, gatewayURLs: []string{local.Gateways[0].URL, local.Gateways[1].URL}}
 	r.client, err = client.New(client.Config{Gateways: r.gatewayURLs})
 	checkError(t, err)
 	return r
@@ -138,9 +145,13 @@ func (r *rollout) continueIdleClients() {
 	}
 }
 
+func (r *rollout) logStep(member *cluster.Member, signal syscall.Signal, executable string) {
+	r.t.Logf("%s: %s is %s, and continues as %s", time.Now().Format(time.StampMilli), member.Name, signal, executable)
+}
+
 func (r *rollout) restartMember(member *cluster.Member, signal syscall.Signal, executable string) {
 	t := r.t
-	t.Logf("%s: %s is %s, and restarts as %s", time.Now().Format(time.StampMilli), member.Name, signal, executable)
+	r.logStep(member, signal, executable)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	checkError(t, r.Signal(member, signal))
@@ -218,17 +229,12 @@ func (r *rollout) countContinuedTurns() int64 {
 }
 
 func TestRollForwardAndBack(t *testing.T) {
-	if *releasePath == "" {
-		t.Skip("needs -release")
-	}
-	currentPath, err := os.Executable()
-	checkError(t, err)
 	r := startRelease(t)
 	r.startLoad()
 	r.advanceIdleClients()
 
-	r.rollCoordinators(currentPath)
-	r.rollMembers(currentPath)
+	r.rollCoordinators(r.currentPath)
+	r.rollMembers(r.currentPath)
 	r.checkCacheHits()
 
 	r.rollMembers(*releasePath)
