@@ -143,19 +143,24 @@ func TestStaleReadIsNoRollback(t *testing.T) {
 	assertEqual(t, 0, reader.resets.getState().resetCount)
 }
 
-// A member that missed the lost write makes up for its revision before any other reaches etcd.
-func TestRollbackIsFoundAfterLaterWrites(t *testing.T) {
-	t.Parallel()
+// forkAfterRollback loses a swap of witness, which has no registration. It returns the record after a competing swap of paused.
+func forkAfterRollback(t *testing.T) (witness, paused *testClient, record wire.Record) {
 	coordinators := coordinatortest.NewCluster(t, 1)
 	coordinators.Start()
-	witness, paused := openClient(t, coordinators.ListEndpoints()...), openClient(t, coordinators.ListEndpoints()...)
+	witness, paused = openClient(t, coordinators.ListEndpoints()...), openClient(t, coordinators.ListEndpoints()...)
 	deregister := witness.registerNode(1, "a")
 	created := witness.createRecord("t/s", newRecord(1, 1))
 	deregister()
 	rollBack(t, coordinators, func() { witness.swapRecord("t/s", created.Version, newRecord(1, 2)) })
 	forked := newRecord(1, 2)
 	forked.Owner = 3
-	paused.swapRecord("t/s", created.Version, forked)
+	return witness, paused, paused.swapRecord("t/s", created.Version, forked).Record
+}
+
+// A member that missed the lost write makes up for its revision before any other reaches etcd.
+func TestRollbackIsFoundAfterLaterWrites(t *testing.T) {
+	t.Parallel()
+	witness, paused, _ := forkAfterRollback(t)
 	assertEqual(t, newLostRecord(1), witness.readRecord("t/s").Record)
 	assertEqual(t, newLostRecord(1), paused.readRecord("t/s").Record)
 }

@@ -69,17 +69,8 @@ func TestSwapAfterRollbackWaitsForWitness(t *testing.T) {
 // The only member that has seen the lost write has no registration, and does not reach etcd.
 func TestSwapAfterRollbackWithoutWitness(t *testing.T) {
 	t.Parallel()
-	coordinators := coordinatortest.NewCluster(t, 1)
-	coordinators.Start()
-	witness, paused := openClient(t, coordinators.ListEndpoints()...), openClient(t, coordinators.ListEndpoints()...)
-	deregister := witness.registerNode(1, "a")
-	created := witness.createRecord("t/s", newRecord(1, 1))
-	deregister()
-	rollBack(t, coordinators, func() { witness.swapRecord("t/s", created.Version, newRecord(1, 2)) })
-	forked := newRecord(1, 2)
-	forked.Owner = 3
 	var violations []string
-	if record := paused.swapRecord("t/s", created.Version, forked).Record; record.Failure != wire.CodeSessionLost {
+	if _, _, record := forkAfterRollback(t); record.Failure != wire.CodeSessionLost {
 		violations = append(violations, fmt.Sprintf("epoch %d has the second owner %d", record.Epoch, uint64(record.Owner)))
 	}
 	knownissue.Issue{Violation: "^epoch 2 has the second owner 3$"}.CheckViolations(t, violations...)
