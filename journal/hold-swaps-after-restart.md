@@ -6,6 +6,8 @@
 
 A coordinator that starts just after two others sees a quorum, and could serve before their write. It recognizes their raised raft term instead, and writes the key itself.
 
+The first version wrote only that key. Its revision then made up for a lost write, so a coordinator that was ahead of the new leader found no difference, and never became ready (`TestMemberAheadOfItsLeaderRejoins`). The write now replaces `/tandem/rollback/head` too.
+
 | Option | Why not |
 |---|---|
 | Hold every swap for 5 s | Simpler, but a drain or crash just after the only coordinator's restart would always wait. |

@@ -39,9 +39,8 @@ type Coordinator struct {
 	server atomic.Pointer[etcdserver.EtcdServer]
 	// isSuspended is set while the member differs from its leader, and no majority is on its side.
 	isSuspended atomic.Bool
-	// isNeededForQuorum reports that etcd last started from existing data while the others had no quorum.
-	// Only such a member can take part in a rollback.
-	isNeededForQuorum bool
+	// restartsQuorum reports that etcd last started from data that had run before, while the others had no quorum.
+	restartsQuorum bool
 }
 
 // Run serves until Drain is called or ctx ends, and then returns nil. It accepts
@@ -98,6 +97,7 @@ func stopEtcd(etcd *embed.Etcd) {
 func (c *Coordinator) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 	config := c.newEtcdConfig(ctx)
 	state, err := inspectData(c.config.DataDirectory)
+	hasRun := state == dataCurrent
 	if err == nil && state == dataUnconfirmed {
 		state, err = c.confirmData(ctx)
 	}
@@ -117,13 +117,15 @@ func (c *Coordinator) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 			return nil, fmt.Errorf("--data-dir: %w", err)
 		}
 	}
-	c.isNeededForQuorum = state == dataCurrent && !c.hasQuorumOfPeers(ctx)
+	// Only a member that is needed for a quorum can take part in a rollback. Any other must not disturb the leader.
+	isNeededForQuorum := state == dataCurrent && !c.hasQuorumOfPeers(ctx)
+	c.restartsQuorum = isNeededForQuorum && hasRun
 	startTime := time.Now()
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
-	if c.isNeededForQuorum && len(c.peers) > 1 { // Any other member must not disturb the leader.
+	if isNeededForQuorum && len(c.peers) > 1 {
 		err = raiseTerm(ctx, etcd.Server, startTime)
 	}
 	if err := errors.Join(err, recordOrigin(c.config.DataDirectory), os.RemoveAll(getTokenPath(c.config.DataDirectory))); err != nil {
@@ -171,7 +173,7 @@ func (c *Coordinator) serveClients(ctx context.Context, etcd *embed.Etcd) error 
 		padLog(ctx, etcd.Server)
 		err := completeRestore(ctx, etcd.Server, c.config.DataDirectory)
 		if err == nil {
-			err = repeatWrite(ctx, func(ctx context.Context) error { return markRestart(ctx, etcd.Server, c.isNeededForQuorum) })
+			err = repeatWrite(ctx, func(ctx context.Context) error { return markRestart(ctx, etcd.Server, c.restartsQuorum) })
 		}
 		prepared <- err
 	})

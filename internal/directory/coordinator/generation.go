@@ -82,7 +82,7 @@ func startGeneration(ctx context.Context, etcd *etcdserver.EtcdServer, snapshotR
 	previous, _ := wire.ParseGeneration(cmp.Or(stored.Kvs...).GetValue()) // 0 without the key
 	_, err = etcd.Txn(ctx, &pb.TxnRequest{
 		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, Result: pb.Compare_LESS, TargetUnion: &pb.Compare_ModRevision{ModRevision: snapshotRevision + 1}}},
-		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: []byte(wire.FormatNextGeneration(previous, time.Now()))}}}},
+		Success: []*pb.RequestOp{newPut(wire.RollbackKey, wire.FormatNextGeneration(previous, time.Now()))},
 	})
 	return err
 }

@@ -14,11 +14,10 @@ import (
 // minTermRaise is a rise of the raft term that shows a call of raiseTerm, because elections add only one each.
 const minTermRaise = 1000
 
-// markRestart replaces wire.RestartKey if this member was needed for the quorum, or if another that
-// was has raised the term and has not replaced that key yet.
-func markRestart(ctx context.Context, etcd *etcdserver.EtcdServer, isNeededForQuorum bool) error {
-	key := []byte(wire.RestartKey)
-	stored, err := etcd.Range(ctx, &pb.RangeRequest{Key: key})
+// markRestart replaces wire.RestartKey if this member restarts the quorum, or if another that
+// does has raised the term and has not replaced that key yet.
+func markRestart(ctx context.Context, etcd *etcdserver.EtcdServer, restartsQuorum bool) error {
+	stored, err := etcd.Range(ctx, &pb.RangeRequest{Key: []byte(wire.RestartKey)})
 	if err != nil {
 		return err
 	}
@@ -26,8 +25,13 @@ func markRestart(ctx context.Context, etcd *etcdserver.EtcdServer, isNeededForQu
 	if len(stored.Kvs) > 0 {
 		_, _ = fmt.Sscanf(string(stored.Kvs[0].Value), "%d", &markedTerm) // 0 only costs one more check.
 	}
-	if term := etcd.Term(); isNeededForQuorum || term >= markedTerm+minTermRaise {
-		_, err = etcd.Put(ctx, &pb.PutRequest{Key: key, Value: fmt.Append(nil, term, " ", rand.Text())})
+	if term := etcd.Term(); restartsQuorum || term >= markedTerm+minTermRaise {
+		// Without a new head, this write could make up for a lost one in the comparison with another coordinator.
+		_, err = etcd.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{newPut(wire.RestartKey, fmt.Sprint(term, " ", rand.Text())), newPut(wire.HeadKey, rand.Text())}})
 	}
 	return err
+}
+
+func newPut(key, value string) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: []byte(value)}}}
 }
