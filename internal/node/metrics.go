@@ -176,6 +176,7 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{gauge, "tandem_node_sessions_transient", float64(stats.Transient), "Proposals, copies in progress and replicas kept after losing a role."},
 		{gauge, "tandem_node_sessions_repairing", float64(stats.Repairing), "Owned sessions without full protection."},
 		{gauge, "tandem_node_sessions_repairing_idle", float64(stats.RepairingIdle), "Sessions without full protection that have no running turn."},
+		{gauge, "tandem_node_turns_without_standby", float64(stats.TurnsWithoutStandby), "Running turns that have two complete copies and lack only a third node."},
 		{gauge, "tandem_node_sessions_deferred", float64(stats.Deferred), "Idle sessions without full protection that have two logs."},
 		{gauge, "tandem_node_sessions_awaiting_memory", float64(stats.AwaitingMemory), "Running turns, owned or backed, for whose blocks the node has no memory."},
 		{gauge, "tandem_node_sessions_same_rack", float64(stats.SameRack), "Owned sessions with no buddy on another rack."},

@@ -31,6 +31,8 @@ type Stats struct {
 	StandbyIncomplete int // owned sessions whose standby is due, silent or lacks a part of the log or the blocks
 	SameRack          int // owned sessions with no buddy on another rack
 	Sealed            int // sessions that a reconfiguration has stopped
+	// TurnsWithoutStandby is the part of Repairing whose running turn has two complete copies, and lacks only a third node.
+	TurnsWithoutStandby int
 	// AwaitingMemory counts the running turns, owned or backed, for whose blocks the node has no memory.
 	AwaitingMemory int
 	// Inheritable is the largest number of running turns that the loss of one node or rack
@@ -69,7 +71,8 @@ func (h *Host) GetStats() Stats {
 	return Stats{
 		Counters: counters, DiskBytes: settings.GetBlockBytes(h.disk.CountOccupiedSlots()),
 		Owned: c.Owned, Cached: c.Cached, Generating: c.Generating, BuddyCount: c.BuddyCount, StandbyCount: c.StandbyCount, Transient: c.Transient,
-		Repairing: c.Repairing + n.Peers.CountExposedSessions(), RepairingIdle: c.RepairingIdle, StandbyIncomplete: c.StandbyIncomplete, SameRack: c.SameRack, Sealed: c.Sealed,
+		Repairing: c.Repairing + n.Peers.CountExposedSessions(), RepairingIdle: c.RepairingIdle, TurnsWithoutStandby: c.TurnsWithoutStandby,
+		StandbyIncomplete: c.StandbyIncomplete, SameRack: c.SameRack, Sealed: c.Sealed,
 		Deferred: c.Deferred, Ownerless: c.Ownerless, Inheritable: n.Ledger.CountInheritable(),
 		Headroom: headroom, HeadroomResource: headroomResource, AwaitingMemory: c.AwaitingMemory,
 		RepairBacklogBytes: settings.GetBlockBytes(c.UnrepairedBlocks), HeldBytes: settings.GetBlockBytes(h.blocks.GetTotals().Held),

@@ -151,6 +151,7 @@ func (o *owner) addCounts(counts *sessionstats.Entry) {
 	counts.Cached = 1 - counts.Owned
 	counts.Generating = countIf(log.IsRunning())
 	counts.Repairing = countIf(o.lacksFullProtection())
+	counts.TurnsWithoutStandby = countIf(log.IsRunning() && o.followers.LacksVoter() && !o.followers.HasIncompleteMember())
 	counts.ExposedLogBytes = o.mover.CountExposedLogBytes()
 	counts.StandbyIncomplete = countIf(o.isStandbyIncomplete())
 	counts.SameRack = countIf(o.followers.IsOnOneRack())

@@ -16,6 +16,7 @@ type Counts struct {
 	RepairingIdle       int
 	Deferred, Ownerless int
 	AwaitingMemory      int
+	TurnsWithoutStandby int
 	// Dependents need the node, now or in a proposed epoch.
 	Dependents int
 	// BackgroundJobs have been admitted by the queue, and wait for the directory or for the copy of a log.
@@ -29,10 +30,10 @@ type Counts struct {
 	ExposedLogBytes int
 }
 
-func (c *Counts) listFields() [22]*int {
+func (c *Counts) listFields() [23]*int {
 	return [...]*int{
 		&c.Owned, &c.Cached, &c.Generating, &c.BuddyCount, &c.StandbyCount, &c.Transient, &c.Repairing, &c.StandbyIncomplete, &c.SameRack, &c.Sealed,
-		&c.RepairingIdle, &c.Deferred, &c.Ownerless, &c.AwaitingMemory,
+		&c.RepairingIdle, &c.Deferred, &c.Ownerless, &c.AwaitingMemory, &c.TurnsWithoutStandby,
 		&c.Dependents, &c.BackgroundJobs, &c.Moves, &c.Handovers, &c.Copies, &c.MissingBlocks, &c.UnrepairedBlocks, &c.ExposedLogBytes,
 	}
 }

@@ -181,7 +181,7 @@ func (m *monitor) scrapeMembers(ctx context.Context, members []*member) (observe
 // updateRecovery adds the cluster's gauges to observed, and follows them over time.
 func (m *monitor) updateRecovery(observed *report.Second, now time.Time) {
 	observed.Repairs = m.repairing.updateCount(m.sumGauge(metricRepairing), now)
-	observed.TurnRepairs = m.repairingTurns.updateCount(m.sumGauge(metricRepairing)-m.sumGauge(metricRepairingIdle), now)
+	observed.TurnRepairs = m.repairingTurns.updateCount(m.sumGauge(metricRepairing)-m.sumGauge(metricRepairingIdle)-m.sumGauge(metricWithoutStandby), now)
 	observed.IncompleteStandbys = m.incompleteStandbys.updateCount(m.sumGauge(metricIncompleteStandbys), now)
 	if len(observed.Failovers) > 0 {
 		m.lastFailoverAt = now
@@ -194,7 +194,9 @@ func (m *monitor) updateRecovery(observed *report.Second, now time.Time) {
 	m.peaks.repairBound = max(m.peaks.repairBound, m.computeRepairBound())
 }
 
-func (m *monitor) hasTwoCopies() bool { return m.repairing.count == 0 && m.sumGauge(metricSealed) == 0 }
+func (m *monitor) hasFullProtection() bool {
+	return m.repairing.count == 0 && m.sumGauge(metricSealed) == 0
+}
 
 func (m *member) isUp() bool { return !m.isStopped && m.err == nil }
 

@@ -24,6 +24,7 @@ const (
 	metricGenerating         = "tandem_node_sessions_generating"
 	metricRepairing          = "tandem_node_sessions_repairing"
 	metricRepairingIdle      = "tandem_node_sessions_repairing_idle"
+	metricWithoutStandby     = "tandem_node_turns_without_standby"
 	metricOwned              = "tandem_node_sessions_owned"
 	metricCached             = "tandem_node_sessions_cached"
 	metricBuddySessions      = "tandem_node_sessions_backed"

@@ -21,7 +21,7 @@ func (r *run) waitForMoves(ctx context.Context) (haveEnded bool, err error) {
 	err = r.waitUntil(ctx, recoveryPollInterval, func() bool {
 		haveEnded = min(time.Since(start), time.Since(m.lastMoveAt), time.Since(m.lastFailoverAt)) >= quietTime
 		hasTimedOut := time.Since(start) > min(rebalanceTimeout, r.config.WaitTimeout/2)
-		return m.hasTwoCopies() && !r.lacksStandbys() && (haveEnded || hasTimedOut)
+		return m.hasFullProtection() && !r.lacksStandbys() && (haveEnded || hasTimedOut)
 	})
 	if err != nil {
 		return false, r.describeBacklog(err)
@@ -52,7 +52,7 @@ func (r *run) waitUntilSettled(ctx context.Context) error {
 		if m.lastFailoverAt.After(recoveredAt) || silence > r.recorder.allowedGap+settleTime/2 {
 			recoveredAt = time.Time{}
 		}
-		if !m.hasTwoCopies() {
+		if !m.hasFullProtection() {
 			return false
 		}
 		if recoveredAt.IsZero() {

@@ -53,7 +53,8 @@ Figures in the report:
   return             longest gap in the window after the targets' return
   baseline           longest gap in an equally long period before the first fault (the median one)
   turn copies        time until every running turn has two complete copies
-  all copies         the same for every session (from metrics that are read about every 50 ms)
+  all copies         time until every session has those and a third node (from metrics that are
+                     read about every 50 ms)
   standbys           time until every session has a complete standby too
   full rate          time until no stream stays over a token behind 95% of the token rate
   repair bound       least time in which the busiest node's link budget can send its repairs

@@ -206,3 +206,24 @@ func TestDoubleFaults(t *testing.T) {
 		}
 	})
 }
+
+// TestStatsCountTurnWithoutStandby follows the owner's statistics from its standby's crash until the replacement.
+func TestStatsCountTurnWithoutStandby(t *testing.T) {
+	t.Parallel()
+	w := newSpaciousWorld(0, 5)
+	requireNoViolation(t, w, func() {
+		turn := startSecondTurn(w, 0, 1000)
+		turn.waitForEvent(10)
+		turn.failVoters((*fault).crashNode, 2)
+		for _, expected := range []int{1, 0} {
+			for deadline := w.now + maxPause; w.processes[turn.record.Owner].node.host.GetStats().TurnsWithoutStandby != expected; w.runFor(time.Millisecond) {
+				if w.now > deadline {
+					w.failCheck("no recovery", "TurnsWithoutStandby has not become %d", expected)
+				}
+			}
+			if voterCount := 1 + len(w.directory.records["key"].Buddies); voterCount != 3-expected {
+				w.failCheck("wrong status", "TurnsWithoutStandby is %d with %d voters", expected, voterCount)
+			}
+		}
+	})
+}

@@ -29,7 +29,7 @@ type Fault struct {
 	// FullRate is the time until no stream lagged behind the token rate any more.
 	FullRate Milliseconds `json:"full_rate_ms"`
 	// TurnProtection is the time until every running turn had two complete copies.
-	// FullProtection includes the idle sessions.
+	// FullProtection includes the idle sessions, and the third node of each session.
 	TurnProtection Milliseconds `json:"turn_protection_ms"`
 	FullProtection Milliseconds `json:"full_protection_ms"`
 	// CompleteStandbys is nil unless the nodes reported complete standbys in the window.
