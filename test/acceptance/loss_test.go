@@ -48,7 +48,7 @@ func (c *cluster) expectWaitForReturn(turns []*turn, frozen ...*member) {
 }
 
 func TestAllReplicasLost(t *testing.T) {
-	runWithKillAndFreeze(t, "--idle-timeout 8s", func(c *cluster, signal syscall.Signal) {
+	runWithKillAndFreeze(t, "--nodes 5 --idle-timeout 8s", func(c *cluster, signal syscall.Signal) {
 		u := c.startStreams(1, 4000)[0]
 		s, status := u.session, u.session.waitForStandby()
 		replicas, start := c.findNodes(status.Owner, status.Buddies[0], status.Standby), time.Now()
