@@ -72,14 +72,14 @@ func (r *eventReader) readUntil(tokenCount int) {
 	}
 }
 
-// listReplicas returns the owner and then the buddies.
+// listReplicas returns the owner, the buddies and the standby, in that order.
 func (r *eventReader) listReplicas(local *cluster.Cluster) (members []*cluster.Member) {
 	var status struct {
-		Owner   string
-		Buddies []string
+		Owner, Standby string
+		Buddies        []string
 	}
 	requireNoError(r.t, json.NewDecoder(r.sendRequest(http.MethodGet, local.Gateways[0].URL+"/v1/sessions/"+r.sessionID, "")).Decode(&status))
-	for _, name := range append([]string{status.Owner}, status.Buddies...) {
+	for _, name := range slices.Concat([]string{status.Owner}, status.Buddies, strings.Fields(status.Standby)) {
 		member, err := local.FindMember(name)
 		requireNoError(r.t, err)
 		members = append(members, member)
