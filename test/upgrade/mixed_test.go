@@ -70,16 +70,14 @@ func (r *rollout) startEndlessTurns() (ids []string) {
 	return ids
 }
 
-// spreadIdleSessions adds a group of idle clients on all nodes, and returns their sessions' IDs.
-func (r *rollout) spreadIdleSessions() (ids []string) {
+// spreadIdleSessions adds a group of idle clients on all nodes.
+func (r *rollout) spreadIdleSessions() {
 	var added []turnRunner
-	for index := range spreadCount {
-		ids = append(ids, rand.Text())
-		added = append(added, &sessionClient{client: r.client, maxTokens: 2, name: ids[index]})
+	for range spreadCount {
+		added = append(added, &sessionClient{client: r.client, maxTokens: 2, name: rand.Text()})
 	}
 	r.runTurns(added)
 	r.idleClients = append(r.idleClients, added)
-	return ids
 }
 
 // findOwnerAndBuddy returns those of the first of the sessions ids that has both among nodes.
