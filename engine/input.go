@@ -17,9 +17,10 @@ type Input struct {
 	// Messages is a whole conversation. The engine renders it, with Parameters.ListTemplateTools,
 	// in the model's chat template, up to the start of the assistant's answer.
 	//
-	// Unless the model is in Info.EndlessModels, the gateway has normalized it: only the first message can have
-	// RoleSystem, and none RoleDeveloper. No two messages of the user or of the assistant are adjacent. The tool calls of
-	// any message but the last are followed by one result each, in their order, and no result occurs elsewhere.
+	// Unless the model is in Info.EndlessModels, the gateway has normalized it: no message has RoleDeveloper,
+	// and only results are adjacent to a message of their own role. The tool calls of any message but the last are
+	// followed by one result each, in their order, and no result occurs elsewhere. A later message with RoleSystem
+	// must stay at its position. It may become a user's text only if the template has no such role there.
 	Messages []Message
 	// Text is used if there are no Messages. It is tokenized without a template.
 	Text string

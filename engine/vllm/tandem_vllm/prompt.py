@@ -4,12 +4,34 @@ import json
 import re
 import uuid
 from datetime import UTC, datetime
+from itertools import groupby
+from operator import itemgetter
 from typing import Any
 
 from vllm.renderers import BaseRenderer
 
 from .chat import convert_message, convert_tool, create_chat_request
 from .node import Message, decode_tokens
+
+# A template has the role of a later system message if it renders messages with these roles in their order.
+PROBE_ROLES = ("system", "user", "system", "user", "assistant", "system", "assistant", "user", "system")
+
+
+def inline_later_system_messages(messages: list[Message]) -> list[Message]:
+    """Make each system message but the first a user's text, and join it with the user's adjacent messages."""
+    converted = messages[:1] + [
+        {"role": "user", "text": f"<system>\n{message.get('text', '')}\n</system>"}
+        if message["role"] == "system"
+        else message
+        for message in messages[1:]
+    ]
+    joined: list[Message] = []
+    for role, group in groupby(converted, key=itemgetter("role")):
+        parts = list(group)
+        if role == "user":
+            parts = [parts[0] | {"text": "\n\n".join(part.get("text", "") for part in parts)}]
+        joined += parts
+    return joined
 
 
 class PromptRenderer:
@@ -23,6 +45,15 @@ class PromptRenderer:
         self._control_pattern = re.compile("|".join(map(re.escape, names)))
         # The separator splits each control token in a client's text. The parts are tokenized separately.
         self._separator = str(uuid.uuid4().int)
+        self._has_later_system_role = self._probe_later_system_role()
+
+    def _probe_later_system_role(self) -> bool:
+        messages = [{"role": role, "text": f"probe-{index}"} for index, role in enumerate(PROBE_ROLES)]
+        try:
+            prompt = self._apply_template(messages, {}, datetime.fromtimestamp(0, UTC))
+        except Exception:  # A template can raise any exception.
+            return False
+        return re.findall(r"probe-\d+", prompt) == [message["text"] for message in messages]
 
     def render_prompt(self, request: Message) -> list[int]:
         if tokens := decode_tokens(request.get("tokens", b"")):
@@ -31,6 +62,8 @@ class PromptRenderer:
                 raise ValueError(f"the prompt has the token ID {max(tokens)}, but this model's IDs end at {last_id}")
             return tokens
         if messages := json.loads(request["messages"]):
+            if not self._has_later_system_role:
+                messages = inline_later_system_messages(messages)
             date = datetime.fromtimestamp(request.get("date", 0), UTC)
             return self._tokenize_text(self._apply_template(messages, json.loads(request["parameters"]), date))
         start_tokens: list[int] = [] if request.get("is_continuation") else self._tokenizer.encode("")

@@ -117,7 +117,9 @@ func TestSystemMessageChangesEffort(t *testing.T) {
 func TestUserMessageClearsSystemMessage(t *testing.T) {
 	messages := listMessages(t, `"messages":[{"role":"user","content":"a"},{"role":"system","content":"b","clear_at":"next_user_message"},
 		{"role":"system","content":"c","clear_at":"never"},{"role":"user","content":"d"},{"role":"system","content":"e","clear_at":"next_user_message"}]`)
-	expected := []engine.Message{{Role: engine.RoleUser, Text: "a\n\n<system>\nc\n</system>\n\nd\n\n<system>\ne\n</system>"}}
+	expected := []engine.Message{
+		{Role: engine.RoleUser, Text: "a"}, {Role: engine.RoleSystem, Text: "c"}, {Role: engine.RoleUser, Text: "d"}, {Role: engine.RoleSystem, Text: "e"},
+	}
 	if difference := cmp.Diff(expected, messages); difference != "" {
 		t.Error(difference)
 	}

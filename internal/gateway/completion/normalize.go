@@ -1,6 +1,7 @@
 package completion
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,8 +16,6 @@ const missingResultNote = "[This call has no result.]"
 // later ones, so a conversation that grows keeps its cached prefix.
 func normalizeMessages(messages []engine.Message) []engine.Message {
 	normalized := make([]engine.Message, 0, len(messages))
-	instructions, messages := cutMessages(messages, isInstructionRole)
-	normalized = appendJoinedMessage(normalized, engine.RoleSystem, instructions)
 	// toolNames maps the ID of each call so far to its function.
 	toolNames := map[string]string{}
 	for len(messages) > 0 {
@@ -29,7 +28,13 @@ func normalizeMessages(messages []engine.Message) []engine.Message {
 			results, inputs = pairResults(normalized[len(normalized)-1].ToolCalls, inputs, toolNames)
 			normalized = append(normalized, results...)
 		}
-		normalized = appendJoinedMessage(normalized, engine.RoleUser, labelInputs(inputs, toolNames))
+		for len(inputs) > 0 {
+			var instructions, texts []engine.Message
+			instructions, inputs = cutMessages(inputs, isInstructionRole)
+			texts, inputs = cutMessages(inputs, func(role engine.Role) bool { return !isInstructionRole(role) })
+			normalized = appendJoinedMessage(normalized, engine.RoleSystem, instructions)
+			normalized = appendJoinedMessage(normalized, engine.RoleUser, labelResults(texts, toolNames))
+		}
 	}
 	return normalized
 }
@@ -58,12 +63,10 @@ func appendJoinedMessage(messages []engine.Message, role engine.Role, parts []en
 		return append(messages, joined)
 	}
 	joined.ToolCalls, joined.Tokens = nil, nil // The tokens describe only one of the parts.
-	if slices.ContainsFunc(parts, func(part engine.Message) bool { return part.Name != joined.Name }) {
-		joined.Name = ""
-	}
 	var texts, reasoningTexts []string
-	for _, part := range parts {
-		if part.Name != joined.Name {
+	for index, part := range parts {
+		// The first author stays in Name, so that a further part does not change the message's start.
+		if index > 0 && part.Name != "" && part.Name != parts[index-1].Name {
 			part.Text = part.Name + ": " + part.Text
 		}
 		texts, reasoningTexts = append(texts, part.Text), append(reasoningTexts, part.Reasoning)
@@ -101,14 +104,14 @@ func pairResults(calls []engine.ToolCall, inputs []engine.Message, toolNames map
 			indexesByID[input.ToolCallID] = indexes[1:]
 		}
 	}
-	// A result with an ID that the client has invented can only be paired by its position.
+	// A result whose ID is empty or invented can only be paired by its position. Only an empty one has a Name.
 	freeIndex := 0
 	others = slices.DeleteFunc(others, func(input engine.Message) bool {
 		for freeIndex < len(calls) && texts[freeIndex] != nil {
 			freeIndex++
 		}
 		_, isKnown := toolNames[input.ToolCallID]
-		if input.Role != engine.RoleTool || input.ToolCallID == "" || isKnown || freeIndex == len(calls) {
+		if input.Role != engine.RoleTool || isKnown || freeIndex == len(calls) || input.Name != "" && input.Name != calls[freeIndex].Name {
 			return false
 		}
 		texts[freeIndex] = []string{input.Text}
@@ -124,19 +127,13 @@ func pairResults(calls []engine.ToolCall, inputs []engine.Message, toolNames map
 	return results, others
 }
 
-// labelInputs turns the instructions and the tool results among inputs into text for a user's message.
-func labelInputs(inputs []engine.Message, toolNames map[string]string) []engine.Message {
-	for index := range inputs {
-		switch input := &inputs[index]; input.Role {
-		case engine.RoleTool:
-			name := input.Name
-			if name == "" {
-				name = toolNames[input.ToolCallID]
-			}
+// labelResults turns the tool results among inputs into text for a user's message.
+func labelResults(inputs []engine.Message, toolNames map[string]string) []engine.Message {
+	for index, input := range inputs {
+		if input.Role == engine.RoleTool {
+			name := cmp.Or(input.Name, toolNames[input.ToolCallID])
 			// The limit keeps short results from multiplying a long name.
-			*input = engine.Message{Text: fmt.Sprintf("<tool_result name=%.256q call_id=%q>\n%s\n</tool_result>", name, input.ToolCallID, input.Text)}
-		case engine.RoleSystem, engine.RoleDeveloper:
-			input.Text = fmt.Sprintf("<%s>\n%s\n</%[1]s>", input.Role, input.Text)
+			inputs[index] = engine.Message{Text: fmt.Sprintf("<tool_result name=%.256q call_id=%q>\n%s\n</tool_result>", name, input.ToolCallID, input.Text)}
 		}
 	}
 	return inputs

@@ -59,9 +59,10 @@ func TestConversationsAreNormalized(t *testing.T) {
 	for _, test := range []struct{ name, items, expected string }{
 		{"text parts", "user:12:34", "user(12\n34)"},
 		{"leading instructions", "developer:a system:b user:c", "system(a\n\nb) user(c)"},
-		{"developer between users", "user:a developer:b user:c", "user(a\n\n<developer>\nb\n</developer>\n\nc)"},
-		{"later system message", "system:a user:b assistant:c system:d", "system(a) user(b) assistant(c) user(<system>\nd\n</system>)"},
-		{"authors", "user/Ann:a user/Bob:b", "user(Ann: a\n\nBob: b)"},
+		{"developer between users", "user:a developer:b user:c", "user(a) system(b) user(c)"},
+		{"later system message", "system:a user:b assistant:c system:d developer:e", "system(a) user(b) assistant(c) system(d\n\ne)"},
+		{"instruction between results", "call:1 call:2 result:1:30 system:a result:2:70", "assistant()12 tool1(30) tool2(70) system(a)"},
+		{"authors", "user/Ann:a user/Ann:b user/Bob:c user/Ann:d", "user(a\n\nb\n\nBob: c\n\nAnn: d)"},
 		{"adjacent answers", "assistant:a call:1 assistant:b call:2", "assistant(a\n\nb)12"},
 		{"results in another order", "call:1 call:2 result:2:70 result:1:30", "assistant()12 tool1(30) tool2(70)"},
 		{"text between results", "call:1 call:2 result:1:30 user:a result:2:70", "assistant()12 tool1(30) tool2(70) user(a)"},
@@ -69,6 +70,7 @@ func TestConversationsAreNormalized(t *testing.T) {
 		{"two results of a call", "call:1 result:1:a result:1:b", "assistant()1 tool1(a\n\nb)"},
 		{"repeated ID", "call:1 call:1 result:1:a result:1:b", "assistant()11 tool1(a) tool1(b)"},
 		{"invented ID", "call:1 call:2 result:x:70 result:1:30", "assistant()12 tool1(30) tool2(70)"},
+		{"empty ID", "call:1 call:2 result::30 result::70", "assistant()12 tool1(30) tool2(70)"},
 		{"result without a call", "user:a result::b", "user(a\n\n<tool_result name=\"\" call_id=\"\">\nb\n</tool_result>)"},
 		{
 			"late result", "call:1 result:1:a call:2 result:1:b",
@@ -81,6 +83,13 @@ func TestConversationsAreNormalized(t *testing.T) {
 	}
 }
 
+func TestSecondAuthorKeepsThePrefix(t *testing.T) {
+	alone, joined := buildMessages(t, "user/Ann:a", api.Model{})[0], buildMessages(t, "user/Ann:a user/Bob:b", api.Model{})[0]
+	if joined.Name != alone.Name || !strings.HasPrefix(joined.Text, alone.Text) {
+		t.Errorf("the message %+v does not extend %+v", joined, alone)
+	}
+}
+
 func TestEndlessModelsGetTheClientsMessages(t *testing.T) {
 	const items, expected = "developer:a user:12:34 system:b call:1 call:2 result:2:c result:1:d", "developer(a) user(1234) system(b) assistant()12 tool2(c) tool1(d)"
 	if actual := formatMessages(buildMessages(t, items, api.Model{IsEndless: true})); actual != expected {
@@ -89,7 +98,7 @@ func TestEndlessModelsGetTheClientsMessages(t *testing.T) {
 }
 
 func TestRandomConversationsKeepTextAndPrefix(t *testing.T) {
-	rolePattern := regexp.MustCompile(`^s?u?(a(t+u?|u))*a?$`)
+	rolePattern := regexp.MustCompile(`^s?(us)*u?(at*s?(us)*u?)*$`)
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 2000 {
 		var elements, texts []string
@@ -109,7 +118,7 @@ func TestRandomConversationsKeepTextAndPrefix(t *testing.T) {
 			roles += string(message.Role[:1])
 		}
 		formatted := formatMessages(messages)
-		if !rolePattern.MatchString(roles) || slices.ContainsFunc(texts, func(text string) bool { return strings.Count(formatted, text) != 1 }) {
+		if !rolePattern.MatchString(roles) || strings.Contains(roles, "aa") || slices.ContainsFunc(texts, func(text string) bool { return strings.Count(formatted, text) != 1 }) {
 			t.Fatalf("%s gives %q", items, formatted)
 		}
 		if strings.HasSuffix(roles, "a") {

@@ -21,7 +21,7 @@ type Renderer struct {
 	// templateError is the reason why the model accepts no messages.
 	templateError error
 	// These report what the template can render.
-	hasTools, hasReasoning, hasSystemRole bool
+	hasTools, hasReasoning, hasSystemRole, hasLaterSystemRole bool
 }
 
 // NewRenderer returns a renderer for the Jinja source of a chat template. If the
@@ -46,6 +46,10 @@ func (r *Renderer) probeTemplate() {
 	system := message{Role: engine.RoleSystem, Text: "probe instruction"}
 	user := message{Role: engine.RoleUser, Text: "probe question"}
 	r.hasSystemRole = r.template.rendersText([]message{system, user}, engine.Parameters{}, system.Text)
+	r.hasLaterSystemRole = r.template.rendersInOrder(
+		engine.RoleSystem, engine.RoleUser, engine.RoleSystem, engine.RoleUser, engine.RoleAssistant,
+		engine.RoleSystem, engine.RoleAssistant, engine.RoleUser, engine.RoleSystem,
+	)
 
 	tool := engine.Tool{Name: "probe", Description: "probe description"}
 	call := engine.ToolCall{ID: "probecall", Name: tool.Name, Arguments: `{"a": 1}`}
@@ -112,6 +116,9 @@ func (r *Renderer) renderConversation(input engine.Input) (string, error) {
 	if !r.hasTools {
 		messages = inlineTools(messages, parameters.Tools, r.tokenizer.escapeText)
 		parameters.Tools = nil
+	}
+	if !r.hasLaterSystemRole {
+		messages = inlineLaterSystemMessages(messages)
 	}
 	if !r.hasSystemRole {
 		messages = inlineSystemMessage(messages)

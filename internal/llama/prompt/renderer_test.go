@@ -195,14 +195,50 @@ func TestOversizedInputIsTooLargeForTheContext(t *testing.T) {
 	}
 }
 
+const alternatingTemplate = `{% for m in messages %}{% if m.role != ['user', 'assistant'][loop.index0 % 2] %}{{ raise_exception('roles must alternate') }}{% endif %}` +
+	`[{{ m.content }}]{% endfor %}`
+
 func TestInlinedMessagesKeepRolesAlternating(t *testing.T) {
-	const source = `{% for m in messages %}{% if m.role != ['user', 'assistant'][loop.index0 % 2] %}{{ raise_exception('roles must alternate') }}{% endif %}` +
-		`[{{ m.content }}]{% endfor %}`
 	input := engine.Input{Messages: []engine.Message{
 		{Role: engine.RoleSystem, Text: "a"}, {Role: engine.RoleUser, Text: "b"}, {Role: engine.RoleAssistant, Text: "c"},
 		{Role: engine.RoleTool, Text: "d"}, {Role: engine.RoleUser, Text: "e"},
 	}}
-	if actual, expected := tokens.Decode(renderInput(t, source, input)), "[a\n\nb][c][<tool_response>\nd\n</tool_response>\n\ne]"; actual != expected {
+	if actual, expected := tokens.Decode(renderInput(t, alternatingTemplate, input)), "[a\n\nb][c][<tool_response>\nd\n</tool_response>\n\ne]"; actual != expected {
+		t.Errorf("text is %q, expected %q", actual, expected)
+	}
+}
+
+func TestLaterSystemMessageKeepsItsRoleIfTheTemplateHasOne(t *testing.T) {
+	const body = `[{{ m.role }} {{ m.content }}]{% endfor %}`
+	const inlined = "[system a][user b\n\n<system>\nc\n</system>\n\nd][assistant e][user <system>\nf\n</system>]"
+	input := engine.Input{Messages: []engine.Message{
+		{Role: engine.RoleSystem, Text: "a"}, {Role: engine.RoleUser, Text: "b"}, {Role: engine.RoleSystem, Text: "c"},
+		{Role: engine.RoleUser, Text: "d"}, {Role: engine.RoleAssistant, Text: "e"}, {Role: engine.RoleSystem, Text: "f"},
+	}}
+	for _, test := range []struct{ name, source, expected string }{
+		{"renders it", `{% for m in messages %}` + body, "[system a][user b][system c][user d][assistant e][system f]"},
+		{"refuses it", `{% for m in messages %}{% if m.role == 'system' and not loop.first %}{{ raise_exception('late') }}{% endif %}` + body, inlined},
+		{"omits it", `[system {{ messages[0].content }}]{% for m in messages if m.role != 'system' %}` + body, inlined},
+		{"moves it", `{% for m in messages if m.role == 'system' %}` + body + `{% for m in messages if m.role != 'system' %}` + body, inlined},
+		{
+			"alternates the others",
+			`{% for m in messages if m.role != 'system' %}{% if (m.role == 'user') != (loop.index0 % 2 == 0) %}{{ raise_exception('order') }}{% endif %}{% endfor %}` +
+				`{% for m in messages %}` + body,
+			inlined,
+		},
+	} {
+		if actual := tokens.Decode(renderInput(t, test.source, input)); actual != test.expected {
+			t.Errorf("the template %s: text is %q, expected %q", test.name, actual, test.expected)
+		}
+	}
+}
+
+// Nodes are upgraded before gateways, so they get the conversations of a gateway that normalizes nothing.
+func TestStrictTemplateAcceptsConversationOfLastRelease(t *testing.T) {
+	input := engine.Input{Messages: []engine.Message{
+		{Role: engine.RoleSystem, Text: "a"}, {Role: engine.RoleDeveloper, Text: "b"}, {Role: engine.RoleUser, Text: "c"}, {Role: engine.RoleUser, Text: "d"},
+	}}
+	if actual, expected := tokens.Decode(renderInput(t, alternatingTemplate, input)), "[a\n\n<system>\nb\n</system>\n\nc\n\nd]"; actual != expected {
 		t.Errorf("text is %q, expected %q", actual, expected)
 	}
 }

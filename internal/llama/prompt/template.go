@@ -65,6 +65,22 @@ func (t template) rendersText(messages []message, parameters engine.Parameters, 
 	return err == nil
 }
 
+// rendersInOrder reports whether the output has the text of messages with roles, in their order.
+func (t template) rendersInOrder(roles ...engine.Role) bool {
+	messages := make([]message, len(roles))
+	for index, role := range roles {
+		messages[index] = message{Role: role, Text: fmt.Sprintf("probe %d.", index)}
+	}
+	rendered, err := t.renderMessages(messages, engine.Parameters{}, time.Time{})
+	for _, current := range messages {
+		var isFound bool
+		if _, rendered, isFound = strings.Cut(rendered, current.Text); !isFound {
+			return false
+		}
+	}
+	return err == nil
+}
+
 func (t template) convertMessage(source message) jinja.Value {
 	var fields orderedjson.Object
 	for _, field := range [][2]string{
