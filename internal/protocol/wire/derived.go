@@ -12,3 +12,12 @@ func IsDerivedKey(key string) bool {
 	_, id, _ := strings.Cut(key, "/")
 	return len(id) == DerivedIDLength && strings.Trim(id, "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567") == ""
 }
+
+// GetKeyedNonce returns the Nonce of a create with an idempotency key, and otherwise 0. It is a hash of the
+// client's path and body, so it identifies a retry even if two releases of the gateway read that body differently.
+func (r *Request) GetKeyedNonce() uint64 {
+	if r.Operation != OperationCreate || !IsDerivedKey(r.Key) {
+		return 0
+	}
+	return r.Nonce
+}

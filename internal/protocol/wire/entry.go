@@ -96,6 +96,8 @@ type Turn struct {
 	IsReserved bool `cbor:"100,keyasint,omitempty"`
 	// HasNonce reports that the request had a Nonce, which none of the session API has.
 	HasNonce bool `cbor:"130,keyasint,omitempty"`
+	// KeyedNonce is the result of Request.GetKeyedNonce.
+	KeyedNonce uint64 `cbor:"440,keyasint,omitempty"`
 	// CacheSalt is set only in a session's first turn.
 	CacheSalt CacheSalt `cbor:"450,keyasint,omitempty"`
 	// PromptForm is that of the Request.

@@ -121,6 +121,15 @@ func (c *Call) FindTurn(log *sessionlog.Log) (*sessionlog.Turn, wire.Reply) {
 	return nil, formatRefusal(wire.CodeInvalidRequest, "operation %d is unknown", operation)
 }
 
+// repeatsTurn reports whether the call repeats the request that has started turn.
+func (c *Call) repeatsTurn(log *sessionlog.Log, turn *sessionlog.Turn) bool {
+	if turn.Digest == c.getDigest() {
+		return true
+	}
+	nonce := c.Request.GetKeyedNonce()
+	return nonce != 0 && nonce == log.ReadRequest(turn).KeyedNonce
+}
+
 func (c *Call) findRepeatedTurn(log *sessionlog.Log) (*sessionlog.Turn, wire.Reply) {
 	request := c.Request
 	existing := log.FindTurn(request.After)
@@ -130,7 +139,7 @@ func (c *Call) findRepeatedTurn(log *sessionlog.Log) (*sessionlog.Turn, wire.Rep
 		existing = nil
 	}
 	switch {
-	case existing != nil && existing.Digest == c.getDigest():
+	case existing != nil && c.repeatsTurn(log, existing):
 		if request.Operation == wire.OperationCreate && existing.IsErased && (log.HasStoredTurn() || (existing.Lifetime.IsStored() && request.Nonce != 0)) {
 			return nil, formatRefusal(wire.CodeNotFound, "the response to this request was deleted")
 		}

@@ -52,7 +52,7 @@ func (c *Call) BuildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 	turn := &wire.Turn{
 		Digest: c.getDigest(), Model: request.Model, Seed: request.Seed, Lifetime: request.Lifetime,
 		Stop: request.Stop, Metadata: request.Metadata, Trace: request.Trace, InputTokens: len(input), Signature: request.Signature,
-		Fingerprint: settings.Fingerprint, HasNonce: request.Nonce != 0, PromptForm: request.PromptForm,
+		Fingerprint: settings.Fingerprint, HasNonce: request.Nonce != 0, KeyedNonce: request.GetKeyedNonce(), PromptForm: request.PromptForm,
 	}
 	if log.CountTurns() == 0 {
 		turn.CacheSalt = request.CacheSalt
