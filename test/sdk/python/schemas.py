@@ -6,11 +6,13 @@ WebSockets nor images.
 
 import json
 import os
+from contextlib import suppress
 from typing import Any
 
 import anthropic
 import httpx
 import openai
+from openai.types.chat import ChatCompletionMessageCustomToolCall
 from openresponses_types import types
 from pydantic import BaseModel
 
@@ -80,12 +82,31 @@ def check_models() -> None:
     assert lengths[MODEL] == 1 << 20, lengths
 
 
+def check_streamed_custom_call() -> None:
+    """The SDK's snapshot has the call. Its parser fails, because it has no type for it."""
+    with openai.OpenAI().chat.completions.stream(
+        model=MODEL,
+        messages=[{"role": "user", "content": "Run it."}],
+        tools=[{"type": "custom", "custom": {"name": "run"}}],
+    ) as stream:
+        message = stream.until_done().current_completion_snapshot.choices[0].message
+        assert message.tool_calls, message
+        call = ChatCompletionMessageCustomToolCall.model_validate(
+            message.tool_calls[0].to_dict(warnings=False)
+        )
+        assert call.custom.name == "run" and call.custom.input, call
+        with suppress(AttributeError):
+            stream.get_final_completion()
+            raise AssertionError("the SDK is fixed; update docs/agents.md")
+
+
 def main() -> None:
     with httpx.Client(base_url=os.environ["OPENAI_BASE_URL"]) as client:
         for fields, expected in REQUESTS:
             check_response(client, fields, expected)
         check_compaction(client)
     check_models()
+    check_streamed_custom_call()
     print("All replies are valid.")
 
 
