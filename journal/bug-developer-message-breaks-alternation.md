@@ -6,4 +6,4 @@
 
 **Cause.** Only adjacent user messages are joined.
 
-**State.** Fixed: the gateway [normalizes every conversation](normalized-conversations.md). The test is `TestConversationsAreNormalized`.
+**State.** Fixed: an engine [inlines later system messages](normalized-conversations.md) for such a template. The test is `TestLaterSystemMessageKeepsItsRoleIfTheTemplateHasOne`.

@@ -59,6 +59,7 @@ func (h handlers) countTokens(writer http.ResponseWriter, request *api.Request) 
 	if err != nil {
 		return err
 	}
+	parsed.options.AllowOnlyOmittedTools()
 	conversation := completion.Conversation{Service: h.service, Request: request, Options: parsed.options}
 	clearedCount, err := parsed.applyClearingEdits(conversation)
 	if err != nil {

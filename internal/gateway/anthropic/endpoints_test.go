@@ -137,6 +137,11 @@ func TestMessages(t *testing.T) {
 		count := decodeJSON[map[string]int](t, readBody(t, sendMessage(t, url, "/count_tokens", agentFields), 200))
 		expectEqual(t, "counted tokens", count["input_tokens"], result.Usage["input_tokens"])
 	})
+	t.Run("only a hosted tool can be counted", func(t *testing.T) {
+		const tools = `"tools":[{"type":"web_search_20250305","name":"web_search"}]`
+		readBody(t, sendMessage(t, url, "", tools), 400)
+		readBody(t, sendMessage(t, url, "/count_tokens", tools), 200)
+	})
 	t.Run("stop reasons", func(t *testing.T) {
 		expectEqual(t, "stop_reason", createInBothForms(t, url, agentFields+`,"tool_choice":{"type":"none"}`).StopReason, "end_turn")
 		whole := createInBothForms(t, url, `"stop_sequences":[]`)

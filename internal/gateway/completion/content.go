@@ -56,7 +56,9 @@ func (o *Options) ReadTextPart(part *jsonbody.Object) (text string) {
 }
 
 // statusPrefixes start the result of a call that has not succeeded, because templates have no field for that.
-var statusPrefixes = map[string]string{"failed": "Error: ", "incomplete": "Incomplete: ", "in_progress": "Still running: ", "running": "Still running: "}
+var statusPrefixes = map[string]string{
+	"error": "Error: ", "failed": "Error: ", "incomplete": "Incomplete: ", "in_progress": "Still running: ", "running": "Still running: ",
+}
 
 // AddStatus tells the model the status of a tool's result, unless that is a success.
 func (i *Item) AddStatus(status string) {

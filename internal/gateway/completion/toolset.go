@@ -51,6 +51,9 @@ func (o *Options) OmitTool(tool *jsonbody.Object) {
 	}
 }
 
+// AllowOnlyOmittedTools accepts a request whose tools are all omitted. It is for a count, which has no answer.
+func (o *Options) AllowOnlyOmittedTools() { o.tools.omissionError = nil }
+
 // describeOmittedTools returns the note that tells the model which tools it lacks, if any.
 func (s *toolSet) describeOmittedTools() string {
 	if len(s.omittedNames) == 0 {

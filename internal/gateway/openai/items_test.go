@@ -28,6 +28,7 @@ func TestModelReadsCallsOfBuiltInTools(t *testing.T) {
 	for _, test := range []struct{ items, name, arguments, result string }{
 		{patch + `"status":"failed","output":"a.txt"}`, "apply_patch", `{}`, "Error: a.txt"},
 		{patch + `"status":"completed","output":"a.txt"}`, "apply_patch", `{}`, "a.txt"},
+		{`{"type":"function_call","call_id":"1","name":"f","arguments":"{}"},{"type":"function_call_output","call_id":"1","status":"error","output":"a"}`, "f", `{}`, "Error: a"},
 		{patch + `"status":"completed"}`, "apply_patch", `{}`, "completed"},
 		{`{"type":"program","call_id":"1","code":"f()"},{"type":"program_output","call_id":"1","result":"7"}`, "program", `{"code":"f()"}`, "7"},
 		{`{"type":"mcp_call","id":"1","name":"ask","arguments":"{}","status":"failed","error":"no"}`, "ask", `{}`, "Error: no"},
