@@ -31,7 +31,7 @@ list_packages() {
 
 # The tests of one package can run whole clusters, but most of them wait.
 test_packages() {
-	go test -count=1 -p $((($(nproc) + 1) / 2)) "$@"
+	go test -count=1 -parallel "$(count_cores)" -p $((($(count_cores) + 1) / 2)) "$@"
 }
 
 test_module() {
@@ -62,7 +62,7 @@ check_test() {
 }
 
 check_faults() {
-	go test ./test -count=1
+	go test ./test -count=1 -parallel $(($(count_cores) < 8 ? 2 * $(count_cores) : 16))
 }
 
 check_simulator() {
@@ -74,12 +74,12 @@ check_namespaces() {
 	install_debian_package nft nftables
 	# A process has one cluster in namespaces at a time.
 	printf '%s\n' PacketDrops 'SlowNode|InterfaceBudget' 'SplitWithBridge|ConsecutiveEtcdCuts' |
-		xargs -n 1 -P $((($(nproc) + 1) / 2)) go test ./test -count=1 -namespaces -run
+		xargs -n 1 -P $((($(count_cores) + 1) / 2)) go test ./test -count=1 -namespaces -run
 }
 
 run_acceptance_tests() {
 	build_last_release
-	go test -C test/acceptance -count=1 -release "$last_release_path" "$@"
+	go test -C test/acceptance -count=1 -cores "$(count_cores)" -release "$last_release_path" "$@"
 }
 
 check_acceptance() {
@@ -108,7 +108,7 @@ check_race() {
 }
 
 check_mutation() {
-	go test ./internal/testtools/sim/mutation -count=1 -parallel $((($(nproc) + 3) / 4)) -v -mutants
+	go test ./internal/testtools/sim/mutation -count=1 -parallel $((($(count_cores) + 3) / 4)) -v -mutants
 }
 
 check_vet() {

@@ -1,8 +1,10 @@
 package acceptance
 
 import (
+	"flag"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 
 	"golang.org/x/sync/semaphore"
@@ -32,8 +34,8 @@ var scenarioCores = map[string]int{
 }
 
 var (
-	coreCount = runtime.NumCPU()
-	freeCores = semaphore.NewWeighted(int64(coreCount))
+	coreCount    = flag.Int("cores", runtime.NumCPU(), "number of cores that concurrent scenarios may keep busy")
+	getFreeCores = sync.OnceValue(func() *semaphore.Weighted { return semaphore.NewWeighted(int64(*coreCount)) })
 )
 
 func getScenarioCores(testName string) int {
@@ -48,7 +50,7 @@ func getScenarioCores(testName string) int {
 
 // reserveCores waits until the cores of t's scenario are free, and keeps them until t ends.
 func reserveCores(t *testing.T) {
-	count := int64(min(getScenarioCores(t.Name()), coreCount))
-	requireNoError(t, freeCores.Acquire(t.Context(), count))
-	t.Cleanup(func() { freeCores.Release(count) })
+	count := int64(min(getScenarioCores(t.Name()), *coreCount))
+	requireNoError(t, getFreeCores().Acquire(t.Context(), count))
+	t.Cleanup(func() { getFreeCores().Release(count) })
 }
