@@ -124,7 +124,7 @@ func (n *Node) waitUntilDrained(ctx context.Context) error {
 		if time.Since(timer.deadline) > drainGracePeriod {
 			return fmt.Errorf("drain-timeout %v expired while the node was owner of %d sessions and buddy of %d; each ends unless its other member finds a new buddy", timeout, ownedCount, stats.BuddyCount)
 		}
-		if forcedCount == 0 && timer.observeMoves(time.Now(), 2*ownedCount+stats.BuddyCount) { // An owner needs two moves.
+		if forcedCount == 0 && timer.observeMoves(time.Now(), 3*ownedCount+2*stats.BuddyCount+stats.StandbyCount) { // Each move lowers the role.
 			n.driver.Update(startTimeout)
 		}
 		n.drain.isStalled.Store(time.Since(timer.progressTime) >= drainStallTimeout)

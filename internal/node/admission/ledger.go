@@ -38,7 +38,7 @@ type Usage struct {
 	WaitingBytes int64
 	// DuplicateBytes is the memory of the engine's own copies of listed blocks.
 	DuplicateBytes int64
-	// IsSpare reports that no session depends on the log, which can therefore be evicted.
+	// IsSpare reports that the log is no voter's and is not about to become one, so it can be evicted.
 	IsSpare bool
 	// Role is wire.RoleOwner or wire.RoleBuddy if the node has or is about to have that
 	// role. With any other, the remaining fields are zero.

@@ -63,6 +63,17 @@ func (l *Ledger) FindLogShortage(addedBytes int64, priority wire.AdmissionPriori
 	return ""
 }
 
+// FindStandbyShortage is FindLogShortage for a session's third log. That one leaves the owned turns their
+// blocks, and some memory to the logs of repairs.
+func (l *Ledger) FindStandbyShortage(addedBytes int64) wire.Resource {
+	keptBytes := l.GetKeptLogBytes()
+	ownedBytes := min(int64(l.totals.Owned.TurnBlocks)*int64(l.capacity.BlockSize), l.GetReservedBytes()-keptBytes)
+	if float64(keptBytes+addedBytes+ownedBytes) > repairMemoryShare*float64(l.capacity.MemoryBytes) {
+		return wire.ResourceLogMemory
+	}
+	return ""
+}
+
 // HasSpaceBelowLimit reports whether member, which has reported load, would admit blockCount further blocks.
 func (l *Ledger) HasSpaceBelowLimit(member *wire.Member, load *wire.Load, blockCount int) bool {
 	return load.ReservedBlocks == 0 || int64(load.ReservedBlocks+blockCount)*int64(l.capacity.BlockSize) <= l.getTurnMemory(member.MemoryBytes)

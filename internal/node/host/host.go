@@ -205,7 +205,7 @@ func (h *Host) runTick() {
 
 func (h *Host) startRebalanceMoves() {
 	totals := h.services.Stats.GetTotals()
-	activity := planner.Activity{Moves: totals.Moves, Handovers: totals.Handovers, Copies: totals.Copies}
+	activity := planner.Activity{Moves: totals.Moves, Handovers: totals.Handovers, Copies: totals.Copies, IsRepairing: totals.UnrepairedBlocks > 0}
 	activity.IsBusy = h.sessions.HasBacklog() || h.services.Pacer.IsThrottled()
 	for _, move := range h.services.Planner.PlanRebalance(activity, h.sessions.listMovable) {
 		h.sessions.TouchSession(move.UID).StartMove(move)

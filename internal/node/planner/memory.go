@@ -16,7 +16,7 @@ func (p *Planner) planMemoryMove(session *Session) Move {
 	move := Move{UID: session.UID, Reason: ReasonMemory, Replaced: session.findBuddy(lacksMemory), Priority: wire.AdmissionRepair}
 	if move.Replaced != 0 {
 		move.Target = p.selectReplacement(session, move)
-	} else if session.IsNodeMemoryExceeded && !session.IsNodeMoving {
+	} else if session.IsNodeMemoryExceeded && !session.IsNodeMoving && session.Evacuation == "" {
 		move.IsHandover, move.Priority = true, wire.AdmissionTurn
 		move.Target = session.findBuddy(func(buddy Copy) bool {
 			node := p.config.DescribeNode(buddy.ID)

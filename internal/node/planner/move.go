@@ -29,11 +29,13 @@ type Move struct {
 	Reason Reason
 	// With IsHandover, the buddy Target and the owner exchange their roles. Otherwise
 	// Target becomes a buddy in place of Replaced, which may stay as the standby. A move for
-	// ReasonStandby keeps its buddy, the Target.
+	// ReasonStandby keeps its buddy, the Target, and drops Replaced unless that is 0.
 	Target, Replaced wire.MemberID
 	IsHandover       bool
 	// IsForced reports that the move waits only until Target has the log.
 	IsForced bool
+	// IsLastResort reports that every node has refused the blocks of a drain. Target then waits for their memory.
+	IsLastResort bool
 	// IsAwaited reports that a requested turn cannot start before the move.
 	IsAwaited bool
 	Priority  wire.AdmissionPriority
@@ -113,7 +115,7 @@ func (p *Planner) PlanMove(session *Session) (move Move, isNeeded bool) {
 		return move, true
 	}
 	move = p.findNeededReplacement(session)
-	if move.Replaced == 0 && session.Evacuation == "" {
+	if move.Replaced == 0 {
 		if memoryMove := p.planMemoryMove(session); memoryMove.Target != 0 {
 			return memoryMove, true
 		}

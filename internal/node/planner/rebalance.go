@@ -23,10 +23,12 @@ type Activity struct {
 	Handovers, Copies int
 	// IsBusy reports that other background work is waiting or has just been slowed.
 	IsBusy bool
+	// IsRepairing reports that buddies of the owned sessions lack older blocks.
+	IsRepairing bool
 }
 
 // PlanRebalance returns moves that shed overload, or restore the takeover reserve of the node, or that or the repair
-// reserve of its buddies. An uneven load alone causes none: new sessions fill a new node without a copy.
+// reserve of its buddies, or that free its link for a repair. An uneven load alone causes none: new sessions fill a new node without a copy.
 // listSessions returns the running sessions that may move. No optional move takes its target's
 // reserve, so the moves end.
 func (p *Planner) PlanRebalance(activity Activity, listSessions func() []Session) []Move {
@@ -37,7 +39,8 @@ func (p *Planner) PlanRebalance(activity Activity, listSessions func() []Session
 	hasOvercommittedBuddy := slices.ContainsFunc(partners, func(node Node) bool {
 		return p.isOvercommitted(node) && ledger.GetPeerTotals(node.ID).Owned.Streams > 0
 	})
-	if !lacksReserve && !hasOvercommittedBuddy {
+	slowsRepair := activity.IsRepairing && ledger.GetStreamResource() == wire.ResourceLink && 2*own > limit
+	if !lacksReserve && !hasOvercommittedBuddy && !slowsRepair {
 		return nil
 	}
 	plan := rebalancePlan{planner: p, sessions: listSessions()}
@@ -49,14 +52,16 @@ func (p *Planner) PlanRebalance(activity Activity, listSessions func() []Session
 	if activity.IsBusy || activity.Moves+len(plan.moves) >= maxOptionalMoves {
 		return plan.moves
 	}
+	hasCapacity := func(node Node) bool {
+		return !node.Load.Has(wire.LoadFull) && own-node.Load.Generating >= minRebalanceGap
+	}
 	shouldOwn := func(node Node) bool {
 		// The node would inherit the session again from the target's domain.
 		reducesTakeover := own > limit || ledger.GetDomainTotals(node.Domain).BuddyCount.Streams < ledger.CountInheritable()
-		hasCapacity := !node.Load.Has(wire.LoadFull) && own-node.Load.Generating >= minRebalanceGap
-		return hasCapacity && lacksReserve && reducesTakeover
+		return hasCapacity(node) && lacksReserve && reducesTakeover
 	}
 	// A handover copies nothing, so it is preferred.
-	if plan.addHandover(ReasonRebalance, wire.AdmissionTurn, shouldOwn) {
+	if plan.addHandover(ReasonRebalance, wire.AdmissionTurn, func(node Node) bool { return shouldOwn(node) || (slowsRepair && hasCapacity(node)) }) {
 		shouldOwn = func(Node) bool { return false }
 	}
 	if activity.Copies == 0 || own > limit {

@@ -43,6 +43,9 @@ func (p *Planner) HasPartnerOutside(racks []string, excluded []wire.MemberID) bo
 // PlanStandbyMove returns the move that adds, replaces or drops the third voter, or the zero value.
 func (p *Planner) PlanStandbyMove(session *Session) Move {
 	move := Move{UID: session.UID, Reason: ReasonStandby, Target: session.Buddies[0].ID, Priority: wire.AdmissionRepair}
+	if session.FullMember == session.Standby.ID {
+		move.Replaced = session.Standby.ID
+	}
 	if len(session.Buddies) > 1 || p.selectThirdVoter(session, move) == session.Standby.ID {
 		return Move{}
 	}
@@ -83,7 +86,7 @@ func (p *Planner) selectThirdVoter(session *Session, move Move) (selected wire.M
 	}
 	bestRank := 0
 	for _, candidate := range candidates {
-		if candidate.ID == 0 || candidate.ID == move.Target {
+		if candidate.ID == 0 || candidate.ID == move.Target || (candidate.ID == move.Replaced && move.Reason == ReasonStandby) {
 			continue
 		}
 		if rank := p.rankThirdVoter(session, candidate, move.Target); rank > bestRank {

@@ -31,6 +31,9 @@ func (s *Session) claimCapacity(priority wire.AdmissionPriority) wire.Resource {
 	s.blocks.FollowLog()
 	s.updateAccounts()
 	claim.After = *s.blocks.GetUsage()
+	if claim.After.Role == wire.RoleNone { // a standby or a spare
+		return s.node.Ledger.FindStandbyShortage(0)
+	}
 	return s.node.Ledger.FindShortage(&claim)
 }
 
@@ -69,7 +72,11 @@ func (s *Session) computeUsage() (usage admission.Usage) {
 	usage.LogBytes = n.Settings.GetSessionBytes() + s.log.GetMemorySize() + int64(s.getAnnouncedLength()-s.log.GetReceivedLength())
 	record := s.findClaimingRecord()
 	if record == nil {
-		usage.IsSpare = !s.isDependent() // rule 24
+		f := s.follower
+		usage.IsSpare = !s.isDependent() && (f == nil || f.GetAssignment().IsLogOnly) // rule 24
+		if f != nil && f.reservedUntil != 0 && f.IsLogComplete() {
+			usage.LogBytes += f.reservedBytes
+		}
 		return usage
 	}
 	size := s.getSize()

@@ -23,7 +23,11 @@ func (s *Session) HandlePrepare(prepare *wire.Prepare) error {
 		missingBytes += s.blocks.GetUsage().LogBytes // from now on it cannot be evicted
 	}
 	var shortage wire.Resource
-	if missingBytes > 0 && !s.IsMember() {
+	switch {
+	case missingBytes <= 0 || s.IsMember():
+	case s.isStandbyOf(&prepare.Next) && !prepare.IsJoint:
+		shortage = n.Ledger.FindStandbyShortage(missingBytes)
+	default:
 		shortage = n.Ledger.FindLogShortage(missingBytes, prepare.Priority)
 	}
 	// A create tries several buddies in turn, so each refusal must not cost a copy of its log.

@@ -23,6 +23,7 @@ func (s *Session) AppendMissingRanges(ranges []copier.Range) []copier.Range {
 	if s.follower != nil {
 		ranges = s.follower.AppendMissingRanges(ranges, s.isDependent(), s.isBuddy())
 		ranges = s.appendDrainingSources(ranges)
+		s.yieldToDrainedTurns(ranges)
 	}
 	return ranges
 }
@@ -51,6 +52,19 @@ func (s *Session) appendDrainingSources(ranges []copier.Range) []copier.Range {
 		}
 	}
 	return ranges
+}
+
+// yieldToDrainedTurns lowers the priority of a repair's blocks while the node copies those of another turn
+// from an owner that is shutting down. That owner would have handed over if any other node had them.
+func (s *Session) yieldToDrainedTurns(ranges []copier.Range) {
+	if s.counts.DrainedTurns > 0 || s.node.Stats.GetTotals().DrainedTurns == 0 {
+		return
+	}
+	for index, missing := range ranges {
+		if missing.Object == wire.ObjectBlocks && missing.Priority == wire.TransferRepair {
+			ranges[index].Priority = wire.TransferStandby
+		}
+	}
 }
 
 // AcceptsLog implements copier.Session.

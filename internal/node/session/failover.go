@@ -53,6 +53,9 @@ func (s *Session) reconcileMembers() clock.Monotonic {
 // requestFailover is requestWork for the replacement of the failed member. A session that has lost
 // only its standby waits for those that have lost their owner or buddy.
 func (s *Session) requestFailover() bool {
+	if s.node.Health.GetStatus().IsDraining {
+		return s.requestWork(sessiontable.WorkFirstLog)
+	}
 	if s.owner != nil && !slices.ContainsFunc(s.owner.followers.ListBuddies(), s.owner.followers.HasFailed) {
 		return s.requestWork(sessiontable.WorkStandby)
 	}

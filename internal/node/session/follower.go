@@ -86,10 +86,10 @@ func (s *Session) acceptRole(follow *wire.Follow) bool {
 	}
 	s.lastSpare = follow.Spare
 	if s.role == follow.Role && !s.follower.isDismissed && s.follower.GetAssignment().IsLogOnly == follow.IsLogOnly {
-		s.follower.RaiseUrgency(follow.IsUrgent)
+		s.follower.RaiseUrgency(follow.IsUrgent, follow.IsRequired)
 		return true
 	}
-	assignment := follower.Assignment{Role: follow.Role, Priority: follow.Priority, IsUrgent: follow.IsUrgent, IsLogOnly: follow.IsLogOnly}
+	assignment := follower.Assignment{Role: follow.Role, Priority: follow.Priority, IsUrgent: follow.IsUrgent, IsRequired: follow.IsRequired, IsLogOnly: follow.IsLogOnly}
 	s.assignRole(assignment, wire.Checkpoint{}, s.role)
 	if s.node.Health.IsEvacuating() && !s.isDependent() {
 		s.endRole()
@@ -183,9 +183,13 @@ func (s *Session) reconcileFollower() clock.Monotonic {
 // renewRole reports whether a follower that is no buddy still has an owner and can claim the
 // capacity. Unlike a buddy, it has not reserved the memory for a new turn.
 func (s *Session) renewRole(owner *peers.Peer) bool {
-	if s.follower.isDismissed || s.blocks.IsSuspended() || (owner.IsSuspected() && owner.GetSuspicionAge() >= orphanTimeout) {
+	if s.follower.isDismissed || (owner.IsSuspected() && owner.GetSuspicionAge() >= orphanTimeout) {
 		return false
 	}
-	shortage := s.claimCapacity(s.follower.GetAssignment().Priority)
-	return shortage == "" && (s.role != wire.RoleStandby || s.node.Memory.FitsAllLogs())
+	assignment := s.follower.GetAssignment()
+	if assignment.IsRequired {
+		s.updateAccounts()
+		return s.node.Ledger.FindLogShortage(0, wire.AdmissionRepair) == ""
+	}
+	return s.claimCapacity(assignment.Priority) == "" && !s.blocks.IsSuspended() && (!assignment.IsLogOnly || s.node.Memory.FitsAllLogs())
 }

@@ -40,6 +40,8 @@ func (o *owner) reconcileFollowers() clock.Monotonic {
 func (s *Session) requestSpare(need mover.SpareNeed) bool {
 	work := sessiontable.WorkStandby
 	switch {
+	case s.owner.mover.CountMissingLogs() > 0:
+		return s.requestLogCopy()
 	case need == mover.SpareForRack:
 		work = sessiontable.WorkOptional
 	case s.log.IsRunning():
@@ -50,12 +52,22 @@ func (s *Session) requestSpare(need mover.SpareNeed) bool {
 	return s.node.Sessions.RequestWork(s, work)
 }
 
+// requestLogCopy is requestMove for a copy by which a drain secures the log.
+func (s *Session) requestLogCopy() bool {
+	if s.owner.mover.CountMissingLogs() == mover.SecuredLogCount {
+		return s.requestWork(sessiontable.WorkFirstLog)
+	}
+	return s.requestWork(sessiontable.WorkSecondLog)
+}
+
 // requestMove reports whether a step of move may start. If not, the session is reconciled again once it may.
 func (s *Session) requestMove(move planner.Move) bool {
 	work := sessiontable.WorkRepair
 	switch {
 	case s.isUrgent() && move.EndsDelay():
 		return true
+	case s.owner.mover.CountMissingLogs() > 0: // A log that has been copied does not queue again for its swap.
+		return s.owner.mover.IsMoving() || move.Reason == planner.ReasonStandby || s.requestLogCopy()
 	case move.Priority != wire.AdmissionRepair:
 		work = sessiontable.WorkOptional
 	case s.log.IsRunning():
@@ -85,7 +97,8 @@ func (o *owner) reconcileMove(state *mover.Session) clock.Monotonic {
 		}
 		s.startChange(proposer.NewMove(s.node.Proposers, s.getBase(), o.mover.GetMove(), o.mover.ListNextBuddies(state)))
 		// An unresolved swap makes the stream depend on no node that it should not depend on anyway.
-		s.change.SkipsRead = o.mover.GetMove().Reason == planner.ReasonStandby && len(s.record.Buddies) == 1 && s.node.Directory.IsConnected(s.node.Now.Running)
+		addsVoter := o.mover.GetMove().Reason == planner.ReasonStandby && len(s.record.Buddies) == 1
+		s.change.SkipsRead = (addsVoter || o.mover.CountMissingLogs() > 0) && s.node.Directory.IsConnected(s.node.Now.Running)
 		o.followers.BeginJoint(s.change.GetNext())
 		o.requestAppend()
 	}

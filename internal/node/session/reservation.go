@@ -8,10 +8,10 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// reservationDuration is how long a buddy keeps capacity for an announced turn.
+// reservationDuration is how long a voter keeps capacity for an announced turn.
 const reservationDuration = time.Second
 
-// pendingTurn is a turn that waits for the capacity of the buddies.
+// pendingTurn is a turn that waits for the capacity of the voters.
 type pendingTurn struct {
 	call       *call.Call
 	reserve    wire.Reserve
@@ -48,7 +48,7 @@ func (o *owner) serveNewTurn(c *call.Call) {
 	}
 	pending := &pendingTurn{call: c}
 	for _, follower := range o.followers.ListFollowers() {
-		if o.followers.IsBuddy(follower) {
+		if follower.IsVoter {
 			pending.unanswered = append(pending.unanswered, follower.ID)
 		}
 	}
@@ -77,7 +77,7 @@ func (o *owner) findBlockingEngine() wire.MemberID {
 func (o *owner) reserveTurn(pending *pendingTurn) {
 	s, n := o.session, o.session.node
 	n.lastReserveID++
-	pending.reserve = wire.Reserve{UID: s.uid, ID: n.lastReserveID, GrowthBytes: pending.call.GetGrowthBytes()}
+	pending.reserve = wire.Reserve{UID: s.uid, ID: n.lastReserveID, GrowthBytes: pending.call.GetGrowthBytes(), LogBytes: pending.call.GetLogMemorySize() - s.log.GetMemorySize()}
 	o.pending = pending
 	shortage := s.claimCapacity(wire.AdmissionTurn)
 	if shortage != "" {
@@ -104,10 +104,15 @@ func (o *owner) redirectPendingTurn() {
 	}
 }
 
-// HandleReserveReply starts the pending turn once every buddy has the capacity.
+// HandleReserveReply starts the pending turn once every voter has the capacity.
 func (s *Session) HandleReserveReply(from wire.MemberID, reply *wire.ReserveReply) {
 	o := s.owner
 	if o == nil || o.pending == nil || reply.ID != o.pending.reserve.ID {
+		return
+	}
+	if standby := o.mover.FindStandby(); !reply.Accepted && standby != nil && standby.ID == from && reply.Resource == wire.ResourceLogMemory {
+		o.mover.NoteRefusal(from) // The turn starts once a move has dropped the standby.
+		o.redirectPendingTurn()
 		return
 	}
 	if !reply.Accepted {
@@ -148,7 +153,11 @@ func (s *Session) HandleReserve(from wire.MemberID, reserve *wire.Reserve) wire.
 	if s.follower == nil || s.record.Owner != from {
 		return ""
 	}
-	s.keepCapacity(min(max(reserve.GrowthBytes, 0), s.node.Settings.MemoryBytes))
+	growthBytes := reserve.GrowthBytes
+	if s.findClaimingRecord() == nil {
+		growthBytes = reserve.LogBytes
+	}
+	s.keepCapacity(min(max(growthBytes, 0), s.node.Settings.MemoryBytes))
 	shortage := s.claimCapacity(wire.AdmissionTurn)
 	if shortage != "" {
 		s.follower.reservedUntil = 0

@@ -27,9 +27,12 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// maxBackgroundJobs limits the background work in progress, in case it stops completing. Each
-// lower priority may use half as much, so that slow copies cannot block a higher one.
-const maxBackgroundJobs = 32
+// maxBackgroundJobs limits the background work in progress, in case it stops completing. A lower
+// priority may use less, so that slow copies cannot block a higher one.
+var maxBackgroundJobs = [...]int{
+	sessiontable.WorkFirstLog: 48, sessiontable.WorkTurn: 32, sessiontable.WorkSecondLog: 24,
+	sessiontable.WorkRepair: 16, sessiontable.WorkStandby: 8, sessiontable.WorkOptional: 4,
+}
 
 // Services are the modules of the node that its sessions use. Each owns its state.
 type Services struct {
@@ -67,7 +70,7 @@ type Services struct {
 
 // HasCapacity reports whether the node can start more background work.
 func (n *Services) HasCapacity(work sessiontable.Work) bool {
-	return n.Stats.GetTotals().BackgroundJobs < maxBackgroundJobs>>work && !n.Copier.IsSendCongested()
+	return n.Stats.GetTotals().BackgroundJobs < maxBackgroundJobs[work] && !n.Copier.IsSendCongested()
 }
 
 // FlushOwners is the end of the token path. It must follow each batch of inputs and reconciles.

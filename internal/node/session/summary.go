@@ -105,6 +105,8 @@ func (s *Session) computeCounts() (counts sessionstats.Entry) {
 	}
 	if s.follower != nil && s.role != wire.RoleStandby {
 		counts.MissingBlocks = s.follower.CountMissingBlocks()
+		isDrained := s.log.IsRunning() && s.node.Peers.GetPeer(s.record.Owner).Load.IsShuttingDown()
+		counts.DrainedTurns = countIf(isDrained && counts.MissingBlocks > s.node.Settings.CountLagBlocks())
 	}
 	if s.owner != nil {
 		s.owner.addCounts(&counts)

@@ -26,15 +26,17 @@ type Counts struct {
 	// MissingBlocks are what the node lacks as a buddy or learner, and UnrepairedBlocks what its
 	// buddies lack. A standby's blocks are sent last, so they delay no new buddy.
 	MissingBlocks, UnrepairedBlocks int
+	// DrainedTurns are the running turns whose blocks the node is copying from an owner that is shutting down.
+	DrainedTurns int
 	// ExposedLogBytes sums the logs of the owned running turns that a single fault could leave on one node.
 	ExposedLogBytes int
 }
 
-func (c *Counts) listFields() [23]*int {
+func (c *Counts) listFields() [24]*int {
 	return [...]*int{
 		&c.Owned, &c.Cached, &c.Generating, &c.BuddyCount, &c.StandbyCount, &c.Transient, &c.Repairing, &c.StandbyIncomplete, &c.SameRack, &c.Sealed,
 		&c.RepairingIdle, &c.Deferred, &c.Ownerless, &c.AwaitingMemory, &c.TurnsWithoutStandby,
-		&c.Dependents, &c.BackgroundJobs, &c.Moves, &c.Handovers, &c.Copies, &c.MissingBlocks, &c.UnrepairedBlocks, &c.ExposedLogBytes,
+		&c.Dependents, &c.BackgroundJobs, &c.Moves, &c.Handovers, &c.Copies, &c.MissingBlocks, &c.UnrepairedBlocks, &c.DrainedTurns, &c.ExposedLogBytes,
 	}
 }
 

@@ -10,8 +10,13 @@ type Work uint8
 
 // The kinds, from the highest priority to the lowest.
 const (
+	// WorkFirstLog copies a log that only draining nodes have. The session may be lost at any
+	// moment, so only the limit on the jobs in progress applies to it, and not the pacer.
+	WorkFirstLog Work = iota
 	// WorkTurn is a necessary move or a new standby of a running turn.
-	WorkTurn Work = iota
+	WorkTurn
+	// WorkSecondLog copies the log of an idle session that a drain would leave on one node.
+	WorkSecondLog
 	// WorkRepair is a failover, a necessary move or a read of the record of an idle session.
 	WorkRepair
 	// WorkStandby is a new standby of an idle session, or the failover that drops a failed one.
@@ -27,7 +32,9 @@ func (t *Table[S]) RequestWork(s S, work Work) bool {
 	p := s.GetPosition()
 	if !p.isAdmitted && work <= t.findFirstWork() && t.getAdmissionTime(work) <= t.now {
 		p.isAdmitted = true
-		t.pacer.RecordStart()
+		if work != WorkFirstLog {
+			t.pacer.RecordStart()
+		}
 	}
 	if !p.isAdmitted && !p.isWaiting[work] {
 		p.isWaiting[work] = true
@@ -43,7 +50,7 @@ func (t *Table[S]) describeBacklog() background.Backlog {
 	switch t.findFirstWork() {
 	case workCount:
 		return background.BacklogNone
-	case WorkRepair, WorkStandby:
+	case WorkSecondLog, WorkRepair, WorkStandby:
 		return background.BacklogRepair
 	}
 	return background.BacklogOther
@@ -60,6 +67,9 @@ func (t *Table[S]) findFirstWork() (work Work) {
 func (t *Table[S]) getAdmissionTime(work Work) clock.Monotonic {
 	if !t.hasCapacity(work) {
 		return clock.Never
+	}
+	if work == WorkFirstLog {
+		return t.now
 	}
 	return t.pacer.GetStartTime()
 }

@@ -62,6 +62,9 @@ type Follow struct {
 	MayHoldVote bool `cbor:"12,keyasint,omitempty"`
 	// IsLogOnly asks a RoleStandby for BlocksNone.
 	IsLogOnly bool `cbor:"400,keyasint,omitempty"`
+	// IsRequired reports that a drain depends on the receiver. As in a failover, it then needs only the log's
+	// memory, and it copies the log before any older block.
+	IsRequired bool `cbor:"410,keyasint,omitempty"`
 }
 
 // Prepare asks a member of a proposed epoch to hold the log that it starts from.
@@ -149,12 +152,14 @@ type Reject struct {
 	IsStillStandby bool `cbor:"401,keyasint,omitempty"`
 }
 
-// Reserve asks a buddy for the capacity to back a session's next turn.
+// Reserve asks a voter for the capacity to back a session's next turn.
 type Reserve struct {
 	UID UID    `cbor:"1,keyasint,omitempty"`
 	ID  uint64 `cbor:"2,keyasint,omitempty"`
 	// GrowthBytes is the memory that the turn needs beyond the session's present size.
 	GrowthBytes int64 `cbor:"3,keyasint,omitempty"`
+	// LogBytes is the part of GrowthBytes that the turn's input adds to the log, which is all that a standby reserves.
+	LogBytes int64 `cbor:"410,keyasint,omitempty"`
 }
 
 // ReserveReply answers the Reserve with ID.

@@ -149,7 +149,7 @@ func TestFullLinkKeepsPauses(t *testing.T) {
 		250: {},
 		365: {},
 		394: {},
-		498: {violation: "^drain timeout "},
+		498: {},
 	}, func(seed uint64, toleratedPause time.Duration) Result {
 		w := newFullLinkWorld(seed)
 		w.isRandom, w.toleratedPause = true, toleratedPause

@@ -113,6 +113,14 @@ func (w *world) addNodes(count int) {
 	w.runFor(time.Second)
 }
 
+// startSmallNode starts the node at index with memoryBlocks of memory, which is less than the others have.
+func (w *world) startSmallNode(index int, memoryBlocks int64) {
+	memoryBytes := w.config.MemoryBytes
+	w.config.MemoryBytes = memoryBlocks * nominalBlockSize
+	w.startNode(index)
+	w.config.MemoryBytes = memoryBytes
+}
+
 func newCapacityWorld(seed uint64, nodeCount int, memoryBlocks int64) *world {
 	w := newSpaciousWorld(seed, nodeCount)
 	w.mode, w.allowsRefusals = modeMultiple, true

@@ -84,7 +84,7 @@ func (n *node) checkTotals(stats host.Stats) {
 	switch {
 	case stats.HeldBytes != int64(n.heldCount*w.config.Engine.BlockSize):
 		w.failCheck("block reference", "%s has %d references: %+v", n.member.Name, n.heldCount, stats)
-	case stats.HeldBytes+stats.LogBytes > w.config.MemoryBytes && n.flushAt > w.now+time.Millisecond:
+	case stats.HeldBytes+stats.LogBytes > n.member.MemoryBytes && n.flushAt > w.now+time.Millisecond:
 		w.failCheck("memory limit", "%s: %+v", n.member.Name, stats)
 	case stats.Repairing > 0 && w.mode == modePlanned && !w.isConstrained && !w.changesEngines && !w.hasRegainedThirdNode(): // evicted blocks need a repair
 		w.failCheck("planned move repairs", "%s: %+v", n.member.Name, n.host.GetStats())

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
@@ -56,12 +54,12 @@ func TestFullClusterSurvivesCrashAfterReturn(t *testing.T) {
 	}
 }
 
-// TestFullClusterDrainsAfterReturn drains that node instead. Its streams must continue even if the drain times out.
+// TestFullClusterDrainsAfterReturn drains that node instead. Every replacement refuses some of its
+// turns, until moves of other turns to the returned node have freed the memory.
 func TestFullClusterDrainsAfterReturn(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const drainTimeout = 20 * time.Second
-	var violations []string
 	for seed := range 4 * *capacitySeedCount {
 		w := newCapacityWorld(seed, 1, 2000)
 		w.config.TokenRate = 1
@@ -70,12 +68,11 @@ func TestFullClusterDrainsAfterReturn(t *testing.T) {
 			w.nodes[0].startDrain(drainTimeout, func() {})
 			w.requireStreaming(calls, drainTimeout-time.Second)
 			if !w.nodes[0].isDead {
-				violations = append(violations, fmt.Sprintf("the drain of seed %d is incomplete", seed))
+				t.Errorf("the drain of seed %d is incomplete", seed)
 			}
 			w.requireStreaming(calls, 2*wire.RegistrationTTL)
 		})
 	}
-	knownissue.Issue{Violation: "^the drain of seed [0-9]+ is incomplete$"}.CheckViolations(t, violations...)
 }
 
 // TestRackLossLeavesOtherTurnsOnTwoRacks crashes a rack of a full cluster after a node of another shared rack
@@ -106,4 +103,22 @@ func TestRackLossLeavesOtherTurnsOnTwoRacks(t *testing.T) {
 			}
 		})
 	}
+}
+
+// TestLogsReturnToSecondRackWithoutBlocks restarts a node of the lost rack, with too little memory for any turn's blocks.
+func TestLogsReturnToSecondRackWithoutBlocks(t *testing.T) {
+	t.Parallel()
+	w := newCapacityWorld(0, 6, maxMemoryBlocks)
+	w.rackCount, w.config.TokenRate = 2, 1
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		calls := w.startTurns(6, 2000, 100)
+		w.crashNodes(w.listRackNodes("rack-1")...)
+		w.requireStreaming(calls, 2*wire.RegistrationTTL)
+		w.startSmallNode(1, 100)
+		w.requireStreaming(calls, wire.RegistrationTTL)
+		if count := w.countRecordsBelow(1, w.listRackNodes("rack-0")); count > 0 {
+			t.Errorf("%d of %d turns have all their logs on one rack", count, len(calls))
+		}
+	})
 }

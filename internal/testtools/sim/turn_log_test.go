@@ -8,8 +8,8 @@ import (
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
-func startNextTurn(w *world, index int) {
-	w.startCall(wire.Request{Operation: wire.OperationTurn, Key: formatIdleKey(index), After: 2, Input: []byte("next"), MaxTokens: 1})
+func startNextTurn(w *world, index int) *clientCall {
+	return w.startCall(wire.Request{Operation: wire.OperationTurn, Key: formatIdleKey(index), After: 2, Input: []byte("next"), MaxTokens: 1})
 }
 
 // TestLongTurnLogsStayWithinMemory fills the nodes and their standbys with next turns whose logs
@@ -40,4 +40,25 @@ func TestLongTurnLogsStayWithinMemory(t *testing.T) {
 			t.Error(result.Violation)
 		}
 	}
+}
+
+// TestFullStandbyIsDropped grows a log beyond the memory of the standby, which must not refuse the turn.
+func TestFullStandbyIsDropped(t *testing.T) {
+	t.Parallel()
+	w := newCapacityWorld(0, 2, maxMemoryBlocks)
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		w.startIdleSessions(1)
+		w.nodes = append(w.nodes, nil)
+		w.startSmallNode(2, 100)
+		if w.runFor(maxPause); !hasAnyMember(w.directory.records[formatIdleKey(0)], w.nodes[2:]) {
+			w.failCheck("test setup", "the small node is not the standby")
+		}
+		w.addNodes(3)
+		w.minPadding = 110 * nominalBlockSize
+		call := startNextTurn(w, 0)
+		if w.runFor(maxPause); call.cursor == call.request.After {
+			t.Errorf("the turn is at event %d, after %v", call.cursor, w.counts)
+		}
+	})
 }

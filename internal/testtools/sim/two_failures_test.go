@@ -80,6 +80,12 @@ func TestSessionSurvivesAnyTwoFailures(t *testing.T) {
 					f.addNetworkFault(networkFault{loss: 1, matches: func(_, to *wire.Member, _ channel) bool { return to.ID == survivor }})
 				}
 				turn.waitForEvent(eventID)
+				turn.waitUntil("no third voter", func() error { // The lost packets may have cost the third its vote.
+					if record := w.directory.records["key"]; len(record.Buddies) < 2 {
+						return fmt.Errorf("the record is %+v", record)
+					}
+					return nil
+				})
 				turn.failVoters(injections[seed%4], pair[:]...)
 				turn.requireSurvival()
 			})

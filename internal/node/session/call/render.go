@@ -114,6 +114,9 @@ func (c *Call) CountInputTokens() int { return len(c.rendered.tokens) }
 // GetGrowthBytes returns the memory that each member reserves for the call's turn before it starts.
 func (c *Call) GetGrowthBytes() int64 { return c.rendered.growthBytes }
 
+// GetLogMemorySize returns that of the result of TakeLog.
+func (c *Call) GetLogMemorySize() int64 { return c.rendered.log.GetMemorySize() }
+
 // TakeLog returns the log that ends with the call's turn, if CheckRendering has no refusal. It
 // frees the call's payload and tokens, because only the log counts as the node's memory.
 func (c *Call) TakeLog() sessionlog.Log {

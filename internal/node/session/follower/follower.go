@@ -27,8 +27,8 @@ type Assignment struct {
 	Priority wire.AdmissionPriority
 	// IsUrgent reports that a turn was running or waiting at the time.
 	IsUrgent bool
-	// IsLogOnly is that of wire.Follow.
-	IsLogOnly bool
+	// IsLogOnly and IsRequired are those of wire.Follow.
+	IsLogOnly, IsRequired bool
 }
 
 // Follower extends a replica.Follower by the session's blocks.
@@ -65,8 +65,9 @@ func (f *Follower) SetAssignment(assignment Assignment) {
 	f.ResetBase()
 }
 
-// RaiseUrgency takes the IsUrgent of a repeated assignment.
-func (f *Follower) RaiseUrgency(isUrgent bool) {
+// RaiseUrgency takes the IsUrgent and IsRequired of a repeated assignment.
+func (f *Follower) RaiseUrgency(isUrgent, isRequired bool) {
+	f.assignment.IsRequired = f.assignment.IsRequired || isRequired
 	f.assignment.IsUrgent = f.assignment.IsUrgent || isUrgent
 }
 

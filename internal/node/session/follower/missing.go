@@ -43,7 +43,7 @@ func (f *Follower) getLogPriority(isVoter bool) wire.TransferPriority {
 		return wire.TransferTail
 	case isVoter:
 		return wire.TransferLog
-	case !assignment.IsUrgent || assignment.Role == wire.RoleStandby:
+	case !assignment.IsRequired && (!assignment.IsUrgent || assignment.Role == wire.RoleStandby):
 		return wire.TransferRepair
 	case f.services.Settings.TokenRate == 0:
 		// A higher priority would stop unpaced streams, whose blocks have this one, for the whole copy.

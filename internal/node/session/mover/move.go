@@ -143,8 +143,10 @@ func (m *Mover) planMove(session *Session, requestStart func(planner.Move) bool)
 // planBuddyMove returns a move of the owner or a buddy, or one without a target and when to look again.
 func (m *Mover) planBuddyMove(session *Session, view *planner.Session) (planner.Move, clock.Monotonic) {
 	services := m.services
-	isShuttingDown := func(id wire.MemberID) bool { return services.Peers.GetPeer(id).Load.IsShuttingDown() }
-	isUrgent := session.IsUrgent || services.Health.GetStatus().IsDraining || slices.ContainsFunc(m.record.Buddies, isShuttingDown)
+	if m.mustSecureStandby() && !view.HasNoSpare && !view.IsUrgent {
+		return planner.Move{}, clock.Never
+	}
+	isUrgent := session.IsUrgent || services.Health.GetStatus().IsDraining || slices.ContainsFunc(m.record.Buddies, m.isShuttingDown)
 	if retryAt := m.moveRetry.getRetryTime(services, isUrgent); services.Now.Monotonic < retryAt {
 		return planner.Move{}, retryAt
 	}
@@ -165,7 +167,7 @@ func (m *Mover) planBuddyMove(session *Session, view *planner.Session) (planner.
 func (m *Mover) StartMove(move planner.Move) {
 	m.move = move
 	if slices.Contains(m.moveRefusers, move.Target) { // no other node is left to try
-		m.moveRefusers = nil
+		m.moveRefusers, m.move.IsLastResort = nil, move.Reason == planner.ReasonDrain
 	}
 	if move.AddsBuddy() {
 		m.startCopy(move.Target, wire.RoleLearner)
@@ -193,7 +195,10 @@ func (m *Mover) isMoveObsolete(session *Session) bool {
 	nodes, move := m.services.Peers, &m.move
 	if move.Reason == planner.ReasonStandby {
 		view := m.DescribeSession(session)
-		return m.services.Planner.PlanStandbyMove(&view).Target == 0
+		return move.Replaced == 0 && m.services.Planner.PlanStandbyMove(&view).Target == 0
+	}
+	if spare := m.followers.FindFollower(m.spare.id); m.mustSecureStandby() && !move.IsHandover && spare != nil && spare.ID != move.Target && m.isSpareReady(spare) {
+		return true
 	}
 	isDraining := func(id wire.MemberID) bool {
 		return id != move.Replaced && nodes.GetPeer(id).Load.Has(wire.LoadDraining)
@@ -226,9 +231,11 @@ func (m *Mover) isTargetReady(session *Session) bool {
 		// As a voter, the target gets the rest of an input with priority.
 		hasBlocks = !m.followers.AwaitsRepair(target)
 	}
+	hasBlocks = hasBlocks && m.followers.KeepsLagBound(target, session.Ceiling)
+	securesLog := move.Replaced != 0 && m.isShuttingDown(move.Replaced) && m.CountMissingLogs() > 0
 	// One swap can replace both a draining buddy and the standby that takes its role.
 	sharesSwap := move.Reason == planner.ReasonDrain && !move.IsHandover && m.awaitsSpare()
-	return isForced || (hasBlocks && m.followers.KeepsLagBound(target, session.Ceiling) && !sharesSwap)
+	return isForced || ((hasBlocks || securesLog) && !sharesSwap)
 }
 
 // CancelMove ends the move in progress, if any, and postpones the next. Its swap must not be unresolved.

@@ -4,6 +4,7 @@
 package mover
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/node/admission"
@@ -54,6 +55,8 @@ type Mover struct {
 	followers *tracker.Tracker
 	// needsFollows reports that the followers do not know their current roles.
 	needsFollows bool
+	// announcedMissingLogs is the result of CountMissingLogs at the last AnnounceRoles.
+	announcedMissingLogs int
 
 	move planner.Move
 	// standbyRetry applies to the moves for planner.ReasonStandby, and moveRetry to all others.
@@ -77,10 +80,11 @@ func (m *Mover) IsWaitingForNode() bool { return m.moveRetry.delay+m.spare.retry
 // AnnounceRoles tells the followers of changed roles, and reports whether there were any. An
 // Append must then follow.
 func (m *Mover) AnnounceRoles() bool {
-	if !m.needsFollows {
+	missingCount := m.CountMissingLogs()
+	if !m.needsFollows && (missingCount <= m.announcedMissingLogs || cmp.Or(m.spare.id, m.GetLearner()) == 0) {
 		return false
 	}
-	m.needsFollows = false
+	m.needsFollows, m.announcedMissingLogs = false, missingCount
 	for _, follower := range m.followers.ListFollowers() {
 		m.SendFollow(follower)
 	}
@@ -93,7 +97,7 @@ func (m *Mover) SendFollow(follower *replica.Progress) {
 	follow := wire.Follow{
 		Key: m.key, Record: m.record, Role: follower.Role, Priority: wire.AdmissionRepair, Spare: m.spare.id, IsUrgent: m.log.IsRunning(),
 		LogLength: recency.LogLength, LogAge: m.services.Now.Monotonic.Sub(recency.ChangedAt),
-		IsLogOnly: follower.Role == wire.RoleStandby && follower.ID == m.spare.id && m.spare.isLogOnly,
+		IsLogOnly: follower.Role == wire.RoleStandby && follower.ID == m.spare.id && m.spare.isLogOnly, IsRequired: m.isCopyRequired(follower.ID),
 	}
 	if follower.Role == wire.RoleLearner {
 		follow.Priority = m.move.Priority
@@ -104,7 +108,7 @@ func (m *Mover) SendFollow(follower *replica.Progress) {
 
 // startCopy is setRole for a job of the background queue, to which it charges the log's copy.
 func (m *Mover) startCopy(id wire.MemberID, role wire.Role) {
-	if m.followers.FindFollower(id) == nil {
+	if m.followers.FindFollower(id) == nil && m.CountMissingLogs() < SecuredLogCount {
 		m.services.Pacer.RecordCopy(time.Duration(float64(m.log.GetLength()) / m.services.Settings.Budget.Rate * float64(time.Second)))
 	}
 	m.setRole(id, role)

@@ -49,7 +49,12 @@ func (m *Mover) GetSpare() wire.MemberID { return m.spare.id }
 func (m *Mover) NoteFailover(failed wire.MemberID) { m.spare.former = failed }
 
 // ContinueFrom takes over the result of NoteFailover from the Mover of the previous epoch.
-func (m *Mover) ContinueFrom(previous *Mover) { m.spare.former = previous.spare.former }
+func (m *Mover) ContinueFrom(previous *Mover) {
+	if move := previous.move; move.Reason == planner.ReasonStandby && move.Replaced != 0 {
+		m.spare.refusers = []wire.MemberID{move.Replaced}
+	}
+	m.spare.former = previous.spare.former
+}
 
 // FindStandby returns the voter that is no buddy, or nil.
 func (m *Mover) FindStandby() *replica.Progress {
@@ -93,6 +98,10 @@ func (m *Mover) findSharedRack() (shared, other string, exists bool) {
 	return first, own, first == second
 }
 
+func (m *Mover) areVotersOnOneRack() bool {
+	return !slices.ContainsFunc(m.record.Buddies, func(id wire.MemberID) bool { return m.getRack(id) != m.services.Settings.Self.Rack })
+}
+
 func (m *Mover) getRack(id wire.MemberID) string { return m.services.Peers.GetPeer(id).Member.Rack }
 
 // hasFormerReturned forgets the former member once the standby has the blocks, or that member no longer has.
@@ -121,6 +130,10 @@ func (m *Mover) findSpareNeed() (need SpareNeed, excludedRacks []string) {
 		return SpareForVote, nil
 	}
 	shared, other, isShared := m.findSharedRack()
+	// No other rack admits the blocks of a buddy, but one may have memory for the log.
+	if m.areVotersOnOneRack() && m.HasFailedRecently() && m.FindStandby() != nil && m.services.Planner.HasPartnerOutside([]string{shared}, m.spare.refusers) {
+		return SpareForRack, []string{shared}
+	}
 	if !isShared || (m.spare.id == 0 && !m.log.IsRunning()) {
 		return SpareUnneeded, nil
 	}
@@ -220,7 +233,7 @@ func (m *Mover) isSpareReady(spare *replica.Progress) bool {
 		return false
 	}
 	standby := m.FindStandby()
-	return standby == nil || m.needsVoter() || m.followers.HasAllAvailable(spare) || !m.followers.IsComplete(standby)
+	return standby == nil || m.needsVoter() || m.areVotersOnOneRack() || m.followers.HasAllAvailable(spare) || !m.followers.IsComplete(standby)
 }
 
 // awaitsSpare reports whether the third voter after the move in progress is about to get its replacement.

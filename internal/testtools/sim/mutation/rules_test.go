@@ -97,7 +97,7 @@ var mutations = []mutation{
 		{"node/session/mover/spare.go", "len(m.record.Buddies) == 1 || ", ""},
 	}},
 	{"rule 24: a standby's log is evicted", detector{"testtools/sim", "TestFailoversEvictNoLastLog"}, []edit{
-		{"node/session/accounts.go", "!s.isDependent() // rule 24", "!s.isChanging()"},
+		{"node/session/accounts.go", "!s.isDependent() && (f == nil || f.GetAssignment().IsLogOnly) // rule 24", "!s.isChanging()"},
 	}},
 	{"rule 24: a standby resigns like a spare", detector{"testtools/sim", "TestFailoversEvictNoLastLog"}, []edit{
 		{"node/session/follower.go", "if !s.isDependent() && !s.renewRole(owner) { // rule 24", "if s.role != wire.RoleBuddy && !s.isChanging() && !s.renewRole(owner) {"},
