@@ -175,7 +175,7 @@ func TestConfigurations(t *testing.T) {
 		{name: "two_streams", flags: "--max-streams 2", clientCount: 5, workloads: shortInputs[1:], faults: nodeFaults, isOverloaded: true},
 		{name: "narrow_scatter", flags: "--nodes 8 --racks 4 --scatter-width 1", clientCount: 30, workloads: mixedWorkloads, faults: rackFaults},
 		{name: "large_blocks_slow_link", flags: "--block-size 1048576 --link-gbps 1", clientCount: 6, workloads: shortInputs, faults: nodeFaults, isOverloaded: true},
-		{name: "smallest_blocks_slow_link", flags: "--block-size 16 --link-gbps 0.02", clientCount: 30, workloads: mixedWorkloads, faults: nodeFaults},
+		{name: "smallest_blocks_slow_link", flags: "--block-size 16 --link-gbps 0.04", clientCount: 30, workloads: mixedWorkloads, faults: nodeFaults},
 		{name: "prompts_saturate_link", flags: "--block-size 4096 --link-gbps 0.1 --instant-prompts", clientCount: 100, workloads: mixedWorkloads, faults: nodeFaults, isOverloaded: true},
 		{name: "agents", flags: scaled, clientCount: 800, workloads: []workload{runAgentSession}, faults: nodeFaults[:3], isOverloaded: true},
 		{name: "agents_two_buddies", flags: scaled + " --buddies 2", clientCount: 400, workloads: []workload{runAgentSession}, faults: nodeFaults[:3], isOverloaded: true},

@@ -14,6 +14,9 @@ func (p *Planner) planMemoryMove(session *Session) Move {
 		return Move{}
 	}
 	move := Move{UID: session.UID, Reason: ReasonMemory, Replaced: session.findBuddy(lacksMemory), Priority: wire.AdmissionRepair}
+	if move.Replaced != 0 && session.awaitsThirdVoter() {
+		return Move{}
+	}
 	if move.Replaced != 0 {
 		move.Target = p.selectReplacement(session, move)
 	} else if session.IsNodeMemoryExceeded && !session.IsNodeMoving && session.Evacuation == "" {

@@ -201,8 +201,7 @@ func (p *Planner) findNeededReplacement(session *Session) Move {
 		move.Reason = ReasonCompleteCopy
 		move.Replaced = repairing
 		move.Target = session.Standby.ID
-	case len(session.Buddies) == 1 && session.Standby.ID == 0 && session.Spare.ID != 0:
-		// The third voter would have to wait for the blocks of any further move.
+	case session.awaitsThirdVoter() && session.Spare.ID != 0:
 	case delayed != 0 && (session.IsStarting || session.Standby.IsComplete):
 		// A stream only slows down, which is not worth the copy of its context.
 		move.Reason = ReasonUnhealthy

@@ -40,6 +40,12 @@ func (p *Planner) HasPartnerOutside(racks []string, excluded []wire.MemberID) bo
 	})
 }
 
+// awaitsThirdVoter reports whether the session has two voters and can expect a third, which would
+// have to wait for the blocks of any other move.
+func (s *Session) awaitsThirdVoter() bool {
+	return len(s.Buddies) == 1 && s.Standby.ID == 0 && !s.HasNoSpare
+}
+
 // PlanStandbyMove returns the move that adds, replaces or drops the third voter, or the zero value.
 func (p *Planner) PlanStandbyMove(session *Session) Move {
 	move := Move{UID: session.UID, Reason: ReasonStandby, Target: session.Buddies[0].ID, Priority: wire.AdmissionRepair}

@@ -47,3 +47,13 @@ func TestListNextBuddies(t *testing.T) {
 		}
 	}
 }
+
+// TestThirdVoterPrecedesMemoryMove has a buddy without memory, whose replacement needs all blocks.
+func TestThirdVoterPrecedesMemoryMove(t *testing.T) {
+	for _, searchFails := range []bool{false, true} {
+		session := Session{Streams: 1, Buddies: []Copy{{ID: 1, IsSuspended: true}}, HasNoSpare: searchFails}
+		if move, _ := newFixture(1, "bcde").PlanMove(&session); (move.Reason == ReasonMemory) != searchFails {
+			t.Errorf("with HasNoSpare %t, the move is %+v", searchFails, move)
+		}
+	}
+}
