@@ -29,9 +29,14 @@ list_packages() {
 	list_real_time_packages | grep -v '/test$'
 }
 
+# compute_package_timeout prints about twice the time of the slowest package, so that a hang delays little else.
+compute_package_timeout() {
+	echo $((2 + 30 / $(count_cores)))m
+}
+
 # The tests of one package can run whole clusters, but most of them wait.
 test_packages() {
-	go test -count=1 -parallel "$(count_cores)" -p $((($(count_cores) + 1) / 2)) "$@"
+	go test -count=1 -timeout "$(compute_package_timeout)" -parallel "$(count_cores)" -p $((($(count_cores) + 1) / 2)) "$@"
 }
 
 test_module() {
@@ -54,7 +59,7 @@ check_vllm_build() {
 
 # This is the test command of README.md, which must stay quick on two cores.
 check_quick() {
-	GOFLAGS="${GOFLAGS/ -tags=long/} -count=1" taskset --cpu-list "$(list_cores | head -n 2 | paste -s -d ,)" go test ./...
+	GOFLAGS="${GOFLAGS/ -tags=long/} -count=1 -timeout=5m" taskset --cpu-list "$(list_cores | head -n 2 | paste -s -d ,)" go test ./...
 }
 
 check_test() {
@@ -62,7 +67,8 @@ check_test() {
 }
 
 check_faults() {
-	go test ./test -count=1 -parallel $(($(count_cores) < 8 ? 2 * $(count_cores) : 16))
+	# The default of two scenarios for each core leaves no slack.
+	go test ./test -count=1 -timeout "$(compute_package_timeout)" -parallel $(($(count_cores) < 12 ? $(count_cores) * 5 / 4 : 16))
 }
 
 check_simulator() {
@@ -104,7 +110,7 @@ check_race() {
 	# if all of its tests start at once.
 	local coordinator=internal/directory/coordinator
 	CGO_ENABLED=1 test_packages -race -short $(list_packages | grep -v "/$coordinator$")
-	CGO_ENABLED=1 go test -count=1 -race -short -parallel 6 "./$coordinator"
+	CGO_ENABLED=1 go test -count=1 -race -short -timeout "$(compute_package_timeout)" -parallel 6 "./$coordinator"
 }
 
 check_mutation() {
