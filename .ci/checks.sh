@@ -31,7 +31,7 @@ list_packages() {
 
 # compute_package_timeout prints about twice the time of the slowest package, so that a hang delays little else.
 compute_package_timeout() {
-	echo $((2 + 30 / $(count_cores)))m
+	echo $((5 + 15 / $(count_cores)))m
 }
 
 # The tests of one package can run whole clusters, but most of them wait.
