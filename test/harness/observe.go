@@ -97,7 +97,10 @@ func (s *Scenario) ListOtherNodes(excluded ...*cluster.Member) []*cluster.Member
 // during the scenario.
 func (s *Scenario) ListFailovers() (failovers []history.Failover) {
 	s.T.Helper()
-	causes := []telemetry.Cause{telemetry.CauseOwnerCrashed, telemetry.CauseOwnerSilent, telemetry.CauseBuddyCrashed, telemetry.CauseBuddySilent, telemetry.CauseEngineStuck}
+	causes := []telemetry.Cause{
+		telemetry.CauseOwnerCrashed, telemetry.CauseOwnerSilent, telemetry.CauseBuddyCrashed, telemetry.CauseBuddySilent,
+		telemetry.CauseStandbyCrashed, telemetry.CauseStandbySilent, telemetry.CauseEngineStuck,
+	}
 	for _, line := range s.listLogLines("session reconfigured") {
 		if slices.Contains(causes, line.Cause) {
 			failovers = append(failovers, history.Failover{
