@@ -26,14 +26,10 @@ func compareTurns(a, b *Context) int {
 	return cmp.Or(cmp.Compare(a.getRank(), b.getRank()), cmp.Compare(a.uid, b.uid))
 }
 
-// listPinnedTurns returns the running turns that have their memory.
-func (m *Manager) listPinnedTurns() []*Context {
-	return slices.DeleteFunc(slices.Collect(m.active), func(c *Context) bool { return !c.log.IsRunning() || !c.isNeeded() })
-}
-
 // selectTurn returns the running turn to suspend, or nil.
 func (m *Manager) selectTurn() *Context {
-	if turns := m.listPinnedTurns(); len(turns) > 0 {
+	turns := slices.DeleteFunc(slices.Collect(m.active), func(c *Context) bool { return !c.log.IsRunning() || !c.isNeeded() })
+	if len(turns) > 0 {
 		return slices.MaxFunc(turns, compareTurns)
 	}
 	return nil
@@ -45,8 +41,9 @@ func (m *Manager) canResume(c *Context) bool {
 	if isFree := m.ledger.GetReservedBytes() <= freeBytes; isFree || c.session.GetRole() != wire.RoleOwner {
 		return isFree
 	}
-	for _, other := range m.listPinnedTurns() {
-		if compareTurns(other, c) < 0 {
+	for other := range m.active {
+		// A turn that is being admitted has its memory, but cannot be suspended.
+		if other.isNeeded() && (!other.log.IsRunning() || compareTurns(other, c) < 0) {
 			freeBytes -= other.getTurnBytes() + other.usage.DuplicateBytes
 		}
 	}

@@ -75,11 +75,12 @@ func TestSeeds(t *testing.T) {
 // connections, a tiny memory limit, large relayed requests, an erasure during a handover,
 // a turn beside an input that breaks every engine, a read of an unanswered turn, an unannounced drain,
 // a proposed log that needed the memory of a log with a vote, a repair from an unhealthy buddy,
-// a suspect input behind a paced turn, a standby's proposals for an ended session, and endless moves.
+// a suspect input behind a paced turn, a standby's proposals for an ended session, endless moves,
+// and a suspended turn that kept resuming beside one that was being admitted.
 func TestRegressionSeeds(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	for _, seed := range []uint64{40002216, 40042790, 6378, 50126, 353061, 490132, 573142, 629420, 691567, 696678, 938805, 89845, 250649, 333373, 337771, 508244, 743119, 660897, 809568, 321762, 355788, 471135, 13807, 161241, 45114, 220394, 631968, 672758, 774925, 70052467, 70066584, 810118, 813118, 20107507, 8298, 42792, 49568, 76218, 125021, 11631, 103635, 600067937, 700057059, 700177403, 700051827, 700126819, 700106097, 810013275, 20250377, 40043858, 79942, 700157395, 137349, 700065852} {
+	for _, seed := range []uint64{40002216, 40042790, 6378, 50126, 353061, 490132, 573142, 629420, 691567, 696678, 938805, 89845, 250649, 333373, 337771, 508244, 743119, 660897, 809568, 321762, 355788, 471135, 13807, 161241, 45114, 220394, 631968, 672758, 774925, 70052467, 70066584, 810118, 813118, 20107507, 8298, 42792, 49568, 76218, 125021, 11631, 103635, 600067937, 700057059, 700177403, 700051827, 700126819, 700106097, 810013275, 20250377, 40043858, 79942, 700157395, 137349, 700065852, 910101702} {
 		result := Run(seed, nil)
 		if result.Violation != nil {
 			t.Errorf("-trace-seed %d (%s): %v", seed, result.Scenario, result.Violation)
