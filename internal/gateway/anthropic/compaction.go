@@ -84,7 +84,7 @@ func (f compactingFormat) StartAnswer(header http.Header, summary *completion.Ou
 	f.summary = summary
 	parsed := f.parsed
 	if text := summary.GetSummary(); text != "" {
-		parsed.items = completion.ReplaceWithSummary(parsed.items, text)
+		parsed.items = parsed.options.ReplaceWithSummary(parsed.items, text)
 	}
 	plan, operation, err := f.conversation.PlanTurn(parsed.items)
 	if err != nil {

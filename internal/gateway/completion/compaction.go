@@ -25,7 +25,8 @@ func NewSummaryItem(summary string, replacesUserMessages bool) Item {
 }
 
 // ReplaceWithSummary returns the instructions among items, and then summary.
-func ReplaceWithSummary(items []Item, summary string) []Item {
+func (o *Options) ReplaceWithSummary(items []Item, summary string) []Item {
+	o.tools.compacted = listLastDefinitions(items, func(item *Item) []Tool { return item.Tools })
 	return RemoveSummarizedItems(append(items, NewSummaryItem(summary, true)))
 }
 

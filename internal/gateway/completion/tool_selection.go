@@ -44,7 +44,7 @@ func (p *Plan) selectTools() *api.Error {
 		s.selectTool(tool)
 	}
 	if len(s.selected) == 0 { // No call could load the other tools.
-		for _, tool := range s.known {
+		for _, tool := range slices.Concat(s.known[:len(p.tools.declared)], p.tools.compacted) {
 			s.selectTool(tool)
 		}
 	}

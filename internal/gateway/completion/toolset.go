@@ -11,7 +11,10 @@ import (
 
 // toolSet holds the tools that a request declares, and its choice among them.
 type toolSet struct {
-	declared []Tool
+	// compacted holds the tools of the items that this request's own compaction has replaced. They
+	// stay callable if no other tool remains, unlike those of earlier summaries.
+	compacted []Tool
+	declared  []Tool
 	// unloaded holds, for a name or a namespace, the indexes of the deferred tools that RestoreTools may
 	// yet load. isLoaded reports for each declared tool whether it has done so.
 	unloaded map[ToolReference][]int

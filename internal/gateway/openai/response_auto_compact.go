@@ -56,7 +56,7 @@ func (f compactingFormat) FindSummary() (*completion.Output, *api.Error) {
 func (f compactingFormat) StartAnswer(header http.Header, summary *completion.Output) (*completion.Turn, *completion.Plan, *api.Error) {
 	if text := summary.GetSummary(); text != "" {
 		r := f.parsed
-		r.items = completion.ReplaceWithSummary(r.items, text)
+		r.items = r.options.ReplaceWithSummary(r.items, text)
 		r.saved.metadata.StartsWithSummary, r.saved.summary = true, text
 	}
 	turn, err := f.handlers.startResponse(header, f.request, f.parsed)
