@@ -2,14 +2,16 @@
 
 Each entry records one design decision or measurement, with its options, numbers and mistakes. An entry describes the code of its time. [Architecture](../docs/architecture.md) describes the present. An entry that is marked as replaced names its successor at its top.
 
-Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign.md](core-redesign.md). The *first core* is the node of commit 4db5984, which the last of these replaced. The *starting design* is the plan that preceded the code. It is not in the repository, so each entry states the part from which it departs.
+Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md](core-redesign.md) and [three-voters.md](three-voters.md). The *first core* is the node of commit 4db5984, which the redesign replaced. The *starting design* is the plan that preceded the code. It is not in the repository, so each entry states the part from which it departs.
 
 ## Replication and repair
 
+- [Three voters](three-voters.md)
+- [A drain secures the logs first](log-first-drain.md)
 - [What the fixes cost on Dense](cost-of-fixes.md)
 - [Rebuilding the node around one review](core-redesign.md)
 - [Splitting the node's state machine](session-split.md)
-- [A voting standby](voting-standby.md)
+- [A voting standby](voting-standby.md) (replaced)
 - [One queue for background work](background-queue.md)
 - [The order and pace of repair](repair-order.md)
 - [Copies that cause failovers](copy-congestion.md)
@@ -45,6 +47,8 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 
 ## Placement, admission and caching
 
+- [A failover needs only the log's memory](log-memory.md)
+- [Separating caches by a salt](cache-salt.md)
 - [Finding the nodes that hold a prefix](prefix-lookup.md)
 - [A disk for evicted blocks](disk-cache.md)
 - [Placement and admission](placement.md) (partly replaced)
@@ -57,6 +61,8 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 
 ## Engines
 
+- [The token rate of a real engine](engine-token-rate.md)
+- [Raw text completions](raw-text-completions.md)
 - [The engine protocol](engine-protocol.md)
 - [The vLLM adapter](vllm-adapter.md)
 - [Reserving an engine's cache and restore time](engine-cache.md)
@@ -67,6 +73,9 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 
 ## APIs and tenants
 
+- [Billing the committed log](billing-the-log.md)
+- [The gateway normalizes conversations and validates requests once](normalized-conversations.md)
+- [Resuming a stored response](resuming-responses.md)
 - [APIs for agents: whole conversations, typed output and a lazy parser](agent-apis.md)
 - [Applying, announcing or refusing each part of an agent's request](agent-inputs.md)
 - [The OpenAI-compatible API](openai-api.md) (partly replaced)
@@ -74,11 +83,12 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [Refusing guessable API keys](api-keys.md)
 - [Cluster-wide quotas](quotas.md)
 - [One tenant must not stop a gateway's other tenants](tenant-isolation.md)
-- [Who writes a turn's usage record](usage-records.md) (partly replaced)
-- [One turn and one bill for each request](billing-once.md)
+- [Who writes a turn's usage record](usage-records.md) (replaced)
+- [One turn and one bill for each request](billing-once.md) (partly replaced)
 
 ## Cells and etcd
 
+- [Swaps wait after a restart of etcd's quorum](hold-swaps-after-restart.md)
 - [Cells](cells.md)
 - [The etcd client](etcd-client.md)
 - [A rack's swaps, and overload](etcd-rack-burst.md)
@@ -91,6 +101,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 
 ## CPU, memory and network cost
 
+- [Work in the state machines that grows with a log or a table](bounded-state-machines.md)
 - [CPU per token](cpu-per-token.md) (partly replaced)
 - [Cost of the new core](cost.md) (partly replaced)
 - [Frames and wake-ups](wake-ups.md)
@@ -117,6 +128,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 
 ## Tests
 
+- [The time of CI](ci-time.md)
 - [The deterministic simulator](simulator.md)
 - [One simulator for seeds and for the fleet](one-simulator.md)
 - [Rare faults of billing and liveness](rare-seeds.md)
@@ -221,7 +233,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md) and [core-redesign
 - [A long request that got only an error was billed](bug-long-undelivered-turn-billed.md)
 - [A longer path counted as an overload](bug-longer-path-refuses-sessions.md)
 - [Two crashes just after a turn lost the session](bug-loss-after-done.md)
-- [A lossy rack can keep a session (open)](bug-lossy-rack-keeps-session.md)
+- [A lossy rack can keep a session](bug-lossy-rack-keeps-session.md)
 - [A cell that was lost while it joined could not be removed](bug-lost-cell-cannot-be-removed.md)
 - [A lost cell's turns had no usage record](bug-lost-cell-is-not-billed.md)
 - [The status was healthy after a lost cell's streams had failed](bug-lost-cell-reports-healthy.md)
