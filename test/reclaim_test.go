@@ -18,7 +18,7 @@ func TestReclaim(t *testing.T) {
 	}
 	runForBuddyCounts(t, []int{1}, config, func(suite *harness.Suite) {
 		suite.Run("half_of_the_nodes", func(s *harness.Scenario) {
-			const concurrency = 128
+			const concurrency = 32 // which the links of half of the nodes admit
 			idleSessions := s.NewSessions(len(s.Nodes) * selectByMode(100, 5000))
 			s.RunTurns(idleSessions, concurrency, 1, 1)
 			_, turns := s.StartStreams(2*len(s.Nodes), 6000, harness.EndlessTurn)
