@@ -17,7 +17,8 @@ type ending struct {
 func (s *Session) serveDelete(c *call.Call) {
 	o := s.owner
 	o.hasServedOnlyCreation = false
-	if s.change != nil && s.change.Kind == reconfig.KindDeletion {
+	// A read can still start the unclaimed turn of a session whose deletion has begun, so that turn must end first.
+	if s.change != nil && s.change.Kind == reconfig.KindDeletion && !s.log.IsRunning() {
 		s.change.calls = append(s.change.calls, c)
 		return
 	}
@@ -28,6 +29,7 @@ func (s *Session) serveDelete(c *call.Call) {
 		c.SendRetry(s.record)
 		return
 	}
+	o.redirectPendingTurn() // It would start after the last done entry.
 	if s.log.IsRunning() {
 		o.cancelForClient(c.Request)
 	}

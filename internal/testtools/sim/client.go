@@ -279,12 +279,14 @@ func (c *clientCall) HandleError(code wire.Code, message string) {
 	w := c.world
 	w.writeTrace("client-%d gets error %s", c.index, code)
 	w.counts["stream error "+string(code)]++
+	// After a jump of its clock, a gateway cannot tell a client's erase from an expiry.
+	mayHaveExpired := code == wire.CodeSessionUnavailable && w.faults.clockJumps >= wire.MinReaderWait
 	switch {
 	case c.hasEnded || c.history == nil:
 		w.failCheck("call order", "client-%d gets error %s outside its stream", c.index, code)
 	case code == wire.CodeSessionUnavailable && w.canExceedPause():
 		c.retryCall()
-	case code == wire.CodeSessionDeleted && c.history.epochs[c.history.record.Epoch].findStarted().findTurn(c.cursor).isErased():
+	case (code == wire.CodeSessionDeleted || mayHaveExpired) && c.history.epochs[c.history.record.Epoch].findStarted().findTurn(c.cursor).isErased():
 		c.hasEnded = true
 	case w.isLive(c.history.record.UID):
 		w.failCheck("wrong error "+string(code), "client-%d: %s", c.index, message)

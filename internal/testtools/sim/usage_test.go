@@ -66,6 +66,19 @@ func findLastDone(w *world, call *clientCall) wire.Done {
 	return entry.Done
 }
 
+// countReceivedTokens returns how many of the events that call has received are tokens.
+func countReceivedTokens(call *clientCall) (tokenCount int) {
+	for _, encoded := range call.history.released.events[call.turnAfter:call.cursor] {
+		var entry wire.Entry
+		_, err := entry.Decode(encoded)
+		requireNoError(err)
+		if entry.Kind == wire.EntryToken {
+			tokenCount++
+		}
+	}
+	return tokenCount
+}
+
 // stallContinuation pauses the owner and buddy of a conversation's session, and with stallsStandby
 // its standby. It returns the call of the second turn, which starts during that pause.
 func stallContinuation(w *world, lifetime wire.Lifetime, stallsStandby bool) *clientCall {
@@ -234,6 +247,30 @@ func TestBillSurvivesItsOwner(t *testing.T) {
 	}
 }
 
+// TestDeleteStartsNoPendingTurn sends a delete while a turn waits for a paused buddy's reservation.
+// The owner is cut off from the directory, so the deletion does not seal the session at once.
+func TestDeleteStartsNoPendingTurn(t *testing.T) {
+	t.Parallel()
+	for pause := time.Millisecond; pause < 200*time.Millisecond; pause *= 2 {
+		runUsageScript(t, func(w *world) {
+			first := w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 2})
+			w.runFor(time.Second)
+			w.directory.faults = append(w.directory.faults, directoryFault{memberName: getOwnerNode(w).member.Name, end: w.now + 5*time.Second})
+			w.runFor(4 * time.Second)
+			w.processes[w.directory.records["key"].Buddies[0]].pauseFor(pause)
+			second := w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationTurn, Key: "key", After: first.cursor, MaxTokens: 4000})
+			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationDelete, Key: "key"})
+			w.runFor(5 * time.Second)
+			if !first.history.wasDeleted {
+				w.failCheck("usage", "with pause %v, the session exists 5s after its delete", pause)
+			}
+			if records := w.listUsageRecords(); second.history != nil && countReceivedTokens(second) > 0 && len(records) != 2 {
+				w.failCheck("usage", "with pause %v, two turns with delivered tokens have the records %+v, expected 2", pause, records)
+			}
+		})
+	}
+}
+
 // TestInputThatFailsEnginesLateIsBilled keeps a tenant from ending its turn by a fault of its own.
 func TestInputThatFailsEnginesLateIsBilled(t *testing.T) {
 	t.Parallel()
@@ -252,8 +289,9 @@ func TestInputThatFailsEnginesLateIsBilled(t *testing.T) {
 			if failure := w.directory.records["key"].Failure; failure != wire.CodeRestoreFailed || len(records) != expectedCount {
 				w.failCheck("usage", "the failure is %q and the records are %+v, expected restore_failed and %d", failure, records, expectedCount)
 			}
-			if len(records) > 0 && (records[0].Cause != telemetry.Cause(wire.CodeRestoreFailed) || records[0].Turn.Done.OutputTokens < int(call.cursor)) {
-				w.failCheck("usage", "a client with %d tokens is billed %+v, with cause %q", call.cursor, records[0].Turn.Done, records[0].Cause)
+			tokenCount := countReceivedTokens(call)
+			if len(records) > 0 && (records[0].Cause != telemetry.Cause(wire.CodeRestoreFailed) || records[0].Turn.Done.OutputTokens < tokenCount) {
+				w.failCheck("usage", "a client with %d tokens is billed %+v, with cause %q", tokenCount, records[0].Turn.Done, records[0].Cause)
 			}
 		})
 	}
