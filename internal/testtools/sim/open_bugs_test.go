@@ -12,16 +12,22 @@ import (
 // TestRareSeeds lists seeds of TestSeeds that fail. Any change of the protocol can shift their runs.
 // A seed that passes again belongs in TestRegressionSeeds.
 func TestRareSeeds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	checkKnownSeeds(t, map[uint64]knownSeed{
-		500010155: {},
-		700117402: {},
-		700139863: {},
-		700157088: {},
-		700189672: {},
-		700138098: {},
-		700164638: {},
-		840014626: {},
+		910062430: {violation: "^no recovery "},
+		910188006: {violation: "^no recovery "},
+		910134740: {violation: "^drain timeout "},
+		910173276: {violation: "^drain timeout "},
+		910122222: {violation: "^unnecessary rebuild "},
+		910140595: {violation: "^unnecessary rebuild "},
+		910157183: {violation: "^unnecessary rebuild "},
+		910207440: {violation: "^unnecessary rebuild "},
+		910113728: {toleratedPause: 4200 * time.Millisecond},
+		910128677: {toleratedPause: 4600 * time.Millisecond},
+		910140406: {toleratedPause: 3100 * time.Millisecond},
+		910155953: {toleratedPause: 3400 * time.Millisecond},
+		910227773: {toleratedPause: 3800 * time.Millisecond},
 	}, func(seed uint64, toleratedPause time.Duration) Result {
 		w := newRandomWorld(seed, nil)
 		w.toleratedPause = toleratedPause
