@@ -1,5 +1,7 @@
 # A voting standby
 
+Replaced by [three-voters.md](three-voters.md).
+
 The first version is d795148. [background-queue.md](background-queue.md) has the queue that came with it.
 
 ## Problem
