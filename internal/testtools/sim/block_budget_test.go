@@ -150,6 +150,10 @@ func TestFullLinkKeepsPauses(t *testing.T) {
 		365: {},
 		394: {},
 		498: {},
+		107: {toleratedPause: 4100 * time.Millisecond},
+		584: {toleratedPause: 20 * time.Second},
+		110: {violation: "^drain timeout "},
+		781: {violation: "^link budget "},
 	}, func(seed uint64, toleratedPause time.Duration) Result {
 		w := newFullLinkWorld(seed)
 		w.isRandom, w.toleratedPause = true, toleratedPause

@@ -23,6 +23,7 @@ func TestRareSeeds(t *testing.T) {
 		910140595: {violation: "^unnecessary rebuild "},
 		910157183: {violation: "^unnecessary rebuild "},
 		910207440: {violation: "^unnecessary rebuild "},
+		910242418: {violation: "^link budget "},
 		910113728: {toleratedPause: 4200 * time.Millisecond},
 		910128677: {toleratedPause: 4600 * time.Millisecond},
 		910140406: {toleratedPause: 3100 * time.Millisecond},
