@@ -72,6 +72,15 @@ func TestFaultsAreMeasuredAndReportsMerge(t *testing.T) {
 	}
 }
 
+func TestStreamsSurviveCrashOfOwnerAndBuddy(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	result := runBench(t, smallCluster+"--nodes 5 --racks 5 --model fake-random --fault pair-kill --faults 1 --baseline 1s --max-pause 3s")
+	if len(result.Faults) != 1 || len(result.Faults[0].Victims) != 2 {
+		t.Fatalf("the faults are %+v, expected one with two victims", result.Faults)
+	}
+}
+
 func TestOpenAIStreamsVerify(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()

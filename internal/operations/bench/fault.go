@@ -33,8 +33,8 @@ var faultTypes = map[string]faultType{
 	"pause":           {report.RoleNode, syscall.SIGSTOP, (*fault).signalProcess},
 	"rack-kill":       {report.RoleNode, syscall.SIGKILL, (*fault).signalRack},
 	"rack-pause":      {report.RoleNode, syscall.SIGSTOP, (*fault).signalRack},
+	"pair-kill":       {report.RoleNode, syscall.SIGKILL, (*fault).signalOwnerAndBuddy},
 	"successor-kill":  {report.RoleNode, syscall.SIGKILL, (*fault).signalOwnerAndSuccessor},
-	"pair-kill":       {report.RoleNode, syscall.SIGKILL, (*fault).signalPair},
 	"double-kill":     {report.RoleNode, syscall.SIGKILL, (*fault).signalTwoNodes},
 	"drain":           {report.RoleNode, syscall.SIGTERM, (*fault).drainNode},
 	"rolling-restart": {report.RoleNode, syscall.SIGTERM, (*fault).restartAllNodes},
@@ -83,6 +83,20 @@ func (f *fault) signalGateway(ctx context.Context, target *member) error {
 	return f.restoreVictims(ctx)
 }
 
+// signalOwnerAndBuddy signals owner, and at once the buddy of the most of its running turns.
+func (f *fault) signalOwnerAndBuddy(ctx context.Context, owner *member) error {
+	turnCounts, err := countTurnsByBuddy(ctx, f.monitor.httpClient, owner.AdminURL)
+	if err != nil {
+		return err
+	}
+	buddy, err := f.monitor.selectMember(f.role, func(node *member) float64 { return turnCounts[node.Name] })
+	if err != nil || turnCounts[buddy.Name] == 0 {
+		return cmp.Or(err, fmt.Errorf("%s owns no running turn", owner.Name))
+	}
+	f.result.Time = time.Now()
+	return cmp.Or(f.signalProcess(ctx, owner), f.signalProcess(ctx, buddy))
+}
+
 // signalOwnerAndSuccessor ends with the node that has taken over the most streams.
 func (f *fault) signalOwnerAndSuccessor(ctx context.Context, owner *member) error {
 	streamsBefore := map[*member]float64{}
@@ -95,20 +109,6 @@ func (f *fault) signalOwnerAndSuccessor(ctx context.Context, owner *member) erro
 // signalTwoNodes ends with the node that owns the most sessions under repair.
 func (f *fault) signalTwoNodes(ctx context.Context, first *member) error {
 	return f.signalTwice(ctx, first, func(node *member) float64 { return node.latest.values[metricRepairing] })
-}
-
-// signalPair also signals the busiest node of another rack, which is the buddy of some of the owner's streams.
-func (f *fault) signalPair(ctx context.Context, owner *member) error {
-	buddy, err := f.monitor.selectMember(f.role, func(node *member) float64 {
-		if node.Rack == owner.Rack {
-			return -1
-		}
-		return node.countStreams()
-	})
-	if err != nil {
-		return err
-	}
-	return cmp.Or(f.signalProcess(ctx, owner), f.signalProcess(ctx, buddy))
 }
 
 // signalTwice signals first and, after Config.FaultDelay, the node with the highest score.

@@ -119,7 +119,7 @@ func (f *fault) measureRecovery(ctx context.Context) error {
 		return err
 	}
 
-	signalledAt := start.Add(f.result.LastSignal.ToDuration())
+	signalledAt := f.result.Time.Add(f.result.LastSignal.ToDuration())
 	isDetected := func() bool {
 		return f.result.Exit > 0 || f.monitor.lastFailoverAt.After(signalledAt) || time.Since(signalledAt) > detectionTime
 	}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"math"
 	"net/http"
@@ -67,25 +68,58 @@ type sample struct {
 	protectionDelay      report.Buckets
 }
 
-func fetchSample(ctx context.Context, httpClient *http.Client, adminURL string) (sample, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(adminURL, "/")+"/metrics", nil)
+// fetchAdminPath returns a response with the status 200, whose body the caller must close.
+func fetchAdminPath(ctx context.Context, httpClient *http.Client, adminURL, path string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(adminURL, "/")+path, nil)
 	if err != nil {
-		return sample{}, err
+		return nil, err
 	}
-	start := time.Now()
 	response, err := httpClient.Do(request)
+	if err == nil && response.StatusCode != http.StatusOK {
+		response.Body.Close()
+		return nil, fmt.Errorf("GET %s: %s", request.URL, response.Status)
+	}
+	return response, err
+}
+
+// countTurnsByBuddy counts the running turns that the node at adminURL owns, by the name of their first buddy.
+func countTurnsByBuddy(ctx context.Context, httpClient *http.Client, adminURL string) (map[string]float64, error) {
+	response, err := fetchAdminPath(ctx, httpClient, adminURL, "/v1/sessions")
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	// Importing overview.SessionList would make the module baselines depend on the node and etcd.
+	var list struct {
+		Sessions []struct {
+			IsOwner, Generating bool
+			Buddies             []string
+		}
+	}
+	if err := json.NewDecoder(response.Body).Decode(&list); err != nil {
+		return nil, fmt.Errorf("GET %s: %w", response.Request.URL, err)
+	}
+	turnCounts := map[string]float64{}
+	for _, summary := range list.Sessions {
+		if summary.IsOwner && summary.Generating && len(summary.Buddies) > 0 {
+			turnCounts[summary.Buddies[0]]++
+		}
+	}
+	return turnCounts, nil
+}
+
+func fetchSample(ctx context.Context, httpClient *http.Client, adminURL string) (sample, error) {
+	start := time.Now()
+	response, err := fetchAdminPath(ctx, httpClient, adminURL, "/metrics")
 	if err != nil {
 		return sample{}, err
 	}
 	defer response.Body.Close()
 	latency := time.Since(start)
-	if response.StatusCode != http.StatusOK {
-		return sample{}, fmt.Errorf("GET %s: %s", request.URL, response.Status)
-	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(http.MaxBytesReader(nil, response.Body, maxMetricsSize))
 	if err != nil {
-		return sample{}, fmt.Errorf("GET %s: %w", request.URL, err)
+		return sample{}, fmt.Errorf("GET %s: %w", response.Request.URL, err)
 	}
 	s := sample{time: start.Add(latency / 2), latency: latency, values: map[string]float64{}, failoversByPeer: map[string]int64{}, crashFailoversByPeer: map[string]int64{}}
 	for name, family := range families {

@@ -39,8 +39,8 @@ Faults, each followed by a recovery and the restart of its targets:
   kill, pause, drain     SIGKILL, SIGSTOP or SIGTERM to the node with the most streams
   group-kill             SIGKILL to that node's process group
   rack-kill, rack-pause  SIGKILL or SIGSTOP to every node in its rack
+  pair-kill              kill that node and the buddy of most of its streams at once
   successor-kill         kill, then kill the node that took over the most streams
-  pair-kill              SIGKILL to that node and one of another rack, at once
   double-kill            kill, then kill the node with the most sessions under repair
   rolling-restart        drain each node, once the previous one is ready again
   gateway-kill           SIGKILL to the gateway with the most streams
