@@ -171,8 +171,13 @@ func runDeleteAndReuse(w *worker) {
 	s := w.newSession()
 	u := s.startTurn(w.generateInput(100), 1000)
 	w.sleepUpTo(500 * time.Millisecond)
+	start, outcomes := time.Now(), []string{"session_deleted", "not_found", "length"}
 	s.deleteSession()
-	u.expectOutcome("session_deleted", "not_found", "length")
+	// A delete first cancels the turn. If a change of epoch then delays the deletion, the reader gets that done event.
+	if w.cluster.hasOutageSince(start) {
+		outcomes = append(outcomes, "cancelled")
+	}
+	u.expectOutcome(outcomes...)
 	successor := w.newSession()
 	successor.id = s.id
 	successor.runTurn(w.generateInput(100), 10)

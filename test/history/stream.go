@@ -16,6 +16,8 @@ type sessionView struct {
 	turns   map[uint64]Request
 	cancels map[uint64]bool
 	events  map[uint64]Event
+	// mayEndCancelled reports a delete, which first cancels the last turn, and a fault that can delay the deletion.
+	mayEndCancelled bool
 }
 
 // checkSingleStream checks promise 2: all clients of a session see one sequence
@@ -26,7 +28,10 @@ func (c *checker) checkSingleStream() {
 	for _, exchange := range c.Exchanges {
 		sessionID := exchange.Request.SessionID
 		if views[sessionID] == nil {
-			views[sessionID] = &sessionView{map[uint64]Request{}, map[uint64]bool{}, map[uint64]Event{}}
+			views[sessionID] = &sessionView{map[uint64]Request{}, map[uint64]bool{}, map[uint64]Event{}, false}
+		}
+		if exchange.Operation == wire.OperationDelete && len(c.Faults) > 0 {
+			views[sessionID].mayEndCancelled = true
 		}
 		if err := views[sessionID].addExchange(exchange); err != nil {
 			c.reportf(sessionID, "request at %v: %v", exchange.SentAt, err)
@@ -86,7 +91,7 @@ func (v *sessionView) verifyEvents(blockSize int, allowAbandonment bool) error {
 			}
 			inputCount, outputCount, wasCancelled = verifier.AppendInput(turn.Prompt+turn.Input), 0, allowAbandonment
 		}
-		wasCancelled = wasCancelled || v.cancels[after]
+		wasCancelled = wasCancelled || v.cancels[after] || v.mayEndCancelled && after+1 == uint64(len(v.events))
 
 		fields := event.parseFields()
 		var expected string
