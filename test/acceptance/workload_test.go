@@ -174,7 +174,7 @@ func runDeleteAndReuse(w *worker) {
 	start, outcomes := time.Now(), []string{"session_deleted", "not_found", "length"}
 	s.deleteSession()
 	// A delete first cancels the turn. If a change of epoch then delays the deletion, the reader gets that done event.
-	if w.cluster.hasOutageSince(start) {
+	if w.cluster.hasOutageSince(start.Add(-pauseLimit)) {
 		outcomes = append(outcomes, "cancelled")
 	}
 	u.expectOutcome(outcomes...)
