@@ -101,3 +101,20 @@ Thirteen seeds from 700,000,000 on failed, none with a wrong or lost token. Five
 |---|---|
 | 810013275 | [Endless moves](bug-single-turn-moves-forever.md), each of which [restarted a fence](bug-each-move-restarts-fence.md). Fixed. |
 | 840014626 | A conversation's client left before its reply, so the owner began to delete the new session. Another client's request for that session through the session API stopped the deletion, and a third client then read the turn as cancelled. The check accepts that only after a fault. No client had been told of the turn. The seed fails at 5fe5bdb too, and we changed neither the code nor the check. |
+
+## 260,000 seeds with three voters
+
+Seeds 910000000 to 910259999 ran in batches of 5,000 while the code changed, from a125597 to 748d6d9. The last 225,000 had the log-first drain, and only the last 20,000 had every fix below. None lost or forked a token or a session. 28 failed:
+
+| Seeds | Finding |
+|---|---|
+| 6 | A deleted turn had delivered tokens and no bill. A delete joined the deletion of an unclaimed session whose turn a later read then started, or a turn that waited for its reservations started after the delete. Fixed. |
+| 1 | A node flushed in a loop. A suspended owner counted the memory of a backed turn that was still being admitted as memory that it could take. Such a turn cannot be suspended, so the owner resumed and was suspended again at each flush. Fixed. The first guess, a cancellation that repeated itself, was wrong. |
+| 1 | A gateway whose clock had jumped by 5.6 s took an erased turn for an expired one, and sent a retryable error. The check now accepts that after such a jump. |
+| 8 | A wait of over 3 s; up to 4.6 s in the six that were measured to their end. Open, and not examined. |
+| 6 | An owner rebuilt blocks that another node had. Open, and not examined. |
+| 3 | A session stayed with two nodes. In the one that was examined, every other node refused its log of 295 KB, of 573 KB of memory. Open. |
+| 2 | A drain timed out. Open. |
+| 1 | A node exceeded its link budget of 125 MB in a second by 176 bytes. Open. |
+
+The wider run of `TestFullLinkSurvivesFaults`, with the limits on pauses and drains applied, shows how an overloaded link behaves. Of about 2,100 seeds, about 50 had a drain that timed out, about 20 a wait of 3 to 20 s, and three a first token that still waited for its blocks after 45 s. There is no such count for 369a5d5.
