@@ -173,7 +173,7 @@ var mutations = []mutation{
 	{"rule 22: the block lag is unbounded", simulator, []edit{
 		{"node/session/tracker/tracker.go", "+nodeconfig.MaxLagTokens) // rule 22", "+1<<30)"},
 	}},
-	{"failover ignores the spare", detector{"testtools/sim", "TestFailoverSendsOnlyTail"}, []edit{
+	{"failover ignores the spare", detector{"testtools/sim", "TestLoneSurvivorSelectsSpare"}, []edit{
 		{"node/session/failover.go", "Spare: s.getSpare(), ", ""},
 	}},
 	{"an erased turn keeps its blocks", simulator, []edit{
