@@ -7,6 +7,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 ## Replication and repair
 
 - [Three voters](three-voters.md)
+- [What three voters cost on one machine](cost-of-three-voters.md)
 - [A drain secures the logs first](log-first-drain.md)
 - [What the fixes cost on Dense](cost-of-fixes.md)
 - [Rebuilding the node around one review](core-redesign.md)
