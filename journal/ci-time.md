@@ -12,28 +12,23 @@ More tests side by side mean more contention, so these gaps were closed first.
 |---|---|---|
 | A known pause ended its simulation at 3 s. | The pause is recorded and bounded, and the run continues. | Streams ended with `session_unavailable` behind a lossy rack and on a saturated gateway. One run rebuilt blocks, and one drain timed out. |
 | A deterministic test could be intermittent. | Each seed states its outcome. | Nine seeds no longer failed. |
-| A script accepted any pause and any number of errors. | Each has limits, and none allows an error. | In three scripts, streams stop for as long as the trigger lasts: 11, 18 and 56 s. Their bound is only the script's length. |
-| A host stall excused any number of refusals and failovers. | One stall in a scenario is an excuse. | Nothing: a run of all acceptance scenarios needed no excuse. |
+| A script accepted any pause and any number of errors. | Each has limits, also on errors. | In three scripts, streams stop for as long as the trigger lasts: 11, 18 and 56 s. Their bound is only the script's length. |
+| A host stall excused any number of refusals and failovers. | One stall in a scenario is an excuse. | Nothing: two runs of all acceptance scenarios needed no excuse. |
 
 ## Where the time goes
 
-Measured in one run on 32 virtual cores of an AMD EPYC. The first two rows ran while the hypervisor withheld 40 to 55% of the CPU time, which inflates both figures.
+Measured in one run from a fresh clone, on 32 virtual cores of an AMD EPYC with warm caches. The hypervisor withheld about 3% of the CPU time. The run took 1,148 s. Three checks failed in it, none of them early.
 
 | Checks | Cores | Wall, s | CPU, s |
 |---|---|---|---|
-| Compilation, vet and linters | 32 | 320 | 1,180 |
-| Simulator and mutants, beside the linters | 32 | 270 | 3,270 |
-| Acceptance | 15 | 1,124 | 10,250 |
-| Race detector | 6 | about 450, without one hanging test | 1,670 |
-| Fault suite, in a later run | 4 | 207 | 590 |
-| Packages | 4 | about 360, without that test | 630 |
-| Scripts of known issues, in a later run | 7 | 196 | 580 |
-| Namespaces | 6 | 199 | 560 |
-| vLLM, llama.cpp and the Python engine | 4 | 751 | 1,020 |
-| Agents, deployment, dashboard, SDKs and upgrade | 3 | 638 | 850 |
-| `go test ./...` | 2 | 149 | 250 |
+| Compilation, linters, simulator and mutants, before all others | 32 | 186 | 3,290 |
+| Acceptance | 17 | 962 | 10,140 |
+| Race detector, namespaces and dashboard | 5 | 429, 191, 108 | 2,070 |
+| Fault suite, known issues, Python engine and upgrade | 4 | 201, 276, 143, 124 | 1,470 |
+| vLLM, llama.cpp, `go test ./...` on two of the cores, and SDKs | 3 | 366, 235, 144, 47 | 1,040 |
+| Packages, agents and deployment | 3 | 377, 211, 136 | 1,000 |
 
-The checks on real time need about 16,400 CPU-seconds. To end within 15 minutes, after 3 minutes of computation, they would have to keep the machine 70% busy throughout, while a wait of 120 ms for a CPU causes a failover. **The goal of 15 minutes is missed.** The partitions are balanced for about 20 (computed). Acceptance has over 60% of that work, so any further gain must come from there.
+**The goal of 15 minutes is missed by four.** The checks on real time need 15,700 CPU-seconds. To end within 12 minutes, they would have to keep the machine 68% busy throughout, instead of 51%, while a wait of 120 ms for a CPU causes a failover. Acceptance has two thirds of that work, and ends 170 s after the other partitions. With 15 cores it took 1,124 s.
 
 ## Options
 
@@ -48,6 +43,6 @@ The checks on real time need about 16,400 CPU-seconds. To end within 15 minutes,
 
 ## A host that withholds CPU time
 
-For 35 minutes, the hypervisor withheld half of the machine's CPU time. Tests of pauses then failed, and every check took about twice as long. The compute phase now measures that share, and the tests on real time reduce their concurrency by it. A change after that phase is not noticed, but the table of times shows each check's share.
+For about 35 minutes, the hypervisor withheld half of the machine's CPU time. Tests of pauses then failed, and every check took about twice as long. The compute phase now measures that share, and the tests on real time reduce their concurrency by it. A change after that phase is not noticed, but the table of times shows each check's share.
 
-The first guess was that the machine had a quota, so the tests were confined to fewer cores and ran in turn. That was wrong: with a quarter of the cores busy, 38% of the demand was still withheld. The cores are slower, not fewer. The partitions now keep all cores, and run in waves.
+The first guess was that the machine had a quota, so the tests were confined to fewer cores and ran in turn. That was wrong: with a quarter of the cores busy, 38% of the demand was still withheld. The cores are slower, not fewer. The partitions now keep all cores, and run in waves. That schedule has run only with stubs for the checks.
