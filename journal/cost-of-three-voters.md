@@ -1,6 +1,6 @@
 # What three voters cost on one machine
 
-The goal of [three voters](three-voters.md) was a longest gap within the range of 369a5d5. **It was missed.** On Dense, a crash adds about 10 ms more than before, and a freeze or a rack's crash about 18 ms more. In return, streams survive the simultaneous crash of an owner and its buddy.
+The goal of [three voters](three-voters.md) was a longest gap within the range of 369a5d5. **It was met on Large, and missed on Dense.** There, a crash adds about 10 ms more than before, and a freeze or a rack's crash about 18 ms more. In return, streams survive the simultaneous crash of an owner and its buddy.
 
 Each comparison ran `ROUNDS=1 FAULTS=1 KINDS=... benchmarks/faults.sh` three times on each commit, alternately and without a warm-up, on a KVM guest with 32 AMD EPYC vCPUs and 128 GiB that ran nothing else. A cell lists the three runs in order, and the rows of faults are in the order of injection. Figures are measured, unless marked as computed. No run had a wrong or lost token, a refusal, a rebuilt block or a failover from a healthy node.
 
@@ -87,7 +87,7 @@ The second `rack-kill` of 369a5d5 hit only 171 streams, and the others 305 to 33
 
 ## Large
 
-Large has 4 nodes, 66 streams and full blocks. Without a fault, its longest gap was 29 to 31 ms, and 38 to 41 in each first run.
+Large has 4 nodes, 66 streams and full blocks. Without a fault, its longest gap was 29 to 32 ms, and 38 to 41 in each first run. The last table has the final code.
 
 | | 369a5d5 | a0f9e2c |
 |---|---|---|
@@ -104,7 +104,7 @@ Large has 4 nodes, 66 streams and full blocks. Without a fault, its longest gap 
 | After `pause`, s | | **17.7, 18.2, 11.8** |
 | Three complete copies after `pause`, s | 50.4, 21.7, 20.9 | 21.4, 21.8, 21.4 |
 
-Shorter sequences, with a baseline of 10 or 15 s, showed that these regressions need an earlier fault:
+Shorter sequences, with a baseline of 10 or 15 s, showed that these differences need an earlier fault:
 
 | `pause,drain` | 369a5d5 | cb56baa |
 |---|---|---|
@@ -122,3 +122,20 @@ Shorter sequences, with a baseline of 10 or 15 s, showed that these regressions 
 | Three voters, s | | **18.0, 18.1, 17.0** |
 
 Third voters returned at two or three sessions a second, because a move for memory preceded them. edf9b87 reverses that order. The longer freeze appeared between a0f9e2c and 046e820, and was not examined.
+
+The whole sequence then ran again, with a baseline of 10 s. Both regressions of the freeze were gone, and the drain's gap proved to be within the old range. A drained node still exits later.
+
+| | 369a5d5 | b5968f6 |
+|---|---|---|
+| Longest gap, ms: `kill` | 41, 41, 30 | 31, 29, 39 |
+| `pause` | 140, 160, 141 | 136, 138, 152 |
+| `successor-kill` | 45, 58, 42 | 42, 35, 38 |
+| `drain` | 98, 56, 78 | 69, 66, 72 |
+| p99.9 of gaps, ms | 41.8, 31.8, 29.8 | 30.7, 30.6, 32.2 |
+| First token in the ramp, p50, s | 17.9, 6.1, 5.5 | 5.8, 5.2, 5.9 |
+| Failovers after `kill` | 33, 39, 33 | 49, 53, 51 |
+| CPU per token, µs | 881, 783, 680 | 688, 648, 680 |
+| Exit of the drained node, s | 0.4, 0.5, 0.4 | **3.8, 2.5, 2.9** |
+| Two complete copies after `pause`, s | 0.17, 0.12, 0.17 | 0.93, 0.94, 0.94 |
+| Three voters, s | | 1.0, 1.0, 1.1 |
+| Three complete copies, s | 56.9, 20.5, 21.9 | 21.5, 21.3, 20.8 |
