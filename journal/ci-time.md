@@ -46,3 +46,11 @@ Measured in one run from a fresh clone, on 32 virtual cores of an AMD EPYC with 
 For about 35 minutes, the hypervisor withheld half of the machine's CPU time. Tests of pauses then failed, and every check took about twice as long. The compute phase now measures that share, and the tests on real time reduce their concurrency by it. A change after that phase is not noticed, but the table of times shows each check's share.
 
 The first guess was that the machine had a quota, so the tests were confined to fewer cores and ran in turn. That was wrong: with a quarter of the cores busy, 38% of the demand was still withheld. The cores are slower, not fewer. The partitions now keep all cores, and run in waves. That schedule has run only with stubs for the checks.
+
+## A run with cold caches
+
+A run at 6cf873d without the caches of Go, vLLM and the model found three intermittent failures:
+
+- `protection_lost` took 7.35 s, and lost the race with the gateway's timeout of 7.5 s. A lone survivor began to ping the nodes that had left earlier only after its search had timed out, and then needed 5 s of their refusals. It now pings them from the search's first failure.
+- `TestClusterLifecycle` read the manifest of a killed launcher just after the next one had taken the lock. The launcher now deletes that file first.
+- Four nodes of the Python example downloaded the model at once, and one download failed. The test now downloads it first.

@@ -46,6 +46,9 @@ def wait_until(condition: Callable[[], bool]) -> None:
 
 @pytest.fixture(scope="module")
 def manifest_path(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    # Otherwise all nodes would download the model at once.
+    AutoModelForCausalLM.from_pretrained(MODEL_PATH)
+    AutoTokenizer.from_pretrained(MODEL_PATH)
     path = tmp_path_factory.mktemp("cluster") / "cluster.json"
     arguments = ["tandem", "cluster", f"--dir={path.parent}", "--port=0", "--nodes=4", format_engine_flag(MODEL_PATH)]
     with subprocess.Popen(arguments, env=os.environ | {"OMP_NUM_THREADS": "1"}) as launcher:

@@ -68,6 +68,10 @@ func lockDirectory(ctx context.Context, directory string) (*flock.Flock, error) 
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
+	// Load trusts any manifest while the lock is held, so that of a killed launcher must be gone before.
+	if !flags.IsLauncherRunning(filepath.Join(directory, lockFile)) {
+		os.Remove(filepath.Join(directory, ManifestFile))
+	}
 	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
 	defer cancel()
 	lock := flock.New(filepath.Join(directory, lockFile))

@@ -113,14 +113,11 @@ func (p *Proposer) isProtectionLost() bool {
 	mayAccept := func(id wire.MemberID) bool {
 		return !slices.Contains(p.refusers, id) && !nodes.GetPeer(id).Load.IsShuttingDown() && mayBeAlive(id)
 	}
-	if !p.hasTimedOut() {
-		return false
-	}
 	departed := wire.RemoveMember(nodes.ListDeparted(), p.services.Settings.Self.ID)
 	for _, id := range departed {
 		nodes.VerifyEnd(id) // their refusals have to last as long as those of p.others, so both are timed together
 	}
-	if slices.ContainsFunc(p.others, mayBeAlive) {
+	if !p.hasTimedOut() || slices.ContainsFunc(p.others, mayBeAlive) {
 		return false
 	}
 	remainingCount := 0
