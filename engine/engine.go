@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"reflect"
 	"time"
+
+	"github.com/caldera-inference/tandem/engine/cachelayout"
 )
 
 // Limits on the output of an engine, in bytes.
@@ -53,6 +55,9 @@ type Info struct {
 	// TokensPerBlock is the number of context tokens in a block. A block depends
 	// only on the tokens up to its end, so sessions with a common prefix share it.
 	TokensPerBlock int
+	// Groups describes a cache with windows or recurrent state. BlockSize and TokensPerBlock must then be
+	// those of their cachelayout.Layout. If it is empty, the blocks are the objects of one group.
+	Groups []cachelayout.Group
 	// StateSize is the largest Event.State. It is replicated with every token.
 	StateSize int
 	// IsExact reports whether blocks and tokens are independent of batching and of
@@ -92,9 +97,29 @@ func (i Info) Validate() error {
 		return fmt.Errorf("the engine's TokensPerBlock %d must be at most %d", i.TokensPerBlock, MaxTokensPerBlock)
 	case i.StateSize < 0 || i.StateSize > MaxStateSize:
 		return fmt.Errorf("the engine's StateSize %d must be from 0 to %d", i.StateSize, MaxStateSize)
-	default:
-		return nil
 	}
+	layout, err := i.newLayout()
+	if err == nil && (layout.GetBlockSize() != i.BlockSize || layout.GetTokensPerBlock() != i.TokensPerBlock) {
+		return fmt.Errorf("the engine's BlockSize %d and TokensPerBlock %d must be those of its Groups, %d and %d",
+			i.BlockSize, i.TokensPerBlock, layout.GetBlockSize(), layout.GetTokensPerBlock())
+	}
+	return err
+}
+
+func (i Info) newLayout() (*cachelayout.Layout, error) {
+	if len(i.Groups) == 0 {
+		return cachelayout.New(cachelayout.Group{ObjectSize: i.BlockSize, TokensPerObject: i.TokensPerBlock})
+	}
+	return cachelayout.New(i.Groups...)
+}
+
+// NewLayout returns the layout of the engine's cache. It panics if Validate would reject that.
+func (i Info) NewLayout() *cachelayout.Layout {
+	layout, err := i.newLayout()
+	if err != nil {
+		panic(err)
+	}
+	return layout
 }
 
 // IsEquivalent reports whether i and other describe the same engine. CacheTokens may
