@@ -134,7 +134,7 @@ func (c *Copier) HandleBlock(from wire.MemberID, header *wire.BlockHeader, block
 		c.fetcher.HandleAnswer(services.Now.Running, from, wire.ObjectBlocks, header.Ticket, 0, header.IsLast)
 		return
 	}
-	c.ChargeReceived(wire.BlockHeaderSize + services.Settings.Engine.BlockSize)
+	c.ChargeReceived(wire.BlockHeaderSize + services.Settings.GetBlockSize())
 	c.fetcher.HandleAnswer(services.Now.Running, from, wire.ObjectBlocks, header.Ticket, services.Settings.Budget.BlockBytes, header.IsLast)
 	services.Counters.BlocksReceived++
 	if block.Checksum != header.Checksum {

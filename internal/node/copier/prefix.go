@@ -66,7 +66,7 @@ func (c *Copier) ReconcilePrefixCopy(target *Copy) {
 		return
 	}
 	settings, now, heldCount := c.services.Settings, c.services.Now.Running, target.blocks.CountHeld()
-	minBlockRate := min(minDonorShare*settings.Budget.Rate/float64(settings.Engine.BlockSize), typicalPrefillRate/float64(settings.Engine.TokensPerBlock))
+	minBlockRate := min(minDonorShare*settings.Budget.Rate/float64(settings.GetBlockSize()), typicalPrefillRate/float64(settings.GetTokensPerBlock()))
 	earnedSeconds := float64(heldCount-d.heldCount) / minBlockRate
 	d.deadline = min(d.deadline.Add(time.Duration(earnedSeconds*float64(time.Second))), now.Add(maxDonorDelay))
 	d.heldCount = heldCount

@@ -70,7 +70,7 @@ func (c *Copier) sendBlocks(source *Copy, target *peers.Peer, request *transfer.
 func (c *Copier) sendBlock(to wire.MemberID, header wire.BlockHeader, block blockstore.Handle) {
 	size := wire.BlockHeaderSize
 	if block != 0 {
-		size += c.services.Settings.Engine.BlockSize
+		size += c.services.Settings.GetBlockSize()
 		c.services.Counters.BlocksSent++
 	}
 	c.ChargeSent(size)

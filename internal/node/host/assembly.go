@@ -58,7 +58,7 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 	})
 	n.Planner = planner.New(planner.Config{
 		Self: *self, BuddyCount: settings.BuddyCount, Ledger: n.Ledger, Random: n.Random, DescribeNode: n.Peers.DescribeNode,
-		BudgetBlocks: settings.GetLinkBudget() / float64(info.BlockSize), MemoryBlocks: int(settings.MemoryBytes / int64(info.BlockSize)),
+		BudgetBlocks: settings.GetLinkBudget() / float64(info.BlockSize), MemoryBlocks: settings.CountFittingBlocks(settings.MemoryBytes),
 	})
 
 	dispatcher.intake = intake.NewQueue(now, n.Peers, environment)

@@ -115,7 +115,7 @@ func (d *dispatcher) measurePrefill() {
 	for _, sequence := range d.services.Scheduler.ListSequences() {
 		blockCount += max(settings.CountBlocks(sequence.GetStartLength())-sequence.BlockCount, 0)
 	}
-	d.prefillTokens = blockCount * settings.Engine.TokensPerBlock
+	d.prefillTokens = settings.CountTokens(blockCount)
 }
 
 // countTurns returns the wire.Load.Generating for gateways, which includes the turns about to start.

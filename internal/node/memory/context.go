@@ -140,7 +140,7 @@ func (c *Context) getTurnBytes() int64 {
 
 // CountTurnBlocks returns the memory that another node would reserve for the running turn.
 func (c *Context) CountTurnBlocks() int {
-	return int((c.getTurnBytes() + c.usage.LogBytes) / c.manager.settings.GetBlockBytes(1))
+	return c.manager.settings.CountFittingBlocks(c.getTurnBytes() + c.usage.LogBytes)
 }
 
 // FollowLog must follow each change of the log. The blocks of a standby are listed only if

@@ -111,7 +111,7 @@ func (m *Manager) EnforceLimit(handle func(wire.UID, Eviction)) {
 }
 
 func (m *Manager) countExcessBlocks() int {
-	return int(-m.getFreeBytes()/m.settings.GetBlockBytes(1)) + 1
+	return m.settings.CountFittingBlocks(-m.getFreeBytes()) + 1
 }
 
 // evictBlocks takes the excess from the end of c, whose start other contexts may share.

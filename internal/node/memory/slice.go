@@ -91,7 +91,7 @@ func (c *Context) extendList() {
 		root = c.computeRootKey()
 		c.list.SetSalt(c.log.GetCacheSalt())
 	}
-	m.index.ExtendList(&c.list, root, c.log.GetTokens()[:blockCount*m.settings.Engine.TokensPerBlock])
+	m.index.ExtendList(&c.list, root, c.log.GetTokens()[:m.settings.CountTokens(blockCount)])
 }
 
 // ComputeCacheScope returns the session's engine.Sequence.CacheScope.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/caldera-inference/tandem/engine/cachelayout"
 	"github.com/caldera-inference/tandem/internal/protocol/transfer"
 )
 
@@ -39,6 +40,8 @@ const (
 // Settings is a Config within its engine's limits. It never changes.
 type Settings struct {
 	Config
+	// Layout converts between tokens, blocks and bytes.
+	*cachelayout.Layout
 	// Fingerprint is the wire.Turn.Fingerprint of the turns that the node can run.
 	Fingerprint uint64
 	Budget      transfer.Budget
@@ -51,7 +54,7 @@ func NewSettings(config Config) *Settings {
 	config.MaxStreams = min(config.MaxStreams, cmp.Or(info.MaxSequences, math.MaxInt))
 	config.MaxContextTokens = config.GetContextLimit()
 	return &Settings{
-		Config: config, Fingerprint: config.Self.HashFingerprint(),
+		Config: config, Layout: info.NewLayout(), Fingerprint: config.Self.HashFingerprint(),
 		Budget: transfer.NewBudget(config.GetLinkBudget(), info.BlockSize),
 	}
 }
@@ -61,16 +64,8 @@ func (c *Config) GetContextLimit() int {
 	return min(c.MaxContextTokens, cmp.Or(c.Engine.MaxContextTokens, math.MaxInt))
 }
 
-// CountBlocks returns the number of whole blocks in tokenCount tokens.
-func (s *Settings) CountBlocks(tokenCount int) int { return tokenCount / s.Engine.TokensPerBlock }
-
 // CountLagBlocks returns MaxLagTokens in blocks.
 func (s *Settings) CountLagBlocks() int { return s.CountBlocks(MaxLagTokens) }
-
-// GetBlockBytes returns the memory of blockCount blocks.
-func (s *Settings) GetBlockBytes(blockCount int) int64 {
-	return int64(blockCount) * int64(s.Engine.BlockSize)
-}
 
 // GetSessionBytes returns the memory of a session besides its log and blocks.
 func (s *Settings) GetSessionBytes() int64 {
@@ -83,12 +78,12 @@ func (s *Settings) GetGrowthBytes(tokenCount int, isReserved bool) int64 {
 	if !isReserved {
 		tokenCount = min(tokenCount, GrowthHorizon)
 	}
-	return s.GetBlockBytes(s.CountBlocks(tokenCount+s.Engine.TokensPerBlock-1)) + int64(tokenCount)*LogBytesPerToken
+	return s.GetBlockBytes(s.CountCoveringBlocks(tokenCount)) + int64(tokenCount)*LogBytesPerToken
 }
 
 // CountRestoreBlocks returns the number of blocks that the engine can import in one takeover.
 func (s *Settings) CountRestoreBlocks() int {
-	return int(float64(s.RestoreRate) * restoreDuration.Seconds() / float64(s.Engine.BlockSize))
+	return s.CountFittingBlocks(int64(float64(s.RestoreRate) * restoreDuration.Seconds()))
 }
 
 // CountLinkStreams returns the number of streams that one direction of the link budget carries
@@ -102,6 +97,6 @@ func (s *Settings) CountLinkStreams(partnerCount int) int {
 	}
 	stepBytes := int(min(s.Budget.Rate*streamShare/s.TokenRate, math.MaxInt32))
 	appendCount := 2 / s.BuddyCount // for each buddy, because a standby gets them too
-	tokenBytes := s.Budget.BlockBytes/s.Engine.TokensPerBlock + appendCount*(s.Engine.StateSize+tokenOverhead)
+	tokenBytes := s.Budget.BlockBytes/s.GetTokensPerBlock() + appendCount*(s.Engine.StateSize+tokenOverhead)
 	return max((stepBytes-partnerCount*partnerBytes)/tokenBytes, stepBytes/(tokenBytes+appendCount*partnerBytes))
 }

@@ -93,7 +93,7 @@ func (s *Session) computeUsage() (usage admission.Usage) {
 	if s.owner != nil && !s.blocks.IsSuspended() {
 		usage.DuplicateBytes = n.Settings.GetBlockBytes(s.owner.runner.CountDuplicateBlocks())
 	}
-	usage.TurnBlocks = size.Streams * (size.Blocks + int(usage.GrowthBytes/n.Settings.GetBlockBytes(1)))
+	usage.TurnBlocks = size.Streams * (size.Blocks + n.Settings.CountFittingBlocks(usage.GrowthBytes))
 	setPeer := func(index int, id wire.MemberID) {
 		usage.Peers[index] = admission.Peer{ID: id, Domain: n.Peers.GetDomain(n.Peers.GetPeer(id))}
 	}

@@ -87,7 +87,7 @@ type Session struct {
 // Add adds a session without a record or a role to n.Sessions.
 func Add(n *Services, key string, uid wire.UID) *Session {
 	s := &Session{
-		node: n, key: key, uid: uid, log: sessionlog.New(n.Settings.Engine.TokensPerBlock),
+		node: n, key: key, uid: uid, log: sessionlog.New(n.Settings.GetTokensPerBlock()),
 		verifiedIn: n.Directory.GetRegistration(), addedAt: n.Now.Monotonic, usedAt: n.Now.Monotonic,
 	}
 	s.blocks = n.Memory.NewContext(s, key, uid, &s.log)

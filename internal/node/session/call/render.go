@@ -35,7 +35,7 @@ type RenderJob struct {
 func (c *Call) StartRendering(model string) {
 	var log *sessionlog.Log
 	if c.CreatesSession() {
-		log = new(sessionlog.New(c.services.Settings.Engine.TokensPerBlock))
+		log = new(sessionlog.New(c.services.Settings.GetTokensPerBlock()))
 	}
 	c.queueJob(model, log)
 }

@@ -115,7 +115,7 @@ func (c *Call) limitTurn(log *sessionlog.Log, turn *wire.Turn, newTokenCount int
 	if float64(logSize) > settings.Budget.Rate*maxLogTransfer.Seconds() {
 		return c.RecordRefusal(wire.ResourceLink)
 	}
-	tokenBytes := float64(info.BlockSize)/float64(info.TokensPerBlock) + nodeconfig.LogBytesPerToken
+	tokenBytes := settings.GetBytesPerToken() + nodeconfig.LogBytesPerToken
 	fittingCount := int(float64(c.rendered.memoryLimit)/tokenBytes) - contextTokens
 	if fittingCount < 1 || (fittingCount < turn.MaxTokens && isEndless) {
 		return c.RecordRefusal(wire.ResourceMemory)

@@ -74,7 +74,7 @@ func (r *Runner) appendToken(output *generation.Output) {
 	r.reporter.TokensGenerated++
 	if r.log.CountOutputTokens() == 1 {
 		turn := r.log.GetLastTurn()
-		r.reporter.TokensPrefilled += uint64(turn.OutputStart % r.services.Settings.Engine.TokensPerBlock)
+		r.reporter.TokensPrefilled += uint64(turn.OutputStart % r.services.Settings.GetTokensPerBlock())
 		r.reporter.ReportTurn(telemetry.EventPrefilled, turn, r.services.Now.Monotonic.Sub(r.startedAt))
 	}
 }
@@ -101,7 +101,7 @@ func (r *Runner) storeBlocks(blocks []blockstore.Block) {
 		}
 		r.services.Index.StoreBlock(r.blocks.GetList(), index, block)
 		if index < settings.CountBlocks(r.sequence.GetStartLength()) {
-			r.reporter.TokensPrefilled += uint64(settings.Engine.TokensPerBlock)
+			r.reporter.TokensPrefilled += uint64(settings.CountTokens(1))
 		}
 		if index < r.rebuiltBlocks {
 			r.reporter.BlocksRebuilt++

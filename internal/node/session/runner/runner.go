@@ -171,7 +171,7 @@ func (r *Runner) startSequence() {
 	services, settings, log := r.services, r.services.Settings, r.log
 	turn, heldCount := log.GetLastTurn(), r.blocks.CountHeld()
 	if !turn.HasStarted {
-		uncachedCount := turn.OutputStart - heldCount*settings.Engine.TokensPerBlock
+		uncachedCount := turn.OutputStart - settings.CountTokens(heldCount)
 		log.AppendEntry(&wire.Entry{Kind: wire.EntryCached, CachedTokens: max(turn.InputTokens-uncachedCount, 0)})
 		r.reporter.BlocksReused += uint64(heldCount)
 	}
