@@ -30,6 +30,9 @@ const (
 // lag by 256 tokens, so a block must be complete and published well before that.
 const MaxTokensPerBlock = 128
 
+// MaxTokensPerStep is the largest Info.TokensPerStep.
+const MaxTokensPerStep = 64
+
 // ErrInvalidInput marks an error of Render or an Event.Err that the client's request caused. The
 // client receives the error's text, with status 400 unless its stream has started.
 var ErrInvalidInput = errors.New("invalid input")
@@ -58,6 +61,9 @@ type Info struct {
 	// Groups describes a cache with windows or recurrent state. BlockSize and TokensPerBlock must then be
 	// those of their cachelayout.Layout. If it is empty, the blocks are the objects of one group.
 	Groups []cachelayout.Group
+	// TokensPerStep is the most tokens that one step generates for a sequence, as with a
+	// drafter. Zero means 1. The engine holds back those beyond the sequence's limit.
+	TokensPerStep int
 	// StateSize is the largest Event.State. It is replicated with every token.
 	StateSize int
 	// IsExact reports whether blocks and tokens are independent of batching and of
@@ -95,6 +101,8 @@ func (i Info) Validate() error {
 		return fmt.Errorf("the engine's BlockSize %d and TokensPerBlock %d must be positive", i.BlockSize, i.TokensPerBlock)
 	case i.TokensPerBlock > MaxTokensPerBlock:
 		return fmt.Errorf("the engine's TokensPerBlock %d must be at most %d", i.TokensPerBlock, MaxTokensPerBlock)
+	case i.TokensPerStep < 0 || i.TokensPerStep > MaxTokensPerStep:
+		return fmt.Errorf("the engine's TokensPerStep %d must be from 0 to %d", i.TokensPerStep, MaxTokensPerStep)
 	case i.StateSize < 0 || i.StateSize > MaxStateSize:
 		return fmt.Errorf("the engine's StateSize %d must be from 0 to %d", i.StateSize, MaxStateSize)
 	}

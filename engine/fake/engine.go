@@ -42,6 +42,9 @@ type Config struct {
 	// by default because no real model does that; it shortens the setup of
 	// benchmarks with long contexts.
 	InstantPrompts bool
+	// TokensPerStep is the number of tokens that a paced sequence gets at once; 0 means 1.
+	// It changes neither the tokens nor their mean rate.
+	TokensPerStep int
 	// Random supplies the randomness of RandomModel. Only Sequence.GenerateToken
 	// calls it. The default is rand.Uint32; a simulator passes a seeded generator.
 	Random func() uint32
@@ -54,6 +57,9 @@ func (c Config) Validate() error {
 	}
 	if valid := c.PrefillRate == 0 || c.PrefillRate >= 1; !valid {
 		return fmt.Errorf("prefill-rate %v must be 0 or at least 1", c.PrefillRate)
+	}
+	if c.TokensPerStep < 0 || c.TokensPerStep > engine.MaxTokensPerStep {
+		return fmt.Errorf("tokens-per-step %d must be from 1 to %d", c.TokensPerStep, engine.MaxTokensPerStep)
 	}
 	return nil
 }
@@ -80,6 +86,7 @@ func (e *Engine) Info() engine.Info {
 		Fingerprint:    "fake-2",
 		BlockSize:      e.config.BlockSize,
 		TokensPerBlock: TokensPerBlock,
+		TokensPerStep:  e.config.TokensPerStep,
 		StateSize:      stateSize,
 		IsExact:        true,
 		RendersSuffix:  true,

@@ -95,6 +95,7 @@ type encodedInfo struct {
 	Fingerprint       string   `cbor:"fingerprint"`
 	BlockSize         int      `cbor:"block_size"`
 	TokensPerBlock    int      `cbor:"tokens_per_block"`
+	TokensPerStep     int      `cbor:"tokens_per_step,omitempty"`
 	StateSize         int      `cbor:"state_size"`
 	IsExact           bool     `cbor:"is_exact"`
 	RendersSuffix     bool     `cbor:"renders_suffix,omitempty"`
@@ -110,7 +111,7 @@ func encodeInfo(info engine.Info) *encodedInfo {
 	return &encodedInfo{
 		Models: info.Models, EndlessModels: info.EndlessModels, Fingerprint: info.Fingerprint,
 		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact, RendersSuffix: info.RendersSuffix,
-		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens,
+		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens, TokensPerStep: info.TokensPerStep,
 		SupportsRaw: info.SupportsRaw, NeedsPacing: info.NeedsPacing, ProgressTimeoutMS: info.ProgressTimeout.Milliseconds(),
 	}
 }
@@ -119,7 +120,7 @@ func decodeInfo(info *encodedInfo) engine.Info {
 	return engine.Info{
 		Models: info.Models, EndlessModels: info.EndlessModels, Fingerprint: info.Fingerprint,
 		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact, RendersSuffix: info.RendersSuffix,
-		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens,
+		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens, TokensPerStep: info.TokensPerStep,
 		SupportsRaw: info.SupportsRaw, NeedsPacing: info.NeedsPacing, ProgressTimeout: time.Duration(info.ProgressTimeoutMS) * time.Millisecond,
 	}
 }

@@ -42,3 +42,18 @@ func TestTokenRateIsThatOfOneGeneratingSequence(t *testing.T) {
 		t.Errorf("the rate is %v long after the last token, expected about %v", rate, idleRate)
 	}
 }
+
+func TestStepsKeepTheMeanRate(t *testing.T) {
+	const stepTokens = 3
+	f := newFixture(150, 0)
+	f.config.Engine.TokensPerStep = stepTokens
+	sequence := f.startTurn(1000)
+	for range 1000 {
+		previousLength := sequence.length
+		f.runFor(time.Millisecond)
+		if tokenCount := sequence.length - previousLength; tokenCount%stepTokens != 0 {
+			t.Fatalf("the sequence got %d tokens at once, expected steps of %d", tokenCount, stepTokens)
+		}
+	}
+	requireTokenCount(t, sequence, 150, 150+stepTokens)
+}

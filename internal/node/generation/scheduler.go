@@ -77,7 +77,7 @@ type Config struct {
 	Engine engine.Info
 	// TokenRate is the number of tokens a second for each sequence of an engine with NeedsPacing; 0 is unpaced.
 	TokenRate float64
-	// MaxStreams sequences get a token in each interval. Further ones take turns with them.
+	// MaxStreams sequences get a step in each interval. Further ones take turns with them.
 	MaxStreams int
 }
 
@@ -108,6 +108,7 @@ func NewScheduler(config Config) *Scheduler {
 	if !config.Engine.NeedsPacing {
 		config.TokenRate = 0
 	}
+	config.Engine.TokensPerStep = max(config.Engine.TokensPerStep, 1)
 	return &Scheduler{config: config, byID: map[engine.SequenceID]*Sequence{}}
 }
 
@@ -141,7 +142,7 @@ func (s *Scheduler) hasFreeSequence() bool {
 func (s *Scheduler) StartSequence(now clock.Running, uid wire.UID, start *engine.Sequence, blocks []blockstore.Handle) *Sequence {
 	s.lastID++
 	length := len(start.Tokens)
-	sequence := &Sequence{UID: uid, BlockCount: len(blocks), id: s.lastID, startLength: length, length: length, limit: length, paceLimit: length + 1}
+	sequence := &Sequence{UID: uid, BlockCount: len(blocks), id: s.lastID, startLength: length, length: length, limit: length, paceLimit: length + s.config.Engine.TokensPerStep}
 	sequence.startBlockCount = len(blocks)
 	s.recordProgress(now, sequence)
 	s.byID[sequence.id] = sequence
@@ -238,7 +239,7 @@ func (s *Scheduler) TakeCommands(now clock.Time, send func([]Command)) clock.Mon
 	s.startDueProbe(now.Running)
 	next := clock.Monotonic(clock.Never)
 	if s.config.TokenRate > 0 && len(s.open) > 0 {
-		if s.rounds.Advance(now.Monotonic, time.Duration(float64(time.Second)/s.config.TokenRate)) {
+		if s.rounds.Advance(now.Monotonic, time.Duration(float64(s.config.Engine.TokensPerStep)*float64(time.Second)/s.config.TokenRate)) {
 			s.startRound()
 		}
 		next = s.rounds.Next
@@ -256,15 +257,16 @@ func (s *Scheduler) SendCommands(send func([]Command)) {
 	}
 }
 
-// startRound grants one token to each sequence. One that is generating may be a second
-// token ahead, so that a step which outlasts the interval does not wait for the next round.
+// startRound grants one step to each sequence. One that is generating may be a second
+// step ahead, so that a step which outlasts the interval does not wait for the next round.
 func (s *Scheduler) startRound() {
+	stepTokens := s.config.Engine.TokensPerStep
 	for range min(len(s.open), s.config.MaxStreams) {
 		s.nextIndex %= len(s.open)
 		sequence := s.open[s.nextIndex]
 		s.nextIndex++
 		if sequence.length > sequence.startLength {
-			sequence.paceLimit = min(sequence.limit+1, sequence.length+2)
+			sequence.paceLimit = min(sequence.limit+stepTokens, sequence.length+2*stepTokens)
 			s.raiseLimit(sequence)
 		}
 	}

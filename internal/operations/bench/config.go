@@ -32,9 +32,10 @@ type Config struct {
 	APIKeys    []string // one for each tenant
 	GatewayTLS *tls.Config
 	AdminTLS   *tls.Config
-	// BlockSize and TokenRate apply only if no node's metrics state them.
-	BlockSize int
-	TokenRate float64
+	// BlockSize, TokenRate and TokensPerStep apply only if no node's metrics state them.
+	BlockSize     int
+	TokenRate     float64
+	TokensPerStep int
 	// PrefillRate is the nodes' rate for inputs in tokens a second, or 0 if it has no limit.
 	PrefillRate float64
 

@@ -34,6 +34,8 @@ const (
 type recorder struct {
 	// allowedGap is the longest mean gap of a stream at the full token rate.
 	allowedGap time.Duration
+	// stepLag is the further lag of a stream whose tokens arrive in steps of several.
+	stepLag time.Duration
 	// prefillRate is that of Config.
 	prefillRate float64
 
@@ -194,7 +196,7 @@ func (r *recorder) recordFirstToken(timing *turnTiming, latency time.Duration) {
 func (r *recorder) updateFaultWindow(timing *turnTiming, gap time.Duration) {
 	window, isLongest := &r.window, gap > r.window.longestGap
 	window.longestGap = max(window.longestGap, gap)
-	if timing.lag <= r.allowedGap {
+	if timing.lag <= r.allowedGap+r.stepLag {
 		timing.lateCount = 0
 		return
 	}

@@ -103,6 +103,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 		monitor:      monitor,
 		startedAt:    time.Now(),
 	}
+	r.recorder.stepLag = time.Duration(max(config.TokensPerStep-1, 0)) * r.recorder.allowedGap
 	r.poller, err = poller.New(loopCount, r.recorder.recordPoll)
 	if err != nil {
 		return nil, err
@@ -126,6 +127,7 @@ func (c *Config) adaptToMembers(monitor *monitor) error {
 	if len(nodes) > 0 {
 		c.BlockSize = int(nodes[0].latest.values[metricBlockSize])
 		c.TokenRate = nodes[0].latest.values[metricTokenRate]
+		c.TokensPerStep = int(nodes[0].latest.values[metricTokensPerStep])
 	}
 	if len(c.APIKeys) == 0 {
 		c.APIKeys = []string{""}

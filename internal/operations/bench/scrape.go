@@ -46,6 +46,7 @@ const (
 	metricRebuiltBlocks      = "tandem_node_blocks_rebuilt_total"
 	metricBlockSize          = "tandem_node_block_size_bytes"
 	metricTokenRate          = "tandem_node_token_rate"
+	metricTokensPerStep      = "tandem_node_tokens_per_step"
 	metricProtectionDelay    = "tandem_node_protection_delay_seconds"
 	metricLinkCapacity       = "tandem_node_link_capacity_bytes_per_second"
 )

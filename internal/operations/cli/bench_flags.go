@@ -93,14 +93,15 @@ func completeLoadConfig(c *bench.Config, set *pflag.FlagSet, target *benchTarget
 	}
 	applyPreset(c, set, target)
 	c.BlockSize = int(*set.Lookup("block-size").Value.(*flags.Size))
-	var rateError, contextError, prefillError error
+	var rateError, stepError, contextError, prefillError error
 	c.TokenRate, rateError = set.GetFloat64("token-rate")
+	c.TokensPerStep, stepError = set.GetInt("tokens-per-step")
 	c.Workload.MaxContextTokens, contextError = set.GetInt("max-context-tokens")
 	hasInstantPrompts, instantError := set.GetBool("instant-prompts")
 	if !hasInstantPrompts {
 		c.PrefillRate, prefillError = set.GetFloat64("prefill-rate")
 	}
-	return errors.Join(rateError, contextError, instantError, prefillError, c.Validate())
+	return errors.Join(rateError, stepError, contextError, instantError, prefillError, c.Validate())
 }
 
 // applyPreset sets the flags that the user has not set. The first default of a flag wins.

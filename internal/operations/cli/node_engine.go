@@ -38,6 +38,7 @@ func addEngineFlags(set *pflag.FlagSet) *engineSettings {
 	set.Var(&s.stagingSize, "engine-staging-size", "shared memory through which blocks pass to and from an engine process")
 	set.Var(&s.blockSize, "block-size", "bytes in a block of the fake engine; a multiple of 16")
 	set.Float64Var(&s.fake.PrefillRate, "prefill-rate", fake.DefaultPrefillRate, "known tokens a second that a node's fake engine turns into blocks")
+	set.IntVar(&s.fake.TokensPerStep, "tokens-per-step", 1, "tokens that the fake engine emits at once, as with a drafter, at the same mean rate")
 	set.BoolVar(&s.fake.InstantPrompts, "instant-prompts", false, "exempt prompts and turn inputs, but not rebuilds, from --prefill-rate")
 	return s
 }
