@@ -72,6 +72,7 @@ type memberFields struct {
 	BytesPerToken    int             `json:"bytes_per_token,omitempty"`
 	MinProtocol      uint16          `json:"min_protocol"`
 	MaxProtocol      uint16          `json:"max_protocol"`
+	Store            string          `json:"store,omitempty"`
 	Cell             wire.CellID     `json:"cell,omitempty"`
 }
 

@@ -23,6 +23,7 @@ func (l *Log) unshareIndexes() {
 		l.sharesIndexes = false
 		l.segments, l.turns = slices.Clone(l.segments), slices.Clone(l.turns)
 		l.erasures, l.restartPoints = slices.Clone(l.erasures), slices.Clone(l.restartPoints)
+		l.boundaries = slices.Clone(l.boundaries)
 	}
 }
 

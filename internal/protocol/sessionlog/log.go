@@ -28,7 +28,7 @@ type Log struct {
 	// revision identifies the entries from a Fork until their next change, and is otherwise nil.
 	// baseRevision is that from which the log was forked.
 	revision, baseRevision *byte
-	// sharesIndexes reports that a fork, or its base, may be reading segments, turns, erasures and restartPoints.
+	// sharesIndexes reports that a fork, or its base, may be reading segments, turns, erasures, restartPoints and boundaries.
 	sharesIndexes bool
 
 	// eventOffsets[i] is the offset of the event with ID i+1.
@@ -40,6 +40,7 @@ type Log struct {
 	erasures []int32
 	// restartPoints is sorted by each of its fields.
 	restartPoints []restartPoint
+	boundaries    []Boundary
 	// tokens is the context of the last turn. The first sharedTokens elements of its array
 	// are never overwritten, because an engine or a fork may be reading them.
 	tokens       []uint32
@@ -173,6 +174,8 @@ func (l *Log) isValidNext(entry *wire.Entry) bool {
 		return len(l.checksums)+len(entry.Checksums)/wire.ChecksumSize <= len(l.tokens)/l.tokensPerBlock
 	case wire.EntryErase:
 		return entry.TurnIndex < len(l.turns) && l.turns[entry.TurnIndex].DoneID != 0 && !l.turns[entry.TurnIndex].IsErased
+	case wire.EntryStore:
+		return l.isValidStoreEntry(entry.Store)
 	}
 	return true
 }
@@ -205,6 +208,7 @@ func (l *Log) indexEntry(entry *wire.Entry, end int) error {
 	case wire.EntryErase:
 		l.indexErasure(&l.turns[entry.TurnIndex])
 	}
+	l.indexBoundary(entry, end)
 	l.length, l.revision = end, nil
 	return nil
 }

@@ -104,9 +104,10 @@ func (l *Log) SetPatches(next *wire.Turn, parameters, source []byte) {
 	next.Source.Suffix = source
 }
 
-// countLastTurnBytes returns the length of the common prefix of value and a field of the last turn.
+// countLastTurnBytes returns the length of the common prefix of value and a field of the last turn. It is 0
+// if that turn was deleted, because the store no longer has its bytes.
 func (l *Log) countLastTurnBytes(value []byte, field patchedField) int {
-	if len(l.turns) == 0 {
+	if len(l.turns) == 0 || (l.IsInStore() && l.GetLastTurn().IsErased) {
 		return 0
 	}
 	return countSharedBytes(value, l.resolvePatches(len(l.turns)-1, field, 0, math.MaxInt))

@@ -76,6 +76,7 @@ func (l *Log) restartIndex(pointIndex int) {
 	l.indexTurn(l.ReadRequest(&first), first.End)
 	l.GetLastTurn().settledTokens = first.settledTokens // It depends on the context before the turn.
 	l.length = first.End
+	l.removeBoundaries(first.End)
 }
 
 // removeTokensFrom truncates the log if only tokens and checksums of the running turn

@@ -85,6 +85,8 @@ type Member struct {
 	BytesPerToken int
 	// MinProtocol and MaxProtocol bound the protocol versions that the member speaks.
 	MinProtocol, MaxProtocol uint16
+	// Store identifies the member's object store, and is empty without one.
+	Store string `cbor:",omitempty"`
 	// Cell is that of a node.
 	Cell CellID `cbor:",omitempty"`
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/caldera-inference/tandem/engine"
 )
@@ -23,6 +24,8 @@ const (
 	EntryFault
 	// EntryErase records that a turn was deleted.
 	EntryErase
+	// EntryStore starts or ends the writing of the log to the store.
+	EntryStore
 )
 
 // FinishReason is the cause of a turn's end.
@@ -51,11 +54,12 @@ type Entry struct {
 	Text   []byte
 	Deltas []engine.Delta
 
-	Checksums    []byte // EntryChecksums, ChecksumSize bytes each
-	CachedTokens int    // EntryCached
-	TurnIndex    int    // EntryErase
-	Done         Done   // EntryDone
-	Turn         *Turn  // EntryTurn
+	Checksums    []byte      // EntryChecksums, ChecksumSize bytes each
+	CachedTokens int         // EntryCached
+	TurnIndex    int         // EntryErase
+	Done         Done        // EntryDone
+	Turn         *Turn       // EntryTurn
+	Store        *StoreEntry // EntryStore
 	// IsAmbiguous marks an EntryFault that another input may have caused.
 	IsAmbiguous bool
 }
@@ -68,7 +72,7 @@ type Done struct {
 	InputTokens, CachedTokens int
 	OutputTokens              int
 	ContextTokens             int
-	// State is the engine's state, if the turn has a Source; see Request.State.
+	// State is the engine's state, if the turn has a Source or is in the store; see Request.State.
 	State       []byte
 	Abandonment Abandonment
 	// Refusal is the engine's message for AbandonmentInvalidInput.
@@ -102,6 +106,8 @@ type Turn struct {
 	CacheSalt CacheSalt `cbor:"450,keyasint,omitempty"`
 	// PromptForm is that of the Request.
 	PromptForm PromptForm `cbor:"290,keyasint,omitempty"`
+	// IdleTimeout is that of the Request.
+	IdleTimeout time.Duration `cbor:"550,keyasint,omitempty"`
 
 	// Context derives the turn's context from the previous one. Its Keep counts
 	// tokens, and its Suffix holds TokenSize bytes for each.
@@ -175,6 +181,8 @@ func (e *Entry) Encode(buffer []byte) []byte {
 		}
 	case EntryErase:
 		buffer = appendInt(buffer, e.TurnIndex)
+	case EntryStore:
+		buffer = append(buffer, appendCBOR(nil, e.Store)...)
 	case EntryDone:
 		done := &e.Done
 		for _, count := range [...]int{int(done.Reason), done.InputTokens, done.CachedTokens, done.OutputTokens, done.ContextTokens} {
@@ -268,6 +276,9 @@ func (e *Entry) decodeAnyKind(data []byte) ([]byte, error) {
 		e.IsAmbiguous = len(d.data) > 0 && d.readByte() != 0
 	case EntryErase:
 		e.TurnIndex = d.readInt()
+	case EntryStore:
+		e.Store = new(StoreEntry)
+		d.readCBOR(e.Store)
 	case EntryDone:
 		e.Done = Done{FinishReason(d.readByte()), d.readInt(), d.readInt(), d.readInt(), d.readInt(), d.readBytes(), AbandonmentNone, ""}
 		if len(d.data) > 0 {

@@ -158,6 +158,12 @@ type Request struct {
 	// lack. They cover at least DonorBytes of Signature.Length.
 	Donor      Record `cbor:"26,keyasint,omitzero"`
 	DonorBytes int    `cbor:"27,keyasint,omitempty"`
+	// IsRestore marks a create that makes the stored session with Key resident, and starts no turn. It
+	// has succeeded if the reply is CodeNoEvents.
+	IsRestore bool `cbor:"551,keyasint,omitempty"`
+	// StoreSequence is the number of a create's first object in the store. With 0 it is 1, and the node
+	// checks that Key has no other object.
+	StoreSequence uint64 `cbor:"552,keyasint,omitempty"`
 	// LoadLimit, unless 0, is the Load.Generating from which the receiver refuses a create.
 	LoadLimit int `cbor:"32,keyasint,omitempty"`
 	// PreviousKey names the session that a create should continue, if the client has named one.
@@ -187,6 +193,8 @@ type Request struct {
 	Metadata []byte `cbor:"13,keyasint,omitempty"`
 	// Lifetime is saved with the turn, and is ignored in that comparison too.
 	Lifetime Lifetime `cbor:"14,keyasint,omitempty"`
+	// IdleTimeout, unless 0, replaces the node's for a session whose last turn this is.
+	IdleTimeout time.Duration `cbor:"550,keyasint,omitempty"`
 	// Source is like Metadata, but the log stores only what follows its common prefix
 	// with the previous turn's. A status or read returns it if NeedsSource is set.
 	Source      []byte `cbor:"22,keyasint,omitempty"`
@@ -247,6 +255,8 @@ type Reply struct {
 	// IsUnverified reports that the node's registration may have lapsed since it last
 	// read Record, so a gateway may have declared the session lost (rule 17).
 	IsUnverified bool `cbor:"9,keyasint,omitempty"`
+	// StoredUID is the StoreEntry.UID of a session that is in the store; see GetSessionUID.
+	StoredUID UID `cbor:"550,keyasint,omitempty"`
 	// Cell is set by the gateway to the cell that has answered.
 	Cell CellID `cbor:"-"`
 	// IsInputRefused is set by the gateway if the refusal follows an engine's failure on the request's input.

@@ -64,6 +64,8 @@ type TurnState struct {
 	// reader has left to return. Both are 0 while a turn runs.
 	IdleFor    time.Duration `cbor:"10,keyasint,omitempty"`
 	ReaderWait time.Duration `cbor:"11,keyasint,omitempty"`
+	// StoredCount is the number of the log's boundaries whose objects the store has confirmed.
+	StoredCount uint32 `cbor:"550,keyasint,omitempty"`
 }
 
 // CoarseDuration counts half seconds, so that up to a minute takes one byte of an Append.
@@ -86,10 +88,14 @@ func (s *TurnState) encode(buffer []byte) []byte {
 	for _, value := range [...]uint64{uint64(s.Claim), uint64(s.UnreadFor), 0, uint64(s.FirstUnbilledTurn)} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
-	if s.IdleFor == 0 && s.ReaderWait == 0 {
+	if s.IdleFor == 0 && s.ReaderWait == 0 && s.StoredCount == 0 {
 		return buffer
 	}
-	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(s.IdleFor)), uint64(s.ReaderWait))
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(s.IdleFor)), uint64(s.ReaderWait))
+	if s.StoredCount == 0 {
+		return buffer
+	}
+	return binary.AppendUvarint(buffer, uint64(s.StoredCount))
 }
 
 // decode reads the last field of a message, which is absent if it is zero.
@@ -103,5 +109,8 @@ func (s *TurnState) decode(d *decoder) {
 	if len(d.data) > 0 {
 		s.IdleFor = time.Duration(d.readInstant())
 		s.ReaderWait = time.Duration(d.readInstant())
+	}
+	if len(d.data) > 0 {
+		s.StoredCount = uint32(d.readUvarint())
 	}
 }
