@@ -21,12 +21,12 @@ const (
 const StoreProtocolVersion = 5
 
 // residencyMask selects the bits of a UID that each restore from the store draws again.
-const residencyMask = 1<<32 - 1
+const residencyMask = (1<<32 - 1) << 32
 
 // DeriveResidency returns the UID under which the stored session u becomes resident again. It has
 // epochs of its own, so no message or record of an earlier residency affects it (rule 10).
 func (u UID) DeriveResidency(random uint64) UID {
-	return u&^residencyMask | UID(random&residencyMask) | 1
+	return u&^residencyMask | UID(random&residencyMask)
 }
 
 // IsSameSession reports whether u and other, which must have the same key, are residencies of one session.
