@@ -64,6 +64,12 @@ type Info struct {
 	// TokensPerStep is the most tokens that one step generates for a sequence, as with a
 	// drafter. Zero means 1. The engine holds back those beyond the sequence's limit.
 	TokensPerStep int
+	// ExportLagTokens is the number of tokens that a sequence may have to generate after the end
+	// of a block before the engine can export it. Zero means 1.
+	ExportLagTokens int
+	// PrefillRate, unless 0, is the most tokens a second that the engine prefills. The node
+	// assumes it until the engine has shown a lower rate.
+	PrefillRate float64
 	// StateSize is the largest Event.State. It is replicated with every token.
 	StateSize int
 	// IsExact reports whether blocks and tokens are independent of batching and of
@@ -103,6 +109,8 @@ func (i Info) Validate() error {
 		return fmt.Errorf("the engine's TokensPerBlock %d must be at most %d", i.TokensPerBlock, MaxTokensPerBlock)
 	case i.TokensPerStep < 0 || i.TokensPerStep > MaxTokensPerStep:
 		return fmt.Errorf("the engine's TokensPerStep %d must be from 0 to %d", i.TokensPerStep, MaxTokensPerStep)
+	case i.ExportLagTokens < 0 || !(i.PrefillRate >= 0):
+		return fmt.Errorf("the engine's ExportLagTokens %d and PrefillRate %v must not be negative", i.ExportLagTokens, i.PrefillRate)
 	case i.StateSize < 0 || i.StateSize > MaxStateSize:
 		return fmt.Errorf("the engine's StateSize %d must be from 0 to %d", i.StateSize, MaxStateSize)
 	}
@@ -130,10 +138,10 @@ func (i Info) NewLayout() *cachelayout.Layout {
 	return layout
 }
 
-// IsEquivalent reports whether i and other describe the same engine. CacheTokens may
-// differ, because an engine derives it from the memory that is free at its start.
+// IsEquivalent reports whether i and other describe the same engine. CacheTokens and
+// PrefillRate may differ, because an engine can measure them at its start.
 func (i Info) IsEquivalent(other Info) bool {
-	other.CacheTokens = i.CacheTokens
+	other.CacheTokens, other.PrefillRate = i.CacheTokens, i.PrefillRate
 	return reflect.DeepEqual(i, other)
 }
 
@@ -181,6 +189,8 @@ type Command struct {
 	// Limit is the length of the context up to which the engine may generate. It is
 	// set with CommandStart and CommandAllow. Prefill does not wait for it.
 	Limit int
+	// Spacing, unless 0, replaces that of the sequence's Schedule. It is set with CommandAllow.
+	Spacing int
 	// Sequence is set with CommandStart. The engine may retain but not modify it.
 	Sequence *Sequence
 }
@@ -207,6 +217,13 @@ type Sequence struct {
 	// Blocks holds at most len(Tokens)/TokensPerBlock leading blocks. The engine
 	// computes and appends all later ones.
 	Blocks Blocks
+	// Objects is the same memory, and that of the snapshots, by the objects of Info.Groups.
+	Objects Objects
+	// RestorePosition and Schedule apply only to a layout with snapshots. The engine restores the
+	// cache of the first RestorePosition tokens, which are fewer than Tokens, and computes the rest
+	// again, even where Blocks reaches further. It adds the objects of each snapshot of Schedule.
+	RestorePosition int
+	Schedule        cachelayout.Schedule
 	// IsRebuild reports that blocks of generated tokens were lost.
 	IsRebuild bool
 	// CacheScope identifies the tenant and the request's cache_salt. An engine with a prefix cache of its own
@@ -224,7 +241,7 @@ type Blocks interface {
 	// must not modify it. In an engine process, ascending indexes are the fastest.
 	At(index int) []byte
 	// Append adds a block with undefined content. The engine must fill all of it
-	// before the sequence's next event, which publishes it.
+	// before the sequence's next event. That publishes it, or else the event of its last token.
 	Append() ([]byte, error)
 }
 

@@ -172,7 +172,7 @@ func (l *Layout) GetRestoreBytes(tokenCount int) int64 {
 	position := l.FindRestorePoint(tokenCount)
 	byteCount := l.GetBlockBytes(l.CountBlocks(position))
 	for index, group := range l.groups {
-		first, end := l.findSnapshotRange(index, position)
+		first, end := l.FindSnapshotRange(index, position)
 		byteCount += int64(end-first) * int64(group.ObjectSize)
 	}
 	return byteCount

@@ -40,8 +40,8 @@ func (l *Layout) FindNextRestorePoint(tokenCount int) int {
 	return l.FindRestorePoint(tokenCount + l.restoreInterval - 1)
 }
 
-// findSnapshotRange returns the indexes of a group's objects in the snapshot at position.
-func (l *Layout) findSnapshotRange(groupIndex, position int) (first, end int) {
+// FindSnapshotRange returns the indexes of a group's objects in the snapshot at position.
+func (l *Layout) FindSnapshotRange(groupIndex, position int) (first, end int) {
 	group := l.groups[groupIndex]
 	end = position / group.TokensPerObject
 	return max(end-group.countRetained(), 0), end
@@ -52,7 +52,7 @@ func (l *Layout) findSnapshotRange(groupIndex, position int) (first, end int) {
 func (l *Layout) ListSnapshot(position int) iter.Seq[Object] {
 	return func(yield func(Object) bool) {
 		for groupIndex := range l.groups {
-			for index, end := l.findSnapshotRange(groupIndex, position); index < end; index++ {
+			for index, end := l.FindSnapshotRange(groupIndex, position); index < end; index++ {
 				if !yield(Object{groupIndex, index}) {
 					return
 				}
@@ -67,7 +67,7 @@ func (l *Layout) IsNeededFrom(object Object, position int) bool {
 	if l.groups[object.Group].Retention == RetainAll {
 		return true
 	}
-	first, _ := l.findSnapshotRange(object.Group, l.FindNextRestorePoint(max(position, l.GetObjectEnd(object))))
+	first, _ := l.FindSnapshotRange(object.Group, l.FindNextRestorePoint(max(position, l.GetObjectEnd(object))))
 	return object.Index >= first
 }
 
@@ -77,8 +77,8 @@ func (l *Layout) CountSnapshotBlocks(position int) int { return l.CountAddedBloc
 // CountAddedBlocks returns the number of blocks in the snapshot at position that the earlier one at previous lacks.
 func (l *Layout) CountAddedBlocks(previous, position int) (count int) {
 	for index := range l.groups {
-		first, end := l.findSnapshotRange(index, position)
-		_, previousEnd := l.findSnapshotRange(index, previous)
+		first, end := l.FindSnapshotRange(index, position)
+		_, previousEnd := l.FindSnapshotRange(index, previous)
 		count += max(end-max(first, previousEnd), 0) * l.CountObjectBlocks(index)
 	}
 	return count

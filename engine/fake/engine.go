@@ -27,8 +27,9 @@ import (
 
 // Defaults of the command line.
 const (
-	DefaultBlockSize   = 64 << 10
-	DefaultPrefillRate = 10000
+	DefaultBlockSize     = 64 << 10
+	DefaultPrefillRate   = 10000
+	DefaultRecurrentSize = 1 << 20
 )
 
 // Config holds an Engine's settings.
@@ -45,6 +46,10 @@ type Config struct {
 	// TokensPerStep is the number of tokens that a paced sequence gets at once; 0 means 1.
 	// It changes neither the tokens nor their mean rate.
 	TokensPerStep int
+	// Layout is empty for LayoutFull.
+	Layout Layout
+	// RecurrentSize is the number of bytes of recurrent state in LayoutHybrid, a positive multiple of 16.
+	RecurrentSize int
 	// Random supplies the randomness of RandomModel. Only Sequence.GenerateToken
 	// calls it. The default is rand.Uint32; a simulator passes a seeded generator.
 	Random func() uint32
@@ -61,7 +66,7 @@ func (c Config) Validate() error {
 	if c.TokensPerStep < 0 || c.TokensPerStep > engine.MaxTokensPerStep {
 		return fmt.Errorf("tokens-per-step %d must be from 1 to %d", c.TokensPerStep, engine.MaxTokensPerStep)
 	}
-	return nil
+	return c.validateLayout()
 }
 
 // Engine implements engine.Engine. It generates a token as soon as it is allowed.
@@ -83,10 +88,12 @@ func (e *Engine) Info() engine.Info {
 	return engine.Info{
 		Models:         slices.Clone(models),
 		EndlessModels:  []string{Model, RandomModel},
-		Fingerprint:    "fake-2",
+		Fingerprint:    e.config.formatFingerprint(),
 		BlockSize:      e.config.BlockSize,
 		TokensPerBlock: TokensPerBlock,
 		TokensPerStep:  e.config.TokensPerStep,
+		Groups:         e.config.listGroups(),
+		PrefillRate:    e.config.PrefillRate,
 		StateSize:      stateSize,
 		IsExact:        true,
 		RendersSuffix:  true,

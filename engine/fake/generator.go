@@ -78,6 +78,9 @@ func (g *generator) executeCommand(command engine.Command) {
 		return
 	}
 	t.limit = max(t.limit, command.Limit)
+	if t.sequence != nil {
+		t.sequence.SetSpacing(command.Spacing)
+	}
 	if command.Kind == engine.CommandClose {
 		t.isClosing.Store(true)
 		if t.isPrefilling {
@@ -108,9 +111,9 @@ func (g *generator) scheduleTask(t *task) {
 // take longer than the node's progress timeout, so a batch ends at maxChunkBytes, as a chunk of prefill does.
 func (g *generator) generateBatch() {
 	g.events = g.events[:0]
-	servedCount, blockCount := 0, 0
+	servedCount, writtenBytes := 0, 0
 	for _, t := range g.scheduled {
-		if blockCount*g.config.BlockSize >= maxChunkBytes {
+		if writtenBytes >= maxChunkBytes {
 			break
 		}
 		servedCount++
@@ -120,9 +123,9 @@ func (g *generator) generateBatch() {
 			delete(g.tasks, t.id)
 			continue
 		}
-		previousCount := t.sequence.blockCount
+		previousBytes := t.sequence.writtenBytes
 		g.generateTokens(t)
-		blockCount += t.sequence.blockCount - previousCount
+		writtenBytes += t.sequence.writtenBytes - previousBytes
 		if t.err != nil || t.canGenerate() {
 			g.scheduleTask(t)
 		}
@@ -133,10 +136,9 @@ func (g *generator) generateBatch() {
 	}
 }
 
-// generateTokens adds up to a block's tokens to the batch. Only the first of them
-// may complete a block, so that no event publishes a block before its last token.
+// generateTokens adds up to a block's or a step's tokens to the batch.
 func (g *generator) generateTokens(t *task) {
-	for t.canGenerate() {
+	for count := max(TokensPerBlock, g.config.TokensPerStep); count > 0 && t.canGenerate(); count-- {
 		events := slices.Grow(g.events, 1)[:len(g.events)+1]
 		event := &events[len(g.events)]
 		event.ID = t.id
@@ -145,8 +147,5 @@ func (g *generator) generateTokens(t *task) {
 			return
 		}
 		g.events = events
-		if (t.sequence.GetLength()+1)%TokensPerBlock == 0 {
-			return
-		}
 	}
 }

@@ -49,6 +49,7 @@ type modelState struct {
 	sampler  digest
 	tail     [TokensPerBlock * tokenSize]byte // the tokens after the last block
 	tailSize int
+	hybrid   hybridState
 }
 
 func (m *modelState) setSeed(seed uint64) {
@@ -77,8 +78,9 @@ func (m *modelState) locateProbes(blockCount, blockSize int) (blockIndex, offset
 
 // sampleToken advances the sampler. Both probes are empty before the first block.
 func (m *modelState) sampleToken(selectedProbe, lastProbe []byte) uint32 {
-	input := make([]byte, 0, len(m.sampler)+2*probeSize+len(m.tail))
+	input := make([]byte, 0, len(m.sampler)+4*probeSize+len(m.tail))
 	input = append(append(append(input, m.sampler[:]...), selectedProbe...), lastProbe...)
+	input = m.hybrid.appendProbes(input)
 	m.sampler = sha256.Sum256(append(input, m.tail[:m.tailSize]...))
 	return binary.LittleEndian.Uint32(m.sampler[8:])
 }
@@ -93,14 +95,22 @@ func newCipher(key digest) cipher.Block {
 
 var zeros [16 << 10]byte
 
-// fillBlock overwrites block with the keystream of key.
-func fillBlock(block []byte, key digest) {
+// fillBlock overwrites the segments of a block or an object with the keystream of key.
+func fillBlock(key digest, segments ...[]byte) {
 	keystream := cipher.NewCTR(newCipher(key), zeros[:aes.BlockSize])
-	for len(block) > 0 {
-		size := min(len(block), len(zeros))
-		keystream.XORKeyStream(block, zeros[:size])
-		block = block[size:]
+	for _, segment := range segments {
+		for part := range slices.Chunk(segment, len(zeros)) {
+			keystream.XORKeyStream(part, zeros[:len(part)])
+		}
 	}
+}
+
+// computeProbe overwrites probe with the keystream of blockCipher at offset, which is the
+// encryption of its big-endian counter.
+func computeProbe(probe []byte, blockCipher cipher.Block, offset int) {
+	clear(probe)
+	binary.BigEndian.PutUint64(probe[8:], uint64(offset/probeSize))
+	blockCipher.Encrypt(probe, probe)
 }
 
 // specialTexts are difficult for JSON and server-sent event encoders.

@@ -126,9 +126,12 @@ func (p *prefiller) computeChunk(t *task, blockCount int) {
 	if index < 0 {
 		return // The task was closed during its paced chunk.
 	}
-	if !t.isClosing.Load() {
-		t.err = t.sequence.computeBlocks(blockCount)
+	// An event follows each snapshot, so that the node can free the previous one.
+	for isFirst := true; (isFirst || blockCount > 0) && !t.isClosing.Load() && t.err == nil; isFirst = false {
+		partCount := min(blockCount, t.sequence.countBlocksUntilSnapshot())
+		t.err = t.sequence.computeBlocks(partCount)
 		p.emit([]engine.Event{{Kind: engine.EventProgress, ID: t.id}})
+		blockCount = min(blockCount-partCount, countRemainingBlocks(t))
 	}
 	if countRemainingBlocks(t) > 0 {
 		return

@@ -31,11 +31,15 @@ func getCheckpoint(blockCount int) int {
 // Sequence computes the blocks and tokens of one engine.Sequence. It uses no
 // goroutine or clock, and is not safe for concurrent use.
 type Sequence struct {
-	blockSize  int
-	random     func() uint32 // nil unless the model is RandomModel
-	blocks     engine.Blocks
+	blockSize int
+	random    func() uint32 // nil unless the model is RandomModel
+	blocks    engine.Blocks
+	// blockCount blocks are restored or computed. With snapshots, blocks may have more.
 	blockCount int
-	isFinished bool
+	snapshots  *snapshotWriter // nil without LayoutHybrid
+	// writtenBytes is the size of all blocks and objects that the sequence has added.
+	writtenBytes int
+	isFinished   bool
 
 	// The context is hashedCount tokens that are in state, followed by unhashed.
 	state       modelState
@@ -57,6 +61,11 @@ func OpenSequence(config Config, sequence *engine.Sequence) (*Sequence, error) {
 		return nil, err
 	}
 	s := &Sequence{blockSize: config.BlockSize, blocks: sequence.Blocks, blockCount: sequence.Blocks.Len(), unhashed: sequence.Tokens}
+	if config.Layout == LayoutHybrid {
+		if err := s.restoreSnapshot(config, sequence); err != nil {
+			return nil, err
+		}
+	}
 	s.restoreState(sequence)
 	if sequence.Model == RandomModel {
 		s.random = config.Random
@@ -122,7 +131,7 @@ func (s *Sequence) findCheckpoint(sequence *engine.Sequence) (checkpoint int, ke
 
 // computeFirstProbe returns the first bytes of the block with key. They identify the key.
 func computeFirstProbe(key digest) (probe [probeSize]byte) {
-	fillBlock(probe[:], key)
+	fillBlock(key, probe[:])
 	return probe
 }
 
@@ -248,11 +257,15 @@ func (s *Sequence) appendToken(token uint32) error {
 	if completeCount <= s.blockCount {
 		return nil
 	}
-	block, err := s.blocks.Append()
-	if err != nil {
-		return fmt.Errorf("append block %d: %w", s.blockCount, err)
+	if s.blockCount == s.blocks.Len() {
+		block, err := s.blocks.Append()
+		if err != nil {
+			return fmt.Errorf("append block %d: %w", s.blockCount, err)
+		}
+		fillBlock(s.state.key, block)
+		s.writtenBytes += len(block)
 	}
-	fillBlock(block, s.state.key)
 	s.blockCount++
-	return nil
+	s.state.hybrid.appendBlock(s.state.key)
+	return s.saveDueSnapshot()
 }

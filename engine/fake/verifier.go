@@ -2,7 +2,6 @@ package fake
 
 import (
 	"crypto/cipher"
-	"encoding/binary"
 	"fmt"
 	"slices"
 )
@@ -34,6 +33,9 @@ func NewVerifier(model string, seed uint64, blockSize int) *Verifier {
 	v.SetSeed(seed)
 	return v
 }
+
+// SetLayout selects the engine's layout, before any input. The default is LayoutFull.
+func (v *Verifier) SetLayout(layout Layout) { v.state.hybrid.isEnabled = layout == LayoutHybrid }
 
 // SetSeed replaces the seed of a Verifier that has checked no token. Input does
 // not depend on the seed, so sessions with different seeds can clone one prefix.
@@ -103,6 +105,7 @@ func (v *Verifier) getKey(blockIndex int) digest {
 func (v *Verifier) appendToken(token uint32) {
 	if v.state.appendToken(token) {
 		v.keys, v.lastCipher = append(v.keys, v.state.key), nil
+		v.state.hybrid.appendBlock(v.state.key)
 	}
 }
 
@@ -115,11 +118,7 @@ func (v *Verifier) sampleToken() uint32 {
 	}
 	blockIndex, offset := v.state.locateProbes(v.countBlocks(), v.blockSize)
 	for index, blockCipher := range [...]cipher.Block{newCipher(v.getKey(blockIndex)), v.lastCipher} {
-		// The keystream at offset is the encryption of its big-endian counter.
-		probe := v.probes[index][:]
-		clear(probe)
-		binary.BigEndian.PutUint64(probe[8:], uint64(offset/probeSize))
-		blockCipher.Encrypt(probe, probe)
+		computeProbe(v.probes[index][:], blockCipher, offset)
 	}
 	return v.state.sampleToken(v.probes[0][:], v.probes[1][:])
 }

@@ -2,14 +2,10 @@ package remote
 
 import (
 	"fmt"
-	"runtime"
-	"sync"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/node/blockstore"
 )
-
-// minParallelSize is the number of bytes whose copy justifies a goroutine.
-const minParallelSize = 1 << 20
 
 // copier executes read and write messages.
 type copier struct {
@@ -42,7 +38,7 @@ func (c *copier) getSlot(m *message, index int) []byte {
 
 func (c *copier) readBlocks(blocks engine.Blocks, m *message) {
 	if concurrent, isConcurrent := blocks.(engine.ConcurrentBlocks); isConcurrent {
-		c.runInParallel(m.BlockCount, func(index int) { concurrent.CopyBlock(c.getSlot(m, index), m.BlockIndex+index) })
+		blockstore.RunInParallel(m.BlockCount, c.blockSize, func(index int) { concurrent.CopyBlock(c.getSlot(m, index), m.BlockIndex+index) })
 		return
 	}
 	for index := range m.BlockCount {
@@ -61,21 +57,5 @@ func (c *copier) appendBlocks(sequence *openSequence, m *message) {
 		}
 		blocks = append(blocks, block)
 	}
-	c.runInParallel(len(blocks), func(index int) { copy(blocks[index], c.getSlot(m, index)) })
-}
-
-func (c *copier) runInParallel(blockCount int, copyBlock func(index int)) {
-	// Half of the processors remain for tokens and heartbeats.
-	workerCount := max(min(blockCount, blockCount*c.blockSize/minParallelSize, runtime.GOMAXPROCS(0)/2), 1)
-	runWorker := func(firstIndex int) {
-		for index := firstIndex; index < blockCount; index += workerCount {
-			copyBlock(index)
-		}
-	}
-	var workers sync.WaitGroup
-	for firstIndex := 1; firstIndex < workerCount; firstIndex++ {
-		workers.Go(func() { runWorker(firstIndex) })
-	}
-	runWorker(0)
-	workers.Wait()
+	blockstore.RunInParallel(len(blocks), c.blockSize, func(index int) { copy(blocks[index], c.getSlot(m, index)) })
 }

@@ -96,6 +96,8 @@ type encodedInfo struct {
 	BlockSize         int      `cbor:"block_size"`
 	TokensPerBlock    int      `cbor:"tokens_per_block"`
 	TokensPerStep     int      `cbor:"tokens_per_step,omitempty"`
+	ExportLagTokens   int      `cbor:"export_lag_tokens,omitempty"`
+	PrefillRate       float64  `cbor:"prefill_rate,omitempty"`
 	StateSize         int      `cbor:"state_size"`
 	IsExact           bool     `cbor:"is_exact"`
 	RendersSuffix     bool     `cbor:"renders_suffix,omitempty"`
@@ -111,7 +113,8 @@ func encodeInfo(info engine.Info) *encodedInfo {
 	return &encodedInfo{
 		Models: info.Models, EndlessModels: info.EndlessModels, Fingerprint: info.Fingerprint,
 		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact, RendersSuffix: info.RendersSuffix,
-		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens, TokensPerStep: info.TokensPerStep,
+		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens,
+		TokensPerStep: info.TokensPerStep, ExportLagTokens: info.ExportLagTokens, PrefillRate: info.PrefillRate,
 		SupportsRaw: info.SupportsRaw, NeedsPacing: info.NeedsPacing, ProgressTimeoutMS: info.ProgressTimeout.Milliseconds(),
 	}
 }
@@ -120,7 +123,8 @@ func decodeInfo(info *encodedInfo) engine.Info {
 	return engine.Info{
 		Models: info.Models, EndlessModels: info.EndlessModels, Fingerprint: info.Fingerprint,
 		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact, RendersSuffix: info.RendersSuffix,
-		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens, TokensPerStep: info.TokensPerStep,
+		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens,
+		TokensPerStep: info.TokensPerStep, ExportLagTokens: info.ExportLagTokens, PrefillRate: info.PrefillRate,
 		SupportsRaw: info.SupportsRaw, NeedsPacing: info.NeedsPacing, ProgressTimeout: time.Duration(info.ProgressTimeoutMS) * time.Millisecond,
 	}
 }

@@ -1,5 +1,5 @@
 // Package executor connects a node's generation commands to an engine and to the block
-// store. It uses no goroutine or timer, so the node runtime and the deterministic
+// store. It is deterministic and uses no timer, so the node runtime and the
 // simulator share it.
 //
 // It also holds an engine to the contract of package engine: a violation fails one
@@ -16,23 +16,26 @@ import (
 	"unicode/utf8"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/engine/cachelayout"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
+	"github.com/caldera-inference/tandem/internal/node/executor/sequencememory"
 	"github.com/caldera-inference/tandem/internal/node/generation"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // Executor holds the block references of the open sequences. It is safe for concurrent use.
 type Executor struct {
+	layout    *cachelayout.Layout
 	store     *blockstore.Store
 	stateSize int
 
 	mutex     sync.RWMutex
-	sequences map[engine.SequenceID]*blockList
+	sequences map[engine.SequenceID]*sequencememory.Memory
 }
 
 // New returns an Executor for an engine with info, whose block size must be that of store.
 func New(info engine.Info, store *blockstore.Store) *Executor {
-	return &Executor{store: store, stateSize: info.StateSize, sequences: map[engine.SequenceID]*blockList{}}
+	return &Executor{layout: info.NewLayout(), store: store, stateSize: info.StateSize, sequences: map[engine.SequenceID]*sequencememory.Memory{}}
 }
 
 // RenderRequest converts the input of request to the tokens of model.
@@ -78,11 +81,13 @@ func RenderRequest(ctx context.Context, renderer engine.Engine, model string, re
 func (e *Executor) AppendCommands(buffer []engine.Command, commands []generation.Command) []engine.Command {
 	for _, command := range commands {
 		if command.Kind == engine.CommandStart {
-			e.store.Retain(command.Blocks...)
-			blocks := &blockList{store: e.store, handles: command.Blocks, publishedCount: len(command.Blocks)}
-			command.Sequence.Blocks = blocks
+			sequence := command.Sequence
+			memory := sequencememory.New(e.layout, e.store, sequencememory.Start{
+				Length: len(sequence.Tokens), Blocks: command.Blocks, RestorePosition: sequence.RestorePosition, SnapshotBlocks: command.SnapshotBlocks,
+			})
+			sequence.Blocks, sequence.Objects = memory, memory
 			e.mutex.Lock()
-			e.sequences[command.ID] = blocks
+			e.sequences[command.ID] = memory
 			e.mutex.Unlock()
 		}
 		buffer = append(buffer, command.Command)
@@ -90,7 +95,8 @@ func (e *Executor) AppendCommands(buffer []engine.Command, commands []generation
 	return buffer
 }
 
-// AppendOutputs appends events to buffer, with the blocks that they publish.
+// AppendOutputs appends events to buffer, with the blocks that they publish. Each snapshot
+// gets an engine.EventProgress of its own.
 func (e *Executor) AppendOutputs(buffer []generation.Output, events []engine.Event) []generation.Output {
 	for _, event := range events {
 		output := generation.Output{Event: event}
@@ -98,19 +104,46 @@ func (e *Executor) AppendOutputs(buffer []generation.Output, events []engine.Eve
 			output.Err = e.validateToken(&event)
 		}
 		e.mutex.RLock()
-		blocks := e.sequences[event.ID]
+		memory := e.sequences[event.ID]
 		e.mutex.RUnlock()
-		if blocks != nil && output.Err == nil {
-			output.Blocks = blocks.publishBlocks()
+		switch {
+		case memory == nil:
+			buffer = append(buffer, output)
+		case event.Kind == engine.EventClosed:
+			buffer = e.appendClose(buffer, output, memory)
+		default:
+			buffer = appendOutput(buffer, output, memory)
 		}
-		if blocks != nil && event.Kind == engine.EventClosed {
-			e.mutex.Lock()
-			delete(e.sequences, event.ID)
-			e.mutex.Unlock()
-			blocks.releaseBlocks()
-		}
-		buffer = append(buffer, output)
 	}
+	return buffer
+}
+
+func appendOutput(buffer []generation.Output, output generation.Output, memory *sequencememory.Memory) []generation.Output {
+	if output.Err != nil {
+		return append(buffer, output)
+	}
+	if output.Kind == engine.EventToken {
+		memory.RecordToken()
+	}
+	output.Blocks = memory.PublishBlocks()
+	buffer = append(buffer, output)
+	for position, blocks := memory.PublishSnapshot(); blocks != nil; position, blocks = memory.PublishSnapshot() {
+		progress := engine.Event{Kind: engine.EventProgress, ID: output.ID}
+		buffer = append(buffer, generation.Output{Event: progress, Snapshot: generation.Snapshot{Position: position, Blocks: blocks}})
+	}
+	return buffer
+}
+
+func (e *Executor) appendClose(buffer []generation.Output, output generation.Output, memory *sequencememory.Memory) []generation.Output {
+	start := len(buffer)
+	buffer = appendOutput(buffer, output, memory)
+	// The close stays the last event, after any snapshots.
+	first, last := &buffer[start], &buffer[len(buffer)-1]
+	first.Event, last.Event = last.Event, first.Event
+	e.mutex.Lock()
+	delete(e.sequences, output.ID)
+	e.mutex.Unlock()
+	memory.ReleaseBlocks()
 	return buffer
 }
 
@@ -135,8 +168,8 @@ func (e *Executor) validateToken(event *engine.Event) error {
 func (e *Executor) ReleaseSequences() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for _, blocks := range e.sequences {
-		blocks.releaseBlocks()
+	for _, memory := range e.sequences {
+		memory.ReleaseBlocks()
 	}
 	clear(e.sequences)
 }

@@ -27,11 +27,11 @@ func newExecutor(t *testing.T) *Executor {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { store.Close() })
-	return New(engine.Info{BlockSize: blockSize, StateSize: stateSize}, store)
+	return New(engine.Info{BlockSize: blockSize, TokensPerBlock: 1, StateSize: stateSize}, store)
 }
 
 func startSequence(e *Executor, id engine.SequenceID, handles ...blockstore.Handle) engine.Blocks {
-	command := generation.Command{Command: engine.Command{Kind: engine.CommandStart, ID: id, Sequence: new(engine.Sequence)}, Blocks: handles}
+	command := generation.Command{Command: engine.Command{Kind: engine.CommandStart, ID: id, Sequence: &engine.Sequence{Tokens: make([]uint32, blockCount)}}, Blocks: handles}
 	return e.AppendCommands(nil, []generation.Command{command})[0].Sequence.Blocks
 }
 

@@ -24,6 +24,15 @@ type Command struct {
 	engine.Command
 	// Blocks are the leading blocks of a new sequence.
 	Blocks []blockstore.Handle
+	// SnapshotBlocks are those of its snapshot at Sequence.RestorePosition.
+	SnapshotBlocks []blockstore.Handle
+}
+
+// Snapshot has the blocks of the windows and recurrent state at the restore point Position, in the
+// order of cachelayout.Layout.ListSnapshot. Successive snapshots may share blocks.
+type Snapshot struct {
+	Position int
+	Blocks   []blockstore.Block
 }
 
 // Output is an engine.Event with the blocks that it published. The receiver takes over
@@ -31,6 +40,8 @@ type Command struct {
 type Output struct {
 	engine.Event
 	Blocks []blockstore.Block
+	// Snapshot, if it has blocks, lies within the published blocks and before the last token.
+	Snapshot Snapshot
 }
 
 // Sequence is one session's use of the engine.
@@ -147,7 +158,7 @@ func (s *Scheduler) StartSequence(now clock.Running, uid wire.UID, start *engine
 	s.recordProgress(now, sequence)
 	s.byID[sequence.id] = sequence
 	s.open = append(s.open, sequence)
-	s.commands = append(s.commands, Command{engine.Command{Kind: engine.CommandStart, ID: sequence.id, Limit: length, Sequence: start}, blocks})
+	s.commands = append(s.commands, Command{Command: engine.Command{Kind: engine.CommandStart, ID: sequence.id, Limit: length, Sequence: start}, Blocks: blocks})
 	return sequence
 }
 

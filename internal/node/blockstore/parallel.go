@@ -1,0 +1,47 @@
+package blockstore
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+// minParallelSize is the number of bytes whose copy or checksum justifies a goroutine.
+const minParallelSize = 1 << 20
+
+// RunInParallel calls process for each index below count, on as many goroutines as that
+// many items of itemSize bytes justify.
+func RunInParallel(count, itemSize int, process func(index int)) {
+	workerCount := min(count, count*itemSize/minParallelSize)
+	if workerCount > 1 {
+		workerCount = min(workerCount, runtime.GOMAXPROCS(0)/2) // Half remain for tokens and heartbeats.
+	}
+	batchSize := max(minParallelSize/itemSize, 1)
+	var nextIndex atomic.Int64
+	runWorker := func() {
+		for {
+			end := int(nextIndex.Add(int64(batchSize)))
+			for index := end - batchSize; index < min(end, count); index++ {
+				process(index)
+			}
+			if end >= count {
+				return
+			}
+		}
+	}
+	var workers sync.WaitGroup
+	for range workerCount - 1 {
+		workers.Go(runWorker)
+	}
+	runWorker()
+	workers.Wait()
+}
+
+// ComputeChecksums returns the Block of each of handles.
+func (s *Store) ComputeChecksums(handles []Handle) []Block {
+	blocks := make([]Block, len(handles))
+	RunInParallel(len(handles), s.blockSize, func(index int) {
+		blocks[index] = Block{Handle: handles[index], Checksum: ComputeChecksum(s.GetBytes(handles[index]))}
+	})
+	return blocks
+}
