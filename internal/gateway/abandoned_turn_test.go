@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
@@ -10,7 +11,9 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 	"github.com/caldera-inference/tandem/test/proxy"
 )
@@ -41,8 +44,26 @@ func abandonKeyedTurn(t *testing.T, gatewayCount int, route, body string) *proxi
 	}
 	c.network.Cut(paths...)
 	requests.Wait()
-	c.WaitForLog(`"outcome":"cancelled"`)
+	waitForIdleSession(t, c.Cluster, c.StartGateway(nil))
 	return c
+}
+
+// readSessionStatuses returns the status of each session of cluster, as member reports it.
+func readSessionStatuses(t *testing.T, cluster *gatewaytest.Cluster, member *gatewaytest.Gateway) (statuses []string) {
+	err := cluster.Directory.ScanRecords(t.Context(), func(key string, _ wire.Record) {
+		_, sessionID := tenant.SplitKey(key)
+		statuses = append(statuses, newClient(t, member).sendRequest("GET /v1/sessions/"+sessionID, "").readBody())
+	})
+	if err != nil {
+		t.Error(err)
+	}
+	return statuses
+}
+
+func waitForIdleSession(t *testing.T, cluster *gatewaytest.Cluster, member *gatewaytest.Gateway) {
+	gatewaytest.WaitUntil(t, "the session is idle", func() bool {
+		return strings.Contains(strings.Join(readSessionStatuses(t, cluster, member), ""), `"idle"`)
+	})
 }
 
 func TestKeyOfAbandonedTurnStartsNewTurn(t *testing.T) {
@@ -52,11 +73,33 @@ func TestKeyOfAbandonedTurnStartsNewTurn(t *testing.T) {
 		t.Run(route, func(t *testing.T) {
 			t.Parallel()
 			c := abandonKeyedTurn(t, 2, route, body)
-			abandonedCount := c.ListBilledTurns()[0].OutputTokens
 			newKeyedClient(t, c.StartGateway(nil)).sendRequest(route, body).expectStatus(http.StatusOK).readBody()
-			waitForBill(t, c.Cluster, 2, abandonedCount+300)
+			waitForBill(t, c.Cluster, 1, 300)
 		})
 	}
+}
+
+// TestAbandonedTurnStaysFreeAfterFailover crashes the owner of a turn whose gateway is cut off.
+func TestAbandonedTurnStaysFreeAfterFailover(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	c := startConfiguredProxiedCluster(t, 3, func(config *nodeconfig.Config) { config.AbandonTimeout = 5 * time.Second })
+	observer := c.StartGateway(nil)
+	var request sync.WaitGroup
+	request.Go(func() {
+		newKeyedClient(t, c.gateway).sendRequest("POST /v1/completions", longCompletion).expectStatus(http.StatusServiceUnavailable)
+	})
+	gatewaytest.WaitUntil(t, "the request has a token", func() bool { return c.gateway.GetStats().EventsDelivered > 0 })
+	c.network.Cut(proxy.Path{From: "gateway-0", To: proxy.Any}, proxy.Path{From: proxy.Any, To: "gateway-0"})
+	var status struct{ Owner string }
+	if err := json.Unmarshal([]byte(readSessionStatuses(t, c.Cluster, observer)[0]), &status); err != nil {
+		t.Fatal(err)
+	}
+	c.CrashNodes(status.Owner)
+	request.Wait()
+	waitForIdleSession(t, c.Cluster, observer)
+	newKeyedClient(t, observer).sendRequest("POST /v1/completions", longCompletion).expectStatus(http.StatusOK).readBody()
+	waitForBill(t, c.Cluster, 1, 300)
 }
 
 // TestKeyKeepsAbandonedStream retries a request whose client has received tokens of the turn.

@@ -159,18 +159,18 @@ func TestAbandonedTurnOfWaitingClientIsRetried(t *testing.T) {
 	t.Parallel()
 	const body = `{"model":"fake","prompt":"Hi","max_tokens":100}`
 	c := startConfiguredProxiedCluster(t, 2, func(config *nodeconfig.Config) { config.AbandonTimeout = 2 * time.Second })
+	observer := c.StartGateway(nil)
 	var fault sync.WaitGroup
 	fault.Go(func() {
 		gatewaytest.WaitUntil(t, "the turn has a token", func() bool { return c.gateway.GetStats().EventsDelivered > 0 })
 		c.network.Cut(proxy.Path{From: "gateway-0", To: proxy.Any}, proxy.Path{From: proxy.Any, To: "gateway-0"})
-		c.WaitForLog(`"outcome":"cancelled"`)
+		waitForIdleSession(t, c.Cluster, observer)
 		c.network.Heal()
 	})
 	defer fault.Wait()
 	newKeyedClient(t, c.gateway).sendRequest("POST /v1/completions", body).expectStatus(http.StatusServiceUnavailable)
-	abandonedCount := c.ListBilledTurns()[0].OutputTokens
 	newKeyedClient(t, c.gateway).sendRequest("POST /v1/completions", body).expectStatus(http.StatusOK).readBody()
-	waitForBill(t, c.Cluster, 2, abandonedCount+100)
+	waitForBill(t, c.Cluster, 1, 100)
 }
 
 // TestKeyedBackgroundResponseIsBilledOnlyIfAccepted cuts the gateway off between the reply and the claim.

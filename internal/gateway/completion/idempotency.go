@@ -69,7 +69,7 @@ func openKeyedTurn(ctx context.Context, service *api.Service, request *api.Reque
 
 // DiscardAbandonedTurn frees the idempotency key of a turn that its owner has cancelled for lack of a
 // reader, so that the key starts a new turn. It must not follow a request with a stream, which has
-// received the turn's tokens. The turn stays billed.
+// received the turn's tokens. The turn's bill does not change.
 func DiscardAbandonedTurn(service *api.Service, owner tenant.Tenant, reply *wire.Reply) *api.Error {
 	_, err := service.Call(context.Background(), owner, NewTurnID(owner, reply).NewOperation(wire.OperationDelete))
 	if err != nil && err.Retryable {
@@ -80,6 +80,7 @@ func DiscardAbandonedTurn(service *api.Service, owner tenant.Tenant, reply *wire
 
 // openUnstreamedTurn is openTurn for a turn whose client gets only its whole output.
 func openUnstreamedTurn(service *api.Service, request *api.Request, operation wire.Request, idempotencyKey string) (*Turn, *api.Error) {
+	operation.WithholdsTokens = idempotencyKey != ""
 	turn, err := openTurn(service, request, operation, idempotencyKey)
 	if err != nil || !turn.Call.Reply.Turn.IsUnread {
 		return turn, err

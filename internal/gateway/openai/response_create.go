@@ -142,6 +142,7 @@ func (h handlers) startWholeTurn(header http.Header, request *api.Request, r *re
 		return nil, err
 	}
 	r.attachSavedResponse(&operation, 0)
+	operation.WithholdsTokens = !r.options.IsStreamed && completion.HasIdempotencyKey(request)
 	return completion.StartTurn(h.service, header, request, operation)
 }
 

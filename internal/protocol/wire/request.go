@@ -115,6 +115,8 @@ type Request struct {
 	// ClaimsTurn makes a status request a FlowConfirm for the turn that follows event After. Unlike a
 	// Flow it is repeated after a failover, and its reply shows that the buddies have the claim.
 	ClaimsTurn bool `cbor:"130,keyasint,omitempty"`
+	// WithholdsTokens marks a request whose client gets no token before the turn's end.
+	WithholdsTokens bool `cbor:"630,keyasint,omitempty"`
 	// IsSessionRead marks a read of the session API. Unlike any other read, it cannot claim a turn
 	// that another API has started, and is refused until that API's gateway has.
 	IsSessionRead bool `cbor:"131,keyasint,omitempty"`
@@ -297,6 +299,6 @@ type TurnInfo struct {
 	SourceSize int `cbor:"20,keyasint,omitempty"`
 	// NeedsConfirmation reports that the turn waits for a FlowConfirm; see Claim.
 	NeedsConfirmation bool `cbor:"21,keyasint,omitempty"`
-	// IsUnread reports that the turn has ended with AbandonmentUnread.
+	// IsUnread reports that a turn with LifetimeReplayable was cancelled for lack of a reader.
 	IsUnread bool `cbor:"250,keyasint,omitempty"`
 }

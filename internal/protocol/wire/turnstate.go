@@ -16,6 +16,8 @@ const (
 	ClaimPending
 	// ClaimDeclined waits for a repetition of the request, or for a late confirmation.
 	ClaimDeclined
+	// ClaimWithheld is ClaimConfirmed for a request with WithholdsTokens whose client has not left.
+	ClaimWithheld
 )
 
 // Abandonment qualifies a FinishCancelled that no client has asked for.
@@ -27,7 +29,7 @@ const (
 	// AbandonmentUnclaimed ends a turn for which no client waits: none was told of it, or a fault
 	// has ended its request.
 	AbandonmentUnclaimed
-	// AbandonmentGatewayLost ends a turn that no other gateway can resume.
+	// AbandonmentGatewayLost ends a turn that no other gateway can resume, or whose client has got nothing of it.
 	AbandonmentGatewayLost
 	// AbandonmentRestoreFailed ends a turn that no engine can continue. Its readers get CodeRestoreFailed.
 	AbandonmentRestoreFailed

@@ -32,7 +32,10 @@ func (c *Call) NewAcceptance(key string, log *sessionlog.Log, turn *sessionlog.T
 		Turn:   wire.TurnInfo{After: turn.After, DoneID: turn.DoneID, Metadata: saved.Metadata, Seed: saved.Seed, InputTokens: turn.InputTokens, Trace: saved.Trace},
 		Charge: ComputeCharge(c.services.Settings, log),
 	}
-	reply.Turn.IsUnread = log.ReadDone(turn).Abandonment == wire.AbandonmentUnread
+	if turn.Lifetime == wire.LifetimeReplayable {
+		cause := log.ReadDone(turn).Abandonment
+		reply.Turn.IsUnread = cause == wire.AbandonmentUnread || cause == wire.AbandonmentGatewayLost
+	}
 	reply.Charge.AddedBytes = c.addedBytes
 	if c.Request.NeedsSource && !turn.IsErased {
 		offset, limit := int(c.Request.SourceOffset), cmp.Or(int(c.Request.SourceLimit), wire.MaxLogSize)

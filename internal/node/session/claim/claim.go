@@ -70,7 +70,9 @@ type Tracker struct {
 	turnIndex int
 	gateway   wire.MemberID
 	state     state
-	readAt    clock.Running
+	// isWithheld reports that the client has received no token, and has not left.
+	isWithheld bool
+	readAt     clock.Running
 	// pausedAt is the time of the last Reconcile if that had PresenceUnknown, and otherwise 0.
 	pausedAt clock.Running
 }
@@ -80,6 +82,9 @@ func NewTracker(now clock.Running, log *sessionlog.Log, abandonTimeout time.Dura
 	t := Tracker{log: log, abandonTimeout: abandonTimeout, turnIndex: log.CountTurns() - 1, state: stateUnanswered}
 	if index := slices.Index(wireClaims[:], previous.Claim); index >= 0 {
 		t.state = state(index)
+	}
+	if previous.Claim == wire.ClaimWithheld {
+		t.state, t.isWithheld = stateClaimed, true
 	}
 	t.resumeTimeout(now, previous.UnreadFor.ToDuration())
 	return t
@@ -95,6 +100,9 @@ func (t *Tracker) resumeTimeout(now clock.Running, unreadFor time.Duration) {
 func (t *Tracker) SaveState(now clock.Running, saved *wire.TurnState) {
 	if t.log.IsRunning() {
 		saved.Claim = wireClaims[t.state]
+		if t.IsClaimed() && t.isWithheld {
+			saved.Claim = wire.ClaimWithheld
+		}
 		saved.UnreadFor = wire.RoundDuration(now.Sub(t.readAt))
 	}
 }
@@ -135,7 +143,10 @@ func (t *Tracker) NoteAcceptance(now clock.Running, gateway wire.MemberID, reque
 	isNewTurn := t.turnIndex != t.log.CountTurns()-1 || request.Permit.Number != 0
 	t.turnIndex = t.log.CountTurns() - 1
 	if isNewTurn {
-		t.gateway = gateway
+		t.gateway, t.isWithheld = gateway, false
+	}
+	if request.WithholdsTokens && t.log.GetLastTurn().Lifetime == wire.LifetimeReplayable {
+		t.isWithheld = true
 	}
 	if !request.Confirms || (t.IsClaimed() && !isNewTurn) {
 		t.state = stateClaimed
@@ -158,6 +169,7 @@ func (t *Tracker) HandleFlow(now clock.Running, flow *wire.Flow) {
 	hasClientLeft := flow.Action == wire.FlowClose || (flow.Action == wire.FlowDecline && t.IsClaimed())
 	switch {
 	case hasClientLeft && flow.After >= t.log.GetLastTurn().After:
+		t.isWithheld = false
 		t.shortenTimeout(now, unclaimedTimeout)
 	case t.IsClaimed() || flow.After != t.log.GetLastTurn().After:
 	case flow.Action == wire.FlowConfirm:
@@ -216,7 +228,7 @@ func (t *Tracker) getAbandonment() wire.Abandonment {
 	switch {
 	case !t.IsClaimed():
 		return wire.AbandonmentUnclaimed
-	case !t.isResumable():
+	case !t.isResumable() || t.isWithheld:
 		return wire.AbandonmentGatewayLost
 	case t.log.GetLastTurn().Lifetime == wire.LifetimeReplayable:
 		return wire.AbandonmentUnread
