@@ -47,28 +47,30 @@ var errEngineStopped = errors.New("the engine stopped")
 // the Host from handing sessions over.
 type environment struct {
 	*transport.Transport
-	node         *Node
-	executor     *executor.Executor
-	ctx          context.Context     // of engine calls
-	storeUsers   sync.WaitGroup      // engine calls and disk jobs
-	commands     []engine.Command    // reused by SendCommands
-	released     []blockstore.Handle // until flushReleases
-	outputs      sync.Pool           // of *[]generation.Output
-	results      *queue.Queue[wire.DirectoryResult]
-	malformedLog rate.Sometimes
-	diskErrorLog rate.Sometimes
+	node          *Node
+	executor      *executor.Executor
+	ctx           context.Context     // of engine calls
+	storeUsers    sync.WaitGroup      // engine calls and disk jobs
+	commands      []engine.Command    // reused by SendCommands
+	released      []blockstore.Handle // until flushReleases
+	outputs       sync.Pool           // of *[]generation.Output
+	results       *queue.Queue[wire.DirectoryResult]
+	malformedLog  rate.Sometimes
+	diskErrorLog  rate.Sometimes
+	storeErrorLog rate.Sometimes
 	// cancelRun ends the latest call of engine.Engine.Run.
 	cancelRun atomic.Pointer[context.CancelCauseFunc]
 }
 
 func newEnvironment(n *Node) *environment {
 	return &environment{
-		node:         n,
-		executor:     executor.New(n.config.Session.Engine, n.store),
-		outputs:      sync.Pool{New: func() any { return new([]generation.Output) }},
-		diskErrorLog: rate.Sometimes{Interval: time.Minute},
-		results:      queue.New[wire.DirectoryResult](),
-		malformedLog: rate.Sometimes{Interval: 5 * time.Second},
+		node:          n,
+		executor:      executor.New(n.config.Session.Engine, n.store),
+		outputs:       sync.Pool{New: func() any { return new([]generation.Output) }},
+		diskErrorLog:  rate.Sometimes{Interval: time.Minute},
+		storeErrorLog: rate.Sometimes{Interval: 5 * time.Second},
+		results:       queue.New[wire.DirectoryResult](),
+		malformedLog:  rate.Sometimes{Interval: 5 * time.Second},
 	}
 }
 

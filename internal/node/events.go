@@ -36,6 +36,8 @@ var eventFormats = map[telemetry.EventKind]struct {
 }{
 	telemetry.EventCreated:      {slog.LevelDebug, "session created", false},
 	telemetry.EventDeleted:      {slog.LevelDebug, "session deleted", false},
+	telemetry.EventEvicted:      {slog.LevelDebug, "session evicted", false},
+	telemetry.EventRestored:     {slog.LevelDebug, "session restored", false},
 	telemetry.EventPrefilled:    {slog.LevelDebug, "turn prefilled", false},
 	telemetry.EventTurnFinished: {slog.LevelDebug, "turn finished", false},
 	telemetry.EventEngineFailed: {slog.LevelError, "engine failed", true},

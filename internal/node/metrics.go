@@ -36,7 +36,7 @@ var isFailover = map[telemetry.Cause]bool{
 
 // eventMetrics holds the metrics that are derived from telemetry.Event.
 type eventMetrics struct {
-	created, deleted, droppedLogLines                               prometheus.Counter
+	created, deleted, evicted, restored, droppedLogLines            prometheus.Counter
 	failovers, peerFailovers, moves, failures, refusals, suspicions *prometheus.CounterVec
 	reconfigurations                                                *prometheus.HistogramVec
 	pauses, repairs                                                 prometheus.Observer
@@ -57,6 +57,8 @@ func newEventMetrics(registerer prometheus.Registerer) *eventMetrics {
 	m := &eventMetrics{
 		created:         newCounters("tandem_node_sessions_created_total", "Sessions created with this node as owner.").With(nil),
 		deleted:         newCounters("tandem_node_sessions_deleted_total", "Sessions that this node deleted.").With(nil),
+		evicted:         newCounters("tandem_node_sessions_evicted_total", "Idle sessions that this node left to the store.").With(nil),
+		restored:        newCounters("tandem_node_sessions_restored_total", "Sessions read from the store with this node as owner.").With(nil),
 		droppedLogLines: newCounters("tandem_node_log_lines_dropped_total", "Events not logged because the log was too slow.").With(nil),
 		failovers:       newCounters("tandem_node_failovers_total", "Reconfigurations that this node completed after a fault.", "cause"),
 		peerFailovers:   newPeerCounters("tandem_node_peer_failovers_total", "Failovers by the name of the replaced node.", "cause", "peer"),
@@ -107,6 +109,10 @@ func (m *eventMetrics) observeEvent(event *telemetry.Event) {
 		m.created.Inc()
 	case telemetry.EventDeleted:
 		m.deleted.Inc()
+	case telemetry.EventEvicted:
+		m.evicted.Inc()
+	case telemetry.EventRestored:
+		m.restored.Inc()
 	case telemetry.EventReconfigured:
 		m.getReconfigurationCounter(event.Cause).Inc()
 		if isFailover[event.Cause] {

@@ -27,6 +27,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/store/objectstore"
 )
 
 const (
@@ -48,6 +49,8 @@ type Config struct {
 	Session   nodeconfig.Config
 	Engine    engine.Engine
 	Directory *directory.Client
+	// Store is set if and only if Session.Self.Store is.
+	Store objectstore.Bucket
 	// CacheDirectory enables the disk cache. Session.DiskBytes requires it, and has a default with it.
 	CacheDirectory string
 	// Listener accepts plain TCP connections from members. Run closes it.

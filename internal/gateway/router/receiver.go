@@ -113,7 +113,7 @@ func (r *receiver) acceptReply(call *Call, reply *wire.Reply) {
 		return
 	}
 	if reply.Code != wire.CodeOK || !call.getOperation().HasEvents() {
-		if !call.isAccepted() {
+		if !call.isAccepted() || reply.Code == wire.CodeStoreUnavailable {
 			r.calls.endCall(call, reply)
 		} else if reply.Code == wire.CodeNotFound {
 			r.calls.endCall(call, &wire.Reply{Code: wire.CodeSessionDeleted}) // its turn was erased

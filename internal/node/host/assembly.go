@@ -25,6 +25,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/session/tracker"
 	"github.com/caldera-inference/tandem/internal/node/sessionstats"
 	"github.com/caldera-inference/tandem/internal/node/sessiontable"
+	"github.com/caldera-inference/tandem/internal/node/storage"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/directoryclient"
@@ -51,7 +52,8 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 	dispatcher := &dispatcher{services: n, sessions: sessions, hintIndex: hintIndex}
 	n.Peers = peers.NewTable(self, settings.SuspectTimeout, meteredNetwork{environment, n}, dispatcher)
 	n.Directory = directoryclient.New(environment, n.Peers)
-	n.Hints = prefix.NewPublisher(self, hintIndex, n.Peers, sessions, settings.IdleTimeout)
+	n.Hints = prefix.NewPublisher(self, hintIndex, n.Peers, sessions, settings.GetResidentTimeout())
+	n.Storage = storage.NewClient(settings, now, environment)
 	n.Memory = memory.NewManager(settings, blocks, disk, n.Ledger, sessions.visitActiveBlocks)
 	n.Copier = copier.New(copier.Services{
 		Settings: settings, Now: now, Peers: n.Peers, Index: blocks, Counters: &n.Recorder.Counters, Network: environment, FindCopy: sessions.findCopy,

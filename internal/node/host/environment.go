@@ -6,6 +6,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/intake"
 	"github.com/caldera-inference/tandem/internal/node/session"
 	"github.com/caldera-inference/tandem/internal/node/session/runner"
+	"github.com/caldera-inference/tandem/internal/node/storage"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/directoryclient"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
@@ -21,6 +22,8 @@ type Environment interface {
 	directoryclient.Directory
 	// Host.HandleDiskJob completes each job. There are none without nodeconfig.Config.DiskBytes.
 	diskcache.Device
+	// Host.HandleStoreJob completes each job. There are none without a wire.Member.Store.
+	storage.Device
 	// Host.HandleRendered completes each job.
 	intake.Renderer
 	// The engine's events go to Host.HandleOutputs.

@@ -18,6 +18,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/planner"
 	"github.com/caldera-inference/tandem/internal/node/session"
 	"github.com/caldera-inference/tandem/internal/node/session/call"
+	"github.com/caldera-inference/tandem/internal/node/storage"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -56,6 +57,9 @@ func (h *Host) SetMembers(now clock.Monotonic, members []*wire.Member) {
 	n.Planner.SetPeers(selected)
 	n.Pacer.SetNodeCount(selected.NodeCount)
 	n.Hints.SetMembers(members)
+	if hasTurnedOn := n.Storage.SetMembers(members); hasTurnedOn {
+		h.sessions.RequestSweep()
+	}
 	// A shared block can end up on every survivor, and the members of its sessions divide those copies.
 	h.blocks.SetMaxRepeatCount(max(selected.NodeCount-2, 0) / (1 + n.Settings.BuddyCount))
 	n.Ledger.SetCapacity(computeCapacity(n.Settings, h.blocks, selected))
@@ -115,6 +119,17 @@ func (h *Host) HandleRendered(now clock.Monotonic, job *call.RenderJob) {
 func (h *Host) HandleDiskJob(now clock.Monotonic, job *diskcache.Job) {
 	h.setTime(now)
 	h.sessions.TouchSession(h.disk.CompleteJob(job))
+}
+
+// HandleStoreJob completes a call of Environment.StartStoreJob.
+func (h *Host) HandleStoreJob(now clock.Monotonic, job *storage.Job) {
+	h.setTime(now)
+	h.services.Storage.CompleteJob(job)
+	if job.Restore != nil {
+		session.Restore(h.services, job)
+	} else if s := h.sessions.TouchSession(job.UID); s != nil {
+		s.HandleStoreJob(job)
+	}
 }
 
 // HandleOutputs takes the engine's events, and the references to their blocks.
@@ -197,6 +212,9 @@ func (h *Host) runTick() {
 	n.Peers.WatchPeers()
 	h.updateHealth()
 	n.Memory.ExpireCaches(h.handleEviction)
+	if n.Storage.IsOn() {
+		n.Memory.EvictResidencies(h.handleEviction)
+	}
 	n.Hints.PublishHints(n.Now.Running, n.Pacer.IsThrottled())
 	if h.rebalances.Advance(n.Now.Monotonic, planner.RebalanceInterval) && !n.Health.IsEvacuating() {
 		h.startRebalanceMoves()

@@ -14,6 +14,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/diskcache"
 	"github.com/caldera-inference/tandem/internal/node/generation"
 	"github.com/caldera-inference/tandem/internal/node/session/call"
+	"github.com/caldera-inference/tandem/internal/node/storage"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/detector"
@@ -243,6 +244,7 @@ func (*node) IsSending(wire.MemberID, time.Duration) bool  { return false }
 func (*node) SamplePath(wire.MemberID) detector.PathSample { return detector.PathSample{} }
 func (*node) Disconnect(wire.MemberID)                     {}
 func (*node) StartDiskJob(*diskcache.Job)                  {}
+func (*node) StartStoreJob(*storage.Job)                   {}
 func (*node) ReleaseBlock(blockstore.Handle)               {}
 
 func (*node) RestartEngine(error) {}

@@ -7,6 +7,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/peers"
 	"github.com/caldera-inference/tandem/internal/node/session"
 	"github.com/caldera-inference/tandem/internal/node/session/call"
+	"github.com/caldera-inference/tandem/internal/node/storage"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -83,6 +84,8 @@ func (d *dispatcher) serveWithoutSession(c *call.Call) {
 		c.SendReply(wire.Reply{Code: wire.CodeModelNotFound, Message: fmt.Sprintf("no node serves model %q", request.Model)})
 	case request.Operation == wire.OperationCreate && !n.Directory.IsConnected(n.Now.Running):
 		c.SendReply(wire.Reply{Code: wire.CodeDirectoryUnavailable})
+	case c.CreatesSession() && request.Lifetime.IsStored() && n.Storage.IsUnavailable():
+		c.SendReply(storage.NewUnavailableReply(wire.Record{}))
 	case !n.Scheduler.IsHealthy():
 		c.SendReply(c.RecordRefusal(wire.ResourceEngine))
 	case n.Health.IsEvacuating():
@@ -93,6 +96,8 @@ func (d *dispatcher) serveWithoutSession(c *call.Call) {
 		c.SendReply(wire.Reply{Code: wire.CodeNoCapacity})
 	case c.CreatesSession() && shortage != "":
 		c.SendReply(c.RecordRefusal(shortage))
+	case c.CreatesSession() && request.IsRestore:
+		n.Storage.StartRestore(c)
 	case request.IsPayloadDetached():
 		request.LoadLimit = 0 // it has admitted the call
 		d.intake.FetchPayload(c)

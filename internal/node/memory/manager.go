@@ -22,6 +22,8 @@ const (
 	// No quota limits the sessions that are kept for a retry. They are deleted next, but only while
 	// their three copies take maxLogShare by themselves.
 	maxReplayableShare = maxLogShare / 3
+	// Once the logs take maxResidentShare, idle sessions leave for the store before their timeout.
+	maxResidentShare = 0.5
 	// maxExpiredCaches bounds the work that follows one call of ExpireCaches.
 	maxExpiredCaches = 64
 )
@@ -39,6 +41,8 @@ const (
 	EvictionTurn
 	// EvictionCache asks the caller to delete an owned session that only caches a context.
 	EvictionCache
+	// EvictionResidency asks the caller to leave an owned session to the store, if that has it.
+	EvictionResidency
 )
 
 // Manager is not safe for concurrent use.
@@ -130,8 +134,8 @@ func (m *Manager) ExpireCaches(handle func(wire.UID, Eviction)) {
 	if excessBytes <= 0 {
 		return
 	}
-	if largest := m.selectCacheShare(); largest != nil {
-		expireOldest(&largest.caches, excessBytes, handle)
+	if largest := m.selectShare(func(s *share) *lruList { return &s.caches }); largest != nil {
+		expireOldest(&largest.caches, excessBytes, EvictionCache, handle)
 		return
 	}
 	excessBytes = -int64(maxReplayableShare * float64(m.ledger.GetMemoryLimit()))
@@ -143,14 +147,25 @@ func (m *Manager) ExpireCaches(handle func(wire.UID, Eviction)) {
 		}
 	}
 	if excessBytes > 0 {
-		expireOldest(&largest.replayable, excessBytes, handle)
+		expireOldest(&largest.replayable, excessBytes, EvictionCache, handle)
 	}
 }
 
-func expireOldest(list *lruList, excessBytes int64, handle func(wire.UID, Eviction)) {
+// EvictResidencies is ExpireCaches for the sessions in the store. It takes the oldest of the tenant with the largest logs.
+func (m *Manager) EvictResidencies(handle func(wire.UID, Eviction)) {
+	excessBytes := m.ledger.GetLogBytes() - int64(maxResidentShare*float64(m.ledger.GetMemoryLimit()))
+	if excessBytes <= 0 {
+		return
+	}
+	if largest := m.selectShare(func(s *share) *lruList { return &s.stored }); largest != nil {
+		expireOldest(&largest.stored, excessBytes, EvictionResidency, handle)
+	}
+}
+
+func expireOldest(list *lruList, excessBytes int64, eviction Eviction, handle func(wire.UID, Eviction)) {
 	expiredCount := 0
 	list.entries.Ascend(func(entry lruEntry) bool {
-		handle(entry.context.uid, EvictionCache)
+		handle(entry.context.uid, eviction)
 		excessBytes -= entry.context.usage.LogBytes
 		expiredCount++
 		return expiredCount < maxExpiredCaches && excessBytes > 0

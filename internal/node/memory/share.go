@@ -42,10 +42,10 @@ func (m *Manager) selectIdleContext() (selected *Context) {
 	return selected
 }
 
-// selectCacheShare returns the share with the largest logs among those with a cache, or nil.
-func (m *Manager) selectCacheShare() (selected *share) {
+// selectShare returns the share with the largest logs among those whose list is not empty, or nil.
+func (m *Manager) selectShare(getList func(*share) *lruList) (selected *share) {
 	for _, s := range m.shares {
-		if s.caches.entries.Len() > 0 && (selected == nil || s.logBytes > selected.logBytes) {
+		if getList(s).entries.Len() > 0 && (selected == nil || s.logBytes > selected.logBytes) {
 			selected = s
 		}
 	}
@@ -73,5 +73,5 @@ func (m *Manager) FindNextExpiry(tenantName string) (expiry clock.Monotonic, exi
 	if oldest == nil {
 		return 0, false
 	}
-	return oldest.recency.ChangedAt.Add(m.settings.IdleTimeout), true
+	return oldest.recency.ChangedAt.Add(m.settings.GetResidentTimeout()), true
 }

@@ -62,6 +62,8 @@ type Config struct {
 	AbandonTimeout time.Duration
 	// IdleTimeout deletes a session that has run no turn for this long.
 	IdleTimeout time.Duration
+	// ResidentTimeout evicts such a session from the nodes and the directory, if it is in the store.
+	ResidentTimeout time.Duration
 	// CacheTimeout replaces a longer IdleTimeout for a session that only caches a context.
 	CacheTimeout time.Duration
 	// SliceBlocks is the number of blocks that the node hashes or frees at once.
@@ -84,6 +86,7 @@ func NewDefaultConfig() Config {
 		EngineTimeout:    500 * time.Millisecond,
 		AbandonTimeout:   time.Minute,
 		IdleTimeout:      time.Hour,
+		ResidentTimeout:  time.Hour,
 		CacheTimeout:     10 * time.Minute,
 		SliceBlocks:      8192, // about a millisecond
 	}
@@ -112,7 +115,16 @@ func (c *Config) Validate() error {
 	require(c.EngineTimeout > 0 && c.EngineTimeout <= MaxTimeout, "engine-timeout %v must be positive and at most %v", c.EngineTimeout, MaxTimeout)
 	require(c.AbandonTimeout > 0 && c.AbandonTimeout <= MaxTimeout, "abandon-timeout %v must be positive and at most %v", c.AbandonTimeout, MaxTimeout)
 	require(c.IdleTimeout > 0 && c.IdleTimeout <= MaxTimeout, "idle-timeout %v must be positive and at most %v", c.IdleTimeout, MaxTimeout)
+	require(c.ResidentTimeout > 0 && c.ResidentTimeout <= MaxTimeout, "resident-timeout %v must be positive and at most %v", c.ResidentTimeout, MaxTimeout)
 	return errors.Join(problems...)
+}
+
+// GetResidentTimeout returns how long an idle session stays on the nodes, unless its tenant has another timeout.
+func (c *Config) GetResidentTimeout() time.Duration {
+	if c.Self.Store == "" {
+		return c.IdleTimeout
+	}
+	return min(c.IdleTimeout, c.ResidentTimeout)
 }
 
 // GetLinkBudget returns the replication budget of each direction in bytes a

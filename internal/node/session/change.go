@@ -160,6 +160,8 @@ func (s *Session) abandonChange(reply wire.Reply) {
 func (s *Session) completeChange(c *change) {
 	now := s.node.Now.Monotonic
 	switch {
+	case c.Kind == reconfig.KindDeletion && s.log.IsEvicted():
+		s.reporter.ReportEvent(telemetry.EventEvicted, "")
 	case c.Kind == reconfig.KindDeletion:
 		s.reporter.ReportEvent(telemetry.EventDeleted, "")
 	case c.Kind == reconfig.KindFailure:

@@ -127,6 +127,10 @@ func (s *Session) HandleEviction(eviction memory.Eviction) {
 		return
 	case memory.EvictionTurn:
 		s.updateAccounts()
+	case memory.EvictionResidency:
+		if s.owner != nil {
+			s.owner.isEvictionDue = true
+		}
 	case memory.EvictionCache:
 		if s.log.GetLastTurn().IsErased { // The gateway of an earlier turn may still need its events.
 			s.readerDeadline = max(s.readerDeadline, s.usedAt.Add(getReaderTimeout(s.node.Settings)))

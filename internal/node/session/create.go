@@ -12,9 +12,17 @@ import (
 
 // Create starts the session that the rendered call c asks for, if the node has the capacity.
 func Create(n *Services, c *call.Call) {
-	request := c.Request
-	s := Add(n, request.Key, wire.UID(n.Random.Uint64()|1))
+	s := Add(n, c.Request.Key, wire.UID(n.Random.Uint64()|1))
 	s.log = c.TakeLog()
+	if s.needsOpenEntry() {
+		s.appendStoreEntry(n.Storage.NewOpenEntry(s.uid, c.Request.StoreSequence))
+	}
+	s.proposeCreation(c)
+}
+
+// proposeCreation proposes epoch 1 with the session's log.
+func (s *Session) proposeCreation(c *call.Call) {
+	n, request := s.node, c.Request
 	holders := s.listRelatedHolders(n.Sessions.FindSession(request.Related))
 	s.startChange(proposer.NewCreation(n.Proposers, s.getBase(), n.Directory.GetRegistration(), request, holders))
 	s.change.Permit = request.Permit
@@ -41,20 +49,38 @@ func (s *Session) listRelatedHolders(related *Session) []wire.MemberID {
 }
 
 func (s *Session) completeCreation(c *change) {
-	if len(c.calls) == 0 {
-		s.deleteUnclaimed() // its caller was refused
+	isRestored := !s.log.IsRunning()
+	if len(c.calls) == 0 { // its caller was refused
+		if !isRestored {
+			s.deleteUnclaimed()
+		}
 		return
 	}
-	s.reporter.ReportEvent(telemetry.EventCreated, "")
+	if isRestored {
+		s.reporter.ReportEvent(telemetry.EventRestored, "")
+	} else {
+		s.reporter.ReportEvent(telemetry.EventCreated, "")
+	}
 	c.calls[0].Request.UID = s.uid
 	s.QueueReconcile()
 	s.ServeCall(c.calls[0])
 	c.calls = nil
-	s.owner.hasServedOnlyCreation = true
+	s.owner.hasServedOnlyCreation = !isRestored
 }
 
 // deleteUnclaimed ends an owned session of which no client knows, so that none would delete it.
 func (s *Session) deleteUnclaimed() {
-	s.owner.claim.Decline()
-	s.proposeEnd(wire.CodeSessionDeleted)
+	o := s.owner
+	o.claim.Decline()
+	if !o.writer.IsEnabled() {
+		s.proposeEnd(wire.CodeSessionDeleted)
+		return
+	}
+	o.hasServedOnlyCreation = false
+	if s.log.IsRunning() {
+		o.cancelTurn(wire.AbandonmentUnclaimed)
+	}
+	if !s.log.IsClosed() {
+		o.closeLog(wire.StoreDelete)
+	}
 }

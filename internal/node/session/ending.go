@@ -1,6 +1,8 @@
 package session
 
 import (
+	"cmp"
+
 	"github.com/caldera-inference/tandem/internal/node/session/call"
 	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -20,6 +22,9 @@ func (s *Session) serveDelete(c *call.Call) {
 	// A read can still start the unclaimed turn of a session whose deletion has begun, so that turn must end first.
 	if s.change != nil && s.change.Kind == reconfig.KindDeletion && !s.log.IsRunning() {
 		s.change.calls = append(s.change.calls, c)
+		return
+	}
+	if isRefused := o.refuseDuringOutage(c); isRefused {
 		return
 	}
 	if s.change != nil && s.change.CanAbandon() {
@@ -55,13 +60,41 @@ func (s *Session) hasUnrecoverableTurn() bool {
 	return !turn.IsErased && s.log.ReadDone(turn).Abandonment == wire.AbandonmentRestoreFailed && !s.log.HasIndependentTurns()
 }
 
-// reconcileEnding proposes the end of the session once no bill depends on its log.
+// findEndCause returns the code with which the state of the session ends it, or "".
+func (o *owner) findEndCause() wire.Code {
+	switch s := o.session; {
+	case o.writer.HasConflict() && o.writer.HasChain(): // rule 29
+		return wire.CodeSessionLost
+	case o.writer.HasConflict() || s.log.IsClosed():
+		return wire.CodeSessionDeleted
+	case s.hasUnrecoverableTurn():
+		return wire.CodeRestoreFailed
+	}
+	return ""
+}
+
+// saveEnd reports whether no bill and no object depends on the log any more. A deletion's last object is its tombstone (rule 30).
+func (o *owner) saveEnd() bool {
+	s := o.session
+	if !o.isUsageReplicated() {
+		return false
+	}
+	if o.ending.code == wire.CodeSessionDeleted && o.writer.IsEnabled() && !s.log.IsClosed() && !s.isSealed() {
+		o.closeLog(wire.StoreDelete)
+	}
+	return !o.writer.IsPending()
+}
+
+// reconcileEnding proposes the end of the session once nothing depends on its log.
 func (o *owner) reconcileEnding() {
 	s := o.session
-	if o.ending == nil && (s.change == nil || s.change.Kind == reconfig.KindMove) && s.hasUnrecoverableTurn() {
-		o.ending = &ending{code: wire.CodeRestoreFailed}
+	if code := o.findEndCause(); code != "" && (s.change == nil || s.change.Kind == reconfig.KindMove) {
+		o.ending = cmp.Or(o.ending, &ending{code: code})
+		if o.writer.HasConflict() {
+			o.ending.code = code
+		}
 	}
-	if o.ending == nil || !o.isUsageReplicated() {
+	if o.ending == nil || (!o.writer.HasConflict() && !o.saveEnd()) {
 		return
 	}
 	if s.canAbandonMove() {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +19,7 @@ func (o *owner) reconcileLifetime() clock.Monotonic {
 	turn := s.log.GetLastTurn()
 	o.updateReaderDeadline()
 	if s.log.IsRunning() {
+		o.isEvictionDue = false
 		o.reconcileClaim()
 		return clock.Never
 	}
@@ -32,16 +34,38 @@ func (o *owner) reconcileLifetime() clock.Monotonic {
 		}
 		o.eraseTurn(turn) // Its gateway has failed to.
 	}
-	if expiresAt := s.usedAt.Add(getIdleTimeout(settings, &s.log)); now < expiresAt {
+	timeout, action := getIdleTimeout(settings, &s.log), wire.StoreDelete
+	if residentTimeout := o.getResidentTimeout(); o.writer.IsEnabled() && s.log.HasStoredTurn() && residentTimeout < timeout {
+		timeout, action = residentTimeout, wire.StoreEvict
+	}
+	if expiresAt := s.usedAt.Add(timeout); now < expiresAt {
 		return expiresAt
 	}
-	if s.change == nil && !o.isBusy() {
+	if s.change == nil && !o.isBusy() && !s.log.IsClosed() {
 		if !s.requestWork(sessiontable.WorkOptional) {
 			return clock.Never
 		}
-		s.proposeEnd(wire.CodeSessionDeleted)
+		o.endResidency(action)
 	}
 	return s.getRetryTime()
+}
+
+// getResidentTimeout returns how long the session may stay on the nodes without a turn, if it is in the store.
+func (o *owner) getResidentTimeout() time.Duration {
+	if timeout := o.session.node.Settings.ResidentTimeout; !o.isEvictionDue || timeout < wire.MinReaderWait {
+		return timeout
+	}
+	return wire.MinReaderWait // A restored session must outlast the request that has restored it.
+}
+
+// endResidency removes an idle session from the nodes. A closed log serves no request, so that waits while it could not finish.
+func (o *owner) endResidency(action wire.StoreAction) {
+	switch s, n := o.session, o.session.node; {
+	case !o.writer.IsEnabled():
+		s.proposeEnd(wire.CodeSessionDeleted)
+	case !o.writer.IsPending() && !n.Storage.IsUnavailable() && n.Directory.IsConnected(n.Now.Running):
+		o.closeLog(action)
+	}
 }
 
 // getReaderTimeout returns how long a finished turn waits for its reader.
@@ -110,7 +134,7 @@ func (o *owner) observeReaders() claim.Presence {
 
 func getIdleTimeout(settings *nodeconfig.Settings, log *sessionlog.Log) time.Duration {
 	if log.HasStoredTurn() {
-		return settings.IdleTimeout
+		return cmp.Or(log.GetIdleTimeout(), settings.IdleTimeout)
 	}
 	var timeout time.Duration
 	if log.HasVisibleTurn() {

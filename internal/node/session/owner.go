@@ -9,6 +9,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/session/mover"
 	"github.com/caldera-inference/tandem/internal/node/session/runner"
 	"github.com/caldera-inference/tandem/internal/node/session/tracker"
+	"github.com/caldera-inference/tandem/internal/node/storage"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/delivery"
@@ -28,6 +29,8 @@ type owner struct {
 	followers tracker.Tracker
 	publisher delivery.Publisher
 	claim     claim.Tracker
+	writer    storage.Writer
+	held      []heldReply
 
 	// needsAppend reports that the next flush sends an Append, and isUnflushed that the
 	// owner is queued for one.
@@ -38,15 +41,19 @@ type owner struct {
 	pausedAt clock.Monotonic
 	// hasHadCall reports a call since the end of a turn with wire.AbandonmentEngineRemoved.
 	hasHadCall bool
+	// isEvictionDue reports that the node needs the memory of the log, unless another turn starts first.
+	isEvictionDue bool
 	// hintPublishedAt is when the session's hint was last published to all of its index nodes.
 	hintPublishedAt clock.Monotonic
 	// usageAppendIndex is that of the Append that tells the followers of the last committed done entry, or 0.
 	usageAppendIndex uint64
 	// blockedSince is the time since which the session has been sealed, or without an engine or memory, or 0.
 	blockedSince clock.Running
-	pending      *pendingTurn
-	ending       *ending
-	mover        *mover.Mover
+	// readersWaitingSince is the time since which a committed done event has waited for the store, or 0.
+	readersWaitingSince clock.Running
+	pending             *pendingTurn
+	ending              *ending
+	mover               *mover.Mover
 }
 
 // startOwner begins the epoch of s.record at start. former is the node's role in the
@@ -59,11 +66,13 @@ func (s *Session) startOwner(start *wire.Checkpoint, former *owner, holders []wi
 		followers: tracker.New(n.Trackers, s.record, &s.log, &s.blocks, s.committedLength),
 		publisher: delivery.NewPublisher(n.Now.Monotonic, s.key, s.record, &s.log, start.Gateways, n.Peers),
 		claim:     claim.NewTracker(n.Now.Running, &s.log, n.Settings.AbandonTimeout, start.Turn),
+		writer:    storage.NewWriter(n.Storage, s.key, s.uid, &s.log, start.Turn),
 	}
 	o.mover = mover.New(n.Movers, s.key, s.record, holders, &s.log, &s.blocks, &o.followers)
 	if former != nil {
 		o.runner = former.runner
 		o.claim = former.claim
+		o.writer = former.writer
 		o.publisher.ContinueFence(&former.publisher)
 		o.followers.ContinueRepair(&former.followers)
 		o.mover.ContinueFrom(former.mover)
@@ -124,12 +133,15 @@ func (o *owner) noteFailover(failed wire.MemberID, failedAt clock.Monotonic) {
 	}
 }
 
-func (o *owner) hasCalls() bool { return o.publisher.HasCalls() || o.pending != nil || o.ending != nil }
+func (o *owner) hasCalls() bool {
+	return o.publisher.HasCalls() || o.pending != nil || o.ending != nil || len(o.held) > 0
+}
 
 func (o *owner) redirectCalls() {
 	o.publisher.RedirectCalls(o.session.node.Now.Monotonic, o.session.record)
 	o.redirectPendingTurn()
 	o.redirectEnding()
+	o.redirectHeldReplies()
 }
 
 // getCheckpoint returns the end of the log. It aliases the owner's state.
@@ -140,13 +152,14 @@ func (o *owner) getCheckpoint() wire.Checkpoint {
 // isSteady reports whether an Ack needs no reconcile while a turn runs.
 func (o *owner) isSteady() bool {
 	committed := o.followers.GetCommitted()
-	return o.runner.IsOpen() && !o.mover.IsMoving() && committed.Index > 0 && committed.Checkpoint.Length >= o.session.log.GetLastTurn().End
+	return o.runner.IsOpen() && !o.mover.IsMoving() && !o.writer.IsPending() && committed.Index > 0 && committed.Checkpoint.Length >= o.session.log.GetLastTurn().End
 }
 
 // reconcile returns when to look again.
 func (o *owner) reconcile() clock.Monotonic {
 	s := o.session
 	o.advanceCommit()
+	storeTime := o.reconcileStore()
 	o.reconcileEnding()
 	o.reconcileGateways()
 	o.renewHint()
@@ -156,7 +169,7 @@ func (o *owner) reconcile() clock.Monotonic {
 		event.Duration = duration
 		s.reporter.Report(event)
 	}
-	next := min(o.reconcileLifetime(), o.reconcileRollout(), o.reconcileRunner(), o.reconcileFollowers())
+	next := min(storeTime, o.reconcileLifetime(), o.reconcileRollout(), o.reconcileRunner(), o.reconcileFollowers())
 	o.needsAppend = o.needsAppend || o.followers.IsAppendDue()
 	o.requestFlush()
 	if o.publisher.IsFencing() || o.blockedSince != 0 {

@@ -26,6 +26,9 @@ func (o *owner) serveNewTurn(c *call.Call) {
 		c.SendRetry(s.record)
 		return
 	}
+	if isRefused := o.refuseDuringOutage(c); isRefused {
+		return
+	}
 	if !c.IsRenderedFor(&s.log) {
 		if shortage := n.Ledger.FindSlotShortage(wire.AdmissionTurn, 0); shortage != "" {
 			o.mover.NoteRefusal(n.Settings.Self.ID)

@@ -22,7 +22,7 @@ func (s *Session) ServeCall(c *call.Call) {
 		c.SendRetry(s.record)
 	case request.Operation == wire.OperationDelete:
 		s.serveDelete(c)
-	case s.owner.ending != nil:
+	case s.owner.ending != nil || s.log.IsClosed() || s.owner.writer.HasConflict():
 		c.SendRetry(s.record)
 	default:
 		s.owner.serveCall(c)
@@ -41,6 +41,10 @@ func (o *owner) blocksCall(c *call.Call) bool {
 
 func (o *owner) serveCall(c *call.Call) {
 	s, operation := o.session, c.Request.Operation
+	if c.Request.IsRestore {
+		o.queueReply(c, wire.Reply{Code: wire.CodeNoEvents})
+		return
+	}
 	if o.readsUnansweredTurn(c.Request) {
 		o.queueReply(c, wire.Reply{Code: wire.CodeSessionUnavailable, Message: "the request that started the turn through another API has not been answered"})
 		return
@@ -109,14 +113,29 @@ func (o *owner) readsUnansweredTurn(request *wire.Request) bool {
 		request.After == log.GetLastTurn().After && log.ReadRequest(log.GetLastTurn()).HasNonce
 }
 
-// queueReply sends reply once the next Append has committed (rule 14).
+// queueReply sends reply once the store has what it reveals, and the next Append has committed (rule 14).
 func (o *owner) queueReply(c *call.Call, reply wire.Reply) {
-	if reply.Code == wire.CodeOK && reply.Turn.DoneID == 0 && c.Request.Operation.HasEvents() {
+	if isHeld := o.holdReply(c, &reply); !isHeld {
+		o.releaseReply(c, reply)
+	}
+}
+
+func (o *owner) releaseReply(c *call.Call, reply wire.Reply) {
+	o.noteAcceptance(c, &reply)
+	o.publisher.QueueReply(c.NewDeferredReply(reply, o.followers.GetNextIndex()))
+	o.requestAppend()
+}
+
+func (o *owner) noteAcceptance(c *call.Call, reply *wire.Reply) {
+	if o.isReplyForRunningTurn(reply) && c.Request.Operation.HasEvents() {
 		o.claim.NoteAcceptance(o.session.node.Now.Running, c.Gateway, c.Request)
 		reply.Turn.NeedsConfirmation = !o.claim.IsClaimed()
 	}
-	o.publisher.QueueReply(c.NewDeferredReply(reply, o.followers.GetNextIndex()))
-	o.requestAppend()
+}
+
+func (o *owner) isReplyForRunningTurn(reply *wire.Reply) bool {
+	log := &o.session.log
+	return reply.Code == wire.CodeOK && log.IsRunning() && reply.Turn.After == log.GetLastTurn().After
 }
 
 // HandleFlow takes a gateway's change of a reader, and reports whether the reader exists.
@@ -174,6 +193,7 @@ func (o *owner) completeReply(reply *wire.Reply) {
 	s, n := o.session, o.session.node
 	s.isRequested = false
 	s.isSwept = false
+	reply.StoredUID = o.writer.GetStoredUID()
 	reply.IsUnverified = !n.Directory.IsRegisteredAs(n.Now.Monotonic, s.verifiedIn) // rule 17
 	if reply.Code != wire.CodeOK {
 		return

@@ -20,6 +20,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/session/tracker"
 	"github.com/caldera-inference/tandem/internal/node/sessionstats"
 	"github.com/caldera-inference/tandem/internal/node/sessiontable"
+	"github.com/caldera-inference/tandem/internal/node/storage"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/directoryclient"
@@ -53,6 +54,7 @@ type Services struct {
 	Health    *health.Monitor
 	Stats     *sessionstats.Counter
 	Hints     *prefix.Publisher
+	Storage   *storage.Client
 
 	// Each part of a session has access only to its own services.
 	Calls     *call.Services

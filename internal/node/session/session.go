@@ -253,7 +253,7 @@ func (s *Session) getRetryTime() clock.Monotonic {
 // must react to.
 func (s *Session) IsOutdated() bool {
 	n := s.node
-	if s.owner != nil && (n.Health.IsEvacuating() || s.owner.mover.IsWaitingForNode() || s.counts.SameRack > 0) {
+	if s.owner != nil && (n.Health.IsEvacuating() || s.owner.mover.IsWaitingForNode() || s.counts.SameRack > 0 || s.needsOpenEntry()) {
 		return true
 	}
 	return s.verifiedIn != n.Directory.GetRegistration() || n.Peers.HasChangedPeer(&s.watches)

@@ -110,7 +110,8 @@ func (o *owner) flush() {
 // releaseEvents sends the readers what they may receive, or reports that the owner lacks the lease
 // for that. The session must not be sealed.
 func (o *owner) releaseEvents() (needsLease bool) {
-	s, now, eventCount := o.session, o.session.node.Now.Monotonic, o.followers.GetCommitted().EventCount
+	s, now := o.session, o.session.node.Now.Monotonic
+	eventCount := min(o.followers.GetCommitted().EventCount, o.writer.GetEventLimit()) // rule 27
 	if o.ending != nil || !o.publisher.HasUnsentEvents(eventCount) || !o.followers.MayRelease() {
 		return false
 	}

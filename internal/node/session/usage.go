@@ -14,6 +14,7 @@ func (o *owner) getTurnState() wire.TurnState {
 	state := wire.TurnState{FirstUnbilledTurn: o.session.firstUnbilledTurn}
 	o.claim.SaveState(o.session.node.Now.Running, &state)
 	o.saveTimers(&state)
+	o.writer.SaveState(&state)
 	return state
 }
 

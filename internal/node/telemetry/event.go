@@ -22,6 +22,8 @@ const (
 	EventTurnFinished EventKind = "turn_finished"
 	EventFailed       EventKind = "failed"
 	EventDeleted      EventKind = "deleted"
+	EventEvicted      EventKind = "evicted" // the session remains only in the store
+	EventRestored     EventKind = "restored"
 	EventRefused      EventKind = "refused"
 	EventSuspected    EventKind = "suspected"
 	EventEngineFailed EventKind = "engine_failed"

@@ -308,6 +308,19 @@ func (o *Publisher) RedirectSilentReaders(now clock.Monotonic, gateway wire.Memb
 	}
 }
 
+// RefuseReaders ends the calls that have received the event with lastID, with refusal.
+func (o *Publisher) RefuseReaders(now clock.Monotonic, lastID uint64, refusal wire.Reply) {
+	for index, r := range slices.Backward(o.readers) {
+		if r.cursor >= lastID {
+			reply := refusal
+			reply.CallID = r.ID
+			o.sender.Send(r.Gateway, &reply)
+			o.removeReader(now, index)
+			o.interruptedAt = now
+		}
+	}
+}
+
 // RedirectCalls asks every gateway to repeat its calls at the owner in record.
 func (o *Publisher) RedirectCalls(now clock.Monotonic, record wire.Record) {
 	o.redirectSelectedCalls(now, record, 0, true)

@@ -46,6 +46,11 @@ func (l *Log) IsClosed() bool {
 	return len(l.boundaries) > 1 && l.boundaries[len(l.boundaries)-1].Kind == wire.EntryStore
 }
 
+// IsEvicted reports whether the log has a wire.StoreEvict.
+func (l *Log) IsEvicted() bool {
+	return l.IsClosed() && l.ReadStoreEntry(l.boundaries[len(l.boundaries)-1]).Action == wire.StoreEvict
+}
+
 // ReadStoreEntry decodes the entry of a boundary with wire.EntryStore.
 func (l *Log) ReadStoreEntry(boundary Boundary) *wire.StoreEntry {
 	var entry wire.Entry

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/buffer"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -55,7 +56,9 @@ type Log struct {
 
 	model     string
 	cacheSalt wire.CacheSalt
-	stop      []string // of the last turn
+	// stop and idleTimeout are those of the last turn.
+	stop        []string
+	idleTimeout time.Duration
 	// storedCount counts the stored turns that are not erased.
 	storedCount  int
 	requestsSize int
@@ -236,7 +239,7 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 	if len(l.turns) == 1 {
 		l.cacheSalt = request.CacheSalt
 	}
-	l.stop = request.Stop
+	l.stop, l.idleTimeout = request.Stop, request.IdleTimeout
 	l.requestsSize += end - l.length
 	l.addStoredCount(l.GetLastTurn(), 1)
 }
@@ -246,6 +249,9 @@ func (l *Log) addStoredCount(turn *Turn, change int) {
 		l.storedCount += change
 	}
 }
+
+// GetIdleTimeout returns the wire.Turn.IdleTimeout of the last turn.
+func (l *Log) GetIdleTimeout() time.Duration { return l.idleTimeout }
 
 // GetCacheSalt returns the wire.Turn.CacheSalt of the first turn.
 func (l *Log) GetCacheSalt() wire.CacheSalt { return l.cacheSalt }

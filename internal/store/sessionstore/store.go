@@ -104,8 +104,12 @@ func (s Store) WriteFirst(ctx context.Context, object *Object) error {
 	if err != nil || len(chain) == 0 || chain[len(chain)-1].sequence == object.Sequence {
 		return err
 	}
-	// The object has filled a gap. No reader uses it, because the chain has a later snapshot.
-	if err := s.Purge(ctx, object.Key, object.Sequence+1); err != nil {
+	// The later objects may also continue this one, if the writer is a former owner.
+	session, err := s.LoadHead(ctx, object.Key)
+	if err == nil && session.Head.Base > object.Sequence {
+		err = s.Purge(ctx, object.Key, object.Sequence+1)
+	}
+	if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrUnknownFormat) {
 		return err
 	}
 	return fmt.Errorf("%w: %s exists", ErrConflict, chain[len(chain)-1].Key)

@@ -227,6 +227,13 @@ func TestFirstObjectConflictsWithSweptChain(t *testing.T) {
 	requireEqual(t, true, session.IsExpired(time.Now().Add(59*time.Minute)))
 }
 
+func TestLateFirstObjectLeavesItsChainIntact(t *testing.T) {
+	owner := newTestOwner(t)
+	owner.runTurns(1)
+	requireError(t, owner.store.WriteFirst(t.Context(), NewBoundaryObject(testKey, owner.uid, &owner.log, 0)), ErrConflict)
+	requireEqual(t, describeVisible(&owner.log), describeVisible(&owner.loadSession().Log))
+}
+
 func TestDamageIsReported(t *testing.T) {
 	for name, damage := range map[string]func(data []byte, other []byte) []byte{
 		"flipped bit": func(data, _ []byte) []byte {

@@ -63,6 +63,9 @@ const localSource = 0
 func (w *world) newProcess(member wire.Member) *process {
 	// The low digits make an ID unique and recognizable in a trace.
 	member.ID = wire.MemberID(w.drawInt(1, 9)*10_000 + len(w.processes))
+	if w.store != nil {
+		member.Store = storeName
+	}
 	p := &process{
 		world: w, member: member, connections: map[wire.MemberID]*connection{},
 		clockOffset: 1000*time.Hour + w.drawOffset(time.Hour), clockRate: 0.98 + 0.04*w.random.Float64(),

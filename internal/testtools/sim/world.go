@@ -72,9 +72,12 @@ type world struct {
 	processes map[wire.MemberID]*process
 	network   network
 	directory directory
-	faults    faultState
-	workload  workloadState
-	histories map[wire.UID]*history
+	// store is nil unless enableStore was called.
+	store          *simulatedStore
+	stopCoroutines []func()
+	faults         faultState
+	workload       workloadState
+	histories      map[wire.UID]*history
 }
 
 // Run simulates seed. If trace is not nil, it receives a line for every message,
@@ -121,6 +124,9 @@ func (w *world) execute(script func()) (result Result) {
 			result.Violation = value
 		default:
 			result.Violation = &Violation{"panic", w.now, fmt.Sprintf("%v\n%s", value, debug.Stack())}
+		}
+		for _, stop := range w.stopCoroutines {
+			stop()
 		}
 		for _, p := range w.processes {
 			if p.node != nil {

@@ -30,7 +30,7 @@ func formatFields(structure reflect.Value) string {
 
 // formatField returns "" for a field that is omitted.
 func formatField(name string, value reflect.Value) string {
-	if !value.CanInterface() || value.Interface() == any(UID) {
+	if !value.CanInterface() || value.Interface() == any(UID) || (name == "StoredUID" && value.IsZero()) {
 		return ""
 	}
 	switch typed := value.Interface().(type) {

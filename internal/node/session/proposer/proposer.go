@@ -90,7 +90,9 @@ func NewCreation(services *Services, base Base, registration wire.Registration, 
 		Next: wire.Record{Owner: services.Settings.Self.ID}, Registration: registration, Priority: wire.AdmissionNew,
 		Checkpoint: wire.Checkpoint{Length: length, State: request.State}, TransferPriority: wire.TransferLog,
 	}
-	if request.Confirms {
+	if request.IsRestore {
+		prepare.Checkpoint.Turn.FirstUnbilledTurn = uint32(base.Log.CountTurns() + 1)
+	} else if request.Confirms {
 		prepare.Checkpoint.Turn.Claim = wire.ClaimPending // the buddy may take over before the first Append
 	}
 	if length <= services.Settings.Budget.PushBytes {

@@ -213,7 +213,7 @@ func (r *Runner) appendDone(done wire.Done) {
 	turn := r.log.GetLastTurn()
 	done.InputTokens, done.CachedTokens = turn.InputTokens, turn.CachedTokens
 	done.OutputTokens, done.ContextTokens = r.log.CountOutputTokens(), len(r.log.GetTokens())
-	if turn.HasSource {
+	if turn.HasSource || r.log.IsInStore() {
 		done.State = r.state
 	}
 	r.log.AppendEntry(&wire.Entry{Kind: wire.EntryDone, Done: done})

@@ -180,7 +180,7 @@ var mutations = []mutation{
 		{"protocol/sessionlog/log.go", "l.truncateContext(int(turn.keptTokens))", ""},
 	}},
 	{"token precedes the acknowledgement", simulator, []edit{
-		{"node/session/token.go", "Monotonic, o.followers.GetCommitted().EventCount", "Monotonic, o.session.log.CountEvents()"},
+		{"node/session/token.go", "min(o.followers.GetCommitted().EventCount", "min(o.session.log.CountEvents()"},
 	}},
 	{"gateway accepts an earlier epoch", fencing, []edit{
 		{"gateway/router/receiver.go", "case events.Epoch < call.route.record.Epoch:\n\t\tr.stats.StaleRejected++\n\t\treturn nil",

@@ -1,0 +1,169 @@
+package session
+
+import (
+	"cmp"
+
+	"github.com/caldera-inference/tandem/internal/node/session/call"
+	"github.com/caldera-inference/tandem/internal/node/sessiontable"
+	"github.com/caldera-inference/tandem/internal/node/storage"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// heldReply waits until the store covers length bytes of the log.
+type heldReply struct {
+	call     *call.Call
+	reply    wire.Reply
+	length   int
+	deadline clock.Running
+}
+
+// Restore makes the session that job has read resident, if the node has the capacity.
+func Restore(n *Services, job *storage.Job) {
+	c := job.Restore
+	log, open, refusal := n.Storage.TakeRestoredLog(job)
+	if refusal.Code != wire.CodeOK {
+		c.SendReply(refusal)
+		return
+	}
+	if len(open.State) <= n.Settings.Engine.StateSize {
+		c.Request.State = open.State
+	}
+	s := Add(n, c.Request.Key, open.UID.DeriveResidency(n.Random.Uint64()))
+	s.log = log
+	s.appendStoreEntry(open)
+	s.proposeCreation(c)
+}
+
+func (s *Session) appendStoreEntry(entry *wire.StoreEntry) {
+	s.log.AppendEntry(&wire.Entry{Kind: wire.EntryStore, Store: entry})
+}
+
+// needsOpenEntry reports whether the session belongs in the store, and is not there yet.
+func (s *Session) needsOpenEntry() bool {
+	return s.node.Storage.IsOn() && s.log.HasStoredTurn() && !s.log.IsInStore()
+}
+
+// HandleStoreJob takes the result of a write.
+func (s *Session) HandleStoreJob(job *storage.Job) {
+	if o := s.owner; o != nil && o.writer.CompleteJob(job) {
+		o.requestAppend()
+	}
+}
+
+// reconcileStore starts the next write and answers the calls that need wait no longer. It returns when to look again.
+func (o *owner) reconcileStore() clock.Monotonic {
+	s := o.session
+	if s.needsOpenEntry() && s.change == nil && o.ending == nil && s.requestWork(sessiontable.WorkOptional) {
+		o.adoptSession()
+	}
+	o.writer.Reconcile(&o.followers.GetCommitted().Checkpoint)
+	held := o.held
+	o.held = nil
+	for _, waiting := range held {
+		if !o.resolveHeldReply(waiting) {
+			o.held = append(o.held, waiting)
+		}
+	}
+	o.expireWaitingReaders()
+	if !o.writer.IsPending() {
+		return clock.Never
+	}
+	return s.getRetryTime()
+}
+
+// adoptSession puts a session into the store that has started before that was on.
+func (o *owner) adoptSession() {
+	s := o.session
+	open := s.node.Storage.NewOpenEntry(s.uid, 0)
+	open.IsAdopted = true
+	if !s.log.IsRunning() {
+		open.State, open.IdleFor = o.runner.GetState(), s.node.Now.Monotonic.Sub(s.usedAt)
+	}
+	s.appendStoreEntry(open)
+	o.requestAppend()
+}
+
+// closeLog appends the last entry of a session in the store. reconcileEnding then ends the residency.
+func (o *owner) closeLog(action wire.StoreAction) {
+	s := o.session
+	s.appendStoreEntry(&wire.StoreEntry{Action: action, IdleFor: s.node.Now.Monotonic.Sub(s.usedAt)})
+	o.requestAppend()
+	s.QueueReconcile()
+}
+
+// holdReply keeps reply, and reports true, if it reveals something that the store lacks. The start of a stream reveals only
+// its turn's start, so no token waits for another object when its reader returns (rule 28).
+func (o *owner) holdReply(c *call.Call, reply *wire.Reply) bool {
+	s := o.session
+	if !o.writer.IsPending() {
+		return false
+	}
+	boundaries := s.log.ListBoundaries()
+	length := int(boundaries[len(boundaries)-1].End)
+	if reply.Code == wire.CodeOK && c.Request.Operation.HasEvents() {
+		length = s.log.FindTurn(reply.Turn.After).End
+	}
+	if o.writer.CoversLength(length) {
+		return false
+	}
+	if c.StartsTurn() {
+		o.noteAcceptance(c, reply) // The prefill starts, and the first token waits for the claim.
+	}
+	o.held = append(o.held, heldReply{c, *reply, length, s.node.Now.Running.Add(storage.WaitTimeout)})
+	return true
+}
+
+// resolveHeldReply reports whether it has answered the call.
+func (o *owner) resolveHeldReply(held heldReply) bool {
+	s, c := o.session, held.call
+	switch {
+	case o.writer.CoversLength(held.length):
+		o.releaseReply(c, held.reply)
+	case o.writer.HasConflict() && !o.writer.HasChain() && c.Request.Operation == wire.OperationCreate:
+		c.SendReply(wire.Reply{Code: wire.CodeNameStored, Record: s.record})
+	case o.writer.HasConflict():
+		c.SendRetry(s.record)
+	case s.node.Now.Running >= held.deadline:
+		c.SendReply(storage.NewUnavailableReply(s.record))
+		if o.hasServedOnlyCreation && s.change == nil {
+			s.deleteUnclaimed()
+		} else if c.StartsTurn() && o.isReplyForRunningTurn(&held.reply) && !o.claim.IsClaimed() {
+			o.claim.Decline()
+			o.requestAppend()
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// expireWaitingReaders ends the streams whose done event has waited for storage.WaitTimeout. The write continues.
+func (o *owner) expireWaitingReaders() {
+	s, now, limit := o.session, o.session.node.Now, o.writer.GetEventLimit()
+	if limit >= o.followers.GetCommitted().EventCount {
+		o.readersWaitingSince = 0
+		return
+	}
+	o.readersWaitingSince = cmp.Or(o.readersWaitingSince, now.Running)
+	if now.Running.Sub(o.readersWaitingSince) >= storage.WaitTimeout {
+		o.readersWaitingSince = now.Running
+		o.publisher.RefuseReaders(now.Monotonic, limit, storage.NewUnavailableReply(s.record))
+	}
+}
+
+// refuseDuringOutage answers c, which would add an object, and reports true if the store is unavailable.
+func (o *owner) refuseDuringOutage(c *call.Call) bool {
+	isRefused := o.writer.IsEnabled() && o.session.node.Storage.IsUnavailable()
+	if isRefused {
+		c.SendReply(storage.NewUnavailableReply(o.session.record))
+	}
+	return isRefused
+}
+
+func (o *owner) redirectHeldReplies() {
+	for _, held := range o.held {
+		held.call.SendRetry(o.session.record)
+	}
+	o.held = nil
+}

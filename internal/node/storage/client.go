@@ -1,0 +1,107 @@
+// Package storage decides what a node reads from and writes to the object store, and tracks the results.
+// It performs no I/O and reads no clock: each request is a Job that the node's runtime runs.
+//
+// "Rule N" in a comment refers to the list in docs/architecture.md.
+package storage
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/node/session/call"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// WaitTimeout is how long a client waits for the store. It is below the time after which a gateway gives up.
+	WaitTimeout = 5 * time.Second
+	// The store counts as unavailable once no job has succeeded for outageDelay, and until none has failed for outageHold.
+	outageDelay, outageHold = 2 * time.Second, maxRetryDelay + firstTimeout
+	// maxRestoreCount bounds the logs that are being read, which no ledger counts yet.
+	maxRestoreCount = 32
+)
+
+// Device runs jobs.
+type Device interface {
+	// StartStoreJob calls job.Run in the background, and ends it after job.Timeout.
+	StartStoreJob(job *Job)
+}
+
+// Client is the node's access to the store.
+type Client struct {
+	settings *nodeconfig.Settings
+	now      *clock.Time
+	device   Device
+
+	isOn         bool
+	restoreCount int
+	// failingSince is the start of the first job that has failed since the last success, or 0. The last has ended at failedAt.
+	failingSince, failedAt, succeededAt clock.Running
+}
+
+// NewClient returns a Client whose store is off. now is the time of the input that is being handled.
+func NewClient(settings *nodeconfig.Settings, now *clock.Time, device Device) *Client {
+	return &Client{settings: settings, now: now, device: device}
+}
+
+// SetMembers turns the store on once all members have the node's (rule 32), and reports whether it has done so now.
+func (c *Client) SetMembers(members []*wire.Member) (hasTurnedOn bool) {
+	store := c.settings.Self.Store
+	if c.isOn || store == "" || len(members) == 0 || slices.ContainsFunc(members, func(member *wire.Member) bool { return member.Store != store }) {
+		return false
+	}
+	c.isOn = true
+	return true
+}
+
+// IsOn reports whether the sessions with stored turns go to the store.
+func (c *Client) IsOn() bool { return c.isOn }
+
+// IsUnavailable reports whether a request that needs the store should be refused at once.
+func (c *Client) IsUnavailable() bool {
+	return c.failingSince != 0 && c.failedAt.Sub(c.failingSince) >= outageDelay && c.now.Running.Sub(c.failedAt) < outageHold
+}
+
+// NewOpenEntry returns the entry that starts the chain of the session with uid. sequence is a wire.Request.StoreSequence.
+func (c *Client) NewOpenEntry(uid wire.UID, sequence uint64) *wire.StoreEntry {
+	return &wire.StoreEntry{
+		Action: wire.StoreOpen, Sequence: max(sequence, 1), Base: max(sequence, 1), IsUnchecked: sequence == 0, UID: uid,
+		Vocabulary: wire.GetVocabulary(c.settings.Engine.Fingerprint), IdleTimeout: c.settings.IdleTimeout, Store: c.settings.Self.Store,
+	}
+}
+
+// StartRestore reads the session that restore names, or refuses it.
+func (c *Client) StartRestore(restore *call.Call) {
+	switch {
+	case c.settings.Self.Store == "":
+		restore.SendReply(wire.Reply{Code: wire.CodeNoCapacity, Message: "the node has no --store"})
+	case c.restoreCount >= maxRestoreCount:
+		restore.SendReply(restore.RecordRefusal(wire.ResourceRequests))
+	default:
+		c.restoreCount++
+		c.startJob(&Job{Restore: restore, Timeout: WaitTimeout, key: restore.Request.Key, tokensPerBlock: c.settings.GetTokensPerBlock()})
+	}
+}
+
+func (c *Client) startJob(job *Job) {
+	job.startedAt = c.now.Running
+	c.device.StartStoreJob(job)
+}
+
+// CompleteJob must precede any other use of a job that has run.
+func (c *Client) CompleteJob(job *Job) {
+	if job.Restore != nil {
+		c.restoreCount--
+	}
+	if job.HasFailed() {
+		if c.now.Running.Sub(c.failedAt) > 2*maxTimeout {
+			c.failingSince = 0 // That failure says nothing of this one.
+		}
+		c.failingSince, c.failedAt = cmp.Or(c.failingSince, max(job.startedAt, c.succeededAt)), c.now.Running
+	} else {
+		c.failingSince, c.succeededAt = 0, c.now.Running
+	}
+}

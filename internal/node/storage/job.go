@@ -1,0 +1,86 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/node/session/call"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/store/sessionstore"
+)
+
+// Job writes one object or reads one session, outside the node's state machine.
+type Job struct {
+	// Restore is the call for which the job reads. If it is nil, the job writes for the session with UID.
+	Restore *call.Call
+	UID     wire.UID
+	Timeout time.Duration
+	// Err is set by Run.
+	Err error
+
+	key       string
+	startedAt clock.Running
+
+	object      *sessionstore.Object
+	isUnchecked bool
+
+	tokensPerBlock int
+	stored         *sessionstore.Session
+	log            sessionlog.Log
+}
+
+// GetKey returns the key of the job's session.
+func (j *Job) GetKey() string { return j.key }
+
+// Run may run concurrently with the node's state machine.
+func (j *Job) Run(ctx context.Context, store sessionstore.Store) {
+	switch {
+	case j.Restore != nil:
+		if j.stored, j.Err = store.Load(ctx, j.key); j.Err == nil {
+			j.log = sessionlog.New(j.tokensPerBlock)
+			j.Err = j.log.WriteAt(0, j.stored.Log.ReadRange(0, j.stored.Log.GetLength()))
+		}
+	case j.isUnchecked:
+		j.Err = store.WriteFirst(ctx, j.object)
+	default:
+		j.Err = store.Write(ctx, j.object)
+	}
+}
+
+func (j *Job) isUnreadable() bool {
+	return errors.Is(j.Err, sessionstore.ErrCorrupt) || errors.Is(j.Err, sessionstore.ErrUnknownFormat)
+}
+
+// HasFailed reports whether the job has had no answer from the store.
+func (j *Job) HasFailed() bool {
+	return j.Err != nil && !errors.Is(j.Err, sessionstore.ErrConflict) && !j.isUnreadable()
+}
+
+// TakeRestoredLog returns the log that job has read, and the entry that must follow it, or else the refusal of its call.
+func (c *Client) TakeRestoredLog(job *Job) (sessionlog.Log, *wire.StoreEntry, wire.Reply) {
+	head := &job.stored.Head
+	open := c.NewOpenEntry(head.UID, head.Sequence+1)
+	var refusal wire.Reply
+	switch {
+	case job.isUnreadable():
+		refusal = wire.Reply{Code: wire.CodeStoreCorrupt, Message: job.Err.Error()}
+	case job.Err != nil:
+		refusal = NewUnavailableReply(wire.Record{})
+	case !job.stored.Exists() || head.IsLost || head.IsRunning || head.Model != job.Restore.Request.Model:
+		refusal = wire.Reply{Code: wire.CodeNameStored}
+	case head.Vocabulary != open.Vocabulary:
+		refusal = wire.Reply{Code: wire.CodeNoCapacity, Message: fmt.Sprintf("model %q now has another vocabulary than the stored session", head.Model)}
+	default:
+		open.Base, open.State = head.Base, job.stored.ReadState(job.stored.Log.GetLastTurn())
+	}
+	return job.log, open, refusal
+}
+
+// NewUnavailableReply returns the answer to a call that the store has kept waiting. record is that of its session, if any.
+func NewUnavailableReply(record wire.Record) wire.Reply {
+	return wire.Reply{Code: wire.CodeStoreUnavailable, Message: "the session store does not answer", Record: record}
+}

@@ -1,0 +1,130 @@
+package storage
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/store/sessionstore"
+)
+
+const (
+	// A write gets firstTimeout, so that a second try fits into WaitTimeout, and further time for its bytes at
+	// minWriteRate. Each later try gets firstTimeout more, up to maxTimeout.
+	firstTimeout, maxTimeout = 2 * time.Second, 6 * time.Second
+	minWriteRate             = 2 << 20
+	// The delay before a retry doubles from minRetryDelay.
+	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, 2 * time.Second
+)
+
+// Writer writes the objects of one owned session, one after the other. It outlasts an epoch if the node stays the owner.
+type Writer struct {
+	client *Client
+	log    *sessionlog.Log
+	key    string
+	uid    wire.UID
+	// open caches the log's wire.StoreOpen.
+	open        *wire.StoreEntry
+	storedCount int
+	// job is the write in progress, or nil. failureCount earlier ones for its object have failed.
+	job          *Job
+	failureCount int
+	retryAt      clock.Running
+	hasConflict  bool
+}
+
+// NewWriter continues from the state of the previous epoch. It retains log.
+func NewWriter(client *Client, key string, uid wire.UID, log *sessionlog.Log, previous wire.TurnState) Writer {
+	return Writer{client: client, key: key, uid: uid, log: log, storedCount: min(int(previous.StoredCount), len(log.ListBoundaries()))}
+}
+
+// SaveState sets the field of saved that NewWriter reads.
+func (w *Writer) SaveState(saved *wire.TurnState) { saved.StoredCount = uint32(w.storedCount) }
+
+// IsEnabled reports whether the session is in the node's store.
+func (w *Writer) IsEnabled() bool {
+	if w.open == nil && w.log.IsInStore() {
+		w.open = w.log.ReadStoreEntry(w.log.ListBoundaries()[0])
+	}
+	return w.open != nil && w.open.Store == w.client.settings.Self.Store
+}
+
+// GetStoredUID returns the session's wire.Reply.StoredUID.
+func (w *Writer) GetStoredUID() wire.UID {
+	if !w.IsEnabled() {
+		return 0
+	}
+	return w.open.UID
+}
+
+// IsPending reports whether the store has yet to confirm an object.
+func (w *Writer) IsPending() bool {
+	return w.storedCount < len(w.log.ListBoundaries()) && w.IsEnabled()
+}
+
+// HasConflict reports whether another writer has continued the chain. The residency must then end (rule 29).
+func (w *Writer) HasConflict() bool { return w.hasConflict }
+
+// HasChain reports whether the residency has an object, or has served clients without one.
+func (w *Writer) HasChain() bool { return w.storedCount > 0 || w.open.IsAdopted }
+
+// CoversLength reports whether the store has all boundaries among the first length bytes of the log, and the
+// residency's claim.
+func (w *Writer) CoversLength(length int) bool {
+	return !w.IsPending() || (w.HasChain() && length <= int(w.log.ListBoundaries()[w.storedCount].Start))
+}
+
+// GetEventLimit returns the ID of the last event that may be released. A done event waits for its
+// object, and a token only for that of its turn's start (rules 27 and 28).
+func (w *Writer) GetEventLimit() uint64 {
+	if !w.IsPending() {
+		return math.MaxUint64
+	}
+	if !w.HasChain() {
+		return 0
+	}
+	for _, boundary := range w.log.ListBoundaries()[w.storedCount:] {
+		if boundary.Kind == wire.EntryTurn || boundary.Kind == wire.EntryDone {
+			return w.log.CountEventsBefore(int(boundary.Start))
+		}
+	}
+	return math.MaxUint64
+}
+
+// Reconcile starts the next write once committed has its entry (rule 29). committed must also state that the previous
+// object is stored: a successor then repeats only the last, which no purge has emptied.
+func (w *Writer) Reconcile(committed *wire.Checkpoint) {
+	if !w.IsPending() || w.job != nil || w.hasConflict || w.client.now.Running < w.retryAt {
+		return
+	}
+	if committed.Length < int(w.log.ListBoundaries()[w.storedCount].End) || int(committed.Turn.StoredCount) < w.storedCount {
+		return
+	}
+	object := sessionstore.NewBoundaryObject(w.key, w.uid, w.log, w.storedCount)
+	timeout := min(firstTimeout*time.Duration(1+w.failureCount), maxTimeout) + time.Duration(len(object.Entries))*time.Second/minWriteRate
+	w.job = &Job{UID: w.uid, Timeout: timeout, key: w.key, object: object, isUnchecked: w.storedCount == 0 && w.open.IsUnchecked}
+	w.client.startJob(w.job)
+}
+
+// CompleteJob reports whether job has stored the next object.
+func (w *Writer) CompleteJob(job *Job) (hasProgressed bool) {
+	if job != w.job {
+		return false
+	}
+	w.job = nil
+	switch {
+	case job.Err == nil:
+		w.storedCount++
+		w.failureCount = 0
+	case errors.Is(job.Err, sessionstore.ErrConflict):
+		w.hasConflict = true
+	default:
+		delay := min(minRetryDelay<<min(w.failureCount, 10), maxRetryDelay)
+		w.retryAt = w.client.now.Running.Add(delay - w.uid.GetJitter(delay/2))
+		w.failureCount++
+	}
+	return job.Err == nil
+}
