@@ -12,8 +12,8 @@ import (
 // that a session of one turn has.
 const prefetchCount = 3
 
-// Load returns the latest state of the chain of key. The result is never nil: with ErrCorrupt it
-// still has the Key and Sequence of its Head, which suffice for Delete.
+// Load returns the latest state of the chain of key, and completes an interrupted purge. The result is never nil:
+// with ErrCorrupt it still has the Key and Sequence of its Head, which suffice for Delete.
 func (s Store) Load(ctx context.Context, key string) (*Session, error) { return s.load(ctx, key, true) }
 
 // LoadHead is Load without the session's Log.
@@ -68,6 +68,11 @@ func (s Store) readChain(ctx context.Context, session *Session, chain []link, ne
 		return err
 	}
 	session.Head, session.UsedAt = head.Header, chain[len(chain)-1].ModTime.Add(-head.IdleFor)
+	if head.NeedsPurge { // Its writer may have failed. Every other writer loads first, so only the last object can need this.
+		if err := s.emptyObjects(ctx, chain, last); err != nil {
+			return err
+		}
+	}
 	if !needsLog || head.IsDeleted {
 		return nil
 	}

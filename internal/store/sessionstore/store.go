@@ -121,6 +121,11 @@ func (s Store) Purge(ctx context.Context, key string, sequence uint64) error {
 	if err != nil {
 		return err
 	}
+	return s.emptyObjects(ctx, chain, sequence)
+}
+
+// emptyObjects is Purge for a listed chain.
+func (s Store) emptyObjects(ctx context.Context, chain []link, sequence uint64) error {
 	var objectKeys []string
 	for _, object := range chain {
 		if object.sequence < sequence && object.Size > 0 {

@@ -318,3 +318,13 @@ func TestVersion1Golden(t *testing.T) {
 	}
 	requireEqual(t, describeVisible(&owner.log), describeVisible(&owner.loadSession().Log))
 }
+
+func TestLoadCompletesInterruptedPurge(t *testing.T) {
+	owner := newTestOwner(t)
+	owner.runTurns(1)
+	data, err := NewTombstone(testKey, 3, owner.uid).Encode()
+	requireNoError(t, err)
+	requireNoError(t, owner.store.Bucket.Create(t.Context(), FormatObjectKey(testKey, 3), data))
+	owner.loadSession()
+	requireEqual(t, data, owner.readAllObjects())
+}
