@@ -8,6 +8,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/node/session/claim"
 	"github.com/caldera-inference/tandem/internal/node/sessiontable"
+	"github.com/caldera-inference/tandem/internal/node/storage"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -52,10 +53,14 @@ func (o *owner) reconcileLifetime() clock.Monotonic {
 
 // getResidentTimeout returns how long the session may stay on the nodes without a turn, if it is in the store.
 func (o *owner) getResidentTimeout() time.Duration {
-	if timeout := o.session.node.Settings.ResidentTimeout; !o.isEvictionDue || timeout < wire.MinReaderWait {
-		return timeout
+	timeout := o.session.node.Settings.ResidentTimeout
+	if o.isEvictionDue {
+		timeout = 0
 	}
-	return wire.MinReaderWait // A restored session must outlast the request that has restored it.
+	if len(o.session.log.ListBoundaries()) == 1 {
+		return max(timeout, storage.WaitTimeout) // The turn for which it was restored is on its way.
+	}
+	return timeout
 }
 
 // endResidency removes an idle session from the nodes. A closed log serves no request, so that waits while it could not finish.

@@ -22,6 +22,9 @@ type heldReply struct {
 func Restore(n *Services, job *storage.Job) {
 	c := job.Restore
 	log, open, refusal := n.Storage.TakeRestoredLog(job)
+	if refusal.Code == wire.CodeOK {
+		refusal = c.CheckRestoreQuota(&log)
+	}
 	if refusal.Code != wire.CodeOK {
 		c.SendReply(refusal)
 		return

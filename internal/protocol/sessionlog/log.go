@@ -218,6 +218,9 @@ func (l *Log) indexEntry(entry *wire.Entry, end int) error {
 
 func (l *Log) indexTurn(request *wire.Turn, end int) {
 	settledTokens := min(l.countSettledTokens(), request.Context.Keep)
+	if l.IsInStore() && len(l.checksums) == 0 {
+		settledTokens = 0 // A restored context has had no blocks, so it is protected like new input.
+	}
 	l.truncateContext(request.Context.Keep)
 	if l.HasOtherFingerprint(request.Fingerprint) {
 		l.checksums = nil

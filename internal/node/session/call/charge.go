@@ -46,3 +46,11 @@ func checkQuota(settings *nodeconfig.Settings, request *wire.Request, log *sessi
 	message := fmt.Sprintf("the input and max_tokens need %d context bytes, and the tenant's context-bytes limit has %d left", addedBytes, request.QuotaBytes)
 	return wire.Reply{Code: wire.CodeQuotaExceeded, Message: message}
 }
+
+// CheckRestoreQuota returns a refusal if the session of log would exceed the call's QuotaBytes once it is resident.
+func (c *Call) CheckRestoreQuota(log *sessionlog.Log) wire.Reply {
+	if quotaBytes, sessionBytes := c.Request.QuotaBytes, ComputeCharge(c.services.Settings, log).SessionBytes; quotaBytes != 0 && sessionBytes > quotaBytes {
+		return formatRefusal(wire.CodeQuotaExceeded, "the stored session needs %d context bytes, and the tenant's context-bytes limit has %d left", sessionBytes, quotaBytes)
+	}
+	return wire.Reply{}
+}
