@@ -117,3 +117,22 @@ func (l *Layout) FindNextSnapshot(schedule Schedule, previous int) int {
 	}
 	return next
 }
+
+// ListSharedBlocks yields the two indexes of each block that the snapshots at source and at position have in common.
+func (l *Layout) ListSharedBlocks(source, position int) iter.Seq2[int, int] {
+	return func(yield func(sourceIndex, index int) bool) {
+		sourceStart, start := 0, 0
+		for groupIndex := range l.groups {
+			size := l.CountObjectBlocks(groupIndex)
+			sourceFirst, sourceEnd := l.FindSnapshotRange(groupIndex, source)
+			first, end := l.FindSnapshotRange(groupIndex, position)
+			for block := max(sourceFirst, first) * size; block < min(sourceEnd, end)*size; block++ {
+				if !yield(sourceStart+block-sourceFirst*size, start+block-first*size) {
+					return
+				}
+			}
+			sourceStart += (sourceEnd - sourceFirst) * size
+			start += (end - first) * size
+		}
+	}
+}

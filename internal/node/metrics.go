@@ -163,6 +163,7 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{counter, "tandem_node_blocks_sent_total", float64(stats.BlocksSent), "Blocks sent to other nodes."},
 		{counter, "tandem_node_blocks_received_total", float64(stats.BlocksReceived), "Blocks received from other nodes."},
 		{counter, "tandem_node_blocks_reused_total", float64(stats.BlocksReused), "Blocks that turns found on the node, and so did not prefill."},
+		{counter, "tandem_node_snapshots_saved_total", float64(stats.SnapshotsSaved), "Snapshots of windows and recurrent state that the engine has saved."},
 		{counter, "tandem_node_blocks_corrupt_total", float64(stats.BlocksCorrupt), "Blocks that failed their checksum."},
 		{counter, "tandem_node_disk_blocks_written_total", float64(stats.Disk.BlocksWritten), "Blocks written to the disk cache."},
 		{counter, "tandem_node_disk_blocks_read_total", float64(stats.Disk.BlocksRead), "Blocks loaded from the disk cache."},

@@ -88,13 +88,15 @@ type Index struct {
 	ungroupedCount int
 	// dropCount counts the calls of DropBlock, each of which invalidates all cursors.
 	dropCount int
-	hashInput []byte
+	// shareCounts counts the uses of a handle that ShareBlock has added. They have no reference of their own.
+	shareCounts map[blockstore.Handle]int
+	hashInput   []byte
 }
 
 // New returns an empty Index, which calls release for each block that it no longer holds.
 func New(tokensPerBlock int, release func(blockstore.Handle)) *Index {
 	hashInput := make([]byte, len(wire.BlockKey{})+tokensPerBlock*wire.TokenSize)
-	return &Index{tokensPerBlock: tokensPerBlock, release: release, chains: map[wire.BlockKey]*chain{}, hashInput: hashInput}
+	return &Index{tokensPerBlock: tokensPerBlock, release: release, chains: map[wire.BlockKey]*chain{}, shareCounts: map[blockstore.Handle]int{}, hashInput: hashInput}
 }
 
 // ComputeRootKey returns the start of a key chain. Blocks with different roots are never shared.

@@ -116,9 +116,14 @@ func (c *chain) sumLongestPinned(spanCount int) (sum int) {
 }
 
 func (x *Index) releaseBlock(handle *blockstore.Handle) {
-	if *handle != 0 {
+	switch shareCount := x.shareCounts[*handle]; {
+	case shareCount > 1:
+		x.shareCounts[*handle]--
+	case shareCount == 1:
+		delete(x.shareCounts, *handle)
+	case *handle != 0:
 		x.release(*handle)
-		*handle = 0
 		x.totals.Held--
 	}
+	*handle = 0
 }

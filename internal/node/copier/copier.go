@@ -147,21 +147,39 @@ func (c *Copier) HandleBlock(from wire.MemberID, header *wire.BlockHeader, block
 		return
 	}
 	target := services.FindCopy(header.UID)
-	if target == nil || !services.Index.HasKey(target.blocks.GetList(), int(header.Index), header.Key) { // rule 21
+	list := c.findList(target, header)
+	if list == nil {
 		services.Index.DiscardBlocks(block)
 		return
 	}
-	services.Index.StoreBlock(target.blocks.GetList(), int(header.Index), block)
+	services.Index.StoreBlock(list, int(header.Index), block)
 	if header.IsLast {
 		target.session.ReportBlocks()
 	}
+}
+
+// findList returns the blocks of target, or of the snapshot that it is receiving, to which header belongs, or nil.
+func (c *Copier) findList(target *Copy, header *wire.BlockHeader) *blockindex.List {
+	if target == nil {
+		return nil
+	}
+	for _, snapshot := range [...]int{0, target.blocks.GetSnapshotTarget()} {
+		if list := target.getList(snapshot); c.services.Index.HasKey(list, int(header.Index), header.Key) { // rule 21
+			return list
+		}
+	}
+	return nil
 }
 
 // reportCorruption tells the sender once a block has arrived twice with the same wrong content.
 func (c *Copier) reportCorruption(from wire.MemberID, header *wire.BlockHeader, checksum uint64) {
 	c.services.Counters.BlocksCorrupt++
 	if slices.Contains(c.corruptChecksums, checksum) {
-		c.services.Peers.Send(from, &wire.CorruptBlock{UID: header.UID, Index: header.Index})
+		message, target := &wire.CorruptBlock{UID: header.UID, Index: header.Index}, c.services.FindCopy(header.UID)
+		if c.services.Settings.HasSnapshots() && (target == nil || c.findList(target, header) != target.blocks.GetList()) {
+			message.SnapshotKey = header.Key
+		}
+		c.services.Peers.Send(from, message)
 		return
 	}
 	c.corruptChecksums = append(c.corruptChecksums[len(c.corruptChecksums)/maxCorruptChecksums:], checksum)

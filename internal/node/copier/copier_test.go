@@ -65,7 +65,7 @@ func (f *fixture) newHeader(index int, isLast bool) *wire.BlockHeader {
 }
 
 func TestMissingDataIsRequestedOnceUntilTheRequestFails(t *testing.T) {
-	f := newFixture(Range{2, wire.ObjectLog, wire.TransferTail, 10, 30}, Range{2, wire.ObjectBlocks, wire.TransferRepair, 0, 4})
+	f := newFixture(Range{2, wire.ObjectLog, wire.TransferTail, 10, 30, 0}, Range{2, wire.ObjectBlocks, wire.TransferRepair, 0, 4, 0})
 	f.StoreBlocks(0, 1)
 	f.requireFetches(t,
 		"2: Fetch UID=1 Epoch=1 Ticket=1 Object=log Priority=tail First=10 Count=20",

@@ -1,6 +1,7 @@
 package copier
 
 import (
+	"github.com/caldera-inference/tandem/internal/node/blockindex"
 	"github.com/caldera-inference/tandem/internal/node/memory"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/transfer"
@@ -13,6 +14,8 @@ type Range struct {
 	Object   wire.Object
 	Priority wire.TransferPriority
 	From, To int
+	// Snapshot is that of wire.Fetch.
+	Snapshot int
 }
 
 func (r Range) toDemand(uid wire.UID) transfer.Demand {
@@ -49,11 +52,19 @@ func NewCopy(session Session, uid wire.UID, log *sessionlog.Log, blocks *memory.
 	return Copy{session: session, uid: uid, log: log, blocks: blocks}
 }
 
+// getList returns the blocks that a wire.Fetch with snapshot selects.
+func (c *Copy) getList(snapshot int) *blockindex.List {
+	if snapshot != 0 {
+		return c.blocks.GetSnapshotList(snapshot)
+	}
+	return c.blocks.GetList()
+}
+
 // listMissingRanges returns a slice that is valid until the next call.
 func (c *Copier) listMissingRanges(target *Copy) []Range {
 	c.ranges = target.session.AppendMissingRanges(c.ranges[:0])
 	if d := target.prefixCopy; d != nil && c.selectSource(&d.donor) != 0 {
-		c.ranges = append(c.ranges, Range{c.selectSource(&d.donor), wire.ObjectBlocks, wire.TransferInput, target.blocks.CountHeld(), target.blocks.CountListed()})
+		c.ranges = append(c.ranges, Range{c.selectSource(&d.donor), wire.ObjectBlocks, wire.TransferInput, target.blocks.CountHeld(), target.blocks.CountListed(), 0})
 	}
 	return c.ranges
 }
@@ -80,7 +91,7 @@ func (c *Copier) sendFetch(demand transfer.Demand, ticket uint64, maxBytes int) 
 		if missing.toDemand(target.uid) != demand {
 			continue
 		}
-		c.fetch = wire.Fetch{UID: target.uid, Epoch: target.session.GetEpoch(), Ticket: ticket, Object: missing.Object, Priority: missing.Priority}
+		c.fetch = wire.Fetch{UID: target.uid, Epoch: target.session.GetEpoch(), Ticket: ticket, Object: missing.Object, Priority: missing.Priority, Snapshot: missing.Snapshot}
 		byteCount := c.claimRange(target, missing, maxBytes, &c.fetch)
 		if byteCount > 0 {
 			c.services.Peers.Send(demand.Source, &c.fetch)
@@ -101,8 +112,11 @@ func (c *Copier) claimRange(target *Copy, missing Range, maxBytes int, fetch *wi
 		fetch.UID = d.donor.UID
 		fetch.Epoch = d.donor.Epoch
 	}
-	from, blockBytes := max(missing.From, target.blocks.FindLoadEnd()), c.services.Settings.Budget.BlockBytes
-	fetch.First, fetch.Count = c.services.Index.ClaimRange(target.blocks.GetList(), from, missing.To, maxBytes/blockBytes, fetch.Ticket, c.fetcher.IsPending)
+	loadEnd, blockBytes := target.blocks.FindLoadEnd(), c.services.Settings.Budget.BlockBytes
+	if missing.Snapshot != 0 {
+		loadEnd = target.blocks.FindSnapshotLoadEnd()
+	}
+	fetch.First, fetch.Count = c.services.Index.ClaimRange(target.getList(missing.Snapshot), max(missing.From, loadEnd), missing.To, maxBytes/blockBytes, fetch.Ticket, c.fetcher.IsPending)
 	return fetch.Count * blockBytes
 }
 

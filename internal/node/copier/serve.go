@@ -16,7 +16,11 @@ func (c *Copier) HandleFetch(from *peers.Peer, fetch *wire.Fetch) {
 func (c *Copier) HandleCorruptBlock(message *wire.CorruptBlock) {
 	if source := c.services.FindCopy(message.UID); source != nil {
 		source.session.QueueReconcile()
-		c.services.Index.DropBlock(source.blocks.GetList(), int(message.Index))
+		if message.SnapshotKey != (wire.BlockKey{}) {
+			source.blocks.DropSnapshotBlock(int(message.Index), message.SnapshotKey)
+		} else {
+			c.services.Index.DropBlock(source.blocks.GetList(), int(message.Index))
+		}
 	}
 }
 
@@ -48,7 +52,7 @@ func (c *Copier) sendChunk(source *Copy, target *peers.Peer, request *transfer.R
 func (c *Copier) sendBlocks(source *Copy, target *peers.Peer, request *transfer.Request) {
 	blocks := c.services.Index
 	end := request.First
-	for end < request.First+request.Count && blocks.GetBlock(source.blocks.GetList(), end).Handle != 0 {
+	for end < request.First+request.Count && blocks.GetBlock(source.getList(request.Snapshot), end).Handle != 0 {
 		end++
 	}
 	if end == request.First {
@@ -59,9 +63,9 @@ func (c *Copier) sendBlocks(source *Copy, target *peers.Peer, request *transfer.
 		target.ScheduleFrame() // its echo shows that the next request is recent
 	}
 	for index := request.First; index < end; index++ {
-		block := blocks.GetBlock(source.blocks.GetList(), index)
+		block := blocks.GetBlock(source.getList(request.Snapshot), index)
 		c.sendBlock(target.ID, wire.BlockHeader{
-			UID: request.UID, Key: blocks.GetHeaderKey(source.blocks.GetList(), index), Checksum: block.Checksum,
+			UID: request.UID, Key: blocks.GetHeaderKey(source.getList(request.Snapshot), index), Checksum: block.Checksum,
 			Ticket: request.Ticket, Index: uint32(index), IsLast: index == end-1,
 		}, block.Handle)
 	}

@@ -32,6 +32,8 @@ const (
 // Use describes what a session does with its blocks.
 type Use struct {
 	UID wire.UID
+	// Snapshot distinguishes a session's snapshots from each other, and with 0 from its context.
+	Snapshot int
 	// Blocks is the session's list in the memory index.
 	Blocks *blockindex.List
 	// UsedAt orders the contexts: the oldest is written first, and loses its slots first.
@@ -51,7 +53,7 @@ type Context struct {
 }
 
 func isOlder(a, b *Context) bool {
-	return cmp.Or(cmp.Compare(a.use.UsedAt, b.use.UsedAt), cmp.Compare(a.use.UID, b.use.UID)) < 0
+	return cmp.Or(cmp.Compare(a.use.UsedAt, b.use.UsedAt), cmp.Compare(a.use.UID, b.use.UID), cmp.Compare(b.use.Snapshot, a.use.Snapshot)) < 0
 }
 
 // Counters are totals since a Cache was created.
@@ -104,6 +106,16 @@ func (c *Cache) GetCounters() Counters { return c.counters }
 
 // CountOccupiedSlots returns the number of blocks that take disk space.
 func (c *Cache) CountOccupiedSlots() int { return c.pool.countOccupied() }
+
+// HasSlots reports whether the disk has the first block of context.
+func (c *Cache) HasSlots(context *Context) bool {
+	return c.disk.GetBlock(&context.slots, 0).Handle != 0
+}
+
+// HoldsSnapshot is blockindex.Index.HoldsSnapshot for the disk. It is false while no session should wait for that.
+func (c *Cache) HoldsSnapshot(key wire.BlockKey, length int) bool {
+	return !c.isStalled() && c.disk.HoldsSnapshot(key, length)
+}
 
 // UpdateContext records use, and queues the reads and writes that follow from it.
 func (c *Cache) UpdateContext(context *Context, use Use) {

@@ -69,7 +69,7 @@ func (c *Cache) startWrite(context *Context, from, to int) bool {
 func (c *Cache) evictOlderContexts(writer *Context, slotCount int) {
 	for c.pool.countFree() < slotCount {
 		oldest, _ := c.contexts.Min()
-		if oldest == writer || oldest.use.IsGrowing {
+		if oldest == writer || (oldest.use.UID == writer.use.UID && writer.use.Snapshot != 0) || oldest.use.IsGrowing {
 			return
 		}
 		c.TruncateContext(oldest, max(oldest.slots.Len()-(slotCount-c.pool.countFree()), 0))

@@ -62,6 +62,8 @@ type Sequence struct {
 	startLength, length       int
 	limit, paceLimit, ceiling int
 	isClosed                  bool
+	// spacing is the argument of the last SetSpacing.
+	spacing int
 	// startBlockCount blocks were given. sliceStart is the start of the sequence's timeSlice, or 0.
 	startBlockCount int
 	sliceStart      clock.Running
@@ -79,6 +81,9 @@ func (s *Sequence) IsClosed() bool { return s.isClosed }
 
 // GetStartLength returns the number of tokens with which the sequence started.
 func (s *Sequence) GetStartLength() int { return s.startLength }
+
+// HasOutput reports whether the sequence has generated a token.
+func (s *Sequence) HasOutput() bool { return s.length > s.startLength }
 
 // GetCeiling returns the argument of the last SetCeiling.
 func (s *Sequence) GetCeiling() int { return s.ceiling }
@@ -150,7 +155,7 @@ func (s *Scheduler) hasFreeSequence() bool {
 
 // StartSequence opens a sequence, which generates nothing before SetCeiling. Its first token
 // does not wait for the next round. CanStart and RequestSlot must have returned true.
-func (s *Scheduler) StartSequence(now clock.Running, uid wire.UID, start *engine.Sequence, blocks []blockstore.Handle) *Sequence {
+func (s *Scheduler) StartSequence(now clock.Running, uid wire.UID, start *engine.Sequence, blocks []blockstore.Handle, snapshotBlocks ...blockstore.Handle) *Sequence {
 	s.lastID++
 	length := len(start.Tokens)
 	sequence := &Sequence{UID: uid, BlockCount: len(blocks), id: s.lastID, startLength: length, length: length, limit: length, paceLimit: length + s.config.Engine.TokensPerStep}
@@ -158,7 +163,7 @@ func (s *Scheduler) StartSequence(now clock.Running, uid wire.UID, start *engine
 	s.recordProgress(now, sequence)
 	s.byID[sequence.id] = sequence
 	s.open = append(s.open, sequence)
-	s.commands = append(s.commands, Command{Command: engine.Command{Kind: engine.CommandStart, ID: sequence.id, Limit: length, Sequence: start}, Blocks: blocks})
+	s.commands = append(s.commands, Command{Command: engine.Command{Kind: engine.CommandStart, ID: sequence.id, Limit: length, Sequence: start}, Blocks: blocks, SnapshotBlocks: snapshotBlocks})
 	return sequence
 }
 
@@ -166,6 +171,14 @@ func (s *Scheduler) StartSequence(now clock.Running, uid wire.UID, start *engine
 func (s *Scheduler) SetCeiling(sequence *Sequence, ceiling int) {
 	sequence.ceiling = ceiling
 	s.raiseLimit(sequence)
+}
+
+// SetSpacing replaces the cachelayout.Schedule.Spacing of sequence.
+func (s *Scheduler) SetSpacing(sequence *Sequence, spacing int) {
+	if spacing != sequence.spacing && !sequence.isClosed {
+		sequence.spacing = spacing
+		s.commands = append(s.commands, Command{Command: engine.Command{Kind: engine.CommandAllow, ID: sequence.id, Limit: sequence.limit, Spacing: spacing}})
+	}
 }
 
 func (s *Scheduler) raiseLimit(sequence *Sequence) {

@@ -142,7 +142,7 @@ func (h *Host) HandleOutputs(now clock.Monotonic, outputs []generation.Output) {
 		if s := h.sessions.findUser(sequence); s != nil {
 			s.HandleOutput(output, err)
 		} else {
-			h.blocks.DiscardBlocks(output.Blocks...)
+			h.blocks.DiscardBlocks(slices.Concat(output.Blocks, output.Snapshot.Blocks)...)
 		}
 	}
 }

@@ -42,6 +42,7 @@ type Context struct {
 	// isSuspended reports that a running turn has given up its memory until others end.
 	isSuspended bool
 	disk        diskcache.Context
+	snapshots   snapshotSet
 
 	session          Session
 	key              string
@@ -82,7 +83,9 @@ func (c *Context) GetList() *blockindex.List { return &c.list }
 func (c *Context) FindLoadEnd() int { return c.manager.disk.FindLoadEnd(&c.disk) }
 
 // IsLoading reports whether the disk or another context may yet supply absent blocks.
-func (c *Context) IsLoading() bool { return c.isListing || c.FindLoadEnd() > 0 }
+func (c *Context) IsLoading() bool {
+	return c.isListing || c.FindLoadEnd() > 0 || c.FindSnapshotLoadEnd() > 0
+}
 
 // IsEvicted reports whether some blocks are not listed.
 func (c *Context) IsEvicted() bool { return c.isEvicted }
@@ -91,9 +94,13 @@ func (c *Context) IsEvicted() bool { return c.isEvicted }
 func (c *Context) IsSuspended() bool { return c.isSuspended }
 
 // NeedsRebuild reports whether more than the permitted lag is absent of the blocks on which
-// output depends.
+// output depends, or follows the node's last snapshot although the owner has had later ones.
 func (c *Context) NeedsRebuild() bool {
-	return c.CountHeld()+c.manager.settings.CountLagBlocks() < c.log.CountSettledBlocks()
+	blockCount := c.CountHeld()
+	if c.GetLatestSnapshot() < c.GetMinRecentSnapshot() {
+		blockCount = c.GetLatestSnapshot()
+	}
+	return blockCount+c.manager.settings.CountLagBlocks() < c.log.CountSettledBlocks()
 }
 
 // GetRecency returns the position of the context in the order of eviction.
@@ -113,6 +120,7 @@ func (c *Context) TruncateBlocks(count int) {
 }
 
 func (c *Context) truncateLists(count int) {
+	c.truncateSnapshots(count)
 	if count == 0 {
 		c.discardList()
 	}
@@ -128,14 +136,20 @@ func (c *Context) countUnlisted() int {
 	return c.manager.settings.CountBlocks(len(c.log.GetTokens())) - c.list.Len()
 }
 
-// GetGrowthBytes returns the memory to reserve for the further tokens of the running turn.
+// GetGrowthBytes returns the memory to reserve for the further tokens of the running turn, and
+// for the snapshots that the context lacks of its nodeconfig.ReservedSnapshots.
 func (c *Context) GetGrowthBytes() int64 {
+	settings := c.manager.settings
+	return max(c.getReserveBytes()-settings.GetBlockBytes(c.countRequiredSnapshotBlocks()), 0)
+}
+
+func (c *Context) getReserveBytes() int64 {
 	return c.manager.settings.GetGrowthBytes(c.log.CountRemainingTokens(), c.log.IsRunning() && c.log.GetLastTurn().IsReserved)
 }
 
 // getTurnBytes returns the memory of the running turn besides its log, as if it shared no block.
 func (c *Context) getTurnBytes() int64 {
-	return c.manager.settings.GetBlockBytes(c.list.Len()+c.countUnlisted()) + c.GetGrowthBytes()
+	return c.manager.settings.GetBlockBytes(c.list.Len()+c.countUnlisted()) + c.getReserveBytes()
 }
 
 // CountTurnBlocks returns the memory that another node would reserve for the running turn.
@@ -150,11 +164,12 @@ func (c *Context) FollowLog() {
 	c.truncateLists(settings.CountBlocks(c.log.TakeUnchangedTokens())) // rule 21
 	switch {
 	case c.log.HasOtherFingerprint(settings.Fingerprint):
+		c.truncateSnapshots(0)
 		c.discardList()
 		c.isEvicted = true
 	case c.countUnlisted() == 0:
 		c.isEvicted = false
-	case c.isNeeded() || (!c.isEvicted && c.mayListSpareBlocks()):
+	case c.isNeeded() || (!c.isEvicted && c.mayListSpareBlocks(c.countUnlisted())):
 		c.isEvicted = false
 		c.extendList()
 	default:
@@ -163,10 +178,10 @@ func (c *Context) FollowLog() {
 	c.setListing(!c.isEvicted && c.countUnlisted() > 0)
 }
 
-// mayListSpareBlocks reports whether the node's role lets it list blocks that no turn needs.
-func (c *Context) mayListSpareBlocks() bool {
+// mayListSpareBlocks reports whether the node's role lets it list blockCount blocks that no turn needs.
+func (c *Context) mayListSpareBlocks(blockCount int) bool {
 	m, policy := c.manager, c.session.GetBlockPolicy()
-	return policy == wire.BlocksWithinLag || (policy == wire.BlocksBestEffort && m.settings.GetBlockBytes(c.countUnlisted()) <= m.getFreeBytes())
+	return policy == wire.BlocksWithinLag || (policy == wire.BlocksBestEffort && m.settings.GetBlockBytes(blockCount) <= m.getFreeBytes())
 }
 
 // RestoreBlocks is FollowLog for a node with a new role, which may list evicted blocks again.
@@ -190,13 +205,18 @@ func (c *Context) Reconcile(now clock.Monotonic, isComputing bool, copiedCount i
 		c.isEvicted = false
 	}
 	c.FollowLog()
-	isWorthKeeping := c.session.GetRole() >= wire.RoleLearner
+	c.PruneSnapshots()
+	c.updateSnapshotsOnDisk()
+	isWorthKeeping := c.isWorthKeeping()
 	isCopying := isWorthKeeping && c.CountHeld() < copiedCount
 	m.disk.UpdateContext(&c.disk, diskcache.Use{
 		UID: c.uid, Blocks: &c.list, UsedAt: c.recency.ChangedAt,
 		ShouldWrite: isWorthKeeping, ShouldLoad: isCopying || (c.isNeeded() && !isComputing), IsGrowing: c.log.IsRunning(),
 	})
 }
+
+// isWorthKeeping reports whether the disk should keep what memory cannot.
+func (c *Context) isWorthKeeping() bool { return c.session.GetRole() >= wire.RoleLearner }
 
 // GetUsage returns the argument of the last SetUsage. The caller must not change it.
 func (c *Context) GetUsage() *admission.Usage { return &c.usage }
@@ -206,6 +226,7 @@ func (c *Context) GetUsage() *admission.Usage { return &c.usage }
 func (c *Context) SetUsage(usage *admission.Usage) {
 	m := c.manager
 	m.index.SetPinned(&c.list, c.isNeeded())
+	c.pinSnapshots()
 	c.updateLedger(*usage)
 	if len(m.backlog.listing) > 0 && m.ledger.IsMemoryExhausted() {
 		m.completeNeededLists()

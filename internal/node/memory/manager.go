@@ -1,6 +1,6 @@
 // Package memory keeps a node's blocks and logs within its memory. Each session has a Context,
 // whose blocks follow its log. The Manager decides what is evicted, in this order: the
-// blocks of standbys, those of idle sessions, the logs without a vote, the blocks of backed turns, and
+// blocks of standbys, those of idle sessions, the optional snapshots of running turns, the logs without a vote, the blocks of backed turns, and
 // those of owned turns. The log of a voter is never evicted.
 package memory
 
@@ -103,6 +103,8 @@ func (m *Manager) EnforceLimit(handle func(wire.UID, Eviction)) {
 		} else if c := cmp.Or(m.spare.getOldest(), m.selectIdleContext()); c != nil {
 			m.evictBlocks(c)
 			handle(c.uid, EvictionBlocks)
+		} else if c := m.evictOptionalSnapshot(); c != nil {
+			handle(c.uid, EvictionBlocks)
 		} else if c := m.spareLogs.getOldest(); c != nil {
 			handle(c.uid, EvictionLog)
 		} else if c := m.selectTurn(); c != nil {
@@ -114,13 +116,23 @@ func (m *Manager) EnforceLimit(handle func(wire.UID, Eviction)) {
 	}
 }
 
+// evictOptionalSnapshot returns the running turn that has lost one, or nil.
+func (m *Manager) evictOptionalSnapshot() *Context {
+	for c := range m.active {
+		if c.evictOptionalSnapshot() {
+			return c
+		}
+	}
+	return nil
+}
+
 func (m *Manager) countExcessBlocks() int {
 	return m.settings.CountFittingBlocks(-m.getFreeBytes()) + 1
 }
 
 // evictBlocks takes the excess from the end of c, whose start other contexts may share.
 func (m *Manager) evictBlocks(c *Context) {
-	keptCount := max(c.list.Len()-m.countExcessBlocks(), 0)
+	keptCount := c.evictSnapshots(max(c.list.Len()-m.countExcessBlocks(), 0))
 	m.disk.WriteBeforeEviction(&c.disk, keptCount)
 	m.index.TruncateList(&c.list, keptCount)
 	c.isEvicted = true

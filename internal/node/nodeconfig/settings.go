@@ -21,6 +21,8 @@ const (
 	LogBytesPerToken = 24
 	// GrowthHorizon is the number of a turn's next tokens for which memory is reserved, without wire.Turn.IsReserved.
 	GrowthHorizon = 8192
+	// ReservedSnapshots are those of a running turn on one node: the latest, and the one being saved or copied.
+	ReservedSnapshots = 2
 
 	// sessionHeapBytes is the measured heap of a session's structures, averaged over its three roles and with
 	// fragmentation. Its checkpoints also have about stateCopyCount copies of the engine's state.
@@ -67,6 +69,9 @@ func (c *Config) GetContextLimit() int {
 // CountLagBlocks returns MaxLagTokens in blocks.
 func (s *Settings) CountLagBlocks() int { return s.CountBlocks(MaxLagTokens) }
 
+// GetSnapshotSpacing returns the number of generated tokens between two snapshots. The rest of the lag is the time to copy one.
+func (s *Settings) GetSnapshotSpacing() int { return MaxLagTokens / 2 }
+
 // GetSessionBytes returns the memory of a session besides its log and blocks.
 func (s *Settings) GetSessionBytes() int64 {
 	return sessionHeapBytes + stateCopyCount*int64(s.Engine.StateSize)
@@ -78,7 +83,11 @@ func (s *Settings) GetGrowthBytes(tokenCount int, isReserved bool) int64 {
 	if !isReserved {
 		tokenCount = min(tokenCount, GrowthHorizon)
 	}
-	return s.GetBlockBytes(s.CountCoveringBlocks(tokenCount)) + int64(tokenCount)*LogBytesPerToken
+	blockCount := s.CountCoveringBlocks(tokenCount)
+	if tokenCount > 0 {
+		blockCount += ReservedSnapshots * s.CountMaxSnapshotBlocks()
+	}
+	return s.GetBlockBytes(blockCount) + int64(tokenCount)*LogBytesPerToken
 }
 
 // CountRestoreBlocks returns the number of blocks that the engine can import in one takeover.
@@ -97,6 +106,7 @@ func (s *Settings) CountLinkStreams(partnerCount int) int {
 	}
 	stepBytes := int(min(s.Budget.Rate*streamShare/s.TokenRate, math.MaxInt32))
 	appendCount := 2 / s.BuddyCount // for each buddy, because a standby gets them too
-	tokenBytes := s.Budget.BlockBytes/s.GetTokensPerBlock() + appendCount*(s.Engine.StateSize+tokenOverhead)
+	blocksPerToken := s.GetCopiedBytesPerToken(s.GetSnapshotSpacing()) / float64(s.GetBlockSize())
+	tokenBytes := int(float64(s.Budget.BlockBytes)*blocksPerToken) + appendCount*(s.Engine.StateSize+tokenOverhead)
 	return max((stepBytes-partnerCount*partnerBytes)/tokenBytes, stepBytes/(tokenBytes+appendCount*partnerBytes))
 }

@@ -47,7 +47,8 @@ func (s *Session) hasTurn() bool {
 
 // getSize returns the session's admission.Usage as a member.
 func (s *Session) getSize() admission.Share {
-	return admission.Share{Streams: countIf(s.hasTurn()), Blocks: max(s.node.Settings.CountBlocks(len(s.log.GetTokens())), 1)}
+	settings := s.node.Settings
+	return admission.Share{Streams: countIf(s.hasTurn()), Blocks: max(settings.CountFittingBlocks(settings.GetContextBytes(len(s.log.GetTokens()))), 1)}
 }
 
 // findClaimingRecord returns the record for whose epoch the node keeps the capacity for blocks, or
@@ -90,10 +91,14 @@ func (s *Session) computeUsage() (usage admission.Usage) {
 	case !s.blocks.IsSuspended():
 		usage.GrowthBytes = s.blocks.GetGrowthBytes()
 	}
+	usage.TurnBlocks = size.Streams * (size.Blocks + n.Settings.CountFittingBlocks(usage.GrowthBytes))
 	if s.owner != nil && !s.blocks.IsSuspended() {
 		usage.DuplicateBytes = n.Settings.GetBlockBytes(s.owner.runner.CountDuplicateBlocks())
+		if s.owner.runner.IsOpen() { // The engine's next snapshot is in no list yet.
+			usage.DuplicateBytes += n.Settings.GetSnapshotBytes()
+			usage.GrowthBytes = max(usage.GrowthBytes-n.Settings.GetSnapshotBytes(), 0)
+		}
 	}
-	usage.TurnBlocks = size.Streams * (size.Blocks + n.Settings.CountFittingBlocks(usage.GrowthBytes))
 	setPeer := func(index int, id wire.MemberID) {
 		usage.Peers[index] = admission.Peer{ID: id, Domain: n.Peers.GetDomain(n.Peers.GetPeer(id))}
 	}

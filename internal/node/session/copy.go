@@ -38,7 +38,7 @@ func (s *Session) isBuddy() bool {
 // An unhealthy buddy is no source: each request that its network loses stalls the copy.
 func (s *Session) appendDrainingSources(ranges []copier.Range) []copier.Range {
 	for _, missing := range ranges {
-		if missing.Object != wire.ObjectBlocks || missing.Priority != wire.TransferRepair {
+		if missing.Object != wire.ObjectBlocks || missing.Priority != wire.TransferRepair || missing.Snapshot != 0 {
 			continue
 		}
 		for _, id := range s.record.Buddies[:s.countBuddies(&s.record)] {
@@ -88,8 +88,13 @@ func (s *Session) ExtendLog(offset int, data []byte) error {
 
 // ReportBlocks implements copier.Session.
 func (s *Session) ReportBlocks() {
-	if s.follower != nil {
-		s.follower.ReportBlocks()
+	if s.follower == nil {
+		return
+	}
+	target := s.blocks.GetSnapshotTarget()
+	s.follower.ReportBlocks()
+	if s.blocks.GetSnapshotTarget() != target {
+		s.QueueReconcile()
 	}
 }
 

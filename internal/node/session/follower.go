@@ -139,7 +139,11 @@ func (s *Session) followLog() {
 	if s.follower.HasNewTurn() {
 		s.follower.reservedUntil = 0
 	}
+	target := s.blocks.GetSnapshotTarget()
 	s.follower.FollowLog()
+	if s.blocks.GetSnapshotTarget() != target {
+		s.QueueReconcile() // for its accounts and the disk
+	}
 }
 
 // reconcileFollower returns when to look again.

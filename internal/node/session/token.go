@@ -18,7 +18,7 @@ func (s *Session) UsesSequence(sequence *generation.Sequence) bool {
 func (s *Session) HandleOutput(output *generation.Output, err error) {
 	o := s.owner
 	outcome := o.runner.HandleOutput(output, err)
-	if outcome != runner.OutcomePrefill || len(output.Blocks) > 0 {
+	if outcome != runner.OutcomePrefill || len(output.Blocks)+len(output.Snapshot.Blocks) > 0 {
 		o.requestAppend()
 	}
 	if outcome == runner.OutcomeFinished {
@@ -132,6 +132,8 @@ func (o *owner) grantTokens() {
 		o.runner.SetCeiling(0)
 		return
 	}
+	o.runner.SetSnapshotSpacing(n.Settings.GetSnapshotSpacing())
+	o.followers.SetAwaitedSnapshot(o.runner.FindAwaitedSnapshot())
 	ceiling, isKnown := o.followers.ComputeCeiling()
 	if !isKnown {
 		return

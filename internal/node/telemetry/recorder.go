@@ -21,6 +21,8 @@ type Counters struct {
 	// BlocksReused counts the blocks that turns found on the node, and so did not prefill.
 	BlocksReused  uint64
 	BlocksCorrupt uint64
+	// SnapshotsSaved counts those of windows and recurrent state that the engine has saved.
+	SnapshotsSaved uint64
 	// BytesSent and BytesReceived count frames and blocks between nodes.
 	BytesSent     uint64
 	BytesReceived uint64

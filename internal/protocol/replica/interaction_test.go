@@ -72,7 +72,7 @@ func (g *group) appendEntries(entries []*wire.Entry) {
 		g.log.AppendEntry(entry)
 		g.state = append(g.state[:0], entry.Text...)
 	}
-	g.leader.SendAppend(g.Now, &wire.Checkpoint{Length: g.log.GetLength(), State: g.state}, g.heldBlocks, new(wire.Append))
+	g.leader.SendAppend(g.Now, &wire.Checkpoint{Length: g.log.GetLength(), State: g.state}, g.heldBlocks, wire.SnapshotOffers{}, new(wire.Append))
 }
 
 func (g *group) setSealed(id wire.MemberID, isSealed bool) {

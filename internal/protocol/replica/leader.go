@@ -57,6 +57,7 @@ type Position struct {
 	Checkpoint wire.Checkpoint
 	SentAt     clock.Monotonic
 	heldBlocks int
+	snapshots  wire.SnapshotOffers
 }
 
 // LeaderConfig holds the settings of a Leader.
@@ -176,7 +177,7 @@ func (l *Leader) SetSealed(isSealed bool) { l.isSealed = isSealed }
 func (l *Leader) SetIndexLimit(index uint64) { l.indexLimit = index }
 
 // SendAppend sends the log up to checkpoint, its end, to the followers. scratch is overwritten.
-func (l *Leader) SendAppend(now clock.Time, checkpoint *wire.Checkpoint, heldBlocks int, scratch *wire.Append) {
+func (l *Leader) SendAppend(now clock.Time, checkpoint *wire.Checkpoint, heldBlocks int, snapshots wire.SnapshotOffers, scratch *wire.Append) {
 	l.lastIndex++
 	l.uncommitted = slices.Grow(l.uncommitted, 1)[:len(l.uncommitted)+1]
 	position := &l.uncommitted[len(l.uncommitted)-1]
@@ -184,7 +185,7 @@ func (l *Leader) SendAppend(now clock.Time, checkpoint *wire.Checkpoint, heldBlo
 	position.EventCount = l.config.Log.CountEvents()
 	position.Checkpoint.CopyFrom(checkpoint)
 	position.SentAt = now.Monotonic
-	position.heldBlocks = heldBlocks
+	position.heldBlocks, position.snapshots = heldBlocks, snapshots
 	for _, follower := range l.followers {
 		if l.successor == nil || follower == l.successor { // rule 19
 			l.sendPosition(now.Running, follower, position, scratch)
@@ -196,7 +197,7 @@ func (l *Leader) sendPosition(now clock.Running, follower *Progress, position *P
 	length := position.Checkpoint.Length
 	*message = wire.Append{
 		UID: l.config.Record.UID, Epoch: l.config.Record.Epoch, Index: position.Index, Checkpoint: position.Checkpoint,
-		CommittedLength: l.committed.Checkpoint.Length, HeldBlocks: position.heldBlocks,
+		CommittedLength: l.committed.Checkpoint.Length, HeldBlocks: position.heldBlocks, Snapshots: position.snapshots,
 	}
 	if length-follower.sentLength <= l.config.MaxPushSize {
 		message.Entries = l.config.Log.ReadRange(follower.sentLength, length)

@@ -176,6 +176,8 @@ type ReserveReply struct {
 type CorruptBlock struct {
 	UID   UID    `cbor:"1,keyasint,omitempty"`
 	Index uint32 `cbor:"2,keyasint,omitempty"`
+	// SnapshotKey is the BlockHeader.Key of a block that is not one of the context's.
+	SnapshotKey BlockKey `cbor:"500,keyasint,omitzero"`
 }
 
 // FlowAction selects what a Flow does.

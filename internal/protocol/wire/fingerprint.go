@@ -12,6 +12,9 @@ import (
 
 // FormatFingerprint returns the Member.Fingerprint of a node whose engine has info.
 func FormatFingerprint(info engine.Info) string {
+	if len(info.Groups) > 1 {
+		info.Fingerprint += fmt.Sprintf("/%x", xxh3.HashString(fmt.Sprint(info.Groups)))
+	}
 	vocabulary, rest, hasVocabulary := strings.Cut(info.Fingerprint, ":")
 	if hasVocabulary {
 		return fmt.Sprintf("%s/%d:%s/%d", vocabulary, info.TokensPerBlock, rest, info.BlockSize)

@@ -37,6 +37,7 @@ type Append struct {
 	CommittedLength int
 	// HeldBlocks is the number of leading blocks that the owner can send.
 	HeldBlocks int
+	Snapshots  SnapshotOffers
 	// GrantsVote is set only by protocol 4. It lets Record.Standby take over, until that applies an Append without it.
 	GrantsVote bool
 }
@@ -54,7 +55,10 @@ func (m *Append) encode(buffer []byte) []byte {
 	for _, gateway := range m.Checkpoint.Gateways {
 		buffer = appendUint64(buffer, gateway)
 	}
-	return m.Checkpoint.Turn.encode(appendBool(buffer, m.GrantsVote))
+	if buffer = appendBool(buffer, m.GrantsVote); m.Snapshots == (SnapshotOffers{}) {
+		return m.Checkpoint.Turn.encode(buffer, false)
+	}
+	return m.Snapshots.encode(m.Checkpoint.Turn.encode(buffer, true))
 }
 
 func (m *Append) decode(d *decoder) {
@@ -77,6 +81,7 @@ func (m *Append) decode(d *decoder) {
 	}
 	m.GrantsVote = d.readBool()
 	m.Checkpoint.Turn.decode(d)
+	m.Snapshots.decode(d)
 }
 
 // Ack reports what a follower holds.
@@ -99,6 +104,9 @@ type BlockProgress struct {
 	// IsEvicted reports that the follower has given up its absent blocks. A buddy that waits for the memory
 	// of a running turn counts them as Missing instead, unless it runs the previous release.
 	IsEvicted bool
+	// Snapshot is the latest snapshot from which the follower can restore, once it has the Missing blocks,
+	// and Target the one that it is copying; see SnapshotOffers.
+	Snapshot, Target int
 }
 
 func (m *Ack) encode(buffer []byte) []byte {
@@ -108,11 +116,18 @@ func (m *Ack) encode(buffer []byte) []byte {
 	for _, count := range [...]int{m.Length, m.Blocks.Missing, m.Blocks.Frontier} {
 		buffer = appendInt(buffer, count)
 	}
-	return appendBool(buffer, m.Blocks.IsEvicted)
+	buffer = appendBool(buffer, m.Blocks.IsEvicted)
+	if m.Blocks.Snapshot+m.Blocks.Target > 0 {
+		buffer = appendInt(appendInt(buffer, m.Blocks.Snapshot), m.Blocks.Target)
+	}
+	return buffer
 }
 
 func (m *Ack) decode(d *decoder) {
-	*m = Ack{UID(d.readUint64()), d.readUvarint(), d.readUvarint(), d.readInt(), BlockProgress{d.readInt(), d.readInt(), d.readBool()}}
+	*m = Ack{UID(d.readUint64()), d.readUvarint(), d.readUvarint(), d.readInt(), BlockProgress{Missing: d.readInt(), Frontier: d.readInt(), IsEvicted: d.readBool()}}
+	if len(d.data) > 0 {
+		m.Blocks.Snapshot, m.Blocks.Target = d.readInt(), d.readInt()
+	}
 }
 
 // Events carries committed log entries to a gateway.
@@ -176,6 +191,8 @@ type Fetch struct {
 	Object       Object
 	Priority     TransferPriority
 	First, Count int
+	// Snapshot, unless 0, selects the blocks of a snapshot instead of the context's; see SnapshotOffers.
+	Snapshot int
 }
 
 func (m *Fetch) encode(buffer []byte) []byte {
@@ -183,11 +200,18 @@ func (m *Fetch) encode(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, m.Epoch)
 	buffer = binary.AppendUvarint(buffer, m.Ticket)
 	buffer = append(buffer, byte(m.Object), byte(m.Priority))
-	return appendInt(appendInt(buffer, m.First), m.Count)
+	buffer = appendInt(appendInt(buffer, m.First), m.Count)
+	if m.Snapshot != 0 {
+		buffer = appendInt(buffer, m.Snapshot)
+	}
+	return buffer
 }
 
 func (m *Fetch) decode(d *decoder) {
-	*m = Fetch{UID(d.readUint64()), d.readUvarint(), d.readUvarint(), Object(d.readByte()), TransferPriority(d.readByte()), d.readInt(), d.readInt()}
+	*m = Fetch{UID(d.readUint64()), d.readUvarint(), d.readUvarint(), Object(d.readByte()), TransferPriority(d.readByte()), d.readInt(), d.readInt(), 0}
+	if len(d.data) > 0 {
+		m.Snapshot = d.readInt()
+	}
 	m.Priority = min(m.Priority, TransferStandby)
 }
 

@@ -83,24 +83,24 @@ func RoundDuration(duration time.Duration) CoarseDuration {
 // ToDuration is the inverse of RoundDuration.
 func (d CoarseDuration) ToDuration() time.Duration { return time.Duration(d) * coarseDurationUnit }
 
-func (s *TurnState) encode(buffer []byte) []byte {
-	if *s == (TurnState{}) {
+// encode omits the last fields that are zero, unless isFollowed reports that the message has a further one.
+func (s *TurnState) encode(buffer []byte, isFollowed bool) []byte {
+	if *s == (TurnState{}) && !isFollowed {
 		return buffer
 	}
 	for _, value := range [...]uint64{uint64(s.Claim), uint64(s.UnreadFor), 0, uint64(s.FirstUnbilledTurn)} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
-	if s.IdleFor == 0 && s.ReaderWait == 0 && s.StoredCount == 0 {
+	if s.IdleFor == 0 && s.ReaderWait == 0 && s.StoredCount == 0 && !isFollowed {
 		return buffer
 	}
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(s.IdleFor)), uint64(s.ReaderWait))
-	if s.StoredCount == 0 {
+	if s.StoredCount == 0 && !isFollowed {
 		return buffer
 	}
 	return binary.AppendUvarint(buffer, uint64(s.StoredCount))
 }
 
-// decode reads the last field of a message, which is absent if it is zero.
 func (s *TurnState) decode(d *decoder) {
 	*s = TurnState{}
 	if len(d.data) > 0 {

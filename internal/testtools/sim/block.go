@@ -24,7 +24,9 @@ func takeStore() *blockstore.Store {
 func (n *node) recycleStore() {
 	n.engine.executor.ReleaseSequences()
 	for _, handle := range n.listHeldBlocks() {
-		n.store.Release(handle)
+		for range n.heldBlocks[handle].referenceCount {
+			n.store.Release(handle)
+		}
 	}
 	destination := emptyStores
 	if n.store.CountReferenced() > 0 {
@@ -52,27 +54,34 @@ type heldBlock struct {
 	// number counts the node's blocks from 1. Handles differ between two runs of one seed,
 	// and so must not order anything.
 	number int
+	// referenceCount exceeds 1 only for a window that several snapshots share.
+	referenceCount int
 }
 
 func (n *node) listHeldBlocks() (handles []blockstore.Handle) {
 	for handle, block := range n.heldBlocks {
-		if block.number != 0 {
+		if block.referenceCount > 0 {
 			handles = append(handles, blockstore.Handle(handle))
 		}
 	}
 	return handles
 }
 
-// trackBlock notes that the Host receives a reference to handle.
-func (n *node) trackBlock(handle blockstore.Handle, origin blockOrigin) {
+// trackBlock notes that the Host receives a reference to handle, and returns the block's first origin.
+func (n *node) trackBlock(handle blockstore.Handle, origin blockOrigin) blockOrigin {
 	n.blockCount++
 	n.heldCount++
 	n.heldBlocks = append(n.heldBlocks, make([]heldBlock, max(int(handle)+1-len(n.heldBlocks), 0))...)
-	n.heldBlocks[handle] = heldBlock{origin, n.blockCount}
+	held := &n.heldBlocks[handle]
+	if held.referenceCount == 0 {
+		*held = heldBlock{blockOrigin: origin, number: n.blockCount}
+	}
+	held.referenceCount++
+	return held.blockOrigin
 }
 
 func (n *node) getHeldBlock(handle blockstore.Handle) *heldBlock {
-	if int(handle) >= len(n.heldBlocks) || n.heldBlocks[handle].number == 0 {
+	if int(handle) >= len(n.heldBlocks) || n.heldBlocks[handle].referenceCount == 0 {
 		n.world.failCheck("block reference", "%s uses block %d without a reference", n.member.Name, handle)
 	}
 	return &n.heldBlocks[handle]
@@ -80,7 +89,7 @@ func (n *node) getHeldBlock(handle blockstore.Handle) *heldBlock {
 
 // ReleaseBlock implements host.Environment.
 func (n *node) ReleaseBlock(handle blockstore.Handle) {
-	n.getHeldBlock(handle).number = 0
+	n.getHeldBlock(handle).referenceCount--
 	n.heldCount--
 	n.store.Release(handle)
 }

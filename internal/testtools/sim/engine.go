@@ -8,6 +8,7 @@ import (
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/node/blockstore"
 	"github.com/caldera-inference/tandem/internal/node/executor"
 	"github.com/caldera-inference/tandem/internal/node/generation"
 	"github.com/caldera-inference/tandem/internal/node/session/call"
@@ -80,8 +81,8 @@ type simulatedEngine struct {
 func startEngine(n *node) *simulatedEngine {
 	w := n.world
 	e := &simulatedEngine{
-		node: n, config: fake.Config{BlockSize: storedBlockSize, Random: w.random.Uint32},
-		executor: executor.New(w.config.Engine, n.store), isInexact: !w.config.Engine.IsExact, tenantIndexes: map[engine.SequenceID]uint8{},
+		node: n, config: w.configureEngine(storedBlockSize),
+		executor: executor.New(w.describeEngine(storedBlockSize), n.store), isInexact: !w.config.Engine.IsExact, tenantIndexes: map[engine.SequenceID]uint8{},
 	}
 	var err error
 	e.renderer, err = fake.New(e.config)
@@ -162,6 +163,7 @@ func (n *node) SendCommands(commands []generation.Command) {
 	for _, command := range commands {
 		if command.Kind == engine.CommandStart {
 			e.checkTenant(&command)
+			e.checkRestore(command.Sequence)
 		}
 	}
 	for _, command := range e.executor.AppendCommands(nil, commands) {
@@ -177,7 +179,7 @@ func (n *node) SendCommands(commands []generation.Command) {
 func (e *simulatedEngine) checkTenant(start *generation.Command) {
 	tenantIndex := uint8(start.Sequence.Seed % maxTenantCount)
 	e.tenantIndexes[start.ID] = tenantIndex
-	for index, handle := range start.Blocks {
+	for index, handle := range slices.Concat(start.Blocks, start.SnapshotBlocks) {
 		if other := e.node.getHeldBlock(handle).tenantIndex; other != tenantIndex {
 			e.node.world.failCheck("hit across tenants", "%s gives tenant %d block %d of tenant %d", e.node.member.Name, tenantIndex, index, other)
 		}
@@ -201,6 +203,7 @@ func (e *simulatedEngine) applyCommand(command *engine.Command) {
 	for _, sequence := range e.sequences {
 		if sequence.id == command.ID {
 			sequence.limit = max(sequence.limit, command.Limit)
+			sequence.SetSpacing(command.Spacing)
 			if !sequence.isClosing && sequence.GetLength() < e.node.world.minGeneratingTokens {
 				sequence.limit = 0
 			}
@@ -280,14 +283,23 @@ func (e *simulatedEngine) runStep() (events []engine.Event) {
 }
 
 func (e *simulatedEngine) emitEvents(now clock.Monotonic, events []engine.Event) {
-	outputs := e.executor.AppendOutputs(nil, events)
+	outputs := e.skipSnapshots(e.executor.AppendOutputs(nil, events))
 	for _, output := range outputs {
-		for index := range output.Blocks {
-			if e.isInexact {
-				output.Blocks[index].Checksum = e.node.world.random.Uint64()
-			}
-			e.node.trackBlock(output.Blocks[index].Handle, blockOrigin{output.Blocks[index].Checksum, e.tenantIndexes[output.ID]})
-		}
+		e.trackBlocks(output.ID, output.Blocks)
+		e.trackBlocks(output.ID, output.Snapshot.Blocks)
 	}
 	e.node.host.HandleOutputs(now, outputs)
+}
+
+func (e *simulatedEngine) trackBlocks(id engine.SequenceID, blocks []blockstore.Block) {
+	for index := range blocks {
+		block := &blocks[index]
+		if e.isInexact {
+			block.Checksum = e.node.world.random.Uint64()
+		}
+		origin := e.node.trackBlock(block.Handle, blockOrigin{block.Checksum, e.tenantIndexes[id]})
+		if e.isInexact {
+			block.Checksum = origin.checksum
+		}
+	}
 }

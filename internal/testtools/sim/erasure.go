@@ -76,7 +76,7 @@ func (h *history) listUsedBlocks(log *replicatedLog) (hashes []uint64) {
 // findUnusedBlocks returns an error if a node holds more than the distinct blocks of the
 // sessions of which it is a member or the standby.
 func (w *world) findUnusedBlocks() error {
-	usedBlocks := map[string][]uint64{}
+	usedBlocks, snapshotBlocks := map[string][]uint64{}, map[string]int{}
 	for key, record := range w.directory.records {
 		if record.Owner == 0 {
 			continue
@@ -85,12 +85,13 @@ func (w *world) findUnusedBlocks() error {
 		hashes := w.histories[record.UID].listUsedBlocks(w.findLog(nil, record.UID, record.Epoch).findStarted())
 		for _, name := range append(summary.Buddies, summary.Owner, summary.Standby) {
 			usedBlocks[name] = append(usedBlocks[name], hashes...)
+			snapshotBlocks[name] += min(len(hashes), maxKeptSnapshots) * w.config.Engine.NewLayout().CountMaxSnapshotBlocks()
 		}
 	}
 	for _, n := range w.nodes {
 		hashes := usedBlocks[n.member.Name]
 		slices.Sort(hashes)
-		if usedCount := len(slices.Compact(hashes)); n.heldCount > usedCount {
+		if usedCount := len(slices.Compact(hashes)) + snapshotBlocks[n.member.Name]; n.heldCount > usedCount {
 			return fmt.Errorf("%s holds %d blocks, and its sessions use %d", n.member.Name, n.heldCount, usedCount)
 		}
 	}

@@ -108,7 +108,7 @@ func (w *world) observePrepare(from *process, prepare *wire.Prepare) {
 	h := w.histories[next.UID]
 	if h == nil {
 		h = &history{
-			key: prepare.Key, attempts: map[attemptID]*attempt{}, released: newTranscript(),
+			key: prepare.Key, attempts: map[attemptID]*attempt{}, released: newTranscript(w.layout),
 			epochs: map[uint64]*replicatedLog{0: newReplicatedLog(wire.Record{}, nil, nil)},
 		}
 		w.histories[next.UID] = h
@@ -154,10 +154,12 @@ func (w *world) observeAck(from *process, ack *wire.Ack) {
 	log.frontiers[id] = max(log.frontiers[id], ack.Blocks.Frontier)
 }
 
-// checkBlockLag follows a new token. A sequence that outlasts an epoch may still use the
+// A buddy may lack maxLagTokens. A sequence that outlasts an epoch may still use the
 // grantedTokens that it was granted before.
+const maxLagTokens, grantedTokens = 256, 32
+
+// checkBlockLag follows a new token.
 func (w *world) checkBlockLag(log *replicatedLog) {
-	const maxLagTokens, grantedTokens = 256, 32
 	isLagging := func(id wire.MemberID) bool {
 		takesBlocks := w.processes[id].member.Fingerprint == w.processes[log.record.Owner].member.Fingerprint
 		return takesBlocks && log.contextLength > log.frontiers[id]*fake.TokensPerBlock+maxLagTokens

@@ -72,6 +72,7 @@ func (w *world) computeInputCopyDuration() time.Duration {
 	byteCount := 0
 	for _, call := range w.workload.calls {
 		byteCount += len(call.request.Metadata) + len(call.request.Input)/wire.TokenSize*w.config.Engine.BlockSize/fake.TokensPerBlock
+		byteCount += int(w.config.Engine.NewLayout().GetSnapshotBytes())
 	}
 	return time.Duration(float64(byteCount*w.config.BuddyCount) / w.config.GetLinkBudget() * float64(time.Second))
 }

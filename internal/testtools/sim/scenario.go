@@ -41,6 +41,11 @@ type scenario struct {
 	nodeCount, rackCount, gatewayCount int
 	keyCount                           int
 	config                             nodeconfig.Config
+	// layout is that of all engines, whose recurrent state takes stateBlockCount blocks. They omit
+	// skippedSnapshotShare of the snapshots that are due.
+	layout               fake.Layout
+	stateBlockCount      int
+	skippedSnapshotShare float64
 	// isConstrained reports that slots, memory or link are too small for the workload.
 	isConstrained bool
 	// isRandom reports a run without a script: its turns reserve all their tokens, and faultState.end is current.
@@ -148,9 +153,10 @@ func (w *world) generateScenario() scenario {
 
 func (s *scenario) describeScenario() string {
 	c := &s.config
-	return fmt.Sprintf("mode=%s nodes=%d racks=%d keys=%d buddies=%d exact=%t hold=%t rate=%v scatter=%d slots=%d blocks=%d disk=%d gbps=%v idle=%v padding=%d",
+	return fmt.Sprintf("mode=%s nodes=%d racks=%d keys=%d buddies=%d exact=%t hold=%t rate=%v scatter=%d slots=%d blocks=%d disk=%d gbps=%v idle=%v padding=%d state=%d skipped=%v",
 		s.mode, s.nodeCount, s.rackCount, s.keyCount, c.BuddyCount, c.Engine.IsExact, c.HoldUntilCopied, c.TokenRate,
-		c.ScatterWidth, c.MaxStreams, c.MemoryBytes/nominalBlockSize, c.DiskBytes/nominalBlockSize, c.LinkGbps, c.IdleTimeout.Round(time.Millisecond), s.maxPadding)
+		c.ScatterWidth, c.MaxStreams, c.MemoryBytes/nominalBlockSize, c.DiskBytes/nominalBlockSize, c.LinkGbps, c.IdleTimeout.Round(time.Millisecond), s.maxPadding,
+		s.stateBlockCount, s.skippedSnapshotShare)
 }
 
 func (w *world) startCluster() {
@@ -168,6 +174,11 @@ func (w *world) startCluster() {
 // isOverloaded reports whether admitted turns may lack resources. A constrained cluster may
 // refuse the turns of the random workload, but must keep every promise for those that it admits.
 func (w *world) isOverloaded() bool { return w.isConstrained && !w.isRandom }
+
+// forbidsRebuilds reports whether some node always has a running turn's blocks.
+func (w *world) forbidsRebuilds() bool {
+	return w.mode != modeMultiple && w.skippedSnapshotShare == 0 && w.config.MemoryBytes >= maxMemoryBlocks*nominalBlockSize
+}
 
 // canExceedPause reports whether a session may find no buddy for a long time.
 func (w *world) canExceedPause() bool {

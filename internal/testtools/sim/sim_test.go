@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"flag"
+	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -26,9 +27,13 @@ func getSeedCount() uint64 {
 	return cmp.Or(*seedCount, longtest.Choose[uint64](100, 3000))
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, Run, getSeedCount()) }
+
+func TestHybridSeeds(t *testing.T) { runSeeds(t, RunHybrid, cmp.Or(*seedCount, getSeedCount()/2)) }
+
+func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, count uint64) {
 	if *traceSeed >= 0 {
-		if result := Run(uint64(*traceSeed), os.Stdout); result.Violation != nil {
+		if result := run(uint64(*traceSeed), os.Stdout); result.Violation != nil {
 			t.Fatalf("%s: %v", result.Scenario, result.Violation)
 		}
 		return
@@ -43,9 +48,9 @@ func TestSeeds(t *testing.T) {
 	)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	failsFast := flag.Lookup("test.failfast").Value.String() == "true"
-	for seed := *firstSeed; seed < *firstSeed+getSeedCount() && (!failsFast || !t.Failed()); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count && (!failsFast || !t.Failed()); seed++ {
 		group.Go(func() error {
-			result := Run(seed, nil)
+			result := run(seed, nil)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for name, count := range result.Counts {

@@ -16,6 +16,7 @@ import (
 // transcript is the reference model of a session: its released turns and events,
 // verified against the fake engine's definition.
 type transcript struct {
+	layout   fake.Layout
 	verifier *fake.Verifier
 	entries  [][]byte
 	// events[i] is the encoded event with ID i+1.
@@ -35,7 +36,9 @@ type releasedTurn struct {
 	inputHash uint64
 }
 
-func newTranscript() transcript { return transcript{turns: map[uint64]releasedTurn{}} }
+func newTranscript(layout fake.Layout) transcript {
+	return transcript{layout: layout, turns: map[uint64]releasedTurn{}}
+}
 
 func (t *transcript) getLastEventID() uint64 { return uint64(len(t.events)) }
 
@@ -90,6 +93,7 @@ func (t *transcript) startTurn(turn *wire.Turn) {
 	input := turn.Context.Suffix
 	if t.verifier == nil || !turn.Signature.IsZero() {
 		t.verifier = fake.NewVerifier(turn.Model, turn.Seed, storedBlockSize)
+		t.verifier.SetLayout(t.layout)
 		input = wire.EncodeTokens(computeContext(t.entries))
 	}
 	t.turns[t.getLastEventID()] = releasedTurn{turn, xxh3.Hash(input)}

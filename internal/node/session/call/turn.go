@@ -117,7 +117,7 @@ func (c *Call) limitTurn(log *sessionlog.Log, turn *wire.Turn, newTokenCount int
 		return c.RecordRefusal(wire.ResourceLink)
 	}
 	tokenBytes := settings.GetBytesPerToken() + nodeconfig.LogBytesPerToken
-	fittingCount := int(float64(c.rendered.memoryLimit)/tokenBytes) - contextTokens
+	fittingCount := int(float64(c.rendered.memoryLimit-nodeconfig.ReservedSnapshots*settings.GetSnapshotBytes())/tokenBytes) - contextTokens
 	if fittingCount < 1 || (fittingCount < turn.MaxTokens && isEndless) {
 		return c.RecordRefusal(wire.ResourceMemory)
 	}

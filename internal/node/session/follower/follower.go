@@ -48,6 +48,7 @@ type Follower struct {
 	baseBlocks, turnCount int
 	// acknowledged is the progress in the last Ack.
 	acknowledged wire.BlockProgress
+	snapshots    snapshotState
 }
 
 // New returns a Follower that starts the epoch of record at start. SetAssignment must follow.
@@ -76,12 +77,12 @@ func (f *Follower) CountOwnerBlocks() int { return f.ownerBlocks }
 
 // CountMissingBlocks returns the number of blocks that the node has yet to copy.
 func (f *Follower) CountMissingBlocks() int {
-	return max(min(f.ownerBlocks, f.blocks.CountListed())-f.blocks.CountHeld(), 0)
+	return max(min(f.ownerBlocks, f.blocks.CountListed())-f.blocks.CountHeld(), 0) + f.countMissingSnapshotBlocks()
 }
 
 // ApplyAppend takes an Append of the follower's epoch. FollowLog and SendAck must follow.
 func (f *Follower) ApplyAppend(message *wire.Append) error {
-	f.ownerBlocks = message.HeldBlocks
+	f.ownerBlocks, f.snapshots.offers = message.HeldBlocks, message.Snapshots
 	return f.HandleAppend(message)
 }
 
@@ -95,12 +96,16 @@ func (f *Follower) IsLogComplete() bool { return f.GetOwnerLength() <= f.log.Get
 func (f *Follower) FollowLog() {
 	f.ApplyPending()
 	f.blocks.FollowLog()
+	if f.IsLogComplete() {
+		f.blocks.NoteLatestSnapshot(f.snapshots.offers.GetLatest())
+	}
 	if f.HasNewTurn() {
 		f.ResetBase()
 	}
 	if f.blocks.IsSuspended() {
 		f.ExtendBase()
 	}
+	f.selectSnapshot()
 }
 
 // ResetBase leaves the absent blocks of earlier output to repair, unless they are within the lag.
@@ -109,28 +114,37 @@ func (f *Follower) ResetBase() {
 	f.baseBlocks = 0
 	if f.blocks.NeedsRebuild() {
 		f.baseBlocks = f.log.CountSettledBlocks()
+		// A turn's first token waits for a new snapshot anyway, unless older blocks have to precede that.
+		isStarting := f.log.IsRunning() && !f.log.IsStreaming()
+		f.snapshots.isRepairing = !isStarting || f.blocks.CountHeld() < f.baseBlocks
 	}
 }
 
 // ExtendBase follows the promotion of a node for which generation has not waited so far. It leaves
 // the absent blocks to repair if they take over half of the lag, or the next token would wait for them.
 func (f *Follower) ExtendBase() {
-	if settledCount := f.log.CountSettledBlocks(); f.blocks.CountHeld()+f.services.Settings.CountLagBlocks()/2 < settledCount {
+	settledCount, tolerance := f.log.CountSettledBlocks(), f.services.Settings.CountLagBlocks()/2
+	if f.blocks.CountHeld()+tolerance < settledCount {
 		f.baseBlocks = settledCount
 	}
+	f.snapshots.isRepairing = f.snapshots.isRepairing || f.blocks.GetLatestSnapshot()+tolerance < settledCount
 }
 
 // GetBlockProgress returns what the next Ack will report.
 func (f *Follower) GetBlockProgress() wire.BlockProgress {
 	if f.blocks.IsSuspended() { // All blocks are left to repair, so no token waits for the node's memory.
 		blockCount := f.services.Settings.CountBlocks(len(f.log.GetTokens()))
-		return wire.BlockProgress{Missing: blockCount - f.blocks.CountHeld(), Frontier: blockCount}
+		progress := wire.BlockProgress{Missing: blockCount - f.blocks.CountHeld(), Frontier: blockCount}
+		f.addSnapshotProgress(&progress)
+		return progress
 	}
 	base := min(f.baseBlocks, f.log.CountSettledBlocks())
 	if f.ownerBlocks+f.services.Settings.CountLagBlocks() >= base {
 		base = min(base, f.ownerBlocks) // an idle successor does not recompute its own lag
 	}
-	return wire.BlockProgress{Missing: max(base-f.blocks.CountHeld(), 0), Frontier: f.blocks.FindFrontier(base), IsEvicted: f.blocks.IsEvicted()}
+	progress := wire.BlockProgress{Missing: max(base-f.blocks.CountHeld(), 0), Frontier: f.blocks.FindFrontier(base), IsEvicted: f.blocks.IsEvicted()}
+	f.addSnapshotProgress(&progress)
+	return progress
 }
 
 // SendAck stays silent while the node is sealed, which the owner takes as a failure.
@@ -150,11 +164,13 @@ func (f *Follower) ReportBlocks() {
 	if f.GetOwnerLength() == 0 {
 		return // the first Append may change the context, and gets an Ack anyway
 	}
+	f.selectSnapshot()
 	progress, last := f.GetBlockProgress(), f.acknowledged
 	wasCurrent := last.Missing == 0 && last.Frontier+f.services.Settings.CountLagBlocks()/2 >= f.ownerBlocks
 	hasRegressed := progress.Frontier < last.Frontier || progress.Missing > last.Missing || progress.IsEvicted != last.IsEvicted
 	isFinal := !f.log.IsRunning() && progress.Frontier >= f.ownerBlocks
-	if hasRegressed || (progress != last && (!wasCurrent || isFinal)) {
+	hasNewSnapshot := progress.Snapshot != last.Snapshot || progress.Target != last.Target
+	if hasRegressed || hasNewSnapshot || (progress != last && (!wasCurrent || isFinal)) {
 		f.SendAck()
 	}
 }

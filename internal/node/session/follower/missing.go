@@ -31,6 +31,10 @@ func (f *Follower) AppendMissingRanges(ranges []copier.Range, isVoter, isBuddy b
 			newPriority = wire.TransferInput
 		}
 	}
+	if target := f.blocks.GetSnapshotTarget(); target != 0 { // A restore cannot use the blocks after it yet.
+		addRange(wire.ObjectBlocks, newPriority, frontier, min(target, end))
+		ranges = f.appendSnapshotRange(ranges, target, newPriority)
+	}
 	addRange(wire.ObjectBlocks, newPriority, frontier, end)
 	addRange(wire.ObjectBlocks, basePriority, f.blocks.CountHeld(), min(f.baseBlocks, end))
 	return ranges

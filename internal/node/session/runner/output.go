@@ -31,7 +31,7 @@ const (
 func (r *Runner) HandleOutput(output *generation.Output, err error) Outcome {
 	mismatch := r.verifyBlocks(output.Blocks)
 	if mismatch != nil {
-		r.services.Index.DiscardBlocks(output.Blocks...)
+		r.services.Index.DiscardBlocks(slices.Concat(output.Blocks, output.Snapshot.Blocks)...)
 		r.CloseSequence()
 		r.sequence = nil // its token and its later blocks are wrong too
 		err = mismatch
@@ -42,6 +42,9 @@ func (r *Runner) HandleOutput(output *generation.Output, err error) Outcome {
 	}
 	if len(output.Blocks) > 0 && mismatch == nil {
 		r.storeBlocks(output.Blocks)
+	}
+	if mismatch == nil {
+		r.storeSnapshot(output)
 	}
 	if errors.Is(err, engine.ErrInvalidInput) && r.log.IsRunning() {
 		r.appendDone(wire.Done{Reason: wire.FinishCancelled, Abandonment: wire.AbandonmentInvalidInput, Refusal: engine.TruncateError(err).Error()})

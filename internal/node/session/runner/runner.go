@@ -54,6 +54,7 @@ type Runner struct {
 	rebuiltBlocks int
 	// duplicateBlocks were computed by the sequence although the node already held them.
 	duplicateBlocks int
+	snapshots       snapshotState
 	startedAt       clock.Monotonic
 	// failedAt is the time at which the sequence failed, or 0.
 	failedAt clock.Running
@@ -82,7 +83,7 @@ func (r *Runner) CountDuplicateBlocks() int {
 	if !r.IsOpen() {
 		return 0
 	}
-	return r.duplicateBlocks
+	return r.duplicateBlocks + r.snapshots.duplicateBlocks
 }
 
 // HasFailed reports whether the running turn has failed on this node, and not started again.
@@ -123,7 +124,7 @@ const (
 // supplying its blocks. A turn that has failed runs apart from others, so it holds no sequence
 // unless it mayGenerate.
 func (r *Runner) Reconcile(awaitsBlocks, mayGenerate bool) Phase {
-	if r.IsOpen() && (r.blocks.IsSuspended() || r.blocks.CountHeld() < r.sequence.BlockCount) {
+	if r.IsOpen() && (r.blocks.IsSuspended() || r.blocks.CountHeld() < r.sequence.BlockCount || r.hasLostSnapshot()) {
 		r.CloseSequence() // one of its blocks was evicted or is damaged
 	}
 	faultCount := r.log.CountFaults()
@@ -132,8 +133,12 @@ func (r *Runner) Reconcile(awaitsBlocks, mayGenerate bool) Phase {
 	if isWithheld {
 		r.CloseSequence()
 	}
+	if !r.IsOpen() && r.log.IsRunning() && !awaitsBlocks && !r.blocks.IsSuspended() {
+		r.blocks.AdoptSnapshot()
+	}
 	switch {
 	case r.IsOpen():
+		r.expireSchedule()
 		return PhaseRunning
 	case !r.log.IsRunning():
 		return PhaseIdle
@@ -157,6 +162,9 @@ func (r *Runner) Reconcile(awaitsBlocks, mayGenerate bool) Phase {
 // isPrefixBeingComputed reports whether another session's prefill will yield the first block
 // that this one lacks.
 func (r *Runner) isPrefixBeingComputed() bool {
+	if r.services.Settings.HasSnapshots() {
+		return r.isSnapshotBeingComputed()
+	}
 	index := r.blocks.CountHeld()
 	return index < r.blocks.CountListed() && slices.ContainsFunc(r.services.Scheduler.ListSequences(), func(sequence *generation.Sequence) bool {
 		if sequence.IsClosed() || sequence.BlockCount > index || index >= r.services.Settings.CountBlocks(sequence.GetStartLength()) {
@@ -169,11 +177,18 @@ func (r *Runner) isPrefixBeingComputed() bool {
 
 func (r *Runner) startSequence() {
 	services, settings, log := r.services, r.services.Settings, r.log
-	turn, heldCount := log.GetLastTurn(), r.blocks.CountHeld()
+	turn, heldCount, reusedCount := log.GetLastTurn(), r.blocks.CountHeld(), r.countReusedBlocks()
+	request := log.ReadRequest(turn)
+	start := &engine.Sequence{
+		Model: log.GetModel(), Seed: request.Seed, Parameters: log.ReadParameters(turn), IsRaw: request.PromptForm.IsRaw(),
+		Tokens: log.ShareTokens(), OutputStart: turn.OutputStart, MaxTokens: turn.MaxTokens, State: slices.Clone(r.state),
+		IsRebuild: reusedCount < log.CountSettledBlocks(), CacheScope: r.blocks.ComputeCacheScope(),
+	}
+	snapshotHandles := r.prepareRestore(start)
 	if !turn.HasStarted {
-		uncachedCount := turn.OutputStart - settings.CountTokens(heldCount)
+		uncachedCount := turn.OutputStart - settings.CountTokens(reusedCount)
 		log.AppendEntry(&wire.Entry{Kind: wire.EntryCached, CachedTokens: max(turn.InputTokens-uncachedCount, 0)})
-		r.reporter.BlocksReused += uint64(heldCount)
+		r.reporter.BlocksReused += uint64(reusedCount)
 	}
 	r.logChecksums()
 	r.rebuiltBlocks, r.duplicateBlocks = 0, 0
@@ -185,12 +200,7 @@ func (r *Runner) startSequence() {
 	handles := r.blocks.GetList().AppendHandles(make([]blockstore.Handle, 0, heldCount+growthCount), heldCount)
 	r.startedAt = services.Now.Monotonic
 	r.failedAt = 0
-	request := log.ReadRequest(turn)
-	r.sequence = services.Scheduler.StartSequence(services.Now.Running, r.uid, &engine.Sequence{
-		Model: log.GetModel(), Seed: request.Seed, Parameters: log.ReadParameters(turn), IsRaw: request.PromptForm.IsRaw(),
-		Tokens: log.ShareTokens(), OutputStart: turn.OutputStart, MaxTokens: turn.MaxTokens, State: slices.Clone(r.state),
-		IsRebuild: heldCount < log.CountSettledBlocks(), CacheScope: r.blocks.ComputeCacheScope(),
-	}, handles)
+	r.sequence = services.Scheduler.StartSequence(services.Now.Running, r.uid, start, handles, snapshotHandles...)
 	services.Scheduler.SendCommands(services.Engine.SendCommands) // before anything can release the blocks
 }
 

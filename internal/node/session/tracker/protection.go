@@ -39,7 +39,7 @@ func (t *Tracker) HasLog(follower *replica.Progress) bool {
 // permitted lag again.
 func (t *Tracker) IsComplete(follower *replica.Progress) bool {
 	blocks, blockCount := &follower.Ack.Blocks, max(t.log.CountSettledBlocks(), t.blocks.CountHeld())
-	return t.HasLog(follower) && blocks.Missing == 0 && blocks.Frontier+t.services.Settings.CountLagBlocks() >= blockCount
+	return t.HasLog(follower) && blocks.Missing == 0 && blocks.Frontier+t.services.Settings.CountLagBlocks() >= blockCount && t.hasRecentSnapshot(follower)
 }
 
 // HasTurnOfOtherEngine reports whether the owner cannot continue the running turn, and so has no blocks.
@@ -67,7 +67,7 @@ func (t *Tracker) lacksOnlyEvicted(follower *replica.Progress) bool {
 	// Another session may have brought shared blocks, of which the follower knows nothing.
 	ownerMissing := t.log.CountSettledBlocks() - min(t.blocks.CountHeld(), t.announcedBlocks)
 	blocks := &follower.Ack.Blocks
-	return blocks.IsEvicted || (ownerMissing > t.services.Settings.CountLagBlocks() && blocks.Missing <= ownerMissing)
+	return blocks.IsEvicted || (ownerMissing > t.services.Settings.CountLagBlocks() && blocks.Missing <= ownerMissing && t.hasRecentSnapshot(follower))
 }
 
 // IsSuspended reports whether follower has given up blocks of the running turn, as a buddy of the previous release can.

@@ -42,6 +42,8 @@ type Tracker struct {
 	blocks   *memory.Context
 	// announcedLength and announcedBlocks are those of the last Append.
 	announcedLength, announcedBlocks int
+	announcedSnapshots               wire.SnapshotOffers
+	awaitedSnapshot                  int
 	// repairingSince is 0 while protection is full.
 	repairingSince clock.Monotonic
 }
@@ -58,19 +60,21 @@ func New(services *Services, record wire.Record, log *sessionlog.Log, blocks *me
 
 // IsAppendDue reports whether the log or the blocks have changed since the last AnnounceCheckpoint.
 func (t *Tracker) IsAppendDue() bool {
-	return t.announcedLength != t.log.GetLength() || t.announcedBlocks != t.blocks.CountHeld()
+	return t.announcedLength != t.log.GetLength() || t.announcedBlocks != t.blocks.CountHeld() || t.announcedSnapshots != t.blocks.ListSnapshotOffers()
 }
 
 // AnnounceCheckpoint sends the log up to checkpoint, its end, to the followers.
 func (t *Tracker) AnnounceCheckpoint(checkpoint *wire.Checkpoint) {
 	t.announcedLength = checkpoint.Length
 	t.announcedBlocks = t.blocks.CountHeld()
-	t.SendAppend(*t.services.Now, checkpoint, t.announcedBlocks, &t.services.scratch)
+	t.announcedSnapshots = t.blocks.ListSnapshotOffers()
+	t.SendAppend(*t.services.Now, checkpoint, t.announcedBlocks, t.announcedSnapshots, &t.services.scratch)
 }
 
 // RecordAck takes an acknowledgement of follower. CommitAppends must follow.
 func (t *Tracker) RecordAck(follower *replica.Progress, ack *wire.Ack) {
 	t.HandleAck(t.services.Now.Running, follower, ack, &t.services.scratch)
+	t.keepRequestedSnapshots()
 }
 
 // CommitAppends commits all that every voter has acknowledged, and returns the position after that.
@@ -118,7 +122,7 @@ func (t *Tracker) ComputeCeiling() (ceiling int, isKnown bool) {
 		if t.GetBlockPolicy(follower) != wire.BlocksWithinLag {
 			continue
 		}
-		ceiling = min(ceiling, follower.Ack.Blocks.Frontier*t.services.Settings.Engine.TokensPerBlock+nodeconfig.MaxLagTokens) // rule 22
+		ceiling = min(ceiling, t.services.Settings.CountTokens(t.GetFrontier(follower))+nodeconfig.MaxLagTokens) // rule 22
 	}
 	return ceiling, true
 }
@@ -133,5 +137,5 @@ func (t *Tracker) HasCongestedVoter() bool {
 // KeepsLagBound reports whether the tokens up to ceiling, which are already granted, would leave
 // follower within rule 22.
 func (t *Tracker) KeepsLagBound(follower *replica.Progress, ceiling int) bool {
-	return t.services.Settings.CountBlocks(ceiling-nodeconfig.MaxLagTokens) <= follower.Ack.Blocks.Frontier
+	return t.services.Settings.CountBlocks(ceiling-nodeconfig.MaxLagTokens) <= t.GetFrontier(follower)
 }

@@ -162,7 +162,7 @@ var mutations = []mutation{
 		{"node/copier/copier.go", "target.session.GetEpoch() != chunk.Epoch", "false"},
 	}},
 	{"rule 21: a block is accepted by its index", detector{"testtools/sim", "TestLateBlockOfReplacedAnswer"}, []edit{
-		{"node/copier/copier.go", "!services.Index.HasKey(target.blocks.GetList(), int(header.Index), header.Key)", "false"},
+		{"node/copier/copier.go", "c.services.Index.HasKey(list, int(header.Index), header.Key)", "true"},
 	}},
 	{"rule 21: blocks outlive their tokens", simulator, []edit{
 		{"node/memory/context.go", "c.log.TakeUnchangedTokens()", "len(c.log.GetTokens())"},
