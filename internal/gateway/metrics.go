@@ -22,6 +22,7 @@ func (g *Gateway) registerMetrics() {
 	addGauge("peers", "Nodes with which the gateway exchanges frames.", func(stats Stats) int { return stats.Peers })
 	addGauge("preferred_nodes", "Nodes on which the gateway places sessions.", func(stats Stats) int { return stats.PreferredNodes })
 	addGauge("ready_nodes", "Preferred nodes that are reachable and have a partner.", func(stats Stats) int { return stats.ReadyNodes })
+	addGauge("forwarded_cells", "Cells that the gateway reaches through a forwarder, or forwards for.", func(stats Stats) int { return stats.ForwardedCells })
 	addGauge("draining", "1 while the gateway drains, otherwise 0.", func(stats Stats) int {
 		if stats.Draining {
 			return 1
@@ -31,6 +32,8 @@ func (g *Gateway) registerMetrics() {
 	addCounter("events_total", "Token and done events delivered.", func(stats Stats) uint64 { return stats.EventsDelivered })
 	addCounter("stale_rejected_total", "Event messages rejected because their sender was fenced.",
 		func(stats Stats) uint64 { return stats.StaleRejected })
+	addCounter("forwarded_frames_total", "Frames passed on between nodes and other gateways.", func(stats Stats) uint64 { return stats.FramesForwarded })
+	addCounter("forwarder_changes_total", "Changes of the gateway's path to a cell.", func(stats Stats) uint64 { return stats.ForwarderChanges })
 	addCounter("prefix_continued_total", "Requests that ran as the next turn of the session that held their history.",
 		func(stats Stats) uint64 { return stats.TurnsContinued })
 	addCounter("prefix_shared_total", "New sessions that started from the prefix of another.", func(stats Stats) uint64 { return stats.CreatesRelated })

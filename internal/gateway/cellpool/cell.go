@@ -13,6 +13,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/member/driver"
 	"github.com/caldera-inference/tandem/internal/protocol/cell"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/forward"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -32,6 +33,8 @@ type Cell struct {
 	sender   *frameSender
 	// nextClient holds the latest argument of setDirectory until run takes it.
 	nextClient chan *directory.Client
+	// forwardersMutex keeps the results of updateForwarders in order.
+	forwardersMutex sync.Mutex
 
 	driver *driver.Driver // guards the following fields
 	router *router.Router
@@ -45,6 +48,7 @@ type Cell struct {
 func newCell(pool *Pool, entry directory.Cell) *Cell {
 	c := &Cell{ID: entry.ID, pool: pool, sender: newFrameSender(pool.transport.SendFrame), nextClient: make(chan *directory.Client, 1), client: entry.Client}
 	c.router = router.New(pool.config.Transport.Self.ID, rand.Uint64(), environment{c})
+	c.router.SetForwarders(c.ID, nil)
 	c.driver = driver.New(c.flushRouter)
 	c.observer = pool.config.NewObserver(c)
 	pool.router.Balancer.SetNeedsRepair(c.ID, true) // until the first probe
@@ -144,7 +148,20 @@ func (c *Cell) setMembers(members []*wire.Member) {
 		c.pool.config.OnMembers(all, largestCount)
 	})
 	c.driver.Update(func(now clock.Monotonic) { c.router.SetMembers(now, members) })
+	c.updateForwarders()
 	c.observer.SetMembers(members)
+}
+
+// updateForwarders follows each change of the cell's membership or of the list of cells.
+func (c *Cell) updateForwarders() {
+	c.forwardersMutex.Lock()
+	defer c.forwardersMutex.Unlock()
+	var cells []wire.CellID
+	for _, entry := range c.pool.GetTable().Entries {
+		cells = append(cells, entry.ID)
+	}
+	candidates := forward.ListCandidates(&c.pool.config.Transport.Self, c.ID, cells, c.pool.members.getMembers(c.ID))
+	c.driver.Update(func(clock.Monotonic) { c.router.SetForwarders(c.ID, candidates) })
 }
 
 // probeQuorum also learns whether the cell needs a repair. It sends no probe while there is no other cell.

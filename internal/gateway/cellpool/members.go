@@ -26,3 +26,10 @@ func (t *memberTable) setMembers(id wire.CellID, members []*wire.Member, publish
 	}
 	publish(slices.Concat(slices.Collect(maps.Values(t.byCell))...), largestCount)
 }
+
+// getMembers returns the members of the cell id. The caller must not modify them.
+func (t *memberTable) getMembers(id wire.CellID) []*wire.Member {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.byCell[id]
+}

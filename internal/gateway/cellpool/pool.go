@@ -86,6 +86,9 @@ func (p *Pool) Run(ctx context.Context) {
 			current.setDirectory(clients[current.ID], table)
 		}
 		p.router.SetTable(table)
+		for _, current := range known {
+			current.updateForwarders()
+		}
 	})
 	group.Wait()
 	p.transport.Close()
@@ -111,20 +114,36 @@ func (p *Pool) ListCells() (cells []*Cell) {
 	return cells
 }
 
-// transportHandler passes each node's input to the router of its cell.
+// transportHandler passes each input to the router of its cell. That is the sender's if it is a node.
+// Another gateway sends only bundles, which name their cells.
 type transportHandler Pool
 
-func (h *transportHandler) findCell(id wire.MemberID) *Cell {
+func (h *transportHandler) findMember(id wire.MemberID) *wire.Member {
 	<-h.started
-	member := h.transport.GetMember(id)
-	if member == nil || member.Cell > wire.MaxCellID {
+	return h.transport.GetMember(id)
+}
+
+func (h *transportHandler) findCell(id wire.CellID) *Cell {
+	if id > wire.MaxCellID {
 		return nil
 	}
-	return h.cells[member.Cell].Load()
+	return h.cells[id].Load()
 }
 
 func (h *transportHandler) HandleFrames(from wire.MemberID, frames [][]byte) {
-	target := h.findCell(from)
+	switch member := h.findMember(from); {
+	case member == nil:
+	case member.Kind != wire.KindGateway:
+		h.passFrames(member.Cell, from, frames)
+	default:
+		for index, frame := range frames {
+			h.passFrames(wire.NewBundleReader(frame, from, 0).Cell, from, frames[index:index+1])
+		}
+	}
+}
+
+func (h *transportHandler) passFrames(id wire.CellID, from wire.MemberID, frames [][]byte) {
+	target := h.findCell(id)
 	if target == nil {
 		return
 	}
@@ -140,7 +159,15 @@ func (h *transportHandler) HandleFrames(from wire.MemberID, frames [][]byte) {
 }
 
 func (h *transportHandler) HandleRefused(peer wire.MemberID) {
-	if target := h.findCell(peer); target != nil {
+	var targets []*Cell
+	switch member := h.findMember(peer); {
+	case member == nil:
+	case member.Kind == wire.KindGateway:
+		targets = (*Pool)(h).ListCells()
+	case h.findCell(member.Cell) != nil:
+		targets = append(targets, h.findCell(member.Cell))
+	}
+	for _, target := range targets {
 		target.driver.Update(func(now clock.Monotonic) { target.router.HandleRefused(now, peer) })
 	}
 }

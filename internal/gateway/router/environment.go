@@ -56,10 +56,14 @@ type Stats struct {
 	TurnsContinued, CreatesRelated, CreatesUnrelated uint64
 	// LookupTimeouts counts the lookups that an index node did not answer in time.
 	LookupTimeouts uint64
-	Calls          int
-	Routes         int
-	Peers          int
-	Nodes          int // in the membership
+	// FramesForwarded counts the frames passed on for other gateways and their nodes, and ForwarderChanges
+	// the changes of this gateway's own path. ForwardedCells is 1 while that leads through a forwarder.
+	FramesForwarded, ForwarderChanges uint64
+	ForwardedCells                    int
+	Calls                             int
+	Routes                            int
+	Peers                             int
+	Nodes                             int // in the membership
 	// ReadyNodes counts the preferred nodes that are reachable and have a
 	// reachable partner, of PreferredNodes in all.
 	ReadyNodes     int
@@ -77,6 +81,9 @@ func (s *Stats) Add(other Stats) {
 	s.CreatesRelated += other.CreatesRelated
 	s.CreatesUnrelated += other.CreatesUnrelated
 	s.LookupTimeouts += other.LookupTimeouts
+	s.FramesForwarded += other.FramesForwarded
+	s.ForwarderChanges += other.ForwarderChanges
+	s.ForwardedCells += other.ForwardedCells
 	s.Calls += other.Calls
 	s.Routes += other.Routes
 	s.Peers += other.Peers

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/forward"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
 	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -27,7 +28,9 @@ type nodeState struct {
 	permits []uint64
 	// createTimes holds the times at which the latest creates were sent, in order.
 	createTimes []clock.Monotonic
-	backlog     backlogMeter
+	// probe is used if the peer is a gateway.
+	probe   forwarderProbe
+	backlog backlogMeter
 }
 
 type (
@@ -49,8 +52,10 @@ func (s *idSequence) allocateID() uint64 {
 // Router is not safe for concurrent use. Call Flush after each batch of other
 // calls, and again by the time that it returns.
 type Router struct {
-	links *linkTable
-	ticks link.Schedule
+	links      *linkTable
+	network    *forward.GatewayNetwork
+	forwarders *forwarderSelector
+	ticks      link.Schedule
 	// models lists what the nodes serve.
 	models []string
 
@@ -70,12 +75,15 @@ type Router struct {
 func New(self wire.MemberID, seed uint64, environment Environment) *Router {
 	r := &Router{}
 	ids := &idSequence{}
-	links := link.NewTable[nodeState](self, environment, (*linkHandler)(r))
+	r.network = forward.NewGatewayNetwork(self, environment)
+	links := link.NewTable[nodeState](self, r.network, (*linkHandler)(r))
+	r.network.SetReceiver(links)
 	r.links = links
 	r.routes = &routeTable{links: links, byKey: map[string]*route{}}
 	r.directory = &directoryClient{environment: environment, links: links, ids: ids, pending: map[uint64]directoryCall{}}
 	r.permits = &permitTable{environment: environment, ids: ids}
 	r.placer = &placer{self: self, links: links, random: rand.New(rand.NewPCG(seed, uint64(self)))}
+	r.forwarders = &forwarderSelector{self: self, links: links, network: r.network, placer: r.placer}
 	r.prefixes = &prefixFinder{links: links, ids: ids, lookups: map[uint64]*Call{}}
 	r.calls = &dispatcher{
 		environment: environment, links: links, ids: ids, routes: r.routes, directory: r.directory, permits: r.permits, placer: r.placer, prefixes: r.prefixes,
@@ -152,12 +160,12 @@ func (r *Router) Close(now clock.Monotonic, call *Call) {
 	r.calls.closeCall(call)
 }
 
-// HandleFrame processes a frame from a node. An error means that it was malformed.
+// HandleFrame processes a frame from a node or another gateway. An error means that it was malformed.
 func (r *Router) HandleFrame(now clock.Monotonic, from wire.MemberID, frame []byte) error {
 	r.links.SetTime(now)
 	peer := r.links.GetPeer(from)
 	previousEcho := peer.GetEcho()
-	err := r.links.HandleFrame(from, frame)
+	err := r.network.HandleFrame(from, frame)
 	if peer.GetEcho() > previousEcho {
 		peer.State.backlog.recordEcho(now, peer.GetEcho(), len(r.calls.byID))
 		if peer.State.backlog.needsPing(now) {
@@ -171,7 +179,7 @@ func (r *Router) HandleFrame(now clock.Monotonic, from wire.MemberID, frame []by
 // another incarnation answered there.
 func (r *Router) HandleRefused(now clock.Monotonic, peer wire.MemberID) {
 	r.links.SetTime(now)
-	r.links.HandleRefused(peer)
+	r.network.HandleRefused(peer)
 }
 
 // HandleDirectoryResult completes a call of Environment.CallDirectory.
@@ -196,17 +204,22 @@ func (r *Router) Flush(now clock.Monotonic) clock.Monotonic {
 		}
 		r.routes.removeUnusedRoutes()
 		r.placer.watchPreferredNodes()
+		r.forwarders.updateForwarder(len(r.calls.byID) > 0)
 		r.links.Tick()
 	}
 	r.receiver.releaseDoneEvents()
 	r.links.Flush()
-	return r.ticks.Next
+	return min(r.ticks.Next, r.network.Flush())
 }
 
 // GetStats returns a summary of the Router's state.
 func (r *Router) GetStats() Stats {
 	stats := r.receiver.stats
 	stats.LookupTimeouts = r.prefixes.timeoutCount
+	stats.FramesForwarded, stats.ForwarderChanges = r.network.CountForwardedFrames(), r.forwarders.changeCount
+	if r.network.GetForwarder() != 0 {
+		stats.ForwardedCells = 1
+	}
 	stats.Calls = len(r.calls.byID)
 	stats.Routes = len(r.routes.list)
 	stats.Peers = len(r.links.ListPeers())
@@ -259,6 +272,11 @@ func (l *linkHandler) HandleLoss(peer *node) {
 
 func (l *linkHandler) HandleSuspicion(*node) { l.ticks.Next = l.links.GetTime() }
 
-func (*linkHandler) DescribeSelf(*node) wire.Load { return wire.Load{} }
+func (l *linkHandler) DescribeSelf(peer *node) wire.Load {
+	if peer.Member.Kind == wire.KindNode {
+		return wire.Load{}
+	}
+	return l.forwarders.describeForwarding()
+}
 
 func (*linkHandler) AdmitRelay(_ *node, size, _ int) int { return size }

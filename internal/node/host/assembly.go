@@ -29,6 +29,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/directoryclient"
+	"github.com/caldera-inference/tandem/internal/protocol/forward"
 	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 )
 
@@ -50,7 +51,9 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 	sessions := &sessionTable{sessiontable.New[*session.Session](n.Pacer, n.HasCapacity)}
 	n.Sessions = sessions.Table
 	dispatcher := &dispatcher{services: n, sessions: sessions, hintIndex: hintIndex}
-	n.Peers = peers.NewTable(self, settings.SuspectTimeout, meteredNetwork{environment, n}, dispatcher)
+	network := forward.NewNodeNetwork(self.ID, environment)
+	n.Peers = peers.NewTable(self, settings.SuspectTimeout, meteredNetwork{network, n}, dispatcher)
+	network.SetReceiver(n.Peers)
 	n.Directory = directoryclient.New(environment, n.Peers)
 	n.Hints = prefix.NewPublisher(self, hintIndex, n.Peers, sessions, settings.GetResidentTimeout())
 	n.Storage = storage.NewClient(settings, now, environment)
@@ -70,7 +73,7 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 	n.Proposers = &proposer.Services{Settings: settings, Now: now, Peers: n.Peers, Planner: n.Planner}
 	n.Runners = &runner.Services{Settings: settings, Now: now, Scheduler: n.Scheduler, Index: blocks, Engine: environment, FindBlocks: sessions.findBlocks}
 	n.Trackers = &tracker.Services{Settings: settings, Now: now, Peers: n.Peers, Planner: n.Planner, Pacer: n.Pacer, ProtectionDelay: &n.Recorder.ProtectionDelay}
-	return &Host{services: n, sessions: sessions, dispatcher: dispatcher, blocks: blocks, disk: disk, restartEngine: environment.RestartEngine}
+	return &Host{services: n, network: network, sessions: sessions, dispatcher: dispatcher, blocks: blocks, disk: disk, restartEngine: environment.RestartEngine}
 }
 
 func computeCapacity(settings *nodeconfig.Settings, blocks *blockindex.Index, peerSet placement.PeerSet) admission.Capacity {

@@ -20,6 +20,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/session/call"
 	"github.com/caldera-inference/tandem/internal/node/storage"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/forward"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -28,6 +29,7 @@ import (
 // each batch of other calls, and again by the time that it returns.
 type Host struct {
 	services          *session.Services
+	network           *forward.NodeNetwork
 	sessions          *sessionTable
 	dispatcher        *dispatcher
 	blocks            *blockindex.Index
@@ -79,10 +81,10 @@ func (h *Host) SetRegistration(now clock.Monotonic, registration wire.Registrati
 // HandleFrame processes a frame from a peer. An error means that it was malformed.
 func (h *Host) HandleFrame(now clock.Monotonic, from wire.MemberID, frame []byte) error {
 	h.setTime(now)
-	if h.services.Peers.IsNode(from) {
+	if !wire.IsBundle(frame) && h.services.Peers.IsNode(from) {
 		h.services.Copier.ChargeReceived(len(frame))
 	}
-	return h.services.Peers.HandleFrame(from, frame)
+	return h.network.HandleFrame(from, frame)
 }
 
 // HandleRefused reports that the process of id has ended.
@@ -185,6 +187,7 @@ func (h *Host) Flush(now clock.Monotonic) clock.Monotonic {
 	h.dispatcher.intake.StartWork()
 	next = min(next, n.Scheduler.TakeCommands(*n.Now, n.Runners.Engine.SendCommands), n.Copier.RunTransfers())
 	n.Peers.Flush()
+	h.network.Flush()
 	if h.sessions.HasQueued() {
 		return now
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/forward"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -11,7 +12,7 @@ const (
 	// maxEchoDelay exceeds the interval of the pings with which a gateway echoes the frames of its
 	// streams, and is far below wire.GatewayLease, after which it discards their events.
 	maxEchoDelay = 250 * time.Millisecond
-	// flowControlDuration is how long flow control outlasts its last effect.
+	// flowControlDuration is how long flow control outlasts the last round trip that was longer than a forwarder's.
 	flowControlDuration = 5 * time.Second
 )
 
@@ -35,7 +36,9 @@ func (t *Table) AdmitEvents(gateway wire.MemberID, previousSentAt clock.Monotoni
 		return true
 	}
 	if p.GetEcho() < previousSentAt {
-		window.limitedUntil = now.Add(flowControlDuration)
+		if now.Sub(previousSentAt) > forward.MaxAddedRoundTrip || now.Sub(window.sampledAt) >= maxEchoDelay {
+			window.limitedUntil = now.Add(flowControlDuration)
+		}
 		return false
 	}
 	p.RequestEcho()

@@ -23,6 +23,12 @@ func (t *Table[State]) pingDeparted() {
 	}
 }
 
+// FindMember returns what the membership lists for id, or nil. Unlike GetPeer it adds no peer.
+func (t *Table[State]) FindMember(id wire.MemberID) *wire.Member {
+	member, _ := t.members.FindMember(id)
+	return member
+}
+
 // FindNodes returns the nodes that match, among those that are registered or may return.
 func (t *Table[State]) FindNodes(matches func(*wire.Member) bool) (ids []wire.MemberID) {
 	for _, group := range [...][]wire.MemberID{t.members.ListRegisteredNodes(), t.members.ListDeparted()} {

@@ -14,7 +14,7 @@ import (
 func (w *world) startStreams(count int) (records []wire.Record) {
 	for index := range count {
 		request := wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint("key-", index), Model: fake.Model, MaxTokens: 200}
-		w.startCallAt(w.gateways[index%len(w.gateways)], request)
+		w.startCallAt(w.gateways[index%w.gatewayCount], request)
 	}
 	w.runFor(2 * time.Second)
 	for index := range count {

@@ -44,11 +44,26 @@ func (uncheckedClient) HandleBacklog(router.Backlog)  {}
 func runTampered(t *testing.T, seed uint64, alter func(w *world, frame []byte) []byte) {
 	w := newWorld(seed, nil)
 	w.mode = modeMultiple
+	if seed%4 == 3 {
+		w.forwarderCount = 2
+	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	result := w.execute(func() {
 		w.startCluster()
-		w.network.alterFrame = func(frame []byte) []byte { return alter(w, frame) }
+		w.network.alterFrame = func(frame []byte) []byte {
+			if !wire.IsBundle(frame) {
+				return alter(w, frame)
+			}
+			altered := wire.BeginBundle(nil, 0)
+			for envelope := range listEnvelopes(0, 0, frame) {
+				if !envelope.IsRefusal && envelope.Source == 0 { // A forwarded frame is already altered.
+					envelope.Frame = alter(w, envelope.Frame)
+				}
+				altered = envelope.Encode(altered, 0, 0)
+			}
+			return altered
+		}
 		w.network.alterHeader = func(header *wire.BlockHeader) { w.alterSometimes(header, 0.02) }
 		for _, key := range []string{"a", "b", "c", "d"} {
 			client := uncheckedClient{w, key}

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway/router"
@@ -36,11 +38,38 @@ func (w *world) startGateway(index int) {
 	g.machine, w.gateways[index] = g, g
 }
 
-// HandleFrame notes the epoch of the events in frame, which router.Handler does
+// SetMembers also offers the Router the registered forwarders, in an order that depends on the gateway.
+func (g *gateway) SetMembers(now clock.Monotonic, members []*wire.Member) {
+	g.Router.SetMembers(now, members)
+	var candidates []wire.MemberID
+	forwarders := g.world.gateways[g.world.gatewayCount:]
+	for offset := range forwarders {
+		name := forwarders[(g.index+offset)%len(forwarders)].member.Name
+		if index := slices.IndexFunc(members, func(member *wire.Member) bool { return member.Name == name }); index >= 0 {
+			candidates = append(candidates, members[index].ID)
+		}
+	}
+	g.SetForwarders(0, candidates)
+}
+
+// HandleFrame passes each envelope of a bundle on by itself, so that handleFrame sees one frame at a time.
+func (g *gateway) HandleFrame(now clock.Monotonic, from wire.MemberID, frame []byte) (err error) {
+	if !wire.IsBundle(frame) || g.world.isTampered() {
+		return g.handleFrame(now, from, frame)
+	}
+	for envelope := range listEnvelopes(from, g.member.ID, frame) {
+		err = cmp.Or(g.handleFrame(now, from, envelope.Encode(wire.BeginBundle(nil, 0), from, g.member.ID)), err)
+	}
+	return err
+}
+
+// handleFrame notes the epoch of the events in frame, which router.Handler does
 // not receive, and passes frame to the Router.
-func (g *gateway) HandleFrame(now clock.Monotonic, from wire.MemberID, frame []byte) error {
-	if !g.world.isTampered() {
-		g.world.visitMessages(&g.reader, frame, g.noteEpoch)
+func (g *gateway) handleFrame(now clock.Monotonic, from wire.MemberID, frame []byte) error {
+	for envelope := range listEnvelopes(from, g.member.ID, frame) {
+		if !g.world.isTampered() && envelope.Destination == g.member.ID {
+			g.world.visitMessages(&g.reader, envelope.Frame, g.noteEpoch)
+		}
 	}
 	err := g.Router.HandleFrame(now, from, frame)
 	// A done event that the Router has deferred does not belong to an older epoch's later frame.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"time"
 
@@ -168,7 +169,11 @@ func (p *process) SendFrame(id wire.MemberID, frame []byte) {
 	if w.isTampered() {
 		frame = w.network.alterFrame(frame)
 	} else {
-		w.visitMessages(&w.network.reader, frame, func(message wire.Message) { w.observeMessage(p, w.processes[id], message) })
+		for envelope := range listEnvelopes(p.member.ID, id, frame) {
+			if envelope.Source == p.member.ID {
+				w.visitMessages(&w.network.reader, envelope.Frame, func(message wire.Message) { w.observeMessage(p, w.processes[envelope.Destination], message) })
+			}
+		}
 	}
 	if w.observer != nil {
 		w.observer.recordFrame(p.member.ID, id, frame)
@@ -184,7 +189,9 @@ func (p *process) SendFrame(id wire.MemberID, frame []byte) {
 			return
 		}
 		peer.busyUntil = max(peer.busyUntil, w.now) + peer.messageDuration
-		w.visitMessages(&w.network.reader, frame, func(wire.Message) { peer.busyUntil += peer.messageDuration })
+		for envelope := range listEnvelopes(p.member.ID, id, frame) {
+			w.visitMessages(&w.network.reader, envelope.Frame, func(wire.Message) { peer.busyUntil += peer.messageDuration })
+		}
 		peer.scheduleInput(peer.busyUntil-w.now, localSource, handleFrame)
 	})
 }
@@ -221,7 +228,27 @@ func (p *process) SamplePath(id wire.MemberID) (sample detector.PathSample) {
 // Disconnect implements link.Network.
 func (p *process) Disconnect(id wire.MemberID) { delete(p.connections, id) }
 
+// listEnvelopes yields the envelopes of a bundle, or one that holds any other frame.
+func listEnvelopes(sender, receiver wire.MemberID, frame []byte) iter.Seq[wire.Envelope] {
+	return func(yield func(wire.Envelope) bool) {
+		envelope := wire.Envelope{Source: sender, Destination: receiver, Frame: frame}
+		if !wire.IsBundle(frame) {
+			yield(envelope)
+			return
+		}
+		for reader := wire.NewBundleReader(frame, sender, receiver); reader.ReadEnvelope(&envelope); {
+			if !yield(envelope) {
+				return
+			}
+		}
+	}
+}
+
+// visitMessages ignores the empty frame of a refusal.
 func (w *world) visitMessages(reader *wire.FrameReader, frame []byte, visit func(wire.Message)) {
+	if len(frame) == 0 {
+		return
+	}
 	_, err := reader.ReadHeader(frame)
 	for err == nil {
 		var message wire.Message

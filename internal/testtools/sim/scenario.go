@@ -46,6 +46,8 @@ type scenario struct {
 	layout               fake.Layout
 	stateBlockCount      int
 	skippedSnapshotShare float64
+	// forwarderCount further gateways have no clients, and carry the frames of the others.
+	forwarderCount int
 	// isConstrained reports that slots, memory or link are too small for the workload.
 	isConstrained bool
 	// isRandom reports a run without a script: its turns reserve all their tokens, and faultState.end is current.
@@ -160,7 +162,7 @@ func (s *scenario) describeScenario() string {
 }
 
 func (w *world) startCluster() {
-	w.nodes, w.gateways = make([]*node, w.nodeCount), make([]*gateway, w.gatewayCount)
+	w.nodes, w.gateways = make([]*node, w.nodeCount), make([]*gateway, w.gatewayCount+w.forwarderCount)
 	for index := range w.nodes {
 		w.startNode(index)
 	}

@@ -105,7 +105,7 @@ func (w *world) startRandomRequest() {
 
 // startCall sends request to a random gateway.
 func (w *world) startCall(request wire.Request) *clientCall {
-	return w.startCallAt(drawElement(w, w.gateways...), request)
+	return w.startCallAt(drawElement(w, w.gateways[:w.gatewayCount]...), request)
 }
 
 // startCallAt sends request to g. Its Metadata identifies the call.
