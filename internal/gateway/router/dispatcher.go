@@ -180,7 +180,7 @@ func (d *dispatcher) dispatchCall(call *Call) {
 	// A delete succeeds when its session ends, so it must not start from a cached
 	// record, which may be that of an earlier session with the same key.
 	case rt.record.Exists() && call.acceptsSession(rt.record.UID) && (call.checked || (operation != wire.OperationDelete && !call.isVerifying)):
-		if owner := d.links.GetPeer(rt.record.Owner); !d.protectLastEngine(call, owner) {
+		if owner := d.links.GetPeer(rt.record.Owner); !d.withholdRequest(call, owner) {
 			d.sendRequest(call, owner)
 		}
 	case call.needsPlacement() && call.checked:
@@ -224,11 +224,21 @@ func (d *dispatcher) placeSession(call *Call) {
 		d.endCall(call, d.placer.describeRefusal(call.request))
 		return
 	}
-	if d.protectLastEngine(call, target) {
+	if d.withholdRequest(call, target) {
 		return
 	}
 	call.permit = d.permits.issuePermit(target)
 	d.sendRequest(call, target)
+}
+
+// withholdRequest ends or defers call if target must not get its request. The API refuses what a node of
+// the model would misinterpret, but target may have registered since.
+func (d *dispatcher) withholdRequest(call *Call, target *node) (isWithheld bool) {
+	if !call.isAccepted() && target.Registered && !target.Member.SupportsRequest(&call.request.Request) {
+		d.endCall(call, &wire.Reply{Code: wire.CodeSessionUnavailable, Message: "the selected node supports no cache_salt or prompt of token IDs"})
+		return true
+	}
+	return d.protectLastEngine(call, target)
 }
 
 func (d *dispatcher) sendRequest(call *Call, target *node) {

@@ -37,7 +37,7 @@ const lookupInputSize = 4000
 
 func startLookup(t *testing.T) *lookupFixture { return startLookupAmong(t, 2) }
 
-func startLookupAmong(t *testing.T, nodeCount wire.MemberID) *lookupFixture {
+func startLookupAmong(t *testing.T, nodeCount wire.MemberID, options ...func(*wire.Request)) *lookupFixture {
 	f := &lookupFixture{t: t, now: clock.Monotonic(time.Second), headers: map[wire.MemberID]wire.Header{}}
 	f.router = New(100, 1, f)
 	f.router.SetRegistration(1)
@@ -48,6 +48,9 @@ func startLookupAmong(t *testing.T, nodeCount wire.MemberID) *lookupFixture {
 	f.router.SetMembers(f.now, members)
 	request := wire.Request{
 		Operation: wire.OperationCreate, Key: "a/new", KeyIsNew: true, Nonce: 1, Model: "model", QuotaBytes: 7, Input: bytes.Repeat([]byte("text"), lookupInputSize/4),
+	}
+	for _, applyOption := range options {
+		applyOption(&request)
 	}
 	request.Signature = prefix.ComputeSignature(&request)
 	f.router.Start(f.now, request, f)
@@ -111,6 +114,21 @@ func TestSilentIndexNodesOnlyDelayACreate(t *testing.T) {
 	f := startLookup(t)
 	f.deliverMessage(1, &wire.LookupReply{ID: f.lookups[0].ID})
 	f.takeRequest(wire.OperationCreate, "a/new", secondAnswerTimeout+link.TickInterval)
+}
+
+func TestRequestIsWithheldFromNodeThatWouldMisinterpretIt(t *testing.T) {
+	for name, applyOption := range map[string]func(*wire.Request){
+		"token IDs":  func(request *wire.Request) { request.PromptForm = wire.PromptTokens },
+		"cache salt": func(request *wire.Request) { request.CacheSalt = 1 },
+	} {
+		f := startLookupAmong(t, 2, applyOption)
+		for deadline := f.now.Add(time.Second); f.reply == nil && len(f.requests) == 0 && f.now < deadline; f.router.Flush(f.now) {
+			f.now = f.now.Add(time.Millisecond)
+		}
+		if len(f.requests) != 0 || f.reply == nil || f.reply.Code != wire.CodeSessionUnavailable {
+			t.Errorf("%s: %d requests were sent and the reply is %+v, expected none and session_unavailable", name, len(f.requests), f.reply)
+		}
+	}
 }
 
 func TestSlowRefusalsEndPlacement(t *testing.T) {

@@ -102,6 +102,11 @@ func (m *Member) Speaks(version uint16) bool {
 	return cmp.Or(m.MaxProtocol, MaxProtocolVersion) >= version
 }
 
+// SupportsRequest reports whether the node m applies the CacheSalt and the PromptForm of request.
+func (m *Member) SupportsRequest(request *Request) bool {
+	return (request.CacheSalt == 0 || m.AppliesCacheSalt) && (request.PromptForm != PromptTokens || m.SupportsRaw)
+}
+
 // SupportsVotingStandby reports whether the node m tells a standby in Record.Buddies from a buddy.
 // Protocol 4 treats it as a second buddy. A MaxProtocol of 0 is unknown.
 func (m *Member) SupportsVotingStandby() bool { return m.MaxProtocol == 0 || m.MaxProtocol >= 5 }
