@@ -37,6 +37,7 @@ func runNode(ctx context.Context, options *options, newEngine func(context.Conte
 	config := options.session
 	config.Self, config.MemoryBytes = member.Self, int64(options.memory)
 	config.Self.Rack, config.IdleTimeout = options.rack, options.member.IdleTimeout
+	config.ResidentTimeout = options.member.ResidentTimeout
 	if defaultRate := nodeconfig.NewDefaultConfig().TokenRate; config.TokenRate != defaultRate && !modelEngine.Info().NeedsPacing {
 		member.Logger.Warn("--token-rate is ignored, because it paces only the fake engine")
 		config.TokenRate = defaultRate
@@ -46,6 +47,7 @@ func runNode(ctx context.Context, options *options, newEngine func(context.Conte
 		Session:        config,
 		Engine:         modelEngine,
 		Directory:      member.Directory,
+		Store:          member.Store,
 		CacheDirectory: options.cacheDirectory,
 		Listener:       member.Listener,
 		ServerTLS:      member.Identity.NewServerConfig(),

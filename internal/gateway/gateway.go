@@ -23,10 +23,12 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/cellpool"
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
 	"github.com/caldera-inference/tandem/internal/gateway/router"
+	"github.com/caldera-inference/tandem/internal/gateway/storesweep"
 	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/member/transport"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/store/objectstore"
 )
 
 // shutdownTimeout is the time that clients get to take their last event.
@@ -53,6 +55,10 @@ type Config struct {
 	// AllowedOrigins lists the web pages that may use the gateway, besides those from
 	// loopback. In each, * matches any text.
 	AllowedOrigins []string
+
+	// Store is nil without an object store. Otherwise Self.Store names it, and the timeouts are those of the nodes.
+	Store                        objectstore.Bucket
+	IdleTimeout, ResidentTimeout time.Duration
 
 	// DrainTimeout is how long streams may continue after Drain.
 	DrainTimeout time.Duration
@@ -83,6 +89,9 @@ type Gateway struct {
 	pauses  prometheus.Histogram
 	stalls  prometheus.Counter
 	history history.Recorder
+	// storeRunner is nil without a store. storeMismatch describes a member with another store, or is "".
+	storeRunner   *storesweep.Runner
+	storeMismatch atomic.Value
 	// sweptLossCount counts the lost sessions that the sweepers have found.
 	sweptLossCount atomic.Uint64
 
@@ -122,10 +131,18 @@ func New(config Config) (*Gateway, error) {
 		},
 		Directories: config.Cells, AfterFlush: g.server.Flush, OnMembers: g.setMembers, NewObserver: g.newCellObserver,
 	})
+	var storedUsage *storesweep.Usage
+	if config.Store != nil {
+		storedUsage = storesweep.NewUsage(config.Store)
+	}
 	g.service = api.NewService(api.Config{
+		Store: config.Store, StoredUsage: storedUsage,
 		Cells: g.cells, Streams: g.server, History: &g.history,
 		Keys: keys, Ledger: g.ledger, Logger: config.Logger, Registerer: config.Registerer,
 	})
+	if config.Store != nil {
+		g.storeRunner = g.newStoreRunner(storedUsage)
+	}
 	g.registerMetrics()
 	return g, nil
 }
@@ -150,6 +167,9 @@ func (g *Gateway) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { g.cells.Run(background) })
 	group.Go(func() { g.service.FollowTurns(background) })
+	if g.storeRunner != nil {
+		group.Go(func() { g.storeRunner.Run(background) })
+	}
 	if g.keys != nil {
 		group.Go(func() { g.keys.Watch(background) })
 	}
@@ -201,5 +221,6 @@ func (g *Gateway) GetStats() Stats {
 
 func (g *Gateway) setMembers(members []*wire.Member, largestCount int) {
 	g.service.SetMembers(members)
+	g.observeStoreMembers(members)
 	g.ledger.SetMemberCount(largestCount)
 }

@@ -33,6 +33,7 @@ func (g *Gateway) ListCellEndpoints() (endpoints []string) {
 
 // ListProblems describes the faults that the gateway's readiness does not show.
 func (g *Gateway) ListProblems() (problems []string) {
+	problems = g.listStoreProblems()
 	if g.keys != nil && g.keys.GetError() != "" {
 		problems = append(problems, g.keys.GetError())
 	}

@@ -80,7 +80,7 @@ func (c *Call) start(ctx context.Context, operation wire.Request) (*wire.Reply, 
 	if c.hasEvents {
 		defer context.AfterFunc(c.service.serving, cancel)()
 	}
-	reply := c.service.config.Cells.Call(wait, operation, (*callHandler)(c))
+	reply := c.routeOperation(wait, operation)
 	if c.Reply != nil {
 		return reply, nil // Its events follow.
 	}

@@ -47,6 +47,8 @@ var codeProperties = map[wire.Code]struct {
 	wire.CodeDirectoryUnavailable: {http.StatusServiceUnavailable, "the session directory is unavailable"},
 	wire.CodeIDUnavailable:        {http.StatusServiceUnavailable, "the cell of this id is unavailable; repeat the request with another id"},
 	wire.CodeSessionUnavailable:   {http.StatusServiceUnavailable, "no replica of the session is reachable"},
+	wire.CodeStoreUnavailable:     {http.StatusServiceUnavailable, "the store of sessions is unavailable"},
+	wire.CodeStoreCorrupt:         {http.StatusInternalServerError, "an object of the stored session is missing or damaged"},
 	CodeGatewayDraining:           {http.StatusServiceUnavailable, "the gateway is shutting down; continue on another"},
 }
 

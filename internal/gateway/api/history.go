@@ -34,7 +34,7 @@ func recordRefusal(recorder *history.Recorder, requestID string, owner tenant.Te
 func recordStreamError(recorder *history.Recorder, key string, code wire.Code) {
 	event := history.Event{Cause: string(code), Key: key}
 	switch code {
-	case wire.CodeSessionUnavailable, wire.CodeDirectoryUnavailable, CodeGatewayDraining:
+	case wire.CodeSessionUnavailable, wire.CodeDirectoryUnavailable, wire.CodeStoreUnavailable, CodeGatewayDraining:
 		event.Kind = history.Interruption
 	case wire.CodeSessionLost, wire.CodeProtectionLost, wire.CodeRestoreFailed:
 		if history.GetLossKind(key) == history.Failure {

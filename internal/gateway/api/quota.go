@@ -27,9 +27,20 @@ func (s *Service) estimateContextBytes(operation *wire.Request) int64 {
 			blockBytes = max(blockBytes, bytesPerToken)
 		}
 	}
-	inputSize := len(operation.Input) + len(operation.Parameters)
-	tokenCount := int64(inputSize/inputBytesPerToken) + int64(min(operation.MaxTokens, wire.ChargeHorizon))
-	return tokenCount*(blockBytes+logBytesPerToken) + int64(inputSize+len(operation.Source)+len(operation.Metadata)) + turnOverheadBytes
+	return estimateTokenCount(operation)*blockBytes + estimateLogBytes(operation)
+}
+
+func estimateTokenCount(operation *wire.Request) int64 {
+	return int64((len(operation.Input)+len(operation.Parameters))/inputBytesPerToken) + int64(min(operation.MaxTokens, wire.ChargeHorizon))
+}
+
+func estimateLogBytes(operation *wire.Request) int64 {
+	requestSize := len(operation.Input) + len(operation.Parameters) + len(operation.Source) + len(operation.Metadata)
+	return estimateTokenCount(operation)*logBytesPerToken + int64(requestSize) + turnOverheadBytes
+}
+
+func addsStoredTurn(operation *wire.Request) bool {
+	return operation.Operation != wire.OperationRead && operation.Lifetime.IsStored()
 }
 
 // admitOperation applies owner's share and quotas to an operation with events. It sets
@@ -41,6 +52,11 @@ func (c *Call) admitOperation(ctx context.Context, owner tenant.Tenant, operatio
 	}
 	c.share = share
 	c.hasQuota = owner.HasQuota()
+	if addsStoredTurn(operation) {
+		if err := c.service.config.StoredUsage.CheckQuota(ctx, owner); err != nil {
+			return c.admitOnlyRepetition(ctx, operation, err)
+		}
+	}
 	if !c.hasQuota || operation.Operation == wire.OperationRead {
 		return nil
 	}
@@ -56,7 +72,12 @@ func (c *Call) admitOperation(ctx context.Context, owner tenant.Tenant, operatio
 		operation.QuotaBytes = admission.GetAllowance()
 		return nil
 	}
-	refusal := NewError(CodeQuotaExceeded, err.Error())
+	return c.admitOnlyRepetition(ctx, operation, err)
+}
+
+// admitOnlyRepetition refuses operation for quotaError, unless it adds no turn.
+func (c *Call) admitOnlyRepetition(ctx context.Context, operation *wire.Request, quotaError error) *Error {
+	refusal := NewError(CodeQuotaExceeded, quotaError.Error())
 	operation.BoundUID = c.service.findRepeatedTurn(ctx, operation)
 	if operation.BoundUID == 0 {
 		return refusal
@@ -115,10 +136,10 @@ func (s *Service) endTurnAndRefund(ctx context.Context, operation wire.Request) 
 // deleteAndRefund is like endTurnAndRefund for a delete, whose reply has no Charge.
 func (s *Service) deleteAndRefund(ctx context.Context, operation wire.Request) (*wire.Reply, *Error) {
 	before, err := s.callRouter(ctx, operation.NewStatusRequest())
-	if err != nil && (err.Retryable || !before.Record.Exists()) {
+	if err != nil && (err.Retryable || err.Status == http.StatusNotFound && !before.Record.Exists()) {
 		return before, err
 	}
-	operation.BoundUID = before.Record.UID
+	operation.BoundUID = before.GetSessionUID()
 	// The running turn's stream may free a charged session before the delete's reply does.
 	isCharged := s.config.Ledger.IsCharged(operation.Key, before.Turn.After)
 	reply, err := s.callRouter(ctx, operation)

@@ -20,10 +20,12 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/gateway/cellpool"
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
+	"github.com/caldera-inference/tandem/internal/gateway/storesweep"
 	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/store/objectstore"
 )
 
 // SessionIDHeader is the response header that names the session of a call.
@@ -33,6 +35,9 @@ const SessionIDHeader = "Tandem-Session-Id"
 type Config struct {
 	Cells   *cellpool.Pool
 	Streams *httpstream.Server
+	// Store and StoredUsage are nil without a store.
+	Store       objectstore.Bucket
+	StoredUsage *storesweep.Usage
 	// History may be nil.
 	History *history.Recorder
 	// Keys is nil on a gateway without API keys.
@@ -172,6 +177,9 @@ func (s *Service) openCall(ctx context.Context, owner tenant.Tenant, operation w
 	}
 	if _, err := call.start(ctx, operation); err != nil {
 		return nil, err
+	}
+	if addsStoredTurn(&operation) {
+		s.config.StoredUsage.AddEstimate(owner, estimateLogBytes(&operation))
 	}
 	if operation.Lifetime == wire.LifetimeBackground && call.Reply.Turn.NeedsConfirmation {
 		if err := call.commitClaim(ctx, owner, &operation); err != nil {

@@ -87,7 +87,7 @@ type share struct {
 	// gateway's queue alternates between tenants.
 	tenantSlots, gatewaySlots chan struct{}
 	backlogWindow             chan struct{}
-	sourceWindow              *semaphore.Weighted
+	sourceWindow, storeWindow *semaphore.Weighted
 
 	mutex sync.Mutex
 	// sessionReaders is indexed by session key.
@@ -117,6 +117,7 @@ func (t *shareTable) getShare(tenantName string) *share {
 			gatewaySlots:   t.processorSlots,
 			backlogWindow:  make(chan struct{}, backlogWindowSize),
 			sourceWindow:   semaphore.NewWeighted(maxTenantSourceParts),
+			storeWindow:    semaphore.NewWeighted(maxTenantStoreCalls),
 			sessionReaders: map[string]int{},
 		}
 	}

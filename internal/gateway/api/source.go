@@ -34,10 +34,10 @@ func (c *Call) startWithSource(ctx context.Context, operation wire.Request) (*wi
 // to the request of ctx.
 func (s *Service) completeSource(ctx context.Context, reply *wire.Reply) *Error {
 	request, firstPart := getRequest(ctx), reply.Turn.Source
-	if len(firstPart) >= reply.Turn.SourceSize {
+	if reply.Turn.SourceSize <= unchargedBodySize {
 		return nil
 	}
-	if refusal := request.charge.addBytes(reply.Turn.SourceSize); refusal != nil {
+	if refusal := request.charge.addBytes(reply.Turn.SourceSize); refusal != nil || len(firstPart) >= reply.Turn.SourceSize {
 		return refusal
 	}
 	source := make([]byte, reply.Turn.SourceSize)
@@ -75,7 +75,7 @@ func (s *Service) fetchSourcePart(ctx context.Context, first *wire.Reply, offset
 	if err != nil {
 		return nil, err
 	}
-	if reply.Record.UID != first.Record.UID {
+	if reply.GetSessionUID() != first.GetSessionUID() {
 		return nil, NewError(wire.CodeSessionDeleted, "")
 	}
 	return reply.Turn.Source, nil

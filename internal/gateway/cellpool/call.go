@@ -55,6 +55,19 @@ func (p *Pool) Call(ctx context.Context, request wire.Request, handler Handler) 
 	return p.router.Route(ctx, &callEnvironment{Directories: p.config.Directories, pool: p, handler: handler}, request)
 }
 
+// CallDirectory is cellrouter.Directories.CallDirectory.
+func (p *Pool) CallDirectory(ctx context.Context, id wire.CellID, request wire.DirectoryRequest) wire.DirectoryResult {
+	return p.config.Directories.CallDirectory(ctx, id, request)
+}
+
+// Sleep returns after duration, or when ctx ends.
+func (*Pool) Sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
 // Call is like Pool.Call for an operation without events, and only in this cell.
 func (c *Cell) Call(ctx context.Context, request wire.Request) *wire.Reply {
 	return (&callEnvironment{pool: c.pool}).SendAttempt(ctx, cellrouter.Attempt{Cell: c.ID, Request: request})
@@ -171,11 +184,8 @@ func (e *callEnvironment) IssueGrant(id wire.CellID) (grant wire.Grant) {
 	return grant
 }
 
-func (*callEnvironment) Sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
+func (e *callEnvironment) Sleep(ctx context.Context, duration time.Duration) {
+	e.pool.Sleep(ctx, duration)
 }
 
 func (*callEnvironment) DrawRandom() uint64 { return rand.Uint64() }

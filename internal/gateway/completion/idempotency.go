@@ -57,7 +57,7 @@ func openKeyedTurn(ctx context.Context, service *api.Service, request *api.Reque
 	operation.Key = request.Tenant.MakeKey(deriveSessionID(key))
 	call, err := service.Open(ctx, request.Tenant, *operation)
 	if err != nil && err.Status == http.StatusGone {
-		if err = deleteFailedSession(ctx, service, request.Tenant, operation.Key); err == nil {
+		if err = deleteFailedSession(ctx, service, request.Tenant, operation); err == nil {
 			call, err = service.Open(ctx, request.Tenant, *operation)
 		}
 	}
@@ -92,11 +92,13 @@ func openUnstreamedTurn(service *api.Service, request *api.Request, operation wi
 	return openTurn(service, request, operation, idempotencyKey)
 }
 
-// deleteFailedSession frees sessionKey, unless a concurrent retry has already replaced its session.
-func deleteFailedSession(ctx context.Context, service *api.Service, owner tenant.Tenant, sessionKey string) *api.Error {
-	reply, err := service.Call(ctx, owner, wire.Request{Operation: wire.OperationStatus, Key: sessionKey})
-	if err != nil && err.Status == http.StatusGone && reply.Record.Exists() {
-		_, err = service.Call(ctx, owner, wire.Request{Operation: wire.OperationDelete, Key: sessionKey, BoundUID: reply.Record.UID})
+// deleteFailedSession frees the key of create, unless a concurrent retry has already replaced its session.
+func deleteFailedSession(ctx context.Context, service *api.Service, owner tenant.Tenant, create *wire.Request) *api.Error {
+	operation := wire.Request{Operation: wire.OperationStatus, Key: create.Key, Lifetime: create.Lifetime}
+	reply, err := service.Call(ctx, owner, operation)
+	if err != nil && err.Status == http.StatusGone && reply.GetSessionUID() != 0 {
+		operation.Operation, operation.BoundUID = wire.OperationDelete, reply.GetSessionUID()
+		_, err = service.Call(ctx, owner, operation)
 	}
 	if err != nil && err.Retryable {
 		return err

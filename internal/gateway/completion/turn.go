@@ -31,7 +31,7 @@ func NewTurnID(owner tenant.Tenant, reply *wire.Reply) TurnID {
 	_, sessionID := tenant.SplitKey(reply.Key)
 	id := TurnID{Owner: owner, SessionID: sessionID, After: reply.Turn.After}
 	if wire.IsDerivedKey(reply.Key) {
-		id.UID = reply.Record.UID
+		id.UID = reply.GetSessionUID()
 	}
 	return id
 }
@@ -75,7 +75,7 @@ func (t *Turn) CollectOutput(ctx context.Context, stop []string) (Output, *api.E
 		err = api.NewError(wire.CodeSessionUnavailable, "the turn was cancelled while its node could not reach the gateway")
 	}
 	t.hasFailed = err != nil && ctx.Err() == nil
-	t.isUnreachable = t.hasFailed && (err.Code == wire.CodeSessionUnavailable || err.Code == wire.CodeRestoreFailed)
+	t.isUnreachable = t.hasFailed && (err.Code == wire.CodeSessionUnavailable || err.Code == wire.CodeStoreUnavailable || err.Code == wire.CodeRestoreFailed)
 	return output, err
 }
 
@@ -95,7 +95,7 @@ func (t *Turn) EndRequest(isDisconnected bool) {
 	if t.hasFailed { // What is not billed must not stay readable.
 		operation.Operation, operation.FollowsFault = wire.OperationErase, true
 	}
-	operation.BoundUID = t.Call.Reply.Record.UID
+	operation.BoundUID, operation.Lifetime = t.Call.Reply.Record.UID, t.lifetime
 	if !t.isUnreachable {
 		_, _ = t.service.Call(context.Background(), t.ID.Owner, operation)
 		return

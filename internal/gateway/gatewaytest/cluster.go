@@ -26,6 +26,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/store/objectstore"
 	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
 
@@ -45,6 +46,8 @@ type Cluster struct {
 	endpoints    []string
 	nodeStops    map[string]func()
 	gatewayCount int
+	store        objectstore.Bucket
+	storeName    string
 	// FailedRenderCount counts the renderings of FailingMessage.
 	FailedRenderCount atomic.Int64
 	// log has the lines of all members in JSON.
@@ -79,7 +82,7 @@ func StartCluster(t testing.TB, nodeCount int, tokenRate float64, options ...fun
 func (c *Cluster) StartNode(index int, tokenRate float64, options ...func(*nodeconfig.Config)) {
 	listener := c.listenOnLoopback()
 	config := nodeconfig.NewDefaultConfig()
-	config.Self = wire.Member{Name: fmt.Sprint("node-", index), Rack: fmt.Sprint("rack-", index), Address: listener.Addr().String()}
+	config.Self = wire.Member{Name: fmt.Sprint("node-", index), Rack: fmt.Sprint("rack-", index), Address: listener.Addr().String(), Store: c.storeName}
 	config.MemoryBytes, config.TokenRate = 64<<20, tokenRate
 	for _, configure := range options {
 		configure(&config)
@@ -88,7 +91,7 @@ func (c *Cluster) StartNode(index int, tokenRate float64, options ...func(*nodec
 	c.checkError(err)
 	member, err := node.New(node.Config{
 		Session: config, Engine: fingerprintEngine{poisonableEngine{engine, &c.FailedRenderCount, !c.LacksRawSupport}, config.Self.Fingerprint}, Directory: c.openDirectory(), Listener: listener,
-		Logger: c.newLogger(config.Self.Name), Registerer: prometheus.NewRegistry(),
+		Logger: c.newLogger(config.Self.Name), Registerer: prometheus.NewRegistry(), Store: c.store,
 	})
 	c.checkError(err)
 	c.nodeStops[config.Self.Name], _ = c.runMember(member.Run)
@@ -100,7 +103,8 @@ func (c *Cluster) StartGateway(configure func(*gateway.Config)) *Gateway {
 	name, listener, metrics := fmt.Sprint("gateway-", c.gatewayCount), c.listenOnLoopback(), prometheus.NewRegistry()
 	c.gatewayCount++
 	config := gateway.Config{
-		Self:  wire.Member{ID: wire.MemberID(rand.Uint64() | 1), Name: name, Address: listener.Addr().String()},
+		Self:  wire.Member{ID: wire.MemberID(rand.Uint64() | 1), Name: name, Address: listener.Addr().String(), Store: c.storeName},
+		Store: c.store, IdleTimeout: time.Hour, ResidentTimeout: time.Hour,
 		Cells: c.openCells(), Listener: listener, HTTPListener: c.listenOnLoopback(),
 		DrainTimeout: gateway.DefaultDrainTimeout, Logger: c.newLogger(name), Registerer: metrics,
 	}
@@ -110,7 +114,10 @@ func (c *Cluster) StartGateway(configure func(*gateway.Config)) *Gateway {
 	member, err := gateway.New(config)
 	c.checkError(err)
 	_, stopped := c.runMember(member.Run)
-	WaitUntil(c.t, name+" can use every node", func() bool { return member.GetStats().ReadyNodes == len(c.nodeStops) })
+	WaitUntil(c.t, name+" can use every node", func() bool {
+		stats := member.GetStats()
+		return stats.IsRegistered && stats.ReadyNodes == len(c.nodeStops)
+	})
 	return &Gateway{Gateway: member, URL: "http://" + config.HTTPListener.Addr().String(), Metrics: metrics, Stopped: stopped}
 }
 

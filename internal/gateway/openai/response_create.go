@@ -143,6 +143,9 @@ func (h handlers) startWholeTurn(header http.Header, request *api.Request, r *re
 	}
 	r.attachSavedResponse(&operation, 0)
 	operation.WithholdsTokens = !r.options.IsStreamed && completion.HasIdempotencyKey(request)
+	if r.isPreviousEvicted && operation.Lifetime.IsStored() && !completion.HasIdempotencyKey(request) {
+		h.service.Restore(request.Context(), r.previousKey) // A new session would store the history again.
+	}
 	return completion.StartTurn(h.service, header, request, operation)
 }
 

@@ -52,6 +52,7 @@ func (h handlers) prependHistory(request *api.Request, r *responseRequest, needs
 	r.items = slices.Concat(previous.items, outputItems, r.items)
 	if previous.large.hashPrompt() == r.saved.large.hashPrompt() {
 		r.previousKey, r.previousDoneID = request.Tenant.MakeKey(previous.turn.SessionID), previous.doneID
+		r.isPreviousEvicted = previous.isEvictedEnd && cmp.Or(r.options.Model, previous.metadata.Options.Model) == previous.metadata.Options.Model
 	}
 
 	previousModel := previous.metadata.Options.Model
@@ -107,7 +108,7 @@ func (h handlers) appendToPrevious(header http.Header, request *api.Request, ori
 	}
 	original.plan = r.plan
 	turn, err := completion.StartTurn(h.service, header, request, operation)
-	if err != nil && err.Code != wire.CodeSessionUnavailable && !err.IsInputRefused {
+	if err != nil && err.Code != wire.CodeSessionUnavailable && err.Code != wire.CodeStoreUnavailable && !err.IsInputRefused {
 		return nil, nil // A new session need not share this refusal.
 	}
 	return turn, err

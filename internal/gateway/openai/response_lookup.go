@@ -40,6 +40,8 @@ type storedResponse struct {
 	items []completion.Item
 	// doneID is that of wire.TurnInfo.
 	doneID uint64
+	// isEvictedEnd reports that the response is the last turn of a session that is only in the store.
+	isEvictedEnd bool
 }
 
 func (q responseQuery) newOperation(kind wire.Operation) (wire.Request, *api.Error) {
@@ -85,7 +87,7 @@ func (q responseQuery) decodeReply(reply *wire.Reply) (*storedResponse, *api.Err
 		saved.summary = items[len(items)-1].GetSummary()
 	}
 	saved.callIDs = completion.CallIDs{InputHash: saved.metadata.InputHash, Seed: reply.Turn.Seed}
-	return &storedResponse{savedResponse: saved, items: items, doneID: reply.Turn.DoneID}, nil
+	return &storedResponse{savedResponse: saved, items: items, doneID: reply.Turn.DoneID, isEvictedEnd: reply.IsFromStore && reply.Status.LastEventID == reply.Turn.DoneID}, nil
 }
 
 // findResponse returns a response without reading its events.

@@ -26,6 +26,8 @@ type responseRequest struct {
 	// previousKey is the key of the previous response's session, if that has the same instructions and tools.
 	previousKey    string
 	previousDoneID uint64
+	// isPreviousEvicted reports that the request could continue that session if it were resident.
+	isPreviousEvicted bool
 	// chainHash, unless it is 0, covers the previous response and the request's own messages.
 	chainHash uint64
 	// hasHistory reports that items includes those of the previous responses.

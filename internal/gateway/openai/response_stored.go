@@ -153,16 +153,16 @@ func (h handlers) cancelResponse(writer http.ResponseWriter, request *api.Reques
 	return h.writeResponse(writer, request)
 }
 
-// deleteResponse erases one turn.
+// deleteResponse erases one turn, even a lost one, whose input the store still has.
 func (h handlers) deleteResponse(writer http.ResponseWriter, request *api.Request) *api.Error {
 	query := newPathQuery(request, false)
-	stored, err := h.findResponse(request.Context(), query)
-	if err != nil {
+	if _, err := h.findResponse(request.Context(), query); err != nil && err.Status != http.StatusGone {
 		return err
 	}
 	// The response existed. An erasure that is repeated after a failover may find that its
 	// first attempt has already ended the session.
-	_, err = h.service.Call(request.Context(), request.Tenant, stored.turn.NewOperation(wire.OperationErase))
+	operation, _ := query.newOperation(wire.OperationErase) // findResponse has checked the ID.
+	_, err := h.service.Call(request.Context(), request.Tenant, operation)
 	if err != nil && err.Code != wire.CodeNotFound {
 		return query.translateError(err)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -15,8 +16,8 @@ import (
 const sessionUIDHeader = "Tandem-Session-Uid"
 
 func setSessionUID(writer http.ResponseWriter, reply *wire.Reply) {
-	if reply.Record.Exists() {
-		writer.Header().Set(sessionUIDHeader, fmt.Sprintf("%016x", uint64(reply.Record.UID)))
+	if uid := reply.GetSessionUID(); uid != 0 {
+		writer.Header().Set(sessionUIDHeader, fmt.Sprintf("%016x", uint64(uid)))
 	}
 }
 
@@ -30,6 +31,7 @@ func Register(mux *http.ServeMux, service *api.Service) {
 	for pattern, handle := range map[string]api.HandlerFunc{
 		"POST /v1/sessions":             h.createSession,
 		"POST /v1/sessions/{id}/turns":  h.startTurn,
+		"POST /v1/sessions/{id}/branch": h.branchSession,
 		"GET /v1/sessions/{id}/events":  h.readEvents,
 		"GET /v1/sessions/{id}":         h.getStatus,
 		"POST /v1/sessions/{id}/cancel": h.cancelTurn,
@@ -77,6 +79,22 @@ func (h handlers) streamTurn(writer http.ResponseWriter, request *api.Request, o
 	}
 	plan.ReportIgnored(writer.Header())
 	return h.streamOperation(writer, request, operation)
+}
+
+func (h handlers) branchSession(writer http.ResponseWriter, request *api.Request) *api.Error {
+	source, key, err := parseBranch(request)
+	if err != nil {
+		return err
+	}
+	reply, err := h.service.Branch(request.Context(), request.Tenant, source, key)
+	if err != nil {
+		return err
+	}
+	_, sessionID := tenant.SplitKey(key)
+	writer.Header().Set(api.SessionIDHeader, sessionID)
+	setSessionUID(writer, reply)
+	api.WriteJSON(writer, newStatus(sessionID, reply, nil))
+	return nil
 }
 
 func (h handlers) readEvents(writer http.ResponseWriter, request *api.Request) *api.Error {

@@ -89,6 +89,35 @@ func parseTurn(request *api.Request) (wire.Request, *completion.Options, *api.Er
 	return operation, options, body.GetError()
 }
 
+// parseBranch returns an operation that names the last event to copy, and the key of the new session.
+func parseBranch(request *api.Request) (source wire.Request, key string, err *api.Error) {
+	if source, _, err = parseSessionOperation(wire.OperationStatus, request); err != nil {
+		return source, "", err
+	}
+	body := jsonbody.Parse(request.Content)
+	after := body.GetField("after")
+	if source.After = after.GetUint(); source.After == 0 {
+		after.RecordRefusal("is required: it is the ID of the done event from which the new session continues")
+	}
+	sessionID := rand.Text()
+	if idField := body.GetField("id"); !idField.IsNull() {
+		sessionID = idField.GetString()
+	}
+	for _, name := range []string{"input", "prompt"} {
+		if field := body.GetField(name); !field.IsNull() {
+			field.RecordRefusal("belongs in a POST to the new session's /turns, because a branch starts no turn")
+		}
+	}
+	if body.GetError() != nil {
+		return source, "", body.GetError()
+	}
+	target, err := newOperation(wire.OperationStatus, request, sessionID)
+	if err == nil && wire.IsEphemeralKey(target.Key) {
+		err = api.NewFieldError("id", "has the prefix of the sessions that are not stored")
+	}
+	return source, target.Key, err
+}
+
 // readTurnFields reads the rest of body into options, and returns the field inputName.
 func readTurnFields(body *jsonbody.Object, inputName string, options *completion.Options) []byte {
 	input := body.GetField(inputName).Require().GetString()

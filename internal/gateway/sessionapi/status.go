@@ -48,6 +48,9 @@ func newStatus(sessionID string, reply *wire.Reply, failure *api.Error) status {
 	if reply.Status.Repairing {
 		result.Protection = "repairing"
 	}
+	if reply.IsFromStore {
+		result.Cell, result.Protection = "", "stored"
+	}
 	if failure != nil {
 		result.State, result.Protection = "failed", ""
 	}

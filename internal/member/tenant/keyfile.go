@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -47,6 +48,11 @@ func LoadKeyFile(path string, logger *slog.Logger) (*KeyFile, error) {
 
 // FindTenant returns the tenant that apiKey belongs to.
 func (f *KeyFile) FindTenant(apiKey string) (Tenant, bool) { return f.keys.Load().FindTenant(apiKey) }
+
+// GetIdleTimeout returns the Tenant.IdleTimeout of the tenant with name, or 0 if that has no key.
+func (f *KeyFile) GetIdleTimeout(name string) time.Duration {
+	return cmp.Or(f.keys.Load().tenantsByName[name], &Tenant{}).IdleTimeout
+}
 
 // GetError returns the reason why the file is not applied in full, or "". It holds no key.
 func (f *KeyFile) GetError() string {

@@ -9,8 +9,10 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/docker/go-units"
+	"github.com/xhit/go-str2duration/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -56,7 +58,7 @@ type listedKey struct {
 
 // ParseKeys reads lines of the form
 //
-//	KEY TENANT [streams=N] [context-bytes=SIZE] [# comment]
+//	KEY TENANT [streams=N] [context-bytes=SIZE] [stored-bytes=SIZE] [idle-timeout=DURATION] [# comment]
 //
 // where KEY is an API key, or "sha256:" and its digest in hexadecimal. It returns the
 // keys of all valid lines, and the error of the first other line. An error names a line
@@ -105,6 +107,8 @@ func (k *Keys) inheritQuotas(previous *Keys) {
 		if earlier := previous.tenantsByName[name]; earlier != nil {
 			tenant.Quota.Streams = cmp.Or(tenant.Quota.Streams, earlier.Quota.Streams)
 			tenant.Quota.ContextBytes = cmp.Or(tenant.Quota.ContextBytes, earlier.Quota.ContextBytes)
+			tenant.StoredBytes = cmp.Or(tenant.StoredBytes, earlier.StoredBytes)
+			tenant.IdleTimeout = cmp.Or(tenant.IdleTimeout, earlier.IdleTimeout)
 		}
 	}
 }
@@ -156,13 +160,13 @@ func (k *Keys) parseLine(line string) error {
 		return errors.New("an earlier line gives the same key to another tenant")
 	}
 	tenant := cmp.Or(k.tenantsByName[name], &Tenant{Name: strings.Clone(name)})
-	quota := tenant.Quota
+	parsed := *tenant
 	for index, field := range fields[2:] {
-		if err := parseQuota(field, &quota); err != nil {
+		if err := parseQuota(field, &parsed); err != nil {
 			return fmt.Errorf("field %d: %w", index+3, err)
 		}
 	}
-	tenant.Quota = quota
+	*tenant = parsed
 	k.addKey(keyDigest, tenant, isDigest)
 	return nil
 }
@@ -181,7 +185,7 @@ func parseKey(field string) (digest, error) {
 	return sha256.Sum256([]byte(field)), nil
 }
 
-func parseQuota(field string, quota *Usage) error {
+func parseQuota(field string, tenant *Tenant) error {
 	name, text, _ := strings.Cut(strings.ToLower(field), "=")
 	var (
 		limit    *int64
@@ -191,13 +195,18 @@ func parseQuota(field string, quota *Usage) error {
 	)
 	switch name {
 	case "streams":
-		limit, expected = &quota.Streams, "integer, as in streams=100"
+		limit, expected = &tenant.Quota.Streams, "integer, as in streams=100"
 		value, err = strconv.ParseInt(text, 10, 64)
 	case "context-bytes", "context_bytes":
-		limit, expected = &quota.ContextBytes, "size, as in context-bytes=4GiB"
+		limit, expected = &tenant.Quota.ContextBytes, "size, as in context-bytes=4GiB"
 		value, err = units.RAMInBytes(text)
+	case "stored-bytes", "stored_bytes":
+		limit, expected = &tenant.StoredBytes, "size, as in stored-bytes=100GiB"
+		value, err = units.RAMInBytes(text)
+	case "idle-timeout", "idle_timeout":
+		return parseIdleTimeout(text, &tenant.IdleTimeout)
 	default:
-		return errors.New("expected streams=N or context-bytes=SIZE, without white space inside")
+		return errors.New("expected streams=N, context-bytes=SIZE, stored-bytes=SIZE or idle-timeout=DURATION, without white space inside")
 	}
 	if err != nil || value <= 0 || value > maxQuota {
 		return fmt.Errorf("%s must be a positive %s; omit it for no limit", name, expected)
@@ -206,5 +215,17 @@ func parseQuota(field string, quota *Usage) error {
 		return fmt.Errorf("%s differs from the tenant's earlier value %d", name, *limit)
 	}
 	*limit = value
+	return nil
+}
+
+func parseIdleTimeout(text string, timeout *time.Duration) error {
+	value, err := str2duration.ParseDuration(text)
+	if err != nil || value <= 0 || value > maxQuota {
+		return errors.New("idle-timeout must be a positive duration of at most 36 years, as in idle-timeout=90d or idle-timeout=12h")
+	}
+	if *timeout != 0 && *timeout != value {
+		return fmt.Errorf("idle-timeout differs from the tenant's earlier value %v", *timeout)
+	}
+	*timeout = value
 	return nil
 }

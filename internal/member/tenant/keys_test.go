@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestParseKeysAcceptsCommonForms(t *testing.T) {
@@ -154,6 +155,19 @@ func TestKeyOnInvalidLineStaysValid(t *testing.T) {
 		tenant, isFound := file.FindTenant(key)
 		if isFound != isValid || file.GetError() == "" || isFound && (tenant.Name != "acme" || tenant.Quota.Streams != 200) {
 			t.Errorf("with %q, the tenant is %+v and the error %q, expected an error and validity %t", content, tenant, file.GetError(), isValid)
+		}
+	}
+}
+
+func TestParseKeysReadsRetentionAndStoredBytes(t *testing.T) {
+	const key = "4f1c9e0b7a2d48c3b5e6"
+	keys, err := ParseKeys([]byte(key + " acme idle-timeout=1d12h stored-bytes=2GiB"))
+	if owner, _ := keys.FindTenant(key); err != nil || owner.IdleTimeout != 36*time.Hour || owner.StoredBytes != 2<<30 {
+		t.Errorf("tenant is %+v, and the error %v", owner, err)
+	}
+	for _, options := range []string{"idle-timeout=30", "idle-timeout=-1h", "idle-timeout=999999d", "idle-timeout=1h idle-timeout=2h", "stored-bytes=0"} {
+		if _, err := ParseKeys([]byte(key + " acme " + options)); err == nil {
+			t.Errorf("%s was accepted", options)
 		}
 	}
 }

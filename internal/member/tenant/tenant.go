@@ -4,6 +4,7 @@ package tenant
 import (
 	"log/slog"
 	"strings"
+	"time"
 )
 
 // Tenant owns sessions. The zero Tenant, without a name or quotas, owns the
@@ -12,6 +13,10 @@ type Tenant struct {
 	Name string
 	// Quota holds the limits; a zero field is unlimited.
 	Quota Usage
+	// StoredBytes, unless 0, limits the size of the tenant's objects in the store.
+	StoredBytes int64
+	// IdleTimeout, unless 0, replaces --idle-timeout.
+	IdleTimeout time.Duration
 }
 
 // Usage is an amount of the resources that quotas limit. Each node publishes a

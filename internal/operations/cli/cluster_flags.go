@@ -69,7 +69,7 @@ func (s *clusterSettings) buildOptions() (cluster.Options, error) {
 
 func (s *clusterSettings) formatArguments(names []string) (arguments []string) {
 	for _, name := range names {
-		if flag := s.set.Lookup(name); flag.Changed {
+		if flag := s.set.Lookup(name); flag.Changed && flag.Value.String() != "" {
 			arguments = append(arguments, "--"+name+"="+flag.Value.String())
 		}
 	}

@@ -85,17 +85,20 @@ func runGateway(ctx context.Context, options *gatewayOptions) error {
 	defer member.Close()
 
 	config := gateway.Config{
-		Self:           member.Self,
-		Cells:          member.Cells,
-		Listener:       member.Listener,
-		ServerTLS:      member.Identity.NewServerConfig(),
-		ClientTLS:      member.Identity.NewClientConfig(),
-		HTTPListener:   httpListener,
-		APIKeysPath:    string(options.apiKeys),
-		AllowedOrigins: options.allowedOrigins,
-		DrainTimeout:   options.DrainTimeout,
-		Logger:         member.Logger,
-		Registerer:     member.Registry,
+		Self:            member.Self,
+		Cells:           member.Cells,
+		Listener:        member.Listener,
+		ServerTLS:       member.Identity.NewServerConfig(),
+		ClientTLS:       member.Identity.NewClientConfig(),
+		HTTPListener:    httpListener,
+		APIKeysPath:     string(options.apiKeys),
+		AllowedOrigins:  options.allowedOrigins,
+		Store:           member.Store,
+		IdleTimeout:     options.IdleTimeout,
+		ResidentTimeout: options.ResidentTimeout,
+		DrainTimeout:    options.DrainTimeout,
+		Logger:          member.Logger,
+		Registerer:      member.Registry,
 	}
 	if options.httpsKey != "" {
 		if config.HTTPS, err = certs.LoadHTTPSConfig(string(options.httpsCertificate), string(options.httpsKey), member.Logger); err != nil {

@@ -193,7 +193,8 @@ type Request struct {
 	// Metadata is saved with the turn and returned in Reply.Turn. It is ignored
 	// when a repeated request is compared with the original.
 	Metadata []byte `cbor:"13,keyasint,omitempty"`
-	// Lifetime is saved with the turn, and is ignored in that comparison too.
+	// Lifetime is saved with the turn, and is ignored in that comparison too. A gateway also keeps any other
+	// request from the store unless its Lifetime IsStored.
 	Lifetime Lifetime `cbor:"14,keyasint,omitempty"`
 	// IdleTimeout, unless 0, replaces the node's for a session whose last turn this is.
 	IdleTimeout time.Duration `cbor:"550,keyasint,omitempty"`
@@ -218,7 +219,7 @@ type Request struct {
 
 // NewStatusRequest returns a request for the status of the same session.
 func (r *Request) NewStatusRequest() Request {
-	return Request{Operation: OperationStatus, Key: r.Key, BoundUID: r.BoundUID}
+	return Request{Operation: OperationStatus, Key: r.Key, BoundUID: r.BoundUID, Lifetime: r.Lifetime}
 }
 
 // estimateSize usually exceeds the encoded size, so that the large fields are copied only once.
@@ -261,6 +262,8 @@ type Reply struct {
 	StoredUID UID `cbor:"550,keyasint,omitempty"`
 	// Cell is set by the gateway to the cell that has answered.
 	Cell CellID `cbor:"-"`
+	// IsFromStore is set by the gateway if it has answered from the store, without a cell.
+	IsFromStore bool `cbor:"-"`
 	// IsInputRefused is set by the gateway if the refusal follows an engine's failure on the request's input.
 	IsInputRefused bool `cbor:"-"`
 	// RetryAfter, unless 0, is how long the gateway will refuse that input without trying it.

@@ -99,26 +99,10 @@ func (c *Call) CreatesSession() bool {
 // FindTurn returns the turn of log to which the call refers, or else a refusal. It returns
 // neither if the call starts a new turn.
 func (c *Call) FindTurn(log *sessionlog.Log) (*sessionlog.Turn, wire.Reply) {
-	request, operation := c.Request, c.Request.Operation
 	if c.StartsTurn() {
 		return c.findRepeatedTurn(log)
 	}
-	turn := log.FindTurn(request.After)
-	switch {
-	case request.After > log.CountEvents():
-		return nil, formatRefusal(wire.CodeInvalidRequest, "event ID %d is beyond the last event ID %d", request.After, log.CountEvents())
-	case operation == wire.OperationStatus && !request.HasAfter && log.HasVisibleTurn():
-		return log.GetLastTurn(), wire.Reply{}
-	case operation == wire.OperationCancel || (operation == wire.OperationErase && turn.After == request.After):
-		return turn, wire.Reply{}
-	case turn.IsErased || operation == wire.OperationErase:
-		return nil, wire.Reply{Code: wire.CodeNotFound}
-	case operation == wire.OperationRead && request.After == log.CountEvents() && !log.IsRunning():
-		return nil, wire.Reply{Code: wire.CodeNoEvents}
-	case operation == wire.OperationRead || operation == wire.OperationStatus:
-		return turn, wire.Reply{}
-	}
-	return nil, formatRefusal(wire.CodeInvalidRequest, "operation %d is unknown", operation)
+	return log.FindRequestedTurn(c.Request)
 }
 
 // repeatsTurn reports whether the call repeats the request that has started turn.

@@ -1,7 +1,6 @@
 package call
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
@@ -25,23 +24,9 @@ func (c *Call) RecordRefusal(resource wire.Resource) wire.Reply {
 
 // NewAcceptance returns the successful reply for turn of the session with key and log.
 func (c *Call) NewAcceptance(key string, log *sessionlog.Log, turn *sessionlog.Turn) wire.Reply {
-	saved := log.ReadRequest(turn)
-	reply := wire.Reply{
-		Key:    key,
-		Status: wire.Status{Model: log.GetModel(), Generating: log.IsRunning(), LastEventID: log.CountEvents(), ContextTokens: uint64(len(log.GetTokens()))},
-		Turn:   wire.TurnInfo{After: turn.After, DoneID: turn.DoneID, Metadata: saved.Metadata, Seed: saved.Seed, InputTokens: turn.InputTokens, Trace: saved.Trace},
-		Charge: ComputeCharge(c.services.Settings, log),
-	}
-	if turn.Lifetime == wire.LifetimeReplayable {
-		cause := log.ReadDone(turn).Abandonment
-		reply.Turn.IsUnread = cause == wire.AbandonmentUnread || cause == wire.AbandonmentGatewayLost
-	}
+	reply := log.DescribeTurn(c.Request, turn)
+	reply.Key, reply.Charge = key, ComputeCharge(c.services.Settings, log)
 	reply.Charge.AddedBytes = c.addedBytes
-	if c.Request.NeedsSource && !turn.IsErased {
-		offset, limit := int(c.Request.SourceOffset), cmp.Or(int(c.Request.SourceLimit), wire.MaxLogSize)
-		reply.Turn.Source = log.ReadSource(turn, offset, offset+limit)
-		reply.Turn.SourceSize = saved.Source.Keep + len(saved.Source.Suffix)
-	}
 	return reply
 }
 

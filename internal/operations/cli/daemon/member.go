@@ -25,6 +25,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/operations/admin"
 	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/store/objectstore"
 )
 
 const maxLabelSize = 253
@@ -34,6 +35,7 @@ var labelPattern = regexp.MustCompile(`^[^\pC\pZ]+$`)
 // MemberOptions holds the flags of every node and gateway.
 type MemberOptions struct {
 	ProcessOptions
+	StoreOptions
 	// Load, if not nil, may take minutes, during which the admin address passes /healthz. It precedes
 	// the binding of Listen, because refused connections tell peers that a predecessor has ended.
 	Load               func() error
@@ -43,7 +45,6 @@ type MemberOptions struct {
 	Endpoints          flags.Endpoints
 	SeedEndpoints      flags.Endpoints // of a gateway
 	Identity           directory.Identity
-	IdleTimeout        time.Duration
 	DrainTimeout       time.Duration
 	MaxProtocolVersion uint16
 }
@@ -57,7 +58,7 @@ func (o *MemberOptions) AddFlags(set *pflag.FlagSet) {
 	flags.AddEndpoints(set, &o.Endpoints)
 	flags.AddIdentity(set, &o.Identity.Cell, &o.Identity.ClusterName)
 	o.ProcessOptions.AddFlags(set)
-	set.DurationVar(&o.IdleTimeout, "idle-timeout", nodeconfig.NewDefaultConfig().IdleTimeout, "time for which an idle or failed session is kept")
+	o.addStoreFlags(set)
 	set.DurationVar(&o.DrainTimeout, "drain-timeout", o.DrainTimeout, "longest time between the start of a drain and the exit; without it, a node drains until no session has moved for 5 minutes")
 	set.Uint16Var(&o.MaxProtocolVersion, "max-protocol-version", wire.MaxProtocolVersion, "highest `version` of the member protocol to use; the last release's holds back newer features")
 }
@@ -72,6 +73,8 @@ type Member struct {
 	// Directory is the one of Cells that the flags name.
 	Directory *directory.Client
 	Cells     *directory.CellSet
+	// Store is nil without --store.
+	Store objectstore.Bucket
 
 	// admitted ends, with the cause, when Directory turns out to be that of another cell or cluster.
 	admitted    context.Context
@@ -81,8 +84,8 @@ type Member struct {
 // OpenMember binds the listeners and opens the directory, which need not be up.
 // The caller must call Close.
 func OpenMember(kind wire.MemberKind, options *MemberOptions) (*Member, error) {
-	if options.IdleTimeout <= 0 || options.IdleTimeout > nodeconfig.MaxTimeout {
-		return nil, fmt.Errorf("idle-timeout %v must be positive and at most %v", options.IdleTimeout, nodeconfig.MaxTimeout)
+	if err := options.complete(options.MaxProtocolVersion); err != nil {
+		return nil, err
 	}
 	if options.DrainTimeout < 0 || options.DrainTimeout == 0 && kind == wire.KindGateway {
 		return nil, fmt.Errorf("drain-timeout %v must be positive", options.DrainTimeout)
@@ -146,12 +149,15 @@ func (m *Member) open(options *MemberOptions) error {
 	if err != nil {
 		return err
 	}
-	config := directory.Config{Endpoints: options.Endpoints, Identity: options.Identity, FailedRecordTTL: options.IdleTimeout, Logger: m.Logger}
+	config := directory.Config{Endpoints: options.Endpoints, Identity: options.Identity, FailedRecordTTL: options.getFailedRecordTTL(), Logger: m.Logger}
 	m.admitted, config.OnRefusal = context.WithCancelCause(context.Background())
 	if m.Cells, err = OpenCells(m.Identity, config, options.SeedEndpoints); err != nil {
 		return err
 	}
 	m.Directory = m.Cells.GetFirstClient()
+	if options.Store != "" {
+		return m.openStore(string(options.Store))
+	}
 	return nil
 }
 
@@ -224,6 +230,9 @@ func (m *Member) Close() {
 	}
 	if m.Cells != nil {
 		m.Cells.Close()
+	}
+	if m.Store != nil {
+		m.Store.Close()
 	}
 	if m.stopTracing != nil {
 		m.stopTracing()

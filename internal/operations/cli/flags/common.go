@@ -69,3 +69,20 @@ func (p *Path) String() string { return string(*p) }
 
 // Type implements pflag.Value.
 func (*Path) Type() string { return "file" }
+
+// Location is a flag value: a URL, or a Path.
+type Location string
+
+// Set implements pflag.Value.
+func (l *Location) Set(text string) error {
+	if strings.Contains(text, "://") {
+		*l = Location(text)
+		return nil
+	}
+	return (*Path)(l).Set(text)
+}
+
+func (l *Location) String() string { return string(*l) }
+
+// Type implements pflag.Value.
+func (*Location) Type() string { return "URL" }

@@ -4,6 +4,8 @@ package backend
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/url"
 	"strings"
@@ -11,25 +13,41 @@ import (
 	"github.com/caldera-inference/tandem/internal/store/objectstore"
 )
 
+// identityKey names the object with a directory's random ID.
+const identityKey = "identity"
+
 // Open returns the bucket at location: a directory's path, or a URL with the scheme file, s3, gs or azblob. The path of
-// a cloud's URL is a prefix of all keys, and its parameters are those of gocloud.dev/blob.
-func Open(ctx context.Context, location string) (objectstore.Bucket, error) {
+// a cloud's URL is a prefix of all keys, and its parameters are those of gocloud.dev/blob. name is equal for all
+// locations of one store.
+func Open(ctx context.Context, location string) (bucket objectstore.Bucket, name string, err error) {
 	if !strings.Contains(location, "://") {
-		return objectstore.OpenDirectory(location)
+		return openDirectory(ctx, location)
 	}
 	parsed, err := url.Parse(location)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	if parsed.Scheme == "file" {
 		if (parsed.Host != "" && parsed.Host != "localhost") || parsed.Path == "" || parsed.RawQuery != "" || parsed.Fragment != "" {
-			return nil, fmt.Errorf("a file URL must have three slashes and only an absolute path, as in file:///var/lib/tandem")
+			return nil, "", errors.New("a file URL must have three slashes and only an absolute path, as in file:///var/lib/tandem")
 		}
-		return objectstore.OpenDirectory(parsed.Path)
+		return openDirectory(ctx, parsed.Path)
 	}
 	classifyError, isKnown := errorClassifiers[parsed.Scheme]
 	if !isKnown {
-		return nil, fmt.Errorf("the scheme must be file, s3, gs or azblob, got %q", parsed.Scheme)
+		return nil, "", fmt.Errorf("the scheme must be file, s3, gs or azblob, got %q", parsed.Scheme)
 	}
 	return openCloudBucket(ctx, parsed, classifyError)
+}
+
+// openDirectory names the directory by its content, because two machines may have different ones at the same path.
+func openDirectory(ctx context.Context, root string) (bucket objectstore.Bucket, name string, err error) {
+	if bucket, err = objectstore.OpenDirectory(root); err != nil {
+		return nil, "", err
+	}
+	if err := bucket.Create(ctx, identityKey, []byte(rand.Text())); err != nil && !errors.Is(err, objectstore.ErrExists) {
+		return nil, "", err
+	}
+	identity, err := bucket.Get(ctx, identityKey)
+	return bucket, fmt.Sprintf("directory %.26s", identity), err
 }

@@ -18,7 +18,7 @@ import (
 )
 
 func openBucket(t *testing.T, location string) objectstore.Bucket {
-	bucket, err := Open(t.Context(), location)
+	bucket, _, err := Open(t.Context(), location)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -32,13 +32,21 @@ func TestSeaweedFS(t *testing.T) {
 	})
 }
 
-func TestPathAndFileURLNameTheSameDirectory(t *testing.T) {
+func TestNameIdentifiesTheStore(t *testing.T) {
+	buckettest.SetStaticCredentials(t)
 	root := t.TempDir() + "/with space"
-	if err := openBucket(t, root).Create(t.Context(), "key", nil); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := openBucket(t, "file://"+root).Get(t.Context(), "key"); err != nil {
-		t.Fatal(err)
+	const endpoint = "endpoint=http://127.0.0.1:1" // Open sends no request.
+	storesByName := map[string]int{}
+	for index, locations := range [][]string{
+		{root, "file://" + root}, {t.TempDir()}, {"s3://bucket?" + endpoint},
+		{"s3://bucket/a?" + endpoint, "s3://bucket/a/?region=eu-west-1&" + endpoint, "s3://bucket?prefix=a/&" + endpoint},
+	} {
+		for _, location := range locations {
+			_, name, err := Open(t.Context(), location)
+			if storesByName[name] = index; err != nil || len(storesByName) != index+1 {
+				t.Fatalf("%s has the name %q (error %v), and the names so far are %v", location, name, err, storesByName)
+			}
+		}
 	}
 }
 
@@ -46,7 +54,7 @@ func TestOpenNamesTheMistake(t *testing.T) {
 	for location, expected := range map[string]string{
 		"file://relative/path": "three slashes", "https://127.0.0.1/bucket": "must be file, s3, gs or azblob", "s3:///prefix": "no bucket",
 	} {
-		if _, err := Open(t.Context(), location); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, _, err := Open(t.Context(), location); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error is %v, expected %q", location, err, expected)
 		}
 	}

@@ -28,9 +28,9 @@ type cloudBucket struct {
 	classifyError errorClassifier
 }
 
-func openCloudBucket(ctx context.Context, location *url.URL, classifyError errorClassifier) (objectstore.Bucket, error) {
+func openCloudBucket(ctx context.Context, location *url.URL, classifyError errorClassifier) (_ objectstore.Bucket, name string, err error) {
 	if location.Host == "" {
-		return nil, errors.New("the URL names no bucket")
+		return nil, "", errors.New("the URL names no bucket")
 	}
 	query := location.Query()
 	if prefix := strings.Trim(strings.Trim(location.Path, "/")+"/"+query.Get("prefix"), "/"); prefix != "" {
@@ -47,9 +47,9 @@ func openCloudBucket(ctx context.Context, location *url.URL, classifyError error
 	ctx = context.WithoutCancel(ctx) // The SDKs keep it to renew their credentials.
 	bucket, err := blob.OpenBucket(ctx, (&url.URL{Scheme: location.Scheme, Host: location.Host, RawQuery: query.Encode()}).String())
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	return &cloudBucket{bucket, classifyError}, nil
+	return &cloudBucket{bucket, classifyError}, location.Scheme + "://" + location.Host + "/" + query.Get("prefix"), nil
 }
 
 // accessObject checks key, calls access, and translates its error.

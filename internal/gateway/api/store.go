@@ -1,0 +1,153 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/gateway/cellpool"
+	"github.com/caldera-inference/tandem/internal/gateway/router"
+	"github.com/caldera-inference/tandem/internal/gateway/storerouter"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/store/sessionstore"
+)
+
+const (
+	// storeTimeout limits one load or change of a stored session.
+	storeTimeout = 7500 * time.Millisecond
+	// maxTenantStoreCalls of one tenant's loads and changes run at once, which bounds their memory.
+	maxTenantStoreCalls = 64
+)
+
+// storeEnvironment implements storerouter.Environment.
+type storeEnvironment struct {
+	*cellpool.Pool
+	service *Service
+	key     string
+	handler cellpool.Handler
+}
+
+func (s *Service) newStoreEnvironment(key string, handler cellpool.Handler) storeEnvironment {
+	return storeEnvironment{s.config.Cells, s, key, handler}
+}
+
+func (e storeEnvironment) RouteToCell(ctx context.Context, request wire.Request) *wire.Reply {
+	return e.Call(ctx, request, e.handler)
+}
+
+func (e storeEnvironment) CallStore(parent context.Context, call func(context.Context, sessionstore.Store) error) error {
+	ctx, cancel := context.WithTimeout(parent, storeTimeout)
+	defer cancel()
+	tenantName, _ := tenant.SplitKey(e.key)
+	window := e.service.shares.getShare(tenantName).storeWindow
+	if err := window.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer window.Release(1)
+	err := call(ctx, sessionstore.Store{Bucket: e.service.config.Store, Concurrency: sessionstore.DefaultConcurrency})
+	if errors.Is(err, sessionstore.ErrCorrupt) {
+		e.service.config.Logger.Error("stored session is damaged", tenant.DescribeKey(e.key), "error", err)
+	}
+	return err
+}
+
+func (storeEnvironment) GetTime() time.Time { return time.Now() }
+
+// GetIdleTimeout returns the tenant's own idle timeout, or 0.
+func (s *Service) GetIdleTimeout(tenantName string) time.Duration {
+	if s.config.Keys == nil {
+		return 0
+	}
+	return s.config.Keys.GetIdleTimeout(tenantName)
+}
+
+// routeOperation returns the reply of a cell or of the store. Any events go to c.
+func (c *Call) routeOperation(ctx context.Context, operation wire.Request) *wire.Reply {
+	s, handler := c.service, (*callHandler)(c)
+	tenantName, _ := tenant.SplitKey(operation.Key)
+	operation.IdleTimeout = s.GetIdleTimeout(tenantName)
+	if s.config.Store == nil {
+		return s.config.Cells.Call(ctx, operation, handler)
+	}
+	result := storerouter.Route(ctx, s.newStoreEnvironment(operation.Key, handler), operation)
+	if result.Session != nil && c.hasEvents {
+		startStoredStream(handler, result.Reply, &result.Session.Log, operation.After)
+	}
+	return result.Reply
+}
+
+// Restore is storerouter.Restore.
+func (s *Service) Restore(ctx context.Context, key string) {
+	if slot := &getRequest(ctx).slot; slot.release() {
+		defer slot.acquire(context.WithoutCancel(ctx))
+	}
+	storerouter.Restore(ctx, s.newStoreEnvironment(key, nil), key)
+}
+
+// Branch is storerouter.Branch for sessions of owner.
+func (s *Service) Branch(ctx context.Context, owner tenant.Tenant, source wire.Request, key string) (*wire.Reply, *Error) {
+	if s.config.Store == nil {
+		return nil, NewError(wire.CodeInvalidRequest, "a branch needs a cluster with --store")
+	}
+	getRequest(ctx).slot.release()
+	if err := s.config.StoredUsage.CheckQuota(ctx, owner); err != nil {
+		return nil, NewError(CodeQuotaExceeded, err.Error())
+	}
+	source.IdleTimeout = owner.IdleTimeout
+	reply := storerouter.Branch(ctx, s.newStoreEnvironment(key, nil), source, key, wire.UID(rand.Uint64()|1)).Reply
+	if reply.Code != wire.CodeOK {
+		return nil, NewError(reply.Code, reply.Message)
+	}
+	s.config.StoredUsage.AddEstimate(owner, int64(reply.Status.ContextTokens)*logBytesPerToken+turnOverheadBytes)
+	return reply, nil
+}
+
+// storedStream is the eventStream of a finished turn from the store. It holds back the done event until the
+// consumer has taken the tokens, so that the call counts as a reader for as long as it keeps them in memory.
+type storedStream struct {
+	// mutex takes the place of a cell's lock.
+	mutex   sync.Mutex
+	handler *callHandler
+	doneID  uint64
+	// done is nil once the call has ended.
+	done *wire.Entry
+}
+
+// startStoredStream gives handler reply, and the events that follow the event after.
+func startStoredStream(handler *callHandler, reply *wire.Reply, log *sessionlog.Log, after uint64) {
+	turn := log.FindTurn(after)
+	stream := &storedStream{handler: handler, doneID: turn.DoneID, done: &wire.Entry{Kind: wire.EntryDone, Done: log.ReadDone(turn)}}
+	stream.done.Done.State = bytes.Clone(log.ReadDoneState(turn))
+	backlog := router.Backlog{FirstID: after + 1, TokenCount: turn.DoneID - 1 - after}
+	if backlog.TokenCount > 0 {
+		backlog.Entries, _ = log.ReadEvents(after, turn.DoneID-1, wire.MaxLogSize)
+	}
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	handler.events = stream
+	handler.HandleReply(reply)
+	handler.HandleBacklog(backlog)
+}
+
+func (*storedStream) Pause() {}
+
+func (s *storedStream) Resume(_ bool, isOutdated func() bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if done := s.done; done != nil && !isOutdated() {
+		s.done = nil
+		s.handler.HandleEvent(s.doneID, done)
+	}
+}
+
+func (s *storedStream) Close(onClose func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.done = nil
+	onClose()
+}

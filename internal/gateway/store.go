@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/caldera-inference/tandem/internal/gateway/storesweep"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+func (g *Gateway) newStoreRunner(usage *storesweep.Usage) *storesweep.Runner {
+	runner := storesweep.NewRunner(storesweep.Config{
+		Bucket: g.config.Store, IdleTimeout: g.config.IdleTimeout, ResidentTimeout: g.config.ResidentTimeout,
+		GetTenantTimeout: g.service.GetIdleTimeout, ExpireSession: g.expireSession, Logger: g.config.Logger,
+	}, usage)
+	addGauge := func(name, help string, getValue func(*storesweep.Summary) float64) {
+		promauto.With(g.config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help},
+			func() float64 { return getValue(runner.GetSummary()) })
+	}
+	addGauge("store_up", "1 while the store answers the gateway, otherwise 0.", func(*storesweep.Summary) float64 {
+		return map[bool]float64{true: 1}[runner.IsStoreAvailable()]
+	})
+	addGauge("store_objects", "Objects of sessions in the store, as of the last sweep.", func(summary *storesweep.Summary) float64 { return float64(summary.ObjectCount) })
+	addGauge("store_bytes", "Size of those objects.", func(summary *storesweep.Summary) (total float64) {
+		for _, size := range summary.Tenants {
+			total += float64(size)
+		}
+		return total
+	})
+	addGauge("store_sweep_timestamp_seconds", "Start of the last sweep of the store, or 0.", func(summary *storesweep.Summary) float64 {
+		return float64(max(summary.StartedAt.Unix(), 0))
+	})
+	return runner
+}
+
+// expireSession is storesweep.Config.ExpireSession. A request deletes an expired session that it finds.
+func (g *Gateway) expireSession(ctx context.Context, key string, isDamaged bool) error {
+	request := wire.Request{Operation: wire.OperationStatus, Key: key, IsSweep: true}
+	if isDamaged {
+		request.Operation = wire.OperationDelete
+	}
+	if _, err := g.service.Call(ctx, tenant.Tenant{}, request); err != nil && err.Retryable {
+		return err
+	}
+	return nil
+}
+
+// observeStoreMembers elects the sweeper, and looks for a member that keeps the nodes from storing.
+func (g *Gateway) observeStoreMembers(members []*wire.Member) {
+	self := &g.config.Self
+	if g.storeRunner != nil {
+		g.storeRunner.IsElected.Store(!slices.ContainsFunc(members, func(member *wire.Member) bool {
+			return member.Kind == wire.KindGateway && member.Store == self.Store && member.ID < self.ID
+		}))
+	}
+	var problem string
+	if index := slices.IndexFunc(members, func(member *wire.Member) bool { return member.Store != self.Store }); index >= 0 && self.Store != "" {
+		problem = fmt.Sprintf("sessions are not being stored: this gateway has --store %s, but %s has %s", self.Store, members[index].Name, cmp.Or(members[index].Store, "none"))
+	}
+	g.storeMismatch.Store(problem)
+}
+
+func (g *Gateway) listStoreProblems() (problems []string) {
+	if g.storeRunner != nil {
+		problems = g.storeRunner.ListProblems()
+	}
+	if problem, _ := g.storeMismatch.Load().(string); problem != "" {
+		problems = append(problems, problem)
+	}
+	return problems
+}

@@ -1,0 +1,101 @@
+package storerouter
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/store/sessionstore"
+)
+
+// A read renews a session only after one part in renewalDivisor of its idle timeout, so that most need no write.
+const renewalDivisor = 1000
+
+// answerFromLog answers a read, status, cancel or erase of a session that has no running turn. reply is the cell's.
+func (p *procedure) answerFromLog(ctx context.Context, reply *wire.Reply, session *sessionstore.Session) Result {
+	request, log := &p.request, &session.Log
+	if last := log.GetLastTurn(); session.Head.IsLost && request.Operation != wire.OperationErase {
+		namesLastTurn := request.After >= last.After || !request.HasAfter && request.Operation != wire.OperationRead
+		if namesLastTurn && (!last.IsErased || !request.HasAfter) {
+			return describeLoss(reply, session)
+		}
+	}
+	turn, refusal := log.FindRequestedTurn(request)
+	var failure *Result
+	switch {
+	case turn == nil:
+		return Result{Reply: &refusal}
+	case request.Operation == wire.OperationErase && !turn.IsErased:
+		failure = p.eraseTurn(ctx, session, turn.Index)
+		turn = log.GetTurn(turn.Index)
+	case request.RenewsSession && p.environment.GetTime().Sub(session.UsedAt) > session.Head.IdleTimeout/renewalDivisor:
+		failure = p.changeSession(ctx, session, sessionstore.Store.Renew)
+	}
+	if failure != nil {
+		return *failure
+	}
+	return describeTurn(request, session, turn)
+}
+
+// eraseTurn also erases a lost turn. No client can read that, and its context would keep the other's text.
+func (p *procedure) eraseTurn(ctx context.Context, session *sessionstore.Session, index int) (refusal *Result) {
+	return p.changeSession(ctx, session, func(store sessionstore.Store, ctx context.Context, session *sessionstore.Session, now time.Time) error {
+		if last := session.Log.GetLastTurn(); last.DoneID == 0 && last.Index != index {
+			if err := store.EraseTurn(ctx, session, last, now); err != nil {
+				return err
+			}
+		}
+		return store.EraseTurn(ctx, session, session.Log.GetTurn(index), now)
+	})
+}
+
+// answerWithoutCell answers a request for a finished turn while outage hides whether the session is resident. The
+// store has such a turn, and its erasure, before any client learns of them.
+func (p *procedure) answerWithoutCell(ctx context.Context, outage *wire.Reply) Result {
+	request := &p.request
+	if request.Operation != wire.OperationRead && (request.Operation != wire.OperationStatus || !request.NeedsSource) {
+		return Result{Reply: outage}
+	}
+	session, err := p.loadSession(ctx, true)
+	if err != nil || !session.Exists() || !p.acceptsSession(session) || p.isExpired(session) {
+		return Result{Reply: outage}
+	}
+	if turn, _ := session.Log.FindRequestedTurn(request); turn != nil && turn.DoneID != 0 {
+		return describeTurn(request, session, turn)
+	}
+	return Result{Reply: outage}
+}
+
+// describeTurn returns a reply with the turn's whole source, so that its parts need no further loads.
+func describeTurn(request *wire.Request, session *sessionstore.Session, turn *sessionlog.Turn) Result {
+	whole := *request
+	whole.SourceLimit = 0
+	if request.SourceOffset > 0 { // A node has sent the first part.
+		whole.SourceLimit = request.SourceLimit
+	}
+	reply := session.Log.DescribeTurn(&whole, turn)
+	reply.Key, reply.Status.Generating = request.Key, false
+	reply.StoredUID, reply.Record.UID = session.Head.UID, session.Head.UID
+	reply.IsFromStore = true
+	return Result{&reply, session}
+}
+
+// describeLoss returns the failure of a session whose last turn will never end. reply is the cell's.
+func describeLoss(reply *wire.Reply, session *sessionstore.Session) Result {
+	lastDoneID := session.Log.GetLastTurn().After
+	loss := &wire.Reply{
+		Code: wire.CodeSessionLost, StoredUID: session.Head.UID, IsFromStore: true,
+		Status: wire.Status{Model: session.Log.GetModel(), LastEventID: lastDoneID},
+	}
+	if hasFailedRecord(reply) {
+		loss.Record, loss.Cell, loss.IsFromStore = reply.Record, reply.Cell, false
+	}
+	loss.Code = cmp.Or(loss.Record.Failure, wire.CodeSessionLost)
+	if lastDoneID > 0 && loss.Code == wire.CodeSessionLost {
+		loss.Message = fmt.Sprintf("the turn after event %d was lost with its nodes; the earlier turns can be read, and continued in a new session", lastDoneID)
+	}
+	return Result{Reply: loss}
+}

@@ -1,0 +1,140 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
+	"github.com/caldera-inference/tandem/internal/store/objectstore/buckettest"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
+)
+
+// receivedResponse is what a client has received of a response.
+type receivedResponse struct{ ID, body string }
+
+// callGateway returns the status 0 if the gateway has not answered in full.
+func callGateway(local *cluster.Cluster, method, path, body string) (status int, response receivedResponse) {
+	request, _ := http.NewRequest(method, local.Gateways[0].URL+path, strings.NewReader(body))
+	answer, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return 0, response
+	}
+	defer answer.Body.Close()
+	content, err := io.ReadAll(answer.Body)
+	if response.body = strings.TrimSpace(string(content)); err != nil || json.Unmarshal(content, &response) != nil {
+		return 0, response
+	}
+	return answer.StatusCode, response
+}
+
+// agent extends one chain of responses, and deletes every third.
+type agent struct{ confirmed, deleted []receivedResponse }
+
+// runTurn reports whether the cluster has confirmed all its requests.
+func (a *agent) runTurn(local *cluster.Cluster) (isConfirmed bool, answer string) {
+	previousID := "null"
+	if len(a.confirmed) > 0 {
+		previousID = fmt.Sprintf("%q", a.confirmed[len(a.confirmed)-1].ID)
+	}
+	status, response := callGateway(local, "POST", "/v1/responses", `{"model":"fake-random","input":"Go on.","max_output_tokens":16,"previous_response_id":`+previousID+`}`)
+	if status != http.StatusOK || response.ID == "" {
+		return false, response.body
+	}
+	if (len(a.confirmed)+len(a.deleted))%3 != 2 {
+		a.confirmed = append(a.confirmed, response)
+		return true, ""
+	}
+	status, deletion := callGateway(local, "DELETE", "/v1/responses/"+response.ID, "")
+	if status == http.StatusOK {
+		a.deleted = append(a.deleted, response)
+	}
+	return status == http.StatusOK, deletion.body
+}
+
+func (a *agent) checkResponses(t *testing.T, local *cluster.Cluster) {
+	for _, expected := range a.confirmed {
+		if status, actual := callGateway(local, "GET", "/v1/responses/"+expected.ID, ""); actual != expected {
+			t.Errorf("confirmed response %s has status %d and is\n%s, expected\n%s", expected.ID, status, actual.body, expected.body)
+		}
+	}
+	for _, deleted := range a.deleted {
+		if status, _ := callGateway(local, "GET", "/v1/responses/"+deleted.ID, ""); status != http.StatusNotFound {
+			t.Errorf("deleted response %s has status %d", deleted.ID, status)
+		}
+	}
+}
+
+// checkSurvival kills a whole cluster while agents use it, and starts it again.
+func checkSurvival(t *testing.T, arguments ...string) {
+	const restartCount, turnsBeforeKill = 2, 5
+	directory, agents := t.TempDir(), make([]agent, 8)
+	for range restartCount + 1 {
+		launcher, local := launchCluster(t, directory, append(arguments, "--token-rate=200", "--block-size=1k")...)
+		var warmedUp, finished sync.WaitGroup
+		var isKilled atomic.Bool
+		for index := range agents {
+			warmedUp.Add(1)
+			finished.Go(func() {
+				signalWarmUp := sync.OnceFunc(warmedUp.Done)
+				defer signalWarmUp()
+				agents[index].checkResponses(t, local)
+				for turnCount := 1; ; turnCount++ {
+					if isConfirmed, answer := agents[index].runTurn(local); !isConfirmed {
+						if !isKilled.Load() {
+							t.Errorf("turn %d has failed: %s", turnCount, answer)
+						}
+						return
+					}
+					if turnCount == turnsBeforeKill {
+						signalWarmUp()
+					}
+				}
+			})
+		}
+		warmedUp.Wait()
+		isKilled.Store(true)
+		for _, member := range local.ListMembers() {
+			requireNoError(t, local.Signal(member, syscall.SIGKILL))
+		}
+		launcher.Kill()
+		finished.Wait()
+		waitUntil(t, "no member listens", func() bool { return !slices.ContainsFunc(local.ListMembers(), isListening) })
+	}
+}
+
+func TestConfirmedTurnsSurviveSIGKILLOfEverything(t *testing.T) {
+	t.Parallel()
+	t.Run("OneCell", func(t *testing.T) { checkSurvival(t, "--nodes=3", "--store", t.TempDir()) })
+	t.Run("TwoCells", func(t *testing.T) { checkSurvival(t, "--nodes=4", "--cells=2", "--store", t.TempDir()) })
+}
+
+func TestConfirmedTurnsSurviveOnSeaweedFS(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	checkSurvival(t, "--nodes=3", "--store="+buckettest.FormatS3URL(buckettest.StartSeaweedFS(t), "sessions"))
+}
+
+func TestMemberRefusesAnUnusableStore(t *testing.T) {
+	buckettest.SetStaticCredentials(t)
+	var objects sync.Map
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut { // It ignores If-None-Match.
+			content, _ := io.ReadAll(request.Body)
+			objects.Store(request.URL.Path, content)
+		} else if content, exists := objects.Load(request.URL.Path); exists && request.Method == http.MethodGet {
+			_, _ = writer.Write(content.([]byte))
+		}
+	}))
+	defer server.Close()
+	location := buckettest.FormatS3URL(server.URL, "")
+	requireContains(t, runTandem(t, 1, "node", "--store", location), "--store "+location, "put-if-absent is not atomic")
+	requireContains(t, runTandem(t, 1, "node", "--store", t.TempDir(), "--max-protocol-version=4"), "--store needs max-protocol-version 5")
+}

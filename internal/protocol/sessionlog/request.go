@@ -1,0 +1,47 @@
+package sessionlog
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+// FindRequestedTurn returns the turn to which a read, status, cancel or erase refers, or else a refusal.
+func (l *Log) FindRequestedTurn(request *wire.Request) (*Turn, wire.Reply) {
+	operation, turn := request.Operation, l.FindTurn(request.After)
+	switch {
+	case request.After > l.CountEvents():
+		return nil, wire.Reply{Code: wire.CodeInvalidRequest, Message: fmt.Sprintf("event ID %d is beyond the last event ID %d", request.After, l.CountEvents())}
+	case operation == wire.OperationStatus && !request.HasAfter && l.HasVisibleTurn():
+		return l.GetLastTurn(), wire.Reply{}
+	case operation == wire.OperationCancel || (operation == wire.OperationErase && turn.After == request.After):
+		return turn, wire.Reply{}
+	case turn.IsErased || operation == wire.OperationErase:
+		return nil, wire.Reply{Code: wire.CodeNotFound}
+	case operation == wire.OperationRead && request.After == l.CountEvents() && !l.IsRunning():
+		return nil, wire.Reply{Code: wire.CodeNoEvents}
+	case operation == wire.OperationRead || operation == wire.OperationStatus:
+		return turn, wire.Reply{}
+	}
+	return nil, wire.Reply{Code: wire.CodeInvalidRequest, Message: fmt.Sprintf("operation %d is unknown", operation)}
+}
+
+// DescribeTurn returns the fields of a successful reply to request that depend only on the log.
+func (l *Log) DescribeTurn(request *wire.Request, turn *Turn) wire.Reply {
+	saved := l.ReadRequest(turn)
+	reply := wire.Reply{
+		Status: wire.Status{Model: l.GetModel(), Generating: l.IsRunning(), LastEventID: l.CountEvents(), ContextTokens: uint64(len(l.GetTokens()))},
+		Turn:   wire.TurnInfo{After: turn.After, DoneID: turn.DoneID, Metadata: saved.Metadata, Seed: saved.Seed, InputTokens: turn.InputTokens, Trace: saved.Trace},
+	}
+	if turn.Lifetime == wire.LifetimeReplayable {
+		cause := l.ReadDone(turn).Abandonment
+		reply.Turn.IsUnread = cause == wire.AbandonmentUnread || cause == wire.AbandonmentGatewayLost
+	}
+	if request.NeedsSource && !turn.IsErased {
+		offset, limit := int(request.SourceOffset), cmp.Or(int(request.SourceLimit), wire.MaxLogSize)
+		reply.Turn.Source = l.ReadSource(turn, offset, offset+limit)
+		reply.Turn.SourceSize = saved.Source.Keep + len(saved.Source.Suffix)
+	}
+	return reply
+}
