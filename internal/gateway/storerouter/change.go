@@ -12,7 +12,7 @@ import (
 // change is a method of sessionstore.Store that extends the chain of a session.
 type change func(store sessionstore.Store, ctx context.Context, session *sessionstore.Session, now time.Time) error
 
-// changeSession applies write unless a node has become the session's writer since it was loaded (rule 31). It returns
+// changeSession applies write unless a node has become the session's writer since it was loaded (rule S5). It returns
 // nil if it has.
 func (p *procedure) changeSession(ctx context.Context, session *sessionstore.Session, write change) (refusal *Result) {
 	status := p.environment.RouteToCell(ctx, wire.Request{Operation: wire.OperationStatus, Key: p.request.Key, BoundUID: session.Head.UID, IsSweep: p.request.IsSweep})

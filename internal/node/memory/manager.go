@@ -22,8 +22,9 @@ const (
 	// No quota limits the sessions that are kept for a retry. They are deleted next, but only while
 	// their three copies take maxLogShare by themselves.
 	maxReplayableShare = maxLogShare / 3
-	// Once the logs take maxResidentShare, idle sessions leave for the store before their timeout.
-	maxResidentShare = 0.5
+	// Once the logs take maxResidentShare, idle sessions leave for the store before their timeout. That
+	// is below the share at which new sessions are refused.
+	maxResidentShare = 1.0 / 3
 	// maxExpiredCaches bounds the work that follows one call of ExpireCaches.
 	maxExpiredCaches = 64
 )

@@ -63,7 +63,7 @@ func (s *Session) hasUnrecoverableTurn() bool {
 // findEndCause returns the code with which the state of the session ends it, or "".
 func (o *owner) findEndCause() wire.Code {
 	switch s := o.session; {
-	case o.writer.HasConflict() && o.writer.HasChain(): // rule 29
+	case o.writer.HasConflict() && o.writer.HasChain(): // rule S3
 		return wire.CodeSessionLost
 	case o.writer.HasConflict() || s.log.IsClosed():
 		return wire.CodeSessionDeleted
@@ -73,7 +73,7 @@ func (o *owner) findEndCause() wire.Code {
 	return ""
 }
 
-// saveEnd reports whether no bill and no object depends on the log any more. A deletion's last object is its tombstone (rule 30).
+// saveEnd reports whether no bill and no object depends on the log any more. A deletion's last object is its tombstone (rule S4).
 func (o *owner) saveEnd() bool {
 	s := o.session
 	if !o.isUsageReplicated() {

@@ -96,7 +96,7 @@ func (o *owner) closeLog(action wire.StoreAction) {
 }
 
 // holdReply keeps reply, and reports true, if it reveals something that the store lacks. The start of a stream reveals only
-// its turn's start, so no token waits for another object when its reader returns (rule 28).
+// its turn's start, so no token waits for another object when its reader returns (rule S2).
 func (o *owner) holdReply(c *call.Call, reply *wire.Reply) bool {
 	s := o.session
 	if !o.writer.IsPending() {

@@ -111,7 +111,7 @@ func (o *owner) flush() {
 // for that. The session must not be sealed.
 func (o *owner) releaseEvents() (needsLease bool) {
 	s, now := o.session, o.session.node.Now.Monotonic
-	eventCount := min(o.followers.GetCommitted().EventCount, o.writer.GetEventLimit()) // rule 27
+	eventCount := min(o.followers.GetCommitted().EventCount, o.writer.GetEventLimit()) // rule S1
 	if o.ending != nil || !o.publisher.HasUnsentEvents(eventCount) || !o.followers.MayRelease() {
 		return false
 	}

@@ -47,7 +47,7 @@ func NewClient(settings *nodeconfig.Settings, now *clock.Time, device Device) *C
 	return &Client{settings: settings, now: now, device: device}
 }
 
-// SetMembers turns the store on once all members have the node's (rule 32), and reports whether it has done so now.
+// SetMembers turns the store on once all members have the node's (rule S6), and reports whether it has done so now.
 func (c *Client) SetMembers(members []*wire.Member) (hasTurnedOn bool) {
 	store := c.settings.Self.Store
 	if c.isOn || store == "" || len(members) == 0 || slices.ContainsFunc(members, func(member *wire.Member) bool { return member.Store != store }) {

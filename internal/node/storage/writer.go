@@ -65,7 +65,7 @@ func (w *Writer) IsPending() bool {
 	return w.storedCount < len(w.log.ListBoundaries()) && w.IsEnabled()
 }
 
-// HasConflict reports whether another writer has continued the chain. The residency must then end (rule 29).
+// HasConflict reports whether another writer has continued the chain. The residency must then end (rule S3).
 func (w *Writer) HasConflict() bool { return w.hasConflict }
 
 // HasChain reports whether the residency has an object, or has served clients without one.
@@ -78,7 +78,7 @@ func (w *Writer) CoversLength(length int) bool {
 }
 
 // GetEventLimit returns the ID of the last event that may be released. A done event waits for its
-// object, and a token only for that of its turn's start (rules 27 and 28).
+// object, and a token only for that of its turn's start (rules S1 and S2).
 func (w *Writer) GetEventLimit() uint64 {
 	if !w.IsPending() {
 		return math.MaxUint64
@@ -94,7 +94,7 @@ func (w *Writer) GetEventLimit() uint64 {
 	return math.MaxUint64
 }
 
-// Reconcile starts the next write once committed has its entry (rule 29). committed must also state that the previous
+// Reconcile starts the next write once committed has its entry (rule S3). committed must also state that the previous
 // object is stored: a successor then repeats only the last, which no purge has emptied.
 func (w *Writer) Reconcile(committed *wire.Checkpoint) {
 	if !w.IsPending() || w.job != nil || w.hasConflict || w.client.now.Running < w.retryAt {

@@ -37,7 +37,7 @@ func (s *Session) ReadState(turn *sessionlog.Turn) []byte {
 }
 
 // The following methods change a session that is not resident. The caller must have found no live record
-// in the directory after it has loaded the session (rule 31). They update session if they succeed. After
+// in the directory after it has loaded the session (rule S5). They update session if they succeed. After
 // ErrConflict, the caller starts again.
 
 // MarkLost takes the number that the end of the running turn would have.

@@ -70,7 +70,7 @@ func (s Store) listChain(ctx context.Context, key string) (chain []link, err err
 }
 
 // Write adds object to its chain, and with Header.NeedsPurge calls Purge. It succeeds if the chain has the same
-// bytes already, and returns ErrConflict if it has others (rule 29).
+// bytes already, and returns ErrConflict if it has others (rule S3).
 func (s Store) Write(ctx context.Context, object *Object) error {
 	data, err := object.Encode()
 	if err != nil {
@@ -115,7 +115,7 @@ func (s Store) WriteFirst(ctx context.Context, object *Object) error {
 	return fmt.Errorf("%w: %s exists", ErrConflict, chain[len(chain)-1].Key)
 }
 
-// Purge replaces the objects of key before the snapshot with sequence by empty ones (rule 30).
+// Purge replaces the objects of key before the snapshot with sequence by empty ones (rule S4).
 func (s Store) Purge(ctx context.Context, key string, sequence uint64) error {
 	chain, err := s.listChain(ctx, key)
 	if err != nil {

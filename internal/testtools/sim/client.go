@@ -258,14 +258,18 @@ func (c *clientCall) finishTurn(done *wire.Done) {
 
 // HandleBacklog implements router.Handler.
 func (c *clientCall) HandleBacklog(backlog router.Backlog) {
+	visitBacklog(backlog, c.HandleEvent)
+	c.scheduleResume()
+}
+
+func visitBacklog(backlog router.Backlog, handleEvent func(id uint64, entry *wire.Entry)) {
 	for id, data := backlog.FirstID, backlog.Entries; len(data) > 0; {
 		var entry wire.Entry
 		if data, _ = entry.Decode(data); entry.IsEvent() {
-			c.HandleEvent(id, &entry)
+			handleEvent(id, &entry)
 			id++
 		}
 	}
-	c.scheduleResume()
 }
 
 func (c *clientCall) scheduleResume() {

@@ -72,7 +72,7 @@ func (w *world) startRandomConversations() {
 		c := w.newConversation(plan, model)
 		c.resendsTokens = w.drawBool(0.4)
 		c.eraseShare = 0.9
-		if w.drawBool(0.5) {
+		if w.drawBool(0.5) && w.store == nil { // A storeCall is the client of a stored turn.
 			c.lifetime = wire.LifetimeDefault
 			c.eraseShare = 0.2
 		}

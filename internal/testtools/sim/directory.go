@@ -105,6 +105,10 @@ func (w *world) queueRequest(delay time.Duration) time.Duration {
 
 // CallDirectory implements host.Environment and router.Environment.
 func (p *process) CallDirectory(request wire.DirectoryRequest) {
+	p.sendDirectoryRequest(request, p.machine.HandleDirectoryResult)
+}
+
+func (p *process) sendDirectoryRequest(request wire.DirectoryRequest, handleResult func(clock.Monotonic, wire.DirectoryResult)) {
 	w := p.world
 	w.writeTrace("%s>directory %+v", p.member.Name, request)
 	if request.Version == "" {
@@ -121,7 +125,7 @@ func (p *process) CallDirectory(request wire.DirectoryRequest) {
 			if p.node == nil {
 				p.members.AddDeparted(clock.Running(now), result.Conflicts)
 			}
-			p.machine.HandleDirectoryResult(now, result)
+			handleResult(now, result)
 		})
 	}
 	if request.Action >= wire.DirectoryCreate {

@@ -139,7 +139,7 @@ func (f *fault) corruptMemory() {
 // sendPoison starts a session on which every engine fails or crashes. It may cost each
 // other session two of the three failures that would end it.
 func (f *fault) sendPoison() {
-	if f.isTampered() {
+	if f.isTampered() || f.store != nil {
 		return // its client would check the replies
 	}
 	f.faults.engineFaultCount += 2

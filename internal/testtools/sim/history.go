@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -234,7 +235,8 @@ func (w *world) observeWrite(from *process, key string, previous, next wire.Reco
 
 // checkCreation fails if a create takes effect after its client has learned the outcome.
 func (w *world) checkCreation(h *history) {
-	if call := w.findCall(h.epochs[0].turns[0].Metadata); call.isDecided {
+	isRestored := len(h.epochs[0].eventEnds) > 1
+	if call := w.findCall(h.epochs[0].turns[0].Metadata); call != nil && call.isDecided && !isRestored {
 		w.failCheck("late create", "%s is created after the reply to client-%d", h.key, call.index)
 	}
 }
@@ -243,7 +245,7 @@ func (w *world) checkCreation(h *history) {
 func (w *world) checkDeletion(key string, record wire.Record) {
 	h := w.histories[record.UID]
 	h.wasDeleted = record.Failure == ""
-	if len(h.released.entries) == 0 || w.hasRequested(key, wire.OperationDelete) {
+	if len(h.released.entries) == 0 || w.hasRequested(key, wire.OperationDelete) || (w.store != nil && record.Failure != "") {
 		return
 	}
 	log := w.observeLogBytes(nil, record.UID, h.record.Epoch, 0, nil)
@@ -256,7 +258,7 @@ func (w *world) checkDeletion(key string, record wire.Record) {
 	} else if !slices.ContainsFunc(log.turns, func(turn loggedTurn) bool { return turn.isVisible() && turn.Lifetime != wire.LifetimeEphemeral }) {
 		timeout = min(timeout, w.config.AbandonTimeout)
 	}
-	if !isIdle || w.now+w.faults.clockJumps < timeout {
+	if !isIdle || time.Duration(float64(w.now)*maxClockRate)+w.faults.clockJumps < timeout {
 		w.failCheck("unjustified deletion", "%s: %+v", key, record)
 	}
 }

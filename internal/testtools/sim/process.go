@@ -57,13 +57,16 @@ type input struct {
 	apply  func(now clock.Monotonic)
 }
 
+// maxClockRate is that of the fastest process.
+const maxClockRate = 1.02
+
 // localSource is the source of inputs that do not come from a peer.
 const localSource = 0
 
 func (w *world) newProcess(member wire.Member) *process {
 	// The low digits make an ID unique and recognizable in a trace.
 	member.ID = wire.MemberID(w.drawInt(1, 9)*10_000 + len(w.processes))
-	if w.store != nil {
+	if w.store != nil && !w.store.isOff {
 		member.Store = storeName
 	}
 	p := &process{

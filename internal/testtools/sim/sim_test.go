@@ -31,6 +31,10 @@ func TestSeeds(t *testing.T) { runSeeds(t, Run, getSeedCount()) }
 
 func TestHybridSeeds(t *testing.T) { runSeeds(t, RunHybrid, cmp.Or(*seedCount, getSeedCount()/2)) }
 
+func TestSeedsWithStore(t *testing.T) {
+	runSeeds(t, RunWithStore, cmp.Or(*seedCount, getSeedCount()/3))
+}
+
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, count uint64) {
 	if *traceSeed >= 0 {
 		if result := run(uint64(*traceSeed), os.Stdout); result.Violation != nil {

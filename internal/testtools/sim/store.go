@@ -27,8 +27,13 @@ type simulatedStore struct {
 	// delay is the least one-way delay.
 	delay  time.Duration
 	faults []storeFault
+	// isOff keeps the store from the members that start.
+	isOff bool
 	// requestCount counts the requests that members have sent.
 	requestCount int
+
+	calls []*storeCall
+	keys  map[string]*keyModel
 }
 
 // storeFault makes requests fail until its end.
@@ -38,11 +43,13 @@ type storeFault struct {
 	end        time.Duration
 	// share of the requests is affected.
 	share float64
+	// isLost reports that none of those takes effect.
+	isLost bool
 }
 
 // enableStore gives a store to the members that start from now on.
 func (w *world) enableStore(delay time.Duration) {
-	w.store = &simulatedStore{objects: objectstore.NewMemory(), delay: delay}
+	w.store = &simulatedStore{objects: objectstore.NewMemory(), delay: delay, keys: map[string]*keyModel{}}
 	w.store.objects.Now = w.getWallTime
 }
 
@@ -50,12 +57,17 @@ func (w *world) getWallTime() time.Time { return time.Unix(1e9, 0).Add(w.now) }
 
 // loadStoredSession reads the store without delay.
 func (w *world) loadStoredSession(key string) *sessionstore.Session {
-	session, err := sessionstore.Store{Bucket: w.store.objects}.Load(context.Background(), key)
+	session, err := sessionstore.Store{Bucket: readOnlyBucket{w.store.objects}}.Load(context.Background(), key)
 	if err != nil {
 		w.failCheck("damaged store", "%v", err)
 	}
 	return session
 }
+
+// readOnlyBucket keeps a check from completing a purge.
+type readOnlyBucket struct{ objectstore.Bucket }
+
+func (readOnlyBucket) Put(context.Context, string, []byte) error { return nil }
 
 // coroutine runs a sequential procedure of a process in simulated time.
 type coroutine struct {
@@ -125,7 +137,7 @@ func (s *storeConnection) sendRequest(description string, apply func() error) er
 	isApplied, isAnswered := true, sendDelay+returnDelay <= remaining
 	for _, fault := range w.store.faults {
 		if w.now < fault.end && (fault.memberName == "" || fault.memberName == name) && w.drawBool(fault.share) {
-			isApplied, isAnswered = w.drawBool(0.6), false
+			isApplied, isAnswered = !fault.isLost && w.drawBool(0.6), false
 			sendDelay, remaining = w.drawDuration(w.store.delay, 12*time.Second), drawElement(w, remaining, min(remaining, returnDelay))
 			w.extendFaults(sendDelay)
 		}

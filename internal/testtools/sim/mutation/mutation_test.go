@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -78,11 +79,11 @@ func TestMutantsAreDetected(t *testing.T) {
 	if !*runsMutants {
 		t.Skip("needs -mutants; .ci/run mutation passes it")
 	}
-	for _, m := range append(cellMutations, mutations...) {
+	for _, m := range slices.Concat(cellMutations, storeMutations, mutations) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			var arguments []string
-			if m.detector == simulator {
+			if m.detector == simulator || m.detector == storeSimulator {
 				// The rarest mutant fails about one seed in 4,000. A run ends at its first failure.
 				arguments = []string{"-seeds", *seedLimit}
 			}

@@ -1,0 +1,37 @@
+package mutation
+
+var storeSimulator = detector{"testtools/sim", "TestSeedsWithStore"}
+
+// The rule numbers are those of docs/architecture.md.
+var storeMutations = []mutation{
+	{"rule S1: done precedes its object", storeSimulator, []edit{
+		{"node/storage/writer.go", " || boundary.Kind == wire.EntryDone {", " {"},
+	}},
+	{"rule S1: a token waits for the store", detector{"testtools/sim", "TestOnlyDoneWaitsForTheStore"}, []edit{
+		{"node/session/store.go", "length = s.log.FindTurn(reply.Turn.After).End", "length = s.log.GetLength()"},
+	}},
+	{"rule S2: a stream precedes its turn's start", storeSimulator, []edit{
+		{"node/session/store.go", "length = s.log.FindTurn(reply.Turn.After).End", "length = 0"},
+	}},
+	{"rule S3: other bytes count as success", detector{"testtools/sim", "TestFormerOwnerSendsNoDoneAfterDirectoryLoss"}, []edit{
+		{"store/sessionstore/store.go", "err == nil && !bytes.Equal(existing, data)", "err == nil && !bytes.Equal(existing, existing)"},
+	}},
+	{"rule S3: an uncommitted entry is written", storeSimulator, []edit{
+		{"node/storage/writer.go", "committed.Length < int(w.log.ListBoundaries()[w.storedCount].End) || ", ""},
+	}},
+	{"rule S4: a purge frees the numbers", detector{"store/sessionstore", "TestLateWriteRestoresNoDeletedText"}, []edit{
+		{"store/sessionstore/store.go", "s.Bucket.Put(ctx, objectKeys[index], nil)", "s.Bucket.Delete(ctx, objectKeys[index])"},
+	}},
+	{"rule S4: an erasure purges nothing", storeSimulator, []edit{
+		{"store/sessionstore/boundary.go", "NeedsPurge: boundaries[index].Kind == wire.EntryErase", "NeedsPurge: false"},
+	}},
+	{"rule S5: a residency serves without its claim", storeSimulator, []edit{
+		{"node/storage/writer.go", "(w.HasChain() && length <=", "(length <="},
+	}},
+	{"rule S5: a gateway writes beside a live record", storeSimulator, []edit{
+		{"gateway/storerouter/change.go", "IsSweep: p.request.IsSweep})\n\tif !isNotResident(status) {", "IsSweep: p.request.IsSweep})\n\tif false {"},
+	}},
+	{"rule S6: the store starts beside a member without it", detector{"testtools/sim", "TestStoreStartsOnceAllMembersHaveIt"}, []edit{
+		{"node/storage/client.go", "return member.Store != store", "return false"},
+	}},
+}

@@ -1,0 +1,177 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const storedKey = "0/session-0"
+
+// runStoreScript runs script in a few clusters of four nodes, after configure. Each request to their store takes 30 ms on average.
+func runStoreScript(t *testing.T, configure, script func(w *world)) {
+	t.Helper()
+	for seed := range uint64(3) {
+		w := newWorld(seed, nil)
+		config := nodeconfig.NewDefaultConfig()
+		config.Engine, config.MemoryBytes = w.config.Engine, maxMemoryBlocks*nominalBlockSize
+		w.config, w.mode, w.nodeCount, w.rackCount, w.isConstrained, w.maxPadding = config, modeMultiple, 4, 4, false, 0
+		w.networkDelay, w.directoryDelay, w.workload.isStopped = 100*time.Microsecond, time.Millisecond, true
+		w.enableStore(7500 * time.Microsecond)
+		if configure != nil {
+			configure(w)
+		}
+		if result := w.execute(func() { w.startCluster(); script(w) }); result.Violation != nil {
+			t.Fatalf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
+
+func newStoredCreate(key string, maxTokens uint64) wire.Request {
+	return wire.Request{Operation: wire.OperationCreate, Key: key, Model: fake.RandomModel, Input: make([]byte, 400), MaxTokens: maxTokens}
+}
+
+// requireOutcome waits for the end of c.
+func (w *world) requireOutcome(c *storeCall, code wire.Code, cursor uint64) {
+	w.waitUntil("call hangs", w.findOpenStoreCall)
+	if c.code != code || c.cursor != cursor {
+		w.failCheck("wrong outcome", "store-client-%d ends with %q at event %d, expected %q at event %d", c.index, c.code, c.cursor, code, cursor)
+	}
+}
+
+func (w *world) requestOutcome(request wire.Request, code wire.Code, cursor uint64) *storeCall {
+	c := w.startStoreCall(w.gateways[0], request, nil)
+	w.requireOutcome(c, code, cursor)
+	return c
+}
+
+func (w *world) findStoredOwner() *node {
+	return w.processes[w.directory.records[storedKey].Owner].node
+}
+
+func TestOnlyDoneWaitsForTheStore(t *testing.T) {
+	runStoreScript(t, nil, func(w *world) {
+		w.mode = modeSingle
+		c := w.startStoreCall(w.gateways[0], newStoredCreate(storedKey, 200), nil)
+		w.runFor(time.Second)
+		w.store.faults = []storeFault{{end: w.now + 25*time.Second, share: 1, isLost: true}}
+		w.runFor(time.Second)
+		w.faults.count++
+		w.findStoredOwner().terminate(false)
+		w.requireOutcome(c, wire.CodeStoreUnavailable, 200)
+		w.requestOutcome(wire.Request{Operation: wire.OperationRead, Key: storedKey}, wire.CodeStoreUnavailable, 200)
+		w.requestOutcome(newStoredCreate("0/session-1", 1), wire.CodeStoreUnavailable, 0)
+
+		w.findStoredOwner().terminate(false) // The last copy of the turn's end writes it.
+		w.runFor(25 * time.Second)
+		w.requestOutcome(wire.Request{Operation: wire.OperationRead, Key: storedKey, After: 200}, wire.CodeOK, 201)
+		w.requestOutcome(newStoredCreate("0/session-1", 1), wire.CodeOK, 2)
+		if records := w.listUsageRecords(); len(records) != 2 {
+			w.failCheck("wrong usage record", "%d turns are billed, expected 2", len(records))
+		}
+	})
+}
+
+func TestFormerOwnerSendsNoDoneAfterDirectoryLoss(t *testing.T) {
+	runStoreScript(t, nil, func(w *world) {
+		w.requestOutcome(newStoredCreate(storedKey, 1), wire.CodeOK, 2)
+		c := w.startStoreCall(w.gateways[0], wire.Request{Operation: wire.OperationTurn, Key: storedKey, After: 2, MaxTokens: 120}, nil)
+		w.runFor(time.Second)
+		f := &fault{world: w, duration: 20 * time.Second}
+		for _, p := range w.listProcesses()[:len(w.nodes)+1] {
+			f.addDirectoryFault(p.member.Name, false)
+		}
+		clear(w.directory.records)
+		w.restoreDirectory()
+		w.runFor(time.Second)
+		status := w.startStoreCall(w.gateways[1], wire.Request{Operation: wire.OperationStatus, Key: storedKey}, nil)
+		w.requireOutcome(status, wire.CodeSessionLost, 0)
+		if c.code == wire.CodeOK || c.cursor != 122 {
+			w.failCheck("wrong outcome", "the former owner's stream ends with %q at event %d", c.code, c.cursor)
+		}
+		w.requireOutcome(w.startStoreCall(w.gateways[1], wire.Request{Operation: wire.OperationRead, Key: storedKey}, nil), wire.CodeOK, 2)
+	})
+}
+
+// restartAllMembers restarts one member after the other, and calls check before each.
+func (w *world) restartAllMembers(check func()) {
+	for index := range w.nodes {
+		check()
+		w.faults.count++
+		w.nodes[index].startDrain(15*time.Second, func() { w.startNode(index) })
+		w.runFor(5 * time.Second)
+	}
+	for _, g := range slices.Clone(w.gateways) {
+		check()
+		g.crashGateway(false, 0)
+		w.runFor(time.Second)
+	}
+}
+
+func TestStoreStartsOnceAllMembersHaveIt(t *testing.T) {
+	runStoreScript(t, func(w *world) { w.store.isOff = true }, func(w *world) {
+		w.startCallAt(w.gateways[0], newStoredCreate(storedKey, 10))
+		w.waitUntil("call hangs", w.findOpenCall)
+		w.store.isOff = false
+		w.restartAllMembers(func() {
+			if w.store.requestCount > 0 {
+				w.failCheck("early store", "a node has used the store while a member lacks it")
+			}
+		})
+		(&fault{world: w}).killCluster()
+		w.runFor(10 * time.Second)
+		w.requestOutcome(wire.Request{Operation: wire.OperationRead, Key: storedKey}, wire.CodeOK, 11)
+		w.checkContinuation(storedKey)
+		if w.counts["verified continuations"] != 1 {
+			w.failCheck("no continuation", "the session was not verified")
+		}
+	})
+}
+
+func TestResidentSessionOutlastsTurningTheStoreOff(t *testing.T) {
+	runStoreScript(t, nil, func(w *world) {
+		w.requestOutcome(newStoredCreate(storedKey, 10), wire.CodeOK, 11)
+		w.store.isOff = true
+		w.restartAllMembers(func() {})
+		requestCount := w.store.requestCount
+		c := w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationTurn, Key: storedKey, After: 11, MaxTokens: 10})
+		w.waitUntil("call hangs", w.findOpenCall)
+		if c.cursor != 22 || w.store.requestCount != requestCount {
+			w.failCheck("wrong outcome", "the turn ends at event %d, after %d requests to the store", c.cursor, w.store.requestCount-requestCount)
+		}
+	})
+}
+
+func TestTenantsIdleTimeoutDeletesResidentSession(t *testing.T) {
+	runStoreScript(t, nil, func(w *world) {
+		request := newStoredCreate(storedKey, 1)
+		request.IdleTimeout = 3 * time.Second
+		w.requestOutcome(request, wire.CodeOK, 2)
+		for _, expected := range []bool{true, false} {
+			w.runFor(2 * time.Second)
+			if isResident, isStored := w.directory.records[storedKey].Owner != 0, w.loadStoredSession(storedKey).Exists(); isResident != expected || isStored != expected {
+				w.failCheck("wrong expiry", "resident: %t, stored: %t, expected %t", isResident, isStored, expected)
+			}
+		}
+	})
+}
+
+func TestIdleSessionsLeaveBeforeLogsFillTheMemory(t *testing.T) {
+	const sessionCount, metadataSize = 200, 30 << 10 // three copies take 18 MiB
+	runStoreScript(t, func(w *world) { w.config.MemoryBytes = 3 << 20 }, func(w *world) {
+		for index := range sessionCount {
+			request := newStoredCreate(fmt.Sprint("0/session-", index), 1)
+			request.Metadata = make([]byte, metadataSize)
+			w.requestOutcome(request, wire.CodeOK, 2)
+		}
+		if w.directory.records[storedKey].Owner != 0 {
+			w.failCheck("no eviction", "the oldest session is still resident")
+		}
+		w.checkContinuation(storedKey)
+	})
+}
