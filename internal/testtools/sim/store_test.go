@@ -44,10 +44,8 @@ func (w *world) requireOutcome(c *storeCall, code wire.Code, cursor uint64) {
 	}
 }
 
-func (w *world) requestOutcome(request wire.Request, code wire.Code, cursor uint64) *storeCall {
-	c := w.startStoreCall(w.gateways[0], request, nil)
-	w.requireOutcome(c, code, cursor)
-	return c
+func (w *world) requestOutcome(request wire.Request, code wire.Code, cursor uint64) {
+	w.requireOutcome(w.startStoreCall(w.gateways[0], request, nil), code, cursor)
 }
 
 func (w *world) findStoredOwner() *node {
