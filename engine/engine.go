@@ -26,9 +26,8 @@ const (
 	MaxErrorSize = 1 << 11
 )
 
-// MaxTokensPerBlock is the largest Info.TokensPerBlock. Generation waits while a buddy's blocks
-// lag by 256 tokens, so a block must be complete and published well before that.
-const MaxTokensPerBlock = 128
+// MaxTokensPerBlock is the largest Info.TokensPerBlock.
+const MaxTokensPerBlock = cachelayout.MaxRestoreInterval
 
 // MaxTokensPerStep is the largest Info.TokensPerStep.
 const MaxTokensPerStep = 64

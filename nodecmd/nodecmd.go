@@ -16,8 +16,10 @@ import (
 	"path/filepath"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/node"
 	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
 )
 
@@ -43,4 +45,13 @@ exits. A second signal exits at once.`,
 	options.addFlags(command.Flags())
 	flags.ConfigureRoot(command)
 	return command
+}
+
+// GetBlockMemorySize returns the remote.Config.BlockMemorySize for a node whose command has the flags set. Call it
+// from newEngine. It returns 0 for the flags of another command.
+func GetBlockMemorySize(set *pflag.FlagSet) int64 {
+	if flag := set.Lookup("memory"); flag != nil {
+		return node.ComputeSharedStoreSize(int64(*flag.Value.(*flags.Size)))
+	}
+	return 0
 }

@@ -5,16 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/engine/cachelayout"
+	"github.com/caldera-inference/tandem/internal/node/blockstore"
 )
 
 // minEventTimeout allows for a slow test machine.
-const minEventTimeout = time.Minute
+var minEventTimeout = time.Minute
 
 // lastSequenceID is global, because an engine never sees an ID twice.
 var lastSequenceID atomic.Uint64
@@ -26,6 +27,8 @@ type driver struct {
 	fail    context.CancelCauseFunc
 	engine  engine.Engine
 	info    engine.Info
+	layout  *cachelayout.Layout
+	store   *blockstore.Store
 	changed chan struct{}
 
 	// mutex also guards the started sequences until they are closed.
@@ -35,8 +38,13 @@ type driver struct {
 }
 
 // runEngine runs instance for the duration of check.
-func runEngine(ctx context.Context, instance engine.Engine, check func(*driver) error) error {
+func runEngine(ctx context.Context, instance engine.Engine, check func(*driver) error) (err error) {
 	d := &driver{engine: instance, info: instance.Info(), changed: make(chan struct{}, 1), sequences: map[engine.SequenceID]*sequence{}}
+	d.layout = d.info.NewLayout()
+	if d.store, err = createStore(instance, d.layout, maxRestoreBatchSize); err != nil {
+		return err
+	}
+	defer d.store.Close()
 	d.ctx, d.fail = context.WithCancelCause(ctx)
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -95,9 +103,15 @@ func (d *driver) allowTokens(tokenCount int, batch ...*sequence) {
 	for _, s := range batch {
 		s.limit = len(s.tokens) + tokenCount
 		command := engine.Command{Kind: engine.CommandAllow, ID: s.id, Limit: s.limit}
+		if d.layout.HasSnapshots() {
+			command.Spacing = s.schedule.Spacing
+		}
 		if s.id == 0 {
+			if err := s.openSequence(d); err != nil {
+				d.fail(err)
+				break
+			}
 			s.id = engine.SequenceID(lastSequenceID.Add(1))
-			s.blocks.blockSize = d.info.BlockSize
 			d.sequences[s.id] = s
 			command = engine.Command{Kind: engine.CommandStart, ID: s.id, Limit: s.limit, Sequence: &s.start}
 		}
@@ -122,21 +136,37 @@ func (d *driver) closeSequences(batch ...*sequence) error {
 // waitUntilIdle waits until the engine is ready and owes batch no event.
 func (d *driver) waitUntilIdle(batch []*sequence) error {
 	timeout := max(d.info.ProgressTimeout, minEventTimeout)
-	for d.ctx.Err() == nil && !d.isIdle(batch) {
+	for d.ctx.Err() == nil && d.describeDebt(batch) != "" {
 		select {
 		case <-d.changed:
 			continue
 		case <-d.ctx.Done():
 			return context.Cause(d.ctx)
 		case <-time.After(timeout):
-			return fmt.Errorf("the engine emitted no event for %v", timeout)
+			return fmt.Errorf("the engine emitted no event for %v, and owes %s", timeout, d.describeDebt(batch))
 		}
 	}
 	return context.Cause(d.ctx)
 }
 
-func (d *driver) isIdle(batch []*sequence) bool {
+// describeDebt names something that the engine owes batch, or returns "".
+func (d *driver) describeDebt(batch []*sequence) string {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.isReady && !slices.ContainsFunc(batch, func(s *sequence) bool { return !s.isIdle(d.info) })
+	if !d.isReady {
+		return "its EventReady"
+	}
+	for _, s := range batch {
+		if debt := s.describeDebt(d); debt != "" {
+			return debt
+		}
+	}
+	return ""
+}
+
+// setSpacing takes effect with the next allowTokens.
+func (d *driver) setSpacing(s *sequence, spacing int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	s.schedule.Spacing = spacing
 }

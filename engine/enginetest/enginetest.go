@@ -16,6 +16,7 @@ import (
 	"slices"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/engine/cachelayout"
 )
 
 // ErrInexact marks a difference between two computations of the same context.
@@ -27,6 +28,18 @@ const (
 	quickPromptLength = 67
 	longPromptLength  = 1100
 )
+
+// maxShortInterval is the largest distance of restore points at which the reference generates across two of them.
+const maxShortInterval = 128
+
+// selectLengths returns the tokens of the reference's prompt and output. The output passes a restore point.
+func selectLengths(layout *cachelayout.Layout) (promptLength, outputLength int) {
+	interval := layout.GetRestoreInterval()
+	if interval <= maxShortInterval {
+		return longPromptLength, max(2*interval+1, maxSampleCount)
+	}
+	return layout.FindNextRestorePoint(max(longPromptLength, 3*interval)) - maxSampleCount/2, 2 * maxSampleCount
+}
 
 // T is the part of *testing.T that Run uses.
 type T interface {
@@ -46,7 +59,7 @@ func Run[Test T](t Test, factory func(Test) engine.Engine, nondeterministicModel
 // Check tests every model of an engine. It generates on source and then continues on
 // target, which may be the same instance. Neither may be running.
 //
-// If Info.IsExact is set, tokens and blocks must not depend on restores, prefill chunks or
+// If Info.IsExact is set, tokens, blocks and snapshots must not depend on restores, prefill chunks or
 // other sequences. nondeterministicModels names the models that draw tokens at random.
 func Check(ctx context.Context, source, target engine.Engine, nondeterministicModels ...string) error {
 	info := source.Info()
@@ -57,8 +70,9 @@ func Check(ctx context.Context, source, target engine.Engine, nondeterministicMo
 		return err
 	}
 	for _, model := range info.Models {
-		s := &suite{model: model, comparesBlocks: info.IsExact, comparesTokens: info.IsExact && !slices.Contains(nondeterministicModels, model)}
-		err := s.recordReference(ctx, source, longPromptLength, max(2*info.TokensPerBlock, 32)+1)
+		s := &suite{model: model, isDeterministic: !slices.Contains(nondeterministicModels, model), comparesBlocks: info.IsExact}
+		promptLength, outputLength := selectLengths(info.NewLayout())
+		err := s.recordReference(ctx, source, promptLength, outputLength)
 		if err == nil {
 			err = runEngine(ctx, target, s.runAllChecks)
 		}
@@ -77,7 +91,7 @@ func CheckExactness(ctx context.Context, instance engine.Engine, model string) e
 	if err := info.Validate(); err != nil {
 		return err
 	}
-	s := &suite{model: model, comparesBlocks: true, comparesTokens: true}
+	s := &suite{model: model, isDeterministic: true, comparesBlocks: true}
 	if err := s.recordReference(ctx, instance, quickPromptLength, info.TokensPerBlock+4); err != nil {
 		return err
 	}

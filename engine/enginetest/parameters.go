@@ -50,7 +50,7 @@ func (s *suite) checkAnswerRestores(d *driver, parameters engine.Parameters) err
 	if err != nil {
 		return err
 	}
-	reference := newTurn(s.model, prompt, nil)
+	reference := newTurn(s.model, prompt)
 	if reference.start.Parameters, err = json.Marshal(parameters); err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ func (s *suite) checkRawPrompts(d *driver) error {
 	// The engine must refuse the highest ID, or else generate from it.
 	tokens, err = d.engine.Render(d.ctx, engine.Input{Model: s.model, IsRaw: true, Tokens: []uint32{prompt[0], math.MaxUint32}})
 	if err == nil {
-		turn := newTurn(s.model, tokens, nil)
+		turn := newTurn(s.model, tokens)
 		turn.start.IsRaw = true
 		err = d.runSequence(turn, 1)
 	} else if errors.Is(err, engine.ErrInvalidInput) {

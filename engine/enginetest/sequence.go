@@ -2,40 +2,14 @@ package enginetest
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
 	"unicode/utf8"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/engine/cachelayout"
 )
-
-// heapBlocks implements engine.Blocks, and grants no more than that interface promises.
-type heapBlocks struct {
-	blockSize int
-	data      [][]byte
-	lastBlock []byte
-	isFull    bool
-}
-
-func (b *heapBlocks) Len() int { return len(b.data) }
-
-func (b *heapBlocks) At(index int) []byte {
-	b.lastBlock = append(b.lastBlock[:0], b.data[index]...)
-	return b.lastBlock
-}
-
-// Append returns random content, which exposes a partly filled block.
-func (b *heapBlocks) Append() ([]byte, error) {
-	if b.isFull {
-		return nil, errors.New("enginetest: block memory is full")
-	}
-	block := make([]byte, b.blockSize)
-	b.data = append(b.data, block)
-	_, err := rand.Read(block)
-	return block, err
-}
 
 // output is what a node's log holds of one token.
 type output struct {
@@ -46,24 +20,44 @@ type output struct {
 
 // sequence is what a node would replicate of one engine.Sequence.
 type sequence struct {
-	id     engine.SequenceID // 0 until it is started
-	start  engine.Sequence
-	blocks heapBlocks
-	limit  int
+	id       engine.SequenceID // 0 until it is started
+	start    engine.Sequence
+	memory   strictMemory
+	limit    int
+	schedule cachelayout.Schedule
 	// expectedFailure, if set, describes why the sequence must close with an error.
 	expectedFailure string
 
 	tokens  []uint32
 	outputs []output
 	// published has each block as it was at the event that published it.
-	published                       [][]byte
+	published [][]byte
+	// snapshots has the one that the sequence started from, if any, and those that it has published.
+	snapshots                       []snapshot
 	isFinished, isClosing, isClosed bool
 }
 
-func newTurn(model string, prompt []uint32, blocks [][]byte) *sequence {
-	s := &sequence{tokens: slices.Clone(prompt), blocks: heapBlocks{data: slices.Clone(blocks)}, published: slices.Clone(blocks)}
-	s.start = engine.Sequence{Model: model, Seed: 1, Tokens: slices.Clone(prompt), OutputStart: len(prompt), Blocks: &s.blocks}
+func newTurn(model string, prompt []uint32) *sequence {
+	s := &sequence{tokens: slices.Clone(prompt), schedule: cachelayout.Schedule{Spacing: distantSpacing}}
+	s.start = engine.Sequence{Model: model, Seed: 1, Tokens: slices.Clone(prompt), OutputStart: len(prompt), Blocks: &s.memory, Objects: &s.memory}
 	return s
+}
+
+// inheritCache gives s up to blockCount blocks of source. openSequence selects one of its snapshots.
+func (s *sequence) inheritCache(source *sequence, blockCount int) {
+	s.published = slices.Clone(source.published[:min(blockCount, len(source.published))])
+	s.snapshots = slices.Clone(source.snapshots)
+}
+
+// openSequence precedes the engine's start of s.
+func (s *sequence) openSequence(d *driver) error {
+	restored := s.findSnapshot(min(len(s.tokens)-1, d.layout.CountTokens(len(s.published))))
+	s.snapshots = nil
+	if restored.position > 0 {
+		s.snapshots = []snapshot{restored}
+	}
+	s.start.RestorePosition, s.start.Schedule = restored.position, s.schedule
+	return s.memory.openMemory(d.layout, d.store, len(s.tokens), s.published, restored)
 }
 
 func (s *sequence) getPrompt() []uint32 { return s.tokens[:s.start.OutputStart] }
@@ -71,7 +65,11 @@ func (s *sequence) getPrompt() []uint32 { return s.tokens[:s.start.OutputStart] 
 // restoreAt returns what another node would start after outputCount generated tokens,
 // with up to blockCount blocks.
 func (s *sequence) restoreAt(outputCount, blockCount int) *sequence {
-	restored := newTurn(s.start.Model, s.tokens[:s.start.OutputStart+outputCount], s.published[:min(blockCount, len(s.published))])
+	restored := newTurn(s.start.Model, s.tokens[:s.start.OutputStart+outputCount])
+	restored.inheritCache(s, blockCount)
+	for _, saved := range s.snapshots {
+		restored.schedule.Positions = append(restored.schedule.Positions, saved.position)
+	}
 	restored.start.OutputStart = s.start.OutputStart
 	restored.start.Parameters = s.start.Parameters
 	restored.outputs = slices.Clone(s.outputs[:outputCount])
@@ -81,10 +79,27 @@ func (s *sequence) restoreAt(outputCount, blockCount int) *sequence {
 	return restored
 }
 
-// isIdle reports whether the engine owes no event. The last token needs no block yet.
-func (s *sequence) isIdle(info engine.Info) bool {
-	hasAllTokens := s.isFinished || len(s.tokens) >= s.limit
-	return s.isClosed || !s.isClosing && hasAllTokens && len(s.published) >= (len(s.tokens)-1)/info.TokensPerBlock
+// getExportableLength returns the number of leading tokens whose cache the engine can export by now.
+func (s *sequence) getExportableLength(info engine.Info) int {
+	return max(len(s.tokens)-max(info.ExportLagTokens, 1), 0)
+}
+
+// describeDebt names what the engine owes for s, or returns "".
+func (s *sequence) describeDebt(d *driver) string {
+	switch {
+	case s.isClosed:
+		return ""
+	case s.isClosing:
+		return "its EventClosed"
+	case !s.isFinished && len(s.tokens) < s.limit:
+		return fmt.Sprintf("the token at index %d", len(s.tokens))
+	case len(s.published) < d.layout.CountBlocks(s.getExportableLength(d.info)):
+		return fmt.Sprintf("block %d", len(s.published))
+	case s.findOwedSnapshot(d) > 0:
+		return fmt.Sprintf("a complete snapshot at position %d or later", s.findOwedSnapshot(d))
+	default:
+		return ""
+	}
 }
 
 // recordEvent returns an error if event violates the contract of package engine.
@@ -92,17 +107,22 @@ func (s *sequence) recordEvent(event engine.Event, info engine.Info) error {
 	if s.isClosed {
 		return fmt.Errorf("an event of kind %d follows EventClosed", event.Kind)
 	}
-	for _, block := range s.blocks.data[len(s.published):] {
-		s.published = append(s.published, bytes.Clone(block))
+	memory := s.memory.memory
+	if event.Kind == engine.EventToken {
+		if err := s.recordToken(event, info); err != nil {
+			return err
+		}
+		memory.RecordToken()
 	}
-	switch event.Kind {
-	case engine.EventToken:
-		return s.recordToken(event, info)
-	case engine.EventClosed:
-		return s.recordClose(event.Err, info)
-	default:
+	s.published = append(s.published, s.memory.copyBlocks(memory.PublishBlocks())...)
+	for position, blocks := memory.PublishSnapshot(); blocks != nil; position, blocks = memory.PublishSnapshot() {
+		s.snapshots = append(s.snapshots, snapshot{position, s.memory.copyBlocks(blocks)})
+	}
+	if event.Kind != engine.EventClosed {
 		return nil
 	}
+	defer memory.ReleaseBlocks()
+	return s.recordClose(event.Err, info)
 }
 
 func (s *sequence) recordToken(event engine.Event, info engine.Info) error {
@@ -138,13 +158,22 @@ func (s *sequence) recordClose(err error, info engine.Info) error {
 		return fmt.Errorf("the sequence failed: %w", err)
 	case err == nil && (s.expectedFailure != "" || !s.isClosing):
 		return errors.New("EventClosed lacks an error")
-	case len(s.published) > len(s.tokens)/info.TokensPerBlock:
-		return fmt.Errorf("a sequence of %d tokens has %d blocks", len(s.tokens), len(s.published))
-	case !slices.EqualFunc(s.published, s.blocks.data, bytes.Equal):
+	case s.memory.Len() > (len(s.tokens)+2*max(info.TokensPerStep-1, 0))/info.TokensPerBlock && len(info.Groups) == 0:
+		return fmt.Errorf("a sequence of %d tokens has %d blocks", len(s.tokens), s.memory.Len())
+	case s.hasChangedBlock():
 		return errors.New("a block changed after the event that published it")
 	case !slices.Equal(s.start.Tokens, s.tokens[:len(s.start.Tokens)]):
 		return errors.New("the engine modified Sequence.Tokens")
 	default:
 		return nil
 	}
+}
+
+func (s *sequence) hasChangedBlock() bool {
+	for index, block := range s.published {
+		if !bytes.Equal(block, s.memory.memory.At(index)) {
+			return true
+		}
+	}
+	return false
 }

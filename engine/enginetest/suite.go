@@ -21,13 +21,17 @@ const maxOtherSequences = 5
 // maxRestoreBatchSize is the number of restores that an inexact engine runs at once.
 const maxRestoreBatchSize = 16
 
+// maxSampleCount is the least number of tokens that the reference generates.
+const maxSampleCount = 33
+
 // suite holds the checks of one model. They compare sequences with reference, which was
 // generated alone and without interruption.
 type suite struct {
-	model                          string
-	comparesBlocks, comparesTokens bool
-	input                          engine.Input
-	reference                      *sequence
+	model string
+	// comparesBlocks is set for an exact engine, whose tokens must be equal too if the model isDeterministic.
+	comparesBlocks, isDeterministic bool
+	input                           engine.Input
+	reference                       *sequence
 }
 
 func (s *suite) recordReference(ctx context.Context, instance engine.Engine, promptLength, outputLength int) error {
@@ -48,7 +52,14 @@ func (s *suite) recordReference(ctx context.Context, instance engine.Engine, pro
 		if len(tokens) < promptLength {
 			return fmt.Errorf("a text of %d bytes has %d tokens, expected at least %d", text.Len(), len(tokens), promptLength)
 		}
-		s.reference = newTurn(s.model, tokens[:promptLength], nil)
+		s.reference = newTurn(s.model, tokens[:promptLength])
+		if d.layout.HasSnapshots() {
+			s.reference.schedule = scheduleSnapshots(d.layout, getSharedLength(promptLength), promptLength-1)
+			if err := d.generateTokens(0, s.reference); err != nil {
+				return err
+			}
+			d.setSpacing(s.reference, d.layout.GetRestoreInterval())
+		}
 		return d.runSequence(s.reference, outputLength)
 	})
 }
@@ -60,7 +71,7 @@ func (s *suite) runAllChecks(d *driver) error {
 	}
 	var err error
 	for _, check := range []func(*driver) error{
-		s.checkFailures, s.checkRawPrompts, s.checkRestores, s.checkRebuilds, s.checkPrefixReuse, s.checkBatches, s.checkParameters,
+		s.checkFailures, s.checkRawPrompts, s.checkRestores, s.checkSnapshotIsImported, s.checkRebuilds, s.checkPrefixReuse, s.checkBatches, s.checkParameters,
 	} {
 		if err == nil {
 			err = check(d)
@@ -86,7 +97,7 @@ func (s *suite) compareSequences(description string, actual, expected *sequence)
 		if actual.outputs[index].description == expected.outputs[index].description {
 			continue
 		}
-		if !s.comparesTokens {
+		if !s.comparesBlocks || !s.isDeterministic {
 			return nil
 		}
 		return fmt.Errorf("%w: output %d of %s is %s, expected %s", ErrInexact, index, description, actual.outputs[index].description, expected.outputs[index].description)
@@ -95,6 +106,9 @@ func (s *suite) compareSequences(description string, actual, expected *sequence)
 		if s.comparesBlocks && !bytes.Equal(actual.published[index], expected.published[index]) {
 			return fmt.Errorf("%w: block %d of %s differs", ErrInexact, index, description)
 		}
+	}
+	if s.comparesBlocks {
+		return compareSnapshots(description, actual, expected)
 	}
 	return nil
 }
@@ -112,9 +126,11 @@ func (s *suite) checkRestores(d *driver) error {
 	batchSize := 1
 	if !s.comparesBlocks {
 		batchSize = min(maxRestoreBatchSize, cmp.Or(d.info.MaxSequences, math.MaxInt))
+		batchSize = min(batchSize, int(d.layout.GetBlockBytes(d.store.GetCapacity())/estimateSequenceBytes(d.layout)))
 		batchSize = max(min(batchSize, cmp.Or(d.info.CacheTokens, math.MaxInt)/(len(s.reference.tokens)+d.info.TokensPerBlock)), 1)
 	}
 	outputCount := len(s.reference.outputs)
+	wrongCount := 0
 	for start := 0; start < outputCount; start += batchSize {
 		var batch []*sequence
 		var descriptions []string
@@ -136,9 +152,12 @@ func (s *suite) checkRestores(d *driver) error {
 			if err := s.compareSequences(descriptions[index], restored, s.reference); err != nil {
 				return err
 			}
+			if first := len(restored.start.Tokens); len(restored.tokens) > first && restored.tokens[first] != s.reference.tokens[first] {
+				wrongCount++
+			}
 		}
 	}
-	return nil
+	return s.checkContinuations(d, wrongCount, outputCount)
 }
 
 // checkRebuilds starts at odd blocks, which shifts the chunks of the prefill.
@@ -158,16 +177,19 @@ func (s *suite) checkRebuildFrom(d *driver, blockCount int) error {
 	return s.runAndCompare(d, fmt.Sprintf("a rebuild from block %d", blockCount), rebuild, s.reference, 0)
 }
 
+func getSharedLength(promptLength int) int { return promptLength * 3 / 4 }
+
 // checkPrefixReuse starts a prompt with the blocks that it shares with the reference.
 func (s *suite) checkPrefixReuse(d *driver) error {
 	prompt := slices.Clone(s.reference.getPrompt())
-	sharedLength := len(prompt) * 3 / 4
+	sharedLength := getSharedLength(len(prompt))
 	slices.Reverse(prompt[sharedLength:])
-	uncached := newTurn(s.model, prompt, nil)
+	uncached := newTurn(s.model, prompt)
 	if err := d.runSequence(uncached, len(s.reference.outputs)); err != nil {
 		return fmt.Errorf("a second prompt: %w", err)
 	}
-	cached := newTurn(s.model, prompt, s.reference.published[:sharedLength/d.info.TokensPerBlock])
+	cached := newTurn(s.model, prompt)
+	cached.inheritCache(s.reference, d.layout.CountBlocks(sharedLength))
 	return s.runAndCompare(d, "a prompt with a cached prefix", cached, uncached, len(s.reference.outputs))
 }
 
@@ -183,7 +205,7 @@ func (s *suite) checkBatches(d *driver) error {
 	batch := []*sequence{s.reference.restoreAt(0, len(prompt)/d.info.TokensPerBlock)}
 	for step := range s.reference.outputs {
 		if otherCount > 0 {
-			batch = append(batch, newTurn(s.model, prompt[len(prompt)-1-step*13%(len(prompt)/16+1):], nil))
+			batch = append(batch, newTurn(s.model, prompt[len(prompt)-1-step*13%(len(prompt)/16+1):]))
 		}
 		err := d.generateTokens(1, batch...)
 		if err == nil && otherCount > 0 && len(batch) > otherCount {
@@ -203,17 +225,17 @@ func (s *suite) checkBatches(d *driver) error {
 
 // checkFailures runs first, so the other checks show that the engine has recovered.
 func (s *suite) checkFailures(d *driver) error {
-	withoutMemory := newTurn(s.model, s.reference.getPrompt(), nil)
-	withoutMemory.blocks.isFull = true
-	withoutMemory.expectedFailure = "an error of Blocks.Append"
-	unknownModel := newTurn("enginetest-unknown", s.reference.getPrompt(), nil)
+	withoutMemory := newTurn(s.model, s.reference.getPrompt())
+	withoutMemory.memory.isFull = true
+	withoutMemory.expectedFailure = "an error of Blocks.Append or Objects.AddObject"
+	unknownModel := newTurn("enginetest-unknown", s.reference.getPrompt())
 	unknownModel.expectedFailure = "an unknown model"
 	for _, failing := range []*sequence{withoutMemory, unknownModel} {
 		if err := d.runSequence(failing, 1); err != nil {
 			return fmt.Errorf("%s must close its sequence with an error: %w", failing.expectedFailure, err)
 		}
 	}
-	interrupted := newTurn(s.model, s.reference.getPrompt(), nil)
+	interrupted := newTurn(s.model, s.reference.getPrompt())
 	d.allowTokens(0, interrupted)
 	if err := d.closeSequences(interrupted); err != nil {
 		return fmt.Errorf("a close during prefill: %w", err)

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/caldera-inference/tandem/engine"
 )
@@ -34,19 +36,19 @@ type client struct {
 }
 
 // startClient starts a process and returns after its hello message.
-func startClient(ctx context.Context, config Config) (*client, error) {
-	p, err := startProcess(config)
+func startClient(ctx context.Context, config Config, memory *blockMemory) (*client, error) {
+	p, err := startProcess(config, memory.readOnlyFile)
 	if err != nil {
 		return nil, fmt.Errorf("start the engine process: %w", err)
 	}
-	info, err := receiveHello(ctx, p)
+	info, err := receiveHello(ctx, p, memory)
 	if err != nil {
 		p.stopProcess()
 		return nil, fmt.Errorf("start the engine process: %w", err)
 	}
 	ctx, stop := context.WithCancel(ctx)
 	lifetime, endLifetime := context.WithCancelCause(context.Background())
-	c := &client{process: p, info: info, sequences: newSequenceTable(p, info.BlockSize), stop: stop, lifetime: lifetime}
+	c := &client{process: p, info: info, sequences: newSequenceTable(p, info, memory), stop: stop, lifetime: lifetime}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return p.connection.runWriter(ctx) })
 	group.Go(c.receiveMessages)
@@ -63,7 +65,7 @@ func startClient(ctx context.Context, config Config) (*client, error) {
 	return c, nil
 }
 
-func receiveHello(ctx context.Context, p *process) (engine.Info, error) {
+func receiveHello(ctx context.Context, p *process, memory *blockMemory) (engine.Info, error) {
 	defer context.AfterFunc(ctx, func() { p.connection.socket.Close() })()
 	hello, err := p.connection.receiveMessage()
 	switch {
@@ -73,14 +75,20 @@ func receiveHello(ctx context.Context, p *process) (engine.Info, error) {
 		return engine.Info{}, describeEarlyExit(p)
 	case err != nil:
 		return engine.Info{}, err
-	case hello.Type == typeHello && hello.Version != protocolVersion:
-		return engine.Info{}, fmt.Errorf("it speaks version %d of the engine protocol, and this node version %d", hello.Version, protocolVersion)
+	case hello.Type == typeHello && hello.Version != blocksVersion && hello.Version != groupsVersion:
+		return engine.Info{}, fmt.Errorf("it speaks version %d of the engine protocol, and this node versions %d and %d", hello.Version, blocksVersion, groupsVersion)
 	case hello.Type != typeHello || hello.Info == nil || hello.HeartbeatTimeoutMS <= 0:
 		return engine.Info{}, fmt.Errorf("its first message has type %q, expected %q with info and a positive heartbeat_timeout_ms", hello.Type, typeHello)
 	}
 	p.connection.heartbeatTimeout = time.Duration(hello.HeartbeatTimeoutMS) * time.Millisecond
 	info := decodeInfo(hello.Info)
-	return info, info.Validate()
+	if hello.Version == groupsVersion {
+		err = cmp.Or(decodeGroups(hello.Info.Groups, &info), memory.ensureMapped(hello.Info.PinsMemory))
+	}
+	if err == nil {
+		p.staging, err = mapFile(p.stagingFile, unix.PROT_READ|unix.PROT_WRITE) // The engine may have enlarged it.
+	}
+	return info, cmp.Or(err, info.Validate())
 }
 
 func describeEarlyExit(p *process) error {
@@ -104,7 +112,7 @@ func (c *client) receiveMessages() error {
 			if isPending {
 				replies.(chan *message) <- m
 			}
-		case typeRead, typeWrite, typeProgress, typeToken, typeClosed:
+		case typeRead, typeWrite, typeLocate, typeProgress, typeToken, typeClosed:
 			if err := c.sequences.handleMessage(m); err != nil {
 				return err
 			}

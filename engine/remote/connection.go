@@ -37,6 +37,7 @@ type connection struct {
 	reader           *bufio.Reader
 	body             []byte
 	outgoing         *queue.Queue[*message]
+	failures         chan error
 }
 
 // newConnection takes over file, which is a stream socket.
@@ -46,7 +47,7 @@ func newConnection(file *os.File) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{socket: socket, outgoing: queue.New[*message]()}
+	c := &connection{socket: socket, outgoing: queue.New[*message](), failures: make(chan error, 1)}
 	c.reader = bufio.NewReaderSize(c, bufferSize)
 	return c, nil
 }
@@ -87,6 +88,14 @@ func (c *connection) hasBufferedInput() bool { return c.reader.Buffered() > 0 }
 // sendMessages queues messages for runWriter, and retains them. It does not block.
 func (c *connection) sendMessages(messages ...*message) { c.outgoing.Push(messages...) }
 
+// failWriter makes runWriter return err. It does not block.
+func (c *connection) failWriter(err error) {
+	select {
+	case c.failures <- err:
+	default: // An earlier failure is pending.
+	}
+}
+
 // runWriter writes the queued messages until it fails or ctx ends. The end of ctx
 // closes the socket.
 func (c *connection) runWriter(ctx context.Context) error {
@@ -97,6 +106,8 @@ func (c *connection) runWriter(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
+		case err := <-c.failures:
+			return err
 		case <-c.outgoing.Ready():
 			messages = c.outgoing.PopAll(messages)
 		}

@@ -7,7 +7,15 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
 )
 
-// copier executes read and write messages.
+// checkStagingRange returns an error unless staging has count items of itemSize bytes from m.Offset on.
+func checkStagingRange(staging []byte, m *message, count, itemSize int) error {
+	if m.Offset < 0 || m.Offset > len(staging) || count < 0 || count > (len(staging)-m.Offset)/itemSize {
+		return fmt.Errorf("%s message for %d times %d bytes at offset %d exceeds the staging memory of %d bytes", m.Type, count, itemSize, m.Offset, len(staging))
+	}
+	return nil
+}
+
+// copier executes the read and write messages of version 1.
 type copier struct {
 	connection *connection
 	staging    []byte
@@ -15,8 +23,8 @@ type copier struct {
 }
 
 func (c *copier) copyBlocks(sequence *openSequence, m *message) error {
-	if m.Offset < 0 || m.Offset > len(c.staging) || m.BlockCount < 0 || m.BlockCount > (len(c.staging)-m.Offset)/c.blockSize {
-		return fmt.Errorf("%s message for %d blocks at offset %d exceeds the staging memory of %d bytes", m.Type, m.BlockCount, m.Offset, len(c.staging))
+	if err := checkStagingRange(c.staging, m, m.BlockCount, c.blockSize); err != nil {
+		return err
 	}
 	reply := &message{Type: typeReadDone, ID: m.ID, Offset: m.Offset, BlockCount: m.BlockCount}
 	if m.Type == typeWrite {
@@ -51,8 +59,7 @@ func (c *copier) appendBlocks(sequence *openSequence, m *message) {
 	for len(blocks) < m.BlockCount && sequence.appendError == nil {
 		block, err := sequence.blocks.Append()
 		if err != nil {
-			sequence.appendError = fmt.Errorf("append block %d: %w", sequence.blocks.Len(), err)
-			c.connection.sendMessages(&message{Type: typeClose, ID: m.ID})
+			sequence.failAppend(c.connection, m.ID, fmt.Errorf("append block %d: %w", sequence.blocks.Len(), err))
 			break
 		}
 		blocks = append(blocks, block)

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,9 @@ type Config struct {
 	DefaultEnvironment []string
 	// StagingSize is the number of bytes of shared memory for block copies; 0 selects the default.
 	StagingSize int64
+	// BlockMemorySize is the number of bytes of shared memory in which the node stores the blocks of an engine with
+	// groups; 0 selects the default. Only the pages in use cost memory, unless the engine pins them.
+	BlockMemorySize int64
 }
 
 // Engine implements engine.Engine with an engine process. The process ends whenever Run
@@ -31,6 +35,7 @@ type Config struct {
 type Engine struct {
 	config Config
 	info   engine.Info
+	memory *blockMemory
 	// client is that of the latest process which had the expected info.
 	client atomic.Pointer[client]
 
@@ -45,8 +50,12 @@ func Start(ctx context.Context, config Config) (*Engine, error) {
 	if len(config.Command) == 0 {
 		return nil, errors.New("the engine's command is empty")
 	}
-	e := &Engine{config: config, lastStart: time.Now(), startInterval: minStartInterval}
-	c, err := startClient(ctx, config)
+	memory, err := createBlockMemory(cmp.Or(config.BlockMemorySize, DefaultBlockMemorySize))
+	if err != nil {
+		return nil, err
+	}
+	e := &Engine{config: config, memory: memory, lastStart: time.Now(), startInterval: minStartInterval}
+	c, err := startClient(ctx, config, memory)
 	if err != nil {
 		return nil, err
 	}
@@ -57,6 +66,9 @@ func Start(ctx context.Context, config Config) (*Engine, error) {
 
 // Info implements engine.Engine.
 func (e *Engine) Info() engine.Info { return e.info }
+
+// GetBlockMemory returns the memory in which all Blocks and Objects must be, unless it is empty.
+func (e *Engine) GetBlockMemory() engine.BlockMemory { return e.memory.BlockMemory }
 
 // GetPID returns the ID of the engine process, or 0 while none is ready.
 func (e *Engine) GetPID() int {
@@ -99,7 +111,7 @@ func (e *Engine) restartProcess(ctx context.Context) error {
 	}
 	e.lastStart = time.Now()
 	e.startInterval = min(2*e.startInterval, maxStartInterval)
-	c, err := startClient(ctx, e.config)
+	c, err := startClient(ctx, e.config, e.memory)
 	if err != nil {
 		return err
 	}

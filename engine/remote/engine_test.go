@@ -178,7 +178,7 @@ func TestFailedProcessIsRestarted(t *testing.T) {
 func TestStartFailures(t *testing.T) {
 	for expected, config := range map[string]Config{
 		"exit status 1": makeConfig("fake", "17"),
-		"version 2":     makeConfig("scripted", ""),
+		"version 3":     makeConfig("scripted", ""),
 		"no such file":  {Command: []string{t.TempDir() + "/absent"}},
 	} {
 		_, err := Start(t.Context(), config)

@@ -19,7 +19,10 @@ func TestMain(m *testing.M) {
 	if len(os.Args) != 4 || os.Args[1] != childFlag {
 		os.Exit(m.Run())
 	}
-	roles := map[string]func(argument string) error{"fake": serveFake, "importing": serveImporting, "windowed": serveWindowed, "scripted": serveScript, "node": runNode, "blocking": serveBlocking}
+	roles := map[string]func(argument string) error{
+		"fake": serveFake, "importing": serveImporting, "windowed": serveWindowed, "scripted": serveScript, "node": runNode, "blocking": serveBlocking,
+		"groups": serveGroups, "device": serveDevice,
+	}
 	if err := roles[os.Args[2]](os.Args[3]); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
@@ -118,9 +121,9 @@ func serveScript(name string) error {
 		return err
 	}
 	info := &encodedInfo{Models: []string{fake.Model}, Fingerprint: "script", BlockSize: 16, TokensPerBlock: 16}
-	hello := &message{Type: typeHello, Version: protocolVersion, HeartbeatTimeoutMS: 60000, Info: info}
+	hello := &message{Type: typeHello, Version: blocksVersion, HeartbeatTimeoutMS: 60000, Info: info}
 	if violations[name] == nil {
-		hello.Version++
+		hello.Version = groupsVersion + 1
 	}
 	c.sendMessages(hello, &message{Type: "a later addition"})
 	go func() {

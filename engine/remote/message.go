@@ -7,18 +7,22 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/engine/cachelayout"
 )
 
-// protocolVersion changes only if ignoring a new field or message type would be wrong.
-const protocolVersion = 1
+// The protocol's versions. One is added only if ignoring a new field or message type would be wrong.
+const (
+	blocksVersion = 1
+	groupsVersion = 2
+)
 
 // The file descriptors that an engine process inherits.
 const (
-	socketDescriptor  = 3
-	stagingDescriptor = 4
+	socketDescriptor      = 3
+	stagingDescriptor     = 4
+	blockMemoryDescriptor = 5
 )
 
 // The types of the node's messages.
@@ -30,6 +34,7 @@ const (
 	typeClose        = "close"
 	typeReadDone     = "read_done"
 	typeWriteDone    = "write_done"
+	typeLocated      = "located"
 )
 
 // The types of the engine's messages.
@@ -39,6 +44,7 @@ const (
 	typeRendered  = "rendered"
 	typeRead      = "read"
 	typeWrite     = "write"
+	typeLocate    = "locate"
 	typeProgress  = "progress"
 	typeToken     = "token"
 	typeClosed    = "closed"
@@ -75,6 +81,14 @@ type message struct {
 	BlockCount int `cbor:"block_count,omitempty"`
 	Offset     int `cbor:"offset,omitempty"`
 
+	RestorePosition   int              `cbor:"restore_position,omitempty"`
+	Objects           []encodedObjects `cbor:"objects,omitempty"`
+	SnapshotSpacing   int              `cbor:"snapshot_spacing,omitempty"`
+	SnapshotPositions []int            `cbor:"snapshot_positions,omitempty"`
+	Group             int              `cbor:"group,omitempty"`
+	ObjectIndex       int              `cbor:"object_index,omitempty"`
+	ObjectCount       int              `cbor:"object_count,omitempty"`
+
 	Token  uint32         `cbor:"token,omitempty"`
 	Deltas []encodedDelta `cbor:"deltas,omitempty"`
 	Finish engine.Finish  `cbor:"finish,omitempty"`
@@ -89,44 +103,11 @@ type encodedDelta struct {
 	Text string           `cbor:"text"`
 }
 
-type encodedInfo struct {
-	Models            []string `cbor:"models"`
-	EndlessModels     []string `cbor:"endless_models,omitempty"`
-	Fingerprint       string   `cbor:"fingerprint"`
-	BlockSize         int      `cbor:"block_size"`
-	TokensPerBlock    int      `cbor:"tokens_per_block"`
-	TokensPerStep     int      `cbor:"tokens_per_step,omitempty"`
-	ExportLagTokens   int      `cbor:"export_lag_tokens,omitempty"`
-	PrefillRate       float64  `cbor:"prefill_rate,omitempty"`
-	StateSize         int      `cbor:"state_size"`
-	IsExact           bool     `cbor:"is_exact"`
-	RendersSuffix     bool     `cbor:"renders_suffix,omitempty"`
-	SupportsRaw       bool     `cbor:"supports_raw,omitempty"`
-	NeedsPacing       bool     `cbor:"needs_pacing,omitempty"`
-	MaxSequences      int      `cbor:"max_sequences"`
-	MaxContextTokens  int      `cbor:"max_context_tokens"`
-	CacheTokens       int      `cbor:"cache_tokens,omitempty"`
-	ProgressTimeoutMS int64    `cbor:"progress_timeout_ms"`
-}
-
-func encodeInfo(info engine.Info) *encodedInfo {
-	return &encodedInfo{
-		Models: info.Models, EndlessModels: info.EndlessModels, Fingerprint: info.Fingerprint,
-		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact, RendersSuffix: info.RendersSuffix,
-		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens,
-		TokensPerStep: info.TokensPerStep, ExportLagTokens: info.ExportLagTokens, PrefillRate: info.PrefillRate,
-		SupportsRaw: info.SupportsRaw, NeedsPacing: info.NeedsPacing, ProgressTimeoutMS: info.ProgressTimeout.Milliseconds(),
-	}
-}
-
-func decodeInfo(info *encodedInfo) engine.Info {
-	return engine.Info{
-		Models: info.Models, EndlessModels: info.EndlessModels, Fingerprint: info.Fingerprint,
-		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact, RendersSuffix: info.RendersSuffix,
-		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens,
-		TokensPerStep: info.TokensPerStep, ExportLagTokens: info.ExportLagTokens, PrefillRate: info.PrefillRate,
-		SupportsRaw: info.SupportsRaw, NeedsPacing: info.NeedsPacing, ProgressTimeout: time.Duration(info.ProgressTimeoutMS) * time.Millisecond,
-	}
+// encodedObjects lists consecutive objects of one group in the block memory.
+type encodedObjects struct {
+	FirstIndex  int    `cbor:"first_index,omitempty"`
+	SegmentSize int    `cbor:"segment_size"`
+	Offsets     []byte `cbor:"offsets,omitempty"`
 }
 
 func encodeTokens(tokens []uint32) []byte {
@@ -152,7 +133,9 @@ func (e engineError) Is(target error) bool {
 	return e.isInvalidInput && (target == engine.ErrInvalidInput || (e.isContextTooLarge && target == engine.ErrContextTooLarge))
 }
 
-func (m *message) isCopy() bool { return m.Type == typeRead || m.Type == typeWrite }
+func (m *message) isMemoryRequest() bool {
+	return m.Type == typeRead || m.Type == typeWrite || m.Type == typeLocate
+}
 
 func (m *message) setError(err error) {
 	if err != nil {
@@ -170,7 +153,7 @@ func (m *message) getError() error {
 }
 
 func encodeCommand(command engine.Command) *message {
-	m := &message{Type: typeAllow, ID: uint64(command.ID), Limit: command.Limit}
+	m := &message{Type: typeAllow, ID: uint64(command.ID), Limit: command.Limit, SnapshotSpacing: command.Spacing}
 	if command.Kind == engine.CommandClose {
 		m.Type = typeClose
 	}
@@ -187,15 +170,17 @@ func encodeCommand(command engine.Command) *message {
 		m.IsRebuild = sequence.IsRebuild
 		m.IsRaw = sequence.IsRaw
 		m.CacheScope = sequence.CacheScope
+		m.SnapshotSpacing, m.SnapshotPositions = sequence.Schedule.Spacing, sequence.Schedule.Positions
 	}
 	return m
 }
 
-func decodeSequence(m *message, blocks engine.Blocks) *engine.Sequence {
+func decodeSequence(m *message) *engine.Sequence {
 	return &engine.Sequence{
 		Model: m.Model, Seed: m.Seed, Parameters: m.Parameters, Tokens: decodeTokens(m.Tokens),
-		OutputStart: m.OutputStart, MaxTokens: m.MaxTokens, State: m.State, Blocks: blocks, IsRebuild: m.IsRebuild,
+		OutputStart: m.OutputStart, MaxTokens: m.MaxTokens, State: m.State, IsRebuild: m.IsRebuild,
 		IsRaw: m.IsRaw, CacheScope: m.CacheScope,
+		RestorePosition: m.RestorePosition, Schedule: cachelayout.Schedule{Spacing: m.SnapshotSpacing, Positions: m.SnapshotPositions},
 	}
 }
 

@@ -17,19 +17,16 @@ const DefaultStagingSize = 128 << 20
 
 // process is an engine process with the node's ends of its socket and staging memory.
 type process struct {
-	command    *exec.Cmd
-	connection *connection
-	staging    []byte
+	command     *exec.Cmd
+	connection  *connection
+	stagingFile *os.File
+	// staging is mapped after the hello message.
+	staging []byte
 	// exited is closed once command.ProcessState is set.
 	exited chan struct{}
 }
 
-func startProcess(config Config) (*process, error) {
-	stagingFile, err := createStagingFile(cmp.Or(config.StagingSize, DefaultStagingSize))
-	if err != nil {
-		return nil, fmt.Errorf("create the staging memory: %w", err)
-	}
-	defer stagingFile.Close()
+func startProcess(config Config, blockMemoryFile *os.File) (*process, error) {
 	nodeSocket, engineSocket, err := createSocketPair()
 	if err != nil {
 		return nil, err
@@ -39,21 +36,23 @@ func startProcess(config Config) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
+	stagingFile, readOnlyFile, err := createSharedFile("tandem-staging", cmp.Or(config.StagingSize, DefaultStagingSize))
+	if err != nil {
+		c.socket.Close()
+		return nil, fmt.Errorf("create the staging memory: %w", err)
+	}
+	readOnlyFile.Close()
 
 	command := exec.Command(config.Command[0], config.Command[1:]...)
 	command.Env = slices.Concat(config.DefaultEnvironment, os.Environ())
 	command.Stdout = os.Stderr
 	command.Stderr = os.Stderr
-	command.ExtraFiles = []*os.File{engineSocket, stagingFile}
+	command.ExtraFiles = []*os.File{engineSocket, stagingFile, blockMemoryFile}
 	command.SysProcAttr = newProcessAttributes()
-	p := &process{command: command, connection: c, exited: make(chan struct{})}
-	p.staging, err = mapStaging(stagingFile)
-	if err == nil {
-		started := make(chan error)
-		go p.runCommand(started)
-		err = <-started
-	}
-	if err != nil {
+	p := &process{command: command, connection: c, stagingFile: stagingFile, exited: make(chan struct{})}
+	started := make(chan error)
+	go p.runCommand(started)
+	if err := <-started; err != nil {
 		p.releaseResources()
 		return nil, err
 	}
@@ -84,7 +83,8 @@ func (p *process) stopProcess() {
 
 func (p *process) releaseResources() {
 	p.connection.socket.Close()
-	unmapStaging(p.staging)
+	p.stagingFile.Close()
+	unmapFile(p.staging)
 }
 
 func createSocketPair() (nodeSocket, engineSocket *os.File, err error) {
@@ -99,15 +99,15 @@ func createSocketPair() (nodeSocket, engineSocket *os.File, err error) {
 	return os.NewFile(uintptr(descriptors[0]), "node socket"), os.NewFile(uintptr(descriptors[1]), "engine socket"), nil
 }
 
-func mapStaging(file *os.File) ([]byte, error) {
+func mapFile(file *os.File, protection int) ([]byte, error) {
 	status, err := file.Stat()
 	if err != nil {
 		return nil, err
 	}
-	staging, err := unix.Mmap(int(file.Fd()), 0, int(status.Size()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	return staging, os.NewSyscallError("mmap of the staging memory", err)
+	memory, err := unix.Mmap(int(file.Fd()), 0, int(status.Size()), protection, unix.MAP_SHARED)
+	return memory, os.NewSyscallError("mmap of "+file.Name(), err)
 }
 
-func unmapStaging(staging []byte) {
-	_ = unix.Munmap(staging) // Fails only if staging is nil.
+func unmapFile(memory []byte) {
+	_ = unix.Munmap(memory) // Fails only if memory is nil.
 }

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"os"
+	"strconv"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -13,20 +14,23 @@ func newProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
-// createStagingFile seals the file's size, because a truncation would crash the node.
-func createStagingFile(stagingSize int64) (*os.File, error) {
-	descriptor, err := unix.MemfdCreate("tandem-staging", unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+// createSharedFile returns two descriptors of a new file in memory. It cannot shrink, because that would crash the node.
+func createSharedFile(name string, size int64) (file, readOnlyFile *os.File, err error) {
+	descriptor, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	file := os.NewFile(uintptr(descriptor), "staging memory")
-	err = file.Truncate(stagingSize)
+	file = os.NewFile(uintptr(descriptor), name)
+	err = file.Truncate(size)
 	if err == nil {
 		_, err = unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK)
 	}
+	if err == nil {
+		readOnlyFile, err = os.Open("/proc/self/fd/" + strconv.Itoa(descriptor))
+	}
 	if err != nil {
 		file.Close()
-		return nil, err
+		return nil, nil, err
 	}
-	return file, nil
+	return file, readOnlyFile, nil
 }

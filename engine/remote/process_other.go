@@ -12,14 +12,17 @@ import (
 // When the node dies, the engine exits because its socket closes.
 func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
-func createStagingFile(stagingSize int64) (*os.File, error) {
-	file, err := os.CreateTemp("", "tandem-staging")
+// createSharedFile returns two descriptors of a new temporary file.
+func createSharedFile(name string, size int64) (file, readOnlyFile *os.File, err error) {
+	file, err = os.CreateTemp("", name)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if err := errors.Join(os.Remove(file.Name()), file.Truncate(stagingSize)); err != nil {
+	readOnlyFile, err = os.Open(file.Name())
+	if err := errors.Join(err, os.Remove(file.Name()), file.Truncate(size)); err != nil {
 		file.Close()
-		return nil, err
+		readOnlyFile.Close()
+		return nil, nil, err
 	}
-	return file, nil
+	return file, readOnlyFile, nil
 }

@@ -21,7 +21,9 @@ import (
 type sequenceTable struct {
 	connection *connection
 	copier     copier
-	emit       atomic.Pointer[func([]engine.Event)]
+	// exchange is nil with version 1.
+	exchange *objectExchange
+	emit     atomic.Pointer[func([]engine.Event)]
 	// sequences maps the ID of each open sequence to its *openSequence.
 	sequences sync.Map
 	events    []engine.Event
@@ -29,7 +31,8 @@ type sequenceTable struct {
 }
 
 type openSequence struct {
-	blocks engine.Blocks
+	blocks  engine.Blocks
+	objects engine.Objects
 	// appendError is set once a block could not be stored. The sequence is then closing.
 	appendError error
 	// While deferredCount is positive, only runDeferred uses the other fields.
@@ -41,12 +44,16 @@ type deferredMessage struct {
 	message  *message
 }
 
-func newSequenceTable(p *process, blockSize int) *sequenceTable {
-	return &sequenceTable{
+func newSequenceTable(p *process, info engine.Info, memory *blockMemory) *sequenceTable {
+	t := &sequenceTable{
 		connection: p.connection,
-		copier:     copier{connection: p.connection, staging: p.staging, blockSize: blockSize},
+		copier:     copier{connection: p.connection, staging: p.staging, blockSize: info.BlockSize},
 		deferred:   queue.New[deferredMessage](),
 	}
+	if len(info.Groups) > 0 {
+		t.exchange = &objectExchange{connection: p.connection, staging: p.staging, memory: memory, layout: info.NewLayout()}
+	}
+	return t
 }
 
 // startEvents emits EventReady. Earlier commands are ignored.
@@ -62,11 +69,30 @@ func (t *sequenceTable) sendCommands(commands []engine.Command) {
 	messages := make([]*message, len(commands))
 	for index, command := range commands {
 		messages[index] = encodeCommand(command)
-		if command.Kind == engine.CommandStart {
-			t.sequences.Store(command.ID, &openSequence{blocks: command.Sequence.Blocks})
+		if command.Kind != engine.CommandStart {
+			continue
+		}
+		if err := t.openSequence(command.Sequence, messages[index]); err != nil {
+			t.connection.failWriter(err)
+			return
 		}
 	}
 	t.connection.sendMessages(messages...)
+}
+
+// openSequence also completes the start message.
+func (t *sequenceTable) openSequence(start *engine.Sequence, m *message) error {
+	sequence := &openSequence{blocks: start.Blocks, objects: start.Objects}
+	t.sequences.Store(engine.SequenceID(m.ID), sequence)
+	if t.exchange == nil {
+		return nil
+	}
+	position := start.RestorePosition
+	if !t.exchange.layout.HasSnapshots() {
+		position = t.exchange.layout.CountTokens(m.BlockCount)
+	}
+	m.BlockCount = 0
+	return t.exchange.listObjects(sequence, position, m)
 }
 
 func (t *sequenceTable) handleMessage(m *message) error {
@@ -79,7 +105,7 @@ func (t *sequenceTable) handleMessage(m *message) error {
 		t.sequences.Delete(id)
 	}
 	sequence := value.(*openSequence)
-	if !m.isCopy() && sequence.deferredCount.Load() == 0 {
+	if !m.isMemoryRequest() && sequence.deferredCount.Load() == 0 {
 		event, err := sequence.decodeEvent(m)
 		t.events = append(t.events, event)
 		return err
@@ -118,14 +144,30 @@ func (t *sequenceTable) runDeferred(ctx context.Context) error {
 }
 
 func (t *sequenceTable) handleDeferred(sequence *openSequence, m *message) error {
-	if m.isCopy() {
+	switch {
+	case t.exchange != nil && m.Type == typeLocate:
+		return t.exchange.handleLocate(sequence, m)
+	case t.exchange != nil && m.Type == typeWrite:
+		if err := t.exchange.handleWrite(sequence, m); err != nil {
+			return err
+		}
+		m = &message{Type: typeProgress, ID: m.ID} // It publishes the objects.
+	case t.exchange == nil && (m.Type == typeRead || m.Type == typeWrite):
 		return t.copier.copyBlocks(sequence, m)
+	case m.isMemoryRequest():
+		return fmt.Errorf("%s message, which belongs to another version of the protocol", m.Type)
 	}
 	event, err := sequence.decodeEvent(m)
 	if err == nil {
 		(*t.emit.Load())([]engine.Event{event})
 	}
 	return err
+}
+
+// failAppend asks the engine to close the sequence with id, whose EventClosed then has err.
+func (s *openSequence) failAppend(c *connection, id uint64, err error) {
+	s.appendError = err
+	c.sendMessages(&message{Type: typeClose, ID: id})
 }
 
 func (s *openSequence) decodeEvent(m *message) (engine.Event, error) {

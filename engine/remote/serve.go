@@ -22,13 +22,26 @@ const (
 	heartbeatTimeout = 400 * time.Millisecond
 )
 
+// cacheClient exchanges the engine's cache with the node, in one version of the protocol.
+type cacheClient interface {
+	// openSequence sets the Blocks and Objects of the sequence that start describes.
+	openSequence(start *message, sequence *engine.Sequence) publisher
+	// handleReply takes a read_done, write_done or located message. It does not block.
+	handleReply(m *message)
+	// addMessage adds m to the batch, after the earlier writes. It and flushBatch are not safe for concurrent use.
+	addMessage(m *message)
+	flushBatch()
+}
+
+// publisher adds the writes of a sequence's new blocks and objects to the batch.
+type publisher interface{ publishBlocks() }
+
 // server is the engine's side of the protocol.
 type server struct {
 	engine     engine.Engine
 	connection *connection
-	importer   *importer
-	exporter   *exporter
-	// sequences maps the ID of each open sequence to its *stagedBlocks.
+	cache      cacheClient
+	// sequences maps the ID of each open sequence to its publisher.
 	sequences sync.Map
 	// renders maps the ID of each unanswered render message to its context.CancelFunc.
 	renders sync.Map
@@ -37,7 +50,8 @@ type server struct {
 // Serve runs instance for the node that has started this process. It calls instance.Run
 // once, and returns after that call. It returns nil if the node is gone.
 //
-// Serve keeps no copy of a sequence's blocks. Blocks.At fetches them from the node, and
+// Serve keeps no copy of a sequence's blocks. With Info.Groups, it speaks version 2, and the engine
+// reads them in the node's memory. Otherwise Sequence.Objects is nil, and Blocks.At fetches them from the node. It
 // reads ahead while one sequence's indexes ascend.
 func Serve(ctx context.Context, instance engine.Engine) error {
 	if _, err := unix.Getsockname(socketDescriptor); err != nil {
@@ -48,24 +62,30 @@ func Serve(ctx context.Context, instance engine.Engine) error {
 		return err
 	}
 	defer c.socket.Close()
-	stagingFile := os.NewFile(stagingDescriptor, "staging memory")
+	info := instance.Info()
+	if err := info.Validate(); err != nil {
+		return err
+	}
+	stagingFile := os.NewFile(stagingDescriptor, "the staging memory")
 	defer stagingFile.Close()
-	staging, err := mapStaging(stagingFile)
+	if err := enlargeStaging(stagingFile, info.Groups); err != nil {
+		return err
+	}
+	staging, err := mapFile(stagingFile, unix.PROT_READ|unix.PROT_WRITE)
 	if err != nil {
 		return err
 	}
-	defer unmapStaging(staging)
+	defer unmapFile(staging)
 
-	blockSize := instance.Info().BlockSize
-	if maxSize := len(staging) / 2 / windowCount; blockSize <= 0 || blockSize > maxSize {
-		return fmt.Errorf("the engine's BlockSize %d must be from 1 to %d; lower its TokensPerBlock or raise --engine-staging-size", blockSize, maxSize)
-	}
 	group, ctx := errgroup.WithContext(ctx)
-	s := &server{
-		engine:     instance,
-		connection: c,
-		importer:   newImporter(c, staging[:len(staging)/2], blockSize, ctx.Done()),
-		exporter:   newExporter(c, staging, len(staging)/2, blockSize, ctx.Done()),
+	s := &server{engine: instance, connection: c}
+	if len(info.Groups) == 0 {
+		s.cache, err = newStagedCache(c, staging, info.BlockSize, ctx.Done())
+	} else {
+		s.cache, err = newMappedCache(c, staging, info.NewLayout(), ctx.Done())
+	}
+	if err != nil {
+		return err
 	}
 	ready := make(chan struct{})
 	group.Go(func() error { return s.runEngine(ctx, ready) })
@@ -94,19 +114,19 @@ func (s *server) runEngine(ctx context.Context, ready chan<- struct{}) error {
 				s.addEvent(event)
 			}
 		}
-		s.exporter.flushBatch()
+		s.cache.flushBatch()
 	})
 	return fmt.Errorf("the engine has stopped: %v", err) //nolint:errorlint // An engine's io.EOF is not a disconnect.
 }
 
 func (s *server) addEvent(event engine.Event) {
 	if blocks, isOpen := s.sequences.Load(event.ID); isOpen {
-		blocks.(*stagedBlocks).publishBlocks()
+		blocks.(publisher).publishBlocks()
 	}
 	if event.Kind == engine.EventClosed {
 		s.sequences.Delete(event.ID)
 	}
-	s.exporter.addMessage(encodeEvent(event))
+	s.cache.addMessage(encodeEvent(event))
 }
 
 func (s *server) sendHeartbeats(ctx context.Context, ready <-chan struct{}) error {
@@ -116,9 +136,11 @@ func (s *server) sendHeartbeats(ctx context.Context, ready <-chan struct{}) erro
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-ready:
-			s.connection.sendMessages(&message{
-				Type: typeHello, Version: protocolVersion, HeartbeatTimeoutMS: heartbeatTimeout.Milliseconds(), Info: encodeInfo(s.engine.Info()),
-			})
+			hello := &message{Type: typeHello, Version: blocksVersion, HeartbeatTimeoutMS: heartbeatTimeout.Milliseconds(), Info: encodeInfo(s.engine.Info())}
+			if len(hello.Info.Groups) > 0 {
+				hello.Version = groupsVersion
+			}
+			s.connection.sendMessages(hello)
 			ready = nil
 			ticks = time.Tick(heartbeatInterval)
 		case <-ticks:
@@ -138,17 +160,15 @@ func (s *server) receiveMessages(ctx context.Context, group *errgroup.Group) err
 		id := engine.SequenceID(m.ID)
 		switch m.Type {
 		case typeStart:
-			blocks := &stagedBlocks{id: m.ID, importer: s.importer, exporter: s.exporter, publishedCount: m.BlockCount}
-			s.sequences.Store(id, blocks)
-			commands = append(commands, engine.Command{Kind: engine.CommandStart, ID: id, Limit: m.Limit, Sequence: decodeSequence(m, blocks)})
+			sequence := decodeSequence(m)
+			s.sequences.Store(id, s.cache.openSequence(m, sequence))
+			commands = append(commands, engine.Command{Kind: engine.CommandStart, ID: id, Limit: m.Limit, Sequence: sequence})
 		case typeAllow:
-			commands = append(commands, engine.Command{Kind: engine.CommandAllow, ID: id, Limit: m.Limit})
+			commands = append(commands, engine.Command{Kind: engine.CommandAllow, ID: id, Limit: m.Limit, Spacing: m.SnapshotSpacing})
 		case typeClose:
 			commands = append(commands, engine.Command{Kind: engine.CommandClose, ID: id})
-		case typeReadDone:
-			s.importer.completeRead()
-		case typeWriteDone:
-			s.exporter.releaseSlots(m.BlockCount)
+		case typeReadDone, typeWriteDone, typeLocated:
+			s.cache.handleReply(m)
 		case typeRender:
 			s.startRender(ctx, group, m)
 		case typeCancelRender:

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/caldera-inference/tandem/engine/fake"
 )
 
@@ -40,14 +42,14 @@ func serveWindowed(argument string) error {
 	if e.connection, err = newConnection(os.NewFile(socketDescriptor, "socket")); err != nil {
 		return err
 	}
-	if e.staging, err = mapStaging(os.NewFile(stagingDescriptor, "staging memory")); err != nil {
+	if e.staging, err = mapFile(os.NewFile(stagingDescriptor, "staging memory"), unix.PROT_READ|unix.PROT_WRITE); err != nil {
 		return err
 	}
 	for window := range e.readDone {
 		e.readDone[window] = make(chan struct{}, 1)
 	}
 	info := &encodedInfo{Models: []string{fake.Model}, Fingerprint: "windowed", BlockSize: largeBlockSize, TokensPerBlock: fake.TokensPerBlock}
-	e.connection.sendMessages(&message{Type: typeHello, Version: protocolVersion, HeartbeatTimeoutMS: 600_000, Info: info})
+	e.connection.sendMessages(&message{Type: typeHello, Version: blocksVersion, HeartbeatTimeoutMS: 600_000, Info: info})
 	go e.receiveMessages()
 	return e.connection.runWriter(context.Background())
 }

@@ -34,10 +34,6 @@ const (
 	// trimInterval is the period of blockstore.Store.Trim. Free memory returns to
 	// the operating system after one to two periods.
 	trimInterval = 4 * time.Second
-	// The store exceeds the Host's limit by these amounts, for blocks that the
-	// Host has not yet received or has already released.
-	storeSlackPercent = 5
-	storeSlackBlocks  = 4096
 	// maxHostBlockCount leaves room for the slack below blockstore.MaxBlockCount.
 	maxHostBlockCount = math.MaxInt32
 )
@@ -94,8 +90,7 @@ func New(config Config) (*Node, error) {
 	if config.Session.DiskBytes > 0 && config.CacheDirectory == "" {
 		return nil, errors.New("cache-size requires cache-dir")
 	}
-	memoryBytes := config.Session.MemoryBytes
-	store, err := blockstore.New(info.BlockSize, memoryBytes+memoryBytes/100*storeSlackPercent+storeSlackBlocks*int64(info.BlockSize))
+	store, err := createStore(info.BlockSize, config.Session.MemoryBytes, engine.GetBlockMemory(config.Engine))
 	if err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ const MaxBlockCount = math.MaxUint32
 var ErrFull = errors.New("block store is full")
 
 // Store allocates reference-counted blocks of one size. Blocks and metadata are
-// anonymous mappings, so only the pages in use are resident. All methods but
+// mappings, so only the pages in use are resident. All methods but
 // Close are safe for concurrent use.
 //
 // A block is referenced, cached or vacant. A cached block is free but still
@@ -28,9 +28,11 @@ var ErrFull = errors.New("block store is full")
 type Store struct {
 	blockSize  int
 	blockCount int
-	mapping    []byte
-	data       []byte // the whole huge pages of mapping
-	metadata   []byte // the mapping behind occupied and references
+	mapping    []byte // nil if data is shared
+	data       []byte // whole huge pages
+	// discardAdvice frees pages of data. It is noDiscardAdvice if they must stay.
+	discardAdvice int
+	metadata      []byte // the mapping behind occupied and references
 	// trimCandidates marks the pages in which a block has become vacant.
 	trimCandidates []bool
 	trimMutex      sync.Mutex
@@ -54,32 +56,52 @@ type Store struct {
 // New returns a Store of capacityBytes/blockSize blocks, or of MaxBlockCount if
 // that is less.
 func New(blockSize int, capacityBytes int64) (*Store, error) {
-	if blockSize <= 0 || capacityBytes < int64(blockSize) {
-		return nil, fmt.Errorf("block size %d must be from 1 to the capacity of %d bytes", blockSize, capacityBytes)
+	blockCount, err := countBlocks(blockSize, capacityBytes)
+	if err != nil {
+		return nil, err
 	}
-	blockCount := int(min(capacityBytes/int64(blockSize), MaxBlockCount))
 	mapping, err := mapMemory(blockCount*blockSize + 2*hugePageSize)
 	if err != nil {
 		return nil, err
 	}
-	wordCount := (blockCount + 63) / 64
-	metadata, err := mapMemory(wordCount*8 + blockCount*4)
+	s, err := createStore(blockSize, blockCount, alignToHugePage(mapping), privateDiscardAdvice)
 	if err != nil {
 		return nil, errors.Join(err, unix.Munmap(mapping))
 	}
-	requestHugePages(mapping)
-	s := &Store{
-		blockSize:  blockSize,
-		blockCount: blockCount,
-		mapping:    mapping,
-		data:       mapping[-uintptr(unsafe.Pointer(&mapping[0]))%hugePageSize:],
-		metadata:   metadata,
-		occupied:   unsafe.Slice((*uint64)(unsafe.Pointer(&metadata[0])), wordCount),
-		references: unsafe.Slice((*int32)(unsafe.Pointer(&metadata[wordCount*8])), blockCount),
+	s.mapping = mapping
+	return s, nil
+}
+
+func countBlocks(blockSize int, capacityBytes int64) (int, error) {
+	if blockSize <= 0 || capacityBytes < int64(blockSize) {
+		return 0, fmt.Errorf("block size %d must be from 1 to the capacity of %d bytes", blockSize, capacityBytes)
 	}
-	s.trimCandidates = make([]bool, len(s.data)/hugePageSize)
+	return int(min(capacityBytes/int64(blockSize), MaxBlockCount)), nil
+}
+
+func createStore(blockSize, blockCount int, data []byte, discardAdvice int) (*Store, error) {
+	wordCount := (blockCount + 63) / 64
+	metadata, err := mapMemory(wordCount*8 + blockCount*4)
+	if err != nil {
+		return nil, err
+	}
+	requestHugePages(data)
+	s := &Store{
+		blockSize:      blockSize,
+		blockCount:     blockCount,
+		data:           data,
+		discardAdvice:  discardAdvice,
+		metadata:       metadata,
+		trimCandidates: make([]bool, len(data)/hugePageSize),
+		occupied:       unsafe.Slice((*uint64)(unsafe.Pointer(&metadata[0])), wordCount),
+		references:     unsafe.Slice((*int32)(unsafe.Pointer(&metadata[wordCount*8])), blockCount),
+	}
 	s.discardDone.L = &s.mutex
 	return s, nil
+}
+
+func alignToHugePage(mapping []byte) []byte {
+	return mapping[-uintptr(unsafe.Pointer(&mapping[0]))%hugePageSize:]
 }
 
 func mapMemory(size int) ([]byte, error) {
@@ -92,6 +114,9 @@ func mapMemory(size int) ([]byte, error) {
 
 // GetBlockSize returns the number of bytes in a block.
 func (s *Store) GetBlockSize() int { return s.blockSize }
+
+// GetCapacity returns the number of blocks.
+func (s *Store) GetCapacity() int { return s.blockCount }
 
 // CountReferenced returns the number of blocks that have a reference.
 func (s *Store) CountReferenced() int {
@@ -181,7 +206,10 @@ func (s *Store) ReleaseBlocks(blocks []Block) {
 	}
 }
 
-// Close unmaps the memory. No block may be used afterwards.
+// Close unmaps the memory, except for that of NewShared. No block may be used afterwards.
 func (s *Store) Close() error {
+	if s.mapping == nil {
+		return unix.Munmap(s.metadata)
+	}
 	return errors.Join(unix.Munmap(s.mapping), unix.Munmap(s.metadata))
 }

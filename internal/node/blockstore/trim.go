@@ -20,6 +20,9 @@ const (
 // returns up to maxBytes of pages without other blocks to the operating system.
 // Its system calls delay no other method.
 func (s *Store) Trim(maxBytes int) error {
+	if s.discardAdvice == noDiscardAdvice {
+		return nil
+	}
 	s.trimMutex.Lock()
 	defer s.trimMutex.Unlock()
 	s.vacateIdleBlocks()
@@ -61,7 +64,7 @@ func (s *Store) TrimFragments(limitBytes int64, maxBytes int) error {
 	s.trimMutex.Lock()
 	defer s.trimMutex.Unlock()
 	touchedBytes := s.GetTouchedBytes()
-	if int64(touchedBytes) <= limitBytes {
+	if int64(touchedBytes) <= limitBytes || s.discardAdvice == noDiscardAdvice {
 		return nil
 	}
 	pageCount := (touchedBytes + hugePageSize - 1) / hugePageSize
@@ -139,7 +142,7 @@ func (s *Store) discardMemory(start, end int, memory []byte) error {
 	toggleBlocks()
 	s.discardCount++
 	s.mutex.Unlock()
-	err := unix.Madvise(memory, discardAdvice)
+	err := unix.Madvise(memory, s.discardAdvice)
 	s.mutex.Lock()
 	s.discardCount--
 	toggleBlocks()

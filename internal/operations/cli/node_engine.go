@@ -16,6 +16,7 @@ import (
 	"github.com/caldera-inference/tandem/engine/remote"
 	"github.com/caldera-inference/tandem/internal/llama/tuning"
 	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
+	"github.com/caldera-inference/tandem/nodecmd"
 )
 
 // llamaProgram is the engine process of --model. It receives that flag and every flag
@@ -28,15 +29,18 @@ type engineSettings struct {
 	command     string
 	fake        fake.Config
 	blockSize   flags.Size
+	stateSize   flags.Size
 	stagingSize flags.Size
 }
 
 func addEngineFlags(set *pflag.FlagSet) *engineSettings {
-	s := &engineSettings{set: set, blockSize: fake.DefaultBlockSize, stagingSize: remote.DefaultStagingSize}
+	s := &engineSettings{set: set, blockSize: fake.DefaultBlockSize, stateSize: fake.DefaultRecurrentSize, stagingSize: remote.DefaultStagingSize}
 	addLlamaFlags(set)
 	addEngineCommandFlag(set, &s.command)
 	set.Var(&s.stagingSize, "engine-staging-size", "shared memory through which blocks pass to and from an engine process")
 	set.Var(&s.blockSize, "block-size", "bytes in a block of the fake engine; a multiple of 16")
+	set.StringVar((*string)(&s.fake.Layout), "fake-layout", string(fake.LayoutFull), "cache of the fake engine: full, or hybrid to add a window and recurrent state")
+	set.Var(&s.stateSize, "fake-state-size", "bytes of recurrent state with --fake-layout hybrid; a multiple of 16")
 	set.Float64Var(&s.fake.PrefillRate, "prefill-rate", fake.DefaultPrefillRate, "known tokens a second that a node's fake engine turns into blocks")
 	set.IntVar(&s.fake.TokensPerStep, "tokens-per-step", 1, "tokens that the fake engine emits at once, as with a drafter, at the same mean rate")
 	set.BoolVar(&s.fake.InstantPrompts, "instant-prompts", false, "exempt prompts and turn inputs, but not rebuilds, from --prefill-rate")
@@ -72,9 +76,11 @@ func (s *engineSettings) startEngine(ctx context.Context) (engine.Engine, error)
 		return s.startLlama(ctx, formatLlamaArguments(s.set))
 	case s.command != "":
 		// exec makes the engine the node's own child, and env permits NAME=VALUE prefixes.
-		return remote.Start(ctx, remote.Config{Command: []string{"/bin/sh", "-c", "exec env " + s.command}, StagingSize: int64(s.stagingSize)})
+		return remote.Start(ctx, remote.Config{
+			Command: []string{"/bin/sh", "-c", "exec env " + s.command}, StagingSize: int64(s.stagingSize), BlockMemorySize: nodecmd.GetBlockMemorySize(s.set),
+		})
 	default:
-		s.fake.BlockSize = int(s.blockSize)
+		s.fake.BlockSize, s.fake.RecurrentSize = int(s.blockSize), int(s.stateSize)
 		return fake.New(s.fake)
 	}
 }

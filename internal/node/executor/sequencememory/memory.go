@@ -3,7 +3,6 @@
 package sequencememory
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/caldera-inference/tandem/engine/cachelayout"
@@ -27,13 +26,11 @@ type Memory struct {
 	layout *cachelayout.Layout
 	store  *blockstore.Store
 	length int
-	// handles lists the context's blocks. Of those, completeCount have all their objects,
-	// and the node knows publishedCount.
-	handles                       []blockstore.Handle
-	completeCount, publishedCount int
-	// nextIndexes has the lowest index that AddObject accepts, for each group.
-	nextIndexes []int
-	snapshots   snapshots
+	// handles lists the context's blocks, of which the last may lack objects. The node knows publishedCount.
+	handles        []blockstore.Handle
+	publishedCount int
+	cursor         cachelayout.Cursor
+	snapshots      snapshots
 }
 
 // New returns the Memory of a sequence. It takes its own references to the blocks of start.
@@ -41,27 +38,16 @@ func New(layout *cachelayout.Layout, store *blockstore.Store, start Start) *Memo
 	store.Retain(start.Blocks...)
 	m := &Memory{
 		layout: layout, store: store, length: start.Length, handles: start.Blocks, publishedCount: len(start.Blocks),
-		nextIndexes: make([]int, len(layout.ListGroups())),
+		cursor: layout.NewCursor(len(start.Blocks), start.RestorePosition),
 	}
-	m.completeBlocks(len(start.Blocks))
 	if layout.HasSnapshots() {
 		m.restoreSnapshot(start.RestorePosition, start.SnapshotBlocks)
 	}
 	return m
 }
 
-// completeBlocks records that the first blockCount blocks have all their objects.
-func (m *Memory) completeBlocks(blockCount int) {
-	m.completeCount = blockCount
-	for index, group := range m.layout.ListGroups() {
-		if group.Retention == cachelayout.RetainAll {
-			m.nextIndexes[index] = max(m.nextIndexes[index], m.layout.CountTokens(blockCount)/group.TokensPerObject)
-		}
-	}
-}
-
 // Len implements engine.Blocks.
-func (m *Memory) Len() int { return m.completeCount }
+func (m *Memory) Len() int { return m.cursor.CountBlocks() }
 
 // At implements engine.Blocks.
 func (m *Memory) At(index int) []byte { return m.store.GetBytes(m.handles[index]) }
@@ -71,9 +57,9 @@ func (m *Memory) CopyBlock(destination []byte, index int) { copy(destination, m.
 
 // Append implements engine.Blocks.
 func (m *Memory) Append() ([]byte, error) {
-	block, err := m.ensureBlock(m.completeCount)
+	block, err := m.ensureBlock(m.cursor.CountBlocks())
 	if err == nil {
-		m.completeBlocks(m.completeCount + 1)
+		m.cursor.AddBlock()
 	}
 	return block, err
 }
@@ -102,26 +88,17 @@ func (m *Memory) GetObject(object cachelayout.Object) [][]byte {
 
 // AddObject implements engine.Objects.
 func (m *Memory) AddObject(object cachelayout.Object) ([][]byte, error) {
-	nextIndex := m.nextIndexes[object.Group]
-	switch {
-	case object.Index < nextIndex:
-		return nil, nil
-	case m.layout.ListGroups()[object.Group].Retention != cachelayout.RetainAll:
+	if isNeeded, err := m.cursor.CheckObject(object); !isNeeded {
+		return nil, err
+	}
+	if m.layout.ListGroups()[object.Group].Retention != cachelayout.RetainAll {
 		return m.addSnapshotObject(object)
-	case object.Index > nextIndex:
-		return nil, fmt.Errorf("the engine exported object %d of the full group %d, expected object %d", object.Index, object.Group, nextIndex)
 	}
 	blockIndex, _ := m.layout.LocateObject(object)
 	if _, err := m.ensureBlock(blockIndex); err != nil {
 		return nil, err
 	}
-	m.nextIndexes[object.Group]++
-	m.completeCount = len(m.handles)
-	for index, group := range m.layout.ListGroups() {
-		if group.Retention == cachelayout.RetainAll {
-			m.completeCount = min(m.completeCount, m.layout.CountBlocks(m.nextIndexes[index]*group.TokensPerObject))
-		}
-	}
+	m.cursor.AddObject(object)
 	return m.GetObject(object), nil
 }
 
@@ -134,7 +111,7 @@ func (m *Memory) RecordToken() {
 // PublishBlocks returns the further blocks that are complete and whose tokens are in the context,
 // each with a new reference.
 func (m *Memory) PublishBlocks() []blockstore.Block {
-	end := min(m.completeCount, m.layout.CountBlocks(m.length))
+	end := min(m.cursor.CountBlocks(), m.layout.CountBlocks(m.length))
 	if end <= m.publishedCount {
 		return nil
 	}

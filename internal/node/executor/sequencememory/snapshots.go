@@ -64,8 +64,8 @@ func (m *Memory) replaceSnapshot(target *snapshot, next snapshot) {
 }
 
 func (m *Memory) restoreSnapshot(position int, handles []blockstore.Handle) {
-	restored := snapshot{position, make([][]*storedObject, len(m.nextIndexes))}
-	m.snapshots.candidates = make([][]*storedObject, len(m.nextIndexes))
+	restored := snapshot{position, make([][]*storedObject, len(m.layout.ListGroups()))}
+	m.snapshots.candidates = make([][]*storedObject, len(m.layout.ListGroups()))
 	m.store.Retain(handles...)
 	for object := range m.layout.ListSnapshot(position) {
 		blockCount := m.layout.CountObjectBlocks(object.Group)
@@ -73,7 +73,6 @@ func (m *Memory) restoreSnapshot(position int, handles []blockstore.Handle) {
 		handles = handles[blockCount:]
 		restored.groups[object.Group] = append(restored.groups[object.Group], stored)
 		m.snapshots.candidates[object.Group] = append(m.snapshots.candidates[object.Group], stored)
-		m.nextIndexes[object.Group] = object.Index + 1
 	}
 	m.replaceSnapshot(&m.snapshots.latest, restored)
 	m.SelectLatest()
@@ -101,9 +100,6 @@ func (m *Memory) listSegments(groupIndex int, object *storedObject) [][]byte {
 }
 
 func (m *Memory) addSnapshotObject(object cachelayout.Object) ([][]byte, error) {
-	if !m.layout.IsNeededFrom(object, m.snapshots.latest.position+1) {
-		return nil, nil
-	}
 	stored := &storedObject{index: object.Index}
 	for range m.layout.CountObjectBlocks(object.Group) {
 		handle, err := m.store.Allocate()
@@ -113,7 +109,7 @@ func (m *Memory) addSnapshotObject(object cachelayout.Object) ([][]byte, error) 
 		}
 		stored.handles = append(stored.handles, handle)
 	}
-	m.nextIndexes[object.Group] = object.Index + 1
+	m.cursor.AddObject(object)
 	m.snapshots.candidates[object.Group] = append(m.snapshots.candidates[object.Group], stored)
 	segments := m.listSegments(object.Group, stored)
 	// The rest of the last block is copied to other nodes too, and may hold another tenant's data.
