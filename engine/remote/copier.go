@@ -55,14 +55,27 @@ func (c *copier) readBlocks(blocks engine.Blocks, m *message) {
 }
 
 func (c *copier) appendBlocks(sequence *openSequence, m *message) {
-	blocks := make([][]byte, 0, m.BlockCount)
+	var blocks, slots [][]byte
 	for len(blocks) < m.BlockCount && sequence.appendError == nil {
 		block, err := sequence.blocks.Append()
 		if err != nil {
 			sequence.failAppend(c.connection, m.ID, fmt.Errorf("append block %d: %w", sequence.blocks.Len(), err))
 			break
 		}
-		blocks = append(blocks, block)
+		blocks, slots = append(blocks, block), append(slots, c.getSlot(m, len(blocks)))
 	}
-	blockstore.RunInParallel(len(blocks), c.blockSize, func(index int) { copy(blocks[index], c.getSlot(m, index)) })
+	fillSegments(sequence.blocks, blocks, slots)
+}
+
+// fillSegments copies sources to destinations, which belong to memory. A node's memory does that itself, along with the checksums.
+func fillSegments(memory any, destinations, sources [][]byte) {
+	if filler, isFiller := memory.(interface {
+		FillSegments(destinations, sources [][]byte)
+	}); isFiller {
+		filler.FillSegments(destinations, sources)
+		return
+	}
+	for index, destination := range destinations {
+		copy(destination, sources[index])
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"math"
 
 	"github.com/caldera-inference/tandem/engine/cachelayout"
-	"github.com/caldera-inference/tandem/internal/node/blockstore"
 )
 
 const offsetSize = 8
@@ -73,7 +72,7 @@ func (x *objectExchange) handleWrite(sequence *openSequence, m *message) error {
 			destinations, sources, source = append(destinations, segment), append(sources, source), source[len(segment):]
 		}
 	}
-	blockstore.RunInParallel(len(destinations), min(objectSize, x.layout.GetBlockSize()), func(index int) { copy(destinations[index], sources[index]) })
+	fillSegments(sequence.objects, destinations, sources)
 	x.connection.sendMessages(&message{Type: typeWriteDone, ID: m.ID, Group: m.Group, ObjectIndex: m.ObjectIndex, ObjectCount: m.ObjectCount, Offset: m.Offset})
 	return nil
 }

@@ -204,6 +204,7 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{gauge, "tandem_node_disk_limit_bytes", float64(config.DiskBytes), "Configured size of the disk cache."},
 		{gauge, "tandem_node_block_size_bytes", float64(config.Engine.BlockSize), "Size of a block."},
 		{gauge, "tandem_node_token_rate", cmp.Or(stats.MeasuredTokenRate, config.TokenRate), "Tokens a second of one stream: as measured, or --token-rate for the fake engine."},
+		{gauge, "tandem_node_snapshot_size_bytes", float64(config.Engine.NewLayout().GetSnapshotBytes()), "Size of one copy of a stream's windows and recurrent state."},
 		{gauge, "tandem_node_tokens_per_step", float64(max(config.Engine.TokensPerStep, 1)), "Most tokens that one step of the engine generates for a stream."},
 		{gauge, "tandem_node_link_capacity_bytes_per_second", config.LinkGbps * 1e9 / 8, "Configured link capacity."},
 		{gauge, "tandem_node_link_budget_bytes_per_second", config.GetLinkBudget(), "Replication budget of each direction."},

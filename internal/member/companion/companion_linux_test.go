@@ -22,6 +22,7 @@ import (
 
 var (
 	memorySize   = flag.Int("memory", 64<<20, "bytes of memory that the killed process has")
+	isShared     = flag.Bool("shared", false, "keep that memory in a memfd, as the block memory of an engine with groups")
 	isMember     = flag.Bool("member", false, "run as the process to kill")
 	hasCompanion = flag.Bool("companion", true, "with -member, start a companion")
 )
@@ -46,13 +47,23 @@ func runMember() error {
 	if *hasCompanion {
 		defer Start(slog.Default())()
 	}
-	_, err = unix.Mmap(-1, 0, *memorySize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_POPULATE)
-	if err != nil {
+	if err := allocateMemory(); err != nil {
 		return err
 	}
 	fmt.Println(listener.Addr())
 	_, err = io.Copy(io.Discard, os.Stdin)
 	return err
+}
+
+func allocateMemory() (err error) {
+	descriptor, flags := -1, unix.MAP_PRIVATE|unix.MAP_ANON
+	if *isShared {
+		// The descriptor stays open, as a node's does.
+		descriptor, err = unix.MemfdCreate("blocks", unix.MFD_CLOEXEC)
+		flags, err = unix.MAP_SHARED, errors.Join(err, unix.Ftruncate(descriptor, int64(*memorySize)))
+	}
+	_, mapError := unix.Mmap(descriptor, 0, *memorySize, unix.PROT_READ|unix.PROT_WRITE, flags|unix.MAP_POPULATE)
+	return errors.Join(err, mapError)
 }
 
 type testMember struct {
@@ -79,7 +90,7 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 
 func startMember(t testing.TB, hasCompanion bool) *testMember {
 	t.Helper()
-	command := exec.Command(os.Args[0], "-member", fmt.Sprint("-memory=", *memorySize), fmt.Sprint("-companion=", hasCompanion))
+	command := exec.Command(os.Args[0], "-member", fmt.Sprint("-memory=", *memorySize), fmt.Sprint("-shared=", *isShared), fmt.Sprint("-companion=", hasCompanion))
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
@@ -147,8 +158,10 @@ func TestSocketsCloseBeforeMemoryIsFreed(t *testing.T) {
 	// As the companion's next parent, this process prevents the SIGCONT that the
 	// kernel sends to an orphaned process group.
 	requireNoError(t, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
-	for name, sign := range map[string]int{"process": 1, "process group": -1} {
+	for name, sign := range map[string]int{"process": 1, "process group": -1, "memfd": 1} {
 		t.Run(name, func(t *testing.T) {
+			*isShared = name == "memfd"
+			defer func() { *isShared = false }()
 			member := startMember(t, true)
 			companion := member.waitForCompanion(t)
 			stopProcess(t, companion)

@@ -13,9 +13,13 @@ const minParallelSize = 1 << 20
 // many items of itemSize bytes justify.
 func RunInParallel(count, itemSize int, process func(index int)) {
 	workerCount := min(count, count*itemSize/minParallelSize)
-	if workerCount > 1 {
-		workerCount = min(workerCount, runtime.GOMAXPROCS(0)/2) // Half remain for tokens and heartbeats.
+	if workerCount < 2 {
+		for index := range count {
+			process(index)
+		}
+		return
 	}
+	workerCount = min(workerCount, runtime.GOMAXPROCS(0)/2) // Half remain for tokens and heartbeats.
 	batchSize := max(minParallelSize/itemSize, 1)
 	var nextIndex atomic.Int64
 	runWorker := func() {
@@ -35,13 +39,4 @@ func RunInParallel(count, itemSize int, process func(index int)) {
 	}
 	runWorker()
 	workers.Wait()
-}
-
-// ComputeChecksums returns the Block of each of handles.
-func (s *Store) ComputeChecksums(handles []Handle) []Block {
-	blocks := make([]Block, len(handles))
-	RunInParallel(len(handles), s.blockSize, func(index int) {
-		blocks[index] = Block{Handle: handles[index], Checksum: ComputeChecksum(s.GetBytes(handles[index]))}
-	})
-	return blocks
 }

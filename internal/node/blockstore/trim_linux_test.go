@@ -68,3 +68,33 @@ func TestTrimFragmentsReleasesScatteredBlocksAboveTheLimit(t *testing.T) {
 	}
 	releaseBlocks(t, store, kept)
 }
+
+func TestTrimOfSharedMemorySparesPinnedPages(t *testing.T) {
+	const size = 4 * hugePageSize
+	for isPinned, expected := range map[bool]int{false: 0, true: size} {
+		descriptor, err := unix.MemfdCreate("blocks", 0)
+		file := os.NewFile(uintptr(descriptor), "blocks")
+		err = errors.Join(err, file.Truncate(size))
+		memory, mapError := MapFile(file, isPinned)
+		store, storeError := NewShared(64<<10, memory, isPinned)
+		if err := errors.Join(err, mapError, storeError, file.Close()); err != nil {
+			t.Fatal(err)
+		}
+		if resident := countResidentBytes(t, store); resident != expected {
+			t.Errorf("%d bytes are resident before their use with isPinned %t, expected %d", resident, isPinned, expected)
+		}
+		handles := allocateBlocks(t, store, store.GetCapacity())
+		releaseBlocks(t, store, handles[1:])
+		trimStore(t, store)
+		trimStore(t, store)
+		if err := store.TrimFragments(0, math.MaxInt); err != nil {
+			t.Fatal(err)
+		}
+		releaseBlocks(t, store, handles[:1])
+		trimStore(t, store)
+		trimStore(t, store)
+		if resident := countResidentBytes(t, store); resident != expected {
+			t.Errorf("Trim left %d resident bytes with isPinned %t, expected %d", resident, isPinned, expected)
+		}
+	}
+}

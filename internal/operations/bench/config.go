@@ -32,8 +32,9 @@ type Config struct {
 	APIKeys    []string // one for each tenant
 	GatewayTLS *tls.Config
 	AdminTLS   *tls.Config
-	// BlockSize, TokenRate and TokensPerStep apply only if no node's metrics state them.
+	// BlockSize, Layout, TokenRate and TokensPerStep apply only if no node's metrics state them.
 	BlockSize     int
+	Layout        fake.Layout
 	TokenRate     float64
 	TokensPerStep int
 	// PrefillRate is the nodes' rate for inputs in tokens a second, or 0 if it has no limit.

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/caldera-inference/tandem/client"
+	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/operations/bench/poller"
 	"github.com/caldera-inference/tandem/internal/operations/bench/report"
 )
@@ -128,6 +129,10 @@ func (c *Config) adaptToMembers(monitor *monitor) error {
 		c.BlockSize = int(nodes[0].latest.values[metricBlockSize])
 		c.TokenRate = nodes[0].latest.values[metricTokenRate]
 		c.TokensPerStep = int(nodes[0].latest.values[metricTokensPerStep])
+		c.Layout = fake.LayoutFull
+		if nodes[0].latest.values[metricSnapshotSize] > 0 {
+			c.Layout = fake.LayoutHybrid
+		}
 	}
 	if len(c.APIKeys) == 0 {
 		c.APIKeys = []string{""}

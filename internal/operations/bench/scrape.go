@@ -47,6 +47,7 @@ const (
 	metricBlockSize          = "tandem_node_block_size_bytes"
 	metricTokenRate          = "tandem_node_token_rate"
 	metricTokensPerStep      = "tandem_node_tokens_per_step"
+	metricSnapshotSize       = "tandem_node_snapshot_size_bytes"
 	metricProtectionDelay    = "tandem_node_protection_delay_seconds"
 	metricLinkCapacity       = "tandem_node_link_capacity_bytes_per_second"
 )

@@ -51,6 +51,7 @@ func generateSessionID() string { return "bench-" + cryptorand.Text() }
 
 func (s *session) resetVerifier() {
 	s.verifier = fake.NewVerifier(s.model, s.plan.Seed, s.config.BlockSize)
+	s.verifier.SetLayout(s.config.Layout)
 }
 
 // drawGateway keeps the worker's own gateway if the load is even.

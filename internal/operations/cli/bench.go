@@ -164,7 +164,7 @@ func (t *benchTarget) validate() error {
 	}
 	t.clusterFlags.VisitAll(func(flag *pflag.Flag) {
 		isUsed := slices.Contains([]string{"max-context-tokens", "prefill-rate", "instant-prompts"}, flag.Name) ||
-			t.directory == "" && (!hasURLs || slices.Contains([]string{"gateways", "block-size", "token-rate", "tokens-per-step"}, flag.Name))
+			t.directory == "" && (!hasURLs || slices.Contains([]string{"gateways", "block-size", "fake-layout", "token-rate", "tokens-per-step"}, flag.Name))
 		if flag.Changed && !isUsed {
 			problems = append(problems, fmt.Errorf("--%s configures a new cluster, but the target is a running one", flag.Name))
 		}

@@ -93,6 +93,7 @@ func completeLoadConfig(c *bench.Config, set *pflag.FlagSet, target *benchTarget
 	}
 	applyPreset(c, set, target)
 	c.BlockSize = int(*set.Lookup("block-size").Value.(*flags.Size))
+	c.Layout = fake.Layout(set.Lookup("fake-layout").Value.String())
 	var rateError, stepError, contextError, prefillError error
 	c.TokenRate, rateError = set.GetFloat64("token-rate")
 	c.TokensPerStep, stepError = set.GetInt("tokens-per-step")

@@ -30,7 +30,9 @@ type Memory struct {
 	handles        []blockstore.Handle
 	publishedCount int
 	cursor         cachelayout.Cursor
-	snapshots      snapshots
+	// checksums has those that FillSegments has computed, by the address of their unpublished blocks.
+	checksums map[*byte]uint64
+	snapshots snapshots
 }
 
 // New returns the Memory of a sequence. It takes its own references to the blocks of start.
@@ -67,7 +69,7 @@ func (m *Memory) Append() ([]byte, error) {
 // ensureBlock returns the block at index, which is at most len(m.handles).
 func (m *Memory) ensureBlock(index int) ([]byte, error) {
 	if index == len(m.handles) {
-		handle, err := m.store.Allocate()
+		handle, err := m.allocateBlock()
 		if err != nil {
 			return nil, err
 		}
@@ -118,7 +120,7 @@ func (m *Memory) PublishBlocks() []blockstore.Block {
 	handles := m.handles[m.publishedCount:end]
 	m.publishedCount = end
 	m.store.Retain(handles...)
-	return m.store.ComputeChecksums(handles)
+	return m.sealBlocks(handles)
 }
 
 // ReleaseBlocks drops all references. The Memory must not be used afterwards.

@@ -71,9 +71,7 @@ func (f *fixture) addObjects(group, from, to int) {
 		object := cachelayout.Object{Group: group, Index: index}
 		segments, err := f.AddObject(object)
 		requireNoError(f.t, err)
-		for _, segment := range segments {
-			copy(segment, makeContent(object))
-		}
+		f.FillSegments(segments, slices.Repeat([][]byte{makeContent(object)}, len(segments)))
 	}
 }
 

@@ -102,7 +102,7 @@ func (m *Memory) listSegments(groupIndex int, object *storedObject) [][]byte {
 func (m *Memory) addSnapshotObject(object cachelayout.Object) ([][]byte, error) {
 	stored := &storedObject{index: object.Index}
 	for range m.layout.CountObjectBlocks(object.Group) {
-		handle, err := m.store.Allocate()
+		handle, err := m.allocateBlock()
 		if err != nil {
 			m.store.Release(stored.handles...)
 			return nil, err
@@ -128,7 +128,7 @@ func (m *Memory) PublishSnapshot() (position int, blocks []blockstore.Block) {
 	}
 	m.replaceSnapshot(&m.snapshots.latest, next)
 	objects := slices.Concat(next.groups...)
-	m.computeChecksums(objects)
+	m.sealObjects(objects)
 	for _, object := range objects {
 		m.store.Retain(object.handles...)
 		blocks = append(blocks, object.blocks...)
@@ -180,13 +180,13 @@ func (m *Memory) collectSnapshot(position int) snapshot {
 	return collected
 }
 
-func (m *Memory) computeChecksums(objects []*storedObject) {
+func (m *Memory) sealObjects(objects []*storedObject) {
 	objects = slices.DeleteFunc(slices.Clone(objects), func(object *storedObject) bool { return object.blocks != nil })
 	var handles []blockstore.Handle
 	for _, object := range objects {
 		handles = append(handles, object.handles...)
 	}
-	blocks := m.store.ComputeChecksums(handles)
+	blocks := m.sealBlocks(handles)
 	for _, object := range objects {
 		object.blocks, blocks = blocks[:len(object.handles)], blocks[len(object.handles):]
 	}
