@@ -1,8 +1,6 @@
 package transport
 
 import (
-	"bufio"
-	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"io"
@@ -28,8 +26,20 @@ const maxDirectBytes = 2 * maxBatchBytes
 
 // outgoingBlock holds one reference to its block, unless handle is zero.
 type outgoingBlock struct {
-	header wire.BlockHeader
-	handle blockstore.Handle
+	header  wire.BlockHeader
+	handle  blockstore.Handle
+	isClose bool
+}
+
+func (b *outgoingBlock) getRecordType() byte {
+	switch {
+	case b.isClose:
+		return recordClose
+	case b.handle == 0:
+		return recordHeaderOnly
+	default:
+		return recordBlock
+	}
 }
 
 func releaseBlocks(store *blockstore.Store, blocks ...outgoingBlock) {
@@ -57,11 +67,14 @@ func appendBlockPrefix(buffer []byte, header *wire.BlockHeader, recordType byte)
 // blockWriter is the output of a block connection. Its goroutine exists only
 // during a bulk transfer or while the socket is full.
 type blockWriter struct {
-	store     *blockstore.Store
-	stream    io.Writer // socket, or TLS over coalescer
-	socket    *socket.BufferedConn
-	coalescer *coalescingConn // nil without TLS
+	store  *blockstore.Store
+	socket *socket.BufferedConn
+	// tlsStream is over socket, for a peer that cannot seal blocks. It and seals are nil without TLS.
+	tlsStream io.Writer
+	seals     *sealSequence
 	goroutine sync.WaitGroup
+	// encryptions belongs to the goroutine.
+	encryptions pipeline
 
 	mutex           sync.Mutex
 	queue           []outgoingBlock
@@ -92,7 +105,7 @@ func (w *blockWriter) flushQueue() {
 		w.startGoroutine()
 	default:
 		for batch := range slices.Chunk(w.queue, getBatchLimit(w.store)) {
-			w.sendBatch(batch)
+			w.sendBatch(batch, w.socket.WriteVectors)
 		}
 		w.queue = w.queue[:0]
 	}
@@ -117,33 +130,47 @@ func (w *blockWriter) startGoroutine() {
 
 func (w *blockWriter) drainQueue() {
 	w.socket.WaitUntilDrained()
-	for {
+	for isIdle := true; ; {
 		w.mutex.Lock()
 		queue, finished, sendCloseRecord := w.queue, w.finished, w.sendCloseRecord
-		w.queue, w.running = nil, len(queue) > 0
+		isIdle = isIdle && len(queue) == 0
+		w.queue, w.running = nil, !isIdle
 		w.mutex.Unlock()
-		if len(queue) == 0 {
-			if sendCloseRecord {
-				_, _ = w.stream.Write(appendBlockPrefix(nil, &wire.BlockHeader{}, recordClose))
-				w.socket.WaitUntilDrained()
-			} else if finished {
+		switch {
+		case isIdle && sendCloseRecord:
+			w.sendBatch([]outgoingBlock{{isClose: true}}, w.writeBlocking)
+			w.socket.WaitUntilDrained()
+			return
+		case isIdle:
+			if finished {
 				w.socket.Abort()
 			}
 			return
+		case len(queue) == 0:
+			w.encryptions.waitUntilEmpty()
+			isIdle = true
 		}
 		for batch := range slices.Chunk(queue, getBatchLimit(w.store)) {
-			w.sendBatch(batch)
-			w.socket.WaitUntilDrained()
+			w.sendBulkBatch(batch)
 		}
 	}
 }
 
-// sendBatch writes batch without blocking, and releases it.
-func (w *blockWriter) sendBatch(batch []outgoingBlock) {
-	if w.writeBatch(batch) != nil {
-		w.socket.Abort() // The reader fails and redials.
+// writeBlocking waits for the kernel instead of buffering what it does not accept, which would be a further copy.
+func (w *blockWriter) writeBlocking(vectors ...[]byte) error {
+	_, err := (*net.Buffers)(&vectors).WriteTo(w.socket.Conn)
+	return err
+}
+
+func (w *blockWriter) sendBulkBatch(batch []outgoingBlock) {
+	if w.seals == nil {
+		w.sendBatch(batch, w.writeBlocking)
+		w.socket.WaitUntilDrained()
+		return
 	}
-	releaseBlocks(w.store, batch...)
+	seals := w.takeSeals(nil, batch)
+	var buffer *sealBuffer
+	w.encryptions.startJob(func() { buffer = w.sealBatch(batch, seals) }, func() { w.writeSealed(buffer, w.writeBlocking) })
 }
 
 // writeScratch is the memory for one batch. It is pooled, because few of a
@@ -151,62 +178,73 @@ func (w *blockWriter) sendBatch(batch []outgoingBlock) {
 type writeScratch struct {
 	prefixes [maxBatchCount][BlockOverhead]byte
 	vectors  [2 * maxBatchCount][]byte
-	buffers  net.Buffers
+	seals    [2 * maxBatchCount]seal
 }
 
 var writeScratches = sync.Pool{New: func() any { return new(writeScratch) }}
 
-func (w *blockWriter) writeBatch(batch []outgoingBlock) error {
-	scratch := writeScratches.Get().(*writeScratch)
-	defer writeScratches.Put(scratch)
-	scratch.buffers = scratch.vectors[:0]
+// listVectors returns each prefix and each block of batch.
+func (w *blockWriter) listVectors(scratch *writeScratch, batch []outgoingBlock) [][]byte {
+	vectors := scratch.vectors[:0]
 	for index, block := range batch {
-		prefix := scratch.prefixes[index][:0]
-		if block.handle == 0 {
-			scratch.buffers = append(scratch.buffers, appendBlockPrefix(prefix, &block.header, recordHeaderOnly))
-		} else {
-			scratch.buffers = append(scratch.buffers, appendBlockPrefix(prefix, &block.header, recordBlock), w.store.GetBytes(block.handle))
+		vectors = append(vectors, appendBlockPrefix(scratch.prefixes[index][:0], &block.header, block.getRecordType()))
+		if block.handle != 0 {
+			vectors = append(vectors, w.store.GetBytes(block.handle))
 		}
 	}
-	if w.coalescer == nil {
-		return w.socket.WriteVectors(scratch.buffers...)
+	return vectors
+}
+
+// sendBatch passes batch to write, or to tlsStream, and releases it.
+func (w *blockWriter) sendBatch(batch []outgoingBlock, write func(...[]byte) error) {
+	scratch := writeScratches.Get().(*writeScratch)
+	defer writeScratches.Put(scratch)
+	if w.seals != nil {
+		w.writeSealed(w.sealBatch(batch, w.takeSeals(scratch.seals[:0], batch)), write)
+		return
 	}
-	w.coalescer.startBatch()
-	_, err := scratch.buffers.WriteTo(w.stream)
-	return cmp.Or(err, w.coalescer.flushBatch())
-}
-
-// coalescingConn joins the TLS records of one batch into one system call; a
-// tls.Conn makes one for every 16 KiB.
-type coalescingConn struct {
-	net.Conn
-	mutex sync.Mutex    // needed because tls.Conn.Read can write too
-	batch *bufio.Writer // nil between batches
-}
-
-var batchWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, maxBatchBytes+maxBatchBytes/8) }}
-
-func (c *coalescingConn) Write(data []byte) (int, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.batch == nil {
-		return c.Conn.Write(data)
+	if w.tlsStream != nil {
+		write = w.writeTLS
 	}
-	return c.batch.Write(data)
+	w.abortOnError(write(w.listVectors(scratch, batch)...))
+	releaseBlocks(w.store, batch...)
 }
 
-func (c *coalescingConn) startBatch() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.batch = batchWriters.Get().(*bufio.Writer)
-	c.batch.Reset(c.Conn)
-}
-
-func (c *coalescingConn) flushBatch() error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	err := c.batch.Flush()
-	batchWriters.Put(c.batch)
-	c.batch = nil
+func (w *blockWriter) writeTLS(vectors ...[]byte) error {
+	_, err := (*net.Buffers)(&vectors).WriteTo(w.tlsStream)
 	return err
+}
+
+func (w *blockWriter) abortOnError(err error) {
+	if err != nil {
+		w.socket.Abort() // The reader fails and redials.
+	}
+}
+
+// takeSeals appends one for each vector of batch to seals.
+func (w *blockWriter) takeSeals(seals []seal, batch []outgoingBlock) []seal {
+	for _, block := range batch {
+		seals = append(seals, w.seals.takeSeal())
+		if block.handle != 0 {
+			seals = append(seals, w.seals.takeSeal())
+		}
+	}
+	return seals
+}
+
+// sealBatch encrypts batch and releases it. It is safe for concurrent use.
+func (w *blockWriter) sealBatch(batch []outgoingBlock, seals []seal) *sealBuffer {
+	scratch, buffer := writeScratches.Get().(*writeScratch), sealBuffers.Get().(*sealBuffer)
+	defer writeScratches.Put(scratch)
+	buffer.data = slices.Grow(buffer.data[:0], len(batch)*(BlockOverhead+w.store.GetBlockSize()+2*tagSize))
+	for index, vector := range w.listVectors(scratch, batch) {
+		buffer.appendSealed(seals[index], vector)
+	}
+	releaseBlocks(w.store, batch...)
+	return buffer
+}
+
+func (w *blockWriter) writeSealed(buffer *sealBuffer, write func(...[]byte) error) {
+	w.abortOnError(write(buffer.data))
+	sealBuffers.Put(buffer)
 }

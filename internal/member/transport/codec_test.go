@@ -23,7 +23,7 @@ func TestEveryCorruptBitIsDetected(t *testing.T) {
 			return readFrames(stream, func([][]byte) { t.Error("delivered a corrupt frame") })
 		}},
 		"block header": {appendBlockPrefix(nil, &wire.BlockHeader{UID: 1}, recordHeaderOnly), func(stream io.Reader) error {
-			return readBlocks(stream, store, func([]ReceivedBlock) { t.Error("delivered a corrupt header") })
+			return readBlocks(stream, nil, store, func([]ReceivedBlock) { t.Error("delivered a corrupt header") })
 		}},
 	} {
 		for bit := range 8 * len(test.record) {
@@ -80,7 +80,7 @@ func TestFullStoreDeliversHeadersOnly(t *testing.T) {
 	store := newStore(t, 16, 1)
 	var received []ReceivedBlock
 	stream := bytes.NewReader(bytes.Join([][]byte{encodeBlock(0), encodeBlock(1), encodeBlock(2)}, nil))
-	err := readBlocks(stream, store, func(blocks []ReceivedBlock) { received = append(received, blocks...) })
+	err := readBlocks(stream, nil, store, func(blocks []ReceivedBlock) { received = append(received, blocks...) })
 	if !errors.Is(err, io.EOF) || len(received) != 3 || received[2] != (ReceivedBlock{Header: wire.BlockHeader{Ticket: 2}}) {
 		t.Fatalf("received %+v and error %v, expected one block and two headers", received, err)
 	}
@@ -119,7 +119,7 @@ func FuzzReadBlocks(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		store := newStore(t, 16, len(data)+1)
 		var encoded []byte
-		_ = readBlocks(bytes.NewReader(data), store, func(blocks []ReceivedBlock) {
+		_ = readBlocks(bytes.NewReader(data), nil, store, func(blocks []ReceivedBlock) {
 			for _, received := range blocks {
 				if handle := received.Block.Handle; handle == 0 {
 					encoded = appendBlockPrefix(encoded, &received.Header, recordHeaderOnly)

@@ -35,6 +35,9 @@ type connection struct {
 	stream      net.Conn     // the top of the stack over tcp
 	frames      *frameWriter // on a control connection
 	blocks      *blockWriter // on a block connection
+	// isSealed reports that both sides of a block connection replace TLS's records. inputSeals is nil otherwise.
+	isSealed   bool
+	inputSeals *sealSequence
 	// closeTimer is set once the output has ended. Transport.mutex guards it.
 	closeTimer *time.Timer
 	// sampledStats is the reading of the last SamplePath. Transport.mutex guards it.
@@ -99,7 +102,7 @@ func (t *Transport) serveConnection(p *peer, c *connection) {
 	if c.kind == controlChannel {
 		err = readFrames(c.stream, func(frames [][]byte) { t.config.Handler.HandleFrames(p.id, frames) })
 	} else {
-		err = readBlocks(c.stream, t.config.Store, func(blocks []ReceivedBlock) { t.config.HandleBlocks(p.id, blocks) })
+		err = readBlocks(c.stream, c.inputSeals, t.config.Store, func(blocks []ReceivedBlock) { t.config.HandleBlocks(p.id, blocks) })
 	}
 
 	t.mutex.Lock()

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/fips140"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -44,6 +45,8 @@ type hello struct {
 	From wire.Member   `cbor:"1,keyasint"`
 	To   wire.MemberID `cbor:"2,keyasint"`
 	Kind channelKind   `cbor:"3,keyasint"`
+	// SealsBlocks offers sealed messages on a block connection with TLS, or accepts them.
+	SealsBlocks bool `cbor:"520,keyasint,omitempty"`
 }
 
 func writeHello(writer io.Writer, message hello) error {
@@ -86,8 +89,7 @@ func readHello(reader io.Reader) (hello, error) {
 	return message, nil
 }
 
-// replaceableConn lets the layer under TLS be chosen after the handshake, which
-// tells the acceptor the connection's kind.
+// replaceableConn lets the layer under TLS be replaced after the handshake.
 type replaceableConn struct{ net.Conn }
 
 // establishConnection runs the handshake on conn, which it closes on failure.
@@ -106,6 +108,13 @@ func (t *Transport) establishConnection(conn net.Conn, dialed *wire.Member, kind
 		c.stream = wrapTLS(base, tlsConfig)
 	}
 	err := errors.Join(conn.SetDeadline(time.Now().Add(handshakeTimeout)), exchangeHellos(c))
+	var outputSeals *sealSequence
+	if err == nil && c.isSealed {
+		var inputError error
+		c.inputSeals, inputError = newSealSequence(c.stream.(*tls.Conn), dialed == nil, t.config.Store.GetBlockSize())
+		outputSeals, err = newSealSequence(c.stream.(*tls.Conn), dialed != nil, t.config.Store.GetBlockSize())
+		err = errors.Join(err, inputError)
+	}
 	if err == nil {
 		err = errors.Join(
 			conn.SetDeadline(time.Time{}),
@@ -127,12 +136,27 @@ func (t *Transport) establishConnection(conn net.Conn, dialed *wire.Member, kind
 		c.frames = &frameWriter{stream: c.stream, socket: buffered}
 		return c, nil
 	}
-	c.blocks = &blockWriter{store: t.config.Store, stream: c.stream, socket: buffered}
-	if tlsConfig != nil {
-		c.blocks.coalescer = &coalescingConn{Conn: buffered}
-		base.Conn = c.blocks.coalescer
+	c.blocks = &blockWriter{store: t.config.Store, socket: buffered, seals: outputSeals}
+	if c.isSealed {
+		c.stream = buffered
+	} else if tlsConfig != nil {
+		c.blocks.tlsStream = c.stream
 	}
 	return c, nil
+}
+
+// canSeal reports whether this member would seal the messages of c, whose kind is kind.
+func (c *connection) canSeal(kind channelKind) bool {
+	return kind == blockChannel && c.stream != c.tcp && !fips140.Enabled()
+}
+
+// getConfirmationStream returns the stream of the handshake's final byte. On a sealed connection
+// it bypasses TLS, which could otherwise read ahead into the first message.
+func (c *connection) getConfirmationStream() net.Conn {
+	if c.isSealed {
+		return c.tcp
+	}
+	return c.stream
 }
 
 // sendHello is the dialer's half of the handshake. Its final byte confirms that
@@ -140,7 +164,7 @@ func (t *Transport) establishConnection(conn net.Conn, dialed *wire.Member, kind
 // abandoned connections in its listen queue, which must not replace a live one.
 func (t *Transport) sendHello(c *connection) error {
 	c.dialer = t.config.Self.ID
-	if err := writeHello(c.stream, hello{From: t.config.Self, To: c.remote.ID, Kind: c.kind}); err != nil {
+	if err := writeHello(c.stream, hello{From: t.config.Self, To: c.remote.ID, Kind: c.kind, SealsBlocks: c.canSeal(c.kind)}); err != nil {
 		return err
 	}
 	reply, err := readHello(c.stream)
@@ -150,7 +174,8 @@ func (t *Transport) sendHello(c *connection) error {
 	if reply.From.ID != c.remote.ID {
 		return errWrongIncarnation
 	}
-	_, err = c.stream.Write([]byte{0})
+	c.isSealed = reply.SealsBlocks && c.canSeal(c.kind)
+	_, err = c.getConfirmationStream().Write([]byte{0})
 	return err
 }
 
@@ -158,7 +183,8 @@ func (t *Transport) sendHello(c *connection) error {
 // hello too, so that the dialer learns this member's version and incarnation.
 func (t *Transport) answerHello(c *connection) error {
 	request, readErr := readHello(c.stream)
-	writeErr := writeHello(c.stream, hello{From: wire.Member{ID: t.config.Self.ID}})
+	c.isSealed = request.SealsBlocks && c.canSeal(request.Kind)
+	writeErr := writeHello(c.stream, hello{From: wire.Member{ID: t.config.Self.ID}, SealsBlocks: c.isSealed})
 	switch {
 	case readErr != nil:
 		return readErr
@@ -171,6 +197,6 @@ func (t *Transport) answerHello(c *connection) error {
 			request.From.Name, request.From.Fingerprint, t.config.Self.Fingerprint)
 	}
 	c.kind, c.remote, c.dialer = request.Kind, &request.From, request.From.ID
-	_, err := io.ReadFull(c.stream, make([]byte, 1))
+	_, err := io.ReadFull(c.getConfirmationStream(), make([]byte, 1))
 	return err
 }

@@ -170,7 +170,7 @@ func (t *Transport) SendBlock(to wire.MemberID, header wire.BlockHeader, block b
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	switch channel, outgoing := t.openChannel(to, blockChannel), (outgoingBlock{header, block}); {
+	switch channel, outgoing := t.openChannel(to, blockChannel), (outgoingBlock{header: header, handle: block}); {
 	case channel.current != nil:
 		channel.current.blocks.enqueueBlocks(outgoing)
 		if !slices.Contains(t.unflushed, channel.current.blocks) {
