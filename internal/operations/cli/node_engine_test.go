@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -24,7 +25,9 @@ import (
 
 const (
 	// engineVariable makes the test binary act as an engine process. Its value is a stepDuration.
-	engineVariable  = "SERVE_FAKE_ENGINE"
+	engineVariable = "SERVE_FAKE_ENGINE"
+	// layoutVariable is that engine's fake.Layout.
+	layoutVariable  = "FAKE_ENGINE_LAYOUT"
 	engineBlockSize = 4096
 )
 
@@ -53,7 +56,7 @@ func (e timedEngine) Run(ctx context.Context, emit func([]engine.Event)) error {
 }
 
 func serveFakeEngine() error {
-	instance, err := fake.New(fake.Config{BlockSize: engineBlockSize})
+	instance, err := fake.New(fake.Config{BlockSize: engineBlockSize, Layout: fake.Layout(os.Getenv(layoutVariable)), RecurrentSize: 3 * engineBlockSize})
 	if err != nil {
 		return err
 	}
@@ -89,11 +92,18 @@ func readEnginePID(t *testing.T, directory, nodeName string) int {
 
 func TestStreamSurvivesEngineProcessFailure(t *testing.T) {
 	t.Parallel()
-	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
-		_, local := launchCluster(t, t.TempDir(), "--nodes=3", formatEngineFlag(t, 0))
+	// The hybrid engine speaks version 2 of the protocol.
+	for _, test := range []struct {
+		signal syscall.Signal
+		layout fake.Layout
+	}{{syscall.SIGKILL, fake.LayoutFull}, {syscall.SIGSTOP, fake.LayoutFull}, {syscall.SIGKILL, fake.LayoutHybrid}} {
+		signal := test.signal
+		engineFlag := strings.Replace(formatEngineFlag(t, 0), "=", fmt.Sprintf("=%s=%s ", layoutVariable, test.layout), 1)
+		_, local := launchCluster(t, t.TempDir(), "--nodes=3", engineFlag)
 		stream, owner := startStream(t, local, nil, 80)
 		enginePID := readEnginePID(t, local.Directory, owner.Name)
 		verifier := fake.NewVerifier(fake.RandomModel, 0, engineBlockSize)
+		verifier.SetLayout(test.layout)
 		verifier.AppendInput(testPrompt)
 		previous := time.Now()
 		var longestGap time.Duration
@@ -119,6 +129,8 @@ func TestStreamSurvivesEngineProcessFailure(t *testing.T) {
 func TestCheckEngine(t *testing.T) {
 	t.Parallel()
 	requireContains(t, runTandem(t, 0, "check-engine", formatEngineFlag(t, 0)), "Passed as an exact engine")
+	requireContains(t, runTandem(t, 0, "check-engine", "--fake-layout=hybrid", "--fake-state-size=1KiB", "--block-size=256"), "Passed as an exact engine")
+	requireContains(t, runTandem(t, 1, "check-engine", "--fake-layout=mamba"), "full or hybrid")
 	requireContains(t, runTandem(t, 1, "check-engine", "--engine-command=echo no weights"), "no weights", "before it was ready")
 	requireContains(t, runTandem(t, 1, "check-engine", "--engine-command=true", "--model=a.gguf"), "pass only one")
 }
