@@ -32,5 +32,7 @@ var regressions = map[string]string{
 	"two_crashes_with_full_memory":   "faults/two_crashes_with_full_memory.py",
 	"etcd_fails_during_swap":         "faults/sealed_healthy_pair.py",
 	"shared_prompts_after_rack_loss": "core/shared_prompts_after_rack_loss.py",
+	"cpu_shortage":                   "faults/cpu_shortage.py",
+	"drain_under_cpu_shortage":       "faults/drain_under_cpu_shortage.py",
 	"summarized_tools_return":        "clients/summarized_tools_return.py",
 }

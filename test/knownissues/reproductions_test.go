@@ -17,10 +17,8 @@ var reproductions = map[string]reproduction{
 	// Each stream that has lost its blocks waits for the prefills before its own, of 10 s each.
 	"crash_before_standby_has_blocks": {"faults/fault_during_repair.py", issue{Violation: streamSummary, Limits: limits{"seconds": 70, "paused": 14}}},
 	"crash_before_standby_has_log":    {"faults/crash_before_standby_has_log.py", issue{Violation: streamSummary, Limits: limits{"seconds": 12, "paused": 100}, IsIntermittent: true}},
-	// These three can stop every stream for as long as the trigger lasts. Only a drain may end some.
+	// This can stop every stream for as long as the trigger lasts, but must end none.
 	"inputs_keep_crashing_engines": {"faults/input_crashes_engine.py --crash-phase prefill --vary-input", issue{Violation: streamSummary, Limits: limits{"seconds": 65, "paused": 80}}},
-	"cpu_shortage":                 {"faults/cpu_shortage.py", issue{Violation: streamSummary, Limits: limits{"seconds": 25, "paused": 900}, IsIntermittent: true}},
-	"drain_under_cpu_shortage":     {"faults/drain_under_cpu_shortage.py", issue{Violation: streamSummary, Limits: limits{"seconds": 15, "paused": 600, "unavailable": 300}, IsIntermittent: true}},
 
 	"dead_standby_without_quorum": {"core/dead_standby_without_quorum.py", issue{Violation: `buddy: \{('[^']*(session_unavailable|done length)': \d+(, )?)+\}$`}},
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,10 @@ import (
 
 // sendBufferSize bounds the kernel memory that a slow client can occupy.
 const sendBufferSize = 64 << 10
+
+// acceptBatchSize connections are accepted before the goroutines that are runnable get a turn. In a gateway that
+// lacks CPU, a burst of requests then waits in the kernel's queue, and not in front of the streams' frames.
+const acceptBatchSize = 4
 
 // listener yields new connections and those that streams have returned.
 type listener struct {
@@ -43,7 +48,10 @@ func newListener(inner net.Listener, tlsConfig *tls.Config) *listener {
 // one, and closes the listener after any other. It calls freeDescriptors when the
 // process has none left.
 func (l *listener) acceptConnections(freeDescriptors func()) {
-	for {
+	for count := 1; ; count++ {
+		if count%acceptBatchSize == 0 {
+			runtime.Gosched()
+		}
 		conn, err := l.Listener.Accept()
 		if err == nil {
 			conn = l.wrapConnection(conn)

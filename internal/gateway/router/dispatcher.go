@@ -216,10 +216,10 @@ func (d *dispatcher) placeSession(call *Call) {
 		d.scheduleRetry(call)
 		return
 	}
-	if d.holdRepeatedTurn(call) {
+	if d.holdRepeatedTurn(call) || d.withholdForCPU(call) {
 		return
 	}
-	target := d.placer.placeRequest(call.request, len(d.byID))
+	target := d.placer.placeRequest(call.request)
 	if target == nil {
 		d.endCall(call, d.placer.describeRefusal(call.request))
 		return

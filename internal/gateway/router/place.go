@@ -81,11 +81,7 @@ func (p *placer) listRelayCandidates(buddies []wire.MemberID) []wire.MemberID {
 }
 
 // placeRequest returns the node for a create, or nil, and adds the create to that node's load.
-func (p *placer) placeRequest(request *pendingRequest, callCount int) *node {
-	if p.isOverloaded(callCount) {
-		request.refusal = &wire.Reply{Code: wire.CodeNoCapacity, Message: fmt.Sprintf("the gateway or its nodes are overloaded: most round trips queue for over %v", maxQueueingDelay)}
-		return nil
-	}
+func (p *placer) placeRequest(request *pendingRequest) *node {
 	target := p.selectOwner(request)
 	if target != nil {
 		target.State.createTimes = append(listUnseenCreates(target), p.links.GetTime())

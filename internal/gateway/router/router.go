@@ -29,8 +29,7 @@ type nodeState struct {
 	// createTimes holds the times at which the latest creates were sent, in order.
 	createTimes []clock.Monotonic
 	// probe is used if the peer is a gateway.
-	probe   forwarderProbe
-	backlog backlogMeter
+	probe forwarderProbe
 }
 
 type (
@@ -52,10 +51,10 @@ func (s *idSequence) allocateID() uint64 {
 // Router is not safe for concurrent use. Call Flush after each batch of other
 // calls, and again by the time that it returns.
 type Router struct {
-	links      *linkTable
-	network    *forward.GatewayNetwork
-	forwarders *forwarderSelector
-	ticks      link.Schedule
+	links                 *linkTable
+	network               *forward.GatewayNetwork
+	forwarders            *forwarderSelector
+	ticks, contendedTicks link.Schedule
 	// models lists what the nodes serve.
 	models []string
 
@@ -163,16 +162,7 @@ func (r *Router) Close(now clock.Monotonic, call *Call) {
 // HandleFrame processes a frame from a node or another gateway. An error means that it was malformed.
 func (r *Router) HandleFrame(now clock.Monotonic, from wire.MemberID, frame []byte) error {
 	r.links.SetTime(now)
-	peer := r.links.GetPeer(from)
-	previousEcho := peer.GetEcho()
-	err := r.network.HandleFrame(from, frame)
-	if peer.GetEcho() > previousEcho {
-		peer.State.backlog.recordEcho(now, peer.GetEcho(), len(r.calls.byID))
-		if peer.State.backlog.needsPing(now) {
-			peer.RequestEcho()
-		}
-	}
-	return err
+	return r.network.HandleFrame(from, frame)
 }
 
 // HandleRefused reports that peer's address refused a connection, or that
@@ -195,7 +185,7 @@ func (r *Router) HandleDirectoryResult(now clock.Monotonic, result wire.Director
 // Flush runs timers and sends frames. It returns the time of the next timer.
 func (r *Router) Flush(now clock.Monotonic) clock.Monotonic {
 	r.links.SetTime(now)
-	if r.ticks.Advance(now, link.TickInterval) {
+	if r.isTickDue(now) {
 		r.calls.tickPermits()
 		r.calls.expireClosedCalls()
 		for _, rt := range r.routes.list {

@@ -30,10 +30,11 @@ const (
 // Driver serializes the calls into one state machine, supplies their time, and
 // flushes the state machine after each batch of inputs and at its deadlines.
 type Driver struct {
-	flush     func(now clock.Monotonic) (next clock.Monotonic)
-	startTime time.Time
-	timer     *time.Timer
-	done      chan struct{}
+	flush       func(now clock.Monotonic) (next clock.Monotonic)
+	recordDelay func(time.Duration)
+	startTime   time.Time
+	timer       *time.Timer
+	done        chan struct{}
 	// waiterCount is the number of goroutines in Lock or Yield. Each will call
 	// Unlock, so a flush can be left to them.
 	waiterCount atomic.Int32
@@ -47,14 +48,16 @@ type Driver struct {
 
 // New returns a Driver for the state machine whose Flush method is flush. The
 // first flush follows the first input, so the state machine's environment may
-// be completed until then.
-func New(flush func(now clock.Monotonic) (next clock.Monotonic)) *Driver {
+// be completed until then. At each deadline, recordDelay gets the time for which the Driver has
+// waited for a processor and for its mutex, as an input would have.
+func New(flush func(now clock.Monotonic) (next clock.Monotonic), recordDelay func(time.Duration)) *Driver {
 	d := &Driver{
-		flush:     flush,
-		startTime: time.Now(),
-		timer:     time.NewTimer(clock.Never),
-		done:      make(chan struct{}),
-		deadline:  clock.Never,
+		flush:       flush,
+		recordDelay: recordDelay,
+		startTime:   time.Now(),
+		timer:       time.NewTimer(clock.Never),
+		done:        make(chan struct{}),
+		deadline:    clock.Never,
 	}
 	go d.runTimer()
 	return d
@@ -148,7 +151,11 @@ func (d *Driver) runTimer() {
 			return
 		case <-d.timer.C:
 			processors.SampleLoad()
-			d.Update(func(clock.Monotonic) { d.deadline = clock.Never })
+			runtime.Gosched() // A timer's goroutine would otherwise pass the queue in which inputs wait.
+			d.Update(func(now clock.Monotonic) {
+				d.recordDelay(now.Sub(d.deadline))
+				d.deadline = clock.Never
+			})
 		}
 	}
 }

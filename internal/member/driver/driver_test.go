@@ -9,13 +9,31 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
+
+func newDriver(flush func(now clock.Monotonic) clock.Monotonic) *Driver {
+	return New(flush, func(time.Duration) {})
+}
+
+func TestDelayIncludesWaitForMutex(t *testing.T) {
+	const holdDuration = 50 * time.Millisecond
+	var longestDelay time.Duration
+	d := New(func(now clock.Monotonic) clock.Monotonic { return now.Add(time.Millisecond) }, func(delay time.Duration) { longestDelay = max(longestDelay, delay) })
+	defer d.Close()
+	d.Update(func(clock.Monotonic) {})
+	d.Update(func(clock.Monotonic) { time.Sleep(2 * holdDuration) })
+	polling.NewWaiter(10*time.Second)(t, "the delay is recorded", func() (isRecorded bool) {
+		d.View(func() { isRecorded = longestDelay >= holdDuration })
+		return isRecorded
+	})
+}
 
 func TestFlushFollowsInputsAndDeadlines(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var flushTimes []int64
 		interval := 25 * time.Millisecond
-		d := New(func(now clock.Monotonic) clock.Monotonic {
+		d := newDriver(func(now clock.Monotonic) clock.Monotonic {
 			flushTimes = append(flushTimes, now.Sub(startInstant).Milliseconds())
 			return now.Add(interval)
 		})
@@ -37,7 +55,7 @@ func TestFlushFollowsInputsAndDeadlines(t *testing.T) {
 func TestWaitingInputPostponesFlushUpToLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		flushCount := 0
-		d := New(func(now clock.Monotonic) clock.Monotonic { flushCount++; return now.Add(time.Hour) })
+		d := newDriver(func(now clock.Monotonic) clock.Monotonic { flushCount++; return now.Add(time.Hour) })
 		defer d.Close()
 		d.waiterCount.Add(1)
 		for expected := range 2 {
@@ -53,7 +71,7 @@ func TestConcurrentInputsAreOrderedAndFlushed(t *testing.T) {
 	const goroutineCount, inputsPerGoroutine = 8, 500
 	var inputCount, flushedCount int
 	var lastTime clock.Monotonic
-	d := New(func(now clock.Monotonic) clock.Monotonic {
+	d := newDriver(func(now clock.Monotonic) clock.Monotonic {
 		flushedCount, lastTime = inputCount, now
 		return now.Add(time.Hour)
 	})
@@ -84,7 +102,7 @@ func TestRunnableInputsShareFlush(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		var appliedCount, flushedCount, flushCount int
-		d := New(func(now clock.Monotonic) clock.Monotonic {
+		d := newDriver(func(now clock.Monotonic) clock.Monotonic {
 			flushedCount = appliedCount
 			flushCount++
 			return now.Add(time.Hour)
@@ -103,7 +121,7 @@ func TestRunnableInputsShareFlush(t *testing.T) {
 func TestViewSeesNoUnflushedInput(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		isFlushed := true
-		d := New(func(clock.Monotonic) clock.Monotonic {
+		d := newDriver(func(clock.Monotonic) clock.Monotonic {
 			isFlushed = true
 			return clock.Never
 		})

@@ -30,7 +30,14 @@ const (
 	fallingIntervals, risingIntervals = 4, 128
 	// maxBurst jobs can start at once.
 	maxBurst = 4
+	// The window of jobs in progress grows from restingWindow while others wait. A job can cost its receivers
+	// much more than its sender, so the window halves while they lack CPU, or tokens queue for over maxQueueingDelay.
+	minWindow, restingWindow = 3, 6
+	maxQueueingDelay         = 50 * time.Millisecond
 )
+
+// MaxWindow is the largest result of Pacer.GetWindow.
+const MaxWindow = 48
 
 // Signal is a kind of delay that the foreground sees.
 type Signal uint8
@@ -61,10 +68,10 @@ type delayStats struct {
 	sampleCount   int
 }
 
-// endInterval reports whether the samples since the last call show congestion.
-func (d *delayStats) endInterval() (isCongested bool) {
+// endInterval returns by how much the samples since the last call exceed the baseline, and whether that shows congestion.
+func (d *delayStats) endInterval() (queueingDelay time.Duration, isCongested bool) {
 	if d.sampleCount == 0 {
-		return false
+		return 0, false
 	}
 	mean := d.sum / time.Duration(d.sampleCount)
 	baseline := cmp.Or(d.baseline, mean)
@@ -75,13 +82,15 @@ func (d *delayStats) endInterval() (isCongested bool) {
 		baseline += (min(mean, limit) - baseline) / risingIntervals
 	}
 	*d = delayStats{baseline: baseline}
-	return mean > limit
+	return mean - baseline, mean > limit
 }
 
 // Pacer is a token bucket whose rate follows the signals. It is not safe for concurrent use.
 type Pacer struct {
-	signals       [signalCount]delayStats
-	rate, balance float64
+	signals               [signalCount]delayStats
+	rate, balance, window float64
+	// isContended is set by RecordContention until the interval ends.
+	isContended bool
 	// guaranteedShare is the node's part of guaranteedRate.
 	guaranteedShare float64
 	updatedAt       clock.Monotonic
@@ -89,7 +98,7 @@ type Pacer struct {
 }
 
 // NewPacer returns the Pacer of a node that has seen no congestion.
-func NewPacer() *Pacer { return &Pacer{rate: restingRate} }
+func NewPacer() *Pacer { return &Pacer{rate: restingRate, window: restingWindow} }
 
 // SetNodeCount takes the number of nodes that share the directory.
 func (p *Pacer) SetNodeCount(nodeCount int) {
@@ -109,6 +118,12 @@ func (p *Pacer) RecordFailure() {
 	p.balance = -1
 }
 
+// RecordContention notes that the node or one of its partners lacks CPU.
+func (p *Pacer) RecordContention() { p.isContended = true }
+
+// GetWindow returns how many jobs may be in progress.
+func (p *Pacer) GetWindow() int { return int(p.window) }
+
 // Advance must precede the other calls at the time now.
 func (p *Pacer) Advance(now clock.Monotonic, backlog Backlog) {
 	p.balance = min(p.balance+p.rate*now.Sub(p.updatedAt).Seconds(), maxBurst)
@@ -118,14 +133,20 @@ func (p *Pacer) Advance(now clock.Monotonic, backlog Backlog) {
 	}
 	p.intervalEnd = now.Add(controlInterval)
 	factor, limit := growthFactor, float64(restingRate)
+	windowFactor, windowLimit := growthFactor, float64(restingWindow)
 	for index := range p.signals {
-		if p.signals[index].endInterval() {
+		queueingDelay, isCongested := p.signals[index].endInterval()
+		if isCongested {
 			factor = 0.5
+		}
+		if p.isContended || (Signal(index) == SignalCommit && queueingDelay > maxQueueingDelay) {
+			windowFactor = 0.5
 		}
 	}
 	if backlog != BacklogNone {
-		limit = maxRate
+		limit, windowLimit = maxRate, MaxWindow
 	}
+	p.window, p.isContended = min(max(p.window*windowFactor, minWindow), windowLimit), false
 	floor := float64(minRate)
 	if backlog == BacklogRepair {
 		floor = max(min(p.rate*growthFactor, p.guaranteedShare), minRate)

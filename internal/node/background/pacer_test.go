@@ -43,6 +43,34 @@ func TestPacersShareADirectory(t *testing.T) {
 	}
 }
 
+func TestWindowFollowsCommitDelayAndContention(t *testing.T) {
+	pacer, now := NewPacer(), clock.Monotonic(time.Hour)
+	for _, step := range []struct {
+		delay         time.Duration
+		backlog       Backlog
+		isContended   bool
+		expectedLimit int
+	}{
+		{40 * time.Millisecond, BacklogNone, false, 6},
+		{80 * time.Millisecond, BacklogOther, false, 48},
+		{200 * time.Millisecond, BacklogOther, false, 3},
+		{40 * time.Millisecond, BacklogOther, false, 48},
+		{40 * time.Millisecond, BacklogOther, true, 3},
+	} {
+		for range 10 {
+			now = now.Add(controlInterval)
+			pacer.RecordDelay(SignalCommit, step.delay)
+			if step.isContended {
+				pacer.RecordContention()
+			}
+			pacer.Advance(now, step.backlog)
+		}
+		if limit := pacer.GetWindow(); limit != step.expectedLimit {
+			t.Errorf("the limit is %d after %+v", limit, step)
+		}
+	}
+}
+
 func TestRateFollowsCommitDelay(t *testing.T) {
 	pacer, now := NewPacer(), clock.Monotonic(time.Hour)
 	for _, step := range []struct {

@@ -25,6 +25,9 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
+// Background work yields if more than one in contendedPartnerDivisor partners lacks CPU.
+const contendedPartnerDivisor = 8
+
 // Host runs all sessions of one node. It is not safe for concurrent use. Call Flush after
 // each batch of other calls, and again by the time that it returns.
 type Host struct {
@@ -85,6 +88,11 @@ func (h *Host) HandleFrame(now clock.Monotonic, from wire.MemberID, frame []byte
 		h.services.Copier.ChargeReceived(len(frame))
 	}
 	return h.network.HandleFrame(from, frame)
+}
+
+// RecordSchedulingDelay takes the time for which an input has waited in the process.
+func (h *Host) RecordSchedulingDelay(delay time.Duration) {
+	h.services.Peers.RecordSchedulingDelay(delay)
 }
 
 // HandleRefused reports that the process of id has ended.
@@ -213,6 +221,9 @@ func (h *Host) runTick() {
 	h.dispatcher.intake.ProbeSlowJobs()
 	h.dispatcher.measurePrefill()
 	n.Peers.WatchPeers()
+	if counts := n.Peers.GetCounts(); n.Peers.IsContended() || counts.ContendedPartners > counts.Partners/contendedPartnerDivisor {
+		n.Pacer.RecordContention()
+	}
 	h.updateHealth()
 	n.Memory.ExpireCaches(h.handleEviction)
 	if n.Storage.IsOn() {

@@ -47,6 +47,8 @@ type Peer = link.Peer[State]
 type Counts struct {
 	// Of the Partners, ReachablePartners answered, and DrainingPartners of those were leaving.
 	Partners, ReachablePartners, DrainingPartners int
+	// ContendedPartners of the reachable ones lacked CPU.
+	ContendedPartners int
 	// Stalled peers got none of the node's blocks.
 	Stalled int
 }
@@ -233,6 +235,9 @@ func (t *Table) WatchPeers() {
 			continue
 		}
 		t.counts.ReachablePartners++
+		if p.IsContended() {
+			t.counts.ContendedPartners++
+		}
 		if p.Load.Has(wire.LoadDraining) {
 			t.counts.DrainingPartners++
 		}

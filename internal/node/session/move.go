@@ -52,12 +52,16 @@ func (s *Session) requestSpare(need mover.SpareNeed) bool {
 	return s.node.Sessions.RequestWork(s, work)
 }
 
-// requestLogCopy is requestMove for a copy by which a drain secures the log.
+// requestLogCopy is requestMove for a copy by which a drain secures the log. No token waits for it, so that of
+// a running turn queues too: all at once would delay their receivers beyond the leases.
 func (s *Session) requestLogCopy() bool {
+	work := sessiontable.WorkSecondLog
 	if s.owner.mover.CountMissingLogs() == mover.SecuredLogCount {
-		return s.requestWork(sessiontable.WorkFirstLog)
+		work = sessiontable.WorkFirstLog
+	} else if s.isUrgent() {
+		work = sessiontable.WorkTurn
 	}
-	return s.requestWork(sessiontable.WorkSecondLog)
+	return s.node.Sessions.RequestWork(s, work)
 }
 
 // requestMove reports whether a step of move may start. If not, the session is reconciled again once it may.

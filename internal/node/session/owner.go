@@ -35,6 +35,8 @@ type owner struct {
 	// needsAppend reports that the next flush sends an Append, and isUnflushed that the
 	// owner is queued for one.
 	needsAppend, isUnflushed bool
+	// hasNewOutput is needsAppend, unless the window of the followers is full.
+	hasNewOutput bool
 	// hasServedOnlyCreation reports that the session's create has been its only call.
 	hasServedOnlyCreation bool
 	// pausedAt is the start of a pause that still needs its telemetry.EventResumed, or 0.
@@ -170,7 +172,7 @@ func (o *owner) reconcile() clock.Monotonic {
 		s.reporter.Report(event)
 	}
 	next := min(storeTime, o.reconcileLifetime(), o.reconcileRollout(), o.reconcileRunner(), o.reconcileFollowers())
-	o.needsAppend = o.needsAppend || o.followers.IsAppendDue()
+	o.hasNewOutput = o.hasNewOutput || o.followers.IsAppendDue()
 	o.requestFlush()
 	if o.publisher.IsFencing() || o.blockedSince != 0 {
 		next = min(next, s.getRetryTime())
@@ -182,7 +184,9 @@ func (o *owner) reconcile() clock.Monotonic {
 }
 
 // isBusy reports whether a call or an Append is in progress.
-func (o *owner) isBusy() bool { return o.needsAppend || o.followers.HasUncommitted() || o.hasCalls() }
+func (o *owner) isBusy() bool {
+	return o.needsAppend || o.hasNewOutput || o.followers.HasUncommitted() || o.hasCalls()
+}
 
 func (o *owner) reconcileRunner() clock.Monotonic {
 	s := o.session

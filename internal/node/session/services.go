@@ -31,7 +31,7 @@ import (
 // maxBackgroundJobs limits the background work in progress, in case it stops completing. A lower
 // priority may use less, so that slow copies cannot block a higher one.
 var maxBackgroundJobs = [...]int{
-	sessiontable.WorkFirstLog: 48, sessiontable.WorkTurn: 32, sessiontable.WorkSecondLog: 24,
+	sessiontable.WorkFirstLog: background.MaxWindow, sessiontable.WorkTurn: 32, sessiontable.WorkSecondLog: 24,
 	sessiontable.WorkRepair: 16, sessiontable.WorkStandby: 8, sessiontable.WorkOptional: 4,
 }
 
@@ -72,7 +72,7 @@ type Services struct {
 
 // HasCapacity reports whether the node can start more background work.
 func (n *Services) HasCapacity(work sessiontable.Work) bool {
-	return n.Stats.GetTotals().BackgroundJobs < maxBackgroundJobs[work] && !n.Copier.IsSendCongested()
+	return n.Stats.GetTotals().BackgroundJobs < min(maxBackgroundJobs[work], n.Pacer.GetWindow()) && !n.Copier.IsSendCongested()
 }
 
 // FlushOwners is the end of the token path. It must follow each batch of inputs and reconciles.

@@ -241,9 +241,10 @@ func (s *Session) getBatchTime() clock.Monotonic {
 	return s.node.Now.Monotonic.GetNextMultiple(nodeconfig.BatchInterval)
 }
 
-// getRetryTime returns when to look again at something for which the session waits.
+// getRetryTime returns when to look again at something for which the session waits. On a node
+// that lacks CPU, a pass over all waiting sessions can outlast a tick, and would leave no time for inputs.
 func (s *Session) getRetryTime() clock.Monotonic {
-	if s.isUrgent() && (s.role != wire.RoleStandby || s.isDependent()) {
+	if s.isUrgent() && (s.role != wire.RoleStandby || s.isDependent()) && !s.node.Peers.IsContended() {
 		return s.node.Now.Monotonic.GetNextMultiple(link.TickInterval)
 	}
 	return s.getBatchTime()

@@ -19,9 +19,11 @@ func (s *Session) HandleOutput(output *generation.Output, err error) {
 	o := s.owner
 	outcome := o.runner.HandleOutput(output, err)
 	if outcome != runner.OutcomePrefill || len(output.Blocks)+len(output.Snapshot.Blocks) > 0 {
-		o.requestAppend()
+		o.hasNewOutput = true
+		o.requestFlush()
 	}
 	if outcome == runner.OutcomeFinished {
+		o.requestAppend()
 		o.noteTurnEnd()
 	} else if outcome == runner.OutcomeFailed || (outcome == runner.OutcomePrefill && !s.isSteady) {
 		s.QueueReconcile()
@@ -97,8 +99,8 @@ func (o *owner) flush() {
 	if needsLease := o.releaseEvents(); needsLease && !o.followers.HasUncommitted() {
 		o.needsAppend = true // its commit renews the lease
 	}
-	if o.needsAppend {
-		o.needsAppend = false
+	if o.needsAppend || (o.hasNewOutput && !o.followers.IsWindowFull()) {
+		o.needsAppend, o.hasNewOutput = false, false
 		checkpoint := o.getCheckpoint()
 		o.followers.AnnounceCheckpoint(&checkpoint)
 	}

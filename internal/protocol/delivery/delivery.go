@@ -234,7 +234,7 @@ func (o *Publisher) HandleFlow(now clock.Monotonic, from wire.MemberID, flow *wi
 	case wire.FlowPause:
 		r.isPaused, r.hasWaited = true, true
 	case wire.FlowResume:
-		r.isPaused, r.batchSize = false, maxEventsSize
+		r.isPaused, r.batchSize, r.sentAt = false, maxEventsSize, 0 // the gateway has handled its previous message
 		if flow.IsBulk {
 			r.batchSize = maxBulkEventsSize
 		}

@@ -59,6 +59,10 @@ func estimateDelay(now clock.Monotonic, recent []delay) time.Duration {
 // the peer's own delays, and those that this member sees everywhere, like the local health of
 // Lifeguard (Dadgar et al., 2018). See journal/one-adaptive-timeout.md.
 func (p *Peer) GetAdaptiveTimeout() time.Duration {
+	if p.IsContended() || p.detector.IsContended() {
+		cpu := &p.detector.cpu // The answer may wait in this member's own queue.
+		return maxAdaptiveTimeout + max(cpu.longestDelay, cpu.previousDelay)
+	}
 	now, shared := p.detector.now.Monotonic, p.detector.delays[:]
 	if shared[0].peer != nil {
 		shared = shared[1:]

@@ -26,6 +26,7 @@ type Detector struct {
 	delays delayHistory
 	// stallDuration is the part of the current sample in which this member did not run.
 	stallDuration time.Duration
+	cpu           cpuMeter
 }
 
 // SetTime records the clock reading for the calls that follow.
@@ -51,5 +52,6 @@ func (d *Detector) getAge(instant clock.Running) time.Duration { return d.now.Ru
 func (d *Detector) EndSample() (stallPercent int) {
 	stallPercent = int(100 * min(d.stallDuration, SampleInterval) / SampleInterval)
 	d.stallDuration = 0
+	d.cpu.endSample(d.now.Running)
 	return stallPercent
 }

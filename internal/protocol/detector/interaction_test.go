@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // script is one member's view of one peer.
@@ -77,6 +78,20 @@ func (s *script) runCommand(t *testing.T, data *datadriven.TestData) {
 			s.advanceClock(TickInterval)
 			s.writeActions(s.peer.Tick(s.policy), data.HasArg("show-pings"))
 		}
+	case "schedule":
+		for range duration / SampleInterval {
+			s.advanceClock(SampleInterval / 2)
+			s.advanceClock(SampleInterval / 2)
+			s.peer.RecordEcho(0)
+			s.detector.RecordSchedulingDelay(getArgument[time.Duration](t, data, "delay"))
+			s.detector.EndSample()
+		}
+		fmt.Fprintf(&s.output, "cpu=%s\n", [...]string{"available", "contended", "overloaded"}[s.detector.GetCPUState()])
+	case "report-contention":
+		s.peer.SetCPUState(wire.CPUContended)
+	case "echo":
+		s.peer.RecordEcho(getArgument[time.Duration](t, data, "age"))
+		fmt.Fprintf(&s.output, "silence=%v\n", s.peer.GetSilence())
 	case "observe-silence":
 		s.peer.RecordObservation(duration)
 		s.advanceClock(getArgument[time.Duration](t, data, "then"))

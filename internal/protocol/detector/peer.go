@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 const (
@@ -51,6 +52,7 @@ type Peer struct {
 	// isConfirmed reports that a second observer has had no answer since firstPingAt either.
 	isConfirmed bool
 	delays      delayHistory
+	cpuState    wire.CPUState
 
 	suspectedAt, recoveredAt, previousRecoveryAt clock.Running
 	isRefused                                    bool
@@ -107,8 +109,9 @@ func (p *Peer) GetSuspicionAge() time.Duration { return p.detector.getAge(p.susp
 // RecordEcho takes the age of a frame that the peer has newly echoed. Unless that is too
 // old, it is progress and ends any suspicion.
 func (p *Peer) RecordEcho(age time.Duration) {
-	// Only a ping is echoed at once, and an unwatched peer gets none.
-	if p.policy.Timeout != 0 && age >= maxRoundTrip+p.policy.PingInterval {
+	// Only a ping is echoed at once, and an unwatched peer gets none. A member that lacks CPU may have
+	// caused the delay itself, and would be no better than the peer.
+	if p.policy.Timeout != 0 && age >= maxRoundTrip+p.policy.PingInterval && !p.detector.IsContended() {
 		return
 	}
 	now := p.detector.now.Running

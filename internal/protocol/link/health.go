@@ -40,6 +40,17 @@ func (t *Table[State]) IsDegraded() bool { return t.isDegraded }
 // the cause of a peer's silence.
 func (t *Table[State]) IsLocallyDegraded() bool { return t.health.IsLocallyDegraded() }
 
+// RecordSchedulingDelay is detector.Detector.RecordSchedulingDelay.
+func (t *Table[State]) RecordSchedulingDelay(delay time.Duration) {
+	t.detector.RecordSchedulingDelay(delay)
+}
+
+// GetCPUState is detector.Detector.GetCPUState.
+func (t *Table[State]) GetCPUState() wire.CPUState { return t.detector.GetCPUState() }
+
+// IsContended is detector.Detector.IsContended.
+func (t *Table[State]) IsContended() bool { return t.detector.IsContended() }
+
 // needsLossMeasurement is false for a peer that is not watched, which pings would keep in use.
 func (p *Peer[State]) needsLossMeasurement() bool {
 	return p.nextPolicy.Timeout != 0 && p.path.NeedsTraffic() && p.IsReachable() && p.GetSilence() >= lossPingInterval

@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/detector"
@@ -32,6 +33,9 @@ type Peer[State any] struct {
 	queued, pingDue bool
 	// Frame sequence numbers; see wire.Header.
 	sentAt, receivedAt, echo, lossAt, handledLossAt clock.Monotonic
+	// requestedEcho is the time of the earliest RequestEcho that echo has yet to reach, or 0.
+	requestedEcho clock.Monotonic
+	echoDelay     time.Duration
 	// sampledAt is receivedAt as of the last sample of path.
 	sampledAt clock.Monotonic
 	// healthyEcho is the result of GetHealthyEcho.
@@ -106,7 +110,20 @@ func (p *Peer[State]) schedulePing() {
 // messages, except those of lost frames.
 func (p *Peer[State]) RequestEcho() clock.Monotonic {
 	p.schedulePing()
+	p.requestedEcho = cmp.Or(p.requestedEcho, max(p.table.GetTime(), p.sentAt+1))
 	return p.sentAt + 1
+}
+
+// GetEchoDelay returns the time that the last RequestEcho with an answer has taken.
+func (p *Peer[State]) GetEchoDelay() time.Duration { return p.echoDelay }
+
+// recordEcho takes a wire.Header.Echo that exceeds the earlier ones.
+func (p *Peer[State]) recordEcho(echo clock.Monotonic) {
+	now := p.table.GetTime()
+	if p.echo = echo; p.requestedEcho != 0 && echo >= p.requestedEcho {
+		p.echoDelay, p.requestedEcho = now.Sub(p.requestedEcho), 0
+	}
+	p.RecordEcho(now.Sub(echo))
 }
 
 // Watch applies policy at the next Table.Tick, unless a stricter one is given.

@@ -42,6 +42,10 @@ type relayState[State any] struct {
 // peer is suspected or late.
 func (p *Peer[State]) FindRelay(listCandidates func() []wire.MemberID) {
 	now := p.table.GetRunTime()
+	// If either end lacks CPU, that explains a late echo, and a relay would double their frames.
+	if !p.IsSuspected() && (p.IsContended() || p.table.IsContended()) {
+		return
+	}
 	// After a crash the peer is suspected at once, and replaced before pathTimeout.
 	if (p.GetSilence() < pathTimeout && !p.IsLate()) || now.Sub(p.relay.searchAt) < relaySearchInterval {
 		return

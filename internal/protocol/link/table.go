@@ -204,12 +204,12 @@ func (t *Table[State]) applyHeader(peer *Peer[State], header *wire.Header) {
 	lostIncoming, lostOutgoing := header.Previous != peer.receivedAt, header.LossAt > peer.handledLossAt
 	peer.receivedAt, peer.handledLossAt = header.SentAt, max(peer.handledLossAt, header.LossAt)
 	peer.Load = header.Load
+	peer.SetCPUState(header.CPUState)
 	if !peer.Registered {
 		t.members.RecordFrame(t.GetRunTime(), peer.ID)
 	}
 	if header.Echo > peer.echo {
-		peer.echo = header.Echo
-		peer.RecordEcho(t.detector.GetTime().Monotonic.Sub(header.Echo))
+		peer.recordEcho(header.Echo)
 	}
 	if lostIncoming {
 		peer.recordLoss(header.SentAt)
@@ -265,7 +265,7 @@ func (t *Table[State]) Flush() {
 func (t *Table[State]) sendFrame(peer *Peer[State]) {
 	header := wire.Header{
 		SentAt: max(t.detector.GetTime().Monotonic, peer.sentAt+1), Previous: peer.sentAt, Echo: peer.receivedAt, LossAt: peer.lossAt,
-		Ping: peer.pingDue, HasDirectPath: peer.hasDirectPath(),
+		Ping: peer.pingDue, HasDirectPath: peer.hasDirectPath(), CPUState: t.GetCPUState(),
 	}
 	header.Load = t.handler.DescribeSelf(peer)
 	// The header goes in front of the messages, which can be too large to copy.

@@ -42,8 +42,22 @@ type Header struct {
 	Ping bool
 	// HasDirectPath reports that the peer's frames arrive without a relay.
 	HasDirectPath bool
-	Load          Load
+	// CPUState is the sender's. Protocol 4 ignores it.
+	CPUState CPUState
+	Load     Load
 }
+
+// CPUState states how long a member's inputs wait for a processor.
+type CPUState uint8
+
+// The states.
+const (
+	CPUAvailable CPUState = iota
+	// CPUContended means that the member answers late although it works, and that background work should yield.
+	CPUContended
+	// CPUOverloaded also means that a new session would stop the admitted ones.
+	CPUOverloaded
+)
 
 // LoadFlags are the boolean parts of a Load.
 type LoadFlags uint16
@@ -113,6 +127,8 @@ func (l *Load) IsShuttingDown() bool { return l.Has(LoadDraining) && !l.Has(Load
 const (
 	pingFlag = 1 << iota
 	directPathFlag
+	// cpuStateUnit is the lower of two bits.
+	cpuStateUnit
 )
 
 // MaxHeaderSize bounds the encoding of a Header.
@@ -120,7 +136,7 @@ const MaxHeaderSize = 2 + 4*binary.MaxVarintLen64 + 11*binary.MaxVarintLen32
 
 // Encode appends the header to buffer.
 func (h *Header) Encode(buffer []byte) []byte {
-	buffer, bodyStart := beginElement(buffer, getFlag(h.Ping, pingFlag)|getFlag(h.HasDirectPath, directPathFlag))
+	buffer, bodyStart := beginElement(buffer, getFlag(h.Ping, pingFlag)|getFlag(h.HasDirectPath, directPathFlag)|byte(h.CPUState)*cpuStateUnit)
 	for _, instant := range [...]clock.Monotonic{h.SentAt, h.SentAt - h.Previous, h.Echo, h.LossAt} {
 		buffer = binary.AppendUvarint(buffer, uint64(instant))
 	}
@@ -140,6 +156,7 @@ func (h *Header) Encode(buffer []byte) []byte {
 func (h *Header) decode(flags byte, d *decoder) {
 	h.Ping = flags&pingFlag != 0
 	h.HasDirectPath = flags&directPathFlag != 0
+	h.CPUState = CPUState(flags / cpuStateUnit % 4)
 	h.SentAt = d.readInstant()
 	h.Previous = h.SentAt - d.readInstant()
 	h.Echo = d.readInstant()

@@ -192,7 +192,11 @@ func (p *process) SendFrame(id wire.MemberID, frame []byte) {
 		for envelope := range listEnvelopes(p.member.ID, id, frame) {
 			w.visitMessages(&w.network.reader, envelope.Frame, func(wire.Message) { peer.busyUntil += peer.messageDuration })
 		}
-		peer.scheduleInput(peer.busyUntil-w.now, localSource, handleFrame)
+		delay := peer.busyUntil - w.now
+		peer.scheduleInput(delay, localSource, func(now clock.Monotonic) {
+			peer.machine.RecordSchedulingDelay(delay)
+			handleFrame(now)
+		})
 	})
 }
 

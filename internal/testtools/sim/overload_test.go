@@ -7,15 +7,14 @@ import (
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // saturateGateway slows a gateway at once, so that its streams need overloadFactor times its CPU.
-func saturateGateway(overloadFactor float64, toleratedPause time.Duration) Result {
+func saturateGateway(overloadFactor float64) Result {
 	const streamCount = 120
 	f := newFleet(0, 12, 6)
-	f.gatewayCount, f.mode, f.toleratedPause = 1, modeSingle, toleratedPause
+	f.gatewayCount, f.mode = 1, modeSingle
 	return f.execute(func() {
 		f.startCluster()
 		for index := range streamCount {
@@ -33,19 +32,11 @@ func saturateGateway(overloadFactor float64, toleratedPause time.Duration) Resul
 func TestSaturatedGateway(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	for _, overloadFactor := range []float64{1.2, 2} {
-		if violation := saturateGateway(overloadFactor, 0).Violation; violation != nil {
+	for _, overloadFactor := range []float64{1.2, 2, 5} {
+		if violation := saturateGateway(overloadFactor).Violation; violation != nil {
 			t.Errorf("overloadFactor %v: %v", overloadFactor, violation)
 		}
 	}
-}
-
-// TestGatewaySlowsFivefold shows that the events sent before flow control starts can take so long that a stream ends.
-func TestGatewaySlowsFivefold(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	expected := knownSeed{toleratedPause: 9 * time.Second, violation: "^wrong error session_unavailable "}
-	expected.checkResult(t, saturateGateway(5, expected.toleratedPause))
 }
 
 // TestSaturatedGatewayRefusesSessions offers a gateway more streams than it can serve even with
@@ -108,79 +99,46 @@ func TestLongerPathAdmitsSessions(t *testing.T) {
 	}
 }
 
-// measureRefusalAfterBurst adds a constant 230 ms to the round trips of an idle gateway just as 30 endless
-// streams start. It returns the time until the next session is admitted, or timeout.
-func measureRefusalAfterBurst(t *testing.T, timeout time.Duration) (refusalDuration time.Duration) {
+// TestLongerPathDuringBurst requires that a delay which grows with the calls, as that of a queue does, is no overload.
+func TestLongerPathDuringBurst(t *testing.T) {
+	t.Parallel()
 	const streamCount = 30
 	f := newFleet(0, 3, 3)
-	f.gatewayCount, f.mode, f.allowsRefusals, f.isScripted, f.config.TokenRate = 1, modeSingle, true, true, 2
-	startStream := func() *clientCall {
-		return f.startCall(wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(len(f.workload.calls)), Model: fake.Model, MaxTokens: 10_000})
-	}
+	f.gatewayCount, f.mode, f.isScripted, f.config.TokenRate = 1, modeSingle, true, 2
 	requireNoViolation(t, f.world, func() {
 		f.startCluster()
 		f.runFor(time.Second)
 		f.delayGateway(115 * time.Millisecond)
-		for range streamCount {
-			startStream()
+		for index := range streamCount + 1 {
+			if index == streamCount {
+				f.runFor(2 * time.Second)
+			}
+			f.startCall(wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.Model, MaxTokens: 10_000})
 			f.runFor(5 * time.Millisecond)
 		}
 		f.runFor(2 * time.Second)
-		for refusalDuration = 2 * time.Second; refusalDuration < timeout; refusalDuration += time.Second {
-			call := startStream()
-			if f.runFor(time.Second); !call.hasEnded {
-				return
-			}
-		}
 	})
-	return refusalDuration
-}
-
-// TestLongerPathDuringBurst requires that the refusal ends although no stream does. It shows that this takes
-// a minute, because the delay has grown with the calls, as that of a queue does.
-func TestLongerPathDuringBurst(t *testing.T) {
-	t.Parallel()
-	const timeout, expectedDuration = 70 * time.Second, 5 * time.Second
-	refusalDuration := measureRefusalAfterBurst(t, timeout)
-	if refusalDuration >= timeout {
-		t.Errorf("no session was admitted within %v", timeout)
-	}
-	var violations []string
-	if refusalDuration > expectedDuration {
-		violations = append(violations, fmt.Sprintf("sessions were refused for %v", refusalDuration))
-	}
-	knownissue.Issue{Violation: "^sessions were refused for "}.CheckViolations(t, violations...)
-}
-
-// TestGraduallySaturatedGatewayRefusesSessions offers a slow gateway one more stream in each second.
-func TestGraduallySaturatedGatewayRefusesSessions(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	if admittedCount, result := saturateGatewayGradually(100, 0); result.Violation != nil || admittedCount < 20 {
-		t.Errorf("%d admitted streams, expected at least 20; violation %v", admittedCount, result.Violation)
+	if admittedCount := len(f.firstTokenWaits); admittedCount != streamCount+1 {
+		t.Errorf("%d sessions were admitted, expected %d", admittedCount, streamCount+1)
 	}
 }
 
-// TestGatewayStaysSaturatedForMinutes shows that the baseline follows a queue of streams that never end.
+// TestGatewayStaysSaturatedForMinutes offers a slow gateway one more endless stream in each second.
 func TestGatewayStaysSaturatedForMinutes(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	expected := knownSeed{toleratedPause: 9 * time.Second, violation: "^wrong error session_unavailable "}
-	_, result := saturateGatewayGradually(600, expected.toleratedPause)
-	expected.checkResult(t, result)
-}
-
-func saturateGatewayGradually(requestCount int, toleratedPause time.Duration) (admittedCount int, result Result) {
 	f := newFleet(0, 12, 6)
 	f.gatewayCount, f.mode, f.allowsRefusals, f.isScripted = 1, modeSingle, true, true
-	f.toleratedPause = toleratedPause
-	result = f.execute(func() {
+	result := f.execute(func() {
 		f.startCluster()
 		f.gateways[0].messageDuration = 4 * time.Millisecond
-		for index := range requestCount {
+		for index := range 600 {
 			f.startCall(wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.Model, MaxTokens: 100_000})
 			f.runFor(time.Second)
 		}
 	})
-	return len(f.firstTokenWaits), result
+	t.Log(len(f.firstTokenWaits), f.longestGap)
+	if admittedCount := len(f.firstTokenWaits); result.Violation != nil || admittedCount < 20 {
+		t.Errorf("%d admitted streams, expected at least 20; violation %v", admittedCount, result.Violation)
+	}
 }

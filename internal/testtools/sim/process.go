@@ -16,6 +16,7 @@ type stateMachine interface {
 	HandleRefused(now clock.Monotonic, peer wire.MemberID)
 	HandleDirectoryResult(now clock.Monotonic, result wire.DirectoryResult)
 	SetMembers(now clock.Monotonic, members []*wire.Member)
+	RecordSchedulingDelay(delay time.Duration)
 	Flush(now clock.Monotonic) clock.Monotonic
 }
 

@@ -17,8 +17,10 @@ const ackTimeoutFactor = 3
 func (t *Tracker) HasFailed(follower *replica.Progress) bool {
 	services := t.services
 	peer := services.Peers.GetPeer(follower.ID)
-	return follower.HasRejected || peer.IsSuspected() ||
-		follower.GetAckDelay(services.Now.Running) > max(ackTimeoutFactor*services.Settings.SuspectTimeout, peer.GetAdaptiveTimeout())
+	// An Append that the follower has not echoed may still wait in a queue, which is for the detector to judge.
+	ackDelay := follower.GetAckDelay(services.Now.Running)
+	isUnanswered := ackDelay > max(ackTimeoutFactor*services.Settings.SuspectTimeout, peer.GetAdaptiveTimeout()) && services.Now.Monotonic.Sub(peer.GetEcho()) <= ackDelay
+	return follower.HasRejected || peer.IsSuspected() || isUnanswered
 }
 
 // FindFailedMember returns the first follower in the record that has failed, or 0.

@@ -63,6 +63,18 @@ func (t *Tracker) IsAppendDue() bool {
 	return t.announcedLength != t.log.GetLength() || t.announcedBlocks != t.blocks.CountHeld() || t.announcedSnapshots != t.blocks.ListSnapshotOffers()
 }
 
+// IsWindowFull reports whether new output should wait for a commit, and share the next Append. Nodes that lack
+// CPU then handle fewer messages, so that no queue between them outgrows wire.OwnerLease. See journal/overload.md.
+func (t *Tracker) IsWindowFull() bool {
+	const maxContendedAppends = 2
+	if t.GetLatest().Index-t.GetCommitted().Index < maxContendedAppends {
+		return false
+	}
+	return t.services.Peers.IsContended() || slices.ContainsFunc(t.ListFollowers(), func(follower *replica.Progress) bool {
+		return t.services.Peers.GetPeer(follower.ID).IsContended()
+	})
+}
+
 // AnnounceCheckpoint sends the log up to checkpoint, its end, to the followers.
 func (t *Tracker) AnnounceCheckpoint(checkpoint *wire.Checkpoint) {
 	t.announcedLength = checkpoint.Length

@@ -58,6 +58,21 @@ func TestGenerationWaitsOnlyForTheBuddysBlocks(t *testing.T) {
 	requireCeiling(0)
 }
 
+func TestWindowAppliesWhileAFollowerLacksCPU(t *testing.T) {
+	f := newFixture()
+	for range 2 {
+		f.AnnounceCheckpoint(&wire.Checkpoint{Length: f.Log.GetLength()})
+	}
+	nodetest.RequireEqual(t, "IsWindowFull without contention", f.IsWindowFull(), false)
+	f.Peers.GetPeer(3).SetCPUState(wire.CPUContended)
+	for _, follower := range f.ListFollowers() {
+		nodetest.RequireEqual(t, "IsWindowFull before a commit", f.IsWindowFull(), true)
+		f.RecordAck(follower, &wire.Ack{Epoch: 1, Index: 1})
+		f.CommitAppends()
+	}
+	nodetest.RequireEqual(t, "IsWindowFull after a commit", f.IsWindowFull(), false)
+}
+
 func TestProtectionFollowsTheBuddysBlocks(t *testing.T) {
 	type protection struct {
 		CompleteCopies          int
@@ -103,9 +118,14 @@ func TestCompleteCopyMayLackOutputWithinTheLagBound(t *testing.T) {
 
 func TestFailedBuddyIsNoCopy(t *testing.T) {
 	for name, fail := range map[string]func(*fixture){
-		"crash":       func(f *fixture) { f.Peers.HandleRefused(2) },
-		"rejection":   func(f *fixture) { f.FindFollower(2).HasRejected = true },
-		"ack timeout": func(f *fixture) { f.AdvanceClocks(1) },
+		"crash":     func(f *fixture) { f.Peers.HandleRefused(2) },
+		"rejection": func(f *fixture) { f.FindFollower(2).HasRejected = true },
+		"ack timeout": func(f *fixture) {
+			f.AdvanceClocks(1)
+			nodetest.RequireEqual(t, "failed buddy while the Append is in a queue", f.FindFailedMember(), 0)
+			header := wire.Header{SentAt: 1, Echo: f.Now.Monotonic}
+			nodetest.RequireEqual(t, "error", f.Peers.HandleFrame(2, header.Encode(nil)), nil)
+		},
 	} {
 		f := newFixture()
 		f.replicateLog(3, wire.BlockProgress{Frontier: 40})

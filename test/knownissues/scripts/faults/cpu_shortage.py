@@ -10,15 +10,23 @@ import os
 import random
 import time
 
-from local_cluster import Cluster, create_parser, run_scenario, summarize_streams
+from local_cluster import Cluster, Stream, create_parser, run_scenario, summarize_streams
+
+
+def pin_process(pid: int, cores: set[int]) -> None:
+    for thread_id in os.listdir(f"/proc/{pid}/task"):
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread_id), cores)
 
 
 def pin_members(cluster: Cluster) -> None:
     core = random.choice(sorted(os.sched_getaffinity(0)))
     for member in cluster.list_members():
-        for thread_id in os.listdir(f"/proc/{member.process.pid}/task"):
-            with contextlib.suppress(ProcessLookupError):
-                os.sched_setaffinity(int(thread_id), {core})
+        pin_process(member.process.pid, {core})
+
+
+def find_violation(admitted: list[Stream]) -> str:
+    return summarize_streams(admitted) if any(stream.outcome or stream.get_longest_pause() > 3 for stream in admitted) else ""
 
 
 def check_admitted_streams(cluster: Cluster, arguments: argparse.Namespace) -> str:
@@ -31,7 +39,7 @@ def check_admitted_streams(cluster: Cluster, arguments: argparse.Namespace) -> s
     time.sleep(15)
     admitted = [stream for stream in streams if stream.http_status == 200]
     print(f"{len(admitted)} of {len(streams)} streams were admitted: {summarize_streams(admitted)}")
-    return summarize_streams(admitted) if any(stream.outcome or stream.get_longest_pause() > 3 for stream in admitted) else ""
+    return find_violation(admitted)
 
 
 if __name__ == "__main__":

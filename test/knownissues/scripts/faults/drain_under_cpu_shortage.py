@@ -8,7 +8,7 @@ import argparse
 import signal
 import time
 
-from cpu_shortage import pin_members
+from cpu_shortage import find_violation, pin_members
 from local_cluster import Cluster, build_prompt, create_parser, run_scenario, summarize_streams
 
 
@@ -27,7 +27,7 @@ def check_streams(cluster: Cluster, arguments: argparse.Namespace) -> str:
     admitted = [stream for stream in streams if stream.http_status == 200]
     causes = [str(line.get("cause")) for node in cluster.nodes.values() for line in node.read_log()]
     print(f"{sum(cause.endswith('_silent') for cause in causes)} logged failovers from healthy nodes: {summarize_streams(admitted)}")
-    return summarize_streams(admitted) if any(stream.outcome or stream.get_longest_pause() > 3 for stream in admitted) else ""
+    return find_violation(admitted)
 
 
 if __name__ == "__main__":
