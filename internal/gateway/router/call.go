@@ -43,6 +43,8 @@ type Call struct {
 	isVerifying, isUnverifiable bool
 	// isUnstored reports that the call has started a turn that expires without a reader.
 	isUnstored bool
+	// isEvictable reports that the call's session is in the store, and so leaves its nodes without a reader.
+	isEvictable bool
 	// isUnconfirmed reports that the call's turn has a source, and that its owner is not known to have
 	// the confirmation. Without that the turn expires even if it is stored.
 	isUnconfirmed bool
@@ -92,7 +94,7 @@ func (c *Call) getOperation() wire.Operation {
 // mayHaveExpired reports whether the owner may have removed the call's turn for lack of a reader. Its
 // absence then proves no deletion by a client.
 func (c *Call) mayHaveExpired(now clock.Monotonic) bool {
-	return (c.isUnstored || c.isUnconfirmed) && now.Sub(c.confirmedAt) >= wire.MinReaderWait
+	return (c.isUnstored || c.isUnconfirmed || c.isEvictable) && now.Sub(c.confirmedAt) >= wire.MinReaderWait
 }
 
 // recordOwnerEcho advances confirmedAt to echo unless the turn may have expired before that. Only a reply

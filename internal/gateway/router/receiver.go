@@ -59,7 +59,7 @@ func (r *receiver) handleReply(from *node, reply *wire.Reply) {
 		call.checked = call.checked && !isPlacement
 		r.calls.scheduleRetry(call)
 		r.calls.observeHint(rt, reply.Record, nil)
-	case reply.Code == wire.CodeNoCapacity && isPlacement:
+	case isPlacement && (reply.Code == wire.CodeNoCapacity || reply.Code == wire.CodeStoreUnavailable && !reply.Record.Exists()):
 		call.request.recordRefusal(from, reply)
 		r.calls.repeatPlacement(call)
 	case reply.Code == wire.CodeDirectoryUnavailable && isPlacement:
@@ -129,7 +129,7 @@ func (r *receiver) acceptReply(call *Call, reply *wire.Reply) {
 	if call.isAccepted() {
 		return
 	}
-	call.isUnstored = !call.request.Lifetime.IsStored()
+	call.isUnstored, call.isEvictable = !call.request.Lifetime.IsStored(), reply.StoredUID != 0
 	call.isUnconfirmed = reply.Turn.NeedsConfirmation && (call.request.SourceKeep > 0 || len(call.request.Source) > 0)
 	if wire.IsDerivedKey(call.route.key) {
 		call.keyedNonce = call.request.Nonce

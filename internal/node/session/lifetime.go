@@ -36,8 +36,10 @@ func (o *owner) reconcileLifetime() clock.Monotonic {
 		o.eraseTurn(turn) // Its gateway has failed to.
 	}
 	timeout, action := getIdleTimeout(settings, &s.log), wire.StoreDelete
-	if residentTimeout := o.getResidentTimeout(); o.writer.IsEnabled() && s.log.HasStoredTurn() && residentTimeout < timeout {
-		timeout, action = residentTimeout, wire.StoreEvict
+	if o.writer.IsEnabled() && s.log.HasStoredTurn() {
+		if residentTimeout := o.getResidentTimeout(); residentTimeout < timeout {
+			timeout, action = residentTimeout, wire.StoreEvict
+		}
 	}
 	if expiresAt := s.usedAt.Add(timeout); now < expiresAt {
 		return expiresAt
@@ -53,11 +55,13 @@ func (o *owner) reconcileLifetime() clock.Monotonic {
 
 // getResidentTimeout returns how long the session may stay on the nodes without a turn, if it is in the store.
 func (o *owner) getResidentTimeout() time.Duration {
-	timeout := o.session.node.Settings.ResidentTimeout
-	if o.isEvictionDue {
+	s := o.session
+	timeout := s.node.Settings.ResidentTimeout
+	lacksNodes := o.mover.CountMissingLogs() > 0 && !s.node.Planner.HasThirdNode(s.record.Buddies[0], s.log.GetRequirement())
+	if o.isEvictionDue || lacksNodes { // A drain of the last nodes would wait for a move in vain.
 		timeout = 0
 	}
-	if len(o.session.log.ListBoundaries()) == 1 {
+	if len(s.log.ListBoundaries()) == 1 {
 		return max(timeout, storage.WaitTimeout) // The turn for which it was restored is on its way.
 	}
 	return timeout
@@ -88,7 +92,11 @@ func (o *owner) updateReaderDeadline() {
 	if o.blockedSince != 0 && len(o.publisher.ListAttached()) > 0 {
 		interruptedAt = s.node.Now.Monotonic
 	}
-	s.readerDeadline = max(s.readerDeadline, interruptedAt.Add(max(getReaderTimeout(s.node.Settings), claim.MinReaderWait)))
+	timeout := max(getReaderTimeout(s.node.Settings), claim.MinReaderWait)
+	if o.writer.IsEnabled() {
+		timeout = wire.MinReaderWait // A later reader resumes from the store.
+	}
+	s.readerDeadline = max(s.readerDeadline, interruptedAt.Add(timeout))
 }
 
 // saveTimers sets the fields of state that restoreTimers reads.

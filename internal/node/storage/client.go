@@ -19,7 +19,7 @@ const (
 	// WaitTimeout is how long a client waits for the store. It is below the time after which a gateway gives up.
 	WaitTimeout = 5 * time.Second
 	// The store counts as unavailable once no job has succeeded for outageDelay, and until none has failed for outageHold.
-	outageDelay, outageHold = 2 * time.Second, maxRetryDelay + firstTimeout
+	outageDelay, outageHold = firstTimeout * 3 / 4, maxRetryDelay + maxTimeout
 	// maxRestoreCount bounds the logs that are being read, which no ledger counts yet.
 	maxRestoreCount = 32
 )
@@ -97,7 +97,7 @@ func (c *Client) CompleteJob(job *Job) {
 		c.restoreCount--
 	}
 	if job.HasFailed() {
-		if c.now.Running.Sub(c.failedAt) > 2*maxTimeout {
+		if job.startedAt.Sub(c.failedAt) > outageHold {
 			c.failingSince = 0 // That failure says nothing of this one.
 		}
 		c.failingSince, c.failedAt = cmp.Or(c.failingSince, max(job.startedAt, c.succeededAt)), c.now.Running

@@ -36,6 +36,9 @@ type Job struct {
 // GetKey returns the key of the job's session.
 func (j *Job) GetKey() string { return j.key }
 
+// IsLarge reports whether Run may compute for a millisecond or more.
+func (j *Job) IsLarge() bool { return j.Restore != nil || len(j.object.Entries) > 64<<10 }
+
 // Run may run concurrently with the node's state machine.
 func (j *Job) Run(ctx context.Context, store sessionstore.Store) {
 	switch {

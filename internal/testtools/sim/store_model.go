@@ -163,6 +163,8 @@ func (k *keyModel) checkOutcome(c *storeCall) {
 		w.failCheck("wrong reply "+string(c.code), "store-client-%d", c.index)
 	case c.code == wire.CodeSessionLost && w.mode != modeMultiple:
 		w.failCheck("unjustified session_lost", "store-client-%d", c.index)
+	case c.code == wire.CodeSessionDeleted && c.cursor > c.reply.Turn.After && !c.session.mayBeRemoved(c.reply.Turn.After) && w.directory.restoreCount == 0:
+		w.failCheck("wrong error session_deleted", "store-client-%d", c.index)
 	case request.Operation == wire.OperationDelete && (c.code == wire.CodeOK || c.code == wire.CodeNotFound):
 		for _, s := range k.sessions {
 			if s.seenAt < c.startedAt && s.deletedAt == never {

@@ -75,6 +75,22 @@ func TestOnlyDoneWaitsForTheStore(t *testing.T) {
 	})
 }
 
+func TestCreatesAvoidNodeWithoutTheStore(t *testing.T) {
+	runStoreScript(t, nil, func(w *world) {
+		w.store.faults = []storeFault{{memberName: "node-0", end: time.Hour, share: 1, isLost: true}}
+		refusedCount := 0
+		for index := range 40 {
+			c := w.startStoreCall(w.gateways[0], newStoredCreate(fmt.Sprint("0/session-", index), 1), nil)
+			if w.waitUntil("call hangs", w.findOpenStoreCall); c.code != wire.CodeOK {
+				refusedCount++
+			}
+		}
+		if refusedCount != 1 {
+			w.failCheck("wrong outcome", "%d creates fail, expected only the first on node-0", refusedCount)
+		}
+	})
+}
+
 func TestFormerOwnerSendsNoDoneAfterDirectoryLoss(t *testing.T) {
 	runStoreScript(t, nil, func(w *world) {
 		w.requestOutcome(newStoredCreate(storedKey, 1), wire.CodeOK, 2)
@@ -142,6 +158,21 @@ func TestResidentSessionOutlastsTurningTheStoreOff(t *testing.T) {
 		if c.cursor != 22 || w.store.requestCount != requestCount {
 			w.failCheck("wrong outcome", "the turn ends at event %d, after %d requests to the store", c.cursor, w.store.requestCount-requestCount)
 		}
+	})
+}
+
+func TestDrainOfAllNodesEvictsIdleSessions(t *testing.T) {
+	runStoreScript(t, nil, func(w *world) {
+		w.requestOutcome(newStoredCreate(storedKey, 1), wire.CodeOK, 2)
+		w.runFor(time.Second)
+		for _, n := range w.nodes {
+			n.startDrain(time.Minute, func() {})
+		}
+		w.runFor(5 * time.Second)
+		if record := w.directory.records[storedKey]; record.Exists() || slices.ContainsFunc(w.nodes, func(n *node) bool { return !n.isDead }) {
+			w.failCheck("drain timeout", "the record is %+v", record)
+		}
+		w.requestOutcome(wire.Request{Operation: wire.OperationRead, Key: storedKey}, wire.CodeOK, 2)
 	})
 }
 
