@@ -105,6 +105,9 @@ func New(config Config) (*Node, error) {
 		events:    newEventRecorder(config.Logger, config.Registerer),
 		drain:     drainState{started: make(chan struct{})},
 	}
+	if config.Store != nil {
+		n.events.usage.StartArchive(config.Store, config.Session.Self.Name)
+	}
 	n.environment = newEnvironment(n)
 	n.host = host.New(config.Session, n.environment)
 	n.driver = driver.New(n.environment.flushHost, func(delay time.Duration) { n.host.RecordSchedulingDelay(delay) })

@@ -18,6 +18,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/member/logging"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/store/objectstore"
 )
 
 const (
@@ -53,6 +54,9 @@ type Recorder struct {
 	turns, tokens  *prometheus.CounterVec
 	backlog        prometheus.Gauge
 	unwrittenCount atomic.Int64
+	// archive is nil without a store. archiveHandler writes to it.
+	archive        *archive
+	archiveHandler slog.Handler
 
 	mutex sync.Mutex
 	queue []slog.Record
@@ -77,6 +81,12 @@ func NewRecorder(logger *slog.Logger, registerer prometheus.Registerer) *Recorde
 	}
 }
 
+// StartArchive also writes the records of the member to bucket. It must precede AddRecord.
+func (r *Recorder) StartArchive(bucket objectstore.Bucket, memberName string) {
+	r.archive = &archive{bucket: bucket, logger: slog.New(r.handler)}
+	r.archiveHandler = slog.New(slog.NewJSONHandler(r.archive, nil)).With("member", memberName).Handler()
+}
+
 // AddRecord queues record. It does not block.
 func (r *Recorder) AddRecord(record Record) {
 	if record.IsCopy && r.IsFull() {
@@ -97,6 +107,9 @@ func (r *Recorder) AddRecord(record Record) {
 		"input_tokens", record.InputTokens, "cached_tokens", record.CachedTokens, "output_tokens", record.OutputTokens,
 		"committed", true,
 	)
+	if r.archive != nil {
+		_ = r.archiveHandler.Handle(context.Background(), line) // It only appends to a buffer.
+	}
 	r.backlog.Inc()
 	r.unwrittenCount.Add(1)
 	r.mutex.Lock()
@@ -111,8 +124,13 @@ func (r *Recorder) AddRecord(record Record) {
 // IsFull reports whether the member must start no further turn, whose record could not be dropped.
 func (r *Recorder) IsFull() bool { return r.unwrittenCount.Load() >= MaxUnwrittenCount }
 
-// Flush waits until the queued records are written, for at most flushTimeout.
+// Flush waits until the queued records are in the store and the log, for at most uploadInterval and flushTimeout.
 func (r *Recorder) Flush() error {
+	if r.archive != nil {
+		if _, err := r.archive.upload(); err != nil {
+			r.archive.logger.Error("the store lacks usage records, which are only in this log", "error", err)
+		}
+	}
 	r.mutex.Lock()
 	written := r.written
 	r.mutex.Unlock()

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,20 +19,24 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/caldera-inference/tandem/internal/member/usage"
+	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
+	"github.com/caldera-inference/tandem/internal/store/objectstore/backend"
 )
 
 func newUsageCommand() *cobra.Command {
 	var (
 		period        usage.Period
 		printsRecords bool
+		store         flags.Location
 	)
 	command := &cobra.Command{
-		Use:   "usage LOG...",
-		Short: "Sum the usage records in the members' logs",
+		Use:   "usage [LOG...]",
+		Short: "Sum the usage records in the members' logs or in the store",
 		Long: `Sum the tokens of each tenant and model, counting each turn once.
 
-Give it the logs of all nodes together. LOG is a file, a directory with *.log* files, or -
-for standard input. It may be compressed with gzip, zstd, xz or bzip2.
+Give it the cluster's --store, the logs of all nodes together, or both.
+LOG is a file, a directory with *.log* files, or - for standard input. It may be
+compressed with gzip, zstd, xz or bzip2.
 
 Several nodes log each turn, which belongs to the period of its first record. Include the
 logs of the day before the period, or a late copy counts again.
@@ -40,8 +45,15 @@ For a period in which release 369a5d5 ran, also include the gateways' logs, and 
 from the start of each turn.`,
 		Example: `  tandem usage .tandem
   journalctl -o cat -u 'tandem-*' | tandem usage - --since 2027-01-01 --until 2027-02-01`,
-		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
+			if store == "" && len(paths) == 0 {
+				return errors.New("expected at least one LOG, or --store")
+			}
+			if store != "" {
+				if err := readUsageArchive(command.Context(), &period, string(store)); err != nil {
+					return fmt.Errorf("--store %s: %w", store, err)
+				}
+			}
 			for _, path := range paths {
 				if err := readUsagePath(command, &period, path); err != nil {
 					return err
@@ -56,11 +68,21 @@ from the start of each turn.`,
 			return writeUsageTotals(command.OutOrStdout(), &period)
 		},
 	}
+	command.Flags().Var(&store, "store", "the cluster's object store, to which each node writes its records every 10 s")
 	timeFormats := []string{time.RFC3339, time.DateTime, time.DateOnly}
 	command.Flags().TimeVar(&period.Since, "since", time.Time{}, timeFormats, "start of the period: a date in UTC, or an RFC 3339 time")
 	command.Flags().TimeVar(&period.Until, "until", time.Time{}, timeFormats, "end of the period, which is excluded")
 	command.Flags().BoolVar(&printsRecords, "json", false, "print each turn's record as a line of JSON, instead of the sums")
 	return command
+}
+
+func readUsageArchive(ctx context.Context, period *usage.Period, location string) error {
+	bucket, err := backend.OpenExisting(ctx, location)
+	if err != nil {
+		return err
+	}
+	defer bucket.Close()
+	return period.ReadArchive(ctx, bucket)
 }
 
 func readUsagePath(command *cobra.Command, period *usage.Period, path string) error {

@@ -35,15 +35,23 @@ type Directory struct {
 
 // OpenDirectory returns the bucket in the directory root, which it creates if necessary.
 func OpenDirectory(root string) (*Directory, error) {
-	root, err := filepath.Abs(root)
+	if err := createDurableDirectory(filepath.Join(root, stagingDirectory)); err != nil {
+		return nil, err
+	}
+	d, err := OpenExistingDirectory(root)
 	if err != nil {
 		return nil, err
 	}
+	return d, d.removeStagedFiles("")
+}
+
+// OpenExistingDirectory returns the bucket that OpenDirectory has created in root. It changes nothing.
+func OpenExistingDirectory(root string) (*Directory, error) {
 	d := &Directory{root: root, calls: semaphore.NewWeighted(maxDirectoryCalls)}
-	if err := createDurableDirectory(d.getPath(stagingDirectory)); err != nil {
+	if err := d.checkMounted(); err != nil {
 		return nil, err
 	}
-	return d, d.removeStagedFiles("")
+	return d, nil
 }
 
 func createDurableDirectory(directory string) error {
@@ -94,8 +102,10 @@ func (d *Directory) runChange(ctx context.Context, key string, change func() err
 
 // checkMounted tells an absent object from an absent store, such as a volume that is not mounted.
 func (d *Directory) checkMounted() error {
-	_, err := os.Stat(d.getPath(stagingDirectory))
-	return err
+	if _, err := os.Stat(d.getPath(stagingDirectory)); err != nil {
+		return fmt.Errorf("%s is not the directory of a store: %w", d.root, err)
+	}
+	return nil
 }
 
 // Get implements Bucket.

@@ -20,6 +20,21 @@ const identityKey = "identity"
 // a cloud's URL is a prefix of all keys, and its parameters are those of gocloud.dev/blob. name is equal for all
 // locations of one store.
 func Open(ctx context.Context, location string) (bucket objectstore.Bucket, name string, err error) {
+	return openLocation(ctx, location, openDirectory)
+}
+
+// OpenExisting is Open for a reader. It creates no directory.
+func OpenExisting(ctx context.Context, location string) (objectstore.Bucket, error) {
+	bucket, _, err := openLocation(ctx, location, func(_ context.Context, root string) (objectstore.Bucket, string, error) {
+		directory, err := objectstore.OpenExistingDirectory(root)
+		return directory, "", err
+	})
+	return bucket, err
+}
+
+type directoryOpener func(ctx context.Context, root string) (bucket objectstore.Bucket, name string, err error)
+
+func openLocation(ctx context.Context, location string, openDirectory directoryOpener) (bucket objectstore.Bucket, name string, err error) {
 	if !strings.Contains(location, "://") {
 		return openDirectory(ctx, location)
 	}
