@@ -136,7 +136,7 @@ func New(config Config) (*Gateway, error) {
 		storedUsage = storesweep.NewUsage(config.Store)
 	}
 	g.service = api.NewService(api.Config{
-		Store: config.Store, StoredUsage: storedUsage,
+		Store: config.Store, StoredUsage: storedUsage, IdleTimeout: config.IdleTimeout,
 		Cells: g.cells, Streams: g.server, History: &g.history,
 		Keys: keys, Ledger: g.ledger, Logger: config.Logger, Registerer: config.Registerer,
 	})

@@ -16,7 +16,7 @@ import (
 const (
 	fallbackPattern = "/"
 	// maxRouteSegments is the length of the longest route after /v1.
-	maxRouteSegments = 3
+	maxRouteSegments = 4
 )
 
 // newHandler returns the handler of the public listener.

@@ -38,6 +38,8 @@ type Config struct {
 	// Store and StoredUsage are nil without a store.
 	Store       objectstore.Bucket
 	StoredUsage *storesweep.Usage
+	// IdleTimeout is that of the documents whose tenant has none.
+	IdleTimeout time.Duration
 	// History may be nil.
 	History *history.Recorder
 	// Keys is nil on a gateway without API keys.

@@ -71,7 +71,9 @@ func openKeyedTurn(ctx context.Context, service *api.Service, request *api.Reque
 // reader, so that the key starts a new turn. It must not follow a request with a stream, which has
 // received the turn's tokens. The turn's bill does not change.
 func DiscardAbandonedTurn(service *api.Service, owner tenant.Tenant, reply *wire.Reply) *api.Error {
-	_, err := service.Call(context.Background(), owner, NewTurnID(owner, reply).NewOperation(wire.OperationDelete))
+	operation := NewTurnID(owner, reply).NewOperation(wire.OperationDelete)
+	operation.Lifetime = wire.LifetimeReplayable
+	_, err := service.Call(context.Background(), owner, operation)
 	if err != nil && err.Retryable {
 		return err
 	}

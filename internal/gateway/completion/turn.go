@@ -104,6 +104,16 @@ func (t *Turn) EndRequest(isDisconnected bool) {
 	go t.service.CallUntilAnswered(t.ID.Owner, operation)
 }
 
+// Discard ends a turn whose client gets an error instead. One with an idempotency key stays for its retry.
+func (t *Turn) Discard() {
+	t.Call.Close()
+	t.hasFailed = true
+	if t.lifetime == wire.LifetimeBackground {
+		t.lifetime = wire.LifetimeDefault // No client knows its ID.
+	}
+	t.EndRequest(false)
+}
+
 // EndStream is EndRequest for a streamed turn.
 func (t *Turn) EndStream(outcome api.Outcome) {
 	t.hasFailed = outcome == api.OutcomeError && t.lifetime == wire.LifetimeEphemeral // Any other can be resumed.

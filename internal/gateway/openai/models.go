@@ -37,25 +37,6 @@ func newModel(served api.Model) model {
 	}
 }
 
-// page is one page of a list.
-type page struct {
-	Object  string  `json:"object"`
-	Data    []any   `json:"data"`
-	FirstID *string `json:"first_id"`
-	LastID  *string `json:"last_id"`
-	HasMore bool    `json:"has_more"`
-}
-
-func newPage() *page { return &page{Object: "list", Data: []any{}} }
-
-func (p *page) addElement(id string, element any) {
-	if p.FirstID == nil {
-		p.FirstID = &id
-	}
-	p.LastID = &id
-	p.Data = append(p.Data, element)
-}
-
 func (h handlers) listModels(writer http.ResponseWriter, _ *api.Request) *api.Error {
 	models := newPage()
 	for _, served := range h.service.ListModels() {

@@ -265,7 +265,7 @@ func TestRefusalsNameTheField(t *testing.T) {
 	for _, fields := range []string{
 		`"n":2`, `"logprobs":true`, `"top_logprobs":3`, `"logit_bias":{"1":5}`, `"presence_penalty":3`, `"echo":true`, `"suffix":"a"`,
 		`"tool_choice":"required"`, `"tool_choice":{"type":"function","name":"a"}`, `"tool_choice":{"type":"web_search"}`, `"modalities":["text","audio"]`,
-		`"web_search_options":{}`, `"conversation":"c"`, `"parallelToolCalls":false`,
+		`"web_search_options":{}`, `"conversation":5`, `"parallelToolCalls":false`,
 		`"include":["message.output_text.logprobs"]`, `"max_token":5`, `"temperature":2.5`, `"top_p":"1"`, `"top_k":-2`, `"min_tokens":9`,
 		`"seed":1.5`, `"seed":"1"`, `"stream":"true"`, `"stream_options":true`, `"model":null`, `"stop":5`, `"add_generation_prompt":false`,
 		`"stop":"` + strings.Repeat("a", 1025) + `"`, `"stop":[` + strings.Repeat(`"a",`, 16) + `"a"]`,

@@ -54,7 +54,7 @@ func (h handlers) compactConversation(writer http.ResponseWriter, request *api.R
 	r.saved.metadata.IsCompaction = true
 	needsReplayState := completion.HasIdempotencyKey(request) && (r.saved.metadata.Options.PreviousResponseID != nil || len(r.references) > 0)
 	var operation wire.Request
-	if err = h.resolveReferences(request, r); err == nil {
+	if err = h.resolveItems(request, r); err == nil {
 		operation, err = h.newWholeOperation(request, r)
 	}
 	if err != nil && !err.Retryable && needsReplayState {

@@ -18,7 +18,15 @@ func (h handlers) resolveResponseRequest(request *api.Request) (*responseRequest
 	if err != nil {
 		return nil, err
 	}
-	return r, h.resolveReferences(request, r)
+	return r, h.resolveItems(request, r)
+}
+
+// resolveItems replaces the references among the items of r, and prepends those of its conversation.
+func (h handlers) resolveItems(request *api.Request, r *responseRequest) *api.Error {
+	if err := h.resolveReferences(request, r); err != nil {
+		return err
+	}
+	return h.prependConversation(request, r)
 }
 
 // completeItems adds the whole history to the items of r, and removes what a summary replaces.
@@ -130,6 +138,10 @@ func (h handlers) startResponse(header http.Header, request *api.Request, r *res
 	if err != nil {
 		return nil, err
 	}
+	if err := h.joinConversation(request, r, turn.ID); err != nil {
+		turn.Discard()
+		return nil, err
+	}
 	r.saved.turn = turn.ID
 	r.saved.metadata.Options.CreatedAt = turn.CreatedAt
 	r.saved.callIDs = completion.CallIDs{InputHash: r.saved.metadata.InputHash, Seed: turn.CallIDs.Seed}
@@ -160,7 +172,7 @@ func (h handlers) createResponse(writer http.ResponseWriter, request *api.Reques
 			return err
 		}
 	}
-	if err := h.resolveReferences(request, r); err != nil {
+	if err := h.resolveItems(request, r); err != nil {
 		return err
 	}
 	conversation := completion.Conversation{Service: h.service, Request: request, Options: r.options}

@@ -51,13 +51,23 @@ func echoTools(field jsonbody.Value) json.RawMessage {
 	return fmt.Appendf(nil, "[%s]", bytes.Join(tools, []byte(",")))
 }
 
+func readMetadata(field jsonbody.Value) map[string]string {
+	metadata := map[string]string{}
+	for key, value := range field.GetObject().ListUnreadFields() {
+		if !value.IsNull() {
+			metadata[key] = value.GetString()
+		}
+	}
+	return metadata
+}
+
 // readSavedOptions returns the options that a response repeats.
 func readSavedOptions(body *jsonbody.Object, options *completion.Options) *savedResponse {
 	small := smallOptions{
 		CreatedAt:          time.Now().Unix(),
 		Background:         body.GetField("background").GetBool(),
 		Store:              body.GetField("store").GetBoolOrTrue(),
-		Metadata:           map[string]string{},
+		Metadata:           readMetadata(body.GetField("metadata")),
 		ParallelToolCalls:  !options.Parameters.SingleToolCall,
 		PreviousResponseID: jsonbody.MakeNullable(body.GetField(previousIDField).GetString()),
 		ToolChoice:         json.RawMessage(`"auto"`),
@@ -75,11 +85,6 @@ func readSavedOptions(body *jsonbody.Object, options *completion.Options) *saved
 	}
 	if reasoning := body.GetField("reasoning"); !reasoning.IsNull() {
 		small.Reasoning = addDefaults(reasoning, reasoningDefaults)
-	}
-	for key, value := range body.GetField("metadata").GetObject().ListUnreadFields() {
-		if !value.IsNull() {
-			small.Metadata[key] = value.GetString()
-		}
 	}
 	if small.Background && !small.Store {
 		body.GetField("store").RecordRefusal("must be true with background")

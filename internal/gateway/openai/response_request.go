@@ -21,6 +21,8 @@ type responseRequest struct {
 	saved      *savedResponse
 	items      []completion.Item
 	references []itemReference
+	// ownItems is set by prependConversation to the items of the request itself.
+	ownItems []completion.Item
 	// state is the engine's state after the previous response.
 	state []byte
 	// previousKey is the key of the previous response's session, if that has the same instructions and tools.
@@ -49,7 +51,9 @@ func parseResponseRequest(content []byte) (*responseRequest, *api.Error) {
 	input := body.GetField("input")
 	if body.GetField(previousIDField).IsEmpty() {
 		body.GetField("model").Require()
-		input.Require()
+		if body.GetField(conversationField).IsEmpty() {
+			input.Require()
+		}
 	}
 	r := &responseRequest{options: readOptions(body, "max_output_tokens")}
 	cacheOptions := body.GetField("prompt_cache_options").GetObject()
@@ -68,6 +72,7 @@ func parseResponseRequest(content []byte) (*responseRequest, *api.Error) {
 	r.options.ReadToolChoice(body)
 	readOutputOptions(body, r.options)
 	r.saved = readSavedOptions(body, r.options)
+	r.readConversation(body.GetField(conversationField))
 	r.readContextManagement(body.GetField("context_management"))
 	if isPrewarm {
 		r.saved.metadata.IsPrewarm = true

@@ -32,6 +32,10 @@ func (h handlers) replayKeyedResponse(writer http.ResponseWriter, request *api.R
 		return false, completion.DiscardAbandonedTurn(h.service, request.Tenant, call.Reply)
 	}
 	stored.turn, stored.large = completion.NewTurnID(request.Tenant, call.Reply), r.saved.large
+	if err := h.joinConversation(request, r, stored.turn); err != nil { // The first request may have failed before.
+		call.Close()
+		return false, err
+	}
 	request.ReleaseContent()
 	writer.Header().Set(api.SessionIDHeader, stored.turn.SessionID)
 	r.options.ReportIgnored(writer.Header())

@@ -68,24 +68,25 @@ func (m *responseMetadata) attachMetadata(operation *wire.Request) {
 
 // smallOptions and largeOptions hold the options that a response repeats.
 type smallOptions struct {
-	CreatedAt          int64             `json:"created_at"`
-	Model              string            `json:"model"`
-	Background         bool              `json:"background"`
-	Store              bool              `json:"store"`
-	MaxOutputTokens    *uint64           `json:"max_output_tokens"`
-	Metadata           map[string]string `json:"metadata"`
-	ParallelToolCalls  bool              `json:"parallel_tool_calls"`
-	PreviousResponseID *string           `json:"previous_response_id"`
-	ToolChoice         json.RawMessage   `json:"tool_choice"`
-	Reasoning          json.RawMessage   `json:"reasoning"`
-	Temperature        *float64          `json:"temperature"`
-	TopP               *float64          `json:"top_p"`
-	Stop               []string          `json:"stop,omitempty"`
-	PresencePenalty    float64           `json:"presence_penalty"`
-	FrequencyPenalty   float64           `json:"frequency_penalty"`
-	MaxToolCalls       json.RawMessage   `json:"max_tool_calls"`
-	SafetyIdentifier   json.RawMessage   `json:"safety_identifier"`
-	PromptCacheKey     json.RawMessage   `json:"prompt_cache_key"`
+	CreatedAt          int64                  `json:"created_at"`
+	Model              string                 `json:"model"`
+	Background         bool                   `json:"background"`
+	Store              bool                   `json:"store"`
+	MaxOutputTokens    *uint64                `json:"max_output_tokens"`
+	Metadata           map[string]string      `json:"metadata"`
+	ParallelToolCalls  bool                   `json:"parallel_tool_calls"`
+	PreviousResponseID *string                `json:"previous_response_id"`
+	Conversation       *conversationReference `json:"conversation,omitempty"`
+	ToolChoice         json.RawMessage        `json:"tool_choice"`
+	Reasoning          json.RawMessage        `json:"reasoning"`
+	Temperature        *float64               `json:"temperature"`
+	TopP               *float64               `json:"top_p"`
+	Stop               []string               `json:"stop,omitempty"`
+	PresencePenalty    float64                `json:"presence_penalty"`
+	FrequencyPenalty   float64                `json:"frequency_penalty"`
+	MaxToolCalls       json.RawMessage        `json:"max_tool_calls"`
+	SafetyIdentifier   json.RawMessage        `json:"safety_identifier"`
+	PromptCacheKey     json.RawMessage        `json:"prompt_cache_key"`
 }
 
 type largeOptions struct {

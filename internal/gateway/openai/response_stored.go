@@ -156,13 +156,17 @@ func (h handlers) cancelResponse(writer http.ResponseWriter, request *api.Reques
 // deleteResponse erases one turn, even a lost one, whose input the store still has.
 func (h handlers) deleteResponse(writer http.ResponseWriter, request *api.Request) *api.Error {
 	query := newPathQuery(request, false)
-	if _, err := h.findResponse(request.Context(), query); err != nil && err.Status != http.StatusGone {
+	stored, err := h.findResponse(request.Context(), query)
+	if err != nil && err.Status != http.StatusGone {
+		return err
+	}
+	if err := h.settleConversation(request, stored); err != nil {
 		return err
 	}
 	// The response existed. An erasure that is repeated after a failover may find that its
 	// first attempt has already ended the session.
 	operation, _ := query.newOperation(wire.OperationErase) // findResponse has checked the ID.
-	_, err := h.service.Call(request.Context(), request.Tenant, operation)
+	_, err = h.service.Call(request.Context(), request.Tenant, operation)
 	if err != nil && err.Code != wire.CodeNotFound {
 		return query.translateError(err)
 	}

@@ -22,7 +22,7 @@ func Branch(ctx context.Context, environment Environment, source wire.Request, k
 		// The load comes first, so that the write conflicts with any session that the status misses.
 		existing, err := target.loadSession(ctx, true)
 		if err != nil {
-			return describeStoreError(err)
+			return DescribeStoreError(err)
 		}
 		status := Route(ctx, environment, statusRequest)
 		switch {
@@ -40,7 +40,7 @@ func Branch(ctx context.Context, environment Environment, source wire.Request, k
 		sequence := existing.Head.Sequence + 1
 		snapshot.Key, snapshot.UID, snapshot.Sequence, snapshot.Base = key, uid, sequence, sequence
 		if err := environment.CallStore(ctx, func(ctx context.Context, store sessionstore.Store) error { return store.Write(ctx, snapshot) }); err != nil {
-			return describeStoreError(err)
+			return DescribeStoreError(err)
 		}
 		return newRetry()
 	})
@@ -64,7 +64,7 @@ func readSnapshot(ctx context.Context, environment Environment, source wire.Requ
 	if session == nil {
 		var err error
 		if session, err = (&procedure{environment: environment, request: source}).loadSession(ctx, true); err != nil {
-			return nil, new(describeStoreError(err))
+			return nil, new(DescribeStoreError(err))
 		}
 	}
 	log := &session.Log

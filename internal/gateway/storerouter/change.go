@@ -1,6 +1,7 @@
 package storerouter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -26,7 +27,7 @@ func (p *procedure) changeSession(ctx context.Context, session *sessionstore.Ses
 		return write(store, ctx, session, p.environment.GetTime())
 	})
 	if err != nil {
-		return new(describeStoreError(err))
+		return new(DescribeStoreError(err))
 	}
 	if !session.Exists() {
 		return p.removeFailedRecord(ctx, status)
@@ -58,41 +59,47 @@ func (p *procedure) removeFailedRecord(ctx context.Context, reply *wire.Reply) (
 }
 
 // deleteSession deletes the session in its cell and in the store. An owner does both, but the cell also confirms the
-// delete of a session that has failed or was just evicted.
+// delete of a session that has failed or was just evicted, and of a create whose claim of the name will fail.
 func (p *procedure) deleteSession(ctx context.Context) Result {
-	status := p.environment.RouteToCell(ctx, p.request.NewStatusRequest())
-	if status.Code == wire.CodeStoreUnavailable {
-		return Result{Reply: status} // Its record may be that of a create whose claim of the name will fail.
+	before, refusal := p.loadDeletableSession(ctx)
+	if refusal != nil {
+		return *refusal
 	}
-	if status.Record.Exists() && status.Record.Pointer == nil {
-		request := p.request
-		request.BoundUID = status.Record.UID
-		if !hasFailedRecord(status) {
-			p.request.BoundUID = status.Record.UID // No later round may delete the key's next session.
-		}
-		reply := p.environment.RouteToCell(ctx, request)
-		isUnstored := status.Code == wire.CodeOK && status.StoredUID == 0
-		if isUnstored || reply.Code != wire.CodeOK && !isNotResident(reply) {
-			return Result{Reply: reply}
-		}
-		p.isDeleted = p.isDeleted || reply.Code == wire.CodeOK
-	} else if !isNotResident(status) {
-		return Result{Reply: status}
+	reply := p.environment.RouteToCell(ctx, p.request)
+	if reply.Code != wire.CodeOK && !isNotResident(reply) {
+		return Result{Reply: reply}
 	}
-	session, err := p.loadSession(ctx, false)
-	isDamaged := errors.Is(err, sessionstore.ErrCorrupt)
-	if err != nil && !isDamaged {
-		return describeStoreError(err)
+	p.isDeleted = p.isDeleted || reply.Code == wire.CodeOK
+	if before != nil {
+		p.request.BoundUID = cmp.Or(before.Head.UID, p.request.BoundUID) // No later step may delete the key's next session.
+	} else if !p.isDeleted {
+		return newRefusal(wire.CodeNotFound, "")
 	}
-	if session.Exists() && (isDamaged || p.acceptsSession(session)) {
+	session, refusal := p.loadDeletableSession(ctx)
+	if session != nil {
 		wasVisible := !p.isExpired(session)
-		if refusal := p.deleteStoredSession(ctx, session); refusal != nil {
-			return *refusal
-		}
-		p.isDeleted = p.isDeleted || wasVisible
+		refusal = p.deleteStoredSession(ctx, session)
+		p.isDeleted = p.isDeleted || wasVisible && refusal == nil
+	}
+	// A resident session that the store lacked before the delete is the key's next one.
+	if refusal != nil && (before != nil || refusal.Code != wire.CodeRetry) {
+		return *refusal
 	}
 	if !p.isDeleted {
 		return newRefusal(wire.CodeNotFound, "")
 	}
 	return Result{Reply: &wire.Reply{}}
+}
+
+// loadDeletableSession returns the head of the request's session even if that is damaged, or nil if the store lacks it.
+func (p *procedure) loadDeletableSession(ctx context.Context) (session *sessionstore.Session, refusal *Result) {
+	session, err := p.loadSession(ctx, false)
+	isDamaged := errors.Is(err, sessionstore.ErrCorrupt)
+	if err != nil && !isDamaged {
+		return nil, new(DescribeStoreError(err))
+	}
+	if session.Exists() && (isDamaged || p.acceptsSession(session)) {
+		return session, nil
+	}
+	return nil, nil
 }

@@ -108,7 +108,7 @@ func (p *procedure) routeRequest(ctx context.Context) Result {
 	case session.Exists() && p.isExpired(session):
 		return p.continueAfter(p.deleteStoredSession(ctx, session))
 	case err != nil:
-		return describeStoreError(err)
+		return DescribeStoreError(err)
 	case !session.Exists() || !p.acceptsSession(session):
 		return p.answerAbsence(ctx, reply, session)
 	case p.request.IsSweep:
@@ -161,7 +161,8 @@ func (p *procedure) acceptsSession(session *sessionstore.Session) bool {
 	return p.request.BoundUID == 0 || p.request.BoundUID.IsSameSession(session.Head.UID)
 }
 
-func describeStoreError(err error) Result {
+// DescribeStoreError returns the refusal for an error of package sessionstore.
+func DescribeStoreError(err error) Result {
 	switch {
 	case errors.Is(err, sessionstore.ErrConflict):
 		return newRetry()
@@ -211,7 +212,7 @@ func (p *procedure) refuseLostSession(ctx context.Context, reply *wire.Reply) Re
 	session, err := p.loadSession(ctx, true)
 	switch {
 	case err != nil:
-		return describeStoreError(err)
+		return DescribeStoreError(err)
 	case !session.Head.IsLost:
 		return newRetry()
 	case p.request.GetKeyedNonce() != 0 && session.Log.CountTurns() > 1:
