@@ -146,6 +146,19 @@ func (c *Client) ReadEvents(ctx context.Context, sessionID string, after uint64)
 	return stream, nil
 }
 
+// BranchSession copies a stored session, up to the done event with the ID after, and returns the
+// status of the copy, which is idle. It also continues a session whose later turn was lost.
+func (c *Client) BranchSession(ctx context.Context, sessionID string, after uint64) (Status, error) {
+	var status Status
+	retrier, sessionUID := retrier{client: c}, c.sessionUID
+	branch := request{method: http.MethodPost, path: formatSessionPath(sessionID) + "/branch", body: map[string]any{"id": rand.Text(), "after": after}}
+	err := retrier.run(ctx, func(gateway string) error {
+		sourceUID := sessionUID // The response has that of the copy.
+		return c.exchangeJSON(ctx, gateway, &sourceUID, branch, &status)
+	})
+	return status, err
+}
+
 // GetStatus returns the state of a session.
 func (c *Client) GetStatus(ctx context.Context, sessionID string) (Status, error) {
 	var status Status

@@ -33,6 +33,8 @@ const (
 	CodeGatewayDraining      = "gateway_draining"
 	CodeNoCapacity           = "no_capacity"
 	CodeDirectoryUnavailable = "directory_unavailable"
+	CodeStoreUnavailable     = "store_unavailable"
+	CodeStoreCorrupt         = "store_corrupt"
 	CodeIDUnavailable        = "id_unavailable"
 )
 

@@ -114,6 +114,8 @@ const (
 	ProtectionFull = "full"
 	// ProtectionRepairing means that a buddy has the log but still lacks blocks.
 	ProtectionRepairing = "repairing"
+	// ProtectionStored means that the session is only in the store, and returns to a node at its next turn.
+	ProtectionStored = "stored"
 )
 
 // Status is the state of a session.

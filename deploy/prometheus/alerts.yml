@@ -136,3 +136,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The coordinator {{ $labels.instance }} uses more than 80% of its database quota.
+
+      - alert: TandemStoreFailing
+        expr: min(tandem_gateway_store_up) == 0 or sum(increase(tandem_store_failures_total[2m])) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: Requests to the store fail.
+
+      - alert: TandemStoreNotAgreed
+        expr: min(tandem_gateway_store_agreed) == 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: The members differ in --store, so new sessions are not stored.
+
+      - alert: TandemStoreCorrupt
+        expr: sum(increase(tandem_gateway_refusals_total{code="store_corrupt"}[5m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A stored session is damaged.
+
+      - alert: TandemStoreNotSwept
+        expr: time() - max(tandem_gateway_store_sweep_timestamp_seconds) > 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: No sweep of the store has ended for a day, so expired text stays in it.

@@ -223,3 +223,35 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: A stream paused for more than 3 s.}
+
+  - name: the store
+    interval: 1m
+    input_series:
+      - {series: tandem_gateway_store_up, values: 1x10 0x10 1x1500}
+      - {series: tandem_gateway_store_agreed, values: 1x10 0x20}
+      - {series: tandem_store_failures_total, values: 0 1x30}
+      - {series: 'tandem_gateway_refusals_total{code="store_corrupt"}', values: 0x10 1x10}
+      - {series: tandem_gateway_store_sweep_timestamp_seconds, values: 60x1520}
+    alert_rule_test:
+      - {alertname: TandemStoreFailing, eval_time: 5m}
+      - alertname: TandemStoreFailing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: Requests to the store fail.}
+      - alertname: TandemStoreNotAgreed
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The members differ in --store, so new sessions are not stored."}
+      - alertname: TandemStoreCorrupt
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: A stored session is damaged.}
+      - {alertname: TandemStoreNotSwept, eval_time: 24h}
+      - alertname: TandemStoreNotSwept
+        eval_time: 25h10m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "No sweep of the store has ended for a day, so expired text stays in it."}

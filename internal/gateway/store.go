@@ -3,8 +3,10 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -14,28 +16,54 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
+// StoreStatus is a gateway's view of its store.
+type StoreStatus struct {
+	Name        string `json:"name"`
+	IsAvailable bool   `json:"available"`
+	// The sweep that started at SweptAt has counted the sessions' objects.
+	SweptAt     time.Time `json:"swept_at,omitzero"`
+	ObjectCount int       `json:"objects"`
+	Bytes       int64     `json:"bytes"`
+}
+
+// GetStoreStatus returns nil without a store.
+func (g *Gateway) GetStoreStatus() *StoreStatus {
+	if g.storeRunner == nil {
+		return nil
+	}
+	summary := g.storeRunner.GetSummary()
+	status := &StoreStatus{Name: g.config.Self.Store, IsAvailable: g.storeRunner.IsStoreAvailable(), SweptAt: summary.StartedAt, ObjectCount: summary.ObjectCount}
+	for _, size := range summary.Tenants {
+		status.Bytes += size
+	}
+	return status
+}
+
+// ListStoredSessions is storesweep.ListSessions.
+func (g *Gateway) ListStoredSessions(ctx context.Context, tenantName string, shard int) (map[string]int64, error) {
+	if g.config.Store == nil {
+		return nil, errors.New("the gateway has no --store")
+	}
+	return storesweep.ListSessions(ctx, g.config.Store, tenantName, shard)
+}
+
 func (g *Gateway) newStoreRunner(usage *storesweep.Usage) *storesweep.Runner {
 	runner := storesweep.NewRunner(storesweep.Config{
 		Bucket: g.config.Store, IdleTimeout: g.config.IdleTimeout, ResidentTimeout: g.config.ResidentTimeout,
 		GetTenantTimeout: g.service.GetIdleTimeout, ExpireSession: g.expireSession, Logger: g.config.Logger,
 	}, usage)
-	addGauge := func(name, help string, getValue func(*storesweep.Summary) float64) {
+	addGauge := func(name, help string, getValue func(*StoreStatus) int64) {
 		promauto.With(g.config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help},
-			func() float64 { return getValue(runner.GetSummary()) })
+			func() float64 { return float64(getValue(g.GetStoreStatus())) })
 	}
-	addGauge("store_up", "1 while the store answers the gateway, otherwise 0.", func(*storesweep.Summary) float64 {
-		return map[bool]float64{true: 1}[runner.IsStoreAvailable()]
+	addGauge("store_up", "1 while the store answers the gateway, otherwise 0.", func(status *StoreStatus) int64 { return map[bool]int64{true: 1}[status.IsAvailable] })
+	addGauge("store_agreed", "1 while all members have this gateway's store, otherwise 0.", func(*StoreStatus) int64 {
+		problem, _ := g.storeMismatch.Load().(string)
+		return map[bool]int64{true: 1}[problem == ""]
 	})
-	addGauge("store_objects", "Objects of sessions in the store, as of the last sweep.", func(summary *storesweep.Summary) float64 { return float64(summary.ObjectCount) })
-	addGauge("store_bytes", "Size of those objects.", func(summary *storesweep.Summary) (total float64) {
-		for _, size := range summary.Tenants {
-			total += float64(size)
-		}
-		return total
-	})
-	addGauge("store_sweep_timestamp_seconds", "Start of the last sweep of the store, or 0.", func(summary *storesweep.Summary) float64 {
-		return float64(max(summary.StartedAt.Unix(), 0))
-	})
+	addGauge("store_objects", "Objects of sessions in the store, as of the last sweep.", func(status *StoreStatus) int64 { return int64(status.ObjectCount) })
+	addGauge("store_bytes", "Size of those objects.", func(status *StoreStatus) int64 { return status.Bytes })
+	addGauge("store_sweep_timestamp_seconds", "Start of the last sweep of the store, or 0.", func(status *StoreStatus) int64 { return max(status.SweptAt.Unix(), 0) })
 	return runner
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
@@ -145,6 +146,12 @@ func TestLostTurnFailsItsSessionAndABranchContinues(t *testing.T) {
 	// The source of this branch is resident, and has later turns.
 	id := c.sendRequest("POST /v1/sessions/b/branch", `{"after":4}`).expectStatus(http.StatusOK).Header.Get("Tandem-Session-Id")
 	c.startTurn(id, 4, 4).expectEvents(joinEvents(events[4:9]))
+	sessions, _ := client.New(client.Config{Gateways: []string{c.url}})
+	branch, err := sessions.BranchSession(t.Context(), id, 9)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.startTurn(branch.ID, 9, 20).expectEvents(joinEvents(events[9:]))
 
 	c.sendRequest("DELETE /v1/sessions/a", "").expectStatus(http.StatusNoContent)
 	c.createSession("a", 3).expectEvents(joinEvents(events[:4]))
@@ -292,8 +299,8 @@ func TestUnstoredRequestsNeedNoStore(t *testing.T) {
 			"POST /v1/responses":        `{"model":"fake","max_output_tokens":16,"input":"Hi","store":false}`,
 		} {
 			keyed := c.withHeader("Idempotency-Key", fmt.Sprint(route, isDown))
-			for _, client := range []testClient{c.testClient, keyed, keyed} {
-				client.sendRequest(route, body).expectStatus(http.StatusOK).readBody()
+			for _, sender := range []testClient{c.testClient, keyed, keyed} {
+				sender.sendRequest(route, body).expectStatus(http.StatusOK).readBody()
 			}
 		}
 	}
@@ -366,4 +373,24 @@ func TestGatewayReportsProblemsOfTheStore(t *testing.T) {
 		problems := strings.Join(c.gateway.ListProblems(), "\n")
 		return strings.Contains(problems, "the store does not answer") && strings.Contains(problems, "gateway-1 has none")
 	})
+}
+
+func TestDeletedConversationItemsLeaveTheStore(t *testing.T) {
+	t.Parallel()
+	store := gatewaytest.NewStore()
+	clients := startTenants(t, gatewaytest.StartClusterWithStore(t, store, 0, 0), "acme", "other")
+	var conversation struct{ ID string }
+	body := clients[0].sendRequest("POST /v1/conversations", `{"items":[{"id":"a","role":"user","content":"first-secret"}]}`).expectStatus(http.StatusOK).readBody()
+	if err := json.Unmarshal([]byte(body), &conversation); err != nil {
+		t.Fatal(err)
+	}
+	path := "/v1/conversations/" + conversation.ID
+	clients[0].sendRequest("POST "+path+"/items", `{"items":[{"role":"user","content":"second-secret"}]}`).expectStatus(http.StatusOK)
+	clients[1].expectErrorCode("DELETE "+path, "", http.StatusNotFound, "not_found")
+	for _, step := range [][2]string{{path + "/items/a", "first-secret"}, {path, "second-secret"}} {
+		hadText := store.HasText(t, step[1])
+		if clients[0].sendRequest("DELETE "+step[0], "").expectStatus(http.StatusOK); !hadText || store.HasText(t, step[1]) {
+			t.Errorf("the delete of %s has not removed %s", step[0], step[1])
+		}
+	}
 }

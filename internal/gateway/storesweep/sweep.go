@@ -65,6 +65,13 @@ type chain struct {
 
 func (c *chain) getHead() objectstore.Object { return c.objects[len(c.objects)-1] }
 
+func (c *chain) sumSizes() (size int64) {
+	for _, object := range c.objects {
+		size += object.Size
+	}
+	return size
+}
+
 // visitChains calls visit with each chain below prefix.
 func visitChains(ctx context.Context, bucket objectstore.Bucket, prefix string, visit func(*chain)) error {
 	var current *chain
@@ -109,9 +116,7 @@ func Sweep(ctx context.Context, config Config, now time.Time) error {
 	inspections.SetLimit(inspectionConcurrency)
 	listError := visitChains(ctx, config.Bucket, sessionstore.RootPrefix, func(listed *chain) {
 		tenantName, _ := tenant.SplitKey(listed.key)
-		for _, object := range listed.objects {
-			s.next.Tenants[tenantName] += object.Size
-		}
+		s.next.Tenants[tenantName] += listed.sumSizes()
 		s.next.ObjectCount += len(listed.objects)
 		if s.isDue(listed) {
 			inspections.Go(func() error { return s.inspectSession(ctx, listed) })

@@ -42,7 +42,8 @@ func newSessionsCommand() *cobra.Command {
 		Use:   "list",
 		Short: "List a tenant's sessions, the largest first",
 		Long: `List a tenant's sessions, the largest first. The state is generating, idle, failed,
-ended if only a cached context is left, or unknown if the owner does not respond.`,
+ended if only a cached context is left, stored if it is only in the store, or unknown
+if the owner does not respond.`,
 		Example: "  tandem sessions list --tenant acme",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -89,10 +90,10 @@ func listSessions(ctx context.Context, options *sessionsOptions, output io.Write
 		return nil
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "SESSION\tSTATE\tCELL\tOWNER\tCONTEXT TOKENS\tMEMORY")
+	fmt.Fprintln(table, "SESSION\tSTATE\tCELL\tOWNER\tCONTEXT TOKENS\tMEMORY\tSTORED")
 	for _, session := range sessions {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\n", session.ID, session.State, session.Cell, cmp.Or(session.Owner, "-"),
-			session.ContextTokens, units.BytesSize(float64(session.MemoryBytes)))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\t%s\n", session.ID, session.State, cmp.Or(session.Cell, "-"), cmp.Or(session.Owner, "-"),
+			session.ContextTokens, units.BytesSize(float64(session.MemoryBytes)), units.BytesSize(float64(session.StoredBytes)))
 	}
 	return errors.Join(err, table.Flush())
 }

@@ -54,6 +54,10 @@ func printClusterStatus(table io.Writer, view clusterView) {
 	}
 	printOmittedCount(table, len(view.Coordinators)-len(coordinators))
 
+	if store := view.Store; store != nil {
+		state := map[bool]string{true: "available", false: "unavailable"}[store.IsAvailable]
+		fmt.Fprintf(table, "\nSTORE\tSTATE\tOBJECTS\tSIZE\n%s\t%s\t%d\t%s\n", store.Name, state, store.ObjectCount, units.BytesSize(float64(store.Bytes)))
+	}
 	printTenants(table, view)
 	printEventsAndWarnings(table, view.Digest, view.Warnings)
 	fmt.Fprintln(table)

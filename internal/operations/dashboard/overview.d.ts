@@ -9,6 +9,7 @@ interface Snapshot {
   cells: Cell[];
   omitted_cells?: string[];
   tenants: Tenant[];
+  store?: { name: string; available: boolean; objects: number; bytes: number };
   nodes: Member[];
   gateways: Member[];
   coordinators: Member[];

@@ -12,6 +12,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/store/sessionstore"
 )
 
 // listingTimeout replaces memberTimeout for a node's SessionList, which it builds slowly.
@@ -20,7 +21,7 @@ const listingTimeout = 10 * time.Second
 // ListedSession is one session of a tenant.
 type ListedSession struct {
 	ID string `json:"id"`
-	// State is that of a Session.
+	// State is that of a Session, or "stored" for one that is only in the store.
 	State string `json:"state"`
 	Cell  string `json:"cell"`
 	// The remaining fields are unset without a reply from the owner.
@@ -28,10 +29,12 @@ type ListedSession struct {
 	ContextTokens int    `json:"context_tokens"`
 	// MemoryBytes is the size of one complete copy.
 	MemoryBytes int64 `json:"memory_bytes"`
+	// StoredBytes is the size of its objects in the store.
+	StoredBytes int64 `json:"stored_bytes,omitempty"`
 }
 
 // ListSessions returns all sessions of a tenant, the largest first. With an error, it lacks
-// those of the cells that the error names.
+// those of the cells, or of the store, that the error names.
 func (c *Collector) ListSessions(ctx context.Context, tenantName string) ([]ListedSession, error) {
 	cells := c.readTopology(ctx).cells
 	lists, failures := make([][]ListedSession, len(cells)), make([]error, len(cells))
@@ -41,10 +44,54 @@ func (c *Collector) ListSessions(ctx context.Context, tenantName string) ([]List
 	}
 	group.Wait()
 	sessions := append([]ListedSession{}, slices.Concat(lists...)...)
+	hasStore := func(member *wire.Member) bool { return member.Store != "" }
+	if slices.ContainsFunc(cells, func(current *cellRoster) bool { return slices.ContainsFunc(current.Members, hasStore) }) {
+		sizes, err := c.listStoredSizes(ctx, tenantName)
+		sessions, failures = addStoredSessions(sessions, sizes), append(failures, err)
+	}
 	slices.SortFunc(sessions, func(a, b ListedSession) int {
-		return cmp.Or(cmp.Compare(b.MemoryBytes, a.MemoryBytes), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(cmp.Compare(b.MemoryBytes, a.MemoryBytes), cmp.Compare(b.StoredBytes, a.StoredBytes), cmp.Compare(a.ID, b.ID))
 	})
 	return sessions, errors.Join(failures...)
+}
+
+// listStoredSizes returns the stored bytes of the tenant's sessions by their IDs. It must follow the listing of the
+// cells, because a session leaves its cell only once it is in the store.
+func (c *Collector) listStoredSizes(ctx context.Context, tenantName string) (map[string]int64, error) {
+	gatewayURL, err := c.FindGatewayURL(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("the store: %w", err)
+	}
+	const concurrency, shardTimeout = 16, time.Minute
+	shards, failures := make([]map[string]int64, sessionstore.ShardCount), make([]error, sessionstore.ShardCount)
+	runQueries(len(shards), concurrency, func(shard int) {
+		ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+		defer cancel()
+		location := fmt.Sprintf("%s%s?tenant=%s&shard=%d", gatewayURL, storedSessionsPath, url.QueryEscape(tenantName), shard)
+		if err := c.client.GetJSON(ctx, location, &shards[shard]); err != nil {
+			failures[shard] = fmt.Errorf("the store: %w", err)
+		}
+	})
+	sizes := map[string]int64{}
+	for _, shard := range shards {
+		for key, size := range shard {
+			_, id := tenant.SplitKey(key)
+			sizes[id] = size
+		}
+	}
+	return sizes, cmp.Or(failures...)
+}
+
+// addStoredSessions consumes sizes.
+func addStoredSessions(sessions []ListedSession, sizes map[string]int64) []ListedSession {
+	for index := range sessions {
+		sessions[index].StoredBytes = sizes[sessions[index].ID]
+		delete(sizes, sessions[index].ID)
+	}
+	for id, size := range sizes {
+		sessions = append(sessions, ListedSession{ID: id, State: "stored", StoredBytes: size})
+	}
+	return sessions
 }
 
 // listCellSessions takes the sessions from the directory, which also has those of dead nodes,

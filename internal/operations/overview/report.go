@@ -3,6 +3,7 @@
 package overview
 
 import (
+	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -44,6 +45,8 @@ type Report struct {
 	Problems []string `json:"problems,omitempty"`
 	// Tenants is a gateway's view of each tenant's usage in the whole cluster.
 	Tenants map[string]tenant.Usage `json:"tenants,omitempty"`
+	// Store is a gateway's view of its store, or nil.
+	Store *gateway.StoreStatus `json:"store,omitempty"`
 	history.Summaries
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/protocol/cell"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -27,6 +28,8 @@ type Snapshot struct {
 	Coordinators []Member `json:"coordinators"`
 	// Tenants is ordered by rankTenants.
 	Tenants []Tenant `json:"tenants"`
+	// Store is nil if no gateway has one. It is available if it answers any gateway.
+	Store *gateway.StoreStatus `json:"store,omitempty"`
 	// DownRacks names the racks that have a dead node and none that responds.
 	DownRacks []string `json:"down_racks"`
 	// Incompatible names the registered members without a common protocol version.
@@ -77,6 +80,16 @@ func describeCell(roster *cellRoster, nodes, coordinators []Member) Cell {
 	return result
 }
 
+// selectStoreStatus returns the most recent view of the store.
+func selectStoreStatus(reports map[wire.MemberID]*Report) (selected *gateway.StoreStatus) {
+	for _, report := range reports {
+		if store := report.Store; store != nil && (selected == nil || store.IsAvailable && (!selected.IsAvailable || store.SweptAt.After(selected.SweptAt))) {
+			selected = store
+		}
+	}
+	return selected
+}
+
 func newSnapshot(cells []*cellRoster, members []Member, reports map[wire.MemberID]*Report, summaries history.Summaries) *Snapshot {
 	slices.SortStableFunc(members, func(a, b Member) int { return cmp.Or(compareNames(a.Rack, b.Rack), compareNames(a.Name, b.Name)) })
 	byKind := groupMembers(members, func(member Member) wire.MemberKind { return member.Kind })
@@ -87,7 +100,7 @@ func newSnapshot(cells []*cellRoster, members []Member, reports map[wire.MemberI
 	snapshot := &Snapshot{
 		Time: time.Now(), HasQuorum: true, Total: sumLoads(nodes),
 		Nodes: nodes, Gateways: listKind(wire.KindGateway), Coordinators: listKind(kindCoordinator),
-		Tenants: listTenants(reports, summaries.TenantEvents), DownRacks: listDownRacks(nodes),
+		Tenants: listTenants(reports, summaries.TenantEvents), Store: selectStoreStatus(reports), DownRacks: listDownRacks(nodes),
 		Events: limitEvents(events), Digest: DigestEvents(events), EventTotals: map[history.Kind]EventTotal{},
 	}
 	getCell := func(member Member) string { return member.Cell }

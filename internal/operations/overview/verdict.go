@@ -60,6 +60,9 @@ func listOutageWarnings(snapshot *Snapshot) (warnings []string) {
 	}
 	warnings = appendWarning(warnings, "the coordinators have no quorum, or it is unreachable, so failovers wait in", withoutQuorum)
 	warnings = appendWarning(warnings, "no coordinator answers, so the totals omit the nodes of", snapshot.OmittedCells)
+	if snapshot.Store != nil && !snapshot.Store.IsAvailable {
+		warnings = append(warnings, "the store answers no gateway: stored responses and the session API fail")
+	}
 	switch {
 	case !slices.ContainsFunc(snapshot.Nodes, isReady):
 		return append(warnings, "no node is ready")

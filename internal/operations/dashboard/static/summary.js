@@ -51,6 +51,11 @@ function createPauseFigure({ failover, pause, stall }) {
   return createFigure("Longest pause", longest, `${formatQuantity(failover.count, "failover")} in 10 minutes`, stall.count > 0 || pause.max_seconds > limitSeconds ? "down" : "");
 }
 
+/** @param {NonNullable<Snapshot["store"]>} store */
+function createStoreFigure({ available, objects, bytes }) {
+  return createFigure("Store", available ? formatBytes(bytes) : "down", formatQuantity(objects, "object"), available ? "" : "down");
+}
+
 /** @param {Snapshot} snapshot */
 export function renderSummary(snapshot) {
   const { total, omitted_cells, event_totals: { refusal, throttle } } = snapshot;
@@ -67,5 +72,6 @@ export function renderSummary(snapshot) {
     createProtectionFigure(snapshot),
     createFigure("Refused requests", formatCount(refusal.count + throttle.count), `in 10 minutes, ${formatCount(throttle.count)} with 429`, refusalClass),
     createPauseFigure(snapshot.event_totals),
+    ...(snapshot.store ? [createStoreFigure(snapshot.store)] : []),
   ]);
 }
