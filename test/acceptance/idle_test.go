@@ -114,8 +114,9 @@ func TestEviction(t *testing.T) {
 }
 
 // TestMemoryFullOfLogs adds idle sessions until they are refused. All must survive a rack's loss.
+// With a store, they would leave the nodes instead.
 func TestMemoryFullOfLogs(t *testing.T) {
-	runWithKillAndFreeze(t, "--nodes 6 --racks 3 --memory 32MiB --block-size 256 --instant-prompts --prefill-rate 1000000", func(c *cluster, signal syscall.Signal) {
+	runWithKillAndFreeze(t, "--store= --nodes 6 --racks 3 --memory 32MiB --block-size 256 --instant-prompts --prefill-rate 1000000", func(c *cluster, signal syscall.Signal) {
 		c.registerChecks("no_capacity")
 		var sessions []*session
 		for refusalCount := 0; refusalCount < 20 && len(sessions) < 2000; {

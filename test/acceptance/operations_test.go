@@ -60,7 +60,8 @@ func TestSnapshotRestore(t *testing.T) {
 	coordinator, snapshotPath := c.Coordinators[0], filepath.Join(t.TempDir(), "backup.db")
 	earlier := c.startStreams(1, 4000)[0]
 	runCommand(t, 0, "coordinator", "snapshot", snapshotPath, "--etcd-endpoints", coordinator.Address)
-	later := c.startStreams(1, 4000)[0]
+	later, idle := c.startStreams(1, 4000)[0], c.newSession()
+	idle.runTurn("first", 5)
 	c.sendSignal(syscall.SIGKILL, coordinator)
 	c.waitForExit(pauseLimit, coordinator)
 	requireNoError(t, os.RemoveAll(coordinator.getFlagValue("--data-dir")))
@@ -70,8 +71,9 @@ func TestSnapshotRestore(t *testing.T) {
 	earlier.expectOutcome("session_lost")
 	later.expectOutcome("session_lost", "session_deleted")
 	c.expectResponse(earlier.session.sendRequest("GET", "/events"), 410, "session_lost")
-	c.expectResponse(later.session.sendRequest("GET", "/events"), 404, "not_found")
+	c.expectResponse(later.session.sendRequest("GET", "/events"), 410, "session_lost") // The store knows it.
 	c.waitForEmptyNodes()
+	idle.runTurn("second", 5)
 	c.newSession().runTurn("", 1)
 }
 

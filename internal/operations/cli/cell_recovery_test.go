@@ -55,9 +55,6 @@ func TestCellRemovalEndsStreams(t *testing.T) {
 			if _, code := readUntilError(t, stream); code != "session_lost" {
 				t.Errorf("the stream ends with %s, expected session_lost", code)
 			}
-			waitUntil(t, "the ID is free", func() bool {
-				return f.sendRequest(0, "GET", "sessions/"+stream.SessionID(), "").status == http.StatusNotFound
-			})
 			waitUntil(t, "the owner ends the turn", func() bool {
 				logs := ""
 				for _, node := range f.Nodes[2:4] {
@@ -68,6 +65,13 @@ func TestCellRemovalEndsStreams(t *testing.T) {
 				return regexp.MustCompile(stream.SessionID() + ".*" + logField).MatchString(logs)
 			})
 			f.expectFailureCount(1)
+			// The store has the turn as lost, or the end that its owner has written since.
+			path := "sessions/" + stream.SessionID()
+			if events := f.sendRequest(0, "GET", path+"/events", ""); events.status != http.StatusGone {
+				requireContains(t, events.body, `"finish_reason":"cancelled"`)
+			}
+			f.expectStatus(http.StatusNoContent, 0, "DELETE", path, "")
+			f.expectStatus(http.StatusNotFound, 0, "GET", path, "")
 		})
 	}
 }

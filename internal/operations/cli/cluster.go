@@ -13,6 +13,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/internal/operations/demo"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 func newClusterCommand() *cobra.Command {
@@ -23,17 +24,24 @@ func newClusterCommand() *cobra.Command {
 
 Once the cluster can serve, DIR/cluster.json lists each member's pid, URLs and the
 command that starts it again. Killed members are not restarted. Node and gateway
-flags are passed on.`,
+flags are passed on.
+
+Stored sessions are kept in DIR/store, and outlive the cluster. --store= turns that off.`,
 		Example: `  tandem cluster
   tandem cluster --dir /tmp/large --nodes 16 --racks 8 --gateways 2 --coordinators 3 --tls`,
 		Args: cobra.NoArgs,
 	}
 	set := command.Flags()
 	set.SortFlags = false
-	directory := set.String("dir", cluster.DefaultDirectory, "`directory` for cluster.json, logs, certificates and etcd data")
+	directory := set.String("dir", cluster.DefaultDirectory, "`directory` for cluster.json, logs, certificates, etcd data and the store")
 	port := set.Int("port", 8080, "HTTP port of the first gateway, followed by the others; 0 picks free ports")
 	settings := addClusterFlags(set)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if version, _ := set.GetUint16("max-protocol-version"); !set.Changed("store") && version >= wire.StoreProtocolVersion {
+			if err := set.Set("store", filepath.Join(*directory, "store")); err != nil {
+				return err
+			}
+		}
 		options, err := settings.buildOptions()
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -113,13 +114,37 @@ func checkSurvival(t *testing.T, arguments ...string) {
 
 func TestConfirmedTurnsSurviveSIGKILLOfEverything(t *testing.T) {
 	t.Parallel()
-	t.Run("OneCell", func(t *testing.T) { checkSurvival(t, "--nodes=3", "--store", t.TempDir()) })
-	t.Run("TwoCells", func(t *testing.T) { checkSurvival(t, "--nodes=4", "--cells=2", "--store", t.TempDir()) })
+	t.Run("OneCell", func(t *testing.T) { checkSurvival(t, "--nodes=3") })
+	t.Run("TwoCells", func(t *testing.T) { checkSurvival(t, "--nodes=4", "--cells=2") })
 }
 
 func TestConfirmedTurnsSurviveOnSeaweedFS(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	checkSurvival(t, "--nodes=3", "--store="+buckettest.FormatS3URL(buckettest.StartSeaweedFS(t), "sessions"))
+}
+
+func TestCommandsCoverTheStore(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	_, local := launchCluster(t, directory, "--nodes=2", "--resident-timeout=1s")
+	var user agent
+	if isConfirmed, answer := user.runTurn(local); !isConfirmed {
+		t.Fatal(answer)
+	}
+	callGateway(local, "POST", "/v1/conversations", "")
+	waitUntil(t, "both are only in the store", func() bool {
+		return strings.Count(runTandem(t, 0, "sessions", "list", "--dir", directory), " stored ") == 2
+	})
+	requireContains(t, runTandem(t, 0, "status", "--dir", directory), "STORE", " available ")
+	requireContains(t, runTandem(t, 0, "sessions", "delete", "--all-sessions", "--dir", directory), "Deleted 2 of 2")
+	requireContains(t, runTandem(t, 0, "sessions", "list", "--dir", directory), "No session")
+
+	for _, node := range local.Nodes {
+		requireNoError(t, local.Signal(node, syscall.SIGTERM))
+		requireNoError(t, local.WaitForExit(t.Context(), node))
+	}
+	requireContains(t, runTandem(t, 0, "usage", "--json", "--store", filepath.Join(directory, "store")), `"output_tokens":16`)
+	requireContains(t, runTandem(t, 1, "usage", "--store", filepath.Join(directory, "other")), "is not the directory of a store")
 }
 
 func TestMemberRefusesAnUnusableStore(t *testing.T) {
