@@ -15,6 +15,9 @@ type Objects interface {
 	// is not above all earlier ones of its group. A group with cachelayout.RetainAll may have no gap, and
 	// Blocks.Append adds a whole block of such objects.
 	AddObject(object cachelayout.Object) ([][]byte, error)
+	// HoldSnapshots lets the engine fill a snapshot's objects during further events of the sequence, other than
+	// EventClosed. No event publishes a snapshot until release has been called, which any goroutine may do.
+	HoldSnapshots() (release func())
 	// SelectLatest returns the latest restore point that events have published, and makes GetObject read its
 	// snapshot. It is for an engine that has evicted the sequence from its cache.
 	SelectLatest() (position int)

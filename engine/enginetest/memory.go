@@ -106,3 +106,5 @@ func (m *strictMemory) AddObject(object cachelayout.Object) ([][]byte, error) {
 }
 
 func (m *strictMemory) SelectLatest() int { return m.memory.SelectLatest() }
+
+func (m *strictMemory) HoldSnapshots() func() { return m.memory.HoldSnapshots() }

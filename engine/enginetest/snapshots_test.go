@@ -10,6 +10,7 @@ import (
 	"github.com/caldera-inference/tandem/engine/cachelayout"
 	"github.com/caldera-inference/tandem/engine/enginetest"
 	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 const windowGroup, recurrentGroup = 1, 2
@@ -88,6 +89,14 @@ func TestHybridEnginePasses(t *testing.T) {
 	for _, isExact := range []bool{true, false} {
 		enginetest.Run(t, func(t *testing.T) engine.Engine { return newHybridEngine(t, isExact) })
 	}
+}
+
+// The fake engine fills a state of this size while it continues.
+func TestBackgroundExportsPass(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	instance := newHybridEngine(t, true)
+	instance.Engine, _ = fake.New(fake.Config{BlockSize: 16 << 10, Layout: fake.LayoutHybrid, RecurrentSize: 5 << 20})
+	enginetest.Run(t, func(*testing.T) engine.Engine { return instance })
 }
 
 func TestWrongSnapshotsFail(t *testing.T) {

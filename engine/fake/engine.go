@@ -115,10 +115,12 @@ func (e *Engine) Send(commands []engine.Command) { e.commands.Push(commands...) 
 func (e *Engine) Run(ctx context.Context, emit func([]engine.Event)) error {
 	e.commands.PopAll(nil)
 	prefill := newPrefiller(e.config, emit)
+	generate := newGenerator(e.config, prefill, emit)
+	defer generate.writers.Wait()
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { prefill.run(ctx) })
 	emit([]engine.Event{{Kind: engine.EventReady}})
-	newGenerator(e.config, prefill, emit).run(ctx, e.commands)
+	generate.run(ctx, e.commands)
 	return ctx.Err()
 }

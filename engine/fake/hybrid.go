@@ -1,6 +1,7 @@
 package fake
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"fmt"
@@ -108,9 +109,24 @@ func (h *hybridState) getValue(object cachelayout.Object) *objectValue {
 	return &h.window[object.Index%WindowObjects]
 }
 
-func writeObject(segments [][]byte, value objectValue) {
-	fillBlock(sha256.Sum256(value[:]), segments...)
-	copy(segments[0], value[:])
+// addedObject is an object whose segments have yet to be filled.
+type addedObject struct {
+	segments [][]byte
+	value    objectValue
+}
+
+// writeObjects stops early if ctx ends.
+func writeObjects(ctx context.Context, objects []addedObject) {
+	for _, object := range objects {
+		keystream := newKeystream(sha256.Sum256(object.value[:]))
+		for _, segment := range object.segments {
+			if ctx.Err() != nil {
+				return
+			}
+			copyKeystream(segment, keystream)
+		}
+		copy(object.segments[0], object.value[:])
+	}
 }
 
 // readObject returns the value of an object. It differs from the written one if a
@@ -178,22 +194,28 @@ func (s *Sequence) countBlocksUntilSnapshot() int {
 	return max(s.snapshots.findNextPosition()/TokensPerBlock-s.blockCount, 1)
 }
 
-// saveDueSnapshot follows the computation of a block.
+// saveDueSnapshot saves that of the last block. A snapshot stays due during the export of the previous one.
 func (s *Sequence) saveDueSnapshot() error {
 	w, position := s.snapshots, s.blockCount*TokensPerBlock
-	if w == nil || position < w.findNextPosition() {
+	if w == nil || position < w.findNextPosition() || s.export.isPending() {
 		return nil
 	}
 	w.previous = position
+	var added []addedObject
 	for object := range w.layout.ListSnapshot(position) {
 		segments, err := w.objects.AddObject(object)
 		if err != nil {
 			return fmt.Errorf("add object %d of group %d: %w", object.Index, object.Group, err)
 		}
 		if len(segments) > 0 {
-			writeObject(segments, *s.state.hybrid.getValue(object))
-			s.writtenBytes += w.layout.ListGroups()[object.Group].ObjectSize
+			added = append(added, addedObject{segments, *s.state.hybrid.getValue(object)})
 		}
 	}
+	if s.export != nil {
+		s.export.startExport(w.objects, func(ctx context.Context) { writeObjects(ctx, added) })
+		return nil
+	}
+	writeObjects(context.Background(), added)
+	s.writtenBytes += int(w.layout.GetSnapshotBytes())
 	return nil
 }

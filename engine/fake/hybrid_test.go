@@ -1,8 +1,11 @@
 package fake
 
 import (
+	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/cachelayout"
@@ -77,5 +80,52 @@ func TestHybridTokensDependOnEverySegmentOfTheSnapshot(t *testing.T) {
 		if err := verifyHybridTurn(t, start, LayoutHybrid, 200); err != nil {
 			t.Errorf("restore at %d: %v", start.RestorePosition, err)
 		}
+	}
+}
+
+// stalledObjects lets no background export end before proceed is closed.
+type stalledObjects struct {
+	*storedObjects
+	proceed   chan struct{}
+	holdCount atomic.Int32
+}
+
+func (o *stalledObjects) HoldSnapshots() func() {
+	o.holdCount.Add(1)
+	return func() { <-o.proceed }
+}
+
+func TestLargeSnapshotDelaysNoToken(t *testing.T) {
+	const tokenCount = 5 * TokensPerBlock
+	config := hybridConfig
+	config.RecurrentSize = 2 * maxChunkBytes
+	instance, err := New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	objects := &stalledObjects{storedObjects: &storedObjects{layout: instance.Info().NewLayout(), segments: map[cachelayout.Object][][]byte{}}, proceed: make(chan struct{})}
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	count := 0
+	var exportCounts []int32
+	_ = instance.Run(ctx, func(events []engine.Event) {
+		for _, event := range events {
+			switch event.Kind {
+			case engine.EventReady:
+				start := &engine.Sequence{Model: Model, Blocks: &appendedBlocks{}, Objects: objects}
+				instance.Send([]engine.Command{{Kind: engine.CommandStart, ID: 1, Limit: tokenCount, Sequence: start}})
+			case engine.EventToken:
+				if count++; count == tokenCount {
+					close(objects.proceed)
+				}
+			default:
+				if exportCounts = append(exportCounts, objects.holdCount.Load()); len(exportCounts) == 2 {
+					cancel()
+				}
+			}
+		}
+	})
+	if count != tokenCount || !slices.Equal(exportCounts, []int32{1, 2}) {
+		t.Errorf("%d tokens, and events after %v exports; expected %d tokens during the first export, and then the overdue second", count, exportCounts, tokenCount)
 	}
 }

@@ -95,13 +95,16 @@ func newCipher(key digest) cipher.Block {
 
 var zeros [16 << 10]byte
 
-// fillBlock overwrites the segments of a block or an object with the keystream of key.
-func fillBlock(key digest, segments ...[]byte) {
-	keystream := cipher.NewCTR(newCipher(key), zeros[:aes.BlockSize])
-	for _, segment := range segments {
-		for part := range slices.Chunk(segment, len(zeros)) {
-			keystream.XORKeyStream(part, zeros[:len(part)])
-		}
+// fillBlock overwrites block with the keystream of key.
+func fillBlock(block []byte, key digest) { copyKeystream(block, newKeystream(key)) }
+
+func newKeystream(key digest) cipher.Stream {
+	return cipher.NewCTR(newCipher(key), zeros[:aes.BlockSize])
+}
+
+func copyKeystream(destination []byte, keystream cipher.Stream) {
+	for part := range slices.Chunk(destination, len(zeros)) {
+		keystream.XORKeyStream(part, zeros[:len(part)])
 	}
 }
 

@@ -33,8 +33,8 @@ type prefiller struct {
 
 	// chunk is the paced chunk that is being waited for, or the zero value.
 	chunk pacedChunk
-	// planners holds the calls of planTask.
-	planners sync.WaitGroup
+	// helpers holds the calls of planTask and waitForExport.
+	helpers sync.WaitGroup
 }
 
 // pacedChunk is prefill that is computed at the end of its share of the rate.
@@ -49,7 +49,7 @@ func newPrefiller(config Config, emit func([]engine.Event)) *prefiller {
 }
 
 func (p *prefiller) run(ctx context.Context) {
-	defer p.planners.Wait()
+	defer p.helpers.Wait()
 	for ctx.Err() == nil {
 		p.tasks = append(p.tasks, p.requests.PopAll(nil)...)
 		if p.chunk.task == nil {
@@ -129,6 +129,11 @@ func (p *prefiller) computeChunk(t *task, blockCount int) {
 	// An event follows each snapshot, so that the node can free the previous one.
 	for isFirst := true; (isFirst || blockCount > 0) && !t.isClosing.Load() && t.err == nil; isFirst = false {
 		partCount := min(blockCount, t.sequence.countBlocksUntilSnapshot())
+		if t.export.isPending() && partCount == t.sequence.countBlocksUntilSnapshot() {
+			p.tasks = slices.Delete(p.tasks, index, index+1)
+			p.helpers.Go(func() { p.waitForExport(t) })
+			return
+		}
 		t.err = t.sequence.computeBlocks(partCount)
 		p.emit([]engine.Event{{Kind: engine.EventProgress, ID: t.id}})
 		blockCount = min(blockCount-partCount, countRemainingBlocks(t))
@@ -138,7 +143,7 @@ func (p *prefiller) computeChunk(t *task, blockCount int) {
 	}
 	p.tasks = slices.Delete(p.tasks, index, index+1)
 	if t.err == nil && !t.isClosing.Load() && t.sequence.needsPlan() {
-		p.planners.Go(func() { p.planTask(t) })
+		p.helpers.Go(func() { p.planTask(t) })
 	} else {
 		p.results.Push(t)
 	}
@@ -146,12 +151,27 @@ func (p *prefiller) computeChunk(t *task, blockCount int) {
 
 // planTask runs beside the prefill of other tasks, because the largest schemas take seconds.
 func (p *prefiller) planTask(t *task) {
-	result := make(chan error)
-	go func() { result <- t.sequence.planOutput() }()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		t.err = t.sequence.planOutput()
+	}()
+	p.emitProgressUntil(t, done)
+	p.results.Push(t)
+}
+
+// waitForExport suspends a prefill, which may skip no snapshot.
+func (p *prefiller) waitForExport(t *task) {
+	p.emitProgressUntil(t, t.export.done)
+	t.export.finishExport()
+	p.emit([]engine.Event{{Kind: engine.EventProgress, ID: t.id}})
+	p.requests.Push(t)
+}
+
+func (p *prefiller) emitProgressUntil(t *task, done <-chan struct{}) {
 	for {
 		select {
-		case t.err = <-result:
-			p.results.Push(t)
+		case <-done:
 			return
 		case <-time.After(progressInterval):
 			p.emit([]engine.Event{{Kind: engine.EventProgress, ID: t.id}})

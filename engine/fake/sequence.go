@@ -37,7 +37,9 @@ type Sequence struct {
 	// blockCount blocks are restored or computed. With snapshots, blocks may have more.
 	blockCount int
 	snapshots  *snapshotWriter // nil without LayoutHybrid
-	// writtenBytes is the size of all blocks and objects that the sequence has added.
+	// export is nil if snapshots are written at once.
+	export *backgroundExport
+	// writtenBytes is the size of all blocks and objects that the sequence has written at once.
 	writtenBytes int
 	isFinished   bool
 
@@ -131,7 +133,7 @@ func (s *Sequence) findCheckpoint(sequence *engine.Sequence) (checkpoint int, ke
 
 // computeFirstProbe returns the first bytes of the block with key. They identify the key.
 func computeFirstProbe(key digest) (probe [probeSize]byte) {
-	fillBlock(key, probe[:])
+	fillBlock(probe[:], key)
 	return probe
 }
 
@@ -262,7 +264,7 @@ func (s *Sequence) appendToken(token uint32) error {
 		if err != nil {
 			return fmt.Errorf("append block %d: %w", s.blockCount, err)
 		}
-		fillBlock(s.state.key, block)
+		fillBlock(block, s.state.key)
 		s.writtenBytes += len(block)
 	}
 	s.blockCount++

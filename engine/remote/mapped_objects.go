@@ -3,6 +3,7 @@ package remote
 import (
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 
 	"github.com/caldera-inference/tandem/engine/cachelayout"
 )
@@ -19,6 +20,7 @@ type mappedObjects struct {
 	unpublishedBlocks  [][]byte
 	publishedCount     int
 	unpublishedObjects []unpublishedObject
+	holdCount          atomic.Int32
 }
 
 type unpublishedObject struct {
@@ -116,6 +118,11 @@ func (o *mappedObjects) AddObject(object cachelayout.Object) ([][]byte, error) {
 	return slices.Collect(slices.Chunk(content, o.layout.GetBlockSize())), nil
 }
 
+func (o *mappedObjects) HoldSnapshots() (release func()) {
+	o.holdCount.Add(1)
+	return func() { o.holdCount.Add(-1) }
+}
+
 func (o *mappedObjects) publishBlocks() {
 	for groupIndex, group := range o.layout.ListGroups() {
 		objectsPerBlock := o.layout.GetTokensPerBlock() / group.TokensPerObject
@@ -126,6 +133,9 @@ func (o *mappedObjects) publishBlocks() {
 	}
 	o.unpublishedBlocks = slices.Delete(o.unpublishedBlocks, 0, o.Len()-o.publishedCount)
 	o.publishedCount = o.Len()
+	if o.holdCount.Load() > 0 {
+		return
+	}
 	for _, object := range o.unpublishedObjects {
 		o.addWrite(o.id, object.Object, object.content)
 	}

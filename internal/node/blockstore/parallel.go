@@ -4,10 +4,16 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+
+	"github.com/caldera-inference/tandem/internal/member/processors"
 )
 
-// minParallelSize is the number of bytes whose copy or checksum justifies a goroutine.
-const minParallelSize = 1 << 20
+const (
+	// minParallelSize is the number of bytes whose copy or checksum justifies a goroutine.
+	minParallelSize = 1 << 20
+	// minReservedSize bytes take over a millisecond.
+	minReservedSize = 16 << 20
+)
 
 // RunInParallel calls process for each index below count, on as many goroutines as that
 // many items of itemSize bytes justify.
@@ -18,6 +24,9 @@ func RunInParallel(count, itemSize int, process func(index int)) {
 			process(index)
 		}
 		return
+	}
+	if count*itemSize >= minReservedSize {
+		processors.Reserve()
 	}
 	workerCount = min(workerCount, runtime.GOMAXPROCS(0)/2) // Half remain for tokens and heartbeats.
 	batchSize := max(minParallelSize/itemSize, 1)

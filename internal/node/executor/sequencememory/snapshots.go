@@ -3,6 +3,7 @@ package sequencememory
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/caldera-inference/tandem/engine/cachelayout"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
@@ -33,6 +34,8 @@ type snapshots struct {
 	selected, latest snapshot
 	// candidates has each group's objects that a snapshot after latest may need, in ascending order.
 	candidates [][]*storedObject
+	// holdCount is the number of calls of HoldSnapshots that have not been released.
+	holdCount atomic.Int32
 }
 
 func searchObject(objects []*storedObject, index int) (int, bool) {
@@ -87,6 +90,12 @@ func (m *Memory) SelectLatest() (position int) {
 	return m.snapshots.latest.position
 }
 
+// HoldSnapshots implements engine.Objects.
+func (m *Memory) HoldSnapshots() (release func()) {
+	m.snapshots.holdCount.Add(1)
+	return func() { m.snapshots.holdCount.Add(-1) }
+}
+
 // listSegments returns the memory of an object of the group with groupIndex.
 func (m *Memory) listSegments(groupIndex int, object *storedObject) [][]byte {
 	remainingSize := m.layout.ListGroups()[groupIndex].ObjectSize
@@ -121,6 +130,9 @@ func (m *Memory) addSnapshotObject(object cachelayout.Object) ([][]byte, error) 
 // PublishSnapshot returns the next complete snapshot, with a new reference to each block, or no blocks. Its context's
 // blocks have been published, and a token follows it. Call it after PublishBlocks, until it returns no blocks.
 func (m *Memory) PublishSnapshot() (position int, blocks []blockstore.Block) {
+	if m.snapshots.holdCount.Load() > 0 {
+		return 0, nil
+	}
 	next, isComplete := m.findCompleteSnapshot()
 	if !isComplete {
 		m.pruneCandidates()
