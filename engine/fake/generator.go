@@ -161,7 +161,7 @@ func (g *generator) generateBatch() {
 // generateTokens adds up to a block's or a step's tokens to the batch.
 func (g *generator) generateTokens(t *task) {
 	if t.export != nil {
-		t.err = t.sequence.saveDueSnapshot() // One may have become due during the previous export.
+		t.err = t.sequence.exportSnapshot() // One may have become due during the previous export.
 	}
 	for count := max(TokensPerBlock, g.config.TokensPerStep); count > 0 && t.canGenerate(); count-- {
 		events := slices.Grow(g.events, 1)[:len(g.events)+1]

@@ -6,6 +6,7 @@ import (
 	"crypto/subtle"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"github.com/caldera-inference/tandem/engine"
@@ -152,8 +153,9 @@ type snapshotWriter struct {
 	objects   engine.Objects
 	positions []int
 	spacing   atomic.Int64
-	// previous is the position of the last snapshot.
+	// previous is the position of the last snapshot that became due. due has those that await their export.
 	previous int
+	due      []hybridState
 }
 
 func (w *snapshotWriter) findNextPosition() int {
@@ -194,21 +196,35 @@ func (s *Sequence) countBlocksUntilSnapshot() int {
 	return max(s.snapshots.findNextPosition()/TokensPerBlock-s.blockCount, 1)
 }
 
-// saveDueSnapshot saves that of the last block. A snapshot stays due during the export of the previous one.
+// saveDueSnapshot follows the computation of a block.
 func (s *Sequence) saveDueSnapshot() error {
 	w, position := s.snapshots, s.blockCount*TokensPerBlock
-	if w == nil || position < w.findNextPosition() || s.export.isPending() {
+	if w == nil || position < w.findNextPosition() {
 		return nil
 	}
-	w.previous = position
+	w.previous, w.due = position, append(w.due, s.state.hybrid)
+	return s.exportSnapshot()
+}
+
+// exportSnapshot exports the last due snapshot and drops the earlier ones, unless an export is pending.
+func (s *Sequence) exportSnapshot() error {
+	w, index := s.snapshots, len(s.snapshots.due)-1
+	if index < 0 || s.export.isPending() {
+		return nil
+	}
+	if index > 0 && w.due[index].blockCount*TokensPerBlock == s.GetLength() {
+		index-- // The node cannot use the last one before a further token.
+	}
+	state := w.due[index]
+	w.due = slices.Delete(w.due, 0, index+1)
 	var added []addedObject
-	for object := range w.layout.ListSnapshot(position) {
+	for object := range w.layout.ListSnapshot(state.blockCount * TokensPerBlock) {
 		segments, err := w.objects.AddObject(object)
 		if err != nil {
 			return fmt.Errorf("add object %d of group %d: %w", object.Index, object.Group, err)
 		}
 		if len(segments) > 0 {
-			added = append(added, addedObject{segments, *s.state.hybrid.getValue(object)})
+			added = append(added, addedObject{segments, *state.getValue(object)})
 		}
 	}
 	if s.export != nil {
