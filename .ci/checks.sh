@@ -92,11 +92,11 @@ check_acceptance() {
 	run_acceptance_tests -v
 }
 
-# This check runs only by name. It needs root, 16 idle cores and 30 GB.
+# This check runs only by name. It needs root, 16 idle cores and 60 GB.
 check_extended() {
 	install_debian_package tc iproute2
 	install_debian_package nft nftables
-	run_acceptance_tests -full-size -run '^Test(Dense|Large|ManyIdleSessions|OverloadWithLongPrompts|TwoCrashesAmongIdleSessions)$'
+	run_acceptance_tests -full-size -run '^Test(Dense|Large|Fast|Hybrid|ManyIdleSessions|OverloadWithLongPrompts|TwoCrashesAmongIdleSessions)$'
 	run_acceptance_tests -namespaces -run '^Test(NetworkFaults|RequestsOnFaultyLinks|RequestsRaceDoubleCutoffs|RandomSplits)$'
 	tools/llama/install
 	run_acceptance_tests -model "$PWD/bin/llama/models/smollm2.gguf" -llama-library "$PWD/bin/llama/lib" -run '^TestRealModel$'

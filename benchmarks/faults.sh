@@ -24,6 +24,8 @@ declare -A scenarios=(
 	[dense]="$all_kinds $dense"
 	[dense-rejoin]="$all_kinds $dense --after-rejoin"
 	[large]="${all_kinds/rack-kill,/} $large --streams 66"
+	[fast]="$all_kinds --workload fast"
+	[hybrid]="${all_kinds/group-kill,/} --workload hybrid --memory 28GiB"
 	[large-rack]="rack-kill $large --nodes 6 --racks 3 --streams 48"
 	[large-rejoin]="kill,pause,drain $large --streams 66 --after-rejoin"
 	# The memory holds two copies of each context, but not three.

@@ -109,10 +109,12 @@ const (
 
 // Values of Status.Protection.
 const (
-	// ProtectionFull means that every buddy has the log, and the blocks of all but the last 256 tokens.
+	// ProtectionFull means that every buddy has the log, and enough blocks to continue within the pause limit.
 	// An idle session also reports it if blocks were evicted, which lowers Status.CompleteCopies.
 	ProtectionFull = "full"
-	// ProtectionRepairing means that a buddy has the log but still lacks blocks.
+	// ProtectionLog means that the operator has other nodes keep only the log, so a failover prefills the context again.
+	ProtectionLog = "log"
+	// ProtectionRepairing means that the session lacks its third node, or that a buddy still lacks blocks.
 	ProtectionRepairing = "repairing"
 	// ProtectionStored means that the session is only in the store, and returns to a node at its next turn.
 	ProtectionStored = "stored"

@@ -173,7 +173,7 @@ func runReturningNode(s *harness.Scenario, roleIndex int) {
 	session, _ := startLongStream(s)
 	s.WaitForEvents(blockEventCount, session.Turn)
 	members, replacedEpoch := session.WaitForProtection(), session.GetStatus().Epoch
-	heldBlockCount := uint32(longPrompt+session.Turn.GetLastEventID()-history.MaxLagTokens) / fake.TokensPerBlock
+	heldBlockCount := uint32(longPrompt+session.Turn.GetLastEventID()-history.TransitTokens) / fake.TokensPerBlock
 	node, pausedAt := members[roleIndex], s.Recorder.ReadClock()
 	s.Pause(node)
 	s.WaitForEvents(4, session.Turn)

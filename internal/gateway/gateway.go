@@ -52,6 +52,8 @@ type Config struct {
 	// APIKeysPath names the API key file. It may be empty only if HTTPListener is
 	// on a loopback address.
 	APIKeysPath string
+	// Protection is that of the tenants whose keys name none. Empty means wire.ProtectionFull.
+	Protection wire.Protection
 	// AllowedOrigins lists the web pages that may use the gateway, besides those from
 	// loopback. In each, * matches any text.
 	AllowedOrigins []string
@@ -137,7 +139,7 @@ func New(config Config) (*Gateway, error) {
 	}
 	g.service = api.NewService(api.Config{
 		Store: config.Store, StoredUsage: storedUsage, IdleTimeout: config.IdleTimeout,
-		Cells: g.cells, Streams: g.server, History: &g.history,
+		Cells: g.cells, Streams: g.server, History: &g.history, Protection: config.Protection,
 		Keys: keys, Ledger: g.ledger, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	if config.Store != nil {

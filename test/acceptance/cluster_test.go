@@ -44,6 +44,8 @@ type cluster struct {
 
 	// largeInputTimeout is the longest wait for the status of a body of 64 KiB or more.
 	largeInputTimeout time.Duration
+	// gapLimit, unless 0, replaces pauseLimit between two tokens.
+	gapLimit time.Duration
 }
 
 // newCluster creates the directory of a cluster. A failed test keeps it, with the

@@ -25,7 +25,7 @@ func TestFlagDefaults(t *testing.T) {
 	help := runCommand(t, 0, "cluster", "--help")
 	for name, value := range map[string]string{
 		"max-streams": "192", "link-gbps": "10", "token-rate": "40", "prefill-rate": "10000", "block-size": "65536",
-		"buddies": "1", "max-context-tokens": "1048576", "abandon-timeout": "1m0s", "resident-timeout": "1h0m0s",
+		"buddies": "1", "pause-limit": "3s", "protection": "full", "max-context-tokens": "1048576", "abandon-timeout": "1m0s", "resident-timeout": "1h0m0s",
 	} {
 		if !regexp.MustCompile(`--` + name + ` .*\(default ` + value + `\)`).MatchString(help) {
 			t.Errorf("help lacks --%s with default %s", name, value)

@@ -109,6 +109,8 @@ type scenario struct {
 	isOverloaded bool
 	// extraCodes are error codes that the workloads provoke and check themselves.
 	extraCodes []string
+	// gapLimit, unless 0, replaces pauseLimit between two tokens.
+	gapLimit time.Duration
 }
 
 func (s scenario) runScenario(t *testing.T) {
@@ -117,6 +119,7 @@ func (s scenario) runScenario(t *testing.T) {
 		start = startBridgedCluster
 	}
 	c := start(t, "--cache-timeout 1s "+strings.Replace(s.flags, "KEYS", writeKeyFile(t), 1))
+	c.gapLimit = s.gapLimit
 	if s.hasQueuedInputs {
 		c.largeInputTimeout = time.Minute
 	}

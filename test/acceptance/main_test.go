@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	isFullSize  = flag.Bool("full-size", false, "run the dense, large and idle workloads; needs 16 idle cores and 25 GB")
+	isFullSize  = flag.Bool("full-size", false, "run the dense, large, fast, hybrid and idle workloads; needs 16 idle cores and 60 GB")
 	binaryPath  = flag.String("binary", "", "absolute path of the tandem binary (default: build it)")
 	releasePath = flag.String("release", "", "absolute path of the last release's binary")
 	randomSeed  = flag.Uint64("seed", 1, "seed of the workloads and of the choice of faulty members")

@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -105,6 +106,7 @@ func (c *cluster) checkRecord(allowedCodes ...string) {
 	defer c.mutex.Unlock()
 	var longestGap, longestHeaderDelay, longestFirstTokenDelay time.Duration
 	var longestGapEnd time.Time
+	gapLimit := cmp.Or(c.gapLimit, pauseLimit)
 	eventCount, codeCounts, violationCounts := 0, map[string]int{}, map[string]int{}
 	for _, e := range c.exchanges {
 		eventCount += e.EventCount
@@ -122,10 +124,10 @@ func (c *cluster) checkRecord(allowedCodes ...string) {
 		longestHeaderDelay = max(longestHeaderDelay, e.HeaderDelay)
 		longestFirstTokenDelay = max(longestFirstTokenDelay, e.FirstTokenDelay)
 		for violation, isPresent := range map[string]bool{
-			"broken connection":     e.TransportError != "",
-			"token gap above 3 s":   e.LongestGap > pauseLimit,
-			"late status":           e.HeaderDelay > c.getStatusTimeout(e.BodyBytes),
-			"error " + e.Error.Code: e.Error.Code != "" && !slices.Contains(allowedCodes, e.Error.Code),
+			"broken connection":                    e.TransportError != "",
+			"token gap above " + gapLimit.String(): e.LongestGap > gapLimit,
+			"late status":                          e.HeaderDelay > c.getStatusTimeout(e.BodyBytes),
+			"error " + e.Error.Code:                e.Error.Code != "" && !slices.Contains(allowedCodes, e.Error.Code),
 		} {
 			if isPresent {
 				if violationCounts[violation]++; violationCounts[violation] <= 3 {

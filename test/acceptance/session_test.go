@@ -54,10 +54,12 @@ type turn struct {
 func (c *cluster) newSession() *session {
 	number := sessionCounter.Add(1)
 	seed := number * 0x9e3779b97f4a7c15
-	return &session{
+	s := &session{
 		cluster: c, id: fmt.Sprintf("session-%d", number), model: models[number%2], seed: seed,
 		verifier: newVerifier(seed, int(c.getNumericFlag("--block-size", defaultBlockSize))),
 	}
+	s.verifier.isHybrid = slices.Contains(c.flags, "hybrid")
+	return s
 }
 
 func (s *session) buildRequest(method, suffix string) request {

@@ -3,6 +3,7 @@ package acceptance
 import (
 	"crypto/aes"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"encoding/json"
 	"os"
@@ -22,6 +23,10 @@ type verifier struct {
 	sampler    [32]byte
 	tail       []byte
 	tokenCount int
+	// With isHybrid, tokens also depend on the recurrent state and on the window of the last 8 blocks.
+	isHybrid  bool
+	recurrent [16]byte
+	window    [8][16]byte
 }
 
 func newVerifier(seed uint64, blockSize int) *verifier {
@@ -33,6 +38,10 @@ func (v *verifier) appendToken(token uint32) {
 	v.tail = binary.LittleEndian.AppendUint32(v.tail, token)
 	if len(v.tail) == 16*4 {
 		v.key = sha256.Sum256(slices.Concat(v.key[:], v.tail))
+		if v.isHybrid {
+			sum := sha256.Sum256(slices.Concat(v.recurrent[:], v.key[:]))
+			v.recurrent, v.window[len(v.keys)%len(v.window)] = [16]byte(sum[:]), [16]byte(sum[16:])
+		}
 		v.keys = append(v.keys, v.key)
 		v.tail = v.tail[:0]
 	}
@@ -62,6 +71,13 @@ func (v *verifier) sampleToken() uint32 {
 	if len(v.keys) > 0 {
 		index := binary.LittleEndian.Uint32(v.sampler[:]) % uint32(len(v.keys))
 		probes = slices.Concat(v.computeProbe(v.keys[index]), v.computeProbe(v.key))
+	}
+	if v.isHybrid {
+		combined := make([]byte, 16)
+		for _, object := range v.window {
+			subtle.XORBytes(combined, combined, object[:])
+		}
+		probes = slices.Concat(probes, v.recurrent[:], combined)
 	}
 	v.sampler = sha256.Sum256(slices.Concat(v.sampler[:], probes, v.tail))
 	return binary.LittleEndian.Uint32(v.sampler[8:])

@@ -23,7 +23,7 @@ const (
 // buildHistory returns a valid history of one turn of three tokens. The first
 // token needs the first block on the buddy, and the owner is killed after it.
 func buildHistory() *History {
-	request := Request{SessionID: sessionID, Model: fake.Model, Prompt: strings.Repeat("abcd", MaxLagTokens), MaxTokens: 3}
+	request := Request{SessionID: sessionID, Model: fake.Model, Prompt: strings.Repeat("abcd", TransitTokens), MaxTokens: 3}
 	exchange := &Exchange{Gateway: "gateway", Operation: wire.OperationCreate, Request: request, RespondedAt: time.Millisecond, Status: http.StatusOK, Complete: true}
 	h := &History{BlockSize: 64, LinkBudget: 1000, Exchanges: []*Exchange{exchange}, Members: map[wire.MemberID]wire.Member{
 		gateway:     {Name: "gateway", Kind: wire.KindGateway},
@@ -34,7 +34,7 @@ func buildHistory() *History {
 	var now time.Duration
 	var record wire.Record
 	log := (&wire.Entry{Kind: wire.EntryTurn, Turn: &wire.Turn{Context: wire.Patch{Suffix: []byte(request.Prompt)}}}).Encode(nil)
-	log = (&wire.Entry{Kind: wire.EntryChecksums, Checksums: make([]byte, MaxLagTokens/fake.TokensPerBlock*wire.ChecksumSize)}).Encode(log)
+	log = (&wire.Entry{Kind: wire.EntryChecksums, Checksums: make([]byte, TransitTokens/fake.TokensPerBlock*wire.ChecksumSize)}).Encode(log)
 	addMessage := func(from, to wire.MemberID, body wire.Message) {
 		now += time.Millisecond
 		h.Messages = append(h.Messages, Message{Time: now, From: from, To: to, SessionID: sessionID, UID: uid, Body: body})
@@ -75,7 +75,7 @@ func buildHistory() *History {
 	startEpoch(secondOwner, secondBuddy)
 	addToken(2)
 	addToken(3)
-	addEvent(FormatDone(4, wire.Done{InputTokens: MaxLagTokens, OutputTokens: 3, ContextTokens: MaxLagTokens + 3}), wire.Entry{Kind: wire.EntryDone})
+	addEvent(FormatDone(4, wire.Done{InputTokens: TransitTokens, OutputTokens: 3, ContextTokens: TransitTokens + 3}), wire.Entry{Kind: wire.EntryDone})
 	return h
 }
 

@@ -7,8 +7,8 @@ import (
 	"github.com/caldera-inference/tandem/engine/fake"
 )
 
-// MaxLagTokens is the end of a context whose blocks a buddy may lack when a token is released.
-const MaxLagTokens = 256
+// TransitTokens is the end of a context whose blocks a complete copy may lack.
+const TransitTokens = 256
 
 type blockKey struct {
 	memberKey
@@ -27,7 +27,7 @@ func (h *History) indexBlockTimes() map[blockKey]time.Duration {
 }
 
 // checkBlockLag checks that at the release of event, the buddy had the blocks that the epoch
-// made, except those of the last MaxLagTokens. A buddy that has reported absent blocks gets
+// made, except those within the longest lag that it has permitted. A buddy that has reported absent blocks gets
 // those of earlier turns by repair.
 func (r *logReplay) checkBlockLag(release *Message, buddy followerKey, event loggedEvent) {
 	follower, log, startLength := r.followers[buddy], r.getLog(buddy.uid, buddy.follower), r.startLengths[buddy.epochKey]
@@ -40,7 +40,7 @@ func (r *logReplay) checkBlockLag(release *Message, buddy followerKey, event log
 	if follower.hasReportedAbsence {
 		follower.checkedBlocks = max(follower.checkedBlocks, event.earlierTokens/fake.TokensPerBlock)
 	}
-	for ; follower.checkedBlocks*fake.TokensPerBlock+MaxLagTokens < event.contextTokens; follower.checkedBlocks++ {
+	for ; follower.checkedBlocks*fake.TokensPerBlock+max(follower.lagTokens, TransitTokens) < event.contextTokens; follower.checkedBlocks++ {
 		if !r.hasBlock(blockKey{memberKey{buddy.uid, buddy.follower}, follower.checkedBlocks}, buddy.epoch, release.Time) {
 			r.reportf(release.SessionID, "token %d of the context was released in epoch %d at %v, while %s was without block %d",
 				event.contextTokens, buddy.epoch, release.Time, r.getName(buddy.follower), follower.checkedBlocks)

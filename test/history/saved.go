@@ -23,6 +23,8 @@ type followerState struct {
 	acknowledgedLength int
 	// hasReportedAbsence is set once the follower has said that it lacks older blocks.
 	hasReportedAbsence bool
+	// lagTokens is its highest wire.Ack.LagTokens.
+	lagTokens int
 	// checkedBlocks counts the blocks that checkBlockLag need not look at again.
 	checkedBlocks int
 }
@@ -139,6 +141,7 @@ func (r *logReplay) applyAck(message *Message, ack *wire.Ack) {
 	key := epochKey{ack.UID, ack.Epoch}
 	follower := r.getFollower(key, message.From)
 	follower.hasReportedAbsence = follower.hasReportedAbsence || ack.Blocks.Missing > 0 || ack.Blocks.IsEvicted
+	follower.lagTokens = max(follower.lagTokens, ack.LagTokens)
 	length := follower.appendLengths[ack.Index]
 	heldLength := r.countReceivedBytes(key, message.From)
 	if length > heldLength && r.records[key] != nil {

@@ -47,6 +47,8 @@ type Config struct {
 	Ledger     *tenant.Ledger
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// Protection is that of the tenants that have none.
+	Protection wire.Protection
 }
 
 // Service performs the requests of HTTP handlers. It is safe for concurrent use.
@@ -152,6 +154,7 @@ func (s *Service) Open(ctx context.Context, owner tenant.Tenant, operation wire.
 	if operation.Operation == wire.OperationRead {
 		return s.openCall(ctx, owner, operation, tokenMeter{})
 	}
+	operation.IsLogOnly = cmp.Or(owner.Protection, s.config.Protection) == wire.ProtectionLog
 	endAdmission := request.startAdmission(&operation)
 	call, err := s.openCall(ctx, owner, operation, tokenMeter{arrivalTime: request.arrivalTime})
 	endAdmission(call, err)

@@ -36,7 +36,7 @@ func newStatus(sessionID string, reply *wire.Reply, failure *api.Error) status {
 		Buddies:        append([]string{}, reply.Status.Buddies...),
 		Standby:        jsonbody.MakeNullable(reply.Status.Standby),
 		CompleteCopies: reply.Status.CompleteCopies,
-		Protection:     "full",
+		Protection:     string(wire.DescribeProtection(reply.Status.IsLogOnly, reply.Status.Repairing)),
 		SameRack:       reply.Status.SameRack,
 		LastEventID:    reply.Status.LastEventID,
 		ContextTokens:  reply.Status.ContextTokens,
@@ -44,9 +44,6 @@ func newStatus(sessionID string, reply *wire.Reply, failure *api.Error) status {
 	}
 	if reply.Status.Generating {
 		result.State = "generating"
-	}
-	if reply.Status.Repairing {
-		result.Protection = "repairing"
 	}
 	if reply.IsFromStore {
 		result.Cell, result.Protection = "", "stored"

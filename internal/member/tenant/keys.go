@@ -58,7 +58,7 @@ type listedKey struct {
 
 // ParseKeys reads lines of the form
 //
-//	KEY TENANT [streams=N] [context-bytes=SIZE] [stored-bytes=SIZE] [idle-timeout=DURATION] [# comment]
+//	KEY TENANT [streams=N] [context-bytes=SIZE] [stored-bytes=SIZE] [idle-timeout=DURATION] [protection=full|log] [# comment]
 //
 // where KEY is an API key, or "sha256:" and its digest in hexadecimal. It returns the
 // keys of all valid lines, and the error of the first other line. An error names a line
@@ -101,7 +101,7 @@ func (k *Keys) addKey(keyDigest digest, tenant *Tenant, isUnchecked bool) {
 	k.isUnchecked[keyDigest] = isUnchecked
 }
 
-// inheritQuotas fills each omitted quota from previous.
+// inheritQuotas fills each omitted quota, and an omitted protection, from previous.
 func (k *Keys) inheritQuotas(previous *Keys) {
 	for name, tenant := range k.tenantsByName {
 		if earlier := previous.tenantsByName[name]; earlier != nil {
@@ -109,6 +109,7 @@ func (k *Keys) inheritQuotas(previous *Keys) {
 			tenant.Quota.ContextBytes = cmp.Or(tenant.Quota.ContextBytes, earlier.Quota.ContextBytes)
 			tenant.StoredBytes = cmp.Or(tenant.StoredBytes, earlier.StoredBytes)
 			tenant.IdleTimeout = cmp.Or(tenant.IdleTimeout, earlier.IdleTimeout)
+			tenant.Protection = cmp.Or(tenant.Protection, earlier.Protection)
 		}
 	}
 }
@@ -162,7 +163,7 @@ func (k *Keys) parseLine(line string) error {
 	tenant := cmp.Or(k.tenantsByName[name], &Tenant{Name: strings.Clone(name)})
 	parsed := *tenant
 	for index, field := range fields[2:] {
-		if err := parseQuota(field, &parsed); err != nil {
+		if err := parseOption(field, &parsed); err != nil {
 			return fmt.Errorf("field %d: %w", index+3, err)
 		}
 	}
@@ -185,8 +186,19 @@ func parseKey(field string) (digest, error) {
 	return sha256.Sum256([]byte(field)), nil
 }
 
-func parseQuota(field string, tenant *Tenant) error {
+func parseOption(field string, tenant *Tenant) error {
 	name, text, _ := strings.Cut(strings.ToLower(field), "=")
+	if name != "protection" {
+		return parseQuota(name, text, tenant)
+	}
+	earlier := tenant.Protection
+	if err := tenant.Protection.Set(text); err != nil || earlier == "" || earlier == tenant.Protection {
+		return err
+	}
+	return fmt.Errorf("protection differs from the tenant's earlier value %s", earlier)
+}
+
+func parseQuota(name, text string, tenant *Tenant) error {
 	var (
 		limit    *int64
 		value    int64
@@ -206,7 +218,7 @@ func parseQuota(field string, tenant *Tenant) error {
 	case "idle-timeout", "idle_timeout":
 		return parseIdleTimeout(text, &tenant.IdleTimeout)
 	default:
-		return errors.New("expected streams=N, context-bytes=SIZE, stored-bytes=SIZE or idle-timeout=DURATION, without white space inside")
+		return errors.New("expected streams=N, context-bytes=SIZE, stored-bytes=SIZE, idle-timeout=DURATION or protection=full|log, without white space inside")
 	}
 	if err != nil || value <= 0 || value > maxQuota {
 		return fmt.Errorf("%s must be a positive %s; omit it for no limit", name, expected)

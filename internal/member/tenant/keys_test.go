@@ -42,20 +42,22 @@ func TestParseKeysAcceptsCommonForms(t *testing.T) {
 
 func TestParseKeysNamesLineButNotKey(t *testing.T) {
 	for line, expected := range map[string]string{
-		"secret-7f3a9c1e5b82d4":                                    "a key and a tenant name",
-		"secret-7f3a9c1e5b82d4,acme":                               "a key and a tenant name",
-		"secret-7f3a9c1e5b82d4, acme":                              "field 1",
-		`"secret-7f3a9c1e5b82d4" acme`:                             "field 1",
-		"acme secret-7f3a9c1e5b82d4/1":                             "field 2",
-		"secret-7f3a9c1e5b82d4 streams=3":                          "field 2",
-		"sha256:secret-7f3a9c1e5b82d4 acme":                        "64 hexadecimal digits",
-		"key-7f3a9c1e5b82d4 acme secret-7f3a9c1e5b82d4":            "field 3",
-		"secret-7f3a9c1e5b82d4 acme streams=0":                     "positive integer",
-		"secret-7f3a9c1e5b82d4 acme streams=secret-7f3a9c1e5b82d4": "positive integer",
-		"secret-7f3a9c1e5b82d4 acme context-bytes=4 GiB":           "field 4",
-		"secret-7f3a9c1e5b82d4 acme context-bytes=9999999PB":       "positive size",
-		"secret-7f3a9c1e5b82d4 first streams=2":                    "earlier value 1",
-		"first-secret-7f3a9c1e5b82d4 acme":                         "another tenant",
+		"secret-7f3a9c1e5b82d4":                                     "a key and a tenant name",
+		"secret-7f3a9c1e5b82d4,acme":                                "a key and a tenant name",
+		"secret-7f3a9c1e5b82d4, acme":                               "field 1",
+		`"secret-7f3a9c1e5b82d4" acme`:                              "field 1",
+		"acme secret-7f3a9c1e5b82d4/1":                              "field 2",
+		"secret-7f3a9c1e5b82d4 streams=3":                           "field 2",
+		"sha256:secret-7f3a9c1e5b82d4 acme":                         "64 hexadecimal digits",
+		"key-7f3a9c1e5b82d4 acme secret-7f3a9c1e5b82d4":             "field 3",
+		"secret-7f3a9c1e5b82d4 acme streams=0":                      "positive integer",
+		"secret-7f3a9c1e5b82d4 acme streams=secret-7f3a9c1e5b82d4":  "positive integer",
+		"secret-7f3a9c1e5b82d4 acme context-bytes=4 GiB":            "field 4",
+		"secret-7f3a9c1e5b82d4 acme context-bytes=9999999PB":        "positive size",
+		"secret-7f3a9c1e5b82d4 first streams=2":                     "earlier value 1",
+		"secret-7f3a9c1e5b82d4 acme protection=secret":              "full or log",
+		"secret-7f3a9c1e5b82d4 acme protection=log Protection=FULL": "earlier value log",
+		"first-secret-7f3a9c1e5b82d4 acme":                          "another tenant",
 	} {
 		_, err := ParseKeys([]byte("first-secret-7f3a9c1e5b82d4 first streams=1\r\n" + line))
 		message := fmt.Sprint(err)

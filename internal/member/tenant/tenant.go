@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"strings"
 	"time"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // Tenant owns sessions. The zero Tenant, without a name or quotas, owns the
@@ -17,6 +19,8 @@ type Tenant struct {
 	StoredBytes int64
 	// IdleTimeout, unless 0, replaces --idle-timeout.
 	IdleTimeout time.Duration
+	// Protection is that of new sessions, or empty for the gateway's default.
+	Protection wire.Protection
 }
 
 // Usage is an amount of the resources that quotas limit. Each node publishes a

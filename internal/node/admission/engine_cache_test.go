@@ -2,20 +2,27 @@ package admission
 
 import (
 	"testing"
+	"time"
 
+	"github.com/caldera-inference/tandem/internal/node/restorelimit"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 func newCachedTurn(role wire.Role, peerID, turnBlocks int) Usage {
 	usage := newTurn(role, peerID)
 	usage.TurnBlocks = turnBlocks
+	if role == wire.RoleBuddy {
+		duration := time.Duration(turnBlocks) * time.Second
+		usage.Restore = restorelimit.Cost{Least: duration, Used: duration, Permitted: duration}
+	}
 	return usage
 }
 
 // newCacheLedger has a cache of 100 blocks, of which a takeover can import 40.
 func newCacheLedger(usages ...Usage) *Ledger {
 	capacity := newCapacity()
-	capacity.EngineCache = EngineCache{Blocks: 100, RestoreBlocks: 40}
+	capacity.CacheBlocks, capacity.Restore.Budget = 100, 40*time.Second
+	capacity.GetRates = func(int) restorelimit.Rates { return restorelimit.Rates{Import: float64(capacity.BlockSize)} }
 	capacity.DomainCount = 2
 	l := NewLedger(capacity)
 	for _, usage := range usages {
@@ -51,7 +58,7 @@ func TestEngineCacheShortage(t *testing.T) {
 
 func TestLoadReportsFreeCacheBlocks(t *testing.T) {
 	l := newCacheLedger(newCachedTurn(wire.RoleOwner, 1, 50), newCachedTurn(wire.RoleBuddy, 1, 30))
-	for domain, expected := range map[Domain]int{{}: 20, newPeer(1).Domain: 10, newPeer(2).Domain: 40} {
+	for domain, expected := range map[Domain]int{{}: 20, newPeer(1).Domain: 10, newPeer(2).Domain: 50} {
 		if actual := l.DescribeLoad(domain).FreeBlocks; actual != expected {
 			t.Errorf("FreeBlocks for %+v is %d, expected %d", domain, actual, expected)
 		}
@@ -73,5 +80,39 @@ func TestHeadroomFollowsTheLimitThatRefuses(t *testing.T) {
 		if count, resource := newCacheLedger(test.usages...).EstimateHeadroom(); count != test.expectedCount || resource != test.expectedResource {
 			t.Errorf("%s: the headroom is %d by %q, expected %d by %q", name, count, resource, test.expectedCount, test.expectedResource)
 		}
+	}
+}
+
+func TestPromptsShareTheLink(t *testing.T) {
+	for _, role := range []wire.Role{wire.RoleOwner, wire.RoleBuddy} {
+		l, long, short := NewLedger(newCapacity()), newTurn(role, 1), newTurn(role, 1)
+		long.CopyDelay = MaxCopyDelay * 2 / 3
+		for index, expected := range []wire.Resource{"", wire.ResourceLink} {
+			if actual := claimUsage(l, new(Usage), long, wire.AdmissionNew); actual != expected {
+				t.Errorf("prompt %d of role %d has the shortage %q, expected %q", index, role, actual, expected)
+			}
+		}
+		claimUsage(l, new(Usage), long, wire.AdmissionRepair)
+		if actual := claimUsage(l, new(Usage), short, wire.AdmissionNew); actual != "" {
+			t.Errorf("a prompt that the link does not delay is refused for %q", actual)
+		}
+	}
+}
+
+func TestLogOnlyTurnsTakeNoLink(t *testing.T) {
+	capacity := newCapacity()
+	capacity.LinkStreams = 2
+	l := NewLedger(capacity)
+	for _, role := range []wire.Role{wire.RoleOwner, wire.RoleBuddy} {
+		logOnly := newTurn(role, 1)
+		logOnly.IsLogOnly = true
+		for _, usage := range []Usage{logOnly, logOnly, logOnly, newTurn(role, 1)} {
+			if actual := claimUsage(l, new(Usage), usage, wire.AdmissionTurn); actual != "" {
+				t.Fatalf("%+v is refused for %q", usage, actual)
+			}
+		}
+	}
+	if actual := claimUsage(l, new(Usage), newTurn(wire.RoleOwner, 1), wire.AdmissionTurn); actual != wire.ResourceLink {
+		t.Errorf("a third turn with blocks has the shortage %q", actual)
 	}
 }

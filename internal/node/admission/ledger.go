@@ -1,10 +1,15 @@
 // Package admission accounts for what a node's sessions have reserved, and decides
-// whether one more fits: stream slots, memory, link rate and the engine's cache, each with
+// whether one more fits: stream slots, memory, link rate, restore time and the engine's cache, each with
 // enough left to take over from and repair the loss of any one rack. It decides from the node's own
 // sessions alone. If the reserve for a repair proves too small, only blocks wait, and never a log.
 package admission
 
-import "github.com/caldera-inference/tandem/internal/protocol/wire"
+import (
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/node/restorelimit"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
 
 // Domain is a set of nodes that can fail together while this node survives: another
 // rack, or a single node of its own rack.
@@ -47,6 +52,11 @@ type Usage struct {
 	Streams, Blocks int
 	// TurnBlocks is the size that the context of a running turn reaches with its reserved tokens.
 	TurnBlocks int
+	// IsLogOnly reports that the followers keep no blocks.
+	IsLogOnly bool
+	// Restore is that of a backed turn. CopyDelay is the time by which the copy of a prompt outlasts its prefill.
+	Restore   restorelimit.Cost
+	CopyDelay time.Duration
 	// Peers are the buddies and the learner of an owner, or the owner of a buddy.
 	Peers [3]Peer
 	// Standby is that of an owner.
@@ -54,12 +64,26 @@ type Usage struct {
 }
 
 // Share sums sessions.
-type Share struct{ Streams, Blocks, TurnBlocks int }
+type Share struct {
+	Streams, Blocks, TurnBlocks int
+	// LogOnlyStreams is a part of Streams.
+	LogOnlyStreams int
+	Restore        restorelimit.Cost
+	CopyDelay      time.Duration
+}
+
+// CountCopiedStreams returns the running turns whose blocks are copied.
+func (s Share) CountCopiedStreams() int { return s.Streams - s.LogOnlyStreams }
 
 func (s *Share) add(usage *Usage, sign int) {
 	s.Streams += sign * usage.Streams
 	s.Blocks += sign * usage.Blocks
 	s.TurnBlocks += sign * usage.TurnBlocks
+	s.Restore.Add(usage.Restore, sign)
+	s.CopyDelay += time.Duration(sign) * usage.CopyDelay
+	if usage.IsLogOnly {
+		s.LogOnlyStreams += sign * usage.Streams
+	}
 }
 
 // Totals sums the sessions that the node has with one peer, with one Domain, or in all.
@@ -92,8 +116,9 @@ type Ledger struct {
 	idleCount             int
 	peers                 map[wire.MemberID]Totals
 	domains               map[Domain]Totals
-	// inheritable is the most running turns that the node backs of one Domain.
-	inheritable int
+	// inheritable is the most running turns that the node backs of one Domain. It would be lower by
+	// inheritableLogOnly without those that have Usage.IsLogOnly.
+	inheritable, inheritableLogOnly int
 }
 
 // NewLedger returns a Ledger without sessions.
@@ -108,11 +133,14 @@ func (l *Ledger) UpdateUsage(current, next *Usage) {
 	}
 	l.addUsage(next, 1)
 	l.addUsage(current, -1)
-	if current.Streams != next.Streams || current.Role != next.Role || current.Peers[0] != next.Peers[0] {
+	if current.Streams != next.Streams || current.Role != next.Role || current.Peers[0] != next.Peers[0] || current.IsLogOnly != next.IsLogOnly {
+		copiedCount := 0
 		l.inheritable = 0
 		for _, totals := range l.domains {
 			l.inheritable = max(l.inheritable, totals.BuddyCount.Streams)
+			copiedCount = max(copiedCount, totals.BuddyCount.CountCopiedStreams())
 		}
+		l.inheritableLogOnly = l.inheritable - copiedCount
 	}
 	*current = *next
 }
@@ -157,6 +185,9 @@ func storeTotals[Key comparable](totalsByKey map[Key]Totals, key Key, totals Tot
 
 // GetTotals sums all sessions.
 func (l *Ledger) GetTotals() Totals { return l.totals }
+
+// CountOwnedStreams is a part of GetTotals.
+func (l *Ledger) CountOwnedStreams() int { return l.totals.Owned.Streams }
 
 // GetPeerTotals sums the sessions that the node has with the peer id.
 func (l *Ledger) GetPeerTotals(id wire.MemberID) Totals { return l.peers[id] }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/caldera-inference/tandem/internal/node/restorelimit"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -18,7 +19,11 @@ type Capacity struct {
 	BuddyCount  int
 	// LinkStreams is the number of streams that one direction of the link budget carries.
 	LinkStreams int
-	EngineCache EngineCache
+	// CacheBlocks is the size of the cache into which the engine copies the blocks of running turns, or 0 for no limit.
+	CacheBlocks int
+	// Restore limits the backed turns, at the rates that GetRates returns for the length of a context.
+	Restore  restorelimit.Limit
+	GetRates func(contextTokens int) restorelimit.Rates
 	// SurvivorShare is the fraction of the nodes that remains after the largest single failure.
 	SurvivorShare float64
 	// MemoryShare is the fraction of MemoryBytes up to which the survivors of that failure can replace every lost copy.
@@ -53,8 +58,8 @@ func (l *Ledger) getLimits(priority wire.AdmissionPriority) limits {
 	}
 	result := limits{
 		slots:           c.Slots,
-		sentStreams:     c.LinkStreams / c.BuddyCount,
-		receivedStreams: int(math.Ceil(float64(c.LinkStreams) * c.SurvivorShare)),
+		sentStreams:     l.countSentStreams(),
+		receivedStreams: int(math.Ceil(float64(c.LinkStreams)*c.SurvivorShare)) + l.totals.BuddyCount.LogOnlyStreams,
 		memoryBytes:     l.getTurnMemory(c.MemoryBytes),
 	}
 	if priority == wire.AdmissionNew && l.idleCount > 0 {
@@ -68,7 +73,12 @@ func (l *Ledger) getLimits(priority wire.AdmissionPriority) limits {
 
 // GetStreamLimit returns the number of turns that the node can generate at the token rate.
 func (l *Ledger) GetStreamLimit() int {
-	return min(l.capacity.Slots, l.capacity.LinkStreams/l.capacity.BuddyCount)
+	return min(l.capacity.Slots, l.countSentStreams())
+}
+
+// countSentStreams returns the owned and inheritable turns that the link carries. Those without blocks take none of it.
+func (l *Ledger) countSentStreams() int {
+	return l.capacity.LinkStreams/l.capacity.BuddyCount + l.totals.Owned.LogOnlyStreams + l.inheritableLogOnly
 }
 
 // GetStreamResource returns the resource from which GetStreamLimit follows.
@@ -130,7 +140,7 @@ func (l *Ledger) FindShortage(claim *Claim) wire.Resource {
 		if isBacked {
 			shortage = l.FindBuddyShortage(claim.Priority, after.Peers[0].Domain, 0)
 		}
-		if shortage = cmp.Or(shortage, l.findCacheShortage(claim)); shortage != "" {
+		if shortage = cmp.Or(shortage, l.findRestoreShortage(claim), l.findCacheShortage(claim)); shortage != "" {
 			return shortage
 		}
 	}
@@ -155,7 +165,7 @@ func (l *Ledger) FindShortage(claim *Claim) wire.Resource {
 func (l *Ledger) DescribeLoad(domain Domain) wire.Load {
 	load := wire.Load{
 		Generating: l.totals.Owned.Streams, BuddyCount: l.totals.BuddyCount.Streams,
-		FreeBlocks: min(int((l.capacity.MemoryBytes-l.getCommittedBytes())/int64(l.capacity.BlockSize)), l.countFreeCacheBlocks(domain)),
+		FreeBlocks: min(int((l.capacity.MemoryBytes-l.getCommittedBytes())/int64(l.capacity.BlockSize)), l.countFreeCacheBlocks(domain), l.countRestorableBlocks(domain)),
 	}
 	if domain == (Domain{}) {
 		load.FreeSlots = l.CountFreeSlots(wire.AdmissionNew)

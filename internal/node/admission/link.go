@@ -1,4 +1,18 @@
 package admission
 
-// SetLinkStreams replaces Capacity.LinkStreams, which depends on the engine's current speed.
-func (l *Ledger) SetLinkStreams(count int) { l.capacity.LinkStreams = count }
+import "github.com/caldera-inference/tandem/internal/node/nodeconfig"
+
+// FollowLink sets Capacity.LinkStreams for streams of tokenRate with partnerCount partners, and for the spacing of
+// snapshots that the restore limit permits. It reports whether the running turns are together faster than the link.
+func (l *Ledger) FollowLink(settings *nodeconfig.Settings, tokenRate float64, partnerCount int) (isSaturated bool) {
+	measured := *settings
+	measured.TokenRate = tokenRate
+	streamCount, keptCount := measured.CountLinkStreams(partnerCount, l.estimateLag(settings)), 0
+	if settings.HasSnapshots() { // A narrower spacing only keeps further turns out.
+		admittedCount := (l.totals.Owned.CountCopiedStreams() + l.inheritable - l.inheritableLogOnly) * settings.BuddyCount
+		keptCount = min(admittedCount, measured.CountLinkStreams(partnerCount, 0))
+	}
+	// An engine that is faster than the link still serves one stream, whose tokens wait for its blocks.
+	l.capacity.LinkStreams = max(streamCount, keptCount, min(settings.BuddyCount, settings.CountLinkStreams(partnerCount, 0)))
+	return max(l.totals.Owned.CountCopiedStreams()*settings.BuddyCount, l.totals.BuddyCount.CountCopiedStreams()) > streamCount
+}

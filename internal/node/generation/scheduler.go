@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/engine/cachelayout"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
@@ -74,6 +75,7 @@ type Sequence struct {
 	// tokenAt is the time of the last token.
 	tokenAt clock.Running
 	stall   stall
+	speed   speedState
 }
 
 // IsClosed reports whether the sequence's further tokens are discarded.
@@ -95,11 +97,14 @@ type Config struct {
 	TokenRate float64
 	// MaxStreams sequences get a step in each interval. Further ones take turns with them.
 	MaxStreams int
+	// ImportRate is the bytes a second that the engine is assumed to import until it has shown a rate.
+	ImportRate float64
 }
 
 // Scheduler is not safe for concurrent use.
 type Scheduler struct {
 	config   Config
+	layout   *cachelayout.Layout
 	lastID   engine.SequenceID
 	byID     map[engine.SequenceID]*Sequence
 	open     []*Sequence // until their engine.EventClosed
@@ -117,6 +122,7 @@ type Scheduler struct {
 	health    health
 	stalls    stallMonitor
 	meter     rateMeter
+	speeds    speedMeter
 }
 
 // NewScheduler returns a Scheduler whose engine is not ready yet.
@@ -125,7 +131,7 @@ func NewScheduler(config Config) *Scheduler {
 		config.TokenRate = 0
 	}
 	config.Engine.TokensPerStep = max(config.Engine.TokensPerStep, 1)
-	return &Scheduler{config: config, byID: map[engine.SequenceID]*Sequence{}}
+	return &Scheduler{config: config, layout: config.Engine.NewLayout(), byID: map[engine.SequenceID]*Sequence{}}
 }
 
 // ListSequences returns the sequences that the engine has not yet closed.
@@ -161,6 +167,7 @@ func (s *Scheduler) StartSequence(now clock.Running, uid wire.UID, start *engine
 	sequence := &Sequence{UID: uid, BlockCount: len(blocks), id: s.lastID, startLength: length, length: length, limit: length, paceLimit: length + s.config.Engine.TokensPerStep}
 	sequence.startBlockCount = len(blocks)
 	s.recordProgress(now, sequence)
+	s.startTiming(now, sequence, start)
 	s.byID[sequence.id] = sequence
 	s.open = append(s.open, sequence)
 	s.commands = append(s.commands, Command{Command: engine.Command{Kind: engine.CommandStart, ID: sequence.id, Limit: length, Sequence: start}, Blocks: blocks, SnapshotBlocks: snapshotBlocks})
@@ -200,6 +207,7 @@ func (s *Scheduler) CloseSequence(sequence *Sequence) {
 	if !sequence.isClosed {
 		sequence.isClosed = true
 		s.resetStall(sequence)
+		s.stopTiming(sequence)
 		s.commands = append(s.commands, Command{Command: engine.Command{Kind: engine.CommandClose, ID: sequence.id}})
 	}
 }
@@ -223,6 +231,7 @@ func (s *Scheduler) HandleOutput(now clock.Running, output *Output) (*Sequence, 
 	s.meter.recordEvent(now, sequence, output.Kind)
 	s.recordEvent(now, sequence, output.Kind)
 	err := s.applyOutput(sequence, output)
+	s.timeOutput(now, sequence, output)
 	if wasClosed {
 		err = nil
 	}
@@ -241,6 +250,7 @@ func (s *Scheduler) applyOutput(sequence *Sequence, output *Output) error {
 	sequence.BlockCount += len(output.Blocks)
 	if output.Kind == engine.EventClosed {
 		sequence.isClosed = true
+		s.stopTiming(sequence)
 		delete(s.byID, sequence.id)
 		s.open = slices.DeleteFunc(s.open, func(other *Sequence) bool { return other == sequence })
 		if output.Err == nil {

@@ -30,7 +30,7 @@ type fixture struct {
 }
 
 func newFixture(tokenRate float64, maxSequences int) *fixture {
-	info := engine.Info{Models: []string{"model"}, TokensPerBlock: 4, ProgressTimeout: progressTimeout, MaxSequences: maxSequences, NeedsPacing: true}
+	info := engine.Info{Models: []string{"model"}, BlockSize: 400, TokensPerBlock: 4, ProgressTimeout: progressTimeout, MaxSequences: maxSequences, NeedsPacing: true}
 	f := &fixture{Scheduler: NewScheduler(Config{Engine: info, TokenRate: tokenRate, MaxStreams: 4})}
 	f.runFor(time.Millisecond)
 	_ = f.emitEvent(engine.Event{Kind: engine.EventReady})

@@ -40,12 +40,15 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 	hintIndex := prefix.NewIndex()
 	blocks := blockindex.New(info.TokensPerBlock, environment.ReleaseBlock)
 	disk := diskcache.New(settings.DiskBytes, info.BlockSize, blocks, environment)
+	scheduler := generation.NewScheduler(generation.Config{
+		Engine: *info, TokenRate: settings.TokenRate, MaxStreams: settings.MaxStreams, ImportRate: float64(settings.RestoreRate),
+	})
 	n := &session.Services{
 		Settings: settings, Now: now, Stats: sessionstats.New(), Pacer: background.NewPacer(),
 		Random:    rand.New(rand.NewPCG(settings.Seed, uint64(self.ID))),
 		Recorder:  &telemetry.Recorder{Report: environment.Report},
-		Ledger:    admission.NewLedger(computeCapacity(settings, blocks, placement.PeerSet{SurvivorShare: 1, MemoryShare: 1})),
-		Scheduler: generation.NewScheduler(generation.Config{Engine: *info, TokenRate: settings.TokenRate, MaxStreams: settings.MaxStreams}),
+		Ledger:    admission.NewLedger(computeCapacity(settings, blocks, scheduler, placement.PeerSet{SurvivorShare: 1, MemoryShare: 1})),
+		Scheduler: scheduler,
 		Health:    health.NewMonitor(settings.BuddyCount, environment.Report),
 	}
 	sessions := &sessionTable{sessiontable.New[*session.Session](n.Pacer, n.HasCapacity)}
@@ -72,21 +75,14 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 	n.Movers = &mover.Services{Settings: settings, Now: now, Peers: n.Peers, Planner: n.Planner, Ledger: n.Ledger, Health: n.Health, Totals: n.Stats.GetTotals(), Pacer: n.Pacer}
 	n.Proposers = &proposer.Services{Settings: settings, Now: now, Peers: n.Peers, Planner: n.Planner}
 	n.Runners = &runner.Services{Settings: settings, Now: now, Scheduler: n.Scheduler, Index: blocks, Engine: environment, FindBlocks: sessions.findBlocks}
-	n.Trackers = &tracker.Services{Settings: settings, Now: now, Peers: n.Peers, Planner: n.Planner, Pacer: n.Pacer, ProtectionDelay: &n.Recorder.ProtectionDelay}
+	n.Trackers = &tracker.Services{Settings: settings, Now: now, Peers: n.Peers, Planner: n.Planner, Pacer: n.Pacer, Ledger: n.Ledger, ProtectionDelay: &n.Recorder.ProtectionDelay}
 	return &Host{services: n, network: network, sessions: sessions, dispatcher: dispatcher, blocks: blocks, disk: disk, restartEngine: environment.RestartEngine}
 }
 
-func computeCapacity(settings *nodeconfig.Settings, blocks *blockindex.Index, peerSet placement.PeerSet) admission.Capacity {
-	domains := map[admission.Domain]bool{}
-	for _, partner := range peerSet.Partners {
-		domains[admission.GetDomain(&settings.Self, partner)] = true
-	}
-	return admission.Capacity{
-		Slots: settings.MaxStreams, MemoryBytes: settings.MemoryBytes, BlockSize: settings.Engine.BlockSize, BuddyCount: settings.BuddyCount,
-		LinkStreams: settings.CountLinkStreams(len(peerSet.Partners)), SurvivorShare: peerSet.SurvivorShare,
-		MemoryShare: peerSet.MemoryShare, DomainCount: len(domains), MaxContextTokens: peerSet.MaxContextTokens,
-		EngineCache:         admission.EngineCache{Blocks: settings.CountBlocks(settings.Engine.CacheTokens), RestoreBlocks: settings.CountRestoreBlocks()},
-		CountPinnedBlocks:   func() int { return blocks.GetTotals().Pinned },
-		CountRepeatedBlocks: func() int { return blocks.GetTotals().Repeated },
-	}
+func computeCapacity(settings *nodeconfig.Settings, blocks *blockindex.Index, scheduler *generation.Scheduler, peerSet placement.PeerSet) admission.Capacity {
+	capacity := admission.NewCapacity(settings, &peerSet)
+	capacity.GetRates = scheduler.GetRates
+	capacity.CountPinnedBlocks = func() int { return blocks.GetTotals().Pinned }
+	capacity.CountRepeatedBlocks = func() int { return blocks.GetTotals().Repeated }
+	return capacity
 }

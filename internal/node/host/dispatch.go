@@ -51,6 +51,8 @@ func (d *dispatcher) HandleMessage(from *peers.Peer, message wire.Message) error
 		if isExpected {
 			d.completeDirectoryCall(&result)
 		}
+	case *wire.EngineRates:
+		n.Scheduler.RecordPeerRates(m)
 	case *wire.Hint:
 		return d.hintIndex.ApplyHint(m)
 	case *wire.Lookup:

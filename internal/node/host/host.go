@@ -39,6 +39,7 @@ type Host struct {
 	disk              *diskcache.Cache
 	tokenRate         tokenRate
 	ticks, rebalances link.Schedule
+	rateReports       link.Schedule
 	restartEngine     func(cause error)
 }
 
@@ -67,7 +68,7 @@ func (h *Host) SetMembers(now clock.Monotonic, members []*wire.Member) {
 	}
 	// A shared block can end up on every survivor, and the members of its sessions divide those copies.
 	h.blocks.SetMaxRepeatCount(max(selected.NodeCount-2, 0) / (1 + n.Settings.BuddyCount))
-	n.Ledger.SetCapacity(computeCapacity(n.Settings, h.blocks, selected))
+	n.Ledger.SetCapacity(computeCapacity(n.Settings, h.blocks, n.Scheduler, selected))
 }
 
 // SetRegistration records the node's registration and each renewal of it, or with 0 its end.
@@ -216,6 +217,7 @@ func (h *Host) runTick() {
 		h.dispatcher.completeDirectoryCall(&result)
 	}
 	h.followTokenRate()
+	h.shareRates()
 	n.Copier.ExpireRequests()
 	h.dispatcher.intake.ExpireFetches()
 	h.dispatcher.intake.ProbeSlowJobs()

@@ -3,7 +3,9 @@ package host
 import (
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // saturationInterval separates two changes of the priority of blocks, each of which visits all sessions.
@@ -15,23 +17,35 @@ type tokenRate struct {
 	saturationChecks link.Schedule
 }
 
-// followTokenRate sizes the link budget by the rate that an engine without pacing shows.
+// followTokenRate sizes the link budget by the rate that an engine without pacing shows, and by the
+// spacing of snapshots that the restore limit permits.
 func (h *Host) followTokenRate() {
 	n := h.services
-	if n.Settings.Engine.NeedsPacing {
+	if n.Settings.Engine.NeedsPacing && !n.Settings.HasSnapshots() {
 		return
 	}
-	h.tokenRate.estimate = n.Scheduler.EstimateTokenRate(n.Now.Running, n.Settings.TokenRate)
-	measured, partnerCount := *n.Settings, n.Peers.GetCounts().ReachablePartners
-	measured.TokenRate = h.tokenRate.estimate
-	linkStreams := measured.CountLinkStreams(partnerCount)
-	// An engine that is faster than the link still serves one stream, whose tokens wait for its blocks.
-	n.Ledger.SetLinkStreams(max(linkStreams, min(n.Settings.BuddyCount, n.Settings.CountLinkStreams(partnerCount))))
-
-	totals := n.Ledger.GetTotals()
-	isSaturated := max(totals.Owned.Streams*n.Settings.BuddyCount, totals.BuddyCount.Streams) > linkStreams
+	rate := n.Settings.TokenRate
+	if !n.Settings.Engine.NeedsPacing {
+		h.tokenRate.estimate = n.Scheduler.EstimateTokenRate(n.Now.Running, rate)
+		rate = h.tokenRate.estimate
+	}
+	isSaturated := n.Ledger.FollowLink(n.Settings, rate, n.Peers.GetCounts().ReachablePartners)
 	if h.tokenRate.saturationChecks.Advance(n.Now.Monotonic, saturationInterval) && isSaturated != n.Followers.IsLinkSaturated {
 		n.Followers.IsLinkSaturated = isSaturated
 		h.sessions.RequestSweep()
+	}
+}
+
+// shareRates tells the buddies of running turns the engine's rates. A node that has only backed turns has shown none.
+func (h *Host) shareRates() {
+	n := h.services
+	if !h.rateReports.Advance(n.Now.Monotonic, nodeconfig.BatchInterval) {
+		return
+	}
+	rates := n.Scheduler.DescribeRates()
+	for _, p := range n.Peers.ListPeers() {
+		if rates != nil && n.Ledger.GetPeerTotals(p.ID).Owned.Streams > 0 && n.Peers.Speaks(p.ID, wire.RestoreLimitProtocol) && !n.Peers.HasOtherEngine(p.ID) {
+			p.Send(rates)
+		}
 	}
 }

@@ -41,8 +41,12 @@ type Context struct {
 	isListing bool
 	// isSuspended reports that a running turn has given up its memory until others end.
 	isSuspended bool
-	disk        diskcache.Context
-	snapshots   snapshotSet
+	// permittedLag is the number of last tokens whose blocks a buddy lets itself lack (rule 22), or 0.
+	// It excuses none of those that a repair copies.
+	permittedLag int
+	isRepairing  bool
+	disk         diskcache.Context
+	snapshots    snapshotSet
 
 	session          Session
 	key              string
@@ -93,14 +97,27 @@ func (c *Context) IsEvicted() bool { return c.isEvicted }
 // IsSuspended reports whether the running turn has given up its memory until others end.
 func (c *Context) IsSuspended() bool { return c.isSuspended }
 
-// NeedsRebuild reports whether more than the permitted lag is absent of the blocks on which
-// output depends, or follows the node's last snapshot although the owner has had later ones.
+// GetPermittedLag returns the argument of the last SetPermittedLag.
+func (c *Context) GetPermittedLag() int { return c.permittedLag }
+
+// SetPermittedLag records the lag that a buddy permits its owner, or 0 for another follower. A buddy keeps it when it takes over.
+func (c *Context) SetPermittedLag(tokenCount int) { c.permittedLag = tokenCount }
+
+// SetRepairing records whether a follower lacks older blocks, which are no part of its lag.
+func (c *Context) SetRepairing(isRepairing bool) { c.isRepairing = isRepairing }
+
+// NeedsRebuild reports whether more of the blocks on which output depends are absent than are
+// in transit or within the permitted lag. Those after the node's last snapshot are absent, if the owner has had later ones.
 func (c *Context) NeedsRebuild() bool {
-	blockCount := c.CountHeld()
+	settings, blockCount := c.manager.settings, c.CountHeld()
 	if c.GetLatestSnapshot() < c.GetMinRecentSnapshot() {
 		blockCount = c.GetLatestSnapshot()
 	}
-	return blockCount+c.manager.settings.CountLagBlocks() < c.log.CountSettledBlocks()
+	tolerance := settings.CountTransitBlocks()
+	if !c.isRepairing {
+		tolerance = max(tolerance, settings.CountBlocks(c.permittedLag))
+	}
+	return blockCount+tolerance < c.log.CountSettledBlocks()
 }
 
 // GetRecency returns the position of the context in the order of eviction.

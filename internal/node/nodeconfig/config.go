@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/node/restorelimit"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -29,7 +30,10 @@ type Config struct {
 	DiskBytes int64
 	// LinkGbps is the link capacity, of which replication uses at most LinkShare.
 	LinkGbps, LinkShare float64
-	// RestoreRate is the number of bytes a second that an engine with Engine.CacheTokens imports.
+	// PauseLimit is the longest pause of a failover. It includes restorelimit.TakeoverDuration.
+	PauseLimit time.Duration
+	// RestoreRate is the number of bytes a second that an engine with Engine.CacheTokens is assumed to
+	// import, until it has shown a rate.
 	RestoreRate int64
 	// TokenRate is the number of tokens a second for each stream of an engine with NeedsPacing; 0 is
 	// unpaced. For any other engine, it is the rate by which the link is sized while that engine is idle.
@@ -77,7 +81,8 @@ func NewDefaultConfig() Config {
 		MaxStreams:       192,
 		LinkGbps:         10,
 		LinkShare:        0.1,
-		RestoreRate:      8 << 30,
+		PauseLimit:       3 * time.Second,
+		RestoreRate:      16 << 30, // two thirds of what PCIe 4.0 carries to one GPU
 		TokenRate:        40,
 		BuddyCount:       1,
 		ScatterWidth:     16,
@@ -105,6 +110,8 @@ func (c *Config) Validate() error {
 	require(c.MemoryBytes >= int64(c.Engine.BlockSize), "memory of %d bytes is less than one block of %d bytes", c.MemoryBytes, c.Engine.BlockSize)
 	require(c.LinkGbps > 0 && c.LinkGbps <= 1e6, "link-gbps %v must be above 0 and at most 1000000", c.LinkGbps)
 	require(c.TokenRate == 0 || c.TokenRate >= 0.001 && c.TokenRate <= 1e6, "token-rate %v must be 0 or from 0.001 to 1000000", c.TokenRate)
+	require(c.PauseLimit > restorelimit.TakeoverDuration && c.PauseLimit <= time.Hour,
+		"pause-limit %v must be at most 1h, and above the %v that a takeover can take before the engine starts", c.PauseLimit, restorelimit.TakeoverDuration)
 	require(c.RestoreRate > 0, "restore-rate %d must be positive", c.RestoreRate)
 	require(c.BuddyCount == 1 || c.BuddyCount == 2, "buddies %d must be 1 or 2", c.BuddyCount)
 	require(c.LinkShare > 0 && c.LinkShare <= 1, "link-share %v must be above 0 and at most 1", c.LinkShare)

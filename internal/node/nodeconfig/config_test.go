@@ -20,9 +20,10 @@ func TestValidateNamesEveryInvalidSetting(t *testing.T) {
 	config.TokenRate = math.Inf(1)
 	config.BuddyCount = 3
 	config.SuspectTimeout = 3 * time.Second
-	config.Engine.TokensPerBlock = nodeconfig.MaxLagTokens // generation would wait for a block that needs one more token
+	config.Engine.TokensPerBlock = 0
+	config.PauseLimit = time.Second
 	message := fmt.Sprint(config.Validate())
-	for _, expected := range []string{"memory of 1023 bytes", "link-gbps NaN", "token-rate +Inf", "buddies 3", "suspect-timeout 3s", "TokensPerBlock 256"} {
+	for _, expected := range []string{"memory of 1023 bytes", "link-gbps NaN", "token-rate +Inf", "buddies 3", "suspect-timeout 3s", "TokensPerBlock 0", "pause-limit 1s"} {
 		if !strings.Contains(message, expected) {
 			t.Errorf("error %q lacks %q", message, expected)
 		}
@@ -58,11 +59,11 @@ func TestLinkStreamsUseMostOfTheBudget(t *testing.T) {
 	config.Engine.BlockSize = 64 << 10
 	streamRate := config.TokenRate * float64(config.Engine.BlockSize/nodetest.TokensPerBlock)
 	for _, config.LinkGbps = range []float64{1, 10, 100} {
-		count := nodeconfig.NewSettings(config).CountLinkStreams(config.ScatterWidth)
+		count := nodeconfig.NewSettings(config).CountLinkStreams(config.ScatterWidth, 0)
 		if share := float64(count) * streamRate / config.GetLinkBudget(); share < 0.6 || share > 0.8 {
 			t.Errorf("the blocks of %d streams take %.2f of the budget at %v Gbit/s, expected 0.6 to 0.8", count, share, config.LinkGbps)
 		}
 	}
 	config.LinkGbps = 0.001
-	nodetest.RequireEqual(t, "streams of a link too small for a block", nodeconfig.NewSettings(config).CountLinkStreams(1), 0)
+	nodetest.RequireEqual(t, "streams of a link too small for a block", nodeconfig.NewSettings(config).CountLinkStreams(1, 0), 0)
 }

@@ -6,13 +6,12 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/cachelayout"
+	"github.com/caldera-inference/tandem/internal/node/restorelimit"
 	"github.com/caldera-inference/tandem/internal/protocol/transfer"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 const (
-	// MaxLagTokens bounds the end of the context whose blocks a buddy may lack. A successor
-	// recomputes it, and generation waits at this bound.
-	MaxLagTokens = 256
 	// BatchInterval separates two reconciles of a running turn.
 	BatchInterval = 250 * time.Millisecond
 	// SessionOverhead is what a session's structures count against its tenant's quota.
@@ -28,11 +27,12 @@ const (
 	// fragmentation. Its checkpoints also have about stateCopyCount copies of the engine's state.
 	sessionHeapBytes = 3840
 	stateCopyCount   = 3
-	// restoreDuration is the part of a takeover's 3 s in which the engine imports blocks. The rest
-	// covers the detection of the failure and the first step.
-	restoreDuration = 1500 * time.Millisecond
+	// transitTokens is the end of a context whose blocks a copy that keeps up may lack.
+	transitTokens = 256
 	// streamShare of the sustained link rate bounds the traffic of the admitted streams.
 	streamShare = 0.86
+	// marginShare of the link budget is left to frames beyond the rate and the capacity of its token bucket.
+	marginShare = 0.04
 	// tokenOverhead estimates one token's Append, Ack and Fetch without the engine's state,
 	// and partnerBytes the two frames that each partner in use adds to a step.
 	tokenOverhead = 72
@@ -47,6 +47,7 @@ type Settings struct {
 	// Fingerprint is the wire.Turn.Fingerprint of the turns that the node can run.
 	Fingerprint uint64
 	Budget      transfer.Budget
+	Restore     restorelimit.Limit
 }
 
 // NewSettings completes config, which must be valid.
@@ -55,9 +56,11 @@ func NewSettings(config Config) *Settings {
 	info.ProgressTimeout = cmp.Or(info.ProgressTimeout, config.EngineTimeout)
 	config.MaxStreams = min(config.MaxStreams, cmp.Or(info.MaxSequences, math.MaxInt))
 	config.MaxContextTokens = config.GetContextLimit()
+	layout := info.NewLayout()
 	return &Settings{
-		Config: config, Layout: info.NewLayout(), Fingerprint: config.Self.HashFingerprint(),
-		Budget: transfer.NewBudget(config.GetLinkBudget(), info.BlockSize),
+		Config: config, Layout: layout, Fingerprint: config.Self.HashFingerprint(),
+		Budget:  transfer.NewBudget(config.GetLinkBudget(), info.BlockSize),
+		Restore: restorelimit.New(config.PauseLimit, layout, info.ExportLagTokens),
 	}
 }
 
@@ -66,11 +69,10 @@ func (c *Config) GetContextLimit() int {
 	return min(c.MaxContextTokens, cmp.Or(c.Engine.MaxContextTokens, math.MaxInt))
 }
 
-// CountLagBlocks returns MaxLagTokens in blocks.
-func (s *Settings) CountLagBlocks() int { return s.CountBlocks(MaxLagTokens) }
-
-// GetSnapshotSpacing returns the number of generated tokens between two snapshots. The rest of the lag is the time to copy one.
-func (s *Settings) GetSnapshotSpacing() int { return MaxLagTokens / 2 }
+// CountTransitBlocks returns the number of last blocks that a copy may lack, and still count as complete.
+func (s *Settings) CountTransitBlocks() int {
+	return s.CountBlocks(max(transitTokens, s.Restore.MinLagTokens))
+}
 
 // GetSessionBytes returns the memory of a session besides its log and blocks.
 func (s *Settings) GetSessionBytes() int64 {
@@ -90,14 +92,35 @@ func (s *Settings) GetGrowthBytes(tokenCount int, isReserved bool) int64 {
 	return s.GetBlockBytes(blockCount) + int64(tokenCount)*LogBytesPerToken
 }
 
-// CountRestoreBlocks returns the number of blocks that the engine can import in one takeover.
-func (s *Settings) CountRestoreBlocks() int {
-	return s.CountFittingBlocks(int64(float64(s.RestoreRate) * restoreDuration.Seconds()))
+// CountTurnTokens returns the context that a turn reaches with turnBlocks, which include its present and reserved snapshots.
+func (s *Settings) CountTurnTokens(turnBlocks int) int {
+	return s.CountTokens(max(turnBlocks-(1+ReservedSnapshots)*s.CountMaxSnapshotBlocks(), 0))
+}
+
+// GetLogGrowthBytes returns the part of a result of GetGrowthBytes that is not for blocks.
+func (s *Settings) GetLogGrowthBytes(growthBytes int64) int64 {
+	growthBytes = max(growthBytes-ReservedSnapshots*s.GetSnapshotBytes(), 0)
+	return int64(float64(growthBytes) * LogBytesPerToken / (s.GetBytesPerToken() + LogBytesPerToken))
+}
+
+// GetCopyDelay returns the time by which the copy of tokenCount input tokens outlasts their prefill at rates, on
+// the link of their owner or their buddy.
+func (s *Settings) GetCopyDelay(tokenCount int, role wire.Role, rates restorelimit.Rates) time.Duration {
+	seconds := float64(tokenCount) * s.GetBytesPerToken() / max(s.Budget.Rate, 1)
+	if role == wire.RoleOwner {
+		seconds *= float64(s.BuddyCount)
+	}
+	return max(time.Duration(min(seconds, time.Hour.Seconds())*float64(time.Second))-rates.GetPrefillDuration(tokenCount), 0)
+}
+
+// CountMarginTokens returns the number of tokens whose Appends may overdraw the link budget's token bucket.
+func (s *Settings) CountMarginTokens() int {
+	return int(s.GetLinkBudget()*marginShare) / (2 * (s.Engine.StateSize + tokenOverhead))
 }
 
 // CountLinkStreams returns the number of streams that one direction of the link budget carries
-// to or from partnerCount partners.
-func (s *Settings) CountLinkStreams(partnerCount int) int {
+// to or from partnerCount partners. Their snapshots count only if the permitted lag lagTokens is not 0.
+func (s *Settings) CountLinkStreams(partnerCount, lagTokens int) int {
 	if s.Budget.Rate <= 0 {
 		return 0
 	}
@@ -106,7 +129,10 @@ func (s *Settings) CountLinkStreams(partnerCount int) int {
 	}
 	stepBytes := int(min(s.Budget.Rate*streamShare/s.TokenRate, math.MaxInt32))
 	appendCount := 2 / s.BuddyCount // for each buddy, because a standby gets them too
-	blocksPerToken := s.GetCopiedBytesPerToken(s.GetSnapshotSpacing()) / float64(s.GetBlockSize())
-	tokenBytes := int(float64(s.Budget.BlockBytes)*blocksPerToken) + appendCount*(s.Engine.StateSize+tokenOverhead)
+	bytesPerToken := s.GetBytesPerToken()
+	if lagTokens > 0 {
+		bytesPerToken = s.GetCopiedBytesPerToken(s.Restore.GetSnapshotSpacing(lagTokens))
+	}
+	tokenBytes := int(float64(s.Budget.BlockBytes)*bytesPerToken/float64(s.GetBlockSize())) + appendCount*(s.Engine.StateSize+tokenOverhead)
 	return max((stepBytes-partnerCount*partnerBytes)/tokenBytes, stepBytes/(tokenBytes+appendCount*partnerBytes))
 }

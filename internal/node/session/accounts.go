@@ -15,6 +15,7 @@ func (s *Session) updateAccounts() {
 	var counts sessionstats.Entry
 	if !s.position.IsRemoved() {
 		usage = s.computeUsage()
+		s.addRestoreUsage(&usage)
 		counts = s.computeCounts()
 		counts.RepairingIdle = countIf(counts.Repairing > 0 && !s.log.IsRunning())
 	}
@@ -38,17 +39,26 @@ func (s *Session) claimCapacity(priority wire.AdmissionPriority) wire.Resource {
 }
 
 // HasDependentTurn implements memory.Session.
-func (s *Session) HasDependentTurn() bool { return s.hasTurn() && s.findClaimingRecord() != nil }
+func (s *Session) HasDependentTurn() bool {
+	return s.hasTurn() && s.findClaimingRecord() != nil && !s.omitsBlocks()
+}
 
 // hasTurn reports whether a turn is running or is being admitted.
 func (s *Session) hasTurn() bool {
 	return s.log.IsRunning() || (s.owner != nil && s.owner.pending != nil) || (s.follower != nil && s.follower.reservedUntil != 0)
 }
 
-// getSize returns the session's admission.Usage as a member.
+// getSize returns the session's admission.Usage as a member. Its Blocks are what a new buddy would copy.
 func (s *Session) getSize() admission.Share {
+	if s.log.IsLogOnly() {
+		return admission.Share{Streams: countIf(s.hasTurn()), Blocks: 1}
+	}
+	return admission.Share{Streams: countIf(s.hasTurn()), Blocks: s.countContextBlocks()}
+}
+
+func (s *Session) countContextBlocks() int {
 	settings := s.node.Settings
-	return admission.Share{Streams: countIf(s.hasTurn()), Blocks: max(settings.CountFittingBlocks(settings.GetContextBytes(len(s.log.GetTokens()))), 1)}
+	return max(settings.CountFittingBlocks(settings.GetContextBytes(len(s.log.GetTokens()))), 1)
 }
 
 // findClaimingRecord returns the record for whose epoch the node keeps the capacity for blocks, or
@@ -91,13 +101,17 @@ func (s *Session) computeUsage() (usage admission.Usage) {
 	case !s.blocks.IsSuspended():
 		usage.GrowthBytes = s.blocks.GetGrowthBytes()
 	}
-	usage.TurnBlocks = size.Streams * (size.Blocks + n.Settings.CountFittingBlocks(usage.GrowthBytes))
+	usage.TurnBlocks = size.Streams * (s.countContextBlocks() + n.Settings.CountFittingBlocks(usage.GrowthBytes))
 	if s.owner != nil && !s.blocks.IsSuspended() {
 		usage.DuplicateBytes = n.Settings.GetBlockBytes(s.owner.runner.CountDuplicateBlocks())
 		if s.owner.runner.IsOpen() { // The engine's next snapshot is in no list yet.
 			usage.DuplicateBytes += n.Settings.GetSnapshotBytes()
 			usage.GrowthBytes = max(usage.GrowthBytes-n.Settings.GetSnapshotBytes(), 0)
 		}
+	}
+	usage.IsLogOnly = s.log.IsLogOnly()
+	if s.omitsBlocks() {
+		usage.GrowthBytes = n.Settings.GetLogGrowthBytes(usage.GrowthBytes)
 	}
 	setPeer := func(index int, id wire.MemberID) {
 		usage.Peers[index] = admission.Peer{ID: id, Domain: n.Peers.GetDomain(n.Peers.GetPeer(id))}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/node/peers"
+	"github.com/caldera-inference/tandem/internal/node/restorelimit"
 	"github.com/caldera-inference/tandem/internal/node/session/proposer"
 	"github.com/caldera-inference/tandem/internal/node/sessiontable"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
@@ -14,7 +15,7 @@ import (
 
 const (
 	// incompleteTakeoverDelay holds back a follower that would have to rebuild, or that knows of the other's proposal.
-	incompleteTakeoverDelay = 1300 * time.Millisecond
+	incompleteTakeoverDelay = restorelimit.RebuildDelay
 	// secondTakeoverDelay lets the better of two followers take over uncontested.
 	secondTakeoverDelay = 100 * time.Millisecond
 	// takeoverDuration is the time that a buddy gets to take over from an owner with a bad network.
@@ -114,10 +115,12 @@ func (s *Session) getTakeoverDelay(owner *peers.Peer) (delay time.Duration) {
 	if s.owner != nil {
 		return 0
 	}
-	if s.needsRebuild() && !owner.IsRefused() {
+	other := s.getOtherVoter()
+	// An idle session's standby would rebuild in the next turn, which the buddy may not have to.
+	mayYield := s.role < wire.RoleBuddy && other != 0 && !s.node.Peers.IsSuspected(other)
+	if (s.needsRebuild() || (mayYield && s.blocks.NeedsRebuild())) && !owner.IsRefused() {
 		delay = incompleteTakeoverDelay
 	}
-	other := s.getOtherVoter()
 	isSecond, isOthers := other == s.record.Buddies[0], func(proposal *reconfig.Proposal) bool { return proposal.Next.Proposer == other }
 	switch {
 	case other == 0 || s.node.Peers.IsSuspected(other):

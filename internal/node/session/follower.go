@@ -117,8 +117,11 @@ func (s *Session) HandleAppend(from wire.MemberID, message *wire.Append) error {
 		s.QueueReconcile()
 	}
 	s.followLog()
+	if !s.isSteady {
+		s.permitLag()
+	}
 	s.node.Copier.RequestMissingData(&s.copy)
-	f.SendAck()
+	f.AnswerAppend()
 	return err
 }
 
@@ -159,6 +162,7 @@ func (s *Session) reconcileFollower() clock.Monotonic {
 		s.assignRole(follower.Assignment{Role: wire.RoleStandby}, wire.Checkpoint{}, s.role)
 		s.node.Peers.Send(s.record.Owner, &wire.Reject{UID: s.uid, Epoch: s.record.Epoch, IsStillStandby: true})
 	}
+	s.permitLag()
 	f.ReportBlocks()
 	if now.Running >= f.reservedUntil && f.IsLogComplete() {
 		f.reservedUntil = 0

@@ -109,10 +109,11 @@ func (o *owner) reconcileMove(state *mover.Session) clock.Monotonic {
 	return s.getRetryTime()
 }
 
-// DescribeIfMovable returns the planner's view of an owned stream that rebalancing may move.
+// DescribeIfMovable returns the planner's view of an owned stream that rebalancing may move. One
+// without copied blocks would pause for a prefill.
 func (s *Session) DescribeIfMovable() (view planner.Session, isMovable bool) {
 	o := s.owner
-	if o == nil || !s.isSteady || s.change != nil || !s.log.IsStreaming() || o.mover.IsMoving() || o.mover.HasFailedRecently() || o.followers.HasIncompleteMember() {
+	if o == nil || !s.isSteady || s.log.IsLogOnly() || s.change != nil || !s.log.IsStreaming() || o.mover.IsMoving() || o.mover.HasFailedRecently() || o.followers.HasIncompleteMember() {
 		return view, false
 	}
 	state := o.describeSession()

@@ -203,6 +203,7 @@ func (o *owner) completeReply(reply *wire.Reply) {
 	status.Buddies = summary.Buddies
 	status.Standby = summary.Standby
 	status.Repairing = summary.Repairing
+	status.IsLogOnly = summary.IsLogOnly
 	status.SameRack = summary.SameRack
 	status.CompleteCopies = summary.CompleteCopies
 }

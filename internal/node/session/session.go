@@ -121,6 +121,8 @@ func (s *Session) GetPosition() *sessiontable.Position { return &s.position }
 // GetBlockPolicy implements memory.Session.
 func (s *Session) GetBlockPolicy() wire.BlockPolicy {
 	switch {
+	case s.omitsBlocks():
+		return wire.BlocksNone
 	case s.role >= wire.RoleLearner:
 		return wire.BlocksWithinLag
 	case s.role == wire.RoleNone || s.node.Settings.LogOnlyStandbys || s.follower.GetAssignment().IsLogOnly:

@@ -21,6 +21,7 @@ type Summary struct {
 	Standby    string
 	Generating bool
 	Repairing  bool
+	IsLogOnly  bool
 	// IsCache reports that the session remains only as a cache of its context.
 	IsCache bool
 	// SameRack and CompleteCopies are set by the owner.
@@ -41,7 +42,7 @@ func (s *Session) Summarize() Summary {
 	summary := Summary{
 		Key: s.key, IsOwner: s.owner != nil, Epoch: s.record.Epoch,
 		Owner:      s.formatName(s.record.Owner),
-		Generating: s.log.IsRunning(), IsCache: !s.log.HasVisibleTurn(), LastEventID: s.log.CountEvents(), ContextTokens: len(s.log.GetTokens()),
+		Generating: s.log.IsRunning(), IsCache: !s.log.HasVisibleTurn(), IsLogOnly: s.log.IsLogOnly(), LastEventID: s.log.CountEvents(), ContextTokens: len(s.log.GetTokens()),
 		ReservedBytes: settings.GetBlockBytes(settings.CountBlocks(len(s.log.GetTokens()))) + usage.LogBytes + usage.GrowthBytes,
 	}
 	for index, id := range s.record.Buddies {
@@ -106,7 +107,7 @@ func (s *Session) computeCounts() (counts sessionstats.Entry) {
 	if s.follower != nil && s.role != wire.RoleStandby {
 		counts.MissingBlocks = s.follower.CountMissingBlocks()
 		isDrained := s.log.IsRunning() && s.node.Peers.GetPeer(s.record.Owner).Load.IsShuttingDown()
-		counts.DrainedTurns = countIf(isDrained && counts.MissingBlocks > s.node.Settings.CountLagBlocks())
+		counts.DrainedTurns = countIf(isDrained && counts.MissingBlocks > s.node.Settings.CountTransitBlocks())
 	}
 	if s.owner != nil {
 		s.owner.addCounts(&counts)

@@ -134,7 +134,9 @@ func (o *owner) grantTokens() {
 		o.runner.SetCeiling(0)
 		return
 	}
-	o.runner.SetSnapshotSpacing(n.Settings.GetSnapshotSpacing())
+	if n.Settings.HasSnapshots() {
+		o.runner.SetSnapshotSpacing(o.followers.GetSnapshotSpacing())
+	}
 	o.followers.SetAwaitedSnapshot(o.runner.FindAwaitedSnapshot())
 	ceiling, isKnown := o.followers.ComputeCeiling()
 	if !isKnown {

@@ -29,10 +29,11 @@ type gatewayOptions struct {
 	allowedOrigins   flags.List
 	httpsCertificate flags.Path
 	httpsKey         flags.Path
+	protection       wire.Protection
 }
 
 func newGatewayCommand() *cobra.Command {
-	var options gatewayOptions
+	options := gatewayOptions{protection: wire.ProtectionFull}
 	options.DrainTimeout = gateway.DefaultDrainTimeout
 	command := &cobra.Command{
 		Use:   "gateway",
@@ -55,6 +56,7 @@ To restart it, run the same command again. A gateway with the same --name and
 	set.SortFlags = false
 	set.StringVar(&options.httpListen, "http-listen", "127.0.0.1:8080", "`address` for clients")
 	set.Var(&options.apiKeys, "api-keys", "file with a KEY TENANT pair on each line; required unless clients connect on loopback")
+	set.Var(&options.protection, "protection", "what other nodes keep of new sessions, unless a key's line says otherwise; with log, a failover prefills the context again")
 	set.Var(&options.httpsCertificate, "https-cert", "PEM certificate chain; with --https-key, clients are served over HTTPS")
 	set.Var(&options.httpsKey, "https-key", "PEM private key of --https-cert")
 	set.Var(&options.allowedOrigins, "allow-origins", "comma-separated `origins` of web pages that may call the API, such as https://*.example.com")
@@ -92,6 +94,7 @@ func runGateway(ctx context.Context, options *gatewayOptions) error {
 		ClientTLS:       member.Identity.NewClientConfig(),
 		HTTPListener:    httpListener,
 		APIKeysPath:     string(options.apiKeys),
+		Protection:      options.protection,
 		AllowedOrigins:  options.allowedOrigins,
 		Store:           member.Store,
 		IdleTimeout:     options.IdleTimeout,

@@ -28,7 +28,7 @@ type Session struct {
 	State   string    `json:"state"`
 	Failure wire.Code `json:"failure,omitempty"`
 	Epoch   uint64    `json:"epoch"`
-	// Protection is "full" or "repairing". It and the next three fields come from the owner.
+	// Protection is a wire.Protection. It and the next three fields come from the owner.
 	Protection     string `json:"protection,omitempty"`
 	SameRack       bool   `json:"same_rack"`
 	Standby        string `json:"standby,omitempty"`
@@ -158,10 +158,7 @@ func (c *Collector) queryReplica(ctx context.Context, roster *directory.Roster, 
 
 func (s *Session) applyOwnerSummary(summary *session.Summary) {
 	s.State = getSummaryState(summary)
-	s.Protection = "full"
-	if summary.Repairing {
-		s.Protection = "repairing"
-	}
+	s.Protection = string(wire.DescribeProtection(summary.IsLogOnly, summary.Repairing))
 	s.SameRack = summary.SameRack
 	s.Standby = summary.Standby
 	s.CompleteCopies = summary.CompleteCopies

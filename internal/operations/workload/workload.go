@@ -13,6 +13,11 @@ const (
 	Dense = "dense"
 	// Large has such contexts in full-size blocks: 21 GB a node with three copies.
 	Large = "large"
+	// Fast has 150 streams a node with 200,000 tokens each, at 150 tokens a second in steps of three. Its
+	// blocks are scaled down from 890 bytes a token.
+	Fast = "fast"
+	// Hybrid has such contexts at 19 KB a token, with a window and 450 MB of recurrent state, on a link of 400 Gbit/s.
+	Hybrid = "hybrid"
 	// Agent has long conversations, which reach about 80,000 tokens by turn 30.
 	Agent = "agent"
 )
@@ -56,12 +61,16 @@ type Preset struct {
 	StartRate            float64
 	NodeCount, RackCount int
 	BlockSize            int
+	// StateSize is that of the recurrent state, and selects the fake engine's hybrid layout.
+	StateSize           int
+	TokenRate, LinkGbps float64
+	TokensPerStep       int
 	// HasInstantPrompts exempts prompts from the prefill rate, to shorten the setup.
 	HasInstantPrompts bool
 }
 
 // ListNames returns the names that FindPreset accepts.
-func ListNames() []string { return []string{Steady, Dense, Large, Agent} }
+func ListNames() []string { return []string{Steady, Dense, Large, Fast, Hybrid, Agent} }
 
 // FindPreset returns the preset called name.
 func FindPreset(name string) (preset Preset, found bool) {
@@ -70,9 +79,19 @@ func FindPreset(name string) (preset Preset, found bool) {
 	case Steady:
 		return Preset{Spec: spec}, true
 	case Dense:
-		return Preset{Spec: withLongContext(spec, 36_000), StreamsPerNode: 150, StartRate: 100, NodeCount: 16, RackCount: 8, BlockSize: 256, HasInstantPrompts: true}, true
+		return Preset{Spec: withLongContext(spec, 100_000, 36_000), StreamsPerNode: 150, StartRate: 100, NodeCount: 16, RackCount: 8, BlockSize: 256, HasInstantPrompts: true}, true
 	case Large:
-		return Preset{Spec: withLongContext(spec, 8000), StreamsPerNode: 17, BlockSize: 64 << 10, HasInstantPrompts: true}, true
+		return Preset{Spec: withLongContext(spec, 100_000, 8000), StreamsPerNode: 17, BlockSize: 64 << 10, HasInstantPrompts: true}, true
+	case Fast:
+		return Preset{
+			Spec: withLongContext(spec, 200_000, 36_000), StreamsPerNode: 150, StartRate: 50, NodeCount: 8, RackCount: 8,
+			BlockSize: 256, TokenRate: 150, TokensPerStep: 3, HasInstantPrompts: true,
+		}, true
+	case Hybrid:
+		return Preset{
+			Spec: withLongContext(spec, 200_000, 36_000), StreamsPerNode: 1, BlockSize: 16 * 19_000, StateSize: 450_000_000,
+			TokenRate: 150, TokensPerStep: 3, LinkGbps: 400, HasInstantPrompts: true,
+		}, true
 	case Agent:
 		return Preset{StreamsPerNode: 4, Spec: Spec{
 			Name: name, IsHeavyTailed: true,
@@ -83,10 +102,10 @@ func FindPreset(name string) (preset Preset, found bool) {
 	return Preset{}, false
 }
 
-// withLongContext returns sessions that generate for 90 minutes at 40 tokens a
+// withLongContext returns sessions that generate what takes 90 minutes at 40 tokens a
 // second, in turns of maxTokens, so that no new prompt disturbs a measurement.
-func withLongContext(spec Spec, maxTokens int) Spec {
-	spec.PromptTokens = 100_000
+func withLongContext(spec Spec, promptTokens, maxTokens int) Spec {
+	spec.PromptTokens = promptTokens
 	spec.InputTokens = 16
 	spec.MaxTokens = maxTokens
 	spec.TurnCount = 90 * 60 * 40 / maxTokens

@@ -56,6 +56,7 @@ type Log struct {
 
 	model     string
 	cacheSalt wire.CacheSalt
+	isLogOnly bool
 	// stop and idleTimeout are those of the last turn.
 	stop        []string
 	idleTimeout time.Duration
@@ -240,7 +241,7 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 	l.faults = faultIndex{probationEnd: len(l.tokens) + probationTokens}
 	l.model = request.Model
 	if len(l.turns) == 1 {
-		l.cacheSalt = request.CacheSalt
+		l.cacheSalt, l.isLogOnly = request.CacheSalt, request.IsLogOnly
 	}
 	l.stop, l.idleTimeout = request.Stop, request.IdleTimeout
 	l.requestsSize += end - l.length
@@ -258,6 +259,9 @@ func (l *Log) GetIdleTimeout() time.Duration { return l.idleTimeout }
 
 // GetCacheSalt returns the wire.Turn.CacheSalt of the first turn.
 func (l *Log) GetCacheSalt() wire.CacheSalt { return l.cacheSalt }
+
+// IsLogOnly returns the wire.Turn.IsLogOnly of the first turn.
+func (l *Log) IsLogOnly() bool { return l.isLogOnly }
 
 // HasOtherFingerprint reports whether the last turn's wire.Turn.Fingerprint differs from fingerprint.
 func (l *Log) HasOtherFingerprint(fingerprint uint64) bool {

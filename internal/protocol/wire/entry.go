@@ -102,8 +102,9 @@ type Turn struct {
 	HasNonce bool `cbor:"130,keyasint,omitempty"`
 	// KeyedNonce is the result of Request.GetKeyedNonce.
 	KeyedNonce uint64 `cbor:"440,keyasint,omitempty"`
-	// CacheSalt is set only in a session's first turn.
+	// CacheSalt and IsLogOnly are set only in a session's first turn.
 	CacheSalt CacheSalt `cbor:"450,keyasint,omitempty"`
+	IsLogOnly bool      `cbor:"530,keyasint,omitempty"`
 	// PromptForm is that of the Request.
 	PromptForm PromptForm `cbor:"290,keyasint,omitempty"`
 	// IdleTimeout is that of the Request.

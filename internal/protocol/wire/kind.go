@@ -57,6 +57,7 @@ func (*PayloadFetch) getKind() kind     { return 31 }
 func (*PayloadChunk) getKind() kind     { return 32 }
 func (*RenderFailure) getKind() kind    { return 33 }
 func (*RenderProgress) getKind() kind   { return 34 }
+func (*EngineRates) getKind() kind      { return 35 }
 
 var messageTypes = [...]Message{
 	new(Append), new(Ack), new(Events), new(Fetch), new(Chunk), new(Relay),
@@ -68,6 +69,7 @@ var messageTypes = [...]Message{
 	new(Hint), new(Lookup), new(LookupReply),
 	new(PayloadFetch), new(PayloadChunk),
 	new(RenderFailure), new(RenderProgress),
+	new(EngineRates),
 }
 
 func newMessage(messageKind kind) Message {

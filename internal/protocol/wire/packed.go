@@ -93,6 +93,9 @@ type Ack struct {
 	// Length is the size of the follower's log, to which Blocks refers.
 	Length int
 	Blocks BlockProgress
+	// LagTokens is the number of tokens by which the context may exceed Blocks.Frontier (rule 22).
+	// 0 leaves it unchanged. It starts as the engine's least lag, or with protocol 4 as Protocol4LagTokens.
+	LagTokens int
 }
 
 // BlockProgress describes the blocks of a follower.
@@ -118,13 +121,19 @@ func (m *Ack) encode(buffer []byte) []byte {
 	}
 	buffer = appendBool(buffer, m.Blocks.IsEvicted)
 	if m.Blocks.Snapshot+m.Blocks.Target > 0 {
-		buffer = appendInt(appendInt(buffer, m.Blocks.Snapshot), m.Blocks.Target)
+		return appendInt(appendInt(appendInt(buffer, m.LagTokens), m.Blocks.Snapshot), m.Blocks.Target)
+	}
+	if m.LagTokens > 0 {
+		return appendInt(buffer, m.LagTokens)
 	}
 	return buffer
 }
 
 func (m *Ack) decode(d *decoder) {
-	*m = Ack{UID(d.readUint64()), d.readUvarint(), d.readUvarint(), d.readInt(), BlockProgress{Missing: d.readInt(), Frontier: d.readInt(), IsEvicted: d.readBool()}}
+	*m = Ack{UID(d.readUint64()), d.readUvarint(), d.readUvarint(), d.readInt(), BlockProgress{Missing: d.readInt(), Frontier: d.readInt(), IsEvicted: d.readBool()}, 0}
+	if len(d.data) > 0 {
+		m.LagTokens = d.readInt()
+	}
 	if len(d.data) > 0 {
 		m.Blocks.Snapshot, m.Blocks.Target = d.readInt(), d.readInt()
 	}

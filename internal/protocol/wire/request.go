@@ -142,6 +142,8 @@ type Request struct {
 	State   []byte `cbor:"17,keyasint,omitempty"`
 	// CacheSalt is that of all turns of a session. The session API's later turns inherit it.
 	CacheSalt CacheSalt `cbor:"450,keyasint,omitempty"`
+	// IsLogOnly selects ProtectionLog, and is inherited like CacheSalt.
+	IsLogOnly bool `cbor:"530,keyasint,omitempty"`
 	// Nonce is a random number that distinguishes the request from an equal one.
 	Nonce uint64 `cbor:"18,keyasint,omitempty"`
 	// Related is a session that shares a prefix with a create, or 0.
@@ -284,6 +286,8 @@ type Status struct {
 	Standby string `cbor:"9,keyasint,omitempty"`
 	// CompleteCopies counts the nodes that could continue without a rebuild.
 	CompleteCopies int `cbor:"10,keyasint,omitempty"`
+	// IsLogOnly reports ProtectionLog.
+	IsLogOnly bool `cbor:"530,keyasint,omitempty"`
 }
 
 // TurnInfo describes the turn that a request refers to.

@@ -87,7 +87,7 @@ func listPatches(turn *wire.Turn) [3]*wire.Patch {
 func (c *compactor) addErasedTurn(turn *wire.Turn) {
 	stub := &wire.Turn{
 		Digest: turn.Digest, HasNonce: turn.HasNonce, KeyedNonce: turn.KeyedNonce, Model: turn.Model, Seed: turn.Seed, MaxTokens: turn.MaxTokens,
-		Lifetime: turn.Lifetime, Fingerprint: turn.Fingerprint, CacheSalt: turn.CacheSalt, IdleTimeout: turn.IdleTimeout,
+		Lifetime: turn.Lifetime, Fingerprint: turn.Fingerprint, CacheSalt: turn.CacheSalt, IsLogOnly: turn.IsLogOnly, IdleTimeout: turn.IdleTimeout,
 	}
 	for field, patch := range listPatches(turn) {
 		c.keptSizes[field] = min(c.keptSizes[field], patch.Keep)

@@ -17,6 +17,7 @@ func newSlowLinkWorld(seed uint64, tokenRate float64) *world {
 	w := newWorld(seed, nil)
 	w.mode, w.isConstrained, w.maxPadding, w.workload.isStopped = modeSingle, false, 0, true
 	w.nodeCount, w.rackCount, w.networkDelay = 4, 4, time.Millisecond
+	w.prefillTokenDuration = time.Second / fake.DefaultPrefillRate // as in every scenario of that mode
 	c := &w.config
 	c.BuddyCount, c.Engine.IsExact, c.HoldUntilCopied, c.ScatterWidth = 1, true, false, 3
 	c.LinkGbps, c.TokenRate, c.MaxStreams, c.MemoryBytes = 0.05, tokenRate, 192, storeBlocks/2*nominalBlockSize

@@ -203,7 +203,9 @@ func (e *simulatedEngine) applyCommand(command *engine.Command) {
 	for _, sequence := range e.sequences {
 		if sequence.id == command.ID {
 			sequence.limit = max(sequence.limit, command.Limit)
-			sequence.SetSpacing(command.Spacing)
+			if sequence.Sequence != nil { // unless it could not be opened
+				sequence.SetSpacing(command.Spacing)
+			}
 			if !sequence.isClosing && sequence.GetLength() < e.node.world.minGeneratingTokens {
 				sequence.limit = 0
 			}

@@ -2,10 +2,10 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -153,24 +153,8 @@ func (w *world) observeAck(from *process, ack *wire.Ack) {
 	}
 	log.acknowledged[id] = max(log.acknowledged[id], min(log.appendLengths[ack.Index], ack.Length))
 	log.frontiers[id] = max(log.frontiers[id], ack.Blocks.Frontier)
-}
-
-// A buddy may lack maxLagTokens. A sequence that outlasts an epoch may still use the
-// grantedTokens that it was granted before.
-const maxLagTokens, grantedTokens = 256, 32
-
-// checkBlockLag follows a new token.
-func (w *world) checkBlockLag(log *replicatedLog) {
-	isLagging := func(id wire.MemberID) bool {
-		takesBlocks := w.processes[id].member.Fingerprint == w.processes[log.record.Owner].member.Fingerprint
-		return takesBlocks && log.contextLength > log.frontiers[id]*fake.TokensPerBlock+maxLagTokens
-	}
-	if slices.ContainsFunc(log.record.Buddies[:min(len(log.record.Buddies), w.config.BuddyCount)], isLagging) {
-		log.excessCount++
-	}
-	if log.excessCount > grantedTokens {
-		w.failCheck("block lag", "%+v has %d tokens, and its followers have the blocks %v", log.record, log.contextLength, log.frontiers)
-	}
+	log.lags[id] = cmp.Or(ack.LagTokens, log.lags[id])
+	w.highestLag = max(w.highestLag, ack.LagTokens)
 }
 
 // checkDenial fails if a member of the current record says that it has no log.

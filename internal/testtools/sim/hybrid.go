@@ -3,6 +3,7 @@ package sim
 import (
 	"io"
 	"slices"
+	"time"
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/fake"
@@ -17,6 +18,8 @@ const maxKeptSnapshots = 3
 func RunHybrid(seed uint64, trace io.Writer) Result {
 	w := newRandomWorld(seed, trace)
 	w.useHybridLayout(drawElement(w, 1, 3, 12))
+	// These contexts are too short for the default, which would rarely need a snapshot during a turn.
+	w.config.PauseLimit = takeoverDuration + time.Duration((w.keyCount+3)*transitTokens)*w.prefillTokenDuration
 	w.skippedSnapshotShare = drawElement(w, 0, 0, 0, 0.3)
 	return w.execute(w.runScenario)
 }
@@ -64,7 +67,7 @@ func (e *simulatedEngine) checkRestore(start *engine.Sequence) {
 		return
 	}
 	w.counts["streams restored"]++
-	if w.forbidsRebuilds() && len(start.Tokens)-start.RestorePosition > maxLagTokens+grantedTokens {
+	if w.forbidsRebuilds() && w.logOnlyTenantCount == 0 && len(start.Tokens)-start.RestorePosition > max(w.highestLag, transitTokens)+grantedTokens {
 		w.failCheck("old snapshot", "%s continues %d tokens from position %d", e.node.member.Name, len(start.Tokens), start.RestorePosition)
 	}
 }

@@ -28,6 +28,7 @@ func (w *world) checkPeriodically() {
 			n.checkTotals(n.host.GetStats())
 		}
 	}
+	w.checkRestoreLimit()
 	for _, call := range w.workload.calls {
 		if !call.hasEnded && !call.isRetrying {
 			call.checkPause()

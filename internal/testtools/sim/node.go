@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
 
+	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
 	"github.com/caldera-inference/tandem/internal/node/host"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
@@ -44,6 +46,9 @@ func (w *world) startNode(index int) {
 		Fingerprint: wire.FormatFingerprint(config.Engine), MaxContextTokens: config.GetContextLimit(), MemoryBytes: config.MemoryBytes,
 	})
 	config.Self, config.Seed = p.member, w.random.Uint64()
+	if !w.hidesPrefillRate {
+		config.Engine.PrefillRate = float64(time.Second) / float64(cmp.Or(w.prefillTokenDuration, time.Second/fake.DefaultPrefillRate))
+	}
 	requireNoError(config.Validate())
 	n := &node{process: p, index: index, store: takeStore()}
 	n.engine = startEngine(n)
@@ -97,7 +102,7 @@ func (n *node) Report(event telemetry.Event) {
 	}
 	cause, _, _ := strings.Cut(string(event.Cause), " block ") // omits the checksums
 	w.counts[fmt.Sprint("event ", event.Kind, " ", cause)]++
-	if event.Kind == telemetry.EventRebuilding && w.forbidsRebuilds() {
+	if event.Kind == telemetry.EventRebuilding && w.forbidsRebuilds() && !w.permitsRebuild(event) {
 		w.failCheck("unnecessary rebuild", "%s reports %+v", n.member.Name, event)
 	}
 	if event.Kind == telemetry.EventSuspected && w.mode == modePlanned && !w.isOverloaded() {

@@ -26,10 +26,12 @@ type replicatedLog struct {
 	turns     []loggedTurn
 	// contextLength counts the tokens of the context.
 	contextLength int
-	// frontiers holds the highest wire.BlockProgress.Frontier of each node, and excessCount
-	// counts the tokens that were generated too far beyond one.
-	frontiers   map[wire.MemberID]int
-	excessCount int
+	// isStreaming reports that the last turn or event is a token.
+	isStreaming, isLogOnly bool
+	// frontiers holds the highest wire.BlockProgress.Frontier of each node, and lags its last
+	// wire.Ack.LagTokens. excessCount counts the tokens that were generated too far beyond a frontier.
+	frontiers, lags map[wire.MemberID]int
+	excessCount     int
 	// appendLengths maps Append.Index, and acknowledged a node, to a length of the log.
 	appendLengths map[uint64]int
 	acknowledged  map[wire.MemberID]int
@@ -38,7 +40,7 @@ type replicatedLog struct {
 func newReplicatedLog(record wire.Record, started *attempt, previous *replicatedLog) *replicatedLog {
 	return &replicatedLog{
 		record: record, attempt: started, previous: previous, isStarted: previous == nil,
-		eventEnds: []int{0}, appendLengths: map[uint64]int{}, acknowledged: map[wire.MemberID]int{}, frontiers: map[wire.MemberID]int{},
+		eventEnds: []int{0}, appendLengths: map[uint64]int{}, acknowledged: map[wire.MemberID]int{}, frontiers: map[wire.MemberID]int{}, lags: map[wire.MemberID]int{},
 	}
 }
 
@@ -108,12 +110,14 @@ func (l *replicatedLog) indexEntry(entry *wire.Entry, end int) {
 	case wire.EntryTurn:
 		l.turns = append(l.turns, loggedTurn{Turn: entry.Turn, after: uint64(len(l.eventEnds) - 1)})
 		l.contextLength = entry.Turn.Context.Keep + len(entry.Turn.Context.Suffix)/wire.TokenSize
+		l.isLogOnly = l.turns[0].IsLogOnly
 	case wire.EntryToken:
 		l.contextLength++
 	case wire.EntryErase:
 		l.turns[entry.TurnIndex].erasureEnd = end
 	}
 	if entry.IsEvent() || entry.Kind == wire.EntryTurn {
+		l.isStreaming = entry.Kind == wire.EntryToken
 		l.entries = append(l.entries, l.data[l.parsedLength:end])
 		l.entryEnds = append(l.entryEnds, end)
 	}

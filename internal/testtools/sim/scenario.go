@@ -73,6 +73,10 @@ type scenario struct {
 	// networkDelay and directoryDelay are the least one-way delays.
 	networkDelay, directoryDelay time.Duration
 	prefillTokenDuration         time.Duration
+	// hidesPrefillRate leaves it to the nodes to measure prefillTokenDuration.
+	hidesPrefillRate bool
+	// The first logOnlyTenantCount tenants have wire.ProtectionLog.
+	logOnlyTenantCount uint64
 	// membershipDelay combines the changes of the membership that follow each other within it.
 	membershipDelay  time.Duration
 	maxPrefillBlocks int

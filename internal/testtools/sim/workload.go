@@ -116,6 +116,7 @@ func (w *world) startCallAt(g *gateway, request wire.Request) *clientCall {
 		request.Metadata = append(request.Metadata, make([]byte, w.drawInt(0, w.maxPadding))...)
 	}
 	request.KeyIsNew = request.Operation == wire.OperationCreate && !w.hasRequested(request.Key, wire.OperationCreate) && (request.IsConversation || w.drawBool(0.5))
+	request.IsLogOnly = request.Seed%maxTenantCount < w.logOnlyTenantCount
 	w.workload.requested[keyOperation{request.Key, request.Operation}] = true
 	call := &clientCall{
 		world: w, index: index, gateway: g, request: request,

@@ -61,6 +61,8 @@ type world struct {
 	now        time.Duration
 	queue      eventQueue
 	eventCount int
+	// highestLag is the highest wire.Ack.LagTokens.
+	highestLag int
 	// longestPause is the longest wait of a client that checkPause has seen.
 	longestPause time.Duration
 	// longPause becomes Result.LongPause, and longPauseDuration is its duration.
@@ -92,6 +94,11 @@ func newRandomWorld(seed uint64, trace io.Writer) *world {
 	w.isRandom = true
 	if seed%2 == 1 { // These contexts are too short for the default.
 		w.config.SliceBlocks = 8
+		w.config.PauseLimit = takeoverDuration + time.Duration(w.keyCount+10)*64*w.prefillTokenDuration
+	}
+	w.hidesPrefillRate = seed%8 == 0
+	if seed%7 == 0 {
+		w.logOnlyTenantCount = 1
 	}
 	return w
 }

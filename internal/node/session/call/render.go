@@ -25,9 +25,10 @@ type RenderJob struct {
 	tokens []uint32
 	err    error
 	// log is nil unless the call starts a turn. SetResult appends that turn, or sets refusal.
-	log         *sessionlog.Log
-	growthBytes int64
-	refusal     wire.Reply
+	log           *sessionlog.Log
+	growthBytes   int64
+	newTokenCount int
+	refusal       wire.Reply
 }
 
 // StartRendering converts the input of a call without a session to the tokens of model.
@@ -67,6 +68,7 @@ func (j *RenderJob) SetResult(tokens []uint32, err error) {
 	}
 	j.call.ChangeLog(j.log, func() { j.log.AppendEntry(&wire.Entry{Kind: wire.EntryTurn, Turn: turn}) })
 	j.growthBytes = computeGrowthBytes(j.call.services.Settings, turn)
+	j.newTokenCount = len(turn.Context.Suffix) / wire.TokenSize
 }
 
 // GetCall returns the rendered call.
@@ -110,6 +112,9 @@ func (c *Call) CheckRendering() wire.Reply {
 
 // CountInputTokens returns the length of the rendered input.
 func (c *Call) CountInputTokens() int { return len(c.rendered.tokens) }
+
+// CountNewTokens returns the part of the input that the context so far lacks.
+func (c *Call) CountNewTokens() int { return c.rendered.newTokenCount }
 
 // GetGrowthBytes returns the memory that each member reserves for the call's turn before it starts.
 func (c *Call) GetGrowthBytes() int64 { return c.rendered.growthBytes }

@@ -56,9 +56,9 @@ func (c *Call) BuildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 		IdleTimeout: min(request.IdleTimeout, nodeconfig.MaxTimeout),
 	}
 	if log.CountTurns() == 0 {
-		turn.CacheSalt = request.CacheSalt
-	} else if request.Nonce != 0 && request.CacheSalt != log.GetCacheSalt() {
-		return nil, formatRefusal(wire.CodeConflict, "the session has another cache_salt")
+		turn.CacheSalt, turn.IsLogOnly = request.CacheSalt, request.IsLogOnly
+	} else if request.Nonce != 0 && (request.CacheSalt != log.GetCacheSalt() || request.IsLogOnly != log.IsLogOnly()) {
+		return nil, formatRefusal(wire.CodeConflict, "the session has another cache_salt or protection")
 	}
 	if request.Operation == wire.OperationTurn {
 		if request.IsConversation && log.GetLastTurn().IsErased {

@@ -46,9 +46,10 @@ type Follower struct {
 	// Tokens do not wait for the first baseBlocks, which repair copies. That number was
 	// set when the log had turnCount turns.
 	baseBlocks, turnCount int
-	// acknowledged is the progress in the last Ack.
-	acknowledged wire.BlockProgress
-	snapshots    snapshotState
+	// acknowledged and acknowledgedLag are those of the last Ack.
+	acknowledged    wire.BlockProgress
+	acknowledgedLag int
+	snapshots       snapshotState
 }
 
 // New returns a Follower that starts the epoch of record at start. SetAssignment must follow.
@@ -61,7 +62,7 @@ func (f *Follower) GetAssignment() Assignment { return f.assignment }
 
 // SetAssignment starts a role, which the session must already report to its blocks.
 func (f *Follower) SetAssignment(assignment Assignment) {
-	f.assignment = assignment
+	f.assignment, f.acknowledgedLag = assignment, 0
 	f.blocks.RestoreBlocks()
 	f.ResetBase()
 }
@@ -112,7 +113,9 @@ func (f *Follower) FollowLog() {
 func (f *Follower) ResetBase() {
 	f.turnCount = f.log.CountTurns()
 	f.baseBlocks = 0
-	if f.blocks.NeedsRebuild() {
+	stopsStream := f.assignment.Role == wire.RoleBuddy && f.log.IsStreaming() && f.blocks.GetPermittedLag() > 0 &&
+		f.blocks.CountHeld()+f.services.Settings.CountBlocks(f.getLag()) < f.log.CountSettledBlocks()
+	if stopsStream || f.blocks.NeedsRebuild() {
 		f.baseBlocks = f.log.CountSettledBlocks()
 		// A turn's first token waits for a new snapshot anyway, unless older blocks have to precede that.
 		isStarting := f.log.IsRunning() && !f.log.IsStreaming()
@@ -121,9 +124,9 @@ func (f *Follower) ResetBase() {
 }
 
 // ExtendBase follows the promotion of a node for which generation has not waited so far. It leaves
-// the absent blocks to repair if they take over half of the lag, or the next token would wait for them.
+// the absent blocks to repair if they take over half of the least lag, or the next token would wait for them.
 func (f *Follower) ExtendBase() {
-	settledCount, tolerance := f.log.CountSettledBlocks(), f.services.Settings.CountLagBlocks()/2
+	settledCount, tolerance := f.log.CountSettledBlocks(), f.services.Settings.CountBlocks(f.getLag()/2)
 	if f.blocks.CountHeld()+tolerance < settledCount {
 		f.baseBlocks = settledCount
 	}
@@ -139,7 +142,7 @@ func (f *Follower) GetBlockProgress() wire.BlockProgress {
 		return progress
 	}
 	base := min(f.baseBlocks, f.log.CountSettledBlocks())
-	if f.ownerBlocks+f.services.Settings.CountLagBlocks() >= base {
+	if f.ownerBlocks+f.services.Settings.CountTransitBlocks() >= base {
 		base = min(base, f.ownerBlocks) // an idle successor does not recompute its own lag
 	}
 	progress := wire.BlockProgress{Missing: max(base-f.blocks.CountHeld(), 0), Frontier: f.blocks.FindFrontier(base), IsEvicted: f.blocks.IsEvicted()}
@@ -147,14 +150,44 @@ func (f *Follower) GetBlockProgress() wire.BlockProgress {
 	return progress
 }
 
+// CountLagTokens returns the tokens after the node's last restore point, apart from those of a repair.
+func (f *Follower) CountLagTokens() int { return f.countLagTokens(new(f.GetBlockProgress())) }
+
+func (f *Follower) countLagTokens(progress *wire.BlockProgress) int {
+	blockCount := progress.Frontier
+	if f.services.Settings.HasSnapshots() {
+		blockCount = min(blockCount, progress.Snapshot)
+	}
+	return max(len(f.log.GetTokens())-f.services.Settings.CountTokens(blockCount), 0)
+}
+
+// getLag returns the lag that the next Ack will permit.
+func (f *Follower) getLag() int {
+	return max(f.blocks.GetPermittedLag(), f.services.Settings.Restore.MinLagTokens)
+}
+
+// countMarginTokens returns half of the lag, or of the tokens in transit if those are fewer.
+func (f *Follower) countMarginTokens() int {
+	return min(f.getLag(), f.services.Settings.CountTokens(f.services.Settings.CountTransitBlocks())) / 2
+}
+
 // SendAck stays silent while the node is sealed, which the owner takes as a failure.
 func (f *Follower) SendAck() {
+	f.acknowledgedLag = 0
+	f.AnswerAppend()
+}
+
+// AnswerAppend is SendAck without the repetition of an unchanged lag.
+func (f *Follower) AnswerAppend() {
 	if f.IsSealed() {
 		return // rule 1
 	}
 	f.acknowledged = f.GetBlockProgress()
 	ack := &f.services.scratch
 	*ack = wire.Ack{UID: f.uid, Epoch: f.epoch, Index: f.GetAckIndex(), Length: f.log.GetLength(), Blocks: f.acknowledged}
+	if lag := f.getLag(); lag != f.acknowledgedLag {
+		ack.LagTokens, f.acknowledgedLag = lag, lag
+	}
 	f.services.Sender.Send(f.owner, ack)
 }
 
@@ -166,11 +199,14 @@ func (f *Follower) ReportBlocks() {
 	}
 	f.selectSnapshot()
 	progress, last := f.GetBlockProgress(), f.acknowledged
-	wasCurrent := last.Missing == 0 && last.Frontier+f.services.Settings.CountLagBlocks()/2 >= f.ownerBlocks
+	settings := f.services.Settings
+	unreportedTokens := min(f.acknowledgedLag/2, f.countMarginTokens())
+	mayWait := last.Frontier+settings.CountBlocks(unreportedTokens) < settings.CountBlocks(len(f.log.GetTokens()))
 	hasRegressed := progress.Frontier < last.Frontier || progress.Missing > last.Missing || progress.IsEvicted != last.IsEvicted
 	isFinal := !f.log.IsRunning() && progress.Frontier >= f.ownerBlocks
+	permitsMore := f.log.IsRunning() && f.getLag() > f.acknowledgedLag && f.countLagTokens(&last) >= f.acknowledgedLag
 	hasNewSnapshot := progress.Snapshot != last.Snapshot || progress.Target != last.Target
-	if hasRegressed || hasNewSnapshot || (progress != last && (!wasCurrent || isFinal)) {
+	if hasRegressed || hasNewSnapshot || permitsMore || (progress != last && (last.Missing > 0 || mayWait || isFinal)) {
 		f.SendAck()
 	}
 }

@@ -22,6 +22,7 @@ func newFixture(t *testing.T, assignment Assignment) *fixture {
 	f := &fixture{Node: nodetest.NewNode(2), source: nodetest.NewNode(1).AddSession("tenant/id", wire.RoleOwner)}
 	f.Session = f.AddSession("tenant/id", assignment.Role)
 	f.Follower = New(&Services{Settings: f.Settings, Sender: f.Peers}, &wire.Record{UID: 1, Epoch: 1, Owner: 2}, &f.Log, &f.Blocks, wire.Checkpoint{})
+	f.Blocks.SetPermittedLag(16 * nodetest.TokensPerBlock)
 	f.SetAssignment(assignment)
 	f.source.StartTurn(1, 40, 1000)
 	f.receiveTokens(t, 1)
@@ -102,7 +103,7 @@ func TestBlocksAreAcknowledgedOnlyIfTheOwnerMayBeWaiting(t *testing.T) {
 		t.Helper()
 		_, appliedIndex := f.GetApplied()
 		for index, blocks := range expected {
-			expected[index] = fmt.Sprintf("2: Ack UID=1 Epoch=1 Index=%d Length=%d Blocks={%s}", appliedIndex, f.Log.GetLength(), blocks)
+			expected[index] = fmt.Sprintf("2: Ack UID=1 Epoch=1 Index=%d Length=%d Blocks={%s} LagTokens=256", appliedIndex, f.Log.GetLength(), blocks)
 		}
 		f.ReportBlocks()
 		f.RequireMessages(t, expected...)
@@ -123,6 +124,12 @@ func TestBlocksAreAcknowledgedOnlyIfTheOwnerMayBeWaiting(t *testing.T) {
 	requireReports("Frontier=47")
 	f.Index.DropBlock(f.Blocks.GetList(), 30)
 	requireReports("Missing=10 Frontier=47")
+	f.receiveTokens(t, 16*nodetest.TokensPerBlock)
+	f.Blocks.SetPermittedLag(1000)
+	f.ReportBlocks()
+	if f.acknowledgedLag != 1000 {
+		t.Errorf("an owner that may be waiting knows only of the lag %d", f.acknowledgedLag)
+	}
 }
 
 func TestPromotedStandbyKeepsHalfOfTheLagFree(t *testing.T) {
@@ -134,4 +141,12 @@ func TestPromotedStandbyKeepsHalfOfTheLagFree(t *testing.T) {
 		f.ExtendBase()
 		nodetest.RequireEqual(t, "progress", f.GetBlockProgress(), expected)
 	}
+}
+
+func TestNewEpochLeavesBlocksBeyondASmallLagToRepair(t *testing.T) {
+	f := newFixture(t, Assignment{Role: wire.RoleBuddy})
+	f.StoreBlocks(0, 30)
+	f.Blocks.SetPermittedLag(4 * nodetest.TokensPerBlock)
+	f.SetAssignment(Assignment{Role: wire.RoleBuddy})
+	nodetest.RequireEqual(t, "progress", f.GetBlockProgress(), wire.BlockProgress{Missing: 10, Frontier: 40})
 }

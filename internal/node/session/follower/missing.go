@@ -2,7 +2,6 @@ package follower
 
 import (
 	"github.com/caldera-inference/tandem/internal/node/copier"
-	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -25,7 +24,7 @@ func (f *Follower) AppendMissingRanges(ranges []copier.Range, isVoter, isBuddy b
 	frontier, end := f.GetBlockProgress().Frontier, min(f.ownerBlocks, f.blocks.CountListed())
 	if newPriority == wire.TransferLive {
 		// Streams that are about to stop at the lag bound go before those that only catch up.
-		addRange(wire.ObjectBlocks, wire.TransferTail, frontier, end-f.services.Settings.CountBlocks(nodeconfig.MaxLagTokens*3/4))
+		addRange(wire.ObjectBlocks, wire.TransferTail, frontier, end-f.services.Settings.CountBlocks(f.getLag()-f.countMarginTokens()/2))
 		if frontier < f.services.Settings.CountBlocks(f.log.GetLastTurn().OutputStart) {
 			// Admission bounds only generation, so short inputs at its priority could stop all long ones.
 			newPriority = wire.TransferInput

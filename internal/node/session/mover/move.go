@@ -58,7 +58,7 @@ func (m *Mover) DescribeSession(session *Session) planner.Session {
 	status := m.services.Health.GetStatus()
 	view := planner.Session{
 		UID: m.record.UID, Blocks: session.Size.Blocks, Streams: session.Size.Streams, FullMember: m.fullMember, Evacuation: status.Evacuation,
-		IsRebuilding: m.log.IsRunning() && m.blocks.NeedsRebuild() && !m.blocks.IsLoading(), IsStarting: !m.log.IsStreaming(),
+		IsRebuilding: m.log.IsRunning() && m.followers.IsRebuilding() && !m.blocks.IsLoading(), IsStarting: !m.log.IsStreaming(),
 	}
 	if m.followers.HasTurnOfOtherEngine() {
 		view.IsRebuilding, view.TurnNodes = false, m.followers.ListTurnNodes()

@@ -38,7 +38,7 @@ func (r *Runner) prepareRestore(start *engine.Sequence) []blockstore.Handle {
 	r.snapshots = snapshotState{saved: restored, outputAt: r.services.Now.Running}
 	start.RestorePosition = settings.CountTokens(restored)
 	start.Schedule = cachelayout.Schedule{Spacing: minPrefillSpacing}
-	for _, blockCount := range r.blocks.ScheduleSnapshots(settings.GetSnapshotSpacing()) {
+	for _, blockCount := range r.blocks.ScheduleSnapshots(settings.Restore.MinLagTokens) {
 		start.Schedule.Positions = append(start.Schedule.Positions, settings.CountTokens(blockCount))
 	}
 	list := r.blocks.GetSnapshotList(restored)
@@ -65,7 +65,7 @@ func (r *Runner) storeSnapshot(output *generation.Output) {
 
 // SetSnapshotSpacing sets the number of generated tokens between two snapshots of the open sequence.
 func (r *Runner) SetSnapshotSpacing(spacing int) {
-	if r.services.Settings.HasSnapshots() && r.sequence.HasOutput() {
+	if r.sequence.HasOutput() {
 		r.services.Scheduler.SetSpacing(r.sequence, spacing)
 	}
 }

@@ -37,11 +37,13 @@ func (t *Tracker) HasLog(follower *replica.Progress) bool {
 	return ack.Epoch != 0 && ack.Length > 0 && ack.Length+t.services.Settings.Budget.PushBytes >= t.GetCommitted().Checkpoint.Length
 }
 
-// IsComplete reports whether follower could continue without computing more than the
-// permitted lag again.
+// IsComplete reports whether follower has all that the session's protection copies, except for what is in transit.
 func (t *Tracker) IsComplete(follower *replica.Progress) bool {
+	if t.log.IsLogOnly() {
+		return t.HasLog(follower)
+	}
 	blocks, blockCount := &follower.Ack.Blocks, max(t.log.CountSettledBlocks(), t.blocks.CountHeld())
-	return t.HasLog(follower) && blocks.Missing == 0 && blocks.Frontier+t.services.Settings.CountLagBlocks() >= blockCount && t.hasRecentSnapshot(follower)
+	return t.HasLog(follower) && blocks.Missing == 0 && blocks.Frontier+t.services.Settings.CountTransitBlocks() >= blockCount && t.hasRecentSnapshot(follower)
 }
 
 // HasTurnOfOtherEngine reports whether the owner cannot continue the running turn, and so has no blocks.
@@ -57,8 +59,10 @@ func (t *Tracker) ListTurnNodes() []wire.MemberID {
 	})
 }
 
-// needsBlocks reports whether a turn is running on the owner's engine.
-func (t *Tracker) needsBlocks() bool { return t.log.IsRunning() && !t.HasTurnOfOtherEngine() }
+// needsBlocks reports whether a turn is running on the owner's engine, and its blocks are copied.
+func (t *Tracker) needsBlocks() bool {
+	return t.log.IsRunning() && !t.HasTurnOfOtherEngine() && !t.log.IsLogOnly()
+}
 
 // lacksOnlyEvicted reports whether a follower of an idle session will get no more blocks,
 // because it or the owner has evicted them. The next turn recomputes them.
@@ -69,7 +73,7 @@ func (t *Tracker) lacksOnlyEvicted(follower *replica.Progress) bool {
 	// Another session may have brought shared blocks, of which the follower knows nothing.
 	ownerMissing := t.log.CountSettledBlocks() - min(t.blocks.CountHeld(), t.announcedBlocks)
 	blocks := &follower.Ack.Blocks
-	return blocks.IsEvicted || (ownerMissing > t.services.Settings.CountLagBlocks() && blocks.Missing <= ownerMissing && t.hasRecentSnapshot(follower))
+	return blocks.IsEvicted || (ownerMissing > t.services.Settings.CountTransitBlocks() && blocks.Missing <= ownerMissing && t.hasRecentSnapshot(follower))
 }
 
 // IsSuspended reports whether follower has given up blocks of the running turn, as a buddy of the previous release can.
@@ -101,7 +105,7 @@ func (t *Tracker) AwaitsRepair(buddy *replica.Progress) bool {
 	if buddy.Ack.Epoch == 0 {
 		return t.repairingSince != 0
 	}
-	return buddy.Ack.Blocks.Missing > 0 && !t.lacksOnlyEvicted(buddy)
+	return buddy.Ack.Blocks.Missing > 0 && !t.log.IsLogOnly() && !t.lacksOnlyEvicted(buddy)
 }
 
 // IsDelayedByPath reports whether the running turn waits for blocks on a slow path to buddy (rule 22).
@@ -112,9 +116,12 @@ func (t *Tracker) IsDelayedByPath(buddy *replica.Progress) bool {
 // IsRepairing reports whether the session lacks full protection.
 func (t *Tracker) IsRepairing() bool { return t.LacksVoter() || t.HasIncompleteMember() }
 
+// IsRebuilding reports whether the owner lacks blocks that the session's protection should have kept.
+func (t *Tracker) IsRebuilding() bool { return t.blocks.NeedsRebuild() && !t.log.IsLogOnly() }
+
 // HasIncompleteMember reports whether a member has failed, or the owner or a buddy lacks blocks.
 func (t *Tracker) HasIncompleteMember() bool {
-	lacksBlocks := t.log.IsRunning() && (t.blocks.NeedsRebuild() || t.HasTurnOfOtherEngine() || slices.ContainsFunc(t.ListBuddies(), t.cannotFinishTurn))
+	lacksBlocks := t.log.IsRunning() && (t.IsRebuilding() || t.HasTurnOfOtherEngine() || slices.ContainsFunc(t.ListBuddies(), t.cannotFinishTurn))
 	return lacksBlocks || slices.ContainsFunc(t.ListBuddies(), t.AwaitsRepair) || t.FindFailedMember() != 0
 }
 
@@ -144,7 +151,7 @@ func (t *Tracker) ReconcileRepair() (duration time.Duration, hasEnded bool) {
 }
 
 // CountCompleteCopies includes the owner's copy. Only a running turn's copy may lack blocks, and only
-// those of its output that are in transit, up to the permitted lag.
+// those of its output that are in transit.
 func (t *Tracker) CountCompleteCopies() (count int) {
 	requiredBlocks := min(t.log.CountSettledBlocks(), t.blocks.CountHeld())
 	if t.log.IsRunning() {
@@ -155,7 +162,7 @@ func (t *Tracker) CountCompleteCopies() (count int) {
 	}
 	for _, follower := range t.ListMembers() {
 		blocks := &follower.Ack.Blocks
-		if t.IsComplete(follower) && !t.HasFailed(follower) && !blocks.IsEvicted && blocks.Frontier >= requiredBlocks {
+		if !t.log.IsLogOnly() && t.IsComplete(follower) && !t.HasFailed(follower) && !blocks.IsEvicted && blocks.Frontier >= requiredBlocks {
 			count++
 		}
 	}
@@ -172,5 +179,5 @@ func (t *Tracker) IsOnOneRack() bool {
 // MayRelease implements nodeconfig.Config.HoldUntilCopied.
 func (t *Tracker) MayRelease() bool {
 	hasOlderBlocks := func(buddy *replica.Progress) bool { return buddy.Ack.Epoch != 0 && buddy.Ack.Blocks.Missing == 0 }
-	return !t.services.Settings.HoldUntilCopied || !t.log.IsRunning() || slices.ContainsFunc(t.ListBuddies(), hasOlderBlocks)
+	return !t.services.Settings.HoldUntilCopied || !t.log.IsRunning() || t.log.IsLogOnly() || slices.ContainsFunc(t.ListBuddies(), hasOlderBlocks)
 }

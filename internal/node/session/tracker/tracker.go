@@ -4,8 +4,10 @@
 package tracker
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/caldera-inference/tandem/internal/node/admission"
 	"github.com/caldera-inference/tandem/internal/node/background"
 	"github.com/caldera-inference/tandem/internal/node/memory"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
@@ -18,8 +20,9 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// maxUncommittedTokens stops generation while a voter's log lags.
-const maxUncommittedTokens = 32
+// A turn stops generating while a voter's log lags by maxUncommittedTokens, or on a small link by as few as
+// minUncommittedTokens. Their Appends cannot be withheld, so those of all turns must fit the budget's margin.
+const minUncommittedTokens, maxUncommittedTokens = 8, 32
 
 // Services are the modules of the node that its trackers use.
 type Services struct {
@@ -28,6 +31,7 @@ type Services struct {
 	Peers    *peers.Table
 	Planner  *planner.Planner
 	Pacer    *background.Pacer
+	Ledger   *admission.Ledger
 	// ProtectionDelay counts each committed event.
 	ProtectionDelay *telemetry.DelayHistogram
 
@@ -85,6 +89,7 @@ func (t *Tracker) AnnounceCheckpoint(checkpoint *wire.Checkpoint) {
 
 // RecordAck takes an acknowledgement of follower. CommitAppends must follow.
 func (t *Tracker) RecordAck(follower *replica.Progress, ack *wire.Ack) {
+	ack.LagTokens = cmp.Or(ack.LagTokens, follower.Ack.LagTokens)
 	t.HandleAck(t.services.Now.Running, follower, ack, &t.services.scratch)
 	t.keepRequestedSnapshots()
 }
@@ -110,6 +115,8 @@ func (t *Tracker) IsBuddy(follower *replica.Progress) bool {
 // GetBlockPolicy returns the blocks that the owner expects of follower.
 func (t *Tracker) GetBlockPolicy(follower *replica.Progress) wire.BlockPolicy {
 	switch {
+	case t.log.IsLogOnly():
+		return wire.BlocksNone
 	case !t.IsBuddy(follower):
 		return wire.BlocksBestEffort
 	case t.hasOtherEngine(follower):
@@ -119,11 +126,11 @@ func (t *Tracker) GetBlockPolicy(follower *replica.Progress) wire.BlockPolicy {
 }
 
 // ComputeCeiling returns the length up to which the running turn may extend the context. It is
-// ahead of the voters by maxUncommittedTokens in the log, or by nodeconfig.MaxLagTokens in
+// ahead of the voters by getUncommittedLimit in the log, or by the lag that they permit in
 // the blocks of those with wire.BlocksWithinLag. isKnown is false while a buddy has not acknowledged the turn.
 func (t *Tracker) ComputeCeiling() (ceiling int, isKnown bool) {
 	uncommittedCount := int(t.log.CountEvents() - t.GetCommitted().EventCount)
-	ceiling = len(t.log.GetTokens()) + min(t.log.CountRemainingTokens(), maxUncommittedTokens-uncommittedCount)
+	ceiling = len(t.log.GetTokens()) + min(t.log.CountRemainingTokens(), t.getUncommittedLimit()-uncommittedCount)
 	for _, follower := range t.ListFollowers() {
 		if !t.IsBuddy(follower) {
 			continue
@@ -134,9 +141,15 @@ func (t *Tracker) ComputeCeiling() (ceiling int, isKnown bool) {
 		if t.GetBlockPolicy(follower) != wire.BlocksWithinLag {
 			continue
 		}
-		ceiling = min(ceiling, t.services.Settings.CountTokens(t.GetFrontier(follower))+nodeconfig.MaxLagTokens) // rule 22
+		ceiling = min(ceiling, t.getLagBound(follower)) // rule 22
 	}
 	return ceiling, true
+}
+
+func (t *Tracker) getUncommittedLimit() int {
+	settings := t.services.Settings
+	tokenCount := settings.CountMarginTokens() / max(t.services.Ledger.CountOwnedStreams(), 1)
+	return min(max(tokenCount, minUncommittedTokens), maxUncommittedTokens)
 }
 
 // HasCongestedVoter reports whether frames exceed the link budget of a voter.
@@ -149,5 +162,44 @@ func (t *Tracker) HasCongestedVoter() bool {
 // KeepsLagBound reports whether the tokens up to ceiling, which are already granted, would leave
 // follower within rule 22.
 func (t *Tracker) KeepsLagBound(follower *replica.Progress, ceiling int) bool {
-	return t.services.Settings.CountBlocks(ceiling-nodeconfig.MaxLagTokens) <= t.GetFrontier(follower)
+	return t.log.IsLogOnly() || ceiling <= t.getLagBound(follower)
+}
+
+// getLag returns the lag that follower permits.
+func (t *Tracker) getLag(follower *replica.Progress) int {
+	if !t.services.Peers.Speaks(follower.ID, wire.RestoreLimitProtocol) {
+		return wire.Protocol4LagTokens
+	}
+	return max(follower.Ack.LagTokens, t.services.Settings.Restore.MinLagTokens)
+}
+
+// getLagBound returns the length of the longest context that follower could restore within the limit.
+func (t *Tracker) getLagBound(follower *replica.Progress) int {
+	return t.services.Settings.CountTokens(t.GetFrontier(follower)) + t.getLag(follower)
+}
+
+// CountUncopiedTokens returns the most tokens whose blocks a buddy lacks, apart from those of a repair.
+func (t *Tracker) CountUncopiedTokens() (count int) {
+	for _, buddy := range t.ListBuddies() {
+		frontier := buddy.Ack.Blocks.Frontier
+		if buddy.Ack.Epoch == 0 {
+			frontier = t.blocks.CountHeld()
+		}
+		if t.GetBlockPolicy(buddy) == wire.BlocksWithinLag {
+			count = max(count, len(t.log.GetTokens())-t.services.Settings.CountTokens(frontier))
+		}
+	}
+	return count
+}
+
+// GetSnapshotSpacing returns the tokens between two snapshots that keep every buddy within its lag.
+func (t *Tracker) GetSnapshotSpacing() int {
+	lagTokens := 0
+	for _, follower := range t.ListFollowers() {
+		if t.GetBlockPolicy(follower) == wire.BlocksWithinLag {
+			lagTokens = min(cmp.Or(lagTokens, t.getLag(follower)), t.getLag(follower))
+		}
+	}
+	// Without a copy, snapshots only shorten the next turn's prefill.
+	return t.services.Settings.Restore.GetSnapshotSpacing(cmp.Or(lagTokens, nodeconfig.GrowthHorizon))
 }

@@ -22,14 +22,14 @@ func newFixture() *fixture {
 	f.StartTurn(1, 40, 100)
 	f.GenerateTokens(1)
 	f.StoreBlocks(0, 40)
-	services := &Services{Settings: f.Settings, Now: &f.Now, Peers: f.Peers, Pacer: background.NewPacer(), ProtectionDelay: &f.Recorder.ProtectionDelay}
+	services := &Services{Settings: f.Settings, Now: &f.Now, Peers: f.Peers, Ledger: f.Ledger, Pacer: background.NewPacer(), ProtectionDelay: &f.Recorder.ProtectionDelay}
 	f.Tracker = New(services, wire.Record{Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2, 3}}, &f.Log, &f.Blocks, 0)
 	return f
 }
 
 // replicateLog sends an Append, which the follower id acknowledges with blocks. The standby acknowledges the log too.
 func (f *fixture) replicateLog(id wire.MemberID, blocks wire.BlockProgress) {
-	ack := &wire.Ack{Epoch: 1, Index: f.GetNextIndex(), Length: f.Log.GetLength(), Blocks: blocks}
+	ack := &wire.Ack{Epoch: 1, Index: f.GetNextIndex(), Length: f.Log.GetLength(), Blocks: blocks, LagTokens: 256}
 	f.AnnounceCheckpoint(&wire.Checkpoint{Length: ack.Length})
 	f.RecordAck(f.FindFollower(3), &wire.Ack{Epoch: 1, Index: ack.Index, Length: ack.Length, Blocks: f.FindFollower(3).Ack.Blocks})
 	f.RecordAck(f.FindFollower(id), ack)
