@@ -16,6 +16,8 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/caldera-inference/tandem/internal/member/processors"
 )
 
 const (
@@ -23,6 +25,8 @@ const (
 	stagingDirectory = ".staging"
 	// maxDirectoryCalls bounds the threads that a stalled disk can block.
 	maxDirectoryCalls = 64
+	// syncProcessorCount further processors keep the calls of fsync from delaying tokens. See journal/store-chain.md.
+	syncProcessorCount = 16
 )
 
 // Directory is a Bucket with a file for each object. Any number of processes may share it.
@@ -96,6 +100,7 @@ func (d *Directory) runChange(ctx context.Context, key string, change func() err
 	if err := CheckKey(key); err != nil {
 		return err
 	}
+	processors.ReserveBlocking(syncProcessorCount)
 	_, err := runCall(ctx, d, func() (struct{}, error) { return struct{}{}, change() })
 	return err
 }
