@@ -12,11 +12,13 @@
 //	-exhaustive    every combination of faults, and full sizes; needs 8 idle cores and 30 GiB
 //	-namespaces    packet loss and slow links; needs Linux, root, ip, tc, nft and unshare
 //	-race-members  members with the race detector; needs 8 idle cores
+//	-layout hybrid every scenario with a window and recurrent state, instead of those of TestHybrid
 //
 // "-run RandomFaults -seed 7" selects another sequence of random faults.
 package test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"log"
@@ -24,6 +26,7 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/caldera-inference/tandem/engine/fake"
 	_ "github.com/caldera-inference/tandem/internal/operations/cli" // A change of the binary's code invalidates cached results.
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
@@ -33,6 +36,7 @@ import (
 var (
 	isExhaustive  = flag.Bool("exhaustive", false, "run every combination of faults, the long durations and the full sizes")
 	namespaceMode = flag.Bool("namespaces", false, "run the tests in network namespaces; requires Linux, root, ip, tc, nft and unshare")
+	defaultLayout = flag.String("layout", string(fake.LayoutFull), "the fake engine's layout in the scenarios that select none")
 	raceMembers   = flag.Bool("race-members", false, "build the members with the race detector")
 )
 
@@ -91,7 +95,7 @@ func runForBuddyCounts(t *testing.T, buddyCounts []int, config harness.Config, a
 			}
 			t.Parallel()
 			config := config
-			config.BuddyCount = buddyCount
+			config.BuddyCount, config.Layout = buddyCount, cmp.Or(config.Layout, fake.Layout(*defaultLayout))
 			addScenarios(harness.NewSuite(t, config))
 		})
 	}

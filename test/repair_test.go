@@ -195,7 +195,7 @@ func runReturningNode(s *harness.Scenario, roleIndex int) {
 				hasLeft, hasReturned = hasLeft || !isMember, hasReturned || hasLeft && isMember
 			}
 		}
-		for _, block := range recorded.Blocks {
+		for _, block := range recorded.ListContextBlocks() {
 			if block.SessionID == session.ID && block.Time > pausedAt && s.GetMemberByID(block.To) == node && block.Header.Index < heldBlockCount {
 				s.T.Errorf("%s was sent block %d again", node.Name, block.Header.Index)
 				break

@@ -42,11 +42,15 @@ func TestSharedPrefix(t *testing.T) {
 }
 
 func runSharedStorage(s *harness.Scenario) {
+	maxBlockCount := prefixTokens / fake.TokensPerBlock * 5 / 4
 	for _, session := range startSharingStreams(s, 2) {
 		session.WaitForThreeCopies()
+		if s.Config.Layout == fake.LayoutHybrid {
+			maxBlockCount += fake.WindowObjects + 3 // the snapshot of its own input
+		}
 	}
 	for _, node := range s.Nodes {
-		if blockCount := s.SumMetric(heldBytesMetric, node) / s.Config.BlockSize; blockCount > prefixTokens/fake.TokensPerBlock*5/4 {
+		if blockCount := s.SumMetric(heldBytesMetric, node) / s.Config.BlockSize; blockCount > maxBlockCount {
 			s.T.Errorf("%s holds %d blocks, expected one copy of the prefix", node.Name, blockCount)
 		}
 	}

@@ -107,6 +107,8 @@ func main() {
 		return &faulty, err
 	})
 	command.Flags().IntVar(&config.BlockSize, "block-size", fake.DefaultBlockSize, "bytes in a block")
+	command.Flags().StringVar((*string)(&config.Layout), "fake-layout", string(fake.LayoutFull), "full or hybrid")
+	command.Flags().IntVar(&config.RecurrentSize, "fake-state-size", 0, "bytes of recurrent state")
 	if command.Execute() != nil {
 		os.Exit(1)
 	}

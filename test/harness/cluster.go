@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/member/certs"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/test/history"
@@ -45,6 +46,8 @@ type Config struct {
 	MemoryBytes      int64   // of each node (256 MiB)
 	LinkGbps         float64 // (10)
 	TLS              bool
+	// Layout is the fake engine's (fake.LayoutFull). The recurrent state of fake.LayoutHybrid takes two and a half blocks.
+	Layout fake.Layout
 	// ShapeLinks limits each node's interface to LinkGbps. It needs Namespaces.
 	ShapeLinks bool
 	// AdjustableClocks permits Scenario.SetClockOffset. Its first use compiles the
@@ -66,10 +69,18 @@ func (c *Config) applyDefaults() {
 	c.BuddyCount = cmp.Or(c.BuddyCount, 1)
 	c.NodeCount = cmp.Or(c.NodeCount, c.BuddyCount+3)
 	c.BlockSize = cmp.Or(c.BlockSize, 256)
+	c.Layout = cmp.Or(c.Layout, fake.LayoutFull)
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, 256<<20)
 	c.LinkGbps = cmp.Or(c.LinkGbps, 10)
 	c.WorkerCount = cmp.Or(c.WorkerCount, 8)
 	c.TLS = c.TLS || c.Topology == Namespaces
+}
+
+func (c *Config) listLayoutArguments() []string {
+	if c.Layout == fake.LayoutFull {
+		return nil
+	}
+	return []string{fmt.Sprint("--fake-layout=", c.Layout), fmt.Sprint("--fake-state-size=", c.BlockSize*5/2)}
 }
 
 // GetLinkBudget returns a tenth of the link in bytes a second.
@@ -104,6 +115,7 @@ type testCluster struct {
 func startCluster(ctx context.Context, config Config, outputDirectory string) (_ *testCluster, err error) {
 	config.applyDefaults()
 	c := &testCluster{Config: config, Recorder: history.NewRecorder(config.BlockSize, config.GetLinkBudget())}
+	c.Recorder.SetLayout(config.Layout)
 	if config.Topology == Namespaces {
 		c.network = &namespaceNetwork{config: config}
 	} else {
@@ -126,7 +138,7 @@ func startCluster(ctx context.Context, config Config, outputDirectory string) (_
 		TLS: config.TLS, NodeMemoryBytes: config.MemoryBytes,
 		NodeArguments: append([]string{
 			fmt.Sprint("--buddies=", config.BuddyCount), fmt.Sprint("--block-size=", config.BlockSize), fmt.Sprint("--link-gbps=", config.LinkGbps),
-		}, config.NodeArguments...),
+		}, slices.Concat(config.listLayoutArguments(), config.NodeArguments)...),
 		GatewayArguments: config.GatewayArguments,
 		ConfigureMember: func(manifest *cluster.Manifest, member *cluster.Member) error {
 			if config.FaultyEngine && slices.Contains(manifest.Nodes, member) {

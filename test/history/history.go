@@ -10,14 +10,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // History is everything observed during one scenario. Frames, Messages and Blocks are
 // ordered by time, and are empty if the cluster has no proxies.
 type History struct {
-	// BlockSize is the fake engine's, on which its tokens depend.
+	// BlockSize and Layout are the fake engine's, on which its tokens depend.
 	BlockSize int
+	Layout    fake.Layout
 	// LinkBudget is the number of bytes that a node may send to other nodes, and receive
 	// from them, in any second.
 	LinkBudget int

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // TransitTokens is the end of a context whose blocks a complete copy may lack.
@@ -15,10 +16,25 @@ type blockKey struct {
 	index int
 }
 
+// ListContextBlocks returns the Blocks that are not part of a snapshot.
+func (h *History) ListContextBlocks() []Block {
+	type fetchKey struct {
+		from   wire.MemberID
+		ticket uint64
+	}
+	isSnapshot := map[fetchKey]bool{}
+	for _, message := range h.Messages {
+		if fetch, isFetch := message.Body.(*wire.Fetch); isFetch && fetch.Snapshot != 0 {
+			isSnapshot[fetchKey{message.From, fetch.Ticket}] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(h.Blocks), func(block Block) bool { return isSnapshot[fetchKey{block.To, block.Header.Ticket}] })
+}
+
 // indexBlockTimes returns the time at which each block first reached each node intact.
 func (h *History) indexBlockTimes() map[blockKey]time.Duration {
 	times := map[blockKey]time.Duration{}
-	for _, block := range slices.Backward(h.Blocks) {
+	for _, block := range slices.Backward(h.ListContextBlocks()) {
 		if !block.Corrupted {
 			times[blockKey{memberKey{block.Header.UID, block.To}, int(block.Header.Index)}] = block.Time
 		}

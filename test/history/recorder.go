@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -30,6 +31,9 @@ func NewRecorder(blockSize, linkBudget int) *Recorder {
 	}
 }
 
+// SetLayout sets History.Layout. It must precede all other calls.
+func (r *Recorder) SetLayout(layout fake.Layout) { r.history.Layout = layout }
+
 // GetOrigin returns the wall-clock time at which the Recorder's clock was 0.
 func (r *Recorder) GetOrigin() time.Time { return r.origin }
 
@@ -42,7 +46,7 @@ func (r *Recorder) TakeHistory() *History {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	taken := r.history
-	r.history = History{BlockSize: taken.BlockSize, LinkBudget: taken.LinkBudget, Members: maps.Clone(taken.Members)}
+	r.history = History{BlockSize: taken.BlockSize, Layout: taken.Layout, LinkBudget: taken.LinkBudget, Members: maps.Clone(taken.Members)}
 	return &taken
 }
 

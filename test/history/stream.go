@@ -38,7 +38,7 @@ func (c *checker) checkSingleStream() {
 		}
 	}
 	for sessionID, view := range views {
-		if err := view.verifyEvents(c.BlockSize, c.limits.AllowAbandonment); err != nil {
+		if err := view.verifyEvents(c.BlockSize, c.Layout, c.limits.AllowAbandonment); err != nil {
 			c.reportf(sessionID, "%v", err)
 		}
 	}
@@ -74,8 +74,9 @@ func (v *sessionView) addExchange(exchange *Exchange) error {
 	return nil
 }
 
-func (v *sessionView) verifyEvents(blockSize int, allowAbandonment bool) error {
+func (v *sessionView) verifyEvents(blockSize int, layout fake.Layout, allowAbandonment bool) error {
 	verifier := fake.NewVerifier(v.turns[0].Model, v.turns[0].Seed, blockSize)
+	verifier.SetLayout(layout)
 	var turn Request
 	var inputCount, outputCount int
 	isIdle, wasCancelled := true, false

@@ -63,8 +63,8 @@ func (c *Copy) getList(snapshot int) *blockindex.List {
 // listMissingRanges returns a slice that is valid until the next call.
 func (c *Copier) listMissingRanges(target *Copy) []Range {
 	c.ranges = target.session.AppendMissingRanges(c.ranges[:0])
-	if d := target.prefixCopy; d != nil && c.selectSource(&d.donor) != 0 {
-		c.ranges = append(c.ranges, Range{c.selectSource(&d.donor), wire.ObjectBlocks, wire.TransferInput, target.blocks.CountHeld(), target.blocks.CountListed(), 0})
+	if target.prefixCopy != nil {
+		c.ranges = c.appendDonatedRanges(c.ranges, target)
 	}
 	return c.ranges
 }

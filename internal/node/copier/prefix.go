@@ -24,6 +24,9 @@ type prefixCopy struct {
 	// The copy ends at deadline, unless more than heldCount blocks are there by then.
 	deadline  clock.Running
 	heldCount int
+	// With snapshots, the copy ends at snapshot, which is 0 until one of the donor's offers is selected.
+	offers   *wire.SnapshotList
+	snapshot int
 }
 
 // HasPrefixCopy reports whether the session's turn should wait for a donor's blocks.
@@ -34,9 +37,12 @@ func (c *Copy) HasPrefixCopy() bool { return c.prefixCopy != nil }
 func (c *Copier) StartPrefixCopy(target *Copy, request *wire.Request) {
 	settings, donor, heldCount := c.services.Settings, request.Donor, target.blocks.CountHeld()
 	sharedCount := target.blocks.CountListed() * request.DonorBytes / max(request.Signature.Length, 1)
-	if sharedCount > heldCount && donor.Exists() && c.selectSource(&donor) != 0 && donor.Owner != settings.Self.ID {
+	if (sharedCount > heldCount || settings.HasSnapshots()) && donor.Exists() && c.selectSource(&donor) != 0 && donor.Owner != settings.Self.ID {
 		target.prefixCopy = &prefixCopy{donor: donor, deadline: c.services.Now.Running.Add(maxDonorDelay), heldCount: heldCount}
 		c.recipients = append(c.recipients, target)
+		if settings.HasSnapshots() {
+			c.services.Peers.Send(c.selectSource(&donor), &wire.SnapshotQuery{UID: target.uid, Donor: donor.UID})
+		}
 	}
 }
 
@@ -65,7 +71,8 @@ func (c *Copier) ReconcilePrefixCopy(target *Copy) {
 	if d == nil {
 		return
 	}
-	settings, now, heldCount := c.services.Settings, c.services.Now.Running, target.blocks.CountHeld()
+	settings, now, isUseful := c.services.Settings, c.services.Now.Running, c.selectDonatedSnapshot(target)
+	heldCount, isComplete := c.countCopiedBlocks(target)
 	minBlockRate := min(minDonorShare*settings.Budget.Rate/float64(settings.GetBlockSize()), typicalPrefillRate/float64(settings.GetTokensPerBlock()))
 	earnedSeconds := float64(heldCount-d.heldCount) / minBlockRate
 	d.deadline = min(d.deadline.Add(time.Duration(earnedSeconds*float64(time.Second))), now.Add(maxDonorDelay))
@@ -73,7 +80,7 @@ func (c *Copier) ReconcilePrefixCopy(target *Copy) {
 	// A lack of CPU delays the pings, and would slow a prefill too. A used-up link budget does neither.
 	source := c.selectSource(&d.donor)
 	isSlow := source == 0 || now >= d.deadline.Add(c.services.Peers.GetPeer(source).GetAdaptiveTimeout())
-	if isSlow || heldCount == target.blocks.CountListed() || !target.log.IsRunning() {
+	if isSlow || isComplete || !isUseful || !target.log.IsRunning() {
 		c.StopPrefixCopy(target)
 	}
 }
@@ -86,14 +93,15 @@ func (c *Copier) storeDonatedBlock(header *wire.BlockHeader, block blockstore.Bl
 		if target.prefixCopy.donor.UID != header.UID {
 			continue
 		}
-		if !c.services.Index.HasKey(target.blocks.GetList(), index, header.Key) {
-			if index <= target.blocks.CountHeld() {
+		list := c.findList(target, header)
+		if list == nil {
+			if index <= target.blocks.CountHeld() && !c.services.Settings.HasSnapshots() {
 				c.StopPrefixCopy(target)
 			}
 			continue
 		}
 		if !isStored {
-			c.services.Index.StoreBlock(target.blocks.GetList(), index, block)
+			c.services.Index.StoreBlock(list, index, block)
 			isStored = true
 		}
 		if header.IsLast {

@@ -44,6 +44,10 @@ func (d *dispatcher) HandleMessage(from *peers.Peer, message wire.Message) error
 		return n.Copier.HandleChunk(from.ID, m)
 	case *wire.CorruptBlock:
 		n.Copier.HandleCorruptBlock(m)
+	case *wire.SnapshotQuery:
+		n.Copier.HandleSnapshotQuery(from.ID, m)
+	case *wire.SnapshotList:
+		n.Copier.HandleSnapshotList(m)
 	case *wire.DirectoryForward:
 		n.Directory.HandleForward(from.ID, m)
 	case *wire.DirectoryAnswer:

@@ -31,9 +31,6 @@ func (c *Context) AdoptSnapshot() {
 		}
 		key, length := m.index.GetKey(&c.list, blockCount-1), c.countSnapshotBlocks(blockCount)
 		if m.index.HoldsSnapshot(key, length) || m.disk.HoldsSnapshot(key, length) {
-			if set.branch == 0 && c.findSnapshot(blockCount) == nil {
-				set.branch = blockCount
-			}
 			set.target = c.listSnapshot(blockCount).blockCount
 			break
 		}
@@ -48,10 +45,13 @@ func (c *Context) ScheduleSnapshots(minGain int) []int {
 	settings, set, restored := c.manager.settings, &c.snapshots, c.FindRestoreSnapshot()
 	end := settings.FindRestorePoint(max(len(c.log.GetTokens())-1, 0))
 	shared := min(settings.FindRestorePoint(settings.CountTokens(max(c.CountHeld(), c.list.CountBranchBlocks()))), end)
-	if !c.log.GetLastTurn().HasStarted && shared >= settings.CountTokens(restored)+minGain {
+	set.scheduled = []int{c.FindInputSnapshot(), settings.CountBlocks(end)}
+	if isNew := !c.log.GetLastTurn().HasStarted; isNew && shared >= settings.CountTokens(restored)+minGain {
 		set.branch = settings.CountBlocks(shared)
+		set.scheduled = append(set.scheduled, set.branch)
+	} else if isNew && c.log.CountTurns() == 1 {
+		set.branch = restored
 	}
-	set.scheduled = []int{set.branch, c.FindInputSnapshot(), settings.CountBlocks(end)}
 	slices.Sort(set.scheduled)
 	set.scheduled = slices.DeleteFunc(slices.Compact(set.scheduled), func(blockCount int) bool { return blockCount <= restored })
 	return set.scheduled

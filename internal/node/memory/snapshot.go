@@ -67,9 +67,13 @@ func (c *Context) GetLatestSnapshot() int {
 }
 
 // GetMinRecentSnapshot returns the oldest snapshot that a copy within the lag can have: the one before
-// the latest that an owner has had. It is 0 only if no owner has had any.
+// the latest that an owner has had. A stream has at least that of its input. The result is 0 only if no owner has had any.
 func (c *Context) GetMinRecentSnapshot() int {
-	return max(c.snapshots.previous, min(c.snapshots.latest, 1))
+	first := 1
+	if c.snapshots.latest > 0 && c.log.IsStreaming() {
+		first = max(c.FindInputSnapshot(), 1)
+	}
+	return max(c.snapshots.previous, min(c.snapshots.latest, first))
 }
 
 // GetSnapshotList is GetList for a snapshot. The list is empty if the context lacks that.

@@ -74,6 +74,9 @@ func (s *Settings) CountTransitBlocks() int {
 	return s.CountBlocks(max(transitTokens, s.Restore.MinLagTokens))
 }
 
+// GetSessionCharge returns what a session counts against its tenant's quota besides its tokens and requests.
+func (s *Settings) GetSessionCharge() int64 { return SessionOverhead + s.GetSnapshotBytes() }
+
 // GetSessionBytes returns the memory of a session besides its log and blocks.
 func (s *Settings) GetSessionBytes() int64 {
 	return sessionHeapBytes + stateCopyCount*int64(s.Engine.StateSize)

@@ -58,6 +58,8 @@ func (*PayloadChunk) getKind() kind     { return 32 }
 func (*RenderFailure) getKind() kind    { return 33 }
 func (*RenderProgress) getKind() kind   { return 34 }
 func (*EngineRates) getKind() kind      { return 35 }
+func (*SnapshotQuery) getKind() kind    { return 36 }
+func (*SnapshotList) getKind() kind     { return 37 }
 
 var messageTypes = [...]Message{
 	new(Append), new(Ack), new(Events), new(Fetch), new(Chunk), new(Relay),
@@ -70,6 +72,7 @@ var messageTypes = [...]Message{
 	new(PayloadFetch), new(PayloadChunk),
 	new(RenderFailure), new(RenderProgress),
 	new(EngineRates),
+	new(SnapshotQuery), new(SnapshotList),
 }
 
 func newMessage(messageKind kind) Message {

@@ -110,6 +110,8 @@ type BlockProgress struct {
 	// Snapshot is the latest snapshot from which the follower can restore, once it has the Missing blocks,
 	// and Target the one that it is copying; see SnapshotOffers.
 	Snapshot, Target int
+	// MissingSteps of SnapshotCopySteps remain until the follower can restore from Target.
+	MissingSteps int
 }
 
 func (m *Ack) encode(buffer []byte) []byte {
@@ -120,8 +122,9 @@ func (m *Ack) encode(buffer []byte) []byte {
 		buffer = appendInt(buffer, count)
 	}
 	buffer = appendBool(buffer, m.Blocks.IsEvicted)
-	if m.Blocks.Snapshot+m.Blocks.Target > 0 {
-		return appendInt(appendInt(appendInt(buffer, m.LagTokens), m.Blocks.Snapshot), m.Blocks.Target)
+	if m.Blocks.Snapshot+m.Blocks.Target+m.Blocks.MissingSteps > 0 {
+		buffer = appendInt(appendInt(buffer, m.LagTokens), m.Blocks.Snapshot)
+		return appendInt(appendInt(buffer, m.Blocks.Target), m.Blocks.MissingSteps)
 	}
 	if m.LagTokens > 0 {
 		return appendInt(buffer, m.LagTokens)
@@ -135,7 +138,7 @@ func (m *Ack) decode(d *decoder) {
 		m.LagTokens = d.readInt()
 	}
 	if len(d.data) > 0 {
-		m.Blocks.Snapshot, m.Blocks.Target = d.readInt(), d.readInt()
+		m.Blocks.Snapshot, m.Blocks.Target, m.Blocks.MissingSteps = d.readInt(), d.readInt(), d.readInt()
 	}
 }
 

@@ -9,6 +9,9 @@ import (
 // A snapshot is identified by the number of the context's blocks before its restore point.
 type SnapshotOffers [6]int
 
+// SnapshotCopySteps is the resolution in which a follower reports the progress of a copy.
+const SnapshotCopySteps = 32
+
 // GetLatest returns the latest snapshot, or 0.
 func (o *SnapshotOffers) GetLatest() int { return o[0] }
 
@@ -47,4 +50,22 @@ func (k BlockKey) DeriveSnapshotKey(index int) BlockKey {
 	// CacheSalt.ToggleKey changes only the other half.
 	binary.LittleEndian.PutUint64(k[8:], binary.LittleEndian.Uint64(k[8:])^uint64(index+1))
 	return k
+}
+
+// SnapshotQuery asks a member of the session Donor for a SnapshotList.
+type SnapshotQuery struct {
+	UID   UID `cbor:"500,keyasint,omitempty"`
+	Donor UID `cbor:"501,keyasint,omitempty"`
+}
+
+// SnapshotList names the snapshots of a donor for the session with UID, the latest first.
+type SnapshotList struct {
+	UID       UID               `cbor:"500,keyasint,omitempty"`
+	Snapshots []DonatedSnapshot `cbor:"501,keyasint,omitempty"`
+}
+
+// DonatedSnapshot follows a context's first BlockCount blocks, of which the last has the BlockHeader.Key Key.
+type DonatedSnapshot struct {
+	BlockCount int      `cbor:"500,keyasint,omitempty"`
+	Key        BlockKey `cbor:"501,keyasint,omitzero"`
 }

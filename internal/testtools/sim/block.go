@@ -45,7 +45,8 @@ type blockOrigin struct {
 	// probes happen to miss.
 	checksum uint64
 	// tenantIndex is that of the session for which an engine computed the block.
-	tenantIndex uint8
+	tenantIndex  uint8
+	isOfSnapshot bool
 }
 
 // heldBlock describes a block to which the Host has a reference.
@@ -139,6 +140,9 @@ func (n *node) flushBlocks(id wire.MemberID) {
 			return // a gateway accepts no block connection
 		}
 		for _, sent := range blocks {
+			if sent.isOfSnapshot && w.dropsSnapshots {
+				sent.hasData = false
+			}
 			if sent.hasData && peer.node.disk.hasBlock(sent.checksum) {
 				w.counts["disk blocks fetched again"]++
 			}

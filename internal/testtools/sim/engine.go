@@ -287,19 +287,19 @@ func (e *simulatedEngine) runStep() (events []engine.Event) {
 func (e *simulatedEngine) emitEvents(now clock.Monotonic, events []engine.Event) {
 	outputs := e.skipSnapshots(e.executor.AppendOutputs(nil, events))
 	for _, output := range outputs {
-		e.trackBlocks(output.ID, output.Blocks)
-		e.trackBlocks(output.ID, output.Snapshot.Blocks)
+		e.trackBlocks(output.ID, output.Blocks, false)
+		e.trackBlocks(output.ID, output.Snapshot.Blocks, true)
 	}
 	e.node.host.HandleOutputs(now, outputs)
 }
 
-func (e *simulatedEngine) trackBlocks(id engine.SequenceID, blocks []blockstore.Block) {
+func (e *simulatedEngine) trackBlocks(id engine.SequenceID, blocks []blockstore.Block, isOfSnapshot bool) {
 	for index := range blocks {
 		block := &blocks[index]
 		if e.isInexact {
 			block.Checksum = e.node.world.random.Uint64()
 		}
-		origin := e.node.trackBlock(block.Handle, blockOrigin{block.Checksum, e.tenantIndexes[id]})
+		origin := e.node.trackBlock(block.Handle, blockOrigin{block.Checksum, e.tenantIndexes[id], isOfSnapshot})
 		if e.isInexact {
 			block.Checksum = origin.checksum
 		}

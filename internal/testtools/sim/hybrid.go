@@ -27,7 +27,7 @@ func RunHybrid(seed uint64, trace io.Writer) Result {
 // useHybridLayout precedes startCluster. The recurrent state takes stateBlockCount blocks.
 func (w *world) useHybridLayout(stateBlockCount int) {
 	w.layout, w.stateBlockCount = fake.LayoutHybrid, stateBlockCount
-	w.config.Engine.Groups = w.describeEngine(nominalBlockSize).Groups
+	w.config.Engine.Groups = w.describeEngine(w.config.Engine.BlockSize).Groups
 	if w.config.MemoryBytes < maxMemoryBlocks*nominalBlockSize {
 		w.config.MemoryBytes += (1 + nodeconfig.ReservedSnapshots) * w.config.Engine.NewLayout().GetSnapshotBytes()
 	} else {
@@ -63,11 +63,11 @@ func (e *simulatedEngine) skipSnapshots(outputs []generation.Output) []generatio
 // checkRestore fails if a stream continues from an older snapshot than one fault may cause.
 func (e *simulatedEngine) checkRestore(start *engine.Sequence) {
 	w := e.node.world
-	if w.layout != fake.LayoutHybrid || len(start.Tokens) == start.OutputStart {
+	if w.layout != fake.LayoutHybrid {
 		return
 	}
-	w.counts["streams restored"]++
-	if w.forbidsRebuilds() && w.logOnlyTenantCount == 0 && len(start.Tokens)-start.RestorePosition > max(w.highestLag, transitTokens)+grantedTokens {
+	w.counts["tokens after restore points"] += len(start.Tokens) - start.RestorePosition
+	if len(start.Tokens) > start.OutputStart && w.forbidsRebuilds() && w.logOnlyTenantCount == 0 && len(start.Tokens)-start.RestorePosition > max(w.highestLag, transitTokens)+grantedTokens {
 		w.failCheck("old snapshot", "%s continues %d tokens from position %d", e.node.member.Name, len(start.Tokens), start.RestorePosition)
 	}
 }

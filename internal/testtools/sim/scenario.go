@@ -48,6 +48,8 @@ type scenario struct {
 	skippedSnapshotShare float64
 	// forwarderCount further gateways have no clients, and carry the frames of the others.
 	forwarderCount int
+	// dropsSnapshots loses every block of a snapshot in transit.
+	dropsSnapshots bool
 	// isConstrained reports that slots, memory or link are too small for the workload.
 	isConstrained bool
 	// isRandom reports a run without a script: its turns reserve all their tokens, and faultState.end is current.

@@ -18,7 +18,7 @@ func ComputeCharge(settings *nodeconfig.Settings, log *sessionlog.Log) wire.Char
 	}
 	if charge.IsStored || log.IsRunning() {
 		tokenCount := int64(len(log.GetTokens())) + min(charge.RemainingTokens, wire.ChargeHorizon)
-		charge.SessionBytes = nodeconfig.SessionOverhead + int64(log.GetRequestsSize()) + tokenCount*charge.TokenBytes
+		charge.SessionBytes = settings.GetSessionCharge() + int64(log.GetRequestsSize()) + tokenCount*charge.TokenBytes
 	}
 	return charge
 }
@@ -39,7 +39,7 @@ func checkQuota(settings *nodeconfig.Settings, request *wire.Request, log *sessi
 	current := ComputeCharge(settings, log)
 	requestsSize := log.GetRequestsSize() + turn.GetEntrySize()
 	tokenCount := turn.Context.Keep + len(turn.Context.Suffix)/wire.TokenSize + int(min(request.MaxTokens, wire.ChargeHorizon))
-	addedBytes := nodeconfig.SessionOverhead + int64(requestsSize) + int64(tokenCount)*current.TokenBytes - current.SessionBytes
+	addedBytes := settings.GetSessionCharge() + int64(requestsSize) + int64(tokenCount)*current.TokenBytes - current.SessionBytes
 	if addedBytes <= request.QuotaBytes {
 		return wire.Reply{}
 	}

@@ -205,7 +205,7 @@ func (f *Follower) ReportBlocks() {
 	hasRegressed := progress.Frontier < last.Frontier || progress.Missing > last.Missing || progress.IsEvicted != last.IsEvicted
 	isFinal := !f.log.IsRunning() && progress.Frontier >= f.ownerBlocks
 	permitsMore := f.log.IsRunning() && f.getLag() > f.acknowledgedLag && f.countLagTokens(&last) >= f.acknowledgedLag
-	hasNewSnapshot := progress.Snapshot != last.Snapshot || progress.Target != last.Target
+	hasNewSnapshot := f.isSnapshotAckDue(&last, &progress)
 	if hasRegressed || hasNewSnapshot || permitsMore || (progress != last && (last.Missing > 0 || mayWait || isFinal)) {
 		f.SendAck()
 	}

@@ -85,6 +85,11 @@ func (f *Follower) appendSnapshotRange(ranges []copier.Range, target int, priori
 	return ranges
 }
 
+// isSnapshotAckDue reports whether the owner may be waiting for the difference between two reports.
+func (f *Follower) isSnapshotAckDue(last, progress *wire.BlockProgress) bool {
+	return progress.Snapshot != last.Snapshot || progress.Target != last.Target || (progress.MissingSteps != last.MissingSteps && f.isSnapshotUrgent())
+}
+
 // addSnapshotProgress completes progress, which describes the context's blocks.
 func (f *Follower) addSnapshotProgress(progress *wire.BlockProgress) {
 	if !f.services.Settings.HasSnapshots() {
@@ -95,6 +100,10 @@ func (f *Follower) addSnapshotProgress(progress *wire.BlockProgress) {
 	lacksLatest := progress.Snapshot < f.snapshots.offers.GetLatest()
 	if f.snapshots.isRepairing && lacksLatest {
 		progress.Missing += max(f.countMissingSnapshotBlocks(), 1)
+	}
+	if target := progress.Target; target > progress.Snapshot {
+		missingCount := f.blocks.CountMissingSnapshotBlocks(target) + max(target-f.blocks.CountHeld(), 0)
+		progress.MissingSteps = wire.SnapshotCopySteps * missingCount / (f.blocks.GetSnapshotList(target).Len() + target - progress.Snapshot)
 	}
 	// A repair reports what it will have. Tokens thus wait only if its copy of a snapshot is too slow ever to catch up.
 	if progress.Missing > 0 && progress.Target != 0 {

@@ -184,7 +184,7 @@ func (r *Runner) startSequence() {
 		Tokens: log.ShareTokens(), OutputStart: turn.OutputStart, MaxTokens: turn.MaxTokens, State: slices.Clone(r.state),
 		IsRebuild: reusedCount < log.CountSettledBlocks(), CacheScope: r.blocks.ComputeCacheScope(),
 	}
-	snapshotHandles := r.prepareRestore(start)
+	snapshotHandles, givenCount := r.prepareRestore(start)
 	if !turn.HasStarted {
 		uncachedCount := turn.OutputStart - settings.CountTokens(reusedCount)
 		log.AppendEntry(&wire.Entry{Kind: wire.EntryCached, CachedTokens: max(turn.InputTokens-uncachedCount, 0)})
@@ -197,7 +197,7 @@ func (r *Runner) startSequence() {
 		r.rebuiltBlocks = log.CountSettledBlocks()
 	}
 	growthCount := settings.CountBlocks(min(log.CountRemainingTokens(), nodeconfig.GrowthHorizon))
-	handles := r.blocks.GetList().AppendHandles(make([]blockstore.Handle, 0, heldCount+growthCount), heldCount)
+	handles := r.blocks.GetList().AppendHandles(make([]blockstore.Handle, 0, heldCount+growthCount), givenCount)
 	r.startedAt = services.Now.Monotonic
 	r.failedAt = 0
 	r.sequence = services.Scheduler.StartSequence(services.Now.Running, r.uid, start, handles, snapshotHandles...)

@@ -25,24 +25,32 @@ type snapshotState struct {
 	saved int
 	// duplicateBlocks of that one are not the node's own copies.
 	duplicateBlocks int
-	outputAt        clock.Running
+	// givenCount of the context's blocks were given to the sequence.
+	givenCount int
+	outputAt   clock.Running
 }
 
-// prepareRestore completes start with the context's latest snapshot, and returns the blocks of that.
-func (r *Runner) prepareRestore(start *engine.Sequence) []blockstore.Handle {
+// prepareRestore completes start with the context's latest snapshot, and returns the blocks of that, and the number
+// of the context's blocks to give the engine. Those end before the first new snapshot and before the last held block, so that
+// a recomputed block passes verifyBlocks before any snapshot or token that depends on the same computation.
+func (r *Runner) prepareRestore(start *engine.Sequence) (snapshotHandles []blockstore.Handle, givenCount int) {
 	settings := r.services.Settings
 	if !settings.HasSnapshots() {
-		return nil
+		return nil, r.blocks.CountHeld()
 	}
 	restored := r.blocks.FindRestoreSnapshot()
-	r.snapshots = snapshotState{saved: restored, outputAt: r.services.Now.Running}
+	givenCount = r.blocks.CountHeld() - 1
 	start.RestorePosition = settings.CountTokens(restored)
 	start.Schedule = cachelayout.Schedule{Spacing: minPrefillSpacing}
 	for _, blockCount := range r.blocks.ScheduleSnapshots(settings.Restore.MinLagTokens) {
 		start.Schedule.Positions = append(start.Schedule.Positions, settings.CountTokens(blockCount))
+		givenCount = min(givenCount, blockCount-1)
 	}
+	givenCount = max(givenCount, restored)
+	r.snapshots = snapshotState{saved: restored, givenCount: givenCount, outputAt: r.services.Now.Running}
+	r.reporter.TokensPrefilled += uint64(settings.CountTokens(givenCount - restored))
 	list := r.blocks.GetSnapshotList(restored)
-	return list.AppendHandles(nil, list.Len())
+	return list.AppendHandles(nil, list.Len()), givenCount
 }
 
 // countReusedBlocks returns the number of leading blocks that a new sequence need not compute.
@@ -56,9 +64,14 @@ func (r *Runner) countReusedBlocks() int {
 // storeSnapshot takes the snapshot of output, if any.
 func (r *Runner) storeSnapshot(output *generation.Output) {
 	r.snapshots.outputAt = r.services.Now.Running
-	if snapshot := &output.Snapshot; snapshot.Blocks != nil {
-		r.snapshots.saved = r.services.Settings.CountBlocks(snapshot.Position)
-		r.snapshots.duplicateBlocks = r.blocks.StoreSnapshot(r.snapshots.saved, snapshot.Blocks)
+	blocks, blockCount := output.Snapshot.Blocks, r.services.Settings.CountBlocks(output.Snapshot.Position)
+	switch {
+	case blocks == nil:
+	case blockCount <= r.snapshots.givenCount: // No block has shown that its computation was right.
+		r.services.Index.DiscardBlocks(blocks...)
+		r.snapshots.duplicateBlocks = len(blocks)
+	default:
+		r.snapshots.saved, r.snapshots.duplicateBlocks = blockCount, r.blocks.StoreSnapshot(blockCount, blocks)
 		r.reporter.SnapshotsSaved++
 	}
 }

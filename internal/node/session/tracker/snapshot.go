@@ -1,15 +1,34 @@
 package tracker
 
-import "github.com/caldera-inference/tandem/internal/protocol/replica"
+import (
+	"github.com/caldera-inference/tandem/internal/protocol/replica"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
 
 // GetFrontier returns the number of blocks after which follower would continue. With snapshots that
 // is its last one, unless it has the owner's latest: tokens never wait for one that the engine has not saved.
 func (t *Tracker) GetFrontier(follower *replica.Progress) int {
 	blocks := &follower.Ack.Blocks
-	if blocks.Snapshot >= max(t.blocks.GetLatestSnapshot(), t.awaitedSnapshot) {
+	if t.hasLatestSnapshot(follower) {
 		return blocks.Frontier
 	}
 	return min(blocks.Frontier, blocks.Snapshot) // rule 28
+}
+
+func (t *Tracker) hasLatestSnapshot(follower *replica.Progress) bool {
+	return follower.Ack.Blocks.Snapshot >= max(t.blocks.GetLatestSnapshot(), t.awaitedSnapshot)
+}
+
+// paceBound lowers bound, the longest context that follower permits, while that copies a snapshot. Half of the
+// tokens from its restore point to bound are granted with the copy's progress, or a stream that is faster than its link
+// would alternate between full speed and a pause as long as the copy.
+func (t *Tracker) paceBound(follower *replica.Progress, bound int) int {
+	blocks := &follower.Ack.Blocks
+	if !t.hasLatestSnapshot(follower) && !t.log.IsStreaming() { // A stream must not start only to wait for the whole copy.
+		return (t.services.Settings.CountTokens(t.GetFrontier(follower)) + bound) / 2
+	}
+	spareCount := max(bound-t.services.Settings.CountTokens(blocks.Target), 0)
+	return bound - spareCount*min(blocks.MissingSteps, wire.SnapshotCopySteps)/(2*wire.SnapshotCopySteps)
 }
 
 // SetAwaitedSnapshot makes the first token wait for a snapshot that the prefill is about to save, or with 0 for none.

@@ -141,7 +141,7 @@ func (t *Tracker) ComputeCeiling() (ceiling int, isKnown bool) {
 		if t.GetBlockPolicy(follower) != wire.BlocksWithinLag {
 			continue
 		}
-		ceiling = min(ceiling, t.getLagBound(follower)) // rule 22
+		ceiling = min(ceiling, t.paceBound(follower, t.getLagBound(follower))) // rule 22
 	}
 	return ceiling, true
 }

@@ -31,8 +31,9 @@ type edit struct{ file, original, replacement string }
 type detector struct{ directory, test string }
 
 var (
-	simulator = detector{"testtools/sim", "TestSeeds"}
-	fencing   = detector{"testtools/sim", "TestFormerOwnerIsFenced"}
+	simulator       = detector{"testtools/sim", "TestSeeds"}
+	hybridSimulator = detector{"testtools/sim", "TestHybridSeeds"}
+	fencing         = detector{"testtools/sim", "TestFormerOwnerIsFenced"}
 )
 
 type mutation struct {
@@ -79,11 +80,11 @@ func TestMutantsAreDetected(t *testing.T) {
 	if !*runsMutants {
 		t.Skip("needs -mutants; .ci/run mutation passes it")
 	}
-	for _, m := range slices.Concat(cellMutations, storeMutations, mutations) {
+	for _, m := range slices.Concat(cellMutations, storeMutations, snapshotMutations, mutations) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			var arguments []string
-			if m.detector == simulator || m.detector == storeSimulator {
+			if m.detector == simulator || m.detector == storeSimulator || m.detector == hybridSimulator {
 				// The rarest mutant fails about one seed in 4,000. A run ends at its first failure.
 				arguments = []string{"-seeds", *seedLimit}
 			}

@@ -171,7 +171,7 @@ var mutations = []mutation{
 		{"node/blockindex/blockindex.go", `%q", tenant, model`, `%q", "", model`},
 	}},
 	{"rule 22: the block lag is unbounded", simulator, []edit{
-		{"node/session/tracker/tracker.go", "t.getLagBound(follower)) // rule 22", "1<<30)"},
+		{"node/session/tracker/tracker.go", "t.getLagBound(follower))) // rule 22", "1<<30))"},
 	}},
 	{"rule 22: each turn gets the whole restore limit", detector{"testtools/sim", "TestStreamsOfOneRackShareTheLimit"}, []edit{
 		{"node/admission/restore.go", "ComputeLag(turn, others.CountCopiedStreams(), others.Restore)", "ComputeLag(turn, 0, restorelimit.Cost{})"},
