@@ -47,7 +47,11 @@ func (s *Session) permitLag() {
 		if !s.hasTurn() {
 			turn.Rates = restorelimit.Rates{} // It keeps only the lag of its last turn.
 		}
-		s.blocks.SetPermittedLag(n.Ledger.ComputeLag(s.blocks.GetUsage(), n.Peers.GetDomain(owner), &turn))
+		lagTokens := n.Ledger.ComputeLag(s.blocks.GetUsage(), n.Peers.GetDomain(owner), &turn)
+		if n.Settings.HoldUntilCopied && !n.Settings.HasSnapshots() { // No token may precede more blocks than are in transit.
+			lagTokens = min(lagTokens, n.Settings.CountTokens(n.Settings.CountTransitBlocks()))
+		}
+		s.blocks.SetPermittedLag(lagTokens)
 	}
 }
 

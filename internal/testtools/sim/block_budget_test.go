@@ -146,7 +146,7 @@ func TestFullLinkKeepsPauses(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	checkKnownSeeds(t, map[uint64]knownSeed{
-		250: {toleratedPause: 4100 * time.Millisecond},
+		250: {toleratedPause: 6300 * time.Millisecond},
 		365: {},
 		394: {},
 		498: {violation: "^drain timeout "},
