@@ -128,14 +128,32 @@ func (g *gateway) assignTurn(s *session, getLoad func(*link) int) {
 func (g *gateway) deliverTokens(tokens []token) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for _, t := range tokens {
-		if s := g.sessions[t.SequenceID]; s != nil {
-			s.appendToken(t)
+	for len(tokens) > 0 {
+		count := 1
+		for count < len(tokens) && tokens[count].SequenceID == tokens[0].SequenceID {
+			count++
 		}
+		if s := g.sessions[tokens[0].SequenceID]; s != nil {
+			s.deliverStep(tokens[:count])
+		}
+		tokens = tokens[count:]
 	}
 }
 
-func (s *session) appendToken(t token) {
+// deliverStep sends the session's tokens of one step in one write.
+func (s *session) deliverStep(tokens []token) {
+	events := make([]byte, 0, 80*len(tokens))
+	for _, t := range tokens {
+		events = s.appendToken(events, t)
+	}
+	s.sendEvent(events)
+	if s.MaxTokens == 0 {
+		s.endResponse()
+	}
+}
+
+// appendToken adds t to the session, and appends its events to events.
+func (s *session) appendToken(events []byte, t token) []byte {
 	s.Context, s.Input, s.State = append(append(s.Context, s.Input...), t.Value), nil, t.State
 	s.MaxTokens--
 	s.outputTokens++
@@ -143,15 +161,15 @@ func (s *session) appendToken(t token) {
 	s.hasProgressed = true
 
 	text, _ := json.Marshal(string(t.Text)) // A string always encodes.
-	event := strconv.AppendUint(append(make([]byte, 0, 80), "id: "...), s.lastEventID, 10)
-	event = strconv.AppendUint(append(event, "\nevent: token\ndata: {\"token\":"...), uint64(t.Value), 10)
-	s.sendEvent(append(append(append(event, `,"text":`...), text...), "}\n\n"...))
+	events = strconv.AppendUint(append(events, "id: "...), s.lastEventID, 10)
+	events = strconv.AppendUint(append(events, "\nevent: token\ndata: {\"token\":"...), uint64(t.Value), 10)
+	events = append(append(append(events, `,"text":`...), text...), "}\n\n"...)
 	if s.MaxTokens == 0 {
 		s.lastEventID++
 		done, _ := json.Marshal(client.Done{FinishReason: "length", InputTokens: s.inputTokens, OutputTokens: s.outputTokens, ContextTokens: len(s.Context)})
-		s.sendEvent(fmt.Appendf(nil, "id: %d\nevent: done\ndata: %s\n\n", s.lastEventID, done))
-		s.endResponse()
+		events = fmt.Appendf(events, "id: %d\nevent: done\ndata: %s\n\n", s.lastEventID, done)
 	}
+	return events
 }
 
 // sendEvent disconnects a client that is maxQueuedEvents behind.

@@ -93,7 +93,7 @@ func (l *launcher) startMembers(ctx context.Context, usesValkey bool) error {
 		node := l.newMember("node", index)
 		if err := l.startSubcommand(ctx, node, "node", map[string]any{
 			"valkey": primaries[index%len(primaries)], "block-size": int64(l.blockSize), "memory": int64(l.memory),
-			"token-rate": l.tokenRate, "prefill-rate": l.engine.PrefillRate, "instant-prompts": l.engine.InstantPrompts,
+			"token-rate": l.tokenRate, "tokens-per-step": l.engine.TokensPerStep, "prefill-rate": l.engine.PrefillRate, "instant-prompts": l.engine.InstantPrompts,
 		}); err != nil {
 			return err
 		}

@@ -43,6 +43,7 @@ func main() {
 	set.Var(&s.blockSize, "block-size", "bytes in a block")
 	set.Var(&s.memory, "memory", "block memory of each node, touched only as it is used")
 	set.Float64Var(&s.tokenRate, "token-rate", 40, "tokens a second for each stream")
+	set.IntVar(&s.engine.TokensPerStep, "tokens-per-step", 1, "tokens that a stream gets at once, at the same mean rate")
 	set.Float64Var(&s.engine.PrefillRate, "prefill-rate", fake.DefaultPrefillRate, "tokens a second that a node turns into blocks")
 	set.BoolVar(&s.engine.InstantPrompts, "instant-prompts", false, "exempt prompts and inputs, but not replays, from --prefill-rate")
 	set.StringVar(&s.directory, "dir", ".baseline", "`directory` for cluster.json and logs")

@@ -22,6 +22,7 @@ type token struct {
 	SequenceID uint64
 	Value      uint32
 	Text       []byte
-	// State is the sampler state with which another node continues the same stream.
+	// State is the sampler state with which another node continues the same stream. Only a
+	// sequence's last token of the step has it.
 	State []byte
 }

@@ -37,7 +37,7 @@ func runNode(ctx context.Context, s *settings) (err error) {
 	if s.tokenRate < 1 || s.tokenRate > 1000 {
 		return fmt.Errorf("token-rate %v must be from 1 to 1000", s.tokenRate)
 	}
-	s.engine.BlockSize = int(s.blockSize)
+	s.engine.BlockSize, s.engine.TokensPerStep = int(s.blockSize), max(s.engine.TokensPerStep, 1)
 	n := &node{engine: s.engine, jobs: make(chan job)}
 	if err := s.engine.Validate(); err != nil {
 		return err
@@ -55,6 +55,7 @@ func runNode(ctx context.Context, s *settings) (err error) {
 	if err := startAdminServer(s.adminListen, os.Getpid(), isAlwaysReady, map[string]func() float64{
 		"tandem_node_block_size_bytes":    func() float64 { return float64(s.blockSize) },
 		"tandem_node_token_rate":          func() float64 { return s.tokenRate },
+		"tandem_node_tokens_per_step":     func() float64 { return float64(s.engine.TokensPerStep) },
 		"tandem_node_held_bytes":          func() float64 { return float64(n.memory.CountReferenced()) * float64(s.blockSize) },
 		"tandem_node_sessions_generating": n.countGenerating,
 	}); err != nil {
@@ -63,7 +64,9 @@ func runNode(ctx context.Context, s *settings) (err error) {
 	failure := make(chan error)
 	go func() { failure <- n.acceptGateways(listener) }()
 	go func() { failure <- n.runJobs(ctx) }()
-	go func() { failure <- n.runSteps(ctx, time.Duration(float64(time.Second)/s.tokenRate)) }()
+	go func() {
+		failure <- n.runSteps(ctx, time.Duration(float64(n.engine.TokensPerStep)*float64(time.Second)/s.tokenRate))
+	}()
 	return <-failure
 }
 
@@ -147,7 +150,7 @@ func (n *node) runSteps(ctx context.Context, interval time.Duration) (err error)
 	return err
 }
 
-// step generates a token for each running turn, saves them and then sends them.
+// step generates the tokens of each running turn, saves them and then sends them.
 func (n *node) step(ctx context.Context) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -155,18 +158,21 @@ func (n *node) step(ctx context.Context) error {
 	if count == 0 {
 		return nil
 	}
-	tokens := make([]token, count)
+	tokens := make([]token, 0, count*n.engine.TokensPerStep)
 	messages := map[*gob.Encoder][]*token{}
-	for index, s := range n.generating {
-		var event engine.Event
-		if err := s.generator.GenerateToken(&event); err != nil {
-			return err
+	for _, s := range n.generating {
+		for range min(n.engine.TokensPerStep, s.remainingTokens) {
+			var event engine.Event
+			if err := s.generator.GenerateToken(&event); err != nil {
+				return err
+			}
+			s.remainingTokens--
+			s.context.Tokens = append(s.context.Tokens, event.Token)
+			s.context.State = event.State
+			tokens = append(tokens, token{SequenceID: s.id, Value: event.Token, Text: event.Text})
+			messages[s.gateway] = append(messages[s.gateway], &tokens[len(tokens)-1])
 		}
-		s.remainingTokens--
-		s.context.Tokens = append(s.context.Tokens, event.Token)
-		s.context.State = event.State
-		tokens[index] = token{SequenceID: s.id, Value: event.Token, Text: event.Text, State: event.State}
-		messages[s.gateway] = append(messages[s.gateway], &tokens[index])
+		tokens[len(tokens)-1].State = s.context.State
 	}
 	if n.valkey != nil {
 		if err := n.valkey.saveTokens(ctx, n.generating, tokens); err != nil {
