@@ -37,7 +37,7 @@ func (c *BufferedConn) Read(buffer []byte) (int, error) {
 
 // readDescriptor returns false to wait until the descriptor is readable.
 func (r *descriptorReader) readDescriptor(descriptor uintptr) bool {
-	switch size, err := readNonblocking(descriptor, r.buffer); {
+	switch size, err := ReadNonblocking(descriptor, r.buffer); {
 	case errors.Is(err, syscall.EAGAIN):
 		return false
 	case errors.Is(err, syscall.EINTR):

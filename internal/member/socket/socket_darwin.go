@@ -7,7 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func readNonblocking(descriptor uintptr, buffer []byte) (int, error) {
+// ReadNonblocking reads from a non-blocking socket.
+func ReadNonblocking(descriptor uintptr, buffer []byte) (int, error) {
 	return unix.Read(int(descriptor), buffer)
 }
 

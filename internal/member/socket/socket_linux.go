@@ -19,7 +19,8 @@ func callNonblocking[Element any](number, descriptor uintptr, data []Element, fl
 	return int(size), nil
 }
 
-func readNonblocking(descriptor uintptr, buffer []byte) (int, error) {
+// ReadNonblocking reads from a non-blocking socket, without notifying the Go scheduler.
+func ReadNonblocking(descriptor uintptr, buffer []byte) (int, error) {
 	return callNonblocking(unix.SYS_RECVFROM, descriptor, buffer, 0)
 }
 

@@ -1,7 +1,8 @@
 // Package poller reads thousands of event streams with a few goroutines.
 //
 // Each loop waits until any of its sockets is readable and then reads all that are.
-// So an event costs one read system call and wakes no goroutine of its own.
+// So an event costs one read system call and wakes no goroutine of its own. A loop with
+// many streams instead polls once in each millisecond, so that a write wakes no thread either.
 package poller
 
 import (
@@ -19,6 +20,8 @@ import (
 const (
 	// maxWait makes an idle loop report to onPoll, so that stalls are measured.
 	maxWait = time.Millisecond
+	// From minPolledStreams on, a loop sleeps between its polls.
+	minPolledStreams = 100
 	// batchSize is the largest number of sockets that one poll returns.
 	batchSize      = 1024
 	readBufferSize = 64 << 10
@@ -59,8 +62,11 @@ func New(loopCount int, onPoll func(now time.Time, interval time.Duration)) (*Po
 		p.group.Go(func() {
 			defer queue.close()
 			buffer := make([]byte, readBufferSize)
-			for previous := time.Now(); !p.isClosed.Load(); {
-				l.pollSockets(buffer)
+			for previous, streamCount := time.Now(), 0; !p.isClosed.Load(); {
+				isPolled := streamCount >= minPolledStreams
+				if streamCount = l.pollSockets(buffer, !isPolled); isPolled {
+					time.Sleep(maxWait - time.Since(previous))
+				}
 				now := time.Now()
 				onPoll(now, now.Sub(previous))
 				previous = now
@@ -125,9 +131,9 @@ func (l *loop) remove(response *Response) {
 	}
 }
 
-// pollSockets waits for readable sockets and reads each once.
-func (l *loop) pollSockets(buffer []byte) {
-	readyCount := l.queue.collectEvents()
+// pollSockets reads each readable socket once, and returns the number of streams.
+func (l *loop) pollSockets(buffer []byte, mayWait bool) int {
+	readyCount := l.queue.collectEvents(mayWait)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for index := range readyCount {
@@ -141,4 +147,5 @@ func (l *loop) pollSockets(buffer []byte) {
 			response.result <- err
 		}
 	}
+	return len(l.responses)
 }

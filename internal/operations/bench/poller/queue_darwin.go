@@ -24,9 +24,13 @@ func (q *readyQueue) changeFilter(socket int, flags uint16) error {
 	return err
 }
 
-// collectEvents returns the number of readable sockets, after at most maxWait.
-func (q *readyQueue) collectEvents() int {
-	count, _ := unix.Kevent(q.descriptor, nil, q.events[:], &unix.Timespec{Nsec: maxWait.Nanoseconds()}) // After EINTR, the next poll finds them.
+// collectEvents returns the number of readable sockets, after at most maxWait if mayWait is true.
+func (q *readyQueue) collectEvents(mayWait bool) int {
+	var timeout unix.Timespec
+	if mayWait {
+		timeout.Nsec = maxWait.Nanoseconds()
+	}
+	count, _ := unix.Kevent(q.descriptor, nil, q.events[:], &timeout) // After EINTR, the next poll finds them.
 	return max(count, 0)
 }
 

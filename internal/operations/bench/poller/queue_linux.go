@@ -1,6 +1,10 @@
 package poller
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
 
 // readyQueue is a level-triggered epoll instance.
 type readyQueue struct {
@@ -21,8 +25,12 @@ func (q *readyQueue) remove(socket int) {
 	_ = unix.EpollCtl(q.descriptor, unix.EPOLL_CTL_DEL, socket, nil) // Fails only for an unregistered socket.
 }
 
-// collectEvents returns the number of readable sockets, after at most maxWait.
-func (q *readyQueue) collectEvents() int {
+// collectEvents returns the number of readable sockets, after at most maxWait if mayWait is true.
+func (q *readyQueue) collectEvents(mayWait bool) int {
+	if !mayWait { // A raw call does not wake the runtime's monitor thread.
+		count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(q.descriptor), uintptr(unsafe.Pointer(&q.events)), batchSize, 0, 0, 0)
+		return max(int(count), 0)
+	}
 	count, _ := unix.EpollWait(q.descriptor, q.events[:], int(maxWait.Milliseconds())) // After EINTR, the next poll finds them.
 	return max(count, 0)
 }

@@ -6,6 +6,8 @@ import (
 	"net"
 
 	"golang.org/x/sys/unix"
+
+	membersocket "github.com/caldera-inference/tandem/internal/member/socket"
 )
 
 // errWouldBlock is a temporary net.Error, after which a tls.Conn remains usable.
@@ -46,9 +48,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if !s.isReadable {
 		return 0, errWouldBlock
 	}
-	size, err := unix.Read(s.descriptor, buffer)
+	size, err := membersocket.ReadNonblocking(uintptr(s.descriptor), buffer)
 	s.isReadable = false
-	if size == 0 {
+	if size == 0 && err == nil {
 		return 0, io.EOF
 	}
 	return max(size, 0), err
