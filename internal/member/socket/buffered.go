@@ -35,7 +35,7 @@ type BufferedConn struct {
 
 	raw syscall.RawConn // nil if Conn has no file descriptor
 	// writeCallback is writeDescriptor, bound once so that Write does not allocate.
-	writeCallback func(descriptor uintptr) bool
+	writeCallback func(descriptor uintptr)
 	reader        descriptorReader
 }
 
@@ -69,7 +69,7 @@ func (c *BufferedConn) WriteVectors(vectors ...[]byte) error {
 	c.writtenSize = 0
 	if c.err == nil && c.bufferedSize == 0 && c.raw != nil {
 		c.vectors = append(c.vectors[:0], vectors...)
-		if err := c.raw.Write(c.writeCallback); err != nil {
+		if err := c.raw.Control(c.writeCallback); err != nil {
 			c.err = err
 		}
 		clear(c.vectors)
@@ -91,14 +91,14 @@ func (c *BufferedConn) WriteVectors(vectors ...[]byte) error {
 	return nil
 }
 
-func (c *BufferedConn) writeDescriptor(descriptor uintptr) bool {
+// writeDescriptor never waits, so it needs none of the preparations of syscall.RawConn.Write.
+func (c *BufferedConn) writeDescriptor(descriptor uintptr) {
 	size, err := writeNonblocking(descriptor, c.vectors)
 	if err == nil {
 		c.writtenSize = size
 	} else if !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EINTR) {
 		c.err = os.NewSyscallError("write", err)
 	}
-	return true
 }
 
 func (c *BufferedConn) flushBuffer() {
