@@ -25,6 +25,8 @@ const (
 // Config describes a run. Its fields are the flags of "tandem bench".
 type Config struct {
 	GatewayURLs []string
+	// OpeningGatewayURLs, if set, get a short first turn of each conversation outside the session API.
+	OpeningGatewayURLs []string
 	// AdminURLs lists the members whose metrics are reported.
 	AdminURLs []string
 	// Cluster replaces GatewayURLs and AdminURLs, and is required for faults.
@@ -138,7 +140,7 @@ func (c *Config) Validate() error {
 	require(c.FaultCount <= 0 || len(c.FaultKinds) > 0, "faults %d requires --fault", c.FaultCount)
 	require(w.BranchShare == 0 || !slices.Contains(c.APIs, APISession), "api %s cannot branch, so it requires --branch-share 0", APISession)
 	if !c.usesOnlySessionAPI() {
-		require(!slices.Contains(c.Models, fake.RandomModel), "api %s carries no token IDs, so it cannot verify the model %s", strings.Join(c.APIs, ","), fake.RandomModel)
+		require(!slices.Contains(c.Models, fake.RandomModel) || slices.Contains(c.APIs, APISession), "api %s carries no token IDs, so it cannot verify the model %s", strings.Join(c.APIs, ","), fake.RandomModel)
 		require(!c.AllowResume && c.ReplayCount == 0 && !slices.Contains(c.FaultKinds, faultGatewayKill),
 			"allow-resume, replay and the fault %s require --api %s", faultGatewayKill, APISession)
 	}

@@ -23,12 +23,12 @@ type gateway struct {
 
 // connectGateways returns an error unless every gateway is reachable and accepts
 // every API key.
-func connectGateways(ctx context.Context, config *Config, httpClient *http.Client) ([]*gateway, error) {
+func connectGateways(ctx context.Context, config *Config, gatewayURLs []string, httpClient *http.Client) ([]*gateway, error) {
 	var gateways []*gateway
-	for index := range config.GatewayURLs {
+	for index := range gatewayURLs {
 		g := new(gateway)
 		for _, apiKey := range config.APIKeys {
-			urls := slices.Concat(config.GatewayURLs[index:], config.GatewayURLs[:index])
+			urls := slices.Concat(gatewayURLs[index:], gatewayURLs[:index])
 			settings := client.Config{Gateways: urls, APIKey: apiKey, HTTPClient: httpClient, RetryTimeout: -1}
 			probe, err := client.New(settings)
 			if err != nil {

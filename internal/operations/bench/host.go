@@ -18,6 +18,7 @@ const hostPollInterval = 2 * time.Millisecond
 type hostCounters struct {
 	processors      map[int64]procfs.CPUStat
 	retransmissions float64
+	interfaces      procfs.NetDev
 }
 
 // readHostCounters returns zero values on a system without /proc.
@@ -29,6 +30,7 @@ func readHostCounters() (counters hostCounters) {
 	status, _ := system.Stat()
 	counters.processors = status.CPU
 	process, _ := system.Self()
+	counters.interfaces, _ = process.NetDev()
 	network, _ := process.Snmp()
 	if network.RetransSegs != nil {
 		counters.retransmissions = *network.RetransSegs
@@ -36,13 +38,14 @@ func readHostCounters() (counters hostCounters) {
 	return counters
 }
 
-// hostSampler lists the seconds in which the host stalled or lost packets.
+// hostSampler records the usage of each second, and lists those in which the host stalled or lost packets.
 type hostSampler struct {
 	readCounters func() hostCounters
 	// counters are those at the start of the second of current.
 	counters     hostCounters
 	current      report.Disturbance
 	disturbances []report.Disturbance
+	usage        []report.HostUsage
 }
 
 // startHostSampler records the disturbances of this machine under the name host, until stop is called.
@@ -58,7 +61,9 @@ func startHostSampler(host string, recorder *recorder) (stop func()) {
 				second.HostStall = second.HostStall.SelectLonger(report.Stall{Host: cmp.Or(host, "local"), Duration: report.ToMilliseconds(interval)})
 			})
 		}
-		recorder.updateReport(func(result *report.Report, _ *report.Second) { result.Disturbances = sampler.disturbances })
+		recorder.updateReport(func(result *report.Report, _ *report.Second) {
+			result.Disturbances, result.HostUsage = sampler.disturbances, sampler.usage
+		})
 	})
 	return func() {
 		cancel()
@@ -83,6 +88,30 @@ func (s *hostSampler) startSecond(unixTime int64) {
 	if ended.UnixTime != 0 && ended.IsSignificant() {
 		s.disturbances = append(s.disturbances, ended)
 	}
+	if ended.UnixTime != 0 {
+		s.usage = append(s.usage, counters.computeUsage(&s.counters, &ended, unixTime-ended.UnixTime))
+	}
 	s.counters = counters
 	s.current = report.Disturbance{Host: ended.Host, UnixTime: unixTime}
+}
+
+// computeUsage returns the means of the secondCount seconds since previous, the first of which is second.
+func (c *hostCounters) computeUsage(previous *hostCounters, second *report.Disturbance, secondCount int64) report.HostUsage {
+	usage, divisor := report.HostUsage{Host: second.Host, UnixTime: second.UnixTime, CoreCount: len(c.processors)}, max(secondCount, 1)
+	for index, times := range c.processors {
+		before := previous.processors[index]
+		kernelCores := (times.System + times.IRQ + times.SoftIRQ - before.System - before.IRQ - before.SoftIRQ) / float64(divisor)
+		usage.KernelCores += kernelCores
+		usage.BusyCores += kernelCores + (times.User+times.Nice-before.User-before.Nice)/float64(divisor)
+	}
+	for name, totals := range c.interfaces {
+		before := previous.interfaces[name]
+		receivedCount, sentCount := (totals.RxPackets-before.RxPackets)/uint64(divisor), (totals.TxPackets-before.TxPackets)/uint64(divisor)
+		if name == "lo" {
+			usage.LoopbackPackets = sentCount
+		} else {
+			usage.ReceivedPackets, usage.SentPackets = usage.ReceivedPackets+receivedCount, usage.SentPackets+sentCount
+		}
+	}
+	return usage
 }

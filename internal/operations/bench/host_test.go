@@ -24,3 +24,18 @@ func TestHostSamplerKeepsOnlyDisturbedSeconds(t *testing.T) {
 		t.Errorf("the disturbances are %+v, expected %+v", sampler.disturbances, expected)
 	}
 }
+
+func TestHostSamplerRecordsUsage(t *testing.T) {
+	counters := hostCounters{processors: map[int64]procfs.CPUStat{0: {User: 7}, 1: {}}, interfaces: procfs.NetDev{"lo": {TxPackets: 5}, "eth0": {RxPackets: 10}}}
+	sampler := hostSampler{current: report.Disturbance{Host: "a"}, readCounters: func() hostCounters { return counters }}
+	sampler.recordPoll(time.Unix(1, 0), time.Millisecond)
+	counters = hostCounters{
+		processors: map[int64]procfs.CPUStat{0: {User: 8, Idle: 1}, 1: {System: 0.25, SoftIRQ: 0.25}},
+		interfaces: procfs.NetDev{"lo": {TxPackets: 9, RxPackets: 9}, "eth0": {RxPackets: 210, TxPackets: 60}},
+	}
+	sampler.recordPoll(time.Unix(3, 0), time.Second) // The host has stalled.
+	expected := []report.HostUsage{{Host: "a", UnixTime: 1, CoreCount: 2, BusyCores: 0.75, KernelCores: 0.25, ReceivedPackets: 100, SentPackets: 30, LoopbackPackets: 2}}
+	if !slices.Equal(sampler.usage, expected) {
+		t.Errorf("the usage is %+v, expected %+v", sampler.usage, expected)
+	}
+}

@@ -43,10 +43,10 @@ const (
 
 // run holds what the workers of one Run call share.
 type run struct {
-	config   *Config
-	gateways []*gateway
-	poller   *poller.Poller
-	recorder *recorder
+	config                    *Config
+	gateways, openingGateways []*gateway
+	poller                    *poller.Poller
+	recorder                  *recorder
 	// abort ends the run early.
 	abort context.CancelCauseFunc
 	// cleanupContext ends interruptGrace after the run's context.
@@ -87,7 +87,11 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	}
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: config.GatewayTLS, MaxIdleConnsPerHost: maxConcurrentDeletes}}
 	defer httpClient.CloseIdleConnections()
-	gateways, err := connectGateways(ctx, &config, httpClient)
+	gateways, err := connectGateways(ctx, &config, config.GatewayURLs, httpClient)
+	if err != nil {
+		return nil, err
+	}
+	openingGateways, err := connectGateways(ctx, &config, config.OpeningGatewayURLs, httpClient)
 	if err != nil {
 		return nil, err
 	}
@@ -95,14 +99,15 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	processorCount := runtime.GOMAXPROCS(0)
 	loopCount := min(1+config.StreamCount/streamsPerLoop, max(processorCount-1, 1))
 	r := &run{
-		config:       &config,
-		gateways:     gateways,
-		recorder:     newRecorder(config.TokenRate, config.PrefillRate),
-		startLimiter: rate.NewLimiter(rate.Limit(config.StartRate), 1),
-		setupSlots:   make(chan struct{}, max((processorCount-loopCount)/2, 1)),
-		deleteSlots:  make(chan struct{}, maxConcurrentDeletes),
-		monitor:      monitor,
-		startedAt:    time.Now(),
+		config:          &config,
+		gateways:        gateways,
+		openingGateways: openingGateways,
+		recorder:        newRecorder(config.TokenRate, config.PrefillRate),
+		startLimiter:    rate.NewLimiter(rate.Limit(config.StartRate), 1),
+		setupSlots:      make(chan struct{}, max((processorCount-loopCount)/2, 1)),
+		deleteSlots:     make(chan struct{}, maxConcurrentDeletes),
+		monitor:         monitor,
+		startedAt:       time.Now(),
 	}
 	r.recorder.stepLag = time.Duration(max(config.TokensPerStep-1, 0)) * r.recorder.allowedGap
 	r.poller, err = poller.New(loopCount, r.recorder.recordPoll)

@@ -20,7 +20,9 @@ type session struct {
 	api          string
 	model        string
 	gatewayIndex int // modulo the number of gateways
-	verifier     *fake.Verifier
+	// openingGateway is set during the turn of openConversation.
+	openingGateway *gateway
+	verifier       *fake.Verifier
 
 	id string
 	// exists is set once a gateway has accepted the first turn.
@@ -41,6 +43,9 @@ func (w *worker) newSession(spec *workload.Spec, api string) *session {
 		id:           generateSessionID(),
 		model:        w.config.Models[w.random.IntN(len(w.config.Models))],
 		gatewayIndex: w.index,
+	}
+	if api != APISession {
+		s.model = fake.Model // Only the session API carries the token IDs that verify the other one.
 	}
 	s.drawGateway()
 	s.resetVerifier()
@@ -63,6 +68,9 @@ func (s *session) drawGateway() {
 
 // selectGateway skips gateways that a fault has stopped.
 func (s *session) selectGateway() *gateway {
+	if s.openingGateway != nil {
+		return s.openingGateway
+	}
 	for range s.gateways {
 		if s.gateways[s.gatewayIndex%len(s.gateways)].isDown.Load() {
 			s.gatewayIndex++
@@ -76,6 +84,9 @@ func (s *session) getKeyIndex() int { return s.plan.TenantIndex % len(s.config.A
 
 // runTurns stops at the first turn that is not verified to its end.
 func (s *session) runTurns(ctx context.Context) {
+	if !s.openConversation(ctx) {
+		return
+	}
 	for _, plan := range s.plan.Turns {
 		if !sleep(ctx, plan.ThinkTime) || !s.prepareTurn(plan).streamEvents(ctx) {
 			return

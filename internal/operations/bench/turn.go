@@ -218,7 +218,7 @@ func (t *turn) handleEvent(event sse.Event, now time.Time) error {
 	}
 	if t.tokenCount > tokensBefore {
 		t.recorder.recordTokens(&t.timing, t.tokenCount-tokensBefore, now)
-		if tokensBefore == 0 {
+		if tokensBefore == 0 && t.openingGateway == nil {
 			t.markStarted()
 		}
 		if t.tokenCount == t.stopAfter {

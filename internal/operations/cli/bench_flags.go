@@ -26,6 +26,7 @@ func addLoadFlags(set *pflag.FlagSet) *bench.Config {
 	set.StringVar(&c.Workload.Name, "workload", workload.Steady, "one of "+strings.Join(workload.ListNames(), ", ")+"; it changes the defaults of other flags")
 	set.StringSliceVar(&c.APIs, "api", []string{bench.APISession}, "`APIs` over which the streams are divided: "+strings.Join(bench.ListAPIs(), ", "))
 	set.StringSliceVar(&c.Models, "model", []string{fake.Model, fake.RandomModel}, "models from which each session draws; only fake with the other APIs")
+	set.StringSliceVar(&c.OpeningGatewayURLs, "opening-gateways", nil, "`URLs` of gateways, of which a random one gets a short first turn of each conversation outside the session API")
 	set.IntVar(&c.StreamCount, "streams", 64, "concurrent sessions")
 	addSpecFlags(set, &c.Workload)
 	set.Float64Var(&c.Stagger, "stagger", 0.5, "largest `fraction` by which the turns of the ramp are shortened, so that they do not end together")
@@ -91,6 +92,7 @@ func completeLoadConfig(c *bench.Config, set *pflag.FlagSet, target *benchTarget
 			names[index] = strings.ToLower(name)
 		}
 	}
+	trimValues(c.OpeningGatewayURLs)
 	applyPreset(c, set, target)
 	c.BlockSize = int(*set.Lookup("block-size").Value.(*flags.Size))
 	c.Layout = fake.Layout(set.Lookup("fake-layout").Value.String())
@@ -125,7 +127,7 @@ func applyPreset(c *bench.Config, set *pflag.FlagSet, target *benchTarget) {
 	setDefault(preset.Name == workload.Agent, "api", bench.APIChat+","+bench.APIResponsesHistory)
 	// Some agent's input is always on its way to a standby.
 	setDefault(preset.Name == workload.Agent, "wait-for-standbys", false)
-	setDefault(!slices.Equal(c.APIs, []string{bench.APISession}), "model", fake.Model)
+	setDefault(!slices.Contains(c.APIs, bench.APISession), "model", fake.Model)
 	setDefault(slices.Contains(c.APIs, bench.APISession), "branch-share", 0)
 	setDefault(len(target.apiKeys) > 0, "tenants", len(target.apiKeys))
 	setDefault(preset.StartRate > 0, "start-rate", preset.StartRate)

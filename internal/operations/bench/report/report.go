@@ -49,6 +49,7 @@ type Report struct {
 	// HealthyFailovers is the number of sessions in FalseFailovers.
 	HealthyFailovers int64           `json:"healthy_failovers"`
 	FalseFailovers   []FalseFailover `json:"false_failovers,omitempty"`
+	HostUsage        []HostUsage     `json:"host_usage,omitempty"`
 	Disturbances     []Disturbance   `json:"disturbances,omitempty"`
 	// Timeline is sorted. It has tokens, gaps and the generator's stalls only from Start to End.
 	Timeline []Second `json:"timeline"`
@@ -196,6 +197,7 @@ func (r *Report) Merge(other *Report) {
 	r.Members = append(r.Members, other.Members...)
 	r.FalseFailovers = append(r.FalseFailovers, other.FalseFailovers...)
 	r.UnmeasuredPause = max(r.UnmeasuredPause, other.UnmeasuredPause)
+	r.HostUsage = append(r.HostUsage, other.HostUsage...)
 	r.Disturbances = append(r.Disturbances, other.Disturbances...)
 	r.Timeline = mergeSeconds(slices.Concat(r.Timeline, other.Timeline))
 }

@@ -109,6 +109,7 @@ func (r *Report) writeSummary(output io.Writer) error {
 		fmt.Fprintf(table, "Mean node: %.2f cores, %.2f GB of blocks, %.0f peers; highest load %.2f x mean\n",
 			nodes.Cores.Mean, nodes.HeldBlockBytes.Mean/1e9, nodes.Peers.Mean, nodes.GeneratedTokens.computeMaxOverMean())
 	}
+	r.writeHostUsage(table)
 	if r.IdleCount > 0 {
 		fmt.Fprintf(table, "Idle sessions: %d created in %.1f s, %d continued", r.IdleCount, r.IdleRamp/1000, r.ContinuedIdleCount)
 		if len(r.Members) > 0 {
