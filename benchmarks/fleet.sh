@@ -22,6 +22,9 @@
 # FLEET_COORDINATORS  comma-separated hosts of the coordinators. The cells take three each, in turn.
 # FLEET_CELLS         the number of cells (default: 1)
 # FLEET_FIRST_CELL    the cell of the first local node or gateway; the others follow in turn
+# FLEET_GATEWAY_URLS  all hosts' gateways, comma-separated. They then listen on every address, with
+#                     an API key that is derived from FLEET_TLS, and each conversation starts
+#                     through a random one. Its stream still uses the local gateway.
 # FLEET_TLS           a copy of one directory from "tandem certs"
 # FLEET_DIRECTORY     receives logs, process IDs and etcd's data
 # FLEET_REPORTS       receives the results (default: FLEET_DIRECTORY)
@@ -53,6 +56,10 @@ load_settings() {
 		local_address=$host
 	fi
 	mkdir -p "$directory" "$report_directory"
+}
+
+derive_api_key() {
+	sha256sum "${FLEET_TLS:?}/member-key.pem" | cut -d ' ' -f 1
 }
 
 # select_cell INDEX sets cell, cell_hosts, cell_port, cell_endpoints and cell_flags.
@@ -213,14 +220,17 @@ signal_recorders() {
 
 # start_load [bench flags]
 start_load() {
-	local admin_flags=() name file
+	local admin_flags=() opening_flags=() name file
+	if [[ -n ${FLEET_GATEWAY_URLS:-} ]]; then
+		opening_flags=(--opening-gateways "$FLEET_GATEWAY_URLS" --api-key "$(derive_api_key)")
+	fi
 	rm -f "$report_directory/$host".{faults,exits}
 	for name in $(list_members); do
 		admin_flags+=(--admin-urls "$(<"$directory/$name.admin")")
 	done
 	start_recorder "$host-watch" watch --host "$host" --wait-timeout 10m "${admin_flags[@]}"
 	for file in "$directory"/*.url; do
-		start_recorder "$(basename "$file" .url)" --gateways "$(<"$file")" "$@"
+		start_recorder "$(basename "$file" .url)" --gateways "$(<"$file")" "${opening_flags[@]}" "$@"
 	done
 }
 
@@ -316,11 +326,18 @@ nodes)
 	;;
 gateways)
 	load_settings
+	http_address=$local_address
+	key_flags=()
+	if [[ -n ${FLEET_GATEWAY_URLS:-} ]]; then
+		(umask 077 && echo "$(derive_api_key) bench" >"$directory/api-keys")
+		http_address=$member_address
+		key_flags=(--api-keys "$directory/api-keys")
+	fi
 	for ((index = 0; index < $2; index++)); do
 		select_cell $((${FLEET_FIRST_CELL:-0} + index))
 		echo "http://$local_address:$((8080 + index))" >"$directory/$host-load-$index.url"
 		add_member gateway $index $((9000 + index)) "${cell_flags[@]}" --etcd-endpoints "$cell_endpoints" \
-			--http-listen "$local_address:$((8080 + index))" "${@:3}"
+			--http-listen "$http_address:$((8080 + index))" "${key_flags[@]}" "${@:3}"
 	done
 	;;
 ready)
@@ -381,7 +398,7 @@ stop)
 		rm -f "$directory/$name".{admin,command,pid,rack}
 	done
 	wait_for_reports
-	rm -rf "$directory"/*.url "$directory/etcd"
+	rm -rf "$directory"/*.url "$directory/api-keys" "$directory/etcd"
 	;;
 report)
 	merge_reports "${2:?DIRECTORY}" "${@:3}"

@@ -88,6 +88,14 @@ load_layout() {
 		declare -g "$assignment"
 	done
 	generator_count=$((gateway_host_count * gateways_per_host))
+	if $has_chat; then
+		export FLEET_GATEWAY_URLS=''
+		for ((index = 0; index < generator_count; index++)); do
+			FLEET_GATEWAY_URLS+=${FLEET_GATEWAY_URLS:+,}http://$(format_host $((coordinator_host_count + index / gateways_per_host))):$((8080 + index % gateways_per_host))
+		done
+		bench_flags+=' --api session,chat'
+		index=0
+	fi
 	export FLEET_CELLS=$cell_count FLEET_DOWNTIME=$downtime FLEET_FAULTS='' FLEET_COORDINATORS=''
 	# The baseline is as long as a fault's window can be.
 	offset=$fault_interval
