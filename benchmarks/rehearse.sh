@@ -51,6 +51,6 @@ rm -rf "$FLEET_TLS" "$output_directory/hosts"
 create_hosts
 run_on_hosts start
 run_on_hosts load
-run_on_hosts measure $((EPOCHSECONDS + 3))
+run_on_hosts measure $((EPOCHSECONDS + 10))
 run_on_hosts stop
 "$script_directory/layout.sh" "$layout" report "$output_directory/hosts"

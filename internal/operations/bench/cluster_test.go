@@ -148,3 +148,19 @@ func TestInvalidFlagsAreNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestConversationsStartThroughOpeningGateway(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	local, err := cluster.Start(t.Context(), cluster.Options{
+		Directory: t.TempDir(), NodeCount: 3, GatewayCount: 2, NodeMemoryBytes: 256 << 20, NodeArguments: []string{"--block-size=256"},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer local.Stop()
+	result := runBench(t, "--json --api session,chat --streams 8 --block-size 256 --warmup 0s --duration 1s --gateways", local.Gateways[0].URL, "--opening-gateways", local.Gateways[1].URL)
+	if result.SessionCount != 8 || result.TurnCount != 12 {
+		t.Errorf("%d sessions had %d turns, expected 8 of which 4 had an opening turn", result.SessionCount, result.TurnCount)
+	}
+}

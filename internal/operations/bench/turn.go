@@ -204,7 +204,7 @@ func (t *turn) readRefusal(response *poller.Response) error {
 }
 
 func (t *turn) handleEvent(event sse.Event, now time.Time) error {
-	if string(event.Name) == "error" {
+	if string(event.Name) == "error" || bytes.HasPrefix(event.Data, []byte(`{"error":`)) { // A chat completion names no event.
 		var body errorBody
 		if err := json.Unmarshal(event.Data, &body); err != nil {
 			return fmt.Errorf("%w: error event: %w", errWrongOutput, err)
