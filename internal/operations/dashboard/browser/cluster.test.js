@@ -42,7 +42,7 @@ test("shows a crash and explains a response's pause, also on a phone", async (t)
 });
 
 test("counts each lost session once, alike on an early and a late page of two gateways", async (t) => {
-  const cluster = await startCluster(t, "--nodes=5", "--racks=5", "--gateways=2");
+  const cluster = await startCluster(t, "--store=", "--nodes=5", "--racks=5", "--gateways=2");
   const { page } = await openPage(t, cluster.dashboardUrls[0]);
   const sessionIds = Array.from({ length: 60 }, (_, index) => `s${index}`);
   const idleIds = sessionIds.slice(0, 30);
