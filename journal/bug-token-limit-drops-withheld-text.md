@@ -10,6 +10,8 @@
 
 **Fix.** `start` tells the engine the turn's `max_tokens`, and the token with that number releases the text. The number is in the log, so a failover changes nothing. Text that a grammar makes a part of a tag stays hidden. So does an incomplete character, which [the next turn can complete](bug-character-spans-turns.md).
 
-**Cost.** The engine protocol has a new field, which other engines ignore. vLLM's parsers may complete a cut-off tool call when told that the turn has ended, so its engine tells them only if no call has started, and takes only their text and reasoning. `hermes` ignores that signal, so the engine itself releases a suffix that resembles the parser's start tag. A parser that neither flushes nor has a `tool_call_start_token` still drops such a suffix.
+**Cost.** The engine protocol has a new field, which other engines ignore. vLLM's parsers may complete a cut-off tool call when told that the turn has ended, so its engine tells them only if no call has started, and takes only their text and reasoning.
 
-**Tests.** `TestTokenLimitReleasesWithheldText`, and `TestTextCompletionEndsInsideReasoning` with the trained model.
+**vLLM's parsers that ignore that signal.** The first fix released a suffix that resembles the parser's `tool_call_start_token`. That left 13 of the 51 parsers that load with the test tokenizer: they declare no such token, or hold back a whole answer that starts with `[` or `{`. Three of them even drop its start in mid-stream. Every parser can also parse a whole output, and loses nothing there. So an answer without calls now gets what a new parser finds beyond the released text, at its first text and at its end.
+
+**Tests.** `TestTokenLimitReleasesWithheldText`, and `TestTextCompletionEndsInsideReasoning` with the trained model. `test_withheld_text_is_released` tries each of vLLM's parsers.

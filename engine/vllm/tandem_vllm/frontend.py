@@ -66,19 +66,23 @@ class Frontend:
         if request.tools and (self._parser_class is None or self._parser_class.tool_parser_cls is None):
             raise ValueError(f"model {model} does not support tools, because its engine has no --tool-call-parser")
         variables = self._processor.renderer.resolve_chat_params(request.build_chat_params()).chat_template_kwargs
+
+        def create_parser() -> Parser:
+            assert self._parser_class is not None
+            tools = list(request.tools or [])
+            parser = self._parser_class(
+                self._tokenizer, tools, model_config=self._model_config, chat_template_kwargs=variables
+            )
+            parser.set_prompt_token_ids(prompt)
+            return parser
+
         parser = None
         if (
-            self._parser_class is not None
+            self._parser_class
             and not start.get("is_raw")
             and (request.tools or self._parser_class.reasoning_parser_cls)
         ):
-            parser = self._parser_class(
-                self._tokenizer,
-                list(request.tools or []),
-                model_config=self._model_config,
-                chat_template_kwargs=variables,
-            )
-            parser.set_prompt_token_ids(prompt)
+            parser = create_parser()
             request = adjust_request(parser, request)
         sampling = request.to_sampling_params(self._model_config.max_model_len - len(prompt), {})
         # A finished request would lose its blocks before their export.
@@ -93,6 +97,7 @@ class Frontend:
             core_request,
             detokenizer,
             parser,
+            create_parser,
             self._end_tokens,
             "schema" in parameters,
             start.get("max_tokens", 0),

@@ -1,10 +1,10 @@
 """Conversion of a turn's tokens to text, reasoning and tool calls."""
 
+from collections.abc import Callable
 from enum import IntEnum
 
 from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
 from vllm.parser.abstract_parser import Parser
-from vllm.tool_parsers.utils import partial_tag_overlap
 from vllm.v1.engine import EngineCoreRequest
 from vllm.v1.engine.detokenizer import IncrementalDetokenizer
 
@@ -31,6 +31,7 @@ class Turn:
         core_request: EngineCoreRequest,
         detokenizer: IncrementalDetokenizer,
         parser: Parser | None,
+        create_parser: Callable[[], Parser],
         end_tokens: set[int],
         has_schema: bool,
         max_tokens: int,
@@ -39,12 +40,12 @@ class Turn:
         self._chat_request = chat_request
         self._detokenizer = detokenizer
         self._parser = parser
+        self._create_parser = create_parser
         self._end_tokens = end_tokens
         self._has_schema = has_schema
         self._call_count = 0
         self._remaining_count = max_tokens
         self._released_text = ""
-        self._is_reasoning = False
 
     def decode_token(self, token: int) -> Message:
         """Return the fields of the token message."""
@@ -59,7 +60,6 @@ class Turn:
             text = ""
             if parsed is not None:
                 text = parsed.content or ""
-                self._is_reasoning = bool(parsed.reasoning)
                 deltas.append((DeltaKind.REASONING, parsed.reasoning))
                 for function in (call.function for call in parsed.tool_calls if call.function):
                     if function.name and self._call_count and not self._chat_request.parallel_tool_calls:
@@ -67,6 +67,10 @@ class Turn:
                         break
                     self._call_count += bool(function.name)
                     deltas += [(DeltaKind.TOOL_NAME, function.name), (DeltaKind.TOOL_ARGUMENTS, function.arguments)]
+            if text and not self._released_text and self._detokenizer.num_output_tokens() > 1:
+                # Some parsers drop the start of an answer once it no longer resembles a call.
+                answer = self._find_withheld_text()
+                text = answer if answer.endswith(text) else text
             self._released_text += text
             if self._remaining_count == 0 and not is_last and not self._call_count:
                 # A parser may complete a call that is cut off, so only its text and reasoning are taken.
@@ -75,7 +79,7 @@ class Turn:
                     self._released_text += flushed.content or ""
                     deltas.append((DeltaKind.REASONING, flushed.reasoning))
             if is_last or self._remaining_count == 0:
-                text += self._find_withheld_text(self._parser)
+                text += self._find_withheld_text()
             if self._has_schema and text.strip() and not self._call_count:
                 # The answer is a document, whose strings can contain the parser's tags. Release what it holds back.
                 text += self._detokenizer.get_next_output_text(finished=is_last, delta=False).rpartition(text)[2]
@@ -86,12 +90,17 @@ class Turn:
             fields["finish"] = (Finish.TOOL_CALLS if self._call_count else Finish.STOP).value
         return fields
 
-    def _find_withheld_text(self, parser: Parser) -> str:
-        """Return the end of the answer that resembles the start of a call. Some parsers never release it."""
-        tag = getattr(parser.tool_parser, "tool_call_start_token", None)
-        is_constrained = self._has_schema or self._chat_request.tool_choice != "auto"
-        if not tag or is_constrained or self._call_count or self._is_reasoning:
+    def _find_withheld_text(self) -> str:
+        """Return the unreleased part of an answer without calls, which resembles the start of one.
+
+        Many parsers never release that from a stream. All of them can parse a whole output, where they do.
+        """
+        if not self._chat_request.tools or self._chat_request.tool_choice != "auto" or self._call_count:
             return ""
         output = self._detokenizer.get_next_output_text(finished=True, delta=False)
-        suffix = output[len(output) - partial_tag_overlap(output, tag) :]
-        return "" if self._released_text.endswith(suffix) else suffix
+        tokens = self._detokenizer.output_token_ids
+        # This would reset the state of the stream's parser.
+        _, answer, _ = self._create_parser().parse(output, self._chat_request, True, tokens)
+        # The two methods can differ in the whitespace that they strip.
+        answer, released = (answer or "").lstrip(), self._released_text.lstrip()
+        return answer[len(released) :] if answer.startswith(released) else ""
