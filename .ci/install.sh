@@ -76,12 +76,12 @@ build_last_release() {
 # imports the adapter from the last checkout that installed it, so the caller keeps a lock until it exits.
 install_vllm() {
 	local cache=${XDG_CACHE_HOME:-$HOME/.cache}/tandem-ci key
-	key=$(find tools/vllm/{install,onednn} -type f | sort | xargs cat | sha256sum | cut -c 1-16)
+	key=$(find tools/vllm/{build,onednn} -type f | sort | xargs cat | sha256sum | cut -c 1-16)
 	mkdir -p bin "$cache"
 	exec 8>"$cache/vllm.lock"
 	flock 8
 	if [[ -L bin/vllm || ! -e bin/vllm ]]; then
-		find "$cache" -maxdepth 1 -name 'vllm-*' ! -name "vllm-$key" -exec rm -rf {} +
+		find "$cache" -maxdepth 1 -name 'vllm-*' ! -name "vllm-$key*" -exec rm -rf {} +
 		ln -sfn "$cache/vllm-$key" bin/vllm
 	fi
 	tools/vllm/install

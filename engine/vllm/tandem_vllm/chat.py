@@ -6,7 +6,7 @@ from typing import Any
 
 from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
 
-from .node import Message
+from .messages import Message
 
 SAMPLING_DEFAULTS = {
     "temperature": 1.0,

@@ -3,27 +3,23 @@
 import hashlib
 import json
 from concurrent.futures import ThreadPoolExecutor
+from fractions import Fraction
 from pathlib import Path
-from typing import Any
 
 import torch
 from transformers.utils.hub import cached_file
 from vllm import envs
-from vllm.config import ModelConfig
+from vllm.config import ModelConfig, VllmConfig
+from vllm.lora.request import LoRARequest
 from vllm.platforms import current_platform
-from vllm.v1.engine.core import EngineCore
 
 from . import VLLM_VERSION
-from .connector import TandemConnector
-from .node import Message
+from .layout import Group
+from .messages import Message
+from .ranks import Rank
 
 # It covers a kernel's compilation at its first use.
 PROGRESS_TIMEOUT_MS = 30_000
-
-
-def list_attention_backends(worker: Any) -> list[str]:
-    layers = [module for module in worker.get_model().modules() if hasattr(module, "get_attn_backend")]
-    return sorted({layer.get_attn_backend().get_name() for layer in layers})
 
 
 def hash_file(path: Path) -> str:
@@ -31,15 +27,23 @@ def hash_file(path: Path) -> str:
         return hashlib.file_digest(file, "sha256").hexdigest()
 
 
-def hash_weights(model: ModelConfig) -> list[str]:
-    """Hash the checkpoint, and not the loaded parameters, which some kernels replace with private copies."""
-    config_path = cached_file(model.model, "config.json", revision=model.revision, local_files_only=True)
-    directory = Path(str(config_path)).parent
+def hash_weights(name: str, config_name: str, revision: str | None = None) -> list[str]:
+    """Hash a checkpoint, and not the loaded parameters, which some kernels replace with private copies."""
+    directory = Path(str(cached_file(name, config_name, revision=revision, local_files_only=True))).parent
     paths = sorted(directory.glob("*.safetensors"))
     if not paths:
-        raise ValueError(f"{directory} has no *.safetensors; pass a directory with the weights as --model")
+        raise ValueError(f"{directory} has no *.safetensors; tandem-vllm identifies weights by those files")
     with ThreadPoolExecutor() as threads:
         return list(threads.map(hash_file, paths))
+
+
+def hash_adapter(adapter: LoRARequest) -> list[str]:
+    config_path = cached_file(adapter.lora_path, "adapter_config.json", local_files_only=True)
+    return [
+        adapter.lora_name,
+        hash_file(Path(str(config_path))),
+        *hash_weights(adapter.lora_path, "adapter_config.json"),
+    ]
 
 
 def list_rope_settings(model: ModelConfig) -> list[int]:
@@ -52,41 +56,68 @@ def hash_json(value: object) -> str:
     return hashlib.sha256(json.dumps(value, sort_keys=True, default=str).encode()).hexdigest()[:24]
 
 
+def compute_capacity(groups: list[Group], block_count: int, max_sequences: int, draft_count: int) -> tuple[int, int]:
+    """Return the sequences and tokens that a rank's cache holds. vLLM takes all groups' blocks from one pool."""
+    # vLLM reserves one block.
+    free_count = block_count - 1
+    # A sequence's windows and states have a constant size. They get at most half of the cache.
+    constant_count = sum(group.window_object_count + 1 + draft_count for group in groups if group.window_object_count)
+    if constant_count:
+        max_sequences = max(1, min(max_sequences, free_count // 2 // constant_count))
+    blocks_per_token = sum(Fraction(1, group.tokens_per_object) for group in groups if not group.window_object_count)
+    return max_sequences, int((free_count - max_sequences * constant_count) / blocks_per_token)
+
+
 def describe_engine(
-    core: EngineCore, connector: TandemConnector, models: list[str], vocabulary: dict[str, int], is_exact: bool
+    config: VllmConfig,
+    ranks: list[Rank],
+    models: dict[str, LoRARequest | None],
+    vocabulary: dict[str, int],
+    is_exact: bool,
 ) -> Message:
-    config = core.vllm_config
-    architecture = config.model_config.hf_config.to_dict() | {"_name_or_path": "", "transformers_version": ""}
+    model, speculation = config.model_config, config.speculative_config
+    worker, groups = ranks[0].worker, ranks[0].list_groups()
     cpu_features = sorted(name for name, value in torch.cpu.get_capabilities().items() if value is True)
     block_format = [
         VLLM_VERSION,
-        architecture,
-        hash_weights(config.model_config),
-        core.collective_rpc(list_attention_backends),
-        config.model_config.quantization,
-        config.model_config.dtype,
-        config.cache_config.cache_dtype,
-        config.cache_config.kv_cache_layout,
-        connector.tokens_per_block,
+        model.hf_config.to_dict() | {"_name_or_path": "", "transformers_version": ""},
+        hash_weights(model.model, "config.json", model.revision),
+        [hash_adapter(adapter) for adapter in models.values() if adapter],
+        speculation and speculation.method,
+        model.quantization,
+        model.dtype,
+        config.cache_config.mamba_cache_dtype,
+        config.cache_config.mamba_ssm_cache_dtype,
+        config.parallel_config.tensor_parallel_size,
+        groups,
+        worker["object_sizes"],
+        worker["page_format"],
         envs.VLLM_BATCH_INVARIANT,
         # Other devices have other kernels.
         current_platform.get_device_name() if is_exact else None,
         # vLLM's CPU kernels pack pages for the instruction set.
         cpu_features if config.device_config.device_type == "cpu" else None,
+        list_rope_settings(model),
     ]
-    block_format += list_rope_settings(config.model_config)
-    assert config.cache_config.num_gpu_blocks is not None
+    draft_count = config.num_speculative_tokens
+    block_count = min(rank.scheduler["block_count"] for rank in ranks)
+    max_sequences, cache_tokens = compute_capacity(
+        groups, block_count, config.scheduler_config.max_num_seqs, draft_count
+    )
     return {
-        "models": models,
+        "models": list(models),
         "fingerprint": f"vllm-{hash_json(vocabulary)}:{hash_json(block_format)}",
-        "block_size": connector.layout.block_size,
-        "tokens_per_block": connector.tokens_per_block,
+        "groups": [
+            group._asdict() | {"object_size": size} for group, size in zip(groups, worker["object_sizes"], strict=True)
+        ],
+        "pins_memory": worker["pins_memory"],
         "is_exact": is_exact,
         "supports_raw": True,
-        "max_sequences": config.scheduler_config.max_num_seqs,
-        # vLLM frees a request's blocks at max_model_len, and can be one token ahead of the node.
-        "max_context_tokens": config.model_config.max_model_len - 2,
-        # vLLM reserves one block.
-        "cache_tokens": (config.cache_config.num_gpu_blocks - 1) * connector.tokens_per_block,
+        "tokens_per_step": 1 + draft_count,
+        "export_lag_tokens": 1 + draft_count + ranks[0].scheduler["lookahead_count"],
+        "max_sequences": max_sequences * len(ranks),
+        # Every request generates a token, even if it only computes objects.
+        "max_context_tokens": model.max_model_len - 2,
+        "cache_tokens": cache_tokens * len(ranks),
         "progress_timeout_ms": PROGRESS_TIMEOUT_MS,
     }

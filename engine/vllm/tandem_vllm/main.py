@@ -1,12 +1,14 @@
 """The command tandem-vllm."""
 
+import asyncio
 import os
+import socket
+import subprocess
 import sys
-import traceback
 from importlib.metadata import version
 
 from . import VLLM_VERSION
-from .node import Node
+from .messages import SOCKET_DESCRIPTOR
 
 DEFAULT_ENVIRONMENT = {
     "VLLM_NO_USAGE_STATS": "1",
@@ -15,9 +17,7 @@ DEFAULT_ENVIRONMENT = {
     "GLOO_SOCKET_IFNAME": "lo",
     # Linux closes a crashed process's socket only after freeing its memory, which huge pages shorten.
     "THP_MEM_ALLOC_ENABLE": "1",
-}
-REQUIRED_ENVIRONMENT = {
-    # A forked worker would keep the node's socket open.
+    # This is the default of vllm serve too.
     "VLLM_WORKER_MULTIPROC_METHOD": "spawn",
 }
 
@@ -30,21 +30,31 @@ def check_vllm_version(installed_version: str) -> None:
         )
 
 
+def start_watchdog() -> int:
+    """Return a descriptor whose closing ends this process group.
+
+    The node ends the group only while it runs itself, and not all of vLLM's processes notice a crash.
+    """
+    reader, writer = os.pipe()
+    subprocess.Popen(["/bin/sh", "-c", "read line; kill -TERM 0"], stdin=reader)
+    os.close(reader)
+    return writer
+
+
 def main() -> None:
     check_vllm_version(version("vllm"))
-    os.environ.update(DEFAULT_ENVIRONMENT | dict(os.environ) | REQUIRED_ENVIRONMENT)
+    os.environ.update(DEFAULT_ENVIRONMENT | dict(os.environ))
     # vLLM reads the environment when it is imported, and another version may lack the imported modules.
     from .server import serve_node
     from .settings import parse_arguments
 
     arguments = parse_arguments(sys.argv[1:])
     try:
-        node = Node()
+        node = socket.socket(fileno=SOCKET_DESCRIPTOR)
     except OSError:
         raise SystemExit('tandem-vllm is an engine process: pass it to "tandem node" as --engine-command') from None
-    try:
-        serve_node(node, arguments)
-    except Exception:
-        traceback.print_exc()
-        # A normal exit would wait for other threads, while the heartbeats delay the failover.
-        os._exit(1)
+    # A child that kept either descriptor would hide this process's exit.
+    node.set_inheritable(False)
+    watchdog = start_watchdog()
+    os.register_at_fork(after_in_child=lambda: [os.dup2(0, descriptor) for descriptor in (SOCKET_DESCRIPTOR, watchdog)])
+    asyncio.run(serve_node(node, arguments))

@@ -11,7 +11,7 @@ from typing import Any
 from vllm.renderers import BaseRenderer
 
 from .chat import convert_message, convert_tool, create_chat_request
-from .node import Message, decode_tokens
+from .messages import Message, decode_tokens
 
 # A template has the role of a later system message if it renders messages with these roles in their order.
 PROBE_ROLES = ("system", "user", "system", "user", "assistant", "system", "assistant", "user", "system")

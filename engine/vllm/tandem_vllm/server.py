@@ -1,111 +1,163 @@
-"""Assembles the engine, and routes the node's requests."""
+"""Starts vLLM, and routes the node's messages."""
 
+import asyncio
 import gc
 import json
 import os
-import sys
-import threading
-import uuid
+import socket
+import traceback
 from argparse import Namespace
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
-from multiprocessing import current_process
-from multiprocessing.connection import Listener, wait
-from socket import SOMAXCONN
 from typing import NoReturn
 
+from prometheus_client import start_http_server
+from vllm import envs
 from vllm.exceptions import VLLMClientError
 from vllm.parser.parser_manager import ParserManager
-from vllm.renderers import renderer_from_config
 from vllm.renderers.chat_utils import load_chat_template
 from vllm.renderers.hf import HfRenderer
 from vllm.renderers.types import ChatTemplateConfig
-from vllm.v1.engine.core import EngineCore
-from vllm.v1.engine.input_processor import InputProcessor
-from vllm.v1.executor import Executor
-from vllm.v1.executor.multiproc_executor import MultiprocExecutor
+from vllm.v1.engine.async_llm import AsyncLLM
+from vllm.v1.metrics.prometheus import get_prometheus_registry
 
-from .connector import TandemConnector
+from .backend import Backend
 from .frontend import Frontend
 from .info import describe_engine
-from .node import Message, Node, encode_tokens
+from .messages import Connection, Message, encode_tokens
 from .prompt import PromptRenderer
-from .runner import Runner
-from .settings import create_config
-from .windows import accept_workers
+from .ranks import RankListener
+from .sequence import Sequence
+from .settings import create_config, list_models
+
+PROTOCOL_VERSION = 2
+HEARTBEAT_TIMEOUT_MS = 1500
+HEARTBEAT_INTERVAL_SECONDS = 0.05
 
 
-def serve_node(node: Node, arguments: Namespace) -> NoReturn:
-    # An abstract socket leaves no file after a crash. Workers inherit the authentication key.
-    address = f"\0tandem-vllm-{uuid.uuid4()}"
-    config = create_config(arguments, address)
-    models = arguments.served_model_name or [arguments.model]
-    renderer = renderer_from_config(config)
+class Server:
+    def __init__(self, backend: Backend, prompts: PromptRenderer, tasks: asyncio.TaskGroup) -> None:
+        self._backend = backend
+        self._node = backend.node
+        self._prompts = prompts
+        self._tasks = tasks
+        self._sequences: dict[int, Sequence] = {}
+        self._render_thread = ThreadPoolExecutor(max_workers=1)
+
+    async def route_requests(self) -> NoReturn:
+        while True:
+            try:
+                message = await self._node.receive_message()
+            except (EOFError, ConnectionError):
+                os._exit(0)
+            match message["type"]:
+                case "render":
+                    self._tasks.create_task(self._answer_render(message))
+                case "start":
+                    self._sequences[message["id"]] = Sequence(self._backend, message)
+                    self._tasks.create_task(self._run_sequence(message["id"]))
+                case "write_done":
+                    self._backend.complete_write(message)
+                case "allow" | "close" | "located" if message["id"] in self._sequences:
+                    self._sequences[message["id"]].handle_command(message)
+
+    async def _run_sequence(self, sequence_id: int) -> None:
+        fields = await self._sequences[sequence_id].run_until_closed()
+        del self._sequences[sequence_id]
+        if self._backend.engine.errored:
+            raise self._backend.engine.dead_error
+        self._node.send_message("closed", id=sequence_id, **fields)
+
+    async def _answer_render(self, request: Message) -> None:
+        fields = await asyncio.get_running_loop().run_in_executor(self._render_thread, self._render_input, request)
+        self._node.send_message("rendered", id=request["id"], **fields)
+
+    def _render_input(self, request: Message) -> Message:
+        try:
+            # Invalid parameters must fail here: at a start, they would count as a failure of the engine.
+            self._backend.frontend.create_turn(request, [0])
+            tokens = self._prompts.render_prompt(request)
+            if not tokens and not request.get("is_continuation"):
+                raise ValueError("the prompt is empty")
+        except Exception as error:
+            is_invalid_input = isinstance(error, ValueError | RecursionError | VLLMClientError)
+            return {"error": str(error) or repr(error), "is_invalid_input": is_invalid_input}
+        return {"tokens": encode_tokens(tokens)}
+
+
+def create_frontend(engine: AsyncLLM, arguments: Namespace) -> Frontend:
+    renderer = engine.renderer
     if not issubclass(type(renderer), HfRenderer):
-        raise SystemExit(f"tandem-vllm needs a Jinja template, not {type(renderer).__name__}; try --tokenizer-mode hf")
+        raise ValueError(f"tandem-vllm needs a Jinja template, not {type(renderer).__name__}; try --tokenizer-mode hf")
     renderer.chat_template_config = ChatTemplateConfig(
         chat_template=load_chat_template(arguments.chat_template),
         default_chat_template_kwargs=arguments.default_chat_template_kwargs,
     )
     parser_class = ParserManager.get_parser(
         tool_parser_name=arguments.tool_call_parser,
-        reasoning_parser_name=config.structured_outputs_config.reasoning_parser,
+        reasoning_parser_name=engine.vllm_config.structured_outputs_config.reasoning_parser,
         enable_auto_tools=arguments.tool_call_parser is not None,
         model_name=arguments.model,
         tokenizer=renderer.get_tokenizer(),
     )
-    with Listener(address, backlog=SOMAXCONN, authkey=current_process().authkey) as listener:
-        core = EngineCore(config, Executor.get_class(config), collect_stats=False)
-        windows = accept_workers(listener, config.parallel_config.tensor_parallel_size)
-    if isinstance(core.model_executor, MultiprocExecutor):
-        threading.Thread(target=exit_with_worker, args=(core.model_executor,), daemon=True).start()
-    frontend = Frontend(core, InputProcessor(config, renderer), parser_class, models)
-    runner = Runner(node, core, frontend, windows)
-    prompts = PromptRenderer(renderer, config.model_config.get_vocab_size())
-    connector = core.scheduler.get_kv_connector()
-    assert isinstance(connector, TandemConnector)
-
-    # The first grammar indexes the vocabulary, which would otherwise delay a takeover and the heartbeats.
-    warmup = {"model": models[0], "parameters": json.dumps({"schema": {"type": "object"}})}
-    frontend.create_request(0, frontend.create_turn(warmup, [0]), [0])
-    # A full collection of vLLM's objects would also delay the heartbeats.
-    gc.freeze()
-    node.send_hello(describe_engine(core, connector, models, renderer.get_tokenizer().get_vocab(), arguments.exact))
-    threading.Thread(target=node.send_heartbeats, daemon=True).start()
-    threading.Thread(target=route_requests, args=(node, runner, prompts, frontend), daemon=True).start()
-    runner.run_forever()
+    return Frontend(engine.input_processor, parser_class, list_models(arguments))
 
 
-def exit_with_worker(executor: MultiprocExecutor) -> NoReturn:
-    """vLLM reports a rank's exit only after it has shut the others down, which would delay the failover."""
-    wait([worker.proc.sentinel for worker in executor.workers])
-    print("tandem-vllm: a tensor-parallel worker has exited", file=sys.stderr, flush=True)
-    os._exit(1)
+async def warm_up_rank(backend: Backend, rank_index: int) -> None:
+    """Run a first request with a grammar. Indexing the vocabulary would otherwise delay a takeover."""
+    start = {"model": backend.info["models"][0], "parameters": json.dumps({"schema": {"type": "object"}})}
+    turn = backend.frontend.create_turn(start | {"max_tokens": 2}, [0])
+    parameters = {"number": -1, "restore_position": 0, "objects": [], "spacing": 0, "positions": []}
+    request = turn.create_request([0], parameters)
+    request.data_parallel_rank = rank_index
+    outputs = await backend.engine.add_request(request.request_id, request, request.params)
+    while not (await outputs.get()).finished:
+        pass
 
 
-def route_requests(node: Node, runner: Runner, prompts: PromptRenderer, frontend: Frontend) -> NoReturn:
-    render_threads = ThreadPoolExecutor(max_workers=1)
+async def repeat_call(function: Callable[[], Awaitable[None]], interval_seconds: float) -> NoReturn:
+    while True:
+        await asyncio.sleep(interval_seconds)
+        await function()
+
+
+async def run_engine(node: Connection, arguments: Namespace) -> None:
+    listener = RankListener()
+    config, models = create_config(arguments, listener.socket_name), list_models(arguments)
+    if arguments.port is not None:
+        start_http_server(arguments.port, arguments.host, get_prometheus_registry())
+    engine = AsyncLLM.from_vllm_config(config, disable_log_stats=arguments.disable_log_stats)
+    frontend = create_frontend(engine, arguments)
+    for adapter in filter(None, models.values()):
+        await engine.add_lora(adapter)
+    parallel = config.parallel_config
+    ranks = await listener.accept_ranks(parallel.data_parallel_size, parallel.world_size_across_dp)
+    info = describe_engine(config, ranks, models, engine.get_tokenizer().get_vocab(), arguments.exact)
+    backend = Backend(node, engine, frontend, ranks, info)
+    prompts = PromptRenderer(engine.renderer, config.model_config.get_vocab_size())
+
+    async def send_heartbeat() -> None:
+        listener.check_processes()
+        if engine.errored:
+            raise engine.dead_error
+        node.send_message("heartbeat")
+
+    async with asyncio.TaskGroup() as tasks:
+        for rank in ranks:
+            tasks.create_task(backend.route_messages(rank))
+        await asyncio.gather(*(warm_up_rank(backend, rank.index) for rank in ranks))
+        # A full collection of vLLM's objects would delay the heartbeats.
+        gc.freeze()
+        node.send_message("hello", version=PROTOCOL_VERSION, heartbeat_timeout_ms=HEARTBEAT_TIMEOUT_MS, info=info)
+        tasks.create_task(repeat_call(send_heartbeat, HEARTBEAT_INTERVAL_SECONDS))
+        tasks.create_task(repeat_call(engine.do_log_stats, envs.VLLM_LOG_STATS_INTERVAL))
+        await Server(backend, prompts, tasks).route_requests()
+
+
+async def serve_node(node_socket: socket.socket, arguments: Namespace) -> None:
     try:
-        for request in node.receive_requests():
-            if request["type"] == "render":
-                render_threads.submit(answer_render, node, prompts, frontend, request)
-            elif request["type"] in ("start", "allow", "close"):
-                runner.submit_command(request)
-    finally:
-        # The node is gone. A normal exit would wait for transfers that can no longer complete.
-        os._exit(0)
-
-
-def answer_render(node: Node, prompts: PromptRenderer, frontend: Frontend, request: Message) -> None:
-    try:
-        # Invalid parameters must fail here: at a start, they would count as a failure of the engine.
-        frontend.create_turn(request, [0])
-        tokens = prompts.render_prompt(request)
-        if not tokens and not request.get("is_continuation"):
-            raise ValueError("the prompt is empty")
-    except Exception as error:
-        is_invalid_input = isinstance(error, ValueError | RecursionError | VLLMClientError)
-        node.send_message(
-            "rendered", id=request["id"], error=str(error) or repr(error), is_invalid_input=is_invalid_input
-        )
-    else:
-        node.send_message("rendered", id=request["id"], tokens=encode_tokens(tokens))
+        await run_engine(Connection(*await asyncio.open_unix_connection(sock=node_socket)), arguments)
+    except Exception:
+        traceback.print_exc()
+        # A normal exit would wait for vLLM's shutdown, which delays the failover.
+        os._exit(1)

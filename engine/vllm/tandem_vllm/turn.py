@@ -1,14 +1,16 @@
 """Conversion of a turn's tokens to text, reasoning and tool calls."""
 
+import copy
 from collections.abc import Callable
 from enum import IntEnum
 
 from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
 from vllm.parser.abstract_parser import Parser
+from vllm.sampling_params import RequestOutputKind
 from vllm.v1.engine import EngineCoreRequest
 from vllm.v1.engine.detokenizer import IncrementalDetokenizer
 
-from .node import Message
+from .messages import Message
 
 
 class DeltaKind(IntEnum):
@@ -36,7 +38,7 @@ class Turn:
         has_schema: bool,
         max_tokens: int,
     ) -> None:
-        self.core_request = core_request
+        self._core_request = core_request
         self._chat_request = chat_request
         self._detokenizer = detokenizer
         self._parser = parser
@@ -44,8 +46,25 @@ class Turn:
         self._end_tokens = end_tokens
         self._has_schema = has_schema
         self._call_count = 0
-        self._remaining_count = max_tokens
+        self._max_tokens = self._remaining_count = max_tokens
         self._released_text = ""
+        # Whether the last token ends the turn, also by max_tokens.
+        self.is_finished = False
+
+    def create_request(self, tokens: list[int], parameters: Message) -> EngineCoreRequest:
+        """Return a request that continues after tokens, which start with the prompt. NodeScheduler gets parameters."""
+        request = copy.copy(self._core_request)
+        assert request.prompt_token_ids is not None and request.sampling_params is not None
+        output = tokens[len(request.prompt_token_ids) :]
+        sampling = request.sampling_params = copy.copy(request.sampling_params)
+        sampling.extra_args = {"kv_transfer_params": {"tandem": parameters | {"output": output}}}
+        sampling.output_kind, sampling.detokenize = RequestOutputKind.DELTA, False
+        if self.is_finished:
+            # Such a request only computes objects.
+            sampling.max_tokens, sampling.structured_outputs = len(output) + 1, None
+        elif len(output) < self._max_tokens:
+            sampling.max_tokens = self._max_tokens
+        return request
 
     def decode_token(self, token: int) -> Message:
         """Return the fields of the token message."""
@@ -55,7 +74,7 @@ class Turn:
         text = self._detokenizer.get_next_output_text(finished=is_last, delta=True)
         deltas: list[tuple[DeltaKind, str | None]] = []
         if self._parser is not None:
-            prompt = self.core_request.prompt_token_ids
+            prompt = self._core_request.prompt_token_ids
             parsed = self._parser.parse_delta(text, [token], self._chat_request, prompt, finished=is_last)
             text = ""
             if parsed is not None:
@@ -86,6 +105,7 @@ class Turn:
                 self._parser = None
         fields: Message = {"token": token, "text": text}
         fields["deltas"] = [{"kind": kind.value, "text": content} for kind, content in deltas if content]
+        self.is_finished = is_last or self._remaining_count == 0
         if is_last:
             fields["finish"] = (Finish.TOOL_CALLS if self._call_count else Finish.STOP).value
         return fields

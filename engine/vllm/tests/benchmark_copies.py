@@ -1,76 +1,76 @@
-"""Measures the copies between the staging memory and a KV cache. It needs only PyTorch and an accelerator."""
+"""Checks and times the copies between a KV cache and host memory, without a model.
 
-import statistics
-import tempfile
+Usage: benchmark_copies.py OBJECT_COUNT PAGE_COUNT. An object has 2 MiB, as with Llama-3.1-8B, so 6,250 are 100,000
+tokens. It is one page in the layout that tandem-vllm prefers, and one for each layer in the others.
+"""
+
+import ctypes
+import os
+import sys
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+from typing import Any
 
+import numpy as np
 import torch
+from vllm.platforms import current_platform
+from vllm.v1.kv_offload.base import CanonicalKVCacheRef, CanonicalKVCaches, CanonicalKVCacheTensor, GPULoadStoreSpec
+from vllm.v1.kv_offload.pointer_utils import resolve_device_pointers
 
-from tandem_vllm.staging import WINDOW_COUNT, StagingLayout, WindowCopier
+from tandem_vllm.plugin.worker import ExportDestination, ImportSource, NodeWorker
 
-# These are the sizes of Llama 3.1 8B with 100,000 tokens.
-LAYER_COUNT, PAGE_SIZE, BLOCK_COUNT = 32, 65536, 6250
-IMPORT_WINDOW_COUNT = 6
-DEVICE = torch.accelerator.current_accelerator()
+OBJECT_SIZE = 2 << 20
+# The objects of a prefill step of 8,192 tokens.
+STEP_OBJECT_COUNT = 512
 
 
-def measure_seconds(function: Callable[[], object]) -> float:
+def time_job(name: str, worker: NodeWorker, object_count: int, submit_job: Callable[[], object]) -> None:
     start = time.perf_counter()
-    function()
-    torch.accelerator.current_stream().synchronize()
-    return time.perf_counter() - start
+    submit_job()
+    submitted = time.perf_counter()
+    while not worker.get_finished():
+        pass
+    seconds = time.perf_counter() - start
+    rate = object_count * OBJECT_SIZE / seconds / 1e9
+    print(f"  {name} {object_count}: {(submitted - start) * 1e3:.2f} ms to submit, {seconds:.4f} s, {rate:.1f} GB/s")
 
 
-def measure_staging(staging_size: int, layers: list[torch.Tensor]) -> torch.Tensor:
-    """Return the windows, which must stay mapped because they are pinned."""
-    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
-        file.truncate(staging_size)
-        layout = StagingLayout(file.name, 1, LAYER_COUNT, PAGE_SIZE)
-        windows = layout.map_windows(0, layers[0].device)
-    copiers = [WindowCopier(layers, window) for window in windows]
-    batches = [batch.tolist() for batch in torch.randperm(BLOCK_COUNT).split(windows.shape[1])]
-    threads = ThreadPoolExecutor(WINDOW_COUNT)
+def measure_layout(object_count: int, page_count: int) -> None:
+    """The block memory is the staging file here, so an import returns what was exported."""
+    descriptor = ctypes.CDLL(None).memfd_create(b"objects", 0)
+    page_size, path = OBJECT_SIZE // page_count, f"/proc/self/fd/{descriptor}"
+    shape = (page_count, object_count, page_size // 8)
+    cache = torch.randint(1 << 62, shape, device=current_platform.device_type)
+    tensors = [CanonicalKVCacheTensor(pages.view(torch.int8), page_size) for pages in cache]
+    caches = CanonicalKVCaches(tensors, [[CanonicalKVCacheRef(index, page_size) for index in range(page_count)]])
+    parallel: Any = SimpleNamespace(rank=0, world_size=1, data_parallel_index=0)
+    start = time.perf_counter()
+    settings = {"staging_path": path, "block_memory_path": path, "rank_count": 1}
+    worker = NodeWorker(settings, parallel, 1, caches, [object_count])
+    os.close(descriptor)
+    print(f"{page_count} pages an object; mapping and pinning twice took {time.perf_counter() - start:.1f} s")
 
-    def import_share(index: int) -> None:
-        for block_ids in batches[index::IMPORT_WINDOW_COUNT]:
-            copiers[index].import_blocks(block_ids)
+    slots = np.random.permutation(object_count)
+    source = ImportSource([{"segment_size": OBJECT_SIZE, "offsets": (slots * OBJECT_SIZE).astype("<u8").tobytes()}])
 
-    def import_context() -> None:
-        list(threads.map(import_share, range(IMPORT_WINDOW_COUNT)))
+    def copy_objects(name: str, count: int) -> None:
+        pages = resolve_device_pointers(GPULoadStoreSpec(list(range(count)), [count], [0]), caches)
+        if name == "export":
+            time_job(
+                name, worker, count, lambda: worker.submit_store(0, pages, ExportDestination([slots[:count].tolist()]))
+            )
+        else:
+            time_job(name, worker, count, lambda: worker.submit_load(0, source, pages))
 
-    # A step that reads 16 GiB of weights, as an 8B model's does, in one launch for each layer.
-    weights = torch.zeros(LAYER_COUNT, 1 << 27, device=DEVICE)
-
-    def run_step() -> None:
-        for layer in weights:
-            layer.sum()
-
-    idle_step = statistics.median(measure_seconds(run_step) for _ in range(50))
-    rates = [BLOCK_COUNT * layout.block_size / measure_seconds(import_context) / 1e9 for _ in range(3)]
-    restore, steps = threads.submit(measure_seconds, import_context), []
-    while not restore.done():
-        steps.append(measure_seconds(run_step))
-    export = statistics.median(measure_seconds(lambda: copiers[-1].export_blocks([1])) for _ in range(50))
-    print(
-        f"{staging_size >> 20} MiB: imports at {min(rates):.1f} to {max(rates):.1f} GB/s, {restore.result():.2f} s"
-        f" beside steps; a step takes {idle_step * 1000:.1f} ms alone, and meanwhile a median of"
-        f" {statistics.median(steps) * 1000:.1f} ms and at most {max(steps) * 1000:.1f} ms;"
-        f" one block's export takes {export * 1000:.2f} ms"
-    )
-    return windows
-
-
-def main() -> None:
-    pinned = torch.empty(1 << 30, dtype=torch.uint8, pin_memory=True)
-    destination = pinned.to(DEVICE)
-    seconds = min(measure_seconds(lambda: destination.copy_(pinned, non_blocking=True)) for _ in range(3))
-    print(f"One copy from pinned memory: {pinned.nbytes / seconds / 1e9:.1f} GB/s")
-    layers = list(torch.zeros(LAYER_COUNT, BLOCK_COUNT, PAGE_SIZE, dtype=torch.uint8, device=DEVICE))
-    mappings = [measure_staging(size << 20, layers) for size in (128, 512, 2048)]
-    assert all(windows.is_pinned() for windows in mappings)
+    for count in (1, 1, 1, min(STEP_OBJECT_COUNT, object_count), object_count):
+        copy_objects("export", count)
+    expected = cache.sum(dim=2).cpu()
+    for _ in range(3):
+        cache.zero_()
+        copy_objects("import", object_count)
+        assert cache.sum(dim=2).cpu().equal(expected)
 
 
 if __name__ == "__main__":
-    main()
+    measure_layout(*map(int, sys.argv[1:]))

@@ -11,11 +11,18 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+import openai
 from common import ENGINE_COMMAND, TANDEM
 
+PROMISED_PAUSE_SECONDS = 3
 
-def wait_until(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + 600
+
+def create_openai_client(url: str) -> openai.OpenAI:
+    return openai.OpenAI(base_url=f"{url}/v1", api_key="unused", max_retries=0, timeout=60)
+
+
+def wait_until(condition: Callable[[], object], timeout_seconds: float = 600) -> None:
+    deadline = time.monotonic() + timeout_seconds
     while not condition():
         assert time.monotonic() < deadline
         time.sleep(0.1)

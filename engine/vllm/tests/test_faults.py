@@ -11,7 +11,7 @@ from typing import Any
 import anthropic
 import openai
 import pytest
-from cluster import Cluster, get_engine_pid, start_cluster, wait_until
+from cluster import PROMISED_PAUSE_SECONDS, Cluster, create_openai_client, get_engine_pid, start_cluster, wait_until
 from common import MODEL_DIRECTORY, QUESTION, SCHEMA
 from openai.types import CompletionUsage
 
@@ -24,7 +24,6 @@ REQUEST: dict[str, Any] = {
     "extra_body": {"temperature": 0},
 }
 CLUSTER_SIZE = 5
-PROMISED_PAUSE_SECONDS = 3
 BLOCK_TOKENS = 32
 # Many templates require alternating roles, refuse any system message but the first, and pair results by position.
 ROLE_CHECK = (
@@ -48,10 +47,6 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     arguments.append(f"--chat-template={ROLE_CHECK}{template}")
     with start_cluster(tmp_path_factory.mktemp("cluster"), [f"--nodes={CLUSTER_SIZE}"], arguments) as started:
         yield started
-
-
-def create_openai_client(url: str) -> openai.OpenAI:
-    return openai.OpenAI(base_url=f"{url}/v1", api_key="unused", max_retries=0, timeout=60)
 
 
 def stream_json_answer(url: str) -> tuple[str, Iterator[str | None]]:

@@ -1,18 +1,24 @@
 """Turns resume from blocks at any token. In float32, rounding does not change these continuations."""
 
 import json
+import os
+import re
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
+from unittest import mock
 
 import pytest
+from cluster import fetch_text
 from common import ANSWER, MODEL_DIRECTORY, QUESTION, SCHEMA
 from mock_node import MockNode, MockSequence, start_engine
+from vllm.utils.network_utils import get_open_port
 
-from tandem_vllm.node import Message, encode_tokens
+from tandem_vllm.messages import Message, encode_tokens
 from tandem_vllm.turn import DeltaKind, Finish
 
 CACHE_TOKENS = 768
+METRICS_PORT = get_open_port()
 STORY = "Write a long story about a lighthouse keeper, her dog and a storm."
 TOOLS = [{"name": "choose", "parameters": SCHEMA, "strict": True}]
 
@@ -33,16 +39,19 @@ def write_tokenizer(directory: Path) -> None:
 def node(tmp_path_factory: pytest.TempPathFactory) -> Iterator[MockNode]:
     tokenizer_directory = tmp_path_factory.mktemp("tokenizer")
     write_tokenizer(tokenizer_directory)
-    with start_engine(
-        "--dtype=float32",
-        "--no-enable-prefix-caching",
-        "--max-num-batched-tokens=32",
-        f"--max-model-len={CACHE_TOKENS}",
-        f"--num-gpu-blocks-override={CACHE_TOKENS // 32 + 1}",
-        f"--tokenizer={tokenizer_directory}",
-        "--tool-call-parser=hermes",
-        "--reasoning-parser=qwen3",
-    ) as started:
+    with (
+        mock.patch.dict(os.environ, VLLM_WORKER_MULTIPROC_METHOD="spawn"),
+        start_engine(
+            "--dtype=float32",
+            f"--port={METRICS_PORT}",
+            "--max-num-batched-tokens=32",
+            f"--max-model-len={CACHE_TOKENS}",
+            f"--num-gpu-blocks-override={CACHE_TOKENS // 32 + 1}",
+            f"--tokenizer={tokenizer_directory}",
+            "--tool-call-parser=hermes",
+            "--reasoning-parser=qwen3",
+        ) as started,
+    ):
         yield started
 
 
@@ -62,7 +71,7 @@ def check_restores(node: MockNode, reference: MockSequence, positions: range) ->
         restored = [node.copy_sequence(reference, position) for position in positions[index : index + 16]]
         node.run_sequences(len(reference.outputs), *restored)
         for sequence in restored:
-            assert sequence.read_count > 0
+            assert sequence.restore_positions[0] > 0
             assert drop_ids(sequence) == drop_ids(reference)
 
 
@@ -179,7 +188,7 @@ def test_paused_sequence_yields_its_cache(node: MockNode) -> None:
     node.generate_tokens(8, paused)
     node.close_sequences(paused, other)
     assert paused.list_tokens() == other.list_tokens() == reference.list_tokens()
-    assert paused.read_count == 2 * other.read_count
+    assert len(paused.restore_positions) > 1
 
 
 def test_takeover_does_not_wait_for_a_prefill(node: MockNode) -> None:
@@ -187,9 +196,9 @@ def test_takeover_does_not_wait_for_a_prefill(node: MockNode) -> None:
     node.run_sequences(2, reference)
     prefilling = node.create_sequence(STORY * 42, reasoning="none")
     node.generate_tokens(0, prefilling)
-    node.wait_until(lambda: len(prefilling.blocks) > 0)
+    node.wait_until(lambda: len(prefilling.objects) > 0)
     node.run_sequences(2, node.copy_sequence(reference, 1))
-    assert len(prefilling.blocks) < len(prefilling.prompt) // node.info["tokens_per_block"]
+    assert len(prefilling.objects) < len(prefilling.prompt) // node.restore_interval
     node.close_sequences(prefilling)
 
 
@@ -207,3 +216,17 @@ def test_text_never_becomes_a_control_token(node: MockNode) -> None:
 def test_invalid_parameters_are_refused(node: MockNode, parameters: Message) -> None:
     reply = node.render_input(parameters, [{"role": "user", "text": QUESTION}])
     assert reply["error"] and reply["is_invalid_input"]
+
+
+def read_metric(name: str) -> float:
+    metrics = fetch_text(f"http://127.0.0.1:{METRICS_PORT}/metrics")
+    return sum(map(float, re.findall(rf"^vllm:{name}{{.*}} (\S+)$", metrics, re.MULTILINE)))
+
+
+def test_only_equal_scopes_share_the_prefix_cache(node: MockNode) -> None:
+    reference = node.create_sequence("A secret prompt. " * 20, reasoning="none")
+    for scope, is_cached in [("a", False), ("b", False), ("a", True)]:
+        hit_count, token_count = map(read_metric, ("prefix_cache_hits_total", "generation_tokens_total"))
+        node.run_sequences(2, MockSequence(reference.prompt, {}, {"cache_scope": scope, "max_tokens": 2}))
+        assert (read_metric("prefix_cache_hits_total") > hit_count) == is_cached
+        assert read_metric("generation_tokens_total") == token_count + 2

@@ -5,11 +5,11 @@ from typing import Any
 
 import pytest
 from common import MODEL_DIRECTORY
-from mock_node import start_engine
-from transformers import MistralConfig, Phi3Config, Qwen3NextConfig
+from transformers import Phi3Config, Qwen3NextConfig
 from vllm.config import ModelConfig
 
-from tandem_vllm.info import list_rope_settings
+from tandem_vllm.info import compute_capacity, list_rope_settings
+from tandem_vllm.layout import Group
 from tandem_vllm.main import check_vllm_version
 from tandem_vllm.settings import create_config, parse_arguments
 
@@ -25,9 +25,16 @@ def test_other_version_is_refused() -> None:
         check_vllm_version("0.36.1")
 
 
-def test_hybrid_model_is_refused(tmp_path: Path) -> None:
+def test_hybrid_model_needs_the_prefix_cache(tmp_path: Path) -> None:
     Qwen3NextConfig(architectures=["Qwen3NextForCausalLM"]).save_pretrained(tmp_path)
-    check_refusal("hybrid", f"--model={tmp_path}", "--max-model-len=1024")
+    check_refusal("prefix cache", f"--model={tmp_path}", "--max-model-len=1024", "--no-enable-prefix-caching")
+
+
+def test_constant_state_reduces_the_capacity() -> None:
+    full, state = Group(400, 0), Group(400, 1)
+    assert compute_capacity([full], 1001, 256, 0) == (256, 400_000)
+    assert compute_capacity([state, state, full], 1001, 10, 0) == (10, 384_000)
+    assert compute_capacity([state, state, full, full], 1001, 256, 3) == (50, 100_000)
 
 
 def test_context_limit_is_in_the_fingerprint_only_if_it_changes_blocks(tmp_path: Path) -> None:
@@ -40,23 +47,13 @@ def test_context_limit_is_in_the_fingerprint_only_if_it_changes_blocks(tmp_path:
         assert (short != long) == expected
 
 
-def test_sliding_window_is_refused(tmp_path: Path, capfd: pytest.CaptureFixture[str]) -> None:
-    sizes: dict[str, Any] = {"num_hidden_layers": 1, "hidden_size": 256, "intermediate_size": 256, "head_dim": 64}
-    MistralConfig(architectures=["MistralForCausalLM"], sliding_window=128, **sizes).save_pretrained(tmp_path)
-    arguments = [f"--model={tmp_path}", f"--tokenizer={MODEL_DIRECTORY}", "--load-format=dummy", "--max-model-len=1024"]
-    with pytest.raises(AssertionError, match="exited"), start_engine(*arguments):
-        pass
-    assert "expected full attention" in capfd.readouterr().err
-
-
 @pytest.mark.parametrize(
     ("argument", "expected"),
     [
         ("--exact", "VLLM_BATCH_INVARIANT"),
-        ("--enable-lora", "LoRA"),
         ("--pipeline-parallel-size=2", "pipeline"),
-        ('--speculative-config={"method": "ngram", "num_speculative_tokens": 2}', "speculative"),
-        ("--block-size=256", "--block-size"),
+        ("--scheduler-cls=vllm.v1.core.sched.scheduler.Scheduler", "another scheduler"),
+        ("--kv-offloading-size=1", "another KV connector"),
     ],
 )
 def test_option_is_refused(argument: str, expected: str) -> None:

@@ -15,7 +15,7 @@ from vllm.tool_parsers import ToolParserManager
 from vllm.v1.engine.detokenizer import IncrementalDetokenizer
 
 from tandem_vllm.chat import create_chat_request
-from tandem_vllm.node import Message
+from tandem_vllm.messages import Message
 from tandem_vllm.turn import DeltaKind, Turn
 
 CALL_STARTS = {

@@ -1,5 +1,6 @@
 """The interpreter's time grows with the number of programs, so kernels here take a row of logits in one."""
 
+import os
 from collections.abc import Callable
 from typing import Any
 
@@ -27,6 +28,15 @@ class WholeRowSampler:
 
 
 class InterpreterPlatform(CpuPlatform):
+    @classmethod
+    def check_and_update_config(cls, vllm_config: Any) -> None:
+        """Keep asynchronous scheduling and the choice of fork, as on a GPU. CpuPlatform overrides both."""
+        start_method = os.environ.get("VLLM_WORKER_MULTIPROC_METHOD", "spawn")
+        is_asynchronous = vllm_config.scheduler_config.async_scheduling
+        super().check_and_update_config(vllm_config)
+        vllm_config.scheduler_config.async_scheduling = is_asynchronous
+        os.environ["VLLM_WORKER_MULTIPROC_METHOD"] = start_method
+
     @classmethod
     def register_triton_kernel_overrides(cls) -> None:
         # These modules import the current platform, which is not yet set when this one is loaded.
