@@ -29,6 +29,9 @@ const (
 	// connection and a processor.
 	maxRequestSize   = 512 << 10
 	maxRequestBlocks = 128
+	// A request for an input's blocks may take inputRequestDuration of the budget, if that is more. Two such
+	// requests cover the time in which a large block is encrypted, sent and decrypted. See journal/block-copies.md.
+	inputRequestDuration = 2 * time.Millisecond
 	// minPacingDelay batches paced writes, which cost more when small.
 	minPacingDelay = 2 * time.Millisecond
 )
@@ -46,6 +49,8 @@ type Budget struct {
 
 	// fullRequestBytes is RequestBytes without the limit that small blocks impose.
 	fullRequestBytes int
+	// inputRequestBytes is RequestBytes for wire.TransferInput.
+	inputRequestBytes int
 	// floors[p] is the balance that a transfer of priority p must leave to higher ones.
 	// The lowest floor is left to frames.
 	floors   [wire.TransferPriorityCount]float64
@@ -58,6 +63,7 @@ func NewBudget(limit float64, blockSize int) Budget {
 	b := Budget{BlockBytes: blockSize + wire.BlockHeaderSize + MessageOverhead}
 	b.fullRequestBytes = max(min(int(quantum/2), maxRequestSize), b.BlockBytes)
 	b.RequestBytes = min(b.fullRequestBytes, maxRequestBlocks*b.BlockBytes)
+	b.inputRequestBytes = min(max(int(limit*inputRequestDuration.Seconds()), b.RequestBytes), maxRequestBlocks*b.BlockBytes)
 	b.PushBytes = max(int(min(quantum, maxRequestSize)/64), 512)
 	step := max(quantum, float64(b.BlockBytes))
 	b.floors = [...]float64{
@@ -73,10 +79,14 @@ func NewBudget(limit float64, blockSize int) Budget {
 // getRequestBytes returns the size of the largest request of priority. wire.TransferLog has no
 // blocks, and with their limit a long input would take dozens of round trips.
 func (b *Budget) getRequestBytes(priority wire.TransferPriority) int {
-	if priority == wire.TransferLog {
+	switch priority {
+	case wire.TransferLog:
 		return b.fullRequestBytes
+	case wire.TransferInput:
+		return b.inputRequestBytes
+	default:
+		return b.RequestBytes
 	}
-	return b.RequestBytes
 }
 
 // getClass returns the highest of the priorities that take turns with priority. Admission
