@@ -28,9 +28,7 @@ func (o *owner) reconcileLifetime() clock.Monotonic {
 		return s.readerDeadline
 	}
 	if turn.Lifetime == wire.LifetimeEphemeral && !turn.IsErased && !s.isSealed() && !o.hasCalls() {
-		erasesAt := s.usedAt.Add(getReaderTimeout(settings))
-		// The timeout of a lost gateway began while its turn ran, and has ended with readerDeadline.
-		if now < erasesAt && s.log.ReadDone(turn).Abandonment != wire.AbandonmentGatewayLost {
+		if erasesAt := s.usedAt.Add(getReaderTimeout(settings)); now < erasesAt {
 			return erasesAt
 		}
 		o.eraseTurn(turn) // Its gateway has failed to.
@@ -122,6 +120,9 @@ func (o *owner) reconcileClaim() {
 		return
 	}
 	o.cancelTurn(cause)
+	if cause == wire.AbandonmentGatewayLost { // The readers' timeout has elapsed while the turn ran.
+		s.usedAt = s.usedAt.Add(-getReaderTimeout(s.node.Settings))
+	}
 	// Only in the session API can a client name such a turn. Any other stays for a gateway that returns.
 	if turn := s.log.GetLastTurn(); cause == wire.AbandonmentUnclaimed && (turn.HasSource || !turn.Lifetime.IsStored()) {
 		o.eraseTurn(turn)

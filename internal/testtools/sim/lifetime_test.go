@@ -191,6 +191,21 @@ func TestLostGatewayHasOneAbandonTimeout(t *testing.T) {
 	}
 }
 
+// TestUnerasedTurnAddsNoAbandonTimeout loses the gateway of a turn whose predecessor is still visible.
+func TestUnerasedTurnAddsNoAbandonTimeout(t *testing.T) {
+	t.Parallel()
+	runLifetimeScript(t, func(w *world) {
+		startTurnOf100(w, wire.LifetimeEphemeral)
+		w.runFor(3 * time.Second)
+		call := w.startCall(wire.Request{Operation: wire.OperationTurn, Key: "key", After: 101, HasAfter: true, MaxTokens: 2000, Lifetime: wire.LifetimeEphemeral})
+		w.runFor(time.Second)
+		requireSessionExists(w, true)
+		call.gateway.terminate(true)
+		w.runFor(shortAbandonTimeout + 5*time.Second)
+		requireSessionExists(w, false)
+	})
+}
+
 func TestRefusingGatewayKeepsItsTurn(t *testing.T) {
 	t.Parallel()
 	runLifetimeScript(t, func(w *world) {
