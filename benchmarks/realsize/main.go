@@ -1,6 +1,6 @@
 // Command realsize measures the nodes' part of a first token and of a failover, with a context of 128 KiB
 // a token. It starts a local cluster of three nodes whose engines play a GPU. It needs Linux, and memory for
-// three copies of the context. Further arguments are passed to the nodes.
+// six times the context. Further arguments are passed to the nodes.
 package main
 
 import (
@@ -63,7 +63,7 @@ func runBenchmark() error {
 	}
 	contextBytes := int64(*tokenCount) * blockSize / tokensPerBlock
 	local, err := cluster.Start(ctx, cluster.Options{
-		Executable: program, Directory: directory, NodeCount: nodeCount, TLS: *usesTLS, NodeMemoryBytes: contextBytes*3/2 + 1<<30,
+		Executable: program, Directory: directory, NodeCount: nodeCount, TLS: *usesTLS, NodeMemoryBytes: contextBytes*7/4 + 1<<30,
 		NodeArguments: append([]string{fmt.Sprintf("--engine-command=%q -engine -prefill-rate %v", self, *prefillRate), "--link-gbps=400"}, flag.Args()...),
 	})
 	if err != nil {
@@ -119,7 +119,10 @@ func measureTurn(ctx context.Context, local *cluster.Cluster, gigabytes float64)
 func measureLongestGap(stream *client.Stream, count int) (longest time.Duration, err error) {
 	for ; count > 0 && err == nil; count-- {
 		start := time.Now()
-		_, err = stream.Next()
+		var event client.Event
+		if event, err = stream.Next(); event.Done != nil {
+			err = fmt.Errorf("the turn ended early: %+v", *event.Done)
+		}
 		longest = max(longest, time.Since(start))
 	}
 	return longest, err

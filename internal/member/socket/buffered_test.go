@@ -124,3 +124,21 @@ func TestReadReportsTimeoutAndEndOfFile(t *testing.T) {
 	_ = remote.Close()
 	expectError(time.Time{}, io.EOF)
 }
+
+func TestReadFullLeavesNoLowWaterMark(t *testing.T) {
+	conn, peer := connectPair(t)
+	sizes := []int{maxLowWaterMark - 1, 1000, maxLowWaterMark / 2, 1}
+	go func() {
+		for index, size := range sizes {
+			time.Sleep(20 * time.Millisecond) // The reader waits for each part.
+			_, _ = peer.Write(bytes.Repeat([]byte{byte(index)}, size))
+		}
+	}()
+	buffer := make([]byte, sizes[0]+sizes[1]+sizes[2])
+	if err := errors.Join(conn.SetReadDeadline(time.Now().Add(10*time.Second)), conn.ReadFull(buffer)); err != nil || buffer[len(buffer)-1] != 2 {
+		t.Fatalf("ReadFull returned %v and the last byte %d, expected 2", err, buffer[len(buffer)-1])
+	}
+	if size, err := conn.Read(buffer); size != 1 || err != nil {
+		t.Errorf("the next Read returned %d bytes and %v, expected 1 byte", size, err)
+	}
+}

@@ -8,6 +8,9 @@ import (
 	"syscall"
 )
 
+// maxLowWaterMark is well below a receive buffer, so that the sender continues while the reader wakes.
+const maxLowWaterMark = 512 << 10
+
 // descriptorReader holds the arguments and results of a BufferedConn's current
 // Read. A closure would allocate them on every call.
 type descriptorReader struct {
@@ -16,18 +19,35 @@ type descriptorReader struct {
 	mutex  sync.Mutex
 	buffer []byte
 	size   int
-	err    error
+	// minSize is the number of bytes for which a reader that finds none waits, if it is positive.
+	minSize         int
+	hasLowWaterMark bool
+	err             error
 }
 
 // Read implements net.Conn.
-func (c *BufferedConn) Read(buffer []byte) (int, error) {
+func (c *BufferedConn) Read(buffer []byte) (int, error) { return c.read(buffer, 0) }
+
+// ReadFull is io.ReadFull for a large buffer. It is woken for up to maxLowWaterMark bytes at once, instead of for each packet.
+func (c *BufferedConn) ReadFull(buffer []byte) error {
+	for len(buffer) > 0 {
+		size, err := c.read(buffer, min(len(buffer), maxLowWaterMark))
+		if err != nil {
+			return err
+		}
+		buffer = buffer[size:]
+	}
+	return nil
+}
+
+func (c *BufferedConn) read(buffer []byte, minSize int) (int, error) {
 	if c.raw == nil || len(buffer) == 0 {
 		return c.Conn.Read(buffer)
 	}
 	r := &c.reader
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.buffer, r.size, r.err = buffer, 0, nil
+	r.buffer, r.minSize, r.size, r.err = buffer, minSize, 0, nil
 	if err := c.raw.Read(r.callback); err != nil {
 		r.err = err
 	}
@@ -39,6 +59,11 @@ func (c *BufferedConn) Read(buffer []byte) (int, error) {
 func (r *descriptorReader) readDescriptor(descriptor uintptr) bool {
 	switch size, err := ReadNonblocking(descriptor, r.buffer); {
 	case errors.Is(err, syscall.EAGAIN):
+		if r.minSize > 0 || r.hasLowWaterMark {
+			r.hasLowWaterMark = r.minSize > 0
+			// The socket becomes readable at once if it has that many bytes by now. Without the option, the reader wakes more often.
+			_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, max(r.minSize, 1))
+		}
 		return false
 	case errors.Is(err, syscall.EINTR):
 		return r.readDescriptor(descriptor)

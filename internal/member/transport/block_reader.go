@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/caldera-inference/tandem/internal/member/socket"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -37,6 +38,7 @@ func getBatchLimit(store *blockstore.Store) int {
 
 // blockReader is the input of a block connection.
 type blockReader struct {
+	stream       io.Reader
 	reader       *bufio.Reader
 	store        *blockstore.Store
 	seals        *sealSequence // nil unless the connection is sealed
@@ -51,7 +53,7 @@ type blockReader struct {
 // readBlocks passes the records of stream to deliver, in order, and in one call those that
 // arrive back to back. It returns the error that ended the stream.
 func readBlocks(stream io.Reader, seals *sealSequence, store *blockstore.Store, deliver func([]ReceivedBlock)) (err error) {
-	r := &blockReader{reader: bufio.NewReaderSize(stream, blockReadBufferSize), store: store, seals: seals, deliver: deliver}
+	r := &blockReader{stream: stream, reader: bufio.NewReaderSize(stream, blockReadBufferSize), store: store, seals: seals, deliver: deliver}
 	for err == nil && r.decryptionError.Load() == nil {
 		err = r.readRecord()
 		if err != nil || r.reader.Buffered() == 0 || len(r.batch) == getBatchLimit(store) {
@@ -112,7 +114,13 @@ func (r *blockReader) readPrefix() (header wire.BlockHeader, recordType byte, er
 // which fetches the next record's prefix if that has arrived.
 func (r *blockReader) readFull(data []byte) (err error) {
 	last := len(data) - 1
-	if _, err = io.ReadFull(r.reader, data[:last]); err == nil {
+	if conn, isSocket := r.stream.(*socket.BufferedConn); isSocket && len(data) >= maxBatchBytes {
+		bufferedSize, _ := r.reader.Read(data[:r.reader.Buffered()]) // It reads only the buffer.
+		err = conn.ReadFull(data[bufferedSize:last])
+	} else {
+		_, err = io.ReadFull(r.reader, data[:last])
+	}
+	if err == nil {
 		data[last], err = r.reader.ReadByte()
 	}
 	return err
