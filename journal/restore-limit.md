@@ -17,6 +17,7 @@ The buddy decides, because only it knows what it backs for each rack. Imports an
 | Before any rate is known | The least lag, and no refusal for prefill time | An assumed rate is wrong by a factor of 100 for either a CPU or a GPU. |
 | A buddy that has never prefilled | It takes its owners' rates. | A probe at start-up sees only short contexts, and the import of its blocks would hit the engine's own cache. |
 | The estimate | The median of 3 to 7 samples for each doubling of the position | A mean lets one kernel compilation refuse turns, and one cache hit permit a whole context as lag. |
+| A sample | 500 ms, or a whole busy period | A step's blocks arrive in a burst, so the median of 10 ms samples was the rate of the export, five times too high if that takes a fifth of the step (computed). |
 | Imports | Only large restores are timed. | A next turn's blocks are usually still on the GPU, and a small import measures the wait for a step. |
 | `--instant-prompts` | The fake engine declares its rate as an upper bound. | Its prompts show a rate that its rebuilds lack. |
 | Beside the last release | 256 tokens in both directions | |

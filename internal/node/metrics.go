@@ -204,6 +204,8 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{gauge, "tandem_node_disk_limit_bytes", float64(config.DiskBytes), "Configured size of the disk cache."},
 		{gauge, "tandem_node_block_size_bytes", float64(config.Engine.BlockSize), "Size of a block."},
 		{gauge, "tandem_node_token_rate", cmp.Or(stats.MeasuredTokenRate, config.TokenRate), "Tokens a second of one stream: as measured, or --token-rate for the fake engine."},
+		{gauge, "tandem_node_prefill_rate", stats.RestoreRates.Prefill, "Tokens a second that the engine prefills in the longest contexts so far, or 0 while that is unknown."},
+		{gauge, "tandem_node_import_rate", stats.RestoreRates.Import, "Bytes a second that the engine imports: as measured, or --restore-rate. 0 if it has no cache of its own."},
 		{gauge, "tandem_node_snapshot_size_bytes", float64(config.Engine.NewLayout().GetSnapshotBytes()), "Size of one copy of a stream's windows and recurrent state."},
 		{gauge, "tandem_node_tokens_per_step", float64(max(config.Engine.TokensPerStep, 1)), "Most tokens that one step of the engine generates for a stream."},
 		{gauge, "tandem_node_link_capacity_bytes_per_second", config.LinkGbps * 1e9 / 8, "Configured link capacity."},

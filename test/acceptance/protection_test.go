@@ -51,7 +51,7 @@ func TestPromptNeedsTheLink(t *testing.T) {
 	c := startCluster(t, "--nodes 3 --memory 4GiB --link-gbps 0.1 --block-size 16384 --token-rate 4")
 	r := c.sendRequest(c.newSession().newTurn(generatePrompt(100_000), 1).request)
 	c.expectResponse(r, 503, "no_capacity")
-	if !strings.Contains(r.Error.Message, "link") {
+	if !strings.Contains(r.Error.Message, "--link-gbps") {
 		t.Errorf("the refusal %q does not name the link", r.Error.Message)
 	}
 	c.newSession().runTurn(generatePrompt(1000), 1)

@@ -17,10 +17,11 @@ const (
 	// A rate is the median of the last maxSampleCount samples, once there are minSampleCount. So neither
 	// a kernel's compilation nor a hit in the engine's own prefix cache changes it.
 	minSampleCount, maxSampleCount = 3, 7
-	// A sample of the prefill has at least minSampleTokens and minSampleDuration. Less would
-	// measure the duration of a step, which small prompts do not fill.
-	minSampleTokens   = 512
-	minSampleDuration = 10 * time.Millisecond
+	// A sample of the prefill has at least minSampleTokens, because small prompts do not fill a step. It lasts
+	// from one idle engine to the next, or for sampleDuration. A step's blocks arrive in a burst, so a
+	// shorter part would measure their export.
+	minSampleTokens = 512
+	sampleDuration  = 500 * time.Millisecond
 	// The imports of a takeover are a sample if they should take minImportDuration at the assumed
 	// rate, or have taken slowImportDuration. A shorter wait may be that for the engine's other work.
 	minImportDuration, slowImportDuration = 300 * time.Millisecond, time.Second
@@ -55,14 +56,21 @@ type speedMeter struct {
 	// prefillingCount sequences have prefilled prefilledTokens since prefillStart.
 	prefillingCount, prefilledTokens int
 	prefillStart                     clock.Running
-	// importingCount sequences have yet to import their part of importBytes, which began at importStart.
-	importingCount int
-	importBytes    int64
-	importStart    clock.Running
+	// wasIdle reports that no prefill was running at prefillStart.
+	wasIdle bool
+	// importingCount sequences have yet to import their part of importBytes, which began at importStart. Their
+	// first events also wait for the prefill of repeatedTokens.
+	importingCount, repeatedTokens int
+	importBytes                    int64
+	importStart                    clock.Running
 }
 
 // speedState is a sequence's part of a speedMeter.
-type speedState struct{ isPrefilling, isImporting bool }
+type speedState struct {
+	isPrefilling, isImporting bool
+	// repeatedTokens follow its snapshot but have their blocks, so no event shows their prefill.
+	repeatedTokens int
+}
 
 func findRange(position int) int {
 	return min(bits.Len(uint(position/firstRangeTokens)), rangeCount-1)
@@ -76,14 +84,17 @@ func (s *Scheduler) startTiming(now clock.Running, sequence *Sequence, start *en
 		isPrefilling: sequence.BlockCount < s.layout.CountBlocks(sequence.startLength),
 		isImporting:  sequence.BlockCount > 0 && sequence.startLength > start.OutputStart && s.config.Engine.CacheTokens > 0,
 	}
+	if s.layout.HasSnapshots() {
+		sequence.speed.repeatedTokens = s.layout.CountTokens(sequence.BlockCount) - start.RestorePosition
+	}
 	if sequence.speed.isPrefilling {
 		if m.prefillingCount++; m.prefillingCount == 1 {
-			m.prefillStart, m.prefilledTokens = now, 0
+			m.prefillStart, m.prefilledTokens, m.wasIdle = now, 0, true
 		}
 	}
 	if sequence.speed.isImporting {
 		if m.importingCount++; m.importingCount == 1 {
-			m.importStart, m.importBytes = now, 0
+			m.importStart, m.importBytes, m.repeatedTokens = now, 0, 0
 		}
 		m.importBytes += s.layout.GetRestoreBytes(s.layout.CountTokens(sequence.BlockCount))
 	}
@@ -95,7 +106,9 @@ func (s *Scheduler) timeOutput(now clock.Running, sequence *Sequence, output *Ou
 	if state.isImporting && sequence.hasOutput() {
 		state.isImporting = false
 		m.importingCount--
+		m.repeatedTokens += state.repeatedTokens
 		duration, expected := now.Sub(m.importStart), float64(m.importBytes)/s.config.ImportRate
+		duration -= min(s.GetRates(sequence.startLength).GetPrefillDuration(m.repeatedTokens), duration/2)
 		isLarge := expected >= minImportDuration.Seconds() || (duration >= slowImportDuration && expected >= minImportDuration.Seconds()/10)
 		if m.importingCount == 0 && isLarge && duration > 0 {
 			m.imports.addSample(float64(m.importBytes), duration)
@@ -104,14 +117,18 @@ func (s *Scheduler) timeOutput(now clock.Running, sequence *Sequence, output *Ou
 	if !state.isPrefilling {
 		return
 	}
-	m.prefilledTokens += s.layout.CountTokens(len(output.Blocks))
-	if duration := now.Sub(m.prefillStart); m.prefilledTokens >= minSampleTokens && duration >= minSampleDuration {
-		m.prefills[findRange(s.layout.CountTokens(sequence.BlockCount))].addSample(float64(m.prefilledTokens), duration)
-		m.prefillStart, m.prefilledTokens = now, 0
+	if len(output.Blocks) > 0 {
+		m.prefilledTokens += s.layout.CountTokens(len(output.Blocks)) + state.repeatedTokens
+		state.repeatedTokens = 0
 	}
 	if sequence.BlockCount >= s.layout.CountBlocks(sequence.startLength) || sequence.length > sequence.startLength {
 		state.isPrefilling = false
 		m.prefillingCount--
+	}
+	duration := now.Sub(m.prefillStart)
+	if isWhole := m.wasIdle && m.prefillingCount == 0 && duration > 0; m.prefilledTokens >= minSampleTokens && (isWhole || duration >= sampleDuration) {
+		m.prefills[findRange(s.layout.CountTokens(sequence.BlockCount))].addSample(float64(m.prefilledTokens), duration)
+		m.prefillStart, m.prefilledTokens, m.wasIdle = now, 0, false
 	}
 }
 

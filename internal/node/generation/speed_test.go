@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/engine/cachelayout"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
 	"github.com/caldera-inference/tandem/internal/node/restorelimit"
 )
@@ -38,26 +39,26 @@ func TestPrefillRateFollowsThePosition(t *testing.T) {
 	f := newTimedFixture()
 	sequence := f.startPrompt(32_000)
 	f.emitBlocks(sequence, 5*time.Second, 2000) // compiles a kernel
-	f.emitBlocks(sequence, 100*time.Millisecond, 2000)
+	f.emitBlocks(sequence, 500*time.Millisecond, 2000)
 	requireRates(t, f, 1000, restorelimit.Rates{Import: assumedImportRate})
 	for range 6 {
-		f.emitBlocks(sequence, 100*time.Millisecond, 2000)
+		f.emitBlocks(sequence, 500*time.Millisecond, 2000)
 	}
 	for range 4 {
-		f.emitBlocks(sequence, 500*time.Millisecond, 4000)
+		f.emitBlocks(sequence, 2*time.Second, 4000)
 	}
 	peer := newTimedFixture()
 	peer.RecordPeerRates(f.DescribeRates())
 	for _, node := range []*fixture{f, peer} {
-		requireRates(t, node, 1000, restorelimit.Rates{Prefill: 20_000, Import: assumedImportRate})
-		requireRates(t, node, 100_000, restorelimit.Rates{Prefill: 8000, Import: assumedImportRate})
+		requireRates(t, node, 1000, restorelimit.Rates{Prefill: 4000, Import: assumedImportRate})
+		requireRates(t, node, 100_000, restorelimit.Rates{Prefill: 2000, Import: assumedImportRate})
 	}
 	if rates := peer.DescribeRates(); rates != nil {
 		t.Errorf("a node passes on the rates %+v of another", rates)
 	}
-	f.config.Engine.PrefillRate = 10_000
-	requireRates(t, f, 1000, restorelimit.Rates{Prefill: 10_000, Import: assumedImportRate})
-	requireRates(t, f, 100_000, restorelimit.Rates{Prefill: 8000, Import: assumedImportRate})
+	f.config.Engine.PrefillRate = 3000
+	requireRates(t, f, 1000, restorelimit.Rates{Prefill: 3000, Import: assumedImportRate})
+	requireRates(t, f, 100_000, restorelimit.Rates{Prefill: 2000, Import: assumedImportRate})
 }
 
 func TestPrefillRateOmitsIdleTimeAndSmallPrompts(t *testing.T) {
@@ -95,4 +96,27 @@ func TestImportRateFollowsLargeRestores(t *testing.T) {
 	requireRates(t, f, 0, restorelimit.Rates{Import: assumedImportRate})
 	runRestores(1000, 1, 2*time.Second)
 	requireRates(t, f, 0, restorelimit.Rates{Import: 400_000})
+}
+
+func TestPrefillRateIncludesTheTokensAfterASnapshot(t *testing.T) {
+	f := newTimedFixture()
+	f.config.Engine.Groups = []cachelayout.Group{{ObjectSize: 400, TokensPerObject: 4}, {ObjectSize: 400, TokensPerObject: 4, Retention: cachelayout.RetainLast}}
+	f.layout = f.config.Engine.NewLayout()
+	for range minSampleCount {
+		start := &engine.Sequence{Tokens: make([]uint32, 9000), OutputStart: 9000, RestorePosition: 4000}
+		f.emitBlocks(f.StartSequence(f.now.Running, 1, start, make([]blockstore.Handle, 2000)), 500*time.Millisecond, 1000)
+	}
+	requireRates(t, f, 9000, restorelimit.Rates{Prefill: 10_000, Import: assumedImportRate})
+}
+
+func TestPrefillRateIsNotThatOfTheExport(t *testing.T) {
+	f := newTimedFixture()
+	sequence := f.startPrompt(131_000)
+	for range 16 { // Each step computes 8,000 tokens in 500 ms, and exports them in 100 ms.
+		f.emitBlocks(sequence, 410*time.Millisecond, 800)
+		for range 9 {
+			f.emitBlocks(sequence, 10*time.Millisecond, 800)
+		}
+	}
+	requireRates(t, f, 131_000, restorelimit.Rates{Prefill: 16_000, Import: assumedImportRate})
 }

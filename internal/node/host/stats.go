@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/node/restorelimit"
 	"github.com/caldera-inference/tandem/internal/node/session"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
@@ -60,6 +61,8 @@ type Stats struct {
 	EngineStuck bool
 	// MeasuredTokenRate is the tokens a second of one stream, or 0 for an engine that is paced.
 	MeasuredTokenRate float64
+	// RestoreRates are those that the restore limit applies to the longest contexts.
+	RestoreRates restorelimit.Rates
 }
 
 // GetStats returns a summary of the Host's state. Its cost does not depend on the number of sessions.
@@ -80,6 +83,7 @@ func (h *Host) GetStats() Stats {
 		Peers: len(n.Peers.ListPeers()), Partners: partnerCount,
 		IsReady:  n.Directory.IsConnected(n.Now.Running) && (partnerCount > 0 || n.Planner.HasOnlyOtherEngines()) && n.Scheduler.IsHealthy() && !n.Health.IsEvacuating(),
 		Draining: n.Health.GetStatus().IsDraining, EngineStuck: n.Scheduler.GetFailure() != nil, MeasuredTokenRate: h.tokenRate.estimate,
+		RestoreRates: n.Scheduler.GetRates(settings.MaxContextTokens),
 	}
 }
 

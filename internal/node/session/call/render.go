@@ -126,7 +126,7 @@ func (c *Call) GetLogMemorySize() int64 { return c.rendered.log.GetMemorySize() 
 // frees the call's payload and tokens, because only the log counts as the node's memory.
 func (c *Call) TakeLog() sessionlog.Log {
 	log := *c.rendered.log
-	c.rendered = &RenderJob{}
+	c.rendered = &RenderJob{newTokenCount: c.rendered.newTokenCount}
 	c.Request.DetachPayload()
 	return log
 }

@@ -2,7 +2,10 @@ package call
 
 import (
 	"fmt"
+	"time"
 
+	"github.com/caldera-inference/tandem/internal/node/admission"
+	"github.com/caldera-inference/tandem/internal/node/restorelimit"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/delivery"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
@@ -19,6 +22,11 @@ func (c *Call) RecordRefusal(resource wire.Resource) wire.Reply {
 	refusal := formatRefusal(wire.CodeNoCapacity, "no capacity to protect a turn with an input of %d bytes and max_tokens %d (exhausted: %s)",
 		c.Request.GetInputSize(), c.Request.MaxTokens, resource)
 	refusal.Resource = resource
+	if resource == wire.ResourceLink && c.IsRendered() && !c.Request.IsLogOnly {
+		if delay := c.services.Settings.GetCopyDelay(c.CountNewTokens(), wire.RoleOwner, restorelimit.Rates{}); delay > admission.MaxCopyDelay {
+			refusal.Message += fmt.Sprintf("; the copy of its blocks takes %v at the nodes' --link-gbps and --link-share", delay.Round(time.Second))
+		}
+	}
 	return refusal
 }
 
