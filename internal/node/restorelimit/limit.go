@@ -134,25 +134,29 @@ func (l *Limit) ComputeLag(turn *Turn, otherCount int, others Cost) int {
 	return max(sharedTokens, min(turn.PermittedTokens, turn.countUsedTokens()+l.MinLagTokens))
 }
 
-// computeLinkLag returns the most tokens beyond the least lag that are useful on the link of turn.
+// computeLinkLag returns the most tokens beyond the least lag that are useful on the link of turn. A backlog
+// that the link cannot copy within the budget would only delay moves and lengthen pauses.
 func (l *Limit) computeLinkLag(turn *Turn) float64 {
-	linkBytes, tokenBytes := turn.LinkRate*l.Budget.Seconds(), l.layout.GetBytesPerToken()
-	switch {
-	case turn.LinkRate == 0:
+	if turn.LinkRate == 0 {
 		return maxLagTokens
-	case !l.layout.HasSnapshots():
-	case turn.IsStarting && float64(turn.LagTokens)*tokenBytes+float64(l.layout.GetSnapshotBytes()) > spareShare*linkBytes:
+	}
+	linkTokens := turn.LinkRate / l.layout.GetBytesPerToken() * l.Budget.Seconds()
+	sharedTokens := linkTokens / float64(turn.LinkTurnCount+1)
+	promptTokens := linkTokens
+	if turn.LinkRate < turn.Rates.Prefill*l.layout.GetBytesPerToken() { // The other turns' prompts can fill the link too.
+		promptTokens = sharedTokens
+	}
+	backlogTokens := max(sharedTokens, burstTokens)
+	switch snapshotTokens := float64(l.layout.GetSnapshotBytes()) / l.layout.GetBytesPerToken(); {
+	case snapshotTokens > 0 && turn.IsStarting && float64(turn.LagTokens)+snapshotTokens > spareShare*promptTokens:
 		return 0 // The lag falls only once a whole snapshot has arrived, so an early stream would stop until then.
-	default:
+	case snapshotTokens > 0:
 		return maxLagTokens
+	case turn.IsStarting:
+		return min(max(promptTokens, backlogTokens), backlogTokens+float64(turn.LagTokens), maxLagTokens)
 	}
-	// A backlog that the link cannot copy within the budget would only delay moves and lengthen pauses.
-	backlogTokens := min(max(linkBytes/tokenBytes/float64(turn.LinkTurnCount+1), burstTokens), maxLagTokens)
-	withPrompt := backlogTokens + float64(turn.LagTokens)
-	if turn.IsStarting {
-		return withPrompt
-	}
-	return max(backlogTokens, min(float64(turn.PermittedTokens-l.MinLagTokens), withPrompt))
+	// The rest of its prompt may still be in the queue.
+	return min(max(backlogTokens, min(float64(turn.PermittedTokens-l.MinLagTokens), backlogTokens+float64(turn.LagTokens))), maxLagTokens)
 }
 
 // ComputeEvenLag returns the lag at which turnCount turns that are like turn settle.

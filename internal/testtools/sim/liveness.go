@@ -104,7 +104,7 @@ func (w *world) findLeak() error {
 	for _, n := range w.nodes {
 		stats := n.host.GetStats()
 		stats.Counters = telemetry.Counters{}
-		expected := host.Stats{Headroom: stats.Headroom, HeadroomResource: stats.HeadroomResource, IsReady: true, Peers: stats.Peers, Partners: stats.Partners}
+		expected := host.Stats{RestoreRates: stats.RestoreRates, Headroom: stats.Headroom, HeadroomResource: stats.HeadroomResource, IsReady: true, Peers: stats.Peers, Partners: stats.Partners}
 		if stats != expected || n.store.CountReferenced() > 0 || len(n.engine.sequences) > 0 || len(n.disk) > 0 {
 			return fmt.Errorf("%s has %d blocks, %d sequences and %+v", n.member.Name, n.store.CountReferenced(), len(n.engine.sequences), stats)
 		}

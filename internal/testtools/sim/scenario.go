@@ -181,7 +181,7 @@ func (w *world) startCluster() {
 
 // isOverloaded reports whether admitted turns may lack resources. A constrained cluster may
 // refuse the turns of the random workload, but must keep every promise for those that it admits.
-func (w *world) isOverloaded() bool { return w.isConstrained && (!w.isRandom || w.saturatesLink()) }
+func (w *world) isOverloaded() bool { return w.isConstrained && !w.isRandom }
 
 // forbidsRebuilds reports whether some node always has a running turn's blocks.
 func (w *world) forbidsRebuilds() bool {

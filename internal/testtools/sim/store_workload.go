@@ -42,9 +42,6 @@ func RunWithStore(seed uint64, trace io.Writer) Result {
 	})
 }
 
-// saturatesLink reports whether the workload of RunWithStore can keep the link full, because each restore copies a whole context.
-func (w *world) saturatesLink() bool { return w.store != nil && w.config.LinkGbps < 0.3 }
-
 // injectStoreFault does not count as a fault, so the promises for chat stay as strict as without it.
 func (w *world) injectStoreFault() {
 	added := storeFault{
