@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,7 +39,7 @@ func (s *Session) reconcileMembers() clock.Monotonic {
 	if !s.isUrgent() && !peers.IsDown(failed) && !s.wasRejectedBy(id) {
 		return clock.Never
 	}
-	if remaining := s.getTakeoverDelay(failed) - failed.GetSuspicionAge(); failed.IsSuspected() && (remaining > 0 || failed.AwaitsConfirmation()) {
+	if remaining := s.getTakeoverDelay(failed) - s.getTakeoverAge(failed); failed.IsSuspected() && (remaining > 0 || failed.AwaitsConfirmation()) {
 		if s.isUrgent() {
 			return s.getRetryTime()
 		}
@@ -133,13 +134,23 @@ func (s *Session) getTakeoverDelay(owner *peers.Peer) (delay time.Duration) {
 	return delay + time.Duration(2*countIf(s.blocks.NeedsRebuild())+countIf(isSecond))*secondTakeoverDelay
 }
 
+// getTakeoverAge returns the time for which a better successor could have replaced failed. For
+// an idle session, that begins only with a client's request.
+func (s *Session) getTakeoverAge(failed *peers.Peer) time.Duration {
+	if s.follower == nil || s.role == wire.RoleBuddy || s.log.IsRunning() || !s.isUrgent() {
+		return failed.GetSuspicionAge()
+	}
+	s.follower.requestedAt = cmp.Or(s.follower.requestedAt, s.node.Now.Running)
+	return min(failed.GetSuspicionAge(), s.node.Now.Running.Sub(s.follower.requestedAt))
+}
+
 // yieldsTakeover reports whether the node is the second follower, and should abandon its failover for that of the first.
 func (s *Session) yieldsTakeover() bool {
 	if s.owner != nil || s.record.Buddies[0] == s.node.Settings.Self.ID {
 		return false
 	}
 	owner := s.node.Peers.GetPeer(s.record.Owner)
-	return owner.IsSuspected() && owner.GetSuspicionAge() < s.getTakeoverDelay(owner)
+	return owner.IsSuspected() && s.getTakeoverAge(owner) < s.getTakeoverDelay(owner)
 }
 
 // proposeFailover makes the node the owner, without failed.

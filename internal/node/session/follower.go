@@ -24,6 +24,8 @@ type followerRole struct {
 	checkAt clock.Running
 	// takeoverUntil is 0, or the time before which a buddy treats a degraded owner as failed.
 	takeoverUntil clock.Running
+	// requestedAt is 0, or when a client first waited for the idle session while its owner had failed.
+	requestedAt clock.Running
 	// reservedBytes are kept until reservedUntil, for a turn that is not in the log yet.
 	reservedBytes int64
 	reservedUntil clock.Running
@@ -177,7 +179,7 @@ func (s *Session) reconcileFollower() clock.Monotonic {
 	if owner.IsDegraded() {
 		s.reconcileDegradedOwner()
 	} else if s.change == nil && owner.GetSilence() < peers.UrgentPingInterval {
-		s.isRequested = false
+		s.isRequested, f.requestedAt = false, 0
 	}
 	if !hasAppend || f.reservedUntil != 0 || s.isRequested {
 		return s.getRetryTime()
