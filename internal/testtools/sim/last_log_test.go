@@ -65,3 +65,30 @@ func TestFailoversEvictNoLastLog(t *testing.T) {
 		})
 	}
 }
+
+// TestStandbyKeepsTheLogOfASilentOwner cuts the link between the two for longer than a spare would wait,
+// while no swap can drop the standby. The other two members then crash.
+func TestStandbyKeepsTheLogOfASilentOwner(t *testing.T) {
+	t.Parallel()
+	w := newSpaciousWorld(0, 5)
+	w.mode = modeMultiple
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		w.startIdleSessions(1)
+		w.runFor(2 * time.Second)
+		key, getNode := formatIdleKey(0), func(id wire.MemberID) *node { return w.processes[id].node }
+		record := w.directory.records[key]
+		f := &fault{world: w, target: getNode(record.Owner), other: getNode(record.Buddies[1]).process, duration: 15 * time.Second}
+		w.faults.count++
+		f.addDirectoryFault("", false)
+		f.addNetworkFault(networkFault{loss: 1, matches: func(from, to *wire.Member, _ channel) bool { return f.isTargetLink(from, to) }})
+		w.runFor(f.duration - time.Second)
+		w.crashNodes(f.target, getNode(record.Buddies[0]))
+		w.runFor(15 * time.Second)
+		w.sweepRecords()
+		w.runFor(5 * time.Second)
+		if next := w.directory.records[key]; next.Owner != record.Buddies[1] {
+			t.Errorf("the record is %+v, expected the standby of %+v as its owner", next, record)
+		}
+	})
+}

@@ -99,7 +99,7 @@ var mutations = []mutation{
 	{"rule 24: a standby's log is evicted", detector{"testtools/sim", "TestFailoversEvictNoLastLog"}, []edit{
 		{"node/session/accounts.go", "!s.isDependent() && (f == nil || f.GetAssignment().IsLogOnly) // rule 24", "!s.isChanging()"},
 	}},
-	{"rule 24: a standby resigns like a spare", detector{"testtools/sim", "TestFailoversEvictNoLastLog"}, []edit{
+	{"rule 24: a standby resigns like a spare", detector{"testtools/sim", "TestStandbyKeepsTheLogOfASilentOwner"}, []edit{
 		{"node/session/follower.go", "if !s.isDependent() && !s.renewRole(owner) { // rule 24", "if s.role != wire.RoleBuddy && !s.isChanging() && !s.renewRole(owner) {"},
 	}},
 	{"rule 25: gateway ignores a standby of protocol 4", detector{"testtools/sim", "TestVerdictWaitsForFormerStandby"}, []edit{
