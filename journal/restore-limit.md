@@ -30,6 +30,7 @@ The assumed import rate went from 8 to 16 GiB a second, because a restore no lon
 - **Reducing a lag that is in use** would stop a stream whenever another turn arrives. A turn now keeps its present lag until the copy catches up.
 - **Keeping only 32 tokens beyond the present lag** made every such stream look about to stop, so the rest of its prompt got the highest priority. Logs starved, and a drain took 104 s instead of 74 s.
 - **A large lag on a full link** only lets unpaced streams build a backlog. Generation now adds no more than the link copies within the budget. Without a floor of 256 tokens on that, 200 streams on a link of 38 blocks a second paused for 3.04 s.
+- **A prompt's whole lag on a link slower than the prefill** delayed other first tokens by over 4 s. There, the prompts now share what the link copies within the budget. Of 459 seeds on a full link, 58 then time a drain out and 4 pause for over 3 s, against 56 and 7 with the fixed lag.
 - **The lag in every `Ack`**, two bytes, exceeded the link budget by 0.2% in 3 of 10 seeds of a burst on that link. So did 6 of 80 runs before the change. The cause is the 32 tokens that each stream may generate ahead, whose `Append`s cannot be withheld. On a small link, that number now falls to 8, and 24 of 24 seeds pass.
 - **A lag below 256 tokens at a new epoch** turned the blocks of a repair into blocks for which tokens wait: a pause of 3.03 s.
 - **An early first token with snapshots** stopped after two tokens, because that lag falls only when a whole snapshot has arrived. It now waits if the link needs over half of the budget for the rest.

@@ -146,10 +146,10 @@ func TestFullLinkKeepsPauses(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	checkKnownSeeds(t, map[uint64]knownSeed{
-		250: {},
+		250: {toleratedPause: 6300 * time.Millisecond},
 		365: {},
 		394: {},
-		498: {},
+		498: {toleratedPause: 4300 * time.Millisecond, violation: "^drain timeout "},
 		107: {toleratedPause: 4100 * time.Millisecond},
 		584: {toleratedPause: 20 * time.Second},
 		110: {violation: "^drain timeout "},

@@ -17,6 +17,7 @@ func TestRareSeeds(t *testing.T) {
 	checkKnownSeeds(t, map[uint64]knownSeed{
 		910062430: {violation: "^no recovery "},
 		910188006: {violation: "^no recovery "},
+		700138098: {violation: "^drain timeout "},
 		910134740: {violation: "^drain timeout "},
 		910173276: {violation: "^drain timeout "},
 		910122222: {violation: "^unnecessary rebuild "},
