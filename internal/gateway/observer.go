@@ -24,7 +24,7 @@ type cellObserver struct {
 }
 
 func (g *Gateway) newCellObserver(cell *cellpool.Cell) cellpool.Observer {
-	return &cellObserver{gateway: g, cell: cell, sweeper: newSweeper(&g.config, cell, &g.sweptLossCount)}
+	return &cellObserver{gateway: g, cell: cell, sweeper: newSweeper(g, cell)}
 }
 
 func (o *cellObserver) Run(ctx context.Context, client *directory.Client) {
@@ -98,7 +98,13 @@ func (o *cellObserver) ReportLoss(key string) {
 
 func (o *cellObserver) ObserveResult(request *wire.DirectoryRequest, result *wire.DirectoryResult) {
 	isLoss := o.losses.observeResult(o.gateway.config.Self.ID, request, result)
-	if isLoss {
-		o.gateway.history.Record(history.Event{Kind: history.GetLossKind(request.Key), Cause: string(result.Record.Failure), Key: request.Key, Epoch: result.Record.Epoch})
+	if !isLoss {
+		return
 	}
+	event := history.Event{Kind: history.GetLossKind(request.Key), Cause: string(result.Record.Failure), Key: request.Key, Epoch: result.Record.Epoch}
+	go func() {
+		if event.Kind != history.Failure || !o.gateway.isKeptInStore(context.Background(), event.Key) {
+			o.gateway.history.Record(event)
+		}
+	}()
 }

@@ -79,6 +79,15 @@ func (g *Gateway) expireSession(ctx context.Context, key string, isDamaged bool)
 	return nil
 }
 
+// isKeptInStore reports whether a session that has lost its nodes was idle, and so has lost nothing.
+func (g *Gateway) isKeptInStore(ctx context.Context, key string) bool {
+	if g.config.Store == nil {
+		return false
+	}
+	_, err := g.service.Call(ctx, tenant.Tenant{}, wire.Request{Operation: wire.OperationStatus, Key: key, IsSweep: true})
+	return err == nil
+}
+
 // observeStoreMembers elects the sweeper, and looks for a member that keeps the nodes from storing.
 func (g *Gateway) observeStoreMembers(members []*wire.Member) {
 	self := &g.config.Self

@@ -11,6 +11,7 @@ import (
 	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/store/objectstore/buckettest"
@@ -48,8 +49,11 @@ func (c storedCluster) waitForEviction() {
 
 type testStoredResponse struct {
 	ID, Status string
-	Output     []struct{ Content []struct{ Text string } }
-	body       string
+	Output     []struct {
+		ID      string
+		Content []struct{ Text string }
+	}
+	body string
 }
 
 func (r testStoredResponse) getText() string { return r.Output[len(r.Output)-1].Content[0].Text }
@@ -184,6 +188,25 @@ func TestResponsesOutliveTheirCluster(t *testing.T) {
 	}
 }
 
+func TestReferencesToOneStoredSessionLoadItOnce(t *testing.T) {
+	t.Parallel()
+	const turnCount = 20
+	store := gatewaytest.NewStore()
+	first := startStoredCluster(t, store, 2, 0)
+	var previous testStoredResponse
+	var references []string
+	for range turnCount {
+		previous = first.createResponse("fake", "Go on.", previous.ID)
+		references = append(references, fmt.Sprintf(`{"id":%q}`, previous.Output[0].ID))
+	}
+	c := first.replaceCluster(store, 2)
+	store.ReadCount.Store(0)
+	c.sendRequest("POST /v1/responses/input_tokens", `{"model":"fake","input":[`+strings.Join(references, ",")+`]}`).expectStatus(http.StatusOK)
+	if count := store.ReadCount.Load(); count > 3*turnCount {
+		t.Errorf("the gateway has read %d objects of a session that has %d", count, 2*turnCount)
+	}
+}
+
 func TestEvictedSessionReturnsAtItsNextTurn(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
@@ -207,10 +230,13 @@ func TestSessionOutlivesItsNodesInTheSameDirectory(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	events := predictEvents(t, testPrompt, 3, 3)
-	c := startStoredCluster(t, gatewaytest.NewStore(), 2, 0)
+	c := startStoredCluster(t, gatewaytest.NewStore(), 2, 100)
 	c.createSession("a", 3).readBody()
 	c.createSession("b", 3).readBody()
+	running := c.createSession("running", 100_000)
+	running.readEvent()
 	c.CrashNodes("node-0", "node-1")
+	running.expectErrorEvent("session_lost", false)
 	c.sendRequest("GET /v1/sessions/a/events", "").expectEvents(joinEvents(events[:4]))
 	c.sendRequest("DELETE /v1/sessions/b", "").expectStatus(http.StatusNoContent)
 	c.StartNode(2, 0)
@@ -218,6 +244,10 @@ func TestSessionOutlivesItsNodesInTheSameDirectory(t *testing.T) {
 	gatewaytest.WaitUntil(t, "the new nodes are ready", func() bool { return c.gateway.GetStats().ReadyNodes == 2 })
 	c.startTurn("a", 4, 3).expectEvents(joinEvents(events[4:]))
 	c.sendRequest("GET /v1/sessions/b", "").expectRefusal(http.StatusNotFound, "not_found")
+	gatewaytest.WaitUntil(t, "a failure is recorded", func() bool { return countFailures(c.gateway) > 0 })
+	if count := countFailures(c.gateway); count != 1 {
+		t.Errorf("the gateway counts %d failed sessions, expected only the running one", count)
+	}
 }
 
 func TestDeletedResponsesLeaveTheStore(t *testing.T) {
@@ -393,4 +423,13 @@ func TestDeletedConversationItemsLeaveTheStore(t *testing.T) {
 			t.Errorf("the delete of %s has not removed %s", step[0], step[1])
 		}
 	}
+}
+
+func countFailures(member *gatewaytest.Gateway) (count int) {
+	for _, event := range member.GetHistory().ListEvents(func(string) bool { return true }) {
+		if event.Kind == history.Failure {
+			count++
+		}
+	}
+	return count
 }

@@ -43,6 +43,8 @@ type sweeper struct {
 	view        atomic.Pointer[membershipView]
 	requested   chan struct{}
 	lostCount   *atomic.Uint64
+	// isKeptInStore is that of Gateway.
+	isKeptInStore func(ctx context.Context, key string) bool
 }
 
 // membershipView is an immutable summary of the membership.
@@ -52,8 +54,11 @@ type membershipView struct {
 	isElected bool
 }
 
-func newSweeper(config *Config, cell *cellpool.Cell, lostCount *atomic.Uint64) *sweeper {
-	s := &sweeper{self: config.Self.ID, cell: cell, directories: config.Cells, logger: config.Logger, lostCount: lostCount, requested: make(chan struct{}, 1)}
+func newSweeper(g *Gateway, cell *cellpool.Cell) *sweeper {
+	s := &sweeper{
+		self: g.config.Self.ID, cell: cell, directories: g.config.Cells, logger: g.config.Logger,
+		lostCount: &g.sweptLossCount, isKeptInStore: g.isKeptInStore, requested: make(chan struct{}, 1),
+	}
 	s.view.Store(&membershipView{})
 	return s
 }
@@ -134,7 +139,7 @@ func (s *sweeper) checkSession(ctx context.Context, key string) error {
 	switch err := api.NewError(reply.Code, reply.Message); {
 	case err.Retryable:
 		return fmt.Errorf("session %s: %w", key, err)
-	case err.Code == wire.CodeSessionLost && !wire.IsEphemeralKey(key):
+	case err.Code == wire.CodeSessionLost && !wire.IsEphemeralKey(key) && !s.isKeptInStore(ctx, key):
 		s.lostCount.Add(1)
 		s.logger.Warn("session lost with all its replicas", tenant.DescribeKey(key))
 	}

@@ -5,9 +5,11 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/store/sessionstore"
 )
 
 // RequestTimeout limits the arrival of a whole request.
@@ -30,6 +32,8 @@ type Request struct {
 	arrivalTime time.Time
 	charge      bodyCharge
 	slot        processorSlot
+	// storedSession is the last that the store has answered from.
+	storedSession atomic.Pointer[sessionstore.Session]
 	// reservation is set by Call.ReserveStream.
 	reservation *tenant.Reservation
 }
@@ -49,6 +53,7 @@ func getRequest(ctx context.Context) *Request {
 // bodies. A handler that runs for long should call it once Service.Open returns.
 func (r *Request) ReleaseContent() {
 	r.Content = nil
+	r.storedSession.Store(nil)
 	r.charge.release()
 }
 

@@ -74,11 +74,26 @@ func (c *Call) routeOperation(ctx context.Context, operation wire.Request) *wire
 	if s.config.Store == nil {
 		return s.config.Cells.Call(ctx, operation, handler)
 	}
-	result := storerouter.Route(ctx, s.newStoreEnvironment(operation.Key, handler), operation)
+	result := s.routeThroughStore(ctx, &operation, handler)
 	if result.Session != nil && c.hasEvents {
 		startStoredStream(handler, result.Reply, &result.Session.Log, operation.After)
 	}
 	return result.Reply
+}
+
+// routeThroughStore loads a session only once for a request that refers to many of its turns.
+func (s *Service) routeThroughStore(ctx context.Context, operation *wire.Request, handler cellpool.Handler) storerouter.Result {
+	loaded := &getRequest(ctx).storedSession
+	if session := loaded.Load(); session != nil {
+		if result, isAnswered := storerouter.ReadFinishedTurn(operation, session); isAnswered {
+			return result
+		}
+	}
+	result := storerouter.Route(ctx, s.newStoreEnvironment(operation.Key, handler), *operation)
+	if result.Session != nil {
+		loaded.Store(result.Session)
+	}
+	return result
 }
 
 // Restore is storerouter.Restore.

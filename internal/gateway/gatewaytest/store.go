@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -19,6 +20,8 @@ type Store struct {
 	*objectstore.Memory
 	// IsDown fails every request.
 	IsDown atomic.Bool
+	// ReadCount counts the reads of sessions' objects.
+	ReadCount atomic.Int64
 }
 
 var errStoreDown = errors.New("the test's store is down")
@@ -40,6 +43,9 @@ func StartClusterWithStore(t testing.TB, store objectstore.Bucket, nodeCount int
 func (s *Store) Get(ctx context.Context, key string) ([]byte, error) {
 	if s.IsDown.Load() {
 		return nil, errStoreDown
+	}
+	if strings.HasPrefix(key, sessionstore.RootPrefix) {
+		s.ReadCount.Add(1)
 	}
 	return s.Memory.Get(ctx, key)
 }

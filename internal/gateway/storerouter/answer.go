@@ -59,14 +59,26 @@ func (p *procedure) answerWithoutCell(ctx context.Context, outage *wire.Reply) R
 	if request.Operation != wire.OperationRead && (request.Operation != wire.OperationStatus || !request.NeedsSource) {
 		return Result{Reply: outage}
 	}
-	session, err := p.loadSession(ctx, true)
-	if err != nil || !session.Exists() || !p.acceptsSession(session) || p.isExpired(session) {
-		return Result{Reply: outage}
-	}
-	if turn, _ := session.Log.FindRequestedTurn(request); turn != nil && turn.DoneID != 0 {
-		return describeTurn(request, session, turn)
+	if session, err := p.loadSession(ctx, true); err == nil && session.Exists() && !p.isExpired(session) {
+		if result, isAnswered := ReadFinishedTurn(request, session); isAnswered {
+			return result
+		}
 	}
 	return Result{Reply: outage}
+}
+
+// ReadFinishedTurn answers request from session, if it reads or describes one of its finished turns. session must have
+// been loaded after the client's request arrived.
+func ReadFinishedTurn(request *wire.Request, session *sessionstore.Session) (result Result, isAnswered bool) {
+	isQuery := request.Operation == wire.OperationRead || request.Operation == wire.OperationStatus && request.HasAfter
+	if !isQuery || request.Key != session.Head.Key || !acceptsSession(request, session) {
+		return Result{}, false
+	}
+	turn, _ := session.Log.FindRequestedTurn(request)
+	if turn == nil || turn.DoneID == 0 {
+		return Result{}, false
+	}
+	return describeTurn(request, session, turn), true
 }
 
 // describeTurn returns a reply with the turn's whole source, so that its parts need no further loads.

@@ -109,8 +109,10 @@ func (p *procedure) routeRequest(ctx context.Context) Result {
 		return p.continueAfter(p.deleteStoredSession(ctx, session))
 	case err != nil:
 		return DescribeStoreError(err)
-	case !session.Exists() || !p.acceptsSession(session):
+	case !session.Exists() || !acceptsSession(&p.request, session):
 		return p.answerAbsence(ctx, reply, session)
+	case p.request.IsSweep && (session.Head.IsRunning || session.Head.IsLost):
+		return newRefusal(wire.CodeSessionLost, "")
 	case p.request.IsSweep:
 		return Result{Reply: &wire.Reply{StoredUID: session.Head.UID}}
 	}
@@ -157,8 +159,8 @@ func (p *procedure) isExpired(session *sessionstore.Session) bool {
 	return !session.UsedAt.IsZero() && session.IsExpired(p.environment.GetTime())
 }
 
-func (p *procedure) acceptsSession(session *sessionstore.Session) bool {
-	return p.request.BoundUID == 0 || p.request.BoundUID.IsSameSession(session.Head.UID)
+func acceptsSession(request *wire.Request, session *sessionstore.Session) bool {
+	return request.BoundUID == 0 || request.BoundUID.IsSameSession(session.Head.UID)
 }
 
 // DescribeStoreError returns the refusal for an error of package sessionstore.
