@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -96,6 +97,8 @@ func TestSessionOutlivesItsCluster(t *testing.T) {
 	created := first.createSession("a", 20)
 	created.expectEvents(joinEvents(events[:21]))
 	first.startTurn("a", 21, 5000).expectEvents(joinEvents(events[21:5022]))
+	markedID := wire.LifetimeEphemeral.MarkSessionID(rand.Text()) // Any random ID may have that mark.
+	first.createSession(markedID, 20).readBody()
 
 	c := first.replaceCluster(store, 0)
 	if status := c.getStatus("a"); status.State != "idle" || status.Protection != "stored" || status.LastEventID != 5022 || status.Owner != "" {
@@ -104,6 +107,7 @@ func TestSessionOutlivesItsCluster(t *testing.T) {
 	for after, end := range map[int]int{0: 21, 20: 21, 21: 5022, 100: 5022} {
 		c.sendRequest(fmt.Sprint("GET /v1/sessions/a/events?after=", after), "").expectEvents(joinEvents(events[after:end]))
 	}
+	c.sendRequest("GET /v1/sessions/"+markedID+"/events", "").expectEvents(joinEvents(events[:21]))
 	c.sendRequest("GET /v1/sessions/a/events?after=5022", "").expectStatus(http.StatusNoContent)
 	c.sendRequest("GET /v1/sessions/a/events?after=5023", "").expectRefusal(http.StatusBadRequest, "invalid_request")
 	c.sendRequest("POST /v1/sessions/a/cancel", "").expectStatus(http.StatusOK)

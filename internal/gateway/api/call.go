@@ -29,6 +29,7 @@ type Call struct {
 	// requestedKey differs from Reply.Key if a create has continued another session.
 	requestedKey string
 	hasEvents    bool
+	lifetime     wire.Lifetime
 	// indexedRequest is set once the call of the request with requestID has a session.
 	requestID      string
 	indexedRequest *history.Request
@@ -65,7 +66,7 @@ type Call struct {
 
 func (s *Service) newCall(operation wire.Request) *Call {
 	return &Call{
-		service: s, requestedKey: operation.Key, hasEvents: operation.Operation.HasEvents(),
+		service: s, requestedKey: operation.Key, hasEvents: operation.Operation.HasEvents(), lifetime: operation.Lifetime,
 		isSelfContained: operation.Nonce != 0, changed: make(chan struct{}, 1),
 	}
 }
@@ -149,6 +150,7 @@ func (c *Call) observeReply() {
 		return
 	}
 	c.turn = newObservedTurn(c.Reply, c.hasQuota)
+	c.turn.lifetime = c.lifetime
 	c.lastTokenID = c.Reply.Turn.After
 	if c.admission != nil {
 		c.admission.Accept(c.Reply)

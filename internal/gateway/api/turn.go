@@ -24,6 +24,8 @@ type observedTurn struct {
 	// lastEventID is the highest that the gateway has seen, and at least after.
 	lastEventID uint64
 	hasQuota    bool
+	// lifetime keeps the polls of an unstored turn from the store.
+	lifetime wire.Lifetime
 	// isUnanswered reports that the client got an error and nothing else.
 	isUnanswered bool
 }
@@ -39,7 +41,7 @@ func (t *observedTurn) observeToken(eventID uint64) { t.lastEventID = max(t.last
 
 // newStatusRequest returns a request that also repeats the turn's confirmation, which a failover can lose.
 func (t *observedTurn) newStatusRequest() wire.Request {
-	return wire.Request{Operation: wire.OperationStatus, Key: t.key, BoundUID: t.uid, After: t.after, HasAfter: true, ClaimsTurn: !t.isUnanswered}
+	return wire.Request{Operation: wire.OperationStatus, Key: t.key, BoundUID: t.uid, After: t.after, HasAfter: true, Lifetime: t.lifetime, ClaimsTurn: !t.isUnanswered}
 }
 
 // finishTurn handles the done event doneID of turn.

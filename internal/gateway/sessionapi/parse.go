@@ -112,9 +112,6 @@ func parseBranch(request *api.Request) (source wire.Request, key string, err *ap
 		return source, "", body.GetError()
 	}
 	target, err := newOperation(wire.OperationStatus, request, sessionID)
-	if err == nil && wire.IsEphemeralKey(target.Key) {
-		err = api.NewFieldError("id", "has the prefix of the sessions that are not stored")
-	}
 	return source, target.Key, err
 }
 

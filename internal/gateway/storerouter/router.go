@@ -52,7 +52,7 @@ func Route(ctx context.Context, environment Environment, request wire.Request) R
 	if request.KeyIsNew {
 		request.StoreSequence = 1 // The node need not look for other objects.
 	}
-	if request.KeyIsNew || !request.Lifetime.IsStored() || wire.IsEphemeralKey(request.Key) {
+	if request.KeyIsNew || !request.Lifetime.IsStored() {
 		return Result{Reply: environment.RouteToCell(ctx, request)}
 	}
 	p := &procedure{environment: environment, request: request}
