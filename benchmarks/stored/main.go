@@ -27,11 +27,12 @@ import (
 )
 
 var (
-	binaryPath  = flag.String("binary", "bin/tandem", "path of the tandem binary")
-	counts      = flag.String("counts", "10000,100000,1000000", "numbers of sessions at which to measure")
-	cellCount   = flag.Int("cells", 4, "number of cells, each with three nodes and a gateway")
-	clientCount = flag.Int("clients", 512, "concurrent requests")
-	hasStore    = flag.Bool("store", true, "without a store, the sessions stay on their nodes")
+	binaryPath   = flag.String("binary", "bin/tandem", "path of the tandem binary")
+	counts       = flag.String("counts", "10000,100000,1000000", "numbers of sessions at which to measure")
+	cellCount    = flag.Int("cells", 4, "number of cells, each with three nodes")
+	gatewayCount = flag.Int("gateways", 4, "number of gateways")
+	clientCount  = flag.Int("clients", 512, "concurrent requests")
+	hasStore     = flag.Bool("store", true, "without a store, the sessions stay on their nodes")
 
 	httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024}, Timeout: time.Minute}
 )
@@ -52,7 +53,7 @@ func runBenchmark(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	options := cluster.Options{Directory: directory, CellCount: *cellCount, NodeCount: 3 * *cellCount, RackCount: 3, GatewayCount: *cellCount}
+	options := cluster.Options{Directory: directory, CellCount: *cellCount, NodeCount: 3 * *cellCount, RackCount: 3, GatewayCount: *gatewayCount}
 	if options.Executable, err = filepath.Abs(*binaryPath); err != nil {
 		return err
 	}

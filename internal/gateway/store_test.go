@@ -254,6 +254,18 @@ func TestSessionOutlivesItsNodesInTheSameDirectory(t *testing.T) {
 	}
 }
 
+func TestSlowReaderGetsItsTurnAfterTheNodesHaveGone(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	const tokenCount = 200_000 // The events exceed the sockets' buffers.
+	c := startStoredCluster(t, gatewaytest.NewStore(), 2, 0)
+	expected := c.createSession("a", tokenCount).readBody()
+	reader := c.sendRequest("GET /v1/sessions/a/events", "")
+	first := reader.readEvent()
+	c.CrashNodes("node-0", "node-1")
+	expectEqualText(t, first+reader.readBody(), strings.ReplaceAll(expected, ": keep-alive\n", ""))
+}
+
 func TestDeletedResponsesLeaveTheStore(t *testing.T) {
 	t.Parallel()
 	for _, isResident := range []bool{true, false} {

@@ -30,6 +30,8 @@ type Call struct {
 	requestedKey string
 	hasEvents    bool
 	lifetime     wire.Lifetime
+	// firstCursor is the wire.Request.After of the operation.
+	firstCursor uint64
 	// indexedRequest is set once the call of the request with requestID has a session.
 	requestID      string
 	indexedRequest *history.Request
@@ -66,7 +68,7 @@ type Call struct {
 
 func (s *Service) newCall(operation wire.Request) *Call {
 	return &Call{
-		service: s, requestedKey: operation.Key, hasEvents: operation.Operation.HasEvents(), lifetime: operation.Lifetime,
+		service: s, requestedKey: operation.Key, hasEvents: operation.Operation.HasEvents(), lifetime: operation.Lifetime, firstCursor: operation.After,
 		isSelfContained: operation.Nonce != 0, changed: make(chan struct{}, 1),
 	}
 }
@@ -108,7 +110,7 @@ func (c *Call) Close() { c.endEvents(c.unregister) }
 
 // abort ends the call with gateway_draining.
 func (c *Call) abort() {
-	c.endEvents(func() { (*callHandler)(c).HandleError(CodeGatewayDraining, "") })
+	c.endEvents(func() { (*callHandler)(c).endWithError(CodeGatewayDraining, "") })
 }
 
 // endEvents calls onEnd under the cell's lock, unless the call has ended already.
@@ -202,11 +204,11 @@ func (h *callHandler) HandleEvent(id uint64, entry *wire.Entry) {
 			h.turn = nil
 		}
 		if entry.Done.Abandonment == wire.AbandonmentRestoreFailed {
-			h.HandleError(wire.CodeRestoreFailed, "no engine could continue the turn")
+			h.endWithError(wire.CodeRestoreFailed, "no engine could continue the turn")
 			return
 		}
 		if entry.Done.Abandonment == wire.AbandonmentInvalidInput {
-			h.HandleError(wire.CodeInvalidRequest, fmt.Sprintf("%s; the turn has ended with event %d", entry.Done.Refusal, id))
+			h.endWithError(wire.CodeInvalidRequest, fmt.Sprintf("%s; the turn has ended with event %d", entry.Done.Refusal, id))
 			return
 		}
 		if entry.Done.Abandonment == wire.AbandonmentEngineRemoved {
@@ -216,11 +218,11 @@ func (h *callHandler) HandleEvent(id uint64, entry *wire.Entry) {
 			if h.isSelfContained && !isKeptByKey {
 				code = wire.CodeSessionUnavailable // A repetition runs on the new weights.
 			}
-			h.HandleError(code, fmt.Sprintf("no node has the weights of this turn any more, so it has ended with event %d; later turns use the new weights", id))
+			h.endWithError(code, fmt.Sprintf("no node has the weights of this turn any more, so it has ended with event %d; later turns use the new weights", id))
 			return
 		}
 		if h.isSelfContained && entry.Done.Abandonment != wire.AbandonmentNone && entry.Done.Abandonment != wire.AbandonmentUnread {
-			h.HandleError(wire.CodeSessionUnavailable, "the turn was cancelled while its node could not reach the gateway")
+			h.endWithError(wire.CodeSessionUnavailable, "the turn was cancelled while its node could not reach the gateway")
 			return
 		}
 		(*Call)(h).unregister()
@@ -238,6 +240,14 @@ func (h *callHandler) HandleEvent(id uint64, entry *wire.Entry) {
 }
 
 func (h *callHandler) HandleError(code wire.Code, message string) {
+	if h.service.config.Store != nil && h.Reply.StoredUID != 0 && endsResidency(code) {
+		go (*Call)(h).finishFromStore(max(h.firstCursor, h.Reply.Turn.After, h.lastTokenID), code, message)
+	} else {
+		h.endWithError(code, message)
+	}
+}
+
+func (h *callHandler) endWithError(code wire.Code, message string) {
 	err := NewError(code, message)
 	h.service.streamErrors.WithLabelValues(string(code)).Inc()
 	recordStreamError(h.service.config.History, h.Reply.Key, code)

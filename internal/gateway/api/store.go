@@ -20,6 +20,8 @@ import (
 const (
 	// storeTimeout limits one load or change of a stored session.
 	storeTimeout = 7500 * time.Millisecond
+	// finishTimeout limits how long the store can delay the error of a stream.
+	finishTimeout = 2 * time.Second
 	// maxTenantStoreCalls of one tenant's loads and changes run at once, which bounds their memory.
 	maxTenantStoreCalls = 64
 )
@@ -133,15 +135,53 @@ type storedStream struct {
 	done *wire.Entry
 }
 
+// readStoredEvents returns the rest of the finished turn that has event after+1.
+func readStoredEvents(log *sessionlog.Log, after uint64) (tokens router.Backlog, done *wire.Entry) {
+	turn := log.FindTurn(after)
+	done = &wire.Entry{Kind: wire.EntryDone, Done: log.ReadDone(turn)}
+	done.Done.State = bytes.Clone(log.ReadDoneState(turn))
+	tokens = router.Backlog{FirstID: after + 1, TokenCount: turn.DoneID - 1 - after}
+	if tokens.TokenCount > 0 {
+		tokens.Entries, _ = log.ReadEvents(after, turn.DoneID-1, wire.MaxLogSize)
+	}
+	return tokens, done
+}
+
+// endsResidency reports whether a stream's error may only mean that its session has left the nodes.
+func endsResidency(code wire.Code) bool {
+	return code == wire.CodeSessionDeleted || code == wire.CodeSessionUnavailable || code == wire.CodeSessionLost || code == wire.CodeProtectionLost
+}
+
+// finishFromStore gives the call the events after cursor if the store has the end of its turn, and otherwise the
+// error with which its cell has ended it. An eviction or a crash can precede a slow reader's last event.
+func (c *Call) finishFromStore(cursor uint64, code wire.Code, message string) {
+	ctx, cancel := context.WithTimeout(c.service.serving, finishTimeout)
+	defer cancel()
+	var result storerouter.Result
+	request := &wire.Request{Operation: wire.OperationRead, Key: c.Reply.Key, BoundUID: c.Reply.StoredUID, After: cursor}
+	_ = c.service.newStoreEnvironment(request.Key, nil).CallStore(ctx, func(ctx context.Context, store sessionstore.Store) error {
+		session, err := store.Load(ctx, request.Key)
+		if err == nil && session.Exists() {
+			result, _ = storerouter.ReadFinishedTurn(request, session)
+		}
+		return err // The client gets the cell's error then.
+	})
+	handler := (*callHandler)(c)
+	if result.Session == nil {
+		c.endEvents(func() { handler.endWithError(code, message) })
+		return
+	}
+	tokens, done := readStoredEvents(&result.Session.Log, cursor)
+	c.endEvents(func() {
+		handler.HandleBacklog(tokens)
+		handler.HandleEvent(result.Turn.DoneID, done)
+	})
+}
+
 // startStoredStream gives handler reply, and the events that follow the event after.
 func startStoredStream(handler *callHandler, reply *wire.Reply, log *sessionlog.Log, after uint64) {
-	turn := log.FindTurn(after)
-	stream := &storedStream{handler: handler, doneID: turn.DoneID, done: &wire.Entry{Kind: wire.EntryDone, Done: log.ReadDone(turn)}}
-	stream.done.Done.State = bytes.Clone(log.ReadDoneState(turn))
-	backlog := router.Backlog{FirstID: after + 1, TokenCount: turn.DoneID - 1 - after}
-	if backlog.TokenCount > 0 {
-		backlog.Entries, _ = log.ReadEvents(after, turn.DoneID-1, wire.MaxLogSize)
-	}
+	backlog, done := readStoredEvents(log, after)
+	stream := &storedStream{handler: handler, doneID: reply.Turn.DoneID, done: done}
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	handler.events = stream

@@ -192,7 +192,7 @@ func TestReplacedNodeDrains(t *testing.T) {
 
 func TestStatusWarnsOfStuckDrain(t *testing.T) {
 	t.Parallel()
-	c := launchObservedCluster(t, "--nodes=2")
+	c := launchObservedCluster(t, "--nodes=2", "--store=") // The session could leave for a store.
 	c.createSession("idle", 1, http.StatusOK)
 	requireNoError(t, c.Signal(c.Nodes[0], syscall.SIGTERM))
 	c.waitForOutput("Warning: drain has moved no session.*: node-0", "status")
