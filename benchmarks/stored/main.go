@@ -34,6 +34,7 @@ var (
 	clientCount  = flag.Int("clients", 512, "concurrent requests")
 	hasStore     = flag.Bool("store", true, "without a store, the sessions stay on their nodes")
 
+	retryCount atomic.Int64
 	httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024}, Timeout: time.Minute}
 )
 
@@ -66,7 +67,7 @@ func runBenchmark(ctx context.Context) error {
 		return err
 	}
 	defer local.Stop()
-	fmt.Println("sessions  a second  records  etcd MB  heap MB: node gateway  RSS MB: node gateway coordinator  read ms")
+	fmt.Println("sessions  a second  records  etcd MB  heap MB: node gateway  RSS MB: node gateway coordinator  read ms  503s")
 	var samples []string
 	for text := range strings.SplitSeq(*counts, ",") {
 		count, err := strconv.Atoi(text)
@@ -102,6 +103,7 @@ func sendRequest(local *cluster.Cluster, method, path, body string) ([]byte, err
 		if response.StatusCode != http.StatusServiceUnavailable {
 			return nil, fmt.Errorf("%s %s: %s", method, path, content)
 		}
+		retryCount.Add(1)
 		time.Sleep(100 * time.Millisecond)
 	}
 }
@@ -155,8 +157,8 @@ func printSizes(ctx context.Context, local *cluster.Cluster, samples []string, r
 			heaps[index], residents[index] = max(heaps[index], heapBytes/1e6), max(residents[index], residentBytes/1e6)
 		}
 	}
-	fmt.Printf("%8d  %8.0f  %7d  %7.1f  %13.1f %7.1f  %12.0f %7.0f %11.0f  %7.2f\n", len(samples)*sampleDivisor, rate, recordCount, float64(etcdBytes)/1e6,
-		heaps[0], heaps[1], residents[0], residents[1], residents[2], readTime.Seconds()*1e3)
+	fmt.Printf("%8d  %8.0f  %7d  %7.1f  %13.1f %7.1f  %12.0f %7.0f %11.0f  %7.2f  %4d\n", len(samples)*sampleDivisor, rate, recordCount, float64(etcdBytes)/1e6,
+		heaps[0], heaps[1], residents[0], residents[1], residents[2], readTime.Seconds()*1e3, retryCount.Load())
 	return nil
 }
 
