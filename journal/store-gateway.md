@@ -37,3 +37,5 @@ On SeaweedFS 4.18, the loser of two racing creates gets its answer after 2 s. Th
 - **Each `item_reference` loaded its session again:** 800 reads for 20 references to a session of 20 turns, and now 40 (counted).
 - **An idle session whose nodes had crashed raised the alert for failed sessions,** although it had lost nothing.
 - **`tandem sessions delete --all-sessions` took its list from etcd,** so it would have missed nearly all of a tenant's sessions.
+- **The mark of an unstored session's ID kept requests from the store.** One random ID in 33 million has that mark (computed), and such a stored session was not found after its eviction. The request's lifetime decides now.
+- **Two of three runs at 5,000 stored turns a second, with a `--resident-timeout` of 1 s, ended with `session_deleted` for a new response.** The likely cause is an eviction before an overloaded gateway had the turn's last event. A gateway now finishes such a stream from the store. A run on three cores did not reproduce the error, so that cause is inferred.

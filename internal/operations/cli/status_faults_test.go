@@ -91,7 +91,7 @@ func (c *observedCluster) startSuccessor(member *cluster.Member, arguments ...st
 
 func TestStatusKeepsLossesAfterGatewayRestartAndOmitsCaches(t *testing.T) {
 	t.Parallel()
-	c := launchObservedCluster(t, "--nodes=2")
+	c := launchObservedCluster(t, "--store=", "--nodes=2")
 	for index := range 3 {
 		c.createSession(fmt.Sprint(index), 1, http.StatusOK)
 	}
