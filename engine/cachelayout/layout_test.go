@@ -1,6 +1,7 @@
 package cachelayout
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -80,6 +81,35 @@ func TestIsNeededFromAgreesWithSnapshots(t *testing.T) {
 				if expected := group.Retention == RetainAll || slices.Contains(needed, object); layout.IsNeededFrom(object, position) != expected {
 					t.Errorf("IsNeededFrom(%v, %d) is not %t", object, position, expected)
 				}
+			}
+		}
+	}
+}
+
+func TestSharedBlocksAreThoseOfEqualObjects(t *testing.T) {
+	layout := newLayout(t, append(mixedGroups, Group{ObjectSize: 90, TokensPerObject: 8, Retention: RetainWindow, WindowObjects: 5})...)
+	type part struct {
+		Object
+		index int
+	}
+	listBlocks := func(position int) (blocks []part) {
+		for object := range layout.ListSnapshot(position) {
+			for index := range layout.CountObjectBlocks(object.Group) {
+				blocks = append(blocks, part{object, index})
+			}
+		}
+		return blocks
+	}
+	for source := 0; source <= 96; source += 16 {
+		for position := 0; position <= 96; position += 16 {
+			expected := map[int]int{}
+			for sourceIndex, block := range listBlocks(source) {
+				if index := slices.Index(listBlocks(position), block); index >= 0 {
+					expected[sourceIndex] = index
+				}
+			}
+			if actual := maps.Collect(layout.ListSharedBlocks(source, position)); !maps.Equal(actual, expected) {
+				t.Errorf("the snapshots at %d and %d share the blocks %v, expected %v", source, position, actual, expected)
 			}
 		}
 	}

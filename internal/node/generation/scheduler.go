@@ -84,8 +84,8 @@ func (s *Sequence) IsClosed() bool { return s.isClosed }
 // GetStartLength returns the number of tokens with which the sequence started.
 func (s *Sequence) GetStartLength() int { return s.startLength }
 
-// HasOutput reports whether the sequence has generated a token.
-func (s *Sequence) HasOutput() bool { return s.length > s.startLength }
+// HasToken reports whether the sequence has generated a token.
+func (s *Sequence) HasToken() bool { return s.length > s.startLength }
 
 // GetCeiling returns the argument of the last SetCeiling.
 func (s *Sequence) GetCeiling() int { return s.ceiling }

@@ -84,9 +84,9 @@ func (c *Context) GetSnapshotList(blockCount int) *blockindex.List {
 	return &blockindex.List{}
 }
 
-// NoteLatestSnapshot takes the owner's latest snapshot.
+// NoteLatestSnapshot takes the owner's latest snapshot. Those of a prefill count only once output depends on them.
 func (c *Context) NoteLatestSnapshot(blockCount int) {
-	if set := &c.snapshots; blockCount > set.latest {
+	if set := &c.snapshots; blockCount > set.latest && (c.log.IsStreaming() || !c.log.IsRunning()) {
 		set.previous, set.latest = set.latest, blockCount
 	}
 }
@@ -152,7 +152,6 @@ func (c *Context) StoreSnapshot(blockCount int, blocks []blockstore.Block) (dupl
 			duplicateCount++
 		}
 	}
-	c.NoteLatestSnapshot(blockCount)
 	c.PruneSnapshots()
 	return duplicateCount
 }
@@ -205,6 +204,7 @@ func (c *Context) PruneSnapshots() {
 		set.target = 0
 	}
 	latest, input := c.GetLatestSnapshot(), c.FindSnapshot(min(c.FindInputSnapshot(), c.CountHeld()))
+	c.NoteLatestSnapshot(latest)
 	c.removeSnapshots(func(s *snapshot) bool {
 		if s.blockCount == set.target {
 			return false

@@ -21,6 +21,8 @@ func RunHybrid(seed uint64, trace io.Writer) Result {
 	// These contexts are too short for the default, which would rarely need a snapshot during a turn.
 	w.config.PauseLimit = takeoverDuration + time.Duration((w.keyCount+3)*transitTokens)*w.prefillTokenDuration
 	w.skippedSnapshotShare = drawElement(w, 0, 0, 0, 0.3)
+	// Until a node has measured its engine, it copies a snapshot at every restore point.
+	w.allowsRefusals = w.allowsRefusals || (w.hidesPrefillRate && w.config.LinkGbps < 1)
 	return w.execute(w.runScenario)
 }
 

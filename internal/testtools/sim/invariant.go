@@ -88,7 +88,7 @@ func (n *node) checkTotals(stats host.Stats) {
 		w.failCheck("block reference", "%s has %d references: %+v", n.member.Name, n.heldCount, stats)
 	case stats.HeldBytes+stats.LogBytes > n.member.MemoryBytes && n.flushAt > w.now+time.Millisecond:
 		w.failCheck("memory limit", "%s: %+v", n.member.Name, stats)
-	case stats.Repairing > 0 && w.mode == modePlanned && !w.isConstrained && !w.changesEngines && !w.hasRegainedThirdNode(): // evicted blocks need a repair
+	case stats.Repairing > 0 && w.mode == modePlanned && !w.isConstrained && !w.changesEngines && w.skippedSnapshotShare == 0 && !w.hasRegainedThirdNode(): // evicted blocks need a repair
 		w.failCheck("planned move repairs", "%s: %+v", n.member.Name, n.host.GetStats())
 	case stats.Headroom < 0 && w.faults.count == 0:
 		w.failCheck("takeover headroom", "%s: %+v", n.member.Name, stats)

@@ -78,7 +78,7 @@ func (r *Runner) storeSnapshot(output *generation.Output) {
 
 // SetSnapshotSpacing sets the number of generated tokens between two snapshots of the open sequence.
 func (r *Runner) SetSnapshotSpacing(spacing int) {
-	if r.sequence.HasOutput() {
+	if r.sequence.HasToken() {
 		r.services.Scheduler.SetSpacing(r.sequence, spacing)
 	}
 }
@@ -94,7 +94,7 @@ func (r *Runner) FindAwaitedSnapshot() int {
 // expireSchedule ends all waits for the snapshots of the open sequence's prefill, once that is over.
 func (r *Runner) expireSchedule() {
 	isSilent := r.services.Now.Running.Sub(r.snapshots.outputAt) >= snapshotTimeout
-	if r.sequence.HasOutput() || (isSilent && r.sequence.BlockCount >= r.blocks.GetLastScheduledSnapshot()) {
+	if r.sequence.HasToken() || (isSilent && r.sequence.BlockCount >= r.blocks.GetLastScheduledSnapshot()) {
 		r.blocks.ClearSchedule()
 	}
 }
