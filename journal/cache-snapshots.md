@@ -54,6 +54,16 @@ donor's snapshots, because blocks without one are useless. For 24 conversations 
 | On a full link, streams ran for a spacing and then stopped for a whole copy: 8 of 6,000 seeds had a pause of over 3 s. | Simulator | Half of the remaining lag is granted with the copy's progress, and no stream starts with over half of its lag used. Copying the snapshot before the blocks after it did not suffice. |
 | An engine that declared itself exact and was not changed streams unnoticed. It recomputed only windows and state, which have no checksum in the log. | Fault suite | The engine is given one block less than the node has, and that block is verified before any snapshot or token. |
 
+## Measured
+
+Two streams of 30,000 tokens with 450 MB of state, on four nodes that shared four cores with the load generator, paused for
+199 ms after a kill, 432 ms after SIGSTOP and 178 ms in a drain (one fault each, fake engine). The wire carried 1.001 times
+the blocks' bytes.
+
+```sh
+tandem bench --workload hybrid --streams 2 --prompt-tokens 30000 --nodes 4 --memory 5GiB --fault kill,pause,drain --faults 3
+```
+
 ## Left open
 
 - Each turn's input gets a snapshot, which is copied. An agent whose turns are shorter than the spacing thus causes more

@@ -107,9 +107,10 @@ func (c *Cache) GetCounters() Counters { return c.counters }
 // CountOccupiedSlots returns the number of blocks that take disk space.
 func (c *Cache) CountOccupiedSlots() int { return c.pool.countOccupied() }
 
-// HasSlots reports whether the disk has the first block of context.
+// HasSlots reports whether the disk has the first block of context, or is writing some.
 func (c *Cache) HasSlots(context *Context) bool {
-	return c.disk.GetBlock(&context.slots, 0).Handle != 0
+	isWriting := slices.ContainsFunc(c.pending[OperationWrite], func(job *Job) bool { return job.context == context })
+	return isWriting || c.disk.GetBlock(&context.slots, 0).Handle != 0
 }
 
 // HoldsSnapshot is blockindex.Index.HoldsSnapshot for the disk. It is false while no session should wait for that.
