@@ -68,4 +68,6 @@ tandem bench --workload hybrid --streams 2 --prompt-tokens 30000 --nodes 4 --mem
 
 - Each turn's input gets a snapshot, which is copied. An agent whose turns are shorter than the spacing thus causes more
   copies than the restore limit needs, at most one for each restore interval.
+- Only the last turn's input keeps a snapshot. An edit of that input, or of an earlier one, prefills again from the shared
+  prefix or from the start. One more snapshot for each idle session would cover the first case, at 12% more memory in the example above.
 - A snapshot has no checksum in the log. Its blocks are checked in transit and on the disk, against the engine's output.

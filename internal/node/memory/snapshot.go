@@ -269,10 +269,11 @@ func (c *Context) evictSnapshots(keptCount int) int {
 // truncateSnapshots forgets the snapshots that depend on more than the first count blocks (rule 21).
 func (c *Context) truncateSnapshots(count int) {
 	set := &c.snapshots
-	c.removeSnapshots(func(s *snapshot) bool { return s.blockCount > count })
-	if set.latest > count {
+	isOutdated := func(s *snapshot) bool { return s.blockCount > count }
+	if set.latest > count || slices.ContainsFunc(set.items, isOutdated) { // The earlier ones were replaced, not lost.
 		set.latest, set.previous = 0, 0
 	}
+	c.removeSnapshots(isOutdated)
 	for _, blockCount := range [...]*int{&set.target, &set.branch} {
 		if *blockCount > count {
 			*blockCount = 0
