@@ -59,9 +59,6 @@ func TestOverload(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			config.NodeCount, config.RackCount, config.WorkerCount = 6, 3, -1
-			if fake.Layout(*defaultLayout) == fake.LayoutHybrid {
-				config.LinkGbps *= 3 // for the snapshots
-			}
 			runSuites(t, config, func(suite *harness.Suite) {
 				suite.Run("rack_killed", func(s *harness.Scenario) {
 					admitted := startAdmittedStreams(s, requestCount, 1, maxTokens)
