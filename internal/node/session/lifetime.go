@@ -28,7 +28,9 @@ func (o *owner) reconcileLifetime() clock.Monotonic {
 		return s.readerDeadline
 	}
 	if turn.Lifetime == wire.LifetimeEphemeral && !turn.IsErased && !s.isSealed() && !o.hasCalls() {
-		if erasesAt := s.usedAt.Add(getReaderTimeout(settings)); now < erasesAt {
+		erasesAt := s.usedAt.Add(getReaderTimeout(settings))
+		// The timeout of a lost gateway began while its turn ran, and has ended with readerDeadline.
+		if now < erasesAt && s.log.ReadDone(turn).Abandonment != wire.AbandonmentGatewayLost {
 			return erasesAt
 		}
 		o.eraseTurn(turn) // Its gateway has failed to.
@@ -120,8 +122,8 @@ func (o *owner) reconcileClaim() {
 		return
 	}
 	o.cancelTurn(cause)
-	if cause == wire.AbandonmentGatewayLost { // The readers' timeout has elapsed while the turn ran.
-		s.usedAt = s.usedAt.Add(-getReaderTimeout(s.node.Settings))
+	if cause == wire.AbandonmentGatewayLost { // The wait for a reader counts for the earlier turns too.
+		s.usedAt = s.usedAt.Add(-o.claim.GetAbsence(s.node.Now.Running))
 	}
 	// Only in the session API can a client name such a turn. Any other stays for a gateway that returns.
 	if turn := s.log.GetLastTurn(); cause == wire.AbandonmentUnclaimed && (turn.HasSource || !turn.Lifetime.IsStored()) {

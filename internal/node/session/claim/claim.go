@@ -72,14 +72,15 @@ type Tracker struct {
 	state     state
 	// isWithheld reports that the client has received no token, and has not left.
 	isWithheld bool
-	readAt     clock.Running
+	// readAt is the start of the timeout, and presentAt the last time at which a reader may have existed.
+	readAt, presentAt clock.Running
 	// pausedAt is the time of the last Reconcile if that had PresenceUnknown, and otherwise 0.
 	pausedAt clock.Running
 }
 
 // NewTracker continues from the state of the previous epoch. It retains log.
 func NewTracker(now clock.Running, log *sessionlog.Log, abandonTimeout time.Duration, previous wire.TurnState) Tracker {
-	t := Tracker{log: log, abandonTimeout: abandonTimeout, turnIndex: log.CountTurns() - 1, state: stateUnanswered}
+	t := Tracker{log: log, abandonTimeout: abandonTimeout, turnIndex: log.CountTurns() - 1, state: stateUnanswered, presentAt: now}
 	if index := slices.Index(wireClaims[:], previous.Claim); index >= 0 {
 		t.state = state(index)
 	}
@@ -127,6 +128,9 @@ func (t *Tracker) shortenTimeout(now clock.Running, remaining time.Duration) {
 // GetGateway returns the gateway that started the last turn, or 0 if another node was the owner then.
 func (t *Tracker) GetGateway() wire.MemberID { return t.gateway }
 
+// GetAbsence returns the time for which this owner has observed no reader.
+func (t *Tracker) GetAbsence(now clock.Running) time.Duration { return now.Sub(t.presentAt) }
+
 // IsClaimed reports whether a client has been told of the last turn.
 func (t *Tracker) IsClaimed() bool { return t.state == stateClaimed || t.state == stateSuspended }
 
@@ -138,7 +142,7 @@ func (t *Tracker) MayGenerate() bool { return t.state == stateClaimed }
 
 // NoteAcceptance follows a successful request for the events of the running turn.
 func (t *Tracker) NoteAcceptance(now clock.Running, gateway wire.MemberID, request *wire.Request) {
-	t.readAt = now
+	t.readAt, t.presentAt = now, now
 	// Only the request that has created the session has a permit.
 	isNewTurn := t.turnIndex != t.log.CountTurns()-1 || request.Permit.Number != 0
 	t.turnIndex = t.log.CountTurns() - 1
@@ -199,6 +203,9 @@ func (t *Tracker) Decline() {
 func (t *Tracker) Reconcile(now clock.Running, presence Presence) (cause wire.Abandonment, isAbandoned bool) {
 	if t.pausedAt != 0 {
 		t.resumeTimeout(now, max(t.pausedAt.Sub(t.readAt), 0))
+	}
+	if presence == PresenceReading || presence == PresenceUnknown {
+		t.presentAt = now
 	}
 	if presence == PresenceUnknown {
 		t.pausedAt = now
