@@ -85,3 +85,7 @@ and includes the export.
 
 The guest waited 15 s for its host during the run with 7.72. In the first row the standby had its whole copy by the first token, and in the others 5 GB,
 so the export's share of each GB is larger there. The goal of 1.3 holds for the connection alone, and not for this path.
+
+These runs precede the restore limit, so the first token waited for all blocks. With it, on four cores of a busy machine, with
+`-pin=false -prefill-rate 10000 -tls=false -- --log-only-standbys`, the longest gap after SIGKILL was 43, 53 and 1,104 ms. In the last, the buddy probably still
+lacked up to 1 GB, which the limit permits and the engine prefills again. Small pages made the first token take 18 to 28 s there.

@@ -77,13 +77,17 @@ func pinMemory(descriptor int) error {
 	return nil
 }
 
-func runEngine(prefillRate float64) error {
-	if err := errors.Join(unix.Ftruncate(stagingDescriptor, stagingSize), pinMemory(stagingDescriptor), pinMemory(blockMemoryDescriptor)); err != nil {
+func runEngine(prefillRate float64, pinsMemory bool) error {
+	err := errors.Join(unix.Ftruncate(stagingDescriptor, stagingSize), pinMemory(stagingDescriptor))
+	if err == nil && pinsMemory {
+		err = pinMemory(blockMemoryDescriptor)
+	}
+	if err != nil {
 		return err
 	}
 	e := &deviceEngine{socket: os.NewFile(socketDescriptor, "socket"), prefillRate: prefillRate, sequences: map[uint64]*sequence{}}
 	e.sendMessage(fields{"type": "hello", "version": 2, "heartbeat_timeout_ms": 2000, "info": fields{
-		"models": []string{model}, "fingerprint": model, "pins_memory": true, "progress_timeout_ms": 30_000, "prefill_rate": prefillRate,
+		"models": []string{model}, "fingerprint": model, "pins_memory": pinsMemory, "progress_timeout_ms": 30_000, "prefill_rate": prefillRate,
 		"groups": []fields{{"tokens_per_object": tokensPerBlock, "object_size": blockSize}},
 	}})
 	go func() {

@@ -37,6 +37,7 @@ var (
 	tokenCount  = flag.Int("tokens", 100_000, "tokens in the prompt")
 	prefillRate = flag.Float64("prefill-rate", 20_000, "tokens a second that an engine prefills")
 	usesTLS     = flag.Bool("tls", true, "use mutual TLS between members")
+	pinsMemory  = flag.Bool("pin", true, "make all block memory resident in huge pages; otherwise only the copies take memory")
 	isEngine    = flag.Bool("engine", false, "run as a node's engine process")
 )
 
@@ -44,7 +45,7 @@ func main() {
 	flag.Parse()
 	run := runBenchmark
 	if *isEngine {
-		run = func() error { return runEngine(*prefillRate) }
+		run = func() error { return runEngine(*prefillRate, *pinsMemory) }
 	}
 	if err := run(); err != nil {
 		log.Fatal(err)
@@ -64,7 +65,7 @@ func runBenchmark() error {
 	contextBytes := int64(*tokenCount) * blockSize / tokensPerBlock
 	local, err := cluster.Start(ctx, cluster.Options{
 		Executable: program, Directory: directory, NodeCount: nodeCount, TLS: *usesTLS, NodeMemoryBytes: contextBytes*7/4 + 1<<30,
-		NodeArguments: append([]string{fmt.Sprintf("--engine-command=%q -engine -prefill-rate %v", self, *prefillRate), "--link-gbps=400"}, flag.Args()...),
+		NodeArguments: append([]string{fmt.Sprintf("--engine-command=%q -engine -prefill-rate=%v -pin=%t", self, *prefillRate, *pinsMemory), "--link-gbps=400"}, flag.Args()...),
 	})
 	if err != nil {
 		return err
