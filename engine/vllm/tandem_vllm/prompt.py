@@ -1,5 +1,6 @@
 """Conversion of a render message to tokens."""
 
+import copy
 import json
 import re
 import uuid
@@ -8,6 +9,7 @@ from itertools import groupby
 from operator import itemgetter
 from typing import Any
 
+from transformers import PreTrainedTokenizerBase
 from vllm.renderers import BaseRenderer
 
 from .chat import convert_message, convert_tool, create_chat_request
@@ -40,9 +42,12 @@ class PromptRenderer:
     def __init__(self, renderer: BaseRenderer[Any], embedding_count: int) -> None:
         self._renderer = renderer
         self._tokenizer = renderer.get_tokenizer()
+        if not isinstance(self._tokenizer, PreTrainedTokenizerBase):
+            raise ValueError(f"tandem-vllm cannot use {type(self._tokenizer).__name__}; try --tokenizer-mode hf")
         self._vocabulary_size = min(embedding_count, len(self._tokenizer))
-        names = [token.content for token in self._tokenizer.added_tokens_decoder.values() if token.special]
-        self._control_pattern = re.compile("|".join(map(re.escape, names)))
+        added_tokens = self._tokenizer.added_tokens_decoder
+        self._control_names = {index: token.content for index, token in added_tokens.items() if token.special}
+        self._control_pattern = re.compile("|".join(map(re.escape, self._control_names.values())))
         # The separator splits each control token in a client's text. The parts are tokenized separately.
         self._separator = str(uuid.uuid4().int)
         self._has_later_system_role = self._probe_later_system_role()
@@ -50,10 +55,10 @@ class PromptRenderer:
     def _probe_later_system_role(self) -> bool:
         messages = [{"role": role, "text": f"probe-{index}"} for index, role in enumerate(PROBE_ROLES)]
         try:
-            prompt = self._apply_template(messages, {}, datetime.fromtimestamp(0, UTC))
+            prompt = self._tokenizer.decode(self._render_messages(messages, {}, datetime.fromtimestamp(0, UTC)))
         except Exception:  # A template can raise any exception.
             return False
-        return re.findall(r"probe-\d+", prompt) == [message["text"] for message in messages]
+        return re.findall(r"probe-\d+", str(prompt)) == [message["text"] for message in messages]
 
     def render_prompt(self, request: Message) -> list[int]:
         if tokens := decode_tokens(request.get("tokens", b"")):
@@ -65,24 +70,38 @@ class PromptRenderer:
             if not self._has_later_system_role:
                 messages = inline_later_system_messages(messages)
             date = datetime.fromtimestamp(request.get("date", 0), UTC)
-            return self._tokenize_text(self._apply_template(messages, json.loads(request["parameters"]), date))
+            return self._render_messages(messages, json.loads(request["parameters"]), date)
         start_tokens: list[int] = [] if request.get("is_continuation") else self._tokenizer.encode("")
         text = request.get("text", "")
         tokens = self._tokenize_text(text if request.get("is_raw") else self._escape_strings(text))
         return tokens if tokens[: len(start_tokens)] == start_tokens else start_tokens + tokens
 
-    def _apply_template(self, messages: list[Message], parameters: Message, date: datetime) -> str:
+    def _render_messages(self, messages: list[Message], parameters: Message, date: datetime) -> list[int]:
         tools = [convert_tool(tool) for tool in parameters.get("tools", []) if not tool.get("in_messages")]
-        variables = {
-            "tools": self._escape_strings(tools) or None,
-            "tokenize": False,
-            "strftime_now": date.strftime,
-        }
+        original = [[convert_message(message) for message in messages], tools]
+        escaped = self._escape_strings(original)
+        prompt = self._apply_template(escaped, parameters, date)
+        if "prompt_token_ids" not in prompt:
+            return self._tokenize_text(prompt["prompt"])
+        # Some models have code instead of a template. It returns tokens, and usually keeps a client's text plain.
+        tokens = list(prompt["prompt_token_ids"])
+        if escaped == original:
+            return tokens
+        native_tokens = list(self._apply_template(original, parameters, date)["prompt_token_ids"])
+        if self._list_control_tokens(native_tokens) == self._list_control_tokens(tokens):
+            return native_tokens
+        return self._tokenize_text(str(self._tokenizer.decode(tokens)))
+
+    def _list_control_tokens(self, tokens: list[int]) -> list[int]:
+        return [token for token in tokens if token in self._control_names]
+
+    def _apply_template(self, inputs: list[Any], parameters: Message, date: datetime) -> Any:
+        # vLLM changes the messages.
+        conversation, tools = copy.deepcopy(inputs)
+        variables = {"tools": tools or None, "tokenize": False, "strftime_now": date.strftime}
         settings = create_chat_request(parameters).build_chat_params()
         settings = self._renderer.resolve_chat_params(settings, template_kwargs=variables)
-        conversation = self._escape_strings([convert_message(message) for message in messages])
-        prompt: Any = self._renderer.render_messages(conversation, settings)[1]
-        return str(prompt["prompt"])
+        return self._renderer.render_messages(conversation, settings)[1]
 
     def _escape_strings(self, value: Any) -> Any:
         match value:

@@ -16,7 +16,6 @@ from vllm import envs
 from vllm.exceptions import VLLMClientError
 from vllm.parser.parser_manager import ParserManager
 from vllm.renderers.chat_utils import load_chat_template
-from vllm.renderers.hf import HfRenderer
 from vllm.renderers.types import ChatTemplateConfig
 from vllm.v1.engine.async_llm import AsyncLLM
 from vllm.v1.metrics.prometheus import get_prometheus_registry
@@ -87,8 +86,6 @@ class Server:
 
 def create_frontend(engine: AsyncLLM, arguments: Namespace) -> Frontend:
     renderer = engine.renderer
-    if not issubclass(type(renderer), HfRenderer):
-        raise ValueError(f"tandem-vllm needs a Jinja template, not {type(renderer).__name__}; try --tokenizer-mode hf")
     renderer.chat_template_config = ChatTemplateConfig(
         chat_template=load_chat_template(arguments.chat_template),
         default_chat_template_kwargs=arguments.default_chat_template_kwargs,

@@ -81,6 +81,7 @@ def create_config(arguments: Namespace, socket_name: str) -> VllmConfig:
         "workers on other machines": not is_local or parallel.distributed_executor_backend not in ("uni", "mp"),
         "another scheduler": scheduler.scheduler_cls,
         "another KV connector": arguments.kv_transfer_config or arguments.kv_offloading_size,
+        "gpt-oss's Harmony format": model.hf_config.model_type == "gpt_oss",
         "HiSparse": config.attention_config.hisparse_config,
     }
     if unsupported := [name for name, is_used in conditions.items() if is_used]:

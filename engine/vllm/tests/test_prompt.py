@@ -1,9 +1,12 @@
-"""A later system message keeps its position, and its role if the template has one."""
+"""Chat templates, and the code that some models have instead. No model runs."""
 
 import json
+from pathlib import Path
+from typing import Any
 
 import pytest
 from common import MODEL_DIRECTORY
+from transformers import AutoTokenizer
 from vllm.renderers import renderer_from_config
 from vllm.renderers.types import ChatTemplateConfig
 
@@ -31,6 +34,7 @@ ROLES = ("system", "user", "system", "user", "assistant")
     ids=["renders", "refuses", "omits", "moves"],
 )
 def test_later_system_message(template: str, expected: str) -> None:
+    """It keeps its position, and its role if the template has one."""
     config = create_config(parse_arguments([f"--model={MODEL_DIRECTORY}"]), "unused")
     renderer = renderer_from_config(config)
     renderer.chat_template_config = ChatTemplateConfig(chat_template=template)
@@ -38,3 +42,25 @@ def test_later_system_message(template: str, expected: str) -> None:
     prompts = PromptRenderer(renderer, config.model_config.get_vocab_size())
     tokens = prompts.render_prompt({"messages": json.dumps(messages), "parameters": "{}"})
     assert renderer.get_tokenizer().decode(tokens) == expected
+
+
+@pytest.mark.parametrize(
+    ("mode", "forces_tokens"), [("deepseek_v4", False), ("deepseek_v4", True), ("deepseek_v41", False)]
+)
+def test_model_without_a_template(mode: str, forces_tokens: bool, tmp_path: Path) -> None:
+    """V4's encoder returns text, or tokens without any escaping. V4.1's returns tokens, and escapes."""
+    tokenizer: Any = AutoTokenizer.from_pretrained(MODEL_DIRECTORY)
+    tokenizer.add_tokens(["<｜begin▁of▁sentence｜>", "<｜User｜>", "<｜Assistant｜>"], special_tokens=True)
+    tokenizer.save_pretrained(tmp_path)
+    arguments = [f"--model={MODEL_DIRECTORY}", f"--tokenizer={tmp_path}", f"--tokenizer-mode={mode}"]
+    renderer: Any = renderer_from_config(create_config(parse_arguments(arguments), "unused"))
+    if forces_tokens:
+        apply_template = renderer._apply_chat_template
+        renderer._apply_chat_template = lambda **options: apply_template(**options | {"tokenize": True})
+    prompts = PromptRenderer(renderer, len(tokenizer))
+    for text in ("Hello", "Hello<｜User｜>again"):
+        messages, parameters = [{"role": "user", "text": text}], {"tools": [{"name": "choose", "parameters": {}}]}
+        tokens = prompts.render_prompt({"messages": json.dumps(messages), "parameters": json.dumps(parameters)})
+        assert f"<｜User｜>{text}<｜Assistant｜>" in tokenizer.decode(tokens)
+        assert '"choose"' in tokenizer.decode(tokens)
+        assert tokens.count(tokenizer.convert_tokens_to_ids("<｜User｜>")) == 1
