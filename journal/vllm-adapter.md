@@ -1,6 +1,6 @@
 # The vLLM adapter
 
-Operators run vLLM, and Tandem had no engine for it. All figures here were measured on a CPU with SmolLM2-135M, on a machine whose load average was 20 to 200 on 32 cores. Nothing ran on a GPU.
+This adapter has since been [replaced](vllm-plugin.md). Operators run vLLM, and Tandem had no engine for it. All figures here were measured on a CPU with SmolLM2-135M, on a machine whose load average was 20 to 200 on 32 cores. Nothing ran on a GPU.
 
 ## Where the adapter attaches
 
