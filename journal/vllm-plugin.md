@@ -47,5 +47,21 @@ The longest gap in a stream on a cluster of three nodes, with a prompt of 620 to
 | Llama with EAGLE | 0.35 | 0.61 |
 | Qwen3-MoE on two data-parallel ranks | 0.38 | 0.30 |
 | Mistral with only windows | 0.13 | 0.07 |
+| DeepSeek-V3 on two ranks | 0.42 | 0.15 |
 
-The tests of MLA and sparse MLA have not run, because vLLM's kernels for them need AMX. The prototype resumed both on such a CPU.
+MLA was expected to need AMX, because the other CPU backend has no prefix cache to compare with. A restore that leaves one token to compute uses the reference's kernel, and its tokens are equal. The test of sparse MLA has not run, because vLLM's FP8 kernels need AMX. The prototype resumed it on such a CPU.
+
+### Python's part of a restore
+
+One traced restore of 6,250 objects each, with a one-layer model, 200,000 tokens and a mock node. The two runs differ by the machine's load.
+
+| Part | First run, ms | Second run, ms |
+|---|---|---|
+| The first process: parameters, and the request | 14 | 21 |
+| vLLM hashes the blocks | 17 | 23 |
+| Lookups and allocation | 22 | 38 |
+| Scheduling the first step | 38 | 8 |
+
+In the first run, vLLM offered all imported objects for export again, which took 29 ms. The prototype had used `REQUEST_LEVEL` to get the objects of a prefix hit, but `CHUNK_LEVEL` offers those too. The second run has that. About 60 to 90 ms remain. With 13 GB at 50 GB/s, a restore on a GPU would take 0.35 s before its first step (computed).
+
+Without the cap on a hit, the repair or the offers for paused requests, a test fails.

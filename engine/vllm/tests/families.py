@@ -25,7 +25,7 @@ FAMILIES = {
     "eagle": Family(tiny_models.write_eagle, "--spec-method=eagle --spec-model={}/drafter --spec-tokens=2"),
     "experts_data_parallel": Family(tiny_models.write_experts, "--data-parallel-size=2"),
     "only_windows": Family(tiny_models.write_mistral, "--no-async-scheduling"),
-    "mla": Family(tiny_models.write_deepseek_v3, "--dtype=bfloat16 --tensor-parallel-size=2", needs_amx=True),
+    "mla": Family(tiny_models.write_deepseek_v3, "--dtype=bfloat16 --tensor-parallel-size=2"),
     # The indexer selects 512 of the compressed entries, so it matters only beyond 2,048 tokens.
     "sparse_mla": Family(
         tiny_models.write_deepseek_v4,

@@ -12,7 +12,6 @@ from families import FAMILIES, prepare_family
 from mock_node import MockNode, MockSequence, start_engine
 
 COMPARED_COUNT = 12
-PARAMETERS = {"temperature": 0}
 
 
 class Subject(NamedTuple):
@@ -22,7 +21,7 @@ class Subject(NamedTuple):
     reference: MockSequence
 
     def create_sequence(self, prompt: list[int], **start_fields: object) -> MockSequence:
-        return MockSequence(prompt, PARAMETERS, {"model": FAMILIES[self.name].model, **start_fields})
+        return MockSequence(prompt, self.reference.parameters, {"model": FAMILIES[self.name].model, **start_fields})
 
 
 @pytest.fixture(scope="module", params=FAMILIES)
@@ -31,14 +30,18 @@ def subject(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFac
     with start_engine(*prepare_family(request.param, tmp_path_factory.mktemp("model"))) as node:
         length = family.prompt_length + -family.prompt_length % node.restore_interval - 6
         prompt = random.Random(0).choices(range(256), k=length)
-        reference = MockSequence(prompt, PARAMETERS, {"model": family.model, "cache_scope": "reference"})
+        # A penalty keeps a random model from repeating one token. A random drafter needs the repetitions.
+        parameters = {"temperature": 0, "presence_penalty": 0 if node.info["tokens_per_step"] > 1 else 2}
+        reference = MockSequence(prompt, parameters, {"model": family.model, "cache_scope": "reference"})
         node.run_sequences(12 + COMPARED_COUNT, reference)
         assert len(reference.outputs) == 12 + COMPARED_COUNT
         yield Subject(request.param, node, reference)
 
 
-def continue_copy(subject: Subject, zeroed_group_index: int | None = None, scope: str | None = None) -> MockSequence:
-    copy = subject.node.copy_sequence(subject.reference, 12)
+def continue_copy(
+    subject: Subject, zeroed_group_index: int | None = None, scope: str | None = None, output_count: int = 12
+) -> MockSequence:
+    copy = subject.node.copy_sequence(subject.reference, output_count)
     copy.start_fields["cache_scope"] = scope or f"{time.monotonic_ns()}"
     for key, content in copy.objects.items():
         if key[0] == zeroed_group_index:
@@ -54,6 +57,9 @@ def test_restore_continues_as_vllm_would(subject: Subject) -> None:
     assert restored.list_tokens() == cached.list_tokens()
     if "bfloat16" not in FAMILIES[subject.name].arguments:
         assert restored.list_tokens() == subject.reference.list_tokens()
+    elif subject.node.info["tokens_per_step"] == 1:
+        # One token after the restore point, nothing is computed with another kernel than in the reference.
+        assert continue_copy(subject, output_count=7).list_tokens() == subject.reference.list_tokens()
     if subject.name == "mla":
         # Both ranks have the same 576 values of each of the four layers for a token, which are stored once.
         assert subject.node.info["groups"][0]["object_size"] == 4 * 576 * 2 * subject.node.restore_interval
@@ -70,7 +76,7 @@ def test_cached_prompt_is_exported(subject: Subject) -> None:
     sequence = subject.create_sequence(prompt, cache_scope="reference", snapshot_spacing=100 * node.restore_interval)
     sequence.start_fields["snapshot_positions"] = [position]
     node.generate_tokens(0, sequence)
-    node.wait_until(lambda: node.find_restore_position(sequence) == position)
+    node.wait_until(lambda: node.find_restore_position(sequence) >= position)
     node.close_sequences(sequence)
     # Only that snapshot was due, and it needed no repair.
     for group_index, group in enumerate(node.groups):

@@ -230,3 +230,14 @@ def test_only_equal_scopes_share_the_prefix_cache(node: MockNode) -> None:
         node.run_sequences(2, MockSequence(reference.prompt, {}, {"cache_scope": scope, "max_tokens": 2}))
         assert (read_metric("prefix_cache_hits_total") > hit_count) == is_cached
         assert read_metric("generation_tokens_total") == token_count + 2
+
+
+def test_paused_sequence_exports_its_cached_prompt(node: MockNode) -> None:
+    """The prompt has five times the objects that the staging memory holds. A locate would show a stall."""
+    prompt = node.create_sequence(STORY * 42, reasoning="none").prompt
+    first, second = (MockSequence(prompt, {}, {"cache_scope": "shared"}) for _ in range(2))
+    node.run_sequences(1, first)
+    node.generate_tokens(0, second)
+    node.wait_until(lambda: len(second.objects) >= len(prompt) // node.restore_interval)
+    node.close_sequences(second)
+    assert second.restore_positions == [0]

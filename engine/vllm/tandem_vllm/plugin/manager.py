@@ -61,8 +61,8 @@ class NodeManager(base.OffloadingManager):
         return group_index, -1 if rest else count - 1
 
     def on_new_request(self, req_context: ReqContext) -> base.RequestOffloadingContext:
-        # With this policy, vLLM also offers what it has found in its prefix cache.
-        return base.RequestOffloadingContext(base.OffloadPolicy.REQUEST_LEVEL)
+        # vLLM then offers all objects, also from its prefix cache, except those up to the end of an import.
+        return base.RequestOffloadingContext(base.OffloadPolicy.CHUNK_LEVEL)
 
     def lookup(self, key: OffloadKey, req_context: ReqContext) -> base.LookupResult:
         group_index, object_index = self._locate_key(key, req_context)
