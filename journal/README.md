@@ -7,6 +7,8 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 ## Replication and repair
 
 - [Three voters](three-voters.md)
+- [The restore limit](restore-limit.md)
+- [Windows and recurrent state in the node](cache-snapshots.md)
 - [What three voters cost on one machine](cost-of-three-voters.md)
 - [A drain secures the logs first](log-first-drain.md)
 - [What the fixes cost on Dense](cost-of-fixes.md)
@@ -60,8 +62,15 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 - [No moves for balance](no-moves-for-balance.md)
 - [Placement after racks and nodes return](placement-after-restarts.md)
 
+## The store
+
+- [One chain of objects for each stored session](store-chain.md)
+- [Serving stored sessions without a node](store-gateway.md)
+
 ## Engines
 
+- [vLLM as a stock engine with a plug-in](vllm-plugin.md)
+- [Groups, snapshots and shared block memory in the engine protocol](engine-groups.md)
 - [The token rate of a real engine](engine-token-rate.md)
 - [Raw text completions](raw-text-completions.md)
 - [The engine protocol](engine-protocol.md)
@@ -102,6 +111,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 
 ## CPU, memory and network cost
 
+- [The cost of exporting and copying large blocks](block-copies.md)
 - [Work in the state machines that grows with a log or a table](bounded-state-machines.md)
 - [CPU per token](cpu-per-token.md) (partly replaced)
 - [Cost of the new core](cost.md) (partly replaced)
