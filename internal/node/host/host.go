@@ -188,7 +188,7 @@ func (h *Host) Flush(now clock.Monotonic) clock.Monotonic {
 	next = min(next, n.Memory.RunSlice(now, func(uid wire.UID) { h.sessions.TouchSession(uid) }))
 	n.Memory.EnforceLimit(h.handleEviction)
 	h.disk.StartJobs(n.Now.Running, n.Memory.IsScarce())
-	n.FlushOwners()
+	next = min(next, n.FlushOwners())
 	h.dispatcher.intake.ObserveSequences(n.Scheduler.HasFailedSuspect)
 	if h.dispatcher.intake.AwaitsSuspectSequence() {
 		n.Scheduler.UnpaceFailedSuspects()

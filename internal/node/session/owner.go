@@ -39,6 +39,7 @@ type owner struct {
 	hasNewOutput bool
 	// hasServedOnlyCreation reports that the session's create has been its only call.
 	hasServedOnlyCreation bool
+	step                  stepState
 	// pausedAt is the start of a pause that still needs its telemetry.EventResumed, or 0.
 	pausedAt clock.Monotonic
 	// hasHadCall reports a call since the end of a turn with wire.AbandonmentEngineRemoved.

@@ -66,6 +66,7 @@ type Services struct {
 
 	// unflushed lists the owners with something to send or to grant.
 	unflushed     []*owner
+	step          stepGate
 	lastReserveID uint64
 	scratch       wire.Events // keeps the token path free of allocations
 }
@@ -75,8 +76,10 @@ func (n *Services) HasCapacity(work sessiontable.Work) bool {
 	return n.Stats.GetTotals().BackgroundJobs < min(maxBackgroundJobs[work], n.Pacer.GetWindow()) && !n.Copier.IsSendCongested()
 }
 
-// FlushOwners is the end of the token path. It must follow each batch of inputs and reconciles.
-func (n *Services) FlushOwners() {
+// FlushOwners is the end of the token path. It must follow each batch of inputs and reconciles, and
+// again by the time that it returns.
+func (n *Services) FlushOwners() clock.Monotonic {
+	n.step.releaseDueStep(n.Now.Monotonic)
 	for _, o := range n.unflushed {
 		if o.session.owner == o {
 			o.flush()
@@ -84,4 +87,5 @@ func (n *Services) FlushOwners() {
 	}
 	clear(n.unflushed)
 	n.unflushed = n.unflushed[:0]
+	return n.step.deadline
 }

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/node/generation"
 	"github.com/caldera-inference/tandem/internal/node/session/runner"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
@@ -18,6 +19,9 @@ func (s *Session) UsesSequence(sequence *generation.Sequence) bool {
 func (s *Session) HandleOutput(output *generation.Output, err error) {
 	o := s.owner
 	outcome := o.runner.HandleOutput(output, err)
+	if output.Kind == engine.EventToken {
+		s.node.step.recordToken(s.node.Now.Monotonic, o)
+	}
 	if outcome != runner.OutcomePrefill || len(output.Blocks)+len(output.Snapshot.Blocks) > 0 {
 		o.hasNewOutput = true
 		o.requestFlush()
@@ -63,7 +67,9 @@ func (s *Session) HandleAck(from wire.MemberID, ack *wire.Ack) {
 	}
 	s.owner.followers.RecordAck(progress, ack)
 	s.owner.advanceCommit()
-	s.owner.requestFlush()
+	if !s.node.step.holdFlush(s.owner) {
+		s.owner.requestFlush()
+	}
 	if !s.isSteady {
 		s.QueueReconcile()
 	}
@@ -93,6 +99,9 @@ func (o *owner) requestFlush() {
 // flush releases events, sends the Append and grants tokens.
 func (o *owner) flush() {
 	o.isUnflushed = false
+	if o.step == stepGenerated {
+		o.step = stepUncommitted
+	}
 	if o.session.isSealed() { // rule 2
 		return
 	}
