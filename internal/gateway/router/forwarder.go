@@ -16,7 +16,7 @@ const (
 	forwarderPingInterval = 100 * time.Millisecond
 	// maxForwarderRoundTrip keeps a ping over both hops within wire.GatewayLease.
 	maxForwarderRoundTrip = 150 * time.Millisecond
-	// slowForwarderDuration is how long a longer round trip counts.
+	// slowForwarderDuration is how long a longer round trip, or a report of wire.CPUOverloaded, counts.
 	slowForwarderDuration = 5 * time.Second
 	// forwarderTimeout is the time without an answer after which even direct connections are better. The
 	// pause must end within wire.MinReaderWait, for which an owner keeps a turn whose last event was lost.
@@ -31,8 +31,8 @@ const (
 	// rankSlow is better than direct connections. If all candidates are slow, the cause is probably this
 	// gateway's CPU or network, and more packets would make that worse.
 	rankSlow
-	// rankUntested holds until the first answer.
-	rankUntested
+	// rankUnknown holds until the first answer, and while this gateway may lack the CPU to read one.
+	rankUnknown
 	rankFailed
 )
 
@@ -44,8 +44,8 @@ type forwarderProbe struct {
 }
 
 // probeForwarder pings peer once in each interval, and returns its rank.
-func probeForwarder(now clock.Running, peer *node, interval time.Duration) forwarderRank {
-	probe := &peer.State.probe
+func (s *forwarderSelector) probeForwarder(peer *node, interval time.Duration) forwarderRank {
+	now, probe := s.links.GetRunTime(), &peer.State.probe
 	if peer.GetEcho() >= probe.awaitedEcho {
 		probe.awaitedEcho, probe.firstPingAt = 0, now
 	}
@@ -53,14 +53,14 @@ func probeForwarder(now clock.Running, peer *node, interval time.Duration) forwa
 		probe.awaitedEcho, probe.lastPingAt = cmp.Or(probe.awaitedEcho, peer.RequestEcho()), now
 	}
 	delay := now.Sub(probe.firstPingAt)
-	if delay > maxForwarderRoundTrip && peer.GetEcho() != 0 {
+	if delay > maxForwarderRoundTrip && peer.GetEcho() != 0 || peer.GetCPUState() == wire.CPUOverloaded {
 		probe.slowAt = now
 	}
 	switch {
-	case peer.IsRefused() || delay > forwarderTimeout:
+	case peer.IsRefused() || delay > forwarderTimeout && !s.links.IsContended():
 		return rankFailed
-	case peer.GetEcho() == 0:
-		return rankUntested
+	case peer.GetEcho() == 0 || delay > forwarderTimeout:
+		return rankUnknown
 	case !peer.Load.Has(wire.LoadReady):
 		return rankFailed
 	case peer.Load.Has(wire.LoadDegraded) || probe.slowAt != 0 && now.Sub(probe.slowAt) < slowForwarderDuration:
@@ -118,7 +118,7 @@ func (s *forwarderSelector) selectForwarder(hasCalls bool) (selected wire.Member
 		if hasCalls && id == current {
 			interval = forwarderPingInterval
 		}
-		rank := probeForwarder(s.links.GetRunTime(), s.links.GetPeer(id), interval)
+		rank := s.probeForwarder(s.links.GetPeer(id), interval)
 		if rank < bestRank || rank == rankSlow && bestRank == rankSlow && id == current {
 			selected, bestRank = id, rank
 		}
@@ -128,7 +128,7 @@ func (s *forwarderSelector) selectForwarder(hasCalls bool) (selected wire.Member
 			}
 		}
 	}
-	if bestRank == rankUntested {
+	if bestRank == rankUnknown {
 		return current
 	}
 	return selected

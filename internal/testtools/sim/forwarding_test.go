@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -138,4 +139,47 @@ func TestFlowControlEndsBehindForwarder(t *testing.T) {
 	if count := strings.Count(trace.String(), " Events{"); result.Violation != nil || count < 76 {
 		t.Errorf("%d messages carry 80 tokens long after a stall, expected one for each: %v", count, result.Violation)
 	}
+}
+
+// starveGateway makes g report an overload for duration.
+func (w *world) starveGateway(g *gateway, duration time.Duration) {
+	for offset := time.Duration(0); offset < duration; offset += 50 * time.Millisecond {
+		g.scheduleInput(offset, localSource, func(clock.Monotonic) { g.RecordSchedulingDelay(time.Second) })
+	}
+}
+
+func TestOverloadedForwarderIsAvoided(t *testing.T) {
+	t.Parallel()
+	w := newSpaciousWorld(1, 4)
+	w.gatewayCount, w.forwarderCount = 1, 2
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		w.startStreams(4)
+		w.starveGateway(w.getForwarder(), 5*time.Second)
+		w.runFor(3 * time.Second)
+		before := w.gateways[2].GetStats().FramesForwarded
+		if w.runFor(time.Second); w.gateways[2].GetStats().FramesForwarded-before < 30 {
+			t.Error("the streams have stayed on the overloaded forwarder")
+		}
+	})
+}
+
+// Direct connections would cost a gateway that lacks CPU even more.
+func TestStarvedGatewayKeepsItsForwarder(t *testing.T) {
+	t.Parallel()
+	w := newSpaciousWorld(1, 4)
+	w.gatewayCount, w.forwarderCount = 1, 2
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		w.startStreams(4)
+		starved := w.gateways[0]
+		w.starveGateway(starved, 6*time.Second)
+		w.runFor(2 * time.Second)
+		w.faults.count++
+		f := &fault{world: w, duration: 1500 * time.Millisecond}
+		f.addNetworkFault(networkFault{isStalled: true, matches: func(_, to *wire.Member, _ channel) bool { return to.ID == starved.member.ID }})
+		if w.runFor(f.duration); starved.GetStats().ForwardedCells != 1 {
+			t.Error("the gateway uses direct connections")
+		}
+	})
 }
