@@ -96,6 +96,7 @@ func TestRolloutDoesNotOverloadTheOldNodes(t *testing.T) {
 	t.Parallel()
 	w := newCapacityWorld(0, 4, maxMemoryBlocks)
 	w.config.MaxStreams = 8
+	w.recoveryTimeout = time.Minute // Up to 12 turns of 60 s share 8 slots, and so end after up to 90 s.
 	requireNoViolation(t, w, func() {
 		calls := w.startRollout(24)
 		w.faults.count++ // a drain uses the takeover reserve
