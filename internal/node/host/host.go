@@ -226,7 +226,6 @@ func (h *Host) runTick() {
 	if counts := n.Peers.GetCounts(); n.Peers.IsContended() || counts.ContendedPartners > counts.Partners/contendedPartnerDivisor {
 		n.Pacer.RecordContention()
 	}
-	n.UpdateReleaseSchedule()
 	h.updateHealth()
 	n.Memory.ExpireCaches(h.handleEviction)
 	if n.Storage.IsOn() {

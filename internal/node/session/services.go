@@ -67,7 +67,6 @@ type Services struct {
 	// unflushed lists the owners with something to send or to grant.
 	unflushed     []*owner
 	step          stepGate
-	holdsEvents   bool
 	lastReserveID uint64
 	scratch       wire.Events // keeps the token path free of allocations
 }

@@ -123,7 +123,7 @@ func (o *owner) flush() {
 func (o *owner) releaseEvents() (needsLease bool) {
 	s, now := o.session, o.session.node.Now.Monotonic
 	eventCount := min(o.followers.GetCommitted().EventCount, o.writer.GetEventLimit()) // rule S1
-	if o.ending != nil || !o.publisher.HasUnsentEvents(eventCount) || !o.followers.MayRelease() || o.holdsEvents() {
+	if o.ending != nil || !o.publisher.HasUnsentEvents(eventCount) || !o.followers.MayRelease() {
 		return false
 	}
 	if !o.followers.HasLease(now) {
