@@ -92,7 +92,7 @@ The only gateway of an idle local cluster:
 
 That is about 3 millicores for a cell and 0.2 for a watched node. The last row ran on saturated cores, so it is too low. A gateway watches at least 16 nodes in each cell, so 80 idle cells should cost 0.5 cores.
 
-`TestOneGatewayServesManyCells` simulates the full size: a real router for each cell, and 125 nodes in each that speak the real link protocol and send 40 tokens a second for each stream. The fleet has a gateway for every 3,000 streams. It has no sockets, TLS or HTTP, and the times are from one run on a busy machine.
+`TestOneGatewayServesManyCells`, which [fan-in.md](fan-in.md) has replaced, simulates the full size: a real router for each cell, and 125 nodes in each that speak the real link protocol and send 40 tokens a second for each stream. The fleet has a gateway for every 3,000 streams. It has no sockets, TLS or HTTP, and the times are from one run on a busy machine.
 
 | Cells | Idle: connections; frames/s | 3,000 streams: connections | Frames/s, for 120,000 tokens/s | Cores in the routers |
 |---|---|---|---|---|

@@ -69,4 +69,54 @@ The longest gap grew from 25 to 44 ms. With 96 gateways, a forwarder's crash mad
 The protocol's simulator ran 4,000 seeds with forwarders and any fault, and 4,000 with one of ten faults of a forwarder,
 under all its checks. None failed.
 
-MEASURED
+## Measured
+
+A fleet does not fit one machine, so real processes ran a slice of one cell, on a guest with 32 AMD EPYC vCPUs: 62 nodes with
+50 chat streams each, mutual TLS, 256-byte blocks, and two forwarders. A temporary patch made the gateways assign forwarders
+as if there were 3, 16 or 80 cells, and there were 6, 32 or 160 gateways. A node then shares as many streams with each
+gateway and each forwarder as in the fleet. Every conversation started through a random gateway (`--opening-gateways`).
+The build also had [held acknowledgements](overload.md). Packets are TCP segments. Cells are three alternating runs.
+
+| As in | µs a token | Gateways' part | etcd's part | Packets between members | All packets |
+|---|---|---|---|---|---|
+| 3 cells | 85, 99, 101 | 18, 20, 21 | 5, 5, 5 | 0.46, 0.48, 0.48 | 2.48, 2.46, 2.48 |
+| 2,000 nodes | 97, 112, 97 | 23, 28, 25 | 8, 8, 8 | 0.50, 0.59, 0.63 | 2.54, 2.61, 2.22 |
+| 10,000 nodes | 144, 132, 147 | 59, 54, 59 | 17, 15, 18 | 0.67, 0.67, 0.72 | 2.81, 2.77, 2.94 |
+| 2,000 nodes, direct | 130, 122, 149 | 45, 42, 51 | 7, 7, 8 | 1.35, 1.37, 1.39 | 3.41, 3.43, 3.42 |
+
+| Over three cells (goal: 1.25) | CPU | All packets | Packets between members |
+|---|---|---|---|
+| 2,000 nodes | 1.14, 1.13, 0.96 | 1.03, 1.06, 0.90 | 1.09, 1.24, **1.33** |
+| 10,000 nodes | **1.71, 1.33, 1.46** | 1.13, 1.13, 1.19 | **1.45, 1.40, 1.52** |
+
+The 99th percentile of the gaps was 42 to 61 ms with forwarders, and 36 to 42 without. In the third round the guest's host
+was busy.
+
+The slice errs in both directions. Its nodes have a third of their streams, so their part is about twice a full node's,
+which flatters the ratios. But each gateway is a whole process for what would be one of its 16 or 80 routers, with half that
+router's streams, so the growth is at least doubled. **Computed for full members,** from 50 µs a token and half the growth:
+about 1.1 at 2,000 nodes, and 1.3 to 1.6 at 10,000.
+
+An earlier series with 125 nodes nearly saturated the guest. It compared the three designs as in 2,000 nodes:
+
+| | µs a token | Packets between members | Gap at p90, ms |
+|---|---|---|---|
+| 1. Direct | 102, 108 | 1.63, 1.88 | 35, 45 |
+| 2. Several steps in a frame | 92 | 1.32 | 123 |
+| 3. Forwarders | 87, 91, 82 | 0.83, 1.02, 0.75 | 50, 59, 42 |
+
+As in three cells, direct connections took 82 to 92 µs and forwarders 76 to 78. So forwarders are already the cheaper design
+there. Design 2 disappoints, probably because it does not reduce the pings. In that series, no run with 160 gateways passed on the
+saturated guest, and one with 32 gateways and forwarders failed for a cause that was not
+kept. One of the overloaded runs reported wrong output. The load generator then counted a chat completion's error event as
+that, which is fixed, but the run's samples were lost, so it is not proven to be the cause.
+
+## What remains
+
+**At 10,000 nodes the goal is missed for CPU.** What grows is no longer the tokens' path, but what each gateway does for
+each cell: a probe of etcd's quorum every 300 ms, a registration, and pings to 16 preferred nodes and to each stream's
+followers. etcd pays about 10 ms a second for each gateway and cell, and an idle gateway 7 ms for each cell. The next step
+is to let a forwarder's answers carry its cell's quorum and load, so that the others need neither probe nor ping.
+
+Giving all routers of a gateway one clock, so that their ticks share a wake-up, gained nothing: an idle gateway with 16 cells
+took 105, 122 and 111 millicores against 115, 96 and 125.
