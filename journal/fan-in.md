@@ -13,7 +13,7 @@ the clients' own are not part.
 | | Design | Built | Verdict |
 |---|---|---|---|
 | 1 | Direct connections, with [one frame a step](cost-of-a-step.md) | Yes | Stays for up to eight gateways, and as the fallback |
-| 2 | As 1, but a node with many gateways sends several steps in one frame | Commit SPARSE_COMMIT | Rejected: every gap grows by four to seven steps |
+| 2 | As 1, but a node with many gateways sends several steps in one frame | Commit ae5a27c | Rejected: every gap grows by four to seven steps |
 | 3 | Forwarders pass whole frames between nodes and gateways | Yes | **Chosen** |
 | 4 | Forwarders run the calls: a gateway hands each request to a gateway of the cell | No | See below |
 | 5 | Nodes are the relays | No | A node has one busy thread and a link budget, and would carry the inputs of 20 others. |
