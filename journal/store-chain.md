@@ -29,11 +29,14 @@ An erased turn keeps its event IDs, as empty tokens, because later IDs name posi
 - **A delete could bind to the wrong session.** During an outage, the status of a create that was about to lose its claim carried that create's record. The gateway deleted it, and confirmed the delete of the stored session with that name: 2 of 4,000 seeds.
 - **A restored context counted as a rebuild.** Its tokens had produced output, so a follower left their blocks to repair, and a drain in that moment recomputed them: 2 of 4,000 seeds. It is now protected like new input.
 - **With a short `--resident-timeout`, a restored session left again before its turn arrived.** It now stays for at least 5 s.
+- **A stream could take an eviction for a deletion,** and end with `session_deleted`, if its gateway had been paused or still heard a former owner: 2 of 4,000 seeds. An absent record now gives such a stream a retryable error, and it resumes from the store.
 - **Early eviction first began at half of the memory,** which is above the share at which new sessions are refused, so it never ran.
 
 ## Cost
 
 [The store's page](../docs/store.md#measurements) has the delays with 30 ms for each request.
+
+At first a turn generated only once its start was stored and its gateway had claimed it. After an input of 4 tokens, `done` then came 65 to 70 ms late, against a goal of 50. The turn now runs ahead of its claim, which gives 28 to 40 ms. It stops before its last token, because a committed `done` bills a turn whose client may yet get 503. Its tokens also wait until the claim is committed: without that, the simulator found a successor that erased a turn as unclaimed whose client had tokens. Turns with stop strings or snapshots do not run ahead, because their last token cannot be told in advance, or its snapshot would be lost.
 
 A node usually runs on one Go processor, which a blocking `fsync` keeps for up to 10 ms. With the directory store, chat noticed that. Measured on three nodes, a gateway and a coordinator that share three cores, with 12 chat streams at 40 tokens a second beside about 250 stored turns a second, in three runs of 8 s each:
 

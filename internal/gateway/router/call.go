@@ -94,7 +94,7 @@ func (c *Call) getOperation() wire.Operation {
 // mayHaveExpired reports whether the owner may have removed the call's turn for lack of a reader. Its
 // absence then proves no deletion by a client.
 func (c *Call) mayHaveExpired(now clock.Monotonic) bool {
-	return (c.isUnstored || c.isUnconfirmed || c.isEvictable) && now.Sub(c.confirmedAt) >= wire.MinReaderWait
+	return (c.isUnstored || c.isUnconfirmed) && now.Sub(c.confirmedAt) >= wire.MinReaderWait
 }
 
 // recordOwnerEcho advances confirmedAt to echo unless the turn may have expired before that. Only a reply

@@ -197,7 +197,13 @@ func (l *locator) refuseCalls(rt *route, requestID uint64, dependsOnDirectory fu
 func (l *locator) applyDirectoryRecord(rt *route, result *wire.DirectoryResult) {
 	record := result.Record
 	if rt.record.Exists() && record.UID != rt.record.UID {
-		l.calls.endSession(rt, l.getAbsenceCause(rt, result))
+		cause := l.getAbsenceCause(rt, result)
+		for _, call := range rt.calls {
+			if call.isEvictable && cause == wire.CodeSessionDeleted { // Only its owner could tell a deletion from an eviction.
+				l.calls.endCall(call, &wire.Reply{Code: wire.CodeSessionUnavailable})
+			}
+		}
+		l.calls.endSession(rt, cause)
 	} else if rt.record.Exists() && record.Failure != "" {
 		l.calls.endSession(rt, record.Failure)
 	}

@@ -145,6 +145,9 @@ func (s *Session) HandleFlow(from wire.MemberID, flow *wire.Flow) (isReader bool
 	}
 	s.owner.claim.HandleFlow(s.node.Now.Running, flow)
 	if flow.Action == wire.FlowConfirm {
+		if s.owner.writer.IsEnabled() {
+			s.owner.requestAppend() // see getEventLimit
+		}
 		return true
 	}
 	if !s.owner.claim.IsClaimed() {

@@ -60,6 +60,10 @@ func (o *owner) reconcileStore() clock.Monotonic {
 	if s.needsOpenEntry() && s.change == nil && o.ending == nil && s.requestWork(sessiontable.WorkOptional) {
 		o.adoptSession()
 	}
+	if o.claim.IsClaimed() && !s.isSealed() && o.runner.ReleaseLastToken() {
+		o.requestAppend()
+		o.noteTurnEnd()
+	}
 	o.writer.Reconcile(&o.followers.GetCommitted().Checkpoint)
 	held := o.held
 	o.held = nil
@@ -87,6 +91,26 @@ func (o *owner) adoptSession() {
 	o.requestAppend()
 }
 
+// isAheadOfClaim reports whether the running turn is in the store, and no client is known to have been told of it.
+func (o *owner) isAheadOfClaim() bool {
+	return !o.claim.IsClaimed() && o.session.log.IsRunning() && o.writer.IsEnabled()
+}
+
+// mayRunAhead reports whether the turn generates while its start is being written, which would otherwise delay all its tokens.
+func (o *owner) mayRunAhead() bool {
+	return o.claim.IsPending() && o.isAheadOfClaim() && o.runner.CanWithholdLastToken()
+}
+
+// getEventLimit returns the ID of the last event that a client may receive. The tokens that ran ahead wait until
+// the claim is committed too, because a successor may remove an unclaimed turn.
+func (o *owner) getEventLimit() uint64 {
+	committed, limit := &o.followers.GetCommitted().Checkpoint, o.writer.GetEventLimit()
+	if claim := committed.Turn.Claim; (claim == wire.ClaimPending || claim == wire.ClaimDeclined) && o.writer.IsEnabled() {
+		return min(limit, o.session.log.FindTurnAt(committed.Length).After)
+	}
+	return limit
+}
+
 // closeLog appends the last entry of a session in the store. reconcileEnding then ends the residency.
 func (o *owner) closeLog(action wire.StoreAction) {
 	s := o.session
@@ -111,7 +135,7 @@ func (o *owner) holdReply(c *call.Call, reply *wire.Reply) bool {
 		return false
 	}
 	if c.StartsTurn() {
-		o.noteAcceptance(c, reply) // The prefill starts, and the first token waits for the claim.
+		o.noteAcceptance(c, reply) // The turn starts, and its tokens wait for the claim.
 	}
 	o.held = append(o.held, heldReply{c, *reply, length, s.node.Now.Running.Add(storage.WaitTimeout)})
 	return true

@@ -18,6 +18,10 @@ func (s *Session) UsesSequence(sequence *generation.Sequence) bool {
 // reports that the sequence has failed.
 func (s *Session) HandleOutput(output *generation.Output, err error) {
 	o := s.owner
+	if err == nil && o.isAheadOfClaim() && o.runner.WithholdLastToken(output) {
+		s.QueueReconcile()
+		return
+	}
 	outcome := o.runner.HandleOutput(output, err)
 	if output.Kind == engine.EventToken {
 		s.node.step.recordToken(s.node.Now.Monotonic, o)
@@ -122,7 +126,7 @@ func (o *owner) flush() {
 // for that. The session must not be sealed.
 func (o *owner) releaseEvents() (needsLease bool) {
 	s, now := o.session, o.session.node.Now.Monotonic
-	eventCount := min(o.followers.GetCommitted().EventCount, o.writer.GetEventLimit()) // rule S1
+	eventCount := min(o.followers.GetCommitted().EventCount, o.getEventLimit()) // rule S1
 	if o.ending != nil || !o.publisher.HasUnsentEvents(eventCount) || !o.followers.MayRelease() {
 		return false
 	}
@@ -139,7 +143,7 @@ func (o *owner) releaseEvents() (needsLease bool) {
 
 func (o *owner) grantTokens() {
 	s, n := o.session, o.session.node
-	if !o.claim.MayGenerate() {
+	if !o.claim.MayGenerate() && !o.mayRunAhead() {
 		o.runner.SetCeiling(0)
 		return
 	}

@@ -7,6 +7,9 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
+// HasStopStrings reports whether the last turn has a wire.Turn.Stop.
+func (l *Log) HasStopStrings() bool { return len(l.stop) > 0 }
+
 // HasStopString reports whether the last token of the running turn completes one of its
 // stop strings.
 func (l *Log) HasStopString() bool {

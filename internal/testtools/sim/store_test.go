@@ -75,6 +75,35 @@ func TestOnlyDoneWaitsForTheStore(t *testing.T) {
 	})
 }
 
+func TestTurnRunsWhileItsStartIsWritten(t *testing.T) {
+	const requestDuration = 200 * time.Millisecond // on average; the least is half of it, and the most one and a half
+	runStoreScript(t, func(w *world) { w.store.delay = requestDuration / 4 }, func(w *world) {
+		w.requestOutcome(newStoredCreate(storedKey, 1), wire.CodeOK, 2)
+		c := w.startStoreCall(w.gateways[0], wire.Request{Operation: wire.OperationTurn, Key: storedKey, After: 2, MaxTokens: 20}, nil)
+		for c.reply == nil {
+			w.runFor(time.Millisecond)
+		}
+		if w.runFor(10 * time.Millisecond); c.cursor < 2+3 {
+			w.failCheck("long pause", "only event %d follows the reply at once", c.cursor)
+		}
+	})
+}
+
+func TestTurnWithoutStoredStartIsFree(t *testing.T) {
+	runStoreScript(t, nil, func(w *world) {
+		w.requestOutcome(newStoredCreate(storedKey, 1), wire.CodeOK, 2)
+		w.store.faults = []storeFault{{end: w.now + 7*time.Second, share: 1, isLost: true}}
+		request := wire.Request{Operation: wire.OperationTurn, Key: storedKey, After: 2, MaxTokens: 3}
+		w.requestOutcome(request, wire.CodeStoreUnavailable, 0)
+		for _, expected := range []int{1, 2} {
+			if w.runFor(15 * time.Second); len(w.listUsageRecords()) != expected {
+				w.failCheck("wrong usage record", "%d turns are billed, expected %d", len(w.listUsageRecords()), expected)
+			}
+			w.requestOutcome(request, wire.CodeOK, 6)
+		}
+	})
+}
+
 func TestCreatesAvoidNodeWithoutTheStore(t *testing.T) {
 	runStoreScript(t, nil, func(w *world) {
 		w.store.faults = []storeFault{{memberName: "node-0", end: time.Hour, share: 1, isLost: true}}

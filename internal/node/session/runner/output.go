@@ -55,12 +55,18 @@ func (r *Runner) HandleOutput(output *generation.Output, err error) Outcome {
 		r.RecordFault(false)
 		return OutcomeFailed
 	}
-	switch {
-	case !isToken:
+	if !isToken {
 		return OutcomePrefill
-	case output.Finish == engine.FinishToolCalls:
+	}
+	return r.finishAfterToken(output.Finish)
+}
+
+// finishAfterToken ends the turn if its newest token, which has finish, is its last.
+func (r *Runner) finishAfterToken(finish engine.Finish) Outcome {
+	switch {
+	case finish == engine.FinishToolCalls:
 		r.FinishTurn(wire.FinishToolCalls)
-	case output.Finish != engine.FinishNone || r.log.HasStopString():
+	case finish != engine.FinishNone || r.log.HasStopString():
 		r.FinishTurn(wire.FinishStop)
 	case r.log.CountRemainingTokens() == 0 || r.log.IsFull():
 		r.FinishTurn(wire.FinishLength)

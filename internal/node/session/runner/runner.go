@@ -49,7 +49,9 @@ type Runner struct {
 	sequence *generation.Sequence
 	// state is the engine's state after the log's last token.
 	state []byte
-	uid   wire.UID
+	// lastToken is that of WithholdLastToken, until the turn ends.
+	lastToken *engine.Event
+	uid       wire.UID
 	// rebuiltBlocks is the number of leading blocks that the sequence computes for the second time.
 	rebuiltBlocks int
 	// duplicateBlocks were computed by the sequence although the node already held them.
@@ -142,7 +144,7 @@ func (r *Runner) Reconcile(awaitsBlocks, mayGenerate bool) Phase {
 		return PhaseRunning
 	case !r.log.IsRunning():
 		return PhaseIdle
-	case r.log.HasOtherFingerprint(r.services.Settings.Fingerprint):
+	case r.lastToken != nil, r.log.HasOtherFingerprint(r.services.Settings.Fingerprint):
 		return PhaseWaiting
 	case probation.IsIsolated && !r.log.IsLastFaultAmbiguous():
 		return PhaseUnrecoverable
@@ -228,7 +230,7 @@ func (r *Runner) appendDone(done wire.Done) {
 	}
 	r.log.AppendEntry(&wire.Entry{Kind: wire.EntryDone, Done: done})
 	r.CloseSequence()
-	r.failedAt = 0
+	r.failedAt, r.lastToken = 0, nil
 }
 
 // RecordFault follows a failure of the sequence, which with isAmbiguous another input may have caused.

@@ -13,6 +13,9 @@ var storeMutations = []mutation{
 	{"rule S2: a stream precedes its turn's start", storeSimulator, []edit{
 		{"node/session/store.go", "length = s.log.FindTurn(reply.Turn.After).End", "length = 0"},
 	}},
+	{"a turn ends ahead of its claim", detector{"testtools/sim", "TestTurnWithoutStoredStartIsFree"}, []edit{
+		{"node/session/token.go", "err == nil && o.isAheadOfClaim()", "false"},
+	}},
 	{"rule S3: other bytes count as success", detector{"testtools/sim", "TestFormerOwnerSendsNoDoneAfterDirectoryLoss"}, []edit{
 		{"store/sessionstore/store.go", "err == nil && !bytes.Equal(existing, data)", "err == nil && !bytes.Equal(existing, existing)"},
 	}},
