@@ -1,6 +1,8 @@
 package objectstore
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +37,9 @@ const (
 type Directory struct {
 	root  string
 	calls *semaphore.Weighted
+	// identityKey and identity are the arguments of RequireIdentity.
+	identityKey string
+	identity    []byte
 }
 
 // OpenDirectory returns the bucket in the directory root, which it creates if necessary.
@@ -83,8 +88,11 @@ func runCall[Result any](ctx context.Context, d *Directory, call func() (Result,
 	finished := make(chan error, 1)
 	go func() {
 		defer d.calls.Release(1)
-		var err error
-		callResult, err = call()
+		err := d.checkIdentity()
+		if err == nil {
+			callResult, err = call()
+			err = cmp.Or(d.checkIdentity(), err)
+		}
 		finished <- err
 	}()
 	select {
@@ -103,6 +111,23 @@ func (d *Directory) runChange(ctx context.Context, key string, change func() err
 	processors.ReserveBlocking(syncProcessorCount)
 	_, err := runCall(ctx, d, func() (struct{}, error) { return struct{}{}, change() })
 	return err
+}
+
+// RequireIdentity makes each later call fail unless the object with key has the content identity. Another store may appear
+// at the same path, such as beneath a volume that was unmounted. It must precede any concurrent use of d.
+func (d *Directory) RequireIdentity(key string, identity []byte) {
+	d.identityKey, d.identity = key, identity
+}
+
+func (d *Directory) checkIdentity() error {
+	if d.identityKey == "" {
+		return nil
+	}
+	actual, err := os.ReadFile(d.getPath(d.identityKey))
+	if err != nil || !bytes.Equal(actual, d.identity) {
+		return fmt.Errorf("%s no longer has the store with identity %s: it has %q (%v)", d.root, d.identity, actual, err) //nolint:errorlint // It must not match fs.ErrNotExist.
+	}
+	return nil
 }
 
 // checkMounted tells an absent object from an absent store, such as a volume that is not mounted.

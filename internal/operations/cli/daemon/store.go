@@ -64,7 +64,7 @@ func (o *StoreOptions) getFailedRecordTTL() time.Duration {
 func (m *Member) openStore(location string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), storeCheckTimeout)
 	defer cancel()
-	bucket, name, err := backend.Open(ctx, location)
+	bucket, name, err := backend.OpenChecked(ctx, location, func() error { return m.checkNoStoreInUse(ctx) })
 	if err != nil {
 		return fmt.Errorf("--store %s: %w", location, err)
 	}
@@ -78,6 +78,20 @@ func (m *Member) openStore(location string) error {
 	}
 	m.Logger.Error("the store does not answer; stored turns fail until it does", "store", name, "error", err)
 	return nil
+}
+
+// checkNoStoreInUse keeps a member from creating an empty store in place of a volume that is not mounted.
+func (m *Member) checkNoStoreInUse(ctx context.Context) error {
+	for {
+		members, err := m.Directory.ListMembers(ctx)
+		if index := slices.IndexFunc(members, func(member *wire.Member) bool { return member.Store != "" }); index >= 0 {
+			return fmt.Errorf("%s %s uses the store %q; mount that at this path", members[index].Kind, members[index].Name, members[index].Store)
+		}
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
 }
 
 func (m *Member) isStoreInUse() bool {

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/caldera-inference/tandem/internal/store/objectstore"
@@ -20,7 +22,25 @@ const identityKey = "identity"
 // a cloud's URL is a prefix of all keys, and its parameters are those of gocloud.dev/blob. name is equal for all
 // locations of one store.
 func Open(ctx context.Context, location string) (bucket objectstore.Bucket, name string, err error) {
-	return openLocation(ctx, location, openDirectory)
+	return OpenChecked(ctx, location, func() error { return nil })
+}
+
+// OpenChecked is Open, but creates a store in a directory that has none only if checkCreation succeeds.
+func OpenChecked(ctx context.Context, location string, checkCreation func() error) (bucket objectstore.Bucket, name string, err error) {
+	return openLocation(ctx, location, func(ctx context.Context, root string) (objectstore.Bucket, string, error) {
+		if !hasIdentity(root) {
+			// Another member may have created the store meanwhile, and be the cause of the refusal.
+			if err := checkCreation(); err != nil && !hasIdentity(root) {
+				return nil, "", fmt.Errorf("the directory has no store: %w", err)
+			}
+		}
+		return openDirectory(ctx, root)
+	})
+}
+
+func hasIdentity(root string) bool {
+	_, err := os.Stat(filepath.Join(root, identityKey))
+	return err == nil
 }
 
 // OpenExisting is Open for a reader. It creates no directory.
@@ -56,13 +76,15 @@ func openLocation(ctx context.Context, location string, openDirectory directoryO
 }
 
 // openDirectory names the directory by its content, because two machines may have different ones at the same path.
-func openDirectory(ctx context.Context, root string) (bucket objectstore.Bucket, name string, err error) {
-	if bucket, err = objectstore.OpenDirectory(root); err != nil {
+func openDirectory(ctx context.Context, root string) (objectstore.Bucket, string, error) {
+	bucket, err := objectstore.OpenDirectory(root)
+	if err != nil {
 		return nil, "", err
 	}
 	if err := bucket.Create(ctx, identityKey, []byte(rand.Text())); err != nil && !errors.Is(err, objectstore.ErrExists) {
 		return nil, "", err
 	}
 	identity, err := bucket.Get(ctx, identityKey)
+	bucket.RequireIdentity(identityKey, identity)
 	return bucket, fmt.Sprintf("directory %.26s", identity), err
 }
