@@ -71,9 +71,17 @@ func (w *world) reportLongPause(pause time.Duration, detail string) {
 // computeInputCopyDuration returns the time in which one node's link budget carries the inputs of all calls to their buddies.
 func (w *world) computeInputCopyDuration() time.Duration {
 	byteCount := 0
-	for _, call := range w.workload.calls {
-		byteCount += len(call.request.Metadata) + len(call.request.Input)/wire.TokenSize*w.config.Engine.BlockSize/fake.TokensPerBlock
+	addRequest := func(request *wire.Request) {
+		byteCount += len(request.Metadata) + len(request.Input)/wire.TokenSize*w.config.Engine.BlockSize/fake.TokensPerBlock
 		byteCount += int(w.config.Engine.NewLayout().GetSnapshotBytes())
+	}
+	for _, call := range w.workload.calls {
+		addRequest(&call.request)
+	}
+	if w.store != nil {
+		for _, call := range w.store.calls {
+			addRequest(&call.request)
+		}
 	}
 	return time.Duration(float64(byteCount*w.config.BuddyCount) / w.config.GetLinkBudget() * float64(time.Second))
 }
