@@ -120,3 +120,10 @@ is to let a forwarder's answers carry its cell's quorum and load, so that the ot
 
 Giving all routers of a gateway one clock, so that their ticks share a wake-up, gained nothing: an idle gateway with 16 cells
 took 105, 122 and 111 millicores against 115, 96 and 125.
+
+## The fleet's rehearsal
+
+`benchmarks/rehearse.sh fleet` ran with 2 cells, 12 nodes, 9 gateways and 108 streams, in 24 network namespaces on four
+cores of a busy machine. All 477,000 tokens were right through the layout's six faults, no session left a healthy node, and
+the longest pause was 968 ms. It missed two goals, probably for lack of CPU: a crash added 356 ms, and a first token in the
+ramp took up to 5.8 s.
