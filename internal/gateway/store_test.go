@@ -449,3 +449,16 @@ func countFailures(member *gatewaytest.Gateway) (count int) {
 	}
 	return count
 }
+
+func TestResponseOfAConversationIsDeletedAfterTheStoreIsTurnedOff(t *testing.T) {
+	t.Parallel()
+	c := startStoredCluster(t, gatewaytest.NewStore(), 2, 0)
+	var conversation struct{ ID string }
+	if err := json.Unmarshal([]byte(c.sendRequest("POST /v1/conversations", "{}").expectStatus(http.StatusOK).readBody()), &conversation); err != nil {
+		t.Fatal(err)
+	}
+	response := c.createResponse("fake", `Hi","conversation":"`+conversation.ID, "")
+	withoutStore := newClient(t, c.StartGateway(func(config *gateway.Config) { config.Store = nil }))
+	withoutStore.sendRequest("DELETE /v1/responses/"+response.ID, "").expectStatus(http.StatusOK)
+	withoutStore.expectErrorCode("GET /v1/responses/"+response.ID, "", http.StatusNotFound, "not_found")
+}

@@ -30,10 +30,13 @@ type DocumentChange struct {
 	IsDelete bool
 }
 
+// HasStore reports whether the gateway has the store that UpdateDocument needs.
+func (s *Service) HasStore() bool { return s.config.Store != nil }
+
 // UpdateDocument passes the value of the tenant's document with name to change, and stores the result. The value is nil
 // if the document does not exist. change is called again after a concurrent change. A document expires like a session.
 func (s *Service) UpdateDocument(request *Request, name string, change func(value []byte) (DocumentChange, *Error)) *Error {
-	if s.config.Store == nil {
+	if !s.HasStore() {
 		return NewError(wire.CodeInvalidRequest, "the request needs a cluster with --store")
 	}
 	ctx, owner := request.Context(), request.Tenant

@@ -213,7 +213,7 @@ func (h handlers) joinConversation(request *api.Request, r *responseRequest, tur
 
 // settleConversation precedes the deletion of a response, whose items stay in its conversation.
 func (h handlers) settleConversation(request *api.Request, response *storedResponse) *api.Error {
-	if response == nil || response.metadata.Options.Conversation == nil {
+	if response == nil || response.metadata.Options.Conversation == nil || !h.service.HasStore() {
 		return nil
 	}
 	if _, err := h.editConversation(request, response.metadata.Options.Conversation.ID, nil); err != nil && err.Status != http.StatusNotFound {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -145,6 +146,17 @@ func TestCommandsCoverTheStore(t *testing.T) {
 	}
 	requireContains(t, runTandem(t, 0, "usage", "--json", "--store", filepath.Join(directory, "store")), `"output_tokens":16`)
 	requireContains(t, runTandem(t, 1, "usage", "--store", filepath.Join(directory, "other")), "is not the directory of a store")
+}
+
+func TestMemberCreatesNoSecondStore(t *testing.T) {
+	t.Parallel()
+	_, local := launchCluster(t, t.TempDir(), "--nodes=2")
+	unmounted := filepath.Join(t.TempDir(), "unmounted")
+	output := runTandem(t, 1, "node", "--listen=127.0.0.1:0", "--admin-listen=127.0.0.1:0", "--etcd-endpoints", local.Coordinators[0].Address, "--store", unmounted)
+	requireContains(t, output, "the directory has no store", "uses the store")
+	if _, err := os.Stat(unmounted); err == nil {
+		t.Errorf("the node has created %s", unmounted)
+	}
 }
 
 func TestMemberRefusesAnUnusableStore(t *testing.T) {

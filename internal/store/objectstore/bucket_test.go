@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/caldera-inference/tandem/internal/store/objectstore"
 	"github.com/caldera-inference/tandem/internal/store/objectstore/buckettest"
 )
@@ -77,6 +79,18 @@ func TestDirectoryLeavesNothingBehind(t *testing.T) {
 		t.Fatal(err)
 	}
 	if paths, _ := filepath.Glob(filepath.Join(root, "*", "*")); len(paths) > 0 {
+		t.Errorf("found %q", paths)
+	}
+}
+
+func TestEmptyingAnObjectRemovesStagedText(t *testing.T) {
+	root := t.TempDir()
+	bucket := openDirectory(t, root)
+	stagedPath := filepath.Join(root, ".staging", fmt.Sprintf("%016x-of-a-killed-writer", xxh3.HashString("session")))
+	if err := errors.Join(os.WriteFile(stagedPath, []byte("text"), 0o600), bucket.Put(t.Context(), "session/1", nil)); err != nil {
+		t.Fatal(err)
+	}
+	if paths, _ := filepath.Glob(filepath.Join(root, ".staging", "*")); len(paths) > 0 {
 		t.Errorf("found %q", paths)
 	}
 }

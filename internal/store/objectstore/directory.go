@@ -159,9 +159,16 @@ func (d *Directory) Create(ctx context.Context, key string, data []byte) error {
 	return d.runChange(ctx, key, func() error { return d.writeObject(ctx, key, data, os.Link) })
 }
 
-// Put implements Bucket.
+// Put implements Bucket. Empty data replaces deleted text, so Put then removes the staged files for the directory of key too.
 func (d *Directory) Put(ctx context.Context, key string, data []byte) error {
-	return d.runChange(ctx, key, func() error { return d.writeObject(ctx, key, data, os.Rename) })
+	return d.runChange(ctx, key, func() error {
+		if len(data) == 0 {
+			if err := d.removeStagedFiles(getStagingPrefix(key)); err != nil {
+				return err
+			}
+		}
+		return d.writeObject(ctx, key, data, os.Rename)
+	})
 }
 
 func (d *Directory) writeObject(ctx context.Context, key string, data []byte, publish func(stagedPath, objectPath string) error) error {
@@ -179,7 +186,7 @@ func (d *Directory) writeObject(ctx context.Context, key string, data []byte, pu
 		}
 		_ = os.Remove(stagedPath) // It may be gone already, and otherwise removeStagedFiles gets it.
 		switch {
-		case errors.Is(err, fs.ErrNotExist): // A concurrent Delete has removed the staged file or the empty directory.
+		case errors.Is(err, fs.ErrNotExist): // A concurrent Put or Delete has removed the staged file or the empty directory.
 		case errors.Is(err, fs.ErrExist):
 			// The caller may rely on that object, whose writer may have crashed before it synced the name.
 			if err := d.syncAncestors(key); err != nil {
@@ -195,13 +202,17 @@ func (d *Directory) writeObject(ctx context.Context, key string, data []byte, pu
 	return ctx.Err()
 }
 
-// getStagingPrefix starts the name of each staged file for the directory of key.
+// getStagingPrefix starts the name of each staged file for the directory of key, unless the file is empty.
 func getStagingPrefix(key string) string {
 	return fmt.Sprintf("%016x-", xxh3.HashString(path.Dir(key)))
 }
 
 func (d *Directory) stageFile(key string, data []byte) (stagedPath string, err error) {
-	file, err := os.CreateTemp(d.getPath(stagingDirectory), getStagingPrefix(key))
+	namePrefix := getStagingPrefix(key)
+	if len(data) == 0 {
+		namePrefix = "empty-" // The concurrent calls of Put in one purge must not remove each other's files.
+	}
+	file, err := os.CreateTemp(d.getPath(stagingDirectory), namePrefix)
 	if err != nil {
 		return "", err
 	}
