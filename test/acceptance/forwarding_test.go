@@ -18,7 +18,7 @@ func (m *member) getGatewayMetric(name string) float64 {
 	return sumSeries(strings.ReplaceAll(exposition, "tandem_gateway_", "tandem_node_"), name, "")
 }
 
-// selectBusiestForwarder fails the test if no gateway forwards.
+// selectBusiestForwarder fails the test if no gateway forwards. It spares gateway 0, as runResponseChain requires.
 func selectBusiestForwarder(c *cluster, _ *rand.Rand) []*member {
 	counts := map[*member]float64{}
 	for _, sign := range []float64{-1, 1} {
@@ -27,7 +27,7 @@ func selectBusiestForwarder(c *cluster, _ *rand.Rand) []*member {
 			counts[gateway] += sign * gateway.getGatewayMetric("forwarded_frames_total")
 		}
 	}
-	busiest := slices.MaxFunc(c.Gateways, func(a, b *member) int { return cmp.Compare(counts[a], counts[b]) })
+	busiest := slices.MaxFunc(c.Gateways[1:], func(a, b *member) int { return cmp.Compare(counts[a], counts[b]) })
 	if counts[busiest] == 0 {
 		c.t.Error("no gateway forwards a frame")
 	}
