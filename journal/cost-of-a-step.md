@@ -17,7 +17,7 @@ much, probably because the guest touched their memory for the first time.
 | Before | 74.2, 25.6, 23.7 | 15.8, 12.8, 12.5 | 25.6, 21.2, 19.7 |
 | The generator polls once a millisecond | 32.2, 25.6, 23.5 | 15.0, 12.2, 11.6 | 18.9, 15.1, 14.3 |
 | A step's tokens leave together | 29.6, 24.1, 22.5 | 14.4, 11.9, 11.3 | 17.5, 14.6, 13.6 |
-| [Held acknowledgements](overload.md), and the other changes of that entry | 63.2, 24.0, 26.2 | 13.7, 11.0, 11.9 | 17.2, 14.2, 15.4 |
+| Acknowledgements wait for the next step's frame (since removed), and a standby's fetches overlap | 63.2, 24.0, 26.2 | 13.7, 11.0, 11.9 | 17.2, 14.2, 15.4 |
 
 - **The generator** blocked in `epoll_wait`, so nearly every write of the gateway woke it, and each of its reads woke Go's
   monitor thread. With 100 or more streams, a loop now sleeps for a millisecond and reads with raw system calls. That saves
@@ -34,7 +34,8 @@ much, probably because the guest touched their memory for the first time.
 
 ## Against Valkey
 
-These runs have all of the above.
+These runs have all of the above, including the held acknowledgements. Without those, the third row above gives 1.10, 1.09
+and 1.29 at 40 tokens a second, against runs of Valkey a minute later.
 
 | µs a token | Tandem | Valkey | Valkey, huge pages | Streams a core, over the cheaper |
 |---|---|---|---|---|
