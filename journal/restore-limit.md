@@ -53,6 +53,20 @@ Simulated, as the share of the survivors' caches that is admitted. Each GPU hold
 
 A buddy used to report too few free blocks for a context that exceeds the limit, although it admits a single one. Owners then could not tell a free buddy from a full one. It now reports no limit while it backs no turn of that rack. Wider scattering was not needed.
 
+Measured with the fake engine on 32 virtual cores, as the longest pause in ms of each of three runs (`tandem bench --workload fast`, and `--workload hybrid --memory 28GiB`). A time limit of 115 s ended all runs of Fast and the first of Hybrid early. The last column is one run of Fast with 120 streams on 6 nodes and 3 cores.
+
+| Fault | Hybrid | Fast | Small Fast |
+|---|---|---|---|
+| Crash | **1,942**, 184, 158 | 164, 148, 57 | |
+| Freeze | 488, 424, 508 | 191, 184, 160 | |
+| Rack | 802, 716, 531 | 169, 61 | |
+| Owner and buddy | 245, 266 | 880 | 670 |
+| Successor | 323, 312 | | 56 |
+| Drain | 177, 510 | | 58 |
+| Process group | | | 50 |
+
+One crash missed the goal of 1.5 s, and its cause is unknown. In that run, the first tokens also took up to 17 s instead of 6, and the virtual machine waited for its host three to eight times as long. The rule permits about 0.75 s of prefill there. Two interrupted runs counted failovers from healthy nodes (3 and 591). They may be those of the fault that was in progress, which was not checked.
+
 ## Log protection
 
 `protection=log` is a property of a session's first turn, like its cache salt, so no follower has to acquire blocks between turns. Its followers list no blocks. Copying them with spare link would shorten some pauses, but the operator chooses this protection to save that link and memory. `--log-only-standbys` stays, because it keeps the pause of a single fault.
