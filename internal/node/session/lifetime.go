@@ -139,7 +139,7 @@ func (o *owner) observeReaders() claim.Presence {
 	switch {
 	case slices.ContainsFunc(gateways, isReading):
 		return claim.PresenceReading
-	case o.blockedSince != 0:
+	case o.blockedSince != 0 || len(o.held) > 0: // No reader can start before its reply.
 		return claim.PresenceUnknown
 	case len(gateways) == 0 || slices.ContainsFunc(gateways, func(id wire.MemberID) bool { return !peers.GetPeer(id).IsRefused() }):
 		return claim.PresenceAbsent

@@ -13,7 +13,7 @@ import (
 
 const (
 	// A write gets firstTimeout, so that a second try fits into WaitTimeout, and further time for its bytes at
-	// minWriteRate. Each later try gets firstTimeout more, up to maxTimeout.
+	// minWriteRate. After each timeout it gets firstTimeout more, up to maxTimeout.
 	firstTimeout, maxTimeout = 2 * time.Second, 6 * time.Second
 	minWriteRate             = 2 << 20
 	// The delay before a retry doubles from minRetryDelay.
@@ -29,11 +29,12 @@ type Writer struct {
 	// open caches the log's wire.StoreOpen.
 	open        *wire.StoreEntry
 	storedCount int
-	// job is the write in progress, or nil. failureCount earlier ones for its object have failed.
-	job          *Job
-	failureCount int
-	retryAt      clock.Running
-	hasConflict  bool
+	// job is the write in progress, or nil. failureCount earlier ones for its object have failed, of which
+	// timeoutCount were slow.
+	job                        *Job
+	failureCount, timeoutCount int
+	retryAt                    clock.Running
+	hasConflict                bool
 }
 
 // NewWriter continues from the state of the previous epoch. It retains log.
@@ -104,7 +105,7 @@ func (w *Writer) Reconcile(committed *wire.Checkpoint) {
 		return
 	}
 	object := sessionstore.NewBoundaryObject(w.key, w.uid, w.log, w.storedCount)
-	timeout := min(firstTimeout*time.Duration(1+w.failureCount), maxTimeout) + time.Duration(len(object.Entries))*time.Second/minWriteRate
+	timeout := min(firstTimeout*time.Duration(1+w.timeoutCount), maxTimeout) + time.Duration(len(object.Entries))*time.Second/minWriteRate
 	w.job = &Job{UID: w.uid, Timeout: timeout, key: w.key, object: object, isUnchecked: w.storedCount == 0 && w.open.IsUnchecked}
 	w.client.startJob(w.job)
 }
@@ -118,13 +119,16 @@ func (w *Writer) CompleteJob(job *Job) (hasProgressed bool) {
 	switch {
 	case job.Err == nil:
 		w.storedCount++
-		w.failureCount = 0
+		w.failureCount, w.timeoutCount = 0, 0
 	case errors.Is(job.Err, sessionstore.ErrConflict):
 		w.hasConflict = true
 	default:
 		delay := min(minRetryDelay<<min(w.failureCount, 10), maxRetryDelay)
 		w.retryAt = w.client.now.Running.Add(delay - w.uid.GetJitter(delay/2))
 		w.failureCount++
+		if w.client.now.Running.Sub(job.startedAt) > job.Timeout/2 {
+			w.timeoutCount++
+		}
 	}
 	return job.Err == nil
 }

@@ -104,6 +104,13 @@ func TestTurnWithoutStoredStartIsFree(t *testing.T) {
 	})
 }
 
+func TestWaitForTheStoreIsNoAbandonment(t *testing.T) {
+	runStoreScript(t, func(w *world) { w.config.AbandonTimeout = 500 * time.Millisecond }, func(w *world) {
+		w.store.faults = []storeFault{{end: w.now + time.Second, share: 1, isLost: true}}
+		w.requestOutcome(newStoredCreate(storedKey, 200), wire.CodeOK, 201)
+	})
+}
+
 func TestCreatesAvoidNodeWithoutTheStore(t *testing.T) {
 	runStoreScript(t, nil, func(w *world) {
 		w.store.faults = []storeFault{{memberName: "node-0", end: time.Hour, share: 1, isLost: true}}
