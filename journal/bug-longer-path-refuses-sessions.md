@@ -1,5 +1,7 @@
 # A longer path counted as an overload
 
+> **Replaced** by [overload.md](overload.md): round trips no longer decide a refusal.
+
 **Found by** an independent model-run check of the core. It was a regression of the [refusal of new sessions at a saturated gateway](bug-saturated-gateway.md).
 
 **How it showed.** The round trip between a gateway and its nodes rose from about 0 to a constant 280 ms. The idle cluster answered every create with 503 for 80 s, and the gateway stayed ready.

@@ -1,5 +1,7 @@
 # A saturated gateway stopped all of its streams
 
+> **Partly replaced** by [overload.md](overload.md): the refusal follows the scheduling delay, and the open cases are fixed.
+
 **Found by** the [run on 2,000 nodes](copy-congestion.md#overloaded-gateways), which collapsed during its ramp. Its first symptom was that nodes suspected their gateways after 4.4 s. `cpu_shortage`, with 24 nodes and a gateway on one core, had the same first symptom. We infer from that that the cause is the same; the fleet has not run again.
 
 ## Cause

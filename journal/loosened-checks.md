@@ -97,4 +97,4 @@ Independent model-run reviews read most of these changes. They are weaker than a
 | Listed seeds that stopped failing are ordinary ones. | The protocol's change shifted their runs. That does not show that their bugs are fixed. |
 | For three scripts on crashing engines and CPU shortage, the bound on pauses is only the script's length. | Their streams stop for as long as the trigger lasts. Before, they had no bound either. |
 | The acceptance tests accept `cancelled` for a deleted turn during an outage or within 3 s after it, and the fault suite's checker as a deleted session's last event in a scenario with faults. | A delete now commits `done` first. In one run of CI, 4 deletes met a failover, and their readers got that event. |
-| `drain_under_cpu_shortage` tolerates 300 of 600 streams that end with `session_unavailable`, instead of none. | **The bug has become worse, and is not fixed.** In eight alternating runs each, 369a5d5 ended no stream, and paused over 3 s in four. The new code paused for 6.8 to 11.9 s in all, and ended 1 to 35 streams in six. The likely causes, not separated, are the third voter's CPU on the one shared core, and the drain's urgent copies of logs. |
+| `drain_under_cpu_shortage` tolerates 300 of 600 streams that end with `session_unavailable`, instead of none. | **The bug has become worse, and is not fixed.** In eight alternating runs each, 369a5d5 ended no stream, and paused over 3 s in four. The new code paused for 6.8 to 11.9 s in all, and ended 1 to 35 streams in six. The likely causes, not separated, are the third voter's CPU on the one shared core, and the drain's urgent copies of logs. It has since been [fixed](overload.md), and the script tolerates no ended stream or long pause. |

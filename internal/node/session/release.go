@@ -52,6 +52,9 @@ func (g *stepGate) holdFlush(o *owner) bool {
 		o.step = stepCommitted
 		g.uncommittedCount--
 	}
+	if o.step == stepUncommitted && o.publisher.HasUnsentEvents(o.followers.GetCommitted().EventCount) {
+		return false // These tokens have missed the end of their own step.
+	}
 	return o.step >= stepUncommitted && o.session.log.IsRunning()
 }
 

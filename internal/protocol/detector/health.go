@@ -23,6 +23,9 @@ const (
 	contendedPercent = 10
 	starvedPercent   = 75
 	stallSampleCount = 10
+	// Starvation counts after starvedSampleCount samples. A peer on the same cores looks better while it has
+	// less work, and a burst of other load ends before the moves would.
+	starvedSampleCount = 30
 )
 
 // Health decides whether this member is the cause of its slow paths. The zero value
@@ -32,6 +35,7 @@ type Health struct {
 	impairedPathCount int
 	isLocallyDegraded bool
 	meanStallPercent  float64
+	starvedCount      int
 	assessmentCount   int
 	isAtFault         bool
 	faultUntil        clock.Running
@@ -41,7 +45,10 @@ type Health struct {
 // RecordStall takes the result of Detector.EndSample, and reports whether this member hardly runs.
 func (h *Health) RecordStall(stallPercent int) (isStarved bool) {
 	h.meanStallPercent += (float64(stallPercent) - h.meanStallPercent) / stallSampleCount
-	return h.meanStallPercent >= starvedPercent
+	if h.starvedCount++; h.meanStallPercent < starvedPercent {
+		h.starvedCount = 0
+	}
+	return h.starvedCount >= starvedSampleCount
 }
 
 // Assess takes the paths to all live nodes, after their samples.

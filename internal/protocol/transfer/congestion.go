@@ -21,25 +21,36 @@ const (
 // the silence that peers would take for a failure. See journal/copy-congestion.md.
 type copyWindow struct {
 	doublingCount int
+	// extraBytes extend the largest doubled window on a path whose budget needs more in transit.
+	extraBytes int
 	// baseline is the shortest time that an answer has taken.
 	baseline   time.Duration
 	answeredAt clock.Running
 }
 
 func (w copyWindow) getBytes(budget *Budget) int {
-	return min(max(budget.fullRequestBytes/minWindowDivisor, budget.BlockBytes)<<w.doublingCount, laneRequests*budget.RequestBytes)
+	return min(max(budget.fullRequestBytes/minWindowDivisor, budget.BlockBytes)<<w.doublingCount, laneRequests*budget.RequestBytes) + w.extraBytes
 }
 
 // recordAnswer follows the end of the answer to a request for size bytes, which was sent at sentAt.
-func (w *copyWindow) recordAnswer(now, sentAt clock.Running, size int, budget *Budget) {
+// The other requests of its lane still await otherBytes.
+func (w *copyWindow) recordAnswer(now, sentAt clock.Running, size, otherBytes int, budget *Budget) {
 	duration, windowBytes := now.Sub(sentAt), w.getBytes(budget)
 	if w.answeredAt == 0 || duration < w.baseline {
 		w.baseline = duration
 	}
 	w.answeredAt = now
-	if duration > w.baseline+targetDelay {
+	isLate := duration > w.baseline+targetDelay
+	switch {
+	case isLate && w.extraBytes > 0:
+		w.extraBytes = max(w.extraBytes-size, 0)
+	case isLate:
 		w.doublingCount = max(w.doublingCount-1, 0)
-	} else if windowBytes < laneRequests*budget.RequestBytes && 2*size > min(windowBytes, budget.RequestBytes) {
+	case 2*size <= min(windowBytes, budget.RequestBytes): // The window was not the limit.
+	case windowBytes < laneRequests*budget.RequestBytes:
 		w.doublingCount++
+	case 2*(size+otherBytes) > windowBytes:
+		maxExtraBytes := int(laneRequests*budget.Rate*w.baseline.Seconds()) - laneRequests*budget.fullRequestBytes
+		w.extraBytes = max(min(w.extraBytes+size, maxExtraBytes), 0)
 	}
 }

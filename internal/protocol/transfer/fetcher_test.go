@@ -122,6 +122,61 @@ func TestSlowConnectionGetsNoRepetition(t *testing.T) {
 	}
 }
 
+// TestCopyFillsBudgetOfLongFastPath copies from one source for a second, at 400 Gbit/s.
+func TestCopyFillsBudgetOfLongFastPath(t *testing.T) {
+	const source, step, rampDuration = 2, 100 * time.Microsecond, 400 * time.Millisecond
+	type answer struct {
+		ticket    uint64
+		size      int
+		arrivesAt clock.Running
+	}
+	budget := NewBudget(5e9, 64<<10)
+	for _, roundTrip := range []time.Duration{time.Millisecond, 20 * time.Millisecond} {
+		f, copiedBytes := NewFetcher(budget), 0
+		f.AddDemand(Demand{UID: 1, Source: source, Priority: wire.TransferRepair})
+		var answers []answer
+		for elapsed := time.Duration(0); elapsed < rampDuration+time.Second; elapsed += step {
+			now := clock.Time{Monotonic: clock.Monotonic(time.Hour + elapsed), Running: clock.Running(time.Hour + elapsed)}
+			for ; len(answers) > 0 && answers[0].arrivesAt <= now.Running; answers = answers[1:] {
+				f.ChargeMessage(now.Monotonic, answers[0].size)
+				f.HandleAnswer(now.Running, source, wire.ObjectBlocks, answers[0].ticket, answers[0].size, true)
+				if elapsed >= rampDuration {
+					copiedBytes += answers[0].size
+				}
+			}
+			f.SendRequests(now, func(_ Demand, ticket uint64, maxBytes int) (wire.Object, int) {
+				answers = append(answers, answer{ticket, maxBytes, now.Running.Add(roundTrip)})
+				return wire.ObjectBlocks, maxBytes
+			})
+		}
+		if share := float64(copiedBytes) / budget.Rate; share < 0.9 || share > 1.05 {
+			t.Errorf("roundTrip %v: the copy used %.2f of the budget after %v, expected about all", roundTrip, share, rampDuration)
+		}
+	}
+}
+
+func TestNewBlocksOfSeveralStandbysShareARoundTrip(t *testing.T) {
+	const sessionCount = 8
+	budget := NewBudget(125e6, 256)
+	f, isRequested := NewFetcher(budget), map[wire.UID]bool{}
+	for uid := range wire.UID(sessionCount) {
+		f.AddDemand(Demand{UID: uid, Source: 2, Priority: wire.TransferStandby})
+	}
+	f.SendRequests(clock.Time{Monotonic: clock.Monotonic(time.Hour)}, func(demand Demand, _ uint64, _ int) (wire.Object, int) {
+		if isRequested[demand.UID] {
+			return wire.ObjectBlocks, 0
+		}
+		if !f.CanHold(demand, budget.BlockBytes) || f.CanHold(demand, budget.RequestBytes) {
+			t.Errorf("session %d: expected that only a request for one block can be held", demand.UID)
+		}
+		isRequested[demand.UID] = true
+		return wire.ObjectBlocks, budget.BlockBytes
+	})
+	if len(isRequested) != sessionCount {
+		t.Errorf("%d sessions have a request, expected %d", len(isRequested), sessionCount)
+	}
+}
+
 // TestCopiesFollowTheDelayOfTheirSource has a round trip above targetDelay, which alone must not limit a copy.
 func TestCopiesFollowTheDelayOfTheirSource(t *testing.T) {
 	const congestedSource, otherSource, roundTrip = 2, 3, 2 * targetDelay

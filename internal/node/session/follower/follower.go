@@ -5,6 +5,7 @@ package follower
 import (
 	"github.com/caldera-inference/tandem/internal/node/memory"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/node/peers"
 	"github.com/caldera-inference/tandem/internal/protocol/replica"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -13,7 +14,7 @@ import (
 // Services are the modules of the node that its followers use.
 type Services struct {
 	Settings *nodeconfig.Settings
-	Sender   wire.Sender
+	Peers    *peers.Table
 	// IsLinkSaturated reports that the node's streams are together faster than the link budget.
 	IsLinkSaturated bool
 
@@ -174,11 +175,11 @@ func (f *Follower) countMarginTokens() int {
 // SendAck stays silent while the node is sealed, which the owner takes as a failure.
 func (f *Follower) SendAck() {
 	f.acknowledgedLag = 0
-	f.AnswerAppend()
+	f.AnswerAppend(false)
 }
 
-// AnswerAppend is SendAck without the repetition of an unchanged lag.
-func (f *Follower) AnswerAppend() {
+// AnswerAppend is SendAck without the repetition of an unchanged lag. With mayWait, the Ack can leave with the node's next step.
+func (f *Follower) AnswerAppend(mayWait bool) {
 	if f.IsSealed() {
 		return // rule 1
 	}
@@ -188,7 +189,11 @@ func (f *Follower) AnswerAppend() {
 	if lag := f.getLag(); lag != f.acknowledgedLag {
 		ack.LagTokens, f.acknowledgedLag = lag, lag
 	}
-	f.services.Sender.Send(f.owner, ack)
+	if mayWait {
+		f.services.Peers.SendWithStep(f.owner, ack)
+	} else {
+		f.services.Peers.Send(f.owner, ack)
+	}
 }
 
 // ReportBlocks acknowledges new blocks, unless the last Ack was so close to complete that

@@ -1,0 +1,97 @@
+# Members that lack CPU
+
+Replaces the gateway's rule of [bug-saturated-gateway.md](bug-saturated-gateway.md) and [bug-longer-path-refuses-sessions.md](bug-longer-path-refuses-sessions.md).
+
+## Problem
+
+A member that lacked CPU did not slow its streams, but stopped them. Both leases need a round trip below about half a second, and nothing kept the queues that short. Peers then took the delay for a failure, and each failover added work. With [three voters](three-voters.md), a drain on one shared core even ended streams.
+
+The gateway inferred an overload from round trips. That needed seven constants to tell a queue from a longer path, and still failed in both directions.
+
+Figures are measured with real processes on a busy machine, unless marked as simulated. A cell lists all runs of that version.
+
+## The signal
+
+The driver's timer yields once, takes the state machine's mutex, and reports how late it is. That covers the kernel's run queue, Go's and the mutex, and needs no baseline. Every frame carries the resulting state in two spare bits of its header.
+
+**It is a lower bound.** Nodes with a delay of 90 ms had round trips of up to 1.9 s, because frames also queue in sockets. So the signal only switches on the rules that bound those queues.
+
+## A drain of six of eight nodes on one core
+
+`drain_under_cpu_shortage`, with 600 streams. Each row adds to the last.
+
+| Change | Longest pause, s | Logged failovers from healthy nodes |
+|---|---|---|
+| None | 9.9, and 3 streams ended | 569 |
+| At most two `Append`s of a session in transit | 8.5, 6.5 | 989, 1,075 |
+| A second's timeout if either end is contended; a contended node takes an old echo as progress | 4.8, 6.2 | 66, 477 |
+| Waiting sessions are reconciled every 250 ms instead of 25; an `Append` times out only once it is echoed | 5.2, 2.7 | 128, 115 |
+| A window of background jobs | 4.3, 3.2, 5.3, 4.8, 2.4, 3.2 | 31, 0, 0, 179, 0, 0 |
+| The log copies of running turns pass through that window | 0.79, 0.74, 0.71, 0.77 | 0 in each |
+
+The third row refused 161 and 51 of the streams. With the thresholds raised, two later runs had 2.0 and 1.4 s, and 0 and 24 failovers.
+
+**Wrong guess: the third voter's CPU.** The cause was the last row. A running turn bypassed the background queue, so six nodes offered two receivers 500 logs in the first second. Counting the messages by type showed it. The price is that such a drain now moves about 50 sessions a second.
+
+A pass over the waiting sessions took 40% of a receiver's CPU, because it outlasted the tick that made it due again.
+
+**The limit on `Append`s first applied always.** In the simulator, streams behind 50% packet loss then paused for over 3 s: after a stall, only two old `Append`s commit, and they renew no lease. It now needs a contended node.
+
+## A burst of requests on one core
+
+`cpu_shortage` offers 900 streams to 24 nodes, a gateway and etcd on one core.
+
+| Version | Admitted | Longest pause, s |
+|---|---|---|
+| Before | 27 | 6.6 |
+| Refusal from a delay of 50 ms | 46, 30 | 11.3, 3.2 |
+| The same, and the gateway yields after every fourth accept | 118, 63 | 0.44, 0.43 |
+| Refusal from 150 ms | 338, 242 | 4.7, 6.4 |
+| From 125 ms, and eight creates at a time from 50 ms | 198 to 258 | 4.7 to 9.1 |
+| The same, and a sample without a measurement repeats the last (chosen) | 67, 53, 76, 85 | 1.3, 1.3, 0.9, 1.2 |
+
+Refusal from 50 ms also refused a quarter of an ordinary ramp on two shared cores. The last two failing rows had a flaw of the meter: the longer the timer waited, the more samples counted as 0.
+
+**The price of the yield** is that a starved gateway leaves connections in the kernel's queue for many seconds, including those of clients that want to resume. Answering them sooner would stop its streams.
+
+## A gateway that loses its CPU
+
+`starved_gateway.py` lets a gateway with 3,000 streams at 4 tokens a second share its core with eight busy loops. One message for each stream then takes longer than the gateway's lease, so even flow control delivered nothing.
+
+| Version | Longest pause, s |
+|---|---|
+| Before | 11.6, the whole time |
+| A stream's messages four round trips apart, at most 1.5 s; a tick every 150 ms | 7.8, 4.8 |
+| At most 1 s, and no spacing after a discarded message | 1.65 |
+
+With twelve loops, the second version still paused for 8 to 11 s. Client writes took 27% of the gateway's CPU there, garbage collection 16%, ticks 18% and the logging of pauses 8%.
+
+In the simulator, a gateway that slowed fivefold suspected all nodes, and its search for relays kept its queue full. A contended member now adds its own delay to the timeout, and searches for a relay only for a suspected peer.
+
+## Handing over
+
+A starved node moved its sessions after 2 s to peers on the same cores, which looked better only while they had less work. It now waits 5 s, which outlasts a burst. A node whose round trips exceed the lease is still replaced after a second by peers that are not contended.
+
+## Slow first tokens in a ramp
+
+On 60 machines, a first token had taken 0.34 s at the median and up to 12.8 s. **The likely cause is the link budget.** That layout had 1 Gbit/s and blocks of 16 bytes. A prompt of 100,000 tokens then takes about 2 MB of its owner's 11 MB/s (computed): two logs, and 6,250 blocks that are charged mostly for their headers. Inputs take turns, so beyond about five prompts a second all of them finish late. Four nodes on one machine, with 400 such prompts:
+
+| Prompts a second for each node | 369a5d5: median (worst), s | With three voters |
+|---|---|---|
+| 2.5 | | 0.17 (0.69) |
+| 5 | 0.42 (1.6) | 0.55 (1.7) |
+| 10 | 10.6 (13.3) | 10.1 (14.7) |
+
+The original run's rate was not recorded. Its median fits about five a second, at which the copies after its 175 false failovers would have taken single nodes past the limit.
+
+**Wrong guess:** that new prompts waited behind rebuilds of 10 s. The fake engine computes instant prompts beside those.
+
+## A fault's swaps
+
+With three voters a fault causes half as many failovers again, and etcd's time for them sets the pause. **This is unchanged.** Members and coordinators already batch swaps, and the swaps that stop no stream already wait. Each of the others belongs to a paused stream, because a commit needs every node of the record.
+
+| Option | Why not |
+|---|---|
+| An owner continues without a standby that refuses connections | A firewall can cause refusals. That standby could later take over with an older log. |
+| The same, once the standby's end is proven | Only a process's crash can be proven, and a rack usually loses power or its network. |
+| One key for each owner and failed follower, which that follower's swaps require to be absent | It would leave a third of the urgent swaps (computed). It changes rules 13 and 23 and needs its own cleanup, and was not built. |
