@@ -155,7 +155,7 @@ func (s *Session) yieldsTakeover() bool {
 
 // proposeFailover makes the node the owner, without failed.
 func (s *Session) proposeFailover(failed *peers.Peer) {
-	failover := proposer.Failover{Failed: failed, Spare: s.getSpare(), IsUrgent: s.isUrgent()}
+	failover := proposer.Failover{Failed: failed, Spare: s.getSpare(), CommittedLength: s.committedLength, IsUrgent: s.isUrgent()}
 	if s.owner != nil {
 		checkpoint := s.owner.getCheckpoint()
 		failover.Checkpoint = &checkpoint

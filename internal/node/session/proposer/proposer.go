@@ -111,6 +111,8 @@ type Failover struct {
 	Spare wire.MemberID
 	// Checkpoint covers every committed entry.
 	Checkpoint *wire.Checkpoint
+	// CommittedLength is a length of the log that every voter has.
+	CommittedLength int
 	// IsUrgent reports that a client is waiting.
 	IsUrgent bool
 }
@@ -122,7 +124,11 @@ func NewFailover(services *Services, base Base, failover Failover) Proposer {
 	prepare := wire.Prepare{Next: wire.Record{Owner: self}, Priority: wire.AdmissionRepair, TransferPriority: wire.TransferLog}
 	prepare.Checkpoint.CopyFrom(failover.Checkpoint)
 	if failover.IsUrgent {
-		prepare.Entries = base.Log.ReadRange(max(length-tailSize, 0), length)
+		start := max(length-tailSize, 0)
+		if len(base.Record.Buddies) > 1 { // The whole tails of a rack's failovers would fill a slow host's queue.
+			start = min(max(start, failover.CommittedLength), length)
+		}
+		prepare.Entries = base.Log.ReadRange(start, length)
 		prepare.TransferPriority = wire.TransferTail
 	}
 	p := newProposer(services, base, reconfig.KindFailover, prepare)
