@@ -89,3 +89,18 @@ The clients' record showed the cause: inputs of a few hundred bytes had waited f
 | After, two runs | 25 to 27 | 23 to 24 | 281 to 282 |
 
 These are test runs on a busy machine. 6a90e0b had the same priorities; we did not find out why it suffered less.
+
+## Long paths, and the burst of a failover
+
+The window ended at two requests of 512 KiB, which is 1% of the budget of 400 Gbit/s at a round trip of 20 ms (computed). It now grows on, by each timely answer, to twice the budget's bytes for the fastest answer. In `TestCopyFillsBudgetOfLongFastPath`, one copy has over 90% of that budget from 0.4 s on. The receiver's bucket reserves each answer in advance, so above about 30 ms the rate falls with the round trip (computed).
+
+With hosts at 5% of the budget, only seed 0 had been free of false failovers. Each cell lists four simulated seeds.
+
+| Version | Failovers from healthy nodes |
+|---|---|
+| Before | 0, 74, 65, 6 |
+| With [one frame a step](one-frame-a-step.md) | 0, 0, 0, 10 |
+| The same, and answers are late relative to the least round trip of pings (rejected) | 0, 0, 103, 196 |
+| The same without that, and a `Prepare` carries only the uncommitted tail | 0, 0, 0, 0 |
+
+**Wrong guess: the copies' baseline was inflated by a queue.** The first false suspicion came 85 ms after the crash, before any copy. A slow host's queue was full of `Prepare`s, each with 512 bytes of log that its receiver already had.
