@@ -36,8 +36,8 @@ type Client struct {
 	now      *clock.Time
 	device   Device
 
-	isOn         bool
-	restoreCount int
+	isOn                   bool
+	jobCount, restoreCount int
 	// failingSince is the start of the first job that has failed since the last success, or 0. The last has ended at failedAt.
 	failingSince, failedAt, succeededAt clock.Running
 }
@@ -62,7 +62,11 @@ func (c *Client) IsOn() bool { return c.isOn }
 
 // IsUnavailable reports whether a request that needs the store should be refused at once.
 func (c *Client) IsUnavailable() bool {
-	return c.failingSince != 0 && c.failedAt.Sub(c.failingSince) >= outageDelay && c.now.Running.Sub(c.failedAt) < outageHold
+	failingUntil := c.failedAt
+	if c.jobCount > 0 { // A retry can hang for longer than a client waits.
+		failingUntil = c.now.Running
+	}
+	return c.failingSince != 0 && failingUntil.Sub(c.failingSince) >= outageDelay && c.now.Running.Sub(c.failedAt) < outageHold
 }
 
 // NewOpenEntry returns the entry that starts the chain of the session with uid. sequence is a wire.Request.StoreSequence.
@@ -88,11 +92,13 @@ func (c *Client) StartRestore(restore *call.Call) {
 
 func (c *Client) startJob(job *Job) {
 	job.startedAt = c.now.Running
+	c.jobCount++
 	c.device.StartStoreJob(job)
 }
 
 // CompleteJob must precede any other use of a job that has run.
 func (c *Client) CompleteJob(job *Job) {
+	c.jobCount--
 	if job.Restore != nil {
 		c.restoreCount--
 	}
