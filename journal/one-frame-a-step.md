@@ -7,6 +7,7 @@ In each step, a node sent each of about 16 peers a frame of `Append`s, and answe
 ## Decision
 
 - In the middle of a stream, an `Ack`, and a `Fetch` of the latest blocks, wait for the follower's own next step if that is due within 20 ms. The frame reports the wait, as QUIC's acknowledgements do, so that the background queue does not take it for congestion. An owner of protocol 4 gets its `Ack`s at once.
+- A node with fewer than twelve peers does not wait. With four nodes, that gained nothing and raised the p99 of gaps from 31 to 34 ms to 45 to 52, even after the correction below.
 - Small requests share a standby's window.
 
 Measured on a KVM guest with 32 AMD EPYC vCPUs that ran nothing else, in three alternating runs of `tandem bench --start-rate 1500 --warmup 2s --duration 5s`. Wide is `--nodes 24 --racks 6 --gateways 2 --streams 3400 --tls --block-size 256`. Both versions release a step's tokens together.
@@ -17,11 +18,11 @@ Measured on a KVM guest with 32 AMD EPYC vCPUs that ran nothing else, in three a
 | Wide with `--token-rate 150 --tokens-per-step 3`\* | 21.6, 18.2, 18.2 | 12.3, 11.9, 12.1 |
 | `--nodes 4 --streams 520`\* | 64.2, 24.2, 26.2 | 26.9, 24.2, 24.0 |
 
-\* The second column includes the rejected shortcut below. The first run of all was the guest's first use of its memory.
+\* The second column includes the rejected shortcut below. Its four nodes still waited. The first run of all was the guest's first use of its memory.
 
 All TCP segments, those of the clients included, fell by 7% on Wide and by 22% at 150 tokens a second. With four nodes, the blocks' bytes dominate and nothing changed.
 
-The wait alone was compared only on four cores of a busy machine, with ten nodes. At 40 tokens a second its gain was within the noise: 33.2 and 29.6 µs without it, and 33.3 and 32.3 with it, at 5% fewer segments. At 150 it was 16.0 and 17.3 against 13.3 and 16.7. So the shared window probably explains much of the gain at that rate.
+The wait alone was compared only on four cores of a busy machine, with ten nodes and before the limit on peers. At 40 tokens a second its gain was within the noise: 33.2 and 29.6 µs without it, and 33.3 and 32.3 with it, at 5% fewer segments. At 150 it was 16.0 and 17.3 against 13.3 and 16.7. So the shared window probably explains much of the gain at that rate.
 
 **The price is about 20 ms of latency** for every token but the first and the last. The protection delay's median rose from 1.25 ms to about 20.
 

@@ -13,6 +13,8 @@ const (
 	maxStepWait = TickInterval * 4 / 5
 	// minStepInterval separates two steps. An engine can report one in several parts.
 	minStepInterval = 2 * time.Millisecond
+	// With fewer than minStepPeers, frames are a small part of the cost, and the longest wait varies between steps.
+	minStepPeers = 12
 )
 
 // stepSchedule lets acknowledgements share the frames of this member's next engine step, so that two
@@ -55,7 +57,8 @@ func (t *Table[State]) GetStepDeadline() clock.Monotonic {
 func (p *Peer[State]) SendWithStep(message wire.Message) {
 	step, now := &p.table.step, p.table.GetTime()
 	if p.heldSince == 0 {
-		if p.queued || now >= step.expectedAt || step.expectedAt.Sub(now) > maxStepWait || !p.Member.SupportsHeldFrames() {
+		isStepDue := now < step.expectedAt && step.expectedAt.Sub(now) <= maxStepWait
+		if p.queued || !isStepDue || len(p.table.peers) < minStepPeers || !p.Member.SupportsHeldFrames() {
 			p.Send(message)
 			return
 		}

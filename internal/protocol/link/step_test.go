@@ -10,18 +10,23 @@ import (
 func TestMessagesWaitForAStepThatIsDue(t *testing.T) {
 	const stepInterval = 25 * time.Millisecond
 	for name, test := range map[string]struct {
-		protocol uint16
+		protocol  uint16
+		peerCount wire.MemberID
 		// The message is sent at sendTime, and the next step follows at stepTime, both after the previous step.
 		sendTime, stepTime, expectedWait time.Duration
 	}{
-		"step is due":      {5, 10 * time.Millisecond, stepInterval, 15 * time.Millisecond},
-		"step is far":      {5, 2 * time.Millisecond, stepInterval, 0},
-		"step is overdue":  {5, 30 * time.Millisecond, time.Second, 0},
-		"engine stops":     {5, 10 * time.Millisecond, time.Second, TickInterval},
-		"previous release": {4, 10 * time.Millisecond, stepInterval, 0},
+		"step is due":      {5, minStepPeers, 10 * time.Millisecond, stepInterval, 15 * time.Millisecond},
+		"step is far":      {5, minStepPeers, 2 * time.Millisecond, stepInterval, 0},
+		"step is overdue":  {5, minStepPeers, 30 * time.Millisecond, time.Second, 0},
+		"engine stops":     {5, minStepPeers, 10 * time.Millisecond, time.Second, TickInterval},
+		"previous release": {4, minStepPeers, 10 * time.Millisecond, stepInterval, 0},
+		"few peers":        {5, 3, 10 * time.Millisecond, stepInterval, 0},
 	} {
 		c := newTestCluster([]string{"a", "b"})
 		sender, receiver := c.members[0], c.members[1]
+		for index := range test.peerCount {
+			sender.GetPeer(receiver.self + index)
+		}
 		peer := sender.GetPeer(receiver.self)
 		peer.Member.MinProtocol, peer.Member.MaxProtocol = 4, test.protocol
 		sender.RecordStep()
