@@ -51,7 +51,7 @@ func (d *dispatcher) withholdForCPU(call *Call) (isWithheld bool) {
 	switch {
 	case state == wire.CPUAvailable || (state == wire.CPUContended && d.countCreates() < maxContendedCreates):
 		return false
-	case state == wire.CPUContended && d.links.GetRunTime().Sub(call.waitingSince) < wire.MaxPause:
+	case state == wire.CPUContended && d.links.GetRunTime().Sub(call.waitingSince) < maxPlacementDuration:
 		d.scheduleRetry(call)
 	default:
 		d.endCall(call, &wire.Reply{Code: wire.CodeNoCapacity, Message: "the gateway or most of its nodes lack CPU"})
