@@ -99,7 +99,7 @@ With hosts at 5% of the budget, only seed 0 had been free of false failovers. Ea
 | Version | Failovers from healthy nodes |
 |---|---|
 | Before | 0, 74, 65, 6 |
-| With [one frame a step](one-frame-a-step.md) | 0, 0, 0, 10 |
+| With [held acknowledgements](one-frame-a-step.md), since removed | 0, 0, 0, 10 |
 | The same, and answers are late relative to the least round trip of pings (rejected) | 0, 0, 103, 196 |
 | The same without that, and a `Prepare` carries only the uncommitted tail | 0, 0, 0, 0 |
 

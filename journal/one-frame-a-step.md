@@ -6,7 +6,11 @@ In each step, a node sent each of about 16 peers a frame of `Append`s, and answe
 
 ## Decision
 
-- In the middle of a stream, an `Ack`, and a `Fetch` of the latest blocks, wait for the follower's own next step if that is due within 20 ms. The frame reports the wait, as QUIC's acknowledgements do, so that the background queue does not take it for congestion. An owner of protocol 4 gets its `Ack`s at once.
+**Only the shared window is kept.** The wait is in the history, up to the commit "Send acknowledgements at once again". By itself it showed no clear gain in CPU at 40 tokens a second, and it delays every token. It also failed `TestRackDrainIsCloseToItsBound`, with one session that was repairing during a drain. That happened in one of 17 seeds, and was not traced. The wait may still pay where packets are dear.
+
+## What was built
+
+- In the middle of a stream, an `Ack`, and a `Fetch` of the latest blocks, waited for the follower's own next step if that is due within 20 ms. The frame reports the wait, as QUIC's acknowledgements do, so that the background queue does not take it for congestion. An owner of protocol 4 gets its `Ack`s at once.
 - A node with fewer than twelve peers does not wait. With four nodes, that gained nothing and raised the p99 of gaps from 31 to 34 ms to 45 to 52, even after the correction below.
 - Small requests share a standby's window.
 

@@ -94,21 +94,11 @@ func (c *Copier) sendFetch(demand transfer.Demand, ticket uint64, maxBytes int) 
 		c.fetch = wire.Fetch{UID: target.uid, Epoch: target.session.GetEpoch(), Ticket: ticket, Object: missing.Object, Priority: missing.Priority, Snapshot: missing.Snapshot}
 		byteCount := c.claimRange(target, missing, maxBytes, &c.fetch)
 		if byteCount > 0 {
-			if c.isFetchOfNewBlocks(missing) && c.fetcher.CanHold(demand, byteCount) {
-				c.services.Peers.SendWithStep(demand.Source, &c.fetch)
-			} else {
-				c.services.Peers.Send(demand.Source, &c.fetch)
-			}
+			c.services.Peers.Send(demand.Source, &c.fetch)
 			return missing.Object, byteCount
 		}
 	}
 	return wire.ObjectLog, 0
-}
-
-// isFetchOfNewBlocks reports whether c.fetch asks for all of missing, and that holds the latest blocks of a stream.
-func (c *Copier) isFetchOfNewBlocks(missing Range) bool {
-	isNew := missing.Priority == wire.TransferLive || missing.Priority == wire.TransferStandby
-	return isNew && c.fetch.First == missing.From && c.fetch.First+c.fetch.Count == missing.To
 }
 
 // claimRange completes fetch with the first part of missing that is not requested yet, and

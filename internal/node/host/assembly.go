@@ -71,7 +71,7 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 
 	dispatcher.intake = intake.NewQueue(now, n.Peers, environment)
 	n.Calls = &call.Services{Settings: settings, Sender: n.Peers, Scheduler: n.Scheduler, Ledger: n.Ledger, QueueJob: dispatcher.intake.QueueJob, Random: n.Random, Report: environment.Report}
-	n.Followers = &follower.Services{Settings: settings, Peers: n.Peers}
+	n.Followers = &follower.Services{Settings: settings, Sender: n.Peers}
 	n.Movers = &mover.Services{Settings: settings, Now: now, Peers: n.Peers, Planner: n.Planner, Ledger: n.Ledger, Health: n.Health, Totals: n.Stats.GetTotals(), Pacer: n.Pacer}
 	n.Proposers = &proposer.Services{Settings: settings, Now: now, Peers: n.Peers, Planner: n.Planner}
 	n.Runners = &runner.Services{Settings: settings, Now: now, Scheduler: n.Scheduler, Index: blocks, Engine: environment, FindBlocks: sessions.findBlocks}

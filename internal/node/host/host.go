@@ -200,7 +200,7 @@ func (h *Host) Flush(now clock.Monotonic) clock.Monotonic {
 	if h.sessions.HasQueued() {
 		return now
 	}
-	return min(next, n.Peers.GetStepDeadline())
+	return next
 }
 
 func (h *Host) handleEviction(uid wire.UID, eviction memory.Eviction) {

@@ -82,11 +82,6 @@ func NewTable(self *wire.Member, suspectTimeout time.Duration, network link.Netw
 // Send queues message for the peer to.
 func (t *Table) Send(to wire.MemberID, message wire.Message) { t.GetPeer(to).Send(message) }
 
-// SendWithStep is link.Peer.SendWithStep for the peer to.
-func (t *Table) SendWithStep(to wire.MemberID, message wire.Message) {
-	t.GetPeer(to).SendWithStep(message)
-}
-
 // CountPeers returns the number of peers in use.
 func (t *Table) CountPeers() int { return len(t.ListPeers()) }
 

@@ -20,8 +20,6 @@ type followerRole struct {
 	follower.Follower
 	// isDismissed ends the role once the node has no proposal that builds on it.
 	isDismissed bool
-	// hadToken reports that the last Append continued a stream.
-	hadToken bool
 	// checkAt is when a follower that has had no Append reads the record.
 	checkAt clock.Running
 	// takeoverUntil is 0, or the time before which a buddy treats a degraded owner as failed.
@@ -113,13 +111,11 @@ func (s *Session) HandleAppend(from wire.MemberID, message *wire.Append) error {
 		s.restoreTimers(&message.Checkpoint.Turn)
 	}
 	s.noteVote(message)
-	outputCount := s.log.CountOutputTokens()
 	err := f.ApplyAppend(message)
 	s.committedLength = max(s.committedLength, message.CommittedLength)
 	s.firstUnbilledTurn = cmp.Or(s.firstUnbilledTurn, message.Checkpoint.Turn.FirstUnbilledTurn)
 	s.reportUsage()
-	isSteady := s.isSteady && s.log.IsRunning() && !f.HasNewTurn() && f.IsLogComplete()
-	if !isSteady {
+	if !s.isSteady || !s.log.IsRunning() || f.HasNewTurn() || !f.IsLogComplete() {
 		s.QueueReconcile()
 	}
 	s.followLog()
@@ -127,10 +123,7 @@ func (s *Session) HandleAppend(from wire.MemberID, message *wire.Append) error {
 		s.permitLag()
 	}
 	s.node.Copier.RequestMissingData(&s.copy)
-	// The first token of a turn, an epoch or a resumption is acknowledged at once.
-	hadToken := f.hadToken
-	f.hadToken = isSteady && s.log.CountOutputTokens() > outputCount
-	f.AnswerAppend(hadToken && f.hadToken)
+	f.AnswerAppend()
 	return err
 }
 

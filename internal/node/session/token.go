@@ -25,9 +25,6 @@ func (s *Session) HandleOutput(output *generation.Output, err error) {
 	outcome := o.runner.HandleOutput(output, err)
 	if output.Kind == engine.EventToken {
 		s.node.step.recordToken(s.node.Now.Monotonic, o)
-		if s.log.CountOutputTokens() > 1 {
-			s.node.Peers.RecordStep()
-		}
 	}
 	if outcome != runner.OutcomePrefill || len(output.Blocks)+len(output.Snapshot.Blocks) > 0 {
 		o.hasNewOutput = true

@@ -31,8 +31,6 @@ type Peer[State any] struct {
 	// outbox is empty, or has space for a header and then the next frame's messages.
 	outbox          []byte
 	queued, pingDue bool
-	// heldSince is the time of the first SendWithStep whose message waits in outbox, or 0.
-	heldSince clock.Monotonic
 	// Frame sequence numbers; see wire.Header.
 	sentAt, receivedAt, echo, lossAt, handledLossAt clock.Monotonic
 	// requestedEcho is the time of the earliest RequestEcho that echo has yet to reach, or 0.
@@ -80,19 +78,12 @@ func (p *Peer[State]) HasEnded() bool {
 
 // Send adds message to the next frame. It does not retain message.
 func (p *Peer[State]) Send(message wire.Message) {
-	if isWaiting := p.appendMessage(message); isWaiting {
-		p.ScheduleFrame()
-	}
-}
-
-// appendMessage sends the frame at once if it is full, and otherwise returns true.
-func (p *Peer[State]) appendMessage(message wire.Message) (isWaiting bool) {
 	p.outbox = wire.EncodeMessage(p.getOutbox(), message)
-	if len(p.outbox) < frameSplitSize {
-		return true
+	if len(p.outbox) >= frameSplitSize {
+		p.table.sendFrame(p)
+		return
 	}
-	p.table.sendFrame(p)
-	return false
+	p.ScheduleFrame()
 }
 
 func (p *Peer[State]) getOutbox() []byte {

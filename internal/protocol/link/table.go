@@ -61,7 +61,6 @@ type Table[State any] struct {
 	health      detector.Health
 	assessments Schedule
 	isDegraded  bool
-	step        stepSchedule[State]
 
 	header              [wire.MaxHeaderSize]byte
 	reader, relayReader wire.FrameReader
@@ -204,7 +203,7 @@ func (t *Table[State]) readMessages(reader *wire.FrameReader, peer, relay *Peer[
 func (t *Table[State]) applyHeader(peer *Peer[State], header *wire.Header) {
 	lostIncoming, lostOutgoing := header.Previous != peer.receivedAt, header.LossAt > peer.handledLossAt
 	peer.receivedAt, peer.handledLossAt = header.SentAt, max(peer.handledLossAt, header.LossAt)
-	peer.Load, t.step.receivedHoldTime = header.Load, header.HeldFor
+	peer.Load = header.Load
 	peer.SetCPUState(header.CPUState)
 	if !peer.Registered {
 		t.members.RecordFrame(t.GetRunTime(), peer.ID)
@@ -254,9 +253,6 @@ func (t *Table[State]) Tick() {
 // Flush sends one frame to each peer that has messages waiting.
 func (t *Table[State]) Flush() {
 	t.sendBacklog()
-	if t.GetTime() >= t.GetStepDeadline() {
-		t.releaseStep()
-	}
 	// Relaying a frame can extend the queue.
 	for index := 0; index < len(t.queue); index++ {
 		peer := t.queue[index]
@@ -269,7 +265,7 @@ func (t *Table[State]) Flush() {
 func (t *Table[State]) sendFrame(peer *Peer[State]) {
 	header := wire.Header{
 		SentAt: max(t.detector.GetTime().Monotonic, peer.sentAt+1), Previous: peer.sentAt, Echo: peer.receivedAt, LossAt: peer.lossAt,
-		Ping: peer.pingDue, HasDirectPath: peer.hasDirectPath(), CPUState: t.GetCPUState(), HeldFor: peer.takeHoldTime(),
+		Ping: peer.pingDue, HasDirectPath: peer.hasDirectPath(), CPUState: t.GetCPUState(),
 	}
 	header.Load = t.handler.DescribeSelf(peer)
 	// The header goes in front of the messages, which can be too large to copy.

@@ -166,9 +166,6 @@ func TestNewBlocksOfSeveralStandbysShareARoundTrip(t *testing.T) {
 		if isRequested[demand.UID] {
 			return wire.ObjectBlocks, 0
 		}
-		if !f.CanHold(demand, budget.BlockBytes) || f.CanHold(demand, budget.RequestBytes) {
-			t.Errorf("session %d: expected that only a request for one block can be held", demand.UID)
-		}
 		isRequested[demand.UID] = true
 		return wire.ObjectBlocks, budget.BlockBytes
 	})

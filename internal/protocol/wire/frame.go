@@ -44,10 +44,7 @@ type Header struct {
 	HasDirectPath bool
 	// CPUState is the sender's. Protocol 4 ignores it.
 	CPUState CPUState
-	// HeldFor is how long the first message has waited for the sender's step, like the ACK delay of QUIC. Its
-	// encoding rounds it up to at most maxHoldUnits of holdUnit.
-	HeldFor time.Duration
-	Load    Load
+	Load     Load
 }
 
 // CPUState states how long a member's inputs wait for a processor.
@@ -132,22 +129,14 @@ const (
 	directPathFlag
 	// cpuStateUnit is the lower of two bits.
 	cpuStateUnit
-	// heldForUnit is the lowest of the four highest bits.
-	heldForUnit = 4 * cpuStateUnit
 )
-
-const holdUnit, maxHoldUnits = 2 * time.Millisecond, 14
-
-// SupportsHeldFrames reports whether the member reads Header.HeldFor. Another would take that wait for congestion.
-func (m *Member) SupportsHeldFrames() bool { return m.Speaks(5) }
 
 // MaxHeaderSize bounds the encoding of a Header.
 const MaxHeaderSize = 2 + 4*binary.MaxVarintLen64 + 11*binary.MaxVarintLen32
 
 // Encode appends the header to buffer.
 func (h *Header) Encode(buffer []byte) []byte {
-	holdUnits := byte(min((h.HeldFor+holdUnit-1)/holdUnit, maxHoldUnits))
-	buffer, bodyStart := beginElement(buffer, getFlag(h.Ping, pingFlag)|getFlag(h.HasDirectPath, directPathFlag)|byte(h.CPUState)*cpuStateUnit|holdUnits*heldForUnit)
+	buffer, bodyStart := beginElement(buffer, getFlag(h.Ping, pingFlag)|getFlag(h.HasDirectPath, directPathFlag)|byte(h.CPUState)*cpuStateUnit)
 	for _, instant := range [...]clock.Monotonic{h.SentAt, h.SentAt - h.Previous, h.Echo, h.LossAt} {
 		buffer = binary.AppendUvarint(buffer, uint64(instant))
 	}
@@ -168,7 +157,6 @@ func (h *Header) decode(flags byte, d *decoder) {
 	h.Ping = flags&pingFlag != 0
 	h.HasDirectPath = flags&directPathFlag != 0
 	h.CPUState = CPUState(flags / cpuStateUnit % 4)
-	h.HeldFor = time.Duration(flags/heldForUnit) * holdUnit
 	h.SentAt = d.readInstant()
 	h.Previous = h.SentAt - d.readInstant()
 	h.Echo = d.readInstant()

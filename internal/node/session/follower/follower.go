@@ -5,7 +5,6 @@ package follower
 import (
 	"github.com/caldera-inference/tandem/internal/node/memory"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
-	"github.com/caldera-inference/tandem/internal/node/peers"
 	"github.com/caldera-inference/tandem/internal/protocol/replica"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -14,7 +13,7 @@ import (
 // Services are the modules of the node that its followers use.
 type Services struct {
 	Settings *nodeconfig.Settings
-	Peers    *peers.Table
+	Sender   wire.Sender
 	// IsLinkSaturated reports that the node's streams are together faster than the link budget.
 	IsLinkSaturated bool
 
@@ -175,11 +174,11 @@ func (f *Follower) countMarginTokens() int {
 // SendAck stays silent while the node is sealed, which the owner takes as a failure.
 func (f *Follower) SendAck() {
 	f.acknowledgedLag = 0
-	f.AnswerAppend(false)
+	f.AnswerAppend()
 }
 
-// AnswerAppend is SendAck without the repetition of an unchanged lag. With mayWait, the Ack can leave with the node's next step.
-func (f *Follower) AnswerAppend(mayWait bool) {
+// AnswerAppend is SendAck without the repetition of an unchanged lag.
+func (f *Follower) AnswerAppend() {
 	if f.IsSealed() {
 		return // rule 1
 	}
@@ -189,11 +188,7 @@ func (f *Follower) AnswerAppend(mayWait bool) {
 	if lag := f.getLag(); lag != f.acknowledgedLag {
 		ack.LagTokens, f.acknowledgedLag = lag, lag
 	}
-	if mayWait {
-		f.services.Peers.SendWithStep(f.owner, ack)
-	} else {
-		f.services.Peers.Send(f.owner, ack)
-	}
+	f.services.Sender.Send(f.owner, ack)
 }
 
 // ReportBlocks acknowledges new blocks, unless the last Ack was so close to complete that

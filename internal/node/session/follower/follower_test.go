@@ -21,7 +21,7 @@ type fixture struct {
 func newFixture(t *testing.T, assignment Assignment) *fixture {
 	f := &fixture{Node: nodetest.NewNode(2), source: nodetest.NewNode(1).AddSession("tenant/id", wire.RoleOwner)}
 	f.Session = f.AddSession("tenant/id", assignment.Role)
-	f.Follower = New(&Services{Settings: f.Settings, Peers: f.Peers}, &wire.Record{UID: 1, Epoch: 1, Owner: 2}, &f.Log, &f.Blocks, wire.Checkpoint{})
+	f.Follower = New(&Services{Settings: f.Settings, Sender: f.Peers}, &wire.Record{UID: 1, Epoch: 1, Owner: 2}, &f.Log, &f.Blocks, wire.Checkpoint{})
 	f.Blocks.SetPermittedLag(16 * nodetest.TokensPerBlock)
 	f.SetAssignment(assignment)
 	f.source.StartTurn(1, 40, 1000)

@@ -101,7 +101,7 @@ func (t *Tracker) CommitAppends() *replica.Position {
 		if committed.Index > 1 && committed.EventCount > eventCount {
 			delay := t.services.Now.Monotonic.Sub(committed.SentAt)
 			t.services.ProtectionDelay.AddEvents(delay, committed.EventCount-eventCount)
-			t.services.Pacer.RecordDelay(background.SignalCommit, max(delay-t.services.Peers.GetHoldTime(), 0))
+			t.services.Pacer.RecordDelay(background.SignalCommit, delay)
 		}
 	}
 	return committed
