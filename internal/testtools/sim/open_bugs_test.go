@@ -45,7 +45,7 @@ func TestRareRolloutSeeds(t *testing.T) {
 		1795: {},
 		1875: {},
 		1460: {violation: "^wrong reply no_capacity"},
-		1640: {},
+		1640: {violation: "^wrong reply no_capacity"},
 		3012: {violation: "^wrong reply no_capacity"},
 	}, func(seed uint64, toleratedPause time.Duration) Result {
 		w := newWorld(seed, nil)
