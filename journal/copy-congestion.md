@@ -104,3 +104,5 @@ With hosts at 5% of the budget, only seed 0 had been free of false failovers. Ea
 | The same without that, and a `Prepare` carries only the uncommitted tail | 0, 0, 0, 0 |
 
 **Wrong guess: the copies' baseline was inflated by a queue.** The first false suspicion came 85 ms after the crash, before any copy. A slow host's queue was full of `Prepare`s, each with 512 bytes of log that its receiver already had.
+
+The final version, without held acknowledgements, ran only seeds 0 and 1, with none.

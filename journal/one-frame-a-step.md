@@ -6,7 +6,7 @@ In each step, a node sent each of about 16 peers a frame of `Append`s, and answe
 
 ## Decision
 
-**Only the shared window is kept.** The wait is in the history, up to the commit "Send acknowledgements at once again". By itself it showed no clear gain in CPU at 40 tokens a second, and it delays every token. It also failed `TestRackDrainIsCloseToItsBound`, with one session that was repairing during a drain. That happened in one of 17 seeds, and was not traced. The wait may still pay where packets are dear.
+**Only the shared window is kept,** and only after a request for one block: without the wait, its first version caused 25 and 44 false failovers on simulated slow hosts. Its gain alone has not been measured on an idle machine. The wait is in the history, up to the commit "Send acknowledgements at once again". By itself it showed no clear gain in CPU at 40 tokens a second, and it delays every token. It also failed `TestRackDrainIsCloseToItsBound`, with one session that was repairing during a drain. That happened in one of 17 seeds, and was not traced. The wait may still pay where packets are dear.
 
 ## What was built
 
