@@ -105,4 +105,4 @@ With hosts at 5% of the budget, only seed 0 had been free of false failovers. Ea
 
 **Wrong guess: the copies' baseline was inflated by a queue.** The first false suspicion came 85 ms after the crash, before any copy. A slow host's queue was full of `Prepare`s, each with 512 bytes of log that its receiver already had.
 
-The final version, without held acknowledgements, ran only seeds 0 and 1, with none.
+The final version, without held acknowledgements, ran only seeds 0 and 1. **Seed 1 still has 44**, with a longest gap of 0.56 s, and is an expected failure. It had none without the shared window, which may be chance.
