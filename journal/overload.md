@@ -62,9 +62,9 @@ Refusal from 50 ms also refused a quarter of an ordinary ramp on two shared core
 |---|---|
 | Before | 11.6, the whole time |
 | A stream's messages four round trips apart, at most 1.5 s; a tick every 150 ms | 7.8, 4.8 |
-| At most 1 s, and no spacing after a discarded message | 1.65 |
+| At most 1 s, and no spacing after a discarded message | 1.65, 4.4 |
 
-With twelve loops, the second version still paused for 8 to 11 s. Client writes took 27% of the gateway's CPU there, garbage collection 16%, ticks 18% and the logging of pauses 8%.
+**So this is better, but not reliably within 3 s.** With twelve loops, the second version still paused for 8 to 11 s. Client writes took 27% of the gateway's CPU there, garbage collection 16%, ticks 18% and the logging of pauses 8%.
 
 In the simulator, a gateway that slowed fivefold suspected all nodes, and its search for relays kept its queue full. A contended member now adds its own delay to the timeout, and searches for a relay only for a suspected peer.
 
