@@ -146,14 +146,9 @@ func TestFullLinkKeepsPauses(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	checkKnownSeeds(t, map[uint64]knownSeed{
-		250: {toleratedPause: 6300 * time.Millisecond},
-		365: {},
-		394: {},
-		498: {toleratedPause: 4300 * time.Millisecond, violation: "^drain timeout "},
-		107: {toleratedPause: 4100 * time.Millisecond},
-		584: {toleratedPause: 20 * time.Second},
-		110: {violation: "^drain timeout "},
-		781: {violation: "^link budget "},
+		107: {}, 110: {}, 250: {}, 365: {}, 394: {}, 498: {}, 584: {}, 781: {},
+		75:  {toleratedPause: 3600 * time.Millisecond},
+		187: {violation: "^drain timeout "},
 	}, func(seed uint64, toleratedPause time.Duration) Result {
 		w := newFullLinkWorld(seed)
 		w.isRandom, w.toleratedPause = true, toleratedPause

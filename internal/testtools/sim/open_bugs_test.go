@@ -16,25 +16,27 @@ func TestRareSeeds(t *testing.T) {
 	t.Parallel()
 	checkKnownSeeds(t, map[uint64]knownSeed{
 		910062430: {violation: "^no recovery "},
-		910188006: {violation: "^no recovery "},
+		921004575: {violation: "^no recovery "},
 		700138098: {violation: "^drain timeout "},
 		910134740: {violation: "^drain timeout "},
 		910173276: {violation: "^drain timeout "},
-		910122222: {violation: "^unnecessary rebuild "},
-		910140595: {violation: "^unnecessary rebuild "},
-		910157183: {violation: "^unnecessary rebuild "},
-		910207440: {violation: "^unnecessary rebuild "},
-		910242418: {violation: "^link budget "},
-		910113728: {toleratedPause: 4200 * time.Millisecond},
-		910128677: {toleratedPause: 4600 * time.Millisecond},
-		910140406: {toleratedPause: 3100 * time.Millisecond},
-		910155953: {toleratedPause: 3400 * time.Millisecond},
-		910227773: {toleratedPause: 3800 * time.Millisecond},
+		921001775: {violation: "^drain timeout "},
+		921003061: {toleratedPause: 5600 * time.Millisecond},
 	}, func(seed uint64, toleratedPause time.Duration) Result {
 		w := newRandomWorld(seed, nil)
 		w.toleratedPause = toleratedPause
 		return w.execute(w.runScenario)
 	})
+}
+
+// TestRareSeedsOfVariants lists seeds of TestHybridSeeds and TestSeedsWithStore.
+func TestRareSeedsOfVariants(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	checkKnownSeeds(t, map[uint64]knownSeed{920001705: {}, 921000262: {violation: "^no recovery "}},
+		func(seed uint64, _ time.Duration) Result { return RunHybrid(seed, nil) })
+	checkKnownSeeds(t, map[uint64]knownSeed{920001218: {}, 920002719: {}},
+		func(seed uint64, _ time.Duration) Result { return RunWithStore(seed, nil) })
 }
 
 // TestRareRolloutSeeds lists seeds of runRollout.

@@ -137,7 +137,11 @@ func TestLossyRackAwaitsSlowerMembers(t *testing.T) {
 // TestLossyRackKeepsPauses has a rare seed of two racks. Any change of the protocol can shift its run.
 func TestLossyRackKeepsPauses(t *testing.T) {
 	t.Parallel()
-	checkKnownSeeds(t, map[uint64]knownSeed{20352: {toleratedPause: 3500 * time.Millisecond}}, func(seed uint64, toleratedPause time.Duration) Result {
+	checkKnownSeeds(t, map[uint64]knownSeed{
+		20352: {},
+		20367: {toleratedPause: 3200 * time.Millisecond},
+		20024: {toleratedPause: 6100 * time.Millisecond, violation: "^lossy owner "},
+	}, func(seed uint64, toleratedPause time.Duration) Result {
 		w := newLossyRackWorld(seed, 2)
 		w.toleratedPause = toleratedPause
 		return w.execute(func() { w.requireRackLosesSessions(w.startLossyRack()) })
