@@ -3,7 +3,7 @@
 ## Problem
 
 A core carried 1.2 times the streams of the cheaper Valkey baseline at 40 tokens a second, and 1.0 times at 150. The goal
-is 2, with three copies against its two. **It is missed: the ratios are now 1.1 and 1.0.**
+is 2, with three copies against its two. **It is missed: the ratios are now 1.0 and 0.9.**
 
 All figures are measured on a guest with 32 AMD EPYC vCPUs, with 520 streams on 4 nodes and one gateway, in three
 alternating rounds of `tandem bench --start-rate 1500 --warmup 2s --duration 5s`. "Fast" adds `--token-rate 150
@@ -17,7 +17,7 @@ much, probably because the guest touched their memory for the first time.
 | Before | 74.2, 25.6, 23.7 | 15.8, 12.8, 12.5 | 25.6, 21.2, 19.7 |
 | The generator polls once a millisecond | 32.2, 25.6, 23.5 | 15.0, 12.2, 11.6 | 18.9, 15.1, 14.3 |
 | A step's tokens leave together | 29.6, 24.1, 22.5 | 14.4, 11.9, 11.3 | 17.5, 14.6, 13.6 |
-| Acknowledgements wait for the next step's frame (since removed), and a standby's fetches overlap | 63.2, 24.0, 26.2 | 13.7, 11.0, 11.9 | 17.2, 14.2, 15.4 |
+| [Held acknowledgements](one-frame-a-step.md), since removed, and a standby's fetches overlap | 63.2, 24.0, 26.2 | 13.7, 11.0, 11.9 | 17.2, 14.2, 15.4 |
 
 - **The generator** blocked in `epoll_wait`, so nearly every write of the gateway woke it, and each of its reads woke Go's
   monitor thread. With 100 or more streams, a loop now sleeps for a millisecond and reads with raw system calls. That saves
@@ -46,6 +46,16 @@ and 1.29 at 40 tokens a second, against runs of Valkey a minute later.
 |---|---|---|---|---|
 | 40 tokens/s | 11.0 | 25.4 | 24.0 | 9.4 |
 | Fast | 4.1 | 12.3 | 7.9 | 3.3 |
+
+A last series ran the final code, without held acknowledgements, while the guest's host was busier:
+
+| µs a token | Tandem | Valkey | Valkey, huge pages | Streams a core, over the cheaper |
+|---|---|---|---|---|
+| 40 tokens/s | 86.0, 40.8, 56.8 | 90.0, 51.3, 67.7 | 47.9, 54.8, 58.7 | 0.56, 1.26, 1.03 |
+| Fast | 16.7, 21.8, 22.4 | 18.0, 21.9, 22.3 | 15.5, 20.7, 20.2 | 0.93, 0.95, 0.90 |
+
+Tandem's longest gap at 40 tokens a second was 86 to 96 ms, and Valkey's 39 to 61. It was 60 to 108 ms before these changes,
+and its cause is unknown.
 
 ## Where the time goes
 

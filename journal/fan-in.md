@@ -75,7 +75,7 @@ A fleet does not fit one machine, so real processes ran a slice of one cell, on 
 50 chat streams each, mutual TLS, 256-byte blocks, and two forwarders. A temporary patch made the gateways assign forwarders
 as if there were 3, 16 or 80 cells, and there were 6, 32 or 160 gateways. A node then shares as many streams with each
 gateway and each forwarder as in the fleet. Every conversation started through a random gateway (`--opening-gateways`).
-The build also held acknowledgements for the next step's frame, which has since been removed. Without that, nodes
+The build also [held acknowledgements](one-frame-a-step.md) for the next step's frame, which has since been removed. Without that, nodes
 exchange more packets at every size, so the ratios below would be lower.
 Packets are TCP segments. Cells are three alternating runs.
 
