@@ -9,6 +9,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
@@ -344,4 +345,26 @@ func TestReplacedBuddyBillsNothing(t *testing.T) {
 			t.Errorf("seed %d: %d usage records, expected 1; violation %v", seed, count, result.Violation)
 		}
 	}
+}
+
+// TestTurnLostBeforeItsEndIsStoredIsFree crashes all nodes between the commit of a done entry and its write.
+func TestTurnLostBeforeItsEndIsStoredIsFree(t *testing.T) {
+	t.Parallel()
+	runStoreScript(t, nil, func(w *world) {
+		c := w.startStoreCall(w.gateways[0], newStoredCreate(storedKey, 80), nil)
+		w.runFor(time.Second)
+		w.store.faults = []storeFault{{end: w.now + 10*time.Second, share: 1, isLost: true}}
+		w.requireOutcome(c, wire.CodeStoreUnavailable, 80)
+		w.faults.count++
+		for _, n := range w.nodes {
+			crashAndRestart(n)
+		}
+		w.runFor(30 * time.Second)
+		w.requestOutcome(wire.Request{Operation: wire.OperationStatus, Key: storedKey}, wire.CodeSessionLost, 0)
+		var violations []string
+		for _, record := range w.listUsageRecords() {
+			violations = append(violations, "a lost turn is billed: "+record.Key)
+		}
+		knownissue.Issue{Violation: "^a lost turn is billed"}.CheckViolations(t, violations...)
+	})
 }
