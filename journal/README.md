@@ -36,6 +36,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 
 ## Failure detection and fencing
 
+- [Members that lack CPU](overload.md)
 - [Fencing and failure detection](fencing.md)
 - [Crash notification](crash-notification.md)
 - [A second observer for silence](second-observer.md) (partly replaced)
@@ -98,6 +99,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 
 ## Cells and etcd
 
+- [Fan-in that does not grow](fan-in.md)
 - [Swaps wait after a restart of etcd's quorum](hold-swaps-after-restart.md)
 - [Cells](cells.md)
 - [The etcd client](etcd-client.md)
@@ -111,6 +113,8 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 
 ## CPU, memory and network cost
 
+- [The cost of a step](cost-of-a-step.md)
+- [One frame a step](one-frame-a-step.md)
 - [The cost of exporting and copying large blocks](block-copies.md)
 - [Work in the state machines that grows with a log or a table](bounded-state-machines.md)
 - [CPU per token](cpu-per-token.md) (partly replaced)
