@@ -5,6 +5,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/node/session/call"
 	"github.com/caldera-inference/tandem/internal/node/session/claim"
+	"github.com/caldera-inference/tandem/internal/node/storage"
 	"github.com/caldera-inference/tandem/internal/protocol/delivery"
 	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -20,6 +21,8 @@ func (s *Session) ServeCall(c *call.Call) {
 		s.isRequested = true
 		s.needsRead = s.needsRead || request.Epoch > s.record.Epoch
 		c.SendRetry(s.record)
+	case s.node.Storage.IsMissing() && (s.log.IsInStore() || (c.StartsTurn() && s.log.HasStoredTurn())):
+		c.SendReply(storage.NewUnavailableReply(s.record))
 	case request.Operation == wire.OperationDelete:
 		s.serveDelete(c)
 	case s.owner.ending != nil || s.log.IsClosed() || s.owner.writer.HasConflict():

@@ -36,7 +36,7 @@ type Client struct {
 	now      *clock.Time
 	device   Device
 
-	isOn                   bool
+	isOn, isMissing        bool
 	jobCount, restoreCount int
 	// failingSince is the start of the first job that has failed since the last success, or 0. The last has ended at failedAt.
 	failingSince, failedAt, succeededAt clock.Running
@@ -47,15 +47,20 @@ func NewClient(settings *nodeconfig.Settings, now *clock.Time, device Device) *C
 	return &Client{settings: settings, now: now, device: device}
 }
 
-// SetMembers turns the store on once all members have the node's (rule S6), and reports whether it has done so now.
+// SetMembers turns the store on once a gateway has the node's (rule S6), and reports whether it has done so now.
 func (c *Client) SetMembers(members []*wire.Member) (hasTurnedOn bool) {
 	store := c.settings.Self.Store
-	if c.isOn || store == "" || len(members) == 0 || slices.ContainsFunc(members, func(member *wire.Member) bool { return member.Store != store }) {
-		return false
-	}
-	c.isOn = true
-	return true
+	hasStore := func(member *wire.Member) bool { return member.Kind == wire.KindGateway && member.Store != "" }
+	isShared := slices.ContainsFunc(members, func(member *wire.Member) bool { return hasStore(member) && member.Store == store })
+	// A first gateway's request can precede the node's view of that gateway.
+	isUnanimous := store != "" && len(members) > 0 && !slices.ContainsFunc(members, func(member *wire.Member) bool { return member.Store != store })
+	hasTurnedOn = (isShared || isUnanimous) && !c.isOn
+	c.isOn, c.isMissing = c.isOn || hasTurnedOn, !isShared && slices.ContainsFunc(members, hasStore)
+	return hasTurnedOn
 }
+
+// IsMissing reports whether the gateways promise a store that the node lacks. It must then confirm no stored turn (rule S6).
+func (c *Client) IsMissing() bool { return c.isMissing }
 
 // IsOn reports whether the sessions with stored turns go to the store.
 func (c *Client) IsOn() bool { return c.isOn }
@@ -66,7 +71,7 @@ func (c *Client) IsUnavailable() bool {
 	if c.jobCount > 0 { // A retry can hang for longer than a client waits.
 		failingUntil = c.now.Running
 	}
-	return c.failingSince != 0 && failingUntil.Sub(c.failingSince) >= outageDelay && c.now.Running.Sub(c.failedAt) < outageHold
+	return c.isMissing || c.failingSince != 0 && failingUntil.Sub(c.failingSince) >= outageDelay && c.now.Running.Sub(c.failedAt) < outageHold
 }
 
 // NewOpenEntry returns the entry that starts the chain of the session with uid. sequence is a wire.Request.StoreSequence.

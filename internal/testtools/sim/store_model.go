@@ -112,7 +112,8 @@ func (k *keyModel) checkAcceptance(c *storeCall) *sessionModel {
 	case turn.erasedAt < c.startedAt && c.request.Operation == wire.OperationRead:
 		w.failCheck("erased turn returns", "store-client-%d reads a turn of %s that was erased at %v", c.index, k.key, turn.erasedAt)
 	}
-	if stored := w.loadStoredSession(k.key); !s.isStoredAs(stored, turn.after) && !s.mayBeRemoved(turn.after) && !s.mayBeUnclaimed(c) {
+	// A gateway's own answer was in the store when it read that. A lost turn may have left since, with the erasure of another.
+	if stored := w.loadStoredSession(k.key); !reply.IsFromStore && !s.isStoredAs(stored, turn.after) && !s.mayBeRemoved(turn.after) && !s.mayBeUnclaimed(c) {
 		w.failCheck("unstored start", "store-client-%d gets the turn after event %d of %s, and the store has %+v", c.index, turn.after, k.key, stored.Head)
 	}
 	return s

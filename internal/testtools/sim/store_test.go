@@ -163,14 +163,14 @@ func (w *world) restartAllMembers(check func()) {
 	}
 }
 
-func TestStoreStartsOnceAllMembersHaveIt(t *testing.T) {
+func TestStoreStartsOnceAGatewayHasIt(t *testing.T) {
 	runStoreScript(t, func(w *world) { w.store.isOff = true }, func(w *world) {
 		w.startCallAt(w.gateways[0], newStoredCreate(storedKey, 10))
 		w.waitUntil("call hangs", w.findOpenCall)
 		w.store.isOff = false
 		w.restartAllMembers(func() {
-			if w.store.requestCount > 0 {
-				w.failCheck("early store", "a node has used the store while a member lacks it")
+			if w.store.requestCount > 0 && w.gateways[0].member.Store == "" {
+				w.failCheck("early store", "a node has used the store while no gateway has it")
 			}
 		})
 		(&fault{world: w}).killCluster()
@@ -180,6 +180,34 @@ func TestStoreStartsOnceAllMembersHaveIt(t *testing.T) {
 		if w.counts["verified continuations"] != 1 {
 			w.failCheck("no continuation", "the session was not verified")
 		}
+	})
+}
+
+func TestNodeWithoutTheStoreConfirmsNoStoredTurn(t *testing.T) {
+	runStoreScript(t, func(w *world) { w.nodeCount = 3 }, func(w *world) {
+		w.store.isOff = true
+		w.faults.count++
+		w.nodes[0].terminate(false)
+		w.startNode(0)
+		w.runFor(2 * time.Second)
+		for index := range 12 {
+			w.requestOutcome(newStoredCreate(fmt.Sprint("0/session-", index+1), 1), wire.CodeOK, 2)
+		}
+		// That node takes over a running turn. keyModel fails if its client gets a done event.
+		c := w.startStoreCall(w.gateways[0], newStoredCreate(storedKey, 100), nil)
+		w.runFor(time.Second)
+		w.store.isOff = false
+		for _, n := range w.nodes[1:] {
+			n.terminate(false)
+			n.restartAfter(0)
+		}
+		w.waitUntil("call hangs", w.findOpenStoreCall)
+		if c.code != wire.CodeStoreUnavailable {
+			w.failCheck("wrong outcome", "the stream ends with %q", c.code)
+		}
+		w.nodes[0].startDrain(15*time.Second, func() {})
+		w.runFor(10 * time.Second)
+		w.requestOutcome(wire.Request{Operation: wire.OperationRead, Key: storedKey}, wire.CodeOK, 101)
 	})
 }
 

@@ -34,7 +34,10 @@ var storeMutations = []mutation{
 	{"rule S5: a gateway writes beside a live record", storeSimulator, []edit{
 		{"gateway/storerouter/change.go", "IsSweep: p.request.IsSweep})\n\tif !isNotResident(status) {", "IsSweep: p.request.IsSweep})\n\tif false {"},
 	}},
-	{"rule S6: the store starts beside a member without it", detector{"testtools/sim", "TestStoreStartsOnceAllMembersHaveIt"}, []edit{
-		{"node/storage/client.go", "return member.Store != store", "return false"},
+	{"rule S6: the store starts before a gateway has it", detector{"testtools/sim", "TestStoreStartsOnceAGatewayHasIt"}, []edit{
+		{"node/storage/client.go", "member.Kind == wire.KindGateway && ", ""},
+	}},
+	{"rule S6: a node without the store confirms turns", detector{"testtools/sim", "TestNodeWithoutTheStoreConfirmsNoStoredTurn"}, []edit{
+		{"node/storage/client.go", "IsMissing() bool { return c.isMissing }", "IsMissing() bool { return false }"},
 	}},
 }
