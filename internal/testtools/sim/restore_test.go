@@ -67,13 +67,17 @@ func TestFirstTokenWaitsOnlyForTheLimit(t *testing.T) {
 	}
 }
 
-// TestStreamsOfOneRackShareTheLimit starts prompts faster than the link carries them. Each alone could be prefilled in time.
+// TestStreamsOfOneRackShareTheLimit starts prompts faster than the hosts carry them, which is a tenth of the link
+// budget. Each alone could be prefilled in time.
 func TestStreamsOfOneRackShareTheLimit(t *testing.T) {
 	t.Parallel()
-	w := newRestoreWorld(3000)
+	w := newRestoreWorld(50_000)
 	w.nodeCount, w.rackCount = 2, 2
 	requireNoViolation(t, w, func() {
 		w.startCluster()
+		for _, n := range w.nodes {
+			n.byteRate = w.config.GetLinkBudget() / 10
+		}
 		var calls []*clientCall
 		for range 12 {
 			calls = append(calls, w.startPrompt(6000))
