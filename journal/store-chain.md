@@ -30,6 +30,7 @@ An erased turn keeps its event IDs, as empty tokens, because later IDs name posi
 - **A restored context counted as a rebuild.** Its tokens had produced output, so a follower left their blocks to repair, and a drain in that moment recomputed them: 2 of 4,000 seeds. It is now protected like new input.
 - **With a short `--resident-timeout`, a restored session left again before its turn arrived.** It now stays for at least 5 s.
 - **A stream could take an eviction for a deletion,** and end with `session_deleted`, if its gateway had been paused or still heard a former owner: 2 of 4,000 seeds. An absent record now gives such a stream a retryable error, and it resumes from the store.
+- **The store first started once all members had it, and a node without it behaved as before.** A model-run check on real processes restarted one node without `--store`, and lost the turns that this node had confirmed. The gateways' store now decides, and such a node refuses stored sessions.
 - **Early eviction first began at half of the memory,** which is above the share at which new sessions are refused, so it never ran.
 
 ## Cost
