@@ -84,6 +84,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 
 ## APIs and tenants
 
+- [The bill of a keyed turn whose client got nothing](withheld-turns.md)
 - [Billing the committed log](billing-the-log.md)
 - [The gateway normalizes conversations and validates requests once](normalized-conversations.md)
 - [Resuming a stored response](resuming-responses.md)
