@@ -21,7 +21,7 @@ func (s *Session) ServeCall(c *call.Call) {
 		s.isRequested = true
 		s.needsRead = s.needsRead || request.Epoch > s.record.Epoch
 		c.SendRetry(s.record)
-	case s.node.Storage.IsMissing() && (s.log.IsInStore() || (c.StartsTurn() && s.log.HasStoredTurn())):
+	case (s.node.Storage.IsMissing() && s.log.IsInStore()) || (s.node.Storage.IsRequired() && c.StartsTurn() && s.log.HasStoredTurn()):
 		c.SendReply(storage.NewUnavailableReply(s.record))
 	case request.Operation == wire.OperationDelete:
 		s.serveDelete(c)
