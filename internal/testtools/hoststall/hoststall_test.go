@@ -1,0 +1,32 @@
+package hoststall
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+)
+
+func TestOverlappingStallsCountOnce(t *testing.T) {
+	origin := time.Now()
+	var stalls []Stall
+	for _, seconds := range [][2]time.Duration{{9, 12}, {4, 7}, {-1, 1}, {3, 5}, {4, 6}} {
+		stalls = append(stalls, Stall{origin.Add(seconds[0] * time.Second), origin.Add(seconds[1] * time.Second)})
+	}
+	if sum := sumOverlap(stalls, origin, origin.Add(10*time.Second)); sum != 6*time.Second {
+		t.Errorf("the sum is %v, expected 6s", sum)
+	}
+}
+
+func TestStopwatchOmitsStall(t *testing.T) {
+	const stallDuration = 300 * time.Millisecond
+	start, stopwatch := time.Now(), Start()
+	script := fmt.Sprintf("kill -STOP %d; sleep %v; kill -CONT %[1]d", os.Getpid(), stallDuration.Seconds())
+	if err := exec.Command("sh", "-c", script).Run(); err != nil {
+		t.Fatal(err)
+	}
+	if elapsed, wallTime := stopwatch.Elapsed(), time.Since(start); elapsed < 0 || elapsed > wallTime-stallDuration/2 {
+		t.Errorf("Elapsed is %v after %v with a stall of %v", elapsed, wallTime, stallDuration)
+	}
+}
