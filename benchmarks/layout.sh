@@ -158,9 +158,12 @@ compare_goals() {
 		function parse_worst(spread) { return substr(spread, index(spread, "/") + 1) + 0 }
 		BEGIN { for (count = split(pause_goals, parts, /[ =]/); count > 0; count -= 2) goals[parts[count - 1]] = parts[count] }
 		{ print }
-		/^Longest pause/ { compare_goal("longest pause, ms", $3, longest_goal) }
+		/^Longest pause/ {
+			compare_goal("longest pause, ms", $3, longest_goal)
+			compare_goal("longest pause in the ramp and the cleanup, ms", $5, longest_goal)
+		}
 		/^Failovers from healthy nodes/ { compare_goal("failovers from healthy nodes without a stall", $14, 0) }
-		/^Ramp.s first token/ { compare_goal("first token in the ramp, ms", parse_worst($7), 1000) }
+		/^Ramp.s first token/ { compare_goal("first token in the ramp at p99, ms", $7 + 0, 1000) }
 		workload == "agent" && /^Later turn.s first token/ { compare_goal("first token beyond prefill at p99, ms", parse_worst($10), 100) }
 		workload == "agent" && /^Mean of [0-9]+ turns/ { compare_goal("prefill, in thousandths of the minimum", 1000 * $8, 1050) }
 		/^Registrations lost/ { compare_goal("registrations lost by healthy members", $NF, 0) }

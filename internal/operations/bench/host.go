@@ -103,6 +103,8 @@ func (c *hostCounters) computeUsage(previous *hostCounters, second *report.Distu
 		kernelCores := (times.System + times.IRQ + times.SoftIRQ - before.System - before.IRQ - before.SoftIRQ) / float64(divisor)
 		usage.KernelCores += kernelCores
 		usage.BusyCores += kernelCores + (times.User+times.Nice-before.User-before.Nice)/float64(divisor)
+		usage.StolenCores += (times.Steal - before.Steal) / float64(divisor)
+		usage.DiskWaitCores += (times.Iowait - before.Iowait) / float64(divisor)
 	}
 	for name, totals := range c.interfaces {
 		before := previous.interfaces[name]

@@ -30,11 +30,14 @@ func TestHostSamplerRecordsUsage(t *testing.T) {
 	sampler := hostSampler{current: report.Disturbance{Host: "a"}, readCounters: func() hostCounters { return counters }}
 	sampler.recordPoll(time.Unix(1, 0), time.Millisecond)
 	counters = hostCounters{
-		processors: map[int64]procfs.CPUStat{0: {User: 8, Idle: 1}, 1: {System: 0.25, SoftIRQ: 0.25}},
+		processors: map[int64]procfs.CPUStat{0: {User: 8, Idle: 0.5, Iowait: 0.5}, 1: {System: 0.25, SoftIRQ: 0.25, Steal: 1}},
 		interfaces: procfs.NetDev{"lo": {TxPackets: 9, RxPackets: 9}, "eth0": {RxPackets: 210, TxPackets: 60}},
 	}
 	sampler.recordPoll(time.Unix(3, 0), time.Second) // The host has stalled.
-	expected := []report.HostUsage{{Host: "a", UnixTime: 1, CoreCount: 2, BusyCores: 0.75, KernelCores: 0.25, ReceivedPackets: 100, SentPackets: 30, LoopbackPackets: 2}}
+	expected := []report.HostUsage{{
+		Host: "a", UnixTime: 1, CoreCount: 2, BusyCores: 0.75, KernelCores: 0.25, StolenCores: 0.5, DiskWaitCores: 0.25,
+		ReceivedPackets: 100, SentPackets: 30, LoopbackPackets: 2,
+	}}
 	if !slices.Equal(sampler.usage, expected) {
 		t.Errorf("the usage is %+v, expected %+v", sampler.usage, expected)
 	}

@@ -17,6 +17,9 @@ type HostUsage struct {
 	CoreCount   int     `json:"cores"`
 	BusyCores   float64 `json:"busy_cores"`
 	KernelCores float64 `json:"kernel_cores"`
+	// Of the others, the hypervisor withheld StolenCores, and DiskWaitCores were idle while a process waited for a disk.
+	StolenCores   float64 `json:"stolen_cores"`
+	DiskWaitCores float64 `json:"disk_wait_cores"`
 	// LoopbackPackets stay on the host. The other two exclude them.
 	ReceivedPackets uint64 `json:"received_packets"`
 	SentPackets     uint64 `json:"sent_packets"`
