@@ -81,6 +81,12 @@ type Info struct {
 	// SupportsRaw reports that the engine applies Input.IsRaw, Input.Tokens and Sequence.IsRaw. Without
 	// it, prompts of token IDs are refused, and text completions tell their clients of the limit.
 	SupportsRaw bool
+	// IsLogOnly reports that the blocks are placeholders for a cache that cannot leave the
+	// engine. Its sessions have the protection "log".
+	IsLogOnly bool
+	// LimitedOptions names the options of a request that the engine does not apply, such as "cache_salt", or
+	// with the suffix ".failover" those that start again after a failover. Clients that set one are told so.
+	LimitedOptions []string
 	// NeedsPacing marks a test engine whose tokens take no time. The node paces only such an
 	// engine, at its --token-rate.
 	NeedsPacing bool

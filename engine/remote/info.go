@@ -22,6 +22,8 @@ type encodedInfo struct {
 	RendersSuffix     bool     `cbor:"renders_suffix,omitempty"`
 	SupportsRaw       bool     `cbor:"supports_raw,omitempty"`
 	NeedsPacing       bool     `cbor:"needs_pacing,omitempty"`
+	IsLogOnly         bool     `cbor:"is_log_only,omitempty"`
+	LimitedOptions    []string `cbor:"limited_options,omitempty"`
 	MaxSequences      int      `cbor:"max_sequences"`
 	MaxContextTokens  int      `cbor:"max_context_tokens"`
 	CacheTokens       int      `cbor:"cache_tokens,omitempty"`
@@ -36,7 +38,7 @@ func encodeInfo(info engine.Info) *encodedInfo {
 		Models: info.Models, EndlessModels: info.EndlessModels, Fingerprint: info.Fingerprint,
 		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact, RendersSuffix: info.RendersSuffix,
 		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens,
-		TokensPerStep: info.TokensPerStep, ExportLagTokens: info.ExportLagTokens, PrefillRate: info.PrefillRate,
+		TokensPerStep: info.TokensPerStep, ExportLagTokens: info.ExportLagTokens, PrefillRate: info.PrefillRate, IsLogOnly: info.IsLogOnly, LimitedOptions: info.LimitedOptions,
 		SupportsRaw: info.SupportsRaw, NeedsPacing: info.NeedsPacing, ProgressTimeoutMS: info.ProgressTimeout.Milliseconds(),
 		Groups: encodeGroups(info.Groups),
 	}
@@ -47,7 +49,7 @@ func decodeInfo(info *encodedInfo) engine.Info {
 		Models: info.Models, EndlessModels: info.EndlessModels, Fingerprint: info.Fingerprint,
 		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact, RendersSuffix: info.RendersSuffix,
 		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens,
-		TokensPerStep: info.TokensPerStep, ExportLagTokens: info.ExportLagTokens, PrefillRate: info.PrefillRate,
+		TokensPerStep: info.TokensPerStep, ExportLagTokens: info.ExportLagTokens, PrefillRate: info.PrefillRate, IsLogOnly: info.IsLogOnly, LimitedOptions: info.LimitedOptions,
 		SupportsRaw: info.SupportsRaw, NeedsPacing: info.NeedsPacing, ProgressTimeout: time.Duration(info.ProgressTimeoutMS) * time.Millisecond,
 	}
 }

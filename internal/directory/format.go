@@ -66,6 +66,7 @@ type memberFields struct {
 	IsExact          bool            `json:"exact,omitempty"`
 	RendersSuffix    bool            `json:"renders_suffix,omitempty"`
 	SupportsRaw      bool            `json:"supports_raw,omitempty"`
+	LimitedOptions   []string        `json:"limited_options,omitempty"`
 	AppliesCacheSalt bool            `json:"cache_salt,omitempty"`
 	MaxContextTokens int             `json:"max_context_tokens,omitempty"`
 	MemoryBytes      int64           `json:"memory_bytes,omitempty"`

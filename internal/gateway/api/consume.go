@@ -177,9 +177,17 @@ func (c *Call) ReadUntil(ctx context.Context, isLast func(id uint64, entry *wire
 func (c *Call) Stream(writer http.ResponseWriter, request *Request, encoder Encoder, onEnd func(Outcome)) {
 	_, sessionID := tenant.SplitKey(c.Reply.Key)
 	writer.Header().Set(SessionIDHeader, sessionID)
+	c.ReportProtection(writer.Header())
 	stream := c.service.config.Streams.NewStream(&streamSource{call: c, encoder: encoder, onEnd: onEnd})
 	c.setStream(stream)
 	stream.Start(writer, request.Request)
+}
+
+// ReportProtection sets ProtectionHeader, unless the session's blocks are protected too.
+func (c *Call) ReportProtection(header http.Header) {
+	if c.Reply.IsLogOnly {
+		header.Set(ProtectionHeader, string(wire.ProtectionLog))
+	}
 }
 
 func (c *Call) setStream(stream *httpstream.Stream) {

@@ -18,6 +18,8 @@ type Model struct {
 	IsExact bool
 	// RendersSuffix, SupportsRaw and AppliesCacheSalt are likewise true of every such node.
 	RendersSuffix, SupportsRaw, AppliesCacheSalt bool
+	// LimitedOptions joins those of the nodes.
+	LimitedOptions []string
 	// MaxContextTokens is the lowest limit that such a node tells, or 0.
 	MaxContextTokens int
 }
@@ -27,6 +29,8 @@ func collectModels(members []*wire.Member) *map[string]Model {
 	for _, member := range members {
 		for _, name := range member.Models {
 			previous, isKnown := models[name]
+			limitedOptions := slices.Concat(previous.LimitedOptions, member.LimitedOptions)
+			slices.Sort(limitedOptions)
 			models[name] = Model{
 				Name:             name,
 				IsEndless:        slices.Contains(member.EndlessModels, name),
@@ -34,6 +38,7 @@ func collectModels(members []*wire.Member) *map[string]Model {
 				RendersSuffix:    member.RendersSuffix && (previous.RendersSuffix || !isKnown),
 				SupportsRaw:      member.SupportsRaw && (previous.SupportsRaw || !isKnown),
 				AppliesCacheSalt: member.AppliesCacheSalt && (previous.AppliesCacheSalt || !isKnown),
+				LimitedOptions:   slices.Compact(limitedOptions),
 				MaxContextTokens: min(cmp.Or(previous.MaxContextTokens, member.MaxContextTokens), cmp.Or(member.MaxContextTokens, math.MaxInt)),
 			}
 		}

@@ -31,6 +31,9 @@ import (
 // SessionIDHeader is the response header that names the session of a call.
 const SessionIDHeader = "Tandem-Session-Id"
 
+// ProtectionHeader is the response header that announces wire.ProtectionLog.
+const ProtectionHeader = "Tandem-Protection"
+
 // Config holds a Service's dependencies.
 type Config struct {
 	Cells   *cellpool.Pool

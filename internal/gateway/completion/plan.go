@@ -73,6 +73,11 @@ func (o *Options) DependsOnModel() bool {
 // applyModel sets the defaults of model, and refuses the options that it cannot honour.
 func (p *Plan) applyModel(model api.Model) *api.Error {
 	const plainTextCause = "is not supported by the test model %q, which generates only plain text; use fake-agent"
+	for _, option := range model.LimitedOptions {
+		if name, _, _ := strings.Cut(option, "."); slices.Contains(p.samplingPaths, name) || name == "cache_salt" && p.CacheSalt != 0 {
+			p.ignoredPaths = append(p.ignoredPaths, option)
+		}
+	}
 	switch {
 	case !model.IsEndless && p.ignoresEnd && model.Name != "":
 		return api.NewFieldError("ignore_eos", "is not supported by model %q, which ends its turns itself", model.Name)

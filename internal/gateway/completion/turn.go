@@ -155,6 +155,7 @@ func startTurn(service *api.Service, header http.Header, request *api.Request, o
 	}
 	request.ReleaseContent()
 	header.Set(api.SessionIDHeader, turn.ID.SessionID)
+	turn.Call.ReportProtection(header)
 	return turn, nil
 }
 

@@ -3,6 +3,7 @@
 package output
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -45,6 +46,9 @@ func (f Format) allowsCalls() bool {
 	return len(f.Parameters.Tools) > 0 && f.Parameters.ToolChoice != engine.ToolChoiceNone
 }
 
+// IsFreeText reports whether the answer may be any text.
+func (f Format) IsFreeText() bool { return !f.allowsCalls() && len(f.Parameters.Schema) == 0 }
+
 // Constraint tracks the output of a turn against its Format.
 type Constraint struct {
 	rules *grammar.Grammar
@@ -86,12 +90,28 @@ func (c *Constraint) GetError() error {
 
 // AllowsText reports whether the output may continue with text.
 func (c *Constraint) AllowsText(text string) bool {
-	return c.rules.Consume(c.rest, text) != grammar.Nothing
+	return c.AllowsOutput(text, false)
+}
+
+// AllowsOutput reports whether the output may continue with text, and with isEnd also end there.
+func (c *Constraint) AllowsOutput(text string, isEnd bool) bool {
+	rest := c.rules.Consume(c.rest, text)
+	return rest != grammar.Nothing && (!isEnd || c.rules.MatchesEmpty(rest))
 }
 
 // AllowsEnd reports whether the output is complete.
 func (c *Constraint) AllowsEnd() bool {
 	return c.rules.MatchesEmpty(c.rest)
+}
+
+// FormatGBNF returns the grammar of the rest of the output, which must not end inside a character.
+func (c *Constraint) FormatGBNF(ctx context.Context) (string, error) {
+	c.rules.SetBudget(ctx, maxCompileSteps)
+	text, err := c.rules.FormatGBNF(c.rest)
+	if err != nil {
+		return "", cmp.Or(ctx.Err(), fmt.Errorf("%w: the schemas are too complex: %w", engine.ErrInvalidInput, err))
+	}
+	return text, nil
 }
 
 // AddText appends text to the output.

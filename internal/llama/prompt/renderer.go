@@ -60,6 +60,11 @@ func (r *Renderer) probeTemplate() {
 
 // Render returns the tokens of input. Every error is caused by input.
 func (r *Renderer) Render(input engine.Input) ([]uint32, error) {
+	return r.RenderWith(input, r.tokenizer.tokenizeEach)
+}
+
+// RenderWith is Render with another tokenizer, whose errors it returns unchanged.
+func (r *Renderer) RenderWith(input engine.Input, tokenize BatchTokenizer) ([]uint32, error) {
 	table := r.tokenizer.vocabulary
 	segments := []segment{{token: -1, text: input.Text}}
 	switch {
@@ -83,7 +88,10 @@ func (r *Renderer) Render(input engine.Input) ([]uint32, error) {
 		return nil, fmt.Errorf("%w: this model's maximum context length is %d tokens, but the request has at least %d input tokens",
 			engine.ErrContextTooLarge, r.maxContextTokens, minCount)
 	}
-	tokens := r.tokenizer.tokenizeSegments(segments)
+	tokens, err := r.tokenizer.tokenizeSegments(segments, tokenize)
+	if err != nil {
+		return nil, err
+	}
 	hasBeginID := len(tokens) > 0 && int(tokens[0]) == table.BeginID
 	// A context needs a token to have logits.
 	needsBeginID := (table.NeedsBeginID || len(tokens) == 0) && !input.IsContinuation

@@ -127,39 +127,58 @@ func (t *tokenizer) getMinTokenCount(segments []segment) int {
 	return count
 }
 
-func (t *tokenizer) tokenizeSegments(segments []segment) []uint32 {
-	var tokens []uint32
-	for _, segment := range segments {
+// BatchTokenizer applies vocabulary.Vocabulary.Tokenize to each of texts.
+type BatchTokenizer func(texts []string) ([][]uint32, error)
+
+func (t *tokenizer) tokenizeEach(texts []string) (results [][]uint32, _ error) {
+	for _, text := range texts {
+		results = append(results, t.vocabulary.Tokenize(text))
+	}
+	return results, nil
+}
+
+// tokenizeSegments normally calls tokenize once. No text becomes a special token.
+func (t *tokenizer) tokenizeSegments(segments []segment, tokenize BatchTokenizer) (tokens []uint32, _ error) {
+	var chunks []string
+	chunkCounts := make([]int, len(segments))
+	for index, segment := range segments {
+		prefix := ""
+		for text := strings.ToValidUTF8(segment.text, string(utf8.RuneError)); text != ""; prefix = t.chunkPrefix {
+			size := t.getChunkSize(text)
+			chunks, text = append(chunks, prefix+text[:size]), text[size:]
+			chunkCounts[index]++
+		}
+	}
+	results, err := tokenize(chunks)
+	if err != nil {
+		return nil, err
+	}
+	for index, segment := range segments {
 		if segment.token >= 0 {
 			tokens = append(tokens, uint32(segment.token))
 		}
-		tokens = t.appendText(tokens, segment.text)
+		for offset, result := range results[:chunkCounts[index]] {
+			if offset > 0 {
+				if result, err = t.removeChunkPrefix(chunks[offset], result, tokenize); err != nil {
+					return nil, err
+				}
+			}
+			tokens = append(tokens, result...)
+		}
+		chunks, results = chunks[chunkCounts[index]:], results[chunkCounts[index]:]
 		tokens = append(tokens, segment.generated...)
 	}
-	return tokens
+	return tokens, nil
 }
 
-// appendText appends the tokens of text, of which none is special.
-func (t *tokenizer) appendText(tokens []uint32, text string) []uint32 {
-	text = strings.ToValidUTF8(text, string(utf8.RuneError))
-	tokenize := t.vocabulary.Tokenize
-	for text != "" {
-		size := t.getChunkSize(text)
-		tokens = append(tokens, tokenize(text[:size])...)
-		text = text[size:]
-		tokenize = t.tokenizeContinuation
-	}
-	return tokens
-}
-
-// tokenizeContinuation returns the tokens of a chunk that is not the first of its text.
-func (t *tokenizer) tokenizeContinuation(chunk string) []uint32 {
-	tokens := t.vocabulary.Tokenize(t.chunkPrefix + chunk)
+// removeChunkPrefix takes the tokens of a chunk that starts with chunkPrefix, and returns those of its rest.
+func (t *tokenizer) removeChunkPrefix(chunk string, tokens []uint32, tokenize BatchTokenizer) ([]uint32, error) {
 	prefixCount := min(len(t.chunkPrefixTokens), len(tokens))
-	if !slices.Equal(tokens[:prefixCount], t.chunkPrefixTokens) {
-		return t.vocabulary.Tokenize(chunk) // chunkPrefix has merged with chunk.
+	if slices.Equal(tokens[:prefixCount], t.chunkPrefixTokens) {
+		return tokens[prefixCount:], nil
 	}
-	return tokens[prefixCount:]
+	results, err := tokenize([]string{chunk[len(t.chunkPrefix):]}) // chunkPrefix has merged with the rest.
+	return slices.Concat(results...), err
 }
 
 // getChunkSize returns how much of text to pass to Tokenize. A chunk ends inside an

@@ -1,9 +1,11 @@
 package prompt
 
 import (
+	"math"
 	"strings"
 	"testing"
 
+	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/llama/llamatest"
 )
 
@@ -12,8 +14,8 @@ func TestOnlyTheFirstChunkGetsASpacePrefix(t *testing.T) {
 	tokenize := tokens.Tokenize
 	tokens.Tokenize = func(text string) []uint32 { return tokenize(" " + text) }
 	for _, text := range []string{"a<think>b", strings.Repeat("a", 2*maxRunSize+1)} {
-		actual := tokens.Decode(newTokenizer(tokens).appendText(nil, text))
-		if actual != " "+text {
+		ids, err := NewRenderer(tokens, "", math.MaxInt).Render(engine.Input{Text: text})
+		if actual := tokens.Decode(ids); err != nil || actual != " "+text {
 			t.Errorf("%.20q became %.20q with %d spaces, expected only a leading one", text, actual, strings.Count(actual, " "))
 		}
 	}

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"math/big"
 	"strconv"
@@ -96,8 +97,8 @@ func (c *compiler) compileNumber(schema object, isInteger bool) expression {
 		divisor := new(big.Int).GCD(nil, nil, step, multiple.Num())
 		step.Mul(step, multiple.Num()).Div(step, divisor)
 	}
-	positive := magnitudes{c.Grammar, new(big.Int).Neg(negatedLow), high, step, lastExponent}
-	negative := magnitudes{c.Grammar, new(big.Int).Neg(getSmaller(high, big.NewInt(-1))), negatedLow, step, lastExponent}
+	positive := magnitudes{c.Grammar, new(big.Int).Neg(negatedLow), high, step, lastExponent, map[string]expression{}}
+	negative := magnitudes{c.Grammar, new(big.Int).Neg(getSmaller(high, big.NewInt(-1))), negatedLow, step, lastExponent, map[string]expression{}}
 	return c.Choice(positive.compileAll(), c.Sequence(c.Literal("-"), negative.compileAll()))
 }
 
@@ -107,6 +108,8 @@ type magnitudes struct {
 	low, high, step *big.Int
 	// lastExponent is the power of ten, in units, of the last digit that may be written.
 	lastExponent int
+	// rests holds the results of compileRest. Most prefixes share one, so the grammar stays small.
+	rests map[string]expression
 }
 
 // intersects reports whether the set has a member in [start, start+size).
@@ -150,7 +153,16 @@ func (m magnitudes) compileDigit(prefix *big.Int, exponent int) expression {
 
 // compileRest matches what follows the digit for 10^exponent.
 func (m magnitudes) compileRest(value *big.Int, exponent int) expression {
-	rest := grammar.Nothing
+	size := getPowerOfTen(exponent)
+	lowOffset, highOffset := new(big.Int).Sub(m.low, value), new(big.Int).Sub(m.high, value)
+	if lowOffset.Sign() < 0 {
+		lowOffset.SetInt64(0)
+	}
+	key := fmt.Sprint(exponent, lowOffset, getSmaller(highOffset, size), new(big.Int).Mod(value, m.step))
+	rest, isCached := m.rests[key]
+	if isCached {
+		return rest
+	}
 	if exponent > m.lastExponent {
 		rest = m.rules.Lazy(func() expression { return m.compileDigit(value, exponent-1) })
 	}
@@ -158,7 +170,8 @@ func (m magnitudes) compileRest(value *big.Int, exponent int) expression {
 		rest = m.rules.Sequence(m.rules.Literal("."), rest)
 	}
 	if exponent <= maxFractionDigits && m.intersects(value, big.NewInt(1)) {
-		return m.rules.Optional(rest)
+		rest = m.rules.Optional(rest)
 	}
+	m.rests[key] = rest
 	return rest
 }

@@ -57,6 +57,7 @@ type Turn struct {
 	// endPosition is the position at which the node ends the turn, unless the model has.
 	endPosition int
 	isFinished  bool
+	isFreeText  bool
 }
 
 // CheckTokens returns an error unless the model has all of tokens.
@@ -80,6 +81,7 @@ func (f *Factory) NewTurn(ctx context.Context, parameters engine.Parameters, see
 		return nil, err
 	}
 	turn := &Turn{factory: f, sampler: sampler, constraint: constraint, parser: output.NewParser(format), position: len(prompt), endPosition: len(prompt) + maxTokens}
+	turn.isFreeText = format.IsFreeText()
 	if len(parameters.Schema) == 0 && parameters.ToolChoice != engine.ToolChoiceRequired {
 		turn.parser.ContinueCharacter(f.vocabulary.Decode(prompt[max(len(prompt)-utf8.UTFMax, 0):]))
 	}
@@ -144,13 +146,16 @@ func (t *Turn) allowsToken(token uint32) bool {
 }
 
 func (t *Turn) addToken(token uint32) (*engine.Event, error) {
+	return t.addText(token, t.factory.visibleTexts[token], t.factory.vocabulary.Tokens[token].IsEnd)
+}
+
+func (t *Turn) addText(token uint32, text string, isEnd bool) (*engine.Event, error) {
 	event := &engine.Event{Kind: engine.EventToken, Token: token}
-	text := t.factory.visibleTexts[token]
 	t.position++
 	t.sampler.AddOutput(token)
 	t.constraint.AddText(text)
 	t.parser.ParseText(text, event)
-	if t.factory.vocabulary.Tokens[token].IsEnd {
+	if isEnd {
 		t.isFinished = true
 		t.parser.EndTurn(event)
 	} else if t.position == t.endPosition {

@@ -50,6 +50,9 @@ Stored sessions are kept in DIR/store, and outlive the cluster. --store= turns t
 		if options.NodeCount > 0 && options.NodeCount <= options.BuddyCount {
 			command.PrintErrf("Warning: with --nodes %d and --buddies %d, every session is refused for lack of a buddy.\n", options.NodeCount, options.BuddyCount)
 		}
+		if len(options.Upstreams) > 0 {
+			command.PrintErrf("Waiting for the upstream servers. The nodes' logs in %s name any that is not ready.\n", *directory)
+		}
 		ctx, stop := notifyOnTermination(command.Context())
 		defer stop()
 		return runCluster(ctx, options, set.Changed("api-keys"), command.OutOrStdout())

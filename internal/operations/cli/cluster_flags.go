@@ -13,8 +13,11 @@ import (
 // launcherFlags are the members' flags whose values the launcher chooses.
 var launcherFlags = []string{
 	"name", "rack", "listen", "advertise", "admin-listen", "http-listen", "etcd-endpoints", "seed-endpoints",
-	"cell", "cluster-name", "tls-dir", "memory", "buddies",
+	"cell", "cluster-name", "tls-dir", "memory", "buddies", "upstream",
 }
+
+// minNodeCount nodes give each session its buddy and its standby.
+const minNodeCount = 3
 
 // clusterSettings holds the flags that describe a local cluster.
 type clusterSettings struct {
@@ -36,6 +39,7 @@ func addClusterFlags(set *pflag.FlagSet) *clusterSettings {
 	set.IntVar(&s.options.BuddyCount, "buddies", 1, "buddies for each session, 1 or 2")
 	set.BoolVar(&s.options.TLS, "tls", false, "use mutual TLS between members")
 	set.Var(&s.memory, "memory", "memory of each node for blocks and logs, such as 4GiB (default: an equal share of 3/4 of the cgroup's or machine's)")
+	set.Var((*flags.List)(&s.options.Upstreams), "upstream", "URLs of running inference servers to protect, which the nodes get in turn")
 	s.nodeFlags = s.adoptFlags(newNodeCommand().Flags())
 	s.gatewayFlags = s.adoptFlags(newGatewayCommand().Flags())
 	return s
@@ -60,6 +64,12 @@ func (s *clusterSettings) buildOptions() (cluster.Options, error) {
 	if options.CellCount == 0 || options.GatewayCount == 0 || options.CoordinatorCount == 0 || options.BuddyCount == 0 {
 		return options, fmt.Errorf("cells %d, gateways %d, coordinators %d and buddies %d must each be at least 1",
 			options.CellCount, options.GatewayCount, options.CoordinatorCount, options.BuddyCount)
+	}
+	if !s.set.Changed("nodes") && len(options.Upstreams) > 0 { // Each server gets the same number of nodes.
+		options.NodeCount = (minNodeCount + len(options.Upstreams) - 1) / len(options.Upstreams) * len(options.Upstreams)
+	}
+	if len(options.Upstreams) > options.NodeCount {
+		return options, fmt.Errorf("--upstream has %d URLs, but --nodes is only %d", len(options.Upstreams), options.NodeCount)
 	}
 	options.NodeMemoryBytes = int64(s.memory)
 	options.NodeArguments = s.formatArguments(s.nodeFlags)

@@ -16,6 +16,7 @@ import (
 	"github.com/caldera-inference/tandem/engine/remote"
 	"github.com/caldera-inference/tandem/internal/llama/tuning"
 	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
+	"github.com/caldera-inference/tandem/internal/upstream"
 	"github.com/caldera-inference/tandem/nodecmd"
 )
 
@@ -27,6 +28,7 @@ const llamaProgram, llamaFlagPrefix = "tandem-llama", "llama-"
 type engineSettings struct {
 	set         *pflag.FlagSet
 	command     string
+	upstream    upstream.Config
 	fake        fake.Config
 	blockSize   flags.Size
 	stateSize   flags.Size
@@ -37,6 +39,7 @@ func addEngineFlags(set *pflag.FlagSet) *engineSettings {
 	s := &engineSettings{set: set, blockSize: fake.DefaultBlockSize, stateSize: fake.DefaultRecurrentSize, stagingSize: remote.DefaultStagingSize}
 	addLlamaFlags(set)
 	addEngineCommandFlag(set, &s.command)
+	addUpstreamFlags(set, &s.upstream)
 	set.Var(&s.stagingSize, "engine-staging-size", "shared memory through which blocks pass to and from an engine process")
 	set.Var(&s.blockSize, "block-size", "bytes in a block of the fake engine; a multiple of 16")
 	set.StringVar((*string)(&s.fake.Layout), "fake-layout", string(fake.LayoutFull), "cache of the fake engine: full, or hybrid to add a window and recurrent state")
@@ -72,6 +75,10 @@ func (s *engineSettings) startEngine(ctx context.Context) (engine.Engine, error)
 	switch {
 	case hasModel && s.command != "":
 		return nil, errors.New("--model and --engine-command each choose the engine; pass only one")
+	case len(listUpstreams(s.set)) > 0 && (hasModel || s.command != ""):
+		return nil, errors.New("--upstream chooses the engine, so it excludes --model and --engine-command")
+	case len(listUpstreams(s.set)) > 0:
+		return s.openUpstream(ctx)
 	case hasModel:
 		return s.startLlama(ctx, formatLlamaArguments(s.set))
 	case s.command != "":

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// modelLoadTimeout replaces readyTimeout if nodes have engine processes.
+	// modelLoadTimeout replaces readyTimeout if nodes have engine processes or upstream servers.
 	modelLoadTimeout    = 30 * time.Minute
 	enginePollInterval  = 50 * time.Millisecond
 	engineStatusTimeout = time.Second

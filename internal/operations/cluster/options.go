@@ -49,6 +49,8 @@ type Options struct {
 	// NodeMemoryBytes is each node's --memory. The default divides the default of
 	// a single node by NodeCount.
 	NodeMemoryBytes int64
+	// Upstreams are given to the nodes in turn, as their --upstream.
+	Upstreams []string
 	// NodeArguments and GatewayArguments are appended to the members' commands.
 	NodeArguments    []string
 	GatewayArguments []string
@@ -215,6 +217,9 @@ func (c *Cluster) planNodes() {
 		member.SetFlag("memory", fmt.Sprint(c.options.NodeMemoryBytes))
 		if c.options.hasNodeFlag("--model") && !c.options.hasNodeFlag("--llama-threads") {
 			member.SetFlag("llama-threads", fmt.Sprint(tuning.GetDefaultThreadCount(c.options.NodeCount)))
+		}
+		if upstreams := c.options.Upstreams; len(upstreams) > 0 {
+			member.SetFlag("upstream", upstreams[index%len(upstreams)])
 		}
 		if hasFlag(c.options.NodeArguments, "cache-size") && !hasFlag(c.options.NodeArguments, "cache-dir") {
 			member.SetFlag("cache-dir", filepath.Join(c.Directory, member.Name+".cache"))

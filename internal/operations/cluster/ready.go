@@ -29,7 +29,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, members ...*Member) error 
 
 func (c *Cluster) waitUntil(ctx context.Context, members []*Member, check checkFunc) error {
 	timeout := readyTimeout
-	if c.options.hasEngineProcesses() {
+	if c.options.hasEngineProcesses() || len(c.options.Upstreams) > 0 {
 		timeout = modelLoadTimeout
 	}
 	waitForMember := func(member *Member) error {

@@ -75,6 +75,8 @@ type Member struct {
 	IsExact       bool
 	RendersSuffix bool
 	SupportsRaw   bool `cbor:",omitempty"`
+	// LimitedOptions is that of the node's engine.Info.
+	LimitedOptions []string `cbor:",omitempty"`
 	// AppliesCacheSalt is false for a node of a release that ignores Request.CacheSalt.
 	AppliesCacheSalt bool `cbor:",omitempty"`
 	// MaxContextTokens is the longest context of a session, or 0 if the node does not tell it.

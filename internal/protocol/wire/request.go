@@ -262,6 +262,8 @@ type Reply struct {
 	IsUnverified bool `cbor:"9,keyasint,omitempty"`
 	// StoredUID is the StoreEntry.UID of a session that is in the store; see GetSessionUID.
 	StoredUID UID `cbor:"550,keyasint,omitempty"`
+	// IsLogOnly reports that the session of Turn has ProtectionLog.
+	IsLogOnly bool `cbor:"650,keyasint,omitempty"`
 	// Cell is set by the gateway to the cell that has answered.
 	Cell CellID `cbor:"-"`
 	// IsFromStore is set by the gateway if it has answered from the store, without a cell.

@@ -34,7 +34,7 @@ func (c *Call) RecordRefusal(resource wire.Resource) wire.Reply {
 func (c *Call) NewAcceptance(key string, log *sessionlog.Log, turn *sessionlog.Turn) wire.Reply {
 	reply := log.DescribeTurn(c.Request, turn)
 	reply.Key, reply.Charge = key, ComputeCharge(c.services.Settings, log)
-	reply.Charge.AddedBytes = c.addedBytes
+	reply.Charge.AddedBytes, reply.IsLogOnly = c.addedBytes, log.IsLogOnly()
 	return reply
 }
 

@@ -55,9 +55,9 @@ func (c *Call) BuildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 		Fingerprint: settings.Fingerprint, HasNonce: request.Nonce != 0, KeyedNonce: request.GetKeyedNonce(), PromptForm: request.PromptForm,
 		IdleTimeout: min(request.IdleTimeout, nodeconfig.MaxTimeout),
 	}
-	if log.CountTurns() == 0 {
-		turn.CacheSalt, turn.IsLogOnly = request.CacheSalt, request.IsLogOnly
-	} else if request.Nonce != 0 && (request.CacheSalt != log.GetCacheSalt() || request.IsLogOnly != log.IsLogOnly()) {
+	if isLogOnly := request.IsLogOnly || settings.Engine.IsLogOnly; log.CountTurns() == 0 {
+		turn.CacheSalt, turn.IsLogOnly = request.CacheSalt, isLogOnly
+	} else if request.Nonce != 0 && (request.CacheSalt != log.GetCacheSalt() || isLogOnly != log.IsLogOnly()) {
 		return nil, formatRefusal(wire.CodeConflict, "the session has another cache_salt or protection")
 	}
 	if request.Operation == wire.OperationTurn {

@@ -1,0 +1,28 @@
+package upstream
+
+import (
+	"log/slog"
+	"time"
+)
+
+// Defaults of Config.
+const (
+	// DefaultSilenceTimeout exceeds the time for which a Python server's event loop tokenizes a long input.
+	DefaultSilenceTimeout  = 3 * time.Second
+	DefaultProgressTimeout = 30 * time.Second
+)
+
+// Config describes a server.
+type Config struct {
+	URL string
+	// KeyPath names a file with the server's API key, and AuthorityPath one with the certificates
+	// that replace the system's authorities. Both are optional.
+	KeyPath, AuthorityPath string
+	// SilenceTimeout is the time without output and without a reply to a health check after which the server has failed.
+	SilenceTimeout time.Duration
+	// ProgressTimeout is that of engine.Info. A prefill extends it.
+	ProgressTimeout time.Duration
+	// Drivers is indexed by Model.OwnedBy.
+	Drivers map[string]func(*Client) Driver
+	Logger  *slog.Logger
+}

@@ -1,0 +1,88 @@
+// Package upstream is an engine that drives a running inference server over HTTP, in tokens.
+//
+// The server keeps its attention cache to itself, so a turn continues on another server from its
+// tokens alone. A Driver has all that differs between kinds of server.
+package upstream
+
+import (
+	"context"
+
+	"github.com/caldera-inference/tandem/engine"
+)
+
+// MaxDriverStateSize is the largest Chunk.State.
+const MaxDriverStateSize = 64
+
+// Driver speaks the API of one kind of server. It is safe for concurrent use. An error that
+// the client's request has caused must match engine.ErrInvalidInput.
+type Driver interface {
+	// Describe checks that the server has every endpoint that the driver needs. It precedes the other
+	// methods, and is repeated after a failure of the server. models is not empty. An error that
+	// waiting cannot resolve must match ErrUnsupported.
+	Describe(ctx context.Context, models []Model) (Description, error)
+	// CheckHealth is called twice a second while the server sends no output.
+	CheckHealth(ctx context.Context) error
+	// Render is engine.Engine.Render, with engine.Info.SupportsRaw. input.Model is one of the models.
+	Render(ctx context.Context, input engine.Input) ([]uint32, error)
+	// Generate passes the rest of a turn to emit, which does not block and may retain the chunk's
+	// slices. It returns when the turn or ctx ends, and the server must then stop generating.
+	// Returning before a Finish and before request.MaxTokens tokens is a failure.
+	Generate(ctx context.Context, request *Request, emit func(Chunk)) error
+}
+
+// Model is an element of the server's /v1/models.
+type Model struct {
+	ID      string `json:"id"`
+	OwnedBy string `json:"owned_by"`
+	// MaxModelLength is 0 if the server does not report it here.
+	MaxModelLength int `json:"max_model_len"`
+}
+
+// Description is what a Driver has learned about its server.
+type Description struct {
+	Models []string
+	// Vocabulary identifies the meaning of token IDs and of Chunk.State. Turns move only
+	// between servers for which it is equal.
+	Vocabulary string
+	// MaxContextTokens is the longest context that the server completes, input and output together.
+	MaxContextTokens int
+	// SlotCount, unless 0, is the number of requests that the server runs at once.
+	SlotCount int
+	// LimitedOptions is that of engine.Info.
+	LimitedOptions []string
+}
+
+// Request is a new turn, or its continuation after the last Chunk that is saved.
+type Request struct {
+	Model string
+	// Seed has 31 bits, and differs for each continuation.
+	Seed       uint32
+	Parameters engine.Parameters
+	// IsRaw, Tokens, OutputStart and CacheScope are those of engine.Sequence. Tokens ends with
+	// the last token of a chunk without IsHeld, or with the prompt.
+	IsRaw       bool
+	Tokens      []uint32
+	OutputStart int
+	CacheScope  string
+	// MaxTokens is the positive number of tokens that may follow Tokens.
+	MaxTokens int
+	// State is that of the last saved chunk with tokens, and empty in a new turn.
+	State []byte
+}
+
+// Chunk is a part of a turn's output. It is saved completely or not at all. One without tokens
+// reports progress, and any output that it has joins the next chunk.
+type Chunk struct {
+	Tokens []uint32
+	// Text, Deltas and Finish are those of engine.Event, without a limit of size. Finish
+	// needs a token in this chunk, or in a held one.
+	Text   []byte
+	Deltas []engine.Delta
+	Finish engine.Finish
+	State  []byte
+	// IsHeld reports that another server could not continue after this chunk. It and all
+	// later ones are then withheld until the turn ends.
+	IsHeld bool
+	// IsPrefilling reports that the server is still computing the context.
+	IsPrefilling bool
+}

@@ -1,0 +1,166 @@
+package llamaserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/llama/turn"
+	"github.com/caldera-inference/tandem/internal/upstream"
+)
+
+const (
+	// maxFutileCount requests in a row may add no token before the turn fails.
+	maxFutileCount = 8
+	// characterSlack further tokens let the server complete the character inside which the token limit falls.
+	characterSlack = 16
+	// emptyParser replaces the server's default parser, which reads the whole output again for each
+	// token, and fails the request if that is not valid UTF-8.
+	emptyParser = `{"parsers":[{"type":"epsilon"}],"rules":{},"root":0}`
+)
+
+// errRestart ends a stream whose further tokens are of no use.
+var errRestart = errors.New("the stream must be restarted")
+
+// completionRequest is the body for /completion. It sets each sampling option that the APIs
+// have a default for, because the server has other defaults.
+type completionRequest struct {
+	Prompt            []uint32 `json:"prompt"`
+	MaxTokens         int      `json:"n_predict"`
+	Grammar           string   `json:"grammar"`
+	Parser            string   `json:"chat_parser"`
+	Seed              uint32   `json:"seed"`
+	Temperature       float64  `json:"temperature"`
+	TopP              float64  `json:"top_p"`
+	TopK              int      `json:"top_k"`
+	MinP              float64  `json:"min_p"`
+	RepetitionPenalty float64  `json:"repeat_penalty"`
+	FrequencyPenalty  float64  `json:"frequency_penalty"`
+	PresencePenalty   float64  `json:"presence_penalty"`
+	IsStreamed        bool     `json:"stream"`
+	ReportsProgress   bool     `json:"return_progress"`
+	// FinalFields keeps the whole prompt out of the last event.
+	FinalFields []string `json:"response_fields"`
+}
+
+// completionEvent is an event of /completion.
+type completionEvent struct {
+	Content        string    `json:"content"`
+	Tokens         []uint32  `json:"tokens"`
+	GeneratedCount int       `json:"tokens_predicted"`
+	Progress       *struct{} `json:"prompt_progress"`
+	StopType       string    `json:"stop_type"`
+}
+
+// generation is the state of one Generate.
+type generation struct {
+	*model
+	turn *turn.Turn
+	emit func(upstream.Chunk)
+	// tokens is the context, and remainingCount more may follow.
+	tokens         []uint32
+	remainingCount int
+	// generatedCount is the last completionEvent.GeneratedCount of the current stream.
+	generatedCount int
+	// pending ends with a control token, which may have ended the turn. Only the next event tells.
+	pending []uint32
+}
+
+func getFactor(value *float64) float64 {
+	if value == nil {
+		return 1
+	}
+	return *value
+}
+
+func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit func(upstream.Chunk)) (err error) {
+	g := &generation{model: d.model.Load(), emit: emit, tokens: slices.Clip(request.Tokens), remainingCount: request.MaxTokens}
+	turns, parameters := g.turns, request.Parameters
+	if request.IsRaw {
+		turns = turns.WithoutReasoning()
+	}
+	if err := turns.CheckTokens(request.Tokens); err != nil {
+		return fmt.Errorf("%w: %w", engine.ErrInvalidInput, err)
+	}
+	input, output := request.Tokens[:request.OutputStart], request.Tokens[request.OutputStart:]
+	if g.turn, err = turns.NewTurn(ctx, parameters, 0, len(output)+request.MaxTokens, input, output); err != nil {
+		return err
+	}
+	body := completionRequest{
+		Seed: request.Seed, Temperature: getFactor(parameters.Temperature), TopP: getFactor(parameters.TopP), TopK: parameters.TopK, MinP: parameters.MinP,
+		RepetitionPenalty: getFactor(parameters.RepetitionPenalty), FrequencyPenalty: parameters.FrequencyPenalty, PresencePenalty: parameters.PresencePenalty,
+		MaxTokens: g.remainingCount, Parser: emptyParser, IsStreamed: true, ReportsProgress: true, FinalFields: []string{"stop_type", "tokens_predicted"},
+	}
+	for futileCount := 0; futileCount < maxFutileCount; futileCount++ {
+		body.Prompt, g.generatedCount, g.pending = g.tokens, 0, nil
+		if body.Grammar, err = g.turn.FormatGBNF(ctx); err != nil {
+			return err
+		}
+		err = upstream.PostStream(ctx, d.client, "/completion", &body, func(event *completionEvent) error { return g.handleEvent(ctx, event) })
+		if !errors.Is(err, errRestart) || g.isComplete() {
+			return err
+		}
+		if len(g.tokens) > len(body.Prompt) {
+			futileCount = -1
+		}
+		body.Seed, body.MaxTokens = body.Seed+1, g.remainingCount+characterSlack
+	}
+	return fmt.Errorf("%w: the model does not continue the requested format in valid UTF-8", engine.ErrInvalidInput)
+}
+
+func (g *generation) isComplete() bool { return g.remainingCount == 0 || g.turn.IsFinished() }
+
+func (g *generation) handleEvent(ctx context.Context, event *completionEvent) error {
+	switch {
+	case event.Progress != nil:
+		g.emit(upstream.Chunk{IsPrefilling: true})
+		return nil
+	case g.isComplete():
+		return errRestart
+	case event.StopType == "eos":
+		if len(g.pending) == 0 || event.GeneratedCount > g.generatedCount { // It has followed an incomplete character.
+			g.pending = append(g.pending, uint32(g.vocabulary.EndID))
+		}
+		return g.releasePending(ctx, true)
+	}
+	if err := g.releasePending(ctx, false); err != nil {
+		return err
+	}
+	if event.StopType != "" || g.isComplete() {
+		return errRestart // The limit has fallen inside a character, or recoverTokens has changed the count.
+	}
+	if len(event.Tokens) != 1 || !g.vocabulary.ContainsAll(event.Tokens) {
+		return fmt.Errorf("an event of /completion has the tokens %v, expected one of the vocabulary", event.Tokens)
+	}
+	g.pending = g.speller.recoverTokens(event.Content, event.GeneratedCount-g.generatedCount, event.Tokens[0])
+	g.generatedCount = event.GeneratedCount
+	if token := g.vocabulary.Tokens[event.Tokens[0]]; token.IsControl || token.IsEnd {
+		return nil
+	}
+	return g.releasePending(ctx, false)
+}
+
+// releasePending emits the pending tokens as one chunk. With isEnd, the last of them ends the turn.
+func (g *generation) releasePending(ctx context.Context, isEnd bool) error {
+	tokens := g.pending[:min(len(g.pending), g.remainingCount)]
+	isEnd, g.pending = isEnd && len(tokens) == len(g.pending), nil
+	if len(tokens) == 0 {
+		return nil
+	}
+	events, err := g.turn.AddTokens(ctx, tokens, isEnd)
+	if err != nil {
+		return err
+	}
+	if len(events) == 0 {
+		return errRestart // The server's grammar also admits control tokens, and some invalid UTF-8.
+	}
+	var chunk upstream.Chunk
+	for _, event := range events {
+		chunk.Append(upstream.Chunk{Tokens: []uint32{event.Token}, Text: event.Text, Deltas: event.Deltas, Finish: event.Finish})
+	}
+	g.tokens, g.remainingCount = append(g.tokens, tokens...), g.remainingCount-len(tokens)
+	g.emit(chunk)
+	return nil
+}

@@ -1,0 +1,266 @@
+// Package mockserver imitates the HTTP API of llama-server, for tests that need only Go.
+package mockserver
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+	"unicode/utf8"
+
+	"github.com/caldera-inference/tandem/internal/llama/llamatest"
+	"github.com/caldera-inference/tandem/internal/llama/vocabulary"
+)
+
+const (
+	// Model is the name of the server's model, whose tokens are those of llamatest.NewVocabulary.
+	Model = "mock"
+	// ContextTokens is the default size of a slot.
+	ContextTokens = 16384
+
+	answerStart      = "<|im_start|>assistant\n"
+	skippedReasoning = "<think>\n\n</think>\n\n"
+	chatTemplate     = "{# </think> #}{% for message in messages %}{{ '<|im_start|>' + message.role + '\n' + message.content + '<|im_end|>\n' }}{% endfor %}{{ '" + answerStart + "' }}"
+)
+
+type object = map[string]any
+
+// Config has the behavior of a Server.
+type Config struct {
+	// GetAnswer returns the whole answer to the rendered conversation prompt. The server sends the part that
+	// its request lacks, and fails if the request has anything else. A plain text is continued with letters.
+	GetAnswer     func(prompt string) string
+	TokenInterval time.Duration
+	// Key, unless empty, is the API key.
+	Key    string
+	HasTLS bool
+}
+
+// Request is a request for /completion.
+type Request struct {
+	Prompt    []uint32 `json:"prompt"`
+	MaxTokens int      `json:"n_predict"`
+	Grammar   string   `json:"grammar"`
+}
+
+// Server is safe for concurrent use.
+type Server struct {
+	*httptest.Server
+	config     Config
+	vocabulary *vocabulary.Vocabulary
+
+	mutex             sync.Mutex
+	isKilled          bool
+	isFrozen          bool
+	contextTokens     int
+	requests          []Request
+	openRequestCount  int
+	unavailableRoutes []string
+}
+
+// Start returns a server that ends with the test.
+func Start(t testing.TB, config Config) *Server {
+	s := &Server{config: config, vocabulary: llamatest.NewVocabulary(), contextTokens: ContextTokens}
+	s.Server = httptest.NewUnstartedServer(http.HandlerFunc(s.serveRequest))
+	if config.HasTLS {
+		s.StartTLS()
+	} else {
+		s.Start()
+	}
+	t.Cleanup(func() {
+		s.Kill()
+		s.Close()
+	})
+	return s
+}
+
+func (s *Server) withLock(action func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	action()
+}
+
+// Kill breaks all connections until Restore.
+func (s *Server) Kill() {
+	s.withLock(func() { s.isKilled = true })
+	s.CloseClientConnections()
+}
+
+// Freeze stops all output until Restore.
+func (s *Server) Freeze() { s.withLock(func() { s.isFrozen = true }) }
+
+// Restore ends Kill and Freeze.
+func (s *Server) Restore() { s.withLock(func() { s.isKilled, s.isFrozen = false, false }) }
+
+// SetContextTokens changes the size of a slot.
+func (s *Server) SetContextTokens(count int) { s.withLock(func() { s.contextTokens = count }) }
+
+// RemoveRoute makes path return status 404.
+func (s *Server) RemoveRoute(path string) {
+	s.withLock(func() { s.unavailableRoutes = append(s.unavailableRoutes, path) })
+}
+
+// ListRequests returns all requests for /completion, and the number that are still running.
+func (s *Server) ListRequests() (requests []Request, openCount int) {
+	s.withLock(func() { requests, openCount = slices.Clone(s.requests), s.openRequestCount })
+	return requests, openCount
+}
+
+// waitUntilRunning aborts request if the server is killed or its client has left.
+func (s *Server) waitUntilRunning(request *http.Request) {
+	for isFrozen := true; isFrozen; {
+		var isKilled bool
+		s.withLock(func() { isKilled, isFrozen = s.isKilled, s.isFrozen })
+		if isKilled || request.Context().Err() != nil {
+			panic(http.ErrAbortHandler)
+		}
+		if isFrozen {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+func writeJSON(writer http.ResponseWriter, status int, body any) {
+	writer.WriteHeader(status)
+	_ = json.NewEncoder(writer).Encode(body) // The client may have left.
+}
+
+func writeError(writer http.ResponseWriter, status int, message string) {
+	writeJSON(writer, status, object{"error": object{"code": status, "message": message}})
+}
+
+func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
+	s.waitUntilRunning(request)
+	path, contextTokens := request.URL.Path, 0
+	s.withLock(func() {
+		if contextTokens = s.contextTokens; slices.Contains(s.unavailableRoutes, path) {
+			path = ""
+		}
+	})
+	switch {
+	case path == "/health":
+		writeJSON(writer, http.StatusOK, object{"status": "ok"})
+	case path == "/v1/models":
+		writeJSON(writer, http.StatusOK, object{"data": []object{{"id": Model, "owned_by": "llamacpp", "meta": object{"n_vocab": len(s.vocabulary.Tokens)}}}})
+	case s.config.Key != "" && request.Header.Get("Authorization") != "Bearer "+s.config.Key:
+		writeError(writer, http.StatusUnauthorized, "Invalid API Key")
+	case path == "/props":
+		writeJSON(writer, http.StatusOK, object{
+			"default_generation_settings": object{"n_ctx": contextTokens}, "total_slots": 16, "chat_template": chatTemplate, "eos_token": "<|im_end|>",
+		})
+	case path == "/tokenize":
+		s.serveTokenize(writer, request)
+	case path == "/completion":
+		s.serveCompletion(writer, request)
+	default:
+		writeError(writer, http.StatusNotFound, "File Not Found")
+	}
+}
+
+func (s *Server) tokenizeText(text string, parsesSpecial bool) []uint32 {
+	for id, token := range s.vocabulary.Tokens {
+		if token.IsControl && parsesSpecial {
+			if before, after, isFound := strings.Cut(text, token.Text); isFound {
+				return slices.Concat(s.tokenizeText(before, true), []uint32{uint32(id)}, s.tokenizeText(after, true))
+			}
+		}
+	}
+	return s.vocabulary.Tokenize(text)
+}
+
+func (s *Server) serveTokenize(writer http.ResponseWriter, request *http.Request) {
+	var body struct {
+		Content       any  `json:"content"`
+		ParsesSpecial bool `json:"parse_special"`
+		HasPieces     bool `json:"with_pieces"`
+	}
+	if err := json.NewDecoder(request.Body).Decode(&body); err != nil {
+		writeError(writer, http.StatusBadRequest, err.Error())
+		return
+	}
+	parts, _ := body.Content.([]any)
+	tokens := []any{}
+	for _, part := range parts {
+		if text, isText := part.(string); isText {
+			for _, token := range s.tokenizeText(text, body.ParsesSpecial) {
+				tokens = append(tokens, token)
+			}
+		} else if !body.HasPieces {
+			tokens = append(tokens, part)
+		} else if text := s.vocabulary.GetText(int(part.(float64))); utf8.ValidString(text) {
+			tokens = append(tokens, object{"id": part, "piece": text})
+		} else {
+			tokens = append(tokens, object{"id": part, "piece": []int{int(text[0])}})
+		}
+	}
+	writeJSON(writer, http.StatusOK, object{"tokens": tokens})
+}
+
+// continuePrompt returns the tokens that follow prompt, or nil if it has forked from the answer.
+func (s *Server) continuePrompt(prompt []uint32, maxCount int) (tokens []uint32) {
+	text := s.vocabulary.Decode(prompt)
+	index := strings.LastIndex(text, answerStart)
+	if index < 0 || s.config.GetAnswer == nil {
+		for position := range maxCount {
+			tokens = append(tokens, 'a'+uint32(len(prompt)+position)%26)
+		}
+		return tokens
+	}
+	index = len(text) - len(strings.TrimPrefix(text[index+len(answerStart):], skippedReasoning))
+	if rest, isPrefix := strings.CutPrefix(s.config.GetAnswer(text[:index]), text[index:]); isPrefix {
+		tokens = append(s.tokenizeText(rest, true), uint32(s.vocabulary.EndID))
+	}
+	return tokens[:min(len(tokens), maxCount)]
+}
+
+func (s *Server) serveCompletion(writer http.ResponseWriter, request *http.Request) {
+	var body Request
+	err := json.NewDecoder(request.Body).Decode(&body)
+	tokens := s.continuePrompt(body.Prompt, body.MaxTokens)
+	if len(tokens) == 0 {
+		writeError(writer, http.StatusBadRequest, cmp.Or(err, fmt.Errorf("the prompt %q has forked from the answer", s.vocabulary.Decode(body.Prompt))).Error())
+		return
+	}
+	s.withLock(func() { s.requests, s.openRequestCount = append(s.requests, body), s.openRequestCount+1 })
+	defer s.withLock(func() { s.openRequestCount-- })
+	writer.Header().Set("Content-Type", "text/event-stream")
+	sendEvent := func(event object) {
+		s.waitUntilRunning(request)
+		data, _ := json.Marshal(event)
+		fmt.Fprintf(writer, "data: %s\n\n", data)
+		writer.(http.Flusher).Flush()
+	}
+	sendEvent(object{"prompt_progress": object{"total": len(body.Prompt)}})
+	content, stopType := "", "limit"
+	for index, id := range tokens {
+		time.Sleep(s.config.TokenInterval)
+		token := s.vocabulary.Tokens[id]
+		if !token.IsControl {
+			content += token.Text
+		}
+		// Like llama-server, it omits the ID of a token that ends inside a character.
+		if !endsInsideCharacter(content) {
+			sendEvent(object{"content": content, "tokens": []uint32{id}, "tokens_predicted": index + 1})
+			content = ""
+		}
+		if token.IsEnd {
+			stopType = "eos"
+		}
+	}
+	sendEvent(object{"stop_type": stopType, "tokens_predicted": len(tokens)})
+}
+
+func endsInsideCharacter(text string) bool {
+	for start := max(len(text)-utf8.UTFMax+1, 0); start < len(text); start++ {
+		if !utf8.FullRuneInString(text[start:]) {
+			return true
+		}
+	}
+	return false
+}

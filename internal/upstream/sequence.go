@@ -1,0 +1,138 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/caldera-inference/tandem/engine"
+)
+
+// phase is the progress of a sequence's request to the server.
+type phase uint8
+
+const (
+	phaseWaiting phase = iota
+	phasePrefilling
+	phaseGenerating
+	// phaseComplete follows the turn's last token.
+	phaseComplete
+)
+
+var errAborted = errors.New("the server ended the stream before the end of the turn")
+
+// sequence belongs to the scheduler's goroutine. Only its request and encoder pass to another.
+type sequence struct {
+	id        engine.SequenceID
+	blocks    engine.Blocks
+	request   *Request
+	encoder   encoder
+	phase     phase
+	createdAt time.Time
+	cancel    context.CancelFunc
+	// prefillTokens is the number of tokens that the server is not known to have computed.
+	prefillTokens int
+	// isResumed reports that a client is waiting in the middle of the stream.
+	isResumed bool
+	// The context has length tokens, and may grow to limit.
+	length, limit int
+	// events are the tokens that wait for a higher limit.
+	events []engine.Event
+}
+
+// newSequence returns the sequence for command, with the events that complete an interrupted chunk.
+func (e *Engine) newSequence(command engine.Command) (*sequence, error) {
+	start := command.Sequence
+	parameters, err := engine.DecodeParameters(start.Parameters)
+	if err = errors.Join(err, e.checkModel(start.Model)); err != nil {
+		return nil, err
+	}
+	length, outputCount := len(start.Tokens), len(start.Tokens)-start.OutputStart
+	s := &sequence{
+		id: command.ID, blocks: start.Blocks, createdAt: time.Now(), cancel: func() {}, isResumed: outputCount > 0,
+		prefillTokens: length - start.Blocks.Len()*tokensPerPlaceholder, length: length, limit: command.Limit,
+		encoder: encoder{remainingCount: max(e.info.MaxContextTokens-length, 1)},
+	}
+	if start.MaxTokens > 0 {
+		s.encoder.remainingCount = max(start.MaxTokens-outputCount, 1)
+	}
+	var rest Chunk
+	if s.isResumed { // The state of a new turn is that of an earlier one.
+		state, err := decodeCheckpoint(start.State)
+		if err == nil {
+			rest, err = state.restoreChunk(s.encoder.remainingCount)
+		}
+		if err == nil {
+			s.events, err = s.encoder.addChunk(rest)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if s.encoder.isFinished {
+		s.phase = phaseComplete
+	}
+	s.request = &Request{
+		Model: start.Model, Seed: uint32((start.Seed ^ start.Seed>>32 + uint64(outputCount)) & math.MaxInt32), Parameters: parameters,
+		IsRaw: start.IsRaw, Tokens: append(slices.Clip(start.Tokens), rest.Tokens...), OutputStart: start.OutputStart,
+		CacheScope: start.CacheScope, MaxTokens: s.encoder.remainingCount, State: rest.State,
+	}
+	return s, nil
+}
+
+// result is what the goroutine of a request reports.
+type result struct {
+	sequence *sequence
+	phase    phase
+	events   []engine.Event
+	// isLast follows the return of Driver.Generate, with err.
+	isLast bool
+	err    error
+}
+
+// generateTurn runs the request, and reports each chunk.
+func (s *sequence) generateTurn(ctx context.Context, driver Driver, report func(result)) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	err := driver.Generate(ctx, s.request, func(chunk Chunk) {
+		if ctx.Err() != nil {
+			return
+		}
+		events, err := s.encoder.addChunk(chunk)
+		switch {
+		case err != nil:
+			s.encoder.isFinished = false
+			cancel(err)
+		case s.encoder.isFinished:
+			report(result{sequence: s, phase: phaseComplete, events: events})
+		case chunk.IsPrefilling:
+			report(result{sequence: s, phase: phasePrefilling, events: events})
+		default:
+			report(result{sequence: s, phase: phaseGenerating, events: events})
+		}
+	})
+	switch {
+	case s.encoder.isFinished:
+		return nil
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case err != nil:
+		return err
+	default:
+		return errAborted
+	}
+}
+
+// appendPlaceholders adds the blocks of the whole context.
+func (s *sequence) appendPlaceholders() error {
+	for s.blocks.Len() < s.length/tokensPerPlaceholder {
+		block, err := s.blocks.Append()
+		if err != nil {
+			return err
+		}
+		clear(block)
+	}
+	return nil
+}

@@ -1,0 +1,196 @@
+package upstream
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/caldera-inference/tandem/internal/llama/llamatest"
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
+)
+
+const (
+	toolName, jsonQuestion = "save_note", "Answer in JSON."
+	textTokenCount         = 600
+	// faultEventCount events with output precede a fault.
+	faultEventCount = 20
+	// maxAttemptCount streams may end before their fault takes effect.
+	maxAttemptCount = 10
+)
+
+// constantText is the only value that constantSchema allows, so a lost or repeated byte shows with any model.
+var (
+	constantText   = buildConstantText()
+	constantSchema = object{"type": "object", "properties": object{"text": object{"const": constantText}}, "required": []string{"text"}, "additionalProperties": false}
+)
+
+func buildConstantText() (text string) {
+	for index := range 40 {
+		text += fmt.Sprintf("%d é漢🦩 ", index)
+	}
+	return text
+}
+
+// turnCase is a request, and the way in which its stream must end.
+type turnCase struct {
+	name, path, finish string
+	body               object
+	// isText reports that the turn ends at its token limit. Any other returns constantText.
+	isText bool
+}
+
+func newQuestion(text string) []object { return []object{{"role": "user", "content": text}} }
+
+var turnCases = []turnCase{
+	{name: "text in Chat Completions", path: "/v1/chat/completions", finish: "length", isText: true, body: object{
+		"messages": newQuestion("Count from 1 to 1000."), "max_tokens": textTokenCount, "stream_options": object{"include_usage": true},
+	}},
+	{name: "JSON in Responses", path: "/v1/responses", finish: "completed", body: object{
+		"input": jsonQuestion, "text": object{"format": object{"type": "json_schema", "name": "note", "schema": constantSchema}},
+	}},
+	{name: "tool call in Messages", path: "/v1/messages", finish: "tool_use", body: object{
+		"messages": newQuestion("Save it."), "max_tokens": 2000, "tools": []object{{"name": toolName, "input_schema": constantSchema}},
+		"tool_choice": object{"type": "any", "disable_parallel_tool_use": true},
+	}},
+}
+
+func (test *turnCase) checkAnswer(t testing.TB, result *answer) {
+	t.Helper()
+	var document struct{ Text string }
+	switch {
+	case test.isText && result.finish == "stop" && result.countOutputTokens() <= textTokenCount: // The model has ended the turn.
+	case result.finish != test.finish || result.header.Get("Tandem-Protection") != "log":
+		t.Errorf("the finish is %q and Tandem-Protection %q, expected %q and log", result.finish, result.header.Get("Tandem-Protection"), test.finish)
+	case test.isText && result.countOutputTokens() != textTokenCount:
+		t.Errorf("the usage has %d output tokens, expected %d", result.countOutputTokens(), textTokenCount)
+	case !test.isText && (json.Unmarshal([]byte(result.output), &document) != nil || document.Text != constantText):
+		t.Errorf("the output %q is not valid for its schema", result.output)
+	}
+}
+
+// fault breaks a node or its server, and returns the repair.
+type fault struct {
+	name   string
+	inject func(c *testCluster, node *cluster.Member) (repair func())
+}
+
+func signalNode(signal syscall.Signal) func(*testCluster, *cluster.Member) func() {
+	return func(c *testCluster, node *cluster.Member) func() {
+		mustSucceed(c.t, c.Signal(node, signal))
+		return func() {
+			if signal == syscall.SIGSTOP {
+				mustSucceed(c.t, c.Signal(node, syscall.SIGCONT))
+			} else {
+				mustSucceed(c.t, c.Restart(c.t.Context(), node))
+			}
+		}
+	}
+}
+
+var faults = []fault{
+	{"kill server", func(c *testCluster, node *cluster.Member) func() {
+		c.getServer(node).Kill()
+		return c.getServer(node).Restore
+	}},
+	{"kill node", signalNode(syscall.SIGKILL)},
+	{"freeze server", func(c *testCluster, node *cluster.Member) func() {
+		c.getServer(node).Freeze()
+		return c.getServer(node).Restore
+	}},
+	{"freeze node", signalNode(syscall.SIGSTOP)},
+	{"drain node", signalNode(syscall.SIGTERM)},
+}
+
+// interruptTurn injects fault into a stream of test, and reports whether another node has continued that.
+func (c *testCluster) interruptTurn(test *turnCase, fault fault) (hasMoved bool) {
+	const metric = "tandem_node_tokens_generated_total"
+	mustSucceed(c.t, c.WaitUntilReady(c.t.Context(), c.Nodes...))
+	tokenCounts := map[*cluster.Member]float64{}
+	for _, node := range c.Nodes {
+		tokenCounts[node] = c.getMetric(node, metric)
+	}
+	body := maps.Clone(test.body)
+	body["model"], body["temperature"] = c.model, 0
+	var owner *cluster.Member
+	repair := func() {}
+	result, err := readAnswer(c.t.Context(), c.url+test.path, body, func(partial *answer) {
+		if len(partial.arrivalTimes) != faultEventCount || owner != nil {
+			return
+		}
+		if owner = c.getOwner(partial.getSessionID()); owner != nil {
+			delete(tokenCounts, owner)
+			repair = fault.inject(c, owner)
+		}
+	})
+	if err != nil {
+		c.t.Fatalf("%s, %s: %v", test.name, fault.name, err)
+	}
+	test.checkAnswer(c.t, result)
+	for node, count := range tokenCounts {
+		hasMoved = hasMoved || owner != nil && c.getMetric(node, metric) > count
+	}
+	c.t.Logf("%s, %s: moved %v, longest gap %v", test.name, fault.name, hasMoved, result.getLongestGap())
+	repair()
+	return hasMoved
+}
+
+func (c *testCluster) checkFaults(tests []turnCase, faults []fault) {
+	for _, fault := range faults {
+		for _, test := range tests {
+			for attemptCount := 1; !c.interruptTurn(&test, fault); attemptCount++ {
+				if attemptCount == maxAttemptCount {
+					c.t.Fatalf("%s, %s: no other node has continued any of %d streams", test.name, fault.name, attemptCount)
+				}
+			}
+		}
+	}
+}
+
+func TestMockServerCrash(t *testing.T) {
+	t.Parallel()
+	startCluster(t, startMockServers(t, 3)).checkFaults(turnCases[2:], faults[:1])
+}
+
+func TestMockServerFaults(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	c := startCluster(t, startMockServers(t, 2))
+	for index := range faults {
+		c.checkFaults(turnCases[index%len(turnCases):][:1], faults[index:][:1])
+	}
+}
+
+func TestLlamaServerFaults(t *testing.T) {
+	t.Parallel()
+	startCluster(t, startLlamaServers(t, 3, llamatest.RandomModel)).checkFaults(turnCases, faults)
+}
+
+func TestConversationStaysWithItsServer(t *testing.T) {
+	t.Parallel()
+	servers := startMockServers(t, 3)
+	c := startCluster(t, servers)
+	messages := newQuestion(strings.Repeat("A long question. ", 100))
+	hasSeveralRequests := func(s server) bool {
+		requests, _ := s.(mockServer).ListRequests()
+		return len(requests) > 1
+	}
+	for range 3 {
+		body := object{"model": c.model, "messages": messages, "max_tokens": 5, "stream_options": object{"include_usage": true}, "cache_salt": "a"}
+		result, err := readAnswer(t.Context(), c.url+"/v1/chat/completions", body, nil)
+		mustSucceed(t, err)
+		if ignored := result.header.Get("Tandem-Ignored-Options"); ignored != "cache_salt" {
+			t.Errorf("Tandem-Ignored-Options is %q, expected cache_salt", ignored)
+		}
+		// A lookup can time out on a slow host, so one hit suffices.
+		if result.usage.Details.CachedTokens > 1500 && slices.ContainsFunc(servers, hasSeveralRequests) {
+			return
+		}
+		messages = append(messages, object{"role": "assistant", "content": result.output}, object{"role": "user", "content": "Continue."})
+	}
+	t.Error("no later turn has found the prefix of its conversation")
+}
