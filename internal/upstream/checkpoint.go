@@ -8,12 +8,8 @@ import (
 	"github.com/caldera-inference/tandem/engine"
 )
 
-const (
-	// maxSavedTokens is the number of a chunk's remaining tokens that a checkpoint can hold.
-	maxSavedTokens = 100
-	// stateSize is the limit for the encoding of a checkpoint.
-	stateSize = 3 + binary.MaxVarintLen32 + MaxDriverStateSize + 4*maxSavedTokens
-)
+// stateSize is the limit for the encoding of a checkpoint.
+const stateSize = 3 + binary.MaxVarintLen32 + MaxDriverStateSize + 4*MaxChunkTokens
 
 // continuation states how the rest of a chunk can be produced.
 type continuation byte

@@ -68,7 +68,7 @@ func encodeChunk(chunk *Chunk, isLast bool) ([]engine.Event, error) {
 		switch hasOutput := len(chunk.Text)+len(chunk.Deltas) > 0; {
 		case hasOutput && len(rest) == 0:
 			return nil, fmt.Errorf("the output of %d tokens exceeds %d bytes each", len(chunk.Tokens), engine.MaxTextSize)
-		case !hasOutput && len(rest) <= maxSavedTokens:
+		case !hasOutput && len(rest) <= MaxChunkTokens:
 			state.tokens = rest
 		case !hasOutput && isLast:
 			state.continuation = continuationCounted
