@@ -4,10 +4,9 @@ PATH="$PWD/bin/nodejs/bin:$PWD/bin/lint/bin:$PATH:/usr/sbin"
 # the files of a deleted checkout, whose nolint directives it can no longer read.
 export GOLANGCI_LINT_CACHE="$PWD/bin/lint-cache"
 
-# count_cores prints how many cores of full speed this process has, but at least 2. .ci/run measures the speed.
+# count_cores prints how many cores this process has, but at least 2.
 count_cores() {
-	local count=$((($(nproc) * ${core_speed_percent:-100} + 50) / 100))
-	echo $((count > 2 ? count : 2))
+	echo $(($(nproc) > 2 ? $(nproc) : 2))
 }
 
 # run_exclusively NAME COMMAND... keeps concurrent checks from installing NAME at the same time.

@@ -51,7 +51,10 @@ var buildAdjustableClockBinary = sync.OnceValues(func() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	replacements := map[string]string{}
+	replacements, err := readInheritedOverlay()
+	if err != nil {
+		return "", err
+	}
 	for name, content := range map[string]string{
 		"time.go":   strings.Replace(string(source), clockReading, clockReading+"; sec += wallClockOffset.Load()", 1),
 		"offset.go": clockOffsetSource,
@@ -66,6 +69,21 @@ var buildAdjustableClockBinary = sync.OnceValues(func() (string, error) {
 	}
 	return executable, runGoBuild("-overlay", overlayPath, "-o", executable, module+"/cmd/tandem")
 })
+
+// readInheritedOverlay returns the replacements of the overlay in GOFLAGS, which the flag -overlay would override.
+func readInheritedOverlay() (map[string]string, error) {
+	overlay := struct{ Replace map[string]string }{map[string]string{}}
+	_, path, hasOverlay := strings.Cut(os.Getenv("GOFLAGS"), "'-overlay=")
+	if !hasOverlay {
+		return overlay.Replace, nil
+	}
+	path, _, _ = strings.Cut(path, "'")
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return overlay.Replace, json.Unmarshal(content, &overlay)
+}
 
 func getClockPath(outputDirectory string, member *cluster.Member) string {
 	return filepath.Join(outputDirectory, member.Name+".clock")

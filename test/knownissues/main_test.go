@@ -100,12 +100,12 @@ func runScript(t *testing.T, commandLine string) (violations []string) {
 	}
 	t.Parallel()
 	fields := strings.Fields(commandLine)
-	// Each script has its own ports, and stops its cluster after SIGINT.
-	const launcher = `ip link set lo up && exec timeout --signal=INT --kill-after=20 300 python3 -B "$@" || exit 2`
+	// Each script has its own ports, and stops its cluster after SIGINT. The timeout is 300 s on the slowest guest clock.
+	const launcher = `ip link set lo up && exec timeout --signal=INT --kill-after=20 1000 python3 -B "$@" || exit 2`
 	arguments := []string{"--net", "sh", "-c", launcher, "sh", filepath.Join("test/knownissues/scripts", fields[0]), *binaryPath}
 	command := exec.Command("unshare", slices.Concat(arguments, fields[1:])...)
 	command.Dir = "../.."
-	command.Env = append(os.Environ(), "PYTHONPATH=test/knownissues/scripts")
+	command.Env = append(os.Environ(), "PYTHONPATH="+strings.TrimSuffix("test/knownissues/scripts:"+os.Getenv("PYTHONPATH"), ":"))
 	command.Stderr = t.Output()
 	output, err := command.Output()
 	t.Logf("%s", output)
