@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,7 +15,7 @@ import (
 const sampleInterval = 120 * time.Millisecond
 
 var (
-	peerFailoversPattern = regexp.MustCompile(`\ntandem_node_peer_failovers_total\{.*peer="([^"]+)".*\} (\S+)`)
+	peerFailoversPattern = regexp.MustCompile(`\ntandem_node_peer_failovers_total\{cause="([^"]+)".*peer="([^"]+)".*\} (\S+)`)
 	processStartPattern  = regexp.MustCompile(`\nprocess_start_time_seconds (\S+)`)
 )
 
@@ -23,18 +24,26 @@ type sample struct {
 	start, end     time.Time
 	incarnation    string // Counters restart at 0 when it changes.
 	sent, received float64
-	failovers      map[string]float64 // By the name of the replaced node.
+	isRepairing    bool
+	failovers      map[replacement]float64
+}
+
+// replacement names a replaced node, and whether its process had exited.
+type replacement struct {
+	peer    string
+	isCrash bool
 }
 
 func parseSample(start, end time.Time, exposition string) sample {
 	s := sample{
-		start: start, end: end, incarnation: processStartPattern.FindString(exposition), failovers: map[string]float64{},
-		sent:     sumSeries(exposition, "replication_sent_bytes_total", ""),
-		received: sumSeries(exposition, "replication_received_bytes_total", ""),
+		start: start, end: end, incarnation: processStartPattern.FindString(exposition), failovers: map[replacement]float64{},
+		isRepairing: sumSeries(exposition, "sessions_repairing", "") > 0,
+		sent:        sumSeries(exposition, "replication_sent_bytes_total", ""),
+		received:    sumSeries(exposition, "replication_received_bytes_total", ""),
 	}
 	for _, match := range peerFailoversPattern.FindAllStringSubmatch(exposition, -1) {
-		count, _ := strconv.ParseFloat(match[2], 64)
-		s.failovers[match[1]] += count
+		count, _ := strconv.ParseFloat(match[3], 64)
+		s.failovers[replacement{match[2], strings.HasSuffix(match[1], "_crashed")}] += count
 	}
 	return s
 }
@@ -133,14 +142,20 @@ type failover struct {
 	sampleTime time.Time
 }
 
-// countHealthyFailovers counts one node's failovers whose replaced peer had no fault.
+// countHealthyFailovers counts one node's failovers whose replaced peer had no fault. Idle sessions
+// are repaired in turn, so those of a crashed process can be replaced after its successor has started.
 func (r *record) countHealthyFailovers(samples []sample) map[failover]float64 {
 	counts := map[failover]float64{}
+	var repairStart time.Time
 	for index, s := range samples {
 		previous := getPreviousSample(samples, index)
-		for peer, total := range s.failovers {
-			if count := total - previous.failovers[peer]; count > 0 && !r.isFaulty(peer, s.end) {
-				counts[failover{peer, s.end}] += count
+		if !previous.isRepairing {
+			repairStart = previous.start
+		}
+		for replaced, total := range s.failovers {
+			isPendingRepair := replaced.isCrash && r.hasKillBetween(replaced.peer, repairStart, s.end)
+			if count := total - previous.failovers[replaced]; count > 0 && !isPendingRepair && !r.isFaulty(replaced.peer, s.end) {
+				counts[failover{replaced.peer, s.end}] += count
 			}
 		}
 	}
@@ -202,4 +217,18 @@ func TestMonitorContinuesAfterExcessAndRestart(t *testing.T) {
 
 	r := record{outages: []*outage{{Member: "node-1", Start: origin, End: origin.Add(time.Second)}, {Member: "node-2", Start: origin.Add(2 * time.Second)}}}
 	expectEqual(t, "failovers of healthy nodes", fmt.Sprint(r.countHealthyFailovers(samples)), fmt.Sprint(map[failover]float64{{"node-1", samples[6].end}: 3}))
+}
+
+func TestCrashExplainsFailoversUntilRepairEnds(t *testing.T) {
+	origin := time.Now()
+	var samples []sample
+	for index, row := range [][3]int{{0, 0, 0}, {9, 1, 0}, {5, 2, 1}, {0, 3, 1}, {0, 7, 1}} { // Repairs, failovers by cause.
+		sampleTime := origin.Add(time.Duration(index) * 2 * pauseLimit)
+		samples = append(samples, parseSample(sampleTime, sampleTime, fmt.Sprintf("\ntandem_node_sessions_repairing %d\n"+
+			"tandem_node_peer_failovers_total{cause=\"buddy_crashed\",peer=\"node-1\"} %d\n"+
+			"tandem_node_peer_failovers_total{cause=\"buddy_silent\",peer=\"node-1\"} %d\n", row[0], row[1], row[2])))
+	}
+	r := record{outages: []*outage{{Member: "node-1", Signal: "killed", Start: origin.Add(time.Second), End: origin.Add(2 * time.Second)}}}
+	expected := map[failover]float64{{"node-1", samples[2].end}: 1, {"node-1", samples[4].end}: 4}
+	expectEqual(t, "failovers of healthy nodes", fmt.Sprint(r.countHealthyFailovers(samples)), fmt.Sprint(expected))
 }

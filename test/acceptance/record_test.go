@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -61,6 +62,15 @@ func (r *record) hasOutageStartBetween(start, end time.Time) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return slices.ContainsFunc(r.outages, func(o *outage) bool { return o.Start.After(start) && o.Start.Before(end) })
+}
+
+// hasKillBetween reports whether the member name was down after a SIGKILL at some time between start and end.
+func (r *record) hasKillBetween(name string, start, end time.Time) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(r.outages, func(o *outage) bool {
+		return o.Member == name && o.Signal == syscall.SIGKILL.String() && o.Start.Before(end) && (o.End.IsZero() || o.End.After(start))
+	})
 }
 
 // isFaulty reports whether a failover at instant may replace the member name:
