@@ -63,6 +63,10 @@ func runBudgetPhases(s *harness.Scenario) {
 		{"long prompts", func() {
 			longSessions, longTurns := s.StartStreams(selectByMode(3, 2*len(s.Nodes)), 50000, 2)
 			s.WaitForProgress(longTurns...)
+			// A turn can end before its last blocks are copied, and nothing rebuilds those of an idle session.
+			for _, session := range longSessions {
+				session.WaitForThreeCopies()
+			}
 			sessions = append(sessions, longSessions...)
 		}},
 		{"repair after a rack loss", func() {
