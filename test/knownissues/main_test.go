@@ -101,7 +101,7 @@ func runScript(t *testing.T, commandLine string) (violations []string) {
 	t.Parallel()
 	fields := strings.Fields(commandLine)
 	// Each script has its own ports, and stops its cluster after SIGINT. The timeout is 300 s on the slowest guest clock.
-	const launcher = `ip link set lo up && exec timeout --signal=INT --kill-after=20 1000 python3 -B "$@" || exit 2`
+	const launcher = `ip link set lo up && exec timeout --signal=INT --kill-after=20 1200 python3 -B "$@" || exit 2`
 	arguments := []string{"--net", "sh", "-c", launcher, "sh", filepath.Join("test/knownissues/scripts", fields[0]), *binaryPath}
 	command := exec.Command("unshare", slices.Concat(arguments, fields[1:])...)
 	command.Dir = "../.."

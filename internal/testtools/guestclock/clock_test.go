@@ -60,7 +60,7 @@ func TestClockOmitsOnlyWithheldTime(t *testing.T) {
 		"steal":        {time.Minute, time.Minute / 2, 0, fullSpeed / 2, func(time.Duration) bool { return false }},
 		"one stall":    {stall, maxLead + (stall-maxLead)/fullSpeed, 0, fullSpeed, func(time.Duration) bool { return true }},
 		"endless stall": {
-			10*time.Minute + stallAllowance, 10 * time.Minute * minSpeed / fullSpeed, 2 * maxLead, fullSpeed, func(time.Duration) bool { return true },
+			10*time.Minute + stallAllowance, 10 * time.Minute * minMeanSpeed / fullSpeed, 2 * maxLead, fullSpeed, func(time.Duration) bool { return true },
 		},
 	} {
 		if actual := simulateProbes(t, test.duration, test.speed, test.isStalled); (actual - test.expected).Abs() > test.tolerance {

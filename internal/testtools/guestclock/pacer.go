@@ -12,8 +12,9 @@ const (
 	// maxLead is the guest time that can pass while a core does not run. It is a third of the silence
 	// after which a node is replaced.
 	maxLead = 40 * time.Millisecond
-	// minSpeed lets CI end within its time limit. It also bounds the mean speed with stalls, apart from stallAllowance.
-	minSpeed       = fullSpeed * 3 / 10
+	// minSpeed applies between stalls, and minMeanSpeed to all time but stallAllowance. They let CI end within its time limit.
+	minSpeed       = fullSpeed * 5 / 16
+	minMeanSpeed   = fullSpeed / 4
 	stallAllowance = 30 * time.Second
 )
 
@@ -48,7 +49,7 @@ func (p *pacer) startMeasuring() error {
 //
 //go:nosplit
 func (p *pacer) advance(now, allRanAt time.Duration) {
-	if p.clock.read(now)-p.start < (now-p.start-stallAllowance)*minSpeed/fullSpeed {
+	if p.clock.read(now)-p.start < (now-p.start-stallAllowance)*minMeanSpeed/fullSpeed {
 		allRanAt = now
 	}
 	speed := p.speed.Load()
