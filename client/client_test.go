@@ -5,18 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/caldera-inference/tandem/client"
 )
 
-// script is a pair of gateways that answer requests with one handler each, in order.
+// script is a pair of gateways that answer requests with one handler each, in order. Its
+// connections are in memory, so that a test can use synctest.
 type script struct {
 	mutex    sync.Mutex
 	handlers []http.HandlerFunc
@@ -25,18 +29,26 @@ type script struct {
 
 func startScript(t *testing.T, config client.Config, handlers ...http.HandlerFunc) (*client.Client, *script) {
 	t.Helper()
-	s := &script{handlers: handlers}
+	s, listeners := &script{handlers: handlers}, map[string]*bufconn.Listener{}
+	transport := &http.Transport{DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+		return listeners[address].DialContext(ctx)
+	}}
+	t.Cleanup(transport.CloseIdleConnections)
+	config.HTTPClient = &http.Client{Transport: transport}
 	for index := range 2 {
-		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			body, _ := io.ReadAll(request.Body)
 			s.mutex.Lock()
 			handler := s.handlers[min(len(s.requests), len(s.handlers)-1)]
 			s.requests = append(s.requests, strings.TrimSpace(fmt.Sprintf("%d %s %s %s", index, request.Method, request.RequestURI, body)))
 			s.mutex.Unlock()
 			handler(writer, request)
-		}))
-		t.Cleanup(server.Close)
-		config.Gateways = append(config.Gateways, server.URL+"/")
+		})}
+		address, listener := fmt.Sprintf("gateway-%d:80", index), bufconn.Listen(64<<10)
+		listeners[address] = listener
+		go func() { _ = server.Serve(listener) }() // It ends with the test.
+		t.Cleanup(func() { server.Close() })
+		config.Gateways = append(config.Gateways, "http://"+address+"/")
 	}
 	c, err := client.New(config)
 	if err != nil {
@@ -139,7 +151,9 @@ func TestStreamAcceptsStandardVariants(t *testing.T) {
 	}
 }
 
-func TestStreamResumesExactly(t *testing.T) {
+func TestStreamResumesExactly(t *testing.T) { synctest.Test(t, checkExactResumption) }
+
+func checkExactResumption(t *testing.T) {
 	c, s := startScript(t, client.Config{SilenceTimeout: time.Second},
 		abortConnection,
 		sendEvents(formatToken(1), strings.TrimSuffix(formatToken(2), "\n")),
@@ -183,7 +197,9 @@ func TestFinalErrorsAreNotRetried(t *testing.T) {
 	}
 }
 
-func TestRetriesHonourRetryAfterAndRetryTimeout(t *testing.T) {
+func TestRetriesHonourRetryAfterAndRetryTimeout(t *testing.T) { synctest.Test(t, checkRetryTimes) }
+
+func checkRetryTimes(t *testing.T) {
 	c, s := startScript(t, client.Config{RetryTimeout: 1900 * time.Millisecond}, sendSessionStatus,
 		sendStatus(http.StatusServiceUnavailable, formatError(client.CodeNoCapacity, true)))
 	start := time.Now()

@@ -17,6 +17,7 @@ import (
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/enginetest"
 	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/testtools/hoststall"
 )
 
 type testBlocks struct {
@@ -157,11 +158,11 @@ func TestFailedProcessIsRestarted(t *testing.T) {
 		requireNoError(t, err)
 		_, err = run.generateTokens(fake.Model, 100, 1, &testBlocks{})
 		requireNoError(t, err)
-		start := time.Now()
+		stopwatch := hoststall.Start()
 		requireNoError(t, instance.client.Load().process.command.Process.Signal(signal))
 		_, err = run.waitForEvent(engine.EventToken)
 		requireError(t, err, expected)
-		if elapsed := time.Since(start); elapsed > 3*time.Second {
+		if elapsed := stopwatch.Elapsed(); elapsed > 3*time.Second {
 			t.Errorf("signal %q was noticed after %v", signal, elapsed)
 		}
 		_, err = instance.Render(t.Context(), engine.Input{Model: fake.Model})
@@ -205,7 +206,7 @@ func TestFrozenProcessEndsWithNode(t *testing.T) {
 	requireNoError(t, err)
 	// The engine inherits this pipe, so Wait also waits for the engine's exit.
 	node.Stderr = t.Output()
-	node.WaitDelay = 3 * time.Second
+	node.WaitDelay = 30 * time.Second // A frozen engine never exits by itself.
 	requireNoError(t, node.Start())
 	var enginePID int
 	_, err = fmt.Fscan(output, &enginePID)

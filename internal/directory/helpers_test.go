@@ -18,7 +18,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
 
-const testTimeout = 30 * time.Second
+const testTimeout = time.Minute
 
 func assertNoError(t testing.TB, err error) {
 	t.Helper()

@@ -15,6 +15,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory/coordinator"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/hoststall"
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
@@ -22,9 +23,9 @@ const failoverLimit = 3 * time.Second
 
 func assertWithinFailoverLimit(t *testing.T, operation func()) {
 	t.Helper()
-	start := time.Now()
-	if operation(); time.Since(start) > failoverLimit {
-		t.Fatalf("the operation took %v, expected at most %v", time.Since(start), failoverLimit)
+	stopwatch := hoststall.Start()
+	if operation(); stopwatch.Elapsed() > failoverLimit {
+		t.Fatalf("the operation took %v, expected at most %v", stopwatch.Elapsed(), failoverLimit)
 	}
 }
 

@@ -3,15 +3,32 @@ package gateway_test
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
+
+// deadlineFreeListener keeps a gateway from dropping a client that has read nothing for a minute.
+type deadlineFreeListener struct{ net.Listener }
+
+type deadlineFreeConn struct{ *net.TCPConn }
+
+func (l deadlineFreeListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return deadlineFreeConn{conn.(*net.TCPConn)}, nil
+}
+
+func (deadlineFreeConn) SetWriteDeadline(time.Time) error { return nil }
 
 // TestUnreadInputItemsAreCharged uses an input that exceeds the buffers of a socket.
 func TestUnreadInputItemsAreCharged(t *testing.T) {
@@ -24,7 +41,9 @@ func TestUnreadInputItemsAreCharged(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t, 2, 0, func(config *nodeconfig.Config) {
 		config.MemoryBytes, config.MaxContextTokens = 1<<30, inputSize/3
 	})
-	member := cluster.StartGateway(func(config *gateway.Config) { config.APIKeysPath = gatewaytest.WriteKeyFile(t, "busy", "other") })
+	member := cluster.StartGateway(func(config *gateway.Config) {
+		config.APIKeysPath, config.HTTPListener = gatewaytest.WriteKeyFile(t, "busy", "other"), deadlineFreeListener{config.HTTPListener}
+	})
 	busy := newClient(t, member).withHeader("X-Api-Key", gatewaytest.GetAPIKey("busy"))
 	other := newClient(t, member).withHeader("X-Api-Key", gatewaytest.GetAPIKey("other"))
 	storeInput := func(client testClient, input string) (route string) {

@@ -402,8 +402,13 @@ func TestExpiredTextLeavesTheStore(t *testing.T) {
 	t.Parallel()
 	store := gatewaytest.NewStore()
 	clients := startTenants(t, gatewaytest.StartClusterWithStore(t, store, 2, 0, evictAtOnce), "brief idle-timeout=2s", "other")
-	expired, kept := clients[0].createResponse("fake", "expired-secret", ""), clients[1].createResponse("fake", "Hi", "")
-	clients[0].expectResponse(expired)
+	kept := clients[1].createResponse("fake", "Hi", "")
+	earliestExpiry := time.Now().Add(2 * time.Second).Round(0) // The store uses the wall clock.
+	expired := clients[0].createResponse("fake", "expired-secret", "")
+	hasText, read := store.HasText(t, "expired-secret"), clients[0].sendRequest("GET /v1/responses/"+expired.ID, "")
+	if body := read.readBody(); time.Now().Before(earliestExpiry) && (!hasText || body != expired.body) {
+		t.Errorf("before its expiry, the response is %s and hasText is %t, expected %s and true", body, hasText, expired.body)
+	}
 	gatewaytest.WaitUntil(t, "the sweep has removed the text", func() bool { return !store.HasText(t, "expired-secret") })
 	clients[0].expectErrorCode("GET /v1/responses/"+expired.ID, "", http.StatusNotFound, "not_found")
 	clients[1].expectResponse(kept)

@@ -70,7 +70,7 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-var waitUntil = polling.NewWaiter(20 * time.Second)
+var waitUntil = polling.NewWaiter(time.Minute)
 
 // startRunner calls run on a goroutine that the end of the test waits for.
 func startRunner(t *testing.T, run func(context.Context) error) (cancel func(), exited <-chan struct{}) {

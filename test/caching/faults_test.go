@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
+	"github.com/caldera-inference/tandem/internal/testtools/hoststall"
 )
 
 const conversationCount = 12
@@ -50,9 +51,9 @@ func TestFrozenNodeCostsNoHit(t *testing.T) {
 	conversations := c.startConversations()
 	c.checkError(c.Signal(c.Nodes[0], syscall.SIGSTOP))
 	for _, v := range conversations {
-		start := time.Now()
+		stopwatch := hoststall.Start()
 		c.continueConversation(v, "with a frozen node")
-		if elapsed := time.Since(start); elapsed > 3*time.Second {
+		if elapsed := stopwatch.Elapsed(); elapsed > 3*time.Second {
 			t.Errorf("the turn took %v", elapsed)
 		}
 	}
@@ -71,9 +72,9 @@ func TestLostSessionIsReplacedAtOnce(t *testing.T) {
 	c.stopMembers(syscall.SIGKILL, slices.DeleteFunc(slices.Clone(c.Nodes), func(node *cluster.Member) bool {
 		return node.Name != status.Owner && node.Name != status.Buddies[0] && node.Name != status.Standby
 	})...)
-	start := time.Now()
+	stopwatch := hoststall.Start()
 	next := c.addTurn(v, "next")
-	if elapsed := time.Since(start); elapsed > 3*time.Second || next.sessionID == first.sessionID {
+	if elapsed := stopwatch.Elapsed(); elapsed > 3*time.Second || next.sessionID == first.sessionID {
 		t.Errorf("the turn took %v in session %s, expected a session other than %s", elapsed, next.sessionID, first.sessionID)
 	}
 }

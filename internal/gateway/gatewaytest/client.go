@@ -9,6 +9,9 @@ import (
 	"github.com/caldera-inference/tandem/engine/fake"
 )
 
+// requestTimeout includes the time for which a test leaves a body unread.
+const requestTimeout = 5 * time.Minute
+
 // SendRequest sends a request for route, such as "GET /healthz", to baseURL. The
 // caller closes the response's body.
 func SendRequest(t testing.TB, baseURL, route, body string, header http.Header) *http.Response {
@@ -19,7 +22,7 @@ func SendRequest(t testing.TB, baseURL, route, body string, header http.Header) 
 		t.Fatal(err)
 	}
 	request.Header = header
-	response, err := (&http.Client{Timeout: time.Minute}).Do(request)
+	response, err := (&http.Client{Timeout: requestTimeout}).Do(request)
 	if err != nil {
 		t.Fatal(err)
 	}

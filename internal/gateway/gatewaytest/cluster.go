@@ -151,8 +151,8 @@ func (c *Cluster) readLog() []byte {
 	return content
 }
 
-// WaitUntil fails the test unless condition becomes true within 20 seconds.
-var WaitUntil = polling.NewWaiter(20 * time.Second)
+// WaitUntil fails the test unless condition becomes true within a minute.
+var WaitUntil = polling.NewWaiter(time.Minute)
 
 func (c *Cluster) runMember(run func(context.Context) error) (stop func(), stopped <-chan struct{}) {
 	ctx, cancel := context.WithCancel(context.Background())

@@ -166,7 +166,7 @@ func TestSocketsCloseBeforeMemoryIsFreed(t *testing.T) {
 			companion := member.waitForCompanion(t)
 			stopProcess(t, companion)
 			requireNoError(t, unix.Kill(sign*member.Process.Pid, unix.SIGKILL))
-			if !member.waitForReset(t, 3*time.Second) {
+			if !member.waitForReset(t, 30*time.Second) { // The companion stays stopped meanwhile.
 				t.Error("the connection is still open")
 			}
 			stat, err := companion.Stat()

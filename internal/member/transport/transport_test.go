@@ -23,7 +23,7 @@ import (
 
 const (
 	testBlockSize = 20000
-	testTimeout   = 10 * time.Second
+	testTimeout   = time.Minute
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

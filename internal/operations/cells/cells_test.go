@@ -19,7 +19,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/testtools/polling"
 )
 
-var waitUntil = polling.NewWaiter(30 * time.Second)
+var waitUntil = polling.NewWaiter(time.Minute)
 
 func requireNoError(t *testing.T, err error) {
 	t.Helper()

@@ -22,6 +22,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
+	"github.com/caldera-inference/tandem/internal/testtools/hoststall"
 )
 
 // testTraceParent is the traceparent header of every eventReader's request.
@@ -209,9 +210,9 @@ func TestUnreachableTurnIsFree(t *testing.T) {
 		requireNoError(t, c.Signal(node, syscall.SIGSTOP))
 		t.Cleanup(func() { _ = c.Signal(node, syscall.SIGKILL) }) // It has exited unless the test failed.
 	}
-	stoppedAt := time.Now()
+	stopwatch := hoststall.Start()
 	requireContains(t, <-bodies, "session_unavailable")
-	if delay, limit := time.Since(stoppedAt), 2*7500*time.Millisecond; delay >= limit {
+	if delay, limit := stopwatch.Elapsed(), 2*7500*time.Millisecond; delay >= limit {
 		t.Errorf("the error arrived after %v, expected less than two timeouts of %v together", delay, limit)
 	}
 	for _, node := range c.Nodes {

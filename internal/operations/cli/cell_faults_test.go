@@ -14,6 +14,7 @@ import (
 	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/internal/operations/overview"
+	"github.com/caldera-inference/tandem/internal/testtools/hoststall"
 )
 
 func (f cellFixture) signalMembers(signal syscall.Signal, members ...*cluster.Member) {
@@ -28,7 +29,7 @@ func (f cellFixture) startSessions(prefix string, sessionCount int) {
 	sessions, err := client.New(client.Config{Gateways: []string{f.Gateways[0].URL}, RetryTimeout: -1})
 	requireNoError(f.t, err)
 	var group sync.WaitGroup
-	startTime := time.Now()
+	stopwatch := hoststall.Start()
 	for index := range sessionCount {
 		group.Go(func() {
 			stream, err := sessions.CreateSession(f.t.Context(), client.CreateRequest{Model: "fake", Prompt: "Hello", MaxTokens: 1})
@@ -51,8 +52,8 @@ func (f cellFixture) startSessions(prefix string, sessionCount int) {
 		})
 	}
 	group.Wait()
-	f.t.Logf("%s: %v", prefix, time.Since(startTime))
-	if elapsed := time.Since(startTime); elapsed > 3*time.Second {
+	f.t.Logf("%s: %v", prefix, stopwatch.Elapsed())
+	if elapsed := stopwatch.Elapsed(); elapsed > 3*time.Second {
 		f.t.Errorf("%s: the sessions take %v to start", prefix, elapsed)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/engine/remote"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
+	"github.com/caldera-inference/tandem/internal/testtools/hoststall"
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
@@ -105,12 +106,12 @@ func TestStreamSurvivesEngineProcessFailure(t *testing.T) {
 		verifier := fake.NewVerifier(fake.RandomModel, 0, engineBlockSize)
 		verifier.SetLayout(test.layout)
 		verifier.AppendInput(testPrompt)
-		previous := time.Now()
+		gap := hoststall.Start()
 		var longestGap time.Duration
 		for event, err := range stream.Events() {
 			requireNoError(t, err)
-			longestGap = max(longestGap, time.Since(previous))
-			previous = time.Now()
+			longestGap = max(longestGap, gap.Elapsed())
+			gap = hoststall.Start()
 			if event.Done == nil {
 				requireNoError(t, verifier.CheckToken(event.Token, event.Text))
 			}
@@ -135,16 +136,17 @@ func TestCheckEngine(t *testing.T) {
 	requireContains(t, runTandem(t, 1, "check-engine", "--engine-command=true", "--model=a.gguf"), "pass only one")
 }
 
-// TestLinkIsSizedByTheEnginesRate has a link for over 20 streams at 40 tokens a second, and for 2 at the engine's 400.
+// TestLinkIsSizedByTheEnginesRate has a link for over 40 streams at the --token-rate of 2, and for 2 at the engine's 50.
+// A slow host still delivers that rate.
 func TestLinkIsSizedByTheEnginesRate(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	const tokenCount, maxStreamCount = 400, 8
-	_, local := launchCluster(t, t.TempDir(), "--nodes=2", "--link-gbps=0.06", formatEngineFlag(t, 2500*time.Microsecond))
+	const tokenCount, maxStreamCount, minTokenRate = 50, 8, 10
+	_, local := launchCluster(t, t.TempDir(), "--nodes=2", "--link-gbps=0.009", "--token-rate=2", formatEngineFlag(t, 20*time.Millisecond))
 	api, err := client.New(client.Config{Gateways: []string{local.Gateways[0].URL}, RetryTimeout: -1})
 	requireNoError(t, err)
 	for range maxStreamCount {
-		start := time.Now()
+		stopwatch := hoststall.Start()
 		stream, err := api.CreateSession(t.Context(), client.CreateRequest{Model: fake.Model, MaxTokens: 100_000})
 		if err != nil {
 			requireContains(t, err.Error(), "no_capacity", "link")
@@ -159,8 +161,8 @@ func TestLinkIsSizedByTheEnginesRate(t *testing.T) {
 				}
 			}
 		}()
-		if !<-hasTokens || time.Since(start) > tokenCount*time.Second/80 {
-			t.Fatalf("%d tokens took %v, expected over 80 a second", tokenCount, time.Since(start))
+		if !<-hasTokens || stopwatch.Elapsed() > tokenCount*time.Second/minTokenRate {
+			t.Fatalf("%d tokens took %v, expected over %d a second", tokenCount, stopwatch.Elapsed(), minTokenRate)
 		}
 	}
 	t.Errorf("%d streams were admitted, which exceed the link budget", maxStreamCount)

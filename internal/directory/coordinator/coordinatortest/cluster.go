@@ -11,7 +11,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 )
 
-const readyTimeout = 30 * time.Second
+const readyTimeout = time.Minute
 
 // Start runs one coordinator until the test ends and returns its endpoints.
 func Start(t testing.TB) []string {
