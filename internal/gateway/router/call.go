@@ -59,6 +59,8 @@ type Call struct {
 	confirmedAt clock.Monotonic
 	// waitingSince is 0 while the call is attached to a node that answers.
 	waitingSince, retryAt clock.Running
+	// isWithheld reports that overloadLimiter lists the call.
+	isWithheld bool
 
 	// permit is set while target has been asked to create the session. The call
 	// waits until the directory has revoked withdrawnPermit.

@@ -35,6 +35,7 @@ type dispatcher struct {
 	placer    *placer
 	prefixes  *prefixFinder
 
+	overload             overloadLimiter
 	quarantine           inputQuarantine
 	failingTurns         map[uint64]failingTurn
 	maxInlinePayloadSize int
@@ -56,6 +57,9 @@ func (d *dispatcher) addCall(call *Call) {
 }
 
 func (d *dispatcher) detachCall(call *Call) {
+	if call.target != nil {
+		d.overload.callCount--
+	}
 	call.target = nil
 	call.attached = false
 	call.permit = 0
@@ -243,6 +247,7 @@ func (d *dispatcher) withholdRequest(call *Call, target *node) (isWithheld bool)
 
 func (d *dispatcher) sendRequest(call *Call, target *node) {
 	call.target = target
+	d.overload.callCount++
 	request := wire.Request{Operation: wire.OperationRead, Key: call.route.key, After: call.cursor, Nonce: call.keyedNonce}
 	if !call.isAccepted() {
 		request = call.request.Request

@@ -186,6 +186,7 @@ func (r *Router) HandleDirectoryResult(now clock.Monotonic, result wire.Director
 func (r *Router) Flush(now clock.Monotonic) clock.Monotonic {
 	r.links.SetTime(now)
 	if r.isTickDue(now) {
+		r.calls.tickOverload()
 		r.calls.tickPermits()
 		r.calls.expireClosedCalls()
 		for _, rt := range r.routes.list {
@@ -198,6 +199,7 @@ func (r *Router) Flush(now clock.Monotonic) clock.Monotonic {
 		r.links.Tick()
 	}
 	r.receiver.releaseDoneEvents()
+	r.calls.releaseWithheldCalls()
 	r.links.Flush()
 	return min(r.ticks.Next, r.network.Flush())
 }

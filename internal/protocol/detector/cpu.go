@@ -8,10 +8,13 @@ import (
 )
 
 const (
-	// A member has wire.CPUContended from a mean scheduling delay of contentionDelay, and wire.CPUOverloaded from
-	// overloadDelay. A round trip takes about three such delays, and must stay within the leases.
+	// A member has wire.CPUContended from a mean scheduling delay of contentionDelay. A round trip takes about
+	// three such delays, and must stay within the leases.
 	contentionDelay = 50 * time.Millisecond
-	overloadDelay   = 125 * time.Millisecond
+	// It has wire.CPUOverloaded once no delay of overloadSampleCount samples is below standingDelay. After
+	// a stall of its host, a member catches up at once. Only its own work leaves a standing queue, as in CoDel (RFC 8289).
+	overloadSampleCount = 3
+	standingDelay       = 30 * time.Millisecond
 	// The mean covers about delaySampleCount samples. None exceeds maxDelaySample, so one stall is no shortage.
 	delaySampleCount = 5
 	maxDelaySample   = 200 * time.Millisecond
@@ -22,29 +25,43 @@ const (
 // cpuMeter decides whether this member lacks CPU. Unlike a round trip, its scheduling delay needs no
 // baseline, and does not grow with a path. See journal/overload.md.
 type cpuMeter struct {
-	// longestDelay is that of the current sample, and previousDelay that of the one before.
-	longestDelay, previousDelay, meanDelay time.Duration
-	hasMeasurement                         bool
-	contendedUntil, overloadedUntil        clock.Running
+	// shortestDelay and longestDelay are those of the current sample, and previousDelay is the longest of the one before.
+	shortestDelay, longestDelay, previousDelay, meanDelay time.Duration
+	hasMeasurement                                        bool
+	// queuedSampleCount is the number of the latest samples without a delay below standingDelay.
+	queuedSampleCount               int
+	contendedUntil, overloadedUntil clock.Running
+}
+
+func (m *cpuMeter) recordDelay(delay time.Duration) {
+	if !m.hasMeasurement || delay < m.shortestDelay {
+		m.shortestDelay = delay
+	}
+	m.longestDelay, m.hasMeasurement = max(m.longestDelay, delay), true
 }
 
 func (m *cpuMeter) endSample(now clock.Running) {
-	if !m.hasMeasurement { // The next one is still waiting.
+	switch {
+	case !m.hasMeasurement: // The next one is still waiting.
 		m.longestDelay = m.previousDelay
+	case m.shortestDelay < standingDelay:
+		m.queuedSampleCount = 0
+	default:
+		m.queuedSampleCount++
 	}
 	m.meanDelay += (min(m.longestDelay, maxDelaySample) - m.meanDelay) / delaySampleCount
 	m.longestDelay, m.previousDelay, m.hasMeasurement = 0, m.longestDelay, false
 	if m.meanDelay >= contentionDelay {
 		m.contendedUntil = now.Add(shortageDuration)
 	}
-	if m.meanDelay >= overloadDelay {
+	if m.queuedSampleCount >= overloadSampleCount {
 		m.overloadedUntil = now.Add(shortageDuration)
 	}
 }
 
 // RecordSchedulingDelay takes the time for which an input has waited for a processor and for the state machine.
 func (d *Detector) RecordSchedulingDelay(delay time.Duration) {
-	d.cpu.longestDelay, d.cpu.hasMeasurement = max(d.cpu.longestDelay, delay), true
+	d.cpu.recordDelay(delay)
 }
 
 // GetCPUState describes this member's recent scheduling delays.

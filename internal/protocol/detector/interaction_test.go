@@ -84,6 +84,9 @@ func (s *script) runCommand(t *testing.T, data *datadriven.TestData) {
 			s.advanceClock(SampleInterval / 2)
 			s.peer.RecordEcho(0)
 			s.detector.RecordSchedulingDelay(getArgument[time.Duration](t, data, "delay"))
+			if data.HasArg("catch-up") {
+				s.detector.RecordSchedulingDelay(0)
+			}
 			s.detector.EndSample()
 		}
 		fmt.Fprintf(&s.output, "cpu=%s\n", [...]string{"available", "contended", "overloaded"}[s.detector.GetCPUState()])

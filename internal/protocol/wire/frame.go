@@ -55,7 +55,7 @@ const (
 	CPUAvailable CPUState = iota
 	// CPUContended means that the member answers late although it works, and that background work should yield.
 	CPUContended
-	// CPUOverloaded also means that a new session would stop the admitted ones.
+	// CPUOverloaded also means that its own work is the cause, so a new session could stop the admitted ones.
 	CPUOverloaded
 )
 

@@ -142,3 +142,35 @@ func TestGatewayStaysSaturatedForMinutes(t *testing.T) {
 		t.Errorf("%d admitted streams, expected at least 20; violation %v", admittedCount, result.Violation)
 	}
 }
+
+// runOverloadedGateway starts callCount calls of maxTokens at once, on a gateway that reports an overload
+// throughout. It returns the number of those that get a token.
+func runOverloadedGateway(t *testing.T, callCount int, maxTokens uint64) int {
+	f := newFleet(0, 3, 3)
+	f.gatewayCount, f.mode, f.allowsRefusals, f.isScripted = 1, modeSingle, true, true
+	requireNoViolation(t, f.world, func() {
+		f.startCluster()
+		f.starveGateway(f.gateways[0], 5*time.Second)
+		f.runFor(time.Second)
+		for index := range callCount {
+			f.startCall(wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint(index), Model: fake.Model, MaxTokens: maxTokens})
+		}
+		f.runFor(wire.MaxPause)
+	})
+	return len(f.firstTokenWaits)
+}
+
+func TestOverloadedGatewayAdmitsAFewStreams(t *testing.T) {
+	t.Parallel()
+	if count := runOverloadedGateway(t, 30, 1000); count != 16 {
+		t.Errorf("%d streams were admitted, expected 16", count)
+	}
+}
+
+func TestOverloadedGatewayOnlyDelaysShortTurns(t *testing.T) {
+	t.Parallel()
+	const callCount = 128
+	if count := runOverloadedGateway(t, callCount, 1); count != callCount {
+		t.Errorf("%d turns were admitted, expected %d", count, callCount)
+	}
+}
