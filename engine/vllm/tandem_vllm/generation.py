@@ -18,6 +18,8 @@ class Generation:
     # The objects in the staging memory whose tokens have yet to arrive from vLLM.
     early_writes: deque[Write] = field(default_factory=deque)
     has_output: bool = False
+    # Whether the request is paused, and vLLM has reported that none of its steps or exports is in flight.
+    is_idle: bool = False
     # Whether no further token of this request will be used.
     is_over: bool = False
     # It is set once vLLM has ended the request and its copies.

@@ -115,7 +115,8 @@ class Sequence:
         return await self._located.get()
 
     def _is_stalled(self) -> bool:
-        is_idle = not self._is_importing and not self._owes_tokens()
+        is_engine_idle = self._generation is None or self._generation.is_idle
+        is_idle = is_engine_idle and not self._is_importing and not self._owes_tokens()
         return is_idle and time.monotonic() - self._activity_time > STALL_TIMEOUT_SECONDS
 
     async def _needs_repair(self) -> bool:
@@ -210,6 +211,7 @@ class Sequence:
         # Before any output, this message could overtake the request.
         if controls != generation.controls and generation.has_output:
             is_paused, spacing = generation.controls = controls
+            generation.is_idle &= is_paused
             self._rank.connection.send_message(
                 "control", request_id=generation.request_id, is_paused=is_paused, spacing=spacing
             )
@@ -223,6 +225,8 @@ class Sequence:
                 self._send_writes(generation)
             case "progress":
                 self._backend.node.send_message("progress", id=self._id)
+            case "idle":
+                generation.is_idle, _ = generation.controls
             case "evicted":
                 generation.is_over = True
                 self._changed.set()

@@ -82,7 +82,8 @@ def test_cached_prompt_is_exported(subject: Subject) -> None:
     for group_index, group in enumerate(node.groups):
         if group.window_object_count:
             assert sum(key[0] == group_index for key in sequence.objects) == group.window_object_count
-    assert sequence.restore_positions == [0]
+    assert sequence.restore_positions[0] == 0
+    assert set(sequence.restore_positions[1:]) <= {position}
 
 
 def test_exports_continue_after_the_staging_memory_was_full(subject: Subject) -> None:

@@ -49,6 +49,8 @@ class NodeScheduler(Scheduler):
             raise ValueError("tandem-vllm cannot resume streams with recurrent models that have no full attention")
         self._restore_interval = compute_restore_interval(self._manager.groups)
         self._pause_times: dict[str, float] = {}
+        # The paused requests for which "idle" has been reported.
+        self._idle_ids: set[str] = set()
         self._hit_limits: dict[str, int] = {}
         self._channel.queue_message(
             "scheduler",
@@ -127,6 +129,7 @@ class NodeScheduler(Scheduler):
             elif (request := self.requests.get(message["request_id"])) and not request.is_finished():
                 selection = self._manager.states[request.request_id].selection
                 selection.set_spacing(message["spacing"], request.num_computed_tokens)
+                self._idle_ids.discard(request.request_id)
                 if message["is_paused"]:
                     self._pause_times.setdefault(request.request_id, time.monotonic())
                 else:
@@ -134,6 +137,9 @@ class NodeScheduler(Scheduler):
 
     def _report_request(self, message_type: str, request_id: str) -> None:
         self._channel.queue_message(message_type, number=self._manager.states[request_id].number)
+
+    def _is_idle(self, request_id: str) -> bool:
+        return not self.requests[request_id].num_output_placeholders and not self._manager.states[request_id].jobs
 
     def schedule(self, throttle_prefills: bool = False) -> SchedulerOutput:
         self._apply_messages()
@@ -148,6 +154,10 @@ class NodeScheduler(Scheduler):
         for request in self._inflight_prefills:
             if request.request_id in output.num_scheduled_tokens:
                 self._report_request("progress", request.request_id)
+        idle_ids = {key for key in self._pause_times if self._is_idle(key)}
+        for request_id in idle_ids - self._idle_ids:
+            self._report_request("idle", request_id)
+        self._idle_ids = idle_ids
         self._channel.flush_messages()
         return output
 
