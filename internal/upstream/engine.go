@@ -36,6 +36,7 @@ type Engine struct {
 	driver   Driver
 	info     engine.Info
 	commands *queue.Queue[engine.Command]
+	logLimit rate.Sometimes
 }
 
 // Open waits until the server is ready. It fails if Tandem cannot use that server.
@@ -50,8 +51,7 @@ func Open(ctx context.Context, config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Engine{config: config, client: client, commands: queue.New[engine.Command]()}
-	logLimit := rate.Sometimes{Interval: waitingLogInterval}
+	e := &Engine{config: config, client: client, commands: queue.New[engine.Command](), logLimit: rate.Sometimes{Interval: waitingLogInterval}}
 	for {
 		e.driver = nil
 		if e.info, _, err = e.describeServer(ctx); err == nil {
@@ -60,13 +60,17 @@ func Open(ctx context.Context, config Config) (*Engine, error) {
 		if err := explainPermanentError(err); err != nil {
 			return nil, e.wrapError(err)
 		}
-		logLimit.Do(func() { config.Logger.Info("waiting for the upstream server", "error", e.wrapError(err)) })
+		e.logWaiting(err)
 		select {
 		case <-time.After(connectInterval):
 		case <-ctx.Done():
 			return nil, e.wrapError(err)
 		}
 	}
+}
+
+func (e *Engine) logWaiting(err error) {
+	e.logLimit.Do(func() { e.config.Logger.Warn("waiting for the upstream server", "error", e.wrapError(err)) })
 }
 
 // explainPermanentError returns nil if the server may only be starting.
@@ -153,13 +157,14 @@ func (e *Engine) Send(commands []engine.Command) { e.commands.Push(commands...) 
 // Run implements engine.Engine.
 func (e *Engine) Run(ctx context.Context, emit func(events []engine.Event)) error {
 	info, slotCount, err := e.describeServer(ctx)
-	switch {
-	case err != nil:
-	case !info.IsEquivalent(e.info):
+	if err == nil && !info.IsEquivalent(e.info) {
 		err = fmt.Errorf("the server now has the models %q, %d tokens of context and fingerprint %s, but had %q, %d and %s; restart the node to serve those",
 			info.Models, info.MaxContextTokens, info.Fingerprint, e.info.Models, e.info.MaxContextTokens, e.info.Fingerprint)
-	default:
+	}
+	if err == nil {
 		err = newScheduler(e, slotCount, emit).run(ctx)
+	} else if ctx.Err() == nil {
+		e.logWaiting(cmp.Or(explainPermanentError(err), err)) // The node logs only an engine's first failure.
 	}
 	return cmp.Or(ctx.Err(), e.wrapError(err))
 }

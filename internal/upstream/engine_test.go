@@ -17,6 +17,7 @@ import (
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/enginetest"
 	"github.com/caldera-inference/tandem/internal/llama/llamatest"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 	"github.com/caldera-inference/tandem/internal/upstream"
 	"github.com/caldera-inference/tandem/internal/upstream/mockserver"
 )
@@ -26,6 +27,7 @@ func startAnsweringServer(t *testing.T, answer string) *mockserver.Server {
 }
 
 func TestConformance(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	server := mockserver.Start(t, mockserver.Config{GetAnswer: func(prompt string) string {
 		if strings.Contains(prompt, "choose_animal") {

@@ -18,9 +18,12 @@ const (
 	resumeBudget = 8192
 	// resumeDelay lets the other turns of a failed node arrive before one that exceeds resumeBudget starts.
 	resumeDelay = 50 * time.Millisecond
-	// maxTokenPrefillTime is the time for which each token of a prefill may keep a server from sending output.
-	maxTokenPrefillTime = 2 * time.Millisecond
-	progressInterval    = 250 * time.Millisecond
+	// A prefill may keep a server from sending output for maxTokenPrefillTime a token, as with a
+	// large model on a CPU, and for maxPrefillTime in all.
+	maxTokenPrefillTime, maxPrefillTime = 50 * time.Millisecond, 10 * time.Minute
+	// silenceOnset is the time after the server's last output in which a request can have caused its silence.
+	silenceOnset     = time.Second
+	progressInterval = 250 * time.Millisecond
 	// streamEndTimeout lets the stream of a complete turn end, so that its connection is reused.
 	streamEndTimeout = time.Second
 )
@@ -39,7 +42,7 @@ type scheduler struct {
 	requestCount, slotCount int
 	// resumedTokens sums the prefillTokens of the resumed sequences in phasePrefilling.
 	resumedTokens int
-	// outputAt is the last time at which the server sent output or had no request.
+	// outputAt is the last time at which the server sent output, ended a request or had none.
 	outputAt time.Time
 	events   []engine.Event
 }
@@ -161,8 +164,9 @@ func (s *scheduler) startRequests(ctx context.Context, fail context.CancelCauseF
 				return time.After(delay)
 			}
 		}
+		current.startedAt = time.Now()
 		if s.requestCount++; s.requestCount == 1 {
-			s.outputAt = time.Now()
+			s.outputAt = current.startedAt
 		}
 		s.setPhase(current, phasePrefilling)
 		requestContext, cancel := context.WithCancel(ctx)
@@ -170,13 +174,13 @@ func (s *scheduler) startRequests(ctx context.Context, fail context.CancelCauseF
 		s.requests.Go(func() {
 			err := current.generateTurn(requestContext, s.engine.driver, func(result result) { s.results.Push(result) })
 			if err != nil && requestContext.Err() == nil && !errors.Is(err, engine.ErrInvalidInput) {
-				// The failure of a whole server must not count against this turn's input.
 				if cause := s.engine.driver.CheckHealth(ctx); cause != nil {
 					fail(fmt.Errorf("%w, and then: %w", err, cause))
-					return
 				}
 			}
-			s.results.Push(result{sequence: current, isLast: true, err: err})
+			if ctx.Err() == nil { // The failure of a whole server must not count against this turn's input.
+				s.results.Push(result{sequence: current, isLast: true, err: err})
+			}
 		})
 	}
 	return nil
@@ -184,10 +188,9 @@ func (s *scheduler) startRequests(ctx context.Context, fail context.CancelCauseF
 
 func (s *scheduler) applyResult(result result) {
 	current := result.sequence
-	if result.isLast {
+	if s.outputAt = time.Now(); result.isLast {
 		s.requestCount--
 	} else {
-		s.outputAt = time.Now()
 		s.monitor.recordOutput()
 	}
 	switch {
@@ -224,11 +227,11 @@ func (s *scheduler) releaseTokens(current *sequence) {
 func (s *scheduler) reportPrefills() {
 	prefillTokens := 0
 	for _, current := range s.sequences {
-		if current.phase == phasePrefilling {
+		if current.phase == phasePrefilling && current.startedAt.Sub(s.outputAt) < silenceOnset {
 			prefillTokens = max(prefillTokens, current.prefillTokens)
 		}
 	}
-	if time.Since(s.outputAt) > time.Duration(prefillTokens)*maxTokenPrefillTime+progressInterval {
+	if time.Since(s.outputAt) > min(time.Duration(prefillTokens)*maxTokenPrefillTime, maxPrefillTime)+progressInterval {
 		return
 	}
 	for _, current := range s.sequences {

@@ -152,10 +152,11 @@ func TestProgressCoversOnlyThePrefill(t *testing.T) {
 			<-ctx.Done()
 			return ctx.Err()
 		})
-		id := node.startSequence(newTurn(100_000, 99), nil)
+		id := node.startSequence(newTurn(4000, 99), nil)
 		var counts []int
 		for range 4 {
 			time.Sleep(2 * time.Minute)
+			node.startSequence(newTurn(100_000, 99), nil) // It is too late to explain the silence.
 			counts = append(counts, len(node.listEvents(id, engine.EventProgress)))
 		}
 		if counts[0] == 0 || counts[1] == counts[0] || counts[3] != counts[1] {

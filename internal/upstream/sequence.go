@@ -25,13 +25,14 @@ var errAborted = errors.New("the server ended the stream before the end of the t
 
 // sequence belongs to the scheduler's goroutine. Only its request and encoder pass to another.
 type sequence struct {
-	id        engine.SequenceID
-	blocks    engine.Blocks
-	request   *Request
-	encoder   encoder
-	phase     phase
-	createdAt time.Time
-	cancel    context.CancelFunc
+	id      engine.SequenceID
+	blocks  engine.Blocks
+	request *Request
+	encoder encoder
+	phase   phase
+	// startedAt is the start of its request.
+	createdAt, startedAt time.Time
+	cancel               context.CancelFunc
 	// prefillTokens is the number of tokens that the server is not known to have computed.
 	prefillTokens int
 	// isResumed reports that a client is waiting in the middle of the stream.

@@ -51,12 +51,14 @@ type member struct {
 type testCluster struct {
 	Gateways, Nodes []member
 
-	t      *testing.T
-	client openai.Client
+	t         *testing.T
+	directory string
+	client    openai.Client
 }
 
 func startCluster(t *testing.T, arguments ...string) *testCluster {
-	c, directory := &testCluster{t: t}, t.TempDir()
+	directory := t.TempDir()
+	c := &testCluster{t: t, directory: directory}
 	startProcess(t, append([]string{
 		filepath.Join(binaryDirectory, "tandem"), "cluster", "--dir", directory, "--port=0", "--nodes=4", "--block-size=256", "--memory=64MiB",
 	}, arguments...))
@@ -70,12 +72,13 @@ func startCluster(t *testing.T, arguments ...string) *testCluster {
 }
 
 // startProcess runs arguments until the test ends.
-func startProcess(t *testing.T, arguments []string) {
+func startProcess(t *testing.T, arguments []string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 	command.Stderr, command.WaitDelay = t.Output(), 10*time.Second
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	checkError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
+	return command
 }
 
 type sessionStatus struct {

@@ -42,12 +42,16 @@ listen tandem
 
 // writeProxyConfig returns the path of a configuration file, and its listen address.
 func writeProxyConfig(t *testing.T, format string, arguments ...any) (path, address string) {
+	path, address = filepath.Join(t.TempDir(), "proxy.conf"), findFreeAddress(t)
+	checkError(t, os.WriteFile(path, fmt.Appendf(nil, format, append([]any{address}, arguments...)...), 0o600))
+	return path, address
+}
+
+func findFreeAddress(t *testing.T) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	checkError(t, err)
 	defer listener.Close()
-	path, address = filepath.Join(t.TempDir(), "proxy.conf"), listener.Addr().String()
-	checkError(t, os.WriteFile(path, fmt.Appendf(nil, format, append([]any{address}, arguments...)...), 0o600))
-	return path, address
+	return listener.Addr().String()
 }
 
 func startNginx(t *testing.T, upstreamURL string) (url string) {

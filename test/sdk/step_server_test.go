@@ -20,6 +20,8 @@ const (
 // stepServer is an MCP server with one tool, which the model fake-agent calls stepCount times.
 type stepServer struct {
 	callCount atomic.Int64
+	// isBrief shortens its results to one sentence.
+	isBrief bool
 }
 
 type jsonObject = map[string]any
@@ -56,6 +58,9 @@ func (s *stepServer) ServeHTTP(writer http.ResponseWriter, request *http.Request
 // takeStep returns a text and an image.
 func (s *stepServer) takeStep() jsonObject {
 	stepIndex := s.callCount.Add(1)
+	if s.isBrief {
+		return jsonObject{"content": []jsonObject{{"type": "text", "text": "The step is taken."}}}
+	}
 	text := strings.Repeat(fmt.Sprintf("Step %02d: the river is wide. ", stepIndex), 300)
 	if stepIndex >= stepCount {
 		text = "LOOP_DONE"

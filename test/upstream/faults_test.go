@@ -16,6 +16,7 @@ import (
 
 const (
 	toolName, jsonQuestion = "save_note", "Answer in JSON."
+	stopText               = "🦩 39"
 	textTokenCount         = 600
 	// faultEventCount events with output precede a fault.
 	faultEventCount = 20
@@ -40,7 +41,7 @@ func buildConstantText() (text string) {
 type turnCase struct {
 	name, path, finish string
 	body               object
-	// isText reports that the turn ends at its token limit. Any other returns constantText.
+	// isText reports that the turn ends at its token limit. Any other returns constantText, up to its stop string.
 	isText bool
 }
 
@@ -68,6 +69,10 @@ func (test *turnCase) checkAnswer(t testing.TB, result *answer) {
 		t.Errorf("the finish is %q and Tandem-Protection %q, expected %q and log", result.finish, result.header.Get("Tandem-Protection"), test.finish)
 	case test.isText && result.countOutputTokens() != textTokenCount:
 		t.Errorf("the usage has %d output tokens, expected %d", result.countOutputTokens(), textTokenCount)
+	case test.body["stop"] != nil:
+		if expected, _, _ := strings.Cut(constantText, stopText); !strings.HasSuffix(result.output, `"`+expected) {
+			t.Errorf("the output %q does not end before the stop string", result.output)
+		}
 	case !test.isText && (json.Unmarshal([]byte(result.output), &document) != nil || document.Text != constantText):
 		t.Errorf("the output %q is not valid for its schema", result.output)
 	}
@@ -151,9 +156,14 @@ func (c *testCluster) checkFaults(tests []turnCase, faults []fault) {
 	}
 }
 
+// stopCase has a stop string near the end of its only valid answer.
+var stopCase = turnCase{name: "stop string in Chat Completions", path: "/v1/chat/completions", finish: "stop", body: object{
+	"messages": newQuestion(jsonQuestion), "stop": stopText, "response_format": object{"type": "json_schema", "json_schema": object{"name": "note", "schema": constantSchema}},
+}}
+
 func TestMockServerCrash(t *testing.T) {
 	t.Parallel()
-	startCluster(t, startMockServers(t, 3)).checkFaults(turnCases[2:], faults[:1])
+	startCluster(t, startMockServers(t, 3)).checkFaults([]turnCase{turnCases[2], stopCase}, faults[:1])
 }
 
 func TestMockServerFaults(t *testing.T) {
@@ -167,10 +177,13 @@ func TestMockServerFaults(t *testing.T) {
 
 func TestLlamaServerFaults(t *testing.T) {
 	t.Parallel()
-	startCluster(t, startLlamaServers(t, 3, llamatest.RandomModel)).checkFaults(turnCases, faults)
+	c := startCluster(t, startLlamaServers(t, 3, llamatest.RandomModel))
+	c.checkFaults(turnCases, faults)
+	c.checkFaults([]turnCase{stopCase}, faults[:1])
 }
 
 func TestConversationStaysWithItsServer(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	servers := startMockServers(t, 3)
 	c := startCluster(t, servers)
