@@ -8,8 +8,14 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 )
 
-// maxAdaptiveTimeout leaves time for a failover and an election within wire.MaxPause.
-const maxAdaptiveTimeout = time.Second
+const (
+	// maxAdaptiveTimeout leaves time for a failover and an election within wire.MaxPause.
+	maxAdaptiveTimeout = time.Second
+	// The failovers and copies that follow a failure fill the queues of slow hosts before any delay shows it. So a
+	// ping that is sent within burstDuration after a peer's failure may take burstTimeout.
+	burstDuration = time.Second
+	burstTimeout  = 250 * time.Millisecond
+)
 
 // delay is the round trip of a ping to peer, or a stall of this member if peer is nil.
 type delay struct {
@@ -67,7 +73,15 @@ func (p *Peer) GetAdaptiveTimeout() time.Duration {
 	if shared[0].peer != nil {
 		shared = shared[1:]
 	}
-	return max(estimateDelay(now, p.delays[:]), estimateDelay(now, shared))
+	return max(estimateDelay(now, p.delays[:]), estimateDelay(now, shared), p.getBurstTimeout())
+}
+
+// getBurstTimeout is 0 for a ping before the failure, so the nodes of a lost rack are all suspected in time.
+func (p *Peer) getBurstTimeout() time.Duration {
+	if start := p.detector.failedAt; start != 0 && p.firstPingAt > start && p.firstPingAt.Sub(start) < burstDuration {
+		return burstTimeout
+	}
+	return 0
 }
 
 // recordRoundTrip takes the age of the ping that the peer has answered.

@@ -24,6 +24,8 @@ type Detector struct {
 	now clock.Time
 
 	delays delayHistory
+	// failedAt is the start of the latest suspicion that a refusal or a second observer has confirmed, or 0.
+	failedAt clock.Running
 	// stallDuration is the part of the current sample in which this member did not run.
 	stallDuration time.Duration
 	cpu           cpuMeter

@@ -90,6 +90,9 @@ func (s *script) runCommand(t *testing.T, data *datadriven.TestData) {
 			s.detector.EndSample()
 		}
 		fmt.Fprintf(&s.output, "cpu=%s\n", [...]string{"available", "contended", "overloaded"}[s.detector.GetCPUState()])
+	case "refuse-other":
+		other := s.detector.NewPeer(nil)
+		other.RecordRefusal()
 	case "report-contention":
 		s.peer.SetCPUState(wire.CPUContended)
 	case "echo":

@@ -142,6 +142,9 @@ func (p *Peer) startSuspicion() (isNew bool) {
 		return false
 	}
 	p.suspectedAt = p.detector.now.Running
+	if p.isRefused || p.isConfirmed {
+		p.detector.failedAt = p.suspectedAt
+	}
 	return true
 }
 

@@ -139,8 +139,9 @@ func TestLossyRackKeepsPauses(t *testing.T) {
 	t.Parallel()
 	checkKnownSeeds(t, map[uint64]knownSeed{
 		20352: {},
-		20367: {toleratedPause: 3200 * time.Millisecond},
-		20024: {toleratedPause: 6100 * time.Millisecond, violation: "^lossy owner "},
+		20367: {},
+		20024: {},
+		20418: {toleratedPause: 6100 * time.Millisecond, violation: "^lossy owner "},
 	}, func(seed uint64, toleratedPause time.Duration) Result {
 		w := newLossyRackWorld(seed, 2)
 		w.toleratedPause = toleratedPause
