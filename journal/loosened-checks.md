@@ -98,3 +98,27 @@ Independent model-run reviews read most of these changes. They are weaker than a
 | For three scripts on crashing engines and CPU shortage, the bound on pauses is only the script's length. | Their streams stop for as long as the trigger lasts. Before, they had no bound either. |
 | The acceptance tests accept `cancelled` for a deleted turn during an outage or within 3 s after it, and the fault suite's checker as a deleted session's last event in a scenario with faults. | A delete now commits `done` first. In one run of CI, 4 deletes met a failover, and their readers got that event. |
 | `drain_under_cpu_shortage` tolerates 300 of 600 streams that end with `session_unavailable`, instead of none. | **The bug has become worse, and is not fixed.** In eight alternating runs each, 369a5d5 ended no stream, and paused over 3 s in four. The new code paused for 6.8 to 11.9 s in all, and ended 1 to 35 streams in six. The likely causes, not separated, are the third voter's CPU on the one shared core, and the drain's urgent copies of logs. It has since been [fixed](overload.md), and the script tolerates no ended stream or long pause. |
+
+## With the store and the restore limit
+
+These were not reviewed when they changed. They are weaker than before:
+
+| Change | Reason |
+|---|---|
+| The seeds 700138098, 498, 1640 and 3012 are expected failures, and 250 tolerates a pause of 6.3 s. | They passed before. Changes of the protocol shifted their runs, and nobody has shown that the failures are no regressions. |
+| The simulator permits a rebuild after any earlier epoch in which a buddy was within its lag but not complete. | The [restore limit](restore-limit.md) lets a buddy lack more than the blocks in transit. The exemption also covers later epochs that needed none. |
+| With a store, the simulator sends no input that crashes engines, and accepts the deletion of a failed session's record. | Its client for stored sessions would reject those replies, and such a session continues from the store. |
+| The fault suite accepts any lag that a buddy has announced, instead of 256 tokens. | Only the simulator checks that the announced lags fit the pause limit. |
+| A simulated rollout may take 60 s to recover, instead of 40 s. | Up to 12 turns of 60 s share 8 slots. |
+| Two tests of the status, `TestMemoryFullOfLogs`, `TestForwardingBesideRelease` and the rolling upgrade run with `--store=`. | With a store, idle sessions leave their nodes, and the last release has none. These scenarios do not cover the local cluster's default. |
+| `TestFlagDefaults` no longer pins `--idle-timeout`. | Its default now depends on the store. |
+
+## With the guest clock
+
+| Change | Effect on strictness |
+|---|---|
+| In CI, tests and product read a [clock without steal](guest-clock.md). | No limit changes, and on a calm host neither does the clock. While it is slow, a computation has more CPU time in each of its seconds than the host withheld, and TCP retransmits sooner. CI no longer shows by chance how the product behaves on a stalling host; the tests that freeze or starve members still do. |
+| The acceptance tests attribute a `*_crashed` failover to an earlier SIGKILL of that node for as long as the replacing node has been repairing without a break. Before, that ended 3 s after the restart. | The old rule was wrong: 480 idle sessions took 6.7 s to repair, and their member was still the dead process. A `*_silent` failover has no such allowance. |
+| `TestInterfaceBudget` waits for three copies of its long prompts before it kills a rack. | It had demanded three complete copies of an idle session whose owner died 0.4 s after `done`, when the buddy may still lack blocks. The budget is checked throughout the added wait. |
+| `LimitRate` scales its rate by the clock's speed. | The same rate on a calm host. Unscaled, a link of 20 Mbit/s had 57 in the members' time, and was not slow. |
+| A script's outer timeout is 1,200 s instead of 300 s. | It is on the kernel's clock, and only ends a hang. |

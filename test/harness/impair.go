@@ -1,7 +1,11 @@
 package harness
 
 import (
+	"errors"
 	"fmt"
+	"math"
+	"sync"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/test/history"
@@ -30,6 +34,32 @@ func (s *Scenario) DropPackets(member *cluster.Member, direction Direction, perc
 func (s *Scenario) LimitRate(member *cluster.Member, direction Direction, megabits int) {
 	s.Recorder.AddFault(history.FaultPartition, member.Name)
 	format := map[Direction]string{Input: "tc qdisc %[2]s dev %[1]s root", Output: "tc -n %[1]s qdisc %[2]s dev eth0 root"}[direction]
-	s.Require(runScript("%s tbf rate %dmbit burst 64kb latency 50ms", fmt.Sprintf(format, member.Name, "add"), megabits))
-	s.T.Cleanup(func() { s.Require(runScript(format, member.Name, "delete")) })
+	// The kernel shapes by its own clock, but the members can have a slower one.
+	setRate := func(clockSpeed float64) error {
+		return runScript("%s tbf rate %.0fkbit burst 64kb latency %.0fms", fmt.Sprintf(format, member.Name, "replace"), float64(megabits)*1000*clockSpeed, 50/clockSpeed)
+	}
+	clockSpeed := measureClockSpeed(s.startedAt)
+	s.Require(setRate(clockSpeed))
+	var updater sync.WaitGroup
+	var err error
+	updater.Go(func() {
+		for s.T.Context().Err() == nil && err == nil {
+			start := time.Now()
+			time.Sleep(500 * time.Millisecond)
+			if speed := measureClockSpeed(start); speed != clockSpeed {
+				clockSpeed, err = speed, setRate(speed)
+			}
+		}
+	})
+	s.T.Cleanup(func() {
+		updater.Wait()
+		s.Require(errors.Join(err, runScript(format, member.Name, "delete")))
+	})
+}
+
+// measureClockSpeed returns the ratio of the monotonic time since start to the wall clock's, in tenths from 0.2 to 1.
+// Only the command guestclock makes it less than 1.
+func measureClockSpeed(start time.Time) float64 {
+	now := time.Now()
+	return min(max(math.Round(10*now.Sub(start).Seconds()/now.Round(0).Sub(start).Seconds()), 2), 10) / 10
 }
