@@ -105,7 +105,7 @@ These were not reviewed when they changed. They are weaker than before:
 
 | Change | Reason |
 |---|---|
-| The seeds 700138098, 498, 1640 and 3012 are expected failures, and 250 tolerates a pause of 6.3 s. | They passed before. Changes of the protocol shifted their runs, and nobody has shown that the failures are no regressions. |
+| The seeds 700138098, 1640 and 3012 are expected failures. For a while, so were 498 and 250. | They passed before. Changes of the protocol shifted their runs, and nobody has shown that the failures are no regressions. |
 | The simulator permits a rebuild after any earlier epoch in which a buddy was within its lag but not complete. | The [restore limit](restore-limit.md) lets a buddy lack more than the blocks in transit. The exemption also covers later epochs that needed none. |
 | With a store, the simulator sends no input that crashes engines, and accepts the deletion of a failed session's record. | Its client for stored sessions would reject those replies, and such a session continues from the store. |
 | The fault suite accepts any lag that a buddy has announced, instead of 256 tokens. | Only the simulator checks that the announced lags fit the pause limit. |
