@@ -43,7 +43,8 @@ type Config struct {
 	HTTPClient *http.Client
 	// SilenceTimeout abandons a connection on which the client has waited this
 	// long to send or receive the next byte. It should exceed the gateway's
-	// keep-alive interval of 5 s.
+	// keep-alive interval of 5 s. A turn may be silent because it waits in the gateway's
+	// queue, so its further attempts wait four times as long for their status.
 	SilenceTimeout time.Duration
 	// RetryTimeout limits how long a request is repeated without progress. A
 	// negative value disables retries and resumption.
@@ -108,7 +109,7 @@ func (c *Client) CreateSession(ctx context.Context, create CreateRequest) (*Stre
 	err := stream.retrier.run(ctx, func(gateway string) error {
 		for {
 			stream.sessionID = create.ID
-			err := stream.openResponse(gateway, request{http.MethodPost, "/v1/sessions", create, isIDReplaceable})
+			err := stream.openResponse(gateway, request{method: http.MethodPost, path: "/v1/sessions", body: create, isIDReplaceable: isIDReplaceable})
 			refusal, isRefused := errors.AsType[*Error](err)
 			isIDReplaceable = isIDReplaceable && isRefused && refusal.isDeclined()
 			if !isIDReplaceable || refusal.Code != CodeIDUnavailable {

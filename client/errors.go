@@ -46,6 +46,8 @@ type Error struct {
 	Code      string `json:"code"`
 	Message   string `json:"message"`
 	Retryable bool   `json:"retryable"`
+	// Resource names what is exhausted, with CodeNoCapacity.
+	Resource string `json:"resource"`
 	// RetryAfter is the value of the Retry-After header, or 0.
 	RetryAfter time.Duration `json:"-"`
 }

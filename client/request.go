@@ -23,6 +23,8 @@ type request struct {
 	// isIDReplaceable marks a create whose ID the client has generated, and whose earlier
 	// attempts were all declined.
 	isIDReplaceable bool
+	// mayBeQueued marks the start of a turn of which an earlier attempt has met only silence.
+	mayBeQueued bool
 }
 
 // send makes one attempt. If it returns a response, the status is a success and
@@ -55,7 +57,7 @@ func (c *Client) send(ctx context.Context, gateway string, sessionUID *string, r
 		query.Set("uid", *sessionUID)
 		httpRequest.URL.RawQuery = query.Encode()
 	}
-	response, err := c.roundTrip(gateway, httpRequest)
+	response, err := c.roundTrip(gateway, httpRequest, request.mayBeQueued)
 	if err != nil {
 		return nil, err
 	}

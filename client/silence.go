@@ -13,8 +13,12 @@ import (
 	"time"
 )
 
-// uploadChecksPerTimeout is the resolution with which an upload's progress is observed.
-const uploadChecksPerTimeout = 10
+const (
+	// uploadChecksPerTimeout is the resolution with which an upload's progress is observed.
+	uploadChecksPerTimeout = 10
+	// queuedTimeoutFactor makes DefaultSilenceTimeout outlast a gateway's default --queue-timeout.
+	queuedTimeoutFactor = 4
+)
 
 // silenceTimer ends one attempt once it has neither sent nor received a byte for timeout.
 type silenceTimer struct {
@@ -30,10 +34,14 @@ type silenceTimer struct {
 	readSize atomic.Int64
 }
 
-// roundTrip is HTTPClient.Do with the SilenceTimeout, which also applies to the response's body.
-func (c *Client) roundTrip(gateway string, request *http.Request) (*http.Response, error) {
+// roundTrip is HTTPClient.Do with the SilenceTimeout, which also applies to the response's body. A gateway sends
+// nothing while a request is in its queue, so with mayBeQueued the response's header may take longer.
+func (c *Client) roundTrip(gateway string, request *http.Request, mayBeQueued bool) (*http.Response, error) {
 	ctx, cancel := context.WithCancel(request.Context())
 	t := &silenceTimer{gateway: gateway, timeout: c.config.SilenceTimeout, connections: c.connections, cancel: cancel}
+	if mayBeQueued {
+		t.timeout *= queuedTimeoutFactor
+	}
 	request = request.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) { t.setConnection(info.Conn) },
 	}))
@@ -45,6 +53,7 @@ func (c *Client) roundTrip(gateway string, request *http.Request) (*http.Respons
 		t.release()
 		return nil, err
 	}
+	t.timeout = c.config.SilenceTimeout
 	response.Body = &timedBody{body: response.Body, silence: t}
 	return response, nil
 }

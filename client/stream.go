@@ -10,6 +10,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"os"
 	"strconv"
 	"strings"
 
@@ -26,6 +27,8 @@ type Stream struct {
 	sessionUID  string
 	lastEventID uint64
 	err         error // ends the stream; io.EOF after the done event
+	// mayBeQueued is that of the next request.
+	mayBeQueued bool
 
 	body    io.Closer
 	scanner *bufio.Scanner
@@ -101,7 +104,9 @@ func (s *Stream) connect(request request) error {
 
 // openResponse makes one attempt to connect.
 func (s *Stream) openResponse(gateway string, request request) error {
+	request.mayBeQueued = s.mayBeQueued
 	response, err := s.retrier.client.send(s.ctx, gateway, &s.sessionUID, request)
+	s.mayBeQueued = err != nil && (s.mayBeQueued || (request.method == http.MethodPost && errors.Is(err, os.ErrDeadlineExceeded)))
 	if err != nil {
 		return err
 	}

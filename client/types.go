@@ -47,6 +47,8 @@ type Options struct {
 	Format            *Format `json:"response_format,omitempty"`
 	// ReasoningEffort is a value such as "none", "low" or "high".
 	ReasoningEffort string `json:"reasoning_effort,omitempty"`
+	// ServiceTier is "priority", "flex" or "default", which is the default.
+	ServiceTier string `json:"service_tier,omitempty"`
 }
 
 // Tool is a function that the model may call.

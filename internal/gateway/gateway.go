@@ -7,6 +7,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -22,6 +23,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/cellpool"
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
+	"github.com/caldera-inference/tandem/internal/gateway/queue"
 	"github.com/caldera-inference/tandem/internal/gateway/router"
 	"github.com/caldera-inference/tandem/internal/gateway/storesweep"
 	"github.com/caldera-inference/tandem/internal/member/history"
@@ -58,6 +60,11 @@ type Config struct {
 	// loopback. In each, * matches any text.
 	AllowedOrigins []string
 
+	// QueueTimeout is how long a turn may wait for capacity. QueueBytes limits the memory of the waiting requests, and is
+	// queue.DefaultMaxBytes if it is 0.
+	QueueTimeout time.Duration
+	QueueBytes   int64
+
 	// Store is nil without an object store. Otherwise Self.Store names it, and the timeouts are those of the nodes.
 	Store                        objectstore.Bucket
 	IdleTimeout, ResidentTimeout time.Duration
@@ -85,6 +92,7 @@ type Gateway struct {
 	cells   *cellpool.Pool
 	server  *httpstream.Server
 	service *api.Service
+	queue   *queue.Runner
 	keys    *tenant.KeyFile // nil without API keys
 	origins originPolicy
 	ledger  *tenant.Ledger
@@ -113,6 +121,9 @@ func New(config Config) (*Gateway, error) {
 	if config.DrainTimeout < 0 {
 		return nil, fmt.Errorf("drain-timeout %v must not be negative", config.DrainTimeout)
 	}
+	if config.QueueTimeout < 0 {
+		return nil, fmt.Errorf("queue-timeout %v must not be negative", config.QueueTimeout)
+	}
 	keys, err := loadKeys(config)
 	if err != nil {
 		return nil, err
@@ -127,11 +138,15 @@ func New(config Config) (*Gateway, error) {
 	g.server = httpstream.NewServer(httpstream.Config{
 		Listener: config.HTTPListener, TLS: config.HTTPS, RequestTimeout: api.RequestTimeout, Logger: config.Logger,
 	})
+	g.queue = queue.NewRunner(queue.Config{
+		Timeout: config.QueueTimeout, MaxBytes: cmp.Or(config.QueueBytes, queue.DefaultMaxBytes),
+		CountRunning: func() map[string]int { return tenant.CountStreams(g.ledger.GetReportedUsage()) },
+	})
 	g.cells = cellpool.New(cellpool.Config{
 		Transport: transport.Config{
 			Self: config.Self, Listener: config.Listener, ServerTLS: config.ServerTLS, ClientTLS: config.ClientTLS, Logger: config.Logger,
 		},
-		Directories: config.Cells, AfterFlush: g.server.Flush, OnMembers: g.setMembers, NewObserver: g.newCellObserver,
+		Directories: config.Cells, AfterFlush: g.server.Flush, OnMembers: g.setMembers, NewObserver: g.newCellObserver, Queue: g.queue,
 	})
 	var storedUsage *storesweep.Usage
 	if config.Store != nil {
@@ -139,7 +154,7 @@ func New(config Config) (*Gateway, error) {
 	}
 	g.service = api.NewService(api.Config{
 		Store: config.Store, StoredUsage: storedUsage, IdleTimeout: config.IdleTimeout,
-		Cells: g.cells, Streams: g.server, History: &g.history, Protection: config.Protection,
+		Cells: g.cells, Queue: g.queue, Streams: g.server, History: &g.history, Protection: config.Protection,
 		Keys: keys, Ledger: g.ledger, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	if config.Store != nil {
@@ -162,6 +177,7 @@ func loadKeys(config Config) (*tenant.KeyFile, error) {
 // Run serves until a drain is complete or ctx ends, and then returns nil. Streams
 // that are still open end with gateway_draining.
 func (g *Gateway) Run(ctx context.Context) error {
+	defer g.queue.Close()
 	stopPublisher := g.history.StartPublisher(g.newHistoryWriter())
 	defer stopPublisher()
 	// The router must keep working while the HTTP server shuts down.

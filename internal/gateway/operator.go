@@ -15,6 +15,30 @@ import (
 // GetTenantUsage returns each tenant's usage in the whole cluster.
 func (g *Gateway) GetTenantUsage() map[string]tenant.Usage { return g.ledger.GetReportedUsage() }
 
+// QueueStatus describes the turns that wait for capacity.
+type QueueStatus struct {
+	Count int `json:"count"`
+	// LongestSeconds is the wait of the oldest, and Resource what it waits for.
+	LongestSeconds float64       `json:"longest_seconds"`
+	Resource       wire.Resource `json:"resource,omitempty"`
+}
+
+// Add adds the turns of other.
+func (s *QueueStatus) Add(other QueueStatus) {
+	if s.Count += other.Count; other.LongestSeconds > s.LongestSeconds {
+		s.LongestSeconds, s.Resource = other.LongestSeconds, other.Resource
+	}
+}
+
+// GetQueueStatus returns the sum over all models.
+func (g *Gateway) GetQueueStatus() (status QueueStatus) {
+	stats, _ := g.queue.ListStats()
+	for _, current := range stats {
+		status.Add(QueueStatus{Count: current.Count, LongestSeconds: current.LongestWait.Seconds(), Resource: current.Resource})
+	}
+	return status
+}
+
 // ListTenants returns the names of the tenants that have a key or usage, some of them twice.
 func (g *Gateway) ListTenants() []string {
 	if g.keys == nil {

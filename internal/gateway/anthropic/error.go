@@ -33,18 +33,19 @@ type errorBody struct {
 	Error errorObject `json:"error"`
 }
 
-// errorObject adds the Code and Param of Tandem's other APIs to Anthropic's fields.
+// errorObject adds the Code, Param and Resource of Tandem's other APIs to Anthropic's fields.
 type errorObject struct {
-	Type    string               `json:"type"`
-	Message string               `json:"message"`
-	Code    wire.Code            `json:"code"`
-	Param   string               `json:"param,omitempty"`
-	Details map[string]wire.Code `json:"details,omitempty"`
+	Type     string               `json:"type"`
+	Message  string               `json:"message"`
+	Code     wire.Code            `json:"code"`
+	Param    string               `json:"param,omitempty"`
+	Resource wire.Resource        `json:"resource,omitempty"`
+	Details  map[string]wire.Code `json:"details,omitempty"`
 }
 
 // appendErrorBody is the api.ErrorFormat of the Messages API.
 func appendErrorBody(err *api.Error, buffer []byte) []byte {
-	object := errorObject{Type: cmp.Or(errorTypes[err.Status], "api_error"), Message: err.Message, Code: err.Code, Param: err.Param}
+	object := errorObject{Type: cmp.Or(errorTypes[err.Status], "api_error"), Message: err.Message, Code: err.Code, Param: err.Param, Resource: err.Resource}
 	if err.Code == wire.CodeContextTooLarge {
 		// Agents compact their history when they find this phrase.
 		object.Message = "prompt is too long: " + err.Message

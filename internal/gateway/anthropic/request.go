@@ -46,6 +46,7 @@ func parseRequest(content []byte) (*messageRequest, *api.Error) {
 	}
 	options.ReadStop(body.GetField("stop_sequences"))
 	options.ReadSampling(body)
+	options.ReadTier(body)
 	options.ReadFormat(body.GetField("output_format"))
 	for _, name := range ignoredOptions {
 		options.IgnoreField(body.GetField(name))

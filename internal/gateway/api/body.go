@@ -64,7 +64,7 @@ func (c *bodyCharge) addBytes(size int) *Error {
 		return nil
 	}
 	if !c.account.tryAcquire(amount) {
-		return NewError(wire.CodeNoCapacity, "the tenant's requests in progress have used its share of the gateway's memory for request bodies")
+		return newCapacityError(wire.ResourceRequests, "the tenant's requests in progress have used its share of the gateway's memory for request bodies")
 	}
 	c.chargedBytes += amount
 	return nil

@@ -24,6 +24,8 @@ var errDisconnected = NewError(wire.CodeSessionUnavailable, "the client closed t
 type Call struct {
 	// Reply is the node's answer to the operation. It must not be modified.
 	Reply *wire.Reply
+	// Tier is the wire.Request.Tier of the operation, within its tenant's limit.
+	Tier wire.Tier
 
 	service *Service
 	// requestedKey differs from Reply.Key if a create has continued another session.
@@ -68,7 +70,7 @@ type Call struct {
 
 func (s *Service) newCall(operation wire.Request) *Call {
 	return &Call{
-		service: s, requestedKey: operation.Key, hasEvents: operation.Operation.HasEvents(), lifetime: operation.Lifetime, firstCursor: operation.After,
+		Tier: operation.Tier, service: s, requestedKey: operation.Key, hasEvents: operation.Operation.HasEvents(), lifetime: operation.Lifetime, firstCursor: operation.After,
 		isSelfContained: operation.Nonce != 0, changed: make(chan struct{}, 1),
 	}
 }
@@ -83,7 +85,11 @@ func (c *Call) start(ctx context.Context, operation wire.Request) (*wire.Reply, 
 	if c.hasEvents {
 		defer context.AfterFunc(c.service.serving, cancel)()
 	}
-	reply := c.routeOperation(wait, operation)
+	reply := c.routeThroughQueue(wait, operation)
+	hasLeftQueue := reply == nil
+	if hasLeftQueue {
+		reply = &wire.Reply{Code: wire.CodeSessionUnavailable}
+	}
 	if c.Reply != nil {
 		return reply, nil // Its events follow.
 	}
@@ -92,7 +98,7 @@ func (c *Call) start(ctx context.Context, operation wire.Request) (*wire.Reply, 
 	switch {
 	case reply.Code == wire.CodeOK:
 		return reply, nil
-	case ctx.Err() != nil:
+	case ctx.Err() != nil, hasLeftQueue && wait.Err() == nil:
 		return &wire.Reply{Code: errDisconnected.Code}, errDisconnected
 	case wait.Err() != nil:
 		return &wire.Reply{Code: CodeGatewayDraining}, NewError(CodeGatewayDraining, "")

@@ -20,6 +20,7 @@ type DeferredStream struct {
 // The returned context ends with the stream or the handler.
 func (s *Service) StartDeferredStream(writer http.ResponseWriter, request *Request) (*DeferredStream, context.Context) {
 	ctx, cancel := context.WithCancel(request.Context())
+	request.client = ctx
 	d := &DeferredStream{streams: s.config.Streams, source: &deferredSource{cancel: cancel}}
 	d.stream = d.streams.NewStream(d.source)
 	d.stream.Start(writer, request.Request)

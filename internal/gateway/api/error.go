@@ -84,6 +84,12 @@ func NewError(code wire.Code, message string) *Error {
 	return &Error{Code: code, Message: message, Retryable: retryable, Status: status}
 }
 
+func newCapacityError(resource wire.Resource, message string) *Error {
+	err := NewError(wire.CodeNoCapacity, message)
+	err.Resource = resource
+	return err
+}
+
 // NewFieldError returns an invalid_request error whose message starts with the
 // name of field.
 func NewFieldError(field, format string, arguments ...any) *Error {

@@ -23,6 +23,9 @@ func recordRefusal(recorder *history.Recorder, requestID string, owner tenant.Te
 		event.Kind = history.Throttle
 	case err.Status == http.StatusServiceUnavailable && err.Code != CodeGatewayDraining:
 		event.Kind = history.Refusal
+		if err.Resource != "" {
+			event.Cause += ": " + string(err.Resource)
+		}
 	default:
 		return
 	}

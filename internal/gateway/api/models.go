@@ -73,5 +73,5 @@ func (s *Service) DescribeAbsentModel(name string) *Error {
 	if s.config.Cells.IsModelUnknown(name) {
 		return NewError(wire.CodeModelNotFound, fmt.Sprintf("no node serves model %.128q", name))
 	}
-	return NewError(wire.CodeNoCapacity, fmt.Sprintf("no available node serves model %.128q", name))
+	return newCapacityError(wire.ResourceNodes, fmt.Sprintf("no available node serves model %.128q", name))
 }

@@ -25,6 +25,8 @@ type Request struct {
 	// Content is the decompressed body. It must not be retained after the handler returns.
 	Content []byte
 
+	// client ends when the client has left.
+	client      context.Context
 	traceParent string
 	// admissionCount is the next wire.Trace.Sequence.
 	admissionCount int
@@ -46,7 +48,7 @@ func getRequest(ctx context.Context) *Request {
 	if request, found := ctx.Value(requestKey{}).(*Request); found {
 		return request
 	}
-	return &Request{}
+	return &Request{client: ctx}
 }
 
 // ReleaseContent drops Content and frees its share of the gateway's memory for
@@ -118,6 +120,9 @@ func (s *Service) WriteRefusal(writer http.ResponseWriter, request *http.Request
 func (s *Service) CountRefusal(request *http.Request, err *Error) {
 	if err != errDisconnected {
 		s.refusals.WithLabelValues(string(err.Code)).Inc()
+		if err.Resource != "" {
+			s.waits.refusals.WithLabelValues(string(err.Resource)).Inc()
+		}
 		owner, authenticationError := s.authenticateRequest(request)
 		recordRefusal(s.config.History, request.Header.Get(RequestIDHeader), owner, authenticationError == nil, err)
 		s.config.Logger.Debug("request refused", "route", request.Pattern, tenant.DescribeKey(owner.MakeKey(request.PathValue("id"))), "code", err.Code)
@@ -137,7 +142,7 @@ func (s *Service) serveRequest(writer http.ResponseWriter, httpRequest *http.Req
 	}
 	defer share.connections.release(1)
 	request := &Request{
-		Tenant: owner, ID: writer.Header().Get(RequestIDHeader), traceParent: httpRequest.Header.Get("Traceparent"),
+		Tenant: owner, client: httpRequest.Context(), ID: writer.Header().Get(RequestIDHeader), traceParent: httpRequest.Header.Get("Traceparent"),
 		charge: bodyCharge{account: &share.bodyMemory}, slot: processorSlot{share: share},
 	}
 	request.Request = httpRequest.WithContext(context.WithValue(httpRequest.Context(), requestKey{}, request))

@@ -20,6 +20,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/gateway/cellpool"
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
+	"github.com/caldera-inference/tandem/internal/gateway/queue"
 	"github.com/caldera-inference/tandem/internal/gateway/storesweep"
 	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
@@ -37,6 +38,7 @@ const ProtectionHeader = "Tandem-Protection"
 // Config holds a Service's dependencies.
 type Config struct {
 	Cells   *cellpool.Pool
+	Queue   *queue.Runner
 	Streams *httpstream.Server
 	// Store and StoredUsage are nil without a store.
 	Store       objectstore.Bucket
@@ -66,6 +68,7 @@ type Service struct {
 
 	refusals, streamErrors *prometheus.CounterVec
 	tokens                 tokenMetrics
+	waits                  queueMetrics
 	detached               turnQueue
 
 	// serving ends at AbortOpenCalls.
@@ -93,6 +96,7 @@ func NewService(config Config) *Service {
 		service.refusals.WithLabelValues(string(code))
 		service.streamErrors.WithLabelValues(string(code))
 	}
+	service.waits = newQueueMetrics(factory, service)
 	service.serving, service.stopServing = context.WithCancel(context.Background())
 	service.SetMembers(nil)
 	return service
@@ -146,7 +150,8 @@ func (s *Service) refundFinishedTurn(reply *wire.Reply) {
 
 // Open starts a create, turn or read operation on a session of owner, within
 // owner's quotas, and waits for the reply. operation.Key must come from
-// owner.MakeKey. ctx limits only this wait.
+// owner.MakeKey. ctx limits only this wait. A turn for which no node has capacity waits in the queue, as long
+// as the client of ctx stays.
 func (s *Service) Open(ctx context.Context, owner tenant.Tenant, operation wire.Request) (*Call, *Error) {
 	request := getRequest(ctx)
 	if operation.Operation == wire.OperationCreate {
@@ -158,6 +163,7 @@ func (s *Service) Open(ctx context.Context, owner tenant.Tenant, operation wire.
 		return s.openCall(ctx, owner, operation, tokenMeter{})
 	}
 	operation.IsLogOnly = cmp.Or(owner.Protection, s.config.Protection) == wire.ProtectionLog
+	operation.Tier = s.LimitTier(owner, operation.Tier)
 	endAdmission := request.startAdmission(&operation)
 	call, err := s.openCall(ctx, owner, operation, tokenMeter{arrivalTime: request.arrivalTime})
 	endAdmission(call, err)

@@ -162,5 +162,5 @@ func (s *share) removeReader(key string) {
 }
 
 func newConnectionLimitError() *Error {
-	return NewError(wire.CodeNoCapacity, "the tenant's open requests have used its share of the gateway's file descriptors")
+	return newCapacityError(wire.ResourceConnections, "the tenant's open requests have used its share of the gateway's file descriptors")
 }

@@ -49,6 +49,7 @@ func newCell(pool *Pool, entry directory.Cell) *Cell {
 	c := &Cell{ID: entry.ID, pool: pool, sender: newFrameSender(pool.transport.SendFrame), nextClient: make(chan *directory.Client, 1), client: entry.Client}
 	c.router = router.New(pool.config.Transport.Self.ID, rand.Uint64(), environment{c})
 	c.router.SetForwarders(c.ID, nil)
+	c.router.SetQueue(pool.config.Queue)
 	c.driver = driver.New(c.flushRouter, c.router.RecordSchedulingDelay)
 	c.observer = pool.config.NewObserver(c)
 	pool.router.Balancer.SetNeedsRepair(c.ID, true) // until the first probe

@@ -11,6 +11,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/gateway/cellrouter"
+	"github.com/caldera-inference/tandem/internal/gateway/router"
 	"github.com/caldera-inference/tandem/internal/member/transport"
 	"github.com/caldera-inference/tandem/internal/protocol/cell"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
@@ -42,6 +43,8 @@ type Config struct {
 	// OnMembers receives the members of all cells, and the size of the largest membership.
 	OnMembers   func(members []*wire.Member, largestCount int)
 	NewObserver func(*Cell) Observer
+	// Queue is that of all routers. It may be nil.
+	Queue router.Queue
 }
 
 // Pool is safe for concurrent use.

@@ -100,6 +100,9 @@ func (r *round) listTargets(ranked []wire.CellID, holder *target) iter.Seq[targe
 		if holder != nil && !tryTarget(*holder) {
 			return
 		}
+		if offerer := r.request.Offerer; offerer.Node != 0 && slices.Contains(remaining, offerer.Cell) && !tryTarget(target{id: offerer.Cell}) {
+			return
+		}
 		for len(remaining) > 0 && refusalCount < maxCellAttempts {
 			id, fitness := balancer.selectCell(remaining, r.request.Model, r.environment.DrawRandom)
 			if refusalCount > 0 && fitness <= isFull || !tryTarget(target{id: id}) {

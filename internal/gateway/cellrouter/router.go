@@ -119,7 +119,7 @@ func (r *Router) Route(ctx context.Context, environment Environment, request wir
 		current := round{router: r, environment: environment, table: r.GetTable(), request: &request}
 		reply := current.routeRequest(ctx)
 		if reply.Code == wire.CodeModelNotFound && !r.IsModelUnknown(request.Model, reply.Cell) {
-			return &wire.Reply{Code: wire.CodeNoCapacity, Cell: reply.Cell}
+			return &wire.Reply{Code: wire.CodeNoCapacity, Resource: wire.ResourceNodes, Cell: reply.Cell}
 		}
 		if reply.Code != wire.CodeRetry {
 			return reply

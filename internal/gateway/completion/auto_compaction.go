@@ -93,6 +93,7 @@ func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []It
 		return err
 	} else {
 		writer.Header().Set(api.SessionIDHeader, summaryTurn.ID.SessionID)
+		summaryTurn.Call.ReportTier(writer.Header())
 		defer summaryTurn.Call.ReserveStream(c.Request)()
 	}
 	startAnswer := func(ctx context.Context) (*Turn, *api.Error) {

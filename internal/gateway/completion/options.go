@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/gateway/api"
@@ -38,6 +39,8 @@ type Options struct {
 	Stop       []string
 	Parameters engine.Parameters
 	IsStreamed bool
+	// Tier is the one that the request asks for.
+	Tier wire.Tier
 	// IsCompaction reports that the turn summarizes its conversation, and so has no calls, format or stop strings.
 	IsCompaction bool
 	// RequiresSummary makes an incomplete summary an error, where the result has no status to report it.
@@ -111,6 +114,16 @@ func (o *Options) ReadStop(field jsonbody.Value) {
 		if len(o.Stop) > wire.MaxStopCount || len(text) > wire.MaxStopSize {
 			field.RecordRefusal("must have at most %d strings of at most %d bytes", wire.MaxStopCount, wire.MaxStopSize)
 		}
+	}
+}
+
+// ReadTier reads service_tier. The tiers of other servers are ignored.
+func (o *Options) ReadTier(body *jsonbody.Object) {
+	field := body.GetField("service_tier")
+	name := strings.ToLower(field.GetString())
+	tier, isKnown := wire.ParseTier(name)
+	if o.Tier = tier; !isKnown && !slices.Contains([]string{"", "auto", "standard_only"}, name) {
+		o.IgnoreField(field)
 	}
 }
 

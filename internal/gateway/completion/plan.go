@@ -163,7 +163,7 @@ func (p *Plan) FillOperation(operation *wire.Request) *api.Error {
 	operation.Model = p.Model
 	operation.Seed, operation.HasSeed = p.Seed, p.HasSeed
 	operation.MaxTokens, operation.CacheSalt = p.MaxTokens, p.CacheSalt
-	operation.Stop = p.Stop
+	operation.Stop, operation.Tier = p.Stop, p.Tier
 	operation.Tools = p.Parameters.ListTemplateTools()
 	if !reflect.ValueOf(p.Parameters).IsZero() {
 		operation.Parameters = jsonbody.Append(nil, &p.Parameters)

@@ -156,6 +156,7 @@ func startTurn(service *api.Service, header http.Header, request *api.Request, o
 	request.ReleaseContent()
 	header.Set(api.SessionIDHeader, turn.ID.SessionID)
 	turn.Call.ReportProtection(header)
+	turn.Call.ReportTier(header)
 	return turn, nil
 }
 

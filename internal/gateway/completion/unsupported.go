@@ -59,7 +59,6 @@ var neutralOptions = map[string][]string{
 	"priority":                      {`0`},
 	"prompt_cache_retention":        {`"in_memory"`, `"in-memory"`},
 	"separate_reasoning":            {`true`},
-	"service_tier":                  {`"auto"`, `"default"`, `"standard_only"`},
 	"skip_special_tokens":           {`true`},
 	"spaces_between_special_tokens": {`true`},
 	"speed":                         {`"standard"`},

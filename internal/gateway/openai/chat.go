@@ -113,10 +113,16 @@ type identity struct {
 	Object  string `json:"object"`
 	Created int64  `json:"created"`
 	Model   string `json:"model"`
+	// ServiceTier is omitted if the request has asked for the default, and got it.
+	ServiceTier string `json:"service_tier,omitempty"`
 }
 
 func newIdentity(prefix, object string, turn *completion.Turn, plan *completion.Plan) identity {
-	return identity{ID: prefix + "-" + turn.ID.String(), Object: object, Created: turn.CreatedAt, Model: plan.Model}
+	result := identity{ID: prefix + "-" + turn.ID.String(), Object: object, Created: turn.CreatedAt, Model: plan.Model}
+	if plan.Tier != wire.TierDefault || turn.Call.Tier != wire.TierDefault {
+		result.ServiceTier = turn.Call.Tier.String()
+	}
+	return result
 }
 
 type completionResult struct {

@@ -21,10 +21,12 @@ type errorObject struct {
 	Type    string    `json:"type"`
 	Param   *string   `json:"param"`
 	Code    wire.Code `json:"code"`
+	// Resource is that of Tandem's session API.
+	Resource wire.Resource `json:"resource,omitempty"`
 }
 
 func newErrorObject(err *api.Error) errorObject {
-	result := errorObject{Message: err.Message, Type: "invalid_request_error", Param: jsonbody.MakeNullable(err.Param), Code: err.Code}
+	result := errorObject{Message: err.Message, Type: "invalid_request_error", Param: jsonbody.MakeNullable(err.Param), Code: err.Code, Resource: err.Resource}
 	switch {
 	case err.Code == wire.CodeContextTooLarge:
 		result.Code = "context_length_exceeded"

@@ -57,6 +57,7 @@ func readOptions(body *jsonbody.Object, limitNames ...string) *completion.Option
 	options.ReadTokenLimit(body, limitNames...)
 	options.ReadStop(body.GetField("stop"))
 	options.ReadSampling(body)
+	options.ReadTier(body)
 	body.GetField("stream_options").GetObject() // Any object is accepted.
 	return options
 }

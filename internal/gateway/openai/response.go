@@ -26,7 +26,7 @@ type response struct {
 	AccessPrograms *struct{} `json:"access_programs"`
 	// CompletedAt is always null, because a session's log holds no times.
 	CompletedAt *int64 `json:"completed_at"`
-	// The next three options have the same value in every response.
+	// Truncation and TopLogprobs have the same value in every response.
 	Truncation  string `json:"truncation"`
 	ServiceTier string `json:"service_tier"`
 	TopLogprobs int    `json:"top_logprobs"`
@@ -48,7 +48,7 @@ type responseUsage struct {
 
 func (r *savedResponse) formatRunning() response {
 	return response{
-		ID: formatResponseID(r.turn), Object: "response", Status: statusInProgress, Truncation: "disabled", ServiceTier: "default",
+		ID: formatResponseID(r.turn), Object: "response", Status: statusInProgress, Truncation: "disabled", ServiceTier: r.metadata.Tier.String(),
 		smallOptions: &r.metadata.Options, largeOptions: &r.large, Seed: r.callIDs.Seed, Output: []responseItem{},
 	}
 }

@@ -131,6 +131,7 @@ func (h handlers) countInputTokens(writer http.ResponseWriter, request *api.Requ
 // startResponse starts the turn of r, and completes r.saved.
 func (h handlers) startResponse(header http.Header, request *api.Request, r *responseRequest) (*completion.Turn, *api.Error) {
 	r.saved.metadata.Options.CreatedAt = request.GetArrivalTime().Unix()
+	r.saved.metadata.Tier = h.service.LimitTier(request.Tenant, r.options.Tier)
 	turn, err := h.appendToPrevious(header, request, r)
 	if turn == nil && err == nil {
 		turn, err = h.startWholeTurn(header, request, r)

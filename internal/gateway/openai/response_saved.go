@@ -39,6 +39,8 @@ type responseMetadata struct {
 	StartsWithSummary bool `json:"starts_with_summary,omitempty"`
 	// HasSummary reports that the reasoning is presented as its own summary.
 	HasSummary bool `json:"has_summary,omitempty"`
+	// Tier is the one that the turn has got.
+	Tier wire.Tier `json:"tier,omitempty"`
 	// OptionsHash covers the instructions, the tools and the engine's parameters.
 	OptionsHash uint64 `json:"options_hash"`
 	// RequestHash is the completion.HashRequest of a request with an idempotency key.

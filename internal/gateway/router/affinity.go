@@ -47,7 +47,7 @@ type holder struct {
 // returns the first candidate without a peer.
 func (p *placer) selectHolder(request *pendingRequest) holder {
 	best := holder{candidate: request.lookup.Candidates[0]}
-	if len(request.tried)+request.busyHolderCount >= maxHolderAttempts {
+	if len(request.tried)+request.busyHolderCount >= maxHolderAttempts || p.findOfferer(request) != nil {
 		return best
 	}
 	meanLoad, largestMargin := p.computeMeanLoad(), 0.0

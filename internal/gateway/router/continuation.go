@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type continuation struct {
 	// createKey is the key that the create uses if no attempt succeeds.
 	createKey    string
 	attemptCount int
+	// holder is the first owner that has refused the turn for lack of capacity, or 0.
+	holder wire.MemberID
 }
 
 // selectContinuedSession returns the next session that the call should try to continue. A
@@ -60,6 +63,9 @@ func (d *dispatcher) startContinuation(call *Call, candidate prefix.Candidate) {
 
 // abandonContinuation follows any outcome but success, which a new session need not share.
 func (d *dispatcher) abandonContinuation(call *Call, cause wire.Code) {
+	if cause == wire.CodeNoCapacity {
+		call.request.continuation.holder = cmp.Or(call.request.continuation.holder, call.route.record.Owner)
+	}
 	if cause == wire.CodeSessionUnavailable {
 		call.request.continuation.attemptCount = maxContinuationAttempts
 		d.recordAbandonment(call)

@@ -129,6 +129,7 @@ func (d *dispatcher) endCall(call *Call, reply *wire.Reply) {
 	}
 	if reply.Code == wire.CodeNoCapacity && !call.isAccepted() {
 		reply.IsInputRefused = call.request.rendering.hasFailed
+		reply.Holder = call.request.continuation.holder
 	}
 	if reply.Code == wire.CodeRestoreFailed {
 		d.confirmTurnFailure(call)
@@ -146,7 +147,7 @@ func (d *dispatcher) endCall(call *Call, reply *wire.Reply) {
 
 var messages = map[wire.Code]string{
 	wire.CodeNotFound:             "the session does not exist",
-	wire.CodeNoCapacity:           "no node is ready to accept a session",
+	wire.CodeNoCapacity:           "no node is ready to accept a session (exhausted: nodes)",
 	wire.CodeDirectoryUnavailable: "the session directory does not answer",
 	wire.CodeSessionUnavailable:   "no node serves the session at present",
 	wire.CodeSessionLost:          "every replica of the session was lost",
@@ -254,6 +255,8 @@ func (d *dispatcher) sendRequest(call *Call, target *node) {
 	}
 	request.CallID = call.id
 	request.Confirms = request.Operation <= wire.OperationContinue
+	request.IsOffered = request.Offerer.Node == target.ID
+	request.IsCellFull = (request.Operation == wire.OperationTurn || request.Operation == wire.OperationContinue) && d.placer.isCellFull(request.CanWait)
 	request.UID = call.route.record.UID
 	request.Epoch = call.route.record.Epoch
 	if call.permit != 0 {

@@ -72,14 +72,15 @@ func (d *dispatcher) tickOverload() {
 // lacksCPUForCreate reports whether a new session could stop the admitted ones, and so has to wait.
 func (d *dispatcher) lacksCPUForCreate() bool { return d.overload.isAtLimit(d.links.GetRunTime()) }
 
-// withholdForCPU defers call while lacksCPUForCreate holds, and refuses it after maxCPUWait.
+// withholdForCPU defers call while lacksCPUForCreate holds, and refuses it after maxCPUWait. One that can wait in the
+// queue is refused at once.
 func (d *dispatcher) withholdForCPU(call *Call) (isWithheld bool) {
 	deadline := call.waitingSince.Add(maxCPUWait)
 	switch {
 	case !d.lacksCPUForCreate():
 		return false
-	case d.links.GetRunTime() >= deadline:
-		d.endCall(call, &wire.Reply{Code: wire.CodeNoCapacity, Message: "the gateway or most of its nodes lack CPU"})
+	case call.request.CanWait || d.links.GetRunTime() >= deadline:
+		d.endCall(call, &wire.Reply{Code: wire.CodeNoCapacity, Resource: wire.ResourceCPU, Message: "the gateway or most of its nodes lack CPU (exhausted: cpu)"})
 	case !call.isWithheld:
 		call.isWithheld, call.retryAt = true, deadline
 		d.overload.withheld = append(d.overload.withheld, call)

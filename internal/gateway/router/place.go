@@ -96,7 +96,7 @@ func (p *placer) describeRefusal(request *pendingRequest) *wire.Reply {
 	if len(p.nodes) > 0 && len(p.links.FindNodes(mayServe)) == 0 {
 		return &wire.Reply{Code: wire.CodeModelNotFound, Message: fmt.Sprintf("no node serves model %q", request.Model)}
 	}
-	return cmp.Or(request.refusal, &wire.Reply{Code: wire.CodeNoCapacity})
+	return cmp.Or(request.refusal, &wire.Reply{Code: wire.CodeNoCapacity, Resource: wire.ResourceNodes})
 }
 
 func (r *pendingRequest) recordRefusal(from *node, refusal *wire.Reply) {
@@ -106,7 +106,8 @@ func (r *pendingRequest) recordRefusal(from *node, refusal *wire.Reply) {
 	}
 	r.tried = append(r.tried, from.ID)
 	// A node that has just been paused lacks the directory although the others reach it.
-	if r.refusal == nil || refusal.Code != wire.CodeDirectoryUnavailable {
+	// Another node than one that is too small may take the request later.
+	if r.refusal == nil || (refusal.Code != wire.CodeDirectoryUnavailable && !(refusal.IsPermanent && r.refusal.Code == wire.CodeNoCapacity)) {
 		r.refusal = refusal
 	}
 }
@@ -137,6 +138,9 @@ func getExpectedLoad(peer *node) int { return peer.Load.Generating + len(listUns
 func (p *placer) selectNode(request *pendingRequest) *node {
 	if len(request.tried) >= maxPlacementAttempts || len(p.nodes) == 0 {
 		return nil
+	}
+	if offerer := p.findOfferer(request); offerer != nil {
+		return offerer
 	}
 	candidates := make([]*node, 0, 64)
 	for _, peer := range p.preferred {

@@ -54,6 +54,7 @@ type Router struct {
 	links                 *linkTable
 	network               *forward.GatewayNetwork
 	forwarders            *forwarderSelector
+	demands               demandPublisher
 	ticks, contendedTicks link.Schedule
 	// models lists what the nodes serve.
 	models []string
@@ -78,6 +79,7 @@ func New(self wire.MemberID, seed uint64, environment Environment) *Router {
 	links := link.NewTable[nodeState](self, r.network, (*linkHandler)(r))
 	r.network.SetReceiver(links)
 	r.links = links
+	r.demands.links = links
 	r.routes = &routeTable{links: links, byKey: map[string]*route{}}
 	r.directory = &directoryClient{environment: environment, links: links, ids: ids, pending: map[uint64]directoryCall{}}
 	r.permits = &permitTable{environment: environment, ids: ids}
@@ -195,6 +197,7 @@ func (r *Router) Flush(now clock.Monotonic) clock.Monotonic {
 		}
 		r.routes.removeUnusedRoutes()
 		r.placer.watchPreferredNodes()
+		r.demands.publishDemands()
 		r.forwarders.updateForwarder(len(r.calls.byID) > 0)
 		r.links.Tick()
 	}
@@ -245,6 +248,8 @@ func (l *linkHandler) HandleMessage(from *node, message wire.Message) error {
 		if call != nil {
 			l.calls.dispatchCall(call)
 		}
+	case *wire.Offer:
+		l.demands.handleOffer(from)
 	case *wire.Absent:
 		l.locator.handleAbsent(from, message)
 	default:

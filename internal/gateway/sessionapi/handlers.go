@@ -124,6 +124,9 @@ func (h handlers) streamOperation(writer http.ResponseWriter, request *api.Reque
 		return err
 	}
 	setSessionUID(writer, call.Reply)
+	if operation.Operation != wire.OperationRead {
+		call.ReportTier(writer.Header())
+	}
 	call.Stream(writer, request, encoder{}, nil)
 	return nil
 }

@@ -121,6 +121,7 @@ func readTurnFields(body *jsonbody.Object, inputName string, options *completion
 	options.ReadTokenLimit(body, "max_tokens")
 	options.ReadStop(body.GetField("stop"))
 	options.ReadSampling(body)
+	options.ReadTier(body)
 	options.ReadToolOptions(body)
 	options.ReadFormat(body.GetField("response_format"))
 	options.ReadEffort(body.GetField("reasoning_effort"))

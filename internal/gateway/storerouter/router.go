@@ -203,10 +203,12 @@ func (p *procedure) prepareTurn(ctx context.Context, reply *wire.Reply, session 
 	}
 	restored := p.environment.RouteToCell(ctx, wire.Request{
 		Operation: wire.OperationCreate, IsRestore: true, Key: p.request.Key, Model: session.Head.Model, QuotaBytes: p.request.QuotaBytes,
+		Tier: p.request.Tier, CanWait: p.request.CanWait, Offerer: p.request.Offerer,
 	})
 	if restored.Code == wire.CodeNoEvents || isNotResident(restored) {
 		return newRetry()
 	}
+	restored.Status.Model = session.Head.Model
 	return Result{Reply: restored}
 }
 

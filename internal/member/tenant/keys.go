@@ -15,6 +15,8 @@ import (
 	"github.com/xhit/go-str2duration/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 const (
@@ -58,7 +60,8 @@ type listedKey struct {
 
 // ParseKeys reads lines of the form
 //
-//	KEY TENANT [streams=N] [context-bytes=SIZE] [stored-bytes=SIZE] [idle-timeout=DURATION] [protection=full|log] [# comment]
+//	KEY TENANT [streams=N] [context-bytes=SIZE] [stored-bytes=SIZE] [idle-timeout=DURATION] [protection=full|log]
+//		[tier=flex|default|priority] [# comment]
 //
 // where KEY is an API key, or "sha256:" and its digest in hexadecimal. It returns the
 // keys of all valid lines, and the error of the first other line. An error names a line
@@ -101,7 +104,7 @@ func (k *Keys) addKey(keyDigest digest, tenant *Tenant, isUnchecked bool) {
 	k.isUnchecked[keyDigest] = isUnchecked
 }
 
-// inheritQuotas fills each omitted quota, and an omitted protection, from previous.
+// inheritQuotas fills each omitted quota, and an omitted protection or tier, from previous.
 func (k *Keys) inheritQuotas(previous *Keys) {
 	for name, tenant := range k.tenantsByName {
 		if earlier := previous.tenantsByName[name]; earlier != nil {
@@ -110,6 +113,9 @@ func (k *Keys) inheritQuotas(previous *Keys) {
 			tenant.StoredBytes = cmp.Or(tenant.StoredBytes, earlier.StoredBytes)
 			tenant.IdleTimeout = cmp.Or(tenant.IdleTimeout, earlier.IdleTimeout)
 			tenant.Protection = cmp.Or(tenant.Protection, earlier.Protection)
+			if !tenant.hasTier {
+				tenant.Tier, tenant.hasTier = earlier.Tier, earlier.hasTier
+			}
 		}
 	}
 }
@@ -188,6 +194,9 @@ func parseKey(field string) (digest, error) {
 
 func parseOption(field string, tenant *Tenant) error {
 	name, text, _ := strings.Cut(strings.ToLower(field), "=")
+	if name == "tier" {
+		return parseTier(text, tenant)
+	}
 	if name != "protection" {
 		return parseQuota(name, text, tenant)
 	}
@@ -196,6 +205,18 @@ func parseOption(field string, tenant *Tenant) error {
 		return err
 	}
 	return fmt.Errorf("protection differs from the tenant's earlier value %s", earlier)
+}
+
+func parseTier(text string, tenant *Tenant) error {
+	tier, isValid := wire.ParseTier(text)
+	if !isValid {
+		return errors.New("tier must be flex, default or priority")
+	}
+	if tenant.hasTier && tenant.Tier != tier {
+		return fmt.Errorf("tier differs from the tenant's earlier value %v", tenant.Tier)
+	}
+	tenant.Tier, tenant.hasTier = tier, true
+	return nil
 }
 
 func parseQuota(name, text string, tenant *Tenant) error {
@@ -218,7 +239,7 @@ func parseQuota(name, text string, tenant *Tenant) error {
 	case "idle-timeout", "idle_timeout":
 		return parseIdleTimeout(text, &tenant.IdleTimeout)
 	default:
-		return errors.New("expected streams=N, context-bytes=SIZE, stored-bytes=SIZE, idle-timeout=DURATION or protection=full|log, without white space inside")
+		return errors.New("expected streams=N, context-bytes=SIZE, stored-bytes=SIZE, idle-timeout=DURATION, protection=full|log or tier=flex|default|priority, without white space inside")
 	}
 	if err != nil || value <= 0 || value > maxQuota {
 		return fmt.Errorf("%s must be a positive %s; omit it for no limit", name, expected)

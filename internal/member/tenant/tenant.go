@@ -21,6 +21,9 @@ type Tenant struct {
 	IdleTimeout time.Duration
 	// Protection is that of new sessions, or empty for the gateway's default.
 	Protection wire.Protection
+	// Tier is the highest that a turn gets. hasTier reports that the key file states it.
+	Tier    wire.Tier
+	hasTier bool
 }
 
 // Usage is an amount of the resources that quotas limit. Each node publishes a
@@ -49,6 +52,17 @@ func (u Usage) clamp(lower, upper Usage) Usage {
 		Streams:      max(lower.Streams, min(u.Streams, upper.Streams), 0),
 		ContextBytes: max(lower.ContextBytes, min(u.ContextBytes, upper.ContextBytes), 0),
 	}
+}
+
+// CountStreams returns the Streams of each tenant in usage that has any.
+func CountStreams(usage map[string]Usage) map[string]int {
+	counts := map[string]int{}
+	for name, used := range usage {
+		if used.Streams > 0 {
+			counts[name] = int(used.Streams)
+		}
+	}
+	return counts
 }
 
 // HasQuota reports whether any resource of the tenant is limited.

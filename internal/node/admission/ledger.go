@@ -106,7 +106,8 @@ func (t *Totals) add(usage *Usage, sign int) {
 
 // Ledger sums the Usage of all sessions. It is not safe for concurrent use.
 type Ledger struct {
-	capacity Capacity
+	capacity      Capacity
+	isQueueMoving bool
 
 	totals                Totals
 	logBytes, growthBytes int64

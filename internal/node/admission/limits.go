@@ -43,6 +43,9 @@ type Capacity struct {
 // SetCapacity follows a change of the membership.
 func (l *Ledger) SetCapacity(capacity Capacity) { l.capacity = capacity }
 
+// SetQueueMoving records whether turns wait in a gateway's queue, and have recently got the slots of ended ones.
+func (l *Ledger) SetQueueMoving(isMoving bool) { l.isQueueMoving = isMoving }
+
 // limits are the totals that a node may reach at one priority.
 type limits struct {
 	// slots and sentStreams bound the owned and inheritable running turns, and
@@ -63,8 +66,12 @@ func (l *Ledger) getLimits(priority wire.AdmissionPriority) limits {
 		memoryBytes:     l.getTurnMemory(c.MemoryBytes),
 	}
 	if priority == wire.AdmissionNew && l.idleCount > 0 {
+		round := math.Ceil
+		if l.isQueueMoving { // One slot of a small node is a large share, and the queue puts next turns first.
+			round = math.Trunc
+		}
 		for _, limit := range [...]*int{&result.slots, &result.sentStreams, &result.receivedStreams} {
-			*limit -= min(int(math.Ceil(float64(*limit-1)*turnReserveShare)), l.idleCount)
+			*limit -= min(int(round(float64(*limit-1)*turnReserveShare)), l.idleCount)
 		}
 		result.memoryBytes -= int64(float64(result.memoryBytes) * turnReserveShare)
 	}

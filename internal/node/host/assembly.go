@@ -27,6 +27,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/sessiontable"
 	"github.com/caldera-inference/tandem/internal/node/storage"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/node/waitlist"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/directoryclient"
 	"github.com/caldera-inference/tandem/internal/protocol/forward"
@@ -59,6 +60,7 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 	network.SetReceiver(n.Peers)
 	n.Directory = directoryclient.New(environment, n.Peers)
 	n.Hints = prefix.NewPublisher(self, hintIndex, n.Peers, sessions, settings.GetResidentTimeout())
+	n.Waitlist = waitlist.New(now, n.Peers, n.Stats.CountTenantStreams)
 	n.Storage = storage.NewClient(settings, now, environment)
 	n.Memory = memory.NewManager(settings, blocks, disk, n.Ledger, sessions.visitActiveBlocks)
 	n.Copier = copier.New(copier.Services{

@@ -216,6 +216,7 @@ func (h *Host) runTick() {
 	for _, result := range n.Directory.ExpireForwards(n.Now.Running) {
 		h.dispatcher.completeDirectoryCall(&result)
 	}
+	n.Ledger.SetQueueMoving(n.Waitlist.IsMoving())
 	h.followTokenRate()
 	h.shareRates()
 	n.Copier.ExpireRequests()

@@ -15,7 +15,12 @@ func (d *dispatcher) handleGatewayMessage(from *peers.Peer, message wire.Message
 	switch m := message.(type) {
 	case *wire.Request:
 		d.intake.CancelCall(from.ID, m.CallID)
+		d.services.Waitlist.HandleRequest(from.ID, m)
 		d.serveCall(call.New(d.services.Calls, from.ID, m))
+	case *wire.Demand:
+		d.services.Waitlist.HandleDemand(from.ID, m)
+	case *wire.OfferDecline:
+		d.services.Waitlist.HandleDecline(from.ID)
 	case *wire.PayloadChunk:
 		if c := d.intake.HandleChunk(from.ID, m); c != nil {
 			d.serveCall(c)
@@ -78,7 +83,7 @@ func (d *dispatcher) serveCall(c *call.Call) {
 // on, so a full node refuses it before any work on its payload.
 func (d *dispatcher) serveWithoutSession(c *call.Call) {
 	n, request := d.services, c.Request
-	shortage := n.Ledger.FindSlotShortage(wire.AdmissionNew, d.intake.CountCreates())
+	shortage := n.FindSlotShortage(request, d.intake.CountCreates())
 	switch {
 	case !slices.Contains(n.Settings.Engine.Models, request.Model):
 		c.SendReply(wire.Reply{Code: wire.CodeModelNotFound, Message: fmt.Sprintf("no node serves model %q", request.Model)})

@@ -18,6 +18,13 @@ type pendingTurn struct {
 	unanswered []wire.MemberID
 }
 
+// FindSlotShortage returns the resource that the turn of request would exhaust on its owner, or "", if reservedCount others
+// are about to start.
+func (n *Services) FindSlotShortage(request *wire.Request, reservedCount int) wire.Resource {
+	priority, offeredCount := n.Waitlist.GetAdmission(request)
+	return n.Ledger.FindSlotShortage(priority, reservedCount+offeredCount)
+}
+
 // serveNewTurn runs again once the call's input is rendered.
 func (o *owner) serveNewTurn(c *call.Call) {
 	s, n := o.session, o.session.node
@@ -30,9 +37,8 @@ func (o *owner) serveNewTurn(c *call.Call) {
 		return
 	}
 	if !c.IsRenderedFor(&s.log) {
-		if shortage := n.Ledger.FindSlotShortage(wire.AdmissionTurn, 0); shortage != "" {
-			o.mover.NoteRefusal(n.Settings.Self.ID)
-			o.queueReply(c, c.RecordRefusal(shortage))
+		if shortage := n.FindSlotShortage(c.Request, 0); shortage != "" {
+			o.refuseCall(c, n.Settings.Self.ID, shortage)
 			return
 		}
 		c.RenderNextTurn(&s.log)
@@ -95,8 +101,15 @@ func (o *owner) reserveTurn(pending *pendingTurn) {
 func (o *owner) refuseTurn(fullMember wire.MemberID, resource wire.Resource) {
 	c := o.pending.call
 	o.pending = nil
-	o.mover.NoteRefusal(fullMember)
 	o.session.updateAccounts()
+	o.refuseCall(c, fullMember, resource)
+}
+
+// refuseCall also moves the session away from fullMember, unless it would only change between full nodes.
+func (o *owner) refuseCall(c *call.Call, fullMember wire.MemberID, resource wire.Resource) {
+	if !c.Request.IsCellFull {
+		o.mover.NoteRefusal(fullMember)
+	}
 	o.queueReply(c, c.RecordRefusal(resource))
 }
 

@@ -201,6 +201,9 @@ func (o *owner) completeReply(reply *wire.Reply) {
 	s.isSwept = false
 	reply.StoredUID = o.writer.GetStoredUID()
 	reply.IsUnverified = !n.Directory.IsRegisteredAs(n.Now.Monotonic, s.verifiedIn) // rule 17
+	if reply.Code == wire.CodeNoCapacity {
+		reply.Status.Model = s.log.GetModel()
+	}
 	if reply.Code != wire.CodeOK {
 		return
 	}

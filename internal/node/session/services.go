@@ -22,6 +22,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/sessiontable"
 	"github.com/caldera-inference/tandem/internal/node/storage"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/node/waitlist"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/directoryclient"
 	"github.com/caldera-inference/tandem/internal/protocol/prefix"
@@ -55,6 +56,7 @@ type Services struct {
 	Stats     *sessionstats.Counter
 	Hints     *prefix.Publisher
 	Storage   *storage.Client
+	Waitlist  *waitlist.List
 
 	// Each part of a session has access only to its own services.
 	Calls     *call.Services

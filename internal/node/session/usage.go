@@ -38,6 +38,9 @@ func (o *owner) reportCommittedUsage() {
 	if o.session.reportUsage() {
 		o.usageAppendIndex = o.followers.GetNextIndex()
 		o.requestAppend()
+		if n := o.session.node; !n.Health.IsEvacuating() {
+			n.Waitlist.OfferSlot() // The buddy has freed its capacity too by now.
+		}
 	}
 }
 

@@ -67,6 +67,9 @@ func (c *Counter) GetTotals() *Counts { return &c.totals }
 // GetTenantUsage returns the usage of each named tenant.
 func (c *Counter) GetTenantUsage() map[string]tenant.Usage { return maps.Clone(c.tenants) }
 
+// CountTenantStreams returns the running turns of each named tenant that has any.
+func (c *Counter) CountTenantStreams() map[string]int { return tenant.CountStreams(c.tenants) }
+
 // GetTurnUsage returns a tenant's tenant.Report.Turns.
 func (c *Counter) GetTurnUsage(tenantName string) map[wire.MemberID]tenant.Usage {
 	return maps.Clone(c.turns[tenantName])

@@ -93,7 +93,7 @@ func (c *Client) NewOpenEntry(uid wire.UID, sequence uint64) *wire.StoreEntry {
 func (c *Client) StartRestore(restore *call.Call) {
 	switch {
 	case c.settings.Self.Store == "":
-		restore.SendReply(wire.Reply{Code: wire.CodeNoCapacity, Message: "the node has no --store"})
+		restore.SendReply(wire.Reply{Code: wire.CodeNoCapacity, IsPermanent: true, Message: "the node has no --store"})
 	case c.restoreCount >= maxRestoreCount:
 		restore.SendReply(restore.RecordRefusal(wire.ResourceRequests))
 	default:

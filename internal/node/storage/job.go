@@ -76,7 +76,7 @@ func (c *Client) TakeRestoredLog(job *Job) (sessionlog.Log, *wire.StoreEntry, wi
 	case !job.stored.Exists() || head.IsLost || head.IsRunning || head.Model != job.Restore.Request.Model:
 		refusal = wire.Reply{Code: wire.CodeNameStored}
 	case head.Vocabulary != open.Vocabulary:
-		refusal = wire.Reply{Code: wire.CodeNoCapacity, Message: fmt.Sprintf("model %q now has another vocabulary than the stored session", head.Model)}
+		refusal = wire.Reply{Code: wire.CodeNoCapacity, IsPermanent: true, Message: fmt.Sprintf("model %q now has another vocabulary than the stored session", head.Model)}
 	default:
 		open.Base, open.State = head.Base, job.stored.ReadState(job.stored.Log.GetLastTurn())
 	}

@@ -25,6 +25,8 @@ const (
 	reconnectTimeout = 30 * time.Second
 	// attemptsPerCall is how often the SDKs of OpenAI and Anthropic send a refused request.
 	attemptsPerCall = 3
+	// A request without a status for queuedDelay is taken to wait for capacity.
+	queuedDelay = 2 * time.Second
 )
 
 var errWrongOutput = errors.New("wrong output")
@@ -144,7 +146,9 @@ func (t *turn) attemptRequest(ctx context.Context, gateway *gateway) error {
 	if apiKey := t.config.APIKeys[t.getKeyIndex()]; apiKey != "" {
 		request.Header.Set("Authorization", "Bearer "+apiKey)
 	}
+	queueTimer := t.startQueueTimer()
 	response, err := poller.Send(request, t.config.GatewayTLS)
+	queueTimer.Stop()
 	if err != nil {
 		return err
 	}
@@ -167,6 +171,17 @@ func (t *turn) attemptRequest(ctx context.Context, gateway *gateway) error {
 		}
 	}
 	return t.poller.ReadEvents(ctx, response, t.handleEvent)
+}
+
+// startQueueTimer lets a request count as refused for the ramp, unless the timer is stopped within queuedDelay.
+func (t *turn) startQueueTimer() *time.Timer {
+	markStarted := t.markStarted
+	return time.AfterFunc(queuedDelay, func() {
+		t.lastRefusal.CompareAndSwap(nil, &client.Error{Code: client.CodeNoCapacity, Message: fmt.Sprintf("no status for %v, as in a gateway's queue", queuedDelay)})
+		if t.config.AllowRefusals {
+			markStarted()
+		}
+	})
 }
 
 // errorBody is the JSON of a refusal or an error event.

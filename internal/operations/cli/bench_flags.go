@@ -50,7 +50,7 @@ func addLoadFlags(set *pflag.FlagSet) *bench.Config {
 	set.BoolVar(&c.AfterRejoin, "after-rejoin", false, "restart a node, empty, one --fault-interval before each fault")
 	set.BoolVar(&c.WaitForStandbys, "wait-for-standbys", true, "wait for complete standbys before and after each fault; turn it off if memory or link cannot hold them")
 	set.BoolVar(&c.AllowResume, "allow-resume", false, "pass even if streams have to resume on a new connection")
-	set.BoolVar(&c.AllowRefusals, "allow-refusals", false, "start measuring while sessions are still being refused, to test overload")
+	set.BoolVar(&c.AllowRefusals, "allow-refusals", false, "start measuring while sessions are still queued or refused, to test overload")
 	set.DurationVar(&c.MaxPause, "max-pause", 0, "fail after a longer gap between two tokens (default: no limit)")
 	return c
 }

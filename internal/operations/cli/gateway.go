@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/handover"
+	"github.com/caldera-inference/tandem/internal/gateway/queue"
 	"github.com/caldera-inference/tandem/internal/member/address"
 	"github.com/caldera-inference/tandem/internal/member/certs"
 	"github.com/caldera-inference/tandem/internal/member/garbage"
@@ -30,10 +32,12 @@ type gatewayOptions struct {
 	httpsCertificate flags.Path
 	httpsKey         flags.Path
 	protection       wire.Protection
+	queueTimeout     time.Duration
+	queueMemory      flags.Size
 }
 
 func newGatewayCommand() *cobra.Command {
-	options := gatewayOptions{protection: wire.ProtectionFull}
+	options := gatewayOptions{protection: wire.ProtectionFull, queueMemory: queue.DefaultMaxBytes}
 	options.DrainTimeout = gateway.DefaultDrainTimeout
 	command := &cobra.Command{
 		Use:   "gateway",
@@ -57,6 +61,8 @@ To restart it, run the same command again. A gateway with the same --name and
 	set.StringVar(&options.httpListen, "http-listen", "127.0.0.1:8080", "`address` for clients")
 	set.Var(&options.apiKeys, "api-keys", "file with a KEY TENANT pair on each line; required unless clients connect on loopback")
 	set.Var(&options.protection, "protection", "what other nodes keep of new sessions, unless a key's line says otherwise; with log, a failover prefills the context again")
+	set.DurationVar(&options.queueTimeout, "queue-timeout", queue.DefaultTimeout, "how long a turn waits for capacity before it gets 503; 0 refuses at once")
+	set.Var(&options.queueMemory, "queue-memory", "memory for the requests that wait for capacity")
 	set.Var(&options.httpsCertificate, "https-cert", "PEM certificate chain; with --https-key, clients are served over HTTPS")
 	set.Var(&options.httpsKey, "https-key", "PEM private key of --https-cert")
 	set.Var(&options.allowedOrigins, "allow-origins", "comma-separated `origins` of web pages that may call the API, such as https://*.example.com")
@@ -95,6 +101,8 @@ func runGateway(ctx context.Context, options *gatewayOptions) error {
 		HTTPListener:    httpListener,
 		APIKeysPath:     string(options.apiKeys),
 		Protection:      options.protection,
+		QueueTimeout:    options.queueTimeout,
+		QueueBytes:      int64(options.queueMemory),
 		AllowedOrigins:  options.allowedOrigins,
 		Store:           member.Store,
 		IdleTimeout:     options.IdleTimeout,

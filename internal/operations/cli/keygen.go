@@ -12,7 +12,7 @@ import (
 
 func newKeygenCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "keygen [TENANT [streams=N] [context-bytes=SIZE] [protection=full|log]]",
+		Use:   "keygen [TENANT [streams=N] [context-bytes=SIZE] [protection=full|log] [tier=flex|default|priority]]",
 		Short: "Generate an API key",
 		Long:  "Print a random API key. With a tenant, print a whole line for the file of --api-keys.",
 		Example: `  key=$(tandem keygen)

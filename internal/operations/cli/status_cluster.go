@@ -36,14 +36,14 @@ func printClusterStatus(table io.Writer, view clusterView) {
 	}
 	printNodes(table, view)
 
-	fmt.Fprintln(table, "\nGATEWAY\tSTATE\tSTREAMS\tDASHBOARD")
+	fmt.Fprintln(table, "\nGATEWAY\tSTATE\tSTREAMS\tQUEUED\tDASHBOARD")
 	gateways := view.selectMembers(view.Gateways)
 	for _, gateway := range gateways {
-		streams := "-"
+		counts := "-\t-"
 		if gateway.Load != nil {
-			streams = fmt.Sprint(gateway.Load.Streams)
+			counts = fmt.Sprintf("%d\t%d", gateway.Load.Streams, gateway.Load.Queue.Count)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", gateway.Name, gateway.State, streams, gateway.AdminURL)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", gateway.Name, gateway.State, counts, gateway.AdminURL)
 	}
 	printOmittedCount(table, len(view.Gateways)-len(gateways))
 

@@ -57,6 +57,7 @@ interface Member {
 interface Load {
   streams: number;
   max_streams: number;
+  queue?: { count: number; longest_seconds: number; resource?: string };
   headroom: number;
   headroom_resource?: string;
   owned: number;

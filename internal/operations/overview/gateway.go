@@ -19,7 +19,7 @@ func MountGateway(server *admin.Server, id wire.MemberID, service *gateway.Gatew
 	getReport := func() Report {
 		stats := service.GetStats()
 		return Report{
-			ID: id, State: getState(service.IsReady(), stats.Draining), Load: Load{Streams: stats.Streams},
+			ID: id, State: getState(service.IsReady(), stats.Draining), Load: Load{Streams: stats.Streams, Queue: service.GetQueueStatus()},
 			Problems: service.ListProblems(), Tenants: service.GetTenantUsage(), Store: service.GetStoreStatus(),
 		}
 	}

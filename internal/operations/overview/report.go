@@ -50,11 +50,13 @@ type Report struct {
 	history.Summaries
 }
 
-// Load is the work of one node, or the total of several. A gateway sets only Streams.
+// Load is the work of one node, or the total of several. A gateway sets only Streams and Queue.
 type Load struct {
 	// Streams counts running turns on a node and open event streams on a gateway.
 	Streams    int `json:"streams"`
 	MaxStreams int `json:"max_streams"`
+	// Queue is that of a gateway, or in a Snapshot's total that of all.
+	Queue gateway.QueueStatus `json:"queue,omitzero"`
 	// Headroom is the number of new streams that would be admitted. In a Report it does not
 	// allow for memory. A total is less than the sum of its nodes; see estimateHeadroom.
 	Headroom int `json:"headroom"`

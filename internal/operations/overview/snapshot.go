@@ -103,6 +103,11 @@ func newSnapshot(cells []*cellRoster, members []Member, reports map[wire.MemberI
 		Tenants: listTenants(reports, summaries.TenantEvents), Store: selectStoreStatus(reports), DownRacks: listDownRacks(nodes),
 		Events: limitEvents(events), Digest: DigestEvents(events), EventTotals: map[history.Kind]EventTotal{},
 	}
+	for _, member := range snapshot.Gateways {
+		if member.Load != nil {
+			snapshot.Total.Queue.Add(member.Load.Queue)
+		}
+	}
 	getCell := func(member Member) string { return member.Cell }
 	cellNodes, cellCoordinators := groupMembers(nodes, getCell), groupMembers(snapshot.Coordinators, getCell)
 	for _, roster := range cells {

@@ -94,6 +94,9 @@ func listDegradedWarnings(snapshot *Snapshot) (warnings []string) {
 	if count := total.Repairing - total.Deferred; count > 0 {
 		warnings = append(warnings, fmt.Sprintf("sessions without full protection: %d", count))
 	}
+	if queue := total.Queue; queue.Count > 0 {
+		warnings = append(warnings, fmt.Sprintf("requests waiting for capacity: %d (%s), the oldest for %.1f s", queue.Count, cmp.Or(queue.Resource, "unknown"), queue.LongestSeconds))
+	}
 	if total.Headroom == 0 && total.Streams > 0 && snapshot.HasQuorum {
 		warnings = append(warnings, "no headroom for new streams")
 	}

@@ -60,6 +60,9 @@ func (*RenderProgress) getKind() kind   { return 34 }
 func (*EngineRates) getKind() kind      { return 35 }
 func (*SnapshotQuery) getKind() kind    { return 36 }
 func (*SnapshotList) getKind() kind     { return 37 }
+func (*Demand) getKind() kind           { return 38 }
+func (*Offer) getKind() kind            { return 39 }
+func (*OfferDecline) getKind() kind     { return 40 }
 
 var messageTypes = [...]Message{
 	new(Append), new(Ack), new(Events), new(Fetch), new(Chunk), new(Relay),
@@ -73,6 +76,7 @@ var messageTypes = [...]Message{
 	new(RenderFailure), new(RenderProgress),
 	new(EngineRates),
 	new(SnapshotQuery), new(SnapshotList),
+	new(Demand), new(Offer), new(OfferDecline),
 }
 
 func newMessage(messageKind kind) Message {

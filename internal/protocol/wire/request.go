@@ -170,6 +170,15 @@ type Request struct {
 	StoreSequence uint64 `cbor:"552,keyasint,omitempty"`
 	// LoadLimit, unless 0, is the Load.Generating from which the receiver refuses a create.
 	LoadLimit int `cbor:"32,keyasint,omitempty"`
+	// Tier is that of the turn.
+	Tier Tier `cbor:"670,keyasint,omitempty"`
+	// CanWait reports that the gateway queues the request after a refusal for lack of capacity.
+	CanWait bool `cbor:"-"`
+	// Offerer has offered a slot to the request. The router sets IsOffered if that is the receiver.
+	Offerer   Offerer `cbor:"-"`
+	IsOffered bool    `cbor:"671,keyasint,omitempty"`
+	// IsCellFull is set by the router for a next turn if it knows no node to which a move would be worthwhile.
+	IsCellFull bool `cbor:"672,keyasint,omitempty"`
 	// PreviousKey names the session that a create should continue, if the client has named one.
 	PreviousKey string `cbor:"-"`
 	// PreviousDoneID, unless 0, must be the last event of that session. Otherwise the request is a branch.
@@ -224,6 +233,12 @@ func (r *Request) NewStatusRequest() Request {
 	return Request{Operation: OperationStatus, Key: r.Key, BoundUID: r.BoundUID, Lifetime: r.Lifetime}
 }
 
+// IsNextTurn reports whether a request that starts a turn continues a session, a conversation, or its own summary. It is
+// valid only on a gateway.
+func (r *Request) IsNextTurn() bool {
+	return r.Operation != OperationCreate || r.PreviousKey != "" || r.Signature.LastTurnLength > 0 || r.Trace.Sequence > 0
+}
+
 // estimateSize usually exceeds the encoded size, so that the large fields are copied only once.
 func (r *Request) estimateSize() int {
 	const smallFieldsSize = 2048
@@ -248,9 +263,13 @@ type Reply struct {
 	Message string `cbor:"3,keyasint,omitempty"`
 	// Resource may accompany CodeNoCapacity.
 	Resource Resource `cbor:"410,keyasint,omitempty"`
+	// IsPermanent accompanies CodeNoCapacity if the sender would refuse the request even without other turns.
+	IsPermanent bool `cbor:"670,keyasint,omitempty"`
+	// Holder is set by the gateway, with CodeNoCapacity, to the owner of the session that a create has tried to continue.
+	Holder MemberID `cbor:"-"`
 	// Record is the newest record that the sender knows, if any.
 	Record Record `cbor:"4,keyasint,omitzero"`
-	// Key, Status, Turn and Charge are set with CodeOK, except for a delete.
+	// Key, Status, Turn and Charge are set with CodeOK, except for a delete. CodeNoCapacity may have Status.Model.
 	Key    string   `cbor:"8,keyasint,omitempty"`
 	Status Status   `cbor:"5,keyasint,omitzero"`
 	Turn   TurnInfo `cbor:"6,keyasint,omitzero"`

@@ -18,6 +18,23 @@ const (
 	ResourceUsageLog Resource = "usage_log"
 	ResourceDraining Resource = "draining"
 	ResourceEngine   Resource = "engine"
-	// ResourceRequests is the tenant's share of the memory for calls that are not rendered yet.
+	// ResourceRequests is the tenant's share of a member's memory for the requests that have not started their turns.
 	ResourceRequests Resource = "requests"
+	// ResourceNodes means that no node of the model is available.
+	ResourceNodes Resource = "nodes"
+	// ResourceCPU is that of the gateway, or of most of its nodes.
+	ResourceCPU Resource = "cpu"
+	// ResourceQueue is a gateway's memory for waiting requests, and ResourceConnections the tenant's share of its file descriptors.
+	ResourceQueue       Resource = "queue"
+	ResourceConnections Resource = "connections"
 )
+
+// DependsOnSize reports whether a smaller request may be admitted although r is exhausted.
+func (r Resource) DependsOnSize() bool {
+	switch r {
+	case ResourceMemory, ResourceLogMemory, ResourceLink, ResourceEngineCache, ResourceRestore, ResourceRequests:
+		return true
+	default:
+		return false
+	}
+}

@@ -19,6 +19,8 @@ type clientCall struct {
 	gateway    *gateway
 	request    wire.Request
 	routerCall *router.Call
+	// queued is set if the call passes through a queue.
+	queued *queuedCall
 	// routerID is the latest wire.Request.CallID of routerCall.
 	routerID uint64
 	before   snapshot
@@ -327,7 +329,7 @@ func (c *clientCall) retryCall() {
 // disconnectClient closes the call. Most clients then resume.
 func (c *clientCall) disconnectClient(now clock.Monotonic) {
 	c.world.writeTrace("client-%d disconnects", c.index)
-	if c.gateway.Close(now, c.routerCall); !c.hasEnded && (c.isRetrying || c.world.drawBool(0.7)) {
+	if c.gateway.closeCall(now, c); !c.hasEnded && (c.isRetrying || c.world.drawBool(0.7)) {
 		c.retryCall()
 	} else {
 		c.hasEnded = true

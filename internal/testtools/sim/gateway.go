@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/gateway/queue"
 	"github.com/caldera-inference/tandem/internal/gateway/router"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -15,6 +16,8 @@ import (
 type gateway struct {
 	*process
 	*router.Router
+	// queue is nil without scenario.queueTimeout.
+	queue *queue.Queue
 	index int
 	// calls maps the call IDs seen in the gateway's requests to their clients.
 	calls map[uint64]*clientCall
@@ -34,6 +37,9 @@ func (w *world) startGateway(index int) {
 	g.Router = router.New(g.member.ID, w.random.Uint64(), g)
 	if index%2 == 1 {
 		g.SetMaxInlinePayloadSize(0)
+	}
+	if w.queueTimeout > 0 {
+		g.enableQueue(w.queueTimeout)
 	}
 	g.machine, w.gateways[index] = g, g
 }

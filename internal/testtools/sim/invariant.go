@@ -41,7 +41,7 @@ func (c *clientCall) checkPause() {
 	w := c.world
 	limit, pause := maxPause, w.now-c.progressAt
 	switch {
-	case w.isOverloaded() || (w.mode == modeMultiple && !w.isRandom):
+	case c.isWaiting() || w.isOverloaded() || (w.mode == modeMultiple && !w.isRandom):
 		return
 	case w.mode == modeMultiple:
 		limit, pause = maxRecoveryPause, min(pause, w.now-w.faults.end)

@@ -1,20 +1,17 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 // TestRefusedTurnsStartFewEpochs repeats the next turn of an idle session while no node has a free slot.
 func TestRefusedTurnsStartFewEpochs(t *testing.T) {
 	t.Parallel()
 	const sessionCount, retryCount = 60, 10
-	var violations []string
 	w := newCapacityWorld(0, 4, maxMemoryBlocks)
 	w.config.MaxStreams, w.config.TokenRate = 8, 1
 	requireNoViolation(t, w, func() {
@@ -34,12 +31,11 @@ func TestRefusedTurnsStartFewEpochs(t *testing.T) {
 		for range retryCount {
 			call := startTurn(0)
 			if w.runFor(time.Second); !call.hasEnded {
-				return
+				w.failCheck("test setup", "the turn was admitted")
 			}
 		}
 		if count := w.directory.records[formatIdleKey(0)].Epoch - firstEpoch; count > retryCount/2 {
-			violations = append(violations, fmt.Sprintf("%d refusals started %d epochs", retryCount, count))
+			t.Errorf("%d refusals started %d epochs", retryCount, count)
 		}
 	})
-	knownissue.Issue{Violation: "^[0-9]+ refusals started [0-9]+ epochs$"}.CheckViolations(t, violations...)
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
@@ -25,10 +24,11 @@ func (w *world) restartNodes() {
 
 // startTurnsAfterRestart fills three quarters of the usable slots with the next turns of idle sessions,
 // which a rolling restart has collected on the first nodes. It repeats a refused turn every second.
-func startTurnsAfterRestart(seed uint64, nodeCount, rackCount, maxAttempts int) error {
+func startTurnsAfterRestart(seed uint64, nodeCount, rackCount, maxAttempts int, queueTimeout time.Duration) error {
 	const slotCount = 12
 	w := newCapacityWorld(seed, nodeCount, maxMemoryBlocks)
 	w.rackCount, w.config.MaxStreams, w.config.TokenRate, w.config.IdleTimeout = rackCount, slotCount, 2, time.Hour
+	w.queueTimeout = queueTimeout
 	result := w.execute(func() {
 		w.startCluster()
 		calls := make([]*clientCall, slotCount*(nodeCount-nodeCount/rackCount)*3/4)
@@ -45,7 +45,9 @@ func startTurnsAfterRestart(seed uint64, nodeCount, rackCount, maxAttempts int) 
 					w.runFor(20 * time.Millisecond)
 				}
 			}
-			w.runFor(time.Second)
+			for w.runFor(time.Second); slices.ContainsFunc(calls, (*clientCall).isWaiting); {
+				w.runFor(checkInterval)
+			}
 		}
 		w.crashNodes(w.nodes[0])
 		w.requireStreaming(calls, 4*time.Second)
@@ -56,14 +58,12 @@ func startTurnsAfterRestart(seed uint64, nodeCount, rackCount, maxAttempts int) 
 	return nil
 }
 
-func TestNextTurnsAreAdmittedAfterRollingRestart(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
+func testTurnsAfterRestart(t *testing.T, seedCount uint64, maxAttempts int, queueTimeout time.Duration) {
 	for _, size := range []struct{ nodeCount, rackCount int }{{6, 3}, {6, 2}, {4, 4}, {12, 4}} {
 		t.Run(fmt.Sprintf("%d nodes on %d racks", size.nodeCount, size.rackCount), func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(5) {
-				if err := startTurnsAfterRestart(seed, size.nodeCount, size.rackCount, 12); err != nil {
+			for seed := range seedCount {
+				if err := startTurnsAfterRestart(seed, size.nodeCount, size.rackCount, maxAttempts, queueTimeout); err != nil {
 					t.Errorf("seed %d: %v", seed, err)
 				}
 			}
@@ -71,11 +71,13 @@ func TestNextTurnsAreAdmittedAfterRollingRestart(t *testing.T) {
 	}
 }
 
+func TestNextTurnsAreAdmittedAfterRollingRestart(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	testTurnsAfterRestart(t, 5, 12, 0)
+}
+
 func TestFirstAttemptIsAdmittedAfterRollingRestart(t *testing.T) {
 	t.Parallel()
-	var violations []string
-	if err := startTurnsAfterRestart(0, 6, 3, 1); err != nil {
-		violations = append(violations, err.Error())
-	}
-	knownissue.Issue{Violation: `^refused turn `}.CheckViolations(t, violations...)
+	testTurnsAfterRestart(t, longtest.Choose[uint64](1, 5), 1, 10*time.Second)
 }

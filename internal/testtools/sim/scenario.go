@@ -56,6 +56,8 @@ type scenario struct {
 	isRandom bool
 	// allowsRefusals accepts no_capacity, and keeps the limit on pauses.
 	allowsRefusals bool
+	// queueTimeout, unless 0, gives each gateway a queue.
+	queueTimeout time.Duration
 	// changesEngines accepts repairs after planned moves, which cannot copy blocks to another engine.
 	changesEngines bool
 	// isScripted keeps the clients of the session API from adding turns and repeating refused requests.

@@ -130,7 +130,7 @@ func (w *world) startCallAt(g *gateway, request wire.Request) *clientCall {
 		call.retryCall()
 		return call
 	}
-	call.gateway.scheduleInput(0, localSource, func(now clock.Monotonic) { call.routerCall = call.gateway.Start(now, request, call) })
+	call.gateway.scheduleInput(0, localSource, func(now clock.Monotonic) { call.gateway.startCall(now, call, request) })
 	if !w.workload.isStopped && w.drawBool(w.unreliableShare) {
 		call.gateway.scheduleInput(w.drawDuration(100*time.Microsecond, 2*time.Second), localSource, call.disconnectClient)
 	}

@@ -25,8 +25,16 @@ func (c *Call) RecordRefusal(resource wire.Resource) wire.Reply {
 	if resource == wire.ResourceLink && c.IsRendered() && !c.Request.IsLogOnly {
 		if delay := c.services.Settings.GetCopyDelay(c.CountNewTokens(), wire.RoleOwner, restorelimit.Rates{}); delay > admission.MaxCopyDelay {
 			refusal.Message += fmt.Sprintf("; the copy of its blocks takes %v at the nodes' --link-gbps and --link-share", delay.Round(time.Second))
+			refusal.IsPermanent = true
 		}
 	}
+	return refusal
+}
+
+// recordPermanentRefusal is RecordRefusal for a turn that would not fit an idle node.
+func (c *Call) recordPermanentRefusal(resource wire.Resource) wire.Reply {
+	refusal := c.RecordRefusal(resource)
+	refusal.IsPermanent = true
 	return refusal
 }
 

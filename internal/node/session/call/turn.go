@@ -114,12 +114,12 @@ func (c *Call) limitTurn(log *sessionlog.Log, turn *wire.Turn, newTokenCount int
 		return formatRefusal(wire.CodeContextTooLarge, "with the input and max_tokens %d, the session's log needs %d bytes, and its limit is %d", turn.MaxTokens, finalSize, sessionlog.SizeLimit)
 	}
 	if float64(logSize) > settings.Budget.Rate*maxLogTransfer.Seconds() {
-		return c.RecordRefusal(wire.ResourceLink)
+		return c.recordPermanentRefusal(wire.ResourceLink)
 	}
 	tokenBytes := settings.GetBytesPerToken() + nodeconfig.LogBytesPerToken
 	fittingCount := int(float64(c.rendered.memoryLimit-nodeconfig.ReservedSnapshots*settings.GetSnapshotBytes())/tokenBytes) - contextTokens
 	if fittingCount < 1 || (fittingCount < turn.MaxTokens && isEndless) {
-		return c.RecordRefusal(wire.ResourceMemory)
+		return c.recordPermanentRefusal(wire.ResourceMemory)
 	}
 	turn.IsReserved = !isUpperBound && turn.MaxTokens > nodeconfig.GrowthHorizon && turn.MaxTokens <= fittingCount
 	turn.MaxTokens = min(turn.MaxTokens, fittingCount)

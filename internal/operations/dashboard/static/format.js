@@ -45,3 +45,8 @@ export function formatCause({ peer, cause }) {
 export function formatHeadroom({ headroom, headroom_resource }) {
   return formatCount(headroom) + (headroom_resource ? `, limited by ${formatIdentifier(headroom_resource)}` : "");
 }
+
+/** @param {Load["queue"]} queue */
+export function formatQueueWait(queue) {
+  return queue ? `oldest ${formatDuration(queue.longest_seconds)}, for ${formatIdentifier(queue.resource ?? "capacity")}` : "none waits";
+}

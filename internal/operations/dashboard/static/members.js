@@ -1,6 +1,6 @@
 // Racks, nodes, gateways, coordinators and the details of the selected member.
 import { createElement, createFields, getElement, updateChildren } from "./dom.js";
-import { formatBytes, formatHeadroom, formatIdentifier, formatPercent, formatQuantity } from "./format.js";
+import { formatBytes, formatHeadroom, formatIdentifier, formatPercent, formatQuantity, formatQueueWait } from "./format.js";
 
 // With more matching nodes than this, each is a small tile instead of a card.
 const maxCardCount = 48;
@@ -22,6 +22,7 @@ function getCondition({ kind, state, load, exhausted, problems }) {
   if (state === "draining" || state === "drained") return ["draining", state];
   if (state === "not_ready") return ["degraded", "not ready"];
   if (state !== "ready") return ["down", formatIdentifier(state)];
+  if (load?.queue) return ["degraded", `${load.queue.count} queued`];
   if (!load || kind !== "node") return ["healthy", "ready"];
   if (load.repairing > load.deferred) return ["repairing", `${load.repairing} repairing`];
   if (exhausted) return ["degraded", `refusing: ${exhausted.join(", ")}`];
@@ -116,6 +117,7 @@ export function renderDetail(snapshot, selectedKey) {
     Cell: member.cell,
     Rack: member.rack,
     Streams: load?.streams,
+    Queued: load?.queue && `${load.queue.count}, ${formatQueueWait(load.queue)}`,
     ...(load && member.kind === "node" && {
       Headroom: formatHeadroom(load),
       Sessions: `owner of ${load.owned}, buddy of ${load.backed}, standby of ${load.standing}`,

@@ -1,6 +1,6 @@
 // The verdict and the figures at the top.
 import { createElement, getElement, updateChildren } from "./dom.js";
-import { formatBytes, formatCount, formatDuration, formatHeadroom, formatPercent, formatQuantity } from "./format.js";
+import { formatBytes, formatCount, formatDuration, formatHeadroom, formatPercent, formatQuantity, formatQueueWait } from "./format.js";
 
 /**
  * @param {Snapshot["health"] | "unknown"} health
@@ -70,6 +70,7 @@ export function renderSummary(snapshot) {
     createFigure(`Streams${scope}`, formatCount(total.streams), `headroom ${formatHeadroom(total)}`),
     createFigure(`Sessions${scope}`, formatCount(total.owned), `${formatPercent(total.reserved_bytes, total.memory_bytes)} of ${formatBytes(total.memory_bytes)} reserved`),
     createProtectionFigure(snapshot),
+    createFigure("Queued requests", formatCount(total.queue?.count ?? 0), formatQueueWait(total.queue), total.queue ? "degraded" : ""),
     createFigure("Refused requests", formatCount(refusal.count + throttle.count), `in 10 minutes, ${formatCount(throttle.count)} with 429`, refusalClass),
     createPauseFigure(snapshot.event_totals),
     ...(snapshot.store ? [createStoreFigure(snapshot.store)] : []),
