@@ -191,7 +191,7 @@ func TestAcceptedOptions(t *testing.T) {
 	const tools = `"tools":[{"name":"a"},{"name":"b"}],`
 	for fields, modify := range map[string]func(*wire.Request){
 		`"n":1.0,"logprobs":false,"top_logprobs":0,"frequency_penalty":0.0,"presence_penalty":0,"logit_bias":{ },"store":true,
-			"modalities":["text"],"service_tier":"flex","temperature":1.0,"top_p":1,"stop":"","top_k":-1,"echo":false,"best_of":1,
+			"modalities":["text"],"service_tier":"auto","temperature":1.0,"top_p":1,"stop":"","top_k":-1,"echo":false,"best_of":1,
 			"tools":[],"functions":[],"tool_choice":"auto","user":"u","metadata":{"a":"b"},"seed":null,"LIMIT":-1,"audio":null,
 			"client_metadata":{"install":"a1"},"stream_options":{"continuous_usage_stats":true},"reasoning":{"summary":"auto"},
 			"repetition_penalty":1,"min_p":0,"skip_special_tokens":true,"cache_prompt":true,"extra_body":{},
