@@ -185,6 +185,7 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{gauge, "tandem_node_sessions_repairing_idle", float64(stats.RepairingIdle), "Sessions without full protection that have no running turn."},
 		{gauge, "tandem_node_turns_without_standby", float64(stats.TurnsWithoutStandby), "Running turns that have two complete copies and lack only a third node."},
 		{gauge, "tandem_node_sessions_deferred", float64(stats.Deferred), "Idle sessions without full protection that have two logs."},
+		{gauge, "tandem_node_turns_paused", float64(stats.Paused), "Owned flex turns that are paused for higher tiers."},
 		{gauge, "tandem_node_sessions_awaiting_memory", float64(stats.AwaitingMemory), "Running turns, owned or backed, for whose blocks the node has no memory."},
 		{gauge, "tandem_node_sessions_same_rack", float64(stats.SameRack), "Owned sessions with no buddy on another rack."},
 		{gauge, "tandem_node_sessions_sealed", float64(stats.Sealed), "Sessions in reconfiguration."},

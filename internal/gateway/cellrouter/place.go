@@ -105,6 +105,15 @@ func (r *round) listTargets(ranked []wire.CellID, holder *target) iter.Seq[targe
 		}
 		for len(remaining) > 0 && refusalCount < maxCellAttempts {
 			id, fitness := balancer.selectCell(remaining, r.request.Model, r.environment.DrawRandom)
+			if fitness == isFull && r.request.Tier != wire.TierFlex {
+				hasFlex := func(id wire.CellID) bool {
+					state := balancer.copyState(id)
+					return state.HasFlexCapacity && state.getFitness(r.request.Model) == isFull
+				}
+				if index := slices.IndexFunc(remaining, hasFlex); index >= 0 {
+					id, fitness = remaining[index], hasCapacity
+				}
+			}
 			if refusalCount > 0 && fitness <= isFull || !tryTarget(target{id: id}) {
 				return
 			}

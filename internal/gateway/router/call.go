@@ -29,6 +29,8 @@ type Call struct {
 	// lastGap preceded the last event, and isStalled reports that the current gap was reported.
 	lastGap   time.Duration
 	isStalled bool
+	// isFlex reports a turn that its owner may pause, so that no gap is reported.
+	isFlex bool
 
 	// attached reports that target has sent a successful reply.
 	attached, paused bool

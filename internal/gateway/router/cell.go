@@ -21,7 +21,8 @@ type Health struct {
 	Departed []*wire.Member
 	// NodeCount counts the preferred nodes that answer, and TurnCount their running turns.
 	NodeCount, TurnCount int
-	HasFreeCapacity      bool
+	// HasFlexCapacity also counts the slots that higher tiers may take from flex turns.
+	HasFreeCapacity, HasFlexCapacity bool
 }
 
 // GetHealth returns the current Health.
@@ -32,6 +33,7 @@ func (r *Router) GetHealth() Health {
 			health.NodeCount++
 			health.TurnCount += getExpectedLoad(peer)
 			health.HasFreeCapacity = health.HasFreeCapacity || hasFreeCapacity(peer)
+			health.HasFlexCapacity = health.HasFlexCapacity || hasCapacityFor(peer, wire.TierDefault)
 		}
 	}
 	return health

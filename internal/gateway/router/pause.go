@@ -15,7 +15,7 @@ const (
 
 // reportPause precedes the delivery of an event of epoch.
 func (r *receiver) reportPause(call *Call, epoch uint64) {
-	if call.eventEpoch == 0 {
+	if call.eventEpoch == 0 || call.isFlex {
 		return
 	}
 	gap := r.links.GetTime().Sub(call.deliveredAt)
@@ -28,7 +28,7 @@ func (r *receiver) reportPause(call *Call, epoch uint64) {
 // reportStalls must run at each tick, because a stream that never resumes has no pause.
 func (r *receiver) reportStalls(rt *route) {
 	for _, call := range rt.calls {
-		if call.eventEpoch != 0 && !call.paused && !call.isStalled && r.links.GetTime().Sub(call.deliveredAt) > wire.MaxPause {
+		if call.eventEpoch != 0 && !call.paused && !call.isFlex && !call.isStalled && r.links.GetTime().Sub(call.deliveredAt) > wire.MaxPause {
 			call.isStalled = true
 			r.environment.ReportStall(rt.key)
 		}

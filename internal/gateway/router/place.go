@@ -120,8 +120,27 @@ func (r *pendingRequest) canBePlacedOn(peer *node) bool {
 	return r.isServedBy(peer.Member) && !isFailing(peer) && !peer.Load.Has(wire.LoadDraining) && !slices.Contains(r.tried, peer.ID)
 }
 
-func hasFreeCapacity(peer *node) bool {
-	return peer.Load.Has(wire.LoadReady) && peer.Load.FreeSlots > len(peer.State.permits) && !peer.IsQuarantined()
+func hasFreeCapacity(peer *node) bool { return hasCapacityFor(peer, wire.TierFlex) }
+
+// hasCapacityFor also counts the slots that a turn of tier may take from flex turns.
+func hasCapacityFor(peer *node, tier wire.Tier) bool {
+	return peer.Load.Has(wire.LoadReady) && peer.Load.CountFreeSlots(tier) > len(peer.State.permits) && !peer.IsQuarantined()
+}
+
+// listCandidates returns the preferred nodes that report capacity for request. Those with a free slot exclude the others.
+func (p *placer) listCandidates(request *pendingRequest) []*node {
+	candidates := make([]*node, 0, 64)
+	for _, tier := range [...]wire.Tier{wire.TierFlex, request.Tier} {
+		for _, peer := range p.preferred {
+			if hasCapacityFor(peer, tier) && request.canBePlacedOn(peer) {
+				candidates = append(candidates, peer)
+			}
+		}
+		if len(candidates) > 0 {
+			break
+		}
+	}
+	return candidates
 }
 
 // listUnseenCreates returns the times of the creates that peer.Load does not include yet.
@@ -142,12 +161,7 @@ func (p *placer) selectNode(request *pendingRequest) *node {
 	if offerer := p.findOfferer(request); offerer != nil {
 		return offerer
 	}
-	candidates := make([]*node, 0, 64)
-	for _, peer := range p.preferred {
-		if hasFreeCapacity(peer) && request.canBePlacedOn(peer) {
-			candidates = append(candidates, peer)
-		}
-	}
+	candidates := p.listCandidates(request)
 	if slices.ContainsFunc(candidates, func(peer *node) bool { return !peer.IsSlow() }) {
 		candidates = slices.DeleteFunc(candidates, (*node).IsSlow)
 	}

@@ -134,7 +134,7 @@ func (r *receiver) acceptReply(call *Call, reply *wire.Reply) {
 	if wire.IsDerivedKey(call.route.key) {
 		call.keyedNonce = call.request.Nonce
 	}
-	call.cursor = reply.Turn.After
+	call.cursor, call.isFlex = reply.Turn.After, reply.Turn.Tier == wire.TierFlex
 	if call.getOperation() == wire.OperationRead {
 		call.cursor = call.request.After
 	}

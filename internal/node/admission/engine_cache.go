@@ -51,6 +51,9 @@ func (l *Ledger) findLargestTakeover() (largest Share) {
 // its takeover reserve of slots.
 func (l *Ledger) EstimateHeadroom() (count int, resource wire.Resource) {
 	count, resource = l.CountFreeSlots(wire.AdmissionTurn), l.GetStreamResource()
+	if count < 0 { // A takeover would pause the turns of wire.TierFlex.
+		count = min(l.GetTierView(wire.TierDefault).CountFreeSlots(wire.AdmissionTurn), 0)
+	}
 	if restoredCount := l.estimateRestoreHeadroom(); restoredCount < count {
 		count, resource = restoredCount, wire.ResourceRestore
 	}

@@ -54,6 +54,8 @@ type Usage struct {
 	TurnBlocks int
 	// IsLogOnly reports that the followers keep no blocks.
 	IsLogOnly bool
+	// IsFlex reports a running turn of wire.TierFlex.
+	IsFlex bool
 	// Restore is that of a backed turn. CopyDelay is the time by which the copy of a prompt outlasts its prefill.
 	Restore   restorelimit.Cost
 	CopyDelay time.Duration
@@ -70,6 +72,8 @@ type Share struct {
 	LogOnlyStreams int
 	Restore        restorelimit.Cost
 	CopyDelay      time.Duration
+	// flex is the part with Usage.IsFlex.
+	flex flexShare
 }
 
 // CountCopiedStreams returns the running turns whose blocks are copied.
@@ -83,6 +87,9 @@ func (s *Share) add(usage *Usage, sign int) {
 	s.CopyDelay += time.Duration(sign) * usage.CopyDelay
 	if usage.IsLogOnly {
 		s.LogOnlyStreams += sign * usage.Streams
+	}
+	if usage.IsFlex {
+		s.flex.add(usage, sign)
 	}
 }
 
@@ -120,6 +127,8 @@ type Ledger struct {
 	// inheritable is the most running turns that the node backs of one Domain. It would be lower by
 	// inheritableLogOnly without those that have Usage.IsLogOnly.
 	inheritable, inheritableLogOnly int
+	// inheritableFlex is like inheritableLogOnly for Usage.IsFlex.
+	inheritableFlex int
 }
 
 // NewLedger returns a Ledger without sessions.
@@ -134,16 +143,21 @@ func (l *Ledger) UpdateUsage(current, next *Usage) {
 	}
 	l.addUsage(next, 1)
 	l.addUsage(current, -1)
-	if current.Streams != next.Streams || current.Role != next.Role || current.Peers[0] != next.Peers[0] || current.IsLogOnly != next.IsLogOnly {
-		copiedCount := 0
-		l.inheritable = 0
-		for _, totals := range l.domains {
-			l.inheritable = max(l.inheritable, totals.BuddyCount.Streams)
-			copiedCount = max(copiedCount, totals.BuddyCount.CountCopiedStreams())
-		}
-		l.inheritableLogOnly = l.inheritable - copiedCount
+	if current.Streams != next.Streams || current.Role != next.Role || current.Peers[0] != next.Peers[0] || current.IsLogOnly != next.IsLogOnly || current.IsFlex != next.IsFlex {
+		l.updateInheritable()
 	}
 	*current = *next
+}
+
+func (l *Ledger) updateInheritable() {
+	var copiedCount, unpausableCount int
+	l.inheritable = 0
+	for _, totals := range l.domains {
+		l.inheritable = max(l.inheritable, totals.BuddyCount.Streams)
+		copiedCount = max(copiedCount, totals.BuddyCount.CountCopiedStreams())
+		unpausableCount = max(unpausableCount, totals.BuddyCount.Streams-totals.BuddyCount.flex.streams)
+	}
+	l.inheritableLogOnly, l.inheritableFlex = l.inheritable-copiedCount, l.inheritable-unpausableCount
 }
 
 func (l *Ledger) addUsage(usage *Usage, sign int) {

@@ -143,11 +143,12 @@ func (l *Ledger) FindShortage(claim *Claim) wire.Resource {
 	isBacked := after.Role == wire.RoleBuddy
 	hasMoved := after.Role != before.Role || (isBacked && after.Peers[0].Domain != before.Peers[0].Domain)
 	if after.Streams > 0 && (before.Streams == 0 || hasMoved) {
-		shortage := l.findStreamShortage(claim.Priority, l.inheritable, 0)
+		view := l.GetTierView(after.getTier())
+		shortage := view.findStreamShortage(claim.Priority, view.inheritable, 0)
 		if isBacked {
-			shortage = l.FindBuddyShortage(claim.Priority, after.Peers[0].Domain, 0)
+			shortage = view.FindBuddyShortage(claim.Priority, after.Peers[0].Domain, 0)
 		}
-		if shortage = cmp.Or(shortage, l.findRestoreShortage(claim), l.findCacheShortage(claim)); shortage != "" {
+		if shortage = cmp.Or(shortage, l.findRestoreShortage(claim), view.findCacheShortage(claim)); shortage != "" {
 			return shortage
 		}
 	}
@@ -158,7 +159,7 @@ func (l *Ledger) FindShortage(claim *Claim) wire.Resource {
 	if isNewTurn || claim.Priority == wire.AdmissionNew { // A move only makes the copies that were reserved here.
 		limit.memoryBytes -= l.getRepeatedBytes()
 	}
-	if l.getCommittedBytes() > limit.memoryBytes {
+	if share := claim.getShare(l.totals.Owned.Streams + l.totals.BuddyCount.Streams - 1); l.getCommittedBytes() > int64(share*float64(limit.memoryBytes)) {
 		return wire.ResourceMemory
 	}
 	if claim.Priority == wire.AdmissionNew && l.GetKeptLogBytes() > l.getNewLogLimit() {
@@ -175,11 +176,12 @@ func (l *Ledger) DescribeLoad(domain Domain) wire.Load {
 		FreeBlocks: min(int((l.capacity.MemoryBytes-l.getCommittedBytes())/int64(l.capacity.BlockSize)), l.countFreeCacheBlocks(domain), l.countRestorableBlocks(domain)),
 	}
 	if domain == (Domain{}) {
-		load.FreeSlots = l.CountFreeSlots(wire.AdmissionNew)
+		load.FreeSlots, load.FlexSlots = l.CountFreeSlots(wire.AdmissionNew), l.totals.Owned.flex.streams+l.inheritableFlex
 		return load
 	}
 	limit, shared := l.getLimits(wire.AdmissionNew), l.domains[domain]
 	load.FreeSlots = min(min(limit.slots, limit.sentStreams)-load.Generating-shared.BuddyCount.Streams, limit.receivedStreams-load.BuddyCount)
+	load.FlexSlots = l.totals.Owned.flex.streams + shared.BuddyCount.flex.streams
 	load.SharedBlocks = shared.CountSharedBlocks()
 	if float64(l.getCommittedBytes()) > (1-repairMemoryShare)*float64(l.capacity.MemoryBytes) {
 		load.ReservedBlocks = int(l.getCommittedBytes() / int64(l.capacity.BlockSize))

@@ -22,7 +22,9 @@ func (l *Ledger) findRestoreShortage(claim *Claim) wire.Resource {
 	if after.Role == wire.RoleBuddy {
 		sharingLink = l.totals.BuddyCount
 		inherited := l.domains[after.Peers[0].Domain].BuddyCount
-		if !after.IsLogOnly && !l.capacity.Restore.Admits(inherited.CountCopiedStreams(), inherited.Restore) {
+		limit := l.capacity.Restore
+		limit.Budget = time.Duration(claim.getShare(inherited.Streams-1) * float64(limit.Budget))
+		if !after.IsLogOnly && !limit.Admits(inherited.CountCopiedStreams(), inherited.Restore) {
 			return wire.ResourceRestore
 		}
 	}

@@ -217,6 +217,7 @@ func (h *Host) runTick() {
 		h.dispatcher.completeDirectoryCall(&result)
 	}
 	n.Ledger.SetQueueMoving(n.Waitlist.IsMoving())
+	n.ScheduleFlexTurns()
 	h.followTokenRate()
 	h.shareRates()
 	n.Copier.ExpireRequests()
@@ -242,7 +243,14 @@ func (h *Host) startRebalanceMoves() {
 	totals := h.services.Stats.GetTotals()
 	activity := planner.Activity{Moves: totals.Moves, Handovers: totals.Handovers, Copies: totals.Copies, IsRepairing: totals.UnrepairedBlocks > 0}
 	activity.IsBusy = h.sessions.HasBacklog() || h.services.Pacer.IsThrottled()
-	for _, move := range h.services.Planner.PlanRebalance(activity, h.sessions.listMovable) {
+	listMovable := func() []planner.Session {
+		// If the higher tiers have their reserve, only flex turns are in excess.
+		if ledger := h.services.Ledger; ledger.CountFreeSlots(wire.AdmissionTurn) < 0 && ledger.GetTierView(wire.TierDefault).CountFreeSlots(wire.AdmissionTurn) >= 0 {
+			return h.sessions.listMovable(wire.TierFlex)
+		}
+		return h.sessions.listMovable(wire.TierPriority)
+	}
+	for _, move := range h.services.Planner.PlanRebalance(activity, listMovable) {
 		h.sessions.TouchSession(move.UID).StartMove(move)
 	}
 }

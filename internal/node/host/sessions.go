@@ -61,10 +61,10 @@ func (t *sessionTable) visitActiveBlocks(yield func(*memory.Context) bool) {
 	}
 }
 
-// listMovable returns the planner's views of the streams that rebalancing may move.
-func (t *sessionTable) listMovable() (views []planner.Session) {
+// listMovable returns the planner's views of the streams that rebalancing may move, up to maxTier.
+func (t *sessionTable) listMovable(maxTier wire.Tier) (views []planner.Session) {
 	for _, s := range t.ListActive() {
-		if view, isMovable := s.DescribeIfMovable(); isMovable {
+		if view, isMovable := s.DescribeIfMovable(maxTier); isMovable {
 			views = append(views, view)
 		}
 	}

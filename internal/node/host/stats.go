@@ -36,6 +36,8 @@ type Stats struct {
 	TurnsWithoutStandby int
 	// AwaitingMemory counts the running turns, owned or backed, for whose blocks the node has no memory.
 	AwaitingMemory int
+	// Paused is the part of Generating that has wire.TierFlex, and waits for the capacity that higher tiers have.
+	Paused int
 	// Inheritable is the largest number of running turns that the loss of one node or rack
 	// would add.
 	Inheritable int
@@ -77,7 +79,7 @@ func (h *Host) GetStats() Stats {
 		Repairing: c.Repairing + n.Peers.CountExposedSessions(), RepairingIdle: c.RepairingIdle, TurnsWithoutStandby: c.TurnsWithoutStandby,
 		StandbyIncomplete: c.StandbyIncomplete, SameRack: c.SameRack, Sealed: c.Sealed,
 		Deferred: c.Deferred, Ownerless: c.Ownerless, Inheritable: n.Ledger.CountInheritable(),
-		Headroom: headroom, HeadroomResource: headroomResource, AwaitingMemory: c.AwaitingMemory,
+		Headroom: headroom, HeadroomResource: headroomResource, AwaitingMemory: c.AwaitingMemory, Paused: c.Paused,
 		RepairBacklogBytes: settings.GetBlockBytes(c.UnrepairedBlocks), HeldBytes: settings.GetBlockBytes(h.blocks.GetTotals().Held),
 		LogBytes: n.Ledger.GetLogBytes(), ReservedBytes: n.Ledger.GetReservedBytes(),
 		Peers: len(n.Peers.ListPeers()), Partners: partnerCount,

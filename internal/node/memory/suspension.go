@@ -14,7 +14,7 @@ import (
 // getRank orders running turns. A lower rank keeps its memory longer.
 func (c *Context) getRank() (rank int) {
 	turn, isOwner := c.log.GetLastTurn(), c.session.GetRole() == wire.RoleOwner
-	for _, isPreferred := range [...]bool{isOwner, isOwner || !c.NeedsRebuild(), turn.IsReserved || turn.MaxTokens <= nodeconfig.GrowthHorizon} {
+	for _, isPreferred := range [...]bool{isOwner, turn.Tier != wire.TierFlex, isOwner || !c.NeedsRebuild(), turn.IsReserved || turn.MaxTokens <= nodeconfig.GrowthHorizon} {
 		if rank *= 2; !isPreferred {
 			rank++
 		}

@@ -53,6 +53,8 @@ type Search struct {
 	MinFreeBlocks int
 	// ExcludesFull excludes the nodes that report wire.LoadFull.
 	ExcludesFull bool
+	// PausesFlex accepts, after the nodes with a free slot, those whose slots turns of wire.TierFlex have taken.
+	PausesFlex bool
 	// Priority is that with which the candidate will admit the session.
 	Priority wire.AdmissionPriority
 	// Buddies are the session's other buddies. They and Excluded are not candidates.
@@ -230,7 +232,8 @@ func (p *Planner) computeBuddyCost(search *Search, node Node) float64 {
 	ledger, load := p.config.Ledger, node.Load
 	isRepair := search.Priority == wire.AdmissionRepair
 	lacksSlot := load.FreeSlots < search.Streams
-	if lacksSlot && !isRepair && node.IsLoadCurrent {
+	hasFlexSlot := search.PausesFlex && load.CountFreeSlots(wire.TierDefault) >= search.Streams
+	if lacksSlot && !hasFlexSlot && !isRepair && node.IsLoadCurrent {
 		search.Shortage = cmp.Or(search.Shortage, ledger.GetStreamResource())
 		return math.Inf(1)
 	}

@@ -93,6 +93,7 @@ func (s *Session) computeUsage() (usage admission.Usage) {
 	size := s.getSize()
 	usage.Blocks = size.Blocks
 	usage.Streams = size.Streams
+	usage.IsFlex = size.Streams > 0 && s.getTier() == wire.TierFlex
 	switch {
 	case s.owner != nil && s.owner.pending != nil:
 		usage.GrowthBytes = s.owner.pending.reserve.GrowthBytes

@@ -32,7 +32,7 @@ func (s *Session) HandlePrepare(prepare *wire.Prepare) error {
 	}
 	// A create tries several buddies in turn, so each refusal must not cost a copy of its log.
 	if shortage == "" && !prepare.Base.Exists() && s.log.GetLength()+len(prepare.Entries) < prepare.Checkpoint.Length && !s.isStandbyOf(&prepare.Next) {
-		shortage = n.Ledger.FindBuddyShortage(prepare.Priority, n.Peers.GetDomain(n.Peers.GetPeer(from)), 1)
+		shortage = n.Ledger.GetTierView(prepare.Tier).FindBuddyShortage(prepare.Priority, n.Peers.GetDomain(n.Peers.GetPeer(from)), 1)
 	}
 	if isOutdated || shortage != "" || (addsWork && n.Health.IsEvacuating()) || (prepare.IsJoint && s.follower == nil) {
 		n.Peers.Send(from, &wire.PrepareReply{UID: s.uid, Attempt: prepare.Next.Attempt, Resource: shortage})

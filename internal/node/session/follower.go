@@ -29,6 +29,7 @@ type followerRole struct {
 	// reservedBytes are kept until reservedUntil, for a turn that is not in the log yet.
 	reservedBytes int64
 	reservedUntil clock.Running
+	reservedTier  wire.Tier
 	vote          grantedVote
 }
 

@@ -192,7 +192,7 @@ func (o *owner) isBusy() bool {
 func (o *owner) reconcileRunner() clock.Monotonic {
 	s := o.session
 	phase := o.runner.Reconcile(s.copy.HasPrefixCopy(), o.claim.MayGenerate())
-	if phase == runner.PhaseIdle || phase == runner.PhaseRunning {
+	if phase == runner.PhaseIdle || phase == runner.PhaseRunning || phase == runner.PhasePaused {
 		return clock.Never
 	}
 	if phase == runner.PhaseUnrecoverable && s.change == nil {

@@ -22,7 +22,7 @@ type pendingTurn struct {
 // are about to start.
 func (n *Services) FindSlotShortage(request *wire.Request, reservedCount int) wire.Resource {
 	priority, offeredCount := n.Waitlist.GetAdmission(request)
-	return n.Ledger.FindSlotShortage(priority, reservedCount+offeredCount)
+	return n.Ledger.GetTierView(request.Tier).FindSlotShortage(priority, reservedCount+offeredCount)
 }
 
 // serveNewTurn runs again once the call's input is rendered.
@@ -86,7 +86,7 @@ func (o *owner) findBlockingEngine() wire.MemberID {
 func (o *owner) reserveTurn(pending *pendingTurn) {
 	s, n := o.session, o.session.node
 	n.lastReserveID++
-	pending.reserve = wire.Reserve{UID: s.uid, ID: n.lastReserveID, GrowthBytes: pending.call.GetGrowthBytes(), LogBytes: pending.call.GetLogMemorySize() - s.log.GetMemorySize()}
+	pending.reserve = wire.Reserve{UID: s.uid, ID: n.lastReserveID, Tier: pending.call.Request.Tier, GrowthBytes: pending.call.GetGrowthBytes(), LogBytes: pending.call.GetLogMemorySize() - s.log.GetMemorySize()}
 	o.pending = pending
 	shortage := s.claimCapacity(wire.AdmissionTurn)
 	if shortage != "" {
@@ -173,6 +173,7 @@ func (s *Session) HandleReserve(from wire.MemberID, reserve *wire.Reserve) wire.
 	if s.findClaimingRecord() == nil {
 		growthBytes = reserve.LogBytes
 	}
+	s.follower.reservedTier = reserve.Tier
 	s.keepCapacity(min(max(growthBytes, 0), s.node.Settings.MemoryBytes))
 	shortage := s.claimCapacity(wire.AdmissionTurn)
 	if shortage != "" {

@@ -69,6 +69,7 @@ type Services struct {
 	// unflushed lists the owners with something to send or to grant.
 	unflushed     []*owner
 	step          stepGate
+	flex          flexScheduler
 	lastReserveID uint64
 	scratch       wire.Events // keeps the token path free of allocations
 }

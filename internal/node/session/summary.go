@@ -153,6 +153,7 @@ func (o *owner) addCounts(counts *sessionstats.Entry) {
 	counts.Owned = countIf(log.HasVisibleTurn())
 	counts.Cached = 1 - counts.Owned
 	counts.Generating = countIf(log.IsRunning())
+	counts.Paused = countIf(o.runner.IsPaused())
 	counts.Repairing = countIf(o.lacksFullProtection())
 	counts.TurnsWithoutStandby = countIf(log.IsRunning() && o.followers.LacksVoter() && !o.followers.HasIncompleteMember())
 	counts.ExposedLogBytes = o.mover.CountExposedLogBytes()

@@ -13,10 +13,10 @@ type Counts struct {
 	Owned, Cached, Generating, BuddyCount, StandbyCount, Transient int
 	Repairing, StandbyIncomplete, SameRack, Sealed                 int
 	// RepairingIdle is the part of Repairing that has no running turn.
-	RepairingIdle       int
-	Deferred, Ownerless int
-	AwaitingMemory      int
-	TurnsWithoutStandby int
+	RepairingIdle          int
+	Deferred, Ownerless    int
+	AwaitingMemory, Paused int
+	TurnsWithoutStandby    int
 	// Dependents need the node, now or in a proposed epoch.
 	Dependents int
 	// BackgroundJobs have been admitted by the queue, and wait for the directory or for the copy of a log.
@@ -32,10 +32,10 @@ type Counts struct {
 	ExposedLogBytes int
 }
 
-func (c *Counts) listFields() [24]*int {
+func (c *Counts) listFields() [25]*int {
 	return [...]*int{
 		&c.Owned, &c.Cached, &c.Generating, &c.BuddyCount, &c.StandbyCount, &c.Transient, &c.Repairing, &c.StandbyIncomplete, &c.SameRack, &c.Sealed,
-		&c.RepairingIdle, &c.Deferred, &c.Ownerless, &c.AwaitingMemory, &c.TurnsWithoutStandby,
+		&c.RepairingIdle, &c.Deferred, &c.Ownerless, &c.AwaitingMemory, &c.Paused, &c.TurnsWithoutStandby,
 		&c.Dependents, &c.BackgroundJobs, &c.Moves, &c.Handovers, &c.Copies, &c.MissingBlocks, &c.UnrepairedBlocks, &c.DrainedTurns, &c.ExposedLogBytes,
 	}
 }

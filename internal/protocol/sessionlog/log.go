@@ -83,6 +83,7 @@ type Turn struct {
 	HasSource    bool
 	IsReserved   bool
 	Lifetime     wire.Lifetime
+	Tier         wire.Tier
 	// The turn's entry is at [offset, End) in the log.
 	offset, End int
 	// settledTokens is the result of Log.countSettledTokens before the first token.
@@ -232,7 +233,7 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 	l.tokens, l.nextTokens = l.nextTokens, nil
 	l.turns = append(l.turns, Turn{
 		Index: len(l.turns), After: l.CountEvents(), Digest: request.Digest, Fingerprint: request.Fingerprint, Lifetime: request.Lifetime,
-		MaxTokens: request.MaxTokens, IsReserved: request.IsReserved, InputTokens: request.InputTokens, OutputStart: len(l.tokens),
+		MaxTokens: request.MaxTokens, IsReserved: request.IsReserved, Tier: request.Tier, InputTokens: request.InputTokens, OutputStart: len(l.tokens),
 		HasSource: request.Source.Keep+len(request.Source.Suffix) > 0,
 		offset:    l.length, End: end, settledTokens: settledTokens,
 		keptTokens: int32(request.Context.Keep), formerUsedCount: int32(l.usedCount), patches: l.indexPatches(request),

@@ -32,7 +32,7 @@ func (l *Log) DescribeTurn(request *wire.Request, turn *Turn) wire.Reply {
 	saved := l.ReadRequest(turn)
 	reply := wire.Reply{
 		Status: wire.Status{Model: l.GetModel(), Generating: l.IsRunning(), LastEventID: l.CountEvents(), ContextTokens: uint64(len(l.GetTokens()))},
-		Turn:   wire.TurnInfo{After: turn.After, DoneID: turn.DoneID, Metadata: saved.Metadata, Seed: saved.Seed, InputTokens: turn.InputTokens, Trace: saved.Trace},
+		Turn:   wire.TurnInfo{After: turn.After, DoneID: turn.DoneID, Metadata: saved.Metadata, Seed: saved.Seed, InputTokens: turn.InputTokens, Trace: saved.Trace, Tier: turn.Tier},
 	}
 	if turn.Lifetime == wire.LifetimeReplayable {
 		cause := l.ReadDone(turn).Abandonment

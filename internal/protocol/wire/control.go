@@ -76,6 +76,8 @@ type Prepare struct {
 	// Registration is the one that guards the proposer's creation.
 	Registration Registration      `cbor:"4,keyasint,omitempty"`
 	Priority     AdmissionPriority `cbor:"5,keyasint,omitempty"`
+	// Tier is that of a creation's turn.
+	Tier Tier `cbor:"670,keyasint,omitempty"`
 	// IsJoint marks a planned move. The receiver already follows Base, and commits
 	// wait for it, so the next epoch starts from whatever it has by then.
 	IsJoint bool `cbor:"6,keyasint,omitempty"`
@@ -160,6 +162,7 @@ type Reserve struct {
 	GrowthBytes int64 `cbor:"3,keyasint,omitempty"`
 	// LogBytes is the part of GrowthBytes that the turn's input adds to the log, which is all that a standby reserves.
 	LogBytes int64 `cbor:"410,keyasint,omitempty"`
+	Tier     Tier  `cbor:"670,keyasint,omitempty"`
 }
 
 // ReserveReply answers the Reserve with ID.

@@ -107,8 +107,9 @@ type Turn struct {
 	IsLogOnly bool      `cbor:"530,keyasint,omitempty"`
 	// PromptForm is that of the Request.
 	PromptForm PromptForm `cbor:"290,keyasint,omitempty"`
-	// IdleTimeout is that of the Request.
+	// IdleTimeout and Tier are those of the Request.
 	IdleTimeout time.Duration `cbor:"550,keyasint,omitempty"`
+	Tier        Tier          `cbor:"670,keyasint,omitempty"`
 
 	// Context derives the turn's context from the previous one. Its Keep counts
 	// tokens, and its Suffix holds TokenSize bytes for each.

@@ -115,10 +115,20 @@ type Load struct {
 	// ReservedBlocks is the memory that the node cannot evict or has promised. Only a frame to a node has
 	// it, and only above 5% of the memory, which keeps the frames of a lightly loaded node short.
 	ReservedBlocks int
+	// FlexSlots are taken by turns of TierFlex, and add to FreeSlots for a higher tier.
+	FlexSlots int
 }
 
 // Has reports whether flag is set.
 func (l *Load) Has(flag LoadFlags) bool { return l.Flags&flag != 0 }
+
+// CountFreeSlots returns FreeSlots for a turn of tier.
+func (l *Load) CountFreeSlots(tier Tier) int {
+	if tier == TierFlex {
+		return l.FreeSlots
+	}
+	return l.FreeSlots + l.FlexSlots
+}
 
 // IsShuttingDown reports whether the node will never take work again.
 func (l *Load) IsShuttingDown() bool { return l.Has(LoadDraining) && !l.Has(LoadUnhealthy) }
@@ -132,7 +142,7 @@ const (
 )
 
 // MaxHeaderSize bounds the encoding of a Header.
-const MaxHeaderSize = 2 + 4*binary.MaxVarintLen64 + 11*binary.MaxVarintLen32
+const MaxHeaderSize = 2 + 4*binary.MaxVarintLen64 + 12*binary.MaxVarintLen32
 
 // Encode appends the header to buffer.
 func (h *Header) Encode(buffer []byte) []byte {
@@ -144,11 +154,14 @@ func (h *Header) Encode(buffer []byte) []byte {
 	for _, count := range [...]int{int(load.Flags), load.Generating, load.BuddyCount, load.FreeSlots, load.FreeBlocks, load.MissingBlocks, load.SharedBlocks} {
 		buffer = appendInt(buffer, count)
 	}
-	if load.IdleCount+load.PrefillTokens+load.ReservedBlocks > 0 {
+	if load.IdleCount+load.PrefillTokens+load.ReservedBlocks+load.FlexSlots > 0 {
 		buffer = appendInt(appendInt(buffer, load.IdleCount), load.PrefillTokens)
 	}
-	if load.ReservedBlocks > 0 {
+	if load.ReservedBlocks+load.FlexSlots > 0 {
 		buffer = appendInt(appendInt(buffer, load.ReservedBlocks), 0) // the previous release reads two numbers
+	}
+	if load.FlexSlots > 0 {
+		buffer = appendInt(buffer, load.FlexSlots)
 	}
 	return endElement(buffer, bodyStart)
 }
@@ -171,6 +184,10 @@ func (h *Header) decode(flags byte, d *decoder) {
 	}
 	if len(d.data) > 0 {
 		h.Load.ReservedBlocks = d.readInt()
+		d.readInt()
+	}
+	if len(d.data) > 0 {
+		h.Load.FlexSlots = d.readInt()
 	}
 }
 

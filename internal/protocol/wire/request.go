@@ -329,4 +329,5 @@ type TurnInfo struct {
 	NeedsConfirmation bool `cbor:"21,keyasint,omitempty"`
 	// IsUnread reports that a turn with LifetimeReplayable was cancelled for lack of a reader.
 	IsUnread bool `cbor:"250,keyasint,omitempty"`
+	Tier     Tier `cbor:"670,keyasint,omitempty"`
 }

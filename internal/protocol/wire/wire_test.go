@@ -17,7 +17,7 @@ import (
 	"github.com/caldera-inference/tandem/engine"
 )
 
-var exampleHeader = Header{SentAt: 900, Previous: 800, Echo: 7, LossAt: 6, Ping: true, HasDirectPath: true, Load: Load{LoadReady | LoadFull, 1, 2, 3, 4, 5, 6, 7, 8, 9}}
+var exampleHeader = Header{SentAt: 900, Previous: 800, Echo: 7, LossAt: 6, Ping: true, HasDirectPath: true, Load: Load{LoadReady | LoadFull, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10}}
 
 // equateAbsent equates nil and empty slices, and all signatures without hashes.
 var equateAbsent = cmp.Options{
@@ -83,7 +83,7 @@ func fillValue(value reflect.Value, random *rand.Rand) {
 		value.SetBool(number%2 == 1)
 	case reflect.Int:
 		value.SetInt(int64(number & math.MaxInt32))
-	case reflect.Int64:
+	case reflect.Int8, reflect.Int64:
 		value.SetInt(int64(number))
 	default:
 		value.SetUint(number)

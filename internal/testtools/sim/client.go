@@ -32,6 +32,7 @@ type clientCall struct {
 	// history is set by a success reply.
 	history    *history
 	turnAfter  uint64
+	tier       wire.Tier
 	cursor     uint64
 	frameEpoch uint64
 	// isDecided reports a reply that leaves no doubt about the request's effect.
@@ -170,7 +171,7 @@ func (c *clientCall) isSuccessValid(reply *wire.Reply) bool {
 		return false
 	}
 	c.history = c.world.histories[reply.Record.UID]
-	c.turnAfter = reply.Turn.After
+	c.turnAfter, c.tier = reply.Turn.After, reply.Turn.Tier
 	if c.request.IsConversation && prefix.GetTenant(reply.Key) == prefix.GetTenant(c.request.Key) {
 		c.request.Key = reply.Key
 		c.request.After = reply.Turn.After

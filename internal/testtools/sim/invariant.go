@@ -39,6 +39,9 @@ func (w *world) checkPeriodically() {
 
 func (c *clientCall) checkPause() {
 	w := c.world
+	if c.isPausedForHigherTier() {
+		c.progressAt = max(c.progressAt, w.now)
+	}
 	limit, pause := maxPause, w.now-c.progressAt
 	switch {
 	case c.isWaiting() || w.isOverloaded() || (w.mode == modeMultiple && !w.isRandom):

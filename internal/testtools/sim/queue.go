@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"io"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway/queue"
@@ -9,6 +10,38 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
+
+// RunWithQueue is Run with few slots, a queue in each gateway, and turns of all tiers.
+func RunWithQueue(seed uint64, trace io.Writer) Result {
+	w := newRandomWorld(seed, trace)
+	if !w.isConstrained {
+		w.isConstrained, w.keyCount = true, w.drawInt(6, 16)
+		*drawElement(w, &w.config.MaxStreams, &w.config.Engine.MaxSequences) = w.drawInt(2, 4)
+	}
+	w.queueTimeout, w.drawsTiers = w.drawDuration(time.Second, 10*time.Second), true
+	if w.drawBool(0.2) {
+		w.useHybridLayout(3)
+	}
+	return w.execute(w.runScenario)
+}
+
+// isPausedForHigherTier reports whether the call reads a flex turn whose owner has paused it while it runs a turn of a higher tier.
+func (c *clientCall) isPausedForHigherTier() bool {
+	if c.history == nil || c.tier != wire.TierFlex {
+		return false
+	}
+	owner := c.world.processes[c.history.record.Owner]
+	return owner != nil && !owner.isDead && owner.node.host.GetStats().Paused > 0 && c.world.hasHigherTier(owner.member.ID)
+}
+
+func (w *world) hasHigherTier(owner wire.MemberID) bool {
+	for _, h := range w.histories {
+		if log := h.epochs[h.record.Epoch]; h.record.Owner == owner && log != nil && log.findStarted().hasRunningTurnAbove(wire.TierFlex) {
+			return true
+		}
+	}
+	return false
+}
 
 // gatewayQueue implements router.Queue.
 type gatewayQueue struct {

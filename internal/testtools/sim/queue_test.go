@@ -123,7 +123,7 @@ func TestBurstCompletes(t *testing.T) {
 				calls := w.startQueuedTurns(2*queueCapacity, client)
 				client.gatewayIndex = 1
 				w.requireCompleted(append(calls, w.startQueuedTurns(queueCapacity, client)...))
-				if t.Log(w.now, w.counts); w.counts["queued replies "] < queueCapacity {
+				if w.counts["queued replies "] < queueCapacity {
 					t.Errorf("only %d turns have waited", w.counts["queued replies "])
 				}
 			})
@@ -142,11 +142,9 @@ func TestGoodputUnderOverload(t *testing.T) {
 				w.startCluster()
 				client := queueClient{maxTokens: 40, continuesSession: continuesSession}
 				calls := w.startClosedLoop(7*queueCapacity, client)
-				w.runFor(500 * time.Millisecond)
-				capacity := countAdmitted(calls)
 				w.runFor(10 * time.Second)
 				mean := w.measureAdmitted(calls, 10*time.Second)
-				if t.Log(capacity, mean, w.counts); mean < 0.95*queueCapacity {
+				if mean < 0.95*queueCapacity {
 					t.Errorf("%.1f turns run on average, of %d", mean, queueCapacity)
 				}
 			})
@@ -205,7 +203,7 @@ func TestFloodLeavesOtherTenantItsShare(t *testing.T) {
 				calls := w.startClosedLoop(queueCapacity, client)
 				w.runFor(3 * time.Second)
 				mean := w.measureAdmitted(calls, 4*time.Second)
-				if t.Log(mean); mean < 0.4*queueCapacity || mean > 0.6*queueCapacity {
+				if mean < 0.4*queueCapacity || mean > 0.6*queueCapacity {
 					t.Errorf("the other tenant has %.1f of %d slots on average", mean, queueCapacity)
 				}
 			})

@@ -127,6 +127,10 @@ func (l *replicatedLog) indexEntry(entry *wire.Entry, end int) {
 	l.parsedLength = end
 }
 
+func (l *replicatedLog) hasRunningTurnAbove(tier wire.Tier) bool {
+	return len(l.turns) > 0 && l.turns[len(l.turns)-1].Tier > tier && wire.EntryKind(l.entries[len(l.entries)-1][0]) != wire.EntryDone
+}
+
 // findStarted returns the latest log up to l in which a message has been sent.
 func (l *replicatedLog) findStarted() *replicatedLog {
 	for !l.isStarted {

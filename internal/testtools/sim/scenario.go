@@ -58,6 +58,8 @@ type scenario struct {
 	allowsRefusals bool
 	// queueTimeout, unless 0, gives each gateway a queue.
 	queueTimeout time.Duration
+	// drawsTiers gives each turn a random tier.
+	drawsTiers bool
 	// changesEngines accepts repairs after planned moves, which cannot copy blocks to another engine.
 	changesEngines bool
 	// isScripted keeps the clients of the session API from adding turns and repeating refused requests.

@@ -35,6 +35,10 @@ func TestSeedsWithStore(t *testing.T) {
 	runSeeds(t, RunWithStore, cmp.Or(*seedCount, getSeedCount()/3))
 }
 
+func TestSeedsWithQueue(t *testing.T) {
+	runSeeds(t, RunWithQueue, cmp.Or(*seedCount, getSeedCount()/5))
+}
+
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, count uint64) {
 	if *traceSeed >= 0 {
 		if result := run(uint64(*traceSeed), os.Stdout); result.Violation != nil {

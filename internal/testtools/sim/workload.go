@@ -117,6 +117,9 @@ func (w *world) startCallAt(g *gateway, request wire.Request) *clientCall {
 	}
 	request.KeyIsNew = request.Operation == wire.OperationCreate && !w.hasRequested(request.Key, wire.OperationCreate) && (request.IsConversation || w.drawBool(0.5))
 	request.IsLogOnly = request.Seed%maxTenantCount < w.logOnlyTenantCount
+	if w.drawsTiers {
+		request.Tier = drawElement(w, wire.TierFlex, wire.TierFlex, wire.TierDefault, wire.TierPriority)
+	}
 	w.workload.requested[keyOperation{request.Key, request.Operation}] = true
 	call := &clientCall{
 		world: w, index: index, gateway: g, request: request,

@@ -87,7 +87,7 @@ func newProposer(services *Services, base Base, kind reconfig.Kind, prepare wire
 func NewCreation(services *Services, base Base, registration wire.Registration, request *wire.Request, holders []wire.MemberID) Proposer {
 	length := base.Log.GetLength()
 	prepare := wire.Prepare{
-		Next: wire.Record{Owner: services.Settings.Self.ID}, Registration: registration, Priority: wire.AdmissionNew,
+		Next: wire.Record{Owner: services.Settings.Self.ID}, Registration: registration, Priority: wire.AdmissionNew, Tier: request.Tier,
 		Checkpoint: wire.Checkpoint{Length: length, State: request.State}, TransferPriority: wire.TransferLog,
 	}
 	if request.IsRestore {
@@ -99,7 +99,7 @@ func NewCreation(services *Services, base Base, registration wire.Registration, 
 		prepare.Entries = base.Log.ReadRange(0, length)
 	}
 	p := newProposer(services, base, reconfig.KindCreation, prepare)
-	p.search.Holders = holders
+	p.search.Holders, p.search.PausesFlex = holders, request.Tier != wire.TierFlex
 	p.addsStandby = true
 	return p
 }

@@ -60,12 +60,29 @@ type Runner struct {
 	startedAt       clock.Monotonic
 	// failedAt is the time at which the sequence failed, or 0.
 	failedAt clock.Running
+	// pausedAt is 0 unless a turn of wire.TierFlex is paused, which it also is until its first SetPaused.
+	pausedAt clock.Running
 }
 
 // New returns a Runner that continues log from the engine state state, which it retains.
 func New(services *Services, uid wire.UID, log *sessionlog.Log, blocks *memory.Context, reporter *telemetry.Reporter, state []byte) Runner {
-	return Runner{services: services, uid: uid, log: log, blocks: blocks, reporter: reporter, state: state}
+	r := Runner{services: services, uid: uid, log: log, blocks: blocks, reporter: reporter, state: state}
+	r.SetPaused(log.IsRunning() && log.GetLastTurn().Tier == wire.TierFlex)
+	return r
 }
+
+// SetPaused makes the next Reconcile close or start the sequence of a turn of wire.TierFlex.
+func (r *Runner) SetPaused(isPaused bool) {
+	if r.pausedAt = 0; isPaused {
+		r.pausedAt = max(r.services.Now.Running, 1)
+	}
+}
+
+// IsPaused reports whether the running turn waits for the capacity that higher tiers have.
+func (r *Runner) IsPaused() bool { return r.pausedAt != 0 }
+
+// GetPauseTime returns the start of the present pause, or 0.
+func (r *Runner) GetPauseTime() clock.Running { return r.pausedAt }
 
 // GetState returns the engine's state after the log's last token. It is valid until the next.
 func (r *Runner) GetState() []byte { return r.state }
@@ -118,6 +135,8 @@ const (
 	// PhaseWaiting lacks memory, blocks or the engine. Reconcile must be repeated.
 	PhaseWaiting
 	PhaseRunning
+	// PhasePaused lasts until SetPaused.
+	PhasePaused
 	// PhaseUnrecoverable: no engine can continue the turn, so it must end.
 	PhaseUnrecoverable
 )
@@ -132,7 +151,7 @@ func (r *Runner) Reconcile(awaitsBlocks, mayGenerate bool) Phase {
 	faultCount := r.log.CountFaults()
 	probation := generation.Probation{End: r.log.GetProbationEnd(), IsIsolated: faultCount > generation.MaxFaultCount, FaultCount: faultCount}
 	isWithheld := faultCount > 0 && !mayGenerate
-	if isWithheld {
+	if isWithheld || r.IsPaused() {
 		r.CloseSequence()
 	}
 	if !r.IsOpen() && r.log.IsRunning() && !awaitsBlocks && !r.blocks.IsSuspended() {
@@ -144,6 +163,8 @@ func (r *Runner) Reconcile(awaitsBlocks, mayGenerate bool) Phase {
 		return PhaseRunning
 	case !r.log.IsRunning():
 		return PhaseIdle
+	case r.IsPaused():
+		return PhasePaused
 	case r.lastToken != nil, r.log.HasOtherFingerprint(r.services.Settings.Fingerprint):
 		return PhaseWaiting
 	case probation.IsIsolated && !r.log.IsLastFaultAmbiguous():
@@ -230,7 +251,7 @@ func (r *Runner) appendDone(done wire.Done) {
 	}
 	r.log.AppendEntry(&wire.Entry{Kind: wire.EntryDone, Done: done})
 	r.CloseSequence()
-	r.failedAt, r.lastToken = 0, nil
+	r.failedAt, r.pausedAt, r.lastToken = 0, 0, nil
 }
 
 // RecordFault follows a failure of the sequence, which with isAmbiguous another input may have caused.
