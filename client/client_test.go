@@ -173,6 +173,24 @@ func checkExactResumption(t *testing.T) {
 	}
 }
 
+// A gateway sends nothing while a turn is in its queue.
+func TestQueuedTurnOutlastsSilenceTimeout(t *testing.T) {
+	t.Parallel()
+	const silenceTimeout = time.Second
+	waitInQueue := func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		select {
+		case <-request.Context().Done():
+		case <-time.After(2 * silenceTimeout):
+			sendEvents(formatToken(1), formatDone(2))(writer, request)
+		}
+	}
+	c, _ := startScript(t, client.Config{SilenceTimeout: silenceTimeout}, waitInQueue, waitInQueue)
+	if _, err := readText(c.CreateSession(t.Context(), client.CreateRequest{ID: "s"})); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestFinalErrorsAreNotRetried(t *testing.T) {
 	for name, test := range map[string]struct {
 		handler  http.HandlerFunc

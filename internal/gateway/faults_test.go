@@ -12,7 +12,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
-// sumMetric returns the sum of a counter's series, or a histogram's sample count.
+// sumMetric returns the sum of a counter's or gauge's series, or a histogram's sample count.
 func sumMetric(t *testing.T, member *gatewaytest.Gateway, name string) (sum float64) {
 	families, err := member.Metrics.Gather()
 	if err != nil {
@@ -21,7 +21,7 @@ func sumMetric(t *testing.T, member *gatewaytest.Gateway, name string) (sum floa
 	for _, family := range families {
 		for _, metric := range family.Metric {
 			if family.GetName() == name {
-				sum += metric.GetCounter().GetValue() + float64(metric.GetHistogram().GetSampleCount())
+				sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue() + float64(metric.GetHistogram().GetSampleCount())
 			}
 		}
 	}

@@ -24,7 +24,7 @@ func recordRefusal(recorder *history.Recorder, requestID string, owner tenant.Te
 	case err.Status == http.StatusServiceUnavailable && err.Code != CodeGatewayDraining:
 		event.Kind = history.Refusal
 		if err.Resource != "" {
-			event.Cause += ": " + string(err.Resource)
+			recorder.Record(history.Event{Kind: history.Shortage, Cause: string(err.Resource), Key: event.Key})
 		}
 	default:
 		return

@@ -15,6 +15,8 @@ const (
 	// The time between a model's probes doubles within these bounds until one succeeds.
 	minProbeDelay = link.TickInterval
 	maxProbeDelay = 250 * time.Millisecond
+	// maxProbeWait bounds the time for which a slow probe delays the next.
+	maxProbeWait = time.Second
 	// maxRetryDelay bounds the time for which probes pass over a turn whose refusal need not apply to the others.
 	maxRetryDelay = 2 * time.Second
 	// maxAffinityDepth is the number of waiting turns among which an offer prefers one whose context its node has.
@@ -52,6 +54,8 @@ type modelQueue struct {
 	shortage   shortage
 	probeAt    clock.Monotonic
 	probeDelay time.Duration
+	// probeCount counts the probes in progress.
+	probeCount int
 }
 
 func (m *modelQueue) countEntry(entry *Entry, sign int) {
@@ -75,14 +79,21 @@ func (e *Entry) awaitsHolder(now clock.Monotonic) bool {
 // handleRefusal ends the attempt of entry, which is queued. If it had an offer, another session of that node
 // may have a buddy with capacity.
 func (q *Queue) handleRefusal(now clock.Monotonic, entry *Entry, refusal *wire.Reply) {
-	wasOffered := entry.attempt == attemptOffered
-	entry.recordRefusal(now, refusal)
-	if !wasOffered {
+	model, wasProbe := entry.lane.model, entry.attempt == attemptProbe
+	if entry.recordRefusal(now, refusal); wasProbe {
+		model.probeCount--
+	}
+	if entry.offer.node == nil {
+		return
+	}
+	if wasProbe {
+		q.startAttempt(entry, attemptOffered)
 		return
 	}
 	next := offer{entry.offer.node, entry.offer.refusalCount + 1}
+	entry.offer = offer{}
 	if !entry.isBound || next.refusalCount == maxOfferAttempts || !q.useOffer(now, next) {
-		entry.lane.model.hastenProbe(now)
+		model.hastenProbe(now)
 	}
 }
 
@@ -111,6 +122,12 @@ func (q *Queue) finishEntry(now clock.Monotonic, entry *Entry, isAdmitted bool) 
 	}
 	model := entry.lane.model
 	q.removeEntry(entry)
+	if entry.attempt == attemptProbe {
+		model.probeCount--
+	}
+	if entry.attempt == attemptProbe && entry.offer.node != nil && q.useOffer(now, entry.offer) {
+		return
+	}
 	if entry.attempt == attemptProbe || (entry.attempt == attemptOffered && !isAdmitted) {
 		model.hastenProbe(now)
 		q.startProbe(now, model)
@@ -120,8 +137,13 @@ func (q *Queue) finishEntry(now clock.Monotonic, entry *Entry, isAdmitted bool) 
 	}
 }
 
-func (q *Queue) startAttempt(entry *Entry, kind attemptKind, offerer wire.Offerer) {
-	entry.attempt = kind
+func (q *Queue) startAttempt(entry *Entry, kind attemptKind) {
+	var offerer wire.Offerer
+	if entry.attempt = kind; kind == attemptOffered {
+		offerer = wire.Offerer{Cell: entry.offer.node.Cell, Node: entry.offer.node.ID}
+	} else {
+		entry.lane.model.probeCount++
+	}
 	q.order.AddTurns(entry.demand.Tenant, 1)
 	entry.handler.StartAttempt(offerer)
 }
@@ -133,7 +155,7 @@ func (q *Queue) sortLanes() {
 }
 
 func (q *Queue) startDueProbe(now clock.Monotonic, model *modelQueue) {
-	if now >= model.probeAt {
+	if now >= model.probeAt && (model.probeCount == 0 || now.Sub(model.probeAt) >= maxProbeWait) {
 		model.probeAt = now.Add(model.probeDelay)
 		model.probeDelay = min(2*model.probeDelay, maxProbeDelay)
 		q.startProbe(now, model)
@@ -151,7 +173,7 @@ func (q *Queue) startProbe(now clock.Monotonic, model *modelQueue) {
 		}
 		for entry := range l.listWaiting {
 			if now >= entry.retryAt && !entry.awaitsHolder(now) && (entry.isBound || l.demand.Tier >= minTier) {
-				q.startAttempt(entry, attemptProbe, wire.Offerer{})
+				q.startAttempt(entry, attemptProbe)
 				return
 			}
 			if !entry.isBound {
@@ -179,19 +201,21 @@ func (q *Queue) useOffer(now clock.Monotonic, o offer) (isUsed bool) {
 	q.sortLanes()
 	for _, l := range q.lanes {
 		if entry := l.selectEntry(now, o); entry != nil {
-			entry.offer = o
-			q.startAttempt(entry, attemptOffered, wire.Offerer{Cell: o.node.Cell, Node: o.node.ID})
+			if entry.offer = o; entry.attempt == attemptNone {
+				q.startAttempt(entry, attemptOffered)
+			}
 			return true
 		}
 	}
 	return false
 }
 
-// selectEntry returns the entry of l for o, or nil. One whose context is on the offering node saves a copy.
+// selectEntry returns the entry of l for o, or nil. One whose context is on the offering node saves a copy. One
+// whose probe is in progress keeps its position, and uses o if that is refused.
 func (l *lane) selectEntry(now clock.Monotonic, o offer) (first *Entry) {
 	isServed, depth := slices.Contains(o.node.Models, l.model.name), 0
-	for entry := range l.listWaiting {
-		if o.refusalCount > 0 && now < entry.retryAt {
+	for entry := range l.listEntries {
+		if entry.offer.node != nil || (o.refusalCount > 0 && now < entry.retryAt) {
 			continue
 		}
 		if entry.holder == o.node.ID {
@@ -225,7 +249,10 @@ func (q *Queue) ListDemands(now clock.Monotonic) []router.Demand {
 	q.sortLanes()
 	isListed := map[router.Demand]bool{}
 	for _, l := range q.lanes {
-		for entry := range l.listWaiting {
+		for entry := range l.listEntries {
+			if entry.offer.node != nil {
+				continue
+			}
 			demand := router.Demand{Model: entry.model}
 			if entry.isBound {
 				demand = router.Demand{Node: entry.holder}

@@ -63,7 +63,7 @@ type Entry struct {
 	lane    *lane
 	element *list.Element
 	attempt attemptKind
-	// offer is that of the last attemptOffered.
+	// offer is used by the attempt in progress, or follows it if that is a probe. It may be the zero value.
 	offer offer
 	// refusal is the last that the entry has had, or else one with its model's last resource.
 	refusal *wire.Reply
@@ -266,13 +266,17 @@ func (q *Queue) expireEntries(now clock.Monotonic) {
 	}
 }
 
-// listWaiting iterates over the entries without an attempt in progress.
-func (l *lane) listWaiting(yield func(*Entry) bool) {
+func (l *lane) listEntries(yield func(*Entry) bool) {
 	for element := l.entries.Front(); element != nil; element = element.Next() {
-		if entry := element.Value.(*Entry); entry.attempt == attemptNone && !yield(entry) {
+		if !yield(element.Value.(*Entry)) {
 			return
 		}
 	}
+}
+
+// listWaiting omits the entries with an attempt in progress.
+func (l *lane) listWaiting(yield func(*Entry) bool) {
+	l.listEntries(func(entry *Entry) bool { return entry.attempt != attemptNone || yield(entry) })
 }
 
 // Flush runs the timers, and returns the time of the next.

@@ -22,7 +22,7 @@ const (
 	Move         Kind = "move"         // a planned reconfiguration
 	Rebuild      Kind = "rebuild"      // the start of a recomputation of blocks
 	Repair       Kind = "repair"       // a return to full protection
-	Shortage     Kind = "shortage"     // one node's refusal, after which the gateway may try another
+	Shortage     Kind = "shortage"     // a member's refusal for lack of a resource; after a node's, the gateway may try another or wait
 	Departure    Kind = "departure"    // the end of a node's registration
 	Outage       Kind = "outage"       // a time in which a gateway found no quorum of a cell's etcd
 )

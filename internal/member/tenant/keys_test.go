@@ -57,6 +57,8 @@ func TestParseKeysNamesLineButNotKey(t *testing.T) {
 		"secret-7f3a9c1e5b82d4 first streams=2":                     "earlier value 1",
 		"secret-7f3a9c1e5b82d4 acme protection=secret":              "full or log",
 		"secret-7f3a9c1e5b82d4 acme protection=log Protection=FULL": "earlier value log",
+		"secret-7f3a9c1e5b82d4 acme tier=secret":                    "flex, default or priority",
+		"secret-7f3a9c1e5b82d4 acme tier=default Tier=FLEX":         "earlier value default",
 		"first-secret-7f3a9c1e5b82d4 acme":                          "another tenant",
 	} {
 		_, err := ParseKeys([]byte("first-secret-7f3a9c1e5b82d4 first streams=1\r\n" + line))

@@ -1,0 +1,255 @@
+package gateway_test
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/caldera-inference/tandem/internal/gateway"
+	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+)
+
+const (
+	// endlessTokens outlast every test.
+	endlessTokens = 100_000
+	chatMessages  = `"messages":[{"role":"user","content":"a"}]`
+)
+
+// turnRequests holds a route and the fields of a body for each way to start a turn.
+var turnRequests = map[string][2]string{
+	"session":    {"POST /v1/sessions", `"prompt":"a","max_tokens":2`},
+	"chat":       {"POST /v1/chat/completions", chatMessages + `,"max_tokens":2`},
+	"text":       {"POST /v1/completions", `"prompt":"a","max_tokens":2,"stream":true`},
+	"response":   {"POST /v1/responses", `"input":"a","max_output_tokens":2`},
+	"background": {"POST /v1/responses", `"input":"a","max_output_tokens":2,"background":true`},
+	"message":    {"POST /v1/messages", chatMessages + `,"max_tokens":2,"stream":true`},
+}
+
+// queueCluster has capacity for one turn, so the order of admission does not depend on timing.
+type queueCluster struct {
+	*gatewaytest.Cluster
+	testClient
+	gateway *gatewaytest.Gateway
+}
+
+func limitToOneTurn(config *nodeconfig.Config) { config.MaxStreams = 1 }
+
+func startQueueGateway(t *testing.T, cluster *gatewaytest.Cluster, configure func(*gateway.Config)) queueCluster {
+	member := cluster.StartGateway(func(config *gateway.Config) {
+		if config.QueueTimeout = time.Hour; configure != nil {
+			configure(config)
+		}
+	})
+	return queueCluster{cluster, newClient(t, member), member}
+}
+
+func startQueueCluster(t *testing.T, configure func(*gateway.Config)) queueCluster {
+	return startQueueGateway(t, gatewaytest.StartCluster(t, 2, 100, limitToOneTurn), configure)
+}
+
+// occupySlot starts a turn that runs until cancelTurn.
+func (c testClient) occupySlot(id string) {
+	response := c.createSession(id, endlessTokens).expectStatus(200)
+	c.t.Cleanup(func() { response.Body.Close() })
+}
+
+func (c testClient) cancelTurn(id string) {
+	c.sendRequest("POST /v1/sessions/"+id+"/cancel", "").expectStatus(200).readBody()
+}
+
+func (c queueCluster) waitForDepth(expected int) {
+	gatewaytest.WaitUntil(c.t, fmt.Sprint(expected, " requests are queued"), func() bool { return c.gateway.GetQueueStatus().Count == expected })
+}
+
+// queuedRequest is a request that has had no status.
+type queuedRequest struct {
+	t         *testing.T
+	responses chan *http.Response
+	cancel    context.CancelFunc
+}
+
+// sendInBackground sends a body with fields and the model fake.
+func (c testClient) sendInBackground(route, fields string) queuedRequest {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	if !strings.Contains(route, "/turns") {
+		fields = `"model":"fake",` + fields
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+strings.TrimPrefix(route, "POST "), strings.NewReader("{"+fields+"}"))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	request.Header = c.header
+	result := queuedRequest{c.t, make(chan *http.Response, 1), cancel}
+	go func() {
+		response, _ := http.DefaultClient.Do(request) //nolint:bodyclose // The test's context ends it.
+		result.responses <- response
+	}()
+	return result
+}
+
+// queueRequest returns once the request of sender is in the queue.
+func (c queueCluster) queueRequest(sender testClient, route, fields string) queuedRequest {
+	depth := c.gateway.GetQueueStatus().Count
+	request := sender.sendInBackground(route, fields)
+	c.waitForDepth(depth + 1)
+	return request
+}
+
+func (c queueCluster) queueSession(sender testClient, id, tier string) queuedRequest {
+	return c.queueRequest(sender, "POST /v1/sessions", fmt.Sprintf(`"id":%q,"prompt":"a","max_tokens":%d,"service_tier":%q`, id, endlessTokens, tier))
+}
+
+func (r queuedRequest) waitForResponse() *testResponse {
+	r.t.Helper()
+	gatewaytest.WaitUntil(r.t, "the request has a status", func() bool { return len(r.responses) > 0 })
+	response := <-r.responses
+	if response == nil {
+		r.t.Fatal("the request has failed without a response")
+	}
+	return &testResponse{response, r.t, bufio.NewReader(response.Body)}
+}
+
+func TestEveryAPIWaitsForCapacity(t *testing.T) {
+	t.Parallel()
+	c := startQueueGateway(t, gatewaytest.StartClusterWithStore(t, gatewaytest.NewStore(), 2, 100, limitToOneTurn, evictAtOnce), nil)
+	c.createSession("stored", 1).expectStatus(200).readBody()
+	storedCluster{c.Cluster, c.testClient, c.gateway}.waitForEviction()
+	c.occupySlot("first")
+	requests := []queuedRequest{c.queueRequest(c.testClient, "POST /v1/sessions/stored/turns", `"after":2,"input":"a","max_tokens":2`)}
+	for _, request := range turnRequests {
+		requests = append(requests, c.queueRequest(c.testClient, request[0], request[1]))
+	}
+	chat := turnRequests["chat"]
+	for range 2 { // The second is a retry, which shares the first one's turn.
+		requests = append(requests, c.queueRequest(c.withHeader("Idempotency-Key", "key"), chat[0], chat[1]))
+	}
+	if depth := sumMetric(t, c.gateway, "tandem_gateway_queue_depth"); int(depth) != len(requests) {
+		t.Errorf("the metric counts %v of %d requests", depth, len(requests))
+	}
+	for _, request := range requests {
+		if len(request.responses) > 0 {
+			t.Fatal("a queued request has a status")
+		}
+	}
+	c.cancelTurn("first")
+	for _, request := range requests {
+		request.waitForResponse().expectStatus(200).readBody()
+	}
+	turnCount := 2 + len(requests) - 1
+	gatewaytest.WaitUntil(t, fmt.Sprint(turnCount, " turns are billed"), func() bool { return len(c.ListBilledTurns()) == turnCount })
+	if count := sumMetric(t, c.gateway, "tandem_gateway_queue_wait_seconds"); int(count) != len(requests) {
+		t.Errorf("the metric has the waits of %v of %d requests", count, len(requests))
+	}
+}
+
+func TestQueueTimeoutNamesResource(t *testing.T) {
+	t.Parallel()
+	c := startQueueCluster(t, func(config *gateway.Config) { config.QueueTimeout = 50 * time.Millisecond })
+	startQueueGateway(t, c.Cluster, nil).occupySlot("first")
+	for name, request := range turnRequests {
+		response := c.sendInBackground(request[0], request[1]).waitForResponse().expectStatus(503)
+		body := response.readBody()
+		if !strings.Contains(body, `"resource":"slots"`) || !strings.Contains(body, "--queue-timeout of 50ms") || response.Header.Get("Retry-After") == "" {
+			t.Errorf("%s: the refusal is %s with the header %v", name, body, response.Header)
+		}
+	}
+	if count := sumMetric(t, c.gateway, "tandem_gateway_capacity_refusals_total"); int(count) != len(turnRequests) {
+		t.Errorf("the metric counts %v of %d refusals", count, len(turnRequests))
+	}
+}
+
+func TestRequestThatCanNeverFitDoesNotWait(t *testing.T) {
+	t.Parallel()
+	c := startQueueGateway(t, gatewaytest.StartCluster(t, 2, 100, func(config *nodeconfig.Config) { config.MemoryBytes = 1 << 20 }), nil)
+	c.createSession("large", 900_000).expectRefusal(503, "no_capacity")
+}
+
+func TestRepetitionPassesQueue(t *testing.T) {
+	t.Parallel()
+	c := startQueueCluster(t, nil)
+	c.createSession("ended", 3).expectStatus(200).readBody()
+	c.occupySlot("first")
+	c.queueSession(c.testClient, "waiting", "priority")
+	c.createSession("ended", 3).expectEvents(joinEvents(predictEvents(t, testPrompt, 3)))
+}
+
+func TestPriorityPassesEarlierRequests(t *testing.T) {
+	t.Parallel()
+	c := startQueueCluster(t, nil)
+	c.occupySlot("first")
+	earlier := []queuedRequest{c.queueSession(c.testClient, "flex", "flex"), c.queueSession(c.testClient, "default", "auto")}
+	priority := c.queueSession(c.testClient, "priority", "priority")
+	c.cancelTurn("first")
+	priority.waitForResponse().expectStatus(200)
+	if len(earlier[0].responses)+len(earlier[1].responses) > 0 {
+		t.Error("a lower tier has started too")
+	}
+}
+
+func TestQueuedRequestEndsWithItsClient(t *testing.T) {
+	t.Parallel()
+	c := startQueueCluster(t, func(config *gateway.Config) { config.APIKeysPath = gatewaytest.WriteKeyFile(t, "acme streams=2") })
+	sender := c.withHeader("X-Api-Key", gatewaytest.GetAPIKey("acme"))
+	sender.occupySlot("first")
+	for _, request := range turnRequests {
+		queued := c.queueRequest(sender, request[0], request[1])
+		sender.createSession("third", 1).expectRefusal(429, "quota_exceeded")
+		queued.cancel()
+		c.waitForDepth(0)
+		gatewaytest.WaitUntil(t, "the quota is free", func() bool {
+			response := sender.sendRequest("GET /v1/models", "")
+			response.readBody()
+			return response.Header.Get("X-Ratelimit-Remaining-Requests") == "1"
+		})
+	}
+	sender.cancelTurn("first")
+	sender.createSession("last", 1).expectStatus(200).readBody()
+	gatewaytest.WaitUntil(t, "only the two admitted turns are billed", func() bool { return len(c.ListBilledTurns()) == 2 })
+}
+
+func TestTenantGetsAtMostItsTier(t *testing.T) {
+	t.Parallel()
+	clients := startTenants(t, gatewaytest.StartCluster(t, 2, 0), "gold tier=priority", "plain", "batch tier=flex")
+	for index, expected := range [][3]string{{"priority", "default", "flex"}, {"default", "default", "flex"}, {"flex", "flex", "flex"}} {
+		for tierIndex, tier := range []string{"priority", "auto", "flex"} {
+			body := fmt.Sprintf(`{"model":"fake","input":"a","max_output_tokens":1,"service_tier":%q}`, tier)
+			response := clients[index].sendRequest("POST /v1/responses", body).expectStatus(200)
+			granted := expected[tierIndex]
+			if text := response.readBody(); response.Header.Get("Tandem-Service-Tier") != granted || !strings.Contains(text, `"service_tier":"`+granted+`"`) {
+				t.Errorf("tenant %d asks for %s and gets %s with the header %v, expected %s", index, tier, text, response.Header, granted)
+			}
+		}
+	}
+}
+
+func TestFullQueueRefusesLowestTier(t *testing.T) {
+	t.Parallel()
+	c := startQueueCluster(t, func(config *gateway.Config) { config.QueueBytes = 100 << 10 })
+	c.occupySlot("first")
+	displaced := c.queueSession(c.testClient, "flex", "flex")
+	admitted := c.sendInBackground("POST /v1/sessions", `"prompt":"a","max_tokens":1`)
+	if body := displaced.waitForResponse().expectStatus(503).readBody(); !strings.Contains(body, `"resource":"queue"`) {
+		t.Errorf("the refusal is %s", body)
+	}
+	c.cancelTurn("first")
+	admitted.waitForResponse().expectStatus(200).readBody()
+}
+
+func TestDrainServesQueuedRequests(t *testing.T) {
+	t.Parallel()
+	c := startQueueCluster(t, nil)
+	other := startQueueGateway(t, c.Cluster, func(config *gateway.Config) { config.DrainTimeout = 0 })
+	c.occupySlot("first")
+	chat := turnRequests["chat"]
+	served, aborted := c.queueRequest(c.testClient, chat[0], chat[1]), other.queueSession(other.testClient, "aborted", "default")
+	c.gateway.Drain()
+	other.gateway.Drain()
+	aborted.waitForResponse().expectRefusal(503, "gateway_draining")
+	c.cancelTurn("first")
+	served.waitForResponse().expectStatus(200).readBody()
+}
