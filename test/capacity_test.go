@@ -9,6 +9,9 @@ import (
 	"github.com/caldera-inference/tandem/test/harness"
 )
 
+// refuseAtOnce are the gateway arguments of a cluster whose refusals are tested.
+var refuseAtOnce = []string{"--queue-timeout=0"}
+
 // startAdmittedStreams requests count sessions at once, without retries. It returns
 // those that were admitted, and requires the code no_capacity of the others.
 func startAdmittedStreams(s *harness.Scenario, count, promptTokens, maxTokens int) (admitted []*harness.Session) {
@@ -58,7 +61,7 @@ func TestOverload(t *testing.T) {
 		"link":   {BlockSize: fake.DefaultBlockSize, LinkGbps: 0.064},
 	} {
 		t.Run(name, func(t *testing.T) {
-			config.NodeCount, config.RackCount, config.WorkerCount = 6, 3, -1
+			config.NodeCount, config.RackCount, config.WorkerCount, config.GatewayArguments = 6, 3, -1, refuseAtOnce
 			runSuites(t, config, func(suite *harness.Suite) {
 				suite.Run("rack_killed", func(s *harness.Scenario) {
 					admitted := startAdmittedStreams(s, requestCount, 1, maxTokens)

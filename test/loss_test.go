@@ -133,7 +133,7 @@ func TestNewGatewayWaitsForSilentMembers(t *testing.T) {
 // TestProtectionLost kills nodes one after another. Sessions continue while two
 // nodes are left, and the last node ends them instead of generating alone.
 func TestProtectionLost(t *testing.T) {
-	runSuites(t, harness.Config{WorkerCount: -1}, func(suite *harness.Suite) {
+	runSuites(t, harness.Config{WorkerCount: -1, GatewayArguments: refuseAtOnce}, func(suite *harness.Suite) {
 		suite.Run("nodes_killed_in_turn", func(s *harness.Scenario) {
 			s.Limits.ErrorCodes = []wire.Code{wire.CodeProtectionLost}
 			sessions, turns := s.StartStreams(8, shortPrompt, harness.EndlessTurn)

@@ -81,7 +81,7 @@ func TestLogMemory(t *testing.T) {
 	newOptions := func(name string) client.Options {
 		return client.Options{Tools: []client.Tool{{Name: name, Description: strings.Repeat("tool", toolsSize/4)}}}
 	}
-	config := harness.Config{Topology: harness.Direct, NodeCount: 3, MemoryBytes: 192 << 20, WorkerCount: -1}
+	config := harness.Config{Topology: harness.Direct, NodeCount: 3, MemoryBytes: 192 << 20, WorkerCount: -1, GatewayArguments: refuseAtOnce}
 	runForBuddyCounts(t, []int{1}, config, func(suite *harness.Suite) {
 		suite.Run("repeated_tools", func(s *harness.Scenario) {
 			session := s.NewSession(fake.RandomModel)
@@ -138,7 +138,7 @@ func TestLogMemory(t *testing.T) {
 func TestAdmittedLongTurnsDoNotPause(t *testing.T) {
 	config := harness.Config{
 		Topology: harness.Direct, NodeCount: 2, BlockSize: 8 << 10, MemoryBytes: 64 << 20, WorkerCount: -1,
-		NodeArguments: []string{"--token-rate=0", "--prefill-rate=100000"},
+		NodeArguments: []string{"--token-rate=0", "--prefill-rate=100000"}, GatewayArguments: refuseAtOnce,
 	}
 	runForBuddyCounts(t, []int{1}, config, func(suite *harness.Suite) {
 		suite.Run("all_finish", runLongTurns)

@@ -181,7 +181,7 @@ func TestIdleConnection(t *testing.T) {
 // next turn must still be admitted.
 func TestNextTurnPriority(t *testing.T) {
 	requireLongRun(t)
-	c := startCluster(t, "--nodes 3 --max-streams 64 --block-size 16")
+	c := startCluster(t, "--queue-timeout 0 --nodes 3 --max-streams 64 --block-size 16")
 	idleTurns := c.startStreams(20, 1)
 	for admittedCount, refusalCount := 0, 0; refusalCount < 20; {
 		q := c.newSession().newTurn("", 4000).request

@@ -29,7 +29,7 @@ func (c *cluster) startAdmittedStreams(requestCount int) []*turn {
 // blocks in the same steps. A node's fault follows the second such step.
 func newSimultaneousBlocksTest(flags string, signal syscall.Signal) func(*testing.T) {
 	return func(t *testing.T) {
-		c := startCheckedCluster(t, "--nodes 4 --memory 2GiB "+flags, "no_capacity")
+		c := startCheckedCluster(t, "--queue-timeout 0 --nodes 4 --memory 2GiB "+flags, "no_capacity")
 		turns := c.startAdmittedStreams(100)
 		t.Logf("%d sessions were admitted", len(turns))
 		if len(turns) == 0 {

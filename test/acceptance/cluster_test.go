@@ -42,6 +42,8 @@ type cluster struct {
 	// excusedTimes are those of the violations that only a host stall explains.
 	excusedTimes []time.Time
 
+	// queueTimeout adds to each wait for a status.
+	queueTimeout time.Duration
 	// largeInputTimeout is the longest wait for the status of a body of 64 KiB or more.
 	largeInputTimeout time.Duration
 	// gapLimit, unless 0, replaces pauseLimit between two tokens.

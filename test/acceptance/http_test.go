@@ -108,9 +108,9 @@ func (c *cluster) getAPIKey(q request) string { return cmp.Or(q.apiKey, c.defaul
 
 func (c *cluster) getStatusTimeout(bodyBytes int) time.Duration {
 	if bodyBytes >= 64<<10 {
-		return c.largeInputTimeout
+		return c.queueTimeout + c.largeInputTimeout
 	}
-	return pauseLimit
+	return c.queueTimeout + pauseLimit
 }
 
 func (c *cluster) receiveResponse(q request, r *response) error {

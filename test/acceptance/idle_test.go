@@ -88,7 +88,7 @@ func TestEviction(t *testing.T) {
 	for name, flags := range map[string]string{"no_disk": "", "disk": "--cache-size 512MiB", "corrupt_disk": "--cache-size 512MiB", "full_disk": "--cache-size 64MiB"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startCheckedCluster(t, "--memory 64MiB --block-size 16384 "+flags, "no_capacity")
+			c := startCheckedCluster(t, "--queue-timeout 0 --memory 64MiB --block-size 16384 "+flags, "no_capacity")
 			sessions := c.createIdleSessions(200, 2000)
 			if name == "corrupt_disk" {
 				c.corruptCacheFiles()
@@ -116,7 +116,7 @@ func TestEviction(t *testing.T) {
 // TestMemoryFullOfLogs adds idle sessions until they are refused. All must survive a rack's loss.
 // With a store, they would leave the nodes instead.
 func TestMemoryFullOfLogs(t *testing.T) {
-	runWithKillAndFreeze(t, "--store= --nodes 6 --racks 3 --memory 32MiB --block-size 256 --instant-prompts --prefill-rate 1000000", func(c *cluster, signal syscall.Signal) {
+	runWithKillAndFreeze(t, "--queue-timeout 0 --store= --nodes 6 --racks 3 --memory 32MiB --block-size 256 --instant-prompts --prefill-rate 1000000", func(c *cluster, signal syscall.Signal) {
 		c.registerChecks("no_capacity")
 		var sessions []*session
 		for refusalCount := 0; refusalCount < 20 && len(sessions) < 2000; {

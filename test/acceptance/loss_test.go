@@ -73,7 +73,7 @@ func TestAllReplicasLost(t *testing.T) {
 }
 
 func TestTwoNodes(t *testing.T) {
-	runWithKillAndFreeze(t, "--nodes 2", func(c *cluster, signal syscall.Signal) {
+	runWithKillAndFreeze(t, "--queue-timeout 0 --nodes 2", func(c *cluster, signal syscall.Signal) {
 		turns := c.startStreams(8, 4000)
 		c.sendSignal(syscall.SIGSTOP, c.Nodes[0])
 		time.Sleep(800 * time.Millisecond)
@@ -105,7 +105,7 @@ func TestNodesLostInSequence(t *testing.T) {
 	requireLongRun(t)
 	for _, buddyCount := range []string{"1", "2"} {
 		t.Run("buddies="+buddyCount, func(t *testing.T) {
-			runWithKillAndFreeze(t, "--nodes 6 --racks 3 --buddies "+buddyCount, func(c *cluster, signal syscall.Signal) {
+			runWithKillAndFreeze(t, "--queue-timeout 0 --nodes 6 --racks 3 --buddies "+buddyCount, func(c *cluster, signal syscall.Signal) {
 				turns := c.startStreams(30, 4000)
 				for _, node := range c.Nodes[:4] {
 					c.sendSignal(signal, node)
@@ -185,7 +185,7 @@ func TestRackLossAtCapacity(t *testing.T) {
 		"memory_two_buddies":  "--nodes 6 --racks 3 --memory 64MiB --buddies 2",
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithKillAndFreeze(t, flags, func(c *cluster, signal syscall.Signal) {
+			runWithKillAndFreeze(t, "--queue-timeout 0 "+flags, func(c *cluster, signal syscall.Signal) {
 				var turns []*turn
 				for refusalCount := 0; refusalCount < 10 && len(turns) < 200; {
 					u := c.newSession().newTurn(generatePrompt(100), 600)

@@ -32,7 +32,7 @@ func TestOverloadWithLongPrompts(t *testing.T) {
 	requireExclusiveRun(t)
 	for _, factor := range []int{3, 10} {
 		t.Run(fmt.Sprint("factor=", factor), func(t *testing.T) {
-			c := startCluster(t, "--nodes 4 --gateways 2 --max-streams 16 --block-size 256 --prefill-rate 500000 --cache-timeout 1s")
+			c := startCluster(t, "--queue-timeout 0 --nodes 4 --gateways 2 --max-streams 16 --block-size 256 --prefill-rate 500000 --cache-timeout 1s")
 			c.largeInputTimeout = time.Minute
 			turns := c.startStreams(8, 700)
 			stopLoad := c.startLoad(64*factor, []workload{newLongPromptWorkload("")})

@@ -30,7 +30,7 @@ func TestRepeatedRackLosses(t *testing.T) {
 // TestRollingRestartWithFullMemory restarts each node and then each rack, while the agents' blocks exceed --memory.
 func TestRollingRestartWithFullMemory(t *testing.T) {
 	requireLongRun(t)
-	c := startCheckedCluster(t, "--nodes 6 --racks 3 --gateways 2 --block-size 1024 --instant-prompts --memory 32MiB", "no_capacity")
+	c := startCheckedCluster(t, "--queue-timeout 0 --nodes 6 --racks 3 --gateways 2 --block-size 1024 --instant-prompts --memory 32MiB", "no_capacity")
 	stopLoad := c.startLoad(24, []workload{newAgentWorkload(false), newAgentWorkload(false), newAgentWorkload(false), runLongStream})
 	defer stopLoad()
 	waitUntil(t, 2*time.Minute, "two copies of the prefilled blocks exceed the memory of all nodes", func() bool {

@@ -79,7 +79,7 @@ test("counts each lost session once, alike on an early and a late page of two ga
 
 for (const flags of ["--nodes=3", "--nodes=8 --racks=4", "--nodes=5 --racks=3", "--nodes=4 --racks=1", "--nodes=4 --racks=4 --buddies=2"]) {
   test(`the headroom is what the cluster admits with ${flags}`, async (t) => {
-    const cluster = await startCluster(t, "--max-streams=32", ...flags.split(" "));
+    const cluster = await startCluster(t, "--queue-timeout=0", "--max-streams=32", ...flags.split(" "));
     for (let index = 0; index < 20; index++) assert.equal(await cluster.createSession(`initial${index}`), 200);
     const { page } = await openPage(t, cluster.dashboardUrls[0]);
     const headroom = Number((await page.locator("#summary").innerText()).match(/headroom (\d+)/)?.[1]);
@@ -100,8 +100,17 @@ for (const flags of ["--nodes=3", "--nodes=8 --racks=4", "--nodes=5 --racks=3", 
   });
 }
 
+test("shows the queue", async (t) => {
+  const cluster = await startCluster(t, "--nodes=2", "--max-streams=1", "--queue-timeout=10m");
+  assert.equal(await cluster.createSession("running"), 200);
+  cluster.createSession("queued").catch(() => "the cluster has stopped");
+  const { page } = await openPage(t, cluster.dashboardUrls[0]);
+  await waitForText(page, "#warnings", "requests waiting for capacity: 1 (slots)");
+  await waitForText(page, "#summary small", /^oldest .+, for slots$/);
+});
+
 test("names exhausted memory", async (t) => {
-  const cluster = await startCluster(t, "--memory=2MiB");
+  const cluster = await startCluster(t, "--queue-timeout=0", "--memory=2MiB");
   const { page } = await openPage(t, cluster.dashboardUrls[0]);
   for (let index = 0; index < 40; index++) await cluster.createSession(`s${index}`);
   await waitForText(page, "#health", "Critical");
@@ -111,7 +120,7 @@ test("names exhausted memory", async (t) => {
 });
 
 test("the headroom follows memory", async (t) => {
-  const cluster = await startCluster(t, "--memory=64MiB", "--block-size=1024", "--instant-prompts");
+  const cluster = await startCluster(t, "--queue-timeout=0", "--memory=64MiB", "--block-size=1024", "--instant-prompts");
   const createLargeSession = () => cluster.createSession(crypto.randomUUID(), 10000, crypto.randomUUID().repeat(2800));
   for (let index = 0; index < 10; index++) assert.equal(await createLargeSession(), 200);
   const { page } = await openPage(t, cluster.dashboardUrls[0]);

@@ -37,7 +37,8 @@ def have_exited(nodes: list[Member]) -> bool:
 
 
 def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> str:
-    cluster.start_members(NODE_COUNT, ["--memory=192MiB", "--token-rate=2", "--instant-prompts", "--block-size=4096"], rack_count=RACK_COUNT)
+    cluster.start_members(NODE_COUNT, ["--memory=192MiB", "--token-rate=2", "--instant-prompts", "--block-size=4096"], rack_count=RACK_COUNT,
+                          gateway_flags=["--queue-timeout=0"])
     streams = fill_cluster(cluster, 1 if arguments.control else GROUP_SIZE)
 
     def is_fully_protected() -> bool:

@@ -29,7 +29,7 @@ def fill_cluster(cluster: Cluster) -> dict[str, Stream]:
 
 
 def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> str:
-    cluster.start_members(4, ["--memory=48MiB", "--token-rate=1", "--block-size=16384", "--instant-prompts"])
+    cluster.start_members(4, ["--memory=48MiB", "--token-rate=1", "--block-size=16384", "--instant-prompts"], gateway_flags=["--queue-timeout=0"])
     streams = fill_cluster(cluster)
     if not arguments.control:
         cluster.nodes["node-1"].send_signal(signal.SIGSTOP)

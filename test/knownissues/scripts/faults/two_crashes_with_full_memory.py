@@ -11,7 +11,7 @@ from local_cluster import Cluster, Stream, build_prompt, create_parser, require_
 
 
 def check_survivors(cluster: Cluster, arguments: argparse.Namespace) -> str:
-    cluster.start_members(5, ["--memory=32MiB", "--block-size=4096", "--instant-prompts", "--token-rate=10"])
+    cluster.start_members(5, ["--memory=32MiB", "--block-size=4096", "--instant-prompts", "--token-rate=10"], gateway_flags=["--queue-timeout=0"])
     streams: list[Stream] = []
     while sum(stream.http_status == 503 for stream in streams) < 10:
         streams.append(cluster.create_session(f"s{len(streams)}", build_prompt(f"s{len(streams)}", 3000), 500))
