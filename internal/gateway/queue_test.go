@@ -52,14 +52,14 @@ func startQueueCluster(t *testing.T, configure func(*gateway.Config)) queueClust
 	return startQueueGateway(t, gatewaytest.StartCluster(t, 2, 100, limitToOneTurn), configure)
 }
 
-// occupySlot starts a turn that runs until cancelTurn.
-func (c testClient) occupySlot(id string) {
-	response := c.createSession(id, endlessTokens).expectStatus(200)
+// occupySlot starts a turn that runs until freeSlot.
+func (c testClient) occupySlot() {
+	response := c.createSession("first", endlessTokens).expectStatus(200)
 	c.t.Cleanup(func() { response.Body.Close() })
 }
 
-func (c testClient) cancelTurn(id string) {
-	c.sendRequest("POST /v1/sessions/"+id+"/cancel", "").expectStatus(200).readBody()
+func (c testClient) freeSlot() {
+	c.sendRequest("POST /v1/sessions/first/cancel", "").expectStatus(200).readBody()
 }
 
 func (c queueCluster) waitForDepth(expected int) {
@@ -118,8 +118,8 @@ func TestEveryAPIWaitsForCapacity(t *testing.T) {
 	t.Parallel()
 	c := startQueueGateway(t, gatewaytest.StartClusterWithStore(t, gatewaytest.NewStore(), 2, 100, limitToOneTurn, evictAtOnce), nil)
 	c.createSession("stored", 1).expectStatus(200).readBody()
-	storedCluster{c.Cluster, c.testClient, c.gateway}.waitForEviction()
-	c.occupySlot("first")
+	storedCluster(c).waitForEviction()
+	c.occupySlot()
 	requests := []queuedRequest{c.queueRequest(c.testClient, "POST /v1/sessions/stored/turns", `"after":2,"input":"a","max_tokens":2`)}
 	for _, request := range turnRequests {
 		requests = append(requests, c.queueRequest(c.testClient, request[0], request[1]))
@@ -136,7 +136,7 @@ func TestEveryAPIWaitsForCapacity(t *testing.T) {
 			t.Fatal("a queued request has a status")
 		}
 	}
-	c.cancelTurn("first")
+	c.freeSlot()
 	for _, request := range requests {
 		request.waitForResponse().expectStatus(200).readBody()
 	}
@@ -150,7 +150,7 @@ func TestEveryAPIWaitsForCapacity(t *testing.T) {
 func TestQueueTimeoutNamesResource(t *testing.T) {
 	t.Parallel()
 	c := startQueueCluster(t, func(config *gateway.Config) { config.QueueTimeout = 50 * time.Millisecond })
-	startQueueGateway(t, c.Cluster, nil).occupySlot("first")
+	startQueueGateway(t, c.Cluster, nil).occupySlot()
 	for name, request := range turnRequests {
 		response := c.sendInBackground(request[0], request[1]).waitForResponse().expectStatus(503)
 		body := response.readBody()
@@ -173,7 +173,7 @@ func TestRepetitionPassesQueue(t *testing.T) {
 	t.Parallel()
 	c := startQueueCluster(t, nil)
 	c.createSession("ended", 3).expectStatus(200).readBody()
-	c.occupySlot("first")
+	c.occupySlot()
 	c.queueSession(c.testClient, "waiting", "priority")
 	c.createSession("ended", 3).expectEvents(joinEvents(predictEvents(t, testPrompt, 3)))
 }
@@ -181,10 +181,10 @@ func TestRepetitionPassesQueue(t *testing.T) {
 func TestPriorityPassesEarlierRequests(t *testing.T) {
 	t.Parallel()
 	c := startQueueCluster(t, nil)
-	c.occupySlot("first")
+	c.occupySlot()
 	earlier := []queuedRequest{c.queueSession(c.testClient, "flex", "flex"), c.queueSession(c.testClient, "default", "auto")}
 	priority := c.queueSession(c.testClient, "priority", "priority")
-	c.cancelTurn("first")
+	c.freeSlot()
 	priority.waitForResponse().expectStatus(200)
 	if len(earlier[0].responses)+len(earlier[1].responses) > 0 {
 		t.Error("a lower tier has started too")
@@ -195,7 +195,7 @@ func TestQueuedRequestEndsWithItsClient(t *testing.T) {
 	t.Parallel()
 	c := startQueueCluster(t, func(config *gateway.Config) { config.APIKeysPath = gatewaytest.WriteKeyFile(t, "acme streams=2") })
 	sender := c.withHeader("X-Api-Key", gatewaytest.GetAPIKey("acme"))
-	sender.occupySlot("first")
+	sender.occupySlot()
 	for _, request := range turnRequests {
 		queued := c.queueRequest(sender, request[0], request[1])
 		sender.createSession("third", 1).expectRefusal(429, "quota_exceeded")
@@ -207,7 +207,7 @@ func TestQueuedRequestEndsWithItsClient(t *testing.T) {
 			return response.Header.Get("X-Ratelimit-Remaining-Requests") == "1"
 		})
 	}
-	sender.cancelTurn("first")
+	sender.freeSlot()
 	sender.createSession("last", 1).expectStatus(200).readBody()
 	gatewaytest.WaitUntil(t, "only the two admitted turns are billed", func() bool { return len(c.ListBilledTurns()) == 2 })
 }
@@ -230,13 +230,13 @@ func TestTenantGetsAtMostItsTier(t *testing.T) {
 func TestFullQueueRefusesLowestTier(t *testing.T) {
 	t.Parallel()
 	c := startQueueCluster(t, func(config *gateway.Config) { config.QueueBytes = 100 << 10 })
-	c.occupySlot("first")
+	c.occupySlot()
 	displaced := c.queueSession(c.testClient, "flex", "flex")
 	admitted := c.sendInBackground("POST /v1/sessions", `"prompt":"a","max_tokens":1`)
 	if body := displaced.waitForResponse().expectStatus(503).readBody(); !strings.Contains(body, `"resource":"queue"`) {
 		t.Errorf("the refusal is %s", body)
 	}
-	c.cancelTurn("first")
+	c.freeSlot()
 	admitted.waitForResponse().expectStatus(200).readBody()
 }
 
@@ -244,12 +244,12 @@ func TestDrainServesQueuedRequests(t *testing.T) {
 	t.Parallel()
 	c := startQueueCluster(t, nil)
 	other := startQueueGateway(t, c.Cluster, func(config *gateway.Config) { config.DrainTimeout = 0 })
-	c.occupySlot("first")
+	c.occupySlot()
 	chat := turnRequests["chat"]
 	served, aborted := c.queueRequest(c.testClient, chat[0], chat[1]), other.queueSession(other.testClient, "aborted", "default")
 	c.gateway.Drain()
 	other.gateway.Drain()
 	aborted.waitForResponse().expectRefusal(503, "gateway_draining")
-	c.cancelTurn("first")
+	c.freeSlot()
 	served.waitForResponse().expectStatus(200).readBody()
 }

@@ -66,8 +66,8 @@ func (f *fixture) addRefused(request wire.Request, refusal wire.Reply) {
 	f.answer(request.Key, refusal)
 }
 
-func (f *fixture) answer(key string, reply wire.Reply) (isFinal bool) {
-	return f.HandleReply(f.now, f.entries[key], &reply)
+func (f *fixture) answer(key string, reply wire.Reply) {
+	f.HandleReply(f.now, f.entries[key], &reply)
 }
 
 func (f *fixture) expectAttempts(expected ...string) {

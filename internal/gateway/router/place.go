@@ -106,8 +106,8 @@ func (r *pendingRequest) recordRefusal(from *node, refusal *wire.Reply) {
 	}
 	r.tried = append(r.tried, from.ID)
 	// A node that has just been paused lacks the directory although the others reach it.
-	// Another node than one that is too small may take the request later.
-	if r.refusal == nil || (refusal.Code != wire.CodeDirectoryUnavailable && !(refusal.IsPermanent && r.refusal.Code == wire.CodeNoCapacity)) {
+	// One that is too small says nothing about the others.
+	if r.refusal == nil || (refusal.Code != wire.CodeDirectoryUnavailable && (!refusal.IsPermanent || r.refusal.Code != wire.CodeNoCapacity)) {
 		r.refusal = refusal
 	}
 }

@@ -142,7 +142,7 @@ func (l *Ledger) FindShortage(claim *Claim) wire.Resource {
 	limit, before, after := l.getLimits(claim.Priority), &claim.Before, &claim.After
 	isBacked := after.Role == wire.RoleBuddy
 	hasMoved := after.Role != before.Role || (isBacked && after.Peers[0].Domain != before.Peers[0].Domain)
-	if after.Streams > 0 && (before.Streams == 0 || hasMoved) {
+	if after.Streams > 0 && (before.Streams == 0 || hasMoved || before.IsFlex != after.IsFlex) {
 		view := l.GetTierView(after.getTier())
 		shortage := view.findStreamShortage(claim.Priority, view.inheritable, 0)
 		if isBacked {
