@@ -9,6 +9,7 @@ import argparse
 import asyncio
 import contextlib
 import hashlib
+import itertools
 import json
 import os
 import signal
@@ -142,6 +143,16 @@ async def run_flood(cluster: Cluster) -> None:
 SCENARIOS: dict[str, Callable[[Cluster], Coroutine[None, None, None]]] = {"burst": run_burst, "priority": run_priority, "flood": run_flood}
 
 
+async def run_scenario(name: str, cluster: Cluster) -> None:
+    async with contextlib.AsyncExitStack() as stack:
+        for tenant, gateway_index in itertools.product(TENANTS, range(2)):
+            for client in cluster.get_clients(tenant, gateway_index):
+                await stack.enter_async_context(client)
+            for index in range(len(APIS)):  # The SDKs load their types at the first request.
+                await cluster.send_request(index, 1, tenant=tenant, gateway_index=gateway_index)
+        await SCENARIOS[name](cluster)
+
+
 @contextlib.contextmanager
 def start_cluster(binary: str, tier_option: str, flags: list[str]) -> Iterator[dict[str, Any]]:
     with tempfile.TemporaryDirectory() as directory:
@@ -169,7 +180,7 @@ def main() -> None:
     arguments = parser.parse_intermixed_args()
     for name in arguments.scenarios:
         with start_cluster(arguments.binary, arguments.tier_option, arguments.flags) as manifest:
-            asyncio.run(SCENARIOS[name](Cluster(manifest, "word" * arguments.input_tokens)))
+            asyncio.run(run_scenario(name, Cluster(manifest, "word" * arguments.input_tokens)))
 
 
 if __name__ == "__main__":
