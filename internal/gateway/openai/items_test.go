@@ -93,7 +93,7 @@ func TestIgnoredFieldsAreNamed(t *testing.T) {
 	for fields, expected := range map[string]string{
 		`"promptCacheKey":"k","service_tier":"auto","priority":0`:                      "",
 		`"reasoningSummary":"auto"`:                                                    "reasoningSummary",
-		`"priority":5,"service_tier":"scale"`:                                          "priority, service_tier",
+		`"priority":5,"service_tier":"scale"`:                                          "service_tier, priority",
 		`"storage_routing":{"routing_key":"a"},"image":{"context_compression":"auto"}`: "image.context_compression, storage_routing",
 
 		tool + `"tool_choice":{"type":"function","name":"a","other":1}`:                                  "tool_choice.other",
