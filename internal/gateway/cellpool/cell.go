@@ -79,6 +79,7 @@ func (c *Cell) reportHealth() {
 func (c *Cell) setDirectory(client *directory.Client, table *cell.Table) {
 	c.driver.Update(func(now clock.Monotonic) {
 		c.router.SetTableVersion(table.Version)
+		c.router.SetCellCount(len(table.Entries))
 		if c.isRemoved = client == nil; c.isRemoved {
 			for _, key := range c.router.EndAllCalls(now) {
 				if slices.Contains(table.LostCells, c.ID) {

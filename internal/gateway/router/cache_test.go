@@ -23,3 +23,19 @@ func TestRecordCacheKeepsOnlyRecentSessions(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordCacheDoesNotGrowWithCells(t *testing.T) {
+	const cellCount = 16
+	cache := recordCache{otherCellCount: cellCount - 1}
+	for index := range cacheGenerationSize {
+		cache.putRecord(0, fmt.Sprint(index), wire.Record{UID: 1})
+	}
+	if count := cellCount * (len(cache.current) + len(cache.previous)); count != 2*cacheGenerationSize {
+		t.Errorf("%d cells would cache %d records, expected %d", cellCount, count, 2*cacheGenerationSize)
+	}
+	cache.expireRecords(clock.Running(cacheGenerationDuration))
+	cache.expireRecords(clock.Running(2 * cacheGenerationDuration))
+	if count := len(cache.current) + len(cache.previous); count != 0 {
+		t.Errorf("an idle router keeps %d records", count)
+	}
+}

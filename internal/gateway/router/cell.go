@@ -51,6 +51,9 @@ func listModels(members []*wire.Member) (models []string) {
 // Permit.TableVersion.
 func (r *Router) SetTableVersion(version uint64) { r.permits.tableVersion = version }
 
+// SetCellCount divides the gateway's cache of records among cellCount routers, so that its size does not depend on their number.
+func (r *Router) SetCellCount(cellCount int) { r.routes.cache.otherCellCount = max(cellCount-1, 0) }
+
 // SetNeedsRepair ends with wire.CodeRetry, while needsRepair is true, each create that would be
 // placed with Permit.RequiresRepair.
 func (r *Router) SetNeedsRepair(needsRepair bool) { r.permits.needsRepair = needsRepair }

@@ -64,6 +64,7 @@ func (t *routeTable) getRoute(key string) *route {
 }
 
 func (t *routeTable) removeUnusedRoutes() {
+	t.cache.expireRecords(t.links.GetRunTime())
 	t.list = slices.DeleteFunc(t.list, func(rt *route) bool {
 		if len(rt.calls) > 0 || rt.directoryBusy {
 			return false
