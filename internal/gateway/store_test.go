@@ -1,8 +1,10 @@
 package gateway_test
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -46,6 +48,15 @@ func (c storedCluster) waitForEviction() {
 		count := 0
 		return c.Directory.ScanRecords(c.t.Context(), func(string, wire.Record) { count++ }) == nil && count == 0
 	})
+}
+
+// deleteRecord ends a residency without its owner's knowledge.
+func (c storedCluster) deleteRecord(key string) error {
+	results := make(chan wire.DirectoryResult, 1)
+	c.Directory.Call(wire.DirectoryRequest{Action: wire.DirectoryRead, Key: key}, func(result wire.DirectoryResult) { results <- result })
+	read := <-results
+	c.Directory.Call(wire.DirectoryRequest{Action: wire.DirectorySwap, Key: key, Version: read.Version}, func(result wire.DirectoryResult) { results <- result })
+	return errors.Join(read.Err, (<-results).Err)
 }
 
 type testStoredResponse struct {
@@ -466,4 +477,39 @@ func TestResponseOfAConversationIsDeletedAfterTheStoreIsTurnedOff(t *testing.T) 
 	withoutStore := newClient(t, c.StartGateway(func(config *gateway.Config) { config.Store = nil }))
 	withoutStore.sendRequest("DELETE /v1/responses/"+response.ID, "").expectStatus(http.StatusOK)
 	withoutStore.expectErrorCode("GET /v1/responses/"+response.ID, "", http.StatusNotFound, "not_found")
+}
+
+// The owner crashes before it has told the reader, so the gateway finds only that the record has gone.
+func TestStreamTellsDeletionFromEviction(t *testing.T) {
+	t.Parallel()
+	changes := map[string]func(sessionstore.Store, context.Context, *sessionstore.Session, time.Time) error{
+		"evicted": func(sessionstore.Store, context.Context, *sessionstore.Session, time.Time) error { return nil },
+		"deleted": func(store sessionstore.Store, ctx context.Context, session *sessionstore.Session, _ time.Time) error {
+			return store.Write(ctx, sessionstore.NewTombstone(session.Head.Key, session.Head.Sequence+1, session.Head.UID))
+		},
+		"erased": func(store sessionstore.Store, ctx context.Context, session *sessionstore.Session, now time.Time) error {
+			return errors.Join(store.MarkLost(ctx, session, now), store.EraseTurn(ctx, session, session.Log.GetLastTurn(), now))
+		},
+	}
+	for name, change := range changes {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const key = "/a"
+			bucket := gatewaytest.NewStore()
+			c, store := startStoredCluster(t, bucket, 2, 100), sessionstore.Store{Bucket: bucket}
+			c.createSession("a", 3).readBody() // The erasure of a session's only turn deletes the session.
+			running := c.startTurn("a", 4, 100_000)
+			running.readEvent()
+			session, err := store.Load(t.Context(), key)
+			if err = errors.Join(err, change(store, t.Context(), session, time.Now()), c.deleteRecord(key)); err != nil {
+				t.Fatal(err)
+			}
+			c.CrashNodes("node-0", "node-1")
+			if name == "evicted" {
+				running.expectErrorEvent("session_unavailable", true)
+			} else {
+				running.expectErrorEvent("session_deleted", false)
+			}
+		})
+	}
 }

@@ -81,6 +81,16 @@ func ReadFinishedTurn(request *wire.Request, session *sessionstore.Session) (res
 	return describeTurn(request, session, turn), true
 }
 
+// IsTurnDeleted reports whether session, the chain of the key of request, proves that the turn which request reads was
+// deleted, alone or with its session. The store must have had that turn's start before it was loaded.
+func IsTurnDeleted(request *wire.Request, session *sessionstore.Session) bool {
+	if !session.Exists() {
+		return session.Head.IsDeleted
+	}
+	_, refusal := session.Log.FindRequestedTurn(request)
+	return !acceptsSession(request, session) || refusal.Code == wire.CodeNotFound
+}
+
 // describeTurn returns a reply with the turn's whole source, so that its parts need no further loads.
 func describeTurn(request *wire.Request, session *sessionstore.Session, turn *sessionlog.Turn) Result {
 	whole := *request
