@@ -101,6 +101,9 @@ check_extended() {
 	tools/llama/install
 	run_acceptance_tests -model "$PWD/bin/llama/models/smollm2.gguf" -llama-library "$PWD/bin/llama/lib" -run '^TestRealModel$'
 	go test ./test -count=1 -exhaustive
+	install_debian_package mkfs.xfs xfsprogs
+	unshare --mount go test ./internal/operations/cli -count=1 -timeout 30m -run PowerCuts -power-cuts 20
+	go test ./test/upgrade -count=1 -release "$last_release_path" -run TurnStoreOnAndOff -store
 }
 
 check_race() {

@@ -12,6 +12,7 @@
 //	-exhaustive    every combination of faults, and full sizes; needs 8 idle cores and 30 GiB
 //	-namespaces    packet loss and slow links; needs Linux, root, ip, tc, nft and unshare
 //	-race-members  members with the race detector; needs 8 idle cores
+//	-store         every scenario with a directory as its store
 //	-layout hybrid every scenario with a window and recurrent state, instead of those of TestHybrid
 //
 // "-run RandomFaults -seed 7" selects another sequence of random faults.
@@ -37,6 +38,7 @@ var (
 	isExhaustive  = flag.Bool("exhaustive", false, "run every combination of faults, the long durations and the full sizes")
 	namespaceMode = flag.Bool("namespaces", false, "run the tests in network namespaces; requires Linux, root, ip, tc, nft and unshare")
 	defaultLayout = flag.String("layout", string(fake.LayoutFull), "the fake engine's layout in the scenarios that select none")
+	hasStore      = flag.Bool("store", false, "give every cluster a directory as its store")
 	raceMembers   = flag.Bool("race-members", false, "build the members with the race detector")
 )
 
@@ -96,6 +98,7 @@ func runForBuddyCounts(t *testing.T, buddyCounts []int, config harness.Config, a
 			t.Parallel()
 			config := config
 			config.BuddyCount, config.Layout = buddyCount, cmp.Or(config.Layout, fake.Layout(*defaultLayout))
+			config.HasStore = *hasStore
 			addScenarios(harness.NewSuite(t, config))
 		})
 	}

@@ -48,6 +48,8 @@ type Config struct {
 	TLS              bool
 	// Layout is the fake engine's (fake.LayoutFull). The recurrent state of fake.LayoutHybrid takes two and a half blocks.
 	Layout fake.Layout
+	// HasStore gives the nodes and gateways a directory as their --store.
+	HasStore bool
 	// ShapeLinks limits each node's interface to LinkGbps. It needs Namespaces.
 	ShapeLinks bool
 	// AdjustableClocks permits Scenario.SetClockOffset. Its first use compiles the
@@ -143,6 +145,9 @@ func startCluster(ctx context.Context, config Config, outputDirectory string) (_
 		ConfigureMember: func(manifest *cluster.Manifest, member *cluster.Member) error {
 			if config.FaultyEngine && slices.Contains(manifest.Nodes, member) {
 				member.Command = slices.Replace(member.Command, 0, 2, filepath.Join(binaryDirectory, "faultynode"))
+			}
+			if config.HasStore && !slices.Contains(manifest.Coordinators, member) {
+				member.SetFlag("store", filepath.Join(outputDirectory, "store"))
 			}
 			if config.AdjustableClocks {
 				if err := attachClockFile(outputDirectory, member); err != nil {

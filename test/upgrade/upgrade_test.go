@@ -88,12 +88,14 @@ func startRelease(t *testing.T) *rollout {
 	return r
 }
 
-// startLoad runs turns without interruption until the test ends.
-func (r *rollout) startLoad() {
+// startLoad runs turns without interruption until the test ends, or stop is called.
+func (r *rollout) startLoad() (stop func()) {
 	var group sync.WaitGroup
-	r.t.Cleanup(group.Wait)
+	ctx, cancel := context.WithCancel(r.t.Context())
+	stop = func() { cancel(); group.Wait() }
+	r.t.Cleanup(stop)
 	repeatTurns := func(runner turnRunner) {
-		for r.t.Context().Err() == nil {
+		for ctx.Err() == nil {
 			if err := runner.runTurn(context.Background()); err != nil {
 				r.t.Errorf("%s: %v", time.Now().Format(time.StampMilli), err)
 				return
@@ -106,6 +108,7 @@ func (r *rollout) startLoad() {
 		group.Go(func() { repeatTurns(chat) })
 		group.Go(func() { repeatTurns(&sessionClient{client: r.client, maxTokens: 20 * (1 + index)}) })
 	}
+	return stop
 }
 
 func (r *rollout) runTurns(runners []turnRunner) {

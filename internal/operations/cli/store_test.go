@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/internal/store/objectstore/buckettest"
@@ -23,8 +24,16 @@ import (
 // receivedResponse is what a client has received of a response.
 type receivedResponse struct{ ID, body string }
 
-// callGateway returns the status 0 if the gateway has not answered in full.
+// callGateway repeats a request that gets 503, as the SDKs do. It returns the status 0 if the gateway has not answered in full.
 func callGateway(local *cluster.Cluster, method, path, body string) (status int, response receivedResponse) {
+	for deadline := time.Now().Add(commandTimeout); ; time.Sleep(100 * time.Millisecond) {
+		if status, response = callGatewayOnce(local, method, path, body); status != http.StatusServiceUnavailable || time.Now().After(deadline) {
+			return status, response
+		}
+	}
+}
+
+func callGatewayOnce(local *cluster.Cluster, method, path, body string) (status int, response receivedResponse) {
 	request, _ := http.NewRequest(method, local.Gateways[0].URL+path, strings.NewReader(body))
 	answer, err := http.DefaultClient.Do(request)
 	if err != nil {
@@ -55,11 +64,16 @@ func (a *agent) runTurn(local *cluster.Cluster) (isConfirmed bool, answer string
 		a.confirmed = append(a.confirmed, response)
 		return true, ""
 	}
-	status, deletion := callGateway(local, "DELETE", "/v1/responses/"+response.ID, "")
-	if status == http.StatusOK {
+	status, deletion := callGatewayOnce(local, "DELETE", "/v1/responses/"+response.ID, "")
+	isConfirmed = status == http.StatusOK
+	if status == http.StatusServiceUnavailable { // That attempt may have taken effect.
+		status, deletion = callGateway(local, "DELETE", "/v1/responses/"+response.ID, "")
+		isConfirmed = status == http.StatusOK || status == http.StatusNotFound
+	}
+	if isConfirmed {
 		a.deleted = append(a.deleted, response)
 	}
-	return status == http.StatusOK, deletion.body
+	return isConfirmed, deletion.body
 }
 
 func (a *agent) checkResponses(t *testing.T, local *cluster.Cluster) {
@@ -75,11 +89,21 @@ func (a *agent) checkResponses(t *testing.T, local *cluster.Cluster) {
 	}
 }
 
-// checkSurvival kills a whole cluster while agents use it, and starts it again.
+// survivalTest kills a whole cluster while agents use it, and starts it again.
+type survivalTest struct {
+	restartCount, agentCount int
+	// beforeKill and afterKill, if set, add a fault to each kill.
+	beforeKill, afterKill func()
+}
+
 func checkSurvival(t *testing.T, arguments ...string) {
-	const restartCount, turnsBeforeKill = 2, 5
-	directory, agents := t.TempDir(), make([]agent, 8)
-	for range restartCount + 1 {
+	survivalTest{restartCount: 2, agentCount: 8}.run(t, arguments...)
+}
+
+func (s survivalTest) run(t *testing.T, arguments ...string) {
+	const turnsBeforeKill = 5
+	directory, agents := t.TempDir(), make([]agent, s.agentCount)
+	for round := 0; round <= s.restartCount && !t.Failed(); round++ {
 		launcher, local := launchCluster(t, directory, append(arguments, "--token-rate=200", "--block-size=1k")...)
 		var warmedUp, finished sync.WaitGroup
 		var isKilled atomic.Bool
@@ -104,13 +128,24 @@ func checkSurvival(t *testing.T, arguments ...string) {
 		}
 		warmedUp.Wait()
 		isKilled.Store(true)
+		if s.beforeKill != nil {
+			s.beforeKill()
+		}
 		for _, member := range local.ListMembers() {
 			requireNoError(t, local.Signal(member, syscall.SIGKILL))
 		}
 		launcher.Kill()
 		finished.Wait()
 		waitUntil(t, "no member listens", func() bool { return !slices.ContainsFunc(local.ListMembers(), isListening) })
+		if s.afterKill != nil {
+			s.afterKill()
+		}
 	}
+	var confirmedCount, deletedCount int
+	for _, a := range agents {
+		confirmedCount, deletedCount = confirmedCount+len(a.confirmed), deletedCount+len(a.deleted)
+	}
+	t.Logf("%d responses were confirmed and kept, and %d deleted", confirmedCount, deletedCount)
 }
 
 func TestConfirmedTurnsSurviveSIGKILLOfEverything(t *testing.T) {
