@@ -39,7 +39,8 @@ func TestStreamSurvivesKill(t *testing.T) {
 	})
 	nodes := map[string]*os.Process{}
 	for _, name := range []string{"toy-0", "toy-1", "toy-2"} {
-		nodes[name] = startProcess(t, syscall.SIGKILL, toyNode, "--name", name, "--rack", name, "--etcd-endpoints", manifest.EtcdEndpoints[0])
+		nodes[name] = startProcess(t, syscall.SIGKILL, toyNode, "--name", name, "--rack", name, "--etcd-endpoints", manifest.EtcdEndpoints[0],
+			"--store", filepath.Join(directory, "store"))
 	}
 
 	api, err := client.New(client.Config{Gateways: []string{manifest.Gateways[0].URL}, RetryTimeout: -1})

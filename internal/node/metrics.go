@@ -26,6 +26,7 @@ var isFailover = map[telemetry.Cause]bool{
 	telemetry.CauseStandby:        false,
 	telemetry.CauseEngineStuck:    true,
 	telemetry.CauseUnhealthy:      false,
+	telemetry.CauseStore:          false,
 	telemetry.CauseOverload:       false,
 	telemetry.CauseDrain:          false,
 	telemetry.CauseRebalance:      false,

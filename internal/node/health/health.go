@@ -37,6 +37,8 @@ type Observation struct {
 	ReachesDirectory, PartnerReachesDirectory bool
 	// IsNetworkDegraded reports that the paths to many peers are slow or lossy.
 	IsNetworkDegraded bool
+	// IsStoreUnavailable sets wire.LoadLacksStore. It is no reason for an evacuation, because other sessions need no store.
+	IsStoreUnavailable bool
 	// HasOtherEngines reports nodes with other weights, of which one can be a second buddy.
 	HasOtherEngines bool
 }
@@ -146,6 +148,9 @@ func (m *Monitor) computeFlags(o *Observation) (flags wire.LoadFlags) {
 	}
 	if m.IsEvacuating() && !m.status.IsDraining {
 		flags |= wire.LoadUnhealthy
+	}
+	if o.IsStoreUnavailable {
+		flags |= wire.LoadLacksStore
 	}
 	if m.status.IsLeaving {
 		flags |= wire.LoadLeaving

@@ -263,6 +263,7 @@ func (h *Host) updateHealth() {
 		Sessions: *n.Stats.GetTotals(), Peers: n.Peers.GetCounts(), IsNetworkDegraded: n.Peers.IsDegraded(), HasOtherEngines: n.Planner.HasOtherEngines(),
 		EngineErr: cmp.Or(n.Scheduler.GetFailure(), h.dispatcher.intake.GetTokenizerFailure()), IsEngineHealthy: n.Scheduler.IsHealthy(),
 		ReachesDirectory: n.Directory.IsConnected(n.Now.Running), PartnerReachesDirectory: n.Peers.SelectDirectoryRelay(0) != 0,
+		IsStoreUnavailable: n.Storage.IsUnavailable(),
 	})
 	after := n.Health.GetStatus()
 	if after.Evacuation != before.Evacuation || after.IsLeaving != before.IsLeaving {

@@ -7,7 +7,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/peers"
 	"github.com/caldera-inference/tandem/internal/node/session"
 	"github.com/caldera-inference/tandem/internal/node/session/call"
-	"github.com/caldera-inference/tandem/internal/node/storage"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -90,7 +89,7 @@ func (d *dispatcher) serveWithoutSession(c *call.Call) {
 	case request.Operation == wire.OperationCreate && !n.Directory.IsConnected(n.Now.Running):
 		c.SendReply(wire.Reply{Code: wire.CodeDirectoryUnavailable})
 	case c.CreatesSession() && request.Lifetime.IsStored() && n.Storage.IsUnavailable():
-		c.SendReply(storage.NewUnavailableReply(wire.Record{}))
+		c.SendReply(n.Storage.NewUnavailableReply(wire.Record{}))
 	case !n.Scheduler.IsHealthy():
 		c.SendReply(c.RecordRefusal(wire.ResourceEngine))
 	case n.Health.IsEvacuating():

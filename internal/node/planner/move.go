@@ -14,6 +14,7 @@ const (
 	ReasonDrain        Reason = "drain"
 	ReasonEngine       Reason = "engine_stuck" // the engine is stuck or has failed
 	ReasonUnhealthy    Reason = "unhealthy"    // a member's network is slow, lossy or cut off from the directory
+	ReasonStore        Reason = "store"        // the owner does not reach the store
 	ReasonRebalance    Reason = "rebalance"
 	ReasonOverload     Reason = "overload" // the owner has more running turns than slots
 	ReasonMemory       Reason = "memory"   // a member's running turns exceed its memory
@@ -46,7 +47,7 @@ func (m Move) AddsBuddy() bool { return !m.IsHandover && m.Reason != ReasonStand
 
 // EndsDelay reports whether a client of the session is delayed until the move is complete.
 func (m Move) EndsDelay() bool {
-	return m.IsForced || m.IsAwaited || slices.Contains([]Reason{ReasonEngine, ReasonUnhealthy, ReasonOverload, ReasonCompleteCopy, ReasonMemory}, m.Reason)
+	return m.IsForced || m.IsAwaited || slices.Contains([]Reason{ReasonEngine, ReasonUnhealthy, ReasonStore, ReasonOverload, ReasonCompleteCopy, ReasonMemory}, m.Reason)
 }
 
 // Copy is the planner's view of a session's follower.
@@ -84,6 +85,8 @@ type Session struct {
 	IsLastAttempt bool
 	// IsStarting reports that the running turn has no token yet, so that no stream is paused.
 	IsStarting bool
+	// AwaitsStore reports that a write or a call needs the store, which the owner does not reach.
+	AwaitsStore bool
 	// FullMember is the member that has just refused a turn for lack of capacity or of the
 	// owner's engine, or 0.
 	FullMember wire.MemberID
@@ -112,6 +115,9 @@ func (p *Planner) PlanMove(session *Session) (move Move, isNeeded bool) {
 		return move, true
 	}
 	if move = p.planHandover(session); move.Target != 0 {
+		return move, true
+	}
+	if move = p.planStoreHandover(session); move.Target != 0 {
 		return move, true
 	}
 	move = p.findNeededReplacement(session)
@@ -165,6 +171,24 @@ func (p *Planner) planHandover(session *Session) Move {
 	move.Target = session.findBuddy(func(buddy Copy) bool { return buddy.IsComplete && isUsable(buddy) })
 	if move.Target == 0 && session.IsUrgent {
 		move.Target = session.findBuddy(isUsable)
+	}
+	return move
+}
+
+// AcceptsStoreHandover reports whether a node with load can take a session that waits for the store. The outage
+// may be everyone's, so the session must not use the node's takeover reserve.
+func AcceptsStoreHandover(load *wire.Load) bool {
+	return !load.Has(wire.LoadLacksStore | wire.LoadDraining | wire.LoadFull)
+}
+
+// planStoreHandover returns no move once the buddies have found the store unavailable too. A running turn is not
+// worth a rebuild, because its tokens do not wait for the store.
+func (p *Planner) planStoreHandover(session *Session) Move {
+	move := Move{UID: session.UID, Reason: ReasonStore, IsHandover: true, IsForced: session.Streams == 0, Priority: wire.AdmissionTurn}
+	if session.AwaitsStore {
+		move.Target = session.findBuddy(func(buddy Copy) bool {
+			return (buddy.IsComplete || move.IsForced) && AcceptsStoreHandover(p.config.DescribeNode(buddy.ID).Load)
+		})
 	}
 	return move
 }

@@ -18,6 +18,7 @@ func (s *Session) ObserveRecord(record wire.Record) {
 	}
 	n := s.node
 	previous, formerOwner, formerChange := s.record, s.owner, s.change
+	isKeptInStore := formerOwner != nil && formerOwner.isKeptInStore()
 	hasWon := formerChange != nil && record.Proposer == n.Settings.Self.ID && formerChange.IsCurrentAttempt(record.Attempt)
 	winner := s.proposals.ResolveRecord(&record, n.Peers)
 	start := s.findStartCheckpoint(&record, hasWon, winner)
@@ -45,7 +46,7 @@ func (s *Session) ObserveRecord(record wire.Record) {
 		event.Peer = n.Peers.GetName(previous.Owner)
 		s.reporter.Report(event)
 	}
-	if record.IsLostByReset() && formerOwner != nil {
+	if record.IsLostByReset() && formerOwner != nil && !isKeptInStore {
 		s.reporter.ReportEvent(telemetry.EventFailed, telemetry.Cause(record.Failure))
 	}
 	if formerChange != nil {

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/node/memory"
@@ -114,8 +113,7 @@ func (s *Session) HandleAppend(from wire.MemberID, message *wire.Append) error {
 	s.noteVote(message)
 	err := f.ApplyAppend(message)
 	s.committedLength = max(s.committedLength, message.CommittedLength)
-	s.firstUnbilledTurn = cmp.Or(s.firstUnbilledTurn, message.Checkpoint.Turn.FirstUnbilledTurn)
-	s.reportUsage()
+	s.reportReplicatedUsage(&message.Checkpoint.Turn)
 	if !s.isSteady || !s.log.IsRunning() || f.HasNewTurn() || !f.IsLogComplete() {
 		s.QueueReconcile()
 	}

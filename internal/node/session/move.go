@@ -13,7 +13,7 @@ import (
 func (o *owner) describeSession() mover.Session {
 	return mover.Session{
 		Size: o.session.getSize(), IsUrgent: o.session.isUrgent(), IsAdmitting: o.pending != nil,
-		HasEngineFailed: o.runner.HasFailed(), Ceiling: o.runner.GetCeiling(),
+		HasEngineFailed: o.runner.HasFailed(), Ceiling: o.runner.GetCeiling(), AwaitsStore: o.awaitsStore(),
 	}
 }
 

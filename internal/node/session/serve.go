@@ -5,7 +5,6 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/node/session/call"
 	"github.com/caldera-inference/tandem/internal/node/session/claim"
-	"github.com/caldera-inference/tandem/internal/node/storage"
 	"github.com/caldera-inference/tandem/internal/protocol/delivery"
 	"github.com/caldera-inference/tandem/internal/protocol/reconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -21,8 +20,8 @@ func (s *Session) ServeCall(c *call.Call) {
 		s.isRequested = true
 		s.needsRead = s.needsRead || request.Epoch > s.record.Epoch
 		c.SendRetry(s.record)
-	case (s.node.Storage.IsMissing() && s.log.IsInStore()) || (s.node.Storage.IsRequired() && c.StartsTurn() && s.log.HasStoredTurn()):
-		c.SendReply(storage.NewUnavailableReply(s.record))
+	case s.isInMissingStore() || (s.node.Storage.IsMissing() && c.StartsTurn() && s.log.HasStoredTurn()):
+		s.owner.refuseWithoutStore(c)
 	case request.Operation == wire.OperationDelete:
 		s.serveDelete(c)
 	case s.owner.ending != nil || s.log.IsClosed() || s.owner.writer.HasConflict():

@@ -47,9 +47,19 @@ func (s *Session) needsOpenEntry() bool {
 	return s.node.Storage.IsOn() && s.log.HasStoredTurn() && !s.log.IsInStore()
 }
 
+// isInMissingStore reports whether the session is in a store that the node lacks (rule S6).
+func (s *Session) isInMissingStore() bool { return s.node.Storage.IsMissing() && s.log.IsInStore() }
+
+// isKeptInStore reports whether the loss of the session's nodes would lose none of its turns.
+func (o *owner) isKeptInStore() bool {
+	s := o.session
+	return o.writer.IsEnabled() && !s.log.IsRunning() && o.writer.GetEventLimit() >= s.log.CountEvents()
+}
+
 // HandleStoreJob takes the result of a write.
 func (s *Session) HandleStoreJob(job *storage.Job) {
 	if o := s.owner; o != nil && o.writer.CompleteJob(job) {
+		o.reportCommittedUsage()
 		o.requestAppend()
 	}
 }
@@ -152,7 +162,7 @@ func (o *owner) resolveHeldReply(held heldReply) bool {
 	case o.writer.HasConflict():
 		c.SendRetry(s.record)
 	case s.node.Now.Running >= held.deadline:
-		c.SendReply(storage.NewUnavailableReply(s.record))
+		c.SendReply(s.node.Storage.NewUnavailableReply(s.record))
 		if o.hasServedOnlyCreation && s.change == nil {
 			s.deleteUnclaimed()
 		} else if c.StartsTurn() && o.isReplyForRunningTurn(&held.reply) && !o.claim.IsClaimed() {
@@ -175,7 +185,7 @@ func (o *owner) expireWaitingReaders() {
 	o.readersWaitingSince = cmp.Or(o.readersWaitingSince, now.Running)
 	if now.Running.Sub(o.readersWaitingSince) >= storage.WaitTimeout {
 		o.readersWaitingSince = now.Running
-		o.publisher.RefuseReaders(now.Monotonic, limit, storage.NewUnavailableReply(s.record))
+		o.publisher.RefuseReaders(now.Monotonic, limit, s.node.Storage.NewUnavailableReply(s.record))
 	}
 }
 
@@ -183,9 +193,27 @@ func (o *owner) expireWaitingReaders() {
 func (o *owner) refuseDuringOutage(c *call.Call) bool {
 	isRefused := o.writer.IsEnabled() && o.session.node.Storage.IsUnavailable()
 	if isRefused {
-		c.SendReply(storage.NewUnavailableReply(o.session.record))
+		o.refuseWithoutStore(c)
 	}
 	return isRefused
+}
+
+// refuseWithoutStore answers c while the node's store is unavailable. If a buddy may have the store, c is repeated there.
+func (o *owner) refuseWithoutStore(c *call.Call) {
+	s := o.session
+	if !o.mover.HasBuddyWithStore() {
+		c.SendReply(s.node.Storage.NewUnavailableReply(s.record))
+		return
+	}
+	o.hasDeferredStoreCall = true
+	s.QueueReconcile()
+	c.SendRetry(s.record)
+}
+
+// awaitsStore implements mover.Session.AwaitsStore.
+func (o *owner) awaitsStore() bool {
+	s := o.session
+	return s.node.Storage.IsUnavailable() && (o.hasDeferredStoreCall || s.isInMissingStore() || o.writer.IsPending())
 }
 
 func (o *owner) redirectHeldReplies() {

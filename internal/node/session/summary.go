@@ -24,7 +24,8 @@ type Summary struct {
 	IsLogOnly  bool
 	// IsCache reports that the session remains only as a cache of its context.
 	IsCache bool
-	// SameRack and CompleteCopies are set by the owner.
+	// SameRack, IsKeptInStore and CompleteCopies are set by the owner. The second reports that the store has the end of every turn.
+	IsKeptInStore  bool
 	SameRack       bool
 	CompleteCopies int
 	LastEventID    uint64
@@ -59,6 +60,7 @@ func (s *Session) Summarize() Summary {
 	// No gateway can connect to a follower that is not registered.
 	isUnregistered := func(id wire.MemberID) bool { return !s.node.Peers.GetPeer(id).Registered }
 	summary.Repairing = s.owner.lacksFullProtection() || slices.ContainsFunc(s.record.Buddies, isUnregistered)
+	summary.IsKeptInStore = s.owner.isKeptInStore()
 	summary.SameRack = s.owner.followers.IsOnOneRack()
 	summary.CompleteCopies = s.owner.followers.CountCompleteCopies()
 	return summary

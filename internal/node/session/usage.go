@@ -1,6 +1,9 @@
 package session
 
 import (
+	"cmp"
+	"math"
+
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -8,6 +11,9 @@ import (
 // Each node that sees the commit of a turn's done entry writes the turn's usage record, so neither a
 // crash nor the loss of one machine's log loses it. A node starts at the first turn whose commit the
 // owner had not seen when the node joined, and so does not repeat the older turns that it copies.
+//
+// In a session of the store, a turn is lost with its nodes until its end is stored. The owner therefore also
+// waits for that write, and the followers for the owner's bill (rule S1).
 
 // getTurnState returns the wire.Checkpoint.Turn for the next Append.
 func (o *owner) getTurnState() wire.TurnState {
@@ -18,8 +24,8 @@ func (o *owner) getTurnState() wire.TurnState {
 	return state
 }
 
-// reportUsage follows an increase of committedLength, and reports whether that has ended a turn.
-func (s *Session) reportUsage() (hasEndedTurn bool) {
+// reportUsage bills the committed turns that end at or before the event eventLimit, and reports whether there were any.
+func (s *Session) reportUsage(eventLimit uint64) (hasEndedTurn bool) {
 	index := int(s.firstUnbilledTurn) - 1
 	if index < 0 || index >= s.log.CountTurns() || s.log.GetTurn(index).DoneID == 0 {
 		return false
@@ -28,14 +34,24 @@ func (s *Session) reportUsage() (hasEndedTurn bool) {
 	if s.owner != nil {
 		kind = telemetry.EventTurnFinished
 	}
-	nextIndex := s.reporter.ReportBilledTurns(kind, index, s.log.CountEventsBefore(s.committedLength))
+	nextIndex := s.reporter.ReportBilledTurns(kind, index, min(s.log.CountEventsBefore(s.committedLength), eventLimit))
 	s.firstUnbilledTurn = uint32(nextIndex + 1)
 	return nextIndex > index
 }
 
+// reportReplicatedUsage is a follower's reportUsage. ownerState is that of the owner's last Append.
+func (s *Session) reportReplicatedUsage(ownerState *wire.TurnState) {
+	s.firstUnbilledTurn = cmp.Or(s.firstUnbilledTurn, ownerState.FirstUnbilledTurn)
+	eventLimit := uint64(math.MaxUint64)
+	if index := max(int(ownerState.FirstUnbilledTurn)-1, 0); s.log.IsInStore() && index < s.log.CountTurns() {
+		eventLimit = s.log.GetTurn(index).After
+	}
+	s.reportUsage(eventLimit)
+}
+
 // reportCommittedUsage is the owner's reportUsage. The next Append tells the followers of the commit.
 func (o *owner) reportCommittedUsage() {
-	if o.session.reportUsage() {
+	if !o.session.isInMissingStore() && o.session.reportUsage(o.writer.GetEventLimit()) {
 		o.usageAppendIndex = o.followers.GetNextIndex()
 		o.requestAppend()
 		if n := o.session.node; !n.Health.IsEvacuating() {

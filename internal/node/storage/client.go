@@ -6,6 +6,7 @@ package storage
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -37,7 +38,6 @@ type Client struct {
 	device   Device
 
 	isOn, isMissing        bool
-	isRequired             bool
 	jobCount, restoreCount int
 	// failingSince is the start of the first job that has failed since the last success, or 0. The last has ended at failedAt.
 	failingSince, failedAt, succeededAt clock.Running
@@ -57,17 +57,11 @@ func (c *Client) SetMembers(members []*wire.Member) (hasTurnedOn bool) {
 	isUnanimous := store != "" && len(members) > 0 && !slices.ContainsFunc(members, func(member *wire.Member) bool { return member.Store != store })
 	hasTurnedOn = (isShared || isUnanimous) && !c.isOn
 	c.isOn, c.isMissing = c.isOn || hasTurnedOn, !isShared && slices.ContainsFunc(members, hasStore)
-	c.isRequired = c.isMissing && slices.ContainsFunc(members, func(member *wire.Member) bool {
-		return member.Store != "" && slices.ContainsFunc(member.Models, func(model string) bool { return slices.Contains(c.settings.Self.Models, model) })
-	})
 	return hasTurnedOn
 }
 
-// IsMissing reports whether the gateways promise a store that the node lacks. It must then serve no session of the store (rule S6).
+// IsMissing reports whether the gateways promise a store that the node lacks. It must then confirm no stored turn (rule S6).
 func (c *Client) IsMissing() bool { return c.isMissing }
-
-// IsRequired is IsMissing while another node of the same model has a store. The node must then start no stored turn.
-func (c *Client) IsRequired() bool { return c.isRequired }
 
 // IsOn reports whether the sessions with stored turns go to the store.
 func (c *Client) IsOn() bool { return c.isOn }
@@ -78,7 +72,16 @@ func (c *Client) IsUnavailable() bool {
 	if c.jobCount > 0 { // A retry can hang for longer than a client waits.
 		failingUntil = c.now.Running
 	}
-	return c.isRequired || c.failingSince != 0 && failingUntil.Sub(c.failingSince) >= outageDelay && c.now.Running.Sub(c.failedAt) < outageHold
+	return c.isMissing || c.failingSince != 0 && failingUntil.Sub(c.failingSince) >= outageDelay && c.now.Running.Sub(c.failedAt) < outageHold
+}
+
+// NewUnavailableReply returns the answer to a call that needs the store while that is unavailable. record is that of its session, if any.
+func (c *Client) NewUnavailableReply(record wire.Record) wire.Reply {
+	reply := wire.Reply{Code: wire.CodeStoreUnavailable, Message: "the session store does not answer", Record: record}
+	if c.isMissing {
+		reply.Message = fmt.Sprintf("node %s lacks the gateways' --store, so it serves only requests that are not stored; restart it with that flag", c.settings.Self.Name)
+	}
+	return reply
 }
 
 // NewOpenEntry returns the entry that starts the chain of the session with uid. sequence is a wire.Request.StoreSequence.

@@ -72,7 +72,7 @@ func (c *Client) TakeRestoredLog(job *Job) (sessionlog.Log, *wire.StoreEntry, wi
 	case job.isUnreadable():
 		refusal = wire.Reply{Code: wire.CodeStoreCorrupt, Message: job.Err.Error()}
 	case job.Err != nil:
-		refusal = NewUnavailableReply(wire.Record{})
+		refusal = c.NewUnavailableReply(wire.Record{})
 	case !job.stored.Exists() || head.IsLost || head.IsRunning || head.Model != job.Restore.Request.Model:
 		refusal = wire.Reply{Code: wire.CodeNameStored}
 	case head.Vocabulary != open.Vocabulary:
@@ -81,9 +81,4 @@ func (c *Client) TakeRestoredLog(job *Job) (sessionlog.Log, *wire.StoreEntry, wi
 		open.Base, open.State = head.Base, job.stored.ReadState(job.stored.Log.GetLastTurn())
 	}
 	return job.log, open, refusal
-}
-
-// NewUnavailableReply returns the answer to a call that the store has kept waiting. record is that of its session, if any.
-func NewUnavailableReply(record wire.Record) wire.Reply {
-	return wire.Reply{Code: wire.CodeStoreUnavailable, Message: "the session store does not answer", Record: record}
 }

@@ -48,6 +48,7 @@ const (
 	CauseStandby              = Cause(planner.ReasonStandby)
 	CauseEngineStuck          = Cause(planner.ReasonEngine)
 	CauseUnhealthy            = Cause(planner.ReasonUnhealthy)
+	CauseStore                = Cause(planner.ReasonStore)
 	CauseDrain                = Cause(planner.ReasonDrain)
 	CauseRebalance            = Cause(planner.ReasonRebalance)
 	CauseOverload             = Cause(planner.ReasonOverload)

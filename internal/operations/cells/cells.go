@@ -23,6 +23,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/gateway/cellrouter"
 	"github.com/caldera-inference/tandem/internal/member/history"
+	"github.com/caldera-inference/tandem/internal/operations/overview"
 	"github.com/caldera-inference/tandem/internal/protocol/cell"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -36,6 +37,8 @@ type Operator struct {
 	Cells *directory.CellSet
 	// Progress receives a line for each step.
 	Progress io.Writer
+	// Collector asks the nodes about the sessions that EndSessions ends.
+	Collector *overview.Collector
 
 	// lostCells lists the cells whose etcd is gone for good. They are neither read nor written.
 	lostCells []wire.CellID
@@ -222,17 +225,27 @@ func (o *Operator) storePointers(ctx context.Context) error {
 
 // EndSessions makes the nodes of the draining cell id end all its sessions, so that their streams
 // end even at a gateway that cannot read the list of cells. The status no longer queries a
-// removed cell, so the other cells first store the count of these failures.
+// removed cell, so the other cells first store the count of those that are not kept in the store.
 func (o *Operator) EndSessions(ctx context.Context, id wire.CellID) error {
 	client := o.Cells.GetClient(id)
-	var failures history.Recorder
+	var keys []string
 	err := client.ScanRecords(ctx, func(key string, record wire.Record) {
 		if record.Failure == wire.CodeOK {
-			failures.Record(history.Event{Kind: history.GetLossKind(key), Cause: string(wire.CodeSessionLost), Key: key})
+			keys = append(keys, key)
 		}
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", id, err)
+	}
+	isKept, err := o.Collector.FindKeptInStore(ctx, id, keys)
+	if err != nil {
+		return err
+	}
+	var failures history.Recorder
+	for _, key := range keys {
+		if !isKept[key] {
+			failures.Record(history.Event{Kind: history.GetLossKind(key), Cause: string(wire.CodeSessionLost), Key: key})
+		}
 	}
 	// A repeated command replaces the count, unless the sessions have already ended.
 	table, _ := o.Cells.GetTable()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
+	"github.com/caldera-inference/tandem/internal/operations/overview"
 	"github.com/caldera-inference/tandem/internal/protocol/cell"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
@@ -47,7 +48,7 @@ func openOperator(t *testing.T, first cell.Entry, seedEndpoints ...string) *Oper
 	requireNoError(t, err)
 	t.Cleanup(set.Close)
 	requireNoError(t, set.Load(t.Context()))
-	return &Operator{Cells: set, Progress: io.Discard}
+	return &Operator{Cells: set, Progress: io.Discard, Collector: overview.NewCollector(overview.NewCellSource(set), nil, 1)}
 }
 
 func storeTable(t *testing.T, target cell.Entry, table *cell.Table) {

@@ -14,6 +14,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/member/certs"
 	"github.com/caldera-inference/tandem/internal/operations/cells"
 	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
+	"github.com/caldera-inference/tandem/internal/operations/overview"
 	"github.com/caldera-inference/tandem/internal/protocol/cell"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -47,7 +48,7 @@ These commands work under load, and gateways follow them without a restart. Pass
 			}
 			return removeCell(ctx, operator, entries[0].ID, !isForced)
 		})
-	remove.Flags().BoolVar(&isForced, "force", false, "do not wait; the cell's remaining sessions are lost")
+	remove.Flags().BoolVar(&isForced, "force", false, "do not wait; the cell's remaining sessions are lost, except the idle ones in a store")
 	remove.Flags().BoolVar(&isLost, "lost", false, "like --force, for cells whose coordinators have stopped and will not return; name all of them")
 	repair := newCellSubcommand("repair", "Rebuild what a restored or emptied etcd knew about the other cells", cobra.NoArgs,
 		func(ctx context.Context, operator *cells.Operator, _ []cell.Entry) error {
@@ -86,7 +87,7 @@ func newCellSubcommand(use, summary string, checkArguments cobra.PositionalArgs,
 		if err != nil {
 			return err
 		}
-		set, _, err := target.openCells(command.Context())
+		set, client, err := target.openCells(command.Context())
 		if err != nil {
 			return err
 		}
@@ -94,7 +95,8 @@ func newCellSubcommand(use, summary string, checkArguments cobra.PositionalArgs,
 		if err := checkEncryption(entries, target.tlsDirectory); err != nil {
 			return err
 		}
-		if err := change(command.Context(), &cells.Operator{Cells: set, Progress: command.OutOrStdout()}, entries); err != nil {
+		collector := overview.NewCollector(overview.NewCellSource(set), client, statusConcurrency)
+		if err := change(command.Context(), &cells.Operator{Cells: set, Progress: command.OutOrStdout(), Collector: collector}, entries); err != nil {
 			return err
 		}
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)

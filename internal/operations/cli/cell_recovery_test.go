@@ -76,6 +76,27 @@ func TestCellRemovalEndsStreams(t *testing.T) {
 	}
 }
 
+func TestForcedRemovalLosesNoIdleStoredSession(t *testing.T) {
+	t.Parallel()
+	f := startCells(t, "--abandon-timeout=1h")
+	waitUntil(t, "cell-1 has an idle session", func() bool {
+		created := f.sendRequest(0, "POST", "sessions", `{"model":"fake","prompt":"Hello","max_tokens":1}`)
+		return strings.Contains(f.sendRequest(0, "GET", "sessions/"+created.sessionID, "").body, `"cell":"cell-1"`) && strings.Contains(created.body, "event: done")
+	})
+	running := f.startStreamInCell("cell-1")
+	f.runCellCommand(0, "remove", "1", "--force")
+	f.expectFailureCount(1)
+	for _, node := range f.Nodes[2:4] {
+		content, err := os.ReadFile(node.LogPath)
+		requireNoError(t, err)
+		for line := range strings.Lines(string(content)) {
+			if strings.Contains(line, "session failed") && !strings.Contains(line, running.SessionID()) {
+				t.Errorf("%s reports %s", node.Name, line)
+			}
+		}
+	}
+}
+
 func (f cellFixture) expectFailureCount(expected int) {
 	f.t.Helper()
 	if count := f.fetchOverview().EventTotals[history.Failure].Count; count != expected {

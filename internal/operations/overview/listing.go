@@ -31,6 +31,9 @@ type ListedSession struct {
 	MemoryBytes int64 `json:"memory_bytes"`
 	// StoredBytes is the size of its objects in the store.
 	StoredBytes int64 `json:"stored_bytes,omitempty"`
+
+	// IsKeptInStore is that of the owner's session.Summary.
+	IsKeptInStore bool `json:"-"`
 }
 
 // ListSessions returns all sessions of a tenant, the largest first. With an error, it lacks
@@ -44,8 +47,7 @@ func (c *Collector) ListSessions(ctx context.Context, tenantName string) ([]List
 	}
 	group.Wait()
 	sessions := append([]ListedSession{}, slices.Concat(lists...)...)
-	hasStore := func(member *wire.Member) bool { return member.Store != "" }
-	if slices.ContainsFunc(cells, func(current *cellRoster) bool { return slices.ContainsFunc(current.Members, hasStore) }) {
+	if slices.ContainsFunc(cells, (*cellRoster).hasStore) {
 		sizes, err := c.listStoredSizes(ctx, tenantName)
 		sessions, failures = addStoredSessions(sessions, sizes), append(failures, err)
 	}
@@ -53,6 +55,34 @@ func (c *Collector) ListSessions(ctx context.Context, tenantName string) ([]List
 		return cmp.Or(cmp.Compare(b.MemoryBytes, a.MemoryBytes), cmp.Compare(b.StoredBytes, a.StoredBytes), cmp.Compare(a.ID, b.ID))
 	})
 	return sessions, errors.Join(failures...)
+}
+
+// FindKeptInStore returns, for the sessions of the cell id with keys, whether their owners report that the store has all their turns.
+func (c *Collector) FindKeptInStore(ctx context.Context, id wire.CellID, keys []string) (map[string]bool, error) {
+	tenantNames, isKept := map[string]bool{}, map[string]bool{}
+	for _, key := range keys {
+		tenantName, _ := tenant.SplitKey(key)
+		tenantNames[tenantName] = true
+	}
+	for _, current := range c.readTopology(ctx).cells {
+		if current.ID != id || !current.hasStore() {
+			continue
+		}
+		for tenantName := range tenantNames {
+			sessions, err := c.listCellSessions(ctx, current, tenantName)
+			if err != nil {
+				return nil, err
+			}
+			for _, listed := range sessions {
+				isKept[tenant.Tenant{Name: tenantName}.MakeKey(listed.ID)] = listed.IsKeptInStore
+			}
+		}
+	}
+	return isKept, nil
+}
+
+func (r *cellRoster) hasStore() bool {
+	return slices.ContainsFunc(r.Members, func(member *wire.Member) bool { return member.Store != "" })
 }
 
 // listStoredSizes returns the stored bytes of the tenant's sessions by their IDs. It must follow the listing of the
@@ -127,6 +157,7 @@ func (c *Collector) listCellSessions(ctx context.Context, current *cellRoster, t
 				listed := &sessions[index]
 				listed.State, listed.Owner = getSummaryState(&summary), summary.Owner
 				listed.ContextTokens, listed.MemoryBytes = summary.ContextTokens, summary.ReservedBytes
+				listed.IsKeptInStore = summary.IsKeptInStore
 			}
 		}
 	})

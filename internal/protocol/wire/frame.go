@@ -91,6 +91,8 @@ const (
 	LoadMemoryExceeded
 	// LoadLacksDirectory replaces LoadReady if the node lacks only the directory, and so still serves its sessions.
 	LoadLacksDirectory
+	// LoadLacksStore means that the node's requests to the store have just failed, or that it lacks the gateways' store.
+	LoadLacksStore
 )
 
 // Load is a node's description of itself. It is a placement hint: the node

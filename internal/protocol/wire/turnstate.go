@@ -60,7 +60,7 @@ type TurnState struct {
 	// UnreadFor is the time since the running turn had a reader.
 	UnreadFor CoarseDuration `cbor:"2,keyasint,omitempty"`
 	// FirstUnbilledTurn is the number, from 1, of the first turn whose end the owner has not seen
-	// committed. It is 0 before the owner's first Append.
+	// committed, and stored if the session is in the store. It is 0 before the owner's first Append.
 	FirstUnbilledTurn uint32 `cbor:"4,keyasint,omitempty"`
 	// IdleFor is the elapsed part of the idle timeout, and ReaderWait the time that an interrupted
 	// reader has left to return. Both are 0 while a turn runs.

@@ -36,6 +36,8 @@ type turnModel struct {
 	after uint64
 	// doneID is 0 unless a client has received the turn's done event.
 	doneID uint64
+	// isBilled is wire.Done.IsBilled of that event.
+	isBilled bool
 	// metadata occurs in no other turn.
 	metadata []byte
 	// At erasedAt, a client learned of the turn's erasure.
@@ -146,7 +148,7 @@ func (s *sessionModel) checkEvent(c *storeCall, id uint64, entry *wire.Entry) {
 	if entry.Done.Abandonment == wire.AbandonmentUnclaimed {
 		return // Its owner erases it.
 	}
-	turn.doneID = id
+	turn.doneID, turn.isBilled = id, entry.Done.IsBilled()
 	w.counts["confirmed turns"]++
 	stored := w.loadStoredSession(s.key)
 	isStored := s.isStoredAs(stored, turn.after) && stored.Log.CountEvents() >= id && bytes.Equal(readEvent(stored, id).Encode(nil), encoded)

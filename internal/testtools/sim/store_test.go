@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -114,15 +115,71 @@ func TestWaitForTheStoreIsNoAbandonment(t *testing.T) {
 func TestCreatesAvoidNodeWithoutTheStore(t *testing.T) {
 	runStoreScript(t, nil, func(w *world) {
 		w.store.faults = []storeFault{{memberName: "node-0", end: time.Hour, share: 1, isLost: true}}
-		refusedCount := 0
 		for index := range 40 {
-			c := w.startStoreCall(w.gateways[0], newStoredCreate(fmt.Sprint("0/session-", index), 1), nil)
+			w.requestOutcome(newStoredCreate(fmt.Sprint("0/session-", index), 1), wire.CodeOK, 2)
+		}
+		if w.counts["store timeouts"] == 0 {
+			w.failCheck("test setup", "no create has reached node-0")
+		}
+	})
+}
+
+func TestNodeThatAloneLosesTheStoreHandsItsSessionsOver(t *testing.T) {
+	runStoreScript(t, nil, func(w *world) {
+		cutOffOwner := func() {
+			w.store.faults = []storeFault{{memberName: w.findStoredOwner().member.Name, end: time.Hour, share: 1, isLost: true}}
+		}
+		running := w.startStoreCall(w.gateways[0], newStoredCreate(storedKey, 100), nil)
+		w.runFor(time.Second)
+		cutOffOwner()
+		w.requireOutcome(running, wire.CodeOK, 101)
+		for _, request := range []wire.Request{{Operation: wire.OperationTurn, After: 101, MaxTokens: 1}, {Operation: wire.OperationDelete}} {
+			w.runFor(20 * time.Second)
+			cutOffOwner()
+			request.Key = storedKey
+			c := w.startStoreCall(w.gateways[0], request, nil)
 			if w.waitUntil("call hangs", w.findOpenStoreCall); c.code != wire.CodeOK {
-				refusedCount++
+				w.failCheck("wrong outcome", "operation %d ends with %q", request.Operation, c.code)
 			}
 		}
-		if refusedCount != 1 {
-			w.failCheck("wrong outcome", "%d creates fail, expected only the first on node-0", refusedCount)
+		if records := w.listUsageRecords(); len(records) != 2 {
+			w.failCheck("wrong usage record", "%d turns are billed, expected 2", len(records))
+		}
+	})
+}
+
+// The node has found the store unavailable before the requests arrive, so it starts none of them.
+func TestIdleSessionsLeaveANodeWithoutTheStoreOnRequest(t *testing.T) {
+	const sessionCount = 24
+	runStoreScript(t, nil, func(w *world) {
+		for index := range sessionCount {
+			w.requestOutcome(newStoredCreate(fmt.Sprint("0/session-", index), 1), wire.CodeOK, 2)
+		}
+		w.store.faults = []storeFault{{memberName: w.findStoredOwner().member.Name, end: time.Hour, share: 1, isLost: true}}
+		for index := range sessionCount {
+			w.requestOutcome(wire.Request{Operation: wire.OperationTurn, Key: fmt.Sprint("0/session-", index), After: 2, MaxTokens: 1}, wire.CodeOK, 4)
+		}
+	})
+}
+
+func TestModelWithoutTheStoreServesOnlyUnstoredRequests(t *testing.T) {
+	runStoreScript(t, nil, func(w *world) {
+		w.store.isOff = true
+		w.faults.count++
+		for index, n := range slices.Clone(w.nodes) {
+			n.terminate(false)
+			w.startNode(index)
+		}
+		w.runFor(10 * time.Second)
+		c := w.startStoreCall(w.gateways[0], newStoredCreate(storedKey, 1), nil)
+		if w.requireOutcome(c, wire.CodeStoreUnavailable, 0); !strings.Contains(c.reply.Message, "lacks the gateways' --store") {
+			w.failCheck("wrong outcome", "the refusal says %q", c.reply.Message)
+		}
+		request := newStoredCreate("0/session-1", 1)
+		request.Lifetime = wire.LifetimeEphemeral
+		chat := w.startCallAt(w.gateways[0], request)
+		if w.waitUntil("call hangs", w.findOpenCall); chat.cursor != 2 {
+			w.failCheck("wrong outcome", "the unstored turn ends at event %d", chat.cursor)
 		}
 	})
 }
@@ -193,7 +250,7 @@ func TestNodeWithoutTheStoreConfirmsNoStoredTurn(t *testing.T) {
 		for index := range 12 {
 			w.requestOutcome(newStoredCreate(fmt.Sprint("0/session-", index+1), 1), wire.CodeOK, 2)
 		}
-		// That node takes over a running turn. keyModel fails if its client gets a done event.
+		// That node takes over a running turn. keyModel fails if its client gets a done event that is not stored.
 		c := w.startStoreCall(w.gateways[0], newStoredCreate(storedKey, 100), nil)
 		w.runFor(time.Second)
 		w.store.isOff = false
@@ -201,13 +258,10 @@ func TestNodeWithoutTheStoreConfirmsNoStoredTurn(t *testing.T) {
 			n.terminate(false)
 			n.restartAfter(0)
 		}
-		w.waitUntil("call hangs", w.findOpenStoreCall)
-		if c.code != wire.CodeStoreUnavailable {
-			w.failCheck("wrong outcome", "the stream ends with %q", c.code)
+		w.requireOutcome(c, wire.CodeOK, 101)
+		if w.findStoredOwner() == w.nodes[0] {
+			w.failCheck("wrong outcome", "node-0 has kept the session")
 		}
-		w.nodes[0].startDrain(15*time.Second, func() {})
-		w.runFor(10 * time.Second)
-		w.requestOutcome(wire.Request{Operation: wire.OperationRead, Key: storedKey}, wire.CodeOK, 101)
 	})
 }
 

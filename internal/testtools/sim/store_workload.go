@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/store/sessionstore"
 )
@@ -250,13 +251,36 @@ func (w *world) checkContinuation(key string) {
 	}
 }
 
-// checkResidencyBills fails if two residencies of a session have billed the same turn.
+// checkBilledTurnIsStored fails if a node bills a turn that the loss of the cluster would still take with it.
+func (w *world) checkBilledTurnIsStored(record telemetry.Event) {
+	if w.store == nil || w.store.isOff || w.store.keys[record.Key] == nil || len(w.store.keys[record.Key].removals) > 0 {
+		return
+	}
+	doneID := record.Turn.After + uint64(record.Turn.Done.OutputTokens) + 1
+	if stored := w.loadStoredSession(record.Key); stored.Head.Sequence == 0 || stored.Exists() && stored.Head.UID.IsSameSession(record.Turn.UID) && stored.Log.CountEvents() < doneID {
+		w.failCheck("unstored turn billed", "event %d of %s is billed, and the store has %+v", doneID, record.Key, stored.Head)
+	}
+}
+
+// checkResidencyBills fails if two residencies of a session have billed the same turn, or if a confirmed turn has no bill.
 func (w *world) checkResidencyBills() {
 	records := w.listUsageRecords()
+	isBillOf := func(key string, uid wire.UID, after uint64) func(telemetry.Event) bool {
+		return func(record telemetry.Event) bool {
+			return record.Key == key && record.Turn.UID.IsSameSession(uid) && record.Turn.After == after
+		}
+	}
 	for index, record := range records {
-		for _, other := range records[:index] {
-			if other.Key == record.Key && other.Turn.UID.IsSameSession(record.Turn.UID) && other.Turn.After == record.Turn.After && w.directory.restoreCount == 0 && w.counts["final session_lost"] == 0 {
-				w.failCheck("wrong usage record", "the turn after event %d of %s is billed twice", record.Turn.After, record.Key)
+		if slices.ContainsFunc(records[:index], isBillOf(record.Key, record.Turn.UID, record.Turn.After)) {
+			w.failCheck("wrong usage record", "the turn after event %d of %s is billed twice", record.Turn.After, record.Key)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(w.store.keys)) {
+		for _, s := range w.store.keys[key].sessions {
+			for _, turn := range s.turns {
+				if w.mode != modeMultiple && turn.isBilled && !slices.ContainsFunc(records, isBillOf(key, s.uid, turn.after)) {
+					w.failCheck("missing usage record", "the confirmed turn after event %d of %s has no record", turn.after, key)
+				}
 			}
 		}
 	}

@@ -20,6 +20,7 @@ type usageID struct {
 func (n *node) recordUsage(event telemetry.Event) {
 	if (event.Kind == telemetry.EventTurnFinished || event.Kind == telemetry.EventTurnReplicated) && !n.isLogStalled {
 		n.usageRecords = append(n.usageRecords, event)
+		n.world.checkBilledTurnIsStored(event)
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
@@ -361,10 +360,8 @@ func TestTurnLostBeforeItsEndIsStoredIsFree(t *testing.T) {
 		}
 		w.runFor(30 * time.Second)
 		w.requestOutcome(wire.Request{Operation: wire.OperationStatus, Key: storedKey}, wire.CodeSessionLost, 0)
-		var violations []string
-		for _, record := range w.listUsageRecords() {
-			violations = append(violations, "a lost turn is billed: "+record.Key)
+		if records := w.listUsageRecords(); len(records) > 0 {
+			w.failCheck("wrong usage record", "a lost turn is billed: %+v", *records[0].Turn)
 		}
-		knownissue.Issue{Violation: "^a lost turn is billed"}.CheckViolations(t, violations...)
 	})
 }

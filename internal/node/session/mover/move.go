@@ -45,6 +45,14 @@ func (m *Mover) NoteRefusal(member wire.MemberID) {
 	}
 }
 
+// HasBuddyWithStore reports whether a handover may help a session that has Session.AwaitsStore.
+func (m *Mover) HasBuddyWithStore() bool {
+	return slices.ContainsFunc(m.record.Buddies, func(id wire.MemberID) bool {
+		follower := m.followers.FindFollower(id)
+		return follower != nil && follower.Role == wire.RoleBuddy && planner.AcceptsStoreHandover(&m.services.Peers.GetPeer(id).Load)
+	})
+}
+
 // GetLearner returns the node that is about to become a buddy, or 0.
 func (m *Mover) GetLearner() wire.MemberID {
 	if !m.move.AddsBuddy() {
@@ -63,7 +71,7 @@ func (m *Mover) DescribeSession(session *Session) planner.Session {
 	if m.followers.HasTurnOfOtherEngine() {
 		view.IsRebuilding, view.TurnNodes = false, m.followers.ListTurnNodes()
 	}
-	view.Refusers = m.moveRefusers
+	view.Refusers, view.AwaitsStore = m.moveRefusers, session.AwaitsStore
 	view.IsLastAttempt = m.log.CountFaults() >= generation.MaxFaultCount
 	view.HasNoSpare = m.spare.id == 0 && m.spare.retry.delay > 0
 	view.IsNodeMoving, view.IsNodeMemoryExceeded = m.services.Totals.Moves > 0, m.services.Ledger.IsMemoryExceeded()

@@ -40,6 +40,8 @@ type Session struct {
 	// IsUrgent reports that a client is waiting, and IsAdmitting that a turn waits for the
 	// voters' capacity.
 	IsUrgent, IsAdmitting bool
+	// AwaitsStore reports that a write or a call needs the store, which the node does not reach.
+	AwaitsStore bool
 	// HasEngineFailed and Ceiling are those of the runner.Runner.
 	HasEngineFailed bool
 	Ceiling         int

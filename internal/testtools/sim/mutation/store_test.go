@@ -10,6 +10,12 @@ var storeMutations = []mutation{
 	{"rule S1: a token waits for the store", detector{"testtools/sim", "TestOnlyDoneWaitsForTheStore"}, []edit{
 		{"node/session/store.go", "length = s.log.FindTurn(reply.Turn.After).End", "length = s.log.GetLength()"},
 	}},
+	{"rule S1: the owner bills an unstored turn", storeSimulator, []edit{
+		{"node/session/usage.go", "reportUsage(o.writer.GetEventLimit())", "reportUsage(math.MaxUint64)"},
+	}},
+	{"rule S1: a follower bills an unstored turn", detector{"testtools/sim", "TestTurnLostBeforeItsEndIsStoredIsFree"}, []edit{
+		{"node/session/usage.go", "s.log.IsInStore() && index", "false && index"},
+	}},
 	{"rule S2: a stream precedes its turn's start", storeSimulator, []edit{
 		{"node/session/store.go", "length = s.log.FindTurn(reply.Turn.After).End", "length = 0"},
 	}},
