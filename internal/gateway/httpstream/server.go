@@ -156,8 +156,7 @@ func (s *Server) countSilence() {
 		}
 		s.mutex.Lock()
 		for stream := range s.streams {
-			silence := time.Duration(stream.silence.Add(int64(tickInterval)))
-			if silence > keepAliveInterval || (stream.needsWatch() && !stream.isWatched.Load()) {
+			if needsWriter := stream.countTick(); needsWriter {
 				stream.Notify()
 			}
 		}

@@ -47,6 +47,8 @@ type Stream struct {
 	queued atomic.Bool
 	// silence is the time.Duration since the last write, in steps of tickInterval.
 	silence atomic.Int64
+	// watchTicks is the number of ticks for which needsWatch still holds.
+	watchTicks atomic.Int32
 	// isWatched reports that watchConnection runs, or has received a pipelined request.
 	// It changes only under mutex.
 	isWatched atomic.Bool

@@ -364,22 +364,26 @@ func TestIdleConnectionsYieldTheirDescriptors(t *testing.T) {
 	streaming.expectBody("running")
 }
 
-func TestOnlyASilentStreamHasAGoroutine(t *testing.T) {
-	const pauseCount = 3
-	expectDuration(t, pauseCount*time.Second, func(t *testing.T, client *testClient, sources <-chan *testSource) {
+func TestOnlyASlowStreamHasAGoroutine(t *testing.T) {
+	const phaseDuration, fastGap, slowGap = 3 * time.Second, 25 * time.Millisecond, 600 * time.Millisecond
+	gaps := []time.Duration{fastGap, slowGap, fastGap, slowGap}
+	expectDuration(t, 4*phaseDuration, func(t *testing.T, client *testClient, sources <-chan *testSource) {
 		client.sendText(streamRequest)
 		source := <-sources
 		var reader sync.WaitGroup
-		reader.Go(func() { client.expectBody(strings.Repeat("a", pauseCount)) })
-		for index := range pauseCount {
-			synctest.Wait()
-			wasWatched := source.stream.isWatched.Load()
-			time.Sleep(time.Second + time.Millisecond)
-			if isWatched := source.stream.isWatched.Load(); wasWatched || !isWatched {
-				t.Errorf("isWatched is %t before pause %d and %t after it, expected false and true", wasWatched, index, isWatched)
+		reader.Go(func() { client.expectBody(strings.Repeat("a", int(2*(phaseDuration/fastGap+phaseDuration/slowGap)))) })
+		for _, gap := range gaps {
+			for elapsed := gap; elapsed <= phaseDuration; elapsed += gap {
+				time.Sleep(gap)
+				source.sendText("a", false)
+				synctest.Wait()
+				isSlow, isWatched := gap == slowGap, source.stream.isWatched.Load()
+				if isWatched != isSlow && (isSlow || elapsed == phaseDuration) {
+					t.Errorf("isWatched is %t after an event, %v into a phase with gaps of %v", isWatched, elapsed, gap)
+				}
 			}
-			source.sendText("a", index == pauseCount-1)
 		}
+		source.sendText("", true)
 		reader.Wait()
 		client.sendText("GET /next HTTP/1.1\r\nHost: test\r\n\r\n")
 		client.expectBody("/next")

@@ -6,9 +6,23 @@ import (
 	"time"
 )
 
-// needsWatch reports that the stream is silent. While events flow, their writes detect a
-// disconnect, and the stream needs no goroutine.
-func (s *Stream) needsWatch() bool { return time.Duration(s.silence.Load()) > tickInterval }
+// watchTickCount ticks without a silence end the watch, so that a slow stream keeps one goroutine.
+const watchTickCount = 8
+
+// needsWatch reports that the stream has been silent within watchTickCount ticks. While events flow, their
+// writes detect a disconnect, and the stream needs no goroutine.
+func (s *Stream) needsWatch() bool { return s.watchTicks.Load() > 0 }
+
+// countTick must run once in each tickInterval. It reports whether the stream needs a writer.
+func (s *Stream) countTick() bool {
+	silence := time.Duration(s.silence.Add(int64(tickInterval)))
+	if silence > tickInterval {
+		s.watchTicks.Store(watchTickCount)
+	} else if s.needsWatch() {
+		s.watchTicks.Add(-1)
+	}
+	return silence > keepAliveInterval || (s.needsWatch() && !s.isWatched.Load())
+}
 
 // updateWatch starts or interrupts watchConnection during the response.
 func (s *Stream) updateWatch() {
