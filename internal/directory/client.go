@@ -58,6 +58,7 @@ type Client struct {
 	// acceptedClusterID is the only one whose responses are used, or 0 before the first.
 	acceptedClusterID atomic.Uint64
 	clusterPolls      singleflight.Group
+	lagChecks         singleflight.Group
 	resets            resetDetector
 	failureLease      sharedLease
 	guard             createGuard

@@ -89,18 +89,34 @@ func pingEndpoint(ctx context.Context, target *endpoint) (directoryVersion, erro
 // waitForLag returns when ctx ends, the client has found more than resetCount resets, or
 // target lacks a revision that a quorum had maxLag earlier. A member with a stalled disk or a slow
 // link keeps its leader and answers progress requests, so its watches look like those of an idle cluster.
+//
+// Concurrent calls share their requests, so the cost does not grow with the client's watches.
 func (c *Client) waitForLag(ctx context.Context, target *endpoint, resetCount int) {
-	for {
-		_ = c.probeEndpoints(ctx, c.getHedgeDelay()) // Without a quorum, the known version stays the same.
-		known := c.resets.getState()
-		if known.resetCount != resetCount || !sleepFor(ctx, maxLag) {
-			return
-		}
-		if version, err := pingEndpoint(ctx, target); err == nil && version.isBehind(known.latest) {
-			c.logger.Warn("leaving a coordinator that lags behind the quorum", "endpoint", target.address, "revision", version.revision)
+	key := fmt.Sprint(resetCount, " ", target.address)
+	for ctx.Err() == nil {
+		isOutdated, _, _ := c.lagChecks.Do(key, func() (any, error) { return c.checkLag(ctx, target, resetCount), nil })
+		if isOutdated.(bool) {
 			return
 		}
 	}
+}
+
+// checkLag is one round of waitForLag. The end of ctx is no evidence against target.
+func (c *Client) checkLag(ctx context.Context, target *endpoint, resetCount int) (isOutdated bool) {
+	_ = c.probeEndpoints(ctx, c.getHedgeDelay()) // Without a quorum, the known version stays the same.
+	known := c.resets.getState()
+	if known.resetCount != resetCount {
+		return true
+	}
+	if !sleepFor(ctx, maxLag) {
+		return false
+	}
+	version, err := pingEndpoint(ctx, target)
+	if err != nil || !version.isBehind(known.latest) {
+		return false
+	}
+	c.logger.Warn("leaving a coordinator that lags behind the quorum", "endpoint", target.address, "revision", version.revision)
+	return true
 }
 
 // pingEndpoints keeps all connections and their routes in use until ctx ends. The clients of

@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -99,4 +100,37 @@ func TestMirrorSkipsOnlyUnrelatedChanges(t *testing.T) {
 	assertSkipped(true, newPut("b/1", "unrelated", 0))
 	assertSkipped(false, newPut("a/1", "modified", 0))
 	assertSkipped(false, newDelete("a/1"))
+}
+
+// countingKV counts the serializable reads.
+type countingKV struct {
+	pb.KVClient
+	readCount atomic.Int64
+}
+
+func (c *countingKV) Range(ctx context.Context, request *pb.RangeRequest, options ...grpc.CallOption) (*pb.RangeResponse, error) {
+	if request.Serializable {
+		c.readCount.Add(1)
+	}
+	return c.KVClient.Range(ctx, request, options...)
+}
+
+func TestWatchesShareTheirLagChecks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	const watchCount, expectedCount = 8, 3
+	client := openClient(t, coordinatortest.Start(t)...)
+	client.readRecord("a")
+	target := client.endpoints[0]
+	counter := &countingKV{KVClient: target.KVClient}
+	startTime := time.Now()
+	for range watchCount {
+		runInBackground(t, func(ctx context.Context) {
+			client.waitForLag(ctx, &endpoint{address: target.address, KVClient: counter}, client.resets.getState().resetCount)
+		})
+	}
+	waitUntil(t, "the endpoint is checked repeatedly", func() bool { return counter.readCount.Load() >= expectedCount })
+	if elapsed := time.Since(startTime); elapsed < expectedCount*maxLag {
+		t.Errorf("%d watches made %d checks in %v, expected one in each %v", watchCount, expectedCount, elapsed, maxLag)
+	}
 }
