@@ -18,11 +18,24 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// A directory without a quorum is noticed after at most the sum of these.
+// A directory without a quorum is noticed after at most getProbeInterval and quorumProbeTimeout.
 const (
-	quorumProbeInterval = 300 * time.Millisecond
-	quorumProbeTimeout  = 500 * time.Millisecond
+	minProbeInterval   = 300 * time.Millisecond
+	quorumProbeTimeout = 500 * time.Millisecond
+	// probeIntervalPerCell limits the probes of all healthy cells together.
+	probeIntervalPerCell = 25 * time.Millisecond
+	// maxProbeInterval is below the time after which a cell's nodes report that they lack their directory.
+	maxProbeInterval = 2 * wire.RenewalInterval
 )
+
+// getProbeInterval returns the time between two probes of one of cellCount cells. Each gets that much smaller
+// a share of the creates, so an outage delays about as many of a gateway's at any size.
+func getProbeInterval(cellCount int, isHealthy bool) time.Duration {
+	if !isHealthy {
+		return minProbeInterval
+	}
+	return min(max(time.Duration(cellCount)*probeIntervalPerCell, minProbeInterval), maxProbeInterval)
+}
 
 // Cell is the gateway's router for one cell.
 type Cell struct {
@@ -169,10 +182,11 @@ func (c *Cell) updateForwarders() {
 // probeQuorum also learns whether the cell needs a repair. It sends no probe while there is no other cell.
 func (c *Cell) probeQuorum(ctx context.Context, client *directory.Client) {
 	balancer := c.pool.router.Balancer
-	for ticks := time.Tick(quorumProbeInterval); ctx.Err() == nil; {
+	for ctx.Err() == nil {
+		startTime, cellCount := time.Now(), len(c.pool.GetTable().Entries)
 		probe, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
 		state, err := directory.RepairState{NeedsRepair: true}, error(nil)
-		if len(c.pool.GetTable().Entries) != 1 {
+		if cellCount != 1 {
 			state, err = client.ReadRepairState(probe)
 		}
 		if err == nil {
@@ -183,7 +197,7 @@ func (c *Cell) probeQuorum(ctx context.Context, client *directory.Client) {
 		cancel()
 		select {
 		case <-ctx.Done():
-		case <-ticks:
+		case <-time.After(getProbeInterval(cellCount, err == nil && !state.NeedsRepair) - time.Since(startTime)):
 		}
 	}
 }
