@@ -12,6 +12,7 @@ import (
 	"sort"
 
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
+	"github.com/caldera-inference/tandem/internal/protocol/prefetch"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -345,3 +346,6 @@ func (x *Index) ClaimRange(list *List, from, to, maxCount int, ticket uint64, is
 	}
 	return first, count
 }
+
+// Prefetch loads what CountHeld will touch into the CPU's cache.
+func (l *List) Prefetch() { prefetch.LoadEnd(l.spans) }

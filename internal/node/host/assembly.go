@@ -52,7 +52,7 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 		Scheduler: scheduler,
 		Health:    health.NewMonitor(settings.BuddyCount, environment.Report),
 	}
-	sessions := &sessionTable{sessiontable.New[*session.Session](n.Pacer, n.HasCapacity)}
+	sessions := &sessionTable{Table: sessiontable.New[*session.Session](n.Pacer, n.HasCapacity)}
 	n.Sessions = sessions.Table
 	dispatcher := &dispatcher{services: n, sessions: sessions, hintIndex: hintIndex}
 	network := forward.NewNodeNetwork(self.ID, environment)

@@ -41,6 +41,7 @@ type Host struct {
 	ticks, rebalances link.Schedule
 	rateReports       link.Schedule
 	restartEngine     func(cause error)
+	uids              []wire.UID // reused for each batch
 }
 
 func (h *Host) setTime(now clock.Monotonic) {
@@ -87,6 +88,8 @@ func (h *Host) HandleFrame(now clock.Monotonic, from wire.MemberID, frame []byte
 	h.setTime(now)
 	if !wire.IsBundle(frame) && h.services.Peers.IsNode(from) {
 		h.services.Copier.ChargeReceived(len(frame))
+		h.uids = wire.AppendSessionUIDs(h.uids[:0], frame)
+		h.sessions.prefetchSessions(h.uids)
 	}
 	return h.network.HandleFrame(from, frame)
 }
@@ -147,6 +150,15 @@ func (h *Host) HandleStoreJob(now clock.Monotonic, job *storage.Job) {
 func (h *Host) HandleOutputs(now clock.Monotonic, outputs []generation.Output) {
 	h.setTime(now)
 	n := h.services
+	h.uids = h.uids[:0]
+	for index := range outputs {
+		if id := outputs[index].ID; index == 0 || id != outputs[index-1].ID {
+			if sequence := n.Scheduler.FindSequence(id); sequence != nil {
+				h.uids = append(h.uids, sequence.UID)
+			}
+		}
+	}
+	h.sessions.prefetchSessions(h.uids)
 	for index := range outputs {
 		output := &outputs[index]
 		sequence, err := n.Scheduler.HandleOutput(n.Now.Running, output)

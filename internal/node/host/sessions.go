@@ -16,6 +16,19 @@ import (
 // prefix.Sessions.
 type sessionTable struct {
 	*sessiontable.Table[*session.Session]
+	batch []*session.Session // reused by prefetchSessions
+}
+
+// prefetchSessions precedes the messages or tokens of the sessions with uids.
+func (t *sessionTable) prefetchSessions(uids []wire.UID) {
+	for _, uid := range uids {
+		if s := t.FindSession(uid); s != nil {
+			t.batch = append(t.batch, s)
+		}
+	}
+	session.Prefetch(t.batch)
+	clear(t.batch)
+	t.batch = t.batch[:0]
 }
 
 // findMember returns the latest session with key of which the node is a member, or nil.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/prefetch"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -354,4 +355,10 @@ func (o *Publisher) redirectSelectedCalls(now clock.Monotonic, record wire.Recor
 		o.recordUse(now, reply.Gateway)
 		return true
 	})
+}
+
+// Prefetch loads what the next event will touch into the CPU's cache.
+func (o *Publisher) Prefetch() {
+	prefetch.LoadEnd(o.readers)
+	prefetch.LoadEnd(o.attached)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/protocol/prefetch"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -79,3 +80,11 @@ func (f *Follower) GetApplied() (*wire.Checkpoint, uint64) { return &f.applied, 
 // GetOwnerLength returns the length up to which the follower should fetch the log, or 0
 // before the first Append.
 func (f *Follower) GetOwnerLength() int { return f.ownerLength }
+
+// Prefetch loads what the next Append will touch into the CPU's cache.
+func (f *Follower) Prefetch() { prefetchCheckpoint(&f.pending) }
+
+func prefetchCheckpoint(checkpoint *wire.Checkpoint) {
+	prefetch.LoadEnd(checkpoint.State)
+	prefetch.LoadEnd(checkpoint.Gateways)
+}

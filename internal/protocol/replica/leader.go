@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/prefetch"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -277,5 +278,21 @@ func (l *Leader) EndJoint() {
 	l.successor = nil
 	for _, follower := range l.followers {
 		follower.IsVoter = l.config.Record.HasMember(follower.ID)
+	}
+}
+
+// Prefetch loads the Leader's slices into the CPU's cache.
+func (l *Leader) Prefetch() {
+	prefetch.LoadElements(l.followers)
+	prefetch.LoadElements(l.uncommitted[:min(1, cap(l.uncommitted))])
+}
+
+// PrefetchElements follows Prefetch, and loads what those slices point to.
+func (l *Leader) PrefetchElements() {
+	for _, follower := range l.followers {
+		prefetch.LoadObject(follower)
+	}
+	if cap(l.uncommitted) > 0 {
+		prefetchCheckpoint(&l.uncommitted[:1][0].Checkpoint)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/caldera-inference/tandem/internal/protocol/buffer"
+	"github.com/caldera-inference/tandem/internal/protocol/prefetch"
 )
 
 // maxSpareSize bounds the capacity of a segment beyond its first entries.
@@ -54,4 +55,13 @@ func (l *Log) truncateBytes(length int) {
 	}
 	l.tail.data = slices.Clip(l.tail.data[:length-l.tail.start]) // A fork may be reading the rest.
 	l.nextTokens, l.revision = nil, nil
+}
+
+// Prefetch loads what the next token will touch into the CPU's cache.
+func (l *Log) Prefetch() {
+	const entrySize = 16
+	prefetch.LoadElements(l.tail.data[max(len(l.tail.data)-entrySize, 0):min(len(l.tail.data)+entrySize, cap(l.tail.data))])
+	prefetch.LoadEnd(l.eventOffsets)
+	prefetch.LoadEnd(l.tokens)
+	prefetch.LoadElements(l.turns[max(len(l.turns)-1, 0):])
 }

@@ -260,3 +260,14 @@ func (r *FrameReader) ReadMessage() (Message, error) {
 	}
 	return nil, r.frame.getError()
 }
+
+// AppendSessionUIDs appends the UID of each Append and Ack in frame to uids, without validating the frame.
+func AppendSessionUIDs(uids []UID, frame []byte) []UID {
+	r := FrameReader{frame: decoder{data: frame}}
+	for r.readElement(); len(r.frame.data) > 0 && !r.frame.failed; {
+		if tag := kind(r.readElement()); tag == (*Append).getKind(nil) || tag == (*Ack).getKind(nil) {
+			uids = append(uids, UID(r.body.readUint64()))
+		}
+	}
+	return uids
+}

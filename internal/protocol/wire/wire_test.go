@@ -281,7 +281,18 @@ func FuzzFrameReader(f *testing.F) {
 		if err == nil && message != nil {
 			requireRoundTrip(t, header, message)
 		}
+		requireBoundedAllocation(t, frame, func() { AppendSessionUIDs(nil, frame) })
 	})
+}
+
+func TestSessionUIDsAreThoseOfAppendsAndAcks(t *testing.T) {
+	frame := exampleHeader.Encode(nil)
+	for _, message := range []Message{&Append{UID: 1}, &Fetch{UID: 2}, &Reject{UID: 3}, &Ack{UID: 4}} {
+		frame = EncodeMessage(frame, message)
+	}
+	if actual, expected := AppendSessionUIDs(nil, frame), []UID{1, 4}; !slices.Equal(actual, expected) {
+		t.Errorf("the UIDs are %v, expected %v", actual, expected)
+	}
 }
 
 func FuzzEntry(f *testing.F) {

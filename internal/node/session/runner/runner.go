@@ -14,6 +14,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/prefetch"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -259,4 +260,10 @@ func (r *Runner) RecordFault(isAmbiguous bool) {
 	r.CloseSequence()
 	r.failedAt = r.services.Now.Running
 	r.log.AppendEntry(&wire.Entry{Kind: wire.EntryFault, IsAmbiguous: isAmbiguous})
+}
+
+// Prefetch loads what the next token will touch into the CPU's cache.
+func (r *Runner) Prefetch() {
+	prefetch.LoadObject(r.sequence)
+	prefetch.LoadEnd(r.state)
 }
