@@ -2,6 +2,7 @@ package bench_test
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
@@ -69,6 +70,34 @@ func TestFaultsAreMeasuredAndReportsMerge(t *testing.T) {
 	}
 	if merged := runBench(t, "merge --json", path, path); merged.TokenCount != 2*result.TokenCount {
 		t.Errorf("two merged reports of %d tokens have %d", result.TokenCount, merged.TokenCount)
+	}
+}
+
+// repairInterrupter calls itself for each line of progress that reports a repair.
+type repairInterrupter func()
+
+func (interrupt repairInterrupter) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("repairing")) {
+		interrupt()
+	}
+	return len(line), nil
+}
+
+// The failovers of a fault that the report lacks would count as those from healthy nodes.
+func TestInterruptedFaultIsReported(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var output bytes.Buffer
+	command := cli.NewCommand()
+	// With two nodes, the repair lasts until the victim's registration has expired.
+	command.SetArgs(strings.Fields("bench " + smallCluster + "--nodes 2 --fault kill --faults 1 --baseline 1s"))
+	command.SetOut(&output)
+	command.SetErr(repairInterrupter(cancel))
+	err := command.ExecuteContext(ctx)
+	if result, parseError := report.Parse(output.Bytes()); err == nil || parseError != nil || len(result.Faults) != 1 {
+		t.Errorf("the run returned %v, expected an error and one fault in %s", err, &output)
 	}
 }
 

@@ -65,6 +65,10 @@ func (r *run) measureFault(ctx context.Context, kind string, jitter time.Duratio
 	}
 	f := &fault{run: r, faultType: faultTypes[kind], result: report.Fault{Kind: kind}}
 	if err := f.stopAndRestoreVictims(ctx); err != nil {
+		if len(f.result.Victims) > 0 { // Their failovers would otherwise count as those of healthy nodes.
+			f.result.IsUnsettled = true
+			f.endWindow()
+		}
 		return err
 	}
 	haveMovesEnded, err := r.waitForMoves(ctx)
