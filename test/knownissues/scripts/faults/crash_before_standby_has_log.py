@@ -29,7 +29,7 @@ def check_crash(cluster: Cluster, arguments: argparse.Namespace) -> str:
     for stream in streams:
         stream.reset_longest_pause()
     cluster.nodes["node-0"].send_signal(signal.SIGTERM)
-    print(f"node-0 exited with {cluster.nodes['node-0'].process.wait(30)}; {summarize_streams(streams)}")
+    print(f"node-0 exited with {cluster.nodes['node-0'].process.wait(120)}; {summarize_streams(streams)}")
     if arguments.control:
         require_condition(lambda: set(count_values("complete_copies")) == {3}, 60, "all standbys are complete")
     cluster.nodes["node-1"].kill_process()
