@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -34,9 +35,18 @@ var scenarioCores = map[string]int{
 	"TestNetworkFaults": 4, "TestRandomSplits": 4, "TestRealModel": 4, "TestRequestsOnFaultyLinks": 4, "TestRequestsRaceDoubleCutoffs": 4,
 }
 
+const (
+	// peakFactor times its mean is what a listed scenario needs at its ramp and its faults.
+	peakFactor = 1.5
+	// startInterval separates the starts of clusters, which keep several cores busy.
+	startInterval = 250 * time.Millisecond
+)
+
 var (
-	coreCount    = flag.Int("cores", runtime.NumCPU(), "number of cores that concurrent scenarios may keep busy")
-	getFreeCores = sync.OnceValue(func() *semaphore.Weighted { return semaphore.NewWeighted(int64(*coreCount)) })
+	coreCount         = flag.Int("cores", runtime.NumCPU(), "number of cores that concurrent scenarios may keep busy")
+	getFreeMillicores = sync.OnceValue(func() *semaphore.Weighted { return semaphore.NewWeighted(int64(*coreCount) * 1000) })
+	startMutex        sync.Mutex
+	processStart      = time.Now()
 )
 
 func getScenarioCores(testName string) int {
@@ -49,9 +59,23 @@ func getScenarioCores(testName string) int {
 	return 1
 }
 
+// computeReservedCores adds the slack for peaks to meanCores. While .ci/run slows the monotonic clock to
+// a third, each of its seconds already has that slack, and the run has no time for more.
+func computeReservedCores(meanCores int) float64 {
+	if meanCores == 1 {
+		return 1
+	}
+	now := time.Now()
+	clockSpeed := now.Sub(processStart).Seconds() / now.Round(0).Sub(processStart).Abs().Seconds()
+	return float64(meanCores) * min(max(3*clockSpeed, 1), peakFactor)
+}
+
 // reserveCores waits until the cores of t's scenario are free, and keeps them until t ends.
 func reserveCores(t *testing.T) {
-	count := int64(min(getScenarioCores(t.Name()), *coreCount))
-	requireNoError(t, getFreeCores().Acquire(t.Context(), count))
-	t.Cleanup(func() { getFreeCores().Release(count) })
+	startMutex.Lock()
+	count := int64(1000 * min(computeReservedCores(getScenarioCores(t.Name())), float64(*coreCount)))
+	err := getFreeMillicores().Acquire(t.Context(), count)
+	time.AfterFunc(startInterval, startMutex.Unlock)
+	requireNoError(t, err)
+	t.Cleanup(func() { getFreeMillicores().Release(count) })
 }

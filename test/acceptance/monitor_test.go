@@ -57,6 +57,7 @@ func (c *cluster) startMonitor() (stopMonitor func() [][]sample) {
 	for index, node := range c.Nodes {
 		group.Go(func() {
 			waits := runQueueWaits{}
+			defer waits.closeFiles()
 			for ctx.Err() == nil {
 				start := time.Now()
 				time.Sleep(sampleInterval)

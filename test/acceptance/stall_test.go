@@ -2,10 +2,13 @@ package acceptance
 
 import (
 	"fmt"
+	"math"
 	"os"
-	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -62,22 +65,46 @@ func (l *stallLog) findLongest(start, end time.Time) (longest time.Duration) {
 	return longest.Round(time.Millisecond)
 }
 
-// runQueueWaits maps a thread's schedstat file to its total time in Linux's run queues.
-type runQueueWaits map[string]time.Duration
+// threadWait is a thread's open schedstat file, and its total time in Linux's run queues at the last read.
+type threadWait struct {
+	file  *os.File
+	total time.Duration
+}
+
+// runQueueWaits is indexed by thread ID. Opening the files for each sample took a third of the tests' CPU time.
+type runQueueWaits map[string]*threadWait
 
 // measureLongestWait returns the largest increase among pid's threads since the last call.
 func (waits runQueueWaits) measureLongestWait(pid int) (longest time.Duration) {
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))
-	for _, path := range paths {
-		content, _ := os.ReadFile(path) // A thread that has exited gives a waitTime of 0.
-		var runTime, waitTime time.Duration
-		_, _ = fmt.Sscan(string(content), &runTime, &waitTime)
-		if previous, isKnown := waits[path]; isKnown {
-			longest = max(longest, waitTime-previous)
+	directory := fmt.Sprintf("/proc/%d/task/", pid)
+	threads, _ := os.ReadDir(directory) // A process that has exited has none.
+	for _, thread := range threads {
+		if waits[thread.Name()] != nil {
+			continue
 		}
-		waits[path] = waitTime
+		if file, err := os.Open(directory + thread.Name() + "/schedstat"); err == nil {
+			waits[thread.Name()] = &threadWait{file, math.MaxInt64}
+		}
+	}
+	buffer := make([]byte, 64)
+	for threadID, wait := range waits {
+		size, _ := syscall.Pread(int(wait.file.Fd()), buffer, 0) // It fails once the thread has exited.
+		fields := strings.Fields(string(buffer[:max(size, 0)]))
+		if len(fields) < 2 {
+			wait.file.Close()
+			delete(waits, threadID)
+			continue
+		}
+		total, _ := strconv.ParseInt(fields[1], 10, 64) // The kernel writes integers.
+		longest, wait.total = max(longest, time.Duration(total)-wait.total), time.Duration(total)
 	}
 	return longest
+}
+
+func (waits runQueueWaits) closeFiles() {
+	for _, wait := range waits {
+		wait.file.Close()
+	}
 }
 
 // countStallExcuses returns the number of stalls that it takes to explain outcomes at the given times.

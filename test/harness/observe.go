@@ -104,7 +104,7 @@ func (s *Scenario) ListFailovers() (failovers []history.Failover) {
 	for _, line := range s.listLogLines("session reconfigured") {
 		if slices.Contains(causes, line.Cause) {
 			failovers = append(failovers, history.Failover{
-				SessionID: line.Session, Node: line.Member, Peer: line.Peer, Cause: string(line.Cause), Time: line.Time, FollowsStall: s.stalls.followsStall(line.Time),
+				SessionID: line.Session, Node: line.Member, Peer: line.Peer, Cause: string(line.Cause), Time: line.Time, FollowsStall: followsStall(line.Time),
 			})
 		}
 	}

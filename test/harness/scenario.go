@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
+	"github.com/caldera-inference/tandem/internal/testtools/hoststall"
 	"github.com/caldera-inference/tandem/test/history"
 )
 
@@ -38,7 +39,6 @@ type Scenario struct {
 	cancelClients context.CancelFunc
 	clients       sync.WaitGroup
 	load          load
-	stalls        *stallMonitor
 
 	mutex    sync.Mutex
 	sessions map[*Session]bool // not yet deleted
@@ -48,8 +48,9 @@ type Scenario struct {
 }
 
 func newScenario(t *testing.T, c *testCluster) *Scenario {
+	hoststall.Start()
 	s := &Scenario{
-		testCluster: c, T: t, Limits: c.Config.Limits, startedAt: time.Now(), stalls: getStallMonitor(),
+		testCluster: c, T: t, Limits: c.Config.Limits, startedAt: time.Now(),
 		sessions: map[*Session]bool{}, exiting: map[*cluster.Member]bool{}, signalled: map[*cluster.Member]bool{},
 	}
 	s.ctx, s.cancelClients = context.WithCancel(t.Context())
@@ -125,7 +126,7 @@ func (s *Scenario) checkHistory() {
 	}
 	if gaps := recorded.ListGaps(0, s.Recorder.ReadClock()); len(gaps) > 0 {
 		s.T.Logf("%d requests, %d token gaps, %d messages, %d failovers; longest stall %v, longest gap %v",
-			len(recorded.Exchanges), len(gaps), len(recorded.Messages), len(recorded.Failovers), s.stalls.findLongestStall(s.startedAt), gaps[len(gaps)-1].Round(time.Millisecond))
+			len(recorded.Exchanges), len(gaps), len(recorded.Messages), len(recorded.Failovers), findLongestStall(s.startedAt, time.Now()).Round(time.Millisecond), gaps[len(gaps)-1].Round(time.Millisecond))
 	}
 }
 

@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// startOnEachCPU calls run on a pinned thread for each CPU that the process may use.
-func startOnEachCPU(run func()) {
+// startOnEachCPU runs a result of addProbe on a pinned thread for each CPU that the process may use.
+func startOnEachCPU(addProbe func() func()) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		panic(err)
@@ -15,7 +15,7 @@ func startOnEachCPU(run func()) {
 	for cpu := 0; allowed.Count() > 0; cpu++ {
 		if allowed.IsSet(cpu) {
 			allowed.Clear(cpu)
-			go runOnCPU(cpu, run)
+			go runOnCPU(cpu, addProbe())
 		}
 	}
 }

@@ -2,5 +2,5 @@
 
 package hoststall
 
-// startOnEachCPU calls run on one goroutine, because only Linux pins threads.
-func startOnEachCPU(run func()) { go run() }
+// startOnEachCPU runs a result of addProbe on one goroutine, because only Linux pins threads.
+func startOnEachCPU(addProbe func() func()) { go addProbe()() }

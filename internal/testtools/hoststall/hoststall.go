@@ -28,22 +28,27 @@ type monitor struct {
 // getMonitor starts the process's monitor at its first call.
 var getMonitor = sync.OnceValue(func() *monitor {
 	m := new(monitor)
-	startOnEachCPU(m.recordStalls)
+	startOnEachCPU(m.addProbe)
 	return m
 })
 
-// recordStalls never returns.
-func (m *monitor) recordStalls() {
+// addProbe returns the loop of a further probe, whose stalls count from now.
+func (m *monitor) addProbe() (run func()) {
 	dueTime := time.Now().Add(probeInterval)
 	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	m.dueTimes = append(m.dueTimes, &dueTime)
-	m.mutex.Unlock()
+	return func() { m.recordStalls(&dueTime) }
+}
+
+// recordStalls never returns.
+func (m *monitor) recordStalls(dueTime *time.Time) {
 	for {
 		time.Sleep(probeInterval)
 		m.mutex.Lock()
 		now := time.Now()
-		m.stalls = appendIfStalled(m.stalls, dueTime, now)
-		dueTime = now.Add(probeInterval)
+		m.stalls = appendIfStalled(m.stalls, *dueTime, now)
+		*dueTime = now.Add(probeInterval)
 		m.mutex.Unlock()
 	}
 }

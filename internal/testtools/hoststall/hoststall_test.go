@@ -20,13 +20,13 @@ func TestOverlappingStallsCountOnce(t *testing.T) {
 }
 
 func TestStopwatchOmitsStall(t *testing.T) {
-	const stallDuration = 300 * time.Millisecond
+	const stallDuration = time.Second
 	start, stopwatch := time.Now(), Start()
 	script := fmt.Sprintf("kill -STOP %d; sleep %v; kill -CONT %[1]d", os.Getpid(), stallDuration.Seconds())
 	if err := exec.Command("sh", "-c", script).Run(); err != nil {
 		t.Fatal(err)
 	}
-	if elapsed, wallTime := stopwatch.Elapsed(), time.Since(start); elapsed < 0 || elapsed > wallTime-stallDuration/2 {
-		t.Errorf("Elapsed is %v after %v with a stall of %v", elapsed, wallTime, stallDuration)
+	if elapsed, wallTime := stopwatch.Elapsed(), time.Since(start); elapsed < 0 || elapsed > wallTime/2 {
+		t.Errorf("Elapsed is %v after a stall of %v, expected at most half of it", elapsed, wallTime)
 	}
 }

@@ -1,6 +1,0 @@
-//go:build !linux
-
-package harness
-
-// startOnEachCPU calls run on one goroutine, because only Linux pins threads.
-func startOnEachCPU(run func()) { go run() }
