@@ -23,7 +23,7 @@ const (
 
 // status is what the sessions that watch a peer react to.
 type status struct {
-	isSuspected, isDown, isUsable, isReliable, isLeaving, isDegraded bool
+	isSuspected, isDown, isUsable, isReliable, isLeaving, isDegraded, isOnlySlow bool
 }
 
 // State is what a Table keeps for another node or a gateway.
@@ -166,6 +166,7 @@ func getStatus(p *Peer) status {
 		isReliable:  p.IsReachable() && !p.IsQuarantined() && !p.IsSlow(),
 		isLeaving:   p.Load.Has(wire.LoadLeaving),
 		isDegraded:  p.IsDegraded(),
+		isOnlySlow:  p.Load.IsOnlySlow(),
 	}
 }
 

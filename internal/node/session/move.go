@@ -20,7 +20,7 @@ func (o *owner) describeSession() mover.Session {
 // reconcileFollowers returns when to look again.
 func (o *owner) reconcileFollowers() clock.Monotonic {
 	s, next := o.session, clock.Monotonic(clock.Never)
-	if s.change == nil {
+	if s.change == nil && (s.isUrgent() || !o.mover.HasOnlySlowVoters()) {
 		state := o.describeSession()
 		next = min(o.mover.ReconcileSpare(&state, s.requestSpare), o.reconcileMove(&state))
 	} else if o.mover.IsMoving() {

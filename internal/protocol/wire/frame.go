@@ -135,6 +135,9 @@ func (l *Load) CountFreeSlots(tier Tier) int {
 // IsShuttingDown reports whether the node will never take work again.
 func (l *Load) IsShuttingDown() bool { return l.Has(LoadDraining) && !l.Has(LoadUnhealthy) }
 
+// IsOnlySlow reports whether the node is slow or lossy, and not shutting down.
+func (l *Load) IsOnlySlow() bool { return l.Has(LoadDegraded) && l.Has(LoadUnhealthy) }
+
 // The flags of an encoded Header.
 const (
 	pingFlag = 1 << iota
