@@ -140,7 +140,7 @@ func New(config Config) (*Gateway, error) {
 	})
 	g.queue = queue.NewRunner(queue.Config{
 		Timeout: config.QueueTimeout, MaxBytes: cmp.Or(config.QueueBytes, queue.DefaultMaxBytes),
-		CountRunning: func() map[string]int { return tenant.CountStreams(g.ledger.GetReportedUsage()) },
+		CountRunning: g.countRunningTurns,
 	})
 	g.cells = cellpool.New(cellpool.Config{
 		Transport: transport.Config{

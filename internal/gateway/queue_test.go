@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"strings"
 	"testing"
@@ -214,7 +215,8 @@ func TestQueuedRequestEndsWithItsClient(t *testing.T) {
 
 func TestTenantGetsAtMostItsTier(t *testing.T) {
 	t.Parallel()
-	clients := startTenants(t, gatewaytest.StartCluster(t, 2, 0), "gold tier=priority", "plain", "batch tier=flex")
+	cluster := gatewaytest.StartCluster(t, 2, 0)
+	clients := startTenants(t, cluster, "gold tier=priority", "plain", "batch tier=flex")
 	for index, expected := range [][3]string{{"priority", "default", "flex"}, {"default", "default", "flex"}, {"flex", "flex", "flex"}} {
 		for tierIndex, tier := range []string{"priority", "auto", "flex"} {
 			body := fmt.Sprintf(`{"model":"fake","input":"a","max_output_tokens":1,"service_tier":%q}`, tier)
@@ -225,6 +227,13 @@ func TestTenantGetsAtMostItsTier(t *testing.T) {
 			}
 		}
 	}
+	gatewaytest.WaitUntil(t, "the usage records name the tiers", func() bool {
+		counts := map[string]int{}
+		for _, line := range cluster.ListBilledTurns() {
+			counts[line.ServiceTier]++
+		}
+		return maps.Equal(counts, map[string]int{"priority": 1, "": 3, "flex": 5})
+	})
 }
 
 func TestFullQueueRefusesLowestTier(t *testing.T) {

@@ -16,6 +16,17 @@ type usageReport struct {
 	tenants map[string]tenant.Report
 }
 
+// countRunningTurns returns those of each tenant that has any, as the nodes have reported them.
+func (g *Gateway) countRunningTurns() map[string]int {
+	counts := map[string]int{}
+	for name, usage := range g.ledger.GetReportedUsage() {
+		if usage.Streams > 0 {
+			counts[name] = int(usage.Streams)
+		}
+	}
+	return counts
+}
+
 // watchUsage feeds the usage reports of one cell's nodes to the ledger until ctx ends. It
 // decodes only the reports that changed.
 func (g *Gateway) watchUsage(ctx context.Context, client *directory.Client) {

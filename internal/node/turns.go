@@ -20,7 +20,7 @@ func recordTurnEvent(records *usage.Recorder, event RecentEvent) {
 	if event.Kind == telemetry.EventTurnFinished || event.Kind == telemetry.EventTurnReplicated {
 		outcome := cmp.Or(string(event.Cause), turn.Done.Reason.String())
 		records.AddRecord(usage.Record{
-			UID: turn.UID, After: turn.After, Key: event.Key, Model: turn.Model, RequestID: turn.Trace.RequestID,
+			UID: turn.UID, After: turn.After, Key: event.Key, Model: turn.Model, RequestID: turn.Trace.RequestID, Tier: turn.Tier,
 			Outcome: outcome, InputTokens: turn.Done.InputTokens, CachedTokens: turn.Done.CachedTokens, OutputTokens: turn.Done.OutputTokens,
 			IsCopy: event.Kind == telemetry.EventTurnReplicated,
 		})

@@ -148,10 +148,31 @@ func (q *Queue) startAttempt(entry *Entry, kind attemptKind) {
 	entry.handler.StartAttempt(offerer)
 }
 
-func (q *Queue) sortLanes() {
-	slices.SortStableFunc(q.lanes, func(a, b *lane) int {
-		return cmp.Or(q.order.Compare(&a.demand, &b.demand), cmp.Compare(a.getOldest().startedAt, b.getOldest().startedAt))
-	})
+func compareLanes(a, b *lane) int {
+	if order := a.rank.Compare(b.rank); order != 0 {
+		return order
+	}
+	return cmp.Compare(a.getOldest().startedAt, b.getOldest().startedAt)
+}
+
+// listLanes iterates over the lanes in their order. Most callers need only the first, which takes no sort.
+func (q *Queue) listLanes(yield func(*lane) bool) {
+	if len(q.lanes) == 0 {
+		return
+	}
+	for _, l := range q.lanes {
+		l.rank = q.order.GetRank(&l.demand)
+	}
+	first := slices.MinFunc(q.lanes, compareLanes)
+	if !yield(first) {
+		return
+	}
+	slices.SortFunc(q.lanes, compareLanes)
+	for _, l := range q.lanes {
+		if l != first && !yield(l) {
+			return
+		}
+	}
 }
 
 func (q *Queue) startDueProbe(now clock.Monotonic, model *modelQueue) {
@@ -165,9 +186,8 @@ func (q *Queue) startDueProbe(now clock.Monotonic, model *modelQueue) {
 // startProbe sends the first turn of model whose last refusal is not too recent. A turn that is too large for the free
 // capacity is thus passed by smaller ones, but by no new session of a lower tier.
 func (q *Queue) startProbe(now clock.Monotonic, model *modelQueue) {
-	q.sortLanes()
 	minTier := wire.TierFlex
-	for _, l := range q.lanes {
+	for l := range q.listLanes {
 		if l.model != model {
 			continue
 		}
@@ -198,8 +218,7 @@ func (q *Queue) HandleOffer(now clock.Monotonic, node *wire.Member) (isUsed bool
 }
 
 func (q *Queue) useOffer(now clock.Monotonic, o offer) (isUsed bool) {
-	q.sortLanes()
-	for _, l := range q.lanes {
+	for l := range q.listLanes {
 		if entry := l.selectEntry(now, o); entry != nil {
 			if entry.offer = o; entry.attempt == attemptNone {
 				q.startAttempt(entry, attemptOffered)
@@ -246,9 +265,8 @@ func (q *Queue) ListDemands(now clock.Monotonic) []router.Demand {
 		return q.demands.demands
 	}
 	q.demands = demandCache{expiresAt: now.Add(demandInterval)}
-	q.sortLanes()
 	isListed := map[router.Demand]bool{}
-	for _, l := range q.lanes {
+	for l := range q.listLanes {
 		for entry := range l.listEntries {
 			if entry.offer.node != nil {
 				continue

@@ -83,6 +83,8 @@ type lane struct {
 	model   *modelQueue
 	demand  wire.Demand
 	entries list.List
+	// rank is valid during Queue.listLanes.
+	rank fairness.Rank
 }
 
 func (l *lane) getOldest() *Entry { return l.entries.Front().Value.(*Entry) }

@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -21,7 +22,7 @@ var (
 // fixture records the calls of all Handlers. A turn is named by its key.
 type fixture struct {
 	*Queue
-	t        *testing.T
+	t        testing.TB
 	now      clock.Monotonic
 	entries  map[string]*Entry
 	attempts []string
@@ -36,7 +37,7 @@ type testHandler struct {
 func (h testHandler) StartAttempt(wire.Offerer)  { h.attempts = append(h.attempts, h.key) }
 func (h testHandler) Refuse(refusal *wire.Reply) { h.refusals[h.key] = refusal }
 
-func newFixture(t *testing.T, maxBytes int64, running map[string]int) *fixture {
+func newFixture(t testing.TB, maxBytes int64, running map[string]int) *fixture {
 	countRunning := func() map[string]int {
 		counts := map[string]int{}
 		maps.Copy(counts, running)
@@ -248,5 +249,24 @@ func TestLastingRefusalsAreFinal(t *testing.T) {
 		if f.addRefused(newCreate("/a"), reply); f.entries["/a"].IsQueued() {
 			t.Errorf("the turn waits after %+v", reply)
 		}
+	}
+}
+
+// BenchmarkOffer admits one turn and queues another, beside 10,000 waiting ones.
+func BenchmarkOffer(b *testing.B) {
+	for _, tenantCount := range []int{1, 1000} {
+		b.Run(fmt.Sprint(tenantCount, " tenants"), func(b *testing.B) {
+			f := newFixture(b, DefaultMaxBytes, nil)
+			for index := range 10_000 {
+				f.addRefused(newCreate(fmt.Sprint(index%tenantCount, "/", index)), lacksSlots)
+			}
+			for b.Loop() {
+				f.HandleOffer(f.now, firstNode)
+				key := f.attempts[0]
+				f.attempts = nil
+				f.answer(key, wire.Reply{})
+				f.addRefused(newCreate(key), lacksSlots)
+			}
+		})
 	}
 }

@@ -54,17 +54,6 @@ func (u Usage) clamp(lower, upper Usage) Usage {
 	}
 }
 
-// CountStreams returns the Streams of each tenant in usage that has any.
-func CountStreams(usage map[string]Usage) map[string]int {
-	counts := map[string]int{}
-	for name, used := range usage {
-		if used.Streams > 0 {
-			counts[name] = int(used.Streams)
-		}
-	}
-	return counts
-}
-
 // HasQuota reports whether any resource of the tenant is limited.
 func (t Tenant) HasQuota() bool { return t.Quota != Usage{} }
 

@@ -24,6 +24,8 @@ type Line struct {
 	InputTokens  int       `json:"input_tokens"`
 	CachedTokens int       `json:"cached_tokens"`
 	OutputTokens int       `json:"output_tokens"`
+	// ServiceTier is empty for the default.
+	ServiceTier string `json:"service_tier,omitempty"`
 	// IsCommitted reports that the counts are those of the turn's committed done entry. Only the
 	// lines of release 369a5d5 and earlier lack it.
 	IsCommitted bool `json:"committed,omitempty"`

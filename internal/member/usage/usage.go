@@ -41,6 +41,7 @@ type Record struct {
 	Key       string
 	Model     string
 	RequestID string
+	Tier      wire.Tier
 	// Outcome is the finish reason, or the error code of a turn that its input has ended.
 	Outcome                                 string
 	InputTokens, CachedTokens, OutputTokens int
@@ -107,6 +108,9 @@ func (r *Recorder) AddRecord(record Record) {
 		"input_tokens", record.InputTokens, "cached_tokens", record.CachedTokens, "output_tokens", record.OutputTokens,
 		"committed", true,
 	)
+	if record.Tier != wire.TierDefault {
+		line.Add("service_tier", record.Tier.String())
+	}
 	if r.archive != nil {
 		_ = r.archiveHandler.Handle(context.Background(), line) // It only appends to a buffer.
 	}

@@ -68,7 +68,13 @@ func (c *Counter) GetTotals() *Counts { return &c.totals }
 func (c *Counter) GetTenantUsage() map[string]tenant.Usage { return maps.Clone(c.tenants) }
 
 // CountTenantStreams returns the running turns of each named tenant that has any.
-func (c *Counter) CountTenantStreams() map[string]int { return tenant.CountStreams(c.tenants) }
+func (c *Counter) CountTenantStreams() map[string]int {
+	counts := make(map[string]int, len(c.turns))
+	for name := range c.turns {
+		counts[name] = int(c.tenants[name].Streams)
+	}
+	return counts
+}
 
 // GetTurnUsage returns a tenant's tenant.Report.Turns.
 func (c *Counter) GetTurnUsage(tenantName string) map[wire.MemberID]tenant.Usage {

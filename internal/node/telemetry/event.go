@@ -91,6 +91,7 @@ type TurnReport struct {
 	After uint64
 	Model string
 	Trace wire.Trace
+	Tier  wire.Tier
 	// Done is set for EventTurnFinished and EventTurnReplicated, without its State.
 	Done wire.Done
 }

@@ -69,6 +69,6 @@ func (r *Reporter) ReportTurn(kind EventKind, turn *sessionlog.Turn, duration ti
 
 func (r *Reporter) newTurnEvent(kind EventKind, turn *sessionlog.Turn) Event {
 	event := r.NewEvent(kind, "")
-	event.Turn = &TurnReport{UID: r.record.UID, After: turn.After, Model: r.log.GetModel(), Trace: r.log.ReadRequest(turn).Trace, Done: r.log.ReadDone(turn)}
+	event.Turn = &TurnReport{UID: r.record.UID, After: turn.After, Model: r.log.GetModel(), Trace: r.log.ReadRequest(turn).Trace, Tier: turn.Tier, Done: r.log.ReadDone(turn)}
 	return event
 }

@@ -30,27 +30,29 @@ func (o *Order) AddTurns(tenant string, count int) {
 	o.totalCount += count
 }
 
-func (o *Order) hasPrecedence(demand *wire.Demand) bool {
-	return demand.IsNextTurn && (o.runningCounts[demand.Tenant]-1)*len(o.runningCounts) < o.totalCount
+// Rank is the position of a waiting turn in an Order, until that changes.
+type Rank struct {
+	tier wire.Tier
+	// lacksPrecedence and isNewSession are 0 or 1.
+	lacksPrecedence, runningCount, isNewSession int
 }
 
-// Compare returns a negative number if a goes before b, and 0 if their ages must decide.
-func (o *Order) Compare(a, b *wire.Demand) int {
-	return cmp.Or(
-		cmp.Compare(b.Tier, a.Tier),
-		compareFlags(o.hasPrecedence(a), o.hasPrecedence(b)),
-		cmp.Compare(o.runningCounts[a.Tenant], o.runningCounts[b.Tenant]),
-		compareFlags(a.IsNextTurn, b.IsNextTurn),
-	)
-}
-
-// compareFlags orders true before false.
-func compareFlags(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case a:
-		return -1
+// GetRank returns the Rank of demand.
+func (o *Order) GetRank(demand *wire.Demand) Rank {
+	rank := Rank{tier: demand.Tier, lacksPrecedence: 1, runningCount: o.runningCounts[demand.Tenant], isNewSession: 1}
+	if demand.IsNextTurn {
+		rank.isNewSession = 0
 	}
-	return 1
+	if demand.IsNextTurn && (rank.runningCount-1)*len(o.runningCounts) < o.totalCount {
+		rank.lacksPrecedence = 0
+	}
+	return rank
 }
+
+// Compare returns a negative number if r goes before other, and 0 if their ages must decide.
+func (r Rank) Compare(other Rank) int {
+	return cmp.Or(int(other.tier)-int(r.tier), r.lacksPrecedence-other.lacksPrecedence, r.runningCount-other.runningCount, r.isNewSession-other.isNewSession)
+}
+
+// Compare compares the ranks of a and b.
+func (o *Order) Compare(a, b *wire.Demand) int { return o.GetRank(a).Compare(o.GetRank(b)) }
