@@ -95,7 +95,7 @@ func runCachedConversation(w *worker) {
 // TestCellChanges drains, removes and adds a cell under load, with a node's crash beside each command.
 func TestCellChanges(t *testing.T) {
 	requireLongRun(t)
-	c := startCluster(t, cellFlags+"--cache-timeout 8s --idle-timeout 15s")
+	c := startCluster(t, cellFlags+"--queue-timeout 0 --cache-timeout 8s --idle-timeout 15s")
 	stopLoad := c.startLoad(40, []workload{runCompetingCreates, runCompetingCreates, runStoredBranches, runKeyedConversation, runDeleteAndReuse})
 	defer stopLoad()
 	endpoint := "2=" + findCellMembers(c.Coordinators, 2)[0].Address

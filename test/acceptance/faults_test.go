@@ -108,7 +108,7 @@ type scenario struct {
 	hasQueuedInputs bool
 	// isOverloaded reports a load near or above the slots, the memory, the link or the prefill rate.
 	isOverloaded bool
-	// queueTimeout is the --queue-timeout of a scenario with isOverloaded.
+	// queueTimeout is the --queue-timeout. With 0, a fault that leaves no capacity must not delay a status.
 	queueTimeout time.Duration
 	// extraCodes are error codes that the workloads provoke and check themselves.
 	extraCodes []string
@@ -121,10 +121,7 @@ func (s scenario) runScenario(t *testing.T) {
 	if *useNamespaces && s.isPeak {
 		start = startBridgedCluster
 	}
-	if s.isOverloaded {
-		s.flags = fmt.Sprint("--queue-timeout ", s.queueTimeout, " ", s.flags)
-	}
-	c := start(t, "--cache-timeout 1s "+strings.Replace(s.flags, "KEYS", writeKeyFile(t), 1))
+	c := start(t, fmt.Sprint("--cache-timeout 1s --queue-timeout ", s.queueTimeout, " ")+strings.Replace(s.flags, "KEYS", writeKeyFile(t), 1))
 	c.gapLimit, c.queueTimeout = s.gapLimit, s.queueTimeout
 	if s.hasQueuedInputs {
 		c.largeInputTimeout = time.Minute
@@ -182,6 +179,7 @@ func TestConfigurations(t *testing.T) {
 		{name: "three_nodes_two_buddies", flags: "--nodes 3 --buddies 2", clientCount: 30, workloads: mixedWorkloads, faults: nodeFaults},
 		{name: "two_racks_two_buddies", flags: "--nodes 6 --racks 2 --buddies 2", clientCount: 30, workloads: mixedWorkloads, faults: rackFaults},
 		{name: "queue", flags: "--gateways 2 --max-streams 4", clientCount: 24, workloads: shortInputs[1:], faults: nodeFaults, isOverloaded: true, queueTimeout: 20 * time.Second},
+		{name: "queue_without_buddies", flags: "--nodes 3 --buddies 2", clientCount: 10, workloads: shortInputs, faults: nodeFaults[:2], isOverloaded: true, queueTimeout: 20 * time.Second},
 		{name: "two_streams", flags: "--max-streams 2", clientCount: 5, workloads: shortInputs[1:], faults: nodeFaults, isOverloaded: true},
 		{name: "narrow_scatter", flags: "--nodes 8 --racks 4 --scatter-width 1", clientCount: 30, workloads: mixedWorkloads, faults: rackFaults},
 		{name: "large_blocks_slow_link", flags: "--block-size 1048576 --link-gbps 1", clientCount: 6, workloads: shortInputs, faults: nodeFaults, isOverloaded: true},

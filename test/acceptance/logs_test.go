@@ -63,7 +63,7 @@ func TestLargeLogs(t *testing.T) {
 // TestLogAboveBudget uses a link that is too small for the log: the tokens alone are
 // five seconds of budget. The cluster must refuse the session or keep every promise.
 func TestLogAboveBudget(t *testing.T) {
-	runWithKillAndFreeze(t, "--block-size 16 --instant-prompts --link-gbps 0.05", func(c *cluster, signal syscall.Signal) {
+	runWithKillAndFreeze(t, "--queue-timeout 0 --block-size 16 --instant-prompts --link-gbps 0.05", func(c *cluster, signal syscall.Signal) {
 		c.largeInputTimeout = time.Minute
 		stopMonitor := c.startMonitor()
 		defer func() { c.checkLinkBudget("metrics", stopMonitor()) }()

@@ -95,7 +95,7 @@ const networkFlags = "--nodes 6 --racks 3 --gateways 2 --link-gbps 1 --cache-tim
 
 func runNetworkFaults(t *testing.T, faults []networkFault, workloads []workload) {
 	t.Parallel()
-	c := startBridgedCluster(t, networkFlags)
+	c := startBridgedCluster(t, "--queue-timeout 0 "+networkFlags)
 	c.registerChecks("no_capacity", "directory_unavailable", "session_deleted")
 	c.registerCauseCheck(false)
 	stopLoad := c.startLoad(48, workloads)

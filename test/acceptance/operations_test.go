@@ -80,7 +80,7 @@ func TestSnapshotRestore(t *testing.T) {
 // TestEmptyCoordinatorDisks empties each coordinator's disk in turn, under load.
 func TestEmptyCoordinatorDisks(t *testing.T) {
 	requireLongRun(t)
-	c := startCluster(t, "--coordinators 3 --block-size 1024")
+	c := startCluster(t, "--queue-timeout 0 --coordinators 3 --block-size 1024")
 	defer c.checkRecord("no_capacity", "directory_unavailable", "not_found", "session_deleted")
 	stopLoad := c.startLoad(12, mixedWorkloads[:6])
 	defer stopLoad()

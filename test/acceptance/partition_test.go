@@ -156,7 +156,7 @@ func TestPartitions(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, "--nodes 6 --racks 3 --gateways 2 --block-size 1024")
+			c := startCluster(t, "--queue-timeout 0 --nodes 6 --racks 3 --gateways 2 --block-size 1024")
 			n := startNetwork(c)
 			stopMonitor := c.startMonitor()
 			defer func() { c.checkLinkBudget("metrics", stopMonitor()) }()

@@ -11,7 +11,7 @@ import (
 // Recomputing one of the long contexts would take 10 s.
 func TestRepeatedRackLosses(t *testing.T) {
 	requireLongRun(t)
-	c := startCheckedCluster(t, "--nodes 9 --racks 3 --gateways 2 --block-size 1024 --instant-prompts --cache-timeout 30s", "no_capacity", "session_deleted")
+	c := startCheckedCluster(t, "--queue-timeout 0 --nodes 9 --racks 3 --gateways 2 --block-size 1024 --instant-prompts --cache-timeout 30s", "no_capacity", "session_deleted")
 	turns := c.startConcurrentTurns(27, 100000, 20000)
 	stopLoad := c.startLoad(24, slices.Concat(mixedWorkloads[:6], slices.Repeat([]workload{newAgentWorkload(true)}, 2)))
 	defer stopLoad()

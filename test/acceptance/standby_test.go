@@ -193,7 +193,7 @@ func runRollingRestart(t *testing.T) {
 // Its input is one token, so the first token must meet pauseLimit too.
 func newIdleSessionTest(flags string, sessionCount, promptTokens int, signal syscall.Signal) func(*testing.T) {
 	return func(t *testing.T) {
-		c := startCheckedCluster(t, standbyFlags+"--nodes 4 "+flags, "no_capacity")
+		c := startCheckedCluster(t, standbyFlags+"--queue-timeout 0 --nodes 4 "+flags, "no_capacity")
 		var turns []*turn
 		for len(turns) < sessionCount {
 			turns = append(turns, c.startConcurrentTurns(min(sessionCount, 24), promptTokens, 1)...)

@@ -26,7 +26,7 @@ func deleteConcurrently(sessions []*session) {
 // The next round reuses the deleted IDs with other prompts, so a revived session is a conflict.
 func TestStorms(t *testing.T) {
 	requireLongRun(t)
-	c := startCheckedCluster(t, "--nodes 6 --racks 3 --gateways 2 --coordinators 3 --block-size 16 --instant-prompts", "no_capacity", "directory_unavailable")
+	c := startCheckedCluster(t, "--queue-timeout 0 --nodes 6 --racks 3 --gateways 2 --coordinators 3 --block-size 16 --instant-prompts", "no_capacity", "directory_unavailable")
 	const sessionCount = 1500
 	live := c.createIdleSessions(sessionCount, 20)
 	var deleted []*session
