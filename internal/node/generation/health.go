@@ -107,8 +107,8 @@ func (s *Scheduler) startDueProbe(now clock.Running) {
 			s.preemptSequences(now, s.config.Engine.MaxSequences-1) // No turn requests a slot before the probe.
 			return
 		}
-		tokens := make([]uint32, s.config.Engine.TokensPerBlock+1)
-		h.probe = s.StartSequence(now, 0, &engine.Sequence{Model: s.config.Engine.Models[0], Tokens: tokens, OutputStart: len(tokens)}, nil)
+		tokens := slices.Repeat([]uint32{1}, s.config.Engine.TokensPerBlock+1) // SGLang takes zeros for an empty prompt.
+		h.probe = s.StartSequence(now, 0, &engine.Sequence{Model: s.config.Engine.Models[0], Tokens: tokens, OutputStart: len(tokens), MaxTokens: 1}, nil)
 		s.SetCeiling(h.probe, len(tokens)+1)
 	}
 }
